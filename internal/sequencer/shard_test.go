@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/proof"
 )
@@ -34,6 +35,7 @@ type shard struct {
 
 	log       []*wire.Ahead  // entry i has index i+1
 	closes    []*wire.Agenda // the first word of each
+	deadlines []uint64       // of each entry
 	sequencer string
 
 	// These are of the last close, once its slice is built.
@@ -64,10 +66,23 @@ func (s *shard) grow() {
 	}
 	// Only the first subtrees, so that a split moves no entry.
 	entry := slicetest.Entry(s.n.Network.ID, uint64(len(s.log)+1), entrySpends, span.First, span.First+15)
-	s.log = append(s.log, entry)
+	s.log, s.deadlines = append(s.log, entry), append(s.deadlines, s.n.round()+10)
 	if s.node == nil && s.n.leader.Up() || s.node != nil && s.node.Up() {
 		s.toCertifiers(entry)
 	}
+}
+
+// mark tells the certifiers of the log and its dues from now on, as a real leader does.
+func (s *shard) mark() {
+	s.n.After(100*time.Millisecond, s.mark)
+	note := shardtest.Note(s.n.World, fence.SignClaim(s.n.Network.ID, s.env.Key, s.id, 1, 0, 0), uint64(max(len(s.log), 1)))
+	note.Sent, note.KnowsDues = s.env.Elapsed(), true
+	for i, deadline := range s.deadlines {
+		if lastOfRound := i+1 == len(s.log) || s.deadlines[i+1] > deadline; lastOfRound && deadline > s.n.round() {
+			note.Dues = append(note.Dues, fence.Due{Round: deadline, Index: uint64(i + 1)})
+		}
+	}
+	s.toCertifiers(note)
 }
 
 func (s *shard) toCertifiers(m any) { loop.Broadcast(s.env, s.n.Roster.Certifiers(), m) }

@@ -35,7 +35,7 @@ var scheduleRules = []bug{
 	without("skip", scheduleFile, `case w.MaySkip &&`, `case false &&`).
 		by(shardFolder, "TestADistantLeaderDelaysOnlyItsOwnSpends"),
 	without("early-last-step", scheduleFile, `slot.Patience/2 - reach`, `slot.Patience/2`).under("far-shard"),
-	without("last-round-ignores-window", "internal/shard/propose/steps.go", ` && !first && e.Deadline > round`, ` && !first`).
+	without("last-round-ignores-window", "internal/shard/propose/steps.go", ` && !first && e.At.Index > due`, ` && !first`).
 		by(shardFolder, "TestSpendsThatCannotBeScreenedInTimeAreRefused"),
 	without("batches-shrink", "internal/shard/flow/screening.go", `return cmp.Or(s.batch, GatherSpends)`, `return cmp.Or(MaxBatch, 0)`).
 		by(shardFolder, "TestSpendsThatCannotBeScreenedInTimeAreRefused"),

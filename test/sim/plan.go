@@ -106,6 +106,9 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == Sick || seed/themeSeeds*themeSeeds == SickCheckers || seed/themeSeeds*themeSeeds == LastingCuts {
 		p.mode, p.replicas, p.maxRate = sickly, max(p.replicas, 3), 0
 	}
+	if seed/themeSeeds*themeSeeds == HeldRounds {
+		p.mode, p.replicas, p.stormTime = sickly, max(p.replicas, 3), p.stormTime+8*time.Second
+	}
 	if seed/themeSeeds*themeSeeds == Forgeries || seed/themeSeeds*themeSeeds == ForgedLicences {
 		p.mode = twoFaced
 	}

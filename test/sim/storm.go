@@ -60,6 +60,7 @@ type storm struct {
 	cut      *cut      // nil between them
 	sickness *sickness // nil between them
 	sickened bool      // there has been one
+	starved  bool      // see starveShard
 	stats    sickStats
 }
 

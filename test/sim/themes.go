@@ -31,6 +31,7 @@ const (
 	themeSeeds = 1_000_000_000
 
 	LoadingReplicas = 26 * themeSeeds
+	HeldRounds      = 31 * themeSeeds
 )
 
 // themes are storms of a few faults that an ordinary storm seldom brings together.
@@ -93,6 +94,7 @@ var themes = map[uint64][]func(*run){
 	LastingCuts:    {(*run).cutForLong},
 	Sick:           {(*run).sicken},
 	Calm:           nil, // no faults, whatever mode the seed draws
+	HeldRounds:     {(*run).starveShard, (*run).starveShard, (*run).splitStarved, (*run).handOver, (*run).duplicateMessages},
 	LostSlices:     {(*run).loseLeadersSlices},
 	Forgeries:      {(*run).duplicateMessages},
 	ThinQuorums:    {(*run).isolateCertifier, (*run).duplicateMessages},

@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
+)
+
+func inShardOne(n *simloop.Node) bool { return strings.HasPrefix(n.Name, "aggregator-1") }
+
+// loseShardOnes is a hook that loses each message of type T that shard 1 sends.
+func loseShardOnes[T any](p *simloop.Packet) {
+	_, is := p.Message.(*T)
+	p.Drop = is && inShardOne(p.From)
+}
+
+// longestPause runs for d, and returns the longest time between rounds.
+func (n *network) longestPause(d time.Duration, each func()) (longest time.Duration) {
+	round, at := n.round, n.Elapsed()
+	for end := at + d; n.Elapsed() < end; {
+		n.Run(100 * time.Millisecond)
+		longest = max(longest, n.Elapsed()-at)
+		if n.round > round {
+			round, at = n.round, n.Elapsed()
+			each()
+		}
+	}
+	return longest
+}
+
+func TestTheLastRoundWaitsForAShardThatIsUp(t *testing.T) {
+	t.Parallel()
+	for name, hook := range map[string]func(*simloop.Packet){
+		"its witnesses are lost": loseShardOnes[wire.SlicePart],
+		// So the slice of the last round is finished, and empty, before the entry is marked.
+		"its entry is marked late": loseShardOnes[shardlog.Append],
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 2)
+			n.Hook = hook
+			spends := n.offer(n.freshIn(1, 5)...)
+			n.Run(22 * time.Second)
+			n.Hook = nil
+			n.expect(wire.Bound, spends)
+		})
+	}
+}
+
+func TestAStuckShardHoldsTheOthersOnlyForItsAllowance(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	n.Hook = loseShardOnes[wire.SlicePart]
+	var others []*request
+	load := func() {
+		n.submit(n.freshIn(1, 1)...)
+		others = append(others, n.submit(n.freshIn(0, 1)...)...)
+	}
+	if first := n.longestPause(40*time.Second, load); first < 20*time.Second || first > 24*time.Second {
+		t.Fatalf("the first pause took %v, want about 20 s", first)
+	}
+	before := n.round
+	others = nil
+	if later := n.longestPause(time.Minute, load); later >= 5*time.Second || n.round-before < 45 {
+		t.Fatalf("the next minute had %d rounds, and a pause of %v", n.round-before, later)
+	}
+	n.expect(wire.Bound, others)
+}
+
+func TestAShardThatDiesWithAcceptedSpendsHoldsNoRound(t *testing.T) {
+	t.Parallel()
+	for _, leaderLives := range []bool{false, true} {
+		n := newNetwork(t, 2)
+		n.Hook = loseShardOnes[wire.SlicePart]
+		spends, leader := n.submit(n.freshIn(1, 5)...), n.leader(1)
+		n.await("they are accepted", spends, accepted)
+		for _, replica := range n.Roster.Replicas(1) {
+			if !leaderLives || replica.Name != leader {
+				n.Node(replica.Name).Kill()
+			}
+		}
+		pause := n.longestPause(15*time.Second, func() {})
+		if pause > 1500*time.Millisecond || slices.ContainsFunc(spends, func(q *request) bool { return q.deadline > n.round }) {
+			t.Fatalf("leader lives %v: rounds paused for %v, and reached %d", leaderLives, pause, n.round)
+		}
+	}
+}
