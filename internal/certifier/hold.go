@@ -20,26 +20,28 @@ func (c *Certifier) holds() []fence.Hold {
 }
 
 // hold returns an error if a round with this cut would expire the spends of a shard that is up.
-//
-// The wait costs the shard nothing while this seat cannot attest for it. So three such seats
-// pause the rounds for as long as they are away, as three certifiers that are down do.
-func (c *Certifier) hold(round uint64, cut proof.Cut) (err error) {
-	for _, h := range c.registry.Holds(cut, round, round) {
-		if c.crew.Works(h.Shard) && !c.checker.Stalled(h.Shard) {
-			c.registry.Charge(h)
-		}
-		err = fmt.Errorf("round %d would expire spends of shard %d, which is up", round, h.Shard)
+func (c *Certifier) hold(round uint64, cut proof.Cut) error {
+	if holds := c.registry.Holds(cut, round, round); len(holds) > 0 {
+		return fmt.Errorf("round %d would expire spends of shard %d, which is up", round, holds[0].Shard)
 	}
-	return err
+	return nil
 }
 
+// onWait charges the shards that the sequencer says it is waiting for.
+//
+// The wait costs a shard nothing while this seat cannot attest for it. So three such seats
+// pause the rounds for as long as they are away, as three certifiers that are down do.
 func (c *Certifier) onWait(from roster.Node, m *ballot.Wait) {
 	heeded := c.heed(from, &m.Open)
 	if !heeded {
 		return
 	}
 	if m.Round <= c.latestRound().Header.Round+holdsAhead && len(m.Cut) <= roster.MaxShards {
-		_ = c.hold(m.Round, m.Cut) // the reply says so
+		for _, h := range c.registry.Holds(m.Cut, m.Round, m.Round) {
+			if c.crew.Works(h.Shard) && !c.checker.Stalled(h.Shard) {
+				c.registry.Charge(h)
+			}
+		}
 	}
 	c.env.Send(from.Name, &ballot.Waited{Reply: c.reply(c.open)})
 }

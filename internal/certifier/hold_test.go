@@ -19,12 +19,12 @@ func (r *rig) dueNote(term uint64) *fence.Note {
 	return note
 }
 
-// heldFor offers an empty first round again and again, and returns how long that gets no vote.
+// heldFor waits for shard 1, offers an empty first round again and again, and returns how long that gets no vote.
 func (r *rig) heldFor(limit time.Duration, meanwhile func()) time.Duration {
 	began, empty := r.Elapsed(), r.child(0)
 	for r.Elapsed()-began < limit {
 		meanwhile()
-		r.prepare(empty)
+		r.send(sequencer, &ballot.Wait{Open: r.open, Round: 1, Cut: empty.Cut}, r.prepareOf(empty))
 		if len(take[ballot.PrepareVote](r)) > 0 {
 			break
 		}
@@ -36,9 +36,12 @@ func (r *rig) heldFor(limit time.Duration, meanwhile func()) time.Duration {
 
 func TestASequencerCannotLeaveOutAShardWhoseSpendsAreDue(t *testing.T) {
 	r := newRig(t, Config{})
-	r.send(shard1, r.dueNote(1))
-	r.prepare(r.child(0))
-	r.wantRefusal("would expire spends of shard 1")
+	for range 60 {
+		r.Run(time.Second)
+		r.send(shard1, r.dueNote(1))
+		r.prepare(r.child(0))
+		r.wantRefusal("would expire spends of shard 1")
+	}
 
 	unready := r.dueNote(2) // a new leader, which has yet to read its log
 	unready.KnowsDues, unready.Dues = false, nil

@@ -167,6 +167,7 @@ func (s *Sequencer) onRefusal(from roster.Node, m *ballot.Refusal) {
 			s.env.Log.Warn("a certifier refused to vote", "certifier", from.Name, "round", m.Round,
 				"reason", m.Reason[:min(len(m.Reason), ballot.MaxReason)])
 		}
+		s.waitForRefuser(from, m.Round)
 		a.refused.Add(from.Index)
 		if a.refused.Blocking() {
 			s.fail("refused")

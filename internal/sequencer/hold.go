@@ -3,6 +3,7 @@ package sequencer
 import (
 	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
@@ -12,12 +13,24 @@ import (
 // would expire the spends of a shard that is up. They decide how long that lasts: see fence.Hold.
 func (s *Sequencer) held(round uint64, cut proof.Cut) bool {
 	var willing ballot.Seats
-	for seat, holds := range s.attempt.holds {
-		if s.attempt.heard.Has(seat) && !slices.ContainsFunc(holds, func(h fence.Hold) bool { return h.Bars(round, cut) }) {
+	for seat := range proof.CommitteeSize {
+		if s.attempt.heard.Has(seat) && !s.holds(seat, round, cut) {
 			willing.Add(seat)
 		}
 	}
 	return !willing.Quorum()
+}
+
+func (s *Sequencer) holds(seat int, round uint64, cut proof.Cut) bool {
+	return slices.ContainsFunc(s.attempt.holds[seat], func(h fence.Hold) bool { return h.Bars(round, cut) })
+}
+
+// waitForRefuser lets the hold run out at a certifier that has refused a sealed round for it.
+// Its vote is needed after all, if some that said they were willing are liars or have stopped.
+func (s *Sequencer) waitForRefuser(from roster.Node, round uint64) {
+	if r := s.findSealed(round); r != nil && s.holds(from.Index, round, r.block.Cut) {
+		s.env.Send(from.Name, &ballot.Wait{Open: s.attempt.open, Round: round, Cut: r.block.Cut})
+	}
 }
 
 // wait keeps a held round from being sealed, and asks the certifiers about it until it is.

@@ -17,6 +17,19 @@ func TestASlowShardIsNotStarvedByShortRounds(t *testing.T) {
 	n.wantAllIn(10 * time.Second)
 }
 
+// Seats 0 and 1 hear the shard, and the others do not. Seats 5 and 6 say that they are willing, and never vote.
+func TestAHoldRunsOutAtAMinorityWhoseVotesAreNeeded(t *testing.T) {
+	n := newNet(t, 30, 2, Config{})
+	n.shards[1].buildTime = func(int) time.Duration { return time.Hour }
+	n.shards[1].mark()
+	n.hook = func(p *simloop.Packet) {
+		_, note := p.Message.(*fence.Note)
+		_, vote := p.Message.(*ballot.PrepareVote)
+		p.Drop = note && p.To.Name >= "certifier-2" || vote && p.From.Name >= "certifier-5"
+	}
+	n.wantRounds(15, time.Minute)
+}
+
 func TestTwoLiarsHoldNoRound(t *testing.T) {
 	n := newNet(t, 29, 2, Config{})
 	n.hook = func(p *simloop.Packet) {

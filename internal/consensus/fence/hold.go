@@ -20,7 +20,7 @@ const (
 	DownAfter = 5 * time.Second
 	// MaxDues bounds the dues of one shard. It is more than there are open deadlines.
 	MaxDues = 16
-	// longestCharge is the most that one request costs an allowance. A sequencer that waits asks more
+	// longestCharge is the most that one Charge takes of an allowance. A sequencer that waits asks more
 	// often than this, so a longer gap means that it, or this certifier, was away.
 	longestCharge = 500 * time.Millisecond
 )
@@ -116,7 +116,7 @@ func (r *Registry) Holds(cut proof.Cut, first, last uint64) (holds []Hold) {
 	return holds
 }
 
-// Charge takes a sequencer's request for a round that is held, and counts the time since its last against the shard.
+// Charge takes a sequencer's word that it waits for a hold, and counts the time since its last against the shard.
 func (r *Registry) Charge(held Hold) {
 	h, now := r.holders[held.Shard], r.env.Elapsed()
 	_, perRound := Allowance(r.env.Network.RoundLength)
