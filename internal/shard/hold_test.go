@@ -35,20 +35,38 @@ func (n *network) longestPause(d time.Duration, each func()) (longest time.Durat
 
 func TestTheLastRoundWaitsForAShardThatIsUp(t *testing.T) {
 	t.Parallel()
-	for name, hook := range map[string]func(*simloop.Packet){
-		"its witnesses are lost": loseShardOnes[wire.SlicePart],
+	for name, c := range map[string]struct {
+		hook          func(*simloop.Packet)
+		round, length time.Duration
+	}{
+		"its witnesses are lost": {loseShardOnes[wire.SlicePart], time.Second, 22 * time.Second},
 		// So the slice of the last round is finished, and empty, before the entry is marked.
-		"its entry is marked late": loseShardOnes[shardlog.Append],
+		"its entry is marked late": {loseShardOnes[shardlog.Append], 100 * time.Millisecond, 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n := newNetwork(t, 2)
-			n.Hook = hook
+			n := newNetworkOf(t, simloop.Options{Shards: 2, RoundLength: c.round})
+			n.Hook = c.hook
 			spends := n.offer(n.freshIn(1, 5)...)
-			n.Run(22 * time.Second)
+			n.Run(c.length)
 			n.Hook = nil
 			n.expect(wire.Bound, spends)
 		})
+	}
+}
+
+func TestALogThatHangsHoldsNoRoundAndAcceptsNothingTooLate(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	n.Hook = loseShardOnes[shardlog.Append]
+	spends := n.submit(n.freshIn(1, 5)...)
+	if pause := n.longestPause(15*time.Second, func() {}); pause > 1500*time.Millisecond {
+		t.Fatalf("rounds paused for %v", pause)
+	}
+	n.Hook = nil
+	n.await("they are answered", spends, answered)
+	if slices.ContainsFunc(spends, accepted) {
+		t.Fatalf("a spend was accepted after its deadline: %+v", spends[0])
 	}
 }
 

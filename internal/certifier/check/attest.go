@@ -38,6 +38,10 @@ func (c *Checker) onQuery(leader roster.Node, step wire.StepID) {
 	if gap > int(step.Step) {
 		return // it has all come, and waits for entries, workers or the disk
 	}
+	if step.Round > s.wanted && s.wanted > c.brief.Settled && now-s.wantedAt < partQuiet {
+		return // the leader asks about several rounds, and this one stands on the other
+	}
+	s.wantedAt = now
 	if s.wanted != step.Round {
 		s.wanted, s.quietSince = step.Round, now
 	}

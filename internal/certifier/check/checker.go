@@ -80,8 +80,9 @@ type shard struct {
 	builds       []*build // the oldest is first
 	witnessBytes int
 
-	wanted     uint64        // the round of the step that its leader last asked about
-	quietSince time.Duration // when it began to, or a part last came or was asked for
+	wanted     uint64        // the oldest round whose parts are missing, of those that its leader asks about
+	wantedAt   time.Duration // when it last did
+	quietSince time.Duration // when it first did, or a part last came or was asked for
 }
 
 // Start returns a checker that attests nothing until it is briefed.

@@ -242,3 +242,15 @@ func TestOnlyBuildsThatTheirLeaderGaveUpAreDropped(t *testing.T) {
 		t.Fatalf("it attested builds %v", builds)
 	}
 }
+
+func TestALostSliceIsAskedForThoughTheNextRoundsIsOverdueToo(t *testing.T) {
+	r := newRig(t, Config{})
+	s := r.threeSteps()
+	for range partQuiet/(2*beat) + 2 {
+		r.query(s)
+		r.send(shard0, &wire.StepQuery{StepID: wire.StepID{Round: 2, Last: s.Last}})
+	}
+	if need := want[wire.SliceNeed](r); need.From != s.Step(0)[0].StepID {
+		t.Fatalf("asked for %+v", need)
+	}
+}

@@ -38,7 +38,7 @@ type Marker struct {
 	scheduled bool
 	stopped   bool
 
-	dues     func() Dues // nil while they are not known
+	dues     func(marking uint64) Dues // nil while they are not known
 	sentDues Dues
 
 	acks [roster.MaxReplicas]Ack // the highest of each follower
@@ -53,11 +53,11 @@ func NewMarker(env loop.Env, claim Claim) *Marker {
 	return &Marker{env: env, claim: claim, spacing: min(max(share, markSpacing), maxSpacing)}
 }
 
-// SetDues gives the source of the dues that go with each mark.
-func (m *Marker) SetDues(dues func() Dues) { m.dues = dues }
+// SetDues gives the source of the dues that go with each mark. It is told the index of that.
+func (m *Marker) SetDues(dues func(marking uint64) Dues) { m.dues = dues }
 
 // duesChanged reports whether the certifiers have yet to be sent the dues as they are now.
-func (m *Marker) duesChanged() bool { return m.dues != nil && !slices.Equal(m.dues(), m.sentDues) }
+func (m *Marker) duesChanged() bool { return m.dues != nil && !slices.Equal(m.dues(m.mark.Index), m.sentDues) }
 
 // Claim is the leader's claim.
 func (m *Marker) Claim() Claim { return m.claim }
@@ -113,7 +113,7 @@ func (m *Marker) send() {
 	acks := slices.DeleteFunc(slices.Clone(m.acks[:]), func(a Ack) bool { return a.Index < m.mark.Index })
 	note := &Note{Claim: m.claim, Mark: m.mark, Acks: acks, Sent: m.sent}
 	if m.dues != nil {
-		m.sentDues = m.dues()
+		m.sentDues = m.dues(m.mark.Index)
 		note.Dues, note.KnowsDues = m.sentDues, true
 	}
 	loop.Broadcast(m.env, m.env.Roster().Certifiers(), note)

@@ -103,7 +103,7 @@ func (l *Log) requestMark() {
 }
 
 // SetDues gives the source of the dues that go with this term's marks, or nil if the host does not know them.
-func (l *Log) SetDues(dues func() fence.Dues) {
+func (l *Log) SetDues(dues func(marking uint64) fence.Dues) {
 	if l.leading != nil {
 		l.leading.marker.SetDues(dues)
 	}

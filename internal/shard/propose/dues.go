@@ -9,12 +9,18 @@ import (
 )
 
 // Dues says how far each round must go in the log for no spend to expire. The certifiers hold
-// a round until it does. Entries count from when they are proposed, so that
-// the five who note an entry's mark know its deadline before it is called accepted.
-func (p *Proposer) Dues() fence.Dues {
-	l := p.ledger
+// a round until it does.
+//
+// All entries count up to the index that is being marked, so the five who note an entry's mark know its
+// deadline before it is called accepted. Later ones count unless the log has hung, as a shard that is down holds nobody.
+func (p *Proposer) Dues(marking uint64) fence.Dues {
+	l, proposed := p.ledger, p.ledger.Proposed()
+	next := slices.IndexFunc(proposed, func(e *ledger.Entry) bool { return e.At.Index > marking })
+	if next >= 0 && p.env.Elapsed()-proposed[next].ProposedAt >= fence.DownAfter {
+		proposed = proposed[:next]
+	}
 	sealed, cut := p.cfg.Calendar.Sealed()
-	return duesOf(max(sealed, l.Round()), max(cut, l.Span().Index), p.flow.SliceLimit(), l.Tail(), l.Proposed())
+	return duesOf(max(sealed, l.Round()), max(cut, l.Span().Index), p.flow.SliceLimit(), l.Tail(), proposed)
 }
 
 // duesOf works back from the end of the log, which is given in parts, to the newest sealed round's cut.
@@ -58,7 +64,7 @@ func (p *Proposer) redoShortSlice(depth int) {
 		return
 	}
 	round := l.Round() + uint64(depth) + 1
-	due := fence.Due{Round: round, Index: p.Dues().Of(round)}
+	due := fence.Due{Round: round, Index: p.Dues(l.End()).Of(round)}
 	if l.Overlays()[depth].Cut.Index < due.Index && due.Index <= l.End() && due != p.redone {
 		p.redone = due
 		l.KeepOverlays(depth)

@@ -105,7 +105,7 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 	if s != nil {
 		parent, room = s.parent, p.flow.SliceLimit()-s.weight
 	}
-	leafRoom, due := l.OverlayRoom(), p.Dues().Of(round)
+	leafRoom, due := l.OverlayRoom(), p.Dues(l.End()).Of(round)
 	next.due = due > next.cut.Index
 	for _, e := range l.Between(next.cut.Index, min(l.End(), parent.Index+wire.MaxSliceEntries-1)) {
 		if e.Deadline >= round {
