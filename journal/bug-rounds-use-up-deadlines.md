@@ -19,6 +19,7 @@
 **What failed.**
 
 - Every refusal of a vote was charged to the shard at first. A sequencer that only kept proposing an empty round then used the allowance up. Now only its word that it waits is charged.
+- Dues were counted from the newest sealed round at first. A lying sequencer sealed the spends in one header, which cleared their dues, and had an empty rival certified.
 - Every proposed entry counted at first. A shard whose disks hung then paused the network for spends that it had never accepted. Now an entry that has waited 5 s to be marked holds nothing.
 - A hold with no limit would let one lying leader stop the network for good.
 

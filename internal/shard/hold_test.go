@@ -8,6 +8,8 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 )
 
@@ -55,17 +57,41 @@ func TestTheLastRoundWaitsForAShardThatIsUp(t *testing.T) {
 	}
 }
 
-func TestALogThatHangsHoldsNoRoundAndAcceptsNothingTooLate(t *testing.T) {
+func TestASpendStaysDueThoughTheSequencerSaysThatItIsSealed(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	var last *fence.Note
+	n.Hook = func(p *simloop.Packet) {
+		_, p.Drop = p.Message.(*ballot.Prepare)
+		if note, ok := p.Message.(*fence.Note); ok && inShardOne(p.From) {
+			last = note
+		}
+	}
+	spends := n.submit(n.freshIn(1, 1)...)
+	n.Run(3 * time.Second)
+	if _, cut := n.replica(n.leader(1)).calendar.Sealed(); cut != last.Mark.Index || last.Dues.Of(spends[0].deadline) != cut {
+		t.Fatalf("sealed to %d and marked to %d, the dues are %v", cut, last.Mark.Index, last.Dues)
+	}
+}
+
+func TestALogThatHangsHoldsNoRound(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2)
 	n.Hook = loseShardOnes[shardlog.Append]
-	spends := n.submit(n.freshIn(1, 5)...)
+	n.submit(n.freshIn(1, 5)...)
 	if pause := n.longestPause(15*time.Second, func() {}); pause > 1500*time.Millisecond {
 		t.Fatalf("rounds paused for %v", pause)
 	}
+}
+
+func TestASpendThatIsMarkedAfterItsDeadlineIsNotCalledAccepted(t *testing.T) {
+	t.Parallel()
+	n := newNetworkOf(t, simloop.Options{Shards: 2, Replicas: 1})
+	spends := n.submit(n.freshIn(1, 5)...)
+	n.Hook = loseShardOnes[fence.Note]
+	n.Run(14 * time.Second)
 	n.Hook = nil
-	n.await("they are answered", spends, answered)
-	if slices.ContainsFunc(spends, accepted) {
+	if n.expect(wire.Expired, spends); slices.ContainsFunc(spends, accepted) {
 		t.Fatalf("a spend was accepted after its deadline: %+v", spends[0])
 	}
 }

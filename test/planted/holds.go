@@ -16,7 +16,7 @@ var holdBugs = []bug{
 	plant("hold-for-a-dead-shard", holdFile, ` || r.env.Elapsed() >= h.upUntil`, ``).
 		by("internal/shard", "TestAShardThatDiesWithAcceptedSpendsHoldsNoRound"),
 	plant("hold-for-a-hung-log", duesFile, `proposed = proposed[:next]`, ``).
-		by("internal/shard", "TestALogThatHangsHoldsNoRoundAndAcceptsNothingTooLate"),
+		by("internal/shard", "TestALogThatHangsHoldsNoRound"),
 	plant("hold-waits-for-a-finished-slice", duesFile, `l.KeepOverlays(depth)`, ``).
 		by("internal/shard", "TestTheLastRoundWaitsForAShardThatIsUp"),
 	plant("hold-charged-by-a-seat-that-cannot-attest", "internal/certifier/hold.go", `c.crew.Works(h.Shard) && `, ``).

@@ -9,7 +9,7 @@ import (
 )
 
 // Dues says how far each round must go in the log for no spend to expire. The certifiers hold
-// a round until it does.
+// a round until it does. Only a certified round settles a due: one that is sealed may be dropped, or be a lie.
 //
 // All entries count up to the index that is being marked, so the five who note an entry's mark know its
 // deadline before it is called accepted. Later ones count unless the log has hung, as a shard that is down holds nobody.
@@ -19,28 +19,24 @@ func (p *Proposer) Dues(marking uint64) fence.Dues {
 	if next >= 0 && p.env.Elapsed()-proposed[next].ProposedAt >= fence.DownAfter {
 		proposed = proposed[:next]
 	}
-	sealed, cut := p.cfg.Calendar.Sealed()
-	return duesOf(max(sealed, l.Round()), max(cut, l.Span().Index), p.flow.SliceLimit(), l.Tail(), proposed)
+	return duesOf(l.Round(), p.flow.SliceLimit(), l.Tail(), proposed)
 }
 
-// duesOf works back from the end of the log, which is given in parts, to the newest sealed round's cut.
+// duesOf works back from the end of the log, which is given in parts, to the applied round's cut.
 // A slice ends at a split and at a limit of weight, so what lies before either is due a round
 // earlier. Nothing is asked of a round that no slice could bring it.
-func duesOf(sealed, cut uint64, limit int, log ...[]*ledger.Entry) (dues fence.Dues) {
+func duesOf(applied uint64, limit int, log ...[]*ledger.Entry) (dues fence.Dues) {
 	round, weight := uint64(math.MaxUint64), 0
 	for _, part := range slices.Backward(log) {
 		for _, e := range slices.Backward(part) {
-			if e.At.Index <= cut {
-				break
-			}
-			if !e.Offers(sealed+1) && e.Split == nil {
+			if !e.Offers(applied+1) && e.Split == nil {
 				continue
 			}
 			by := round
 			if len(dues) > 0 && (e.Split != nil || weight+e.Weight() > limit) {
 				by--
 			}
-			if by <= sealed { // it is too late for what lies behind this entry
+			if by <= applied { // it is too late for what lies behind this entry
 				dues, by, round = nil, math.MaxUint64, math.MaxUint64
 			}
 			if e.Split == nil {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestDuesAskOfEachRoundOnlyWhatOneSliceCanBringIt(t *testing.T) {
-	const sealed, limit = 10, 100
+	const applied, limit = 10, 100
 	spends := func(deadline uint64, count int) ledger.Entry {
 		return ledger.Entry{Deadline: deadline, Leaves: make([]proof.Leaf, count)}
 	}
@@ -19,11 +19,10 @@ func TestDuesAskOfEachRoundOnlyWhatOneSliceCanBringIt(t *testing.T) {
 	due := func(round, index uint64) fence.Due { return fence.Due{Round: round, Index: index} }
 	for name, c := range map[string]struct {
 		log  []ledger.Entry
-		cut  uint64
 		want fence.Dues
 	}{
 		"the last of each deadline":       {log: []ledger.Entry{spends(12, 1), spends(12, 1), {}, spends(14, 1), {}}, want: fence.Dues{due(12, 2), due(14, 4)}},
-		"sealed or expired":               {log: []ledger.Entry{spends(15, 1), spends(10, 1)}, cut: 1},
+		"expired":                         {log: []ledger.Entry{spends(10, 1)}},
 		"a new leader's earlier deadline": {log: []ledger.Entry{spends(15, 1), spends(14, 1)}, want: fence.Dues{due(14, 2)}},
 		"more than a slice":               {log: []ledger.Entry{spends(15, 60), spends(15, 60), spends(15, 40)}, want: fence.Dues{due(14, 1), due(15, 3)}},
 		"behind a split":                  {log: []ledger.Entry{spends(15, 1), split, spends(15, 1)}, want: fence.Dues{due(14, 2), due(15, 3)}},
@@ -36,7 +35,7 @@ func TestDuesAskOfEachRoundOnlyWhatOneSliceCanBringIt(t *testing.T) {
 			e.At.Index = uint64(i + 1)
 			log = append(log, &e)
 		}
-		if got := duesOf(sealed, c.cut, limit, log[:1], log[1:]); !slices.Equal(got, c.want) {
+		if got := duesOf(applied, limit, log[:1], log[1:]); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}
