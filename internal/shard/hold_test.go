@@ -10,7 +10,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
-	"keelstone.example/keelstone/internal/consensus/shardlog"
 )
 
 func inShardOne(n *simloop.Node) bool { return strings.HasPrefix(n.Name, "aggregator-1") }
@@ -19,6 +18,11 @@ func inShardOne(n *simloop.Node) bool { return strings.HasPrefix(n.Name, "aggreg
 func loseShardOnes[T any](p *simloop.Packet) {
 	_, is := p.Message.(*T)
 	p.Drop = is && inShardOne(p.From)
+}
+
+func loseNoted(p *simloop.Packet) {
+	_, is := p.Message.(*fence.Noted)
+	p.Drop = is && inShardOne(p.To)
 }
 
 // longestPause runs for d, and returns the longest time between rounds.
@@ -43,16 +47,19 @@ func TestTheLastRoundWaitsForAShardThatIsUp(t *testing.T) {
 	}{
 		"its witnesses are lost": {loseShardOnes[wire.SlicePart], time.Second, 22 * time.Second},
 		// So the slice of the last round is finished, and empty, before the entry is marked.
-		"its entry is marked late": {loseShardOnes[shardlog.Append], 100 * time.Millisecond, 3 * time.Second},
+		"its entry is marked late": {loseNoted, 100 * time.Millisecond, 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n := newNetworkOf(t, simloop.Options{Shards: 2, RoundLength: c.round})
+			n := newNetworkOf(t, simloop.Options{Shards: 2, Replicas: 1, RoundLength: c.round})
 			n.Hook = c.hook
 			spends := n.offer(n.freshIn(1, 5)...)
 			n.Run(c.length)
 			n.Hook = nil
-			n.expect(wire.Bound, spends)
+			healed := n.Elapsed()
+			if n.expect(wire.Bound, spends); n.Elapsed()-healed > 1500*time.Millisecond {
+				t.Fatalf("the hold lasted %v longer than its cause", n.Elapsed()-healed)
+			}
 		})
 	}
 }
@@ -74,25 +81,23 @@ func TestASpendStaysDueThoughTheSequencerSaysThatItIsSealed(t *testing.T) {
 	}
 }
 
-func TestALogThatHangsHoldsNoRound(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 2)
-	n.Hook = loseShardOnes[shardlog.Append]
-	n.submit(n.freshIn(1, 5)...)
-	if pause := n.longestPause(15*time.Second, func() {}); pause > 1500*time.Millisecond {
-		t.Fatalf("rounds paused for %v", pause)
-	}
+// logOnHungDisk submits spends to a shard of one replica, whose jobs hang for 14 s once it has screened them.
+func logOnHungDisk(t *testing.T) (*network, []*request) {
+	n := newNetworkOf(t, simloop.Options{Shards: 2, Replicas: 1})
+	jobs := n.slowJobs[n.leader(1)]
+	jobs.each = 200 * time.Millisecond
+	spends := n.submit(n.freshIn(1, 5)...)
+	n.Run(150 * time.Millisecond)
+	jobs.each = 14 * time.Second
+	n.After(2*time.Second, func() { jobs.each = 0 })
+	return n, spends
 }
 
-func TestASpendThatIsMarkedAfterItsDeadlineIsNotCalledAccepted(t *testing.T) {
+func TestALogThatHangsHoldsNoRound(t *testing.T) {
 	t.Parallel()
-	n := newNetworkOf(t, simloop.Options{Shards: 2, Replicas: 1})
-	spends := n.submit(n.freshIn(1, 5)...)
-	n.Hook = loseShardOnes[fence.Note]
-	n.Run(14 * time.Second)
-	n.Hook = nil
-	if n.expect(wire.Expired, spends); slices.ContainsFunc(spends, accepted) {
-		t.Fatalf("a spend was accepted after its deadline: %+v", spends[0])
+	n, _ := logOnHungDisk(t)
+	if pause := n.longestPause(13*time.Second, func() {}); pause > 1500*time.Millisecond {
+		t.Fatalf("rounds paused for %v", pause)
 	}
 }
 

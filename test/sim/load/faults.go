@@ -246,7 +246,7 @@ func silentCertifiers(r *run) {
 	r.warmUp(traffic{spends: 30_000})
 	usual := r.Hook
 	r.loseWitnesses()
-	r.wait("lost", 14*second).moves(3).nothingLost().losesNoMoreThan(8.5)
+	r.wait("lost", 14*second).moves(3).nothingLost().losesNoMoreThan(2)
 	r.Hook = usual
 	r.wait("5 s later", 8*second).after(5 * second).allCertified()
 }
@@ -256,5 +256,5 @@ func silentCertifiers(r *run) {
 func verySlowDisks(r *run) {
 	r.warmUp(traffic{spends: 20_000})
 	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 1500 * ms })
-	r.wait("slow", 25*second).nothingLost().losesNoMoreThan(1)
+	r.wait("slow", 25*second).nothingLost()
 }

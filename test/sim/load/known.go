@@ -24,8 +24,6 @@ var Known = []Miss{
 	{"quiet-shard-hangs", "hung: % expired or unknown", nil},
 	{"quiet-shard-hangs", "hung: % refused", []uint64{5}},
 	{"silent-certifiers", "lost: % expired or unknown", nil},
-	{"silent-certifiers", "5 s later: % not certified", []uint64{2}},
-	{"very-slow-disks", "slow: % expired or unknown", nil},
 
 	{"slow-committee-in-400-mib", "slow spell: % certified", nil},
 	{"slow-committee-in-400-mib", "between: % not certified", nil},
