@@ -57,7 +57,9 @@ func NewMarker(env loop.Env, claim Claim) *Marker {
 func (m *Marker) SetDues(dues func(marking uint64) Dues) { m.dues = dues }
 
 // duesChanged reports whether the certifiers have yet to be sent the dues as they are now.
-func (m *Marker) duesChanged() bool { return m.dues != nil && !slices.Equal(m.dues(m.mark.Index), m.sentDues) }
+func (m *Marker) duesChanged() bool {
+	return m.dues != nil && !slices.Equal(m.dues(m.mark.Index), m.sentDues)
+}
 
 // Claim is the leader's claim.
 func (m *Marker) Claim() Claim { return m.claim }
