@@ -68,8 +68,8 @@ func (s *stamper) start(life context.Context, dir string, log *slog.Logger) {
 		go func() {
 			defer close(done)
 			complain := rate.Sometimes{Interval: time.Hour}
-			for stopped := false; ; {
-				if err := stamp(dir); err != nil {
+			for err, stopped := stamp(dir), false; ; err = renewStamp(dir) {
+				if err != nil {
 					complain.Do(func() {
 						log.Warn("cannot stamp the data folder, by which a copy is told from the original", "error", err)
 					})
@@ -81,9 +81,6 @@ func (s *stamper) start(life context.Context, dir string, log *slog.Logger) {
 				case <-time.After(stampEvery):
 				case <-life.Done():
 					stopped = true
-				}
-				if isCopy(dir) { // one has been put in its place, and must still show as that
-					return
 				}
 			}
 		}()
@@ -98,6 +95,14 @@ func (s *stamper) finish() {
 		case <-time.After(time.Second):
 		}
 	}
+}
+
+// renewStamp leaves a copy that has been put in the data's place, which must still show as one.
+func renewStamp(dir string) error {
+	if isCopy(dir) {
+		return errors.New("its stamp cannot be read, or is a copy's")
+	}
+	return stamp(dir)
 }
 
 func stamp(dir string) error {

@@ -100,3 +100,26 @@ func TestANodeDoesNotStampACopyThatWasPutInItsFoldersPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestOneFailedReadDoesNotEndTheStamps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data, s := t.TempDir(), new(stamper)
+		life, stop := context.WithCancel(t.Context())
+		s.start(life, data, slog.New(slog.DiscardHandler))
+		synctest.Wait()
+		path, aside := filepath.Join(data, stampFile), filepath.Join(data, "aside")
+		if os.Rename(path, aside) != nil || os.Mkdir(path, 0o700) != nil {
+			t.Fatal("cannot make the stamp unreadable")
+		}
+		time.Sleep(stampEvery + time.Second)
+		if os.Remove(path) != nil || os.Link(aside, path) != nil {
+			t.Fatal("cannot put the stamp back")
+		}
+		time.Sleep(stampEvery)
+		if sameFolder(path, aside) {
+			t.Error("the stamp is no longer renewed")
+		}
+		stop()
+		s.finish()
+	})
+}
