@@ -209,11 +209,11 @@ func (e *episode) checkExpiries() {
 }
 
 // checkUnknown bounds the spends that got no outcome, in an episode whose faults always left every quorum.
-// With --sick some clients hang up on purpose, and checkSpells bounds the others.
+// It leaves out those whose clients hung up on purpose, as some do with --sick.
 func (e *episode) checkUnknown() {
-	unknown, tolerable := e.report.Outcomes["unknown"], len(e.down)+len(e.pauses)+len(e.losses) == 0
-	if e.strict && !e.sick && tolerable && float64(unknown) > maxLostShare*float64(e.report.Spends) {
-		e.Fatalf("%d of %d spends stayed unknown, though no quorum was lost", unknown, e.report.Spends)
+	unknown, tolerable := e.report.Outcomes["unknown"]-e.report.HungUp, len(e.down)+len(e.pauses)+len(e.losses) == 0
+	if spends := e.report.Spends - e.report.HungUp; e.strict && tolerable && float64(unknown) > maxLostShare*float64(spends) {
+		e.Fatalf("%d of %d spends stayed unknown, though no quorum was lost", unknown, spends)
 	}
 }
 

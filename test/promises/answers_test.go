@@ -126,3 +126,19 @@ func TestARequestWithNoResultWaitsUntilItsHistoryEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnUnknownSpendOfAClientThatHangsUpCountsAsHungUp(t *testing.T) {
+	for kind, want := range map[string]int{`"fresh"`: 0, `"abandoned"`: 1} {
+		s := honestStory()
+		s.options.Complete = false
+		s.certify()
+		history := bytes.ReplaceAll(s.history([]string{"timed out", "last"}, true), []byte(`"fresh"`), []byte(kind))
+		c := New(s.network, s.options)
+		if err := c.Read(bytes.NewReader(history)); err != nil {
+			t.Fatal(err)
+		}
+		if r, err := c.Finish(t.Context(), s); err != nil || r.Outcomes[unknown] != 1 || r.HungUp != want {
+			t.Errorf("with %s spends: %+v, %v", kind, r, err)
+		}
+	}
+}

@@ -63,6 +63,8 @@ type Report struct {
 	Outcomes map[string]int `json:"outcomes"` // of the spends
 	Expiries int            `json:"expiries"` // spends whose client was told of one, with a proof or without
 	Proofs   int            `json:"proofs"`
+	// HungUp counts the unknown spends whose clients hung up on purpose.
+	HungUp int `json:"hung_up"`
 	// Missed counts, by deadline, the accepted spends that no round up to it took,
 	// but for those that were lost with their log.
 	Missed map[uint64]int `json:"missed"`

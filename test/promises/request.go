@@ -143,6 +143,9 @@ func (c *Checker) tally(requests []*request) {
 		}
 		c.report.Spends++
 		c.report.Outcomes[q.result.Outcome]++
+		if q.sent.Kind == "abandoned" && q.result.Outcome == unknown {
+			c.report.HungUp++
+		}
 		if q.toldOfExpiry() {
 			c.report.Expiries++
 		}
