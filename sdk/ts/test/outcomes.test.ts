@@ -348,6 +348,15 @@ for (const carrier of ["single calls", "a stream"]) {
       assert(result.outcome === "unknown" && result.unproven);
     });
 
+    const resentEarly: Step[] = [{ outcome: pb.Outcome.UNKNOWN }];
+    scenario("a spend that is sent again well before its deadline is proved expired", resentEarly, {}, async (via) => {
+      assertUntold(await via.spend(spend, { signal: abortsAfter(1500, "TimeoutError") }));
+      await sleep(500);
+      resentEarly[0] = expiresAfter(8000);
+      const result = await at(network.genesis.time - 7000, () => via.spend(spend));
+      assert(result.outcome === "expired" && result.proven);
+    });
+
     const restarted = { newSpends: false, timeoutMs: 1500 };
     for (const refusal of ["OVERLOADED", "NO_QUORUM", "UNAUTHORIZED", "RATE_LIMITED"] as const) {
       const steps = [refused(pb.Refusal[refusal])];
