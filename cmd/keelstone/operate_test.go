@@ -52,6 +52,17 @@ func (u *user) signers(name string) (seats []uint8) {
 	return seats
 }
 
+// keepVotes copies a proof file, with only these seats' votes.
+func (u *user) keepVotes(from, to string, seats ...uint8) {
+	file, err := proof.LoadFile(u.path(from))
+	u.check(err)
+	checkpoint, err := proof.ParseCheckpoint(file.Checkpoint)
+	u.check(err)
+	checkpoint.Votes = slices.DeleteFunc(checkpoint.Votes, func(v proof.Vote) bool { return !slices.Contains(seats, v.Signer) })
+	file.Checkpoint = checkpoint.Append(nil)
+	u.check(os.WriteFile(u.path(to), file.Encode(), 0o600))
+}
+
 func TestCertifierIsReplacedOnlyWithFiveApprovals(t *testing.T) {
 	u := newUser(t)
 	u.up("")
@@ -92,6 +103,16 @@ func TestCertifierIsReplacedOnlyWithFiveApprovals(t *testing.T) {
 	u.spend(0, 3, 4, "--out new-proof")
 	u.run(0, "verify NET kept-proof")
 	u.run(0, "verify NET new-proof")
+	if signers := u.signers("new-proof"); !slices.Equal(signers, []uint8{2, 3, 4, 5, 6}) {
+		t.Errorf("with two seats down, a spend's proof has the votes of seats %v", signers)
+	}
+	// Five votes outlast a replacement only if all five still sit.
+	u.keepVotes("kept-proof", "five-votes", 0, 1, 2, 4, 5)
+	u.run(0, "verify NET five-votes")
+	u.keepVotes("kept-proof", "five-votes", 0, 1, 2, 3, 4)
+	u.want(u.run(int(exitNeedsRefresh), "verify NET five-votes"), "outcome", "needs_refresh")
+	u.run(0, "refresh NET five-votes --out five-votes")
+	u.run(0, "verify NET five-votes")
 	if signers := u.signers("old-proof"); len(signers) == proof.Quorum && slices.Contains(signers, 3) { // two seats were late
 		u.want(u.run(int(exitNeedsRefresh), "verify NET old-proof"), "outcome", "needs_refresh")
 		u.run(0, "refresh NET old-proof --out old-proof")
