@@ -5,6 +5,7 @@ package e2e
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"testing"
@@ -25,6 +26,8 @@ const (
 )
 
 var binary string
+
+var strict = flag.Bool("strict", false, "fail by the promise checker's rules that are known to be broken too")
 
 func TestMain(m *testing.M) {
 	testnet.ShareCores()
@@ -109,8 +112,18 @@ func (n *network) load(rate int) (check func() *promises.Report) {
 	return func() *promises.Report {
 		n.t.Helper()
 		n.parse(exitDone, bench.Interrupt()).is("wrong", 0, "expired", 0)
-		return n.Check(promises.Options{Complete: true, AllowKnown: true}, history)
+		return n.checkAll(history)
 	}
+}
+
+// checkAll judges a history of all the network's spends. The rules that are known to be broken fail it only with -strict.
+func (n *network) checkAll(history string, losses ...promises.Loss) *promises.Report {
+	n.t.Helper()
+	report := n.Check(promises.Options{Complete: true, AllowKnown: !*strict, Losses: losses}, history)
+	if len(report.Known) > 0 {
+		n.t.Logf("EXPECTED TO FAIL, %s: %v", n.t.Name(), report.Known)
+	}
+	return report
 }
 
 func (a answer) has(keys ...string) answer {

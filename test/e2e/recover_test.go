@@ -105,7 +105,7 @@ func TestShardsThatLoseEveryDiskUnderLoadComeBackWithEveryProof(t *testing.T) {
 	n.awaitLeaves()
 	n.AwaitReady(n.Nodes("")...)
 	n.parse(exitDone, bench.Interrupt()).is("wrong", 0)
-	n.Check(promises.Options{Complete: true, AllowKnown: true, Losses: n.losses}, history)
+	n.checkAll(history, n.losses...)
 	n.mirror()
 }
 
