@@ -12,6 +12,6 @@
 
 **Cost.** Whoever checks a record with an outage must name it with `--down`.
 
-**Wrong guess.** I expected `--strict --sick` to fail, and it did, but only because my bound on *unknown* counted clients that hang up on purpose. That theme keeps its own bound, and is required in `.ci/run known`.
+**Wrong guess.** I expected `--strict --sick` to fail, and it did, but only because my bound on *unknown* counted clients that hang up on purpose. The bound now leaves out only their spends, and that theme is required in `.ci/run known`.
 
 **Limits.** An outage excuses every spend of its shard that it overlaps, however short it is. A client that gives up before its deadline is not counted.

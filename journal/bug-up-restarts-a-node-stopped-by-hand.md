@@ -4,4 +4,4 @@
 
 **Fix.** `up` takes over a folder only if its process goes within the ten seconds that a stop may take.
 
-**Test.** `TestANodeThatWasLeftAloneAndEndsMuchLaterStaysDown` fails without the limit. **Cost.** A node that is stopped by hand within ten seconds of `up` is still started.
+**Test.** `TestANodeThatWasLeftAloneAndEndsMuchLaterStaysDown` failed without the limit. `TestANodeThatWasLeftAloneIsStartedOnlyIfItWasStopping` has both its cases now. **Cost.** A node that is stopped by hand within ten seconds of `up` is still started.
