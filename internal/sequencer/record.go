@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -35,7 +34,8 @@ func parseRecord(data []byte) (r record, err error) {
 // replay takes up where earlier sequencers left off. It returns the rounds to
 // announce: those that they certified but may have told nobody of. It also
 // reports the opposite case, that the known round was announced and is not in the log.
-func (s *Sequencer) replay(known chain.Round) (rounds []chain.Round, unlogged bool, err error) {
+// An earlier sequencer may have lied, so a record counts only with the committee's votes.
+func (s *Sequencer) replay(known chain.Round) (rounds []chain.Round, unlogged bool) {
 	s.latest = known
 	handovers := slices.DeleteFunc(slices.Clone(s.log.Handovers()), func(h proof.Handover) bool {
 		return h.Round > s.latest.Header.Round
@@ -46,23 +46,36 @@ func (s *Sequencer) replay(known chain.Round) (rounds []chain.Round, unlogged bo
 	unlogged = s.latest.Header.Round > 0
 	for i, data := range s.log.Records() {
 		r, err := parseRecord(data)
-		if err != nil {
-			return nil, false, fmt.Errorf("sequencer record %d after round %d: %w", i, known.Header.Round, err)
-		}
 		switch {
+		case err != nil:
 		case r.Prepared != nil && r.Prepared.Block.Header.Epoch == s.epoch.Number:
-			s.remember(r.Prepared)
+			if err = s.epoch.Verify(r.Prepared); err == nil {
+				s.remember(r.Prepared)
+			}
 		case r.Certified != nil && r.Certified.Header == known.Header:
 			unlogged = false
 		case r.Certified != nil && r.Certified.Header.Previous == s.latest.Header.Hash():
-			s.advance(*r.Certified)
-			rounds = append(rounds, s.latest)
+			if err = s.verifyCertified(*r.Certified); err == nil {
+				s.advance(*r.Certified)
+				rounds = append(rounds, s.latest)
+			}
+		}
+		if err != nil {
+			s.env.Log.Error("passing over a false record of an earlier sequencer", "record", i, "after", known.Header.Round, "error", err)
 		}
 	}
 	if last := s.best.Rank().Ballot; last.Term == s.ballot.Term {
 		s.ballot = last // this replica has already sequenced in this term
 	}
-	return rounds, unlogged, nil
+	return rounds, unlogged
+}
+
+// verifyCertified checks a whole round of the present epoch.
+func (s *Sequencer) verifyCertified(r chain.Round) error {
+	if err := r.Check(); err != nil {
+		return err
+	}
+	return s.epoch.Committee.VerifyVotes(s.epoch.CommitStatement(r.Certificate.Ballot, r.Header), r.Certificate.Votes)
 }
 
 // logAgain logs the certificates that an earlier sequencer announced and may

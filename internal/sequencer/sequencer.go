@@ -113,12 +113,7 @@ func Start(env loop.Env, log Log, cfg Config) *Sequencer {
 	}
 	s := &Sequencer{env: env, log: log, cfg: cfg, pulses: pulses{}, ballot: proof.Ballot{Term: log.Claim().Term}}
 	known := log.Latest()
-	recovered, unlogged, err := s.replay(known)
-	if err != nil {
-		s.stopped = true
-		env.Fail(err)
-		return s
-	}
+	recovered, unlogged := s.replay(known)
 	s.inherited = s.best.Rank().Round
 	// The host is not called back before Start has returned.
 	env.After(0, func() {

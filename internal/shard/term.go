@@ -6,6 +6,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/admit"
 	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/propose"
 	"keelstone.example/keelstone/proof"
 )
@@ -97,3 +98,9 @@ func (h logHost) Following() {
 }
 
 func (h logHost) Behind(need proof.Position) { h.r.loader.LogBehind(need) }
+
+func (h logHost) Vet(data []byte) error { return ledger.Vet(h.r.env.Network.ID, data) }
+
+func (h logHost) Premature(data []byte) bool {
+	return ledger.Premature(data, h.r.shard, h.r.env.Roster(), h.r.rounds.HeardOf())
+}

@@ -9,6 +9,7 @@
 //   - Outside a leader, Raft's commit index is never above the mark. Heartbeats
 //     carry none, appends carry the mark, and a leader that steps down is given
 //     a new Raft node.
+//   - A peer's entry is stored only once the host has vetted it.
 //   - An entry is acknowledged only once it is synced, and its data is passed
 //     on only if it matches the checksum that its leader gave it.
 //
@@ -71,9 +72,10 @@ type Config struct {
 	CacheBytes   int64  // of recent entries kept in memory; 64 MiB
 }
 
-// Host is what the log serves. Its methods run on the loop, never inside a
+// Host is what the log serves. Its methods but Vet run on the loop, never inside a
 // call that the host made, and may call the log.
 type Host interface {
+	Vetter
 	// Marked says that Log.Marked rose.
 	Marked()
 	// Leading says that this replica leads, and an entry of its own term is
@@ -126,6 +128,7 @@ type Log struct {
 	repair   repairState
 	told     told
 	signed   signedAck
+	vetting  vetting
 }
 
 // Open recovers the replica's log and joins its shard. It does not campaign until SetEligible.
@@ -190,7 +193,7 @@ func (l *Log) Handle(from roster.Node, m any) bool {
 	peer := ownShard && from.Index != l.self && from.Index < len(l.names)
 	switch m.(type) {
 	case *Signal, *Append, *Fetch, *Fetched:
-		if peer && !l.closed {
+		if peer && !l.closed && !l.banned(from.Index) {
 			l.fromPeer(from.Index, m)
 		}
 	case *fence.Granted, *fence.Noted, *fence.Refused, *fence.Pong:
@@ -215,11 +218,11 @@ func (l *Log) fromPeer(peer int, m any) {
 	case *Signal:
 		l.onSignal(peer, m)
 	case *Append:
-		l.onAppend(peer, m)
+		l.vetAppend(peer, m)
 	case *Fetch:
 		l.onFetch(peer, m)
 	case *Fetched:
-		l.onFetched(peer, m)
+		l.afterVetting(peer, m.Data, func() { l.onFetched(peer, m) })
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
-	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -209,7 +208,7 @@ func (l *Log) canStore(e wal.Entry) bool {
 	if held, ok := l.wal.At(e.Index); ok && e.Index <= l.Marked().Index && held != e.Position {
 		return false
 	}
-	return l.wal.Backlog() < maxBacklog && len(e.Data) <= MaxEntry && disk.Checksum(0, e.Data) == e.Sum
+	return l.wal.Backlog() < maxBacklog
 }
 
 // onSnapshot hears that the leader's log starts after s. Raft is told only if

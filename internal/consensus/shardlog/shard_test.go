@@ -92,6 +92,7 @@ type replica struct {
 	applied    proof.Position
 	term       uint64 // that it leads
 	ineligible bool
+	lagging    bool          // every entry seems premature to it
 	idle       bool          // it reads nothing
 	jobDelay   time.Duration // before each job is done
 	copies     int           // of a peer's tree
@@ -189,6 +190,16 @@ func (r *replica) Leading(term uint64) {
 	}
 	r.term, s.leaders[term] = term, true
 }
+
+// Vet refuses what says that it is false.
+func (r *replica) Vet(data []byte) error {
+	if bytes.HasPrefix(data, []byte("false")) {
+		return errors.New("it says so")
+	}
+	return nil
+}
+
+func (r *replica) Premature([]byte) bool { return r.lagging }
 
 func (r *replica) Following() {
 	if r.term == 0 {

@@ -24,7 +24,6 @@ func (s *Signer) lookUp(a asked) {
 		entries, err := s.parse(p.From.Index, p.To.Index)
 		added, digest := ledger.Winners(entries, p.Round, func(id proof.Hash) bool {
 			if !view.Span.Has(id[0]) {
-				err = errors.New("a spend is of another shard")
 				return false
 			}
 			if clash, _ := view.Snapshot.Peek(id); !clash {

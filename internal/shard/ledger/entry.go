@@ -98,7 +98,7 @@ func SpendsOf(data []byte) spendbatch.Batch {
 // Offered returns the spends that an entry's stored form offers to a round.
 func Offered(data []byte, round uint64) spendbatch.Batch {
 	spends := SpendsOf(data)
-	if spends == nil || binary.BigEndian.Uint64(data[2:]) < round {
+	if spends == nil || deadlineOf(data) < round {
 		return nil
 	}
 	return spends
@@ -118,7 +118,7 @@ func ParseEntry(at proof.Position, data []byte) (*Entry, error) {
 	switch {
 	case len(data) == 0: // the log's own
 	case spends != nil && whole:
-		e.Deadline = binary.BigEndian.Uint64(data[2:])
+		e.Deadline = deadlineOf(data)
 		e.Leaves = make([]proof.Leaf, count)
 		ids := make([]proof.Hash, count)
 		hashbatch.StateIDs(spends, ids)

@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/proof"
+)
+
+func entryOf(deadline uint64, spends ...proof.Spend) *ledger.Entry {
+	e := ledger.NewSpends(deadline, len(spends))
+	for _, s := range spends {
+		e.Add(s.StateID(), s[:], false)
+	}
+	return e
+}
+
+// Whatever the leader of shard 0 logs before it dies, the spends that it has called accepted are certified.
+func TestALyingLeadersEntryNeitherStopsItsShardNorCostsASpend(t *testing.T) {
+	t.Parallel()
+	logs := func(entry func(n *network) *ledger.Entry) func(*network, *Replica) bool {
+		return func(n *network, r *Replica) bool { return r.ledger.Propose(entry(n), nil) }
+	}
+	for name, lie := range map[string]func(*network, *Replica) bool{
+		"unsigned":          logs(func(n *network) *ledger.Entry { return entryOf(n.round+flow.DeadlineRounds, proof.Spend{}) }),
+		"unsigned for ever": logs(func(*network) *ledger.Entry { return entryOf(math.MaxUint64, proof.Spend{}) }),
+		"too many spends": logs(func(n *network) *ledger.Entry {
+			return entryOf(n.round+flow.DeadlineRounds, slices.Repeat(n.freshIn(0, 1), wire.MaxEntrySpends+1)...)
+		}),
+		"past its last round": logs(func(n *network) *ledger.Entry {
+			signed := chaintest.Sign(n.Network.ID, chaintest.P256Key("phone"), hashOf("voucher"), hashOf("shop"), n.round)
+			e := ledger.NewSpends(n.round+flow.DeadlineRounds, 1)
+			e.Add(signed.StateID(), signed.Append(nil), false)
+			return e
+		}),
+		"of another shard": logs(func(n *network) *ledger.Entry { return entryOf(n.round+flow.DeadlineRounds, n.freshIn(1, 1)...) }),
+		"unknown split":    logs(func(*network) *ledger.Entry { return ledger.NewSplit(wire.Split{Shard: 7, First: 64}) }),
+		"unknown kind": func(_ *network, r *Replica) bool {
+			_, ok := r.log.Propose([]byte("nonsense"))
+			return ok
+		},
+		"unknown record": logs(func(*network) *ledger.Entry { return ledger.NewRecord([]byte("nonsense")) }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 2)
+			n.certify(1, 10)
+			liar := n.leader(0)
+			n.Run(100 * time.Millisecond) // so that no round passes the lie before its liar dies
+			if !lie(n, n.replica(liar)) {
+				t.Fatal("the lie was not logged")
+			}
+			spends := n.freshIn(0, 10)
+			first := n.submit(spends...)
+			n.Run(100 * time.Millisecond)
+			n.Node(liar).Kill()
+			n.until("there is a new leader", n.open)
+			again := n.submit(spends...)
+			for i, q := range again {
+				q.deadline = first[i].deadline
+			}
+			n.expect(wire.Bound, again)
+		})
+	}
+}
+
+func TestALeaderThatLogsAFalseEntryIsDeposed(t *testing.T) {
+	t.Parallel()
+	n := newNetworkOf(t, simloop.Options{Shards: 1})
+	bound := n.certify(1, 10)
+	liar := n.leader(0)
+	n.replica(liar).ledger.Propose(entryOf(math.MaxUint64, proof.Spend{}), nil)
+	if !n.RunUntil(time.Second, func() bool { return n.leader(0) != liar && n.leader(0) != "" }) {
+		t.Fatal("the liar still leads")
+	}
+	n.until("it takes spends", n.open)
+	n.proves(liar, append(bound, n.certify(1, 10)...))
+}
