@@ -81,5 +81,7 @@ func TestALeaderThatLogsAFalseEntryIsDeposed(t *testing.T) {
 		t.Fatal("the liar still leads")
 	}
 	n.until("it takes spends", n.open)
-	n.proves(liar, append(bound, n.certify(1, 10)...))
+	bound = append(bound, n.certify(1, 10)...)
+	n.Run(5 * time.Second) // its peers ignore it for a time
+	n.proves(liar, bound)
 }

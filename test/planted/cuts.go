@@ -13,6 +13,7 @@ var cutBugs = []bug{
 	plant("mark-needs-no-ack", "internal/consensus/fence/ack.go", `(acknowledged || len(`, `(acknowledged || true || len(`).in(sim.LyingReplicas),
 	plant("cut-needs-no-cosignature", moveFile, `if len(replicas) == 1 {`, `if true {`).in(sim.LyingReplicas),
 	plant("follower-cosigns-anything", "internal/shard/cosign/signer.go", `case held == a.Passage:`, `case true:`).in(sim.LyingReplicas),
+	plant("follower-stores-anything", "internal/consensus/shardlog/vet.go", `case a.verdict != nil:`, `case false:`).in(sim.FalseEntries),
 	plant("relayed-agenda-unchecked", "internal/shard/relay.go", `&& from.SignedNow(`, `|| from.SignedNow(`).
 		by("internal/shard", "TestAFollowerCannotInventAnAgenda"),
 	plant("offer-signature-unchecked", moveFile, `firstInvalid(append(b.signed, signed...))`, `firstInvalid(append(b.signed, signed...)[:len(b.signed)])`).

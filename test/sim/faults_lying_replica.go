@@ -1,6 +1,10 @@
 package sim
 
 import (
+	"encoding/binary"
+	"math"
+	"slices"
+
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -8,6 +12,8 @@ import (
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/cosign"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -133,5 +139,36 @@ func (r *run) spoilSignatures() {
 				lie.Ack, p.Message = new(fence.Signature), &lie
 			}
 		}
+	})
+}
+
+// logFalsely has the liar, whenever it leads, send its followers false entries in place of those with spends.
+func (r *run) logFalsely() {
+	m, d := r.lyingReplica(), r.spell()
+	if m == nil {
+		return
+	}
+	flaw := oneOf(r.Rand(), "unsigned", "far-deadline", "cut-short", "unknown-split")
+	r.injected("false-entry-"+flaw, m, d)
+	r.raise(d, &r.storm.widespread)
+	r.meddle(d, func(p *simloop.Packet) {
+		seen, is := p.Message.(*shardlog.Append)
+		if !is || p.From != m.Node || ledger.SpendsOf(seen.Data) == nil {
+			return
+		}
+		lie := *seen
+		lie.Data = slices.Clone(seen.Data)
+		switch flaw {
+		case "unsigned":
+			ledger.SpendsOf(lie.Data)[proof.SpendSignatureOffset-1] ^= 1
+		case "far-deadline":
+			binary.BigEndian.PutUint64(lie.Data[2:], math.MaxUint64)
+		case "cut-short":
+			lie.Data = lie.Data[:len(lie.Data)-1]
+		case "unknown-split":
+			lie.Data = []byte{1, 3, 0, 99, 255}
+		}
+		lie.Sum, p.Message = disk.Checksum(0, lie.Data), &lie
+		r.saw("false-entries-sent")
 	})
 }

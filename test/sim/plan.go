@@ -126,7 +126,7 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == LastingCuts {
 		p.stormTime += 15 * time.Second
 	}
-	if seed/themeSeeds*themeSeeds == LyingReplicas {
+	if theme := seed / themeSeeds * themeSeeds; theme == LyingReplicas || theme == FalseEntries {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
 	}
 	p.sequencerReplicas = p.replicas

@@ -32,6 +32,7 @@ const (
 
 	LoadingReplicas = 26 * themeSeeds
 	HeldRounds      = 31 * themeSeeds
+	FalseEntries    = 30 * themeSeeds
 )
 
 // themes are storms of a few faults that an ordinary storm seldom brings together.
@@ -88,6 +89,9 @@ var themes = map[uint64][]func(*run){
 	LyingReplicas: {
 		(*run).markFalsely, (*run).markFalsely, (*run).offerFalsely, (*run).offerFalsely, (*run).offerFalsely, (*run).spoilSignatures,
 		(*run).stopOne, (*run).handOver, (*run).splitShard, (*run).duplicateMessages,
+	},
+	FalseEntries: {
+		(*run).logFalsely, (*run).logFalsely, (*run).logFalsely, (*run).handOver, (*run).splitShard, (*run).duplicateMessages,
 	},
 	ForgedLicences: {(*run).plantChecker},
 	CutLeaders:     {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
