@@ -22,7 +22,7 @@ var diskBugs = []bug{
 `, ``).by("internal/shard", "TestALoneReplicaMendsItsHistoryFromTheArchive"),
 	plant("log-ends-at-an-unreadable-header", "internal/consensus/shardlog/wal/open.go", `if len(unread) > 0 {`, `if len(unread) < 0 {`).
 		by("internal/consensus/shardlog/wal", "TestABadSectorAnywhereCostsOneEntryWhichAPeerMends"),
-	plant("new-term-joined-to-a-stale-tail", "internal/consensus/shardlog/wal/open.go", `next.previousTerm != last.Term`, `next.previousTerm < last.Term`).
+	plant("new-term-joined-to-a-stale-tail", "internal/consensus/shardlog/wal/open.go", `lost.Term == before.Term`, `lost.Term >= before.Term`).
 		by("internal/consensus/shardlog/wal", "TestAnUnreadableHeaderNeverJoinsANewTermToAStaleTail"),
 	plant("outage-taken-for-damage", guardFile, `return failures <= min(blank, 1)`, `return failures+blank >= 0`).
 		by("internal/shard", "TestADiskOnWhichEveryReadFailsStopsTheNodeAndCostsNothing"),

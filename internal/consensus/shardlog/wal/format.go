@@ -11,6 +11,7 @@ import (
 // A record is two copies of its header, each a disk record in a slot of its
 // own, then the data, then zeros up to a block boundary. With two copies, a
 // flipped bit never hides which entry a record is or where the next begins.
+// Each slot ends in a termSum, which earlier releases left zero and do not read.
 const (
 	version     = 1
 	headerSize  = 2 + 5*8 + 2*4
@@ -21,10 +22,22 @@ const (
 	segmentName = "%016x-%016x.seg" // sequence number, salt
 )
 
+// termSum stands for a term in the few bytes that a slot has to spare. Zero stands for none.
+// It is only ever compared with a known term's, so it needs no checksum of its own.
+type termSum [5]byte
+
+func sumOfTerm(term uint64) termSum {
+	sum := disk.Checksum(0, binary.BigEndian.AppendUint64(nil, term))
+	return termSum(binary.BigEndian.AppendUint32([]byte{1}, sum))
+}
+
+const termSumOffset = disk.RecordHeader + headerSize
+
 type header struct {
 	proof.Position
 	previousTerm uint64
-	marked       uint64 // the log was final up to here when the entry was added
+	twoBack      termSum // of the entry before the previous one, in case that one's header is lost
+	marked       uint64  // the log was final up to here when the entry was added
 	size         uint32
 	sum          uint32
 	opensBatch   bool // every record before this one was synced before it was written
@@ -49,6 +62,7 @@ func (h *header) put(dst []byte, salt uint64, data []byte) {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, h.size), h.sum)
 	clear(dst[:dataOffset])
 	disk.AppendRecord(dst[:0], b)
+	copy(dst[termSumOffset:], h.twoBack[:])
 	copy(dst[headerSlot:], dst[:headerSlot])
 	clear(dst[dataOffset+copy(dst[dataOffset:], data):])
 }
@@ -63,7 +77,7 @@ func parseHeader(block []byte, salt uint64) (header, bool) {
 		word := func(i int) uint64 { return binary.BigEndian.Uint64(b[2+8*i:]) }
 		h := header{
 			Position:     proof.Position{Term: word(1), Index: word(2)},
-			previousTerm: word(3), marked: word(4),
+			previousTerm: word(3), twoBack: termSum(block[at+termSumOffset:]), marked: word(4),
 			size: uint32(word(5) >> 32), sum: uint32(word(5)), opensBatch: b[1] == 1,
 		}
 		if word(0) == salt && h.size <= MaxEntry && h.marked < h.Index {

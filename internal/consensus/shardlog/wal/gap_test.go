@@ -26,7 +26,7 @@ func TestAZeroedHeaderInAnyBatchButTheLastCostsOneEntry(t *testing.T) {
 	if len(whole.segments) < 3 {
 		t.Fatalf("it has only %d segments", len(whole.segments))
 	}
-	for _, r := range whole.records[1 : len(whole.records)-4] { // the first is its term's first
+	for _, r := range whole.records[:len(whole.records)-4] {
 		mem := clean.Clone()
 		zeroHeader(t, mem, r)
 		l := open(t, mem, 1)
@@ -52,5 +52,34 @@ func TestATornBatchStaysCutOnceTheLogHasGoneOn(t *testing.T) {
 	must(t, settle(l))
 	if got := positions(t, open(t, mem, 2)); !slices.Equal(got, positions(t, l)) || l.Last().Index != 2 {
 		t.Fatalf("got %v, want %v", got, positions(t, l))
+	}
+}
+
+// The new term's first entry opens a segment or not, and replaces a stale tail or not.
+func TestAZeroedHeaderOfATermsFirstEntryCostsOneEntry(t *testing.T) {
+	for _, reopen := range []bool{false, true} {
+		for _, first := range []uint64{3, 5} {
+			mem := disk.NewMem()
+			l := open(t, mem, 0)
+			appendEntries(l, 1, 4)
+			must(t, settle(l))
+			if reopen {
+				l = open(t, mem, 1)
+			}
+			l.Append(entryAt(2, first))
+			must(t, settle(l))
+			appendEntries(l, 2, 3)
+			must(t, settle(l))
+			want, r := positions(t, l), l.record(first)
+			zeroHeader(t, mem, r)
+			l = open(t, mem, 2)
+			if _, err := l.Read(first-1, first, 0); !errors.Is(err, disk.ErrCorrupt) || !l.Mend(r.Position, entryAt(2, first).Data) {
+				t.Fatalf("entry %d gave %v, and the log ends at %v", first, err, l.Last())
+			}
+			must(t, settle(l))
+			if got := positions(t, open(t, mem, 3)); !slices.Equal(got, want) {
+				t.Fatalf("got %v, want %v", got, want)
+			}
+		}
 	}
 }

@@ -114,17 +114,19 @@ func (l *Log) openSegments() error {
 	return nil
 }
 
-// bridge puts a headless record in the log, if it lies between the log's end and a next
+// bridge puts a headless record in the log, if it lies between an entry of the log and a next
 // record that is two entries on. It is then the entry that next names, and is damaged.
 //
-// That entry must be of the same term as the log's end, which proves that it follows it.
-// One of a later term may follow a lost record that replaced the log's end.
+// It is known to follow that entry if it is of the same term, or if next names that term too.
+// Otherwise it may follow a lost record that replaced it.
 func (l *Log) bridge(headless, next *record) {
-	last := l.Last()
-	if next.Index != last.Index+2 || next.previousTerm != last.Term {
+	lost := proof.Position{Term: next.previousTerm, Index: next.Index - 1}
+	before, held := l.At(lost.Index - 1)
+	follows := lost.Term == before.Term || next.twoBack == sumOfTerm(before.Term)
+	if !held || !follows || l.Contains(lost) {
 		return
 	}
-	headless.header = header{Position: proof.Position{Term: next.previousTerm, Index: next.Index - 1}, previousTerm: last.Term, marked: l.marked}
+	headless.header = header{Position: lost, previousTerm: before.Term, marked: min(l.marked, before.Index)}
 	headless.segment.highest = max(headless.segment.highest, headless.Index)
 	l.link(headless)
 }

@@ -13,8 +13,7 @@ import (
 
 func guard(fs disk.FS) disk.FS { return disk.Guard(fs, slog.New(slog.DiscardHandler)) }
 
-// The last entry is spared, since its loss cannot be told from a torn write. Without
-// the header of a term's first entry, the log must end just before that entry.
+// The last entry is spared, since its loss cannot be told from a torn write.
 func TestABadSectorAnywhereCostsOneEntryWhichAPeerMends(t *testing.T) {
 	clean := disk.NewMem()
 	l := open(t, clean, 0)
@@ -36,12 +35,6 @@ func TestABadSectorAnywhereCostsOneEntryWhichAPeerMends(t *testing.T) {
 			if name == last.segment.name && at >= last.offset && at < last.offset+last.stored() {
 				continue
 			}
-			want := all
-			for i, r := range l.records {
-				if r.segment.name == name && r.offset == at && r.Term != r.previousTerm {
-					want = all[:i+1]
-				}
-			}
 			l := open(t, guard(mem), 1)
 			_, _ = l.Read(l.Base().Index, math.MaxUint64, math.MaxInt64)
 			if p, ok := l.Damaged(); ok {
@@ -52,8 +45,8 @@ func TestABadSectorAnywhereCostsOneEntryWhichAPeerMends(t *testing.T) {
 				mem.Crash(nil)
 				l, mended = open(t, mem, 2), mended+1
 			}
-			if got := positions(t, l); !slices.Equal(got, want) || l.Term() != 4 {
-				t.Fatalf("%s at %d: got %v in term %d, want %v", name, at, got, l.Term(), want)
+			if got := positions(t, l); !slices.Equal(got, all) || l.Term() != 4 {
+				t.Fatalf("%s at %d: got %v in term %d, want %v", name, at, got, l.Term(), all)
 			}
 		}
 	}

@@ -20,8 +20,8 @@
 // Recovery checks the data of the last batch only, and ends the log at the first bad
 // record there. Other data is checked whenever it is read. So a flipped bit in the last
 // batch looks like a torn write, and costs the good entries after it. A lost or unreadable
-// header costs only its own entry, which the records on either side identify, unless
-// that is the first of its term: the log then ends before it, until it can be read.
+// header costs only its own entry, which the records on either side identify. Records of earlier
+// releases do not identify the first of a term: the log then ends before it, until it can be read.
 package wal
 
 import (
@@ -192,6 +192,9 @@ func (l *Log) Append(e Entry) {
 
 func (l *Log) link(r *record) {
 	l.cutFrom(r.Index)
+	if previous := l.record(r.Index - 1); previous != nil {
+		r.twoBack = sumOfTerm(previous.previousTerm)
+	}
 	r.end = r.stored()
 	if n := len(l.records); n > 0 {
 		r.end += l.records[n-1].end

@@ -262,8 +262,8 @@ func TestAnyFlippedBit(t *testing.T) {
 	}
 }
 
-// The lost block held the record that replaced a stale tail. The records in
-// later segments must not be joined on to that tail.
+// The lost blocks held the record that replaced a stale tail, and the next, which names it. The
+// records in later segments must not be joined on to that tail.
 func TestALostBlockLeavesAnOldLogNeverAMixedOne(t *testing.T) {
 	fs := disk.NewMem()
 	l := open(t, fs, 0)
@@ -274,9 +274,13 @@ func TestALostBlockLeavesAnOldLogNeverAMixedOne(t *testing.T) {
 		appendEntries(l, 2, 1)
 	}
 	must(t, settle(l))
-	r := l.record(7)
-	_, err := r.segment.file.WriteAt(disk.AlignedBuffer(disk.Align), r.offset)
-	must(t, err)
+	whole, first, second := positions(t, l), l.record(7), l.record(8)
+	zeroHeader(t, fs, first)
+	l = open(t, fs.Clone(), 1)
+	if _, err := l.Read(6, 7, 0); !errors.Is(err, disk.ErrCorrupt) || !l.Mend(first.Position, entryAt(2, 7).Data) || !slices.Equal(positions(t, l), whole) {
+		t.Fatalf("with one block lost, the log ends at %v, and the entry gave %v", l.Last(), err)
+	}
+	zeroHeader(t, fs, second)
 	l = open(t, fs, 1)
 	if l.Last() != (proof.Position{Term: 1, Index: 15}) {
 		t.Fatalf("the log ends at %v", l.Last())
