@@ -41,6 +41,7 @@ var ErrNotYet = errors.New("not certified yet")
 // Store is safe for concurrent use. Reads never wait for writes.
 type Store struct {
 	genesis chain.Round
+	files   disk.FS
 	rounds  disk.File
 	index   disk.File
 	roots   disk.File // see ring
@@ -157,6 +158,7 @@ func (s *Store) Append(rounds ...chain.Round) error {
 	v := old.fork()
 	var data []byte
 	var withNewRoots []record
+	var copies []waitingCopy
 	for _, r := range rounds {
 		if r.Header.Round <= old.latest.Header.Round {
 			if err := s.checkHeld(old, r); err != nil {
@@ -171,19 +173,24 @@ func (s *Store) Append(rounds ...chain.Round) error {
 		if !rec.Thin() && (rec.changes != v.latest.changes || v.latest.Thin()) {
 			withNewRoots = append(withNewRoots, rec)
 		}
+		start := len(data)
 		data = rec.append(data)
+		copies = append(copies, waitingCopy{v.end, data[start:]})
 		v.advance(rec, old.end+int64(len(data)))
 	}
 	if len(data) == 0 {
 		return nil
 	}
-	if err := s.writeRoots(withNewRoots...); err != nil {
+	err := s.writeRoots(withNewRoots...)
+	if err != nil {
 		return err
 	}
-	if s.last.end != old.end {
-		s.last.read(s.rounds, old.end)
+	if _, waits := s.waiting.get(old.count()); waits || old.unreadEnd {
+		err = s.appendOverUnread(old.count()+1, copies)
+	} else {
+		err = s.appendToFile(data, old.end)
 	}
-	if err := s.write(s.last.before(data, old.end)); err != nil {
+	if err != nil {
 		return err
 	}
 	v.unreadEnd = v.unreadEnd && v.end < s.found
@@ -197,6 +204,13 @@ func (s *Store) Append(rounds ...chain.Round) error {
 	s.noteSynced(&v)
 	s.view.Store(&v)
 	return nil
+}
+
+func (s *Store) appendToFile(data []byte, end int64) error {
+	if s.last.end != end {
+		s.last.read(s.rounds, end)
+	}
+	return s.write(s.last.before(data, end))
 }
 
 // advance adds the record that runs from v.end to end.

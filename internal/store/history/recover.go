@@ -28,7 +28,7 @@ func Open(files disk.FS, genesis chain.Block) (*Store, error) {
 }
 
 func openNamed(files disk.FS, rounds string, genesis chain.Block) (*Store, error) {
-	s := &Store{genesis: chain.Round{Block: genesis}, damage: damageSet{rounds: map[uint64]bool{}}}
+	s := &Store{genesis: chain.Round{Block: genesis}, files: files, damage: damageSet{rounds: map[uint64]bool{}}}
 	var err error
 	s.rounds, err = openOrCreate(files, rounds)
 	if err == nil {
@@ -78,6 +78,9 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
+	if err := s.loadWaiting(); err != nil {
+		return err
+	}
 	v := new(view)
 	if v.synced, err = readSynced(s.synced); err != nil {
 		return err
@@ -115,6 +118,10 @@ func (s *Store) load() error {
 // Only what comes after the last round that is known to have been synced can be torn.
 func (s *Store) extend(v *view) error {
 	for {
+		if c, ok := s.waiting.get(v.count() + 1); ok && c.offset == v.end {
+			v.tail, v.end = append(v.tail, c.offset), c.offset+int64(len(c.data))
+			continue
+		}
 		rec, start, err := nextRecord(s.rounds, v.end, v.count())
 		if errors.Is(err, io.EOF) {
 			break

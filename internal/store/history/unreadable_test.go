@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -78,4 +79,53 @@ func TestMendingSomeRoundsOfAnUnreadableBlockCostsNoOther(t *testing.T) {
 	}
 	files.FailReads(nil)
 	holds(t, open(t, files), last())
+}
+
+// openWithoutLastBlock returns a history of 60 rounds or so, which was opened with several of them unreadable.
+func openWithoutLastBlock(t *testing.T) (files *disk.Mem, s *Store, stored uint64) {
+	files = disk.NewMem()
+	s = open(t, files)
+	for stored = 0; stored < 60 || sizeOf(t, s.rounds)%disk.Align < disk.Align*3/4; stored++ {
+		must(t, s.Append(sample().Rounds[stored+1]))
+	}
+	block := sizeOf(t, s.rounds) / disk.Align * disk.Align
+	files.FailReads(func(name string, offset int64) bool {
+		return name == roundsFile && offset >= block && offset < block+disk.Align
+	})
+	s = open(t, guarded(files))
+	if lost := stored - s.Latest().Header.Round; lost < 3 {
+		t.Fatalf("only %d rounds are in the last block", lost)
+	}
+	return files, s, stored
+}
+
+func TestAnAppendAfterAStartWithTheLastBlockUnreadableCostsNoLaterRound(t *testing.T) {
+	files, s, stored := openWithoutLastBlock(t)
+	for range 2 {
+		next := s.Latest().Header.Round + 1
+		must(t, s.Append(sample().Rounds[next]))
+		files.Crash(nil)
+		if s = open(t, guarded(files)); s.Latest().Header.Round != next || !errors.Is(s.Unsure(), disk.ErrUnreadable) {
+			t.Fatalf("it has %d rounds once %d were appended: %v", s.Latest().Header.Round, next, s.Unsure())
+		}
+	}
+	files.FailReads(nil)
+	must(t, errors.Join(s.Reread(), s.Unsure()))
+	holds(t, s, stored)
+	holds(t, open(t, files), stored)
+}
+
+func TestAppendsMendALastBlockThatStaysUnreadable(t *testing.T) {
+	files, s, stored := openWithoutLastBlock(t)
+	files.FailReads(nil)
+	must(t, files.SpoilSector(roundsFile, sizeOf(t, s.rounds)/disk.Align*disk.Align))
+	for next := s.Latest().Header.Round + 1; next <= stored+10; next++ {
+		must(t, s.Append(sample().Rounds[next]))
+	}
+	must(t, s.Unsure())
+	if slices.Contains(files.Files(), waitingFile) {
+		t.Error("rounds are still waiting")
+	}
+	files.Crash(nil)
+	holds(t, open(t, files), stored+10)
 }
