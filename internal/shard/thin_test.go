@@ -3,8 +3,10 @@ package shard
 import (
 	"testing"
 
+	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/proof"
@@ -74,4 +76,29 @@ func TestEveryReplicaLosesItsRoots(t *testing.T) {
 	}
 	n.until("every shard takes spends", n.open)
 	n.proves(n.follower(0), append(bound, n.certify(2, 20)...))
+}
+
+func TestWrongLeavesOfAThinRoundAreNotMergedIfTheShardHasNotMovedSince(t *testing.T) {
+	keepFewRoots(t)
+	n := newNetwork(t, 2)
+	name := n.follower(1)
+	n.Hook = func(p *simloop.Packet) {
+		_, entry := p.Message.(*shardlog.Append)
+		p.Drop = entry && p.To.Name == name
+	}
+	missed := n.expect(wire.Bound, n.submit(n.freshIn(1, 1)...))[0].answer
+	n.certifyIn(0, 10)
+	r := n.replica(name)
+	if round, err := r.rounds.Get(missed.Round); err != nil || !round.Thin() || r.ledger.Round() >= missed.Round {
+		t.Fatalf("the round is not thin, or is applied: %v", err)
+	}
+	merge := func(payload proof.Hash) error {
+		f := r.ledger.Store().Fill(missed.ID[0], missed.Round)
+		n.must(f.Add([]proof.Leaf{{ID: missed.ID, Payload: payload, Round: missed.Round}}))
+		return f.Commit()
+	}
+	if merge(hashOf("forged")) == nil {
+		t.Fatal("a forged leaf was merged")
+	}
+	n.must(merge(missed.Payload))
 }

@@ -92,6 +92,9 @@ func Open(env loop.Env, cfg Config) (*Keeper, error) {
 // Latest returns the newest stored round.
 func (k *Keeper) Latest() chain.Round { return k.latest }
 
+// Stored is Latest for a job.
+func (k *Keeper) Stored() chain.Round { return k.history.Latest() }
+
 // Number returns the number of the newest stored round.
 func (k *Keeper) Number() uint64 { return k.latest.Header.Round }
 

@@ -37,12 +37,17 @@ func (l *Ledger) setAside(suspects Suspects, previous *leafstore.Store) {
 // checkCopy runs in a job. It is the store's leafstore.Check.
 func (l *Ledger) checkCopy(subtree uint8, number uint64, scan func(func([]proof.Leaf) error) error) error {
 	round, err := l.cfg.Rounds.Get(number)
+	if err != nil {
+		return err
+	}
+	// A shard that has been down since a thin round has the same roots in the newest.
+	if newest := l.cfg.Rounds.Stored(); round.Thin() && round.Cut.Owner(subtree) == newest.Cut.Owner(subtree) {
+		round.Roots = newest.Roots
+	}
 	_, adds := l.store.Head(subtree)
 	switch {
-	case adds && (err != nil || round.Thin()): // to wait for roots might stop every replica, so a later round must check it
+	case adds && round.Thin(): // to wait for roots might stop every replica, so a later round must check it
 		return nil
-	case err != nil:
-		return err
 	case round.Thin() && !l.SpanIn(round).Has(subtree): // a split took it, and the new shard's own check must do
 		return nil
 	case round.Thin():
