@@ -61,3 +61,38 @@ func TestABusyShardSplitsOverALongLink(t *testing.T) {
 	}
 	n.expect(wire.Bound, all)
 }
+
+// The first pages alone take longer than the loader waits for one.
+func TestACopyEndsOnALinkTooSlowForItsFirstPages(t *testing.T) {
+	defer func(usual int) { prove.CopyLeaves = usual }(prove.CopyLeaves)
+	prove.CopyLeaves = 128
+	const leafTakes = 250 * time.Millisecond
+	n := newNetwork(t, 1)
+	var spends []proof.Spend
+	for source := 0; len(spends) < 300; source++ {
+		if s := n.sign(source, "payload"); s.StateID()[0] < 16 {
+			spends = append(spends, s)
+		}
+	}
+	var bound []*request
+	for some := range slices.Chunk(spends, 10) { // so that the log is trimmed
+		bound = append(bound, n.expect(wire.Bound, n.submit(some...))...)
+	}
+	name := n.follower(0)
+	sent, freeAt := 0, n.Elapsed()
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.Leaves); ok {
+			leaves := len(m.Data) / proof.LeafSize
+			sent, freeAt = sent+leaves, max(freeAt, n.Elapsed())+time.Duration(leaves)*leafTakes
+			p.Delay = freeAt - n.Elapsed()
+		}
+	}
+	n.Node(name).Kill()
+	n.Node(name).Disk = disk.NewMem()
+	n.Node(name).Restart()
+	if !n.RunUntil(4*time.Duration(len(bound))*leafTakes, n.replica(name).Ready) {
+		t.Fatalf("the link has carried %d leaves, and the copy of %d has not ended", sent, len(bound))
+	}
+	t.Logf("the link carried %d leaves", sent)
+	n.proves(name, bound)
+}

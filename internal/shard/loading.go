@@ -34,7 +34,7 @@ func (h loadHost) NewTarget() recovery.Target {
 	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, Announce: r.announce})
 	r.ledger.Subscribe(func(a ledger.Applied) { r.accepted.grant(a.Leaves) })
 	r.archiver.Follow(r.ledger)
-	r.fetcher = fetch.New(r.env, r.shard, r.ledger)
+	r.fetcher = fetch.New(r.env, r.shard, r.ledger, r.fetcher)
 	r.splitter = split.New(r.env, split.Config{
 		Shard: r.shard, Genesis: r.cfg.Genesis, Rounds: r.rounds, Ledger: r.ledger, Fetcher: r.fetcher, Children: r.children, Due: h.splitDue,
 		SkipTo: r.loader.SkipTo, Unarchived: r.archiver.Lacks,

@@ -104,11 +104,17 @@ type Fetcher struct {
 	transfer *transfer
 	source   int // the turn of the source that last sent a page
 	halvings uint8
+	backedUp bool // the last page came too late, so the link is slow, and its sources are not dead
 }
 
-// New returns the fetcher of a ledger.
-func New(env loop.Env, shard uint16, l *ledger.Ledger) *Fetcher {
-	return &Fetcher{env: env, shard: shard, ledger: l, halvings: firstHalvings}
+// New returns the fetcher of a ledger. previous is that of the ledger before, or nil.
+// To start again with larger pages would keep a link that is backed up from ever draining.
+func New(env loop.Env, shard uint16, l *ledger.Ledger, previous *Fetcher) *Fetcher {
+	f := &Fetcher{env: env, shard: shard, ledger: l, halvings: firstHalvings}
+	if previous != nil && previous.backedUp {
+		f.halvings, f.backedUp = max(previous.halvings, firstHalvings), true
+	}
+	return f
 }
 
 // Fetch gets wants, for the shard's span in some round, and then calls done. It
@@ -235,6 +241,9 @@ func (f *Fetcher) TakePage(m *wire.Leaves) {
 		return
 	}
 	i := slices.IndexFunc(t.active, func(w *Want) bool { return w.id == m.ID && w.id != 0 })
+	if len(m.Data) > 0 {
+		f.backedUp = i < 0
+	}
 	if i < 0 {
 		return
 	}
