@@ -25,6 +25,10 @@ type leadState struct {
 
 	copyingUntil time.Duration // a follower is copying a tree, and will need the log after it
 
+	serial      uint64                     // of the latest Confirm
+	echoed      [roster.MaxReplicas]uint64 // the highest serial, by follower
+	unconfirmed []confirmation
+
 	unwitnessed int // ticks
 	yieldEnd    time.Duration
 	candidates  []int // the followers that it yields to
@@ -48,6 +52,7 @@ func (l *Log) startLeading() {
 func (l *Log) stopLeading() {
 	if l.leading != nil {
 		l.leading.marker.Stop()
+		l.failConfirmations()
 		l.leading = nil
 	}
 }
@@ -84,6 +89,7 @@ func (l *Log) tickLeader() {
 	l.requestMark() // a yield may have lapsed
 	s.marker.Tick()
 	s.ticks++
+	l.reviewConfirmations()
 	if s.ticks%heartbeatTicks == 0 {
 		l.announceMark()
 	}
@@ -140,6 +146,7 @@ func (l *Log) progress(peer int) (progress tracker.Progress) {
 func (l *Log) heardFollower(peer int, s *Signal) bool {
 	switch {
 	case s.Type == pb.MsgHeartbeatResp: // it says nothing of the follower's log
+		l.takeEcho(peer, s.Hint)
 	case s.Index > l.wal.Last().Index:
 		return false // it has restored a later leader's cut
 	case s.Reject && s.Index > 0 && s.Index == l.progress(peer).Match:

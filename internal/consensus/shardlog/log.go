@@ -120,6 +120,7 @@ type Log struct {
 	node     *raft.RawNode
 	leader   int        // its replica number, or nobody
 	commit   uint64     // Raft's commit index
+	echo     uint64     // of the heartbeat that Raft is being given: see Confirm
 	incoming wal.Entry  // the entry that Raft is being offered
 	leading  *leadState // nil unless Raft leads
 

@@ -10,6 +10,7 @@ import (
 
 // Signal is any Raft message but an append. Its first fields are Raft's. A
 // snapshot has no contents: LogTerm and Index give the base of the leader's log.
+// In a heartbeat and its answer, Hint is the serial of a confirmation.
 type Signal struct {
 	_       struct{} `cbor:",toarray"`
 	Type    pb.MessageType

@@ -142,7 +142,9 @@ func (l *Log) signal(m *pb.Message) {
 	}
 	switch s.Type {
 	case pb.MsgHeartbeat:
-		s.Mark = l.Marked().Index
+		s.Mark, s.Hint = l.Marked().Index, l.leading.serial
+	case pb.MsgHeartbeatResp:
+		s.Hint = l.echo
 	case pb.MsgAppResp:
 		s.Ack = l.signAck(s)
 	case pb.MsgVote:
@@ -164,6 +166,7 @@ func (l *Log) onSignal(peer int, s *Signal) {
 	m := s.message(peer, l.self)
 	switch s.Type {
 	case pb.MsgHeartbeat:
+		l.echo = s.Hint
 		l.fromLeader(m, s.Mark)
 	case pb.MsgHeartbeatResp, pb.MsgAppResp:
 		if l.leading == nil || s.Term != l.wal.Term() || l.heardFollower(peer, s) {

@@ -20,6 +20,7 @@ func (a *Admitter) admit(spends []spend) {
 	refusal, snapshot, born := a.ReviewHealth(), a.ledger.View().Snapshot, a.ledger.Born()
 	b, out := newBatch(a.ledger.Round()+flow.DeadlineRounds, len(spends)), a.cfg.Outlet.Replies()
 	var stale []spend
+	var refused refusals
 	for i := range spends {
 		s := &spends[i]
 		first, pending := a.pending.find(s.id)
@@ -27,14 +28,14 @@ func (a *Admitter) admit(spends []spend) {
 		case s.unspent != snapshot || s.unspent == nil:
 			stale = append(stale, *s)
 		case pending && !first.batch.decided:
-			a.join(first, s, out)
+			a.join(first, s, out, &refused)
 		case s.id[0] > a.last || !born:
 			out.Add(s.Origin, wire.Again, nil)
 		// So every spend in an entry lives as long as the entry, and replay need not look at last rounds.
 		case s.raw.LastRound() < b.Deadline:
-			out.Refuse(s.Origin, wire.TooLate)
+			refused.add(s, wire.TooLate)
 		case refusal != 0:
-			out.Refuse(s.Origin, refusal)
+			refused.add(s, refusal)
 		default:
 			a.add(b, s)
 		}
@@ -43,6 +44,7 @@ func (a *Admitter) admit(spends []spend) {
 		a.log(b, out)
 	}
 	out.Send()
+	a.refuse(refused)
 	if len(stale) > 0 {
 		a.screenAgain(stale...)
 	}
@@ -95,10 +97,10 @@ func (a *Admitter) accept(b *batch) {
 // join makes a spend wait for the one that is first for its state. A duplicate
 // shares its fate. A rival gets the proof that it lost, or is sent round again
 // if the first expires.
-func (a *Admitter) join(first slot, s *spend, out *answer.Replies) {
+func (a *Admitter) join(first slot, s *spend, out *answer.Replies, refused *refusals) {
 	b := first.batch
 	if s.raw.LastRound() < b.Deadline { // so it is not the signature that was logged
-		out.Refuse(s.Origin, wire.TooLate)
+		refused.add(s, wire.TooLate)
 		return
 	}
 	duplicate := b.Leaves[first.index].Payload == s.raw.Payload()

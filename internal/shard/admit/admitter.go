@@ -39,6 +39,7 @@ type Log interface {
 	Witnessed() bool
 	Trouble() error
 	Yielding() bool
+	Confirm(done func(leads bool))
 }
 
 // Config is what an Admitter stands on.

@@ -1,0 +1,35 @@
+package admit
+
+import (
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/shard/answer"
+)
+
+// refusals are of spends that this leader has looked for in its tree and its log. A client takes
+// one to mean that the spend is not logged, which is so only if no other replica leads by now.
+type refusals []refusedSpend
+
+type refusedSpend struct {
+	answer.Origin
+	why wire.Reason
+}
+
+func (r *refusals) add(s *spend, why wire.Reason) { *r = append(*r, refusedSpend{s.Origin, why}) }
+
+// refuse sends refusals once the followers have confirmed the lead. If they do not, the next leader is asked.
+func (a *Admitter) refuse(all refusals) {
+	if len(all) == 0 {
+		return
+	}
+	a.cfg.Log.Confirm(func(leads bool) {
+		out := a.cfg.Outlet.Replies()
+		for _, r := range all {
+			if leads {
+				out.Refuse(r.Origin, r.why)
+			} else {
+				out.Add(r.Origin, wire.Again, nil)
+			}
+		}
+		out.Send()
+	})
+}

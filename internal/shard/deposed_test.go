@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// The leader loses three certifiers, and soon after every node but the gateway. Its successor
+// accepts a spend before it has stepped down.
+func TestADeposedLeaderDoesNotRefuseASpendThatItsSuccessorHasAccepted(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1)
+	n.certify(1, 1)
+	old, seats, all := n.leader(0), 0, false
+	n.Hook = func(p *simloop.Packet) {
+		other := p.To.Name
+		if other == old {
+			other = p.From.Name
+		} else if p.From.Name != old {
+			return
+		}
+		_, health := p.Message.(*wire.Health) // or it would yield
+		node, _ := n.Roster.Node(other)
+		p.Drop = health || all && other != old && node.Role != roster.Gateway || node.Role == roster.Certifier && node.Index < seats
+	}
+	n.Run(time.Second)
+	seats = 3
+	n.until("the leader has no quorum", func() bool { return n.replica(old).Status().Refusing == wire.NoQuorum })
+	all = true
+	var successor string
+	n.until("another takes spends", func() bool {
+		for _, node := range roster.Except(n.Roster.Replicas(0), old) {
+			if s := n.replica(node.Name).Status(); s.Leader && s.Refusing == 0 {
+				successor = node.Name
+			}
+		}
+		return successor != ""
+	})
+	spend := n.fresh(1)[0]
+	submit := func(to string) []*request {
+		n.gateway.Env.Send(to, &wire.Submit{Tags: []uint64{uint64(len(n.requests))}, Bulk: wire.Bulk{Data: spend[:]}})
+		n.requests = append(n.requests, &request{spend: spend, id: spend.StateID()})
+		return n.requests[len(n.requests)-1:]
+	}
+	n.await("it is accepted", submit(successor), accepted)
+	if n.replica(old).term == nil {
+		t.Fatal("the old leader has stepped down already")
+	}
+	again := submit(old)
+	n.Run(2 * time.Second)
+	n.expect(wire.Again, again)
+}
