@@ -84,6 +84,7 @@ func (n *network) checkRestores(b bucket.Bucket) (*archive.Archive, chain.Round)
 func (n *network) checkArchive(b bucket.Bucket, signed []*request) (gaps int) {
 	n.t.Helper()
 	ctx := n.t.Context()
+	n.untilRoundOf(signed)
 	a, round := n.checkRestores(b)
 	owed := map[proof.Leaf]*request{}
 	for _, q := range signed {

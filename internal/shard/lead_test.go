@@ -310,7 +310,7 @@ func TestAFollowerReportsSlowSyncsOfItsLogAndALostCommittee(t *testing.T) {
 	follower := n.follower(1)
 	n.afterRound()
 	n.Run(50 * time.Millisecond)
-	n.slowJobs[follower].next = 500 * time.Millisecond
+	n.slowJobs[follower].next, n.slowJobs[follower].spared = 500*time.Millisecond, 1 // it vets the entry first
 	n.submit(n.freshIn(1, 1)...)
 	n.Run(400 * time.Millisecond)
 	if h := n.health(follower); !h.Fit || h.Cost < 300*time.Millisecond {

@@ -110,11 +110,16 @@ func (n *network) addReplica(name string, leaves genesis.Source) {
 type slowLoop struct {
 	loop.Loop
 	next, each time.Duration
+	spared     int // jobs that come before the next
 }
 
 func (l *slowLoop) Go(work, done func()) {
-	by := l.next + l.each
-	l.next = 0
+	by := l.each
+	if l.spared > 0 {
+		l.spared--
+	} else {
+		by, l.next = by+l.next, 0
+	}
 	if by == 0 {
 		l.Loop.Go(work, done)
 		return
@@ -324,10 +329,17 @@ func (n *network) lookup(name string, of []*request) []*request {
 	return n.requests[first:]
 }
 
+// untilRoundOf waits for the gateway to hear of the rounds that answered some requests, as a proof can overtake its round.
+func (n *network) untilRoundOf(requests []*request) {
+	n.t.Helper()
+	n.await("its round is announced", requests, func(q *request) bool { return n.round >= q.answer.Round })
+}
+
 // proves waits for a replica to be ready, and checks that it proves each of the
 // bindings that lie in its range.
 func (n *network) proves(name string, bound []*request) {
 	n.t.Helper()
+	n.untilRoundOf(bound)
 	n.until(name+" is ready", func() bool { return n.replica(name).Ready() })
 	var own []*request
 	for _, q := range bound {

@@ -113,6 +113,3 @@ func startRealShard(b *testing.B) (hosts []*timingHost) {
 	})
 	return hosts
 }
-
-func (*timingHost) Vet([]byte) error      { return nil }
-func (*timingHost) Premature([]byte) bool { return false }

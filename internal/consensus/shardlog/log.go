@@ -66,16 +66,16 @@ var (
 type Config struct {
 	Shard        uint16
 	Awaited      bool   // clients wait for its first leader, so the preferred replica gets no head start
+	Vetter       Vetter // nil takes peers' entries on trust
 	SegmentBytes int64  // of one file; 64 MiB
 	TailBytes    int64  // kept behind the host's synced cut, for lagging peers; 1 GiB
 	HoldEntries  uint64 // kept for a Hold before new spends should be refused; 4 million, in 400 MB of memory
 	CacheBytes   int64  // of recent entries kept in memory; 64 MiB
 }
 
-// Host is what the log serves. Its methods but Vet run on the loop, never inside a
+// Host is what the log serves. Its methods run on the loop, never inside a
 // call that the host made, and may call the log.
 type Host interface {
-	Vetter
 	// Marked says that Log.Marked rose.
 	Marked()
 	// Leading says that this replica leads, and an entry of its own term is

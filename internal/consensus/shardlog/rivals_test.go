@@ -38,6 +38,9 @@ func TestRivalsDelayAnElectionLittle(t *testing.T) {
 			var sum time.Duration
 			for seed := range uint64(seeds) {
 				s := newShard(t, seed, 3+2*int(seed%2))
+				for _, r := range s.replicas {
+					r.log.config.Vetter = nil // elections send nothing to vet, and its jobs would draw on the seed
+				}
 				s.commit(2)
 				s.Run(time.Second)
 				old := s.leader()

@@ -127,7 +127,9 @@ func (r *replica) boot(env loop.Env) (_ loop.Handler, err error) {
 	if b, err := disk.ReadFile(env.FS, treeFile); err == nil {
 		r.applied = proof.Position{Term: binary.BigEndian.Uint64(b), Index: binary.BigEndian.Uint64(b[8:])}
 	}
-	r.log, err = Open(env, r.shard.config, r)
+	config := r.shard.config
+	config.Vetter = r
+	r.log, err = Open(env, config, r)
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,10 @@ func (l *Log) banned(peer int) bool { return l.env.Elapsed() < l.vetting.peers[p
 
 // afterVetting calls take if the host approves of the data, in the order in which the peer's messages came.
 func (l *Log) afterVetting(peer int, data []byte, take func()) {
+	if l.config.Vetter == nil {
+		take()
+		return
+	}
 	q := &l.vetting.peers[peer]
 	if len(q.waiting) >= maxQueued || q.bytes >= maxBacklog {
 		return
@@ -86,7 +90,7 @@ func (l *Log) advanceVetting(peer int) {
 		case l.banned(peer):
 		case a.verdict != nil:
 			l.ban(peer, a.verdict)
-		case len(a.data) == 0 || !l.host.Premature(a.data):
+		case len(a.data) == 0 || !l.config.Vetter.Premature(a.data):
 			a.take()
 		}
 	}
@@ -94,7 +98,7 @@ func (l *Log) advanceVetting(peer int) {
 
 func (l *Log) startVetting(a *arrival) {
 	l.vetting.jobs++
-	l.env.Go(func() { a.verdict = l.host.Vet(a.data) }, func() {
+	l.env.Go(func() { a.verdict = l.config.Vetter.Vet(a.data) }, func() {
 		l.vetting.jobs--
 		a.vetted = true
 		if l.closed {
