@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/prove"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -95,4 +96,28 @@ func TestACopyEndsOnALinkTooSlowForItsFirstPages(t *testing.T) {
 	}
 	t.Logf("the link carried %d leaves", sent)
 	n.proves(name, bound)
+}
+
+// Every answer is a whole round, so to ask all seven at each tick would keep the link full.
+func TestAReplicaWhoseRoundsComeLateAsksLittleMore(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1)
+	n.certify(1, 1)
+	name, asked := n.follower(0), 0
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *wire.LatestRequest:
+			if p.From.Name == name {
+				asked++
+			}
+		case *wire.Latest, *wire.Certified, *wire.Rounds:
+			if p.To.Name == name {
+				p.Delay = 8 * time.Second
+			}
+		}
+	}
+	n.Run(8 * time.Second)
+	if ticks := int(8 * time.Second / flow.Tick); asked == 0 || asked > ticks+proof.CommitteeSize {
+		t.Errorf("it asked %d times in %d ticks", asked, ticks)
+	}
 }

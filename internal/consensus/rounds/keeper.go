@@ -54,6 +54,7 @@ type Keeper struct {
 
 	poll       poll
 	everPolled bool
+	awaited    [proof.CommitteeSize]bool // the seat has not answered since it was last asked
 	tickedAt   time.Duration
 
 	inbox
@@ -178,7 +179,7 @@ func (k *Keeper) Tick() {
 	}
 	quiet := k.learnedAt == 0 || k.Age() > k.env.Network.RoundLength*3/2
 	if quiet || !k.Polled() {
-		loop.Broadcast(k.env, k.env.Roster().Certifiers(), &wire.LatestRequest{ID: k.poll.nonce})
+		k.askCertifiers()
 	}
 	k.judge.AskSeats(k.env)
 	k.turn++

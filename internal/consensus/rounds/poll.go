@@ -3,6 +3,7 @@ package rounds
 import (
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
@@ -18,6 +19,17 @@ type poll struct {
 // startPoll forgets what the certifiers have answered, so that each tick asks them again.
 func (k *Keeper) startPoll() {
 	k.poll = poll{number: k.poll.number + 1, nonce: k.env.Rand().Uint64(), began: k.env.Elapsed()}
+}
+
+// askCertifiers asks for their newest rounds. Once a poll is over, a seat that owes an answer is asked
+// only in its turn. Each answer is a whole round, and the rounds may be late because the link is full.
+func (k *Keeper) askCertifiers() {
+	for _, n := range k.env.Roster().Certifiers() {
+		if !k.Polled() || !k.awaited[n.Index] || k.turn%len(k.awaited) == n.Index {
+			k.awaited[n.Index] = true
+			k.env.Send(n.Name, &wire.LatestRequest{ID: k.poll.nonce})
+		}
+	}
 }
 
 // count notes a verified round that answers the present poll.

@@ -58,6 +58,9 @@ func byRoundThenFullest(a, b candidate) int {
 // one from each certifier, so that a liar cannot fill the queue.
 func (k *Keeper) takeLatest(from roster.Node, m *wire.Latest) {
 	k.takeReport(from, m)
+	if from.Role == roster.Certifier {
+		k.awaited[from.Index] = false
+	}
 	// Only a replica that is catching up has no better. But a certifier that knows
 	// of no round gives round 0 without its roots, and that answers a poll.
 	if m.Round.Thin() && m.Round.Header.Round != 0 {
