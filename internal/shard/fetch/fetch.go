@@ -22,7 +22,8 @@ const (
 	// PageTimeout is how long a source has to answer.
 	PageTimeout = 2 * time.Second
 
-	pageRetry = 20 * time.Millisecond // after a source says that it cannot
+	pageRetry   = 20 * time.Millisecond // after a source says that it cannot
+	maxRequests = 32                    // that are remembered for one page
 
 	// Pages start small, and double while that would leave them in time. On a slow link
 	// every full page would come too late, and be asked for again.
@@ -47,9 +48,15 @@ type Want struct {
 
 	next     proof.Hash // where the next page starts
 	turn     int        // which source to ask
-	id       uint64     // of the request that is out; 0 if none is
+	requests []request  // for that page, not yet answered. Whichever is first is taken, however late
+	awaited  uint64     // the ID of the latest; 0 once the page has come
+}
+
+type request struct {
+	id       uint64
+	turn     int
 	askedAt  time.Duration
-	halvings uint8 // of that request
+	halvings uint8
 }
 
 // IntoStore wants what a store lacks of a subtree up to a round. It returns nil if that is nothing.
@@ -181,16 +188,17 @@ func (f *Fetcher) ask(w *Want) {
 		f.abandon(w)
 		return
 	}
-	w.id, w.askedAt, w.halvings = f.env.Rand().Uint64()|1, f.env.Elapsed(), f.halvings
+	r := request{f.env.Rand().Uint64() | 1, w.turn, f.env.Elapsed(), f.halvings}
+	w.awaited, w.requests = r.id, append(w.requests[max(len(w.requests)+1-maxRequests, 0):], r)
 	sources := slices.Concat(f.sources(), w.Others)
 	if len(sources) > 0 {
-		f.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: w.id, Start: w.next, From: w.From, To: w.To, Through: w.Through, Halvings: w.halvings})
+		f.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: r.id, Start: w.next, From: w.From, To: w.To, Through: w.Through, Halvings: r.halvings})
 	}
 }
 
 func (f *Fetcher) abandon(w *Want) {
 	t := f.transfer
-	w.id = 0
+	w.awaited, w.requests = 0, nil
 	f.ledger.Run(func() error {
 		w.Undo()
 		return nil
@@ -217,21 +225,26 @@ func (f *Fetcher) Tick() {
 		return
 	}
 	for _, w := range f.transfer.active {
-		if w.id != 0 && f.env.Elapsed()-w.askedAt > PageTimeout {
-			f.resize(w)
+		if i := w.find(w.awaited); i >= 0 && f.env.Elapsed()-w.requests[i].askedAt > PageTimeout {
+			f.resize(w.requests[i])
 			f.askAnother(w)
 		}
 	}
 }
 
 // resize sets the size of later pages by how long one has taken.
-func (f *Fetcher) resize(w *Want) {
-	switch took := f.env.Elapsed() - w.askedAt; {
+func (f *Fetcher) resize(r request) {
+	switch took := f.env.Elapsed() - r.askedAt; {
 	case took > shrinksOver:
-		f.halvings = min(w.halvings+1, mostHalvings)
-	case took < growsUnder && w.halvings > 0:
-		f.halvings = w.halvings - 1
+		f.halvings = max(f.halvings, min(r.halvings+1, mostHalvings))
+	case took < growsUnder && r.halvings > 0:
+		f.halvings = r.halvings - 1
 	}
+}
+
+// find returns the place of a request in w.requests, or -1.
+func (w *Want) find(id uint64) int {
+	return slices.IndexFunc(w.requests, func(r request) bool { return r.id == id })
 }
 
 // TakePage takes a source's answer.
@@ -240,27 +253,30 @@ func (f *Fetcher) TakePage(m *wire.Leaves) {
 	if t == nil {
 		return
 	}
-	i := slices.IndexFunc(t.active, func(w *Want) bool { return w.id == m.ID && w.id != 0 })
+	i := slices.IndexFunc(t.active, func(w *Want) bool { return w.find(m.ID) >= 0 })
 	if len(m.Data) > 0 {
-		f.backedUp = i < 0
+		f.backedUp = i < 0 || t.active[i].awaited != m.ID
 	}
 	if i < 0 {
 		return
 	}
 	w := t.active[i]
-	w.id = 0
+	at := w.find(m.ID)
+	r := w.requests[at]
+	w.requests = slices.Delete(w.requests, at, at+1)
 	t.Gone, t.PeerLacks = t.Gone || m.Gone, max(t.PeerLacks, m.Lacks)
 	last := m.Next[0] < w.Subtree || m.Next[0] > max(w.Subtree, w.Through)
 	advances := last || insert.Less(&w.next, &m.Next)
 	if m.Cannot || !advances {
 		f.env.After(pageRetry*time.Duration(1+min(t.Misses/MaxWants, 20)), func() {
-			if f.current() == t {
+			if f.current() == t && w.awaited == r.id {
 				f.askAnother(w)
 			}
 		})
 		return
 	}
-	f.resize(w)
+	w.awaited, w.requests, w.turn = 0, nil, r.turn
+	f.resize(r)
 	f.source, t.Misses, t.PageAt = w.turn, 0, f.env.Elapsed()
 	f.ledger.Run(func() error {
 		leaves, err := wire.ParseLeaves(m.Data)
