@@ -1,10 +1,10 @@
-"""A split never ends if its three new replicas share a link of 4 Mbit/s, or one replica has 2 Mbit/s.
+"""A split never ends if its three new replicas share a link of 2 Mbit/s.
 
 An idle network has 2 million leaves. Eight subtrees are split off, and the new replicas' incoming bytes pass
-a proxy that only paces them. The three copies are 14 MB, which takes 27 s. The script waits five times as long.
-Pages halve after each timeout, but the loader starts again after 8 s with the first size.
+a proxy that only paces them. The three copies are 14 MB, which takes 54 s. The script waits five times as long.
+No page comes within 8 s, after which the loader starts again.
 
-CONTROL=1 gives the link 24 Mbit/s. MBITS and REPLICAS set others.
+CONTROL=1 gives the link 4 Mbit/s. MBITS and REPLICAS set others.
 """
 
 import json
@@ -16,7 +16,7 @@ import time
 from harness.core import BASE, CONTROL, CannotRun, main, say, wait
 
 LEAVES, REPLICAS = 2_000_000, int(os.environ.get("REPLICAS", 3))
-MBITS = float(os.environ.get("MBITS", 24 if CONTROL else 4))
+MBITS = float(os.environ.get("MBITS", 4 if CONTROL else 2))
 
 
 class PacedLink:
@@ -74,7 +74,7 @@ def test(net):
     net.start(*new)
     size, began = REPLICAS * LEAVES / 32 * 72, time.time()
     say(f"the copies are {size / 1e6:.0f} MB, which takes {size / link.rate:.0f} s at {MBITS:.0f} Mbit/s")
-    wait(lambda: split.poll() is not None, 135)
+    wait(lambda: split.poll() is not None, 5 * size / link.rate)
     for name in new:
         tries = [e["subtrees"] for e in net.log(name) if e["msg"] == "copying leaves from peers"]
         say(name, "lacked these many subtrees at the start of each try:", tries)
