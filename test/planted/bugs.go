@@ -96,7 +96,7 @@ var bugs = append([]bug{
 	plant("last-round-inside-the-deadline",
 		"internal/shard/admit/admit.go", `case s.raw.LastRound() < b.Deadline:`, `case false:`).in(sim.LastRounds),
 	plant("spend-joins-an-entry-that-outlives-it",
-		"internal/shard/admit/admit.go", `if s.raw.LastRound() < b.Deadline {`, `if false {`).in(sim.LastRounds),
+		"internal/shard/admit/admit.go", `late := s.raw.LastRound() < b.Deadline`, `late := false`).in(sim.LastRounds),
 	plant("spend-called-dead-a-round-early",
 		"internal/shard/admit/screen.go", `v.Checkpoint.Round >= s.raw.LastRound()`, `v.Checkpoint.Round+1 >= s.raw.LastRound()`).in(sim.LastRounds),
 

@@ -96,14 +96,17 @@ func (a *Admitter) accept(b *batch) {
 
 // join makes a spend wait for the one that is first for its state. A duplicate
 // shares its fate. A rival gets the proof that it lost, or is sent round again
-// if the first expires.
+// if the first expires. The same payment with too near a last round waits as a rival
+// does: it can be promised no such deadline, and a refusal would deny that it is logged.
 func (a *Admitter) join(first slot, s *spend, out *answer.Replies, refused *refusals) {
 	b := first.batch
-	if s.raw.LastRound() < b.Deadline { // so it is not the signature that was logged
+	samePayload := b.Leaves[first.index].Payload == s.raw.Payload()
+	late := s.raw.LastRound() < b.Deadline // so it is not the signature that was logged
+	if late && !samePayload {
 		refused.add(s, wire.TooLate)
 		return
 	}
-	duplicate := b.Leaves[first.index].Payload == s.raw.Payload()
+	duplicate := samePayload && !late
 	if duplicate && b.Marked() {
 		out.Add(s.Origin, wire.Accepted, wire.AcceptedBody(b.At, b.Deadline))
 	}
