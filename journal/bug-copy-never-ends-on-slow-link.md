@@ -16,5 +16,19 @@ now ends in 23 s, where the link needs 18.
 **Not taken.** Doubling the timeout and taking late answers. Each repeat still queues a full page ahead of the next, and a source that
 has died would be waited for ever longer. It would also have needed a change to the loader, which starts again after 8 s without a page.
 
-**Still open.** The fix's tester, a model, showed that it still never ends at about 2 Mbit/s. The loader starts again after 8 s with a new
-fetcher, whose pages are at their first size, so the link's backlog never drains. Carrying the size over should mend it, and was not tried.
+## At 2 Mbit/s
+
+The fix's tester, a model, showed that three new replicas behind 4 Mbit/s, or one behind 2, still never ended. There were three causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The loader starts again after 8 s with no page, and its new fetcher asked for pages of the first size | The size is carried over if pages have been coming late | `TestACopyEndsOnALinkTooSlowForItsFirstPages` |
+| A replica whose rounds came late asked all seven certifiers for the newest, four times a second. The answers alone filled the link | A certifier that owes an answer is asked only in its turn | `TestAReplicaWhoseRoundsComeLateAsksLittleMore` |
+| A late page was thrown away | Whichever answer comes first is taken | None of its own |
+
+**Wrong guess.** That the first would do. Its test passed, and on real processes nothing changed: the control lane had carried over twice as much as the pages had.
+With the second fix the split ended in 90 s, and with the third in 72 s, where the link needs 27. One replica behind 1 Mbit/s took 103 s. First pages of an eighth the size gave 65 and 77 s, and were not kept, as a long link would stay at that size.
+
+**Cost.** While no rounds come, a certifier that has missed a question is asked again after up to 1.75 s, and not 0.25 s.
+
+**Still open.** Three replicas behind 2 Mbit/s: `copy-never-ends-under-a-megabit`. The likely cause is that a replica also asks its peers for the missing rounds at each tick. That was not changed.

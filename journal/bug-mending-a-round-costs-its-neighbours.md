@@ -14,4 +14,4 @@
 
 **Cost.** Two more reads for each mended round. Copies that are waiting are fetched again after a restart.
 
-**Left.** A replica that starts with its last block unreadable, and is then sent that block's first round, writes off the later ones: an append must be on disk before it counts. Writing a round's subtree roots can still cost its neighbour's, which makes that round thin.
+**Left.** [Appends](bug-append-writes-off-an-unreadable-last-block.md) were fixed later. Writing a round's subtree roots can still cost its neighbour's, which makes that round thin.

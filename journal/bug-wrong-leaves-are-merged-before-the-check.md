@@ -12,4 +12,6 @@
 
 **Cost.** A replica that catches up by a copy hashes each subtree twice. That was not measured.
 
-**Left.** A round that is stored without its subtree roots gives nothing to compare with, and its leaves are merged as before. To wait for roots could stop every replica at once. Leaves from the archive are merged as before too, as it fills in many passes.
+**Thin rounds.** A round that is stored without its subtree roots gave nothing to compare with. A replica copies such a round when its shard has long been down, and then the shard's cut has usually not moved since. So the newest round's roots are used if its cut is the same. A round that cannot be read no longer waives the check either. `TestWrongLeavesOfAThinRoundAreNotMergedIfTheShardHasNotMovedSince` fails without the first.
+
+**Left.** If the shard has moved since the thin round, its leaves are merged as before, and checked at the first round that has roots. No proof is made meanwhile. To wait for roots could stop every replica at once. Leaves from the archive are merged as before too, as it fills in many passes.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**What stays open.** The log still ends at a zeroed header in its very last batch, which [one sync cannot tell from a tear](failed-reads.md#a-cost-that-was-not-paid). A second sync was not tried for the log; for votes it [missed a target](bug-damaged-last-vote-goes-back.md). It also ends at the lost header of a term's first entry, which `zeroed-first-header-of-a-term-cuts-the-log` shows. Only that header says which entry the new term follows. To guess could join a term to entries that its leader never had, which is worse than a short log. Storing the link in the next record too would close it, with a new format. That was not built. The leader sends the rest again, so spends are lost only if every replica's log is cut so.
+**What stays open.** The log still ends at a zeroed header in its very last batch, which [one sync cannot tell from a tear](failed-reads.md#a-cost-that-was-not-paid). A second sync was not tried for the log; for votes it [missed a target](bug-damaged-last-vote-goes-back.md). [A term's first entry](bug-zeroed-first-header-of-a-term-cuts-the-log.md) was fixed later. The leader sends the rest again, so spends are lost only if every replica's log is cut so.

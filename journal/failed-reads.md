@@ -45,7 +45,7 @@ The probe only decides whether the node stops or goes on. Neither choice deletes
 
 What was done is to shrink "last". The history notes each sync in `rounds.synced`, unsynced, so only the rounds of the last seconds before a power loss are in doubt, and none after a kill or a stop. The log takes a later batch in the same segment as proof that a gap was synced, and the next segment as proof of [one missing entry](bug-zeroed-header-at-segment-end-cuts-the-log.md). A cell's copy has its sequence in its first sector, which cannot tear, so a slot without one is damaged and not torn.
 
-For cells the argument was wrong, because a cell is never written over zeros: [stamps tell the two runs apart](bug-damaged-last-vote-goes-back.md) with one sync. It holds for the log's last batch, which still ends at wrong bytes. The log also ends at [the lost header of a term's first entry](bug-zeroed-header-in-a-segments-last-batch.md). In each case the replica is on a slightly old disk, for which the certifiers' marks make up.
+For cells the argument was wrong, because a cell is never written over zeros: [stamps tell the two runs apart](bug-damaged-last-vote-goes-back.md) with one sync. It holds for the log's last batch, which still ends at wrong bytes. The replica is then on a slightly old disk, for which the certifiers' marks make up.
 
 ## Not done
 
