@@ -7,10 +7,10 @@
 **Cause.** Only that header said which entry the new term follows. To guess could join a term to a stale tail.
 
 **Fix.** Each header also has a checksum of the term two entries back, in five bytes that its slot had to spare. So the next record identifies the lost one and its
-place, and a peer mends it. Earlier releases do not read those bytes, so the format's version is unchanged.
+place. That entry is always empty, so the replica mends it with no peer. Earlier releases do not read those bytes, so the format's version is unchanged.
 
-**Tests.** `TestAZeroedHeaderOfATermsFirstEntryCostsOneEntry` fails without it. Two older tests no longer spare a term's first entry.
-`TestALostBlockLeavesAnOldLogNeverAMixedOne` now wants the whole log back after one lost block, and the old log after two.
+**Tests.** `TestAZeroedHeaderOfATermsFirstEntryCostsOneEntry` fails without it, as does `TestALoneReplicaMendsTheLostHeaderOfATermsFirstEntry`. Two older tests no longer spare a term's first entry.
+`TestALostBlockLeavesAnOldLogNeverAMixedOne` now wants the whole log back after one lost block, and the old log after two. Two tests that need a log to end at an unreadable header now spoil two.
 
 **Cost.** None known.
 

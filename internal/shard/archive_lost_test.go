@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 func (n *network) archivedAtLeader() wire.Archived { return n.replica(n.leader(0)).Status().Archived }
@@ -94,7 +95,8 @@ func TestALoneReplicaGoesOnWithoutAnUnreadableEntryOnlyIfItIsArchived(t *testing
 	n.Run(2 * time.Second)
 	node.Kill()
 	files := node.Disk.Files()
-	n.must(node.Disk.SpoilSector(files[slices.IndexFunc(files, func(name string) bool { return strings.HasPrefix(name, "log/0") })], 0))
+	segment := files[slices.IndexFunc(files, func(name string) bool { return strings.HasPrefix(name, "log/0") })]
+	n.must(errors.Join(node.Disk.SpoilSector(segment, 0), node.Disk.SpoilSector(segment, disk.Align))) // one would be bridged
 	b.SetDown(true)
 	node.Restart()
 	if n.Run(20 * time.Second); n.open() {

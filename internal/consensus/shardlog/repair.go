@@ -48,7 +48,17 @@ func (l *Log) wanted() Fetch {
 	return Fetch{}
 }
 
+// mendOpening needs no peer, since the entry that opens a term is empty.
+func (l *Log) mendOpening() {
+	if p, damaged := l.wal.Damaged(); damaged {
+		if before, _ := l.wal.At(p.Index - 1); before.Term != p.Term && l.wal.Mend(p, nil) {
+			repairedEntries.Inc()
+		}
+	}
+}
+
 func (l *Log) tickRepair() {
+	l.mendOpening()
 	r, now := &l.repair, l.env.Elapsed()
 	if want := l.wanted(); want != r.fetch {
 		*r = repairState{short: r.short, serving: r.serving, fetch: want, since: now}

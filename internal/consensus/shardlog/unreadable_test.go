@@ -3,6 +3,7 @@ package shardlog
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -140,7 +141,7 @@ func TestALogThatWasRestartedPastAnUnreadableHeaderComesBack(t *testing.T) {
 	a := s.replicas[0]
 	cut, last := s.commit(3), s.commit(3)
 	a.Kill()
-	a.Disk.FailReads(func(name string, offset int64) bool { return strings.Contains(name, "0001-") && offset == 0 })
+	a.Disk.FailReads(func(name string, offset int64) bool { return strings.Contains(name, "0001-") && offset <= disk.Align }) // one would be bridged
 	a.Restart()
 	if a.log.Restore(cut.Position); a.log.wal.Last() != cut.Position {
 		t.Fatalf("the log ends at %v, so nothing was hidden", a.log.wal.Last())
@@ -151,5 +152,18 @@ func TestALogThatWasRestartedPastAnUnreadableHeaderComesBack(t *testing.T) {
 	a.Err = nil
 	if a.Restart(); !a.log.wal.Contains(last.Position) {
 		t.Fatalf("the log ends at %v, before %v", a.log.wal.Last(), last.Position)
+	}
+}
+
+func TestALoneReplicaMendsTheLostHeaderOfATermsFirstEntry(t *testing.T) {
+	s := newShard(t, 1, 1)
+	a, first := s.replicas[0], s.commit(1)
+	s.commit(3)
+	a.Kill()
+	s.must(a.Disk.SpoilSector(a.Disk.Files()[slices.IndexFunc(a.Disk.Files(), func(name string) bool { return strings.Contains(name, "0001-") })], 0))
+	a.Restart()
+	s.commit(1)
+	if s.converge(); !a.reads(first) || a.copies > 0 {
+		t.Fatal("it has given up entries")
 	}
 }
