@@ -54,6 +54,22 @@ func TestSignedSpendsThatAreLostForGoodAreReportedUntilTheyArePutBack(t *testing
 	}
 }
 
+func TestLostSpendsAreReportedThoughTheRoundToKeepFromCannotBeRead(t *testing.T) {
+	t.Parallel()
+	n, b, _ := archivedNetwork(t, 1)
+	n.outlastTheLogs()
+	names := b.Names("spends/")
+	b.Tamper(names[0], harms["deleted"])
+	b.Tamper(names[2], harms["deleted"])
+	n.buckets = func(string) bucket.Bucket { return &timingOut{b, "spends-from.txt"} }
+	n.restartReplicas()
+	n.Run(2 * time.Minute)
+	lost, _, _ := strings.Cut(names[2], "-")
+	if known := n.archivedAtLeader(); !strings.Contains(known.Hole, lost) {
+		t.Fatalf("without %s, the leader says %+v", lost, known)
+	}
+}
+
 func TestAReadThatFailsForASecondIsNoHole(t *testing.T) {
 	t.Parallel()
 	n, b, _ := archivedNetwork(t, 1)

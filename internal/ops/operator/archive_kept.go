@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/gossip"
@@ -47,16 +48,24 @@ func (o *Operator) checkArchived(ctx context.Context, s *Survey, span proof.Shar
 
 // findArchived reads the archive in the place of a shard's replicas.
 func (o *Operator) findArchived(ctx context.Context, shard uint16, round uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, readyPatience)
+	if o.readBack[shard] >= round { // a command asks again while it waits for other shards
+		return nil
+	}
+	opening, cancel := context.WithTimeout(ctx, readyPatience)
 	defer cancel()
-	a, err := o.openArchive(ctx, o.Roster.Archive)
+	a, err := o.openArchive(opening, o.Roster.Archive)
 	if err != nil {
 		return err
 	}
-	return rescue.New(rescue.Config{
+	err = rescue.New(rescue.Config{
 		Network: o.Network, Genesis: o.Genesis, Roster: func() *roster.Roster { return o.Roster }, Verifier: o.verifier,
-		Archive: a, Consult: o.consult, Shards: []uint16{shard}, Say: o.Say, Waiting: o.Waiting,
+		Archive: a, Consult: o.consult, Shards: []uint16{shard}, Dir: o.Path(recoveryDir), Say: o.Say, Waiting: o.Waiting,
 	}).CheckArchived(ctx, shard, round)
+	_ = os.Remove(o.Path(recoveryDir)) // which fails unless it is empty
+	if err == nil {
+		o.readBack[shard] = round
+	}
+	return err
 }
 
 // cutOf asks the replicas for a round's cut. If none gives it, the newest will do, since cuts only move forward.

@@ -44,6 +44,8 @@ type Operator struct {
 	verifier  *proof.Verifier // the judge's
 	judge     *trust.Judge
 	turns     sync.Map // of a *semaphore.Weighted by node name, since a node takes one call at a time
+	// readBack has the round up to which this command has read each shard that is down from the archive.
+	readBack map[uint16]uint64
 	// othersPending says that the pending change is another command's, as this one had nothing to change.
 	othersPending bool
 }
@@ -54,7 +56,7 @@ func Open(root string) (*Operator, error) {
 	if !config.Exists(dir) {
 		return nil, fmt.Errorf("%s does not exist: --dir must be the folder that `keelstone init` wrote", dir)
 	}
-	o := &Operator{root: root, Say: func(string) {}, Waiting: func(string) {}}
+	o := &Operator{root: root, readBack: map[uint16]uint64{}, Say: func(string) {}, Waiting: func(string) {}}
 	var err error
 	o.lock, err = pidfile.Acquire(filepath.Join(dir, config.PIDFile))
 	if err != nil {

@@ -89,7 +89,10 @@ func (r *Rescue) prepare(ctx context.Context, latest chain.Round) error {
 	}
 	var errs []error
 	for _, shard := range r.parentsFirst(latest.Cut) {
-		err := r.fillGaps(ctx, shard, latest)
+		err := r.mendEnd(ctx, shard, latest)
+		if err == nil {
+			err = r.fillGaps(ctx, shard, latest)
+		}
 		if err == nil {
 			err = r.stageTail(ctx, shard, latest)
 		}

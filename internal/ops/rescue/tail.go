@@ -92,7 +92,7 @@ func (r *Rescue) unarchived(ctx context.Context, shard uint16, latest chain.Roun
 	return end, changes, err
 }
 
-// CheckArchived fails unless the archive reaches all that a shard had to write to it, up to a round. It writes nothing.
+// CheckArchived fails unless the archive alone gives a shard's leaves of a round. It writes nothing there.
 func (r *Rescue) CheckArchived(ctx context.Context, shard uint16, number uint64) error {
 	if shard == 0 {
 		if _, err := r.Archive.Round(ctx, number, r.Verifier); err != nil {
@@ -103,16 +103,14 @@ func (r *Rescue) CheckArchived(ctx context.Context, shard uint16, number uint64)
 	if err != nil {
 		return err
 	}
-	end, changes, err := r.unarchived(ctx, shard, round)
+	_, changes, err := r.unarchived(ctx, shard, round)
 	switch {
 	case err != nil:
 		return err
 	case len(changes) > 0:
 		return fmt.Errorf("it lacks the leaves of round %d", changes[0].Round)
-	case end.First > 0 && end.NeedsBase == end.Last:
-		return fmt.Errorf("the run of round %d is damaged, or is a gap", end.First)
 	}
-	return nil
+	return r.rehearse(ctx, shard, round.Block) // a store may damage what it has acknowledged
 }
 
 // chainEnd returns the shard's last run. Before the first, it stands for the shard's birth.

@@ -23,7 +23,7 @@ type spendsSweep struct {
 }
 
 func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) {
-	from, err := v.archive.SpendsFrom(ctx)
+	from, err := s.start(ctx, v)
 	if errors.Is(err, archive.ErrDamaged) {
 		return progress{known: true, hole: err.Error(), pause: sweepEvery}, nil
 	}
@@ -33,9 +33,11 @@ func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) 
 	if from != s.from { // a loss before it is none any more, and the pass finds any other again
 		s.from, s.next, s.lost, s.found = from, 0, "", ""
 	}
-	next, err := s.list(ctx, v, max(from, s.next))
-	if err != nil {
-		return p, err
+	next := max(from, s.next)
+	if next != archive.Newest {
+		if next, err = s.list(ctx, v, next); err != nil {
+			return p, err
+		}
 	}
 	s.next, p.pause = next, listEvery
 	if next == archive.Newest {
@@ -48,6 +50,22 @@ func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) 
 		v.env.Log.Warn("the archive's file system is running out of inodes; move the archive, or delete old objects as its manual allows")
 	}
 	return p, err
+}
+
+// start returns the first round to look at. While the operator's word cannot be read, the later losses must still be seen.
+func (s *spendsSweep) start(ctx context.Context, v view) (uint64, error) {
+	from, err := v.archive.SpendsFrom(ctx)
+	switch {
+	case !archive.Unreachable(err):
+		return from, err
+	case s.from != 0 && s.from != archive.Newest:
+		return s.from, nil
+	}
+	from, listErr := v.archive.OldestSpends(ctx, v.Shard)
+	if listErr == nil {
+		v.env.Log.Warn("cannot read from which round signed spends are kept, so a loss of the oldest would not be seen", "error", err)
+	}
+	return from, listErr
 }
 
 func (s *spendsSweep) list(ctx context.Context, v view, from uint64) (next uint64, err error) {

@@ -66,6 +66,11 @@ func (a *Archive) SpendsFrom(ctx context.Context) (uint64, error) {
 	return max(1, round), nil
 }
 
+// OldestSpends returns the first round of a shard's oldest object of spends, or Newest if it has none.
+func (a *Archive) OldestSpends(ctx context.Context, shard uint16) (uint64, error) {
+	return a.above(ctx, spendsOf(shard), 0)
+}
+
 // CheckSpends reads the signed spends of the run that starts at a round, and checks that they are whole.
 func (a *Archive) CheckSpends(ctx context.Context, shard uint16, first uint64) error {
 	link, err := a.LeavesChain(shard).Link(ctx, first)
