@@ -212,16 +212,16 @@ func slowSplit(r *run) {
 func hungDisks(r *run) {
 	r.warmUp(traffic{spends: 30_000})
 	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 12 * second })
-	hung := r.wait("hung", 12*second).nothingLost()
+	hung := r.wait("hung", 12*second).nothingLost().losesNoMoreThan(15)
 	hung.name = "5 s later"
-	hung.after(5 * second).nothingLost()
+	hung.after(5 * second).nothingLost().losesNoMoreThan(1)
 }
 
 // quietShardHangs hangs the disks of one of two shards, under so little traffic that no queue shows it.
 func quietShardHangs(r *run) {
 	r.warmUp(traffic{spends: 3000})
 	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 12 * second })
-	hung := r.wait("hung", 10*second).nothingLost()
+	hung := r.wait("hung", 10*second).nothingLost().losesNoMoreThan(15)
 	hung.atLeast("% refused", 36, hung.percent(newSpend, refused))
 }
 
@@ -256,5 +256,5 @@ func silentCertifiers(r *run) {
 func verySlowDisks(r *run) {
 	r.warmUp(traffic{spends: 20_000})
 	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 1500 * ms })
-	r.wait("slow", 25*second).nothingLost()
+	r.wait("slow", 25*second).nothingLost().losesNoMoreThan(1)
 }

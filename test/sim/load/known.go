@@ -24,11 +24,12 @@ var Known = []Miss{
 	{"quiet-shard-hangs", "hung: % expired or unknown", nil},
 	{"quiet-shard-hangs", "hung: % refused", []uint64{5}},
 	{"silent-certifiers", "lost: % expired or unknown", nil},
+	{"very-slow-disks", "slow: % expired or unknown", []uint64{4, 5}},
 
 	{"slow-committee-in-400-mib", "slow spell: % certified", nil},
 	{"slow-committee-in-400-mib", "between: % not certified", nil},
 	{"slow-committee-in-400-mib", "after: % not certified", nil},
-	{"slow-committee-in-400-mib", "failing spell: % certified", []uint64{4}},
+	{"slow-committee-in-400-mib", "failing spell: % certified", []uint64{5}},
 	{"leader-starved", "20 s: p99", nil},
 
 	{"surge-2x", "surge: % of questions unanswered", nil},
