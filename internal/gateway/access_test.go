@@ -207,3 +207,37 @@ func TestPublicGatewayLimitsEachAddressAndReloadsItsCertificate(t *testing.T) {
 		}
 	})
 }
+
+func TestRetriesForADeadShardLeaveATokenItsRateAndQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, path := gatewaytest.New(t, 2, 1), filepath.Join(t.TempDir(), "tokens.json")
+		till := addToken(t, path, access.Token{Name: "till", Rate: 1, Burst: 4, Quota: 4})
+		n.Start(0, gateway.Config{TokensFile: path})
+		term, frozen := openTerminal(t, n, till), n.SpendIn(128, 255, "frozen")
+		n.Do(func() { n.Shards[1].Down = [3]bool{true, true, true} })
+		time.Sleep(10 * time.Second)
+		for tag := range uint64(30) {
+			term.send(spendRequest(tag, frozen))
+			wantRefusal(t, term.after(moment, outcomes{tag: refused})[tag], pb.Refusal_REFUSAL_NO_QUORUM)
+		}
+		for tag := range uint64(5) {
+			term.send(spendRequest(tag, n.SpendIn(0, 127, tag)))
+		}
+		term.after(moment, outcomes{0: accepted, 1: accepted, 2: accepted, 3: accepted, 4: refused})
+
+		n.Certify()
+		term.after(5*time.Second, outcomes{0: certified, 1: certified, 2: certified, 3: certified})
+
+		// A flood of them is still bounded.
+		limited := false
+		for tag := uint64(0); tag < 1000 && !limited; tag++ {
+			term.send(lookupRequest(tag, frozen.StateID()), lookupRequest(tag+1000, frozen.StateID()), lookupRequest(tag+2000, frozen.StateID()))
+			for _, a := range term.after(60*time.Millisecond, outcomes{tag: refused, tag + 1000: refused, tag + 2000: refused}) {
+				limited = limited || a.Failure.Refusal == pb.Refusal_REFUSAL_RATE_LIMITED
+			}
+		}
+		if !limited {
+			t.Fatal("fifty times the rate was never limited")
+		}
+	})
+}

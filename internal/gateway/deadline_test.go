@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
@@ -106,5 +107,64 @@ func TestAProofIsAskedForAgainWhileItsShardIsSilent(t *testing.T) {
 		term.after(5*time.Second, nil)
 		heal(n)
 		term.after(3*time.Second, outcomes{1: certified})
+	})
+}
+
+// The replicas' disks are so slow that they apply each round long after the gateway has it.
+func TestAnAcceptedSpendWaitsForAShardThatHasYetToApplyItsRound(t *testing.T) {
+	for want, stalled := range map[pb.Outcome]bool{certified: false, expired: true} {
+		scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+			term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
+			term.after(moment, outcomes{1: accepted})
+			n.Do(func() { n.Lose = tellToAskAgain })
+			for range 13 {
+				n.Do(func() {
+					n.Shards[0].Stalled = stalled
+					for i := range n.Shards[0].Behind {
+						n.Shards[0].Behind[i] = n.Chain.Latest().Header.Round
+					}
+				})
+				n.Certify()
+				term.after(time.Second, nil)
+			}
+			heal(n)
+			n.Do(func() { n.Shards[0].Behind = [3]uint64{} })
+			if a := term.after(time.Second, outcomes{1: want})[1]; a.Proof == nil {
+				t.Fatalf("it is %v with no proof", want)
+			}
+		})
+	}
+}
+
+// tellToAskAgain loses nothing, but turns each answer into that of a replica which is behind.
+func tellToAskAgain(_, _ string, m any) bool {
+	if answers, ok := m.(*wire.Answers); ok {
+		var again []byte
+		for a, rest, err := wire.NextAnswer(answers.Data); err == nil; a, rest, err = wire.NextAnswer(rest) {
+			again = wire.AppendAnswer(again, a.Tag, wire.Again, nil)
+		}
+		answers.Data = again
+	}
+	return false
+}
+
+// The leader that accepted it has gone, and the replicas stay three rounds behind, or more.
+func TestAnAcceptedSpendsProofIsFetchedFromReplicasThatLag(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		for range 3 {
+			n.Certify()
+		}
+		term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
+		term.after(moment, outcomes{1: accepted})
+		n.Elect(0, 1)
+		n.Do(func() {
+			n.Shards[0].Behind = [3]uint64{4, 4, 3}
+			n.Lose = func(_, to string, m any) bool {
+				lookup, ok := m.(*wire.Lookup)
+				return ok && (to != "aggregator-0-2" || lookup.MinRound+3 > n.Chain.Latest().Header.Round)
+			}
+		})
+		n.Every(time.Second, n.Certify)
+		term.after(7*time.Second, outcomes{1: certified})
 	})
 }

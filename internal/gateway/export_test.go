@@ -43,6 +43,13 @@ func (g *Gateway) UseUpRate() {
 	}
 }
 
+// Crowd has a hundred newcomers ask for a handshake.
+func (g *Gateway) Crowd() {
+	for range 100 {
+		g.intake.AdmitsHandshake()
+	}
+}
+
 // goneSink is a client that has left.
 type goneSink struct{}
 

@@ -193,6 +193,9 @@ func (g *Gateway) Handle(from roster.Node, m any) {
 // Confirm returns a round with the handovers that lead to it, if the gateway has lately verified its header.
 func (g *Gateway) Confirm(round chain.Round) (wire.Latest, bool) { return g.view.Chain.Confirm(round) }
 
+// StrangersBytes returns the most that the connections which have never shown a token may be holding.
+func (g *Gateway) StrangersBytes() int64 { return g.server.StrangersBytes() }
+
 // problem says what its operator must put right, if anything.
 func (g *Gateway) problem() string {
 	if why := g.keyPair.OutOfDate(); why != "" || g.config.Outdated == nil {
@@ -248,9 +251,13 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 	for tick := 0; ctx.Err() == nil; tick++ {
 		g.view.CatchUp(g.config.Roster(), tick)
 		newestRound.Set(float64(g.view.Chain.Tip().Newest.Round()))
+		reached := g.reads.ReviewReach()
 		g.wasUnfit.Store(g.reads.Unfit() != "")
 		pendingRequests.Set(float64(g.intake.Pending()))
 		status := &wire.Status{Ready: g.Ready(), Release: release.Version(), Round: g.view.Chain.Tip().Newest.Round()}
+		if !g.wasUnfit.Load() {
+			status.Shards = reached
+		}
 		for _, peer := range g.config.Roster().Gateways() {
 			if peer.Name != g.config.Name {
 				g.sender.Send(peer.Name, status)

@@ -229,9 +229,33 @@ func TestABusyGatewayRefusesBeforeTheHandshake(t *testing.T) {
 		g := n.Start(0, config)
 		c, _ := client.New(n.Public(), client.Options{Gateways: []string{"https://127.0.0.1:7400"}, RootCAs: roots, Dial: n.Dial})
 		g.UseUpRate()
+		g.Crowd()
 		result, _ := c.Spend(t.Context(), n.Spend(1, "bob"))
 		if result.Refusal != client.Overloaded || !strings.Contains(result.Reason, "shake hands") {
 			t.Fatalf("got %v: %s", result.Outcome, result.Reason)
+		}
+	})
+}
+
+// It is busy with its old clients. A newcomer cannot say that it has come about an accepted spend until it is let in.
+func TestABusyGatewayHearsTheFewNewcomersOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		config, roots := secured(t)
+		g := n.Start(0, config)
+		newcomer := func() *client.Client {
+			c, _ := client.New(n.Public(), client.Options{Gateways: []string{"https://127.0.0.1:7400"}, RootCAs: roots, Dial: n.Dial})
+			t.Cleanup(c.Close)
+			return c
+		}
+		spend := n.Spend(1, "bob")
+		if result, _ := newcomer().Submit(t.Context(), spend); result.Outcome != client.Accepted {
+			t.Fatal(result.Outcome)
+		}
+		n.Certify()
+		g.UseUpRate()
+		if result, err := newcomer().Lookup(t.Context(), spend.StateID(), 0); result.Outcome != client.Spent {
+			t.Fatalf("got %v: %v", result.Outcome, err)
 		}
 	})
 }

@@ -73,3 +73,22 @@ func TestABusyGatewayRefusesALargeBundleNoMoreOftenThanOneLookupAndForFree(t *te
 		}
 	})
 }
+
+// Each of the wallet's spends is pending while the rounds go by, as when certification is slow.
+func TestABundleOfPendingStatesIsProved(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		n.Do(func() { n.Shards[0].Stalled = true })
+		first, second := n.SpendIn(0, 127, "first"), n.SpendIn(0, 127, "second")
+		request := &pb.ProveRequest{StateIds: []string{first.StateID().String(), second.StateID().String()}}
+		term.send(spendRequest(1, first))
+		term.after(moment, outcomes{1: accepted})
+		time.AfterFunc(600*time.Millisecond, func() { term.send(spendRequest(2, second)) })
+		n.Every(time.Second, n.Certify)
+		transport := overHTTP2(n.Dial)
+		defer transport.CloseIdleConnections()
+		began := time.Now()
+		if r, err := rpcClient(transport, "").Prove(t.Context(), request); len(r.GetBundle()) == 0 || time.Since(began) > 1500*time.Millisecond {
+			t.Fatal(r.GetFailure(), err, time.Since(began))
+		}
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+	"keelstone.example/keelstone/proof"
 )
 
 var everyAddress = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}
@@ -67,8 +68,65 @@ func TestABusyGatewayStillShakesHandsWithAProxy(t *testing.T) {
 		c, _ := client.New(n.Public(), client.Options{Gateways: []string{"https://127.0.0.1:7400"}, RootCAs: roots, Dial: n.Dial})
 		defer c.Close()
 		g.UseUpRate()
+		g.Crowd()
 		if result, _ := c.Spend(t.Context(), n.Spend(1, "bob")); strings.Contains(result.Reason, "shake hands") {
 			t.Fatalf("got %v: %s", result.Outcome, result.Reason)
 		}
 	})
+}
+
+func TestAGatewayThatLacksAShardFailsItsHealthOnlyIfAnotherCanDoBetter(t *testing.T) {
+	for name, test := range map[string]struct {
+		cut        map[string]string // the shard that each gateway does not hear
+		dead, lies bool
+		want       [2]int
+	}{
+		"it alone is cut off":         {cut: map[string]string{"gateway-1": "aggregator-1"}, want: [2]int{200, 503}},
+		"each lacks another shard":    {cut: map[string]string{"gateway-0": "aggregator-2", "gateway-1": "aggregator-1"}, want: [2]int{200, 200}},
+		"the shard is dead":           {dead: true, want: [2]int{200, 200}},
+		"a peer lies of a dead shard": {dead: true, lies: true, want: [2]int{200, 200}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := gatewaytest.New(t, 3, 2)
+				n.Start(0, gateway.Config{})
+				n.Start(1, gateway.Config{})
+				n.Do(func() {
+					n.Shards[1].Down = [3]bool{test.dead, test.dead, test.dead}
+					n.Lose = func(from, to string, m any) bool {
+						if status, ok := m.(*wire.Status); ok && test.lies && from == "gateway-0" {
+							status.Shards = []uint16{0, 1, 2}
+						}
+						return test.cut[to] != "" && strings.HasPrefix(from, test.cut[to])
+					}
+				})
+				n.Every(time.Second, func() {
+					n.Do(func() { // as if spends came by other ways
+						for _, s := range n.Shards[:3] {
+							if !s.Down[0] {
+								s.Log = append(s.Log, &gatewaytest.Entry{Position: proof.Position{Term: 1, Index: uint64(len(s.Log) + 1)}})
+							}
+						}
+					})
+					n.Certify()
+				})
+				check := func(want [2]int) {
+					t.Helper()
+					time.Sleep(10 * time.Second)
+					for i, url := range n.Public().Gateways {
+						response, err := (&http.Client{Transport: &http.Transport{DialContext: n.Dial, DisableKeepAlives: true}}).Get(url + "/health")
+						if err != nil {
+							t.Fatal(err)
+						}
+						if response.Body.Close(); response.StatusCode != want[i] {
+							t.Fatalf("gateway %d says %d, want %d", i, response.StatusCode, want[i])
+						}
+					}
+				}
+				check(test.want)
+				heal(n)
+				check([2]int{200, 200})
+			})
+		})
+	}
 }

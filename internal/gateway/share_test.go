@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,4 +118,70 @@ func TestAFollowerThatHasFallenBehindIsNotAskedAboutAcceptedSpends(t *testing.T)
 			}
 		})
 	})
+}
+
+func TestARetryPassesWhileTheFollowerThatIsAskedAboutItStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 2)
+		g, spend := n.Start(0, gateway.Config{}), n.Spend("voucher", "bob")
+		acceptElsewhere(t, n, spend)
+		term := openTerminal(t, n, "")
+		var stalled string
+		n.Do(func() {
+			n.Lose = func(_, to string, m any) bool {
+				_, inquiry := m.(*wire.Inquiry)
+				if inquiry && stalled == "" {
+					stalled = to
+				}
+				return inquiry && to == stalled
+			}
+		})
+		g.Handle(roster.NewNode(roster.Aggregator, 0, 0), &wire.Flooded{Share: wire.WholeShare})
+		time.Sleep(moment)
+		term.send(spendRequest(1, spend), spendRequest(2, n.Spend("another", "bob")))
+		term.after(3*moment, outcomes{1: accepted, 2: refused})
+	})
+}
+
+// The gateway is so busy that it hears each answer 0.8 s late.
+func TestARetryPassesAtAGatewayThatIsSlowToHearItsAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 2)
+		g, spend := n.Start(0, gateway.Config{}), n.Spend("voucher", "bob")
+		acceptElsewhere(t, n, spend)
+		term := openTerminal(t, n, "")
+		n.Do(func() {
+			n.Lose = func(from, _ string, m any) bool {
+				_, late := m.(*wire.Recognized)
+				if node, _ := roster.ParseName(from); late {
+					time.AfterFunc(800*time.Millisecond, func() { g.Handle(node, m) })
+				}
+				return late
+			}
+		})
+		makeBusy(g)
+		for tag := range uint64(40) {
+			if tag == 15 {
+				term.send(spendRequest(100, spend))
+			}
+			term.send(lookupRequest(tag, proof.Hash{}))
+			time.Sleep(100 * time.Millisecond)
+		}
+		for a := range term.answers {
+			if a.Tag == 100 && a.Outcome != accepted {
+				t.Errorf("it is %v", a.Outcome)
+			}
+			if a.Tag == 100 {
+				break
+			}
+		}
+		time.Sleep(2 * time.Second) // the last answers arrive
+	})
+}
+
+// acceptElsewhere starts a second gateway, and has a spend accepted through it.
+func acceptElsewhere(t *testing.T, n *gatewaytest.Network, spend proof.Spend) {
+	n.Start(1, gateway.Config{})
+	transport := &http.Transport{DialContext: n.Dial, DisableKeepAlives: true}
+	post(t, transport, "http://127.0.0.1:7401/keelstone.v1.Gateway/Spend", "", spendJSON(spend, `,"return_accepted":true`))
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/store/tree"
 )
 
@@ -53,7 +54,7 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 			strained.Store(live > limit*7/8)
 		}
 		// Setting it stops the world, so small changes are not worth it.
-		if want := max(100*garbageBudget/live, leastPercent(role)); paced && (4*want < 3*percent || 3*want > 4*percent) {
+		if want := garbagePercent(role, live, strangersBytes()); paced && (4*want < 3*percent || 3*want > 4*percent) {
 			percent = want
 			debug.SetGCPercent(int(percent))
 		}
@@ -67,12 +68,24 @@ func liveHeap() int64 {
 	return max(int64(sample[0].Value.Uint64()+sample[1].Value.Uint64()), minHeap)
 }
 
-// leastPercent is the least room for garbage, in percent of the live heap. A
-// gateway's heap is the calls that wait for a round, and they all turn to garbage
-// with it: at 100 it would scan their stacks in every round, just as they wake.
-func leastPercent(role roster.Role) int64 {
+// garbagePercent is the room for garbage, in percent of the live heap. A gateway's
+// heap is the calls that wait for a round, and they all turn to garbage with it: at 100
+// it would scan their stacks in every round, just as they wake. What strangers hold
+// earns no room, or a flood with no token would take five times what it is allowed.
+func garbagePercent(role roster.Role, live, strangers int64) int64 {
+	room := live
 	if role == roster.Gateway {
-		return 400
+		room = 4 * (live - strangers)
 	}
-	return 100
+	return 100 * max(room, garbageBudget) / live
+}
+
+// servingGateway is this process's gateway, if it has started one.
+var servingGateway atomic.Pointer[gateway.Gateway]
+
+func strangersBytes() int64 {
+	if g := servingGateway.Load(); g != nil {
+		return g.StrangersBytes()
+	}
+	return 0
 }

@@ -53,6 +53,7 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	if err != nil {
 		return nil, transport.Receiver{}, err
 	}
+	servingGateway.Store(g)
 	go func() {
 		if err := g.Serve(clients); !n.stopping.Load() {
 			n.fail(err)

@@ -35,6 +35,8 @@ type Lookup struct {
 	// Owed marks lookups for the outcomes of spends that the shard accepted. They
 	// stand in for answers that were promised, and do not give way to new spends.
 	Owed bool
+	// Outcomes marks owed lookups that need only MinRound, however old that is. A replica that lags answers them too.
+	Outcomes bool `cbor:",omitempty"`
 	Bulk
 }
 
@@ -130,7 +132,7 @@ type Status struct {
 	// Hindrance says why the replica could serve nobody as leader, if that is so.
 	Hindrance string `cbor:",omitempty"`
 	Archived  Archived
-	// And this about checkers.
+	// And this about checkers. A gateway's Shards are those whose leaders it hears.
 	Duty   Duty
 	Shards []uint16
 }

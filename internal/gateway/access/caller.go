@@ -26,6 +26,7 @@ type Caller struct {
 	limits    atomic.Pointer[limits]
 	// lastNeighboured is the state of its last proof that showed another.
 	lastNeighboured              atomic.Pointer[proof.Hash]
+	refunds                      atomic.Pointer[rate.Limiter] // nil until it has had one
 	waste                        admission.Waste
 	connections, streams, audits atomic.Int32
 }
@@ -117,7 +118,7 @@ func (c *Caller) refuseN(why *pb.Failure, requests int) *pb.Failure {
 // oldAfter is how many rounds after its spend a lookup is likely to need the disk.
 const oldAfter = 1000
 
-// Note learns from a reply whether the caller's request was a waste of the shard's time.
+// Note learns from a reply whether the caller's request was a waste of the shard's time, or is to be refunded.
 func (c *Caller) Note(r dispatch.Reply) {
 	var wasted bool
 	switch {
@@ -129,6 +130,7 @@ func (c *Caller) Note(r dispatch.Reply) {
 	case r.Failure.GetRefusal() == pb.Refusal_REFUSAL_INVALID:
 		wasted = true
 	default:
+		c.refund(&r)
 		return
 	}
 	c.waste.Note(r.ID, wasted)

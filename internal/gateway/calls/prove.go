@@ -87,7 +87,8 @@ func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, id
 	for i, id := range ids {
 		if answers[i] == nil || answers[i].GetAsOfRound() < round {
 			calls[i] = s.newCall(ctx, from, false)
-			s.intake.Enter(from, &dispatch.Order{Lookup: true, ID: id, MinRound: round, Born: clock.Now()}, calls[i])
+			again := answers[i] != nil // if it waited for a pending spend, it would leave the others behind in turn
+			s.intake.Enter(from, &dispatch.Order{Lookup: true, ID: id, MinRound: round, AtOnce: again, Born: clock.Now()}, calls[i])
 		}
 	}
 	for i, c := range calls {

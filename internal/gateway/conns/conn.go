@@ -77,6 +77,7 @@ type Conn struct {
 
 	// These are guarded by all.mu.
 	gone   bool
+	known  bool          // a token has owned it
 	place  *list.Element // among its address's unowned connections
 	weight int64         // the bytes that it counts for there
 }
@@ -242,6 +243,7 @@ func (c *Conn) passTo(token *access.Caller) {
 		return
 	}
 	c.all.unowned.remove(c)
+	c.known = true
 	c.owner.Store(token)
 }
 

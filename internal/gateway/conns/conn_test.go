@@ -56,3 +56,17 @@ func TestOneTokenCannotKeepEveryConnection(t *testing.T) {
 		t.Fatalf("the shop's is gone: %v; %d are open, and one token owns %d", c.gone, all.total, len(owned))
 	}
 }
+
+func TestOnlyConnectionsThatNeverShowedATokenAreStrangers(t *testing.T) {
+	server := &Server{table: newTable(10, NewScheduler())}
+	conn, _ := clientListener{Listener: new(pipes), all: server.table}.Accept()
+	c := conn.(*Conn)
+	defer c.Close()
+	before := server.StrangersBytes()
+	c.BeginCall(accesstest.Caller(t, access.Token{}))
+	c.disown() // as a phone's is between calls
+	c.reweigh()
+	if after := server.StrangersBytes(); before != connectionCost || after != 0 {
+		t.Fatalf("strangers hold %d bytes, and then %d", before, after)
+	}
+}

@@ -122,6 +122,13 @@ func (s *Server) Connections() int {
 	return s.table.total
 }
 
+// StrangersBytes returns what is charged to the connections that have never shown a token.
+func (s *Server) StrangersBytes() int64 {
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	return s.table.unowned.strangers
+}
+
 // tlsConfig suits phones, whose one call costs less than their handshake. A ticket
 // would save only the signature, and link one spend to the next.
 func (s *Server) tlsConfig() *tls.Config {

@@ -12,6 +12,7 @@ import (
 // the flood has replaced them all to show its token. The zero value is empty.
 type unowned struct {
 	bytes     int64
+	strangers int64 // of those bytes, for connections that have never shown a token
 	byAddress map[netip.Addr]*addressGroup
 	groups    groupHeap
 }
@@ -48,6 +49,9 @@ func (s *unowned) weigh(c *Conn, weight int64) {
 	its := s.byAddress[c.address]
 	its.bytes += weight - c.weight
 	s.bytes += weight - c.weight
+	if !c.known {
+		s.strangers += weight - c.weight
+	}
 	c.weight = weight
 	heap.Fix(&s.groups, its.index)
 }

@@ -174,7 +174,15 @@ func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *Round)
 	proved := Reply{Evidence: evidence, Proof: a.Body}
 	state, err := evidence.State(r.ID, a.Body, proof.Freshness{MinRound: r.place.Deadline, MaxAge: proof.AnyAge})
 	switch {
+	case err != nil && evidence.Round() < r.decidedIn: // it shared its message with an older spend's
+		d.stopAsking(r)
+		d.table.due[r.slot] = d.now + recheckEvery
+		return
 	case err != nil:
+		// If a restart has passed its entry, only its deadline decides it.
+		if r.decidedIn < r.place.Deadline && evidence.Round() < r.place.Deadline {
+			r.decidedIn, r.probedAt = r.place.Deadline, 0
+		}
 		return
 	case !state.Spent:
 		proved.Outcome = pb.Outcome_OUTCOME_EXPIRED

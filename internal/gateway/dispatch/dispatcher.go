@@ -16,7 +16,8 @@
 //     unless its client has gone.
 //   - A spend is refused only if the shard said of every try that it logged nothing.
 //   - An accepted spend is never sent again. It is answered when its deadline round
-//     is certified, if not before, even if its shard is down.
+//     is certified, if not before, even if its shard is down. Only a shard that is up, and
+//     has yet to apply the round with the outcome, is waited for.
 //   - Only verified checkpoints are served, and only a certified cut routes.
 package dispatch
 
@@ -81,6 +82,8 @@ type Dispatcher struct {
 	paths     uint32                 // how many paths the pipes and readers have had
 	inquiries []inquiry              // that await their answers, oldest first
 
+	recognizedAt Instant // when the latest such answer came
+
 	soonestRound uint64 // no request awaits an earlier one
 	sweepFrom    int    // the slot at which the sweep goes on
 	sweepDue     Instant
@@ -103,7 +106,7 @@ func New(c Config) *Dispatcher {
 		table: table{number: c.Number, serial: c.Serial},
 		first: map[proof.Hash]uint32{}, claims: newClaims(), readers: map[uint32]*reader{}, soonestRound: noRound,
 	}
-	d.sweepDue = d.now + sweepEvery
+	d.sweepDue, d.recognizedAt = d.now+sweepEvery, d.now-inquiryWait
 	// Until a cut is known, everything waits on a shard that has no replicas.
 	nowhere := &route{leaderSeen: d.now}
 	for i := range d.owners {
@@ -159,7 +162,7 @@ func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
 	if final.Outcome == pb.Outcome_OUTCOME_CERTIFIED && r.state.logged() && !d.listening(r) {
 		d.claims.keep(r, true)
 	}
-	final.ID, final.Accepted = r.ID, r.place
+	final.ID, final.Lookup, final.Accepted = r.ID, r.Lookup, r.place
 	d.table.sinks[r.slot].Deliver(r.ClientTag, final, d.now, hold)
 	d.meter.Finished(final, r.Lookup, d.now-r.Born-r.early)
 	d.finishJoined(r, final)

@@ -57,3 +57,6 @@ func ShardRefusal(reason wire.Reason) *pb.Failure {
 
 // Refused makes the reply to a request of which nothing was logged.
 func Refused(why *pb.Failure) Reply { return Reply{Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: why} }
+
+// Unreachable reports that the request was refused because its shard is down, or cut off from this gateway.
+func (r Reply) Unreachable() bool { return r.Failure == shardDown }

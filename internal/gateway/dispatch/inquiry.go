@@ -16,7 +16,8 @@ import (
 // check or disk read. A replica says yes only a few times for each spend and caller (package passes), so
 // this is no way round admission. journal/accepted-questions.md has the alternatives.
 
-// inquiryWait is how long a refusal waits for that answer.
+// inquiryWait is how long a refusal waits for that answer. After half of it, a second replica is asked.
+// A flooded gateway is slow to hear its own answers, so while any are coming in, it waits up to resendAfter.
 const inquiryWait = 500 * time.Millisecond
 
 // standing is what an inquiry has found of a request.
@@ -34,6 +35,8 @@ type inquiry struct {
 	refusals []*pb.Failure
 	states   []passes.Question
 	sentAt   Instant
+	route    *route
+	asked    []string
 }
 
 // shed refuses a request of which nothing was logged, unless it turns out to be about an accepted spend.
@@ -57,19 +60,30 @@ func (d *Dispatcher) flushInquiry(rt *route) {
 	if len(q.tags) == 0 {
 		return
 	}
-	rt.inquiry, q.sentAt = inquiry{}, d.now
+	rt.inquiry, q.sentAt, q.route = inquiry{}, d.now, rt
+	d.inquire(&q)
 	d.inquiries = append(d.inquiries, q)
+}
+
+// inquire puts an inquiry to the best replica that has not had it, if there is one.
+func (d *Dispatcher) inquire(q *inquiry) {
+	readers := slices.DeleteFunc(slices.Clone(q.route.readers), func(r *reader) bool { return slices.Contains(q.asked, r.Node.Name) })
+	if len(readers) == 0 {
+		return
+	}
 	// A follower can answer before it has applied the newest round, and in a flood it is far less busy than the leader.
 	// But one that has fallen behind the other may lack the log's newest spends.
-	asked := slices.MinFunc(rt.readers, func(a, b *reader) int {
+	best := slices.MinFunc(readers, func(a, b *reader) int {
 		return cmp.Or(trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader), cmp.Compare(b.Round, a.Round), cmp.Compare(a.load(), b.load()))
 	})
-	d.host.Send(asked.Node.Name, &wire.Inquiry{Tag: q.tags[0], States: q.states})
+	q.asked = append(q.asked, best.Node.Name)
+	d.host.Send(best.Node.Name, &wire.Inquiry{Tag: q.tags[0], States: q.states})
 }
 
 // TakeRecognized acts on a replica's answer to an inquiry.
 func (d *Dispatcher) TakeRecognized(m *wire.Recognized) {
 	d.now = d.host.Elapsed()
+	d.recognizedAt = d.now
 	if i := slices.IndexFunc(d.inquiries, func(q inquiry) bool { return q.tags[0] == m.Tag }); i >= 0 {
 		d.endInquiry(i, m.Places)
 	}
@@ -79,9 +93,18 @@ func (d *Dispatcher) TakeRecognized(m *wire.Recognized) {
 // Addressee returns the number of the dispatcher that an answer is for.
 func Addressee(m *wire.Recognized) int { return int(tableOf(m.Tag)) }
 
-func (d *Dispatcher) endLateInquiries() {
-	for len(d.inquiries) > 0 && d.now-d.inquiries[0].sentAt >= inquiryWait {
+func (d *Dispatcher) attendInquiries() {
+	wait := inquiryWait
+	if d.now-d.recognizedAt < inquiryWait {
+		wait = resendAfter
+	}
+	for len(d.inquiries) > 0 && d.now-d.inquiries[0].sentAt >= wait {
 		d.endInquiry(0, nil)
+	}
+	for i := 0; i < len(d.inquiries) && d.now-d.inquiries[i].sentAt >= inquiryWait/2; i++ {
+		if q := &d.inquiries[i]; len(q.asked) == 1 {
+			d.inquire(q)
+		}
 	}
 }
 

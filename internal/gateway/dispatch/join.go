@@ -41,7 +41,7 @@ func (d *Dispatcher) join(r, first *request) bool {
 		return false
 	case r.Lookup:
 		r.apply(onPoll)
-		if d.view.Chain.Paused() {
+		if r.AtOnce || d.view.Chain.Paused() {
 			return false
 		}
 		r.MinRound = max(r.MinRound, d.view.Chain.Tip().Newest.Round())
@@ -60,7 +60,8 @@ func (d *Dispatcher) join(r, first *request) bool {
 func (d *Dispatcher) shareAcceptance(r *request, a Acceptance) {
 	if covered, passed := d.progress(a); covered || passed {
 		r.apply(onLateRetry)
-		r.place, r.decidedAt = a, d.now
+		r.place = a
+		d.noteDecided(r)
 	} else {
 		d.notify(r, a)
 	}

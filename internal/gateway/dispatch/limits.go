@@ -32,7 +32,7 @@ const (
 	resendAfter = 2 * time.Second
 	// abandonedAfter is how long an accepted spend stays in flight for a client that has left, and may poll.
 	abandonedAfter = 2 * time.Second
-	// expiryWait is how long the absence proof of an expired spend is waited for.
+	// expiryWait is how long a proof is waited for past the spend's deadline, once a replica could give it.
 	expiryWait = 750 * time.Millisecond
 )
 

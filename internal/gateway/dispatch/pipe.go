@@ -20,6 +20,7 @@ type pipe struct {
 	data     []byte
 	to       string
 	reader   *reader // if it is of lookups
+	minRound uint64  // the earliest that will do for any of those
 
 	// sent counts requests, and heard is the count at the latest to be answered.
 	// So one whose answer rightly takes long, or is lost, holds up no other.

@@ -53,18 +53,19 @@ func (d *Dispatcher) followReaders(rt *route, replicas []Report) {
 	open := len(rt.readers) > 0
 	if len(before) > 0 || open != rt.lookups.open {
 		rt.moved = true
-		for _, p := range []*pipe{&rt.lookups, &rt.owed} {
+		for _, p := range []*pipe{&rt.lookups, &rt.owed, &rt.probes} {
 			p.open, p.heard = open, p.sent // what the lost ones were asked holds up nothing
 		}
 	}
 }
 
-// bestReader chooses among a route's readers, of which there must be one.
-func (d *Dispatcher) bestReader(rt *route) *reader {
+// bestReader chooses among a route's readers, of which there must be one. If none has
+// the newest round, some probes may be answered at once by the one that is furthest on.
+func (d *Dispatcher) bestReader(rt *route, probes bool) *reader {
 	newest := d.view.Chain.Tip().Newest.Round()
 	return slices.MinFunc(rt.readers, func(a, b *reader) int {
 		order := trueFirst(a.Ready, b.Ready)
-		if a.Ready && max(a.Round, b.Round) < newest {
+		if a.Ready && max(a.Round, b.Round) < newest && (!probes || a.Round == b.Round) {
 			// It must wait, and the leader, which built the round, will be first to have it.
 			order = cmp.Or(order, trueFirst(a.Leader, b.Leader))
 		}
@@ -74,9 +75,17 @@ func (d *Dispatcher) bestReader(rt *route) *reader {
 
 // ask adds a request's state to a batch of lookups.
 func (d *Dispatcher) ask(r *request, rt *route, p *pipe, try uint8) {
+	round := d.view.Chain.Tip().Newest.Round()
+	if p == &rt.probes { // replicas on slow disks may never have the newest
+		round = min(round, r.decidedIn)
+	}
 	if len(p.tags) == 0 {
-		p.reader = d.bestReader(rt)
+		p.reader, p.minRound = d.bestReader(rt, p == &rt.probes), round
 		p.to = p.reader.Node.Name
+	}
+	p.minRound = min(p.minRound, round)
+	if p == &rt.probes && r.probedAt == 0 && p.reader.Round >= r.decidedIn {
+		r.probedAt = d.now
 	}
 	d.stopAsking(r) // only now, so that it counts against the one that did not answer
 	p.reader.unanswered++

@@ -14,6 +14,7 @@ type Order struct {
 	Spend     proof.SignedSpend // unless it is a lookup
 	ID        proof.Hash
 	MinRound  uint64 // of a lookup
+	AtOnce    bool   // a lookup does not wait for the proof of a pending spend
 	ClientTag uint64 // comes back with each reply
 	Born      Instant
 	Asker     passes.Asker // set by the intake
@@ -43,6 +44,7 @@ func (a Acceptance) Encode(into *pb.Acceptance) *pb.Acceptance {
 // Reply is an outcome, as a Sink gets it.
 type Reply struct {
 	ID       proof.Hash // of the state; set in a final reply
+	Lookup   bool       // it answers one; set in a final reply
 	Outcome  pb.Outcome
 	Accepted Acceptance
 	Evidence *Round
@@ -78,6 +80,8 @@ type request struct {
 
 	place     Acceptance    // if its state is logged
 	decidedAt Instant       // when it became decided, or a lateRetry
+	decidedIn uint64        // the round that has its outcome, if it is decided
+	probedAt  Instant       // when a replica that had that round was first asked, or zero
 	early     time.Duration // how long a lookup has waited for its MinRound
 
 	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -23,7 +24,7 @@ func (d *Dispatcher) sweep() {
 	if d.sweepFrom == 0 {
 		d.reroute() // nodes also go down by falling silent
 	}
-	d.endLateInquiries()
+	d.attendInquiries()
 	attended := 0
 	for n, due := 0, d.table.due; n < len(due); n++ {
 		slot := (d.sweepFrom + n) % len(due)
@@ -176,6 +177,15 @@ func (d *Dispatcher) progress(a Acceptance) (covered, passed bool) {
 	return cut.Index >= a.Position.Index, d.tip.CutRound() >= a.Deadline
 }
 
+func (d *Dispatcher) noteDecided(r *request) {
+	r.decidedAt, r.decidedIn = d.now, min(d.tip.CutRound(), r.place.Deadline)
+}
+
+// hasApplied reports whether a replica that is up has applied a round.
+func (rt *route) hasApplied(round uint64) bool {
+	return slices.ContainsFunc(rt.readers, func(r *reader) bool { return r.Round >= round })
+}
+
 // attendAccepted sees that an accepted spend gets its outcome. It is never sent
 // again: it is in the shard's log, whoever leads, so a change of leader costs it
 // nothing. The leader that accepted it sends the proof unasked. If that one has
@@ -184,9 +194,13 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	covered, passed := d.progress(r.place)
 	settled := covered || passed
 	if settled && r.apply(onDecide) {
-		r.decidedAt = d.now
+		d.noteDecided(r)
 	}
-	waitsForProof := rt.owed.open && d.now-r.decidedAt < expiryWait
+	// A slow shard is not a silent one. Its proof is overdue only once a replica that has the round has been asked.
+	if r.probedAt == 0 && rt.hasApplied(r.decidedIn) {
+		d.stopAsking(r)
+	}
+	waitsForProof := rt.probes.open && (r.probedAt == 0 || d.now-r.probedAt < expiryWait)
 	switch {
 	case (settled || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
 		d.claims.keep(r, false) // a cut that covers it is no proof: a restart passes entries that it has lost
@@ -196,14 +210,14 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
 	case passed && r.state.notified() && !waitsForProof:
 		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Evidence: d.tip.CutOf, Failure: overdue}, d.timing.BriefHold)
-	case d.outlived(r), r.state.notified() && !d.inTouch && !rt.owed.open: // another gateway may hear of its outcome
+	case d.outlived(r), r.state.notified() && !d.inTouch && !rt.probes.open: // another gateway may hear of its outcome
 		d.giveUp(r, nil)
 	case !settled && rt.withLeader(r):
 		d.awaitRound(r, r.place.Deadline)
 	case !settled:
 		d.awaitRound(r, d.tip.CutRound()+1)
 	case !passed && rt.withLeader(r) && !r.toReader.open && !d.lost(rt, r.decidedAt):
-	case !d.asking(r, rt) && rt.owed.clear(r, d.now):
-		d.ask(r, rt, &rt.owed, probeTry)
+	case !d.asking(r, rt) && rt.probes.clear(r, d.now):
+		d.ask(r, rt, &rt.probes, probeTry)
 	}
 }

@@ -13,10 +13,11 @@ import (
 // shard that is hard to reach holds up no other.
 type route struct {
 	shard uint16
-	// Spends go to the leader, and the rest to the readers. owed carries the
-	// questions about accepted spends, which must not queue behind other lookups.
-	spends, lookups, owed pipe
-	inquiry               inquiry // the batch that has yet to be sent
+	// Spends go to the leader, and the rest to the readers. owed carries the clients'
+	// questions about accepted spends, which must not queue behind other lookups. probes
+	// carries the gateway's own, which need only the round that decided the spend.
+	spends, lookups, owed, probes pipe
+	inquiry                       inquiry // the batch that has yet to be sent
 
 	leader     target  // the last that it had
 	leaderSeen Instant // when it last had one
@@ -70,6 +71,7 @@ func (d *Dispatcher) routeTo(shard uint16) *route {
 		spends:  pipe{window: spendWindow, maxBatch: wire.MaxEntrySpends},
 		lookups: pipe{window: lookupWindow, maxBatch: maxLookupBatch, path: d.newPath()},
 		owed:    pipe{window: owedWindow, maxBatch: maxLookupBatch, path: d.newPath()},
+		probes:  pipe{window: owedWindow, maxBatch: maxLookupBatch, path: d.newPath()},
 	}
 	d.routes = append(d.routes, rt)
 	return rt
@@ -154,7 +156,7 @@ func (d *Dispatcher) push(rt *route, p *pipe, r *request, try uint8, body []byte
 	}
 }
 
-func (rt *route) pipes() [3]*pipe { return [...]*pipe{&rt.owed, &rt.spends, &rt.lookups} }
+func (rt *route) pipes() [4]*pipe { return [...]*pipe{&rt.probes, &rt.owed, &rt.spends, &rt.lookups} }
 
 func (d *Dispatcher) flush() {
 	for _, rt := range d.routes {
@@ -178,6 +180,10 @@ func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
 	if p == &rt.spends {
 		d.host.Send(p.to, &wire.Submit{Tags: tags, Withheld: rt.share.withheld, Bulk: bulk})
 		rt.share.withheld = 0
+		return
+	}
+	if p == &rt.probes {
+		d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: p.minRound, Owed: true, Outcomes: true})
 		return
 	}
 	// Asking for the newest round makes a lookup reflect every proof that was given before it.

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/gateway/access"
@@ -26,6 +28,9 @@ import (
 
 // maxPending bounds the requests without a final answer.
 const maxPending = 1 << 21
+
+// newcomersASecond are let in however busy the gateway is. Their handshakes take under 1% of a core.
+const newcomersASecond = 20
 
 // Config configures an Intake.
 type Config struct {
@@ -49,12 +54,14 @@ type Intake struct {
 
 	mu         sync.Mutex
 	controller *admission.Controller
-	passes     passes.Table // of the spends that it has admitted
+	trickle    *rate.Limiter // of newcomers
+	passes     passes.Table  // of the spends that it has admitted
 }
 
 // New returns an intake. Its requests wait until Run is called.
 func New(config Config) *Intake {
 	in := &Intake{passes: passes.New(1 << 20), controller: admission.New(config.RoundLength), stopped: make(chan struct{}), seed: maphash.MakeSeed()}
+	in.trickle = rate.NewLimiter(newcomersASecond, newcomersASecond)
 	for number := range min(dispatch.MaxDispatchers, (config.Cores+coresPerDispatcher-1)/coresPerDispatcher) {
 		logic := dispatch.Config{
 			View: config.View, Meter: meter{&in.shards}, Timing: dispatch.TimingFor(config.RoundLength),
@@ -159,9 +166,11 @@ func (in *Intake) Enter(from *access.Caller, o *dispatch.Order, to dispatch.Sink
 	in.dispatchers.of(o).submit(o, to, nil)
 }
 
-// AdmitsHandshake reports whether there is room for a new client's key exchange.
+// AdmitsHandshake reports whether there is room for a new client's key exchange. There always is for a
+// trickle of them: that is no part of any overload, and only once it is in can a client say that it has
+// come about an accepted spend.
 func (in *Intake) AdmitsHandshake() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.controller.Greets(clock.Now(), rand.Float64())
+	return in.controller.Greets(clock.Now(), rand.Float64()) || in.trickle.Allow()
 }

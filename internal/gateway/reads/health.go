@@ -35,6 +35,8 @@ func (s *Service) Unfit() string {
 		return "no replica or certifier is heard from"
 	case s.config.View.CutOff():
 		return errOutOfTouch.Error()
+	case s.outdone.Load():
+		return "it is cut off from a shard that another gateway reaches"
 	}
 	for _, span := range s.config.View.Chain.Tip().Cut {
 		if len(s.config.Roster().Replicas(span.Shard)) == 0 {

@@ -5,6 +5,7 @@ package reads
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -37,11 +38,14 @@ type Service struct {
 	config  Config
 	replies *replies
 	audits  chan struct{} // holds a token for each running audit
+
+	lost    map[uint16]lostShard
+	outdone atomic.Bool // see ReviewReach
 }
 
 // New returns a service. Pass it the messages from other nodes with Handle.
 func New(config Config) *Service {
-	return &Service{config: config, replies: newReplies(), audits: make(chan struct{}, access.MaxAudits)}
+	return &Service{config: config, replies: newReplies(), audits: make(chan struct{}, access.MaxAudits), lost: map[uint16]lostShard{}}
 }
 
 // Handle takes a replica's reply, and reports false if m is some other message.

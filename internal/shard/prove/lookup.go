@@ -43,7 +43,7 @@ func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
 	}
 	p.lookups += n
 	p.inDemand = true
-	if m.MinRound > p.ledger.Round() || p.ledger.Lagging() {
+	if !p.canAnswer(m) {
 		p.parked = append(p.parked, parkedLookup{from, m, p.env.Elapsed()})
 		return
 	}
@@ -54,6 +54,10 @@ func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
 		asks[i] = answer.Ask{Origin: answer.OriginOf(from, tag), ID: id, Purpose: answer.Lookup, Owed: m.Owed, Pending: p.pending.has(id, view)}
 	}
 	p.prove(asks, func() { p.lookups -= n })
+}
+
+func (p *Prover) canAnswer(m *wire.Lookup) bool {
+	return m.MinRound <= p.ledger.Round() && (m.Outcomes || !p.ledger.Lagging())
 }
 
 func (p *Prover) takeLookups(n int, owed bool) bool {
@@ -76,10 +80,7 @@ func (p *Prover) applied() {
 
 // releaseLookups answers those that waited for the round just applied.
 func (p *Prover) releaseLookups() {
-	if p.ledger.Lagging() {
-		return
-	}
-	for _, l := range p.unpark(func(l parkedLookup) bool { return l.m.MinRound <= p.ledger.Round() }) {
+	for _, l := range p.unpark(func(l parkedLookup) bool { return p.canAnswer(l.m) }) {
 		p.Lookup(l.from, l.m)
 	}
 }
