@@ -1,11 +1,15 @@
-# A flood with no token takes over a gigabyte of a gateway
+# A flood with no token took over a gigabyte of a gateway
 
-**Found by** the author of [the limits on floods](gateway-floods.md), a model. **It is still open.**
+**Found by** the author of [the limits on floods](gateway-floods.md), a model.
 
-**How it shows.** 27,000 connections each sent 3,000 tiny headers, and never finished. A gateway on eight cores peaked at 1,850 MiB, against 251 with one header each. Our first try, with 9,000 connections and two cores, reached only 519.
+**How it showed.** 27,000 connections each sent 3,000 tiny headers, and never finished. A gateway on eight cores peaked at 1,850 MiB, against 251 with one header each.
 
-**Cause.** Such connections may hold 384 MiB, and the oldest are dropped beyond that. But a gateway's collector leaves room for four times its live heap, so the dropped ones stay as garbage. By that arithmetic the peak is bounded, near 2 GiB.
+**Cause.** Such connections may hold 384 MiB, and the oldest are dropped beyond that. But a gateway's collector left room for four times its live heap, so the dropped ones stayed as garbage.
 
-**Why it stays.** No fix was built. Less room for garbage has the collector scan every waiting call in every round, which could not be measured on the busy machine that we had. A gateway that knows its limit on memory already collects sooner near three quarters of it, so a small machine should not be killed. We did not run the flood under such a limit.
+**Fix.** What is charged to connections that have never shown a token is left out of that heap. The same flood now peaks at 710 to 730 MiB, on four cores. Waiting calls earn as much room as before.
 
-**Test.** `tokenless-headers-take-a-gigabyte`, which is expected to fail.
+Charging more for each header was weighed. A flood of headers that fit the free first KiB would have got round it.
+
+**Tests.** `TestWhatStrangersHoldEarnsAGatewayNoRoomForGarbage` and `TestOnlyConnectionsThatNeverShowedATokenAreStrangers`.
+
+**Cost.** During such a flood the gateway collects more often. That was not measured.

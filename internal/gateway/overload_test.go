@@ -238,7 +238,9 @@ func TestABusyGatewayRefusesBeforeTheHandshake(t *testing.T) {
 }
 
 // It is busy with its old clients. A newcomer cannot say that it has come about an accepted spend until it is let in.
-func TestABusyGatewayHearsTheFewNewcomersOut(t *testing.T) {
+func TestABusyGatewayHearsTheFewNewcomersOut(t *testing.T) { pollAsANewcomer(t, false) }
+
+func pollAsANewcomer(t *testing.T, crowded bool) {
 	synctest.Test(t, func(t *testing.T) {
 		n := gatewaytest.New(t, 1, 1)
 		config, roots := secured(t)
@@ -254,6 +256,9 @@ func TestABusyGatewayHearsTheFewNewcomersOut(t *testing.T) {
 		}
 		n.Certify()
 		g.UseUpRate()
+		if crowded {
+			g.Crowd()
+		}
 		if result, err := newcomer().Lookup(t.Context(), spend.StateID(), 0); result.Outcome != client.Spent {
 			t.Fatalf("got %v: %v", result.Outcome, err)
 		}

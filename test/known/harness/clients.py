@@ -452,30 +452,6 @@ def overload(token, port=BASE, streams=16):
     return stop.set
 
 
-def busy_network(*flags):
-    """A network whose gateway-0 has one core. Returns it, a wallet's token, and a function that overloads that gateway."""
-    net = Net("--gateways", 2, *flags)
-
-    def token(name, rate):
-        return must("token", "add", "--dir", net.dir, name, "--rate", rate)["token"]
-
-    crowd, wallet = token("crowd", 2_000_000), token("wallet", 5000)
-    net.start("gateway-0", cores=1)
-    net.up()
-    probe = Stream(wallet)
-
-    def refused():
-        return sum(a.startswith("refused") for a in probe.wait(probe.lookups([Spend() for _ in range(40)]), 5)) / 40
-
-    def begin():
-        overload(crowd)
-        need(until(lambda: refused() > 0.7, 40), "the gateway was never overloaded")
-        time.sleep(4)
-
-    net.refused_share = refused
-    return net, wallet, begin
-
-
 def accept(net, token, spends):
     """Has spends accepted through gateway-1."""
     s = Stream(token, BASE + 1)

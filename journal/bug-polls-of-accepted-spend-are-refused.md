@@ -1,0 +1,20 @@
+# An overloaded gateway refused polls of accepted spends
+
+**Found by** the tester of the clients' known limits, a model. **One case is still open.**
+
+**How it showed.** A flood of lookups on streams overloaded a gateway. A new client's poll was refused at its Hello. Polls on an open
+stream were refused while one follower stalled for a second.
+
+**Cause.** A Hello was refused whatever the overload came from. And an inquiry that one follower had not answered in 0.5 s was taken
+for a no. Measuring showed a third cause: with one core and 500,000 refusals a second, the gateway took 0.6 to 1.2 s to hear its own answers.
+
+**Fix.** Twenty new clients a second are always let in. After 0.25 s a second replica is asked. While answers are coming in, a
+refusal waits up to 2 s for its own.
+
+**Tests.** `TestABusyGatewayHearsTheFewNewcomersOut`, `TestARetryPassesWhileTheFollowerThatIsAskedAboutItStalls` and
+`TestARetryPassesAtAGatewayThatIsSlowToHearItsAnswers`. Two older tests had a lone handshake refused, and now send a crowd first.
+
+**Cost.** In such a flood refusals come later, and inquiries are sent twice.
+
+**What remains.** In a crowd of new clients, a poll is turned away like the rest: `TestOpenAPollPassesInACrowdOfNewcomers`. Before the key
+exchange it could be told from them only by naming its state in the clear, and that exchange is what the gateway has no room for.
