@@ -140,11 +140,11 @@ func (c *Controller) pace() float64 {
 	return max(c.paceOver(max(c.behindFor(), 2)), c.paceOver(2*samples))
 }
 
-// catchingUp reports whether the gateway is behind only with answers, and has finished more requests in the last round
-// than came. That is no overload: a committee that was held up has certified several rounds at once.
+// catchingUp reports whether the gateway is behind only with answers, not with its link, and has finished more requests in
+// the last round than came. That is no overload: a committee that was held up has certified several rounds at once.
 func (c *Controller) catchingUp() bool {
 	newest, first := c.recent[0], c.recent[samples]
-	return c.coreWait() <= 1 && newest.Finished-first.Finished > newest.judged-first.judged
+	return c.coreWait() <= 1 && 2*newest.Link <= c.window && newest.Finished-first.Finished > newest.judged-first.judged
 }
 
 // behindFor counts the latest signs that show the gateway behind, up to two rounds'.
