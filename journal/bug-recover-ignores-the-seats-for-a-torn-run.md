@@ -8,8 +8,8 @@
 
 **Fix.** It first writes the damaged runs at the chain's end again, if three seats agree on all of a run. That is the code that fills a gap, and the writes are staged, so nothing is replaced unless the whole shard then gives its roots.
 
-**Test.** `TestTornLastRunsAreWrittenAgainFromTheSeats`, which failed without the fix.
+If the shard still cannot be rebuilt, it goes on backwards past whole runs, for as long as the seats have them. My first fix stopped at the first whole run, and so missed a torn one before it.
 
-**Cost.** The last run is read once more.
+**Tests.** `TestTornLastRunsAreWrittenAgainFromTheSeats` and `TestATornRunBeforeAWholeOneIsWrittenAgainFromTheSeats`, which failed without the fix. `TestRecoverNamesWhatIsWrongOrMissingAndChangesNothing` damages such a run and requires a refusal, so its seats now lose their copies first.
 
-**What is open.** A torn run with a whole one after it is still not fetched, as `recover-ignores-the-seats-for-a-torn-earlier-run` in `test/known` shows. The likely fix is to go on backwards, after a failed rehearsal, for as long as the seats have the runs. I did not try it. `TestRecoverNamesWhatIsWrongOrMissingAndChangesNothing` damages such a run and expects a refusal, so it may need seats that have let go.
+**Cost.** The last run is read once more. A recovery that is about to refuse first fetches what the seats keep of the shard.

@@ -196,6 +196,8 @@ func TestRecoverNamesWhatIsWrongOrMissingAndChangesNothing(t *testing.T) {
 	for i := range 3 {
 		n.spend(exitDone, i, "bob")
 	}
+	n.awaitArchive("current")
+	n.restartCertifiers() // so that the seats have let go of those
 	var last answer
 	n.unarchived(func() { last = n.spend(exitDone, "last", "bob") }, 0)
 

@@ -89,19 +89,29 @@ func (r *Rescue) prepare(ctx context.Context, latest chain.Round) error {
 	}
 	var errs []error
 	for _, shard := range r.parentsFirst(latest.Cut) {
-		err := r.mendEnd(ctx, shard, latest)
+		_, err := r.mendRecent(ctx, shard, latest, false)
 		if err == nil {
-			err = r.fillGaps(ctx, shard, latest)
+			err = r.prepareShard(ctx, shard, latest)
 		}
-		if err == nil {
-			err = r.stageTail(ctx, shard, latest)
-		}
-		if err == nil && r.backups[shard] == nil { // or else the first new replica gets the backup's copy, which has been checked
-			err = r.rehearse(ctx, shard, latest.Block)
+		if err != nil {
+			if mended, _ := r.mendRecent(ctx, shard, latest, true); mended { // or else the first error says what is wrong
+				err = r.prepareShard(ctx, shard, latest)
+			}
 		}
 		errs = append(errs, err)
 	}
 	return errors.Join(errs...)
+}
+
+func (r *Rescue) prepareShard(ctx context.Context, shard uint16, latest chain.Round) error {
+	err := r.fillGaps(ctx, shard, latest)
+	if err == nil {
+		err = r.stageTail(ctx, shard, latest)
+	}
+	if err == nil && r.backups[shard] == nil { // or else the first new replica gets the backup's copy, which has been checked
+		err = r.rehearse(ctx, shard, latest.Block)
+	}
+	return err
 }
 
 // parentsFirst orders the lost shards by their ranges. A shard's leaves from before its birth are in the tail of one below it.

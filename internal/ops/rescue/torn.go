@@ -10,35 +10,40 @@ import (
 // A store may damage what it has acknowledged, and a shard may be lost before it has read
 // its last runs back. The seats keep their spends until then.
 
-// mendEnd writes the damaged runs at the end of a shard's chain again, from the last, for as long as three seats
-// agree on all of a run. What it cannot read or mend is left as it is, and is named by the rehearsal if it matters.
-func (r *Rescue) mendEnd(ctx context.Context, shard uint16, latest chain.Round) error {
-	if r.Archive == nil {
-		return nil
-	}
-	for upTo := latest.Header.Round; upTo > 0; {
-		run, damaged := r.damagedRun(ctx, shard, upTo)
-		if !damaged || !r.seatsHaveAll(ctx, run, latest) {
+// mendRecent writes a shard's damaged runs again, from the last, for as long as three seats agree on all
+// of each. It passes whole runs only if told to, as that fetches all that the seats keep. What it cannot
+// read or mend is left as it is, and is named by the rehearsal if it matters.
+func (r *Rescue) mendRecent(ctx context.Context, shard uint16, latest chain.Round, pastWhole bool) (mended bool, err error) {
+	for upTo := latest.Header.Round; upTo > 0 && r.Archive != nil; {
+		run, damaged, found := r.runUpTo(ctx, shard, upTo)
+		if !found || !damaged && !pastWhole {
 			break
 		}
-		if err := r.fillGap(ctx, run, latest); err != nil {
-			return err
+		if (damaged || len(run.Leaves) > 0) && !r.seatsHaveAll(ctx, run, latest, damaged) {
+			break
 		}
-		upTo = run.First - 1
+		if damaged {
+			if err := r.fillGap(ctx, run, latest); err != nil {
+				return mended, err
+			}
+		}
+		mended, upTo = mended || damaged, run.First-1
 	}
-	return ctx.Err()
+	return mended, ctx.Err()
 }
 
-// damagedRun returns the shard's last run up to a round, if that is seen to be damaged. With no header, it is taken to reach that round.
-func (r *Rescue) damagedRun(ctx context.Context, shard uint16, upTo uint64) (run archive.Run, damaged bool) {
+// runUpTo returns the shard's last run up to a round. One with no header is taken to reach that round.
+func (r *Rescue) runUpTo(ctx context.Context, shard uint16, upTo uint64) (run archive.Run, damaged, found bool) {
 	runs := r.Archive.LeavesChain(shard)
 	link, headless, err := runs.End(ctx, upTo)
 	if err != nil || link.First == 0 || link.Last > upTo {
-		return run, false
+		return run, false, false
 	}
 	if !headless {
-		_, err := r.Archive.RunsFrom(shard, link.First).Next(ctx)
-		return archive.Run{Link: link, Shard: shard}, archive.IsHole(err)
+		if run, err = r.Archive.RunsFrom(shard, link.First).Next(ctx); archive.IsHole(err) {
+			return archive.Run{Link: link, Shard: shard}, true, true
+		}
+		return run, false, err == nil
 	}
 	// What an earlier gap needs is handed on from run to run.
 	before := link
@@ -46,11 +51,11 @@ func (r *Rescue) damagedRun(ctx context.Context, shard uint16, upTo uint64) (run
 		before, headless, err = runs.End(ctx, before.First-1)
 	}
 	link.Last, link.NeedsBase = upTo, before.NeedsBase
-	return archive.Run{Link: link, Shard: shard}, err == nil && (before.First > 0 || link.First == 1)
+	return archive.Run{Link: link, Shard: shard}, true, err == nil && (before.First > 0 || link.First == 1)
 }
 
-// seatsHaveAll reports whether a run has leaves, and three seats agree on each of its rounds.
-func (r *Rescue) seatsHaveAll(ctx context.Context, run archive.Run, latest chain.Round) bool {
+// seatsHaveAll reports whether a run has leaves, and three seats agree on each of its rounds. It holds them only if they are needed.
+func (r *Rescue) seatsHaveAll(ctx context.Context, run archive.Run, latest chain.Round, needed bool) bool {
 	last, err := latest, error(nil)
 	if run.Last < latest.Header.Round {
 		last, err = r.round(ctx, run.Last)
@@ -62,6 +67,9 @@ func (r *Rescue) seatsHaveAll(ctx context.Context, run archive.Run, latest chain
 	for _, c := range changes {
 		if variants := r.fetchSlice(ctx, c); len(variants) == 0 || !variants[0].sure {
 			return false
+		}
+		if !needed {
+			delete(r.variants, c.Request)
 		}
 	}
 	return err == nil && len(changes) > 0

@@ -35,6 +35,19 @@ func TestTornLastRunsAreWrittenAgainFromTheSeats(t *testing.T) {
 	}
 }
 
+func TestATornRunBeforeAWholeOneIsWrittenAgainFromTheSeats(t *testing.T) {
+	for name, keep := range tears {
+		t.Run(name, func(t *testing.T) {
+			w := archivedWorld(t)
+			w.tear(keep, 4)
+			w.seats = [roster.Seats]seat{honest, honest, honest}
+			w.must(w.rescue.Prepare(t.Context(), w.Latest()))
+			w.wantArchived()
+			w.must(w.restore())
+		})
+	}
+}
+
 // A seat may leave only once the archive can do without its copies.
 func TestARoundCountsAsArchivedOnlyIfItsLeavesCanBeReadBack(t *testing.T) {
 	for name, keep := range tears {
