@@ -174,6 +174,9 @@ func (c *Certifier) Close() error { return errors.Join(c.registry.Close(), c.sto
 func (c *Certifier) sendStatus() {
 	if !c.store.closed {
 		status := c.Status()
+		if c.crew.Empty() {
+			c.checker.NoteShortage(&status)
+		}
 		loop.Broadcast(c.env, c.env.Roster().Gateways(), &status)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -80,4 +81,22 @@ func TestNoLockPassesARoundThatCannotBeKept(t *testing.T) {
 	r.Node(subject).Disk.SetFull(false)
 	r.Run(time.Second)
 	want[ballot.LockVote](r)
+}
+
+func TestACertifierWithNoRoomForSpendsTellsTheGatewaysThatItIsNotReady(t *testing.T) {
+	r := newRig(t, Config{})
+	r.Roster.Archive = "somewhere"
+	var last wire.Status
+	r.AddStub(roster.GatewayName(0), func(from roster.Node, m any) {
+		if status, ok := m.(*wire.Status); ok && from.Name == subject {
+			last = *status
+		}
+	})
+	for _, free := range []int64{1 << 30, 10 << 20, 1 << 30} {
+		r.Node(subject).Disk.SetFree(free)
+		r.Run(time.Second)
+		if roomy := free == 1<<30; last.Ready != roomy || roomy != (last.Held == "") {
+			t.Fatalf("with %d MiB free it says %+v", free>>20, last)
+		}
+	}
 }

@@ -129,7 +129,7 @@ func (l *looped) completeStatus(m any, outdated string) any {
 	whole := *status
 	whole.Release = release.Version()
 	if l.gate != nil {
-		whole.Held = cmp.Or(l.gate.Held(), outdated)
+		whole.Held = cmp.Or(l.gate.Held(), outdated, whole.Held)
 		whole.Ready = whole.Ready && whole.Held == ""
 	}
 	return &whole

@@ -110,8 +110,10 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 // reaches a seat that this one does not: a committee that is slow or away is so for all.
 func (r *Replica) stalled(now time.Duration) bool {
 	noVotes := r.term.guest != nil && r.term.guest.Failing() && r.rounds.Paused()
-	return (noVotes || !r.log.Witnessed()) && r.lead.FollowerReachesBeyond(r.reach.Seats(), now)
+	return (noVotes || !r.log.Witnessed()) && r.lead.FollowerReachesBeyond(r.seatsInReach(), now)
 }
+
+func (r *Replica) seatsInReach() uint8 { return r.reach.Seats() & r.routes.Prompt() }
 
 // late reports whether the work is late in a way that another leader's might not be. Anyone may
 // miss one round, memory runs short because certification is slow, and any leader waits for a split.
@@ -123,7 +125,7 @@ func (t *term) late(behind flow.Bottleneck) bool {
 func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 	caughtUp := r.caughtUp() && r.ledger.Round()+rounds.MaxLag >= r.calendar.Certified()
 	health := r.lead.Health(r.log.Fit(), caughtUp, now)
-	health.Seats = r.reach.Seats()
+	health.Seats = r.seatsInReach()
 	r.env.Send(leader, health)
 	if !caughtUp || !r.hearsSequencer(now) || r.hindrance != "" {
 		return
@@ -176,6 +178,9 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 	case *wire.Disconnected:
 		if from.Role == roster.Aggregator && from.Shard == r.shard {
 			r.lead.NoteFollower(from.Index, wire.Health{}, now)
+		}
+		if from.Role == roster.Certifier {
+			r.routes.Break(from.Index)
 		}
 		return false // other parts want it too
 	default:

@@ -7,6 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 )
@@ -90,4 +91,42 @@ func TestASequencerKeepsTheLeadWhileThreeSeatsGiveNobodyAVote(t *testing.T) {
 	if leader.elected != term {
 		t.Fatal("the lead has moved")
 	}
+}
+
+// Two certifiers cast no vote, and the link to a third fills up: its answers keep coming, ever later.
+func TestASequencerWhoseFifthVoteIsFarTooLateGivesUpTheLead(t *testing.T) {
+	n := newNetwork(t, 1)
+	slow, began := n.leader(0), n.Elapsed()
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *ballot.Promised, *ballot.PrepareVote, *ballot.LockVote, *ballot.CommitVote:
+			p.Drop = p.From.Name >= "certifier-5"
+		}
+		if p.From.Name == "certifier-4" && p.To.Name == slow || p.From.Name == slow && p.To.Name == "certifier-4" {
+			p.Delay = min((n.Elapsed()-began)/3, 3*time.Second)
+		}
+	}
+	n.Run(20 * time.Second)
+	before := n.round
+	if n.Run(10 * time.Second); n.round < before+8 {
+		t.Fatalf("%d rounds in 10 s, and %s leads", n.round-before, n.leader(0))
+	}
+}
+
+func TestSpendsAreRefusedAsSoonAsAThirdCertifierIsKilled(t *testing.T) {
+	n := newNetwork(t, 1)
+	for seat := range 2 {
+		n.Node(roster.CertifierName(seat)).Kill()
+	}
+	n.certify(2, 5)
+	n.Node("certifier-2").Kill()
+	n.Run(50 * time.Millisecond)
+	spends := n.submit(n.fresh(5)...)
+	n.Run(time.Second)
+	n.Node("certifier-2").Restart()
+	if q := n.expect(wire.Refused, spends)[0]; q.reason != wire.NoQuorum {
+		t.Fatalf("refused for reason %d", q.reason)
+	}
+	n.until("every shard takes spends", n.open)
+	n.certify(1, 5)
 }

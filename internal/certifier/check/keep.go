@@ -56,5 +56,17 @@ func (c *Checker) attestSaved(b *build, count int) {
 // Short reports whether a shard should take no new spends, as this checker has little room to keep them.
 func (c *Checker) Short(shard uint16) bool { return c.kept.Short(shard) }
 
+func (c *Checker) shortShards() []uint16 {
+	return slices.DeleteFunc(c.env.Roster().Shards(), func(shard uint16) bool { return !c.Short(shard) })
+}
+
+// NoteShortage makes a status for the gateways unready if the checker is short of room for any shard.
+// Leaders count its seat out, so an operator must not count it in. The node goes on with all its other work.
+func (c *Checker) NoteShortage(status *wire.Status) {
+	if len(c.shortShards()) > 0 {
+		status.Ready, status.Held = false, "its disk has too little room to keep spends for the archive"
+	}
+}
+
 // Stalled reports whether a shard's attestations wait for a sync that has taken too long.
 func (c *Checker) Stalled(shard uint16) bool { return c.kept.Stalled(shard) }

@@ -29,7 +29,7 @@ const (
 // Report tells a voter that one of its checkers is alive, and which key it attests with.
 type Report struct {
 	Key     proof.PublicKey
-	Short   []uint16 // those of its shards that it has little room for
+	Short   []uint16 // the shards that it has little room for, its own or not
 	Stalled []uint16 // those whose spends wait for its disk
 }
 
@@ -113,9 +113,8 @@ func publicOf(key ed25519.PrivateKey) proof.PublicKey {
 
 func (r *Remote) report() {
 	if key := r.key(); key != nil {
-		short := slices.DeleteFunc(slices.Clone(r.brief.Shards), func(shard uint16) bool { return !r.Short(shard) })
 		stalled := slices.DeleteFunc(slices.Clone(r.brief.Shards), func(shard uint16) bool { return !r.Stalled(shard) })
-		r.env.Send(r.voter, &Report{Key: publicOf(key), Short: short, Stalled: stalled})
+		r.env.Send(r.voter, &Report{Key: publicOf(key), Short: r.shortShards(), Stalled: stalled})
 	}
 }
 
@@ -139,5 +138,6 @@ func (r *Remote) Status() wire.Status {
 
 func (r *Remote) sendStatus() {
 	status := r.Status()
+	r.NoteShortage(&status)
 	loop.Broadcast(r.env, r.env.Roster().Gateways(), &status)
 }

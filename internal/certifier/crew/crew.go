@@ -87,7 +87,7 @@ func (c *Crew) Handle(from roster.Node, message any) {
 // Answer takes a replica's Echo, and returns it with the name of the node that checks its shard.
 func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
 	answer, p := &wire.Echo{Sent: m.Sent}, c.postOf(replica.Shard)
-	if len(c.members) == 0 {
+	if c.Empty() {
 		answer.Checker = c.env.Name
 		return answer
 	}
@@ -100,10 +100,13 @@ func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
 	return answer
 }
 
+// Empty reports whether the seat has no checkers, so that its voter checks for itself.
+func (c *Crew) Empty() bool { return len(c.members) == 0 }
+
 // Works is false while the seat relies on checkers, and has none at work on a shard.
 func (c *Crew) Works(shard uint16) bool {
 	m := c.postOf(shard).checker
-	return len(c.members) == 0 || m != nil && !slices.Contains(m.stalled, shard)
+	return c.Empty() || m != nil && !slices.Contains(m.stalled, shard)
 }
 
 func (c *Crew) member(name string) *member {

@@ -20,13 +20,15 @@ const rigShards = 48
 // rig is the crew of seat 0, whose checkers report unless they are down.
 type rig struct {
 	*simloop.World
-	crew *Crew
-	keys map[string]proof.PublicKey
-	down map[string]bool
+	crew  *Crew
+	keys  map[string]proof.PublicKey
+	down  map[string]bool
+	short map[string][]uint16
 }
 
 func newRig(checkers int) *rig {
 	r := &rig{World: simloop.New(1, simloop.Options{Shards: rigShards}), keys: map[string]proof.PublicKey{}, down: map[string]bool{}}
+	r.short = map[string][]uint16{}
 	for i := range checkers {
 		r.keys[r.AddChecker(0).Name] = proof.PublicKey{byte(i + 1)}
 	}
@@ -36,7 +38,7 @@ func newRig(checkers int) *rig {
 	loop.Every(env, check.ReportEvery, func() {
 		for _, n := range r.Roster.Checkers(0) {
 			if !r.down[n.Name] {
-				r.crew.Handle(n, &check.Report{Key: r.keys[n.Name]})
+				r.crew.Handle(n, &check.Report{Key: r.keys[n.Name], Short: r.short[n.Name]})
 			}
 		}
 		r.crew.Tick()
@@ -142,5 +144,22 @@ func TestAShardFindsTheOneCheckerThatWorks(t *testing.T) {
 func TestAShardThatFindsEveryCheckerSlowSeldomMoves(t *testing.T) {
 	if moves, _ := newRig(6).keepComplaining(10*time.Minute, time.Second, func(string) bool { return true }); moves > 60 {
 		t.Errorf("it moved %d times in ten minutes", moves)
+	}
+}
+
+func TestAShardLeavesACheckerThatIsShortOfDiskUnlessAllAre(t *testing.T) {
+	r := newRig(2)
+	home := r.ask(0, wire.Echo{})
+	r.short[home] = []uint16{0}
+	r.Run(time.Second)
+	replica := roster.NewNode(roster.Aggregator, 0, 0)
+	other := r.crew.Answer(replica, &wire.Echo{})
+	if other.Checker == home || other.Checker == "" || other.Full {
+		t.Fatalf("%s is short of disk, and the shard is told %+v", home, other)
+	}
+	r.short[other.Checker] = []uint16{0}
+	r.Run(time.Second)
+	if answer := r.crew.Answer(replica, &wire.Echo{}); answer.Checker == "" || !answer.Full {
+		t.Fatalf("both are short of disk, and the shard is told %+v", answer)
 	}
 }

@@ -24,7 +24,7 @@ func (c *Crew) share(now time.Duration) (moved int) {
 	var homeless proof.Cut
 	for _, span := range c.spans() {
 		p := c.postOf(span.Shard)
-		home, choices := c.homeOf(span), p.choices(fit, now)
+		home, choices := c.homeOf(span), p.choices(withRoom(fit, span.Shard), now)
 		switch {
 		case len(choices) == 0:
 			give(span, nil)
@@ -37,10 +37,19 @@ func (c *Crew) share(now time.Duration) (moved int) {
 		}
 	}
 	for _, span := range homeless {
-		choices := c.postOf(span.Shard).choices(fit, now)
+		choices := c.postOf(span.Shard).choices(withRoom(fit, span.Shard), now)
 		give(span, slices.MinFunc(choices, func(a, b *member) int { return cmp.Compare(load[a], load[b]) }))
 	}
 	return moved
+}
+
+// withRoom returns the members that have room to keep a shard's spends, or all if none has.
+func withRoom(members []*member, shard uint16) []*member {
+	roomy := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return slices.Contains(m.short, shard) })
+	if len(roomy) == 0 {
+		return members
+	}
+	return roomy
 }
 
 // homeOf returns the member whose even share of the subtrees has a shard's first one.

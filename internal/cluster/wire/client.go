@@ -121,7 +121,7 @@ func ParseAccepted(body []byte) (at proof.Position, deadline uint64, err error) 
 type Status struct {
 	Ready bool   // caught up and fresh
 	Round uint64 // the newest certified round applied
-	// Held says why a node is kept from its work: it may have gone back in time (see package vouch), or its roster is old.
+	// Held says why a node is kept from its work: it may have gone back in time (see package vouch), its roster is old, or its disk is short.
 	Held string `cbor:",omitempty"`
 	// Release names the build that the node runs.
 	Release string

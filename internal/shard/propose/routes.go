@@ -31,6 +31,7 @@ type route struct {
 	to      string // empty if the seat has nobody to check for it
 	movedAt time.Duration
 	asked   time.Duration // when the newest Echo that the voter has answered was sent
+	brokeAt time.Duration // when a connection with the voter last broke
 	lag     time.Duration // the worst since the last Echo
 	full    bool          // see wire.Echo
 }
@@ -77,7 +78,7 @@ func (r *Routes) Take(seat int, m *wire.Echo) bool {
 	if m.Checker == old.to || !r.possible(seat, m.Checker) {
 		return false
 	}
-	*old = route{to: m.Checker, movedAt: now, asked: m.Sent, full: m.Full}
+	*old = route{to: m.Checker, movedAt: now, asked: m.Sent, brokeAt: old.brokeAt, full: m.Full}
 	return true
 }
 
@@ -90,14 +91,27 @@ func (r *Routes) possible(seat int, to string) bool {
 	return listed && n.Seat() == seat && !n.Removed()
 }
 
+// Break takes word that a connection with a seat's voter broke. The seat is vacant until it answers a later Echo.
+func (r *Routes) Break(seat int) { r.seats[seat].brokeAt = r.env.Elapsed() }
+
+// Prompt has a bit for each seat that has answered a recent Echo. One whose answers keep coming, but seconds late, has none.
+func (r *Routes) Prompt() (seats uint8) {
+	for seat, route := range r.seats {
+		if r.env.Elapsed()-route.asked < voterSilence {
+			seats |= 1 << seat
+		}
+	}
+	return seats
+}
+
 // Unstaffed reports whether seats with nobody to check this shard leave fewer than five
-// that could. The log already sees it if too many voters are simply down. It does not
+// that could. The log sees it too if voters are down, but only after fence.WitnessWindow. It does not
 // for a newcomer, who notes its marks but cannot vote until it is in the sitting committee.
 func (r *Routes) Unstaffed(sitting proof.Committee) bool {
 	vacant, working := 0, 0
 	for seat, route := range r.seats {
 		switch {
-		case route.to == "" || r.listed[seat] != sitting[seat]:
+		case route.to == "" || route.brokeAt > route.asked || r.listed[seat] != sitting[seat]:
 			vacant++
 		case r.env.Elapsed()-route.asked < voterSilence:
 			working++
