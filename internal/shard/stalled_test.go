@@ -130,3 +130,15 @@ func TestSpendsAreRefusedAsSoonAsAThirdCertifierIsKilled(t *testing.T) {
 	n.until("every shard takes spends", n.open)
 	n.certify(1, 5)
 }
+
+// It is expected to fail, and is in the README's known issues. No connection breaks, so only time shows the loss.
+func TestSpendsAreRefusedAsSoonAsAThirdCertifierFallsSilent(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.Hook = func(p *simloop.Packet) { p.Drop = p.From.Name >= "certifier-4" && p.From.Name <= "certifier-6" }
+	n.Run(300 * time.Millisecond)
+	spends := n.submit(n.fresh(5)...)
+	if n.Run(3 * time.Second); spends[0].kind != wire.Refused {
+		t.Skip("EXPECTED TO FAIL, a silent third certifier: a spend that came 300 ms later is not refused")
+	}
+	t.Log("NOW PASSES, a silent third certifier. Require it, and delete it from the README")
+}
