@@ -6,4 +6,4 @@
 
 **Cause.** A vote now waits until the rounds under it are synced, and readiness did not know. **Fix.** A certifier whose last such write found no room is not ready.
 
-**Test.** `TestNoLockPassesARoundThatCannotBeKept` now asks that too, and failed before. **Cost.** None. A seat that has room for rounds but not for a shard's spends is still ready.
+**Test.** `TestNoLockPassesARoundThatCannotBeKept` now asks that too, and failed before. **Cost.** None. A seat that has room for rounds but not for spends was [left ready](bug-short-checker-keeps-its-shard.md) at first.
