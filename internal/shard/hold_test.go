@@ -139,3 +139,14 @@ func TestAShardThatDiesWithAcceptedSpendsHoldsNoRound(t *testing.T) {
 		}
 	}
 }
+
+func TestASpendThatIsMarkedAfterItsDeadlineIsNotCalledAccepted(t *testing.T) {
+	t.Parallel()
+	n, spends := logOnHungDisk(t)
+	n.Run(13 * time.Second)
+	n.slowJobs[n.leader(1)].each = 200 * time.Millisecond // so the mark comes before the rounds are applied
+	again := n.submit(spends[0].spend)
+	if all := n.expect(wire.Expired, spends); slices.ContainsFunc(append(all, again...), accepted) {
+		t.Fatalf("a spend was accepted at round %d, with the deadline %d", n.round, max(spends[0].deadline, again[0].deadline))
+	}
+}

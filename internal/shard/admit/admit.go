@@ -87,11 +87,21 @@ func (a *Admitter) accept(b *batch) {
 	took := a.env.Elapsed() - b.ProposedAt
 	meters.MarkSeconds.Observe(took.Seconds())
 	a.flow.NoteMarked(b.ahead, took)
+	if !a.inTime(b) {
+		return
+	}
 	out, body := a.cfg.Outlet.Replies(), wire.AcceptedBody(b.At, b.Deadline)
 	for _, w := range b.waiters {
 		out.Add(w.origin(), wire.Accepted, body)
 	}
 	out.Send()
+}
+
+// inTime reports whether an entry's last round can still be held for it. A leader whose disk is slow applies
+// rounds late, and would otherwise promise a deadline that has passed. Those who wait get that round's proof.
+func (a *Admitter) inTime(b *batch) bool {
+	sealed, _ := a.cfg.Sealed()
+	return b.Deadline > max(sealed, a.ledger.Round()+uint64(a.ledger.Lag()))
 }
 
 // join makes a spend wait for the one that is first for its state. A duplicate
@@ -107,7 +117,7 @@ func (a *Admitter) join(first slot, s *spend, out *answer.Replies, refused *refu
 		return
 	}
 	duplicate := samePayload && !late
-	if duplicate && b.Marked() {
+	if duplicate && b.Marked() && a.inTime(b) {
 		out.Add(s.Origin, wire.Accepted, wire.AcceptedBody(b.At, b.Deadline))
 	}
 	switch {
