@@ -37,5 +37,5 @@ var checkerBugs = []bug{
 	plant("dead-checker-keeps-its-shards", "internal/certifier/crew/share.go", `fittest(c.members, now)`, `c.members`).
 		by("internal/certifier/crew", "TestOnlyADeadCheckersShardsMoveAndTheyComeBack"),
 	plant("slow-checker-keeps-its-shards", "internal/shard/propose/routes.go", `route.lag > mostLag`, `false`).in(sim.SickCheckers),
-	plant("voter-stands-in-for-its-checkers", crewFile, "	if len(c.members) == 0 {\n		answer", "	if p.checker == nil {\n		answer").in(sim.Checkers),
+	plant("voter-stands-in-for-its-checkers", crewFile, "	if c.Empty() {\n		answer", "	if p.checker == nil {\n		answer").in(sim.Checkers),
 }
