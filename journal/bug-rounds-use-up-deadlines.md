@@ -12,6 +12,8 @@
 - A slice that was finished before a due entry was marked is built again.
 - A checker that was asked about two rounds in turn began its wait anew each time, and never asked for the lost parts of either. The next round used to hide that.
 
+A leader on a slow disk also applies rounds late, so it could mark an entry whose last round was sealed, and call it accepted. It no longer does: `TestASpendThatIsMarkedAfterItsDeadlineIsNotCalledAccepted`. Such a spend expires unaccepted, as 11 to 22 of 800 did in rounds of 100 ms with syncs of 200 ms. To refuse it would be better.
+
 **Tests.** `TestTheLastRoundWaitsForAShardThatIsUp`, `TestASequencerCannotLeaveOutAShardWhoseSpendsAreDue`, `TestASeatThatCannotAttestHoldsARoundForAsLongAsThatLasts`, `TestASlowShardIsNotStarvedByShortRounds`, the simulation's theme 31, and the scenario `very-slow-disks`. `TestAStuckShardHoldsTheOthersOnlyForItsAllowance` bounds the cost. `go run ./test/planted -only 'hold-|held-'` takes each part away. The stand-in shard in the sequencer's test had no marks, so it now sends them.
 
 **Cost.** A new version of the protocol between nodes. One shard that is stuck or lies can pause all rounds for 20 s, in the last 15 of which all shards refuse spends. It earns that back in 60 rounds, so over time it delays the others by a third of a round each. Several such shards can add up. Three seats that cannot attest pause the rounds until one can. With rounds under half a second, a shard that dies with accepted spends pauses the others for up to 5 s, once. A client may time out in a hold, and hear *unknown* where it heard *expired*.
