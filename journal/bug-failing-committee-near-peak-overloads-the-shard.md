@@ -26,3 +26,7 @@ The deadline and memory bound what is taken meanwhile, as before, and so does th
 **Tests.** That scenario and `stalls`, and `TestAStallOfTheCommitteeIsNoWaitAndGetsAsLongAgainToCatchUp`.
 
 **Cost.** Spends that were refused now wait, for up to about 6 s in the scenario. A flood that begins just after a stall is seen later, by the stall's length at most.
+
+**On real processes.** The script was scaled to four cores of a busy machine, with two spells, and that settled little. At 14,000 a second one run had no spend refused as *overloaded*.
+Another had none after its first spell, and 64,000 from five seconds after its second, which I did not trace. Two more, one at 17,000, refused spends even before a spell.
+The old program refused about 20,000 after each spell in its one run, and some before.

@@ -77,9 +77,10 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
 	marking := c.gauges.Distance().Seconds()      // no step can take a spend until it is marked
 	own := float64(c.backlog.own(load.Queued, flooded))
-	if own > usual*round && c.window.age(now) > c.allowed() {
+	if own > usual*round && c.window.age(now) > c.allowed() && load.RoundsUsed > 1 {
 		// With a round's work waiting and the steps late, what is being attested is all that can be. The usual
 		// rate is a peak, and fades slowly. It is believed by half, as a step that is about to land does not show yet.
+		// Until a spend has missed a round this may be a sick leader, which would refuse spends and so keep the lead.
 		capacity = max(c.window.attested.at(now), usual/2)
 	}
 	queued := own/capacity - marking

@@ -210,7 +210,7 @@ func TestALongQueueBehindLateStepsIsJudgedByWhatIsBeingAttested(t *testing.T) {
 	c := busy()
 	c.Land(c.Launch(6000, start), start)
 	c.Launch(10, start-300*ms)
-	if v := c.Review(Load{Queued: 12_000}, start); !near(v.Rate, 10_000) {
+	if v := c.Review(Load{Queued: 12_000, RoundsUsed: 2}, start); !near(v.Rate, 10_000) {
 		t.Fatalf("two rounds' work, and %+v", v)
 	}
 }
