@@ -8,6 +8,8 @@
 
 **Fix.** It rebuilds the shard's leaves from the archive alone, as a recovery's rehearsal does, and compares them with the certified roots.
 
+That also deleted a guess, that a gap at the chain's end is a loss, which the same tester showed to keep a certifier in office for a quiet shard.
+
 **Test.** `TestARoundCountsAsArchivedOnlyIfItsLeavesCanBeReadBack`, which failed without the fix.
 
 **Cost.** While a shard is down, a replacement after the first, or a checker's removal, reads all of that shard's leaves, at 72 bytes each. It refuses if the archive alone cannot rebuild the shard, even where the seats could not help.

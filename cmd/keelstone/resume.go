@@ -123,10 +123,14 @@ func declareLastState(f *config.Folder) (bool, string, error) {
 	if err != nil || !declared.Any() {
 		return false, notWaiting, err
 	}
-	if len(declared.Without) > 0 {
-		return true, taken + ", and goes on without " + strings.Join(declared.Without, ", "), awaitTaken(data)
+	switch err := awaitTaken(data); {
+	case errors.Is(err, vouch.ErrNotAsking): // it has gone on by itself, or the question was its last process's
+		return false, notWaiting, vouch.Withdraw(data)
+	case len(declared.Without) > 0:
+		return true, taken + ", and goes on without " + strings.Join(declared.Without, ", "), err
+	default:
+		return true, taken, err
 	}
-	return true, taken, awaitTaken(data)
 }
 
 // awaitTaken waits for a node to take the word. One that has been paused, or has just restarted, does not.

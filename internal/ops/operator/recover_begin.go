@@ -76,9 +76,6 @@ func (r *recovery) giveUp(ctx context.Context, look *restart.Outlook) error {
 		if err != nil {
 			return err
 		}
-		if err := r.storeReached(checked.Latest.Header.Round); err != nil {
-			return err
-		}
 		d, err := r.plan(checked.Restarts)
 		if err != nil {
 			return err
@@ -239,6 +236,9 @@ func (r *recovery) secure(ctx context.Context, block chain.Block) error {
 
 // plan drafts the roster that restarts the lost shards on new replicas. The first of each gets the shard's backup, if it has one.
 func (r *recovery) plan(restarts []roster.Restart) (*draft, error) {
+	if err := r.storeReached(r.holders[earlierAnswer]); err != nil {
+		return nil, err
+	}
 	data, err := r.rescue.TakeData()
 	if err != nil {
 		return nil, err

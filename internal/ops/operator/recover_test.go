@@ -36,7 +36,7 @@ func TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent(t *testing.T)
 	first := newRun()
 	must(first.open(t.Context()))
 	first.silent = []uint16{0, 1}
-	must(first.storeReached(40))
+	first.noteHolder(earlierAnswer, 40)
 	d, err := first.plan([]roster.Restart{{Shard: 0, At: proof.Position{Term: 9, Index: 9}}})
 	must(err)
 	must(o.commit(d))

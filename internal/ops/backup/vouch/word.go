@@ -44,10 +44,19 @@ func DeclareLast(data disk.FS) (Declared, error) {
 	return Declared{Restored: slices.Contains(question, theVouchers), Without: names}, writeLines(data, waivedFile, question)
 }
 
-// Taken reports whether the node has taken the word that DeclareLast offered, or no longer needs it.
+// ErrNotAsking means that a node has dropped its question without having taken the answer.
+var ErrNotAsking = errors.New("the node no longer asks")
+
+// Taken reports whether the node has taken the word that DeclareLast offered.
 func Taken(data disk.FS) (bool, error) {
 	names, err := data.List(".")
-	return err == nil && (!slices.Contains(names, waivedFile) || !slices.Contains(names, heldFile)), err
+	switch {
+	case err != nil || !slices.Contains(names, waivedFile):
+		return err == nil, err
+	case !slices.Contains(names, heldFile):
+		return false, ErrNotAsking
+	}
+	return false, nil
 }
 
 // Withdraw removes a word that has not been taken.

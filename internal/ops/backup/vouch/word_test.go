@@ -86,3 +86,21 @@ func TestANodeCanTakeTheWordFromTheMomentThatItAsks(t *testing.T) {
 	w.resume(replica)
 	w.wantRunning(replica, 6)
 }
+
+func TestAnAnswerToTheLastProcesssQuestionIsNotCalledTaken(t *testing.T) {
+	w := coldWorld(t, proven, 6, "gateway-0")
+	w.wantHeld(replica, "gateway-0 did not answer yet")
+	n := w.Node(replica)
+	n.Kill()
+	w.resume(replica, "gateway-0")
+	n.Restart()
+	if taken, _ := Taken(n.Disk); taken {
+		t.Error("the new process is said to have taken it")
+	}
+	w.wantHeld(replica, "gateway-0 did not answer yet")
+	w.resume(replica, "gateway-0")
+	w.wantRunning(replica, 6)
+	if taken, err := Taken(n.Disk); !taken {
+		t.Errorf("it runs, and is not said to have taken the new word: %v", err)
+	}
+}
