@@ -34,6 +34,20 @@ func TestOpenASlowClockIsNotToldExpiredOfACertifiedSpend(t *testing.T) {
 	})
 }
 
+// Round 2 certified the spend 20 s ago, and the gateway answers from round 1.
+func TestOpenALiarCannotCallASpentStateUnspent(t *testing.T) {
+	skipUnlessOpen(t)
+	synctest.Test(t, func(t *testing.T) {
+		s := newStory()
+		time.Sleep(time.Until(time.UnixMilli(s.Rounds[2].Header.Time).Add(20 * time.Second)))
+		client := s.client(t, s.answer(pb.Outcome_OUTCOME_PROOF, 1, s.rival))
+		client.options.MaxAge = 0 // the default
+		if r, _ := client.Lookup(t.Context(), s.rival.StateID(), 0); r.Outcome == Unspent {
+			t.Error("the state is unspent")
+		}
+	})
+}
+
 func TestOpenAProofWithFiveVotesOutlastsOneReplacement(t *testing.T) {
 	skipUnlessOpen(t)
 	history := puppet.NewHistory("bob").Wait(1).Replace(1)

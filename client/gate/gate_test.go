@@ -77,7 +77,7 @@ func (impostor) Sign(random io.Reader, message []byte, o crypto.SignerOpts) ([]b
 	return chaintest.Key("impostor").Sign(random, message, o)
 }
 
-func TestEachTicketIsAdmittedOnce(t *testing.T) {
+func startNetwork(t *testing.T) *proof.Network {
 	binary, err := testnet.Build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -87,6 +87,11 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return network
+}
+
+func TestEachTicketIsAdmittedOnce(t *testing.T) {
+	network := startNetwork(t)
 	for name, test := range map[string]func(venue){
 		"when it is scanned again":                    rescans,
 		"when copies are scanned together":            copies,

@@ -14,11 +14,15 @@ import (
 
 var open = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
 
-// The liar keeps some entries from one follower until it dies, and tells that one that others, in their place, are marked.
-func TestOpenALiarCannotMakeAFollowerRefuseTheTrueLog(t *testing.T) {
+func skipUnlessOpen(t *testing.T) {
 	if !*open {
 		t.Skip("a known issue; -open runs it")
 	}
+}
+
+// The liar keeps some entries from one follower until it dies, and tells that one that others, in their place, are marked.
+func TestOpenALiarCannotMakeAFollowerRefuseTheTrueLog(t *testing.T) {
+	skipUnlessOpen(t)
 	n := newNetwork(t, 2)
 	n.expect(wire.Bound, n.submit(n.freshIn(1, 10)...))
 	liar := n.leader(1)
@@ -33,4 +37,39 @@ func TestOpenALiarCannotMakeAFollowerRefuseTheTrueLog(t *testing.T) {
 	n.Run(30 * time.Second)
 	n.until("the shard takes spends", n.open)
 	n.expect(wire.Bound, n.submit(n.freshIn(1, 10)...))
+}
+
+// The follower misses two of its shard's rounds, and the first has lost its roots by the time that it is copied.
+func TestOpenWrongLeavesOfAThinRoundAreNotMergedThoughTheShardHasMovedSince(t *testing.T) {
+	skipUnlessOpen(t)
+	keepFewRoots(t)
+	n := newNetwork(t, 2)
+	name := n.follower(1)
+	n.Hook = func(p *simloop.Packet) {
+		_, entry := p.Message.(*shardlog.Append)
+		p.Drop = entry && p.To.Name == name
+	}
+	missed := n.expect(wire.Bound, n.submit(n.freshIn(1, 1)...))[0].answer
+	n.certifyIn(1, 1)
+	n.certifyIn(0, 10)
+	r := n.replica(name)
+	if round, err := r.rounds.Get(missed.Round); err != nil || !round.Thin() || r.ledger.Round() >= missed.Round {
+		t.Fatalf("the round is not thin, or is applied: %v", err)
+	}
+	f := r.ledger.Store().Fill(missed.ID[0], missed.Round)
+	n.must(f.Add([]proof.Leaf{{ID: missed.ID, Payload: hashOf("forged"), Round: missed.Round}}))
+	if f.Commit() == nil {
+		t.Error("a forged leaf was merged")
+	}
+}
+
+func TestOpenWrongBytesInOldSignedSpendsAreReported(t *testing.T) {
+	skipUnlessOpen(t)
+	n, b, _ := archivedNetwork(t, 1)
+	n.outlastTheLogs()
+	b.Tamper(b.Names("spends/")[0], harms["flipped body"])
+	n.Run(10 * time.Minute)
+	if known := n.archivedAtLeader(); known.Hole == "" {
+		t.Errorf("the leader knows of no hole: %+v", known)
+	}
 }

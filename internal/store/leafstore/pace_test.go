@@ -18,8 +18,13 @@ type load struct {
 // play runs from the first round after a genesis. It returns what each round
 // wrote, and checks the memory after it.
 func (l load) play(t *testing.T, rounds int) (s *Store, written []int64) {
+	return l.playWith(t, rounds, Options{})
+}
+
+func (l load) playWith(t *testing.T, rounds int, o Options) (s *Store, written []int64) {
 	rng, last := newRand(12), uint8(l.subtrees-1)
-	s = open(t, disk.NewMem(), Options{MinMemtable: 1, PartitionLeaves: l.partition, BlockPages: 4})
+	o.MinMemtable, o.PartitionLeaves, o.BlockPages = 1, l.partition, 4
+	s = open(t, disk.NewMem(), o)
 	must(t, s.FillFrom(0, last, 0, genesis.Generated{Leaves: uint64(l.leaves * 256 / l.subtrees)}.Scan))
 	for round := 1; round <= rounds; round++ {
 		leaves := make([]proof.Leaf, l.size(round))

@@ -208,6 +208,16 @@ func slowSplit(r *run) {
 	r.wait("split", 12*second).nothingLost().moves(0)
 }
 
+// slowerSplit splits a shard under a committee that takes 3 s, at a load that it carries otherwise.
+func slowerSplit(r *run) {
+	r.warmUp(traffic{spends: 20_000})
+	r.Run(9 * second)
+	for _, id := range r.Split(1, 224) {
+		r.addMachine(id).Restart()
+	}
+	r.wait("split", 15*second).allCertified()
+}
+
 // hungDisks stops every disk of one shard for longer than a spend's deadline, while rounds go on.
 func hungDisks(r *run) {
 	r.warmUp(traffic{spends: 30_000})

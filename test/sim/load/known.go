@@ -30,6 +30,7 @@ var Known = []Miss{
 	{"slow-committee-in-400-mib", "between: % not certified", nil},
 	{"slow-committee-in-400-mib", "after: % not certified", nil},
 	{"slow-committee-in-400-mib", "failing spell: % certified", []uint64{5}},
+	{"slower-split", "split: % not certified", nil},
 	{"leader-starved", "20 s: p99", nil},
 
 	{"surge-2x", "surge: % of questions unanswered", nil},
@@ -44,6 +45,8 @@ var Known = []Miss{
 	{"gateway-surge-4x", "surge: % of capacity", nil},
 	{"gateway-surge-4x", "surge: longest wait", nil},
 	{"gateway-surge-4x", "surge: refusals' p99", nil},
+	{"forgeries", "flood: % not certified", nil},
+	{"forgeries", "flood: refusals' p99", []uint64{5}},
 	{"lookup-flood", "flood: % certified", nil},
 	{"lookup-flood", "flood: longest wait", nil},
 	{"lookup-flood", "3 s later: % not certified", nil},

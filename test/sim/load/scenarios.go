@@ -70,6 +70,7 @@ var Scenarios = []Scenario{
 	{Name: "shard-surge-with-reads", layout: Layout{ReplicaCores: 1}, play: surgeWithReads},
 	{Name: "cores-come-back", layout: Layout{}, play: coresComeBack},
 	{Name: "slow-split", layout: Layout{Shards: 2, CertifyDelay: 1500 * ms}, play: slowSplit},
+	{Name: "slower-split", layout: Layout{Shards: 2, CertifyDelay: 3 * second}, play: slowerSplit},
 	{Name: "forgeries", layout: Layout{ReplicaCores: 1}, play: forgeries},
 	{Name: "hung-disks", layout: Layout{Shards: 2}, play: hungDisks},
 	{Name: "quiet-shard-hangs", layout: Layout{Shards: 2}, play: quietShardHangs},

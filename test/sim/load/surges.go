@@ -110,7 +110,7 @@ func surgeWithReads(r *run) {
 func forgeries(r *run) {
 	r.warmUp(traffic{spends: 15_000})
 	r.offered.forgeries = 500_000
-	r.wait("flood", 8*second).nothingLost().certifiedWithin(6 * second).refusalsP99(200 * ms).certifies(40)
+	r.wait("flood", 8*second).nothingLost().certifiedWithin(6 * second).refusalsP99(200 * ms).certifies(40).allCertified()
 	r.offered.forgeries = 0
 	r.wait("3 s later", 5*second).after(3 * second).p99(1300 * ms).allCertified()
 }

@@ -1,0 +1,80 @@
+package archive
+
+import (
+	"context"
+	"flag"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
+	"keelstone.example/keelstone/proof"
+)
+
+var open = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+
+func skipUnlessOpen(t *testing.T) {
+	if !*open {
+		t.Skip("a known issue; -open runs it")
+	}
+}
+
+// Both shards add leaves in each round, so the totals do not show how the lost run divides.
+func TestOpenALostRunIsRebuiltThoughItsRoundsHaveNoRoots(t *testing.T) {
+	skipUnlessOpen(t)
+	for _, thin := range []bool{false, true} {
+		r := newRecord(t)
+		r.certify(1)
+		r.run(0, 1, 2)
+		for _, subtrees := range [][]uint8{{3, 200}, {4, 200}, {5, 200}, {200}} {
+			parent := r.Latest()
+			r.certify(subtrees...)
+			if round := r.Latest(); thin {
+				r.lose(roundsSeries.name(round.Header.Round))
+				round.Roots = nil
+				_, err := r.PutRounds(t.Context(), parent.Header, []chain.Round{round})
+				must(t, err)
+			}
+		}
+		r.run(1, 1, 6)
+		r.lose(r.run(0, 3, 6).Name())
+		if _, err := r.read(); err != nil {
+			t.Errorf("with thin rounds %t: %v", thin, err)
+		}
+	}
+}
+
+// distant takes 20 ms for each read, as S3 does.
+type distant struct{ bucket.Bucket }
+
+func (d distant) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	time.Sleep(20 * time.Millisecond)
+	return d.Bucket.Read(ctx, name, limit)
+}
+
+// The clock is simulated, so this counts only the waits for reads.
+func TestOpenAYearOfRoundsIsReadInAnHour(t *testing.T) {
+	skipUnlessOpen(t)
+	synctest.Test(t, func(t *testing.T) {
+		const rounds, year = 2000, 365 * 24 * 3600
+		c := chaintest.New("archive", proof.EmptyRoots(), 0)
+		a, err := Claim(t.Context(), distant{new(buckettest.Memory)}, c.Network.ID)
+		must(t, err)
+		for range rounds {
+			parent := c.Latest().Header
+			_, err := a.PutRounds(t.Context(), parent, []chain.Round{c.Idle()}) // one object a round, as a leader writes them
+			must(t, err)
+		}
+		walk, began := a.RoundsAfter(c.Rounds[0].Block, proof.NewVerifier(c.Network)), time.Now()
+		for range rounds {
+			_, err := walk.Next(t.Context())
+			must(t, err)
+		}
+		if took := time.Since(began) / rounds * year; took > time.Hour {
+			t.Errorf("it takes %.1f hours", took.Hours())
+		}
+	})
+}
