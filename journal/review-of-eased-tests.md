@@ -16,3 +16,30 @@ The unseeded `bench` in a pause may have one *unknown* for each retry, since [th
 
 **Still loose.** A known miss of the simulated load that names no seeds excuses every seed, and those of refusals and waits have no ceiling, so they can grow unseen.
 `faults --strict` is expected to fail in two scenarios, and any failure there passes for the known one.
+
+## A second review
+
+Another model, which wrote none of them either, read every test that was changed between c6ca87f and 53a62d2d. It did not rerun the deleted scripts, but for the one below.
+
+**Made strict again.**
+
+- `TestRivalsDelayAnElectionLittle` had switched followers' vetting off (8a993f41), and said only that it would draw on the seed. With it on, *uneven links* takes
+  901 ms against a limit of 900. That is the draws and not the product: 400 seeds give 894 ms with it, and 883 without. Now only the warm-up does without it. The elections vet, on the same seeds and limits.
+- `short-rounds-and-slow-syncs-expire-spends` was deleted (836704b6) once no *accepted* spend expired, but the promise is of any spend. It is back, and counts all: 3 of 800 expired, and none in its control.
+
+**Right as they were.**
+
+| Change | Why it stands |
+|---|---|
+| The rest of 8a993f41 | It waits for a round that a proof overtook, and slows the sync and not the new job before it. No limit moved |
+| The slow copy's script has 2 Mbit/s, not 4 (d4ebcf6e) | The 4 are now its control, with the same 135 s |
+| Tests of the hold use one replica and a hung disk (8bdfd0d0) | They were new, and gained a bound. `very-slow-disks` lost its ceiling there, and 7df73df6 put it back |
+| A miss of `slow-committee-in-400-mib` moved from seed 4 to 5 (7df73df6) | It is still one seed of five: 97.7% certified, where seed 4 had 85%. Five seeds of it, and of six other scenarios, miss just what is listed |
+| A busy gateway's tests add a crowd (3fb7d208) | A few newcomers are now let in on purpose. A new test requires that, and an open one has the crowd |
+| A queue's test sets `RoundsUsed` (1d6e81c8) | It follows the narrower rule. `weak-certifiers` still meets every target on five seeds |
+| The seats lose their copies before a recovery must refuse (80ae5ab6), and two headers are spoiled, not one | The old damage is now mended, which new tests require |
+| `resume` is no longer required to name every node (03fb1185) | The last may be vouched for by then. The command's exit code is checked, and so is what the nodes do next |
+| A payment that is signed again with a nearer last round joins the first | The old refusal was the bug. Another payload is still refused |
+| 3313e0cd, 5f3f6182, e63cd880 | They only add, or follow the code in planted bugs |
+
+**Still loose.** `forgeries` and `slower-split` have new targets that every seed may miss, and the second has no ceiling.
