@@ -35,6 +35,7 @@ Another model, which wrote none of them either, read every test that was changed
 | The slow copy's script has 2 Mbit/s, not 4 (d4ebcf6e) | The 4 are now its control, with the same 135 s |
 | Tests of the hold use one replica and a hung disk (8bdfd0d0) | They were new, and gained a bound. `very-slow-disks` lost its ceiling there, and 7df73df6 put it back |
 | A miss of `slow-committee-in-400-mib` moved from seed 4 to 5 (7df73df6) | It is still one seed of five: 97.7% certified, where seed 4 had 85%. Five seeds of it, and of six other scenarios, miss just what is listed |
+| `forgeries` may miss its refusals' p99 on seed 5 (aac17cea) | The miss is not new, though it was not listed. Of seeds 1 to 16, c6ca87f misses on 2 and 7, and 53a62d2d on 5, 6 and 16 |
 | A busy gateway's tests add a crowd (3fb7d208) | A few newcomers are now let in on purpose. A new test requires that, and an open one has the crowd |
 | A queue's test sets `RoundsUsed` (1d6e81c8) | It follows the narrower rule. `weak-certifiers` still meets every target on five seeds |
 | The seats lose their copies before a recovery must refuse (80ae5ab6), and two headers are spoiled, not one | The old damage is now mended, which new tests require |
