@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
@@ -84,4 +86,31 @@ func TestALeaderThatLogsAFalseEntryIsDeposed(t *testing.T) {
 	bound = append(bound, n.certify(1, 10)...)
 	n.Run(5 * time.Second) // its peers ignore it for a time
 	n.proves(liar, bound)
+}
+
+// outlastForgery has a leader keep some entries from one follower, give it forged messages instead, and die. The shard must go on.
+func outlastForgery(t *testing.T, forge func(n *network, liar *Replica, marked proof.Position) []any) {
+	n := newNetwork(t, 2)
+	n.expect(wire.Bound, n.submit(n.freshIn(1, 10)...))
+	liar := n.leader(1)
+	followers := roster.Except(n.Roster.Replicas(1), liar)
+	victim, marked := followers[0].Name, n.replica(liar).log.Marked()
+	n.Hook = func(p *simloop.Packet) { p.Drop = p.From.Name == liar && p.To.Name == victim }
+	n.await("they are accepted", n.submit(n.freshIn(1, 10)...), accepted)
+	from, _ := n.Roster.Node(liar)
+	for _, m := range forge(n, n.replica(liar), marked) {
+		n.replica(victim).Handle(from, m)
+	}
+	n.Node(liar).Kill()
+	n.Run(30 * time.Second)
+	n.until("the shard takes spends", n.open)
+	n.expect(wire.Bound, n.submit(n.freshIn(1, 10)...))
+}
+
+func TestAnEntryOfAnInventedTermCannotMakeAFollowerRefuseTheTrueLog(t *testing.T) {
+	t.Parallel()
+	outlastForgery(t, func(_ *network, _ *Replica, marked proof.Position) []any {
+		later := proof.Position{Term: marked.Term + 1, Index: marked.Index + 1}
+		return []any{&shardlog.Append{Term: later.Term, AfterTerm: marked.Term, After: marked.Index, EntryTerm: later.Term, Mark: later.Index}}
+	})
 }

@@ -2,12 +2,15 @@ package shard
 
 import (
 	"flag"
+	"strings"
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/roster"
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/proof"
 )
@@ -20,23 +23,28 @@ func skipUnlessOpen(t *testing.T) {
 	}
 }
 
-// The liar keeps some entries from one follower until it dies, and tells that one that others, in their place, are marked.
-func TestOpenALiarCannotMakeAFollowerRefuseTheTrueLog(t *testing.T) {
+// The liar has been granted a term, as any replica can be, and passes its entry off as one of an earlier leader's.
+func TestOpenALiarThatLeadsCannotMakeAFollowerRefuseTheTrueLog(t *testing.T) {
 	skipUnlessOpen(t)
-	n := newNetwork(t, 2)
-	n.expect(wire.Bound, n.submit(n.freshIn(1, 10)...))
-	liar := n.leader(1)
-	followers := roster.Except(n.Roster.Replicas(1), liar)
-	victim, marked := followers[0].Name, n.replica(liar).log.Marked()
-	n.Hook = func(p *simloop.Packet) { p.Drop = p.From.Name == liar && p.To.Name == victim }
-	n.await("they are accepted", n.submit(n.freshIn(1, 10)...), accepted)
-	from, _ := n.Roster.Node(liar)
-	later := proof.Position{Term: marked.Term + 1, Index: marked.Index + 1}
-	n.replica(victim).Handle(from, &shardlog.Append{Term: later.Term, AfterTerm: marked.Term, After: marked.Index, EntryTerm: later.Term, Mark: later.Index})
-	n.Node(liar).Kill()
-	n.Run(30 * time.Second)
-	n.until("the shard takes spends", n.open)
-	n.expect(wire.Bound, n.submit(n.freshIn(1, 10)...))
+	outlastForgery(t, func(n *network, liar *Replica, marked proof.Position) []any {
+		self, _ := n.Roster.Node(liar.env.Name)
+		claim := fence.SignClaim(n.Network.ID, liar.env.Key, 1, marked.Term+2, uint8(self.Index), 1)
+		candidacy := fence.NewCandidacy(liar.env, claim)
+		n.Hook = func(p *simloop.Packet) {
+			if granted, is := p.Message.(*fence.Granted); is {
+				seat, _ := n.Roster.Node(p.From.Name)
+				candidacy.Add(seat, granted)
+			}
+			p.Drop = p.From.Name == self.Name && strings.HasPrefix(p.To.Name, "aggregator-1-")
+		}
+		candidacy.Ask()
+		end := proof.Position{Term: claim.Term}
+		n.until("it is granted", func() bool { return candidacy.Mandate(end) != nil })
+		return []any{
+			&shardlog.Signal{Type: pb.MsgHeartbeat, Term: claim.Term, Mandate: candidacy.Mandate(end)},
+			&shardlog.Append{Term: claim.Term, AfterTerm: marked.Term, After: marked.Index, EntryTerm: marked.Term + 1, Mark: marked.Index + 1},
+		}
+	})
 }
 
 // The follower misses two of its shard's rounds, and the first has lost its roots by the time that it is copied.

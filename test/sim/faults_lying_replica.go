@@ -172,3 +172,26 @@ func (r *run) logFalsely() {
 		r.saw("false-entries-sent")
 	})
 }
+
+// leadFalsely has the liar speak as a leader that it is not. It takes an entry of the true leader's, and
+// tells its peers that an empty one is marked in that place, in the same term or the next.
+func (r *run) leadFalsely() {
+	m := r.lyingReplica()
+	if m == nil {
+		return
+	}
+	var end func()
+	end = r.meddle(r.spell(), func(p *simloop.Packet) {
+		seen, is := p.Message.(*shardlog.Append)
+		if !is || p.To != m.Node || seen.EntryTerm == 0 || !m.Up() {
+			return
+		}
+		end()
+		r.injected("false-leader", m)
+		term := seen.Term + r.Rand().Uint64N(2)
+		lie := &shardlog.Append{Term: term, AfterTerm: seen.AfterTerm, After: seen.After, EntryTerm: term, Mark: seen.After + 1}
+		r.storm.falseAppends[lie] = true
+		l := m.life
+		l.After(0, func() { loop.Broadcast(loop.Env{Loop: l.Loop}, r.Roster.Replicas(m.id.Shard), lie) })
+	})
+}

@@ -62,7 +62,9 @@ func (r *run) observe(from *life, to string, message any) {
 	case *wire.Ahead:
 		r.logOf(m.id.Shard).streamed(m, message)
 	case *shardlog.Append:
-		r.logOf(m.id.Shard).appended(m, message)
+		if !r.storm.falseAppends[message] {
+			r.logOf(m.id.Shard).appended(m, message)
+		}
 	case *shardlog.Signal:
 		r.logOf(m.id.Shard).signalled(m, message)
 	case *fence.Note:

@@ -126,7 +126,7 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == LastingCuts {
 		p.stormTime += 15 * time.Second
 	}
-	if theme := seed / themeSeeds * themeSeeds; theme == LyingReplicas || theme == FalseEntries {
+	if theme := seed / themeSeeds * themeSeeds; theme == LyingReplicas || theme == FalseEntries || theme == FalseLeaders {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
 	}
 	p.sequencerReplicas = p.replicas

@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -55,7 +56,8 @@ type storm struct {
 	failing    int // faults that make the sequencer give up its attempts
 	committees map[proof.Hash]proof.Committee
 
-	falseOffers map[*wire.Offer]bool // so that no lie is told of a lie
+	falseOffers  map[*wire.Offer]bool      // so that no lie is told of a lie
+	falseAppends map[*shardlog.Append]bool // which make nobody a leader
 
 	cut      *cut      // nil between them
 	sickness *sickness // nil between them
@@ -75,6 +77,7 @@ func (s *storm) filter(p *simloop.Packet) {
 func (r *run) startStorm() {
 	r.storm.committees = map[proof.Hash]proof.Committee{}
 	r.storm.falseOffers = map[*wire.Offer]bool{}
+	r.storm.falseAppends = map[*shardlog.Append]bool{}
 	if r.plan.mode == calm {
 		return
 	}

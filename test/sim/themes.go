@@ -33,6 +33,7 @@ const (
 	LoadingReplicas = 26 * themeSeeds
 	HeldRounds      = 31 * themeSeeds
 	FalseEntries    = 30 * themeSeeds
+	FalseLeaders    = 37 * themeSeeds
 )
 
 // themes are storms of a few faults that an ordinary storm seldom brings together.
@@ -89,6 +90,9 @@ var themes = map[uint64][]func(*run){
 	LyingReplicas: {
 		(*run).markFalsely, (*run).markFalsely, (*run).offerFalsely, (*run).offerFalsely, (*run).offerFalsely, (*run).spoilSignatures,
 		(*run).stopOne, (*run).handOver, (*run).splitShard, (*run).duplicateMessages,
+	},
+	FalseLeaders: {
+		(*run).leadFalsely, (*run).leadFalsely, (*run).leadFalsely, (*run).handOver, (*run).stopOne, (*run).replaceCertifier,
 	},
 	FalseEntries: {
 		(*run).logFalsely, (*run).logFalsely, (*run).logFalsely, (*run).handOver, (*run).splitShard, (*run).duplicateMessages,

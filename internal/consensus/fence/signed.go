@@ -175,6 +175,18 @@ func (t *Mandate) Verify(network proof.Hash, r *roster.Roster, last proof.Positi
 	return nil
 }
 
+// Granted reports whether five seats granted the claim. A term can outlast the
+// certifiers that granted it, so their former keys count.
+func (t *Mandate) Granted(network proof.Hash, r *roster.Roster) bool {
+	for i, g := range t.Grants {
+		inOrder := i == 0 || g.Seat > t.Grants[i-1].Seat
+		if !inOrder || !signedBy(r, roster.CertifierName(int(g.Seat)), g.message(network, t.Claim), g.Signature) {
+			return false
+		}
+	}
+	return len(t.Grants) == proof.Quorum
+}
+
 func statement(tag string, network proof.Hash, shard uint16, replica uint8, term, value uint64) []byte {
 	b := append(make([]byte, 0, 96), tag...)
 	b = append(b, network[:]...)

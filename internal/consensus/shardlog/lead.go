@@ -18,6 +18,7 @@ const (
 
 // leadState lasts for one term that this replica leads.
 type leadState struct {
+	mandate   *fence.Mandate
 	marker    *fence.Marker
 	followers [roster.MaxReplicas]outbox // by replica number
 	proposed  []proposal                 // not yet marked
@@ -44,7 +45,8 @@ func (l *Log) startLeading() {
 		panic("shardlog: Raft leads a term that was not granted")
 	}
 	l.leading = &leadState{
-		marker: fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
+		mandate: l.election.campaign.mandate,
+		marker:  fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
 	}
 	l.election.campaign, l.election.leaderMark = nil, 0
 }

@@ -5,7 +5,7 @@
 //   - Only the marked prefix is committed. It never changes, and it is all that
 //     the host can read.
 //   - A replica enters a term as a candidate only with five grants, and peers
-//     vote only on seeing them.
+//     vote for it, or follow it, only on seeing them.
 //   - Outside a leader, Raft's commit index is never above the mark. Heartbeats
 //     carry none, appends carry the mark, and a leader that steps down is given
 //     a new Raft node.
@@ -125,6 +125,7 @@ type Log struct {
 	leading  *leadState // nil unless Raft leads
 
 	election election
+	mandates mandates
 	disk     diskState
 	repair   repairState
 	told     told
@@ -219,7 +220,9 @@ func (l *Log) fromPeer(peer int, m any) {
 	case *Signal:
 		l.onSignal(peer, m)
 	case *Append:
-		l.vetAppend(peer, m)
+		if l.mandated(peer, m.Term) {
+			l.vetAppend(peer, m)
+		}
 	case *Fetch:
 		l.onFetch(peer, m)
 	case *Fetched:

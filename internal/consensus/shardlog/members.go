@@ -25,4 +25,5 @@ func (l *Log) countNewcomers() {
 		l.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(raftID(n.Index))})
 	}
 	l.drain()
+	l.reviewMandate()
 }

@@ -21,7 +21,7 @@ type Signal struct {
 	Reject  bool
 
 	Mark    uint64           // in a heartbeat: the leader's, which tells a follower its lag and commits nothing
-	Mandate *fence.Mandate   // in a request for votes
+	Mandate *fence.Mandate   // in a request for votes, and in a heartbeat
 	Ack     *fence.Signature // in an acknowledgement of an entry of the leader's term: see fence.Ack
 }
 

@@ -142,7 +142,7 @@ func (l *Log) signal(m *pb.Message) {
 	}
 	switch s.Type {
 	case pb.MsgHeartbeat:
-		s.Mark, s.Hint = l.Marked().Index, l.leading.serial
+		s.Mark, s.Hint, s.Mandate = l.Marked().Index, l.leading.serial, l.leading.mandate
 	case pb.MsgHeartbeatResp:
 		s.Hint = l.echo
 	case pb.MsgAppResp:
@@ -160,7 +160,7 @@ func (l *Log) signal(m *pb.Message) {
 }
 
 func (l *Log) onSignal(peer int, s *Signal) {
-	if s.Term == 0 || s.Term > l.ceiling() {
+	if s.Term == 0 || s.Term > l.ceiling() || !l.authorised(peer, s) {
 		return // to Raft, a message of term zero is a local one
 	}
 	m := s.message(peer, l.self)

@@ -125,9 +125,11 @@ func TestAPresentKeyCannotUseUpTheTerms(t *testing.T) {
 			loop.Broadcast(s.certifiers[0].Env, s.Roster.Replicas(0), &fence.Refused{By: fence.SignClaim(s.Network.ID, from.Key, 0, term, 2, 1)})
 		},
 		"heartbeat": func(s *shard, from *replica, term uint64) {
+			s.takeAsMandated(from, term)
 			loop.Broadcast(from.Env, s.Roster.Replicas(0), &Signal{Type: pb.MsgHeartbeat, Term: term})
 		},
 		"append": func(s *shard, from *replica, term uint64) {
+			s.takeAsMandated(from, term)
 			loop.Broadcast(from.Env, s.Roster.Replicas(0), &Append{Term: term})
 		},
 	}
@@ -238,13 +240,16 @@ func TestNoPeersMessagePanicsAReplica(t *testing.T) {
 		for range 300 {
 			to := s.replicas[rng.IntN(3)]
 			term, last := to.log.wal.Term(), to.log.wal.Last()
-			var m any = &Append{Term: near(term), AfterTerm: near(last.Term), After: near(last.Index), Mark: near(last.Index), EntryTerm: near(term)}
+			said := near(term)
+			var m any = &Append{Term: said, AfterTerm: near(last.Term), After: near(last.Index), Mark: near(last.Index), EntryTerm: near(term)}
 			if s.Chance(0.7) {
-				m = &Signal{
+				signal := &Signal{
 					Type: pb.MessageType(rng.IntN(25)), Term: near(term), LogTerm: near(last.Term), Index: near(last.Index),
 					Hint: near(last.Index), Mark: near(last.Index), Reject: s.Chance(0.5),
 				}
+				m, said = signal, signal.Term
 			}
+			s.takeAsMandated(from, said)
 			from.Env.Send(to.Name, m)
 			s.Run(20 * time.Millisecond)
 			if now := to.log.wal.Term(); now < term || now > 1<<20 || s.Err() != nil {

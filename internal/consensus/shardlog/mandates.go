@@ -1,0 +1,36 @@
+package shardlog
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+)
+
+// Raft follows whoever speaks as a leader. So a replica takes a leader's messages only from a peer
+// that has shown its mandate for that term. The request for votes carries it, and so does each
+// heartbeat, for a follower that missed the election or has been restarted since.
+
+// mandates is the last term that each peer has shown to be its own.
+type mandates [roster.MaxReplicas]uint64
+
+func (l *Log) mandated(peer int, term uint64) bool { return l.mandates[peer] == term }
+
+// authorised reports whether a signal is one that any peer may send, or its sender owns the term.
+func (l *Log) authorised(peer int, s *Signal) bool {
+	if s.Type != pb.MsgHeartbeat && s.Type != pb.MsgSnap {
+		return true
+	}
+	t := s.Mandate
+	shown := t != nil && t.Claim.Term == s.Term && t.Claim.Owner() == l.names[peer]
+	if shown && !l.mandated(peer, s.Term) && t.Granted(l.env.Network.ID, l.env.Roster()) {
+		l.mandates[peer] = s.Term
+	}
+	return l.mandated(peer, s.Term)
+}
+
+// reviewMandate ends a term whose grants a new roster has no keys for. A restarted follower would never follow it.
+func (l *Log) reviewMandate() {
+	if l.leading != nil && !l.leading.mandate.Granted(l.env.Network.ID, l.env.Roster()) {
+		l.stepDown("the roster has dropped a key that granted the term")
+	}
+}
