@@ -47,6 +47,7 @@ func TestATornBatchStaysCutOnceTheLogHasGoneOn(t *testing.T) {
 	appendEntries(l, 1, 3)
 	must(t, settle(l))
 	zeroHeader(t, mem, l.record(2))
+	must(t, mem.Remove(syncedFile)) // a batch that tore was never noted
 	l = open(t, mem, 1)
 	appendEntries(l, 2, 1)
 	must(t, settle(l))

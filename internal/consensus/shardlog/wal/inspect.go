@@ -10,7 +10,7 @@ import (
 
 // Inspect reads every entry of the log in frozen files, and returns the indexes of its
 // base and its last entry. A bad entry in the last batch is not reported, unless the log
-// had called it final: a crash leaves that batch torn.
+// had noted that as synced: a crash leaves that batch torn.
 func Inspect(frozen disk.FS, report disk.Report) (base, last uint64, err error) {
 	names, err := frozen.List(".")
 	if err != nil {
@@ -40,7 +40,7 @@ func Inspect(frozen disk.FS, report disk.Report) (base, last uint64, err error) 
 	return l.base.Index, l.Last().Index, l.inspectEnd(report)
 }
 
-// inspectEnd looks for a stored record which says that the log was final beyond
+// inspectEnd looks for a stored record or note which says that the log went beyond
 // where it now ends, and for segments that have lost their ends.
 func (l *Log) inspectEnd(report disk.Report) error {
 	for _, s := range l.files() {
@@ -59,6 +59,9 @@ func (l *Log) inspectEnd(report disk.Report) error {
 				return nil
 			}
 		}
+	}
+	if n, last := l.found, l.Last(); n != nil && n.Index > last.Index && n.Term >= last.Term {
+		report(syncedFile, fmt.Errorf("the log breaks off after entry %d, but reached %d: %w", last.Index, n.Index, disk.ErrCorrupt))
 	}
 	return nil
 }

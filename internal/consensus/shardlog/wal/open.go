@@ -41,6 +41,9 @@ func Open(fs disk.FS, options Options) (*Log, error) {
 }
 
 func (l *Log) recover() error {
+	if err := l.openNote(); err != nil {
+		return err
+	}
 	if err := l.openSegments(); err != nil {
 		return err
 	}
@@ -105,6 +108,9 @@ func (l *Log) openSegments() error {
 			return err
 		}
 		s := &segment{name: name, salt: salt, file: file}
+		if l.found != nil && l.found.salt == salt {
+			s.note = l.found
+		}
 		l.segments, l.sequence = append(l.segments, s), sequence
 		s.size, err = file.Size()
 		if err != nil {
@@ -169,7 +175,7 @@ func (l *Log) cutTornBatch(newest []*record) error {
 	}
 	for i := len(newest) - 1; i >= 0; i-- {
 		r := newest[i]
-		if r.headless { // it was not torn, and may have opened the batch
+		if r.headless || r.segment.synced(r) { // it was not torn, and may have opened the batch
 			break
 		}
 		switch _, err := load([]record{*r}); {

@@ -16,7 +16,8 @@ const maxStored = MaxEntry + disk.Align
 // scanned is what a segment holds. Where a header is lost it has a headless record.
 //
 // A gap that reads without error may also be where the last batch was torn. It is damage only
-// if a later batch follows, since none is written until the one before has been synced.
+// if a later batch follows, since none is written until the one before has been synced,
+// or if the note of syncedFile covers it.
 type scanned struct {
 	sure     []*record
 	doubtful []*record // from a gap on, in the segment's last batch
@@ -38,7 +39,7 @@ func (s *segment) scan() (scanned, error) {
 			break
 		}
 		for _, r := range later {
-			if r.opensBatch {
+			if r.opensBatch || s.synced(r) {
 				sure, used, highest = len(records), s.used, s.highest
 			}
 		}
@@ -85,7 +86,7 @@ func (s *segment) scanFrom(at int64) ([]*record, error) {
 		if err != nil {
 			return nil, err
 		}
-		if h, ok := parseHeader(read, s.salt); ok {
+		if h, ok := s.headerAt(read, at); ok {
 			records = append(records, &record{header: h, segment: s, offset: at})
 			s.used, s.highest = at+h.stored(), max(s.highest, h.Index)
 			at, lookUpTo = s.used, s.used
@@ -108,7 +109,7 @@ func (s *segment) nextHeader() (int64, error) {
 	}
 	read, err := s.read(disk.AlignedBuffer(int(min(maxStored, (s.size-start+disk.Align-1)/disk.Align*disk.Align))), start)
 	for at := 0; at < len(read); at += disk.Align {
-		if _, ok := parseHeader(read[at:], s.salt); ok {
+		if _, ok := s.headerAt(read[at:], start+int64(at)); ok {
 			return start + int64(at), nil
 		}
 	}

@@ -22,6 +22,7 @@ type segment struct {
 	size    int64  // bytes that the file system has set aside
 	used    int64  // bytes of records
 	highest uint64 // the highest index of any record in it, replaced ones included
+	note    *note  // that Open found, if it is of this segment
 }
 
 // shelf is the log's files.

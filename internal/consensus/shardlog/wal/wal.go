@@ -17,9 +17,8 @@
 // One goroutine, the owner, calls every method and each job's Done. Read and
 // Base may be called from any.
 //
-// Recovery checks the data of the last batch only, and ends the log at the first bad
-// record there. Other data is checked whenever it is read. So a flipped bit in the last
-// batch looks like a torn write, and costs the good entries after it. A lost or unreadable
+// Recovery checks the data of the last batch only, unless that is known to have been synced,
+// and ends the log at the first bad record there. Other data is checked whenever it is read. A lost or unreadable
 // header costs only its own entry, which the records on either side identify. Records of earlier
 // releases do not identify the first of a term: the log then ends before it, until it can be read.
 package wal
@@ -56,6 +55,9 @@ type Log struct {
 	options Options
 	rand    *rand.Rand
 	state   *disk.Cell
+
+	noteFile disk.File // see syncedFile; nil if it could not be made
+	found    *note     // in it, by Open
 
 	// mu guards what Read sees: the next four fields, and the data and place
 	// of each record. The owner reads base and records without it.
@@ -247,6 +249,9 @@ func (l *Log) Rebase(base proof.Position) {
 // Close releases the files. Jobs that are running fail.
 func (l *Log) Close() error {
 	err := l.state.Close()
+	if l.noteFile != nil {
+		err = errors.Join(err, l.noteFile.Close())
+	}
 	for _, s := range l.files() {
 		err = errors.Join(err, s.file.Close())
 	}

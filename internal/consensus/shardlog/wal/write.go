@@ -161,7 +161,12 @@ func (l *Log) write(b *batch) error {
 		h.put(buf[at:at+r.stored()], b.segment.salt, r.data)
 		at += r.stored()
 	}
-	return b.segment.store(buf, b.offset)
+	if err := b.segment.store(buf, b.offset); err != nil {
+		return err
+	}
+	last := at - b.records[len(b.records)-1].stored()
+	l.noteSynced(buf[last:], b.segment, b.offset+last)
+	return nil
 }
 
 func (w *writer) scratch(n int64) []byte {
