@@ -18,7 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
-// exitCannotTell is for a folder that could not all be read.
+// exitCannotTell is for a folder that could not all be read, or compared with certified roots.
 const exitCannotTell exitCode = 9
 
 func init() { register(groupKeep, newCheckCommand) }
@@ -30,7 +30,8 @@ func newCheckCommand() *cobra.Command {
 		Long: `Verifies every checksum and certificate in the folder, rebuilds each subtree and
 compares it with its certified root, and names what is damaged. It exits with 1 if
 anything is, and with 9 if it cannot tell, because some file cannot be opened or
-read. It needs no network, and no permission to write.
+read, or the roots to compare with are not stored. It needs no network, and no
+permission to write.
 
 Given a backup, or - for standard input, it verifies its checksums. The contents
 are verified when a backup is taken, and again when it is restored.`,
@@ -82,12 +83,10 @@ func checkFolder(cmd *cobra.Command, dir string) error {
 	if err != nil && (len(r.Unreadable) == 0 || cmd.Context().Err() != nil) {
 		return errors.Join(err, r.Err())
 	}
-	verdict, exit, text := "intact", error(nil), describeCheck(f, r)
-	switch {
-	case err != nil:
-		verdict, exit, text = "cannot tell", exitCannotTell, describeUnreadable(f, err)
-	case r.Err() != nil:
-		verdict, exit = "damaged", exitCode(exitError)
+	verdict, text := r.Verdict(), describeCheck(f, r)
+	exit := map[inspect.Verdict]error{inspect.CannotTell: exitCannotTell, inspect.Damaged: exitCode(exitError)}[verdict]
+	if err != nil {
+		text = describeUnreadable(f, err)
 	}
 	err = emit(cmd, map[string]any{
 		"verdict": verdict, "intact": exit == nil, "node": f.Name, "round": r.Latest.Round, "root": r.Latest.Root, "tree_round": r.TreeRound,
@@ -119,7 +118,8 @@ func describeCheck(f *config.Folder, r *inspect.Result) string {
 		fmt.Fprintf(&text, "its leaves and log do not reach round %d, so it is no whole copy of its shard\n", r.Latest.Round)
 	}
 	if r.Err() == nil && r.Uncompared > 0 {
-		return text.String() + "no damage was found in " + f.Name + ", but its newest leaves were checked only by their checksums"
+		return text.String() + "cannot tell whether " + f.Name + " is intact: no damage was found, but its newest leaves were checked only by their checksums.\n" +
+			"Keep it. Let it run until it has stored a new spend's round, and check it again."
 	}
 	if r.Err() == nil {
 		return text.String() + f.Name + " is intact"

@@ -71,6 +71,27 @@ func (r *Result) Err() error {
 	return errors.New(strings.Join(lines, "\n"))
 }
 
+// Verdict is what a check comes to.
+type Verdict string
+
+// The verdicts.
+const (
+	Intact     Verdict = "intact"
+	Damaged    Verdict = "damaged"
+	CannotTell Verdict = "cannot tell"
+)
+
+// Verdict is Intact only if everything was read, and every leaf compared with a certified root.
+func (r *Result) Verdict() Verdict {
+	switch {
+	case r.Err() != nil:
+		return Damaged
+	case len(r.Unreadable) > 0 || r.Uncompared > 0:
+		return CannotTell
+	}
+	return Intact
+}
+
 // OnlyKeptIsDamaged reports whether all the damage is in what the node keeps for the archive.
 func (r *Result) OnlyKeptIsDamaged() bool { return !r.damagedElsewhere }
 

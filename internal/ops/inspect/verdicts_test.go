@@ -194,3 +194,20 @@ func TestAWipedReplicaThatHasNotCopiedItsLeavesYetIsNotDamaged(t *testing.T) {
 	}
 	wantDamage(t, run(t, r), "data/leaves/leaves.data", "lacks 256") // it is no backup
 }
+
+func TestZeroedRootsOfAnEarlierReleaseAreNotIntact(t *testing.T) {
+	r := inspecttest.New(t)
+	r.Store(r.Source.Scan)
+	storeLeaf(t, r, addRoundWith(t, r, true))
+	check(t, os.Truncate(r.Path("data/history/rounds.synced"), 512)) // what follows notes the stored roots, and is new
+	if got := run(t, r); got.Verdict() != inspect.Intact {
+		t.Fatalf("with its roots: %s, %v", got.Verdict(), got.Err())
+	}
+	roots := r.Path("data/history/roots")
+	info, err := os.Stat(roots)
+	check(t, err)
+	check(t, os.WriteFile(roots, make([]byte, info.Size()), 0o600))
+	if got := run(t, r).Verdict(); got != inspect.CannotTell {
+		t.Errorf("the verdict is %q", got)
+	}
+}
