@@ -102,3 +102,28 @@ func TestWrongLeavesOfAThinRoundAreNotMergedIfTheShardHasNotMovedSince(t *testin
 	}
 	n.must(merge(missed.Payload))
 }
+
+// The follower misses two of its shard's rounds, and the first has lost its roots by the time that it is copied.
+func TestWrongLeavesOfAThinRoundAreNotMergedThoughTheShardHasMovedSince(t *testing.T) {
+	keepFewRoots(t)
+	n := newNetwork(t, 2)
+	name := n.follower(1)
+	n.Hook = func(p *simloop.Packet) {
+		_, entry := p.Message.(*shardlog.Append)
+		p.Drop = entry && p.To.Name == name
+	}
+	missed := n.expect(wire.Bound, n.submit(n.freshIn(1, 1)...))[0].answer
+	n.certifyIn(1, 1)
+	n.certifyIn(0, 10)
+	r := n.replica(name)
+	if round, err := r.rounds.Get(missed.Round); err != nil || !round.Thin() || r.ledger.Round() >= missed.Round {
+		t.Fatalf("the round is not thin, or is applied: %v", err)
+	}
+	f := r.ledger.Store().Fill(missed.ID[0], missed.Round)
+	n.must(f.Add([]proof.Leaf{{ID: missed.ID, Payload: hashOf("forged"), Round: missed.Round}}))
+	if f.Commit() == nil {
+		t.Error("a forged leaf was merged")
+	}
+	n.Hook = nil
+	n.proves(name, n.certifyIn(1, 2))
+}

@@ -44,10 +44,7 @@ func (l *Ledger) checkCopy(subtree uint8, number uint64, scan func(func([]proof.
 	if newest := l.cfg.Rounds.Stored(); round.Thin() && round.Cut.Owner(subtree) == newest.Cut.Owner(subtree) {
 		round.Roots = newest.Roots
 	}
-	_, adds := l.store.Head(subtree)
 	switch {
-	case adds && round.Thin(): // to wait for roots might stop every replica, so a later round must check it
-		return nil
 	case round.Thin() && !l.SpanIn(round).Has(subtree): // a split took it, and the new shard's own check must do
 		return nil
 	case round.Thin():

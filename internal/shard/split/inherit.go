@@ -79,7 +79,7 @@ func (s *Splitter) Inherit(next chain.Round, done func(leaves [][]proof.Leaf)) {
 			s.ledger.FailLoading(err)
 			return
 		}
-		skipping := s.cfg.SkipTo(goal.Header.Round)
+		skipping := !goal.Thin() && s.cfg.SkipTo(goal.Header.Round) // a copy needs roots to be checked against
 		if !skipping {
 			s.fetchStretch(next.Header.Round, end, again)
 		}
