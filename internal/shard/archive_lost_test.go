@@ -54,6 +54,30 @@ func TestSignedSpendsThatAreLostForGoodAreReportedUntilTheyArePutBack(t *testing
 	}
 }
 
+func TestWrongBytesInOldSignedSpendsAreReportedUntilTheyArePutBack(t *testing.T) {
+	t.Parallel()
+	n, b, _ := archivedNetwork(t, 1)
+	n.outlastTheLogs()
+	names, sound := b.Names("spends/")[:2], map[string][]byte{}
+	for _, name := range names {
+		data, err := b.Read(t.Context(), name, 1<<20)
+		n.must(err)
+		sound[name] = slices.Clone(data)
+		b.Tamper(name, harms["flipped body"])
+	}
+	for _, name := range names {
+		n.Run(time.Minute)
+		if known := n.archivedAtLeader(); !strings.Contains(known.Hole, "spends/") || !known.Based {
+			t.Fatalf("with %s damaged, the leader says %+v", name, known)
+		}
+		n.must(b.Replace(t.Context(), name, sound[name]))
+	}
+	n.Run(time.Minute)
+	if known := n.archivedAtLeader(); known.Hole != "" {
+		t.Fatalf("with them back, the leader says %+v", known)
+	}
+}
+
 func TestLostSpendsAreReportedThoughTheRoundToKeepFromCannotBeRead(t *testing.T) {
 	t.Parallel()
 	n, b, _ := archivedNetwork(t, 1)

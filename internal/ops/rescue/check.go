@@ -268,7 +268,7 @@ func (d *drill) readSpends(ctx context.Context, shard uint16) error {
 		runs := slices.DeleteFunc(stretch.Runs, func(first uint64) bool { return first > d.Round.Round })
 		faults := make([]error, len(runs))
 		err = parallel.Run(len(runs), spendsReaders, func(i int) error {
-			if faults[i] = d.Archive.CheckSpends(ctx, shard, runs[i]); archive.Unreachable(faults[i]) {
+			if _, faults[i] = d.Archive.CheckSpends(ctx, shard, runs[i]); archive.Unreachable(faults[i]) {
 				return faults[i]
 			}
 			return ctx.Err()

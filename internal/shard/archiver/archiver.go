@@ -19,7 +19,7 @@
 //	tree sweep     the bases and the runs after them, over and over
 //	rounds sweep   every round, over and over, in shard 0 only
 //
-// The spends sweep lists the signed spends of all runs, and can only report a loss.
+// Two more list the signed spends of all runs, and read them. They can only report a loss.
 //
 // Every replica runs them all, since any may be the last whose log can mend a
 // hole. The archive itself says how far it has come. See pen for who writes.
@@ -79,8 +79,9 @@ type session struct {
 	archive atomic.Pointer[archive.Archive] // once it has been opened
 	counts  counts
 
-	runs, rounds, bases   lane
-	spendsSweep, unloaded lane
+	runs, rounds, bases     lane
+	spendsSweep, spendsRead lane
+	unloaded                lane
 	*checks
 	peers map[int]wire.Archived // what the other replicas know
 	told  uint64                // the wire.Archived.Settled that they were last told
@@ -219,6 +220,7 @@ func (a *Archiver) followRoster() {
 			rounds:      lane{name: "rounds", worker: new(roundWriter)},
 			bases:       lane{name: "bases", worker: new(baseWriter)},
 			spendsSweep: lane{name: "spends sweep", worker: new(spendsSweep)},
+			spendsRead:  lane{name: "spends read", worker: new(spendsRead)},
 			unloaded:    lane{name: "before loading"},
 			checks:      newChecks(a.env.Elapsed(), ""),
 			peers:       map[int]wire.Archived{},
@@ -284,6 +286,7 @@ func (a *Archiver) advance() {
 	}
 	a.start(s, &s.spendsSweep)
 	if s.treeSweep.whole {
+		a.start(s, &s.spendsRead)
 		a.start(s, &s.bases)
 	}
 }

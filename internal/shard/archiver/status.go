@@ -48,7 +48,7 @@ func (a *Archiver) Status() wire.Archived {
 		status.Hole = cmp.Or(status.Hole, l.hole)
 	}
 	if status.Based {
-		status.Hole = cmp.Or(status.Hole, s.spendsSweep.hole)
+		status.Hole = cmp.Or(status.Hole, s.spendsSweep.hole, s.spendsRead.hole)
 	}
 	return status
 }

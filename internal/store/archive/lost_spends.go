@@ -72,17 +72,17 @@ func (a *Archive) OldestSpends(ctx context.Context, shard uint16) (uint64, error
 }
 
 // CheckSpends reads the signed spends of the run that starts at a round, and checks that they are whole.
-func (a *Archive) CheckSpends(ctx context.Context, shard uint16, first uint64) error {
+func (a *Archive) CheckSpends(ctx context.Context, shard uint16, first uint64) (size int, err error) {
 	link, err := a.LeavesChain(shard).Link(ctx, first)
 	if err != nil {
 		if Unreachable(err) {
-			return err
+			return 0, err
 		}
-		return nil // the run itself is lost, which matters only if the bases are not past it
+		return 0, nil // the run itself is lost, which matters only if the bases are not past it
 	}
-	_, err = a.get(ctx, address{spendsName(shard, first, link.Last), kindSpends, shard, first})
+	o, err := a.get(ctx, address{spendsName(shard, first, link.Last), kindSpends, shard, first})
 	if object, named := errors.AsType[*ObjectError](err); named && errors.Is(err, ErrMissing) {
-		return &ObjectError{object.Name, errLostSpends}
+		return 0, &ObjectError{object.Name, errLostSpends}
 	}
-	return err
+	return len(o.body), err
 }

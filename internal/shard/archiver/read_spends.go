@@ -1,0 +1,106 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/store/archive"
+)
+
+// maxSpoilt bounds the damaged objects that are remembered. A later pass finds any others.
+const maxSpoilt = 1000
+
+// spendsRead reads the signed spends of all runs, over and over, for wrong bytes.
+// Like spendsSweep, which finds those that are missing far sooner, it only reports.
+type spendsRead struct {
+	runs   []uint64 // listed, and not yet read
+	next   uint64   // where the next listing starts; zero before the first
+	spoilt []spoilt
+}
+
+type spoilt struct {
+	run     uint64
+	problem string
+}
+
+func (s *spendsRead) work(ctx context.Context, v view) (p progress, err error) {
+	from, err := v.archive.SpendsFrom(ctx)
+	if archive.Unreachable(err) {
+		return p, err
+	}
+	s.runs = slices.DeleteFunc(s.runs, func(run uint64) bool { return run < from })
+	s.spoilt = slices.DeleteFunc(s.spoilt, func(o spoilt) bool { return o.run < from })
+	if err := s.review(ctx, v); err != nil {
+		return p, err
+	}
+	*v.cost, p.pause = 0, v.cost.atSweepRate() // each has a job's worth
+	if err := s.readSome(ctx, v, from); err != nil {
+		return p, err
+	}
+	p.known, p.pause = true, p.pause+v.cost.atSweepRate()
+	if len(s.runs) == 0 && s.next == archive.Newest {
+		s.next, p.pause = from, p.pause+sweepEvery
+	}
+	if len(s.spoilt) > 0 {
+		p.hole = s.spoilt[0].problem
+	}
+	return p, nil
+}
+
+func (c *cost) atSweepRate() time.Duration { return time.Duration(*c) * time.Second / sweepRate }
+
+// review forgets the damaged objects that have been put back, up to the first that has not.
+func (s *spendsRead) review(ctx context.Context, v view) error {
+	for len(s.spoilt) > 0 && !v.cost.spent() {
+		if problem, err := readSpends(ctx, v, s.spoilt[0].run); problem != "" || err != nil {
+			return err
+		}
+		s.spoilt = s.spoilt[1:]
+	}
+	return nil
+}
+
+func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) error {
+	if s.next == 0 { // from anywhere, or a replica that is restarted daily would never read the later years
+		s.next = 1 + uint64(v.round.Header.Time+int64(v.now))%(v.round.Header.Round+1)
+	}
+	if len(s.runs) == 0 {
+		v.cost.add(0)
+		stretch, err := v.archive.StretchFrom(ctx, v.Shard, max(s.next, from))
+		if err != nil {
+			return err
+		}
+		s.runs, s.next = stretch.Runs, stretch.Next
+	}
+	for len(s.runs) > 0 && !v.cost.spent() {
+		run := s.runs[0]
+		s.runs = s.runs[1:] // even if it cannot be read, or one such object would hide all the later ones
+		problem, err := readSpends(ctx, v, run)
+		if err != nil {
+			return err
+		}
+		known := slices.ContainsFunc(s.spoilt, func(o spoilt) bool { return o.run == run })
+		if problem != "" && !known && len(s.spoilt) < maxSpoilt {
+			s.spoilt = append(s.spoilt, spoilt{run, problem})
+			v.env.Log.Warn("the archive has damaged signed spends; if no log has them any more, put them back from a copy", "error", problem)
+		}
+	}
+	return nil
+}
+
+// readSpends says what is wrong with a run's signed spends, if they are there.
+func readSpends(ctx context.Context, v view, run uint64) (problem string, err error) {
+	size, err := v.archive.CheckSpends(ctx, v.Shard, run)
+	v.cost.add(0) // the run's header
+	v.cost.add(size)
+	switch {
+	case errors.Is(err, archive.ErrMissing):
+		return "", nil
+	case archive.IsHole(err):
+		v.cost.add(jobCost) // its size is not known
+		return err.Error(), nil
+	}
+	return "", err
+}
