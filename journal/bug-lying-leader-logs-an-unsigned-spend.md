@@ -40,7 +40,7 @@ before and 897 ms after. It now runs without vetting, and so plays the same 30 e
 Vetting shows that an entry could be true, and not that it is the one which the others hold. A liar can still:
 
 - tell a follower that an entry of an invented term is marked. That follower then refuses the true log, and the shard stops once the liar is gone.
-  `TestOpenALiarCannotMakeAFollowerRefuseTheTrueLog` shows it. An append needs no mandate, so a follower can do so too.
+  An append needed no mandate, so a follower could do so too. [That part was fixed later](bug-any-replica-can-speak-as-leader.md).
 
 From reading, and not shown by any test, it can also:
 

@@ -15,4 +15,4 @@ place. That entry is always empty, so the replica mends it with no peer. Earlier
 **Cost.** None known.
 
 **Left.** Records that an earlier release wrote lack the checksum, until they are trimmed. The log still ends at a zeroed header in its very last batch, which
-[one sync cannot tell from a tear](failed-reads.md#a-cost-that-was-not-paid): `zeroed-last-header-cuts-the-log`.
+[one sync cannot tell from a tear](failed-reads.md#a-cost-that-was-not-paid). That was [fixed later](bug-zeroed-last-header-cuts-the-log.md).
