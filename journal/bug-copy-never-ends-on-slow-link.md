@@ -31,4 +31,15 @@ With the second fix the split ended in 90 s, and with the third in 72 s, where t
 
 **Cost.** While no rounds come, a certifier that has missed a question is asked again after up to 1.75 s, and not 0.25 s.
 
-**Still open.** Three replicas behind 2 Mbit/s: `copy-never-ends-under-a-megabit`. The likely cause is that a replica also asks its peers for the missing rounds at each tick. That was not changed.
+**Still open.** Three replicas behind 2 Mbit/s: `copy-never-ends-under-a-megabit`. A replica also asks its peers for the missing rounds at each tick.
+
+**A failed attempt.** Those requests were spaced by how long the last answer had taken. The link still carried 68 MB in 270 s, and no subtree was completed, so the change
+was taken back. A count of the bytes that reached one replica showed why: three more parts ask again on a timer, for answers of about 9 KB a round.
+
+| Who asks | Seen, of the 1.25 MB that the link carries in 5 s |
+|---|---|
+| A starting replica's first poll of the certifiers, at each tick until five have answered | Up to 790 KB of `Latest` |
+| The restorer, which asks all seven for recent rounds each second | Up to 480 KB of `Recent` |
+| The wait before a node starts, which keeps asking the certifiers and shard 0 | Not counted. Two of three replicas were still in it after 45 s |
+
+A fix must pace all four by their answers. The last decides whether a node may start on an old disk, and was left alone.
