@@ -84,7 +84,7 @@ func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) error {
 		known := slices.ContainsFunc(s.spoilt, func(o spoilt) bool { return o.run == run })
 		if problem != "" && !known && len(s.spoilt) < maxSpoilt {
 			s.spoilt = append(s.spoilt, spoilt{run, problem})
-			v.env.Log.Warn("the archive has damaged signed spends; if no log has them any more, put them back from a copy", "error", problem)
+			v.env.Log.Warn("the archive has wrong bytes in signed spends; if no log has them any more, put them back from a copy", "error", problem)
 		}
 	}
 	return nil
