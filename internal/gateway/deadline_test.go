@@ -136,6 +136,34 @@ func TestAnAcceptedSpendWaitsForAShardThatHasYetToApplyItsRound(t *testing.T) {
 	}
 }
 
+// A replica that is left alone cannot get the entries that it lacks, and one whose disk hangs applies none.
+func TestAReplicaThatIsStuckDoesNotKeepAMissedDeadlineFromTheClient(t *testing.T) {
+	for name, test := range map[string]struct {
+		leader, rounds int
+	}{"with no leader": {-1, 10}, "with a leader": {0, 31}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+				term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
+				term.after(moment, outcomes{1: accepted})
+				n.Elect(0, test.leader)
+				n.Do(func() { n.Lose, n.Shards[0].Stalled = tellToAskAgain, true })
+				for range test.rounds {
+					n.Do(func() {
+						for i := range n.Shards[0].Behind {
+							n.Shards[0].Behind[i] = n.Chain.Latest().Header.Round
+						}
+					})
+					n.Certify()
+					time.Sleep(time.Second)
+				}
+				if a := term.after(moment, outcomes{1: expired})[1]; len(a.Failure.GetCut()) == 0 {
+					t.Fatalf("it comes with no cut: %v", a)
+				}
+			})
+		})
+	}
+}
+
 // tellToAskAgain loses nothing, but turns each answer into that of a replica which is behind.
 func tellToAskAgain(_, _ string, m any) bool {
 	if answers, ok := m.(*wire.Answers); ok {

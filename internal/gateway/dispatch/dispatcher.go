@@ -16,8 +16,8 @@
 //     unless its client has gone.
 //   - A spend is refused only if the shard said of every try that it logged nothing.
 //   - An accepted spend is never sent again. It is answered when its deadline round
-//     is certified, if not before, even if its shard is down. Only a shard that is up, and
-//     has yet to apply the round with the outcome, is waited for.
+//     is certified, if not before, even if its shard is down. Only a shard that has a leader
+//     or is advancing, and has yet to apply the round with the outcome, is waited for.
 //   - Only verified checkpoints are served, and only a certified cut routes.
 package dispatch
 

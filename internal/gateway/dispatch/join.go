@@ -73,7 +73,7 @@ func (d *Dispatcher) attendJoined(r *request) {
 	switch {
 	case r.state.logged() && d.outlived(r):
 		d.table.leave(r)
-		d.giveUp(r, nil)
+		d.endUnproven(r)
 	case r.state != joinedPolling:
 	case d.now < leaveAt:
 		d.table.due[r.slot] = leaveAt

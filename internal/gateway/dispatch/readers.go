@@ -40,6 +40,9 @@ func (d *Dispatcher) followReaders(rt *route, replicas []Report) {
 		known := slices.IndexFunc(before, func(r *reader) bool { return r.Node.Name == report.Node.Name && r.breaks == report.breaks })
 		if known >= 0 {
 			rt.readers[i] = before[known]
+			if report.Round > before[known].Round {
+				rt.advancedAt = d.now
+			}
 			before = slices.Delete(before, known, known+1)
 		} else {
 			rt.readers[i] = &reader{path: d.newPath()}

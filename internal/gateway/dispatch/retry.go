@@ -196,22 +196,16 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	if settled && r.apply(onDecide) {
 		d.noteDecided(r)
 	}
-	// A slow shard is not a silent one. Its proof is overdue only once a replica that has the round has been asked.
 	if r.probedAt == 0 && rt.hasApplied(r.decidedIn) {
 		d.stopAsking(r)
 	}
-	waitsForProof := rt.probes.open && (r.probedAt == 0 || d.now-r.probedAt < expiryWait)
 	switch {
 	case (settled || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
 		d.claims.keep(r, false) // a cut that covers it is no proof: a restart passes entries that it has lost
 		d.remove(r)
-	case passed && !covered && !waitsForProof:
-		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}
-		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
-	case passed && r.state.notified() && !waitsForProof:
-		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Evidence: d.tip.CutOf, Failure: overdue}, d.timing.BriefHold)
-	case d.outlived(r), r.state.notified() && !d.inTouch && !rt.probes.open: // another gateway may hear of its outcome
-		d.giveUp(r, nil)
+	case passed && (!covered || r.state.notified()) && !d.waitsForProof(r, rt), d.outlived(r),
+		r.state.notified() && !d.inTouch && !rt.probes.open: // another gateway may hear of its outcome
+		d.endUnproven(r)
 	case !settled && rt.withLeader(r):
 		d.awaitRound(r, r.place.Deadline)
 	case !settled:
@@ -219,5 +213,28 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	case !passed && rt.withLeader(r) && !r.toReader.open && !d.lost(rt, r.decidedAt):
 	case !d.asking(r, rt) && rt.probes.clear(r, d.now):
 		d.ask(r, rt, &rt.probes, probeTry)
+	}
+}
+
+// waitsForProof reports whether a decided spend's proof may yet come. A slow shard is not a silent one:
+// its proof is overdue only once a replica that has the round has been asked. But with no leader, a
+// replica that has stopped advancing lacks entries that nobody will send it.
+func (d *Dispatcher) waitsForProof(r *request, rt *route) bool {
+	if r.probedAt != 0 {
+		return rt.probes.open && d.now-r.probedAt < expiryWait
+	}
+	return rt.probes.open && (!d.leaderless(rt) || d.now-rt.advancedAt <= electionWait || rt.hasApplied(r.decidedIn))
+}
+
+// endUnproven tells the client of a logged spend as much as the newest cut shows.
+func (d *Dispatcher) endUnproven(r *request) {
+	switch covered, passed := d.progress(r.place); {
+	case passed && !covered:
+		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}
+		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
+	case passed && r.state.notified():
+		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Evidence: d.tip.CutOf, Failure: overdue}, d.timing.BriefHold)
+	default:
+		d.giveUp(r, nil)
 	}
 }

@@ -25,7 +25,8 @@ type route struct {
 	countedAt  Instant // when that was worked out
 	share      share
 	readers    []*reader
-	moved      bool // its requests are to be revisited
+	advancedAt Instant // when one of those last reported a later round than before
+	moved      bool    // its requests are to be revisited
 
 	// When the shard last served a request, and when the newest try that it has served was sent.
 	servedAt, servedUpTo Instant
