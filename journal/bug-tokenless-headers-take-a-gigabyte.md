@@ -10,6 +10,6 @@
 
 Charging more for each header was weighed. A flood of headers that fit the free first KiB would have got round it.
 
-**Tests.** `TestWhatStrangersHoldEarnsAGatewayNoRoomForGarbage` and `TestOnlyConnectionsThatNeverShowedATokenAreStrangers`.
+**Tests.** `TestAFloodOfHeadersWithNoTokenEarnsNoRoomForGarbage` floods a real gateway, and fails without the fix. Its parts have `TestWhatStrangersHoldEarnsAGatewayNoRoomForGarbage` and `TestOnlyConnectionsThatNeverShowedATokenAreStrangers`.
 
 **Cost.** During such a flood the gateway collects more often. That was not measured.

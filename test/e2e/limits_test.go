@@ -161,3 +161,32 @@ func TestInputPastALimitIsRefusedOnEveryPort(t *testing.T) {
 	n.AwaitReady(n.Nodes("")...)
 	n.spend(exitDone, 1, 1)
 }
+
+// A gateway's collector leaves room for four times its heap. If strangers' unfinished
+// headers counted towards that, the 384 MiB that they may hold would grow to 1.9 GiB.
+func TestAFloodOfHeadersWithNoTokenEarnsNoRoomForGarbage(t *testing.T) {
+	n := start(t)
+	gateway := n.Nodes("gateway")[0]
+	address := n.folderOf(gateway).ClientListen
+	request := "POST / HTTP/1.1\r\n"
+	for i := range 2000 {
+		request += fmt.Sprintf("%x:\r\n", i)
+	}
+	var open []net.Conn
+	closeAllBut := func(newest int) {
+		for ; len(open) > newest; open = open[1:] {
+			_ = open[0].Close()
+		}
+	}
+	defer closeAllBut(0)
+	n.Await("the collector to leave the flood less room than calls get", func() bool {
+		for range 50 {
+			conn := n.dial("tcp", address)
+			_, _ = io.WriteString(conn, request) // the gateway may have hung up
+			open = append(open, conn)
+		}
+		closeAllBut(900)
+		percent := gateway.Metric("go_gc_gogc_percent")
+		return percent > 0 && percent < 400
+	})
+}
