@@ -12,4 +12,4 @@ log reaches that. If it cannot in a moment, it answers with a third kind, which 
 again. That adds a round trip to every lookup, and a shard with no leader would give no *unspent*. Reading a majority's logs would not do: they
 hold entries that may never be marked.
 
-**Test.** `TestKnownMisses`, which is expected to fail.
+**Test.** `TestKnownMisses`, which is expected to fail. Other changes once moved its seed, and it printed `NOW PASSES` with the bug still there. It now goes on through the seeds until one shows it.

@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// KnownMisses are the checks that the product is expected to fail, each with a seed that shows it. They are in the
+// KnownMisses are the checks that the product is expected to fail, each with a seed that has shown it. They are in the
 // README's known issues. A run counts them as "known/CHECK" and goes on. A fix deletes its line, which makes the check required.
 var KnownMisses = map[string]uint64{
-	"not-pending": 5,
+	"not-pending": 10,
 }
 
 // missf is failf for a check that may be in KnownMisses.
