@@ -46,7 +46,7 @@ func readCSV(text *bufio.Reader, rows *rowParser) error {
 		case errors.Is(err, io.EOF) && m.last != '\n' && t.openEnded:
 			return lineError(last, "the file ends in the middle of this line, so it may be cut short; if it is whole, end it with a line break")
 		case errors.Is(err, io.EOF):
-			return nil
+			return t.shifts.checkAll()
 		case errors.Is(err, errLongRow):
 			return lineError(next, "%v", err)
 		case err != nil:
@@ -173,6 +173,9 @@ func (t *table) read(line uint64, cells []string) error {
 func (t *table) readHeader(line uint64, cells []string) error {
 	if slices.Equal(cells, t.header) {
 		return nil
+	}
+	if err := t.shifts.checkAll(); err != nil {
+		return err
 	}
 	t.header = slices.Clone(cells)
 	t.columns = findColumns(cells)

@@ -178,17 +178,20 @@ func TestFaultsNameTheirLine(t *testing.T) {
 // carelessList writes one state a line, as an exporter that quotes nothing
 // would: the notes and the title are pasted in as they are, and a row may lack
 // a cell. Beside the state and its payload is a third hash, which a shifted row
-// would bind in their place.
-func carelessList(rng *rand.Rand, notes []string) (list string, want []row) {
+// would bind in their place. A list is doubtful if it is also what moving every row's hashes out of the notes would give.
+func carelessList(rng *rand.Rand, notes []string) (list string, want []row, doubtful bool) {
 	separator := string(",;\t|"[rng.IntN(4)])
 	names := []string{"state_id", "payload", "shop", "note"}
 	rng.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	note := func() string { return strings.ReplaceAll(notes[rng.IntN(len(notes))], ",", separator) }
 	lines := []string{note(), strings.Join(names, separator)}
 	states := Generated{Leaves: 100, Seed: rng.Uint64()}
+	apart := slices.Index(names, "shop") - slices.Index(names, "note")
+	doubtful = apart < -1 || apart > 1
 	for i := range uint64(4) {
 		leaf := states.Leaf(i)
 		values := map[string]string{"state_id": leaf.ID.String(), "payload": leaf.Payload.String(), "shop": states.Leaf(99).ID.String(), "note": note()}
+		doubtful = doubtful && isNull(strings.Trim(strings.TrimSpace(values["note"]), `"`))
 		var cells []string
 		for _, name := range names {
 			if name != "note" || rng.IntN(20) > 0 {
@@ -198,12 +201,12 @@ func carelessList(rng *rand.Rand, notes []string) (list string, want []row) {
 		lines = append(lines, strings.Join(cells, separator))
 		want = append(want, row{leaf.ID, leaf.Payload, uint64(len(lines))})
 	}
-	return strings.Join(append(lines, ""), []string{"\n", "\r\n", "\r"}[rng.IntN(3)]), want
+	return strings.Join(append(lines, ""), []string{"\n", "\r\n", "\r"}[rng.IntN(3)]), want, doubtful
 }
 
 // checkEveryRow checks that rows are imported exactly as they were meant, up to
 // the first that is not, and that the error names that one.
-func checkEveryRow(t *testing.T, list string, want []row) (whole bool) {
+func checkEveryRow(t *testing.T, list string, want []row, doubtful bool) (whole bool) {
 	t.Helper()
 	var got []row
 	err := readList(strings.NewReader(list), true, func(r row) error {
@@ -214,6 +217,9 @@ func checkEveryRow(t *testing.T, list string, want []row) (whole bool) {
 		t.Fatalf("a row was dropped or misread, with the error %v, in\n%s", err, list)
 	}
 	if len(got) == len(want) {
+		if doubtful && err != nil && strings.Contains(err.Error(), "every row") {
+			return false
+		}
 		must(t, err)
 		return true
 	}
@@ -228,8 +234,8 @@ func TestEveryRowIsImportedOrNamed(t *testing.T) {
 	whole := 0
 	for seed := range uint64(3000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
-		list, want := carelessList(rng, notes[:1+rng.IntN(len(notes))])
-		if checkEveryRow(t, list, want) {
+		list, want, doubtful := carelessList(rng, notes[:1+rng.IntN(len(notes))])
+		if checkEveryRow(t, list, want, doubtful) {
 			whole++
 		}
 	}
@@ -246,8 +252,8 @@ func FuzzEveryRowIsImportedOrNamed(f *testing.F) {
 		if len(both) > 15 || !utf8.ValidString(both) || strings.ContainsAny(both, "\r\n{[") || hashLike.MatchString(both) {
 			t.Skip()
 		}
-		list, want := carelessList(rand.New(rand.NewPCG(seed, 0)), []string{"", a, b})
-		checkEveryRow(t, list, want)
+		list, want, doubtful := carelessList(rand.New(rand.NewPCG(seed, 0)), []string{"", a, b})
+		checkEveryRow(t, list, want, doubtful)
 	})
 }
 

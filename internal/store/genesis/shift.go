@@ -13,6 +13,7 @@ import (
 // has none in other rows, or takes one out of a column that has.
 type shifts struct {
 	read  []int // the columns that give the state
+	owner []int // the one among them that must hold a key
 	extra []extraColumn
 }
 
@@ -25,6 +26,7 @@ type extraColumn struct {
 	name        string
 	hash, other uint64
 	blank       uint64 // of an optional one
+	filled      bool   // in any row
 	optional    bool   // its name says that it holds hashes, so a blank is one that is not known
 }
 
@@ -33,6 +35,9 @@ func newShifts(header []string, c *columns) (s shifts) {
 		if f == stateField || f == payloadField || c.derivesID() {
 			s.read = append(s.read, c[f]...)
 		}
+	}
+	if c.derivesID() {
+		s.owner = c[ownerField]
 	}
 	for at, name := range header {
 		if _, known := fieldNamed(name); !known {
@@ -45,9 +50,10 @@ func newShifts(header []string, c *columns) (s shifts) {
 func (s *shifts) check(line uint64, cells []string) error {
 	for i := range s.extra {
 		c := &s.extra[i]
+		c.filled = c.filled || !isNull(cells[c.at])
 		if isHash(cells[c.at]) {
 			c.hash = cmp.Or(c.hash, line)
-		} else if !c.optional || !slices.Contains(nulls, strings.ToUpper(trim(cells[c.at]))) {
+		} else if !c.optional || !isNull(cells[c.at]) {
 			c.other = cmp.Or(c.other, line)
 		} else {
 			c.blank = cmp.Or(c.blank, line)
@@ -64,9 +70,29 @@ func (s *shifts) check(line uint64, cells []string) error {
 // A hash may then have left the one as another entered the other.
 func (s *shifts) hasGapsAcross(at int) bool {
 	return slices.ContainsFunc(s.extra, func(c extraColumn) bool {
-		return c.hash != 0 && c.blank != 0 && slices.ContainsFunc(s.read, func(read int) bool { return min(at, c.at) < read && read < max(at, c.at) })
+		return c.hash != 0 && c.blank != 0 && anyBetween(s.read, at, c.at)
 	})
 }
+
+// checkAll is for the end of a table. If every row has moved alike, no two disagree. But a named column is
+// then left empty, and one across the state's has gained its hashes. A key between them would have moved too.
+func (s *shifts) checkAll() error {
+	for _, full := range s.extra {
+		for _, empty := range s.extra {
+			if full.hash != 0 && !empty.filled && isFilled(empty.name) && anyBetween(s.read, full.at, empty.at) && !anyBetween(s.owner, full.at, empty.at) {
+				return lineError(full.hash, "the cells of every row may have moved sideways: %.40q has hashes, and %.40q is always empty; "+
+					"compare a row with the older system, and if it is right, remove the empty column", full.name, empty.name)
+			}
+		}
+	}
+	return nil
+}
+
+func anyBetween(columns []int, a, b int) bool {
+	return slices.ContainsFunc(columns, func(at int) bool { return min(a, b) < at && at < max(a, b) })
+}
+
+func isNull(cell string) bool { return slices.Contains(nulls, strings.ToUpper(trim(cell))) }
 
 func isHash(cell string) bool {
 	cell = trim(cell)

@@ -107,3 +107,28 @@ func TestEveryOwnerIsChecked(t *testing.T) {
 		t.Errorf("got line %d: %s", line, problem)
 	}
 }
+
+func TestRowsThatAreAllShiftedAlikeAreRefused(t *testing.T) {
+	const header = "owner,previous,source,payload,next\n"
+	for _, list := range []string{
+		header + "<o>,<s>,<p>,<a>,\n<o>,<t>,<q>,<b>,NULL\n",
+		header + "<o>,,<a>,<s>,<p>\n<o>,,<b>,<t>,<q>\n",
+		header + "<o>,<s>,<p>,<a>,\nowner,source,payload\n<o>,<t>,<q>\n",
+		"owner,source,Parent hash,payload,Next hash\n<o>,<s>,<p>,<a>,\n",
+	} {
+		if _, problem := refusal(t, list); !strings.Contains(problem, "sideways") {
+			t.Errorf("%q: got %q", list, problem)
+		}
+	}
+	for _, list := range []string{
+		header + "<o>,<a>,<s>,<p>,<b>\n",
+		header + "<o>,,<s>,<p>,\n",
+		"owner,previous,source,payload,note\n<o>,<a>,<s>,<p>,\n<o>,<b>,<t>,<q>,paid\n",
+		"owner,previous,source,payload,\n<o>,<a>,<s>,<p>,\n",
+		"previous,owner,source,payload,note\n<a>,<o>,<s>,<p>,\n", // a shift would have moved the key
+	} {
+		if _, problem := refusal(t, list); problem != "" {
+			t.Errorf("%q: %s", list, problem)
+		}
+	}
+}
