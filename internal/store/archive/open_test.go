@@ -22,29 +22,18 @@ func skipUnlessOpen(t *testing.T) {
 	}
 }
 
-// Both shards add leaves in each round, so the totals do not show how the lost run divides.
-func TestOpenALostRunIsRebuiltThoughItsRoundsHaveNoRoots(t *testing.T) {
+// Neither shard's run is left to show how the totals divide.
+func TestOpenTwoShardsLostRunsAreRebuiltThoughTheirRoundsHaveNoRoots(t *testing.T) {
 	skipUnlessOpen(t)
-	for _, thin := range []bool{false, true} {
-		r := newRecord(t)
-		r.certify(1)
-		r.run(0, 1, 2)
-		for _, subtrees := range [][]uint8{{3, 200}, {4, 200}, {5, 200}, {200}} {
-			parent := r.Latest()
-			r.certify(subtrees...)
-			if round := r.Latest(); thin {
-				r.lose(roundsSeries.name(round.Header.Round))
-				round.Roots = nil
-				_, err := r.PutRounds(t.Context(), parent.Header, []chain.Round{round})
-				must(t, err)
-			}
-		}
-		r.run(1, 1, 6)
-		r.lose(r.run(0, 3, 6).Name())
-		if _, err := r.read(); err != nil {
-			t.Errorf("with thin rounds %t: %v", thin, err)
-		}
-	}
+	r := newRecord(t)
+	r.certify(1)
+	r.run(0, 1, 2)
+	r.run(1, 1, 2)
+	r.certifyThin([]uint8{3, 200}, []uint8{4, 200}, []uint8{5, 200}, []uint8{200})
+	r.lose(r.run(0, 3, 6).Name())
+	r.lose(r.run(1, 3, 6).Name())
+	_, err := r.read()
+	must(t, err)
 }
 
 // distant takes 20 ms for each read, as S3 does.

@@ -52,7 +52,8 @@ func (a *Archive) RunFromSpends(ctx context.Context, shard uint16, round uint64)
 	}
 	// A round that the archive does not show to have added any, for want of its roots, added none if the others can have added it all.
 	shown := slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return s.subtrees == nil && s.least == 0 })
-	if !date(run.Leaves, shown, map[[2]int]bool{}) && !date(run.Leaves, steps, map[[2]int]bool{}) {
+	fits := func(steps []step) bool { return date(run.Leaves, steps, map[[2]int]bool{}) }
+	if !slices.ContainsFunc([][]step{a.lessOthers(ctx, shard, steps), shown, steps}, fits) {
 		return Run{}, nil, o.blame(errMisfit)
 	}
 	return run, spends, nil
@@ -65,7 +66,8 @@ type step struct {
 	round uint64
 	// subtrees are those that gained leaves, in order. They are nil if the archive does not say.
 	subtrees    []uint8
-	least, most int // leaves
+	least, most int       // leaves
+	cut         proof.Cut // of the round before
 }
 
 const unbounded = -1
@@ -76,7 +78,7 @@ func (a *Archive) stepsOf(ctx context.Context, shard uint16, link Link) (steps [
 	for number := link.First; number <= link.Last && err == nil; number++ {
 		parent, block := blocks[number-1], blocks[number]
 		span, known := parent.Cut.Of(shard)
-		s := step{round: number, most: unbounded}
+		s := step{round: number, most: unbounded, cut: parent.Cut}
 		if known && block.Cut != nil {
 			if block.AddsNothing(parent, span.First, span.Last) {
 				continue
@@ -105,6 +107,46 @@ func (s *step) narrow(span proof.ShardCut, parent, block chain.Block) {
 	}
 	if alone {
 		s.least = s.most
+	}
+}
+
+// lessOthers gives each round that lacks its roots all that it added, less what the other shards' runs have of it. Where
+// those cannot be read that is too many, and the steps then fit no leaves. It returns nil if no round needs it.
+func (a *Archive) lessOthers(ctx context.Context, shard uint16, steps []step) []step {
+	vague := func(s step) bool { return s.subtrees == nil && s.most > s.least }
+	if !slices.ContainsFunc(steps, vague) {
+		return nil
+	}
+	others, seen, last := map[uint64]int{}, map[uint16]bool{shard: true}, steps[len(steps)-1].round
+	for _, s := range steps {
+		for _, span := range s.cut {
+			if !seen[span.Shard] {
+				seen[span.Shard] = true
+				a.countLeaves(ctx, span.Shard, s.round, last, others)
+			}
+		}
+	}
+	exact := slices.Clone(steps)
+	for i, s := range exact {
+		if s.most != unbounded {
+			exact[i].most = max(0, s.most-others[s.round])
+			exact[i].least = exact[i].most
+		}
+	}
+	return exact
+}
+
+// countLeaves adds up a shard's leaves of some rounds, by round, as far as its runs can be read.
+func (a *Archive) countLeaves(ctx context.Context, shard uint16, first, last uint64, counts map[uint64]int) {
+	for runs := a.RunsFrom(shard, first); first <= last; {
+		run, err := runs.Next(ctx)
+		if err != nil {
+			return
+		}
+		for _, leaf := range run.Leaves {
+			counts[leaf.Round]++
+		}
+		first = run.Last + 1
 	}
 }
 

@@ -153,6 +153,42 @@ func TestALostRunOfAnyShapeIsRebuiltFromItsSpends(t *testing.T) {
 	}
 }
 
+// certifyThin is certify for several rounds, which are archived without their roots.
+func (r *record) certifyThin(rounds ...[]uint8) {
+	for _, subtrees := range rounds {
+		parent := r.Latest()
+		r.certify(subtrees...)
+		round := r.Latest()
+		r.lose(roundsSeries.name(round.Header.Round))
+		round.Roots = nil
+		_, err := r.PutRounds(r.Context(), parent.Header, []chain.Round{round})
+		must(r.T, err)
+	}
+}
+
+// Both shards add leaves, so only the other's runs show how each round's total divides.
+func TestALostRunIsRebuiltThoughItsRoundsHaveNoRoots(t *testing.T) {
+	for seed := range uint64(20) {
+		r, rng := newRecord(t), rand.New(rand.NewPCG(seed, 2))
+		r.certify(1)
+		r.run(0, 1, 2)
+		r.certifyThin([]uint8{3, 200}, []uint8{4, 200}, []uint8{5, 200}, []uint8{200})
+		for range 4 {
+			subtrees := make([]uint8, rng.IntN(5))
+			for i := range subtrees {
+				subtrees[i] = []uint8{3, 4, 90, 200}[rng.IntN(4)]
+			}
+			r.certifyThin(subtrees)
+		}
+		r.run(1, 1, 4)
+		r.run(1, 5, 10)
+		r.lose(r.run(0, 3, 10).Name())
+		if _, err := r.read(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestAShardsLostRunIsNoDamageOnceItsOwnBasesArePastIt(t *testing.T) {
 	r := newRecord(t)
 	r.certify(5, 200)
