@@ -44,6 +44,12 @@ func (n *node) introduction() []byte {
 	return data
 }
 
+// dismissal has no round, since a rotation asks the replicas that a thief has shut out how far they had come by then.
+func (n *node) dismissal() []byte {
+	data, _ := cbor.Marshal(introduction{Roster: n.rosters.newest.Load().signed}) // it is plain data
+	return data
+}
+
 func (n *node) hearIntroduction(address string, data []byte) {
 	var shown introduction
 	if wire.Unmarshal(roster.Certifier, data, &shown) != nil { // a stranger gets the bounds of a node that may lie

@@ -179,7 +179,7 @@ func (n *node) start(life context.Context) error {
 	}
 	n.transport, err = transport.New(transport.Config{
 		Name: n.folder.Name, Key: key, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
-		Introduction: n.introduction,
+		Introduction: n.introduction, Dismissal: n.dismissal,
 	})
 	if err != nil {
 		return err

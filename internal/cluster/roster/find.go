@@ -17,6 +17,11 @@ func (n Node) Had(key ed25519.PublicKey) bool {
 	return slices.ContainsFunc(n.Keys(), func(k ed25519.PublicKey) bool { return k.Equal(key) })
 }
 
+// Retires reports whether key is one that a node other than the operator had, and has no more.
+func (r *Roster) Retires(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Role != Operator && n.Had(key) && !n.Key.Equal(key) })
+}
+
 // Except returns nodes without the one of this name.
 func Except(nodes []Node, name string) []Node {
 	var rest []Node

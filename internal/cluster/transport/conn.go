@@ -71,6 +71,8 @@ type conn struct {
 	socket *socket
 	peer   roster.Node
 	lane   wire.Lane
+	// welcome is the byte with which the call was accepted.
+	welcome byte
 }
 
 // close hangs up without a TLS alert, which could block. Frames carry their
@@ -113,7 +115,7 @@ func (t *Transport) dialAs(ctx context.Context, peer roster.Node, lane wire.Lane
 	c.tls = tls.Client(c.socket, config)
 	err = c.writeByte(byte(lane))
 	if err == nil {
-		_, err = c.readByte()
+		c.welcome, err = c.readByte()
 	}
 	if err != nil {
 		c.close()
@@ -138,10 +140,12 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	c := &conn{socket: newSocket(raw)}
+	var serverName string
 	var introducing bool
 	config := t.tlsConfig(func(key ed25519.PublicKey) error {
 		var known bool
 		c.peer, known = t.config.Roster().ByKey(key)
+		c.welcome, introducing = t.introduces(serverName, key)
 		if !known && !introducing {
 			return errors.New("its key is not in the roster")
 		}
@@ -150,7 +154,7 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 	var mismatch error
 	// This runs once the caller's first message is whole, and before any cryptography.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		mismatch, introducing = t.compareVersions(hello.SupportedProtos), t.introduces(hello.ServerName)
+		mismatch, serverName = t.compareVersions(hello.SupportedProtos), hello.ServerName
 		return nil, guest.AwaitTurn(ctx)
 	}
 	c.tls = tls.Server(c.socket, config)
@@ -163,7 +167,7 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 		return nil, fmt.Errorf("%s has nothing to send on lane %d", c.peer.Name, lane)
 	}
 	c.socket.trust()
-	return c, c.writeByte(0)
+	return c, c.writeByte(c.welcome)
 }
 
 // mayUse keeps a peer from gaining a budget on each lane that its role has no use for.

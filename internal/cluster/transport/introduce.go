@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net"
@@ -16,11 +17,16 @@ import (
 // A peer whose roster is too old to list this node refuses its key. It may be on an old disk, and
 // about to certify rounds again that this node has. So the node calls again, only to show its signed
 // roster and its newest round. It gives that roster's version as the TLS server name, and any key may call if it is higher.
+//
+// Or it is this node's roster that is old, because the node was down or starting when it was shut
+// out. So a retired key may call too, and is then shown the roster that retires it.
 
 const (
 	introduction = "roster-"
 	// introduceLane marks a connection that carries one introduction, and no reply.
 	introduceLane wire.Lane = 254
+	// welcomeRetired answers a call on that lane with "listen", where zero means "go on".
+	welcomeRetired = 1
 	// maxIntroductions bounds the rosters that are read from strangers at one time. Each
 	// keeps its place for introduceEvery more, which bounds the work of checking them.
 	maxIntroductions = 8
@@ -45,14 +51,29 @@ func (t *Transport) introduce(peer roster.Node) {
 	}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
-	_ = (&frameWriter{w: c.tls}).write(frame{head: shown})
+	if c.welcome != welcomeRetired {
+		_ = (&frameWriter{w: c.tls}).write(frame{head: shown})
+		return
+	}
+	select {
+	case <-t.listening:
+		_ = t.readShown(c)
+	case <-ctx.Done():
+	}
 }
 
-// introduces reports whether a caller that gives this server name claims to have a newer roster.
-func (t *Transport) introduces(serverName string) bool {
+// introduces reports whether a caller that gives this server name may use introduceLane, and how it is welcomed there.
+func (t *Transport) introduces(serverName string, key ed25519.PublicKey) (welcome byte, may bool) {
 	digits, ok := strings.CutPrefix(serverName, introduction)
 	version, err := strconv.ParseUint(digits, 10, 64)
-	return ok && err == nil && t.receiver.Introduce != nil && version > t.config.Roster().Version
+	switch ours := t.config.Roster(); {
+	case !ok || err != nil || t.receiver.Introduce == nil:
+		return 0, false
+	case version > ours.Version:
+		return 0, true
+	default:
+		return welcomeRetired, t.config.Dismissal != nil && ours.Retires(key)
+	}
 }
 
 // hearIntroduction is the other end of introduce.
@@ -64,6 +85,13 @@ func (t *Transport) hearIntroduction(c *conn) error {
 	ctx, cancel := context.WithTimeout(t.ctx, timeFor(0))
 	defer cancel()
 	defer context.AfterFunc(ctx, c.close)()
+	if c.welcome == welcomeRetired {
+		return (&frameWriter{w: c.tls}).write(frame{head: t.config.Dismissal()})
+	}
+	return t.readShown(c)
+}
+
+func (t *Transport) readShown(c *conn) error {
 	frames := frameReader{r: c.tls}
 	size, err := frames.readSize()
 	if err == nil {
@@ -73,7 +101,7 @@ func (t *Transport) hearIntroduction(c *conn) error {
 		return err
 	}
 	shown, err := frames.readBody(size)
-	if err == nil {
+	if err == nil && t.receiver.Introduce != nil {
 		t.receiver.Introduce(c.socket.RemoteAddr().String(), shown.head)
 	}
 	return err

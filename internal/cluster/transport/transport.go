@@ -60,7 +60,9 @@ type Config struct {
 	Roster func() *roster.Roster
 	// Introduction, if set, returns what to show peers that do not know this node, such as that roster as it was signed.
 	Introduction func() []byte
-	Log          *slog.Logger
+	// Dismissal, if set, returns what to show a node whose key that roster has retired.
+	Dismissal func() []byte
+	Log       *slog.Logger
 }
 
 // Receiver says what becomes of incoming messages.
@@ -73,7 +75,7 @@ type Receiver struct {
 	Post func(func())
 	// Exchange, if set, answers a peer's call of Transport.Exchange.
 	Exchange func(from roster.Node, request []byte) (reply []byte)
-	// Introduce, if set, gets the Introduction of a stranger at an address, who claims to have a newer roster.
+	// Introduce, if set, gets the Introduction of a stranger at an address, who claims to have a newer roster, or a peer's Dismissal.
 	Introduce func(address string, shown []byte)
 }
 
