@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,9 @@ network.json need the new file.` + rerunHelp,
 					return usagef("--keep takes a node's name or %q, not %q", operator.KeepArchive, name)
 				}
 			}
+			if how.UndoArchive && slices.Contains(how.Keep, operator.KeepArchive) {
+				return usagef("give --keep archive or --undo-archive, not both")
+			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
 				missing, err := o.Rotate(ctx, how)
 				if len(missing) > 0 && o.Spread() {
@@ -49,6 +53,7 @@ network.json need the new file.` + rerunHelp,
 	}
 	f.add(cmd)
 	cmd.Flags().StringSliceVar(&how.Keep, "keep", nil, "keep another copy's change to these `names` of nodes, or to \"archive\", because it was yours")
+	cmd.Flags().BoolVar(&how.UndoArchive, "undo-archive", false, "undo another copy's change to the archive's place, because it was not yours")
 	cmd.Flags().BoolVar(&how.Force, "force", false, "shut out a stranger's replicas that stay silent or refuse to be copied, and do without nodes that keep the old key")
 	cmd.Flags().UintSliceVar(&how.Abandon, "abandon", nil, "shut out all of a stranger's replicas of these `shards` at once, even if they hold the only copy")
 	return cmd

@@ -143,7 +143,7 @@ func TestRotationTakesBackAShardThatAThiefRestarted(t *testing.T) {
 	u.run(0, "archive set --dir thief --archive %s", u.path("elsewhere"))
 	wantLater := u.spendSome(8)
 
-	u.run(0, "operator rotate --dir net")
+	u.run(0, "operator rotate --dir net --undo-archive")
 	stranger.Signal(syscall.SIGKILL)
 	u.wantReclaimed("net")
 	wantEarlier()
@@ -156,4 +156,66 @@ func TestRotationTakesBackAShardThatAThiefRestarted(t *testing.T) {
 		return archive["state"] == "current" && reached >= round
 	})
 	u.want(u.run(0, "mirror NET --archive archive --dir copy --to %.0f --trust-to %.0f", round, round), "leaves", 17)
+}
+
+func TestRotationFromAnOldBackupDoesNotGuessWhoSetTheArchive(t *testing.T) {
+	u := newUser(t)
+	u.up("--archive " + u.path("first"))
+	u.steal()
+	u.run(0, "archive set --dir net --archive %s", u.path("second"))
+	u.check(os.RemoveAll(u.path("net/operator")))
+	u.run(0, "restore net/operator --from stolen")
+
+	for range 2 {
+		if problem := u.run(exitError, "operator rotate --dir net")["error"].(string); !strings.Contains(problem, "--keep archive") {
+			t.Fatal(problem)
+		}
+	}
+	u.spend(0, 1, 1, "")
+	u.run(exitUsage, "operator rotate --dir net --keep archive --undo-archive")
+	u.run(0, "operator rotate --dir net --keep archive")
+	if archive := u.load("net/aggregator-0-0").Roster.Archive; archive != u.path("second") {
+		t.Errorf("the archive is %q", archive)
+	}
+	u.wantFormerArchive("first")
+}
+
+func TestAnOldBackupRemembersAnArchiveThatWasStoppedSince(t *testing.T) {
+	u := newUser(t)
+	u.up("--archive " + u.path("first"))
+	u.steal()
+	u.run(0, "archive stop --dir net")
+	u.check(os.RemoveAll(u.path("net/operator")))
+	u.run(0, "restore net/operator --from stolen")
+
+	u.run(0, "roster publish --dir net")
+	u.wantFormerArchive("first")
+}
+
+// wantFormerArchive requires that `recover` would ask a place for later rounds.
+func (u *user) wantFormerArchive(name string) {
+	u.Helper()
+	if listed, err := os.ReadFile(u.path("net/operator/" + setup.FormerArchivesFile)); !strings.Contains(string(listed), u.path(name)) {
+		u.Errorf("the former archives are %s, %v", listed, err)
+	}
+}
+
+// The operator sees from the first run that it is about to undo their own change.
+func TestARotationThatIsRunAgainKeepsAReplicaThatItIsToldTo(t *testing.T) {
+	u := newUser(t)
+	u.up("")
+	u.steal()
+	u.asThief("move --node aggregator-0-1", "aggregator-0-1")
+	moved, _ := u.load("thief/operator").Roster.Node("aggregator-0-1")
+	u.halt("aggregator-0-2", syscall.SIGTERM) // so that no replica can be spared
+
+	first := u.start("operator rotate --dir net")
+	u.eventually("it to wait for copies", func() bool { return strings.Contains(first.Stderr.String(), "to copy what a stranger's hold") })
+	first.interrupt()
+	u.copyFile("net/operator/operator.json", "thief/aggregator-0-1/operator.json")
+	u.start("node net/aggregator-0-2")
+	u.run(0, "operator rotate --dir net --keep aggregator-0-1")
+	if !u.load("net/operator").Roster.Lists(moved.Name, moved.Key) {
+		t.Error("it was shut out")
+	}
 }

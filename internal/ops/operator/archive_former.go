@@ -49,3 +49,13 @@ func (o *Operator) noteLeavingArchive(s *Survey) error {
 	all := slices.Insert(earlier, 0, formerArchive{o.Roster.Archive, s.Latest.Header.Round, !s.RoundIsKnown()})
 	return config.WriteJSON(o.Path(setup.FormerArchivesFile), formerArchives{config.Version, all})
 }
+
+// noteLeftByAnotherCopy is called before the folder takes in a place that it did not set. Only
+// its own is listed as left, since any other may be a thief's.
+func (o *Operator) noteLeftByAnotherCopy(next string, seen sighting) error {
+	own, err := o.own()
+	if err != nil || own.Archive != o.Roster.Archive || own.Archive == next {
+		return err
+	}
+	return o.noteLeavingArchive(&Survey{sighting: seen})
+}

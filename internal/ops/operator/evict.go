@@ -45,6 +45,9 @@ func (o *Operator) evictStrangers(ctx context.Context, how Rotation) (err error)
 		return err
 	}
 	defer e.asFormer.Close()
+	if err := o.keepReplicas(how.Keep); err != nil {
+		return err
+	}
 	for {
 		own, err := o.own()
 		if err != nil {
@@ -70,6 +73,20 @@ func (o *Operator) evictStrangers(ctx context.Context, how Rotation) (err error)
 		}
 		return true
 	})
+}
+
+// keepReplicas makes the named replicas the operator's own, if an earlier run has left them to be evicted.
+func (o *Operator) keepReplicas(names []string) error {
+	own, err := o.own()
+	if err != nil {
+		return err
+	}
+	for _, n := range strangersIn(o.Roster.Aggregators(), own) {
+		if slices.Contains(names, n.Name) {
+			claim(own, n, o.Roster)
+		}
+	}
+	return o.keepOwn(own)
 }
 
 // strangersIn lists the replicas that are not in own. Those that hold the name of

@@ -41,6 +41,7 @@ type findings struct {
 	// certifiers that bear it out. One that waits at its start counts, as a thief's roster may hold it there.
 	latest  chain.Block
 	bearers int
+	seen    sighting
 	// genesis has the shards that no split made.
 	genesis proof.Cut
 	// answered and down are by name. A node that is neither still obeys the old key, or is stuck.
@@ -78,7 +79,7 @@ func (o *Operator) ask(ctx context.Context, own *roster.Roster) *findings {
 	f := &findings{own: own, genesis: o.Genesis.Cut, answered: map[string]bool{}, down: map[string]bool{}}
 	nodes := own.Servers()
 	replies, errs, seen := o.canvass(ctx, nodes)
-	f.latest, f.bearers = seen.Latest, len(seen.running)+len(seen.held)
+	f.latest, f.bearers, f.seen = seen.Latest, len(seen.running)+len(seen.held), seen
 	var answers []heldRoster
 	for i, n := range nodes {
 		f.down[n.Name] = isDown(errs[i]) && ctx.Err() == nil
@@ -155,10 +156,7 @@ func (o *Operator) keepKnown(f *findings, keep []string) (added bool) {
 			if !known {
 				continue
 			}
-			f.own.Reinstate(n)
-			if restart, ok := held.RestartOf(n.Shard); ok && n.Role == roster.Aggregator {
-				f.own.SetRestart(restart)
-			}
+			claim(f.own, n, held)
 			added = true
 		}
 	}

@@ -141,7 +141,7 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 				s.Consenting++
 			}
 		} else if theirs, err := o.OpenRoster(reply.Roster); err == nil && theirs.Version >= o.Roster.Version {
-			if err := o.catchUp(nodes[i].Name, theirs, reply.Roster); err != nil {
+			if err := o.catchUp(nodes[i].Name, theirs, reply.Roster, seen); err != nil {
 				return nil, err
 			}
 			return o.Survey(ctx)
@@ -164,12 +164,12 @@ func (o *Operator) show(ctx context.Context, nodes []roster.Node) ([]*gossip.Rep
 	return replies, errs
 }
 
-func (o *Operator) catchUp(from string, theirs *roster.Roster, signed []byte) error {
+func (o *Operator) catchUp(from string, theirs *roster.Roster, signed []byte, seen sighting) error {
 	if err := o.Roster.CheckSuccessor(theirs); err != nil {
 		return fmt.Errorf("%s holds a roster that was signed from another copy of %s: use only that copy, or if it is not yours, run `keelstone operator rotate` (%w)", from, o.Dir, err)
 	}
 	o.Say(fmt.Sprintf("took roster version %d from %s; if you did not make it, run `keelstone operator rotate`", theirs.Version, from))
-	if err := setup.StartOwn(o.Folder); err != nil {
+	if err := errors.Join(setup.StartOwn(o.Folder), o.noteLeftByAnotherCopy(theirs.Archive, seen)); err != nil {
 		return err
 	}
 	return o.adopt(theirs, signed)

@@ -41,3 +41,11 @@ func (o *Operator) noteOwn(next *roster.Roster) error {
 	}
 	return o.keepOwn(own)
 }
+
+// claim adds to own a node of held that another copy of the folder made.
+func claim(own *roster.Roster, n roster.Node, held *roster.Roster) {
+	own.Reinstate(n)
+	if restart, ok := held.RestartOf(n.Shard); ok && n.Role == roster.Aggregator {
+		own.SetRestart(restart)
+	}
+}

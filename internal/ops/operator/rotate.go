@@ -31,6 +31,8 @@ const KeepArchive = "archive"
 type Rotation struct {
 	// Keep names the nodes whose changes were the operator's own.
 	Keep []string
+	// UndoArchive says that a change of the archive's place was not.
+	UndoArchive bool
 	// Force shuts out a stranger's replicas that stay silent or unwilling, even if they may hold
 	// a shard's only copy, and does without nodes that will not take the new key.
 	Force bool
@@ -251,7 +253,16 @@ func (o *Operator) takeOver(ctx context.Context, how Rotation) error {
 	if err != nil {
 		return err
 	}
+	// A folder from an old backup looks just like one whose keys were stolen. A wrong guess would stop the
+	// archive, or leave it with a thief, and replicas would then drop signed spends that nothing else has.
+	if theirs, ours := found.rosters[0].Archive, found.own.Archive; theirs != ours && !how.UndoArchive {
+		return fmt.Errorf("the nodes' archive is %q, but this folder's is %q. Run this command again: with --keep archive if "+
+			"you made that change, as when the folder is from a backup, or else with --undo-archive", theirs, ours)
+	}
 	next := found.reclaim(o.Trust)
+	if err := o.noteLeftByAnotherCopy(next.Archive, found.seen); err != nil {
+		return err
+	}
 	signed, err := next.Sign(o.Network.ID, o.key)
 	if err != nil {
 		return err
