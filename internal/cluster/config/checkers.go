@@ -91,6 +91,16 @@ func (f *Folder) ApprovedCheckers() (CheckerKeys, error) {
 	return file.Checkers, WriteJSON(f.newestCheckersPath(), file)
 }
 
+// ReadCheckerFiles reads what a folder has for its seat's checkers, changing nothing, and passes on each file's result.
+func (f *Folder) ReadCheckerFiles(result func(name string, err error)) {
+	_, err := f.readCheckers(f.Path(CheckersFile))
+	result(CheckersFile, err)
+	_, err = f.newestCheckers()
+	result(newestCheckersFile, err)
+	_, err = f.AttestKey()
+	result(AttestKeyFile, err)
+}
+
 // CheckOwnChecker reports a name that none of this certifier's checkers can have.
 func (f *Folder) CheckOwnChecker(name string) error {
 	n, ok := roster.ParseName(name)

@@ -25,12 +25,6 @@ import (
 // be certified only once the rounds resume. The roster then names a key that has left
 // office. The cure is the same step again: give the name to the key in office.
 
-// displacedFile is setup.DisplacedFile.
-type displacedFile struct {
-	Version int           `json:"version"`
-	Nodes   []roster.Node `json:"nodes"`
-}
-
 // CancelReplacement gives a seat's name back to its sitting key, and waits until the
 // rounds show that the newcomer cannot take the seat. If the handover is certified
 // after all, it leaves the newcomer in the roster, and returns an error that says so.
@@ -100,7 +94,7 @@ func (o *Operator) everSat(seat int, key proof.PublicKey) bool {
 
 // displaced lists the certifiers that this folder has shut out.
 func (o *Operator) displaced() ([]roster.Node, error) {
-	var file displacedFile
+	var file setup.Displaced
 	err := config.ReadJSON(o.Path(setup.DisplacedFile), &file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -118,7 +112,7 @@ func (o *Operator) noteDisplaced(leaving *roster.Node) error {
 		return err
 	}
 	nodes = slices.DeleteFunc(nodes, func(n roster.Node) bool { return n.Key.Equal(leaving.Key) })
-	return config.WriteJSON(o.Path(setup.DisplacedFile), displacedFile{config.Version, append(nodes, *leaving)})
+	return config.WriteJSON(o.Path(setup.DisplacedFile), setup.Displaced{Version: config.Version, Nodes: append(nodes, *leaving)})
 }
 
 // planReturn gives a certifier's name back to a key that had it, at the address that it had.

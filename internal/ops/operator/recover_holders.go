@@ -186,7 +186,7 @@ func (r *recovery) awaitedHolders(h *heard) string {
 func (r *recovery) hearFormerArchives(ctx context.Context, reached uint64) error {
 	places, err := r.formerArchives()
 	for _, former := range places {
-		if former.isBehind(reached) {
+		if former.IsBehind(reached) {
 			continue
 		}
 		var newest uint64

@@ -11,16 +11,9 @@ import (
 // earlierAnswer is the holder of the newest round that this recovery or an earlier one has seen.
 const earlierAnswer = "an earlier answer of the certifiers (see the operator's " + setup.ReachedFile + ")"
 
-// reached is setup.ReachedFile. A certified round stays certified whatever becomes of the
-// command that saw it, so this is no part of the pending change, and is never removed.
-type reached struct {
-	Version int    `json:"version"`
-	Round   uint64 `json:"round"`
-}
-
 // recallReached makes a holder of the round that earlier runs have stored.
 func (r *recovery) recallReached(pending *Change) error {
-	var stored reached
+	var stored setup.Reached
 	if err := config.ReadJSON(r.Path(setup.ReachedFile), &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -34,5 +27,5 @@ func (r *recovery) recallReached(pending *Change) error {
 // storeReached stores a verified round, unless an earlier answer is later. A run that refuses before it has drafted a roster stores none.
 func (r *recovery) storeReached(round uint64) error {
 	r.noteHolder(earlierAnswer, round)
-	return config.WriteJSON(r.Path(setup.ReachedFile), reached{config.Version, r.holders[earlierAnswer]})
+	return config.WriteJSON(r.Path(setup.ReachedFile), setup.Reached{Version: config.Version, Round: r.holders[earlierAnswer]})
 }
