@@ -13,3 +13,5 @@
 **What I rejected.** To read the round from any pending change, as this file first proposed, would mend the script. But any other change replaces that record. I also first stored the round of a run that refuses, but such a run must change nothing, as `TestRecoverNamesWhatIsWrongOrMissingAndChangesNothing` showed.
 
 **Cost.** An operator who gives up the longer side of a fork must remove the file, and the runbook says so.
+
+**A gap in the test.** A model later saw that three of the four places that store the round could be removed unseen. `TestEachStepOfARecoveryStoresTheRoundThatItSaw` kills a real recovery after each. Each of the four was then removed in turn, and one of the two tests failed.

@@ -17,3 +17,5 @@ The tester's script did not win its race in four runs before the fix, on a quiet
 **Not covered.** A thief who cuts a node off from the honest certifiers succeeds if three others lie or have missed the rotation. To ask for five would close that, but would stop a stalled replacement from being called off. A thief can still make a node that is cut off stop.
 
 A lying replica with a former key can also still have a rotation list a split of its own shard. An honest leader may have logged a thief's split that no other node has yet seen in a roster, and gives the same answer, so dropping the split could strand a shard. It costs an unwanted shard on the operator's own machines, and no data.
+
+A later fixer (a model) weighed asking for five except for a roster that changes only certifiers, and built nothing. A thief would use that exception to list five certifiers of their own. And with two certifiers down, one that is late for a replacement's roster finds only four seated ones left to ask, so the handover that needs its vote would never come.

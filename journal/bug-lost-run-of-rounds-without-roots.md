@@ -1,0 +1,15 @@
+# A lost run could not be rebuilt if its rounds had no subtree roots
+
+**Found by** a review of the archive (a model), and shown by a test among the known issues. It was not reproduced on real processes.
+
+**How it showed.** With two shards, one run in `leaves/` was lost, and its rounds were archived without their roots. Its signed spends were there, but the subtrees did not reach their roots, so `recover` would ask for a later backup.
+
+**Cause.** A leaf includes its round, and a spend does not. With no roots, only each round's total is known, and nothing said how that divides among the shards.
+
+**Fix.** The other shards' runs say it. Their leaves are counted by round, and the rest are this shard's. A run that cannot be read only makes a count too high, so counts that add up to the spends are the right ones. Otherwise the earlier guesses are tried.
+
+**Test.** `TestALostRunIsRebuiltThoughItsRoundsHaveNoRoots` failed before, on each of its 20 seeds.
+
+**Cost.** In that case only, the other shards' runs of those rounds are read once more.
+
+**Still open.** If two shards have lost their runs of the same such rounds, neither gives the other's counts. That needs a search of both at once, which was not tried. `TestOpenTwoShardsLostRunsAreRebuiltThoughTheirRoundsHaveNoRoots` shows it.
