@@ -14,6 +14,10 @@ refusal waits up to 2 s for its own.
 **Tests.** `TestABusyGatewayHearsTheFewNewcomersOut`, `TestARetryPassesWhileTheFollowerThatIsAskedAboutItStalls` and
 `TestARetryPassesAtAGatewayThatIsSlowToHearItsAnswers`. Two older tests had a lone handshake refused, and now send a crowd first.
 
+**A fault of the fix.** Each dispatcher noted for itself that answers were coming in, and a gateway has one for every four cores. So the last
+test passed on four cores, where it was written, and failed on every run with eight or more. A flood about one state reaches only one dispatcher.
+They now share that note, and the test sets the number of cores.
+
 **Cost.** In such a flood refusals come later, and inquiries are sent twice.
 
 **What remains.** In a crowd of new clients, a poll is turned away like the rest: `TestOpenAPollPassesInACrowdOfNewcomers`. Before the key

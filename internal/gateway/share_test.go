@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"net/http"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -143,8 +144,9 @@ func TestARetryPassesWhileTheFollowerThatIsAskedAboutItStalls(t *testing.T) {
 	})
 }
 
-// The gateway is so busy that it hears each answer 0.8 s late.
+// The gateway is so busy that it hears each answer 0.8 s late. Another of its dispatchers has the flood.
 func TestARetryPassesAtAGatewayThatIsSlowToHearItsAnswers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
 	synctest.Test(t, func(t *testing.T) {
 		n := gatewaytest.New(t, 1, 2)
 		g, spend := n.Start(0, gateway.Config{}), n.Spend("voucher", "bob")

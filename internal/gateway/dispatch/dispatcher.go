@@ -82,8 +82,6 @@ type Dispatcher struct {
 	paths     uint32                 // how many paths the pipes and readers have had
 	inquiries []inquiry              // that await their answers, oldest first
 
-	recognizedAt Instant // when the latest such answer came
-
 	soonestRound uint64 // no request awaits an earlier one
 	sweepFrom    int    // the slot at which the sweep goes on
 	sweepDue     Instant
@@ -106,7 +104,7 @@ func New(c Config) *Dispatcher {
 		table: table{number: c.Number, serial: c.Serial},
 		first: map[proof.Hash]uint32{}, claims: newClaims(), readers: map[uint32]*reader{}, soonestRound: noRound,
 	}
-	d.sweepDue, d.recognizedAt = d.now+sweepEvery, d.now-inquiryWait
+	d.sweepDue = d.now + sweepEvery
 	// Until a cut is known, everything waits on a shard that has no replicas.
 	nowhere := &route{leaderSeen: d.now}
 	for i := range d.owners {

@@ -83,7 +83,7 @@ func (d *Dispatcher) inquire(q *inquiry) {
 // TakeRecognized acts on a replica's answer to an inquiry.
 func (d *Dispatcher) TakeRecognized(m *wire.Recognized) {
 	d.now = d.host.Elapsed()
-	d.recognizedAt = d.now
+	d.view.Nodes.answeringUntil.Store(int64(d.now + inquiryWait))
 	if i := slices.IndexFunc(d.inquiries, func(q inquiry) bool { return q.tags[0] == m.Tag }); i >= 0 {
 		d.endInquiry(i, m.Places)
 	}
@@ -95,7 +95,7 @@ func Addressee(m *wire.Recognized) int { return int(tableOf(m.Tag)) }
 
 func (d *Dispatcher) attendInquiries() {
 	wait := inquiryWait
-	if d.now-d.recognizedAt < inquiryWait {
+	if d.now < Instant(d.view.Nodes.answeringUntil.Load()) {
 		wait = resendAfter
 	}
 	for len(d.inquiries) > 0 && d.now-d.inquiries[0].sentAt >= wait {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -15,6 +16,8 @@ type Nodes struct {
 	clock   Clock
 	mu      sync.Mutex
 	reports map[string]*Report
+
+	answeringUntil atomic.Int64 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
 }
 
 // Report is a node's last status.
