@@ -36,11 +36,12 @@ func isCopy(dir string) bool {
 }
 
 // inNetworkFolder reports whether a place is within the folder that `keelstone init` made, as the node's folder is.
+// With --hosts, its machine's folder lies between the two.
 func inNetworkFolder(dir, place string) bool {
-	root := filepath.Dir(dir)
+	parent := filepath.Dir(dir)
 	for above := filepath.Dir(place); filepath.IsAbs(above) && above != filepath.Dir(above); above = filepath.Dir(above) {
-		if sameFolder(above, root) {
-			return config.Exists(filepath.Join(root, config.NetworkFile))
+		if (sameFolder(above, parent) || sameFolder(above, filepath.Dir(parent))) && config.Exists(filepath.Join(above, config.NetworkFile)) {
+			return true
 		}
 	}
 	return false

@@ -123,3 +123,17 @@ func TestOneFailedReadDoesNotEndTheStamps(t *testing.T) {
 		s.finish()
 	})
 }
+
+// With --hosts, a machine's folder lies between the network's and the node's.
+func TestAnArchiveBesideAMachinesFolderIsInTheNetworks(t *testing.T) {
+	top := t.TempDir()
+	root, machine := filepath.Join(top, "net"), filepath.Join(top, "net", "a.test")
+	if os.MkdirAll(machine, 0o700) != nil || os.WriteFile(root+"/network.json", nil, 0o600) != nil || os.WriteFile(machine+"/network.json", nil, 0o600) != nil {
+		t.Fatal("cannot make the folder")
+	}
+	for place, want := range map[string]bool{root + "/archive": true, machine + "/archive": true, top + "/archive": false} {
+		if got := inNetworkFolder(filepath.Join(machine, "aggregator-0-0"), place); got != want {
+			t.Errorf("%s lies within it: %t", place, got)
+		}
+	}
+}
