@@ -109,7 +109,7 @@ func (r *Rescue) prepareShard(ctx context.Context, shard uint16, latest chain.Ro
 		err = r.stageTail(ctx, shard, latest)
 	}
 	if err == nil && r.backups[shard] == nil { // or else the first new replica gets the backup's copy, which has been checked
-		err = r.rehearse(ctx, shard, latest.Block)
+		err = r.rehearse(ctx, shard, r.wantOf(shard, latest.Block))
 	}
 	return err
 }

@@ -103,14 +103,24 @@ func (r *Rescue) CheckArchived(ctx context.Context, shard uint16, number uint64)
 	if err != nil {
 		return err
 	}
-	_, changes, err := r.unarchived(ctx, shard, round)
+	end, changes, err := r.unarchived(ctx, shard, round)
 	switch {
 	case err != nil:
 		return err
 	case len(changes) > 0:
 		return fmt.Errorf("it lacks the leaves of round %d", changes[0].Round)
 	}
-	return r.rehearse(ctx, shard, round.Block) // a store may damage what it has acknowledged
+	// A store may damage what it has acknowledged. A round without its roots cannot show that, but
+	// any later one has its leaves too. The archive's oldest rounds may all lack them, so it starts at the shard's last run.
+	want := r.wantOf(shard, round.Block)
+	for later := max(number+1, end.Last); want.Round.Thin() && len(round.Cut) > 1; later++ {
+		next, err := r.round(ctx, later)
+		if err != nil {
+			return err
+		}
+		want.Round = next.Block
+	}
+	return r.rehearse(ctx, shard, want)
 }
 
 // chainEnd returns the shard's last run. Before the first, it stands for the shard's birth.

@@ -10,16 +10,21 @@ import (
 // A store may damage what it has acknowledged, and a shard may be lost before it has read
 // its last runs back. The seats keep their spends until then.
 
-// mendRecent writes a shard's damaged runs again, from the last, for as long as three seats agree on all
-// of each. It passes whole runs only if told to, as that fetches all that the seats keep. What it cannot
+// recentRuns is how many of a shard's last runs are always read back. No rehearsal would miss their signed spends.
+const recentRuns = 64
+
+// mendRecent writes a shard's damaged and missing runs again, from the last, for as long as three seats agree on all
+// of each. It passes more than recentRuns whole ones only if told to, as that fetches all that the seats keep. What it cannot
 // read or mend is left as it is, and is named by the rehearsal if it matters.
 func (r *Rescue) mendRecent(ctx context.Context, shard uint16, latest chain.Round, pastWhole bool) (mended bool, err error) {
-	for upTo := latest.Header.Round; upTo > 0 && r.Archive != nil; {
-		run, damaged, found := r.runUpTo(ctx, shard, upTo)
-		if !found || !damaged && !pastWhole {
+	after := archive.Link{First: latest.Header.Round + 1} // stands for the chain's end
+	for passed := 0; after.First > 1 && r.Archive != nil; passed++ {
+		run, damaged, found := r.runBefore(ctx, shard, after, passed > 0)
+		old := passed >= recentRuns
+		if !found || !damaged && old && !pastWhole {
 			break
 		}
-		if (damaged || len(run.Leaves) > 0) && !r.seatsHaveAll(ctx, run, latest, damaged) {
+		if (damaged || old && len(run.Leaves) > 0) && !r.seatsHaveAll(ctx, run, latest, damaged) {
 			break
 		}
 		if damaged {
@@ -27,20 +32,27 @@ func (r *Rescue) mendRecent(ctx context.Context, shard uint16, latest chain.Roun
 				return mended, err
 			}
 		}
-		mended, upTo = mended || damaged, run.First-1
+		mended, after = mended || damaged, run.Link
 	}
 	return mended, ctx.Err()
 }
 
-// runUpTo returns the shard's last run up to a round. One with no header is taken to reach that round.
-func (r *Rescue) runUpTo(ctx context.Context, shard uint16, upTo uint64) (run archive.Run, damaged, found bool) {
-	runs := r.Archive.LeavesChain(shard)
+// runBefore returns the shard's last run before another. One with no header is taken to reach that one.
+// If the other is written, so that the chain must lead up to it, any rounds between the two count as a damaged run.
+func (r *Rescue) runBefore(ctx context.Context, shard uint16, after archive.Link, written bool) (run archive.Run, damaged, found bool) {
+	runs, upTo := r.Archive.LeavesChain(shard), after.First-1
 	link, headless, err := runs.End(ctx, upTo)
+	if held := max(link.Last, after.NeedsBase); err == nil && written && !headless && held < upTo {
+		return archive.Run{Link: archive.Link{First: held + 1, Last: upTo, NeedsBase: after.NeedsBase}, Shard: shard}, true, true
+	}
 	if err != nil || link.First == 0 || link.Last > upTo {
 		return run, false, false
 	}
 	if !headless {
-		if run, err = r.Archive.RunsFrom(shard, link.First).Next(ctx); archive.IsHole(err) {
+		if run, err = r.Archive.RunsFrom(shard, link.First).Next(ctx); err == nil {
+			_, err = r.Archive.Spends(ctx, run)
+		}
+		if archive.IsHole(err) {
 			return archive.Run{Link: link, Shard: shard}, true, true
 		}
 		return run, false, err == nil
@@ -54,7 +66,7 @@ func (r *Rescue) runUpTo(ctx context.Context, shard uint16, upTo uint64) (run ar
 	return archive.Run{Link: link, Shard: shard}, true, err == nil && (before.First > 0 || link.First == 1)
 }
 
-// seatsHaveAll reports whether a run has leaves, and three seats agree on each of its rounds. It holds them only if they are needed.
+// seatsHaveAll reports whether three seats agree on each of a run's rounds. It holds them only if they are needed.
 func (r *Rescue) seatsHaveAll(ctx context.Context, run archive.Run, latest chain.Round, needed bool) bool {
 	last, err := latest, error(nil)
 	if run.Last < latest.Header.Round {
@@ -72,5 +84,5 @@ func (r *Rescue) seatsHaveAll(ctx context.Context, run archive.Run, latest chain
 			delete(r.variants, c.Request)
 		}
 	}
-	return err == nil && len(changes) > 0
+	return err == nil
 }

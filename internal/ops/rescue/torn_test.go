@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/proof"
 )
 
 // tear leaves some rounds' leaves and spends as a store may that has acknowledged them, and keeps so many bytes of each.
@@ -58,5 +61,51 @@ func TestARoundCountsAsArchivedOnlyIfItsLeavesCanBeReadBack(t *testing.T) {
 				t.Errorf("round 6 is called archived, with the run of round %d torn %s", round, name)
 			}
 		}
+	}
+}
+
+func TestAMissingRunIsWrittenAgainFromTheSeats(t *testing.T) {
+	for _, rounds := range [][]int{{5}, {4, 5}} {
+		w := archivedWorld(t)
+		for _, round := range rounds {
+			w.bucket.Tamper(objectOf("leaves/000", round), func([]byte) []byte { return nil })
+			w.bucket.Tamper(objectOf("spends/000", round)+"-"+strconv.Itoa(round), func([]byte) []byte { return nil })
+		}
+		w.seats = [roster.Seats]seat{honest, honest, honest}
+		w.must(w.rescue.Prepare(t.Context(), w.Latest()))
+		w.wantArchived()
+		w.must(w.restore())
+	}
+}
+
+// No root needs them, but the seats are about to drop the last copy.
+func TestSignedSpendsThatAloneAreTornAreWrittenAgainFromTheSeats(t *testing.T) {
+	for _, keep := range tears {
+		for _, round := range []int{4, 6} {
+			w := archivedWorld(t)
+			w.bucket.Tamper(objectOf("spends/000", round)+"-"+strconv.Itoa(round), func(data []byte) []byte { return data[:keep(len(data))] })
+			w.seats = [roster.Seats]seat{honest, honest, honest}
+			w.must(w.rescue.Prepare(t.Context(), w.Latest()))
+			w.wantArchived()
+		}
+	}
+}
+
+// An idle round before the sixteenth is archived without its roots, and one shard's leaves cannot be checked against that.
+func TestARoundWithoutItsRootsCountsAsArchivedIfALaterOneCanBeReadBack(t *testing.T) {
+	w := newWorld(t, 0, [roster.Seats]seat{})
+	w.Rounds[0].Cut = proof.EvenCut(2)
+	w.rescue.Genesis = w.Rounds[0].Block
+	for range 16 {
+		parent := w.Latest().Header
+		_, err := w.rescue.Archive.PutRounds(t.Context(), parent, []chain.Round{w.Idle()})
+		w.must(err)
+	}
+	w.must(w.rescue.CheckArchived(t.Context(), 1, 9))
+	stray := archive.Run{Link: archive.Link{First: 1, Last: 9}, Shard: 1, Leaves: []proof.Leaf{{ID: proof.Hash{200}, Round: 3}}}
+	_, err := w.rescue.Archive.PutRun(t.Context(), stray, nil)
+	w.must(err)
+	if w.rescue.CheckArchived(t.Context(), 1, 9) == nil {
+		t.Error("it is called archived with wrong leaves")
 	}
 }

@@ -64,12 +64,12 @@ func (r *Rescue) verify(ctx context.Context, t *tail, block chain.Block, certifi
 }
 
 // rehearse reads a shard's leaves as its new replicas will: from the archive alone.
-func (r *Rescue) rehearse(ctx context.Context, shard uint16, block chain.Block) error {
-	leaves, err := r.readRange(ctx, &tail{shard: shard}, r.wantOf(shard, block), nil, nil)
+func (r *Rescue) rehearse(ctx context.Context, shard uint16, want archive.Want) error {
+	leaves, err := r.readRange(ctx, &tail{shard: shard}, want, nil, nil)
 	if err != nil {
 		return fmt.Errorf("shard %d: %w", shard, err)
 	}
-	r.Say(fmt.Sprintf("shard %d: its %d leaves give the roots of round %d", shard, leaves, block.Header.Round))
+	r.Say(fmt.Sprintf("shard %d: its %d leaves give the roots of round %d", shard, leaves, want.Round.Header.Round))
 	return nil
 }
 
