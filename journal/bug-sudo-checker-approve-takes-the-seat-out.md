@@ -10,4 +10,4 @@
 
 **Test.** `TestWhatRootWritesForANodeIsTheNodes`, which needs root, and failed without the fix.
 
-**Cost and limits.** None in speed. A restore into a folder that root makes is root's, as nothing names another user.
+**Cost and limits.** None in speed. It first missed [a folder that root makes](bug-sudo-restore-into-a-new-folder.md), and [the archive](bug-sudo-recover-writes-an-unreadable-archive.md).

@@ -259,3 +259,23 @@ func TestWhatRootWritesForANodeIsTheNodes(t *testing.T) {
 		}))
 	}
 }
+
+func TestANodesFolderThatRootRestoresGoesToTheOwnerOfItsParent(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	u := newUser(t)
+	u.run(0, "init --dir net --replicas 1")
+	u.check(os.Mkdir(u.path("service"), 0o700))
+	u.check(os.Chown(u.path("service"), nobody, nobody))
+	for name, want := range map[string]uint32{"aggregator-0-0": nobody, "operator": 0} {
+		u.run(0, "backup net/%s --with-keys --out %[1]s.backup", name)
+		u.run(0, "restore service/new-%s/%[1]s --from %[1]s.backup", name)
+		u.check(filepath.Walk(u.path("service/new-"+name), func(path string, info fs.FileInfo, err error) error {
+			if err == nil && info.Sys().(*syscall.Stat_t).Uid != want {
+				t.Errorf("%s is not user %d's", path, want)
+			}
+			return err
+		}))
+	}
+}

@@ -50,7 +50,7 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 	}
 	result.Manifest = r.Manifest
 	if !config.Exists(dir) {
-		if err := os.MkdirAll(dir, 0o700); err != nil {
+		if err := makeFolder(dir, r.Node); err != nil {
 			return result, err
 		}
 		defer os.Remove(dir) // which fails, unless nothing was restored
@@ -105,6 +105,19 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 		return result, setup.StartOwn(f)
 	}
 	return result, nil
+}
+
+// makeFolder makes a folder, and those above it. If root makes a node's, it is for the user who
+// owns the folder that it goes in. The operator's keys are not given to a user that nodes may run as.
+func makeFolder(dir, node string) error {
+	top := filepath.Clean(dir)
+	for !config.Exists(filepath.Dir(top)) {
+		top = filepath.Dir(top)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil || node == roster.OperatorName {
+		return err
+	}
+	return config.GiveToNode(top, filepath.Dir(top))
 }
 
 // place is where a restore goes.

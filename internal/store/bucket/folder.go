@@ -66,7 +66,7 @@ func (f folder) put(name string, data []byte, write func(string, fs.FileMode, fu
 		return err
 	})
 	if err == nil {
-		share(f.path(name), fileMode)
+		f.share(name, fileMode)
 	}
 	return f.explain(name, err)
 }
@@ -74,8 +74,12 @@ func (f folder) put(name string, data []byte, write func(string, fs.FileMode, fu
 const fileMode = 0o640
 
 // share undoes the umask, since the nodes and the operator may be different users of one group.
-func share(path string, mode fs.FileMode) {
-	_ = os.Chmod(path, mode) // some shares have no modes
+// What root makes goes to the folder's owner, who could not read it otherwise.
+func (f folder) share(name string, mode fs.FileMode) {
+	if os.Geteuid() == 0 {
+		f.giveToOwner(name)
+	}
+	_ = os.Chmod(f.path(name), mode) // some shares have no modes
 }
 
 // makeFolder durably makes a folder under the root, and those above it.
@@ -92,7 +96,7 @@ func (f folder) makeFolder(name string) error {
 		return err
 	}
 	if root, err := os.Stat(string(f)); err == nil {
-		share(f.path(name), 0o750|root.Mode()&(0o070|fs.ModeSetgid))
+		f.share(name, 0o750|root.Mode()&(0o070|fs.ModeSetgid))
 	}
 	return disk.OS(string(f)).SyncDir(path.Dir(name))
 }

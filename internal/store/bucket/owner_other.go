@@ -1,0 +1,5 @@
+//go:build !unix
+
+package bucket
+
+func (folder) giveToOwner(string) {}
