@@ -17,6 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -135,7 +136,7 @@ func folder(ctx context.Context, f *config.Folder, progress Progress, everything
 	if err := Fits(f); errors.Is(err, config.ErrForeign) { // what it cannot read is met again below
 		return r, err
 	}
-	r.checkSettings(f)
+	r.checkSettings(f, everything)
 	var err error
 	switch f.Self().Role {
 	case roster.Certifier:
@@ -162,7 +163,7 @@ func folder(ctx context.Context, f *config.Folder, progress Progress, everything
 
 // checkSettings checks the files that config.Load leaves for later. A key may be
 // kept elsewhere, so a missing one is no damage.
-func (r *Result) checkSettings(f *config.Folder) {
+func (r *Result) checkSettings(f *config.Folder, everything bool) {
 	check := func(name string, err error) {
 		if err != nil && config.Exists(f.Path(name)) {
 			r.in()(name, err)
@@ -178,4 +179,8 @@ func (r *Result) checkSettings(f *config.Folder) {
 	check(config.TokensFile, err)
 	_, err = tls.LoadX509KeyPair(f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile))
 	check(config.TLSKeyFile, err)
+	if everything { // damage to these must not keep the keys from being backed up or restored
+		setup.ReadRecords(f, check)
+		f.ReadCheckerFiles(check)
+	}
 }
