@@ -63,6 +63,14 @@ func (a *Archive) SpendsFrom(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 1, &ObjectError{spendsFromName, fmt.Errorf("%w: it must hold a round's number and nothing else", ErrDamaged)}
 	}
+	// Spends that are still to come cannot have been deleted, and such a number would excuse their loss.
+	end, err := a.RoundsChain().Tip(ctx)
+	if err != nil {
+		return 1, err
+	}
+	if round > end.Last+1 {
+		return 1, &ObjectError{spendsFromName, fmt.Errorf("%w: it names round %d, but the archive ends at round %d", ErrDamaged, round, end.Last)}
+	}
 	return max(1, round), nil
 }
 
