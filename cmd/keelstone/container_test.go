@@ -279,3 +279,23 @@ func TestANodesFolderThatRootRestoresGoesToTheOwnerOfItsParent(t *testing.T) {
 		}))
 	}
 }
+
+// Under a strict umask, a node could not read such a file of root's.
+func TestTheFilesThatRootAddsToANodesFolderAreTheNodes(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	u := newUser(t)
+	u.run(0, "init --dir net --replicas 1 --checkers 1")
+	u.check(os.RemoveAll(u.path("net/certifier-3/checkers.json")))
+	u.check(os.RemoveAll(u.path("net/gateway-0/tokens.json")))
+	u.check(filepath.WalkDir(u.path("net"), func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, nobody, nobody) }))
+	u.run(0, "certifier approve --seat 1 --public-key %s net/certifier-3", u.run(0, "keygen --out newcomer")["public_key"])
+	u.run(0, "checker approve net/certifier-3 net/checker-3-0")
+	u.run(0, "token add --dir net shop")
+	for _, name := range []string{"certifier-3/approved.json", "certifier-3/checkers.json", "gateway-0/tokens.json"} {
+		if info, err := os.Stat(u.path("net/" + name)); err != nil || info.Sys().(*syscall.Stat_t).Uid != nobody {
+			t.Errorf("%s is root's: %v", name, err)
+		}
+	}
+}

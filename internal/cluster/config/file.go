@@ -51,13 +51,13 @@ func contents(data []byte) func(io.Writer) error {
 	}
 }
 
-// WriteJSON is WriteFile for a value that has a "version" field.
+// WriteJSON is WriteForNode for a value that has a "version" field.
 func WriteJSON(path string, v any) error {
 	data, err := json.MarshalIndent(v, "", "  ")
 	if err != nil {
 		return err
 	}
-	return WriteFile(path, append(data, '\n'), 0o644)
+	return WriteForNode(path, append(data, '\n'), 0o644)
 }
 
 // PlainText undoes what Windows editors and shells do to a text file: a byte

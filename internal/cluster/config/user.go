@@ -23,6 +23,15 @@ func GiveToNode(path string, nodes ...string) error {
 	return nil
 }
 
+// WriteForNode is WriteFile within a node's folder. A file that it replaces keeps its owner, and a new one gets the folder's.
+func WriteForNode(path string, data []byte, mode fs.FileMode) error {
+	existed, dir := Exists(path), filepath.Dir(path)
+	if err := WriteFile(path, data, mode); err != nil || existed {
+		return err
+	}
+	return GiveToNode(path, filepath.Join(dir, KeyFile), dir)
+}
+
 // chownAll follows no link out of path's folder, in which that user may write.
 func chownAll(path string, user, group int) error {
 	root, err := os.OpenRoot(filepath.Dir(path))

@@ -131,7 +131,7 @@ func (t *Tokens) writeCopies() error {
 		return err
 	}
 	for _, path := range t.Copies {
-		err = errors.Join(err, config.WriteFile(path, master, 0o600))
+		err = errors.Join(err, config.WriteForNode(path, master, 0o600))
 	}
 	return err
 }
