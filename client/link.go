@@ -133,8 +133,10 @@ func (l *link) tell(change func(), event func(*slot, *streamTry) machine.Event) 
 	s.locked(func() {
 		change()
 		for _, p := range s.slots {
-			if i := slices.IndexFunc(p.tries, func(t streamTry) bool { return t.link == l }); i >= 0 {
-				s.step(p, i, new(event(p, &p.tries[i])))
+			for i := range p.tries { // a kept try shares its link with a later one
+				if p.tries[i].link == l {
+					s.step(p, i, new(event(p, &p.tries[i])))
+				}
 			}
 		}
 	})

@@ -250,3 +250,20 @@ func TestAStreamDoesNotWaitForAGatewayThatHangsInItsHandshake(t *testing.T) {
 		})
 	}
 }
+
+// After 13 s the spend has two tries on its one link: the one that was accepted, and a new one.
+func TestAStreamSendsAgainWhenItLosesALinkThatHasTwoTriesOfASpend(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		c, err := client.New(w.Public(), client.Options{Gateways: w.Public().Gateways[:1], Dial: w.Dial, Timeout: 25 * time.Second})
+		w.must(err)
+		defer c.Close()
+		w.client = c
+		stream, results := w.openStream(client.StreamOptions{})
+		w.must(stream.Spend(1, new(w.Spend("voucher", "bob"))))
+		time.Sleep(15 * time.Second)
+		w.restartGateways()
+		w.Certify()
+		w.want(<-results, client.Certified, 0)
+	})
+}

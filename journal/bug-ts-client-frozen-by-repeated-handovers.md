@@ -8,6 +8,6 @@
 
 **Fix.** Both clients give the verifier the whole list. TypeScript's new `learnAll` also reads bundles and proof files.
 
-**Test.** "a handover that is repeated is verified once". The Go client's change has no test of its own.
+**Test.** "a handover that is repeated is verified once". In Go, `TestRepeatedHandoversCostNoSignatureChecks` replaces a check that a later change had dropped. Without the protection, a hundred repeats take a hundred times as long. Counting allocations was tried first, but a signature check makes none. Evidence files had the same mistake, and now give their lists whole too.
 
 **Cost.** None.

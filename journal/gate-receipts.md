@@ -17,12 +17,7 @@ Records are empty files again, and a store needs only the released `Add` and `Ta
 
 **An earlier release's record is doubtful.** That gate spent no receipt, so a record that is still open and a copy of one that it took are the same.
 
-Two cases say *used* of a ticket that was never admitted. In this design, disk and network are then those of one that was:
-
-- The gate dies between removing its record and opening.
-- A scan sends its receipt and does not open, and the records are then restored from a copy that is older than that scan.
-
-Neither can safely be admitted. But a tester (a model) showed that both could be *doubtful*, so the README's "No gate can know more" claimed too much. A gate could record each admission after it has opened, and call a receipt with no such record doubtful. That needs a call from the application after the opening, and a record kept for every ticket. It was not done, for lack of time.
+Two more cases said *used* of a ticket that was never admitted: a crash just before the opening, and a restore that loses a scan which had sent its receipt. [Both are now *doubtful*](bug-gate-calls-an-unopened-ticket-used.md).
 
 ## What it cost
 
@@ -43,4 +38,4 @@ Neither can safely be admitted. But a tester (a model) showed that both could be
 
 ## Tests
 
-Both SDKs stop a scan dead before and after each call to its store, and restore a copy from each of those steps (`crashesAtEveryStep` and `restoresFromEveryStep` in Go, and their twins in `gate.test.ts`). No state is shared between scans but the store, so a new `Gate` is now a true restart. The tests that expected *doubtful* after a restore now expect *used*, since the receipt's scan is seen to have ended.
+Both SDKs stop a scan dead before and after each call to its store, and restore a copy from each of those steps (`crashesAtEveryStep` and `restoresFromEveryStep` in Go, and their twins in `gate.test.ts`). No state is shared between scans but the store, so a new `Gate` is now a true restart.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -54,6 +56,25 @@ func TestNoAlteredCheckpointVerifies(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Checking every repeat takes about a hundred times as long as comparing it. The best of many runs is not upset by a busy machine.
+func TestRepeatedHandoversCostNoSignatureChecks(t *testing.T) {
+	c := idleChain("repeats", 1)
+	first, _ := c.HandOver(chaintest.NewKeys("second")).Handover()
+	second, _ := c.HandOver(chaintest.NewKeys("third")).Handover()
+	fastest := func(repeats int) time.Duration {
+		list, best := slices.Repeat([]proof.Handover{first, second}, repeats), time.Hour
+		for range 30 {
+			began := time.Now()
+			must(t, proof.NewVerifier(c.Network).Learn(list...))
+			best = min(best, time.Since(began))
+		}
+		return best
+	}
+	if once, often := fastest(1), fastest(100); often > 20*once {
+		t.Errorf("two handovers take %v, and %v when they come a hundred times", once, often)
 	}
 }
 

@@ -1,8 +1,7 @@
 // Package gate admits each ticket once.
 //
-//	g := gate.Gate{Client: c, Name: "north-3", Scans: gate.Folder("scans")}
+//	g := gate.Gate{Client: c, Name: "north-3", Scans: gate.Folder("scans"), Open: turnstile.Open}
 //	decision, err := g.Admit(ctx, ticketKey, ticketSource)
-//	if decision.Verdict == gate.Admit { ... }
 //
 // Certified alone must not open a gate: the same spend can be Certified every time
 // that it is sent. So each scan has a new random payload, which it records before sending it.
@@ -33,6 +32,9 @@ type Gate struct {
 	Name string
 	// Scans must outlive a crash. Gates that share them can finish each other's scans.
 	Scans Scans
+	// Open lets the holder through, and returns at once. Admit calls it before it records the admission, so a
+	// crash or an error leaves the ticket Doubtful. If it is nil the caller opens, and a crash just before that leaves it Used.
+	Open func() error
 }
 
 // Verdict is what a gate should do.
@@ -41,7 +43,7 @@ type Verdict uint8
 // The verdicts.
 const (
 	Undecided Verdict = iota // stay shut, and scan again
-	Admit                    // open
+	Admit                    // open, unless Gate.Open has
 	Used                     // stay shut: the ticket was admitted before, or was spent elsewhere
 	// Doubtful is for a ticket that a gate was about to admit, when no record says whether it did: it died
 	// or froze just then, or its Scans were restored. Stay shut, and call an attendant. No later scan admits it.
@@ -87,7 +89,7 @@ func (g Gate) Admit(ctx context.Context, key crypto.Signer, source proof.Hash) (
 		s.giveUp()
 		return Decision{Result: s.last}, err
 	}
-	if verdict != Admit {
+	if !s.held {
 		_, _ = g.Scans.Take(s.record(s.payload, begun)) // only tidying
 	}
 	return Decision{Verdict: verdict, Gate: nameIn(s.ticket.Payload), Result: s.ticket}, nil

@@ -101,6 +101,8 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 		"after a gate could not record it":            unrecorded,
 		"after its scans are restored":                restores,
 		"after a crash at any step":                   crashesAtEveryStep,
+		"or is doubtful, if the gate itself opens":    opensItself,
+		"or is doubtful, if its records are lost":     lostRecords,
 		"after a restore from any step":               restoresFromEveryStep,
 		"when a slow scan is doubted":                 slowScans,
 		"after an earlier release's scan":             earlierRelease,
@@ -111,6 +113,7 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 		"when each rescan runs out of time":           lateRescans,
 		"next door, after its last read failed":       failedLastRead,
 		"when its client's timeout is too short":      impatientClients,
+		"when a rescan meets its rate limit":          rateLimits,
 		"when a record cannot be put back at once":    failedPutBack,
 	} {
 		t.Run(name, func(t *testing.T) { test(venue{t, network, t.TempDir()}) })
@@ -123,8 +126,8 @@ func rescans(v venue) {
 	v.scanAll(north, gate.Used, "north")
 	v.scanAll(v.start("north", "north"), gate.Used, "north")
 	v.scanAll(v.start("south", "south"), gate.Used, "north")
-	if left, err := os.ReadDir(filepath.Join(v.dir, "north")); len(left) != 0 || err != nil {
-		v.Errorf("%d scans are left: %v", len(left), err)
+	if left, err := os.ReadDir(filepath.Join(v.dir, "north")); len(left) != tickets || err != nil {
+		v.Errorf("%d records are left, want one for each ticket: %v", len(left), err)
 	}
 }
 
@@ -209,7 +212,7 @@ func restores(v venue) {
 	if err := errors.Join(os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(backup))); err != nil {
 		v.Fatal(err)
 	}
-	v.scanAll(north, gate.Used, "north")
+	v.scanAll(north, gate.Doubtful, "north")
 }
 
 // hooked is a folder that calls a function before each Take, and fails if that does.
@@ -283,5 +286,5 @@ func noFinder(v venue) {
 	v.scanAll(north, gate.Admit, "north")
 	v.scanAll(north, gate.Used, "north")
 	north.Scans = struct{ gate.Scans }{gate.Folder(backup)}
-	v.scanAll(north, gate.Used, "north")
+	v.scanAll(north, gate.Doubtful, "north")
 }

@@ -34,8 +34,8 @@ func (s *scan) sendReceipt(ctx context.Context, receipt proof.SignedSpend, late 
 	go func() {
 		defer close(answered)
 		proved, err = s.send(ctx, receipt)
-		if late && !proved && err == nil {
-			proved, err = s.sendAgain(ctx, receipt, began.Add(overtime))
+		if !proved && err == nil {
+			proved, err = s.sendAgain(ctx, receipt, late, began.Add(overtime))
 		}
 	}()
 	for signs := 0; ; {
@@ -53,11 +53,16 @@ func (s *scan) sendReceipt(ctx context.Context, receipt proof.SignedSpend, late 
 	}
 }
 
-// sendAgain goes on with a receipt that has had no answer, as its client's own timeout may be shorter than certification.
-func (s *scan) sendAgain(ctx context.Context, receipt proof.SignedSpend, until time.Time) (proved bool, err error) {
+// sendAgain waits out a rate limit, as a rescan sends every earlier receipt at once, and no burst fits any number.
+// With late it also goes on if there has been no answer, as its client's own timeout may be shorter than certification.
+func (s *scan) sendAgain(ctx context.Context, receipt proof.SignedSpend, late bool, until time.Time) (proved bool, err error) {
 	ctx, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
-	for err == nil && s.last.Outcome == client.Unknown && s.last.Refusal == 0 {
+	for err == nil && !proved {
+		limited := s.last.Refusal == client.RateLimited && s.last.RetryAfter < time.Until(until)
+		if unanswered := s.last.Outcome == client.Unknown && s.last.Refusal == 0; !limited && (!late || !unanswered) {
+			break
+		}
 		select {
 		case <-ctx.Done():
 			return false, nil

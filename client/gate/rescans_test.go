@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/client/gate"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
@@ -198,5 +199,37 @@ func impatientClients(v venue) {
 	}}
 	if d, err := north.Admit(v.Context(), holder, source); d.Verdict != gate.Admit {
 		v.Errorf("the rescan says %v: %v, %v", d.Verdict, d.Result.Reason, err)
+	}
+}
+
+// rateLimits has every second request of a rescan refused.
+func rateLimits(v venue) {
+	source, north := chaintest.Hash(v.Name(), 0), v.start("north", "north")
+	failing := north
+	failing.Scans = hooked{north.Scans.(gate.Folder), func() error { return io.ErrShortWrite }}
+	if d, _ := failing.Admit(v.Context(), holder, source); d.Verdict != gate.Undecided || d.Result.Outcome != client.Certified {
+		v.Fatalf("the first scan says %v after %v", d.Verdict, d.Result.Outcome)
+	}
+	gateway, _ := url.Parse(v.network.Gateways[0])
+	proxy := httputil.NewSingleHostReverseProxy(gateway)
+	failure := &pb.Failure{Refusal: pb.Refusal_REFUSAL_RATE_LIMITED, RetryAfterMs: 100}
+	refusal, _ := (&pb.Answer{Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: failure}).MarshalVT()
+	var spends atomic.Int32
+	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/Spend") || spends.Add(1)%2 == 1 {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/proto")
+		_, _ = w.Write(refusal)
+	}))
+	defer link.Close()
+	var err error
+	if north.Client, err = client.New(v.network, client.Options{Calls: client.HTTPS, Gateways: []string{link.URL}}); err != nil {
+		v.Fatal(err)
+	}
+	defer north.Client.Close()
+	if d, err := north.Admit(v.Context(), holder, source); d.Verdict != gate.Admit || spends.Load() < 5 {
+		v.Errorf("after %d requests the rescan says %v: %v, %v", spends.Load(), d.Verdict, d.Result.Reason, err)
 	}
 }

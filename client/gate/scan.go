@@ -24,6 +24,7 @@ const recordAgain = 500 * time.Millisecond
 const (
 	begun   = ".begun"   // the scan with this payload has not ended in a verdict
 	gaveUp  = ".gave-up" // and it never will
+	held    = ".held"    // it saw its receipt. This stays, or a scan that ended would look like one whose records were lost
 	doubted = ".doubted" // the ticket has been called doubtful
 	shut    = ".shut"    // the ticket: a scan that held its receipt did not open, and may have removed its record
 	alive   = ".alive-"  // and a count: the scan has waited that many times aliveEvery for its receipt
@@ -100,21 +101,53 @@ func (s *scan) claim(ctx context.Context, receipt proof.SignedSpend) (Verdict, e
 }
 
 // finish ends the scan that holds the receipt. It removes its record and then looks for a doubt, and a
-// scan that doubts does the reverse, so a ticket is never admitted once it has been called doubtful.
+// scan that doubts does the reverse, so Admit never tells its caller to open for a ticket that has been called doubtful.
 func (s *scan) finish() (Verdict, error) {
-	for range looks {
-		if taken, err := s.Scans.Take(s.record(s.payload, begun)); err != nil {
-			return Undecided, err
-		} else if taken {
-			break
-		}
-		time.Sleep(lookEvery) // another scan may have the record out, to read it
+	if err := s.Scans.Add(s.record(s.payload, held)); err != nil {
+		return Undecided, err
+	}
+	if s.Open != nil {
+		return s.open()
+	}
+	if err := s.end(); err != nil {
+		return Undecided, err
 	}
 	return s.either(s.id.String()+doubted, Doubtful, Admit)
 }
 
+func (s *scan) end() error {
+	for range looks {
+		if taken, err := s.Scans.Take(s.record(s.payload, begun)); taken || err != nil {
+			return err
+		}
+		time.Sleep(lookEvery) // another scan may have the record out, to read it
+	}
+	return nil
+}
+
+// open ends the scan only once the gate has opened. From that call on it cannot give up, whatever fails.
+func (s *scan) open() (Verdict, error) {
+	if verdict, err := s.either(s.id.String()+doubted, Doubtful, Admit); verdict != Admit {
+		return verdict, err
+	}
+	if s.Open() != nil {
+		_ = s.ensure(s.id.String() + doubted) // without it, a rescan takes longer to say the same
+		return Doubtful, nil
+	}
+	_ = s.end() // if the record stays, a rescan is Doubtful
+	return Admit, nil
+}
+
+// ended reports whether the records show that a scan saw its receipt, and then removed its record.
+func (s *scan) ended(payload proof.Hash) (bool, error) {
+	if unfinished, err := has(s.Scans, s.record(payload, begun)); unfinished || err != nil {
+		return false, err
+	}
+	return has(s.Scans, s.record(payload, held))
+}
+
 // awaitOther finds how the scan that holds a receipt ended. It is Undecided, with no error,
-// if that one gave up. If it neither ends nor shows that it is alive, it died, or its record is a copy.
+// if that one gave up. If it neither ends nor shows that it is alive, it died, or the records are a copy.
 func (s *scan) awaitOther(ctx context.Context, receipt client.Result) (Verdict, error) {
 	age := time.Duration(receipt.AsOfRound-receipt.Round) * s.Client.Network().RoundLength
 	for look, signs := 1, 0; ; look++ {
@@ -123,7 +156,7 @@ func (s *scan) awaitOther(ctx context.Context, receipt client.Result) (Verdict, 
 		} else if count > signs {
 			look, signs = 1, count
 		}
-		unfinished, err := has(s.Scans, s.record(receipt.Payload, begun))
+		ended, err := s.ended(receipt.Payload)
 		if err != nil {
 			return Undecided, err
 		}
@@ -134,13 +167,18 @@ func (s *scan) awaitOther(ctx context.Context, receipt client.Result) (Verdict, 
 			return Undecided, err
 		}
 		switch {
-		case !unfinished:
+		case ended:
 			return Used, nil
 		case look == looks, ctx.Err() != nil && age >= time.Duration(signs)*aliveEvery+looks*lookEvery:
 			if err := s.ensure(s.id.String() + doubted); err != nil {
 				return Undecided, err
 			}
-			return s.either(s.record(receipt.Payload, begun), Doubtful, Used)
+			if ended, err := s.ended(receipt.Payload); err != nil {
+				return Undecided, err
+			} else if ended {
+				return Used, nil
+			}
+			return Doubtful, nil
 		case ctx.Err() != nil:
 			return Undecided, ctx.Err()
 		}

@@ -2,6 +2,8 @@ package gate_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"runtime"
 	"strings"
@@ -19,11 +21,13 @@ type table struct {
 	steps int
 }
 
-// A scan that admits adds its record, looks for a doubt, sends its receipt, takes the record, and looks again.
+// A scan that admits adds its record, looks for a doubt, sends its receipt, records that it holds it, takes the
+// first record, and looks again. With Open it looks, opens, and only then takes the record.
 const (
 	beforeReceipt = 3
 	afterReceipt  = 4
-	steps         = 8
+	beforeTake    = 6
+	steps         = 10
 )
 
 func (t *table) call(name string, work func() bool) (bool, error) {
@@ -69,20 +73,14 @@ func crashesAtEveryStep(v venue) {
 	for fatal := range steps {
 		tickets.Go(func() {
 			source, names := chaintest.Hash(v.Name(), fatal), map[string]bool{}
-			var dying sync.WaitGroup
-			dying.Go(func() {
-				scan(v.Context(), source, names, func(step int) {
-					if step == fatal {
-						runtime.Goexit()
-					}
-				})
+			dies(fatal, func(step func(int)) {
+				scan(v.Context(), source, names, step)
 				v.Errorf("a scan has no step %d", fatal)
 			})
-			dying.Wait()
 			want := [2]gate.Verdict{gate.Used, gate.Used} // the disk is that of a gate that has opened
 			if fatal <= beforeReceipt {
 				want[0] = gate.Admit
-			} else if fatal == afterReceipt {
+			} else if fatal <= beforeTake {
 				want = [2]gate.Verdict{gate.Doubtful, gate.Doubtful}
 			}
 			if got := [2]gate.Verdict{scan(v.Context(), source, names, nil), scan(v.Context(), source, names, nil)}; got != want {
@@ -91,6 +89,87 @@ func crashesAtEveryStep(v venue) {
 		})
 	}
 	tickets.Wait()
+}
+
+// dies runs a scan that stops dead at one step.
+func dies(fatal int, scan func(step func(int))) {
+	var dying sync.WaitGroup
+	dying.Go(func() {
+		scan(func(step int) {
+			if step == fatal {
+				runtime.Goexit()
+			}
+		})
+	})
+	dying.Wait()
+}
+
+// opensItself crashes at every step, and then has the turnstile fail, the last record stay, and nothing go wrong.
+func opensItself(v venue) {
+	const jammed, stuck, sound = steps, steps + 1, steps + 2
+	north := v.start("north", "north")
+	var tickets sync.WaitGroup
+	for fault := range sound + 1 {
+		tickets.Go(func() {
+			names, opened := map[string]bool{}, 0
+			var said []gate.Verdict
+			scan := func(scans gate.Scans) {
+				d, _ := gate.Gate{Client: north.Client, Name: north.Name, Scans: scans, Open: func() error {
+					if fault == jammed {
+						return errors.New("the turnstile does not answer")
+					}
+					opened++
+					return nil
+				}}.Admit(v.Context(), holder, chaintest.Hash(v.Name(), fault))
+				if said = append(said, d.Verdict); d.Verdict == gate.Used && opened == 0 {
+					v.Errorf("with fault %d, a ticket that never opened the gate is used", fault)
+				}
+			}
+			dies(fault, func(step func(int)) {
+				switch fault {
+				case jammed, sound:
+					scan(&table{names: names})
+				case stuck:
+					scan(noTake{&table{names: names}})
+				default:
+					scan(&table{names: names, step: step})
+				}
+			})
+			scan(&table{names: names})
+			scan(&table{names: names})
+			want, wantOpened := "[doubtful doubtful]", 0
+			switch {
+			case fault <= beforeReceipt:
+				want, wantOpened = "[admit used]", 1
+			case fault == steps-2:
+				wantOpened = 1
+			case fault == steps-1:
+				want, wantOpened = "[used used]", 1
+			case fault == jammed:
+				want = "[doubtful doubtful doubtful]"
+			case fault == stuck:
+				want, wantOpened = "[admit doubtful doubtful]", 1
+			case fault == sound:
+				want, wantOpened = "[admit used used]", 1
+			}
+			if fmt.Sprint(said) != want || opened != wantOpened {
+				v.Errorf("with fault %d the gate said %v and opened %d times, want %v and %d", fault, said, opened, want, wantOpened)
+			}
+		})
+	}
+	tickets.Wait()
+}
+
+type noTake struct{ *table }
+
+func (noTake) Take(string) (bool, error) { return false, errors.New("the database is locked") }
+
+func lostRecords(v venue) {
+	scan, source := v.scanner(), chaintest.Hash(v.Name(), 0)
+	dies(afterReceipt, func(step func(int)) { scan(v.Context(), source, map[string]bool{}, step) })
+	if got := scan(v.Context(), source, map[string]bool{}, nil); got != gate.Doubtful {
+		v.Errorf("after a crash and a restore, a ticket that was never admitted is %v", got)
+	}
 }
 
 func restoresFromEveryStep(v venue) {

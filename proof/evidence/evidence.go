@@ -110,14 +110,16 @@ func (f *Fork) Verify(network *proof.Network) (rounds [2]proof.Checkpoint, err e
 func (s Side) verifyVotes(network proof.Network) (proof.Checkpoint, []proof.Handover, error) {
 	network.Handovers = nil // they may be of the other side's history
 	verifier := proof.NewVerifier(&network)
+	var handovers []proof.Handover
 	for _, encoded := range s.Handovers {
 		h, err := proof.ParseHandover(encoded)
-		if err == nil {
-			err = verifier.Learn(h)
-		}
 		if err != nil {
 			return proof.Checkpoint{}, nil, err
 		}
+		handovers = append(handovers, h)
+	}
+	if err := verifier.Learn(handovers...); err != nil { // as one list, so that repeats cost nothing
+		return proof.Checkpoint{}, nil, err
 	}
 	c, err := proof.ParseCheckpoint(s.Checkpoint)
 	if err != nil {

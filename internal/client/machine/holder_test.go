@@ -36,3 +36,30 @@ func TestTheGatewayThatAcceptedASpendIsHeardHoweverLongRoundsPause(t *testing.T)
 		}
 	}
 }
+
+// A call over HTTPS hears of its acceptance only with its outcome, so any that has been sent may be the one.
+func TestTheFirstCallOfASpendIsHeardHoweverLongRoundsPause(t *testing.T) {
+	for gateways := 1; gateways <= 2; gateways++ {
+		c := NewClient(Settings{gateways, time.Second, false, func() float64 { return 0.5 }, new(Sent)})
+		var r Request
+		r.Start(c, 0, &Ask{Carrier: HTTPS, Timeout: 2 * time.Minute})
+		for now, open := Time(0), 0; now < 100*time.Second; {
+			for a, ok := r.Next(); ok; a, ok = r.Next() {
+				switch {
+				case a.Kind == Open:
+					open++
+					r.Step(now, &Event{Kind: Ready, Try: a.Try})
+				case a.Kind == Close && a.Try == 0:
+					t.Fatalf("with %d gateways, it stopped listening at %v", gateways, now)
+				case a.Kind == Close:
+					open--
+				}
+			}
+			if open > gateways+1 {
+				t.Fatalf("with %d gateways, %d calls are open at %v", gateways, open, now)
+			}
+			now = r.Wake()
+			r.Step(now, &Event{Kind: Tick})
+		}
+	}
+}

@@ -174,7 +174,7 @@ func (r *Request) tick(now Time) {
 		case now >= t.limitAt && t.stage == active && r.client.Gateways > 1:
 			t.limitAt, t.outstayed = now+r.tryLimit(), true
 			r.fallSilent(now, i)
-		case now >= t.limitAt && t.accepting:
+		case now >= t.limitAt && r.mayHold(t):
 			r.keep(now, i)
 		case now >= t.limitAt:
 			r.lose(now, i, t.stage == opening)
@@ -372,6 +372,13 @@ func (r *Request) lose(now Time, i int, unsent bool) {
 		r.doubt(0)
 	}
 	r.afterFailure(now)
+}
+
+// mayHold reports whether a try's gateway has accepted the spend, or may have. A call
+// over HTTPS hears of that only with its outcome, so the first that is still open stands for it.
+func (r *Request) mayHold(t *try) bool {
+	isKept := func(other try) bool { return other.kept && other.stage != closed }
+	return t.accepting || t.carrier == HTTPS && t.stage != opening && !r.ask.Lookup && !r.ask.UntilAccepted && !slices.ContainsFunc(r.tries, isKept)
 }
 
 // keep goes on as if a try were lost, but still takes its answer. Its gateway tells of an expiry

@@ -30,7 +30,7 @@ export interface TicketKey {
 }
 
 /**
- * Open only for "admit". After "undecided", scan again. For "doubtful", call an attendant: a gate was about to admit
+ * Open only for "admit", unless the gate has done so itself. After "undecided", scan again. For "doubtful", call an attendant: a gate was about to admit
  * the ticket, and no record says whether it did. It died or froze just then, or its scans were restored. No later
  * scan admits it.
  */
@@ -72,10 +72,15 @@ const OVERTIME_MS = 15_000;
 export class Gate {
   readonly #entrance: Entrance;
 
-  /** Gates that share their scans can finish each other's. Others can only say where a ticket was used, by its name. */
-  constructor(client: Client, name: string, scans: Scans) {
+  /**
+   * Gates that share their scans can finish each other's. Others can only say where a ticket was used, by its name.
+   *
+   * `open` lets the holder through, and returns at once. A scan calls it before it records the admission, so a crash or
+   * an error leaves the ticket doubtful. Without it the caller opens, and a crash just before that leaves it used.
+   */
+  constructor(client: Client, name: string, scans: Scans, open?: () => unknown) {
     if (!VALID_NAME.test(name)) throw new TypeError("a gate's name must be 1 to 16 printable ASCII characters");
-    this.#entrance = { client, name, scans };
+    this.#entrance = { client, name, scans, open };
   }
 
   /**
@@ -84,10 +89,14 @@ export class Gate {
    * undecided.
    *
    * If an earlier scan gave up on its receipt, this one gives its own 15 s, even past a timeout, the client's too. A
-   * signal that aborts for another reason still ends it.
+   * signal that aborts for another reason still ends it, as does closing the client.
    */
   async admit(key: TicketKey, source: Hash, options: CallOptions = {}): Promise<Decision> {
-    return new Scan(this.#entrance, key, parseHash(source, "the source"), options).decide();
+    const [{ client }, ticket] = [this.#entrance, parseHash(source, "the source")];
+    // Closing has a signal of its own too, as it must end a scan that has outlasted its timeout.
+    return client.untilClosed({}, ({ signal: closed }) =>
+      client.untilClosed(options, (either) => new Scan(this.#entrance, key, ticket, either, closed).decide()),
+    );
   }
 }
 
@@ -95,6 +104,7 @@ interface Entrance {
   readonly client: Client;
   readonly name: string;
   readonly scans: Scans;
+  readonly open: (() => unknown) | undefined;
 }
 
 /** One call of `admit`. The Go SDK makes the same records and spends, so gates in the two may share their scans. */
@@ -103,6 +113,7 @@ class Scan {
   readonly #key: TicketKey;
   readonly #source: Hash;
   readonly #options: CallOptions;
+  readonly #closed: AbortSignal | undefined;
   readonly #id: Hash;
   readonly #payload: Hash;
   /** When its first spend was sent. */
@@ -112,7 +123,8 @@ class Scan {
   /** Whether one is known to be. */
   #held = false;
 
-  constructor(gate: Entrance, key: TicketKey, source: Hash, options: CallOptions) {
+  constructor(gate: Entrance, key: TicketKey, source: Hash, options: CallOptions, closed?: AbortSignal) {
+    this.#closed = closed;
     this.#gate = gate;
     this.#key = key;
     this.#source = source;
@@ -132,7 +144,7 @@ class Scan {
     } finally {
       if (!decision || decision.verdict === "undecided") await this.#giveUp();
       // Only tidying.
-      else if (decision.verdict !== "admit") await this.#gate.scans.take(this.#begun(this.#payload)).catch(() => {});
+      else if (!this.#held) await this.#gate.scans.take(this.#begun(this.#payload)).catch(() => {});
     }
   }
 
@@ -158,7 +170,7 @@ class Scan {
     }
     for (let late = false; ; late = true) {
       this.#claimed = true;
-      const result = await this.#showingLife(late ? this.#sendLate(receipt) : this.#send(receipt));
+      const result = await this.#showingLife(late ? this.#sendLate(receipt) : this.#sendFirst(receipt));
       if (result.outcome === "certified") return decided(await this.#finish());
       if (result.outcome !== "conflict") return { verdict: "undecided", result };
       this.#claimed = false;
@@ -174,15 +186,39 @@ class Scan {
 
   /**
    * Ends the scan that holds the receipt. It removes its record and then looks for a doubt, and a scan that doubts does
-   * the reverse, so a ticket is never admitted once it has been called doubtful.
+   * the reverse, so a caller is never told to open for a ticket that has been called doubtful.
    */
   async #finish(): Promise<"admit" | "doubtful"> {
     this.#held = true;
+    await this.#gate.scans.add(this.#saw(this.#payload));
+    if (this.#gate.open) return this.#open(this.#gate.open);
+    await this.#end();
+    return (await this.#has(this.#doubted)) ? "doubtful" : "admit";
+  }
+
+  async #end(): Promise<void> {
     // Another scan may have the record out, to read it.
     for (let look = 0; !(await this.#gate.scans.take(this.#begun(this.#payload))) && look < LOOKS; look++) {
       await pause(LOOK_EVERY_MS);
     }
-    return (await this.#has(this.#doubted)) ? "doubtful" : "admit";
+  }
+
+  /** Ends the scan only once the gate has opened. From that call on it cannot give up, whatever fails. */
+  async #open(open: () => unknown): Promise<"admit" | "doubtful"> {
+    if (await this.#has(this.#doubted)) return "doubtful";
+    try {
+      await open();
+    } catch {
+      await this.#ensure(this.#doubted).catch(() => {}); // without it, a rescan takes longer to say the same
+      return "doubtful";
+    }
+    await this.#end().catch(() => {}); // if the record stays, a rescan is doubtful
+    return "admit";
+  }
+
+  /** Whether the records show that a scan saw its receipt, and then removed its record. */
+  async #ended(payload: Hash): Promise<boolean> {
+    return !(await this.#has(this.#begun(payload))) && this.#has(this.#saw(payload));
   }
 
   /** Waits for a receipt, and shows other scans meanwhile that this one is alive, so that they do not doubt it. */
@@ -206,6 +242,11 @@ class Scan {
     return result;
   }
 
+  #sendFirst(receipt: Spend) {
+    const until = performance.now() + Math.min(this.#msLeft(), OVERTIME_MS);
+    return outwaitLimit(() => this.#send(receipt), until, this.#options.signal);
+  }
+
   /**
    * Sends a receipt after an earlier scan ran out of time at this step. So would every rescan, as each needs a receipt
    * of its own, so this one may go on past its timeout.
@@ -214,41 +255,44 @@ class Scan {
     const { signal, timeoutMs } = this.#options;
     const [cancelled, least] = [new AbortController(), new Watchdog(OVERTIME_MS)];
     const follow = () => {
+      if (this.#closed?.aborted) cancelled.abort(this.#closed.reason);
       if (signal?.aborted && (least.signal.aborted || !timedOut(signal))) cancelled.abort(signal.reason);
     };
-    for (const source of [signal, least.signal]) source?.addEventListener("abort", follow);
+    for (const source of [signal, least.signal, this.#closed]) source?.addEventListener("abort", follow);
     follow();
     const [options, until] = [{ ...this.#options, signal: cancelled.signal }, performance.now() + OVERTIME_MS];
     const send = (ms?: number) =>
       this.#gate.client.spend(receipt, ms === undefined ? options : { ...options, timeoutMs: ms });
     try {
-      const result = await send(timeoutMs === undefined ? undefined : Math.max(this.#msLeft(), OVERTIME_MS));
+      const msLeft = () => Math.max(this.#msLeft(), Math.ceil(until - performance.now()));
+      const first = () => send(timeoutMs === undefined ? undefined : msLeft());
+      const result = await outwaitLimit(first, until, cancelled.signal);
       // The client's own timeout may be shorter than certification.
       const left = Math.floor(until - performance.now());
       const again = result.outcome === "unknown" && !result.refusal && left > 0 && !cancelled.signal.aborted;
       return again ? await send(left) : result;
     } finally {
-      signal?.removeEventListener("abort", follow);
+      for (const source of [signal, this.#closed]) source?.removeEventListener("abort", follow);
       least.end();
     }
   }
 
   /**
-   * Finds how the scan that holds a receipt ended. If it neither ends nor shows that it is alive, it died, or its record
-   * is a copy.
+   * Finds how the scan that holds a receipt ended. If it neither ends nor shows that it is alive, it died, or the
+   * records are a copy.
    */
   async #awaitOther({ payload, round, asOf }: Conflict): Promise<"gave up" | "used" | "doubtful" | "timeout"> {
     const ageMs = (asOf.header.round - round) * this.#gate.client.network.roundMs;
     for (let look = 1, signs = 0; ; look++) {
       for (; await this.#has(this.#alive(payload, signs + 1)); signs++) look = 1;
-      const unfinished = await this.#has(this.#begun(payload));
+      const ended = await this.#ended(payload);
       if (await this.#has(this.#doubted)) return "doubtful";
       if (await this.#has(this.#gaveUp(payload))) return "gave up";
-      if (!unfinished) return "used";
+      if (ended) return "used";
       const late = this.#msLeft() === 0 || this.#options.signal?.aborted;
       if (look === LOOKS || (late && ageMs >= signs * ALIVE_EVERY_MS + LOOKS * LOOK_EVERY_MS)) {
         await this.#ensure(this.#doubted);
-        return (await this.#has(this.#begun(payload))) ? "doubtful" : "used";
+        return (await this.#ended(payload)) ? "used" : "doubtful";
       }
       if (late) return "timeout";
       await pause(LOOK_EVERY_MS);
@@ -304,6 +348,11 @@ class Scan {
     return `${this.#id}-${payload.slice(2 * NAME_BYTES)}.begun`;
   }
 
+  /** The scan saw its receipt. This stays, or a scan that ended would look like one whose records were lost. */
+  #saw(payload: Hash): string {
+    return `${this.#id}-${payload.slice(2 * NAME_BYTES)}.held`;
+  }
+
   #gaveUp(payload: Hash): string {
     return `${this.#id}-${payload.slice(2 * NAME_BYTES)}.gave-up`;
   }
@@ -319,6 +368,17 @@ class Scan {
 
   get #doubted(): string {
     return `${this.#id}.doubted`;
+  }
+}
+
+/** Waits out a rate limit, as a rescan sends every earlier receipt at once, and no burst fits any number. */
+async function outwaitLimit(send: () => ReturnType<Client["spend"]>, until: number, signal?: AbortSignal) {
+  for (;;) {
+    const result = await send();
+    const limited = "refusal" in result && result.refusal === "rate limited";
+    if (!limited || performance.now() + result.retryAfterMs >= until) return result;
+    await pause(Math.max(LOOK_EVERY_MS, result.retryAfterMs), signal);
+    if (signal?.aborted) return result;
   }
 }
 

@@ -58,7 +58,7 @@ test("a ticket that is scanned again is used, at any gate", async () => {
   const north = start("north");
   await scanAll(north, "admit", "north");
   for (const gate of [north, start("north"), start("south")]) await scanAll(gate, "used", "north");
-  assert.deepEqual(await readdir(path("north")), []);
+  assert.equal((await readdir(path("north"))).length, 100); // one record for each ticket
 });
 
 test("of copies that are scanned together, one is admitted", async () => {
@@ -111,7 +111,7 @@ test("a record that is restored from a copy does not admit again", async () => {
   const north = start("north");
   await scanAll(north, "admit", "north");
   await cp(path("backup"), path("north"), { recursive: true });
-  await scanAll(north, "used", "north");
+  await scanAll(north, "doubtful", "north");
 });
 
 test("a scan whose record could not be taken is admitted at the next", async () => {
@@ -129,7 +129,7 @@ test("scans that cannot be read admit a ticket once, also from a copy", async ()
   const north = start("north", "north", { has: undefined });
   await scanAll(north, "admit", "north");
   await scanAll(north, "used", "north");
-  await scanAll(start("north", "backup", { has: undefined }), "used", "north");
+  await scanAll(start("north", "backup", { has: undefined }), "doubtful", "north");
 });
 
 /** Scans in memory, which call `step` before and after each call. */
@@ -157,8 +157,8 @@ function scanner() {
     (await new Gate(client, "north", scans).admit(holder, source, { signal })).verdict;
 }
 
-/** A scan that admits adds its record, looks for a doubt, takes the record, and looks again. */
-const STEPS = 8;
+/** A scan that admits adds its record, looks for a doubt, records its receipt, takes the first record, and looks again. */
+const STEPS = 10;
 
 test("a crash at any step leaves a ticket admitted, until its receipt is sent", async () => {
   const scan = scanner();
@@ -174,7 +174,48 @@ test("a crash at any step leaves a ticket admitted, until its receipt is sent", 
     return `${await scan(source, scansIn(names))} ${await scan(source, scansIn(names))}`;
   });
   const [early, late] = [Array(4).fill("admit used"), Array(3).fill("used used")];
-  assert.deepEqual(await Promise.all(verdicts), [...early, "doubtful doubtful", ...late]);
+  assert.deepEqual(await Promise.all(verdicts), [...early, ...Array(3).fill("doubtful doubtful"), ...late]);
+});
+
+test("a gate that itself opens calls no ticket used that it did not open for", async () => {
+  const client = new Client(local.network);
+  clients.push(client);
+  const [jammed, stuck] = [STEPS, STEPS + 1];
+  const stories = Array.from({ length: STEPS + 3 }, async (_, fault) => {
+    const [source, names, story] = [hashOf(randomUUID()), new Set<string>(), [] as string[]];
+    const open = async () => (fault === jammed ? assert.fail("the turnstile does not answer") : story.push("opens"));
+    const scan = async (scans: Scans) =>
+      story.push((await new Gate(client, "north", scans, open).admit(holder, source)).verdict);
+    let steps = 0;
+    await new Promise((ended) => {
+      const scans = scansIn(names, () => fault < STEPS && steps++ === fault && new Promise(ended));
+      scan(fault === stuck ? { ...scans, take: () => Promise.reject(new Error("it is locked")) } : scans).then(ended);
+    });
+    await scan(scansIn(names));
+    await scan(scansIn(names));
+    return story.join(" ");
+  });
+  assert.deepEqual(await Promise.all(stories), [
+    ...Array(4).fill("opens admit used"),
+    ...Array(4).fill("doubtful doubtful"),
+    "opens doubtful doubtful",
+    "opens used used",
+    "doubtful doubtful doubtful",
+    "opens admit doubtful doubtful",
+    "opens admit used used",
+  ]);
+});
+
+test("a ticket is doubtful if its gate died after the receipt, and lost its records", async () => {
+  const [scan, source] = [scanner(), hashOf(randomUUID())];
+  let steps = 0;
+  await new Promise((died) =>
+    scan(
+      source,
+      scansIn(new Set(), () => steps++ === 4 && new Promise(died)),
+    ),
+  );
+  assert.equal(await scan(source, scansIn(new Set())), "doubtful");
 });
 
 test("no copy from any step admits again, and one from before the scan loses no ticket", async () => {
@@ -256,6 +297,39 @@ test("a rescan that passes a receipt outlasts its client's timeout too", async (
   let calls = 0;
   // The ticket and the first receipt are bound already. The client's time is up before the second is.
   client.spend = (signed, options) => spend(signed, ++calls === 3 ? { timeoutMs: 1, ...options } : options);
+  assert.equal((await new Gate(client, "north", scansIn(names)).admit(holder, source)).verdict, "admit");
+});
+
+test("closing its client ends a rescan that has passed a receipt", async () => {
+  const [source, names] = [hashOf(randomUUID()), new Set<string>()];
+  const failing = { ...scansIn(names), take: () => Promise.reject(new Error("the disk failed")) };
+  await assert.rejects(scanner()(source, failing));
+  const client = new Client(local.network);
+  clients.push(client);
+  const spend = client.spend.bind(client);
+  let calls = 0;
+  client.spend = (signed, options) => {
+    const result = spend(signed, options);
+    if (++calls === 3) client.close();
+    return result;
+  };
+  const { verdict } = await new Gate(client, "north", scansIn(names)).admit(holder, source);
+  assert.deepEqual([verdict, calls], ["undecided", 3]);
+});
+
+test("a rescan waits out its rate limit at each receipt", async () => {
+  const [source, names] = [hashOf(randomUUID()), new Set<string>()];
+  const failing = { ...scansIn(names), take: () => Promise.reject(new Error("the disk failed")) };
+  await assert.rejects(scanner()(source, failing));
+  const client = new Client(local.network);
+  clients.push(client);
+  const spend = client.spend.bind(client);
+  let calls = 0;
+  client.spend = async (signed, options) => {
+    if (++calls % 2) return spend(signed, options);
+    const about = { stateId: stateId(signed.owner, signed.source), spend: signed, acceptance: undefined };
+    return { ...about, outcome: "unknown", refusal: "rate limited", reason: "over the rate", retryAfterMs: 100 };
+  };
   assert.equal((await new Gate(client, "north", scansIn(names)).admit(holder, source)).verdict, "admit");
 });
 

@@ -194,6 +194,11 @@ export class Client {
     }
   }
 
+  /** Runs work that makes several requests, with a signal that also aborts if the client is closed meanwhile. */
+  untilClosed<T>(options: CallOptions, work: (options: CallOptions) => Promise<T>): Promise<T> {
+    return this.#pending.run(options, work);
+  }
+
   /** Cancels the requests that are under way, and closes the client's streams and connections. */
   close(): void {
     this.#pending.abort(new Error("the client was closed"));

@@ -159,7 +159,7 @@ export class Machine {
       } else if (t.stage === "active" && this.#gateways > 1) {
         [t.limitAt, t.outstayed] = [this.#limitAt, true];
         this.#fallSilent(t);
-      } else if (t.accepting) {
+      } else if (this.#mayHold(t)) {
         this.#keep(t);
       } else {
         this.#lose(t);
@@ -326,6 +326,16 @@ export class Machine {
     if (!unsent && t.stage !== "opening") this.#doubt(0);
     this.#close(t);
     this.#afterFailure();
+  }
+
+  /**
+   * Whether a try's gateway has accepted the spend, or may have. A call over HTTPS hears
+   * of that only with its outcome, so the first that is still open stands for it.
+   */
+  #mayHold(t: Try): boolean {
+    if (t.accepting) return true;
+    const awaitsOutcome = Boolean(this.#ask.spend) && !this.#ask.untilAccepted;
+    return t.carrier === "https" && t.stage !== "opening" && awaitsOutcome && !this.#open.some(({ kept }) => kept);
   }
 
   /**
