@@ -10,6 +10,6 @@ hears of its acceptance only with its outcome.
 
 **Fix.** The first call of a spend that reaches its limit is kept too. One is enough, and bounds the open calls.
 
-**Test.** `TestTheFirstCallOfASpendIsHeardHoweverLongRoundsPause`. TypeScript has the same rule, and the tester's script shows both.
+**Test.** `TestTheFirstCallOfASpendIsHeardHoweverLongRoundsPause`, and a new trace for both SDKs.
 
 **Cost.** One more open call for a spend that has waited over 13 s.
