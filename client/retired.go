@@ -21,6 +21,15 @@ func (e *OffHistoryError) Error() string {
 	return fmt.Sprintf("round %d is not shown to lead to the handover that ended epoch %d", e.Checkpoint.Round, e.Checkpoint.Epoch)
 }
 
+// FinishedEpochError is a gateway's newest round, if that is of a finished epoch. The
+// gateway is behind, or on a fork. Only the round's votes have been verified.
+type FinishedEpochError struct {
+	Checkpoint proof.Checkpoint
+	error
+}
+
+func (e *FinishedEpochError) Unwrap() error { return e.error }
+
 // historyPath fetches from g, and verifies, the path from a round to the
 // handover that ended its epoch. It returns nil for a round that needs none.
 func (s *shared) historyPath(ctx context.Context, g *gateway, c proof.Checkpoint) ([]proof.Hash, error) {

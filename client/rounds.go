@@ -73,7 +73,7 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 	}
 	// A gateway that has heard of no round since its start shows the genesis, which nobody can forge.
 	if err := c.rounds.checkCurrent(r); err != nil && (!response.Paused || r.Round() != 0) {
-		return Status{}, fmt.Errorf("%s: %w", g.url, err)
+		return Status{}, fmt.Errorf("%s: %w", g.url, &FinishedEpochError{r.checkpoint, err})
 	}
 	status := Status{Checkpoint: r.checkpoint, Gateway: printable(response.Gateway), Paused: response.Paused}
 	archive := response.GetArchive()

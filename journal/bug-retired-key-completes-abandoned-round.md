@@ -51,8 +51,8 @@ with B in the first epoch. That makes five prepare votes, five locks and five co
   while A and B are cut off. Once R has gone, L2 starts to lie, so no more than two sitting certifiers ever have. If R is honest
   instead, A or B must have prepared the handover, and so has the new roster. It could then refuse to count R's key. That would close
   this one case, and was not built.
-- **The monitor cannot raise its alarm for fewer than five.** The alarm says that more than two sitting certifiers lie, and the same
-  bytes can be made with two.
+- **The monitor cannot accuse anyone with fewer than five,** as the same bytes can be made with two liars. It
+  [raises its alarm all the same](bug-monitor-misses-a-fork-in-a-finished-epoch.md).
 - **Votes from before this release stay as they were.** A stored proof must verify, and is the same bytes as a round that was abandoned
   then and completed now. That needs liars who kept those votes.
 

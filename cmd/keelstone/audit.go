@@ -132,7 +132,12 @@ func (f *auditFlags) runFollow(cmd *cobra.Command, network *proof.Network, c *cl
 }
 
 func (f *auditFlags) reportFork(cmd *cobra.Command, fork *monitor.ForkError) error {
-	warn(cmd, "%v. Keep this evidence; anyone can check it with `keelstone verify`.", fork)
+	advice := "Keep this evidence; anyone can check it with `keelstone verify`."
+	if fork.AccusesNobody {
+		advice = "Some who signed the false one have since retired, and may have deceived the rest, so `keelstone verify` " +
+			"takes this evidence only with a network.json from before they left. Clients with such a file believe that round."
+	}
+	warn(cmd, "%v. %s", fork, advice)
 	file := fork.Evidence.Encode()
 	if err := f.out.writeBytes(file); err != nil {
 		warn(cmd, "%v", err)

@@ -190,10 +190,10 @@ func TestRetiredKeysRaiseNoAlarm(t *testing.T) {
 			}
 		})
 	})
-	// Honest certifiers also sign rounds that are abandoned, and one retired key can complete such a certificate.
-	t.Run("four of the signers still sit", func(t *testing.T) {
+	// Two liars and three retired keys need nobody's help.
+	t.Run("two of the signers still sit", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			truth := puppet.NewHistory("bob").Wait(3).Replace(1)
+			truth := puppet.NewHistory("bob").Wait(3).Replace(3)
 			if last, err := followHeaders(t, truth.Network, puppet.New(forged), puppet.New(truth)); err != nil || last != truth.Latest().Header {
 				t.Fatalf("it ended at round %d: %v", last.Round, err)
 			}
@@ -235,5 +235,31 @@ func TestATrueForkStillRaisesIt(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// With three or four, one that does not lie has signed a false round. It may have been deceived, so the alarm accuses nobody.
+func TestAForkInAFinishedEpochRaisesItIfThreeOfItsSignersSit(t *testing.T) {
+	for replaced := 1; replaced <= 2; replaced++ {
+		for _, rounds := range []int{0, 20} { // the fork stops short of the handover, or goes past it
+			for _, bounded := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) {
+					truth := puppet.NewHistory("bob").Wait(5).Replace(replaced)
+					urls, dial := puppet.InMemory(t, puppet.New(puppet.NewHistory("eve").Wait(rounds)), puppet.New(truth))
+					o := auditor(t, truth.Network, urls, dial)
+					if o.HeadersOnly = true; bounded {
+						o.To = truth.Latest().Header.Round
+					}
+					_, err := followFor(t, 5*time.Minute, o)
+					fork, ok := errors.AsType[*ForkError](err)
+					if !ok || !fork.AccusesNobody {
+						t.Fatalf("with %d replaced, %d more rounds and bounded %v: got %v", replaced, rounds, bounded, err)
+					}
+					if _, err := fork.Evidence.Verify(truth.Network); !errors.Is(err, proof.ErrNeedsRefresh) {
+						t.Errorf("its evidence gives %v", err)
+					}
+				})
+			}
+		}
 	}
 }

@@ -62,6 +62,9 @@ type Options struct {
 type ForkError struct {
 	Round    uint64
 	Evidence *evidence.Fork
+	// AccusesNobody is set if only three or four of the false round's signers still sit. Retired keys and two
+	// liars may have deceived the rest, so Evidence does not verify. Clients with an old network file believe that round.
+	AccusesNobody bool
 }
 
 func (e *ForkError) Error() string {
@@ -146,6 +149,9 @@ func (m *monitor) poll(ctx context.Context, gateway Source) {
 
 func (m *monitor) compareNewest(ctx context.Context, gateway Source) error {
 	status, err := gateway.Status(ctx)
+	if old, ok := errors.AsType[*client.FinishedEpochError](err); ok { // a fork may stop short of the handover
+		m.compareStray(ctx, old.Checkpoint, gateway)
+	}
 	if err != nil {
 		return err
 	}
@@ -171,8 +177,8 @@ func (m *monitor) compareEnd(ctx context.Context, gateway Source) {
 		m.observe(c, gateway)
 		return
 	}
-	if stray, ok := errors.AsType[*client.OffHistoryError](err); ok {
-		m.examine(ctx, stray.Checkpoint.Epoch, gateway)
+	for epoch := m.From.Epoch; errors.Is(err, client.ErrBadAnswer) && epoch < gateway.Verifier().Epoch(); epoch++ {
+		m.examine(ctx, epoch, gateway)
 	}
 	_ = m.compareNewest(ctx, gateway) // the warning below covers its failure
 	if ctx.Err() == nil {
@@ -182,44 +188,55 @@ func (m *monitor) compareEnd(ctx context.Context, gateway Source) {
 
 // examine takes a gateway that could not tie a round to the handover that ended
 // its epoch. If it has forked, its last round before that handover is false.
-// Retired keys can sign any number of those, so that is evidence only if five
-// of its signers still sit.
 func (m *monitor) examine(ctx context.Context, epoch uint32, source Source) {
 	handover, _ := source.Verifier().Handover(epoch)
 	_, err := source.Round(ctx, handover.Round-1)
-	offHistory, ok := errors.AsType[*client.OffHistoryError](err)
-	if !ok {
-		return
+	if stray, ok := errors.AsType[*client.OffHistoryError](err); ok {
+		m.compareStray(ctx, stray.Checkpoint, source)
 	}
-	stray := offHistory.Checkpoint
+}
+
+// compareStray compares a finished epoch's round with the true one. Two liars and retired keys
+// can sign any number of false ones, so it raises the alarm only if a third signer still sits.
+func (m *monitor) compareStray(ctx context.Context, stray proof.Checkpoint, source Source) {
 	genuine, err := m.Any.Consistency(ctx, stray.Round, stray.Round)
 	if err != nil {
-		return // watch will fail in the same way, and call this again
+		return // the gateway will fail in the same way, and bring this call again
 	}
 	network := *m.Network
 	network.Handovers = source.Verifier().Handovers()
+	verifier := proof.NewVerifier(&network)
+	_ = verifier.Learn(m.handovers()...) // the source may hide later ones; this fails only if they are another history's
+	network.Handovers = verifier.Handovers()
 	side := evidence.NewSide(genuine.To, network.Handovers)
 	side.HistoryPath = genuine.HistoryPath
 	fork := evidence.New(side, evidence.NewSide(stray, network.Handovers))
-	if _, err := fork.Verify(&network); err == nil {
-		m.fail(&ForkError{stray.Round, fork})
+	_, err = fork.Verify(&network)
+	if err == nil || errors.Is(err, proof.ErrNeedsRefresh) && verifier.CountSitting(stray) > proof.CommitteeSize-proof.Quorum {
+		m.fail(&ForkError{Round: stray.Round, Evidence: fork, AccusesNobody: err != nil})
 	}
+}
+
+func (m *monitor) sources() []Source { return append([]Source{m.Any}, m.Gateways...) }
+
+// handovers returns the longest list that any client has learned.
+func (m *monitor) handovers() (longest []proof.Handover) {
+	for _, source := range m.sources() {
+		if known := source.Verifier().Handovers(); len(known) > len(longest) {
+			longest = known
+		}
+	}
+	return longest
 }
 
 // shareHandovers tells each client of the handovers that any has learned, or a
 // gateway that hid them could go on with retired keys. It waits first: a client
 // told at once of one side of a fork would refuse the other, and the evidence with it.
 func (m *monitor) shareHandovers(ctx context.Context) {
-	sources := append([]Source{m.Any}, m.Gateways...)
 	for ctx.Err() == nil {
-		var longest []proof.Handover
-		for _, source := range sources {
-			if known := source.Verifier().Handovers(); len(known) > len(longest) {
-				longest = known
-			}
-		}
+		longest := m.handovers()
 		sleep(ctx, settleAfter)
-		for _, source := range sources {
+		for _, source := range m.sources() {
 			verifier := source.Verifier()
 			news := longest[min(int(verifier.Epoch()), len(longest)):]
 			_ = verifier.Learn(news...) // only another history fails, and observe reports that
@@ -232,7 +249,7 @@ func (m *monitor) conflicts(c proof.Checkpoint, source Source) bool {
 	for _, round := range []uint64{c.Round, c.Round - 1, c.Round + 1} {
 		if other := m.seen[round%window]; other != nil && evidence.Conflict(other.Header, c.Header) {
 			sides := evidence.New(evidence.NewSide(other.Checkpoint, other.source.Verifier().Handovers()), evidence.NewSide(c, source.Verifier().Handovers()))
-			m.fail(&ForkError{min(c.Round, other.Round), sides})
+			m.fail(&ForkError{Round: min(c.Round, other.Round), Evidence: sides})
 			return true
 		}
 	}
