@@ -63,3 +63,22 @@ func TestTheFirstCallOfASpendIsHeardHoweverLongRoundsPause(t *testing.T) {
 		}
 	}
 }
+
+// The one address may be a proxy's, whose other gateways are not cut off from the shard.
+func TestAnOverdueSpendIsAskedForOnceMoreAtTheOnlyAddress(t *testing.T) {
+	c := NewClient(Settings{1, time.Second, false, func() float64 { return 0.5 }, new(Sent)})
+	var r Request
+	r.Start(c, 0, &Ask{Carrier: HTTPS, Timeout: time.Minute})
+	sends := 0
+	for a, ok := r.Next(); ok && sends < 5; a, ok = r.Next() {
+		if a.Kind == Open {
+			r.Step(10*time.Second, &Event{Kind: Ready, Try: a.Try})
+		} else if a.Kind == Send {
+			sends++
+			r.Step(10*time.Second, &Event{Kind: Overdue, Try: a.Try, Deadline: 11})
+		}
+	}
+	if sends != 2 || r.Ending.Outcome != AsUnknown {
+		t.Errorf("it was sent %d times, and ended as %+v", sends, r.Ending)
+	}
+}

@@ -404,8 +404,12 @@ func (r *Request) inconclusive(now Time, i int, retryAfter time.Duration) {
 }
 
 // overdue leaves the other gateways a moment, since this one alone may be cut off from the shard.
+// An only address may be a proxy's, with others behind it, so it is asked once more.
 func (r *Request) overdue(now Time, i int) {
-	r.giveUp, r.cursor, r.left = min(r.giveUp, now+overdueWait), r.tries[i].gateway+1, r.client.Gateways-1
+	r.cursor, r.left = r.tries[i].gateway+1, r.client.Gateways-1
+	if now+overdueWait < r.giveUp {
+		r.giveUp, r.left = now+overdueWait, max(r.left, 1)
+	}
 	r.close(i)
 	r.doubt(0)
 	r.afterFailure(now)

@@ -111,7 +111,7 @@ test("a record that is restored from a copy does not admit again", async () => {
   const north = start("north");
   await scanAll(north, "admit", "north");
   await cp(path("backup"), path("north"), { recursive: true });
-  await scanAll(north, "doubtful", "north");
+  await scanAll(north, "used", "north");
 });
 
 test("a scan whose record could not be taken is admitted at the next", async () => {

@@ -352,10 +352,14 @@ export class Machine {
     [this.#maybeLogged, this.#refusal, this.#retryAfterMs, this.#busy] = [true, undefined, retryAfterMs, false];
   }
 
-  /** Leaves the other gateways a moment, since this one alone may be cut off from the shard. */
+  /**
+   * Leaves the other gateways a moment, since this one alone may be cut off from the shard.
+   * An only address may be a proxy's, with others behind it, so it is asked once more.
+   */
   #overdue(t: Try): void {
-    this.#giveUpAt = Math.min(this.#giveUpAt, this.#now + waits.OVERDUE_MS);
+    const end = this.#now + waits.OVERDUE_MS;
     [this.#cursor, this.#left] = [t.gateway + 1, this.#gateways - 1];
+    if (end < this.#giveUpAt) [this.#giveUpAt, this.#left] = [end, Math.max(this.#left, 1)];
     this.#close(t);
     this.#doubt(0);
     this.#afterFailure();
