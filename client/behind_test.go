@@ -274,3 +274,46 @@ func TestByDefaultUnspentVerifiesOfflineForThirtySeconds(t *testing.T) {
 		}
 	})
 }
+
+// The first gateway and a replica are cut off just before the round that certifies the spend.
+func TestAGatewayThatWasJustCutOffCallsNoSpentStateUnspent(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, ctx := newWorld(t, client.Options{}), t.Context()
+		spend := w.Spend("voucher", "bob")
+		before, err := w.client.Lookup(ctx, spend.StateID(), 0)
+		w.must(err)
+		w.leaveBehind(before)
+		after, _ := w.client.Lookup(ctx, w.bind(spend), 0)
+		w.want(after, client.Spent, 0)
+		if r, _ := w.only().Lookup(ctx, spend.StateID(), 0); r.Outcome == client.Unspent {
+			t.Error("the state is unspent")
+		}
+	})
+}
+
+// The gateway is in touch, but the announcement of the round is lost, and its replica has yet to apply that.
+func TestUnspentReflectsEveryRoundThatWasCertifiedBeforeTheLookup(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, ctx := newWorld(t, client.Options{}), t.Context()
+		spend := w.Spend("voucher", "bob")
+		began := time.Now()
+		before, err := w.client.Lookup(ctx, spend.StateID(), 0)
+		w.must(err)
+		if took := time.Since(began); took > 30*time.Millisecond {
+			t.Errorf("with nothing wrong, a lookup takes %v", took)
+		}
+		w.leaveBehind(before)
+		w.bind(spend)
+		w.Do(func() {
+			cut := w.Lose
+			w.Lose = func(from, to string, m any) bool {
+				_, answer := m.(*wire.PollAnswer)
+				return !answer && cut(from, to, m)
+			}
+		})
+		time.AfterFunc(300*time.Millisecond, func() { w.Do(func() { w.Lose = nil }) })
+		if r, err := w.only().Lookup(ctx, spend.StateID(), 0); r.Outcome != client.Spent {
+			t.Errorf("the state is %v: %v", r.Outcome, err)
+		}
+	})
+}

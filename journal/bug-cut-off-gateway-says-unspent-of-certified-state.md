@@ -16,7 +16,9 @@ too. Failing it on any pause was the obvious fix, and would take every gateway o
 
 **Cost.** No *unspent* while five certifiers and most of shard 0 are down together, where there was one for 30 s.
 
-## What remains
+## What remained
+
+[A later fix](bug-unspent-is-out-of-date.md) closed the first and the third of these.
 
 - For 1.5 s after a cut, a node still counts as heard, and *unspent* can be up to that much out of date.
 - A lying gateway can give a new client an *unspent* that is up to 30 s old.

@@ -24,4 +24,4 @@ have passed for a pause.
 **A wrong guess.** The first version took times below zero for "never". The gateway's clock is negative under `testing/synctest`, and
 a dozen tests of datagrams refused every lookup.
 
-**What remains.** The answer can still be up to 1.5 s out of date, just after a cut.
+The answer could still be 1.5 s out of date, [until a later fix](bug-unspent-is-out-of-date.md).

@@ -19,4 +19,4 @@ answer when it is the replicas that cannot reach the archive.
 **Cost.** A mirror of a paused or ended network, or one whose clock is 5 s fast, proves only spent states and fails its health check.
 It still gives its newest round, so audits and refreshes of an ended network go on.
 
-**What remains.** A mirror has no node to ask, so its *unspent* is as old as the archive's delay, and at worst 6.5 s.
+Its *unspent* could still be 6.5 s old, [until a later fix](bug-unspent-is-out-of-date.md).

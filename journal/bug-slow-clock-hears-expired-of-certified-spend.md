@@ -25,3 +25,9 @@ every reading of its clocks is the same as for a right clock and a true expiry 1
 and certifiers signed, such as a nonce that five seats sign with their newest round. That is a new protocol, and was not tried.
 
 **Checked by a new tester (a model).** The argument holds for a very slow clock. But on a resend the earlier wait uses up the six rounds, so a liar needs a clock only 4 s behind. That is [fixed](bug-resend-with-slow-clock-hears-expired.md).
+
+**Read again by another model.** The argument holds for a client that only listens: a liar can replay the true history, late by
+just as much as the clock is behind. But the nonce needs no new protocol. A client can spend a new state of its own, and
+[look the state up from that round on](bug-unspent-is-out-of-date.md#a-liar). The SDKs do not do so at each expiry. It would add a
+spend for each that expires, just when the network cannot certify them, and tell of the expiry after the tenth round. Nor would it
+leave the holder safer: the same liar can say a true *expired*, and [have the spend certified a round later](bug-lying-gateway-makes-up-a-deadline.md#what-remains-and-why).

@@ -23,3 +23,18 @@ costs that once.
 
 **What remains.** A proof that an earlier release made has five votes, and so has one made while two seats were down or far away. If one
 of its signers is replaced it needs a refresh: it then has four sitting signers, as a forgery can.
+
+## Why no verifier can take it
+
+A second reader, a model, checked this. Take a proof with five votes, of which one is by the replaced key R.
+
+- **Its bytes can be forged within the faults that we allow.** [R, two liars and two honest seats that missed the handover](bug-retired-key-completes-abandoned-round.md#what-remains-and-why)
+  can sign a round that is not in the history. Under an earlier release, two honest votes for an abandoned round do as well. Both
+  have four sitting signers. A verifier sees only the proof and `network.json`, so it takes both or neither.
+- **The proof cannot be given more votes when it is made.** With two seats down there are none, and rounds must go on. Waiting longer
+  for slow seats only moves the 100 ms, and lets a liar slow every round by as much.
+- **`network.json` cannot vouch for it.** The handover commits to every earlier header, but the path from this one did not exist when
+  the proof was made. With no help from the proof, the file would have to tell each true header from a false one, which takes
+  about 16 bytes a round at the least: 500 MB a year.
+
+A refresh fetches what is missing, and needs a connection.

@@ -152,7 +152,7 @@ func opensItself(v venue) {
 			case fault == sound:
 				want, wantOpened = "[admit used used]", 1
 			}
-			if fmt.Sprint(said) != want || opened != wantOpened {
+			if fmt.Sprintf("%v", said) != want || opened != wantOpened {
 				v.Errorf("with fault %d the gate said %v and opened %d times, want %v and %d", fault, said, opened, want, wantOpened)
 			}
 		})

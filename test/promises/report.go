@@ -44,7 +44,7 @@ const (
 )
 
 // KnownBroken are the rules that the product does not keep yet. Each is in the README's known issues.
-var KnownBroken = []Rule{Revived, Unsettled, Needless, Stale}
+var KnownBroken = []Rule{Revived, Unsettled, Needless}
 
 const maxExamples = 5
 

@@ -149,9 +149,10 @@ func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, evidence *Round
 }
 
 func (d *Dispatcher) finishLookup(r *request, proved Reply) {
-	if d.mayBeOvertaken(r.ID, proved) {
-		proved = Refused(outOfTouch)
-	} else if why := d.table.sinks[r.slot].Withhold(r.ID, proved.Proof, d.now); why != nil {
+	if d.holds(r, proved) {
+		return
+	}
+	if why := d.table.sinks[r.slot].Withhold(r.ID, proved.Proof, d.now); why != nil {
 		proved = Refused(why)
 	}
 	d.finish(r, proved, 0)

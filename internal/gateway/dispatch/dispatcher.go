@@ -71,7 +71,6 @@ type Dispatcher struct {
 	now     Instant // when the present call began
 	tip     *Tip    // the one that the routes follow
 	inTouch bool    // when they last did
-	backAt  uint64  // the newest round when it was last out of touch
 	table   table
 	// first has the slot of the spend that others of its state may join.
 	first     map[proof.Hash]uint32
@@ -81,6 +80,10 @@ type Dispatcher struct {
 	readers   map[uint32]*reader     // those of every route, by path
 	paths     uint32                 // how many paths the pipes and readers have had
 	inquiries []inquiry              // that await their answers, oldest first
+
+	held      []heldProof // see held.go
+	newlyHeld bool        // some have come since they were last looked at
+	pollAfter Instant     // when the latest of their lookups came
 
 	soonestRound uint64 // no request awaits an earlier one
 	sweepFrom    int    // the slot at which the sweep goes on

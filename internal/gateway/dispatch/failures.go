@@ -20,8 +20,11 @@ var (
 	overdue    = &pb.Failure{RetryAfterMs: 250, Message: "the deadline round is certified, but the spend's shard has sent no proof of its outcome; send the same spend again"}
 )
 
-// ReadOnly is the reason of the replicas that a mirror plays. No node sends it.
-const ReadOnly wire.Reason = 255
+// The reasons of the replicas that a mirror plays. No node sends them.
+const (
+	ReadOnly wire.Reason = 255
+	Behind   wire.Reason = 254
+)
 
 // afterLooking has the refusals that a leader gives only once it has looked for the spend in its tree and its log.
 var afterLooking = map[wire.Reason]*pb.Failure{wire.Full: notLogged(full), wire.NoQuorum: notLogged(noQuorum), wire.TooLate: notLogged(tooLate)}
@@ -51,6 +54,8 @@ func ShardRefusal(reason wire.Reason) *pb.Failure {
 		return tooLate
 	case ReadOnly:
 		return readOnly
+	case Behind:
+		return outOfTouch
 	}
 	return noQuorum
 }

@@ -71,6 +71,8 @@ type request struct {
 	state    state
 	standing standing
 	try      uint8 // tells its present try from earlier ones; probeTry until the first
+	// A lookup's proof is held until polls have confirmed that its MinRound, or any later round, will do.
+	held, confirmed bool
 	// unanswered has a bit for each try until the shard says that it logged nothing of it.
 	unanswered uint32
 
@@ -82,7 +84,7 @@ type request struct {
 	decidedAt Instant       // when it became decided, or a lateRetry
 	decidedIn uint64        // the round that has its outcome, if it is decided
 	probedAt  Instant       // when a replica that had that round was first asked, or zero
-	early     time.Duration // how long a lookup has waited for its MinRound
+	early     time.Duration // how long a lookup has waited for its MinRound, or been held
 
 	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted
 	// spend may have both open: the leader that accepted it still owes the proof.

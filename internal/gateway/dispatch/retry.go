@@ -56,6 +56,7 @@ func (d *Dispatcher) attend(r *request) {
 		d.attendAccepted(r, rt)
 	case !d.listening(r):
 		d.remove(r)
+	case r.held:
 	case r.Lookup:
 		d.attendLookup(r, rt)
 	default:

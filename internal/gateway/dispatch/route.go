@@ -41,7 +41,7 @@ type route struct {
 // to the requests for which anything has changed.
 func (d *Dispatcher) reroute() {
 	d.tip = d.view.Chain.Tip()
-	d.checkTouch()
+	d.inTouch = d.view.InTouch()
 	replicas := d.view.Nodes.byShard()
 	moved := false
 	for _, shard := range d.tip.Cut {
@@ -59,6 +59,7 @@ func (d *Dispatcher) reroute() {
 	if moved || d.tip.CutRound() >= d.soonestRound {
 		d.revisit()
 	}
+	d.releaseHeld()
 }
 
 func (d *Dispatcher) routeTo(shard uint16) *route {
@@ -165,6 +166,7 @@ func (d *Dispatcher) flush() {
 			d.release(p)
 		}
 	}
+	d.pollForHeld()
 	for _, rt := range d.routes {
 		for _, p := range rt.pipes() {
 			d.flushPipe(rt, p)

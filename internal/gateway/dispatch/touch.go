@@ -18,22 +18,41 @@ import (
 // certifiers that have locked none, or the sequencer, if a new round or its followers show that it still is that.
 func (v *View) InTouch() bool {
 	tip, since := v.Chain.Tip(), v.host.Elapsed()-downAfter
-	level, certifiers := v.Nodes.level(tip.Newest.Round(), since), 0
+	return v.ruleOut(v.Nodes.level(tip.Newest.Round(), since), since, tip.cameSince(since))
+}
+
+// confirmed returns the latest time of polling, or zero, at which no round after newest had been certified.
+// A new round does not show here that the sequencer is still that: it may have been long on its way.
+func (v *View) confirmed() (asked Instant, newest uint64) {
+	newest = v.Chain.Tip().Newest.Round()
+	level := v.Nodes.level(newest, v.host.Elapsed()-downAfter)
+	for _, r := range level {
+		for _, at := range [...]Instant{r.possible.level.Asked, r.certified.level.Asked} {
+			if at != 0 && (asked == 0 || at > asked) && v.ruleOut(level, at-1, false) {
+				asked = at
+			}
+		}
+	}
+	return asked, newest
+}
+
+func (v *View) ruleOut(level []Report, since Instant, roundsCome bool) bool {
+	certifiers := 0
 	for _, r := range level {
 		switch {
 		case !r.possible.levelSince(since):
 		case r.Node.Role == roster.Certifier:
 			certifiers++
-		case tip.cameSince(since) || v.isMajority(1+followers(level, r.Node.Name), 0):
+		case roundsCome || v.isMajority(1+followers(level, r.Node.Name, since), 0):
 			return true
 		}
 	}
 	return certifiers > proof.CommitteeSize-proof.Quorum
 }
 
-func followers(reports []Report, leader string) (n int) {
-	for _, r := range reports {
-		if r.certified.level.Follows == leader && r.Node.Name != leader {
+func followers(reports []Report, leader string, since Instant) (n int) {
+	for i := range reports {
+		if r := &reports[i]; r.certified.levelSince(since) && r.certified.level.Follows == leader && r.Node.Name != leader {
 			n++
 		}
 	}
@@ -61,9 +80,13 @@ func (v *View) CutOff() bool {
 
 func (t *Tip) cameSince(since Instant) bool { return t.Cut != nil && t.since > since }
 
-// poll answers each status of a certifier or a replica of shard 0.
+func isPolled(node roster.Node) bool {
+	return node.Role == roster.Certifier || node.Role == roster.Aggregator && node.Shard == 0
+}
+
+// poll answers each status of a certifier or a replica of shard 0. Lookups bring more: see held.go.
 func (v *View) poll(node roster.Node) {
-	if node.Role == roster.Certifier || node.Role == roster.Aggregator && node.Shard == 0 {
+	if isPolled(node) {
 		v.host.Send(node.Name, &wire.Poll{Asked: v.host.Elapsed()})
 	}
 }
@@ -127,24 +150,4 @@ func (d *Dispatcher) stillLeads(rt *route) bool {
 		rt.countedAt, rt.followed = d.now, d.view.isMajority(len(rt.readers), rt.shard)
 	}
 	return rt.followed
-}
-
-func (d *Dispatcher) checkTouch() {
-	was := d.inTouch
-	d.inTouch = d.view.InTouch()
-	if !was {
-		d.backAt = d.view.Chain.Tip().Newest.Round()
-	}
-}
-
-// mayBeOvertaken reports whether a proof shows a state unspent in a round that may not be the newest.
-func (d *Dispatcher) mayBeOvertaken(id proof.Hash, proved Reply) bool {
-	if !d.inTouch {
-		d.checkTouch()
-	}
-	if d.inTouch && proved.Evidence.Round() >= d.backAt { // a lookup that left before then may bring an older one
-		return false
-	}
-	state, err := proved.Evidence.State(id, proved.Proof, proof.Freshness{MaxAge: proof.AnyAge})
-	return err != nil || !state.Spent
 }

@@ -18,6 +18,8 @@ type View struct {
 	Nodes *Nodes
 	Judge *trust.Judge
 
+	polledAt atomic.Int64 // when a dispatcher last polled for its lookups
+
 	roster atomic.Pointer[roster.Roster] // as CatchUp last gave it
 	host   Host
 	log    *slog.Logger

@@ -37,11 +37,13 @@ type Front struct {
 	questions chan question
 	stop      context.CancelFunc
 	workers   sync.WaitGroup
+	waiting   waitingRoom
 }
 
 type question struct {
-	to roster.Node
-	m  any
+	to   roster.Node
+	m    any
+	came time.Time
 }
 
 // Serve starts to answer clients. Call it before Run, and close the result
@@ -128,13 +130,21 @@ func (f *Front) announce() {
 		f.mirror.Log.Error("the mirror's handovers do not verify", "error", err)
 	}
 	f.gateway.Handle(replicas[0], &wire.Certified{Round: v.Round})
+	recent := v.recent(f.mirror.Network)
+	for _, q := range f.waiting.release(func(q question) bool { return !recent || !v.mayLackRoundsBefore(q.came) }) {
+		f.put(q)
+	}
 }
 
 // Send implements gateway.Sender. A question that finds no room is lost, and the gateway asks again.
 func (f *Front) Send(to string, m any) {
 	node, _ := roster.ParseName(to)
+	f.put(question{node, m, time.Now()})
+}
+
+func (f *Front) put(q question) {
 	select {
-	case f.questions <- question{node, m}:
+	case f.questions <- q:
 	default:
 	}
 }
@@ -143,7 +153,7 @@ func (f *Front) work(ctx context.Context) {
 	for {
 		select {
 		case q := <-f.questions:
-			if reply := f.answer(q.m); reply != nil {
+			if reply := f.answer(q); reply != nil {
 				f.gateway.Handle(q.to, reply)
 			}
 		case <-ctx.Done():
@@ -152,9 +162,9 @@ func (f *Front) work(ctx context.Context) {
 	}
 }
 
-func (f *Front) answer(m any) any {
+func (f *Front) answer(q question) any {
 	stored := rounds.Reader{History: f.mirror.history, Judge: f.gateway.Judge(), Latest: f.mirror.Latest().Round}
-	switch m := m.(type) {
+	switch m := q.m.(type) {
 	case *wire.Submit:
 		reply := new(wire.Answers)
 		for _, tag := range m.Tags {
@@ -168,7 +178,7 @@ func (f *Front) answer(m any) any {
 			return &wire.PollAnswer{Poll: *m, Round: v.Header.Round}
 		}
 	case *wire.Lookup:
-		return f.lookUp(m)
+		return f.lookUp(q, m)
 	case *wire.RoundsRequest:
 		reply := &wire.Rounds{ID: m.ID, Latest: stored.Latest}
 		_ = stored.Rounds(reply, m) // the gateway reports a round that is missing
@@ -189,16 +199,30 @@ func (v *view) recent(network *proof.Network) bool {
 	return max(time.Since(v.since), time.Since(time.UnixMilli(v.Header.Time))) < rounds.PausedAfter(network.RoundLength)
 }
 
-func (f *Front) lookUp(m *wire.Lookup) *wire.Answers {
-	v := f.mirror.view.Load()
+// lookUp answers for the spent states at once, and leaves the others to wait for a round that is newer than the question.
+func (f *Front) lookUp(q question, m *wire.Lookup) *wire.Answers {
+	v, unspent := f.mirror.view.Load(), &wire.Lookup{MinRound: m.MinRound}
+	mustWait := v.mayLackRoundsBefore(q.came)
 	reply := &wire.Answers{Checkpoint: new(v.Checkpoint())}
 	for i, tag := range m.Tags {
-		stateProof, _, _, err := v.snapshot.ReadAndProve(proof.Hash(m.Data[i*proof.HashSize:]))
+		id := proof.Hash(m.Data[i*proof.HashSize:])
+		stateProof, _, spent, err := v.snapshot.ReadAndProve(id)
+		if err == nil && !spent && mustWait {
+			unspent.Tags, unspent.Data = append(unspent.Tags, tag), append(unspent.Data, id[:]...)
+			continue
+		}
 		kind := wire.Proof
 		if err != nil || v.Header.Round < m.MinRound {
 			kind, stateProof = wire.Again, nil
 		}
 		reply.Data = wire.AppendAnswer(reply.Data, tag, kind, stateProof)
+	}
+	if len(unspent.Tags) > 0 && v.recent(f.mirror.Network) {
+		f.waiting.add(question{q.to, unspent, q.came})
+		return reply
+	}
+	for _, tag := range unspent.Tags {
+		reply.Data = wire.AppendAnswer(reply.Data, tag, wire.Refused, []byte{byte(dispatch.Behind)})
 	}
 	return reply
 }

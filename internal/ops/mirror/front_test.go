@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -40,14 +42,33 @@ func TestAMirrorSaysUnspentOnlyWhileRoundsReachIt(t *testing.T) {
 
 		w.certify(w.fresh(1)...)
 		time.Sleep(time.Second)
+		// This spend is certified already, and the archive is late.
+		late := w.fresh(1)
+		leaves := w.bind(late)
+		time.Sleep(time.Until(time.UnixMilli(w.Latest().Header.Time).Add(100 * time.Millisecond)))
+		var archiving sync.WaitGroup
+		archiving.Go(func() {
+			time.Sleep(300 * time.Millisecond)
+			w.archiveRun(archive.Run{Leaves: leaves}, late)
+			time.Sleep(600 * time.Millisecond)
+			w.certify(w.fresh(1)...)
+		})
+		var lookups sync.WaitGroup
+		lookups.Go(func() {
+			if r, err := c.Lookup(ctx, leaves[0].ID, 0); r.Outcome != client.Spent {
+				t.Errorf("a state whose round is on its way is %v: %v", r.Outcome, err)
+			}
+		})
 		if r, err := c.Lookup(ctx, spend, 0); r.Outcome != client.Unspent {
-			t.Fatalf("a mirror that follows says %v: %v", r.Outcome, err)
+			t.Errorf("a mirror that follows says %v: %v", r.Outcome, err)
 		}
+		lookups.Wait()
+		archiving.Wait()
 		time.Sleep(6 * time.Second)
 		if r, err := c.Lookup(ctx, spend, 0); err == nil {
 			t.Errorf("7 s after its last round, the mirror says %v", r.Outcome)
 		}
-		if _, err := c.Round(ctx, 2); err == nil || strings.Contains(err.Error(), "not certified yet") {
+		if _, err := c.Round(ctx, 4); err == nil || strings.Contains(err.Error(), "not certified yet") {
 			t.Errorf("a later round: %v", err)
 		}
 		if r, err := c.Lookup(ctx, w.all()[0].ID, 0); r.Outcome != client.Spent {

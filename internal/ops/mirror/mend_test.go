@@ -57,7 +57,7 @@ func TestAMirrorMendsAnOldRoundWhileItServes(t *testing.T) {
 		defer front.Close()
 		lacking := func() (count int) {
 			for round := uint64(1); round < last/2; round++ {
-				if reply := front.answer(&wire.RoundsRequest{From: round, Count: 1}).(*wire.Rounds); len(reply.Rounds) == 0 {
+				if reply := front.answer(question{m: &wire.RoundsRequest{From: round, Count: 1}}).(*wire.Rounds); len(reply.Rounds) == 0 {
 					count++
 				}
 			}

@@ -1,0 +1,41 @@
+package mirror
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// mayLackRoundsBefore reports whether a round that the mirror has yet to read may have been certified before a time.
+// None was if its newest closed later. A round may be dated ahead, so it must have been stored later too.
+func (v *view) mayLackRoundsBefore(asked time.Time) bool {
+	return v.since.Before(asked) || time.UnixMilli(v.Header.Time).Before(asked)
+}
+
+// waitingRoom has the lookups of unspent states that await a later round. It is safe for concurrent use.
+type waitingRoom struct {
+	mu        sync.Mutex
+	questions []question
+}
+
+// add loses a question that finds no room, and the gateway asks again.
+func (w *waitingRoom) add(q question) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.questions) < maxQuestions {
+		w.questions = append(w.questions, q)
+	}
+}
+
+func (w *waitingRoom) release(ready func(question) bool) (released []question) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.questions = slices.DeleteFunc(w.questions, func(q question) bool {
+		goes := ready(q)
+		if goes {
+			released = append(released, q)
+		}
+		return goes
+	})
+	return released
+}
