@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/test/bubble"
+	"keelstone.example/keelstone/test/puppet"
 )
 
 // only returns a new client of the first gateway.
@@ -314,6 +315,32 @@ func TestUnspentReflectsEveryRoundThatWasCertifiedBeforeTheLookup(t *testing.T) 
 		time.AfterFunc(300*time.Millisecond, func() { w.Do(func() { w.Lose = nil }) })
 		if r, err := w.only().Lookup(ctx, spend.StateID(), 0); r.Outcome != client.Spent {
 			t.Errorf("the state is %v: %v", r.Outcome, err)
+		}
+	})
+}
+
+// Behind a proxy, the next gateway to answer may be a moment behind the last.
+func TestARoundThatTheClientHasVerifiedIsNeverCalledNotCertified(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		ahead, behind := puppet.NewHistory("bob").Wait(2), puppet.NewHistory("bob")
+		proxy := puppet.New(ahead)
+		urls, dial := puppet.InMemory(t, proxy)
+		c, err := client.New(ahead.Network, client.Options{Gateways: urls, Dial: dial})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		newest, err := c.Latest(t.Context())
+		for _, read := range []func() error{
+			func() error { _, err := c.Round(t.Context(), newest.Round); return err },
+			func() error { _, err := c.Consistency(t.Context(), 0, newest.Round); return err },
+		} {
+			proxy.Show(behind)
+			time.AfterFunc(time.Second, func() { proxy.Show(ahead) })
+			err = errors.Join(err, read())
+		}
+		if err != nil {
+			t.Error(err)
 		}
 	})
 }

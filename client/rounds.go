@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
 )
@@ -109,6 +111,9 @@ func (c *Client) Round(ctx context.Context, number uint64) (proof.Checkpoint, er
 func (c *Client) getRound(ctx context.Context, number *uint64, check func(context.Context, *gateway, *round) error) (checkpoint proof.Checkpoint, err error) {
 	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
 		response, err := g.rpc.GetRound(ctx, &pb.GetRoundRequest{Round: number})
+		if err != nil && number != nil {
+			return c.unlessBehind(err, *number)
+		}
 		if err != nil {
 			return err
 		}
@@ -124,12 +129,21 @@ func (c *Client) getRound(ctx context.Context, number *uint64, check func(contex
 	return checkpoint, err
 }
 
+// unlessBehind returns a gateway's error, unless that denies a round which the client knows to be certified.
+// That is worth asking again, also at the same address: it may be a proxy's.
+func (c *Client) unlessBehind(err error, round uint64) error {
+	if connect.CodeOf(err) == connect.CodeNotFound && round <= c.rounds.newest.Load() {
+		return fmt.Errorf("%w: it lacks round %d, which is certified", proof.ErrStale, round)
+	}
+	return err
+}
+
 // Consistency returns the verified short proof that round to descends from round from.
 func (c *Client) Consistency(ctx context.Context, from, to uint64) (verified proof.Consistency, err error) {
 	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
 		response, err := g.rpc.Consistency(ctx, &pb.ConsistencyRequest{From: from, To: to})
 		if err != nil {
-			return err
+			return c.unlessBehind(err, to)
 		}
 		got, err := proof.ParseConsistency(response.Proof)
 		if err != nil {

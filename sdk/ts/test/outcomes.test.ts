@@ -741,3 +741,16 @@ test("gateways off loopback need TLS", () => {
     assert.throws(() => scripted([], { gateways: [url] }), TypeError);
   }
 });
+
+test("a round that the client has verified is asked for again at an address that denies it", () =>
+  simulated(async () => {
+    let calls = 0;
+    const client = answering({
+      GetRound: () =>
+        ++calls > 1 && calls < 6
+          ? Response.json({ code: "not_found", message: "not certified yet" }, { status: 404 })
+          : respond(pb.RoundSchema, { checkpoint: certified.asOf.checkpoint }),
+    });
+    const { round } = (await client.latest()).header;
+    assert.equal((await client.round(round)).header.round, round);
+  }));

@@ -76,7 +76,7 @@ export class Rounds {
     const request = number === undefined ? {} : { round: BigInt(checkRound(number)) };
     const minRound = this.#trust.newest;
     return this.#persist(options, async (gateway, signal) => {
-      const { checkpoint } = await gateway.rpc.getRound(request, { signal });
+      const { checkpoint } = await gateway.rpc.getRound(request, { signal }).catch(this.#unlessBehind(number));
       const round = await this.#trust.round(gateway, checkpoint, signal);
       if (number !== undefined) {
         check(round.header.round === number, `asked for round ${number}, and got round ${round.header.round}`);
@@ -91,7 +91,7 @@ export class Rounds {
   async consistency(from: number, to: number, options: CallOptions): Promise<Consistency> {
     const request = { from: BigInt(checkRound(from)), to: BigInt(checkRound(to)) };
     return this.#persist(options, async (gateway, signal) => {
-      const { proof } = await gateway.rpc.consistency(request, { signal });
+      const { proof } = await gateway.rpc.consistency(request, { signal }).catch(this.#unlessBehind(to));
       // If to's epoch is over, others need a history path, whether or not this client knew.
       await this.#trust.learn(gateway, signal);
       const got = await this.#trust.withHandovers(gateway, signal, () =>
@@ -195,6 +195,17 @@ export class Rounds {
         detail: printable(detail),
         version: printable(version),
       })),
+    };
+  }
+
+  /**
+   * Throws a gateway's error, unless that denies a round which the client knows to be certified.
+   * That is worth asking again, also at the same address: it may be a proxy's.
+   */
+  #unlessBehind(round = Infinity) {
+    return (error: unknown): never => {
+      const behind = ConnectError.from(error).code === Code.NotFound && round <= this.#trust.newest;
+      throw behind ? new ConnectError(`it lacks round ${round}, which is certified`, Code.Unavailable) : error;
     };
   }
 
