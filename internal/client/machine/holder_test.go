@@ -71,9 +71,10 @@ func TestAnOverdueSpendIsAskedForOnceMoreAtTheOnlyAddress(t *testing.T) {
 	r.Start(c, 0, &Ask{Carrier: HTTPS, Timeout: time.Minute})
 	sends := 0
 	for a, ok := r.Next(); ok && sends < 5; a, ok = r.Next() {
-		if a.Kind == Open {
+		switch a.Kind {
+		case Open:
 			r.Step(10*time.Second, &Event{Kind: Ready, Try: a.Try})
-		} else if a.Kind == Send {
+		case Send:
 			sends++
 			r.Step(10*time.Second, &Event{Kind: Overdue, Try: a.Try, Deadline: 11})
 		}
