@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -146,13 +147,16 @@ func TestAReplicaThatIsStuckDoesNotKeepAMissedDeadlineFromTheClient(t *testing.T
 				term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
 				term.after(moment, outcomes{1: accepted})
 				n.Elect(0, test.leader)
-				n.Do(func() { n.Lose, n.Shards[0].Stalled = tellToAskAgain, true })
-				for range test.rounds {
-					n.Do(func() {
-						for i := range n.Shards[0].Behind {
-							n.Shards[0].Behind[i] = n.Chain.Latest().Header.Round
+				n.Do(func() {
+					n.Shards[0].Stalled = true
+					n.Lose = func(from, to string, m any) bool {
+						if status, ok := m.(*wire.Status); ok && strings.HasPrefix(from, "aggregator-0-") {
+							status.Round = 0
 						}
-					})
+						return tellToAskAgain(from, to, m)
+					}
+				})
+				for range test.rounds {
 					n.Certify()
 					time.Sleep(time.Second)
 				}

@@ -69,7 +69,7 @@ func (d *Dispatcher) routeTo(shard uint16) *route {
 		}
 	}
 	rt := &route{
-		shard: shard, leaderSeen: d.now, servedAt: d.now, servedUpTo: d.now, copiedAt: d.now,
+		shard: shard, leaderSeen: d.now, advancedAt: d.now, servedAt: d.now, servedUpTo: d.now, copiedAt: d.now,
 		spends:  pipe{window: spendWindow, maxBatch: wire.MaxEntrySpends},
 		lookups: pipe{window: lookupWindow, maxBatch: maxLookupBatch, path: d.newPath()},
 		owed:    pipe{window: owedWindow, maxBatch: maxLookupBatch, path: d.newPath()},
