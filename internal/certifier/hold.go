@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -27,6 +28,21 @@ func (c *Certifier) hold(round uint64, cut proof.Cut) error {
 	return nil
 }
 
+// attests is false while this seat's checkers of a shard are down, or their disks stalled or full.
+func (c *Certifier) attests(shard uint16) bool {
+	return c.crew.Works(shard) && (!c.crew.Empty() || !c.checker.Stalled(shard))
+}
+
+// unable lists the shards that have holds, and that this seat cannot attest for.
+func (c *Certifier) unable(holds []fence.Hold) (shards []uint16) {
+	for _, h := range holds {
+		if !c.attests(h.Shard) {
+			shards = append(shards, h.Shard)
+		}
+	}
+	return slices.Compact(shards)
+}
+
 // onWait charges the shards that the sequencer says it is waiting for.
 //
 // The wait costs a shard nothing while this seat cannot attest for it. So three such seats
@@ -36,9 +52,9 @@ func (c *Certifier) onWait(from roster.Node, m *ballot.Wait) {
 	if !heeded {
 		return
 	}
-	if m.Round <= c.latestRound().Header.Round+holdsAhead && len(m.Cut) <= roster.MaxShards {
+	if !m.Excused && m.Round <= c.latestRound().Header.Round+holdsAhead && len(m.Cut) <= roster.MaxShards {
 		for _, h := range c.registry.Holds(m.Cut, m.Round, m.Round) {
-			if c.crew.Works(h.Shard) && !c.checker.Stalled(h.Shard) {
+			if c.attests(h.Shard) {
 				c.registry.Charge(h)
 			}
 		}

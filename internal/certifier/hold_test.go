@@ -101,3 +101,41 @@ func TestASeatThatCannotAttestHoldsARoundForAsLongAsThatLasts(t *testing.T) {
 		})
 	}
 }
+
+func TestAStartingCertifierHoldsTheRoundUntilItKnowsTheDues(t *testing.T) {
+	for name, noted := range map[string]int{"it noted the mark": 0, "only a peer did": 1} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Config{})
+			for seat := noted; seat < proof.CommitteeSize; seat++ {
+				r.Node(shard1).Env.Send(roster.CertifierName(seat), r.dueNote(1))
+			}
+			r.Run(beat)
+			restart := func() {
+				r.Node(subject).Kill()
+				r.Node(subject).Restart()
+				r.Run(300 * time.Millisecond)
+			}
+			restart()
+			if held := r.heldFor(time.Minute, func() {}); held != 4*time.Second {
+				t.Fatalf("a silent shard held it for %v more, want what is left of 5 s", held)
+			}
+
+			restart()
+			r.openBallot(2)
+			nothingDue := r.dueNote(1)
+			nothingDue.Dues = nil
+			if held := r.heldFor(time.Minute, func() { r.send(shard1, nothingDue) }); held != 0 {
+				t.Fatalf("a shard with nothing due held it for %v", held)
+			}
+		})
+	}
+}
+
+func TestACertifierThatWasCutOffDoesNotTakeAShardForDown(t *testing.T) {
+	r := newRig(t, Config{})
+	r.send(shard1, r.dueNote(1))
+	r.Run(time.Minute)
+	if held := r.heldFor(time.Minute, func() {}); held != 5*time.Second {
+		t.Fatalf("held for %v", held)
+	}
+}

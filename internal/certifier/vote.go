@@ -19,6 +19,7 @@ const maxHeld = ballot.MaxAncestors + 1
 
 func (c *Certifier) reply(open *ballot.Open) ballot.Reply {
 	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli(), Honours: c.honoured(), Holds: c.holds()}
+	r.Unable = c.unable(r.Holds)
 	if next := c.env.Roster().Committee(); next != c.voter.Epoch.Committee && c.cfg.Approved(c.voter.Epoch.Number, next) {
 		r.Approves = next.Hash()
 	}

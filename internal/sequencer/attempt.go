@@ -42,6 +42,7 @@ type attempt struct {
 	kept    [proof.CommitteeSize]uint64 // see ballot.CommitVote
 	honours [proof.CommitteeSize][]roster.Restart
 	holds   [proof.CommitteeSize][]fence.Hold
+	unable  [proof.CommitteeSize][]uint16
 }
 
 // after runs f once d has passed, unless the present attempt has ended by then.
@@ -112,6 +113,7 @@ func (s *Sequencer) onReply(from roster.Node, r ballot.Reply, handle func()) {
 	a.clocks[from.Index] = min(max(r.Clock, 0), farFuture) - s.env.Elapsed().Milliseconds()
 	a.approve[from.Index], a.honours[from.Index] = r.Approves, r.Honours
 	a.holds[from.Index] = r.Holds[:min(len(r.Holds), roster.MaxShards*fence.MaxDues)]
+	a.unable[from.Index] = r.Unable[:min(len(r.Unable), roster.MaxShards)]
 	handle()
 }
 

@@ -25,6 +25,21 @@ func (s *Sequencer) holds(seat int, round uint64, cut proof.Cut) bool {
 	return slices.ContainsFunc(s.attempt.holds[seat], func(h fence.Hold) bool { return h.Bars(round, cut) })
 }
 
+// excused reports whether a round would still be held if every allowance had run out, as three seats are
+// away or cannot attest. The other four must then keep the shard's allowance. If they used it up, any
+// one of the three that forgot the hold, as by a restart, would end it.
+func (s *Sequencer) excused(round uint64, cut proof.Cut) bool {
+	a := s.attempt
+	var able ballot.Seats
+	for seat := range proof.CommitteeSize {
+		endless := func(h fence.Hold) bool { return slices.Contains(a.unable[seat], h.Shard) && h.Bars(round, cut) }
+		if a.heard.Has(seat) && !slices.ContainsFunc(a.holds[seat], endless) {
+			able.Add(seat)
+		}
+	}
+	return !able.Quorum()
+}
+
 // waitForRefuser lets the hold run out at a certifier that has refused a sealed round for it.
 // Its vote is needed after all, if some that said they were willing are liars or have stopped.
 func (s *Sequencer) waitForRefuser(from roster.Node, round uint64) {
@@ -41,6 +56,10 @@ func (s *Sequencer) wait(g *gather, round uint64, cut proof.Cut) {
 	g.wait = &ballot.Wait{Open: a.open, Round: round, Cut: cut}
 	if !waiting {
 		heldRounds.Inc()
-		s.persist(func() bool { return a.gather == g }, func() { s.sendExcept(0, g.wait) })
+		s.persist(func() bool { return a.gather == g }, func() {
+			wait := *g.wait
+			wait.Excused = s.excused(wait.Round, wait.Cut)
+			s.sendExcept(0, &wait)
+		})
 	}
 }

@@ -44,3 +44,36 @@ func TestTwoLiarsHoldNoRound(t *testing.T) {
 	}
 	n.wantRounds(5, 6*time.Second)
 }
+
+// The wait is no fault of the shard's. If it used up its allowance at the other four, any one of the three could end it.
+func TestAWaitForSeatsThatCannotAttestCostsTheShardNothing(t *testing.T) {
+	for name, dead := range map[string]int{"three disks are full": 0, "two seats are down and one disk is full": 2} {
+		t.Run(name, func(t *testing.T) {
+			n := newNet(t, 31, 2, Config{})
+			n.Roster.Archive, n.shards[0].loaded = "somewhere", false
+			for seat := range 3 {
+				if node := n.certifier(seat); seat < dead {
+					node.Kill()
+				} else {
+					node.Disk.SetFree(8 << 20)
+				}
+			}
+			n.shards[1].buildTime = func(int) time.Duration { return time.Hour }
+			n.shards[1].mark()
+			n.Run(15 * time.Second)
+			n.hook = func(p *simloop.Packet) {
+				_, note := p.Message.(*fence.Note)
+				p.Drop = note && p.To.Name == "certifier-2" && n.Elapsed() > time.Minute // so it takes the shard for down
+				if _, sealed := p.Message.(*ballot.Prepare); sealed {
+					t.Fatalf("the hold ended after %v", n.Elapsed())
+				}
+			}
+			n.Run(time.Minute)
+			n.hook = nil
+			for seat := dead; seat < 3; seat++ {
+				n.certifier(seat).Disk.SetFree(1 << 40)
+			}
+			n.wantRounds(1, 30*time.Second) // the shard is stuck, and now to blame
+		})
+	}
+}

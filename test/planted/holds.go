@@ -19,8 +19,12 @@ var holdBugs = []bug{
 		by("internal/shard", "TestALogThatHangsHoldsNoRound"),
 	plant("hold-waits-for-a-finished-slice", duesFile, `l.KeepOverlays(depth)`, ``).
 		by("internal/shard", "TestTheLastRoundWaitsForAShardThatIsUp"),
-	plant("hold-charged-by-a-seat-that-cannot-attest", "internal/certifier/hold.go", `c.crew.Works(h.Shard) && `, ``).
+	plant("hold-charged-by-a-seat-that-cannot-attest", "internal/certifier/hold.go", `c.crew.Works(shard) && `, ``).
 		by("internal/certifier", "TestASeatThatCannotAttestHoldsARoundForAsLongAsThatLasts"),
+	plant("hold-forgotten-at-a-start", "internal/consensus/fence/registry.go", `r.presumeDues()`, ``).
+		by("internal/certifier", "TestAStartingCertifierHoldsTheRoundUntilItKnowsTheDues"),
+	plant("hold-charged-while-three-seats-are-away", "internal/certifier/hold.go", `!m.Excused && `, ``).
+		by("internal/sequencer", "TestAWaitForSeatsThatCannotAttestCostsTheShardNothing"),
 	plant("hold-never-ends-at-a-minority", "internal/sequencer/attempt.go", `s.waitForRefuser(from, m.Round)`, ``).
 		by("internal/sequencer", "TestAHoldRunsOutAtAMinorityWhoseVotesAreNeeded"),
 	plant("hold-ignored-by-the-sequencer", "internal/sequencer/hold.go", `return !willing.Quorum()`, `return false`).

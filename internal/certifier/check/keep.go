@@ -68,5 +68,5 @@ func (c *Checker) NoteShortage(status *wire.Status) {
 	}
 }
 
-// Stalled reports whether a shard's attestations wait for a sync that has taken too long.
+// Stalled reports whether a shard's attestations wait for a disk that is full, or a sync that has taken too long.
 func (c *Checker) Stalled(shard uint16) bool { return c.kept.Stalled(shard) }

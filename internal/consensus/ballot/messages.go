@@ -111,6 +111,8 @@ type Wait struct {
 	Open  Open
 	Round uint64
 	Cut   proof.Cut
+	// Excused says that three seats are away or cannot attest, so no shard is to blame for the wait.
+	Excused bool `cbor:",omitempty"`
 }
 
 // Waited answers a Wait. Its Holds say whether the round is still held.
@@ -132,6 +134,8 @@ type Reply struct {
 	Honours []roster.Restart `cbor:",omitempty"`
 	// Holds lists the dues that the next few rounds must meet to get its vote.
 	Holds []fence.Hold `cbor:",omitempty"`
+	// Unable lists those of their shards that its seat cannot attest for. Their holds do not run out.
+	Unable []uint16 `cbor:",omitempty"`
 }
 
 // Promised carries a status, and the lock and floor whose higher rank it signs.

@@ -14,7 +14,8 @@ import (
 // A certifier sees no log, and cannot tell a slow shard from one that is stuck or lies. So the
 // hold ends when the shard falls silent, or has used up its allowance of the others' time.
 //
-// None of this is stored: the next mark brings it back, and safety does not rest on it.
+// None of this is stored, and safety does not rest on it. Until the next mark brings the dues
+// back, a certifier that has just started takes every marked entry to be due.
 const (
 	// DownAfter is how long a shard must have sent no mark or claim to count as down.
 	DownAfter = 5 * time.Second
@@ -23,6 +24,8 @@ const (
 	// longestCharge is the most that one Charge takes of an allowance. A sequencer that waits asks more
 	// often than this, so a longer gap means that it, or this certifier, was away.
 	longestCharge = 500 * time.Millisecond
+	// cutOffAfter is how long a certifier must hear from no replica at all to blame itself for the silence.
+	cutOffAfter = 4 * renewAfter
 )
 
 // Allowance is the longest that a shard may hold the rounds at a stretch, and what each
@@ -72,6 +75,8 @@ type holder struct {
 	term    uint64        // of the Note that they came with
 	sent    time.Duration // the same
 	upUntil time.Duration
+	// presumed is the index that was marked when this certifier started, until it has been sent dues.
+	presumed uint64
 
 	// spent is on the scale of all that rounds have given back since the genesis. It is
 	// ahead of that by the part of the allowance which is in use.
@@ -90,12 +95,44 @@ func (r *Registry) noteUp(shard uint16) *holder {
 	return h
 }
 
+// presumeDues is for a certifier's start, when it knows the marks but not what is due, or who is up.
+func (r *Registry) presumeDues() {
+	for _, shard := range r.env.Roster().Shards() {
+		r.noteUp(shard).presumed = r.known(shard).Mark.Index
+	}
+	r.contactAt = r.env.Elapsed()
+}
+
+// noteContact takes a message from any replica. Time in which this certifier was paused or cut off is no shard's silence.
+func (r *Registry) noteContact() {
+	now := r.env.Elapsed()
+	if gap := now - r.contactAt; gap >= cutOffAfter {
+		for _, h := range r.holders {
+			h.upUntil = min(h.upUntil+gap, now+DownAfter)
+		}
+	}
+	r.contactAt = now
+}
+
 // noteDues keeps the newest dues. The last leader's stand until the next knows its own.
 func (r *Registry) noteDues(n *Note) {
 	h := r.noteUp(n.Claim.Shard)
 	if n.KnowsDues && (n.Mark.Term > h.term || n.Sent >= h.sent) {
 		h.dues, h.term, h.sent = slices.Clone(n.Dues[:min(len(n.Dues), MaxDues)]), n.Mark.Term, n.Sent
+		h.presumed = 0
 	}
+}
+
+// duesOf returns the shard's dues, or those presumed of the rounds from first to last.
+func (h *holder) duesOf(first, last uint64) Dues {
+	if h.presumed == 0 {
+		return h.dues
+	}
+	dues := make(Dues, last-first+1)
+	for i := range dues {
+		dues[i] = Due{Round: first + uint64(i), Index: h.presumed}
+	}
+	return dues
 }
 
 // Holds lists the dues of the rounds from first to last that a cut has not met, and that still bind.
@@ -106,7 +143,7 @@ func (r *Registry) Holds(cut proof.Cut, first, last uint64) (holds []Hold) {
 		if h == nil || r.env.Elapsed() >= h.upUntil {
 			continue
 		}
-		for _, due := range h.dues {
+		for _, due := range h.duesOf(first, last) {
 			open := first <= due.Round && due.Round <= last && span.Index < due.Index
 			if open && h.spent < time.Duration(due.Round)*perRound+most {
 				holds = append(holds, Hold{Shard: span.Shard, Due: due})

@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
@@ -48,6 +49,7 @@ type Registry struct {
 	heardAt   map[uint16]time.Duration // when each shard's leader last sent a mark
 	pastClock map[uint16]sighting      // see ceiling
 	holders   map[uint16]*holder
+	contactAt time.Duration // when any replica last sent anything
 
 	dirty   bool     // records has changed since the last sync began
 	syncing bool     // a job owns the cell
@@ -84,6 +86,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 func (r *Registry) Activate() {
 	if r.state == starting {
 		r.state, r.activeAt = active, r.env.Elapsed()
+		r.presumeDues()
 	}
 }
 
@@ -108,6 +111,9 @@ func (r *Registry) Credible(c Claim) bool {
 
 // Handle takes a message, and reports whether it was one for the registry.
 func (r *Registry) Handle(from roster.Node, m any) bool {
+	if _, hint := m.(*wire.Disconnected); from.Role == roster.Aggregator && !hint {
+		r.noteContact()
+	}
 	var reply any
 	switch m := m.(type) {
 	case *Ask:

@@ -98,10 +98,15 @@ func (k *Slices) Short(shard uint16) bool {
 	return k.env.Roster().Archive != "" && (k.room(shard) < shortRoom || k.env.Elapsed() < k.shard(shard).fullTill)
 }
 
-// Stalled reports whether a write of a shard's spends has been under way for stallAfter.
+// Stalled reports whether the disk keeps a shard's spends from being saved: a write has been under
+// way for stallAfter, or there is no room. A shard that has filled its own room on a disk that has
+// enough for the others does not count, as a leader that lies could then hold the rounds for ever.
 func (k *Slices) Stalled(shard uint16) bool {
-	s := k.shards[shard]
-	return s != nil && s.writing != nil && k.env.Elapsed()-s.writingSince >= stallAfter
+	s, now := k.shard(shard), k.env.Elapsed()
+	hung := s.writing != nil && now-s.writingSince >= stallAfter
+	failed := s.fullTill > 0 && now < s.fullTill+stallAfter // which covers the next try
+	cramped := k.env.Roster().Archive != "" && k.room(shard) < leastRoom && k.free < shortRoom
+	return hung || failed || cramped
 }
 
 // Takes reports whether Save may be called for a shard: it has room, and no write is under way.
