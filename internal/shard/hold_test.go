@@ -150,3 +150,26 @@ func TestASpendThatIsMarkedAfterItsDeadlineIsNotCalledAccepted(t *testing.T) {
 		t.Fatalf("a spend was accepted at round %d, with the deadline %d", n.round, max(spends[0].deadline, again[0].deadline))
 	}
 }
+
+// A leader on a slow disk is late to verify rounds too, so only the agenda shows how far behind it is.
+func TestALeaderThatIsTooFarBehindRefusesSpendsThatWouldExpire(t *testing.T) {
+	t.Parallel()
+	n := newNetworkOf(t, simloop.Options{Shards: 2, Replicas: 1, RoundLength: 100 * time.Millisecond})
+	for _, behind := range []int{2, 6, 10} {
+		n.Hook = func(p *simloop.Packet) {
+			switch p.Message.(type) {
+			case *wire.Certified, *wire.Rounds, *wire.Latest:
+				p.Drop = inShardOne(p.To)
+			}
+		}
+		n.Run(time.Duration(behind) * 100 * time.Millisecond)
+		spends := n.offer(n.freshIn(1, 1)...)
+		n.Run(500 * time.Millisecond)
+		n.Hook = nil
+		n.await("it is answered", spends, answered)
+		if kind := spends[0].kind; kind != wire.Bound && (kind != wire.Refused || behind < 4) {
+			t.Fatalf("%d rounds behind, the answer is of kind %d", behind, kind)
+		}
+		n.Run(3 * time.Second)
+	}
+}

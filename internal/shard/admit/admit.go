@@ -36,6 +36,9 @@ func (a *Admitter) admit(spends []spend) {
 			refused.add(s, wire.TooLate)
 		case refusal != 0:
 			refused.add(s, refusal)
+		case !a.canBeHeld(b):
+			answer.CountShed(flow.RoundsBehind, 1)
+			refused.add(s, wire.Overloaded)
 		default:
 			a.add(b, s)
 		}
@@ -95,6 +98,13 @@ func (a *Admitter) accept(b *batch) {
 		out.Add(w.origin(), wire.Accepted, body)
 	}
 	out.Send()
+}
+
+// canBeHeld reports whether the certifiers would hear of a new entry's deadline before that round is sealed.
+// A leader on a slow disk is late even to verify rounds, so its lag may show only in the agenda.
+func (a *Admitter) canBeHeld(b *batch) bool {
+	sealed, _ := a.cfg.Sealed()
+	return b.Deadline > sealed+flow.NoticeRounds
 }
 
 // inTime reports whether an entry's last round can still be held for it. A leader whose disk is slow applies

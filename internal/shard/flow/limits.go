@@ -34,6 +34,9 @@ const (
 	// DeadlineRounds is the promise: certified or expired within ten rounds.
 	DeadlineRounds = 10
 
+	// NoticeRounds is how many rounds may be sealed before the certifiers hear of a new entry's deadline.
+	NoticeRounds = 3
+
 	// CostlyWeight is what a bucket that must be read and shown adds to a
 	// spend, in ordinary spends. It is the ratio of their witness bytes.
 	CostlyWeight = 8
