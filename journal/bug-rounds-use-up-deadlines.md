@@ -12,7 +12,7 @@
 - A slice that was finished before a due entry was marked is built again.
 - A checker that was asked about two rounds in turn began its wait anew each time, and never asked for the lost parts of either. The next round used to hide that.
 
-A leader on a slow disk also applies rounds late, so it could mark an entry whose last round was sealed, and call it accepted. It no longer does: `TestASpendThatIsMarkedAfterItsDeadlineIsNotCalledAccepted`. Such a spend expires unaccepted, as 11 to 22 of 800 did in rounds of 100 ms with syncs of 200 ms. To refuse it would be better, and `short-rounds-and-slow-syncs-expire-spends` is expected to fail until then.
+A leader on a slow disk also applies rounds late, so it could mark an entry whose last round was sealed, and call it accepted. It no longer does: `TestASpendThatIsMarkedAfterItsDeadlineIsNotCalledAccepted`. Such a spend expires unaccepted, and most are now [refused before they are logged](bug-lagging-leader-logs-spends-past-their-deadline.md).
 
 **Tests.** `TestTheLastRoundWaitsForAShardThatIsUp`, `TestASequencerCannotLeaveOutAShardWhoseSpendsAreDue`, `TestASeatThatCannotAttestHoldsARoundForAsLongAsThatLasts`, `TestASlowShardIsNotStarvedByShortRounds`, the simulation's theme 31, and the scenario `very-slow-disks`. `TestAStuckShardHoldsTheOthersOnlyForItsAllowance` bounds the cost. `go run ./test/planted -only 'hold-|held-'` takes each part away. The stand-in shard in the sequencer's test had no marks, so it now sends them.
 
