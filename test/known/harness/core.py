@@ -151,29 +151,6 @@ class Net:
             shutil.rmtree(f"{self.dir}/{n}")
         say("destroyed the disks of", *names)
 
-    def slow(self, pid, seconds, calls="fsync,fdatasync"):
-        """Makes each such call of a process take this much longer, until the result is terminated."""
-        p = subprocess.Popen(
-            [
-                "strace",
-                "-qq",
-                "-f",
-                "-o",
-                "/dev/null",
-                "-e",
-                "trace=" + calls,
-                "-e",
-                "inject=%s:delay_enter=%d" % (calls, seconds * 1e6),
-                "-p",
-                str(pid),
-            ],
-            stderr=subprocess.DEVNULL,
-        )
-        self.others.append(p)
-        if not wait(lambda: "TracerPid:\t0\n" not in open(f"/proc/{pid}/status").read(), 5, 0.02):
-            raise CannotRun("strace could not attach")
-        return p
-
     def archive_away(self):
         os.rename(self.archive, self.archive + ".away")
         say("the archive is out of reach")
@@ -317,14 +294,6 @@ class Net:
         got = tally(a["o"] for a in each(lambda _: self.spend(self.source(*bounds)), range(count)))
         say(count, "spends:", got)
         return got.get("CERTIFIED", 0)
-
-    def steadily(self, count, every, *bounds):
-        """Sends spends at a steady pace, each by a call of its own, and returns their answers."""
-        with ThreadPoolExecutor(count) as pool:
-            calls = [
-                time.sleep(every) or pool.submit(self.spend, self.source(*bounds), timeout=45) for _ in range(count)
-            ]
-        return [c.result() for c in calls]
 
     def bench(self, seconds):
         """Starts a load of 1,000 spends a second."""
