@@ -196,6 +196,9 @@ func (r *Replica) takeEcho(seat int, m *wire.Echo) {
 	if moved && r.term != nil {
 		r.term.proposer.Rerouted(seat)
 	}
+	if r.term != nil {
+		r.term.admitter.ReviewDoubts()
+	}
 }
 
 // eligible reports whether a replica whose tree is loaded may stand for election. A shard that is

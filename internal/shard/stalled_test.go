@@ -131,14 +131,35 @@ func TestSpendsAreRefusedAsSoonAsAThirdCertifierIsKilled(t *testing.T) {
 	n.certify(1, 5)
 }
 
-// It is expected to fail, and is in the README's known issues. No connection breaks, so only time shows the loss.
+// loseThreeSeats has three certifiers fall silent, and submits spends a while later. No connection breaks, so only time shows the loss.
+func (n *network) loseThreeSeats(before time.Duration) []*request {
+	n.Hook = func(p *simloop.Packet) { p.Drop = p.From.Name >= "certifier-4" && p.From.Name <= "certifier-6" }
+	n.Run(before)
+	return n.submit(n.fresh(5)...)
+}
+
 func TestSpendsAreRefusedAsSoonAsAThirdCertifierFallsSilent(t *testing.T) {
 	n := newNetwork(t, 1)
-	n.Hook = func(p *simloop.Packet) { p.Drop = p.From.Name >= "certifier-4" && p.From.Name <= "certifier-6" }
-	n.Run(300 * time.Millisecond)
-	spends := n.submit(n.fresh(5)...)
+	spends := n.loseThreeSeats(300 * time.Millisecond)
+	if n.Run(3 * time.Second); count(spends, wire.Refused) != len(spends) || spends[0].reason != wire.NoQuorum {
+		t.Fatalf("the answer is of kind %d, for reason %d", spends[0].kind, spends[0].reason)
+	}
+}
+
+func TestAShortSilenceOfThreeCertifiersRefusesNothing(t *testing.T) {
+	n := newNetwork(t, 1)
+	spends := n.loseThreeSeats(300 * time.Millisecond)
+	n.Run(700 * time.Millisecond)
+	n.Hook = nil
+	n.expect(wire.Bound, spends)
+}
+
+// It is expected to fail, and is in the README's known issues.
+func TestSpendsAreRefusedBeforeASilentCertifiersAnswerIsOverdue(t *testing.T) {
+	n := newNetwork(t, 1)
+	spends := n.loseThreeSeats(50 * time.Millisecond)
 	if n.Run(3 * time.Second); spends[0].kind != wire.Refused {
-		t.Skip("EXPECTED TO FAIL, a silent third certifier: a spend that came 300 ms later is not refused")
+		t.Skip("EXPECTED TO FAIL, a silent third certifier: a spend that came 50 ms later is not refused")
 	}
 	t.Log("NOW PASSES, a silent third certifier. Require it, and delete it from the README")
 }

@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"time"
+
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
 )
@@ -20,6 +23,11 @@ func (r *Replica) Ready() bool {
 // stopped, or fewer than five seats have anybody to check it.
 func (r *Replica) paused() bool {
 	return r.rounds.Paused() || r.routes.Unstaffed(r.rounds.Judge().Committee())
+}
+
+// committeeUntil returns when the answer of the fifth sitting certifier is overdue. It allows for one late probe.
+func (r *Replica) committeeUntil() time.Duration {
+	return r.routes.Answered(r.rounds.Judge().Committee()) + r.gauges.Distance() + 2*flow.PulseEvery
 }
 
 // caughtUp reports whether the tree is at the committee's newest round, or close

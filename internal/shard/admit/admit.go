@@ -19,7 +19,8 @@ func (a *Admitter) admit(spends []spend) {
 	}
 	refusal, snapshot, born := a.ReviewHealth(), a.ledger.View().Snapshot, a.ledger.Born()
 	b, out := newBatch(a.ledger.Round()+flow.DeadlineRounds, len(spends)), a.cfg.Outlet.Replies()
-	var stale []spend
+	committeeUntil := a.cfg.CommitteeUntil()
+	var stale, doubted []spend
 	var refused refusals
 	for i := range spends {
 		s := &spends[i]
@@ -39,6 +40,10 @@ func (a *Admitter) admit(spends []spend) {
 		case !a.canBeHeld(b):
 			answer.CountShed(flow.RoundsBehind, 1)
 			refused.add(s, wire.Overloaded)
+		case s.doubted(committeeUntil, a.env.Elapsed()):
+			doubted = append(doubted, *s)
+		case s.first > committeeUntil:
+			refused.add(s, wire.NoQuorum)
 		default:
 			a.add(b, s)
 		}
@@ -48,6 +53,7 @@ func (a *Admitter) admit(spends []spend) {
 	}
 	out.Send()
 	a.refuse(refused)
+	a.doubt(doubted)
 	if len(stale) > 0 {
 		a.screenAgain(stale...)
 	}

@@ -53,6 +53,8 @@ type Config struct {
 	Sealed func() (round, cut uint64)
 	// Paused reports whether rounds are paused.
 	Paused func() bool
+	// CommitteeUntil returns when the answer of the fifth sitting certifier is, or was, overdue.
+	CommitteeUntil func() time.Duration
 	// SeatsFull reports whether too few seats have room to keep more spends for the archive.
 	SeatsFull func() bool
 	// Strained reports whether the process is close to its memory cap just now.
@@ -71,9 +73,10 @@ type Admitter struct {
 	stopped bool
 
 	arrivals arrivals
-	batches  []*batch // the entries of spends that no applied round has passed, in log order
-	pending  pending  // the spend that is first for each state in those
-	backlog  int      // weight that is logged and not yet answered
+	doubted  [][]spend // see doubts.go
+	batches  []*batch  // the entries of spends that no applied round has passed, in log order
+	pending  pending   // the spend that is first for each state in those
+	backlog  int       // weight that is logged and not yet answered
 	waiters  int
 	last     uint8 // the top of the range that it admits for
 }
@@ -114,6 +117,7 @@ func (a *Admitter) Stop() {
 	}
 	out.Send()
 	a.sendBack(a.arrivals.waiting())
+	a.sendBack(slices.Concat(a.doubted...))
 }
 
 // sendBack tells the gateways to submit spends again, to whoever leads.
@@ -149,8 +153,11 @@ func (a *Admitter) Applied() (weight int) {
 	return weight
 }
 
-// Tick gives back the memory that a backlog took.
-func (a *Admitter) Tick() { a.pending.shrink() }
+// Tick gives back the memory that a backlog took, and refuses the spends that have been doubted for too long.
+func (a *Admitter) Tick() {
+	a.pending.shrink()
+	a.ReviewDoubts()
+}
 
 // Split logs the entry that gives the top of the range away, if none has yet, and
 // admits nothing more for it.

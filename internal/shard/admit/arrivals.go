@@ -19,7 +19,8 @@ import (
 type spend struct {
 	answer.Origin
 	raw     spendbatch.Spend
-	came    time.Duration
+	first   time.Duration // when it came from the gateway
+	came    time.Duration // when it last joined the arrivals
 	id      proof.Hash
 	paid    bool           // it was charged at the door
 	signed  bool           // its signature is good, and id is set
@@ -35,7 +36,7 @@ func (s *spend) ask(purpose answer.Purpose) answer.Ask {
 type arrivals struct {
 	spends    []spend // from head on
 	head      int
-	inJobs    int // spends
+	inJobs    int // spends, with those that are doubted
 	jobs      int
 	gathering bool // a timer will screen what is waiting
 }
@@ -86,7 +87,7 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 	refusals, light := a.cfg.Outlet.UrgentReplies(), a.flow.Light(now) && !logsNone && !stuck
 	var putOff []uint64
 	for i, raw := range spendbatch.Batch(m.Data).All() {
-		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), came: now, raw: raw, paid: i < allowed}
+		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), first: now, came: now, raw: raw, paid: i < allowed}
 		switch {
 		case s.paid || q.len()+q.inJobs < flow.MaxArrivals && (logsNone || a.isRetry(s.raw, usePass)): // the rate bounds only those that pay
 			q.spends = append(q.spends, s)

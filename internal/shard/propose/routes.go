@@ -1,6 +1,7 @@
 package propose
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -102,6 +103,18 @@ func (r *Routes) Prompt() (seats uint8) {
 		}
 	}
 	return seats
+}
+
+// Answered returns when the newest Echo was sent that five sitting certifiers have answered.
+func (r *Routes) Answered(sitting proof.Committee) time.Duration {
+	var asked [proof.CommitteeSize]time.Duration
+	for seat, route := range r.seats {
+		if r.listed[seat] == sitting[seat] {
+			asked[seat] = route.asked
+		}
+	}
+	slices.Sort(asked[:])
+	return asked[proof.CommitteeSize-proof.Quorum]
 }
 
 // Unstaffed reports whether seats with nobody to check this shard leave fewer than five
