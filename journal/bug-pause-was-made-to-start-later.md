@@ -8,4 +8,6 @@
 
 **Fix.** With `--strict` the pause starts when the two certifiers are killed. It is expected to fail, and did: 327 spends were sent and accepted in the pause. `.ci/run known` plays it, and says when it passes. Without the flag the later start stays, so that the rest of the scenario is still required. The product is unchanged.
 
+Since leaders notice a broken connection at once, the strict scenario passes, and `.ci/run known_strict` requires it.
+
 **Test.** `go run ./test/faults --strict --only replace-and-cancel`. **Cost.** None.
