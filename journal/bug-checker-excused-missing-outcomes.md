@@ -15,3 +15,7 @@
 **Wrong guess.** I expected `--strict --sick` to fail, and it did, but only because my bound on *unknown* counted clients that hang up on purpose. The bound now leaves out only their spends, and that theme is required in `.ci/run known`.
 
 **Limits.** An outage excuses every spend of its shard that it overlaps, however short it is. A client that gives up before its deadline is not counted.
+
+**Since then.** Both rules stay in `KnownBroken`. `unsettled` is still broken by [a dead shard](bug-dead-shard-leaves-accepted-spend-unsettled.md) and by hung disks.
+`needless-expiry` is still broken by a shard that is kept out of a hold for 20 s. Without `--strict`, the harness already fails an expiry while no shard is down,
+and so does the simulation.
