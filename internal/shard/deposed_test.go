@@ -7,6 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
 )
 
 // The leader loses three certifiers, and soon after every node but the gateway. Its successor
@@ -53,4 +54,37 @@ func TestADeposedLeaderDoesNotRefuseASpendThatItsSuccessorHasAccepted(t *testing
 	again := submit(old)
 	n.Run(2 * time.Second)
 	n.expect(wire.Again, again)
+}
+
+// A restart of the log needs none of its replicas, so followers cannot confirm that there has been none.
+func TestALeaderWhoseShardMayHaveBeenRestartedDoesNotVouchForARefusal(t *testing.T) {
+	t.Parallel()
+	for reached, want := range map[int]wire.Reason{0: wire.Unsure, 2: wire.Unsure, 3: wire.NoQuorum} {
+		n := newNetwork(t, 1)
+		n.certify(1, 1)
+		leader := n.leader(0)
+		n.Hook = func(p *simloop.Packet) {
+			for _, lost := range n.Roster.Certifiers()[reached:] {
+				p.Drop = p.Drop || p.From.Name == lost.Name || p.To.Name == lost.Name
+			}
+		}
+		refusal := func() wire.Reason {
+			spend := n.fresh(1)[0]
+			n.gateway.Env.Send(leader, &wire.Submit{Tags: []uint64{uint64(len(n.requests))}, Bulk: wire.Bulk{Data: spend[:]}})
+			r := &request{spend: spend, id: spend.StateID()}
+			n.requests = append(n.requests, r)
+			n.Run(time.Second)
+			n.expect(wire.Refused, []*request{r})
+			return r.reason
+		}
+		silence := fence.Silence(n.Network.RoundLength)
+		n.Run(silence / 2)
+		if why := refusal(); why != wire.NoQuorum {
+			t.Errorf("with %d certifiers, too soon for a restart, the reason is %d", reached, why)
+		}
+		n.Run(silence / 2)
+		if why := refusal(); why != want {
+			t.Errorf("with %d certifiers, the reason is %d, want %d", reached, why, want)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -34,6 +35,15 @@ func LeavesRoom(from, to proof.Position, leap uint64, now time.Time) bool {
 // Silence is how long a shard must have sent no mark before it can be restarted.
 // It is twice a spend's deadline, and far longer than any election.
 func Silence(roundLength time.Duration) time.Duration { return max(20*roundLength, 10*time.Second) }
+
+// Irreplaceable reports whether the shard cannot have been restarted without this leader's knowing. That takes five
+// certifiers who have heard no mark for the Silence, and any five include one of three who have noted a later mark.
+func (m *Marker) Irreplaceable() bool {
+	vouched := m.vouched
+	slices.Sort(vouched[:])
+	third := vouched[proof.Quorum-1]
+	return third > 0 && m.env.Elapsed() < third-WitnessWindow+Silence(m.env.Network.RoundLength)
+}
 
 // Marking reports whether a leader of the shard has just been heard.
 func (r *Registry) Marking(shard uint16) bool {

@@ -28,6 +28,10 @@ func (l *Log) Confirm(done func(leads bool)) {
 	l.reviewConfirmations()
 }
 
+// Irreplaceable reports whether this replica leads, and the log cannot have been restarted on other replicas.
+// Confirm cannot tell that, since a restart asks none of the old ones.
+func (l *Log) Irreplaceable() bool { return l.leading != nil && l.leading.marker.Irreplaceable() }
+
 // reviewConfirmations ends those that a majority has answered, or has left waiting for too long.
 func (l *Log) reviewConfirmations() {
 	for s := l.leading; len(s.unconfirmed) > 0; s.unconfirmed = s.unconfirmed[1:] {

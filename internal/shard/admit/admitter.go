@@ -40,6 +40,7 @@ type Log interface {
 	Trouble() error
 	Yielding() bool
 	Confirm(done func(leads bool))
+	Irreplaceable() bool
 }
 
 // Config is what an Admitter stands on.

@@ -22,12 +22,15 @@ func (a *Admitter) refuse(all refusals) {
 		return
 	}
 	a.cfg.Log.Confirm(func(leads bool) {
-		out := a.cfg.Outlet.Replies()
+		out, sure := a.cfg.Outlet.Replies(), a.cfg.Log.Irreplaceable()
 		for _, r := range all {
-			if leads {
-				out.Refuse(r.Origin, r.why)
-			} else {
+			switch {
+			case !leads:
 				out.Add(r.Origin, wire.Again, nil)
+			case sure:
+				out.Refuse(r.Origin, r.why)
+			default:
+				out.Refuse(r.Origin, wire.Unsure)
 			}
 		}
 		out.Send()
