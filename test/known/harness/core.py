@@ -151,6 +151,29 @@ class Net:
             shutil.rmtree(f"{self.dir}/{n}")
         say("destroyed the disks of", *names)
 
+    def slow(self, pid, seconds, calls="fsync,fdatasync"):
+        """Makes each such call of a process take this much longer, until the result is terminated."""
+        p = subprocess.Popen(
+            [
+                "strace",
+                "-qq",
+                "-f",
+                "-o",
+                "/dev/null",
+                "-e",
+                "trace=" + calls,
+                "-e",
+                "inject=%s:delay_enter=%d" % (calls, seconds * 1e6),
+                "-p",
+                str(pid),
+            ],
+            stderr=subprocess.DEVNULL,
+        )
+        self.others.append(p)
+        if not wait(lambda: "TracerPid:\t0\n" not in open(f"/proc/{pid}/status").read(), 5, 0.02):
+            raise CannotRun("strace could not attach")
+        return p
+
     def archive_away(self):
         os.rename(self.archive, self.archive + ".away")
         say("the archive is out of reach")
