@@ -8,8 +8,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 )
 
 // lapsed is a stopped network that ran on after each of its nodes was backed up.
@@ -98,7 +100,12 @@ func (n lapsed) wantPaused() {
 	if again.wait() == 0 {
 		n.Fatalf("a state was spent twice, first in round %v:\n%s", n.later["round"], &again.Stdout)
 	}
-	n.want(n.run(0, "status NET"), "paused", true)
+	// A gateway counts five seconds from when it got its round, which may be after the spend began. No other may come meanwhile.
+	status := n.run(0, "status NET")
+	if status["paused"] != true {
+		time.Sleep(rounds.PausedAfter(0))
+		n.want(n.run(0, "status NET"), "paused", true, "round", status["round"])
+	}
 }
 
 func (n lapsed) readiness(name string) string {
