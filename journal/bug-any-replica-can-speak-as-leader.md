@@ -14,7 +14,7 @@ term's owner. A term can outlast its certifiers, so their former keys count. A l
 the fix, as does the simulation's theme 37. Two older tests send hostile terms and indexes, which would now be dropped before Raft saw them. They first mark their sender as mandated.
 
 **Cost.** About 500 bytes in each heartbeat. A follower that missed the election takes no entry until the next heartbeat, within 100 ms. One whose roster
-lacks a certifier of the mandate follows only once it has that roster. It could not vote without it before either.
+lacked a certifier of the mandate stopped following, which was [a new bug](bug-follower-with-an-old-roster-no-longer-counts.md).
 
 ## Still open
 

@@ -22,13 +22,13 @@ func (l *Log) authorised(peer int, s *Signal) bool {
 	}
 	t := s.Mandate
 	shown := t != nil && t.Claim.Term == s.Term && t.Claim.Owner() == l.names[peer]
-	if shown && !l.mandated(peer, s.Term) && t.Granted(l.env.Network.ID, l.env.Roster()) {
+	if shown && !l.mandated(peer, s.Term) && t.Attested(l.env.Network.ID, l.env.Roster()) {
 		l.mandates[peer] = s.Term
 	}
 	return l.mandated(peer, s.Term)
 }
 
-// reviewMandate ends a term whose grants a new roster has no keys for. A restarted follower would never follow it.
+// reviewMandate ends a term whose grants a new roster has no keys for. A restarted follower might never follow it.
 func (l *Log) reviewMandate() {
 	if l.leading != nil && !l.leading.mandate.Granted(l.env.Network.ID, l.env.Roster()) {
 		l.stepDown("the roster has dropped a key that granted the term")

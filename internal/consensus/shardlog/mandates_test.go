@@ -62,3 +62,30 @@ func TestARestartedFollowerJoinsThoughTheCertifiersOfItsTermAreGone(t *testing.T
 		}
 	}
 }
+
+func TestAFollowerWhoseRosterLacksNewCertifiersStillCounts(t *testing.T) {
+	s, a, b, c := settled(t)
+	term, stale := a.term, s.Roster.Next()
+	for _, g := range a.log.leading.mandate.Grants[:2] {
+		seat := slices.IndexFunc(stale.Nodes, func(n roster.Node) bool { return n.Name == roster.CertifierName(int(g.Seat)) })
+		stale.Nodes[seat].Key = make([]byte, len(stale.Nodes[seat].Key))
+	}
+	c.Kill()
+	b.Restart()
+	b.log.env.Roster = func() *roster.Roster { return stale }
+	if s.commit(3); a.term != term {
+		t.Fatalf("term %d ended", term)
+	}
+}
+
+func TestTwoLiarsCannotMakeAMandate(t *testing.T) {
+	s, a, b, _ := settled(t)
+	forged := &fence.Mandate{Claim: a.log.Claim(), Grants: slices.Clone(a.log.leading.mandate.Grants)}
+	for i := range forged.Grants[2:] {
+		forged.Grants[i].Signature[0] ^= 1
+	}
+	b.Restart()
+	if b.log.authorised(a.log.self, &Signal{Type: pb.MsgHeartbeat, Term: a.term, Mandate: forged}) {
+		t.Fatalf("two grants were enough\n%s", s.describe())
+	}
+}
