@@ -14,7 +14,7 @@ A batch that this note covers is never cut. Its damaged entry is fetched from a 
 `TestATornBatchStaysCutOnceTheLogHasGoneOn` made its tear by zeroing a synced batch. It now removes the note too, which a torn batch never gets.
 
 **Cost.** One unsynced write of about 150 bytes for each batch. It was not measured at peak load. A damaged last entry that no running peer holds is now
-given up only once every peer has answered, as any other is.
+given up only once every peer has answered, as any other is. That [stopped shards](bug-damaged-unmarked-tail-stops-a-shard.md), and the short write [met bad sectors](bug-bad-sector-under-synced-is-never-mended.md).
 
 **What one sync cannot do.** The note is not synced. If power fails before it is written out, and a sector of that same batch is damaged too, the disk
 [cannot be told from one with a torn write](failed-reads.md#a-cost-that-was-not-paid). The same holds if the note is damaged as well, or an earlier release wrote the batch. The replica

@@ -23,6 +23,7 @@ type leadState struct {
 	followers [roster.MaxReplicas]outbox // by replica number
 	proposed  []proposal                 // not yet marked
 	ticks     int
+	checking  bool // see checkUnmarked
 
 	copyingUntil time.Duration // a follower is copying a tree, and will need the log after it
 
@@ -49,6 +50,7 @@ func (l *Log) startLeading() {
 		marker:  fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
 	}
 	l.election.campaign, l.election.leaderMark = nil, 0
+	l.checkUnmarked()
 }
 
 func (l *Log) stopLeading() {
@@ -105,7 +107,7 @@ func (l *Log) tickLeader() {
 // requestMark passes Raft's commit index to the marker, once it is of this term. A yield
 // that is overdue holds the marks still, or they could pass its successor's log.
 func (l *Log) requestMark() {
-	if p, _ := l.wal.At(l.commit); p.Term == l.Claim().Term && !l.yieldOverdue() {
+	if p, _ := l.wal.At(l.commit); p.Term == l.Claim().Term && !l.leading.checking && !l.yieldOverdue() {
 		l.leading.marker.Commit(l.commit)
 	}
 }

@@ -120,8 +120,8 @@ func (l *Log) doWithout(p proof.Position, nowhere bool) {
 		}
 	case l.repair.beyond.Index >= p.Index: // a peer's tree has it
 		l.behind(p) // not its base, which moves on while the tree is copied
-	case nowhere && p.Index > l.Marked().Index:
-		// Nobody else ever stored it. If it was marked after all, claims will find the log short.
+	case nowhere && p.Index > l.Marked().Index, l.neverMarked(p):
+		// If nobody else has it and it was marked after all, claims will find the log short.
 		l.wal.Forget(p.Index)
 		l.rebuild()
 	default:
