@@ -57,8 +57,9 @@ func (l *Log) noteSynced(stored []byte, s *segment, offset int64) {
 		return
 	}
 	place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.salt), uint64(offset))
-	b := disk.AppendRecord(append(make([]byte, 0, noteSize), stored[:dataOffset]...), place)
-	_, _ = l.noteFile.WriteAt(b, 0) // or else it stays behind
+	b := disk.AppendRecord(append(make([]byte, 0, disk.Align), stored[:dataOffset]...), place)
+	// A whole block is written without being read first, and replaces a bad sector. If that fails, the note stays behind.
+	_, _ = l.noteFile.WriteAt(b[:disk.Align], 0)
 }
 
 // synced reports whether the note covers a record of the segment.

@@ -62,3 +62,17 @@ func TestInspectNamesALogThatHasLostItsNewestSegment(t *testing.T) {
 		t.Fatal("it finds nothing")
 	}
 }
+
+func TestTheNextSyncMendsABadSectorUnderTheNote(t *testing.T) {
+	mem := disk.NewMem()
+	l := open(t, mem, 1)
+	appendEntries(l, 1, 1)
+	must(t, settle(l))
+	must(t, mem.SpoilSector(syncedFile, 0))
+	l = open(t, mem, 2)
+	appendEntries(l, 1, 1)
+	must(t, settle(l))
+	if l = open(t, mem, 3); l.found == nil || l.found.Position != l.Last() {
+		t.Fatalf("the note is %v, and the log ends at %v", l.found, l.Last())
+	}
+}
