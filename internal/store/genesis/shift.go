@@ -20,6 +20,9 @@ type shifts struct {
 // nulls are how databases write that a cell has no value.
 var nulls = []string{"", "NULL", `\N`}
 
+// placeholders are what spreadsheets and scripts write for an empty cell. They may be values too, so they never excuse a missing hash.
+var placeholders = []string{"NA", "N/A", "#N/A", "<NA>", "NAN", "NAT", "NONE", "NIL", "<NIL>", "(NULL)", "<NULL>", "UNDEFINED", "-", "."}
+
 // extraColumn is one that the import passes over, with the first line on which it held a hash, and anything else.
 type extraColumn struct {
 	at          int
@@ -50,7 +53,7 @@ func newShifts(header []string, c *columns) (s shifts) {
 func (s *shifts) check(line uint64, cells []string) error {
 	for i := range s.extra {
 		c := &s.extra[i]
-		c.filled = c.filled || !isNull(cells[c.at])
+		c.filled = c.filled || !isNull(cells[c.at]) && !isPlaceholder(cells[c.at])
 		if isHash(cells[c.at]) {
 			c.hash = cmp.Or(c.hash, line)
 		} else if !c.optional || !isNull(cells[c.at]) {
@@ -93,6 +96,10 @@ func anyBetween(columns []int, a, b int) bool {
 }
 
 func isNull(cell string) bool { return slices.Contains(nulls, strings.ToUpper(trim(cell))) }
+
+func isPlaceholder(cell string) bool {
+	return slices.Contains(placeholders, strings.ToUpper(trim(cell)))
+}
 
 func isHash(cell string) bool {
 	cell = trim(cell)

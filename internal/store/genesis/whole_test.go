@@ -112,6 +112,8 @@ func TestRowsThatAreAllShiftedAlikeAreRefused(t *testing.T) {
 	const header = "owner,previous,source,payload,next\n"
 	for _, list := range []string{
 		header + "<o>,<s>,<p>,<a>,\n<o>,<t>,<q>,<b>,NULL\n",
+		header + "<o>,<s>,<p>,<a>,NA\n<o>,<t>,<q>,<b>,None\n",
+		header + "<o>,<s>,<p>,<a>,NaN\n<o>,<t>,<q>,<b>,#N/A\n",
 		header + "<o>,,<a>,<s>,<p>\n<o>,,<b>,<t>,<q>\n",
 		header + "<o>,<s>,<p>,<a>,\nowner,source,payload\n<o>,<t>,<q>\n",
 		"owner,source,Parent hash,payload,Next hash\n<o>,<s>,<p>,<a>,\n",
