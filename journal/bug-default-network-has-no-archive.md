@@ -10,4 +10,4 @@
 
 **Test.** `TestANetworkMadeWithNoFlagsOutlastsItsReplicas`.
 
-**Cost.** A local network writes each spend again to the archive, and once for each seat. The roster names the archive by its absolute path, so a network whose folder is moved waits at its next start until the archive is at that path again. On the same disk, the archive does not outlast that disk; the help says so.
+**Cost.** A local network writes each spend again to the archive, and once for each seat. The roster names the archive by its absolute path, so a network whose folder is moved waits at its next start until `archive set` gives it the new path. On the same disk, the archive does not outlast that disk; the help says so.
