@@ -16,6 +16,7 @@
 
 **Limits.** An outage excuses every spend of its shard that it overlaps, however short it is. A client that gives up before its deadline is not counted.
 
-**Since then.** Both rules stay in `KnownBroken`. `unsettled` is still broken by [a dead shard](bug-dead-shard-leaves-accepted-spend-unsettled.md) and by hung disks.
-`needless-expiry` is still broken by a shard that is kept out of a hold for 20 s. Without `--strict`, the harness already fails an expiry while no shard is down,
-and so does the simulation.
+**Since then.** A dead shard's spends [get proofs](bug-dead-shard-leaves-accepted-spend-unsettled.md), so *shard-down-past-deadline* passes both rules, and `.ci/run known_strict`
+requires that. The simulation requires a proof at each deadline in theme 38, and no expiry on a shard that is up in every theme. Both rules stay in `KnownBroken`.
+`unsettled` is still broken by a lost gateway beside a dead shard, and by hung disks, and its 1.5 s would also fail a busy machine. `needless-expiry` is still broken by a shard that is kept out of a hold for 20 s.
+Without `--strict`, the harness already fails an expiry while no shard is down.

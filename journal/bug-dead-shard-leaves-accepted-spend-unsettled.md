@@ -1,23 +1,36 @@
-# A dead shard leaves its accepted spends with no outcome
+# A dead shard left its accepted spends with no outcome
 
-**Open. Found by** the tester of the core's known limits, a model, and the strict scenario *shard-down-past-deadline*.
+**Fixed in part. Found by** the tester of the core's known limits, a model, and the strict scenario *shard-down-past-deadline*.
 
-**How it shows.** A shard's replicas are killed just after a spend is accepted. At the deadline `keelstone spend` says *unknown*.
+**How it showed.** A shard's replicas were killed just after a spend was accepted. At the deadline `keelstone spend` said *unknown*.
 
-**Cause.** *Expired* needs a proof that the state is unspent at the deadline, and only the shard can make one.
+**Cause.** *Expired* needs a proof that the state is unspent at the deadline, and only the shard could make one. A spend that had been
+certified lacked its proof in the same way.
 
-**The attempt.** The leader sent an absence proof ahead of each acceptance, up to 5,000 spends a second. Seats kept 32 MiB of each shard's checked
-witnesses, and at the deadline carried that proof through them. The result was an ordinary state proof, so no client changed. It worked: the first
-case ended *expired*, the strict scenario passed on two seeds, and a new theme of the simulation passed on 40.
+**Fix.** The leader sends an absence proof ahead of each acceptance, and [the seats carry it](../docs/certification.md#proofs-while-a-shard-is-down)
+through the witnesses of the later rounds. What comes out is an ordinary state proof. So neither client changes, and *expired* rests on the
+same checks as before: a certified spend has no such proof. `keelstone spend` now says *expired* in the first case.
 
-**Why it is not in.** Its messages change the simulated load's random draws. Seed 1 then misses targets of `slow-committee-in-400-mib` and
-`committee-stands-still-near-peak`. Without the change, those were missed on 1 seed of 8 and 3 of 12, and with it on 2 of 8 and 3 of 12.
-The first is the known shortage of memory. The second is a gateway that takes its catching up, and its clients' repeats, for an overload.
-Counting its queued answers too did not end that. To pass, the list of known misses would have had to excuse seed 1.
+**Tests.** `TestTheSeatsProveTheOutcomeOfASpendWhoseShardIsDown`, `TestACarriedProofShowsWhatTheLaterRoundHas`,
+`TestAnAbsenceProofGoesAheadOfEachAcceptance`, and the simulation's theme 38.
 
-It would also have left spends *unknown* at higher loads, if their gateway is lost too, or if no one seat has every step.
+**Cost.** Three new messages. Up to 5,000 spends a second, a leader makes and sends two proofs for each spend, where it made one. A seat holds
+up to 32 MiB more for each shard, and a gateway 64 MiB. A gateway can keep one of a seat's cores busy with requests. The effect on speed was not measured.
 
-**Weighed on paper, and rejected.** Signatures on the acceptance show that an entry missed its round, but not that the state is unspent: a lying
-leader could have a certified spend called expired. Holding the rounds until the shard is back would let one dead shard stop all the others.
+**What failed.** A seat's answer first went as bulk data, which the transport refuses from a certifier. The simulation has no such bound, so only
+real processes showed it.
+The new messages also change the simulated load's random draws, so that other seeds miss its targets.
 
-**Test.** `dead-shard-leaves-accepted-spend-unsettled`, which is expected to fail.
+## What remains
+
+| The outcome is still *unknown* if | Why |
+|---|---|
+| The shard was overloaded, or offered over 5,000 spends a second | A choice of cost. At 150,000 spends a second, the proofs would double the leaders' traffic to the gateways, and ten rounds of witnesses would take about 1 GB of each seat. That is by calculation, and was not tried |
+| The gateway that took the spend is lost too | No other has its absence proof. The client could hold that, which needs a change to the API |
+| No one seat has every step since the acceptance | Witnesses are in memory, and each round needs only five seats. Passing a proof from seat to seat was not built |
+
+These were weighed on paper, and rejected:
+
+- Signatures on the acceptance, with the cut. They show that an entry missed its round, but not that the state is unspent. A lying leader could accept a certified spend again, and have it called expired.
+- The seats' word that no round added the state. Without an archive they keep no spends, and with one only until it has them. They know nothing of earlier rounds.
+- Holding the rounds until the shard is back. One dead shard would stop all the others.

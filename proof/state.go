@@ -126,6 +126,15 @@ func VerifyState(shape Shape, root Hash, round uint64, id Hash, stateProof []byt
 	return verifyState(shape, root, round, &id, stateProof, nil)
 }
 
+// SubtreeRoot returns the hash at TopDepth that a well-formed state proof leads to. It verifies nothing.
+func SubtreeRoot(shape Shape, id Hash, stateProof []byte) (Hash, error) {
+	_, bucket, siblings, err := readState(shape, math.MaxUint64, &id, stateProof)
+	if err != nil {
+		return Hash{}, err
+	}
+	return climb(&id, bucket, siblings, TopDepth), nil
+}
+
 func verifyState(shape Shape, root Hash, round uint64, id *Hash, stateProof []byte, memo *pathMemo) (Answer, error) {
 	answer, bucket, siblings, err := readState(shape, round, id, stateProof)
 	if err != nil {

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -164,6 +165,50 @@ func TestAReplicaThatIsStuckDoesNotKeepAMissedDeadlineFromTheClient(t *testing.T
 					t.Fatalf("it comes with no cut: %v", a)
 				}
 			})
+		})
+	}
+}
+
+// The shard dies after its acceptance, before or after a round has taken the spend. Two seats lie.
+func TestTheSeatsProveTheOutcomeOfASpendWhoseShardIsDown(t *testing.T) {
+	for want, stalled := range map[pb.Outcome]bool{certified: false, expired: true} {
+		scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+			spend := n.SpendIn(128, 255, "voucher")
+			id := spend.StateID()
+			old := wire.AppendStateProof(nil, id, n.Prove(id))
+			n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Bulk: wire.Bulk{Data: old}})
+			term.send(spendRequest(1, spend))
+			term.after(moment, outcomes{1: accepted})
+			var asked []*wire.Carry
+			n.Do(func() {
+				n.Shards[1].Stalled, n.Shards[1].Down = stalled, [3]bool{true, true, true}
+				n.Lose = func(_, _ string, m any) bool {
+					if carry, ok := m.(*wire.Carry); ok {
+						asked = append(asked, carry)
+					}
+					_, answers := m.(*wire.Answers)
+					return answers
+				}
+			})
+			for range 10 {
+				term.after(time.Second/2, nil)
+				n.Certify()
+			}
+			time.Sleep(time.Second / 4)
+			var round uint64
+			n.Do(func() {
+				if len(asked) != proof.CommitteeSize || !bytes.Equal(asked[0].Data, old) {
+					t.Fatalf("the seats were asked %v", asked)
+				}
+				round = asked[0].Round
+			})
+			lie := &wire.Carried{Round: round, Data: wire.AppendStateProof(nil, id, append(n.Prove(id), 0))}
+			n.Arrive("certifier-0", "gateway-0", lie)
+			n.Arrive("certifier-1", "gateway-0", &wire.Carried{Round: round, Data: wire.AppendStateProof(nil, id, n.Prove(id))})
+			n.Arrive("certifier-2", "gateway-0", lie)
+			if a := term.after(time.Second/4, outcomes{1: want})[1]; !bytes.Equal(a.Proof, n.Prove(id)) {
+				t.Fatalf("it is %v with the proof %x", want, a.Proof)
+			}
 		})
 	}
 }

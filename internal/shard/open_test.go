@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -62,5 +63,13 @@ func TestOpenWrongLeavesThatASplitTookAreNotMergedAtAThinRound(t *testing.T) {
 	n.must(f.Add([]proof.Leaf{{ID: taken.ID, Payload: hashOf("forged"), Round: taken.Round}}))
 	if f.Commit() == nil {
 		t.Error("a forged leaf was merged")
+	}
+}
+
+// Without that proof, nobody can give the spend an outcome if the shard dies.
+func TestOpenABusyLeaderSendsAnAbsenceProofForEverySpendThatItAccepts(t *testing.T) {
+	skipUnlessOpen(t)
+	if spends := 4 * flow.CarriedRate; absencesFor(t, spends) < spends {
+		t.Fatal("some spends were accepted with none")
 	}
 }

@@ -24,7 +24,7 @@ SHOWS, PASSES, NO_RUN = "fails as expected", "PASSES", "COULD NOT RUN"
 
 # These take seconds, and depend on no race.
 QUICK = {
-    "dead-shard-leaves-accepted-spend-unsettled",
+    "dead-shard-and-gateway-leave-spend-unsettled",
 }
 # These need the whole machine, so they are played last, one at a time.
 ALONE = {"failing-committee-near-peak-overloads-the-shard", "metrics-of-an-overload-are-far-off"}

@@ -80,6 +80,9 @@ func (c *call) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ tim
 	if reply.Accepted != c.accepted {
 		c.checkAcceptance(reply.Accepted)
 	}
+	if r.plan.provesAll && reply.Evidence != nil && reply.Proof == nil {
+		c.failf("unsettled", "gets %v with no proof at its deadline, round %d", reply.Outcome, c.accepted.Deadline)
+	}
 	switch reply.Outcome {
 	case pb.Outcome_OUTCOME_ACCEPTED:
 		return

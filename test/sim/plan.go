@@ -54,7 +54,8 @@ type plan struct {
 	crowdAt                      time.Duration // if set, when enough clients come at once for a round to be built in parallel
 	hotSubtrees                  int           // most states fall in this many subtrees
 
-	messages bool // log them
+	provesAll bool // no accepted spend may end at its deadline with no proof
+	messages  bool // log them
 }
 
 func oneOf[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
@@ -128,6 +129,10 @@ func newPlan(seed uint64) plan {
 	}
 	if theme := seed / themeSeeds * themeSeeds; theme == LyingReplicas || theme == FalseEntries || theme == FalseLeaders {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
+	}
+	if seed/themeSeeds*themeSeeds == DeadShards {
+		p.mode, p.shards, p.provesAll = pair, max(p.shards, 2), true
+		p.stormTime += 10 * time.Second
 	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {

@@ -30,6 +30,7 @@ const (
 
 	themeSeeds = 1_000_000_000
 
+	DeadShards      = 38 * themeSeeds
 	LoadingReplicas = 26 * themeSeeds
 	HeldRounds      = 31 * themeSeeds
 	FalseEntries    = 30 * themeSeeds
@@ -103,6 +104,7 @@ var themes = map[uint64][]func(*run){
 	Sick:           {(*run).sicken},
 	Calm:           nil, // no faults, whatever mode the seed draws
 	HeldRounds:     {(*run).starveShard, (*run).starveShard, (*run).splitStarved, (*run).handOver, (*run).duplicateMessages},
+	DeadShards:     {(*run).stopShard},
 	LostSlices:     {(*run).loseLeadersSlices},
 	Forgeries:      {(*run).duplicateMessages},
 	ThinQuorums:    {(*run).isolateCertifier, (*run).duplicateMessages},

@@ -70,6 +70,9 @@ type Checker struct {
 	shards  []*shard // in the order first heard from
 	turn    int      // which of them is offered the next job
 	running int
+
+	carries  []carryRequest // that wait for a job
+	carrying bool
 }
 
 // shard is all that is kept for one shard.
@@ -79,6 +82,9 @@ type shard struct {
 
 	builds       []*build // the oldest is first
 	witnessBytes int
+
+	checked      []*checked // the oldest is first
+	checkedBytes int
 
 	wanted     uint64        // the oldest round whose parts are missing, of those that its leader asks about
 	wantedAt   time.Duration // when it last did
@@ -109,6 +115,8 @@ func (c *Checker) Handle(from roster.Node, m any) {
 		c.addPart(from, m)
 	case *wire.StepQuery:
 		c.onQuery(from, m.StepID)
+	case *wire.Carry:
+		c.onCarry(from, m)
 	default:
 		c.kept.Handle(from, m)
 	}
@@ -154,6 +162,7 @@ func (c *Checker) forgetSettled(s *shard) {
 		}
 		s.drop(b)
 	}
+	s.forgetCheckedBefore(c.brief.Certified)
 	cut, _ := c.brief.Cut.Of(s.id)
 	s.setFloor(cut.Index)
 }

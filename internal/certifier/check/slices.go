@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/check/carry"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -177,9 +178,11 @@ func (c *Checker) startPart(s *shard) bool {
 			b.waiting = slices.Delete(b.waiting, i, i+1)
 			var spends []byte
 			var used []slots
+			var leaves []proof.Leaf
 			var err error
+			carried := !b.checked.dropped
 			c.run(func() {
-				err = checkPart(b.tree, p.SlicePart, entries)
+				leaves, err = checkPart(b.tree, p.SlicePart, entries, carried)
 				if err == nil {
 					used = slotsUsed(p.SlicePart, entries)
 				}
@@ -194,6 +197,7 @@ func (c *Checker) startPart(s *shard) bool {
 					c.reject(s, b, p, err)
 				default:
 					b.sources.add(entries, used)
+					s.remember(b.checked, carry.Part{First: p.PartFirst, Last: p.PartLast, Leaves: leaves, Witness: p.Data})
 					c.accept(s, b, p, spends)
 				}
 			})
@@ -205,8 +209,8 @@ func (c *Checker) startPart(s *shard) bool {
 
 var leafBuffers = sync.Pool{New: func() any { return new([]proof.Leaf) }}
 
-// checkPart is a job. It takes the part's subtrees one step further.
-func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) error {
+// checkPart is a job. It takes the part's subtrees one step further, and returns its leaves if they are wanted.
+func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry, wanted bool) (kept []proof.Leaf, err error) {
 	buffer := leafBuffers.Get().(*[]proof.Leaf)
 	defer leafBuffers.Put(buffer)
 	count := len(m.Refs) / wire.RefSize
@@ -216,14 +220,17 @@ func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) error 
 		index, slot := m.Ref(i)
 		e := entries[index-m.Base]
 		if slot >= len(e.valid) || !e.valid[slot] {
-			return fmt.Errorf("entry %d has no spend %d that its owner signed", index, slot)
+			return nil, fmt.Errorf("entry %d has no spend %d that its owner signed", index, slot)
 		}
 		if m.Round > e.lastRound {
-			return fmt.Errorf("entry %d has a spend whose last round is %d", index, e.lastRound)
+			return nil, fmt.Errorf("entry %d has a spend whose last round is %d", index, e.lastRound)
 		}
 		leaves[i] = proof.Leaf{ID: e.bindings[slot].id, Payload: e.bindings[slot].payload, Round: m.Round}
 	}
-	return round.Step(m.PartFirst, m.PartLast, leaves, m.Data, true) // any step may have another after it
+	if wanted {
+		kept = slices.Clone(leaves)
+	}
+	return kept, round.Step(m.PartFirst, m.PartLast, leaves, m.Data, true) // any step may have another after it
 }
 
 // reject drops a build that has a bad part, and the entries that the part used:

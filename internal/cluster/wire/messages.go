@@ -41,6 +41,11 @@ var messages = []listing{
 	{186, "wire.Recognized", Control, from{aggregator}},
 	{18, "wire.Status", Control, from{aggregator, certifier, checker, gateway}},
 
+	// Proving what became of a spend whose shard is down.
+	{200, "wire.Absences", Data, from{aggregator}},
+	{201, "wire.Carry", Data, from{gateway}},
+	{202, "wire.Carried", Data, from{certifier, checker}},
+
 	// A leader shows its slices to the certifiers.
 	{1, "wire.Ahead", Data, from{aggregator}},
 	{4, "wire.SlicePart", Burst, from{aggregator}},

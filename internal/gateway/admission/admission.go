@@ -63,6 +63,8 @@ const (
 	maxUnsentRounds = 1.5
 	// usedShare of the pace is admitted. The rest pays for refusals, and for catching up.
 	usedShare = 0.95
+	// clearlyMore is the margin on a count of answers that is estimated from their wait.
+	clearlyMore = 1.2
 	// minRate lets through the requests by which the gateway learns that it has recovered.
 	minRate = 500
 	// samples is how many signs cover a round.
@@ -140,11 +142,17 @@ func (c *Controller) pace() float64 {
 	return max(c.paceOver(max(c.behindFor(), 2)), c.paceOver(2*samples))
 }
 
-// catchingUp reports whether the gateway is behind only with answers, not with its link, and has finished more requests in
-// the last round than came. That is no overload: a committee that was held up has certified several rounds at once.
+// catchingUp reports whether the gateway is behind only with answers, not with its link, and has had more answers in
+// the last round than requests. That is no overload: a committee that was held up has certified several rounds at once.
+// Those that it has yet to pass on count too, since waiting clients' repeats can outnumber those that it has.
 func (c *Controller) catchingUp() bool {
 	newest, first := c.recent[0], c.recent[samples]
-	return c.coreWait() <= 1 && 2*newest.Link <= c.window && newest.Finished-first.Finished > newest.judged-first.judged
+	finished, judged := float64(newest.Finished-first.Finished), float64(newest.judged-first.judged)
+	var queued float64
+	if grown := newest.Answers - first.Answers; grown < c.window { // or the oldest has not moved, which counts nothing
+		queued = finished * float64(grown) / float64(c.window)
+	}
+	return c.coreWait() <= 1 && 2*newest.Link <= c.window && (finished > judged || finished+queued > clearlyMore*judged)
 }
 
 // behindFor counts the latest signs that show the gateway behind, up to two rounds'.

@@ -191,6 +191,19 @@ func TestTheRateFollowsTheSigns(t *testing.T) {
 	}
 }
 
+// Several rounds' answers come faster than they can be passed on, while their clients ask again.
+func TestRepeatsDoNotMakeAnOverloadOfCatchingUp(t *testing.T) {
+	o := observer{Controller: admission.New(time.Second)}
+	for waited := time.Duration(0); waited < 2*time.Second; waited += o.Interval() * 6 / 10 {
+		for range 50 {
+			o.Admit(o.now, admission.Client{}, 1)
+		}
+		if rate := o.observe(admission.Signs{Answers: waited}, 10_000, o.Interval()); !math.IsInf(rate, 1) {
+			t.Fatalf("when answers have waited %v, the rate is %.0f", waited, rate)
+		}
+	}
+}
+
 func TestTheWastefulAreRefusedFirst(t *testing.T) {
 	for _, c := range []struct {
 		signs              admission.Signs

@@ -28,6 +28,7 @@ type Tip struct {
 	// can arrive with an answer, as a bare checkpoint.
 	Cut   proof.Cut
 	CutOf *Round
+	roots *proof.Roots // of that round
 	// Replaced is closed when there is a newer tip.
 	Replaced chan struct{}
 }
@@ -169,7 +170,7 @@ func (ch *Chain) learn(announced chain.Round) error {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
 	if t := *ch.Tip(); t.Cut == nil || r.Round() > t.CutRound() {
-		t.Cut, t.CutOf = announced.Cut, r
+		t.Cut, t.CutOf, t.roots = announced.Cut, r, announced.Roots
 		ch.replace(t)
 	}
 	return nil

@@ -6,6 +6,7 @@
 // to a [Sink]. What it does depends on the request's state, and state.go has them all.
 // Lookups go to any replica (readers.go), and a request about a spend in flight goes
 // nowhere (join.go). None about an accepted spend is refused for overload (inquiry.go).
+// If a shard is down, the seats complete its accepted spends' proofs (absences.go).
 // It routes by a [View] of the rounds and the nodes.
 // Neither starts a goroutine or a timer: their [Host] gives them time and carries
 // their messages, so the simulation runs the code that a gateway does.
@@ -162,6 +163,9 @@ func (d *Dispatcher) Pending() int { return len(d.table.sinks) - len(d.table.fre
 func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
 	if final.Outcome == pb.Outcome_OUTCOME_CERTIFIED && r.state.logged() && !d.listening(r) {
 		d.claims.keep(r, true)
+	}
+	if !r.Lookup && final.Outcome == pb.Outcome_OUTCOME_CERTIFIED {
+		d.view.absences.forget(r.ID)
 	}
 	final.ID, final.Lookup, final.Accepted = r.ID, r.Lookup, r.place
 	d.table.sinks[r.slot].Deliver(r.ClientTag, final, d.now, hold)

@@ -84,6 +84,7 @@ type request struct {
 	decidedAt Instant       // when it became decided, or a lateRetry
 	decidedIn uint64        // the round that has its outcome, if it is decided
 	probedAt  Instant       // when a replica that had that round was first asked, or zero
+	carriedAt Instant       // when the seats were asked for its proof, or zero
 	early     time.Duration // how long a lookup has waited for its MinRound, or been held
 
 	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted

@@ -200,11 +200,17 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	if r.probedAt == 0 && rt.hasApplied(r.decidedIn) {
 		d.stopAsking(r)
 	}
+	if passed && d.listening(r) && d.carry(r, rt) {
+		return
+	}
 	switch {
 	case (settled || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
 		d.claims.keep(r, false) // a cut that covers it is no proof: a restart passes entries that it has lost
+		if covered {
+			d.view.absences.forget(r.ID)
+		}
 		d.remove(r)
-	case passed && (!covered || r.state.notified()) && !d.waitsForProof(r, rt), d.outlived(r),
+	case passed && (!covered || r.state.notified()) && !d.waitsForSeats(r) && !d.waitsForProof(r, rt), d.outlived(r),
 		r.state.notified() && !d.inTouch && !rt.probes.open: // another gateway may hear of its outcome
 		d.endUnproven(r)
 	case !settled && rt.withLeader(r):

@@ -18,6 +18,7 @@ type route struct {
 	// carries the gateway's own, which need only the round that decided the spend.
 	spends, lookups, owed, probes pipe
 	inquiry                       inquiry // the batch that has yet to be sent
+	toCarry                       []byte  // and the proofs that have yet to go to the seats
 
 	leader     target  // the last that it had
 	leaderSeen Instant // when it last had one
@@ -172,6 +173,7 @@ func (d *Dispatcher) flush() {
 			d.flushPipe(rt, p)
 		}
 		d.flushInquiry(rt)
+		d.flushCarry(rt)
 	}
 }
 

@@ -20,14 +20,16 @@ type View struct {
 
 	polledAt atomic.Int64 // when a dispatcher last polled for its lookups
 
-	roster atomic.Pointer[roster.Roster] // as CatchUp last gave it
-	host   Host
-	log    *slog.Logger
+	roster   atomic.Pointer[roster.Roster] // as CatchUp last gave it
+	absences absences
+	host     Host
+	log      *slog.Logger
 }
 
 // NewView returns a view that knows only the network's genesis.
 func NewView(network *proof.Network, shape proof.Shape, host Host, log *slog.Logger) (*View, error) {
 	v := &View{Nodes: &Nodes{clock: host, reports: map[string]*Report{}}, host: host, log: log}
+	v.absences.byID = map[proof.Hash]absence{}
 	v.roster.Store(new(roster.Roster))
 	v.Judge = trust.New(proof.NewShapedVerifier(network, shape), v.roster.Load)
 	var err error
@@ -38,7 +40,7 @@ func NewView(network *proof.Network, shape proof.Shape, host Host, log *slog.Log
 	return v, nil
 }
 
-// Handle takes the messages that announce a round or tell of a node, answers probes, and ignores others.
+// Handle takes the messages that announce a round, tell of a node or bring absence proofs, answers probes, and ignores others.
 func (v *View) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Status:
@@ -48,6 +50,10 @@ func (v *View) Handle(from roster.Node, m any) {
 		v.Nodes.notePoll(from.Name, *m, v.Chain.Tip().Newest.Round())
 	case *wire.Probe:
 		v.host.Send(from.Name, &wire.ProbeAnswer{})
+	case *wire.Absences:
+		v.takeAbsences(m)
+	case *wire.Carried:
+		v.takeCarried(m)
 	case *wire.Flooded:
 		v.Nodes.noteShare(from.Name, m.Share)
 	case *wire.Disconnected:
@@ -81,6 +87,7 @@ func (v *View) CatchUp(nodes *roster.Roster, turn int) {
 		}
 	}
 	tip := v.Chain.Tip()
+	v.absences.forgetOld(tip.CutRound())
 	if ahead := v.Nodes.ahead(tip.CutRound()); len(ahead) > 0 {
 		v.host.Send(ahead[turn%len(ahead)], &wire.LatestRequest{})
 	} else if tip.Cut == nil {

@@ -257,6 +257,12 @@ func (n *Network) Elect(shard uint16, leader int) {
 	})
 }
 
+// Prove returns a state's proof in the newest round.
+func (n *Network) Prove(id proof.Hash) (stateProof []byte) {
+	n.Do(func() { stateProof = n.tree.Prove(id) })
+	return stateProof
+}
+
 func (n *Network) report() {
 	round := n.Chain.Latest().Header.Round
 	for _, node := range n.roster.Certifiers() {

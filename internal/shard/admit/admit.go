@@ -22,6 +22,7 @@ func (a *Admitter) admit(spends []spend) {
 	committeeUntil := a.cfg.CommitteeUntil()
 	var stale, doubted []spend
 	var refused refusals
+	var absent absences
 	for i := range spends {
 		s := &spends[i]
 		first, pending := a.pending.find(s.id)
@@ -29,6 +30,7 @@ func (a *Admitter) admit(spends []spend) {
 		case s.unspent != snapshot || s.unspent == nil:
 			stale = append(stale, *s)
 		case pending && !first.batch.decided:
+			absent.add(s)
 			a.join(first, s, out, &refused)
 		case s.id[0] > a.last || !born:
 			out.Add(s.Origin, wire.Again, nil)
@@ -45,9 +47,11 @@ func (a *Admitter) admit(spends []spend) {
 		case s.first > committeeUntil:
 			refused.add(s, wire.NoQuorum)
 		default:
+			absent.add(s)
 			a.add(b, s)
 		}
 	}
+	a.sendAbsences(absent)
 	if len(b.Leaves) > 0 {
 		a.log(b, out)
 	}

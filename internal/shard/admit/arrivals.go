@@ -26,6 +26,8 @@ type spend struct {
 	signed  bool           // its signature is good, and id is set
 	unspent *tree.Snapshot // the snapshot in which its state was last seen unspent
 	costly  bool           // its bucket must be read and shown
+	carried bool           // its gateway is to get absence: see absences.go
+	absence []byte
 }
 
 func (s *spend) ask(purpose answer.Purpose) answer.Ask {

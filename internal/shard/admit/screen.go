@@ -18,6 +18,10 @@ import (
 func (a *Admitter) screen(spends []spend) {
 	q, n, paid := &a.arrivals, len(spends), paidFor(spends)
 	view, start := a.ledger.View(), a.env.Elapsed()
+	carries := a.flow.Carries(start)
+	for i := range spends {
+		spends[i].carried = carries
+	}
 	q.jobs++
 	q.inJobs += n
 	var unread []spend
@@ -113,7 +117,7 @@ func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []sp
 		case err != nil: // admit has it screened again
 			rest = append(rest, s)
 		default:
-			s.unspent = v.Snapshot
+			s.noteUnspent(v, nil)
 			rest = append(rest, s)
 		}
 	}
@@ -126,7 +130,7 @@ func (a *Admitter) readBucket(s spend) {
 	queued := a.cfg.Prover.Read(s.id, func(v ledger.View, batch *tree.Batch, out *answer.Replies) (err error) {
 		settled, err = s.settle(v, out, batch)
 		if err == nil {
-			s.unspent = v.Snapshot
+			s.noteUnspent(v, batch)
 		}
 		return err
 	}, func(error) {

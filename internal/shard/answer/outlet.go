@@ -58,6 +58,17 @@ func (o *Outlet) Congested(gateways int) bool {
 	return behind > keepingUp
 }
 
+// SendAbsences sends the data of a wire.Absences, unless the gateway's link has no room even for what is owed.
+func (o *Outlet) SendAbsences(gateway int, data []byte) {
+	link := &o.links[gateway]
+	if link.unsent() > maxUnsent {
+		return
+	}
+	link.queued.Add(int64(len(data)))
+	sent := func() { link.written.Add(int64(len(data))) }
+	o.loop.Send(roster.GatewayName(gateway), &wire.Absences{Bulk: wire.Bulk{Data: data, Sent: sent}})
+}
+
 // AgainAll tells a gateway to send all of a message's requests again.
 func (o *Outlet) AgainAll(from roster.Node, tags []uint64) { o.answerAll(from, tags, wire.Again, nil) }
 

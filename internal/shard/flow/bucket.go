@@ -69,6 +69,14 @@ func (c *Controller) Light(now time.Duration) bool {
 	return little && !c.gauges.Flooded(now) && c.bucket.verdict.Bottleneck != MemoryShort
 }
 
+// CarriedRate is the most spends a second for which the seats can keep several rounds' witnesses.
+const CarriedRate = 5000
+
+// Carries reports whether the load is such that spends get absence proofs with their acceptances.
+func (c *Controller) Carries(now time.Duration) bool {
+	return c.demand.offered.at(now) <= CarriedRate && !c.gauges.Flooded(now)
+}
+
 // Settle gives back what screened spends paid, and charges the weight of those that were
 // logged. So forgeries and replays use up nothing, and costly spends use up more.
 func (c *Controller) Settle(paid, weight int, now time.Duration) {

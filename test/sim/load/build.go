@@ -19,7 +19,7 @@ import (
 var counts = map[string][]string{
 	"internal/shard/flow": {
 		"minRoom", "maxRoom", "GatherSpends", "busyBatch", "minBatch", "MaxArrivals", "minWindow", "firstRate",
-		"defaultMaxRate", "defaultMinStep", "defaultMaxSlice", "MaxWaiters",
+		"defaultMaxRate", "defaultMinStep", "defaultMaxSlice", "MaxWaiters", "CarriedRate",
 	},
 	"internal/shard/prove":       {"maxLookups", "maxQueuedReads"},
 	"internal/shard":             {"rememberedSpends"},

@@ -1,7 +1,7 @@
-"""While its shard is down, an accepted spend is neither certified nor rejected within ten rounds.
+"""While its shard is down, a spend whose gateway has restarted is neither certified nor rejected within ten rounds.
 
-A client calls `keelstone spend`. Once the spend is accepted, shard 1's three replicas are killed. Shard 0's rounds go on.
-Right: the outcome is *certified* or *expired*. CONTROL=1 kills one replica only.
+A client calls `keelstone spend`. Once the spend is accepted, shard 1's three replicas are killed, and the gateways restart.
+Shard 0's rounds go on. Right: the outcome is *certified* or *expired*. CONTROL=1 leaves the gateways alone.
 """
 
 import time
@@ -18,13 +18,16 @@ def test(net):
     net.key = Ed25519PrivateKey.from_private_bytes(open(net.top + "/owner.der", "rb").read()[-32:])
     net.owner = net.key.public_key().public_bytes_raw()
     number = next(i for i in range(1, 99) if net.state_id(bytes.fromhex("%064d" % i))[0] >= 128)
-    source, leader = bytes.fromhex("%064d" % number), net.leader(1)
+    source = bytes.fromhex("%064d" % number)
     net.spend()  # returns just after a round has closed
     with ThreadPoolExecutor(1) as pool:
         call = pool.submit(net.pay, number, 1, "40s")
         time.sleep(0.2)
         a = net.spend(source, bytes.fromhex("%064d" % 1), return_accepted=True)
-        net.kill(*([leader] if CONTROL else net.names("aggregator-1-")))
+        net.kill(*net.names("aggregator-1-"))
+        if not CONTROL:
+            net.kill(*net.names("gateway-"))
+            net.start(*net.names("gateway-"))
         say("the spend is", a["o"], a.get("acceptance"))
         if a["o"] != "ACCEPTED":
             raise CannotRun("the spend was not accepted")

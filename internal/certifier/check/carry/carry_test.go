@@ -1,0 +1,127 @@
+package carry
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/store/tree/treetest"
+	"keelstone.example/keelstone/proof"
+)
+
+var both = [proof.Subtrees]bool{true, true}
+
+// candidates crowd into two subtrees, so that buckets clash and split.
+func candidates(rng *rand.Rand, known []proof.Leaf, n int) []proof.Leaf {
+	leaves := treetest.Candidates(rng, known, n)
+	for i := range leaves {
+		leaves[i].ID[0] %= 2
+	}
+	return leaves
+}
+
+// build makes a round's slice in three steps with the real tree, and returns all the leaves after it.
+func build(t *testing.T, shape proof.Shape, round uint64, old, added []proof.Leaf) (Slice, []proof.Leaf) {
+	store := new(treetest.Store)
+	store.Add(old...)
+	built, roots := tree.New(shape, store), *proof.EmptyRoots()
+	defer built.Close()
+	for s := range uint8(2) {
+		var err error
+		if roots[s], err = built.Load(s, round-1, store.Scan(s, round-1, 1024)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	built.Start(round-1, 0, 1, &roots)
+	var mu sync.Mutex
+	var overlay *tree.Overlay
+	slice := Slice{Round: round}
+	for step := range slices.Chunk(added, len(added)/3+1) {
+		step = slices.Clone(step)
+		for i := range step {
+			step[i].Round = round
+		}
+		emit := func(p tree.Part) {
+			part := Part{First: p.First, Last: p.Last, Witness: slices.Clone(p.Witness)}
+			for _, pick := range p.Picks {
+				part.Leaves = append(part.Leaves, step[pick])
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			slice.Parts = append(slice.Parts, part)
+		}
+		var err error
+		if overlay == nil {
+			overlay, err = built.Fork(nil, round, step, emit)
+		} else {
+			overlay, err = built.Extend(overlay, step, emit)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return slice, slices.Concat(old, overlay.Leaves())
+}
+
+// prove writes a state proof straight from the leaves.
+func prove(shape proof.Shape, leaves []proof.Leaf, id proof.Hash) []byte {
+	siblings, capacity := NewTarget(treetest.Roots(shape, leaves)).siblings(id[0]), shape.Capacity(id[0])
+	leaves = slices.DeleteFunc(slices.Clone(leaves), func(leaf proof.Leaf) bool { return leaf.ID[0] != id[0] })
+	for depth := proof.TopDepth; len(leaves) > capacity; depth++ {
+		var sides [2][]proof.Leaf
+		for _, leaf := range leaves {
+			sides[leaf.ID.Bit(depth)] = append(sides[leaf.ID.Bit(depth)], leaf)
+		}
+		siblings, leaves = append(siblings, treetest.HashAt(shape, capacity, depth+1, sides[1-id.Bit(depth)])), sides[id.Bit(depth)]
+	}
+	slices.SortFunc(leaves, proof.ChainOrder)
+	tags, _ := treetest.Bucket(shape, leaves)
+	return proof.AppendStateProof(nil, shape, id, siblings, tags, proof.Hash{}, leaves)
+}
+
+func TestACarriedProofShowsWhatTheLaterRoundHas(t *testing.T) {
+	for seed := range uint64(6) {
+		for _, shape := range treetest.Shapes {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			first := treetest.Winners(nil, candidates(rng, nil, 30*int(seed)), 1)
+			leaves, asked := first, candidates(rng, first, 40)
+			var kept []Slice
+			for round := uint64(2); round <= 4; round++ {
+				added := candidates(rng, slices.Concat(leaves, asked), 30)
+				abandoned, _ := build(t, shape, round, leaves, slices.Concat(added[:15], asked[:10]))
+				var certified Slice
+				certified, leaves = build(t, shape, round, leaves, added)
+				kept, asked = append(kept, certified, abandoned), append(asked, added[:5]...)
+			}
+			changes, roots := Replay(shape, kept, &both), treetest.Roots(shape, leaves)
+			for _, a := range asked {
+				old := prove(shape, first, a.ID)
+				got, err := proof.VerifyState(shape, roots.Root(), 4, a.ID, changes.Carry(a.ID, old, NewTarget(roots)))
+				if spent := slices.ContainsFunc(leaves, func(leaf proof.Leaf) bool { return leaf.ID == a.ID }); err != nil || got.Spent != spent {
+					t.Fatalf("seed %d, shape %v: a state that is spent (%v) is proved as %+v, %v", seed, shape, spent, got, err)
+				}
+			}
+		}
+	}
+}
+
+func TestNoProofIsCarriedOverAGapOrFromFalseBytes(t *testing.T) {
+	rng, shape := rand.New(rand.NewPCG(1, 0)), proof.Standard
+	first, id := treetest.Winners(nil, candidates(rng, nil, 200), 1), proof.Hash{0, 1}
+	second, leaves := build(t, shape, 2, first, candidates(rng, nil, 30))
+	third, leaves := build(t, shape, 3, leaves, candidates(rng, nil, 30))
+	old, roots, changes := prove(shape, first, id), NewTarget(treetest.Roots(shape, leaves)), Replay(shape, []Slice{second, third}, &both)
+	if changes.Carry(id, old, roots) == nil || Replay(shape, []Slice{third}, &both).Carry(id, old, roots) != nil {
+		t.Fatal("it is not carried exactly when every round is kept")
+	}
+	for i := range old {
+		altered := slices.Clone(old)
+		altered[i] ^= 1
+		inTop := i >= 2 && i < 2+proof.TopDepth*proof.HashSize // which is replaced
+		if changes.Carry(id, old[:i], roots) != nil || !inTop && changes.Carry(id, altered, roots) != nil {
+			t.Fatalf("a proof that is false at byte %d is carried", i)
+		}
+	}
+}
