@@ -152,7 +152,12 @@ func (c *Controller) catchingUp() bool {
 	if grown := newest.Answers - first.Answers; grown < c.window { // or the oldest has not moved, which counts nothing
 		queued = finished * float64(grown) / float64(c.window)
 	}
-	return c.coreWait() <= 1 && 2*newest.Link <= c.window && (finished > judged || finished+queued > clearlyMore*judged)
+	gaining := finished+queued > clearlyMore*judged
+	for ago := samples; ago < len(c.recent); ago += samples { // one round can be all repeats, as those come together
+		then := c.recent[ago]
+		gaining = gaining || newest.Finished-then.Finished > newest.judged-then.judged
+	}
+	return gaining && c.coreWait() <= 1 && 2*newest.Link <= c.window
 }
 
 // behindFor counts the latest signs that show the gateway behind, up to two rounds'.

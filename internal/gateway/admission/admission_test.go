@@ -204,6 +204,28 @@ func TestRepeatsDoNotMakeAnOverloadOfCatchingUp(t *testing.T) {
 	}
 }
 
+// A gateway has been gaining on its late answers for three rounds, when the clients who wait all ask again.
+func TestOneRoundOfRepeatsDoesNotEndCatchingUp(t *testing.T) {
+	o := observer{Controller: admission.New(time.Second)}
+	play := func(repeats, gained int, span time.Duration) (rate float64) {
+		for range span / o.Interval() {
+			o.finished += int64(gained)
+			for range repeats {
+				o.Admit(o.now, admission.Client{}, 1)
+			}
+			rate = o.observe(admission.Signs{Answers: 1500 * time.Millisecond}, 10_000, o.Interval())
+		}
+		return rate
+	}
+	play(0, 100, 3*time.Second)
+	if rate := play(50, 0, time.Second); !math.IsInf(rate, 1) {
+		t.Fatalf("the rate is %.0f", rate)
+	}
+	if rate := play(50, 0, 2*time.Second); math.IsInf(rate, 1) {
+		t.Fatal("a lasting excess gets no limit")
+	}
+}
+
 func TestTheWastefulAreRefusedFirst(t *testing.T) {
 	for _, c := range []struct {
 		signs              admission.Signs
