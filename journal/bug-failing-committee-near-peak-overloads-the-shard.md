@@ -30,3 +30,14 @@ The deadline and memory bound what is taken meanwhile, as before, and so does th
 **On real processes.** The script was scaled to four cores of a busy machine, with two spells, and that settled little. At 14,000 a second one run had no spend refused as *overloaded*.
 Another had none after its first spell, and 64,000 from five seconds after its second, which I did not trace. Two more, one at 17,000, refused spends even before a spell.
 The old program refused about 20,000 after each spell in its one run, and some before.
+
+## Still open
+
+The scenario passed on its first five seeds by luck. On 24 it missed on 11, in two ways.
+
+- **A gateway set a limit late in its catching up.** Clients who wait repeat their requests at about the same time, so for one round more came than
+  were finished. It now counts the answers that it has yet to pass on, and looks back up to three rounds. That left 9 of 24, and 2 where there had been 3
+  with no refusal by the shard. `TestRepeatsDoNotMakeAnOverloadOfCatchingUp` and `TestOneRoundOfRepeatsDoesNotEndCatchingUp` fail without it. The cost is that
+  a flood which follows a catching up is seen up to three rounds later. Looking back without the first change made it worse.
+- **The shard counts as flooded,** on 7 or 8 seeds of 24, such as 7 and 14. Late proofs hold its rate to twice the usual, the repeats use that up, and a flood leaves no
+  excuse. So the rate falls to zero for 0.6 s, and about 5% of the next 17 s is refused. Counting those proofs' wait by half changed nothing, and was dropped.

@@ -20,16 +20,16 @@ type Miss struct {
 // Known lists them all. A fix deletes its lines.
 var Known = []Miss{
 	{"hung-disks", "hung: % expired or unknown", nil},
-	{"hung-disks", "5 s later: % expired or unknown", nil},
 	{"quiet-shard-hangs", "hung: % expired or unknown", nil},
 	{"quiet-shard-hangs", "hung: % refused", []uint64{5}},
 	{"silent-certifiers", "lost: % expired or unknown", nil},
-	{"very-slow-disks", "slow: % expired or unknown", []uint64{4, 5}},
+	{"very-slow-disks", "slow: % expired or unknown", []uint64{2, 4, 5}},
 
 	{"slow-committee-in-400-mib", "slow spell: % certified", nil},
 	{"slow-committee-in-400-mib", "between: % not certified", nil},
 	{"slow-committee-in-400-mib", "after: % not certified", nil},
-	{"slow-committee-in-400-mib", "failing spell: % certified", []uint64{5}},
+	{"slow-committee-in-400-mib", "failing spell: % certified", []uint64{1, 3}},
+	{"weak-certifiers", "3 s later: p99", []uint64{3}},
 	{"slower-split", "split: % not certified", nil},
 	{"leader-starved", "20 s: p99", nil},
 
@@ -46,7 +46,6 @@ var Known = []Miss{
 	{"gateway-surge-4x", "surge: longest wait", nil},
 	{"gateway-surge-4x", "surge: refusals' p99", nil},
 	{"forgeries", "flood: % not certified", nil},
-	{"forgeries", "flood: refusals' p99", []uint64{5}},
 	{"lookup-flood", "flood: % certified", nil},
 	{"lookup-flood", "flood: longest wait", nil},
 	{"lookup-flood", "3 s later: % not certified", nil},
@@ -58,4 +57,13 @@ func KnownAs(scenario string, seed uint64, figure string) int {
 	return slices.IndexFunc(Known, func(m Miss) bool {
 		return m.Scenario == scenario && strings.HasPrefix(figure, m.Target) && (m.Seeds == nil || slices.Contains(m.Seeds, seed))
 	})
+}
+
+// fewestSeeds is how many seeds a scenario needs, for each target that only some seeds miss to be required on one.
+func fewestSeeds(scenario string) uint64 {
+	seed := uint64(1)
+	for slices.ContainsFunc(Known, func(m Miss) bool { return m.Scenario == scenario && slices.Contains(m.Seeds, seed) }) {
+		seed++
+	}
+	return seed
 }

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	seeds  = flag.Uint64("seeds", 1, "how many seeds each scenario gets")
+	seeds  = flag.Uint64("seeds", 1, "how many seeds each scenario gets, at least")
 	strict = flag.Bool("strict", false, "fail on the known misses too")
 	logs   = flag.Bool("logs", false, "print the nodes' logs, and a line for each second")
 )
@@ -41,9 +41,9 @@ func TestTargets(t *testing.T) {
 	for _, s := range Scenarios {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			known := make([][]int, *seeds) // by seed
+			known := make([][]int, max(*seeds, fewestSeeds(s.Name))) // by seed
 			t.Cleanup(func() { reportFixed(t, s.Name, known) })
-			for seed := uint64(1); seed <= *seeds; seed++ {
+			for seed := uint64(1); seed <= uint64(len(known)); seed++ {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
 					known[seed-1] = play(t, binary, s.Name, seed)
