@@ -70,6 +70,8 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// Explorer, if not nil, serves every path outside the API.
 	Explorer http.Handler
+	// NoShardLink is as in [intake.Config].
+	NoShardLink bool
 }
 
 // Sender sends a message to a node. It never blocks, and may lose the message.
@@ -150,7 +152,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 // assemble makes the intake, the carriers over it, and the server over those.
 func (g *Gateway) assemble(timing dispatch.Timing) {
 	config := g.config
-	g.intake = intake.New(intake.Config{View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
+	g.intake = intake.New(intake.Config{NoShardLink: config.NoShardLink, View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
 	g.streams = streams.New(g.intake, timing)
 	g.reads = reads.New(reads.Config{
 		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,

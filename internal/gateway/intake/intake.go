@@ -40,6 +40,8 @@ type Config struct {
 	Cores int
 	// Serial is where tags start. It should differ from run to run, so that old answers match nothing.
 	Serial uint32
+	// NoShardLink says that this process plays the shards, as a mirror does. Their slow answers then show no full link.
+	NoShardLink bool
 }
 
 // Intake admits requests, and passes them to the dispatchers. It is safe for concurrent use.
@@ -61,6 +63,7 @@ type Intake struct {
 // New returns an intake. Its requests wait until Run is called.
 func New(config Config) *Intake {
 	in := &Intake{passes: passes.New(1 << 20), controller: admission.New(config.RoundLength), stopped: make(chan struct{}), seed: maphash.MakeSeed()}
+	in.shards.noLink = config.NoShardLink
 	in.trickle = rate.NewLimiter(newcomersASecond, newcomersASecond)
 	for number := range min(dispatch.MaxDispatchers, (config.Cores+coresPerDispatcher-1)/coresPerDispatcher) {
 		logic := dispatch.Config{

@@ -56,6 +56,8 @@ func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 
 // shardWatch follows the shards' answers.
 type shardWatch struct {
+	noLink bool // see Config.NoShardLink
+
 	finished  atomic.Int64 // final answers
 	refusedAt atomic.Int64 // an instant: the last refusal for overload
 	// The result of the last window, and the instant of its end.
@@ -92,7 +94,7 @@ func (w *shardWatch) answered(waited time.Duration, now clock.Instant) {
 // quickest returns the shortest wait of the last window. It lapses, since a
 // gateway that refuses everything gets no more answers.
 func (w *shardWatch) quickest(now clock.Instant) time.Duration {
-	if now-clock.Instant(w.resultAt.Load()) > 2*linkWindow {
+	if w.noLink || now-clock.Instant(w.resultAt.Load()) > 2*linkWindow {
 		return 0
 	}
 	return time.Duration(w.result.Load())

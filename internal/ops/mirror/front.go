@@ -81,7 +81,7 @@ func (m *Mirror) Serve(l net.Listener) (*Front, error) {
 func (f *Front) gatewayConfig(l net.Listener) (gateway.Config, error) {
 	m := f.mirror
 	path := func(name string) string { return filepath.Join(m.Dir, name) }
-	c := gateway.Config{Name: "mirror", Network: m.Network, Roster: f.roster, Log: m.Log, TokensFile: path(config.TokensFile)}
+	c := gateway.Config{Name: "mirror", Network: m.Network, Roster: f.roster, Log: m.Log, TokensFile: path(config.TokensFile), NoShardLink: true}
 	address, _ := l.Addr().(*net.TCPAddr)
 	loopback := address != nil && address.IP.IsLoopback()
 	switch {
@@ -130,8 +130,8 @@ func (f *Front) announce() {
 		f.mirror.Log.Error("the mirror's handovers do not verify", "error", err)
 	}
 	f.gateway.Handle(replicas[0], &wire.Certified{Round: v.Round})
-	recent := v.recent(f.mirror.Network)
-	for _, q := range f.waiting.release(func(q question) bool { return !recent || !v.mayLackRoundsBefore(q.came) }) {
+	follows := v.follows(f.mirror.Network)
+	for _, q := range f.waiting.release(func(q question) bool { return !follows || !v.mayLackRoundsBefore(q.came) }) {
 		f.put(q)
 	}
 }
@@ -217,7 +217,7 @@ func (f *Front) lookUp(q question, m *wire.Lookup) *wire.Answers {
 		}
 		reply.Data = wire.AppendAnswer(reply.Data, tag, kind, stateProof)
 	}
-	if len(unspent.Tags) > 0 && v.recent(f.mirror.Network) {
+	if len(unspent.Tags) > 0 && v.follows(f.mirror.Network) {
 		f.waiting.add(question{q.to, unspent, q.came})
 		return reply
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,29 +18,35 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// serve starts a mirror that follows a new world, and returns a client of it.
+func serve(t *testing.T, timeout time.Duration) (*world, *client.Client) {
+	time.Sleep(time.Until(chaintest.GenesisTime.Add(time.Second)))
+	w := newWorld(t, "following")
+	m, err := Open(t.Context(), Options{Network: w.Network, Bucket: w.bucket, Dir: w.dir, To: Forever, Patience: time.Hour, Log: slog.New(slog.DiscardHandler)})
+	w.must(err)
+	t.Cleanup(func() { m.Close() })
+	listener := gatewaytest.NewListener("127.0.0.1")
+	front, err := m.Serve(listener)
+	w.must(err)
+	t.Cleanup(front.Close)
+	ctx, stop := context.WithCancel(t.Context())
+	ran := make(chan error)
+	go func() { ran <- m.Run(ctx) }()
+	t.Cleanup(func() { stop(); t.Log(<-ran) })
+	c, err := client.New(w.Network, client.Options{
+		Gateways: []string{"http://127.0.0.1:7500"}, Timeout: timeout,
+		Dial: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.Dial(ctx, "127.0.0.1") },
+	})
+	w.must(err)
+	t.Cleanup(func() { c.Close() })
+	return w, c
+}
+
 // An archive that is out of reach, or that nobody writes to, shows the mirror the same: no new round.
 func TestAMirrorSaysUnspentOnlyWhileRoundsReachIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(chaintest.GenesisTime.Add(time.Second)))
-		w, spend := newWorld(t, "following"), proof.Hash{}
-		m, err := Open(t.Context(), Options{Network: w.Network, Bucket: w.bucket, Dir: w.dir, To: Forever, Patience: time.Hour, Log: slog.New(slog.DiscardHandler)})
-		w.must(err)
-		defer m.Close()
-		listener := gatewaytest.NewListener("127.0.0.1")
-		front, err := m.Serve(listener)
-		w.must(err)
-		defer front.Close()
-		ctx, stop := context.WithCancel(t.Context())
-		ran := make(chan error)
-		go func() { ran <- m.Run(ctx) }()
-		defer func() { stop(); t.Log(<-ran) }()
-		c, err := client.New(w.Network, client.Options{
-			Gateways: []string{"http://127.0.0.1:7500"}, Timeout: 2 * time.Second,
-			Dial: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.Dial(ctx, "127.0.0.1") },
-		})
-		w.must(err)
-		defer c.Close()
-
+		w, c := serve(t, 2*time.Second)
+		ctx, spend := t.Context(), proof.Hash{}
 		w.certify(w.fresh(1)...)
 		time.Sleep(time.Second)
 		// This spend is certified already, and the archive is late.
@@ -74,7 +81,51 @@ func TestAMirrorSaysUnspentOnlyWhileRoundsReachIt(t *testing.T) {
 		if r, err := c.Lookup(ctx, w.all()[0].ID, 0); r.Outcome != client.Spent {
 			t.Errorf("a spent state is %v: %v", r.Outcome, err)
 		}
-		_, err = c.Latest(ctx)
+		_, err := c.Latest(ctx)
 		w.must(err)
 	})
+}
+
+// archiveLate gives the archive a number of rounds, each of them late by lag.
+func (w *world) archiveLate(rounds int, lag time.Duration) {
+	for range rounds {
+		spends := w.fresh(1)
+		leaves := w.bind(spends)
+		time.Sleep(time.Until(time.UnixMilli(w.Latest().Header.Time).Add(lag)))
+		w.archiveRun(archive.Run{Leaves: leaves}, spends)
+	}
+}
+
+func TestALateMirrorAnswersEveryLookupThatCanWaitForItsRound(t *testing.T) {
+	for name, test := range map[string]struct {
+		lag, every time.Duration
+		lookups    int
+		// Only those that come this late in a round get a newer one within a lookup's life.
+		from time.Duration
+	}{
+		"the wait is not taken for a full link":      {lag: 1500 * time.Millisecond, every: time.Millisecond, lookups: 7000},
+		"each round is too old just before the next": {lag: 4300 * time.Millisecond, every: time.Second, lookups: 5, from: 900 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, c := serve(t, 6*time.Second)
+				var running sync.WaitGroup
+				var failed atomic.Int64
+				running.Go(func() { w.archiveLate(18, test.lag) })
+				time.Sleep(7*time.Second + test.from)
+				for i := range test.lookups {
+					running.Go(func() {
+						began := time.Now()
+						r, err := c.Lookup(t.Context(), proof.Hash{byte(i), byte(i >> 8)}, 0)
+						// A lookup that takes longer was refused, and sent again.
+						if took := time.Since(began); (r.Outcome != client.Unspent || took > test.lag+1500*time.Millisecond) && failed.Add(1) == 1 {
+							t.Errorf("after %v, lookup %d is %v: %v", took, i, r.Outcome, err)
+						}
+					})
+					time.Sleep(test.every)
+				}
+				running.Wait()
+			})
+		})
+	}
 }

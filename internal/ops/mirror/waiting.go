@@ -4,12 +4,21 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/proof"
 )
 
 // mayLackRoundsBefore reports whether a round that the mirror has yet to read may have been certified before a time.
 // None was if its newest closed later. A round may be dated ahead, so it must have been stored later too.
 func (v *view) mayLackRoundsBefore(asked time.Time) bool {
 	return v.since.Before(asked) || time.UnixMilli(v.Header.Time).Before(asked)
+}
+
+// follows reports whether the next round is worth waiting for: the newest came lately, and was recent then.
+// It need not be so still. At a late mirror, each round grows too old just before the next comes.
+func (v *view) follows(network *proof.Network) bool {
+	return max(time.Since(v.since), v.since.Sub(time.UnixMilli(v.Header.Time))) < rounds.PausedAfter(network.RoundLength)
 }
 
 // waitingRoom has the lookups of unspent states that await a later round. It is safe for concurrent use.
