@@ -18,4 +18,5 @@ a refusal only while three certifiers have noted a mark that it sent within that
 **Cost.** Once five or more certifiers have been away for 20 rounds, new spends are still turned away, but a client that has not said that they are new
 calls them *unknown*. To the leader, that outage looks the same as the cut above.
 
-**Left.** A lying certifier could note the old leader's marks and agree to the recovery too, if two more were cut off with the old site. That is three faulty certifiers.
+**Left.** Two liars could note the old leader's marks and agree to the recovery too, while one honest certifier is cut off with the old site. So could one liar, with two cut off.
+A certifier that is cut off is not faulty, so this is within the assumptions, and the README lists it as open. It was found by reading, and has no test.
