@@ -125,6 +125,7 @@ func TestAStreamThatAProxyRefusesLeavesTheSpendInDoubt(t *testing.T) {
 		c, err := client.New(w.Public(), client.Options{NewSpends: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 			near, far := net.Pipe()
 			go refuseFirstStream(far, &calls)
+			context.AfterFunc(t.Context(), func() { far.Close() }) // Close leaves a connection that is not idle yet
 			return w.wires[0].connect(t.Context(), near), nil
 		}})
 		w.must(err)

@@ -18,7 +18,7 @@ same checks as before: a certified spend has no such proof. `keelstone spend` no
 up to 32 MiB more for each shard, and a gateway 64 MiB. A gateway can keep one of a seat's cores busy with requests. The effect on speed was not measured.
 
 **What failed.** A seat's answer first went as bulk data, which the transport refuses from a certifier. The simulation has no such bound, so only
-real processes showed it.
+real processes showed it. It then gave every certifier a data lane, with its memory, at every node. `TestACertifierGetsOnlyTheLaneThatItNeeds` caught that, and only gateways now grant one.
 The new messages also change the simulated load's random draws, so that other seeds miss targets that were open already. Three of them were
 missed on these many of 24 seeds. The scenarios run far above 5,000 spends a second, so they send absence proofs only as they start.
 

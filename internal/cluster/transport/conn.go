@@ -163,7 +163,7 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 		return nil, cmp.Or(mismatch, err) // TLS has told the caller that no protocol is shared
 	}
 	c.lane = wire.Lane(lane)
-	if introducing != (c.lane == introduceLane) || !introducing && !mayUse(c.peer.Role, c.lane) {
+	if introducing != (c.lane == introduceLane) || !introducing && !t.mayUse(c.peer.Role, c.lane) {
 		return nil, fmt.Errorf("%s has nothing to send on lane %d", c.peer.Name, lane)
 	}
 	c.socket.trust()
@@ -171,7 +171,11 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 }
 
 // mayUse keeps a peer from gaining a budget on each lane that its role has no use for.
-func mayUse(role roster.Role, lane wire.Lane) bool {
+func (t *Transport) mayUse(role roster.Role, lane wire.Lane) bool {
+	if role == roster.Certifier && lane == wire.Data { // its only message there is wire.Carried
+		self, _ := roster.ParseName(t.config.Name)
+		return self.Role == roster.Gateway
+	}
 	if lane == secondBurst {
 		lane = wire.Burst
 	}

@@ -99,6 +99,12 @@ func TestACertifierGetsOnlyTheLaneThatItNeeds(t *testing.T) {
 	}
 }
 
+func TestACertifierGetsTheDataLaneOfAGateway(t *testing.T) {
+	c, gateway := newCluster(t), roster.GatewayName(0)
+	c.start(gateway)
+	c.connect(certifier, gateway, wire.Data)
+}
+
 func TestADrippingMessageIsCutOff(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
