@@ -37,6 +37,6 @@
 - `keelstone check` does not read `data/kept`. Damage there costs that seat's copy of up to eight rounds, unnoticed.
 - Replicas do not fill a gap in the archive's signed spends from the seats' copies. Only `recover` reads those.
 
-**Measured afterwards,** with the other fixes of the same day in the build: at a steady 100,000 spends a second with an archive, three alternating runs gave a median p99 of 1,101 ms against the release's 1,103, and the same processor time within 1%. [Performance](../docs/performance.md#what-keeping-spends-costs) has the runs. Neither the peak nor uneven traffic was measured.
+**Measured afterwards,** with the other fixes of the same day in the build: at a steady 100,000 spends a second with an archive, three alternating runs gave a median p99 of 1,101 ms against the release's 1,103, and the same processor time within 1%. [Performance](what-the-fixes-cost.md#keeping-spends-by-itself) has the runs. Neither the peak nor uneven traffic was measured.
 
 **Checked by a new tester (a model).** No certified spend was lost in its runs. The argument about leaves from before the first `archive set` holds, but until that archive is `current` later spends cannot be recovered either, as a recovery needs every leaf. It also found a cost that was not foreseen: seats' disks now hold up attestations, while rounds go on using up deadlines. A stalled or slow checker's disk can so make accepted spends expire, and a checker that is short of room keeps its shard. These are open. The fix stays, since the old bug lost certified spends.
