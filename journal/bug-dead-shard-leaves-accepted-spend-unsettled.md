@@ -12,7 +12,8 @@ through the witnesses of the later rounds. What comes out is an ordinary state p
 same checks as before: a certified spend has no such proof. `keelstone spend` now says *expired* in the first case.
 
 **Tests.** `TestTheSeatsProveTheOutcomeOfASpendWhoseShardIsDown`, `TestACarriedProofShowsWhatTheLaterRoundHas`,
-`TestAnAbsenceProofGoesAheadOfEachAcceptance`, and the simulation's theme 38.
+`TestAnAbsenceProofGoesAheadOfEachAcceptance`, and the simulation's theme 38. A TypeScript test on real nodes demanded
+the old *unknown*, and now demands a proved *expired*.
 
 **Cost.** Three new messages. Up to 5,000 spends a second, a leader makes and sends two proofs for each spend, where it made one. A seat holds
 up to 32 MiB more for each shard, and a gateway 64 MiB. A gateway can keep one of a seat's cores busy with requests. The effect on speed was not measured.

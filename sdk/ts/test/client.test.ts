@@ -146,7 +146,7 @@ describe("a network with two shards and two gateways", () => {
     });
   }
 
-  test("a spend that misses its deadline while its shard is down is unknown, and can be sent again", async () => {
+  test("a spend that misses its deadline while its shard is down is proved expired, and can be sent again", async () => {
     const stream = client.stream();
     let result: sdk.SpendResult | undefined;
     // The shard must stop between accepting the spend and the next round, which may take a few goes.
@@ -157,9 +157,9 @@ describe("a network with two shards and two gateways", () => {
       result = await stream.spend(spend, { onAccepted: () => (stopped = local.signal("aggregator-1-0", "SIGSTOP")) });
       await stopped;
       await local.signal("aggregator-1-0", "SIGCONT");
-      return result.outcome === "unknown" && result.unproven === true;
+      return result.outcome === "expired";
     });
-    assert(result?.outcome === "unknown" && result.acceptance);
+    assert(result?.outcome === "expired" && result.proven && result.acceptance);
     assert((await client.latest()).header.round >= result.acceptance.deadline);
     await allReady();
     const again = await client.spend(result.spend);
