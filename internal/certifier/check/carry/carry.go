@@ -63,26 +63,29 @@ func Replay(shape proof.Shape, kept []Slice, wanted *[proof.Subtrees]bool) *Chan
 }
 
 func (c *Changes) replay(walker *insert.Walker, round uint64, part Part, earlier *[proof.Subtrees][]proof.Leaf, wanted *[proof.Subtrees]bool) {
-	if !slices.Contains(wanted[part.First:int(part.Last)+1], true) {
-		return
-	}
 	leaves, witness := part.Leaves, part.Witness[1:]
 	for s := int(part.First); s <= int(part.Last); s++ {
 		at := insert.Position{Start: proof.Hash{uint8(s)}, Depth: proof.TopDepth}
-		added, built := leaves[:at.Count(leaves)], new(recorder)
+		added, known := leaves[:at.Count(leaves)], earlier[s]
+		leaves = leaves[len(added):]
+		if len(added) > 0 { // wanted or not: a later part may have to be walked through this subtree
+			earlier[s], _ = insert.Merge(nil, known, added)
+		}
+		if !slices.Contains(wanted[s:int(part.Last)+1], true) {
+			continue
+		}
+		built := new(recorder)
 		walker.Reset()
 		walker.Recorder = built
-		before, after, rest, err := walker.Walk(at, round-1, earlier[s], added, witness)
+		before, after, rest, err := walker.Walk(at, round-1, known, added, witness)
 		if err != nil {
 			return
 		}
-		leaves, witness = leaves[len(added):], rest
-		if len(added) == 0 || !wanted[s] {
-			continue
+		witness = rest
+		if len(added) > 0 && wanted[s] {
+			walker.Run()
+			c.byAfter[version{uint8(s), *walker.Hash(after)}] = &change{*walker.Hash(before), built.finish(walker), known}
 		}
-		walker.Run()
-		c.byAfter[version{uint8(s), *walker.Hash(after)}] = &change{*walker.Hash(before), built.finish(walker), earlier[s]}
-		earlier[s], _ = insert.Merge(nil, earlier[s], added)
 	}
 }
 

@@ -107,6 +107,32 @@ func TestACarriedProofShowsWhatTheLaterRoundHas(t *testing.T) {
 	}
 }
 
+// join makes one part of a step's two.
+func join(t *testing.T, step []Part) []Part {
+	a, b := step[0], step[1]
+	if a.First > b.First {
+		a, b = b, a
+	}
+	if a.Last != 0 || b.First != 1 {
+		t.Fatal("the step has not one part for each subtree")
+	}
+	return []Part{{0, 1, slices.Concat(a.Leaves, b.Leaves), slices.Concat(a.Witness, b.Witness[1:])}}
+}
+
+func TestAProofIsCarriedPastTheStepsOfASubtreeThatNobodyWants(t *testing.T) {
+	rng, shape := rand.New(rand.NewPCG(1, 0)), proof.Standard
+	first, id := treetest.Winners(nil, candidates(rng, nil, 200), 1), proof.Hash{1, 1}
+	built, leaves := build(t, shape, 2, first, candidates(rng, nil, 90))
+	later, roots := slices.Concat(join(t, built.Parts[2:4]), join(t, built.Parts[4:])), treetest.Roots(shape, leaves)
+	for name, parts := range map[string][]Part{"one part": join(t, built.Parts[:2]), "two parts": built.Parts[:2]} {
+		slice := Slice{2, slices.Concat(parts, later)}
+		carried := Replay(shape, []Slice{slice}, &[proof.Subtrees]bool{1: true}).Carry(id, prove(shape, first, id), NewTarget(roots))
+		if _, err := proof.VerifyState(shape, roots.Root(), 2, id, carried); err != nil {
+			t.Errorf("a first step in %s: %v", name, err)
+		}
+	}
+}
+
 func TestNoProofIsCarriedOverAGapOrFromFalseBytes(t *testing.T) {
 	rng, shape := rand.New(rand.NewPCG(1, 0)), proof.Standard
 	first, id := treetest.Winners(nil, candidates(rng, nil, 200), 1), proof.Hash{0, 1}
