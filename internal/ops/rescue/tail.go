@@ -129,13 +129,22 @@ func (r *Rescue) chainEnd(ctx context.Context, shard uint16, latest chain.Round)
 	if _, founding := r.Genesis.Cut.Of(shard); err != nil || founding || end.Last > 0 {
 		return end, err
 	}
-	birth := uint64(sort.Search(int(latest.Header.Round), func(number int) bool {
+	birth, err := r.birthOf(ctx, shard, latest)
+	return archive.Link{Last: birth, NeedsBase: birth}, err
+}
+
+// birthOf returns the first round whose cut has a shard. Its chain begins with the next.
+func (r *Rescue) birthOf(ctx context.Context, shard uint16, latest chain.Round) (birth uint64, err error) {
+	if _, founding := r.Genesis.Cut.Of(shard); founding {
+		return 0, nil
+	}
+	birth = uint64(sort.Search(int(latest.Header.Round), func(number int) bool {
 		round, failed := r.round(ctx, uint64(number))
 		err = errors.Join(err, failed)
 		_, born := round.Cut.Of(shard)
 		return born
 	}))
-	return archive.Link{Last: birth, NeedsBase: birth}, err
+	return birth, err
 }
 
 // changesAfter lists the rounds after one, up to latest, in which a shard may have added leaves.

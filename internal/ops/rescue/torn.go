@@ -19,7 +19,7 @@ const recentRuns = 64
 func (r *Rescue) mendRecent(ctx context.Context, shard uint16, latest chain.Round, pastWhole bool) (mended bool, err error) {
 	after := archive.Link{First: latest.Header.Round + 1} // stands for the chain's end
 	for passed := 0; after.First > 1 && r.Archive != nil; passed++ {
-		run, damaged, found := r.runBefore(ctx, shard, after, passed > 0)
+		run, damaged, found := r.runBefore(ctx, shard, after, latest, passed > 0)
 		old := passed >= recentRuns
 		if !found || !damaged && old && !pastWhole {
 			break
@@ -39,7 +39,7 @@ func (r *Rescue) mendRecent(ctx context.Context, shard uint16, latest chain.Roun
 
 // runBefore returns the shard's last run before another. One with no header is taken to reach that one.
 // If the other is written, so that the chain must lead up to it, any rounds between the two count as a damaged run.
-func (r *Rescue) runBefore(ctx context.Context, shard uint16, after archive.Link, written bool) (run archive.Run, damaged, found bool) {
+func (r *Rescue) runBefore(ctx context.Context, shard uint16, after archive.Link, latest chain.Round, written bool) (run archive.Run, damaged, found bool) {
 	runs, upTo := r.Archive.LeavesChain(shard), after.First-1
 	link, headless, err := runs.End(ctx, upTo)
 	if held := max(link.Last, after.NeedsBase); err == nil && written && !headless && held < upTo {
@@ -58,12 +58,16 @@ func (r *Rescue) runBefore(ctx context.Context, shard uint16, after archive.Link
 		return run, false, err == nil
 	}
 	// What an earlier gap needs is handed on from run to run.
-	before := link
+	before, first := link, link.First
 	for headless && err == nil {
+		first = before.First
 		before, headless, err = runs.End(ctx, before.First-1)
 	}
+	if err == nil && before.First == 0 {
+		before.NeedsBase, err = r.birthOf(ctx, shard, latest)
+	}
 	link.Last, link.NeedsBase = upTo, before.NeedsBase
-	return archive.Run{Link: link, Shard: shard}, true, err == nil && (before.First > 0 || link.First == 1)
+	return archive.Run{Link: link, Shard: shard}, true, err == nil && (before.First > 0 || first == before.NeedsBase+1)
 }
 
 // seatsHaveAll reports whether three seats agree on each of a run's rounds. It holds them only if they are needed.

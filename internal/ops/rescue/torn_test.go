@@ -1,11 +1,13 @@
 package rescue
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/proof"
 )
@@ -107,5 +109,41 @@ func TestARoundWithoutItsRootsCountsAsArchivedIfALaterOneCanBeReadBack(t *testin
 	w.must(err)
 	if w.rescue.CheckArchived(t.Context(), 1, 9) == nil {
 		t.Error("it is called archived with wrong leaves")
+	}
+}
+
+func TestANewShardsEmptiedFirstRunsAreWrittenAgainFromTheSeats(t *testing.T) {
+	for _, emptied := range [][]string{{"leaves/001"}, {"leaves/001", "spends/001"}} {
+		w := newWorld(t, 0, allHonest)
+		parent := w.Latest()
+		split := parent.Child(parent.Header.Time+1, proof.EvenCut(2), parent.Roots, 0, nil)
+		w.Rounds = append(w.Rounds, chain.Round{Block: split, Certificate: w.Keys.Sign(split.Header).Certificate})
+		var leaves []proof.Leaf
+		for i := 0; len(leaves) < 2; i++ {
+			spend, round := w.sign(strconv.Itoa(i)), w.Latest().Header.Round+1
+			if spend.StateID()[0] < 128 {
+				continue
+			}
+			w.spends[round] = append(w.spends[round], spend)
+			leaves = append(leaves, proof.Leaf{ID: spend.StateID(), Payload: spend.Payload(), Round: round})
+			slices.SortFunc(leaves, func(a, b proof.Leaf) int { return a.ID.Compare(b.ID) })
+			w.Add(chaintest.NewTree(proof.Standard, slices.Clone(leaves)).Roots(), uint64(len(leaves)))
+		}
+		for _, leaf := range leaves {
+			run := archive.Run{Link: archive.Link{First: leaf.Round, Last: leaf.Round, NeedsBase: 1}, Shard: 1, Leaves: []proof.Leaf{leaf}}
+			_, err := w.rescue.Archive.PutRun(t.Context(), run, w.spends[leaf.Round])
+			w.must(err)
+		}
+		for _, series := range emptied {
+			for _, name := range w.bucket.Names(series) {
+				w.bucket.Tamper(name, func(data []byte) []byte { return data[:0] })
+			}
+		}
+		_, err := w.rescue.mendRecent(t.Context(), 1, w.Latest(), false)
+		w.must(err)
+		run, err := w.rescue.Archive.RunsFrom(1, 2).Next(t.Context())
+		if err != nil || len(run.Leaves) != 1 || run.NeedsBase != 1 {
+			t.Errorf("with %v emptied, its first run is %+v: %v", emptied, run, err)
+		}
 	}
 }
