@@ -299,3 +299,23 @@ func TestTheFilesThatRootAddsToANodesFolderAreTheNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestARotationByRootLeavesTheOperatorItsFiles(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	u := newUser(t)
+	u.up("")
+	eachFile := func(visit func(path string) error) {
+		u.check(filepath.WalkDir(u.path("net/operator"), func(path string, _ fs.DirEntry, _ error) error { return visit(path) }))
+	}
+	eachFile(func(path string) error { return os.Chown(path, nobody, nobody) })
+	u.run(0, "operator rotate --dir net")
+	eachFile(func(path string) error {
+		info, err := os.Stat(path)
+		if err == nil && info.Sys().(*syscall.Stat_t).Uid != nobody {
+			t.Errorf("%s is root's", path)
+		}
+		return err
+	})
+}

@@ -144,6 +144,7 @@ func (o *Operator) stageKeys() error {
 		config.WriteKey(filepath.Join(scratch, formerKeyFile), o.key),
 		config.WriteFile(filepath.Join(scratch, config.NetworkFile), network.Encode(), 0o644),
 		config.WriteJSON(filepath.Join(scratch, config.TrustFile), o.newestTrust().Next(config.PublicKey(key))),
+		config.GiveToNode(scratch, o.Path(config.KeyFile), o.Dir),
 	)
 	if err != nil {
 		return err
