@@ -8,6 +8,6 @@
 
 **Fix.** The folder above that counts too, if it has a `network.json`.
 
-**Test.** `TestAnArchiveBesideAMachinesFolderIsInTheNetworks` failed before.
+**Test.** `TestAnArchiveBesideAMachinesFolderIsInTheNetworks` failed before. It went with the guess, which [a later fix deleted](bug-copy-with-the-archive-spends-twice.md).
 
 **Cost.** Such a copy now waits for `resume --last-state`, as one without `--hosts` does.

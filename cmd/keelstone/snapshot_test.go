@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 )
 
 // outrun is a stopped network that ran on after "snapshot" was copied from its folder.
@@ -17,10 +19,15 @@ type outrun struct {
 }
 
 func newOutrun(t *testing.T, archived bool, flags string) outrun {
-	n := outrun{lapsed{user: newUser(t)}}
+	u := newUser(t)
 	if archived {
-		flags += " --archive " + n.path("archive")
+		flags += " --archive " + u.path("archive")
 	}
+	return u.outrun(archived, flags)
+}
+
+func (u *user) outrun(archived bool, flags string) outrun {
+	n := outrun{lapsed{user: u}}
 	up := n.up(flags)
 	n.spend(0, 1, 1, "")
 	up.interrupt()
@@ -179,8 +186,9 @@ func TestAHolderThatComesAfterTheForkStopsTheNetwork(t *testing.T) {
 	n.spend(0, 3, 1, "")
 }
 
-func TestAWholeNetworkThatWasCopiedStartsWithNoOperator(t *testing.T) {
-	n := newOutrun(t, true, "")
+func TestAWholeNetworkThatWasCopiedStartsWithNoOperatorOnS3(t *testing.T) {
+	place := "s3://" + buckettest.Name + "/net?endpoint=" + buckettest.StartS3(t)
+	n := (&user{T: t, dir: t.TempDir()}).outrun(true, "--archive "+place)
 	n.check(os.Rename(n.path("net"), n.path("moved")))
 	n.check(exec.Command("cp", "-a", n.path("moved"), n.path("net")).Run())
 	n.start("up --dir net").await("ready")
@@ -222,4 +230,18 @@ func TestFreshCopiesOfInitsFoldersDoNotStartAgainFromTheGenesis(t *testing.T) {
 	n.start("up --dir net")
 	n.awaitReason("aggregator-0-0", "old or empty disks")
 	n.wantNotSpentAgain()
+}
+
+// No path says how much was copied, so the archive lies outside the network's folder here.
+func TestCopiesGoByNoArchiveInAFolder(t *testing.T) {
+	n := newOutrun(t, true, "")
+	n.check(os.Rename(n.path("net"), n.path("moved")))
+	n.check(exec.Command("cp", "-a", n.path("moved"), n.path("net")).Run())
+	up := n.start("up --dir net")
+	for _, name := range n.names("aggregator-*") {
+		n.awaitReason(name, "may be part of the same copy")
+	}
+	n.run(0, "resume --last-state net/%s", strings.Join(n.names("aggregator-*"), " net/"))
+	up.await("ready")
+	n.wantNothingLost()
 }

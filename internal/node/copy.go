@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
@@ -33,24 +32,6 @@ func isCopy(dir string) bool {
 	}
 	own, err := stampOf(path)
 	return err != nil || string(stored) != own
-}
-
-// inNetworkFolder reports whether a place is within the folder that `keelstone init` made, as the node's folder is.
-// With --hosts, its machine's folder lies between the two.
-func inNetworkFolder(dir, place string) bool {
-	parent := filepath.Dir(dir)
-	for above := filepath.Dir(place); filepath.IsAbs(above) && above != filepath.Dir(above); above = filepath.Dir(above) {
-		if (sameFolder(above, parent) || sameFolder(above, filepath.Dir(parent))) && config.Exists(filepath.Join(above, config.NetworkFile)) {
-			return true
-		}
-	}
-	return false
-}
-
-func sameFolder(a, b string) bool {
-	first, errA := os.Stat(a)
-	second, errB := os.Stat(b)
-	return errA == nil && errB == nil && os.SameFile(first, second)
 }
 
 // stampEvery is how soon a copy of a running node's files is out of date, if the node is then killed.

@@ -11,19 +11,6 @@ import (
 	"time"
 )
 
-func TestAnArchiveInTheNetworksFolderIsKnownByAnyPath(t *testing.T) {
-	top := t.TempDir()
-	root, link := filepath.Join(top, "net"), filepath.Join(top, "link")
-	if os.Mkdir(root, 0o700) != nil || os.Symlink(root, link) != nil || os.WriteFile(filepath.Join(root, "network.json"), nil, 0o600) != nil {
-		t.Fatal("cannot make the folder")
-	}
-	for place, want := range map[string]bool{root + "/archive": true, link + "/a/b": true, top + "/archive": false, "s3://net/archive": false} {
-		if got := inNetworkFolder(filepath.Join(root, "aggregator-0-0"), place); got != want {
-			t.Errorf("%s lies within it: %t", place, got)
-		}
-	}
-}
-
 func TestOnlyACopyOfTheDataIsTakenForOne(t *testing.T) {
 	for script, want := range map[string]bool{
 		"true":                                       false,
@@ -116,7 +103,7 @@ func TestOneFailedReadDoesNotEndTheStamps(t *testing.T) {
 			t.Fatal("cannot put the stamp back")
 		}
 		time.Sleep(stampEvery)
-		if sameFolder(path, aside) {
+		if sameFile(path, aside) {
 			t.Error("the stamp is no longer renewed")
 		}
 		stop()
@@ -124,16 +111,8 @@ func TestOneFailedReadDoesNotEndTheStamps(t *testing.T) {
 	})
 }
 
-// With --hosts, a machine's folder lies between the network's and the node's.
-func TestAnArchiveBesideAMachinesFolderIsInTheNetworks(t *testing.T) {
-	top := t.TempDir()
-	root, machine := filepath.Join(top, "net"), filepath.Join(top, "net", "a.test")
-	if os.MkdirAll(machine, 0o700) != nil || os.WriteFile(root+"/network.json", nil, 0o600) != nil || os.WriteFile(machine+"/network.json", nil, 0o600) != nil {
-		t.Fatal("cannot make the folder")
-	}
-	for place, want := range map[string]bool{root + "/archive": true, machine + "/archive": true, top + "/archive": false} {
-		if got := inNetworkFolder(filepath.Join(machine, "aggregator-0-0"), place); got != want {
-			t.Errorf("%s lies within it: %t", place, got)
-		}
-	}
+func sameFile(a, b string) bool {
+	first, errA := os.Stat(a)
+	second, errB := os.Stat(b)
+	return errA == nil && errB == nil && os.SameFile(first, second)
 }

@@ -20,6 +20,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard"
+	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/release"
@@ -104,7 +105,7 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 		Start:    func() (vouch.Logic, error) { return n.startReplica(env) },
 		Wakings:  watchSleep(life).count,
 
-		SharesFolder: func(place string) bool { return inNetworkFolder(n.folder.Dir, place) },
+		SharesFolder: bucket.IsFolder, // no path says how much was copied
 	}
 	if role == roster.Certifier {
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }

@@ -96,7 +96,7 @@ func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
 		return fmt.Sprintf("waits for round %d, which the archive has leaves or other traces of, while no node has a round after %d: "+
 			"start the nodes on their newest disks", found.reach, known), g.poll.locked(found.reach)
 	case found.whole && g.mayBeCopiedWith(found.place):
-		return "cannot go by the archive, which lies in the network's folder and may be part of the same copy", true
+		return "cannot go by the archive, which is a folder and may be part of the same copy", true
 	case found.whole:
 		return "", false
 	case found.err == nil:
