@@ -146,6 +146,29 @@ func TestSpendsAreRefusedAsSoonAsAThirdCertifierFallsSilent(t *testing.T) {
 	}
 }
 
+func TestFarCertifiersAreNotOverdueOnceTwoNearOnesAreSilent(t *testing.T) {
+	n := newNetwork(t, 1)
+	silent := false
+	n.Hook = func(p *simloop.Packet) {
+		switch p.From.Name {
+		case "certifier-0", "certifier-1":
+			p.Drop = silent
+		case "certifier-5", "certifier-6":
+			p.Delay = 400 * time.Millisecond
+		}
+	}
+	n.Run(2 * time.Second)
+	silent = true
+	n.Run(3 * time.Second)
+	for range 100 {
+		n.Run(10 * time.Millisecond)
+		r := n.replica(n.leader(0))
+		if overdue := r.env.Elapsed() - r.committeeUntil(); overdue > 0 {
+			t.Fatalf("an answer that is on time counts as %v overdue, so spends wait", overdue)
+		}
+	}
+}
+
 func TestAShortSilenceOfThreeCertifiersRefusesNothing(t *testing.T) {
 	n := newNetwork(t, 1)
 	spends := n.loseThreeSeats(300 * time.Millisecond)

@@ -27,7 +27,7 @@ func (r *Replica) paused() bool {
 
 // committeeUntil returns when the answer of the fifth sitting certifier is overdue. It allows for one late probe.
 func (r *Replica) committeeUntil() time.Duration {
-	return r.routes.Answered(r.rounds.Judge().Committee()) + r.gauges.Distance() + 2*flow.PulseEvery
+	return r.routes.Answered(r.rounds.Judge().Committee(), r.gauges.RoundTrip) + 2*flow.PulseEvery
 }
 
 // caughtUp reports whether the tree is at the committee's newest round, or close

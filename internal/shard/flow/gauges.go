@@ -71,6 +71,9 @@ func (g *Gauges) NoteEcho(seat int, sent, now time.Duration) { g.seats[seat].not
 // NotePulse takes the sequencer's answer to a probe.
 func (g *Gauges) NotePulse(sent, now time.Duration) { g.sequencer.note(sent, now) }
 
+// RoundTrip is the time to one seat and back, when it last answered.
+func (g *Gauges) RoundTrip(seat int) time.Duration { return g.seats[seat].time() }
+
 // Distance is the time to five seats and back.
 func (g *Gauges) Distance() time.Duration { return g.nth(proof.Quorum, roundTrip.time) }
 

@@ -105,16 +105,17 @@ func (r *Routes) Prompt() (seats uint8) {
 	return seats
 }
 
-// Answered returns when the newest Echo was sent that five sitting certifiers have answered.
-func (r *Routes) Answered(sitting proof.Committee) time.Duration {
-	var asked [proof.CommitteeSize]time.Duration
+// Answered returns when the newest answer of the fifth sitting certifier was due. Each seat
+// counts with its own round trip, so a silent one's last says nothing of the others.
+func (r *Routes) Answered(sitting proof.Committee, roundTrip func(seat int) time.Duration) time.Duration {
+	var due [proof.CommitteeSize]time.Duration
 	for seat, route := range r.seats {
 		if r.listed[seat] == sitting[seat] {
-			asked[seat] = route.asked
+			due[seat] = route.asked + roundTrip(seat)
 		}
 	}
-	slices.Sort(asked[:])
-	return asked[proof.CommitteeSize-proof.Quorum]
+	slices.Sort(due[:])
+	return due[proof.CommitteeSize-proof.Quorum]
 }
 
 // Unstaffed reports whether seats with nobody to check this shard leave fewer than five
