@@ -37,10 +37,19 @@ func TestAShardIsRecoveredFromTheFurthestCutThatItsLeaderCanSign(t *testing.T) {
 			for _, n := range replicas {
 				u.setFault(n.Name, "slice.far-cut")
 			}
-			last := 100
-			for u.start("spend NET --key owner --source %s --payload %s --timeout 5s", hash(last), hash(1)).wait() == 0 {
-				if last++; last > 120 {
+			// The seats may prove the spend of that round. Then it is the next one that fails, unlogged.
+			var logged []int
+			for source := 100; ; source++ {
+				if source > 120 {
 					t.Fatal("the shard goes on after a false cut")
+				}
+				spend := u.start("spend NET --key owner --source %s --payload %s --timeout 5s", hash(source), hash(1))
+				failed := spend.wait() != 0
+				if !strings.Contains(spend.Stdout.String(), "this request logged nothing") {
+					logged = append(logged, source)
+				}
+				if failed {
+					break
 				}
 			}
 			for _, n := range replicas {
@@ -54,7 +63,12 @@ func TestAShardIsRecoveredFromTheFurthestCutThatItsLeaderCanSign(t *testing.T) {
 				t.Fatalf("the false cut was never certified: the restart is %+v", restart)
 			}
 			wantEarlier()
-			u.want(u.spend(3, last, 2, ""), "payload", hash(1))
+			if len(logged) == 0 {
+				t.Fatal("the round with the false cut has no spend")
+			}
+			for _, source := range logged {
+				u.want(u.spend(3, source, 2, ""), "payload", hash(1))
+			}
 			u.spendSome(200)
 		})
 	}
