@@ -13,7 +13,7 @@ same checks as before: a certified spend has no such proof. `keelstone spend` no
 
 **Tests.** `TestTheSeatsProveTheOutcomeOfASpendWhoseShardIsDown`, `TestACarriedProofShowsWhatTheLaterRoundHas`,
 `TestAnAbsenceProofGoesAheadOfEachAcceptance`, and the simulation's theme 38. A TypeScript test on real nodes demanded
-the old *unknown*, and now demands a proved *expired*.
+the old *unknown*, and now demands a proved *expired*. The test of a false cut took the first spend with no proof to be that cut's, and now checks each one that was logged.
 
 **Cost.** Three new messages. Up to 5,000 spends a second, a leader makes and sends two proofs for each spend, where it made one. A seat holds
 up to 32 MiB more for each shard, and a gateway 64 MiB. A gateway can keep one of a seat's cores busy with requests. The effect on speed was not measured.

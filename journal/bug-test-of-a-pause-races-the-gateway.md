@@ -4,4 +4,5 @@
 
 **Cause.** It asked for `paused` after a spend of 5 s. A gateway says so 5 s after it got its last round, and dates by its arrival any round that is just one past the last. By reading, one that has just started got two old rounds in turn, the second after the spend began. Its newest round was from before the stop, so none was certified.
 
-**Fix.** If the gateway does not yet say so, the test waits that long once, and requires `paused` at the very same round.
+**Fix.** If the gateway does not yet say so, the test waits that long once, and requires `paused` at the very same round. A second reader, a model, saw that this would pass rounds that were
+certified during the spend, so that round must also be dated before the nodes started.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -85,12 +86,14 @@ func (u *user) declareRestored(pattern string) {
 // spend's state a second time. It returns the running network.
 func (n lapsed) wantNoRounds() *process {
 	n.Helper()
+	began := time.Now()
 	up := n.start("up --dir net")
-	n.wantPaused()
+	n.wantPaused(began)
 	return up
 }
 
-func (n lapsed) wantPaused() {
+// wantPaused requires that no round is certified after the nodes began to start.
+func (n lapsed) wantPaused(began time.Time) {
 	n.Helper()
 	n.eventually("every node to report", func() bool {
 		status := n.start("status NET --timeout 1s --json")
@@ -103,6 +106,9 @@ func (n lapsed) wantPaused() {
 	// A gateway counts five seconds from when it got its round, which may be after the spend began. No other may come meanwhile.
 	status := n.run(0, "status NET")
 	if status["paused"] != true {
+		if dated, err := time.Parse(time.RFC3339, fmt.Sprint(status["time"])); err != nil || dated.After(began) {
+			n.Fatalf("the newest round is not from before the start: %v", status)
+		}
 		time.Sleep(rounds.PausedAfter(0))
 		n.want(n.run(0, "status NET"), "paused", true, "round", status["round"])
 	}
@@ -180,9 +186,10 @@ func TestARestoredCommitteeResumesFromAnIntactShard(t *testing.T) {
 func TestARestoredShardCannotOverruleAnIntactCommittee(t *testing.T) {
 	n := newLapsed(t)
 	n.restore("aggregator-*")
+	began := time.Now()
 	n.start("up --dir net")
 	n.declareRestored("aggregator-0-0")
-	n.wantPaused()
+	n.wantPaused(began)
 }
 
 func TestARestoredCommitteeLearnsOfItsHandoverFromTheShard(t *testing.T) {
