@@ -4,6 +4,7 @@ Right: the gateway serves, also after a restart. CONTROL=1 runs it as that user.
 import json
 import os
 import shutil
+import time
 
 import harness.core as c
 from harness.core import CONTROL, certify, main, must, run, say
