@@ -245,3 +245,25 @@ func TestCopiesGoByNoArchiveInAFolder(t *testing.T) {
 	up.await("ready")
 	n.wantNothingLost()
 }
+
+// No node has seen a round, and each is killed, so all that shows the copy is what a node does before it answers.
+func TestACopyFromBeforeTheFirstRoundIsKnownForOne(t *testing.T) {
+	n := outrun{lapsed{user: newUser(t)}}
+	n.run(0, "init --dir net --round 200ms")
+	n.startAllBut("gateway-0")
+	for _, name := range slices.Concat(n.names("certifier-*"), n.names("aggregator-*")) {
+		n.eventually(name+" to wait", func() bool {
+			held, _ := os.ReadFile(n.path("net/" + name + "/data/held"))
+			return strings.Contains(string(held), "gateway-0")
+		})
+	}
+	n.killAll("[ac]*")
+	n.check(os.Rename(n.path("net"), n.path("moved")))
+	n.check(exec.Command("cp", "-a", n.path("moved"), n.path("net")).Run())
+	up := n.start("up --dir net")
+	for _, name := range n.names("aggregator-*") {
+		n.awaitReason(name, "may be part of the same copy")
+	}
+	n.run(0, "resume --last-state net/%s", strings.Join(n.names("aggregator-*"), " net/"))
+	up.await("ready")
+}

@@ -34,6 +34,23 @@ func isCopy(dir string) bool {
 	return err != nil || string(stored) != own
 }
 
+// stampAtStart reports whether the data is a copy, and otherwise stamps it anew. It comes before the node stores
+// a round or answers a peer, so that only an early release leaves data that has no stamp to tell its copies by.
+func stampAtStart(dir string, log *slog.Logger) (copied bool, err error) {
+	if isCopy(dir) {
+		return true, nil
+	}
+	_, none := os.Stat(filepath.Join(dir, stampFile))
+	if err := stamp(dir); err != nil && none != nil {
+		return false, fmt.Errorf("%s: %w", cannotStamp, err)
+	} else if err != nil { // a node must start on a full disk, and the last stamp still serves
+		log.Warn(cannotStamp, "error", err)
+	}
+	return false, nil
+}
+
+const cannotStamp = "cannot stamp the data folder, by which a copy is told from the original"
+
 // stampEvery is how soon a copy of a running node's files is out of date, if the node is then killed.
 const stampEvery = 30 * time.Second
 
@@ -52,9 +69,7 @@ func (s *stamper) start(life context.Context, dir string, log *slog.Logger) {
 			complain := rate.Sometimes{Interval: time.Hour}
 			for err, stopped := stamp(dir), false; ; err = renewStamp(dir) {
 				if err != nil {
-					complain.Do(func() {
-						log.Warn("cannot stamp the data folder, by which a copy is told from the original", "error", err)
-					})
+					complain.Do(func() { log.Warn(cannotStamp, "error", err) })
 				}
 				if stopped {
 					return

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 func TestOnlyACopyOfTheDataIsTakenForOne(t *testing.T) {
@@ -115,4 +117,35 @@ func sameFile(a, b string) bool {
 	first, errA := os.Stat(a)
 	second, errB := os.Stat(b)
 	return errA == nil && errB == nil && os.SameFile(first, second)
+}
+
+func TestANodeStartsOnlyOnDataThatHasAStamp(t *testing.T) {
+	data, log := t.TempDir(), slog.New(slog.DiscardHandler)
+	path, old := filepath.Join(data, stampFile), filepath.Join(t.TempDir(), stampFile)
+	startUnwritable := func() error {
+		if err := os.Mkdir(path+disk.TempSuffix, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		defer os.Remove(path + disk.TempSuffix)
+		_, err := stampAtStart(data, log)
+		return err
+	}
+	if startUnwritable() == nil {
+		t.Error("it starts with no stamp")
+	}
+	if copied, err := stampAtStart(data, log); copied || err != nil || os.Link(path, old) != nil {
+		t.Fatalf("data with no stamp got none: %v, %v", copied, err)
+	}
+	if err := startUnwritable(); err != nil {
+		t.Errorf("it does not start on its last stamp: %v", err)
+	}
+	if copied, err := stampAtStart(data, log); copied || err != nil || sameFile(path, old) {
+		t.Errorf("a copy from before this start would still fit: %v, %v", copied, err)
+	}
+	if err := os.WriteFile(path, []byte("1 1 1\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if copied, err := stampAtStart(data, log); !copied || err != nil || !isCopy(data) {
+		t.Errorf("a copy passes for the original: %v, %v", copied, err)
+	}
 }

@@ -96,8 +96,12 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 	if role == roster.Checker {
 		return n.startChecker(life, env, runner)
 	}
+	copied, err := stampAtStart(n.folder.Path(config.DataDir), n.log)
+	if err != nil {
+		return nil, err
+	}
 	cfg := vouch.Config{
-		Copied:   isCopy(n.folder.Path(config.DataDir)),
+		Copied:   copied,
 		MayBeNew: spared(n.folder),
 		Proven:   func() { n.stamps.start(life, n.folder.Path(config.DataDir), n.log) },
 		Folder:   disk.OS(config.WritableDir(n.folder.Dir)),

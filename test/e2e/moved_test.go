@@ -39,17 +39,9 @@ func TestANetworkMovesWithItsDefaultArchive(t *testing.T) {
 				for _, replica := range n.Replicas(0) {
 					resume = append(resume, replica.Dir)
 				}
-				var unasked bool
 				n.Await("the replicas to ask for the operator's word", func() bool {
-					status := n.Run("status", "--network", n.File(), "--json").Stdout
-					unasked = strings.Count(status, `"ready":true`) >= len(n.Nodes("")) && !strings.Contains(status, `"ready":false`)
-					return unasked || strings.Count(status, "part of the same copy") == len(n.Replicas(0))
+					return strings.Count(n.Run("status", "--network", n.File()).Stdout, "part of the same copy") == len(n.Replicas(0))
 				})
-				if unasked && *strict {
-					t.Fatal("the copy went on without the operator's word")
-				} else if unasked {
-					t.Skip("EXPECTED TO FAIL now and then, a known issue: the copy went on without the operator's word")
-				}
 				n.MustRun(resume...)
 			}
 			n.AwaitReady(n.Nodes("")...)

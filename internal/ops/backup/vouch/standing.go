@@ -50,8 +50,11 @@ func (g *Gate) loadStanding() (err error) {
 	if g.standing, err = loadStanding(g.env.FS, g.cfg, g.role); err != nil {
 		return err
 	}
-	if g.standing == restored && g.waived(theVouchers) {
+	switch {
+	case g.standing == restored && g.waived(theVouchers):
 		g.standing = unproven
+	case g.standing != restored && g.cfg.Copied: // new data too, as its original may have run on
+		g.standing = copied
 	}
 	names, err := g.env.FS.List(".")
 	g.emptied = g.standing == restored && slices.Contains(names, emptiedFile)
@@ -73,8 +76,6 @@ func loadStanding(data disk.FS, cfg Config, role roster.Role) (standing, error) 
 	switch kept, err := holdsRounds(data, role); {
 	case err != nil:
 		return "", err
-	case kept && cfg.Copied:
-		return copied, nil
 	case kept:
 		return proven, nil
 	}
