@@ -32,6 +32,9 @@ until kube get --raw /readyz >/dev/null 2>&1; do
 done
 kube create namespace keelstone
 kube label namespace keelstone pod-security.kubernetes.io/warn=restricted
+# As in an upgrade. A StatefulSet's volumes cannot change, and these were smaller.
+DISK=2Gi "$manifests" example.org/keelstone:v0 net/*.svc/*/ | kube apply --server-side -f - >/dev/null
+kube delete statefulsets --all >/dev/null
 kube apply --server-side --validate=strict --warnings-as-errors -f all.yaml >/dev/null
 [[ $(kube get statefulsets -o name | wc -l) == 21 ]]
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -19,6 +21,9 @@ import (
 
 // socketBuffer holds a gateway's usual message, so that it takes one read.
 const socketBuffer = 16<<10 + 64
+
+// maxHandshakeBytes bounds all that a gateway or a proxy may send before a stream or a tunnel is open.
+const maxHandshakeBytes = 1 << 20
 
 // A gateway's refusals to open a stream.
 var (
@@ -38,12 +43,15 @@ type Stream interface {
 // DialWebSocket opens a stream, which lasts until ctx ends. It calls hear whenever bytes
 // arrive, as a message may take seconds to cross a full link.
 func (c *Config) DialWebSocket(ctx context.Context, gateway string, header http.Header, hear func()) (Stream, error) {
+	allowed := &io.LimitedReader{N: maxHandshakeBytes} // the library reads a header of any length
 	dial := func(dialling context.Context, network, address string) (net.Conn, error) {
 		conn, err := c.Dial(dialling, network, address)
-		if err == nil { // the library waits for the reply to its upgrade even once ctx has ended
-			context.AfterFunc(ctx, func() { conn.Close() })
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		context.AfterFunc(ctx, func() { conn.Close() }) // the library waits for the reply to its upgrade even once ctx has ended
+		allowed.R = conn
+		return limitedConn{conn, allowed}, nil
 	}
 	dialer := websocket.Dialer{
 		NetDialContext:   heardDial(dial, hear),
@@ -69,9 +77,17 @@ func (c *Config) DialWebSocket(ctx context.Context, gateway string, header http.
 	if err != nil {
 		return nil, err
 	}
+	allowed.N = math.MaxInt64
 	conn.SetReadLimit(pb.MaxStreamBytes)
 	return &socketStream{conn: conn}, nil
 }
+
+type limitedConn struct {
+	net.Conn
+	allowed io.Reader
+}
+
+func (c limitedConn) Read(b []byte) (int, error) { return c.allowed.Read(b) }
 
 type socketStream struct {
 	conn    *websocket.Conn

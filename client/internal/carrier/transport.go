@@ -67,9 +67,10 @@ func (c *Config) NewTransport(gateway string) *Transport {
 	}
 	dial, ownHandshake := c.Dial, c.Proxy == nil || !BehindProxy(gateway)
 	if secure && c.Proxy != nil {
-		// The library would hold such a proxy's own handshake to VerifyConnection.
+		// The library would hold such a proxy's own handshake to VerifyConnection, and to the gateways' roots.
 		if proxy, _ := c.Proxy(&http.Request{URL: u}); proxy != nil && proxy.Scheme == "https" {
 			t.http2.Proxy, dial, ownHandshake = nil, boundedDial(c.tunnel(proxy, c.Dial)), true
+			t.http1.Proxy, t.http1.DialContext = nil, dial
 		}
 	}
 	t.http2.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -46,9 +48,7 @@ func (c *Config) tunnel(proxy *url.URL, dial dialFunc) dialFunc {
 		defer context.AfterFunc(ctx, func() { raw.Close() })()
 		conn := raw
 		if proxy.Scheme == "https" {
-			config := cmp.Or(c.TLS.Clone(), new(tls.Config))
-			config.ServerName = proxy.Hostname()
-			conn = tls.Client(raw, config)
+			conn = tls.Client(raw, c.proxyTLS(proxy.Hostname()))
 		}
 		if err := askForTunnel(ctx, conn, proxy, address); err != nil {
 			raw.Close()
@@ -56,6 +56,24 @@ func (c *Config) tunnel(proxy *url.URL, dial dialFunc) dialFunc {
 		}
 		return conn, nil
 	}
+}
+
+// proxyTLS trusts the system's roots beside the caller's, as a network's authority signs only gateways.
+// Two pools cannot be merged, so the library's check is made once for each.
+func (c *Config) proxyTLS(name string) *tls.Config {
+	verify := func(state tls.ConnectionState) error {
+		options := x509.VerifyOptions{DNSName: name, Intermediates: x509.NewCertPool()}
+		for _, link := range state.PeerCertificates[1:] {
+			options.Intermediates.AddCert(link)
+		}
+		_, err := state.PeerCertificates[0].Verify(options)
+		if err != nil && c.TLS != nil {
+			options.Roots = c.TLS.RootCAs
+			_, err = state.PeerCertificates[0].Verify(options)
+		}
+		return err
+	}
+	return &tls.Config{ServerName: name, InsecureSkipVerify: true, VerifyConnection: verify}
 }
 
 func askForTunnel(ctx context.Context, conn net.Conn, proxy *url.URL, address string) error {
@@ -68,7 +86,7 @@ func askForTunnel(ctx context.Context, conn net.Conn, proxy *url.URL, address st
 		return err
 	}
 	// The gateway says nothing until it is spoken to, so the reader takes only the proxy's bytes.
-	response, err := http.ReadResponse(bufio.NewReader(conn), ask) //nolint:bodyclose // the body is the tunnel
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxHandshakeBytes)), ask) //nolint:bodyclose // the body is the tunnel
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,8 @@ export function proxyFor(gateways: readonly string[], env: NodeJS.ProcessEnv = p
       return isIP(address) && ranges.check(address, familyOf(address));
     });
   return {
-    httpsProxy: proxy.includes("://") ? proxy : `http://${proxy}`,
+    // undici knows only one name for SOCKS. Under either, the proxy resolves the gateway's name.
+    httpsProxy: proxy.includes("://") ? proxy.replace(/^socks5h:/i, "socks5:") : `http://${proxy}`,
     noProxy: names.includes("*") ? "*" : [...names, ...inRanges].join(","),
   };
 }

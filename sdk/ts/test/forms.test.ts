@@ -32,4 +32,5 @@ test("proxy settings are read as Go reads them", () => {
     proxyFor(gateways, { https_proxy: "https://proxy", NO_PROXY: "10.0.0.0/8, fd00::/8, 1.2.3.4/99" })?.noProxy,
     "10.1.2.3,[fd00::1]",
   );
+  assert.equal(proxyFor(gateways, { HTTPS_PROXY: "socks5h://proxy:1080" })?.httpsProxy, "socks5://proxy:1080");
 });

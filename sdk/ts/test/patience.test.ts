@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { create, type DescMessage, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { Gateway, webPlatform } from "../src/carriers/gateway.js";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
 import { pause } from "../src/time.js";
@@ -53,6 +54,38 @@ test("one liar does not end a watch while rounds are paused", () =>
     assert.equal((await client.watchRounds(asOf.header.round).next()).value?.hash, asOf.hash);
     client.close();
   }));
+
+test("a watch hangs up on a round that is too large, and not on many that are small", async () => {
+  const MiB = 1 << 20;
+  const takenOf = async (messageBytes: number) => {
+    const message = new Uint8Array(5 + messageBytes);
+    new DataView(message.buffer).setUint32(1, messageBytes);
+    let sent = 0;
+    const body = new ReadableStream<Uint8Array>({
+      pull(out) {
+        if (sent >= 16 * MiB) return out.close();
+        const at = sent % message.length;
+        const chunk = message.subarray(at, at + (at < 6 ? 3 : 1 << 16)); // lengths arrive in pieces too
+        sent += chunk.length;
+        out.enqueue(chunk);
+      },
+    });
+    const headers = { "Content-Type": "application/connect+proto" };
+    const platform = { ...webPlatform, fetch: async () => new Response(body, { headers }) };
+    const rounds = new Gateway("http://127.0.0.1:1", undefined, platform).rpc.watchRounds({});
+    // A message of zeros is no round, so each is given one long field.
+    message.set(
+      [0x7a, ...[0, 7, 14].map((shift) => 0x80 | (((messageBytes - 5) >> shift) & 0x7f)), (messageBytes - 5) >> 21],
+      5,
+    );
+    await assert.rejects(async () => {
+      for await (const _ of rounds);
+    });
+    return sent;
+  };
+  assert.ok((await takenOf(12 * MiB)) < MiB);
+  assert.ok((await takenOf(MiB)) >= 16 * MiB);
+});
 
 test("a handover that is repeated is verified once", () => {
   const file = vector("retired", "the newest epoch").file as unknown as Required<sdk.ProofFile>;

@@ -1,20 +1,18 @@
 // A gateway's name may have several addresses, of which some are silent. This file needs Node.
 
-import { lookup } from "node:dns/promises";
 import type { Socket } from "node:net";
 import type { buildConnector } from "undici";
+import { type Found, systemNames } from "./names.js";
 
 /** How long one address may take to connect before the next is tried beside it, as in RFC 8305. */
 const NEXT_ADDRESS_MS = 250;
 
 /** Finds a host's addresses, and remembers which of them last answered. */
 export class Addresses {
-  readonly #resolve: (host: string) => Promise<{ address: string; family: number }[]>;
+  readonly #resolve: (host: string) => Promise<Found>;
   readonly #answered = new Map<string, string>();
 
-  constructor(
-    resolve = (host: string) => lookup(host, { all: true }) as Promise<{ address: string; family: number }[]>,
-  ) {
+  constructor(resolve = (host: string) => systemNames.lookUp(host)) {
     this.#resolve = resolve;
   }
 

@@ -27,7 +27,7 @@ export const webPlatform: Platform = {
   close() {},
 };
 
-/** Bounds the response to a single call. A list of handovers is the largest. */
+/** Bounds the response to a single call, and each message of a watch. A list of handovers is the largest. */
 const MAX_RESPONSE_BYTES = 4 << 20;
 
 /** Longer than on a stream, since each probe of single calls is an HTTP request. */
@@ -101,7 +101,7 @@ export class Gateway {
     this.pulse.hear();
     // A stream of rounds has no end. Its reader hangs up when no round verifies in time.
     const endless = response.ok && headers.get("Content-Type") === "application/connect+proto";
-    const body = endless ? response.body : response.body?.pipeThrough(limit(MAX_RESPONSE_BYTES));
+    const body = response.body?.pipeThrough((endless ? limitEach : limit)(MAX_RESPONSE_BYTES));
     return new Response(body, { status: response.status, headers: [...response.headers] });
   }
 }
@@ -112,6 +112,26 @@ function limit(bytes: number): TransformStream<Uint8Array, Uint8Array> {
     transform(chunk, out) {
       left -= chunk.length;
       if (left < 0) throw new Error("the gateway's response is too large");
+      out.enqueue(chunk);
+    },
+  });
+}
+
+/** Connect would buffer a message of any length. Each starts with a byte of flags, and four of length. */
+function limitEach(bytes: number): TransformStream<Uint8Array, Uint8Array> {
+  const prefix = new DataView(new ArrayBuffer(5));
+  let filled = 0;
+  let at = 0; // where the prefix goes on, counted from the start of the next chunk
+  return new TransformStream({
+    transform(chunk, out) {
+      while (at < chunk.length) {
+        prefix.setUint8(filled++, chunk[at++] ?? 0);
+        if (filled < prefix.byteLength) continue;
+        if (prefix.getUint32(1) > bytes) throw new Error("the gateway's message is too large");
+        at += prefix.getUint32(1);
+        filled = 0;
+      }
+      at -= chunk.length;
       out.enqueue(chunk);
     },
   });
