@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/backup"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 func init() { register(groupKeep, newBackupCommand) }
@@ -65,6 +66,7 @@ func takeBackup(cmd *cobra.Command, f *config.Folder, out string, o backup.Optio
 		err = write(cmd.OutOrStdout())
 		cmd.SetOut(cmd.ErrOrStderr())
 	} else {
+		sudo.Exempt(out)
 		err = backup.CreateFile(out, write)
 	}
 	bar.clear()

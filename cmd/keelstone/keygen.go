@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -33,6 +35,9 @@ It never overwrites. An owner may use either scheme, and a certifier only ed2551
 			public, err := proof.NewOwner(key.Public())
 			if err != nil {
 				return err
+			}
+			if _, err := config.Load(filepath.Dir(out)); err == nil { // anywhere else, root's key stays root's
+				sudo.Begin()
 			}
 			if err := config.WriteKey(out, key); errors.Is(err, fs.ErrExist) {
 				return fmt.Errorf("%s exists, and keygen never overwrites: choose another --out", out)

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/sys/release"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // Exit codes. spend has four more.
@@ -125,6 +126,13 @@ func newRoot() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.PersistentFlags().Bool("json", false, "print one JSON object on standard output")
+	root.PersistentPreRun = func(cmd *cobra.Command, _ []string) {
+		for ; cmd != nil; cmd = cmd.Parent() {
+			if cmd.GroupID == groupOperate || cmd.GroupID == groupKeep {
+				sudo.Begin()
+			}
+		}
+	}
 	root.AddGroup(
 		&cobra.Group{ID: groupRun, Title: "Run a network:"},
 		&cobra.Group{ID: groupUse, Title: "Use a network:"},

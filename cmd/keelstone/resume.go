@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -118,7 +117,7 @@ func declareLastState(f *config.Folder) (bool, string, error) {
 	if !pidfile.Held(f.Path(config.PIDFile)) {
 		return false, "", fmt.Errorf("%w, as it is not running", errNoWord)
 	}
-	data := asNode{disk.OS(f.Path(config.DataDir)), f}
+	data := disk.OS(f.Path(config.DataDir))
 	declared, err := vouch.DeclareLast(data)
 	if err != nil || !declared.Any() {
 		return false, notWaiting, err
@@ -149,21 +148,4 @@ func allowRelease(f *config.Folder) (bool, string, error) {
 		return false, "is not a certifier", nil
 	}
 	return true, "may release a stranded lock at its next start: restart it", certifier.AllowRelease(disk.OS(f.Path(config.DataDir)))
-}
-
-// asNode is a running node's data folder. It gives new files to the node's user, who could not open root's.
-type asNode struct {
-	disk.FS
-	folder *config.Folder
-}
-
-func (a asNode) Create(name string) (disk.File, error) {
-	file, err := a.FS.Create(name)
-	if err != nil {
-		return nil, err
-	}
-	if err := config.GiveToNode(filepath.Join(a.folder.Path(config.DataDir), name), a.folder.Path(config.PIDFile)); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }

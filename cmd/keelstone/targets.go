@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 func init() { register(groupKeep, newTargetsCommand) }
@@ -48,6 +49,7 @@ otherwise. For an agent on each machine, use --host.`,
 				if old, err := os.ReadFile(out); err == nil && len(old) > 0 && json.Unmarshal(old, new([]targetGroup)) != nil {
 					return fmt.Errorf("%s is not a list of targets, so it is left alone: choose another file", out)
 				}
+				sudo.Exempt(out)
 				if err := config.WriteFile(out, append(file, '\n'), 0o644); err != nil {
 					return err
 				}

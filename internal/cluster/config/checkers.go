@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -137,14 +136,8 @@ func (f *Folder) ApproveCheckers(keys CheckerKeys) error {
 // NewAttestKey gives a checker a new key to attest with. One that is there already
 // is never kept, as it may have come with the folder.
 func (f *Folder) NewAttestKey() (proof.PublicKey, error) {
-	if err := os.RemoveAll(f.Path(AttestKeyFile)); err != nil {
-		return proof.PublicKey{}, err
-	}
 	key := NewKey()
-	if err := WriteKey(f.Path(AttestKeyFile), key); err != nil {
-		return proof.PublicKey{}, err
-	}
-	return PublicKey(key), GiveToNode(f.Path(AttestKeyFile), f.Path(KeyFile), f.Dir)
+	return PublicKey(key), ReplaceKey(f.Path(AttestKeyFile), key)
 }
 
 // AttestKey returns the key that a checker attests with, or nil if it has none yet.

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -75,7 +75,7 @@ func (f *Folder) Approve(next proof.Committee) error {
 }
 
 func (f *Folder) withdraw() error {
-	if err := os.RemoveAll(f.Path(ApprovedFile)); err != nil {
+	if err := sudo.RemoveAll(f.Path(ApprovedFile)); err != nil {
 		return err
 	}
 	return SyncDir(WritableDir(f.Dir))

@@ -15,6 +15,7 @@ import (
 
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/exactjson"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // Version is the format of the JSON files in a folder.
@@ -35,7 +36,7 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 
 // Rename durably moves a file or a folder.
 func Rename(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
+	if err := sudo.Rename(from, to); err != nil {
 		return err
 	}
 	return SyncDir(filepath.Dir(to))
@@ -51,13 +52,13 @@ func contents(data []byte) func(io.Writer) error {
 	}
 }
 
-// WriteJSON is WriteForNode for a value that has a "version" field.
+// WriteJSON is WriteFile for a value that has a "version" field.
 func WriteJSON(path string, v any) error {
 	data, err := json.MarshalIndent(v, "", "  ")
 	if err != nil {
 		return err
 	}
-	return WriteForNode(path, append(data, '\n'), 0o644)
+	return WriteFile(path, append(data, '\n'), 0o644)
 }
 
 // PlainText undoes what Windows editors and shells do to a text file: a byte

@@ -16,6 +16,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -227,7 +228,7 @@ func (f *Folder) Key() (ed25519.PrivateKey, error) {
 
 // Create writes a new folder. key is nil if the node's own operator holds it.
 func (f *Folder) Create(key ed25519.PrivateKey) error {
-	if err := os.MkdirAll(f.Dir, 0o700); err != nil {
+	if err := sudo.MkdirAll(f.Dir, 0o700); err != nil {
 		return err
 	}
 	f.Version = Version
@@ -241,7 +242,7 @@ func (f *Folder) Create(key ed25519.PrivateKey) error {
 		err = WriteKey(f.Path(KeyFile), key)
 	}
 	if err == nil && f.Self().Role != roster.Operator {
-		err = os.Mkdir(f.Path(DataDir), 0o700)
+		err = sudo.Mkdir(f.Path(DataDir), 0o700)
 	}
 	return err
 }

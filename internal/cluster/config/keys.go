@@ -6,6 +6,8 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"io"
+	"io/fs"
 	"strings"
 
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -25,12 +27,17 @@ func PublicKey(key ed25519.PrivateKey) proof.PublicKey {
 
 // WriteKey stores a private key as PKCS #8 PEM, readable only by its owner.
 // It never replaces a file.
-func WriteKey(path string, key any) error {
+func WriteKey(path string, key any) error { return writeKey(disk.CreatePath, path, key) }
+
+// ReplaceKey is WriteKey for a key that may be there already. That one stays until the new one is durable.
+func ReplaceKey(path string, key any) error { return writeKey(disk.ReplacePath, path, key) }
+
+func writeKey(write func(string, fs.FileMode, func(io.Writer) error) error, path string, key any) error {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
 	}
-	return disk.CreatePath(path, 0o600, contents(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})))
+	return write(path, 0o600, contents(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})))
 }
 
 // ReadKey reads an Ed25519 key that WriteKey, or OpenSSL, wrote.

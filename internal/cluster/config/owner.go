@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -71,7 +72,7 @@ func (o Owner) Owns(data string) (owns bool, err error) {
 
 // Claim durably names o in a data folder.
 func (o Owner) Claim(data string) error {
-	file, err := os.OpenFile(filepath.Join(data, o.fileName()), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := sudo.OpenFile(filepath.Join(data, o.fileName()), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

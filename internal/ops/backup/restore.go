@@ -21,6 +21,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // stagingSuffix, after the name of the data folder, is where a restore is held until it is whole and
@@ -53,7 +54,7 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 		if err := makeFolder(dir, r.Node); err != nil {
 			return result, err
 		}
-		defer os.Remove(dir) // which fails, unless nothing was restored
+		defer func() { _ = sudo.Remove(dir) }() // which fails, unless nothing was restored
 	}
 	lock, err := pidfile.Acquire(config.PathIn(dir, config.PIDFile))
 	if errors.Is(err, pidfile.ErrHeld) {
@@ -72,7 +73,10 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 	if err := p.survey(r.Manifest, replace); err != nil {
 		return result, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(p.staging)) }()
+	defer func() { err = errors.Join(err, sudo.RemoveAll(p.staging)) }()
+	if err := sudo.MkdirAll(p.staging, 0o700, p.dir, p.data); err != nil {
+		return result, err
+	}
 	staged, found, err := stage(ctx, r, p.staging, progress)
 	if err != nil {
 		return result, err
@@ -107,17 +111,13 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 	return result, nil
 }
 
-// makeFolder makes a folder, and those above it. If root makes a node's, it is for the user who
-// owns the folder that it goes in. The operator's keys are not given to a user that nodes may run as.
+// makeFolder makes a folder, and those above it. Outside a network's folder, the
+// operator's keys are not given to the folder's user, as whom nodes may run.
 func makeFolder(dir, node string) error {
-	top := filepath.Clean(dir)
-	for !config.Exists(filepath.Dir(top)) {
-		top = filepath.Dir(top)
+	if node == roster.OperatorName && !config.Exists(filepath.Join(filepath.Dir(filepath.Clean(dir)), config.NetworkFile)) {
+		return sudo.MkdirAllForRoot(dir, 0o700)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil || node == roster.OperatorName {
-		return err
-	}
-	return config.GiveToNode(top, filepath.Dir(top))
+	return sudo.MkdirAll(dir, 0o700)
 }
 
 // place is where a restore goes.
@@ -157,7 +157,7 @@ func (p *place) survey(m Manifest, replace bool) (err error) {
 	if p.taken && !replace {
 		return fmt.Errorf("%s is not empty, and may be newer than the backup: --replace sets it aside", p.data)
 	}
-	return os.RemoveAll(p.staging) // of a restore that was killed
+	return sudo.RemoveAll(p.staging) // of a restore that was killed
 }
 
 // resolveData follows a link. One that leads nowhere may be to a disk that is not
@@ -166,7 +166,7 @@ func resolveData(data string) (string, error) {
 	if !config.Exists(data) {
 		return data, nil
 	}
-	resolved, err := filepath.EvalSymlinks(data)
+	resolved, err := sudo.EvalSymlinks(data)
 	target, linkErr := os.Readlink(data)
 	if !errors.Is(err, fs.ErrNotExist) || linkErr != nil {
 		return resolved, err
@@ -250,14 +250,11 @@ func digest(name string) ([]byte, error) {
 
 // install moves in the files that the folder lacks, and last the staged data. Until then the same command can run again.
 func (p *place) install() (setAside string, err error) {
-	if err := config.GiveToNode(p.staging, p.dir, p.data); err != nil {
-		return "", err
-	}
 	if p.taken {
 		setAside = p.data + ".before-restore-" + time.Now().UTC().Format("20060102T150405.000")
 		err = config.Rename(p.data, setAside)
 	} else if config.Exists(p.data) {
-		err = os.Remove(p.data)
+		err = sudo.Remove(p.data)
 	}
 	if err != nil {
 		return "", fmt.Errorf("%w; if data is a mount point, mount the disk elsewhere and make data a link to a folder on it", err)
@@ -265,9 +262,6 @@ func (p *place) install() (setAside string, err error) {
 	// First, so that a node that is started without the data knows that it has lost some.
 	if readOnly := config.WritableDir(p.dir) != p.dir; !readOnly { // or else nothing in it can outlive the data
 		if err := vouch.MarkHasRun(disk.OS(p.dir)); err != nil {
-			return setAside, err
-		}
-		if err := config.GiveToNode(filepath.Join(p.dir, vouch.HasRunFile), p.dir); err != nil {
 			return setAside, err
 		}
 	}
@@ -283,9 +277,6 @@ func (p *place) installFiles() error {
 	for _, name := range slices.Concat(keyFiles, settingFiles) {
 		if from, to := filepath.Join(p.staging, name), filepath.Join(p.dir, name); config.Exists(from) && !config.Exists(to) {
 			if err := moveFile(from, to); err != nil {
-				return err
-			}
-			if err := config.GiveToNode(to, p.dir); err != nil { // it may be a copy
 				return err
 			}
 		}

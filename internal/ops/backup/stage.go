@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -23,6 +22,7 @@ import (
 	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -81,7 +81,7 @@ func loadWithoutSettings(dir string) (*config.Folder, error) {
 	if err := json.Unmarshal(text, &node); err != nil {
 		return nil, fmt.Errorf("%s: %w", config.ConfigFile, err)
 	}
-	if err := os.Rename(name, name+disk.TempSuffix); err != nil {
+	if err := sudo.Rename(name, name+disk.TempSuffix); err != nil {
 		return nil, err
 	}
 	if err := CreateFile(name, func(out io.Writer) error { return json.NewEncoder(out).Encode(node) }); err != nil {

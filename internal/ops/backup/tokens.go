@@ -1,11 +1,10 @@
 package backup
 
 import (
-	"os"
-
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // dropTokens takes the tokens out of a public gateway's staged folder, since they
@@ -14,5 +13,5 @@ func dropTokens(f *config.Folder) error {
 	if f.Self().Role != roster.Gateway || !setup.NewSite(f).Spread() {
 		return nil
 	}
-	return os.RemoveAll(f.Path(config.TokensFile))
+	return sudo.RemoveAll(f.Path(config.TokensFile))
 }

@@ -3,13 +3,13 @@ package operator
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/ops/rescue"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -61,7 +61,7 @@ func (o *Operator) findArchived(ctx context.Context, shard uint16, round uint64)
 		Network: o.Network, Genesis: o.Genesis, Roster: func() *roster.Roster { return o.Roster }, Verifier: o.verifier,
 		Archive: a, Consult: o.consult, Shards: []uint16{shard}, Dir: o.Path(recoveryDir), Say: o.Say, Waiting: o.Waiting,
 	}).CheckArchived(ctx, shard, round)
-	_ = os.Remove(o.Path(recoveryDir)) // which fails unless it is empty
+	_ = sudo.Remove(o.Path(recoveryDir)) // which fails unless it is empty
 	if err == nil {
 		o.readBack[shard] = round
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -14,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -155,7 +155,7 @@ func (o *Operator) bringBack(ctx context.Context, n, leaving roster.Node) error 
 		if err := config.WriteFile(config.PathIn(retired, config.RosterFile), o.SignedRoster, 0o644); err != nil {
 			return err
 		}
-		if err := errors.Join(os.MkdirAll(filepath.Dir(o.FolderOf(n)), 0o755), config.Rename(retired, o.FolderOf(n))); err != nil {
+		if err := errors.Join(sudo.MkdirAll(filepath.Dir(o.FolderOf(n)), 0o755), config.Rename(retired, o.FolderOf(n))); err != nil {
 			return err
 		}
 		crashPoint("returned")

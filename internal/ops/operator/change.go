@@ -17,6 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/internal/sys/pidfile"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -79,7 +80,7 @@ func (d *draft) writeFolder(root string, n roster.Node) error {
 		return err
 	}
 	data := filepath.Join(root, d.site.Path(n), config.DataDir)
-	return errors.Join(os.Remove(data), config.Rename(d.data[n.Name], data))
+	return errors.Join(sudo.Remove(data), config.Rename(d.data[n.Name], data))
 }
 
 // FolderOf returns where n's folder is.
@@ -158,7 +159,7 @@ func (o *Operator) commit(d *draft) (err error) {
 		return err
 	}
 	scratch := o.Path(pendingDir + disk.TempSuffix)
-	if err := os.MkdirAll(filepath.Join(scratch, foldersDir), 0o700); err != nil {
+	if err := sudo.MkdirAll(filepath.Join(scratch, foldersDir), 0o700, o.root); err != nil {
 		return err
 	}
 	for _, n := range d.Joining {
@@ -185,13 +186,13 @@ func (o *Operator) forget() error { return o.discard(pendingDir) }
 // discard removes a folder within the operator's, in one step, and any scratch folder for it.
 func (o *Operator) discard(name string) error {
 	scratch := o.Path(name + disk.TempSuffix)
-	if err := os.RemoveAll(scratch); err != nil {
+	if err := sudo.RemoveAll(scratch); err != nil {
 		return err
 	}
 	if err := config.Rename(o.Path(name), scratch); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return os.RemoveAll(scratch)
+	return sudo.RemoveAll(scratch)
 }
 
 // Resume publishes the pending change and puts its folders in place. It returns
@@ -317,7 +318,7 @@ func (o *Operator) install(ctx context.Context, n roster.Node, leaving *roster.N
 		}
 	}
 	dir := o.FolderOf(n)
-	if err := os.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
+	if err := sudo.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
 		return err
 	}
 	if public := filepath.Join(filepath.Dir(dir), config.NetworkFile); !config.Exists(public) {
@@ -349,7 +350,7 @@ func (o *Operator) retire(ctx context.Context, n roster.Node) error {
 		}
 	}
 	retired := o.retiredFolderOf(n)
-	if err := os.MkdirAll(filepath.Dir(retired), 0o755); err != nil {
+	if err := sudo.MkdirAll(filepath.Dir(retired), 0o755); err != nil {
 		return err
 	}
 	if err := config.Rename(dir, retired); err != nil {

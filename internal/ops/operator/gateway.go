@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // AddGateway adds a gateway on host, which is zero on a local network, lists it
@@ -132,7 +132,7 @@ func (o *Operator) certify(n roster.Node, aliases []string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(o.FolderOf(n), 0o700); err != nil { // it may have been moved to its machine
+	if err := sudo.MkdirAll(o.FolderOf(n), 0o700); err != nil { // it may have been moved to its machine
 		return nil, err
 	}
 	names := slices.Concat([]string{public.Hostname(), setup.HostOf(n)}, setup.CertifiedNames(o.FolderOf(n)), aliases)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -16,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // recoveryDir holds what a recovery has that may exist nowhere else: certificates
@@ -118,7 +118,7 @@ func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered
 		return result, err
 	}
 	result.Shards, result.Replicas = r.Shards, r.replicas()
-	return result, os.RemoveAll(r.journalDir())
+	return result, sudo.RemoveAll(r.journalDir())
 }
 
 // awaitReplicas is the last step. It says which replicas it waits for, and returns the newest round.
@@ -173,7 +173,7 @@ func (r *recovery) journalDir() string { return filepath.Join(r.Path(recoveryDir
 
 // enact is the fourth step.
 func (r *recovery) enact(ctx context.Context) error {
-	if err := os.MkdirAll(r.journalDir(), 0o700); err != nil {
+	if err := sudo.MkdirAll(r.journalDir(), 0o700); err != nil {
 		return err
 	}
 	if err := errors.Join(config.SyncDir(r.Path(recoveryDir)), config.SyncDir(r.Dir)); err != nil {

@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -17,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -92,7 +92,7 @@ func (r *recovery) open(ctx context.Context) error {
 		Network: r.Network, Genesis: r.Genesis, Roster: current, Verifier: r.verifier, Archive: a, Formers: formers, Consult: r.consult,
 		Shards: r.Shards, Dir: r.Path(recoveryDir), Say: r.Say, Waiting: r.Waiting,
 	})
-	return os.MkdirAll(r.Path(recoveryDir), 0o700)
+	return sudo.MkdirAll(r.Path(recoveryDir), 0o700, r.root)
 }
 
 // openArchive returns nil if there is no place.

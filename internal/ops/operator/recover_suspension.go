@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // A suspension lasts until the next roster. The command that asks for one may be killed, so
@@ -30,8 +31,8 @@ func (o *Operator) mayBeSuspended() bool {
 
 // forgetSuspension removes the record of a suspension that the present roster has ended. One that stays does no harm.
 func (o *Operator) forgetSuspension() {
-	_ = os.Remove(o.suspensionPath(o.Roster.Version - 1))
-	_ = os.Remove(o.Path(recoveryDir)) // which fails unless it is empty
+	_ = sudo.Remove(o.suspensionPath(o.Roster.Version - 1))
+	_ = sudo.Remove(o.Path(recoveryDir)) // which fails unless it is empty
 }
 
 // liftSuspension publishes the roster again under the next version, which lets suspended shards go on.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -84,7 +84,7 @@ func (o *Operator) Rotate(ctx context.Context, how Rotation) (missing []string, 
 	if err != nil {
 		return nil, err
 	}
-	if err := os.RemoveAll(o.Path(setup.OwnFile)); err != nil {
+	if err := sudo.RemoveAll(o.Path(setup.OwnFile)); err != nil {
 		return nil, err
 	}
 	crashPoint("evicted")
@@ -131,7 +131,7 @@ func (o *Operator) stageKeys() error {
 		}
 	}
 	scratch := o.Path(rotationDir + disk.TempSuffix)
-	if err := errors.Join(setup.StartOwn(o.Folder), o.discard(rotationDir), os.Mkdir(scratch, 0o700)); err != nil {
+	if err := errors.Join(setup.StartOwn(o.Folder), o.discard(rotationDir), sudo.Mkdir(scratch, 0o700)); err != nil {
 		return err
 	}
 	key, network := config.NewKey(), *o.Network
@@ -144,7 +144,6 @@ func (o *Operator) stageKeys() error {
 		config.WriteKey(filepath.Join(scratch, formerKeyFile), o.key),
 		config.WriteFile(filepath.Join(scratch, config.NetworkFile), network.Encode(), 0o644),
 		config.WriteJSON(filepath.Join(scratch, config.TrustFile), o.newestTrust().Next(config.PublicKey(key))),
-		config.GiveToNode(scratch, o.Path(config.KeyFile), o.Dir),
 	)
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -13,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/pidfile"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -101,12 +101,12 @@ func (t *Tokens) alone(command func() error) error {
 }
 
 func (t *Tokens) checkCopies() error {
-	master, err := os.ReadFile(t.Master)
+	master, err := sudo.ReadFile(t.Master)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	for _, path := range t.Copies {
-		if own, err := os.ReadFile(path); err == nil && !bytes.Equal(own, master) {
+		if own, err := sudo.ReadFile(path); err == nil && !bytes.Equal(own, master) {
 			return fmt.Errorf("%s differs from %s: put what should hold in the second, then run `keelstone token publish`", path, t.Master)
 		}
 	}
@@ -126,12 +126,12 @@ func (t *Tokens) Publish() error { return t.alone(t.writeCopies) }
 
 // writeCopies writes all that it can, so that one bad folder keeps a revocation from no other gateway.
 func (t *Tokens) writeCopies() error {
-	master, err := os.ReadFile(t.Master)
+	master, err := sudo.ReadFile(t.Master)
 	if err != nil {
 		return err
 	}
 	for _, path := range t.Copies {
-		err = errors.Join(err, config.WriteForNode(path, master, 0o600))
+		err = errors.Join(err, config.WriteFile(path, master, 0o600))
 	}
 	return err
 }

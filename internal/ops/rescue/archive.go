@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 const (
@@ -39,7 +39,7 @@ func (r *Rescue) stageOnce(ctx context.Context, step func() error) (err error) {
 		return err
 	}
 	defer func(a *archive.Archive) {
-		r.Archive, err = a, errors.Join(err, os.RemoveAll(filepath.Join(r.Dir, stagingDir)))
+		r.Archive, err = a, errors.Join(err, sudo.RemoveAll(filepath.Join(r.Dir, stagingDir)))
 	}(r.Archive)
 	staged := r.Archive.Stage(scratch)
 	r.Archive, r.written = staged.Archive, nil
@@ -59,7 +59,7 @@ func (r *Rescue) stageOnce(ctx context.Context, step func() error) (err error) {
 // scratch returns an empty folder.
 func (r *Rescue) scratch(name string) (disk.FS, error) {
 	dir := filepath.Join(r.Dir, name)
-	return disk.OS(dir), errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
+	return disk.OS(dir), errors.Join(sudo.RemoveAll(dir), sudo.MkdirAll(dir, 0o700))
 }
 
 // archiveTail continues the shard's chain with a tail that is known to be right.

@@ -22,6 +22,7 @@ import (
 	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 const backupsDir = "backups"
@@ -43,7 +44,7 @@ func (r *Rescue) AddBackup(ctx context.Context, file string) error {
 		}
 	}
 	if len(r.backups) == 0 {
-		if err := os.RemoveAll(filepath.Join(r.Dir, backupsDir)); err != nil { // of a command that was killed
+		if err := sudo.RemoveAll(filepath.Join(r.Dir, backupsDir)); err != nil { // of a command that was killed
 			return err
 		}
 	}
@@ -77,7 +78,7 @@ func (r *Rescue) addBackup(ctx context.Context, file string) error {
 	b := &backupCopy{file: file, data: filepath.Join(dir, "new")}
 	r.backups[of.Shard] = b
 	// The old log, in the backup of a stopped replica, must not follow the leaves into the new one.
-	err = os.Mkdir(b.data, 0o700)
+	err = sudo.Mkdir(b.data, 0o700)
 	for _, name := range []string{rounds.Dir, ledger.Dir} {
 		err = errors.Join(err, config.Rename(filepath.Join(dir, config.DataDir, name), filepath.Join(b.data, name)))
 	}
@@ -173,5 +174,5 @@ func (r *Rescue) Close() (err error) {
 		err = errors.Join(err, b.close())
 	}
 	clear(r.backups)
-	return errors.Join(err, os.RemoveAll(filepath.Join(r.Dir, backupsDir)))
+	return errors.Join(err, sudo.RemoveAll(filepath.Join(r.Dir, backupsDir)))
 }

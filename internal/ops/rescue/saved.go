@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/shard/restore"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -78,7 +79,7 @@ func (r *Rescue) handOnLocked(shard uint16, b *backupCopy) error {
 func (r *Rescue) Forget() (err error) {
 	for _, shard := range r.Shards {
 		for _, name := range r.savedNames(shard) {
-			err = errors.Join(err, os.Remove(filepath.Join(r.Dir, name)))
+			err = errors.Join(err, sudo.Remove(filepath.Join(r.Dir, name)))
 		}
 	}
 	return err

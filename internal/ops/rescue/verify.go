@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -117,7 +117,7 @@ func (r *Rescue) readRange(ctx context.Context, t *tail, want archive.Want, adde
 	if err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(filepath.Join(r.Dir, scratchDir))) }()
+	defer func() { err = errors.Join(err, sudo.RemoveAll(filepath.Join(r.Dir, scratchDir))) }()
 	r.Waiting(fmt.Sprintf("reading the recent leaves of shard %d", t.shard))
 	source, err := r.Archive.Source(ctx, want)
 	if err != nil {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/sys/parallel"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -19,7 +19,7 @@ import (
 func ClaimArchive(ctx context.Context, place string, network proof.Hash) (a *archive.Archive, err error) {
 	b, err := bucket.Open(place)
 	if err == nil && bucket.IsFolder(place) {
-		err = os.MkdirAll(place, 0o750)
+		err = sudo.MkdirAll(place, 0o750)
 	}
 	if err == nil {
 		a, err = archive.Claim(ctx, b, network)

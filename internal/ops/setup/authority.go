@@ -9,7 +9,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 const (
@@ -75,11 +76,13 @@ func IssueCertificate(operator *config.Folder, gatewayDir string, names []string
 	if err != nil {
 		return err
 	}
-	keyPath := filepath.Join(gatewayDir, config.TLSKeyFile)
-	if err := os.Remove(keyPath); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return errors.Join(config.WriteKey(keyPath, key), config.WriteFile(filepath.Join(gatewayDir, config.TLSCertFile), cert, 0o644))
+	// Neither is of use without the other, so the key is replaced only once the certificate is written, and just before it.
+	return disk.ReplacePath(filepath.Join(gatewayDir, config.TLSCertFile), 0o644, func(w io.Writer) error {
+		if _, err := w.Write(cert); err != nil {
+			return err
+		}
+		return config.ReplaceKey(filepath.Join(gatewayDir, config.TLSKeyFile), key)
+	})
 }
 
 // CertifiedNames returns the names in a gateway folder's certificate, or none if

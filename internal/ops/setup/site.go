@@ -3,13 +3,13 @@ package setup
 import (
 	"crypto/ed25519"
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -130,7 +130,7 @@ func (s *Site) Write(root string, n roster.Node, clientNames []string) error {
 	if n.Role != roster.Aggregator {
 		f.Settings = config.Settings{LogLevel: f.LogLevel}
 	}
-	if err := os.MkdirAll(filepath.Dir(f.Dir), 0o755); err != nil {
+	if err := sudo.MkdirAll(filepath.Dir(f.Dir), 0o755); err != nil {
 		return err
 	}
 	if s.Spread() {

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // folder is a bucket whose objects are the files under a root.
@@ -76,10 +77,7 @@ const fileMode = 0o640
 // share undoes the umask, since the nodes and the operator may be different users of one group.
 // What root makes goes to the folder's owner, who could not read it otherwise.
 func (f folder) share(name string, mode fs.FileMode) {
-	if os.Geteuid() == 0 {
-		f.giveToOwner(name)
-	}
-	_ = os.Chmod(f.path(name), mode) // some shares have no modes
+	_ = sudo.Share(f.path(name), mode) // some shares have no modes
 }
 
 // makeFolder durably makes a folder under the root, and those above it.
@@ -91,7 +89,7 @@ func (f folder) makeFolder(name string) error {
 	if err := f.makeFolder(path.Dir(name)); err != nil {
 		return err
 	}
-	err = os.Mkdir(f.path(name), 0o750)
+	err = sudo.Mkdir(f.path(name), 0o750)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // OS returns the real file system under the directory root.
@@ -21,7 +23,7 @@ const (
 func (o osFS) in(name string) string { return filepath.Join(string(o), filepath.FromSlash(name)) }
 
 func (o osFS) open(name string, flag int, direct bool) (File, error) {
-	f, err := os.OpenFile(o.in(name), os.O_RDWR|flag, fileMode)
+	f, err := sudo.OpenFile(o.in(name), os.O_RDWR|flag, fileMode)
 	if err != nil {
 		return nil, err
 	}
@@ -38,8 +40,8 @@ func (o osFS) CreateDirect(name string) (File, error) {
 	return o.open(name, os.O_CREATE|os.O_TRUNC, true)
 }
 func (o osFS) OpenDirect(name string) (File, error) { return o.open(name, 0, true) }
-func (o osFS) Rename(from, to string) error         { return os.Rename(o.in(from), o.in(to)) }
-func (o osFS) Remove(name string) error             { return os.Remove(o.in(name)) }
+func (o osFS) Rename(from, to string) error         { return sudo.Rename(o.in(from), o.in(to)) }
+func (o osFS) Remove(name string) error             { return sudo.Remove(o.in(name)) }
 func (o osFS) MkdirAll(dir string) error            { return mkdirDurable(o.in(dir)) }
 func (o osFS) SyncDir(dir string) error             { return syncDir(o.in(dir)) }
 
@@ -65,7 +67,7 @@ func mkdirDurable(dir string) error {
 			return err
 		}
 	}
-	if err := os.MkdirAll(dir, dirMode); err != nil {
+	if err := sudo.MkdirAll(dir, dirMode); err != nil {
 		return err
 	}
 	return syncDir(parent)

@@ -34,7 +34,12 @@ func keepOwner(f *os.File, path string) {
 	if unix.Stat(path, &old) != nil {
 		return
 	}
-	if f.Chown(int(old.Uid), int(old.Gid)) != nil && f.Chown(-1, int(old.Gid)) != nil {
+	user, group := int(old.Uid), int(old.Gid)
+	var made unix.Stat_t
+	if user == 0 && os.Geteuid() == 0 && unix.Fstat(int(f.Fd()), &made) == nil {
+		user = int(made.Uid) // package sudo may have given it to the folder's user
+	}
+	if f.Chown(user, group) != nil && f.Chown(-1, group) != nil {
 		return
 	}
 	// A right that the group had and others lacked was given on purpose.

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // The functions here write plain files outside a node's data: those that people
@@ -14,7 +16,7 @@ import (
 
 // ReplacePath gives path the contents that write produces.
 func ReplacePath(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	return writePath(path, "."+rand.Text()+TempSuffix, mode, os.Rename, write)
+	return writePath(path, "."+rand.Text()+TempSuffix, mode, sudo.Rename, write)
 }
 
 // CreatePath is ReplacePath, but fails with fs.ErrExist if path is taken.
@@ -31,7 +33,7 @@ const LockSuffix = ".new"
 // EditPath is ReplacePath for contents that depend on the old ones. Its
 // temporary file is also a lock: a second edit at once fails with fs.ErrExist.
 func EditPath(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	return writePath(path, LockSuffix, mode, os.Rename, write)
+	return writePath(path, LockSuffix, mode, sudo.Rename, write)
 }
 
 func writePath(path, tempSuffix string, mode fs.FileMode, rename func(from, to string) error, write func(io.Writer) error) error {
@@ -49,7 +51,7 @@ type plainFolder struct {
 }
 
 func (p plainFolder) Create(name string) (File, error) {
-	f, err := os.OpenFile(p.in(name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, p.mode)
+	f, err := sudo.OpenFile(p.in(name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, p.mode)
 	if err != nil {
 		return nil, err
 	}
@@ -66,13 +68,13 @@ func (p plainFolder) Rename(from, to string) error {
 
 // renameToFree uses a link, as that fails if the name is taken and a rename does not.
 func renameToFree(from, to string) error {
-	if os.Link(from, to) == nil {
-		return os.Remove(from)
+	if sudo.Link(from, to) == nil {
+		return sudo.Remove(from)
 	}
 	if err := requireFree(to); err != nil {
 		return err
 	}
-	return os.Rename(from, to) // on a file system without links
+	return sudo.Rename(from, to) // on a file system without links
 }
 
 func requireFree(path string) error {

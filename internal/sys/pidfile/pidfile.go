@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // ErrHeld means that another process holds the file.
@@ -45,7 +47,7 @@ func Acquire(path string) (*File, error) {
 }
 
 func tryLock(path string) (*os.File, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
+	f, err := sudo.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +83,7 @@ func stillAtPath(f *os.File) bool {
 func (p *File) Release() error {
 	var err error
 	if stillAtPath(p.f) {
-		err = os.Remove(p.f.Name())
+		err = sudo.Remove(p.f.Name())
 	}
 	return errors.Join(err, p.f.Close())
 }
@@ -104,6 +106,6 @@ func Sweep(path string) {
 	}
 	defer f.Close()
 	if syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil && stillAtPath(f) {
-		_ = os.Remove(path) // a stale file is only untidy
+		_ = sudo.Remove(path) // a stale file is only untidy
 	}
 }

@@ -1,5 +1,0 @@
-//go:build !unix
-
-package bucket
-
-func (folder) giveToOwner(string) {}
