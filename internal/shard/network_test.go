@@ -90,6 +90,8 @@ func newNetworkOf(t *testing.T, options simloop.Options) *network {
 }
 
 func (n *network) addReplica(name string, leaves genesis.Source) {
+	release := func() {} // only the newest life is kept, as some tests have hundreds
+	n.t.Cleanup(func() { release() })
 	n.Add(name, func(env loop.Env) (loop.Handler, error) {
 		n.slowJobs[name] = &slowLoop{Loop: env.Loop}
 		env.Loop = n.slowJobs[name]
@@ -100,7 +102,8 @@ func (n *network) addReplica(name string, leaves genesis.Source) {
 			OpenBucket: func(string) (bucket.Bucket, error) { return n.buckets(name), nil },
 		})
 		if err == nil {
-			n.t.Cleanup(r.Release)
+			release()
+			release = r.Release
 		}
 		return r, err
 	})
