@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -98,7 +99,9 @@ func (o *Operator) editCopies(edit func(*proof.Network)) error {
 		if bytes.Equal(before, network.Encode()) {
 			continue
 		}
-		if err := config.WriteFile(path, network.Encode(), 0o644); err != nil {
+		// A read-only folder, as a container's may be, keeps its copy like one on another machine.
+		err = config.WriteFile(path, network.Encode(), 0o644)
+		if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
 			return err
 		}
 	}

@@ -37,6 +37,8 @@ type network struct {
 	archive *buckettest.Memory
 	wakings map[string]uint64
 
+	replicas map[string]*shard.Replica // only the newest life of each, as all would take gigabytes
+
 	certified map[uint64]proof.Header // the first that was announced
 	newest    uint64                  // of the last announcement
 	announced int
@@ -51,6 +53,12 @@ func eachSeed(t *testing.T, story func(n *network, holder string)) {
 			t.Parallel()
 			n := &network{World: simloop.New(seed, simloop.Options{Shards: 2}), t: t, certified: map[uint64]proof.Header{}}
 			n.Hook, n.wakings = n.observe, map[string]uint64{}
+			n.replicas = map[string]*shard.Replica{}
+			t.Cleanup(func() {
+				for _, replica := range n.replicas {
+					replica.Release()
+				}
+			})
 			if holder == theArchive {
 				n.archive, n.Roster.Archive = new(buckettest.Memory), "memory"
 				_, _ = archive.Claim(t.Context(), n.archive, n.Network.ID) // an empty bucket refuses nothing
@@ -86,7 +94,10 @@ func (n *network) boot(env loop.Env, role roster.Role, folder disk.FS) (loop.Han
 				},
 			})
 			if err == nil {
-				n.t.Cleanup(replica.Release)
+				if last := n.replicas[env.Name]; last != nil {
+					last.Release()
+				}
+				n.replicas[env.Name] = replica
 			}
 			return replica, err
 		}
