@@ -41,12 +41,13 @@ func (w *world) isHealthy() bool {
 
 // No round comes to the gateway. Whether one could be certified without it depends on whom it hears.
 func TestOnlyAGatewayThatIsInTouchSaysUnspentOrNotCertified(t *testing.T) {
-	for heard, want := range map[string]struct{ inTouch, healthy bool }{
-		"aggregator-0-2": {false, false},
-		"aggregator-0-2 certifier-0 certifier-1 aggregator-1-0 aggregator-1-1": {false, false},
-		"aggregator-0-2 certifier-0 certifier-1 certifier-2":                   {true, true},
-		"aggregator-0-2 aggregator-0-0":                                        {true, true},
-		"aggregator-0-2 aggregator-0-1":                                        {false, true}, // their leader may have finished a round
+	for heard, want := range map[string]struct{ inTouch, givesLatest, healthy bool }{
+		"aggregator-0-2": {false, false, false},
+		"aggregator-0-2 certifier-0 certifier-1 aggregator-1-0 aggregator-1-1":       {false, false, false},
+		"aggregator-0-2 certifier-0 certifier-1 certifier-2":                         {false, true, true}, // one of them may be faulty
+		"aggregator-0-2 certifier-0 certifier-1 certifier-2 certifier-3 certifier-4": {true, true, true},
+		"aggregator-0-2 aggregator-0-0":                                              {true, true, true},
+		"aggregator-0-2 aggregator-0-1":                                              {false, false, true}, // their leader may have finished a round
 	} {
 		inTouch := want.inTouch
 		bubble.Run(t, heard, func(t *testing.T) {
@@ -58,11 +59,14 @@ func TestOnlyAGatewayThatIsInTouchSaysUnspentOrNotCertified(t *testing.T) {
 			_, lookupErr := c.Lookup(ctx, unspent, 0)
 			_, _, proveErr := c.Prove(ctx, []proof.Hash{spent, unspent}, 0)
 			_, latestErr := c.Latest(ctx)
-			for _, err := range []error{lookupErr, proveErr, latestErr} {
-				if (err == nil) != inTouch || err != nil && !strings.Contains(err.Error(), "lost touch") {
+			expect := func(err error, answered bool) {
+				if (err == nil) != answered || err != nil && !strings.Contains(err.Error(), "lost touch") {
 					t.Errorf("got %v", err)
 				}
 			}
+			expect(lookupErr, inTouch)
+			expect(proveErr, inTouch)
+			expect(latestErr, want.givesLatest)
 			if _, err := c.Round(ctx, 3); strings.Contains(err.Error(), "not certified yet") != inTouch {
 				t.Errorf("a later round: %v", err)
 			}

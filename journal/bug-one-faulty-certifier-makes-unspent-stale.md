@@ -1,19 +1,30 @@
-# One faulty certifier makes an honest gateway's *unspent* stale
+# One faulty certifier made an honest gateway's *unspent* stale
 
-This bug is open. No fix was tried, for lack of time.
-
-**Found by** a tester of the fixes, a model.
+**Found by** a tester of the fixes, a model. The second cause was found by reading, during the fix.
 
 **How it showed.** A gateway, a follower and three certifiers were cut off. One of the three was also started at the other site from a copy of its
 folder, and rounds went on there. For the 8 s that it was asked, the gateway gave a verified *unspent* as of round 2, of a state that was certified in round 6.
-By reading, only the client's limit of 30 s ends that.
 
-**Cause.** `ruleOut` takes the word of any three certifiers, as five lock a round and so one of any three has. That one may be the faulty one.
+**Cause.** `ruleOut` took the word of any three certifiers, as five lock a round and so one of any three has. That one may be the faulty one.
 
-**Design.** Any five share three seats with those that locked a round, and one of the three is honest. So `ruleOut` must ask for five, or for the sequencer
-and most of shard 0 as now. With three certifiers down, lookups would then rest on the sequencer alone. They would be refused in such a pause once it had
-taken over an unfinished round, and with two liars whenever it cannot vouch. The tests and documents that want *unspent* in a pause must be
-checked against that first. `CutOff` can keep three, as it only steers balancers.
+The sequencer's word had a hole too, which needed no liar. Its followers show that no other was elected, but a recovery of shard 0 asks none of them.
+So a site that was cut off with its sequencer went on saying *unspent* after the operator had recovered shard 0 elsewhere.
 
-**Test.** `TestOpenOneFaultyCertifierCannotMakeUnspentStale` fails. The first case of `TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent`
-wants the opposite, and a fix must give it five seats.
+**Fix.** A gateway needs five certifiers. They share three seats with the five that locked a round, and one of the three is honest.
+A sequencer rules out a round only while five certifiers have noted a mark that it sent in the last 20 rounds. Three of those are honest and
+agree to no recovery, which leaves four. After that it answers as a follower does. No message is new.
+
+Liars cannot get a round certified behind a sitting sequencer: a certifier votes only when the ballot's owner asks, and sends its vote only there.
+A mirror asks no certifier, and goes by the dates of certified rounds, so it did not have this bug.
+
+**Tests.** Three cases of `TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent` failed before, and so did
+`TestASequencerWhoseShardMayHaveBeenRestartedRulesOutNoRound`. The former, and `TestOnlyAGatewayThatIsInTouchSaysUnspentOrNotCertified`, wanted *unspent*
+on three seats' word, which was this bug. They now want a refusal there, and an answer with five. The tester's script gets refusals.
+
+**Cost.** With three certifiers down, *unspent* rests on the sequencer alone. It is refused after 20 rounds, where the SDKs took it for 30 s,
+and at once if the sequencer is lost too or has taken over an unfinished round. A round that does not exist is then `unavailable`, and not `not_found`.
+The brief promises no lookups in a pause. Nothing cheaper is safe: four certifiers and silence look the same whether the other three are
+down, or are certifying with two of the four.
+
+**Kept.** The newest round is still given out on the old evidence (`LikelyInTouch`), as `refresh` and `archive check` need it in a long pause.
+That round is certified, and the answer denies nothing. `CutOff` keeps three seats too, as it only steers balancers.

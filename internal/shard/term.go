@@ -4,6 +4,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/admit"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
@@ -13,6 +14,7 @@ import (
 
 // term is the parts that a replica has only while it leads.
 type term struct {
+	log      *shardlog.Log
 	usePass  func(passes.Question) bool
 	flow     *flow.Controller
 	admitter *admit.Admitter
@@ -29,6 +31,9 @@ func (t *term) handle(from roster.Node, m any) bool {
 		t.admitter.Submit(from, submit, t.usePass)
 		return true
 	}
+	if _, ok := m.(*wire.Poll); ok && !t.log.Irreplaceable(proof.CommitteeSize-proof.Quorum) {
+		return false // a restarted shard 0 may have another sequencer, so this one rules out no round
+	}
 	return t.proposer.Handle(from, m) || t.guest != nil && t.guest.Handle(from, m)
 }
 
@@ -40,7 +45,7 @@ func (t *term) tick() {
 }
 
 func (r *Replica) beginTerm() {
-	t := &term{usePass: r.usePass, flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.gauges, r.env.Elapsed())}
+	t := &term{log: r.log, usePass: r.usePass, flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.gauges, r.env.Elapsed())}
 	t.proposer = propose.Start(r.env, propose.Config{
 		Ledger: r.ledger, Log: r.log, Rounds: r.rounds, Flow: t.flow, Calendar: &r.calendar, Routes: r.routes, Wake: r.advance,
 	})

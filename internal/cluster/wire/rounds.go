@@ -60,7 +60,7 @@ type PollAnswer struct {
 	// Unsure is the newest round that may have been certified without this node's hearing of it: a
 	// certifier's lock, or what a sequencer found prepared when it began. Any other replica says AnyRound.
 	Unsure uint64 `cbor:",omitempty"`
-	// Follows names the leader of a replica that is not the sequencer.
+	// Follows names the leader of a replica that does not answer as the sequencer. That may be itself.
 	Follows string `cbor:",omitempty"`
 }
 

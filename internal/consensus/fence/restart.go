@@ -36,13 +36,13 @@ func LeavesRoom(from, to proof.Position, leap uint64, now time.Time) bool {
 // It is twice a spend's deadline, and far longer than any election.
 func Silence(roundLength time.Duration) time.Duration { return max(20*roundLength, 10*time.Second) }
 
-// Irreplaceable reports whether the shard cannot have been restarted without this leader's knowing. That takes five
-// certifiers who have heard no mark for the Silence, and any five include one of three who have noted a later mark.
-func (m *Marker) Irreplaceable() bool {
+// Irreplaceable reports whether the shard cannot have been restarted without this leader's knowing, if at most that many
+// certifiers lie. A restart takes five who have heard no mark for the Silence. So three honest ones must have noted a later mark.
+func (m *Marker) Irreplaceable(liars int) bool {
 	vouched := m.vouched
 	slices.Sort(vouched[:])
-	third := vouched[proof.Quorum-1]
-	return third > 0 && m.env.Elapsed() < third-WitnessWindow+Silence(m.env.Network.RoundLength)
+	until := vouched[proof.Quorum-1-liars]
+	return until > 0 && m.env.Elapsed() < until-WitnessWindow+Silence(m.env.Network.RoundLength)
 }
 
 // Marking reports whether a leader of the shard has just been heard.

@@ -28,9 +28,11 @@ func (l *Log) Confirm(done func(leads bool)) {
 	l.reviewConfirmations()
 }
 
-// Irreplaceable reports whether this replica leads, and the log cannot have been restarted on other replicas.
-// Confirm cannot tell that, since a restart asks none of the old ones.
-func (l *Log) Irreplaceable() bool { return l.leading != nil && l.leading.marker.Irreplaceable() }
+// Irreplaceable reports whether this replica leads, and the log cannot have been restarted on other replicas, if at
+// most that many certifiers lie. Confirm cannot tell that, since a restart asks none of the old replicas.
+func (l *Log) Irreplaceable(liars int) bool {
+	return l.leading != nil && l.leading.marker.Irreplaceable(liars)
+}
 
 // reviewConfirmations ends those that a majority has answered, or has left waiting for too long.
 func (l *Log) reviewConfirmations() {

@@ -14,11 +14,28 @@ import (
 // So only answers to the gateway's own polls count, and each counts from when it was asked for.
 
 // InTouch reports whether nodes that were polled lately rule out any round after the gateway's newest. Not to have
-// heard of one is not enough, as a link can break between a round's votes and its announcement. It takes three
+// heard of one is not enough, as a link can break between a round's votes and its announcement. It takes five
 // certifiers that have locked none, or the sequencer, if a new round or its followers show that it still is that.
+// Any five share three seats with the five that lock a round, and one of those three is honest.
 func (v *View) InTouch() bool {
 	tip, since := v.Chain.Tip(), v.host.Elapsed()-downAfter
 	return v.ruleOut(v.Nodes.level(tip.Newest.Round(), since), since, tip.cameSince(since))
+}
+
+// LikelyInTouch is InTouch if no certifier is faulty and shard 0 has not been recovered elsewhere, so it lasts through a
+// long pause. That is enough to give out the newest round, which is certified in any case, but not to deny anything.
+func (v *View) LikelyInTouch() bool {
+	since := v.host.Elapsed() - downAfter
+	level, certifiers := v.Nodes.level(v.Chain.Tip().Newest.Round(), since), 0
+	for _, r := range level {
+		switch {
+		case r.Node.Role == roster.Certifier && r.possible.levelSince(since):
+			certifiers++
+		case r.certified.level.Follows == r.Node.Name && v.isMajority(1+followers(level, r.Node.Name, since), 0):
+			return true
+		}
+	}
+	return certifiers > proof.CommitteeSize-proof.Quorum || v.InTouch()
 }
 
 // confirmed returns the latest time of polling, or zero, at which no round after newest had been certified.
@@ -47,7 +64,7 @@ func (v *View) ruleOut(level []Report, since Instant, roundsCome bool) bool {
 			return true
 		}
 	}
-	return certifiers > proof.CommitteeSize-proof.Quorum
+	return certifiers >= proof.Quorum
 }
 
 func followers(reports []Report, leader string, since Instant) (n int) {

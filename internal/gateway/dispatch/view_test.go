@@ -70,16 +70,27 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 	follows := func(name string) wire.PollAnswer {
 		return wire.PollAnswer{Round: 1, Unsure: wire.AnyRound, Follows: name}
 	}
+	seats := func(said ...wire.PollAnswer) answers {
+		heard := answers{}
+		for seat, answer := range said {
+			heard[roster.CertifierName(seat)] = answer
+		}
+		return heard
+	}
 	for name, test := range map[string]struct {
-		heard   answers
-		inTouch bool
+		heard           answers
+		inTouch, likely bool
 	}{
-		"three seats have not locked it": {answers{"certifier-0": sure, "certifier-1": sure, "certifier-2": sure}, true},
-		"one of three has":               {answers{"certifier-0": sure, "certifier-1": sure, "certifier-2": unsure}, false},
-		"two followers":                  {answers{"aggregator-0-1": follows(leader), "aggregator-0-2": follows(leader)}, false},
-		"its own sequencer":              {answers{leader: sure, "aggregator-0-1": follows(leader), "certifier-0": unsure}, true},
-		"that sequencer's successor":     {answers{leader: unsure, "aggregator-0-1": follows(leader)}, false},
-		"a sequencer that is deposed":    {answers{leader: sure, "aggregator-0-1": follows("aggregator-0-2")}, false},
+		"five seats have not locked it":                   {seats(sure, sure, sure, sure, sure), true, true},
+		"one of five has":                                 {seats(sure, sure, sure, sure, unsure), false, true},
+		"four seats, two of which may lie":                {seats(sure, sure, sure, sure), false, true},
+		"three seats, one of which may lie":               {seats(sure, sure, sure), false, true},
+		"one of three has locked it":                      {seats(sure, sure, unsure), false, false},
+		"two followers":                                   {answers{"aggregator-0-1": follows(leader), "aggregator-0-2": follows(leader)}, false, false},
+		"its own sequencer":                               {answers{leader: sure, "aggregator-0-1": follows(leader), "certifier-0": unsure}, true, true},
+		"that sequencer's successor":                      {answers{leader: unsure, "aggregator-0-1": follows(leader)}, false, false},
+		"a sequencer that is deposed":                     {answers{leader: sure, "aggregator-0-1": follows("aggregator-0-2")}, false, false},
+		"a sequencer whose shard may have been recovered": {answers{leader: follows(leader), "aggregator-0-1": follows(leader)}, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, nodes := chaintest.New("net", proof.EmptyRoots(), 0), new(roster.Roster)
@@ -102,8 +113,11 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 				view.Handle(node, &answer)
 			}
 			// No further round can be certified without these nodes, so a balancer has no reason to leave.
-			if view.InTouch() != test.inTouch || view.CutOff() {
-				t.Errorf("in touch: %v, cut off: %v", view.InTouch(), view.CutOff())
+			if view.InTouch() != test.inTouch || view.LikelyInTouch() != test.likely || view.CutOff() {
+				t.Errorf("in touch: %v, likely: %v, cut off: %v", view.InTouch(), view.LikelyInTouch(), view.CutOff())
+			}
+			if asked, _ := view.confirmed(); (asked != 0) != test.inTouch {
+				t.Errorf("held lookups are confirmed as of %v", asked)
 			}
 		})
 	}

@@ -30,7 +30,7 @@ func (s *Service) GetRound(ctx context.Context, r *pb.GetRoundRequest) (*pb.Roun
 	if r.Round == nil {
 		newest := s.freshTip(ctx).Newest
 		// A mirror's newest round is only ever its own, and its network may have ended.
-		if _, refusing := s.config.View.Nodes.Leader(0); refusing != dispatch.ReadOnly && !s.config.View.InTouch() {
+		if _, refusing := s.config.View.Nodes.Leader(0); refusing != dispatch.ReadOnly && !s.config.View.LikelyInTouch() {
 			return nil, connect.NewError(connect.CodeUnavailable, errOutOfTouch)
 		}
 		return pb.EncodeRound(newest.Checkpoint()), nil

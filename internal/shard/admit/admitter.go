@@ -40,7 +40,7 @@ type Log interface {
 	Trouble() error
 	Yielding() bool
 	Confirm(done func(leads bool))
-	Irreplaceable() bool
+	Irreplaceable(liars int) bool
 }
 
 // Config is what an Admitter stands on.

@@ -22,7 +22,7 @@ func (a *Admitter) refuse(all refusals) {
 		return
 	}
 	a.cfg.Log.Confirm(func(leads bool) {
-		out, sure := a.cfg.Outlet.Replies(), a.cfg.Log.Irreplaceable()
+		out, sure := a.cfg.Outlet.Replies(), a.cfg.Log.Irreplaceable(0)
 		for _, r := range all {
 			switch {
 			case !leads:
