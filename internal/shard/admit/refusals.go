@@ -9,6 +9,10 @@ import (
 // one to mean that the spend is not logged, which is so only if no other replica leads by now.
 type refusals []refusedSpend
 
+// toleratedLiars is one and not two, as a leader must still refuse spends when three certifiers are down. It cannot tell
+// that from a restart elsewhere with two liars' help: see journal/bug-recovered-shards-old-leader-refuses-a-certified-spend.md.
+const toleratedLiars = 1
+
 type refusedSpend struct {
 	answer.Origin
 	why wire.Reason
@@ -22,7 +26,7 @@ func (a *Admitter) refuse(all refusals) {
 		return
 	}
 	a.cfg.Log.Confirm(func(leads bool) {
-		out, sure := a.cfg.Outlet.Replies(), a.cfg.Log.Irreplaceable(0)
+		out, sure := a.cfg.Outlet.Replies(), a.cfg.Log.Irreplaceable(toleratedLiars)
 		for _, r := range all {
 			switch {
 			case !leads:
