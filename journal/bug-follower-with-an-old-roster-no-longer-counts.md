@@ -7,7 +7,7 @@ other follower died, the shard stopped for 12 s or more with two of three replic
 
 **Cause.** The follower could not verify the newcomer's grant, and dropped all that its leader sent.
 
-**Fix.** To follow a leader, three of its five grants must verify. One of them is then an honest certifier's, so liars cannot make a mandate
+**Fix.** To follow a leader, three of its five grants must verify, [by present keys](bug-retired-key-helps-to-make-up-a-mandate.md). One of them is then an honest certifier's, so liars cannot make a mandate
 up. A vote still needs all five, and so does a mark, so no election or commitment has changed.
 
 **Tests.** `TestAFollowerWhoseRosterLacksNewCertifiersStillCounts` fails without it. `TestTwoLiarsCannotMakeAMandate` holds the bound. The tester's script shows no pause.

@@ -178,22 +178,22 @@ func (t *Mandate) Verify(network proof.Hash, r *roster.Roster, last proof.Positi
 // Granted reports whether five seats granted the claim. A term can outlast the
 // certifiers that granted it, so their former keys count.
 func (t *Mandate) Granted(network proof.Hash, r *roster.Roster) bool {
-	return t.signers(network, r) == proof.Quorum
+	return t.signers(network, r, signedBy) == proof.Quorum
 }
 
-// Attested is Granted for a roster that may lack the newest certifiers: three of the five grants
-// must verify, so one is an honest certifier's. That is enough to follow a leader, and not to elect one.
+// Attested is Granted for a roster that may lack the newest certifiers: it also takes three grants by present
+// keys, as one of those is an honest certifier's. That is enough to follow a leader, and not to elect one.
 func (t *Mandate) Attested(network proof.Hash, r *roster.Roster) bool {
-	return t.signers(network, r) >= vouchers
+	return t.signers(network, r, signedNowBy) >= vouchers || t.Granted(network, r)
 }
 
 // signers counts the grants that verify. It is zero unless they are of five different seats.
-func (t *Mandate) signers(network proof.Hash, r *roster.Roster) (count int) {
+func (t *Mandate) signers(network proof.Hash, r *roster.Roster, signed func(*roster.Roster, string, []byte, Signature) bool) (count int) {
 	for i, g := range t.Grants {
 		if len(t.Grants) != proof.Quorum || i > 0 && g.Seat <= t.Grants[i-1].Seat {
 			return 0
 		}
-		if signedBy(r, roster.CertifierName(int(g.Seat)), g.message(network, t.Claim), g.Signature) {
+		if signed(r, roster.CertifierName(int(g.Seat)), g.message(network, t.Claim), g.Signature) {
 			count++
 		}
 	}

@@ -89,3 +89,19 @@ func TestTwoLiarsCannotMakeAMandate(t *testing.T) {
 		t.Fatalf("two grants were enough\n%s", s.describe())
 	}
 }
+
+func TestRetiredKeysDoNotCountAmongAMandatesThreeGrants(t *testing.T) {
+	s, a, b, _ := settled(t)
+	forged, later := &fence.Mandate{Claim: a.log.Claim(), Grants: slices.Clone(a.log.leading.mandate.Grants)}, s.Roster.Next()
+	for i := range forged.Grants[3:] {
+		forged.Grants[i].Signature[0] ^= 1
+	}
+	seat := slices.IndexFunc(later.Nodes, func(n roster.Node) bool { return n.Name == roster.CertifierName(int(forged.Grants[2].Seat)) })
+	retired := &later.Nodes[seat]
+	retired.Key, retired.FormerKeys = make([]byte, len(retired.Key)), append(retired.FormerKeys, retired.Key)
+	b.Restart()
+	b.log.env.Roster = func() *roster.Roster { return later }
+	if b.log.authorised(a.log.self, &Signal{Type: pb.MsgHeartbeat, Term: a.term, Mandate: forged}) {
+		t.Fatalf("two liars and a retired key were enough\n%s", s.describe())
+	}
+}
