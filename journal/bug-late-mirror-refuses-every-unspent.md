@@ -15,3 +15,7 @@ and 35 with certification of 3.5 s and a prompt archive.
 
 **Left.** A lookup that needs over 4 s and a round is still refused, with a message that blames the shard. That was 16 of those 18 refusals.
 The other two came at once, as *lost touch*, and were not looked into. With rounds of 20 s, the wait can outlast the 15 s that `keelstone lookup` allows by default.
+
+**Why that stays.** A mirror that is 5 s late has nothing that shows a state unspent as of the lookup until 5 s after it, and the API promises
+an answer within 5 s. It can only refuse, break that bound, or give an answer that may be out of date. The manual now gives the figures.
+Run again, the tester's script got 27 answers of 40 at 4.2 s late, and none at 5.5 s.

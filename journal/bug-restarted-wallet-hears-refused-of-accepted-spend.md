@@ -38,7 +38,7 @@ gateway. One field in the API. Programs on earlier SDKs behave as before, the mi
   the other it submits it a moment later. Every honest node is in the same state in both until then, so nothing that they could sign
   tells them apart. A signed refusal would show only what was true when it was signed. With a last round, *dead* is that proof.
 - **`not_logged` is as of the leader's look.** A request of the earlier process that is still waiting in another gateway, for at
-  most 10 s, can be logged afterwards if the shard starts to take spends again. [A fix looks possible](review-of-the-known-issues.md#a-second-reader), and was not tried.
+  most 10 s, can be logged afterwards if the shard starts to take spends again. [An attempt to fix that failed](bug-held-request-is-certified-after-a-refusal.md).
 - **`not_logged` and *accepted* are unsigned.** Five seats' signatures of a mark could prove an acceptance. That is possible, and not done.
 
 ## Why the promise checker missed it

@@ -31,7 +31,7 @@ Another model, which wrote neither the code nor these arguments, checked the eig
 | A refused spend is certified later | It holds for a liar, and for anyone else who has the signed spend. **It does not hold for an honest gateway**, so that is a known issue again |
 
 An honest gateway knows when a request came, so the request is not the same as its owner's retry, even if the spend is. It could give the
-request's age with the spend, and a leader could turn away one that is older than its last refusal as not logged. That was not tried.
+request's age with the spend, and a leader could turn away one that is older than its last refusal as not logged. [That would close only part of it](bug-held-request-is-certified-after-a-refusal.md).
 `TestOpenAnHonestGatewayDoesNotPassOnASpendThatWasRefusedSince` shows the case. It needs a wallet that vanishes: a gateway drops the request of one that hangs up.
 
 ## The promises, against the fourth release
