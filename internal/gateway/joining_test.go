@@ -223,6 +223,35 @@ func TestARefusalFromALeaderThatHasStoodDownIsNotPassedOn(t *testing.T) {
 	})
 }
 
+// While the refusal is on its way, the spend may be certified through another gateway.
+func TestARetryIsNotToldNotLoggedFromALookBeforeItCame(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		var refusal func()
+		n.Do(func() {
+			n.Shards[0].Refusing = wire.Full
+			n.Lose = func(from, to string, m any) bool {
+				_, is := m.(*wire.Answers)
+				if is {
+					refusal = func() { n.Arrive(from, to, m) }
+				}
+				return is
+			}
+		})
+		spend := n.SpendIn(0, 127, "voucher")
+		term.send(spendRequest(1, spend), spendRequest(2, spend))
+		term.after(moment, nil)
+		term.send(spendRequest(3, spend))
+		term.after(moment, nil)
+		heal(n)
+		refusal()
+		for tag, a := range term.after(moment, outcomes{1: refused, 2: refused, 3: refused}) {
+			if wantRefusal(t, a, pb.Refusal_REFUSAL_FULL); a.Failure.NotLogged != (tag < 3) {
+				t.Errorf("tag %d: not_logged is %v", tag, a.Failure.NotLogged)
+			}
+		}
+	})
+}
+
 func TestABadLinkToOneLeaderHoldsUpNoOtherShard(t *testing.T) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		n.Do(func() { n.Lose = func(_, to string, _ any) bool { return to == "aggregator-0-0" } })

@@ -103,6 +103,10 @@ func (d *Dispatcher) finishJoined(first *request, final Reply) {
 	for r := range d.table.joined(first) {
 		d.table.leave(r)
 		switch {
+		case !r.Lookup && final.Failure.GetNotLogged() && r.Born > first.toLeader.at:
+			// The leader may have looked before r came, and taken the spend from another gateway since.
+			why := final.Failure
+			d.finish(r, Refused(Refusal(why.Refusal, why.RetryAfterMs, why.Message)), d.timing.BriefHold)
 		case !r.Lookup:
 			d.finish(r, final, d.timing.BriefHold)
 		case final.Proof != nil && final.Evidence.Round() >= r.MinRound:

@@ -22,20 +22,25 @@ func (v *View) InTouch() bool {
 	return v.ruleOut(v.Nodes.level(tip.Newest.Round(), since), since, tip.cameSince(since))
 }
 
-// LikelyInTouch is InTouch if no certifier is faulty and shard 0 has not been recovered elsewhere, so it lasts through a
-// long pause. That is enough to give out the newest round, which is certified in any case, but not to deny anything.
+// LikelyInTouch is InTouch with three certifiers taken at their word, so that it lasts through a long pause. That is enough to
+// give out the newest round, which is certified in any case, but not to deny anything. If they have locked a round that was
+// never finished, it takes shard 0's leader too, which by then no longer answers as the sequencer.
 func (v *View) LikelyInTouch() bool {
 	since := v.host.Elapsed() - downAfter
-	level, certifiers := v.Nodes.level(v.Chain.Tip().Newest.Round(), since), 0
+	level := v.Nodes.level(v.Chain.Tip().Newest.Round(), since)
+	heard, unlocked, led := 0, 0, false
 	for _, r := range level {
-		switch {
-		case r.Node.Role == roster.Certifier && r.possible.levelSince(since):
-			certifiers++
-		case r.certified.level.Follows == r.Node.Name && v.isMajority(1+followers(level, r.Node.Name, since), 0):
-			return true
+		if r.Node.Role != roster.Certifier {
+			led = led || r.certified.level.Follows == r.Node.Name && v.isMajority(1+followers(level, r.Node.Name, since), 0)
+			continue
+		}
+		heard++
+		if r.possible.levelSince(since) {
+			unlocked++
 		}
 	}
-	return certifiers > proof.CommitteeSize-proof.Quorum || v.InTouch()
+	const others = proof.CommitteeSize - proof.Quorum
+	return unlocked > others || heard > others && led || v.InTouch()
 }
 
 // confirmed returns the latest time of polling, or zero, at which no round after newest had been certified.

@@ -77,20 +77,25 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 		}
 		return heard
 	}
+	inLongPause := func(heard answers) answers {
+		heard[leader], heard["aggregator-0-1"] = follows(leader), follows(leader)
+		return heard
+	}
 	for name, test := range map[string]struct {
 		heard           answers
 		inTouch, likely bool
 	}{
-		"five seats have not locked it":                   {seats(sure, sure, sure, sure, sure), true, true},
-		"one of five has":                                 {seats(sure, sure, sure, sure, unsure), false, true},
-		"four seats, two of which may lie":                {seats(sure, sure, sure, sure), false, true},
-		"three seats, one of which may lie":               {seats(sure, sure, sure), false, true},
-		"one of three has locked it":                      {seats(sure, sure, unsure), false, false},
-		"two followers":                                   {answers{"aggregator-0-1": follows(leader), "aggregator-0-2": follows(leader)}, false, false},
-		"its own sequencer":                               {answers{leader: sure, "aggregator-0-1": follows(leader), "certifier-0": unsure}, true, true},
-		"that sequencer's successor":                      {answers{leader: unsure, "aggregator-0-1": follows(leader)}, false, false},
-		"a sequencer that is deposed":                     {answers{leader: sure, "aggregator-0-1": follows("aggregator-0-2")}, false, false},
-		"a sequencer whose shard may have been recovered": {answers{leader: follows(leader), "aggregator-0-1": follows(leader)}, false, true},
+		"five seats have not locked it":     {seats(sure, sure, sure, sure, sure), true, true},
+		"one of five has":                   {seats(sure, sure, sure, sure, unsure), false, true},
+		"four seats, two of which may lie":  {seats(sure, sure, sure, sure), false, true},
+		"three seats, one of which may lie": {seats(sure, sure, sure), false, true},
+		"one of three has locked it":        {seats(sure, sure, unsure), false, false},
+		"two followers":                     {answers{"aggregator-0-1": follows(leader), "aggregator-0-2": follows(leader)}, false, false},
+		"its own sequencer":                 {answers{leader: sure, "aggregator-0-1": follows(leader), "certifier-0": unsure}, true, true},
+		"that sequencer's successor":        {answers{leader: unsure, "aggregator-0-1": follows(leader)}, false, false},
+		"a sequencer that is deposed":       {answers{leader: sure, "aggregator-0-1": follows("aggregator-0-2")}, false, false},
+		"a sequencer that may be replaced":  {inLongPause(seats(sure, sure)), false, false},
+		"the same, with three seats":        {inLongPause(seats(unsure, unsure, unsure)), false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, nodes := chaintest.New("net", proof.EmptyRoots(), 0), new(roster.Roster)
