@@ -85,6 +85,9 @@ func (l *Log) onRefused(seat int, by fence.Claim) {
 // heedRumour makes a leader that gets no marks step down for a rumoured later term.
 func (l *Log) heedRumour() {
 	s, r := l.leading, &l.election.rivals
+	if s.marker.Requested() == 0 { // it waits for its followers, and not for the certifiers
+		return
+	}
 	if s.marker.Witnessed() {
 		s.unwitnessed, r.rumoured = 0, 0
 		return
