@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -57,9 +58,11 @@ func (r *run) noteReceived(m *machine, message any) {
 		rounds = message.Certified
 	}
 	for _, round := range rounds {
-		r.operator.checks.kept[round.Header.Round] = round
+		r.operator.checks.keep(round)
 	}
 }
+
+func (c *restartChecks) keep(round chain.Round) { c.kept[round.Header.Round] = round }
 
 // noteSent follows what honest nodes say, as far as it bears on a restart.
 func (r *run) noteSent(m *machine, to string, message any) {
@@ -67,7 +70,15 @@ func (r *run) noteSent(m *machine, to string, message any) {
 	if o == nil {
 		return
 	}
-	switch message.(type) {
+	switch message := message.(type) {
+	case *wire.Latest: // a liar may have passed the round on, so it counts only once an honest certifier shows it
+		if m.certifies() {
+			o.checks.keep(message.Round)
+		}
+	case *certifier.Knowledge:
+		if message.Latest != nil {
+			o.checks.keep(*message.Latest)
+		}
 	case *fence.Noted:
 		leader, _ := r.Roster.Node(to)
 		o.checks.notedAt[seatShard{m.id.Index, leader.Shard}] = r.Elapsed()

@@ -297,6 +297,10 @@ func (r *run) fillDisk() {
 	if leader := r.leader(r.anyShard()); leader != nil && r.Chance(0.3) { // for longer than a deadline
 		group, d = []*machine{leader}, 11*r.plan.roundLength
 	}
+	r.fillDisksOf(group, d)
+}
+
+func (r *run) fillDisksOf(group []*machine, d time.Duration) {
 	r.injected("full-disk", group, d)
 	for _, m := range group {
 		r.raise(d, &m.full, &m.troubles)

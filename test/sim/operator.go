@@ -236,7 +236,7 @@ func (o *operator) enacted(rounds []chain.Round) {
 		return
 	}
 	for _, round := range rounds {
-		o.checks.kept[round.Header.Round] = round
+		o.checks.keep(round)
 	}
 	o.secure(rounds[len(rounds)-1].Header.Round, func() {
 		o.run.saw("recoveries")

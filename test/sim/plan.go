@@ -54,6 +54,8 @@ type plan struct {
 	crowdAt                      time.Duration // if set, when enough clients come at once for a round to be built in parallel
 	hotSubtrees                  int           // most states fall in this many subtrees
 
+	story func(*run) // if set, these faults take the place of the storm's
+
 	provesAll bool // no accepted spend may end at its deadline with no proof
 	messages  bool // log them
 }

@@ -92,8 +92,12 @@ type run struct {
 
 // Run simulates one seed. If log is not nil it gets the nodes' logs and each
 // fault, and with messages set, every message sent too.
-func Run(seed uint64, log io.Writer, messages bool) (result Result) {
-	r := &run{plan: newPlan(seed), log: log, logs: map[uint16]*shardLog{}}
+func Run(seed uint64, log io.Writer, messages bool) Result {
+	return play(seed, newPlan(seed), log, messages)
+}
+
+func play(seed uint64, p plan, log io.Writer, messages bool) (result Result) {
+	r := &run{plan: p, log: log, logs: map[uint16]*shardLog{}}
 	r.offers = newOffers()
 	r.loot = loot{seen: hearsay{}, forged: hearsay{}}
 	r.plan.messages = messages && log != nil

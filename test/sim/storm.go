@@ -81,6 +81,10 @@ func (r *run) startStorm() {
 	if r.plan.mode == calm {
 		return
 	}
+	if r.plan.story != nil {
+		r.plan.story(r)
+		return
+	}
 	menu := []func(*run){(*run).stopOne}
 	for _, f := range faults {
 		if r.Chance(0.5) {

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"flag"
+	"testing"
+	"time"
+)
+
+var open = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+
+// fillAShard fills one shard's disks for longer than a deadline. Its leader stays, and no replica applies another round.
+func fillAShard(t *testing.T, seatsRestart bool) {
+	const seed = 1
+	p := newPlan(seed)
+	p.mode, p.shards, p.replicas, p.sequencerReplicas, p.maxRate = pair, 2, 3, 3, 0
+	p.roundLength, p.certifyDelay, p.sendGap, p.hotSubtrees = time.Second, 0, 50*time.Millisecond, 20
+	p.stormTime, p.provesAll = 20*time.Second, true
+	p.story = func(r *run) {
+		r.later(5*time.Second, func() { r.fillDisksOf(r.replicas(1), 15*time.Second) })
+		if seatsRestart {
+			r.later(9*time.Second, func() { r.blackoutOf(r.certifiers()) })
+		}
+	}
+	if result := play(seed, p, nil, false); result.Check != "" {
+		t.Fatalf("%s: %s", result.Check, result.Detail)
+	}
+}
+
+func TestTheSeatsProveSpendsInTimeWhileAShardsDisksAreFull(t *testing.T) {
+	t.Parallel()
+	fillAShard(t, false)
+}
+
+func TestOpenSpendsAreProvedInTimeThoughAShardsDisksAreFullAndTheSeatsRestart(t *testing.T) {
+	if !*open {
+		t.Skip("a known issue; -open runs it")
+	}
+	fillAShard(t, true)
+}
