@@ -163,7 +163,7 @@ func (o *operator) looked(outlook *restart.Outlook) {
 	if o.mayCrash(0.1) {
 		return
 	}
-	o.secure(outlook.Latest.Header.Round, func() {
+	o.secure(outlook.Latest, func() {
 		wait := either(o.fate == missing && r.Chance(0.5), r.between(0, r.silence()), 0)
 		o.life.After(wait, func() {
 			o.stage = suspending
@@ -179,7 +179,7 @@ func (o *operator) gaveUp(outlook *restart.Outlook) {
 	if o.mayCrash(0.1) {
 		return
 	}
-	o.secure(outlook.Latest.Header.Round, func() {
+	o.secure(outlook.Latest, func() {
 		wait := either(o.fate == missing && r.Chance(0.5), r.between(0, r.silence()), 0)
 		o.life.After(wait, func() {
 			if r.Roster.Version != version { // a real operator makes one change at a time
@@ -238,7 +238,7 @@ func (o *operator) enacted(rounds []chain.Round) {
 	for _, round := range rounds {
 		o.checks.keep(round)
 	}
-	o.secure(rounds[len(rounds)-1].Header.Round, func() {
+	o.secure(rounds[len(rounds)-1], func() {
 		o.run.saw("recoveries")
 		o.shards, o.Disk = nil, disk.NewMem()
 		o.next()
@@ -246,15 +246,17 @@ func (o *operator) enacted(rounds []chain.Round) {
 	})
 }
 
-// secure completes the archive up to a round, however stale it is, and then calls done.
-func (o *operator) secure(upTo uint64, done func()) {
+// secure completes the archive up to a round that the command holds, however stale the archive is, and then calls done.
+func (o *operator) secure(latest chain.Round, done func()) {
+	upTo := latest.Header.Round
+	o.checks.keep(latest)
 	err := o.archiveRounds(upTo)
 	for _, shard := range o.shards {
 		err = errors.Join(err, o.archiveLeaves(shard, upTo))
 	}
 	if err != nil {
 		o.run.notef("cannot complete the archive: %v", err)
-		o.life.After(time.Second, func() { o.secure(upTo, done) })
+		o.life.After(time.Second, func() { o.secure(latest, done) })
 		return
 	}
 	done()
