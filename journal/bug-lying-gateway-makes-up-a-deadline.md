@@ -12,7 +12,7 @@ would gain nothing, since a liar can wait, and would spoil the expiry of a retry
 unproven. A deadline is ten rounds after the leader's newest, and up to four may have closed by then. The client's memory of
 unsettled spends now keeps when each was first sent, so a `Spend` after a `Submit` still hears a true *expired*.
 
-**Tests.** `TestOnlyARoundThatCouldBeTheDeadlineShowsAnExpiry`, `TestADeadlineCountsFromTheFirstCall`, and their TypeScript twins.
+**Tests.** `TestOnlyARoundThatCouldBeTheDeadlineShowsAnExpiry` and its TypeScript twin. A second test was [replaced later](bug-resend-with-slow-clock-hears-expired.md).
 Two older tests certified ten one-second rounds within a second, and now take ten.
 
 **Cost.** A restarted wallet that joins a spend late hears *unknown*, marked unproven, in place of *expired*. So does one whose leader

@@ -12,3 +12,4 @@
 
 **Cost.** Each replica reads up to 4 MiB a second more, with a rest of 30 s between passes. That is about 25,000 spends a second, so a pass over a billion
 takes 11 hours. A shard that adds spends faster than that, day and night, outruns the lane, and then only `archive check` reads them all.
+`TestOpenTheRereadingGainsOnFiftyThousandSpendsASecond` shows that, and is expected to fail: five seconds of spends take 9.7 s to reread.

@@ -70,7 +70,7 @@ Forty connections of unfinished bodies took a gateway to 293 MiB, and every hone
 
 | Fault | The project's tests |
 |---|---|
-| 1. A liar's lock | `TestALiarCannotLockItsPeersOnAnUnmarkedRound`, `TestANetworkWithStrandedLocksResumesOnItsOwnChain` |
+| 1. A liar's lock | `TestALiarCannotLockItsPeersOnAnUnmarkedRound`, and a test that `TestStrandedLocksAreReleasedOnlyOnTheOperatorsWord` has replaced |
 | 2. A former key's term | `TestAFormerKeyDeposesNobodyAndRaisesNoTerm`, `TestAPresentKeyCannotUseUpTheTerms`, `TestNoKeyOpensABallotThatCannotBeOutbid` |
 | 3. Epochs at will | `TestASequencerCannotEndAnEpochWithNoChangeOfCommittee` |
 | 4. The operator alone | `TestOnlyACertifiersOwnSignatureIsConsent`, `TestAPlantedTipGetsNoVote` |

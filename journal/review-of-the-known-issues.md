@@ -61,7 +61,7 @@ The same reader compared the README, the guarantees and the manual's other chang
 |---|---|
 | A leader with a very narrow link costs spends | It was [seen once in 128 spells](lead-and-admission.md#a-sick-leaders-way-out), on real processes. In the simulated load, links of 0.02 to 1.6 Mbit/s cost nothing in 17 runs, nor did two narrow leaders in turn on 24 seeds. That does not show that it is gone |
 | Spends expire on two busy cores, and two end-to-end tests fail there | Not tried. It depends on what else the machine runs |
-| Two liars lengthen a shard's pause | It was [seen on one seed of 100](promise-check.md#trying-to-break-the-last-changes-to-elections), by a test that was not kept. Rebuilt from that account, the longest pause was 1.6 s on each of 30 seeds, with and without liars. So the new test may miss the trigger, and was not kept either |
+| Two liars lengthen a shard's pause | It was [seen on one seed of 100](promise-check.md#trying-to-break-the-last-changes-to-elections), by a test that was not kept. Rebuilt from that account, the longest pause was 1.6 s on each of 30 seeds, with and without liars. That test missed the trigger. A later one found it, and [it is fixed](bug-liars-rumours-depose-a-slow-leader.md) |
 
 ## Wrong guesses
 

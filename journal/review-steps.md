@@ -21,7 +21,7 @@ It found no way to make an honest certifier hold a slice with wrong roots or a w
 | After a lost step, later ones could fill the shard's memory. The step was then turned away each time it was sent again | `TestALostStepGetsInPastTheLaterOnesThatFillTheMemory` |
 | The 72 bytes kept for each 4-byte reference were charged after the bound was applied, so waiting parts could grow far past it | `TestTheLeavesOfEarlierStepsStayWithinTheBound` |
 | Parts with no bytes cost nothing, so 65,536 could wait for each slice, and the loop looks through them at every message | `TestEmptyPartsAreBoundedInNumber` |
-| A step whose parts disagreed on `More` was held or not by the order of its jobs. The roots were right either way | `TestDishonestSlicesGetNoVote` |
+| A step whose parts disagreed on `More` was held or not by the order of its jobs. The roots were right either way | `TestDishonestSlicesAreNotAttested` |
 
 ## Bugs in the pacing, open at 051d4d8
 
@@ -63,9 +63,9 @@ Each is compared with the check before it was first weakened.
 | `sequencer/shards_test.go`: a stuck shard | Stricter. No round from 3 to 60 may be held up, where four of 29 could, and the shard must get back in |
 | `tree/world_test.go` builds rounds in steps | Stricter. The same checks, and half of the rounds have several steps |
 | `rare_test.go` uses the allowance; the simulation's `minStep`, relayed faults and themes | As strict, or stricter |
-| Planted `leader-stays-when-left-out` now removes every handover | Weaker as it landed: no test of the aggregator failed without the rule of three missed rounds. `TestALeaderThatRoundsKeepLeavingOutHandsOver` now does |
+| Planted `leader-stays-when-left-out` now removes every handover | Weaker as it landed: no test of the aggregator failed without the rule of three missed rounds. `TestALeaderThatRoundsKeepLeavingOutYields` now does |
 | Planted `proof-from-an-overlay` | As strict: it follows the code's text |
-| `TestALeaderWhoseSlicesGetNowhereHandsOver` | Stricter on time: two rounds, where it had two minutes. It no longer waits for the clients' answers |
+| `TestALeaderWhoseSlicesGetNowhereYields` | Stricter on time: two rounds, where it had two minutes. It no longer waits for the clients' answers |
 | `TestAFlippedBitNeverBringsBackAnOldValue` | Stricter for cells, as every copy is hit. It lost the package's only check that a damaged file gives `ErrCorrupt`, which `TestAFileDamagedBeyondItsParityIsCorrupt` restores |
 | The leaf store's pace, fault and scan tests | Stricter: 1.5 times the median in place of 2, a second life with slow merges, and exact page ends. `checkNoLeak` rightly counts the blocks of a merge in progress |
 | The tests of backups, audits, clients, the gateway, the TypeScript SDK and the storage benchmark | As strict: new signatures and added cases |

@@ -22,7 +22,7 @@ simulation does not look: it has no client, counts neither memory nor processor 
 | It could repeat one handover thousands of times in a list, at five signature checks each, ahead of a replica's next round | The same | One check an epoch | `TestEpochs`, written after the fix |
 | It could ask for old rounds, which no certifier needs, and take all of a replica's 64 reads of history | The same | The role may not send those | `TestACertifierMayNotAskForOldRounds` |
 | A WebSocket write that began just after its stream was cut off could block for ever, holding its backlog and any shutdown | The library clears the deadline at each write | The sweep for stuck writers cuts off again | `TestAWriteThatOutlivesTheCutOffIsEnded` |
-| With 1.86 million IDs ground to one 16-bit prefix, no replica could be rebuilt from a peer again: a page is a whole prefix, and a message at most 128 MiB. Calculated from the bounds, not run at that size | Tests grind thousands of IDs, not millions | A page may come in parts | `TestAPageTooLargeForOneMessageIsCopiedInParts`, with a tiny bound, written after the fix |
+| With 1.86 million IDs ground to one 16-bit prefix, no replica could be rebuilt from a peer again: a page is a whole prefix, and a message at most 128 MiB. Calculated from the bounds, not run at that size | Tests grind thousands of IDs, not millions | A page may come in parts | One with a tiny bound, written after the fix. `TestACopyTakesEachLeafOnceInPagesOfBoundedSize` has replaced it |
 
 For the memory bound, the CBOR library's own limit on array length was considered first. At 1,024, the least that honest messages need, nested
 lists would still multiply a message by about 65 (calculated, not run). So a 30-line scan adds up the lengths before anything is allocated.
