@@ -25,7 +25,7 @@ func slowCommittee(r *run) {
 	r.Hook = usual
 	r.wait("between", 5*second).allCertified().moves(0)
 	r.failing = true
-	r.wait("failing spell", r.between(2*second, 3*second)).certifies(99).nothingLost()
+	r.wait("failing spell", r.between(2*second, 3*second)).certifies(99).nothingLost().refusesNoMoreThan(15)
 	r.failing = false
 	r.wait("after", 5*second).allCertified().moves(0)
 }
@@ -215,7 +215,7 @@ func slowerSplit(r *run) {
 	for _, id := range r.Split(1, 224) {
 		r.addMachine(id).Restart()
 	}
-	r.wait("split", 15*second).allCertified()
+	r.wait("split", 15*second).allCertified().nothingLost().refusesNoMoreThan(5)
 }
 
 // hungDisks stops every disk of one shard for longer than a spend's deadline, while rounds go on.
@@ -241,7 +241,7 @@ func weakCertifiers(r *run) {
 	r.each(r.Roster.Certifiers(), func(m *machine) { m.setCores(0.2) })
 	r.wait("weak", 15*second).certifies(60).certifiedWithin(5500 * ms).nothingLost()
 	r.each(r.Roster.Certifiers(), func(m *machine) { m.setCores(8) })
-	r.wait("3 s later", 5*second).after(3 * second).p99(1300 * ms).allCertified()
+	r.wait("3 s later", 5*second).after(3 * second).p99(1300 * ms).allCertified().certifiedWithin(1500 * ms)
 }
 
 func (r *run) loseWitnesses() {

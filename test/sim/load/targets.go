@@ -147,6 +147,11 @@ func (p phase) losesNoMoreThan(percent float64) phase {
 	return p.atMost("% lost", percent, p.percent(newSpend, expired, unknown))
 }
 
+// refusesNoMoreThan does the same for a known miss of certifies or allCertified.
+func (p phase) refusesNoMoreThan(percent float64) phase {
+	return p.atMost("% turned away", percent, p.percent(newSpend, refused))
+}
+
 // goodput requires proofs to arrive at a share of the capacity, once the first could have.
 func (p phase) goodput(percent, capacity float64) phase {
 	return p.atLeast(fmt.Sprintf("%% of capacity (%.0f a second) certified", capacity), percent, func() float64 {
