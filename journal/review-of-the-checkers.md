@@ -17,7 +17,7 @@ That `weak-certifiers` meets its longest wait on the five listed seeds is luck: 
 
 | Change | Why |
 |---|---|
-| `known.go` lost five excuses, and `very-slow-disks` has three seeds in place of all | Stricter, but for seed 4 above, whose excuse moved |
+| `known.go` lost four excuses, and `very-slow-disks` has three seeds in place of all | Stricter |
 | `forgeries` may leave spends uncertified | That target is new. The old floor of 40% stands |
 | `load_test.go` plays on to a seed that no miss names | It only adds seeds |
 | `build.go` scales `CarriedRate` | It counts spends, as the others do. Unscaled, every scenario would be under it |
