@@ -6,6 +6,6 @@
 
 **Cause.** Not traced. Two networks and another package's tests shared those cores.
 
-**Fix and cost.** None was aimed at it. [The hold](bug-rounds-use-up-deadlines.md) and [a fix to the client](bug-client-is-deaf-when-its-spend-expires.md) bear on both symptoms, but the history shows no such run since.
+**Fix and cost.** None was aimed at it. [The hold](bug-rounds-use-up-deadlines.md) and [a fix to the client](bug-client-is-deaf-when-its-spend-expires.md) bear on both symptoms. [A later run on two cores](bug-tests-fail-on-a-small-machine.md) records other failures, and not these.
 
 **Test.** None can be deterministic, as it depends on what else the machine runs.
