@@ -29,7 +29,8 @@ func newResumeCommand() *cobra.Command {
 		Long: `A certifier or replica that was restored or wiped waits for its peers to vouch. After
 a full stop each waits for the other nodes to answer, and a replica for the archive.
 "keelstone status" says for what. If that cannot be had, only you can know whether the
-network ran on without these disks.
+network ran on without these disks. Before "keelstone recover", certifiers on copied
+data need the same statement of the round that it names.
 
 With --last-state you state that it did not: this data is of a stopped network that
 has not run since. If that is untrue, its later rounds are certified a second time,

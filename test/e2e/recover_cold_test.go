@@ -113,3 +113,36 @@ func TestABackupsLogGivesTheLeavesOfALockedRound(t *testing.T) {
 	n.change("recover", "--shard", "0", "--backup", n.Path("backup"))
 	n.spend(exitConflict, "before", "carol")
 }
+
+// The copy may be an old one, and so may the archive in its folder, which is all that the command would go by.
+func TestACopiedNetworkIsRecoveredOnlyOnTheOperatorsWord(t *testing.T) {
+	n := startWith(t, "--round", "250ms")
+	n.Patience *= 4
+	n.spend(exitDone, "before", "bob")
+	testnet.Kill(n.Nodes("")...)
+	n.must(os.Rename(n.Folder(), n.Path("original")))
+	n.must(os.CopyFS(n.Folder(), os.DirFS(n.Path("original"))))
+	startAll(n.Nodes(""))
+	n.AwaitReady(n.Nodes("certifier")...)
+	n.destroy(0)
+
+	command := n.Go("recover", "--dir", n.Folder(), "--shard", "0", "--json")
+	n.Await("the command to ask for the word", func() bool {
+		if strings.Contains(command.Stdout.String()+command.Stderr.String(), "published") {
+			t.Fatal("it went on with the copies")
+		}
+		return strings.Contains(command.Stderr.String(), "resume --last-state")
+	})
+	n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 1)
+	resume := []string{"resume", "--last-state"}
+	for _, certifier := range n.Nodes("certifier") {
+		resume = append(resume, certifier.Dir)
+	}
+	n.MustRun(resume...)
+	n.Await("the command to end", func() bool {
+		n.Adopt()
+		return command.Done()
+	})
+	n.parse(exitDone, command.Wait())
+	n.spend(exitConflict, "before", "carol")
+}

@@ -67,7 +67,14 @@ func allGoBack(e *episode) {
 	}
 	e.throughout(snapshotWatch, "no later round is certified", func() bool { return e.round() <= last.Round })
 	testnet.Kill(e.Nodes("aggregator")...)
-	e.recoverShards(e.allShards(), func() {})
+	e.recoverShards(e.allShards(), func() {
+		// Certifiers that know their data for a copy cannot know that the archive is not one too. Others are not waiting for this.
+		resume := []string{"resume", "--last-state"}
+		for _, n := range e.Nodes("certifier") {
+			resume = append(resume, n.Dir)
+		}
+		e.MustRun(resume...)
+	})
 }
 
 // allButLeadersGoBack leaves one replica of each shard with its newest disk. The

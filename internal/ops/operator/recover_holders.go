@@ -175,10 +175,19 @@ func (r *recovery) awaitedHolders(h *heard) string {
 		}
 	}
 	if names == nil {
-		return ""
+		return h.awaitedWord()
 	}
 	return fmt.Sprintf("replicas that do not answer, or cannot read or find their data. They may have later rounds, as the certifiers have seen none since they started. "+
 		"Start them; or, if they are lost and the network has not run since the certifiers' data was written, add --without %s", strings.Join(names, ","))
+}
+
+// awaitedWord says what to do if too few certifiers would vote for the recovery.
+func (h *heard) awaitedWord() string {
+	if h.saying(func(a *vouch.Answer) bool { return !a.InDoubt() }).Quorum() {
+		return ""
+	}
+	return fmt.Sprintf("five certifiers to trust their data, which may be an old copy, as may the archive. "+
+		"If no round after %d was ever certified, run `keelstone resume --last-state` on their folders", h.round())
 }
 
 // hearFormerArchives reads the end of each place that was left, unless rounds have been certified since. So

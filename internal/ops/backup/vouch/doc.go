@@ -29,6 +29,8 @@
 //     it is certified. A replica cannot go by that: it may vote in an election at
 //     once, and only the certifiers' marks keep that vote from losing entries.
 //
+// A certifier on copied data starts, but does not vote without such a reason (copies.go).
+//
 // # Afterwards
 //
 // A holder may come late, so every node shows the certifiers a round that the network

@@ -75,6 +75,8 @@ type Gate struct {
 	archive *archiveReader // nil unless this is a replica
 	fork    *Fork          // the evidence that has stopped this certifier
 
+	copiedArchive string // see copiedArchiveFile
+
 	// live is set once the node has seen the network certify a round since its start.
 	live bool
 	// readyAt is the round at which the logic was first seen ready.
@@ -110,6 +112,9 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 	g.watch = newWatch(env, g.role, stored)
 	if g.role == roster.Aggregator {
 		g.archive = &archiveReader{env: env, open: cfg.OpenBucket, found: g.takeArchived}
+		if g.standing == copied {
+			g.noteCopiedArchive()
+		}
 	}
 	g.beginPoll()
 	return g, nil
@@ -215,7 +220,7 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
 	answer.Emptied = g.emptied && !g.waived(g.env.Name)
 	answer.MayBeNew = answer.Emptied && g.cfg.MayBeNew
-	answer.Locked, answer.Running = g.cfg.Locked, g.poll == nil
+	answer.Locked, answer.Running = g.cfg.Locked, g.poll == nil && !g.withholdsVotes()
 	if g.archive != nil {
 		found := g.archive.current()
 		answer.Latest, answer.ArchiveRead = later(answer.Latest, found.newest), found.whole && !found.begun && found.reach <= found.newest.Round.Header.Round
@@ -305,6 +310,9 @@ func (g *Gate) tick() {
 	if g.poll != nil {
 		g.keepWaiting()
 	}
+	if g.withholdsVotes() {
+		g.awaitWord()
+	}
 	if g.leaders != nil {
 		g.leaders.ask(g.standing)
 	}
@@ -321,7 +329,11 @@ func (g *Gate) tick() {
 	if g.env.Elapsed() < g.nextReminder {
 		return
 	}
-	if reason := g.Held(); reason != "" {
+	reason := g.Held()
+	if reason == "" && g.withholdsVotes() {
+		reason = withholding
+	}
+	if reason != "" {
 		g.nextReminder = g.env.Elapsed() + remindEvery
 		g.env.Log.Warn(reason)
 	}
@@ -340,7 +352,7 @@ func (g *Gate) follow() {
 	}
 	status := g.logic.Status()
 	g.watch.applied = status.Round
-	if !status.Ready || g.poll != nil {
+	if !status.Ready || g.poll != nil || g.withholdsVotes() {
 		return
 	}
 	if g.readyAt == nil {

@@ -120,7 +120,7 @@ func markProven(data, folder disk.FS) error {
 	if err != nil {
 		return err
 	}
-	marks := []string{string(restored), string(unproven), heldFile, waivedFile, emptiedFile, volumeFile}
+	marks := []string{string(restored), string(unproven), heldFile, waivedFile, emptiedFile, volumeFile, copiedArchiveFile}
 	marks = slices.DeleteFunc(marks, func(name string) bool { return !slices.Contains(names, name) })
 	if len(marks) == 0 {
 		return nil

@@ -63,6 +63,9 @@ func (g *Gate) coldObstacle() (reason string, waivable []string) {
 	if wait != "" && (!mayWaive || !g.waived(theArchive)) {
 		waits = append(waits, wait)
 	}
+	if g.awaitsCertifiers(highest.Round.Header.Round) {
+		waits = append(waits, "waits for the certifiers, whose data may be an old copy: their logs say what they need")
+	}
 	if len(waits) == 0 {
 		return "", nil
 	}
@@ -80,7 +83,8 @@ func (g *Gate) coldObstacle() (reason string, waivable []string) {
 // archiveObstacle says what the node waits for of the archive, and whether the operator may waive that.
 func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
 	if g.env.Roster().Archive == "" {
-		return "", false
+		wait = g.doubtOfArchive("")
+		return wait, wait != ""
 	}
 	if g.archive == nil {
 		if g.standing == restored && !g.poll.vouched() && !g.poll.mostOfShardZero(func(a *Answer) bool { return a.ArchiveRead }) {
@@ -95,21 +99,14 @@ func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
 		// Only lost nodes may have stored that round. If it is locked, it will be certified again unchanged.
 		return fmt.Sprintf("waits for round %d, which the archive has leaves or other traces of, while no node has a round after %d: "+
 			"start the nodes on their newest disks", found.reach, known), g.poll.locked(found.reach)
-	case found.whole && g.mayBeCopiedWith(found.place):
-		return "cannot go by the archive, which is a folder and may be part of the same copy", true
 	case found.whole:
-		return "", false
+		wait = g.doubtOfArchive(found.place)
+		return wait, wait != ""
 	case found.err == nil:
 		return "waits to read the newest round in the archive", false
 	}
 	// With no round on any node, only the archive can tell a new network from one that has lost every disk.
 	return fmt.Sprintf("waits to read the newest round in the archive (%v)", found.err), known > 0
-}
-
-// mayBeCopiedWith reports whether the network's whole folder may have been put back, with the archive at a place.
-// A few peers on their original files do not rule that out, as they may not have run since the copy was made.
-func (g *Gate) mayBeCopiedWith(place string) bool {
-	return g.standing == copied && !g.poll.vouched() && g.cfg.SharesFolder != nil && g.cfg.SharesFolder(place)
 }
 
 // mayBeFirstStart reports whether a node whose empty data may be new has heard nothing against that. It
@@ -156,7 +153,7 @@ func (g *Gate) rereadData() error {
 // askOperator records what the operator's word would now cover, and reports whether the node must wait.
 func (g *Gate) askOperator() (waits bool) {
 	reason, waivable := g.obstacle()
-	if reason != "" && g.standing == restored {
+	if reason != "" && (g.standing == restored || g.needsWord(g.poll)) {
 		waivable = append(waivable, theVouchers)
 	}
 	g.word.ask(waivable)

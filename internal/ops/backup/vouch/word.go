@@ -19,12 +19,12 @@ import (
 // So the word covers nothing that the node had not named, and neither file means anything at another start.
 const heldFile, waivedFile = "held", "waived"
 
-// theVouchers is what restored data waits for.
+// theVouchers is what restored data waits for, and a certifier's copied data.
 const theVouchers = "the vouchers"
 
 // Declared is what an operator's word covers.
 type Declared struct {
-	// Restored says that the data was restored or wiped, and now needs no vouchers.
+	// Restored says that the data was restored, wiped or a certifier's copy, and now needs no vouchers.
 	Restored bool
 	// Without names the nodes, and perhaps the archive, that the node no longer waits for.
 	Without []string

@@ -1,0 +1,80 @@
+package vouch
+
+import (
+	"errors"
+	"io/fs"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+// A copy of a whole network may be an old one, though every node answers. Every round needs five certifiers,
+// so the rule is theirs, and holds whoever asks for the vote and whatever becomes of the replicas:
+//
+// A certifier on copied data votes for nobody until it has vouchers, or its operator's word, or most of
+// shard 0 has come through its wait. It starts all the same, so that rosters can be changed.
+//
+// A replica therefore comes through beside such certifiers only on evidence of its own. A copied one needs the
+// word, or an archive that cannot be part of the copy. A new one has none, and waits for the certifiers.
+
+// copiedArchiveFile holds the place of the archive that the roster named when a replica first found its data to be a copy.
+const copiedArchiveFile = "copied-archive"
+
+// needsWord reports whether this is a certifier on copied data for which neither peers nor its operator have vouched.
+func (g *Gate) needsWord(p *poll) bool {
+	return g.role == roster.Certifier && g.standing == copied && !p.vouched() && !g.waived(theVouchers)
+}
+
+// withholdsVotes reports whether this is a copied certifier that has started, and may not vote yet.
+func (g *Gate) withholdsVotes() bool { return g.leaders != nil && g.standing == copied }
+
+// awaitWord runs each tick while the certifier withholds its votes.
+func (g *Gate) awaitWord() {
+	g.word.look()
+	g.word.ask([]string{theVouchers})
+	g.trustLeadersIfFree()
+}
+
+const withholding = "this certifier's data is a copy, and may be an old one, so it votes only once shard 0 has gone on. " +
+	"If that is lost, and the network has not run since the copy was made, use " + lastResort
+
+// awaitsCertifiers reports whether this is a new replica of an old network, too few of whose certifiers may vote.
+func (g *Gate) awaitsCertifiers(known uint64) bool {
+	if g.role != roster.Aggregator || g.standing != unproven || g.waived(theVouchers) || known == 0 {
+		return false
+	}
+	return g.poll.count(g.env.Roster().Certifiers(), func(_ string, a *Answer) bool { return !a.InDoubt() }) < certifiersNeeded
+}
+
+// InDoubt reports whether a certifier cannot vouch for its data, and has not been let go on with it.
+func (a *Answer) InDoubt() bool { return !a.Proven && !a.Running }
+
+// noteCopiedArchive sets copiedArchive. It is stored, or else `archive set` and a restart would hide the change.
+func (g *Gate) noteCopiedArchive() {
+	place, err := disk.ReadFile(g.env.FS, copiedArchiveFile)
+	switch {
+	case err == nil:
+		g.copiedArchive = string(place)
+	case !errors.Is(err, fs.ErrNotExist):
+		g.copiedArchive = "a place that cannot be read"
+	case g.env.Roster().Archive != "":
+		g.copiedArchive = g.env.Roster().Archive
+		if err := disk.WriteFile(g.env.FS, copiedArchiveFile, []byte(g.copiedArchive)); err != nil { // a full disk must not stop the start
+			g.env.Log.Warn("cannot record which archive this copy came with", "error", err)
+		}
+	}
+}
+
+// doubtOfArchive says why a copied replica cannot go by the archive at a place, or by none, if it cannot.
+// A few peers on their original files do not end the doubt, as they may not have run since the copy was made.
+func (g *Gate) doubtOfArchive(place string) string {
+	switch {
+	case g.standing != copied || g.poll.vouched():
+		return ""
+	case place != "" && g.cfg.SharesFolder != nil && g.cfg.SharesFolder(place):
+		return "cannot go by the archive, which is a folder and may be part of the same copy"
+	case g.copiedArchive != "" && place != g.copiedArchive:
+		return "cannot tell whether the network ran on, as the archive has been moved or stopped since"
+	}
+	return ""
+}
