@@ -140,7 +140,7 @@ func (t *streamTry) close() {
 func (s *Stream) owner(l *link, wireTag uint64) (*slot, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i := int(uint32(wireTag)); i < len(s.slots) && wireTag != 0 {
+	if i := uint32(wireTag); i < uint32(len(s.slots)) && wireTag != 0 {
 		for try, t := range s.slots[i].tries {
 			if t == (streamTry{l, wireTag}) {
 				return s.slots[i], try

@@ -38,7 +38,7 @@ type ProvedState struct {
 // Bundle packs state proofs that all reach the checkpoint's root.
 func (v *Verifier) Bundle(c Checkpoint, states []ProvedState) *Bundle {
 	handovers := v.Handovers()
-	return &Bundle{Handovers: slices.Clone(handovers[:min(len(handovers), int(c.Epoch))]), Checkpoint: c, States: states}
+	return &Bundle{Handovers: slices.Clone(handovers[:min(uint32(len(handovers)), c.Epoch)]), Checkpoint: c, States: states}
 }
 
 // IsBundle reports whether data starts as a bundle does.

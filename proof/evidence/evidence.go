@@ -45,7 +45,7 @@ type Fork struct {
 // NewSide packs a checkpoint with the handovers that its finder knew.
 func NewSide(c proof.Checkpoint, handovers []proof.Handover) Side {
 	side := Side{Checkpoint: c.Append(nil)}
-	for _, h := range handovers[:min(len(handovers), int(c.Epoch))] {
+	for _, h := range handovers[:min(uint32(len(handovers)), c.Epoch)] {
 		side.Handovers = append(side.Handovers, h.Append(nil))
 	}
 	return side
