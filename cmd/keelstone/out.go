@@ -25,18 +25,22 @@ func (o *proofOut) add(cmd *cobra.Command) {
 
 // check refuses, before anything is sent, a file that cannot or must not be written.
 func (o proofOut) check() error {
-	if o == "" {
+	if o == "" || o.ownStream() != nil {
 		return nil
 	}
 	if info, err := os.Stat(filepath.Dir(string(o))); err != nil || !info.IsDir() {
 		return fmt.Errorf("cannot write %s: its folder does not exist", o)
 	}
 	info, err := os.Stat(string(o))
-	if err != nil {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return mayCreate(string(o))
-	}
-	if !info.Mode().IsRegular() {
+	case err != nil:
+		return err
+	case info.Mode()&fs.ModeNamedPipe != 0: // to open and close it would end its reader
 		return nil
+	case !o.replaces(info):
+		return o.appendBytes(nil)
 	}
 	target, err := filepath.EvalSymlinks(string(o))
 	if err == nil {
@@ -63,6 +67,45 @@ func (o proofOut) check() error {
 	return nil
 }
 
+// ownStream returns standard output or standard error, if that is the file.
+func (o proofOut) ownStream() *os.File {
+	info, err := os.Stat(string(o))
+	if err != nil {
+		return nil
+	}
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+		if open, err := stream.Stat(); err == nil && os.SameFile(info, open) {
+			return stream
+		}
+	}
+	return nil
+}
+
+// replaces is false for a pipe or a device, and for a file that the shell has opened, as with /dev/fd/3.
+func (o proofOut) replaces(info fs.FileInfo) bool {
+	folder, _ := filepath.EvalSymlinks(filepath.Dir(string(o)))
+	descriptors, err := filepath.EvalSymlinks("/dev/fd")
+	return info.Mode().IsRegular() && (err != nil || folder != descriptors)
+}
+
+func (o proofOut) appendBytes(data []byte) error {
+	file, err := os.OpenFile(string(o), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeSynced(file, data), file.Close())
+}
+
+func writeSynced(file *os.File, data []byte) error {
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
+}
+
 // mayCreate tries whether path's folder takes a new file.
 func mayCreate(path string) error {
 	probe, err := os.CreateTemp(filepath.Dir(path), ".*"+disk.TempSuffix)
@@ -85,10 +128,13 @@ func holdsKey(file []byte) bool {
 
 func (o proofOut) write(file *proof.File) error { return o.writeBytes(file.Encode()) }
 
-// writeBytes replaces the file whole, as it may be the only proof of a spend.
+// writeBytes replaces a named file whole, as it may be the only proof of a spend. It adds to a stream.
 func (o proofOut) writeBytes(data []byte) error {
 	if o == "" {
 		return nil
+	}
+	if stream := o.ownStream(); stream != nil {
+		return writeSynced(stream, data) // opened again, it would have its own offset, and later output would overwrite the proof
 	}
 	info, err := os.Stat(string(o))
 	switch {
@@ -96,8 +142,8 @@ func (o proofOut) writeBytes(data []byte) error {
 		return config.WriteFile(string(o), data, 0o644)
 	case err != nil:
 		return err
-	case !info.Mode().IsRegular(): // a pipe or a terminal
-		return os.WriteFile(string(o), data, 0o644)
+	case !o.replaces(info):
+		return o.appendBytes(data)
 	}
 	target, err := filepath.EvalSymlinks(string(o))
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -58,4 +60,39 @@ func TestOutRefusesAFolderThatItCannotWriteBeforeAnythingIsSent(t *testing.T) {
 	if err := proofOut("/proc/self/proof").check(); err == nil || !strings.Contains(err.Error(), "cannot write") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestOutAddsToAFileThatTheShellOpened(t *testing.T) {
+	u := newUser(t)
+	for name, flag := range map[string]int{">": 0, ">>": os.O_APPEND, "3>>": os.O_APPEND} {
+		log, err := os.OpenFile(u.path(name), os.O_CREATE|os.O_WRONLY|flag, 0o600)
+		u.check(err)
+		defer log.Close()
+		_, err = log.WriteString("earlier ")
+		u.check(err)
+		out, stdout := proofOut(fmt.Sprint("/dev/fd/", log.Fd())), os.Stdout
+		if name != "3>>" {
+			os.Stdout = log
+		}
+		err = errors.Join(out.check(), out.writeBytes([]byte("proof ")))
+		os.Stdout = stdout
+		u.check(err)
+		_, err = log.WriteString("outcome")
+		u.check(err)
+		if text, err := os.ReadFile(u.path(name)); string(text) != "earlier proof outcome" {
+			t.Errorf("with %s the file has %q: %v", name, text, err)
+		}
+	}
+}
+
+func TestOutRefusesWhatIsNoFileBeforeAnythingIsSent(t *testing.T) {
+	u := newUser(t)
+	u.check(os.Mkdir(u.path("folder"), 0o700))
+	u.check(os.Symlink("loop", u.path("loop")))
+	for _, name := range []string{"folder", "loop", strings.Repeat("long", 100)} {
+		if err := proofOut(u.path(name)).check(); err == nil {
+			t.Errorf("%.10s passes", name)
+		}
+	}
+	u.check(proofOut(os.DevNull).check())
 }
