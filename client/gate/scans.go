@@ -64,13 +64,19 @@ const takenSuffix = ".taken"
 // Add implements Scans.
 func (f Folder) Add(name string) error {
 	err := os.Mkdir(string(f), 0o700)
-	if err != nil && !errors.Is(err, fs.ErrExist) {
+	existed := errors.Is(err, fs.ErrExist)
+	if err != nil && !existed {
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(string(f), name), nil, 0o600); err != nil {
 		return err
 	}
-	return errors.Join(syncFolder(string(f)), syncFolder(filepath.Join(string(f), "..")))
+	// Another gate may have made the folder just now. But one in a parent that gates cannot read was made for them.
+	err = syncFolder(filepath.Join(string(f), ".."))
+	if existed && errors.Is(err, fs.ErrPermission) {
+		err = nil
+	}
+	return errors.Join(err, syncFolder(string(f)))
 }
 
 // Has implements Finder.

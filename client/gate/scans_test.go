@@ -48,3 +48,25 @@ func TestARecordNeedsNoDataBlock(t *testing.T) {
 		t.Fatalf("a record has %d bytes: %v", len(text), err)
 	}
 }
+
+func TestAFolderNeedNotReadItsParent(t *testing.T) {
+	const nobody = 65534
+	parent := t.TempDir()
+	t.Chdir(parent)
+	if err := errors.Join(os.Mkdir("scans", 0o700), os.Chmod("scans", 0o777), os.Chmod(parent, 0o333)); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.Chmod(parent, 0o700) })
+	if os.Geteuid() == 0 { // root reads any folder
+		if err := syscall.Seteuid(nobody); err != nil {
+			t.Skip(err)
+		}
+		t.Cleanup(func() { _ = syscall.Seteuid(0) })
+	}
+	if err := Folder("scans").Add("scan"); err != nil {
+		t.Error(err)
+	}
+	if err := Folder("new").Add("scan"); err == nil {
+		t.Error("a new folder that could not be synced counts as durable")
+	}
+}

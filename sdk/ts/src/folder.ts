@@ -15,9 +15,11 @@ export function scansInFolder(folder: string): Required<Scans> {
   const find = (name: string) => stat(join(folder, name)).catch(unless("ENOENT"));
   return {
     async add(name) {
-      await mkdir(folder, { mode: 0o700 }).catch(unless("EEXIST"));
+      const made = await mkdir(folder, { mode: 0o700 }).then(() => true, unless("EEXIST"));
       await writeFile(join(folder, name), "", { mode: 0o600 });
-      await Promise.all([syncFolder(folder), syncFolder(join(folder, ".."))]);
+      // Another gate may have made the folder just now. But one in a parent that gates cannot read was made for them.
+      const parent = syncFolder(join(folder, ".."));
+      await Promise.all([syncFolder(folder), made ? parent : parent.catch(unless("EACCES", "EPERM"))]);
     },
     // A take that fails puts the name back.
     has: async (name) => Boolean((await find(name)) ?? (await find(name + TAKEN)) ?? (await find(name))),
@@ -42,8 +44,10 @@ export function scansInFolder(folder: string): Required<Scans> {
   };
 }
 
-/** Throws any failure but the one with this code. */
-const unless = (code: string) => (error: NodeJS.ErrnoException) => {
-  if (error.code !== code) throw error;
-  return undefined;
-};
+/** Throws any failure but those with these codes. */
+function unless(...codes: string[]) {
+  return (error: NodeJS.ErrnoException) => {
+    if (!codes.includes(error.code ?? "")) throw error;
+    return undefined;
+  };
+}

@@ -1,50 +1,26 @@
 import assert from "node:assert/strict";
-import { readdirSync } from "node:fs";
-import fs from "node:fs/promises";
-import { syncBuiltinESMExports } from "node:module";
+import { chmod, mkdir, mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, test } from "node:test";
-import { scansInFolder } from "../src/node.js";
+import { test } from "node:test";
+import { scansInFolder } from "../src/folder.js";
 
-const scratch = await fs.mkdtemp(join(tmpdir(), "keelstone-ts-"));
-after(() => fs.rm(scratch, { recursive: true }));
+const NOBODY = 65534;
 
-test("a folder with no descriptors keeps its record", async (t) => {
-  const scans = scansInFolder(join(scratch, "short"));
-  await scans.add("scan");
-  for (const call of ["open", "readFile", "writeFile"] as const) {
-    t.mock.method(fs, call, () => Promise.reject(Object.assign(new Error("too many files"), { code: "EMFILE" })));
-  }
-  syncBuiltinESMExports();
-  try {
-    await assert.rejects(scans.take("scan"), /too many files/);
-  } finally {
-    t.mock.restoreAll();
-    syncBuiltinESMExports();
-  }
-  assert.equal(await scans.take("scan"), true);
-});
-
-test("a gate that dies while it syncs leaves a record that is found, and cannot be taken", async (t) => {
-  const [folder, left] = [join(scratch, "dying"), join(scratch, "left")];
-  await scansInFolder(folder).add("scan");
-  const handle = await fs.open(folder);
-  await handle.close();
-  t.mock.method(Object.getPrototypeOf(handle), "sync", () => fs.cp(folder, left, { recursive: true }), { times: 1 });
-  assert.equal(await scansInFolder(folder).take("scan"), true);
-  assert.equal((await fs.readdir(left)).length, 1);
-  assert.equal(await scansInFolder(left).has("scan"), true);
-  assert.equal(await scansInFolder(left).take("scan"), false);
-});
-
-test("the removal of a record's last trace is synced too", { timeout: 30_000 }, async (t) => {
-  const folder = join(scratch, "synced");
-  await scansInFolder(folder).add("scan");
-  const handle = await fs.open(folder);
-  await handle.close();
-  await new Promise<void>((resolve) => {
-    t.mock.method(Object.getPrototypeOf(handle), "sync", async () => readdirSync(folder).length === 0 && resolve());
-    scansInFolder(folder).take("scan");
+// This has a file to itself, as it changes the process's user and working folder.
+test("a folder of scans need not read its parent", async (t) => {
+  const parent = await mkdtemp(join(tmpdir(), "scans-"));
+  const root = process.geteuid?.() === 0;
+  t.after(async () => {
+    if (root) process.seteuid?.(0);
+    await chmod(parent, 0o700);
+    await rm(parent, { recursive: true });
   });
+  process.chdir(parent);
+  await mkdir("scans");
+  await chmod("scans", 0o777);
+  await chmod(parent, 0o333);
+  if (root) process.seteuid?.(NOBODY); // root reads any folder
+  await scansInFolder("scans").add("scan");
+  await assert.rejects(scansInFolder("new").add("scan"), { code: "EACCES" });
 });
