@@ -18,6 +18,16 @@ test("a private key in another form is refused by name", async () => {
   assert.throws(() => OwnerKey.fromPem(`${locked}`), /ENCRYPTED PRIVATE KEY.*openssl pkey/);
 });
 
+test("a file with two private keys is refused", async () => {
+  const ed25519 = OwnerKey.generate().toPem();
+  const [pkcs8, sec1] = (["pkcs8", "sec1"] as const).map((type) => privateKey.export({ type, format: "pem" }));
+  for (const two of [ed25519 + OwnerKey.generate().toPem(), `${ed25519}${pkcs8}`, `${sec1}${ed25519}`]) {
+    assert.throws(() => OwnerKey.fromPem(two), /more than one private key/);
+  }
+  await assert.rejects(P256OwnerKey.fromPem(`${pkcs8}${sec1}`), /more than one private key/);
+  await P256OwnerKey.fromPem(`${publicKey.export({ type: "spki", format: "pem" })}${pkcs8}`);
+});
+
 test("proxy settings are read as Go reads them", () => {
   const gateways = ["https://10.1.2.3:7400", "https://[fd00::1]", "https://192.0.2.1", "https://127.0.0.1"];
   assert.equal(proxyFor(gateways, { HTTPS_PROXY: "" }), undefined);

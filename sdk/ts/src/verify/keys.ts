@@ -112,6 +112,8 @@ function unsignedSpend(owner: string, source: Hash, payload: Hash, { lastRound }
 }
 
 function fromPem(pem: string, problem: string): Uint8Array<ArrayBuffer> {
+  const keys = pem.match(/-----BEGIN (?:EC |ENCRYPTED )?PRIVATE KEY-----/g) ?? [];
+  check(keys.length <= 1, "the text holds more than one private key; keep only the one to use");
   const body = /-----BEGIN PRIVATE KEY-----([A-Za-z0-9+/]+={0,2})-----END/.exec(pem.replace(/\s*\n\s*/g, ""))?.[1];
   const otherForm = /-----BEGIN ((?:EC|ENCRYPTED) PRIVATE KEY)-----/.exec(pem)?.[1];
   check(body || !otherForm, `${problem}, but an ${otherForm}: convert it with openssl pkey -in OLD -out NEW`);
