@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"sync"
 
-	"connectrpc.com/connect"
-
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
 	"keelstone.example/keelstone/internal/gateway/access"
@@ -63,7 +61,7 @@ func readPlain(r *http.Request, into any) error {
 		err = pb.Codec{}.Unmarshal(body, into)
 	}
 	if err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err)
+		return guard.BadBody(err)
 	}
 	return nil
 }

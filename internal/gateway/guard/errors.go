@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 
 	"connectrpc.com/connect"
 )
@@ -21,6 +22,15 @@ var (
 // Exhausted returns the error for a call that is over a limit.
 func Exhausted(message string) error {
 	return connect.NewError(connect.CodeResourceExhausted, errors.New(message))
+}
+
+// BadBody returns the error for a call whose body could not be read or decoded.
+// One that came too slowly is not called malformed, as clients would not send it again.
+func BadBody(err error) error {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return connect.NewError(connect.CodeDeadlineExceeded, err)
+	}
+	return connect.NewError(connect.CodeInvalidArgument, err)
 }
 
 // WriteError answers r with err, in r's own protocol.

@@ -5,6 +5,7 @@ package guard
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -71,7 +72,7 @@ func CountRefusal(r *http.Request, from *access.Caller) {
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn := conns.FromContext(r.Context())
-	if len(r.Header)+len(r.Trailer) > maxHeaders {
+	if _, count := measureHeaders(r); count > maxHeaders {
 		refuseHeaders(w)
 		return
 	}
@@ -241,6 +242,9 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	}
 	if b.err != nil {
 		return n, b.err
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = BadBody(err)
 	}
 	return n, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
 	"keelstone.example/keelstone/internal/gateway/access"
 )
 
@@ -37,7 +38,7 @@ func Limit(gate *access.Gate, next http.Handler, kind Kind) http.Handler {
 				v.Conn.Probe()
 				v.Stream = gate.Keep(tokenOf(r), v.Conn.ClientOf(r), v.Caller)
 				w.Header().Set("X-Accel-Buffering", "no") // or nginx holds messages until its buffer is full
-				err = errors.Join(v.Control.SetReadDeadline(time.Time{}), v.Control.SetWriteDeadline(time.Time{}))
+				err = v.clearDeadlines(r)
 			} else {
 				closeHTTP1(w, r)
 				err = Exhausted("too many open streams; close some, or try again later")
@@ -52,6 +53,16 @@ func Limit(gate *access.Gate, next http.Handler, kind Kind) http.Handler {
 			CountRefusal(r, v.Caller)
 		}
 	})
+}
+
+// clearDeadlines lets a stream last. Only the body of Exchange over HTTP/2 has no end, so every other must arrive
+// in the usual time. The server drops the read deadline itself at a body's end, and for a WebSocket.
+func (v *Call) clearDeadlines(r *http.Request) error {
+	err := v.Control.SetWriteDeadline(time.Time{})
+	if r.ProtoMajor == 2 && r.URL.Path == keelstonev1connect.GatewayExchangeProcedure {
+		err = errors.Join(err, v.Control.SetReadDeadline(time.Time{}))
+	}
+	return err
 }
 
 // UnlessFlooding serves what uses none of the caller's rate, as often as the caller may be refused.

@@ -35,11 +35,11 @@ func (all *Service) ServeSocket(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "a WebSocket upgrade has no body", http.StatusBadRequest)
 		return
 	}
-	conn, err := upgrader.Upgrade(w, r, nil)
+	c, err := upgrade(w, r)
 	if err != nil {
-		return // Upgrade has replied or hung up
+		return // it has replied or hung up
 	}
-	c := &socketCarrier{conn: conn}
+	conn := c.conn
 	defer conn.Close()
 	conns.FromContext(r.Context()).LimitUnsent()
 	conns.FromContext(r.Context()).Pace()
@@ -55,6 +55,7 @@ func (all *Service) ServeSocket(w http.ResponseWriter, r *http.Request) {
 
 type socketCarrier struct {
 	conn    *websocket.Conn
+	socket  *meteredSocket // beneath conn
 	message bytes.Buffer
 	heardAt atomic.Int64 // an instant: the last whole message, ping or pong
 }
@@ -65,8 +66,9 @@ type socketCarrier struct {
 func (c *socketCarrier) watch(drop func()) (stop func()) {
 	c.hear()
 	controls := newProbeLimiter()
-	hearControl := func(string) error {
+	hearControl := func(data string) error {
 		c.hear()
+		c.socket.received(len(data))
 		if !controls.Allow() {
 			return errFlooding
 		}
@@ -112,6 +114,7 @@ func (c *socketCarrier) receive() (pb.Batch, error) {
 	c.message.Reset()
 	_, err = c.message.ReadFrom(reader)
 	c.hear()
+	c.socket.received(c.message.Len())
 	return c.message.Bytes(), err
 }
 
@@ -120,7 +123,7 @@ func (c *socketCarrier) send(b pb.Batch) error {
 }
 
 func (c *socketCarrier) abort() {
-	conn := conns.BeneathTLS(c.conn.NetConn()) // closing TLS itself writes, and so may block
+	conn := conns.BeneathTLS(c.socket.Conn) // closing TLS itself writes, and so may block
 	// A deadline in the past ends reads and writes without waiting for them, as Close would.
 	_ = conn.SetDeadline(conns.LongAgo)
 }

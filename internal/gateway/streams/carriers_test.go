@@ -17,10 +17,10 @@ import (
 // The WebSocket library clears the write deadline at each write. So a write that
 // starts just after a stream is cut off can block, and must be cut off again.
 func TestAWriteThatOutlivesTheCutOffIsEnded(t *testing.T) {
-	conns := make(chan *websocket.Conn, 1)
+	carriers := make(chan *socketCarrier, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		conn, _ := upgrader.Upgrade(w, r, nil)
-		conns <- conn
+		c, _ := upgrade(w, r)
+		carriers <- c
 	}))
 	defer server.Close()
 	deaf, response, err := websocket.DefaultDialer.Dial("ws"+strings.TrimPrefix(server.URL, "http"), nil)
@@ -29,7 +29,7 @@ func TestAWriteThatOutlivesTheCutOffIsEnded(t *testing.T) {
 	}
 	defer response.Body.Close()
 	defer deaf.Close()
-	c := &socketCarrier{conn: <-conns}
+	c := <-carriers
 	defer c.conn.Close()
 	s := &session{outbox: newOutbox(c.abort, new(atomic.Int64), new(access.Caller)), carrier: c}
 
