@@ -211,7 +211,10 @@ func (l *Log) onPong(seat int, nonce uint64) {
 }
 
 func (l *Log) onGranted(from roster.Node, m *fence.Granted) {
-	if c := l.election.campaign; c != nil && c.candidacy != nil && c.mandate == nil {
+	switch c := l.election.campaign; {
+	case l.leading != nil && l.leading.checking:
+		l.leading.candidacy.Add(from, m)
+	case c != nil && c.candidacy != nil && c.mandate == nil:
 		c.candidacy.Add(from, m)
 		l.tryMandate(c)
 	}

@@ -19,6 +19,7 @@ const (
 // leadState lasts for one term that this replica leads.
 type leadState struct {
 	mandate   *fence.Mandate
+	candidacy *fence.Candidacy // it goes on taking grants: see neverMarked
 	marker    *fence.Marker
 	followers [roster.MaxReplicas]outbox // by replica number
 	proposed  []proposal                 // not yet marked
@@ -46,8 +47,9 @@ func (l *Log) startLeading() {
 		panic("shardlog: Raft leads a term that was not granted")
 	}
 	l.leading = &leadState{
-		mandate: l.election.campaign.mandate,
-		marker:  fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
+		mandate:   l.election.campaign.mandate,
+		candidacy: l.election.campaign.candidacy,
+		marker:    fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
 	}
 	l.election.campaign, l.election.leaderMark = nil, 0
 	l.checkUnmarked()

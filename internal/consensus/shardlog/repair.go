@@ -120,6 +120,8 @@ func (l *Log) doWithout(p proof.Position, nowhere bool) {
 		}
 	case l.repair.beyond.Index >= p.Index: // a peer's tree has it
 		l.behind(p) // not its base, which moves on while the tree is copied
+	case len(l.names) == 1 && p.Index > l.Marked().Index && !l.neverMarked(p):
+		l.awaitGrants()
 	case nowhere && p.Index > l.Marked().Index, l.neverMarked(p):
 		// If nobody else has it and it was marked after all, claims will find the log short.
 		l.wal.Forget(p.Index)
@@ -140,11 +142,15 @@ func (l *Log) withhold(p proof.Position) {
 	}
 }
 
-func (l *Log) setLost(lost bool) {
+func (l *Log) reportLost(lost bool) {
 	if lost && !l.repair.lost {
 		l.env.Log.Error(ErrLost.Error(), "position", l.repair.fetch.Position)
 	}
 	l.repair.lost = lost
+}
+
+func (l *Log) setLost(lost bool) {
+	l.reportLost(lost)
 	if lost && l.leading != nil {
 		l.stepDown("an entry is lost")
 	}

@@ -1,33 +1,35 @@
 package shardlog
 
 import (
-	"slices"
-
-	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/proof"
 )
 
 // neverMarked reports whether this replica leads, and can tell that an entry of its log is not marked.
-// One of any five grants covers all that earlier terms marked or ever will, and this term marks only what Raft has committed.
+// One of any five grants covers all that earlier terms marked or ever will, and this term marks only what its marker is given.
 func (l *Log) neverMarked(p proof.Position) bool {
-	if l.leading == nil || p.Index <= max(l.commit, l.Marked().Index) {
+	s := l.leading
+	if s == nil || p.Index <= max(s.marker.Requested(), l.Marked().Index) {
 		return false
 	}
-	return !slices.ContainsFunc(l.leading.mandate.Grants, func(g fence.Grant) bool { return g.Mark.Compare(p) >= 0 })
+	return s.candidacy.Mandate(proof.Position{Term: p.Term, Index: p.Index - 1}) != nil
 }
 
-// checkUnmarked has a new leader with no followers read the entries that it would be the first to mark.
+// awaitGrants keeps a lone replica's damaged entry, which may be marked. The five grants that elected it may include
+// those of the only two certifiers that noted the entry. So it leads on, marks nothing, and asks the other two.
+func (l *Log) awaitGrants() {
+	if l.leading != nil {
+		l.leading.candidacy.Ask()
+	}
+	l.reportLost(l.leading != nil && l.env.Elapsed()-l.repair.since >= fetchTime)
+}
+
+// checkUnmarked has a new leader with no followers read the entries that it does not know to be marked.
 // A damaged one can be forgotten until then, and would afterwards stop the shard. With followers, a mark needs a second copy.
 func (l *Log) checkUnmarked() {
-	if len(l.names) > 1 {
-		return
+	if len(l.names) == 1 {
+		l.readUnmarked(l.leading, l.Marked().Index)
 	}
-	after := l.wal.Last().Index
-	for p, _ := l.wal.At(after); l.neverMarked(p); p, _ = l.wal.At(after) {
-		after--
-	}
-	l.readUnmarked(l.leading, after)
 }
 
 func (l *Log) readUnmarked(s *leadState, after uint64) {
@@ -45,7 +47,7 @@ func (l *Log) readUnmarked(s *leadState, after uint64) {
 	}
 	var entries []wal.Entry
 	l.env.Go(func() { entries, _ = l.wal.Read(after, last, maxRead) }, func() {
-		if len(entries) == 0 { // by the next tick it is mended or forgotten
+		if len(entries) == 0 { // until it is mended, forgotten or known to be marked
 			l.env.After(tick, func() { l.readUnmarked(s, after) })
 			return
 		}
