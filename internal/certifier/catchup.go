@@ -42,7 +42,7 @@ type Knowledge struct {
 	Lock      *ballot.Prepared
 	Fence     fence.Export
 	// Marking, Silent and Suspended list shards, as the registry judges them. They prove
-	// nothing, and are for the operator, who is looking for lost ones.
+	// nothing. They are for the operator, who is looking for lost ones, and for skipUnheardShards.
 	Marking, Silent []uint16         `cbor:",omitempty"`
 	Suspended       fence.Suspension `cbor:",omitzero"`
 }
@@ -53,6 +53,7 @@ type catchUp struct {
 	questioned ballot.Seats              // the same, for the judge's question
 	answered   ballot.Seats
 	heardAt    [proof.CommitteeSize]time.Duration // when each last answered anything
+	marking    [][]uint16                         // as each peer that answered listed them, until it is done
 	done       bool
 	nextAsk    time.Duration
 	answers    *loop.Spacer // to peers' inquiries
@@ -116,10 +117,16 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		return
 	}
 	c.catchUp.answered.Add(from.Index)
-	if !c.catchUp.done && c.catchUp.answered.Len() >= peersNeeded {
+	if c.catchUp.done {
+		return
+	}
+	c.catchUp.marking = append(c.catchUp.marking, m.Marking)
+	if c.catchUp.answered.Len() >= peersNeeded {
 		c.catchUp.done = true
 		c.releaseStrandedLock()
 		c.registry.Activate()
+		c.skipUnheardShards(c.catchUp.marking)
+		c.catchUp.marking = nil
 		c.briefChecker()
 		c.env.Log.Info("caught up", "round", c.latestRound().Header.Round, "epoch", c.voter.Epoch.Number, "seated", c.seated)
 		c.sendStatus()

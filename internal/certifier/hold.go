@@ -28,6 +28,18 @@ func (c *Certifier) hold(round uint64, cut proof.Cut) error {
 	return nil
 }
 
+// skipUnheardShards has a starting certifier wait for no shard that its four peers do not hear, though each hears
+// another. Those were running before it, and hold the rounds themselves for as long as that shard may be up.
+// A peer that hears no shard may be starting too, or cut off, so it says nothing of any.
+func (c *Certifier) skipUnheardShards(markingByPeer [][]uint16) {
+	for _, shard := range c.env.Roster().Shards() {
+		mayBeUp := func(marking []uint16) bool { return len(marking) == 0 || slices.Contains(marking, shard) }
+		if !slices.ContainsFunc(markingByPeer, mayBeUp) {
+			c.registry.TakeForDown(shard)
+		}
+	}
+}
+
 // attests is false while this seat's checkers of a shard are down, or their disks stalled or full.
 func (c *Certifier) attests(shard uint16) bool {
 	return c.crew.Works(shard) && (!c.crew.Empty() || !c.checker.Stalled(shard))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier/check"
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
@@ -126,6 +127,39 @@ func TestAStartingCertifierHoldsTheRoundUntilItKnowsTheDues(t *testing.T) {
 			nothingDue.Dues = nil
 			if held := r.heldFor(time.Minute, func() { r.send(shard1, nothingDue) }); held != 0 {
 				t.Fatalf("a shard with nothing due held it for %v", held)
+			}
+		})
+	}
+}
+
+// Shard 1 has an uncertified entry. The peers hear shard 0, so they are in touch.
+func TestAStartingCertifierWaitsForNoShardThatItsPeersDoNotHear(t *testing.T) {
+	for name, c := range map[string]struct {
+		hearing  int  // how many of its peers still hear shard 1
+		electing bool // the shard asks for a term after the start
+		want     time.Duration
+	}{"dead": {0, false, 0}, "heard by three": {3, false, 4 * time.Second}, "electing": {0, true, 5 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Config{})
+			note := func(from string, m *fence.Note, certifiers []roster.Node) {
+				loop.Broadcast(r.Node(from).Env, certifiers, m)
+				r.Run(beat)
+			}
+			note(shard1, r.dueNote(1), r.Roster.Certifiers())
+			r.Run(10 * time.Second)
+			note(shard1, r.dueNote(1), r.Roster.Certifiers()[1:1+c.hearing])
+			note(sequencer, shardtest.Note(r.World, r.open.Claim, 1), r.Roster.Certifiers()[1:])
+			r.Node(subject).Kill()
+			r.Node(subject).Restart()
+			r.Run(300 * time.Millisecond)
+			nothingDue := shardtest.Note(r.World, r.open.Claim, 1)
+			nothingDue.KnowsDues = true
+			r.send(sequencer, nothingDue)
+			if c.electing {
+				r.send(shard1, &fence.Ask{Claim: fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 2, 0, 0)})
+			}
+			if held := r.heldFor(time.Minute, func() {}); held != c.want {
+				t.Fatalf("held for %v, want %v", held, c.want)
 			}
 		})
 	}

@@ -103,6 +103,9 @@ func (r *Registry) presumeDues() {
 	r.contactAt = r.env.Elapsed()
 }
 
+// TakeForDown ends the wait for a shard that was presumed to be up. Its next claim or mark brings back the presumed dues.
+func (r *Registry) TakeForDown(shard uint16) { r.noteUp(shard).upUntil = r.env.Elapsed() }
+
 // noteContact takes a message from any replica. Time in which this certifier was paused or cut off is no shard's silence.
 func (r *Registry) noteContact() {
 	now := r.env.Elapsed()
