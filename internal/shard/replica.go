@@ -57,7 +57,7 @@ type Config struct {
 	Flow       flow.Limits
 	Store      leafstore.Options
 	MinOutline int64           // see ledger.Config
-	Log        shardlog.Config // Shard, Awaited and Vetter are filled in
+	Log        shardlog.Config // Shard, Awaited, Vetter and Committee are filled in
 }
 
 // Replica is one aggregator. Its methods run on the loop.
@@ -116,7 +116,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg.Log.Vetter = logHost{r}
+	cfg.Log.Vetter, cfg.Log.Committee = logHost{r}, r.rounds.Judge().Committee
 	r.log, err = shardlog.Open(env, cfg.Log, logHost{r})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)

@@ -71,6 +71,9 @@ type Config struct {
 	TailBytes    int64  // kept behind the host's synced cut, for lagging peers; 1 GiB
 	HoldEntries  uint64 // kept for a Hold before new spends should be refused; 4 million, in 400 MB of memory
 	CacheBytes   int64  // of recent entries kept in memory; 64 MiB
+
+	// Committee returns the newest that the certified rounds name. If it is nil, only the roster has certifiers' keys.
+	Committee func() proof.Committee
 }
 
 // Host is what the log serves. Its methods run on the loop, never inside a

@@ -1,6 +1,8 @@
 package shardlog
 
 import (
+	"bytes"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -22,10 +24,25 @@ func (l *Log) authorised(peer int, s *Signal) bool {
 	}
 	t := s.Mandate
 	shown := t != nil && t.Claim.Term == s.Term && t.Claim.Owner() == l.names[peer]
-	if shown && !l.mandated(peer, s.Term) && t.Attested(l.env.Network.ID, l.env.Roster()) {
+	if shown && !l.mandated(peer, s.Term) && t.Attested(l.env.Network.ID, l.rosterWithCommittee()) {
 		l.mandates[peer] = s.Term
 	}
 	return l.mandated(peer, s.Term)
+}
+
+// rosterWithCommittee is the roster, in which each seat's key in the newest committee counts as a former one. A replica
+// that has missed a rotation takes no roster that names a new certifier, but it still learns the handovers.
+func (l *Log) rosterWithCommittee() *roster.Roster {
+	if l.config.Committee == nil {
+		return l.env.Roster()
+	}
+	nodes, committee := l.env.Roster().Next(), l.config.Committee()
+	for i := range nodes.Nodes {
+		if n := &nodes.Nodes[i]; n.Role == roster.Certifier && !bytes.Equal(n.Key, committee[n.Index][:]) {
+			n.FormerKeys = append(n.FormerKeys, committee[n.Index][:])
+		}
+	}
+	return nodes
 }
 
 // reviewMandate ends a term whose grants a new roster has no keys for. A restarted follower might never follow it.

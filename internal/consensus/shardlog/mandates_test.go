@@ -64,11 +64,23 @@ func TestARestartedFollowerJoinsThoughTheCertifiersOfItsTermAreGone(t *testing.T
 }
 
 func TestAFollowerWhoseRosterLacksNewCertifiersStillCounts(t *testing.T) {
+	countsWithAnOldRoster(t, 2, false)
+}
+
+func TestAFollowerTakesTheKeysThatItsRosterLacksFromTheRounds(t *testing.T) {
+	countsWithAnOldRoster(t, 3, true)
+}
+
+// countsWithAnOldRoster leaves a leader one follower, whose roster lacks the keys of so many of the term's grants.
+func countsWithAnOldRoster(t *testing.T, lacking int, knowsCommittee bool) {
 	s, a, b, c := settled(t)
 	term, stale := a.term, s.Roster.Next()
-	for _, g := range a.log.leading.mandate.Grants[:2] {
+	for _, g := range a.log.leading.mandate.Grants[:lacking] {
 		seat := slices.IndexFunc(stale.Nodes, func(n roster.Node) bool { return n.Name == roster.CertifierName(int(g.Seat)) })
 		stale.Nodes[seat].Key = make([]byte, len(stale.Nodes[seat].Key))
+	}
+	if knowsCommittee {
+		s.config.Committee = s.Roster.Committee
 	}
 	c.Kill()
 	b.Restart()
