@@ -16,4 +16,18 @@ Any five grants include one that covers all that earlier terms marked, and those
 
 **Cost.** A second and one more election, after such damage. A lone replica that starts with unmarked entries leads up to 50 ms later, plus their read.
 
-**What remains.** An entry that even one of the five had noted may have been accepted, for all that the leader knows. The shard waits for another copy of it.
+## An entry that few certifiers noted
+
+**Cause.** If even one of the five grants that elected a lone replica covered the entry, the replica did not read it first. It marked its own term, and so the damaged entry, for good.
+
+**Fix.** It reads every entry that it does not know to be marked. If one is damaged it keeps it, marks nothing, and asks the other two certifiers. It drops the entry once any five grants fall short of it, and reports the loss meanwhile.
+
+**Tests.** `TestALoneReplicaDropsADamagedEntryThatTwoCertifiersNoted` fails without it. `TestALoneReplicaKeepsADamagedEntryThatThreeCertifiersNoted` holds the bound.
+
+**What remains.** That did not fix the tester's script, `lone-replica-marks-a-damaged-entry-that-few-noted`, and no safe change can:
+
+- Its other five certifiers are restarted. A starting certifier takes a peer's word for a mark, so their grants then cover the entry too. They must: the replica and all seven would see the same
+  if five had noted it, the spend had been accepted, and three had come back on old disks. The fourth release stays down in that script as well, so the first fix did not bring this.
+- If three or four have noted the entry, two liars may have noted it too, and deny that.
+
+The shard then waits for another copy of the entry, or for `recover`.

@@ -15,4 +15,12 @@ up. A vote still needs all five, and so does a mark, so no election or commitmen
 **Cost.** A lying replica, with two lying certifiers and one honest grant, can be followed in a term that it lost. It could already
 [win a term and do the same harm](bug-any-replica-can-speak-as-leader.md#still-open).
 
-**What remains.** A follower whose roster lacks three certifiers of the mandate does not follow until it has the operator's new key. It says that it is not ready.
+## After three replacements
+
+**How it showed.** The same script, with three certifiers replaced, stopped the shard for the whole 30 s watched. Only two grants verified.
+
+**Fix.** Such a follower takes no new roster, but it learns each handover from the seats that it still knows. So a grant also counts if the seat's key in the newest committee signed it.
+
+**Test.** `TestAFollowerTakesTheKeysThatItsRosterLacksFromTheRounds` fails without it. The script shows no pause, also with two old certifiers down.
+
+**What remains.** It learns a handover only while three seats that it knows are up. And it votes for no candidate that has a newcomer's grant, as before. It says that it is not ready, until it is given the operator's new key.

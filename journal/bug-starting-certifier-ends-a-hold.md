@@ -13,6 +13,6 @@
 
 **Tests.** `TestAStartingCertifierHoldsTheRoundUntilItKnowsTheDues`, `TestACertifierThatWasCutOffDoesNotTakeAShardForDown` and `TestAWaitForSeatsThatCannotAttestCostsTheShardNothing`. In the tester's three cases on real processes, all 70 spends are now certified.
 
-**Cost.** Two optional fields in the protocol between nodes. A certifier that starts while a shard has uncertified entries may withhold its vote until that shard's next mark, normally under 250 ms. If the shard is down that takes 5 s, and the rounds wait if the vote is the fifth. That [gets other shards' spends refused](bug-restart-beside-a-dead-shard-refuses-the-others.md).
+**Cost.** Two optional fields in the protocol between nodes. A certifier that starts while a shard has uncertified entries may withhold its vote until that shard's next mark, normally under 250 ms. If the shard is down that takes 5 s, and the rounds wait if the vote is the fifth. That [got other shards' spends refused](bug-restart-beside-a-dead-shard-refuses-the-others.md).
 
 **Not taken.** Storing the dues would not help a certifier that was down when they were sent.

@@ -1,5 +1,6 @@
 """A shard of one replica logs a spend that only certifiers 0 and 1 note, so it is never accepted. The replica and the other five die. A bit of
-that entry flips. Right: the shard serves, as five grants show that the entry was never marked. CONTROL=1 flips no bit."""
+that entry flips. Right: the shard serves, as the entry was never marked. But the five take the mark from the two when they start.
+CONTROL=1 flips no bit."""
 
 import glob
 import os
