@@ -46,24 +46,12 @@ func TestOpenALiarThatLeadsCannotMakeAFollowerRefuseTheTrueLog(t *testing.T) {
 	})
 }
 
-func TestOpenWrongLeavesThatASplitTookAreNotMergedAtAThinRound(t *testing.T) {
+func TestOpenAWrongCopyOfACededRangeIsFetchedAgainThoughNoRoundHasItsRoots(t *testing.T) {
 	skipUnlessOpen(t)
 	keepFewRoots(t)
 	n := newNetwork(t, 1)
-	n.certify(2, 20)
-	n.startSplit()
-	n.untilCededIsDropped()
-	taken := n.certifyIn(1, 1)[0].answer
-	n.certifyIn(0, 10)
-	r := n.replica(n.follower(0))
-	if round, err := r.rounds.Get(taken.Round); err != nil || !round.Thin() {
-		t.Fatalf("the round is not thin: %v", err)
-	}
-	f := r.ledger.Store().Fill(taken.ID[0], taken.Round)
-	n.must(f.Add([]proof.Leaf{{ID: taken.ID, Payload: hashOf("forged"), Round: taken.Round}}))
-	if f.Commit() == nil {
-		t.Error("a forged leaf was merged")
-	}
+	n.splitAndLoseChildThatMoved()
+	n.copyPastAWrongPage(n.rebuild)
 }
 
 // Without that proof, nobody can give the spend an outcome if the shard dies.

@@ -117,6 +117,11 @@ func TestASplitWaitsUntilMostNewReplicasKeepUp(t *testing.T) {
 func TestAWrongCopyOfACededRangeIsFetchedAgain(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.splitAndLoseChild()
+	n.copyPastAWrongPage(n.rebuild)
+}
+
+// copyPastAWrongPage has a follower of the old shard copy the ceded range, and forges its first page. It must end with the true leaves.
+func (n *network) copyPastAWrongPage(copyRange func(name string)) {
 	var truth []proof.Leaf
 	n.Hook = func(p *simloop.Packet) {
 		m, ok := p.Message.(*wire.Leaves)
@@ -128,12 +133,12 @@ func TestAWrongCopyOfACededRangeIsFetchedAgain(t *testing.T) {
 		}
 	}
 	name := n.follower(0)
-	n.rebuild(name)
+	copyRange(name)
 	store := n.replica(name).ledger.Store()
 	round, _ := store.Head(truth[0].ID[0])
 	held, _, err := store.ScanFrom(truth[0].ID, 0, round, len(truth))
 	if err != nil || !slices.Equal(held, truth) {
-		t.Fatalf("it holds %v, want %v; error %v", held, truth, err)
+		n.t.Fatalf("it holds %v, want %v; error %v", held, truth, err)
 	}
 }
 

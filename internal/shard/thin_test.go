@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -9,6 +10,8 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -126,4 +129,61 @@ func TestWrongLeavesOfAThinRoundAreNotMergedThoughTheShardHasMovedSince(t *testi
 	}
 	n.Hook = nil
 	n.proves(name, n.certifyIn(1, 2))
+}
+
+// thinTheSplit certifies rounds until the newest so far, and so the split's, has lost its roots.
+func (n *network) thinTheSplit() {
+	newest := n.round
+	n.certifyIn(0, 10)
+	if round, err := n.replica(n.leader(0)).rounds.Get(newest); err != nil || !round.Thin() {
+		n.t.Fatalf("the round is not thin: %v", err)
+	}
+}
+
+func TestAWrongCopyOfACededRangeIsFetchedAgainThoughItsSplitIsThin(t *testing.T) {
+	keepFewRoots(t)
+	n := newNetwork(t, 1)
+	n.splitAndLoseChild()
+	n.thinTheSplit()
+	n.copyPastAWrongPage(func(name string) { // as from a backup, which has none of that range
+		node := n.Node(name)
+		node.Kill()
+		files, _ := disk.Sub(node.Disk, ledger.Dir)
+		store, err := leafstore.Open(files, leafstore.Tiny)
+		n.must(err)
+		for subtree := range ledger.Span(n.cut[1]).Subtrees {
+			n.must(store.Drop(subtree))
+		}
+		n.must(store.Close())
+		node.Restart()
+		n.until(name+" is ready", n.replica(name).Ready)
+	})
+}
+
+// splitAndLoseChildThatMoved leaves the old shard with the only running copies of a range that has gained leaves since its split, which is thin.
+func (n *network) splitAndLoseChildThatMoved() {
+	n.Hook = func(p *simloop.Packet) {
+		m, is := p.Message.(*wire.SplitProgress)
+		p.Drop = is && m.Settled
+	}
+	n.certify(5, 60)
+	children := n.startSplit()
+	n.until("the new shard takes spends", func() bool { return len(n.cut) == 2 && n.open() })
+	n.certifyIn(1, 1)
+	for _, node := range children {
+		n.Node(node.Name).Kill()
+	}
+	n.Run(20 * time.Second)
+	n.thinTheSplit()
+}
+
+// No round has roots to check this copy against. To refuse it would keep the replica from ever loading.
+func TestACededRangeIsStillCopiedIfNoRoundHasItsRoots(t *testing.T) {
+	keepFewRoots(t)
+	n := newNetwork(t, 1)
+	n.splitAndLoseChildThatMoved()
+	name := n.follower(0)
+	if n.rebuild(name); !n.holdsCeded(name) {
+		t.Fatal("it is ready without the range")
+	}
 }

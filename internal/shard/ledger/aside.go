@@ -34,16 +34,22 @@ func (l *Ledger) setAside(suspects Suspects, previous *leafstore.Store) {
 	}
 }
 
+// RootsOf returns roots that are right at a round for the shard that then owned a subtree, or nil if none
+// are stored. A shard that has not moved since a thin round has the same roots in the newest. Jobs may call it.
+func (l *Ledger) RootsOf(round chain.Round, subtree uint8) *proof.Roots {
+	if newest := l.cfg.Rounds.Stored(); round.Thin() && round.Cut.Owner(subtree) == newest.Cut.Owner(subtree) {
+		return newest.Roots
+	}
+	return round.Roots
+}
+
 // checkCopy runs in a job. It is the store's leafstore.Check.
 func (l *Ledger) checkCopy(subtree uint8, number uint64, scan func(func([]proof.Leaf) error) error) error {
 	round, err := l.cfg.Rounds.Get(number)
 	if err != nil {
 		return err
 	}
-	// A shard that has been down since a thin round has the same roots in the newest.
-	if newest := l.cfg.Rounds.Stored(); round.Thin() && round.Cut.Owner(subtree) == newest.Cut.Owner(subtree) {
-		round.Roots = newest.Roots
-	}
+	round.Roots = l.RootsOf(round, subtree)
 	switch {
 	case round.Thin() && !l.SpanIn(round).Has(subtree): // a split took it, and the new shard's own check must do
 		return nil

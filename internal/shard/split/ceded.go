@@ -18,8 +18,8 @@ import (
 type cededRange struct {
 	ledger.Span // the new shard and its range, as it got it
 	round       uint64
-	roots       *proof.Roots
-	index       uint64 // of the old shard's log, in that round's cut
+	roots       *proof.Roots // nil if no round has them any more
+	index       uint64       // of the old shard's log, in that round's cut
 }
 
 // listState says how far the search for them has got.
@@ -66,7 +66,8 @@ func (s *Splitter) searchCuts(upTo chain.Round, p ledger.Placement) (found []ced
 		if err != nil || !p.In(before) { // the rest went before this shard was born
 			break
 		}
-		found = append(found, cededRange{ledger.Span(split.Cut.Owner(last + 1)), split.Header.Round, split.Roots, p.Span(split.Cut).Index})
+		roots := s.ledger.RootsOf(split, last+1)
+		found = append(found, cededRange{ledger.Span(split.Cut.Owner(last + 1)), split.Header.Round, roots, p.Span(split.Cut).Index})
 		last = p.Span(before.Cut).Last
 	}
 	return found, err
@@ -105,7 +106,7 @@ func (s *Splitter) want(c cededRange, subtree uint8) *fetch.Want {
 	fill := w.Take
 	w.Take = func(leaves []proof.Leaf, last bool) error {
 		err := fill(leaves, last)
-		if err != nil || !last || c.roots == nil { // if the split's round is thin, the new shard's own check must do
+		if err != nil || !last || c.roots == nil { // with no roots, the new shard's own check must do
 			return err
 		}
 		_, err = s.ledger.CheckLeaves(subtree, c.round, c.roots[subtree])
