@@ -14,4 +14,20 @@ that round, and its peer the entries after it.
 
 **Cost.** A replica whose peers are all still going through such rounds waits until one is past them.
 
-**Not changed.** Leaves that a split has taken are another shard's to check. The old shard keeps them, and an unborn shard inherits them, unchecked while their round has no roots.
+## Leaves that a split took
+
+The old shard keeps them as of the split's round, until most new replicas have them. If that takes a day and a half of busy rounds, the round has lost its roots.
+
+**Cause.** A copy into a subtree that the replica held was checked against the newest round, if the new shard had not moved since. A copy into an empty one, as after a restore from a backup, was not checked at all.
+
+**Fix.** Both now take their roots from `Ledger.RootsOf`. That covers a new shard that has been down since its birth.
+
+**Test.** `TestAWrongCopyOfACededRangeIsFetchedAgainThoughItsSplitIsThin` fails without it. A first version rebuilt the replica on an empty disk, and passed: it then holds every subtree at round 0.
+
+**Still open.** If the new shard has moved, and most of its replicas have never reported the range on disk, no stored round has the roots. `TestOpenAWrongCopyOfACededRangeIsFetchedAgainThoughNoRoundHasItsRoots`
+shows a forged leaf kept. It replaces a test that wrote to a dropped subtree directly, and so passed by the check that a real copy gets.
+
+**A failed attempt** refused such a copy. A rebuilt replica of the old shard then never loaded, even from honest peers: `TestACededRangeIsStillCopiedIfNoRoundHasItsRoots`. To load without the range would lose
+what may be its last copies, as the old replicas are rebuilt in turn. A whole fix must store the split's roots until the range is released, and send them to a rebuilt replica. That changes a format and the protocol.
+
+A shard that is not born yet also takes the leaves of such rounds on trust, until the next round with roots checks them. The old shard still owns them, so nothing is lost.

@@ -96,7 +96,9 @@ func outlastForgery(t *testing.T, forge func(n *network, liar *Replica, marked p
 	followers := roster.Except(n.Roster.Replicas(1), liar)
 	victim, marked := followers[0].Name, n.replica(liar).log.Marked()
 	n.Hook = func(p *simloop.Packet) { p.Drop = p.From.Name == liar && p.To.Name == victim }
-	n.await("they are accepted", n.submit(n.freshIn(1, 10)...), accepted)
+	spends := n.freshIn(1, 10)
+	first := n.submit(spends...)
+	n.await("they are accepted", first, accepted)
 	from, _ := n.Roster.Node(liar)
 	for _, m := range forge(n, n.replica(liar), marked) {
 		n.replica(victim).Handle(from, m)
@@ -104,6 +106,11 @@ func outlastForgery(t *testing.T, forge func(n *network, liar *Replica, marked p
 	n.Node(liar).Kill()
 	n.Run(30 * time.Second)
 	n.until("the shard takes spends", n.open)
+	again := n.submit(spends...)
+	for i, q := range again {
+		q.deadline = first[i].deadline
+	}
+	n.expect(wire.Bound, again)
 	n.expect(wire.Bound, n.submit(n.freshIn(1, 10)...))
 }
 
