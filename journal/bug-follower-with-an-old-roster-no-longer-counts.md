@@ -19,7 +19,7 @@ up. A vote still needs all five, and so does a mark, so no election or commitmen
 
 **How it showed.** The same script, with three certifiers replaced, stopped the shard for the whole 30 s watched. Only two grants verified.
 
-**Fix.** Such a follower takes no new roster, but it learns each handover from the seats that it still knows. So a grant also counts if the seat's key in the newest committee signed it.
+**Fix.** Such a follower takes no new roster, but it learns each handover from the seats that it still knows. So the newest committee's keys count as former keys do, towards a mandate whose five grants all verify.
 
 **Test.** `TestAFollowerTakesTheKeysThatItsRosterLacksFromTheRounds` fails without it. The script shows no pause, also with two old certifiers down.
 
