@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/setup"
 )
 
 func TestASequencerThatMissedARotationHoldsUpNoSplit(t *testing.T) {
@@ -121,4 +122,29 @@ func TestAGatewayThatCannotTakeTheRosterFailsItsHealthCheck(t *testing.T) {
 		u.check(response.Body.Close())
 		return response.StatusCode == http.StatusServiceUnavailable && u.node("gateway-1")["ready"] == false
 	})
+}
+
+func TestARotationFromAnOldBackupLetsNoRetiredKeyBackIn(t *testing.T) {
+	u := newUser(t)
+	u.up("--gateways 2")
+	u.steal()
+	old := u.load("net/operator")
+	u.run(0, "gateway remove --dir net --node gateway-1")
+	u.run(0, "move --dir net --node aggregator-0-2")
+	u.halt("aggregator-0-2", syscall.SIGKILL)
+	for _, dir := range []string{"operator", setup.RetiredDir, "aggregator-0-2"} {
+		u.check(os.RemoveAll(u.path("net/" + dir)))
+	}
+	u.run(0, "restore net/operator --from stolen")
+
+	u.run(0, "operator rotate --dir net")
+	now := u.load("net/operator").Roster
+	for _, name := range []string{"gateway-1", "aggregator-0-2"} {
+		if n, _ := old.Roster.Node(name); !now.Retires(n.Key) {
+			t.Errorf("%s has its retired key again", name)
+		}
+	}
+	u.wantListed(old.Network.Gateways[0])
+	u.run(0, "move --dir net --node aggregator-0-2")
+	u.wantReclaimed("net")
 }

@@ -28,9 +28,9 @@ func newRotateCommand() *cobra.Command {
 the new key only from the file operator.json in its folder, so a thief of the old keys
 cannot do the same. On many machines, copy that file to each node while this waits.
 
-Nodes that another copy of the keys moved or removed get their names back, and those
-that it added are shut out or replaced by yours. Clients that use the "ca" in
-network.json need the new file.` + rerunHelp,
+Nodes that another copy of the keys moved or removed get their names back if they start
+with that file, and those that it added are shut out or replaced by yours. Clients that
+use the "ca" in network.json need the new file.` + rerunHelp,
 		Example: `  keelstone operator rotate --dir net`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for _, name := range how.Keep {

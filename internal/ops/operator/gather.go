@@ -151,7 +151,7 @@ func (o *Operator) keepKnown(f *findings, keep []string) (added bool) {
 			case n.Role == roster.Certifier && committee[n.Index] == proof.PublicKey(n.Key):
 				known = f.inForce(n) // five certifiers approved it
 			default:
-				known = slices.ContainsFunc(local, func(l config.Folder) bool { return l.Name == n.Name && l.PublicKey == proof.PublicKey(n.Key) })
+				known = hasFolder(local, n)
 			}
 			if !known {
 				continue

@@ -259,6 +259,12 @@ func (o *Operator) takeOver(ctx context.Context, how Rotation) error {
 		return fmt.Errorf("the nodes' archive is %q, but this folder's is %q. Run this command again: with --keep archive if "+
 			"you made that change, as when the folder is from a backup, or else with --undo-archive", theirs, ours)
 	}
+	var present []config.Folder
+	if !o.Spread() { // or else the folders here are copies, which may be as old as the operator's
+		present = o.localNodes()
+	}
+	lines := found.undone()
+	lines = append(lines, found.leaveOutUnseen(present)...)
 	next := found.reclaim(o.Trust)
 	if err := o.noteLeftByAnotherCopy(next.Archive, found.seen); err != nil {
 		return err
@@ -267,7 +273,7 @@ func (o *Operator) takeOver(ctx context.Context, how Rotation) error {
 	if err != nil {
 		return err
 	}
-	for _, line := range found.undone() {
+	for _, line := range lines {
 		o.Say(line)
 	}
 	if err := errors.Join(o.keepOwn(found.own), o.listOwnGateways(found.own)); err != nil {
