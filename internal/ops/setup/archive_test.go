@@ -1,9 +1,12 @@
 package setup
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"keelstone.example/keelstone/internal/store/archive"
@@ -33,6 +36,36 @@ func TestAnImportedListIsInTheArchiveBeforeAnyNodeRuns(t *testing.T) {
 		err = source.Check(func(uint8) func([]proof.Leaf) error { return func([]proof.Leaf) error { return nil } })
 	}
 	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnInitThatIsInterruptedWhileItArchivesCanBeRunAgain(t *testing.T) {
+	o := options(t)
+	o.Import, o.TrustStateIDs, o.Archive = filepath.Join(t.TempDir(), "spent.csv"), true, filepath.Join(o.Dir, "archive")
+	leaf := genesis.Generated{Leaves: 1}.Leaf(0)
+	if err := os.WriteFile(o.Import, fmt.Appendf(nil, "state_id,payload\n%s,%s\n", leaf.ID, leaf.Payload), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	o.Progress = func(step string, _ float64) {
+		if step == "archiving the list" {
+			interrupt()
+		}
+	}
+	if _, err := Init(ctx, o); !errors.Is(err, context.Canceled) {
+		t.Fatal("it was not interrupted:", err)
+	}
+	if _, err := ClaimArchive(t.Context(), o.Archive, proof.Hash{1}); err != nil {
+		t.Error("the next attempt's network cannot have the place:", err)
+	}
+}
+
+func TestInitRefusesAnArchiveThatARosterCannotName(t *testing.T) {
+	o := options(t)
+	o.Archive = filepath.Join(t.TempDir(), "caf\xe9")
+	if _, err := Init(t.Context(), o); err == nil || !strings.Contains(err.Error(), "UTF-8") {
 		t.Error(err)
 	}
 }
