@@ -250,6 +250,9 @@ func digest(name string) ([]byte, error) {
 
 // install moves in the files that the folder lacks, and last the staged data. Until then the same command can run again.
 func (p *place) install() (setAside string, err error) {
+	if err := p.keepStoredRoster(); err != nil {
+		return "", err
+	}
 	if p.taken {
 		setAside = p.data + ".before-restore-" + time.Now().UTC().Format("20060102T150405.000")
 		err = config.Rename(p.data, setAside)
@@ -271,6 +274,25 @@ func (p *place) install() (setAside string, err error) {
 		}
 	}
 	return setAside, config.Rename(filepath.Join(p.staging, config.DataDir), p.data)
+}
+
+// keepStoredRoster stages the roster of a read-only folder, whose node stores it among the data that is about to be set aside.
+func (p *place) keepStoredRoster() error {
+	if config.WritableDir(p.dir) == p.dir {
+		return nil
+	}
+	signed, err := sudo.ReadFile(config.PathIn(p.dir, config.RosterFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	spare := filepath.Join(p.staging, config.DataDir, config.SpareDir)
+	if err := disk.OS(spare).MkdirAll("."); err != nil {
+		return err
+	}
+	// The node makes that mark only where it finds no roster.
+	return errors.Join(vouch.MarkHasRun(disk.OS(spare)), config.WriteFile(filepath.Join(spare, config.RosterFile), signed, 0o644))
 }
 
 func (p *place) installFiles() error {

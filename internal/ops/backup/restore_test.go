@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/ops/inspect/inspecttest"
 )
 
@@ -89,5 +90,26 @@ func TestAConfigThatIsNowRefusedDoesNotCostTheBackup(t *testing.T) {
 	restored, err := os.ReadFile(filepath.Join(dir, config.ConfigFile))
 	if len(got.ToMend) != 1 || got.ToMend[0].File != config.ConfigFile || got.Leaves != inspecttest.Leaves || !bytes.Equal(restored, text) {
 		t.Fatalf("%+v, with %s, %v", got, restored, err)
+	}
+}
+
+func TestAReadOnlyFolderKeepsTheRosterThatItsNodeStored(t *testing.T) {
+	r := start(t)
+	b := take(t, r.Folder, false)
+	operator, err := config.Load(filepath.Join(filepath.Dir(r.Dir), "operator"))
+	check(t, err)
+	key, err := operator.Key()
+	check(t, err)
+	newer, err := operator.Roster.Next().Sign(operator.Network.ID, key)
+	check(t, err)
+	check(t, os.Mkdir(filepath.Join(r.Path(config.DataDir), config.SpareDir), 0o700))
+	check(t, os.WriteFile(r.Path(config.RosterFile), newer, 0o644))
+
+	_, err = restore(t, b, r.Dir, true)
+	check(t, err)
+	f, err := config.Load(r.Dir)
+	check(t, err)
+	if !bytes.Equal(f.SignedRoster, newer) || !vouch.HasRun(f) {
+		t.Errorf("it has roster %d, and knows that it has run: %v", f.Roster.Version, vouch.HasRun(f))
 	}
 }
