@@ -55,6 +55,7 @@ var regressions = map[uint64]string{
 	Restarts + 2138:   "the whole committee lost power, and forgot the round that restarted shard 0",
 	Restarts + 48:     "a liar told the certifiers of a handover whose round only replicas had, and the operator sequenced in the old epoch",
 	Restarts + 134:    "a suspension under an earlier roster was counted",
+	Forgeries + 12:    "the simulation's own forger looked for a follower in a shard that it had made up",
 	30039652:          "a leader that was catching up made a proof from a round without roots",
 	70000006:          "steps lost while the committee was down had rounds skipped once it was back",
 	90000396:          "a shard that fell before the committee came back was blamed for the rounds between",
