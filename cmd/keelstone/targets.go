@@ -46,11 +46,7 @@ otherwise. For an agent on each machine, use --host.`,
 			file, _ := json.MarshalIndent(groups, "", "  ") // plain data
 			text := string(file)
 			if out != "" {
-				if old, err := os.ReadFile(out); err == nil && len(old) > 0 && json.Unmarshal(old, new([]targetGroup)) != nil {
-					return fmt.Errorf("%s is not a list of targets, so it is left alone: choose another file", out)
-				}
-				sudo.Exempt(out)
-				if err := config.WriteFile(out, append(file, '\n'), 0o644); err != nil {
+				if err := saveTargets(out, append(file, '\n')); err != nil {
 					return err
 				}
 				text = fmt.Sprintf("wrote %d targets to %s", len(groups), out)
@@ -63,6 +59,21 @@ otherwise. For an agent on each machine, use --host.`,
 	cmd.Flags().StringVar(&host, "host", "", "list only this `machine`'s nodes, at their loopback addresses")
 	require(cmd, "dir")
 	return cmd
+}
+
+// saveTargets replaces only a list of targets. Root runs this, so it writes through no link, unless to its own output.
+func saveTargets(path string, list []byte) error {
+	if stream := proofOut(path).ownStream(); stream != nil {
+		return writeSynced(stream, list)
+	}
+	if info, err := os.Stat(path); err == nil && !proofOut(path).replaces(info) {
+		return fmt.Errorf("%s is not a file that can be replaced: choose another, or print the list without --out", path)
+	}
+	if old, err := os.ReadFile(path); err == nil && len(old) > 0 && json.Unmarshal(old, new([]targetGroup)) != nil {
+		return fmt.Errorf("%s is not a list of targets, so it is left alone: choose another file", path)
+	}
+	sudo.Exempt(path)
+	return config.WriteFile(path, list, 0o644)
 }
 
 func scrapeTargets(f *config.Folder, only string) (groups []targetGroup) {
