@@ -124,6 +124,34 @@ func TestSmallFragmentsAndPongsNeverEndAStream(t *testing.T) {
 	})
 }
 
+func TestAnOversizedMessageIsRefusedAtItsPrefix(t *testing.T) {
+	for _, protocol := range []string{"application/grpc", "application/connect+proto"} {
+		withGuarded(t, func(g guarded) {
+			transport := &http.Transport{DialContext: g.Dial, Protocols: new(http.Protocols)}
+			transport.Protocols.SetUnencryptedHTTP2(true)
+			body, send := io.Pipe()
+			defer send.Close()
+			go func() {
+				// A message that holds one unknown field, and then the prefix of one of 4 GiB.
+				for _, b := range []byte{0, 0, 0, 0, 2, 15 << 3, 0, 0, 0xff, 0xff, 0xff, 0xff} {
+					_, _ = send.Write([]byte{b})
+					time.Sleep(time.Millisecond)
+				}
+			}()
+			response, err := (&http.Client{Transport: transport}).Post("http://127.0.0.1:7400"+keelstonev1connect.GatewayExchangeProcedure, protocol, body)
+			if err != nil {
+				g.Fatal(err)
+			}
+			defer response.Body.Close()
+			defer time.AfterFunc(time.Second, func() { send.CloseWithError(io.ErrClosedPipe) }).Stop()
+			end, err := io.ReadAll(response.Body)
+			if said := string(end) + response.Trailer.Get("Grpc-Message"); err != nil || !strings.Contains(said, "4294967295 is larger") {
+				g.Errorf("%s ended with %q, %v", protocol, said, err)
+			}
+		})
+	}
+}
+
 func TestAWatchOutlastsTheTimeToSendIt(t *testing.T) {
 	for _, http2 := range []bool{false, true} {
 		withGuarded(t, func(g guarded) {

@@ -191,7 +191,9 @@ func serve(next http.Handler, w http.ResponseWriter, r *http.Request, v *Call) {
 	if r.ProtoMajor == 2 && r.Method != http.MethodPost {
 		r.Body.Close() // no handler reads it, and HTTP/2 would keep what arrives
 	}
-	if r.Method == http.MethodPost && r.URL.Path != keelstonev1connect.GatewayExchangeProcedure {
+	if r.Method == http.MethodPost && r.URL.Path == keelstonev1connect.GatewayExchangeProcedure {
+		r.Body = &envelopedBody{ReadCloser: r.Body}
+	} else if r.Method == http.MethodPost {
 		body := &meteredBody{ReadCloser: r.Body, from: v.Caller}
 		defer body.refund()
 		r.Body = body
