@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -24,6 +23,10 @@ const socketBuffer = 16<<10 + 64
 
 // maxHandshakeBytes bounds all that a gateway or a proxy may send before a stream or a tunnel is open.
 const maxHandshakeBytes = 1 << 20
+
+// maxFramedBytes bounds a WebSocket message with all its framing. The library's own
+// limit counts only content, and it skips empty fragments however many come.
+const maxFramedBytes = 16 * pb.MaxStreamBytes
 
 // A gateway's refusals to open a stream.
 var (
@@ -77,9 +80,8 @@ func (c *Config) DialWebSocket(ctx context.Context, gateway string, header http.
 	if err != nil {
 		return nil, err
 	}
-	allowed.N = math.MaxInt64
 	conn.SetReadLimit(pb.MaxStreamBytes)
-	return &socketStream{conn: conn}, nil
+	return &socketStream{conn: conn, allowed: allowed}, nil
 }
 
 type limitedConn struct {
@@ -91,6 +93,7 @@ func (c limitedConn) Read(b []byte) (int, error) { return c.allowed.Read(b) }
 
 type socketStream struct {
 	conn    *websocket.Conn
+	allowed *io.LimitedReader // beneath conn
 	message bytes.Buffer
 }
 
@@ -99,6 +102,7 @@ func (c *socketStream) Send(b pb.Batch) error {
 }
 
 func (c *socketStream) Receive() (pb.Batch, error) {
+	c.allowed.N = maxFramedBytes
 	_, reader, err := c.conn.NextReader()
 	if err != nil {
 		return nil, err

@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/gorilla/websocket"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 )
@@ -67,6 +69,37 @@ func TestAStreamSpeaksToASOCKSProxy(t *testing.T) {
 		if <-version != 5 {
 			t.Errorf("%s: %v", scheme, err)
 		}
+	}
+}
+
+func TestAStreamEndsAtAMessageOfEndlessEmptyFragments(t *testing.T) {
+	const sound = 20 // messages of the largest size, which together are over the bound for one
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, err := new(websocket.Upgrader).Upgrade(w, r, nil)
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		for range sound {
+			_ = conn.WriteMessage(websocket.BinaryMessage, make([]byte, pb.MaxStreamBytes))
+		}
+		// Each two zeros are an empty fragment. The last one ends the message.
+		_, _ = conn.NetConn().Write(slices.Concat([]byte{websocket.BinaryMessage, 0}, make([]byte, 2<<20), []byte{0x80, 0}))
+	}))
+	defer server.Close()
+	c := Config{Dial: new(net.Dialer).DialContext, Proxy: http.ProxyURL(nil)}
+	stream, err := c.DialWebSocket(t.Context(), server.URL, nil, func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	for range sound {
+		if message, err := stream.Receive(); err != nil || len(message) != pb.MaxStreamBytes {
+			t.Fatalf("got %d bytes, %v", len(message), err)
+		}
+	}
+	if _, err := stream.Receive(); err == nil {
+		t.Fatal("it read them all")
 	}
 }
 
