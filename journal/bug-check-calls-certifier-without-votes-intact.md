@@ -8,6 +8,6 @@
 
 **Test.** `TestACertifiersMissingVotesAndDamagedKeptFilesAreNamed`.
 
-**Cost.** `check` reads all of `kept/`. A certifier that is killed between making its first two files is called damaged until it starts again.
+**Cost.** `check` reads all of `kept/`. A certifier that was killed between making its first two files [was called damaged](bug-check-calls-a-half-started-certifier-damaged.md).
 
 **Left.** A folder that has lost all three looks new. A kept file that is deleted or cut short passes, and so does a damaged length that points past its end.

@@ -58,7 +58,9 @@ func InspectMissing(files disk.FS, report disk.Report) {
 		report(".", err)
 	}
 	has := func(name string) bool { return slices.Contains(names, name) }
-	hasRun := has(ballotFile) || has(fence.File) || has(kept.Dir)
+	// A first start makes an empty ballot file and then the fence, and may be killed between them.
+	stored := disk.InspectCell(files, ballotFile, func(string, error) {}) // Inspect reports those
+	hasRun := len(stored) > 0 || has(fence.File) || has(kept.Dir)
 	for _, name := range []string{ballotFile, fence.File} {
 		if hasRun && !has(name) {
 			report(name, fmt.Errorf("it is missing: %w", disk.ErrCorrupt))

@@ -158,6 +158,25 @@ func TestACertifiersMissingVotesAndDamagedKeptFilesAreNamed(t *testing.T) {
 	}
 }
 
+func TestACertifierKilledBetweenMakingItsFirstFilesIsNotDamaged(t *testing.T) {
+	f, err := config.Load(filepath.Join(inspecttest.New(t).Dir, "..", "certifier-0"))
+	check(t, err)
+	check(t, os.MkdirAll(f.Path(config.DataDir), 0o700))
+	cell, _, err := disk.OpenCellOrReset(disk.OS(f.Path(config.DataDir)), "ballot", 100, func(err error) { t.Error(err) })
+	check(t, err)
+	defer cell.Close()
+	got, err := inspect.Everything(t.Context(), f, func(string, float64) {})
+	check(t, err)
+	check(t, got.Err())
+
+	check(t, cell.Store([]byte("a vote")))
+	got, err = inspect.Everything(t.Context(), f, func(string, float64) {})
+	check(t, err)
+	if !slices.ContainsFunc(got.Damage, func(d inspect.Damage) bool { return d.File == "data/fence" }) {
+		t.Errorf("once it has voted, the damage is only %v", got.Damage)
+	}
+}
+
 func TestRootsThatAreZeroedCutOrGoneAreNamed(t *testing.T) {
 	const roots = "data/history/roots"
 	for _, spoil := range []func(name string, size int64) error{
