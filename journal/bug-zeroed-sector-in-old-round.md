@@ -6,7 +6,7 @@
 
 **Cause.** A gap with a sector of zeros counted as a torn append, however many rounds followed. Nothing on disk said where the last append began.
 
-**Fix.** `rounds.synced` names a round that has been synced. Zeros up to there are damage, and cost their own rounds. It also shows a history that was cut short. The log had the same mistake, in ending at a zeroed header with later batches after it. [What stays in doubt](failed-reads.md#what-cannot-be-fixed) is the last write before a power loss.
+**Fix.** `rounds.synced` names a round that has been synced. Zeros up to there are damage, and cost their own rounds. It also shows a history that was cut short. The log had the same mistake, in ending at a zeroed header with later batches after it. [What stays in doubt](failed-reads.md#a-cost-that-was-not-paid) is the last write before a power loss.
 
 **Test.** `TestZerosInARoundThatWasSyncedCostNoLaterOne` and `TestAZeroedHeaderBeforeALaterBatchCostsOnlyItsEntry`, which failed before. `TestRoundsBeyondATornAppendComeBackOnceItIsFilled` had made its tear by zeroing a synced round, and now also puts the note back to where a tear leaves it.
 
