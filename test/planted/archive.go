@@ -26,7 +26,8 @@ var archiveBugs = []bug{
 }
 
 // holdLog`).in(sim.LossyArchives),
-	plant("runs-written-without-a-label", "internal/shard/archiver/pen.go", `0, v.archive.CheckLabel(ctx)`, `0, error(nil)`).in(sim.LossyArchives),
+	plant("runs-written-without-a-label", "internal/shard/archiver/pen.go", `0, v.archive.CheckLabel(ctx)`, `0, error(nil)`).
+		by("internal/shard/archiver", "TestNoRunIsWrittenToAPlaceThatHasNoLabel"),
 
 	// These need a wrong leaf under a good checksum, an archive that outlives the logs, or a large tree.
 	plant("base-not-checked-against-its-root", basesFile, `root != v.round.Roots[subtree]`, `root.IsZero() && false`).

@@ -135,7 +135,8 @@ var bugs = append([]bug{
 		"internal/cluster/roster/roster.go", `{ return verifies(n.Key, message, sig) }`, `{ return n.Signed(message, sig) }`).in(sim.Replays),
 	plant("terms-have-no-ceiling",
 		"internal/consensus/fence/terms.go", `return term <= max(leastCeiling/2, known) ||`, `return true ||`,
-		"internal/consensus/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`).in(sim.Replays),
+		"internal/consensus/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`).
+		by("internal/consensus/shardlog", "TestAPresentKeyCannotUseUpTheTerms"),
 	plant("one-certifier-vouches",
 		"internal/consensus/fence/terms.go", `bySeat[roster.Seats-vouchers]`, `bySeat[roster.Seats-1]`).in(sim.Replays),
 	plant("answer-below-the-first-mark-counted",
@@ -184,7 +185,7 @@ var bugs = append([]bug{
 	// thousands of seeds to show are left to its regression seeds.
 	plant("round-dropped-on-a-full-disk",
 		"internal/consensus/rounds/store.go", `		k.keep(candidates)
-`, ``),
+`, ``).by("internal/consensus/rounds", "TestRoundsThatMeetAFullDiskAreStoredOnceThereIsRoom"),
 	plant("copy-stuck-across-a-split",
 		"internal/shard/fetch/fetch.go", `t.Gone || m.Gone`, `false`,
 		"internal/shard/recovery/recovery.go", `!l.Loaded() && p.Misses > 0`, `false`),

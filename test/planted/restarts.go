@@ -11,7 +11,8 @@ const (
 var restartBugs = []bug{
 	plant("restart-without-silence", fenceFile, `r.Silent(s.Shard) && `, ``).in(sim.Restarts),
 	plant("restart-of-any-term", fenceFile, ` && r.known(s.Shard).Mark.Term <= s.Replaces`, ``).in(sim.Restarts),
-	plant("restart-on-the-word-of-two", restartFile, `!honouring.Quorum()`, `honouring.Len() < 2`).in(sim.Restarts),
+	plant("restart-on-the-word-of-two", restartFile, `!honouring.Quorum()`, `honouring.Len() < 2`).
+		by("internal/sequencer", "TestARestartWaitsUntilFiveHonourIt"),
 	plant("restart-used-again", restartFile, `span.Term >= restart.At.Term`, `restart.At.Term == 0 || span.Position == restart.At`).in(sim.Restarts),
 	plant("restart-below-the-marks", "internal/ops/restart/plan.go", `1 << 11, 1 << 32`, `1 << 11, 1`).in(sim.Restarts),
 	plant("lost-leaves-built-on", restartFile, `slices.ContainsFunc(blocks, s.cfg.LeavesLost)`, `len(blocks) < 0`).in(sim.Restarts),

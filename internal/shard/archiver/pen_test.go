@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -32,5 +33,30 @@ func TestTimeInWhichTheArchiveHungDoesNotCountAsStandingStill(t *testing.T) {
 	}
 	if look(106*time.Second) != standingIn {
 		t.Fatal("no follower stood in")
+	}
+}
+
+// A volume that is unmounted leaves an empty folder, which takes writes.
+func TestNoRunIsWrittenToAPlaceThatHasNoLabel(t *testing.T) {
+	place := new(buckettest.Memory)
+	unmount := place.Snapshot()
+	a, err := archive.Claim(t.Context(), place, proof.Hash{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var p pen
+	written := 0
+	write := func(round uint64) error {
+		return p.append(t.Context(), view{archive: a}, archive.Link{First: round, Last: round}, func() (int, error) {
+			written++
+			return 0, nil
+		})
+	}
+	if err := write(1); err != nil {
+		t.Fatal(err)
+	}
+	unmount()
+	if err := write(2); !errors.Is(err, archive.ErrMissing) || written != 1 || p.head.Last != 1 {
+		t.Fatalf("it wrote %d runs, up to round %d: %v", written, p.head.Last, err)
 	}
 }
