@@ -22,23 +22,25 @@ var windowRules = []bug{
 	without("window", windowFile, `max(w.rate, 2*w.shown)`, `max(w.rate, 1e9)`).under("narrow-links"),
 	without("window-floor", windowFile, `max(w.rate, 2*w.shown)`, `w.rate`).
 		by(flowFolder, "TestOneLateStepDoesNotShrinkTheWindowBelowWhatHasBeenGettingThrough"),
-	without("window-falls-early", windowFile, `w.rate = min(w.rate, rate)`, `_ = rate`).under("silent-certifiers"),
+	without("window-falls-early", windowFile, `w.rate = min(w.rate, rate)`, `_ = rate`).
+		by(flowFolder, "TestTheWindowIsWhatGetsThroughInTime"),
 	without("window-overhead", windowFile, `max(c.gauges.Distance(), c.window.overhead)`, `c.gauges.Distance()`).
 		by(shardFolder, "TestAShardWhoseSlicesAreLateLetsNothingExpire"),
 	without("window-distance", windowFile, `max(c.gauges.Distance(), c.window.overhead)`, `c.window.overhead`).
-		by(shardFolder, "TestADistantLeaderDelaysOnlyItsOwnSpends"),
+		by(flowFolder, "TestADistantLeaderIsWokenForItsLastStep"),
 }
 
 var scheduleRules = []bug{
-	without("early-steps", scheduleFile, `wanted := due ||`, `wanted := due && false ||`).under("stalls"),
+	without("early-steps", scheduleFile, `wanted := due ||`, `wanted := due && false ||`).
+		by(flowFolder, "TestTheSchedule"),
 	without("hurry", scheduleFile, ` || c.schedule.hurry`, ``).under("far-quiet-shard"),
 	without("skip", scheduleFile, `case w.MaySkip &&`, `case false &&`).
-		by(shardFolder, "TestADistantLeaderDelaysOnlyItsOwnSpends"),
+		by(flowFolder, "TestAStepFollowsASkippedRoundAtOnce"),
 	without("early-last-step", scheduleFile, `slot.Patience/2 - reach`, `slot.Patience/2`).under("far-shard"),
 	without("last-round-ignores-window", "internal/shard/propose/steps.go", ` && !first && e.At.Index > due`, ` && !first`).
 		by(shardFolder, "TestSpendsThatCannotBeScreenedInTimeAreRefused"),
 	without("batches-shrink", "internal/shard/flow/screening.go", `return cmp.Or(s.batch, GatherSpends)`, `return cmp.Or(MaxBatch, 0)`).
-		by(shardFolder, "TestSpendsThatCannotBeScreenedInTimeAreRefused"),
+		by(flowFolder, "TestBatchesFollowTheTimeThatJobsTake"),
 	without("sequencer-distance", scheduleFile, ` + c.gauges.sequencer.time()`, ``).
 		by(shardFolder, "TestADistantLeaderDelaysOnlyItsOwnSpends"),
 }

@@ -42,10 +42,13 @@ var leadRules = []bug{
 	without("lead-rest", policyFile, `return now < p.restUntil }`, `return false }`).
 		by(shardFolder, "TestAReplicaThatRestsLeavesTheElectionToAnother"),
 	without("lead-rest-doubles", policyFile, `min(max(2*p.rest, firstRest), longestRest)`, `firstRest`).under("weak-favourite"),
-	without("lead-rest-when-deposed", policyFile, `if p.late == latePulses {`, `if false {`).under("silent-certifiers"),
+	without("lead-rest-when-deposed", policyFile, `if p.late == latePulses {`, `if false {`).
+		by(policyFolder, "TestALeaderThatIsDeposedWhileFailingRests"),
 	without("lead-rest-overruled", policyFile, `f.Cost+by < certain ||`, `f.Cost+by < 0*certain ||`).under("sick-in-turn"),
-	without("lead-excuse-in-a-surge", policyFile, `|| now < p.surgeUntil`, ``).under("shard-surge-4x"),
-	without("lead-excuse-after-a-move", policyFile, `justMoved := `, `justMoved := false && `).under("silent-certifiers"),
+	without("lead-excuse-in-a-surge", policyFile, `|| now < p.surgeUntil`, ``).
+		by(policyFolder, "TestWhenALeaderYields"),
+	without("lead-excuse-after-a-move", policyFile, `justMoved := `, `justMoved := false && `).
+		by(shardFolder, "TestAMoveThatDidNotHelpIsNotRepeated"),
 	without("lead-others-late", pulseFile, `r.term.othersLate || `, ``).
 		by(shardFolder, "TestASlowCommitteeChangesNoLeader"),
 	without("lead-missed-slices", pulseFile, ` || t.proposer.Missed() > 1`, ``).
