@@ -59,7 +59,8 @@ var leadRules = []bug{
 	without("lead-take-over", pulseFile, `challenge := r.lead.TakeOver(`, `challenge := false && r.lead.TakeOver(`).
 		by(shardFolder, "TestAFollowerTakesTheLeadFromALeaderTooSickToGiveIt"),
 	without("lead-grace-rounds", policyFile, `p.round-p.sinceRound >= graceRounds && `, ``).under("silent-certifiers"),
-	without("lead-grace-time", policyFile, ` && now-p.since >= graceTime`, ``).under("short-rounds"),
+	without("lead-grace-time", policyFile, ` && now-p.since >= graceTime`, ``).
+		by(policyFolder, "TestAFollowerTakesOverOnlyAfterRoundsWereMadeWithoutASpend"),
 	without("lead-reluctance", electFile, `e.reluctant && `, `false && `).
 		by(shardFolder, "TestAReplicaWhoseTreeLagsLeadsOnlyIfItMustAndNotForLong"),
 }
