@@ -246,6 +246,19 @@ func TestCopiesGoByNoArchiveInAFolder(t *testing.T) {
 	n.wantNothingLost()
 }
 
+func TestACopyWithNoArchiveWaitsForTheOperatorsWord(t *testing.T) {
+	n := newOutrun(t, false, "")
+	n.check(os.Rename(n.path("net"), n.path("moved")))
+	n.check(exec.Command("cp", "-a", n.path("moved"), n.path("net")).Run())
+	up := n.start("up --dir net")
+	for _, name := range n.names("aggregator-*") {
+		n.awaitReason(name, "the copy was made with no archive")
+	}
+	n.run(0, "resume --last-state net/%s", strings.Join(n.names("aggregator-*"), " net/"))
+	up.await("ready")
+	n.wantNothingLost()
+}
+
 // No node has seen a round, and each is killed, so all that shows the copy is what a node does before it answers.
 func TestACopyFromBeforeTheFirstRoundIsKnownForOne(t *testing.T) {
 	n := outrun{lapsed{user: newUser(t)}}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/test/testnet"
@@ -20,7 +21,7 @@ func init() {
 // snapshot copies the disks of all nodes under load. The function that it returns stops the
 // network, and puts them back, but for the holders'. In half the runs they bear no sign of
 // being copies, like snapshots of whole disks.
-func (e *episode) snapshot() (goBack func(holders ...*node)) {
+func (e *episode) snapshot() (goBack func(holders ...*node) (marked bool)) {
 	storing := slices.Concat(e.Nodes("aggregator"), e.Nodes("certifier"), e.Nodes("gateway"))
 	copyOf := func(n *node) string { return filepath.Join(e.Path("snapshot"), n.Name) }
 	stoppages["pause"](storing)
@@ -31,7 +32,7 @@ func (e *episode) snapshot() (goBack func(holders ...*node)) {
 	for _, n := range storing {
 		n.Resume()
 	}
-	return func(holders ...*node) {
+	return func(holders ...*node) bool {
 		testnet.Kill(e.Nodes("")...)
 		unmarked := e.coin()
 		e.logf("all go back, but for [%s]; unmarked: %v", names(holders), unmarked)
@@ -43,6 +44,7 @@ func (e *episode) snapshot() (goBack func(holders ...*node)) {
 			}
 		}
 		e.must(os.RemoveAll(e.Path("snapshot")))
+		return !unmarked
 	}
 }
 
@@ -88,5 +90,45 @@ func allButLeadersGoBack(e *episode) {
 	for _, shard := range e.allShards() {
 		leaders = append(leaders, e.Leader(shard))
 	}
-	goBack(leaders...)
+	var last status
+	e.Await("a status", func() bool {
+		last = e.status()
+		return last.Round > 0
+	})
+	if marked := goBack(leaders...); marked && last.Archive.State != "" {
+		e.resumeCopies(without(e.Replicas(0), leaders...))
+	}
+}
+
+// resumeCopies is for a known miss: replicas on copied data go by no archive that is a folder, even beside a holder.
+func (e *episode) resumeCopies(copies []*node) {
+	for _, n := range e.Nodes("") {
+		n.Start()
+	}
+	asking := false
+	e.Await("the copies to go on, or to ask for the operator's word", func() bool {
+		asking = !slices.ContainsFunc(copies, func(n *node) bool { return !e.doubtsArchive(n) })
+		return asking || !slices.ContainsFunc(copies, func(n *node) bool { return !n.Ready() })
+	})
+	if !asking {
+		e.logf("NOW PASSES: copies beside a holder and a folder archive need no operator")
+		return
+	}
+	const miss = "copies beside a holder wait for the operator, as their archive is a folder"
+	if e.strict {
+		e.Fatalf(miss)
+	}
+	e.logf("EXPECTED TO FAIL: " + miss)
+	resume := []string{"resume", "--last-state"}
+	for _, n := range copies {
+		resume = append(resume, n.Dir)
+	}
+	e.MustRun(resume...)
+}
+
+// doubtsArchive reports whether status says that a replica waits for the operator's word on the archive, and for no node.
+func (e *episode) doubtsArchive(n *node) bool {
+	return slices.ContainsFunc(strings.Split(e.Run("status", "--network", e.File()).Stdout, "\n"), func(line string) bool {
+		return strings.Contains(line, n.Name+" ") && strings.Contains(line, "so it cannot go by the archive, which is a folder")
+	})
 }

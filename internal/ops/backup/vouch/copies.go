@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
 )
 
 // A copy of a whole network may be an old one, though every node answers. Every round needs five certifiers,
@@ -15,9 +16,10 @@ import (
 // shard 0 has come through its wait. It starts all the same, so that rosters can be changed.
 //
 // A replica therefore comes through beside such certifiers only on evidence of its own. A copied one needs the
-// word, or an archive that cannot be part of the copy. A new one has none, and waits for the certifiers.
+// word, or an archive that cannot be part of the copy. If it came with no archive, a node that has outrun
+// the copy will do. A new one has none, and waits for the certifiers.
 
-// copiedArchiveFile holds the place of the archive that the roster named when a replica first found its data to be a copy.
+// copiedArchiveFile holds the place of the archive, if any, that the roster named when a replica first found its data to be a copy.
 const copiedArchiveFile = "copied-archive"
 
 // needsWord reports whether this is a certifier on copied data for which neither peers nor its operator have vouched.
@@ -57,7 +59,7 @@ func (g *Gate) noteCopiedArchive() {
 		g.copiedArchive = string(place)
 	case !errors.Is(err, fs.ErrNotExist):
 		g.copiedArchive = "a place that cannot be read"
-	case g.env.Roster().Archive != "":
+	default:
 		g.copiedArchive = g.env.Roster().Archive
 		if err := disk.WriteFile(g.env.FS, copiedArchiveFile, []byte(g.copiedArchive)); err != nil { // a full disk must not stop the start
 			g.env.Log.Warn("cannot record which archive this copy came with", "error", err)
@@ -69,12 +71,37 @@ func (g *Gate) noteCopiedArchive() {
 // A few peers on their original files do not end the doubt, as they may not have run since the copy was made.
 func (g *Gate) doubtOfArchive(place string) string {
 	switch {
-	case g.standing != copied || g.poll.vouched():
+	case g.role != roster.Aggregator || g.standing != copied || g.poll.vouched():
 		return ""
 	case place != "" && g.cfg.SharesFolder != nil && g.cfg.SharesFolder(place):
 		return "cannot go by the archive, which is a folder and may be part of the same copy"
 	case g.copiedArchive != "" && place != g.copiedArchive:
 		return "cannot tell whether the network ran on, as the archive has been moved or stopped since"
+	case g.copiedArchive == "" && !g.poll.outrun():
+		return "cannot tell whether the network ran on, as the copy was made with no archive"
 	}
 	return ""
+}
+
+// outrun reports whether a node on its original files has a round that was certified after the copy was made,
+// so that it was not idle. A gateway or checker does not count, as it cannot tell whether it is a copy.
+//
+// Copied certifiers start, and learn that round, so their locks must show where they were. It also
+// takes five of those to rule out a round that was certified just as the network stopped.
+func (p *poll) outrun() bool {
+	var original uint64
+	copies := p.own.Round.Header.Round
+	for _, peer := range p.holders() {
+		answer := p.answerOf(peer)
+		shown, ok := p.shown[peer.Name]
+		switch {
+		case answer == nil || !peer.Role.KeepsRounds():
+		case answer.Proven && ok && inOffice(shown) && p.credible(shown):
+			original = max(original, shown.Round.Header.Round)
+		case peer.Role == roster.Aggregator && answer.InDoubt():
+			copies = max(copies, answer.Latest.Round.Header.Round)
+		}
+	}
+	before := p.count(p.env.Roster().Certifiers(), func(_ string, a *Answer) bool { return !a.Proven && a.Locked < original })
+	return original > copies && before >= proof.Quorum
 }

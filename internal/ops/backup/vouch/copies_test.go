@@ -123,3 +123,65 @@ func TestARoundFromBeforeTheStopDoesNotProveACopiedCertifier(t *testing.T) {
 		t.Fatal("it takes the network to be running")
 	}
 }
+
+const noArchive = "the copy was made with no archive"
+
+// bareCopy is a network with no archive that was copied at round 6, without some nodes.
+func bareCopy(t *testing.T, locked uint64, but ...string) *world {
+	w := newWorld(t)
+	w.locked = locked
+	w.addAll(copied, 6, but...)
+	return w
+}
+
+func TestACopyWithNoArchiveNeedsTheOperatorsWord(t *testing.T) {
+	w := bareCopy(t, 6)
+	w.wantSaying(replica, noArchive)
+	w.wantVotes(false, "with no word")
+	w.useArchive()
+	w.restartAll()
+	w.wantSaying(replica, noArchive)
+	w.resume(replica, theArchive)
+	w.wantStarted(replica)
+}
+
+func TestOnlyANodeThatHasOutrunACopyWithNoArchiveFreesIt(t *testing.T) {
+	const holder = "aggregator-0-2"
+	for name, c := range map[string]struct {
+		node   string
+		is     standing
+		round  int
+		locked uint64
+		frees  bool
+	}{
+		"a replica that ran on":             {holder, proven, 8, 7, true},
+		"an idle replica":                   {holder, proven, 6, 6, false},
+		"an idle certifier":                 {"certifier-6", proven, 6, 6, false},
+		"the only one with the last round":  {holder, proven, 7, 7, false},
+		"a replica that was copied later":   {holder, copied, 8, 6, false},
+		"a gateway, which may be a copy":    {"gateway-0", proven, 8, 6, false},
+		"a certifier that was copied later": {"certifier-6", copied, 8, 6, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := bareCopy(t, c.locked, c.node)
+			w.add(c.is, w.latest(c.round), c.node)
+			if !c.frees {
+				w.wantSaying(replica, noArchive)
+				return
+			}
+			w.wantRunning(replica, 8)
+			w.Node(replica).Restart() // the other copies have now learned the round
+			w.wantRunning(replica, 8)
+			w.wantVotes(true, "once shard 0 has gone on")
+		})
+	}
+}
+
+// An idle node starts, and learns the newest round of a copy that was made while the network ran.
+func TestAnIdleNodeDoesNotFreeACopyByWhatItLearnsFromIt(t *testing.T) {
+	w := bareCopy(t, 6, "certifier-6", "aggregator-0-2")
+	w.add(proven, w.latest(6), "certifier-6")
+	w.add(copied, w.latest(8), "aggregator-0-2")
+	w.wantRunning("certifier-6", 8)
+	w.wantSaying(replica, noArchive)
+}

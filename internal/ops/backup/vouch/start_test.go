@@ -78,6 +78,10 @@ func TestNoTimerEndsTheWaitForASilentNode(t *testing.T) {
 				w.wantHeld("certifier-0", silent+" did not answer yet")
 			}
 			w.add(proven, w.latest(9), silent)
+			if s == copied && silent == "gateway-0" { // which may be part of the copy
+				w.wantHeld(replica, noArchive)
+				w.resume(replica, theArchive)
+			}
 			w.wantRunning(replica, 9)
 			w.wantRunning("certifier-0", 9)
 		}
@@ -118,6 +122,8 @@ func TestARemovedGatewayIsNotWaitedFor(t *testing.T) {
 	w := newWorld(t)
 	w.Roster.Remove("gateway-0")
 	w.addAll(copied, 8)
+	w.wantSaying(replica, noArchive)
+	w.resume(replica, theArchive)
 	w.wantRunning(replica, 8)
 	w.wantRunning("certifier-0", 8)
 }

@@ -59,6 +59,8 @@ func TestACopiedNetworkStartsBesideCheckersThatHaveNoRound(t *testing.T) {
 		_, isRequest := p.Message.(*Request)
 		p.Drop = p.To.Name == checker && !isRequest
 	}
+	w.wantSaying(replica, noArchive)
+	w.resume(replica, theArchive)
 	if !w.startedWithin(8*time.Second, replica) {
 		t.Errorf("it says %q", w.gate(replica).Held())
 	}
