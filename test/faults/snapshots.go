@@ -90,12 +90,8 @@ func allButLeadersGoBack(e *episode) {
 	for _, shard := range e.allShards() {
 		leaders = append(leaders, e.Leader(shard))
 	}
-	var last status
-	e.Await("a status", func() bool {
-		last = e.status()
-		return last.Round > 0
-	})
-	if marked := goBack(leaders...); marked && last.Archive.State != "" {
+	_, noArchive := os.Stat(e.Path("archive"))
+	if marked := goBack(leaders...); marked && noArchive == nil {
 		e.resumeCopies(without(e.Replicas(0), leaders...))
 	}
 }
