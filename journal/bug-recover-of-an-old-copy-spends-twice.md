@@ -30,8 +30,8 @@ or the operator's word, or most of shard 0 has come through its wait. Replicas c
 
 **Not seen,** as before:
 
-- A copy of a network that has no archive. It starts once every node has answered, as the released program does. Copies beside one holder must go on with no operator (`old-disk-all-but-leaders`), and I had no time for a rule that tells the two apart. `old-copy-with-no-archive-spends-twice` shows it, and is expected to fail.
+- A copy of a network that has no archive. That was [fixed later](bug-old-copy-with-no-archive-spends-twice.md).
 - A copy whose certifiers' folders are all replaced by `init`'s, or that is given another roster by hand before its first start.
 
 **Beside it,** `old-disk-all-but-leaders` fails if its network has a folder archive and its copies keep their stamps: the copied replicas wait for `resume`,
-and the scenario gives none. It failed so before this fix too. CI's plan does not draw it, and I left it as it is.
+and the scenario gives none. It failed so before this fix too. It is now [a known miss](bug-copies-beside-a-holder-wait-for-the-operator.md).

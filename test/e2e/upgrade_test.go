@@ -45,7 +45,7 @@ func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
 			n := unpack(t, release.archive, release.basePort)
 			n.checkStoredFiles()
 			auditor := n.ask(exitDone, "token", "add", "--dir", n.Folder(), "auditor", "--audit").text("token")
-			n.AwaitReady(n.Adopt()...)
+			n.startStored()
 			n.checkStoredBindings()
 			round := n.spend(exitDone, "upgraded", "new").text("round")
 			n.client("audit", "--from", "0", "--to", round, "--token", auditor).is("inserted", len(storedSpends())+1)
@@ -79,7 +79,7 @@ func (release storedRelease) checkArchive(t *testing.T) {
 	checked := n.ask(exitDone, "archive", "check", "--network", n.File(), "--archive", n.place, "--to", release.archivedTo).is("intact", true, "leaves", len(storedSpends())+1)
 	n.client("mirror", "--archive", n.place, "--dir", n.Path("mirror"), "--to", checked.text("round")).is("root", checked.text("root"), "trusted_to", 0)
 
-	n.AwaitReady(n.Adopt()...)
+	n.startStored()
 	n.change("archive", "set", "--archive", n.place)
 	n.awaitArchive("current")
 	n.unarchived(func() { n.spend(exitDone, "upgraded", "new") }, 0, 1)
@@ -109,6 +109,24 @@ func unpack(t *testing.T, archive string, basePort int) *network {
 	n.Env = []string{"KEELSTONE_TOKEN=" + strings.TrimSpace(string(token))}
 	n.writeNetworkFiles()
 	return n
+}
+
+// startStored starts an unpacked network. That is a copy with no archive, which asks for the word if its release left stamps.
+func (n *network) startStored() {
+	stamps, err := filepath.Glob(filepath.Join(n.Folder(), "aggregator-*", "data", "stamp"))
+	n.must(err)
+	nodes := n.Adopt()
+	if len(stamps) > 0 {
+		resume, replicas := []string{"resume", "--last-state"}, n.Nodes("aggregator")
+		for _, replica := range replicas {
+			resume = append(resume, replica.Dir)
+		}
+		n.Await("the replicas to ask for the operator's word", func() bool {
+			return strings.Count(n.Run("status", "--network", n.File()).Stdout, "so it cannot tell whether the network ran on") == len(replicas)
+		})
+		n.MustRun(resume...)
+	}
+	n.AwaitReady(nodes...)
 }
 
 // glob lists the files beside the network's folder that match, and requires their number.

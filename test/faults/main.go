@@ -16,7 +16,8 @@
 //
 // With --strict it also fails by the checker's rules that are known to be broken, so by an
 // expiry on any shard but the one that was down, or an accepted spend that ends with no proof.
-// And it fails if over 0.1% of its spends stay unknown though no quorum was lost.
+// And it fails if over 0.1% of its spends stay unknown though no quorum was lost,
+// or if copies beside a holder need the operator's word.
 //
 // With --sick the scenarios are slow disks, links and processors, steady or flapping,
 // on every role, beside unruly clients. An episode then also fails if over 0.1% of a
