@@ -77,17 +77,33 @@ func (g *Gate) doubtOfArchive(place string) string {
 		return "cannot go by the archive, which is a folder and may be part of the same copy"
 	case g.copiedArchive != "" && place != g.copiedArchive:
 		return "cannot tell whether the network ran on, as the archive has been moved or stopped since"
-	case g.copiedArchive == "" && !g.poll.outrun():
+	case g.poll.outrun():
+		return ""
+	case g.copiedArchive == "":
 		return "cannot tell whether the network ran on, as the copy was made with no archive"
+	}
+	return g.poll.doubtOfBucket(g.archive.current())
+}
+
+// doubtOfBucket says why a copy cannot go by the archive that it came with, though that is no part of it. A replica's answer
+// includes the archive's newest round, so any that is on its original files may be the holder, from which the copies go on.
+func (p *poll) doubtOfBucket(found archived) string {
+	mayBeHolder := func(name string, a *Answer) bool {
+		peer, _ := p.env.Roster().Node(name)
+		return a.Proven && peer.Role == roster.Aggregator
+	}
+	switch own, last := p.own.Round.Header.Round, found.newest.Round.Header.Round; {
+	case own > 0 && found.reach == 0:
+		return "cannot tell whether the network ran on, as the archive is empty"
+	case last > own && p.afterTheCopy(last) && p.count(p.holders(), mayBeHolder) == 0:
+		return "cannot tell how far the network ran on, as it may since have left this archive, which has later rounds: " +
+			"start the nodes on their newest disks, or see `keelstone recover`"
 	}
 	return ""
 }
 
 // outrun reports whether a node on its original files has a round that was certified after the copy was made,
 // so that it was not idle. A gateway or checker does not count, as it cannot tell whether it is a copy.
-//
-// Copied certifiers start, and learn that round, so their locks must show where they were. It also
-// takes five of those to rule out a round that was certified just as the network stopped.
 func (p *poll) outrun() bool {
 	var original uint64
 	copies := p.own.Round.Header.Round
@@ -102,6 +118,11 @@ func (p *poll) outrun() bool {
 			copies = max(copies, answer.Latest.Round.Header.Round)
 		}
 	}
-	before := p.count(p.env.Roster().Certifiers(), func(_ string, a *Answer) bool { return !a.Proven && a.Locked < original })
-	return original > copies && before >= proof.Quorum
+	return original > copies && p.afterTheCopy(original)
+}
+
+// afterTheCopy reports whether a round was certified after the certifiers were copied. They start, and learn
+// the round, so it goes by their locks. Five rule out a round that was certified just as the network stopped.
+func (p *poll) afterTheCopy(round uint64) bool {
+	return p.count(p.env.Roster().Certifiers(), func(_ string, a *Answer) bool { return !a.Proven && a.Locked < round }) >= proof.Quorum
 }

@@ -8,6 +8,8 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 )
 
 // copiedWorld is a network that was copied with its archive, without some nodes.
@@ -184,4 +186,42 @@ func TestAnIdleNodeDoesNotFreeACopyByWhatItLearnsFromIt(t *testing.T) {
 	w.add(copied, w.latest(8), "aggregator-0-2")
 	w.wantRunning("certifier-6", 8)
 	w.wantSaying(replica, noArchive)
+}
+
+// The bucket cannot be part of the copy, and has rounds up to 9 unless it was emptied.
+func TestACopyGoesByABucketOnlyIfThatEndsWithIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		round   int
+		locked  uint64
+		emptied bool
+		says    string
+	}{
+		"the newest copy":             {9, 9, false, ""},
+		"replicas that lag a round":   {8, 9, false, ""},
+		"a bucket that may be left":   {6, 6, false, "may since have left this archive"},
+		"a bucket that was made anew": {6, 6, true, "the archive is empty"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.locked = c.locked
+			if w.useArchive(); c.emptied {
+				w.archive = new(buckettest.Memory)
+				_, err := archive.Claim(t.Context(), w.archive, w.Network.ID)
+				w.check(err)
+			}
+			w.addAll(copied, c.round)
+			if c.says != "" {
+				w.wantSaying(replica, c.says)
+			}
+			w.wantVotes(c.says == "", "beside "+name)
+		})
+	}
+}
+
+func TestCopiesGoOnBesideAHolderAndABucket(t *testing.T) {
+	w := newWorld(t)
+	w.useArchive()
+	w.addAll(copied, 6, "aggregator-0-2")
+	w.add(proven, w.latest(9), "aggregator-0-2")
+	w.wantVotes(true, "beside a holder")
 }

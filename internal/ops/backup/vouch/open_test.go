@@ -16,3 +16,14 @@ func TestOpenCopiesDoNotGoOnFromAHolderThatStoppedEarly(t *testing.T) {
 	w.add(proven, w.latest(8), "aggregator-0-2")
 	w.wantSaying(replica, noArchive)
 }
+
+// The bucket was out of reach from round 9 on, and the network moved to another. That looks like the newest copy.
+func TestOpenCopiesDoNotGoByABucketThatGotNoLaterRound(t *testing.T) {
+	if !*open {
+		t.Skip("a known issue; -open runs it")
+	}
+	w := newWorld(t)
+	w.useArchive()
+	w.addAll(copied, 9)
+	w.wantVotes(false, "with no word")
+}
