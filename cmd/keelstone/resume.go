@@ -17,6 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 func init() { register(groupKeep, newResumeCommand) }
@@ -118,6 +119,7 @@ func declareLastState(f *config.Folder) (bool, string, error) {
 	if !pidfile.Held(f.Path(config.PIDFile)) {
 		return false, "", fmt.Errorf("%w, as it is not running", errNoWord)
 	}
+	sudo.GiveLike(f.Path(config.DataDir), config.WritableDir(f.Dir)) // the node need not own a volume
 	data := disk.OS(f.Path(config.DataDir))
 	declared, err := vouch.DeclareLast(data)
 	if err != nil || !declared.Any() {

@@ -190,3 +190,30 @@ func TestRootFollowsAUsersLinkToThatUsersDisk(t *testing.T) {
 	u.wantAll("net", nobody)
 	u.wantAll("disk/data", nobody)
 }
+
+// The node writes by its group, or not at all, in a folder that is an administrator's.
+func TestRootGivesANewKeyToTheNodesUserInAnothersFolder(t *testing.T) {
+	const admin = 1000
+	u := newRootUser(t)
+	u.run(0, "init --dir net --replicas 1 --checkers 1")
+	u.check(os.RemoveAll(u.path("net/checker-3-0/attest.key")))
+	u.giveAll("net", nobody)
+	u.check(os.Chown(u.path("net/checker-3-0"), admin, nobody))
+	u.run(0, "checker approve net/certifier-3 net/checker-3-0")
+	u.wantAll("net/checker-3-0/attest.key", nobody)
+}
+
+func TestANodeTakesRootsWordOnAVolumeOfRoots(t *testing.T) {
+	u := newRootUser(t)
+	u.run(0, "init --dir net --replicas 1 --archive none")
+	c, data := newContainer(u), u.path("net/certifier-0/data")
+	for _, seat := range "01234" {
+		c.start("certifier-"+string(seat), ":", "")
+	}
+	u.eventually("it to ask", func() bool { return strings.Contains(u.readiness("certifier-0"), "resume --last-state") })
+	u.check(os.Chown(data, 0, nobody))
+	u.check(os.Chmod(data, 0o775))
+	if resumed := u.run(0, "resume --last-state net/certifier-0")["resumed"].([]any); len(resumed) != 1 {
+		t.Error("it was not resumed")
+	}
+}

@@ -129,19 +129,18 @@ func (f folder) openat(name string, flag int, mode os.FileMode) (int, error) {
 // user is an owner and a group.
 type user struct{ id, group uint32 }
 
-// user returns the folder's owner. A node may also run in a folder of root's,
-// such as a container's volume. Its key or its pid file then shows as whom.
+// user returns the folder's owner. A node may also run in a folder of root's, such as a container's
+// volume, or of an administrator's. Its pid file then shows as whom, and so does a key that only its owner can read.
 func (f folder) user() (u user) {
 	var own, file unix.Stat_t
 	if unix.Fstat(int(f), &own) != nil {
 		return u
 	}
-	if own.Uid == 0 && own.Mode&unix.S_ISVTX == 0 {
-		for _, name := range []string{"node.key", "pid"} {
-			if unix.Fstatat(int(f), name, &file, unix.AT_SYMLINK_NOFOLLOW) == nil && file.Uid != 0 {
-				return user{file.Uid, file.Gid}
-			}
-		}
+	isAUsers := func(name string) bool {
+		return own.Mode&unix.S_ISVTX == 0 && unix.Fstatat(int(f), name, &file, unix.AT_SYMLINK_NOFOLLOW) == nil && file.Uid != 0
+	}
+	if isAUsers("node.key") && (own.Uid == 0 || file.Mode&0o044 == 0) || isAUsers("pid") {
+		return user{file.Uid, file.Gid}
 	}
 	return user{own.Uid, own.Gid}
 }

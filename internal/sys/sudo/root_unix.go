@@ -20,7 +20,9 @@ func openFile(path string, flag int, mode fs.FileMode) (file *os.File, err error
 		if flag&os.O_CREATE != 0 {
 			fd, err := in.openat(name, flag|os.O_EXCL, mode)
 			if err == nil {
-				in.user().give(fd)
+				stored, _ := models.Load(filepath.Dir(path))
+				places, _ := stored.([]string)
+				userOf(places, in).give(fd)
 				file = os.NewFile(uintptr(fd), path)
 			}
 			if flag&os.O_EXCL != 0 || !errors.Is(err, fs.ErrExist) {

@@ -14,12 +14,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 )
 
 var (
 	begun  atomic.Bool
 	exempt atomic.Pointer[string]
+	models sync.Map // by folder, the places whose user gets its new files
 )
 
 // Begin applies the rule for the rest of the process, if that is root's.
@@ -28,6 +30,9 @@ func Begin() { begun.Store(os.Geteuid() == 0) }
 // Exempt leaves out the one file that a command was told to write its output to, and that
 // file's temporary names. It is the caller's own, wherever it goes, and may hold keys.
 func Exempt(path string) { exempt.Store(new(filepath.Clean(path))) }
+
+// GiveLike has the files that are made in dir go to the user of the folder model, unless that is root.
+func GiveLike(dir, model string) { models.Store(filepath.Clean(dir), []string{model}) }
 
 func applies(path string) bool {
 	if !begun.Load() {
