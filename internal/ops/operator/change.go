@@ -344,7 +344,7 @@ func (o *Operator) retire(ctx context.Context, n roster.Node) error {
 	if !config.Exists(dir) {
 		return nil
 	}
-	for deadline := time.Now().Add(exitPatience); pidfile.Held(filepath.Join(dir, config.PIDFile)); time.Sleep(pollEvery) {
+	for deadline := time.Now().Add(exitPatience); pidfile.Held(config.PathIn(dir, config.PIDFile)); time.Sleep(pollEvery) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			return fmt.Errorf("the old %s is still running in %s: stop it, then run this command again", n.Name, dir)
 		}
@@ -353,12 +353,25 @@ func (o *Operator) retire(ctx context.Context, n roster.Node) error {
 	if err := sudo.MkdirAll(filepath.Dir(retired), 0o755); err != nil {
 		return err
 	}
-	if err := config.Rename(dir, retired); err != nil {
+	if err := moveFolder(dir, retired); err != nil {
 		return err
 	}
 	o.Say("moved the old folder to " + retired)
 	crashPoint("retired")
 	return nil
+}
+
+// moveFolder first makes a read-only folder writable if it must, since a move rewrites its link to its parent.
+func moveFolder(from, to string) error {
+	err := config.Rename(from, to)
+	if !errors.Is(err, fs.ErrPermission) || os.Geteuid() == 0 { // root needs no permission, and must follow no link
+		return err
+	}
+	info, statErr := os.Lstat(from)
+	if statErr != nil || !info.IsDir() || os.Chmod(from, info.Mode()|0o200) != nil {
+		return err
+	}
+	return config.Rename(from, to)
 }
 
 func (o *Operator) retiredFolderOf(n roster.Node) string {
