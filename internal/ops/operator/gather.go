@@ -55,14 +55,13 @@ func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) 
 	if err != nil {
 		return nil, err
 	}
+	p := patience{force: how.Force}
 	for began := time.Now(); ; time.Sleep(pollEvery) {
 		f := o.ask(ctx, own)
 		if o.keepKnown(f, how.Keep) {
 			continue // those must be asked too
 		}
-		awaited := f.awaited(time.Since(began) <= startPatience, func(deaf roster.Node) bool {
-			return time.Since(began) > laggardPatience && (how.Force || deaf.Seat() >= 0)
-		})
+		awaited := p.awaited(f, time.Since(began))
 		switch {
 		case awaited == "":
 			return f, nil
@@ -73,6 +72,22 @@ func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) 
 		}
 		o.Waiting("waiting for " + awaited)
 	}
+}
+
+// patience times the waits of gather.
+type patience struct {
+	force bool
+	// giveUp is when the wait for stopped nodes ends. It is set once nothing else is
+	// awaited, since the operator starts those only after copying the new key to every machine.
+	giveUp time.Duration
+}
+
+func (p *patience) awaited(f *findings, elapsed time.Duration) string {
+	excused := func(deaf roster.Node) bool { return elapsed > laggardPatience && (p.force || deaf.Seat() >= 0) }
+	if p.giveUp == 0 && f.awaited(false, excused) == "" {
+		p.giveUp = elapsed + startPatience
+	}
+	return f.awaited(elapsed <= p.giveUp, excused)
 }
 
 func (o *Operator) ask(ctx context.Context, own *roster.Roster) *findings {
@@ -199,7 +214,7 @@ func (f *findings) awaited(patient bool, excused func(roster.Node) bool) string 
 		case !f.down[n.Name] && excused(n):
 		case !f.down[n.Name]:
 			deaf = append(deaf, n.Name)
-		case usurped && n.Seat() < 0 && patient:
+		case usurped && n.Role != roster.Certifier && patient:
 			ousted = append(ousted, n.Name)
 		}
 	}

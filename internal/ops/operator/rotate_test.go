@@ -2,6 +2,7 @@ package operator
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,5 +80,31 @@ func TestAFolderFromBeforeARotationRenewsNoCertificate(t *testing.T) {
 	check(t, o.switchKeys())
 	if _, _, err := o.RenewGateway(roster.GatewayName(0), nil); err == nil {
 		t.Fatal("the replaced authority has signed")
+	}
+}
+
+func TestARotationWaitsForRemovedNodesOnceTheOthersHaveTheNewKey(t *testing.T) {
+	for _, removed := range withKeys([]roster.Node{roster.NewNode(roster.Gateway, 0, 1), roster.NewNode(roster.Checker, 3, 0)}) {
+		own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(1, 3, 1))}
+		own.Put(removed)
+		thiefs := own.Next()
+		thiefs.Remove(removed.Name)
+		f := &findings{own: own, answered: map[string]bool{}, down: map[string]bool{removed.Name: true}}
+		var p patience
+		if p.awaited(f, 0) == "" {
+			t.Fatal("it waits for no node to take the key")
+		}
+		for _, n := range thiefs.Servers() {
+			f.answered[n.Name] = n.Name != removed.Name
+		}
+		f.certifiers, f.bearers = slices.Repeat(testimony{thiefs}, roster.Seats), roster.Seats
+		for _, since := range []time.Duration{0, startPatience} {
+			if awaited := p.awaited(f, time.Hour+since); !strings.Contains(awaited, removed.Name) {
+				t.Errorf("%v after the others took the key, it waits for %q, and not for %s", since, awaited, removed.Name)
+			}
+		}
+		if awaited := p.awaited(f, time.Hour+startPatience+time.Second); awaited != "" {
+			t.Errorf("it still waits for %s", awaited)
+		}
 	}
 }
