@@ -21,6 +21,14 @@ type proofOut string
 
 func (o *proofOut) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar((*string)(o), "out", "", "write the proof to this `file`, for keelstone verify")
+	cmd.PreRun = func(*cobra.Command, []string) { o.reserveStdout(cmd) }
+}
+
+// reserveStdout sends the outcome's text to standard error, if the file is standard output. The object of --json stays where programs read it.
+func (o proofOut) reserveStdout(cmd *cobra.Command) {
+	if o.ownStream() == os.Stdout && !wantsJSON(cmd) {
+		cmd.SetOut(cmd.ErrOrStderr())
+	}
 }
 
 // check refuses, before anything is sent, a file that cannot or must not be written.

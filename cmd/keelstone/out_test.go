@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -95,4 +96,15 @@ func TestOutRefusesWhatIsNoFileBeforeAnythingIsSent(t *testing.T) {
 		}
 	}
 	u.check(proofOut(os.DevNull).check())
+}
+
+func TestOutHasStandardOutputToItself(t *testing.T) {
+	u := newUser(t)
+	u.up("--replicas 1")
+	for _, line := range []string{"targets --dir net", fmt.Sprint("spend NET --key owner --source ", hash(1), " --payload ", hash(2))} {
+		p := u.start("%s --out /dev/stdout", line)
+		if code := p.wait(); code != 0 || !json.Valid([]byte(p.Stdout.String())) || p.Stderr.String() == "" {
+			t.Errorf("%s exited with %d, or mixed its outcome with its file", line, code)
+		}
+	}
 }

@@ -46,6 +46,7 @@ otherwise. For an agent on each machine, use --host.`,
 			file, _ := json.MarshalIndent(groups, "", "  ") // plain data
 			text := string(file)
 			if out != "" {
+				proofOut(out).reserveStdout(cmd)
 				if err := saveTargets(out, append(file, '\n')); err != nil {
 					return err
 				}
