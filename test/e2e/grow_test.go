@@ -77,3 +77,39 @@ func TestOnlyShardZeroHasTheSequencersReplicas(t *testing.T) {
 	n.change("move", "--node", "aggregator-0-4")
 	n.loseTwoOfShardZero()
 }
+
+// Two of three replicas answer the command's survey, and then miss its roster. They could be cut off, and still serving.
+func TestNewcomersWaitForMostOfTheOldReplicas(t *testing.T) {
+	for _, command := range [][]string{{"grow", "--shard", "0"}, {"move", "--node", "aggregator-0-1"}} {
+		t.Run(command[0], func(t *testing.T) {
+			n := start(t, "--round", "250ms")
+			n.AwaitReady(n.Replicas(0)...)
+			crashing := n.Program
+			crashing.Env = append(slices.Clone(n.Env), "KEELSTONE_CRASH_AT=committed")
+			if out := crashing.Run(append(command, "--dir", n.Folder())...); out.Code != 137 {
+				t.Fatalf("it exited with %d: %s", out.Code, out.Stdout+out.Stderr)
+			}
+			away := n.Replicas(0)[:2]
+			testnet.Kill(away...)
+			if out := n.Run(append(command, "--dir", n.Folder(), "--timeout", "3s")...); out.Code != exitError || strings.Contains(out.Stdout, "wrote ") {
+				t.Fatalf("with one old replica it exited with %d: %s", out.Code, out.Stdout+out.Stderr)
+			}
+			if command[0] == "grow" { // the third and the newcomers take over once the others can deny nothing
+				job := n.Go(append(command, "--dir", n.Folder())...)
+				n.Await("the newcomers' folders", func() bool {
+					n.Adopt()
+					return len(n.Replicas(0)) == 5
+				})
+				away[0].Start()
+				away[1].Start()
+				if out := job.Wait(); out.Code != exitDone {
+					t.Fatalf("it exited with %d: %s", out.Code, out.Stdout+out.Stderr)
+				}
+			} else {
+				away[0].Start()
+				n.change(command...)
+			}
+			n.spend(exitDone, "after", "bob").is("outcome", "certified")
+		})
+	}
+}

@@ -239,6 +239,9 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 	if c.Leaving != nil && len(c.Joining) == 0 {
 		return c, o.retire(ctx, *c.Leaving)
 	}
+	if err := o.awaitOldReplicas(ctx, c, survey); err != nil {
+		return nil, err
+	}
 	for i, n := range c.Joining {
 		leaving := c.Leaving
 		if c.Lost != nil {
@@ -301,9 +304,13 @@ func (o *Operator) adoptPending() error {
 	return o.adopt(next, signed)
 }
 
+func (o *Operator) stagedFolderOf(n roster.Node) string {
+	return o.Path(filepath.Join(pendingDir, foldersDir, setup.NewSite(o.Folder).Path(n)))
+}
+
 // install moves a new node's folder into place, and the one that it replaces aside.
 func (o *Operator) install(ctx context.Context, n roster.Node, leaving *roster.Node) error {
-	staged := o.Path(filepath.Join(pendingDir, foldersDir, setup.NewSite(o.Folder).Path(n)))
+	staged := o.stagedFolderOf(n)
 	if !config.Exists(staged) {
 		return nil
 	}

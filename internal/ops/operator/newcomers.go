@@ -1,0 +1,59 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/fence"
+)
+
+// gossipTime is allowed for a roster to reach a replica that the operator cannot, through the nodes that hear it.
+const gossipTime = 5 * time.Second
+
+// awaitOldReplicas holds back the newcomers of a move or a growth until most of the shard's old replicas have the roster.
+// Otherwise they could help to elect a leader while those still followed another, which would go on denying spends and rounds.
+// A leader that is cut off stops that after the silence, so the wait ends then at the latest. s is the survey that published c.
+func (o *Operator) awaitOldReplicas(ctx context.Context, c *Change, s *Survey) error {
+	serving := strings.HasPrefix(c.Request, "move ") || strings.HasPrefix(c.Request, "grow ")
+	if !serving || !slices.ContainsFunc(c.Joining, func(n roster.Node) bool { return config.Exists(o.stagedFolderOf(n)) }) {
+		return nil
+	}
+	shard, longest := c.Joining[0].Shard, gossipTime+fence.Silence(o.Network.RoundLength)
+	for began := time.Now(); !s.unborn(shard) && s.missesMost(o.Roster.Replicas(shard), c) && time.Since(began) < longest; time.Sleep(pollEvery) {
+		what := fmt.Sprintf("most of the replicas of shard %d to take the roster, or for %v to pass", shard, longest)
+		o.Waiting("waiting for " + what)
+		switch next, err := o.Survey(ctx); {
+		case ctx.Err() != nil:
+			return fmt.Errorf("stopped waiting for %s; the same command waits again", what)
+		case err == nil:
+			s = next
+		case !errors.Is(err, errUnreachable):
+			return err
+		}
+	}
+	return nil
+}
+
+// missesMost reports whether most of a shard's replicas from before c may lack the roster. replicas are those after it.
+func (s *Survey) missesMost(replicas []roster.Node, c *Change) bool {
+	var old, current int
+	if c.Leaving != nil {
+		old++
+	}
+	for _, n := range replicas {
+		if slices.ContainsFunc(c.Joining, func(joining roster.Node) bool { return joining.Name == n.Name }) {
+			continue
+		}
+		old++
+		if s.Current[n.Name] {
+			current++
+		}
+	}
+	return old-current > old/2
+}
