@@ -46,8 +46,8 @@ func (v *View) LikelyInTouch() bool {
 // confirmed returns the latest time of polling, or zero, at which no round after newest had been certified.
 // A new round does not show here that the sequencer is still that: it may have been long on its way.
 func (v *View) confirmed() (asked Instant, newest uint64) {
-	newest = v.Chain.Tip().Newest.Round()
-	level := v.Nodes.level(newest, v.host.Elapsed()-downAfter)
+	level := v.Nodes.level(v.Chain.Tip().Newest.Round(), v.host.Elapsed()-downAfter)
+	newest = v.Chain.Tip().Newest.Round() // again, as another goroutine may have counted answers that name a later round
 	for _, r := range level {
 		for _, at := range [...]Instant{r.possible.level.Asked, r.certified.level.Asked} {
 			if at != 0 && (asked == 0 || at > asked) && v.ruleOut(level, at-1, false) {

@@ -128,9 +128,40 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 	}
 }
 
-type steppedHost struct {
-	muteHost
-	now Instant
+// Five seats have answered with round 2. It comes, and another goroutine counts their answers, while this one reads the clock.
+func TestPollsConfirmNoRoundOlderThanTheOneThatTheyNamed(t *testing.T) {
+	c, host := chaintest.New("net", proof.EmptyRoots(), 0), &steppedHost{now: time.Second}
+	view, err := NewView(c.Network, proof.Standard, host, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	seat := func(n int) roster.Node { return roster.NewNode(roster.Certifier, 0, n) }
+	c.Idle()
+	view.Handle(seat(0), &wire.Certified{Round: c.Latest()})
+	for n := range proof.Quorum {
+		view.Handle(seat(n), &wire.Status{Round: 2})
+		view.Handle(seat(n), &wire.PollAnswer{Poll: wire.Poll{Asked: host.now}, Round: 2, Unsure: 2})
+	}
+	c.Idle()
+	host.meanwhile = func() {
+		view.Handle(seat(0), &wire.Certified{Round: c.Latest()})
+		view.InTouch()
+	}
+	if asked, newest := view.confirmed(); asked == 0 || newest != 2 {
+		t.Errorf("round %d is confirmed as the newest at %v", newest, asked)
+	}
 }
 
-func (h *steppedHost) Elapsed() Instant { return h.now }
+type steppedHost struct {
+	muteHost
+	now       Instant
+	meanwhile func() // runs within the next reading of the clock
+}
+
+func (h *steppedHost) Elapsed() Instant {
+	if f := h.meanwhile; f != nil {
+		h.meanwhile = nil
+		f()
+	}
+	return h.now
+}
