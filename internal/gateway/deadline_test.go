@@ -245,3 +245,81 @@ func TestAnAcceptedSpendsProofIsFetchedFromReplicasThatLag(t *testing.T) {
 		term.after(7*time.Second, outcomes{1: certified})
 	})
 }
+
+// sendAbsence sends what the leader of shard 1 does ahead of an acceptance.
+func sendAbsence(n *gatewaytest.Network, id proof.Hash) {
+	n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Bulk: wire.Bulk{Data: wire.AppendStateProof(nil, id, n.Prove(id))}})
+}
+
+// loseShardOne has it answer nothing more. One seat carries a state's proof when it is asked to.
+func loseShardOne(n *gatewaytest.Network, id proof.Hash, stalled bool) {
+	n.Do(func() {
+		n.Shards[1].Stalled, n.Shards[1].Down = stalled, [3]bool{true, true, true}
+		n.Lose = func(_, to string, m any) bool {
+			if carry, ok := m.(*wire.Carry); ok && to == "certifier-0" {
+				go func() {
+					n.Arrive(to, "gateway-0", &wire.Carried{Round: carry.Round, Data: wire.AppendStateProof(nil, id, n.Prove(id))})
+				}()
+			}
+			_, answers := m.(*wire.Answers)
+			return answers
+		}
+	})
+}
+
+// A forgery came first, so neither of the two joins the other.
+func TestEachRequestForASpendGetsItsCarriedProof(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		spend := n.SpendIn(128, 255, "voucher")
+		forged := spend
+		forged[len(forged)-1]++
+		sendAbsence(n, spend.StateID())
+		term.send(spendRequest(1, forged), spendRequest(2, spend), spendRequest(3, spend))
+		term.after(moment, outcomes{1: refused, 2: accepted, 3: accepted})
+		loseShardOne(n, spend.StateID(), false)
+		for range 10 {
+			term.after(time.Second/2, nil)
+			n.Certify()
+		}
+		term.after(2*time.Second, outcomes{2: certified, 3: certified})
+	})
+}
+
+// Its first request has ended by the time that it comes back, before the deadline or after.
+func TestAClientThatComesBackGetsACarriedProof(t *testing.T) {
+	for name, test := range map[string]struct {
+		lookup, stalled bool
+		rounds          int
+	}{
+		"it sends the spend again":   {false, false, 4},
+		"it polls":                   {true, false, 4},
+		"it polls late":              {true, false, 13},
+		"it polls for an expiry":     {true, true, 13},
+		"it polls for a pending one": {true, true, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+				spend, first := n.SpendIn(128, 255, "voucher"), openTerminal(t, n, "")
+				id := spend.StateID()
+				sendAbsence(n, id)
+				first.send(spendRequest(1, spend))
+				first.after(moment, outcomes{1: accepted})
+				first.conn.Close()
+				loseShardOne(n, id, test.stalled)
+				for range test.rounds {
+					n.Certify()
+					time.Sleep(time.Second)
+				}
+				request, want := spendRequest(2, spend), certified
+				if test.lookup {
+					request, want = lookupRequest(2, id), proved
+				}
+				term.send(request)
+				a := term.after(time.Second, outcomes{2: want})[2]
+				if !bytes.Equal(a.Proof, n.Prove(id)) || a.Pending != (test.stalled && test.rounds < 10) {
+					t.Fatalf("the answer is %v", a)
+				}
+			})
+		})
+	}
+}

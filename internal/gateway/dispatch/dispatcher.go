@@ -165,7 +165,7 @@ func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
 		d.claims.keep(r, true)
 	}
 	if !r.Lookup && final.Outcome == pb.Outcome_OUTCOME_CERTIFIED {
-		d.view.absences.forget(r.ID)
+		d.view.absences.makeSpare(r.ID)
 	}
 	final.ID, final.Lookup, final.Accepted = r.ID, r.Lookup, r.place
 	d.table.sinks[r.slot].Deliver(r.ClientTag, final, d.now, hold)

@@ -120,6 +120,7 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 		d.table.due[r.slot], r.early = d.now, d.now-r.Born
 	case late && p.open && r.waitingOn == p.path:
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
+	case !late && !p.open && d.carryForLookup(r, rt):
 	case late || (!p.open && d.leaderless(rt)):
 		d.finish(r, Refused(shardDown), d.timing.BriefHold)
 	case r.state == lookingUp && (d.withholds(r, rt, p) || d.findsQueueFull(r, p)):
@@ -200,14 +201,14 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	if r.probedAt == 0 && rt.hasApplied(r.decidedIn) {
 		d.stopAsking(r)
 	}
-	if passed && d.listening(r) && d.carry(r, rt) {
+	if (passed || r.state == lateRetry && !rt.probes.open) && d.listening(r) && d.carry(r, rt) {
 		return
 	}
 	switch {
 	case (settled || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
 		d.claims.keep(r, false) // a cut that covers it is no proof: a restart passes entries that it has lost
 		if covered {
-			d.view.absences.forget(r.ID)
+			d.view.absences.makeSpare(r.ID)
 		}
 		d.remove(r)
 	case passed && (!covered || r.state.notified()) && !d.waitsForSeats(r) && !d.waitsForProof(r, rt), d.outlived(r),

@@ -29,7 +29,7 @@ type View struct {
 // NewView returns a view that knows only the network's genesis.
 func NewView(network *proof.Network, shape proof.Shape, host Host, log *slog.Logger) (*View, error) {
 	v := &View{Nodes: &Nodes{clock: host, reports: map[string]*Report{}}, host: host, log: log}
-	v.absences.byID = map[proof.Hash]absence{}
+	v.absences.awaited, v.absences.spare = newAbsenceSet(), newAbsenceSet()
 	v.roster.Store(new(roster.Roster))
 	v.Judge = trust.New(proof.NewShapedVerifier(network, shape), v.roster.Load)
 	var err error
