@@ -1,0 +1,30 @@
+"""With three certifiers down, new spends end *unknown*, and not *refused*, once a fourth has been restarted.
+
+The fourth is up again at once, but notes no mark until four peers have answered it. 20 rounds later the leader stops vouching.
+Right: `keelstone spend` says refused. CONTROL=1 leaves the restart out. FOURTH=down leaves that certifier down.
+"""
+
+import os
+import time
+
+from harness.core import CONTROL, CannotRun, main
+
+
+def test(net):
+    net.up("--round", "500ms")
+    certifiers = net.names("certifier")
+    net.kill(*certifiers[:3])
+    time.sleep(3)
+    if net.pay(1, 1, "3s")[0] != "refused":
+        raise CannotRun("a spend was not refused with three certifiers down")
+    if not CONTROL:
+        net.stop(certifiers[3])
+        if os.environ.get("FOURTH") != "down":
+            net.start(certifiers[3])
+    time.sleep(12)
+    down = sum(not net.alive(n) for n in certifiers)
+    outcome = net.pay(2, 1, "3s")[0]
+    return outcome != "refused", f"with {down} certifiers down, a new spend is {outcome}"
+
+
+main(test)
