@@ -31,11 +31,9 @@ var windowRules = []bug{
 }
 
 var scheduleRules = []bug{
-	without("early-steps", scheduleFile, `wanted := due ||`, `wanted := due && false ||`).
-		by(flowFolder, "TestTheSchedule"),
+	without("early-steps", scheduleFile, `wanted := due ||`, `wanted := due && false ||`).under("narrow-links"),
 	without("hurry", scheduleFile, ` || c.schedule.hurry`, ``).under("far-quiet-shard"),
-	without("skip", scheduleFile, `case w.MaySkip &&`, `case false &&`).
-		by(flowFolder, "TestAStepFollowsASkippedRoundAtOnce"),
+	without("skip", scheduleFile, `case w.MaySkip &&`, `case false &&`).under("far-follower"),
 	without("early-last-step", scheduleFile, `slot.Patience/2 - reach`, `slot.Patience/2`).under("far-shard"),
 	without("last-round-ignores-window", "internal/shard/propose/steps.go", ` && !first && e.At.Index > due`, ` && !first`).
 		by(shardFolder, "TestSpendsThatCannotBeScreenedInTimeAreRefused"),
