@@ -64,6 +64,8 @@ var regressions = map[uint64]string{
 	1000011239:        "a shard was booked rounds ahead because the committee was short",
 	18000000099:       "a run that was left under a mount point passed for the archive, which was labelled there",
 	5000001871:        "liars kept rounds going without a shard, beside a certifier that was cut off",
+	38008100076:       "the first of two requests for a state took the carried proof away from the second",
+	38008100085:       "a second request for a state ended unknown, though the seats had carried its proof",
 }
 
 func pass(t *testing.T, seed uint64) Result {
