@@ -36,3 +36,4 @@ The changes since ca7199ee were checked by reading their code and entries. Nothi
 - Seven changes of behaviour had no upgrade step.
 - Five open cases were only in the journal, and are now among the known issues. None of them has a test, as the reader changed only documents:
   a follower that cannot vote, a deposed leader's refusal, a certifier's start beside a dead shard, `prove` at a mirror, and `check` of a lost kept file.
+- Two late finds are listed too, also with no test: [an idle certifier that frees a copy](bug-idle-node-frees-a-copy-of-a-running-network.md), and [the silence of `up`](bug-up-does-not-say-why-a-copy-waits.md).
