@@ -9,4 +9,8 @@ all but that certifier's files. The copies served unasked, and a state was certi
 
 **Not fixed,** and not tried, for lack of time. The tester proposed to count a holder by the round that it had at its start.
 
-**Test.** None is in the project.
+**Tests.** `idle-node-frees-a-copy-of-a-running-network` and `idle-certifier-frees-a-copy-whose-bucket-was-left`, expected to fail. In the second, the idle certifier learns the left bucket's round from the copied replica itself.
+
+## Beside it
+
+The same tester started an old tar of each of the first three releases' folders, once each. They have no stamp, so each started unasked and certified a rival. No fix was tried.

@@ -11,3 +11,12 @@
 **Test.** The first is that test, run without root. **Cost.** The copy in a read-only folder lists the old gateways.
 
 **Wrong guess.** I first looked for a leak between tests, and a profile showed none.
+
+## What remains
+
+A second run, on 13697da3 and again beside heavy work on the other cores and the disk, took 78 minutes. The three faults above were gone, but two tests ran out of their own time:
+
+- `TestRotationUndoesARosterThatNothingCanFollow`, whose command was making steady progress at its limit of two minutes.
+- The upgrade from the first release, whose `grow` had one replica left to copy after a minute.
+
+`TestRotationTakesBackShardsThatOnlyAThiefHolds` failed three times on a loaded machine. In one log, a copy of 128 nearly empty subtrees took 40 s. A copy syncs once for each subtree, which is the likely cause of all three tests' failures. No limit was changed, and no run was made on two quiet cores.

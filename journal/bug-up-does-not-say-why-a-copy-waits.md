@@ -9,4 +9,4 @@
 
 **Not fixed,** and not tried, for lack of time. The changelog's step now has the whole command.
 
-**Test.** None is in the project.
+**Test.** `up-does-not-say-why-a-copy-waits`, expected to fail.
