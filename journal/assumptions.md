@@ -53,7 +53,7 @@ Three assumptions were wrong or missing. They are in bold.
 | A decoded message shares no bytes with its head, which the transport reuses | `decode.go`: `fillByteString` | True |
 | Bytes after the value, invalid UTF-8 and nesting past 32 levels are errors | `valid.go`, `decode.go` | True by default |
 | Nothing depends on one value having one encoding | `decode.go` | It must not: repeated keys are taken, names match in any case, and a byte string of the wrong length is padded or cut to fit an array. Everything signed or hashed is built from decoded fields, in fixed layouts |
-| **A bound on a message's bytes bounds its memory** | `decode.go`: an array is allocated whole, up to 131,072 elements | False: 100,018 bytes decoded to 48.8 MB. Fixed for certifiers, and [later for all](bug-small-message-exhausts-memory.md); `TestASmallMessageFromACertifierCannotTakeMuchMemory` |
+| **A bound on a message's bytes bounds its memory** | `decode.go`: an array is allocated whole, up to 131,072 elements | False: 100,018 bytes decoded to 48.8 MB. Fixed for certifiers, and [later for all](bugs/small-message-exhausts-memory.md); `TestASmallMessageFromACertifierCannotTakeMuchMemory` |
 
 ## The file system (`internal/sys/disk`)
 

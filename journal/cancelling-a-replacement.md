@@ -29,7 +29,7 @@ sequencer with an old roster could have had the handover certified at any later 
 for that committee. Once five have the new roster, only the three rounds in flight can still be a handover, and the command waits for a fourth.
 
 A lying sequencer could hold a prepared handover further ahead than that. The roster would then name a key that has left office, and
-running `--cancel` again mends it. That was [closed later](bug-cancel-with-a-held-back-handover.md).
+running `--cancel` again mends it. That was [closed later](bugs/cancel-with-a-held-back-handover.md).
 
 ## Tests
 

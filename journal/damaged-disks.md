@@ -38,7 +38,7 @@ None of this was tried on a real failing drive. The error numbers for direct rea
 | File | What was still wrong | Change |
 |---|---|---|
 | A cell | With both copies of the newer value unreadable, it would return the older one, as after a torn write | That is now an error, and the loss is logged |
-| `handovers`, `released` | One copy, in one block. A certifier without its handovers drops the votes of its epoch | Two copies, in separate blocks. The [review](review-of-damaged-disks.md) gave that a new version |
+| `handovers`, `released` | One copy, in one block. A certifier without its handovers drops the votes of its epoch | Two copies, in separate blocks. The [review](reviews/damaged-disks.md) gave that a new version |
 | The log | Both copies of a header share a sector, and the scan ended there, so every later entry was lost | The scan looks on. If exactly one entry is missing, the next record names its term, and a peer supplies it. The review limited this to an entry in the same term as the one before |
 | The genesis share | A damaged header stopped the start | The replica copies those leaves from a peer |
 

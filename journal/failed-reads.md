@@ -31,7 +31,7 @@ The probe only decides whether the node stops or goes on. Neither choice deletes
 ## Wrong turns
 
 - **Refusing to open a log with any unreadable header** was the simplest strict rule. It breaks the promise that one bad sector does not stop a node.
-- **Copying a set-aside subtree at the newest round,** as every other copy does, cannot end if the peers are mending too. See [the deadlock](bug-damaged-replicas-deadlock.md).
+- **Copying a set-aside subtree at the newest round,** as every other copy does, cannot end if the peers are mending too. See [the deadlock](bugs/damaged-replicas-deadlock.md).
 - **Refilling a set-aside subtree from the genesis** gives a certified root, so it passes as "a verified copy". It is a copy of round 0. A copy of an earlier round now needs the log to lead from there, and the log is read first to be sure.
 - **The first strict rule for cells made things worse for two of them.** With one slot overwritten, nothing says whether it was the newer. A certifier must then count as having lost state. But the manifest and the log's state were thrown away too, where their older value is harmless. They now go on from the slot that is left.
 - **`TestSmallDamageToAnyFileIsMended` failed,** and had been passing for a bad reason. It left one bad sector in the manifest when it added the next, so both copies of a slot were unreadable, and the replica had quietly dropped every leaf and copied them again. A cell with a bad block is now written again when it is opened, and the test restarts the node after each place instead of before. It spoils the same places, running and stopped.
@@ -43,13 +43,13 @@ The probe only decides whether the node stops or goes on. Neither choice deletes
 
 **With one sync for each write, a zeroed last write cannot be told from a torn one.** Take two runs. In the first, a node writes a record, syncs it, acts on it and loses power, and a sector of the record then turns to zeros. In the second, power fails during that write, and the same sector never arrives. Whatever was written before the sync is the same in both runs, and whatever was written after it without a second sync may be lost in the first. So the two disks can be equal byte for byte, and any rule gives both one verdict. That is no impossibility. A second sync before acting would move the question to a write for which either answer is safe, and so close the case. It would double the syncs of every vote and log batch. That cost was not paid, nor measured.
 
-What was done is to shrink "last". The history notes each sync in `rounds.synced`, unsynced, so only the rounds of the last seconds before a power loss are in doubt, and none after a kill or a stop. The log takes a later batch in the same segment as proof that a gap was synced, and the next segment as proof of [one missing entry](bug-zeroed-header-at-segment-end-cuts-the-log.md). A cell's copy has its sequence in its first sector, which cannot tear, so a slot without one is damaged and not torn.
+What was done is to shrink "last". The history notes each sync in `rounds.synced`, unsynced, so only the rounds of the last seconds before a power loss are in doubt, and none after a kill or a stop. The log takes a later batch in the same segment as proof that a gap was synced, and the next segment as proof of [one missing entry](bugs/zeroed-header-at-segment-end-cuts-the-log.md). A cell's copy has its sequence in its first sector, which cannot tear, so a slot without one is damaged and not torn.
 
-For cells the argument was wrong, because a cell is never written over zeros: [stamps tell the two runs apart](bug-damaged-last-vote-goes-back.md) with one sync. It holds for the log's last batch, which still ends at wrong bytes. The replica is then on a slightly old disk, for which the certifiers' marks make up.
+For cells the argument was wrong, because a cell is never written over zeros: [stamps tell the two runs apart](bugs/damaged-last-vote-goes-back.md) with one sync. It holds for the log's last batch, which still ends at wrong bytes. The replica is then on a slightly old disk, for which the certifiers' marks make up.
 
 ## Not done
 
-Three cases that were left here have since been fixed, but for the corners that their pages name: [a round's neighbours](bug-mending-a-round-costs-its-neighbours.md), [a lost manifest](bug-lost-manifest-costs-the-leaves.md) and [a lying peer's leaves](bug-wrong-leaves-are-merged-before-the-check.md).
+Three cases that were left here have since been fixed, but for the corners that their pages name: [a round's neighbours](bugs/mending-a-round-costs-its-neighbours.md), [a lost manifest](bugs/lost-manifest-costs-the-leaves.md) and [a lying peer's leaves](bugs/wrong-leaves-are-merged-before-the-check.md).
 
 - A lone replica with an archive never serves again if the header of a term's first entry, at or before its tree's cut, stays unreadable. It waits to learn what the archive has, and asks only once its tree is loaded. This work caused that: the fourth release serves at its second start.
 - Nothing was tried on a real failing drive.
@@ -61,7 +61,7 @@ Three cases that were left here have since been fixed, but for the corners that 
 - An entry that the archive lacks and that no replica can ever read holds the log, until the shard refuses spends or the operator runs `archive stop`.
 - Each round adds one unsynced write of 16 bytes, and each start one read of 1 MiB for each segment of the log. Neither was measured.
 
-A second tester (a model) found that the release's `TestSmallDamageToAnyFileIsMended` fails on this code for bad sectors. It let the sectors of two steps add up before a restart, and with both copies of the log's state unreadable a replica now stops where it used to start afresh. That was taken for this fix's cost, and the test was eased. It was not a necessary one: [both slots now hold the value](bug-two-bad-sectors-stop-a-replica.md), and the sectors add up again.
+A second tester (a model) found that the release's `TestSmallDamageToAnyFileIsMended` fails on this code for bad sectors. It let the sectors of two steps add up before a restart, and with both copies of the log's state unreadable a replica now stops where it used to start afresh. That was taken for this fix's cost, and the test was eased. It was not a necessary one: [both slots now hold the value](bugs/two-bad-sectors-stop-a-replica.md), and the sectors add up again.
 
 ## Other leads, by reading only
 

@@ -1,6 +1,6 @@
 # Five sitting signers, and keeping stored proofs useful
 
-Later, [commit votes were made final](bug-retired-key-completes-abandoned-round.md), and [spends' proofs got seven votes](bug-stored-proof-fails-after-one-replacement.md).
+Later, [commit votes were made final](bugs/retired-key-completes-abandoned-round.md), and [spends' proofs got seven votes](bugs/stored-proof-fails-after-one-replacement.md).
 
 ## The problem
 
@@ -18,7 +18,7 @@ A finished epoch's round needs a history path, or five signers who still sit. At
 
 Go had the exceptions written three times: in the verifier, the client and the evidence files. All now ask `Verifier.CheckTrusted` or `NeedsPath`. TypeScript already had one copy.
 
-The monitor pays a little. A fork in a finished epoch raises its alarm only if five of the forged round's signers still sit. With fewer, the round is still refused, but it could be an abandoned one, so it accuses nobody. [It now does for three](bug-monitor-misses-a-fork-in-a-finished-epoch.md).
+The monitor pays a little. A fork in a finished epoch raises its alarm only if five of the forged round's signers still sit. With fewer, the round is still refused, but it could be an abandoned one, so it accuses nobody. [It now does for three](bugs/monitor-misses-a-fork-in-a-finished-epoch.md).
 
 ## The price: a proof has just five votes
 

@@ -65,7 +65,7 @@ A sixth of all notices left over 60 ms after their Request, during a round's pro
 | Send each Request twice | One more packet in, for 0.8 fewer out |
 | **The Key says when to expect the proof, and a Reminder goes to a phone whose Request does not follow** | Chosen. About 3% of Keys draw one |
 
-The price is that a phone learns its deadline only with the proof, as over HTTPS, and that a lost Request costs 150 ms and not 120. [The review](review-of-quiet-requests.md) found four more costs, and removed them.
+The price is that a phone learns its deadline only with the proof, as over HTTPS, and that a lost Request costs 150 ms and not 120. [The review](reviews/quiet-requests.md) found four more costs, and removed them.
 
 ## Wrong guesses
 

@@ -17,7 +17,7 @@ Records are empty files again, and a store needs only the released `Add` and `Ta
 
 **An earlier release's record is doubtful.** That gate spent no receipt, so a record that is still open and a copy of one that it took are the same.
 
-Two more cases said *used* of a ticket that was never admitted: a crash just before the opening, and a restore that loses a scan which had sent its receipt. [Both are now *doubtful*](bug-gate-calls-an-unopened-ticket-used.md).
+Two more cases said *used* of a ticket that was never admitted: a crash just before the opening, and a restore that loses a scan which had sent its receipt. [Both are now *doubtful*](bugs/gate-calls-an-unopened-ticket-used.md).
 
 ## What it cost
 

@@ -38,4 +38,4 @@ have locked those out.
 ## What it cannot do
 
 Deleting the record and opening the door are two acts. A gate that dies between them has used the ticket; in the other
-order it could admit twice. See [the crash](bug-gate-crash-uses-up-ticket.md) and [the restore](bug-restored-gate-admits-twice.md) for what was done later.
+order it could admit twice. See [the crash](bugs/gate-crash-uses-up-ticket.md) and [the restore](bugs/restored-gate-admits-twice.md) for what was done later.

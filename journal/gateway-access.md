@@ -31,5 +31,5 @@ On c481835, 60 such lookups with no token gave 60 proofs. At the default 5,000 l
 | Ration them at 1/256 of the caller's rate | Chosen. That is three times what chance needs |
 
 This slows the leak 256 times and does not end it: 20 leaves a second a gateway for all callers without a token, which would be a small
-ledger within days. [The review](review-of-safety-fixes.md) then closed it for callers without a token, and found that the third option costs
+ledger within days. [The review](reviews/safety-fixes.md) then closed it for callers without a token, and found that the third option costs
 about a thousand hashes a leaf, not 2^38.

@@ -2,7 +2,7 @@
 
 Each argument gives two histories in which every running node has the same memory and clocks, and reads the same bytes and messages. It therefore acts alike in both. In the first the network must go on, so in the second it certifies a round again. To refute one, name something that a node can see in only one of the two.
 
-A model wrote these. Another checked the first two in [their earlier form](bug-disk-snapshot-certifies-a-state-twice.md).
+A model wrote these. Another checked the first two in [their earlier form](bugs/disk-snapshot-certifies-a-state-twice.md).
 
 | Script in `test/known` | The network must go on | It has gone back |
 |---|---|---|
@@ -36,6 +36,6 @@ The seats' kept rounds went back with the seats. So going on in the first histor
 ## A second reader
 
 A tester, a model, checked these arguments. The third holds, and so does the cost of one dead node. The first holds only for snapshots of
-whole disks: [copies of files can be seen](bug-folder-synced-back-spends-twice.md). The second does not cover
-[a true word that is replayed](bug-old-word-in-a-snapshot-spends-twice.md), which has since been fixed. The fourth holds only while the archive is away too. With
+whole disks: [copies of files can be seen](bugs/folder-synced-back-spends-twice.md). The second does not cover
+[a true word that is replayed](bugs/old-word-in-a-snapshot-spends-twice.md), which has since been fixed. The fourth holds only while the archive is away too. With
 the archive in reach, a shorter gap on the clocks could start a check that waits for nobody. That was not built.

@@ -89,4 +89,4 @@ one. Now two answers that disagree on the committees both count for nothing, unt
   loss, and the states in them stay safe.
 - Another replica's leaves in the archive prove nothing without their round, so only its rounds are read.
 
-[The review](review-of-going-back.md) later replaced the time of change, `roundsIn`, and the rule by which vouchers alone could show a round.
+[The review](reviews/going-back.md) later replaced the time of change, `roundsIn`, and the rule by which vouchers alone could show a round.

@@ -109,4 +109,4 @@ went unanswered. It found nothing. On real processes, 32 faults of gateways and 
 
 Two tests of phones had pinned the old times. A lost Request is repeated after 140 ms, not 120, so one allows 15 ms more.
 A silent gateway is left 350 to 420 ms after `expect`, not 360, so the other allows 40 ms more.
-The [review](review-of-the-request-machine.md) restored both, and the old times.
+The [review](reviews/the-request-machine.md) restored both, and the old times.

@@ -29,7 +29,7 @@ Going home, rests that double, and a follower's takeover at seven rounds stay. A
 | A node dies for everyone, and the leader notices first | A follower counts a node after 0.75 s of silence, and a leader after 1.5 s. Silence is counted in pulses, so a stall blames nobody |
 | Who moves when a shard and the sequencer are cut apart | Only the sequencer, and only if it lacks most of that shard. Followers relay for a leader, so less than that loses nothing. If both ends moved, they could also both go home into the same cut |
 | A lying gateway | Its word is doubtful, so it gets one try of each follower for each rest. A leader that reaches no gateway at all is certain: a sole gateway can harm only its own clients |
-| Is being full certain | At first no: leading takes memory, so the successor may fill up just as the old leader drains. Now yes: see [the review](review-of-the-lead-and-the-backlog.md) |
+| Is being full certain | At first no: leading takes memory, so the successor may fill up just as the old leader drains. Now yes: see [the review](reviews/the-lead-and-the-backlog.md) |
 | Should `status` call such a replica not ready | No: readiness steers lookups and rolling restarts, and it can still answer. Its line says why it could not serve as leader |
 
 ## Results

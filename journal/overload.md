@@ -36,7 +36,7 @@ The log's rule applies only beyond a usual round's spends. Otherwise any slow sy
 
 ## Lateness that no window cures
 
-The [review](review-steps.md) broke that version four ways. Cells are certified of 40,000, and expired.
+The [review](reviews/review-steps.md) broke that version four ways. Cells are certified of 40,000, and expired.
 
 | Case | Before steps | f60017f | Now |
 |---|---|---|---|

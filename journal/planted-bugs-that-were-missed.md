@@ -2,7 +2,7 @@
 
 **Found by** a run of all 260 planted bugs. CI checks only that they still apply, so the misses had grown unseen. A model traced them.
 
-246 were caught as they stood, and `cut-signature-unchecked` once [a panic of the simulation](bug-simulated-forger-divides-by-zero.md) was fixed. The other 13 are caught again. No edit of a planted bug, no check and no product code changed.
+246 were caught as they stood, and `cut-signature-unchecked` once [a panic of the simulation](bugs/simulated-forger-divides-by-zero.md) was fixed. The other 13 are caught again. No edit of a planted bug, no check and no product code changed.
 
 ## Four that the simulation did not catch in time
 
@@ -10,7 +10,7 @@ Each now names a direct test, which passes without the bug and fails with it. Th
 
 | Bug | Searched for | Likely reason, from reading | With the bug, the test shows |
 |---|---|---|---|
-| `terms-have-no-ceiling` | 18 minutes | The replayers forge with former keys, which a second rule refuses. It [had taken 425 seeds](review-of-safety-fixes.md) | A present key takes a shard to the last terms, and no leader is elected |
+| `terms-have-no-ceiling` | 18 minutes | The replayers forge with former keys, which a second rule refuses. It [had taken 425 seeds](reviews/safety-fixes.md) | A present key takes a shard to the last terms, and no leader is elected |
 | `round-dropped-on-a-full-disk` | 7 minutes, its three regression seeds, and 200 seeds of the theme of full disks | Certifiers now keep recent rounds, and a replica asks them | Rounds that nobody else has are never stored. New test |
 | `restart-on-the-word-of-two` | 15 minutes | The operator first waits for five seats to hear nothing of the shard, so two seldom honour a restart before five do | A shard is restarted on the word of four. New test |
 | `runs-written-without-a-label` | 7 minutes | Not found | A run is written to an unmounted place. New test |

@@ -246,7 +246,7 @@ The last five were held to 12 of the 32 cores, which other tests shared. The fai
 | The simulation's excuses for three faulty certifiers | Each needs a liar and under five sound certifiers, so they hold within the budget. Two slacks: an excuse outlives its ballot, and *sound* now rests on the certifier's own word that it is ready |
 | Its limit on a calm step | **Looser on slow plans,** by up to two jobs for each further part of the slice. Quick plans keep 250 ms |
 | Its audits, a subtree a page | Each is still verified, and 40 seeds finished 17. Nothing requires that any finishes |
-| Those in the [review of attestations](review-of-attestations.md) | The changes to the simulation's excuses, the slow step and the fuzzer's seed each only tighten. They were read, and not mutated |
+| Those in the [review of attestations](reviews/attestations.md) | The changes to the simulation's excuses, the slow step and the fuzzer's seed each only tighten. They were read, and not mutated |
 
 ## The fourth check, at 3addbc9
 

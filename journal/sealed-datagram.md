@@ -93,7 +93,7 @@ That device at first got half of the honest phones refused: silence made its SDK
 - X25519 was expected to be the largest cost. In lanes it is 8%. Sending is a quarter to a third, HPKE's key schedule 14%,
   and the token 20%. `crypto/hkdf`'s allocations for the answers were 14% until they were spelt out.
 - A stamp too far ahead was called stale, but was not remembered, so a replay was taken once its time came. A test found
-  that, and [the review](review-of-the-datagram.md) had it remembered.
+  that, and [the review](reviews/the-datagram.md) had it remembered.
 - The first refusal was taken as the answer. A gateway that stalled for 200 ms had by then caused a second request, so the
   spend was unknown, and retried. The phone now asks the other gateway once more.
 - Bench's phones first cost 370 µs each, a third of it their two multiplications on the curve. Stepping the one-time keys,

@@ -5,8 +5,8 @@
 Certifiers checked a round's roots, and took its cut on trust. A cut never goes back. So whoever got index 2^63 certified for a shard
 had ended it: no log reaches that far, and no restart fits above it. An offer with no leaves needs no attestations, so that was cheap.
 
-We had met this twice, and mended only the case in hand ([review-of-attestations.md](review-of-attestations.md),
-[review-of-restarts-and-checkers.md](review-of-restarts-and-checkers.md)). A relay then counted "from a replica of one end's shard".
+We had met this twice, and mended only the case in hand ([review-of-attestations.md](reviews/attestations.md),
+[review-of-restarts-and-checkers.md](reviews/restarts-and-checkers.md)). A relay then counted "from a replica of one end's shard".
 One end is always shard 0, so any follower there could offer in any shard's name, as a test showed. Reading found the rest of the kind:
 
 | Who | Could |

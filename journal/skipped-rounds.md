@@ -27,7 +27,7 @@ The third change also passes the first seed, but only by moving its messages: an
 
 ## A fourth seed
 
-A later sweep of 6,000 new seeds failed once, at 90000396. Three certifiers were down from 4.4 s to 6.6 s, three rounds closed meanwhile, and the shard was killed at 5.8 s for longer than the spend's deadline. It never had a committee to offer anything to, so this one was the check's fault. A round that closes with under five sound certifiers now counts as a chance only for a shard that lasts until it is certified. That still counts the rounds of 70000006. [A second reader](review-of-the-gateway-for-phones.md) checked it.
+A later sweep of 6,000 new seeds failed once, at 90000396. Three certifiers were down from 4.4 s to 6.6 s, three rounds closed meanwhile, and the shard was killed at 5.8 s for longer than the spend's deadline. It never had a committee to offer anything to, so this one was the check's fault. A round that closes with under five sound certifiers now counts as a chance only for a shard that lasts until it is certified. That still counts the rounds of 70000006. [A second reader](reviews/the-gateway-for-phones.md) checked it.
 
 ## What we did not do
 

@@ -64,6 +64,6 @@ a new certifier takes an old leader's. It reports a step only when the part asks
 ## Wrong guesses
 
 - I expected the tree to be the hard part and the pacing easy. The tree passed the model tests at the first run, and an
-  [independent review](review-steps.md) found no hole in it. The pacing took seven versions.
+  [independent review](reviews/review-steps.md) found no hole in it. The pacing took seven versions.
 - I meant steps to replace the sequencer's long waits and bookings altogether, since a leader now sizes its own slice. That is true only
   of lateness that shrinks with the slice. The review showed a shard 600 ms from the committee starving.

@@ -25,7 +25,7 @@ These were weighed on paper.
 | Ask a second gateway | Safety must hold when all gateways lie |
 | Ignore the report, and retry until the timeout | The client hears nothing at the deadline, and a retry may be logged afresh |
 
-The third was [built later](bug-dead-shard-leaves-accepted-spend-unsettled.md), with the seats to carry the proof over those rounds.
+The third was [built later](bugs/dead-shard-leaves-accepted-spend-unsettled.md), with the seats to carry the proof over those rounds.
 
 So the promise of an explicit answer within ten rounds is kept as a notice, and the word *expired* only where it is
 proved. The search of the rounds for a missed expiry stays, because it gives that notice to a client whose gateway has

@@ -83,7 +83,7 @@ A run has about a hundred rounds, so one message holds them all and no true path
 We first assumed that a certifier has only its last 64 rounds, which would always reach one that stands alone. It has 4,096 and serves
 64 at a time, so its answers need a path too.
 
-[review-of-whom-nodes-believe.md](review-of-whom-nodes-believe.md) has what a review then found and changed.
+[review-of-whom-nodes-believe.md](reviews/whom-nodes-believe.md) has what a review then found and changed.
 
 ## Left as it is
 

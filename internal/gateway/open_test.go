@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
 
 func TestOpenAPollPassesInACrowdOfNewcomers(t *testing.T) {
 	if !*open {

@@ -16,7 +16,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
 
 func skipUnlessOpen(t *testing.T) {
 	if !*open {

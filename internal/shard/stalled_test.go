@@ -177,12 +177,12 @@ func TestAShortSilenceOfThreeCertifiersRefusesNothing(t *testing.T) {
 	n.expect(wire.Bound, spends)
 }
 
-// It is expected to fail, and is in the README's known issues.
+// It is expected to fail, and is in the known issues.
 func TestSpendsAreRefusedBeforeASilentCertifiersAnswerIsOverdue(t *testing.T) {
 	n := newNetwork(t, 1)
 	spends := n.loseThreeSeats(50 * time.Millisecond)
 	if n.Run(3 * time.Second); spends[0].kind != wire.Refused {
 		t.Skip("EXPECTED TO FAIL, a silent third certifier: a spend that came 50 ms later is not refused")
 	}
-	t.Log("NOW PASSES, a silent third certifier. Require it, and delete it from the README")
+	t.Log("NOW PASSES, a silent third certifier. Require it, and delete it from the known issues")
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays the scripts that show the README's known issues, on a build of this checkout. Each is expected to fail.
+"""Plays the scripts that show the known issues, on a build of this checkout. Each is expected to fail.
 
 A script exits with 1 if its bug shows, 0 if the behaviour is right, and 2 if it could not run. Some bugs are races,
 and some scripts need a quiet machine, so the last two are reported and do not fail the run.

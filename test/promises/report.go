@@ -43,7 +43,7 @@ const (
 	Client      Rule = "client"      // the client itself saw a wrong answer
 )
 
-// KnownBroken are the rules that the product does not keep yet. Each is in the README's known issues.
+// KnownBroken are the rules that the product does not keep yet. Each is in the known issues.
 var KnownBroken = []Rule{Revived, Unsettled, Needless}
 
 const maxExamples = 5

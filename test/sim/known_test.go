@@ -14,7 +14,7 @@ func TestKnownMisses(t *testing.T) {
 					t.Skipf("EXPECTED TO FAIL, %s: %d times on seed %d", check, n, seed)
 				}
 			}
-			t.Logf("NOW PASSES, %s on %d seeds. If simulate counts it on no other, require it, and delete it from the README", check, seedsToSearch)
+			t.Logf("NOW PASSES, %s on %d seeds. If simulate counts it on no other, require it, and delete it from the known issues", check, seedsToSearch)
 		})
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
 
 // fillAShard fills one shard's disks for longer than a deadline. Its leader stays, and no replica applies another round.
 func fillAShard(t *testing.T, seatsRestart bool) {

@@ -38,11 +38,11 @@ func TestAFullLinkKeepsServingAndRecovers(t *testing.T) {
 				if during.served < judged*capacity/3 || during.fallbacks > during.offered/10 {
 					t.Error("it collapsed")
 				}
-				// What a gateway must serve in any other surge. This miss is in the README's known issues.
+				// What a gateway must serve in any other surge. This miss is in the known issues.
 				if share := 100 * during.served / (judged * capacity); share < 90 {
 					t.Logf("EXPECTED TO FAIL, a full link: it serves %d%% of its capacity, and not 90%%", share)
 				} else {
-					t.Log("NOW PASSES, a full link. Once every case does, require it, and delete it from the README")
+					t.Log("NOW PASSES, a full link. Once every case does, require it, and delete it from the known issues")
 				}
 				// A stream holds back for 2.5 s after its last refusal, which may come while the queue drains.
 				if after.served < after.offered*99/100 || after.wait(0.9) > 1500*time.Millisecond {

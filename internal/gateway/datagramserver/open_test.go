@@ -10,7 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/datagram"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
 
 func expectedToFail(t *testing.T) {
 	if !*open {

@@ -10,7 +10,7 @@ import (
 type refusals []refusedSpend
 
 // toleratedLiars is one and not two, as a leader must still refuse spends when three certifiers are down. It cannot tell
-// that from a restart elsewhere with two liars' help: see journal/bug-recovered-shards-old-leader-refuses-a-certified-spend.md.
+// that from a restart elsewhere with two liars' help: see journal/bugs/recovered-shards-old-leader-refuses-a-certified-spend.md.
 const toleratedLiars = 1
 
 type refusedSpend struct {

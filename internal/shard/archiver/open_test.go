@@ -12,7 +12,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
 
 // requireRereadingGains requires the rests of one pass to take less time than its rounds, of a second each, took to write.
 // Otherwise the lane falls ever further behind the archive's end, and comes back to the oldest spends ever more seldom, or never.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
 
 func TestOpenALoneGatewayCannotMoveTheLeadAtWill(t *testing.T) {
 	if !*open {

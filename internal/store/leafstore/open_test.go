@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-var openIssues = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+var openIssues = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
 
 // These are 384M leaves and four times that, scaled down 1,536 times with the bound on memory.
 func TestOpenWritesStayLevelOnceTheMemtableStopsGrowing(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 // KnownSeeds is how many seeds of each scenario the known misses cover.
 const KnownSeeds = 5
 
-// Miss is a target that the product does not meet yet. It is expected to fail, and is in the README's known issues.
+// Miss is a target that the product does not meet yet. It is expected to fail, and is in the known issues.
 type Miss struct {
 	Scenario string
 	// Target is how its figure begins: the phase, and what is measured.

@@ -7,7 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-var openIssues = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+var openIssues = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
 
 func TestOpenDamageToTheLastBatchAfterAPowerCutIsNotTakenForATear(t *testing.T) {
 	if !*openIssues {

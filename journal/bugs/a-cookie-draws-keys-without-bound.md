@@ -1,0 +1,15 @@
+# One cookie could aim any number of Keys at its address
+
+**Found by** the author of [the empty Hello](../full-link.md), a model, by reasoning.
+
+**How it showed.** In a test, 1,000 Hellos with one cookie drew 1,000 whole Keys. Whoever has seen a cookie can forge its address for 12 s.
+
+**Cause.** A good cookie lifted the bound on a reply's size, and nothing counted its uses.
+
+**Fix.** A cookie draws four such Keys a second. Further Hellos get a Retry, which is no larger than they are, and gives a true phone a new cookie. Cookies share a fixed table of counters, by a keyed hash.
+
+**Test.** `TestOneCookieDrawsOnlyAFewKeys`.
+
+**Cost.** 256 KiB, and a round trip for a phone whose counter others have filled.
+
+**Still open.** Whoever goes on seeing an address's traffic sees each new cookie too. And a copy of a Request that arrives first, from another address, still owns the exchange. One such copy costs little, as the phone begins another exchange: our first test of it passed. A copier who wins every race sends the phone to HTTPS (`TestOpenACopyThatArrivesFirstDoesNotSilenceThePhone`). The copy gets only sealed bytes. Preferring the address that shows a cookie does not help, as the copier can fetch one for the same `id`, and answering a second address only makes it use two. The seal would have to cover the cookie, which released SDKs change after sealing.

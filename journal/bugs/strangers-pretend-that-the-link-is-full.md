@@ -1,0 +1,15 @@
+# Callers with no token could make a gateway believe that its link was full
+
+**Found by** the author of [the link's controller](../full-link.md), a model, by reasoning. It was first run for this fix, with the real gateway on a simulated clock.
+
+**How it showed.** Twenty addresses with no token sent 400 lookups a second, within their rates. After two seconds they held each Request back for 100 ms, and sent it twice. The gateway cut its admitted rate to 64 a second, for everyone.
+
+**Cause.** A full link shows only in phones' round trips and repeats, and a sender chooses both.
+
+**Fix.** Those of a caller who has no token and may not spend are not counted. Its quick trips are dropped too, as they could lower the usual trip and make honest phones look late.
+
+**Test.** `TestCallersWithNoTokenCannotPretendThatTheLinkIsFull`.
+
+**Cost.** A link that only such callers fill is seen later, by the shards' answers.
+
+**Still open.** Holders of tokens for 300 requests a second can do the same, while they make a sixth of all requests and no honest phone shows a quick trip (`TestOpenATokenCannotPretendThatTheLinkIsFull`). Nothing that they send can be told from a crowd behind one slow link. Asking for many callers would not do, as one token may serve a whole town. It needs a sign that callers cannot make, and the queue is beyond the socket.

@@ -1,0 +1,11 @@
+# Two end-to-end tests failed on two busy cores
+
+**Open. Found by** [a run of all tests on two cores](../fault-tests.md#on-two-cores) of a busy machine, and again by a model that followed the fourth release's README.
+
+**How it showed.** In `TestCheckersDoTheCheckingAndCoverForEachOther`, 2 accepted spends expired, and 11 the second time. `TestShardsThatLoseEveryDiskUnderLoadComeBackWithEveryProof` told 175 clients late, and then 580.
+
+**Cause.** Not traced. Two networks and another package's tests shared those cores.
+
+**Fix and cost.** None was aimed at it. [The hold](rounds-use-up-deadlines.md) and [a fix to the client](client-is-deaf-when-its-spend-expires.md) bear on both symptoms. [A later run on two cores](tests-fail-on-a-small-machine.md) records other failures, and not these.
+
+**Test.** None can be deterministic, as it depends on what else the machine runs.
