@@ -14,7 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/internal/sys/sudo"
@@ -121,13 +121,13 @@ func declareLastState(f *config.Folder) (bool, string, error) {
 	}
 	sudo.GiveLike(f.Path(config.DataDir), config.WritableDir(f.Dir)) // the node need not own a volume
 	data := disk.OS(f.Path(config.DataDir))
-	declared, err := vouch.DeclareLast(data)
+	declared, err := rollback.DeclareLast(data)
 	if err != nil || !declared.Any() {
 		return false, notWaiting, err
 	}
 	switch err := awaitTaken(data); {
-	case errors.Is(err, vouch.ErrNotAsking): // it has gone on by itself, or the question was its last process's
-		return false, notWaiting, vouch.Withdraw(data)
+	case errors.Is(err, rollback.ErrNotAsking): // it has gone on by itself, or the question was its last process's
+		return false, notWaiting, rollback.Withdraw(data)
 	case len(declared.Without) > 0:
 		return true, taken + ", and goes on without " + strings.Join(declared.Without, ", "), err
 	default:
@@ -139,11 +139,11 @@ func declareLastState(f *config.Folder) (bool, string, error) {
 func awaitTaken(data disk.FS) error {
 	const patience = 10 * time.Second // it looks ten times a second
 	for giveUp := time.Now().Add(patience); time.Now().Before(giveUp); time.Sleep(20 * time.Millisecond) {
-		if taken, err := vouch.Taken(data); taken || err != nil {
+		if taken, err := rollback.Taken(data); taken || err != nil {
 			return err
 		}
 	}
-	return cmp.Or(vouch.Withdraw(data), fmt.Errorf("%w within %v", errNoWord, patience))
+	return cmp.Or(rollback.Withdraw(data), fmt.Errorf("%w within %v", errNoWord, patience))
 }
 
 func allowRelease(f *config.Folder) (bool, string, error) {

@@ -8,7 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/shard"
 )
 
@@ -72,7 +72,7 @@ func (l *looped) logReach(ctx context.Context) gossip.LogReach {
 func (l *looped) latest(ctx context.Context, operator roster.Node) (latest *wire.Latest, held bool) {
 	var stored wire.Latest
 	held, _ = l.ask(ctx, func() bool {
-		gate, ok := l.gate.(*vouch.Gate)
+		gate, ok := l.gate.(*rollback.Gate)
 		if ok {
 			stored = gate.Newest()
 		}

@@ -6,7 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/ops/backup/feed"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/proof"
 )
@@ -32,7 +32,7 @@ func (f replicaFeed) try(ctx context.Context, start func(*shard.Replica) bool) e
 func (f replicaFeed) Head(ctx context.Context) (feed.Head, error) {
 	var head feed.Head
 	var held string
-	proven := !vouch.Unproven(f.folder) // if not, it may have no more than the genesis
+	proven := !rollback.Unproven(f.folder) // if not, it may have no more than the genesis
 	if err := f.try(ctx, func(replica *shard.Replica) bool {
 		header, span, loaded := replica.Applied()
 		head = feed.Head{Round: header.Round, First: span.First, Last: span.Last}

@@ -10,7 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/ops/rollback"
 )
 
 // rereadEvery is how soon a node sees that its operator has approved a checker, or withdrawn one.
@@ -39,7 +39,7 @@ func keepReading[T any](life context.Context, n *node, read func() (T, error)) f
 // checker is one in the place of a gate. It has no votes, so it never waits, but it remembers its voter's newest round.
 type checker struct {
 	*check.Remote
-	memory *vouch.Gate
+	memory *rollback.Gate
 }
 
 func (c checker) Logic() loop.Handler { return c.Remote }
@@ -47,7 +47,7 @@ func (c checker) Held() string        { return "" }
 
 func (c checker) Handle(from roster.Node, m any) {
 	c.Remote.Handle(from, m)
-	if vouch.Concerns(m) {
+	if rollback.Concerns(m) {
 		c.memory.Handle(from, m)
 	}
 }
@@ -57,7 +57,7 @@ func (n *node) startChecker(life context.Context, env loop.Env, runner *loop.Run
 	if err != nil {
 		return nil, err
 	}
-	memory, _ := vouch.OpenMemory(env, n.memoryDisks(), nil)
+	memory, _ := rollback.OpenMemory(env, n.memoryDisks(), nil)
 	n.holder.Store(&holder{memory, runner})
 	return checker{remote, memory}, nil
 }

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
@@ -36,8 +36,8 @@ func occupy(f *config.Folder) (*pidfile.File, error) {
 func spared(f *config.Folder) bool { return config.WritableDir(f.Dir) != f.Dir }
 
 // memoryDisks returns where a gateway or checker remembers its newest round.
-func (n *node) memoryDisks() vouch.Disks {
-	d := vouch.Disks{Reader: disk.ReadOnlyOS(n.folder.Path(config.DataDir))}
+func (n *node) memoryDisks() rollback.Disks {
+	d := rollback.Disks{Reader: disk.ReadOnlyOS(n.folder.Path(config.DataDir))}
 	if !spared(n.folder) {
 		d.Folder = disk.OS(n.folder.Dir)
 	}
@@ -60,12 +60,12 @@ func makeSpareDir(f *config.Folder) error {
 // Whatever wipes data/ also wipes the record that the node has run. So a
 // read-only folder always counts as having run, or a network that lost all its
 // volumes would certify its rounds a second time. An empty archive
-// shows that it has not: see vouch.Config.MayBeNew.
+// shows that it has not: see rollback.Config.MayBeNew.
 func fillSpareDir(f *config.Folder) error {
 	if config.Exists(f.Path(config.RosterFile)) {
 		return nil
 	}
-	if err := vouch.MarkHasRun(disk.OS(config.WritableDir(f.Dir))); err != nil {
+	if err := rollback.MarkHasRun(disk.OS(config.WritableDir(f.Dir))); err != nil {
 		return err
 	}
 	return config.WriteFile(f.Path(config.RosterFile), f.SignedRoster, 0o644)

@@ -6,13 +6,13 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/proof"
 )
 
 // holder is the gate that knows a node's newest round, and the loop that it runs on.
 type holder struct {
-	gate   *vouch.Gate
+	gate   *rollback.Gate
 	runner *loop.Runner
 }
 

@@ -17,7 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/ops/backup/feed"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -38,7 +38,7 @@ type leader interface {
 	Yield()
 }
 
-// gate passes messages to the logic, once that may run. It is a vouch.Gate, which holds
+// gate passes messages to the logic, once that may run. It is a rollback.Gate, which holds
 // back a node that may have gone back in time, or a checker with its memory.
 type gate interface {
 	loop.Handler
@@ -100,23 +100,23 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 	if err != nil {
 		return nil, err
 	}
-	cfg := vouch.Config{
+	cfg := rollback.Config{
 		Copied:   copied,
 		MayBeNew: spared(n.folder),
 		Proven:   func() { n.stamps.start(life, n.folder.Path(config.DataDir), n.log) },
 		Folder:   disk.OS(config.WritableDir(n.folder.Dir)),
-		Stored:   func() (wire.Latest, error) { return vouch.StoredByReplica(env, n.folder.Genesis) },
-		Start:    func() (vouch.Logic, error) { return n.startReplica(env) },
+		Stored:   func() (wire.Latest, error) { return rollback.StoredByReplica(env, n.folder.Genesis) },
+		Start:    func() (rollback.Logic, error) { return n.startReplica(env) },
 		Wakings:  watchSleep(life).count,
 
 		SharesFolder: bucket.IsFolder, // no path says how much was copied
 	}
 	if role == roster.Certifier {
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
-		cfg.Start = func() (vouch.Logic, error) { return n.startCertifier(life, env) }
+		cfg.Start = func() (rollback.Logic, error) { return n.startCertifier(life, env) }
 		cfg.Locked = certifier.StoredLock(env)
 	}
-	g, err := vouch.Open(env, cfg)
+	g, err := rollback.Open(env, cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -140,14 +140,14 @@ func (l *looped) completeStatus(m any, outdated string) any {
 	return &whole
 }
 
-func (n *node) startCertifier(life context.Context, env loop.Env) (vouch.Logic, error) {
+func (n *node) startCertifier(life context.Context, env loop.Env) (rollback.Logic, error) {
 	return certifier.Start(env, certifier.Config{
 		Approved: startConsent(life, n).approves,
 		Checkers: keepReading(life, n, n.folder.ApprovedCheckers),
 	})
 }
 
-func (n *node) startReplica(env loop.Env) (vouch.Logic, error) {
+func (n *node) startReplica(env loop.Env) (rollback.Logic, error) {
 	leaves, err := n.genesisLeaves()
 	if err != nil {
 		return nil, err

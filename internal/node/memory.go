@@ -7,7 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -15,16 +15,16 @@ import (
 // flushPatience bounds a stopping gateway's wait for its disk.
 const flushPatience = time.Second
 
-// gatewayMemory runs a gateway's vouch.Memory, on a loop that no client waits for.
+// gatewayMemory runs a gateway's rollback.Memory, on a loop that no client waits for.
 type gatewayMemory struct {
 	runner *loop.Runner
-	gate   *vouch.Gate
-	memory *vouch.Memory
+	gate   *rollback.Gate
+	memory *rollback.Memory
 }
 
 func (n *node) startMemory(life context.Context, g *gateway.Gateway, data disk.FS) *gatewayMemory {
 	m := &gatewayMemory{runner: loop.NewRunner(n.transport.Send)}
-	m.gate, m.memory = vouch.OpenMemory(loop.Env{
+	m.gate, m.memory = rollback.OpenMemory(loop.Env{
 		Loop: m.runner, Name: n.folder.Name, FS: data,
 		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
 	}, n.memoryDisks(), g.Confirm)
@@ -34,7 +34,7 @@ func (n *node) startMemory(life context.Context, g *gateway.Gateway, data disk.F
 }
 
 func (m *gatewayMemory) handle(from roster.Node, message any) {
-	if vouch.Concerns(message) {
+	if rollback.Concerns(message) {
 		m.runner.Post(func() { m.gate.Handle(from, message) })
 	}
 }

@@ -28,7 +28,7 @@ func watchSleep(life context.Context) *sleepWatch {
 	return w
 }
 
-// count is vouch.Config.Wakings. A machine that was suspended may show that on either clock.
+// count is rollback.Config.Wakings. A machine that was suspended may show that on either clock.
 func (w *sleepWatch) count() uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()

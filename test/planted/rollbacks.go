@@ -1,6 +1,6 @@
 package main
 
-const vouch = "internal/ops/backup/vouch"
+const vouch = "internal/ops/rollback"
 
 // rollbackBugs are caught by that package's own simulation, in which every node goes back to a snapshot.
 var rollbackBugs = []bug{

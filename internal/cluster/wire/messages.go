@@ -8,7 +8,7 @@ import "keelstone.example/keelstone/internal/cluster/roster"
 //
 // Raise it in any release that changes the form or the meaning of a message. A
 // new kind that its receiver may ignore needs no new version.
-const Version = 5
+const Version = 6
 
 // listing is one kind of message.
 type listing struct {
@@ -128,10 +128,10 @@ var messages = []listing{
 	{56, "certifier.Knowledge", Control, from{certifier}},
 
 	// Keeping nodes that have gone back in time from certifying old rounds again.
-	{120, "vouch.Request", Control, from{certifier, aggregator, operator}},
-	{121, "vouch.Answer", Control, from{certifier, checker, aggregator, gateway}},
-	{122, "vouch.Fork", Control, from{certifier, checker, aggregator, gateway}},
-	{123, "vouch.Recall", Control, from{certifier, checker, aggregator, gateway}},
+	{120, "rollback.Request", Control, from{certifier, aggregator, operator}},
+	{121, "rollback.Answer", Control, from{certifier, checker, aggregator, gateway}},
+	{122, "rollback.Fork", Control, from{certifier, checker, aggregator, gateway}},
+	{123, "rollback.Recall", Control, from{certifier, checker, aggregator, gateway}},
 
 	// Checkers keep what they attest until it is archived, for a shard that loses every disk.
 	{150, "wire.Archived", Control, from{aggregator}},

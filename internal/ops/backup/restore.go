@@ -16,8 +16,8 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
@@ -212,7 +212,7 @@ func (p *place) surveyNew() error {
 		case slices.Contains(settingFiles, name):
 			p.leftovers = append(p.leftovers, name)
 		case slices.Contains(keyFiles, name), strings.HasSuffix(name, disk.TempSuffix):
-		case !slices.Contains([]string{config.PIDFile, config.DataDir, vouch.HasRunFile, lostAndFound}, name):
+		case !slices.Contains([]string{config.PIDFile, config.DataDir, rollback.HasRunFile, lostAndFound}, name):
 			return p.notANodesFolder(name)
 		}
 	}
@@ -264,7 +264,7 @@ func (p *place) install() (setAside string, err error) {
 	}
 	// First, so that a node that is started without the data knows that it has lost some.
 	if readOnly := config.WritableDir(p.dir) != p.dir; !readOnly { // or else nothing in it can outlive the data
-		if err := vouch.MarkHasRun(disk.OS(p.dir)); err != nil {
+		if err := rollback.MarkHasRun(disk.OS(p.dir)); err != nil {
 			return setAside, err
 		}
 	}
@@ -292,7 +292,7 @@ func (p *place) keepStoredRoster() error {
 		return err
 	}
 	// The node makes that mark only where it finds no roster.
-	return errors.Join(vouch.MarkHasRun(disk.OS(spare)), config.WriteFile(filepath.Join(spare, config.RosterFile), signed, 0o644))
+	return errors.Join(rollback.MarkHasRun(disk.OS(spare)), config.WriteFile(filepath.Join(spare, config.RosterFile), signed, 0o644))
 }
 
 func (p *place) installFiles() error {

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/ops/inspect/inspecttest"
+	"keelstone.example/keelstone/internal/ops/rollback"
 )
 
 func TestRestoresOntoOneDiskKeepApart(t *testing.T) {
@@ -109,7 +109,7 @@ func TestAReadOnlyFolderKeepsTheRosterThatItsNodeStored(t *testing.T) {
 	check(t, err)
 	f, err := config.Load(r.Dir)
 	check(t, err)
-	if !bytes.Equal(f.SignedRoster, newer) || !vouch.HasRun(f) {
-		t.Errorf("it has roster %d, and knows that it has run: %v", f.Roster.Version, vouch.HasRun(f))
+	if !bytes.Equal(f.SignedRoster, newer) || !rollback.HasRun(f) {
+		t.Errorf("it has roster %d, and knows that it has run: %v", f.Roster.Version, rollback.HasRun(f))
 	}
 }

@@ -16,8 +16,8 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/internal/store/leafstore"
@@ -57,7 +57,7 @@ func stage(ctx context.Context, r *reader, dir string, progress inspect.Progress
 	role := f.Self().Role
 	if role == roster.Aggregator || role == roster.Certifier {
 		// The mark moves into place with the data, so no crash leaves one without the other.
-		err = vouch.MarkRestored(disk.OS(f.Path(config.DataDir)))
+		err = rollback.MarkRestored(disk.OS(f.Path(config.DataDir)))
 	}
 	if err == nil && role == roster.Aggregator {
 		err = indexHistory(f)

@@ -14,8 +14,8 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
@@ -107,7 +107,7 @@ func (t *taker) checkNotBehind() error {
 	role, stamp := t.folder.Self().Role, t.folder.Path(config.StampFile)
 	switch last := stampedRound(stamp); {
 	case !role.KeepsRounds():
-	case t.Round == 0 && vouch.HasRun(t.folder):
+	case t.Round == 0 && rollback.HasRun(t.folder):
 		return fmt.Errorf("%s has run, but its data/ holds no round, as when a disk is lost or not mounted, %w", t.Node, errNoGoodCopy)
 	case t.Round == 0 && role == roster.Aggregator && !t.Manifest.Keys:
 		return fmt.Errorf("%s holds no round, as when its folder is deployed afresh, %w (--with-keys saves a new replica's keys)", t.Node, errNoGoodCopy)
@@ -170,7 +170,7 @@ func (t *taker) stopped() (err error) {
 		return fmt.Errorf("the folder is damaged, so no backup was made; see what `keelstone check` advises:\n%w", err)
 	}
 	t.Round, t.Leaves = found.Latest.Round, found.Leaves
-	if found.NeedsPeer && vouch.Unproven(t.folder) {
+	if found.NeedsPeer && rollback.Unproven(t.folder) {
 		return fmt.Errorf("%s has not caught up since it got this data/: its leaves are of round %d, and it knows of round %d, %w",
 			t.Node, found.TreeRound, t.Round, errNoGoodCopy)
 	}

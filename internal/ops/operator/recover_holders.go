@@ -15,9 +15,9 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/internal/ops/restart"
+	"keelstone.example/keelstone/internal/ops/rollback"
 )
 
 // After a full stop, the certifiers may be on old disks. They start without hearing the replicas or
@@ -52,7 +52,7 @@ func (r *recovery) noteHolder(name string, round uint64) {
 }
 
 // noteReplica takes a replica's word unless the operator has said to go on without it, and a certified round in any case.
-func (r *recovery) noteReplica(name string, a *vouch.Answer) {
+func (r *recovery) noteReplica(name string, a *rollback.Answer) {
 	if r.judge.Round(a.Latest.Round) == nil {
 		r.noteHolder(name, a.Latest.Round.Header.Round)
 	}
@@ -79,11 +79,11 @@ func (r *recovery) survivors() []roster.Node {
 
 // heard is the nodes' answers to the question of a cold start.
 type heard struct {
-	seats    [roster.Seats]*vouch.Answer
-	replicas map[string]*vouch.Answer
+	seats    [roster.Seats]*rollback.Answer
+	replicas map[string]*rollback.Answer
 }
 
-func (h *heard) saying(so func(*vouch.Answer) bool) (seats ballot.Seats) {
+func (h *heard) saying(so func(*rollback.Answer) bool) (seats ballot.Seats) {
 	for seat, a := range h.seats {
 		if a != nil && so(a) {
 			seats.Add(seat)
@@ -94,7 +94,7 @@ func (h *heard) saying(so func(*vouch.Answer) bool) (seats ballot.Seats) {
 
 // warm reports whether an honest certifier has seen a round certified since it started.
 func (h *heard) warm() bool {
-	return h.saying(func(a *vouch.Answer) bool { return a.Live }).Blocking()
+	return h.saying(func(a *rollback.Answer) bool { return a.Live }).Blocking()
 }
 
 // round is one that an honest certifier has reached.
@@ -115,10 +115,10 @@ func (r *recovery) askHolders(ctx context.Context) (*heard, error) {
 	defer calls.Wait()
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
-	h, request := &heard{replicas: map[string]*vouch.Answer{}}, &vouch.Request{Nonce: rand.Uint64() | 1}
+	h, request := &heard{replicas: map[string]*rollback.Answer{}}, &rollback.Request{Nonce: rand.Uint64() | 1}
 	for _, n := range append(r.survivors(), r.Roster.Certifiers()...) {
 		calls.Go(func() {
-			r.keepAsking(asking, n, request, func(a *vouch.Answer) {
+			r.keepAsking(asking, n, request, func(a *rollback.Answer) {
 				mu.Lock()
 				defer mu.Unlock()
 				if n.Role == roster.Certifier {
@@ -145,11 +145,11 @@ func (r *recovery) askHolders(ctx context.Context) (*heard, error) {
 }
 
 // keepAsking passes on a node's answers until ctx ends. One that is held back replies at the next call.
-func (r *recovery) keepAsking(ctx context.Context, n roster.Node, request *vouch.Request, take func(*vouch.Answer)) {
+func (r *recovery) keepAsking(ctx context.Context, n roster.Node, request *rollback.Request, take func(*rollback.Answer)) {
 	for ctx.Err() == nil {
 		replies, _ := r.consult(ctx, n, request) // a node that is down has none
 		for _, reply := range replies {
-			if a, ok := reply.(*vouch.Answer); ok && a.Nonce == request.Nonce && ctx.Err() == nil {
+			if a, ok := reply.(*rollback.Answer); ok && a.Nonce == request.Nonce && ctx.Err() == nil {
 				take(a)
 			}
 		}
@@ -165,7 +165,7 @@ func (r *recovery) awaitedHolders(h *heard) string {
 	if h.warm() {
 		return ""
 	}
-	if answering := h.saying(func(*vouch.Answer) bool { return true }); !answering.Quorum() {
+	if answering := h.saying(func(*rollback.Answer) bool { return true }); !answering.Quorum() {
 		return fmt.Sprintf("five certifiers to answer: %d do", answering.Len())
 	}
 	var names []string
@@ -183,7 +183,7 @@ func (r *recovery) awaitedHolders(h *heard) string {
 
 // awaitedWord says what to do if too few certifiers would vote for the recovery.
 func (h *heard) awaitedWord() string {
-	if h.saying(func(a *vouch.Answer) bool { return !a.InDoubt() }).Quorum() {
+	if h.saying(func(a *rollback.Answer) bool { return !a.InDoubt() }).Quorum() {
 		return ""
 	}
 	return fmt.Sprintf("five certifiers to trust their data, which may be an old copy, as may the archive. "+

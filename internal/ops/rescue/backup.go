@@ -16,7 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/backup"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/history"
@@ -93,7 +93,7 @@ func (r *Rescue) addBackup(ctx context.Context, file string) error {
 	if err := b.openLog(filepath.Join(dir, config.DataDir, shardlog.Dir)); err != nil {
 		r.Say(fmt.Sprintf("going on without the log in %s: %v", file, err))
 	}
-	return errors.Join(err, vouch.MarkRestored(disk.OS(b.data)))
+	return errors.Join(err, rollback.MarkRestored(disk.OS(b.data)))
 }
 
 // BackedUp returns the newest round of each backup. None has been verified.

@@ -1,4 +1,4 @@
-// Package vouch keeps nodes that have gone back in time from certifying old rounds
+// Package rollback keeps nodes that have gone back in time from certifying old rounds
 // a second time. They may have been restored, wiped, copied, or put back on a disk
 // snapshot, and the last of these leaves no trace on the node.
 //
@@ -38,4 +38,4 @@
 // round that it has been shown. If it is shown two rounds that cannot be on one chain, it
 // stops voting for good (fork.go). It believes only what five of the committee in office
 // have signed, so neither liars nor retired keys can stop a sound network.
-package vouch
+package rollback

@@ -1,4 +1,4 @@
-package vouch
+package rollback
 
 // A snapshot that includes memory brings a node back with no start. All that it can see of
 // that is its clocks jumping, as they also do when it has only been suspended.

@@ -1,4 +1,4 @@
-package vouch
+package rollback
 
 import (
 	"math/rand/v2"

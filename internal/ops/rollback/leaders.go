@@ -1,4 +1,4 @@
-package vouch
+package rollback
 
 import "keelstone.example/keelstone/internal/cluster/roster"
 

@@ -1,4 +1,4 @@
-package vouch
+package rollback
 
 import (
 	"crypto/ed25519"
