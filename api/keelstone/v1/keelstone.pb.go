@@ -274,7 +274,9 @@ type LookupRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StateId string                 `protobuf:"bytes,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	// The proof is from this round or a later one.
-	MinRound      uint64 `protobuf:"varint,2,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
+	MinRound uint64 `protobuf:"varint,2,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
+	// 16 random bytes, drawn after the lookup began. An unspent answer then has a confirmation.
+	Nonce         string `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *LookupRequest) GetMinRound() uint64 {
 	return 0
 }
 
+func (x *LookupRequest) GetNonce() string {
+	if x != nil {
+		return x.Nonce
+	}
+	return ""
+}
+
 type ProveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each counts as one lookup.
@@ -330,7 +339,9 @@ type ProveRequest struct {
 	// The proofs are from this round or a later one.
 	MinRound uint64 `protobuf:"varint,2,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
 	// Leave out the handovers that end earlier epochs.
-	FromEpoch     uint32 `protobuf:"varint,3,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	FromEpoch uint32 `protobuf:"varint,3,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	// As in LookupRequest.
+	Nonce         string `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +397,13 @@ func (x *ProveRequest) GetFromEpoch() uint32 {
 	return 0
 }
 
+func (x *ProveRequest) GetNonce() string {
+	if x != nil {
+		return x.Nonce
+	}
+	return ""
+}
+
 // ProveResponse has either a bundle or a failure.
 type ProveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -394,7 +412,10 @@ type ProveResponse struct {
 	// The round of the checkpoint.
 	AsOfRound *uint64 `protobuf:"varint,2,opt,name=as_of_round,json=asOfRound,proto3,oneof" json:"as_of_round,omitempty"`
 	// Why one of the lookups was refused.
-	Failure       *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// As in Answer. Set if the request has a nonce and any of the states is unspent.
+	Confirmation  []byte `protobuf:"bytes,4,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	NoncePath     []byte `protobuf:"bytes,5,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +471,20 @@ func (x *ProveResponse) GetFailure() *Failure {
 	return nil
 }
 
+func (x *ProveResponse) GetConfirmation() []byte {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *ProveResponse) GetNoncePath() []byte {
+	if x != nil {
+		return x.NoncePath
+	}
+	return nil
+}
+
 // Answer is the outcome of a single call.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +506,12 @@ type Answer struct {
 	Checkpoint []byte `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// For a lookup that is unspent: a spend of the state is waiting for its round.
 	// This is the gateway's word, and its absence promises nothing.
-	Pending       bool `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending bool `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
+	// For a lookup with a nonce that is unspent: five certifiers' signed word that no round
+	// after the checkpoint's was certified before they saw the nonce. A mirror sends none.
+	Confirmation []byte `protobuf:"bytes,11,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// Leads from the nonce to the root that the confirmation names.
+	NoncePath     []byte `protobuf:"bytes,12,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +614,20 @@ func (x *Answer) GetPending() bool {
 		return x.Pending
 	}
 	return false
+}
+
+func (x *Answer) GetConfirmation() []byte {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *Answer) GetNoncePath() []byte {
+	if x != nil {
+		return x.NoncePath
+	}
+	return nil
 }
 
 // Acceptance names a spend's place in its shard's log.
@@ -871,7 +925,9 @@ type StreamRequest struct {
 	// 32 bytes.
 	StateId []byte `protobuf:"bytes,3,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	// As in LookupRequest.
-	MinRound      uint64 `protobuf:"varint,4,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
+	MinRound uint64 `protobuf:"varint,4,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
+	// As in LookupRequest: 16 bytes, or none. Lookups that wait together may share one.
+	Nonce         []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +990,13 @@ func (x *StreamRequest) GetMinRound() uint64 {
 	return 0
 }
 
+func (x *StreamRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
 // ExchangeResponse is empty when it is only a heartbeat.
 type ExchangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -994,7 +1057,12 @@ type StreamAnswer struct {
 	Acceptance *Acceptance `protobuf:"bytes,6,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
 	Failure    *Failure    `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	// As in Answer.
-	Pending       bool `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending bool `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`
+	// As in Answer. Of the last four confirmations sent on this stream, the newest that names
+	// the root of nonce_path applies, and this is empty if it would be a copy of that.
+	Confirmation []byte `protobuf:"bytes,9,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// As in Answer.
+	NoncePath     []byte `protobuf:"bytes,10,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1151,20 @@ func (x *StreamAnswer) GetPending() bool {
 		return x.Pending
 	}
 	return false
+}
+
+func (x *StreamAnswer) GetConfirmation() []byte {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *StreamAnswer) GetNoncePath() []byte {
+	if x != nil {
+		return x.NoncePath
+	}
+	return nil
 }
 
 type StatusRequest struct {
@@ -1917,6 +1999,96 @@ func (x *AuditResponse) GetPage() []byte {
 	return nil
 }
 
+type WitnessRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A round's header and certificate, which the client has verified.
+	Checkpoint []byte `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Optional: a checkpoint of the same round, or of its neighbour, that contradicts it.
+	Other         []byte `protobuf:"bytes,2,opt,name=other,proto3" json:"other,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessRequest) Reset() {
+	*x = WitnessRequest{}
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRequest) ProtoMessage() {}
+
+func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
+func (*WitnessRequest) Descriptor() ([]byte, []int) {
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *WitnessRequest) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *WitnessRequest) GetOther() []byte {
+	if x != nil {
+		return x.Other
+	}
+	return nil
+}
+
+type WitnessResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessResponse) Reset() {
+	*x = WitnessResponse{}
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessResponse) ProtoMessage() {}
+
+func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
+func (*WitnessResponse) Descriptor() ([]byte, []int) {
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{26}
+}
+
 var File_keelstone_v1_keelstone_proto protoreflect.FileDescriptor
 
 const file_keelstone_v1_keelstone_proto_rawDesc = "" +
@@ -1929,20 +2101,25 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\tsignature\x18\x04 \x01(\tR\tsignature\x12'\n" +
 	"\x0freturn_accepted\x18\x05 \x01(\bR\x0ereturnAccepted\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x06 \x01(\x04R\tlastRound\"G\n" +
+	"last_round\x18\x06 \x01(\x04R\tlastRound\"]\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\tR\astateId\x12\x1b\n" +
-	"\tmin_round\x18\x02 \x01(\x04R\bminRound\"g\n" +
+	"\tmin_round\x18\x02 \x01(\x04R\bminRound\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\tR\x05nonce\"}\n" +
 	"\fProveRequest\x12\x1b\n" +
 	"\tstate_ids\x18\x01 \x03(\tR\bstateIds\x12\x1b\n" +
 	"\tmin_round\x18\x02 \x01(\x04R\bminRound\x12\x1d\n" +
 	"\n" +
-	"from_epoch\x18\x03 \x01(\rR\tfromEpoch\"\x8d\x01\n" +
+	"from_epoch\x18\x03 \x01(\rR\tfromEpoch\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\tR\x05nonce\"\xd0\x01\n" +
 	"\rProveResponse\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\fR\x06bundle\x12#\n" +
 	"\vas_of_round\x18\x02 \x01(\x04H\x00R\tasOfRound\x88\x01\x01\x12/\n" +
-	"\afailure\x18\x03 \x01(\v2\x15.keelstone.v1.FailureR\afailureB\x0e\n" +
-	"\f_as_of_round\"\x83\x03\n" +
+	"\afailure\x18\x03 \x01(\v2\x15.keelstone.v1.FailureR\afailure\x12\"\n" +
+	"\fconfirmation\x18\x04 \x01(\fR\fconfirmation\x12\x1d\n" +
+	"\n" +
+	"nonce_path\x18\x05 \x01(\fR\tnoncePathB\x0e\n" +
+	"\f_as_of_round\"\xc6\x03\n" +
 	"\x06Answer\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.keelstone.v1.OutcomeR\aoutcome\x12\x19\n" +
 	"\bstate_id\x18\x02 \x01(\tR\astateId\x12\x18\n" +
@@ -1958,7 +2135,10 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"checkpoint\x18\t \x01(\fR\n" +
 	"checkpoint\x12\x18\n" +
 	"\apending\x18\n" +
-	" \x01(\bR\apendingB\b\n" +
+	" \x01(\bR\apending\x12\"\n" +
+	"\fconfirmation\x18\v \x01(\fR\fconfirmation\x12\x1d\n" +
+	"\n" +
+	"nonce_path\x18\f \x01(\fR\tnoncePathB\b\n" +
 	"\x06_roundB\x0e\n" +
 	"\f_as_of_round\"h\n" +
 	"\n" +
@@ -1982,14 +2162,15 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\"J\n" +
 	"\x0fExchangeRequest\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.keelstone.v1.StreamRequestR\brequests\"o\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.keelstone.v1.StreamRequestR\brequests\"\x85\x01\n" +
 	"\rStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05spend\x18\x02 \x01(\fR\x05spend\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\fR\astateId\x12\x1b\n" +
-	"\tmin_round\x18\x04 \x01(\x04R\bminRound\"H\n" +
+	"\tmin_round\x18\x04 \x01(\x04R\bminRound\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\fR\x05nonce\"H\n" +
 	"\x10ExchangeResponse\x124\n" +
-	"\aanswers\x18\x01 \x03(\v2\x1a.keelstone.v1.StreamAnswerR\aanswers\"\xac\x02\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1a.keelstone.v1.StreamAnswerR\aanswers\"\xef\x02\n" +
 	"\fStreamAnswer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x15.keelstone.v1.OutcomeR\aoutcome\x12\x1e\n" +
@@ -2002,7 +2183,11 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"acceptance\x18\x06 \x01(\v2\x18.keelstone.v1.AcceptanceR\n" +
 	"acceptance\x12/\n" +
 	"\afailure\x18\a \x01(\v2\x15.keelstone.v1.FailureR\afailure\x12\x18\n" +
-	"\apending\x18\b \x01(\bR\apending\"\x0f\n" +
+	"\apending\x18\b \x01(\bR\apending\x12\"\n" +
+	"\fconfirmation\x18\t \x01(\fR\fconfirmation\x12\x1d\n" +
+	"\n" +
+	"nonce_path\x18\n" +
+	" \x01(\fR\tnoncePath\"\x0f\n" +
 	"\rStatusRequest\"\x8e\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
@@ -2062,7 +2247,13 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"#\n" +
 	"\rAuditResponse\x12\x12\n" +
-	"\x04page\x18\x01 \x01(\fR\x04page*\xdf\x01\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\"F\n" +
+	"\x0eWitnessRequest\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\fR\n" +
+	"checkpoint\x12\x14\n" +
+	"\x05other\x18\x02 \x01(\fR\x05other\"\x11\n" +
+	"\x0fWitnessResponse*\xdf\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x15\n" +
@@ -2082,7 +2273,7 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x11REFUSAL_NO_QUORUM\x10\x04\x12\x18\n" +
 	"\x14REFUSAL_UNAUTHORIZED\x10\x05\x12\x18\n" +
 	"\x14REFUSAL_RATE_LIMITED\x10\x06\x12\x14\n" +
-	"\x10REFUSAL_TOO_LATE\x10\a2\xf1\x05\n" +
+	"\x10REFUSAL_TOO_LATE\x10\a2\xbe\x06\n" +
 	"\aGateway\x12>\n" +
 	"\x05Spend\x12\x1a.keelstone.v1.SpendRequest\x1a\x14.keelstone.v1.Answer\"\x03\x90\x02\x02\x12@\n" +
 	"\x06Lookup\x12\x1b.keelstone.v1.LookupRequest\x1a\x14.keelstone.v1.Answer\"\x03\x90\x02\x01\x12E\n" +
@@ -2093,7 +2284,8 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\vWatchRounds\x12 .keelstone.v1.WatchRoundsRequest\x1a\x13.keelstone.v1.Round0\x01\x12Z\n" +
 	"\fGetHandovers\x12!.keelstone.v1.GetHandoversRequest\x1a\".keelstone.v1.GetHandoversResponse\"\x03\x90\x02\x01\x12W\n" +
 	"\vConsistency\x12 .keelstone.v1.ConsistencyRequest\x1a!.keelstone.v1.ConsistencyResponse\"\x03\x90\x02\x01\x12B\n" +
-	"\x05Audit\x12\x1a.keelstone.v1.AuditRequest\x1a\x1b.keelstone.v1.AuditResponse0\x01B:Z8keelstone.example/keelstone/api/keelstone/v1;keelstonev1b\x06proto3"
+	"\x05Audit\x12\x1a.keelstone.v1.AuditRequest\x1a\x1b.keelstone.v1.AuditResponse0\x01\x12K\n" +
+	"\aWitness\x12\x1c.keelstone.v1.WitnessRequest\x1a\x1d.keelstone.v1.WitnessResponse\"\x03\x90\x02\x02B:Z8keelstone.example/keelstone/api/keelstone/v1;keelstonev1b\x06proto3"
 
 var (
 	file_keelstone_v1_keelstone_proto_rawDescOnce sync.Once
@@ -2108,7 +2300,7 @@ func file_keelstone_v1_keelstone_proto_rawDescGZIP() []byte {
 }
 
 var file_keelstone_v1_keelstone_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelstone_v1_keelstone_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_keelstone_v1_keelstone_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_keelstone_v1_keelstone_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: keelstone.v1.Outcome
 	(Refusal)(0),                 // 1: keelstone.v1.Refusal
@@ -2137,6 +2329,8 @@ var file_keelstone_v1_keelstone_proto_goTypes = []any{
 	(*ConsistencyResponse)(nil),  // 24: keelstone.v1.ConsistencyResponse
 	(*AuditRequest)(nil),         // 25: keelstone.v1.AuditRequest
 	(*AuditResponse)(nil),        // 26: keelstone.v1.AuditResponse
+	(*WitnessRequest)(nil),       // 27: keelstone.v1.WitnessRequest
+	(*WitnessResponse)(nil),      // 28: keelstone.v1.WitnessResponse
 }
 var file_keelstone_v1_keelstone_proto_depIdxs = []int32{
 	8,  // 0: keelstone.v1.ProveResponse.failure:type_name -> keelstone.v1.Failure
@@ -2164,18 +2358,20 @@ var file_keelstone_v1_keelstone_proto_depIdxs = []int32{
 	21, // 22: keelstone.v1.Gateway.GetHandovers:input_type -> keelstone.v1.GetHandoversRequest
 	23, // 23: keelstone.v1.Gateway.Consistency:input_type -> keelstone.v1.ConsistencyRequest
 	25, // 24: keelstone.v1.Gateway.Audit:input_type -> keelstone.v1.AuditRequest
-	6,  // 25: keelstone.v1.Gateway.Spend:output_type -> keelstone.v1.Answer
-	6,  // 26: keelstone.v1.Gateway.Lookup:output_type -> keelstone.v1.Answer
-	5,  // 27: keelstone.v1.Gateway.Prove:output_type -> keelstone.v1.ProveResponse
-	12, // 28: keelstone.v1.Gateway.Exchange:output_type -> keelstone.v1.ExchangeResponse
-	15, // 29: keelstone.v1.Gateway.Status:output_type -> keelstone.v1.StatusResponse
-	20, // 30: keelstone.v1.Gateway.GetRound:output_type -> keelstone.v1.Round
-	20, // 31: keelstone.v1.Gateway.WatchRounds:output_type -> keelstone.v1.Round
-	22, // 32: keelstone.v1.Gateway.GetHandovers:output_type -> keelstone.v1.GetHandoversResponse
-	24, // 33: keelstone.v1.Gateway.Consistency:output_type -> keelstone.v1.ConsistencyResponse
-	26, // 34: keelstone.v1.Gateway.Audit:output_type -> keelstone.v1.AuditResponse
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
+	27, // 25: keelstone.v1.Gateway.Witness:input_type -> keelstone.v1.WitnessRequest
+	6,  // 26: keelstone.v1.Gateway.Spend:output_type -> keelstone.v1.Answer
+	6,  // 27: keelstone.v1.Gateway.Lookup:output_type -> keelstone.v1.Answer
+	5,  // 28: keelstone.v1.Gateway.Prove:output_type -> keelstone.v1.ProveResponse
+	12, // 29: keelstone.v1.Gateway.Exchange:output_type -> keelstone.v1.ExchangeResponse
+	15, // 30: keelstone.v1.Gateway.Status:output_type -> keelstone.v1.StatusResponse
+	20, // 31: keelstone.v1.Gateway.GetRound:output_type -> keelstone.v1.Round
+	20, // 32: keelstone.v1.Gateway.WatchRounds:output_type -> keelstone.v1.Round
+	22, // 33: keelstone.v1.Gateway.GetHandovers:output_type -> keelstone.v1.GetHandoversResponse
+	24, // 34: keelstone.v1.Gateway.Consistency:output_type -> keelstone.v1.ConsistencyResponse
+	26, // 35: keelstone.v1.Gateway.Audit:output_type -> keelstone.v1.AuditResponse
+	28, // 36: keelstone.v1.Gateway.Witness:output_type -> keelstone.v1.WitnessResponse
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -2196,7 +2392,7 @@ func file_keelstone_v1_keelstone_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelstone_v1_keelstone_proto_rawDesc), len(file_keelstone_v1_keelstone_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

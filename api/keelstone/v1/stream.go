@@ -17,6 +17,8 @@ const (
 	MaxStreamBytes = 64 << 10
 	// KeptCheckpoints is how many of the checkpoints last sent on a stream a client must remember.
 	KeptCheckpoints = 4
+	// KeptConfirmations is the same for confirmations.
+	KeptConfirmations = 4
 	// Subprotocol names Exchange over a WebSocket.
 	Subprotocol = "keelstone.v1"
 	// TokenSubprotocol, followed by an access token, stands in for the

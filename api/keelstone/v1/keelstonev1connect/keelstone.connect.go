@@ -59,6 +59,8 @@ const (
 	GatewayConsistencyProcedure = "/keelstone.v1.Gateway/Consistency"
 	// GatewayAuditProcedure is the fully-qualified name of the Gateway's Audit RPC.
 	GatewayAuditProcedure = "/keelstone.v1.Gateway/Audit"
+	// GatewayWitnessProcedure is the fully-qualified name of the Gateway's Witness RPC.
+	GatewayWitnessProcedure = "/keelstone.v1.Gateway/Witness"
 )
 
 // GatewayClient is a client for the keelstone.v1.Gateway service.
@@ -84,6 +86,9 @@ type GatewayClient interface {
 	Consistency(context.Context, *v1.ConsistencyRequest) (*v1.ConsistencyResponse, error)
 	// Audit streams the witness that the tree only grew between two rounds.
 	Audit(context.Context, *v1.AuditRequest) (*connect.ServerStreamForClient[v1.AuditResponse], error)
+	// Witness shows the certifiers a certified round that the gateway does not build on.
+	// They then vote for nothing below it, or stop on a fork. A true, old round changes nothing.
+	Witness(context.Context, *v1.WitnessRequest) (*v1.WitnessResponse, error)
 }
 
 // NewGatewayClient constructs a client for the keelstone.v1.Gateway service. By default, it uses
@@ -164,6 +169,13 @@ func NewGatewayClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(gatewayMethods.ByName("Audit")),
 			connect.WithClientOptions(opts...),
 		),
+		witness: connect.NewClient[v1.WitnessRequest, v1.WitnessResponse](
+			httpClient,
+			baseURL+GatewayWitnessProcedure,
+			connect.WithSchema(gatewayMethods.ByName("Witness")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -179,6 +191,7 @@ type gatewayClient struct {
 	getHandovers *connect.Client[v1.GetHandoversRequest, v1.GetHandoversResponse]
 	consistency  *connect.Client[v1.ConsistencyRequest, v1.ConsistencyResponse]
 	audit        *connect.Client[v1.AuditRequest, v1.AuditResponse]
+	witness      *connect.Client[v1.WitnessRequest, v1.WitnessResponse]
 }
 
 // Spend calls keelstone.v1.Gateway.Spend.
@@ -259,6 +272,15 @@ func (c *gatewayClient) Audit(ctx context.Context, req *v1.AuditRequest) (*conne
 	return c.audit.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// Witness calls keelstone.v1.Gateway.Witness.
+func (c *gatewayClient) Witness(ctx context.Context, req *v1.WitnessRequest) (*v1.WitnessResponse, error) {
+	response, err := c.witness.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GatewayHandler is an implementation of the keelstone.v1.Gateway service.
 type GatewayHandler interface {
 	// Spend submits one spend and waits for its final outcome. Repeating it is always safe.
@@ -282,6 +304,9 @@ type GatewayHandler interface {
 	Consistency(context.Context, *v1.ConsistencyRequest) (*v1.ConsistencyResponse, error)
 	// Audit streams the witness that the tree only grew between two rounds.
 	Audit(context.Context, *v1.AuditRequest, *connect.ServerStream[v1.AuditResponse]) error
+	// Witness shows the certifiers a certified round that the gateway does not build on.
+	// They then vote for nothing below it, or stop on a fork. A true, old round changes nothing.
+	Witness(context.Context, *v1.WitnessRequest) (*v1.WitnessResponse, error)
 }
 
 // NewGatewayHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -358,6 +383,13 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(gatewayMethods.ByName("Audit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayWitnessHandler := connect.NewUnaryHandlerSimple(
+		GatewayWitnessProcedure,
+		svc.Witness,
+		connect.WithSchema(gatewayMethods.ByName("Witness")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelstone.v1.Gateway/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GatewaySpendProcedure:
@@ -380,6 +412,8 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 			gatewayConsistencyHandler.ServeHTTP(w, r)
 		case GatewayAuditProcedure:
 			gatewayAuditHandler.ServeHTTP(w, r)
+		case GatewayWitnessProcedure:
+			gatewayWitnessHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -427,4 +461,8 @@ func (UnimplementedGatewayHandler) Consistency(context.Context, *v1.ConsistencyR
 
 func (UnimplementedGatewayHandler) Audit(context.Context, *v1.AuditRequest, *connect.ServerStream[v1.AuditResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("keelstone.v1.Gateway.Audit is not implemented"))
+}
+
+func (UnimplementedGatewayHandler) Witness(context.Context, *v1.WitnessRequest) (*v1.WitnessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelstone.v1.Gateway.Witness is not implemented"))
 }
