@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -67,12 +68,14 @@ func importList(ctx context.Context, n *network) error {
 	list, dir := filepath.Join(n.scratch, "spent.csv"), filepath.Join(n.scratch, "imported")
 	defer os.Remove(list)
 	defer os.RemoveAll(dir)
-	if err := writeList(list, n.rows); err != nil {
+	sample, err := writeList(list, n.rows)
+	if err != nil {
 		return err
 	}
 	var result struct{ Leaves int }
 	start := time.Now()
-	state, err := n.command(ctx, &result, "init", "--dir", dir, "--import", list, "--trust-state-ids")
+	state, err := n.command(ctx, &result, "init", "--dir", dir, "--import", list, "--trust-state-ids",
+		"--expect-states", fmt.Sprint(n.rows), "--expect-spend", sample)
 	if err != nil {
 		return err
 	}
@@ -83,17 +86,23 @@ func importList(ctx context.Context, n *network) error {
 	return nil
 }
 
-func writeList(path string, rows int) error {
+// writeList returns its first row, as --expect-spend takes it.
+func writeList(path string, rows int) (sample string, err error) {
+	owner, err := proof.NewOwner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public())
+	if err != nil {
+		return "", err
+	}
 	file, err := os.Create(path)
 	if err != nil {
-		return err
+		return "", err
 	}
 	out, random := bufio.NewWriterSize(file, 1<<20), rand.NewChaCha8([32]byte{})
-	fmt.Fprintln(out, "state_id,payload")
+	source, payload := proof.Hash{1}, proof.Hash{2}
+	fmt.Fprintf(out, "state_id,payload\n%s,%s\n", owner.StateID(source), payload)
 	var row [2 * proof.HashSize]byte
-	for range rows {
+	for range rows - 1 {
 		_, _ = random.Read(row[:]) // it cannot fail
 		fmt.Fprintf(out, "%x,%x\n", row[:proof.HashSize], row[proof.HashSize:])
 	}
-	return errors.Join(out.Flush(), file.Sync(), file.Close())
+	return fmt.Sprintf("%s,%s,%s", owner, source, payload), errors.Join(out.Flush(), file.Sync(), file.Close())
 }

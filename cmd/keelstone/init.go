@@ -26,7 +26,7 @@ type initFlags struct {
 const defaultArchive = "archive"
 
 // initOnlyFlags shape a network once and for all.
-var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "hosts", "certifier-keys", "admin-on"}
+var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "expect-states", "expect-spend", "hosts", "certifier-keys", "admin-on"}
 
 func (f *initFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -42,6 +42,8 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.Uint64Var(&f.Generated.Seed, "seed", 0, "the `number` from which those leaves are generated")
 	flags.StringVar(&f.Import, "import", "", "put the spent states in this `file` in the genesis: CSV or JSON that names owner, source and payload")
 	flags.BoolVar(&f.TrustStateIDs, "trust-state-ids", false, "let --import take a state_id that has no owner and source beside it; if it is really a source hash, that state can be spent again")
+	flags.Uint64Var(&f.Expect.States, "expect-states", 0, "the `number` of distinct spent states, as the older system counts them; --import needs it")
+	textFlag(cmd, &f.Expect.Spend, "expect-spend", "one spend, as `OWNER,SOURCE,PAYLOAD`, looked up in the older system; --import needs it")
 	flags.StringVar(&f.hostsFile, "hosts", "", "spread the nodes over the machines in this `file`, one a line")
 	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
 	flags.TextVar(&f.AdminOn, "admin-on", config.AdminOn(""), "`where` nodes serve metrics and health checks: loopback (the default), host (their address in --hosts) or all")
@@ -75,6 +77,10 @@ func refuseZeros(cmd *cobra.Command, names ...string) error {
 }
 
 func (f *initFlags) run(cmd *cobra.Command) (operator *config.Folder, err error) {
+	if f.Import != "" && (f.Expect.States == 0 || f.Expect.Spend.ID.IsZero()) {
+		return nil, usagef("--import needs --expect-states N and --expect-spend OWNER,SOURCE,PAYLOAD. Take both from the older system, " +
+			"and not from the list: one that is cut short, or has the wrong columns, would let states be spent again")
+	}
 	f.Hosts, err = readHosts(f.hostsFile)
 	if err != nil {
 		return nil, err
@@ -129,7 +135,8 @@ that file is a host name, optionally followed by what the machine may run
 each further name that its gateways answer to. Such a network needs --archive.`,
 		Example: `  keelstone init --dir net
   keelstone init --dir net --leaves 20000000 --seed 1
-  keelstone init --dir net --import spent.csv --hosts hosts.txt --shards 4 --archive s3://vouchers/archive`,
+  keelstone init --dir net --hosts hosts.txt --shards 4 --archive s3://vouchers/archive
+  keelstone init --dir net --import spent.csv --expect-states 1204331 --expect-spend $OWNER,$SOURCE,$PAYLOAD`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := f.check(cmd); err != nil {
 				return err

@@ -125,13 +125,18 @@ func newExportCommand() *cobra.Command {
 		Short: "List the leaves that some rounds certified, from a mirror",
 		Long: `Prints the leaves with A < round <= B as JSON Lines, in order of state ID. With no
 --from, or --from 0, it prints every leaf up to round B, also those that the network
-began with. The mirror may be running.`,
+began with. Their number, for init --expect-states, goes to standard error. The
+mirror may be running.`,
 		Example: `  keelstone export --dir copy --to 1000 > leaves.jsonl`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if from > to {
 				return usagef("--from (%d) must not be after --to (%d)", from, to)
 			}
-			return mirror.Export(cmd.Context(), dir, from, to, cmd.OutOrStdout())
+			leaves, err := mirror.Export(cmd.Context(), dir, from, to, cmd.OutOrStdout())
+			if err == nil {
+				cmd.PrintErrf("exported %d states\n", leaves)
+			}
+			return err
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the mirror's `folder`")

@@ -122,14 +122,14 @@ func TestHostsWithTLSTokensAndAnImport(t *testing.T) {
 	base, err := setup.FreePorts(50)
 	u.check(err)
 	u.check(os.WriteFile(u.path("hosts"), []byte("localhost\n127.0.0.1\n"), 0o644))
-	u.check(os.WriteFile(u.path("spent.csv"), fmt.Appendf(nil, "state_id,payload\n%s,%s\n", hash(1), hash(2)), 0o644))
-	u.want(u.run(0, "init --dir net --hosts hosts --archive none --import spent.csv --trust-state-ids --shards 2 --gateways 2 --round 200ms --base-port %d", base), "leaves", 1)
+	u.check(os.WriteFile(u.path("spent.csv"), fmt.Appendf(nil, "state_id,payload\n%s,%s\n", olderID(1), hash(2)), 0o644))
+	u.want(u.run(0, "init --dir net --hosts hosts --archive none --import spent.csv --trust-state-ids --expect-states 1 --expect-spend %s --shards 2 --gateways 2 --round 200ms --base-port %d", olderSpend(1), base), "leaves", 1)
 	token := u.run(0, "token add --dir net shop")["token"]
 	u.run(0, "keygen --out owner")
 	for _, machine := range []*process{u.start("node net/localhost"), u.start("node net/127.0.0.1")} {
 		machine.await("ready")
 	}
-	u.want(u.run(0, "lookup NET --state-id %s", hash(1)), "outcome", "spent", "payload", hash(2), "round", 0)
+	u.want(u.run(0, "lookup NET --state-id %s", olderID(1)), "outcome", "spent", "payload", hash(2), "round", 0)
 	u.spend(5, 3, 4, "--new")
 	network, err := proof.LoadNetwork(u.path("net/network.json"))
 	u.check(err)

@@ -51,7 +51,8 @@ func TestMistakesExitWithTheirCodes(t *testing.T) {
 		"move --dir d --node a --host ../b":      exitUsage,
 		"status --network missing":               exitError,
 		"node missing":                           exitError,
-		"init --dir d --import missing":          exitError,
+		"init --dir d --import f":                exitUsage,
+		"init --dir d --expect-states 1":         exitUsage,
 		"split --dir missing --shard 0":          exitError,
 		"verify --network missing missing-proof": exitError,
 	} {

@@ -15,3 +15,16 @@
 **No fix is possible** for a plain list that is cut between rows. It is, byte for byte, the right list of a system with fewer spent states, which must be taken.
 
 A second model checked that. Only something from outside the list can tell them apart, such as the older system's own count. To require a count or a `.gz` would refuse every released import, and would not close the gap: whoever has only the cut file counts or packs that. `init` prints the count for the operator to compare.
+
+## Closed
+
+No reader can tell, so the reader is now given something to compare with. `init --import` requires the older system's own count of distinct states, and one of its spends. Options weighed:
+
+| Option | Why not |
+|---|---|
+| Print the count, and tell the operator to compare (as before) | A warning. Nothing fails if it is skipped |
+| Require a trailer or a checksum in the list | Older systems do not write one, so the operator would compute it from the cut file |
+| Count rows, not distinct states | Repeated rows could mask a cut |
+| **A count and a sample, both required** | Chosen. The sample also catches columns that are all shifted, and a wrong `--trust-state-ids` |
+
+A refusal says *fewer* or *more*, but not the count that was found, which would be pasted into the flag. Both checks ride on the pass that writes the share, so they cost one comparison a leaf. A count that was taken from the cut file is still believed.

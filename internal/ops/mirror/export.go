@@ -27,14 +27,14 @@ const (
 
 // Export writes the leaves with from < round <= to as JSON Lines, in order of
 // state ID. From 0 it also writes those of the genesis, or no export would have them.
-// It changes nothing, and the mirror may be running.
-func Export(ctx context.Context, dir string, from, to uint64, out io.Writer) error {
-	err := config.ReadJSON(filepath.Join(dir, recordFile), new(record))
+// It returns how many it wrote. It changes nothing, and the mirror may be running.
+func Export(ctx context.Context, dir string, from, to uint64, out io.Writer) (count uint64, err error) {
+	err = config.ReadJSON(filepath.Join(dir, recordFile), new(record))
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is not a folder that `keelstone mirror` made: it has no %s", dir, recordFile)
+		return 0, fmt.Errorf("%s is not a folder that `keelstone mirror` made: it has no %s", dir, recordFile)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	r := &frozenReader{dir: dir, to: to}
 	if from > 0 {
@@ -45,18 +45,19 @@ func Export(ctx context.Context, dir string, from, to uint64, out io.Writer) err
 	for start := (proof.Hash{}); ; {
 		leaves, next, err := r.page(ctx, start)
 		if err != nil {
-			return err
+			return 0, err
 		}
+		count += uint64(len(leaves))
 		for _, leaf := range leaves {
 			line := hex.AppendEncode(append(w.AvailableBuffer(), `{"state_id":"`...), leaf.ID[:])
 			line = hex.AppendEncode(append(line, `","payload":"`...), leaf.Payload[:])
 			line = strconv.AppendUint(append(line, `","round":`...), leaf.Round, 10)
 			if _, err := w.Write(append(line, "}\n"...)); err != nil {
-				return err
+				return 0, err
 			}
 		}
 		if next.IsZero() {
-			return w.Flush()
+			return count, w.Flush()
 		}
 		start = next
 	}

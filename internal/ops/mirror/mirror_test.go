@@ -128,7 +128,7 @@ func (w *world) fails(at uint64, want error, words ...string) {
 			w.Fatalf("stopped at round %d with %v; want round %d, %v and %q", reached, err, at, want, words)
 		}
 	}
-	if Export(w.Context(), w.dir, 0, at+1, new(bytes.Buffer)) == nil {
+	if _, err := Export(w.Context(), w.dir, 0, at+1, new(bytes.Buffer)); err == nil {
 		w.Fatal("a round that failed can be exported")
 	}
 }
@@ -136,7 +136,11 @@ func (w *world) fails(at uint64, want error, words ...string) {
 func (w *world) exports(from, to uint64) {
 	w.Helper()
 	var out bytes.Buffer
-	w.must(Export(w.Context(), w.dir, from, to, &out))
+	count, err := Export(w.Context(), w.dir, from, to, &out)
+	w.must(err)
+	if lines := bytes.Count(out.Bytes(), []byte("\n")); count != uint64(lines) {
+		w.Errorf("it counted %d leaves, and wrote %d", count, lines)
+	}
 	var got []proof.Leaf
 	for line := range strings.Lines(out.String()) {
 		var row struct {

@@ -23,6 +23,7 @@ func TestAnImportedListIsInTheArchiveBeforeAnyNodeRuns(t *testing.T) {
 	}
 	o := options(t)
 	o.Import, o.TrustStateIDs, o.Archive = filepath.Join(t.TempDir(), "spent.csv"), true, t.TempDir()
+	o.Expect = expectGenerated(genesis.Generated{Leaves: 1000})
 	if err := os.WriteFile(o.Import, list, 0o644); err != nil {
 		t.Fatal(err)
 	}
@@ -43,6 +44,7 @@ func TestAnImportedListIsInTheArchiveBeforeAnyNodeRuns(t *testing.T) {
 func TestAnInitThatIsInterruptedWhileItArchivesCanBeRunAgain(t *testing.T) {
 	o := options(t)
 	o.Import, o.TrustStateIDs, o.Archive = filepath.Join(t.TempDir(), "spent.csv"), true, filepath.Join(o.Dir, "archive")
+	o.Expect = expectGenerated(genesis.Generated{Leaves: 1})
 	leaf := genesis.Generated{Leaves: 1}.Leaf(0)
 	if err := os.WriteFile(o.Import, fmt.Appendf(nil, "state_id,payload\n%s,%s\n", leaf.ID, leaf.Payload), 0o644); err != nil {
 		t.Fatal(err)
@@ -68,4 +70,8 @@ func TestInitRefusesAnArchiveThatARosterCannotName(t *testing.T) {
 	if _, err := Init(t.Context(), o); err == nil || !strings.Contains(err.Error(), "UTF-8") {
 		t.Error(err)
 	}
+}
+
+func expectGenerated(g genesis.Generated) genesis.Expectation {
+	return genesis.Expectation{States: g.Leaves, Spend: genesis.Sample{ID: g.Leaf(0).ID, Payload: g.Leaf(0).Payload}}
 }

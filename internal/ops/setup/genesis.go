@@ -29,7 +29,8 @@ func (b *builder) openLeaves(ctx context.Context) (genesisLeaves, error) {
 	}
 	path := filepath.Join(b.scratch, config.ShareFile)
 	report := func(read, total int64) { b.Progress("reading the list", float64(read)/float64(max(total, 1))) }
-	if _, err := genesis.Import(b.Import, path, genesis.ImportOptions{Context: ctx, Progress: report, TrustStateIDs: b.TrustStateIDs}); err != nil {
+	options := genesis.ImportOptions{Context: ctx, Progress: report, TrustStateIDs: b.TrustStateIDs, Expect: &b.Expect}
+	if _, err := genesis.Import(b.Import, path, options); err != nil {
 		return genesisLeaves{}, err
 	}
 	share, err := genesis.OpenShare(path)

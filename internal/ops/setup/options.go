@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -29,8 +30,9 @@ type Options struct {
 	// The genesis holds Generated leaves, or the list in the file Import.
 	Generated proof.Generated
 	Import    string
-	// TrustStateIDs is that of genesis.ImportOptions.
+	// TrustStateIDs and Expect are those of genesis.ImportOptions.
 	TrustStateIDs bool
+	Expect        genesis.Expectation
 	// Hosts spreads the nodes over machines. Without it they bind to loopback.
 	Hosts []Host
 	// Committee, if set, holds keys that the certifiers' operators made themselves.
@@ -100,8 +102,8 @@ func (o Options) Check() error {
 		return fmt.Errorf("--leaves must be at most %d", uint64(MaxLeaves))
 	case o.Generated.Leaves > 0 && o.Import != "":
 		return errors.New("give --leaves or --import, not both")
-	case o.TrustStateIDs && o.Import == "":
-		return errors.New("--trust-state-ids goes with --import")
+	case (o.TrustStateIDs || o.Expect != genesis.Expectation{}) && o.Import == "":
+		return errors.New("--trust-state-ids, --expect-states and --expect-spend go with --import")
 	}
 	return nil
 }

@@ -85,6 +85,7 @@ func TestGeneratedAndImportedLeavesGiveTheDefinedRoot(t *testing.T) {
 
 	o = options(t)
 	o.Shards, o.TrustStateIDs, o.Import = 2, true, filepath.Join(t.TempDir(), "spent.csv")
+	o.Expect = expectGenerated(genesis.Generated{Leaves: 3000, Seed: 7})
 	if err := os.WriteFile(o.Import, list, 0o644); err != nil {
 		t.Fatal(err)
 	}

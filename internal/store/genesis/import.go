@@ -25,6 +25,8 @@ type ImportOptions struct {
 	// hash of a state looks just the same, and would leave that state unspent. Turn it on
 	// for IDs that were derived as proof.Owner.StateID does. See journal/strict-import.md.
 	TrustStateIDs bool
+	// Expect, if set, must hold of the list.
+	Expect *Expectation
 	// SortLeaves is how many rows are sorted in memory at once, at 72 bytes
 	// each. Default 2,097,152.
 	SortLeaves int
@@ -79,7 +81,12 @@ func Import(listPath, sharePath string, options ImportOptions) (leaves uint64, e
 		err = errors.New("the file is cut short")
 	}
 	if err == nil {
-		leaves, err = writeShare(sharePath, 0, 255, func(add func(*proof.Leaf) error) error { return rows.distinct(ctx, add) })
+		distinct := func(add func(*proof.Leaf) error) error { return rows.distinct(ctx, add) }
+		produce := distinct
+		if options.Expect != nil {
+			produce = func(add func(*proof.Leaf) error) error { return options.Expect.check(distinct, add) }
+		}
+		leaves, err = writeShare(sharePath, 0, 255, produce)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("importing %s: %w", listPath, err)
