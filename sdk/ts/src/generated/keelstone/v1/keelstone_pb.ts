@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file keelstone/v1/keelstone.proto.
  */
 export const file_keelstone_v1_keelstone: GenFile = /*@__PURE__*/
-  fileDesc("ChxrZWVsc3RvbmUvdjEva2VlbHN0b25lLnByb3RvEgxrZWVsc3RvbmUudjEifgoMU3BlbmRSZXF1ZXN0Eg0KBW93bmVyGAEgASgJEg4KBnNvdXJjZRgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhEKCXNpZ25hdHVyZRgEIAEoCRIXCg9yZXR1cm5fYWNjZXB0ZWQYBSABKAgSEgoKbGFzdF9yb3VuZBgGIAEoBCI0Cg1Mb29rdXBSZXF1ZXN0EhAKCHN0YXRlX2lkGAEgASgJEhEKCW1pbl9yb3VuZBgCIAEoBCJICgxQcm92ZVJlcXVlc3QSEQoJc3RhdGVfaWRzGAEgAygJEhEKCW1pbl9yb3VuZBgCIAEoBBISCgpmcm9tX2Vwb2NoGAMgASgNInEKDVByb3ZlUmVzcG9uc2USDgoGYnVuZGxlGAEgASgMEhgKC2FzX29mX3JvdW5kGAIgASgESACIAQESJgoHZmFpbHVyZRgDIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlQg4KDF9hc19vZl9yb3VuZCKlAgoGQW5zd2VyEiYKB291dGNvbWUYASABKA4yFS5rZWVsc3RvbmUudjEuT3V0Y29tZRIQCghzdGF0ZV9pZBgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhIKBXJvdW5kGAQgASgESACIAQESGAoLYXNfb2Zfcm91bmQYBSABKARIAYgBARIsCgphY2NlcHRhbmNlGAYgASgLMhgua2VlbHN0b25lLnYxLkFjY2VwdGFuY2USJgoHZmFpbHVyZRgHIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlEg0KBXByb29mGAggASgMEhIKCmNoZWNrcG9pbnQYCSABKAwSDwoHcGVuZGluZxgKIAEoCEIICgZfcm91bmRCDgoMX2FzX29mX3JvdW5kIkoKCkFjY2VwdGFuY2USDQoFc2hhcmQYASABKA0SDAoEdGVybRgCIAEoBBINCgVpbmRleBgDIAEoBBIQCghkZWFkbGluZRgEIAEoBCKpAQoHRmFpbHVyZRImCgdyZWZ1c2FsGAEgASgOMhUua2VlbHN0b25lLnYxLlJlZnVzYWwSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDRIjCgNjdXQYBCADKAsyFi5rZWVsc3RvbmUudjEuU2hhcmRDdXQSFAoMZ2F0ZXdheV9idXN5GAUgASgIEhIKCm5vdF9sb2dnZWQYBiABKAgiUwoIU2hhcmRDdXQSDQoFc2hhcmQYASABKA0SDQoFZmlyc3QYAiABKA0SDAoEbGFzdBgDIAEoDRIMCgR0ZXJtGAQgASgEEg0KBWluZGV4GAUgASgEIkAKD0V4Y2hhbmdlUmVxdWVzdBItCghyZXF1ZXN0cxgBIAMoCzIbLmtlZWxzdG9uZS52MS5TdHJlYW1SZXF1ZXN0IlAKDVN0cmVhbVJlcXVlc3QSCwoDdGFnGAEgASgEEg0KBXNwZW5kGAIgASgMEhAKCHN0YXRlX2lkGAMgASgMEhEKCW1pbl9yb3VuZBgEIAEoBCI/ChBFeGNoYW5nZVJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZWVsc3RvbmUudjEuU3RyZWFtQW5zd2VyIuIBCgxTdHJlYW1BbnN3ZXISCwoDdGFnGAEgASgEEiYKB291dGNvbWUYAiABKA4yFS5rZWVsc3RvbmUudjEuT3V0Y29tZRITCgthc19vZl9yb3VuZBgDIAEoBBISCgpjaGVja3BvaW50GAQgASgMEg0KBXByb29mGAUgASgMEiwKCmFjY2VwdGFuY2UYBiABKAsyGC5rZWVsc3RvbmUudjEuQWNjZXB0YW5jZRImCgdmYWlsdXJlGAcgASgLMhUua2VlbHN0b25lLnYxLkZhaWx1cmUSDwoHcGVuZGluZxgIIAEoCCIPCg1TdGF0dXNSZXF1ZXN0ItcBCg5TdGF0dXNSZXNwb25zZRIPCgduZXR3b3JrGAEgASgJEg8KB2dhdGV3YXkYAiABKAkSIwoGbGF0ZXN0GAMgASgLMhMua2VlbHN0b25lLnYxLlJvdW5kEg4KBnBhdXNlZBgEIAEoCBIhCgVub2RlcxgFIAMoCzISLmtlZWxzdG9uZS52MS5Ob2RlEiMKA2N1dBgGIAMoCzIWLmtlZWxzdG9uZS52MS5TaGFyZEN1dBImCgdhcmNoaXZlGA8gASgLMhUua2VlbHN0b25lLnYxLkFyY2hpdmUiNwoHQXJjaGl2ZRINCgVzdGF0ZRgBIAEoCRINCgVyb3VuZBgCIAEoBBIOCgZkZXRhaWwYAyABKAkifQoETm9kZRIMCgRuYW1lGAEgASgJEgwKBHJvbGUYAiABKAkSCgoCdXAYAyABKAgSDQoFcmVhZHkYBCABKAgSDgoGbGVhZGVyGAUgASgIEg0KBXJvdW5kGAYgASgEEg4KBmRldGFpbBgHIAEoCRIPCgd2ZXJzaW9uGAggASgJIi8KD0dldFJvdW5kUmVxdWVzdBISCgVyb3VuZBgBIAEoBEgAiAEBQggKBl9yb3VuZCIwChJXYXRjaFJvdW5kc1JlcXVlc3QSEQoEZnJvbRgBIAEoBEgAiAEBQgcKBV9mcm9tIpkBCgVSb3VuZBINCgVyb3VuZBgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDEgwKBGhhc2gYBCABKAkSEAoIcHJldmlvdXMYBSABKAkSDAoEcm9vdBgGIAEoCRIOCgZsZWF2ZXMYByABKAQSDwoHc2lnbmVycxgIIAMoDRISCgpjaGVja3BvaW50GAkgASgMIikKE0dldEhhbmRvdmVyc1JlcXVlc3QSEgoKZnJvbV9lcG9jaBgBIAEoDSIpChRHZXRIYW5kb3ZlcnNSZXNwb25zZRIRCgloYW5kb3ZlcnMYASADKAwiLgoSQ29uc2lzdGVuY3lSZXF1ZXN0EgwKBGZyb20YASABKAQSCgoCdG8YAiABKAQiYgoTQ29uc2lzdGVuY3lSZXNwb25zZRIMCgRmcm9tGAEgASgEEgoKAnRvGAIgASgEEhEKCWZyb21fcm9vdBgDIAEoCRIPCgd0b19yb290GAQgASgJEg0KBXByb29mGAUgASgMIjgKDEF1ZGl0UmVxdWVzdBIMCgRmcm9tGAEgASgEEgoKAnRvGAIgASgEEg4KBmN1cnNvchgDIAEoCSIdCg1BdWRpdFJlc3BvbnNlEgwKBHBhZ2UYASABKAwq3wEKB091dGNvbWUSFwoTT1VUQ09NRV9VTlNQRUNJRklFRBAAEhQKEE9VVENPTUVfQUNDRVBURUQQARIVChFPVVRDT01FX0NFUlRJRklFRBACEhQKEE9VVENPTUVfQ09ORkxJQ1QQAxITCg9PVVRDT01FX0VYUElSRUQQBBITCg9PVVRDT01FX1JFRlVTRUQQBRITCg9PVVRDT01FX1VOS05PV04QBhIRCg1PVVRDT01FX1NQRU5UEAcSEwoPT1VUQ09NRV9VTlNQRU5UEAgSEQoNT1VUQ09NRV9QUk9PRhAJKsIBCgdSZWZ1c2FsEhcKE1JFRlVTQUxfVU5TUEVDSUZJRUQQABITCg9SRUZVU0FMX0lOVkFMSUQQARIWChJSRUZVU0FMX09WRVJMT0FERUQQAhIQCgxSRUZVU0FMX0ZVTEwQAxIVChFSRUZVU0FMX05PX1FVT1JVTRAEEhgKFFJFRlVTQUxfVU5BVVRIT1JJWkVEEAUSGAoUUkVGVVNBTF9SQVRFX0xJTUlURUQQBhIUChBSRUZVU0FMX1RPT19MQVRFEAcy8QUKB0dhdGV3YXkSPgoFU3BlbmQSGi5rZWVsc3RvbmUudjEuU3BlbmRSZXF1ZXN0GhQua2VlbHN0b25lLnYxLkFuc3dlciIDkAICEkAKBkxvb2t1cBIbLmtlZWxzdG9uZS52MS5Mb29rdXBSZXF1ZXN0GhQua2VlbHN0b25lLnYxLkFuc3dlciIDkAIBEkUKBVByb3ZlEhoua2VlbHN0b25lLnYxLlByb3ZlUmVxdWVzdBobLmtlZWxzdG9uZS52MS5Qcm92ZVJlc3BvbnNlIgOQAgESTQoIRXhjaGFuZ2USHS5rZWVsc3RvbmUudjEuRXhjaGFuZ2VSZXF1ZXN0Gh4ua2VlbHN0b25lLnYxLkV4Y2hhbmdlUmVzcG9uc2UoATABEkgKBlN0YXR1cxIbLmtlZWxzdG9uZS52MS5TdGF0dXNSZXF1ZXN0Ghwua2VlbHN0b25lLnYxLlN0YXR1c1Jlc3BvbnNlIgOQAgESQwoIR2V0Um91bmQSHS5rZWVsc3RvbmUudjEuR2V0Um91bmRSZXF1ZXN0GhMua2VlbHN0b25lLnYxLlJvdW5kIgOQAgESRgoLV2F0Y2hSb3VuZHMSIC5rZWVsc3RvbmUudjEuV2F0Y2hSb3VuZHNSZXF1ZXN0GhMua2VlbHN0b25lLnYxLlJvdW5kMAESWgoMR2V0SGFuZG92ZXJzEiEua2VlbHN0b25lLnYxLkdldEhhbmRvdmVyc1JlcXVlc3QaIi5rZWVsc3RvbmUudjEuR2V0SGFuZG92ZXJzUmVzcG9uc2UiA5ACARJXCgtDb25zaXN0ZW5jeRIgLmtlZWxzdG9uZS52MS5Db25zaXN0ZW5jeVJlcXVlc3QaIS5rZWVsc3RvbmUudjEuQ29uc2lzdGVuY3lSZXNwb25zZSIDkAIBEkIKBUF1ZGl0Ehoua2VlbHN0b25lLnYxLkF1ZGl0UmVxdWVzdBobLmtlZWxzdG9uZS52MS5BdWRpdFJlc3BvbnNlMAFCOlo4a2VlbHN0b25lLmV4YW1wbGUva2VlbHN0b25lL2FwaS9rZWVsc3RvbmUvdjE7a2VlbHN0b25ldjFiBnByb3RvMw");
+  fileDesc("ChxrZWVsc3RvbmUvdjEva2VlbHN0b25lLnByb3RvEgxrZWVsc3RvbmUudjEifgoMU3BlbmRSZXF1ZXN0Eg0KBW93bmVyGAEgASgJEg4KBnNvdXJjZRgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhEKCXNpZ25hdHVyZRgEIAEoCRIXCg9yZXR1cm5fYWNjZXB0ZWQYBSABKAgSEgoKbGFzdF9yb3VuZBgGIAEoBCJDCg1Mb29rdXBSZXF1ZXN0EhAKCHN0YXRlX2lkGAEgASgJEhEKCW1pbl9yb3VuZBgCIAEoBBINCgVub25jZRgDIAEoCSJXCgxQcm92ZVJlcXVlc3QSEQoJc3RhdGVfaWRzGAEgAygJEhEKCW1pbl9yb3VuZBgCIAEoBBISCgpmcm9tX2Vwb2NoGAMgASgNEg0KBW5vbmNlGAQgASgJIpsBCg1Qcm92ZVJlc3BvbnNlEg4KBmJ1bmRsZRgBIAEoDBIYCgthc19vZl9yb3VuZBgCIAEoBEgAiAEBEiYKB2ZhaWx1cmUYAyABKAsyFS5rZWVsc3RvbmUudjEuRmFpbHVyZRIUCgxjb25maXJtYXRpb24YBCABKAwSEgoKbm9uY2VfcGF0aBgFIAEoDEIOCgxfYXNfb2Zfcm91bmQizwIKBkFuc3dlchImCgdvdXRjb21lGAEgASgOMhUua2VlbHN0b25lLnYxLk91dGNvbWUSEAoIc3RhdGVfaWQYAiABKAkSDwoHcGF5bG9hZBgDIAEoCRISCgVyb3VuZBgEIAEoBEgAiAEBEhgKC2FzX29mX3JvdW5kGAUgASgESAGIAQESLAoKYWNjZXB0YW5jZRgGIAEoCzIYLmtlZWxzdG9uZS52MS5BY2NlcHRhbmNlEiYKB2ZhaWx1cmUYByABKAsyFS5rZWVsc3RvbmUudjEuRmFpbHVyZRINCgVwcm9vZhgIIAEoDBISCgpjaGVja3BvaW50GAkgASgMEg8KB3BlbmRpbmcYCiABKAgSFAoMY29uZmlybWF0aW9uGAsgASgMEhIKCm5vbmNlX3BhdGgYDCABKAxCCAoGX3JvdW5kQg4KDF9hc19vZl9yb3VuZCJKCgpBY2NlcHRhbmNlEg0KBXNoYXJkGAEgASgNEgwKBHRlcm0YAiABKAQSDQoFaW5kZXgYAyABKAQSEAoIZGVhZGxpbmUYBCABKAQiqQEKB0ZhaWx1cmUSJgoHcmVmdXNhbBgBIAEoDjIVLmtlZWxzdG9uZS52MS5SZWZ1c2FsEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SIwoDY3V0GAQgAygLMhYua2VlbHN0b25lLnYxLlNoYXJkQ3V0EhQKDGdhdGV3YXlfYnVzeRgFIAEoCBISCgpub3RfbG9nZ2VkGAYgASgIIlMKCFNoYXJkQ3V0Eg0KBXNoYXJkGAEgASgNEg0KBWZpcnN0GAIgASgNEgwKBGxhc3QYAyABKA0SDAoEdGVybRgEIAEoBBINCgVpbmRleBgFIAEoBCJACg9FeGNoYW5nZVJlcXVlc3QSLQoIcmVxdWVzdHMYASADKAsyGy5rZWVsc3RvbmUudjEuU3RyZWFtUmVxdWVzdCJfCg1TdHJlYW1SZXF1ZXN0EgsKA3RhZxgBIAEoBBINCgVzcGVuZBgCIAEoDBIQCghzdGF0ZV9pZBgDIAEoDBIRCgltaW5fcm91bmQYBCABKAQSDQoFbm9uY2UYBSABKAwiPwoQRXhjaGFuZ2VSZXNwb25zZRIrCgdhbnN3ZXJzGAEgAygLMhoua2VlbHN0b25lLnYxLlN0cmVhbUFuc3dlciKMAgoMU3RyZWFtQW5zd2VyEgsKA3RhZxgBIAEoBBImCgdvdXRjb21lGAIgASgOMhUua2VlbHN0b25lLnYxLk91dGNvbWUSEwoLYXNfb2Zfcm91bmQYAyABKAQSEgoKY2hlY2twb2ludBgEIAEoDBINCgVwcm9vZhgFIAEoDBIsCgphY2NlcHRhbmNlGAYgASgLMhgua2VlbHN0b25lLnYxLkFjY2VwdGFuY2USJgoHZmFpbHVyZRgHIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlEg8KB3BlbmRpbmcYCCABKAgSFAoMY29uZmlybWF0aW9uGAkgASgMEhIKCm5vbmNlX3BhdGgYCiABKAwiDwoNU3RhdHVzUmVxdWVzdCLXAQoOU3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIPCgdnYXRld2F5GAIgASgJEiMKBmxhdGVzdBgDIAEoCzITLmtlZWxzdG9uZS52MS5Sb3VuZBIOCgZwYXVzZWQYBCABKAgSIQoFbm9kZXMYBSADKAsyEi5rZWVsc3RvbmUudjEuTm9kZRIjCgNjdXQYBiADKAsyFi5rZWVsc3RvbmUudjEuU2hhcmRDdXQSJgoHYXJjaGl2ZRgPIAEoCzIVLmtlZWxzdG9uZS52MS5BcmNoaXZlIjcKB0FyY2hpdmUSDQoFc3RhdGUYASABKAkSDQoFcm91bmQYAiABKAQSDgoGZGV0YWlsGAMgASgJIn0KBE5vZGUSDAoEbmFtZRgBIAEoCRIMCgRyb2xlGAIgASgJEgoKAnVwGAMgASgIEg0KBXJlYWR5GAQgASgIEg4KBmxlYWRlchgFIAEoCBINCgVyb3VuZBgGIAEoBBIOCgZkZXRhaWwYByABKAkSDwoHdmVyc2lvbhgIIAEoCSIvCg9HZXRSb3VuZFJlcXVlc3QSEgoFcm91bmQYASABKARIAIgBAUIICgZfcm91bmQiMAoSV2F0Y2hSb3VuZHNSZXF1ZXN0EhEKBGZyb20YASABKARIAIgBAUIHCgVfZnJvbSKZAQoFUm91bmQSDQoFcm91bmQYASABKAQSDQoFZXBvY2gYAiABKA0SDwoHdGltZV9tcxgDIAEoAxIMCgRoYXNoGAQgASgJEhAKCHByZXZpb3VzGAUgASgJEgwKBHJvb3QYBiABKAkSDgoGbGVhdmVzGAcgASgEEg8KB3NpZ25lcnMYCCADKA0SEgoKY2hlY2twb2ludBgJIAEoDCIpChNHZXRIYW5kb3ZlcnNSZXF1ZXN0EhIKCmZyb21fZXBvY2gYASABKA0iKQoUR2V0SGFuZG92ZXJzUmVzcG9uc2USEQoJaGFuZG92ZXJzGAEgAygMIi4KEkNvbnNpc3RlbmN5UmVxdWVzdBIMCgRmcm9tGAEgASgEEgoKAnRvGAIgASgEImIKE0NvbnNpc3RlbmN5UmVzcG9uc2USDAoEZnJvbRgBIAEoBBIKCgJ0bxgCIAEoBBIRCglmcm9tX3Jvb3QYAyABKAkSDwoHdG9fcm9vdBgEIAEoCRINCgVwcm9vZhgFIAEoDCI4CgxBdWRpdFJlcXVlc3QSDAoEZnJvbRgBIAEoBBIKCgJ0bxgCIAEoBBIOCgZjdXJzb3IYAyABKAkiHQoNQXVkaXRSZXNwb25zZRIMCgRwYWdlGAEgASgMIjMKDldpdG5lc3NSZXF1ZXN0EhIKCmNoZWNrcG9pbnQYASABKAwSDQoFb3RoZXIYAiABKAwiEQoPV2l0bmVzc1Jlc3BvbnNlKt8BCgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABIUChBPVVRDT01FX0FDQ0VQVEVEEAESFQoRT1VUQ09NRV9DRVJUSUZJRUQQAhIUChBPVVRDT01FX0NPTkZMSUNUEAMSEwoPT1VUQ09NRV9FWFBJUkVEEAQSEwoPT1VUQ09NRV9SRUZVU0VEEAUSEwoPT1VUQ09NRV9VTktOT1dOEAYSEQoNT1VUQ09NRV9TUEVOVBAHEhMKD09VVENPTUVfVU5TUEVOVBAIEhEKDU9VVENPTUVfUFJPT0YQCSrCAQoHUmVmdXNhbBIXChNSRUZVU0FMX1VOU1BFQ0lGSUVEEAASEwoPUkVGVVNBTF9JTlZBTElEEAESFgoSUkVGVVNBTF9PVkVSTE9BREVEEAISEAoMUkVGVVNBTF9GVUxMEAMSFQoRUkVGVVNBTF9OT19RVU9SVU0QBBIYChRSRUZVU0FMX1VOQVVUSE9SSVpFRBAFEhgKFFJFRlVTQUxfUkFURV9MSU1JVEVEEAYSFAoQUkVGVVNBTF9UT09fTEFURRAHMr4GCgdHYXRld2F5Ej4KBVNwZW5kEhoua2VlbHN0b25lLnYxLlNwZW5kUmVxdWVzdBoULmtlZWxzdG9uZS52MS5BbnN3ZXIiA5ACAhJACgZMb29rdXASGy5rZWVsc3RvbmUudjEuTG9va3VwUmVxdWVzdBoULmtlZWxzdG9uZS52MS5BbnN3ZXIiA5ACARJFCgVQcm92ZRIaLmtlZWxzdG9uZS52MS5Qcm92ZVJlcXVlc3QaGy5rZWVsc3RvbmUudjEuUHJvdmVSZXNwb25zZSIDkAIBEk0KCEV4Y2hhbmdlEh0ua2VlbHN0b25lLnYxLkV4Y2hhbmdlUmVxdWVzdBoeLmtlZWxzdG9uZS52MS5FeGNoYW5nZVJlc3BvbnNlKAEwARJICgZTdGF0dXMSGy5rZWVsc3RvbmUudjEuU3RhdHVzUmVxdWVzdBocLmtlZWxzdG9uZS52MS5TdGF0dXNSZXNwb25zZSIDkAIBEkMKCEdldFJvdW5kEh0ua2VlbHN0b25lLnYxLkdldFJvdW5kUmVxdWVzdBoTLmtlZWxzdG9uZS52MS5Sb3VuZCIDkAIBEkYKC1dhdGNoUm91bmRzEiAua2VlbHN0b25lLnYxLldhdGNoUm91bmRzUmVxdWVzdBoTLmtlZWxzdG9uZS52MS5Sb3VuZDABEloKDEdldEhhbmRvdmVycxIhLmtlZWxzdG9uZS52MS5HZXRIYW5kb3ZlcnNSZXF1ZXN0GiIua2VlbHN0b25lLnYxLkdldEhhbmRvdmVyc1Jlc3BvbnNlIgOQAgESVwoLQ29uc2lzdGVuY3kSIC5rZWVsc3RvbmUudjEuQ29uc2lzdGVuY3lSZXF1ZXN0GiEua2VlbHN0b25lLnYxLkNvbnNpc3RlbmN5UmVzcG9uc2UiA5ACARJCCgVBdWRpdBIaLmtlZWxzdG9uZS52MS5BdWRpdFJlcXVlc3QaGy5rZWVsc3RvbmUudjEuQXVkaXRSZXNwb25zZTABEksKB1dpdG5lc3MSHC5rZWVsc3RvbmUudjEuV2l0bmVzc1JlcXVlc3QaHS5rZWVsc3RvbmUudjEuV2l0bmVzc1Jlc3BvbnNlIgOQAgJCOlo4a2VlbHN0b25lLmV4YW1wbGUva2VlbHN0b25lL2FwaS9rZWVsc3RvbmUvdjE7a2VlbHN0b25ldjFiBnByb3RvMw");
 
 /**
  * @generated from message keelstone.v1.SpendRequest
@@ -88,6 +88,13 @@ export type LookupRequest = Message<"keelstone.v1.LookupRequest"> & {
    * @generated from field: uint64 min_round = 2;
    */
   minRound: bigint;
+
+  /**
+   * 16 random bytes, drawn after the lookup began. An unspent answer then has a confirmation.
+   *
+   * @generated from field: string nonce = 3;
+   */
+  nonce: string;
 };
 
 /**
@@ -121,6 +128,13 @@ export type ProveRequest = Message<"keelstone.v1.ProveRequest"> & {
    * @generated from field: uint32 from_epoch = 3;
    */
   fromEpoch: number;
+
+  /**
+   * As in LookupRequest.
+   *
+   * @generated from field: string nonce = 4;
+   */
+  nonce: string;
 };
 
 /**
@@ -156,6 +170,18 @@ export type ProveResponse = Message<"keelstone.v1.ProveResponse"> & {
    * @generated from field: keelstone.v1.Failure failure = 3;
    */
   failure?: Failure;
+
+  /**
+   * As in Answer. Set if the request has a nonce and any of the states is unspent.
+   *
+   * @generated from field: bytes confirmation = 4;
+   */
+  confirmation: Uint8Array;
+
+  /**
+   * @generated from field: bytes nonce_path = 5;
+   */
+  noncePath: Uint8Array;
 };
 
 /**
@@ -237,6 +263,21 @@ export type Answer = Message<"keelstone.v1.Answer"> & {
    * @generated from field: bool pending = 10;
    */
   pending: boolean;
+
+  /**
+   * For a lookup with a nonce that is unspent: five certifiers' signed word that no round
+   * after the checkpoint's was certified before they saw the nonce. A mirror sends none.
+   *
+   * @generated from field: bytes confirmation = 11;
+   */
+  confirmation: Uint8Array;
+
+  /**
+   * Leads from the nonce to the root that the confirmation names.
+   *
+   * @generated from field: bytes nonce_path = 12;
+   */
+  noncePath: Uint8Array;
 };
 
 /**
@@ -431,6 +472,13 @@ export type StreamRequest = Message<"keelstone.v1.StreamRequest"> & {
    * @generated from field: uint64 min_round = 4;
    */
   minRound: bigint;
+
+  /**
+   * As in LookupRequest: 16 bytes, or none. Lookups that wait together may share one.
+   *
+   * @generated from field: bytes nonce = 5;
+   */
+  nonce: Uint8Array;
 };
 
 /**
@@ -513,6 +561,21 @@ export type StreamAnswer = Message<"keelstone.v1.StreamAnswer"> & {
    * @generated from field: bool pending = 8;
    */
   pending: boolean;
+
+  /**
+   * As in Answer. Of the last four confirmations sent on this stream, the newest that names
+   * the root of nonce_path applies, and this is empty if it would be a copy of that.
+   *
+   * @generated from field: bytes confirmation = 9;
+   */
+  confirmation: Uint8Array;
+
+  /**
+   * As in Answer.
+   *
+   * @generated from field: bytes nonce_path = 10;
+   */
+  noncePath: Uint8Array;
 };
 
 /**
@@ -946,6 +1009,45 @@ export const AuditResponseSchema: GenMessage<AuditResponse> = /*@__PURE__*/
   messageDesc(file_keelstone_v1_keelstone, 24);
 
 /**
+ * @generated from message keelstone.v1.WitnessRequest
+ */
+export type WitnessRequest = Message<"keelstone.v1.WitnessRequest"> & {
+  /**
+   * A round's header and certificate, which the client has verified.
+   *
+   * @generated from field: bytes checkpoint = 1;
+   */
+  checkpoint: Uint8Array;
+
+  /**
+   * Optional: a checkpoint of the same round, or of its neighbour, that contradicts it.
+   *
+   * @generated from field: bytes other = 2;
+   */
+  other: Uint8Array;
+};
+
+/**
+ * Describes the message keelstone.v1.WitnessRequest.
+ * Use `create(WitnessRequestSchema)` to create a new message.
+ */
+export const WitnessRequestSchema: GenMessage<WitnessRequest> = /*@__PURE__*/
+  messageDesc(file_keelstone_v1_keelstone, 25);
+
+/**
+ * @generated from message keelstone.v1.WitnessResponse
+ */
+export type WitnessResponse = Message<"keelstone.v1.WitnessResponse"> & {
+};
+
+/**
+ * Describes the message keelstone.v1.WitnessResponse.
+ * Use `create(WitnessResponseSchema)` to create a new message.
+ */
+export const WitnessResponseSchema: GenMessage<WitnessResponse> = /*@__PURE__*/
+  messageDesc(file_keelstone_v1_keelstone, 26);
+
+/**
  * @generated from enum keelstone.v1.Outcome
  */
 export enum Outcome {
@@ -1195,6 +1297,17 @@ export const Gateway: GenService<{
     methodKind: "server_streaming";
     input: typeof AuditRequestSchema;
     output: typeof AuditResponseSchema;
+  },
+  /**
+   * Witness shows the certifiers a certified round that the gateway does not build on.
+   * They then vote for nothing below it, or stop on a fork. A true, old round changes nothing.
+   *
+   * @generated from rpc keelstone.v1.Gateway.Witness
+   */
+  witness: {
+    methodKind: "unary";
+    input: typeof WitnessRequestSchema;
+    output: typeof WitnessResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_keelstone_v1_keelstone, 0);
