@@ -1,3 +1,5 @@
+import { Stop } from "./stop.js";
+
 /** The longest delay that setTimeout takes. */
 export const MAX_TIMER_MS = 2 ** 31 - 1;
 
@@ -7,23 +9,24 @@ export const STALL_MS = 50;
 /** A signal that aborts when its time is up, when its parent aborts, or when it is ended. */
 export class Watchdog {
   readonly signal: AbortSignal;
-  readonly #controller = new AbortController();
+  readonly #stop: Stop;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(ms: number, parent?: AbortSignal) {
-    this.signal = parent ? AbortSignal.any([parent, this.#controller.signal]) : this.#controller.signal;
+    this.#stop = new Stop(parent);
+    this.signal = this.#stop.signal;
     this.reset(ms);
   }
 
   reset(ms: number): void {
     clearTimeout(this.#timer);
-    const expire = () => this.#controller.abort(new Error("no answer in time"));
+    const expire = () => this.#stop.abort(new Error("no answer in time"));
     this.#timer = setTimeout(expire, Math.min(Math.max(ms, 0), MAX_TIMER_MS));
   }
 
   end(): void {
     clearTimeout(this.#timer);
-    this.#controller.abort("ended"); // a string, as an Error would cost a stack trace for each request
+    this.#stop.abort("ended"); // a string, as an Error would cost a stack trace for each request
   }
 }
 
@@ -49,7 +52,6 @@ export async function within<T>(
 /** Settles as `work` does, or rejects as soon as `signal` aborts. */
 export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal): Promise<T> {
   return new Promise((resolve, reject) => {
-    // Node keeps a signal from AbortSignal.any for as long as it has a listener, and `work` may never settle.
     const forget = () => signal.removeEventListener("abort", abort);
     const abort = () => {
       forget();

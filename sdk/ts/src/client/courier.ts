@@ -4,6 +4,7 @@ import type { Action, Ask, CarrierName, Ending, Event, Sign, Verdict } from "../
 import { Memory } from "../machine/memory.js";
 import { Machine } from "../machine/request.js";
 import type { SentSpends } from "../machine/sent.js";
+import { Stop, throwIfAborted } from "../stop.js";
 import { MAX_TIMER_MS, STALL_MS, timedOut } from "../time.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
@@ -57,7 +58,7 @@ export class Courier {
     const rules = { ...this.#settings, maxAgeMs: options.maxAgeMs ?? this.#settings.maxAgeMs };
     const request = new LookupRequest(parseHash(stateId, "the state ID"), minRound, rules);
     const ending = await this.#pursue(request, options);
-    if (ending.outcome !== "answer") options.signal?.throwIfAborted();
+    if (ending.outcome !== "answer") throwIfAborted(options.signal);
     return request.end(ending);
   }
 
@@ -95,7 +96,7 @@ class Trip {
   readonly #openOnly: boolean;
   readonly #done: (ending: Ending) => void;
   readonly #machine: Machine;
-  readonly #tries: { channel?: Channel; stop: AbortController }[] = [];
+  readonly #tries: { channel?: Channel; stop: Stop }[] = [];
   /** The latest turn at each gateway: see Errand. */
   readonly #turns = new Map<Gateway, number>();
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -169,7 +170,7 @@ class Trip {
   }
 
   #open(number: number, name: CarrierName, gateway: Gateway): void {
-    const stop = new AbortController();
+    const stop = new Stop();
     const { signal } = stop;
     const last = this.#turns.get(gateway);
     const turn = last === undefined ? this.#turns.size : last + 1;

@@ -1,9 +1,9 @@
+import { Stop } from "../stop.js";
 import type { CallOptions } from "./options.js";
 
 /** The requests that are under way, so that closing can end them. */
 export class Pending {
-  /** It holds each caller's signal too. Node would collect one from AbortSignal.timeout, which would then never abort. */
-  readonly #stops = new Map<AbortController, AbortSignal | undefined>();
+  readonly #stops = new Set<Stop>();
 
   get size(): number {
     return this.#stops.size;
@@ -21,15 +21,18 @@ export class Pending {
 
   /** As run, for work that is not one promise. The caller must call `end`. */
   begin({ signal }: CallOptions): { signal: AbortSignal; end(): void } {
-    const stop = new AbortController();
-    this.#stops.set(stop, signal);
+    const stop = new Stop(signal);
+    this.#stops.add(stop);
     return {
-      signal: signal ? AbortSignal.any([signal, stop.signal]) : stop.signal,
-      end: () => this.#stops.delete(stop),
+      signal: stop.signal,
+      end: () => {
+        stop.release();
+        this.#stops.delete(stop);
+      },
     };
   }
 
   abort(reason: Error): void {
-    for (const stop of this.#stops.keys()) stop.abort(reason);
+    for (const stop of this.#stops) stop.abort(reason);
   }
 }

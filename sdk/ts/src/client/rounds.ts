@@ -1,6 +1,7 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
 import { MAX_RETRY_MS, MIN_RETRY_MS } from "../machine/waits.js";
+import { throwIfAborted } from "../stop.js";
 import { pause, timedOut, Watchdog, within } from "../time.js";
 import { type Bundle, checkBundleSize, openBundle, unpackBundle } from "../verify/bundle.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
@@ -212,7 +213,7 @@ export class Rounds {
   /** Moves the client on from a gateway that failed, unless the caller cancelled. It throws if the signal has aborted. */
   #leave(gateway: Gateway, signal: AbortSignal | undefined): void {
     if (!signal?.aborted || timedOut(signal)) this.#rotation.after(gateway);
-    signal?.throwIfAborted();
+    throwIfAborted(signal);
   }
 
   /** Runs `ask` on one gateway after another, until it succeeds or time is up. */
