@@ -117,9 +117,8 @@ export function checkCommittee(keys: readonly Hash[]): void {
   check(new Set([ZERO_HASH, ...keys]).size === COMMITTEE_SIZE + 1, "a committee has a repeated or empty key");
 }
 
-export function checkVotes({ header, term, attempt, votes }: Checkpoint, committee: readonly Hash[]): void {
-  check(votes.length >= QUORUM, `round ${header.round} has ${votes.length} votes, and needs ${QUORUM}`);
-  const message = join(
+export function commitMessage({ header, term, attempt }: Omit<Checkpoint, "votes">): Uint8Array {
+  return join(
     utf8ToBytes("keelstone/commit1"),
     header.network,
     integer(header.epoch, 4),
@@ -127,6 +126,12 @@ export function checkVotes({ header, term, attempt, votes }: Checkpoint, committ
     integer(attempt, 8),
     headerHash(header),
   );
+}
+
+export function checkVotes(checkpoint: Checkpoint, committee: readonly Hash[]): void {
+  const { header, votes } = checkpoint;
+  check(votes.length >= QUORUM, `round ${header.round} has ${votes.length} votes, and needs ${QUORUM}`);
+  const message = commitMessage(checkpoint);
   let before = -1;
   for (const { seat, signature } of votes) {
     const key = committee[seat];
