@@ -1,6 +1,6 @@
 // Package proof defines Keelstone's public formats and verifies them: spends,
 // the state tree's hashes, round headers, certificates, state proofs,
-// consistency proofs, proof files and bundles. It imports nothing from the
+// confirmations, consistency proofs, proof files and bundles. It imports nothing from the
 // servers. docs/formats.md gives every byte layout.
 //
 // Trust starts at a [Network], read from network.json. A [Verifier] checks a
@@ -9,6 +9,8 @@
 //
 //	round, err := verifier.Verify(checkpoint)
 //	answer, err := round.State(id, stateProof, proof.Freshness{MinRound: seen})
+//
+// An "unspent" answer is true as of its round. A [Confirmation] of the lookup's [Nonce] shows that it is current.
 //
 // The invariants:
 //

@@ -22,6 +22,8 @@ const (
 	HeaderTag    = 0x15
 	CutTag       = 0x16
 	CommitteeTag = 0x17
+	NonceLeafTag = 0x18
+	NonceNodeTag = 0x19
 )
 
 // HashSize is the length of a Hash in bytes.

@@ -40,6 +40,14 @@ func (h Header) Hash() Hash {
 	return sha256.Sum256(h.Append(b[:1]))
 }
 
+// NextEpoch returns the epoch whose committee signs the round after this one.
+func (h Header) NextEpoch() uint32 {
+	if h.NextCommittee.IsZero() {
+		return h.Epoch
+	}
+	return h.Epoch + 1
+}
+
 // ParseHeader reads the binary form.
 func ParseHeader(b []byte) (Header, error) {
 	if err := checkVersion("header", b); err != nil {

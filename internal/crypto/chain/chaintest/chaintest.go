@@ -84,6 +84,21 @@ func (k Keys) Sign(header proof.Header, seats ...uint8) proof.Checkpoint {
 	return c
 }
 
+// Statement returns a seat's answer to the nonces under root.
+func (k Keys) Statement(network proof.Hash, epoch uint32, root proof.Hash, seat uint8, round uint64) proof.Statement {
+	signature := ed25519.Sign(k[seat], proof.ConfirmMessage(network, epoch, root, round))
+	return proof.Statement{Vote: proof.Vote{Signer: seat, Signature: proof.Signature(signature)}, Round: round}
+}
+
+// Confirm has the first five seats answer the nonces under root, with newest as the last round that they know.
+func (k Keys) Confirm(newest proof.Header, root proof.Hash) proof.Confirmation {
+	c := proof.Confirmation{Epoch: newest.NextEpoch(), Root: root}
+	for seat := range c.Statements {
+		c.Statements[seat] = k.Statement(newest.Network, c.Epoch, root, uint8(seat), newest.Round)
+	}
+	return c
+}
+
 // Chain is a network and every round that it has certified.
 type Chain struct {
 	Network *proof.Network
