@@ -21,6 +21,7 @@ var releases = []storedRelease{
 	{"release-2.tar.bz2", 9700, ""},
 	{"release-3.tar.bz2", 9800, "89"},
 	{"release-4.tar.bz2", 9900, "198"},
+	{"release-5.tar.bz2", 9500, "90"},
 }
 
 type storedRelease struct {
