@@ -8,6 +8,7 @@
 //
 //	events.go   what goes in and what comes out
 //	request.go  what each event does
+//	expiry.go   the lookup that confirms an expiry
 //	next.go     the choice of the next try, or of the end
 //	waits.go    every wait
 //	client.go   what outlives a request, with throttle.go and sent.go
@@ -85,6 +86,7 @@ const (
 	Absent                  // it is unspent, or the spend has expired
 	Pending                 // it is unspent, and a spend of it is said to be waiting
 	Unproven                // the spend has expired, by the gateway's word alone
+	Lapsed                  // the spend is absent from its deadline round, which a lookup must show to be current
 )
 
 // Event is one thing that has happened. Most kinds use few of the fields.
@@ -115,7 +117,7 @@ type ActionKind uint8
 const (
 	// Open starts a try. A request's first may use a kept key, and the others send a Hello.
 	Open ActionKind = iota
-	// Send sends the request on a try that is ready.
+	// Send sends the request on a try that is ready, or a lookup of its state if it is Confirming.
 	Send
 	// Repeat sends the try's last datagram again.
 	Repeat
@@ -153,4 +155,6 @@ type Ending struct {
 	Outcome    Outcome
 	Refusal    pb.Refusal
 	RetryAfter time.Duration
+	// Clean says that nothing which this request sent can be certified: each send was refused, or there was none.
+	Clean bool
 }

@@ -164,7 +164,7 @@ func (r *Request) afterRefusal(now Time, gateway int) {
 		r.openNext(now)
 	case r.refusal == pb.Refusal_REFUSAL_NO_QUORUM:
 		// Only the gateway that took a spend tells of its expiry. While the shard is down, any other just refuses it.
-		if r.deadline != 0 {
+		if r.deadline != 0 && !r.confirming {
 			r.actions = append(r.actions, Action{Kind: CheckRounds, Gateway: gateway})
 		}
 		r.pause(now)
@@ -230,6 +230,9 @@ func (r *Request) stop() {
 	if r.has(active) || r.has(silent) {
 		r.doubt(0)
 	}
+	if r.confirming { // as for any unproven expiry
+		r.moveTo(r.seenAt + 1)
+	}
 	if r.refusal != 0 && (r.ask.Lookup || !r.maybeLogged) {
 		r.finish(AsRefused, legacy{refused: true})
 	} else {
@@ -238,16 +241,12 @@ func (r *Request) stop() {
 }
 
 func (r *Request) finish(outcome Outcome, left legacy) {
-	for i := range r.tries {
-		if r.tries[i].stage != closed {
-			r.close(i)
-		}
-	}
+	r.closeAll()
 	left.deadline = r.deadline
 	if sentBefore := r.client.Sent.end(&r.ask, left); sentBefore {
 		outcome = AsSentBefore
 	}
-	r.Ending = Ending{Outcome: outcome}
+	r.Ending = Ending{Outcome: outcome, Clean: outcome != WithAnswer && !left.maybeLogged}
 	if outcome != WithAnswer && outcome != AsAccepted {
 		r.Ending.Refusal, r.Ending.RetryAfter = r.refusal, r.retryAfter
 	}

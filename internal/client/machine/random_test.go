@@ -61,6 +61,11 @@ func (m *model) tell(number int, kinds ...EventKind) {
 		e.Busy = e.Refusal == pb.Refusal_REFUSAL_OVERLOADED && (!t.sent || rng.IntN(2) == 0)
 		e.NotLogged = !e.Busy && e.Refusal != pb.Refusal_REFUSAL_UNAUTHORIZED && e.RoundTrip%ms(2) == 0
 		e.HTTPSRoom, t.cleared = e.Busy && rng.IntN(2) == 0, true
+	case Answered:
+		e.Finding, m.inDoubt = Lapsed, true
+		if m.ask.Lookup || m.r.Confirming() {
+			e.Kind = Inconclusive
+		}
 	case Notice:
 		if rng.IntN(4) == 0 {
 			e.Deadline, m.inDoubt = 11, true
@@ -75,6 +80,8 @@ func (m *model) tellAny() {
 	numbers := slices.Sorted(maps.Keys(m.open))
 	number := numbers[m.rng.IntN(len(numbers))]
 	switch t := m.open[number]; {
+	case t.sent && m.rng.IntN(30) == 0:
+		m.tell(number, Answered)
 	case t.sent && t.carrier == Datagram:
 		m.tell(number, Heard, Cookie, Notice, Part, Stale, Lost, Inconclusive, Overdue, Refused, Refused)
 	case t.sent:
@@ -160,6 +167,7 @@ func TestWhateverHappensARequestEndsInTimeAndIsRefusedOnlyIfEveryTryWas(t *testi
 			}}
 			m.run(c, gap, stall)
 			now, inDoubt = m.now, inDoubt || m.inDoubt && !m.ask.Lookup
+			m.require(m.ask.Lookup || !m.r.Ending.Clean || !m.inDoubt, "it is clean, but may have been logged")
 			if m.r.Ending.Outcome == AsRefused && !m.ask.Lookup {
 				m.require(!inDoubt, "it is refused, but may have been logged")
 				refused++

@@ -63,6 +63,7 @@ type Request struct {
 	// MinRound is the deadline that an earlier request was promised. No round before it can show an expiry.
 	MinRound uint64
 
+	confirming    bool
 	client        *Client
 	ask           Ask
 	began, giveUp Time
@@ -153,7 +154,7 @@ func (r *Request) Step(now Time, e *Event) {
 	case e.Kind == Cancel:
 		r.stop()
 	case e.Kind == Tick && now >= r.giveUp:
-		if r.has(active) { // or a gateway that never answers would hold every request with a short timeout
+		if r.has(active) && !r.confirming { // or a gateway that never answers would hold every request with a short timeout
 			r.moveTo(r.seenAt + 1)
 		}
 		r.stop()
@@ -194,7 +195,7 @@ func (r *Request) tick(now Time) {
 
 func (r *Request) stepTry(now Time, e *Event) {
 	i, t := e.Try, &r.tries[e.Try]
-	accepted := r.deadline == 0 && e.Deadline != 0 && !r.ask.Lookup
+	accepted := r.deadline == 0 && e.Deadline != 0 && !r.looksUp()
 	if accepted {
 		r.deadline, r.maybeLogged, t.accepting = e.Deadline, true, true
 	}
@@ -324,7 +325,7 @@ func (r *Request) transmit(now Time, i int, kind ActionKind) {
 
 func (r *Request) notice(now Time, i int, expect time.Duration, accepted bool) {
 	t := &r.tries[i]
-	if r.ask.UntilAccepted && r.deadline != 0 {
+	if r.ask.UntilAccepted && r.deadline != 0 && !r.confirming {
 		r.moveTo(t.gateway)
 		r.finish(AsAccepted, legacy{maybeLogged: true})
 		return
@@ -378,7 +379,7 @@ func (r *Request) lose(now Time, i int, unsent bool) {
 // over HTTPS hears of that only with its outcome, so the first that is still open stands for it.
 func (r *Request) mayHold(t *try) bool {
 	isKept := func(other try) bool { return other.kept && other.stage != closed }
-	return t.accepting || t.carrier == HTTPS && t.stage != opening && !r.ask.Lookup && !r.ask.UntilAccepted && !slices.ContainsFunc(r.tries, isKept)
+	return t.accepting || t.carrier == HTTPS && t.stage != opening && !r.looksUp() && !r.ask.UntilAccepted && !slices.ContainsFunc(r.tries, isKept)
 }
 
 // keep goes on as if a try were lost, but still takes its answer. Its gateway tells of an expiry
@@ -447,6 +448,10 @@ func (r *Request) refused(now Time, i int, e *Event) {
 }
 
 func (r *Request) answered(now Time, t *try, e *Event) {
+	if e.Finding == Lapsed {
+		r.confirm(now, *t)
+		return
+	}
 	// It may have had to connect first. A pending state shows nothing, as the first gateway may be waiting for its proof.
 	prompt := e.Finding != Pending && now-t.openedAt < lateBy+3*t.roundTrip
 	switch {
@@ -490,6 +495,14 @@ func (r *Request) isOpening() bool {
 func (r *Request) close(i int) {
 	r.tries[i].stage = closed
 	r.actions = append(r.actions, Action{Kind: Close, Try: i})
+}
+
+func (r *Request) closeAll() {
+	for i := range r.tries {
+		if r.tries[i].stage != closed {
+			r.close(i)
+		}
+	}
 }
 
 func (r *Request) closeOpening(carrier Carrier) {

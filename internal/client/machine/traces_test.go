@@ -69,7 +69,7 @@ type step struct {
 var (
 	eventNames   = strings.Fields("tick cancel missed ready key heard cookie notice part silent stale lost inconclusive overdue refused answered")
 	carrierNames = strings.Fields("datagram https stream")
-	findingNames = strings.Fields("bound absent pending unproven")
+	findingNames = strings.Fields("bound absent pending unproven lapsed")
 	outcomeNames = strings.Fields("unfinished answer accepted refused unknown sent_before")
 )
 

@@ -19,6 +19,8 @@ const (
 	lateBy = 250 * time.Millisecond
 	// overdueWait is how long a spend is still tried once its deadline is seen to have passed.
 	overdueWait = time.Second
+	// confirmWait, and a round, is how long a lookup may take to confirm an expiry.
+	confirmWait = 2 * time.Second
 	// retryWait is the first pause between tries that failed or were refused.
 	retryWait = 100 * time.Millisecond
 	// No wait doubles beyond maxBackOff, and no gateway can ask for more than maxRetryAfter.
@@ -53,7 +55,7 @@ func (t *try) replyWait() time.Duration { return t.roundTrip + max(t.roundTrip/2
 
 // overdueAfter is how long after it is sent a request is worth sending to another gateway too.
 func (r *Request) overdueAfter(t *try) time.Duration {
-	if r.ask.Lookup && !r.unsettled { // otherwise it waits for a spend that its gateway holds
+	if r.confirming || r.ask.Lookup && !r.unsettled { // otherwise it waits for a spend that its gateway holds
 		return lateBy + t.roundTrip
 	}
 	return lateBy + t.roundTrip + r.client.Round
@@ -61,7 +63,7 @@ func (r *Request) overdueAfter(t *try) time.Duration {
 
 // tryLimit is how long a request relies on a gateway that shows life but gives no answer.
 func (r *Request) tryLimit() time.Duration {
-	if r.ask.Lookup {
+	if r.looksUp() {
 		return 4*time.Second + 2*r.client.Round
 	}
 	// Only its gateway knows a spend's deadline, so that gets time to report an expiry.
