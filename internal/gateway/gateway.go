@@ -253,6 +253,7 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 	for tick := 0; ctx.Err() == nil; tick++ {
 		g.view.CatchUp(g.config.Roster(), tick)
 		newestRound.Set(float64(g.view.Chain.Tip().Newest.Round()))
+		g.reads.ShowWitnessed()
 		reached := g.reads.ReviewReach()
 		g.wasUnfit.Store(g.reads.Unfit() != "")
 		pendingRequests.Set(float64(g.intake.Pending()))

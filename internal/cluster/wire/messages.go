@@ -132,6 +132,7 @@ var messages = []listing{
 	{121, "rollback.Answer", Control, from{certifier, checker, aggregator, gateway}},
 	{122, "rollback.Fork", Control, from{certifier, checker, aggregator, gateway}},
 	{123, "rollback.Recall", Control, from{certifier, checker, aggregator, gateway}},
+	{124, "wire.Witnessed", Control, from{gateway}},
 
 	// Checkers keep what they attest until it is archived, for a shard that loses every disk.
 	{150, "wire.Archived", Control, from{aggregator}},

@@ -146,6 +146,23 @@ func (j *Judge) Votes(c proof.Checkpoint) (*proof.Certified, error) {
 	return certified, err
 }
 
+// Sitting reports why checkpoints that anyone may have brought are not signed by five of the committee
+// in office. That makes them evidence against the chain that this node knows. Nothing is learned from them.
+func (j *Judge) Sitting(checkpoints ...proof.Checkpoint) error {
+	for _, c := range checkpoints {
+		if c.Epoch != j.Epoch() {
+			return fmt.Errorf("round %d is of epoch %d, and the committee in office is that of epoch %d", c.Round, c.Epoch, j.Epoch())
+		}
+		if _, err := j.verifier.VerifyVotes(c); err != nil {
+			return err
+		}
+		if j.staying(c.Votes, j.roster().Committee()) < proof.Quorum {
+			return fmt.Errorf("round %d: %w", c.Round, ErrUnconfirmed)
+		}
+	}
+	return nil
+}
+
 // Tied is Checkpoint for one that may come with a tie: a consistency proof from it to a later round.
 func (j *Judge) Tied(c proof.Checkpoint, tie *proof.Consistency) (*proof.Certified, error) {
 	if tie == nil {

@@ -1,5 +1,5 @@
 // Package reads serves what is not a spend or a lookup: rounds, handovers, consistency
-// proofs, audits, status and health. It answers from the gateway's view of the network,
+// proofs, witnesses, audits, status and health. It answers from the gateway's view of the network,
 // or fetches from replicas. Nothing here passes through the intake.
 package reads
 
@@ -35,9 +35,10 @@ type Config struct {
 
 // Service serves the calls that read.
 type Service struct {
-	config  Config
-	replies *replies
-	audits  chan struct{} // holds a token for each running audit
+	config    Config
+	replies   *replies
+	witnesses *witnesses
+	audits    chan struct{} // holds a token for each running audit
 
 	lost    map[uint16]lostShard
 	outdone atomic.Bool // see ReviewReach
@@ -45,7 +46,7 @@ type Service struct {
 
 // New returns a service. Pass it the messages from other nodes with Handle.
 func New(config Config) *Service {
-	return &Service{config: config, replies: newReplies(), audits: make(chan struct{}, access.MaxAudits), lost: map[uint16]lostShard{}}
+	return &Service{config: config, replies: newReplies(), witnesses: newWitnesses(), audits: make(chan struct{}, access.MaxAudits), lost: map[uint16]lostShard{}}
 }
 
 // Handle takes a replica's reply, and reports false if m is some other message.

@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -29,20 +30,18 @@ func (f *Fork) explain() string {
 
 // takeFork stops a certifier, if the committee in office signed both rounds.
 func (g *Gate) takeFork(from roster.Node, m *Fork) {
-	if g.role != roster.Certifier || g.fork != nil || !contradict(m.Ours.Header, m.Theirs.Header) {
+	if g.role != roster.Certifier || g.fork != nil || !chain.Contradict(m.Ours.Header, m.Theirs.Header) {
 		return
 	}
 	judge := g.judgeFor(from)
-	if judge == nil {
-		return
+	if judge != nil && judge.Sitting(m.Ours, m.Theirs) == nil {
+		g.stopOnFork(from.Name, m)
 	}
-	for _, c := range []proof.Checkpoint{m.Ours, m.Theirs} {
-		if _, err := judge.Checkpoint(c); err != nil || c.Epoch != judge.Epoch() {
-			return
-		}
-	}
+}
+
+func (g *Gate) stopOnFork(shownBy string, m *Fork) {
 	g.fork = m
-	g.env.Log.Error(m.explain(), "shown_by", from.Name, "one", m.Ours.Hash(), "other", m.Theirs.Hash())
+	g.env.Log.Error(m.explain(), "shown_by", shownBy, "one", m.Ours.Hash(), "other", m.Theirs.Hash())
 	if err := disk.WriteFile(g.env.FS, forkFile, wire.Pack(forkVersion, m)); err != nil {
 		g.env.Log.Error("cannot store the evidence of the fork; after a restart, this certifier needs it from its peers", "error", err)
 	}

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -70,10 +71,11 @@ type Gate struct {
 	wakings   uint64
 	lately    atomic.Pointer[wire.Latest]
 
-	word    word
-	watch   *watch
-	archive *archiveReader // nil unless this is a replica
-	fork    *Fork          // the evidence that has stopped this certifier
+	word      word
+	watch     *watch
+	archive   *archiveReader // nil unless this is a replica
+	witnessed witnessed
+	fork      *Fork // the evidence that has stopped this certifier
 
 	copiedArchive string // see copiedArchiveFile
 
@@ -103,6 +105,9 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 		}
 	}
 	if g.fork, err = loadFork(env.FS); err != nil {
+		return nil, err
+	}
+	if g.witnessed, err = loadWitnessed(env.FS); err != nil {
 		return nil, err
 	}
 	stored, err := g.readStored()
@@ -155,7 +160,7 @@ func (g *Gate) Held() string {
 		reason, _ := g.obstacle()
 		return reason
 	}
-	behind := g.watch.behind()
+	behind := cmp.Or(g.behindWitnessed(), g.watch.behind())
 	if replica, ok := g.logic.(interface{ OutOfRoom() bool }); behind != "" && ok && replica.OutOfRoom() {
 		return "this replica's disk is full, so it cannot store the next round: free some room, and it goes on by itself"
 	}
@@ -174,6 +179,8 @@ func (g *Gate) Handle(from roster.Node, m any) {
 		if g.role == roster.Aggregator && g.logic != nil && g.answers.Take(from.Name, g.env.Elapsed()) {
 			g.logic.Handle(from, &wire.RoundsRequest{From: m.Round, Count: 1})
 		}
+	case *wire.Witnessed:
+		g.takeWitnessed(from, m)
 	case *Fork:
 		g.takeFork(from, m)
 	default:
@@ -194,7 +201,7 @@ func (g *Gate) pass(from roster.Node, m any) {
 	}
 	// The next tick would see a new round too, but the node may be stopped first.
 	g.follow()
-	if asksForVote && (g.fork != nil || g.poll != nil || !g.mayLead(from) || !g.watch.mayVoteFor(header)) {
+	if asksForVote && (g.fork != nil || g.poll != nil || !g.mayLead(from) || !g.watch.mayVoteFor(header) || !g.followsWitnessed(header)) {
 		return
 	}
 	if latest, ok := m.(*wire.Latest); ok {
@@ -326,6 +333,7 @@ func (g *Gate) tick() {
 	g.lately.Store(new(g.watch.newest))
 	g.watch.tick()
 	g.spreadFork()
+	g.keepWitnessed()
 	if g.env.Elapsed() < g.nextReminder {
 		return
 	}

@@ -47,14 +47,6 @@ func later(a, b wire.Latest) wire.Latest {
 	return a
 }
 
-// contradict reports whether two headers cannot be on one chain, as far as they show by themselves.
-func contradict(a, b proof.Header) bool {
-	if a.Round > b.Round {
-		a, b = b, a
-	}
-	return b.Round == a.Round && a != b || b.Round == a.Round+1 && b.Previous != a.Hash()
-}
-
 // votedOn returns the header for which a message asks a certifier's vote, if it does.
 func votedOn(m any) (proof.Header, bool) {
 	switch m := m.(type) {

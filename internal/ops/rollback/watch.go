@@ -86,8 +86,11 @@ func (w *watch) outOfOffice(header proof.Header) bool {
 // mayVoteFor reports whether a header can lie on the chain of the newest round. Once a round
 // is certified no ballot needs a vote below it, unless the sequencer has gone back in time.
 func (w *watch) mayVoteFor(header proof.Header) bool {
-	follows := func(known proof.Header) bool { return header.Round >= known.Round && !contradict(header, known) }
-	return follows(w.newest.Round.Header) && (w.floor.Round == 0 || w.outOfOffice(w.floor) || follows(w.floor))
+	return follows(header, w.newest.Round.Header) && (w.floor.Round == 0 || w.outOfOffice(w.floor) || follows(header, w.floor))
+}
+
+func follows(header, known proof.Header) bool {
+	return header.Round >= known.Round && !chain.Contradict(header, known)
 }
 
 // isNews reports whether a round would add to what the node knows, if it is true.
@@ -100,7 +103,7 @@ func (w *watch) isNews(round chain.Round) bool {
 // goes to the certifiers unverified, since only they can tell whose signatures still count.
 func (w *watch) compare(from roster.Node, theirs []chain.Round) (agree bool) {
 	contradicts := func(ours, round chain.Round) bool {
-		if !contradict(ours.Header, round.Header) {
+		if !chain.Contradict(ours.Header, round.Header) {
 			return false
 		}
 		w.report(from.Name, &Fork{Ours: ours.Checkpoint(), Theirs: round.Checkpoint()})
