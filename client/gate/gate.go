@@ -1,7 +1,9 @@
 // Package gate admits each ticket once.
 //
 //	g := gate.Gate{Client: c, Name: "north-3", Scans: gate.Folder("scans"), Open: turnstile.Open}
-//	decision, err := g.Admit(ctx, ticketKey, ticketSource)
+//	decision, err := g.AdmitPhone(ctx, gate.Phone{Owner: owner, Source: source, Ask: reader.Exchange})
+//
+// The phone gives each request to its Ticket, and never lets a reader reach its key.
 //
 // Certified alone must not open a gate: the same spend can be Certified every time
 // that it is sent. So each scan has a new random payload, which it records before sending it.
@@ -70,21 +72,31 @@ const (
 
 var validName = regexp.MustCompile(`^[ -~]{1,16}$`)
 
-// Admit spends the ticket that key and source make up. The caller has checked that this
-// state is a ticket for this entrance. It takes two rounds, and the key also signs for
+// Admit is AdmitPhone for a ticket that hands over its key, as a printed one must. The key has to be at the gate:
+// a phone that signed whatever this asks for would also sign its ticket away.
+func (g Gate) Admit(ctx context.Context, key crypto.Signer, source proof.Hash) (Decision, error) {
+	owner, err := proof.NewOwner(key.Public())
+	if err != nil {
+		return Decision{}, err
+	}
+	return g.AdmitPhone(ctx, Phone{owner, source, Ticket{g.Client.Network().ID, key, source}.Answer})
+}
+
+// AdmitPhone spends the ticket that a phone shows. The caller has checked that this
+// state is a ticket for this entrance. It takes two rounds, and the phone also signs for
 // the ticket's receipts. With an error the verdict is Undecided.
 //
 // If an earlier scan gave up on its receipt, this one gives its own 15 s, even past the deadline
 // of ctx or the client's Timeout. Cancelling ctx before that deadline still ends it.
-func (g Gate) Admit(ctx context.Context, key crypto.Signer, source proof.Hash) (Decision, error) {
+func (g Gate) AdmitPhone(ctx context.Context, phone Phone) (Decision, error) {
 	if !validName.MatchString(g.Name) {
 		return Decision{}, fmt.Errorf("a gate's name must be 1 to %d printable ASCII characters, not %q", nameSize, g.Name)
 	}
-	s := scan{Gate: g, key: key}
+	s := scan{Gate: g, phone: phone}
 	copy(s.payload[:], g.Name)
 	copy(s.payload[nameSize:], tag)
 	rand.Read(s.payload[nameSize+len(tag):])
-	verdict, err := s.run(ctx, source)
+	verdict, err := s.run(ctx)
 	if verdict == Undecided {
 		s.giveUp()
 		return Decision{Result: s.last}, err

@@ -94,6 +94,7 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 	network := startNetwork(t)
 	for name, test := range map[string]func(venue){
 		"when it is scanned again":                    rescans,
+		"when its key stays on a phone":               phones,
 		"when copies are scanned together":            copies,
 		"after a timeout":                             timeouts,
 		"after a crash":                               crashes,
@@ -128,6 +129,23 @@ func rescans(v venue) {
 	v.scanAll(v.start("south", "south"), gate.Used, "north")
 	if left, err := os.ReadDir(filepath.Join(v.dir, "north")); len(left) != tickets || err != nil {
 		v.Errorf("%d records are left, want one for each ticket: %v", len(left), err)
+	}
+}
+
+func phones(v venue) {
+	north, key, source := v.start("north", "north"), chaintest.P256Key("holder"), chaintest.Hash(v.Name())
+	owner, _ := proof.NewOwner(key.Public())
+	scan := func(shown proof.Hash) (gate.Decision, error) {
+		ticket := gate.Ticket{Network: v.network.ID, Key: key, Source: shown}
+		return north.AdmitPhone(v.Context(), gate.Phone{Owner: owner, Source: source, Ask: ticket.Answer})
+	}
+	if d, err := scan(chaintest.Hash("another ticket")); d.Verdict != gate.Undecided || !errors.Is(err, proof.ErrSignature) {
+		v.Errorf("a phone that shows another ticket gets %v: %v", d.Verdict, err)
+	}
+	for _, want := range []gate.Verdict{gate.Admit, gate.Used} {
+		if d, err := scan(source); d.Verdict != want {
+			v.Errorf("the gate says %v (%v), want %v", d.Verdict, err, want)
+		}
 	}
 }
 

@@ -2,8 +2,6 @@ package gate
 
 import (
 	"context"
-	"crypto"
-	"crypto/sha256"
 	"encoding/hex"
 	"strings"
 	"time"
@@ -33,19 +31,20 @@ const (
 // scan is one call of Admit. The TypeScript SDK makes the same records and spends, so gates in the two may share their Scans.
 type scan struct {
 	Gate
-	key          crypto.Signer
+	phone        Phone
+	signed       int // how many steps the phone has signed
 	id, payload  proof.Hash
 	ticket, last client.Result
 	claimed      bool // a receipt may be bound to this scan's payload
 	held         bool // and one is known to be
 }
 
-func (s *scan) run(ctx context.Context, source proof.Hash) (Verdict, error) {
-	spend, err := s.sign(source)
+func (s *scan) run(ctx context.Context) (Verdict, error) {
+	spend, err := s.sign(s.phone.Source)
 	if err != nil {
 		return Undecided, err
 	}
-	receipt, err := s.sign(nextReceipt(spend.Owner, source)) // now, while the holder's phone is still at the reader
+	receipt, err := s.sign(nextReceipt(spend.Owner, spend.Source)) // now, while the holder's phone is still at the reader
 	if err != nil {
 		return Undecided, err
 	}
@@ -218,28 +217,13 @@ func (s *scan) send(ctx context.Context, spend proof.SignedSpend) (proved bool, 
 	return s.last.Outcome == client.Certified || s.last.Outcome == client.Conflict, err
 }
 
+// sign asks for the next step: the ticket, and then each receipt in turn.
 func (s *scan) sign(source proof.Hash) (proof.SignedSpend, error) {
-	network := s.Client.Network().ID
-	spend, err := proof.Sign(network, s.key, source, s.payload, 0)
-	if err != nil {
-		return spend, err
-	}
-	// The signer may be a stranger's phone. Without this, one that lacks the key could finish the holder's scan.
-	return spend, spend.Verify(network)
+	s.signed++
+	return s.phone.sign(s.Client.Network().ID, s.signed-1, source, s.payload)
 }
 
 // record has the state ID too, or a holder could bind a second ticket to the payload of another's scan.
 func (s *scan) record(payload proof.Hash, kind string) string {
 	return s.id.String() + "-" + hex.EncodeToString(payload[nameSize:]) + kind
-}
-
-// nextReceipt returns the source of the receipt that follows a ticket, or another receipt.
-// Its state ID begins as that one's does, so a scan needs only one shard to be up.
-func nextReceipt(owner proof.Owner, source proof.Hash) proof.Hash {
-	for start := owner.StateID(source)[0]; ; {
-		source = sha256.Sum256(append([]byte("keelstone/receipt1"), source[:]...))
-		if owner.StateID(source)[0] == start {
-			return source
-		}
-	}
 }

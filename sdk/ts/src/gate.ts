@@ -1,11 +1,21 @@
-import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Client } from "./client/client.js";
 import type { CallOptions } from "./client/options.js";
 import type { Certified, Conflict, Expired, Refused, Unknown } from "./client/result.js";
+import {
+  askPhone,
+  NAME_BYTES,
+  nameIn,
+  newPayload,
+  nextReceipt,
+  type Phone,
+  TAG,
+  Ticket,
+  type TicketKey,
+  VALID_NAME,
+} from "./ticket.js";
 import { pause, timedOut, Watchdog } from "./time.js";
-import { fromHex, HASH_BYTES, type Hash, hashOf, parseHash, toHex } from "./verify/bytes.js";
-import { check } from "./verify/errors.js";
-import { type Spend, stateId, verifySpend } from "./verify/spend.js";
+import { type Hash, parseHash, toHex } from "./verify/bytes.js";
+import { type Spend, stateId } from "./verify/spend.js";
 
 /**
  * A durable set of names, which are a gate's records of its scans. In a database it is a table with one column: `add`
@@ -21,12 +31,6 @@ export interface Scans {
    * a crash between the two, or a `take` that removes the name and fails, can use up a ticket.
    */
   has?(name: string): Promise<boolean>;
-}
-
-/** An OwnerKey, a P256OwnerKey, or your own object that asks the holder's phone to sign. */
-export interface TicketKey {
-  readonly publicKey: string;
-  sign(network: Hash, source: Hash, payload: Hash): Spend | Promise<Spend>;
 }
 
 /**
@@ -46,10 +50,6 @@ export type Decision =
       readonly result: Certified | Conflict;
     };
 
-/** A payload is the gate's name, padded with zeros to this size, then the tag, and then random bytes. */
-const NAME_BYTES = 16;
-const TAG = utf8ToBytes("receipts");
-const VALID_NAME = /^[ -~]{1,16}$/;
 /** A scan that finds another ahead of it looks this often, and this many times, for that one to end. */
 const LOOK_EVERY_MS = 50;
 const LOOKS = 100;
@@ -84,18 +84,27 @@ export class Gate {
   }
 
   /**
-   * Spends the ticket that key and source make up. The caller has checked that this state is a ticket for this
-   * entrance. It takes two rounds, and the key also signs for the ticket's receipts. If it throws, treat the ticket as
+   * As `admitPhone`, for a ticket that hands over its key, as a printed one must. The key has to be at the gate: a phone
+   * that signed whatever this asks for would also sign its ticket away.
+   */
+  async admit(key: TicketKey, source: Hash, options: CallOptions = {}): Promise<Decision> {
+    const ticket = new Ticket(this.#entrance.client.network.id, key, source);
+    return this.admitPhone({ owner: key.publicKey, source, ask: (request) => ticket.answer(request) }, options);
+  }
+
+  /**
+   * Spends the ticket that a phone shows. The caller has checked that this state is a ticket for this
+   * entrance. It takes two rounds, and the phone also signs for the ticket's receipts. If it throws, treat the ticket as
    * undecided.
    *
    * If an earlier scan gave up on its receipt, this one gives its own 15 s, even past a timeout, the client's too. A
    * signal that aborts for another reason still ends it, as does closing the client.
    */
-  async admit(key: TicketKey, source: Hash, options: CallOptions = {}): Promise<Decision> {
-    const [{ client }, ticket] = [this.#entrance, parseHash(source, "the source")];
+  async admitPhone(phone: Phone, options: CallOptions = {}): Promise<Decision> {
+    const { client } = this.#entrance;
     // Closing has a signal of its own too, as it must end a scan that has outlasted its timeout.
     return client.untilClosed({}, ({ signal: closed }) =>
-      client.untilClosed(options, (either) => new Scan(this.#entrance, key, ticket, either, closed).decide()),
+      client.untilClosed(options, (either) => new Scan(this.#entrance, phone, either, closed).decide()),
     );
   }
 }
@@ -110,12 +119,14 @@ interface Entrance {
 /** One call of `admit`. The Go SDK makes the same records and spends, so gates in the two may share their scans. */
 class Scan {
   readonly #gate: Entrance;
-  readonly #key: TicketKey;
+  readonly #phone: Phone;
   readonly #source: Hash;
   readonly #options: CallOptions;
   readonly #closed: AbortSignal | undefined;
   readonly #id: Hash;
   readonly #payload: Hash;
+  /** How many steps the phone has signed. */
+  #signed = 0;
   /** When its first spend was sent. */
   #began = 0;
   /** Whether a receipt may be bound to this scan's payload. */
@@ -123,17 +134,14 @@ class Scan {
   /** Whether one is known to be. */
   #held = false;
 
-  constructor(gate: Entrance, key: TicketKey, source: Hash, options: CallOptions, closed?: AbortSignal) {
+  constructor(gate: Entrance, phone: Phone, options: CallOptions, closed?: AbortSignal) {
     this.#closed = closed;
     this.#gate = gate;
-    this.#key = key;
-    this.#source = source;
+    this.#phone = phone;
+    this.#source = parseHash(phone.source, "the source");
     this.#options = options;
-    this.#id = stateId(key.publicKey, source);
-    const bytes = randomBytes(HASH_BYTES).fill(0, 0, NAME_BYTES);
-    bytes.set(utf8ToBytes(gate.name));
-    bytes.set(TAG, NAME_BYTES);
-    this.#payload = toHex(bytes);
+    this.#id = stateId(phone.owner, this.#source);
+    this.#payload = newPayload(gate.name);
   }
 
   async decide(): Promise<Decision> {
@@ -151,7 +159,7 @@ class Scan {
   async #run(): Promise<Decision> {
     // Both at once, while the holder's phone is still at the reader.
     const spend = await this.#sign(this.#source);
-    let receipt = await this.#sign(nextReceipt(this.#key.publicKey, this.#source));
+    let receipt = await this.#sign(nextReceipt(this.#phone.owner, this.#source));
     await this.#gate.scans.add(this.#begun(this.#payload));
     this.#began = performance.now();
     const ticket = await this.#send(spend);
@@ -180,7 +188,7 @@ class Scan {
         const about = { stateId: result.stateId, spend: receipt, acceptance: undefined, retryAfterMs: 0 };
         return { verdict: "undecided", result: { ...about, outcome: "unknown", reason: "another scan is under way" } };
       }
-      receipt = await this.#sign(nextReceipt(this.#key.publicKey, receipt.source));
+      receipt = await this.#sign(nextReceipt(this.#phone.owner, receipt.source));
     }
   }
 
@@ -327,12 +335,9 @@ class Scan {
     return Math.max(0, Math.ceil((this.#options.timeoutMs ?? Infinity) - (performance.now() - this.#began)));
   }
 
-  async #sign(source: Hash): Promise<Spend> {
-    const [network, payload] = [this.#gate.client.network.id, this.#payload];
-    // The signer may be a stranger's phone, so the state and the payload are never taken from its answer.
-    const spend = { ...(await this.#key.sign(network, source, payload)), owner: this.#key.publicKey, source, payload };
-    check(verifySpend(network, spend), "the ticket's key did not sign this scan");
-    return spend;
+  /** Asks for the next step: the ticket, and then each receipt in turn. */
+  #sign(source: Hash): Promise<Spend> {
+    return askPhone(this.#phone, this.#gate.client.network.id, this.#signed++, source, this.#payload);
   }
 
   async #has(name: string): Promise<boolean> {
@@ -401,21 +406,4 @@ async function putBack(scans: Scans, name: string): Promise<void> {
 function recordLater(record: () => Promise<void>): void {
   const timer: number | { unref?(): void } = setTimeout(record, RECORD_AGAIN_MS);
   if (typeof timer === "object") timer.unref?.();
-}
-
-/**
- * The source of the receipt that follows a ticket, or another receipt. Its state ID begins as that one's does, so a
- * scan needs only one shard to be up.
- */
-export function nextReceipt(owner: string, after: Hash): Hash {
-  const start = stateId(owner, after).slice(0, 2);
-  let source = after;
-  do source = hashOf("keelstone/receipt1", fromHex(source));
-  while (!stateId(owner, source).startsWith(start));
-  return source;
-}
-
-function nameIn(payload: Hash): string | undefined {
-  const name = String.fromCharCode(...fromHex(payload).subarray(0, NAME_BYTES)).replace(/\0+$/, "");
-  return VALID_NAME.test(name) ? name : undefined;
 }

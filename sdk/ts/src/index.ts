@@ -17,8 +17,9 @@ export type {
 export { AnswerDiffersError, BadAnswerError, UnavailableError } from "./client/result.js";
 export type { NodeStatus, Status } from "./client/rounds.js";
 export { NotTakenError, type Stream, type StreamOptions, type StreamSpendOptions } from "./client/stream.js";
-export { type Decision, Gate, type Scans, type TicketKey } from "./gate.js";
+export { type Decision, Gate, type Scans } from "./gate.js";
 export type { Refusal } from "./machine/events.js";
+export { gateOf, type Phone, Ticket, type TicketKey } from "./ticket.js";
 export { type Bundle, encodeBundle, isBundle, MAX_BUNDLE_STATES, verifyBundle } from "./verify/bundle.js";
 export { fromHex, type Hash, hashOf, parseHash, toHex } from "./verify/bytes.js";
 export { COMMITTEE_SIZE, type Header, QUORUM } from "./verify/checkpoint.js";
@@ -28,6 +29,7 @@ export type { HistoryStep } from "./verify/history.js";
 export { MAX_FILE_BYTES } from "./verify/json.js";
 export { OwnerKey, P256OwnerKey, p256Owner, type SignOptions, withP256Signature } from "./verify/keys.js";
 export { type Network, parseNetwork } from "./verify/network.js";
+export { isUsableOwner } from "./verify/owner.js";
 export {
   encodeSpend,
   isDead,

@@ -4,7 +4,6 @@ import { once } from "node:events";
 import { cp, readdir } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { nextReceipt } from "../src/gate.js";
 import {
   Client,
   type Decision,
@@ -13,10 +12,13 @@ import {
   hashOf,
   InvalidError,
   OwnerKey,
+  P256OwnerKey,
   type Scans,
   scansInFolder,
   stateId,
+  Ticket,
 } from "../src/node.js";
+import { nextReceipt } from "../src/ticket.js";
 import { LocalNetwork } from "./network.js";
 
 const local = await LocalNetwork.start("--round", "250ms", "--replicas", "1");
@@ -59,6 +61,18 @@ test("a ticket that is scanned again is used, at any gate", async () => {
   await scanAll(north, "admit", "north");
   for (const gate of [north, start("north"), start("south")]) await scanAll(gate, "used", "north");
   assert.equal((await readdir(path("north"))).length, 100); // one record for each ticket
+});
+
+test("a phone is admitted once, and keeps its key", async () => {
+  const north = venue().start("north");
+  const [key, source] = [await P256OwnerKey.generate(), hashOf("seat 12")];
+  const showing = (shown: Hash) => {
+    const ticket = new Ticket(local.network.id, key, shown);
+    return { owner: key.publicKey, source, ask: (request: Uint8Array) => ticket.answer(request) };
+  };
+  await assert.rejects(north.admitPhone(showing(hashOf("seat 13"))), /did not sign this scan/);
+  assert.equal((await north.admitPhone(showing(source))).verdict, "admit");
+  assert.equal((await north.admitPhone(showing(source))).verdict, "used");
 });
 
 test("of copies that are scanned together, one is admitted", async () => {
