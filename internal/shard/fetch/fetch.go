@@ -46,6 +46,7 @@ type Want struct {
 	Needless func() bool
 	Undo     func()
 
+	fills    bool       // Take puts the leaves in the ledger's store
 	next     proof.Hash // where the next page starts
 	turn     int        // which source to ask
 	requests []request  // for that page, not yet answered. Whichever is first is taken, however late
@@ -61,7 +62,7 @@ type request struct {
 
 // IntoStore wants what a store lacks of a subtree up to a round. It returns nil if that is nothing.
 func IntoStore(store *leafstore.Store, subtree uint8, round uint64, have uint64, held bool) *Want {
-	w := &Want{Subtree: subtree, To: round}
+	w := &Want{Subtree: subtree, To: round, fills: true}
 	if held {
 		if have >= round {
 			return nil
@@ -101,6 +102,7 @@ type transfer struct {
 	Progress
 	waiting, active []*Want
 	done            func(error)
+	saving
 }
 
 // Fetcher fetches for one ledger, one set of wants at a time.
@@ -125,9 +127,10 @@ func New(env loop.Env, shard uint16, l *ledger.Ledger, previous *Fetcher) *Fetch
 }
 
 // Fetch gets wants, for the shard's span in some round, and then calls done. It
-// keeps asking until someone can answer, or the ledger is retired.
+// keeps asking until someone can answer, or the ledger is retired. What it has put in the store is durable by then.
 func (f *Fetcher) Fetch(span ledger.Span, wants []*Want, done func(error)) {
 	f.transfer = &transfer{Progress: Progress{Span: span, PageAt: f.env.Elapsed()}, waiting: wants, done: done}
+	f.transfer.savedAt = f.env.Elapsed()
 	f.startWants()
 }
 
@@ -172,8 +175,7 @@ func (f *Fetcher) startWants() {
 		f.ask(w)
 	}
 	if len(t.active) == 0 {
-		f.transfer = nil
-		t.done(nil)
+		f.end(nil)
 	}
 }
 
@@ -203,7 +205,7 @@ func (f *Fetcher) abandon(w *Want) {
 		w.Undo()
 		return nil
 	}, func(error) {
-		if f.current() == t {
+		if f.current() == t && !t.ending {
 			f.finish(w)
 		}
 	})
@@ -219,11 +221,12 @@ func (f *Fetcher) askAnother(w *Want) {
 	f.ask(w)
 }
 
-// Tick asks again for overdue pages.
+// Tick asks again for overdue pages, and saves the subtrees that have come.
 func (f *Fetcher) Tick() {
 	if f.current() == nil {
 		return
 	}
+	f.saveIfDue()
 	for _, w := range f.transfer.active {
 		if i := w.find(w.awaited); i >= 0 && f.env.Elapsed()-w.requests[i].askedAt > PageTimeout {
 			f.resize(w.requests[i])
@@ -286,11 +289,11 @@ func (f *Fetcher) TakePage(m *wire.Leaves) {
 		return w.Take(leaves, last)
 	}, func(err error) {
 		switch {
-		case f.current() != t:
+		case f.current() != t || t.ending:
 		case err != nil:
-			f.transfer = nil
-			t.done(err)
+			f.end(err)
 		case last:
+			t.unsaved = t.unsaved || w.fills
 			f.finish(w)
 		default:
 			w.next = m.Next

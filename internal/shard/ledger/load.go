@@ -152,20 +152,24 @@ func (l *Ledger) Missing(span Span) (subtrees []uint8) {
 // store still holds of that split's range then stops short of the split for good,
 // and would keep the durable round, and so the log, from ever moving on.
 func (l *Ledger) DropStale(span Span, p Placement) error {
+	var stale []uint8
 	for subtree := range span.Above {
 		round, held := l.store.Round(subtree)
 		if !held {
 			continue
 		}
-		stale, err := l.ownedAt(round, subtree, p)
-		if stale {
-			err = l.store.Drop(subtree)
-		}
+		owned, err := l.ownedAt(round, subtree, p)
 		if err != nil {
 			return err
 		}
+		if owned {
+			stale = append(stale, subtree)
+		}
 	}
-	return nil
+	if len(stale) == 0 {
+		return nil
+	}
+	return l.store.Drop(stale...)
 }
 
 // DropRange deletes what the store still holds of a range that a split took. It
@@ -181,14 +185,7 @@ func (l *Ledger) DropRange(span Span) {
 		return
 	}
 	l.upkeep.flushing = true
-	l.Run(func() error {
-		for subtree := range span.Subtrees {
-			if err := l.store.Drop(subtree); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, func(err error) {
+	l.Run(func() error { return l.store.Drop(slices.Collect(span.Subtrees)...) }, func(err error) {
 		l.upkeep.flushing = false
 		l.env.Log.Info("dropped the range that another shard took", "shard", span.Shard, "error", err)
 	})

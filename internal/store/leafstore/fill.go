@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
@@ -69,15 +70,11 @@ func (f *Filler) Abort() {
 	}
 }
 
-// Commit makes the leaves readable and durable. If it fails, the subtree still
-// has the rounds it had, and the fill can be started again. Leaves are added
-// to a held subtree only if the store's Check passes the two together.
-func (f *Filler) Commit() error {
-	if err := f.apply(f.checkReplacement, f.checkAddition); err != nil {
-		return err
-	}
-	return f.store.Flush()
-}
+// Commit makes the leaves readable. Like appended rounds, they are durable once Round
+// says so, which the next Flush brings about: a crash before that leaves the subtree as it was.
+// If it fails, the subtree still has the rounds it had, and the fill can be started again.
+// Leaves are added to a held subtree only if the store's Check passes the two together.
+func (f *Filler) Commit() error { return f.apply(f.checkReplacement, f.checkAddition) }
 
 // Fillers returns how many subtrees FillFrom takes at a time.
 func (s *Store) Fillers() int { return s.options.Fillers }
@@ -138,14 +135,18 @@ func (f *Filler) install(pieces []piece) error {
 	if t.drops != f.drops {
 		return fmt.Errorf("it was dropped meanwhile: %w", ErrNotHeld)
 	}
-	return s.catchUp(t, &staged{pieces, f.writer.last, f.round})
+	err := s.catchUp(t, &staged{pieces, f.writer.last, f.round})
+	// Only a commit frees the runs that were replaced, for the next subtree or another try.
+	if errors.Is(err, disk.ErrFull) || s.retiredBlocks() >= maxRetiredBlocks {
+		return errors.Join(err, s.commit())
+	}
+	return err
 }
 
 // catchUp merges a fill into each partition that lacks some of its rounds.
 func (s *Store) catchUp(t *subtree, fill *staged) error {
 	s.abandonMerge() // it may be of a partition that is replaced here
 	s.absorb(t)
-	replaced := false
 	for _, p := range slices.Clone(t.parts) {
 		if p.round >= fill.round {
 			continue
@@ -156,7 +157,6 @@ func (s *Store) catchUp(t *subtree, fill *staged) error {
 			if err := merge.do(s); err != nil {
 				return err
 			}
-			replaced = true
 			continue
 		}
 		s.mu.Lock()
@@ -166,11 +166,7 @@ func (s *Store) catchUp(t *subtree, fill *staged) error {
 	s.mu.Lock()
 	t.head = max(t.head, fill.round)
 	s.mu.Unlock()
-	if !replaced {
-		return nil
-	}
-	// Committing now frees the replaced runs for the next subtree.
-	return s.commit()
+	return nil
 }
 
 // staged is the runs of a fill that is being merged into a held subtree.

@@ -50,16 +50,20 @@ func (s *Store) Maintain() error {
 func (s *Store) step(inserted int, paid float64) error {
 	lag := s.traffic.lag(s.options.LagRounds)
 	err := s.carryOut(s.plan(inserted, paid, lag))
-	waiting := 0
-	for _, r := range s.retired {
-		waiting += len(r.blocks)
-	}
 	// On a full disk, committing is what frees the replaced runs for reuse.
-	if err != nil || waiting >= maxRetiredBlocks || s.unsaved >= max(1, lag/4) {
+	if err != nil || s.retiredBlocks() >= maxRetiredBlocks || s.unsaved >= max(1, lag/4) {
 		return errors.Join(err, s.writeJournal(lag, 1), s.commit())
 	}
 	// Leaves that come due between commits would add up to a burst.
 	return s.writeJournal(lag, s.space.blockPages*minPageLeaves/4)
+}
+
+// retiredBlocks counts the space that the next commit will free. The caller holds work.
+func (s *Store) retiredBlocks() (blocks int) {
+	for _, r := range s.retired {
+		blocks += len(r.blocks)
+	}
+	return blocks
 }
 
 // carryOut does a step's tasks. Damage stops only the subtree that has it.
@@ -96,7 +100,7 @@ func (s *Store) abandonMerge() {
 	}
 }
 
-// Flush makes every appended round durable.
+// Flush makes every appended round and committed fill durable.
 func (s *Store) Flush() error {
 	s.work.Lock()
 	defer s.work.Unlock()

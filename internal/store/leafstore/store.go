@@ -142,20 +142,22 @@ func (s *Store) retire(runs ...*run) {
 	}
 }
 
-// Drop durably forgets a subtree. Its space is reused for other leaves.
-func (s *Store) Drop(index uint8) error {
+// Drop durably forgets subtrees, with one commit. Their space is reused for other leaves.
+func (s *Store) Drop(indexes ...uint8) error {
 	s.work.Lock()
 	defer s.work.Unlock()
 	if s.failed != nil {
 		return s.failed
 	}
-	s.abandonMerge() // it may be of this subtree, and its blocks may end the file
+	s.abandonMerge() // it may be of one of them, and its blocks may end the file
 	s.mu.Lock()
-	t := &s.subtrees[index]
-	for _, p := range t.named() {
-		s.retire(p.base, p.delta)
+	for _, index := range indexes {
+		t := &s.subtrees[index]
+		for _, p := range t.named() {
+			s.retire(p.base, p.delta)
+		}
+		*t = subtree{drops: t.drops + 1}
 	}
-	*t = subtree{drops: t.drops + 1}
 	s.mu.Unlock()
 	if err := s.commit(); err != nil {
 		return err
