@@ -281,7 +281,7 @@ func (r *request) conclude(result *Result) {
 	*result = r.result(Unknown)
 	result.Refusal, result.Reason, result.RetryAfter = Refusal(end.Refusal), r.refusalText, end.RetryAfter
 	if end.Refusal != r.refusal { // it was held back from a busy gateway
-		result.Reason = busyText
+		result.Reason, result.HeldBack = busyText, true
 	}
 	switch {
 	case end.Outcome == machine.AsRefused && (r.lookup || r.onlyOwn || time.Now().Before(r.notLoggedUntil)):

@@ -94,6 +94,9 @@ type Result struct {
 	Refusal    Refusal
 	Reason     string
 	RetryAfter time.Duration
+	// HeldBack, with Overloaded, says that the client did not send this request, as its gateways
+	// had lately said that they were busy. No gateway counts it as a refusal.
+	HeldBack bool
 	// Err wraps ErrBadAnswer if the outcome is Unknown after an answer that failed verification.
 	Err error
 }
