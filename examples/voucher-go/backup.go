@@ -12,18 +12,16 @@ import (
 // record is all that a wallet knows. The key alone restores nothing: the network holds only
 // hashes, so without a voucher's history nobody can work out its state or show where it came from.
 type record struct {
-	Key     ed25519.PrivateKey
-	Held    []held
-	Orders  []order
-	Sent    []Voucher             // to be shown again, if a payee missed them
-	Seen    map[proof.Hash]bool   // every state that it has held
-	Payment map[proof.Hash]string // for each state that it was paid, the payment that brought it
-	Renewed map[string]string     // the issuer's: the new serial for each surrendered state ID
+	Key    ed25519.PrivateKey
+	Held   []held
+	Orders []order
+	Paid   []paid              // to be shown again, if a payee missed them
+	Seen   map[proof.Hash]bool // every state that it has held
 }
 
 // NewWallet makes a wallet, which saves itself at path before and after each spend.
 func NewWallet(m Mint, key ed25519.PrivateKey, path string) *Wallet {
-	return &Wallet{m, path, record{Key: key, Seen: map[proof.Hash]bool{}, Payment: map[proof.Hash]string{}, Renewed: map[string]string{}}}
+	return &Wallet{m, path, record{Key: key, Seen: map[proof.Hash]bool{}}, map[Invoice]bool{}}
 }
 
 // OpenWallet reads a wallet's file, or a backup of it. Call Settle next.

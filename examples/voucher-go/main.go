@@ -9,7 +9,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"log"
 	"os"
 	"path/filepath"
@@ -83,30 +82,37 @@ func run(ctx context.Context, network *proof.Network, out *log.Logger) error {
 func name(w *Wallet) string { return filepath.Base(w.path) }
 
 func (t *town) issue(ctx context.Context, to *Wallet, amount uint64) error {
-	v, err := t.cafe.Issue(ctx, rand.Text(), Output{to.Owner(), amount})
+	invoice, err := to.Invoice(ctx, amount)
 	if err != nil {
 		return err
 	}
-	got, err := to.Receive([]Voucher{v})
-	t.out.Printf("The cafe issues %s a voucher of %d", name(to), got)
-	return err
+	v, err := t.cafe.Issue(ctx, rand.Text(), invoice.Output)
+	if err != nil {
+		return err
+	}
+	t.out.Printf("The cafe issues %s a voucher of %d", name(to), v.Amount)
+	return to.Receive(invoice, []Voucher{v})
 }
 
 func (t *town) pay(ctx context.Context, from, to *Wallet, price uint64) error {
-	vouchers, err := from.Pay(ctx, to.Owner(), price)
+	invoice, err := to.Invoice(ctx, price)
 	if err != nil {
 		return err
 	}
-	got, err := to.Receive(vouchers) // needs only the network file and the issuer's key
-	if err != nil || got != price {
-		return errors.Join(err, fmt.Errorf("%s got %d of %d", name(to), got, price))
+	vouchers, err := from.Pay(ctx, invoice)
+	if err != nil {
+		return err
 	}
-	t.out.Printf("%s pays %s %d, and keeps %d. Vouchers: %d", name(from), name(to), got, from.Balance(), len(vouchers))
-	return nil
+	t.out.Printf("%s pays %s %d, and keeps %d. Vouchers: %d", name(from), name(to), price, from.Balance(), len(vouchers))
+	return to.Receive(invoice, vouchers) // needs only the network file and the issuer's key
 }
 
 func (t *town) renew(ctx context.Context, w *Wallet) error {
-	old, err := w.Surrender(ctx)
+	invoice, err := w.Invoice(ctx, w.Balance())
+	if err != nil {
+		return err
+	}
+	old, err := w.Surrender(ctx, invoice)
 	if err != nil {
 		return err
 	}
@@ -114,9 +120,8 @@ func (t *town) renew(ctx context.Context, w *Wallet) error {
 	if err != nil {
 		return err
 	}
-	got, err := w.Receive([]Voucher{v})
-	t.out.Printf("%s trades %d vouchers for one of %d, which cuts a history of %d transfers to %d", name(w), len(old), got, len(old[0].Transfers), len(v.Transfers))
-	return err
+	t.out.Printf("%s trades %d vouchers for one of %d, which cuts a history of %d transfers to %d", name(w), len(old), v.Amount, len(old[0].Transfers), len(v.Transfers))
+	return w.Receive(invoice, []Voucher{v})
 }
 
 func (t *town) losePhone(ctx context.Context) error {
@@ -137,7 +142,7 @@ func (t *town) spendTwice(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := stale.Pay(ctx, t.cafe.Owner(), 5); !errors.Is(err, ErrConflict) {
+	if err := t.pay(ctx, stale, t.cafe, 5); !errors.Is(err, ErrConflict) {
 		return errors.Join(errors.New("expected a conflict"), err)
 	}
 	t.out.Print("Alice pays again from an old backup: conflict")

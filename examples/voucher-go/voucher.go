@@ -35,6 +35,16 @@ type Output struct {
 	Amount uint64      `json:"amount"`
 }
 
+// check refuses an output that nobody could spend. The network sees only a hash of it, and would certify that.
+func (o Output) check() error {
+	ed25519Key, isEd25519 := o.Owner.Ed25519()
+	p256Key, isP256 := o.Owner.P256()
+	if usable := isEd25519 && ed25519Key.Usable() || isP256 && p256Key.Usable(); !usable || o.Amount == 0 {
+		return errors.New("a payment needs a real key, and a positive amount")
+	}
+	return nil
+}
+
 // Surrender is a spend that no transfer can follow. It asks the issuer for a new voucher for To.
 type Surrender struct {
 	To    proof.Owner `json:"to"`

@@ -2,7 +2,7 @@ package main
 
 import (
 	"bytes"
-	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"io"
@@ -43,14 +43,18 @@ func TestOnARealNetwork(t *testing.T) {
 		}
 	})
 	for name, test := range map[string]func(*testing.T, *town){
-		"true proofs do not make a false history":         falseHistories,
-		"a certified spend does not make money":           inflatedOutputs,
-		"a payment counts once":                           repeatedPayments,
-		"a payment of several can fail in part":           partPayment,
-		"a wallet that stops in a payment finishes":       interruptedPayment,
-		"a voucher is renewed once":                       repeatedRenewals,
-		"a wallet that cannot be saved loses nothing":     failedSaves,
-		"a payment that is saved and not reported counts": unreportedPayment,
+		"true proofs do not make a false history":        falseHistories,
+		"a certified spend does not make money":          inflatedOutputs,
+		"a payment counts once":                          repeatedPayments,
+		"a voucher is renewed once":                      repeatedRenewals,
+		"an abandoned payment is never made":             abandonedPayment,
+		"an abandoned payment that got through is known": lostAnswer,
+		"a wallet that stops at any step pays once":      interruptedPayment,
+		"a restored wallet pays all or nothing":          restoredWallet,
+		"a payment that fails in part is finished":       partPayment,
+		"a restored till takes no payment again":         restoredTill,
+		"a bad invoice costs nothing":                    badInvoices,
+		"a wallet that cannot be saved loses nothing":    failedSaves,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -64,16 +68,47 @@ func TestOnARealNetwork(t *testing.T) {
 	}
 }
 
-func wantWorth(t *testing.T, w *Wallet, vouchers []Voucher, want uint64) {
+func want(t *testing.T, err, wanted error) {
 	t.Helper()
-	if got, err := w.Receive(vouchers); err != nil || got != want {
-		t.Fatalf("%s got %d, %v; want %d", name(w), got, err, want)
+	if !errors.Is(err, wanted) {
+		t.Fatalf("got %v, want %v", err, wanted)
 	}
 }
 
-func falseHistories(t *testing.T, town *town) {
-	paid, err := town.alice.Pay(t.Context(), town.bob.Owner(), 2)
+func wantBalance(t *testing.T, w *Wallet, balance uint64, orders int) {
+	t.Helper()
+	if w.Balance() != balance || len(w.Orders) != orders {
+		t.Fatalf("%s has %d and %d open orders, want %d and %d", name(w), w.Balance(), len(w.Orders), balance, orders)
+	}
+}
+
+func bill(t *testing.T, w *Wallet, amount uint64) Invoice {
+	t.Helper()
+	invoice, err := w.Invoice(t.Context(), amount)
 	must(t, err)
+	return invoice
+}
+
+func pay(t *testing.T, w *Wallet, invoice Invoice) []Voucher {
+	t.Helper()
+	vouchers, err := w.Pay(t.Context(), invoice)
+	must(t, err)
+	return vouchers
+}
+
+// fromDisk returns a wallet as a crash or a backup would leave it now, with a file of its own.
+func fromDisk(t *testing.T, w *Wallet) *Wallet {
+	t.Helper()
+	copied, err := OpenWallet(w.Mint, w.path)
+	must(t, err)
+	copied.path = filepath.Join(t.TempDir(), "a copy of "+name(w))
+	must(t, copied.save())
+	return copied
+}
+
+func falseHistories(t *testing.T, town *town) {
+	invoice := bill(t, town.bob, 2)
+	paid := pay(t, town.alice, invoice)
 	text, err := json.Marshal(paid[0])
 	must(t, err)
 	verifier := proof.NewVerifier(town.cafe.Network)
@@ -83,7 +118,7 @@ func falseHistories(t *testing.T, town *town) {
 		change(&v)
 		return v.Check(verifier, issuer.Owner())
 	}
-	if holding, err := retell(town.cafe, func(*Voucher) {}); err != nil || holding.Output != (Output{town.bob.Owner(), 2}) {
+	if holding, err := retell(town.cafe, func(*Voucher) {}); err != nil || holding.Output != invoice.Output {
 		t.Fatalf("the true history gives %v, %v", holding, err)
 	}
 	if _, err := retell(town.alice, func(*Voucher) {}); err == nil {
@@ -104,123 +139,62 @@ func falseHistories(t *testing.T, town *town) {
 			t.Errorf("a history with %s passes", name)
 		}
 	}
-	if _, err := town.carol.Receive(paid); err == nil {
-		t.Error("Carol takes Bob's voucher")
+	for _, shown := range []Invoice{invoice, bill(t, town.carol, 2)} {
+		if err := town.carol.Receive(shown, paid); err == nil || town.carol.Balance() != 0 {
+			t.Error("Carol takes Bob's voucher")
+		}
 	}
 }
 
 func inflatedOutputs(t *testing.T, town *town) {
 	alice, bob := town.alice, town.bob
 	for i, amounts := range [][2]uint64{{5, 5}, {4, math.MaxUint64}} { // the second wraps round to 3
-		paid, err := alice.send(t.Context(), order{alice.Held[i], []Output{{bob.Owner(), amounts[0]}, {town.carol.Owner(), amounts[1]}}})
-		must(t, err)
-		if _, err := bob.Receive(paid[:1]); err == nil {
+		invoice := bill(t, bob, amounts[0])
+		alice.Orders = []order{{alice.Held[i], invoice, []Output{invoice.Output, {town.carol.Owner(), amounts[1]}}}}
+		if err := bob.Receive(invoice, pay(t, alice, invoice)); err == nil || bob.Balance() != 0 {
 			t.Errorf("outputs of %v pass", amounts)
 		}
 	}
 }
 
 func repeatedPayments(t *testing.T, town *town) {
-	paid, err := town.alice.Pay(t.Context(), town.bob.Owner(), 7)
-	must(t, err)
-	wantWorth(t, town.bob, slices.Concat(paid, paid), 7)
-	must(t, town.pay(t.Context(), town.bob, town.carol, 7))
-	bob, err := OpenWallet(town.bob.Mint, town.bob.path)
-	must(t, err)
-	wantWorth(t, bob, paid, 0)
+	bob, invoice := town.bob, bill(t, town.bob, 7)
+	paid := pay(t, town.alice, invoice)
+	want(t, bob.Receive(invoice, []Voucher{paid[0], paid[0]}), ErrShort)
+	must(t, bob.Receive(invoice, slices.Concat(paid, paid)))
+	want(t, bob.Receive(invoice, pay(t, town.alice, invoice)), ErrClosed)
+	wantBalance(t, town.alice, 1, 0)
+	must(t, town.pay(t.Context(), bob, town.carol, 7))
+	cancelled := bill(t, town.alice, 1)
+	town.alice.Cancel(cancelled)
+	want(t, town.alice.Receive(cancelled, pay(t, town.carol, cancelled)), ErrClosed)
+	want(t, bob.Receive(invoice, paid), ErrClosed)
+	bob = fromDisk(t, bob)
+	want(t, bob.Receive(invoice, paid), ErrDoubtful)
+	wantBalance(t, bob, 0, 0)
 	paid[1].Transfers[1].Taken = 1 // Alice's own change, shown to her as a payment
-	wantWorth(t, town.alice, paid[1:], 0)
-}
-
-func partPayment(t *testing.T, town *town) {
-	stale, err := OpenWallet(town.alice.Mint, town.alice.path)
-	must(t, err)
-	must(t, town.pay(t.Context(), town.alice, town.carol, 5))
-	paid, err := stale.Pay(t.Context(), town.bob.Owner(), 7)
-	if !errors.Is(err, ErrConflict) || len(stale.Orders) != 0 || stale.Balance() != 1 {
-		t.Fatalf("%v, with %d open orders and %d left", err, len(stale.Orders), stale.Balance())
+	if town.alice.Receive(bill(t, town.alice, 1), paid[1:]) == nil {
+		t.Error("Alice takes her own change for a payment")
 	}
-	wantWorth(t, town.bob, paid, 2)
-}
-
-func interruptedPayment(t *testing.T, town *town) {
-	cancelled, cancel := context.WithCancel(t.Context())
-	cancel()
-	if _, err := town.alice.Pay(cancelled, town.bob.Owner(), 7); !errors.Is(err, ErrUnsettled) {
-		t.Fatal(err)
-	}
-	_, err := town.alice.send(t.Context(), town.alice.Orders[1]) // certified, but the wallet stops before it saves that
-	must(t, err)
-	alice, err := OpenWallet(town.alice.Mint, town.alice.path)
-	must(t, err)
-	paid, err := alice.Settle(t.Context())
-	must(t, err)
-	wantWorth(t, town.bob, paid, 7)
-	must(t, town.pay(t.Context(), alice, town.carol, 1))
 }
 
 func repeatedRenewals(t *testing.T, town *town) {
-	ctx := t.Context()
+	ctx, restored := t.Context(), NewWallet(town.cafe.Mint, town.cafe.Key, town.cafe.path)
 	if _, err := town.cafe.Renew(ctx, []Voucher{town.alice.Held[0].Voucher}); err == nil {
 		t.Error("a voucher that can still be spent is renewed")
 	}
-	old, err := town.alice.Surrender(ctx)
+	invoice := bill(t, town.alice, 8)
+	old, err := town.alice.Surrender(ctx, invoice)
 	must(t, err)
 	first, err := town.cafe.Renew(ctx, slices.Concat(old, old))
 	must(t, err)
-	cafe, err := OpenWallet(town.cafe.Mint, town.cafe.path)
-	must(t, err)
-	again, err := cafe.Renew(ctx, []Voucher{old[1], old[0]})
-	must(t, err)
-	wantWorth(t, town.alice, []Voucher{first, again}, 8)
-	if _, err := cafe.Renew(ctx, old[:1]); err == nil {
+	if _, err := restored.Renew(ctx, old[:1]); err == nil {
 		t.Error("a voucher is renewed twice")
 	}
-}
-
-func failedSaves(t *testing.T, town *town) {
-	carol, path := town.carol, town.carol.path
-	paid, err := town.alice.Pay(t.Context(), carol.Owner(), 2)
+	again, err := restored.Renew(ctx, []Voucher{old[1], old[0]})
 	must(t, err)
-	carol.path = path + "-unmounted/carol"
-	if _, err := carol.Receive(paid); err == nil {
-		t.Fatal("a payment counts that is not saved")
-	}
-	carol.path = path
-	wantWorth(t, carol, paid, 2)
-
-	carol.path = path + "-unmounted/carol"
-	if _, err := carol.Pay(t.Context(), town.bob.Owner(), 1); !errors.Is(err, ErrUnsettled) {
-		t.Fatalf("an order that is still open gives %v", err)
-	}
-	carol.path = path
-	paid, err = carol.Settle(t.Context())
-	must(t, err)
-	wantWorth(t, town.bob, paid, 1)
-}
-
-func unreportedPayment(t *testing.T, town *town) {
-	paid, err := town.alice.Pay(t.Context(), town.carol.Owner(), 7)
-	must(t, err)
-	first, err := paid[0].Check(town.carol.Client.Verifier(), town.carol.Issuer)
-	must(t, err)
-	obstacle := filepath.Join(town.carol.path+".unreported", first.ID().String()+".taken")
-	must(t, os.MkdirAll(obstacle, 0o700))
-	if _, err := town.carol.Receive(paid); err == nil {
-		t.Fatal("the last step did not fail")
-	}
-	must(t, os.Remove(obstacle))
-	carol, err := OpenWallet(town.carol.Mint, town.carol.path)
-	must(t, err)
-	if carol.Balance() != 7 {
-		t.Fatalf("the saved wallet has %d", carol.Balance())
-	}
-	wantWorth(t, carol, paid, 7)
-	wantWorth(t, carol, paid, 0)
-	must(t, os.WriteFile(obstacle, nil, 0o600)) // as a crash in the last step leaves it
-	if _, err := carol.Receive(paid); !errors.Is(err, ErrDoubtful) {
-		t.Fatalf("a payment that may not have been reported gives %v", err)
-	}
+	must(t, town.alice.Receive(invoice, []Voucher{first, again}))
+	wantBalance(t, town.alice, 8, 0)
 }
 
 // The TypeScript example has the same test, which keeps the two to one scheme.
@@ -228,6 +202,10 @@ func TestTheHashesOfTheScheme(t *testing.T) {
 	owner := proof.PublicKey{}.Owner()
 	holding := Voucher{Serial: "1", Amount: 5}.origin(owner).next([]Output{{owner, 2}, {owner, 3}}, 1)
 	if got := holding.surrenderPayload(owner).String(); got != "eabf97da137f0d40c049cdd4aaa08d641552140a7713185724b26f43f995aaf9" {
+		t.Fatal(got)
+	}
+	wallet := NewWallet(Mint{}, ed25519.NewKeyFromSeed(make([]byte, 32)), "")
+	if got := ownerOf(wallet.keyOf(&Invoice{})).String(); got != "12c5d1781a90cae397cff844c5822b311d9e22fa4f141d2ef25b34bdfd2ee3da" {
 		t.Fatal(got)
 	}
 }

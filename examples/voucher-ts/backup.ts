@@ -2,14 +2,25 @@ import { readFile } from "node:fs/promises";
 import { type Hash, type OwnerKey, replaceFile } from "@keelstone/sdk";
 import type { Holding, Output, Voucher } from "./voucher.js";
 
+/** Asks for one payment. Its key is used for nothing else, so no other payment can pass for that one. */
+export interface Invoice extends Output {
+  lastRound: number;
+  /** The payee derives the key from this, so a backup from before the invoice can still spend what it brought. */
+  nonce: Hash;
+}
+
 /** A voucher that has been checked. */
 export interface Held {
   voucher: Voucher;
   holding: Holding;
+  /** Of the invoice whose key owns it. Change has none. */
+  nonce?: Hash;
 }
 
-/** A spend that has been decided on, and may have been sent. Without outputs it is a surrender. */
+/** A spend for one invoice, which may have been sent. Without outputs it is a surrender. */
 export interface Order extends Held {
+  invoice: Invoice;
+  /** The payee's, and then any change. */
   outputs?: Output[];
 }
 
@@ -22,18 +33,14 @@ export interface Records {
   key: string;
   held: Held[];
   orders: Order[];
-  /** To be shown again, if a payee missed them. */
-  sent: Voucher[];
+  /** The payee's share of each certified order, to be shown again if they missed it. */
+  paid: { invoice: Invoice; amount: number; voucher: Voucher }[];
   /** Every state that it has held. */
   seen: Record<Hash, true>;
-  /** For each state that it was paid, the payment that brought it. */
-  payment: Record<Hash, Hash>;
-  /** The issuer's: the new serial for each surrendered state ID. */
-  renewed: Record<Hash, string>;
 }
 
 export function newRecords(key: OwnerKey): Records {
-  return { key: key.toPem(), held: [], orders: [], sent: [], seen: {}, payment: {}, renewed: {} };
+  return { key: key.toPem(), held: [], orders: [], paid: [], seen: {} };
 }
 
 /**
@@ -45,5 +52,5 @@ export async function backUp(records: Records, path: string): Promise<void> {
 }
 
 export async function restore(path: string): Promise<Records> {
-  return { payment: {}, ...JSON.parse(await readFile(path, "utf8")) };
+  return { paid: [], ...JSON.parse(await readFile(path, "utf8")) };
 }

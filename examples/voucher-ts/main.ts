@@ -9,8 +9,10 @@ import { tmpdir } from "node:os";
 import { basename, join } from "node:path";
 import { Client, OwnerKey, parseNetwork } from "@keelstone/sdk";
 import { backUp, newRecords } from "./backup.js";
+import { newInvoice, receive } from "./invoice.js";
 import { issue, renew } from "./issuer.js";
-import { Wallet } from "./wallet.js";
+import { pay, surrender } from "./pay.js";
+import { Wallet, WalletError } from "./wallet.js";
 
 const [, , path] = process.argv;
 if (!path) {
@@ -26,34 +28,38 @@ const wallet = (name: string, key = OwnerKey.generate()) => new Wallet(mint, new
 const [cafe, alice, bob, carol] = [wallet("the cafe", cafeKey), wallet("Alice"), wallet("Bob"), wallet("Carol")];
 const name = ({ path }: Wallet) => basename(path);
 
-async function pay(from: Wallet, to: Wallet, price: number): Promise<void> {
-  const { vouchers, unsettled } = await from.pay(to.owner, price);
-  const got = await to.receive(vouchers); // needs only the network file and the issuer's key
-  if (got !== price) throw new Error(`${name(to)} got ${got} of ${price}`, { cause: unsettled });
-  console.log(`${name(from)} pays ${name(to)} ${got}, and keeps ${from.balance}. Vouchers: ${vouchers.length}`);
+async function buy(from: Wallet, to: Wallet, price: number): Promise<void> {
+  const invoice = await newInvoice(to, price);
+  const vouchers = await pay(from, invoice);
+  await receive(to, invoice, vouchers); // needs only the network file and the issuer's key
+  console.log(`${name(from)} pays ${name(to)} ${price}, and keeps ${from.balance}. Vouchers: ${vouchers.length}`);
 }
 
 try {
   for (const amount of [5, 3]) {
-    const got = await alice.receive([await issue(cafe, randomUUID(), { owner: alice.owner, amount })]);
-    console.log(`The cafe issues Alice a voucher of ${got}`);
+    const invoice = await newInvoice(alice, amount);
+    await receive(alice, invoice, [await issue(cafe, randomUUID(), invoice)]);
+    console.log(`The cafe issues Alice a voucher of ${amount}`);
   }
   await backUp(alice.records, join(dir, "old backup"));
-  await pay(alice, bob, 7);
-  await pay(bob, carol, 6);
+  await buy(alice, bob, 7);
+  await buy(bob, carol, 6);
 
-  const { vouchers: old } = await carol.surrender();
+  const invoice = await newInvoice(carol, carol.balance);
+  const old = await surrender(carol, invoice);
   const renewed = await renew(cafe, old);
+  await receive(carol, invoice, [renewed]);
   const cut = `cuts a history of ${old[0]?.transfers.length} transfers to ${renewed.transfers.length}`;
-  console.log(`Carol trades ${old.length} vouchers for one of ${await carol.receive([renewed])}, which ${cut}`);
+  console.log(`Carol trades ${old.length} vouchers for one of ${renewed.amount}, which ${cut}`);
 
   await backUp(carol.records, join(dir, "Carol's backup"));
-  await pay(await Wallet.open(mint, join(dir, "Carol's backup")), cafe, 4);
+  await buy(await Wallet.open(mint, join(dir, "Carol's backup")), cafe, 4);
 
   // Alice's old copies still check offline. Only the network knows that she has spent them.
-  const stale = await Wallet.open(mint, join(dir, "old backup"));
-  if ((await stale.pay(cafe.owner, 5)).conflicts !== 1) throw new Error("expected a conflict");
-  console.log("Alice pays again from an old backup: conflict");
+  await buy(await Wallet.open(mint, join(dir, "old backup")), cafe, 5).catch((error) => {
+    if (!(error instanceof WalletError)) throw error;
+    console.log(`Alice pays again from an old backup: ${error.code}`);
+  });
 } finally {
   client.close();
   await rm(dir, { recursive: true });

@@ -1,13 +1,16 @@
 import assert from "node:assert/strict";
-import { cpSync } from "node:fs";
+import { randomUUID } from "node:crypto";
+import { copyFileSync, cpSync } from "node:fs";
 import { type FileHandle, mkdir, open, readFile, rename } from "node:fs/promises";
 import { join } from "node:path";
-import { after, test } from "node:test";
-import { Client, OwnerKey, Verifier } from "@keelstone/sdk";
+import { after, type TestContext, test } from "node:test";
+import { Client, OwnerKey, P256OwnerKey, type Spend, Verifier } from "@keelstone/sdk";
 import { LocalNetwork, run } from "../../sdk/ts/test/network.js";
-import { backUp, newRecords, restore } from "./backup.js";
+import { backUp, type Invoice, newRecords, restore } from "./backup.js";
+import { cancel, newInvoice, receive } from "./invoice.js";
 import { issue, renew } from "./issuer.js";
-import { check, next, origin, surrenderPayload, type Transfer, transferPayload, type Voucher } from "./voucher.js";
+import { paidFor, pay, settle, surrender } from "./pay.js";
+import { check, next, origin, surrenderPayload, type Transfer, type Voucher } from "./voucher.js";
 import { Wallet } from "./wallet.js";
 
 const local = await LocalNetwork.start("--round", "250ms", "--replicas", "1");
@@ -23,11 +26,32 @@ async function town() {
   const mint = { client, issuer: cafeKey.publicKey };
   const wallet = (key = OwnerKey.generate()) => new Wallet(mint, newRecords(key), join(local.scratch, key.publicKey));
   const [cafe, alice] = [wallet(cafeKey), wallet()];
-  await alice.receive(await Promise.all([5, 3].map((amount) => issue(cafe, "1", { owner: alice.owner, amount }))));
+  const invoice = await newInvoice(alice, 8);
+  await receive(alice, invoice, await Promise.all([5, 3].map((amount) => issue(cafe, "1", { ...invoice, amount }))));
   return { cafe, alice, bob: wallet(), carol: wallet() };
 }
 
-const reopen = ({ mint, path }: Wallet) => Wallet.open(mint, path);
+/** A wallet as a crash or a backup would leave it now, with a file of its own. */
+function fromDisk({ mint, path }: Wallet): Promise<Wallet> {
+  const copy = join(local.scratch, randomUUID());
+  copyFileSync(path, copy);
+  return Wallet.open(mint, copy);
+}
+
+async function buy(from: Wallet, to: Wallet, price: number): Promise<void> {
+  const invoice = await newInvoice(to, price);
+  await receive(to, invoice, await pay(from, invoice));
+}
+
+/** Leaves a payment ordered and saved, and returns its spends, none of which was sent. */
+async function loseSignal(t: TestContext, wallet: Wallet, invoice: Invoice): Promise<Spend[]> {
+  const lost = t.mock.method(client, "spend", () => Promise.reject(new Error("no signal")));
+  await assert.rejects(pay(wallet, invoice), { code: "unsettled" });
+  lost.mock.restore();
+  return lost.mock.calls.map((call) => call.arguments[0] as Spend);
+}
+
+const funds = ({ balance, records }: Wallet) => ({ balance, open: records.orders.length });
 
 test("the example prints what the README says", async () => {
   const { stdout } = await run(process.execPath, ["--import", "tsx", "main.ts", local.file]);
@@ -36,7 +60,8 @@ test("the example prints what the README says", async () => {
 
 test("true proofs do not make a false history", async () => {
   const { cafe, alice, bob, carol } = await town();
-  const voucher: Voucher = JSON.parse(JSON.stringify((await alice.pay(bob.owner, 2)).vouchers[0]));
+  const invoice = await newInvoice(bob, 2);
+  const voucher: Voucher = JSON.parse(JSON.stringify((await pay(alice, invoice))[0]));
   const [first, second] = voucher.transfers;
   assert(first && second);
   const verifier = new Verifier(local.network);
@@ -48,7 +73,7 @@ test("true proofs do not make a false history", async () => {
   ];
 
   const { owner, amount } = retold({})();
-  assert.deepEqual([owner, amount], [bob.owner, 2]);
+  assert.deepEqual([owner, amount], [invoice.owner, 2]);
   assert.throws(() => check(verifier, alice.owner, voucher), /does not spend/);
   assert.throws(retold({ serial: "2" }), /does not spend/);
   const ofNine = { ...first, outputs: [{ owner: alice.owner, amount: 9 }] };
@@ -58,71 +83,165 @@ test("true proofs do not make a false history", async () => {
   assert.throws(retold({ transfers: [first, first] }), /does not spend/);
   assert.throws(retold({ surrender: { to: bob.owner, proof: second.proof } }), /does not spend/);
   assert.throws(withSecond({ outputs: shares(carol.owner, 2) }), /someone else/);
-  assert.throws(withSecond({ outputs: shares(bob.owner, 4) }), /other amounts/);
+  assert.throws(withSecond({ outputs: shares(invoice.owner, 4) }), /other amounts/);
   assert.throws(withSecond({ taken: 2 }), /no such output/);
-  await assert.rejects(carol.receive([voucher]), /not this wallet's/);
+  await assert.rejects(receive(carol, invoice, [voucher]), /not this wallet's/);
+  await assert.rejects(receive(carol, await newInvoice(carol, 2), [voucher]), /does not pay this invoice/);
 });
 
 test("a certified spend does not make money", async () => {
   const { alice, bob } = await town();
-  const { voucher, holding } = alice.records.held[0] ?? assert.fail();
-  const outputs = [5, 5].map((amount) => ({ owner: bob.owner, amount }));
-  const proof = await alice.spend(holding, transferPayload(holding, outputs));
-  const inflated = { ...voucher, transfers: [...voucher.transfers, { outputs, taken: 0, proof }] };
-  await assert.rejects(bob.receive([inflated]), /do not add up/);
+  const invoice = await newInvoice(bob, 5);
+  const outputs = [5, 5].map((amount) => ({ owner: invoice.owner, amount }));
+  alice.records.orders.push({ ...(alice.records.held[0] ?? assert.fail()), invoice, outputs });
+  await assert.rejects(receive(bob, invoice, await pay(alice, invoice)), /do not add up/);
 });
 
 test("a payment counts once", async () => {
   const { alice, bob, carol } = await town();
-  const { vouchers } = await alice.pay(bob.owner, 7);
-  assert.equal(await bob.receive([...vouchers, ...vouchers]), 7);
-  await bob.pay(carol.owner, 7);
-  assert.equal(await (await reopen(bob)).receive(vouchers), 0);
-  assert.equal(await alice.receive(alice.records.held.map(({ voucher }) => voucher)), 0); // her own change
+  const invoice = await newInvoice(bob, 7);
+  const vouchers = await pay(alice, invoice);
+  await assert.rejects(receive(bob, invoice, [...vouchers.slice(0, 1), ...vouchers.slice(0, 1)]), { code: "short" });
+  await receive(bob, invoice, [...vouchers, ...vouchers]);
+  await assert.rejects(receive(bob, invoice, await pay(alice, invoice)), { code: "closed" });
+  await buy(bob, carol, 7);
+  const restarted = await fromDisk(bob);
+  await assert.rejects(receive(restarted, invoice, vouchers), { code: "doubtful" });
+  assert.deepEqual([alice.balance, restarted.balance], [1, 0]);
+  const [cancelled, change] = [await newInvoice(alice, 1), alice.records.held.map(({ voucher }) => voucher)];
+  await assert.rejects(receive(alice, cancelled, change), /does not pay this invoice/);
+  cancel(alice, cancelled);
+  await assert.rejects(receive(alice, cancelled, await pay(carol, cancelled)), { code: "closed" });
 });
 
-test("a payment of several can fail in part", async () => {
+test("an abandoned payment is never made", async (t) => {
   const { alice, bob, carol } = await town();
-  const stale = await reopen(alice);
-  await alice.pay(carol.owner, 5);
-  const { vouchers, conflicts } = await stale.pay(bob.owner, 7);
-  assert.deepEqual([conflicts, stale.records.orders, stale.balance, await bob.receive(vouchers)], [1, [], 1, 2]);
+  const invoice = await newInvoice(bob, 5);
+  const [abandoned = assert.fail()] = await loseSignal(t, alice, invoice);
+  await assert.rejects(settle(alice), { code: "unsettled" }); // unspent, but the signature is alive
+  await buy(alice, carol, 2);
+  assert.deepEqual(funds(alice), { balance: 1, open: 1 });
+
+  for await (const _ of client.watchRounds(invoice.lastRound)) break;
+  const retrying = await fromDisk(alice);
+  await assert.rejects(pay(retrying, invoice), { code: "lapsed" });
+  assert.deepEqual(funds(retrying), { balance: 6, open: 0 });
+  await settle(alice);
+  const late = await client.spend(abandoned);
+  assert(late.outcome === "expired" && late.dead);
+  await buy(await fromDisk(alice), carol, 6);
 });
 
-test("a wallet that stops in a payment finishes", async (t) => {
-  const { alice, bob } = await town();
-  const spend = client.spend.bind(client);
-  const lost = t.mock.method(client, "spend", async (signed: Parameters<typeof spend>[0]) => {
-    await spend(signed);
-    assert.equal((await reopen(alice)).records.orders.length, 2);
-    throw new Error("the answer is lost");
-  });
-  const { unsettled } = await alice.pay(bob.owner, 7);
-  assert.deepEqual(unsettled.map(String), Array(2).fill("Error: the answer is lost"));
-  lost.mock.restore();
-  const restarted = await reopen(alice);
-  assert.deepEqual([await bob.receive((await restarted.settle()).vouchers), restarted.balance], [7, 1]);
+test("an abandoned payment that got through is known", async (t) => {
+  const { alice, bob, carol } = await town();
+  const invoice = await newInvoice(bob, 4);
+  for (const spend of await loseSignal(t, alice, invoice)) await client.spend(spend);
+  await settle(alice);
+  await buy(alice, carol, 4);
+  await receive(bob, invoice, paidFor(alice, invoice));
+});
+
+test("a wallet that stops at any step pays once", async (t) => {
+  const { alice, bob, carol } = await town();
+  const [invoice, unplanned] = [await newInvoice(bob, 7), await fromDisk(alice)];
+  const [, second = assert.fail()] = await loseSignal(t, alice, invoice);
+  await client.spend(second);
+  const [halfSent, settling, allSent] = [await fromDisk(alice), await fromDisk(alice), await fromDisk(alice)];
+  await assert.rejects(settle(settling), { code: "unsettled" });
+  await receive(bob, invoice, await pay(halfSent, invoice));
+  for (const restarted of [unplanned, await fromDisk(settling), allSent, await fromDisk(halfSent)]) {
+    const vouchers = await pay(restarted, invoice);
+    await assert.rejects(receive(bob, invoice, vouchers), { code: "closed" });
+    assert.deepEqual([vouchers.length, funds(restarted), bob.balance], [2, { balance: 1, open: 0 }, 7]);
+  }
+  await buy(unplanned, carol, 1);
+});
+
+test("a restored wallet pays all or nothing", async () => {
+  const { alice, bob, carol } = await town();
+  const [restored, invoice] = [await fromDisk(alice), await newInvoice(bob, 7)];
+  alice.records.held.reverse();
+  await buy(alice, carol, 3);
+  await assert.rejects(pay(restored, invoice), { code: "conflict" });
+  assert.deepEqual(paidFor(restored, invoice), []);
+  await buy(await fromDisk(restored), bob, 5);
+});
+
+test("a payment that fails in part is finished", async (t) => {
+  const { alice, bob, carol } = await town();
+  const [tablet, invoice] = [await fromDisk(alice), await newInvoice(bob, 7)];
+  await loseSignal(t, alice, invoice);
+  await buy(tablet, carol, 5);
+  await assert.rejects(pay(alice, invoice), { code: "conflict" });
+  assert.deepEqual(funds(alice), { balance: 1, open: 0 });
+  await assert.rejects(receive(bob, invoice, paidFor(alice, invoice)), { code: "short" });
+  await buy(carol, alice, 4);
+  await receive(bob, invoice, await pay(alice, invoice));
+  assert.deepEqual([alice.balance, bob.balance], [0, 7]);
+});
+
+test("a restored till takes no payment again", async () => {
+  const { alice, bob, carol } = await town();
+  await bob.save();
+  const beforeTheInvoice = await fromDisk(bob);
+  const invoice = await newInvoice(bob, 7);
+  await bob.save();
+  const beforeThePayment = await fromDisk(bob);
+  const vouchers = await pay(alice, invoice);
+  await receive(bob, invoice, vouchers);
+  for (const till of [beforeTheInvoice, beforeThePayment, await fromDisk(bob)]) {
+    await assert.rejects(receive(till, await newInvoice(till, 7), vouchers), /does not pay this invoice/);
+    await assert.rejects(receive(till, invoice, vouchers), { code: "doubtful" });
+    assert.equal(till.balance, 7);
+  }
+  await buy(beforeTheInvoice, carol, 7);
+});
+
+test("a bad invoice costs nothing", async () => {
+  const { cafe, alice, bob } = await town();
+  const [good, zeros] = [await newInvoice(bob, 5), "00".repeat(31)];
+  const [unset, smallOrder] = [
+    ["", `0000${zeros}`],
+    [`00${zeros}`, `01${zeros}`],
+  ];
+  const noPoint = [`02${zeros}`, `f0${"ff".repeat(30)}7f`, `02${zeros}01`, `04${good.owner}`];
+  const outputs = [
+    ...[...unset, ...smallOrder, ...noPoint].map((owner) => ({ owner })),
+    ...[0, -1, 0.5].map((amount) => ({ amount })),
+  ];
+  for (const change of outputs) await assert.rejects(issue(cafe, "2", { ...good, ...change }), /a real key|an owner/);
+  const lastRounds = [0, 0.5, Number.NaN, good.lastRound + 10_000].map((lastRound) => ({ lastRound }));
+  for (const change of [...outputs, ...lastRounds, { amount: 9 }]) {
+    await assert.rejects(pay(alice, { ...good, ...change }));
+    assert.deepEqual(funds(alice), { balance: 8, open: 0 });
+  }
+  await pay(alice, { ...good, owner: (await P256OwnerKey.generate()).publicKey });
 });
 
 test("a voucher is renewed once", async () => {
   const { cafe, alice } = await town();
+  const restored = new Wallet(cafe.mint, newRecords(cafe.key), cafe.path);
   const unspent = alice.records.held.map(({ voucher }) => voucher);
   await assert.rejects(renew(cafe, unspent), /not all surrendered/);
-  const { vouchers: old } = await alice.surrender();
+  const invoice = await newInvoice(alice, 8);
+  const old = await surrender(alice, invoice);
   const first = await renew(cafe, [...old, ...old]);
-  const restarted = await reopen(cafe);
-  assert.equal(await alice.receive([first, await renew(restarted, old.toReversed())]), 8);
-  await assert.rejects(renew(restarted, old.slice(1)), /renewed already/);
+  await assert.rejects(renew(restored, old.slice(1)), /renewed already/);
+  await receive(alice, invoice, [first, await renew(restored, old.toReversed())]);
+  assert.equal(alice.balance, 8);
 });
 
 test("a key is the same however it is written", async () => {
   const { alice, bob } = await town();
-  for (const text of [bob.owner.toUpperCase(), `0x${bob.owner}`, `01${bob.owner}`]) {
-    const { vouchers } = await alice.pay(text, 1);
-    for (const output of vouchers[0]?.transfers.at(-1)?.outputs.slice(0, 1) ?? []) output.owner = text;
-    assert.equal(await bob.receive(vouchers), 1);
+  for (const write of [(key: string) => key.toUpperCase(), (key: string) => `0x${key}`, (key: string) => `01${key}`]) {
+    const invoice = await newInvoice(bob, 1);
+    const owner = write(invoice.owner);
+    const vouchers = structuredClone(await pay(alice, { ...invoice, owner }));
+    for (const output of vouchers[0]?.transfers.at(-1)?.outputs.slice(0, 1) ?? []) output.owner = owner;
+    await receive(bob, invoice, vouchers);
+    assert.equal((await pay(alice, invoice)).length, 1);
   }
-  assert.deepEqual((await alice.pay(alice.owner.toUpperCase(), 1)).vouchers, []);
+  await pay(alice, { ...(await newInvoice(alice, 1)), owner: alice.owner.toUpperCase() });
   assert.deepEqual([alice.balance, bob.balance], [5, 3]);
 });
 
@@ -142,24 +261,31 @@ test("a wallet that cannot be saved loses no payment, and makes none twice", asy
   const { alice, bob } = await town();
   const folder = join(local.scratch, "card");
   const carol = new Wallet(alice.mint, newRecords(OwnerKey.generate()), join(folder, "carol"));
-  const { vouchers } = await alice.pay(carol.owner, 2);
-  await assert.rejects(carol.receive(vouchers), /ENOENT/);
+  await assert.rejects(newInvoice(carol, 2), /ENOENT/);
   await mkdir(folder);
-  assert.equal(await carol.receive(vouchers), 2);
+  const [income, expense] = [await newInvoice(carol, 2), await newInvoice(bob, 1)];
+  const vouchers = await pay(alice, income);
+  await rename(folder, `${folder}-out`);
+  await assert.rejects(receive(carol, income, vouchers), /ENOENT/);
+  await rename(`${folder}-out`, folder);
+  await receive(carol, income, vouchers);
+  assert.equal((await fromDisk(carol)).balance, 2);
 
   await rename(folder, `${folder}-out`);
-  assert.match(String((await carol.pay(bob.owner, 1)).unsettled), /ENOENT/);
+  await assert.rejects(pay(carol, expense), { code: "unsettled" });
   await rename(`${folder}-out`, folder);
-  assert.deepEqual([await bob.receive((await carol.settle()).vouchers), carol.balance], [1, 1]);
+  await assert.rejects(settle(carol), { code: "unsettled" }); // so nothing was sent
+  await receive(bob, expense, await pay(carol, expense));
+  assert.equal(carol.balance, 1);
 });
 
-test("a payment counts, or is doubtful, whichever sync the wallet dies in", async (t) => {
+test("a payment is kept, and is doubtful, whichever sync the till dies in", async (t) => {
   const { alice } = await town();
   const folder = join(local.scratch, "till");
   await mkdir(folder);
   const till = new Wallet(alice.mint, newRecords(OwnerKey.generate()), join(folder, "wallet"));
-  await till.save();
-  const { vouchers } = await alice.pay(till.owner, 7);
+  const invoice = await newInvoice(till, 7);
+  const vouchers = await pay(alice, invoice);
   const handle = await open(folder);
   await handle.close();
   const disks: string[] = [];
@@ -168,16 +294,14 @@ test("a payment counts, or is doubtful, whichever sync the wallet dies in", asyn
     disks.push(disk);
     cpSync(folder, disk, { recursive: true });
   });
-  assert.equal(await till.receive(vouchers), 7);
-  const beforeTheReport = disks.slice();
+  await receive(till, invoice, vouchers);
   sync.mock.restore();
-  const counts = [];
-  for (const disk of beforeTheReport) {
+  assert(disks.length > 1);
+  for (const disk of disks) {
     const restarted = await Wallet.open(alice.mint, join(disk, "wallet"));
-    counts.push(await restarted.receive(vouchers).catch((error) => error.constructor.name));
+    await assert.rejects(receive(restarted, invoice, vouchers), { code: "doubtful" });
+    assert.equal(restarted.balance, 7);
   }
-  assert.match(counts.join(), /^(7,)+DoubtfulError$/);
-  assert.equal(await (await reopen(till)).receive(vouchers), 0);
 });
 
 // The Go example has the same test, which keeps the two to one scheme.
@@ -186,4 +310,6 @@ test("the hashes of the scheme", () => {
   const outputs = [2, 3].map((amount) => ({ owner, amount }));
   const holding = next(origin(owner, { serial: "1", amount: 5, transfers: [] }), outputs, 1);
   assert.equal(surrenderPayload(holding, owner), "eabf97da137f0d40c049cdd4aaa08d641552140a7713185724b26f43f995aaf9");
+  const wallet = new Wallet({ client, issuer: owner }, newRecords(new OwnerKey(new Uint8Array(32))), "");
+  assert.equal(wallet.keyOf(owner).publicKey, "12c5d1781a90cae397cff844c5822b311d9e22fa4f141d2ef25b34bdfd2ee3da");
 });

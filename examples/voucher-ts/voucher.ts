@@ -7,6 +7,7 @@ import {
   fromHex,
   type Hash,
   hashOf,
+  isUsableOwner,
   type ProofFile,
   stateId,
   toHex,
@@ -77,9 +78,16 @@ export function next(from: Holding, outputs: Output[], taken: number): Holding {
   return { owner: ownerOf(output.owner), amount: output.amount, source };
 }
 
-export const isAmount = (amount: number): boolean => Number.isSafeInteger(amount) && amount > 0;
+const isAmount = (amount: number): boolean => Number.isSafeInteger(amount) && amount > 0;
 
-export const sum = (outputs: Output[]): number => outputs.reduce((total, { amount }) => total + amount, 0);
+/** Refuses an output that nobody could spend. The network sees only a hash of it, and would certify that. */
+export function checkOutput({ owner, amount }: Output): Output {
+  if (!isUsableOwner(ownerOf(owner)) || !isAmount(amount))
+    throw new Error("a payment needs a real key, and a positive amount");
+  return { owner: ownerOf(owner), amount };
+}
+
+export const sum = (outputs: { amount: number }[]): number => outputs.reduce((total, { amount }) => total + amount, 0);
 
 /** Requires a proof that `from` was spent to this payload. One that merely verifies is true of some state. */
 function checkSpent(verifier: Verifier, from: Holding, proof: ProofFile, payload: Hash): void {
