@@ -9,6 +9,8 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
 )
@@ -144,6 +146,26 @@ func TestFalseWitnessIsRefused(t *testing.T) {
 			if err := w.send(r[0], r[1]); connect.CodeOf(err) != connect.CodeInvalidArgument || w.stillShown() != nil {
 				w.t.Errorf("%s: got %v, or it was shown", name, err)
 			}
+		}
+	})
+}
+
+func TestAFloodOfForgedWitnessesIsRationed(t *testing.T) {
+	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
+		api := rpcClient(overHTTP2(n.Dial), addToken(t, path, access.Token{Name: "shop", Rate: 100_000}))
+		n.Start(0, gateway.Config{TokensFile: path})
+		var forged proof.Checkpoint
+		n.Do(func() { forged = n.Chain.Latest().Checkpoint() })
+		forged.Round += 10
+		request, checked := &pb.WitnessRequest{Checkpoint: forged.Append(nil)}, 0
+		began := time.Now()
+		for range 1000 {
+			if _, err := api.Witness(t.Context(), request); connect.CodeOf(err) == connect.CodeInvalidArgument {
+				checked++
+			}
+		}
+		if took := time.Since(began); checked < 200 || float64(checked) > 200*(1+took.Seconds()) || took > 2*time.Second {
+			t.Errorf("it checked %d of 1,000 certificates in %v", checked, took)
 		}
 	})
 }
