@@ -57,6 +57,7 @@ type Certifier struct {
 	crew     *crew.Crew
 	catchUp  catchUp
 	recent   *kept.Rounds
+	rations  rations
 
 	latest    *chain.Round  // nil until a round after the genesis is known
 	learnedAt time.Duration // when that came

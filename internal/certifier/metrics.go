@@ -12,6 +12,9 @@ var (
 	refusals = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "keelstone_certifier_refusals_total", Help: "Prepares and Commits refused as wrong.",
 	})
+	confirmations = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "keelstone_certifier_confirmations_total", Help: "Gateways' polls for lookups that were answered with a signature.",
+	})
 	lostState = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "keelstone_certifier_lost_state_total", Help: "Stored files found damaged at the start.",
 	})

@@ -1,16 +1,48 @@
 package certifier
 
 import (
+	"time"
+
+	"golang.org/x/time/rate"
+
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
+// A signature takes the loop about 20 µs, and any gateway may ask for one. An honest one asks 50 times
+// a second at most, and its polls come in a bunch after a stall of the link or of this loop.
+const (
+	signedPollsPerSecond = 60
+	signedPollsAtOnce    = 100
+)
+
 // answerPoll names the lock as well as the newest round. Five seats lock a round before it is
 // certified, so an honest one of any five has, whether or not the announcement reached it.
+//
+// Unlike a vote, the signature waits for no sync. It promises nothing, and a lock that is lost
+// before it is synced was never voted for.
 func (c *Certifier) answerPoll(from roster.Node, m *wire.Poll) {
 	answer := &wire.PollAnswer{Poll: *m, Round: c.latestRound().Header.Round, Unsure: wire.AnyRound}
 	if c.mayVote() { // otherwise it may have lost its seat's lock, or never had it
 		answer.Unsure = max(c.voter.Epoch.Base.Round, c.voter.State.Rank().Round)
+		if !m.Root.IsZero() && c.rations.take(from.Name, c.env.Elapsed()) {
+			answer.Epoch = c.voter.Epoch.Number
+			answer.Sign(c.env.Network.ID, c.env.Key)
+			confirmations.Inc()
+		}
 	}
 	c.env.Send(from.Name, answer)
+}
+
+// rations gives each gateway its own share of signatures, so that one cannot use up another's. The roster bounds it.
+type rations map[string]*rate.Limiter
+
+func (r *rations) take(gateway string, now time.Duration) bool {
+	if *r == nil {
+		*r = rations{}
+	}
+	if (*r)[gateway] == nil {
+		(*r)[gateway] = rate.NewLimiter(signedPollsPerSecond, signedPollsAtOnce)
+	}
+	return (*r)[gateway].AllowN(time.Unix(0, int64(now)), 1)
 }

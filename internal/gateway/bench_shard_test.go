@@ -150,8 +150,6 @@ func (s *benchShard) serve() {
 			s.mu.Lock()
 			s.open = append(s.open, waiters...)
 			s.mu.Unlock()
-		case *wire.Poll:
-			s.gateway.Handle(s.node, &wire.PollAnswer{Poll: *m})
 		case *wire.Lookup:
 			for i, tag := range m.Tags {
 				waiters = append(waiters, benchWaiter{tag, uint32(s.index[proof.Hash(m.Data[i*proof.HashSize:])])})

@@ -70,8 +70,8 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// Explorer, if not nil, serves every path outside the API.
 	Explorer http.Handler
-	// NoShardLink is as in [intake.Config].
-	NoShardLink bool
+	// Mirror says that this process plays the shards, and has no certifiers to ask.
+	Mirror bool
 }
 
 // Sender sends a message to a node. It never blocks, and may lose the message.
@@ -121,6 +121,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
+	g.view.Mirror = config.Mirror
 	g.access, err = access.New(config.TokensFile, config.Network.ID, timing.UnacceptedLife, config.Memory, config.Log)
 	if err != nil {
 		return nil, err
@@ -152,7 +153,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 // assemble makes the intake, the carriers over it, and the server over those.
 func (g *Gateway) assemble(timing dispatch.Timing) {
 	config := g.config
-	g.intake = intake.New(intake.Config{NoShardLink: config.NoShardLink, View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
+	g.intake = intake.New(intake.Config{NoShardLink: config.Mirror, View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
 	g.streams = streams.New(g.intake, timing)
 	g.reads = reads.New(reads.Config{
 		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,

@@ -8,26 +8,25 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/proof"
 )
 
-// ruleOut polls every node as a gateway does, and counts the certifiers, and the sequencers, that rule a round out.
-func (n *net) ruleOut(round uint64) (certifiers, sequencers int) {
+// ruleOut polls the certifiers as a gateway does for its lookups, and counts those whose signatures rule a round out.
+func (n *net) ruleOut(round uint64) (certifiers int) {
 	name := n.Roster.Gateways()[0].Name
 	gateway := n.AddStub(name, func(from roster.Node, m any) {
-		switch answer, ok := m.(*wire.PollAnswer); {
-		case !ok || max(answer.Round, answer.Unsure) >= round:
-		case from.Role == roster.Certifier:
-			certifiers++
-		default:
-			sequencers++
+		if answer, ok := m.(*wire.PollAnswer); ok && answer.Highest() < round {
+			message := proof.ConfirmMessage(n.Network.ID, 0, proof.Hash{1}, answer.Highest())
+			if n.Network.Committee[from.Index].Verify(message, answer.Signature) {
+				certifiers++
+			}
 		}
 	})
 	for _, node := range n.Roster.Certifiers() {
-		gateway.Env.Send(node.Name, &wire.Poll{})
+		gateway.Env.Send(node.Name, &wire.Poll{Root: proof.Hash{1}})
 	}
-	gateway.Env.Send(n.leader.Name, &wire.Poll{})
 	n.Run(50 * ms)
-	return certifiers, sequencers
+	return certifiers
 }
 
 func TestNobodyRulesOutACertifiedRoundThatTheyNeverHeardOf(t *testing.T) {
@@ -38,12 +37,12 @@ func TestNobodyRulesOutACertifiedRoundThatTheyNeverHeardOf(t *testing.T) {
 	untilSent[wire.Certified](n)
 	n.hook, n.lag = drop[ballot.Open], func() int { return 1 }
 	n.elect()
-	if certifiers, sequencers := n.ruleOut(n.round()); certifiers > 2 || sequencers > 0 {
-		t.Fatalf("%d certifiers and %d sequencers rule it out", certifiers, sequencers)
+	if certifiers := n.ruleOut(n.round()); certifiers > 2 {
+		t.Fatalf("%d certifiers rule it out", certifiers)
 	}
 }
 
-func TestASequencerRulesOutItsOwnRoundThatFourHaveLocked(t *testing.T) {
+func TestOnlySeatsThatHaveNotLockedARoundRuleItOut(t *testing.T) {
 	n := newNet(t, 61, 1, Config{})
 	n.wantRounds(2, 2*time.Second)
 	n.Run(100 * ms)
@@ -52,7 +51,7 @@ func TestASequencerRulesOutItsOwnRoundThatFourHaveLocked(t *testing.T) {
 		p.Drop = commit && (p.To == n.certifier(0) || p.To == n.certifier(1) || p.To == n.certifier(2))
 	}
 	n.wantPause(2 * time.Second)
-	if certifiers, sequencers := n.ruleOut(n.round() + 1); certifiers != 3 || sequencers != 1 {
-		t.Fatalf("%d certifiers and %d sequencers rule it out", certifiers, sequencers)
+	if certifiers := n.ruleOut(n.round() + 1); certifiers != 3 {
+		t.Fatalf("%d certifiers rule it out", certifiers)
 	}
 }

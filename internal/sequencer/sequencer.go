@@ -93,8 +93,6 @@ type Sequencer struct {
 	failures int              // since the last certificate
 	stopped  bool
 
-	inherited uint64 // the newest round that an earlier sequencer prepared, and so may have had certified
-
 	due           bool // a tick has passed since the last close
 	nextTick      time.Duration
 	pulses        pulses
@@ -114,7 +112,6 @@ func Start(env loop.Env, log Log, cfg Config) *Sequencer {
 	s := &Sequencer{env: env, log: log, cfg: cfg, pulses: pulses{}, ballot: proof.Ballot{Term: log.Claim().Term}}
 	known := log.Latest()
 	recovered, unlogged := s.replay(known)
-	s.inherited = s.best.Rank().Round
 	// The host is not called back before Start has returned.
 	env.After(0, func() {
 		if unlogged && !s.stopped {
@@ -166,9 +163,6 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 		s.onOffer(from, m)
 	case *wire.Pulse:
 		s.onPulse(from, m)
-	case *wire.Poll:
-		newest := max(s.latest.Header.Round, s.log.Latest().Header.Round)
-		s.env.Send(from.Name, &wire.PollAnswer{Poll: *m, Round: newest, Unsure: s.inherited})
 	default:
 		return false
 	}

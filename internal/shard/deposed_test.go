@@ -139,36 +139,3 @@ func (n *network) reachOnly(certifiers int) {
 		}
 	}
 }
-
-// Two of four certifiers may lie, and agree with the other three to a restart of shard 0. Rounds then go on there.
-func TestASequencerWhoseShardMayHaveBeenRestartedRulesOutNoRound(t *testing.T) {
-	t.Parallel()
-	for reached, want := range map[int]bool{0: false, 4: false, 5: true} {
-		n := newNetwork(t, 1)
-		n.certify(1, 1)
-		leader := n.leader(0)
-		n.reachOnly(reached)
-		cut := n.Hook
-		rulesOut := func() bool {
-			var answer *wire.PollAnswer
-			n.Hook = func(p *simloop.Packet) {
-				if m, ok := p.Message.(*wire.PollAnswer); ok {
-					answer = m
-				}
-				cut(p)
-			}
-			n.gateway.Env.Send(leader, &wire.Poll{})
-			n.until("it answers", func() bool { return answer != nil })
-			return answer.Unsure <= answer.Round
-		}
-		silence := fence.Silence(n.Network.RoundLength)
-		n.Run(silence / 2)
-		if !rulesOut() {
-			t.Errorf("with %d certifiers, too soon for a restart, it rules out no round", reached)
-		}
-		n.Run(silence / 2)
-		if got := rulesOut(); got != want {
-			t.Errorf("with %d certifiers, it rules out a later round: %v", reached, got)
-		}
-	}
-}

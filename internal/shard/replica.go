@@ -162,9 +162,9 @@ func (r *Replica) route(from roster.Node, m any) {
 		r.outlet.AgainAll(from, m.Tags)
 	case *wire.Lookup:
 		r.prover.Lookup(from, m)
-	case *wire.Poll: // the sequencer answers for itself
+	case *wire.Poll:
 		newest := max(r.rounds.Number(), r.rounds.HeardOf())
-		r.env.Send(from.Name, &wire.PollAnswer{Poll: *m, Round: newest, Unsure: wire.AnyRound, Follows: r.log.Leader()})
+		r.env.Send(from.Name, &wire.PollAnswer{Poll: *m, Round: newest, Follows: r.log.Leader()})
 	case *wire.Inquiry:
 		r.answerInquiry(from, m)
 	case *wire.LeavesRequest:

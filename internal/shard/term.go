@@ -31,9 +31,6 @@ func (t *term) handle(from roster.Node, m any) bool {
 		t.admitter.Submit(from, submit, t.usePass)
 		return true
 	}
-	if _, ok := m.(*wire.Poll); ok && !t.log.Irreplaceable(proof.CommitteeSize-proof.Quorum) {
-		return false // a restarted shard 0 may have another sequencer, so this one rules out no round
-	}
 	return t.proposer.Handle(from, m) || t.guest != nil && t.guest.Handle(from, m)
 }
 

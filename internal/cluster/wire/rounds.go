@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -51,20 +52,32 @@ type Latest struct {
 // Poll asks a certifier or a replica for the number of its newest certified round.
 type Poll struct {
 	Asked time.Duration // by the asker's clock
+	// Root, if set, is that of the nonces of waiting lookups. A certifier signs its answer to those.
+	Root proof.Hash `cbor:",omitzero"`
 }
 
 // PollAnswer repeats its Poll, so the asker knows how old it is at most, however slow the link.
 type PollAnswer struct {
 	Poll
 	Round uint64
-	// Unsure is the newest round that may have been certified without this node's hearing of it: a
-	// certifier's lock, or what a sequencer found prepared when it began. Any other replica says AnyRound.
+	// Unsure is a certifier's lock: the newest round that may have been certified without its hearing of it.
 	Unsure uint64 `cbor:",omitempty"`
-	// Follows names the leader of a replica that does not answer as the sequencer. That may be itself.
+	// Signature, if set, is a certifier's over the proof.ConfirmMessage of Epoch, Root and Highest.
+	Epoch     uint32          `cbor:",omitempty"`
+	Signature proof.Signature `cbor:",omitzero"`
+	// Follows names a replica's leader. That may be itself.
 	Follows string `cbor:",omitempty"`
 }
 
-// AnyRound is the PollAnswer.Unsure of a node that can rule out no round.
+// Highest returns the round after which a certifier rules out all others.
+func (a *PollAnswer) Highest() uint64 { return max(a.Round, a.Unsure) }
+
+// Sign makes the answer a statement of the seat with this key, in the answer's epoch.
+func (a *PollAnswer) Sign(network proof.Hash, key ed25519.PrivateKey) {
+	a.Signature = proof.Signature(ed25519.Sign(key, proof.ConfirmMessage(network, a.Epoch, a.Root, a.Highest())))
+}
+
+// AnyRound is the PollAnswer.Unsure of a certifier that can rule out no round.
 const AnyRound = ^uint64(0)
 
 // RoundsRequest asks any replica for up to Count certified rounds, starting at From.

@@ -75,10 +75,29 @@ func parseSpend(r *pb.SpendRequest, o *dispatch.Order) error {
 
 func (s *Service) lookup(ctx context.Context, from *access.Caller, r *pb.LookupRequest) (*pb.Answer, error) {
 	o := dispatch.Order{Lookup: true, MinRound: r.MinRound}
-	if err := guard.ParseField("state_id", r.StateId, &o.ID); err != nil {
+	if err := errors.Join(guard.ParseField("state_id", r.StateId, &o.ID), parseNonce(r.Nonce, &o.Nonce)); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return s.startCall(ctx, from, &o, false).await(o.ID)
+	a, err := s.startCall(ctx, from, &o, false).await(o.ID)
+	if a.GetOutcome() == pb.Outcome_OUTCOME_UNSPENT && !o.Nonce.IsZero() && a.Confirmation == nil {
+		a.Failure = unconfirmed
+	}
+	return a, err
+}
+
+// unconfirmed tells a person who asked a mirror why their nonce has no answer.
+var unconfirmed = &pb.Failure{Message: "this is a mirror, which cannot confirm that its newest round is the network's; ask a gateway, or go by the round's age"}
+
+// parseNonce leaves into as it is if the request has no nonce.
+func parseNonce(text string, into *proof.Nonce) error {
+	if text == "" {
+		return nil
+	}
+	err := guard.ParseField("nonce", text, into)
+	if err == nil && into.IsZero() {
+		return intake.ErrBadNonce
+	}
+	return err
 }
 
 // call is the sink of a single call.
@@ -160,6 +179,9 @@ func spellOut(id proof.Hash, r dispatch.Reply) (*pb.Answer, error) {
 	a := &pb.Answer{Outcome: r.Outcome, StateId: id.String(), Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Proof: r.Proof, Pending: r.Pending}
 	if r.Evidence != nil {
 		a.AsOfRound, a.Checkpoint = new(r.Evidence.Round()), r.Evidence.Encoded
+	}
+	if r.Confirmation != nil {
+		a.Confirmation, a.NoncePath = r.Confirmation.Encoded, r.NoncePath
 	}
 	if r.Proof == nil {
 		return a, nil

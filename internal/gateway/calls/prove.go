@@ -27,7 +27,11 @@ var roundsKeepPassing = dispatch.Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000, "t
 // The bundle is admitted and paid for once, before any state is looked up.
 func (s *Service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveResponse, error) {
 	v := guard.CallOf(ctx)
+	var nonce proof.Nonce
 	ids, err := parseStateIDs(r.StateIds)
+	if err == nil {
+		err = parseNonce(r.Nonce, &nonce)
+	}
 	if most := v.Caller.MaxLookups(); err == nil && 0 < most && most < len(ids) {
 		err = fmt.Errorf("this caller's burst allows %d states at once; ask for fewer, or ask the gateway's operator to raise it", most)
 	}
@@ -52,7 +56,7 @@ func (s *Service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespo
 
 	answers, round := make([]*pb.Answer, len(ids)), r.MinRound
 	for range maxBundlePasses {
-		if err := s.lookUpThoseBehind(ctx, v.Caller, ids, answers, round); err != nil {
+		if err := s.lookUpThoseBehind(ctx, v.Caller, ids, answers, round, nonce); err != nil {
 			return nil, err
 		}
 		for _, a := range answers {
@@ -82,13 +86,13 @@ func parseStateIDs(texts []string) ([]proof.Hash, error) {
 }
 
 // lookUpThoseBehind replaces each answer that is missing, or is from before round.
-func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, ids []proof.Hash, answers []*pb.Answer, round uint64) error {
+func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, ids []proof.Hash, answers []*pb.Answer, round uint64, nonce proof.Nonce) error {
 	calls := make([]*call, len(ids))
 	for i, id := range ids {
 		if answers[i] == nil || answers[i].GetAsOfRound() < round {
 			calls[i] = s.newCall(ctx, from, false)
 			again := answers[i] != nil // if it waited for a pending spend, it would leave the others behind in turn
-			s.intake.Enter(from, &dispatch.Order{Lookup: true, ID: id, MinRound: round, AtOnce: again, Born: clock.Now()}, calls[i])
+			s.intake.Enter(from, &dispatch.Order{Lookup: true, ID: id, MinRound: round, Nonce: nonce, AtOnce: again, Born: clock.Now()}, calls[i])
 		}
 	}
 	for i, c := range calls {
@@ -123,5 +127,10 @@ func (s *Service) bundle(ctx context.Context, ids []proof.Hash, answers []*pb.An
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ProveResponse{Bundle: encoded, AsOfRound: new(checkpoint.Round)}, nil
+	response := &pb.ProveResponse{Bundle: encoded, AsOfRound: new(checkpoint.Round)}
+	// A confirmation is about the round and the nonce, which all the states share.
+	if i := slices.IndexFunc(answers, func(a *pb.Answer) bool { return a.Confirmation != nil }); i >= 0 {
+		response.Confirmation, response.NoncePath = answers[i].Confirmation, answers[i].NoncePath
+	}
+	return response, nil
 }

@@ -247,6 +247,9 @@ func (x *Exchange) notice(now time.Time) datagram.Notice {
 
 func appendFinal(dst []byte, r *dispatch.Reply) []byte {
 	a := pb.StreamAnswer{Outcome: r.Outcome, Proof: r.Proof, Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Pending: r.Pending}
+	if r.Confirmation != nil {
+		a.Confirmation, a.NoncePath = r.Confirmation.Encoded, r.NoncePath
+	}
 	if r.Evidence == nil {
 		return datagram.AppendFinal(dst, &a, nil, r.ID)
 	}

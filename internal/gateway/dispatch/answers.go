@@ -149,7 +149,7 @@ func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, evidence *Round
 }
 
 func (d *Dispatcher) finishLookup(r *request, proved Reply) {
-	if d.holds(r, proved) {
+	if d.holds(r, &proved) {
 		return
 	}
 	if why := d.table.sinks[r.slot].Withhold(r.ID, proved.Proof, d.now); why != nil {

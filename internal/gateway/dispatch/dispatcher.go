@@ -7,6 +7,7 @@
 // Lookups go to any replica (readers.go), and a request about a spend in flight goes
 // nowhere (join.go). None about an accepted spend is refused for overload (inquiry.go).
 // If a shard is down, the seats complete its accepted spends' proofs (absences.go).
+// A proof that a state is unspent waits until five seats confirm that it is current (held.go, confirmations.go).
 // It routes by a [View] of the rounds and the nodes.
 // Neither starts a goroutine or a timer: their [Host] gives them time and carries
 // their messages, so the simulation runs the code that a gateway does.
@@ -71,7 +72,7 @@ type Dispatcher struct {
 
 	now     Instant // when the present call began
 	tip     *Tip    // the one that the routes follow
-	inTouch bool    // when they last did
+	inTouch bool    // whether lookups could be confirmed when they last did
 	table   table
 	// first has the slot of the spend that others of its state may join.
 	first     map[proof.Hash]uint32
@@ -82,9 +83,8 @@ type Dispatcher struct {
 	paths     uint32                 // how many paths the pipes and readers have had
 	inquiries []inquiry              // that await their answers, oldest first
 
-	held      []heldProof // see held.go
-	newlyHeld bool        // some have come since they were last looked at
-	pollAfter Instant     // when the latest of their lookups came
+	polled map[uint32]*polled // by slot: see held.go
+	polls  []pollShare        // that are not confirmed yet, oldest first
 
 	soonestRound uint64 // no request awaits an earlier one
 	sweepFrom    int    // the slot at which the sweep goes on
@@ -107,6 +107,7 @@ func New(c Config) *Dispatcher {
 		tip:   c.View.Chain.Tip(),
 		table: table{number: c.Number, serial: c.Serial},
 		first: map[proof.Hash]uint32{}, claims: newClaims(), readers: map[uint32]*reader{}, soonestRound: noRound,
+		polled: map[uint32]*polled{},
 	}
 	d.sweepDue = d.now + sweepEvery
 	// Until a cut is known, everything waits on a shard that has no replicas.
@@ -180,5 +181,6 @@ func (d *Dispatcher) remove(r *request) {
 		delete(d.first, r.ID)
 	}
 	d.stopAsking(r)
+	d.unenrol(r)
 	d.table.remove(r)
 }

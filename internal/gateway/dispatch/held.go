@@ -3,43 +3,67 @@ package dispatch
 import (
 	"bytes"
 	"slices"
-	"strings"
-	"time"
 
 	"keelstone.example/keelstone/proof"
 )
 
 // A gateway that was in touch a moment ago may have been cut off since. So a proof that a state is
-// unspent is held until nodes that were polled after the lookup came rule out any later round. It
-// then reflects every spend that was certified before the lookup. A spent state needs no such wait.
+// unspent is held until five seats, polled after the lookup came, rule out any later round. It then
+// reflects every spend that was certified before the lookup. A spent state needs no such wait.
+//
+// The seats are polled while the replica is asked, so a lookup waits for the slower of the two. If they name a
+// later round than the proof's, the lookup keeps their confirmation, and asks a replica again. So it never
+// chases the newest round: one more proof ends it.
 
-// pollEvery is the least time between two polls that a gateway makes for its lookups.
-const pollEvery = 20 * time.Millisecond
+// polled is what a lookup has from when it is first enrolled in a poll.
+type polled struct {
+	enrolledAt Instant // in its latest poll
 
-type heldProof struct {
-	tag   uint64
-	since Instant
-	Reply
+	proved Reply // while it is held
+	heldAt Instant
+
+	confirmation *Confirmation // once it is confirmed
+	path         []byte
+}
+
+// pollShare is the lookups that one dispatcher has in a poll.
+type pollShare struct {
+	poll    *poll
+	lookups []enrolment
+}
+
+type enrolment struct {
+	tag  uint64
+	leaf int
 }
 
 // holds reports whether a lookup's proof may be out of date. If so, the lookup is held, sent again or refused.
-func (d *Dispatcher) holds(r *request, proved Reply) bool {
+// If not, the proof is given its confirmation.
+func (d *Dispatcher) holds(r *request, proved *Reply) bool {
 	switch {
-	case r.confirmed && proved.Evidence.Round() >= r.MinRound, showsSpent(r.ID, proved):
+	case showsSpent(r.ID, *proved):
 		return false
-	case r.confirmed:
-		d.askAgainSoon(r)
 	case r.held: // this answers an earlier try
-	case !d.inTouch && !d.view.InTouch():
-		d.finish(r, Refused(outOfTouch), 0)
-	default:
-		d.stopAsking(r)
-		r.held = true
-		d.held = append(d.held, heldProof{r.tag(probeTry), d.now, proved})
-		if len(d.held) == 1 || r.Born > d.pollAfter {
-			d.pollAfter = r.Born
+	case r.confirmed && proved.Evidence.Round() < r.MinRound:
+		d.askAgainSoon(r)
+	case r.confirmed && d.polled[r.slot].confirmation.epoch == proved.Evidence.Header().NextEpoch():
+		if h := d.polled[r.slot]; !r.Nonce.IsZero() {
+			proved.Confirmation, proved.NoncePath = h.confirmation, h.path
 		}
-		d.newlyHeld = true
+		return false
+	case !d.inTouch && !d.view.mayConfirm():
+		d.finish(r, Refused(outOfTouch), 0)
+	case d.view.Mirror:
+		return false
+	default:
+		if r.confirmed || !r.enrolled { // the committee has changed since, or its proof has come by way of a spend
+			r.confirmed = false
+			d.enrol(r)
+		}
+		d.stopAsking(r)
+		h := d.polled[r.slot]
+		r.held, h.proved, h.heldAt = true, *proved, d.now
+		d.table.due[r.slot] = h.enrolledAt + recheckEvery
 	}
 	return true
 }
@@ -52,53 +76,85 @@ func showsSpent(id proof.Hash, proved Reply) bool {
 	return err == nil && state.Spent
 }
 
-// releaseHeld ends the wait of the lookups that came before the latest poll to be confirmed, or have waited too long.
-func (d *Dispatcher) releaseHeld() {
-	if len(d.held) == 0 {
-		return
+// enrol puts a lookup in the next poll. Its earlier polls still count, however slow the link is.
+func (d *Dispatcher) enrol(r *request) {
+	p, leaf := d.view.confirmer.enrol(r.Nonce)
+	if n := len(d.polls); n == 0 || d.polls[n-1].poll != p {
+		d.polls = append(d.polls, pollShare{poll: p})
 	}
-	asked, newest := d.view.confirmed()
-	d.held = slices.DeleteFunc(d.held, func(h heldProof) bool {
-		r, _ := d.table.find(h.tag)
-		switch {
-		case r == nil:
-		case r.state.joined(): // since an inquiry, so it has a newer proof to wait for
-			r.held = false
-		case asked != 0 && r.Born < asked:
-			r.held, r.confirmed, r.MinRound, r.early = false, true, max(r.MinRound, newest), r.early+d.now-h.since
-			if h.Evidence.Round() >= r.MinRound {
-				d.finishLookup(r, h.Reply)
-			} else {
-				d.attend(r)
-			}
-		case d.now-h.since > downAfter:
-			d.finish(r, Refused(outOfTouch), 0)
-		default:
-			return false
-		}
-		return true
-	})
+	last := &d.polls[len(d.polls)-1]
+	last.lookups = append(last.lookups, enrolment{r.tag(probeTry), leaf})
+	if !r.enrolled {
+		r.enrolled, d.polled[r.slot] = true, new(polled)
+	}
+	d.polled[r.slot].enrolledAt = d.now
 }
 
-// pollForHeld sees that a poll goes out after each held lookup came. If it is lost, those that answer statuses do.
-func (d *Dispatcher) pollForHeld() {
-	if d.newlyHeld { // one may have been answered already
-		d.newlyHeld = false
-		d.releaseHeld()
+// attendHeld polls again for a lookup that is still held. A message may have been
+// lost, a seat may have been starting, or the committee may have changed.
+func (d *Dispatcher) attendHeld(r *request) {
+	switch h := d.polled[r.slot]; {
+	case !d.inTouch || d.now-h.heldAt > confirmWait:
+		r.early += d.now - h.heldAt
+		d.finish(r, Refused(outOfTouch), 0)
+	case d.now-h.enrolledAt >= recheckEvery:
+		d.enrol(r)
 	}
-	if len(d.held) == 0 {
+}
+
+// releaseHeld ends the wait of the lookups whose polls are confirmed.
+func (d *Dispatcher) releaseHeld() {
+	if len(d.polls) == 0 {
 		return
 	}
-	last := Instant(d.view.polledAt.Load())
-	switch {
-	case last != 0 && last > d.pollAfter:
-	case last != 0 && d.now < last+pollEvery:
-		d.sweepDue = min(d.sweepDue, last+pollEvery)
-	case d.view.polledAt.CompareAndSwap(int64(last), int64(d.now)):
-		nodes := d.view.Nodes.Live(func(r *Report) bool { return isPolled(r.Node) })
-		slices.SortFunc(nodes, func(a, b Report) int { return strings.Compare(a.Node.Name, b.Node.Name) })
-		for _, r := range nodes {
-			d.view.poll(r.Node)
+	newest := d.tip.Newest.Header()
+	var confirmed []pollShare // releasing one may enrol it again
+	d.polls = slices.DeleteFunc(d.polls, func(e pollShare) bool {
+		c, lapsed := d.view.confirmer.outcome(e.poll, &newest, d.now)
+		if c != nil {
+			confirmed = append(confirmed, e)
 		}
+		return c != nil || lapsed
+	})
+	for _, e := range confirmed {
+		for _, l := range e.lookups {
+			if r, _ := d.table.find(l.tag); r != nil && r.enrolled && !r.confirmed {
+				d.takeConfirmation(r, e.poll, l.leaf)
+			}
+		}
+	}
+}
+
+// takeConfirmation reads a poll that has been confirmed, and so no longer changes.
+func (d *Dispatcher) takeConfirmation(r *request, p *poll, leaf int) {
+	h := d.polled[r.slot]
+	r.confirmed, r.MinRound, h.confirmation = true, max(r.MinRound, p.confirmed.round), p.confirmed
+	if !r.Nonce.IsZero() {
+		h.path = p.tree.Path(leaf)
+	}
+	if !r.held {
+		return
+	}
+	r.held, r.early = false, r.early+d.now-h.heldAt
+	if h.proved.Evidence.Round() >= r.MinRound {
+		d.finishLookup(r, h.proved)
+		return
+	}
+	r.carriedAt = 0 // if its shard is down, the seats have their time again to carry the proof on
+	d.attend(r)
+}
+
+// unenrol drops a lookup's held proof and its confirmation.
+func (d *Dispatcher) unenrol(r *request) {
+	if r.enrolled {
+		r.enrolled, r.held, r.confirmed = false, false, false
+		delete(d.polled, r.slot)
+	}
+}
+
+// flushPoll sees that the poll in which this dispatcher's latest lookups wait goes out.
+func (d *Dispatcher) flushPoll() {
+	if len(d.polls) > 0 {
+		d.sweepDue = min(d.sweepDue, d.view.sendPoll(d.now))
 	}
 }

@@ -51,6 +51,7 @@ func (d *Dispatcher) join(r, first *request) bool {
 		d.shareAcceptance(r, first.place)
 	}
 	first.wantedAt = d.now
+	d.unenrol(r) // it has a newer proof to wait for
 	d.table.join(r, first)
 	d.attend(r)
 	return true

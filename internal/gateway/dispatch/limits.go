@@ -28,6 +28,9 @@ const (
 	overloadQueueWait = 100 * time.Millisecond
 	// electionWait is how long spends are held for a shard that has no leader.
 	electionWait = 4 * time.Second
+	// confirmWait is how long a lookup waits for its confirmation. The seats give none from when they lock a round
+	// until it is certified, and if its sequencer dies in between, that takes an election.
+	confirmWait = electionWait
 	// A try is lost once its shard has served a request that much younger, or none for that long.
 	resendAfter = 2 * time.Second
 	// abandonedAfter is how long an accepted spend stays in flight for a client that has left, and may poll.

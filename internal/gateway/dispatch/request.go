@@ -13,9 +13,10 @@ type Order struct {
 	Lookup    bool
 	Spend     proof.SignedSpend // unless it is a lookup
 	ID        proof.Hash
-	MinRound  uint64 // of a lookup
-	AtOnce    bool   // a lookup does not wait for the proof of a pending spend
-	ClientTag uint64 // comes back with each reply
+	MinRound  uint64      // of a lookup
+	Nonce     proof.Nonce // of a lookup that wants its confirmation
+	AtOnce    bool        // a lookup does not wait for the proof of a pending spend
+	ClientTag uint64      // comes back with each reply
 	Born      Instant
 	Asker     passes.Asker // set by the intake
 }
@@ -49,8 +50,11 @@ type Reply struct {
 	Accepted Acceptance
 	Evidence *Round
 	Proof    []byte
-	Pending  bool        // the proof shows a lookup's state unspent, and a spend of it awaits its round
-	Failure  *pb.Failure // shared, and never modified
+	Pending  bool // the proof shows a lookup's state unspent, and a spend of it awaits its round
+	// Confirmation shows that the proof is current, if the state is unspent and the lookup has a nonce. NoncePath leads to its root.
+	Confirmation *Confirmation
+	NoncePath    []byte
+	Failure      *pb.Failure // shared, and never modified
 	// Dead marks the expiry of a spend that came after its last round, which is no fault of the network's.
 	Dead bool
 }
@@ -71,8 +75,8 @@ type request struct {
 	state    state
 	standing standing
 	try      uint8 // tells its present try from earlier ones; probeTry until the first
-	// A lookup's proof is held until polls have confirmed that its MinRound, or any later round, will do.
-	held, confirmed bool
+	// A lookup is enrolled in polls, and its proof held, until one confirms that its MinRound, or any later round, will do.
+	enrolled, held, confirmed bool
 	// unanswered has a bit for each try until the shard says that it logged nothing of it.
 	unanswered uint32
 

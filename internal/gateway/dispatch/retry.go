@@ -57,6 +57,7 @@ func (d *Dispatcher) attend(r *request) {
 	case !d.listening(r):
 		d.remove(r)
 	case r.held:
+		d.attendHeld(r)
 	case r.Lookup:
 		d.attendLookup(r, rt)
 	default:

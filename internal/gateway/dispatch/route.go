@@ -42,7 +42,7 @@ type route struct {
 // to the requests for which anything has changed.
 func (d *Dispatcher) reroute() {
 	d.tip = d.view.Chain.Tip()
-	d.inTouch = d.view.InTouch()
+	d.inTouch = d.view.mayConfirm()
 	replicas := d.view.Nodes.byShard()
 	moved := false
 	for _, shard := range d.tip.Cut {
@@ -145,6 +145,9 @@ func (d *Dispatcher) send(r *request, rt *route, p *pipe) {
 	}
 	r.nextTry()
 	if r.Lookup {
+		if !r.enrolled && !d.view.Mirror {
+			d.enrol(r)
+		}
 		d.ask(r, rt, p, r.try)
 		return
 	}
@@ -167,7 +170,7 @@ func (d *Dispatcher) flush() {
 			d.release(p)
 		}
 	}
-	d.pollForHeld()
+	d.flushPoll()
 	for _, rt := range d.routes {
 		for _, p := range rt.pipes() {
 			d.flushPipe(rt, p)

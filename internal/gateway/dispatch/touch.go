@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"time"
+
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
@@ -13,63 +15,57 @@ import (
 // That a message has just come says nothing of its age, as a full link delivers everything late.
 // So only answers to the gateway's own polls count, and each counts from when it was asked for.
 
-// InTouch reports whether nodes that were polled lately rule out any round after the gateway's newest. Not to have
-// heard of one is not enough, as a link can break between a round's votes and its announcement. It takes five
-// certifiers that have locked none, or the sequencer, if a new round or its followers show that it still is that.
+// InTouch reports whether five certifiers that were polled lately have locked no round after the gateway's newest.
+// Not to have heard of one is not enough, as a link can break between a round's votes and its announcement.
 // Any five share three seats with the five that lock a round, and one of those three is honest.
-func (v *View) InTouch() bool {
-	tip, since := v.Chain.Tip(), v.host.Elapsed()-downAfter
-	return v.ruleOut(v.Nodes.level(tip.Newest.Round(), since), since, tip.cameSince(since))
+func (v *View) InTouch() bool { return v.inTouchWithin(downAfter) }
+
+func (v *View) inTouchWithin(window time.Duration) bool {
+	since := v.host.Elapsed() - window
+	level := v.Nodes.level(v.Chain.Tip().Newest.Round(), since)
+	if v.Mirror { // its replicas answer polls only while new rounds reach it
+		return len(level) > 0
+	}
+	return unlocked(level, since) >= proof.Quorum
+}
+
+// mayConfirm reports whether a lookup has a chance of being confirmed. It is InTouch, with time for a
+// round that has been locked to be certified, as long as five certifiers are up.
+func (v *View) mayConfirm() bool {
+	if v.Mirror {
+		return v.InTouch()
+	}
+	return len(v.Nodes.Live(isCertifier)) >= proof.Quorum && v.inTouchWithin(confirmWait)
+}
+
+func isCertifier(r *Report) bool { return r.Node.Role == roster.Certifier }
+
+// unlocked counts the certifiers that had locked no round after the gateway's newest, when they were polled later than since.
+func unlocked(level []Report, since Instant) (n int) {
+	for i := range level {
+		if r := &level[i]; isCertifier(r) && r.possible.levelSince(since) {
+			n++
+		}
+	}
+	return n
 }
 
 // LikelyInTouch is InTouch with three certifiers taken at their word, so that it lasts through a long pause. That is enough to
 // give out the newest round, which is certified in any case, but not to deny anything. If they have locked a round that was
-// never finished, it takes shard 0's leader too, which by then no longer answers as the sequencer.
+// never finished, it takes shard 0's leader too. So does a gateway that hears fewer, and to which rounds still come.
 func (v *View) LikelyInTouch() bool {
-	since := v.host.Elapsed() - downAfter
-	level := v.Nodes.level(v.Chain.Tip().Newest.Round(), since)
-	heard, unlocked, led := 0, 0, false
+	tip, since := v.Chain.Tip(), v.host.Elapsed()-downAfter
+	level := v.Nodes.level(tip.Newest.Round(), since)
+	heard, led := 0, false
 	for _, r := range level {
-		if r.Node.Role != roster.Certifier {
+		if isCertifier(&r) {
+			heard++
+		} else {
 			led = led || r.certified.level.Follows == r.Node.Name && v.isMajority(1+followers(level, r.Node.Name, since), 0)
-			continue
-		}
-		heard++
-		if r.possible.levelSince(since) {
-			unlocked++
 		}
 	}
 	const others = proof.CommitteeSize - proof.Quorum
-	return unlocked > others || heard > others && led || v.InTouch()
-}
-
-// confirmed returns the latest time of polling, or zero, at which no round after newest had been certified.
-// A new round does not show here that the sequencer is still that: it may have been long on its way.
-func (v *View) confirmed() (asked Instant, newest uint64) {
-	level := v.Nodes.level(v.Chain.Tip().Newest.Round(), v.host.Elapsed()-downAfter)
-	newest = v.Chain.Tip().Newest.Round() // again, as another goroutine may have counted answers that name a later round
-	for _, r := range level {
-		for _, at := range [...]Instant{r.possible.level.Asked, r.certified.level.Asked} {
-			if at != 0 && (asked == 0 || at > asked) && v.ruleOut(level, at-1, false) {
-				asked = at
-			}
-		}
-	}
-	return asked, newest
-}
-
-func (v *View) ruleOut(level []Report, since Instant, roundsCome bool) bool {
-	certifiers := 0
-	for _, r := range level {
-		switch {
-		case !r.possible.levelSince(since):
-		case r.Node.Role == roster.Certifier:
-			certifiers++
-		case roundsCome || v.isMajority(1+followers(level, r.Node.Name, since), 0):
-			return true
-		}
-	}
-	return certifiers >= proof.Quorum
+	return unlocked(level, since) > others || led && (heard > others || tip.cameSince(since))
 }
 
 func followers(reports []Report, leader string, since Instant) (n int) {
@@ -102,13 +98,9 @@ func (v *View) CutOff() bool {
 
 func (t *Tip) cameSince(since Instant) bool { return t.Cut != nil && t.since > since }
 
-func isPolled(node roster.Node) bool {
-	return node.Role == roster.Certifier || node.Role == roster.Aggregator && node.Shard == 0
-}
-
-// poll answers each status of a certifier or a replica of shard 0. Lookups bring more: see held.go.
+// poll answers each status of a certifier or a replica of shard 0. Lookups bring more: see confirmations.go.
 func (v *View) poll(node roster.Node) {
-	if isPolled(node) {
+	if node.Role == roster.Certifier || node.Role == roster.Aggregator && node.Shard == 0 {
 		v.host.Send(node.Name, &wire.Poll{Asked: v.host.Elapsed()})
 	}
 }
@@ -143,7 +135,7 @@ func (n *Nodes) notePoll(name string, answer wire.PollAnswer, newest uint64) {
 		return
 	}
 	r.certified.take(answer, newest)
-	answer.Round = max(answer.Round, answer.Unsure)
+	answer.Round = answer.Highest()
 	r.possible.take(answer, newest)
 }
 

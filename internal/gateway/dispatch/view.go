@@ -17,18 +17,21 @@ type View struct {
 	Chain *Chain
 	Nodes *Nodes
 	Judge *trust.Judge
+	// Mirror says that there are no certifiers to ask. The replicas that a mirror plays answer only
+	// when they are about current, and nothing confirms that. Set it before the view is used.
+	Mirror bool
 
-	polledAt atomic.Int64 // when a dispatcher last polled for its lookups
-
-	roster   atomic.Pointer[roster.Roster] // as CatchUp last gave it
-	absences absences
-	host     Host
-	log      *slog.Logger
+	network   proof.Hash
+	confirmer confirmer
+	roster    atomic.Pointer[roster.Roster] // as CatchUp last gave it
+	absences  absences
+	host      Host
+	log       *slog.Logger
 }
 
 // NewView returns a view that knows only the network's genesis.
 func NewView(network *proof.Network, shape proof.Shape, host Host, log *slog.Logger) (*View, error) {
-	v := &View{Nodes: &Nodes{clock: host, reports: map[string]*Report{}}, host: host, log: log}
+	v := &View{network: network.ID, Nodes: &Nodes{clock: host, reports: map[string]*Report{}}, host: host, log: log}
 	v.absences.awaited, v.absences.spare = newAbsenceSet(), newAbsenceSet()
 	v.roster.Store(new(roster.Roster))
 	v.Judge = trust.New(proof.NewShapedVerifier(network, shape), v.roster.Load)
@@ -48,6 +51,7 @@ func (v *View) Handle(from roster.Node, m any) {
 		v.poll(from)
 	case *wire.PollAnswer:
 		v.Nodes.notePoll(from.Name, *m, v.Chain.Tip().Newest.Round())
+		v.takeStatement(from, m)
 	case *wire.Probe:
 		v.host.Send(from.Name, &wire.ProbeAnswer{})
 	case *wire.Absences:

@@ -68,7 +68,7 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 	const leader = "aggregator-0-0"
 	sure, unsure := wire.PollAnswer{Round: 1, Unsure: 1}, wire.PollAnswer{Round: 1, Unsure: 2}
 	follows := func(name string) wire.PollAnswer {
-		return wire.PollAnswer{Round: 1, Unsure: wire.AnyRound, Follows: name}
+		return wire.PollAnswer{Round: 1, Follows: name}
 	}
 	seats := func(said ...wire.PollAnswer) answers {
 		heard := answers{}
@@ -77,7 +77,7 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 		}
 		return heard
 	}
-	inLongPause := func(heard answers) answers {
+	withLeader := func(heard answers) answers {
 		heard[leader], heard["aggregator-0-1"] = follows(leader), follows(leader)
 		return heard
 	}
@@ -85,17 +85,15 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 		heard           answers
 		inTouch, likely bool
 	}{
-		"five seats have not locked it":     {seats(sure, sure, sure, sure, sure), true, true},
-		"one of five has":                   {seats(sure, sure, sure, sure, unsure), false, true},
-		"four seats, two of which may lie":  {seats(sure, sure, sure, sure), false, true},
-		"three seats, one of which may lie": {seats(sure, sure, sure), false, true},
-		"one of three has locked it":        {seats(sure, sure, unsure), false, false},
-		"two followers":                     {answers{"aggregator-0-1": follows(leader), "aggregator-0-2": follows(leader)}, false, false},
-		"its own sequencer":                 {answers{leader: sure, "aggregator-0-1": follows(leader), "certifier-0": unsure}, true, true},
-		"that sequencer's successor":        {answers{leader: unsure, "aggregator-0-1": follows(leader)}, false, false},
-		"a sequencer that is deposed":       {answers{leader: sure, "aggregator-0-1": follows("aggregator-0-2")}, false, false},
-		"a sequencer that may be replaced":  {inLongPause(seats(sure, sure)), false, false},
-		"the same, with three seats":        {inLongPause(seats(unsure, unsure, unsure)), false, true},
+		"five seats have not locked it":        {seats(sure, sure, sure, sure, sure), true, true},
+		"one of five has":                      {seats(sure, sure, sure, sure, unsure), false, true},
+		"four seats, two of which may lie":     {seats(sure, sure, sure, sure), false, true},
+		"three seats, one of which may lie":    {seats(sure, sure, sure), false, true},
+		"one of three has locked it":           {seats(sure, sure, unsure), false, false},
+		"two followers":                        {answers{"aggregator-0-1": follows(leader), "aggregator-0-2": follows(leader)}, false, false},
+		"a leader and its follower":            {withLeader(answers{}), false, false},
+		"those, and two seats":                 {withLeader(seats(sure, sure)), false, false},
+		"those, and three that have locked it": {withLeader(seats(unsure, unsure, unsure)), false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, nodes := chaintest.New("net", proof.EmptyRoots(), 0), new(roster.Roster)
@@ -121,47 +119,13 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 			if view.InTouch() != test.inTouch || view.LikelyInTouch() != test.likely || view.CutOff() {
 				t.Errorf("in touch: %v, likely: %v, cut off: %v", view.InTouch(), view.LikelyInTouch(), view.CutOff())
 			}
-			if asked, _ := view.confirmed(); (asked != 0) != test.inTouch {
-				t.Errorf("held lookups are confirmed as of %v", asked)
-			}
 		})
-	}
-}
-
-// Five seats have answered with round 2. It comes, and another goroutine counts their answers, while this one reads the clock.
-func TestPollsConfirmNoRoundOlderThanTheOneThatTheyNamed(t *testing.T) {
-	c, host := chaintest.New("net", proof.EmptyRoots(), 0), &steppedHost{now: time.Second}
-	view, err := NewView(c.Network, proof.Standard, host, slog.New(slog.DiscardHandler))
-	if err != nil {
-		t.Fatal(err)
-	}
-	seat := func(n int) roster.Node { return roster.NewNode(roster.Certifier, 0, n) }
-	c.Idle()
-	view.Handle(seat(0), &wire.Certified{Round: c.Latest()})
-	for n := range proof.Quorum {
-		view.Handle(seat(n), &wire.Status{Round: 2})
-		view.Handle(seat(n), &wire.PollAnswer{Poll: wire.Poll{Asked: host.now}, Round: 2, Unsure: 2})
-	}
-	c.Idle()
-	host.meanwhile = func() {
-		view.Handle(seat(0), &wire.Certified{Round: c.Latest()})
-		view.InTouch()
-	}
-	if asked, newest := view.confirmed(); asked == 0 || newest != 2 {
-		t.Errorf("round %d is confirmed as the newest at %v", newest, asked)
 	}
 }
 
 type steppedHost struct {
 	muteHost
-	now       Instant
-	meanwhile func() // runs within the next reading of the clock
+	now Instant
 }
 
-func (h *steppedHost) Elapsed() Instant {
-	if f := h.meanwhile; f != nil {
-		h.meanwhile = nil
-		f()
-	}
-	return h.now
-}
+func (h *steppedHost) Elapsed() Instant { return h.now }

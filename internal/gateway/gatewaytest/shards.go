@@ -97,11 +97,12 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 
 func (n *Network) answerPoll(at roster.Node, m *wire.Poll) *wire.PollAnswer {
 	answer := &wire.PollAnswer{Poll: *m, Round: n.Chain.Latest().Header.Round}
-	if leader := n.Shards[0].Leader; at.Role == roster.Aggregator && at.Index != leader {
-		answer.Unsure = wire.AnyRound
-		if leader != NoLeader {
-			answer.Follows = roster.AggregatorName(0, leader)
-		}
+	if at.Role == roster.Certifier && !m.Root.IsZero() {
+		answer.Epoch = n.Chain.Latest().Header.NextEpoch()
+		answer.Sign(n.Public().ID, n.Chain.Keys[at.Index])
+	}
+	if leader := n.Shards[0].Leader; at.Role == roster.Aggregator && leader != NoLeader {
+		answer.Follows = roster.AggregatorName(0, leader)
 	}
 	return answer
 }

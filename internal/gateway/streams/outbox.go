@@ -34,12 +34,13 @@ type outbox struct {
 	mu    sync.Mutex
 	abort func() // makes the stream's reads and writes fail
 	// Refusals have chunks of their own while others wait, and leave first: the client holds back only once it has one.
-	chunks, refusals []*pb.Batch
-	backlog          int           // bytes of chunks, and of those being written
-	due              clock.Instant // when the writer wakes
-	sentRounds       [pb.KeptCheckpoints]*dispatch.Round
-	answer           pb.StreamAnswer
-	acceptance       pb.Acceptance
+	chunks, refusals  []*pb.Batch
+	backlog           int           // bytes of chunks, and of those being written
+	due               clock.Instant // when the writer wakes
+	sentRounds        [pb.KeptCheckpoints]*dispatch.Round
+	sentConfirmations [pb.KeptConfirmations]*dispatch.Confirmation
+	answer            pb.StreamAnswer
+	acceptance        pb.Acceptance
 }
 
 func newOutbox(abort func(), allBacklog *atomic.Int64, from *access.Caller) *outbox {
@@ -85,6 +86,9 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold t
 			o.sentRounds[len(o.sentRounds)-1], a.Checkpoint = r.Evidence, r.Evidence.Encoded
 		}
 	}
+	if r.Confirmation != nil {
+		a.NoncePath, a.Confirmation = r.NoncePath, o.unlessKept(r.Confirmation)
+	}
 	if r.Outcome == pb.Outcome_OUTCOME_REFUSED && len(o.chunks) > 1 {
 		o.append(&o.refusals, a)
 	} else {
@@ -102,9 +106,21 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold t
 	o.wakeBy(now, hold)
 }
 
+// unlessKept returns a confirmation's bytes, and notes them as sent, unless the client would find it among
+// those that it keeps. That takes the newest with its root: two polls have one root if they have the same nonces.
+func (o *outbox) unlessKept(c *dispatch.Confirmation) []byte {
+	kept := o.sentConfirmations[:] // newest first
+	if i := slices.IndexFunc(kept, func(k *dispatch.Confirmation) bool { return k != nil && k.Root == c.Root }); i >= 0 && kept[i] == c {
+		return nil
+	}
+	copy(kept[1:], kept)
+	kept[0] = c
+	return c.Encoded
+}
+
 func (o *outbox) append(chunks *[]*pb.Batch, a *pb.StreamAnswer) {
 	// Enough for all but an unproven expiry's cut, which then grows the chunk.
-	need := len(a.Proof) + len(a.Checkpoint) + 256
+	need := len(a.Proof) + len(a.Checkpoint) + len(a.Confirmation) + len(a.NoncePath) + 256
 	if n := len(*chunks); n == 0 || len(*(*chunks)[n-1])+need > chunkSize {
 		o.backlog += chunkSize
 		all := o.allBacklog.Add(chunkSize)

@@ -81,7 +81,7 @@ func (m *Mirror) Serve(l net.Listener) (*Front, error) {
 func (f *Front) gatewayConfig(l net.Listener) (gateway.Config, error) {
 	m := f.mirror
 	path := func(name string) string { return filepath.Join(m.Dir, name) }
-	c := gateway.Config{Name: "mirror", Network: m.Network, Roster: f.roster, Log: m.Log, TokensFile: path(config.TokensFile), NoShardLink: true}
+	c := gateway.Config{Name: "mirror", Network: m.Network, Roster: f.roster, Log: m.Log, TokensFile: path(config.TokensFile), Mirror: true}
 	address, _ := l.Addr().(*net.TCPAddr)
 	loopback := address != nil && address.IP.IsLoopback()
 	switch {
