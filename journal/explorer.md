@@ -34,3 +34,9 @@ answer down. For a file about another state we weighed hiding its answer; it is 
 "Live" was whatever the last status poll said, which overwrote the stream's errors a second later. The SDK also retries a refused stream
 in silence, so there was often no error at all. Each source now has its own health, the stream's is judged by rounds arriving, and the
 badge is a pure function of both. The nine browser tests written for this all fail on the earlier page.
+
+**Headings that were true only of a part.** A bundle of 64 states, 62 of them unspent, began with its first state's green "Spent". An expired spend's file and a conflict's were headed "all verify", in an accent colour that reads as green. Both are now headed by a count of each outcome, with those that did not pay first, in amber unless all are spent. An answer that is given twice counts once, as copies of one proof would otherwise pass for several payments. Plain banners lost their colour.
+
+**A wait of 30 s showed as "10 s",** since the histogram ended there, and the percentile stopped at its last bucket. More buckets alone only move that cliff. Interpolation misleads too: a lone wait of 5.1 s showed as 9.95 s. A native histogram has no last bucket, but changes what Prometheus scrapes. So the buckets now reach 60 s, and the headline gives the p99's bucket, as "20–30 s" or "over 60 s". The chart keeps the estimate, and says when it is cut off.
+
+Screenshots showed three more. The wait's label did not say that refused and expired spends are left out. One spend in five seconds was "0" a second. "A certificate takes the first five votes" stood over rows of seven signers.

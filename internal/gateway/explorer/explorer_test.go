@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/gateway/intake"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -82,6 +83,18 @@ func TestEveryFileIsServedUnderThePolicy(t *testing.T) {
 	}
 }
 
+func TestALongWaitIsNotShownAsAShortOne(t *testing.T) {
+	waits := intake.Waits()
+	l := newWaitLog(waits)
+	for _, c := range []struct{ ms, from, to int }{{1050, 1000, 1100}, {5100, 5000, 7500}, {30_000, 20_000, 30_000}, {600_000, 60_000, 0}} {
+		waits.(prometheus.Observer).Observe(float64(c.ms) / 1000)
+		l.take(time.Now())
+		if s := l.samples[len(l.samples)-1]; s.From != c.from || s.To != c.to || s.P99 < c.from {
+			t.Errorf("a wait of %d ms gives %+v", c.ms, s)
+		}
+	}
+}
+
 func TestSamplesCoverOnlyTheirInterval(t *testing.T) {
 	waits := histogram()
 	l := newWaitLog(waits)
@@ -102,7 +115,7 @@ func TestSamplesCoverOnlyTheirInterval(t *testing.T) {
 	if err := json.Unmarshal(get(l, "/", "Accept", "*/*").Body.Bytes(), &got); err != nil || len(got) != keptSamples {
 		t.Fatalf("%d samples, error %v", len(got), err)
 	}
-	want := [3]sample{{1, 200, 1000, 3960}, {2, 0, 0, 0}, {3, 1, 4000, 4000}}
+	want := [3]sample{{1, 200, 1000, 3960, 2000, 4000}, {Time: 2}, {3, 1, 4000, 4000, 4000, 0}}
 	if last := [3]sample(got[keptSamples-3:]); last != want {
 		t.Errorf("the last samples are %v, not %v", last, want)
 	}

@@ -23,6 +23,10 @@ type sample struct {
 	Spends uint64 `json:"spends"`
 	P50    int    `json:"p50_ms"`
 	P99    int    `json:"p99_ms"`
+	// The percentiles are estimates, for the chart. All that a histogram knows of the p99 is that it is
+	// above From, and at most To. To is zero past the last bucket, where the estimate is only From.
+	From int `json:"p99_from_ms"`
+	To   int `json:"p99_to_ms"`
 }
 
 // waitLog turns a running histogram into recent percentiles.
@@ -61,7 +65,8 @@ func (l *waitLog) take(now time.Time) {
 	s := sample{Time: now.UnixMilli()}
 	if l.last != nil && h.GetSampleCount() > l.last.GetSampleCount() {
 		s.Spends = h.GetSampleCount() - l.last.GetSampleCount()
-		s.P50, s.P99 = percentile(l.last, h, 0.5), percentile(l.last, h, 0.99)
+		_, s.P50, _ = percentile(l.last, h, 0.5)
+		s.From, s.P99, s.To = percentile(l.last, h, 0.99)
 	}
 	l.last = h
 	l.samples = append(l.samples[max(0, len(l.samples)-keptSamples+1):], s)
@@ -69,20 +74,20 @@ func (l *waitLog) take(now time.Time) {
 	l.encoded.Store(&encoded)
 }
 
-// percentile estimates, in milliseconds, a percentile of what was observed between
-// two readings. Like Prometheus, it interpolates within a bucket and stops at the last.
-func percentile(before, after *dto.Histogram, share float64) int {
+// percentile finds, in milliseconds, the bucket that holds a percentile of what was observed
+// between two readings, and interpolates within it as Prometheus does.
+func percentile(before, after *dto.Histogram, share float64) (from, estimate, to int) {
 	rank := share * float64(after.GetSampleCount()-before.GetSampleCount())
-	var seconds, below float64
+	var below float64
 	for i, bucket := range after.GetBucket() {
 		count := float64(bucket.GetCumulativeCount() - before.GetBucket()[i].GetCumulativeCount())
+		to = int(math.Round(1000 * bucket.GetUpperBound()))
 		if count >= rank {
-			seconds += (bucket.GetUpperBound() - seconds) * (rank - below) / (count - below)
-			break
+			return from, from + int(math.Round(float64(to-from)*(rank-below)/(count-below))), to
 		}
-		seconds, below = bucket.GetUpperBound(), count
+		from, below = to, count
 	}
-	return int(math.Round(1000 * seconds))
+	return from, from, 0
 }
 
 func (l *waitLog) ServeHTTP(w http.ResponseWriter, _ *http.Request) {

@@ -19,12 +19,12 @@ var (
 
 	spendsTotal   = counters("spends_total", "Spends, by final outcome.", "outcome", pb.Outcome_name)
 	lookupsTotal  = counters("lookups_total", "Lookups, by outcome.", "outcome", pb.Outcome_name)
-	refusalsTotal = counters("refusals_total", "Refused spends and lookups, by reason.", "reason", pb.Refusal_name)
+	refusalsTotal = counters("refusals_total", "Spends and lookups that this gateway refused, by reason. Each try counts, and what a client held back does not.", "reason", pb.Refusal_name)
 
 	waitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name:    meters.Prefix + "wait_seconds",
 		Help:    "Time from a spend's arrival until the gateway has the proof that it is certified. Repeats of certified spends are left out.",
-		Buckets: []float64{.1, .25, .5, .75, 1, 1.1, 1.2, 1.3, 1.5, 2, 2.5, 3, 5, 10},
+		Buckets: []float64{.1, .25, .5, .75, 1, 1.1, 1.2, 1.3, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10, 15, 20, 30, 45, 60},
 	})
 )
 

@@ -2,7 +2,7 @@ import type { Client } from "@keelstone/sdk";
 import { RateChart, rates, WaitChart } from "./charts.js";
 import { Checker } from "./checker.js";
 import { type Condition, conditionOf, LABELS, Trouble } from "./condition.js";
-import { count, seconds } from "./format.js";
+import { count, secondsBetween } from "./format.js";
 import { type Live, useLive } from "./live.js";
 import { Nodes, Rounds } from "./tables.js";
 
@@ -72,8 +72,8 @@ function Figures({ live, condition }: { live: Live; condition: Condition }) {
   const figures = [
     ["round", "Newest round", newest && count(newest.round)],
     ["leaves", "States spent", newest && count(newest.leaves)],
-    ["rate", "Spends a second", rate === undefined ? undefined : count(rate)],
-    ["wait", "Wait for a proof, p99", wait && seconds(wait.p99_ms)],
+    ["rate", "Spends a second", rate === undefined ? undefined : rate > 0 && rate < 1 ? "under 1" : count(rate)],
+    ["wait", "p99 wait, if certified", wait && secondsBetween(wait.p99_from_ms, wait.p99_to_ms)],
   ];
   return figures.map(([id, label, value]) => (
     <div class="card" key={id}>

@@ -73,9 +73,11 @@ export function WaitChart({ live }: { live: Live }) {
     waits
       .map((s, i) => (s.spends ? `${waits[i - 1]?.spends ? "L" : "M"}${x(s.time_ms)} ${y(value(s))}h0` : ""))
       .join("");
+  const beyond = waits.find((sample) => sample.spends > 0 && sample.p99_to_ms === 0);
   const legend = (
     <>
-      <i class="key p50" /> median <i class="key p99" /> p99, at this gateway
+      <i class="key p50" /> median <i class="key p99" /> p99, if certified at this gateway
+      {beyond && `; longer waits are drawn as ${seconds(beyond.p99_from_ms)}`}
     </>
   );
   const since = live.polling === "working" ? waits[0]?.time_ms : undefined;

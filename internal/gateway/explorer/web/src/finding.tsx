@@ -3,7 +3,6 @@ import {
   type CertifiedRound,
   type Consistency,
   type Finding,
-  isDead,
   type Spend,
   type State,
   toProofFile,
@@ -14,6 +13,7 @@ import { count, moment } from "./format.js";
 import { BucketView, HistoryPath, StatePath } from "./path.js";
 import { isAbout, linkTo } from "./question.js";
 import { RoundLink, Signers } from "./tables.js";
+import { outcomeOf, tally } from "./tally.js";
 
 /** An "unspent" older than this gets a warning. */
 const OLD_MS = 30_000;
@@ -29,7 +29,7 @@ export function FindingView(props: { finding: Finding | Bundle; fileName: string
   );
 }
 
-/** The state whose ID was typed comes first, and the others are set apart. */
+/** The state whose ID was typed comes first, and the others are set apart. With none typed, a count heads them all. */
 function BundleView({ bundle, fileName, typed }: { bundle: Bundle; fileName: string | undefined; typed: string }) {
   const views = (wanted: boolean) =>
     bundle.states.flatMap((state, i) => {
@@ -45,8 +45,14 @@ function BundleView({ bundle, fileName, typed }: { bundle: Bundle; fileName: str
       );
     });
   const others = views(false);
+  const { parts, allSpent } = tally([bundle]);
   return (
     <>
+      {typed.trim() === "" && bundle.states.length > 1 && (
+        <Banner tone={allSpent ? "plain" : "warn"} title={`${bundle.states.length} states: ${parts.join(", ")}`}>
+          {fileName} verifies. Each state has its own answer below.
+        </Banner>
+      )}
       {views(true)}
       {others.length > 0 && (
         <>
@@ -94,11 +100,12 @@ function SpendFacts({ spend }: { spend: Spend }) {
 }
 
 function StateVerdict({ state, spend }: { state: State; spend: Spend | undefined }) {
-  if (spend && isDead(spend, state)) {
+  const outcome = outcomeOf(state, spend);
+  if (outcome === "expired") {
     return (
       <Banner tone="unspent" title="Expired: this spend is dead for good">
-        This is not a payment. The state was unspent after the spend's last round, so no round can ever certify this
-        signature. The owner may have signed another.
+        This is not a payment. The state was unspent in the spend's last round or later, so no round can ever certify
+        this signature. The owner may have signed another.
       </Banner>
     );
   }
@@ -113,7 +120,7 @@ function StateVerdict({ state, spend }: { state: State; spend: Spend | undefined
     );
   }
   const when = state.round === 0 ? "in the genesis" : `in round ${count(state.round)}`;
-  return spend && spend.payload !== state.payload ? (
+  return outcome === "in conflict" ? (
     <Banner tone="warn" title={`Conflict: spent ${when}, to another payload`}>
       Verified. The spend in this file lost: another spend of the same state came first.
     </Banner>

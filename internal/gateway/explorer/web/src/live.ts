@@ -19,6 +19,9 @@ export interface WaitSample {
   readonly spends: number;
   readonly p50_ms: number;
   readonly p99_ms: number;
+  /** The percentiles are estimates. The p99 is known to lie between these, and the second is 0 if it has no bound. */
+  readonly p99_from_ms: number;
+  readonly p99_to_ms: number;
 }
 
 /** How one source of data is doing. */

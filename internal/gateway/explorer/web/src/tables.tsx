@@ -28,7 +28,7 @@ export function Rounds({ rounds }: { rounds: readonly CertifiedRound[] }) {
   return (
     <section class="card">
       <h2>
-        Rounds <small>a certificate takes the first five votes</small>
+        Rounds <small>each needs five signers</small>
       </h2>
       <table id="rounds">
         <thead>

@@ -1,6 +1,7 @@
 import { Banner } from "./banner.js";
 import { FindingView, RoundView } from "./finding.js";
 import { isAbout, linkTo, type Verdict } from "./question.js";
+import { tally } from "./tally.js";
 
 /** `typed` is the state ID in the field above, which a file may not be about. */
 export function Verdicts({ verdicts, typed }: { verdicts: readonly Verdict[]; typed: string }) {
@@ -21,9 +22,10 @@ function Summary({ verdicts, typed }: { verdicts: readonly Verdict[]; typed: str
   const findings = verdicts.flatMap((verdict) => (verdict.kind === "found" ? [verdict.finding] : []));
   const unverified = verdicts.length - findings.length;
   const others = findings.filter((finding) => !isAbout(finding, typed)).length;
-  const title = `${verdicts.length} files: ${unverified ? `${unverified} not verified` : "all verify"}`;
+  const { parts, allSpent } = tally(findings);
+  const title = `${verdicts.length} files: ${[...(unverified ? [`${unverified} not verified`] : []), ...parts].join(", ")}`;
   return (
-    <Banner tone={unverified || others ? "bad" : "plain"} title={title}>
+    <Banner tone={unverified || others ? "bad" : allSpent ? "plain" : "warn"} title={title}>
       {others > 0 && `Not about the ID that you entered: ${others}. `}Each has its own answer below.
     </Banner>
   );

@@ -8,7 +8,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
-import { Client, encodeBundle, hashOf, toProofFile } from "@keelstone/sdk";
+import { Client, encodeBundle, hashOf, OwnerKey, toProofFile } from "@keelstone/sdk";
 import { build } from "esbuild";
 import { chromium } from "playwright-core";
 import { LocalNetwork, run, until } from "../../../../../sdk/ts/test/network.js";
@@ -267,6 +267,51 @@ test("it shows each state of a bundle", async () => {
   await shows("#verdict", `Spent in round ${result.round}`);
   await shows("#verdict", "Unspent as of round");
   await look("bundle");
+});
+
+test("a heading is true of everything under it", async () => {
+  const heading = page.locator("#verdict .banner").first();
+  const headed = async (title: string, tone: string) => {
+    await shows("#verdict", title);
+    assert.deepEqual(
+      [await heading.locator("strong").innerText(), await heading.getAttribute("class")],
+      [title, `banner ${tone}`],
+    );
+  };
+  await shows("#rate", /^0$/);
+  const second = await client.spend(local.fresh());
+  await shows("#rate", "under 1");
+  const unspent = Array.from({ length: 62 }, (_, i) => hashOf(`nobody's ${i}`));
+  const buffer = Buffer.from(encodeBundle(await client.prove([result.stateId, second.stateId, ...unspent])));
+  await page.getByLabel("State ID").fill("");
+  await page.locator("input[type=file]").setInputFiles({ name: "voucher.ksb", mimeType: "", buffer });
+  await headed("64 states: 62 unspent, 2 spent", "warn");
+
+  const rival = await client.spend(local.sign(spend.source, hashOf("rival")));
+  const late = await client.spend(
+    OwnerKey.generate().sign(local.network.id, hashOf("late"), hashOf("bob"), { lastRound: 1 }),
+  );
+  assert(rival.outcome === "conflict" && late.outcome === "expired");
+  await dropAll({ "late.json": toProofFile(late), "rival.json": toProofFile(rival) });
+  await headed("2 files: 1 in conflict, 1 expired", "warn");
+  await look("no-payments");
+  await dropAll({ "a.json": file, "copy.json": file });
+  await headed("2 files: 1 spent, 1 repeated", "plain");
+});
+
+test("a wait is shown only as exactly as it is known", async () => {
+  for (const [from, to, text] of [
+    [20_000, 30_000, /^20–30 s$/],
+    [750, 1000, /^0.75–1 s$/],
+    [60_000, 0, /^over 60 s$/],
+  ] as const) {
+    const json = [{ time_ms: Date.now(), spends: 1, p50_ms: from, p99_ms: from, p99_from_ms: from, p99_to_ms: to }];
+    await page.route("**/waits.json", (route) => route.fulfill({ json }));
+    await shows("#wait", text);
+    if (!to) await shows("h2", "longer waits are drawn as 60 s");
+    await look(`wait-${from}`);
+    await page.unrouteAll({ behavior: "wait" });
+  }
 });
 
 test("the verdict under an ID is that ID's, wherever it stands in a bundle", async () => {
