@@ -91,7 +91,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		otherCause := r.term.othersLate || !r.hearsSequencer(now) || sameLog
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
 		work.Stalled, work.Light = r.stalled(now), r.term.flow.Light(now)
-		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
+		meters.AdmitLimit.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {
 			r.env.Send(r.calendar.Sequencer(), &wire.Pulse{Sent: now, Late: late || work.Unready})

@@ -27,7 +27,7 @@ QUICK = {
     "dead-shard-and-gateway-leave-spend-unsettled",
 }
 # These need the whole machine, so they are played last, one at a time.
-ALONE = {"failing-committee-near-peak-overloads-the-shard", "metrics-of-an-overload-are-far-off"}
+ALONE = {"failing-committee-near-peak-overloads-the-shard"}
 
 
 def namespace() -> list[str] | None:

@@ -24,7 +24,7 @@ func (t *Tallies) UnmarshalJSON(data []byte) error {
 	return exactjson.List(data, t[:], "kinds of request")
 }
 
-// Counts are how requests ended. The others add up to Offered.
+// Counts are how requests ended. The others but Withheld add up to Offered.
 type Counts struct {
 	Offered   uint64 `json:"offered"`
 	Certified uint64 `json:"certified"`
@@ -35,10 +35,12 @@ type Counts struct {
 	Wrong     uint64 `json:"wrong"`
 	Spent     uint64 `json:"spent,omitzero"`
 	Unspent   uint64 `json:"unspent,omitzero"`
+	// Withheld are those of Refused that bench's client held back from busy gateways. No server can count them.
+	Withheld uint64 `json:"withheld"`
 }
 
-func (c *Counts) fields() [9]*uint64 {
-	return [...]*uint64{&c.Offered, &c.Certified, &c.Conflicts, &c.Expired, &c.Refused, &c.Unknown, &c.Wrong, &c.Spent, &c.Unspent}
+func (c *Counts) fields() [10]*uint64 {
+	return [...]*uint64{&c.Offered, &c.Certified, &c.Conflicts, &c.Expired, &c.Refused, &c.Withheld, &c.Unknown, &c.Wrong, &c.Spent, &c.Unspent}
 }
 
 // add may read other during a run.
@@ -145,9 +147,10 @@ func (r *Report) update(e *expectation, change func(*Tally)) {
 	}
 }
 
-func (t *Tally) countOffered() { atomic.AddUint64(&t.Offered, 1) }
-func (t *Tally) countUnknown() { atomic.AddUint64(&t.Unknown, 1) }
-func (t *Tally) countWrong()   { atomic.AddUint64(&t.Wrong, 1) }
+func (t *Tally) countOffered()  { atomic.AddUint64(&t.Offered, 1) }
+func (t *Tally) countUnknown()  { atomic.AddUint64(&t.Unknown, 1) }
+func (t *Tally) countWithheld() { atomic.AddUint64(&t.Withheld, 1) }
+func (t *Tally) countWrong()    { atomic.AddUint64(&t.Wrong, 1) }
 
 // record counts a final result that is not wrong.
 func (r *Report) record(e *expectation, result *client.Result, now time.Duration) {
@@ -156,6 +159,10 @@ func (r *Report) record(e *expectation, result *client.Result, now time.Duration
 		outcome = client.Expired
 	}
 	r.update(e, func(t *Tally) { t.record(e.kind, outcome, now-e.at) })
+	if outcome == client.Refused && result.HeldBack {
+		r.update(e, (*Tally).countWithheld)
+		return // it has no gateway's reason, and its wait of nothing would hide how long a refusal takes
+	}
 	if e.kind != fresh && e.kind != rival {
 		return
 	}

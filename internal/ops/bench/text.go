@@ -26,7 +26,7 @@ func (w Waits) String() string {
 
 // String lists the outcomes that occurred.
 func (c Counts) String() string {
-	names := [...]string{"offered", "certified", "conflicts", "expired", "refused", "unknown", "wrong", "spent", "unspent"}
+	names := [...]string{"offered", "certified", "conflicts", "expired", "refused", "of those withheld by bench", "unknown", "wrong", "spent", "unspent"}
 	var parts []string
 	for i, count := range c.fields() {
 		if *count > 0 || i == 0 {

@@ -20,7 +20,7 @@ var (
 	Leader      = gauge("leader", "1 while this replica leads its shard.")
 	Refusing    = gauge("refusing", "Why the leader takes no spends: 0 it does, 3 full, 4 no quorum.")
 	Backlog     = gauge("backlog", "Marked spends that no applied round has passed.")
-	AdmitRate   = gauge("admit_rate", "The most that the leader expects to certify a second, in ordinary spends.")
+	AdmitLimit  = gauge("admit_limit", "The most ordinary spends a second that the leader would admit. It is a ceiling, and may be far above what is served.")
 	MemoryBytes = gauge("memory_bytes", "Memory that the tree and the leaf store hold.")
 	FreeBytes   = gauge("disk_free_bytes", "Free space on the data disk.")
 
