@@ -14,36 +14,6 @@ func skipUnlessOpen(t *testing.T) {
 	}
 }
 
-// Seats 5 and 6 miss the rotation, and seat 4 lies: it answers from a copy of its folder.
-func TestOpenANodeThatIsCutOffWithThreeCertifiersObeysNoStolenKey(t *testing.T) {
-	skipUnlessOpen(t)
-	u := newUser(t)
-	up := u.up("--gateways 2")
-	u.steal()
-	late := []string{"certifier-4", "certifier-5", "certifier-6", "gateway-1"}
-	for _, name := range late {
-		u.run(0, "backup net/%s --with-keys --out early-%s", name, name)
-	}
-	for _, name := range late[1:] {
-		u.halt(name, syscall.SIGTERM)
-	}
-	u.run(0, "operator rotate --dir net")
-	up.interrupt()
-	for _, name := range late {
-		u.run(0, "restore late/%s --from early-%s", name, name)
-		u.start("node late/%s", name)
-	}
-
-	thief := u.newForger("thief/operator")
-	u.eventually("them to answer the thief", func() bool { return thief.publish(thief.Roster) == len(late) })
-	forged := thief.Roster.Next()
-	forged.Archive = u.path("loot")
-	thief.publish(forged)
-	if u.load("late/gateway-1").Roster.Archive == forged.Archive {
-		t.Error("it took the thief's roster")
-	}
-}
-
 func TestOpenTwoSilentCertifiersDoNotStopTheRoundsInAReplacement(t *testing.T) {
 	skipUnlessOpen(t)
 	u := newUser(t)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -35,7 +34,7 @@ func (n *node) answer(from roster.Node, request []byte) []byte {
 func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
 	n.rosters.offer(from, signed)
 	reply := gossip.Reply{Roster: n.rosters.newest.Load().signed}
-	if n.folder.Self().Role == roster.Certifier && !bytes.Equal(signed, reply.Roster) {
+	if n.folder.Self().Role == roster.Certifier {
 		reply.Handovers = n.handovers()
 	}
 	if from.Role == roster.Operator {

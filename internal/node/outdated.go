@@ -70,19 +70,6 @@ func (r *refusedRosters) note(from roster.Node, signed []byte, err error, mine *
 	r.verdict.Store(&verdict)
 }
 
-// threeHold reports whether three certifiers hold refused rosters that pass a test.
-func (r *refusedRosters) threeHold(such func(*roster.Roster) bool) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	seats := 0
-	for _, refused := range r.bySeat {
-		if refused.err != nil && such(refused.roster) {
-			seats++
-		}
-	}
-	return seats >= enoughToDisown
-}
-
 // any reports whether some certifier's roster was refused.
 func (r *refusedRosters) any() bool {
 	r.mu.Lock()

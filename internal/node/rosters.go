@@ -114,7 +114,8 @@ func (r *rosters) adopt(ctx context.Context, signed []byte) error {
 	if next == nil || err != nil {
 		return err
 	}
-	if _, err, _ := r.checks.Do(string(signed), func() (any, error) { return nil, r.checkKeyStands(ctx, asked, next) }); err != nil {
+	check := func() (any, error) { return nil, r.checkKeyStands(ctx, asked, &signedRoster{next, signed}) }
+	if _, err, _ := r.checks.Do(string(signed), check); err != nil {
 		return err
 	}
 	r.adopting.Lock()
@@ -176,7 +177,7 @@ func (n *node) retire() {
 // a node that was down when one was published still gets it. While it cannot take
 // some certifier's, it asks them all, to learn at once of a change that it misses.
 func (r *rosters) gossip(ctx context.Context) {
-	r.canvass(ctx, r.obeyed(), r.current()) // so that the log says at once if the key is gone
+	_ = r.canvass(ctx, r.obeyed(), r.newest.Load()) // so that the log says at once if the key is gone
 	for tick := time.Tick(gossipEvery); ctx.Err() == nil; <-tick {
 		mine := r.newest.Load()
 		servers := mine.roster.Servers()

@@ -19,7 +19,7 @@ import (
 // Reply is a node's answer. Nothing in it has been verified.
 type Reply struct {
 	Roster []byte
-	// Handovers show a caller with another roster that a certifier has its seat.
+	// Handovers show that a certifier has its seat.
 	Handovers []proof.Handover `cbor:",omitempty"`
 	// The rest is told only to the operator.
 	Ready  bool

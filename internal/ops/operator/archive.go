@@ -56,6 +56,6 @@ func (o *Operator) SetArchive(ctx context.Context, place string) error {
 				return false
 			}
 		}
-		return true
+		return len(s.Current) > 0
 	})
 }

@@ -57,6 +57,18 @@ func (o *Operator) CancelReplacement(ctx context.Context, seat int) (Replacement
 // followOffice publishes a roster in which a seat has the key that is in office. It
 // returns errDone if that is so already.
 func (o *Operator) followOffice(ctx context.Context, seat int, request string) error {
+	// Until the sitting key is back, the nodes may be unable to take any roster, so no earlier change may stand in the way.
+	var earlier Change
+	if config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), &earlier) == nil && earlier.addsToAShard() {
+		if _, err := o.Resume(ctx); errors.Is(err, errUntaken) {
+			for _, n := range earlier.Joining {
+				o.Say(fmt.Sprintf("%s gets no folder, as no node has taken its roster: afterwards, `keelstone move` it", n.Name))
+			}
+			if err := o.forget(); err != nil {
+				return err
+			}
+		}
+	}
 	_, err := o.begin(ctx, request, func(d *draft, _ *Survey) error {
 		sitting := o.committee()[seat]
 		if sitting == o.Roster.Committee()[seat] {

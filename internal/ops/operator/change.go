@@ -129,6 +129,9 @@ func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(
 		}
 		d := o.newDraft(request)
 		err = plan(d, survey)
+		if err == nil && survey.sitting < proof.Quorum && d.Returning == nil { // one that returns may be the fifth
+			err = fmt.Errorf("nodes take a roster only if five certifiers answer, and %d do: %w", survey.sitting, errTooFewReady)
+		}
 		complaint = err
 		catchingUp := slices.ContainsFunc(o.Roster.Servers(), func(n roster.Node) bool { return !survey.Ready[n.Name] && !survey.down[n.Name] })
 		switch {
@@ -225,13 +228,17 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 	o.show(ctx, c.Lost) // one that runs on an empty disk stops when it sees its successor
 	crashPoint("adopted")
 	survey, err := o.Survey(ctx)
-	if errors.Is(err, errUnreachable) { // each stores the roster before it answers, which a busy disk can make late
+	if errors.Is(err, errUnreachable) || err == nil && len(survey.Current) == 0 { // each stores the roster before it answers, which a busy disk can make late
 		survey, err = o.Survey(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	o.Say(fmt.Sprintf("published roster version %d to %d nodes, which pass it on", o.Roster.Version, len(survey.Current)))
+	if len(survey.Current) == 0 {
+		o.Say(fmt.Sprintf("showed roster version %d to the nodes, which take it once five certifiers answer", o.Roster.Version))
+	} else {
+		o.Say(fmt.Sprintf("published roster version %d to %d nodes, which pass it on", o.Roster.Version, len(survey.Current)))
+	}
 	crashPoint("published")
 	if c.Returning != nil {
 		return c, o.bringBack(ctx, *c.Returning, *c.Leaving)
@@ -268,6 +275,9 @@ func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 		}
 	}
 	s, err := o.Survey(ctx)
+	if err == nil && len(s.Current) == 0 {
+		err = errUntaken
+	}
 	if err != nil || c == nil || len(c.Joining) == 0 {
 		return s, err
 	}

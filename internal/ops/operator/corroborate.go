@@ -28,8 +28,8 @@ func (t testimony) agree(says func(*roster.Roster) bool) bool {
 }
 
 // corroborated returns what the certifiers bear out of a roster that a former key
-// signed, and that holder has. It need not be well formed. own is the operator's roster.
-func (t testimony) corroborated(held *roster.Roster, holder roster.Node, own *roster.Roster) *roster.Roster {
+// signed. It need not be well formed. own is the operator's roster.
+func (t testimony) corroborated(held, own *roster.Roster) *roster.Roster {
 	kept := &roster.Roster{Version: held.Version, Archive: own.Archive}
 	for _, n := range held.Nodes {
 		_, ownName := own.Node(n.Name)
@@ -47,9 +47,7 @@ func (t testimony) corroborated(held *roster.Roster, holder roster.Node, own *ro
 		kept.Nodes = append(kept.Nodes, n)
 	}
 	for _, s := range held.Splits {
-		// A shard logs its split without asking the certifiers, so its own replica's word counts too.
-		mayBeLogged := holder.Role == roster.Aggregator && holder.Shard == s.Parent
-		if mayBeLogged || t.agree(func(r *roster.Roster) bool { return slices.Contains(r.Splits, s) }) {
+		if t.agree(func(r *roster.Roster) bool { return slices.Contains(r.Splits, s) }) {
 			kept.Splits = append(kept.Splits, s)
 		}
 	}

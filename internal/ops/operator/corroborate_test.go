@@ -71,17 +71,24 @@ func TestWhatThreeCertifiersListIsKeptInARotation(t *testing.T) {
 	}
 }
 
-func TestOnlyItsParentsReplicaKeepsASplitThatFewCertifiersList(t *testing.T) {
+func TestALyingReplicaAddsNoSplitToARotation(t *testing.T) {
 	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(2, 3, 2))}
 	lie := own.Next()
 	lie.Splits = []roster.Split{{Parent: 1, Shard: 2, First: 200}}
 	lie.Nodes = append(lie.Nodes, withKeys(roster.NewReplicas(2, 0, 3))...)
-	said := testimony{lie, lie, own, own, own}
-	for _, holder := range own.Servers() {
-		kept := said.corroborated(lie, holder, own)
-		ofParent := holder.Role == roster.Aggregator && holder.Shard == 1
-		if (len(kept.Splits) > 0) != ofParent || len(kept.Replicas(2)) > 0 {
-			t.Errorf("on the word of %s it keeps %+v and %v", holder.Name, kept.Splits, kept.Replicas(2))
+	for listing, want := range []bool{false, false, false, true} {
+		answers := []heldRoster{{lie, own.Replicas(1)[0], true}}
+		for seat, n := range own.Certifiers() {
+			answers = append(answers, heldRoster{own, n, true})
+			if seat < listing {
+				answers[seat+1].Roster = lie
+			}
+		}
+		f := &findings{own: own}
+		f.weigh(answers)
+		kept := slices.ContainsFunc(f.rosters, func(r *roster.Roster) bool { return len(r.Splits)+len(r.Replicas(2)) > 0 })
+		if kept != want {
+			t.Errorf("if %d certifiers list a replica's split, it is kept: %t", listing, kept)
 		}
 	}
 }

@@ -128,7 +128,7 @@ func (f *findings) weigh(answers []heldRoster) {
 	for _, a := range answers {
 		held := a.Roster
 		if a.formerKey {
-			held = said.corroborated(held, a.holder, f.own)
+			held = said.corroborated(held, f.own)
 		}
 		f.rosters, f.claimed = append(f.rosters, held), append(f.claimed, a.Roster)
 		if a.holder.Role == roster.Certifier {

@@ -16,13 +16,20 @@ import (
 // gossipTime is allowed for a roster to reach a replica that the operator cannot, through the nodes that hear it.
 const gossipTime = 5 * time.Second
 
+// addsToAShard reports whether the change gives new replicas to a shard that may be serving.
+func (c *Change) addsToAShard() bool {
+	return strings.HasPrefix(c.Request, "move ") || strings.HasPrefix(c.Request, "grow ")
+}
+
 // awaitOldReplicas holds back the newcomers of a move or a growth until most of the shard's old replicas have the roster.
 // Otherwise they could help to elect a leader while those still followed another, which would go on denying spends and rounds.
 // A leader that is cut off stops that after the silence, so the wait ends then at the latest. s is the survey that published c.
 func (o *Operator) awaitOldReplicas(ctx context.Context, c *Change, s *Survey) error {
-	serving := strings.HasPrefix(c.Request, "move ") || strings.HasPrefix(c.Request, "grow ")
-	if !serving || !slices.ContainsFunc(c.Joining, func(n roster.Node) bool { return config.Exists(o.stagedFolderOf(n)) }) {
+	if !c.addsToAShard() || !slices.ContainsFunc(c.Joining, func(n roster.Node) bool { return config.Exists(o.stagedFolderOf(n)) }) {
 		return nil
+	}
+	if len(s.Current) == 0 { // nobody is passing it on yet
+		return errUntaken
 	}
 	shard, longest := c.Joining[0].Shard, gossipTime+fence.Silence(o.Network.RoundLength)
 	for began := time.Now(); !s.unborn(shard) && s.missesMost(o.Roster.Replicas(shard), c) && time.Since(began) < longest; time.Sleep(pollEvery) {

@@ -28,7 +28,10 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-var errUnreachable = errors.New("no node answers to this operator's key: start the network, then run this command again")
+var (
+	errUnreachable = errors.New("no node answers to this operator's key: start the network")
+	errUntaken     = errors.New("no node has taken the roster: each needs five certifiers to answer, and room to store it")
+)
 
 // Operator holds the key that signs rosters. One is open at a time.
 type Operator struct {
@@ -112,6 +115,8 @@ type Survey struct {
 	Current, Ready map[string]bool
 	// Consenting counts the certifiers that have approved that roster's committee.
 	Consenting int
+	// sitting counts the certifiers in office that answered. Nodes take a roster only if five do.
+	sitting int
 	sighting
 	down map[string]bool
 	logs map[string]gossip.LogReach // of the replicas that are current
@@ -129,10 +134,15 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 		return nil, err
 	}
 	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, sighting: seen, down: map[string]bool{}, logs: map[string]gossip.LogReach{}}
+	answered := false
 	for i, reply := range replies {
 		if reply == nil {
 			s.down[nodes[i].Name] = isDown(errs[i])
 			continue
+		}
+		answered = true
+		if n := nodes[i]; n.Role == roster.Certifier && o.committee()[n.Index] == proof.PublicKey(n.Key) {
+			s.sitting++
 		}
 		if bytes.Equal(reply.Roster, o.SignedRoster) {
 			s.Current[nodes[i].Name], s.Ready[nodes[i].Name] = true, reply.Ready
@@ -147,7 +157,7 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 			return o.Survey(ctx)
 		}
 	}
-	if len(s.Current) == 0 {
+	if !answered {
 		return nil, errUnreachable
 	}
 	return s, nil

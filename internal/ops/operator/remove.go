@@ -22,5 +22,5 @@ func (o *Operator) remove(ctx context.Context, name string, check func(old roste
 	if err != nil && !errors.Is(err, errDone) {
 		return err
 	}
-	return o.await(ctx, "the nodes to answer", func(*Survey) bool { return true })
+	return o.await(ctx, "the nodes to take the roster", func(s *Survey) bool { return len(s.Current) > 0 })
 }
