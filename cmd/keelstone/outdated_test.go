@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 func TestASequencerThatMissedARotationHoldsUpNoSplit(t *testing.T) {
@@ -147,4 +148,28 @@ func TestARotationFromAnOldBackupLetsNoRetiredKeyBackIn(t *testing.T) {
 	u.wantListed(old.Network.Gateways[0])
 	u.run(0, "move --dir net --node aggregator-0-2")
 	u.wantReclaimed("net")
+}
+
+// The moves are made from another copy of the folder, and the old replicas' folders are gone.
+func TestARotationListsNoRetiredKeyEvenIfMostOfAShardWasMoved(t *testing.T) {
+	u := newUser(t)
+	u.up("")
+	u.steal()
+	old, moved := u.load("net/operator").Roster, []string{"aggregator-0-1", "aggregator-0-2"}
+	for _, name := range moved {
+		u.asThief("move --node "+name, name)
+		u.eventually("the old replica to stop", func() bool { return !pidfile.Held(u.path("net/" + name + "/pid")) })
+		u.check(os.RemoveAll(u.path("net/" + name)))
+	}
+	wantKept := u.spendSome(0)
+
+	u.run(0, "operator rotate --dir net --timeout 100s")
+	now := u.load("net/operator").Roster
+	for _, name := range moved {
+		if n, _ := old.Node(name); !now.Retires(n.Key) {
+			t.Errorf("%s has its retired key again", name)
+		}
+	}
+	u.wantReclaimed("net")
+	wantKept()
 }

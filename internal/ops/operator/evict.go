@@ -131,10 +131,14 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 	}
 	d := e.newDraft("evict " + stranger.Name)
 	mine, listed := own.Node(stranger.Name)
-	if listed {
+	returns := listed && e.mayReturn(ctx, mine)
+	if returns {
 		d.roster.Reinstate(mine)
-	} else if err := planSuccessor(d, stranger, own); err != nil {
+	} else if err := e.planSuccessor(d, stranger, own); err != nil {
 		return err
+	} else if listed {
+		d.Leaving = &mine // a copy of its folder may lie where the successor's goes
+		e.Say(fmt.Sprintf("%s did not start in its old folder, so that key stays shut out, and a new replica takes the name", mine.Name))
 	}
 	if err := e.commit(d); err != nil {
 		return err
@@ -154,7 +158,7 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 	}
 	e.Say(stranger.Name + " is yours again")
 	return e.await(ctx, stranger.Name+" to start", func(s *Survey) bool {
-		return s.Current[stranger.Name] || listed && s.down[stranger.Name] // an old folder may be lost
+		return s.Current[stranger.Name] || returns && s.down[stranger.Name] // an old folder may be lost
 	})
 }
 
@@ -212,7 +216,7 @@ func (e *eviction) neverServed(ctx context.Context, s *Survey, shard uint16, own
 func (e *eviction) accompany(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
 	d := e.newDraft("accompany " + stranger.Name)
 	d.Joining = roster.NewReplicas(stranger.Shard, 1, 3)
-	if err := d.enlist(replicaHosts(own)); err != nil {
+	if err := d.enlist(hostsOf(own.Aggregators())); err != nil {
 		return err
 	}
 	if err := e.commit(d); err != nil {
@@ -226,10 +230,10 @@ func (e *eviction) accompany(ctx context.Context, stranger roster.Node, own *ros
 	})
 }
 
-// replicaHosts lists the machines that run a roster's replicas.
-func replicaHosts(r *roster.Roster) []setup.Host {
+// hostsOf lists the machines that run some nodes.
+func hostsOf(nodes []roster.Node) []setup.Host {
 	var hosts []setup.Host
-	for _, n := range r.Aggregators() {
+	for _, n := range nodes {
 		if !slices.ContainsFunc(hosts, func(h setup.Host) bool { return h.Name == setup.HostOf(n) }) {
 			hosts = append(hosts, setup.Host{Name: setup.HostOf(n)})
 		}
@@ -237,9 +241,14 @@ func replicaHosts(r *roster.Roster) []setup.Host {
 	return hosts
 }
 
-// planSuccessor gives a name that the operator never had to a new replica.
-func planSuccessor(d *draft, stranger roster.Node, own *roster.Roster) error {
-	placed, err := setup.Place([]roster.Node{stranger}, own.Servers(), replicaHosts(own))
+// planSuccessor gives a name to a new replica, as the operator has none for it. It avoids the machines
+// of replicas that were moved away, which the operator may no longer have.
+func (e *eviction) planSuccessor(d *draft, stranger roster.Node, own *roster.Roster) error {
+	inUse := slices.DeleteFunc(own.Aggregators(), func(n roster.Node) bool { return !e.Roster.Lists(n.Name, n.Key) || n.Address == nowhere })
+	if len(inUse) == 0 {
+		inUse = own.Aggregators()
+	}
+	placed, err := setup.Place([]roster.Node{stranger}, own.Servers(), hostsOf(inUse))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -26,7 +27,7 @@ func (f *findings) leaveOutUnseen(present []config.Folder) (advice []string) {
 		case n.Role == roster.Aggregator:
 			replicas := f.own.Replicas(n.Shard)
 			if unseen := slices.DeleteFunc(slices.Clone(replicas), seen); 2*len(unseen) >= len(replicas) {
-				continue // the shard can do without a stranger only if this one starts after all
+				continue // the shard can do without a stranger only if this one, or a successor, starts: see mayReturn
 			}
 			own.Rekey(n.Name, unheldKey()).Address = nowhere // so that it counts as down, whatever listens at the old one
 			advice = append(advice, fmt.Sprintf("%s did not start in its old folder, so that key stays shut out: afterwards, `keelstone move` it", n.Name))
@@ -40,6 +41,16 @@ func (f *findings) leaveOutUnseen(present []config.Folder) (advice []string) {
 	}
 	f.own = own
 	return advice
+}
+
+// mayReturn reports whether a replica whose name a stranger gives up has shown by now that it is the operator's.
+// One that leaveOutUnseen has put nowhere has a key that nobody holds.
+func (o *Operator) mayReturn(ctx context.Context, n roster.Node) bool {
+	if n.Address == nowhere || !o.Spread() && hasFolder(o.localNodes(), n) {
+		return true
+	}
+	replies, _ := o.show(context.WithoutCancel(ctx), []roster.Node{n}) // a call that is cut short would cost it its name
+	return replies[0] != nil
 }
 
 func hasFolder(folders []config.Folder, n roster.Node) bool {
