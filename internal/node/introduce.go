@@ -37,16 +37,23 @@ func (n *node) lately() *wire.Latest {
 type introduction struct {
 	Roster []byte
 	Latest *wire.Latest
+	// In a dismissal, these tell a certifier whether its key may yet be needed.
+	Handovers []proof.Handover  `cbor:",omitempty"`
+	Newest    *proof.Checkpoint `cbor:",omitempty"`
 }
 
 func (n *node) introduction() []byte {
-	data, _ := cbor.Marshal(introduction{n.rosters.newest.Load().signed, n.lately()}) // it is plain data
+	data, _ := cbor.Marshal(introduction{Roster: n.rosters.newest.Load().signed, Latest: n.lately()}) // it is plain data
 	return data
 }
 
-// dismissal has no round, since a rotation asks the replicas that a thief has shut out how far they had come by then.
+// dismissal has no round to be taken, since a rotation asks the replicas that a thief has shut out how far they had come by then.
 func (n *node) dismissal() []byte {
-	data, _ := cbor.Marshal(introduction{Roster: n.rosters.newest.Load().signed}) // it is plain data
+	shown := introduction{Roster: n.rosters.newest.Load().signed}
+	if latest := n.lately(); latest != nil && len(latest.Handovers) > 0 {
+		shown.Handovers, shown.Newest = latest.Handovers, new(latest.Round.Checkpoint())
+	}
+	data, _ := cbor.Marshal(shown) // it is plain data
 	return data
 }
 

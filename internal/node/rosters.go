@@ -50,7 +50,7 @@ func newRosters(n *node) (*rosters, error) {
 	r := &rosters{node: n, folder: &folder, complain: rate.Sometimes{Interval: time.Minute}}
 	used := r.use(n.folder.Roster, n.folder.SignedRoster)
 	if !used {
-		return nil, config.ErrRetired
+		return nil, n.retirement()
 	}
 	return r, nil
 }
@@ -169,7 +169,7 @@ func (r *rosters) rereadTrust() error {
 func (n *node) retire() {
 	if !n.stopping.Load() {
 		n.stop()
-		n.fail(config.ErrRetired)
+		n.fail(n.retirement())
 	}
 }
 

@@ -57,9 +57,20 @@ func (t *Transport) introduce(peer roster.Node) {
 	}
 	select {
 	case <-t.listening:
-		_ = t.readShown(c)
+		_ = t.takeShown(c)
 	case <-ctx.Done():
 	}
+}
+
+// AskDismissal returns what peer shows this node, if its roster has retired this node's key. The transport need not be listening.
+func (t *Transport) AskDismissal(ctx context.Context, peer roster.Node) ([]byte, error) {
+	c, err := t.dialAs(ctx, peer, introduceLane, introduction+"0") // no roster is older, so only a retired key is let in
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	return readShown(c)
 }
 
 // introduces reports whether a caller that gives this server name may use introduceLane, and how it is welcomed there.
@@ -88,21 +99,26 @@ func (t *Transport) hearIntroduction(c *conn) error {
 	if c.welcome == welcomeRetired {
 		return (&frameWriter{w: c.tls}).write(frame{head: t.config.Dismissal()})
 	}
-	return t.readShown(c)
+	return t.takeShown(c)
 }
 
-func (t *Transport) readShown(c *conn) error {
+func (t *Transport) takeShown(c *conn) error {
+	shown, err := readShown(c)
+	if err == nil && t.receiver.Introduce != nil {
+		t.receiver.Introduce(c.socket.RemoteAddr().String(), shown)
+	}
+	return err
+}
+
+func readShown(c *conn) ([]byte, error) {
 	frames := frameReader{r: c.tls}
 	size, err := frames.readSize()
 	if err == nil {
 		err = exchangeAllowance.check(size)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	shown, err := frames.readBody(size)
-	if err == nil && t.receiver.Introduce != nil {
-		t.receiver.Introduce(c.socket.RemoteAddr().String(), shown.head)
-	}
-	return err
+	return shown.head, err
 }

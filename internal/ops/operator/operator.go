@@ -16,22 +16,31 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
+	"syscall"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/consensus/trust"
+	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
 )
 
 var (
-	errUnreachable = errors.New("no node answers to this operator's key: start the network")
+	errUnreachable = errors.New("no node answers to this operator's key: start the network, then run this command again")
 	errUntaken     = errors.New("no node has taken the roster: each needs five certifiers to answer, and room to store it")
 )
+
+// Passing reports whether an error says that nodes are away or behind, so that the same command can succeed later.
+func Passing(err error) bool {
+	return slices.ContainsFunc([]error{errUnreachable, errUntaken, errTooFewReady, errUnarchived, restart.ErrSuperseded}, func(passing error) bool { return errors.Is(err, passing) })
+}
 
 // Operator holds the key that signs rosters. One is open at a time.
 type Operator struct {
@@ -51,6 +60,14 @@ type Operator struct {
 	readBack map[uint16]uint64
 	// othersPending says that the pending change is another command's, as this one had nothing to change.
 	othersPending bool
+	// working is the newest epoch in which the nodes have shown a certified round.
+	working uint32
+
+	// The rest is for Progress. request is this command's, as in Change.
+	request    string
+	lastSurvey *Survey
+	// These say whether the command is a rotation, has signed a roster, and has carried a pending change on.
+	rotating, signed, resumed bool
 }
 
 // Open opens the operator's folder within root, the folder that init wrote.
@@ -103,9 +120,10 @@ func (o *Operator) checkKey() error {
 	return o.noKey
 }
 
-// Close lists any handover that the command has learned of, and releases the folder.
+// Close lists any handover that the command has learned of, erases the key that it retired, and releases the folder.
 func (o *Operator) Close() error {
 	o.transport.Close()
+	o.eraseRetiredKeys()
 	return errors.Join(o.listHandovers(), o.lock.Release())
 }
 
@@ -117,6 +135,7 @@ type Survey struct {
 	Consenting int
 	// sitting counts the certifiers in office that answered. Nodes take a roster only if five do.
 	sitting int
+	version uint64 // of the roster that was shown
 	sighting
 	down map[string]bool
 	logs map[string]gossip.LogReach // of the replicas that are current
@@ -130,10 +149,10 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 	}
 	nodes := o.Roster.Servers()
 	replies, errs, seen := o.canvass(ctx, nodes)
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	if ctx.Err() != nil {
+		return nil, stoppedWaitingFor(nodes, errs)
 	}
-	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, sighting: seen, down: map[string]bool{}, logs: map[string]gossip.LogReach{}}
+	s := &Survey{version: o.Roster.Version, Current: map[string]bool{}, Ready: map[string]bool{}, sighting: seen, down: map[string]bool{}, logs: map[string]gossip.LogReach{}}
 	answered := false
 	for i, reply := range replies {
 		if reply == nil {
@@ -160,7 +179,22 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 	if !answered {
 		return nil, errUnreachable
 	}
+	o.lastSurvey = s
 	return s, nil
+}
+
+// stoppedWaitingFor names the nodes whose calls were cut short, if they are few.
+func stoppedWaitingFor(nodes []roster.Node, errs []error) error {
+	var silent []string
+	for i, err := range errs {
+		if err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
+			silent = append(silent, nodes[i].Name)
+		}
+	}
+	if len(silent) == 0 || 2*len(silent) > len(nodes) {
+		silent = []string{"the nodes"}
+	}
+	return fmt.Errorf("stopped waiting for %s to answer", strings.Join(silent, ", "))
 }
 
 // show shows the roster to nodes, all at once. Each has a reply or an error.

@@ -130,6 +130,7 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 	if !seated() {
 		return Replacement{Node: n, Epoch: o.verifier.Epoch() + 1}, nil
 	}
+	o.awaitFirstRound(ctx)
 	return Replacement{Node: n, Epoch: o.verifier.Epoch(), Seated: true}, nil
 }
 

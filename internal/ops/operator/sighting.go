@@ -57,7 +57,7 @@ func (o *Operator) canvass(ctx context.Context, nodes []roster.Node) (replies []
 			}
 			err := o.judge.Round(round)
 			if err == nil {
-				seen.Latest = round.Block
+				seen.Latest, o.working = round.Block, max(o.working, round.Header.Epoch)
 			}
 			unconfirmed = unconfirmed || errors.Is(err, trust.ErrUnconfirmed)
 		}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/transport"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// erasePatience is short, as a successor may be waiting for this process to leave its folder.
+const erasePatience = 2 * time.Second
+
+// retirement is the error with which a node ends that the roster has shut out. A certifier first sees to its key.
+func (n *node) retirement() error {
+	if n.folder.Self().Role != roster.Certifier {
+		return config.ErrRetired
+	}
+	return fmt.Errorf("%w; %s", config.ErrRetired, n.eraseRetiredKey())
+}
+
+// eraseRetiredKey deletes the key of a certifier that has been shut out, if the others prove that
+// its successor's committee has certified a round. It says what has become of the key.
+//
+// A certifier is shut out before the handover, so at first it must keep the key. It asks
+// again each time that it is started, which a service manager does by itself.
+func (n *node) eraseRetiredKey() string {
+	f := n.folder
+	if !config.Exists(f.Path(config.KeyFile)) {
+		return "its key is gone"
+	}
+	erased := false
+	committees, working, err := n.askWhoSits()
+	if err == nil {
+		erased, err = config.EraseRetiredKey(f.Dir, committees, working)
+	}
+	switch {
+	case err != nil:
+		return fmt.Sprintf("once its successor sits, destroy %s yourself (%v)", f.Path(config.KeyFile), err)
+	case erased:
+		return "its key is erased: destroy any copy of it, and any backup that has it"
+	}
+	return "it keeps its key in case that is called off, and erases it if it is started once its successor sits"
+}
+
+// askWhoSits returns the committees that the other certifiers prove, and the newest epoch in which they show a round.
+func (n *node) askWhoSits() (committees *proof.Verifier, working uint32, err error) {
+	f := n.folder
+	key, err := f.Key()
+	if err != nil {
+		return nil, 0, err
+	}
+	// It starts from its own handovers, so that keys which retired earlier can forge none.
+	stored, err := certifier.StoredHandovers(disk.OS(f.Path(config.DataDir)), f.Network)
+	committees = proof.NewVerifier(f.Network)
+	if err := errors.Join(err, committees.Learn(stored...)); err != nil {
+		return nil, 0, err
+	}
+	t, err := transport.New(transport.Config{Name: f.Name, Key: key, Network: f.Network.ID, Roster: func() *roster.Roster { return f.Roster }, Log: n.log})
+	if err != nil {
+		return nil, 0, err
+	}
+	defer t.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), erasePatience)
+	defer cancel()
+	peers := roster.Except(f.Roster.Certifiers(), f.Name)
+	replies := make([][]byte, len(peers))
+	var calls sync.WaitGroup
+	for i, peer := range peers {
+		calls.Go(func() { replies[i], _ = t.AskDismissal(ctx, peer) }) // one that fails proves nothing
+	}
+	calls.Wait()
+	for _, reply := range replies {
+		var shown introduction
+		if wire.Unmarshal(roster.Certifier, reply, &shown) != nil || shown.Newest == nil || committees.Learn(shown.Handovers...) != nil {
+			continue
+		}
+		if _, err := committees.VerifyVotes(*shown.Newest); err == nil {
+			working = max(working, shown.Newest.Epoch)
+		}
+	}
+	return committees, working, nil
+}

@@ -1,0 +1,55 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+)
+
+// firstRoundPatience is how long a replacement waits for the new committee's first round, in order to erase the old key.
+const firstRoundPatience = 10 * time.Second
+
+// awaitFirstRound gives the committee in force a while to certify a round. The replacement stands either way.
+func (o *Operator) awaitFirstRound(ctx context.Context) {
+	giveUp := time.Now().Add(firstRoundPatience + 2*o.Network.RoundLength)
+	for ; o.working < o.verifier.Epoch(); time.Sleep(pollEvery) {
+		if ctx.Err() != nil || time.Now().After(giveUp) {
+			o.Say("the old key stays until the new committee has certified a round: `keelstone roster publish` then erases it")
+			return
+		}
+		o.Waiting("waiting for the new committee's first round")
+		o.canvass(ctx, o.Roster.Certifiers())
+	}
+}
+
+// eraseRetiredKeys deletes, from the folders that lie here, the certifiers' keys that this command has
+// seen to be retired. Every command does, since a seat may pass after `certifier replace` has ended.
+func (o *Operator) eraseRetiredKeys() {
+	if o.working == 0 {
+		return
+	}
+	dirs := nodeFolders(o.root)
+	retired, _ := os.ReadDir(filepath.Join(o.root, setup.RetiredDir)) // what cannot be listed holds none
+	for _, e := range retired {
+		dirs = append(dirs, filepath.Join(o.root, setup.RetiredDir, e.Name()))
+	}
+	for _, dir := range dirs {
+		if !strings.HasPrefix(filepath.Base(dir), roster.Certifier.String()) {
+			continue
+		}
+		path := filepath.Join(dir, config.KeyFile)
+		switch erased, err := config.EraseRetiredKey(dir, o.verifier, o.working); {
+		case erased:
+			o.Say(fmt.Sprintf("erased the retired key %s: destroy any copy of it, and any backup that has it", path))
+		case err != nil && filepath.Base(filepath.Dir(dir)) == setup.RetiredDir: // the others may be closed to this user
+			o.Say(fmt.Sprintf("if %s has left office, destroy it yourself (%v)", path, err))
+		}
+	}
+}
