@@ -77,7 +77,7 @@ it listens does not change. Give clients the new file.`,
 			if !https || u.User != nil || strings.ContainsAny(public, "?#") {
 				return usagef("%q is not a URL such as https://api.example.org", public)
 			}
-			return f.run(cmd, func(_ context.Context, o *operator.Operator) (any, string, error) {
+			return f.edit(cmd, func(o *operator.Operator) (any, string, error) {
 				return map[string]string{"name": name, "url": public}, name + " is listed at " + public, o.SetGatewayURL(name, public)
 			})
 		},
@@ -103,7 +103,7 @@ Copy it and its key over the running gateway's, which reloads them by itself.`,
 			if err := checkHostNames(aliases...); err != nil {
 				return err
 			}
-			return f.run(cmd, func(_ context.Context, o *operator.Operator) (any, string, error) {
+			return f.edit(cmd, func(o *operator.Operator) (any, string, error) {
 				n, names, err := o.RenewGateway(name, aliases)
 				return map[string]any{"name": name, "names": names, "folder": o.FolderOf(n)},
 					fmt.Sprintf("wrote %s and %s in %s, for %s", config.TLSCertFile, config.TLSKeyFile, o.FolderOf(n), strings.Join(names, ", ")), err

@@ -18,7 +18,8 @@ import (
 // rerunHelp ends the help of every command that publishes a roster.
 const rerunHelp = `
 
-If it is interrupted or killed, run it again: it carries on where it stopped.`
+If it fails, it says what it has done, and what to run next. If it is killed, run it
+again: it carries on where it stopped.`
 
 // operatorFlags are the flags of the commands that use the network operator's key.
 type operatorFlags struct {
@@ -32,7 +33,7 @@ func (f *operatorFlags) add(cmd *cobra.Command) {
 	require(cmd, "dir")
 }
 
-// run opens the operator's folder, does work, and prints its result and text.
+// run makes a change to the network, and prints its result and text. If that fails, it says how far it came.
 func (f *operatorFlags) run(cmd *cobra.Command, work func(context.Context, *operator.Operator) (any, string, error)) error {
 	o, err := operator.Open(f.dir)
 	if err != nil {
@@ -58,8 +59,25 @@ func (f *operatorFlags) run(cmd *cobra.Command, work func(context.Context, *oper
 			warn(cmd, "%s", risk)
 		}
 	}
-	err = errors.Join(err, o.Close())
+	progress, errClose := o.Progress(), o.Close()
+	switch {
+	case err != nil:
+		return f.explain(ctx, cmd, errors.Join(err, errClose), progress).report(cmd)
+	case errClose != nil: // the same command would now make another change
+		return unfinished{errClose.Error(), []string{text}, new("keelstone roster publish --dir " + shellWord(f.dir))}.report(cmd)
+	}
+	return emit(cmd, result, text)
+}
+
+// edit is run for work that only writes files, and publishes nothing.
+func (f *operatorFlags) edit(cmd *cobra.Command, work func(*operator.Operator) (any, string, error)) error {
+	o, err := operator.Open(f.dir)
 	if err != nil {
+		return err
+	}
+	o.Say = func(line string) { say(cmd, "%s", line) }
+	result, text, err := work(o)
+	if err := errors.Join(err, o.Close()); err != nil {
 		return err
 	}
 	return emit(cmd, result, text)

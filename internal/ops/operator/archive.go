@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -25,6 +26,11 @@ func (s *Survey) aloneHasUnarchived(replicas []roster.Node, name string) bool {
 	})
 }
 
+// archiveRequest begins the Request of a change to the archive's place.
+const archiveRequest = "archive to "
+
+func (c *Change) setsArchive() bool { return strings.HasPrefix(c.Request, archiveRequest) }
+
 // SetArchive has the replicas archive to a place, or to none if it is empty, and
 // waits until most of each shard's have been told. A shard that is down hears of it from any peer as it returns.
 func (o *Operator) SetArchive(ctx context.Context, place string) error {
@@ -33,7 +39,7 @@ func (o *Operator) SetArchive(ctx context.Context, place string) error {
 			return err
 		}
 	}
-	_, err := o.begin(ctx, "archive to "+place, func(d *draft, s *Survey) error {
+	_, err := o.begin(ctx, archiveRequest+place, func(d *draft, s *Survey) error {
 		if d.roster.Archive == place {
 			return errDone
 		}

@@ -94,6 +94,7 @@ func (o *Operator) Spread() bool { return setup.NewSite(o.Folder).Spread() }
 // begin plans and publishes a change, or resumes it if it was begun before.
 // Any other change that was left half done is first carried through.
 func (o *Operator) begin(ctx context.Context, request string, plan func(*draft, *Survey) error) (*Change, error) {
+	o.request = request
 	pending, err := o.Resume(ctx)
 	if err != nil || pending != nil && pending.Request == request {
 		return pending, err
@@ -200,7 +201,11 @@ func (o *Operator) discard(name string) error {
 
 // Resume publishes the pending change and puts its folders in place. It returns
 // nil if there is none.
-func (o *Operator) Resume(ctx context.Context) (*Change, error) {
+//
+// Publishing shuts nodes out, and their successors cannot start without folders. So these
+// steps, each of which has a limit of its own, go on after wait has ended.
+func (o *Operator) Resume(wait context.Context) (*Change, error) {
+	ctx := context.WithoutCancel(wait)
 	if err := o.checkKey(); err != nil {
 		return nil, err
 	}
@@ -214,6 +219,7 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 		return nil, err
 	}
 	crashPoint("committed")
+	o.resumed = true
 	if err := errors.Join(o.noteDisplaced(c.Leaving), o.noteSplit(c)); err != nil {
 		return nil, err
 	}
@@ -246,7 +252,7 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 	if c.Leaving != nil && len(c.Joining) == 0 {
 		return c, o.retire(ctx, *c.Leaving)
 	}
-	if err := o.awaitOldReplicas(ctx, c, survey); err != nil {
+	if err := o.awaitOldReplicas(wait, c, survey); err != nil {
 		return nil, err
 	}
 	for i, n := range c.Joining {
@@ -311,6 +317,7 @@ func (o *Operator) adoptPending() error {
 	if err := o.noteOwn(next); err != nil {
 		return err
 	}
+	o.signed = true
 	return o.adopt(next, signed)
 }
 
@@ -400,7 +407,7 @@ func (o *Operator) await(ctx context.Context, what string, shown func(*Survey) b
 	for {
 		switch survey, err := o.Survey(ctx); {
 		case ctx.Err() != nil:
-			return fmt.Errorf("stopped waiting for %s; the change goes on, and the same command waits again", what)
+			return fmt.Errorf("stopped waiting for %s", what)
 		case errors.Is(err, errUnreachable):
 		case err != nil:
 			return err

@@ -66,7 +66,7 @@ func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) 
 		case awaited == "":
 			return f, nil
 		case ctx.Err() != nil:
-			return nil, fmt.Errorf("stopped waiting for %s; the same command carries on", awaited)
+			return nil, fmt.Errorf("stopped waiting for %s", awaited)
 		case !o.Spread() && len(f.answered) == 0 && time.Since(began) > startPatience:
 			return nil, errUnreachable
 		}

@@ -37,7 +37,7 @@ func (o *Operator) awaitOldReplicas(ctx context.Context, c *Change, s *Survey) e
 		o.Waiting("waiting for " + what)
 		switch next, err := o.Survey(ctx); {
 		case ctx.Err() != nil:
-			return fmt.Errorf("stopped waiting for %s; the same command waits again", what)
+			return fmt.Errorf("stopped waiting for %s", what)
 		case err == nil:
 			s = next
 		case !errors.Is(err, errUnreachable):

@@ -86,6 +86,7 @@ func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered
 		}
 	}
 	r := &recovery{Operator: o, Loss: loss, request: fmt.Sprintf("recover {%v %v %v}", loss.Shards, loss.Hosts, loss.Backups), holders: map[string]uint64{}}
+	o.request = r.request
 	pending, err := o.Resume(ctx)
 	if err != nil {
 		return result, err
@@ -185,7 +186,7 @@ func (r *recovery) enact(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("%w: run this command again", err), r.forget())
 	}
 	if err != nil {
-		return fmt.Errorf("%w; the same command carries on", err)
+		return err
 	}
 	crashPoint("restarted")
 	for _, round := range rounds {

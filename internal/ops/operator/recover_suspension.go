@@ -40,7 +40,7 @@ func (o *Operator) liftSuspension(ctx context.Context) error {
 	if err := o.commit(o.newDraft("call off a recovery")); err != nil {
 		return err
 	}
-	if _, err := o.Resume(context.WithoutCancel(ctx)); err != nil { // each call has a limit of its own
+	if _, err := o.Resume(ctx); err != nil {
 		return err
 	}
 	o.forgetSuspension()

@@ -51,6 +51,7 @@ type Rotation struct {
 //
 // Each step can be repeated.
 func (o *Operator) Rotate(ctx context.Context, how Rotation) (missing []string, err error) {
+	o.rotating = true
 	if !config.Exists(o.Path(rotationDir)) {
 		if err := o.stageKeys(); err != nil {
 			return nil, err
@@ -256,8 +257,8 @@ func (o *Operator) takeOver(ctx context.Context, how Rotation) error {
 	// A folder from an old backup looks just like one whose keys were stolen. A wrong guess would stop the
 	// archive, or leave it with a thief, and replicas would then drop signed spends that nothing else has.
 	if theirs, ours := found.rosters[0].Archive, found.own.Archive; theirs != ours && !how.UndoArchive {
-		return fmt.Errorf("the nodes' archive is %q, but this folder's is %q. Run this command again: with --keep archive if "+
-			"you made that change, as when the folder is from a backup, or else with --undo-archive", theirs, ours)
+		return ChoiceError{fmt.Errorf("the nodes' archive is %q, but this folder's is %q. Run this command again: with --keep archive if "+
+			"you made that change, as when the folder is from a backup, or else with --undo-archive", theirs, ours)}
 	}
 	var present []config.Folder
 	if !o.Spread() { // or else the folders here are copies, which may be as old as the operator's

@@ -1,0 +1,113 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+)
+
+// Progress is how far a change had come when its command failed.
+type Progress struct {
+	// Done says what has been done, by this run or an earlier one. It is empty if nothing has.
+	Done []string
+	// Resumable says that the change is under way, and that the same command carries it on.
+	Resumable bool
+}
+
+// ChoiceError ends a command that cannot go on until it is given a flag, which the message names.
+type ChoiceError struct{ error }
+
+// Progress reads that from the operator's folder, which records each step before it is taken.
+// So it is right wherever the command has stopped, and no step has to report for itself.
+func (o *Operator) Progress() (p Progress) {
+	if o.rotating && config.Exists(o.Path(rotationDir)) {
+		p = Progress{o.rotationProgress(), true}
+	}
+	if o.mayBeSuspended() && o.request != "" {
+		p.Done = append(p.Done, "a recovery may have had the certifiers suspend its shards, until the next roster")
+	}
+	var c Change
+	switch err := config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), &c); {
+	case err == nil && (c.Request == o.request || o.rotating):
+		p.Done, p.Resumable = append(p.Done, o.changeProgress(&c)...), true
+	case err == nil && o.resumed:
+		for _, step := range o.changeProgress(&c) {
+			p.Done = append(p.Done, "for an earlier change, "+step)
+		}
+	case o.signed:
+		p.Done = append(p.Done, o.rosterProgress(o.Roster))
+	}
+	return p
+}
+
+func (o *Operator) rotationProgress() []string {
+	if config.Exists(o.Path(filepath.Join(rotationDir, config.TrustFile))) {
+		return []string{"new keys are made, and no node has them yet"}
+	}
+	done := []string{fmt.Sprintf("the operator's key is now %s, and a node that has been given %s obeys no other", o.OperatorKey, o.Path(config.TrustFile))}
+	if o.Superseded {
+		return append(done, "no roster is signed with it yet, so no other change can be made")
+	}
+	done = append(done, o.rosterProgress(o.Roster))
+	if own, err := o.own(); err == nil {
+		for _, n := range strangersIn(o.Roster.Aggregators(), own) {
+			done = append(done, n.Name+" is still listed as another copy of the keys left it")
+		}
+	}
+	return done
+}
+
+func (o *Operator) rosterProgress(r *roster.Roster) string {
+	if o.lastSurvey == nil || o.lastSurvey.version != r.Version {
+		return fmt.Sprintf("roster version %d is signed, and nodes may have taken it", r.Version)
+	}
+	return fmt.Sprintf("roster version %d is signed, and %d of %d nodes have taken it", r.Version, len(o.lastSurvey.Current), len(r.Servers()))
+}
+
+func (o *Operator) changeProgress(c *Change) []string {
+	signed, errRead := os.ReadFile(o.Path(filepath.Join(pendingDir, config.RosterFile)))
+	next, _, errOpen := o.OpenAnyRoster(signed)
+	if err := errors.Join(errRead, errOpen); err != nil {
+		return []string{fmt.Sprintf("a roster is signed, and cannot be read (%v)", err)}
+	}
+	done := []string{o.rosterProgress(next)}
+	if shard := c.splitsOff(); shard != 0 {
+		done = append(done, fmt.Sprintf("it splits off shard %d, which cannot be undone", shard))
+	}
+	if c.setsArchive() && next.Archive == "" {
+		done = append(done, "it stops the archive")
+	} else if c.setsArchive() {
+		done = append(done, "it sets the archive to "+next.Archive)
+	}
+	leaving := c.Lost
+	if c.Leaving != nil {
+		leaving = append(leaving, *c.Leaving)
+	}
+	for _, n := range leaving {
+		done = append(done, fmt.Sprintf("it shuts out the %s at %s", n.Name, n.Address))
+	}
+	if n := c.Returning; n != nil {
+		done = append(done, fmt.Sprintf("it gives %s back to the key %x, at %s", n.Name, []byte(n.Key), n.Address))
+	}
+	for _, n := range c.Joining {
+		done = append(done, o.newcomerProgress(n))
+	}
+	return done
+}
+
+func (o *Operator) newcomerProgress(n roster.Node) string {
+	switch {
+	case config.Exists(o.stagedFolderOf(n)):
+		return fmt.Sprintf("it lists a new %s, whose folder is not written yet", n.Name)
+	case o.lastSurvey != nil && o.lastSurvey.Current[n.Name] && o.lastSurvey.version == o.Roster.Version:
+		return fmt.Sprintf("the new %s runs", n.Name)
+	case o.Spread():
+		return fmt.Sprintf("the new %s has the folder %s, which must be copied to %s and started there", n.Name, o.FolderOf(n), setup.HostOf(n))
+	}
+	return fmt.Sprintf("the new %s has the folder %s, which must be started", n.Name, o.FolderOf(n))
+}
