@@ -15,3 +15,5 @@
 **Not fixed.** Between its link's return and its hearing from three certifiers, a second or a few, such a node still obeys the old key. So does one that reaches the thief and no certifier. Closing that means asking five certifiers before every change of roster, which would keep a stopped network from taking one.
 
 The next tester won that race, with a thief's command already running as the machine woke. The node then also stayed ready, since the thief's roster had the same version as the new key's. That part is fixed (`TestAThiefsVersionNumberHidesNoRotation`), and the race is a known issue.
+
+**Closed.** A node now takes a roster only if [five seated keys confirm the operator's](../five-seats-confirm-a-roster.md).

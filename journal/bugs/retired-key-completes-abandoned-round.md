@@ -57,3 +57,5 @@ with B in the first epoch. That makes five prepare votes, five locks and five co
   then and completed now. That needs liars who kept those votes.
 
 In general the forger needs five keys of the old committee that are bad, or honest and ignorant of the handover, where it needed three.
+
+What remains needs three bad keys of one committee, so it is now a limit, and that script is removed. [Retired keys are erased](../erasing-retired-keys.md).

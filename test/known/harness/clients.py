@@ -200,22 +200,6 @@ class Net:
     def lookup(s, spend, *flags):
         return cli("lookup", "--network", s.file, "--state-id", spend.state, *flags)[1]
 
-    def replace(s, seat):
-        """Replaces a certifier, as docs/operating.md#replace-a-certifier says."""
-        name, key = f"certifier-{seat}", tmp(f"new-{os.urandom(4).hex()}.key")
-        epoch = s.status()["epoch"]
-        public = must("keygen", "--out", key)["public_key"]
-        for other in s.names("certifier"):
-            if other != name:
-                must("certifier", "approve", "--seat", seat, "--public-key", public, f"{s.dir}/{other}")
-        command = ["certifier", "replace", "--dir", s.dir, "--seat", seat, "--public-key", public, "--timeout", "60s"]
-        must(*command)
-        s.p[name].wait()
-        shutil.copy(key, f"{s.dir}/{name}/node.key")
-        s.start(name)
-        need(until(lambda: s.status().get("epoch") == epoch + 1, 60), "no handover")
-        must(*command)
-
 
 KEY = Ed25519PrivateKey.generate()
 OWNER = KEY.public_key().public_bytes_raw()
