@@ -18,7 +18,7 @@ import (
 )
 
 func main() {
-	count := flag.Int("count", 300, "how many mixtures to make of chains, and of files")
+	count := flag.Int("count", 300, "how many mixtures to make of chains, of files and of confirmations")
 	seed := flag.Uint64("seed", 1, "chooses the mixtures")
 	vectors := flag.String("vectors", "test/vectors", "the `folder` with the files to change")
 	flag.Parse()
@@ -26,6 +26,7 @@ func main() {
 	network, texts := samples(*vectors)
 	cases := chainMutants(network.ID, rng, *count)
 	cases = append(cases, textMutants(texts, rng, *count)...)
+	cases = append(cases, confirmationMutants(*vectors, rng, *count)...)
 	for i := range cases {
 		cases[i].Valid = cases[i].Verify(network) == nil
 	}

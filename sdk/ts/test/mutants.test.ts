@@ -5,12 +5,12 @@ import { test } from "node:test";
 import { parseAuthorities, verifyAnnouncement } from "../src/datagram/announcement.js";
 import * as sdk from "../src/index.js";
 import { repository, run } from "./network.js";
-import { network, read } from "./vectors.js";
+import { network, read, verifyConfirmation } from "./vectors.js";
 
 interface Case {
   name: string;
   valid: boolean;
-  kind: "announcement" | "proof file" | "network file";
+  kind: "announcement" | "confirmation" | "proof file" | "network file";
   input: string;
   ca?: string;
   host?: string;
@@ -22,6 +22,7 @@ function isValid({ kind, input, ca, host }: Case): boolean {
   const bytes = Buffer.from(input, "base64");
   try {
     if (kind === "announcement") verifyAnnouncement(bytes, network.id, parseAuthorities(ca), host, NOW_MS);
+    else if (kind === "confirmation") verifyConfirmation(JSON.parse(bytes.toString()));
     else if (kind === "network file") new sdk.Verifier(sdk.parseNetwork(bytes));
     else sdk.verifyProofFile(new sdk.Verifier(network), bytes, { maxAgeMs: Infinity });
     return true;

@@ -7,13 +7,7 @@ import { fromHex, InvalidError, toHex } from "../src/index.js";
 import { claimOf } from "../src/verify/file.js";
 import { openState } from "../src/verify/state.js";
 import { ANY_AGE } from "../src/verify/verifier.js";
-import { network, read, type Vector, vector, vectors } from "./vectors.js";
-
-function verifierFor(v: Pick<Vector, "handovers">): sdk.Verifier {
-  const verifier = new sdk.Verifier(network);
-  for (const handover of v.handovers ?? []) verifier.learn(fromHex(handover));
-  return verifier;
-}
+import { network, read, type Vector, vector, vectors, verifierFor, verifyConfirmation } from "./vectors.js";
 
 const stateAnswer = (leaf?: sdk.Binding) =>
   leaf ? { outcome: "spent", payload: leaf.payload, round: leaf.round } : { outcome: "unspent" };
@@ -75,6 +69,7 @@ const checks: Record<string, (v: Vector) => void> = {
   consistency(v) {
     assert.deepEqual(consistencyAnswer(verifierFor(v).consistency(fromHex(v.proof))), v.answer);
   },
+  confirmations: verifyConfirmation,
   retired(v) {
     assert.deepEqual(sdk.toProofFile(sdk.verifyProofFile(verifierFor(v), v.file, ANY_AGE)), v.file);
   },
@@ -83,10 +78,12 @@ const checks: Record<string, (v: Vector) => void> = {
   },
 };
 
+const ERRORS = { invalid: InvalidError, stale: sdk.StaleError, unknown_epoch: sdk.UnknownEpochError };
+
 for (const [file, check] of Object.entries(checks)) {
   describe(`${file}.json`, () => {
     for (const v of vectors(file)) {
-      const error = v.needs_refresh ? sdk.NeedsRefreshError : InvalidError;
+      const error = v.needs_refresh ? sdk.NeedsRefreshError : ERRORS[v.error ?? "invalid"];
       test(v.name, () => (v.valid ? check(v) : assert.throws(() => check(v), error)));
     }
   });

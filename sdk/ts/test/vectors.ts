@@ -1,5 +1,5 @@
 import { readFileSync } from "node:fs";
-import { parseNetwork } from "../src/index.js";
+import { fromHex, parseNetwork, Verifier } from "../src/index.js";
 
 /** The union of the fields of every file in test/vectors. */
 export interface Vector {
@@ -27,6 +27,10 @@ export interface Vector {
   answer: object;
   state?: object;
   consistency?: object;
+  error?: "stale" | "unknown_epoch";
+  nonce: string;
+  nonce_path: string;
+  confirmation: string;
 }
 
 export const read = (name: string) =>
@@ -38,4 +42,16 @@ export function vector(file: string, name: string): Vector {
   const found = vectors(file).find((v) => v.name === name);
   if (!found) throw new Error(`${file}.json has no case "${name}"`);
   return found;
+}
+
+export function verifierFor(v: Pick<Vector, "handovers">): Verifier {
+  const verifier = new Verifier(network);
+  for (const handover of v.handovers ?? []) verifier.learn(fromHex(handover));
+  return verifier;
+}
+
+export function verifyConfirmation(v: Vector): void {
+  const verifier = verifierFor(v);
+  const round = verifier.claimedCheckpoint(fromHex(v.checkpoint));
+  verifier.confirmation(fromHex(v.confirmation)).requireCovers(round, fromHex(v.nonce), fromHex(v.nonce_path));
 }

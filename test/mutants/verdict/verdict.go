@@ -12,6 +12,7 @@ import (
 // The kinds of input.
 const (
 	Announcement = "announcement"
+	Confirmation = "confirmation"
 	ProofFile    = "proof file"
 	NetworkFile  = "network file"
 )
@@ -37,6 +38,8 @@ func (c Case) Verify(network *proof.Network) (err error) {
 		trust := datagram.Trust{Network: network.ID, Roots: x509.NewCertPool()}
 		trust.Roots.AppendCertsFromPEM([]byte(c.CA))
 		_, err = trust.Verify(c.Input, c.Host, Now)
+	case Confirmation:
+		err = verifyConfirmed(proof.NewVerifier(network), c.Input)
 	case NetworkFile:
 		_, err = proof.ParseNetwork(c.Input)
 	default:

@@ -22,6 +22,8 @@ export const Domain = {
   header: 0x15,
   cut: 0x16,
   committee: 0x17,
+  nonceLeaf: 0x18,
+  nonceNode: 0x19,
 } as const;
 
 /** Reads hex digits. `what` names the value in an error. */

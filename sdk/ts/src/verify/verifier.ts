@@ -13,6 +13,7 @@ import {
   readHeader,
   SITTING_SIGNERS,
 } from "./checkpoint.js";
+import { Confirmed, checkStatements, parseConfirmation, requireSitting } from "./confirmation.js";
 import { check, NeedsRefreshError, StaleError, UnknownEpochError } from "./errors.js";
 import { checkDescent, type HistoryStep } from "./history.js";
 import type { Network } from "./network.js";
@@ -21,13 +22,16 @@ import { type Bucket, openState, type PathStep } from "./state.js";
 /** How old "unspent" may be. "Spent" is true for ever. */
 export interface Freshness {
   readonly minRound?: number;
-  /** By default 30 s, or ten rounds if that is longer. Infinity takes any age, for a look at the past. */
+  /**
+   * By this device's clock. Infinity takes any age, for a look at the past. For a file it is 30 s by default, or ten
+   * rounds if that is longer. A client has no default: without one, it takes only what the certifiers confirm.
+   */
   readonly maxAgeMs?: number;
 }
 
 export const ANY_AGE: Freshness = { maxAgeMs: Number.POSITIVE_INFINITY };
 
-export function defaultMaxAgeMs({ roundMs }: Network): number {
+function defaultMaxAgeMs({ roundMs }: Network): number {
   return Math.max(30_000, 10 * roundMs);
 }
 
@@ -106,10 +110,21 @@ class CertifiedRound {
     return { ...proven, outcome: "unspent" };
   }
 
+  /** Whether this is the round that has this header. */
+  is(header: Header): boolean {
+    return headerHash(header) === this.hash;
+  }
+
+  /** Throws StaleError if this round is an earlier one. It reads no clock. */
+  requireRound(minRound: number): void {
+    const { round } = this.header;
+    if (!(round >= minRound)) throw new StaleError(`the answer is as of round ${round}, before round ${minRound}`);
+  }
+
   /** Throws StaleError if this round is too old. A limit that is NaN is never met. */
   requireFresh({ minRound = 0, maxAgeMs = defaultMaxAgeMs(this.#network) }: Freshness): void {
+    this.requireRound(minRound);
     const { round, time } = this.header;
-    if (!(round >= minRound)) throw new StaleError(`the answer is as of round ${round}, before round ${minRound}`);
     const age = Date.now() - time;
     if (!(age <= maxAgeMs)) {
       const seconds = Math.round(age / 1000);
@@ -177,6 +192,20 @@ export class Verifier {
     return this.#handovers[epoch]?.checkpoint.header;
   }
 
+  /** That round's checkpoint, in binary form. */
+  handoverCheckpoint(epoch: number): Uint8Array | undefined {
+    const handover = this.#handovers[epoch];
+    return handover && encodeCheckpoint(handover.checkpoint);
+  }
+
+  /** Verifies that the sitting committee signed a confirmation. The caller goes on to `requireCovers`. */
+  confirmation(bytes: Uint8Array): Confirmed {
+    const confirmation = parseConfirmation(bytes);
+    requireSitting(this, confirmation.epoch);
+    checkStatements(this.network.id, confirmation, this.#keysOf(confirmation.epoch));
+    return new Confirmed(this, confirmation);
+  }
+
   /** Verifies a checkpoint in binary form, by the rule of `trusted`. */
   checkpoint(checkpoint: Uint8Array, historyPath: readonly Hash[] = []): CertifiedRound {
     return this.trusted(this.claimedCheckpoint(checkpoint), historyPath);
@@ -204,11 +233,15 @@ export class Verifier {
       const checkpoint = Reader.whole(round.checkpoint, "checkpoint", readCheckpoint);
       return new CertifiedRound(this.network, checkpoint, this.#handovers.slice(0, header.epoch + 1), historyPath);
     }
-    if (!this.needsPath(round)) return round;
-    if (this.countSitting(round) >= SITTING_SIGNERS) return round;
+    if (this.stillStands(round)) return round;
     throw new NeedsRefreshError(
       `round ${header.round} was signed in epoch ${header.epoch}, and fewer than ${SITTING_SIGNERS} of its signers still sit`,
     );
+  }
+
+  /** Whether `trusted` takes a round with no history path. */
+  stillStands(round: CertifiedRound): boolean {
+    return !this.needsPath(round) || this.countSitting(round) >= SITTING_SIGNERS;
   }
 
   /** How many of a round's signers still sit. */
@@ -225,13 +258,19 @@ export class Verifier {
   }
 
   /**
-   * The rule for a gateway's answers. Throws StaleError unless the round is from the newest epoch known, or is the very
-   * handover that opened it, which is the newest round until the new committee has certified one.
+   * Whether a round is from the newest epoch known, or is the very handover that opened it, which is the newest round
+   * until the new committee has certified one.
    */
-  requireCurrent({ header, hash }: CertifiedRound): void {
-    if (header.epoch === this.epoch) return;
+  isCurrent(round: CertifiedRound): boolean {
+    if (round.header.epoch === this.epoch) return true;
     const opening = this.lastRoundOf(this.epoch - 1);
-    if (opening && hash === headerHash(opening)) return;
+    return opening !== undefined && round.is(opening);
+  }
+
+  /** The rule for a gateway's answers. Throws StaleError unless the round is current. */
+  requireCurrent(round: CertifiedRound): void {
+    if (this.isCurrent(round)) return;
+    const { header } = round;
     throw new StaleError(`round ${header.round} is from epoch ${header.epoch}, and epoch ${this.epoch} has begun`);
   }
 
