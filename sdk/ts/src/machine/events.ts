@@ -45,10 +45,13 @@ export interface Refused {
   readonly httpsRoom: boolean;
 }
 
-/** A final answer that verifies. "absent" is unspent or expired, and "unproven" expired by the gateway's word alone. */
+/**
+ * A final answer that verifies. "absent" is unspent or expired, and "unproven" expired by the gateway's word alone.
+ * A spend has "lapsed" if it is absent from its deadline round, which a lookup must show to be current.
+ */
 export type Answered =
   | { readonly kind: "answered"; readonly finding: "bound"; readonly payload: Hash }
-  | { readonly kind: "answered"; readonly finding: "absent" | "pending" | "unproven" };
+  | { readonly kind: "answered"; readonly finding: "absent" | "pending" | "unproven" | "lapsed" };
 
 /** What an answer comes to, once it has been checked. */
 export type Verdict =
@@ -56,7 +59,7 @@ export type Verdict =
   | Refused
   /** The gateway has the request. */
   | { readonly kind: "notice"; readonly expectMs: number }
-  /** The answer is "unknown", with a round that verifies and has reached the spend's deadline. */
+  /** The answer is "unknown", with a round that verifies and has reached the spend's deadline; or it is from a fork. */
   | { readonly kind: "overdue" }
   /** The answer is "unknown", or does not verify. */
   | { readonly kind: "inconclusive"; readonly retryAfterMs: number };
@@ -70,7 +73,10 @@ export type Event = TryEvent | { readonly kind: "tick" | "cancel" | "missed" };
 export type Action =
   /** Starts a try, without sending the request. A request's first may use a kept key, and the others send a Hello. */
   | { readonly kind: "open"; readonly try: number; readonly carrier: CarrierName; readonly gateway: number }
-  /** "repeat" sends the last datagram again. After "close", pass on no more of the try's events: its number is reused. */
+  /**
+   * Once a spend has lapsed, "send" sends a lookup of its state. "repeat" sends the last datagram again. After "close",
+   * pass on no more of the try's events: its number is reused.
+   */
   | { readonly kind: "send" | "repeat" | "close"; readonly try: number }
   /** Asks for the newest round, to see whether the spend has missed its deadline. */
   | { readonly kind: "check rounds"; readonly gateway: number }
@@ -82,4 +88,6 @@ export interface Ending {
   /** The refusal that stood at the end, if any. */
   readonly refusal: Refusal | undefined;
   readonly retryAfterMs: number;
+  /** Nothing that this request sent can be certified: each send was refused, or there was none. */
+  readonly clean: boolean;
 }

@@ -23,6 +23,8 @@ export const MAX_KEPT_ROUND_TRIP_MS = 500;
 export const STAY_MS = 3000;
 /** How long a spend is still tried once its deadline is seen to have passed. */
 export const OVERDUE_MS = 1000;
+/** This and a round is how long a lookup may take to confirm an expiry. */
+export const CONFIRM_MS = 2000;
 /** The first pause between tries that failed or were refused, and the longest that a gateway can ask for. */
 export const MIN_RETRY_MS = 100;
 export const MAX_RETRY_MS = 2000;

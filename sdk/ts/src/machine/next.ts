@@ -1,0 +1,336 @@
+import type { Action, Ask, CarrierName, Ending, Refusal } from "./events.js";
+import type { Memory } from "./memory.js";
+import type { Legacy } from "./sent.js";
+import type { Try } from "./try.js";
+import * as waits from "./waits.js";
+
+const MAX_OPEN_TRIES = 8;
+
+/** A request's state, and the choice of its next try or of its end. Machine adds what each event does. */
+export abstract class Course {
+  readonly actions: Action[] = [];
+  /** The deadline that an earlier request was promised. No round before it can show an expiry. */
+  readonly minRound: number;
+  finished = false;
+
+  protected readonly memory: Memory;
+  protected readonly ask: Ask;
+  protected readonly began: number;
+  protected giveUpAt: number;
+  /** An earlier spend of the state was left accepted or unknown. */
+  protected readonly unsettled: boolean;
+  protected readonly tries: Try[] = [];
+  protected now: number;
+
+  /** The one timer that opens another try, and that try's carrier and gateway. */
+  protected nextAt = Infinity;
+  protected carrier: CarrierName;
+  protected cursor: number;
+  /** How many more gateways may be tried without a pause. */
+  protected left: number;
+  /** The client's current gateway, as this request last knew it. */
+  protected seenAt: number;
+  /** These double the waits: tries opened since one was sent, tries that fell silent since an answer, and pauses. */
+  protected opens = 0;
+  protected silences = 0;
+  protected pauses = 0;
+
+  /** What is known of datagrams: since when they have drawn nothing, and whether any, or a sealed one, has drawn a reply. */
+  protected quietFrom: number;
+  protected heard = false;
+  protected served = false;
+  /** HTTPS is being opened since none has, and the request has not left by it. */
+  protected fellBack = false;
+  /** A gateway whose Hello drew nothing. */
+  protected deafAt: number | undefined;
+  /** A gateway that has offered HTTPS. */
+  protected roomAt: number | undefined;
+
+  /** Set once a try has ended without the gateway's word that it logged nothing. */
+  protected maybeLogged = false;
+  /** Of the first acceptance. */
+  protected deadline = 0;
+  /** The latest refusal, unless a try has been lost since. */
+  protected refusal: Refusal | undefined;
+  protected retryAfterMs = 0;
+  /** It came from a busy gateway, or was passed over, and no pause has followed. */
+  protected busy = false;
+  /** Refusals since the last pause that another gateway might not give. */
+  protected passedOver = 0;
+  /** LAST_OPEN_MS has been given. */
+  #waited = false;
+  /** Some refusal came with `notLogged`. */
+  protected hadWord = false;
+  /** The spend has lapsed, and each try now sends a lookup of its state. */
+  protected confirming = false;
+
+  constructor(memory: Memory, now: number, ask: Ask) {
+    this.memory = memory;
+    this.ask = ask;
+    this.now = this.began = this.quietFrom = now;
+    this.cursor = this.seenAt = memory.place.current;
+    this.left = this.gateways;
+    this.giveUpAt = now + ask.timeoutMs;
+    const promised = memory.sent.begin(ask);
+    this.unsettled = promised !== undefined;
+    this.minRound = (ask.spend && promised) ?? 0;
+    this.carrier = ask.carrier;
+    if (this.mayFallBack && now < memory.blockedUntil) this.carrier = "https";
+    this.openNext();
+  }
+
+  /** When the request needs a tick. */
+  get wakeAt(): number {
+    if (this.finished) return Infinity;
+    return Math.min(this.giveUpAt, this.nextAt, ...this.open.map((t) => Math.min(t.repeatAt, t.limitAt)));
+  }
+
+  /** Makes a try one to wait for. If it was not, the search for another gateway stops. */
+  protected relyOn(t: Try): void {
+    t.unanswered = 0;
+    if (t.stage === "active") return;
+    t.stage = "active";
+    this.nextAt = Infinity;
+    this.closeOpening(t.carrier);
+  }
+
+  protected transmit(t: Try, kind: "send" | "repeat"): void {
+    this.actions.push({ kind, try: t.number });
+    if (t.carrier !== "datagram" || t.stage !== "active") return;
+    t.repeatAt = this.backOff(waits.replyMs(t.roundTripMs), t.unanswered++ + Math.max(this.silences - 1, 0));
+  }
+
+  protected doubt(retryAfterMs: number): void {
+    [this.maybeLogged, this.refusal, this.retryAfterMs, this.busy] = [true, undefined, retryAfterMs, false];
+  }
+
+  /** Asks another gateway, unless one is being asked: on a full link, its reply is only late. */
+  protected leaveBusy(t: Try): void {
+    this.closeOpening(t.carrier, t.gateway);
+    if (!this.has("opening") || this.nextAt === Infinity) this.openNext();
+  }
+
+  /** Opens a try at the next gateway that can take one. Beside a try that is relied on, the budget must pay for it. */
+  protected openNext(): void {
+    const extra = this.has("active");
+    this.nextAt = Infinity;
+    if (!extra && this.now >= this.#blockedAt) {
+      this.fallBack();
+      return;
+    }
+    let heldAt: number | undefined;
+    const candidates = this.busy && !extra ? this.left : this.gateways; // after a busy one, only the others
+    for (let passed = 0; passed < candidates; passed++) {
+      const gateway = (this.cursor + passed) % this.gateways;
+      // Another try by datagram has a new socket, and goes to another of the gateway's addresses.
+      const suffices = (t: Try) => !t.kept && (t.stage === "active" || t.carrier !== "datagram");
+      if (this.open.some((t) => t.gateway === gateway && suffices(t))) continue;
+      const throttle = this.memory.throttle(gateway);
+      // A gateway answers for a spend that it may hold even when it is busy.
+      if (this.deadline || this.unsettled || !throttle.holds(this.now, this.memory.policy.random)) {
+        if (extra && !this.memory.payForExtraTry()) return;
+        [this.cursor, this.left] = [gateway + 1, Math.max(this.left - passed - 1, 0)];
+        this.openAt(gateway, extra);
+        return;
+      }
+      [heldAt, this.retryAfterMs] = [gateway, throttle.retryAfterMs];
+    }
+    if (extra) return;
+    if (this.busy && (this.refusal === "unauthorized" || this.fellBack) && this.#isOpening && !this.#waited) {
+      [this.#waited, this.nextAt] = [true, this.now + waits.LAST_OPEN_MS];
+    } else if (this.busy) {
+      this.afterRefusal(this.seenAt);
+    } else if (heldAt !== undefined) {
+      this.refusal = "overloaded"; // in the gateway's name
+      this.afterRefusal(heldAt);
+    }
+  }
+
+  protected openAt(gateway: number, extra: boolean): void {
+    const [number, carrier] = [this.#freeNumber(), this.carrier];
+    const times = { openedAt: this.now, sentAt: 0, repeatAt: Infinity, limitAt: this.limitAt, roundTripMs: 0 };
+    const counts = { unanswered: 0, cookies: 0, parts: 0 };
+    this.tries[number] = { number, carrier, gateway, extra, stage: "opening", ...times, ...counts };
+    this.actions.push({ kind: "open", try: number, carrier, gateway });
+    if (extra) return;
+    const nextAt =
+      carrier === "datagram"
+        ? this.backOff(waits.HELLO_MS, this.opens + Math.max(this.silences - 1, 0))
+        : this.backOff(waits.HANDSHAKE_MS, this.opens);
+    this.nextAt = Math.min(nextAt, this.#blockedAt);
+    this.opens++;
+  }
+
+  /** The lowest number that is not in use. If all are, it closes the oldest try that is not relied on. */
+  #freeNumber(): number {
+    const closed = this.tries.find((t) => t.stage === "closed");
+    const [oldest] = this.tries.filter((t) => t.stage !== "active").sort((a, b) => a.openedAt - b.openedAt);
+    if (closed || !oldest || this.tries.length < MAX_OPEN_TRIES) return closed?.number ?? this.tries.length;
+    this.maybeLogged ||= oldest.stage === "silent";
+    this.close(oldest);
+    return oldest.number;
+  }
+
+  /** Opens HTTPS because datagrams do not get through. Their tries are still listened to. */
+  protected fallBack(): void {
+    this.fellBack = true;
+    this.#useHttps(this.seenAt);
+  }
+
+  #useHttps(gateway: number): void {
+    [this.carrier, this.cursor, this.left, this.opens, this.busy] = ["https", gateway, this.gateways, 0, false];
+    this.openNext();
+  }
+
+  /** Goes on from a try that ended with neither an answer nor a refusal. */
+  protected afterFailure(): void {
+    if (this.has("active")) return;
+    if (this.left > 0 || this.busy) this.openNext();
+    else if (this.#isOpening && this.nextAt !== Infinity)
+      return; // it gets the rest of its time
+    else if (this.mayFallBack && !this.served && !this.refusal)
+      this.fallBack(); // closed ports, or false keys
+    else this.#pause();
+  }
+
+  /** Decides whether the latest refusal, which came from this gateway, ends the request. */
+  protected afterRefusal(gateway: number): void {
+    this.closeOpening(this.carrier);
+    this.nextAt = Infinity;
+    const overloaded = this.refusal === "overloaded" || this.refusal === "rate limited";
+    // It may be this gateway's alone, as no shard has been heard from.
+    const own = this.refusal === "no quorum" && !this.hadWord;
+    const inDoubt = this.maybeLogged && this.ask.spend;
+    if (this.busy && this.roomAt !== undefined && this.mayFallBack) {
+      this.#useHttps(this.roomAt);
+    } else if (own && this.mayFallBack && this.deafAt !== undefined && this.deafAt !== gateway) {
+      // That one may take only HTTPS, as behind a proxy.
+      [this.fellBack, this.carrier, this.cursor, this.deafAt] = [true, "https", this.deafAt, undefined];
+      [this.left, this.opens, this.busy] = [1, 0, true];
+      this.openNext();
+    } else if (this.refusal === "no quorum") {
+      // Only the gateway that took a spend tells of its expiry. While the shard is down, any other just refuses it.
+      if (this.deadline && !this.confirming) this.actions.push({ kind: "check rounds", gateway });
+      this.#pause();
+    } else if (inDoubt && this.refusal === "unauthorized" && !this.deadline && !this.has("silent")) {
+      this.stop(); // only the caller can mend a token, so it is told at once, though the spend is unknown
+    } else if (inDoubt || (overloaded && this.memory.policy.retryOverloaded)) {
+      this.#pause();
+    } else if (this.has("silent")) {
+      this.#askSilentAgain();
+    } else {
+      this.stop();
+    }
+  }
+
+  /** A gateway that was only slow then refuses too, and the spend need not be unknown. */
+  #askSilentAgain(): void {
+    for (const t of this.tries) {
+      if (t.stage !== "silent" || t.carrier !== "datagram") continue;
+      t.lastCall = true;
+      this.relyOn(t);
+      this.transmit(t, "repeat");
+    }
+  }
+
+  /** Waits before the next try. It makes none that the timeout would cut off, which would turn a refusal into unknown. */
+  #pause(): void {
+    const { policy, place, answeredAt } = this.memory;
+    const noQuorum = this.refusal === "no quorum";
+    const mostMs = noQuorum && this.hadWord ? waits.MAX_PAUSE_AFTER_WORD_MS : waits.MAX_RETRY_MS;
+    this.nextAt = this.now + waits.pauseMs(policy, this.pauses++, this.retryAfterMs, mostMs);
+    [this.opens, this.left, this.busy, this.passedOver] = [0, this.gateways, false, 0];
+    if (this.fellBack) {
+      // HTTPS has failed too, so datagrams were not the trouble.
+      [this.fellBack, this.carrier, this.quietFrom] = [false, "datagram", this.nextAt];
+      this.closeOpening("https");
+    }
+    const gatewayIsUp = this.refusal || this.retryAfterMs > 0;
+    // Another shard's proofs do not show that the gateway can reach this one.
+    const since = noQuorum ? this.began : Math.max(this.began, answeredAt);
+    if (this.carrier === "stream" && gatewayIsUp && this.now - since < waits.STAY_MS) {
+      this.cursor = this.seenAt = place.current;
+    }
+    if (this.nextAt + Math.min(1000, this.ask.timeoutMs / 8) < this.giveUpAt) return;
+    this.nextAt = Infinity;
+    if (!this.has("silent")) this.stop();
+  }
+
+  /** Ends the request with the outcome that stands. */
+  protected stop(): void {
+    if (this.has("active") || this.has("silent")) this.doubt(0);
+    if (this.confirming) this.moveTo(this.seenAt + 1); // as for any unproven expiry
+    if (this.refusal && !(this.ask.spend && this.maybeLogged)) this.finish("refused", { refused: true });
+    else this.finish("unknown", { maybeLogged: this.maybeLogged });
+  }
+
+  protected finish(own: Ending["outcome"], legacy: Legacy): void {
+    this.closeAll();
+    const outcome = this.memory.sent.end(this.ask, legacy, this.deadline) ? "sent before" : own;
+    const refusal = own === "answer" || own === "accepted" ? undefined : this.refusal;
+    this.memory.earn(1);
+    this.finished = true;
+    const clean = own !== "answer" && !legacy.maybeLogged;
+    this.actions.push({ kind: "finish", outcome, refusal, retryAfterMs: this.retryAfterMs, clean });
+  }
+
+  protected moveTo(place: number): void {
+    const gateway = place % this.gateways;
+    if (gateway !== this.seenAt && this.memory.place.move(this.seenAt, gateway)) this.seenAt = gateway;
+  }
+
+  protected close(t: Try): void {
+    t.stage = "closed";
+    this.actions.push({ kind: "close", try: t.number });
+  }
+
+  protected closeAll(): void {
+    for (const t of this.open) this.close(t);
+  }
+
+  protected closeOpening(carrier: CarrierName, gateway?: number): void {
+    for (const t of this.tries) {
+      if (t.stage === "opening" && t.carrier === carrier && t.gateway === (gateway ?? t.gateway)) this.close(t);
+    }
+  }
+
+  protected has(stage: Try["stage"]): boolean {
+    return this.tries.some((t) => t.stage === stage);
+  }
+
+  /** When a wait that begins now ends. */
+  protected backOff(firstMs: number, doublings: number): number {
+    return this.now + waits.backOff(this.memory.policy, firstMs, doublings);
+  }
+
+  protected get open(): Try[] {
+    return this.tries.filter((t) => t.stage !== "closed");
+  }
+
+  /** Whether a try is being opened by the carrier that is now in use. */
+  get #isOpening(): boolean {
+    return this.tries.some((t) => t.stage === "opening" && t.carrier === this.carrier);
+  }
+
+  protected get sendsSpend(): boolean {
+    return this.ask.spend !== undefined && !this.confirming;
+  }
+
+  protected get gateways(): number {
+    return this.memory.place.count;
+  }
+
+  /** The limit of a try that is relied on from now. */
+  protected get limitAt(): number {
+    return this.now + waits.tryLimitMs(this.memory.policy.roundMs, this.sendsSpend);
+  }
+
+  protected get mayFallBack(): boolean {
+    return this.carrier === "datagram" && this.ask.mayUseHttps;
+  }
+
+  /** When datagrams count as blocked, unless one is heard first. */
+  get #blockedAt(): number {
+    return this.mayFallBack && !this.heard ? this.quietFrom + waits.BLOCKED_AFTER_MS : Infinity;
+  }
+}
