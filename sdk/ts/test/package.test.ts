@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { copyFile, mkdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { LocalNetwork, repository, run } from "./network.js";
@@ -14,7 +14,10 @@ test("the packed SDK, installed in an empty project, runs the README's program",
   const sdk = join(repository, "sdk/ts");
   const packed = await run("npm", ["pack", "--silent", "--pack-destination", project], { cwd: sdk });
   await writeFile(join(project, "package.json"), '{"type": "module"}');
-  await within("npm", "install", "--prefix", project, "--no-audit", "--no-fund", `./${packed.stdout.trim()}`);
+  // With the checkout's lock, npm finds each dependency in its cache, and needs no registry. It installs only the SDK's.
+  await copyFile(join(repository, "package-lock.json"), join(project, "package-lock.json"));
+  const quietly = ["--prefer-offline", "--fetch-retries=0", "--no-audit", "--no-fund"];
+  await within("npm", "install", "--prefix", project, ...quietly, `./${packed.stdout.trim()}`);
 
   const program = /```js\n(.*?)```/s.exec(await readFile(join(sdk, "README.md"), "utf8"))?.[1];
   assert(program);
