@@ -32,3 +32,11 @@ export async function syncFolder(folder: string): Promise<void> {
   const handle = await open(folder, process.platform === "win32" ? "r+" : "r"); // Windows syncs only what it may write
   await handle.sync().finally(() => handle.close());
 }
+
+/** Throws any failure but those with these codes. */
+export function unless(...codes: string[]) {
+  return (error: NodeJS.ErrnoException) => {
+    if (!codes.includes(error.code ?? "")) throw error;
+    return undefined;
+  };
+}

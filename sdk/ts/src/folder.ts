@@ -1,7 +1,7 @@
 import { unlinkSync } from "node:fs";
 import { mkdir, rename, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { syncFolder } from "./files.js";
+import { syncFolder, unless } from "./files.js";
 import type { Scans } from "./gate.js";
 
 /** Ends the name of a record whose `take` has not returned. Nobody can take it again, but `has` finds it. */
@@ -41,13 +41,5 @@ export function scansInFolder(folder: string): Required<Scans> {
       syncFolder(folder).catch(() => {});
       return true;
     },
-  };
-}
-
-/** Throws any failure but those with these codes. */
-function unless(...codes: string[]) {
-  return (error: NodeJS.ErrnoException) => {
-    if (!codes.includes(error.code ?? "")) throw error;
-    return undefined;
   };
 }

@@ -2,7 +2,9 @@
 
 export type { Platform, Socket } from "./carriers/gateway.js";
 export { type CallCarrier, Client, type ClientOptions } from "./client/client.js";
+export type { RoundStore } from "./client/keeper.js";
 export type { CallOptions, LookupOptions } from "./client/options.js";
+export type { Sent, SentEntry } from "./client/record.js";
 export type {
   Acceptance,
   Accepted,
@@ -14,7 +16,7 @@ export type {
   SpendResult,
   Unknown,
 } from "./client/result.js";
-export { AnswerDiffersError, BadAnswerError, UnavailableError } from "./client/result.js";
+export { AnswerDiffersError, BadAnswerError, ForkError, UnavailableError } from "./client/result.js";
 export type { NodeStatus, Status } from "./client/rounds.js";
 export { NotTakenError, type Stream, type StreamOptions, type StreamSpendOptions } from "./client/stream.js";
 export { type Decision, Gate, type Scans } from "./gate.js";

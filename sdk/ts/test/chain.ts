@@ -12,10 +12,11 @@ import {
   type Header,
   headerHash,
 } from "../src/verify/checkpoint.js";
+import { confirmMessage } from "../src/verify/confirmation.js";
 import { goesRight, type Leaf } from "../src/verify/state.js";
 import { network } from "./vectors.js";
 
-export const FIVE_SEATS = [0, 1, 2, 3, 4];
+const FIVE_SEATS = [0, 1, 2, 3, 4];
 
 /** The committee of this name. The vectors' network starts with "vectors", and hands over to "successors". */
 export class Committee {
@@ -45,6 +46,8 @@ interface Round {
 
 export class Chain {
   #rounds: Round[] = [{ header: network.genesis, leaves: [], committee: new Committee("vectors") }];
+
+  #lostMs = 0;
 
   /** The newest round's number. */
   get newest(): number {
@@ -78,6 +81,12 @@ export class Chain {
     return this.#add([], next);
   }
 
+  /** Makes the next round this much later, as a stop does. */
+  stopFor(ms: number): this {
+    this.#lostMs += ms;
+    return this;
+  }
+
   /** A copy that has gone back to this round, and goes on apart. */
   backTo(round: number): Chain {
     const copy = new Chain();
@@ -106,6 +115,31 @@ export class Chain {
     return join(Uint8Array.of(1, BUCKET_DEPTH), ...siblings, ...bucket);
   }
 
+  /** Five seats' statements that name this round, for these nonces, and each nonce's path. */
+  confirm(nonces: readonly Uint8Array[], round = this.newest): { confirmation: Uint8Array; paths: Uint8Array[] } {
+    // A tree that leans all the way to one side is as good as any.
+    const paths: Hash[][] = [];
+    let root: Hash | undefined;
+    for (const leaf of nonces.map((nonce) => hashIn(Domain.nonceLeaf, nonce))) {
+      for (const path of paths) path.push(leaf);
+      paths.push(root ? [root] : []);
+      root = root ? hashIn(Domain.nonceNode, ...[root, leaf].sort()) : leaf;
+    }
+    assert(root);
+    const { header, committee, next } = this.#at(round);
+    const epoch = header.epoch + (next ? 1 : 0);
+    const message = confirmMessage(network.id, epoch, root, BigInt(round));
+    const statements = FIVE_SEATS.flatMap((seat) => [
+      integer(seat, 1),
+      integer(round, 8),
+      (next ?? committee).sign(seat, message),
+    ]);
+    return {
+      confirmation: join(integer(1, 1), integer(epoch, 4), root, ...statements),
+      paths: paths.map((path) => join(integer(path.length, 1), ...path)),
+    };
+  }
+
   /** The way from one round up to a later one's history. */
   path(from: number, to: number): Hash[] {
     return from === to ? [] : auditPath(from, this.#history(to));
@@ -123,7 +157,7 @@ export class Chain {
       ...parent.header,
       epoch: parent.header.epoch + (parent.next ? 1 : 0),
       round: this.newest + 1,
-      time: parent.header.time + 1000,
+      time: parent.header.time + 1000 + this.#lostMs,
       previous: headerHash(parent.header),
       root: subtree(leaves, 0),
       leaves: leaves.length,
@@ -131,6 +165,7 @@ export class Chain {
       nextCommittee: next ? hashIn(Domain.committee, ...next.keys) : ZERO_HASH,
     };
     this.#rounds.push({ header, leaves, committee: this.committee, next });
+    this.#lostMs = 0;
     return this;
   }
 

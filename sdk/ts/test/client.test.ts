@@ -23,7 +23,7 @@ describe("a network with two shards and two gateways", () => {
       "--leaves",
       "50000",
     );
-    client = new sdk.Client(local.network);
+    client = new sdk.Client(local.network, { sent: sdk.sentInFolder(join(local.scratch, "client")) });
   });
   after(async () => {
     client.close();
@@ -43,6 +43,18 @@ describe("a network with two shards and two gateways", () => {
     assert(rival.outcome === "conflict" && found.outcome === "spent");
     for (const other of [again, rival, found])
       assert.deepEqual([other.payload, other.round], [spend.payload, first.round]);
+  });
+
+  test("unspent is confirmed on every carrier, though the clock is an hour ahead", async (t) => {
+    const now = Date.now;
+    t.mock.method(Date, "now", () => now() + 3_600_000);
+    const byHttps = new sdk.Client(local.network, { calls: "https" });
+    t.after(() => byHttps.close());
+    for (const via of [client, byHttps, byHttps.stream()]) {
+      const burst = await Promise.all(Array.from({ length: 20 }, (_, i) => via.lookup(sdk.hashOf(`nobody's ${i}`))));
+      assert(burst.every(({ outcome, confirmed }) => outcome === "unspent" && confirmed));
+    }
+    assert.deepEqual([client.wrongAnswers, byHttps.wrongAnswers], [0, 0]);
   });
 
   test("states of both shards are proved at one round, in a bundle that the command reads and writes too", async () => {
@@ -187,13 +199,15 @@ describe("a network with two shards and two gateways", () => {
     const down = ["certifier-4", "certifier-5", "certifier-6", "gateway-1"];
     for (const node of down) await local.signal(node, "SIGKILL");
     await until("rounds pause", async () => (await client.status()).paused);
-    const wallet = new sdk.Client(local.network, { timeoutMs: 3000 });
+    const wallet = new sdk.Client(local.network, {
+      timeoutMs: 3000,
+      sent: sdk.sentInFolder(join(local.scratch, "sent")),
+    });
     t.after(() => wallet.close());
     const results = await Promise.all([wallet, wallet.stream()].map((via) => via.spend(local.fresh())));
-    await assert.rejects(
-      wallet.lookup(sdk.hashOf("nobody's"), { maxAgeMs: 1000, timeoutMs: 500 }),
-      sdk.UnavailableError,
-    );
+    for (const maxAgeMs of [undefined, 1000]) {
+      await assert.rejects(wallet.lookup(sdk.hashOf("nobody's"), { maxAgeMs, timeoutMs: 500 }), sdk.UnavailableError);
+    }
     for (const node of down) local.restart(node);
     assert.deepEqual(
       results.map((r) => r.outcome === "refused" && r.refusal),

@@ -2,11 +2,12 @@
 // on a simulated clock.
 
 import assert from "node:assert/strict";
-import { describe, mock, test } from "node:test";
-import { create, type DescMessage, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { describe, test } from "node:test";
+import type { MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
 import { simulated, sleep } from "./clock.js";
+import { fakeSocket, respond } from "./gateways.js";
 import { network, vector } from "./vectors.js";
 
 type Answer = Omit<MessageInitShape<typeof pb.AnswerSchema>, "$typeName">;
@@ -40,16 +41,6 @@ const acceptance = { shard: 0, term: 1n, index: 5n, deadline: 1n };
 
 // The vectors' rounds cover nothing of one shard's log.
 const status = { latest: { checkpoint: certified.asOf.checkpoint }, cut: [{ shard: 0, first: 0, last: 255 }] };
-
-function respond<T extends DescMessage>(schema: T, message: MessageInitShape<T>): Response {
-  return new Response(toBinary(schema, create(schema, message)), { headers: { "Content-Type": "application/proto" } });
-}
-
-/** Runs with the wall clock stopped at a time. */
-async function at<T>(timeMs: number, run: () => Promise<T>): Promise<T> {
-  const now = mock.method(Date, "now", () => timeMs);
-  return run().finally(() => now.mock.restore());
-}
 
 /** The spend is unknown, and the client has not even passed on a report that it expired. */
 function assertUntold(result: sdk.SpendResult): void {
@@ -89,35 +80,22 @@ function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
     async fetch(url) {
       if (String(url).endsWith("/ping")) return probe(String(url)).then(() => new Response(null, { status: 204 }));
       if (String(url).endsWith("/Status")) return respond(pb.StatusResponseSchema, status);
+      if (String(url).endsWith("/Witness")) return respond(pb.WitnessResponseSchema, {});
       const step = await next(String(url));
       if (step === "hang up") throw new TypeError("fetch failed");
       return respond(pb.AnswerSchema, step);
     },
     openSocket(url, protocols) {
       const number = sockets.push(protocols.at(-1)) - 1;
-      const socket: sdk.Socket = {
-        binaryType: "blob",
-        onopen: null,
-        onmessage: null,
-        onclose: null,
-        onerror: null,
-        close: () => sockets.splice(number, 1, "closed"),
-        send,
-      };
-      const fire = (handler: unknown, event = {}) => setTimeout(() => (handler as (event: object) => void)(event));
-      function reply(answers: (Answer & { tag: bigint })[]) {
-        const response = create(pb.ExchangeResponseSchema, { answers });
-        fire(socket.onmessage, { data: toBinary(pb.ExchangeResponseSchema, response).buffer });
-      }
-      function send(message: unknown) {
-        const { requests } = fromBinary(pb.ExchangeRequestSchema, message as Uint8Array);
-        if (requests.length === 0) void probe(url).then(() => reply([]));
-        for (const { tag } of requests) {
-          void next(url).then((step) => (step === "hang up" ? fire(socket.onclose) : reply([{ ...step, tag }])));
-        }
-      }
-      queueMicrotask(() => fire(socket.onopen));
-      return socket;
+      return fakeSocket(
+        (requests, reply, hangUp) => {
+          if (requests.length === 0) void probe(url).then(() => reply([]));
+          for (const { tag } of requests) {
+            void next(url).then((step) => (step === "hang up" ? hangUp() : reply([{ ...step, tag }])));
+          }
+        },
+        () => void sockets.splice(number, 1, "closed"),
+      );
     },
     neverSent: () => false,
     close() {},
@@ -324,37 +302,13 @@ for (const carrier of ["single calls", "a stream"]) {
       checkpoint: sdk.fromHex(vector("checkpoints", "the genesis").checkpoint),
     };
     const expiries = [{ ...absent, acceptance }, absent].map((answer) => ({ ...answer, outcome: pb.Outcome.EXPIRED }));
-    const expiresAfter = (afterMs: number): Late => ({ afterMs, silent: false, answer: expiries[1] as Answer });
-    // The round's date and the answer's arrival, from the request's start by the device's clock.
-    for (const [name, datedMs, takesMs, outcome] of [
-      ["a true deadline", 9000, 10_000, "expired"],
-      ["the earliest true deadline", 6000, 7000, "expired"],
-      ["a made-up deadline", 5000, 7000, "unknown"],
-      ["a clock that is behind", 13_000, 0, "unknown"],
-      ["a clock that is a bit behind", 11_000, 10_000, "expired"],
-    ] as const) {
-      scenario(`with ${name}, an absence proof gives ${outcome}`, [expiresAfter(takesMs)], {}, async (via) => {
-        const result = await at(network.genesis.time - datedMs, () => via.spend(spend));
-        assert.equal(result.outcome, outcome);
-        assert(result.outcome === "expired" ? result.proven : result.outcome === "unknown" && result.unproven);
-      });
-    }
     const resent = [{ outcome: pb.Outcome.UNKNOWN }];
-    scenario("a slow clock gives a liar no more when a spend is sent again", resent, brief, async (via) => {
+    scenario("a liar gets no more when a spend is sent again", resent, brief, async (via) => {
       assertUntold(await via.spend(spend));
       await sleep(8000);
       resent[0] = expiries[1] as (typeof resent)[0];
-      const result = await at(network.genesis.time - 4000, () => via.spend(spend));
+      const result = await via.spend(spend);
       assert(result.outcome === "unknown" && result.unproven);
-    });
-
-    const resentEarly: Step[] = [{ outcome: pb.Outcome.UNKNOWN }];
-    scenario("a spend that is sent again well before its deadline is proved expired", resentEarly, {}, async (via) => {
-      assertUntold(await via.spend(spend, { signal: abortsAfter(1500, "TimeoutError") }));
-      await sleep(500);
-      resentEarly[0] = expiresAfter(8000);
-      const result = await at(network.genesis.time - 7000, () => via.spend(spend));
-      assert(result.outcome === "expired" && result.proven);
     });
 
     const restarted = { newSpends: false, timeoutMs: 1500 };
@@ -366,21 +320,22 @@ for (const carrier of ["single calls", "a stream"]) {
       });
     }
     const looked = { outcome: pb.Outcome.REFUSED, failure: { refusal: pb.Refusal.NO_QUORUM, notLogged: true } };
-    scenario("a spend that its shard has not logged is refused", [looked], restarted, async (via) => {
+    const sent = { add: async () => {}, remove: async () => {}, has: async () => [false] };
+    scenario("a spend that its shard has not logged is refused", [looked], { ...restarted, sent }, async (via) => {
       assert.equal((await via.spend(spend)).outcome, "refused");
     });
     const thenLimited = [looked, refused(pb.Refusal.RATE_LIMITED)];
     scenario(
       "only the latest refusal speaks for the shard",
       thenLimited,
-      { newSpends: false, timeoutMs: 4000 },
+      { newSpends: false, sent, timeoutMs: 4000 },
       async (via) => {
         assert.equal((await via.spend(spend)).outcome, "unknown");
       },
     );
     const overtakenProof = [...expiries.slice(1), certified.answer];
     scenario("an absence proof from before the request is no expiry", overtakenProof, {}, async (via, tried) => {
-      const result = await at(network.genesis.time + 1, () => via.spend(spend));
+      const result = await via.spend(spend);
       assert(result.outcome === "unknown" && result.unproven);
       assert.equal((await via.spend(spend)).outcome, "certified");
       assert.deepEqual(tried.toSorted(), ["1", "2"]);
@@ -392,7 +347,7 @@ for (const carrier of ["single calls", "a stream"]) {
       brief,
       async (via, _, client) => {
         assert.equal((await client.submit(spend)).outcome, "accepted");
-        assert.equal((await at(network.genesis.time, () => via.spend(spend))).outcome, "unknown");
+        assertUntold(await via.spend(spend));
       },
     );
 
@@ -451,8 +406,8 @@ for (const carrier of ["single calls", "a stream"]) {
       const result = await via.spend(spend);
       assert(result.outcome === "unknown" && result.unproven);
     });
-    const strict = { ...brief, maxAgeMs: Number.MIN_SAFE_INTEGER };
-    scenario("an unproven expiry from an old round is not taken", [cutShort(0)], strict, async (via) => {
+    const tooEarly = { ...cutShort(0), acceptance: { ...acceptance, deadline: 1000n } };
+    scenario("an unproven expiry from before its deadline is not taken", [tooEarly], brief, async (via) => {
       assertUntold(await via.spend(spend));
     });
     scenario("an unproven expiry in a shard that does not exist is not taken", [cutShort(999)], brief, async (via) => {
@@ -597,9 +552,7 @@ test("each spend on a stream is reported once, through repeated answers and lost
     let sockets = 0;
     function openSocket(): sdk.Socket {
       const hangsUp = sockets++ < 3;
-      const fire = (handler: unknown, event = {}) => setTimeout(() => (handler as (event: object) => void)(event));
-      function send(message: unknown) {
-        const { requests } = fromBinary(pb.ExchangeRequestSchema, message as Uint8Array);
+      return fakeSocket((requests, reply, hangUp) => {
         const answers = requests.flatMap(({ tag }, i) => {
           const [notice, proof] = [
             { tag, outcome: pb.Outcome.ACCEPTED, acceptance },
@@ -607,14 +560,9 @@ test("each spend on a stream is reported once, through repeated answers and lost
           ];
           return hangsUp && i % 2 ? [notice] : [notice, notice, proof, notice, proof];
         });
-        fire(socket.onmessage, {
-          data: toBinary(pb.ExchangeResponseSchema, create(pb.ExchangeResponseSchema, { answers })).buffer,
-        });
-        if (hangsUp) fire(socket.onclose);
-      }
-      const socket = { send, close() {} } as sdk.Socket;
-      queueMicrotask(() => fire(socket.onopen));
-      return socket;
+        reply(answers);
+        if (hangsUp) hangUp();
+      });
     }
     const stream = hung({ openSocket }).client.stream();
     const heard = Array.from({ length: 16 }, (): string[] => []);

@@ -2,12 +2,13 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { create, type DescMessage, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { create, toBinary } from "@bufbuild/protobuf";
 import { Gateway, webPlatform } from "../src/carriers/gateway.js";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
 import { pause } from "../src/time.js";
 import { simulated, sleep } from "./clock.js";
+import { respond } from "./gateways.js";
 import { network, vector } from "./vectors.js";
 
 const certified = sdk.verifyProofFile(new sdk.Verifier(network), vector("files", "certified").file);
@@ -16,10 +17,6 @@ const { spend, proof, asOf } = certified;
 
 const never = (init?: RequestInit) =>
   new Promise<Response>((_, reject) => init?.signal?.addEventListener("abort", () => reject(init.signal?.reason)));
-
-function reply<D extends DescMessage>(schema: D, message: MessageInitShape<D>): Response {
-  return new Response(toBinary(schema, create(schema, message)), { headers: { "Content-Type": "application/proto" } });
-}
 
 function streamOf(checkpoint: Uint8Array): Response {
   const round = toBinary(pb.RoundSchema, create(pb.RoundSchema, { checkpoint }));
@@ -101,11 +98,11 @@ test("a handover that is repeated is verified once", () => {
 for (const arrives of [true, false]) {
   test(`a call whose connection dies ${arrives ? "after" : "before"} the spend has left gets its proof`, () =>
     simulated(async () => {
-      const answer = (outcome: pb.Outcome) => reply(pb.AnswerSchema, { outcome, proof, checkpoint: asOf.checkpoint });
+      const answer = (outcome: pb.Outcome) => respond(pb.AnswerSchema, { outcome, proof, checkpoint: asOf.checkpoint });
       let spends = 0;
       const client = clientOf(1, (method, _, init) => {
         if (method === "Spend") return spends++ === 0 ? never(init) : answer(pb.Outcome.CERTIFIED);
-        return arrives ? answer(pb.Outcome.SPENT) : reply(pb.AnswerSchema, { outcome: pb.Outcome.UNSPENT });
+        return arrives ? answer(pb.Outcome.SPENT) : respond(pb.AnswerSchema, { outcome: pb.Outcome.UNSPENT });
       });
       assert.equal((await client.spend(spend, { timeoutMs: 8000 })).outcome, "certified");
       assert.equal(spends, arrives ? 1 : 2);
@@ -121,7 +118,7 @@ test("most of a burst of calls goes by HTTPS", () =>
       report({ kind: "ready", roundTripMs: 10 });
       return { send: () => report({ kind: "reply", reply: { ...answer, acceptance: undefined } }) };
     };
-    const client = clientOf(1, () => sleep(100).then(() => reply(pb.AnswerSchema, answer)), { datagrams });
+    const client = clientOf(1, () => sleep(100).then(() => respond(pb.AnswerSchema, answer)), { datagrams });
     await Promise.all(Array.from({ length: 50 }, () => client.spend(spend)));
     await client.spend(spend);
     assert.equal(byDatagram, 32 + 1);

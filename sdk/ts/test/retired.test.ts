@@ -2,12 +2,13 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { create, type DescMessage, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
 import { fromHex } from "../src/index.js";
 import { claimOf } from "../src/verify/file.js";
 import { simulated } from "./clock.js";
+import { respond } from "./gateways.js";
 import { network, vector } from "./vectors.js";
 
 const fileOf = (name: string) => vector("retired", name).file as unknown as Required<sdk.ProofFile>;
@@ -22,10 +23,6 @@ const path = fileOf("a history path").history_path;
 /** The true consistency proof from round 2 to round 4, which ends epoch 0. */
 const toHandover = `${old.checkpoint.slice(0, HEADER_DIGITS)}${handover.checkpoint}0${path.length}${path.join("")}`;
 
-function reply<D extends DescMessage>(schema: D, message: MessageInitShape<D>): Response {
-  return new Response(toBinary(schema, create(schema, message)), { headers: { "Content-Type": "application/proto" } });
-}
-
 /** A stream of one round, in Connect's framing. */
 function streamOf(checkpoint: Uint8Array): Response {
   const frame = (flags: number, body: Uint8Array) => [flags, 0, 0, body.length >> 8, body.length & 0xff, ...body];
@@ -38,24 +35,24 @@ function streamOf(checkpoint: Uint8Array): Response {
 function clientOf(latest: typeof old, second: typeof old, allows = () => true): sdk.Client {
   const checkpoint = fromHex(latest.checkpoint);
   const serve: Record<string, (request: Uint8Array) => Response> = {
-    Lookup: () => reply(pb.AnswerSchema, { outcome: pb.Outcome.SPENT, checkpoint, proof: fromHex(latest.proof) }),
+    Lookup: () => respond(pb.AnswerSchema, { outcome: pb.Outcome.SPENT, checkpoint, proof: fromHex(latest.proof) }),
     Prove() {
       const { claim } = claimOf(new sdk.Verifier(network), latest);
       assert(claim.kind === "state");
-      return reply(pb.ProveResponseSchema, { bundle: sdk.encodeBundle({ states: [claim] }) });
+      return respond(pb.ProveResponseSchema, { bundle: sdk.encodeBundle({ states: [claim] }) });
     },
-    GetHandovers: () => reply(pb.GetHandoversResponseSchema, {}),
-    Status: () => reply(pb.StatusResponseSchema, { latest: { checkpoint } }),
+    GetHandovers: () => respond(pb.GetHandoversResponseSchema, {}),
+    Status: () => respond(pb.StatusResponseSchema, { latest: { checkpoint } }),
     WatchRounds: () => streamOf(fromHex(second.checkpoint)),
     GetRound(request) {
       const numbered = fromBinary(pb.GetRoundRequestSchema, request).round !== undefined;
-      return reply(pb.RoundSchema, { checkpoint: numbered ? fromHex(second.checkpoint) : checkpoint });
+      return respond(pb.RoundSchema, { checkpoint: numbered ? fromHex(second.checkpoint) : checkpoint });
     },
     Consistency(request) {
       const { from, to } = fromBinary(pb.ConsistencyRequestSchema, request);
       const toItself = `${second.checkpoint.slice(0, HEADER_DIGITS)}${second.checkpoint}00`;
       const proof = to === 4n ? toHandover : from === to ? toItself : span.proof;
-      return reply(pb.ConsistencyResponseSchema, { proof: fromHex(proof) });
+      return respond(pb.ConsistencyResponseSchema, { proof: fromHex(proof) });
     },
   };
   const platform: sdk.Platform = {

@@ -1,6 +1,7 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Outcome } from "../generated/keelstone/v1/keelstone_pb.js";
 import { pause, within } from "../time.js";
+import { toHex } from "../verify/bytes.js";
 import { stateId } from "../verify/spend.js";
 import { type Carrier, type Errand, type News, unauthorized } from "./carrier.js";
 import type { Gateway } from "./gateway.js";
@@ -10,6 +11,7 @@ export function calls(roundMs: number): Carrier<Gateway> {
   return (gateway, errand) => {
     void gateway.greet().then(errand.report);
     return {
+      connection: gateway,
       send() {
         gateway.pulse.watch(errand);
         void call(gateway, errand).then(errand.report);
@@ -38,7 +40,10 @@ async function checkOn(gateway: Gateway, errand: Errand, everyMs: number): Promi
 
 async function call(gateway: Gateway, { question, signal }: Errand): Promise<News> {
   try {
-    if (!("spend" in question)) return { kind: "reply", reply: await gateway.rpc.lookup(question, { signal }) };
+    if (!("spend" in question)) {
+      const request = { ...question, nonce: question.nonce && toHex(question.nonce()) };
+      return { kind: "reply", reply: await gateway.rpc.lookup(request, { signal }) };
+    }
     const { spend, untilAccepted } = question;
     const request = { ...spend, lastRound: BigInt(spend.lastRound ?? 0), returnAccepted: untilAccepted };
     return { kind: "reply", reply: await gateway.rpc.spend(request, { signal }) };

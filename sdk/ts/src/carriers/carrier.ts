@@ -5,16 +5,17 @@ import type { Sign } from "../machine/events.js";
 import { fromHex, type Hash } from "../verify/bytes.js";
 import { encodeSpend, type Spend } from "../verify/spend.js";
 
-/** A spend or a lookup. */
+/** A spend or a lookup. Call `nonce` only to send it, since lookups share one until then. */
 export type Question =
-  { readonly spend: Spend; readonly untilAccepted: boolean } | { readonly stateId: Hash; readonly minRound: bigint };
+  | { readonly spend: Spend; readonly untilAccepted: boolean }
+  | { readonly stateId: Hash; readonly minRound: bigint; readonly nonce?: () => Uint8Array };
 
 /** A question as a stream or a datagram carries it, less its tag. */
-export type Streamed = { spend: Uint8Array } | { stateId: Uint8Array; minRound: bigint };
+export type Streamed = { spend: Uint8Array } | { stateId: Uint8Array; minRound: bigint; nonce?: Uint8Array };
 
 export function streamed(question: Question): Streamed {
   if ("spend" in question) return { spend: encodeSpend(question.spend) };
-  return { stateId: fromHex(question.stateId), minRound: question.minRound };
+  return { stateId: fromHex(question.stateId), minRound: question.minRound, nonce: question.nonce?.() };
 }
 
 /** A gateway's answer. Nothing in it is trusted yet. */
@@ -24,6 +25,8 @@ export type Reply = Pick<pb.Answer, "outcome" | "proof" | "checkpoint" | "accept
     readonly notLogged?: boolean;
   };
   readonly pending?: boolean;
+  readonly confirmation?: Uint8Array;
+  readonly noncePath?: Uint8Array;
 };
 
 /** What a carrier reports of a try. A reply or a loss is its last word. */
@@ -59,6 +62,8 @@ export interface Errand {
 export interface Channel {
   /** It has sent a Hello, and has no key yet. */
   readonly awaitsKey?: boolean;
+  /** Stands for the connection that it shares with other tries. A datagram has none. */
+  readonly connection?: object;
   send(): void;
   /** Only datagrams are repeated. */
   repeat?(): void;

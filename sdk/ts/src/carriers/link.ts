@@ -2,16 +2,26 @@ import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import { unlessAborted, within } from "../time.js";
+import type { Hash } from "../verify/bytes.js";
+import { nonceRoot, parseConfirmation } from "../verify/confirmation.js";
 import { check, InvalidError } from "../verify/errors.js";
-import { type Channel, type Errand, type News, type Streamed, streamed, unauthorized } from "./carrier.js";
+import {
+  type Channel,
+  type Errand,
+  type News,
+  type Question,
+  type Streamed,
+  streamed,
+  unauthorized,
+} from "./carrier.js";
 import type { Gateway, Socket } from "./gateway.js";
 import { Pulse } from "./pulse.js";
 
 const MAX_MESSAGE_BYTES = 64 << 10;
 /** A request takes under 200 bytes, so this many fit in a message. */
 const MAX_BATCH = 256;
-/** An answer may lean on any of the last four checkpoints that the gateway sent. */
-const KEPT_CHECKPOINTS = 4;
+/** An answer may lean on any of the last four checkpoints that the gateway sent, and of the last four confirmations. */
+const KEPT = 4;
 const CONNECT_TIMEOUT_MS = 6000;
 const PROBE_AFTER_MS = 300;
 const REVIEW_MS = 500;
@@ -30,7 +40,9 @@ export class Link {
   readonly #reviews: ReturnType<typeof setInterval>;
   readonly #pulse: Pulse;
   #unsent: (Streamed & { tag: bigint })[] = [];
-  #kept: { round: bigint; checkpoint: Uint8Array }[] = [];
+  /** Both are newest first. */
+  #checkpoints: { round: bigint; checkpoint: Uint8Array }[] = [];
+  #confirmations: { root: Hash; confirmation: Uint8Array }[] = [];
   #nextTag = 0n;
   #silentReviews = 0;
   #users = 0;
@@ -38,7 +50,7 @@ export class Link {
   #closed = false;
 
   /** `wanted` says whether to stay open while idle. */
-  constructor(gateway: Gateway, wanted: () => boolean) {
+  constructor(gateway: Gateway, wanted: () => boolean, opened: () => void) {
     this.#gateway = gateway;
     this.token = gateway.token;
     this.#pulse = new Pulse(PROBE_AFTER_MS, () => this.#probe());
@@ -46,6 +58,7 @@ export class Link {
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onmessage = (event) => this.#receive(event.data);
     this.#opening = within(CONNECT_TIMEOUT_MS, undefined, (signal) => this.#open(signal));
+    void this.#opening.then((refusal) => refusal ?? opened());
     this.#reviews = setInterval(() => {
       this.#silentReviews = this.#waiting.size > 0 ? this.#silentReviews + 1 : 0;
       if (this.#silentReviews > MAX_SILENT_REVIEWS) this.close(new Error(`${gateway.url} has gone silent`));
@@ -55,6 +68,10 @@ export class Link {
 
   get closed(): boolean {
     return this.#closed;
+  }
+
+  get up(): boolean {
+    return this.#opened && !this.#closed;
   }
 
   open(errand: Errand): Channel {
@@ -67,7 +84,7 @@ export class Link {
     void this.#opening.then((refusal) =>
       errand.report(refusal ?? { kind: "ready", roundTripMs: this.#pulse.distanceMs }),
     );
-    return { send: () => this.#send(tag, errand) };
+    return { connection: this, send: () => this.#send(tag, errand) };
   }
 
   #send(tag: bigint, errand: Errand): void {
@@ -126,7 +143,7 @@ export class Link {
 
   /** A gateway answers an empty message at once. */
   #probe(): void {
-    if (this.#opened && !this.#closed) this.#socket.send(new Uint8Array());
+    if (this.up) this.#socket.send(new Uint8Array());
   }
 
   #flush(): void {
@@ -150,19 +167,32 @@ export class Link {
   }
 
   #deliver(answer: pb.StreamAnswer): void {
-    if (answer.checkpoint.length > 0) {
-      this.#kept = [{ round: answer.asOfRound, checkpoint: answer.checkpoint }, ...this.#kept].slice(
-        0,
-        KEPT_CHECKPOINTS,
-      );
+    const { asOfRound: round, checkpoint, confirmation } = answer;
+    if (checkpoint.length > 0) this.#checkpoints = [{ round, checkpoint }, ...this.#checkpoints].slice(0, KEPT);
+    if (confirmation.length > 0) {
+      const { root } = parseConfirmation(confirmation);
+      this.#confirmations = [{ root, confirmation }, ...this.#confirmations].slice(0, KEPT);
     }
     const errand = this.#waiting.get(answer.tag);
     if (answer.outcome === pb.Outcome.ACCEPTED && answer.proof.length === 0) {
       errand?.report({ kind: "notice", expectMs: 0, acceptance: answer.acceptance });
       return;
     }
+    if (!errand) return;
+    const shared = {
+      checkpoint: this.#checkpoints.find((kept) => kept.round === round)?.checkpoint ?? checkpoint,
+      confirmation: this.#confirmationOf(answer, errand.question),
+    };
     this.#waiting.delete(answer.tag);
-    const kept = this.#kept.find(({ round }) => round === answer.asOfRound);
-    errand?.report({ kind: "reply", reply: { ...answer, checkpoint: kept?.checkpoint ?? answer.checkpoint } });
+    errand.report({ kind: "reply", reply: { ...answer, ...shared } });
+  }
+
+  #confirmationOf({ confirmation, noncePath }: pb.StreamAnswer, question: Question): Uint8Array {
+    if (confirmation.length > 0 || noncePath.length === 0 || "spend" in question || !question.nonce)
+      return confirmation;
+    const root = nonceRoot(question.nonce(), noncePath);
+    const kept = this.#confirmations.find((kept) => kept.root === root);
+    check(kept, "an answer leans on a confirmation that was not sent");
+    return kept.confirmation;
   }
 }

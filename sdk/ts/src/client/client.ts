@@ -1,17 +1,21 @@
 import { calls as https } from "../carriers/call.js";
 import { Gateway, type Platform, webPlatform } from "../carriers/gateway.js";
 import { SentSpends } from "../machine/sent.js";
+import { unlessAborted, within } from "../time.js";
 import type { Bundle } from "../verify/bundle.js";
 import type { Hash } from "../verify/bytes.js";
 import type { ProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
 import type { Network } from "../verify/network.js";
 import type { Spend } from "../verify/spend.js";
-import { type CertifiedRound, type Consistency, defaultMaxAgeMs, Verifier } from "../verify/verifier.js";
-import { Courier } from "./courier.js";
-import type { CallOptions, LookupOptions, Settings } from "./options.js";
+import { type CertifiedRound, type Consistency, Verifier } from "../verify/verifier.js";
+import { Courier, type Shared } from "./courier.js";
+import type { RoundStore } from "./keeper.js";
+import { Nonces } from "./nonce.js";
+import type { CallOptions, LookupOptions } from "./options.js";
 import { Pending } from "./pending.js";
-import { refresh, refreshBundle } from "./refresh.js";
+import { Recorder, type Sent } from "./record.js";
+import { type RefreshOptions, refresh, refreshBundle } from "./refresh.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
 import { Rounds, type Status } from "./rounds.js";
@@ -24,6 +28,9 @@ import { Trust } from "./trust.js";
  */
 export type CallCarrier = "auto" | "datagram" | "https";
 
+/** How long a closed client's connections stay open, if it is telling a gateway of a round. */
+const LAST_WORD_MS = 1000;
+
 export interface ClientOptions {
   /** Replaces the URLs in the network file. */
   readonly gateways?: readonly string[];
@@ -31,14 +38,23 @@ export interface ClientOptions {
   readonly token?: string;
   /** How long one request is retried: by default 15 s, or three rounds if that is longer. */
   readonly timeoutMs?: number;
-  /** The age of the oldest round that may prove a state unspent: by default 30 s, or ten rounds if that is longer. */
+  /**
+   * Also takes an "unspent" that no certifiers confirm, if its round is at most this old by the device's clock. A mirror
+   * gives no other. A lying gateway's "unspent" can then be that old too.
+   */
   readonly maxAgeMs?: number;
   /** Also retries the refusals "overloaded" and "rate limited". */
   readonly retryOverloaded?: boolean;
   /**
+   * The wallet's durable record of what it has sent: under Node, `sentInFolder`. With it, a spend is "refused" if its
+   * shard has not logged it and the record shows no other send. With neither this nor `newSpends`, only a forgery is.
+   */
+  readonly sent?: Sent & Partial<RoundStore>;
+  /** Keeps the newest round across restarts, to notice a network that goes back meanwhile. By default `sent`, if it can. */
+  readonly rounds?: RoundStore;
+  /**
    * The caller's word that no earlier client has sent any spend that this one is given. Any refusal of all its tries is
-   * then "refused". Otherwise that takes the word of the spend's shard that it has not logged it, and other refusals
-   * are "unknown". Leave it unset in a wallet that sends saved spends again after a restart. In a browser it changes
+   * then "refused". Leave it unset in a wallet that sends saved spends again after a restart. In a browser it changes
    * nothing, as a browser may itself send a request twice.
    */
   readonly newSpends?: boolean;
@@ -55,40 +71,42 @@ export interface ClientOptions {
  *   checked against a committee certificate.
  * - An answer is taken only from the newest epoch that the client knows. An older round is read only with a history
  *   path to its epoch's handover.
- * - "unspent" and "expired" are never older than maxAgeMs, nor than a round that this client had verified before it
- *   asked. "expired" is also from a round dated when a true deadline could fall, unless it is `dead`.
+ * - "unspent" and "expired" were still true after the call began, by five certifiers' signatures of its nonce. No clock
+ *   is read, unless the caller gives a maxAgeMs. A spend that is `dead` needs no such word.
+ * - No answer is taken from a chain that is found to lack a round which this client has verified.
  * - A spend is never reported "refused" if one of its tries may have been logged, or another request may have, by
  *   this client or by one before it.
  * - "accepted", "refused", "unknown" and the deadline behind "expired" cannot be proved, and are the gateway's word.
  */
 export class Client {
   readonly network: Network;
-  readonly #settings: Settings;
+  readonly #shared: Shared;
   readonly #trust: Trust;
   readonly #platform: Platform;
   readonly #gateways: readonly Gateway[];
   readonly #courier: Courier;
   readonly #rounds: Rounds;
-  readonly #sent = new SentSpends();
   readonly #pending = new Pending();
   #streams: Stream[] = [];
 
   /** Connects when first used. */
   constructor(network: Network, options: ClientOptions = {}) {
     const { roundMs } = network;
-    const { gateways = network.gateways, token, calls, platform = webPlatform } = options;
+    const { gateways = network.gateways, token, calls, sent, platform = webPlatform } = options;
     checkToken(token);
     this.network = network;
-    this.#settings = {
+    const settings = {
       network: network.id,
       roundMs,
       patienceMs: 4000 + 2 * roundMs,
       timeoutMs: options.timeoutMs ?? Math.max(15_000, 3 * roundMs),
-      maxAgeMs: options.maxAgeMs ?? defaultMaxAgeMs(network),
+      maxAgeMs: options.maxAgeMs,
       retryOverloaded: options.retryOverloaded ?? false,
       newSpends: options.newSpends === true && platform !== webPlatform,
     };
-    this.#trust = new Trust(new Verifier(network));
+    this.#trust = new Trust(new Verifier(network), options.rounds ?? (keepsRounds(sent) ? sent : undefined));
+    const recorder = sent && new Recorder(sent);
+    this.#shared = { settings, trust: this.#trust, sent: new SentSpends(), recorder, nonces: new Nonces() };
     this.#platform = platform;
     this.#gateways = gateways.map((url) => new Gateway(url, token, platform));
     const rotation = new Rotation(this.#gateways);
@@ -97,8 +115,8 @@ export class Client {
       datagram: calls === "https" ? undefined : platform.datagrams,
       https: calls === "datagram" ? undefined : https(roundMs),
     };
-    this.#courier = new Courier(this.#settings, this.#trust, this.#sent, rotation, carriers);
-    this.#rounds = new Rounds(this.#settings, this.#trust, rotation);
+    this.#courier = new Courier(this.#shared, rotation, carriers);
+    this.#rounds = new Rounds(this.#shared, rotation);
   }
 
   /** Replaces the token, as a wallet must before its device token expires. A stream connects again with it. */
@@ -127,7 +145,8 @@ export class Client {
 
   /**
    * Sends a spend and waits for its final outcome. It is always safe to call again with the same spend.
-   * It throws InvalidError if a field is not hex of the right length, and BadAnswerError if gateways only lied.
+   * It throws InvalidError if a field is not hex of the right length, BadAnswerError if gateways only lied, and
+   * ForkError if the network has gone back.
    */
   spend(spend: Spend, options: CallOptions = {}): Promise<SpendResult> {
     return this.#pending.run(options, (o) => this.#courier.spend(spend, o));
@@ -149,18 +168,18 @@ export class Client {
   }
 
   /** Proves a file's answer again under the newest committee, or throws AnswerDiffersError if the network's is another. */
-  refresh(file: Json, options: CallOptions = {}): Promise<ProofFile> {
+  refresh(file: Json, options: RefreshOptions = {}): Promise<ProofFile> {
     return this.#pending.run(options, (o) => refresh(this.#rounds, this.verifier, file, o));
   }
 
   /** As refresh, for a bundle. */
-  refreshBundle(bundle: Uint8Array, options: CallOptions = {}): Promise<Bundle> {
+  refreshBundle(bundle: Uint8Array, options: RefreshOptions = {}): Promise<Bundle> {
     return this.#pending.run(options, (o) => refreshBundle(this.#rounds, this.verifier, bundle, o));
   }
 
   /** Opens a stream, for a terminal or server with many requests. */
   stream(options: StreamOptions = {}): Stream {
-    const stream = new Stream(this.#settings, this.#trust, this.#sent, this.#gateways, options);
+    const stream = new Stream(this.#shared, this.#gateways, options);
     this.#streams = [...this.#streams.filter((other) => !other.closed), stream];
     return stream;
   }
@@ -199,12 +218,23 @@ export class Client {
     return this.#pending.run(options, work);
   }
 
-  /** Cancels the requests that are under way, and closes the client's streams and connections. */
+  /**
+   * Cancels the requests that are under way, and closes the client's streams and connections. Saving its newest round,
+   * and telling a gateway that is behind it, may go on for a moment.
+   */
   close(): void {
     this.#pending.abort(new Error("the client was closed"));
     for (const stream of this.#streams) stream.close();
-    this.#platform.close();
+    this.#trust.saveRound();
+    const { telling } = this.#trust.witness;
+    const hangUp = () => this.#platform.close();
+    if (telling) within(LAST_WORD_MS, undefined, (signal) => unlessAborted(telling, signal)).then(hangUp, hangUp);
+    else hangUp();
   }
+}
+
+function keepsRounds(store: Partial<RoundStore> | undefined): store is RoundStore {
+  return Boolean(store?.loadRound && store.saveRound);
 }
 
 function checkToken(token: string | undefined): void {

@@ -1,228 +1,102 @@
-import type { Carrier, Channel, News, Reply } from "../carriers/carrier.js";
-import type { Gateway } from "../carriers/gateway.js";
-import type { Action, Ask, CarrierName, Ending, Event, Sign, Verdict } from "../machine/events.js";
+import type { Ask, Ending } from "../machine/events.js";
 import { Memory } from "../machine/memory.js";
-import { Machine } from "../machine/request.js";
 import type { SentSpends } from "../machine/sent.js";
-import { Stop, throwIfAborted } from "../stop.js";
-import { MAX_TIMER_MS, STALL_MS, timedOut } from "../time.js";
+import { throwIfAborted } from "../stop.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
-import type { CertifiedRound } from "../verify/verifier.js";
+import { Currency } from "./currency.js";
 import { Expiries } from "./expiry.js";
-import { type CallOptions, checkRound, type LookupOptions, type Settings } from "./options.js";
-import { LookupRequest, type Request, restsOnRound, SpendRequest } from "./request.js";
+import { LookupRequest } from "./lookup.js";
+import type { Nonces } from "./nonce.js";
+import { type CallOptions, freshnessOf, type LookupOptions, type Settings } from "./options.js";
+import type { Recorder } from "./record.js";
+import type { Request } from "./request.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import type { Rotation } from "./rotation.js";
+import { SpendRequest, type SpendTerms } from "./spend.js";
+import { type Carriers, type Depot, Trip } from "./trip.js";
 import type { Trust } from "./trust.js";
-
-/** A request starts by datagram if there is such a carrier, and may then change to HTTPS if there is that too. */
-export type Carriers = Partial<Record<CarrierName, Carrier<Gateway>>>;
 
 /** A datagram costs a socket and a key exchange for each request. With this many under way, more go by HTTPS. */
 const MAX_BY_DATAGRAM = 32;
 
-/** What the trips of one courier share. */
-interface Depot {
+/** What a client's calls and streams share. */
+export interface Shared {
+  readonly settings: Settings;
   readonly trust: Trust;
-  readonly rotation: Rotation;
-  readonly carriers: Carriers;
-  readonly memory: Memory;
-  readonly expiries: Expiries;
+  readonly sent: SentSpends;
+  readonly recorder: Recorder | undefined;
+  readonly nonces: Nonces;
 }
 
 /** Runs each spend and lookup through the state machine, over one set of carriers. */
 export class Courier {
-  readonly #settings: Settings;
+  readonly #shared: Shared;
   readonly #depot: Depot;
   #underWay = 0;
 
-  constructor(settings: Settings, trust: Trust, sent: SentSpends, rotation: Rotation, carriers: Carriers) {
+  constructor(shared: Shared, rotation: Rotation, carriers: Carriers) {
+    const { settings, trust, sent } = shared;
     const memory = new Memory({ ...settings, random: Math.random }, rotation, sent);
-    this.#settings = settings;
+    this.#shared = shared;
     this.#depot = { trust, rotation, carriers, memory, expiries: new Expiries(trust) };
   }
 
-  async spend(spend: Spend, options: CallOptions, onAccepted?: (accepted: Accepted) => void): Promise<SpendResult> {
-    const request = new SpendRequest(spend, this.#depot.trust.newest, this.#settings, false, onAccepted);
-    return request.end(await this.#pursue(request, options)) as SpendResult; // acceptance does not end it
+  spend(spend: Spend, options: CallOptions, onAccepted?: (accepted: Accepted) => void): Promise<SpendResult> {
+    return this.#spend(spend, options, { untilAccepted: false, onAccepted }) as Promise<SpendResult>;
   }
 
-  async submit(spend: Spend, options: CallOptions): Promise<SpendResult | Accepted> {
-    const request = new SpendRequest(spend, this.#depot.trust.newest, this.#settings, true);
-    return request.end(await this.#pursue(request, options));
+  submit(spend: Spend, options: CallOptions): Promise<SpendResult | Accepted> {
+    return this.#spend(spend, options, { untilAccepted: true });
   }
 
   async lookup(stateId: Hash, options: LookupOptions): Promise<LookupResult> {
-    const minRound = Math.max(checkRound(options.minRound ?? 0), this.#depot.trust.newest);
-    const rules = { ...this.#settings, maxAgeMs: options.maxAgeMs ?? this.#settings.maxAgeMs };
-    const request = new LookupRequest(parseHash(stateId, "the state ID"), minRound, rules);
-    const ending = await this.#pursue(request, options);
+    const request = this.#lookupOf(parseHash(stateId, "the state ID"), options);
+    const ending = await this.#pursue(request, options, performance.now());
     if (ending.outcome !== "answer") throwIfAborted(options.signal);
     return request.end(ending);
   }
 
   /** Takes a lookup as far as its sending, which leaves a key or a connection, and the choice of a gateway. */
   async prepare(options: CallOptions): Promise<void> {
-    await this.#pursue(new LookupRequest(this.#settings.network, 0, this.#settings), options, true);
+    await this.#pursue(this.#lookupOf(this.#shared.settings.network, {}), options, performance.now(), true);
   }
 
-  #pursue(request: Request<unknown>, options: CallOptions, openOnly = false): Promise<Ending> {
-    const { carriers, rotation } = this.#depot;
+  #lookupOf(stateId: Hash, options: LookupOptions): LookupRequest {
+    const { settings, nonces } = this.#shared;
+    return new LookupRequest(stateId, new Currency(nonces.next(), freshnessOf(options, settings)));
+  }
+
+  async #spend(spend: Spend, options: CallOptions, terms: Pick<SpendTerms, "untilAccepted" | "onAccepted">) {
+    const { settings, nonces, recorder } = this.#shared;
+    const began = performance.now();
+    const request = new SpendRequest(spend, { ...settings, ...terms, nonces });
+    const recorded = await recorder?.begin(request.stateId, options.signal);
+    const ending = await this.#pursue(request, options, began);
+    await request.settle(ending, recorded);
+    return request.end(ending);
+  }
+
+  async #pursue(request: Request<unknown>, options: CallOptions, began: number, openOnly = false): Promise<Ending> {
+    const { carriers, rotation, trust } = this.#depot;
+    request.floor = await trust.floor();
+    const timeoutMs = (options.timeoutMs ?? this.#shared.settings.timeoutMs) || 0; // NaN would never be up
     const byDatagram = carriers.datagram && (this.#underWay < MAX_BY_DATAGRAM || !carriers.https);
     const ask: Ask = {
       ...request.question,
       id: request.stateId,
       carrier: byDatagram ? "datagram" : carriers.stream ? "stream" : "https",
       mayUseHttps: carriers.https !== undefined,
-      timeoutMs: (options.timeoutMs ?? this.#settings.timeoutMs) || 0, // NaN would never be up
+      // The wait for the wallet's stores counts, but a store that hangs does not use up the spend's time.
+      timeoutMs: Math.max(timeoutMs - (performance.now() - began), timeoutMs / 2),
     };
     rotation.start();
     const counts = openOnly ? 0 : 1;
     this.#underWay += counts;
-    return new Promise<Ending>((done) => new Trip(this.#depot, request, ask, options.signal, openOnly, done)).finally(
-      () => {
-        this.#underWay -= counts;
-      },
-    );
-  }
-}
-
-/** One request on its way. It does what the machine says, and tells it what the carriers, the clock and the checks say. */
-class Trip {
-  readonly #depot: Depot;
-  readonly #request: Request<unknown>;
-  readonly #signal: AbortSignal | undefined;
-  readonly #openOnly: boolean;
-  readonly #done: (ending: Ending) => void;
-  readonly #machine: Machine;
-  readonly #tries: { channel?: Channel; stop: Stop }[] = [];
-  /** The latest turn at each gateway: see Errand. */
-  readonly #turns = new Map<Gateway, number>();
-  #timer: ReturnType<typeof setTimeout> | undefined;
-
-  constructor(
-    depot: Depot,
-    request: Request<unknown>,
-    ask: Ask,
-    signal: AbortSignal | undefined,
-    openOnly: boolean,
-    done: (ending: Ending) => void,
-  ) {
-    this.#depot = depot;
-    this.#request = request;
-    this.#signal = signal;
-    this.#openOnly = openOnly;
-    this.#done = done;
-    this.#machine = new Machine(depot.memory, performance.now(), ask);
-    request.minRound = Math.max(request.minRound, this.#machine.minRound);
-    signal?.addEventListener("abort", this.#cancel);
-    if (signal?.aborted) this.#cancel();
-    else this.#act();
-  }
-
-  readonly #cancel = () => {
-    // A tick later than any timeout ends the request as its own timeout would.
-    if (timedOut(this.#signal)) this.#step({ kind: "tick" }, Infinity);
-    else this.#step({ kind: "cancel" });
-  };
-
-  #step(event: Event, now = performance.now()): void {
-    this.#machine.step(now, event);
-    this.#act();
-  }
-
-  #act(): void {
-    const machine = this.#machine;
-    for (let action = machine.actions.shift(); action; action = machine.actions.shift()) this.#do(action);
-    clearTimeout(this.#timer);
-    if (machine.finished) return;
-    const waitMs = Math.min(Math.ceil(machine.wakeAt - performance.now()), MAX_TIMER_MS);
-    const dueAt = performance.now() + Math.max(waitMs, 0);
-    const tick = () => this.#step({ kind: "tick" });
-    this.#timer = setTimeout(
-      () => {
-        // A program that was itself held up must not blame the gateway, whose reply may be waiting to be read.
-        if (performance.now() - dueAt > STALL_MS) this.#timer = setTimeout(tick, 1);
-        else tick();
-      },
-      Math.max(waitMs, 0),
-    );
-  }
-
-  #do(action: Action): void {
-    if (action.kind === "finish") {
-      this.#signal?.removeEventListener("abort", this.#cancel);
-      this.#done(action);
-    } else if (action.kind === "close") {
-      this.#tries[action.try]?.stop.abort("ended"); // a string, as an Error would cost a stack trace for each try
-    } else if (this.#machine.finished) {
-      // Nothing more is begun.
-    } else if (action.kind === "open") {
-      this.#open(action.try, action.carrier, this.#depot.rotation.at(action.gateway));
-    } else if (action.kind === "check rounds") {
-      this.#checkRounds(this.#depot.rotation.at(action.gateway)).catch(() => {}); // the refusal stands
-    } else if (action.kind === "send" && this.#openOnly) {
-      this.#cancel();
-    } else {
-      this.#tries[action.try]?.channel?.[action.kind]?.();
-    }
-  }
-
-  #open(number: number, name: CarrierName, gateway: Gateway): void {
-    const stop = new Stop();
-    const { signal } = stop;
-    const last = this.#turns.get(gateway);
-    const turn = last === undefined ? this.#turns.size : last + 1;
-    this.#turns.set(gateway, turn);
-    const report = (news: News) => void this.#take(news, number, name, gateway, signal);
-    const carrier = this.#depot.carriers[name] as Carrier<Gateway>; // the machine uses only those of its Ask
-    const mayUseKeptKey = turn === 0 && !this.#openOnly; // the gateway may have restarted since
-    const awaitsKey = this.#tries.some((other) => !other.stop.signal.aborted && other.channel?.awaitsKey);
-    const errand = { question: this.#request.question, turn, mayUseKeptKey, awaitsKey, signal, report };
     try {
-      this.#tries[number] = { stop, channel: carrier(gateway, errand) };
-    } catch (error) {
-      // A browser throws at once for a WebSocket that the page may not open.
-      this.#tries[number] = { stop };
-      report({ kind: "lost", unsent: true, error });
+      return await new Promise<Ending>((done) => new Trip(this.#depot, request, ask, options.signal, openOnly, done));
+    } finally {
+      this.#underWay -= counts;
     }
-  }
-
-  /** Nothing is awaited between the verdict and its step, so the request's result is that of the answer that ends it. */
-  async #take(news: News, number: number, carrier: CarrierName, gateway: Gateway, signal: AbortSignal): Promise<void> {
-    const { trust } = this.#depot;
-    const request = this.#request;
-    let event: Sign | Verdict;
-    try {
-      // The wait also keeps a carrier's report from arriving in the middle of an action.
-      const evidence = await (news.kind === "reply" ? this.#evidence(news.reply, gateway, signal) : undefined);
-      if (signal.aborted) return;
-      if (news.kind === "lost") request.fail(trust.blame(gateway, news.error), news.unsent);
-      if (news.kind === "notice") request.accept(news.acceptance, true);
-      event = news.kind === "reply" ? request.judge(news.reply, evidence, news.httpsRoom === true) : news;
-    } catch (error) {
-      if (signal.aborted) return;
-      request.fail(trust.blame(gateway, error), false);
-      // After "inconclusive", a stream would stay with this gateway.
-      event = carrier === "stream" ? { kind: "lost", unsent: false } : { kind: "inconclusive", retryAfterMs: 0 };
-    }
-    this.#step({ ...event, try: number, deadline: request.deadline });
-  }
-
-  async #evidence(reply: Reply, gateway: Gateway, signal: AbortSignal): Promise<CertifiedRound | undefined> {
-    if (reply.checkpoint.length === 0 || signal.aborted) return undefined;
-    const round = await this.#depot.trust.round(gateway, reply.checkpoint, signal);
-    // Not a lie: an honest answer may be on its way when the committee changes.
-    if (restsOnRound(reply)) this.#depot.trust.verifier.requireCurrent(round);
-    return round;
-  }
-
-  async #checkRounds(gateway: Gateway): Promise<void> {
-    const newest = await this.#depot.expiries.newest(gateway);
-    if (this.#machine.finished) return;
-    this.#depot.trust.verifier.requireCurrent(newest.round);
-    this.#request.expiredIn(newest);
-    this.#step({ kind: "missed" });
   }
 }

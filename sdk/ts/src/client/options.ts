@@ -14,11 +14,15 @@ export interface Settings {
   readonly network: Hash;
   readonly roundMs: number;
   readonly timeoutMs: number;
-  readonly maxAgeMs: number;
+  readonly maxAgeMs: number | undefined;
   readonly retryOverloaded: boolean;
   readonly newSpends: boolean;
   /** How long a read of rounds waits for one gateway before it tries the next. */
   readonly patienceMs: number;
+}
+
+export function freshnessOf({ minRound = 0, maxAgeMs }: Freshness, settings: Settings): Freshness {
+  return { minRound: checkRound(minRound), maxAgeMs: maxAgeMs ?? settings.maxAgeMs };
 }
 
 export function checkRound(round: number): number {

@@ -4,9 +4,11 @@ import { check } from "../verify/errors.js";
 import { claimOf, type ProofFile, toProofFile, verifyProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
 import { type CertifiedRound, type State, Verifier } from "../verify/verifier.js";
-import type { CallOptions } from "./options.js";
+import type { LookupOptions } from "./options.js";
 import { AnswerDiffersError, UnavailableError } from "./result.js";
 import type { Rounds } from "./rounds.js";
+
+export type RefreshOptions = Omit<LookupOptions, "minRound">;
 
 /**
  * Proves a file's answer again. A state gets the vote of every certifier that is up: it is asked for as a bundle, as
@@ -16,7 +18,7 @@ export async function refresh(
   rounds: Rounds,
   verifier: Verifier,
   file: Json,
-  options: CallOptions,
+  options: RefreshOptions,
 ): Promise<ProofFile> {
   // A verifier of its own, so that a stranger's file teaches the client nothing.
   const own = new Verifier(verifier.network);
@@ -49,14 +51,14 @@ export async function refreshBundle(
   rounds: Rounds,
   verifier: Verifier,
   bytes: Uint8Array,
-  options: CallOptions,
+  options: RefreshOptions,
 ): Promise<Bundle> {
   await rounds.round(undefined, options); // which learns every handover, since the bundle may have left some out
   return proveAgain(rounds, verifier, bundleClaims(verifier.copy(), bytes), options);
 }
 
 /** Spent states keep their old proofs if those would outlast the new. */
-async function proveAgain(rounds: Rounds, verifier: Verifier, old: Bundle, options: CallOptions): Promise<Bundle> {
+async function proveAgain(rounds: Rounds, verifier: Verifier, old: Bundle, options: RefreshOptions): Promise<Bundle> {
   const claims = old.states;
   // An earlier round cannot contradict the claims, and may be an earlier committee's.
   const minRound = old.asOf.header.round;

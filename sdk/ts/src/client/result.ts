@@ -1,7 +1,7 @@
 import type { Refusal } from "../machine/events.js";
 import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
-import type { Binding, State, StateProof } from "../verify/verifier.js";
+import type { Binding, CertifiedRound, State, StateProof } from "../verify/verifier.js";
 
 /** Where a spend was first stored, by the gateway's word. */
 export interface Acceptance {
@@ -35,13 +35,13 @@ export type Certified = About & StateProof & Binding & { readonly outcome: "cert
 export type Conflict = About & StateProof & Binding & { readonly outcome: "conflict" };
 
 /**
- * The state was proved unspent at the deadline or later. The signature still stands unless it is `dead`: then the proof
- * is from its last round or later, and shows anyone that it can never be certified.
+ * The state was unspent after the deadline, and five certifiers confirmed that as current. The signature still stands
+ * unless it is `dead`: then the proof is from its last round or later, and shows anyone that it can never be certified.
  */
 export type Expired = About &
   StateProof & { readonly outcome: "expired"; readonly dead: boolean; readonly proven: true };
 
-/** By the gateways' word, the spend is neither logged nor certified. The signature still stands. */
+/** The spend is forged, or no send of it by this wallet was logged, by the gateways' word. The signature still stands. */
 export type Refused = About & Setback & { readonly outcome: "refused"; readonly refusal: Refusal };
 
 /** The spend may have been logged. Send the same one again. */
@@ -59,11 +59,32 @@ export type SpendResult = Certified | Conflict | Expired | Refused | Unknown;
 export type LookupResult = State & {
   /** With "unspent": a spend of the state is waiting for its round. Only the gateway's word; false promises nothing. */
   readonly pending: boolean;
+  /** With "unspent": five certifiers confirmed that it still held once the lookup had begun. Only a maxAgeMs can waive that. */
+  readonly confirmed: boolean;
 };
 
 /** A gateway's answer did not verify, and no other gave a good one in time. For a spend, treat it as unknown. */
 export class BadAnswerError extends Error {
   override name = "BadAnswerError";
+}
+
+/**
+ * Two certified rounds cannot be of one chain, so the network has gone back to old data, or has split. The client has
+ * told the gateway, and takes no answer from `other`'s chain. For a spend, treat it as unknown. Keep both checkpoints.
+ */
+export class ForkError extends Error {
+  override name = "ForkError";
+  readonly held: CertifiedRound;
+  readonly other: CertifiedRound;
+
+  constructor(held: CertifiedRound, other: CertifiedRound) {
+    super(
+      `the network has gone back or split: its round ${other.header.round} contradicts round ${held.header.round}, ` +
+        "which this client has verified. Hand over nothing, and tell the network's operator",
+    );
+    this.held = held;
+    this.other = other;
+  }
 }
 
 /** The network does not give a proof file's answer: the file is false, or its "unspent" has been overtaken. */

@@ -4,12 +4,16 @@ import { MAX_RETRY_MS, MIN_RETRY_MS } from "../machine/waits.js";
 import { throwIfAborted } from "../stop.js";
 import { pause, timedOut, Watchdog, within } from "../time.js";
 import { type Bundle, checkBundleSize, openBundle, unpackBundle } from "../verify/bundle.js";
-import { type Hash, parseHash } from "../verify/bytes.js";
+import { type Hash, parseHash, toHex } from "../verify/bytes.js";
 import { check } from "../verify/errors.js";
 import { ANY_AGE, type CertifiedRound, type Consistency } from "../verify/verifier.js";
-import { type CallOptions, checkRound, type LookupOptions, type Settings } from "./options.js";
+import type { Shared } from "./courier.js";
+import { Currency } from "./currency.js";
+import { Failures } from "./failures.js";
+import type { Nonces } from "./nonce.js";
+import { type CallOptions, checkRound, freshnessOf, type LookupOptions, type Settings } from "./options.js";
 import { refusalOf } from "./request.js";
-import { BadAnswerError, messageOf, printable, UnavailableError } from "./result.js";
+import { printable } from "./result.js";
 import type { Rotation } from "./rotation.js";
 import type { Trust } from "./trust.js";
 
@@ -46,15 +50,18 @@ export interface Status {
 export class Rounds {
   readonly #settings: Settings;
   readonly #trust: Trust;
+  readonly #nonces: Nonces;
   readonly #rotation: Rotation;
 
-  constructor(settings: Settings, trust: Trust, rotation: Rotation) {
+  constructor({ settings, trust, nonces }: Shared, rotation: Rotation) {
+    this.#nonces = nonces;
     this.#settings = settings;
     this.#trust = trust;
     this.#rotation = rotation;
   }
 
   async status({ signal, timeoutMs = STATUS_TIMEOUT_MS }: CallOptions): Promise<Status> {
+    await this.#trust.floor();
     let best: Status | undefined;
     const failures = new Failures(this.#trust);
     let gateway = this.#rotation.start();
@@ -75,22 +82,23 @@ export class Rounds {
 
   async round(number: number | undefined, options: CallOptions): Promise<CertifiedRound> {
     const request = number === undefined ? {} : { round: BigInt(checkRound(number)) };
-    const minRound = this.#trust.newest;
+    const floor = await this.#trust.floor();
     return this.#persist(options, async (gateway, signal) => {
       const { checkpoint } = await gateway.rpc.getRound(request, { signal }).catch(this.#unlessBehind(number));
-      const round = await this.#trust.round(gateway, checkpoint, signal);
-      if (number !== undefined) {
-        check(round.header.round === number, `asked for round ${number}, and got round ${round.header.round}`);
-        return this.#trust.withPath(gateway, round, signal);
+      if (number === undefined) {
+        const { round } = await this.#trust.evidence(gateway, { checkpoint }, { floor, connection: gateway }, signal);
+        round.requireRound(floor);
+        return round;
       }
-      this.#trust.verifier.requireCurrent(round);
-      round.requireFresh({ ...ANY_AGE, minRound });
-      return round;
+      const round = await this.#trust.round(gateway, checkpoint, signal);
+      check(round.header.round === number, `asked for round ${number}, and got round ${round.header.round}`);
+      return this.#trust.withPath(gateway, round, signal);
     });
   }
 
   async consistency(from: number, to: number, options: CallOptions): Promise<Consistency> {
     const request = { from: BigInt(checkRound(from)), to: BigInt(checkRound(to)) };
+    await this.#trust.floor();
     return this.#persist(options, async (gateway, signal) => {
       const { proof } = await gateway.rpc.consistency(request, { signal }).catch(this.#unlessBehind(to));
       // If to's epoch is over, others need a history path, whether or not this client knew.
@@ -99,7 +107,7 @@ export class Rounds {
         this.#trust.verifier.claimedConsistency(proof),
       );
       check(got.from.round === from && got.to.header.round === to, "the consistency proof is of other rounds");
-      this.#trust.note(got.to.header);
+      await this.#trust.witness.glance(gateway, got.to, signal);
       return { ...got, to: await this.#trust.withPath(gateway, got.to, signal) };
     });
   }
@@ -107,13 +115,15 @@ export class Rounds {
   async prove(ids: readonly Hash[], options: LookupOptions): Promise<Bundle> {
     checkBundleSize(ids.length);
     const stateIds = ids.map((id) => parseHash(id, "a state ID"));
-    const minRound = Math.max(checkRound(options.minRound ?? 0), this.#trust.newest);
-    const freshness = { minRound, maxAgeMs: options.maxAgeMs ?? this.#settings.maxAgeMs };
+    const currency = new Currency(this.#nonces.next(), freshnessOf(options, this.#settings));
+    const floor = await this.#trust.floor();
     const { verifier } = this.#trust;
     return this.#persist(options, async (gateway, signal) => {
-      const request = { stateIds, minRound: BigInt(minRound), fromEpoch: verifier.epoch };
-      const { bundle, failure } = await gateway.rpc.prove(request, { signal });
+      const { minRound, nonce } = currency.terms(floor);
+      const request = { stateIds, minRound, nonce: nonce && toHex(nonce()), fromEpoch: verifier.epoch };
+      const { bundle, confirmation, noncePath, failure } = await gateway.rpc.prove(request, { signal });
       if (failure) {
+        currency.noteFailure();
         if (refusalOf(failure) === "unauthorized") throw new ConnectError(failure.message, Code.Unauthenticated);
         await pause(Math.min(failure.retryAfterMs, MAX_RETRY_MS), signal);
         throw new Error(`${refusalOf(failure)}: ${failure.message}`);
@@ -121,15 +131,18 @@ export class Rounds {
       const unpacked = unpackBundle(bundle);
       check(unpacked.states.map((s) => s.stateId).join() === stateIds.join(), "the bundle is about other states");
       verifier.learnAll(unpacked.handovers);
-      const round = await this.#trust.round(gateway, unpacked.checkpoint, signal);
-      verifier.requireCurrent(round);
-      round.requireFresh({ minRound: options.minRound ?? 0, maxAgeMs: Infinity }); // of spent states too
-      return openBundle(round, unpacked, freshness);
+      const signed = { checkpoint: unpacked.checkpoint, confirmation };
+      const evidence = await this.#trust.evidence(gateway, signed, { floor, connection: gateway }, signal);
+      evidence.round.requireRound(options.minRound ?? 0); // of spent states too
+      const proved = openBundle(evidence.round, unpacked, ANY_AGE);
+      if (proved.states.some(({ outcome }) => outcome === "unspent")) currency.require(evidence, noncePath, floor);
+      return proved;
     });
   }
 
   async *watch(from: number, { signal, timeoutMs = this.#settings.timeoutMs }: CallOptions) {
     let next = checkRound(from);
+    await this.#trust.floor();
     let previous: CertifiedRound | undefined;
     let failures = new Failures(this.#trust);
     for (let gateway = this.#rotation.start(); !signal?.aborted; gateway = this.#rotation.after(gateway)) {
@@ -237,43 +250,6 @@ export class Rounds {
       )
         throw failures.worst;
       await pause(MIN_RETRY_MS, signal);
-    }
-  }
-}
-
-/** A run of failed tries. A false answer outranks a refusal, and that a missing answer. */
-class Failures {
-  worst: Error = new UnavailableError("no gateway answers");
-  /** The gateways that blame the request or its token, and those that lack the round. One alone may be lying. */
-  readonly refusing = new Set<Gateway>();
-  readonly lacking = new Set<Gateway>();
-  /** Those whose latest word was false, or a refusal. Silence is neither: rounds may be paused. */
-  readonly failing = new Set<Gateway>();
-  readonly #trust: Trust;
-  readonly #began = performance.now();
-
-  constructor(trust: Trust) {
-    this.#trust = trust;
-  }
-
-  get ms(): number {
-    return performance.now() - this.#began;
-  }
-
-  add(gateway: Gateway, failure: unknown): void {
-    const error = this.#trust.blame(gateway, failure);
-    const { code, rawMessage } = ConnectError.from(error);
-    const denied = code === Code.Unauthenticated || code === Code.PermissionDenied;
-    const refuses = denied || code === Code.InvalidArgument;
-    if (refuses) this.refusing.add(gateway);
-    if (refuses || error instanceof BadAnswerError) this.failing.add(gateway);
-    else this.failing.delete(gateway);
-    if (code === Code.NotFound) this.lacking.add(gateway);
-    if (error instanceof BadAnswerError) {
-      this.worst = error;
-    } else if (!(this.worst instanceof BadAnswerError) && (this.refusing.size === 0 || this.refusing.has(gateway))) {
-      const refusal = denied ? "unauthorized" : undefined;
-      this.worst = new UnavailableError(`${gateway.url}: ${messageOf(rawMessage)}`, refusal);
     }
   }
 }

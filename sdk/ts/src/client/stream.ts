@@ -1,15 +1,13 @@
 import type { Errand } from "../carriers/carrier.js";
 import type { Gateway } from "../carriers/gateway.js";
 import { Link } from "../carriers/link.js";
-import type { SentSpends } from "../machine/sent.js";
 import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
-import { Courier } from "./courier.js";
-import type { CallOptions, LookupOptions, Settings } from "./options.js";
+import { Courier, type Shared } from "./courier.js";
+import type { CallOptions, LookupOptions } from "./options.js";
 import { Pending } from "./pending.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
-import type { Trust } from "./trust.js";
 
 /** The most that a gateway holds for one stream. */
 const DEFAULT_MAX_PENDING = 1 << 15;
@@ -38,25 +36,23 @@ export class Stream {
   readonly #maxPending: number;
   #closed = false;
 
-  constructor(
-    settings: Settings,
-    trust: Trust,
-    sent: SentSpends,
-    gateways: readonly Gateway[],
-    options: StreamOptions,
-  ) {
+  constructor(shared: Shared, gateways: readonly Gateway[], options: StreamOptions) {
     this.#maxPending = options.maxPending ?? DEFAULT_MAX_PENDING;
     const rotation = new Rotation(gateways);
     const stream = (gateway: Gateway, errand: Errand) => {
       let link = this.#linkTo(gateway);
       if (!link) {
-        const added: Link = new Link(gateway, () => this.#linkTo(rotation.at(rotation.current)) === added);
+        const wanted = () => this.#linkTo(rotation.at(rotation.current)) === added;
+        const added: Link = new Link(gateway, wanted, () => {
+          // A spare link is opened when the path is slow, which another handshake would make worse.
+          if (!this.#links.some(({ link }) => link !== added && link.up)) void shared.trust.checkOn(gateway);
+        });
         this.#links = [{ gateway, link: added }, ...this.#links.filter((other) => !other.link.closed)];
         link = added;
       }
       return link.open(errand);
     };
-    this.#courier = new Courier(settings, trust, sent, rotation, { stream });
+    this.#courier = new Courier(shared, rotation, { stream });
   }
 
   get closed(): boolean {

@@ -1,59 +1,83 @@
-import { Code, ConnectError } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
-import { pause, unlessAborted, within } from "../time.js";
+import { unlessAborted, within } from "../time.js";
 import { toHex } from "../verify/bytes.js";
-import type { Header } from "../verify/checkpoint.js";
+import type { Confirmed } from "../verify/confirmation.js";
 import { check, InvalidError, UnknownEpochError } from "../verify/errors.js";
 import type { CertifiedRound, Verifier } from "../verify/verifier.js";
+import type { Evidence } from "./currency.js";
+import { followUp } from "./followup.js";
+import { Keeper, type RoundStore } from "./keeper.js";
 import { BadAnswerError } from "./result.js";
+import { type Arrival, Witness } from "./witness.js";
 
-const MAX_CHECKPOINTS = 64;
+const MAX_REMEMBERED = 64;
 const HANDOVERS_TIMEOUT_MS = 5000;
+const STATUS_TIMEOUT_MS = 3000;
 
-/** Leaves some of a caller's rate for its payments. */
-const OVER_LIMIT_MS = 500;
-
-/**
- * Makes a call that completes an earlier answer, and repeats it while the caller is over its rate. If both were made
- * again, the first would take each request as it accrued.
- */
-async function followUp<T>(signal: AbortSignal, call: () => Promise<T>): Promise<T> {
-  for (;;) {
-    try {
-      return await call();
-    } catch (error) {
-      if (ConnectError.from(error).code !== Code.ResourceExhausted) throw error;
-      await pause(OVER_LIMIT_MS, signal);
-      if (signal.aborted) throw error;
-    }
-  }
+/** The signed parts of an answer. */
+interface Signed {
+  readonly checkpoint: Uint8Array;
+  readonly confirmation?: Uint8Array;
 }
 
-/** What a client has verified. Each checkpoint's signatures are checked once, however many proofs lean on it. */
+/** What a client has verified. Each checkpoint's or confirmation's signatures are checked once, however many proofs lean on it. */
 export class Trust {
   readonly verifier: Verifier;
-  /** The highest round verified. "Unspent" is never accepted from before it. */
-  newest = 0;
+  readonly witness: Witness;
   wrongAnswers = 0;
-  #newestEpoch = 0;
-  readonly #known = new Map<string, CertifiedRound>();
+  readonly #keeper: Keeper | undefined;
+  #loading: Promise<void> | undefined;
+  readonly #rounds = new Map<string, CertifiedRound>();
+  readonly #confirmations = new Map<string, Confirmed>();
   readonly #learning = new Map<Gateway, Promise<void>>();
 
-  constructor(verifier: Verifier) {
+  constructor(verifier: Verifier, store: RoundStore | undefined) {
     this.verifier = verifier;
+    this.witness = new Witness(verifier, (held) => this.#keeper?.note(held));
+    this.#keeper = store && new Keeper(store, verifier);
   }
 
-  /** Checks a checkpoint's votes. The caller goes on to `requireCurrent` or `withPath`. */
-  round(gateway: Gateway, checkpoint: Uint8Array, signal: AbortSignal): Promise<CertifiedRound> {
-    return this.withHandovers(gateway, signal, () => {
-      // The epoch is in the key because a handover can disown a round that verified before it was known.
-      const key = `${this.verifier.epoch} ${toHex(checkpoint)}`;
-      const round = this.#known.get(key) ?? this.verifier.claimedCheckpoint(checkpoint);
-      if (this.#known.size >= MAX_CHECKPOINTS) this.#known.clear();
-      this.#known.set(key, round);
-      this.note(round.header);
-      return round;
-    });
+  /** The highest round verified. "Unspent" is never accepted from before it. */
+  get newest(): number {
+    return this.witness.lineage.newest;
+  }
+
+  /** Every call begins with this. It waits for the stored round, the first time, and returns `newest`. */
+  async floor(): Promise<number> {
+    this.#loading ??= this.#keeper?.load().then((stored) => void (stored && this.witness.lineage.link(stored)));
+    await this.#loading;
+    return this.newest;
+  }
+
+  saveRound(): void {
+    this.#keeper?.flush();
+  }
+
+  /** For a round that is only read. The caller goes on to `requireCurrent` or `withPath`. */
+  async round(gateway: Gateway, checkpoint: Uint8Array, signal: AbortSignal): Promise<CertifiedRound> {
+    const round = await this.#votes(gateway, checkpoint, signal);
+    await this.witness.glance(gateway, round, signal);
+    return round;
+  }
+
+  /** For a round that an answer rests on: it is of the newest epoch, and lies on the chain that the client holds. */
+  async evidence(gateway: Gateway, signed: Signed, arrival: Arrival, signal: AbortSignal): Promise<Evidence> {
+    const round = await this.#votes(gateway, signed.checkpoint, signal);
+    await this.witness.link(gateway, round, arrival, signal);
+    const { confirmation } = signed;
+    if (!confirmation?.length) return { round };
+    const verify = () => this.#once(this.#confirmations, confirmation, () => this.verifier.confirmation(confirmation));
+    return { round, confirmed: await this.withHandovers(gateway, signal, verify) };
+  }
+
+  /** Asks for a gateway's newest round, since a network that has gone back and certifies nothing yet sends no other. */
+  async checkOn(gateway: Gateway): Promise<void> {
+    if (!this.witness.lineage.held) return;
+    const floor = this.newest;
+    await within(STATUS_TIMEOUT_MS, undefined, async (signal) => {
+      const { latest } = await gateway.rpc.status({}, { signal });
+      if (latest) this.witness.noteNewest(gateway, await this.round(gateway, latest.checkpoint, signal), floor);
+    }).catch(() => {}); // the answers are checked in any case
   }
 
   /** Gets a finished epoch's round its history path. Any other round needs none. */
@@ -65,13 +89,6 @@ export class Trust {
     const path = this.verifier.claimedConsistency(proof).path.map((step) => step.sibling);
     check(path.length > 0, `round ${round.header.round} comes with an empty history path`);
     return this.verifier.trusted(round, path);
-  }
-
-  /** A later epoch outranks any round number, which retired keys may have made up. */
-  note({ epoch, round }: Header): void {
-    if (epoch < this.#newestEpoch) return;
-    this.newest = epoch > this.#newestEpoch ? round : Math.max(this.newest, round);
-    this.#newestEpoch = epoch;
   }
 
   /** Runs `verify`, and asks the gateway for any committee that it lacks. */
@@ -106,5 +123,19 @@ export class Trust {
       }).finally(() => this.#learning.delete(gateway));
     this.#learning.set(gateway, learning);
     return unlessAborted(learning, signal);
+  }
+
+  #votes(gateway: Gateway, checkpoint: Uint8Array, signal: AbortSignal): Promise<CertifiedRound> {
+    const verify = () => this.#once(this.#rounds, checkpoint, () => this.verifier.claimedCheckpoint(checkpoint));
+    return this.withHandovers(gateway, signal, verify);
+  }
+
+  #once<T>(known: Map<string, T>, signed: Uint8Array, verify: () => T): T {
+    // The epoch is in the key because a handover can disown what verified before it was known.
+    const key = `${this.verifier.epoch} ${toHex(signed)}`;
+    const verified = known.get(key) ?? verify();
+    if (known.size >= MAX_REMEMBERED) known.clear();
+    known.set(key, verified);
+    return verified;
   }
 }

@@ -1,0 +1,42 @@
+import { Code, ConnectError } from "@connectrpc/connect";
+import type { Gateway } from "../carriers/gateway.js";
+import { BadAnswerError, ForkError, messageOf, UnavailableError } from "./result.js";
+import type { Trust } from "./trust.js";
+
+/** A run of failed tries. The worst is a fork, then a false answer, then a refusal, and then a missing answer. */
+export class Failures {
+  worst: Error = new UnavailableError("no gateway answers");
+  /** The gateways that blame the request or its token or are on another chain, and those that lack the round. One alone may be lying. */
+  readonly refusing = new Set<Gateway>();
+  readonly lacking = new Set<Gateway>();
+  /** Those whose latest word was false, or a refusal. Silence is neither: rounds may be paused. */
+  readonly failing = new Set<Gateway>();
+  readonly #trust: Trust;
+  readonly #began = performance.now();
+
+  constructor(trust: Trust) {
+    this.#trust = trust;
+  }
+
+  get ms(): number {
+    return performance.now() - this.#began;
+  }
+
+  add(gateway: Gateway, failure: unknown): void {
+    const error = this.#trust.blame(gateway, failure);
+    const { code, rawMessage } = ConnectError.from(error);
+    const denied = code === Code.Unauthenticated || code === Code.PermissionDenied;
+    const refuses = denied || code === Code.InvalidArgument || error instanceof ForkError;
+    if (refuses) this.refusing.add(gateway);
+    if (refuses || error instanceof BadAnswerError) this.failing.add(gateway);
+    else this.failing.delete(gateway);
+    if (code === Code.NotFound) this.lacking.add(gateway);
+    if (this.worst instanceof ForkError) return;
+    if (error instanceof ForkError || error instanceof BadAnswerError) {
+      this.worst = error;
+    } else if (!(this.worst instanceof BadAnswerError) && (this.refusing.size === 0 || this.refusing.has(gateway))) {
+      const refusal = denied ? "unauthorized" : undefined;
+      this.worst = new UnavailableError(`${gateway.url}: ${messageOf(rawMessage)}`, refusal);
+    }
+  }
+}

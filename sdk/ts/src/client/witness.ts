@@ -1,0 +1,141 @@
+import { Code } from "@connectrpc/connect";
+import type { Gateway } from "../carriers/gateway.js";
+import { unlessAborted, within } from "../time.js";
+import { check } from "../verify/errors.js";
+import type { CertifiedRound, Verifier } from "../verify/verifier.js";
+import { followUp } from "./followup.js";
+import { Lineage } from "./lineage.js";
+import { ForkError } from "./result.js";
+
+const PROOF_TIMEOUT_MS = 5000;
+const TELL_TIMEOUT_MS = 2000;
+/** How often one gateway is told that it is behind, and how often of a fork. */
+const TELL_EVERY_MS = 5000;
+
+/** How an answer came to the client. */
+export interface Arrival {
+  /** The newest round that the client had verified when it began to ask. */
+  readonly floor: number;
+  /** Stands for the stream, or for the calls to one gateway, that brought it. A datagram has none. */
+  readonly connection: object | undefined;
+}
+
+/**
+ * Holds each answer's round against the chain that the client follows. It shows a gateway any round that the gateway
+ * does not build on, and the certifiers then stop a network that has gone back. One that has not loses nothing by that.
+ */
+export class Witness {
+  readonly lineage: Lineage;
+  readonly #verifier: Verifier;
+  readonly #advanced: (held: CertifiedRound) => void;
+  /** The connections that have brought a round of the held chain. */
+  readonly #linked = new WeakSet<object>();
+  /** A whole round's answers need the same proof at once, so they share one call. */
+  readonly #proving = new Map<string, Promise<void>>();
+  readonly #told = new Map<string, { at: number; done: Promise<unknown> }>();
+  readonly #telling = new Set<Promise<unknown>>();
+
+  constructor(verifier: Verifier, advanced: (held: CertifiedRound) => void) {
+    this.lineage = new Lineage(verifier);
+    this.#verifier = verifier;
+    this.#advanced = advanced;
+  }
+
+  /** Settles once each gateway that is being told something has heard it. Undefined if none is. */
+  get telling(): Promise<unknown> | undefined {
+    return this.#telling.size > 0 ? Promise.all(this.#telling) : undefined;
+  }
+
+  /** Returns once an answer's round is shown to lie on the held chain. A gateway's failure to show that is no fork. */
+  async link(gateway: Gateway, round: CertifiedRound, arrival: Arrival, signal: AbortSignal): Promise<void> {
+    const { floor, connection } = arrival;
+    this.noteNewest(gateway, round, floor);
+    this.#verifier.requireCurrent(round);
+    // A proof costs little where there is a connection already. For a datagram it costs a handshake.
+    // Dates do not do for an earlier round, since a machine that is restored with its memory has its old clock too.
+    const datesWillDo = round.header.round >= floor && (!connection || this.#linked.has(connection));
+    // The held round may advance during a proof, perhaps along another branch. Then it takes a second.
+    for (let held = this.lineage.held; held; held = this.lineage.held) {
+      const includes = this.lineage.includes(round);
+      if (includes === false) await unlessAborted(this.#fork(gateway, round, held, round), signal);
+      if (includes || (datesWillDo && this.lineage.unbrokenTo(round))) break;
+      await unlessAborted(this.#shareProof(gateway, round, held), signal);
+    }
+    this.#take(round);
+    if (connection) this.#linked.add(connection);
+  }
+
+  /** For a round that was only read: it makes the checks that need no proof. */
+  async glance(gateway: Gateway, round: CertifiedRound, signal: AbortSignal): Promise<void> {
+    const { held } = this.lineage;
+    const includes = this.#verifier.isCurrent(round) ? this.lineage.includes(round) : undefined;
+    if (held && includes === false) await unlessAborted(this.#fork(gateway, round, held, round), signal);
+    if (includes) this.#take(round);
+    else this.lineage.see(round);
+  }
+
+  /** Tells a gateway, in the background, if what it gives as its newest round is before `floor`. */
+  noteNewest(gateway: Gateway, round: CertifiedRound, floor: number): void {
+    const { held } = this.lineage;
+    const { epoch, round: number } = round.header;
+    // A gateway knows only its own committee's keys.
+    const handover = this.#verifier.isCurrent(round) ? undefined : this.#verifier.handoverCheckpoint(epoch);
+    const checkpoint = handover ?? (held && number < Math.min(floor, held.header.round) ? held.checkpoint : undefined);
+    if (checkpoint) void this.#tell(gateway, "behind", { checkpoint });
+  }
+
+  #take(round: CertifiedRound): void {
+    if (this.lineage.link(round)) this.#advanced(round);
+  }
+
+  #shareProof(gateway: Gateway, round: CertifiedRound, held: CertifiedRound): Promise<void> {
+    const key = `${gateway.url} ${round.hash}`;
+    const proving =
+      this.#proving.get(key) ??
+      within(PROOF_TIMEOUT_MS, undefined, (signal) => this.#prove(gateway, round, held, signal)).finally(() =>
+        this.#proving.delete(key),
+      );
+    this.#proving.set(key, proving);
+    return proving;
+  }
+
+  async #prove(gateway: Gateway, round: CertifiedRound, held: CertifiedRound, signal: AbortSignal): Promise<void> {
+    const [lower, higher] = round.header.round < held.header.round ? [round, held] : [held, round];
+    const request = { from: BigInt(lower.header.round), to: BigInt(higher.header.round) };
+    const { proof } = await followUp(signal, () => gateway.rpc.consistency(request, { signal })).catch((cause) => {
+      throw new Error(`${gateway.url} cannot show that rounds ${request.from} and ${request.to} are of one chain`, {
+        cause,
+      });
+    });
+    const { from, to } = this.#verifier.claimedConsistency(proof);
+    const asked = from.round === lower.header.round && to.header.round === higher.header.round;
+    check(asked, "the consistency proof is of other rounds");
+    if (to.hash !== higher.hash) await this.#fork(gateway, round, higher, this.#verifier.trusted(to));
+    if (!lower.is(from)) await this.#fork(gateway, round, held, round);
+    if (lower === round || this.lineage.held === held) this.#take(round);
+  }
+
+  /** `held` and `other` are the evidence against the round. */
+  async #fork(gateway: Gateway, round: CertifiedRound, held: CertifiedRound, other: CertifiedRound): Promise<never> {
+    this.lineage.disown(round);
+    // Rounds that are further apart contradict each other only by way of the history, which the gateway has.
+    const adjoins = Math.abs(held.header.round - other.header.round) <= 1;
+    await this.#tell(gateway, "fork", { checkpoint: held.checkpoint, ...(adjoins && { other: other.checkpoint }) });
+    throw new ForkError(held, other);
+  }
+
+  /** It never fails: a gateway need not listen, and a mirror cannot. */
+  #tell(gateway: Gateway, why: "behind" | "fork", evidence: { checkpoint: Uint8Array }): Promise<unknown> {
+    const key = `${gateway.url} ${why}`;
+    const last = this.#told.get(key);
+    if (last && performance.now() - last.at < TELL_EVERY_MS) return last.done;
+    const done: Promise<unknown> = within(TELL_TIMEOUT_MS, undefined, (signal) =>
+      followUp(signal, () => gateway.rpc.witness(evidence, { signal }), [Code.ResourceExhausted, Code.Unavailable]),
+    )
+      .catch(() => {})
+      .finally(() => this.#telling.delete(done));
+    this.#told.set(key, { at: performance.now(), done });
+    this.#telling.add(done);
+    return done;
+  }
+}

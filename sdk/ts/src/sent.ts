@@ -1,0 +1,95 @@
+// The folder that Go's client keeps too: see docs/requests.md. This file needs Node.
+
+import { type FileHandle, mkdir, open, readFile } from "node:fs/promises";
+import { join, resolve } from "node:path";
+import type { RoundStore } from "./client/keeper.js";
+import type { Sent, SentEntry } from "./client/record.js";
+import { replaceFile, syncFolder, unless } from "./files.js";
+import type { Hash } from "./verify/bytes.js";
+
+/** A line starts with its newline and has a fixed length, so a torn write spoils neither the one before nor the next. */
+const LINE = /\n([+-])([0-9a-f]{64}) ([0-9a-f]{16})/g;
+const LINE_BYTES = 83;
+const READ_BYTES = 1 << 20;
+
+/** Keeps a wallet's record, and its newest round, in a folder, which it makes. The processes of one machine may share it. */
+export function sentInFolder(path: string): Sent & RoundStore {
+  const folder = resolve(path);
+  const makeFolder = () => mkdir(folder, { recursive: true, mode: 0o700 });
+  const roundFile = (network: Hash) => join(folder, `round-${network}.json`);
+  /** The files whose names are known to be durable. Another process may have made one, and not synced its name yet. */
+  const named = new Set<string>();
+
+  async function append(sign: "+" | "-", entries: readonly SentEntry[]): Promise<void> {
+    await makeFolder();
+    const writes = [...byFile(entries, ({ stateId }) => stateId)].map(async ([name, own]) => {
+      const lines = own.map(({ stateId, call }) => `\n${sign}${stateId} ${call}`).join("");
+      const handle = await open(join(folder, name), "a", 0o600);
+      try {
+        // One call, since the system keeps only each single append apart from other processes'.
+        const { bytesWritten } = await handle.write(lines);
+        if (bytesWritten < lines.length) throw new Error(`${join(folder, name)} took only a part of a write`);
+        if (sign === "+") await handle.sync();
+      } finally {
+        await handle.close();
+      }
+      return name;
+    });
+    const names = await allEnded(writes);
+    if (sign === "-" || names.every((name) => named.has(name))) return;
+    // A folder in a parent that the wallet cannot read was made for it.
+    await allEnded([syncFolder(folder), syncFolder(join(folder, "..")).catch(unless("EACCES", "EPERM"))]);
+    for (const name of names) named.add(name);
+  }
+
+  return {
+    add: (entries) => append("+", entries),
+    remove: (entries) => append("-", entries),
+    async has(stateIds) {
+      const remaining = new Set<Hash>();
+      for (const [name, wanted] of byFile(stateIds, (stateId) => stateId)) {
+        const handle = await open(join(folder, name)).catch(unless("ENOENT"));
+        const found = await (handle && remainingIn(handle, new Set(wanted)).finally(() => handle.close()));
+        for (const stateId of found ?? []) remaining.add(stateId);
+      }
+      return stateIds.map((stateId) => remaining.has(stateId));
+    },
+    loadRound: (network) => readFile(roundFile(network), "utf8").catch(unless("ENOENT")),
+    async saveRound(network, text) {
+      await makeFolder();
+      await replaceFile(roundFile(network), text);
+    },
+  };
+}
+
+function byFile<T>(items: readonly T[], stateOf: (item: T) => Hash): Map<string, T[]> {
+  const files = new Map<string, T[]>();
+  for (const item of items) {
+    const name = `sent-${stateOf(item).charAt(0)}`;
+    if (!files.get(name)?.push(item)) files.set(name, [item]);
+  }
+  return files;
+}
+
+/** As Promise.all, but a failure too waits for the rest, so that no write outlasts its call. */
+async function allEnded<T>(work: Promise<T>[]): Promise<T[]> {
+  await Promise.allSettled(work);
+  return Promise.all(work);
+}
+
+/** The wanted states that have an entry which was added, and not removed. */
+async function remainingIn(file: FileHandle, wanted: ReadonlySet<Hash>): Promise<Hash[]> {
+  const [added, removed] = [new Map<string, Hash>(), new Set<string>()];
+  let tail = ""; // too short for a line, so none is read twice
+  const chunks = file.createReadStream({ encoding: "latin1", highWaterMark: READ_BYTES, autoClose: false });
+  for await (const chunk of chunks) {
+    const text = tail + chunk;
+    for (const [, sign, stateId = "", call] of text.matchAll(LINE)) {
+      if (!wanted.has(stateId)) continue;
+      if (sign === "+") added.set(stateId + call, stateId);
+      else removed.add(stateId + call);
+    }
+    tail = text.slice(1 - LINE_BYTES);
+  }
+  return [...added].filter(([entry]) => !removed.has(entry)).map(([, stateId]) => stateId);
+}

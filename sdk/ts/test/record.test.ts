@@ -1,0 +1,147 @@
+// "Refused" is never said of a spend that an earlier send by the same wallet may get certified.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
+import * as sdk from "../src/index.js";
+import { Chain } from "./chain.js";
+import { simulated, sleep } from "./clock.js";
+import { type Answer, CARRIERS, connect, FakeGateway, spendOf } from "./gateways.js";
+
+const { spend, id } = spendOf("voucher");
+const refusal = (refusal: pb.Refusal, notLogged = false): Answer => ({
+  outcome: pb.Outcome.REFUSED,
+  failure: { refusal, notLogged },
+});
+const notLogged = refusal(pb.Refusal.FULL, true);
+
+/** Each of its calls takes 10 ms. */
+class SentInMemory implements sdk.Sent {
+  readonly entries = new Map<string, sdk.Hash>();
+  adds = 0;
+
+  async add(entries: readonly sdk.SentEntry[]): Promise<void> {
+    this.adds++;
+    await sleep(10);
+    for (const { call, stateId } of entries) this.entries.set(call, stateId);
+  }
+
+  async remove(entries: readonly sdk.SentEntry[]): Promise<void> {
+    await sleep(10);
+    for (const { call } of entries) this.entries.delete(call);
+  }
+
+  async has(stateIds: readonly sdk.Hash[]): Promise<boolean[]> {
+    await sleep(10);
+    return stateIds.map((stateId) => [...this.entries.values()].includes(stateId));
+  }
+}
+
+for (const carrier of CARRIERS) {
+  describe(carrier, () => {
+    const scenario = (name: string, run: (sent: SentInMemory) => Promise<void>) =>
+      test(name, () => simulated(() => run(new SentInMemory())));
+
+    /** Starts a wallet, sends a spend, and closes. It returns the outcome and any refusal. */
+    async function wallet(answer: Answer | FakeGateway["onSpend"], options: sdk.ClientOptions, sending = spend) {
+      const gateway = new FakeGateway(new Chain());
+      gateway.onSpend = typeof answer === "function" ? answer : async () => answer;
+      const { client, via } = connect(carrier, [gateway], { timeoutMs: 1500, ...options });
+      const result = await via.spend(sending).finally(() => client.close());
+      return "refusal" in result ? `${result.outcome}: ${result.refusal}` : result.outcome;
+    }
+    const certify = async (sent: sdk.Spend) => new FakeGateway(new Chain()).certify(sent);
+
+    scenario("the shard's word alone does not make a spend refused", async () => {
+      assert.equal(await wallet(notLogged, {}), "unknown: full");
+    });
+
+    scenario("nor does the record alone", async (sent) => {
+      assert.equal(await wallet(refusal(pb.Refusal.OVERLOADED), { sent }), "unknown: overloaded");
+      assert.equal(sent.entries.size, 0);
+    });
+
+    scenario("both do, each time that it is sent", async (sent) => {
+      for (let i = 0; i < 2; i++) assert.equal(await wallet(notLogged, { sent }), "refused: full");
+    });
+
+    const unsettled = { "left unknown": { outcome: pb.Outcome.UNKNOWN }, certified: certify };
+    for (const [name, first] of Object.entries(unsettled)) {
+      scenario(`a restarted wallet does not hear refused of a spend that was ${name}`, async (sent) => {
+        await wallet(first, { sent });
+        const signedAgain = spendOf("voucher", { lastRound: 99 }).spend;
+        for (const again of [spend, spend, signedAgain])
+          assert.equal(await wallet(notLogged, { sent }, again), "unknown: full");
+        assert.equal(await wallet(notLogged, { sent, newSpends: true }), "unknown: full");
+        assert.equal(await wallet(notLogged, { sent }, spendOf("another").spend), "refused: full");
+      });
+    }
+
+    scenario("the state is on record before the spend leaves", async (sent) => {
+      const seen: string[] = [];
+      const look = async () => {
+        seen.push(...sent.entries.values());
+        return notLogged;
+      };
+      await wallet(look, { sent });
+      assert.deepEqual(seen, [id]);
+    });
+
+    scenario("a refusal takes no other process's entry away, whichever came first", async (sent) => {
+      const refusedAfter = (ms: number) => wallet(() => sleep(ms).then(() => notLogged), { sent });
+      const lostAfter = (ms: number) => sleep(ms).then(() => wallet({ outcome: pb.Outcome.UNKNOWN }, { sent }));
+      assert.deepEqual(await Promise.all([refusedAfter(500), lostAfter(100)]), ["unknown: full", "unknown"]);
+      assert.equal(await refusedAfter(0), "unknown: full");
+    });
+
+    scenario("a forgery is refused with any record or none, and leaves no entry", async (sent) => {
+      const forged = { ...spend, payload: sdk.hashOf("forged") };
+      for (const options of [{}, { sent }]) {
+        assert.equal(await wallet(refusal(pb.Refusal.INVALID), options, forged), "refused: invalid");
+      }
+      assert.equal(sent.entries.size, 0);
+    });
+
+    const faults = { fails: () => Promise.reject(new Error("no disk")), hangs: () => new Promise<never>(() => {}) };
+    for (const [name, fault] of Object.entries(faults)) {
+      scenario(`a record that ${name} gives unknown in place of refused, and blocks no spend`, async () => {
+        for (const call of ["add", "remove", "has"]) {
+          const sent = () => Object.assign(new SentInMemory(), { [call]: fault });
+          assert.equal(await wallet(notLogged, { sent: sent() }), "unknown: full");
+          assert.equal(await wallet(certify, { sent: sent() }), "certified");
+        }
+      });
+    }
+
+    scenario("an entry that could not be added is added once the spend is unsettled", async (sent) => {
+      sent.add = () => {
+        sent.add = SentInMemory.prototype.add;
+        throw new Error("no disk");
+      };
+      await wallet({ outcome: pb.Outcome.UNKNOWN }, { sent });
+      assert.equal(await wallet(notLogged, { sent }), "unknown: full");
+    });
+
+    scenario("a spend that is cancelled while it is recorded leaves no entry, and a lookup none", async (sent) => {
+      const gateway = new FakeGateway(new Chain());
+      const { via } = connect(carrier, [gateway], { sent });
+      const cancel = new AbortController();
+      setTimeout(() => cancel.abort(), 5);
+      assert.equal((await via.spend(spend, { signal: cancel.signal })).outcome, "unknown");
+      await via.lookup(id);
+      assert.deepEqual([sent.entries.size, sent.adds, gateway.count("Spend")], [0, 1, 0]);
+    });
+  });
+}
+
+test("a stream's spends share their writes", () =>
+  simulated(async () => {
+    const [sent, gateway] = [new SentInMemory(), new FakeGateway(new Chain())];
+    gateway.onSpend = async () => notLogged;
+    const { via } = connect("stream", [gateway], { sent });
+    const sendAfter = (ms: number, i: number) =>
+      sleep(ms).then(() => via.spend({ ...spend, source: sdk.hashOf(`${i}`) }));
+    const results = await Promise.all(Array.from({ length: 200 }, (_, i) => sendAfter(i % 10, i)));
+    assert(results.every(({ outcome }) => outcome === "refused"));
+    assert.equal(sent.adds, 2);
+  }));

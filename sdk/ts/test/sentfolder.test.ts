@@ -1,0 +1,87 @@
+import assert from "node:assert/strict";
+import { appendFile, mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { type TestContext, test } from "node:test";
+import { hashOf, sentInFolder } from "../src/node.js";
+import { run } from "./network.js";
+
+async function scratch(t: TestContext): Promise<string> {
+  const parent = await mkdtemp(join(tmpdir(), "sent-"));
+  t.after(() => rm(parent, { recursive: true }));
+  return join(parent, "wallet", "sent");
+}
+
+/** All are in the file sent-a. */
+const entry = (state: number, call = 0) => ({
+  stateId: `a${hashOf(`${state}`).slice(1)}`,
+  call: `${call}`.padStart(16, "0"),
+});
+const has = (folder: string, ...states: number[]) => sentInFolder(folder).has(states.map((n) => entry(n).stateId));
+
+test("a state remains until each of its entries is removed", async (t) => {
+  const folder = await scratch(t);
+  const sent = sentInFolder(folder);
+  assert.deepEqual(await has(folder, 1), [false]);
+  await sent.add([entry(1, 1), entry(1, 2), entry(2, 1)]);
+  await sent.remove([entry(1, 1), entry(2, 1), entry(3, 2)]);
+  assert.deepEqual(await has(folder, 1, 2, 3, 1), [true, false, false, true]);
+  const modes = await Promise.all(
+    [folder, join(folder, "sent-a")].map(async (path) => (await stat(path)).mode & 0o777),
+  );
+  assert.deepEqual(modes, [0o700, 0o600]);
+  assert((await readFile(join(folder, "sent-a"), "utf8")).startsWith(`\n+${entry(1).stateId} 0000000000000001\n+`));
+});
+
+test("what a power cut leaves hides no entry", async (t) => {
+  const folder = await scratch(t);
+  const sent = sentInFolder(folder);
+  for (const [state, torn] of ["\0\0\0\0", `\n-${entry(0).stateId} 000`, "\n+a12", "\xff\r\n"].entries()) {
+    await sent.add([entry(state)]);
+    await appendFile(join(folder, "sent-a"), torn, "latin1");
+  }
+  await sent.add([entry(4)]);
+  assert.deepEqual(await has(folder, 0, 1, 2, 3, 4, 5), [true, true, true, true, true, false]);
+});
+
+test("no entry is lost where one read of a long file ends", async (t) => {
+  const folder = await scratch(t);
+  const entries = Array.from({ length: 15_000 }, (_, i) => entry(i));
+  await sentInFolder(folder).add(entries);
+  assert((await sentInFolder(folder).has(entries.map(({ stateId }) => stateId))).every(Boolean));
+});
+
+test("processes that share a folder lose none of each other's entries", async (t) => {
+  const folder = await scratch(t);
+  const program = `
+    import { sentInFolder } from ${JSON.stringify(new URL("../src/sent.ts", import.meta.url).href)};
+    const sent = sentInFolder(process.argv[1]);
+    for (const [i, entry] of JSON.parse(process.argv[2]).entries()) {
+      await sent.add([entry]);
+      if (i % 4 !== Number(entry.call)) await sent.remove([entry]);
+    }`;
+  // Each adds all forty states. Three of the four calls keep every fourth state, and nobody keeps the rest.
+  const states = [...Array(40).keys()];
+  const node = [...process.execArgv, "--input-type=module", "--eval", program, folder];
+  await Promise.all(
+    [0, 1, 2].map((call) => run(process.execPath, [...node, JSON.stringify(states.map((n) => entry(n, call)))])),
+  );
+  assert.deepEqual(
+    await has(folder, ...states),
+    states.map((n) => n % 4 < 3),
+  );
+});
+
+test("a folder that cannot be used fails, and does not say that it is empty", async (t) => {
+  const file = join(await scratch(t), "../../file");
+  await writeFile(file, "");
+  await assert.rejects(sentInFolder(file).add([entry(1)]));
+  await assert.rejects(has(file, 1), { code: "ENOTDIR" });
+});
+
+test("a folder keeps one round for each network", async (t) => {
+  const sent = sentInFolder(await scratch(t));
+  await sent.saveRound(hashOf("one"), "first");
+  await sent.saveRound(hashOf("one"), "second");
+  assert.deepEqual([await sent.loadRound(hashOf("one")), await sent.loadRound(hashOf("two"))], ["second", undefined]);
+});
