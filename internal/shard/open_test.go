@@ -104,14 +104,6 @@ func TestOpenALiarThatLeadsCannotStartItsTermAtTwoPlaces(t *testing.T) {
 	n.expect(wire.Bound, n.submit(n.freshIn(1, 10)...))
 }
 
-func TestOpenAWrongCopyOfACededRangeIsFetchedAgainThoughNoRoundHasItsRoots(t *testing.T) {
-	skipUnlessOpen(t)
-	keepFewRoots(t)
-	n := newNetwork(t, 1)
-	n.splitAndLoseChildThatMoved()
-	n.copyPastAWrongPage(n.rebuild)
-}
-
 // Without that proof, nobody can give the spend an outcome if the shard dies.
 func TestOpenABusyLeaderSendsAnAbsenceProofForEverySpendThatItAccepts(t *testing.T) {
 	skipUnlessOpen(t)

@@ -131,8 +131,9 @@ func TestWrongLeavesOfAThinRoundAreNotMergedThoughTheShardHasMovedSince(t *testi
 	n.proves(name, n.certifyIn(1, 2))
 }
 
-// thinTheSplit certifies rounds until the newest so far, and so the split's, has lost its roots.
+// thinTheSplit certifies rounds until those around the split's have lost their roots.
 func (n *network) thinTheSplit() {
+	n.certifyIn(0, 1)
 	newest := n.round
 	n.certifyIn(0, 10)
 	if round, err := n.replica(n.leader(0)).rounds.Get(newest); err != nil || !round.Thin() {
@@ -160,7 +161,7 @@ func TestAWrongCopyOfACededRangeIsFetchedAgainThoughItsSplitIsThin(t *testing.T)
 	})
 }
 
-// splitAndLoseChildThatMoved leaves the old shard with the only running copies of a range that has gained leaves since its split, which is thin.
+// splitAndLoseChildThatMoved leaves the old shard with the only running copies of a range that has gained leaves since its split, which is old.
 func (n *network) splitAndLoseChildThatMoved() {
 	n.Hook = func(p *simloop.Packet) {
 		m, is := p.Message.(*wire.SplitProgress)
@@ -177,13 +178,43 @@ func (n *network) splitAndLoseChildThatMoved() {
 	n.thinTheSplit()
 }
 
-// No round has roots to check this copy against. To refuse it would keep the replica from ever loading.
-func TestACededRangeIsStillCopiedIfNoRoundHasItsRoots(t *testing.T) {
+func TestAWrongCopyOfACededRangeIsFetchedAgainHoweverOldItsSplit(t *testing.T) {
 	keepFewRoots(t)
 	n := newNetwork(t, 1)
 	n.splitAndLoseChildThatMoved()
-	name := n.follower(0)
-	if n.rebuild(name); !n.holdsCeded(name) {
+	n.copyPastAWrongPage(n.rebuild)
+}
+
+// The rounds come with no roots at first, as they would from a peer that has lost them.
+func TestARebuiltReplicaCopiesACededRangeOnlyOnceItHasTheSplitsRoots(t *testing.T) {
+	keepFewRoots(t)
+	n := newNetwork(t, 1)
+	n.splitAndLoseChildThatMoved()
+	node, old := n.Node(n.follower(0)), n.round-3
+	n.Hook = func(p *simloop.Packet) {
+		_, p.Drop = p.Message.(*wire.Recent) // the certifiers still have the split's round
+		if _, is := p.Message.(*wire.Rounds); is && p.To == node {
+			thinned := p.Clone().(*wire.Rounds)
+			for i, round := range thinned.Rounds {
+				if round.Header.Round < old {
+					thinned.Rounds[i].Roots = nil
+				}
+			}
+			p.Message = thinned
+		}
+	}
+	node.Kill()
+	node.Disk = disk.NewMem()
+	node.Restart()
+	r := n.replica(node.Name)
+	n.until("it has caught up", r.caughtUp)
+	n.certifyIn(0, 5)
+	n.until("it has kept up", func() bool { return r.ledger.Round() >= n.round })
+	if missing := r.ledger.Missing(ledger.Span(n.cut[1])); r.Ready() || len(missing) != proof.Subtrees-splitAt {
+		t.Fatalf("with no roots, it lacks only %d of the ceded subtrees; ready: %v", len(missing), r.Ready())
+	}
+	n.copyPastAWrongPage(func(string) { n.until("it is ready", r.Ready) })
+	if !n.holdsCeded(node.Name) {
 		t.Fatal("it is ready without the range")
 	}
 }

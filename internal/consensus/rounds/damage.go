@@ -33,7 +33,12 @@ func (k *Keeper) reviewDamage() {
 	if k.latest.Thin() && k.heardOf == k.Number() && !k.isDamaged(k.Number()) {
 		k.damaged = append(k.damaged, k.Number())
 	}
+	k.damaged = slices.Compact(slices.Sorted(slices.Values(append(k.damaged, k.rootless...))))
 }
+
+// SeekRoots names the splits' rounds whose subtree roots the replica needs and lacks. Until the next
+// call they are fetched again like damaged rounds, and Get has the roots once any copy has brought them.
+func (k *Keeper) SeekRoots(splits []uint64) { k.rootless = splits }
 
 func (k *Keeper) isDamaged(round uint64) bool {
 	_, found := slices.BinarySearch(k.damaged, round)

@@ -63,6 +63,7 @@ type Keeper struct {
 	storing      bool
 	storingSince time.Duration
 	damaged      []uint64 // stored rounds to fetch again, in order
+	rootless     []uint64 // see SeekRoots
 	turn         int      // which peer to ask next
 	serving      int      // reads for others that are running
 }

@@ -51,6 +51,9 @@ func (t *taker) runningReplica() error {
 	if err == nil {
 		err = t.copyFile(path.Join(config.DataDir, rounds.Dir, history.RootsFile), -1)
 	}
+	if splits := path.Join(config.DataDir, rounds.Dir, history.SplitsFile); err == nil && config.Exists(t.folder.Path(splits)) {
+		err = t.copyFile(splits, -1)
+	}
 	for s := int(head.First); s <= int(head.Last) && err == nil; s++ {
 		t.Progress("copying leaves", float64(s-int(head.First))/float64(1+int(head.Last-head.First)))
 		t.w.put(kindSubtree, []byte{uint8(s), head.Last})

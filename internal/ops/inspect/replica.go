@@ -81,7 +81,11 @@ func (c *replica) checkRounds(ctx context.Context, store *leafstore.Store) (map[
 	newest := reached{c.folder.Genesis.Cut, chain.Round{Block: c.folder.Genesis}}
 	at[0] = new(newest)
 	files, report := Frozen(c.folder, rounds.Dir), c.in(config.DataDir, rounds.Dir)
+	var splits []chain.Block
 	_, err := Rounds(c.folder, math.MaxUint64, workers(), func(round chain.Round) error {
+		if len(round.Cut) > len(newest.cut) && round.Header.Round == c.Latest.Round+1 {
+			splits = append(splits, round.Block)
+		}
 		c.Latest, newest.cut = round.Header, round.Cut
 		if !round.Thin() {
 			newest.withRoots = round
@@ -100,7 +104,7 @@ func (c *replica) checkRounds(ctx context.Context, store *leafstore.Store) (map[
 			err = errors.Join(err, history.InspectRoots(files, round, report))
 		}
 	}
-	return at, newest.cut, errors.Join(err, history.InspectEnd(files, c.Latest.Round, report), history.InspectIndex(files, report))
+	return at, newest.cut, errors.Join(err, history.InspectEnd(files, c.Latest.Round, report), history.InspectIndex(files, report), history.InspectSplits(files, splits, report))
 }
 
 // checkLog also requires the log to lead from the stored leaves to the newest cut, unless a peer can.

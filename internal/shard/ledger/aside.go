@@ -50,10 +50,7 @@ func (l *Ledger) checkCopy(subtree uint8, number uint64, scan func(func([]proof.
 		return err
 	}
 	round.Roots = l.RootsOf(round, subtree)
-	switch {
-	case round.Thin() && !l.SpanIn(round).Has(subtree): // a split took it, and the new shard's own check must do
-		return nil
-	case round.Thin():
+	if round.Thin() {
 		return errNoRoots
 	}
 	root, err := tree.SubtreeRoot(l.env.Shape, scan)

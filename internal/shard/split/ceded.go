@@ -3,7 +3,9 @@ package split
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sort"
+	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
@@ -18,7 +20,7 @@ import (
 type cededRange struct {
 	ledger.Span // the new shard and its range, as it got it
 	round       uint64
-	roots       *proof.Roots // nil if no round has them any more
+	roots       *proof.Roots // nil while the history lacks them. The range is then not copied
 	index       uint64       // of the old shard's log, in that round's cut
 }
 
@@ -37,7 +39,13 @@ type cededRanges struct {
 	state listState
 	above uint8 // list has those above this subtree
 	whole bool  // since the tree was loaded, the store has had all that are not released
+
+	rootless []uint64 // the rounds of the splits that are not released, and have no roots
+	listedAt time.Duration
 }
+
+// relistEvery is how often the history is asked whether it has been sent such roots.
+const relistEvery = time.Second
 
 // findCeded lists the ranges that were ceded up to a round, in a job.
 func (s *Splitter) findCeded(upTo chain.Round, done func([]cededRange, error)) {
@@ -74,14 +82,14 @@ func (s *Splitter) searchCuts(upTo chain.Round, p ledger.Placement) (found []ced
 }
 
 // WantCeded calls done with what the store lacks of the ranges that were ceded
-// up to a round, and are not released.
+// up to a round, and are not released. It leaves out those that could not be checked: KeepCeded sees to them.
 func (s *Splitter) WantCeded(upTo chain.Round, done func([]*fetch.Want, error)) {
 	s.findCeded(upTo, func(list []cededRange, err error) { done(s.wants(list), err) })
 }
 
 func (s *Splitter) wants(list []cededRange) (wants []*fetch.Want) {
 	for _, c := range list {
-		if s.cfg.Children.isReleased(c.Shard) {
+		if c.roots == nil || s.cfg.Children.isReleased(c.Shard) {
 			continue
 		}
 		for subtree := range c.Subtrees {
@@ -106,7 +114,7 @@ func (s *Splitter) want(c cededRange, subtree uint8) *fetch.Want {
 	fill := w.Take
 	w.Take = func(leaves []proof.Leaf, last bool) error {
 		err := fill(leaves, last)
-		if err != nil || !last || c.roots == nil { // with no roots, the new shard's own check must do
+		if err != nil || !last {
 			return err
 		}
 		_, err = s.ledger.CheckLeaves(subtree, c.round, c.roots[subtree])
@@ -135,6 +143,8 @@ func (s *Splitter) KeepCeded() {
 	case !s.ledger.Loaded() || s.cfg.Fetcher.Progress() != nil || s.ceded.state == listing:
 	case s.ceded.state == unlisted || s.ceded.above != s.ledger.Span().Last:
 		s.listCeded()
+	case len(s.ceded.rootless) > 0 && s.env.Elapsed()-s.ceded.listedAt >= relistEvery:
+		s.listCeded()
 	case !s.ceded.whole:
 		s.fetchCeded()
 	default:
@@ -154,7 +164,8 @@ func (s *Splitter) listCeded() {
 		s.ceded.state = unlisted
 		switch {
 		case err == nil:
-			s.ceded.list, s.ceded.state, s.ceded.above = list, listed, above
+			s.ceded.list, s.ceded.state, s.ceded.above, s.ceded.listedAt = list, listed, above, s.env.Elapsed()
+			s.seekRoots()
 			s.KeepCeded()
 		case !errors.Is(err, history.ErrNotYet): // the next tick tries again
 			s.ledger.Fail(err)
@@ -162,12 +173,39 @@ func (s *Splitter) listCeded() {
 	})
 }
 
+// seekRoots asks for the roots that are missing, even of a range that the store has: a peer may need them from here.
+func (s *Splitter) seekRoots() {
+	var rootless []uint64
+	for _, c := range s.ceded.list {
+		if c.roots != nil || s.cfg.Children.isReleased(c.Shard) {
+			continue
+		}
+		rootless = append(rootless, c.round)
+		if s.cannotCopy(c) && !slices.Contains(s.ceded.rootless, c.round) {
+			s.env.Log.Warn("this replica lacks a range that a split took, and the roots to check a copy against. It works, but is "+
+				"not ready until a peer or the archive supplies them, or most of the new shard's replicas have the range", "shard", c.Shard, "round", c.round)
+		}
+	}
+	s.ceded.rootless = rootless
+	s.cfg.Rounds.SeekRoots(rootless)
+}
+
+// cannotCopy reports whether the store must have a range, lacks some of it, and has nothing to check a copy against.
+func (s *Splitter) cannotCopy(c cededRange) bool {
+	lacks := false
+	for subtree := range c.Subtrees {
+		have, held := s.ledger.Store().Head(subtree)
+		lacks = lacks || !held || have < c.round
+	}
+	return lacks && c.roots == nil && !s.cfg.Children.isReleased(c.Shard)
+}
+
 // fetchCeded completes a store that was whole but for a ceded range, after damage
 // or a restore from a backup. The replica works meanwhile, but does not count as ready.
 func (s *Splitter) fetchCeded() {
 	wants := s.wants(s.ceded.list)
-	s.ceded.whole = len(wants) == 0
-	if s.ceded.whole || s.ledger.Room() == 0 {
+	s.ceded.whole = len(wants) == 0 && !slices.ContainsFunc(s.ceded.list, s.cannotCopy)
+	if len(wants) == 0 || s.ledger.Room() == 0 {
 		return
 	}
 	s.env.Log.Info("copying a range that its new shard may not have yet", "subtrees", len(wants))

@@ -76,7 +76,7 @@ func (s *Store) noteDamage(v *view, round uint64) {
 	}
 }
 
-// Repair replaces a damaged round, or a latest round that is thin, with another's copy,
+// Repair replaces a damaged round, or a thin one that is the latest or a split's, with another's copy,
 // whose certificate the caller has verified. If the round before is damaged too, it
 // returns that DamageError. It writes nothing over a record that is sound.
 func (s *Store) Repair(r chain.Round) error {
@@ -102,6 +102,9 @@ func (s *Store) Repair(r chain.Round) error {
 		err = fmt.Errorf("history: round %d: %w", round, ErrOtherRound)
 	}
 	if err != nil {
+		return err
+	}
+	if err := s.mendPin(&v, r); err != nil {
 		return err
 	}
 	if len(v.handovers) < int(v.latest.NextEpoch()) {

@@ -8,7 +8,7 @@
 //
 // Subtree roots would be nine tenths of each record, and only a replica that is
 // catching up needs them. So the file "roots" keeps just the newest, and an older
-// round is read back thin: see chain.Block.Thin.
+// round is read back thin: see chain.Block.Thin. A split's round never is: see SplitsFile.
 //
 // The invariants:
 //
@@ -45,6 +45,7 @@ type Store struct {
 	rounds  disk.File
 	index   disk.File
 	roots   disk.File // see ring
+	splits  disk.File // see SplitsFile
 	synced  disk.File // see syncedFile
 	view    atomic.Pointer[view]
 	damage  damageSet
@@ -92,7 +93,7 @@ func (s *Store) Get(round uint64) (chain.Round, error) {
 	return rec.Round, err
 }
 
-func (s *Store) ring() ring { return ring{s.roots, s.genesis.Roots} }
+func (s *Store) ring() ring { return ring{s.roots, s.splits, s.genesis.Roots} }
 
 // Checkpoint is Get for a caller that needs only the header and certificate.
 func (s *Store) Checkpoint(round uint64) (proof.Checkpoint, error) {
@@ -157,7 +158,7 @@ func (s *Store) Append(rounds ...chain.Round) error {
 	old := s.view.Load()
 	v := old.fork()
 	var data []byte
-	var withNewRoots []record
+	var withNewRoots, splits []record
 	var copies []waitingCopy
 	for _, r := range rounds {
 		if r.Header.Round <= old.latest.Header.Round {
@@ -173,6 +174,9 @@ func (s *Store) Append(rounds ...chain.Round) error {
 		if !rec.Thin() && (rec.changes != v.latest.changes || v.latest.Thin()) {
 			withNewRoots = append(withNewRoots, rec)
 		}
+		if len(rec.Cut) > len(v.latest.Cut) {
+			splits = append(splits, rec)
+		}
 		start := len(data)
 		data = rec.append(data)
 		copies = append(copies, waitingCopy{v.end, data[start:]})
@@ -181,7 +185,10 @@ func (s *Store) Append(rounds ...chain.Round) error {
 	if len(data) == 0 {
 		return nil
 	}
-	err := s.writeRoots(withNewRoots...)
+	err := s.pin(splits...)
+	if err == nil {
+		err = s.writeRoots(withNewRoots...)
+	}
 	if err != nil {
 		return err
 	}
@@ -235,7 +242,10 @@ func (s *Store) writeRoots(records ...record) error {
 		return nil
 	}
 	for _, rec := range records {
-		if err := s.ring().write(rec); err != nil {
+		if rec.changes == 0 {
+			continue
+		}
+		if err := writeSlot(s.roots, slotAt(rec.changes), rec); err != nil {
 			return fmt.Errorf("history: %w", err)
 		}
 	}
@@ -263,7 +273,7 @@ func (s *Store) sync(f disk.File) error {
 
 // Close releases the files. Everything appended is already durable.
 func (s *Store) Close() (err error) {
-	for _, f := range []disk.File{s.rounds, s.index, s.roots, s.synced} {
+	for _, f := range []disk.File{s.rounds, s.index, s.roots, s.splits, s.synced} {
 		if f != nil {
 			err = errors.Join(err, f.Close())
 		}

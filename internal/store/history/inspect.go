@@ -10,7 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// A copy of a history needs two files, which can be read while a node appends.
+// A copy of a history needs these two files and SplitsFile, which can be read while a node appends.
 // RoundsFile only grows, and RootsFile changes only in its oldest rounds.
 const (
 	RoundsFile = roundsFile
@@ -30,12 +30,14 @@ func Inspect(files disk.FS, genesis chain.Block, limit uint64, visit func(chain.
 	}
 	defer file.Close()
 	kept := ring{genesis: genesis.Roots}
-	roots, err := files.Open(RootsFile)
-	if err == nil {
-		defer roots.Close()
-		kept.file = roots
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+	for name, reader := range map[string]*io.ReaderAt{RootsFile: &kept.file, SplitsFile: &kept.splits} {
+		roots, err := files.Open(name)
+		if err == nil {
+			defer roots.Close()
+			*reader = roots
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return 0, err
+		}
 	}
 	start := record{Round: chain.Round{Block: genesis}} // the last anchor that was read
 	parent, end := record{Round: chain.Round{Block: genesis}}, int64(0)

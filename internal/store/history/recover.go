@@ -41,6 +41,9 @@ func openNamed(files disk.FS, rounds string, genesis chain.Block) (*Store, error
 		s.synced, err = openOrCreate(files, syncedFile)
 	}
 	if err == nil {
+		s.splits, err = openOrCreate(files, SplitsFile)
+	}
+	if err == nil {
 		err = files.SyncDir(".")
 	}
 	if err != nil {
@@ -108,7 +111,7 @@ func (s *Store) load() error {
 	s.noteSynced(v)
 	s.last.read(s.rounds, v.end)
 	s.view.Store(v)
-	return nil
+	return s.pinEarlierSplits(v)
 }
 
 // extend adds the records that lie after a view's end, and passes over damage among them.

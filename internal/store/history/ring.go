@@ -22,22 +22,17 @@ const slotSize = 8 + proof.Subtrees*proof.HashSize
 // must hash to. A slot that was overwritten, never written, torn or damaged
 // all come to the same thing: that round is thin.
 type ring struct {
-	file interface {
-		io.ReaderAt
-		io.WriterAt
-	}
+	file    io.ReaderAt // nil if there is none
+	splits  io.ReaderAt // see SplitsFile; nil if there is none
 	genesis *proof.Roots
 }
 
 func slotAt(changes uint64) int64 { return int64((changes-1)%KeptRoots) * slotSize }
 
-// write stores a record's roots, without syncing.
-func (r ring) write(rec record) error {
-	if rec.changes == 0 {
-		return nil
-	}
+// writeSlot stores a record's roots at an offset, without syncing.
+func writeSlot(file io.WriterAt, at int64, rec record) error {
 	slot := binary.BigEndian.AppendUint64(make([]byte, 0, slotSize), rec.changes)
-	_, err := r.file.WriteAt(appendHashes(slot, rec.Roots[:]), slotAt(rec.changes))
+	_, err := file.WriteAt(appendHashes(slot, rec.Roots[:]), at)
 	return err
 }
 
@@ -46,16 +41,25 @@ func (r ring) read(rec record) (*proof.Roots, error) {
 	if rec.changes == 0 {
 		return r.genesis, nil
 	}
-	if r.file == nil {
+	roots, err := readSlot(r.file, slotAt(rec.changes), rec)
+	if roots != nil || err != nil {
+		return roots, err
+	}
+	return readSlot(r.splits, splitSlotAt(len(rec.Cut)), rec)
+}
+
+// readSlot returns the roots at an offset, or nil if they are not the record's.
+func readSlot(file io.ReaderAt, at int64, rec record) (*proof.Roots, error) {
+	if file == nil {
 		return nil, nil
 	}
 	var number [8]byte
-	_, err := r.file.ReadAt(number[:], slotAt(rec.changes))
+	_, err := file.ReadAt(number[:], at)
 	if err != nil || binary.BigEndian.Uint64(number[:]) != rec.changes {
 		return nil, unlessEOF(err)
 	}
 	data := make([]byte, slotSize-len(number))
-	_, err = r.file.ReadAt(data, slotAt(rec.changes)+int64(len(number)))
+	_, err = file.ReadAt(data, at+int64(len(number)))
 	roots := new(proof.Roots)
 	if err != nil || roots.UnmarshalBinary(data) != nil || roots.Root() != rec.Header.Root {
 		return nil, unlessEOF(err)

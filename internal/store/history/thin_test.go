@@ -141,7 +141,7 @@ func TestTheFirstVersionMigratesThroughPowerLoss(t *testing.T) {
 		files.SetHook(nil)
 		files.Crash(rand.New(rand.NewPCG(uint64(failAt), 4)))
 		holds(t, open(t, files), last())
-		if names := files.Files(); !slices.Equal(names, []string{RootsFile, roundsFile, indexFile, syncedFile}) {
+		if names := files.Files(); !slices.Equal(names, []string{RootsFile, SplitsFile, roundsFile, indexFile, syncedFile}) {
 			t.Fatalf("the files are %v", names)
 		}
 	}
