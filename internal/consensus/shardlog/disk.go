@@ -104,7 +104,10 @@ func covers(later, m *pb.Message) bool {
 
 func (l *Log) startJobs() {
 	d, now := &l.disk, l.env.Elapsed()
-	if now >= d.flushAt {
+	for range 2 {
+		if now < d.flushAt {
+			break
+		}
 		l.run(l.wal.Flush(), &d.flushAt, func() {
 			d.lastSync, d.syncBefore = l.env.Elapsed()-now, d.lastSync
 			syncSeconds.Observe(d.lastSync.Seconds())
