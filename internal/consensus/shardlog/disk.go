@@ -104,10 +104,7 @@ func covers(later, m *pb.Message) bool {
 
 func (l *Log) startJobs() {
 	d, now := &l.disk, l.env.Elapsed()
-	for range 2 {
-		if now < d.flushAt {
-			break
-		}
+	if now >= d.flushAt {
 		l.run(l.wal.Flush(), &d.flushAt, func() {
 			d.lastSync, d.syncBefore = l.env.Elapsed()-now, d.lastSync
 			syncSeconds.Observe(d.lastSync.Seconds())

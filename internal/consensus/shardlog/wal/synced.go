@@ -52,11 +52,14 @@ func (l *Log) openNote() error {
 }
 
 // noteSynced is given a record as it is stored. It runs in the job that has just synced that.
-func (l *Log) noteSynced(stored []byte, s *segment, offset int64) []byte {
+func (l *Log) noteSynced(stored []byte, s *segment, offset int64) {
+	if l.noteFile == nil {
+		return
+	}
 	place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.salt), uint64(offset))
 	b := disk.AppendRecord(append(make([]byte, 0, disk.Align), stored[:dataOffset]...), place)
 	// A whole block is written without being read first, and replaces a bad sector. If that fails, the note stays behind.
-	return b[:disk.Align]
+	_, _ = l.noteFile.WriteAt(b[:disk.Align], 0)
 }
 
 // synced reports whether the note covers a record of the segment.

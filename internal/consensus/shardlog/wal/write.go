@@ -19,17 +19,14 @@ const maxBatch = 4 << 20
 // writer is the changes that are not yet on disk. They are numbered, so that
 // the owner can wait for all those made so far.
 type writer struct {
-	changes         uint64 // the number of the latest
-	stateChange     uint64 // of the first unsaved change to the term or base, or zero
-	pending         []pendingRecord
-	pendingBytes    int64
-	mended          []*record
-	savedBase       uint64
-	flushing        bool
-	unnoted, noting uint64
-	nextNote        []byte
-	notes           int64
-	buffer          []byte // belongs to the running job
+	changes      uint64 // the number of the latest
+	stateChange  uint64 // of the first unsaved change to the term or base, or zero
+	pending      []pendingRecord
+	pendingBytes int64
+	mended       []*record
+	savedBase    uint64
+	flushing     bool
+	buffer       []byte // belongs to the running job
 }
 
 type pendingRecord struct {
@@ -62,11 +59,6 @@ func (l *Log) Synced() uint64 {
 	if len(l.pending) > 0 {
 		synced = min(synced, l.pending[0].change-1)
 	}
-	for _, first := range []uint64{l.unnoted, l.noting} {
-		if first != 0 {
-			synced = min(synced, first-1)
-		}
-	}
 	return synced
 }
 
@@ -83,23 +75,11 @@ type batch struct {
 	offset  int64
 	records []*record
 	bytes   int64
-	note    []byte
 }
 
 // Flush returns the job that writes and syncs the oldest changes, or nil if
 // there is none to do, one is running, or Tidy must first make a segment.
 func (l *Log) Flush() *Job {
-	if l.unnoted != 0 && l.noting == 0 {
-		l.noting, l.unnoted = l.unnoted, 0
-		l.notes++
-		b, at := l.nextNote, l.notes%2*disk.Align
-		var err error
-		return &Job{Run: func() {
-			if _, err = l.noteFile.WriteAt(b, at); err == nil {
-				err = l.noteFile.Sync()
-			}
-		}, Done: func() error { l.noting = 0; return fatal("note", err) }}
-	}
 	if l.flushing {
 		return nil
 	}
@@ -185,7 +165,7 @@ func (l *Log) write(b *batch) error {
 		return err
 	}
 	last := at - b.records[len(b.records)-1].stored()
-	b.note = l.noteSynced(buf[last:], b.segment, b.offset+last)
+	l.noteSynced(buf[last:], b.segment, b.offset+last)
 	return nil
 }
 
@@ -235,11 +215,6 @@ func (l *Log) written(b *batch) {
 		r.segment, r.offset, r.opensBatch = s, s.used, i == 0
 		s.used, s.highest = s.used+r.stored(), max(s.highest, r.Index)
 		s.size = max(s.size, s.used)
-	}
-	if len(b.records) > 0 {
-		if l.nextNote = b.note; l.unnoted == 0 {
-			l.unnoted = l.pending[0].change
-		}
 	}
 	l.pending = slices.Delete(l.pending, 0, len(b.records))
 	l.pendingBytes -= b.bytes
