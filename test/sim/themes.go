@@ -35,6 +35,7 @@ const (
 	HeldRounds      = 31 * themeSeeds
 	FalseEntries    = 30 * themeSeeds
 	FalseLeaders    = 37 * themeSeeds
+	LastBatches     = 46 * themeSeeds
 )
 
 // themes are storms of a few faults that an ordinary storm seldom brings together.
@@ -84,6 +85,10 @@ var themes = map[uint64][]func(*run){
 	BadDisks: {
 		(*run).spoilSectors, (*run).spoilSectors, (*run).spoilSectors, (*run).failForLackOfRoom, (*run).failForLackOfRoom, (*run).flipBits,
 		(*run).fillDisk, (*run).stopOne, (*run).stopMidStep, (*run).blackout, (*run).replaceCertifier, (*run).splitShard,
+	},
+	LastBatches: {
+		(*run).damageLastBatch, (*run).damageLastBatch, (*run).damageLastBatch, (*run).damageLastBatch,
+		(*run).stopMidStep, (*run).blackout, (*run).handOver, (*run).isolate, (*run).fillDisk,
 	},
 	FailedReads: {
 		(*run).failReads, (*run).failReads, (*run).failReads, (*run).failReads, (*run).stopArchive, (*run).stopOne, (*run).blackout, (*run).splitShard,

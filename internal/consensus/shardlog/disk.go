@@ -48,6 +48,7 @@ type diskState struct {
 	held                 []heldAnswer
 	stuck                int           // ticks for which a sync has been awaited
 	lastSync, syncBefore time.Duration // how long they took
+	syncBegan            time.Duration
 	flushAt              time.Duration // when a write may next be tried
 	tidyAt               time.Duration
 	checkAt              time.Duration
@@ -104,15 +105,27 @@ func covers(later, m *pb.Message) bool {
 
 func (l *Log) startJobs() {
 	d, now := &l.disk, l.env.Elapsed()
-	if now >= d.flushAt {
-		l.run(l.wal.Flush(), &d.flushAt, func() {
-			d.lastSync, d.syncBefore = l.env.Elapsed()-now, d.lastSync
-			syncSeconds.Observe(d.lastSync.Seconds())
-			d.full = d.full && l.wal.Backlog() > 0
-		})
+	for now >= d.flushAt {
+		if !l.wal.Flushing() {
+			d.syncBegan = now
+		}
+		job := l.wal.Flush()
+		if job == nil {
+			break
+		}
+		l.run(job, &d.flushAt, l.flushed)
 	}
 	if now >= d.tidyAt {
 		l.run(l.wal.Tidy(), &d.tidyAt, func() {})
+	}
+}
+
+// flushed follows each job of a batch, and times the whole.
+func (l *Log) flushed() {
+	if d := &l.disk; !l.wal.Flushing() {
+		d.lastSync, d.syncBefore = l.env.Elapsed()-d.syncBegan, d.lastSync
+		syncSeconds.Observe(d.lastSync.Seconds())
+		d.full = d.full && l.wal.Backlog() > 0
 	}
 }
 

@@ -2,6 +2,8 @@ package wal
 
 import (
 	"math"
+	"strconv"
+	"sync"
 	"testing"
 
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -39,4 +41,35 @@ func BenchmarkRestart(b *testing.B) {
 		}
 	})
 	must(b, l.Close())
+}
+
+// BenchmarkBatch is the wait for one entry to be durable on real files, with a batch's jobs run at once, as a replica runs them.
+func BenchmarkBatch(b *testing.B) {
+	for _, size := range []int{1 << 10, 128 << 10, MaxEntry} {
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			l, err := Open(disk.OS(b.TempDir()), Options{SegmentBytes: 16 << 20})
+			must(b, err)
+			data := make([]byte, size)
+			for b.Loop() {
+				l.Append(Entry{Position: proof.Position{Term: 1, Index: l.Last().Index + 1}, Data: data})
+				for l.Synced() < l.Changes() {
+					var jobs []*Job
+					var running sync.WaitGroup
+					for _, next := range []func() *Job{l.Tidy, l.Flush} {
+						for job := next(); job != nil; job = next() {
+							jobs = append(jobs, job)
+							running.Go(job.Run)
+						}
+					}
+					running.Wait()
+					for _, job := range jobs {
+						must(b, job.Done())
+					}
+				}
+				l.Mark(l.Last().Index)
+				l.Trim(l.Last().Index, 0, 0)
+			}
+			must(b, l.Close())
+		})
+	}
 }

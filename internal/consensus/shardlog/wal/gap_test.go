@@ -48,6 +48,7 @@ func TestATornBatchStaysCutOnceTheLogHasGoneOn(t *testing.T) {
 	must(t, settle(l))
 	zeroHeader(t, mem, l.record(2))
 	must(t, mem.Remove(syncedFile)) // a batch that tore was never noted
+	must(t, mem.Remove(copiesFile)) // and its copy tore too
 	l = open(t, mem, 1)
 	appendEntries(l, 2, 1)
 	must(t, settle(l))

@@ -10,14 +10,14 @@ import (
 
 // Inspect reads every entry of the log in frozen files, and returns the indexes of its
 // base and its last entry. A bad entry in the last batch is not reported, unless the log
-// had noted that as synced: a crash leaves that batch torn.
+// had noted that as synced: a crash leaves that batch torn, and the next start completes it from its copy or drops it.
 func Inspect(frozen disk.FS, report disk.Report) (base, last uint64, err error) {
 	names, err := frozen.List(".")
 	if err != nil {
 		return 0, 0, err
 	}
 	disk.InspectCell(frozen, stateFile, report)
-	l, err := Open(frozen, Options{})
+	l, err := openLog(frozen, Options{}, true)
 	if err != nil {
 		return 0, 0, err
 	}

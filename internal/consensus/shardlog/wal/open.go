@@ -16,8 +16,11 @@ const scanners = 16
 // Open recovers the log whose files are in the root of fs. It reads every
 // header but only the last batch's data: Read finds any other damage.
 // The log relies on fs to be under disk.Guard, which says what each failure means.
-func Open(fs disk.FS, options Options) (*Log, error) {
-	l := &Log{fs: fs, options: options, rand: rand.New(rand.NewChaCha8(options.Seed))}
+func Open(fs disk.FS, options Options) (*Log, error) { return openLog(fs, options, false) }
+
+// openLog writes to no file of a log that is frozen.
+func openLog(fs disk.FS, options Options, frozen bool) (*Log, error) {
+	l := &Log{fs: fs, options: options, frozen: frozen, rand: rand.New(rand.NewChaCha8(options.Seed))}
 	// An older state is that of an old disk. Without any, records fail to link
 	// unless the log was never trimmed, which leaves it like one on a new disk.
 	lost := func(err error) { l.lostState = err }
@@ -45,6 +48,9 @@ func (l *Log) recover() error {
 		return err
 	}
 	if err := l.openSegments(); err != nil {
+		return err
+	}
+	if err := l.completeFromCopies(); err != nil {
 		return err
 	}
 	scans := make([]scanned, len(l.segments))
@@ -90,7 +96,10 @@ func (l *Log) recover() error {
 	l.term = l.Term()
 	err := l.cutTornBatch(newest)
 	l.evicted = l.Last().Index
-	return err
+	if err != nil || l.frozen {
+		return err
+	}
+	return l.noteRecovered()
 }
 
 func (l *Log) openSegments() error {
@@ -162,7 +171,8 @@ func (l *Log) replay(r *record) {
 }
 
 // cutTornBatch ends the log at the first bad record of the last batch written,
-// which may never have been synced, and makes the rest of that batch durable.
+// if the note does not cover it. It has no whole copy either, so it was never
+// acknowledged. The rest of that batch is made durable.
 // Nothing is written to the segment again, and the next record replaces the
 // torn one, so an older torn batch needs no check. A record that cannot be read
 // may be sound, and stays.

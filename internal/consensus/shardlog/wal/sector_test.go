@@ -69,7 +69,7 @@ func TestAnUnreadableHeaderNeverJoinsANewTermToAStaleTail(t *testing.T) {
 	appendEntries(l, 2, 3)
 	must(t, settle(l))
 	lost, unread := l.record(5), l.record(6)
-	must(t, lost.segment.store(disk.AlignedBuffer(disk.Align), lost.offset))
+	must(t, store(lost.segment.file, disk.AlignedBuffer(disk.Align), lost.offset))
 	must(t, mem.SpoilSector(unread.segment.name, unread.offset))
 	if l = open(t, guard(mem), 3); l.Last() != (proof.Position{Term: 1, Index: 5}) {
 		t.Fatalf("entry 5 is of term 1: %v, and the log ends at %v", l.Contains(proof.Position{Term: 1, Index: 5}), l.Last())
@@ -107,7 +107,7 @@ func TestAZeroedHeaderAtTheEndOfASegmentCostsOneEntry(t *testing.T) {
 	appendEntries(l, 1, 3)
 	must(t, settle(l))
 	want, r := positions(t, l), l.record(4)
-	must(t, r.segment.store(disk.AlignedBuffer(disk.Align), r.offset))
+	must(t, store(r.segment.file, disk.AlignedBuffer(disk.Align), r.offset))
 	l = open(t, guard(mem), 2)
 	if _, err := l.Read(3, 4, 0); !errors.Is(err, disk.ErrCorrupt) || !l.Mend(r.Position, entryAt(1, 4).Data) {
 		t.Fatalf("the log ends at %v, and the entry gave %v", l.Last(), err)

@@ -95,10 +95,11 @@ func (l *Log) Tidy() *Job {
 	dead := l.retired[:taken:taken]
 	l.retired, l.tidying = l.retired[taken:], true
 	var err error
+	copies := l.copies
 	return &Job{
-		Run: func() { err = l.tidy(dead, next) },
+		Run: func() { copies, err = l.tidy(dead, next, copies) },
 		Done: func() error {
-			l.tidying = false
+			l.tidying, l.copies = false, copies
 			if err == nil && next != nil {
 				l.spare = next
 			}
@@ -121,20 +122,24 @@ func (l *Log) nameSpare() *segment {
 	return s
 }
 
-func (l *Log) tidy(dead []*segment, next *segment) error {
+// tidy returns the file of copies, which is there before any segment is.
+func (l *Log) tidy(dead []*segment, next *segment, copies disk.File) (_ disk.File, err error) {
 	var reused *segment
-	if next != nil && len(dead) > 0 {
-		reused, dead = dead[len(dead)-1], dead[:len(dead)-1]
+	if next != nil {
+		copies, err = l.prepareCopies(copies)
+		if err == nil && len(dead) > 0 {
+			reused, dead = dead[len(dead)-1], dead[:len(dead)-1]
+		}
 	}
 	for _, s := range dead {
 		if err := errors.Join(s.file.Close(), l.fs.Remove(s.name)); err != nil {
-			return fatal("remove a log segment", err)
+			return copies, fatal("remove a log segment", err)
 		}
 	}
-	if next == nil {
-		return nil
+	if next == nil || err != nil {
+		return copies, err
 	}
-	return l.prepare(next, reused)
+	return copies, l.prepare(next, reused)
 }
 
 // prepare makes the file of s, out of an old one if it can.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 )
@@ -12,7 +13,7 @@ import (
 // Nothing in the segments says whether the last batch was synced, so damage to it looks like a torn
 // write. syncedFile does say: it holds the last synced record's header, and where that is stored.
 // It is written after the sync and is not synced itself, so after a power cut it may be behind
-// or missing. It is never ahead. Earlier releases neither write nor read it.
+// or missing. It is never ahead. The batches that it does not cover have copiesFile.
 const (
 	syncedFile = "synced"
 	noteSize   = dataOffset + disk.RecordHeader + 2*8 // the header as in a segment, then a record of salt and offset
@@ -51,15 +52,42 @@ func (l *Log) openNote() error {
 	return nil
 }
 
-// noteSynced is given a record as it is stored. It runs in the job that has just synced that.
-func (l *Log) noteSynced(stored []byte, s *segment, offset int64) {
+// noteSynced runs in the job that has just synced a record.
+func (l *Log) noteSynced(h header, s *segment, offset int64) {
 	if l.noteFile == nil {
 		return
 	}
 	place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.salt), uint64(offset))
-	b := disk.AppendRecord(append(make([]byte, 0, disk.Align), stored[:dataOffset]...), place)
+	b := make([]byte, dataOffset, disk.Align)
+	h.put(b, s.salt, nil)
+	b = disk.AppendRecord(b, place)
 	// A whole block is written without being read first, and replaces a bad sector. If that fails, the note stays behind.
 	_, _ = l.noteFile.WriteAt(b[:disk.Align], 0)
+}
+
+// noteRecovered makes the note cover the log that Open found, durably. Those entries may now be
+// acknowledged, though their copy may be torn, and the next batches will write over it.
+func (l *Log) noteRecovered() error {
+	last := l.record(l.Last().Index)
+	if l.noteFile == nil || last == nil {
+		return nil
+	}
+	if l.found == nil { // the file may be new
+		if err := l.fs.SyncDir("."); err != nil && !errors.Is(err, disk.ErrFull) {
+			return err
+		}
+	}
+	if !last.headless && !l.noted(last.segment, last.offset) {
+		l.noteSynced(last.header, last.segment, last.offset)
+	}
+	return l.noteFile.Sync()
+}
+
+// noted reports whether the note is of the record at an offset of a segment, or of one that was written later.
+func (l *Log) noted(s *segment, offset int64) bool {
+	return slices.ContainsFunc(l.files(), func(at *segment) bool {
+		return at.note != nil && (at.name > s.name || at == s && at.note.offset+at.note.stored() > offset)
+	})
 }
 
 // synced reports whether the note covers a record of the segment.

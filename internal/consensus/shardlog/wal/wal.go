@@ -17,8 +17,10 @@
 // One goroutine, the owner, calls every method and each job's Done. Read and
 // Base may be called from any.
 //
-// Recovery checks the data of the last batch only, unless that is known to have been synced,
-// and ends the log at the first bad record there. Other data is checked whenever it is read. A lost or unreadable
+// A batch is also synced to a second file before it counts as durable, so recovery never has to
+// guess whether bad bytes in the last one are a torn write or damage: see copiesFile. It ends the log at
+// a bad record only if that batch is neither known to have been synced nor whole there. Other data
+// is checked whenever it is read. A lost or unreadable
 // header costs only its own entry, which the records on either side identify. Records of earlier
 // releases do not identify the first of a term: the log then ends before it, until it can be read.
 package wal
@@ -53,11 +55,14 @@ type Options struct {
 type Log struct {
 	fs      disk.FS
 	options Options
+	frozen  bool // it is only being inspected
 	rand    *rand.Rand
 	state   *disk.Cell
 
 	noteFile disk.File // see syncedFile; nil if it could not be made
 	found    *note     // in it, by Open
+	copies   disk.File // see copiesFile; nil until Open finds it or Tidy makes it
+	nextSlot int64     // in it
 
 	// mu guards what Read sees: the next four fields, and the data and place
 	// of each record. The owner reads base and records without it.
@@ -249,8 +254,10 @@ func (l *Log) Rebase(base proof.Position) {
 // Close releases the files. Jobs that are running fail.
 func (l *Log) Close() error {
 	err := l.state.Close()
-	if l.noteFile != nil {
-		err = errors.Join(err, l.noteFile.Close())
+	for _, f := range []disk.File{l.noteFile, l.copies} {
+		if f != nil {
+			err = errors.Join(err, f.Close())
+		}
 	}
 	for _, s := range l.files() {
 		err = errors.Join(err, s.file.Close())

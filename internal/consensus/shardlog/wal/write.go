@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -11,7 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-var bytesWritten = promauto.NewCounter(prometheus.CounterOpts{Name: "keelstone_log_written_bytes_total", Help: "Bytes written to the log's segments."})
+var bytesWritten = promauto.NewCounter(prometheus.CounterOpts{Name: "keelstone_log_written_bytes_total", Help: "Bytes written to the log's segments, and to the copy of each batch."})
 
 // maxBatch bounds the bytes of one write.
 const maxBatch = 4 << 20
@@ -25,8 +26,8 @@ type writer struct {
 	pendingBytes int64
 	mended       []*record
 	savedBase    uint64
-	flushing     bool
-	buffer       []byte // belongs to the running job
+	flushing     *batch
+	buffer       []byte // belongs to its jobs
 }
 
 type pendingRecord struct {
@@ -65,55 +66,72 @@ func (l *Log) Synced() uint64 {
 // Backlog is the bytes that wait to be synced.
 func (l *Log) Backlog() int64 { return l.pendingBytes }
 
-// batch is the work of one Flush.
+// batch is the changes that become durable together.
 type batch struct {
 	changes uint64
-	state   []byte // nil if unchanged
+	state   []byte // nil if unchanged, or stored
 	base    uint64
 	patch   *record
 	segment *segment
 	offset  int64
 	records []*record
 	bytes   int64
+
+	writes  []func() error // not yet offered. They follow the state, and may run at once
+	running int
+	full    error // of a write that found no room
 }
 
-// Flush returns the job that writes and syncs the oldest changes, or nil if
-// there is none to do, one is running, or Tidy must first make a segment.
+// Flush returns a job that writes and syncs the oldest changes, or nil if there is none to do, the
+// next must wait for one that is running, or Tidy must first make a segment. A batch takes several jobs,
+// some of which should run at once: call Flush until it returns nil, and again after each Done.
 func (l *Log) Flush() *Job {
-	if l.flushing {
-		return nil
+	if l.flushing == nil {
+		b := l.plan()
+		if b.writes = l.writesOf(b); b.state == nil && len(b.writes) == 0 {
+			return nil
+		}
+		l.flushing = b
 	}
-	b := l.plan()
-	if b.state == nil && b.patch == nil && len(b.records) == 0 {
-		return nil
+	switch b := l.flushing; {
+	case b.state != nil && b.running == 0:
+		return l.job(b, func() error { return fatal("save the log's state", l.state.Store(b.state)) })
+	case b.state == nil && len(b.writes) > 0:
+		write := b.writes[0]
+		b.writes = b.writes[1:]
+		return l.job(b, write)
 	}
-	l.flushing = true
-	var stateErr, err error
+	return nil
+}
+
+// Flushing reports whether a batch has been begun, and not all of its jobs are done.
+func (l *Log) Flushing() bool { return l.flushing != nil }
+
+func (l *Log) job(b *batch, write func() error) *Job {
+	var err error
+	b.running++
 	return &Job{
-		Run: func() {
-			if b.state != nil {
-				stateErr = l.state.Store(b.state)
-			}
-			if stateErr == nil {
-				err = l.write(&b)
-			}
-		},
+		Run: func() { err = write() },
 		Done: func() error {
-			l.flushing = false
-			if stateErr != nil {
-				return fatal("save the log's state", stateErr)
+			if errors.Is(err, disk.ErrFull) {
+				b.full, b.writes = err, nil
+			} else if err != nil {
+				return err
 			}
-			l.stateSaved(&b)
-			if err == nil {
-				l.written(&b)
+			l.stateSaved(b)
+			if b.running--; b.running > 0 || len(b.writes) > 0 {
+				return nil
 			}
-			return err
+			if l.flushing = nil; b.full == nil {
+				l.written(b)
+			}
+			return b.full
 		},
 	}
 }
 
-func (l *Log) plan() batch {
-	b := batch{changes: l.changes, base: l.base.Index}
+func (l *Log) plan() *batch {
+	b := &batch{changes: l.changes, base: l.base.Index}
 	if l.stateChange != 0 {
 		b.state = encodeState(l.term, l.base)
 	}
@@ -142,47 +160,65 @@ func (l *Log) plan() batch {
 	return b
 }
 
-func (l *Log) write(b *batch) error {
+// writesOf returns the writes of a batch. Its records go to two places at once: see copiesFile.
+func (l *Log) writesOf(b *batch) (writes []func() error) {
 	if r := b.patch; r != nil {
-		buf := l.scratch(r.stored())
-		r.put(buf, r.segment.salt, r.data)
-		if err := r.segment.store(buf, r.offset); err != nil {
-			return err
-		}
+		writes = append(writes, func() error {
+			buf := disk.AlignedBuffer(int(r.stored()))
+			r.put(buf, r.segment.salt, r.data)
+			return store(r.segment.file, buf, r.offset)
+		})
 	}
 	if len(b.records) == 0 {
+		return writes
+	}
+	copies, slot, encoded := l.copies, l.nextSlot, sync.OnceValue(func() []byte { return l.encode(b) })
+	toCopy := func() error { return store(copies, encoded(), slot*slotBytes) }
+	toSegment := func() error {
+		if err := store(b.segment.file, encoded()[copyHead:], b.offset); err != nil {
+			return err
+		}
+		last := b.records[len(b.records)-1]
+		l.noteSynced(b.header(last), b.segment, b.offset+b.bytes-last.stored())
 		return nil
 	}
-	buf := l.scratch(b.bytes)
-	var at int64
-	for i, r := range b.records {
-		h := r.header
-		h.opensBatch = i == 0
-		h.put(buf[at:at+r.stored()], b.segment.salt, r.data)
-		at += r.stored()
+	return append(writes, toSegment, toCopy)
+}
+
+// header returns a record's as it is stored.
+func (b *batch) header(r *record) header {
+	h := r.header
+	h.opensBatch = r == b.records[0]
+	return h
+}
+
+// encode returns the batch's copy: a head, and then the bytes for the segment.
+func (l *Log) encode(b *batch) []byte {
+	buf := l.scratch(copyHead + b.bytes)
+	rest := buf[copyHead:]
+	for _, r := range b.records {
+		h := b.header(r)
+		h.put(rest[:r.stored()], b.segment.salt, r.data)
+		rest = rest[r.stored():]
 	}
-	if err := b.segment.store(buf, b.offset); err != nil {
-		return err
-	}
-	last := at - b.records[len(b.records)-1].stored()
-	l.noteSynced(buf[last:], b.segment, b.offset+last)
-	return nil
+	putCopyHead(buf, b.segment.salt, b.offset)
+	return buf
 }
 
 func (w *writer) scratch(n int64) []byte {
 	if int64(len(w.buffer)) < n {
-		w.buffer = disk.AlignedBuffer(int(max(n, min(2*n, maxBatch))))
+		w.buffer = disk.AlignedBuffer(int(max(n, min(2*n, slotBytes))))
 	}
 	return w.buffer[:n]
 }
 
-func (s *segment) store(buf []byte, offset int64) error {
-	n, err := s.file.WriteAt(buf, offset)
+func store(file disk.File, buf []byte, offset int64) error {
+	n, err := file.WriteAt(buf, offset)
 	bytesWritten.Add(float64(n))
 	if err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
-	return s.file.Sync()
+	return file.Sync()
 }
 
 // fatal hides disk.ErrFull, for a change that cannot be tried again.
@@ -201,6 +237,7 @@ func (l *Log) stateSaved(b *batch) {
 	if !slices.Equal(b.state, encodeState(l.term, l.base)) {
 		l.stateChange = b.changes + 1
 	}
+	b.state = nil
 }
 
 func (l *Log) written(b *batch) {
@@ -215,6 +252,9 @@ func (l *Log) written(b *batch) {
 		r.segment, r.offset, r.opensBatch = s, s.used, i == 0
 		s.used, s.highest = s.used+r.stored(), max(s.highest, r.Index)
 		s.size = max(s.size, s.used)
+	}
+	if len(b.records) > 0 {
+		l.nextSlot = (l.nextSlot + 1) % copySlots
 	}
 	l.pending = slices.Delete(l.pending, 0, len(b.records))
 	l.pendingBytes -= b.bytes
