@@ -151,6 +151,7 @@ const (
 // Archived is what a replica knows of its shard's archive. It tells checkers and its peers too.
 type Archived struct {
 	Place    string // the archive that the rest is about
+	Unread   bool   // the replica has not read it yet, so Round says nothing
 	Round    uint64 // the archive lacks nothing of the shard up to here
 	Settled  uint64 // the index up to which the archive needs the log no more
 	GapEnd   uint64 // but it lacks some of the log up to this index, which this replica could not give it

@@ -33,18 +33,18 @@ func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []dispatc
 	if len(cut) == 0 {
 		status.State, status.Detail = "copying", "no shard has reported yet"
 	}
+	allowed := max(maxArchiveRounds, uint64(maxArchiveLag/roundLength))
 	var slowest uint16
 	var damage, unheard string
 	for _, span := range cut {
-		if !slices.ContainsFunc(replicas, func(r dispatch.Report) bool { return r.Node.Shard == span.Shard }) {
-			unheard = fmt.Sprintf("no replica of shard %d answers, so nothing says how much of it is archived; `keelstone archive check` reads the archive itself", span.Shard)
-			continue
-		}
 		round, based, baseless := uint64(0), false, false
+		answers, looks, read := false, false, false
 		for _, r := range replicas {
+			answers = answers || r.Node.Shard == span.Shard
 			if r.Node.Shard != span.Shard || r.Archived.Place != place {
 				continue
 			}
+			looks, read = true, read || !r.Archived.Unread
 			round, based = max(round, r.Archived.Round), based || r.Archived.Based
 			baseless = baseless || r.Archived.Baseless > 0
 			switch {
@@ -54,6 +54,10 @@ func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []dispatc
 			default:
 				damage = fmt.Sprintf("%s found this, and is mending it and checking the rest: %s", r.Node.Name, r.Archived.Hole)
 			}
+		}
+		if !answers || !read && newest > allowed { // which does not mean that it lacks them all
+			unheard = fmt.Sprintf("%s; `keelstone archive check` reads the archive itself", whyUnread(span.Shard, answers, looks))
+			continue
 		}
 		if round < status.Round {
 			status.Round, slowest = round, span.Shard
@@ -69,7 +73,7 @@ func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []dispatc
 	if unheard != "" {
 		status.State, status.Detail, status.Round = "unknown", unheard, 0
 	}
-	if behind > max(maxArchiveRounds, uint64(maxArchiveLag/roundLength)) {
+	if behind > allowed {
 		status.State, status.Detail = "lagging", fmt.Sprintf("shard %d is %d rounds behind; its replicas' logs say why", slowest, behind)
 	}
 	if damage != "" {
@@ -79,4 +83,15 @@ func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []dispatc
 		status.Detail = "its file system is running out of inodes (see `df -i`), and all writes there will then fail: move the archive, or delete old objects"
 	}
 	return status
+}
+
+// whyUnread says why no replica of a shard can tell how much of it is archived.
+func whyUnread(shard uint16, answers, looks bool) string {
+	switch {
+	case !answers:
+		return fmt.Sprintf("no replica of shard %d answers, so nothing says how much of it is archived", shard)
+	case !looks:
+		return fmt.Sprintf("no replica of shard %d has started to use it yet", shard)
+	}
+	return fmt.Sprintf("no replica of shard %d has read it since starting; if that lasts, their logs say why", shard)
 }

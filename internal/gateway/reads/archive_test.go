@@ -50,3 +50,21 @@ func TestAShardThatIsLostDoesNotMakeTheArchiveLag(t *testing.T) {
 		t.Errorf("the archive is %s: %s", status.State, status.Detail)
 	}
 }
+
+// After a full stop a replica waits for the other nodes, and then starts, before it reads the archive.
+func TestAnArchiveThatNobodyHasReadYetDoesNotLag(t *testing.T) {
+	for _, c := range []struct {
+		told wire.Archived
+		want string
+	}{
+		{wire.Archived{}, "unknown"},
+		{wire.Archived{Place: "here", Unread: true}, "unknown"},
+		{wire.Archived{Place: "here", Unread: true, Hole: "it has gone back"}, "damaged"},
+		{wire.Archived{Place: "here"}, "lagging"}, // it has been read, and is empty
+	} {
+		replicas := []dispatch.Report{{Node: roster.NewNode(roster.Aggregator, 0, 0), Status: wire.Status{Archived: c.told}}}
+		if status := sumUpArchive("here", 500, proof.EvenCut(1), replicas, time.Second); status.State != c.want {
+			t.Errorf("with %+v the archive is %s, want %s: %s", c.told, status.State, c.want, status.Detail)
+		}
+	}
+}

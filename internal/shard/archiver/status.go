@@ -39,7 +39,7 @@ func (a *Archiver) Status() wire.Archived {
 	if s == nil {
 		return wire.Archived{}
 	}
-	status := wire.Archived{Place: s.place, Round: s.fresh.round, Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd, FewFiles: s.spendsSweep.fewFiles}
+	status := wire.Archived{Place: s.place, Unread: !s.fresh.known, Round: s.fresh.round, Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd, FewFiles: s.spendsSweep.fewFiles}
 	if a.outOfTouch(&s.fresh) { // others may long have mended what it saw
 		return status
 	}
@@ -76,6 +76,9 @@ func (a *Archiver) measure() {
 	case a.ledger.Loaded() && a.ledger.Born():
 		behind := a.ledger.Round() - min(status.Round, a.ledger.Round())
 		lag = float64(behind) * a.env.Network.RoundLength.Seconds()
+		if status.Unread { // it may have every round from before
+			lag = min(lag, (a.env.Elapsed() - a.session.fresh.workedAt).Seconds())
+		}
 	}
 	if status.Hole != "" {
 		damaged = 1
