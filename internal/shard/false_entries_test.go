@@ -88,22 +88,31 @@ func TestALeaderThatLogsAFalseEntryIsDeposed(t *testing.T) {
 	n.proves(liar, bound)
 }
 
-// outlastForgery has a leader keep some entries from one follower, give it forged messages instead, and die. The shard must go on.
-func outlastForgery(t *testing.T, forge func(n *network, liar *Replica, marked proof.Position) []any) {
-	n := newNetwork(t, 2)
-	n.expect(wire.Bound, n.submit(n.freshIn(1, 10)...))
+// forgery is what a leader sends to a follower whose log is marked up to a position.
+type forgery func(n *network, liar *Replica, marked proof.Position) []any
+
+// forgeAndDie has a leader keep some accepted spends from one follower, give it forged messages instead, and die.
+func (n *network) forgeAndDie(forge forgery) (spends []proof.Spend, first []*request) {
 	liar := n.leader(1)
 	followers := roster.Except(n.Roster.Replicas(1), liar)
 	victim, marked := followers[0].Name, n.replica(liar).log.Marked()
 	n.Hook = func(p *simloop.Packet) { p.Drop = p.From.Name == liar && p.To.Name == victim }
-	spends := n.freshIn(1, 10)
-	first := n.submit(spends...)
+	spends = n.freshIn(1, 10)
+	first = n.submit(spends...)
 	n.await("they are accepted", first, accepted)
 	from, _ := n.Roster.Node(liar)
 	for _, m := range forge(n, n.replica(liar), marked) {
 		n.replica(victim).Handle(from, m)
 	}
 	n.Node(liar).Kill()
+	return spends, first
+}
+
+// outlastForgery requires that the shard goes on, and loses nothing.
+func outlastForgery(t *testing.T, forge forgery) {
+	n := newNetwork(t, 2)
+	n.expect(wire.Bound, n.submit(n.freshIn(1, 10)...))
+	spends, first := n.forgeAndDie(forge)
 	n.Run(30 * time.Second)
 	n.until("the shard takes spends", n.open)
 	again := n.submit(spends...)
