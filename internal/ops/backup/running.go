@@ -143,7 +143,9 @@ func (t *taker) glimpse() (names []string, contents [][]byte, err error) {
 		return nil, nil, err
 	}
 	// What it keeps for the archive may be large, and is deleted within seconds.
-	names = slices.DeleteFunc(names, func(name string) bool { return path.Dir(name) == path.Join(config.DataDir, kept.Dir) })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return path.Dir(name) == path.Join(config.DataDir, kept.Dir) || path.Dir(name) == path.Join(config.DataDir, kept.SizesDir)
+	})
 	copied := disk.NewMem()
 	for _, name := range names {
 		data, err := os.ReadFile(t.folder.Path(name))

@@ -5,23 +5,29 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// Inspect checks the checksum of every kept record. A last one that is cut short is no damage: a kill leaves one.
+// Inspect checks the checksum of every kept record, and that no file has lost what was synced to it.
+// A last record that is cut short beyond that is no damage: a kill leaves one.
 func Inspect(files disk.FS, report disk.Report) {
-	names, err := files.List(Dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := listFiles(files)
+	if err != nil {
 		report(Dir, err)
 	}
 	for _, name := range names {
-		if _, of, ok := parseName(name); ok {
-			if err := inspectFile(files, path.Join(Dir, name), of != roundSeries); err != nil {
-				report(path.Join(Dir, name), err)
-			}
+		f, of, ok := parseName(name)
+		if !ok {
+			continue
+		}
+		_, err := checkSize(files, f.name)
+		if err == nil {
+			err = inspectFile(files, f.name, of != roundSeries)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			report(f.name, err)
 		}
 	}
 }

@@ -135,6 +135,7 @@ func (k *Rounds) saved(count int) {
 
 // Hear takes a replica's word of how far its shard is archived.
 func (k *Rounds) Hear(from roster.Node, m *wire.Archived) {
+	k.series.measure()
 	if newest := k.newest.Header.Round; from.Shard == 0 && newest > spareRounds {
 		k.series.release(min(k.receipts.take(k.env.Roster(), from, m), newest-spareRounds))
 	}

@@ -17,6 +17,8 @@ import (
 // No reader gets past damage, so what lies behind it would otherwise be lost with it.
 func (s *series) mend(files []*file) {
 	if len(files) == 0 {
+		s.checking = false
+		s.measure()
 		return
 	}
 	name, ofSpends := files[0].name, s.name != roundSeries
@@ -53,10 +55,14 @@ func mendFile(files disk.FS, name string, ofSpends bool) (mended bool, dropped i
 	if bytes.Equal(sound, data) {
 		return false, 0, nil
 	}
-	return true, len(data) - len(sound), disk.Replace(files, name, func(f disk.File) error {
+	err = disk.Replace(files, name, func(f disk.File) error {
 		_, err := f.WriteAt(sound, 0)
 		return err
 	})
+	if noted, _ := notedSize(files, name); err == nil && int64(len(sound)) < noted && noted <= int64(len(data)) {
+		noteSize(files, name, int64(len(sound))) // it was damaged, which is reported, and not cut short
+	}
+	return true, len(data) - len(sound), err
 }
 
 func readWhole(files disk.FS, name string) ([]byte, error) {

@@ -39,13 +39,16 @@ type series struct {
 	writingSince time.Duration
 	fullTill     time.Duration
 	removing     bool
+	checking     bool // a job is mending or measuring the files
+	measureAt    time.Duration
 }
 
 type file struct {
 	name         string
 	last, number uint64
-	size         int64
-	open         bool // more may be appended
+	size, gone   int64 // as it was written or found, and how much of that has been lost since
+	open         bool  // more may be appended
+	lost         bool  // it has been reported as missing or cut short
 }
 
 func (f *file) compare(other *file) int {
@@ -54,10 +57,7 @@ func (f *file) compare(other *file) int {
 
 // findFiles gives each kept file to the series that seriesOf returns for its name, if any, and starts to mend them.
 func findFiles(files disk.FS, seriesOf func(name string) *series) error {
-	names, err := files.List(Dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+	names, err := listFiles(files)
 	var found []*series
 	for _, name := range names {
 		f, of, ok := parseName(name)
@@ -68,8 +68,9 @@ func findFiles(files disk.FS, seriesOf func(name string) *series) error {
 		if s == nil {
 			continue
 		}
-		if err := f.measure(files); err != nil {
-			return err
+		var failed error
+		if f.size, failed = sizeOf(files, f.name); failed != nil {
+			return failed
 		}
 		s.add(f)
 		if !slices.Contains(found, s) {
@@ -77,6 +78,7 @@ func findFiles(files disk.FS, seriesOf func(name string) *series) error {
 		}
 	}
 	for _, s := range found {
+		s.checking = true
 		s.mend(slices.Clone(s.files))
 	}
 	return err
@@ -87,15 +89,6 @@ func parseName(name string) (f *file, of string, ok bool) {
 	f = &file{name: path.Join(Dir, name)}
 	_, err := fmt.Sscanf(strings.ReplaceAll(name, ".", " "), "%d %s %d", &f.last, &of, &f.number)
 	return f, of, err == nil
-}
-
-func (f *file) measure(files disk.FS) error {
-	opened, err := files.Open(f.name)
-	if err != nil {
-		return err
-	}
-	f.size, err = opened.Size()
-	return errors.Join(err, opened.Close())
 }
 
 func (s *series) add(f *file) {
@@ -132,6 +125,9 @@ func (s *series) append(round uint64, records func() []byte, done func(synced bo
 		if err == nil {
 			err = write(s.env.FS, name, offset, data)
 		}
+		if err == nil {
+			noteSize(s.env.FS, name, offset+size)
+		}
 	}, func() {
 		s.writing = nil
 		switch {
@@ -167,7 +163,7 @@ func (s *series) openFile(last uint64) *file {
 }
 
 func makeDir(files disk.FS) error {
-	if err := files.MkdirAll(Dir); err != nil {
+	if err := errors.Join(files.MkdirAll(Dir), files.MkdirAll(SizesDir)); err != nil {
 		return err
 	}
 	return files.SyncDir(".")
@@ -182,7 +178,13 @@ func write(files disk.FS, name string, offset int64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(data, offset)
+	size, err := f.Size()
+	if err == nil && size < offset { // these records would count as kept, though no reader could reach them, or their slice's earlier steps
+		err = fmt.Errorf("%s: %w", name, errShort(size, offset))
+	}
+	if err == nil {
+		_, err = f.WriteAt(data, offset)
+	}
 	if err == nil {
 		err = f.Sync()
 	}
@@ -211,6 +213,9 @@ func (s *series) release(round uint64) {
 	var err error
 	s.removing = true
 	s.env.Go(func() {
+		if err = forgetSizes(s.env.FS, old); err != nil {
+			return
+		}
 		for _, f := range old {
 			err = s.env.FS.Remove(f.name)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -222,7 +227,7 @@ func (s *series) release(round uint64) {
 		s.removing = false
 		s.files = slices.DeleteFunc(s.files, func(f *file) bool { return removed[f] })
 		for f := range removed {
-			s.bytes -= f.size
+			s.bytes -= f.size - f.gone
 		}
 		if err != nil && !errors.Is(err, disk.ErrFull) {
 			s.fail(err)

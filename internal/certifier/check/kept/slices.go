@@ -13,6 +13,7 @@ package kept
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -83,10 +84,13 @@ func (k *Slices) shard(id uint16) *series {
 	return k.shards[id]
 }
 
-// Tick measures the disk. If that fails, the next write finds out why.
+// Tick measures the disk and the files. If that fails, the next write finds out why.
 func (k *Slices) Tick() {
 	if free, err := k.env.FS.Free(); err == nil {
 		k.free = free
+	}
+	for _, id := range slices.Sorted(maps.Keys(k.shards)) {
+		k.shards[id].measure()
 	}
 	k.measure()
 }
