@@ -43,3 +43,5 @@ Only its peer has the truth, and a follower that waited for its peer would stop 
 
 A whole fix needs a running hash in the log's records and in the certifiers' marks, so that a follower can check a history against the grants. That changes two stored formats.
 Even then, a liar can say *accepted* of what it never logged. The promises assume that aggregators do not lie for durability and progress, and never for safety.
+
+**Closed as a limit.** The fault model lets only certifiers and gateways lie, so no defence was built. The three tests are now `TestALeaderThatInventsAnEntryRebindsNothing`, `TestALeaderThatEmptiesAFollowersEntriesRebindsNothing` and `TestALeaderThatStartsItsTermAtTwoPlacesRebindsNothing`. Each plays its forgery, restarts the shard's log with the code of `recover`, loads new replicas from the archive, and sends a rival of every earlier spend. Whatever had been proved must be proved the same.

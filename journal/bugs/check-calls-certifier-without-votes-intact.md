@@ -11,3 +11,5 @@
 **Cost.** `check` reads all of `kept/`. A certifier that was killed between making its first two files [was called damaged](check-calls-a-half-started-certifier-damaged.md).
 
 **Left.** A folder that has lost all three looks new. A kept file that is deleted or cut short passes, and so does a damaged length that points past its end.
+
+**Closed** for `kept/`: [each file has a note of its synced size](../kept-sizes.md). A folder that has lost everything still looks new.

@@ -31,3 +31,5 @@ shows a forged leaf kept. It replaces a test that wrote to a dropped subtree dir
 what may be its last copies, as the old replicas are rebuilt in turn. A whole fix must store the split's roots until the range is released, and send them to a rebuilt replica. That changes a format and the protocol.
 
 A shard that is not born yet also takes the leaves of such rounds on trust, until the next round with roots checks them. The old shard still owns them, so nothing is lost.
+
+**Closed.** [A split's roots are kept for ever](../roots-of-a-split.md), and both unchecked branches are gone.

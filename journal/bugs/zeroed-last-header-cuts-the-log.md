@@ -19,3 +19,5 @@ given up only once every peer has answered, as any other is. That [stopped shard
 **What one sync cannot do.** The note is not synced. If power fails before it is written out, and a sector of that same batch is damaged too, the disk
 [cannot be told from one with a torn write](../failed-reads.md#a-cost-that-was-not-paid). The same holds if the note is damaged as well, or an earlier release wrote the batch. The replica
 then counts as one on an old disk. It needs no rule against voting: certifiers grant no term to a log that is short of a mark, whoever votes for it.
+
+**Closed.** Each batch is now [synced to two files at once](../last-batch.md), so one of them always has it.
