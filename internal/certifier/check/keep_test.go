@@ -3,6 +3,8 @@ package check
 import (
 	"errors"
 	"maps"
+	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -184,7 +186,8 @@ func TestADamagedCopyOfAStepHidesNoOther(t *testing.T) {
 		r.losePower()
 		r.deliver(r.slice(0, a))
 		files := r.Node(subject).Disk
-		if err := files.FlipBit(files.Files()[spoiled], 8*10*proof.SpendSize); err != nil {
+		isNote := func(name string) bool { return path.Dir(name) == kept.SizesDir }
+		if err := files.FlipBit(slices.DeleteFunc(files.Files(), isNote)[spoiled], 8*10*proof.SpendSize); err != nil {
 			t.Fatal(err)
 		}
 		r.wantKept(s, 0, a)
