@@ -44,9 +44,9 @@ func plant(name string, triples ...string) bug {
 var bugs = append([]bug{
 	// Durability.
 	plant("log-sync-skipped",
-		"internal/consensus/shardlog/wal/write.go", `return s.file.Sync()`, `return nil`),
+		"internal/consensus/shardlog/wal/write.go", `return file.Sync()`, `return nil`),
 	plant("failed-log-sync-ignored",
-		"internal/consensus/shardlog/wal/write.go", `return s.file.Sync()`, `_ = s.file.Sync(); return nil`),
+		"internal/consensus/shardlog/wal/write.go", `return file.Sync()`, `_ = file.Sync(); return nil`),
 	plant("entry-acknowledged-before-sync",
 		"internal/consensus/shardlog/disk.go", `case len(d.held) == 0 && l.wal.Synced() == l.wal.Changes():`, `case true:`),
 	plant("certifier-sync-skipped",
@@ -197,7 +197,7 @@ var bugs = append([]bug{
 		"internal/shard/lead.go", `if why != lead.Stay {`, `if false {`,
 		"internal/shard/lead.go", `challenge := r.lead.TakeOver(`, `challenge := false && r.lead.TakeOver(`).in(sim.LostSlices),
 	plant("rebuilt-without-the-range-it-gave-away",
-		"internal/shard/split/ceded.go", `if s.cfg.Children.isReleased(c.Shard) {`, `if true {`).in(sim.Splits),
+		"internal/shard/split/ceded.go", `if c.roots == nil || s.cfg.Children.isReleased(c.Shard) {`, `if true {`).in(sim.Splits),
 	plant("nothing-relayed",
 		"internal/shard/relay.go", `		return true
 	}
