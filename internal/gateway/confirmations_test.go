@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -12,6 +13,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
 )
@@ -279,6 +281,46 @@ func TestABadNonceIsRefused(t *testing.T) {
 				if status != http.StatusBadRequest || !strings.Contains(body, "nonce") {
 					t.Errorf("%s with the nonce %q: %d %s", call, nonce, status, body)
 				}
+			}
+		}
+	})
+}
+
+// One follower cannot reach the seats, so it cannot tell whether an unspent state is pending.
+func TestALookupLeavesAReplicaThatIsUnsure(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		unsure := 0
+		n.Do(func() {
+			n.Lose = func(from, _ string, m any) bool {
+				if answers, ok := m.(*wire.Answers); ok && from == roster.AggregatorName(0, 1) {
+					a, _, _ := wire.NextAnswer(answers.Data)
+					answers.Data, unsure = wire.AppendAnswer(nil, a.Tag, wire.Refused, []byte{byte(wire.Unsure)}), unsure+1
+				}
+				return false
+			}
+		})
+		for range 5 {
+			term.send(lookupWith(1, proof.Hash{1}, proof.NewNonce()))
+			term.after(moment, outcomes{1: proved})
+		}
+		n.Do(func() {
+			if unsure != 1 {
+				t.Errorf("it was asked %d times", unsure)
+			}
+		})
+	})
+}
+
+func TestAMirrorSaysThatItCannotConfirm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		n.Start(0, gateway.Config{Mirror: true})
+		transport := &http.Transport{DialContext: n.Dial}
+		defer transport.CloseIdleConnections()
+		for nonce, told := range map[string]bool{proof.NewNonce().String(): true, "": false} {
+			_, body := post(t, transport, base+"Lookup", "", fmt.Sprintf(`{"state_id":"%v","nonce":"%v"}`, proof.Hash{1}, nonce))
+			if !strings.Contains(body, "OUTCOME_UNSPENT") || !strings.Contains(body, `"confirmation":""`) || strings.Contains(body, "this is a mirror") != told {
+				t.Errorf("with the nonce %q: %s", nonce, body)
 			}
 		}
 	})

@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -162,6 +163,8 @@ func (r *Replica) route(from roster.Node, m any) {
 		r.outlet.AgainAll(from, m.Tags)
 	case *wire.Lookup:
 		r.prover.Lookup(from, m)
+	case *fence.Extent:
+		r.prover.TakeExtent(from, m)
 	case *wire.Poll:
 		newest := max(r.rounds.Number(), r.rounds.HeardOf())
 		r.env.Send(from.Name, &wire.PollAnswer{Poll: *m, Round: newest, Follows: r.log.Leader()})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -20,11 +21,12 @@ const (
 
 // call is one request to the dispatcher. It checks each reply that its client gets.
 type call struct {
-	host    *dispatchHost
-	errand  *errand
-	order   dispatch.Order
-	hangsUp time.Duration
-	newest  uint64 // the round that the gateway knew when it came
+	host      *dispatchHost
+	errand    *errand
+	order     dispatch.Order
+	hangsUp   time.Duration
+	newest    uint64 // the round that the gateway knew when it came
+	certified uint64 // and the round that the network had
 
 	mayBeLogged []uint64 // its sendings, but for those that the gateway has heard logged nothing
 	accepted    dispatch.Acceptance
@@ -35,11 +37,14 @@ type call struct {
 func newCall(h *dispatchHost, e *errand) *call {
 	r := h.run
 	c := &call{host: h, errand: e, hangsUp: never, order: dispatch.Order{Lookup: e.spend == nil, ID: e.id, Born: h.Elapsed()}}
-	c.newest = h.view.Chain.Tip().Newest.Round()
+	c.newest, c.certified = h.view.Chain.Tip().Newest.Round(), r.rounds.number()
 	if e.spend != nil {
 		c.order.Spend = e.spend.SignedSpend
 	} else {
 		c.order.MinRound = oneOf(r.Rand(), 0, r.rounds.number(), r.rounds.number()+1)
+		if r.Chance(0.8) {
+			binary.BigEndian.PutUint64(c.order.Nonce[:], r.Rand().Uint64())
+		}
 	}
 	if !e.patient && r.Chance(0.5) {
 		c.hangsUp = r.Elapsed() + r.between(0, time.Second)
@@ -154,6 +159,9 @@ func (c *call) checkProof(reply dispatch.Reply) {
 	}
 	if s == nil && got.AsOf < c.newest {
 		c.failf("stale-answer", "gets a proof as of round %d, though the gateway knew round %d", got.AsOf, c.newest)
+	}
+	if s == nil && !got.Spent {
+		c.checkCurrent(reply)
 	}
 	var want pb.Outcome
 	switch {

@@ -188,7 +188,7 @@ func (r *run) checkLogNotLost(from *life, e entry, came time.Duration) {
 	}
 	for s, at := range r.operator.checks.endedAt {
 		if s.Shard == e.shard && s.At.Index >= e.index && at < came {
-			r.missf("accepted-by-a-lost-log", "%s accepts a spend in entry %d, after that log was restarted", from.m, e.index)
+			r.failf("accepted-by-a-lost-log", "%s accepts a spend in entry %d, after that log was restarted", from.m, e.index)
 			return
 		}
 	}

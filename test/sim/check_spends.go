@@ -35,6 +35,7 @@ type request struct {
 	minRound uint64
 	errand   *errand
 
+	outcome bool          // the gateway asks what became of a spend, and tells no client whether one is pending
 	reached time.Duration // when a replica first got it
 }
 
@@ -204,7 +205,7 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 			kind = wire.Pending
 			r.saw("pending")
 		}
-		if a.Kind == wire.Proof && !got.Spent {
+		if a.Kind == wire.Proof && !got.Spent && !q.outcome {
 			c.checkNotPending(from, q, got.AsOf)
 		}
 		if need := max(q.minRound, from.floor); got.AsOf < need {
@@ -235,7 +236,7 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 func (c *spends) checkNotPending(from *life, q request, asOf uint64) {
 	for _, a := range c.open {
 		if a.spend.id == q.id && c.accepted[a] < q.reached && asOf < a.deadline && !c.run.inLostLog(a.entry) {
-			c.run.missf("not-pending", "%s calls %v unspent as of round %d, and not pending, though entry %d has it", from.m, q.id, asOf, a.index)
+			c.run.failf("not-pending", "%s calls %v unspent as of round %d, and not pending, though entry %d has it", from.m, q.id, asOf, a.index)
 			return
 		}
 	}

@@ -138,6 +138,12 @@ func (l *life) assent(message any) any {
 		return r.attestBlindly(l.m.Key, m.StepID)
 	case *certifier.Inquiry:
 		return &certifier.Knowledge{Nonce: m.Nonce, Silent: either(eager, r.Roster.Shards(), nil), Marking: either(eager, nil, r.Roster.Shards())}
+	case *wire.Poll: // that no round has been certified in the gateway's epoch
+		answer := &wire.PollAnswer{Poll: *m, Epoch: r.gateway.host.view.Judge.Epoch()}
+		if !m.Root.IsZero() {
+			answer.Sign(r.Network.ID, l.m.Key)
+		}
+		return answer
 	case *wire.LatestRequest:
 		return &wire.Latest{ID: m.ID, Round: chain.Round{Block: chain.Block{Header: r.Genesis.Header}}}
 	}
@@ -157,6 +163,8 @@ func (r *run) assentToFence(name string, key ed25519.PrivateKey, message any) an
 	switch m := message.(type) {
 	case *fence.Ping:
 		return &fence.Pong{Nonce: m.Nonce}
+	case *fence.Survey:
+		return &fence.Extent{Nonce: m.Nonce}
 	case *fence.Note:
 		return &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent}
 	case *fence.Ask:
@@ -213,6 +221,13 @@ func (l *life) garble(answer any) any {
 	case *fence.Granted:
 		m.Mark = fence.Mark{Term: 1 << 40}
 		return oneOf[any](rng, m, &fence.Refused{By: fence.Claim{Shard: m.Claim.Shard, Term: 1 << 40}})
+	case *fence.Extent:
+		m.Index, m.LastDue = math.MaxUint64, math.MaxUint64
+	case *wire.PollAnswer:
+		m.Unsure = oneOf(rng, r.rounds.number()+1, wire.AnyRound)
+		if r.Chance(0.7) {
+			m.Sign(r.Network.ID, l.m.Key)
+		}
 	case *fence.Noted:
 		m.Index += rng.Uint64N(3)
 	}

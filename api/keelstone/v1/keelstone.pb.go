@@ -505,7 +505,7 @@ type Answer struct {
 	// A round's header and certificate.
 	Checkpoint []byte `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// For a lookup that is unspent: a spend of the state is waiting for its round.
-	// This is the gateway's word, and its absence promises nothing.
+	// This is the gateway's word, which no signature backs.
 	Pending bool `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
 	// For a lookup with a nonce that is unspent: five certifiers' signed word that no round
 	// after the checkpoint's was certified before they saw the nonce. A mirror sends none.

@@ -74,7 +74,7 @@ const (
 	Full                         // out of memory or disk
 	NoQuorum                     // rounds are paused
 	TooLate                      // the spend's last round is before the deadline that it would get
-	Unsure                       // rounds are paused here, but the shard may have been restarted elsewhere
+	Unsure                       // the shard may have been restarted elsewhere, or may have accepted a spend of a lookup's state
 )
 
 // Answer is one record of Answers.Data.

@@ -115,6 +115,8 @@ var messages = []listing{
 	{74, "fence.Refused", Control, from{certifier}},
 	{75, "fence.Ping", Control, from{aggregator}},
 	{76, "fence.Pong", Control, from{certifier}},
+	{77, "fence.Survey", Control, from{aggregator}},
+	{78, "fence.Extent", Control, from{certifier}},
 
 	// Copying leaves, splitting, and reaching a replica by way of another.
 	{20, "wire.LeavesRequest", Control, from{aggregator}},

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -77,6 +78,7 @@ type holder struct {
 	upUntil time.Duration
 	// presumed is the index that was marked when this certifier started, until it has been sent dues.
 	presumed uint64
+	lastDue  uint64 // the latest round of any due that it has been sent
 
 	// spent is on the scale of all that rounds have given back since the genesis. It is
 	// ahead of that by the part of the allowance which is in use.
@@ -123,7 +125,18 @@ func (r *Registry) noteDues(n *Note) {
 	if n.KnowsDues && (n.Mark.Term > h.term || n.Sent >= h.sent) {
 		h.dues, h.term, h.sent = slices.Clone(n.Dues[:min(len(n.Dues), MaxDues)]), n.Mark.Term, n.Sent
 		h.presumed = 0
+		for _, due := range h.dues {
+			h.lastDue = max(h.lastDue, due.Round)
+		}
 	}
+}
+
+// lastDue returns the latest deadline of a shard's marked entries, which is unknown after a start until the next dues come.
+func (r *Registry) lastDue(shard uint16) uint64 {
+	if h := r.holders[shard]; h != nil && h.presumed == 0 {
+		return h.lastDue
+	}
+	return math.MaxUint64
 }
 
 // duesOf returns the shard's dues, or those presumed of the rounds from first to last.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -141,11 +142,26 @@ func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, evidence *Round
 	case isProof(a, evidence):
 		d.finishLookup(r, Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: evidence, Proof: a.Body, Pending: a.Kind == wire.Pending})
 	case !present:
+	case a.Kind == wire.Refused && bytes.Equal(a.Body, []byte{byte(wire.Unsure)}):
+		d.takeUnsure(r)
 	case a.Kind == wire.Refused && len(a.Body) == 1 && r.state == lookingUp:
 		d.shed(r, ShardRefusal(wire.Reason(a.Body[0])))
 	default:
 		d.askAgainSoon(r)
 	}
+}
+
+// takeUnsure acts on a replica's word that it cannot tell whether an unspent state is pending. Either
+// it lags, or it cannot reach five seats. If this gateway can, another replica may do better.
+func (d *Dispatcher) takeUnsure(r *request) {
+	if !d.inTouch {
+		d.finish(r, Refused(outOfTouch), 0)
+		return
+	}
+	if asked := d.readers[r.toReader.path]; asked != nil {
+		asked.unsureAt = d.now
+	}
+	d.askAgainSoon(r)
 }
 
 func (d *Dispatcher) finishLookup(r *request, proved Reply) {

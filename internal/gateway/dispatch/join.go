@@ -110,6 +110,8 @@ func (d *Dispatcher) finishJoined(first *request, final Reply) {
 			d.finish(r, Refused(Refusal(why.Refusal, why.RetryAfterMs, why.Message)), d.timing.BriefHold)
 		case !r.Lookup:
 			d.finish(r, final, d.timing.BriefHold)
+		case final.Outcome == pb.Outcome_OUTCOME_EXPIRED && d.owners[r.ID[0]].lookups.open:
+			d.attend(r) // only a replica can say whether another spend of the state is pending
 		case final.Proof != nil && final.Evidence.Round() >= r.MinRound:
 			d.finishLookup(r, Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: final.Evidence, Proof: final.Proof})
 		default:

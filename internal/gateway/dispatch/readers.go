@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // Lookups are shared among a shard's replicas. Each batch goes to one that has
@@ -19,6 +20,7 @@ type reader struct {
 	Report
 	path       uint32 // no other reader has had it
 	unanswered int
+	unsureAt   Instant // when it last could not tell whether a state is pending
 }
 
 func (r *reader) load() int {
@@ -26,6 +28,17 @@ func (r *reader) load() int {
 		return r.unanswered + leaderHandicap
 	}
 	return r.unanswered
+}
+
+// avoidUnsureFor is how long a replica that was unsure is asked only if the others were too.
+const avoidUnsureFor = 10 * time.Second
+
+// avoidedFor returns how much of that time is left.
+func (r *reader) avoidedFor(now Instant) time.Duration {
+	if r.unsureAt == 0 {
+		return 0
+	}
+	return max(r.unsureAt+avoidUnsureFor-now, 0)
 }
 
 // followReaders brings a route's readers up to date with the replicas that are up.
@@ -68,6 +81,9 @@ func (d *Dispatcher) bestReader(rt *route, probes bool) *reader {
 	newest := d.view.Chain.Tip().Newest.Round()
 	return slices.MinFunc(rt.readers, func(a, b *reader) int {
 		order := trueFirst(a.Ready, b.Ready)
+		if !probes { // of two that have been unsure, the one that was so longer ago
+			order = cmp.Or(order, cmp.Compare(a.avoidedFor(d.now), b.avoidedFor(d.now)))
+		}
 		if a.Ready && max(a.Round, b.Round) < newest && (!probes || a.Round == b.Round) {
 			// It must wait, and the leader, which built the round, will be first to have it.
 			order = cmp.Or(order, trueFirst(a.Leader, b.Leader))

@@ -43,7 +43,12 @@ type Ask struct {
 	Purpose     Purpose
 	// Of a lookup: that it is about an accepted spend, and that its state had an undecided one when it came.
 	Owed, Pending bool
+	// Unsure says that the state may have an accepted spend of which this replica has yet to hear.
+	Unsure bool
 }
+
+// ErrUnsure means that a lookup's state is unspent, and that it is too soon to say whether it is pending.
+var ErrUnsure = errors.New("the state may have an accepted spend")
 
 // GiveUp answers an ask whose proof this replica will not get to.
 func (p *Replies) GiveUp(a Ask) {
@@ -56,7 +61,7 @@ func (p *Replies) GiveUp(a Ask) {
 
 // Prove proves one state in a view, and adds what that means for the asker. The
 // error is tree.ErrStale if a newer view must be used, and tree.ErrNeedsRead if
-// neither memory nor batch, which may be nil, is enough.
+// neither memory nor batch, which may be nil, is enough. With ErrUnsure too, nothing is added.
 func (p *Replies) Prove(v ledger.View, a Ask, batch *tree.Batch) (spent bool, err error) {
 	if !v.Span.Has(a.ID[0]) {
 		if a.Purpose != Screened {
@@ -71,6 +76,11 @@ func (p *Replies) Prove(v ledger.View, a Ask, batch *tree.Batch) (spent bool, er
 	if v.Unchecked { // a later round will do
 		return false, tree.ErrStale
 	}
+	if a.Unsure { // so that most such states are not proved twice
+		if clash, _ := v.Snapshot.Peek(a.ID); !clash {
+			return false, ErrUnsure
+		}
+	}
 	if p.scratch == nil {
 		p.scratch = make([]byte, 0, usualProof)
 	}
@@ -84,6 +94,8 @@ func (p *Replies) Prove(v ledger.View, a Ask, batch *tree.Batch) (spent bool, er
 	}
 	var kind wire.Kind
 	switch {
+	case a.Unsure && !spent:
+		return false, ErrUnsure
 	case a.Purpose == Lookup && a.Pending && !spent:
 		kind = wire.Pending
 	case a.Purpose == Lookup:

@@ -52,6 +52,7 @@ func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
 	for i, tag := range m.Tags {
 		id := proof.Hash(m.Data[i*proof.HashSize:])
 		asks[i] = answer.Ask{Origin: answer.OriginOf(from, tag), ID: id, Purpose: answer.Lookup, Owed: m.Owed, Pending: p.pending.has(id, view)}
+		asks[i].Unsure = !asks[i].Pending && !m.Outcomes // a spend's outcome is never pending
 	}
 	p.prove(asks, func() { p.lookups -= n })
 }
@@ -76,6 +77,7 @@ func (p *Prover) applied() {
 	}
 	p.inDemand = false
 	p.releaseLookups()
+	p.ReviewSurveys()
 }
 
 // releaseLookups answers those that waited for the round just applied.
@@ -90,6 +92,7 @@ func (p *Prover) Tick() {
 	for _, l := range p.unpark(func(l parkedLookup) bool { return p.env.Elapsed()-l.since > maxParked }) {
 		p.cfg.Outlet.AgainAll(l.from, l.m.Tags)
 	}
+	p.ReviewSurveys()
 }
 
 // unpark removes and returns the parked lookups that are due.

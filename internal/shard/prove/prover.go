@@ -26,6 +26,7 @@ type Ledger interface {
 	View() ledger.View
 	Applied() chain.Round
 	Tail() []*ledger.Entry // only to say that a state is pending
+	End() uint64           // the same
 	Opened() bool
 	Store() *leafstore.Store
 	Subscribe(func(ledger.Applied))
@@ -56,6 +57,7 @@ type Prover struct {
 	lookups    int // being proved or parked
 	parked     []parkedLookup
 	pending    pendingStates
+	surveys    surveys
 	inDemand   bool // a lookup has come since the last round
 	reads      [purposes]readQueue
 	scans      int // pages being read
@@ -75,7 +77,7 @@ func (p *Prover) prove(asks []answer.Ask, done func()) {
 		return
 	}
 	view := p.ledger.View()
-	var stale, unread []answer.Ask
+	var stale, unread, unsure []answer.Ask
 	p.ledger.Run(func() error {
 		out := p.cfg.Outlet.Replies()
 		defer out.Send()
@@ -86,6 +88,8 @@ func (p *Prover) prove(asks []answer.Ask, done func()) {
 				stale = append(stale, a)
 			case errors.Is(err, tree.ErrNeedsRead):
 				unread = append(unread, a)
+			case errors.Is(err, answer.ErrUnsure):
+				unsure = append(unsure, a)
 			case err != nil:
 				return err
 			}
@@ -97,6 +101,7 @@ func (p *Prover) prove(asks []answer.Ask, done func()) {
 			return
 		}
 		p.proveFromDisk(unread...)
+		p.awaitSurvey(unsure...)
 		if len(stale) > 0 {
 			p.ledger.After(time.Millisecond, func() { p.prove(stale, done) })
 			return
@@ -112,11 +117,18 @@ func (p *Prover) proveFromDisk(asks ...answer.Ask) {
 		if a.Purpose == answer.Lookup && !a.Owed {
 			purpose = forLookups
 		}
+		var unsure bool
 		queued := p.read(purpose, read{a.ID, func(v ledger.View, batch *tree.Batch, out *answer.Replies) error {
 			_, err := out.Prove(v, a, batch)
+			if unsure = errors.Is(err, answer.ErrUnsure); unsure {
+				return nil
+			}
 			return err
 		}, func(err error) {
-			if errors.Is(err, tree.ErrStale) {
+			switch {
+			case unsure:
+				p.awaitSurvey(a)
+			case errors.Is(err, tree.ErrStale):
 				p.proveFromDisk(a)
 			}
 		}})

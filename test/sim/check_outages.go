@@ -1,26 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
 )
-
-// KnownMisses are the checks that the product is expected to fail, each with a seed that has shown it. They are in the
-// README's known issues. A run counts them as "known/CHECK" and goes on. A fix deletes its line, which makes the check required.
-var KnownMisses = map[string]uint64{
-	"not-pending": 10,
-}
-
-// missf is failf for a check that may be in KnownMisses.
-func (r *run) missf(check, format string, args ...any) {
-	if _, known := KnownMisses[check]; !known {
-		r.failf(check, format, args...)
-		return
-	}
-	r.result.Counts["known/"+check]++
-	r.notef("EXPECTED TO FAIL %s: %s", check, fmt.Sprintf(format, args...))
-}
 
 // hindrances are the faults of the whole network that cut nobody off. Each is injected with its length last.
 var hindrances = []string{"loss", "reordering", "slow-jobs", "attempts-fail", "one-step-lost-or-late", "ballots-lose-one-step"}
@@ -50,6 +33,6 @@ func (c *spends) checkWasDown(a acceptance) {
 		return
 	}
 	if closed := c.run.rounds.chain[a.deadline-roundsToSpare+1].closed; closed > max(c.accepted[a], c.outAt[a.shard]+settleTime) {
-		c.run.missf("expired-while-up", "entry %d of shard %d expired at round %d, and the shard was up for its last rounds", a.index, a.shard, a.deadline)
+		c.run.failf("expired-while-up", "entry %d of shard %d expired at round %d, and the shard was up for its last rounds", a.index, a.shard, a.deadline)
 	}
 }
