@@ -91,12 +91,12 @@ func TestANetworkRunsFromReadOnlyFoldersAndNeverRestartsOnEmptyVolumes(t *testin
 		}
 		for name := range folders {
 			u.eventually(name+" to wait", func() bool {
-				return name == "gateway-0" || strings.Contains(u.readiness(name), "resume --last-state")
+				return !strings.HasPrefix(name, "certifier") || strings.Contains(u.readiness(name), "resume --last-state")
 			})
 		}
 	}
 	startWaiting()
-	u.run(0, "resume --last-state net/aggregator-0-0 net/certifier-0 net/certifier-1 net/certifier-2 net/certifier-3 net/certifier-4")
+	u.run(0, "resume --last-state net/certifier-0 net/certifier-1 net/certifier-2 net/certifier-3 net/certifier-4")
 	u.eventually("every node to be ready", func() bool { return u.start("status NET --require all").wait() == 0 })
 	u.spend(0, 1, 1, "")
 
@@ -146,8 +146,8 @@ func TestReadOnlyFoldersNeedNoOperatorBesideAnEmptyArchive(t *testing.T) {
 		u.check(os.Mkdir(data, 0o700))
 	}
 	startAll()
-	u.eventually("the replica to find the rounds in the archive", func() bool {
-		return strings.Contains(u.readiness("aggregator-0-0"), "restored or wiped")
+	u.eventually("a certifier to hear of the rounds in the archive", func() bool {
+		return strings.Contains(u.readiness("certifier-0"), "restored or wiped")
 	})
 }
 
@@ -226,7 +226,7 @@ func TestNodesTakeTheWordOfAnotherUser(t *testing.T) {
 	for _, name := range present {
 		c.start(name, "true", "")
 	}
-	u.declareRestored("[ac]*")
+	u.declareLast("certifier-*")
 	for _, name := range present {
 		u.eventually(name+" to wait for the gateway", func() bool {
 			held, _ := os.ReadFile(u.path("net/" + name + "/data/held"))

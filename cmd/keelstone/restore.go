@@ -25,9 +25,9 @@ func newRestoreCommand() *cobra.Command {
 exists keeps its own settings, roster and keys. A running aggregator's backup also
 fits the other replicas of its shard.
 
-A restored certifier or replica waits until peers that were not restored vouch for
-the newest round, and catches up before it votes or answers. If the whole network
-was restored, see "keelstone resume". Never run two copies of one node.`,
+A restored node catches up before it votes or answers. A certifier needs four peers
+on intact data for that. If four or more certifiers were restored, see
+"keelstone resume". Never run two copies of one node.`,
 		Example: `  keelstone restore net/aggregator-0-1 --from shard-0.backup --replace
   keelstone node net/aggregator-0-1`,
 		Args: cobra.ExactArgs(1),

@@ -27,21 +27,21 @@ func newResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume --last-state FOLDER...",
 		Short: "Let nodes go on that are held back for something only you can know",
-		Long: `A certifier or replica that was restored or wiped waits for its peers to vouch. After
-a full stop each waits for the other nodes to answer, and a replica for the archive.
-"keelstone status" says for what. If that cannot be had, only you can know whether the
-network ran on without these disks. Before "keelstone recover", certifiers on copied
-data need the same statement of the round that it names.
+		Long: `After a full stop each certifier and replica waits for the other nodes to answer, and a
+replica for the archive. A certifier also waits for four certifiers on intact data: not
+new, wiped, restored or copied. "keelstone status" says what each waits for, and the
+newest round that it knows. If that cannot be had, only you can know whether the
+network ran on.
 
-With --last-state you state that it did not: this data is of a stopped network that
-has not run since. If that is untrue, its later rounds are certified a second time,
-and the vouchers spent in them can be spent again.
+With --last-state you state that it did not: no later round was ever certified. If that
+is untrue, the later rounds are certified a second time, and the vouchers spent in them
+can be spent again. The command prints the round and its date.
 
 Start the nodes first. Only a node that is running and waiting takes the statement, and
 it forgets it when it stops, so that no snapshot of its disk can bring it back.
 
 A node then goes on without what it was waiting for, which the command prints, and
-without nothing else. So a restored node may ask again, for a node or an archive that is gone.
+without nothing else. So it may ask again, for a node or an archive that is gone.
 Five certifiers and most replicas of shard 0 are enough, and the rest follow. A node
 that is shown a later round stops all the same.
 
@@ -112,7 +112,7 @@ func resume(cmd *cobra.Command, dirs []string, step func(*config.Folder) (bool, 
 var errNoWord = errors.New("did not take your word")
 
 func declareLastState(f *config.Folder) (bool, string, error) {
-	const notWaiting, taken = "is not waiting for your word", "takes its data as the network's last state"
+	const notWaiting = "is not waiting for your word"
 	if !f.Self().Role.KeepsRounds() {
 		return false, notWaiting, nil
 	}
@@ -122,17 +122,14 @@ func declareLastState(f *config.Folder) (bool, string, error) {
 	sudo.GiveLike(f.Path(config.DataDir), config.WritableDir(f.Dir)) // the node need not own a volume
 	data := disk.OS(f.Path(config.DataDir))
 	declared, err := rollback.DeclareLast(data)
-	if err != nil || !declared.Any() {
+	if err != nil || len(declared.Without) == 0 {
 		return false, notWaiting, err
 	}
-	switch err := awaitTaken(data); {
-	case errors.Is(err, rollback.ErrNotAsking): // it has gone on by itself, or the question was its last process's
+	if err = awaitTaken(data); errors.Is(err, rollback.ErrNotAsking) { // it has gone on by itself, or the question was its last process's
 		return false, notWaiting, rollback.Withdraw(data)
-	case len(declared.Without) > 0:
-		return true, taken + ", and goes on without " + strings.Join(declared.Without, ", "), err
-	default:
-		return true, taken, err
 	}
+	return true, fmt.Sprintf("takes round %d, of %s, as the network's last state, and goes on without %s",
+		declared.Round, declared.Time.Format(time.RFC3339), strings.Join(declared.Without, ", ")), err
 }
 
 // awaitTaken waits for a node to take the word. One that has been paused, or has just restarted, does not.

@@ -69,17 +69,17 @@ func (u *user) declareEmptied(name string) {
 	u.run(0, "resume --last-state net/%s", name)
 }
 
-// declareRestored gives the operator's word to the nodes that match a pattern, once all wait for vouchers.
-func (u *user) declareRestored(pattern string) {
+// declareLast gives the operator's word to the certifiers that match a pattern, once all are short of intact seats.
+func (u *user) declareLast(pattern string) {
 	u.Helper()
 	names := u.names(pattern)
 	for _, name := range names {
-		u.eventually(name+" to wait for vouchers", func() bool {
+		u.eventually(name+" to wait for intact certifiers", func() bool {
 			held, _ := os.ReadFile(u.path("net/" + name + "/data/held"))
-			return strings.Contains(string(held), "vouchers")
+			return strings.Contains(string(held), "intact certifiers")
 		})
 	}
-	u.run(0, "resume --last-state net/%s", strings.Join(names, " net/")) // the last may have been vouched for by then
+	u.run(0, "resume --last-state net/%s", strings.Join(names, " net/"))
 }
 
 // wantNoRounds starts the network, and requires that it does not take the later
@@ -129,7 +129,7 @@ func TestRestoringEveryNodeCertifiesNoRoundTwice(t *testing.T) {
 	n := newLapsed(t)
 	n.restore("*")
 	up := n.wantNoRounds()
-	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
+	for _, name := range []string{"certifier-0", "certifier-6"} {
 		log, err := os.ReadFile(n.path("net/" + name + "/log"))
 		n.check(err)
 		detail, _ := n.node(name)["detail"].(string)
@@ -143,7 +143,7 @@ func TestRestoringEveryNodeCertifiesNoRoundTwice(t *testing.T) {
 	// Neither a restart nor a second backup ends the wait, even one taken after the operator's statement.
 	folders := "net/" + strings.Join(n.names("*"), " net/")
 	n.run(exitUsage, "resume %s", folders)
-	n.declareRestored("certifier-[0-4]")
+	n.declareLast("certifier-[0-3]")
 	up.interrupt()
 	n.run(exitError, "resume --last-state %s", folders) // a stopped node could only store it
 	for _, name := range n.names("*") {
@@ -153,7 +153,7 @@ func TestRestoringEveryNodeCertifiesNoRoundTwice(t *testing.T) {
 	n.restore("*-[0-4]")
 	up = n.wantNoRounds()
 
-	n.declareRestored("[ac]*")
+	n.declareLast("certifier-*")
 	up.await("ready")
 	n.spend(3, 1, 2, "")
 }
@@ -171,11 +171,14 @@ func TestWipedAndRestoredNodesCertifyNoRoundTwice(t *testing.T) {
 	}
 }
 
-func TestARestoredCommitteeResumesFromAnIntactShard(t *testing.T) {
+// Only seats hold locks and marks, so an intact shard does not stand in for them. It does give them its rounds.
+func TestARestoredCommitteeResumesFromAnIntactShardOnItsOperatorsWord(t *testing.T) {
 	n := newLapsed(t)
 	n.restore("certifier-*")
 	n.restore("aggregator-0-2")
-	n.start("up --dir net").await("ready")
+	up := n.wantNoRounds()
+	n.declareLast("certifier-[0-4]")
+	up.await("ready")
 	n.want(n.spend(3, 2, 2, ""), "round", n.later["round"])
 	n.spend(0, 3, 1, "")
 	for _, name := range n.names("*") {
@@ -188,7 +191,6 @@ func TestARestoredShardCannotOverruleAnIntactCommittee(t *testing.T) {
 	n.restore("aggregator-*")
 	began := time.Now()
 	n.start("up --dir net")
-	n.declareRestored("aggregator-0-0")
 	n.wantPaused(began)
 }
 
@@ -207,6 +209,7 @@ func TestARestoredCommitteeLearnsOfItsHandoverFromTheShard(t *testing.T) {
 	n.wipe("certifier-6")
 	up = n.start("up --dir net")
 	n.declareEmptied("certifier-6")
+	n.declareLast("certifier-[0-5]")
 	up.await("ready")
 	n.spend(3, 3, 2, "")
 	n.spend(0, 4, 1, "")

@@ -4,12 +4,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 )
 
@@ -55,11 +58,11 @@ func (n outrun) goBack(trace bool, holders ...string) {
 		if slices.Contains(holders, name) {
 			continue
 		}
+		if !trace && config.Exists(n.path("snapshot/"+name+"/data/stamp")) { // a stamp fits for as long as it is the same file
+			n.check(os.Rename(n.path("net/"+name+"/data/stamp"), n.path("snapshot/"+name+"/data/stamp")))
+		}
 		n.check(os.RemoveAll(n.path("net/" + name)))
 		n.check(os.Rename(n.path("snapshot/"+name), n.path("net/"+name)))
-		if !trace {
-			n.check(os.RemoveAll(n.path("net/" + name + "/data/stamp")))
-		}
 	}
 }
 
@@ -150,6 +153,7 @@ func TestCopiesWaitForALateHolderAndResumeFromIt(t *testing.T) {
 	n.awaitReason("certifier-0", "is a copy")
 	n.wantNotSpentAgain()
 	n.start("node net/%s", holder)
+	n.declareLast("certifier-[0-4]") // which is true of the holder's round
 	n.awaitReady("gateway-0")
 	n.wantNothingLost()
 }
@@ -186,13 +190,35 @@ func TestAHolderThatComesAfterTheForkStopsTheNetwork(t *testing.T) {
 	n.spend(0, 3, 1, "")
 }
 
-func TestAWholeNetworkThatWasCopiedStartsWithNoOperatorOnS3(t *testing.T) {
-	place := "s3://" + buckettest.Name + "/net?endpoint=" + buckettest.StartS3(t)
-	n := (&user{T: t, dir: t.TempDir()}).outrun(true, "--archive "+place)
-	n.check(os.Rename(n.path("net"), n.path("moved")))
-	n.check(exec.Command("cp", "-a", n.path("moved"), n.path("net")).Run())
-	n.start("up --dir net").await("ready")
-	n.wantNothingLost()
+// No archive shows that a copy is the newest: a folder may be part of it, and a bucket may have been left since.
+func TestACopiedNetworkWaitsForTheOperatorsWordWhateverItsArchive(t *testing.T) {
+	wantWord := func(n outrun) {
+		n.check(os.Rename(n.path("net"), n.path("moved")))
+		n.check(exec.Command("cp", "-a", n.path("moved"), n.path("net")).Run())
+		up := n.start("up --dir net")
+		n.eventually("up to say why it waits, and what to run", func() bool {
+			said := up.Stdout.String() + up.Stderr.String()
+			return strings.Contains(said, "data is a copy") && strings.Contains(said, "keelstone resume --last-state net/certifier-*")
+		})
+		n.wantNotSpentAgain()
+		said := n.start("resume --last-state net/%s", strings.Join(n.names("certifier-*"), " net/"))
+		said.wait()
+		declared := regexp.MustCompile(`certifier-0 takes round (\d+), of 20\d\d-\S+Z, as`).FindStringSubmatch(said.Stdout.String())
+		if declared == nil {
+			n.Fatalf("it does not name the round and its date:\n%s", &said.Stdout)
+		}
+		if round, _ := strconv.ParseFloat(declared[1], 64); round < n.later["round"].(float64) {
+			n.Errorf("it names round %v, and a spend was certified in %v", round, n.later["round"])
+		}
+		up.await("ready:")
+		n.wantNothingLost()
+	}
+	t.Run("none", func(t *testing.T) { wantWord(newOutrun(t, false, "")) })
+	t.Run("a folder", func(t *testing.T) { wantWord(newOutrun(t, true, "")) })
+	t.Run("a bucket", func(t *testing.T) {
+		place := "s3://" + buckettest.Name + "/net?endpoint=" + buckettest.StartS3(t)
+		wantWord((&user{T: t, dir: t.TempDir()}).outrun(true, "--archive "+place))
+	})
 }
 
 func TestTheOperatorCanStartANetworkWhoseArchiveIsGone(t *testing.T) {
@@ -228,35 +254,8 @@ func TestFreshCopiesOfInitsFoldersDoNotStartAgainFromTheGenesis(t *testing.T) {
 	up.interrupt()
 	n.goBack(false, "gateway-0")
 	n.start("up --dir net")
-	n.awaitReason("aggregator-0-0", "old or empty disks")
+	n.awaitReason("certifier-0", "waits for four certifiers on intact data")
 	n.wantNotSpentAgain()
-}
-
-// No path says how much was copied, so the archive lies outside the network's folder here.
-func TestCopiesGoByNoArchiveInAFolder(t *testing.T) {
-	n := newOutrun(t, true, "")
-	n.check(os.Rename(n.path("net"), n.path("moved")))
-	n.check(exec.Command("cp", "-a", n.path("moved"), n.path("net")).Run())
-	up := n.start("up --dir net")
-	for _, name := range n.names("aggregator-*") {
-		n.awaitReason(name, "may be part of the same copy")
-	}
-	n.run(0, "resume --last-state net/%s", strings.Join(n.names("aggregator-*"), " net/"))
-	up.await("ready")
-	n.wantNothingLost()
-}
-
-func TestACopyWithNoArchiveWaitsForTheOperatorsWord(t *testing.T) {
-	n := newOutrun(t, false, "")
-	n.check(os.Rename(n.path("net"), n.path("moved")))
-	n.check(exec.Command("cp", "-a", n.path("moved"), n.path("net")).Run())
-	up := n.start("up --dir net")
-	for _, name := range n.names("aggregator-*") {
-		n.awaitReason(name, "the copy was made with no archive")
-	}
-	n.run(0, "resume --last-state net/%s", strings.Join(n.names("aggregator-*"), " net/"))
-	up.await("ready")
-	n.wantNothingLost()
 }
 
 // No node has seen a round, and each is killed, so all that shows the copy is what a node does before it answers.
@@ -274,9 +273,7 @@ func TestACopyFromBeforeTheFirstRoundIsKnownForOne(t *testing.T) {
 	n.check(os.Rename(n.path("net"), n.path("moved")))
 	n.check(exec.Command("cp", "-a", n.path("moved"), n.path("net")).Run())
 	up := n.start("up --dir net")
-	for _, name := range n.names("aggregator-*") {
-		n.awaitReason(name, "may be part of the same copy")
-	}
-	n.run(0, "resume --last-state net/%s", strings.Join(n.names("aggregator-*"), " net/"))
+	n.awaitReason("certifier-0", "is a copy")
+	n.declareLast("certifier-*")
 	up.await("ready")
 }

@@ -1,6 +1,8 @@
 package certifier
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -20,9 +22,26 @@ func init() {
 const (
 	// peersNeeded make a quorum with the asker. Of any five certifiers that
 	// signed something, it is one or hears from two.
-	peersNeeded  = proof.Quorum - 1
+	peersNeeded = proof.Quorum - 1
+	// IntactNeeded of those five must have intact data. Five seats lock each certified round and note
+	// each mark, so any four include two that did, and it takes two hidden faults to keep either from
+	// the asker. A seat on doubtful data may have forgotten, but says so: any number of those is safe.
+	IntactNeeded = proof.Quorum - 1
 	inquireEvery = 200 * time.Millisecond
 )
+
+// Standing is what a certifier's node knows of its data. Both are asked on the loop.
+type Standing interface {
+	// Intact reports whether the data has seen a round certified, and is still in the files that it was
+	// written to. Empty, new, restored, copied and unstamped data is doubtful.
+	Intact() bool
+	// Excused reports whether the certifier may go on with too few intact seats: the
+	// network is new, or its operator has said that no later round was certified.
+	Excused() bool
+}
+
+// Tally counts the seats whose locks and marks a certifier has merged since its start, its own included.
+type Tally struct{ Merged, Intact int }
 
 // Inquiry asks a peer for its Knowledge.
 type Inquiry struct {
@@ -41,6 +60,9 @@ type Knowledge struct {
 	Open      *ballot.Open
 	Lock      *ballot.Prepared
 	Fence     fence.Export
+	// Intact is the seat's Standing. It comes in the same message as the lock and the marks, or else a
+	// seat could be counted on one disk and merged from another.
+	Intact bool
 	// Marking, Silent and Suspended list shards, as the registry judges them. They prove
 	// nothing. They are for the operator, who is looking for lost ones, and for skipUnheardShards.
 	Marking, Silent []uint16         `cbor:",omitempty"`
@@ -52,8 +74,9 @@ type catchUp struct {
 	owing      [proof.CommitteeSize]bool // asked since it last answered
 	questioned ballot.Seats              // the same, for the judge's question
 	answered   ballot.Seats
+	intact     ballot.Seats                       // those that answered from intact data
 	heardAt    [proof.CommitteeSize]time.Duration // when each last answered anything
-	marking    [][]uint16                         // as each peer that answered listed them, until it is done
+	marking    map[int][]uint16                   // by seat, as each peer last listed them, until it is done
 	done       bool
 	nextAsk    time.Duration
 	answers    *loop.Spacer // to peers' inquiries
@@ -69,7 +92,7 @@ func (c *Certifier) askPeers() {
 	c.catchUp.nextAsk = now + inquireEvery
 	m := &Inquiry{Nonce: c.catchUp.nonce, Epoch: c.voter.Epoch.Number}
 	for _, peer := range c.env.Roster().Certifiers() {
-		if peer.Name != c.env.Name && (c.catchUp.done || !c.catchUp.answered.Has(peer.Index)) {
+		if peer.Name != c.env.Name && (c.catchUp.done || !c.catchUp.intact.Has(peer.Index)) {
 			c.catchUp.owing[peer.Index] = true
 			c.env.Send(peer.Name, m)
 		}
@@ -86,7 +109,7 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 	handovers := c.trust.Handovers()
 	knowledge := &Knowledge{
 		Nonce: m.Nonce, Handovers: handovers[min(uint64(m.Epoch), uint64(len(handovers))):],
-		Latest: c.latest, Open: c.open, Lock: c.voter.State.Lock, Fence: c.registry.Export(),
+		Latest: c.latest, Open: c.open, Lock: c.voter.State.Lock, Fence: c.registry.Export(), Intact: c.intact(),
 		Marking: c.shardsThat(c.registry.Marking), Silent: c.shardsThat(c.registry.Silent), Suspended: c.registry.Suspended(),
 	}
 	if from.Role != roster.Operator {
@@ -117,21 +140,39 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		return
 	}
 	c.catchUp.answered.Add(from.Index)
+	if m.Intact {
+		c.catchUp.intact.Add(from.Index)
+	}
 	if c.catchUp.done {
 		return
 	}
-	c.catchUp.marking = append(c.catchUp.marking, m.Marking)
-	if c.catchUp.answered.Len() >= peersNeeded {
+	if c.catchUp.marking == nil {
+		c.catchUp.marking = map[int][]uint16{}
+	}
+	c.catchUp.marking[from.Index] = m.Marking
+	if tally := c.Tally(); tally.Merged > peersNeeded && (tally.Intact >= IntactNeeded || c.excused()) {
 		c.catchUp.done = true
 		c.releaseStrandedLock()
 		c.registry.Activate()
-		c.skipUnheardShards(c.catchUp.marking)
+		c.skipUnheardShards(slices.Collect(maps.Values(c.catchUp.marking)))
 		c.catchUp.marking = nil
 		c.briefChecker()
 		c.env.Log.Info("caught up", "round", c.latestRound().Header.Round, "epoch", c.voter.Epoch.Number, "seated", c.seated)
 		c.sendStatus()
 	}
 }
+
+// Tally says how far the certifier has got with catching up.
+func (c *Certifier) Tally() Tally {
+	tally := Tally{Merged: c.catchUp.answered.Len() + 1, Intact: c.catchUp.intact.Len()}
+	if c.intact() {
+		tally.Intact++
+	}
+	return tally
+}
+
+func (c *Certifier) intact() bool  { return c.cfg.Standing == nil || c.cfg.Standing.Intact() }
+func (c *Certifier) excused() bool { return c.cfg.Standing != nil && c.cfg.Standing.Excused() }
 
 func (c *Certifier) merge(from roster.Node, m *Knowledge) error {
 	c.trust.Hear(from, 0, m.Handovers)

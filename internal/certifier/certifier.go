@@ -5,8 +5,8 @@
 // Invariants:
 //   - Nothing is signed until the state that it rests on is synced.
 //   - No round gets a lock vote or a commit vote until the certificates that it stands on are synced.
-//   - Nothing is signed after a start until four peers have said what they
-//     know. State that parity cannot correct is lost state.
+//   - Nothing is signed after a start until it has merged the state of five seats, its own
+//     included, of which four have intact data. State that parity cannot correct is lost state.
 //
 // The first format of the ballot file opens too. A promise in a term far over the
 // ceiling is dropped, with a warning. A lock that no ballot can build on stays, unless
@@ -44,6 +44,8 @@ type Config struct {
 	// Checkers lists those that its operator has approved. If it is nil, there are none.
 	Checkers crew.Approved
 	Check    check.Config
+	// Standing says whether the data is intact. If it is nil, it is.
+	Standing Standing
 }
 
 // Certifier is a running certifier. Its methods are called on the loop.

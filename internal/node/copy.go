@@ -12,30 +12,30 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// stampFile, in the data folder, holds its own inode number and time of birth. No tool that copies
-// files can set those, and a new owner, mode, label or name leaves them alone. A running node keeps making
-// a new file, so an older stamp that is copied over it does not fit either. A snapshot of a whole disk does.
+// stampFile, in a certifier's data folder, says which file it was written to, in terms that no tool which copies
+// files can set: see identity. A running node keeps making a new file, so an older stamp that is copied over it
+// does not fit either. A snapshot of a whole disk does.
 const stampFile = "stamp"
 
-// isCopy reports whether a data folder has a stamp that was written to another file.
+// isCopy reports whether a data folder has a stamp that was written to another file, or a ballot and no stamp.
+// The first three releases left none, so nothing tells their folders from old copies of them.
 func isCopy(dir string) bool {
-	path := filepath.Join(dir, stampFile)
-	stored, err := os.ReadFile(path)
+	stored, err := os.ReadFile(filepath.Join(dir, stampFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return false
+		_, err := os.Stat(filepath.Join(dir, certifier.BallotFile))
+		return !errors.Is(err, fs.ErrNotExist)
 	}
-	own, err := stampOf(path)
-	return err != nil || string(stored) != own
+	return err != nil || !fits(dir, string(stored))
 }
 
-// stampAtStart reports whether the data is a copy, and otherwise stamps it anew. It comes before the node stores
-// a round or answers a peer, so that only an early release leaves data that has no stamp to tell its copies by.
+// stampAtStart reports whether the data is a copy, and otherwise stamps it anew. It comes before
+// the certifier makes its ballot file, so new data is not taken for a copy at its second start.
 func stampAtStart(dir string, log *slog.Logger) (copied bool, err error) {
 	if isCopy(dir) {
 		return true, nil
@@ -103,18 +103,15 @@ func renewStamp(dir string) error {
 }
 
 func stamp(dir string) error {
-	return disk.Replace(disk.OS(dir), stampFile, func(f disk.File) error {
-		own, err := stampOf(filepath.Join(dir, stampFile+disk.TempSuffix))
-		if err == nil {
-			_, err = f.WriteAt([]byte(own), 0)
+	var text string
+	err := disk.Replace(disk.OS(dir), stampFile, func(f disk.File) (err error) {
+		if text, err = newStamp(dir, stampFile+disk.TempSuffix); err == nil {
+			_, err = f.WriteAt([]byte(text), 0)
 		}
 		return err
 	})
-}
-
-// stampOf starts with the format's version.
-func stampOf(path string) (string, error) {
-	var stat unix.Stat_t
-	err := unix.Stat(path, &stat)
-	return fmt.Sprintf("1 %d %d\n", stat.Ino, birthOf(path)), err
+	if err != nil {
+		return err
+	}
+	return removeAnchorsBut(dir, text)
 }

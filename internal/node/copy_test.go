@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,14 +15,27 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-func TestOnlyACopyOfTheDataIsTakenForOne(t *testing.T) {
+// onEachFileSystem runs a test as this file system is, as if it kept no times of birth, and as if it gave no handles either.
+func onEachFileSystem(t *testing.T, test func(t *testing.T)) {
+	all := identities
+	defer func() { identities = all }()
+	for i, name := range []string{"as it is", "no birth", "no birth or handle"} {
+		identities = all[i:]
+		t.Run(name, test)
+	}
+}
+
+func TestOnlyACopyOfTheDataIsTakenForOne(t *testing.T) { onEachFileSystem(t, onlyACopyIsTakenForOne) }
+
+func onlyACopyIsTakenForOne(t *testing.T) {
 	for script, want := range map[string]bool{
 		"true":                                       false,
 		"chown -R $(id -u) data":                     false,
 		"chmod -R g+rw data":                         false,
 		"mv data x && mv x data":                     false,
 		"ln data/stamp hard-link":                    false,
-		"rm data/stamp":                              false, // as an earlier release left it
+		"rm data/stamp":                              false, // new data
+		"rm data/stamp && touch data/ballot":         true,  // as the first three releases left it
 		"cp -a old/. data":                           true,
 		"rm -r data && mv old data":                  true,
 		"cp -a data x && rm -r data && cp -a x data": true,
@@ -41,10 +56,68 @@ func TestOnlyACopyOfTheDataIsTakenForOne(t *testing.T) {
 				t.Fatalf("%s: %v: %s", afterRun, err, out)
 			}
 		}
+		if anchored(data) && strings.HasPrefix(script, "ch") { // nothing tells those from a copy there
+			want = true
+		}
 		if got := isCopy(data); got != want {
 			t.Errorf("after %q, the data is taken for a copy: %v", script, got)
 		}
 	}
+}
+
+func anchored(data string) bool {
+	return byChange(filepath.Join(data, anchors[0]))+byChange(filepath.Join(data, anchors[1])) != ""
+}
+
+// A file system gives a renewed stamp the inode of the last but one, so a number alone fits again every second time.
+func TestAnOldStampNeverFitsAgain(t *testing.T) {
+	onEachFileSystem(t, func(t *testing.T) {
+		data := t.TempDir()
+		path := filepath.Join(data, stampFile)
+		var old [][]byte
+		for range 6 {
+			time.Sleep(20 * time.Millisecond) // a file system's clock is coarse
+			if err := stamp(data); err != nil {
+				t.Fatal(err)
+			}
+			own, err := os.ReadFile(path)
+			if err != nil || isCopy(data) {
+				t.Fatalf("the original is taken for a copy (%v)", err)
+			}
+			for _, text := range old {
+				if fits(data, string(text)) {
+					t.Fatalf("%q fits again", text)
+				}
+			}
+			old = append(old, own)
+		}
+	})
+}
+
+// The power may go between the new stamp's making and its taking the place of the last.
+func TestAStampThatIsNotFinishedLeavesTheLastOneFitting(t *testing.T) {
+	onEachFileSystem(t, func(t *testing.T) {
+		data := t.TempDir()
+		for range 3 {
+			if err := errors.Join(stamp(data), os.WriteFile(filepath.Join(data, "next"), nil, 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := newStamp(data, "next"); err != nil || isCopy(data) {
+				t.Fatalf("the original is taken for a copy (%v)", err)
+			}
+		}
+	})
+}
+
+func TestAStampStillFitsOnceTheFileSystemSaysMore(t *testing.T) {
+	all := identities
+	onEachFileSystem(t, func(t *testing.T) {
+		data := t.TempDir()
+		err := stamp(data)
+		if identities = all; err != nil || isCopy(data) {
+			t.Errorf("the original is taken for a copy (%v)", err)
+		}
+	})
 }
 
 func TestACopyOfARunningNodesDataIsSoonOutOfDate(t *testing.T) {

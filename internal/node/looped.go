@@ -20,7 +20,6 @@ import (
 	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard"
-	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/release"
@@ -96,24 +95,21 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 	if role == roster.Checker {
 		return n.startChecker(life, env, runner)
 	}
-	copied, err := stampAtStart(n.folder.Path(config.DataDir), n.log)
-	if err != nil {
-		return nil, err
-	}
 	cfg := rollback.Config{
-		Copied:   copied,
 		MayBeNew: spared(n.folder),
-		Proven:   func() { n.stamps.start(life, n.folder.Path(config.DataDir), n.log) },
 		Folder:   disk.OS(config.WritableDir(n.folder.Dir)),
 		Stored:   func() (wire.Latest, error) { return rollback.StoredByReplica(env, n.folder.Genesis) },
-		Start:    func() (rollback.Logic, error) { return n.startReplica(env) },
+		Start:    func(certifier.Standing) (rollback.Logic, error) { return n.startReplica(env) },
 		Wakings:  watchSleep(life).count,
-
-		SharesFolder: bucket.IsFolder, // no path says how much was copied
 	}
-	if role == roster.Certifier {
+	if role == roster.Certifier { // a replica needs no stamp, as the certifiers' marks keep an old log from leading
+		data := n.folder.Path(config.DataDir)
+		if cfg.Copied, err = stampAtStart(data, n.log); err != nil {
+			return nil, err
+		}
+		cfg.Proven = func() { n.stamps.start(life, data, n.log) }
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
-		cfg.Start = func() (rollback.Logic, error) { return n.startCertifier(life, env) }
+		cfg.Start = func(s certifier.Standing) (rollback.Logic, error) { return n.startCertifier(life, env, s) }
 		cfg.Locked = certifier.StoredLock(env)
 	}
 	g, err := rollback.Open(env, cfg)
@@ -140,8 +136,9 @@ func (l *looped) completeStatus(m any, outdated string) any {
 	return &whole
 }
 
-func (n *node) startCertifier(life context.Context, env loop.Env) (rollback.Logic, error) {
+func (n *node) startCertifier(life context.Context, env loop.Env, standing certifier.Standing) (rollback.Logic, error) {
 	return certifier.Start(env, certifier.Config{
+		Standing: standing,
 		Approved: startConsent(life, n).approves,
 		Checkers: keepReading(life, n, n.folder.ApprovedCheckers),
 	})

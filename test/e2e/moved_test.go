@@ -32,21 +32,34 @@ func TestANetworkMovesWithItsDefaultArchive(t *testing.T) {
 				node.Dir = filepath.Join(n.Folder(), node.Name)
 				node.Start()
 			}
+			if copied {
+				n.declareCopyLast()
+			}
 			n.AwaitReady(n.Nodes("certifier")...)
 			n.change("archive", "set", "--archive", filepath.Join(n.Folder(), "archive"))
-			if copied {
-				resume := []string{"resume", "--last-state"}
-				for _, replica := range n.Replicas(0) {
-					resume = append(resume, replica.Dir)
-				}
-				n.Await("the replicas to ask for the operator's word", func() bool {
-					return strings.Count(n.Run("status", "--network", n.File()).Stdout, "part of the same copy") == len(n.Replicas(0))
-				})
-				n.MustRun(resume...)
-			}
 			n.AwaitReady(n.Nodes("")...)
 			n.spend(exitConflict, "voucher", "eve")
 			n.spend(exitDone, "later", "bob")
 		})
 	}
+}
+
+// awaitDoubt waits until every certifier says that its data is a copy.
+func (n *network) awaitDoubt() {
+	for _, certifier := range n.Nodes("certifier") {
+		n.Await(certifier.Name+" to ask for the operator's word", func() bool {
+			held, _ := os.ReadFile(filepath.Join(certifier.Data(), "held"))
+			return strings.Contains(string(held), "four intact certifiers")
+		})
+	}
+}
+
+// declareCopyLast gives a copied network's certifiers the operator's word.
+func (n *network) declareCopyLast() {
+	n.awaitDoubt()
+	resume := []string{"resume", "--last-state"}
+	for _, certifier := range n.Nodes("certifier") {
+		resume = append(resume, certifier.Dir)
+	}
+	n.MustRun(resume...)
 }

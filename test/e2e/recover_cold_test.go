@@ -56,7 +56,6 @@ func TestNeitherARerunNorAStoppedArchiveLetsOldCertifiersGoOn(t *testing.T) {
 	testnet.Kill(n.Nodes("")...)
 	for _, node := range site {
 		n.must(os.CopyFS(n.Path(node.Name), os.DirFS(node.Data())))
-		n.must(os.RemoveAll(filepath.Join(n.Path(node.Name), "stamp"))) // so that nothing shows it to be a copy, as with a snapshot
 	}
 	startAll(n.Nodes(""))
 	n.AwaitReady(n.Nodes("")...)
@@ -68,6 +67,9 @@ func TestNeitherARerunNorAStoppedArchiveLetsOldCertifiersGoOn(t *testing.T) {
 	n.crashRecovery("published")
 
 	testnet.Kill(site...)
+	for _, node := range n.Nodes("certifier") { // so that nothing shows it to be a copy, as with a snapshot
+		n.must(os.Rename(filepath.Join(node.Data(), "stamp"), filepath.Join(n.Path(node.Name), "stamp")))
+	}
 	for _, node := range site {
 		n.must(os.RemoveAll(node.Data()))
 		n.must(os.Rename(n.Path(node.Name), node.Data()))
@@ -123,7 +125,10 @@ func TestACopiedNetworkIsRecoveredOnlyOnTheOperatorsWord(t *testing.T) {
 	n.must(os.Rename(n.Folder(), n.Path("original")))
 	n.must(os.CopyFS(n.Folder(), os.DirFS(n.Path("original"))))
 	startAll(n.Nodes(""))
-	n.AwaitReady(n.Nodes("certifier")...)
+	n.Await("the certifiers to have heard every node", func() bool {
+		status := n.Run("status", "--network", n.File()).Stdout
+		return strings.Count(status, "on intact data: it has 0. If") == len(n.Nodes("certifier"))
+	})
 	n.destroy(0)
 
 	command := n.Go("recover", "--dir", n.Folder(), "--shard", "0", "--json")
@@ -134,11 +139,7 @@ func TestACopiedNetworkIsRecoveredOnlyOnTheOperatorsWord(t *testing.T) {
 		return strings.Contains(command.Stderr.String(), "resume --last-state")
 	})
 	n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 1)
-	resume := []string{"resume", "--last-state"}
-	for _, certifier := range n.Nodes("certifier") {
-		resume = append(resume, certifier.Dir)
-	}
-	n.MustRun(resume...)
+	n.declareCopyLast()
 	n.Await("the command to end", func() bool {
 		n.Adopt()
 		return command.Done()

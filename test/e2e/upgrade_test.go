@@ -112,21 +112,10 @@ func unpack(t *testing.T, archive string, basePort int) *network {
 	return n
 }
 
-// startStored starts an unpacked network. That is a copy with no archive, which asks for the word if its release left stamps.
+// startStored starts an unpacked network. That is a copy, so it asks for the word, also if its release left no stamps.
 func (n *network) startStored() {
-	stamps, err := filepath.Glob(filepath.Join(n.Folder(), "aggregator-*", "data", "stamp"))
-	n.must(err)
 	nodes := n.Adopt()
-	if len(stamps) > 0 {
-		resume, replicas := []string{"resume", "--last-state"}, n.Nodes("aggregator")
-		for _, replica := range replicas {
-			resume = append(resume, replica.Dir)
-		}
-		n.Await("the replicas to ask for the operator's word", func() bool {
-			return strings.Count(n.Run("status", "--network", n.File()).Stdout, "so it cannot tell whether the network ran on") == len(replicas)
-		})
-		n.MustRun(resume...)
-	}
+	n.declareCopyLast()
 	n.AwaitReady(nodes...)
 }
 
@@ -230,4 +219,21 @@ func (n *network) restoreStoredBackups() {
 	for _, name := range []string{"aggregator-0-0", "aggregator-0-2", "aggregator-1-0", "certifier-0", "certifier-2"} {
 		n.Nodes(name)[0].Stop()
 	}
+}
+
+// The first two releases' disks name no owner, so two seats may have each other's. Neither is then counted as intact.
+func TestSwappedDisksOfAnEarlyReleaseAreDoubtful(t *testing.T) {
+	n := unpack(t, releases[1].archive, releases[1].basePort)
+	a, b := filepath.Join(n.Folder(), "certifier-1", "data"), filepath.Join(n.Folder(), "certifier-2", "data")
+	n.must(errors.Join(os.Rename(a, a+".swapping"), os.Rename(b, a), os.Rename(a+".swapping", b)))
+	nodes := n.Adopt()
+	n.awaitDoubt()
+	for _, certifier := range n.Nodes("certifier") {
+		if certifier.Ready() {
+			t.Errorf("%s votes unasked", certifier.Name)
+		}
+	}
+	n.declareCopyLast()
+	n.AwaitReady(nodes...)
+	n.checkStoredBindings()
 }

@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"keelstone.example/keelstone/test/testnet"
@@ -37,11 +36,11 @@ func (e *episode) snapshot() (goBack func(holders ...*node) (marked bool)) {
 		unmarked := e.coin()
 		e.logf("all go back, but for [%s]; unmarked: %v", names(holders), unmarked)
 		for _, n := range without(storing, holders...) {
+			if unmarked && slices.Contains(e.Nodes("certifier"), n) { // a stamp fits for as long as it is the same file
+				e.must(os.Rename(filepath.Join(n.Data(), "stamp"), filepath.Join(copyOf(n), "stamp")))
+			}
 			e.must(os.RemoveAll(n.Data()))
 			e.must(os.Rename(copyOf(n), n.Data()))
-			if unmarked {
-				e.must(os.RemoveAll(filepath.Join(n.Data(), "stamp")))
-			}
 		}
 		e.must(os.RemoveAll(e.Path("snapshot")))
 		return !unmarked
@@ -80,7 +79,8 @@ func allGoBack(e *episode) {
 }
 
 // allButLeadersGoBack leaves one replica of each shard with its newest disk. The
-// others must copy from it with no operator, and lose no accepted spend.
+// others must copy from it, and lose no accepted spend. That takes no operator, unless the certifiers know
+// their data for a copy: nothing shows them that those replicas ran until the end.
 func allButLeadersGoBack(e *episode) {
 	goBack := e.snapshot()
 	e.progress()
@@ -90,41 +90,16 @@ func allButLeadersGoBack(e *episode) {
 	for _, shard := range e.allShards() {
 		leaders = append(leaders, e.Leader(shard))
 	}
-	_, noArchive := os.Stat(e.Path("archive"))
-	if marked := goBack(leaders...); marked && noArchive == nil {
-		e.resumeCopies(without(e.Replicas(0), leaders...))
+	if marked := goBack(leaders...); !marked {
+		return
 	}
-}
-
-// resumeCopies is for a known miss: replicas on copied data go by no archive that is a folder, even beside a holder.
-func (e *episode) resumeCopies(copies []*node) {
 	for _, n := range e.Nodes("") {
 		n.Start()
 	}
-	asking := false
-	e.Await("the copies to go on, or to ask for the operator's word", func() bool {
-		asking = !slices.ContainsFunc(copies, func(n *node) bool { return !e.doubtsArchive(n) })
-		return asking || !slices.ContainsFunc(copies, func(n *node) bool { return !n.Ready() })
-	})
-	if !asking {
-		e.logf("NOW PASSES: copies beside a holder and a folder archive need no operator")
-		return
+	certifiers := e.Nodes("certifier")
+	e.Await("the copies to ask for the operator's word", func() bool { return e.allSay(certifiers, "on intact data: it has 0. If") })
+	e.throughout(watchTime, "no copied certifier goes on unasked", func() bool { return !slices.ContainsFunc(certifiers, (*node).Ready) })
+	for _, n := range e.pick(5, certifiers) {
+		e.MustRun("resume", "--last-state", n.Dir)
 	}
-	const miss = "copies beside a holder wait for the operator, as their archive is a folder"
-	if e.strict {
-		e.Fatalf(miss)
-	}
-	e.logf("EXPECTED TO FAIL: " + miss)
-	resume := []string{"resume", "--last-state"}
-	for _, n := range copies {
-		resume = append(resume, n.Dir)
-	}
-	e.MustRun(resume...)
-}
-
-// doubtsArchive reports whether status says that a replica waits for the operator's word on the archive, and for no node.
-func (e *episode) doubtsArchive(n *node) bool {
-	return slices.ContainsFunc(strings.Split(e.Run("status", "--network", e.File()).Stdout, "\n"), func(line string) bool {
-		return strings.Contains(line, n.Name+" ") && strings.Contains(line, "so it cannot go by the archive, which is a folder")
-	})
 }

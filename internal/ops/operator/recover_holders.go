@@ -21,7 +21,7 @@ import (
 )
 
 // After a full stop, the certifiers may be on old disks. They start without hearing the replicas or
-// the archive, because shard 0 waits for those and no round is certified without it (see package vouch).
+// the archive, because shard 0 waits for those and no round is certified without it (see package rollback).
 // A recovery of shard 0 has rounds certified in its place, so it must hear the same holders of rounds.
 
 // hearHolders learns how far the network has got from everything but the certifiers. It comes before they are asked.
@@ -183,10 +183,10 @@ func (r *recovery) awaitedHolders(h *heard) string {
 
 // awaitedWord says what to do if too few certifiers would vote for the recovery.
 func (h *heard) awaitedWord() string {
-	if h.saying(func(a *rollback.Answer) bool { return !a.InDoubt() }).Quorum() {
+	if h.saying(func(a *rollback.Answer) bool { return !a.InDoubt }).Quorum() {
 		return ""
 	}
-	return fmt.Sprintf("five certifiers to trust their data, which may be an old copy, as may the archive. "+
+	return fmt.Sprintf("five certifiers to trust their data, which may be an old copy, as fewer than four of them have intact data. "+
 		"If no round after %d was ever certified, run `keelstone resume --last-state` on their folders", h.round())
 }
 

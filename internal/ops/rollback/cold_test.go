@@ -127,8 +127,6 @@ func TestTheOperatorsWordWaivesOnlyAnArchiveThatCannotBeRead(t *testing.T) {
 		w.add(unproven, w.latest(2), certifiers(3, 4, 5, 6)...)
 		w.add(restored, w.latest(2), replica)
 		w.addLiars(w.latest(2), "aggregator-0-1", "aggregator-0-2")
-		w.wantHeld(replica, "restored or wiped")
-		w.resume(replica)
 		w.wantHeld(replica, "waits to read the newest round in the archive (")
 		w.resume(replica, theArchive)
 		late := w.AddChecker(3).Name

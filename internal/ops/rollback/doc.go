@@ -17,19 +17,20 @@
 // anything else, but never on the word of fewer than five certifiers. A node that wakes
 // from a long sleep does the same (wake.go).
 //
-// Data that is known to be old asks for more (standing.go): peers with proven data must
-// vouch, or its operator must declare it the last state. One voucher is not enough, as
-// it may lie, or have been down since before the backup. A set of vouchers must hold
-// every certified round:
+// A certifier on its own data starts without the replicas, so that a lost shard can be recovered.
+// It then votes only once those that sequence have come through their own wait (leaders.go).
 //
-//   - Four certifiers. Two of them signed any round that five signed, and two
-//     liars are too few. A starting certifier needs four peers anyway, and a
-//     replica five, so one restored node in a sound network waits for nothing new.
-//   - Or, for a certifier, a majority of shard 0, whose log has each round before
-//     it is certified. A replica cannot go by that: it may vote in an election at
-//     once, and only the certifiers' marks keep that vote from losing entries.
+// # Data that is known to be doubtful
 //
-// A certifier on copied data starts, but does not vote without such a reason (copies.go).
+// The wait does not show that anyone has the newest round, since all may be old. So data is intact only if it has
+// seen a round certified and is still in its own files (standing.go), and one rule covers all that is not:
+//
+// A certifier signs nothing until it has merged the locks and marks of five seats, of which four are intact.
+// Only its operator's word replaces that, or a first start, in which no node and no archive has any round.
+//
+// The certifier keeps that count, and the Gate tells it how its own data stands (count.go). Nothing else counts
+// towards it. A replica, a gateway or an archive can show that a round exists, but may have stopped before the
+// last one. A replica needs no count of its own: it cannot lead without five certifiers, whose marks bind it.
 //
 // # Afterwards
 //

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -35,7 +36,7 @@ type Logic interface {
 type Config struct {
 	// Folder is the node's own, which outlives its data.
 	Folder disk.FS
-	// Copied says that the data is not in the files that the node wrote it to.
+	// Copied says that a certifier's data is not in the files that the node wrote it to.
 	Copied bool
 	// MayBeNew says that Folder is lost with the data, so that empty data may be a new node's or a wiped one's.
 	MayBeNew bool
@@ -46,9 +47,8 @@ type Config struct {
 	Stored func() (wire.Latest, error)
 	// Locked is the round that a certifier's data has locked.
 	Locked uint64
-	Start  func() (Logic, error)
-	// SharesFolder, if set, reports whether a copy of the node's folder may have brought the archive at a place with it.
-	SharesFolder func(place string) bool
+	// Start starts the logic. Only a certifier needs the Standing.
+	Start func(certifier.Standing) (Logic, error)
 	// Wakings, if set, counts the times that the process has been suspended for long.
 	Wakings func() uint64
 	// OpenBucket, if set, stands in for bucket.Open.
@@ -77,7 +77,10 @@ type Gate struct {
 	witnessed witnessed
 	fork      *Fork // the evidence that has stopped this certifier
 
-	copiedArchive string // see copiedArchiveFile
+	// pastCount is set once a certifier has found the network to be new, or has seen it certify a round.
+	pastCount bool
+	// founding is set once it has found the network to be new from every node's answer, with no word from its operator.
+	founding bool
 
 	// live is set once the node has seen the network certify a round since its start.
 	live bool
@@ -117,9 +120,6 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 	g.watch = newWatch(env, g.role, stored)
 	if g.role == roster.Aggregator {
 		g.archive = &archiveReader{env: env, open: cfg.OpenBucket, found: g.takeArchived}
-		if g.standing == copied {
-			g.noteCopiedArchive()
-		}
 	}
 	g.beginPoll()
 	return g, nil
@@ -131,12 +131,9 @@ func (g *Gate) beginPoll() {
 	if g.archive != nil {
 		g.archive.forget(g.watch.newest)
 	}
-	if g.standing == unproven && g.waived(theVouchers) {
-		g.standing = restored // the word was for the last wait
-	}
 	g.word = newWord(g.env, g.poll.nonce)
 	g.askOperator()
-	g.poll.ask(g.standing)
+	g.poll.ask()
 }
 
 func newGate(env loop.Env, cfg Config, role roster.Role) *Gate {
@@ -156,8 +153,8 @@ func (g *Gate) Held() string {
 	switch {
 	case g.fork != nil:
 		return g.fork.explain()
-	case g.poll != nil:
-		reason, _ := g.obstacle()
+	case g.poll != nil || g.short():
+		reason, _ := g.question()
 		return reason
 	}
 	behind := cmp.Or(g.behindWitnessed(), g.watch.behind())
@@ -184,11 +181,16 @@ func (g *Gate) Handle(from roster.Node, m any) {
 	case *Fork:
 		g.takeFork(from, m)
 	default:
-		_, hungUp := m.(*wire.Disconnected)
-		if g.logic != nil && (g.poll == nil || hungUp || from.Role == roster.Operator) {
+		if _, hungUp := m.(*wire.Disconnected); g.logic != nil && (hungUp || g.hears(from)) {
 			g.pass(from, m)
 		}
 	}
+}
+
+// hears reports whether the logic may have a node's messages. A certifier that is short of intact seats needs
+// its peers'. It must not tell a replica or gateway that its round is the newest, or they would serve from it.
+func (g *Gate) hears(from roster.Node) bool {
+	return from.Role == roster.Operator || g.poll == nil && (from.Role == roster.Certifier || !g.short())
 }
 
 // pass gives the logic a message, unless that would lead it off the chain that it knows.
@@ -201,7 +203,7 @@ func (g *Gate) pass(from roster.Node, m any) {
 	}
 	// The next tick would see a new round too, but the node may be stopped first.
 	g.follow()
-	if asksForVote && (g.fork != nil || g.poll != nil || !g.mayLead(from) || !g.watch.mayVoteFor(header) || !g.followsWitnessed(header)) {
+	if asksForVote && (g.fork != nil || g.poll != nil || g.short() || !g.mayLead(from) || !g.watch.mayVoteFor(header) || !g.followsWitnessed(header)) {
 		return
 	}
 	if latest, ok := m.(*wire.Latest); ok {
@@ -209,6 +211,11 @@ func (g *Gate) pass(from roster.Node, m any) {
 	}
 	if !g.watch.compare(from, rounds) {
 		return
+	}
+	if asksForVote && g.founding && !g.Intact() {
+		// Its data has all that it ever signed. If that waited for the first round, a power
+		// cut just then could leave a round on some replica, and no intact seat.
+		g.prove()
 	}
 	g.logic.Handle(from, m)
 	g.askedToVote = g.askedToVote || asksForVote
@@ -225,9 +232,10 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 	g.follow()
 	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.standing == proven && g.shortfall.error == nil, Live: g.live}
 	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
-	answer.Emptied = g.emptied && !g.waived(g.env.Name)
+	answer.Emptied = g.awaitsOwnDisk()
 	answer.MayBeNew = answer.Emptied && g.cfg.MayBeNew
-	answer.Locked, answer.Running = g.cfg.Locked, g.poll == nil && !g.withholdsVotes()
+	answer.Locked, answer.Running = g.cfg.Locked, g.poll == nil
+	answer.InDoubt = g.doubt() != ""
 	if g.archive != nil {
 		found := g.archive.current()
 		answer.Latest, answer.ArchiveRead = later(answer.Latest, found.newest), found.whole && !found.begun && found.reach <= found.newest.Round.Header.Round
@@ -316,15 +324,15 @@ func (g *Gate) tick() {
 	g.noticeWaking()
 	if g.poll != nil {
 		g.keepWaiting()
-	}
-	if g.withholdsVotes() {
-		g.awaitWord()
+	} else if g.short() || g.word.asking() {
+		g.word.look()
+		g.askOperator()
 	}
 	if g.leaders != nil {
-		g.leaders.ask(g.standing)
+		g.leaders.ask()
 	}
 	if g.archive != nil {
-		g.archive.tick(g.poll != nil, g.mayBeFirstStart())
+		g.archive.tick(g.poll != nil, g.standing == restored && g.mayBeFirstStart())
 		if self, _ := g.env.Roster().Node(g.env.Name); self.Shard == 0 && g.live {
 			g.archive.lookAgain(g.watch.newest)
 		}
@@ -337,11 +345,7 @@ func (g *Gate) tick() {
 	if g.env.Elapsed() < g.nextReminder {
 		return
 	}
-	reason := g.Held()
-	if reason == "" && g.withholdsVotes() {
-		reason = withholding
-	}
-	if reason != "" {
+	if reason := g.Held(); reason != "" {
 		g.nextReminder = g.env.Elapsed() + remindEvery
 		g.env.Log.Warn(reason)
 	}
@@ -360,21 +364,26 @@ func (g *Gate) follow() {
 	}
 	status := g.logic.Status()
 	g.watch.applied = status.Round
-	if !status.Ready || g.poll != nil || g.withholdsVotes() {
+	if !status.Ready || g.poll != nil || g.short() {
 		return
 	}
 	if g.readyAt == nil {
 		g.readyAt = &status.Round
 	}
-	if status.Round <= *g.readyAt {
-		return
+	if status.Round > *g.readyAt && g.prove() {
+		g.live, g.pastCount, g.leaders = true, true, nil
 	}
+}
+
+// prove records that the data is the network's present state, and reports whether it could.
+func (g *Gate) prove() bool {
 	if err := markProven(g.env.FS, g.cfg.Folder); err != nil {
 		g.env.Log.Error("cannot record that this node has caught up; trying again", "error", err)
-		return
+		return false
 	}
-	g.standing, g.emptied, g.live, g.shortfall, g.leaders = proven, false, true, shortfall{}, nil
+	g.standing, g.emptied, g.shortfall = proven, false, shortfall{}
 	if g.cfg.Proven != nil {
 		g.cfg.Proven()
 	}
+	return true
 }

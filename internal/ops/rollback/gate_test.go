@@ -56,9 +56,9 @@ type world struct {
 
 	partial bool // see partWorld
 	// Of the nodes that are added:
-	mayBeNew, sharesFolder bool
-	locked                 uint64
-	wakings                map[string]uint64
+	mayBeNew bool
+	locked   uint64
+	wakings  map[string]uint64
 }
 
 // partWorld lets a test start only the nodes that it is about. Whenever it asks whether
@@ -81,7 +81,7 @@ func (w *world) waiveAbsent() {
 	}
 	for _, n := range w.Nodes() {
 		if gate, ok := n.Handler.(*Gate); ok && n.Up() {
-			gate.word.waived = append(slices.DeleteFunc(gate.word.waived, func(name string) bool { return name != theVouchers }), absent...)
+			gate.word.waived = append(slices.DeleteFunc(gate.word.waived, func(name string) bool { return name != theCount }), absent...)
 		}
 	}
 }
@@ -124,15 +124,14 @@ func (w *world) add(s standing, latest wire.Latest, names ...string) {
 				return gate, memory.Learn(&latest)
 			}
 			return Open(env, Config{
-				Folder:       folder,
-				MayBeNew:     w.mayBeNew,
-				Copied:       s == copied,
-				Locked:       locked,
-				Wakings:      func() uint64 { return w.wakings[name] },
-				SharesFolder: func(string) bool { return w.sharesFolder },
-				OpenBucket:   func(string) (bucket.Bucket, error) { return w.archive, nil },
-				Stored:       func() (wire.Latest, error) { return latest, nil },
-				Start:        func() (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
+				Folder:     folder,
+				MayBeNew:   w.mayBeNew,
+				Copied:     s == copied,
+				Locked:     locked,
+				Wakings:    func() uint64 { return w.wakings[name] },
+				OpenBucket: func(string) (bucket.Bucket, error) { return w.archive, nil },
+				Stored:     func() (wire.Latest, error) { return latest, nil },
+				Start:      func(certifier.Standing) (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
 			})
 		})
 		switch s {
@@ -210,21 +209,26 @@ func certifiers(seats ...int) (names []string) {
 	return names
 }
 
-func TestTwoLiarsAndAStalePeerAreTooFewToVouch(t *testing.T) {
-	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
+func TestDataIsIntactOnlyOnceItHasSeenRoundsGoOn(t *testing.T) {
+	const name = "certifier-0"
+	for _, s := range []standing{unproven, restored, copied} {
 		w := partWorld(t)
-		w.add(restored, w.latest(2), name, "certifier-1")
-		w.add(proven, w.latest(2), certifiers(2, 3, 4)...)
-		w.add(proven, w.latest(2), "aggregator-0-1")
-		w.wantWaiting(name, "on the word of three certifiers and one replica")
-		w.add(proven, w.latest(9), "certifier-5")
-		if got := w.wantRunning(name, 9).latest.Handovers; len(got) != 1 {
-			t.Fatalf("it was told of %d handovers", len(got))
+		w.add(s, w.latest(2), name)
+		w.add(proven, w.latest(8), certifiers(1, 2, 3, 4)...)
+		for range 2 { // the second start finds what the first has written
+			w.Node(name).Crash()
+			w.Node(name).Restart()
+			if w.wantRunning(name, 8); w.gate(name).Intact() {
+				t.Fatalf("%s data is intact on what it was told", s)
+			}
+		}
+		if w.certify(9, name); !w.gate(name).Intact() {
+			t.Errorf("%s data is not intact after a new round", s)
 		}
 	}
 }
 
-func TestOnlyACertifiedRoundIsVouchedFor(t *testing.T) {
+func TestOnlyACertifiedRoundIsTaken(t *testing.T) {
 	w := partWorld(t)
 	forged := w.latest(9)
 	forged.Round.Header.Round++
@@ -232,37 +236,10 @@ func TestOnlyACertifiedRoundIsVouchedFor(t *testing.T) {
 	w.add(proven, w.latest(8), certifiers(1, 2, 3)...)
 	w.addLiars(forged, "certifier-4")
 	w.addLiars(wire.Latest{Round: chain.Round{Block: w.chain.Rounds[0].Block}}, "certifier-5")
-	w.wantHeld("certifier-0", "waits for intact peers to vouch")
 	w.add(proven, w.latest(8), "certifier-6")
 	w.wantHeld("certifier-0", "round: certifier-4 showed a later round that cannot be verified")
 	w.Node("certifier-4").Kill()
 	w.wantRunning("certifier-0", 8)
-}
-
-func TestMostOfShardZeroVouchesForCertifiersOnly(t *testing.T) {
-	w := partWorld(t)
-	w.add(restored, w.latest(2), append(certifiers(0, 1, 2, 3, 4), "aggregator-0-0")...)
-	w.add(proven, w.latest(9), "aggregator-0-1")
-	w.add(proven, w.latest(4), "aggregator-0-2")
-	w.wantRunning("certifier-0", 9)
-	w.wantWaiting("aggregator-0-0", "before the restored certifiers had seen a new round")
-}
-
-func TestANewPeerVouchesOnlyOnceItHasSeenRoundsGoOn(t *testing.T) {
-	w := partWorld(t)
-	fresh := certifiers(1, 2, 3, 4)
-	w.add(restored, w.latest(2), "aggregator-0-0", "certifier-0")
-	w.add(unproven, w.latest(3), fresh...) // as if a stale peer had told them
-	w.wantWaiting("aggregator-0-0", "on the word of new peers")
-	for _, name := range fresh {
-		w.Node(name).Crash()
-		w.Node(name).Restart()
-	}
-	w.wantWaiting("aggregator-0-0", "once the new peers had restarted")
-	for _, name := range fresh {
-		w.gate(name).logic.(*stub).latest = w.latest(4)
-	}
-	w.wantRunning("aggregator-0-0", 4)
 }
 
 func TestAWipedNodeWaitsLikeARestoredOne(t *testing.T) {
@@ -283,40 +260,6 @@ func TestAWipedNodeWaitsLikeARestoredOne(t *testing.T) {
 	w.wantRunning("certifier-0", 9)
 }
 
-func TestDataStaysRestoredUntilItHasSeenRoundsGoOn(t *testing.T) {
-	w := partWorld(t)
-	peers := certifiers(1, 2, 3, 4)
-	w.add(restored, w.latest(2), "certifier-0", "certifier-5")
-	w.add(proven, w.latest(8), peers...)
-	restartAlone := func() {
-		w.Node("certifier-1").Kill()
-		w.Node("certifier-0").Crash()
-		w.Node("certifier-0").Restart()
-	}
-	w.wantRunning("certifier-0", 8)
-	restartAlone()
-	w.wantWaiting("certifier-0", "on what it was told before a crash")
-
-	w.Node("certifier-1").Restart()
-	w.wantRunning("certifier-0", 8).latest = w.latest(9)
-	w.Run(time.Second)
-	restartAlone()
-	w.wantRunning("certifier-0", 9) // with three vouchers, which have learned that round from it
-}
-
-func TestAnOperatorsWordReleasesOnlyTheirOwnNodes(t *testing.T) {
-	w := partWorld(t)
-	replicas := []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"}
-	w.add(restored, w.latest(2), append(certifiers(0, 1, 2, 3, 4), replicas...)...)
-	for _, name := range replicas {
-		w.wantWaiting(name, "unasked")
-		_, err := DeclareLast(w.Node(name).Disk)
-		w.check(err)
-		w.wantRunning(name, 2)
-	}
-	w.wantWaiting("certifier-0", "on another operator's word")
-}
-
 // The node's network file is from before the first committee retired, and a liar has those keys.
 func TestRetiredKeysCannotVouchForAnotherCommittee(t *testing.T) {
 	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
@@ -329,9 +272,7 @@ func TestRetiredKeysCannotVouchForAnotherCommittee(t *testing.T) {
 		w.add(restored, w.latest(2), name)
 		w.addLiars(wire.Latest{Round: forged.Latest(), Handovers: []proof.Handover{handover}}, certifiers(1, 2)...)
 		w.wantWaiting(name, "on the word of two liars")
-		w.add(proven, w.latest(9), certifiers(3, 4, 5)...)
-		w.wantWaiting(name, "on the word of three certifiers")
-		w.add(proven, w.latest(9), "certifier-6")
+		w.add(proven, w.latest(9), certifiers(3, 4, 5, 6)...)
 		if got := w.wantRunning(name, 9).latest.Handovers; len(got) != 1 || got[0].Round != 5 {
 			t.Fatalf("it was told of the handovers %v", got)
 		}

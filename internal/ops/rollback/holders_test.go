@@ -159,39 +159,9 @@ func TestEmptyVolumesAreNotNewBesideAnArchiveThatGotNoRound(t *testing.T) {
 		w.check(MarkRestored(n.Disk))
 		n.Restart()
 	}
-	w.wantHeld(replica, "restored or wiped")
-	w.wantHeld("certifier-0", "waits for the replicas of shard 0")
-	w.resume(replica)
-	w.wantRunning(replica, 0)
-}
-
-func TestACopyDoesNotGoByAnArchiveThatCameWithIt(t *testing.T) {
-	for _, s := range []standing{proven, copied} {
-		w := coldWorld(t, s, 9)
-		w.sharesFolder = true
-		w.useArchive()
-		if s == copied {
-			w.wantHeld(replica, "may be part of the same copy")
-			w.resume(replica, theArchive)
-		}
-		w.wantRunning(replica, 9)
-	}
-}
-
-// A tool that puts a copy back leaves the files of a node alone that has not run since.
-func TestOnlyVouchersShowThatACopyIsTheNewest(t *testing.T) {
-	for originals, starts := range map[int]bool{1: false, 3: false, 4: true} {
-		idle := certifiers(0, 1, 2, 3)[:originals]
-		w := coldWorld(t, copied, 9, idle...)
-		w.add(proven, w.latest(9), idle...)
-		w.sharesFolder = true
-		w.useArchive()
-		if starts {
-			w.wantRunning(replica, 9)
-		} else {
-			w.wantHeld(replica, "may be part of the same copy")
-		}
-	}
+	w.wantHeld("certifier-0", "waits for the replicas to find the archive unused")
+	w.resume("certifier-0", theArchive)
+	w.wantRunning("certifier-0", 0)
 }
 
 func TestSignedSpendsInTheArchiveShowLaterRounds(t *testing.T) {

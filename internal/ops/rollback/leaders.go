@@ -6,9 +6,9 @@ import "keelstone.example/keelstone/internal/cluster/roster"
 // needs no word from the committee's operators. The replicas of shard 0 wait for it instead. One of
 // those may lie, so the certifier votes for none until most of them have come through their wait.
 
-// awaitLeaders goes on with the poll that let a certifier start, if that had left replicas out, or its data is a copy (copies.go).
+// awaitLeaders goes on with the poll that let a certifier start, if that had left replicas out.
 func (g *Gate) awaitLeaders(p *poll) {
-	if g.role == roster.Certifier && (len(p.unheard(g.standing)) > len(p.awaited(g.standing)) || g.needsWord(p)) {
+	if g.role == roster.Certifier && len(p.unheard()) > len(p.awaited(g.standing)) {
 		g.leaders = p
 		g.trustLeadersIfFree()
 	}
@@ -16,11 +16,8 @@ func (g *Gate) awaitLeaders(p *poll) {
 
 func (g *Gate) trustLeadersIfFree() {
 	p := g.leaders
-	heardAll := len(p.unheard(g.standing)) == len(p.awaited(g.standing))
-	if heardAll && !g.needsWord(p) || p.warm() || p.mostOfShardZero(func(a *Answer) bool { return a.Running }) {
-		if g.withholdsVotes() {
-			g.word.ask(nil)
-		}
+	heardAll := len(p.unheard()) == len(p.awaited(g.standing))
+	if heardAll || p.warm() || p.mostOf(p.env.Roster().Replicas(0), func(a *Answer) bool { return a.Running }) {
 		g.leaders = nil
 		g.learnNewest(p)
 	}
@@ -28,5 +25,5 @@ func (g *Gate) trustLeadersIfFree() {
 
 // mayLead reports whether a node's ballots get votes. The operator's recover a shard, and it asks the nodes itself.
 func (g *Gate) mayLead(n roster.Node) bool {
-	return g.leaders == nil || n.Role == roster.Operator && !g.withholdsVotes()
+	return g.leaders == nil || n.Role == roster.Operator
 }

@@ -2,10 +2,8 @@ package rollback
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -30,7 +28,7 @@ type Request struct {
 type Answer struct {
 	Nonce  uint64
 	Latest wire.Latest // thin, unless it is later than the asker's
-	// Proven says that the node's data has followed the network, so that it can vouch.
+	// Proven says that the node's data has followed the network. A certifier's is then intact.
 	Proven bool
 	// Live says that it has seen the network certify a round since its process started.
 	Live bool
@@ -48,11 +46,11 @@ type Answer struct {
 	Locked uint64 `cbor:",omitempty"`
 	// Running says that it has come through its own wait.
 	Running bool `cbor:",omitempty"`
+	// InDoubt says that a certifier has too few intact seats, and asks for its operator's word in their place.
+	InDoubt bool `cbor:",omitempty"`
 }
 
 const (
-	// certifiersNeeded is explained in the package's comment.
-	certifiersNeeded = proof.Quorum - 1
 	// someHonest is enough certifiers to include an honest one.
 	someHonest = proof.CommitteeSize - proof.Quorum + 1
 
@@ -85,28 +83,11 @@ type answered struct {
 	key ed25519.PublicKey
 }
 
-// group is a set of peers that is sure to know of the newest round.
-type group struct {
-	name        string
-	peers       []roster.Node
-	vouch, live int // how many must; a vouch of 0 means that they cannot
-}
-
 func newPoll(env loop.Env, role roster.Role, own wire.Latest) *poll {
 	return &poll{
 		env: env, role: role, own: own, nonce: env.Rand().Uint64() | 1, began: env.Elapsed(),
 		owing: map[string]bool{}, answers: map[string]answered{}, shown: map[string]wire.Latest{},
 	}
-}
-
-func (p *poll) groups() []group {
-	nodes := p.env.Roster()
-	replicas := nodes.Replicas(0)
-	shardZero := group{name: "replicas of shard 0", peers: replicas, live: len(replicas)/2 + 1}
-	if p.role == roster.Certifier {
-		shardZero.vouch = shardZero.live
-	}
-	return []group{{"certifiers", nodes.Certifiers(), certifiersNeeded, someHonest}, shardZero}
 }
 
 // holders lists the other nodes, each of which remembers a round.
@@ -122,16 +103,18 @@ func (p *poll) answerOf(peer roster.Node) *Answer {
 	return nil
 }
 
-// ask asks those whose answer it lacks. It keeps asking the groups, whose state may change.
-func (p *poll) ask(own standing) {
+// ask asks those whose answer it lacks. It keeps asking those whose state matters, and may change: the
+// certifiers, shard 0 and, for a certifier whose network may be new, the replicas that read the archive.
+func (p *poll) ask() {
 	request := &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round}
 	unheard := map[string]bool{}
-	for _, u := range p.unheard(own) {
+	for _, u := range p.unheard() {
 		unheard[u.name] = true
 	}
+	mayBeNew := p.role == roster.Certifier && p.knowsNoRound()
 	for _, peer := range p.holders() {
-		inGroup := peer.Role == roster.Certifier || peer.Role == roster.Aggregator && peer.Shard == 0
-		if inGroup || unheard[peer.Name] || p.answerOf(peer) == nil {
+		mayChange := peer.Role == roster.Certifier || peer.Role == roster.Aggregator && (peer.Shard == 0 || mayBeNew)
+		if mayChange || unheard[peer.Name] {
 			p.owing[peer.Name] = true
 			p.env.Send(peer.Name, request)
 		}
@@ -168,9 +151,9 @@ func (p *poll) takeFromStranger(shown wire.Latest) {
 }
 
 // count counts the peers whose answers say so.
-func (p *poll) count(peers []roster.Node, says func(name string, answer *Answer) bool) (count int) {
+func (p *poll) count(peers []roster.Node, says func(*Answer) bool) (count int) {
 	for _, peer := range peers {
-		if answer := p.answerOf(peer); answer != nil && says(peer.Name, answer) {
+		if answer := p.answerOf(peer); answer != nil && says(answer) {
 			count++
 		}
 	}
@@ -178,7 +161,7 @@ func (p *poll) count(peers []roster.Node, says func(name string, answer *Answer)
 }
 
 func (p *poll) certifiersHeard() int {
-	heard := p.count(p.env.Roster().Certifiers(), func(string, *Answer) bool { return true })
+	heard := p.count(p.env.Roster().Certifiers(), func(*Answer) bool { return true })
 	if p.role == roster.Certifier {
 		heard++
 	}
@@ -188,9 +171,8 @@ func (p *poll) certifiersHeard() int {
 // warm reports whether the network has certified rounds since these peers started. They
 // came through a cold start themselves, and have missed nothing since.
 func (p *poll) warm() bool {
-	return slices.ContainsFunc(p.groups(), func(g group) bool {
-		return p.count(g.peers, func(_ string, answer *Answer) bool { return answer.Live }) >= g.live
-	})
+	nodes, live := p.env.Roster(), func(a *Answer) bool { return a.Live }
+	return p.count(nodes.Certifiers(), live) >= someHonest || p.mostOf(nodes.Replicas(0), live)
 }
 
 // knowsNoRound reports whether neither the node, nor the archive, nor any answer so far has a certified round.
@@ -198,15 +180,14 @@ func (p *poll) knowsNoRound() bool {
 	return p.own.Round.Header.Round == 0 && len(p.shown) == 0
 }
 
-// mostOfShardZero reports whether the answers of a majority of its replicas say so.
-func (p *poll) mostOfShardZero(says func(*Answer) bool) bool {
-	replicas := p.env.Roster().Replicas(0)
-	return 2*p.count(replicas, func(_ string, answer *Answer) bool { return says(answer) }) > len(replicas)
+// mostOf reports whether the answers of a majority of the peers say so.
+func (p *poll) mostOf(peers []roster.Node, says func(*Answer) bool) bool {
+	return 2*p.count(peers, says) > len(peers)
 }
 
 // locked reports whether three certifiers had locked a round, or a later one. No rival of it can then be prepared.
 func (p *poll) locked(round uint64) bool {
-	return p.count(p.env.Roster().Certifiers(), func(_ string, answer *Answer) bool { return answer.Locked >= round }) >= someHonest
+	return p.count(p.env.Roster().Certifiers(), func(answer *Answer) bool { return answer.Locked >= round }) >= someHonest
 }
 
 // credible reports whether a round may be taken on one holder's word.
@@ -239,18 +220,6 @@ func (p *poll) refuted(shown wire.Latest) bool {
 	return agreed || atOdds(shown, p.own)
 }
 
-// vouchers counts the peers in g whose data is proven, and whose rounds are credible.
-func (p *poll) vouchers(g group) int {
-	return p.count(g.peers, func(name string, answer *Answer) bool {
-		shown, ok := p.shown[name]
-		return ok && answer.Proven && p.credible(shown)
-	})
-}
-
-func (p *poll) vouched() bool {
-	return slices.ContainsFunc(p.groups(), func(g group) bool { return g.vouch > 0 && p.vouchers(g) >= g.vouch })
-}
-
 // newest is highest among the rounds that came with their subtree roots.
 func (p *poll) newest() (holder string, newest wire.Latest) {
 	return p.highestOf(func(round chain.Round) bool { return !round.Thin() })
@@ -258,7 +227,7 @@ func (p *poll) newest() (holder string, newest wire.Latest) {
 
 // highest returns the newest credible round and who has it, or no holder if none is later than the
 // node's own. It gives none until five certifiers have answered, so that an honest one knows every
-// handover. Vouchers are too few for that: all that are honest may have been cut off with this node.
+// handover. Four are too few for that: all that are honest may have been cut off with this node.
 func (p *poll) highest() (holder string, highest wire.Latest) {
 	return p.highestOf(func(chain.Round) bool { return true })
 }
@@ -275,14 +244,4 @@ func (p *poll) highestOf(counts func(chain.Round) bool) (holder string, highest 
 		}
 	}
 	return holder, highest
-}
-
-func (p *poll) progress() string {
-	var parts []string
-	for _, g := range p.groups() {
-		if g.vouch > 0 {
-			parts = append(parts, fmt.Sprintf("%d of %d %s", p.vouchers(g), g.vouch, g.name))
-		}
-	}
-	return "it has " + strings.Join(parts, ", or ")
 }

@@ -36,6 +36,7 @@ type network struct {
 	nodes   []*simloop.Node
 	archive *buckettest.Memory
 	wakings map[string]uint64
+	copied  map[string]bool // the certifiers whose stamps do not fit
 
 	replicas map[string]*shard.Replica // only the newest life of each, as all would take gigabytes
 
@@ -51,26 +52,37 @@ func eachSeed(t *testing.T, story func(n *network, holder string)) {
 		holder := holders[seed%uint64(len(holders))]
 		t.Run(fmt.Sprint(seed, " ", holder), func(t *testing.T) {
 			t.Parallel()
-			n := &network{World: simloop.New(seed, simloop.Options{Shards: 2}), t: t, certified: map[uint64]proof.Header{}}
-			n.Hook, n.wakings = n.observe, map[string]uint64{}
-			n.replicas = map[string]*shard.Replica{}
-			t.Cleanup(func() {
-				for _, replica := range n.replicas {
-					replica.Release()
-				}
-			})
-			if holder == theArchive {
-				n.archive, n.Roster.Archive = new(buckettest.Memory), "memory"
-				_, _ = archive.Claim(t.Context(), n.archive, n.Network.ID) // an empty bucket refuses nothing
-			}
-			for _, node := range n.Roster.Servers() {
-				folder := disk.NewMem()
-				n.nodes = append(n.nodes, n.Add(node.Name, func(env loop.Env) (loop.Handler, error) { return n.boot(env, node.Role, folder) }))
-			}
-			n.wantRounds(3)
+			n := newNetwork(t, seed, holder == theArchive)
 			story(n, holder)
 		})
 	}
+}
+
+// newNetwork returns one that has certified its first rounds.
+func newNetwork(t *testing.T, seed uint64, archived bool) *network {
+	n := startNetwork(t, seed, archived)
+	n.wantRounds(3)
+	return n
+}
+
+func startNetwork(t *testing.T, seed uint64, archived bool) *network {
+	n := &network{World: simloop.New(seed, simloop.Options{Shards: 2}), t: t, certified: map[uint64]proof.Header{}}
+	n.Hook, n.wakings, n.copied = n.observe, map[string]uint64{}, map[string]bool{}
+	n.replicas = map[string]*shard.Replica{}
+	t.Cleanup(func() {
+		for _, replica := range n.replicas {
+			replica.Release()
+		}
+	})
+	if archived {
+		n.archive, n.Roster.Archive = new(buckettest.Memory), "memory"
+		_, _ = archive.Claim(t.Context(), n.archive, n.Network.ID) // an empty bucket refuses nothing
+	}
+	for _, node := range n.Roster.Servers() {
+		folder := disk.NewMem()
+		n.nodes = append(n.nodes, n.Add(node.Name, func(env loop.Env) (loop.Handler, error) { return n.boot(env, node.Role, folder) }))
+	}
+	return n
 }
 
 func (n *network) boot(env loop.Env, role roster.Role, folder disk.FS) (loop.Handler, error) {
@@ -83,10 +95,13 @@ func (n *network) boot(env loop.Env, role roster.Role, folder disk.FS) (loop.Han
 	case roster.Certifier:
 		cfg.Locked = certifier.StoredLock(env)
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
-		cfg.Start = func() (Logic, error) { return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 2}}) }
+		cfg.Copied, cfg.Proven = n.copied[env.Name], func() { delete(n.copied, env.Name) }
+		cfg.Start = func(s certifier.Standing) (Logic, error) {
+			return certifier.Start(env, certifier.Config{Standing: s, Check: check.Config{Workers: 2}})
+		}
 	default:
 		cfg.Stored = func() (wire.Latest, error) { return StoredByReplica(env, n.Genesis) }
-		cfg.Start = func() (Logic, error) {
+		cfg.Start = func(certifier.Standing) (Logic, error) {
 			replica, err := shard.Start(env, shard.Config{
 				Genesis: n.Genesis, Leaves: genesis.Of(n.Network), OpenBucket: cfg.OpenBucket,
 				StartGuest: func(env loop.Env, log *shard.GuestLog) shard.Guest {

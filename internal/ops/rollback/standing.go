@@ -19,16 +19,14 @@ import (
 type standing string
 
 const (
-	// restored data came from a backup, or was wiped, which is to restore the
-	// genesis. The node waits for vouchers at each start.
+	// restored data came from a backup, or was wiped, which is to restore the genesis.
 	restored standing = "restored"
-	// unproven data is a new node's, or a backup that its operator has declared the
-	// last state, which stays restored on disk. The node runs, but knows only what it was told, so it cannot vouch.
+	// unproven data is a new node's. It knows only what it was told.
 	unproven standing = "unproven"
-	// copied data is not in the files that the node wrote it to. It is usually the newest, as when a
-	// whole network has moved, but it cannot vouch.
+	// copied data is a certifier's that has no stamp, or is not in the files that it was written to. It is
+	// usually the newest, as when a whole network has moved, but nothing shows that.
 	copied standing = "copied"
-	// proven data has followed the network while it certified rounds.
+	// proven data has followed the network while it certified rounds, or has voted for its first. Only that is intact.
 	proven standing = ""
 )
 
@@ -50,10 +48,7 @@ func (g *Gate) loadStanding() (err error) {
 	if g.standing, err = loadStanding(g.env.FS, g.cfg, g.role); err != nil {
 		return err
 	}
-	switch {
-	case g.standing == restored && g.waived(theVouchers):
-		g.standing = unproven
-	case g.standing != restored && g.cfg.Copied: // new data too, as its original may have run on
+	if g.standing != restored && g.cfg.Copied { // new data too, as its original may have run on
 		g.standing = copied
 	}
 	names, err := g.env.FS.List(".")
@@ -120,7 +115,7 @@ func markProven(data, folder disk.FS) error {
 	if err != nil {
 		return err
 	}
-	marks := []string{string(restored), string(unproven), heldFile, waivedFile, emptiedFile, volumeFile, copiedArchiveFile}
+	marks := []string{string(restored), string(unproven), heldFile, waivedFile, emptiedFile, volumeFile}
 	marks = slices.DeleteFunc(marks, func(name string) bool { return !slices.Contains(names, name) })
 	if len(marks) == 0 {
 		return nil

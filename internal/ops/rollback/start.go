@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 const (
@@ -19,14 +20,39 @@ const (
 	listenFor = time.Second
 )
 
-// obstacle says why the logic may not start yet, if it may not. waivable names the nodes,
-// and perhaps the archive, that the operator's word would now let it go on without.
+// question says why the node waits, if it does. waivable names what its operator's word would now let it go on
+// without: nodes, the archive, or the count.
+func (g *Gate) question() (reason string, waivable []string) {
+	if g.poll != nil {
+		reason, waivable = g.obstacle()
+	}
+	if doubt := g.doubt(); doubt != "" {
+		reason, waivable = strings.TrimSuffix(doubt+". Also, "+reason, ". Also, "), append(waivable, theCount)
+	}
+	if slices.ContainsFunc(waivable, func(name string) bool { return !g.waived(name) }) {
+		round := g.lastKnown()
+		reason += fmt.Sprintf(". If that cannot be mended, and no round after %d was ever certified, use %s", round.Round, lastResort)
+	}
+	return reason, waivable
+}
+
+// lastKnown is the newest round that the node has, or has been shown.
+func (g *Gate) lastKnown() proof.Header {
+	known := g.watch.newest.Round.Header
+	if g.poll != nil {
+		_, highest := g.poll.highest()
+		known = highest.Round.Header
+	}
+	if g.watch.floor.Round > known.Round {
+		return g.watch.floor
+	}
+	return known
+}
+
+// obstacle says why the logic may not start yet, if it may not, and what of that can be waived.
 func (g *Gate) obstacle() (reason string, waivable []string) {
 	p := g.poll
 	switch warm := p.warm(); {
-	case g.standing == restored && !p.vouched() && !g.mayBeFirstStart():
-		return "this node's data was restored or wiped, so it waits for intact peers to vouch for the newest round: " + p.progress() +
-			". If none is left, and the network has not run since the backup, use " + lastResort, nil
 	case warm && p.heardFive:
 		return "", nil
 	case warm && g.role == roster.Aggregator && g.standing != restored:
@@ -47,7 +73,7 @@ func (g *Gate) coldObstacle() (reason string, waivable []string) {
 	switch known := highest.Round.Header.Round; {
 	case g.shortfall.unreadable || g.shortfall.reached > known:
 		unheard = append(unheard, unheardNode{g.env.Name, cannotRead})
-	case g.emptied && (!g.cfg.MayBeNew || known > 0):
+	case g.awaitsOwnDisk() && (!g.cfg.MayBeNew || known > 0):
 		unheard = append(unheard, unheardNode{g.env.Name, emptyDisk})
 	}
 	for _, u := range unheard {
@@ -63,32 +89,26 @@ func (g *Gate) coldObstacle() (reason string, waivable []string) {
 	if wait != "" && (!mayWaive || !g.waived(theArchive)) {
 		waits = append(waits, wait)
 	}
-	if g.awaitsCertifiers(highest.Round.Header.Round) {
-		waits = append(waits, "waits for the certifiers, whose data may be an old copy: their logs say what they need")
-	}
 	if len(waits) == 0 {
 		return "", nil
 	}
-	reason = "no peer has seen a round since it started, so this node "
-	if g.standing == copied {
-		reason = "this node's data is a copy, and may be an old one, so it "
-	}
-	reason += strings.Join(waits, ". It also ")
-	if slices.ContainsFunc(waivable, func(name string) bool { return !g.waived(name) }) {
-		reason += ". If that cannot be mended, and the network has not run since this node's data was written, use " + lastResort
-	}
-	return reason, waivable
+	return "no peer has seen a round since it started, so this node " + strings.Join(waits, ". It also "), waivable
+}
+
+// awaitsOwnDisk reports whether the node found its disk empty, and its operator has not yet said that the data is lost.
+func (g *Gate) awaitsOwnDisk() bool {
+	return g.emptied && !g.waived(g.env.Name) && !g.waived(theCount)
 }
 
 // archiveObstacle says what the node waits for of the archive, and whether the operator may waive that.
 func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
-	if g.env.Roster().Archive == "" {
-		wait = g.doubtOfArchive("")
-		return wait, wait != ""
+	nodes := g.env.Roster()
+	if nodes.Archive == "" {
+		return "", false
 	}
 	if g.archive == nil {
-		if g.standing == restored && !g.poll.vouched() && !g.poll.mostOfShardZero(func(a *Answer) bool { return a.ArchiveRead }) {
-			return "waits for the replicas of shard 0 to find no round in the archive, as its own data is empty", false
+		if g.mayBeFirstStart() && !g.poll.mostOf(nodes.Aggregators(), func(a *Answer) bool { return a.ArchiveRead }) {
+			return "waits for the replicas to find the archive unused, as its own data is empty", true
 		}
 		return "", false
 	}
@@ -100,8 +120,7 @@ func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
 		return fmt.Sprintf("waits for round %d, which the archive has leaves or other traces of, while no node has a round after %d: "+
 			"start the nodes on their newest disks", found.reach, known), g.poll.locked(found.reach)
 	case found.whole:
-		wait = g.doubtOfArchive(found.place)
-		return wait, wait != ""
+		return "", false
 	case found.err == nil:
 		return "waits to read the newest round in the archive", false
 	}
@@ -109,13 +128,13 @@ func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
 	return fmt.Sprintf("waits to read the newest round in the archive (%v)", found.err), known > 0
 }
 
-// mayBeFirstStart reports whether a node whose empty data may be new has heard nothing against that. It
-// then needs no voucher, since it waits until every node has answered and the archive is seen to be empty.
+// mayBeFirstStart reports whether a node whose data is its own, or empty and perhaps new, has heard nothing against a
+// new network. A certifier then needs no count, since it waits until every node has answered and the archive is seen to be unused.
 func (g *Gate) mayBeFirstStart() bool {
-	if g.poll == nil || g.standing != restored || g.archive != nil && g.archive.current().begun {
+	if g.poll == nil || !g.poll.knowsNoRound() || g.poll.warm() {
 		return false
 	}
-	return g.cfg.MayBeNew && g.env.Roster().Archive != "" && g.poll.knowsNoRound() && !g.poll.warm()
+	return g.standing == unproven || g.standing == proven || g.standing == restored && g.cfg.MayBeNew && g.env.Roster().Archive != ""
 }
 
 // waived reports whether the operator has said to go on without a node, or the archive.
@@ -124,7 +143,7 @@ func (g *Gate) waived(name string) bool { return g.word.covers(name) }
 // keepWaiting asks again, and looks for the operator's word.
 func (g *Gate) keepWaiting() {
 	g.word.look()
-	if err := g.rereadData(); err != nil {
+	if err := g.rereadStored(); err != nil {
 		g.env.Fail(fmt.Errorf("read the data folder: %w", err))
 		return
 	}
@@ -133,40 +152,29 @@ func (g *Gate) keepWaiting() {
 	if g.poll == nil {
 		return
 	}
-	g.poll.ask(g.standing)
+	g.poll.ask()
 	if g.logic == nil {
 		loop.Broadcast(g.env, g.env.Roster().Gateways(), &wire.Status{Round: g.watch.newest.Round.Header.Round, Held: g.Held()})
 	}
 }
 
-// rereadData sees the operator's word for restored data, and a disk that reads again. Once the logic runs, the rounds are its own.
-func (g *Gate) rereadData() error {
-	if g.logic != nil && g.standing != restored {
-		return nil
-	}
-	if err := g.loadStanding(); err != nil || g.logic != nil {
-		return err
-	}
-	return g.rereadStored()
-}
-
-// askOperator records what the operator's word would now cover, and reports whether the node must wait.
-func (g *Gate) askOperator() (waits bool) {
-	reason, waivable := g.obstacle()
-	if reason != "" && (g.standing == restored || g.needsWord(g.poll)) {
-		waivable = append(waivable, theVouchers)
-	}
-	g.word.ask(waivable)
-	return reason != ""
+// askOperator records what the operator's word would now cover.
+func (g *Gate) askOperator() {
+	_, waivable := g.question()
+	g.word.ask(waivable, g.lastKnown())
 }
 
 // startIfFree starts the logic, unless there is an obstacle, and tells it the newest round.
 func (g *Gate) startIfFree() {
-	if g.askOperator() {
+	defer g.askOperator()
+	if reason, _ := g.obstacle(); reason != "" {
 		return
 	}
+	if g.mayBeFirstStart() {
+		g.pastCount, g.founding = true, len(g.word.waived) == 0
+	}
 	if g.logic == nil {
-		logic, err := g.cfg.Start()
+		logic, err := g.cfg.Start(g)
 		if err != nil {
 			g.env.Fail(err)
 			return

@@ -78,10 +78,6 @@ func TestNoTimerEndsTheWaitForASilentNode(t *testing.T) {
 				w.wantHeld("certifier-0", silent+" did not answer yet")
 			}
 			w.add(proven, w.latest(9), silent)
-			if s == copied && silent == "gateway-0" { // which may be part of the copy
-				w.wantHeld(replica, noArchive)
-				w.resume(replica, theArchive)
-			}
 			w.wantRunning(replica, 9)
 			w.wantRunning("certifier-0", 9)
 		}
@@ -122,8 +118,6 @@ func TestARemovedGatewayIsNotWaitedFor(t *testing.T) {
 	w := newWorld(t)
 	w.Roster.Remove("gateway-0")
 	w.addAll(copied, 8)
-	w.wantSaying(replica, noArchive)
-	w.resume(replica, theArchive)
 	w.wantRunning(replica, 8)
 	w.wantRunning("certifier-0", 8)
 }
@@ -227,7 +221,7 @@ func TestAReplicaThatCannotReadItsLastRoundsVouchesForNothing(t *testing.T) {
 			return Open(env, Config{
 				Folder: disk.NewMem(),
 				Stored: func() (wire.Latest, error) { return StoredByReplica(env, w.chain.Rounds[0].Block) },
-				Start:  func() (Logic, error) { return new(stub), nil },
+				Start:  func(certifier.Standing) (Logic, error) { return new(stub), nil },
 			})
 		})
 		files, err := disk.Sub(n.Disk, rounds.Dir)
@@ -279,12 +273,6 @@ func TestALaterRoundThatCannotBeVerifiedIsNoAnswer(t *testing.T) {
 	w := coldWorld(t, proven, 2, "aggregator-0-2")
 	w.addLiars(wire.Latest{Round: w.chain.Rounds[9]}, "aggregator-0-2") // it has lost the handover
 	w.wantHeld(replica, "aggregator-0-2 showed a later round that cannot be verified")
-}
-
-func TestACopyTakesNoAnswerFromAnEmptyDisk(t *testing.T) {
-	w := coldWorld(t, copied, 6, "gateway-0")
-	w.add(unproven, w.latest(0), "gateway-0")
-	w.wantHeld(replica, "gateway-0 answered from an empty disk")
 }
 
 func TestEachReplicaReadsTheArchiveItself(t *testing.T) {
@@ -383,11 +371,12 @@ func TestEmptyVolumesStartOnlyBesideAnEmptyArchive(t *testing.T) {
 		w.wantHeld("aggregator-0-2", "waits to read the newest round in the archive (")
 		w.archive.SetDown(false)
 		for _, name := range []string{"certifier-0", replica} {
-			if archived > 0 {
-				w.wantHeld(name, "restored or wiped")
-			} else if !w.startedWithin(3*time.Second, name) {
-				t.Errorf("%s of a new network says: %s", name, w.gate(name).Held())
+			if !w.startedWithin(3*time.Second, name) {
+				t.Fatalf("%s says: %s", name, w.gate(name).Held())
 			}
+		}
+		if excused := w.gate("certifier-0").Excused(); excused != (archived == 0) {
+			t.Errorf("with %d rounds in the archive, a certifier needs no count: %v", archived, excused)
 		}
 	}
 }

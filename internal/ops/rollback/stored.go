@@ -52,9 +52,9 @@ func (g *Gate) readStored() (wire.Latest, error) {
 	return stored, err
 }
 
-// rereadStored tries again each second while a waiting node's disk cannot be read.
+// rereadStored tries again each second while a waiting node's disk cannot be read. Once the logic runs, the rounds are its own.
 func (g *Gate) rereadStored() error {
-	if !g.shortfall.unreadable || g.env.Elapsed() < g.nextRead {
+	if g.logic != nil || !g.shortfall.unreadable || g.env.Elapsed() < g.nextRead {
 		return nil
 	}
 	g.nextRead = g.env.Elapsed() + rereadEvery

@@ -17,12 +17,9 @@ const (
 type unheardNode struct{ name, why string }
 
 // unheard lists the nodes that may have a later round.
-func (p *poll) unheard(own standing) (nodes []unheardNode) {
+func (p *poll) unheard() (nodes []unheardNode) {
 	_, highest := p.highest()
 	newest := highest.Round.Header
-	// A copy also doubts a node that takes itself for new, as its folder may have been deployed afresh.
-	// A checker of an earlier release has no round, so it is not doubted.
-	doubtsEmpty := own == copied && !p.vouched()
 	for _, peer := range p.holders() {
 		answer := p.answerOf(peer)
 		if answer == nil {
@@ -38,7 +35,7 @@ func (p *poll) unheard(own standing) (nodes []unheardNode) {
 			nodes = append(nodes, unheardNode{peer.Name, cannotRead})
 		case claimsLater && (!isVerified || !p.refuted(shown)):
 			nodes = append(nodes, unheardNode{peer.Name, "showed a later round that cannot be verified"})
-		case answer.Emptied && answer.hasRun(newest.Round), doubtsEmpty && peer.Role != roster.Checker && theirs.Round == 0 && newest.Round > 0:
+		case answer.Emptied && answer.hasRun(newest.Round):
 			nodes = append(nodes, unheardNode{peer.Name, emptyDisk})
 		}
 	}
@@ -51,7 +48,7 @@ func (a *Answer) hasRun(newest uint64) bool { return !a.MayBeNew || newest > 0 }
 // awaited lists the nodes that a cold start waits for. A certifier on its own proven data
 // starts without the replicas, so that a lost shard can be recovered: see leaders.go.
 func (p *poll) awaited(own standing) []unheardNode {
-	return slices.DeleteFunc(p.unheard(own), func(u unheardNode) bool {
+	return slices.DeleteFunc(p.unheard(), func(u unheardNode) bool {
 		peer, _ := p.env.Roster().Node(u.name)
 		return p.role == roster.Certifier && own == proven && peer.Role == roster.Aggregator
 	})

@@ -2,46 +2,52 @@ package rollback
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
-	"strconv"
 	"strings"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
 )
 
 // An operator's word that data is the network's last state is true only until the next round. Stored, it
 // would come back with any snapshot of the disk. So it is an answer to one wait of one running process.
 //
-// The node writes its question to heldFile: the wait's nonce, and then what it waits for, one name a line. The
+// The node writes its question to heldFile: a heading with the wait's nonce, and then what it waits for, one name a line. The
 // command copies that to waivedFile. The node takes it into memory if the nonce is its own, and removes the file.
 // So the word covers nothing that the node had not named, and neither file means anything at another start.
 const heldFile, waivedFile = "held", "waived"
 
-// theVouchers is what restored data waits for, and a certifier's copied data.
-const theVouchers = "the vouchers"
-
 // Declared is what an operator's word covers.
 type Declared struct {
-	// Restored says that the data was restored, wiped or a certifier's copy, and now needs no vouchers.
-	Restored bool
-	// Without names the nodes, and perhaps the archive, that the node no longer waits for.
+	// Without names the nodes, and perhaps the archive and the intact certifiers, that the node no longer waits for.
 	Without []string
+	// Round is the newest that the node knows, which the word declares the last. Time is its date.
+	Round uint64
+	Time  time.Time
 }
 
-// Any reports whether the node had asked for anything.
-func (d Declared) Any() bool { return d.Restored || len(d.Without) > 0 }
+// heading is the first line of a question: its nonce, and the number and date of the round that it is about.
+const heading = "%x %d %d"
 
-// DeclareLast offers a waiting node its operator's word that the data is the network's last
-// state. A later round that the node is shown still stops it.
+// DeclareLast offers a waiting node its operator's word that no round was certified after the newest that it
+// knows. A later round that the node is shown still stops it. If the node asks for nothing, Without is empty.
 func DeclareLast(data disk.FS) (Declared, error) {
 	question, err := readLines(data, heldFile)
 	if err != nil || len(question) < 2 {
 		return Declared{}, err
 	}
-	names := slices.DeleteFunc(slices.Clone(question[1:]), func(name string) bool { return name == theVouchers })
-	return Declared{Restored: slices.Contains(question, theVouchers), Without: names}, writeLines(data, waivedFile, question)
+	declared := Declared{Without: question[1:]}
+	var nonce uint64
+	var millis int64
+	if _, err := fmt.Sscanf(question[0], heading, &nonce, &declared.Round, &millis); err != nil {
+		return Declared{}, fmt.Errorf("it asks as another release does, so use that release's program: %w", err)
+	}
+	declared.Time = time.UnixMilli(millis).UTC()
+	return declared, writeLines(data, waivedFile, question)
 }
 
 // ErrNotAsking means that a node has dropped its question without having taken the answer.
@@ -78,7 +84,7 @@ func writeLines(data disk.FS, file string, lines []string) error {
 // word is a waiting node's side of DeclareLast.
 type word struct {
 	env        loop.Env
-	nonce      string
+	nonce      uint64
 	held       []string // as in the file
 	waived     []string
 	complained bool
@@ -86,7 +92,7 @@ type word struct {
 
 // newWord has been told nothing.
 func newWord(env loop.Env, nonce uint64) word {
-	w := word{env: env, nonce: strconv.FormatUint(nonce, 16)}
+	w := word{env: env, nonce: nonce}
 	w.look()
 	return w
 }
@@ -95,7 +101,7 @@ func newWord(env loop.Env, nonce uint64) word {
 func (w *word) look() {
 	w.held, _ = readLines(w.env.FS, heldFile)
 	given, _ := readLines(w.env.FS, waivedFile)
-	if len(given) == 0 || given[0] != w.nonce {
+	if len(given) == 0 || !strings.HasPrefix(given[0], fmt.Sprintf("%x ", w.nonce)) {
 		return
 	}
 	news := slices.DeleteFunc(given[1:], w.covers)
@@ -108,11 +114,13 @@ func (w *word) look() {
 
 func (w *word) covers(name string) bool { return slices.Contains(w.waived, name) }
 
-// ask records what the operator's word would cover.
-func (w *word) ask(names []string) {
+func (w *word) asking() bool { return len(w.held) > 0 }
+
+// ask records what the operator's word would cover, and the round that it would declare the last.
+func (w *word) ask(names []string, last proof.Header) {
 	var question []string
 	if len(names) > 0 {
-		question = append([]string{w.nonce}, names...)
+		question = append([]string{fmt.Sprintf(heading, w.nonce, last.Round, last.Time)}, names...)
 	}
 	if slices.Equal(question, w.held) {
 		return

@@ -14,38 +14,21 @@ func TestNoSnapshotBringsAWordBack(t *testing.T) {
 	for s, reason := range map[standing]string{proven: "gateway-0 did not answer yet", restored: "restored or wiped"} {
 		for _, after := range []time.Duration{0, time.Second} { // before the node has taken the word, and once it has
 			w := coldWorld(t, s, 6, "gateway-0")
-			w.wantHeld(replica, reason)
-			n := w.Node(replica)
+			w.wantHeld("certifier-0", reason)
+			n := w.Node("certifier-0")
 			declared, err := DeclareLast(n.Disk)
 			w.check(err)
 			w.Run(after)
 			snapshot := n.Disk.Clone()
 			w.Run(time.Second)
-			if held := w.gate(replica).Held(); strings.Contains(held, reason) {
+			if held := w.gate("certifier-0").Held(); strings.Contains(held, reason) {
 				t.Fatalf("after the word %+v it says %q", declared, held)
 			}
 			n.Kill()
 			n.Disk = snapshot
 			n.Restart()
-			w.wantHeld(replica, reason)
+			w.wantHeld("certifier-0", reason)
 		}
-	}
-}
-
-// A snapshot of memory has the word in it.
-func TestANodeThatWakesHasForgottenTheWord(t *testing.T) {
-	w := coldWorld(t, restored, 6)
-	w.wantHeld(replica, "restored or wiped")
-	w.resume(replica)
-	w.wantRunning(replica, 6)
-	w.wakings[replica]++
-	w.Run(3 * time.Second)
-	if held := w.gate(replica).Held(); !strings.Contains(held, "restored or wiped") {
-		t.Fatalf("it says %q", held)
-	}
-	w.resume(replica)
-	if w.Run(time.Second); w.gate(replica).Held() != "" {
-		t.Fatalf("after a new word it says %q", w.gate(replica).Held())
 	}
 }
 
@@ -59,8 +42,6 @@ func TestACopiedNetworkStartsBesideCheckersThatHaveNoRound(t *testing.T) {
 		_, isRequest := p.Message.(*Request)
 		p.Drop = p.To.Name == checker && !isRequest
 	}
-	w.wantSaying(replica, noArchive)
-	w.resume(replica, theArchive)
 	if !w.startedWithin(8*time.Second, replica) {
 		t.Errorf("it says %q", w.gate(replica).Held())
 	}
@@ -82,11 +63,13 @@ func TestAWipedNodeThatStartsOnTheWordHoldsNoOther(t *testing.T) {
 // A script gives the word as soon as the node says that it waits.
 func TestANodeCanTakeTheWordFromTheMomentThatItAsks(t *testing.T) {
 	w := coldWorld(t, restored, 6)
-	if held := w.gate(replica).Held(); !strings.Contains(held, lastResort) {
+	if held := w.gate("certifier-0").Held(); !strings.Contains(held, lastResort) {
 		t.Fatalf("it says %q", held)
 	}
-	w.resume(replica)
-	w.wantRunning(replica, 6)
+	w.resume("certifier-0", theCount)
+	if w.wantRunning("certifier-0", 6); !w.gate("certifier-0").Excused() {
+		t.Fatal("it has not taken the word")
+	}
 }
 
 func TestAnAnswerToTheLastProcesssQuestionIsNotCalledTaken(t *testing.T) {

@@ -1,0 +1,67 @@
+package rollback
+
+import (
+	"fmt"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+// The count of intact seats is the certifier's own, as the seats that it counts must be those whose locks and
+// marks it merges. The Gate tells it whether its data is intact, and passes on what may replace the count.
+
+// theCount is the name under which a certifier asks for its operator's word in place of the count.
+const theCount = "four intact certifiers"
+
+// Intact implements certifier.Standing.
+func (g *Gate) Intact() bool { return g.standing == proven }
+
+// Excused implements certifier.Standing.
+func (g *Gate) Excused() bool { return g.pastCount || g.waived(theCount) }
+
+// tally is the certifier's count. Until that has started, the poll's answers show what it will come to.
+func (g *Gate) tally() certifier.Tally {
+	if counter, ok := g.logic.(interface{ Tally() certifier.Tally }); ok {
+		return counter.Tally()
+	}
+	if g.poll == nil {
+		return certifier.Tally{Intact: certifier.IntactNeeded} // this logic signs nothing
+	}
+	tally := certifier.Tally{
+		Merged: g.poll.certifiersHeard(),
+		Intact: g.poll.count(g.env.Roster().Certifiers(), func(a *Answer) bool { return a.Proven }),
+	}
+	if g.Intact() {
+		tally.Intact++
+	}
+	return tally
+}
+
+// short reports whether this is a certifier that has too few intact seats, and nothing in their place.
+func (g *Gate) short() bool {
+	return g.role == roster.Certifier && !g.Excused() && g.tally().Intact < certifier.IntactNeeded
+}
+
+// doubt says why a certifier asks for its operator's word in place of the count, if it does. One whose own data
+// is not in question asks only once five seats have answered, since until then its peers may only be starting.
+func (g *Gate) doubt() string {
+	if !g.short() {
+		return ""
+	}
+	var why string
+	tally := g.tally()
+	switch {
+	case g.mayBeFirstStart():
+		return ""
+	case g.standing == restored:
+		why = "this node's data was restored or wiped"
+	case g.standing == copied:
+		why = "this node's data is a copy, and may be an old one"
+	case tally.Merged >= proof.Quorum:
+		why = "this node finds too many certifiers on new, restored or copied data"
+	default:
+		return ""
+	}
+	return fmt.Sprintf("%s, so it waits for four certifiers on intact data: it has %d", why, tally.Intact)
+}

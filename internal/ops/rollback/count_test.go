@@ -1,0 +1,239 @@
+package rollback
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+var committee = certifiers(0, 1, 2, 3, 4, 5, 6)
+
+// copyDisks copies every disk, a little apart, as a tool does while the nodes run. The function that it
+// returns cuts the power, and starts every node, on its copy unless it is one of the originals.
+func (n *network) copyDisks() (putBack func(originals ...string)) {
+	copies := map[string]*disk.Mem{}
+	for _, node := range n.nodes {
+		n.Run(n.upTo(200 * time.Millisecond))
+		copies[node.Name] = node.Disk.Clone()
+	}
+	return func(originals ...string) {
+		for _, node := range n.nodes {
+			if node.Crash(); !slices.Contains(originals, node.Name) {
+				node.Disk, n.copied[node.Name] = copies[node.Name], true
+			}
+		}
+		n.Run(time.Second) // for the messages in flight
+		for _, node := range n.nodes {
+			node.Restart()
+		}
+	}
+}
+
+func (n *network) gate(name string) *Gate { return n.Node(name).Handler.(*Gate) }
+
+// wantWaiting requires that no round is announced for a while, and that those certifiers ask for their operators' word.
+func (n *network) wantWaiting(names ...string) {
+	n.t.Helper()
+	before := n.announced
+	if n.Run(12 * time.Second); n.announced > before || n.Err() != nil {
+		n.t.Fatalf("rounds went on, to %d (%v)", n.newest, n.Err())
+	}
+	for _, name := range names {
+		if held := n.gate(name).Held(); !strings.Contains(held, theCountWaits) || !strings.Contains(held, lastResort) {
+			n.t.Fatalf("%s says %q", name, held)
+		}
+	}
+}
+
+const theCountWaits = "waits for four certifiers on intact data"
+
+func (n *network) resume(names ...string) (last Declared) {
+	for _, name := range names {
+		var err error
+		if last, err = DeclareLast(n.Node(name).Disk); err != nil {
+			n.t.Fatal(err)
+		}
+	}
+	return last
+}
+
+// A node that stopped before the network did has rounds that the copies lack, and yet not the last.
+func TestOldCopiesAreNotFreedByANodeThatWasNotCopied(t *testing.T) {
+	t.Parallel()
+	for _, original := range []string{"certifier-0", "aggregator-0-2", "gateway-0"} {
+		for story, stopsAfter := range map[string]int{"idle since before the copy": -1, "stopped some rounds after it": 4} {
+			t.Run(original+" "+story, func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, 1, false)
+				if stopsAfter < 0 {
+					n.Node(original).Crash()
+					n.wantRounds(3)
+				}
+				putBack := n.copyDisks()
+				if stopsAfter > 0 {
+					n.wantRounds(uint64(stopsAfter))
+					n.Node(original).Crash()
+				}
+				n.wantRounds(6)
+				putBack(original)
+				n.wantWaiting(committee...)
+			})
+		}
+	}
+}
+
+// The bucket gets no round after the copy was made, so nothing in it says that the network went on elsewhere.
+func TestOldCopiesDoNotGoByABucketThatWasLeft(t *testing.T) {
+	t.Parallel()
+	for _, idle := range [][]string{nil, {"certifier-0"}, {"aggregator-0-2"}} {
+		t.Run(fmt.Sprint("idle ", idle), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 2, true)
+			for _, name := range idle {
+				n.Node(name).Crash()
+			}
+			n.wantRounds(3)
+			n.archive.SetDown(true)
+			putBack := n.copyDisks()
+			n.wantRounds(6)
+			putBack(idle...)
+			n.archive.SetDown(false)
+			n.wantWaiting(committee...)
+		})
+	}
+}
+
+// Every replica and the archive are on their own disks, and have the newest round, which counts for nothing.
+func TestOldCertifiersGoOnUnaskedOnlyBesideFourIntactOnes(t *testing.T) {
+	t.Parallel()
+	for intact := range roster.Seats {
+		t.Run(fmt.Sprint(intact, " intact"), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, uint64(intact), true)
+			originals := slices.Clone(committee[:intact])
+			for _, node := range n.nodes[roster.Seats:] {
+				originals = append(originals, node.Name)
+			}
+			putBack := n.copyDisks()
+			n.wantRounds(6)
+			if putBack(originals...); intact < 4 {
+				n.wantWaiting(committee...)
+				n.resume(committee[:4]...)
+				n.wantWaiting(committee[4:]...) // a word is for its own node, and makes no data intact
+				n.resume(committee[4])
+			}
+			n.wantRounds(8)
+			for _, name := range committee {
+				if n.forked || !n.gate(name).Intact() || n.gate(name).word.asking() {
+					t.Fatalf("forked: %v; %s has %q data: %s", n.forked, name, n.gate(name).standing, n.reasons())
+				}
+			}
+		})
+	}
+}
+
+// copiedNetwork is a stopped network's copy, which waits for nothing but the count.
+func copiedNetwork(t *testing.T) *network {
+	t.Parallel()
+	n := newNetwork(t, 3, false)
+	n.Run(500 * time.Millisecond) // so that the last round is stored, and not only locked
+	for _, node := range n.nodes {
+		node.Crash()
+	}
+	n.copyDisks()()
+	n.wantWaiting(committee...)
+	return n
+}
+
+func TestTheWordNamesTheRoundThatItDeclaresTheLast(t *testing.T) {
+	n := copiedNetwork(t)
+	declared, last := n.resume("certifier-0"), n.certified[n.newest]
+	if declared.Round != last.Round || declared.Time.UnixMilli() != last.Time || !slices.Equal(declared.Without, []string{theCount}) {
+		t.Errorf("after round %d, of %d, it declares %+v", last.Round, last.Time, declared)
+	}
+}
+
+// A snapshot of memory has the word in it, and a certifier that has caught up on it.
+func TestACertifierThatRestartsOrWakesHasForgottenTheWord(t *testing.T) {
+	n := copiedNetwork(t)
+	n.resume(committee[:4]...)
+	n.Run(time.Second)
+	n.wakings["certifier-0"]++
+	n.Node("certifier-1").Crash()
+	n.Node("certifier-1").Restart()
+	n.Run(time.Second)
+	n.resume(committee[4:6]...)
+	n.wantWaiting(committee[:2]...)
+	n.resume("certifier-0")
+	n.wantRounds(3)
+}
+
+// A replica or gateway that heard five certifiers name an old round as the newest would serve from it.
+func TestCertifiersThatWaitNameNoRoundToThoseWhoServe(t *testing.T) {
+	n := copiedNetwork(t)
+	n.Hook = func(p *simloop.Packet) {
+		if _, names := p.Message.(*wire.Latest); names && p.From.Name == "certifier-0" && !slices.Contains(committee, p.To.Name) {
+			t.Errorf("it names its round to %s", p.To.Name)
+		}
+	}
+	for _, name := range []string{replica, "gateway-0"} {
+		n.Node(name).Env.Send("certifier-0", new(wire.LatestRequest))
+	}
+	if n.Run(time.Second); n.gate(replica).logic.Status().Ready {
+		t.Error("a replica is ready")
+	}
+}
+
+func TestOneWordServesACopiedCertifierThatWaitsForLostReplicas(t *testing.T) {
+	w := coldWorld(t, copied, 9, shardZero...)
+	w.wantHeld("certifier-0", "did not answer yet")
+	w.resume("certifier-0", append(slices.Clone(shardZero), theCount)...)
+	if w.wantRunning("certifier-0", 9); !w.gate("certifier-0").Excused() {
+		t.Error("it asks again")
+	}
+}
+
+// They may be folders from `init` that were deployed a second time.
+func TestNewCertifiersNeedNoCountOnlyIfNothingHasARound(t *testing.T) {
+	for _, holder := range []string{"", "gateway-0", replica, theArchive} {
+		w := coldWorld(t, unproven, 0, holder)
+		if holder == theArchive {
+			w.useArchive()
+			w.archive.SetDown(true)
+			w.wantHeld("certifier-0", "to find the archive unused")
+			w.archive.SetDown(false)
+		} else if holder != "" {
+			w.add(proven, w.latest(4), holder)
+		}
+		if !w.startedWithin(3*time.Second, "certifier-0") || w.gate("certifier-0").Excused() != (holder == "") {
+			t.Errorf("with a round on %q, it needs no count: %v", holder, w.gate("certifier-0").Excused())
+		}
+	}
+}
+
+// No certifier hears that the first round is certified, and the replicas do.
+func TestAPowerCutInTheFirstRoundNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, 4, true)
+	n.Hook = func(p *simloop.Packet) {
+		n.observe(p)
+		p.Drop = n.newest > 0 && slices.Contains(committee, p.To.Name)
+	}
+	n.wantRounds(1)
+	n.Run(500 * time.Millisecond)
+	for _, node := range n.nodes {
+		node.Crash()
+	}
+	n.Hook = n.observe
+	for _, node := range n.nodes {
+		node.Restart()
+	}
+	n.wantRounds(3)
+}
