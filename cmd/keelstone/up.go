@@ -137,7 +137,12 @@ func startNodes(cmd *cobra.Command, dir string, settings config.Settings) (*supe
 	if err != nil {
 		return nil, err
 	}
+	held := newWaits(dir)
 	err = nodes.WaitReady(cmd.Context(), func(names []string) {
+		for _, line := range held.news(cmd.Context(), names) {
+			bar.clear()
+			say(cmd, "%s", line)
+		}
 		if len(names) == 0 {
 			names = []string{"nodes that are down"}
 		}
