@@ -1,9 +1,26 @@
 package main
 
-const vouch = "internal/ops/rollback"
+import "keelstone.example/keelstone/test/sim"
 
-// rollbackBugs are caught by that package's own simulation, in which every node goes back to a snapshot.
+const (
+	vouch = "internal/ops/rollback"
+	count = "internal/certifier/catchup.go"
+)
+
+// rollbackBugs that lie in that package are caught by its own simulation, in which every node goes back to an old disk.
 var rollbackBugs = []bug{
+	plant("three-intact-seats-are-enough",
+		count, `IntactNeeded = proof.Quorum - 1`, `IntactNeeded = proof.Quorum - 2`).in(sim.OldCopies),
+	plant("doubtful-peer-is-counted",
+		count, `if m.Intact {`, `if true {`).in(sim.OldCopies),
+	plant("copy-counts-itself",
+		count, `if c.intact() {`, `if true {`).in(sim.OldCopies),
+	plant("copy-calls-itself-intact",
+		vouch+"/count.go", `return g.standing == proven`, `return g.standing != restored`).
+		by(vouch, "TestOldCopiesAreNotFreedByANodeThatWasNotCopied"),
+	plant("first-start-ignores-a-round",
+		vouch+"/start.go", `|| !g.poll.knowsNoRound() ||`, `||`).
+		by(vouch, "TestNewCertifiersNeedNoCountOnlyIfNothingHasARound"),
 	plant("cold-start-waits-for-nobody",
 		vouch+"/start.go", `unheard := g.poll.awaited(g.standing)`, `var unheard []unheardNode`).
 		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),

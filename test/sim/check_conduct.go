@@ -17,6 +17,7 @@ type conduct struct {
 }
 
 func (r *run) checkConduct(m *machine, to string, message any) {
+	r.checkDoubt(m, message)
 	c := &m.conduct
 	switch message := message.(type) {
 	case *ballot.Promised:

@@ -51,7 +51,8 @@ type machine struct {
 	fuse     *fuse
 
 	backups []*disk.Mem
-	loss    *loss    // until it has made up for what its disk lost
+	loss    *loss // until it has made up for what its disk lost
+	doubt   *doubt
 	rotten  bool     // it may hold damage that nothing has read yet
 	flips   int      // times that every page of a certifier has had a bit flipped
 	spoiled []string // files that have had an unreadable sector
@@ -100,7 +101,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	p := &m.run.plan
 	var err error
 	if m.certifies() {
-		l.node, err = certifier.Start(env, certifier.Config{Checkers: m.approvedCheckers, Check: check.Config{Workers: 2}})
+		l.node, err = certifier.Start(env, certifier.Config{Standing: m, Checkers: m.approvedCheckers, Check: check.Config{Workers: 2}})
 	} else {
 		var replica *shard.Replica
 		replica, err = shard.Start(env, shard.Config{
@@ -226,6 +227,7 @@ func (r *run) supervise() {
 			m.Restart()
 		}
 		r.noteRecovery(m)
+		m.noteRounds()
 	}
 	r.superviseCheckers()
 	r.noteHealth()

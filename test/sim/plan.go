@@ -136,6 +136,9 @@ func newPlan(seed uint64) plan {
 		p.mode, p.shards, p.provesAll = pair, max(p.shards, 2), true
 		p.stormTime += 10 * time.Second
 	}
+	if seed/themeSeeds*themeSeeds == OldCopies { // the theme brings its own hidden fault
+		p.mode = rolling
+	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {
 		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)

@@ -49,6 +49,7 @@ var faults = []struct {
 
 // storm is the faults in force.
 type storm struct {
+	copying    bool // putBackCopies is under way
 	over       bool
 	undo       []*func()
 	filters    []*func(*simloop.Packet)

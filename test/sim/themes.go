@@ -36,6 +36,7 @@ const (
 	FalseEntries    = 30 * themeSeeds
 	FalseLeaders    = 37 * themeSeeds
 	LastBatches     = 46 * themeSeeds
+	OldCopies       = 39 * themeSeeds
 )
 
 // themes are storms of a few faults that an ordinary storm seldom brings together.
@@ -99,6 +100,10 @@ var themes = map[uint64][]func(*run){
 	},
 	FalseLeaders: {
 		(*run).leadFalsely, (*run).leadFalsely, (*run).leadFalsely, (*run).handOver, (*run).stopOne, (*run).replaceCertifier,
+	},
+	OldCopies: {
+		(*run).putBackCopies, (*run).putBackCopies, (*run).putBackCopies, (*run).putBackCopies,
+		(*run).stopOne, (*run).blackout, (*run).handOver, (*run).loseReplicaDisk, (*run).reorderMessages,
 	},
 	FalseEntries: {
 		(*run).logFalsely, (*run).logFalsely, (*run).logFalsely, (*run).handOver, (*run).splitShard, (*run).duplicateMessages,
