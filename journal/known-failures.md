@@ -10,7 +10,7 @@ Each of these has struck a transparency log, a replicated store or an authentica
 |---|---|---|
 | A replica is restored from an old backup, and starts a second history | Catches up before it votes or answers | *old-disk-leader*, *old-disk-other-holder-away*, `TestReplicaCatchesUpBeforeItAnswers` |
 | A restored signer signs twice | Takes its peers' state before it votes | *old-disk-certifiers*, *empty-disk-certifiers*, *old-disk-beside-liars*, `TestItVotesOnlyAfterFourPeersHaveAnswered` |
-| Every node is restored or wiped, and old rounds are certified again | Waits for intact peers, or the operators' word | `TestRestoringEveryNodeCertifiesNoRoundTwice`, `TestWipedAndRestoredNodesCertifyNoRoundTwice`, `TestTwoLiarsAndAStalePeerAreTooFewToVouch` |
+| Every node is restored or wiped, and old rounds are certified again | Waits for four intact seats, or the operators' word | `TestRestoringEveryNodeCertifiesNoRoundTwice`, `TestWipedAndRestoredNodesCertifyNoRoundTwice`, `TestEveryMixOfSeatsWaitsOrKeepsTheLock` |
 | A liar locks its peers on a round that nobody can build on | Adopts only a lock that a sequencer signed, with its ancestors | `TestALiarCannotLockItsPeersOnAnUnmarkedRound` |
 | One bit flips in stored data | Finds it before use, and repairs it from a peer | *flip-bits-leader*, *flip-bits-certifiers*, `TestAFlippedBitInEveryPage`, `TestAnyFlippedBit`, `TestDamagedLeavesAreNeverServed`, `TestFlippedBitInMemoryIsNotBuiltOn` |
 | A full disk loses promised entries | Refuses early, and resumes when there is room | *short-disk-shard*, *full-disk-shard*, *full-disk-leader*, `TestFullDisksLoseNothingAndResume`, `TestTheDiskFillsAtEveryWrite` |
