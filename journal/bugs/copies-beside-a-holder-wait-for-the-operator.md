@@ -15,3 +15,5 @@
 So safety wins. The operator's word is safe here, as the copies still take the holder's rounds.
 
 **Test.** The scenario logs `EXPECTED TO FAIL`, gives the word to the copies of shard 0, and must pass every other check. With `--strict` it fails.
+
+**Closed as intended.** Replicas no longer wait. Seven copied certifiers do, whatever the archive, since [a holder may have stopped early](../four-intact-seats.md). The scenario now requires that wait.

@@ -14,3 +14,5 @@ all but that certifier's files. The copies served unasked, and a state was certi
 ## Beside it
 
 The same tester started an old tar of each of the first three releases' folders, once each. They have no stamp, so each started unasked and certified a rival. No fix was tried.
+
+**Closed** by [the count of intact seats](../four-intact-seats.md), which reads neither an archive nor a node that was not copied, and takes data with no stamp for a copy. `TestOldCopiesAreNotFreedByANodeThatWasNotCopied`, `TestOldCopiesDoNotGoByABucketThatWasLeft` and the upgrade test show it.

@@ -23,3 +23,5 @@ A bucket that got no round after the copy was made, as when it was out of reach 
 
 A mark in the place that is left would be a new object in the format, and cannot be written to a bucket that is out of reach. To ask for the word on every copy
 would close both, and end the promise that a network on S3 moves with no operator. Neither was tried.
+
+**Closed** by [the count of intact seats](../four-intact-seats.md), which reads neither an archive nor a node that was not copied, and takes data with no stamp for a copy. `TestOldCopiesAreNotFreedByANodeThatWasNotCopied`, `TestOldCopiesDoNotGoByABucketThatWasLeft` and the upgrade test show it.

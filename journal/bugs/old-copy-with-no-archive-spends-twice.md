@@ -28,3 +28,5 @@ Three tests of the gate started such copies with no word, as did the upgrade tes
 The holder may itself have stopped before the network did. If it is a replica, and all else is put back, the copies catch up with it and go on.
 Every disk is then as it would be if the whole network had stopped with that holder, when the copies must go on with no operator (`old-disk-all-but-leaders`).
 `TestOpenCopiesDoNotGoOnFromAHolderThatStoppedEarly` shows it. To close it, delete `outrun`, and give up that promise.
+
+**Closed** by [the count of intact seats](../four-intact-seats.md), which reads neither an archive nor a node that was not copied, and takes data with no stamp for a copy. `TestOldCopiesAreNotFreedByANodeThatWasNotCopied`, `TestOldCopiesDoNotGoByABucketThatWasLeft` and the upgrade test show it.

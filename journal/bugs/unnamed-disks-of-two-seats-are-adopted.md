@@ -15,3 +15,5 @@
 **Cost.** The first start on unnamed data reads two small files once more.
 
 **What remains.** The first two releases stored no seal, as `unnamed-disks-of-two-seats-are-adopted` now shows, and for them the argument holds: no rule can refuse the swapped pair and accept the right one. Each of the two counts as one of the two faults until it has heard its peers. The same goes for two replicas of one shard, where a tester found the swap harmless. Disks are named at their first start, so this can happen once.
+
+**Closed.** Those releases left no stamp either, so neither disk [counts as intact](../four-intact-seats.md) until it has seen a round certified. `TestSwappedDisksOfAnEarlyReleaseAreDoubtful` shows it.

@@ -10,3 +10,5 @@
 **Not fixed,** and not tried, for lack of time. The changelog's step now has the whole command.
 
 **Test.** `up-does-not-say-why-a-copy-waits`, expected to fail.
+
+**Closed.** `up` now prints each reason that lasts, and the command. `TestACopiedNetworkWaitsForTheOperatorsWordWhateverItsArchive` shows it.
