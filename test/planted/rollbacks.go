@@ -31,6 +31,7 @@ var rollbackBugs = []bug{
 		vouch+"/memory.go", `m.latest = stored`, `_ = stored`).
 		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),
 	plant("fork-stops-nobody",
-		vouch+"/gate.go", `(g.fork != nil || g.poll != nil ||`, `(g.poll != nil ||`).
+		vouch+"/gate.go", `(g.fork != nil || g.poll != nil ||`, `(g.poll != nil ||`,
+		vouch+"/witness.go", `return g.fork == nil && (`, `return (`).
 		by(vouch, "TestALateHolderStopsSnapshotsThatHaveGoneOn"),
 }
