@@ -195,6 +195,9 @@ func (g *Gate) hears(from roster.Node) bool {
 
 // pass gives the logic a message, unless that would lead it off the chain that it knows.
 func (g *Gate) pass(from roster.Node, m any) {
+	if _, polled := m.(*wire.Poll); polled && !g.mayConfirm() {
+		return
+	}
 	header, asksForVote := votedOn(m)
 	rounds := wire.RoundsIn(m)
 	if !asksForVote && rounds == nil {
@@ -223,6 +226,15 @@ func (g *Gate) pass(from roster.Node, m any) {
 		g.readyAt = nil // a round from before the stop, which a peer had stored
 	}
 	g.follow()
+}
+
+// mayConfirm reports whether a certifier may answer a poll, in which it signs that it knows of no later
+// round than its logic has. It may not while it knows of one, or has yet to hear those who may.
+func (g *Gate) mayConfirm() bool {
+	g.follow()
+	g.judgeWitnessed()
+	shownLater := g.watch.floor.Round > g.watch.newest.Round.Header.Round && !g.watch.outOfOffice(g.watch.floor)
+	return g.fork == nil && g.poll == nil && g.leaders == nil && !g.short() && !shownLater && !g.lacksWitnessed()
 }
 
 func (g *Gate) answer(to roster.Node, m *Request) {

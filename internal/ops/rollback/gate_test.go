@@ -25,6 +25,7 @@ type stub struct {
 	latest wire.Latest
 	asked  []uint64 // the rounds on which it was asked to vote
 
+	polled         bool
 	takesKnowledge bool
 }
 
@@ -42,6 +43,9 @@ func (s *stub) Learn(latest *wire.Latest) error {
 func (s *stub) Handle(_ roster.Node, m any) {
 	if header, ok := votedOn(m); ok {
 		s.asked = append(s.asked, header.Round)
+	}
+	if _, ok := m.(*wire.Poll); ok {
+		s.polled = true
 	}
 	if known, ok := m.(*certifier.Knowledge); ok && s.takesKnowledge {
 		s.latest.Round = *known.Latest

@@ -130,3 +130,34 @@ func TestWitnessesNeverStopASoundNetwork(t *testing.T) {
 		}
 	})
 }
+
+// Its answer would confirm to a client that a state is still unspent.
+func TestACertifierThatMayLackARoundAnswersNoPoll(t *testing.T) {
+	for name, learn := range map[string]func(w *world){
+		"nothing":          nil,
+		"a client's round": func(w *world) { w.witness(w.chain.Rounds[8].Checkpoint(), nil) },
+		"a fork":           func(w *world) { w.witness(w.chain.Rounds[7].Checkpoint(), new(rivalChain().Latest().Checkpoint())) },
+		"a round with no roots": func(w *world) {
+			thin := w.latest(9)
+			thin.Round.Roots = nil
+			w.gate("certifier-0").Handle(w.Roster.Replicas(0)[0], &Answer{Latest: thin})
+		},
+		"that the replicas are silent": func(w *world) {
+			w.partial = false
+			w.addAll(proven, 6, append(certifiers(0, 1, 2, 3, 4), shardZero...)...)
+			w.restartAll()
+			for _, name := range shardZero {
+				w.Node(name).Kill()
+			}
+		},
+	} {
+		w := witnessWorld(t)
+		if learn != nil {
+			learn(w)
+		}
+		logic := w.logic("certifier-0")
+		if w.gate("certifier-0").Handle(w.Roster.Gateways()[0], new(wire.Poll)); logic.polled != (learn == nil) {
+			t.Errorf("having learned %s, it answers: %v", name, logic.polled)
+		}
+	}
+}
