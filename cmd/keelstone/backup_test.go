@@ -96,7 +96,7 @@ func TestAStoppedNetworkComesBackFromItsBackups(t *testing.T) {
 		u.run(0, "restore %s --from %s.backup", dir, filepath.Base(dir))
 	}
 	up = u.start("up --dir net")
-	u.declareLast("certifier-*")
+	u.declareRestored("[ac]*")
 	up.await("ready")
 	u.want(u.spend(3, 1, 2, ""), "round", first["round"])
 	u.spend(0, 2, 1, "")

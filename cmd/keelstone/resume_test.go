@@ -242,3 +242,10 @@ func TestLeaveToReleaseALockLastsForOneStart(t *testing.T) {
 	u.start("up --dir net").await("ready")
 	u.eventually("the certifier to use up its leave", func() bool { return !config.Exists(leave) })
 }
+
+// declareRestored gives the word as an earlier manual had it, to replicas too, which no longer ask for it.
+func (u *user) declareRestored(pattern string) {
+	u.Helper()
+	u.declareLast("certifier-*")
+	u.run(0, "resume --last-state net/%s", strings.Join(u.names(pattern), " net/"))
+}
