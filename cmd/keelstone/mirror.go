@@ -13,6 +13,7 @@ import (
 
 	"keelstone.example/keelstone/internal/ops/mirror"
 	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/sys/sockets"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -98,7 +99,7 @@ func (f *mirrorFlags) run(cmd *cobra.Command) (err error) {
 
 func (f *mirrorFlags) follow(cmd *cobra.Command, m *mirror.Mirror) error {
 	if f.listen != "" {
-		l, err := net.Listen("tcp", f.listen)
+		l, err := sockets.Listen(&net.ListenConfig{}, cmd.Context(), "tcp", f.listen)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/sockets"
 )
 
 // MaxExpect bounds the wait that a notice may ask for. It keeps a NAT's mapping alive.
@@ -14,7 +16,7 @@ const MaxExpect = 5 * time.Second
 // sends one datagram. Each that comes is passed to receive, which keeps it and never
 // blocks. If the socket fails, as when the gateway's port is closed, receive gets nil.
 func DialUDP(ctx context.Context, address string, receive func([]byte)) (io.WriteCloser, error) {
-	conn, err := (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, "udp", address)
+	conn, err := sockets.Dial(&net.Dialer{Timeout: 3 * time.Second}, ctx, "udp", address)
 	if err != nil {
 		return nil, err
 	}

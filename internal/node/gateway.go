@@ -45,7 +45,7 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	// Both would cost each phone system calls, and the gateway has deadlines of its own.
 	options := net.ListenConfig{KeepAlive: -1}
 	options.SetMultipathTCP(false)
-	clients, err := listenWith(options, f.ClientListen)
+	clients, err := listen(life, options, f.ClientListen)
 	if err != nil {
 		return nil, transport.Receiver{}, err
 	}
@@ -59,7 +59,7 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 			n.fail(err)
 		}
 	}()
-	n.serveDatagrams(g, clients.Addr().String())
+	n.serveDatagrams(life, g, clients.Addr().String())
 	memory := n.startMemory(life, g, c.Files)
 	deliver := func(from roster.Node, m any) {
 		g.Handle(from, m)
@@ -83,8 +83,8 @@ func usableMemory() int64 {
 const leastReadBuffer = 2 << 20
 
 // serveDatagrams takes the UDP port of the clients' address. Without it the gateway still serves everyone.
-func (n *node) serveDatagrams(g *gateway.Gateway, address string) {
-	socket, err := udp.Listen(address)
+func (n *node) serveDatagrams(life context.Context, g *gateway.Gateway, address string) {
+	socket, err := udp.Serve(life, address)
 	if err != nil {
 		n.log.Error("taking no datagrams, so phones will use HTTPS", "error", err)
 		return

@@ -21,6 +21,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/cgroup"
 	"keelstone.example/keelstone/internal/sys/hugeheap"
 	"keelstone.example/keelstone/internal/sys/release"
+	"keelstone.example/keelstone/internal/sys/sockets"
 )
 
 const (
@@ -132,7 +133,7 @@ func (n *node) runCapped(ctx context.Context) error {
 
 func (n *node) run(ctx context.Context) (err error) {
 	// life outlasts ctx: the node goes on working while it yields.
-	life, fail := context.WithCancelCause(context.Background())
+	life, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	n.fail = fail
 	defer n.stamps.finish()
 	defer fail(nil)
@@ -149,7 +150,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	if n.folder.Self().Role == roster.Gateway {
 		slackenTimers()
 	}
-	admin, err := listen(n.folder.AdminListen)
+	admin, err := listen(life, net.ListenConfig{}, n.folder.AdminListen)
 	if err != nil {
 		return err
 	}
@@ -173,7 +174,7 @@ func (n *node) start(life context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.peers, err = listen(n.folder.Listen)
+	n.peers, err = listen(life, net.ListenConfig{}, n.folder.Listen)
 	if err != nil {
 		return err
 	}
@@ -184,6 +185,7 @@ func (n *node) start(life context.Context) error {
 	if err != nil {
 		return err
 	}
+	context.AfterFunc(life, n.transport.Close)
 	var receiver transport.Receiver
 	if n.folder.Self().Role == roster.Gateway {
 		n.service, receiver, err = n.startGateway(life)
@@ -211,14 +213,12 @@ func (n *node) stop() {
 	n.transport.Drain(ctx)
 }
 
-func listen(address string) (net.Listener, error) { return listenWith(net.ListenConfig{}, address) }
-
-func listenWith(options net.ListenConfig, address string) (net.Listener, error) {
+func listen(ctx context.Context, options net.ListenConfig, address string) (net.Listener, error) {
 	if address == "" {
 		return nil, fmt.Errorf("%s lacks an address to listen on", config.ConfigFile)
 	}
 	for deadline := time.Now().Add(listenPatience); ; time.Sleep(20 * time.Millisecond) {
-		l, err := options.Listen(context.Background(), "tcp", address)
+		l, err := sockets.Listen(&options, ctx, "tcp", address)
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			return l, err
 		}

@@ -3,7 +3,6 @@ package testnet
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/process"
 )
 
 // Program runs keelstone commands for a test.
@@ -70,25 +71,28 @@ func (t *Text) String() string {
 type Job struct {
 	Stdout, Stderr Text
 
-	cmd  *exec.Cmd
-	done chan struct{}
+	process process.Process
+	exit    process.Exit
+	done    chan struct{}
 }
 
 // Go starts a keelstone command. The test's cleanup kills it.
 func (p *Program) Go(args ...string) *Job {
-	ctx, cancel := context.WithCancel(context.Background())
-	j := &Job{cmd: p.Command(ctx, args...), done: make(chan struct{})}
-	p.T.Cleanup(func() { cancel(); <-j.done })
-	j.cmd.Stdout, j.cmd.Stderr = &j.Stdout, &j.Stderr
-	err := j.cmd.Start()
+	j := &Job{done: make(chan struct{})}
+	cmd := p.Command(context.Background(), args...)
+	cmd.Stdout, cmd.Stderr = &j.Stdout, &j.Stderr
+	var err error
+	if j.process, err = process.Start(cmd); err != nil {
+		j.exit.Code = -1
+		fmt.Fprintln(&j.Stderr, err)
+		close(j.done)
+		return j
+	}
+	j.process.CloseInput()
+	p.T.Cleanup(func() { j.Signal(os.Kill); <-j.done })
 	go func() {
-		defer close(j.done)
-		if err == nil {
-			err = j.cmd.Wait()
-		}
-		if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited {
-			fmt.Fprintln(&j.Stderr, err)
-		}
+		j.exit = j.process.Wait()
+		close(j.done)
 	}()
 	return j
 }
@@ -99,13 +103,13 @@ func (j *Job) Done() bool { return closed(j.done) }
 // Wait waits for the command to end.
 func (j *Job) Wait() Output {
 	<-j.done
-	return Output{j.cmd.ProcessState.ExitCode(), j.Stdout.String(), j.Stderr.String()}
+	return Output{j.exit.Code, j.Stdout.String(), j.Stderr.String()}
 }
 
 // Signal signals the command, unless it has ended or never started.
 func (j *Job) Signal(s os.Signal) {
-	if j.cmd.Process != nil {
-		_ = j.cmd.Process.Signal(s) // fails only if it has ended
+	if j.process != nil {
+		j.process.Signal(s)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/sys/names"
+	"keelstone.example/keelstone/internal/sys/sockets"
 )
 
 const (
@@ -42,7 +43,7 @@ func NewAddresses() *Addresses {
 	book := new(names.Book)
 	return &Addresses{
 		lookUp: func(ctx context.Context, _, host string) ([]netip.Addr, error) { return book.LookUp(ctx, host) },
-		dial:   (&net.Dialer{Timeout: DialTimeout}).DialContext, dialUDP: datagram.DialUDP,
+		dial:   sockets.Dialler(net.Dialer{Timeout: DialTimeout}), dialUDP: datagram.DialUDP,
 		ignored: map[string]int{}, familyIgnored: map[bool]int{},
 	}
 }

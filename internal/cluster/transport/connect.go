@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/sys/names"
+	"keelstone.example/keelstone/internal/sys/sockets"
 )
 
 var hosts names.Book
@@ -38,7 +39,7 @@ func connect(ctx context.Context, address string) (net.Conn, error) {
 	}
 	for _, ip := range addresses {
 		dialer := net.Dialer{Control: sharePort, Timeout: max(silenceLimit/time.Duration(len(addresses)), time.Second)}
-		raw, dialErr := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port))
+		raw, dialErr := sockets.Dial(&dialer, ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port))
 		if dialErr == nil {
 			return raw, nil
 		}

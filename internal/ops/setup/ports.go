@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,8 @@ import (
 	"os"
 	"strconv"
 	"sync"
+
+	"keelstone.example/keelstone/internal/sys/sockets"
 )
 
 const (
@@ -76,7 +79,7 @@ func basePorts(count, low, high int) (bases []int) {
 
 func portsFree(first, count int) bool {
 	for port := first; port < first+count; port++ {
-		l, err := net.Listen("tcp", address(loopback, port))
+		l, err := sockets.Listen(&net.ListenConfig{}, context.Background(), "tcp", address(loopback, port))
 		if err != nil {
 			return false
 		}

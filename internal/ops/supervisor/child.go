@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/sys/cgroup"
 	"keelstone.example/keelstone/internal/sys/pidfile"
+	"keelstone.example/keelstone/internal/sys/process"
 )
 
 // SupervisedFlag tells `keelstone node` to stop when its standard input closes,
@@ -33,12 +33,11 @@ const (
 
 // child is one node folder, and the process that was started in it, if any.
 type child struct {
-	name   string
-	folder *config.Folder // nil if it could not be read
-	cmd    *exec.Cmd      // nil if nothing was started
-	stdin  io.Closer
-	stderr lastWords
-	capped bool
+	name    string
+	folder  *config.Folder  // nil if it could not be read
+	process process.Process // nil if nothing was started
+	stderr  lastWords
+	capped  bool
 	// vacated is set if another process had the folder, and has gone as one that was already stopping would.
 	vacated atomic.Bool
 	// exited is closed once there is no process. Before that, failed is set if the node
@@ -61,7 +60,7 @@ func (s *Supervisor) start(dir string) *child {
 	err := s.prepare(c, dir)
 	if err == nil && pidfile.Held(c.folder.Path(config.PIDFile)) {
 		s.Report(c.name + " is already running, and is left alone")
-		probes := &http.Client{Timeout: probePatience, Transport: &http.Transport{DisableKeepAlives: true}}
+		probes := &http.Client{Timeout: probePatience, Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
 		go c.awaitVacancy(s.stopping, func() bool { return passes(s.stopping, probes, c.folder, "/livez") })
 		close(c.exited)
 		return c
@@ -71,7 +70,7 @@ func (s *Supervisor) start(dir string) *child {
 	}
 	if err != nil {
 		s.Report(fmt.Sprintf("%s cannot start: %v", c.name, err))
-		c.cmd, c.failed = nil, true
+		c.failed = true
 		close(c.exited)
 		return c
 	}
@@ -99,18 +98,15 @@ func (s *Supervisor) prepare(c *child, dir string) (err error) {
 }
 
 func (s *Supervisor) launch(c *child) (err error) {
-	c.cmd = exec.Command(s.Program, "node", c.folder.Dir, "--"+SupervisedFlag)
-	c.cmd.Stderr = &c.stderr
-	c.stdin, err = c.cmd.StdinPipe()
-	if err != nil {
-		return err
-	}
-	return c.cmd.Start()
+	cmd := exec.Command(s.Program, "node", c.folder.Dir, "--"+SupervisedFlag)
+	cmd.Stderr = &c.stderr
+	c.process, err = process.Start(cmd)
+	return err
 }
 
 func (s *Supervisor) watch(c *child) {
-	_ = c.cmd.Wait() // ProcessState says how it ended
-	how := c.cmd.ProcessState.String()
+	exit := c.process.Wait()
+	how := exit.How
 	if c.capped {
 		if groups, err := cgroup.Own(); err == nil && groups.OutOfMemory(c.folder.GroupName()) {
 			how += ", at its memory cap"
@@ -126,28 +122,28 @@ func (s *Supervisor) watch(c *child) {
 	case !sleep(s.stopping, reportDelay):
 	case c.retired:
 		s.Report(c.name + " was moved, replaced or removed, and its old process has stopped")
-	case c.cmd.ProcessState.Success():
+	case exit.Code == 0:
 		s.Report(fmt.Sprintf("%s stopped; `keelstone node %s` starts it again", c.name, c.folder.Dir))
 	default:
 		s.Report(fmt.Sprintf("%s died (%s); its log is %s, and `keelstone node %s` starts it again",
 			c.name, how, c.folder.Path(config.LogFile), c.folder.Dir))
 	}
-	c.failed = c.cmd.ProcessState.ExitCode() > 0
+	c.failed = exit.Code > 0
 	close(c.exited)
 }
 
 // end stops a child, and removes the control group that a killed one leaves.
 func (s *Supervisor) end(c *child) {
-	if c.cmd == nil {
+	if c.process == nil {
 		return
 	}
-	c.stdin.Close()
-	_ = c.cmd.Process.Signal(syscall.SIGCONT) // fails only if it is gone
+	c.process.CloseInput()
+	c.process.Signal(syscall.SIGCONT)
 	select {
 	case <-c.exited:
 	case <-time.After(stopPatience):
 		s.Report(fmt.Sprintf("%s did not stop within %v, and is killed", c.name, stopPatience))
-		_ = c.cmd.Process.Kill()
+		c.process.Signal(syscall.SIGKILL)
 		<-c.exited
 	}
 	if c.capped {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/sys/sockets"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -20,11 +22,13 @@ const (
 	stragglerPatience = 30 * time.Second
 )
 
+var dial = sockets.Dialler(net.Dialer{})
+
 // WaitReady returns once spends are taken. Until then it keeps calling waiting
 // with the nodes that are running but not ready. It fails if so many nodes have
 // given up that the rest can never take spends.
 func (s *Supervisor) WaitReady(ctx context.Context, waiting func(names []string)) error {
-	probes := &http.Client{Timeout: probePatience, Transport: &http.Transport{}}
+	probes := &http.Client{Timeout: probePatience, Transport: &http.Transport{DialContext: dial}}
 	defer probes.CloseIdleConnections()
 	lastUnable := time.Now()
 	for sleep(ctx, probeEvery) {

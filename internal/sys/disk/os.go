@@ -13,6 +13,13 @@ import (
 // OS returns the real file system under the directory root.
 func OS(root string) FS { return withFaults(osFS(root)) }
 
+// SyncFile and SyncFolder are the system's calls. Tests on a simulated clock replace them, as
+// they do those of package sockets: that clock stands still during each, and they lose no power.
+var (
+	SyncFile   = syncData
+	SyncFolder = syncDir
+)
+
 type osFS string
 
 const (
@@ -43,7 +50,7 @@ func (o osFS) OpenDirect(name string) (File, error) { return o.open(name, 0, tru
 func (o osFS) Rename(from, to string) error         { return sudo.Rename(o.in(from), o.in(to)) }
 func (o osFS) Remove(name string) error             { return sudo.Remove(o.in(name)) }
 func (o osFS) MkdirAll(dir string) error            { return mkdirDurable(o.in(dir)) }
-func (o osFS) SyncDir(dir string) error             { return syncDir(o.in(dir)) }
+func (o osFS) SyncDir(dir string) error             { return SyncFolder(o.in(dir)) }
 
 func (o osFS) List(dir string) ([]string, error) {
 	entries, err := os.ReadDir(o.in(dir))
@@ -70,13 +77,13 @@ func mkdirDurable(dir string) error {
 	if err := sudo.MkdirAll(dir, dirMode); err != nil {
 		return err
 	}
-	return syncDir(parent)
+	return SyncFolder(parent)
 }
 
 type osFile struct{ *os.File }
 
 func (f osFile) Sync() error {
-	err := syncData(f.File)
+	err := SyncFile(f.File)
 	if err != nil {
 		// Linux keeps the pages that it failed to write and calls them clean.
 		// A restarted node must read what the disk holds, not those.

@@ -5,6 +5,7 @@
 package udp
 
 import (
+	"context"
 	"net"
 	"net/netip"
 )
@@ -66,6 +67,16 @@ func Listen(address string) (*Socket, error) {
 	}
 	return s, nil
 }
+
+// Server is what a gateway needs of its socket.
+type Server interface {
+	Conn
+	// ReadBuffer is the bytes that the system holds for it.
+	ReadBuffer() int
+}
+
+// Serve is Listen for a gateway. It is a variable for the same reason as sockets.Listen.
+var Serve = func(_ context.Context, address string) (Server, error) { return Listen(address) }
 
 // Address returns the address that the socket is bound to.
 func (s *Socket) Address() netip.AddrPort { return s.conn.LocalAddr().(*net.UDPAddr).AddrPort() }

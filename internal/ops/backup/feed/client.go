@@ -7,10 +7,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/sockets"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -18,7 +20,7 @@ const retryEvery = 20 * time.Millisecond
 
 // direct uses no proxy, whatever the environment says, and follows no redirect.
 var direct = &http.Client{
-	Transport:     &http.Transport{},
+	Transport:     &http.Transport{DialContext: sockets.Dialler(net.Dialer{})},
 	Timeout:       3 * pagePatience,
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
