@@ -17,7 +17,7 @@ import (
 // halt ends a node with a signal, and waits until its folder is free.
 func (u *user) halt(name string, signal syscall.Signal) {
 	u.Helper()
-	u.check(syscall.Kill(u.pid(name), signal))
+	u.signal(name, signal)
 	u.eventually(name+" to end", func() bool { return !pidfile.Held(u.path("net/" + name + "/pid")) })
 }
 

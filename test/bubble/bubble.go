@@ -26,10 +26,28 @@ const (
 // Test is synctest.Test. If the test hangs, it ends the program with the test's name and the cause.
 func Test(t *testing.T, test func(*testing.T)) {
 	t.Helper()
+	testFrom(t, time.Time{}, test)
+}
+
+// Abandon is Test for code that counts on the end of its process to stop its goroutines: they
+// may still be waiting when the test ends. Its clock starts at began, and not in the year 2000.
+func Abandon(t *testing.T, began time.Time, test func(*testing.T)) {
+	t.Helper()
+	defer func() {
+		if r := recover(); r != nil && !strings.Contains(fmt.Sprint(r), "main bubble goroutine has exited") {
+			panic(r)
+		}
+	}()
+	testFrom(t, began, test)
+}
+
+func testFrom(t *testing.T, began time.Time, test func(*testing.T)) {
+	t.Helper()
 	ticks := make(chan struct{}, 1)
 	defer close(ticks)
 	go watchClock(t.Name(), ticks)
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(began))
 		ended := make(chan struct{})
 		t.Cleanup(func() { close(ended) }) // after the test's own cleanups, which may hang too
 		go keepTime(t.Name(), ticks, ended)
