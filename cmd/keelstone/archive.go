@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/changes"
 	"keelstone.example/keelstone/internal/store/bucket"
 )
 
@@ -90,6 +91,6 @@ func setArchive(cmd *cobra.Command, f *operatorFlags, to place) error {
 		if to == "" {
 			text = "the replicas no longer archive"
 		}
-		return map[string]place{"archive": to}, text, o.SetArchive(ctx, string(to))
+		return map[string]place{"archive": to}, text, changes.SetArchive(ctx, o, string(to))
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/changes"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -84,7 +85,7 @@ one short. If the handover is certified first, the newcomer stays, and it exits 
 				return cancelReplacement(cmd, &f, seat.seat)
 			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-				r, err := o.ReplaceCertifier(ctx, seat.seat, seat.key, host)
+				r, err := changes.ReplaceCertifier(ctx, o, seat.seat, seat.key, host)
 				if err != nil {
 					return nil, "", err
 				}
@@ -109,7 +110,7 @@ one short. If the handover is certified first, the newcomer stays, and it exits 
 
 func cancelReplacement(cmd *cobra.Command, f *operatorFlags, seat int) error {
 	return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-		r, err := o.CancelReplacement(ctx, seat)
+		r, err := changes.CancelReplacement(ctx, o, seat)
 		if err != nil {
 			return nil, "", err
 		}
@@ -117,7 +118,7 @@ func cancelReplacement(cmd *cobra.Command, f *operatorFlags, seat int) error {
 	})
 }
 
-func replacementResult(o *operator.Operator, r operator.Replacement) map[string]any {
+func replacementResult(o *operator.Operator, r changes.Replacement) map[string]any {
 	n := r.Node
 	return map[string]any{"name": n.Name, "public_key": proof.HexBytes(n.Key), "epoch": r.Epoch, "seated": r.Seated, "folder": o.FolderOf(n)}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/changes"
 )
 
 func init() {
@@ -36,7 +37,7 @@ nothing, until the seat's own operator has run "keelstone checker approve".` + r
 				return err
 			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-				n, err := o.AddChecker(ctx, seat.seat, host)
+				n, err := changes.AddChecker(ctx, o, seat.seat, host)
 				text := fmt.Sprintf("%s is listed. Once it runs, the operator of seat %d puts it to work with:\n"+
 					"  keelstone checker approve CERTIFIER-FOLDER CHECKER-FOLDER", n.Name, seat.seat)
 				return map[string]string{"name": n.Name, "folder": o.FolderOf(n)}, text, err
@@ -51,7 +52,7 @@ nothing, until the seat's own operator has run "keelstone checker approve".` + r
 }
 
 func newRemoveCheckerCommand() *cobra.Command {
-	return removalCommand("checker", (*operator.Operator).RemoveChecker, &cobra.Command{
+	return removalCommand("checker", changes.RemoveChecker, &cobra.Command{
 		Use:   "remove --dir D --node NAME",
 		Short: "Remove a checker (run by the network's operator)",
 		Long: `Shuts the checker out for good, which stops it. Its shards go to the seat's other

@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/changes"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
@@ -34,7 +35,7 @@ until it is ready. Older copies of network.json keep working.` + rerunHelp,
 				return err
 			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-				n, err := o.AddGateway(ctx, host)
+				n, err := changes.AddGateway(ctx, o, host)
 				if err != nil {
 					return nil, "", err
 				}
@@ -50,7 +51,7 @@ until it is ready. Older copies of network.json keep working.` + rerunHelp,
 }
 
 func newRemoveGatewayCommand() *cobra.Command {
-	return removalCommand("gateway", (*operator.Operator).RemoveGateway, &cobra.Command{
+	return removalCommand("gateway", changes.RemoveGateway, &cobra.Command{
 		Use:   "remove --dir D --node NAME",
 		Short: "Remove a gateway, while the network runs",
 		Long: `Shuts the gateway's key out for good, which stops it, and takes its URL out of

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/changes"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
@@ -35,7 +36,7 @@ of any two machines. That matters most for shard 0, without which no round is ma
 				return err
 			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-				replicas, err := o.Grow(ctx, shard, want, hosts)
+				replicas, err := changes.Grow(ctx, o, shard, want, hosts)
 				folders := map[string]string{}
 				for _, n := range replicas {
 					folders[n.Name] = o.FolderOf(n)

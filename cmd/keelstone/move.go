@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/changes"
 )
 
 func init() { register(groupOperate, newMoveCommand) }
@@ -26,7 +27,7 @@ out for good. A majority of the shard must be ready without it.` + rerunHelp,
 				return err
 			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-				n, err := o.Move(ctx, name, host)
+				n, err := changes.Move(ctx, o, name, host)
 				return map[string]string{"name": name, "address": n.Address, "folder": o.FolderOf(n)},
 					fmt.Sprintf("%s is ready at %s", name, n.Address), err
 			})

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/rotation"
 )
 
 func init() {
@@ -20,7 +21,7 @@ func init() {
 
 func newRotateCommand() *cobra.Command {
 	var f operatorFlags
-	var how operator.Rotation
+	var how rotation.Options
 	cmd := &cobra.Command{
 		Use:   "rotate --dir D",
 		Short: "Replace the operator's keys, and undo what a thief did with them",
@@ -34,15 +35,15 @@ use the "ca" in network.json need the new file.` + rerunHelp,
 		Example: `  keelstone operator rotate --dir net`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for _, name := range how.Keep {
-				if _, ok := roster.ParseName(name); !ok && name != operator.KeepArchive {
-					return usagef("--keep takes a node's name or %q, not %q", operator.KeepArchive, name)
+				if _, ok := roster.ParseName(name); !ok && name != rotation.KeepArchive {
+					return usagef("--keep takes a node's name or %q, not %q", rotation.KeepArchive, name)
 				}
 			}
-			if how.UndoArchive && slices.Contains(how.Keep, operator.KeepArchive) {
+			if how.UndoArchive && slices.Contains(how.Keep, rotation.KeepArchive) {
 				return usagef("give --keep archive or --undo-archive, not both")
 			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-				missing, err := o.Rotate(ctx, how)
+				missing, err := rotation.Rotate(ctx, o, how)
 				if len(missing) > 0 && o.Spread() {
 					warn(cmd, "not reached, and obeying the old key until given %s: %s", config.TrustFile, strings.Join(missing, ", "))
 				}

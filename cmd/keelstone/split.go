@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/changes"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
@@ -40,7 +41,7 @@ round names them. The root does not change, and spends go on meanwhile.` + rerun
 				return err
 			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-				r, err := o.Split(ctx, parent, first, replicas, hosts)
+				r, err := changes.Split(ctx, o, parent, first, replicas, hosts)
 				result := map[string]any{"parent": parent, "shard": r.Shard.Shard, "first": r.Shard.First, "last": r.Shard.Last, "round": r.Round}
 				return result, fmt.Sprintf("as of round %d, shard %d holds subtrees %d to %d, and shard %d holds %d to %d",
 					r.Round, parent, r.Parent.First, r.Parent.Last, r.Shard.Shard, r.Shard.First, r.Shard.Last), err

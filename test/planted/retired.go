@@ -42,6 +42,6 @@ var retiredKeyBugs = []bug{
 		by("internal/shard/restore", "TestTheCertifiersAloneGiveALongFinishedEpoch"),
 	plant("rescue-takes-untied-batch", "internal/ops/rescue/rounds.go", `round.Header == last.Header || `, `true || `).
 		by("internal/ops/rescue", "TestNoBatchIsTakenFromAnArchiveThatRetiredKeysForged"),
-	plant("former-operator-key-believed", "internal/ops/operator/gather.go", `if a.formerKey {`, `if false {`).
-		by("internal/ops/operator", "TestAFormerKeyAndTwoLiarsAddNothingToARotation"),
+	plant("former-operator-key-believed", "internal/ops/operator/rotation/gather.go", `if a.formerKey {`, `if false {`).
+		by("internal/ops/operator/rotation", "TestAFormerKeyAndTwoLiarsAddNothingToARotation"),
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -18,8 +19,8 @@ func (o *Operator) formerArchives() ([]setup.FormerArchive, error) {
 	return slices.DeleteFunc(file.Archives, func(a setup.FormerArchive) bool { return a.Place == o.Roster.Archive }), nil
 }
 
-// noteLeavingArchive is called before a roster names another place, or none.
-func (o *Operator) noteLeavingArchive(s *Survey) error {
+// NoteLeavingArchive is called before a roster names another place, or none.
+func (o *Operator) NoteLeavingArchive(s *Survey) error {
 	earlier, err := o.formerArchives()
 	if err != nil || o.Roster.Archive == "" {
 		return err
@@ -28,12 +29,17 @@ func (o *Operator) noteLeavingArchive(s *Survey) error {
 	return config.WriteJSON(o.Path(setup.FormerArchivesFile), setup.FormerArchives{Version: config.Version, Archives: all})
 }
 
-// noteLeftByAnotherCopy is called before the folder takes in a place that it did not set. Only
+// NoteLeftByAnotherCopy is called before the folder takes in a place that it did not set. Only
 // its own is listed as left, since any other may be a thief's.
-func (o *Operator) noteLeftByAnotherCopy(next string, seen sighting) error {
-	own, err := o.own()
+func (o *Operator) NoteLeftByAnotherCopy(next string, seen Sighting) error {
+	own, err := o.Own()
 	if err != nil || own.Archive != o.Roster.Archive || own.Archive == next {
 		return err
 	}
-	return o.noteLeavingArchive(&Survey{sighting: seen})
+	return o.NoteLeavingArchive(&Survey{Sighting: seen})
 }
+
+// ArchiveRequest begins the Request of a change to the archive's place.
+const ArchiveRequest = "archive to "
+
+func (c *Change) setsArchive() bool { return strings.HasPrefix(c.Request, ArchiveRequest) }

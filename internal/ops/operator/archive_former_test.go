@@ -9,7 +9,7 @@ import (
 
 func TestAnArchiveThatWasLeftAtAnUnknownRoundIsNeverTakenForOld(t *testing.T) {
 	o := &Operator{Folder: &config.Folder{Dir: t.TempDir(), Roster: &roster.Roster{Archive: "/left"}}}
-	if err := o.noteLeavingArchive(new(Survey)); err != nil {
+	if err := o.NoteLeavingArchive(new(Survey)); err != nil {
 		t.Fatal(err)
 	}
 	o.Roster.Archive = ""

@@ -2,46 +2,53 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/ops/rescue"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
-// checkKeptCopies refuses to replace a certifier while the archive lacks rounds from before the last
+// ErrUnarchived ends a plan's complaint that the change would leave a gap in the archive.
+var ErrUnarchived = errors.New("let the archive catch up first, or give those spends up with `keelstone archive stop`")
+
+// CheckKeptCopies refuses to replace a certifier while the archive lacks rounds from before the last
 // replacement. Three honest seats keep what it lacks, and a newcomer starts with nothing. So one
 // may go at any time, as when its key is stolen, but a few in turn could take every copy with them.
-func (o *Operator) checkKeptCopies(ctx context.Context, s *Survey) error {
+func (o *Operator) CheckKeptCopies(ctx context.Context, s *Survey) error {
 	handovers := o.verifier.Handovers()
 	if o.Roster.Archive == "" || len(handovers) == 0 {
 		return nil
 	}
 	last := handovers[len(handovers)-1].Header
 	for _, span := range o.cutOf(ctx, s, last) {
-		if err := o.checkArchived(ctx, s, span, last.Round); err != nil {
+		if err := o.CheckArchived(ctx, s, span, last.Round); err != nil {
 			return fmt.Errorf("a certifier was last replaced in round %d, and each replacement loses a copy of what the archive lacks, but %w", last.Round, err)
 		}
 	}
 	return nil
 }
 
-// checkArchived fails with errUnarchived unless the archive has a shard's part of a round, which ends at span.
-func (o *Operator) checkArchived(ctx context.Context, s *Survey, span proof.ShardCut, round uint64) error {
+// CheckArchived fails with ErrUnarchived unless the archive has a shard's part of a round, which ends at span.
+func (o *Operator) CheckArchived(ctx context.Context, s *Survey, span proof.ShardCut, round uint64) error {
 	replicas := o.Roster.Replicas(span.Shard)
 	switch {
 	case s.archivedUpTo(replicas, span.Index):
 		return nil
-	case s.countReady(replicas, "") > 0:
-		return fmt.Errorf("no replica of shard %d says that the archive has reached round %d: %w", span.Shard, round, errUnarchived)
+	case s.CountReady(replicas, "") > 0:
+		return fmt.Errorf("no replica of shard %d says that the archive has reached round %d: %w", span.Shard, round, ErrUnarchived)
 	}
 	if err := o.findArchived(ctx, span.Shard, round); err != nil {
 		return fmt.Errorf("shard %d is down, and the archive is not seen to have its part of round %d (%w). Start the shard or recover it, and %w",
-			span.Shard, round, err, errUnarchived)
+			span.Shard, round, err, ErrUnarchived)
 	}
 	return nil
 }
@@ -84,4 +91,38 @@ func (o *Operator) cutOf(ctx context.Context, s *Survey, h proof.Header) proof.C
 		}
 	}
 	return s.Latest.Cut
+}
+
+// archivedUpTo reports whether one of a shard's replicas has read its log back from the archive, up to an index.
+func (s *Survey) archivedUpTo(replicas []roster.Node, index uint64) bool {
+	return slices.ContainsFunc(replicas, func(n roster.Node) bool { return s.logs[n.Name].Archived >= index })
+}
+
+// AloneHasUnarchived reports whether a replica's log may be the only one that reaches back to the
+// archive's end. A new replica gets the leaves, but not the old log. One that gives no answer may have it all.
+func (s *Survey) AloneHasUnarchived(replicas []roster.Node, name string) bool {
+	needed := s.logs[name].First
+	for _, n := range replicas {
+		needed = max(needed, s.logs[n.Name].Archived+1)
+	}
+	return !slices.ContainsFunc(replicas, func(n roster.Node) bool {
+		first := s.logs[n.Name].First
+		return n.Name != name && s.Ready[n.Name] && first != 0 && first <= needed
+	})
+}
+
+// openArchive returns nil if there is no place.
+func (o *Operator) openArchive(ctx context.Context, place string) (a *archive.Archive, err error) {
+	if place == "" {
+		return nil, nil
+	}
+	o.Waiting("opening the archive at " + place)
+	b, err := bucket.Open(place)
+	if err == nil {
+		a, err = archive.Open(ctx, b, o.Network.ID)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the archive at %s: %w", place, err)
+	}
+	return a, nil
 }

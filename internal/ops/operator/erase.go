@@ -16,8 +16,8 @@ import (
 // firstRoundPatience is how long a replacement waits for the new committee's first round, in order to erase the old key.
 const firstRoundPatience = 10 * time.Second
 
-// awaitFirstRound gives the committee in force a while to certify a round. The replacement stands either way.
-func (o *Operator) awaitFirstRound(ctx context.Context) {
+// AwaitFirstRound gives the committee in force a while to certify a round. The replacement stands either way.
+func (o *Operator) AwaitFirstRound(ctx context.Context) {
 	giveUp := time.Now().Add(firstRoundPatience + 2*o.Network.RoundLength)
 	for ; o.working < o.verifier.Epoch(); time.Sleep(pollEvery) {
 		if ctx.Err() != nil || time.Now().After(giveUp) {
@@ -25,7 +25,7 @@ func (o *Operator) awaitFirstRound(ctx context.Context) {
 			return
 		}
 		o.Waiting("waiting for the new committee's first round")
-		o.canvass(ctx, o.Roster.Certifiers())
+		o.Canvass(ctx, o.Roster.Certifiers())
 	}
 }
 
@@ -35,10 +35,10 @@ func (o *Operator) eraseRetiredKeys() {
 	if o.working == 0 {
 		return
 	}
-	dirs := nodeFolders(o.root)
-	retired, _ := os.ReadDir(filepath.Join(o.root, setup.RetiredDir)) // what cannot be listed holds none
+	dirs := nodeFolders(o.Root)
+	retired, _ := os.ReadDir(filepath.Join(o.Root, setup.RetiredDir)) // what cannot be listed holds none
 	for _, e := range retired {
-		dirs = append(dirs, filepath.Join(o.root, setup.RetiredDir, e.Name()))
+		dirs = append(dirs, filepath.Join(o.Root, setup.RetiredDir, e.Name()))
 	}
 	for _, dir := range dirs {
 		if !strings.HasPrefix(filepath.Base(dir), roster.Certifier.String()) {

@@ -16,8 +16,8 @@ import (
 // gossipTime is allowed for a roster to reach a replica that the operator cannot, through the nodes that hear it.
 const gossipTime = 5 * time.Second
 
-// addsToAShard reports whether the change gives new replicas to a shard that may be serving.
-func (c *Change) addsToAShard() bool {
+// AddsToAShard reports whether the change gives new replicas to a shard that may be serving.
+func (c *Change) AddsToAShard() bool {
 	return strings.HasPrefix(c.Request, "move ") || strings.HasPrefix(c.Request, "grow ")
 }
 
@@ -25,14 +25,14 @@ func (c *Change) addsToAShard() bool {
 // Otherwise they could help to elect a leader while those still followed another, which would go on denying spends and rounds.
 // A leader that is cut off stops that after the silence, so the wait ends then at the latest. s is the survey that published c.
 func (o *Operator) awaitOldReplicas(ctx context.Context, c *Change, s *Survey) error {
-	if !c.addsToAShard() || !slices.ContainsFunc(c.Joining, func(n roster.Node) bool { return config.Exists(o.stagedFolderOf(n)) }) {
+	if !c.AddsToAShard() || !slices.ContainsFunc(c.Joining, func(n roster.Node) bool { return config.Exists(o.stagedFolderOf(n)) }) {
 		return nil
 	}
 	if len(s.Current) == 0 { // nobody is passing it on yet
-		return errUntaken
+		return ErrUntaken
 	}
 	shard, longest := c.Joining[0].Shard, gossipTime+fence.Silence(o.Network.RoundLength)
-	for began := time.Now(); !s.unborn(shard) && s.missesMost(o.Roster.Replicas(shard), c) && time.Since(began) < longest; time.Sleep(pollEvery) {
+	for began := time.Now(); !s.Unborn(shard) && s.missesMost(o.Roster.Replicas(shard), c) && time.Since(began) < longest; time.Sleep(pollEvery) {
 		what := fmt.Sprintf("most of the replicas of shard %d to take the roster, or for %v to pass", shard, longest)
 		o.Waiting("waiting for " + what)
 		switch next, err := o.Survey(ctx); {
@@ -40,7 +40,7 @@ func (o *Operator) awaitOldReplicas(ctx context.Context, c *Change, s *Survey) e
 			return fmt.Errorf("stopped waiting for %s", what)
 		case err == nil:
 			s = next
-		case !errors.Is(err, errUnreachable):
+		case !errors.Is(err, ErrUnreachable):
 			return err
 		}
 	}

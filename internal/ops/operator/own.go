@@ -10,19 +10,20 @@ import (
 
 // The operator's folder takes any newer roster that its key signed, since it may have
 // been restored from a backup. But that roster may be a thief's, so from then on the
-// folder keeps apart what it made itself. Rotate shuts out the rest.
+// folder keeps apart what it made itself. A rotation shuts out the rest.
 
-// own returns the part of the roster that this folder made.
-func (o *Operator) own() (*roster.Roster, error) { return setup.ReadOwn(o.Folder) }
+// Own returns the part of the roster that this folder made.
+func (o *Operator) Own() (*roster.Roster, error) { return setup.ReadOwn(o.Folder) }
 
-func (o *Operator) keepOwn(own *roster.Roster) error { return setup.KeepOwn(o.Folder, own) }
+// KeepOwn stores that part.
+func (o *Operator) KeepOwn(own *roster.Roster) error { return setup.KeepOwn(o.Folder, own) }
 
 // noteOwn records what next, which this folder signed, changes.
 func (o *Operator) noteOwn(next *roster.Roster) error {
 	if !config.Exists(o.Path(setup.OwnFile)) {
 		return nil
 	}
-	own, err := o.own()
+	own, err := o.Own()
 	if err != nil {
 		return err
 	}
@@ -39,13 +40,21 @@ func (o *Operator) noteOwn(next *roster.Roster) error {
 	if next.Archive != o.Roster.Archive {
 		own.Archive = next.Archive
 	}
-	return o.keepOwn(own)
+	return o.KeepOwn(own)
 }
 
-// claim adds to own a node of held that another copy of the folder made.
-func claim(own *roster.Roster, n roster.Node, held *roster.Roster) {
-	own.Reinstate(n)
-	if restart, ok := held.RestartOf(n.Shard); ok && n.Role == roster.Aggregator {
-		own.SetRestart(restart)
+// StrangersIn lists the replicas that are not in own. Those that hold the name of
+// one that is come first, as it has less to copy than a new one.
+func StrangersIn(replicas []roster.Node, own *roster.Roster) []roster.Node {
+	var usurpers, others []roster.Node
+	for _, n := range replicas {
+		mine, listed := own.Node(n.Name)
+		switch {
+		case !listed:
+			others = append(others, n)
+		case !mine.Key.Equal(n.Key):
+			usurpers = append(usurpers, n)
+		}
 	}
+	return append(usurpers, others...)
 }

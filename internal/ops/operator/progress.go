@@ -20,23 +20,24 @@ type Progress struct {
 }
 
 // ChoiceError ends a command that cannot go on until it is given a flag, which the message names.
-type ChoiceError struct{ error }
+type ChoiceError string
+
+func (e ChoiceError) Error() string { return string(e) }
 
 // Progress reads that from the operator's folder, which records each step before it is taken.
 // So it is right wherever the command has stopped, and no step has to report for itself.
 func (o *Operator) Progress() (p Progress) {
-	if o.rotating && config.Exists(o.Path(rotationDir)) {
+	if o.Rotating && config.Exists(o.Path(RotationDir)) {
 		p = Progress{o.rotationProgress(), true}
 	}
 	if o.mayBeSuspended() && o.request != "" {
 		p.Done = append(p.Done, "a recovery may have had the certifiers suspend its shards, until the next roster")
 	}
-	var c Change
-	switch err := config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), &c); {
-	case err == nil && (c.Request == o.request || o.rotating):
-		p.Done, p.Resumable = append(p.Done, o.changeProgress(&c)...), true
-	case err == nil && o.resumed:
-		for _, step := range o.changeProgress(&c) {
+	switch c, _ := o.Pending(); {
+	case c != nil && (c.Request == o.request || o.Rotating):
+		p.Done, p.Resumable = append(p.Done, o.changeProgress(c)...), true
+	case c != nil && o.resumed:
+		for _, step := range o.changeProgress(c) {
 			p.Done = append(p.Done, "for an earlier change, "+step)
 		}
 	case o.signed:
@@ -46,7 +47,7 @@ func (o *Operator) Progress() (p Progress) {
 }
 
 func (o *Operator) rotationProgress() []string {
-	if config.Exists(o.Path(filepath.Join(rotationDir, config.TrustFile))) {
+	if config.Exists(o.Path(filepath.Join(RotationDir, config.TrustFile))) {
 		return []string{"new keys are made, and no node has them yet"}
 	}
 	done := []string{fmt.Sprintf("the operator's key is now %s, and a node that has been given %s obeys no other", o.OperatorKey, o.Path(config.TrustFile))}
@@ -54,8 +55,8 @@ func (o *Operator) rotationProgress() []string {
 		return append(done, "no roster is signed with it yet, so no other change can be made")
 	}
 	done = append(done, o.rosterProgress(o.Roster))
-	if own, err := o.own(); err == nil {
-		for _, n := range strangersIn(o.Roster.Aggregators(), own) {
+	if own, err := o.Own(); err == nil {
+		for _, n := range StrangersIn(o.Roster.Aggregators(), own) {
 			done = append(done, n.Name+" is still listed as another copy of the keys left it")
 		}
 	}
@@ -76,7 +77,7 @@ func (o *Operator) changeProgress(c *Change) []string {
 		return []string{fmt.Sprintf("a roster is signed, and cannot be read (%v)", err)}
 	}
 	done := []string{o.rosterProgress(next)}
-	if shard := c.splitsOff(); shard != 0 {
+	if shard := c.SplitsOff(); shard != 0 {
 		done = append(done, fmt.Sprintf("it splits off shard %d, which cannot be undone", shard))
 	}
 	if c.setsArchive() && next.Archive == "" {

@@ -20,18 +20,19 @@ import (
 // number that was ever given out. The others are for clients, and people edit
 // them, so a command changes only the URLs that it is about.
 
-func (o *Operator) publicPath() string { return filepath.Join(o.root, config.NetworkFile) }
+// PublicPath is where the public network file is.
+func (o *Operator) PublicPath() string { return filepath.Join(o.Root, config.NetworkFile) }
 
-// loadPublic reads the public network file. A missing one is made anew.
-func (o *Operator) loadPublic() (*proof.Network, error) {
-	public, err := proof.LoadNetwork(o.publicPath())
+// LoadPublic reads the public network file. A missing one is made anew.
+func (o *Operator) LoadPublic() (*proof.Network, error) {
+	public, err := proof.LoadNetwork(o.PublicPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return setup.NewSite(o.Folder).Public(), nil
 	case err != nil:
 		return nil, fmt.Errorf("%w\nMend that file, or delete it to have a new one written", err)
 	case public.ID != o.Network.ID:
-		return nil, fmt.Errorf("%s is another network's file: move it away", o.publicPath())
+		return nil, fmt.Errorf("%s is another network's file: move it away", o.PublicPath())
 	}
 	return public, nil
 }
@@ -40,7 +41,7 @@ func (o *Operator) loadPublic() (*proof.Network, error) {
 // what that and the next roster change about the gateways. It can be repeated.
 func (o *Operator) publishNetwork(own *proof.Network, next *roster.Roster) error {
 	before, after := setup.URLsInUse(o.Network, o.Roster), setup.URLsInUse(own, next)
-	err := o.editCopies(func(n *proof.Network) {
+	err := o.EditCopies(func(n *proof.Network) {
 		n.Gateways = relist(n.Gateways, without(before, after), without(after, before))
 		if len(n.Gateways) == 0 {
 			n.Gateways = after
@@ -65,10 +66,10 @@ func (o *Operator) keepNetwork(own *proof.Network) error {
 // this, because a seat may pass after the command that offered it has ended.
 func (o *Operator) listHandovers() error {
 	handovers := o.verifier.Handovers()
-	for _, path := range []string{o.publicPath(), o.Path(config.NetworkFile)} {
+	for _, path := range []string{o.PublicPath(), o.Path(config.NetworkFile)} {
 		network, err := proof.LoadNetwork(path)
 		if err != nil || network.ID != o.Network.ID || len(network.Handovers) >= len(handovers) {
-			continue // loadPublic replaces a missing file, and reports a damaged one
+			continue // LoadPublic replaces a missing file, and reports a damaged one
 		}
 		network.Handovers = handovers
 		if err := config.WriteFile(path, network.Encode(), 0o644); err != nil {
@@ -78,17 +79,17 @@ func (o *Operator) listHandovers() error {
 	return nil
 }
 
-// editCopies edits the public network file, and the copies in the machines' and the nodes' folders.
-func (o *Operator) editCopies(edit func(*proof.Network)) error {
-	public, err := o.loadPublic()
+// EditCopies edits the public network file, and the copies in the machines' and the nodes' folders.
+func (o *Operator) EditCopies(edit func(*proof.Network)) error {
+	public, err := o.LoadPublic()
 	if err != nil {
 		return err
 	}
 	edit(public)
-	if err := config.WriteFile(o.publicPath(), public.Encode(), 0o644); err != nil {
+	if err := config.WriteFile(o.PublicPath(), public.Encode(), 0o644); err != nil {
 		return err
 	}
-	for _, dir := range slices.Concat(machineFolders(o.root), nodeFolders(o.root)) {
+	for _, dir := range slices.Concat(machineFolders(o.Root), nodeFolders(o.Root)) {
 		path := filepath.Join(dir, config.NetworkFile)
 		network, err := proof.LoadNetwork(path)
 		if err != nil || network.ID != o.Network.ID {
@@ -132,8 +133,8 @@ func nodeFolders(root string) []string {
 	return all
 }
 
-// listAllGateways gives a URL to the gateways that another copy of this folder added.
-func (o *Operator) listAllGateways(r *roster.Roster) error {
+// ListAllGateways gives a URL to the gateways that another copy of this folder added.
+func (o *Operator) ListAllGateways(r *roster.Roster) error {
 	own := *o.Network
 	own.Gateways = slices.Clone(own.Gateways)
 	for _, n := range r.Gateways() {
@@ -162,4 +163,18 @@ func relist(listed, dropped, added []string) []string {
 
 func without(urls, unwanted []string) []string {
 	return slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return slices.Contains(unwanted, url) })
+}
+
+// ListOwnGateways leaves out of the network files the gateways that are not in own.
+func (o *Operator) ListOwnGateways(own *roster.Roster) error {
+	if err := o.ListAllGateways(own); err != nil {
+		return err
+	}
+	ours := setup.URLsInUse(o.Network, own)
+	return o.EditCopies(func(n *proof.Network) {
+		n.Gateways = without(n.Gateways, without(o.Network.Gateways, ours))
+		if len(n.Gateways) == 0 {
+			n.Gateways = ours
+		}
+	})
 }

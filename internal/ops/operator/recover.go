@@ -18,10 +18,6 @@ import (
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
-// recoveryDir holds what a recovery has that may exist nowhere else: certificates
-// and rescued spends. It is apart from the pending change, which another may replace.
-const recoveryDir = "recovery"
-
 // Loss says what to recover, and with what.
 type Loss struct {
 	Shards []uint16 // nil for all
@@ -81,7 +77,7 @@ func (o *Operator) Recover(ctx context.Context, loss Loss) (Recovered, error) {
 
 func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered, err error) {
 	if loss.Hosts != nil {
-		if err := o.checkHosts(true, "--hosts"); err != nil {
+		if err := o.CheckHosts(true, "--hosts"); err != nil {
 			return result, err
 		}
 	}
@@ -127,7 +123,7 @@ func (r *recovery) awaitReplicas(ctx context.Context) (latest chain.Block, err e
 	waiting, laggards := r.Waiting, ""
 	defer func() { r.Waiting = waiting }()
 	r.Waiting = func(what string) { waiting(what + laggards) }
-	err = r.await(ctx, "the new replicas to start, and to load their leaves", func(s *Survey) bool {
+	err = r.Await(ctx, "the new replicas to start, and to load their leaves", func(s *Survey) bool {
 		latest, laggards = s.Latest, r.laggards(s)
 		return r.allServe(s)
 	})
@@ -155,7 +151,7 @@ func (r *recovery) laggards(s *Survey) (text string) {
 func (r *recovery) allServe(s *Survey) bool {
 	for _, shard := range r.Shards {
 		replicas := r.Roster.Replicas(shard)
-		if 2*s.countReady(replicas, "") <= len(replicas) {
+		if 2*s.CountReady(replicas, "") <= len(replicas) {
 			return false
 		}
 	}
@@ -183,12 +179,12 @@ func (r *recovery) enact(ctx context.Context) error {
 	r.client.Check = r.checkForward
 	rounds, err := r.client.Enact(ctx, disk.OS(r.journalDir()), func(block chain.Block) error { return r.secure(ctx, block) })
 	if errors.Is(err, restart.ErrSuperseded) {
-		return errors.Join(fmt.Errorf("%w: run this command again", err), r.forget())
+		return errors.Join(fmt.Errorf("%w: run this command again", err), r.Forget())
 	}
 	if err != nil {
 		return err
 	}
-	crashPoint("restarted")
+	CrashPoint("restarted")
 	for _, round := range rounds {
 		if err := round.Verify(r.verifier); err != nil { // for the sake of any handover
 			return err
@@ -202,6 +198,6 @@ func (r *recovery) enact(ctx context.Context) error {
 		return err
 	}
 	r.Say(fmt.Sprintf("the restart is certified, as of round %d", newest))
-	crashPoint("archived")
+	CrashPoint("archived")
 	return r.rescue.Forget()
 }

@@ -5,12 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"sync"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -26,8 +23,8 @@ func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error 
 	if resumes && !r.allHaveWorked(s.Latest.Cut) {
 		return r.hearHolders(ctx) // the certifiers may have gone back since
 	}
-	if !s.RoundIsKnown() && len(s.held) > 0 {
-		r.Say(fmt.Sprintf("%v do not answer for the committee until they have heard of any later round: `keelstone status` says what they wait for", s.held))
+	if !s.RoundIsKnown() && len(s.Held) > 0 {
+		r.Say(fmt.Sprintf("%v do not answer for the committee until they have heard of any later round: `keelstone status` says what they wait for", s.Held))
 	}
 	look, err := r.firstLook(ctx)
 	if errors.Is(err, restart.ErrAlive) && resumes && !r.suspended { // they came back after the last run stopped waiting, and were not lost again
@@ -39,8 +36,8 @@ func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error 
 	if err != nil {
 		return errors.Join(fmt.Errorf("the network was not changed: %w", err), r.callOff(ctx))
 	}
-	crashPoint("suspended")
-	if err := r.adoptPending(); err != nil {
+	CrashPoint("suspended")
+	if err := r.AdoptPending(); err != nil {
 		return err
 	}
 	_, err = r.Resume(ctx)
@@ -80,11 +77,11 @@ func (r *recovery) giveUp(ctx context.Context, look *restart.Outlook) error {
 		if err != nil {
 			return err
 		}
-		crashPoint("prepared")
-		if err := r.commit(d); err != nil {
+		CrashPoint("prepared")
+		if err := r.Commit(d); err != nil {
 			return err
 		}
-		crashPoint("committed")
+		CrashPoint("committed")
 		look, err = r.look(ctx, r.client.LastLook)
 		if err != nil {
 			return err
@@ -109,7 +106,7 @@ func (r *recovery) sameLeaves(earlier, later *restart.Outlook) bool {
 
 // callOff ends a recovery that has published nothing, and lets any suspended shards go on.
 func (r *recovery) callOff(ctx context.Context) error {
-	err := r.dropUnpublishedRecovery()
+	err := r.DropUnpublishedRecovery()
 	if err == nil && r.suspended {
 		err = r.liftSuspension(ctx)
 	}
@@ -117,24 +114,6 @@ func (r *recovery) callOff(ctx context.Context) error {
 		return fmt.Errorf("the shards may stay suspended until this command is run again: %w", err)
 	}
 	return nil
-}
-
-// dropUnpublishedRecovery forgets the pending change if that is a recovery whose roster was never
-// adopted, and so never shown. Its shards may have come back since, so only a new look may give them up.
-func (o *Operator) dropUnpublishedRecovery() error {
-	var c Change
-	err := config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), &c)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	listed := func(lost roster.Node) bool {
-		n, _ := o.Roster.Node(lost.Name)
-		return n.Key.Equal(lost.Key)
-	}
-	if err != nil || !slices.ContainsFunc(c.Lost, listed) {
-		return err
-	}
-	return o.forget()
 }
 
 // allHaveWorked reports whether a cut has entries of each lost shard's log since its last restart.
@@ -235,7 +214,7 @@ func (r *recovery) secure(ctx context.Context, block chain.Block) error {
 }
 
 // plan drafts the roster that restarts the lost shards on new replicas. The first of each gets the shard's backup, if it has one.
-func (r *recovery) plan(restarts []roster.Restart) (*draft, error) {
+func (r *recovery) plan(restarts []roster.Restart) (*Draft, error) {
 	if err := r.storeReached(r.holders[earlierAnswer]); err != nil {
 		return nil, err
 	}
@@ -243,16 +222,16 @@ func (r *recovery) plan(restarts []roster.Restart) (*draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := r.newDraft(r.request)
+	d := r.NewDraft(r.request)
 	d.Lost, d.Silent, d.data = r.replicas(), r.silent, map[string]string{}
 	for _, s := range restarts {
-		d.roster.SetRestart(s)
+		d.Roster.SetRestart(s)
 		d.data[roster.AggregatorName(s.Shard, 0)] = data[s.Shard]
 	}
 	for _, old := range d.Lost {
-		n := d.roster.Rekey(old.Name, d.site.NewKey(old.Name))
+		n := d.Roster.Rekey(old.Name, d.Site.NewKey(old.Name))
 		if host := cmp.Or(r.placed[old.Name].Name, setup.HostOf(old)); host != setup.HostOf(old) {
-			if err := d.site.Locate(n, host); err != nil {
+			if err := d.Site.Locate(n, host); err != nil {
 				return nil, err
 			}
 		}

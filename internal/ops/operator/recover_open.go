@@ -6,16 +6,12 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
-
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/store/archive"
-	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
@@ -77,7 +73,7 @@ func (r *recovery) open(ctx context.Context) error {
 		formers = append(formers, func() (*archive.Archive, error) { return r.openArchive(ctx, former.Place) })
 	}
 	current := func() *roster.Roster { return r.Roster }
-	r.client = restart.Client{Network: r.Network, Genesis: r.Genesis, Key: r.key, Roster: current, Consult: r.consult, Waiting: r.Waiting}
+	r.client = restart.Client{Network: r.Network, Genesis: r.Genesis, Key: r.Signer, Roster: current, Consult: r.consult, Waiting: r.Waiting}
 	r.client.Stored = func(round uint64) []chain.Round {
 		for _, file := range r.Backups {
 			if err := r.rescue.AddBackup(ctx, file); err != nil {
@@ -92,32 +88,5 @@ func (r *recovery) open(ctx context.Context) error {
 		Network: r.Network, Genesis: r.Genesis, Roster: current, Verifier: r.verifier, Archive: a, Formers: formers, Consult: r.consult,
 		Shards: r.Shards, Dir: r.Path(recoveryDir), Say: r.Say, Waiting: r.Waiting,
 	})
-	return sudo.MkdirAll(r.Path(recoveryDir), 0o700, r.root)
-}
-
-// openArchive returns nil if there is no place.
-func (o *Operator) openArchive(ctx context.Context, place string) (a *archive.Archive, err error) {
-	if place == "" {
-		return nil, nil
-	}
-	o.Waiting("opening the archive at " + place)
-	b, err := bucket.Open(place)
-	if err == nil {
-		a, err = archive.Open(ctx, b, o.Network.ID)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot read the archive at %s: %w", place, err)
-	}
-	return a, nil
-}
-
-// consult is gossip.Consult, after any other call to that node has ended.
-func (o *Operator) consult(ctx context.Context, to roster.Node, m any) ([]any, error) {
-	stored, _ := o.turns.LoadOrStore(to.Name, semaphore.NewWeighted(1))
-	turn := stored.(*semaphore.Weighted)
-	if err := turn.Acquire(ctx, 1); err != nil { // a slow node may have many calls waiting
-		return nil, err
-	}
-	defer turn.Release(1)
-	return gossip.Consult(ctx, o.transport, to, m)
+	return sudo.MkdirAll(r.Path(recoveryDir), 0o700, r.Root)
 }

@@ -1,12 +1,10 @@
 package operator
 
 import (
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -39,20 +37,20 @@ func TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent(t *testing.T)
 	first.noteHolder(earlierAnswer, 40)
 	d, err := first.plan([]roster.Restart{{Shard: 0, At: proof.Position{Term: 9, Index: 9}}})
 	must(err)
-	must(o.commit(d))
+	must(o.Commit(d))
 
-	var pending Change
-	must(config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), &pending))
+	pending, err := o.Pending()
+	must(err)
 	second := newRun()
-	must(second.chooseShards(&Survey{sighting: sighting{Latest: o.Genesis}}, &pending))
+	must(second.chooseShards(&Survey{Sighting: Sighting{Latest: o.Genesis}}, pending))
 	if !slices.Equal(second.Shards, first.Shards) || !slices.Equal(second.silent, first.silent) {
 		t.Errorf("it recovers %v, and takes %v to be silent", second.Shards, second.silent)
 	}
 	other, later := newRun(), newRun()
 	other.request = "recover 0 from an older backup"
-	must(other.chooseShards(&Survey{sighting: sighting{Latest: o.Genesis}}, &pending))
-	must(o.forget()) // as any other change does
-	must(later.chooseShards(&Survey{sighting: sighting{Latest: o.Genesis}}, nil))
+	must(other.chooseShards(&Survey{Sighting: Sighting{Latest: o.Genesis}}, pending))
+	must(o.Forget()) // as any other change does
+	must(later.chooseShards(&Survey{Sighting: Sighting{Latest: o.Genesis}}, nil))
 	for which, run := range map[string]*recovery{"the same command": second, "another": other, "one after another change": later} {
 		for round, refused := range map[uint64]bool{39: true, 40: false} {
 			var look restart.Outlook

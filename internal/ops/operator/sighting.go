@@ -14,35 +14,36 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-var errNoRound = fmt.Errorf("five certifiers must run to say which round is the newest: %w", errTooFewReady)
+// ErrNoRound ends a plan that needs RoundIsKnown.
+var ErrNoRound = fmt.Errorf("five certifiers must run to say which round is the newest: %w", ErrTooFewReady)
 
-// sighting is how far the nodes have shown the network to be.
-type sighting struct {
+// Sighting is how far the nodes have shown the network to be.
+type Sighting struct {
 	// Latest is the newest certified round that any of them knows, and that is believed. What it shows
 	// has happened. That something has not happened follows only if RoundIsKnown.
 	Latest chain.Block
 	// These name the certifiers that gave a round, and none later than Latest.
 	// One that is held may have gone back in time.
-	running, held []string
+	Running, Held []string
 }
 
 // RoundIsKnown reports whether only rounds in flight can be later than Latest. Any five
 // certifiers include an honest one that voted for the newest.
-func (s sighting) RoundIsKnown() bool { return len(s.running) >= proof.Quorum }
+func (s Sighting) RoundIsKnown() bool { return len(s.Running) >= proof.Quorum }
 
-// unborn reports whether the split that makes a shard is known not to have ended.
-func (s sighting) unborn(shard uint16) bool {
+// Unborn reports whether the split that makes a shard is known not to have ended.
+func (s Sighting) Unborn(shard uint16) bool {
 	_, born := s.Latest.Cut.Of(shard)
 	return !born && s.RoundIsKnown()
 }
 
-// canvass is show, and also says what round the nodes have reached.
-func (o *Operator) canvass(ctx context.Context, nodes []roster.Node) (replies []*gossip.Reply, errs []error, seen sighting) {
+// Canvass is Show, and also says what round the nodes have reached.
+func (o *Operator) Canvass(ctx context.Context, nodes []roster.Node) (replies []*gossip.Reply, errs []error, seen Sighting) {
 	seen.Latest = o.Genesis
 	for again := false; ; again = true {
 		// These calls begin after the judge's question arose, so their replies answer it.
 		question := cmp.Or(o.judge.Ask(), new(wire.LatestRequest))
-		replies, errs = o.show(ctx, nodes)
+		replies, errs = o.Show(ctx, nodes)
 		var claims []chain.Round
 		for i, reply := range replies {
 			if reply != nil && reply.Latest != nil {
@@ -68,15 +69,34 @@ func (o *Operator) canvass(ctx context.Context, nodes []roster.Node) (replies []
 	}
 }
 
-func (s *sighting) countCertifiers(nodes []roster.Node, replies []*gossip.Reply) {
+func (s *Sighting) countCertifiers(nodes []roster.Node, replies []*gossip.Reply) {
 	for i, reply := range replies {
 		switch {
 		case nodes[i].Role != roster.Certifier || reply == nil || reply.Latest == nil:
 		case reply.Latest.Round.Header.Round > s.Latest.Header.Round: // it was not believed
 		case reply.Held:
-			s.held = append(s.held, nodes[i].Name)
+			s.Held = append(s.Held, nodes[i].Name)
 		default:
-			s.running = append(s.running, nodes[i].Name)
+			s.Running = append(s.Running, nodes[i].Name)
 		}
 	}
+}
+
+// Committee returns the committee in force, as far as surveys have shown.
+func (o *Operator) Committee() proof.Committee {
+	committee, _ := o.verifier.Committee(o.verifier.Epoch())
+	return committee
+}
+
+// Epoch returns that committee's epoch.
+func (o *Operator) Epoch() uint32 { return o.verifier.Epoch() }
+
+// EverSat reports whether a key has held a seat, as far as surveys have shown.
+func (o *Operator) EverSat(seat int, key proof.PublicKey) bool {
+	for epoch := range o.verifier.Epoch() + 1 {
+		if committee, _ := o.verifier.Committee(epoch); committee[seat] == key {
+			return true
+		}
+	}
+	return false
 }

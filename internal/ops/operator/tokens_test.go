@@ -34,10 +34,10 @@ func TestTokensReachAGatewayThatOnlyAStrangerRemoved(t *testing.T) {
 	next := o.Roster.Next()
 	removed, _ := next.Node(roster.GatewayName(1))
 	next.Remove(removed.Name)
-	signed, err := next.Sign(o.Network.ID, o.key)
-	check(t, errors.Join(err, o.adopt(next, signed)))
+	signed, err := next.Sign(o.Network.ID, o.Signer)
+	check(t, errors.Join(err, o.Adopt(next, signed)))
 
-	tokens, err := FindTokens(o.root)
+	tokens, err := FindTokens(o.Root)
 	check(t, err)
 	check(t, tokens.Edit(func(path string) error { return os.WriteFile(path, []byte("new"), 0o600) }))
 	if held, _ := os.ReadFile(filepath.Join(o.FolderOf(removed), config.TokensFile)); !bytes.Equal(held, []byte("new")) {
@@ -47,10 +47,10 @@ func TestTokensReachAGatewayThatOnlyAStrangerRemoved(t *testing.T) {
 
 func TestARevocationFailsRatherThanSkipAGatewayThatCannotBeSeen(t *testing.T) {
 	o := newNetworkFolder(t, setup.Options{Gateways: 1, Hosts: []setup.Host{{Name: "a.test"}}})
-	machine := filepath.Join(o.root, "a.test")
+	machine := filepath.Join(o.Root, "a.test")
 	check(t, errors.Join(os.RemoveAll(machine), os.Symlink(machine, machine))) // every look inside it now fails
 
-	tokens, err := FindTokens(o.root)
+	tokens, err := FindTokens(o.Root)
 	if err == nil {
 		err = tokens.Edit(func(path string) error { return os.WriteFile(path, []byte("new"), 0o600) })
 	}

@@ -1,4 +1,4 @@
-package operator
+package rotation
 
 import (
 	"crypto/ed25519"
@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
 )
@@ -27,12 +28,12 @@ const nowhere = "invalid:0"
 func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 	m := merger{next: f.own.Next(), used: map[string]bool{}}
 	m.next.Version, m.next.Splits = 1, f.splits()
-	operator := roster.NewNode(roster.Operator, 0, 0)
-	operator.Key = trust.Key[:]
+	self := roster.NewNode(roster.Operator, 0, 0)
+	self.Key = trust.Key[:]
 	for _, key := range trust.FormerKeys[:min(len(trust.FormerKeys), roster.MaxFormerKeys)] {
-		operator.FormerKeys = append(operator.FormerKeys, key[:])
+		self.FormerKeys = append(self.FormerKeys, key[:])
 	}
-	m.next.Put(operator)
+	m.next.Put(self)
 	for _, n := range m.next.Nodes {
 		for _, key := range n.Keys() {
 			m.used[string(key)] = true
@@ -78,7 +79,7 @@ func (f *findings) splits() []roster.Split {
 			kept = append(kept, originOf(span, asked, cut))
 		}
 	}
-	awaited := awaitedSplits(asked, cut)
+	awaited := operator.AwaitedSplits(asked, cut)
 	kept = append(kept, awaited[:min(len(awaited), roster.MaxShards-len(cut))]...)
 	// The operator's own replicas need their split, even if a thief's has overtaken it.
 	for _, shard := range f.own.Shards() {
@@ -88,7 +89,7 @@ func (f *findings) splits() []roster.Split {
 			kept = append(kept, roster.Split{Shard: shard, Parent: bornOrZero(asked[at].Parent, cut), First: asked[at].First})
 		}
 	}
-	return inOrder(kept)
+	return operator.InOrder(kept)
 }
 
 // originOf returns the split that made a shard. If none was asked for, the shard

@@ -7,10 +7,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
+
+// recoveryDir holds what a recovery has that may exist nowhere else: certificates
+// and rescued spends. It is apart from the pending change, which another may replace.
+const recoveryDir = "recovery"
 
 // A suspension lasts until the next roster. The command that asks for one may be killed, so
 // it first leaves an empty file that is named for the present version.
@@ -37,12 +43,29 @@ func (o *Operator) forgetSuspension() {
 
 // liftSuspension publishes the roster again under the next version, which lets suspended shards go on.
 func (o *Operator) liftSuspension(ctx context.Context) error {
-	if err := o.commit(o.newDraft("call off a recovery")); err != nil {
+	if err := o.Commit(o.NewDraft("call off a recovery")); err != nil {
 		return err
 	}
 	if _, err := o.Resume(ctx); err != nil {
 		return err
 	}
 	o.forgetSuspension()
-	return o.forget()
+	return o.Forget()
+}
+
+// DropUnpublishedRecovery forgets the pending change if that is a recovery whose roster was never
+// adopted, and so never shown. Its shards may have come back since, so only a new look may give them up.
+func (o *Operator) DropUnpublishedRecovery() error {
+	c, err := o.Pending()
+	if c == nil {
+		return err
+	}
+	listed := func(lost roster.Node) bool {
+		n, _ := o.Roster.Node(lost.Name)
+		return n.Key.Equal(lost.Key)
+	}
+	if !slices.ContainsFunc(c.Lost, listed) {
+		return nil
+	}
+	return o.Forget()
 }

@@ -1,4 +1,4 @@
-package operator
+package rotation
 
 import (
 	"crypto/ed25519"
@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -87,15 +88,15 @@ func TestWhateverAThiefSignedTheOperatorGetsItsNodesBack(t *testing.T) {
 			f.certifiers = append(f.certifiers, *chain)
 		}
 		f.rosters = append(slices.Clone(f.certifiers), own)
-		operator, _ := own.Node(roster.OperatorName)
-		trust := config.Trust{Key: proof.PublicKey(operator.Key)}.Next(proof.PublicKey(unheldKey()))
+		self, _ := own.Node(roster.OperatorName)
+		trust := config.Trust{Key: proof.PublicKey(self.Key)}.Next(proof.PublicKey(unheldKey()))
 
 		first := f.reclaim(trust)
 		if err := first.Check(); err != nil || first.Version >= maxHonestVersion || first.Archive != "" || len(first.Awaited(f.latest.Cut)) > 0 {
 			t.Fatalf("seed %d: %v in %+v", seed, err, first)
 		}
 		last := first.Next()
-		for _, n := range strangersIn(first.Aggregators(), own) {
+		for _, n := range operator.StrangersIn(first.Aggregators(), own) {
 			if mine, listed := own.Node(n.Name); listed {
 				last.Reinstate(mine)
 			} else {
@@ -148,11 +149,11 @@ func TestEveryCertifiedShardKeepsAPlace(t *testing.T) {
 func TestASplitThatAnotherOvertookIsNotWaitedFor(t *testing.T) {
 	cut := proof.Cut{{Shard: 0, Last: 63}, {Shard: 1, First: 64, Last: 255}}
 	r := &roster.Roster{Splits: []roster.Split{{Shard: 1, First: 64}, {Shard: 2, First: 128}, {Parent: 2, Shard: 3, First: 200}}}
-	if awaited := awaitedSplits(r.Splits, cut); len(awaited) > 0 {
+	if awaited := operator.AwaitedSplits(r.Splits, cut); len(awaited) > 0 {
 		t.Errorf("it waits for %+v", awaited)
 	}
 	possible := []roster.Split{{Parent: 1, Shard: 4, First: 100}, {Parent: 4, Shard: 5, First: 255}}
-	if awaited := awaitedSplits(slices.Concat(r.Splits, possible), cut); !slices.Equal(awaited, possible) {
+	if awaited := operator.AwaitedSplits(slices.Concat(r.Splits, possible), cut); !slices.Equal(awaited, possible) {
 		t.Errorf("it waits for %+v", awaited)
 	}
 }

@@ -1,11 +1,9 @@
-package operator
+package rotation
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"time"
@@ -13,10 +11,12 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/proof"
 )
 
 const (
+	askEvery = 250 * time.Millisecond
 	// startPatience is how long `keelstone up` may take to start the nodes that a thief retired.
 	startPatience = 20 * time.Second
 	// laggardPatience is how long the last two certifiers, which may be liars, can hold a rotation up.
@@ -41,7 +41,7 @@ type findings struct {
 	// certifiers that bear it out. One that waits at its start counts, as a thief's roster may hold it there.
 	latest  chain.Block
 	bearers int
-	seen    sighting
+	seen    operator.Sighting
 	// genesis has the shards that no split made.
 	genesis proof.Cut
 	// answered and down are by name. A node that is neither still obeys the old key, or is stuck.
@@ -50,15 +50,15 @@ type findings struct {
 
 // gather waits until the operator's nodes obey the new key, so that their rosters can
 // change no more. It does without one that is down.
-func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) {
-	own, err := o.own()
+func gather(ctx context.Context, o *operator.Operator, how Options) (*findings, error) {
+	own, err := o.Own()
 	if err != nil {
 		return nil, err
 	}
 	p := patience{force: how.Force}
-	for began := time.Now(); ; time.Sleep(pollEvery) {
-		f := o.ask(ctx, own)
-		if o.keepKnown(f, how.Keep) {
+	for began := time.Now(); ; time.Sleep(askEvery) {
+		f := ask(ctx, o, own)
+		if keepKnown(o, f, how.Keep) {
 			continue // those must be asked too
 		}
 		awaited := p.awaited(f, time.Since(began))
@@ -68,7 +68,7 @@ func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) 
 		case ctx.Err() != nil:
 			return nil, fmt.Errorf("stopped waiting for %s", awaited)
 		case !o.Spread() && len(f.answered) == 0 && time.Since(began) > startPatience:
-			return nil, errUnreachable
+			return nil, operator.ErrUnreachable
 		}
 		o.Waiting("waiting for " + awaited)
 	}
@@ -90,14 +90,14 @@ func (p *patience) awaited(f *findings, elapsed time.Duration) string {
 	return f.awaited(elapsed <= p.giveUp, excused)
 }
 
-func (o *Operator) ask(ctx context.Context, own *roster.Roster) *findings {
+func ask(ctx context.Context, o *operator.Operator, own *roster.Roster) *findings {
 	f := &findings{own: own, genesis: o.Genesis.Cut, answered: map[string]bool{}, down: map[string]bool{}}
 	nodes := own.Servers()
-	replies, errs, seen := o.canvass(ctx, nodes)
-	f.latest, f.bearers, f.seen = seen.Latest, len(seen.running)+len(seen.held), seen
+	replies, errs, seen := o.Canvass(ctx, nodes)
+	f.latest, f.bearers, f.seen = seen.Latest, len(seen.Running)+len(seen.Held), seen
 	var answers []heldRoster
 	for i, n := range nodes {
-		f.down[n.Name] = isDown(errs[i]) && ctx.Err() == nil
+		f.down[n.Name] = operator.IsDown(errs[i]) && ctx.Err() == nil
 		if replies[i] == nil {
 			continue
 		}
@@ -138,19 +138,13 @@ func (f *findings) weigh(answers []heldRoster) {
 	slices.SortStableFunc(f.rosters, func(a, b *roster.Roster) int { return cmp.Compare(b.Version, a.Version) })
 }
 
-// isDown reports whether a call found nothing listening, as opposed to a node that refused it.
-func isDown(err error) bool {
-	failure, ok := errors.AsType[*net.OpError](err)
-	return ok && failure.Op == "dial"
-}
-
 // keepKnown adds to f.own the changes that are known to be the operator's, though
 // this copy of the folder did not make them. It reports whether there were any.
-func (o *Operator) keepKnown(f *findings, keep []string) (added bool) {
+func keepKnown(o *operator.Operator, f *findings, keep []string) (added bool) {
 	if slices.Contains(keep, KeepArchive) {
 		f.own.Archive = f.rosters[0].Archive
 	}
-	local, committee := o.localNodes(), o.committee()
+	local, committee := o.LocalNodes(), o.Committee()
 	for _, held := range f.rosters {
 		for _, n := range held.Nodes {
 			mine, _ := f.own.Node(n.Name)
@@ -162,7 +156,7 @@ func (o *Operator) keepKnown(f *findings, keep []string) (added bool) {
 			case slices.Contains(keep, n.Name):
 				known = f.inForce(n)
 			case n.Removed():
-				known = mine.Key != nil && config.Exists(o.retiredFolderOf(mine))
+				known = mine.Key != nil && config.Exists(o.RetiredFolderOf(mine))
 			case n.Role == roster.Certifier && committee[n.Index] == proof.PublicKey(n.Key):
 				known = f.inForce(n) // five certifiers approved it
 			default:

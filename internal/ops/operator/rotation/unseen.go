@@ -1,4 +1,4 @@
-package operator
+package rotation
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
 )
 
 // A key that another copy of the folder shut out may have been shut out by the operator, because its
@@ -45,11 +46,11 @@ func (f *findings) leaveOutUnseen(present []config.Folder) (advice []string) {
 
 // mayReturn reports whether a replica whose name a stranger gives up has shown by now that it is the operator's.
 // One that leaveOutUnseen has put nowhere has a key that nobody holds.
-func (o *Operator) mayReturn(ctx context.Context, n roster.Node) bool {
-	if n.Address == nowhere || !o.Spread() && hasFolder(o.localNodes(), n) {
+func mayReturn(ctx context.Context, o *operator.Operator, n roster.Node) bool {
+	if n.Address == nowhere || !o.Spread() && hasFolder(o.LocalNodes(), n) {
 		return true
 	}
-	replies, _ := o.show(context.WithoutCancel(ctx), []roster.Node{n}) // a call that is cut short would cost it its name
+	replies, _ := o.Show(context.WithoutCancel(ctx), []roster.Node{n}) // a call that is cut short would cost it its name
 	return replies[0] != nil
 }
 

@@ -1,4 +1,4 @@
-package operator
+package rotation
 
 import (
 	"math/rand/v2"
@@ -21,8 +21,8 @@ func firstRosterAfter(own *roster.Roster, held []*roster.Roster) (*roster.Roster
 	}
 	f.weigh(answers)
 	f.rosters = append(f.rosters, own)
-	operator, _ := own.Node(roster.OperatorName)
-	return f.reclaim(config.Trust{Key: proof.PublicKey(operator.Key)}.Next(proof.PublicKey(unheldKey()))), f
+	self, _ := own.Node(roster.OperatorName)
+	return f.reclaim(config.Trust{Key: proof.PublicKey(self.Key)}.Next(proof.PublicKey(unheldKey()))), f
 }
 
 func TestAFormerKeyAndTwoLiarsAddNothingToARotation(t *testing.T) {

@@ -1,4 +1,4 @@
-package operator
+package rotation
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
 )
@@ -25,8 +26,8 @@ import (
 const withheldFor = 10 * time.Second
 
 type eviction struct {
-	*Operator
-	how Rotation
+	*operator.Operator
+	how Options
 	// withheldSince is when each stranger was first seen silent or unwilling, if it has been so since.
 	withheldSince map[string]time.Time
 	formerKey     ed25519.PrivateKey
@@ -34,26 +35,26 @@ type eviction struct {
 	reclaimedAny  map[uint16]bool
 }
 
-func (o *Operator) evictStrangers(ctx context.Context, how Rotation) (err error) {
+func evictStrangers(ctx context.Context, o *operator.Operator, how Options) (err error) {
 	e := &eviction{Operator: o, how: how, withheldSince: map[string]time.Time{}, reclaimedAny: map[uint16]bool{}}
-	e.formerKey, err = config.ReadKey(o.Path(filepath.Join(rotationDir, formerKeyFile)))
+	e.formerKey, err = config.ReadKey(o.Path(filepath.Join(operator.RotationDir, formerKeyFile)))
 	if err != nil {
 		return err
 	}
-	e.asFormer, err = o.newTransport(e.formerKey)
+	e.asFormer, err = o.NewTransport(e.formerKey)
 	if err != nil {
 		return err
 	}
 	defer e.asFormer.Close()
-	if err := o.keepReplicas(how.Keep); err != nil {
+	if err := keepReplicas(o, how.Keep); err != nil {
 		return err
 	}
 	for {
-		own, err := o.own()
+		own, err := o.Own()
 		if err != nil {
 			return err
 		}
-		strangers := strangersIn(o.Roster.Aggregators(), own)
+		strangers := operator.StrangersIn(o.Roster.Aggregators(), own)
 		if len(strangers) == 0 {
 			break
 		}
@@ -65,9 +66,9 @@ func (o *Operator) evictStrangers(ctx context.Context, how Rotation) (err error)
 			return err
 		}
 	}
-	return o.await(ctx, "the replicas that got their names back to catch up", func(s *Survey) bool {
+	return o.Await(ctx, "the replicas that got their names back to catch up", func(s *operator.Survey) bool {
 		for shard := range e.reclaimedAny {
-			if !s.unborn(shard) && !how.Force && !e.abandons(shard) && !s.caughtUp(o.Roster.Replicas(shard)) {
+			if !s.Unborn(shard) && !how.Force && !e.abandons(shard) && !s.CaughtUp(o.Roster.Replicas(shard)) {
 				return false
 			}
 		}
@@ -76,33 +77,17 @@ func (o *Operator) evictStrangers(ctx context.Context, how Rotation) (err error)
 }
 
 // keepReplicas makes the named replicas the operator's own, if an earlier run has left them to be evicted.
-func (o *Operator) keepReplicas(names []string) error {
-	own, err := o.own()
+func keepReplicas(o *operator.Operator, names []string) error {
+	own, err := o.Own()
 	if err != nil {
 		return err
 	}
-	for _, n := range strangersIn(o.Roster.Aggregators(), own) {
+	for _, n := range operator.StrangersIn(o.Roster.Aggregators(), own) {
 		if slices.Contains(names, n.Name) {
 			claim(own, n, o.Roster)
 		}
 	}
-	return o.keepOwn(own)
-}
-
-// strangersIn lists the replicas that are not in own. Those that hold the name of
-// one that is come first, as it has less to copy than a new one.
-func strangersIn(replicas []roster.Node, own *roster.Roster) []roster.Node {
-	var usurpers, others []roster.Node
-	for _, n := range replicas {
-		mine, listed := own.Node(n.Name)
-		switch {
-		case !listed:
-			others = append(others, n)
-		case !mine.Key.Equal(n.Key):
-			usurpers = append(usurpers, n)
-		}
-	}
-	return append(usurpers, others...)
+	return o.KeepOwn(own)
 }
 
 // holdsOnlyCopy reports whether a stranger is alone in its shard, and may have served it.
@@ -113,59 +98,54 @@ func holdsOnlyCopy(stranger roster.Node, now, own *roster.Roster) bool {
 	return len(now.Replicas(stranger.Shard)) == 1 && (len(own.Replicas(stranger.Shard)) == 0 || restart != ownRestart)
 }
 
-// caughtUp reports whether every node of a group is ready, or down.
-func (s *Survey) caughtUp(group []roster.Node) bool {
-	return !slices.ContainsFunc(group, func(n roster.Node) bool { return !s.Ready[n.Name] && !s.down[n.Name] })
-}
-
 // evict gives the name of a stranger, or of another in its shard, back to the operator's replica, or to a new one.
 func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
 	what := fmt.Sprintf("your replicas of shard %d to copy what a stranger's hold "+
 		"(--force shuts out those that are silent or refuse, and --abandon %[1]d all)", stranger.Shard)
-	err := e.await(ctx, what, func(s *Survey) (mayGo bool) {
+	err := e.Await(ctx, what, func(s *operator.Survey) (mayGo bool) {
 		stranger, mayGo = e.choose(ctx, s, stranger.Shard, own)
 		return mayGo
 	})
 	if err != nil {
 		return err
 	}
-	d := e.newDraft("evict " + stranger.Name)
+	d := e.NewDraft("evict " + stranger.Name)
 	mine, listed := own.Node(stranger.Name)
-	returns := listed && e.mayReturn(ctx, mine)
+	returns := listed && mayReturn(ctx, e.Operator, mine)
 	if returns {
-		d.roster.Reinstate(mine)
+		d.Roster.Reinstate(mine)
 	} else if err := e.planSuccessor(d, stranger, own); err != nil {
 		return err
 	} else if listed {
 		d.Leaving = &mine // a copy of its folder may lie where the successor's goes
 		e.Say(fmt.Sprintf("%s did not start in its old folder, so that key stays shut out, and a new replica takes the name", mine.Name))
 	}
-	if err := e.commit(d); err != nil {
+	if err := e.Commit(d); err != nil {
 		return err
 	}
-	if err := e.adoptPending(); err != nil {
+	if err := e.AdoptPending(); err != nil {
 		return err
 	}
 	e.reclaimedAny[stranger.Shard] = true
 	// If the stranger leads, it may yield. If it does not, the certifiers must stop marking
 	// its log before the operator's replicas stop taking it.
 	e.tell(ctx, stranger)
-	time.Sleep(yieldTime)
-	e.show(ctx, e.Roster.Certifiers())
-	time.Sleep(yieldTime)
+	time.Sleep(operator.YieldTime)
+	e.Show(ctx, e.Roster.Certifiers())
+	time.Sleep(operator.YieldTime)
 	if _, err := e.Resume(ctx); err != nil {
 		return err
 	}
 	e.Say(stranger.Name + " is yours again")
-	return e.await(ctx, stranger.Name+" to start", func(s *Survey) bool {
-		return s.Current[stranger.Name] || returns && s.down[stranger.Name] // an old folder may be lost
+	return e.Await(ctx, stranger.Name+" to start", func(s *operator.Survey) bool {
+		return s.Current[stranger.Name] || returns && s.Down[stranger.Name] // an old folder may be lost
 	})
 }
 
 // choose returns which of a shard's strangers goes next, and whether it may go now.
-func (e *eviction) choose(ctx context.Context, s *Survey, shard uint16, own *roster.Roster) (roster.Node, bool) {
+func (e *eviction) choose(ctx context.Context, s *operator.Survey, shard uint16, own *roster.Roster) (roster.Node, bool) {
 	state := shardState{replicas: e.Roster.Replicas(shard), standing: map[string]standing{}, neverServed: e.neverServed(ctx, s, shard, own)}
-	state.strangers = strangersIn(state.replicas, own)
+	state.strangers = operator.StrangersIn(state.replicas, own)
 	for _, n := range state.replicas {
 		if s.Current[n.Name] { // a stranger may have been given the new key too
 			state.standing[n.Name] = standingOf(s.Ready[n.Name])
@@ -177,7 +157,7 @@ func (e *eviction) choose(ctx context.Context, s *Survey, shard uint16, own *ros
 		}
 	}
 	next := state.next()
-	return next, e.givesUp(state, next, time.Now()) || s.unborn(shard) || state.canSpare(next)
+	return next, e.givesUp(state, next, time.Now()) || s.Unborn(shard) || state.canSpare(next)
 }
 
 // givesUp reports whether the operator has said to do without what a stranger holds. Force may have been
@@ -197,9 +177,9 @@ func (e *eviction) givesUp(state shardState, stranger roster.Node, now time.Time
 func (e *eviction) abandons(shard uint16) bool { return slices.Contains(e.how.Abandon, uint(shard)) }
 
 // neverServed asks the operator's replicas whose names strangers have how far the shard had come by then.
-func (e *eviction) neverServed(ctx context.Context, s *Survey, shard uint16, own *roster.Roster) bool {
+func (e *eviction) neverServed(ctx context.Context, s *operator.Survey, shard uint16, own *roster.Roster) bool {
 	displaced := slices.DeleteFunc(own.Replicas(shard), func(n roster.Node) bool { return e.Roster.Lists(n.Name, n.Key) })
-	replies, _ := e.show(ctx, displaced)
+	replies, _ := e.Show(ctx, displaced)
 	var seen []proof.Position
 	for _, reply := range replies {
 		if reply == nil || reply.Latest == nil {
@@ -214,18 +194,18 @@ func (e *eviction) neverServed(ctx context.Context, s *Survey, shard uint16, own
 
 // accompany adds two replicas to a shard that a stranger holds alone, so that it can be copied.
 func (e *eviction) accompany(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
-	d := e.newDraft("accompany " + stranger.Name)
+	d := e.NewDraft("accompany " + stranger.Name)
 	d.Joining = roster.NewReplicas(stranger.Shard, 1, 3)
-	if err := d.enlist(hostsOf(own.Aggregators())); err != nil {
+	if err := d.Enlist(hostsOf(own.Aggregators())); err != nil {
 		return err
 	}
-	if err := e.commit(d); err != nil {
+	if err := e.Commit(d); err != nil {
 		return err
 	}
 	if _, err := e.Resume(ctx); err != nil {
 		return err
 	}
-	return e.await(ctx, fmt.Sprintf("the new replicas of shard %d to start", stranger.Shard), func(s *Survey) bool {
+	return e.Await(ctx, fmt.Sprintf("the new replicas of shard %d to start", stranger.Shard), func(s *operator.Survey) bool {
 		return !slices.ContainsFunc(d.Joining, func(n roster.Node) bool { return !s.Current[n.Name] })
 	})
 }
@@ -243,7 +223,7 @@ func hostsOf(nodes []roster.Node) []setup.Host {
 
 // planSuccessor gives a name to a new replica, as the operator has none for it. It avoids the machines
 // of replicas that were moved away, which the operator may no longer have.
-func (e *eviction) planSuccessor(d *draft, stranger roster.Node, own *roster.Roster) error {
+func (e *eviction) planSuccessor(d *operator.Draft, stranger roster.Node, own *roster.Roster) error {
 	inUse := slices.DeleteFunc(own.Aggregators(), func(n roster.Node) bool { return !e.Roster.Lists(n.Name, n.Key) || n.Address == nowhere })
 	if len(inUse) == 0 {
 		inUse = own.Aggregators()
@@ -252,7 +232,7 @@ func (e *eviction) planSuccessor(d *draft, stranger roster.Node, own *roster.Ros
 	if err != nil {
 		return err
 	}
-	err = d.replace(stranger, d.site.NewKey(stranger.Name), placed[stranger.Name].Name)
+	err = d.Replace(stranger, d.Site.NewKey(stranger.Name), placed[stranger.Name].Name)
 	d.Leaving = nil // it has no folder here
 	return err
 }
@@ -270,9 +250,9 @@ func (e *eviction) tell(ctx context.Context, stranger roster.Node) standing {
 	if theirs.Covers(e.Roster) {
 		return standingOf(reply.Ready)
 	}
-	offer, operator := e.Roster.Next(), roster.NewNode(roster.Operator, 0, 0)
-	operator.Key = e.formerKey.Public().(ed25519.PublicKey)
-	offer.Put(operator)
+	offer, self := e.Roster.Next(), roster.NewNode(roster.Operator, 0, 0)
+	self.Key = e.formerKey.Public().(ed25519.PublicKey)
+	offer.Put(self)
 	offer.Version = theirs.Version + 1
 	signed, err := offer.Sign(e.Network.ID, e.formerKey)
 	if err != nil {
@@ -282,4 +262,12 @@ func (e *eviction) tell(ctx context.Context, stranger roster.Node) standing {
 		return unwilling
 	}
 	return standingOf(reply.Ready)
+}
+
+// claim adds to own a node of held that another copy of the folder made.
+func claim(own *roster.Roster, n roster.Node, held *roster.Roster) {
+	own.Reinstate(n)
+	if restart, ok := held.RestartOf(n.Shard); ok && n.Role == roster.Aggregator {
+		own.SetRestart(restart)
+	}
 }

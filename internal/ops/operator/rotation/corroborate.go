@@ -1,4 +1,4 @@
-package operator
+package rotation
 
 import (
 	"crypto/ed25519"

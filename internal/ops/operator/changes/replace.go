@@ -1,4 +1,4 @@
-package operator
+package changes
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
 )
@@ -18,32 +19,32 @@ import (
 // Move gives a replica's name to a new, empty one on host, and waits until that
 // has caught up. To its shard this is a replica that lost its disk, which
 // marks and claims already make safe, so the shard's membership never changes.
-func (o *Operator) Move(ctx context.Context, name, host string) (roster.Node, error) {
-	if err := o.checkHosts(host != "", "--host"); err != nil {
+func Move(ctx context.Context, o *operator.Operator, name, host string) (roster.Node, error) {
+	if err := o.CheckHosts(host != "", "--host"); err != nil {
 		return roster.Node{}, err
 	}
-	change, err := o.begin(ctx, fmt.Sprintf("move %s to %s", name, host), func(d *draft, s *Survey) error {
-		old, ok := d.roster.Node(name)
+	change, err := o.Begin(ctx, fmt.Sprintf("move %s to %s", name, host), func(d *operator.Draft, s *operator.Survey) error {
+		old, ok := d.Roster.Node(name)
 		if !ok || old.Role != roster.Aggregator {
 			return fmt.Errorf("%q is not a replica of this network; `keelstone roster show` lists them", name)
 		}
-		replicas := d.roster.Replicas(old.Shard)
-		need, ready := len(replicas)/2+1, s.countReady(replicas, name)
-		born := !s.unborn(old.Shard)
+		replicas := d.Roster.Replicas(old.Shard)
+		need, ready := len(replicas)/2+1, s.CountReady(replicas, name)
+		born := !s.Unborn(old.Shard)
 		switch {
 		case len(replicas) < 3:
 			return fmt.Errorf("shard %d cannot do without %s while its successor catches up: moving needs three replicas", old.Shard, name)
 		case born && ready < need: // before its split ends, a shard holds nothing of its own
-			return fmt.Errorf("shard %d needs %d other replicas to be ready, and has %d: %w", old.Shard, need, ready, errTooFewReady)
-		case born && d.roster.Archive != "" && s.aloneHasUnarchived(replicas, name):
-			return fmt.Errorf("only %s may have signed spends that the archive lacks: %w", name, errUnarchived)
+			return fmt.Errorf("shard %d needs %d other replicas to be ready, and has %d: %w", old.Shard, need, ready, operator.ErrTooFewReady)
+		case born && d.Roster.Archive != "" && s.AloneHasUnarchived(replicas, name):
+			return fmt.Errorf("only %s may have signed spends that the archive lacks: %w", name, operator.ErrUnarchived)
 		}
-		return d.replace(old, d.site.NewKey(name), host)
+		return d.Replace(old, d.Site.NewKey(name), host)
 	})
 	if err != nil {
 		return roster.Node{}, err
 	}
-	err = o.await(ctx, name+" to start and catch up", func(s *Survey) bool { return s.Ready[name] })
+	err = o.Await(ctx, name+" to start and catch up", func(s *operator.Survey) bool { return s.Ready[name] })
 	return change.Joining[0], err
 }
 
@@ -69,45 +70,45 @@ type Replacement struct {
 // A newcomer with a key of its own may be waiting for this command to end before
 // it takes its folder. So if only its start is missing, the wait ends unseated,
 // and the certifiers finish by themselves.
-func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.PublicKey, host string) (Replacement, error) {
+func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key proof.PublicKey, host string) (Replacement, error) {
 	name := roster.CertifierName(seat)
-	if err := o.checkHosts(host != "" || o.Spread(), "--host"); err != nil {
+	if err := o.CheckHosts(host != "" || o.Spread(), "--host"); err != nil {
 		return Replacement{}, err
 	}
-	_, err := o.begin(ctx, fmt.Sprintf("replace %s by %s on %s", name, key, host), func(d *draft, s *Survey) error {
-		old, _ := d.roster.Node(name)
+	_, err := o.Begin(ctx, fmt.Sprintf("replace %s by %s on %s", name, key, host), func(d *operator.Draft, s *operator.Survey) error {
+		old, _ := d.Roster.Node(name)
 		public := ed25519.PublicKey(key[:])
 		if old.Key.Equal(public) && (host == "" || host == setup.HostOf(old)) {
 			return errDone
 		}
 		returns := old.Had(public) && !old.Key.Equal(public)
-		if returns && key == o.committee()[seat] {
+		if returns && key == o.Committee()[seat] {
 			return fmt.Errorf("that key is still in office: `keelstone certifier replace --cancel --seat %d` gives it its name back", seat)
 		}
-		if err := o.checkVacancy(s, seat); err != nil {
+		if err := checkVacancy(o, s, seat); err != nil {
 			return err
 		}
-		if err := o.checkKeptCopies(ctx, s); err != nil {
+		if err := o.CheckKeptCopies(ctx, s); err != nil {
 			return err
 		}
-		if returns && !o.everSat(seat, key) { // a newcomer whose first try was called off
-			err := o.planReturn(d, name, public)
+		if returns && !o.EverSat(seat, key) { // a newcomer whose first try was called off
+			err := o.PlanReturn(d, name, public)
 			if err == nil && host != "" && host != setup.HostOf(*d.Returning) {
 				return fmt.Errorf("that key has a folder for %s already: leave out --host, or use a new key", setup.HostOf(*d.Returning))
 			}
 			return err
 		}
 		if key == (proof.PublicKey{}) {
-			public = d.site.NewKey(name)
+			public = d.Site.NewKey(name)
 		}
-		return d.replace(old, public, cmp.Or(host, setup.HostOf(old)))
+		return d.Replace(old, public, cmp.Or(host, setup.HostOf(old)))
 	})
 	if err != nil && !errors.Is(err, errDone) {
 		return Replacement{}, err
 	}
 	n, _ := o.Roster.Node(name)
-	if errors.Is(err, errDone) && key == o.committee()[seat] {
-		return Replacement{Node: n, Epoch: o.verifier.Epoch(), Seated: true, Needless: true}, nil
+	if errors.Is(err, errDone) && key == o.Committee()[seat] {
+		return Replacement{Node: n, Epoch: o.Epoch(), Seated: true, Needless: true}, nil
 	}
 	if keyFile := filepath.Join(o.FolderOf(n), config.KeyFile); !config.Exists(keyFile) {
 		o.Say("its operator must copy their key to " + keyFile + " before it can start")
@@ -115,9 +116,9 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 	o.Say(fmt.Sprintf("five of the other certifiers' operators must run, if they have not yet:\n"+
 		"  keelstone certifier approve --seat %d --public-key %x THEIR-FOLDER", seat, []byte(n.Key)))
 	o.Say(fmt.Sprintf("if rounds stop before the handover, `keelstone certifier replace --cancel --seat %d` resumes them", seat))
-	seated := func() bool { return o.committee() == o.Roster.Committee() }
+	seated := func() bool { return o.Committee() == o.Roster.Committee() }
 	giveUp := time.Now().Add(newcomerPatience)
-	err = o.await(ctx, "five certifiers to approve the new committee, and the new "+name+" to start", func(s *Survey) bool {
+	err = o.Await(ctx, "five certifiers to approve the new committee, and the new "+name+" to start", func(s *operator.Survey) bool {
 		onlyTheStartIsMissing := key != (proof.PublicKey{}) && s.Consenting >= proof.Quorum && !s.Current[name]
 		if !onlyTheStartIsMissing {
 			giveUp = time.Now().Add(newcomerPatience)
@@ -128,38 +129,23 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 		return Replacement{}, err
 	}
 	if !seated() {
-		return Replacement{Node: n, Epoch: o.verifier.Epoch() + 1}, nil
+		return Replacement{Node: n, Epoch: o.Epoch() + 1}, nil
 	}
-	o.awaitFirstRound(ctx)
-	return Replacement{Node: n, Epoch: o.verifier.Epoch(), Seated: true}, nil
-}
-
-// committee returns the committee in force, as far as surveys have shown.
-func (o *Operator) committee() proof.Committee {
-	committee, _ := o.verifier.Committee(o.verifier.Epoch())
-	return committee
+	o.AwaitFirstRound(ctx)
+	return Replacement{Node: n, Epoch: o.Epoch(), Seated: true}, nil
 }
 
 // checkVacancy reports why rounds might stop if seat were empty. A replaced key
 // is shut out at once, and its successor votes only from the next epoch.
-func (o *Operator) checkVacancy(s *Survey, seat int) error {
-	inForce, asked := o.committee(), o.Roster.Committee()
+func checkVacancy(o *operator.Operator, s *operator.Survey, seat int) error {
+	inForce, asked := o.Committee(), o.Roster.Committee()
 	for other := range inForce {
 		if other != seat && inForce[other] != asked[other] {
 			return fmt.Errorf("the replacement of %s is still waiting for approval, or for its newcomer to start: finish that first, or call it off with --cancel", roster.CertifierName(other))
 		}
 	}
-	if ready := s.countReady(o.Roster.Certifiers(), roster.CertifierName(seat)); ready < proof.Quorum {
-		return fmt.Errorf("%d other certifiers must be ready to hand over, and %d are: %w", proof.Quorum, ready, errTooFewReady)
+	if ready := s.CountReady(o.Roster.Certifiers(), roster.CertifierName(seat)); ready < proof.Quorum {
+		return fmt.Errorf("%d other certifiers must be ready to hand over, and %d are: %w", proof.Quorum, ready, operator.ErrTooFewReady)
 	}
 	return nil
-}
-
-// replace gives old's name to a node with a new key and new ports on host.
-func (d *draft) replace(old roster.Node, key ed25519.PublicKey, host string) error {
-	n := d.roster.Rekey(old.Name, key)
-	d.site.SkipBusyPorts(2)
-	err := d.site.Locate(n, host)
-	d.Joining, d.Leaving = []roster.Node{*n}, &old
-	return err
 }

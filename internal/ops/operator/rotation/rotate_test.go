@@ -1,4 +1,4 @@
-package operator
+package rotation
 
 import (
 	"slices"
@@ -8,41 +8,25 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
 )
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// newNetworkFolder opens the operator's folder of a network that does not run.
-func newNetworkFolder(t *testing.T, options setup.Options) *Operator {
-	t.Helper()
-	options.Dir, options.BasePort, options.Shards, options.Replicas, options.Round = t.TempDir(), 9000, 1, 1, time.Second
-	options.Archive = t.TempDir()
-	_, err := setup.Init(t.Context(), options)
-	check(t, err)
-	o, err := Open(options.Dir)
-	check(t, err)
-	t.Cleanup(func() { check(t, o.Close()) })
-	return o
-}
-
 func TestARotationInstallsAPendingGatewayBeforeItRenewsItsCertificate(t *testing.T) {
 	host := setup.Host{Name: "a.test"}
 	o := newNetworkFolder(t, setup.Options{Gateways: 1, Hosts: []setup.Host{host}})
-	d := o.newDraft("add a gateway")
-	check(t, o.planGateway(d, host))
-	check(t, o.commit(d))
+	d := o.NewDraft("add a gateway")
+	d.Joining, d.ClientNames = []roster.Node{roster.NewNode(roster.Gateway, 0, 1)}, host.ClientNames()
+	d.Network.Gateways = append(slices.Clone(d.Network.Gateways), d.Site.ClientURL(host.Name))
+	check(t, d.Enlist([]setup.Host{host}))
+	check(t, o.Commit(d))
 
-	check(t, o.stageKeys())
-	check(t, o.switchKeys())
-	check(t, o.handOut(t.Context()))
-	check(t, o.install(t.Context(), d.Joining[0], nil))
+	check(t, stageKeys(o))
+	check(t, switchKeys(o))
+	check(t, handOut(t.Context(), o))
+	check(t, o.Install(t.Context(), d.Joining[0], nil))
 	folder, err := config.Load(o.FolderOf(d.Joining[0]))
 	check(t, err)
 	if folder.OperatorKey != o.OperatorKey || setup.NeedsCertificate(folder.Dir, o.Network.CA) {
@@ -62,22 +46,10 @@ func TestARotationFillsTheGapsThatOthersLeftAmongCheckers(t *testing.T) {
 	}
 }
 
-func TestAGatewayKeepsItsURLPastAGapInTheNumbers(t *testing.T) {
-	o := newNetworkFolder(t, setup.Options{Gateways: 1})
-	own, third := o.Roster.Next(), roster.NewNode(roster.Gateway, 0, 2)
-	third.Key, third.Address = unheldKey(), "127.0.0.1:9101"
-	own.Remove(roster.GatewayName(0))
-	own.Put(third)
-	check(t, o.listAllGateways(own))
-	if urls := setup.URLsInUse(o.Network, own); !slices.Equal(urls, []string{"http://127.0.0.1:9100"}) {
-		t.Fatalf("clients get %q", urls)
-	}
-}
-
 func TestAFolderFromBeforeARotationRenewsNoCertificate(t *testing.T) {
 	o := newNetworkFolder(t, setup.Options{Gateways: 1, Hosts: []setup.Host{{Name: "a.test"}}})
 	check(t, config.WriteJSON(o.Path(config.TrustFile), o.Trust.Next(proof.PublicKey(unheldKey()))))
-	check(t, o.switchKeys())
+	check(t, switchKeys(o))
 	if _, _, err := o.RenewGateway(roster.GatewayName(0), nil); err == nil {
 		t.Fatal("the replaced authority has signed")
 	}
@@ -106,5 +78,39 @@ func TestARotationWaitsForRemovedNodesOnceTheOthersHaveTheNewKey(t *testing.T) {
 		if awaited := p.awaited(f, time.Hour+startPatience+time.Second); awaited != "" {
 			t.Errorf("it still waits for %s", awaited)
 		}
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newNetworkFolder opens the operator's folder of a network that does not run.
+func newNetworkFolder(t *testing.T, options setup.Options) *operator.Operator {
+	t.Helper()
+	options.Dir, options.BasePort, options.Shards, options.Replicas, options.Round = t.TempDir(), 9000, 1, 1, time.Second
+	options.Archive = t.TempDir()
+	_, err := setup.Init(t.Context(), options)
+	check(t, err)
+	o, err := operator.Open(options.Dir)
+	check(t, err)
+	t.Cleanup(func() { check(t, o.Close()) })
+	return o
+}
+
+func TestARotationWaitsForFiveCertifiersRounds(t *testing.T) {
+	cast := simloop.NewCast(1, simloop.Options{})
+	f := &findings{own: cast.Roster, answered: map[string]bool{}, bearers: 4}
+	for _, n := range cast.Roster.Servers() {
+		f.answered[n.Name] = true
+	}
+	for range roster.Seats {
+		f.certifiers = append(f.certifiers, cast.Roster)
+	}
+	if f.awaited(true, nil) == "" {
+		t.Fatal("it would judge which restarts have happened by four certifiers' rounds")
 	}
 }

@@ -1,4 +1,4 @@
-package operator
+package rotation
 
 import (
 	"testing"
@@ -64,17 +64,17 @@ func TestStrangersThatOnlyFollowedHaveServedToo(t *testing.T) {
 
 func TestForceSparesAStrangerThatIsBeingCopied(t *testing.T) {
 	for what, c := range map[string]struct {
-		how   Rotation
+		how   Options
 		polls [3]standing // withheldFor/2 apart
 		goes  bool
 	}{
-		"it serves":                  {Rotation{Force: true}, [3]standing{ready, ready, ready}, false},
-		"it waits for an election":   {Rotation{Force: true}, [3]standing{running, running, running}, false},
-		"it has only just gone":      {Rotation{Force: true}, [3]standing{silent, ready, silent}, false},
-		"it gives nothing":           {Rotation{Force: true}, [3]standing{silent, unwilling, silent}, true},
-		"there is no --force":        {Rotation{}, [3]standing{silent, silent, silent}, false},
-		"another shard is abandoned": {Rotation{Abandon: []uint{0}}, [3]standing{silent, silent, silent}, false},
-		"its shard is abandoned":     {Rotation{Abandon: []uint{1}}, [3]standing{ready, ready, ready}, true},
+		"it serves":                  {Options{Force: true}, [3]standing{ready, ready, ready}, false},
+		"it waits for an election":   {Options{Force: true}, [3]standing{running, running, running}, false},
+		"it has only just gone":      {Options{Force: true}, [3]standing{silent, ready, silent}, false},
+		"it gives nothing":           {Options{Force: true}, [3]standing{silent, unwilling, silent}, true},
+		"there is no --force":        {Options{}, [3]standing{silent, silent, silent}, false},
+		"another shard is abandoned": {Options{Abandon: []uint{0}}, [3]standing{silent, silent, silent}, false},
+		"its shard is abandoned":     {Options{Abandon: []uint{1}}, [3]standing{ready, ready, ready}, true},
 	} {
 		e := &eviction{how: c.how, withheldSince: map[string]time.Time{}}
 		strangers, now, goes := roster.NewReplicas(1, 0, 1), time.Now(), false

@@ -18,9 +18,9 @@ func TestAReadOnlyFolderIsRetired(t *testing.T) {
 	o := newNetworkFolder(t, setup.Options{Gateways: 1})
 	n := o.Roster.Gateways()[0]
 	check(t, os.Chmod(o.FolderOf(n), 0o500))
-	t.Cleanup(func() { _, _ = os.Chmod(o.FolderOf(n), 0o700), os.Chmod(o.retiredFolderOf(n), 0o700) }) // only one exists
+	t.Cleanup(func() { _, _ = os.Chmod(o.FolderOf(n), 0o700), os.Chmod(o.RetiredFolderOf(n), 0o700) }) // only one exists
 	check(t, o.retire(t.Context(), n))
-	_, err := os.Stat(o.retiredFolderOf(n))
+	_, err := os.Stat(o.RetiredFolderOf(n))
 	check(t, err)
 }
 

@@ -27,7 +27,7 @@ func TestAReplicaIsKeptWhileItAloneHasUnarchivedSpends(t *testing.T) {
 		for i, n := range replicas {
 			s.logs[n.Name], s.Ready[n.Name] = c.logs[i], c.logs[i] != gossip.LogReach{}
 		}
-		if kept := s.aloneHasUnarchived(replicas, replicas[0].Name); kept != c.kept {
+		if kept := s.AloneHasUnarchived(replicas, replicas[0].Name); kept != c.kept {
 			t.Errorf("when %s, kept is %t", what, kept)
 		}
 	}

@@ -1,0 +1,89 @@
+package changes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/proof"
+)
+
+// A replacement shuts the sitting key out at once, because it may be stolen. Until the
+// handover the committee is then one short, and two silent certifiers stop the rounds.
+// Calling it off gives the name back to the key in office, with its address and its data.
+//
+// A handover that five certifiers have already voted for cannot be taken back, and may
+// be certified only once the rounds resume. The roster then names a key that has left
+// office. The cure is the same step again: give the name to the key in office.
+
+// CancelReplacement gives a seat's name back to its sitting key, and waits until the
+// rounds show that the newcomer cannot take the seat. If the handover is certified
+// after all, it leaves the newcomer in the roster, and returns an error that says so.
+func CancelReplacement(ctx context.Context, o *operator.Operator, seat int) (Replacement, error) {
+	name := roster.CertifierName(seat)
+	err := followOffice(ctx, o, seat, "cancel the replacement of "+name)
+	if errors.Is(err, errDone) {
+		return Replacement{}, fmt.Errorf("no replacement of %s is under way: the roster's key for it, %s, is in office", name, o.Committee()[seat])
+	} else if err != nil {
+		return Replacement{}, err
+	}
+
+	overtaken := func() bool { return o.Committee()[seat] != o.Roster.Committee()[seat] }
+	ruledOut := handoverRuledOut()
+	err = o.Await(ctx, "rounds to be certified with no handover", func(s *operator.Survey) bool { return overtaken() || ruledOut(s) })
+	if err != nil {
+		return Replacement{}, err
+	}
+	if !overtaken() {
+		n, _ := o.Roster.Node(name)
+		return Replacement{Node: n, Epoch: o.Epoch(), Seated: true}, nil
+	}
+	if err := followOffice(ctx, o, seat, "finish the replacement of "+name); err != nil {
+		return Replacement{}, err
+	}
+	err = fmt.Errorf("too late: the committee had already voted to hand over, so the new %s keeps its seat, from epoch %d", name, o.Epoch())
+	return Replacement{}, errors.Join(err, o.Forget())
+}
+
+// followOffice publishes a roster in which a seat has the key that is in office. It
+// returns errDone if that is so already.
+func followOffice(ctx context.Context, o *operator.Operator, seat int, request string) error {
+	// Until the sitting key is back, the nodes may be unable to take any roster, so no earlier change may stand in the way.
+	if earlier, _ := o.Pending(); earlier != nil && earlier.AddsToAShard() {
+		if _, err := o.Resume(ctx); errors.Is(err, operator.ErrUntaken) {
+			for _, n := range earlier.Joining {
+				o.Say(fmt.Sprintf("%s gets no folder, as no node has taken its roster: afterwards, `keelstone move` it", n.Name))
+			}
+			if err := o.Forget(); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := o.Begin(ctx, request, func(d *operator.Draft, _ *operator.Survey) error {
+		sitting := o.Committee()[seat]
+		if sitting == o.Roster.Committee()[seat] {
+			return errDone
+		}
+		return o.PlanReturn(d, roster.CertifierName(seat), sitting[:])
+	})
+	return err
+}
+
+// handoverRuledOut returns a test for successive surveys. Once five certifiers have the roster, three
+// honest ones vote for no committee but the roster's. A handover that one of them voted for earlier was
+// among the rounds in flight past its newest, whatever the sequencer asked of it. So a round later than
+// that shows that it has lost.
+func handoverRuledOut() func(*operator.Survey) bool {
+	var lastInFlight uint64
+	return func(s *operator.Survey) bool {
+		told := slices.DeleteFunc(slices.Clone(s.Running), func(name string) bool { return !s.Current[name] })
+		if lastInFlight == 0 && len(told) >= proof.Quorum {
+			lastInFlight = s.Latest.Header.Round + ballot.MaxAncestors + 1
+		}
+		return lastInFlight != 0 && s.Latest.Header.Round > lastInFlight
+	}
+}

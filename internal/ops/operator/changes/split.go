@@ -1,0 +1,112 @@
+package changes
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
+)
+
+// errDone ends a plan whose result the network already shows.
+var errDone = errors.New("already done")
+
+// SplitResult is the two shards after a split, as of a certified round.
+type SplitResult struct {
+	Parent, Shard proof.ShardCut
+	Round         uint64
+}
+
+// Split gives parent's subtrees from first on to a new shard on new replicas,
+// and waits until a certified cut shows it. If first is zero it takes the upper
+// half, and if replicas is zero, the usual number. hosts are the machines for the new replicas, and nil on a local network.
+func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8, replicas int, hosts []setup.Host) (SplitResult, error) {
+	if err := o.CheckHosts(hosts != nil, "--hosts"); err != nil {
+		return SplitResult{}, err
+	}
+	var shard uint16
+	request := fmt.Sprintf(operator.SplitRequest+"%d at %d", parent, first)
+	change, err := o.Begin(ctx, request, func(d *operator.Draft, s *operator.Survey) error {
+		unreported, err := o.Unreported()
+		if err != nil {
+			return err
+		}
+		for _, earlier := range o.Roster.Splits {
+			if earlier.Parent == parent && (earlier.First == first || earlier.Shard == unreported[request]) {
+				shard = earlier.Shard
+				o.Say(fmt.Sprintf("this is the split that made shard %d, and no new one", shard))
+				return errDone
+			}
+		}
+		return planSplit(d, s, parent, first, replicas, hosts)
+	})
+	if err == nil {
+		shard = change.Joining[0].Shard
+	} else if !errors.Is(err, errDone) {
+		return SplitResult{}, err
+	}
+	var result SplitResult
+	err = o.Await(ctx, fmt.Sprintf("shard %d to copy its leaves and take over", shard), func(s *operator.Survey) (born bool) {
+		result.Round = s.Latest.Header.Round
+		result.Parent, _ = s.Latest.Cut.Of(parent)
+		result.Shard, born = s.Latest.Cut.Of(shard)
+		newReplicas := o.Roster.Replicas(shard)
+		return born && 2*s.CountReady(newReplicas, "") > len(newReplicas)
+	})
+	if err != nil {
+		return result, err
+	}
+	// The pending change may be this split under other words.
+	if pending, _ := o.Pending(); pending != nil && pending.SplitsOff() == shard {
+		if err := o.Forget(); err != nil {
+			return result, err
+		}
+	}
+	return result, o.EditUnreported(func(shards map[string]uint16) {
+		maps.DeleteFunc(shards, func(_ string, made uint16) bool { return made == shard })
+	})
+}
+
+func planSplit(d *operator.Draft, s *operator.Survey, parent uint16, first uint8, replicas int, hosts []setup.Host) error {
+	if !s.RoundIsKnown() {
+		return operator.ErrNoRound
+	}
+	if awaited := operator.AwaitedSplits(d.Roster.Splits, s.Latest.Cut); len(awaited) > 0 {
+		return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it with `keelstone split --shard %d --at %d`",
+			awaited[0].Parent, awaited[0].First)
+	}
+	span, ok := s.Latest.Cut.Of(parent)
+	if first == 0 {
+		first = span.First + uint8((int(span.Last)-int(span.First)+1)/2)
+	}
+	switch {
+	case !ok:
+		return fmt.Errorf("there is no shard %d", parent)
+	case span.First == span.Last:
+		return fmt.Errorf("shard %d has only one subtree, and cannot be split", parent)
+	case first <= span.First || first > span.Last:
+		return fmt.Errorf("shard %d holds subtrees %d to %d, so --at must be from %d to %d", parent, span.First, span.Last, span.First+1, span.Last)
+	}
+	split := roster.Split{Parent: parent, Shard: parent + 1, First: first}
+	for shards := d.Roster.Shards(); slices.Contains(shards, split.Shard); {
+		split.Shard++
+	}
+	d.Joining = roster.NewReplicas(split.Shard, 0, cmp.Or(replicas, usualReplicas(d.Roster, parent)))
+	d.Roster.Splits = append(d.Roster.Splits, split)
+	return d.Enlist(hosts)
+}
+
+// usualReplicas is the size of a shard that is split from parent. Shard 0 may be
+// larger than the rest for the sequencer's sake, which stays behind.
+func usualReplicas(r *roster.Roster, parent uint16) int {
+	if shards := r.Shards(); parent == 0 && len(shards) > 1 {
+		return len(r.Replicas(shards[1]))
+	}
+	return len(r.Replicas(parent))
+}

@@ -1,0 +1,82 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/sudo"
+	"keelstone.example/keelstone/proof"
+)
+
+// Draft is a change that is still being planned.
+type Draft struct {
+	Change
+	Roster      *roster.Roster
+	Network     *proof.Network
+	Site        *setup.Site
+	ClientNames []string          // of a joining gateway
+	data        map[string]string // folders that become joining nodes' data, by name
+}
+
+// NewDraft starts a change from a copy of the roster. request is as in Change.
+func (o *Operator) NewDraft(request string) *Draft {
+	folder, network := *o.Folder, *o.Network
+	folder.Network = &network
+	return &Draft{Change: Change{Version: config.Version, Request: request}, Roster: o.Roster.Next(), Network: &network, Site: setup.NewSite(&folder)}
+}
+
+// Enlist gives the joining nodes, whose names are new, their keys and addresses.
+func (d *Draft) Enlist(hosts []setup.Host) (err error) {
+	var placed map[string]setup.Host
+	if hosts != nil {
+		placed, err = setup.Place(d.Joining, d.Roster.Servers(), hosts)
+		if err != nil {
+			return err
+		}
+	}
+	d.Site.SkipBusyPorts(2 * len(d.Joining))
+	for i := range d.Joining {
+		n := &d.Joining[i]
+		n.Key = d.Site.NewKey(n.Name)
+		if err := d.Site.Locate(n, placed[n.Name].Name); err != nil {
+			return err
+		}
+	}
+	d.Roster.Nodes = append(d.Roster.Nodes, d.Joining...)
+	return nil
+}
+
+// Replace gives old's name to a node with a new key and new ports on host.
+func (d *Draft) Replace(old roster.Node, key ed25519.PublicKey, host string) error {
+	n := d.Roster.Rekey(old.Name, key)
+	d.Site.SkipBusyPorts(2)
+	err := d.Site.Locate(n, host)
+	d.Joining, d.Leaving = []roster.Node{*n}, &old
+	return err
+}
+
+// writeFolder writes a joining node's folder under root.
+func (d *Draft) writeFolder(root string, n roster.Node) error {
+	err := d.Site.Write(root, n, d.ClientNames)
+	if err != nil || d.data[n.Name] == "" {
+		return err
+	}
+	data := filepath.Join(root, d.Site.Path(n), config.DataDir)
+	return errors.Join(sudo.Remove(data), config.Rename(d.data[n.Name], data))
+}
+
+// CheckHosts requires that machines are named exactly when the network has many.
+func (o *Operator) CheckHosts(given bool, flag string) error {
+	switch {
+	case given && !o.Spread():
+		return fmt.Errorf("this network binds to loopback, so it cannot use %s: only one made with `init --hosts` can", flag)
+	case !given && o.Spread():
+		return fmt.Errorf("this network runs on many machines: say where with %s", flag)
+	}
+	return nil
+}

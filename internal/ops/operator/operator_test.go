@@ -1,0 +1,44 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newNetworkFolder opens the operator's folder of a network that does not run.
+func newNetworkFolder(t *testing.T, options setup.Options) *Operator {
+	t.Helper()
+	options.Dir, options.BasePort, options.Shards, options.Replicas, options.Round = t.TempDir(), 9000, 1, 1, time.Second
+	options.Archive = t.TempDir()
+	_, err := setup.Init(t.Context(), options)
+	check(t, err)
+	o, err := Open(options.Dir)
+	check(t, err)
+	t.Cleanup(func() { check(t, o.Close()) })
+	return o
+}
+
+func TestAGatewayKeepsItsURLPastAGapInTheNumbers(t *testing.T) {
+	o := newNetworkFolder(t, setup.Options{Gateways: 1})
+	own, third := o.Roster.Next(), roster.NewNode(roster.Gateway, 0, 2)
+	third.Key, third.Address = config.NewKey().Public().(ed25519.PublicKey), "127.0.0.1:9101"
+	own.Remove(roster.GatewayName(0))
+	own.Put(third)
+	check(t, o.ListAllGateways(own))
+	if urls := setup.URLsInUse(o.Network, own); !slices.Equal(urls, []string{"http://127.0.0.1:9100"}) {
+		t.Fatalf("clients get %q", urls)
+	}
+}
