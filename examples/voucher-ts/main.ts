@@ -4,10 +4,11 @@
 //     npx tsx examples/voucher-ts/main.ts net/network.json
 
 import { randomUUID } from "node:crypto";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { rmSync } from "node:fs";
+import { mkdtemp, readFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { basename, join } from "node:path";
-import { Client, OwnerKey, parseNetwork } from "@keelstone/sdk";
+import { Client, OwnerKey, parseNetwork, sentInFolder } from "@keelstone/sdk";
 import { backUp, newRecords } from "./backup.js";
 import { newInvoice, receive } from "./invoice.js";
 import { issue, renew } from "./issuer.js";
@@ -19,8 +20,9 @@ if (!path) {
   console.error("usage: main.ts NETWORK_FILE");
   process.exit(2);
 }
-const client = new Client(parseNetwork(await readFile(path)), { token: process.env.KEELSTONE_TOKEN });
-const dir = await mkdtemp(join(tmpdir(), "wallets"));
+const [network, dir] = [parseNetwork(await readFile(path)), await mkdtemp(join(tmpdir(), "wallets"))];
+// Keep this folder as long as the wallets. It tells a refusal from a spend that may have got through, and has the newest round.
+const client = new Client(network, { token: process.env.KEELSTONE_TOKEN, sent: sentInFolder(join(dir, "sent")) });
 
 const cafeKey = OwnerKey.generate();
 const mint = { client, issuer: cafeKey.publicKey };
@@ -62,5 +64,5 @@ try {
   });
 } finally {
   client.close();
-  await rm(dir, { recursive: true });
+  process.on("exit", () => rmSync(dir, { recursive: true })); // once the client has saved its round
 }

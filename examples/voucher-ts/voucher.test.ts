@@ -45,9 +45,14 @@ async function buy(from: Wallet, to: Wallet, price: number): Promise<void> {
 
 /** Leaves a payment ordered and saved, and returns its spends, none of which was sent. */
 async function loseSignal(t: TestContext, wallet: Wallet, invoice: Invoice): Promise<Spend[]> {
-  const lost = t.mock.method(client, "spend", () => Promise.reject(new Error("no signal")));
+  const saved: number[] = [];
+  const lost = t.mock.method(client, "spend", async () => {
+    saved.push((await restore(wallet.path)).orders.length);
+    throw new Error("no signal");
+  });
   await assert.rejects(pay(wallet, invoice), { code: "unsettled" });
   lost.mock.restore();
+  assert.equal(saved[0], saved.length, "all orders are saved before the first spend leaves");
   return lost.mock.calls.map((call) => call.arguments[0] as Spend);
 }
 
