@@ -12,12 +12,12 @@ const RECENT_MS = 5000;
 export function App({ client }: { client: Client }) {
   const live = useLive(client);
   const condition = conditionOf(live);
-  const outdated = ["unreachable", "uninformed", "lying"].includes(condition) ? "outdated" : "";
+  const outdated = ["unreachable", "uninformed", "lying", "forked"].includes(condition) ? "outdated" : "";
   return (
     <>
       <Masthead condition={condition} />
       <main>
-        <Trouble condition={condition} status={live.status} />
+        <Trouble condition={condition} live={live} />
         <dl class={`figures ${outdated}`}>
           <Figures live={live} condition={condition} />
         </dl>

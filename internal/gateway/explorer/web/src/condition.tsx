@@ -2,7 +2,7 @@
 
 import { COMMITTEE_SIZE, QUORUM, type Status } from "@keelstone/sdk";
 import { Banner } from "./banner.js";
-import { moment } from "./format.js";
+import { moment, sentence } from "./format.js";
 import type { Live } from "./live.js";
 
 export const LABELS = {
@@ -14,12 +14,14 @@ export const LABELS = {
   uninformed: "No news",
   unreachable: "Unreachable",
   lying: "Not verified",
+  forked: "Contradiction",
 };
 
 export type Condition = keyof typeof LABELS;
 
 /** The worst thing that is known. "live" needs good news of everything. */
-export function conditionOf({ polling, feed, status }: Live): Condition {
+export function conditionOf({ polling, feed, status, fork }: Live): Condition {
+  if (fork) return "forked";
   if (polling === "lying" || feed === "lying") return "lying";
   if (polling === "failing") return "unreachable";
   if (polling === "declined") return "uninformed";
@@ -46,7 +48,14 @@ function closedShards({ shards, nodes }: Status): string[] {
   });
 }
 
-export function Trouble({ condition, status }: { condition: Condition; status: Status | undefined }) {
+export function Trouble({ condition, live: { status, fork } }: { condition: Condition; live: Live }) {
+  if (fork) {
+    return (
+      <Banner tone="bad" title="The network has contradicted itself">
+        {sentence(fork)}
+      </Banner>
+    );
+  }
   if (condition === "unreachable") {
     return (
       <Banner tone="bad" title="The gateway cannot be reached">

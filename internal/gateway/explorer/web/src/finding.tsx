@@ -112,10 +112,12 @@ function StateVerdict({ state, spend }: { state: State; spend: Spend | undefined
   if (state.outcome === "unspent") {
     const { round, time } = state.asOf.header;
     const old = Date.now() - time > OLD_MS;
+    const unconfirmed = "confirmed" in state && !state.confirmed; // of a lookup, and never of a file
     return (
       <Banner tone="unspent" title={`Unspent as of round ${count(round)}`}>
         This is not a payment. The proof verifies, and shows no spend of this state by {moment(time)}.{" "}
-        {old && "That was a while ago. "}It may have been spent since.
+        {old && "That was a while ago. "}
+        {unconfirmed && "The certifiers did not confirm that this round is the newest. "}It may have been spent since.
       </Banner>
     );
   }

@@ -1,6 +1,6 @@
 // Keeps the page's view of the network up to date. It asks for nothing while the tab is hidden.
 
-import { BadAnswerError, type CertifiedRound, type Client, type Status } from "@keelstone/sdk";
+import { BadAnswerError, type CertifiedRound, type Client, ForkError, type Status } from "@keelstone/sdk";
 import { useEffect, useState } from "preact/hooks";
 
 /** How much time the charts show. */
@@ -32,6 +32,8 @@ export interface Live {
   readonly polling: Health | "declined";
   /** The stream of rounds. Only a round that arrives makes it "working". */
   readonly feed: Health;
+  /** Two certified rounds were seen that cannot be of one chain. No later good news undoes that. */
+  readonly fork?: ForkError;
   /** The last status that the gateway gave. */
   readonly status?: Status;
   /** Consecutive verified rounds, oldest first. */
@@ -78,6 +80,7 @@ async function follow(client: Client, signal: AbortSignal, update: Update): Prom
       update(() => ({ status, waits, polling: "working" }));
       feed.keepUpWith(status);
     } catch (error) {
+      if (error instanceof ForkError) update(() => ({ fork: error }));
       const declined = healthAfter(error) === "failing" && (await sampled).length > 0;
       if (!signal.aborted) update(() => ({ polling: declined ? "declined" : healthAfter(error) }));
     }
@@ -145,7 +148,7 @@ class RoundFeed {
       }
     } catch (error) {
       if (signal.aborted) return;
-      this.#update(() => ({ feed: healthAfter(error) }));
+      this.#update(() => ({ feed: healthAfter(error), ...(error instanceof ForkError && { fork: error }) }));
       this.stop();
     }
   }

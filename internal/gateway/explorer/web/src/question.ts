@@ -6,6 +6,7 @@ import {
   type CertifiedRound,
   type Client,
   type Finding,
+  ForkError,
   InvalidError,
   isBundle,
   MAX_FILE_BYTES,
@@ -97,6 +98,8 @@ function parseRound(text: string): number {
 }
 
 function failure(title: string, error: unknown): Verdict {
+  if (error instanceof ForkError)
+    return { kind: "failed", title: "The network has contradicted itself", detail: sentence(error) };
   const lied = error instanceof BadAnswerError;
   return { kind: "failed", title: lied ? "The gateway's proof does not verify" : title, detail: sentence(error) };
 }

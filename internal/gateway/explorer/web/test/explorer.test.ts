@@ -11,6 +11,8 @@ import { after, afterEach, test } from "node:test";
 import { Client, encodeBundle, hashOf, OwnerKey, toProofFile } from "@keelstone/sdk";
 import { build } from "esbuild";
 import { chromium } from "playwright-core";
+import { Chain } from "../../../../../sdk/ts/test/chain.js";
+import { FakeGateway } from "../../../../../sdk/ts/test/gateways.js";
 import { LocalNetwork, run, until } from "../../../../../sdk/ts/test/network.js";
 import { read, vector } from "../../../../../sdk/ts/test/vectors.js";
 
@@ -219,6 +221,7 @@ test("spent and unspent differ in more than colour", async () => {
     filled: false,
     borderStyle: "dashed",
   });
+  assert.doesNotMatch(await verdict(), /did not confirm/);
   await look("unspent");
 });
 
@@ -367,6 +370,24 @@ test("a file whose signers have retired needs a refresh, and shows no answer", a
   await other.locator("#verdict .warn", { hasText: "old.json needs a refresh" }).waitFor();
   assert.doesNotMatch((await other.locator("#verdict").textContent()) ?? "", /Spent in round/);
   assert.equal(await other.getByRole("link", { name: `${file.state_id}` }).getAttribute("href"), `#${file.state_id}`);
+  await other.close();
+});
+
+test("it says when an answer is not confirmed, and when the network contradicts itself", async () => {
+  const [other, gateway] = [await browser.newPage(), new FakeGateway(new Chain().idleUntil(5))];
+  gateway.onLookup = async (id) => gateway.lookUp(id); // as a mirror does, with no confirmation
+  await other.route("**/network.json", (route) => route.fulfill({ body: read("network") }));
+  await other.route("**/WatchRounds", (route) => route.abort());
+  await other.route(/\/(Status|Lookup)$/, async (route) => {
+    const [method = "", body] = [route.request().url().split("/").at(-1), route.request().postDataBuffer()];
+    const answer = await gateway.fetch(method, body ?? new Uint8Array());
+    await route.fulfill({ contentType: "application/proto", body: Buffer.from(await answer.arrayBuffer()) });
+  });
+  await other.goto(`${origin}#${hashOf("nobody's")}`);
+  await other.locator("#verdict", { hasText: /Unspent as of round 5.*did not confirm/ }).waitFor();
+  gateway.chain = gateway.chain.backTo(3).stopFor(60_000).idleUntil(5);
+  await other.locator("main > .bad", { hasText: /contradicted itself.*round 5/ }).waitFor();
+  assert.equal(await other.locator("#condition").innerText(), "Contradiction");
   await other.close();
 });
 
