@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/recovery"
 )
 
 func init() { register(groupKeep, newRecoverCommand) }
@@ -17,7 +18,7 @@ func newRecoverCommand() *cobra.Command {
 	var f operatorFlags
 	var shards []string
 	var hostsFile string
-	var loss operator.Loss
+	var loss recovery.Loss
 	cmd := &cobra.Command{
 		Use:   "recover --dir D --shard S",
 		Short: "Bring back a shard that has lost every replica",
@@ -47,7 +48,7 @@ have later rounds than the certifiers.` + rerunHelp,
 				return err
 			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-				r, err := o.Recover(ctx, loss)
+				r, err := recovery.Recover(ctx, o, loss)
 				folders, lines := []string{}, []string{}
 				for _, n := range r.Replicas {
 					folders = append(folders, o.FolderOf(n))

@@ -10,8 +10,8 @@ import (
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
-// formerArchives leaves out the present place.
-func (o *Operator) formerArchives() ([]setup.FormerArchive, error) {
+// FormerArchives leaves out the present place.
+func (o *Operator) FormerArchives() ([]setup.FormerArchive, error) {
 	var file setup.FormerArchives
 	if err := config.ReadJSON(o.Path(setup.FormerArchivesFile), &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -21,7 +21,7 @@ func (o *Operator) formerArchives() ([]setup.FormerArchive, error) {
 
 // NoteLeavingArchive is called before a roster names another place, or none.
 func (o *Operator) NoteLeavingArchive(s *Survey) error {
-	earlier, err := o.formerArchives()
+	earlier, err := o.FormerArchives()
 	if err != nil || o.Roster.Archive == "" {
 		return err
 	}

@@ -13,7 +13,7 @@ func TestAnArchiveThatWasLeftAtAnUnknownRoundIsNeverTakenForOld(t *testing.T) {
 		t.Fatal(err)
 	}
 	o.Roster.Archive = ""
-	if left, err := o.formerArchives(); err != nil || len(left) != 1 || left[0].IsBehind(1000) {
+	if left, err := o.FormerArchives(); err != nil || len(left) != 1 || left[0].IsBehind(1000) {
 		t.Errorf("got %+v, %v", left, err)
 	}
 }

@@ -24,7 +24,7 @@ var ErrUnarchived = errors.New("let the archive catch up first, or give those sp
 // replacement. Three honest seats keep what it lacks, and a newcomer starts with nothing. So one
 // may go at any time, as when its key is stolen, but a few in turn could take every copy with them.
 func (o *Operator) CheckKeptCopies(ctx context.Context, s *Survey) error {
-	handovers := o.verifier.Handovers()
+	handovers := o.Verifier.Handovers()
 	if o.Roster.Archive == "" || len(handovers) == 0 {
 		return nil
 	}
@@ -60,15 +60,15 @@ func (o *Operator) findArchived(ctx context.Context, shard uint16, round uint64)
 	}
 	opening, cancel := context.WithTimeout(ctx, readyPatience)
 	defer cancel()
-	a, err := o.openArchive(opening, o.Roster.Archive)
+	a, err := o.OpenArchive(opening, o.Roster.Archive)
 	if err != nil {
 		return err
 	}
 	err = rescue.New(rescue.Config{
-		Network: o.Network, Genesis: o.Genesis, Roster: func() *roster.Roster { return o.Roster }, Verifier: o.verifier,
-		Archive: a, Consult: o.consult, Shards: []uint16{shard}, Dir: o.Path(recoveryDir), Say: o.Say, Waiting: o.Waiting,
+		Network: o.Network, Genesis: o.Genesis, Roster: func() *roster.Roster { return o.Roster }, Verifier: o.Verifier,
+		Archive: a, Consult: o.Consult, Shards: []uint16{shard}, Dir: o.Path(RecoveryDir), Say: o.Say, Waiting: o.Waiting,
 	}).CheckArchived(ctx, shard, round)
-	_ = sudo.Remove(o.Path(recoveryDir)) // which fails unless it is empty
+	_ = sudo.Remove(o.Path(RecoveryDir)) // which fails unless it is empty
 	if err == nil {
 		o.readBack[shard] = round
 	}
@@ -111,8 +111,8 @@ func (s *Survey) AloneHasUnarchived(replicas []roster.Node, name string) bool {
 	})
 }
 
-// openArchive returns nil if there is no place.
-func (o *Operator) openArchive(ctx context.Context, place string) (a *archive.Archive, err error) {
+// OpenArchive returns nil if there is no place.
+func (o *Operator) OpenArchive(ctx context.Context, place string) (a *archive.Archive, err error) {
 	if place == "" {
 		return nil, nil
 	}

@@ -20,7 +20,7 @@ type Draft struct {
 	Network     *proof.Network
 	Site        *setup.Site
 	ClientNames []string          // of a joining gateway
-	data        map[string]string // folders that become joining nodes' data, by name
+	Data        map[string]string // folders that become joining nodes' data, by name
 }
 
 // NewDraft starts a change from a copy of the roster. request is as in Change.
@@ -63,11 +63,11 @@ func (d *Draft) Replace(old roster.Node, key ed25519.PublicKey, host string) err
 // writeFolder writes a joining node's folder under root.
 func (d *Draft) writeFolder(root string, n roster.Node) error {
 	err := d.Site.Write(root, n, d.ClientNames)
-	if err != nil || d.data[n.Name] == "" {
+	if err != nil || d.Data[n.Name] == "" {
 		return err
 	}
 	data := filepath.Join(root, d.Site.Path(n), config.DataDir)
-	return errors.Join(sudo.Remove(data), config.Rename(d.data[n.Name], data))
+	return errors.Join(sudo.Remove(data), config.Rename(d.Data[n.Name], data))
 }
 
 // CheckHosts requires that machines are named exactly when the network has many.

@@ -19,7 +19,7 @@ const firstRoundPatience = 10 * time.Second
 // AwaitFirstRound gives the committee in force a while to certify a round. The replacement stands either way.
 func (o *Operator) AwaitFirstRound(ctx context.Context) {
 	giveUp := time.Now().Add(firstRoundPatience + 2*o.Network.RoundLength)
-	for ; o.working < o.verifier.Epoch(); time.Sleep(pollEvery) {
+	for ; o.working < o.Verifier.Epoch(); time.Sleep(PollEvery) {
 		if ctx.Err() != nil || time.Now().After(giveUp) {
 			o.Say("the old key stays until the new committee has certified a round: `keelstone roster publish` then erases it")
 			return
@@ -45,7 +45,7 @@ func (o *Operator) eraseRetiredKeys() {
 			continue
 		}
 		path := filepath.Join(dir, config.KeyFile)
-		switch erased, err := config.EraseRetiredKey(dir, o.verifier, o.working); {
+		switch erased, err := config.EraseRetiredKey(dir, o.Verifier, o.working); {
 		case erased:
 			o.Say(fmt.Sprintf("erased the retired key %s: destroy any copy of it, and any backup that has it", path))
 		case err != nil && filepath.Base(filepath.Dir(dir)) == setup.RetiredDir: // the others may be closed to this user

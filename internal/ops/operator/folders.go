@@ -78,7 +78,7 @@ func (o *Operator) retire(ctx context.Context, n roster.Node) error {
 	if !config.Exists(dir) {
 		return nil
 	}
-	for deadline := time.Now().Add(exitPatience); pidfile.Held(config.PathIn(dir, config.PIDFile)); time.Sleep(pollEvery) {
+	for deadline := time.Now().Add(exitPatience); pidfile.Held(config.PathIn(dir, config.PIDFile)); time.Sleep(PollEvery) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			return fmt.Errorf("the old %s is still running in %s: stop it, then run this command again", n.Name, dir)
 		}

@@ -32,7 +32,7 @@ func (o *Operator) awaitOldReplicas(ctx context.Context, c *Change, s *Survey) e
 		return ErrUntaken
 	}
 	shard, longest := c.Joining[0].Shard, gossipTime+fence.Silence(o.Network.RoundLength)
-	for began := time.Now(); !s.Unborn(shard) && s.missesMost(o.Roster.Replicas(shard), c) && time.Since(began) < longest; time.Sleep(pollEvery) {
+	for began := time.Now(); !s.Unborn(shard) && s.missesMost(o.Roster.Replicas(shard), c) && time.Since(began) < longest; time.Sleep(PollEvery) {
 		what := fmt.Sprintf("most of the replicas of shard %d to take the roster, or for %v to pass", shard, longest)
 		o.Waiting("waiting for " + what)
 		switch next, err := o.Survey(ctx); {

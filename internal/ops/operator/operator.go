@@ -53,14 +53,16 @@ type Operator struct {
 
 	Root   string // the network's folder
 	Signer ed25519.PrivateKey
-	// Rotating is set by a rotation, to which Progress then ascribes any pending change.
+	// Judge decides which rounds are believed, and Verifier has the committees that it has learned.
+	Judge    *trust.Judge
+	Verifier *proof.Verifier
+	// Request is this command's, as in Change, so that Progress knows its pending change. A rotation owns any.
+	Request  string
 	Rotating bool
 
 	noKey     error // why Signer is only a placeholder
 	lock      *pidfile.File
 	transport *transport.Transport
-	verifier  *proof.Verifier // the judge's
-	judge     *trust.Judge
 	turns     sync.Map // of a *semaphore.Weighted by node name, since a node takes one call at a time
 	// readBack has the round up to which this command has read each shard that is down from the archive.
 	readBack map[uint16]uint64
@@ -69,8 +71,7 @@ type Operator struct {
 	// working is the newest epoch in which the nodes have shown a certified round.
 	working uint32
 
-	// The rest is for Progress. request is this command's, as in Change.
-	request    string
+	// The rest is for Progress.
 	lastSurvey *Survey
 	// These say whether the command has signed a roster, and has carried a pending change on.
 	signed, resumed bool
@@ -100,8 +101,8 @@ func (o *Operator) load() error {
 	if err != nil {
 		return err
 	}
-	o.Folder, o.verifier = folder, proof.NewVerifier(folder.Network)
-	o.judge = trust.New(o.verifier, func() *roster.Roster { return o.Roster })
+	o.Folder, o.Verifier = folder, proof.NewVerifier(folder.Network)
+	o.Judge = trust.New(o.Verifier, func() *roster.Roster { return o.Roster })
 	o.Signer, o.noKey = o.Key()
 	if o.noKey != nil {
 		o.Signer = config.NewKey()
@@ -149,8 +150,8 @@ func (o *Operator) Adopt(r *roster.Roster, signed []byte) error {
 	return nil
 }
 
-// consult is gossip.Consult, after any other call to that node has ended.
-func (o *Operator) consult(ctx context.Context, to roster.Node, m any) ([]any, error) {
+// Consult is gossip.Consult, after any other call to that node has ended.
+func (o *Operator) Consult(ctx context.Context, to roster.Node, m any) ([]any, error) {
 	stored, _ := o.turns.LoadOrStore(to.Name, semaphore.NewWeighted(1))
 	turn := stored.(*semaphore.Weighted)
 	if err := turn.Acquire(ctx, 1); err != nil { // a slow node may have many calls waiting

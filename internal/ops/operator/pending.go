@@ -28,7 +28,8 @@ const (
 )
 
 const (
-	pollEvery = 250 * time.Millisecond
+	// PollEvery is the pause between the surveys of a wait.
+	PollEvery = 250 * time.Millisecond
 	// YieldTime lets a leaving node yield the lead while its peers still trust its key.
 	YieldTime = 500 * time.Millisecond
 	// exitPatience is how long a leaving node on this machine may take to stop.
@@ -58,7 +59,7 @@ type Change struct {
 // Begin plans and publishes a change, or resumes it if it was begun before.
 // Any other change that was left half done is first carried through.
 func (o *Operator) Begin(ctx context.Context, request string, plan func(*Draft, *Survey) error) (*Change, error) {
-	o.request = request
+	o.Request = request
 	pending, err := o.Resume(ctx)
 	if err != nil || pending != nil && pending.Request == request {
 		return pending, err
@@ -81,7 +82,7 @@ var ErrTooFewReady = errors.New("bring them back first")
 // On a busy machine they lag for a moment, most of all just after another change.
 func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(*Draft, *Survey) error) (*Draft, error) {
 	var complaint error
-	for giveUp := time.Now().Add(readyPatience); ; time.Sleep(pollEvery) {
+	for giveUp := time.Now().Add(readyPatience); ; time.Sleep(PollEvery) {
 		survey, err := o.Survey(ctx)
 		if ctx.Err() != nil && complaint != nil {
 			return nil, complaint
@@ -248,8 +249,8 @@ func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if o.mayBeSuspended() { // by a recovery that was killed
-		if err := o.liftSuspension(ctx); err != nil {
+	if o.MayBeSuspended() { // by a recovery that was killed
+		if err := o.LiftSuspension(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -312,7 +313,7 @@ func (o *Operator) Await(ctx context.Context, what string, shown func(*Survey) b
 			return o.Forget()
 		}
 		o.Waiting("waiting for " + what)
-		time.Sleep(pollEvery)
+		time.Sleep(PollEvery)
 	}
 }
 

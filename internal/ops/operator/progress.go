@@ -30,11 +30,11 @@ func (o *Operator) Progress() (p Progress) {
 	if o.Rotating && config.Exists(o.Path(RotationDir)) {
 		p = Progress{o.rotationProgress(), true}
 	}
-	if o.mayBeSuspended() && o.request != "" {
+	if o.MayBeSuspended() && o.Request != "" {
 		p.Done = append(p.Done, "a recovery may have had the certifiers suspend its shards, until the next roster")
 	}
 	switch c, _ := o.Pending(); {
-	case c != nil && (c.Request == o.request || o.Rotating):
+	case c != nil && (c.Request == o.Request || o.Rotating):
 		p.Done, p.Resumable = append(p.Done, o.changeProgress(c)...), true
 	case c != nil && o.resumed:
 		for _, step := range o.changeProgress(c) {

@@ -65,7 +65,7 @@ func (o *Operator) keepNetwork(own *proof.Network) error {
 // so that a client which starts from one trusts no retired key. Every command does
 // this, because a seat may pass after the command that offered it has ended.
 func (o *Operator) listHandovers() error {
-	handovers := o.verifier.Handovers()
+	handovers := o.Verifier.Handovers()
 	for _, path := range []string{o.PublicPath(), o.Path(config.NetworkFile)} {
 		network, err := proof.LoadNetwork(path)
 		if err != nil || network.ID != o.Network.ID || len(network.Handovers) >= len(handovers) {

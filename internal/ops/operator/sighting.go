@@ -42,12 +42,12 @@ func (o *Operator) Canvass(ctx context.Context, nodes []roster.Node) (replies []
 	seen.Latest = o.Genesis
 	for again := false; ; again = true {
 		// These calls begin after the judge's question arose, so their replies answer it.
-		question := cmp.Or(o.judge.Ask(), new(wire.LatestRequest))
+		question := cmp.Or(o.Judge.Ask(), new(wire.LatestRequest))
 		replies, errs = o.Show(ctx, nodes)
 		var claims []chain.Round
 		for i, reply := range replies {
 			if reply != nil && reply.Latest != nil {
-				o.judge.Hear(nodes[i], question.ID, reply.Latest.Handovers)
+				o.Judge.Hear(nodes[i], question.ID, reply.Latest.Handovers)
 				claims = append(claims, reply.Latest.Round)
 			}
 		}
@@ -56,7 +56,7 @@ func (o *Operator) Canvass(ctx context.Context, nodes []roster.Node) (replies []
 			if round.Header.Round <= seen.Latest.Header.Round || round.Thin() {
 				continue
 			}
-			err := o.judge.Round(round)
+			err := o.Judge.Round(round)
 			if err == nil {
 				seen.Latest, o.working = round.Block, max(o.working, round.Header.Epoch)
 			}
@@ -84,17 +84,17 @@ func (s *Sighting) countCertifiers(nodes []roster.Node, replies []*gossip.Reply)
 
 // Committee returns the committee in force, as far as surveys have shown.
 func (o *Operator) Committee() proof.Committee {
-	committee, _ := o.verifier.Committee(o.verifier.Epoch())
+	committee, _ := o.Verifier.Committee(o.Verifier.Epoch())
 	return committee
 }
 
 // Epoch returns that committee's epoch.
-func (o *Operator) Epoch() uint32 { return o.verifier.Epoch() }
+func (o *Operator) Epoch() uint32 { return o.Verifier.Epoch() }
 
 // EverSat reports whether a key has held a seat, as far as surveys have shown.
 func (o *Operator) EverSat(seat int, key proof.PublicKey) bool {
-	for epoch := range o.verifier.Epoch() + 1 {
-		if committee, _ := o.verifier.Committee(epoch); committee[seat] == key {
+	for epoch := range o.Verifier.Epoch() + 1 {
+		if committee, _ := o.Verifier.Committee(epoch); committee[seat] == key {
 			return true
 		}
 	}

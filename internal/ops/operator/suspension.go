@@ -14,42 +14,42 @@ import (
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
-// recoveryDir holds what a recovery has that may exist nowhere else: certificates
+// RecoveryDir holds what a recovery has that may exist nowhere else: certificates
 // and rescued spends. It is apart from the pending change, which another may replace.
-const recoveryDir = "recovery"
+const RecoveryDir = "recovery"
 
 // A suspension lasts until the next roster. The command that asks for one may be killed, so
 // it first leaves an empty file that is named for the present version.
 func (o *Operator) suspensionPath(version uint64) string {
-	return filepath.Join(o.Path(recoveryDir), fmt.Sprint("suspended-", version))
+	return filepath.Join(o.Path(RecoveryDir), fmt.Sprint("suspended-", version))
 }
 
-// noteSuspension records that a certifier may have suspended shards.
-func (o *Operator) noteSuspension() error {
+// NoteSuspension records that a certifier may have suspended shards.
+func (o *Operator) NoteSuspension() error {
 	return errors.Join(config.WriteFile(o.suspensionPath(o.Roster.Version), nil, 0o600), config.SyncDir(o.Dir))
 }
 
-// mayBeSuspended is true also if it cannot tell.
-func (o *Operator) mayBeSuspended() bool {
+// MayBeSuspended is true also if it cannot tell.
+func (o *Operator) MayBeSuspended() bool {
 	_, err := os.Stat(o.suspensionPath(o.Roster.Version))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// forgetSuspension removes the record of a suspension that the present roster has ended. One that stays does no harm.
-func (o *Operator) forgetSuspension() {
+// ForgetSuspension removes the record of a suspension that the present roster has ended. One that stays does no harm.
+func (o *Operator) ForgetSuspension() {
 	_ = sudo.Remove(o.suspensionPath(o.Roster.Version - 1))
-	_ = sudo.Remove(o.Path(recoveryDir)) // which fails unless it is empty
+	_ = sudo.Remove(o.Path(RecoveryDir)) // which fails unless it is empty
 }
 
-// liftSuspension publishes the roster again under the next version, which lets suspended shards go on.
-func (o *Operator) liftSuspension(ctx context.Context) error {
+// LiftSuspension publishes the roster again under the next version, which lets suspended shards go on.
+func (o *Operator) LiftSuspension(ctx context.Context) error {
 	if err := o.Commit(o.NewDraft("call off a recovery")); err != nil {
 		return err
 	}
 	if _, err := o.Resume(ctx); err != nil {
 		return err
 	}
-	o.forgetSuspension()
+	o.ForgetSuspension()
 	return o.Forget()
 }
 

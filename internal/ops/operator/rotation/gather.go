@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	askEvery = 250 * time.Millisecond
 	// startPatience is how long `keelstone up` may take to start the nodes that a thief retired.
 	startPatience = 20 * time.Second
 	// laggardPatience is how long the last two certifiers, which may be liars, can hold a rotation up.
@@ -56,7 +55,7 @@ func gather(ctx context.Context, o *operator.Operator, how Options) (*findings, 
 		return nil, err
 	}
 	p := patience{force: how.Force}
-	for began := time.Now(); ; time.Sleep(askEvery) {
+	for began := time.Now(); ; time.Sleep(operator.PollEvery) {
 		f := ask(ctx, o, own)
 		if keepKnown(o, f, how.Keep) {
 			continue // those must be asked too

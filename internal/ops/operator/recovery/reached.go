@@ -1,10 +1,11 @@
-package operator
+package recovery
 
 import (
 	"errors"
 	"io/fs"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
@@ -12,7 +13,7 @@ import (
 const earlierAnswer = "an earlier answer of the certifiers (see the operator's " + setup.ReachedFile + ")"
 
 // recallReached makes a holder of the round that earlier runs have stored.
-func (r *recovery) recallReached(pending *Change) error {
+func (r *recovery) recallReached(pending *operator.Change) error {
 	var stored setup.Reached
 	if err := config.ReadJSON(r.Path(setup.ReachedFile), &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -1,4 +1,4 @@
-package operator
+package recovery
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/store/archive"
@@ -18,7 +19,7 @@ import (
 
 // chooseShards settles which shards are lost, and which round the network has reached at least.
 // A run that resumes another takes that one's word.
-func (r *recovery) chooseShards(s *Survey, pending *Change) error {
+func (r *recovery) chooseShards(s *operator.Survey, pending *operator.Change) error {
 	r.all = r.Shards == nil
 	if r.all {
 		r.silent = r.Roster.Shards()
@@ -43,7 +44,7 @@ func (r *recovery) chooseShards(s *Survey, pending *Change) error {
 
 // resumes reports whether the pending change is this same command's, and its replicas
 // can still serve. Any other command starts over, with newer keys and a later restart.
-func (r *recovery) resumes(pending *Change) bool {
+func (r *recovery) resumes(pending *operator.Change) bool {
 	if pending == nil || pending.Request != r.request {
 		return false
 	}
@@ -60,20 +61,20 @@ func shardsIn(cut proof.Cut) (shards []uint16) {
 
 // open readies the search for the shards' data, and the calls to the certifiers.
 func (r *recovery) open(ctx context.Context) error {
-	a, err := r.openArchive(ctx, r.Roster.Archive)
+	a, err := r.OpenArchive(ctx, r.Roster.Archive)
 	if err != nil { // a backup is no reason to go on: the archive may have later rounds than any node
 		return err
 	}
-	places, err := r.formerArchives()
+	places, err := r.FormerArchives()
 	if err != nil {
 		return err
 	}
 	var formers []func() (*archive.Archive, error)
 	for _, former := range places {
-		formers = append(formers, func() (*archive.Archive, error) { return r.openArchive(ctx, former.Place) })
+		formers = append(formers, func() (*archive.Archive, error) { return r.OpenArchive(ctx, former.Place) })
 	}
 	current := func() *roster.Roster { return r.Roster }
-	r.client = restart.Client{Network: r.Network, Genesis: r.Genesis, Key: r.Signer, Roster: current, Consult: r.consult, Waiting: r.Waiting}
+	r.client = restart.Client{Network: r.Network, Genesis: r.Genesis, Key: r.Signer, Roster: current, Consult: r.Consult, Waiting: r.Waiting}
 	r.client.Stored = func(round uint64) []chain.Round {
 		for _, file := range r.Backups {
 			if err := r.rescue.AddBackup(ctx, file); err != nil {
@@ -85,8 +86,8 @@ func (r *recovery) open(ctx context.Context) error {
 		return r.rescue.Stored(ctx, round)
 	}
 	r.rescue = rescue.New(rescue.Config{
-		Network: r.Network, Genesis: r.Genesis, Roster: current, Verifier: r.verifier, Archive: a, Formers: formers, Consult: r.consult,
-		Shards: r.Shards, Dir: r.Path(recoveryDir), Say: r.Say, Waiting: r.Waiting,
+		Network: r.Network, Genesis: r.Genesis, Roster: current, Verifier: r.Verifier, Archive: a, Formers: formers, Consult: r.Consult,
+		Shards: r.Shards, Dir: r.Path(operator.RecoveryDir), Say: r.Say, Waiting: r.Waiting,
 	})
-	return sudo.MkdirAll(r.Path(recoveryDir), 0o700, r.Root)
+	return sudo.MkdirAll(r.Path(operator.RecoveryDir), 0o700, r.Root)
 }

@@ -1,4 +1,4 @@
-package operator
+package recovery
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
@@ -24,7 +25,7 @@ func TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent(t *testing.T)
 	root := t.TempDir()
 	_, err := setup.Init(t.Context(), setup.Options{Dir: root, BasePort: 9000, Shards: 2, Replicas: 1, Gateways: 1, Round: time.Second})
 	must(err)
-	o, err := Open(root)
+	o, err := operator.Open(root)
 	must(err)
 	defer func() { must(o.Close()) }()
 	newRun := func() *recovery {
@@ -42,15 +43,15 @@ func TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent(t *testing.T)
 	pending, err := o.Pending()
 	must(err)
 	second := newRun()
-	must(second.chooseShards(&Survey{Sighting: Sighting{Latest: o.Genesis}}, pending))
+	must(second.chooseShards(&operator.Survey{Sighting: operator.Sighting{Latest: o.Genesis}}, pending))
 	if !slices.Equal(second.Shards, first.Shards) || !slices.Equal(second.silent, first.silent) {
 		t.Errorf("it recovers %v, and takes %v to be silent", second.Shards, second.silent)
 	}
 	other, later := newRun(), newRun()
 	other.request = "recover 0 from an older backup"
-	must(other.chooseShards(&Survey{Sighting: Sighting{Latest: o.Genesis}}, pending))
+	must(other.chooseShards(&operator.Survey{Sighting: operator.Sighting{Latest: o.Genesis}}, pending))
 	must(o.Forget()) // as any other change does
-	must(later.chooseShards(&Survey{Sighting: Sighting{Latest: o.Genesis}}, nil))
+	must(later.chooseShards(&operator.Survey{Sighting: operator.Sighting{Latest: o.Genesis}}, nil))
 	for which, run := range map[string]*recovery{"the same command": second, "another": other, "one after another change": later} {
 		for round, refused := range map[uint64]bool{39: true, 40: false} {
 			var look restart.Outlook

@@ -1,4 +1,5 @@
-package operator
+// Package recovery is `keelstone recover`, which brings back shards that have lost every replica. Recover lists the steps.
+package recovery
 
 import (
 	"cmp"
@@ -11,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -38,7 +40,7 @@ type Recovered struct {
 
 // recovery is one run of Recover.
 type recovery struct {
-	*Operator
+	*operator.Operator
 	Loss
 	request string                // see Change.Request
 	placed  map[string]setup.Host // by replica
@@ -60,8 +62,8 @@ type recovery struct {
 //  5. The new replicas load themselves from the archive.
 //
 // Until the third step, the network has not been changed.
-func (o *Operator) Recover(ctx context.Context, loss Loss) (Recovered, error) {
-	result, err := o.recoverOnce(ctx, loss)
+func Recover(ctx context.Context, o *operator.Operator, loss Loss) (Recovered, error) {
+	result, err := recoverOnce(ctx, o, loss)
 	if err != nil || loss.Shards != nil {
 		return result, err
 	}
@@ -71,18 +73,18 @@ func (o *Operator) Recover(ctx context.Context, loss Loss) (Recovered, error) {
 		return result, nil
 	}
 	o.Say(fmt.Sprintf("a split has ended meanwhile, so shard %d is recovered next", born[0]))
-	more, err := o.recoverOnce(ctx, Loss{Shards: born, Hosts: loss.Hosts, Without: loss.Without})
+	more, err := recoverOnce(ctx, o, Loss{Shards: born, Hosts: loss.Hosts, Without: loss.Without})
 	return Recovered{slices.Concat(result.Shards, more.Shards), slices.Concat(result.Replicas, more.Replicas), more.Latest}, err
 }
 
-func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered, err error) {
+func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result Recovered, err error) {
 	if loss.Hosts != nil {
 		if err := o.CheckHosts(true, "--hosts"); err != nil {
 			return result, err
 		}
 	}
 	r := &recovery{Operator: o, Loss: loss, request: fmt.Sprintf("recover {%v %v %v}", loss.Shards, loss.Hosts, loss.Backups), holders: map[string]uint64{}}
-	o.request = r.request
+	o.Request = r.request
 	pending, err := o.Resume(ctx)
 	if err != nil {
 		return result, err
@@ -91,7 +93,7 @@ func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered
 	if err != nil {
 		return result, err
 	}
-	r.suspended = o.mayBeSuspended()
+	r.suspended = o.MayBeSuspended()
 	err = r.chooseShards(survey, pending)
 	if err == nil {
 		err = r.open(ctx)
@@ -101,7 +103,7 @@ func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered
 	}
 	defer func() {
 		err = errors.Join(err, r.rescue.Close())
-		o.forgetSuspension()
+		o.ForgetSuspension()
 	}()
 
 	if err := r.begin(ctx, survey, pending); err != nil {
@@ -123,7 +125,7 @@ func (r *recovery) awaitReplicas(ctx context.Context) (latest chain.Block, err e
 	waiting, laggards := r.Waiting, ""
 	defer func() { r.Waiting = waiting }()
 	r.Waiting = func(what string) { waiting(what + laggards) }
-	err = r.Await(ctx, "the new replicas to start, and to load their leaves", func(s *Survey) bool {
+	err = r.Await(ctx, "the new replicas to start, and to load their leaves", func(s *operator.Survey) bool {
 		latest, laggards = s.Latest, r.laggards(s)
 		return r.allServe(s)
 	})
@@ -134,7 +136,7 @@ func (r *recovery) awaitReplicas(ctx context.Context) (latest chain.Block, err e
 }
 
 // laggards ends a message with how each new replica stands that is not ready.
-func (r *recovery) laggards(s *Survey) (text string) {
+func (r *recovery) laggards(s *operator.Survey) (text string) {
 	for _, n := range r.replicas() {
 		switch {
 		case s.Ready[n.Name]:
@@ -148,7 +150,7 @@ func (r *recovery) laggards(s *Survey) (text string) {
 }
 
 // allServe reports whether most replicas of each lost shard are ready.
-func (r *recovery) allServe(s *Survey) bool {
+func (r *recovery) allServe(s *operator.Survey) bool {
 	for _, shard := range r.Shards {
 		replicas := r.Roster.Replicas(shard)
 		if 2*s.CountReady(replicas, "") <= len(replicas) {
@@ -166,14 +168,14 @@ func (r *recovery) replicas() (replicas []roster.Node) {
 }
 
 // journalDir is the folder of the rounds that the command has had certified.
-func (r *recovery) journalDir() string { return filepath.Join(r.Path(recoveryDir), "restart") }
+func (r *recovery) journalDir() string { return filepath.Join(r.Path(operator.RecoveryDir), "restart") }
 
 // enact is the fourth step.
 func (r *recovery) enact(ctx context.Context) error {
 	if err := sudo.MkdirAll(r.journalDir(), 0o700); err != nil {
 		return err
 	}
-	if err := errors.Join(config.SyncDir(r.Path(recoveryDir)), config.SyncDir(r.Dir)); err != nil {
+	if err := errors.Join(config.SyncDir(r.Path(operator.RecoveryDir)), config.SyncDir(r.Dir)); err != nil {
 		return err
 	}
 	r.client.Check = r.checkForward
@@ -184,9 +186,9 @@ func (r *recovery) enact(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	CrashPoint("restarted")
+	operator.CrashPoint("restarted")
 	for _, round := range rounds {
-		if err := round.Verify(r.verifier); err != nil { // for the sake of any handover
+		if err := round.Verify(r.Verifier); err != nil { // for the sake of any handover
 			return err
 		}
 	}
@@ -198,6 +200,6 @@ func (r *recovery) enact(ctx context.Context) error {
 		return err
 	}
 	r.Say(fmt.Sprintf("the restart is certified, as of round %d", newest))
-	CrashPoint("archived")
+	operator.CrashPoint("archived")
 	return r.rescue.Forget()
 }

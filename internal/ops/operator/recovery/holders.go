@@ -1,4 +1,4 @@
-package operator
+package recovery
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/ops/rollback"
@@ -53,7 +54,7 @@ func (r *recovery) noteHolder(name string, round uint64) {
 
 // noteReplica takes a replica's word unless the operator has said to go on without it, and a certified round in any case.
 func (r *recovery) noteReplica(name string, a *rollback.Answer) {
-	if r.judge.Round(a.Latest.Round) == nil {
+	if r.Judge.Round(a.Latest.Round) == nil {
 		r.noteHolder(name, a.Latest.Round.Header.Round)
 	}
 	if !slices.Contains(r.Without, name) {
@@ -130,7 +131,7 @@ func (r *recovery) askHolders(ctx context.Context) (*heard, error) {
 		})
 	}
 	for {
-		time.Sleep(pollEvery)
+		time.Sleep(operator.PollEvery)
 		mu.Lock()
 		awaited := r.awaitedHolders(h)
 		mu.Unlock()
@@ -147,7 +148,7 @@ func (r *recovery) askHolders(ctx context.Context) (*heard, error) {
 // keepAsking passes on a node's answers until ctx ends. One that is held back replies at the next call.
 func (r *recovery) keepAsking(ctx context.Context, n roster.Node, request *rollback.Request, take func(*rollback.Answer)) {
 	for ctx.Err() == nil {
-		replies, _ := r.consult(ctx, n, request) // a node that is down has none
+		replies, _ := r.Consult(ctx, n, request) // a node that is down has none
 		for _, reply := range replies {
 			if a, ok := reply.(*rollback.Answer); ok && a.Nonce == request.Nonce && ctx.Err() == nil {
 				take(a)
@@ -155,7 +156,7 @@ func (r *recovery) keepAsking(ctx context.Context, n roster.Node, request *rollb
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(pollEvery):
+		case <-time.After(operator.PollEvery):
 		}
 	}
 }
@@ -193,13 +194,13 @@ func (h *heard) awaitedWord() string {
 // hearFormerArchives reads the end of each place that was left, unless rounds have been certified since. So
 // `archive stop` is no way past an archive that has later rounds.
 func (r *recovery) hearFormerArchives(ctx context.Context, reached uint64) error {
-	places, err := r.formerArchives()
+	places, err := r.FormerArchives()
 	for _, former := range places {
 		if former.IsBehind(reached) {
 			continue
 		}
 		var newest uint64
-		a, unread := r.openArchive(ctx, former.Place)
+		a, unread := r.OpenArchive(ctx, former.Place)
 		if unread == nil {
 			newest, unread = a.NewestRound(ctx, r.Roster.Shards())
 		}

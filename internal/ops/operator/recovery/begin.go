@@ -1,4 +1,4 @@
-package operator
+package recovery
 
 import (
 	"cmp"
@@ -11,13 +11,14 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
 )
 
 // begin takes the first three steps, unless an earlier run has.
-func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error {
+func (r *recovery) begin(ctx context.Context, s *operator.Survey, pending *operator.Change) error {
 	r.noteHolder("a node", s.Latest.Header.Round)
 	resumes := r.resumes(pending)
 	if resumes && !r.allHaveWorked(s.Latest.Cut) {
@@ -36,7 +37,7 @@ func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error 
 	if err != nil {
 		return errors.Join(fmt.Errorf("the network was not changed: %w", err), r.callOff(ctx))
 	}
-	CrashPoint("suspended")
+	operator.CrashPoint("suspended")
 	if err := r.AdoptPending(); err != nil {
 		return err
 	}
@@ -77,11 +78,11 @@ func (r *recovery) giveUp(ctx context.Context, look *restart.Outlook) error {
 		if err != nil {
 			return err
 		}
-		CrashPoint("prepared")
+		operator.CrashPoint("prepared")
 		if err := r.Commit(d); err != nil {
 			return err
 		}
-		CrashPoint("committed")
+		operator.CrashPoint("committed")
 		look, err = r.look(ctx, r.client.LastLook)
 		if err != nil {
 			return err
@@ -108,7 +109,7 @@ func (r *recovery) sameLeaves(earlier, later *restart.Outlook) bool {
 func (r *recovery) callOff(ctx context.Context) error {
 	err := r.DropUnpublishedRecovery()
 	if err == nil && r.suspended {
-		err = r.liftSuspension(ctx)
+		err = r.LiftSuspension(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("the shards may stay suspended until this command is run again: %w", err)
@@ -147,7 +148,7 @@ func (r *recovery) look(ctx context.Context, take func(context.Context, []uint16
 	defer stop(nil)
 	r.client.Suspending = sync.OnceFunc(func() {
 		r.suspended = true
-		if err := r.noteSuspension(); err != nil {
+		if err := r.NoteSuspension(); err != nil {
 			stop(err)
 		}
 	})
@@ -156,7 +157,7 @@ func (r *recovery) look(ctx context.Context, take func(context.Context, []uint16
 		return nil, err
 	}
 	r.silent = append(r.silent, look.Silent...)
-	if err := r.judge.Adopt(look.Handovers, look.Latest.Header); err != nil {
+	if err := r.Judge.Adopt(look.Handovers, look.Latest.Header); err != nil {
 		return nil, err
 	}
 	err = r.checkForward(look)
@@ -181,7 +182,7 @@ func (r *recovery) addBackups(ctx context.Context, look *restart.Outlook) (*rest
 	var calls sync.WaitGroup
 	for _, n := range r.Roster.Certifiers() {
 		for _, round := range ahead {
-			calls.Go(func() { _, _ = r.consult(ctx, n, &wire.Certified{Round: round}) }) // the look shows who has taken it
+			calls.Go(func() { _, _ = r.Consult(ctx, n, &wire.Certified{Round: round}) }) // the look shows who has taken it
 		}
 	}
 	calls.Wait()
@@ -214,7 +215,7 @@ func (r *recovery) secure(ctx context.Context, block chain.Block) error {
 }
 
 // plan drafts the roster that restarts the lost shards on new replicas. The first of each gets the shard's backup, if it has one.
-func (r *recovery) plan(restarts []roster.Restart) (*Draft, error) {
+func (r *recovery) plan(restarts []roster.Restart) (*operator.Draft, error) {
 	if err := r.storeReached(r.holders[earlierAnswer]); err != nil {
 		return nil, err
 	}
@@ -223,10 +224,10 @@ func (r *recovery) plan(restarts []roster.Restart) (*Draft, error) {
 		return nil, err
 	}
 	d := r.NewDraft(r.request)
-	d.Lost, d.Silent, d.data = r.replicas(), r.silent, map[string]string{}
+	d.Lost, d.Silent, d.Data = r.replicas(), r.silent, map[string]string{}
 	for _, s := range restarts {
 		d.Roster.SetRestart(s)
-		d.data[roster.AggregatorName(s.Shard, 0)] = data[s.Shard]
+		d.Data[roster.AggregatorName(s.Shard, 0)] = data[s.Shard]
 	}
 	for _, old := range d.Lost {
 		n := d.Roster.Rekey(old.Name, d.Site.NewKey(old.Name))
