@@ -87,9 +87,14 @@ export class LocalNetwork {
     return this.#owner.sign(this.network.id, source, payload);
   }
 
-  async stop(): Promise<void> {
+  /** Stops every node, and keeps its data. */
+  async down(): Promise<void> {
     const running = this.#children.filter((child) => child.exitCode === null && child.signalCode === null);
     await Promise.all(running.map((child) => child.kill() && once(child, "exit")));
+  }
+
+  async stop(): Promise<void> {
+    await this.down();
     await rm(this.scratch, { recursive: true, force: true });
   }
 }

@@ -5,7 +5,7 @@ import { check } from "../verify/errors.js";
 import type { CertifiedRound, Verifier } from "../verify/verifier.js";
 import { followUp } from "./followup.js";
 import { Lineage } from "./lineage.js";
-import { ForkError } from "./result.js";
+import { ForkError, messageOf } from "./result.js";
 
 const PROOF_TIMEOUT_MS = 5000;
 const TELL_TIMEOUT_MS = 2000;
@@ -103,9 +103,8 @@ export class Witness {
     const [lower, higher] = round.header.round < held.header.round ? [round, held] : [held, round];
     const request = { from: BigInt(lower.header.round), to: BigInt(higher.header.round) };
     const { proof } = await followUp(signal, () => gateway.rpc.consistency(request, { signal })).catch((cause) => {
-      throw new Error(`${gateway.url} cannot show that rounds ${request.from} and ${request.to} are of one chain`, {
-        cause,
-      });
+      const rounds = `rounds ${request.from} and ${request.to}`;
+      throw new Error(`${gateway.url} does not show that ${rounds} are of one chain: ${messageOf(cause)}`, { cause });
     });
     const { from, to } = this.#verifier.claimedConsistency(proof);
     const asked = from.round === lower.header.round && to.header.round === higher.header.round;
