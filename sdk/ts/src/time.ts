@@ -6,6 +6,8 @@ export const MAX_TIMER_MS = 2 ** 31 - 1;
 /** A timer this late shows that the program itself was held up. */
 export const STALL_MS = 50;
 
+export const NO_ANSWER = "no answer in time";
+
 /** A signal that aborts when its time is up, when its parent aborts, or when it is ended. */
 export class Watchdog {
   readonly signal: AbortSignal;
@@ -20,7 +22,7 @@ export class Watchdog {
 
   reset(ms: number): void {
     clearTimeout(this.#timer);
-    const expire = () => this.#stop.abort(new Error("no answer in time"));
+    const expire = () => this.#stop.abort(new Error(NO_ANSWER));
     this.#timer = setTimeout(expire, Math.min(Math.max(ms, 0), MAX_TIMER_MS));
   }
 

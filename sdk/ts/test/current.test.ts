@@ -125,9 +125,10 @@ for (const carrier of CARRIERS) {
     scenario("a mirror's unspent is taken only with a maximum age", async (t) => {
       setClock(t, 5000);
       const mirror = new FakeGateway(new Chain().idleUntil(3));
-      mirror.onLookup = async () => mirror.lookUp(id);
+      mirror.onLookup = () => sleep(400).then(() => mirror.lookUp(id));
       const { via, client } = connect(carrier, [mirror], brief);
       await assert.rejects(via.lookup(id), /mirror.*maxAgeMs/);
+      await assert.rejects(client.prove([id], { timeoutMs: 1300 }), /mirror.*maxAgeMs/);
       await assert.rejects(via.lookup(id, { maxAgeMs: 4000 }), /too old/);
       await assert.rejects(client.prove([id], { maxAgeMs: 4000 }), /too old/);
       const found = await via.lookup(id, { maxAgeMs: 6000 });

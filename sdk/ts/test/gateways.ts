@@ -4,6 +4,7 @@ import { create, type DescMessage, fromBinary, type MessageInitShape, toBinary }
 import { type Streamed, streamed } from "../src/carriers/carrier.js";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
+import { unlessAborted } from "../src/time.js";
 import type { Chain } from "./chain.js";
 import { sleep } from "./clock.js";
 import { network } from "./vectors.js";
@@ -153,7 +154,11 @@ export const CARRIERS = ["https", "datagram", "stream"] as const;
 export function connect(carrier: (typeof CARRIERS)[number], gateways: FakeGateway[], options: sdk.ClientOptions = {}) {
   const at = (url: unknown) => gateways[Number(new URL(String(url)).port) - 1] as FakeGateway;
   const platform: sdk.Platform = {
-    fetch: (url, init) => at(url).fetch(String(url).replace(/.*\//, ""), init?.body as Uint8Array),
+    fetch: (url, init) =>
+      unlessAborted(
+        at(url).fetch(String(url).replace(/.*\//, ""), init?.body as Uint8Array),
+        init?.signal as AbortSignal,
+      ),
     openSocket: (url) =>
       fakeSocket((requests, reply) => {
         if (requests.length === 0) reply([]);

@@ -1,5 +1,6 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
+import { NO_ANSWER } from "../time.js";
 import { BadAnswerError, ForkError, messageOf, UnavailableError } from "./result.js";
 import type { Trust } from "./trust.js";
 
@@ -13,6 +14,7 @@ export class Failures {
   readonly failing = new Set<Gateway>();
   readonly #trust: Trust;
   readonly #began = performance.now();
+  #any = false;
 
   constructor(trust: Trust) {
     this.#trust = trust;
@@ -31,7 +33,9 @@ export class Failures {
     if (refuses || error instanceof BadAnswerError) this.failing.add(gateway);
     else this.failing.delete(gateway);
     if (code === Code.NotFound) this.lacking.add(gateway);
-    if (this.worst instanceof ForkError) return;
+    // The timeout usually cuts the last try short, which says less than what the earlier ones were told.
+    if (this.worst instanceof ForkError || (this.#any && rawMessage === NO_ANSWER)) return;
+    this.#any = true;
     if (error instanceof ForkError || error instanceof BadAnswerError) {
       this.worst = error;
     } else if (!(this.worst instanceof BadAnswerError) && (this.refusing.size === 0 || this.refusing.has(gateway))) {

@@ -258,7 +258,7 @@ export type Answer = Message<"keelstone.v1.Answer"> & {
 
   /**
    * For a lookup that is unspent: a spend of the state is waiting for its round.
-   * This is the gateway's word, and its absence promises nothing.
+   * This is the gateway's word, which no signature backs.
    *
    * @generated from field: bool pending = 10;
    */
