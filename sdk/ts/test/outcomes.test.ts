@@ -649,7 +649,7 @@ test("a new client learns every handover before it makes a consistency proof", (
       Consistency: () => respond(pb.ConsistencyResponseSchema, { proof }),
       GetHandovers: () => respond(pb.GetHandoversResponseSchema, { handovers }),
     });
-    await assert.rejects(client.consistency(0, 1)); // this gateway has no path to the handover
+    await assert.rejects(client.consistency(0, 1, { timeoutMs: 1000 })); // this gateway has no path to the handover
   }));
 
 test("a gateway that is behind a proof does not get it called false", () =>

@@ -70,11 +70,12 @@ function clientOf(latest: typeof old, second: typeof old, allows = () => true): 
   return client;
 }
 
-test("a finished epoch gives no answer", async () => {
-  const client = clientOf(forged, forged);
-  const calls = [client.lookup(forged.state_id), client.latest(), client.status()];
-  await Promise.all(calls.map((call) => assert.rejects(call, /epoch 5 has begun/)));
-});
+test("a finished epoch gives no answer", () =>
+  simulated(async () => {
+    const client = clientOf(forged, forged);
+    const calls = [client.lookup(forged.state_id), client.latest(), client.status()];
+    await Promise.all(calls.map((call) => assert.rejects(call, /epoch 5 has begun/)));
+  }));
 
 const readsOfRound2: Record<string, (client: sdk.Client) => Promise<sdk.CertifiedRound | undefined>> = {
   round: (client) => client.round(2),
@@ -82,10 +83,11 @@ const readsOfRound2: Record<string, (client: sdk.Client) => Promise<sdk.Certifie
   watchRounds: async (client) => (await client.watchRounds(2).next()).value ?? undefined,
 };
 for (const [name, read] of Object.entries(readsOfRound2)) {
-  test(`${name} reads an old round only through a history path`, async () => {
-    assert.deepEqual((await read(clientOf(newest, old)))?.checkpoint, fromHex(old.checkpoint));
-    await assert.rejects(read(clientOf(newest, forged)), sdk.BadAnswerError);
-  });
+  test(`${name} reads an old round only through a history path`, () =>
+    simulated(async () => {
+      assert.deepEqual((await read(clientOf(newest, old)))?.checkpoint, fromHex(old.checkpoint));
+      await assert.rejects(read(clientOf(newest, forged)), sdk.BadAnswerError);
+    }));
 
   test(`${name} reads an old round at the rate limit`, () =>
     simulated(async () => {

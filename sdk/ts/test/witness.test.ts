@@ -90,10 +90,20 @@ for (const carrier of CARRIERS) {
     });
 
     scenario("another gateway may serve the held chain, however far the fork has run", async () => {
-      const { gateway, via } = await holding({}, new FakeGateway(original().idleUntil(12)));
+      const { gateway, client, via } = await holding({}, new FakeGateway(original().idleUntil(12)));
       gateway.chain = restored(40);
+      assert.equal((await client.status()).latest.header.round, 40); // which takes no proof
       assert.equal((await via.lookup(id)).outcome, "spent");
       assert.equal((await via.lookup(other.id)).outcome, "unspent");
+    });
+
+    scenario("once a fork is seen, dates no longer link a round", async () => {
+      const { gateway, via } = await holding();
+      gateway.chain = original().backTo(5);
+      for (const round of [10, 20]) {
+        gateway.chain.idleUntil(round);
+        await assert.rejects(via.lookup(id), sdk.ForkError);
+      }
     });
 
     scenario("a gateway that is merely behind is passed over, and serves again once it has caught up", async () => {
