@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/sockets"
 )
 
 // askWaitsEvery is how often `up` asks the nodes what they wait for. It reports only what
@@ -81,7 +83,7 @@ func (w *waits) ask(ctx context.Context, name string) string {
 	if err != nil {
 		return ""
 	}
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{DialContext: sockets.Dialler(net.Dialer{}), DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return ""
 	}

@@ -32,7 +32,7 @@ type Gateways struct {
 
 // Dial prepares to read a network back. token may be empty.
 func Dial(network *Network, token string) *Gateways {
-	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: http.DefaultTransport.(*http.Transport).DialContext}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	if roots := x509.NewCertPool(); roots.AppendCertsFromPEM([]byte(network.CA)) {

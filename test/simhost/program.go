@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -53,10 +54,14 @@ func programOf(ctx context.Context) *program {
 }
 
 // start is process.Start. Programs share one working folder and one environment, so
-// it sets those of cmd, and gives the program time to read them.
+// a program has its own variables only while it starts.
 func (all *programs) start(cmd *exec.Cmd) (process.Process, error) {
-	if err := enter(cmd); err != nil {
+	if err := os.Chdir(cmp.Or(cmd.Dir, ".")); err != nil {
 		return nil, err
+	}
+	if cmd.Env != nil {
+		defer setEnvironment(os.Environ())
+		setEnvironment(cmd.Env)
 	}
 	stdin, input := io.Pipe()
 	p := &program{args: cmd.Args[1:], input: input, done: make(chan struct{})}
@@ -76,20 +81,12 @@ func (all *programs) start(cmd *exec.Cmd) (process.Process, error) {
 	return p, nil
 }
 
-func enter(cmd *exec.Cmd) error {
-	if cmd.Env != nil {
-		os.Clearenv()
-	}
-	for _, variable := range cmd.Env {
+func setEnvironment(variables []string) {
+	os.Clearenv()
+	for _, variable := range variables {
 		name, value, _ := strings.Cut(variable, "=")
-		if err := os.Setenv(name, value); err != nil {
-			return err
-		}
+		_ = os.Setenv(name, value) // fails only with a name that no process could be given
 	}
-	if cmd.Dir == "" {
-		return nil
-	}
-	return os.Chdir(cmd.Dir)
 }
 
 // find returns the oldest program that is running, and whose arguments match.

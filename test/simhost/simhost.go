@@ -31,7 +31,13 @@ import (
 // alone is set in the environment of a process that runs one simulated test.
 const alone = "KEELSTONE_TEST_SIMULATED"
 
-var realProcesses = flag.Bool("real", false, "run the simulated networks' tests on real processes and the wall clock")
+var realProcesses bool
+
+func init() {
+	if testing.Testing() { // the fault harness imports this package too
+		flag.BoolVar(&realProcesses, "real", false, "run the simulated networks' tests on real processes and the wall clock")
+	}
+}
 
 // running is nil outside a simulation.
 var running *programs
@@ -46,7 +52,7 @@ func Active() bool { return running != nil }
 func Test(t *testing.T, main Main, test func(*testing.T)) {
 	t.Helper()
 	switch {
-	case *realProcesses:
+	case realProcesses:
 		test(t)
 	case os.Getenv(alone) == "":
 		t.Parallel()

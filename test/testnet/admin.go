@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/sockets"
+	"keelstone.example/keelstone/test/simhost"
 )
 
-var adminClient = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+var adminClient = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DialContext: sockets.Dialler(net.Dialer{}), DisableKeepAlives: true}}
 
 // admin calls the node's admin port, but only while the node can be the one listening there.
 func (n *Node) admin(method, path string, body []byte) (string, error) {
@@ -43,6 +47,9 @@ func (n *Node) Ready() bool {
 
 // Metric sums a metric over its labels. It is 0 if the node does not answer.
 func (n *Node) Metric(name string) (sum float64) {
+	if simhost.Active() {
+		n.network.T.Fatalf("simulated nodes share their metrics, so %s needs real processes", name)
+	}
 	text, _ := n.admin(http.MethodGet, "/metrics", nil)
 	for line := range strings.Lines(text) {
 		if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {
@@ -54,12 +61,38 @@ func (n *Node) Metric(name string) (sum float64) {
 }
 
 // Leads reports whether a replica says that it leads its shard.
-func (n *Node) Leads() bool { return n.Metric("keelstone_aggregator_leader") == 1 }
+func (n *Node) Leads() bool {
+	if simhost.Active() {
+		return n.status().Leader
+	}
+	return n.Metric("keelstone_aggregator_leader") == 1
+}
 
 // Round is the newest certified round that a replica has applied, or a certifier knows.
 func (n *Node) Round() uint64 {
+	if simhost.Active() {
+		return n.status().Round
+	}
 	role, _, _ := strings.Cut(n.Name, "-")
 	return uint64(n.Metric("keelstone_" + role + "_round"))
+}
+
+type nodeStatus struct {
+	Name       string
+	Up, Leader bool
+	Round      uint64
+}
+
+// status is what a gateway last heard from the node. It is empty if that is nothing.
+func (n *Node) status() nodeStatus {
+	var all struct{ Nodes []nodeStatus }
+	_ = json.Unmarshal([]byte(n.network.Run("status", "--network", n.network.File(), "--timeout", "1s", "--json").Stdout), &all)
+	for _, s := range all.Nodes {
+		if s.Name == n.Name && s.Up && n.Running() {
+			return s
+		}
+	}
+	return nodeStatus{}
 }
 
 // Fault is a setting of a fault control. docs/testing.md lists the controls.

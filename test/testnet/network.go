@@ -1,4 +1,5 @@
-// Package testnet runs a local Keelstone network as real processes, for tests.
+// Package testnet runs a local Keelstone network for tests: as real processes,
+// or inside simhost.Test as goroutines on a simulated clock.
 // It drives the product only as an outside script could: by its command line,
 // its folders, signals and each node's admin port.
 package testnet
@@ -15,6 +16,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"keelstone.example/keelstone/test/simhost"
 )
 
 // T is the part of testing.T that a network needs.
@@ -42,7 +45,7 @@ func Build(dir string) (string, error) {
 
 // Config describes a network.
 type Config struct {
-	Binary   string
+	Binary   string   // if it is empty, and the nodes are real processes, one is built
 	Dir      string   // for the network's folder, and whatever else the test writes
 	Init     []string // further flags for init
 	Env      []string // further variables for every process
@@ -68,6 +71,12 @@ func Start(t T, config Config) *Network {
 }
 
 func newNetwork(t T, config Config) *Network {
+	if config.Binary == "" && !simhost.Active() {
+		var err error
+		if config.Binary, err = Build(config.Dir); err != nil {
+			t.Fatalf("%v", err)
+		}
+	}
 	n := &Network{
 		Program: Program{T: t, Binary: config.Binary, Env: config.Env, Patience: cmp.Or(config.Patience, DefaultPatience)},
 		Dir:     config.Dir,
@@ -109,7 +118,7 @@ func (n *Network) Adopt() (started []*Node) {
 // Forget waits for a node that was removed to exit, and drops it.
 func (n *Network) Forget(node *Node) {
 	node.AwaitExit()
-	node.stdin.Close()
+	node.process.CloseInput()
 	delete(n.nodes, node.Name)
 }
 
@@ -153,7 +162,7 @@ func (n *Network) Await(what string, done func() bool) {
 	inTime := n.Poll(func() bool {
 		for _, node := range n.nodes {
 			if !node.Running() && !node.mayDie {
-				n.T.Fatalf("%s died (%v) during the wait for %s:\n%s", node.Name, node.cmd.ProcessState, what, node.LastWords())
+				n.T.Fatalf("%s died (%v) during the wait for %s:\n%s", node.Name, node.exit.How, what, node.LastWords())
 			}
 		}
 		return done()
@@ -182,7 +191,7 @@ func (n *Network) describe() string {
 func (n *Network) stop() {
 	for _, node := range n.nodes {
 		node.Resume()
-		node.stdin.Close()
+		node.process.CloseInput()
 	}
 	for _, node := range n.nodes {
 		select {

@@ -2,12 +2,12 @@ package testnet
 
 import (
 	"context"
-	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/process"
 )
 
 const (
@@ -23,8 +23,8 @@ type Node struct {
 	Dir   string `json:"-"`
 
 	network *Network
-	cmd     *exec.Cmd
-	stdin   io.Closer // the node stops when this closes, so it cannot outlive the test
+	process process.Process // it stops when its input closes, so it cannot outlive the test
+	exit    process.Exit    // set before exited is closed
 	exited  chan struct{}
 	mayDie  bool
 	paused  bool
@@ -45,20 +45,18 @@ func (n *Node) Start() {
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
-	defer stderr.Close()
 	cmd, exited := n.network.Command(context.Background(), "node", n.Dir, "--supervised"), make(chan struct{})
 	cmd.Stderr = stderr
-	n.stdin, err = cmd.StdinPipe()
-	if err == nil {
-		err = cmd.Start()
-	}
+	started, err := process.Start(cmd)
 	if err != nil {
+		stderr.Close()
 		delete(n.network.nodes, n.Name)
 		t.Fatalf("start %s: %v", n.Name, err)
 	}
-	n.cmd, n.exited, n.mayDie, n.paused = cmd, exited, false, false
+	n.process, n.exited, n.mayDie, n.paused = started, exited, false, false
 	go func() {
-		_ = cmd.Wait() // ProcessState says how it ended
+		n.exit = started.Wait()
+		stderr.Close()
 		close(exited)
 	}()
 }
@@ -76,15 +74,11 @@ func (n *Node) AwaitExit() {
 	n.network.Await(n.Name+" to exit", func() bool { return !n.Running() })
 }
 
-func (n *Node) signal(s syscall.Signal) {
-	_ = n.cmd.Process.Signal(s) // fails only if the process is gone
-}
-
 // Kill ends the nodes at once, as in a crash.
 func Kill(nodes ...*Node) {
 	for _, n := range nodes {
 		n.MayDie()
-		n.signal(syscall.SIGKILL)
+		n.process.Signal(syscall.SIGKILL)
 	}
 	for _, n := range nodes {
 		<-n.exited
@@ -96,23 +90,23 @@ func (n *Node) Kill() { Kill(n) }
 
 // Stop asks the node to stop, and requires a clean exit.
 func (n *Node) Stop() {
-	n.signal(syscall.SIGTERM)
+	n.process.Signal(syscall.SIGTERM)
 	n.AwaitExit()
-	if !n.cmd.ProcessState.Success() {
-		n.network.T.Fatalf("%s did not stop cleanly (%v):\n%s", n.Name, n.cmd.ProcessState, n.LastWords())
+	if n.exit.Code != 0 {
+		n.network.T.Fatalf("%s did not stop cleanly (%v):\n%s", n.Name, n.exit.How, n.LastWords())
 	}
 }
 
 // Pause freezes the process. Its connections stay open.
 func (n *Node) Pause() {
 	n.paused = true
-	n.signal(syscall.SIGSTOP)
+	n.process.Signal(syscall.SIGSTOP)
 }
 
 // Resume wakes the process.
 func (n *Node) Resume() {
 	n.paused = false
-	n.signal(syscall.SIGCONT)
+	n.process.Signal(syscall.SIGCONT)
 }
 
 // LastWords returns the end of what the node's processes wrote to standard error.

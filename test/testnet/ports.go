@@ -1,12 +1,14 @@
 package testnet
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"time"
 
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/sockets"
 )
 
 const (
@@ -33,7 +35,7 @@ func anyBlock() int { return firstPort() + rand.IntN(blocks)*blockPorts }
 func claimBlock(t T, pick func() int) int {
 	for giveUp := time.Now().Add(portPatience); time.Now().Before(giveUp); time.Sleep(pollEvery) {
 		base := pick()
-		if claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", base+blockPorts-1)); err == nil {
+		if claim, err := sockets.Listen(&net.ListenConfig{}, context.Background(), "tcp", fmt.Sprint("127.0.0.1:", base+blockPorts-1)); err == nil {
 			t.Cleanup(func() { claim.Close() })
 			return base
 		}
