@@ -30,37 +30,39 @@ func (u *user) firstCommittee() proof.Committee {
 }
 
 func TestOnlyACertifiersOwnSignatureIsConsent(t *testing.T) {
-	u := newUser(t)
-	u.run(0, "init --dir net --round 200ms")
-	next := u.firstCommittee()
-	next[3] = u.keygen("usurper")
-	for seat := range proof.CommitteeSize {
-		u.plantApproval(seat, next)
-	}
-	u.want(u.run(0, "check net/certifier-0"), "intact", true)
-	u.up("")
-	replace := u.start("certifier replace --dir net --seat 3 --public-key %s", next[3]).await("five of the other")
-	u.check(os.Rename(u.path("usurper"), u.path("net/certifier-3/node.key")))
-	u.eventually("the newcomer to run", func() bool { return u.running() == 11 })
-	for source := range 6 {
-		u.spend(0, source, 1, "")
-	}
-	u.want(u.run(0, "status NET"), "epoch", 0)
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.run(0, "init --dir net --round 200ms")
+		next := u.firstCommittee()
+		next[3] = u.keygen("usurper")
+		for seat := range proof.CommitteeSize {
+			u.plantApproval(seat, next)
+		}
+		u.want(u.run(0, "check net/certifier-0"), "intact", true)
+		u.up("")
+		replace := u.start("certifier replace --dir net --seat 3 --public-key %s", next[3]).await("five of the other")
+		u.check(os.Rename(u.path("usurper"), u.path("net/certifier-3/node.key")))
+		u.eventually("the newcomer to run", func() bool { return u.running() == 11 })
+		for source := range 6 {
+			u.spend(0, source, 1, "")
+		}
+		u.want(u.run(0, "status NET"), "epoch", 0)
 
-	const approve = "certifier approve --seat %d --public-key %s net/certifier-0 net/certifier-1 net/certifier-2 net/certifier-4 net/certifier-5"
-	u.run(0, approve, 3, next[3])
-	if code := replace.wait(); code != 0 {
-		t.Fatalf("with five approvals, replace exited with %d", code)
-	}
-	u.awaitReady("certifier-3")
-	u.spend(0, 10, 1, "")
+		const approve = "certifier approve --seat %d --public-key %s net/certifier-0 net/certifier-1 net/certifier-2 net/certifier-4 net/certifier-5"
+		u.run(0, approve, 3, next[3])
+		if code := replace.wait(); code != 0 {
+			t.Fatalf("with five approvals, replace exited with %d", code)
+		}
+		u.awaitReady("certifier-3")
+		u.spend(0, 10, 1, "")
 
-	// The next change starts from the committee that is now in office.
-	next[6] = u.keygen("second")
-	u.want(u.run(0, approve, 6, next[6])["approved"].(object), "certifier-0", next)
-	u.start("certifier replace --dir net --seat 6 --public-key %s", next[6]).await("five of the other")
-	u.check(os.Rename(u.path("second"), u.path("net/certifier-6/node.key")))
-	u.eventually("the second handover", func() bool { return u.run(0, "status NET")["epoch"] == 2.0 })
+		// The next change starts from the committee that is now in office.
+		next[6] = u.keygen("second")
+		u.want(u.run(0, approve, 6, next[6])["approved"].(object), "certifier-0", next)
+		u.start("certifier replace --dir net --seat 6 --public-key %s", next[6]).await("five of the other")
+		u.check(os.Rename(u.path("second"), u.path("net/certifier-6/node.key")))
+		u.eventually("the second handover", func() bool { return u.run(0, "status NET")["epoch"] == 2.0 })
+	})
 }
 
 func TestApproveChangesOnlyTheSeatThatItIsGiven(t *testing.T) {

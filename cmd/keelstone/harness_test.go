@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/pidfile"
+	"keelstone.example/keelstone/test/simhost"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -39,7 +40,9 @@ type user struct {
 }
 
 func newUser(t *testing.T) *user {
-	t.Parallel()
+	if !simhost.Active() {
+		t.Parallel()
+	}
 	u := &user{T: t, dir: t.TempDir()}
 	t.Cleanup(u.showLogs)
 	return u
@@ -93,7 +96,7 @@ func (u *user) start(format string, a ...any) *process {
 // process then holds its ports, so that no other test takes them while it is stopped.
 func (u *user) leasePorts(line string) string {
 	makes := strings.HasPrefix(line, "init --dir net ") || strings.HasPrefix(line, "up --dir net ")
-	if !makes || strings.Contains(line, "--base-port") || config.Exists(u.path("net/network.json")) {
+	if !makes || simhost.Active() || strings.Contains(line, "--base-port") || config.Exists(u.path("net/network.json")) {
 		return ""
 	}
 	base, err := setup.FreePorts(60)
@@ -173,6 +176,9 @@ func (u *user) awaitReady(name string) {
 
 func (u *user) pid(name string) int {
 	u.Helper()
+	if simhost.Active() {
+		u.Fatal("a simulated node has the test's own process ID: use signal")
+	}
 	text, err := os.ReadFile(u.path("net/" + name + "/pid"))
 	u.check(err)
 	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))

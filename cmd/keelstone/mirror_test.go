@@ -15,9 +15,11 @@ func (u *user) awaitArchive(state string) {
 }
 
 func TestArchiveMirrorAndExport(t *testing.T) {
-	u := newUser(t)
-	u.up("--shards 2 --leaves 5000 --archive kept")
-	u.mirrorsAndExports("kept")
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--shards 2 --leaves 5000 --archive kept")
+		u.mirrorsAndExports("kept")
+	})
 }
 
 func TestArchiveMirrorAndExportOnS3(t *testing.T) {
@@ -67,22 +69,24 @@ func (u *user) mirrorsAndExports(place string) {
 }
 
 func TestArchiveIsAddedToARunningNetwork(t *testing.T) {
-	u := newUser(t)
-	u.up("")
-	first := u.spend(0, 1, 2, "")
-	u.awaitArchive("none")
-	u.run(2, "up --dir net --archive kept")
-	u.run(0, "archive set --dir net --archive kept")
-	u.awaitArchive("current")
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("")
+		first := u.spend(0, 1, 2, "")
+		u.awaitArchive("none")
+		u.run(2, "up --dir net --archive kept")
+		u.run(0, "archive set --dir net --archive kept")
+		u.awaitArchive("current")
 
-	u.check(os.Rename(u.path("kept"), u.path("unmounted")))
-	during := u.spend(0, 2, 3, "")
-	u.awaitArchive("lagging")
-	u.check(os.Rename(u.path("unmounted"), u.path("kept")))
-	u.awaitArchive("current")
-	u.want(u.run(0, "mirror NET --archive kept --dir copy --to %v", first["round"]), "leaves", 1)
-	u.want(u.run(0, "mirror NET --archive kept --dir copy --to %v", during["round"]), "leaves", 2)
+		u.check(os.Rename(u.path("kept"), u.path("unmounted")))
+		during := u.spend(0, 2, 3, "")
+		u.awaitArchive("lagging")
+		u.check(os.Rename(u.path("unmounted"), u.path("kept")))
+		u.awaitArchive("current")
+		u.want(u.run(0, "mirror NET --archive kept --dir copy --to %v", first["round"]), "leaves", 1)
+		u.want(u.run(0, "mirror NET --archive kept --dir copy --to %v", during["round"]), "leaves", 2)
 
-	u.run(0, "archive stop --dir net")
-	u.awaitArchive("none")
+		u.run(0, "archive stop --dir net")
+		u.awaitArchive("none")
+	})
 }

@@ -131,24 +131,26 @@ func TestEveryAlertHasARunbook(t *testing.T) {
 }
 
 func TestANodeThatCannotServeIsLiveButNotReady(t *testing.T) {
-	u := newUser(t)
-	u.up("--replicas 1")
-	addresses := u.targets()
-	for _, name := range []string{"certifier-4", "certifier-5", "certifier-6"} {
-		u.halt(name, syscall.SIGTERM)
-	}
-	await := func(want int) {
-		for _, name := range []string{"aggregator-0-0", "gateway-0"} {
-			u.eventually(fmt.Sprint(name, " to answer ", want), func() bool {
-				if live, _ := u.admin(addresses[name], "/livez"); live != http.StatusOK {
-					t.Fatalf("%s is not live", name)
-				}
-				ready, _ := u.admin(addresses[name], "/readyz")
-				return ready == want
-			})
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--replicas 1")
+		addresses := u.targets()
+		for _, name := range []string{"certifier-4", "certifier-5", "certifier-6"} {
+			u.halt(name, syscall.SIGTERM)
 		}
-	}
-	await(http.StatusServiceUnavailable)
-	u.start("node net/certifier-4")
-	await(http.StatusOK)
+		await := func(want int) {
+			for _, name := range []string{"aggregator-0-0", "gateway-0"} {
+				u.eventually(fmt.Sprint(name, " to answer ", want), func() bool {
+					if live, _ := u.admin(addresses[name], "/livez"); live != http.StatusOK {
+						t.Fatalf("%s is not live", name)
+					}
+					ready, _ := u.admin(addresses[name], "/readyz")
+					return ready == want
+				})
+			}
+		}
+		await(http.StatusServiceUnavailable)
+		u.start("node net/certifier-4")
+		await(http.StatusOK)
+	})
 }

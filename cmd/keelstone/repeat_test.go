@@ -37,50 +37,58 @@ func (u *user) startNodes() {
 }
 
 func TestARepeatedSplitIsTheSameSplitWhateverCameBetween(t *testing.T) {
-	u := newUser(t)
-	u.run(0, "init --dir net --round 200ms --gateways 2")
-	u.startNodes()
-	u.interruptChange("split --shard 0")
-	u.startNodes()
-	u.run(0, "gateway remove --dir net --node gateway-1")
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.run(0, "init --dir net --round 200ms --gateways 2")
+		u.startNodes()
+		u.interruptChange("split --shard 0")
+		u.startNodes()
+		u.run(0, "gateway remove --dir net --node gateway-1")
 
-	u.want(u.run(0, "split --dir net --shard 0 --timeout 20s"), "shard", 1, "first", 128)
-	u.interruptChange("split --shard 0") // now that it has reported that one, the command makes another
-	if splits := u.load("net/operator").Roster.Splits; len(splits) != 2 {
-		t.Fatalf("the splits are %v", splits)
-	}
+		u.want(u.run(0, "split --dir net --shard 0 --timeout 20s"), "shard", 1, "first", 128)
+		u.interruptChange("split --shard 0") // now that it has reported that one, the command makes another
+		if splits := u.load("net/operator").Roster.Splits; len(splits) != 2 {
+			t.Fatalf("the splits are %v", splits)
+		}
+	})
 }
 
 func TestAMoveThatPublishHasFinishedDoesNotStandForTheNext(t *testing.T) {
-	const move = "move --node aggregator-0-2"
-	u := newUser(t)
-	u.run(0, "init --dir net --round 200ms")
-	u.startNodes()
-	u.interruptChange(move)
-	u.run(0, "roster publish --dir net")
-	u.startNodes()
-	u.interruptChange(move)
-	if version := u.load("net/operator").Roster.Version; version != 3 {
-		t.Fatalf("two moves made roster version %d", version)
-	}
+	simulate(t, func(t *testing.T) {
+		const move = "move --node aggregator-0-2"
+		u := newUser(t)
+		u.run(0, "init --dir net --round 200ms")
+		u.startNodes()
+		u.interruptChange(move)
+		u.run(0, "roster publish --dir net")
+		u.startNodes()
+		u.interruptChange(move)
+		if version := u.load("net/operator").Roster.Version; version != 3 {
+			t.Fatalf("two moves made roster version %d", version)
+		}
+	})
 }
 
 func TestASplitThatWasFinishedInOtherWordsDoesNotStandForTheNext(t *testing.T) {
-	u := newUser(t)
-	u.run(0, "init --dir net --round 200ms")
-	u.startNodes()
-	u.interruptChange("split --shard 0")
-	u.startNodes()
-	u.run(0, "split --dir net --shard 0 --at 128")
-	u.interruptChange("split --shard 0")
-	if splits := u.load("net/operator").Roster.Splits; len(splits) != 2 {
-		t.Fatalf("the splits are %v", splits)
-	}
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.run(0, "init --dir net --round 200ms")
+		u.startNodes()
+		u.interruptChange("split --shard 0")
+		u.startNodes()
+		u.run(0, "split --dir net --shard 0 --at 128")
+		u.interruptChange("split --shard 0")
+		if splits := u.load("net/operator").Roster.Splits; len(splits) != 2 {
+			t.Fatalf("the splits are %v", splits)
+		}
+	})
 }
 
 func TestTheArchiveCanBeSetWhileAShardIsLost(t *testing.T) {
-	u := newUser(t)
-	u.up("--shards 2 --replicas 1")
-	u.halt("aggregator-1-0", syscall.SIGKILL)
-	u.run(0, "archive set --dir net --archive %s --timeout 30s", u.path("moved"))
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--shards 2 --replicas 1")
+		u.halt("aggregator-1-0", syscall.SIGKILL)
+		u.run(0, "archive set --dir net --archive %s --timeout 30s", u.path("moved"))
+	})
 }

@@ -126,121 +126,135 @@ func (n lapsed) readiness(name string) string {
 }
 
 func TestRestoringEveryNodeCertifiesNoRoundTwice(t *testing.T) {
-	n := newLapsed(t)
-	n.restore("*")
-	up := n.wantNoRounds()
-	for _, name := range []string{"certifier-0", "certifier-6"} {
-		log, err := os.ReadFile(n.path("net/" + name + "/log"))
-		n.check(err)
-		detail, _ := n.node(name)["detail"].(string)
-		for where, text := range map[string]string{"log": string(log), "status": detail, "readiness": n.readiness(name)} {
-			if !strings.Contains(text, "resume --last-state") {
-				t.Errorf("the %s of %s does not say what it waits for: %s", where, name, text)
+	simulate(t, func(t *testing.T) {
+		n := newLapsed(t)
+		n.restore("*")
+		up := n.wantNoRounds()
+		for _, name := range []string{"certifier-0", "certifier-6"} {
+			log, err := os.ReadFile(n.path("net/" + name + "/log"))
+			n.check(err)
+			detail, _ := n.node(name)["detail"].(string)
+			for where, text := range map[string]string{"log": string(log), "status": detail, "readiness": n.readiness(name)} {
+				if !strings.Contains(text, "resume --last-state") {
+					t.Errorf("the %s of %s does not say what it waits for: %s", where, name, text)
+				}
 			}
 		}
-	}
 
-	// Neither a restart nor a second backup ends the wait, even one taken after the operator's statement.
-	folders := "net/" + strings.Join(n.names("*"), " net/")
-	n.run(exitUsage, "resume %s", folders)
-	n.declareLast("certifier-[0-3]")
-	up.interrupt()
-	n.run(exitError, "resume --last-state %s", folders) // a stopped node could only store it
-	for _, name := range n.names("*") {
-		n.check(os.Remove(n.path(name + ".backup")))
-		n.run(0, "backup net/%s --out %[1]s.backup", name)
-	}
-	n.restore("*-[0-4]")
-	up = n.wantNoRounds()
+		// Neither a restart nor a second backup ends the wait, even one taken after the operator's statement.
+		folders := "net/" + strings.Join(n.names("*"), " net/")
+		n.run(exitUsage, "resume %s", folders)
+		n.declareLast("certifier-[0-3]")
+		up.interrupt()
+		n.run(exitError, "resume --last-state %s", folders) // a stopped node could only store it
+		for _, name := range n.names("*") {
+			n.check(os.Remove(n.path(name + ".backup")))
+			n.run(0, "backup net/%s --out %[1]s.backup", name)
+		}
+		n.restore("*-[0-4]")
+		up = n.wantNoRounds()
 
-	n.declareLast("certifier-*")
-	up.await("ready")
-	n.spend(3, 1, 2, "")
+		n.declareLast("certifier-*")
+		up.await("ready")
+		n.spend(3, 1, 2, "")
+	})
 }
 
 func TestWipedAndRestoredNodesCertifyNoRoundTwice(t *testing.T) {
 	t.Parallel()
 	for name, wiped := range map[string]string{"certifiers and one replica wiped": "aggregator-0-2", "certifiers and two replicas wiped": "aggregator-0-[12]"} {
 		t.Run(name, func(t *testing.T) {
-			n := newLapsed(t)
-			n.restore("aggregator-*")
-			n.wipe("certifier-*")
-			n.wipe(wiped)
-			n.wantNoRounds()
+			simulate(t, func(t *testing.T) {
+				n := newLapsed(t)
+				n.restore("aggregator-*")
+				n.wipe("certifier-*")
+				n.wipe(wiped)
+				n.wantNoRounds()
+			})
 		})
 	}
 }
 
 // Only seats hold locks and marks, so an intact shard does not stand in for them. It does give them its rounds.
 func TestARestoredCommitteeResumesFromAnIntactShardOnItsOperatorsWord(t *testing.T) {
-	n := newLapsed(t)
-	n.restore("certifier-*")
-	n.restore("aggregator-0-2")
-	up := n.wantNoRounds()
-	n.declareLast("certifier-[0-4]")
-	up.await("ready")
-	n.want(n.spend(3, 2, 2, ""), "round", n.later["round"])
-	n.spend(0, 3, 1, "")
-	for _, name := range n.names("*") {
-		n.awaitReady(name)
-	}
+	simulate(t, func(t *testing.T) {
+		n := newLapsed(t)
+		n.restore("certifier-*")
+		n.restore("aggregator-0-2")
+		up := n.wantNoRounds()
+		n.declareLast("certifier-[0-4]")
+		up.await("ready")
+		n.want(n.spend(3, 2, 2, ""), "round", n.later["round"])
+		n.spend(0, 3, 1, "")
+		for _, name := range n.names("*") {
+			n.awaitReady(name)
+		}
+	})
 }
 
 func TestARestoredShardCannotOverruleAnIntactCommittee(t *testing.T) {
-	n := newLapsed(t)
-	n.restore("aggregator-*")
-	began := time.Now()
-	n.start("up --dir net")
-	n.wantPaused(began)
+	simulate(t, func(t *testing.T) {
+		n := newLapsed(t)
+		n.restore("aggregator-*")
+		began := time.Now()
+		n.start("up --dir net")
+		n.wantPaused(began)
+	})
 }
 
 func TestARestoredCommitteeLearnsOfItsHandoverFromTheShard(t *testing.T) {
-	n := newLapsed(t)
-	up := n.start("up --dir net").await("ready")
-	key := n.keygen("newcomer")
-	n.run(0, "certifier approve --seat 6 --public-key %s net/%s", key, strings.Join(n.names("certifier-[0-5]"), " net/"))
-	replace := n.start("certifier replace --dir net --seat 6 --public-key %s", key).await("five of the other")
-	n.check(os.Rename(n.path("newcomer"), n.path("net/certifier-6/node.key")))
-	replace.wait()
-	n.spend(0, 3, 1, "")
-	up.interrupt()
+	simulate(t, func(t *testing.T) {
+		n := newLapsed(t)
+		up := n.start("up --dir net").await("ready")
+		key := n.keygen("newcomer")
+		n.run(0, "certifier approve --seat 6 --public-key %s net/%s", key, strings.Join(n.names("certifier-[0-5]"), " net/"))
+		replace := n.start("certifier replace --dir net --seat 6 --public-key %s", key).await("five of the other")
+		n.check(os.Rename(n.path("newcomer"), n.path("net/certifier-6/node.key")))
+		replace.wait()
+		n.spend(0, 3, 1, "")
+		up.interrupt()
 
-	n.restore("certifier-[0-5]")
-	n.wipe("certifier-6")
-	up = n.start("up --dir net")
-	n.declareEmptied("certifier-6")
-	n.declareLast("certifier-[0-5]")
-	up.await("ready")
-	n.spend(3, 3, 2, "")
-	n.spend(0, 4, 1, "")
-	n.want(n.run(0, "status NET"), "epoch", 1)
+		n.restore("certifier-[0-5]")
+		n.wipe("certifier-6")
+		up = n.start("up --dir net")
+		n.declareEmptied("certifier-6")
+		n.declareLast("certifier-[0-5]")
+		up.await("ready")
+		n.spend(3, 3, 2, "")
+		n.spend(0, 4, 1, "")
+		n.want(n.run(0, "status NET"), "epoch", 1)
+	})
 }
 
 // An operator whose machines are new may wipe the restored data, to end its wait.
 func TestNodesRestoredIntoNewFoldersAndThenWipedCertifyNoRoundTwice(t *testing.T) {
-	n := newLapsed(t)
-	for _, name := range slices.Concat(n.names("certifier-*"), n.names("aggregator-*")) {
-		folder := n.path("net/" + name)
-		n.check(os.Rename(folder, n.path(name+".lost")))
-		n.check(os.Mkdir(folder, 0o700))
-		n.check(os.Rename(n.path(name+".lost/"+config.KeyFile), filepath.Join(folder, config.KeyFile)))
-		n.run(0, "restore net/%s --from %[1]s.backup", name)
-	}
-	n.wipe("*")
-	n.wantNoRounds()
+	simulate(t, func(t *testing.T) {
+		n := newLapsed(t)
+		for _, name := range slices.Concat(n.names("certifier-*"), n.names("aggregator-*")) {
+			folder := n.path("net/" + name)
+			n.check(os.Rename(folder, n.path(name+".lost")))
+			n.check(os.Mkdir(folder, 0o700))
+			n.check(os.Rename(n.path(name+".lost/"+config.KeyFile), filepath.Join(folder, config.KeyFile)))
+			n.run(0, "restore net/%s --from %[1]s.backup", name)
+		}
+		n.wipe("*")
+		n.wantNoRounds()
+	})
 }
 
 func TestLeaveToReleaseALockLastsForOneStart(t *testing.T) {
-	u := newUser(t)
-	u.up("").interrupt()
-	u.run(exitUsage, "resume --release-lock --last-state net/certifier-0")
-	u.want(u.run(0, "resume --release-lock net/certifier-0 net/aggregator-0-0"), "resumed", []string{"certifier-0"})
-	leave := u.path("net/certifier-0/data/release-lock")
-	if !config.Exists(leave) {
-		t.Fatal("the command left no word for the certifier")
-	}
-	u.start("up --dir net").await("ready")
-	u.eventually("the certifier to use up its leave", func() bool { return !config.Exists(leave) })
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("").interrupt()
+		u.run(exitUsage, "resume --release-lock --last-state net/certifier-0")
+		u.want(u.run(0, "resume --release-lock net/certifier-0 net/aggregator-0-0"), "resumed", []string{"certifier-0"})
+		leave := u.path("net/certifier-0/data/release-lock")
+		if !config.Exists(leave) {
+			t.Fatal("the command left no word for the certifier")
+		}
+		u.start("up --dir net").await("ready")
+		u.eventually("the certifier to use up its leave", func() bool { return !config.Exists(leave) })
+	})
 }
 
 // declareRestored gives the word as an earlier manual had it, to replicas too, which no longer ask for it.
