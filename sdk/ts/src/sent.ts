@@ -15,10 +15,16 @@ const READ_BYTES = 1 << 20;
 /** Keeps a wallet's record, and its newest round, in a folder, which it makes. The processes of one machine may share it. */
 export function sentInFolder(path: string): Sent & RoundStore {
   const folder = resolve(path);
-  const makeFolder = () => mkdir(folder, { recursive: true, mode: 0o700 });
   const roundFile = (network: Hash) => join(folder, `round-${network}.json`);
-  /** The files whose names are known to be durable. Another process may have made one, and not synced its name yet. */
-  const named = new Set<string>();
+  let named = false;
+
+  /** Syncs the folder's own name before any file goes in, as Go's client takes a file there to show that. */
+  async function makeFolder(): Promise<void> {
+    const made = await mkdir(folder, { recursive: true, mode: 0o700 });
+    // A folder in a parent that the wallet cannot read was made for it.
+    if (made || !named) await syncFolder(join(folder, "..")).catch(unless("EACCES", "EPERM"));
+    named = true;
+  }
 
   async function append(sign: "+" | "-", entries: readonly SentEntry[]): Promise<void> {
     await makeFolder();
@@ -33,13 +39,11 @@ export function sentInFolder(path: string): Sent & RoundStore {
       } finally {
         await handle.close();
       }
-      return name;
     });
-    const names = await allEnded(writes);
-    if (sign === "-" || names.every((name) => named.has(name))) return;
-    // A folder in a parent that the wallet cannot read was made for it.
-    await allEnded([syncFolder(folder), syncFolder(join(folder, "..")).catch(unless("EACCES", "EPERM"))]);
-    for (const name of names) named.add(name);
+    await Promise.allSettled(writes); // so that no write outlasts a call that fails
+    await Promise.all(writes);
+    // Another process may have made a file just now. A folder that has not changed syncs at once.
+    if (sign === "+") await syncFolder(folder);
   }
 
   return {
@@ -69,12 +73,6 @@ function byFile<T>(items: readonly T[], stateOf: (item: T) => Hash): Map<string,
     if (!files.get(name)?.push(item)) files.set(name, [item]);
   }
   return files;
-}
-
-/** As Promise.all, but a failure too waits for the rest, so that no write outlasts its call. */
-async function allEnded<T>(work: Promise<T>[]): Promise<T[]> {
-  await Promise.allSettled(work);
-  return Promise.all(work);
 }
 
 /** The wanted states that have an entry which was added, and not removed. */
