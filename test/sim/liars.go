@@ -49,6 +49,8 @@ func (r *run) castLiars() {
 		m.lie = oneOf(r.Rand(), choices...)
 		if r.inTheme(RetiredKeys) {
 			m.lie = forksThePast
+		} else if r.inTheme(HiddenRounds) {
+			m.lie = oneOf(r.Rand(), signsAnything, signsAnything, fickle)
 		} else if r.plan.replayers.Has(m.id.Index) {
 			m.lie = replays
 			r.startReplayer(m)

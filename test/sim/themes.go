@@ -37,6 +37,7 @@ const (
 	FalseLeaders    = 37 * themeSeeds
 	LastBatches     = 46 * themeSeeds
 	OldCopies       = 39 * themeSeeds
+	HiddenRounds    = 47 * themeSeeds
 )
 
 // themes are storms of a few faults that an ordinary storm seldom brings together.
@@ -69,6 +70,10 @@ var themes = map[uint64][]func(*run){
 	HalfFinishedRounds: {
 		(*run).halfFinish, (*run).halfFinish, (*run).halfFinish, (*run).replaceCertifier, (*run).replaceCertifier,
 		(*run).isolateCertifier, (*run).stopMidStep, (*run).blackout, (*run).duplicateMessages,
+	},
+	HiddenRounds: {
+		(*run).hideRound, (*run).hideRound, (*run).hideRound, (*run).hideMarks, (*run).hideMarks, (*run).halfFinish,
+		(*run).replaceCertifier, (*run).stopOne,
 	},
 	RetiredKeys: {
 		(*run).replaceHonestSeat, (*run).replaceHonestSeat, (*run).replaceHonestSeat, (*run).replaceHonestSeat, (*run).replaceHonestSeat,
