@@ -8,3 +8,5 @@ that named it. Those then confirmed the older round, so a lookup could miss a sp
 **Fix.** The newest round is read again after the polls. A proof of an earlier one is fetched anew. It costs nothing.
 
 **Test.** `TestPollsConfirmNoRoundOlderThanTheOneThatTheyNamed` failed before.
+
+**Since then,** a lookup takes its least round from [the statements that confirm it](../confirmed-lookups.md), so there is no second reading to get wrong. The planted bug `gateway-keeps-a-proof-from-before-the-confirmed-round` replaces that test.

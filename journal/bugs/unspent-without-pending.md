@@ -1,6 +1,6 @@
 # A lookup can say *unspent* without `pending`
 
-**Open. Found by** the simulation's check `not-pending`, once [it was made strict](simulation-excused-too-much.md).
+**Found by** the simulation's check `not-pending`, once [it was made strict](simulation-excused-too-much.md).
 
 **How it shows.** A spend is accepted. A lookup that is sent afterwards gets a true *unspent*, with no `pending`.
 
@@ -13,3 +13,5 @@ again. That adds a round trip to every lookup, and a shard with no leader would 
 hold entries that may never be marked.
 
 **Test.** `TestKnownMisses`, which is expected to fail. Other changes once moved its seed, and it printed `NOW PASSES` with the bug still there. It now goes on through the seeds until one shows it.
+
+**Fixed,** by another design: the replica [asks the seats for their marks](../pending-from-the-marks.md). The simulation now requires `not-pending`, and `TestKnownMisses` is gone.
