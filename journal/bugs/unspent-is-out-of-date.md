@@ -40,3 +40,5 @@ apart. That would put the committee's signatures on the path of every lookup, an
 
 A caller that needs this can have it while rounds go on. It spends a new state of its own, and passes that round as the lookup's
 minimum. No round from before it signed can hold that state. That costs a round and a leaf for ever, so it is not the default.
+
+**The liar's half is fixed too:** five seats now [sign each lookup's nonce](../confirmed-lookups.md).
