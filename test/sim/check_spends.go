@@ -235,7 +235,9 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 // checkNotPending judges a plain unspent. No spend of the state may have been accepted before it was asked for, and still await its round.
 func (c *spends) checkNotPending(from *life, q request, asOf uint64) {
 	for _, a := range c.open {
-		if a.spend.id == q.id && c.accepted[a] < q.reached && asOf < a.deadline && !c.run.inLostLog(a.entry) {
+		// If its shard was born after that round, the gateway's confirmation names a later one, and no client gets this answer.
+		_, born := c.run.rounds.chain[asOf].Cut.Of(a.shard)
+		if born && a.spend.id == q.id && c.accepted[a] < q.reached && asOf < a.deadline && !c.run.inLostLog(a.entry) {
 			c.run.failf("not-pending", "%s calls %v unspent as of round %d, and not pending, though entry %d has it", from.m, q.id, asOf, a.index)
 			return
 		}

@@ -70,14 +70,17 @@ func (p *Prover) TakeExtent(from roster.Node, m *fence.Extent) {
 
 // ReviewSurveys answers the lookups whose surveys the ledger has reached, and sends back those whose surveys have failed.
 func (p *Prover) ReviewSurveys() {
-	if !p.ledger.Loaded() {
+	if len(p.surveys.sent) == 0 || !p.ledger.Loaded() {
 		return
 	}
+	// Until a split is certified, the new shard's states are spent in the old one's log.
+	self, _ := p.env.Roster().Node(p.env.Name)
+	_, born := p.ledger.Applied().Cut.Of(self.Shard)
 	var sure []answer.Ask
 	p.surveys.sent = slices.DeleteFunc(p.surveys.sent, func(s *survey) bool {
 		heard, reached := s.count(p.ledger.End(), p.ledger.Round())
 		switch waited := p.env.Elapsed() - s.at; {
-		case reached >= proof.Quorum:
+		case reached >= proof.Quorum && born:
 			sure = append(sure, s.asks...)
 		case waited > markWait, waited > answerWait && heard < proof.Quorum:
 			p.refuseUnsure(s.asks)
