@@ -70,7 +70,7 @@ func (n outrun) goBack(trace bool, holders ...string) {
 func (n outrun) killAll(pattern string) {
 	left := n.running()
 	for _, name := range n.names(pattern) {
-		n.check(syscall.Kill(n.pid(name), syscall.SIGKILL))
+		n.signal(name, syscall.SIGKILL)
 		left--
 	}
 	n.eventually("the nodes to end", func() bool { return n.running() == left })
@@ -113,81 +113,89 @@ func (n outrun) wantNothingLost() {
 }
 
 func TestSnapshotsWaitForTheArchiveAndAreRecoveredFromIt(t *testing.T) {
-	n := newOutrun(t, true, "--shards 2")
-	n.goBack(false)
-	n.check(os.Rename(n.path("archive"), n.path("unmounted")))
-	n.start("up --dir net")
-	n.awaitReason("aggregator-0-0", "waits to read the newest round in the archive")
-	n.wantNotSpentAgain()
+	simulate(t, func(t *testing.T) {
+		n := newOutrun(t, true, "--shards 2")
+		n.goBack(false)
+		n.check(os.Rename(n.path("archive"), n.path("unmounted")))
+		n.start("up --dir net")
+		n.awaitReason("aggregator-0-0", "waits to read the newest round in the archive")
+		n.wantNotSpentAgain()
 
-	n.check(os.Rename(n.path("unmounted"), n.path("archive")))
-	n.awaitReason("aggregator-0-0", "keelstone recover")
-	n.wantNotSpentAgain()
+		n.check(os.Rename(n.path("unmounted"), n.path("archive")))
+		n.awaitReason("aggregator-0-0", "keelstone recover")
+		n.wantNotSpentAgain()
 
-	n.killAll("aggregator-*")
-	for _, name := range n.names("aggregator-*") {
-		n.check(os.Rename(n.path("net/"+name), n.path("old-"+name)))
-	}
-	n.run(0, "recover --dir net --shard all")
-	n.wantNothingLost()
+		n.killAll("aggregator-*")
+		for _, name := range n.names("aggregator-*") {
+			n.check(os.Rename(n.path("net/"+name), n.path("old-"+name)))
+		}
+		n.run(0, "recover --dir net --shard all")
+		n.wantNothingLost()
+	})
 }
 
 func TestOneHolderStopsSnapshotsFromSpendingAStateAgain(t *testing.T) {
 	t.Parallel()
 	for _, holder := range []string{"gateway-0", "certifier-6"} {
 		t.Run(holder, func(t *testing.T) {
-			n := newOutrun(t, false, "")
-			n.goBack(false, holder)
-			n.start("up --dir net")
-			n.awaitReason("aggregator-0-0", "old or empty disks")
-			n.wantNotSpentAgain()
+			simulate(t, func(t *testing.T) {
+				n := newOutrun(t, false, "")
+				n.goBack(false, holder)
+				n.start("up --dir net")
+				n.awaitReason("aggregator-0-0", "old or empty disks")
+				n.wantNotSpentAgain()
+			})
 		})
 	}
 }
 
 func TestCopiesWaitForALateHolderAndResumeFromIt(t *testing.T) {
-	const holder = "aggregator-0-2"
-	n := newOutrun(t, false, "")
-	n.goBack(true, holder)
-	n.startAllBut(holder)
-	n.awaitReason("certifier-0", "is a copy")
-	n.wantNotSpentAgain()
-	n.start("node net/%s", holder)
-	n.declareLast("certifier-[0-4]") // which is true of the holder's round
-	n.awaitReady("gateway-0")
-	n.wantNothingLost()
+	simulate(t, func(t *testing.T) {
+		const holder = "aggregator-0-2"
+		n := newOutrun(t, false, "")
+		n.goBack(true, holder)
+		n.startAllBut(holder)
+		n.awaitReason("certifier-0", "is a copy")
+		n.wantNotSpentAgain()
+		n.start("node net/%s", holder)
+		n.declareLast("certifier-[0-4]") // which is true of the holder's round
+		n.awaitReady("gateway-0")
+		n.wantNothingLost()
+	})
 }
 
 func TestAHolderThatComesAfterTheForkStopsTheNetwork(t *testing.T) {
-	const holder = "aggregator-0-2"
-	n := newOutrun(t, false, "")
-	n.goBack(false, holder)
-	n.startAllBut(holder)
-	for _, name := range []string{"aggregator-0-0", "aggregator-0-1"} {
-		n.awaitReason(name, "round: "+holder+" did not answer yet. If")
-	}
-	n.wantNotSpentAgain()
-	n.run(0, "resume --last-state net/aggregator-0-0 net/aggregator-0-1") // which is untrue
-	n.eventually("the rounds to pass the holder's", func() bool {
-		if n.start("status NET --timeout 1s").wait() != 0 {
-			return false
+	simulate(t, func(t *testing.T) {
+		const holder = "aggregator-0-2"
+		n := newOutrun(t, false, "")
+		n.goBack(false, holder)
+		n.startAllBut(holder)
+		for _, name := range []string{"aggregator-0-0", "aggregator-0-1"} {
+			n.awaitReason(name, "round: "+holder+" did not answer yet. If")
 		}
-		return n.run(0, "status NET")["round"].(float64) > n.later["round"].(float64)+50
-	})
-	n.start("node net/%s", holder)
-	n.awaitReason("certifier-0", "the network has forked")
-	n.eventually("the rounds to stop", func() bool { return n.run(0, "status NET")["paused"] == true })
+		n.wantNotSpentAgain()
+		n.run(0, "resume --last-state net/aggregator-0-0 net/aggregator-0-1") // which is untrue
+		n.eventually("the rounds to pass the holder's", func() bool {
+			if n.start("status NET --timeout 1s").wait() != 0 {
+				return false
+			}
+			return n.run(0, "status NET")["round"].(float64) > n.later["round"].(float64)+50
+		})
+		n.start("node net/%s", holder)
+		n.awaitReason("certifier-0", "the network has forked")
+		n.eventually("the rounds to stop", func() bool { return n.run(0, "status NET")["paused"] == true })
 
-	// The runbook's way on, with the side that the network is on.
-	n.killAll("*")
-	n.wipe(holder)
-	for _, name := range n.names("certifier-*") {
-		n.check(os.RemoveAll(n.path("net/" + name + "/data/forked")))
-	}
-	up := n.start("up --dir net")
-	n.declareEmptied(holder)
-	up.await("ready")
-	n.spend(0, 3, 1, "")
+		// The runbook's way on, with the side that the network is on.
+		n.killAll("*")
+		n.wipe(holder)
+		for _, name := range n.names("certifier-*") {
+			n.check(os.RemoveAll(n.path("net/" + name + "/data/forked")))
+		}
+		up := n.start("up --dir net")
+		n.declareEmptied(holder)
+		up.await("ready")
+		n.spend(0, 3, 1, "")
+	})
 }
 
 // No archive shows that a copy is the newest: a folder may be part of it, and a bucket may have been left since.
@@ -213,8 +221,8 @@ func TestACopiedNetworkWaitsForTheOperatorsWordWhateverItsArchive(t *testing.T) 
 		up.await("ready:")
 		n.wantNothingLost()
 	}
-	t.Run("none", func(t *testing.T) { wantWord(newOutrun(t, false, "")) })
-	t.Run("a folder", func(t *testing.T) { wantWord(newOutrun(t, true, "")) })
+	t.Run("none", func(t *testing.T) { simulate(t, func(t *testing.T) { wantWord(newOutrun(t, false, "")) }) })
+	t.Run("a folder", func(t *testing.T) { simulate(t, func(t *testing.T) { wantWord(newOutrun(t, true, "")) }) })
 	t.Run("a bucket", func(t *testing.T) {
 		place := "s3://" + buckettest.Name + "/net?endpoint=" + buckettest.StartS3(t)
 		wantWord((&user{T: t, dir: t.TempDir()}).outrun(true, "--archive "+place))
@@ -222,40 +230,46 @@ func TestACopiedNetworkWaitsForTheOperatorsWordWhateverItsArchive(t *testing.T) 
 }
 
 func TestTheOperatorCanStartANetworkWhoseArchiveIsGone(t *testing.T) {
-	n := newOutrun(t, true, "")
-	n.check(os.RemoveAll(n.path("archive")))
-	up := n.start("up --dir net")
-	for _, name := range n.names("aggregator-*") {
-		n.awaitReason(name, "waits to read the newest round in the archive (")
-	}
-	n.run(0, "resume --last-state net/%s", strings.Join(n.names("aggregator-*"), " net/"))
-	up.await("ready")
-	n.wantNothingLost()
+	simulate(t, func(t *testing.T) {
+		n := newOutrun(t, true, "")
+		n.check(os.RemoveAll(n.path("archive")))
+		up := n.start("up --dir net")
+		for _, name := range n.names("aggregator-*") {
+			n.awaitReason(name, "waits to read the newest round in the archive (")
+		}
+		n.run(0, "resume --last-state net/%s", strings.Join(n.names("aggregator-*"), " net/"))
+		up.await("ready")
+		n.wantNothingLost()
+	})
 }
 
 func TestAWipeThatLeavesStrayFilesCertifiesNoRoundTwice(t *testing.T) {
-	n := newLapsed(t)
-	n.wipe("*")
-	for _, name := range n.names("*") {
-		data := n.path("net/" + name + "/data")
-		n.check(os.MkdirAll(filepath.Join(data, "history"), 0o700))
-		n.check(os.WriteFile(filepath.Join(data, ".keep"), nil, 0o600))
-	}
-	n.wantNoRounds()
+	simulate(t, func(t *testing.T) {
+		n := newLapsed(t)
+		n.wipe("*")
+		for _, name := range n.names("*") {
+			data := n.path("net/" + name + "/data")
+			n.check(os.MkdirAll(filepath.Join(data, "history"), 0o700))
+			n.check(os.WriteFile(filepath.Join(data, ".keep"), nil, 0o600))
+		}
+		n.wantNoRounds()
+	})
 }
 
 func TestFreshCopiesOfInitsFoldersDoNotStartAgainFromTheGenesis(t *testing.T) {
-	n := outrun{lapsed{user: newUser(t)}}
-	n.run(0, "init --dir net --round 200ms --archive none")
-	n.check(exec.Command("cp", "-a", n.path("net"), n.path("snapshot")).Run())
-	up := n.up("")
-	time.Sleep(2 * time.Second)
-	n.later = n.spend(0, 2, 1, "")
-	up.interrupt()
-	n.goBack(false, "gateway-0")
-	n.start("up --dir net")
-	n.awaitReason("certifier-0", "waits for four certifiers on intact data")
-	n.wantNotSpentAgain()
+	simulate(t, func(t *testing.T) {
+		n := outrun{lapsed{user: newUser(t)}}
+		n.run(0, "init --dir net --round 200ms --archive none")
+		n.check(exec.Command("cp", "-a", n.path("net"), n.path("snapshot")).Run())
+		up := n.up("")
+		time.Sleep(2 * time.Second)
+		n.later = n.spend(0, 2, 1, "")
+		up.interrupt()
+		n.goBack(false, "gateway-0")
+		n.start("up --dir net")
+		n.awaitReason("certifier-0", "waits for four certifiers on intact data")
+		n.wantNotSpentAgain()
+	})
 }
 
 // No node has seen a round, and each is killed, so all that shows the copy is what a node does before it answers.

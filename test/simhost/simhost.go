@@ -39,11 +39,13 @@ func init() {
 	}
 }
 
-// running is nil outside a simulation.
-var running *programs
+var (
+	active  = os.Getenv(alone) != ""
+	running *programs // set when the test begins
+)
 
-// Active reports whether the caller is in a simulated test.
-func Active() bool { return running != nil }
+// Active reports whether this process runs a simulated test.
+func Active() bool { return active }
 
 // Test runs test in parallel with others, with main in place of every program that it starts.
 //
@@ -54,7 +56,7 @@ func Test(t *testing.T, main Main, test func(*testing.T)) {
 	switch {
 	case realProcesses:
 		test(t)
-	case os.Getenv(alone) == "":
+	case !active:
 		t.Parallel()
 		runAlone(t)
 	default:
