@@ -108,7 +108,7 @@ func (o *Operator) newcomerProgress(n roster.Node) string {
 	case o.lastSurvey != nil && o.lastSurvey.Current[n.Name] && o.lastSurvey.version == o.Roster.Version:
 		return fmt.Sprintf("the new %s runs", n.Name)
 	case o.Spread():
-		return fmt.Sprintf("the new %s has the folder %s, which must be copied to %s and started there", n.Name, o.FolderOf(n), setup.HostOf(n))
+		return fmt.Sprintf("the new %s has the folder %s, and has not been seen to run: copy it to %s, and start it there", n.Name, o.FolderOf(n), setup.HostOf(n))
 	}
-	return fmt.Sprintf("the new %s has the folder %s, which must be started", n.Name, o.FolderOf(n))
+	return fmt.Sprintf("the new %s has the folder %s, and has not been seen to run", n.Name, o.FolderOf(n))
 }
