@@ -20,20 +20,30 @@ func (c *Client) Prove(ctx context.Context, ids []proof.Hash, minRound uint64) (
 	if len(ids) < 1 || len(ids) > proof.MaxBundleStates {
 		return nil, nil, fmt.Errorf("a bundle holds 1 to %d states, not %d", proof.MaxBundleStates, len(ids))
 	}
-	fresh := proof.Freshness{MinRound: max(minRound, c.rounds.newest.Load()), MaxAge: c.options.MaxAge}
-	request := &pb.ProveRequest{MinRound: fresh.MinRound, FromEpoch: c.rounds.verifier.Epoch()}
+	fresh := proof.Freshness{MinRound: max(minRound, c.rounds.newest.Load()), MaxAge: proof.AnyAge}
+	request := &pb.ProveRequest{MinRound: minRound, FromEpoch: c.rounds.verifier.Epoch()}
+	if c.options.MaxAge != 0 { // as in request.start
+		request.MinRound = fresh.MinRound
+	}
+	at, refused := c.contactNow(), false
 	for _, id := range ids {
 		request.StateIds = append(request.StateIds, id.String())
 	}
 	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
+		var nonce proof.Nonce
+		if c.options.MaxAge == 0 || !refused { // see needsNonce
+			nonce = proof.NewNonce()
+		}
+		request.Nonce = nonceText(nonce)
 		response, err := g.rpc.Prove(ctx, request)
 		if err != nil {
 			return err
 		}
 		if response.Failure != nil {
+			refused = true
 			return waitOut(ctx, response.Failure)
 		}
-		bundle, answers, err = c.readBundle(ctx, g, response.Bundle, ids, fresh)
+		bundle, answers, err = c.readBundle(ctx, g, at, response, nonce, ids, fresh)
 		if err != nil {
 			return err
 		}
@@ -56,8 +66,8 @@ func waitOut(ctx context.Context, f *pb.Failure) error {
 }
 
 // readBundle verifies g's answer to Prove.
-func (c *Client) readBundle(ctx context.Context, g *gateway, data []byte, ids []proof.Hash, fresh proof.Freshness) (*proof.Bundle, []proof.Answer, error) {
-	b, err := proof.ParseBundle(data)
+func (c *Client) readBundle(ctx context.Context, g *gateway, at contact, response *pb.ProveResponse, nonce proof.Nonce, ids []proof.Hash, fresh proof.Freshness) (*proof.Bundle, []proof.Answer, error) {
+	b, err := proof.ParseBundle(response.Bundle)
 	if err == nil {
 		err = c.rounds.verifier.Learn(b.Handovers...)
 	}
@@ -67,16 +77,19 @@ func (c *Client) readBundle(ctx context.Context, g *gateway, data []byte, ids []
 	if !slices.EqualFunc(b.States, ids, func(s proof.ProvedState, id proof.Hash) bool { return s.ID == id }) {
 		return nil, nil, c.badAnswer(g, errors.New("the bundle is about other states"))
 	}
-	evidence, err := c.verifyRound(ctx, g, b.Checkpoint.Append(nil))
+	evidence, err := c.readCallEvidence(ctx, g, at, b.Checkpoint.Append(nil), response.Confirmation, nonce)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := c.rounds.checkCurrent(evidence); err != nil {
+	if err := c.rounds.checkCurrent(evidence.round); err != nil {
 		return nil, nil, err
 	}
 	answers := make([]proof.Answer, len(ids))
 	for i, s := range b.States {
 		answers[i], err = evidence.State(s.ID, s.Proof, fresh)
+		if err == nil && !answers[i].Spent {
+			err = evidence.checkUnspent(response.NoncePath, c.options.MaxAge)
+		}
 		if errors.Is(err, proof.ErrStale) {
 			return nil, nil, err
 		}

@@ -40,15 +40,30 @@ type arrival struct {
 }
 
 func (c *call) run(ctx context.Context) {
-	if ctx.Err() != nil {
-		c.result = Result{StateID: c.id, Reason: "cancelled before it was sent"}
-		return
+	if ctx.Err() == nil {
+		c.client.enter(&c.request)
 	}
-	o := &c.client.options
-	ask := machine.Ask{UntilAccepted: c.untilAccepted, MayUseHTTPS: o.Calls == Auto, Timeout: o.Timeout}
+	if c.entered != nil {
+		await(ctx, c.entered.done, c.timeout(ctx)/2)
+	}
+	if ctx.Err() == nil {
+		c.exchange(ctx)
+	} else {
+		c.result, c.Ending.Clean = Result{StateID: c.id, Reason: "cancelled before it was sent"}, true
+	}
+	c.client.settle(&c.request, &c.result)
+}
+
+func (c *call) timeout(ctx context.Context) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
-		ask.Timeout = min(ask.Timeout, time.Until(deadline))
+		return min(c.client.options.Timeout, time.Until(deadline))
 	}
+	return c.client.options.Timeout
+}
+
+func (c *call) exchange(ctx context.Context) {
+	o := &c.client.options
+	ask := machine.Ask{UntilAccepted: c.untilAccepted, MayUseHTTPS: o.Calls == Auto, Timeout: c.timeout(ctx)}
 	alone := true
 	if !c.preparing {
 		alone = c.client.waitingCalls.Add(1) == 1
@@ -174,13 +189,13 @@ func (c *call) checkRounds(ctx context.Context, turn int) {
 }
 
 // takeFinal takes the last answer that a try will get. err says why its round could not be verified.
-func (c *call) takeFinal(t callTry, g *gateway, a *pb.StreamAnswer, evidence *round, err error) {
+func (c *call) takeFinal(t callTry, g *gateway, a *pb.StreamAnswer, evidence evidence, err error) {
 	if err != nil {
 		c.step(t, c.failed(machine.Inconclusive, err))
 		return
 	}
 	e, _ := c.client.judge(&c.request, g, a, evidence, &c.result) // the request keeps the error
-	if e.Kind == machine.Notice && !c.untilAccepted {
+	if e.Kind == machine.Notice && (!c.untilAccepted || c.Confirming()) {
 		e.Kind = machine.Inconclusive
 	}
 	c.step(t, e)

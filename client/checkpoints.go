@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
@@ -19,12 +20,23 @@ const maxCheckpoints = 64
 type round struct {
 	*proof.Certified
 	checkpoint proof.Checkpoint
+	hash       proof.Hash
+	// linked is set once it is known to be on the held chain, and fork once it is known not to be. held.mu guards fork.
+	linked atomic.Bool
+	fork   *ForkError
 }
 
-// checkpoints verifies each checkpoint once, however many connections deliver it.
+// checkpoints is what a client has verified. It checks each checkpoint once, however many connections deliver it.
 type checkpoints struct {
 	verifier *proof.Verifier
-	newest   atomic.Uint64 // written under mu
+	newest   atomic.Uint64 // of the rounds verified; no "unspent" may be older
+
+	held          held
+	heldNumber    atomic.Uint64 // of held.tip, or zero
+	roundLength   time.Duration
+	saver         saver
+	reports       reports
+	confirmations confirmations
 
 	mu          sync.RWMutex
 	known       map[string]*round // by binary form
@@ -32,7 +44,10 @@ type checkpoints struct {
 }
 
 func newCheckpoints(network *proof.Network) *checkpoints {
-	return &checkpoints{verifier: proof.NewVerifier(network), known: map[string]*round{}}
+	return &checkpoints{
+		verifier: proof.NewVerifier(network), known: map[string]*round{}, roundLength: network.RoundLength,
+		reports: reports{latest: map[reportKind]sentReport{}},
+	}
 }
 
 func (c *checkpoints) verify(encoded []byte) (*round, error) {
@@ -59,7 +74,7 @@ func (c *checkpoints) verify(encoded []byte) (*round, error) {
 	if len(c.known) >= maxCheckpoints {
 		clear(c.known)
 	}
-	r = &round{certified, checkpoint}
+	r = &round{Certified: certified, checkpoint: checkpoint, hash: checkpoint.Hash()}
 	c.known[string(encoded)] = r
 	// A later epoch outranks any round number, which retired keys may have made up.
 	if checkpoint.Epoch > c.newestEpoch || checkpoint.Epoch == c.newestEpoch && checkpoint.Round > c.newest.Load() {

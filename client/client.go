@@ -10,12 +10,12 @@
 //     caller's own state ID, checked against a committee certificate.
 //   - An answer is taken only from the newest epoch that the client knows. An
 //     older round is read only with a history path to its epoch's handover.
-//   - Unspent and Expired are never older than Options.MaxAge, nor than a round
-//     that this client had verified before it asked. Expired is also from a round
-//     dated when a true deadline could fall, unless the result is Dead.
+//   - Unspent and Expired are current, by no clock: five certifiers have signed a nonce that was drawn
+//     after the request began. Only a Dead expiry needs none, or an Unspent within an explicit Options.MaxAge.
+//   - An answer's round is on one chain with every round that the client took before. See [ForkError].
 //   - A request is retried, across gateways, until Options.Timeout. A spend is never
-//     reported Refused if one of its tries may have been logged, or another request
-//     may have, by this client or by one before it. docs/requests.md has the rules.
+//     reported Refused if one of its tries may have been logged, or an earlier request
+//     of the wallet's may be: see Options.Sent. docs/requests.md has the rules.
 //   - A request is in flight at two gateways only if the first fell silent, or its
 //     answer is overdue. Slow rounds cause a second try for one request in 32.
 //   - Accepted, Refused, Unknown and the deadline behind an Expired cannot be
@@ -65,7 +65,7 @@ const (
 	HTTPS
 )
 
-// Options configure a Client. The zero value suits a wallet.
+// Options configure a Client. A wallet sets Sent, and can leave the rest.
 type Options struct {
 	// Gateways replaces the URLs in the network file.
 	Gateways []string
@@ -77,14 +77,19 @@ type Options struct {
 	// Timeout is how long one request is retried: by default 15 s, or three
 	// rounds if that is longer. A context's deadline may shorten it.
 	Timeout time.Duration
-	// MaxAge is the age of the oldest round that may prove a state unspent: by
-	// default 30 s, or ten rounds if that is longer.
+	// MaxAge, if set, also takes an Unspent that no certifiers confirm, from a round that is at most
+	// this old by the device's clock. A mirror gives no other. It lets any gateway be that far out of date.
 	MaxAge time.Duration
 	// RetryOverloaded also retries the refusals Overloaded and RateLimited.
 	RetryOverloaded bool
+	// Sent is the wallet's record of what it has sent, such as Folder("wallet/sent"). A spend is Refused only
+	// if that shows no earlier send of its state, and its shard says that it is not logged. Without
+	// Sent or NewSpends, only a forgery is Refused, and any other refusal comes as Unknown.
+	Sent Sent
+	// Rounds keeps the client's newest round across restarts. The default is Sent, if that can.
+	Rounds Rounds
 	// NewSpends is the caller's word that no earlier client has sent any spend that this one
-	// is given. Any refusal of all its tries is then Refused. Otherwise that takes the word of
-	// the spend's shard that it has not logged it, and other refusals are Unknown.
+	// is given. Any refusal of all its tries is then Refused, with no need of Sent.
 	// Leave it unset in a wallet that sends saved spends again after a restart.
 	NewSpends bool
 	// Carrier is the protocol under streams.
@@ -122,6 +127,7 @@ type shared struct {
 	token   atomic.Pointer[string] // replaces options.Token
 	rounds  *checkpoints
 	sent    machine.Sent
+	record  *record // nil without Options.Sent
 	wrong   atomic.Uint64
 	spread  atomic.Uint32 // deals forks and streams out among the gateways
 
@@ -152,7 +158,9 @@ func New(network *proof.Network, o Options) (*Client, error) {
 		}
 	}
 	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
-	o.MaxAge = cmp.Or(o.MaxAge, network.MaxAge())
+	if both, ok := o.Sent.(Rounds); ok && o.Rounds == nil {
+		o.Rounds = both
+	}
 	paths := o.settlePaths()
 	s := &shared{
 		network: network,
@@ -160,6 +168,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 		paths:   paths,
 		born:    time.Now(),
 		rounds:  newCheckpoints(network),
+		record:  newRecord(o.Sent),
 		trust:   &datagram.Trust{Network: network.ID, Roots: o.RootCAs},
 	}
 	for _, address := range o.Gateways {
@@ -168,6 +177,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	if err := s.setToken(o.Token); err != nil {
 		return nil, err
 	}
+	s.rounds.restore(o.Rounds, network.ID)
 	s.spread.Store(rand.Uint32N(uint32(len(o.Gateways))))
 	return s.newClient(), nil
 }
@@ -225,8 +235,10 @@ func (s *shared) clientOf(gateways []*gateway) *Client {
 // gateway. The two share what they have verified.
 func (c *Client) Fork() *Client { return c.newClient() }
 
-// Close drops the client's idle connections. Streams are closed on their own.
+// Close saves the client's newest round, and drops its idle connections. Streams are closed on their own.
 func (c *Client) Close() {
+	c.rounds.saver.flush()
+	c.rounds.reports.finish()
 	for _, g := range c.gateways {
 		g.transport.CloseIdle()
 	}

@@ -38,6 +38,7 @@ func newWorld(t *testing.T, o client.Options) *world {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(w.client.Close)
 	w.spend = func(s proof.Spend) client.Result {
 		result, _ := w.client.Spend(t.Context(), s) // the error is also in the result
 		return result
@@ -288,8 +289,15 @@ func TestUnspentMustBeFresh(t *testing.T) {
 		w.want(r, client.Accepted, 0)
 		w.Certify()
 		time.Sleep(time.Minute)
+		r, _ = w.client.Lookup(t.Context(), proof.Hash{}, 0) // the certifiers confirm that no round has followed
+		w.want(r, client.Unspent, 0)
+		w.Do(func() {
+			w.Lose = func(from, _ string, _ any) bool {
+				return slices.Contains([]string{"certifier-0", "certifier-1", "certifier-2"}, from)
+			}
+		})
 		if r, err := w.client.Lookup(t.Context(), proof.Hash{}, 0); err == nil || errors.Is(err, client.ErrBadAnswer) {
-			t.Fatalf("a minute into a pause: %v, %v", r.Outcome, err)
+			t.Fatalf("with three certifiers away: %v, %v", r.Outcome, err)
 		}
 		r, _ = w.client.Lookup(t.Context(), spend.StateID(), 0)
 		w.want(r, client.Spent, 0)

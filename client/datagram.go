@@ -13,6 +13,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/client/machine"
 	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/proof"
 )
 
 var (
@@ -62,6 +63,7 @@ type datagramTry struct {
 	sentAt   time.Time
 	key      *gatewayKey
 	cookie   datagram.Cookie
+	nonce    proof.Nonce
 	quiet    bool // it asks for no notice, and has had no Reminder
 	sealed   bool
 	opener   datagram.AnswerKey
@@ -107,7 +109,10 @@ func awaitsKey(t callTry) bool {
 func (t *datagramTry) send(context.Context) {
 	c := t.call
 	asked := &pb.StreamRequest{StateId: c.id[:], MinRound: c.minRound}
-	if !c.lookup {
+	if t.nonce = c.client.newNonce(&c.request); !t.nonce.IsZero() {
+		asked.Nonce = t.nonce[:]
+	}
+	if !c.looksUp() {
 		asked = &pb.StreamRequest{Spend: c.spend.Append(nil)}
 	}
 	if t.quiet {
@@ -196,7 +201,7 @@ func (t *datagramTry) takeKey(m datagram.Message) {
 	t.key, t.cookie = &gatewayKey{a.Key, a.Time, now, now.Sub(t.sentAt)}, m.Cookie
 	c.client.keys[t.index].Store(t.key)
 	e := machine.Event{Kind: machine.Key, RoundTrip: t.key.roundTrip}
-	if t.quiet = expect > 0 && e.RoundTrip <= datagram.QuietRoundTrip && !c.lookup && !c.untilAccepted; t.quiet {
+	if t.quiet = expect > 0 && e.RoundTrip <= datagram.QuietRoundTrip && !c.looksUp() && !c.untilAccepted; t.quiet {
 		e.Expect = expect
 	}
 	c.step(t, e)
@@ -219,12 +224,12 @@ func (t *datagramTry) takeAnswer(ctx context.Context, m datagram.Message) {
 		return
 	}
 	g := c.client.gateways[t.index]
-	var evidence *round
+	var evidence evidence
 	a, err := datagram.ParseFinal(whole, c.client.network.ID, c.id, c.spend.Payload)
-	if err == nil && len(a.Checkpoint) > 0 {
-		ctx, cancel := context.WithDeadline(ctx, c.giveUp) // it may have to fetch a new committee, and no tick comes meanwhile
+	if err == nil {
+		ctx, cancel := context.WithDeadline(ctx, c.giveUp) // it may have to fetch a committee or a link, and no tick comes meanwhile
 		defer cancel()
-		evidence, err = c.client.verifyRound(ctx, g, a.Checkpoint)
+		evidence, err = c.client.readEvidence(ctx, g, c.at, a.Checkpoint, a.Confirmation, t.nonce)
 	}
 	c.takeFinal(t, g, a, evidence, err)
 }

@@ -38,7 +38,7 @@ type DeviceOptions struct {
 
 // Devices returns a crowd of phones for the client's network.
 func (c *Client) Devices(o DeviceOptions) *Devices {
-	s := &shared{network: c.network, options: c.options, paths: c.paths, born: c.born, rounds: c.rounds, trust: c.trust, datagramGateways: c.datagramGateways}
+	s := &shared{network: c.network, options: c.options, paths: c.paths, born: c.born, rounds: c.rounds, record: c.record, trust: c.trust, datagramGateways: c.datagramGateways}
 	s.token.Store(c.token.Load())
 	s.options.Calls = o.Calls
 	if o.Dial != nil {

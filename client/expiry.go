@@ -16,11 +16,12 @@ import (
 func (s *shared) newestCut(ctx context.Context, g *gateway) (*round, []*pb.ShardCut) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	at := s.contactNow()
 	status, err := g.rpc.Status(ctx, &pb.StatusRequest{})
 	if err != nil || status.Latest == nil {
 		return nil, nil
 	}
-	evidence, err := s.verifyRound(ctx, g, status.Latest.Checkpoint)
+	evidence, err := s.takeRound(ctx, g, at, status.Latest.Checkpoint)
 	if err != nil {
 		return nil, nil
 	}
@@ -29,7 +30,7 @@ func (s *shared) newestCut(ctx context.Context, g *gateway) (*round, []*pb.Shard
 
 // missedDeadline reports whether a round shows that a request which waits for a retry has expired. It then fills in the result.
 func (s *shared) missedDeadline(r *request, evidence *round, cut []*pb.ShardCut, result *Result) bool {
-	return r.suspected && evidence != nil && r.deadline <= evidence.Round() && s.readCut(r, cut, evidence, result) == nil
+	return r.suspected && !r.Confirming() && evidence != nil && r.deadline <= evidence.Round() && s.readCut(r, cut, evidence, result) == nil
 }
 
 // findExpiries asks gateways for their newest round until ctx ends. One question serves all the stream's requests, so a few a second do.

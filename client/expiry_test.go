@@ -88,29 +88,50 @@ func TestAMadeUpDeadlineDoesNotHideThatASpendIsDead(t *testing.T) {
 	})
 }
 
-// The gateway shows the state unspent in round 1, and may have the spend certified in round 2. A clock that
-// is ahead sees the same as one whose network's dates lag.
-func TestOnlyARoundThatCouldBeTheDeadlineShowsAnExpiry(t *testing.T) {
+// The gateway shows the state unspent in round 1, which is the newest, and may have the spend certified in round 2.
+func TestAnExpiryTakesSixRoundsAndAConfirmationWhateverTheClockSays(t *testing.T) {
 	const second = time.Second
 	for name, c := range map[string]struct {
 		dated, takes time.Duration // from the request's start, by the device's clock
+		confirmed    bool
 		want         Outcome
 	}{
-		"a true deadline":              {9 * second, 10 * second, Expired},
-		"the earliest true deadline":   {6 * second, 7 * second, Expired},
-		"a made-up deadline":           {5 * second, 7 * second, Unknown},
-		"a clock that is ahead":        {-11 * second, 10 * second, Unknown},
-		"a clock that is behind":       {13 * second, 0, Unknown},
-		"a clock that is a bit behind": {11 * second, 10 * second, Expired},
+		"a true deadline":            {9 * second, 10 * second, true, Expired},
+		"the earliest true deadline": {6 * second, 6 * second, true, Expired},
+		"a made-up deadline":         {9 * second, 5 * second, true, Unknown},
+		"no confirmation":            {9 * second, 10 * second, false, Unknown},
+		"a clock that is ahead":      {-time.Hour, 10 * second, true, Expired},
+		"a clock that is behind":     {time.Hour, 10 * second, true, Expired},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newStory()
-			s.spendTakes = c.takes
+			if s.spendTakes = c.takes; c.confirmed {
+				s.confirm = confirmedBy(s.Keys, s.Rounds[1].Header)
+			}
 			time.Sleep(time.Until(time.UnixMilli(s.Rounds[1].Header.Time).Add(-c.dated)))
 			client := s.client(t, s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.mine))
-			client.options.MaxAge, client.options.Timeout = 30*second, 15*second
+			client.options.MaxAge, client.options.Timeout = 30*second, 15*second // an age stands in for no expiry's confirmation
 			if r, _ := client.Spend(t.Context(), s.mine); r.Outcome != c.want || r.Unproven != (c.want == Unknown) {
 				t.Errorf("%s: the spend is %v: %s", name, r.Outcome, r.Reason)
+			}
+		})
+	}
+}
+
+// Round 2 has certified the spend. The device's clock says that round 1 is still 9 s away.
+func TestASlowClockIsNotToldExpiredOfACertifiedSpend(t *testing.T) {
+	for name, confirm := range newStory().falseConfirmations() {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStory()
+			s.spendTakes, s.confirm = 10*time.Second, confirm
+			time.Sleep(time.Until(time.UnixMilli(s.Rounds[1].Header.Time).Add(-9 * time.Second)))
+			lie := s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.rival)
+			for want, answers := range map[Outcome][]*pb.Answer{Unknown: {lie}, Certified: {lie, s.answer(pb.Outcome_OUTCOME_SPENT, 2, s.rival)}} {
+				client := s.client(t, answers...)
+				client.options.MaxAge, client.options.Timeout = 0, 15*time.Second
+				if r, _ := client.Spend(t.Context(), s.rival); r.Outcome != want {
+					t.Errorf("with %s, the spend is %v: %s", name, r.Outcome, r.Reason)
+				}
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,6 +29,9 @@ type gateway struct {
 	token     func() string
 	transport *carrier.Transport
 	rpc       keelstonev1connect.GatewayClient
+	// linking is held while it is asked for a consistency proof, and met is set once a call to it has brought a linked round.
+	linking chan struct{}
+	met     atomic.Bool
 }
 
 func checkURL(address string) (string, error) {
@@ -44,7 +48,7 @@ func checkURL(address string) (string, error) {
 }
 
 func (s *shared) newGateway(url string) *gateway {
-	g := &gateway{url: url, token: s.currentToken, transport: s.paths.NewTransport(url)}
+	g := &gateway{url: url, token: s.currentToken, transport: s.paths.NewTransport(url), linking: make(chan struct{}, 1)}
 	g.rpc = keelstonev1connect.NewGatewayClient(g, url, rpcOptions)
 	return g
 }

@@ -12,6 +12,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/client/internal/carrier"
 	"keelstone.example/keelstone/internal/client/machine"
+	"keelstone.example/keelstone/proof"
 )
 
 // httpsTry carries a call's try as one RPC.
@@ -59,35 +60,55 @@ func (t *httpsTry) connected(err error) {
 
 func (t *httpsTry) send(ctx context.Context) {
 	c, g := t.call, t.gateway
+	nonce := c.client.newNonce(&c.request)
+	ask := t.question(nonce)
 	t.await(ctx, func(ctx context.Context, report func(func())) {
 		if len(c.client.options.Gateways) > 1 {
 			defer g.transport.Watch(func() { report(func() { c.step(t, machine.Event{Kind: machine.Silent}) }) })()
 		}
-		a, err := t.ask(ctx)
+		a, err := ask(ctx)
 		if err != nil {
 			report(func() { t.failed(err) })
 			return
 		}
-		var evidence *round
-		if len(a.Checkpoint) > 0 {
-			evidence, err = c.client.verifyRound(ctx, g, a.Checkpoint)
-		}
+		evidence, err := c.client.readCallEvidence(ctx, g, c.at, a.Checkpoint, a.Confirmation, nonce)
 		report(func() {
-			c.takeFinal(t, g, &pb.StreamAnswer{Outcome: a.Outcome, Proof: a.Proof, Acceptance: a.Acceptance, Failure: a.Failure, Pending: a.Pending}, evidence, err)
+			c.takeFinal(t, g, &pb.StreamAnswer{
+				Outcome: a.Outcome, Proof: a.Proof, Acceptance: a.Acceptance, Failure: a.Failure, Pending: a.Pending, NoncePath: a.NoncePath,
+			}, evidence, err)
 		})
 	})
 }
 
-// ask reads only fields of the call that never change once it has started.
-func (t *httpsTry) ask(ctx context.Context) (*pb.Answer, error) {
-	c := t.call
-	if c.lookup {
-		return t.gateway.rpc.Lookup(ctx, &pb.LookupRequest{StateId: c.id.String(), MinRound: c.minRound})
+// question returns the try's RPC, which reads nothing of the call: that goes on changing.
+func (t *httpsTry) question(nonce proof.Nonce) func(context.Context) (*pb.Answer, error) {
+	c, rpc := t.call, t.gateway.rpc
+	if c.looksUp() {
+		request := &pb.LookupRequest{StateId: c.id.String(), MinRound: c.minRound, Nonce: nonceText(nonce)}
+		return func(ctx context.Context) (*pb.Answer, error) { return rpc.Lookup(ctx, request) }
 	}
-	return t.gateway.rpc.Spend(ctx, &pb.SpendRequest{
+	request := &pb.SpendRequest{
 		Owner: c.spend.Owner.String(), Source: c.spend.Source.String(), Payload: c.spend.Payload.String(),
 		Signature: hex.EncodeToString(c.spend.Signature[:]), LastRound: c.spend.LastRound, ReturnAccepted: c.untilAccepted,
-	})
+	}
+	return func(ctx context.Context) (*pb.Answer, error) { return rpc.Spend(ctx, request) }
+}
+
+func nonceText(nonce proof.Nonce) string {
+	if nonce.IsZero() {
+		return ""
+	}
+	return nonce.String()
+}
+
+// readCallEvidence is readEvidence for an answer that came over HTTPS.
+func (s *shared) readCallEvidence(ctx context.Context, g *gateway, at contact, checkpoint, confirmed []byte, nonce proof.Nonce) (evidence, error) {
+	at.first = !g.met.Load()
+	e, err := s.readEvidence(ctx, g, at, checkpoint, confirmed, nonce)
+	if err == nil && e.round != nil {
+		g.met.Store(true)
+	}
+	return e, err
 }
 
 func (t *httpsTry) failed(err error) {

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
 	"keelstone.example/keelstone/client/internal/carrier"
@@ -26,6 +28,8 @@ type story struct {
 	mine, rival, other proof.Spend // rival is the one bound; other is for another state
 	trees              []*chaintest.Tree
 	spendTakes         time.Duration
+	// confirm, if set, is what the liar adds to a lookup's answer.
+	confirm func(proof.Nonce) (confirmation, path []byte)
 }
 
 func newStory() *story {
@@ -60,7 +64,14 @@ func (l liar) Spend(context.Context, *pb.SpendRequest) (*pb.Answer, error) {
 	return l.answer, nil
 }
 
-func (l liar) Lookup(context.Context, *pb.LookupRequest) (*pb.Answer, error) { return l.answer, nil }
+func (l liar) Lookup(_ context.Context, r *pb.LookupRequest) (*pb.Answer, error) {
+	a := proto.CloneOf(l.answer)
+	var nonce proof.Nonce
+	if l.story.confirm != nil && a.Outcome != pb.Outcome_OUTCOME_SPENT && nonce.UnmarshalText([]byte(r.Nonce)) == nil {
+		a.Confirmation, a.NoncePath = l.story.confirm(nonce)
+	}
+	return a, nil
+}
 
 func (l liar) GetRound(context.Context, *pb.GetRoundRequest) (*pb.Round, error) {
 	return &pb.Round{Checkpoint: l.answer.Checkpoint}, nil

@@ -13,6 +13,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/client/internal/carrier"
 	"keelstone.example/keelstone/internal/client/machine"
+	"keelstone.example/keelstone/proof"
 )
 
 // maxSendBytes is where a message to the gateway is ended. It leaves room for one more request.
@@ -56,12 +57,18 @@ type link struct {
 	mu      sync.Mutex
 	unsent  []pb.Batch
 	request pb.StreamRequest
+	// nonce serves the lookups in unsent. Nobody has seen it yet, so it is as new for the last of them as for the first.
+	nonce proof.Nonce
+	// entered is the latest write to the record that a spend in unsent must wait for.
+	entered *batch
 	probing bool // the writer is to send an empty message, which a gateway answers at once
 	wake    chan struct{}
 
 	// The reader's.
-	kept   [pb.KeptCheckpoints]*round // oldest first
-	answer pb.StreamAnswer
+	kept          [pb.KeptCheckpoints]*round          // oldest first
+	confirmations [pb.KeptConfirmations]*confirmation // oldest first
+	at            contact
+	answer        pb.StreamAnswer
 }
 
 // linkTo returns the link to a gateway, which may be new, or may have just failed. One with
@@ -73,6 +80,7 @@ func (s *Stream) linkTo(turn int) *link {
 	}
 	ctx, fail := context.WithCancelCause(s.life)
 	l := &link{stream: s, turn: turn, gateway: s.route.gateway(turn), token: token, fail: fail, redialAt: machine.Never, wake: make(chan struct{}, 1)}
+	l.at = contact{since: s.client.contactNow().since, first: true}
 	l.pulse = carrier.NewPulse(l.probe, &s.caution)
 	s.links[turn] = l
 	s.workers.Go(func() { l.end(l.serve(ctx)) })
@@ -91,12 +99,25 @@ func (l *link) serve(ctx context.Context) (err error) {
 	var halves sync.WaitGroup
 	halves.Go(func() { l.fail(l.write(ctx)) })
 	halves.Go(func() { l.fail(l.read(ctx)) })
-	l.tell(func() { l.up = true }, func(*slot, *streamTry) machine.Event { return l.ready() })
+	spare := false
+	l.tell(func() { spare, l.up = l.stream.isConnected(), true }, func(*slot, *streamTry) machine.Event { return l.ready() })
+	if !spare { // a network that goes back breaks every connection, and a spare's link may be too full for another
+		halves.Go(func() {
+			if err := l.stream.client.checkNewest(ctx, l.gateway); err != nil {
+				l.fail(err)
+			}
+		})
+	}
 	l.watch(ctx)
 	l.wakeWriter()
 	l.conn.Close()
 	halves.Wait()
 	return fmt.Errorf("lost the stream to %s: %w", l.gateway.url, context.Cause(ctx))
+}
+
+// isConnected reports whether any link is up. The caller holds mu.
+func (s *Stream) isConnected() bool {
+	return slices.ContainsFunc(s.links, func(l *link) bool { return l != nil && l.up && l.trouble == nil })
 }
 
 func (l *link) ready() machine.Event {
@@ -123,6 +144,9 @@ func (l *link) end(err error) {
 func (r *request) notOpened(err error) machine.Event {
 	if errors.Is(err, carrier.ErrUnauthorized) {
 		return r.refused(&pb.Failure{Refusal: pb.Refusal_REFUSAL_UNAUTHORIZED, Message: strings.TrimPrefix(err.Error(), "unauthorized: ")})
+	}
+	if isFork(err) {
+		r.wrong = err
 	}
 	return r.unsent(err)
 }
@@ -207,8 +231,8 @@ func (l *link) isSilent() bool {
 	return l.pulse.Silent().Err() != nil
 }
 
-// queue hands a request to the writer.
-func (l *link) queue(p *slot, wireTag uint64) {
+// queue hands a request to the writer, and returns the nonce that goes with it.
+func (l *link) queue(p *slot, wireTag uint64) (nonce proof.Nonce) {
 	l.mu.Lock()
 	idle := len(l.unsent) == 0
 	if n := len(l.unsent); idle || len(l.unsent[n-1]) > maxSendBytes {
@@ -220,9 +244,18 @@ func (l *link) queue(p *slot, wireTag uint64) {
 		}
 	}
 	r := &l.request
-	r.Tag, r.Spend, r.StateId, r.MinRound = wireTag, p.spend.Append(r.Spend[:0]), nil, 0
-	if p.lookup {
+	r.Tag, r.Spend, r.StateId, r.MinRound, r.Nonce = wireTag, p.spend.Append(r.Spend[:0]), nil, 0, nil
+	if p.looksUp() {
 		r.Spend, r.StateId, r.MinRound = r.Spend[:0], p.id[:], p.minRound
+	}
+	if l.stream.client.needsNonce(&p.request) {
+		if l.nonce.IsZero() {
+			l.nonce = proof.NewNonce()
+		}
+		nonce, r.Nonce = l.nonce, l.nonce[:]
+	}
+	if p.entered != nil && (l.entered == nil || p.entered.number > l.entered.number) {
+		l.entered = p.entered
 	}
 	last := &l.unsent[len(l.unsent)-1]
 	*last = last.Append(r)
@@ -230,6 +263,7 @@ func (l *link) queue(p *slot, wireTag uint64) {
 	if idle {
 		l.wakeWriter()
 	}
+	return nonce
 }
 
 func (l *link) probe() {
@@ -252,12 +286,7 @@ func (l *link) write(ctx context.Context) error {
 		if ctx.Err() != nil {
 			break
 		}
-		l.mu.Lock()
-		sending, l.unsent = l.unsent, sending[:0]
-		if l.probing {
-			sending, l.probing = append(sending, nil), false
-		}
-		l.mu.Unlock()
+		sending = l.takeUnsent(sending[:0])
 		for _, message := range sending {
 			if err := l.conn.Send(message); err != nil {
 				return err
@@ -265,6 +294,21 @@ func (l *link) write(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// takeUnsent returns the queued messages once their spends are in the record. spare takes the next ones.
+func (l *link) takeUnsent(spare []pb.Batch) []pb.Batch {
+	l.mu.Lock()
+	messages, entered := l.unsent, l.entered
+	if l.probing {
+		messages = append(messages, nil)
+	}
+	l.unsent, l.probing, l.nonce, l.entered = spare, false, proof.Nonce{}, nil
+	l.mu.Unlock()
+	if entered != nil {
+		<-entered.done
+	}
+	return messages
 }
 
 func (l *link) read(ctx context.Context) error {
@@ -305,21 +349,35 @@ func (l *link) readAnswers(ctx context.Context, message pb.Batch) error {
 	}
 }
 
-// evidence returns the verified round that an answer refers to, or nil. It may
-// have to ask the gateway for a new committee, so the caller holds no lock.
-func (l *link) evidence(ctx context.Context, a *pb.StreamAnswer) (*round, error) {
-	if len(a.Checkpoint) > 0 {
-		r, err := l.stream.client.verifyRound(ctx, l.gateway, a.Checkpoint)
+// evidence returns the verified round that an answer refers to, if any, and the latest confirmations.
+// It may have to ask the gateway for a new committee or a link, so the caller holds no lock.
+func (l *link) evidence(ctx context.Context, a *pb.StreamAnswer) (evidence, error) {
+	client, e := l.stream.client, evidence{confirmations: l.confirmations[:]}
+	if len(a.Confirmation) > 0 {
+		c, err := client.verifyConfirmation(ctx, l.gateway, a.Confirmation)
 		if err != nil {
-			return nil, err
+			return e, err
 		}
-		copy(l.kept[:], l.kept[1:])
-		l.kept[len(l.kept)-1] = r
+		keepLast(l.confirmations[:], c)
+	}
+	if len(a.Checkpoint) > 0 {
+		r, err := client.takeRound(ctx, l.gateway, l.at, a.Checkpoint)
+		if err != nil {
+			return e, err
+		}
+		l.at.first = false
+		keepLast(l.kept[:], r)
 	}
 	for _, r := range slices.Backward(l.kept[:]) { // a round may come again, with more votes
 		if r != nil && r.checkpoint.Round == a.AsOfRound {
-			return r, nil
+			e.round = r
+			break
 		}
 	}
-	return nil, nil
+	return e, nil
+}
+
+func keepLast[T any](kept []T, newest T) {
+	copy(kept, kept[1:])
+	kept[len(kept)-1] = newest
 }

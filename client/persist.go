@@ -91,7 +91,7 @@ type failures struct {
 	fruitless map[*gateway]bool
 	worst     error
 	refused   map[*gateway]bool
-	lacking   map[*gateway]bool // they do not have the round
+	lacking   map[*gateway]bool // they do not have the round, or are on another chain
 }
 
 func newFailures(since time.Time) *failures {
@@ -102,7 +102,7 @@ func (f *failures) add(g *gateway, err error) {
 	if hopeless(err) {
 		f.refused[g] = true
 	}
-	if connect.CodeOf(err) == connect.CodeNotFound {
+	if connect.CodeOf(err) == connect.CodeNotFound || isFork(err) {
 		f.lacking[g] = true
 	}
 	if !errors.Is(err, ErrBadAnswer) {
@@ -113,9 +113,11 @@ func (f *failures) add(g *gateway, err error) {
 	}
 }
 
-// gravity ranks a false answer over a refusal, and that over no answer.
+// gravity ranks a fork over a false answer, that over a refusal, and that over no answer.
 func gravity(err error) int {
 	switch {
+	case isFork(err):
+		return 3
 	case errors.Is(err, ErrBadAnswer):
 		return 2
 	case hopeless(err):

@@ -20,9 +20,9 @@ import (
 	"keelstone.example/keelstone/test/bubble"
 )
 
-// spendAfterRestart sends a spend from a client that knows nothing of earlier ones.
+// spendAfterRestart sends a spend from a client whose record has no earlier one, so that only the shard can leave it in doubt.
 func (w *world) spendAfterRestart(spend proof.Spend, token string) client.Result {
-	c, err := client.New(w.Public(), client.Options{Dial: w.dial, Token: token})
+	c, err := client.New(w.Public(), client.Options{Dial: w.dial, Token: token, Sent: client.Folder(w.t.TempDir())})
 	w.must(err)
 	defer c.Close()
 	r, _ := c.Spend(w.t.Context(), spend) // the error is also in the result
@@ -75,7 +75,7 @@ func TestARestartedWalletIsNotToldRefusedOfASpendThatIsLogged(t *testing.T) {
 	}
 }
 
-func TestAnyWalletIsToldRefusedOfASpendThatItsShardHasNotLogged(t *testing.T) {
+func TestAWalletWithARecordIsToldRefusedOfASpendThatItsShardHasNotLogged(t *testing.T) {
 	for reason, refusal := range map[wire.Reason]client.Refusal{wire.NoQuorum: client.NoQuorum, wire.Full: client.Full} {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, client.Options{})

@@ -25,13 +25,21 @@ type request struct {
 	spend     proof.SignedSpend
 	id        proof.Hash
 	minRound  uint64 // no earlier round can show the state unspent, or the spend expired
-	began     time.Time
+	// floor is the newest round that the client had verified when it began. Nor can one before that.
+	floor uint64
+	at    contact
+	began time.Time
+	// entered is the write of its entry in the record, if there is one, and call names that entry.
+	entered *batch
+	call    uint64
 
 	sent bool // some try has got as far as sending
-	// onlyOwn is set once it is known that no other client has had the spend logged.
-	onlyOwn bool
-	// notLoggedUntil is how long the shard's word for that holds, if the latest refusal had it.
+	// notLoggedUntil is how long the shard's word that it is not logged holds, if the latest refusal had that.
+	// notLogged is whether it still held at the end.
 	notLoggedUntil time.Time
+	notLogged      bool
+	// lapsedIn is the round of the expiry that it is Confirming.
+	lapsedIn *round
 	// suspected is set from CheckRounds until the next try is sent.
 	suspected bool
 	// The first acceptance. deadline is zero until then.
@@ -43,6 +51,8 @@ type request struct {
 	refusal          pb.Refusal
 	refusalText, why string
 	wrong            error
+	// unconfirmed is set once an "unspent" has come with no confirmation, which says more than a later timeout.
+	unconfirmed bool
 }
 
 // clock returns the machine's time.
@@ -52,9 +62,25 @@ func (s *shared) clock() machine.Time { return time.Since(s.born) }
 func (r *request) start(by *route, ask *machine.Ask) {
 	by.askAfterHome()
 	ask.Lookup, ask.ID, ask.Payload, ask.LastRound = r.lookup, r.id, r.spend.Payload, r.spend.LastRound
-	r.began, r.why, r.onlyOwn = time.Now(), "no gateway can be reached", by.owner.options.NewSpends
+	r.began, r.why = time.Now(), "no gateway can be reached"
 	r.Start(by.Client, r.began.Sub(by.owner.born), ask)
-	r.minRound = max(r.minRound, r.MinRound, by.owner.rounds.newest.Load())
+	r.minRound, r.floor, r.at = max(r.minRound, r.MinRound), by.owner.rounds.newest.Load(), by.owner.contactNow()
+	// A mirror must be told to wait for that round. A gateway gets there to have its answer
+	// confirmed, unless the network has gone back, which shows only if it answers.
+	if by.owner.options.MaxAge != 0 {
+		r.minRound = max(r.minRound, r.floor)
+	}
+}
+
+// looksUp reports whether its tries now send a lookup.
+func (r *request) looksUp() bool { return r.lookup || r.Confirming() }
+
+// newNonce returns a nonce for a try that is about to be sent, or zero if that needs none.
+func (s *shared) newNonce(r *request) (nonce proof.Nonce) {
+	if s.needsNonce(r) {
+		nonce = proof.NewNonce()
+	}
+	return nonce
 }
 
 // sending notes the action Send.
@@ -62,16 +88,18 @@ func (r *request) sending() {
 	r.sent, r.suspected, r.why = true, false, "no final answer in time; send it again"
 }
 
-// judge turns an answer from g into an event. evidence is the verified round that it refers
-// to, if any. With Answered it fills in the result. It also returns why an answer is false, if it is.
-func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *round, result *Result) (machine.Event, error) {
+// judge turns an answer from g into an event. With Answered it fills in the result.
+// It also returns why an answer is false, if it is.
+func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence evidence, result *Result) (machine.Event, error) {
 	r.noteAcceptance(a.Acceptance)
 	var err error
 	switch {
 	case len(a.Proof) > 0:
-		err = s.readProof(r, a, evidence, result)
+		if err = s.readProof(r, a, evidence, result); err == errLapsed { //nolint:errorlint // it is never wrapped
+			return machine.Event{Kind: machine.Answered, Finding: machine.Lapsed}, nil
+		}
 	case a.Outcome == pb.Outcome_OUTCOME_EXPIRED:
-		err = s.readCut(r, a.Failure.GetCut(), evidence, result)
+		err = s.readCut(r, a.Failure.GetCut(), evidence.round, result)
 	case a.Outcome == pb.Outcome_OUTCOME_ACCEPTED && r.deadline != 0:
 		return machine.Event{Kind: machine.Notice}, nil
 	case a.Outcome == pb.Outcome_OUTCOME_REFUSED && s.disproves(r, Refusal(a.Failure.GetRefusal())):
@@ -80,7 +108,7 @@ func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *rou
 		return r.refused(a.Failure), nil
 	case a.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
 		r.why = printable(a.Failure.GetMessage())
-		if r.deadline != 0 && evidence != nil && evidence.Round() >= r.deadline {
+		if r.deadline != 0 && !r.Confirming() && evidence.round != nil && evidence.Round() >= r.deadline {
 			return machine.Event{Kind: machine.Overdue}, nil
 		}
 		return machine.Event{Kind: machine.Inconclusive, RetryAfter: retryAfter(a.Failure)}, nil
@@ -97,134 +125,17 @@ func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *rou
 	return r.failed(machine.Inconclusive, err), err
 }
 
-func findingOf(result *Result) machine.Finding {
-	switch {
-	case result.Unproven:
-		return machine.Unproven
-	case result.Pending:
-		return machine.Pending
-	case result.Outcome == Unspent || result.Outcome == Expired:
-		return machine.Absent
-	}
-	return machine.Bound
-}
-
-func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, result *Result) error {
-	if evidence == nil {
-		return errors.New("a proof comes without its checkpoint")
-	}
-	if err := s.rounds.checkCurrent(evidence); err != nil {
-		return err
-	}
-	// An expiry is as of the deadline that this answer names: the spend may have
-	// been accepted twice, by way of two gateways.
-	fresh := proof.Freshness{MinRound: max(r.minRound, r.deadline, a.Acceptance.GetDeadline()), MaxAge: s.options.MaxAge}
-	answer, err := evidence.State(r.id, a.Proof, fresh)
-	if err != nil {
-		return err
-	}
-	var outcome Outcome
-	switch {
-	case r.lookup && answer.Spent:
-		outcome = Spent
-	case r.lookup:
-		outcome = Unspent
-	case answer.Spent && answer.Payload == r.spend.Payload:
-		outcome = Certified
-	case answer.Spent:
-		outcome = Conflict
-	case a.Outcome != pb.Outcome_OUTCOME_EXPIRED:
-		return fmt.Errorf("%v comes with a proof that the state is unspent", a.Outcome)
-	default:
-		if why := s.doubtExpiry(r, evidence); why != "" && !r.spend.Dead(answer) {
-			*result = r.unprovenExpiry(evidence, why)
-			return nil
-		}
-		outcome = Expired
-	}
-	*result = r.result(outcome)
-	result.Payload, result.Round, result.AsOfRound = answer.Payload, answer.Round, answer.AsOf
-	result.Proof, result.Checkpoint = a.Proof, &evidence.checkpoint
-	result.Pending = outcome == Unspent && a.Pending
-	result.Dead = r.spend.Dead(answer)
-	switch {
-	case result.Dead:
-		result.Reason = fmt.Sprintf("its last round, %d, was certified without it, so this signature is dead for good", r.spend.LastRound)
-	case outcome == Expired:
-		result.Reason = "its deadline round was certified without it; send it again"
-	}
-	return nil
-}
-
-const (
-	// A deadline is ten rounds after the leader's newest, and four of those may have closed before the spend came.
-	minRoundsToDeadline = 6
-	// maxDatedAhead is how far ahead of the true time a round can be dated.
-	maxDatedAhead = 5 * time.Second
-)
-
-// doubtExpiry says why a round in which the state is unspent cannot be the spend's deadline or
-// later, or returns "". The deadline is the gateway's word, and the next round may have the spend.
-func (s *shared) doubtExpiry(r *request, evidence *round) string {
-	// All are counted from the start, so that setting the clock meanwhile changes nothing.
-	dated := time.Duration(evidence.checkpoint.Time-r.began.UnixMilli()) * time.Millisecond
-	switch {
-	case dated < 0:
-		return "its proof is dated before this request"
-	case dated < minRoundsToDeadline*s.network.RoundLength:
-		// An earlier request's deadline may be this near. But to a slow clock, so is a round from before the spend was certified.
-		return "its proof is dated before any deadline that this request could have been given"
-	case dated > time.Since(r.began)+maxDatedAhead:
-		return "this device's clock is behind"
-	}
-	return ""
-}
-
-// readCut checks the report of an expiry that has no absence proof. That is never Expired:
-// the cut is certified, but the spend's place in the log is only the gateway's word.
-func (s *shared) readCut(r *request, shards []*pb.ShardCut, evidence *round, result *Result) error {
-	if evidence == nil || r.deadline == 0 {
-		return errors.New("an expiry comes without its checkpoint or its deadline")
-	}
-	cut := pb.DecodeCut(shards)
-	if cut.Check() != nil || cut.Hash() != evidence.checkpoint.Cut {
-		return errors.New("an expiry comes with a cut that is not its round's")
-	}
-	if err := s.rounds.checkCurrent(evidence); err != nil {
-		return err
-	}
-	fresh := proof.Freshness{MinRound: max(r.deadline, r.minRound), MaxAge: s.options.MaxAge}
-	if err := fresh.Check(evidence.checkpoint.Header); err != nil {
-		return err
-	}
-	// Staleness, not a lie: this gateway may know only of another acceptance, or
-	// the state may have moved to another shard.
-	owner := cut.Owner(r.id[0])
-	if owner.Shard != r.shard || owner.Index >= r.position.Index {
-		return fmt.Errorf("%w: round %d does not show that the spend expired", proof.ErrStale, evidence.Round())
-	}
-	*result = r.unprovenExpiry(evidence, "its shard is down")
-	return nil
-}
-
-func (r *request) unprovenExpiry(evidence *round, why string) Result {
-	result := r.result(Unknown)
-	result.Unproven, result.AsOfRound, result.Checkpoint = true, evidence.Round(), &evidence.checkpoint
-	result.Reason = "by the gateway's word it missed its deadline, which cannot be proved as " + why + "; send it again"
-	return result
-}
-
 // disproves reports whether the spend itself shows a refusal to be false. These two
 // tell a wallet to give the spend up, while the gateway could still have it certified.
 func (s *shared) disproves(r *request, refusal Refusal) bool {
-	if r.lookup {
-		return false
+	if r.looksUp() {
+		return r.Confirming() && refusal == Invalid // which the machine takes for a forgery
 	}
 	return refusal == Invalid && r.spend.Verify(s.network.ID) == nil || refusal == TooLate && r.spend.LastRound == 0
 }
 
 func (r *request) noteAcceptance(a *pb.Acceptance) {
-	if a.GetDeadline() != 0 && r.deadline == 0 && !r.lookup {
+	if a.GetDeadline() != 0 && r.deadline == 0 && !r.looksUp() {
 		r.shard, r.position, r.deadline = uint16(a.Shard), proof.Position{Term: a.Term, Index: a.Index}, a.Deadline
 	}
 }
@@ -245,7 +156,6 @@ const notLoggedFor = time.Second
 
 func (r *request) refused(f *pb.Failure) machine.Event {
 	r.refusal, r.refusalText = f.Refusal, printable(f.Message)
-	r.onlyOwn = r.onlyOwn || Refusal(f.Refusal) == Invalid // judge has checked that it is forged
 	r.notLoggedUntil = time.Time{}
 	if f.NotLogged {
 		r.notLoggedUntil = time.Now().Add(notLoggedFor)
@@ -255,8 +165,11 @@ func (r *request) refused(f *pb.Failure) machine.Event {
 
 // failed notes a try that may have been sent, and got no usable answer.
 func (r *request) failed(kind machine.EventKind, err error) machine.Event {
-	r.why = printable(err.Error())
-	if errors.Is(err, ErrBadAnswer) {
+	r.why, r.unconfirmed = printable(err.Error()), r.unconfirmed || errors.Is(err, errUnconfirmed)
+	switch {
+	case isFork(err): // the others get a moment, as they may be on the held chain
+		r.wrong, kind = err, machine.Overdue
+	case errors.Is(err, ErrBadAnswer) && !isFork(r.wrong):
 		r.wrong = err
 	}
 	return machine.Event{Kind: kind}
@@ -269,6 +182,7 @@ func (r *request) unsent(err error) machine.Event {
 }
 
 // conclude fills in the result of a request that has finished, unless an answer has done so.
+// A spend that the machine calls refused is Unknown until settle has decided.
 func (r *request) conclude(result *Result) {
 	end := r.Ending
 	switch end.Outcome {
@@ -278,18 +192,26 @@ func (r *request) conclude(result *Result) {
 		*result = r.result(Accepted)
 		return
 	}
+	if r.Confirming() && r.wrong == nil {
+		*result = r.unprovenExpiry(r.lapsedIn, "no lookup could confirm it")
+		return
+	}
 	*result = r.result(Unknown)
 	result.Refusal, result.Reason, result.RetryAfter = Refusal(end.Refusal), r.refusalText, end.RetryAfter
 	if end.Refusal != r.refusal { // it was held back from a busy gateway
 		result.Reason, result.HeldBack = busyText, true
 	}
 	switch {
-	case end.Outcome == machine.AsRefused && (r.lookup || r.onlyOwn || time.Now().Before(r.notLoggedUntil)):
+	case end.Outcome == machine.AsRefused && r.lookup:
 		result.Outcome = Refused
 	case end.Outcome == machine.AsRefused:
-		result.Reason += " (this request logged nothing, but an earlier one for the same spend may have)"
+		r.notLogged = time.Now().Before(r.notLoggedUntil)
 	case end.Outcome == machine.AsSentBefore:
 		result.Reason = "an earlier request may have got through, and this one was refused: " + result.Reason
+	case isFork(r.wrong):
+		result.Reason, result.Err = r.wrong.Error(), r.wrong
+	case end.Refusal == 0 && r.unconfirmed && r.wrong == nil:
+		result.Reason = errUnconfirmed.Error()
 	case end.Refusal == 0:
 		result.Reason, result.Err = r.why, r.wrong
 	default:

@@ -23,8 +23,8 @@ const (
 	Accepted                 // interim: stored, and to be certified or expired by its Deadline
 	Certified                // the state is bound to this spend's payload
 	Conflict                 // the state is bound to another payload
-	Expired                  // the state was proved unspent at the Deadline round or later
-	Refused                  // by the gateways' word, the spend is neither logged nor certified
+	Expired                  // the state was proved unspent at the Deadline round or later, and that proof was current
+	Refused                  // by the gateways' word and the wallet's record, the spend is neither logged nor certified
 	Spent                    // of a lookup
 	Unspent                  // of a lookup, as of AsOfRound
 )
@@ -98,5 +98,6 @@ type Result struct {
 	// had lately said that they were busy. No gateway counts it as a refusal.
 	HeldBack bool
 	// Err wraps ErrBadAnswer if the outcome is Unknown after an answer that failed verification.
+	// It is a *ForkError if the answer was from another chain.
 	Err error
 }

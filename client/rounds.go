@@ -53,7 +53,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 			best = &status
 		}
 	}
-	if slices.ContainsFunc(failures, hopeless) && best == nil {
+	if (slices.ContainsFunc(failures, hopeless) || slices.ContainsFunc(failures, isFork)) && best == nil {
 		return Status{}, errors.Join(failures...)
 	}
 	if best == nil {
@@ -65,11 +65,15 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	at := c.contactNow()
 	response, err := g.rpc.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return Status{}, fmt.Errorf("%s: %w", g.url, err)
 	}
-	r, err := c.verifyRound(ctx, g, response.Latest.GetCheckpoint())
+	r, err := c.verifyNewest(ctx, g, at, response.Latest.GetCheckpoint())
+	if err == nil {
+		err = c.noteRound(g, r)
+	}
 	if err != nil {
 		return Status{}, err
 	}
@@ -89,7 +93,11 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 // Latest returns the newest certified round. It is no older than any that this client has verified.
 func (c *Client) Latest(ctx context.Context) (proof.Checkpoint, error) {
 	fresh := proof.Freshness{MinRound: c.rounds.newest.Load(), MaxAge: proof.AnyAge}
-	return c.getRound(ctx, nil, func(_ context.Context, _ *gateway, got *round) error {
+	at := c.contactNow()
+	return c.getRound(ctx, nil, func(ctx context.Context, g *gateway, got *round) error {
+		if _, err := c.readCallEvidence(ctx, g, at, got.checkpoint.Append(nil), nil, proof.Nonce{}); err != nil {
+			return err
+		}
 		if err := c.rounds.checkCurrent(got); err != nil {
 			return err
 		}
@@ -103,8 +111,10 @@ func (c *Client) Round(ctx context.Context, number uint64) (proof.Checkpoint, er
 		if got.Round() != number {
 			return c.badAnswer(g, fmt.Errorf("asked for round %d, and got round %d", number, got.Round()))
 		}
-		_, err := c.historyPath(ctx, g, got.checkpoint)
-		return err
+		if _, err := c.historyPath(ctx, g, got.checkpoint); err != nil {
+			return err
+		}
+		return c.noteRound(g, got)
 	})
 }
 
@@ -152,7 +162,11 @@ func (c *Client) Consistency(ctx context.Context, from, to uint64) (verified pro
 		if got.From.Round != from || got.To.Round != to {
 			return c.badAnswer(g, fmt.Errorf("asked about rounds %d to %d, and got %d to %d", from, to, got.From.Round, got.To.Round))
 		}
-		if _, err := c.verifyRound(ctx, g, got.To.Append(nil)); err != nil {
+		end, err := c.verifyRound(ctx, g, got.To.Append(nil))
+		if err == nil {
+			err = c.noteRound(g, end)
+		}
+		if err != nil {
 			return err
 		}
 		// If to's epoch is over, others need a history path, whether or not this client knew.
@@ -187,7 +201,7 @@ func (c *Client) WatchRounds(ctx context.Context, from uint64, visit func(proof.
 			return w.stopped
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case errors.Is(err, ErrRefused) || errors.Is(err, ErrBadAnswer) && len(w.failing) == len(c.gateways):
+		case errors.Is(err, ErrRefused) || (errors.Is(err, ErrBadAnswer) || isFork(err)) && len(w.failing) == len(c.gateways):
 			return err
 		}
 		pause(ctx, minRetryWait)
@@ -232,6 +246,9 @@ func (w *roundWatch) follow(ctx context.Context, g *gateway, progress func()) er
 		}
 		if r.Round() != want || (!parent.IsZero() && r.checkpoint.Previous != parent) {
 			return c.badAnswer(g, fmt.Errorf("round %d does not follow the rounds before %d", r.Round(), want))
+		}
+		if err := c.noteRound(g, r); err != nil {
+			return err
 		}
 		want, parent = want+1, r.checkpoint.Hash()
 		held = append(held, r.checkpoint)

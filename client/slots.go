@@ -2,10 +2,12 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/client/machine"
+	"keelstone.example/keelstone/proof"
 )
 
 // This file runs the machines of a stream's requests, with no goroutine, timer or allocation for any one.
@@ -32,6 +34,7 @@ type streamTry struct {
 	// wireTag is zero until it is sent. Then it is the slot's index, and above
 	// that a count of sends, so that a late answer matches nothing.
 	wireTag uint64
+	nonce   proof.Nonce // if it was sent as a lookup
 }
 
 func (s *Stream) add(tag uint64, r *request) error {
@@ -52,6 +55,7 @@ func (s *Stream) add(tag uint64, r *request) error {
 	s.free = s.free[:len(s.free)-1]
 	r.Request = p.Request // for its memory
 	p.request, p.tag, p.expiry = *r, tag, nil
+	s.client.enter(&p.request)
 	p.start(s.route, &machine.Ask{Carrier: machine.Stream, Timeout: s.client.options.Timeout})
 	s.now = p.began.Sub(s.client.born)
 	s.act(p)
@@ -120,7 +124,7 @@ func (s *Stream) send(p *slot, try int) {
 	p.sends = max(p.sends+1, 1)
 	t.wireTag = uint64(p.sends)<<32 | uint64(p.index)
 	t.link.pulse.Begin()
-	t.link.queue(p, t.wireTag)
+	t.nonce = t.link.queue(p, t.wireTag)
 	// A silent link still takes new requests. It may only be full, and if they went
 	// elsewhere the stream would move at each false alarm, and fill the other link too.
 	if t.link.silent {
@@ -136,41 +140,42 @@ func (t *streamTry) close() {
 	*t = streamTry{}
 }
 
-// owner returns the slot and the try that were sent on l with this tag, or nil.
-func (s *Stream) owner(l *link, wireTag uint64) (*slot, int) {
+// owner returns the slot and the try that were sent on l with this tag, and its nonce. The slot is nil if there is none.
+func (s *Stream) owner(l *link, wireTag uint64) (*slot, int, proof.Nonce) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i := uint32(wireTag); i < uint32(len(s.slots)) && wireTag != 0 {
 		for try, t := range s.slots[i].tries {
-			if t == (streamTry{l, wireTag}) {
-				return s.slots[i], try
+			if t.link == l && t.wireTag == wireTag {
+				return s.slots[i], try, t.nonce
 			}
 		}
 	}
-	return nil, 0
+	return nil, 0, proof.Nonce{}
 }
 
 // take acts on one answer, and returns an error if it is false.
-func (s *Stream) take(l *link, a *pb.StreamAnswer, evidence *round) error {
+func (s *Stream) take(l *link, a *pb.StreamAnswer, evidence evidence) error {
 	s.judging.Lock()
 	defer s.judging.Unlock()
 	defer l.pulse.Hear() // time spent in the caller's OnResult is not the gateway's silence
-	p, try := s.owner(l, a.Tag)
+	p, try, nonce := s.owner(l, a.Tag)
 	if p == nil {
 		return nil
 	}
+	evidence.nonce = nonce
 	wasAccepted := p.deadline != 0
 	e, err := s.client.judge(&p.request, l.gateway, a, evidence, &s.result)
 	e.Deadline = p.deadline
 	s.mu.Lock()
 	s.now = s.client.clock()
 	s.step(p, try, &e)
-	if e.Kind == machine.Answered { // s.result is its, so it goes first
+	if e.Kind == machine.Answered && e.Finding != machine.Lapsed { // s.result is its, so it goes first
 		last := len(s.finished) - 1
 		s.finished[0], s.finished[last] = p, s.finished[0]
 	}
 	s.unlockAndReport()
-	if e.Kind == machine.Notice && s.options.Interim && !wasAccepted {
+	if e.Kind == machine.Notice && s.options.Interim && !wasAccepted && !p.Confirming() {
 		s.result = p.result(Accepted)
 		s.result.Tag = p.tag
 		s.options.OnResult(&s.result)
@@ -210,7 +215,10 @@ func (s *Stream) unlockAndReport() {
 		p.conclude(&s.result)
 		s.result.Tag = p.tag
 		switch {
+		case p.owesRecord():
+			s.settleLater(p)
 		case !p.preparing:
+			s.client.settle(&p.request, &s.result)
 			s.options.OnResult(&s.result)
 			s.release(p)
 		case p.sent:
@@ -220,6 +228,19 @@ func (s *Stream) unlockAndReport() {
 			s.opened <- errors.New(s.result.Reason)
 		}
 	}
+}
+
+// settleLater reports s.result once the record has been written, which holds up no other request.
+func (s *Stream) settleLater(p *slot) {
+	result := s.result
+	result.Proof = slices.Clone(result.Proof)
+	s.workers.Go(func() {
+		s.client.settle(&p.request, &result)
+		s.judging.Lock()
+		defer s.judging.Unlock()
+		s.options.OnResult(&result)
+		s.release(p)
+	})
 }
 
 func (s *Stream) release(p *slot) {

@@ -8,7 +8,7 @@ import "testing"
 func TestAnAnswerWithAnyUnknownTagMatchesNothing(t *testing.T) {
 	s := &Stream{slots: []*slot{{}}}
 	for _, tag := range []uint64{1, 1 << 31, 1<<32 - 1, 1<<64 - 1} {
-		if p, _ := s.owner(nil, tag); p != nil {
+		if p, _, _ := s.owner(nil, tag); p != nil {
 			t.Errorf("tag %#x has an owner", tag)
 		}
 	}

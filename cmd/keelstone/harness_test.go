@@ -82,6 +82,9 @@ func (u *user) start(format string, a ...any) *process {
 	u.Helper()
 	line := strings.ReplaceAll(fmt.Sprintf(format, a...), "NET", "--network net/network.json")
 	line += u.leasePorts(line)
+	if strings.HasPrefix(line, "spend ") {
+		testnet.ForgetRounds(u.path("owner"))
+	}
 	p := &process{Job: u.program().Go(strings.Fields(line)...), u: u, line: line}
 	u.Cleanup(func() {
 		p.interrupt()

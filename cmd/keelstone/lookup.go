@@ -18,7 +18,8 @@ func newLookupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "lookup --network F --state-id HASH",
 		Short: "Prove a state spent or unspent",
-		Long: `Proves a state spent, with its payload and round, or unspent as of a recent round.
+		Long: `Proves a state spent, with its payload and round, or unspent. Five certifiers confirm
+that "unspent" is current, whatever this machine's clock says.
 Either answer exits with 0. With "unspent", the gateway may add that a spend is pending.`,
 		Example: `  keelstone lookup --network net/network.json --state-id $STATE_ID --out proof.json`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -45,7 +46,7 @@ Either answer exits with 0. With "unspent", the gateway may add that a spend is 
 	out.add(cmd)
 	textFlag(cmd, &id, "state-id", "the state's ID, a `hash` that spend prints")
 	cmd.Flags().Uint64Var(&minRound, "min-round", 0, "take \"unspent\" only as of this `round` or later")
-	cmd.Flags().DurationVar(&network.options.MaxAge, "max-age", 0, "take \"unspent\" only from a round this recent (default 30s, or ten rounds)")
+	network.addReading(cmd)
 	require(cmd, "state-id")
 	return cmd
 }

@@ -46,6 +46,10 @@ func (u *user) mirrorsAndExports(place string) {
 		return u.run(0, "lookup NET %s --state-id %s", mirror, last["state_id"])["outcome"] == "spent"
 	})
 	u.want(u.run(0, "lookup NET %s --state-id %s", mirror, spent[0]["state_id"]), "payload", hash(100), "round", spent[0]["round"])
+	if failure := u.run(1, "lookup NET %s --state-id %s --timeout 6s", mirror, hash(0)); !strings.Contains(fmt.Sprint(failure["error"]), "give a maximum age") {
+		u.Fatalf("an unspent that nobody confirms gives %v", failure)
+	}
+	u.want(u.run(0, "lookup NET %s --state-id %s --max-age 30s", mirror, hash(0)), "outcome", "unspent")
 	u.run(0, "consistency NET %s --from 1 --to %v", mirror, last["round"])
 	u.run(0, "audit NET %s --from 0 --to %v", mirror, last["round"])
 	u.want(u.spend(5, 7, 107, mirror+" --timeout 1s --new"), "outcome", "refused")

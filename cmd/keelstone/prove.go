@@ -38,7 +38,7 @@ verify" and "keelstone refresh" take it as they take a proof file.`,
 	f.out.add(cmd)
 	cmd.Flags().StringSliceVar(&f.stateIDs, "state-id", nil, "a state's ID, a `hash` that spend prints (may be repeated, or a list with commas)")
 	cmd.Flags().Uint64Var(&f.minRound, "min-round", 0, "take \"unspent\" only as of this `round` or later")
-	cmd.Flags().DurationVar(&f.network.options.MaxAge, "max-age", 0, "take \"unspent\" only from a round this recent (default 30s, or ten rounds)")
+	f.network.addReading(cmd)
 	cmd.Flags().Uint32Var(&f.fromEpoch, "from-epoch", 0, "leave out the handovers that lead to this `epoch`, for a reader who has them")
 	require(cmd, "state-id")
 	return cmd

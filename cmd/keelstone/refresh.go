@@ -53,6 +53,7 @@ two replacements, so refresh a proof that you mean to keep.`,
 		},
 	}
 	network.add(cmd)
+	network.addReading(cmd)
 	out.add(cmd)
 	require(cmd, "out")
 	return cmd

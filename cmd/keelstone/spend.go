@@ -36,9 +36,13 @@ With --last-round N, no round after N can certify the spend, and it is taken onl
 while N is at least ten rounds away. Run it again once N has passed: if the spend
 was not certified, --out then gets the proof that it is dead for good.
 
-"Refused" means that the spend is neither logged nor certified. A gateway that turns
-it away by itself, as for its token, cannot know that, so the outcome is then
-"unknown" unless you say --new.
+"Refused" means that the spend is neither logged nor certified. That takes its shard's
+word, and a record that shows no earlier send of the state from here. The record is the
+folder KEY.sent: keep it with the key. If KEY is a pipe, or in a read-only folder, name
+a lasting folder with --record. Any other refusal is "unknown", unless you say --new.
+
+The record also has the newest round seen. A network that has gone back since is
+reported to its certifiers, and gives an error in place of an outcome.
 
 Exit codes: 0 certified, 3 conflict, 4 expired, 5 refused, 6 unknown (run it again).`,
 		Example: `  keelstone spend --network net/network.json --key alice.key --out spent.json \
@@ -52,11 +56,15 @@ Exit codes: 0 certified, 3 conflict, 4 expired, 5 refused, 6 unknown (run it aga
 	textFlag(cmd, &f.payload, "payload", "the `hash` to bind it to")
 	cmd.Flags().Uint64Var(&f.lastRound, "last-round", 0, "the last `round` that may certify the spend (default: any)")
 	cmd.Flags().BoolVar(&f.network.options.NewSpends, "new", false, "this spend has never been sent, so any refusal is \"refused\"")
+	cmd.Flags().Var(recordFlag{&f.network.options}, "record", "the `folder` that records what this key has sent (default KEY"+recordSuffix+")")
 	require(cmd, "key", "source", "payload")
 	return cmd
 }
 
 func (f *spendFlags) run(cmd *cobra.Command) error {
+	if f.network.options.Sent == nil {
+		f.network.options.Sent = recordBeside(f.keyFile)
+	}
 	network, c, err := f.network.connect()
 	if err != nil {
 		return err

@@ -125,12 +125,6 @@ func TestThreeCertifiersWithLiarsAmongThemGetNoRefusalVouchedFor(t *testing.T) {
 	wantNoWordBeforeARestart(t, 1, 2)
 }
 
-// The leader sees what it would if three certifiers were down, and then it must refuse.
-func TestOpenFourCertifiersWithTwoLiarsGetNoRefusalVouchedFor(t *testing.T) {
-	skipUnlessOpen(t)
-	wantNoWordBeforeARestart(t, 2, 2)
-}
-
 // reachOnly cuts off all but the first few certifiers.
 func (n *network) reachOnly(certifiers int) {
 	n.Hook = func(p *simloop.Packet) {

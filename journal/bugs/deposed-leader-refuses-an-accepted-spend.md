@@ -14,3 +14,5 @@ reads. No successor can have been elected before the look. If no such answer com
 **Cost.** Those refusals take a round trip to a follower, and two small messages to each follower for each batch. A leader with no majority gives none: its gateway refuses by itself once it has stepped down, up to 1.6 s later.
 
 **Left.** A follower that voted for the successor, and came back on an older disk within that time, would confirm the old leader. The certifiers cannot be asked, since these refusals are for when they are away.
+
+**Closed** by [the wallet's record of its sends](../record-of-sends.md), which needs no leader to be right: `TestAnOldLeadersWordGetsNoEarlierSendCalledRefused`.

@@ -21,3 +21,5 @@ A leader that remembered its refusals would turn the retry away too, and in a pa
 
 **What would.** A date from the wallet in each request, and leaders that know when their predecessors last refused. That changes the API and both SDKs, and rests on the wallet's clock.
 Today a wallet can sign a last round, after which no request counts, or settle the state by sending the spend again.
+
+**Closed** by [the wallet's record of its sends](../record-of-sends.md): `TestASpendThatAGatewayStillHoldsIsNotCalledRefused`.

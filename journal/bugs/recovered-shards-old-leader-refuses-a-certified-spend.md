@@ -32,3 +32,5 @@ certifiers that agree and two that are down, and must work then. Asking six for 
 while two certifiers are down, or lie.
 
 An operator who stops the old replicas or their gateways before a recovery is not exposed.
+
+**Closed** at the wallet, by [its record of its sends](../record-of-sends.md). The leader still gives its word there, so the open test of the leader gave way to `TestAnOldLeadersWordGetsNoEarlierSendCalledRefused`.

@@ -31,3 +31,5 @@ just as much as the clock is behind. But the nonce needs no new protocol. A clie
 [look the state up from that round on](unspent-is-out-of-date.md#a-liar). The SDKs do not do so at each expiry. It would add a
 spend for each that expires, just when the network cannot certify them, and tell of the expiry after the tenth round. Nor would it
 leave the holder safer: the same liar can say a true *expired*, and [have the spend certified a round later](lying-gateway-makes-up-a-deadline.md#what-remains-and-why).
+
+**Closed** by [a confirmed lookup after each expiry](../confirmed-answers-in-the-client.md): `TestASlowClockIsNotToldExpiredOfACertifiedSpend`.

@@ -42,3 +42,5 @@ A caller that needs this can have it while rounds go on. It spends a new state o
 minimum. No round from before it signed can hold that state. That costs a round and a leaf for ever, so it is not the default.
 
 **The liar's half is fixed too:** five seats now [sign each lookup's nonce](../confirmed-lookups.md).
+
+**Closed** for a liar too, by [confirmations](../confirmed-answers-in-the-client.md): `TestALiarCannotCallASpentStateUnspent`.

@@ -92,6 +92,7 @@ func (n *network) client(args ...string) answer {
 
 // startSpend is patient unless flags say otherwise, as the machine may be busy.
 func (n *network) startSpend(source, payload any, flags ...string) *testnet.Job {
+	testnet.ForgetRounds(n.Path("owner.key"))
 	return n.Go(append([]string{
 		"spend", "--json", "--network", n.File(), "--key", n.Path("owner.key"),
 		"--source", hash(source), "--payload", hash(payload), "--timeout", n.Patience.String(),

@@ -53,8 +53,13 @@ func startWallets(e *episode) *wallets {
 	w := &wallets{network: e.probes.network.ID, cancel: cancel, file: file, history: bufio.NewWriter(file), written: map[uint64]proof.Header{}}
 	e.Cleanup(func() { _ = w.stop() }) // play reports the error, unless the episode has failed
 	w.record(event{"event": "start", "version": 1, "network": w.network, "unix_us": 0})
-	for range e.wallets {
-		c, err := client.New(e.probes.network, client.Options{Calls: client.Datagrams, DialDatagram: dialBadLink})
+	for i := range e.wallets {
+		// Half keep a record. The others vouch that their spends are new, and so report the most as refused.
+		o := client.Options{Calls: client.Datagrams, DialDatagram: dialBadLink, NewSpends: i%2 == 0}
+		if !o.NewSpends {
+			o.Sent = client.Folder(e.Path("wallets.sent"))
+		}
+		c, err := client.New(e.probes.network, o)
 		e.must(err)
 		owner, err := newOwner()
 		e.must(err)

@@ -130,7 +130,19 @@ func (g *Gateway) Spend(context.Context, *pb.SpendRequest) (*pb.Answer, error) {
 // Lookup answers as of the newest round.
 func (g *Gateway) Lookup(_ context.Context, r *pb.LookupRequest) (*pb.Answer, error) {
 	id, err := proof.ParseHash(r.StateId)
-	return g.answer(id), err
+	a := g.answer(id)
+	a.Confirmation, a.NoncePath = g.history.Load().confirm(r.Nonce)
+	return a, err
+}
+
+// confirm has the history's committee confirm its newest round, if there is a nonce.
+func (h *History) confirm(text string) (confirmation, path []byte) {
+	var nonce proof.Nonce
+	if nonce.UnmarshalText([]byte(text)) != nil {
+		return nil, nil
+	}
+	tree := proof.NewNonceTree([]proof.Nonce{nonce})
+	return h.Keys.Confirm(h.Latest().Header, tree.Root()).Append(nil), tree.Path(0)
 }
 
 // Prove implements the API.
@@ -145,7 +157,8 @@ func (g *Gateway) Prove(_ context.Context, r *pb.ProveRequest) (*pb.ProveRespons
 		bundle.States = append(bundle.States, proof.ProvedState{ID: id, Proof: h.Tree.Prove(id)})
 	}
 	encoded, err := bundle.Encode()
-	return &pb.ProveResponse{Bundle: encoded}, err
+	confirmation, path := h.confirm(r.Nonce)
+	return &pb.ProveResponse{Bundle: encoded, Confirmation: confirmation, NoncePath: path}, err
 }
 
 // Status has only the newest round.

@@ -77,7 +77,7 @@ func (a *air) with(f func()) {
 }
 
 func (a *air) start(index int, config gateway.Config) {
-	p := &port{air: a, address: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(7400+index)), in: make(chan udp.Datagram, 1<<14), closed: make(chan struct{})}
+	p := &port{air: a, address: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(7400+index)), in: make(chan udp.Datagram, 1<<15), closed: make(chan struct{})}
 	a.with(func() { a.gateways[p.address.String()] = p })
 	g := a.Start(index, config)
 	go func() {
@@ -155,6 +155,9 @@ func (a *air) wantSubmits(want int) {
 func (a *air) client(o client.Options) *client.Client {
 	if o.Token == "" {
 		o.Token = "any"
+	}
+	if o.Sent == nil {
+		o.Sent = client.Folder(a.t.TempDir())
 	}
 	o.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		a.with(func() { a.https++ })

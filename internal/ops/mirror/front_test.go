@@ -34,7 +34,7 @@ func serve(t *testing.T, timeout time.Duration) (*world, *client.Client) {
 	go func() { ran <- m.Run(ctx) }()
 	t.Cleanup(func() { stop(); t.Log(<-ran) })
 	c, err := client.New(w.Network, client.Options{
-		Gateways: []string{"http://127.0.0.1:7500"}, Timeout: timeout,
+		Gateways: []string{"http://127.0.0.1:7500"}, Timeout: timeout, MaxAge: w.Network.MaxAge(),
 		Dial: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.Dial(ctx, "127.0.0.1") },
 	})
 	w.must(err)

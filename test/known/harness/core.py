@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import fcntl
+import glob
 import hashlib
 import http.client
 import json
@@ -363,6 +364,9 @@ class Net:
     def pay(self, source, payload, timeout="10s"):
         """`keelstone spend`, whose outcome comes from a verified proof. Returns it, and the proof's file."""
         out = "%s/proof-%d-%d.json" % (self.top, source, payload)
+        # A wallet that holds a later round would stop a network that has gone back, whatever its nodes do.
+        for held in glob.glob(self.top + "/owner.key.sent/round-*"):
+            os.remove(held)
         r = run(
             K,
             "spend",

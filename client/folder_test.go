@@ -1,0 +1,102 @@
+package client
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/proof"
+)
+
+func wantInFolder(t *testing.T, f Folder, states []proof.Hash, want ...bool) {
+	t.Helper()
+	if got, err := f.Has(states); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %v, %v, want %v", got, err, want)
+	}
+}
+
+// The text is the layout that docs/requests.md gives, which the TypeScript SDK shares.
+func TestAFolderReadsPastTornLines(t *testing.T) {
+	f, states := Folder(t.TempDir()), []proof.Hash{{0xa1}, {0xa2}, {0xa3}, {0xa4}, {0xa5}}
+	line := func(sign string, state, call int) string {
+		return fmt.Sprintf("\n%s%v %016x", sign, states[state], call)
+	}
+	zeros := strings.Repeat("\x00", 100)
+	text := line("+", 0, 1) + zeros + line("+", 1, 1) + line("+", 1, 2) + line("-", 1, 1) + line("-", 1, 2)[:75] +
+		line("+", 2, 3)[:40] + line("+", 3, 4) + line("-", 3, 4) + line("+", 4, 5)[:80]
+	if err := os.WriteFile(string(f)+"/sent-a", []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	wantInFolder(t, f, states, true, true, false, false, false)
+	if err := f.Add([]Send{{states[2], 0xbeef}}); err != nil {
+		t.Fatal(err)
+	}
+	wantInFolder(t, f, states, true, true, true, false, false)
+	if got, _ := os.ReadFile(string(f) + "/sent-a"); string(got) != text+line("+", 2, 0xbeef) {
+		t.Errorf("the file ends %q", got[len(text):])
+	}
+}
+
+func newSends(count int, call uint64) (sends []Send, states []proof.Hash) {
+	for i := range count {
+		states = append(states, chaintest.Hash(i))
+		sends = append(sends, Send{states[i], call})
+	}
+	return sends, states
+}
+
+// Each file is larger than one read.
+func TestWritersThatShareAFolderLoseNoEntry(t *testing.T) {
+	f := Folder(t.TempDir() + "/record")
+	kept, states := newSends(10_000, 0)
+	var writers sync.WaitGroup
+	for call := range uint64(8) {
+		writers.Go(func() {
+			sends, _ := newSends(len(states), call)
+			err := f.Add(sends)
+			if call != 0 && err == nil {
+				err = f.Remove(sends)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+	wantInFolder(t, f, states, slices.Repeat([]bool{true}, len(states))...)
+	if err := f.Remove(kept); err != nil {
+		t.Fatal(err)
+	}
+	wantInFolder(t, f, states, make([]bool, len(states))...)
+}
+
+func BenchmarkFolderAdd(b *testing.B) {
+	for _, size := range []int{1, 100, 10_000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			f := Folder(b.TempDir())
+			sends, _ := newSends(size, 1)
+			for b.Loop() {
+				if err := f.Add(sends); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func BenchmarkFolderHasInAMillion(b *testing.B) {
+	f := Folder(b.TempDir())
+	sends, states := newSends(1_000_000, 1)
+	if err := f.Add(sends); err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		if found, err := f.Has(states[:1]); err != nil || !found[0] {
+			b.Fatal(found, err)
+		}
+	}
+}

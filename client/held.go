@@ -1,0 +1,126 @@
+package client
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+// If every machine of a network is put back on old data, it certifies rounds a second time, and
+// no node can tell. A client that holds a later round can. So a client takes an answer only from
+// a round that it has linked to the one that it holds, and holds only rounds that it has so linked.
+
+// ForkError is two certified rounds that cannot be on one chain: the network has gone back, or runs
+// twice, and states may be spent again. The client has shown them to the gateway, which stops
+// the certifiers. It takes no answer from Other's chain until the committee is changed.
+type ForkError struct{ Held, Other proof.Checkpoint }
+
+func (e *ForkError) Error() string {
+	return fmt.Sprintf("the network has gone back or forked: its round %d (%v) is not on one chain with round %d (%v), which this client verified before; tell its operators",
+		e.Other.Round, e.Other.Hash(), e.Held.Round, e.Held.Hash())
+}
+
+// linkedRounds is how many of the latest rounds' hashes a client keeps, for answers that come out of order.
+const linkedRounds = 256
+
+// held is the chain that a client and its forks follow.
+type held struct {
+	mu     sync.Mutex
+	tip    *round // nil until the first
+	linked [linkedRounds]linkedRound
+	forked bool // some round has contradicted it
+}
+
+type linkedRound struct {
+	number uint64
+	hash   proof.Hash
+}
+
+// contact is what a caller knows about where a round came from.
+type contact struct {
+	// since is the round that was held when the request began. A gateway that shows an earlier one is behind.
+	since uint64
+	// first is set for a connection's first round, where a consistency proof costs no handshake.
+	first bool
+}
+
+// heldRound returns the round that is held, or nil. One of a finished epoch shows nothing, as
+// its keys may be in anyone's hands. That also frees the clients of a network that was knowingly put back.
+func (c *checkpoints) heldRound() *round {
+	c.held.mu.Lock()
+	defer c.held.mu.Unlock()
+	return c.currentTip()
+}
+
+func (c *checkpoints) currentTip() *round {
+	h := &c.held
+	if h.tip != nil && c.checkCurrent(h.tip) != nil {
+		h.tip, h.linked, h.forked = nil, [linkedRounds]linkedRound{}, false
+		c.heldNumber.Store(0)
+	}
+	return h.tip
+}
+
+// compare links a current round to the held one, or finds that they conflict, if that takes no proof.
+// Otherwise it returns the held round, to which the caller must link it. onto is nil, or a round that r is proved to share a chain with.
+func (c *checkpoints) compare(r *round, at contact, onto *round) (unlinked *round, err error) {
+	h := &c.held
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	tip, number := c.currentTip(), r.Round()
+	if number == 0 || r.linked.Load() { // the genesis is on every chain
+		return nil, nil
+	}
+	if r.fork != nil {
+		return nil, r.fork
+	}
+	known := h.linked[number%linkedRounds]
+	switch {
+	case tip == nil:
+	case known.number == number && known.hash != r.hash, contradict(tip, r):
+		return nil, c.forkOf(tip, r)
+	case known.number == number, number == tip.Round()+1, number == tip.Round(), number+1 == tip.Round():
+	case onto != nil && (onto == tip || number <= onto.Round()):
+	case !at.first && !h.forked && number >= at.since && unbroken(tip, r, c.roundLength):
+	default:
+		return tip, nil
+	}
+	r.linked.Store(true)
+	for _, l := range [...]linkedRound{{number - 1, r.checkpoint.Previous}, {number, r.hash}} {
+		if place := &h.linked[l.number%linkedRounds]; place.number < l.number {
+			*place = l
+		}
+	}
+	if tip == nil || number > tip.Round() {
+		h.tip = r
+		c.heldNumber.Store(number)
+		c.saver.note(r)
+	}
+	return nil, nil
+}
+
+// forkOf notes that r is off the chain of tip. The caller holds held.mu.
+func (c *checkpoints) forkOf(tip, r *round) *ForkError {
+	c.held.forked, r.fork = true, &ForkError{Held: tip.checkpoint, Other: r.checkpoint}
+	c.newest.Store(c.heldNumber.Load()) // the other chain may be longer
+	return r.fork
+}
+
+// contradict reports whether two headers alone show that they are not on one chain. Dates never fall along a chain.
+func contradict(a, b *round) bool {
+	if a.Round() > b.Round() {
+		a, b = b, a
+	}
+	return chain.Contradict(a.Header(), b.Header()) || a.checkpoint.Time > b.checkpoint.Time
+}
+
+// unbroken reports whether a round was certified at every tick between two rounds. Ticks keep to a fixed
+// grid and none is made up for, while going back loses the ticks of the dropped rounds and of the restart.
+// So a phone needs no consistency proof, which would cost it a handshake, unless the network has stalled since its last answer.
+func unbroken(a, b *round, length time.Duration) bool {
+	apart := time.Duration(b.checkpoint.Time-a.checkpoint.Time) * time.Millisecond
+	return (apart - time.Duration(b.Round()-a.Round())*length).Abs() < length/2
+}

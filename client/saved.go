@@ -1,0 +1,128 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Rounds keeps a client's newest round across restarts, so that it notices a network that has gone
+// back meanwhile. [Folder] is one. A failure costs only that, so the client goes on without.
+type Rounds interface {
+	// LoadRound returns what was last saved for the network.
+	LoadRound(network proof.Hash) ([]byte, error)
+	// SaveRound replaces it. That need not be durable.
+	SaveRound(network proof.Hash, saved []byte) error
+}
+
+// saveEvery is the least time between two saves, but for Close.
+const saveEvery = 5 * time.Second
+
+// savedRound has the binary forms, in hex. The handovers let an old network file verify the checkpoint.
+type savedRound struct {
+	Checkpoint string   `json:"checkpoint"`
+	Handovers  []string `json:"handovers"`
+}
+
+// saver writes the held round in the background.
+type saver struct {
+	store    Rounds // nil if there is none
+	network  proof.Hash
+	verifier *proof.Verifier
+
+	writing sync.Mutex
+	mu      sync.Mutex
+	unsaved *round
+	timer   *time.Timer // nil unless a save is due
+	savedAt time.Time
+}
+
+// restore holds the saved round, if there is one that verifies, and saves later ones from now on.
+func (c *checkpoints) restore(store Rounds, network proof.Hash) {
+	if store == nil {
+		return
+	}
+	c.saver.network, c.saver.verifier = network, c.verifier
+	if checkpoint, ok := load(store, network, c.verifier); ok {
+		if r, err := c.verify(checkpoint.Append(nil)); err == nil && c.checkCurrent(r) == nil {
+			_, _ = c.compare(r, contact{}, nil) // nothing is held yet
+		}
+	}
+	c.saver.store = store
+}
+
+// load teaches v the saved handovers, and returns the saved checkpoint if its votes verify.
+func load(store Rounds, network proof.Hash, v *proof.Verifier) (proof.Checkpoint, bool) {
+	var saved savedRound
+	text, err := store.LoadRound(network)
+	if err != nil || json.Unmarshal(text, &saved) != nil {
+		return proof.Checkpoint{}, false
+	}
+	for _, digits := range saved.Handovers[min(int(v.Epoch()), len(saved.Handovers)):] {
+		encoded, _ := hex.DecodeString(digits) // what is cut short does not parse
+		if handover, err := proof.ParseHandover(encoded); err != nil || v.Learn(handover) != nil {
+			return proof.Checkpoint{}, false
+		}
+	}
+	encoded, _ := hex.DecodeString(saved.Checkpoint)
+	checkpoint, err := proof.ParseCheckpoint(encoded)
+	if err == nil {
+		_, err = v.VerifyVotes(checkpoint)
+	}
+	return checkpoint, err == nil
+}
+
+func (s *saver) note(r *round) {
+	if s.store == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsaved = r
+	if s.timer == nil {
+		s.timer = time.AfterFunc(saveEvery-min(time.Since(s.savedAt), saveEvery), s.save)
+	}
+}
+
+func (s *saver) save() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.mu.Lock()
+	r := s.unsaved
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	s.unsaved, s.timer, s.savedAt = nil, nil, time.Now()
+	s.mu.Unlock()
+	if r == nil {
+		return
+	}
+	// Another process may share the store. A later epoch outranks any round number.
+	if old, ok := load(s.store, s.network, s.verifier); ok && cmp.Or(cmp.Compare(old.Epoch, r.checkpoint.Epoch), cmp.Compare(old.Round, r.Round())) >= 0 {
+		return
+	}
+	saved := savedRound{Checkpoint: hex.EncodeToString(r.checkpoint.Append(nil)), Handovers: []string{}}
+	for _, h := range s.verifier.Handovers() {
+		saved.Handovers = append(saved.Handovers, hex.EncodeToString(h.Append(nil)))
+	}
+	text, _ := json.Marshal(saved) // strings cannot fail
+	_ = s.store.SaveRound(s.network, text)
+}
+
+// flush saves now, unless the store hangs.
+func (s *saver) flush() {
+	if s.store == nil {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		s.save()
+	}()
+	await(context.Background(), done, recordWait)
+}
