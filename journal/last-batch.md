@@ -22,6 +22,8 @@
 
 The scenarios are seeds 1 to 5 of `test/sim/load`. The note missed a target in all 15 runs. The copy gained no miss in those, nor in `sick-disk`, `hung-disks`, `quiet-shard-hangs` and `short-rounds`. The benchmark alternated the three on a crowded virtual machine with ext4, so it shows little more than the order.
 
+Two other scenarios then missed on seeds that they had met, as one more job for each batch changes every random draw. Both already missed on other seeds. `committee-stands-still-near-peak` missed on 9 of 30 seeds before, and on 4 after, seed 1 among them. The failing spell of `slow-committee-in-400-mib` missed on 4 of 16 before, and on 6 after, seed 2 among them. No seed or target was changed.
+
 **What the copy costs.** The log writes twice its bytes: about 160 B more for each spend, beside the leaves' 750. A disk that is short of bandwidth, not slow to sync, pays for that, as the last row shows. The simulation lets syncs overlap for nothing, and has no limit on a disk's bandwidth. A disk that does one flush at a time would make the two designs about equal. The file takes 8 MiB.
 
 ## On paper only
