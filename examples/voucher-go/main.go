@@ -51,16 +51,18 @@ func newTown(network *proof.Network, c *client.Client, dir string, out *log.Logg
 }
 
 func run(ctx context.Context, network *proof.Network, out *log.Logger) error {
-	c, err := client.New(network, client.Options{Token: os.Getenv("KEELSTONE_TOKEN")})
-	if err != nil {
-		return err
-	}
-	defer c.Close()
 	dir, err := os.MkdirTemp("", "wallets")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
+	// Keep this folder as long as the wallets. It tells a refusal from a spend that may have got through, and has the newest round.
+	sent := client.Folder(filepath.Join(dir, "sent"))
+	c, err := client.New(network, client.Options{Token: os.Getenv("KEELSTONE_TOKEN"), Sent: sent})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
 	t := newTown(network, c, dir, out)
 	for _, scene := range []func() error{
 		func() error { return t.issue(ctx, t.alice, 5) },
