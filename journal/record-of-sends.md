@@ -23,6 +23,8 @@ These were compared on paper, and only the last was built.
 
 Appends of one write do not interleave on a local disk, which is all the exclusion that it needs. Lines have a fixed length and start with their newline, so a torn one spoils no other, and zeros after a power cut are passed over.
 
+`go test ./client -run NONE -bench Folder`, once, on four cores of a busy machine: adding 1 entry took 1.3 ms, 100 took 4.5 ms, and 10,000 took 10.5 ms. Asking about a state in a record of a million took 2.8 ms, from the page cache.
+
 A record of a billion spends would take seconds to answer, and those refusals would be *unknown*. Such a terminal should put the three calls on its database, or say `NewSpends`.
 
 ## Where a stream waits
