@@ -101,6 +101,39 @@ describe("a network with two shards and two gateways", () => {
     assert.equal((await client.spend(await sign("late"))).outcome, "certified");
   });
 
+  test("the command and the SDK read each other's record and round", async (t) => {
+    const [path, folder] = [join(local.scratch, "shared.key"), join(local.scratch, "shared")];
+    await local.command("keygen", "--out", path);
+    const key = sdk.OwnerKey.fromPem(await readFile(path, "utf8"));
+    const sent = sdk.sentInFolder(folder);
+    const payload = sdk.hashOf("shop");
+    const wallet = new sdk.Client(local.network, { sent });
+    t.after(() => wallet.close());
+    const byCommand = (name: string, ...flags: string[]) => {
+      const spend = ["--key", path, "--source", sdk.hashOf(name), "--payload", payload, ...flags];
+      const said = local.command("spend", "--network", local.file, "--record", folder, ...spend);
+      return said.catch(({ stdout }) => JSON.parse(stdout));
+    };
+
+    const first = await byCommand("by the command");
+    assert.equal(first.outcome, "certified");
+    const ids = ["by the command", "never sent"].map((name) => sdk.stateId(key.publicKey, sdk.hashOf(name)));
+    assert.deepEqual(await sent.has(ids), [true, false]);
+    const saved = JSON.parse((await sent.loadRound(local.network.id)) ?? "");
+    assert.ok(wallet.verifier.checkpoint(sdk.fromHex(saved.checkpoint)).header.round >= first.round);
+
+    // A last round that is this near is refused with the shard's word, so the record decides.
+    await sent.add([{ stateId: sdk.stateId(key.publicKey, sdk.hashOf("by the SDK")), call: "00".repeat(8) }]);
+    for (const [name, outcome] of Object.entries({ "by the SDK": "unknown", "never sent": "refused" })) {
+      let said: Record<string, unknown> = {};
+      await until("its last round has not passed", async () => {
+        said = await byCommand(name, "--last-round", `${(await wallet.latest()).header.round + 9}`);
+        return said.outcome !== "expired";
+      });
+      assert.equal(said.outcome, outcome);
+    }
+  });
+
   test("bad spends are refused", async () => {
     const result = await client.spend({ ...local.fresh(), payload: sdk.hashOf("forged") });
     assert(result.outcome === "refused");
