@@ -28,6 +28,8 @@ Three rules were wrong or missing in the first draft. Each now has a test that f
 - The held round can advance while a proof is being fetched. Two branches from one round then both have good proofs. So a proof advances the held round only if that has not moved, and otherwise a second proof is fetched.
 - A round from a status is not linked, yet raised the round below which *unspent* is refused. A fork that had run ahead could then shut out the true chain. Finding a fork now lowers that bound to the held round.
 
+A held round was first kept while five of its signers sat. Operators who go on from a backup replace one certifier, which would have freed no client, so it is now dropped when its epoch ends, as in Go.
+
 Dates on the grid spare a datagram the proof only if no slot was missed since the held round. Forty real rounds of 1 s were each within 20 ms of it, so that works in calm times. A phone that keeps its round and spends days apart will usually have missed a slot, and pays one call over HTTPS. Only a path in the answer itself would remove that, and it was not built.
 
 ## The record

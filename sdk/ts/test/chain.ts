@@ -22,8 +22,10 @@ const FIVE_SEATS = [0, 1, 2, 3, 4];
 export class Committee {
   readonly #secrets: Uint8Array[];
 
-  constructor(name: string) {
-    this.#secrets = Array.from({ length: 7 }, (_, seat) => fromHex(hashOf(`certifier ${name} ${seat}\n`)));
+  /** `lastSeat` names the committee from which the last seat's key is taken. */
+  constructor(name: string, lastSeat = name) {
+    const secret = (seat: number) => fromHex(hashOf(`certifier ${seat < 6 ? name : lastSeat} ${seat}\n`));
+    this.#secrets = Array.from({ length: 7 }, (_, seat) => secret(seat));
   }
 
   get keys(): Hash[] {

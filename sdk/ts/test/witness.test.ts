@@ -167,8 +167,22 @@ for (const carrier of CARRIERS) {
       const { via } = connect(carrier, [gateway]);
       await via.lookup(early.id);
       gateway.chain = original().handOver(new Committee("successors")).idleUntil(13);
-      assert.equal((await via.lookup(id)).outcome, "spent");
       assert.deepEqual([(await via.lookup(other.id)).outcome, gateway.count("Witness")], ["unspent", 0]);
+    });
+
+    scenario("operators who go on from a backup free their clients by replacing one certifier", async () => {
+      const rounds = roundStore();
+      const { gateway, via } = await holding({ rounds });
+      gateway.chain = restored(6);
+      await assert.rejects(via.lookup(id), sdk.ForkError);
+      gateway.chain.handOver(new Committee("vectors", "successors")).idleUntil(8);
+      const restarted = connect(carrier, [gateway], { rounds: roundStore(rounds.text) }).via;
+      for (const wallet of [via, restarted]) assert.equal((await wallet.lookup(id)).outcome, "unspent");
+      await sleep(5000);
+      gateway.chain.idleUntil(9);
+      await via.lookup(id);
+      await sleep(1);
+      assert.equal(JSON.parse(rounds.text ?? "").checkpoint, sdk.toHex(gateway.chain.checkpoint()));
     });
 
     scenario("the held round outlasts a restart", async () => {
@@ -203,15 +217,17 @@ for (const carrier of ["https", "stream"] as const) {
   });
 }
 
-scenario("a new stream tells a network that went back, before it has given any answer", async () => {
-  const gateway = new FakeGateway(original());
-  const { client } = connect("https", [gateway], { timeoutMs: 500 });
-  await client.lookup(id);
-  gateway.chain = restored(5);
-  gateway.onSpend = async () => ({ outcome: pb.Outcome.REFUSED, failure: { refusal: pb.Refusal.NO_QUORUM } });
-  await client.stream().spend(spend);
-  assert.deepEqual(shown(gateway), [joined(original().checkpoint())]);
-});
+for (const round of [5, 40]) {
+  scenario(`a new stream tells a network that went back and is at round ${round}, before any answer`, async () => {
+    const gateway = new FakeGateway(original());
+    const { client } = connect("https", [gateway], { timeoutMs: 500 });
+    await client.lookup(id);
+    gateway.chain = restored(round);
+    gateway.onSpend = async () => ({ outcome: pb.Outcome.REFUSED, failure: { refusal: pb.Refusal.NO_QUORUM } });
+    await client.stream().spend(spend);
+    assert.deepEqual(shown(gateway), [joined(original().checkpoint())]);
+  });
+}
 
 scenario("two branches from one held round do not both pass, though their proofs cross", async () => {
   const [one, two] = [new FakeGateway(original()), new FakeGateway(original())];

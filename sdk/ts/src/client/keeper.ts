@@ -50,7 +50,7 @@ export class Keeper {
     // Another process may have seen a later round.
     const text = await this.#read().catch(() => undefined);
     const stored = text === this.#text ? undefined : parse(this.#verifier.copy(), text)?.header;
-    if (stored && stored.epoch >= held.header.epoch && stored.round > held.header.round) return;
+    if (stored && (stored.epoch - held.header.epoch || stored.round - held.header.round) > 0) return;
     this.#text = JSON.stringify({ checkpoint: toHex(held.checkpoint), handovers: held.handovers.map(toHex) });
     await this.#store.saveRound(this.#verifier.network.id, this.#text);
   }

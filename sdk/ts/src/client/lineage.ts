@@ -23,11 +23,15 @@ export class Lineage {
     this.#verifier = verifier;
   }
 
-  /** The newest round that was linked. Once too many of its signers have retired, it proves nothing, and is dropped. */
+  /**
+   * The newest round that was linked, until its epoch ends, as its keys may then be in anyone's hands. So operators who
+   * knowingly go on from a backup free their clients by replacing a certifier.
+   */
   get held(): CertifiedRound | undefined {
-    if (this.#held && !this.#verifier.stillStands(this.#held)) {
+    if (this.#held && !this.#verifier.isCurrent(this.#held)) {
       this.#held = undefined;
       this.#hashes.clear();
+      this.#strays.clear();
     }
     return this.#held;
   }

@@ -87,7 +87,7 @@ export class Rounds {
       const { checkpoint } = await gateway.rpc.getRound(request, { signal }).catch(this.#unlessBehind(number));
       if (number === undefined) {
         const { round } = await this.#trust.evidence(gateway, { checkpoint }, { floor, connection: gateway }, signal);
-        round.requireRound(floor);
+        round.requireRound(this.#trust.lowered(floor));
         return round;
       }
       const round = await this.#trust.round(gateway, checkpoint, signal);
@@ -135,7 +135,8 @@ export class Rounds {
       const evidence = await this.#trust.evidence(gateway, signed, { floor, connection: gateway }, signal);
       evidence.round.requireRound(options.minRound ?? 0); // of spent states too
       const proved = openBundle(evidence.round, unpacked, ANY_AGE);
-      if (proved.states.some(({ outcome }) => outcome === "unspent")) currency.require(evidence, noncePath, floor);
+      if (proved.states.some(({ outcome }) => outcome === "unspent"))
+        currency.require(evidence, noncePath, this.#trust.lowered(floor));
       return proved;
     });
   }

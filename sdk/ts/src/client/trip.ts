@@ -153,7 +153,9 @@ export class Trip {
     const { trust } = this.#depot;
     if (!restsOnRound(reply)) return { round: await trust.round(gateway, reply.checkpoint, signal) };
     const arrival = { floor: this.#request.floor, connection: this.#tries[number]?.channel?.connection };
-    return trust.evidence(gateway, reply, arrival, signal);
+    const evidence = await trust.evidence(gateway, reply, arrival, signal);
+    this.#request.floor = trust.lowered(this.#request.floor);
+    return evidence;
   }
 
   async #checkRounds(gateway: Gateway): Promise<void> {

@@ -44,9 +44,16 @@ export class Trust {
 
   /** Every call begins with this. It waits for the stored round, the first time, and returns `newest`. */
   async floor(): Promise<number> {
-    this.#loading ??= this.#keeper?.load().then((stored) => void (stored && this.witness.lineage.link(stored)));
+    this.#loading ??= this.#keeper?.load().then((stored) => {
+      if (stored && this.verifier.isCurrent(stored)) this.witness.lineage.link(stored);
+    });
     await this.#loading;
     return this.newest;
+  }
+
+  /** What is left of a call's floor. `newest` falls only when a later epoch or a fork shows that it was another chain's. */
+  lowered(floor: number): number {
+    return Math.min(floor, this.newest);
   }
 
   saveRound(): void {
@@ -71,12 +78,12 @@ export class Trust {
   }
 
   /** Asks for a gateway's newest round, since a network that has gone back and certifies nothing yet sends no other. */
-  async checkOn(gateway: Gateway): Promise<void> {
+  async checkOn(gateway: Gateway, connection: object): Promise<void> {
     if (!this.witness.lineage.held) return;
     const floor = this.newest;
     await within(STATUS_TIMEOUT_MS, undefined, async (signal) => {
       const { latest } = await gateway.rpc.status({}, { signal });
-      if (latest) this.witness.noteNewest(gateway, await this.round(gateway, latest.checkpoint, signal), floor);
+      if (latest) await this.evidence(gateway, latest, { floor, connection }, signal);
     }).catch(() => {}); // the answers are checked in any case
   }
 

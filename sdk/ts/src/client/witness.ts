@@ -7,7 +7,7 @@ import { followUp } from "./followup.js";
 import { Lineage } from "./lineage.js";
 import { ForkError, messageOf } from "./result.js";
 
-const PROOF_TIMEOUT_MS = 5000;
+const PROOF_TIMEOUT_MS = 3000;
 const TELL_TIMEOUT_MS = 2000;
 /** How often one gateway is told that it is behind, and how often of a fork. */
 const TELL_EVERY_MS = 5000;
@@ -49,7 +49,7 @@ export class Witness {
   /** Returns once an answer's round is shown to lie on the held chain. A gateway's failure to show that is no fork. */
   async link(gateway: Gateway, round: CertifiedRound, arrival: Arrival, signal: AbortSignal): Promise<void> {
     const { floor, connection } = arrival;
-    this.noteNewest(gateway, round, floor);
+    this.#noteNewest(gateway, round, floor);
     this.#verifier.requireCurrent(round);
     // A proof costs little where there is a connection already. For a datagram it costs a handshake.
     // Dates do not do for an earlier round, since a machine that is restored with its memory has its old clock too.
@@ -61,6 +61,7 @@ export class Witness {
       if (includes || (datesWillDo && this.lineage.unbrokenTo(round))) break;
       await unlessAborted(this.#shareProof(gateway, round, held), signal);
     }
+    this.#verifier.requireCurrent(round);
     this.#take(round);
     if (connection) this.#linked.add(connection);
   }
@@ -75,7 +76,7 @@ export class Witness {
   }
 
   /** Tells a gateway, in the background, if what it gives as its newest round is before `floor`. */
-  noteNewest(gateway: Gateway, round: CertifiedRound, floor: number): void {
+  #noteNewest(gateway: Gateway, round: CertifiedRound, floor: number): void {
     const { held } = this.lineage;
     const { epoch, round: number } = round.header;
     // A gateway knows only its own committee's keys.
@@ -109,7 +110,11 @@ export class Witness {
     const { from, to } = this.#verifier.claimedConsistency(proof);
     const asked = from.round === lower.header.round && to.header.round === higher.header.round;
     check(asked, "the consistency proof is of other rounds");
-    if (to.hash !== higher.hash) await this.#fork(gateway, round, higher, this.#verifier.trusted(to));
+    this.#verifier.requireCurrent(held); // the epoch may have ended meanwhile
+    if (to.hash !== higher.hash) {
+      check(higher === held && this.#verifier.isCurrent(to), `it shows two rounds numbered ${to.header.round}`);
+      await this.#fork(gateway, round, held, to);
+    }
     if (!lower.is(from)) await this.#fork(gateway, round, held, round);
     if (lower === round || this.lineage.held === held) this.#take(round);
   }

@@ -233,15 +233,11 @@ export class Verifier {
       const checkpoint = Reader.whole(round.checkpoint, "checkpoint", readCheckpoint);
       return new CertifiedRound(this.network, checkpoint, this.#handovers.slice(0, header.epoch + 1), historyPath);
     }
-    if (this.stillStands(round)) return round;
+    if (!this.needsPath(round)) return round;
+    if (this.countSitting(round) >= SITTING_SIGNERS) return round;
     throw new NeedsRefreshError(
       `round ${header.round} was signed in epoch ${header.epoch}, and fewer than ${SITTING_SIGNERS} of its signers still sit`,
     );
-  }
-
-  /** Whether `trusted` takes a round with no history path. */
-  stillStands(round: CertifiedRound): boolean {
-    return !this.needsPath(round) || this.countSitting(round) >= SITTING_SIGNERS;
   }
 
   /** How many of a round's signers still sit. */
