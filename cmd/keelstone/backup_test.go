@@ -66,38 +66,40 @@ func TestRestoredNodesCatchUpBeforeTheyServe(t *testing.T) {
 }
 
 func TestAStoppedNetworkComesBackFromItsBackups(t *testing.T) {
-	u := newUser(t)
-	up := u.up("--replicas 1 --leaves 1000")
-	first := u.spend(0, 1, 1, "")
-	up.interrupt()
-	dirs, err := config.NodeDirs(u.path("net"))
-	u.check(err)
-	dirs = append(dirs, u.path("net/operator"))
-	for _, dir := range dirs {
-		u.want(u.run(0, "backup %s --with-keys --out %s.backup", dir, filepath.Base(dir)), "running", false)
-	}
-
-	segments, _ := filepath.Glob(u.path("net/aggregator-0-0/data/log/*.seg"))
-	segment, err := os.ReadFile(segments[0])
-	u.check(err)
-	var payload proof.Hash
-	u.check(payload.UnmarshalText([]byte(hash(1))))
-	inspecttest.Flip(t, segments[0], bytes.Index(segment, payload[:]))
-	inspecttest.Flip(t, u.path("net/certifier-1/data/ballot"), 30)
-	for node, file := range map[string]string{"aggregator-0-0": filepath.Base(segments[0]), "certifier-1": "data/ballot"} {
-		damage := u.run(1, "check net/%s/data", node)["damage"].([]any)
-		if len(damage) != 1 || !strings.HasSuffix(damage[0].(object)["file"].(string), file) {
-			t.Fatalf("want %s, got %v", file, damage)
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		up := u.up("--replicas 1 --leaves 1000")
+		first := u.spend(0, 1, 1, "")
+		up.interrupt()
+		dirs, err := config.NodeDirs(u.path("net"))
+		u.check(err)
+		dirs = append(dirs, u.path("net/operator"))
+		for _, dir := range dirs {
+			u.want(u.run(0, "backup %s --with-keys --out %s.backup", dir, filepath.Base(dir)), "running", false)
 		}
-	}
 
-	for _, dir := range dirs {
-		u.check(os.RemoveAll(dir))
-		u.run(0, "restore %s --from %s.backup", dir, filepath.Base(dir))
-	}
-	up = u.start("up --dir net")
-	u.declareRestored("[ac]*")
-	up.await("ready")
-	u.want(u.spend(3, 1, 2, ""), "round", first["round"])
-	u.spend(0, 2, 1, "")
+		segments, _ := filepath.Glob(u.path("net/aggregator-0-0/data/log/*.seg"))
+		segment, err := os.ReadFile(segments[0])
+		u.check(err)
+		var payload proof.Hash
+		u.check(payload.UnmarshalText([]byte(hash(1))))
+		inspecttest.Flip(t, segments[0], bytes.Index(segment, payload[:]))
+		inspecttest.Flip(t, u.path("net/certifier-1/data/ballot"), 30)
+		for node, file := range map[string]string{"aggregator-0-0": filepath.Base(segments[0]), "certifier-1": "data/ballot"} {
+			damage := u.run(1, "check net/%s/data", node)["damage"].([]any)
+			if len(damage) != 1 || !strings.HasSuffix(damage[0].(object)["file"].(string), file) {
+				t.Fatalf("want %s, got %v", file, damage)
+			}
+		}
+
+		for _, dir := range dirs {
+			u.check(os.RemoveAll(dir))
+			u.run(0, "restore %s --from %s.backup", dir, filepath.Base(dir))
+		}
+		up = u.start("up --dir net")
+		u.declareRestored("[ac]*")
+		up.await("ready")
+		u.want(u.spend(3, 1, 2, ""), "round", first["round"])
+		u.spend(0, 2, 1, "")
+	})
 }

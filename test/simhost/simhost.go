@@ -86,8 +86,8 @@ func runAlone(t *testing.T) {
 		t.Fatal(err)
 	}
 	cmd := exec.CommandContext(t.Context(), self, args...)
-	// Nodes mostly wake to do very little, and more threads would spend more on finding work than on doing it.
-	cmd.Env = append(os.Environ(), alone+"=1", "GOMAXPROCS=1")
+	// Two threads let goroutines race. More would mostly look for work, as nodes wake to do very little.
+	cmd.Env = append(os.Environ(), alone+"=1", "GOMAXPROCS=2")
 	out, err := cmd.CombinedOutput()
 	switch said := string(out); {
 	case err != nil:
