@@ -19,6 +19,7 @@ const module = "keelstone.example/keelstone/"
 // A package belongs to the nearest folder that is listed.
 var layers = [][]string{
 	{"cmd"},
+	{"internal/cli"},
 	{"internal/node"},
 	{"internal/ops"},
 	{"internal/gateway", "internal/shard", "internal/sequencer", "internal/certifier"},

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// proofOut is the --out flag of the commands that can save their proof.
+type proofOut string
+
+func (o *proofOut) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar((*string)(o), "out", "", "write the proof to this `file`, for keelstone verify")
+	cmd.PreRun = func(*cobra.Command, []string) { o.reserveStdout(cmd) }
+}
+
+// reserveStdout sends the outcome's text to standard error, if the file is standard output. The object of --json stays where programs read it.
+func (o proofOut) reserveStdout(cmd *cobra.Command) {
+	if o.ownStream() == os.Stdout && !wantsJSON(cmd) {
+		cmd.SetOut(cmd.ErrOrStderr())
+	}
+}
+
+// check refuses, before anything is sent, a file that cannot or must not be written.
+func (o proofOut) check() error {
+	if o == "" || o.ownStream() != nil {
+		return nil
+	}
+	if info, err := os.Stat(filepath.Dir(string(o))); err != nil || !info.IsDir() {
+		return fmt.Errorf("cannot write %s: its folder does not exist", o)
+	}
+	info, err := os.Stat(string(o))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return mayCreate(string(o))
+	case err != nil:
+		return err
+	case info.Mode()&fs.ModeNamedPipe != 0: // to open and close it would end its reader
+		return nil
+	case !o.replaces(info):
+		return o.appendBytes(nil)
+	}
+	target, err := filepath.EvalSymlinks(string(o))
+	if err == nil {
+		err = mayCreate(target)
+	}
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(string(o), os.O_RDWR, 0) // replacing it would pass over its permissions
+	if err != nil {
+		return err
+	}
+	file.Close()
+	old, err := config.ReadText(string(o))
+	if err != nil {
+		return err
+	}
+	if holdsKey(old) {
+		return fmt.Errorf("%s holds a private key, which --out would destroy: choose another file", o)
+	}
+	if _, err := proof.LoadNetwork(string(o)); err == nil {
+		return fmt.Errorf("%s is a network file, which --out would destroy: choose another file", o)
+	}
+	return nil
+}
+
+// ownStream returns standard output or standard error, if that is the file.
+func (o proofOut) ownStream() *os.File {
+	info, err := os.Stat(string(o))
+	if err != nil {
+		return nil
+	}
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+		if open, err := stream.Stat(); err == nil && os.SameFile(info, open) {
+			return stream
+		}
+	}
+	return nil
+}
+
+// replaces is false for a pipe or a device, and for a file that the shell has opened, as with /dev/fd/3.
+func (o proofOut) replaces(info fs.FileInfo) bool {
+	folder, _ := filepath.EvalSymlinks(filepath.Dir(string(o)))
+	descriptors, err := filepath.EvalSymlinks("/dev/fd")
+	return info.Mode().IsRegular() && (err != nil || folder != descriptors)
+}
+
+func (o proofOut) appendBytes(data []byte) error {
+	file, err := os.OpenFile(string(o), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeSynced(file, data), file.Close())
+}
+
+func writeSynced(file *os.File, data []byte) error {
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
+}
+
+// mayCreate tries whether path's folder takes a new file.
+func mayCreate(path string) error {
+	probe, err := os.CreateTemp(filepath.Dir(path), ".*"+disk.TempSuffix)
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", path, err)
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
+// keyText finds an armored key, a JSON Web Key's secret, or a key as bare hex.
+var keyText = regexp.MustCompile(`PRIVATE KEY|"d"\s*:|^\s*(0x)?([0-9a-fA-F]{64}){1,2}\s*$`)
+
+// holdsKey goes by the file's form, since a key that this program cannot use is still someone's key.
+// DER and PKCS #12 are one ASN.1 sequence.
+func holdsKey(file []byte) bool {
+	var der asn1.RawValue
+	rest, err := asn1.Unmarshal(file, &der)
+	return keyText.Match(file) || err == nil && len(rest) == 0 && der.Tag == asn1.TagSequence
+}
+
+func (o proofOut) write(file *proof.File) error { return o.writeBytes(file.Encode()) }
+
+// writeBytes replaces a named file whole, as it may be the only proof of a spend. It adds to a stream.
+func (o proofOut) writeBytes(data []byte) error {
+	if o == "" {
+		return nil
+	}
+	if stream := o.ownStream(); stream != nil {
+		return writeSynced(stream, data) // opened again, it would have its own offset, and later output would overwrite the proof
+	}
+	info, err := os.Stat(string(o))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return config.WriteFile(string(o), data, 0o644)
+	case err != nil:
+		return err
+	case !o.replaces(info):
+		return o.appendBytes(data)
+	}
+	target, err := filepath.EvalSymlinks(string(o))
+	if err != nil {
+		return err
+	}
+	return config.WriteFile(target, data, info.Mode().Perm())
+}

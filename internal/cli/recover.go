@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/recovery"
+)
+
+func init() { register(groupKeep, newRecoverCommand) }
+
+func newRecoverCommand() *cobra.Command {
+	var f operatorFlags
+	var shards []string
+	var hostsFile string
+	var loss recovery.Loss
+	cmd := &cobra.Command{
+		Use:   "recover --dir D --shard S",
+		Short: "Bring back a shard that has lost every replica",
+		Long: `Finds the shard's leaves in the archive, and its last seconds on the committee's disks,
+and checks them all against the newest certified round. If anything is missing, it
+says what, and changes nothing. It never goes back to an earlier round.
+
+Then it has the certifiers stop the shard from accepting spends, in case it comes
+back. It shuts the old replicas out for good, writes folders for new ones, and waits
+until those have loaded the archive and take spends. On one machine, "keelstone up"
+starts them. On many, copy each to its machine and start it there.
+
+It needs five certifiers, which must have heard nothing of the shard for 20 rounds,
+and it must be able to read the archive, even with --backup. To recover shard 0
+after a full stop, it also waits for every replica of the other shards, since one may
+have later rounds than the certifiers.` + rerunHelp,
+		Example: `  keelstone recover --dir net --shard 2
+  keelstone recover --dir net --shard all --hosts new-machines.txt
+  keelstone recover --dir net --shard 0 --backup shard-0.backup`,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			loss.Shards, err = parseShards(shards)
+			if err != nil {
+				return err
+			}
+			loss.Hosts, err = readHosts(hostsFile)
+			if err != nil {
+				return err
+			}
+			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
+				r, err := recovery.Recover(ctx, o, loss)
+				folders, lines := []string{}, []string{}
+				for _, n := range r.Replicas {
+					folders = append(folders, o.FolderOf(n))
+				}
+				for _, shard := range r.Shards {
+					lines = append(lines, fmt.Sprintf("shard %d takes spends again, as of round %d", shard, r.Latest.Header.Round))
+				}
+				return map[string]any{"shards": r.Shards, "round": r.Latest.Header.Round, "folders": folders}, strings.Join(lines, "\n"), err
+			})
+		},
+	}
+	f.add(cmd)
+	cmd.Flags().StringSliceVar(&shards, "shard", nil, "the lost shard's `number`, several with commas between, or all")
+	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `file` of machines for the new replicas (default: those of the old ones)")
+	cmd.Flags().StringArrayVar(&loss.Backups, "backup", nil, "a lost shard's backup `file`, if the archive is not enough; may be repeated")
+	cmd.Flags().StringSliceVar(&loss.Without, "without", nil,
+		"go on without these replicas or former archives, by `name`; you state that the network has not run since the certifiers' data was written")
+	require(cmd, "shard")
+	return cmd
+}
+
+// parseShards returns nil for all of them.
+func parseShards(words []string) (shards []uint16, err error) {
+	if len(words) == 1 && words[0] == "all" {
+		return nil, nil
+	}
+	for _, word := range words {
+		number, err := strconv.ParseUint(word, 10, 16)
+		if err != nil {
+			return nil, usagef("--shard takes numbers, or all, and not %q", word)
+		}
+		shards = append(shards, uint16(number))
+	}
+	if shards == nil {
+		return nil, usagef("--shard needs a number, or all")
+	}
+	return shards, nil
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/ops/operator"
+)
+
+func init() {
+	register(groupOperate, func() *cobra.Command {
+		return newGroupCommand("roster", "Show or publish the signed list of nodes", newShowRosterCommand(), newPublishCommand())
+	})
+}
+
+func newShowRosterCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:     "show --dir D",
+		Short:   "List the nodes, with their addresses and keys",
+		Example: `  keelstone roster show --dir net`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			f, err := operator.LoadAny(dir)
+			if err != nil {
+				return err
+			}
+			var text strings.Builder
+			table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+			fmt.Fprintf(table, "roster version %d\nNAME\tADDRESS\tADMIN\tKEY\n", f.Roster.Version)
+			for _, n := range f.Roster.Servers() {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%x\n", n.Name, n.Address, n.Admin, []byte(n.Key))
+			}
+			table.Flush()
+			return emit(cmd, f.Roster, text.String())
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the `folder` that init wrote, or any node's")
+	require(cmd, "dir")
+	return cmd
+}
+
+func newPublishCommand() *cobra.Command {
+	var f operatorFlags
+	cmd := &cobra.Command{
+		Use:   "publish --dir D",
+		Short: "Send the newest roster to every node",
+		Long: `Sends the newest signed roster to every node, and says which did not take it. The
+commands that change the roster do this themselves, and nodes pass it on, so this
+is for checking, and for finishing a change that was interrupted. After that, the
+same move or gateway add is a new one.`,
+		Example: `  keelstone roster publish --dir net`,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd, publish) },
+	}
+	f.add(cmd)
+	return cmd
+}
+
+func publish(ctx context.Context, o *operator.Operator) (any, string, error) {
+	survey, err := o.Publish(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	missing := survey.Missing(o.Roster)
+	text := fmt.Sprintf("%d nodes use roster version %d", len(survey.Current), o.Roster.Version)
+	if len(missing) > 0 {
+		text += "; not reached: " + strings.Join(missing, ", ")
+	}
+	return map[string]any{"version": o.Roster.Version, "missing": missing}, text, nil
+}

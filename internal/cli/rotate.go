@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/operator/rotation"
+)
+
+func init() {
+	register(groupOperate, func() *cobra.Command {
+		return newGroupCommand("operator", "Replace the operator's keys", newRotateCommand())
+	})
+}
+
+func newRotateCommand() *cobra.Command {
+	var f operatorFlags
+	var how rotation.Options
+	cmd := &cobra.Command{
+		Use:   "rotate --dir D",
+		Short: "Replace the operator's keys, and undo what a thief did with them",
+		Long: `Makes a new roster key and a new TLS authority, while the network runs. A node takes
+the new key only from the file operator.json in its folder, so a thief of the old keys
+cannot do the same. On many machines, copy that file to each node while this waits.
+
+Nodes that another copy of the keys moved or removed get their names back if they start
+with that file, and those that it added are shut out or replaced by yours. Clients that
+use the "ca" in network.json need the new file.` + rerunHelp,
+		Example: `  keelstone operator rotate --dir net`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			for _, name := range how.Keep {
+				if _, ok := roster.ParseName(name); !ok && name != rotation.KeepArchive {
+					return usagef("--keep takes a node's name or %q, not %q", rotation.KeepArchive, name)
+				}
+			}
+			if how.UndoArchive && slices.Contains(how.Keep, rotation.KeepArchive) {
+				return usagef("give --keep archive or --undo-archive, not both")
+			}
+			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
+				missing, err := rotation.Rotate(ctx, o, how)
+				if len(missing) > 0 && o.Spread() {
+					warn(cmd, "not reached, and obeying the old key until given %s: %s", config.TrustFile, strings.Join(missing, ", "))
+				}
+				return map[string]any{"public_key": o.OperatorKey, "version": o.Roster.Version, "missing": missing},
+					"the operator's keys are replaced: back up " + o.Dir + " again", err
+			})
+		},
+	}
+	f.add(cmd)
+	cmd.Flags().StringSliceVar(&how.Keep, "keep", nil, "keep another copy's change to these `names` of nodes, or to \"archive\", because it was yours")
+	cmd.Flags().BoolVar(&how.UndoArchive, "undo-archive", false, "undo another copy's change to the archive's place, because it was not yours")
+	cmd.Flags().BoolVar(&how.Force, "force", false, "shut out a stranger's replicas that stay silent or refuse to be copied, and do without nodes that keep the old key")
+	cmd.Flags().UintSliceVar(&how.Abandon, "abandon", nil, "shut out all of a stranger's replicas of these `shards` at once, even if they hold the only copy")
+	return cmd
+}

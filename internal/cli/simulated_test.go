@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"keelstone.example/keelstone/test/simhost"
+)
+
+// simulate runs a test whose commands and nodes are goroutines on a simulated clock. That is far quicker
+// than real processes, and steady on a busy machine. Package simhost says what it cannot show.
+func simulate(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	simhost.Test(t, Run, test)
+}
+
+// signal signals the process that has a node's folder.
+func (u *user) signal(name string, s syscall.Signal) {
+	u.Helper()
+	if !simhost.Active() {
+		u.check(syscall.Kill(u.pid(name), s))
+		return
+	}
+	node := simhost.Find(func(args []string) bool { return args[0] == "node" && strings.HasSuffix("/"+args[1], "/net/"+name) })
+	if node == nil {
+		u.Fatalf("%s is not running", name)
+	}
+	node.Signal(s)
+}

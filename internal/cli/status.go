@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() { register(groupUse, newStatusCommand) }
+
+// exitNotReady is the exit code of status when a node that --require names is not ready.
+const exitNotReady = 8
+
+// everyNode stands for all the names in --require.
+const everyNode = "all"
+
+type statusResult struct {
+	Round   uint64        `json:"round"`
+	Root    proof.Hash    `json:"root"`
+	Leaves  uint64        `json:"leaves"`
+	Epoch   uint32        `json:"epoch"`
+	Time    time.Time     `json:"time"`
+	Paused  bool          `json:"paused"`
+	Nodes   []nodeResult  `json:"nodes"`
+	Archive archiveResult `json:"archive"`
+}
+
+type archiveResult struct {
+	State  string `json:"state"`
+	Round  uint64 `json:"round"`
+	Detail string `json:"detail,omitzero"`
+}
+
+// String is empty for a local network that has no archive.
+func (a archiveResult) String() string {
+	switch {
+	case a.Detail != "":
+		return fmt.Sprintf("archive %s: %s\n", strings.ToUpper(a.State), a.Detail)
+	case a.State == "current":
+		return fmt.Sprintf("archive current, to round %d\n", a.Round)
+	}
+	return ""
+}
+
+type nodeResult struct {
+	Name    string  `json:"name"`
+	Up      bool    `json:"up"`
+	Ready   bool    `json:"ready"`
+	Leader  bool    `json:"leader"`
+	Round   uint64  `json:"round"`
+	Detail  string  `json:"detail,omitzero"`
+	Version *string `json:"version"`
+}
+
+func newStatusCommand() *cobra.Command {
+	var f networkFlags
+	var required []string
+	cmd := &cobra.Command{
+		Use:   "status --network F",
+		Short: "Show the newest certified round and each node's health",
+		Long: `Shows the newest certified round, which is verified, and each node's health, which
+is a gateway's word. It answers even while rounds are paused.`,
+		Example: `  keelstone status --network net/network.json
+  keelstone status --network net/network.json --require all && echo "safe to restart a node"`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, c, err := f.connect()
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			status, err := c.Status(cmd.Context())
+			if err != nil {
+				return err
+			}
+			result := newStatusResult(status)
+			unready, err := result.unready(required)
+			if err != nil {
+				return err
+			}
+			if err := emit(cmd, result, result.String()); err != nil || len(unready) == 0 {
+				return err
+			}
+			warn(cmd, "not ready: %s", strings.Join(unready, ", "))
+			return exitCode(exitNotReady)
+		},
+	}
+	f.add(cmd)
+	cmd.Flags().StringSliceVar(&required, "require", nil, "exit with 8 unless these `nodes` are ready: names with commas between, or all")
+	return cmd
+}
+
+// unready lists the required nodes that are not ready.
+func (r statusResult) unready(required []string) (names []string, err error) {
+	for _, name := range required {
+		listed := slices.ContainsFunc(r.Nodes, func(n nodeResult) bool { return n.Name == name })
+		if !listed && name != everyNode {
+			return nil, usagef("--require names %q, and the network has no such node", name)
+		}
+	}
+	for _, n := range r.Nodes {
+		if !n.Ready && (slices.Contains(required, everyNode) || slices.Contains(required, n.Name)) {
+			names = append(names, n.Name)
+		}
+	}
+	return names, nil
+}
+
+func newStatusResult(s client.Status) statusResult {
+	h := s.Checkpoint.Header
+	result := statusResult{h.Round, h.Root, h.Leaves, h.Epoch, time.UnixMilli(h.Time).UTC(), s.Paused, []nodeResult{}, archiveResult(s.Archive)}
+	for _, n := range s.Nodes {
+		node := nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail, nil}
+		if n.Version != "" {
+			node.Version = &n.Version
+		}
+		result.Nodes = append(result.Nodes, node)
+	}
+	return result
+}
+
+func (r statusResult) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "round   %d, closed %v ago", r.Round, time.Since(r.Time).Round(100*time.Millisecond))
+	if r.Paused {
+		text.WriteString("; ROUNDS ARE PAUSED")
+	}
+	if r.Paused && r.Round == 0 {
+		text.WriteString("\n        that is the genesis: the gateway has heard of no round since it started, and the nodes may hold later ones")
+	}
+	fmt.Fprintf(&text, "\nroot    %s\nleaves  %s\n%s", r.Root, count(r.Leaves), r.Archive)
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, n := range r.Nodes {
+		state := "down"
+		if n.Ready {
+			state = "ready"
+		} else if n.Up {
+			state = "up, not ready"
+		}
+		if n.Leader {
+			state += ", leader"
+		}
+		if n.Detail != "" {
+			state += " (" + n.Detail + ")"
+		}
+		if n.Version != nil {
+			state += "\t" + *n.Version
+		}
+		fmt.Fprintf(table, "  %s\t%s\n", n.Name, state)
+	}
+	table.Flush()
+	return text.String()
+}
