@@ -14,8 +14,10 @@ import (
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/client/gate"
+	"keelstone.example/keelstone/internal/cli"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/simhost"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -78,11 +80,7 @@ func (impostor) Sign(random io.Reader, message []byte, o crypto.SignerOpts) ([]b
 }
 
 func startNetwork(t *testing.T) *proof.Network {
-	binary, err := testnet.Build(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	local := testnet.Start(t, testnet.Config{Binary: binary, Dir: t.TempDir(), Init: []string{"--round", "250ms", "--replicas", "1"}})
+	local := testnet.Start(t, testnet.Config{Dir: t.TempDir(), Init: []string{"--round", "250ms", "--replicas", "1"}})
 	network, err := proof.LoadNetwork(local.File())
 	if err != nil {
 		t.Fatal(err)
@@ -91,7 +89,6 @@ func startNetwork(t *testing.T) *proof.Network {
 }
 
 func TestEachTicketIsAdmittedOnce(t *testing.T) {
-	network := startNetwork(t)
 	for name, test := range map[string]func(venue){
 		"when it is scanned again":                    rescans,
 		"when its key stays on a phone":               phones,
@@ -117,7 +114,9 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 		"when a rescan meets its rate limit":          rateLimits,
 		"when a record cannot be put back at once":    failedPutBack,
 	} {
-		t.Run(name, func(t *testing.T) { test(venue{t, network, t.TempDir()}) })
+		t.Run(name, func(t *testing.T) {
+			simhost.Test(t, cli.Run, func(t *testing.T) { test(venue{t, startNetwork(t), t.TempDir()}) })
+		})
 	}
 }
 

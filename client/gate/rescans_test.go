@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/client/gate"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/sys/sockets"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -44,7 +45,7 @@ func (v venue) behindLink(timeout time.Duration, lost func() bool) *client.Clien
 		}
 		return nil
 	}
-	link := httptest.NewServer(proxy)
+	link := v.serve(proxy)
 	v.Cleanup(link.Close)
 	c, err := client.New(v.network, client.Options{Calls: client.HTTPS, Gateways: []string{link.URL}, Timeout: timeout})
 	if err != nil {
@@ -215,7 +216,7 @@ func rateLimits(v venue) {
 	failure := &pb.Failure{Refusal: pb.Refusal_REFUSAL_RATE_LIMITED, RetryAfterMs: 100}
 	refusal, _ := (&pb.Answer{Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: failure}).MarshalVT()
 	var spends atomic.Int32
-	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	link := v.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(r.URL.Path, "/Spend") || spends.Add(1)%2 == 1 {
 			proxy.ServeHTTP(w, r)
 			return
@@ -232,4 +233,15 @@ func rateLimits(v venue) {
 	if d, err := north.Admit(v.Context(), holder, source); d.Verdict != gate.Admit || spends.Load() < 5 {
 		v.Errorf("after %d requests the rescan says %v: %v, %v", spends.Load(), d.Verdict, d.Result.Reason, err)
 	}
+}
+
+// serve is httptest.NewServer on the simulated network.
+func (v venue) serve(handler http.Handler) *httptest.Server {
+	listener, err := sockets.Listen(&net.ListenConfig{}, v.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		v.Fatal(err)
+	}
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	server.Start()
+	return server
 }

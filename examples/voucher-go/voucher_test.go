@@ -15,7 +15,9 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cli"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/simhost"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -26,14 +28,20 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func TestOnARealNetwork(t *testing.T) {
-	binary, err := testnet.Build(t.TempDir())
-	must(t, err)
-	local := testnet.Start(t, testnet.Config{Binary: binary, Dir: t.TempDir(), Init: []string{"--round", "250ms", "--replicas", "1"}})
-	network, err := proof.LoadNetwork(local.File())
-	must(t, err)
+// withNetwork runs a subtest on a network of its own, which has real nodes and a simulated clock.
+func withNetwork(t *testing.T, name string, test func(*testing.T, *proof.Network)) {
+	t.Run(name, func(t *testing.T) {
+		simhost.Test(t, cli.Run, func(t *testing.T) {
+			local := testnet.Start(t, testnet.Config{Dir: t.TempDir(), Init: []string{"--round", "250ms", "--replicas", "1"}})
+			network, err := proof.LoadNetwork(local.File())
+			must(t, err)
+			test(t, network)
+		})
+	})
+}
 
-	t.Run("it prints what the README says", func(t *testing.T) {
+func TestOnARealNetwork(t *testing.T) {
+	withNetwork(t, "it prints what the README says", func(t *testing.T, network *proof.Network) {
 		var out bytes.Buffer
 		must(t, run(t.Context(), network, log.New(&out, "", 0)))
 		readme, err := os.ReadFile("../README.md")
@@ -56,8 +64,7 @@ func TestOnARealNetwork(t *testing.T) {
 		"a bad invoice costs nothing":                    badInvoices,
 		"a wallet that cannot be saved loses nothing":    failedSaves,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		withNetwork(t, name, func(t *testing.T, network *proof.Network) {
 			c, err := client.New(network, client.Options{})
 			must(t, err)
 			defer c.Close()

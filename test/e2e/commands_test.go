@@ -62,53 +62,55 @@ func TestEachCommandPrintsItsKeys(t *testing.T) {
 }
 
 func TestMistakesExitWithOneOrTwo(t *testing.T) {
-	n := start(t)
-	n.spend(exitDone, "voucher", "bob", "--out", n.Path("proof"))
-	n.ask(exitDone, "init", "--dir", n.Path("other"))
-	proof, err := os.ReadFile(n.Path("proof"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for name, content := range map[string][]byte{
-		"altered": bytes.ReplaceAll(proof, []byte(hash("bob")), []byte(hash("mallory"))), "cut": proof[:len(proof)/2], "empty": nil,
-	} {
-		if err := os.WriteFile(n.Path(name), content, 0o600); err != nil {
+	simulate(t, func(t *testing.T) {
+		n := start(t)
+		n.spend(exitDone, "voucher", "bob", "--out", n.Path("proof"))
+		n.ask(exitDone, "init", "--dir", n.Path("other"))
+		proof, err := os.ReadFile(n.Path("proof"))
+		if err != nil {
 			t.Fatal(err)
 		}
-	}
-	words := strings.NewReplacer("NET", "--network "+n.File(), "DIR", n.Dir, "HASH", hash(1))
-	for line, code := range map[string]int{
-		"verify NET DIR/altered":                                 exitError,
-		"verify NET DIR/cut":                                     exitError,
-		"verify NET DIR/empty":                                   exitError,
-		"verify --network DIR/other/network.json DIR/proof":      exitError,
-		"consistency NET --from 0 --to 99999999":                 exitError,
-		"audit NET --from 0 --to 99999999":                       exitError,
-		"status --network DIR/proof":                             exitError,
-		"init --dir DIR/net":                                     exitError,
-		"keygen --out DIR/owner.key":                             exitError,
-		"node DIR/net/certifier-0":                               exitError,
-		"spend NET --key DIR/proof --source HASH --payload HASH": exitError,
+		for name, content := range map[string][]byte{
+			"altered": bytes.ReplaceAll(proof, []byte(hash("bob")), []byte(hash("mallory"))), "cut": proof[:len(proof)/2], "empty": nil,
+		} {
+			if err := os.WriteFile(n.Path(name), content, 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		words := strings.NewReplacer("NET", "--network "+n.File(), "DIR", n.Dir, "HASH", hash(1))
+		for line, code := range map[string]int{
+			"verify NET DIR/altered":                                 exitError,
+			"verify NET DIR/cut":                                     exitError,
+			"verify NET DIR/empty":                                   exitError,
+			"verify --network DIR/other/network.json DIR/proof":      exitError,
+			"consistency NET --from 0 --to 99999999":                 exitError,
+			"audit NET --from 0 --to 99999999":                       exitError,
+			"status --network DIR/proof":                             exitError,
+			"init --dir DIR/net":                                     exitError,
+			"keygen --out DIR/owner.key":                             exitError,
+			"node DIR/net/certifier-0":                               exitError,
+			"spend NET --key DIR/proof --source HASH --payload HASH": exitError,
 
-		"spend NET --key DIR/owner.key --source HASH":                 exitUsage,
-		"spend NET --key DIR/owner.key --source HASH --payload HASH0": exitUsage,
-		"lookup NET --state-id xyz":                                   exitUsage,
-		"consistency NET --from 2 --to 1":                             exitUsage,
-		"bench NET --rate -1 --duration 1s":                           exitUsage,
-		"bench NET --rate 1 --duration 1s --call-share 2":             exitUsage,
-		"verify NET":       exitUsage,
-		"status NET --odd": exitUsage,
-		"odd":              exitUsage,
-	} {
-		if out := n.Run(strings.Fields(words.Replace(line))...); out.Code != code || out.Stderr == "" {
-			t.Errorf("%s: exit code %d, want %d, with the message %q", line, out.Code, code, out.Stderr)
+			"spend NET --key DIR/owner.key --source HASH":                 exitUsage,
+			"spend NET --key DIR/owner.key --source HASH --payload HASH0": exitUsage,
+			"lookup NET --state-id xyz":                                   exitUsage,
+			"consistency NET --from 2 --to 1":                             exitUsage,
+			"bench NET --rate -1 --duration 1s":                           exitUsage,
+			"bench NET --rate 1 --duration 1s --call-share 2":             exitUsage,
+			"verify NET":       exitUsage,
+			"status NET --odd": exitUsage,
+			"odd":              exitUsage,
+		} {
+			if out := n.Run(strings.Fields(words.Replace(line))...); out.Code != code || out.Stderr == "" {
+				t.Errorf("%s: exit code %d, want %d, with the message %q", line, out.Code, code, out.Stderr)
+			}
 		}
-	}
-	for _, command := range strings.Fields("demo init up node status keygen spend lookup consistency audit verify bench") {
-		if _, example, _ := strings.Cut(n.MustRun(command, "--help").Stdout, "Examples:"); !strings.Contains(example, "keelstone "+command) {
-			t.Errorf("%s --help has no example", command)
+		for _, command := range strings.Fields("demo init up node status keygen spend lookup consistency audit verify bench") {
+			if _, example, _ := strings.Cut(n.MustRun(command, "--help").Stdout, "Examples:"); !strings.Contains(example, "keelstone "+command) {
+				t.Errorf("%s --help has no example", command)
+			}
 		}
-	}
-	n.spend(exitDone, "voucher", "bob")
-	n.client("status").is("leaves", 1)
+		n.spend(exitDone, "voucher", "bob")
+		n.client("status").is("leaves", 1)
+	})
 }

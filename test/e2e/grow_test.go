@@ -47,35 +47,39 @@ func (n *network) loseTwoOfShardZero() {
 }
 
 func TestShardZeroGrowsWhileItServesAndThenOutlastsTwoLosses(t *testing.T) {
-	n := start(t, "--leaves", "20000", "--round", "250ms")
-	n.spend(exitDone, "before", "bob")
-	n.refusesToGrow("no shard 1", "--shard", "1")
-	n.refusesToGrow("cannot shrink", "--shard", "0", "--replicas", "1")
-	n.refusesToGrow("grow it to 5 first", "--shard", "0", "--replicas", "7")
-	n.Replicas(0)[2].Stop()
-	n.refusesToGrow("bring them back", "--shard", "0")
-	n.Replicas(0)[2].Start()
-	n.AwaitReady(n.Replicas(0)...)
+	simulate(t, func(t *testing.T) {
+		n := start(t, "--leaves", "20000", "--round", "250ms")
+		n.spend(exitDone, "before", "bob")
+		n.refusesToGrow("no shard 1", "--shard", "1")
+		n.refusesToGrow("cannot shrink", "--shard", "0", "--replicas", "1")
+		n.refusesToGrow("grow it to 5 first", "--shard", "0", "--replicas", "7")
+		n.Replicas(0)[2].Stop()
+		n.refusesToGrow("bring them back", "--shard", "0")
+		n.Replicas(0)[2].Start()
+		n.AwaitReady(n.Replicas(0)...)
 
-	n.grow(0, 5)
-	n.grow(0, 5) // changes nothing
-	n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 2)
-	if nodes := n.client("status").list("nodes"); len(nodes) != 7+5+1 {
-		t.Errorf("status lists %d nodes", len(nodes))
-	}
-	n.loseTwoOfShardZero()
-	n.spend(exitConflict, "before", "carol").is("payload", hash("bob"))
+		n.grow(0, 5)
+		n.grow(0, 5) // changes nothing
+		n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 2)
+		if nodes := n.client("status").list("nodes"); len(nodes) != 7+5+1 {
+			t.Errorf("status lists %d nodes", len(nodes))
+		}
+		n.loseTwoOfShardZero()
+		n.spend(exitConflict, "before", "carol").is("payload", hash("bob"))
+	})
 }
 
 func TestOnlyShardZeroHasTheSequencersReplicas(t *testing.T) {
-	n := start(t, "--shards", "2", "--sequencer-replicas", "5", "--round", "250ms")
-	n.change("split", "--shard", "0").is("shard", 2)
-	if got := []int{len(n.Replicas(0)), len(n.Replicas(1)), len(n.Replicas(2))}; !slices.Equal(got, []int{5, 3, 3}) {
-		t.Errorf("the shards have %v replicas", got)
-	}
-	n.Replicas(0)[4].MayDie()
-	n.change("move", "--node", "aggregator-0-4")
-	n.loseTwoOfShardZero()
+	simulate(t, func(t *testing.T) {
+		n := start(t, "--shards", "2", "--sequencer-replicas", "5", "--round", "250ms")
+		n.change("split", "--shard", "0").is("shard", 2)
+		if got := []int{len(n.Replicas(0)), len(n.Replicas(1)), len(n.Replicas(2))}; !slices.Equal(got, []int{5, 3, 3}) {
+			t.Errorf("the shards have %v replicas", got)
+		}
+		n.Replicas(0)[4].MayDie()
+		n.change("move", "--node", "aggregator-0-4")
+		n.loseTwoOfShardZero()
+	})
 }
 
 // Two of three replicas answer the command's survey, and then miss its roster. They could be cut off, and still serving.

@@ -31,54 +31,59 @@ func (n *network) replace(seat int) (command *testnet.Job, finish func()) {
 
 // Each takes its copies of what the archive lacks with it.
 func TestOnlyOneCertifierIsReplacedWhileTheArchiveIsAway(t *testing.T) {
-	n := startArchived(t)
-	n.awaitArchive("copying", "current")
-	n.must(os.Rename(n.place, n.place+".away"))
-	n.spend(exitDone, "unarchived", "bob")
-	_, finish := n.replace(0)
-	finish()
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t)
+		n.awaitArchive("copying", "current")
+		n.must(os.Rename(n.place, n.place+".away"))
+		n.spend(exitDone, "unarchived", "bob")
+		_, finish := n.replace(0)
+		finish()
 
-	second, _ := n.replace(1)
-	n.Await("the second to wait", func() bool {
-		if len(n.Adopt()) > 0 {
-			t.Fatal("it was replaced")
-		}
-		return strings.Contains(second.Stderr.String(), "waiting for the archive")
+		second, _ := n.replace(1)
+		n.Await("the second to wait", func() bool {
+			if len(n.Adopt()) > 0 {
+				t.Fatal("it was replaced")
+			}
+			return strings.Contains(second.Stderr.String(), "waiting for the archive")
+		})
+		second.Interrupt()
+		n.must(os.Rename(n.place+".away", n.place))
+		n.awaitArchive("copying", "current")
+		_, finish = n.replace(1)
+		finish()
 	})
-	second.Interrupt()
-	n.must(os.Rename(n.place+".away", n.place))
-	n.awaitArchive("copying", "current")
-	_, finish = n.replace(1)
-	finish()
 }
 
 // A stolen key must not stay in office for as long as a shard is down.
 func TestCertifiersAreReplacedWhileAShardIsDownUnlessTheArchiveLacksItsLeaves(t *testing.T) {
+	t.Parallel()
 	for name, archived := range map[string]bool{"archived": true, "unarchived": false} {
 		t.Run(name, func(t *testing.T) {
-			n := startArchived(t, "--shards", "2", "--replicas", "1")
-			n.awaitArchive("current")
-			if !archived {
-				n.must(os.Rename(n.place, n.place+".away"))
-			}
-			for i, inShardOne := 0, false; !inShardOne; i++ {
-				inShardOne = n.spend(exitDone, fmt.Sprint("voucher ", i), "bob").text("state_id") >= "8"
-			}
-			if archived {
+			simulate(t, func(t *testing.T) {
+				n := startArchived(t, "--shards", "2", "--replicas", "1")
 				n.awaitArchive("current")
-			}
-			testnet.Kill(n.Replicas(1)...)
-			if !archived {
-				n.must(os.Rename(n.place+".away", n.place))
-			}
-			_, finish := n.replace(0)
-			finish()
-			second, finish := n.replace(1)
-			if archived {
+				if !archived {
+					n.must(os.Rename(n.place, n.place+".away"))
+				}
+				for i, inShardOne := 0, false; !inShardOne; i++ {
+					inShardOne = n.spend(exitDone, fmt.Sprint("voucher ", i), "bob").text("state_id") >= "8"
+				}
+				if archived {
+					n.awaitArchive("current")
+				}
+				testnet.Kill(n.Replicas(1)...)
+				if !archived {
+					n.must(os.Rename(n.place+".away", n.place))
+				}
+				_, finish := n.replace(0)
 				finish()
-			} else if out := second.Wait(); out.Code != exitError || !strings.Contains(out.Stdout+out.Stderr, "it lacks the leaves of round") {
-				t.Fatalf("it exits with %d: %s%s", out.Code, out.Stdout, out.Stderr)
-			}
+				second, finish := n.replace(1)
+				if archived {
+					finish()
+				} else if out := second.Wait(); out.Code != exitError || !strings.Contains(out.Stdout+out.Stderr, "it lacks the leaves of round") {
+					t.Fatalf("it exits with %d: %s%s", out.Code, out.Stdout, out.Stderr)
+				}
+			})
 		})
 	}
 }

@@ -10,31 +10,35 @@ import (
 )
 
 func TestANetworkMadeWithNoFlagsOutlastsItsReplicas(t *testing.T) {
-	n := startWith(t, "--round", "250ms")
-	n.Patience *= 4
-	n.spend(exitDone, "voucher", "bob")
-	n.destroy(0)
-	n.change("recover", "--shard", "0")
-	n.spend(exitConflict, "voucher", "eve")
+	simulate(t, func(t *testing.T) {
+		n := startWith(t, "--round", "250ms")
+		n.Patience *= 4
+		n.spend(exitDone, "voucher", "bob")
+		n.destroy(0)
+		n.change("recover", "--shard", "0")
+		n.spend(exitConflict, "voucher", "eve")
+	})
 }
 
 func TestACheckerIsNotRemovedWithWhatTheArchiveLacks(t *testing.T) {
-	n := startArchived(t, "--checkers", "1")
-	checker := n.named("checker-0-0")
-	n.awaitArchive("copying", "current")
-	n.must(os.Rename(n.place, n.place+".away"))
-	n.spend(exitDone, "voucher", "bob")
-	n.Await("the removal to be refused for the archive's sake", func() bool {
-		out := n.Run("checker", "remove", "--dir", n.Folder(), "--node", checker.Name, "--timeout", "2s")
-		if out.Code == exitDone {
-			t.Fatal("it was removed")
-		}
-		return strings.Contains(out.Stderr, "that the archive lacks")
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t, "--checkers", "1")
+		checker := n.named("checker-0-0")
+		n.awaitArchive("copying", "current")
+		n.must(os.Rename(n.place, n.place+".away"))
+		n.spend(exitDone, "voucher", "bob")
+		n.Await("the removal to be refused for the archive's sake", func() bool {
+			out := n.Run("checker", "remove", "--dir", n.Folder(), "--node", checker.Name, "--timeout", "2s")
+			if out.Code == exitDone {
+				t.Fatal("it was removed")
+			}
+			return strings.Contains(out.Stderr, "that the archive lacks")
+		})
+		n.must(os.Rename(n.place+".away", n.place))
+		n.awaitArchive("copying", "current")
+		checker.MayDie()
+		n.change("checker", "remove", "--node", checker.Name).is("removed", checker.Name)
 	})
-	n.must(os.Rename(n.place+".away", n.place))
-	n.awaitArchive("copying", "current")
-	checker.MayDie()
-	n.change("checker", "remove", "--node", checker.Name).is("removed", checker.Name)
 }
 
 func TestSpendsAreRefusedAsFullOnlyOnceThreeSeatsHaveNoRoom(t *testing.T) {

@@ -1,5 +1,5 @@
-// Package e2e tests the keelstone program as its users meet it: real processes,
-// the command line and plain HTTP.
+// Package e2e tests the keelstone program as its users meet it: by its command line
+// and plain HTTP. The nodes are real processes, unless a test calls simulate.
 package e2e
 
 import (
@@ -10,7 +10,9 @@ import (
 	"os"
 	"testing"
 
+	"keelstone.example/keelstone/internal/cli"
 	"keelstone.example/keelstone/test/promises"
+	"keelstone.example/keelstone/test/simhost"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -30,6 +32,10 @@ var binary string
 var strict = flag.Bool("strict", false, "fail by the promise checker's rules that are known to be broken too")
 
 func TestMain(m *testing.M) {
+	if simhost.Active() { // it needs no program
+		m.Run()
+		return
+	}
 	testnet.ShareCores()
 	dir, err := os.MkdirTemp("", "keelstone-e2e-")
 	if err == nil {
@@ -40,6 +46,18 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	m.Run()
+}
+
+// simulate runs a test whose commands and nodes are goroutines on a simulated clock. Package simhost says what that cannot show.
+func simulate(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	simhost.Test(t, cli.Run, test)
+}
+
+func inParallel(t *testing.T) {
+	if !simhost.Active() { // then it has its process to itself
+		t.Parallel()
+	}
 }
 
 // network is a running network, with one owner's key.
@@ -55,7 +73,7 @@ func start(t *testing.T, initFlags ...string) *network {
 
 // startWith gives init no flag of its own.
 func startWith(t *testing.T, initFlags ...string) *network {
-	t.Parallel()
+	inParallel(t)
 	n := &network{testnet.Start(t, testnet.Config{Binary: binary, Dir: t.TempDir(), Init: initFlags}), t}
 	n.ask(exitDone, "keygen", "--out", n.Path("owner.key")).has("public_key")
 	return n

@@ -15,31 +15,33 @@ func TestANetworkMovesWithItsDefaultArchive(t *testing.T) {
 	t.Parallel()
 	for _, copied := range []bool{false, true} {
 		t.Run(fmt.Sprint("copied=", copied), func(t *testing.T) {
-			n := startWith(t, "--round", "250ms")
-			n.Patience *= 4
-			n.spend(exitDone, "voucher", "bob")
-			testnet.Kill(n.Nodes("")...)
+			simulate(t, func(t *testing.T) {
+				n := startWith(t, "--round", "250ms")
+				n.Patience *= 4
+				n.spend(exitDone, "voucher", "bob")
+				testnet.Kill(n.Nodes("")...)
 
-			from := n.Dir
-			n.Dir = filepath.Join(t.TempDir(), "moved")
-			if copied {
-				n.must(os.CopyFS(n.Dir, os.DirFS(from)))
-				n.must(os.RemoveAll(from))
-			} else {
-				n.must(os.Rename(from, n.Dir))
-			}
-			for _, node := range n.Nodes("") {
-				node.Dir = filepath.Join(n.Folder(), node.Name)
-				node.Start()
-			}
-			if copied {
-				n.declareCopyLast()
-			}
-			n.AwaitReady(n.Nodes("certifier")...)
-			n.change("archive", "set", "--archive", filepath.Join(n.Folder(), "archive"))
-			n.AwaitReady(n.Nodes("")...)
-			n.spend(exitConflict, "voucher", "eve")
-			n.spend(exitDone, "later", "bob")
+				from := n.Dir
+				n.Dir = filepath.Join(t.TempDir(), "moved")
+				if copied {
+					n.must(os.CopyFS(n.Dir, os.DirFS(from)))
+					n.must(os.RemoveAll(from))
+				} else {
+					n.must(os.Rename(from, n.Dir))
+				}
+				for _, node := range n.Nodes("") {
+					node.Dir = filepath.Join(n.Folder(), node.Name)
+					node.Start()
+				}
+				if copied {
+					n.declareCopyLast()
+				}
+				n.AwaitReady(n.Nodes("certifier")...)
+				n.change("archive", "set", "--archive", filepath.Join(n.Folder(), "archive"))
+				n.AwaitReady(n.Nodes("")...)
+				n.spend(exitConflict, "voucher", "eve")
+				n.spend(exitDone, "later", "bob")
+			})
 		})
 	}
 }

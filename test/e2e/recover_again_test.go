@@ -72,13 +72,15 @@ func TestAShardThatComesBackAfterARecoveryWasKilledIsLeftAlone(t *testing.T) {
 
 // The archive may have later rounds than the certifiers and the backup.
 func TestNoBackupStandsInForAnArchiveThatCannotBeRead(t *testing.T) {
-	n := startArchived(t)
-	n.spend(exitDone, "before", "bob")
-	backup := n.backUp("backup")
-	n.destroy(0)
-	n.must(os.Rename(n.place, n.place+".away"))
-	n.wantRefusal("cannot read the archive", "recover", "--dir", n.Folder(), "--shard", "0", "--backup", backup)
-	n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 1)
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t)
+		n.spend(exitDone, "before", "bob")
+		backup := n.backUp("backup")
+		n.destroy(0)
+		n.must(os.Rename(n.place, n.place+".away"))
+		n.wantRefusal("cannot read the archive", "recover", "--dir", n.Folder(), "--shard", "0", "--backup", backup)
+		n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 1)
+	})
 }
 
 // With no archive, the backup is all there is.
@@ -119,11 +121,13 @@ func TestABackupMayBeARoundAheadOfTheCertifiers(t *testing.T) {
 }
 
 func TestAnArchiveIsNotCalledIntactUnlessSomethingShowsItsEnd(t *testing.T) {
-	n := startArchived(t)
-	round := n.spend(exitDone, "archived", "bob").text("round")
-	n.awaitArchive("current")
-	testnet.Kill(n.Nodes("")...)
-	check := []string{"archive", "check", "--network", n.File(), "--archive", n.place}
-	n.wantRefusal("--to", check...)
-	n.ask(exitDone, append(check, "--to", round)...).is("intact", true)
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t)
+		round := n.spend(exitDone, "archived", "bob").text("round")
+		n.awaitArchive("current")
+		testnet.Kill(n.Nodes("")...)
+		check := []string{"archive", "check", "--network", n.File(), "--archive", n.place}
+		n.wantRefusal("--to", check...)
+		n.ask(exitDone, append(check, "--to", round)...).is("intact", true)
+	})
 }

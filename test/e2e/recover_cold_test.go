@@ -18,34 +18,36 @@ func startAll(nodes []*testnet.Node) {
 
 // After a full stop, a silent replica of another shard may be the only node that is not on an old disk.
 func TestShardZeroIsNotRecoveredPastASilentReplicaAfterAFullStop(t *testing.T) {
-	n := startArchived(t, "--shards", "2")
-	n.spend(exitDone, "before", "bob")
-	n.awaitArchive("current")
-	testnet.Kill(n.Nodes("")...)
-	n.destroy(0)
-	silent := n.Replicas(1)[2]
-	startAll(slices.Concat(n.Nodes("certifier"), n.Nodes("gateway"), n.Replicas(1)[:2]))
-	n.AwaitReady(n.Nodes("certifier")...)
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t, "--shards", "2")
+		n.spend(exitDone, "before", "bob")
+		n.awaitArchive("current")
+		testnet.Kill(n.Nodes("")...)
+		n.destroy(0)
+		silent := n.Replicas(1)[2]
+		startAll(slices.Concat(n.Nodes("certifier"), n.Nodes("gateway"), n.Replicas(1)[:2]))
+		n.AwaitReady(n.Nodes("certifier")...)
 
-	command := n.Go("recover", "--dir", n.Folder(), "--shard", "0")
-	n.Await("the command to name it", func() bool {
-		if strings.Contains(command.Stdout.String()+command.Stderr.String(), "published") {
-			t.Fatal("it went on without that replica")
-		}
-		return strings.Contains(command.Stderr.String(), "--without "+silent.Name)
-	})
-	command.Interrupt()
-	n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 1)
+		command := n.Go("recover", "--dir", n.Folder(), "--shard", "0")
+		n.Await("the command to name it", func() bool {
+			if strings.Contains(command.Stdout.String()+command.Stderr.String(), "published") {
+				t.Fatal("it went on without that replica")
+			}
+			return strings.Contains(command.Stderr.String(), "--without "+silent.Name)
+		})
+		command.Interrupt()
+		n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 1)
 
-	command = n.Go("recover", "--dir", n.Folder(), "--shard", "0", "--without", silent.Name, "--json")
-	n.Await("the new replicas' folders", func() bool { return len(n.Adopt()) > 0 })
-	silent.Start() // or else they may wait for it too, as at any start after a full stop
-	n.Await("the command to end", func() bool {
-		n.Adopt()
-		return command.Done()
+		command = n.Go("recover", "--dir", n.Folder(), "--shard", "0", "--without", silent.Name, "--json")
+		n.Await("the new replicas' folders", func() bool { return len(n.Adopt()) > 0 })
+		silent.Start() // or else they may wait for it too, as at any start after a full stop
+		n.Await("the command to end", func() bool {
+			n.Adopt()
+			return command.Done()
+		})
+		n.parse(exitDone, command.Wait())
+		n.spend(exitConflict, "before", "carol")
 	})
-	n.parse(exitDone, command.Wait())
-	n.spend(exitConflict, "before", "carol")
 }
 
 func TestNeitherARerunNorAStoppedArchiveLetsOldCertifiersGoOn(t *testing.T) {
@@ -118,32 +120,34 @@ func TestABackupsLogGivesTheLeavesOfALockedRound(t *testing.T) {
 
 // The copy may be an old one, and so may the archive in its folder, which is all that the command would go by.
 func TestACopiedNetworkIsRecoveredOnlyOnTheOperatorsWord(t *testing.T) {
-	n := startWith(t, "--round", "250ms")
-	n.Patience *= 4
-	n.spend(exitDone, "before", "bob")
-	testnet.Kill(n.Nodes("")...)
-	n.must(os.Rename(n.Folder(), n.Path("original")))
-	n.must(os.CopyFS(n.Folder(), os.DirFS(n.Path("original"))))
-	startAll(n.Nodes(""))
-	n.Await("the certifiers to have heard every node", func() bool {
-		status := n.Run("status", "--network", n.File()).Stdout
-		return strings.Count(status, "on intact data: it has 0. If") == len(n.Nodes("certifier"))
-	})
-	n.destroy(0)
+	simulate(t, func(t *testing.T) {
+		n := startWith(t, "--round", "250ms")
+		n.Patience *= 4
+		n.spend(exitDone, "before", "bob")
+		testnet.Kill(n.Nodes("")...)
+		n.must(os.Rename(n.Folder(), n.Path("original")))
+		n.must(os.CopyFS(n.Folder(), os.DirFS(n.Path("original"))))
+		startAll(n.Nodes(""))
+		n.Await("the certifiers to have heard every node", func() bool {
+			status := n.Run("status", "--network", n.File()).Stdout
+			return strings.Count(status, "on intact data: it has 0. If") == len(n.Nodes("certifier"))
+		})
+		n.destroy(0)
 
-	command := n.Go("recover", "--dir", n.Folder(), "--shard", "0", "--json")
-	n.Await("the command to ask for the word", func() bool {
-		if strings.Contains(command.Stdout.String()+command.Stderr.String(), "published") {
-			t.Fatal("it went on with the copies")
-		}
-		return strings.Contains(command.Stderr.String(), "resume --last-state")
+		command := n.Go("recover", "--dir", n.Folder(), "--shard", "0", "--json")
+		n.Await("the command to ask for the word", func() bool {
+			if strings.Contains(command.Stdout.String()+command.Stderr.String(), "published") {
+				t.Fatal("it went on with the copies")
+			}
+			return strings.Contains(command.Stderr.String(), "resume --last-state")
+		})
+		n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 1)
+		n.declareCopyLast()
+		n.Await("the command to end", func() bool {
+			n.Adopt()
+			return command.Done()
+		})
+		n.parse(exitDone, command.Wait())
+		n.spend(exitConflict, "before", "carol")
 	})
-	n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 1)
-	n.declareCopyLast()
-	n.Await("the command to end", func() bool {
-		n.Adopt()
-		return command.Done()
-	})
-	n.parse(exitDone, command.Wait())
-	n.spend(exitConflict, "before", "carol")
 }

@@ -188,107 +188,113 @@ func (n *archived) objects(folder string) (names []string) {
 }
 
 func TestRecoverNamesWhatIsWrongOrMissingAndChangesNothing(t *testing.T) {
-	n := startArchived(t, "--leaves", "5000")
-	if refusal := n.ask(exitError, "recover", "--dir", n.Folder(), "--shard", "0").text("error"); !strings.Contains(refusal, "not lost") {
-		t.Errorf("a shard that is running is refused with %q", refusal)
-	}
-	n.awaitArchive("current")
-	for i := range 3 {
-		n.spend(exitDone, i, "bob")
-	}
-	n.awaitArchive("current")
-	n.restartCertifiers() // so that the seats have let go of those
-	var last answer
-	n.unarchived(func() { last = n.spend(exitDone, "last", "bob") }, 0)
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t, "--leaves", "5000")
+		if refusal := n.ask(exitError, "recover", "--dir", n.Folder(), "--shard", "0").text("error"); !strings.Contains(refusal, "not lost") {
+			t.Errorf("a shard that is running is refused with %q", refusal)
+		}
+		n.awaitArchive("current")
+		for i := range 3 {
+			n.spend(exitDone, i, "bob")
+		}
+		n.awaitArchive("current")
+		n.restartCertifiers() // so that the seats have let go of those
+		var last answer
+		n.unarchived(func() { last = n.spend(exitDone, "last", "bob") }, 0)
 
-	// Without its signed spends, nothing can stand in for a run.
-	bases, name := n.objects("bases"), n.objects("leaves")[1]
-	read := func(name string) []byte {
-		data, err := os.ReadFile(filepath.Join(n.place, name))
-		n.must(err)
-		return data
-	}
-	spends := filepath.Join(n.place, "spends")
-	n.must(os.Rename(spends, spends+".away"))
-	path, intact := filepath.Join(n.place, name), read(name)
-	flipped := bytes.Clone(intact)
-	flipped[len(flipped)-1] ^= 1
-	for why, data := range map[string][]byte{"damaged": flipped, "cut short": intact[:len(intact)-9], "does not belong": read(bases[0])} {
-		n.must(os.WriteFile(path, data, 0o600))
-		n.refusesToRecover(name, why)
-	}
-	n.must(os.Remove(path))
-	n.refusesToRecover(name)
-	n.must(os.WriteFile(path, intact, 0o600))
-	n.must(os.Rename(spends+".away", spends))
+		// Without its signed spends, nothing can stand in for a run.
+		bases, name := n.objects("bases"), n.objects("leaves")[1]
+		read := func(name string) []byte {
+			data, err := os.ReadFile(filepath.Join(n.place, name))
+			n.must(err)
+			return data
+		}
+		spends := filepath.Join(n.place, "spends")
+		n.must(os.Rename(spends, spends+".away"))
+		path, intact := filepath.Join(n.place, name), read(name)
+		flipped := bytes.Clone(intact)
+		flipped[len(flipped)-1] ^= 1
+		for why, data := range map[string][]byte{"damaged": flipped, "cut short": intact[:len(intact)-9], "does not belong": read(bases[0])} {
+			n.must(os.WriteFile(path, data, 0o600))
+			n.refusesToRecover(name, why)
+		}
+		n.must(os.Remove(path))
+		n.refusesToRecover(name)
+		n.must(os.WriteFile(path, intact, 0o600))
+		n.must(os.Rename(spends+".away", spends))
 
-	// They forget the last spend's round too, unless it is the newest.
-	n.restartCertifiers()
-	n.refusesToRecover(fmt.Sprintf(`round %d.* no checker has kept them|round \d+ is missing`, last.number("round")))
+		// They forget the last spend's round too, unless it is the newest.
+		n.restartCertifiers()
+		n.refusesToRecover(fmt.Sprintf(`round %d.* no checker has kept them|round \d+ is missing`, last.number("round")))
+	})
 }
 
 func TestAShardComesBackPastTheDamageThatACheckNames(t *testing.T) {
-	n := startArchived(t, "--leaves", "5000")
-	n.awaitArchive("current")
-	for i := range 3 {
-		n.spend(exitDone, i, "bob")
-	}
-	check := []string{"archive", "check", "--network", n.File(), "--archive", n.place}
-	n.ask(exitDone, check...).is("intact", true, "recoverable", true, "leaves", 5003)
-	n.unarchived(func() { n.spend(exitDone, "last", "bob") }, 0)
-
-	bases := n.objects("bases") // a subtree may have several, and a recovery reads only the newest
-	damaged := []string{bases[len(bases)-1], n.objects("leaves")[1], n.objects("rounds")[1]}
-	for _, name := range damaged {
-		n.must(os.Truncate(filepath.Join(n.place, name), 90))
-	}
-	problems := fmt.Sprint(n.ask(exitError, append(check, "--timeout", "1s")...).is("intact", false).keys["problems"])
-	for _, name := range damaged {
-		if !strings.Contains(problems, name) {
-			t.Errorf("%s is not among %s", name, problems)
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t, "--leaves", "5000")
+		n.awaitArchive("current")
+		for i := range 3 {
+			n.spend(exitDone, i, "bob")
 		}
-	}
-	n.change("recover", "--shard", "0")
-	for _, source := range []any{0, 1, 2, "last"} {
-		n.spend(exitConflict, source, "carol").is("payload", hash("bob"))
-	}
+		check := []string{"archive", "check", "--network", n.File(), "--archive", n.place}
+		n.ask(exitDone, check...).is("intact", true, "recoverable", true, "leaves", 5003)
+		n.unarchived(func() { n.spend(exitDone, "last", "bob") }, 0)
+
+		bases := n.objects("bases") // a subtree may have several, and a recovery reads only the newest
+		damaged := []string{bases[len(bases)-1], n.objects("leaves")[1], n.objects("rounds")[1]}
+		for _, name := range damaged {
+			n.must(os.Truncate(filepath.Join(n.place, name), 90))
+		}
+		problems := fmt.Sprint(n.ask(exitError, append(check, "--timeout", "1s")...).is("intact", false).keys["problems"])
+		for _, name := range damaged {
+			if !strings.Contains(problems, name) {
+				t.Errorf("%s is not among %s", name, problems)
+			}
+		}
+		n.change("recover", "--shard", "0")
+		for _, source := range []any{0, 1, 2, "last"} {
+			n.spend(exitConflict, source, "carol").is("payload", hash("bob"))
+		}
+	})
 }
 
 func TestAMoveWaitsWhileItsReplicaAloneHasUnarchivedSpends(t *testing.T) {
-	n := startArchived(t)
-	n.awaitArchive("current")
-	n.must(os.Rename(n.place, n.place+".away"))
-	n.spend(exitDone, "unarchived", "bob")
-	// A new replica would be sent the whole of so short a log. One that starts alone
-	// from a running replica's backup begins its log at the backup's round.
-	replicas := n.Replicas(0)
-	for _, replica := range replicas[:2] {
-		round := n.Leader(0).Round()
-		n.Await("a later round", func() bool { return replica.Round() > round })
-		n.MustRun("backup", replica.Dir, "--out", n.Path(replica.Name))
-		testnet.Kill(replicas...)
-		n.MustRun("restore", replica.Dir, "--from", n.Path(replica.Name), "--replace")
-		replica.Start()
-		n.Await("its tree", func() bool { return replica.Round() > round })
-		for _, other := range replicas {
-			other.Start()
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t)
+		n.awaitArchive("current")
+		n.must(os.Rename(n.place, n.place+".away"))
+		n.spend(exitDone, "unarchived", "bob")
+		// A new replica would be sent the whole of so short a log. One that starts alone
+		// from a running replica's backup begins its log at the backup's round.
+		replicas := n.Replicas(0)
+		for _, replica := range replicas[:2] {
+			round := n.Leader(0).Round()
+			n.Await("a later round", func() bool { return replica.Round() > round })
+			n.MustRun("backup", replica.Dir, "--out", n.Path(replica.Name))
+			testnet.Kill(replicas...)
+			n.MustRun("restore", replica.Dir, "--from", n.Path(replica.Name), "--replace")
+			replica.Start()
+			n.Await("its tree", func() bool { return replica.Round() > round })
+			for _, other := range replicas {
+				other.Start()
+			}
+			n.AwaitReady(replicas...)
 		}
-		n.AwaitReady(replicas...)
-	}
 
-	replicas[2].MayDie()
-	move := n.Go("move", "--dir", n.Folder(), "--node", replicas[2].Name, "--json")
-	n.Await("the move to wait", func() bool { return move.Stderr.String() != "" })
-	if said := move.Stderr.String(); !strings.Contains(said, "waiting for the archive") {
-		t.Fatalf("it said %q", said)
-	}
-	n.must(os.Rename(n.place+".away", n.place))
-	n.Await("the move to end", func() bool {
-		n.Adopt()
-		return move.Done()
+		replicas[2].MayDie()
+		move := n.Go("move", "--dir", n.Folder(), "--node", replicas[2].Name, "--json")
+		n.Await("the move to wait", func() bool { return move.Stderr.String() != "" })
+		if said := move.Stderr.String(); !strings.Contains(said, "waiting for the archive") {
+			t.Fatalf("it said %q", said)
+		}
+		n.must(os.Rename(n.place+".away", n.place))
+		n.Await("the move to end", func() bool {
+			n.Adopt()
+			return move.Done()
+		})
+		n.parse(exitDone, move.Wait())
+		n.mirror()
 	})
-	n.parse(exitDone, move.Wait())
-	n.mirror()
 }
 
 func (n *network) backUp(name string) string {
@@ -297,61 +303,69 @@ func (n *network) backUp(name string) string {
 }
 
 func TestABackupServesOnlyIfItReachesTheCertifiedRoots(t *testing.T) {
-	n := startPatient(t, "--leaves", "5000")
-	n.spend(exitDone, "first", "bob")
-	stale := n.backUp("stale")
-	n.spend(exitDone, "second", "bob")
-	newest := n.backUp("newest")
-	round := n.Leader(0).Round()
-	n.Await("idle rounds", func() bool { return n.Leader(0).Round() > round+3 })
-	n.destroy(0)
+	simulate(t, func(t *testing.T) {
+		n := startPatient(t, "--leaves", "5000")
+		n.spend(exitDone, "first", "bob")
+		stale := n.backUp("stale")
+		n.spend(exitDone, "second", "bob")
+		newest := n.backUp("newest")
+		round := n.Leader(0).Round()
+		n.Await("idle rounds", func() bool { return n.Leader(0).Round() > round+3 })
+		n.destroy(0)
 
-	for why, flags := range map[string][]string{"--backup": nil, "does not reach its certified root": {"--backup", stale}} {
-		refusal := n.ask(exitError, append([]string{"recover", "--dir", n.Folder(), "--shard", "0"}, flags...)...).text("error")
-		if !strings.Contains(refusal, why) {
-			t.Errorf("%q does not say %q", refusal, why)
+		for why, flags := range map[string][]string{"--backup": nil, "does not reach its certified root": {"--backup", stale}} {
+			refusal := n.ask(exitError, append([]string{"recover", "--dir", n.Folder(), "--shard", "0"}, flags...)...).text("error")
+			if !strings.Contains(refusal, why) {
+				t.Errorf("%q does not say %q", refusal, why)
+			}
 		}
-	}
-	n.change("recover", "--shard", "0", "--backup", newest)
-	n.AwaitReady(n.Replicas(0)...)
-	n.spend(exitConflict, "second", "carol").is("payload", hash("bob"))
-	n.spend(exitDone, "third", "bob")
+		n.change("recover", "--shard", "0", "--backup", newest)
+		n.AwaitReady(n.Replicas(0)...)
+		n.spend(exitConflict, "second", "carol").is("payload", hash("bob"))
+		n.spend(exitDone, "third", "bob")
+	})
 }
 
 func TestABackupStandsInForADamagedBase(t *testing.T) {
-	n := startArchived(t, "--leaves", "5000")
-	old := n.backUp("old")
-	n.awaitArchive("current")
-	n.spend(exitDone, "archived", "bob")
-	n.unarchived(func() { n.spend(exitDone, "last", "bob") }, 0)
-	n.must(os.Truncate(filepath.Join(n.place, n.objects("bases")[3]), 10))
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t, "--leaves", "5000")
+		old := n.backUp("old")
+		n.awaitArchive("current")
+		n.spend(exitDone, "archived", "bob")
+		n.unarchived(func() { n.spend(exitDone, "last", "bob") }, 0)
+		n.must(os.Truncate(filepath.Join(n.place, n.objects("bases")[3]), 10))
 
-	n.change("recover", "--shard", "0", "--backup", old)
-	n.AwaitReady(n.Replicas(0)...)
-	n.spend(exitConflict, "archived", "carol")
-	n.spend(exitConflict, "last", "carol")
-	n.awaitArchive("current") // a mirror stops at the base until the new replicas have mended it
-	n.mirror()
+		n.change("recover", "--shard", "0", "--backup", old)
+		n.AwaitReady(n.Replicas(0)...)
+		n.spend(exitConflict, "archived", "carol")
+		n.spend(exitConflict, "last", "carol")
+		n.awaitArchive("current") // a mirror stops at the base until the new replicas have mended it
+		n.mirror()
+	})
 }
 
 func TestAShardComesBackBeforeItsFirstBasesAreWritten(t *testing.T) {
-	n := startArchived(t, "--leaves", "5000")
-	n.unarchived(func() { n.spend(exitDone, "last", "bob") }, 0)
-	n.must(os.RemoveAll(filepath.Join(n.place, "bases")))
-	n.change("recover", "--shard", "0")
-	n.spend(exitConflict, "last", "carol")
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t, "--leaves", "5000")
+		n.unarchived(func() { n.spend(exitDone, "last", "bob") }, 0)
+		n.must(os.RemoveAll(filepath.Join(n.place, "bases")))
+		n.change("recover", "--shard", "0")
+		n.spend(exitConflict, "last", "carol")
+	})
 }
 
 // The new replicas must start from the bases, as the command's check does.
 func TestAShardComesBackWithoutTheRunsThatItsBasesCover(t *testing.T) {
-	n := &archived{network: startPatient(t), place: filepath.Join(t.TempDir(), "archive")}
-	n.spend(exitDone, "early", "bob")
-	n.change("archive", "set", "--archive", n.place)
-	n.awaitArchive("current")
-	covered := n.objects("leaves")[0]
-	n.spend(exitDone, "late", "bob")
-	n.unarchived(func() {}, 0)
-	n.must(os.Remove(filepath.Join(n.place, covered)))
-	n.change("recover", "--shard", "0")
-	n.spend(exitConflict, "early", "carol")
+	simulate(t, func(t *testing.T) {
+		n := &archived{network: startPatient(t), place: filepath.Join(t.TempDir(), "archive")}
+		n.spend(exitDone, "early", "bob")
+		n.change("archive", "set", "--archive", n.place)
+		n.awaitArchive("current")
+		covered := n.objects("leaves")[0]
+		n.spend(exitDone, "late", "bob")
+		n.unarchived(func() {}, 0)
+		n.must(os.Remove(filepath.Join(n.place, covered)))
+		n.change("recover", "--shard", "0")
+		n.spend(exitConflict, "early", "carol")
+	})
 }

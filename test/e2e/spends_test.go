@@ -9,25 +9,27 @@ import (
 )
 
 func TestOneOfTwentyRivalsWinsAndTheRestGetItsProof(t *testing.T) {
-	n := start(t, "--gateways", "2")
-	proofFile := func(rival int) string { return n.Path(fmt.Sprint("proof", rival)) }
-	var rivals []*testnet.Job
-	for rival := range 20 {
-		rivals = append(rivals, n.startSpend("voucher", rival, "--out", proofFile(rival)))
-	}
-	winner := slices.IndexFunc(rivals, func(j *testnet.Job) bool { return j.Wait().Code == exitDone })
-	if winner < 0 {
-		t.Fatalf("nobody won: %+v", rivals[0].Wait())
-	}
-	won := n.parse(exitDone, rivals[winner].Wait()).is("outcome", "certified", "payload", hash(winner))
-	binding := []any{"state_id", won.text("state_id"), "payload", hash(winner), "round", won.number("round")}
-	for rival, job := range rivals {
-		if rival != winner {
-			n.parse(exitConflict, job.Wait()).is("outcome", "conflict").is(binding...)
+	simulate(t, func(t *testing.T) {
+		n := start(t, "--gateways", "2")
+		proofFile := func(rival int) string { return n.Path(fmt.Sprint("proof", rival)) }
+		var rivals []*testnet.Job
+		for rival := range 20 {
+			rivals = append(rivals, n.startSpend("voucher", rival, "--out", proofFile(rival)))
 		}
-		n.client("verify", proofFile(rival)).is(binding...)
-	}
-	n.client("status").is("leaves", 1)
+		winner := slices.IndexFunc(rivals, func(j *testnet.Job) bool { return j.Wait().Code == exitDone })
+		if winner < 0 {
+			t.Fatalf("nobody won: %+v", rivals[0].Wait())
+		}
+		won := n.parse(exitDone, rivals[winner].Wait()).is("outcome", "certified", "payload", hash(winner))
+		binding := []any{"state_id", won.text("state_id"), "payload", hash(winner), "round", won.number("round")}
+		for rival, job := range rivals {
+			if rival != winner {
+				n.parse(exitConflict, job.Wait()).is("outcome", "conflict").is(binding...)
+			}
+			n.client("verify", proofFile(rival)).is(binding...)
+		}
+		n.client("status").is("leaves", 1)
+	})
 }
 
 func TestARetryGetsTheSameBinding(t *testing.T) {

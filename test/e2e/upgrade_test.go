@@ -30,6 +30,17 @@ type storedRelease struct {
 	archivedTo string // the last round in the network's own archive, if it had one
 }
 
+// run gives the newest release real processes, as that is the upgrade that operators make. The others differ only in their files.
+func (release storedRelease) run(t *testing.T, test func(*testing.T)) {
+	t.Run(release.archive, func(t *testing.T) {
+		if release == releases[len(releases)-1] {
+			test(t)
+		} else {
+			simulate(t, test)
+		}
+	})
+}
+
 // storedSpends names the source and the payload of each spend that store.sh made.
 func storedSpends() (names []string) {
 	for _, period := range []string{"first", "split", "replaced", "last"} {
@@ -41,8 +52,9 @@ func storedSpends() (names []string) {
 }
 
 func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
+	t.Parallel()
 	for _, release := range releases {
-		t.Run(release.archive, func(t *testing.T) {
+		release.run(t, func(t *testing.T) {
 			n := unpack(t, release.archive, release.basePort)
 			n.checkStoredFiles()
 			auditor := n.ask(exitDone, "token", "add", "--dir", n.Folder(), "auditor", "--audit").text("token")
@@ -68,7 +80,7 @@ func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
 func TestEveryReleasesArchiveIsWholeAndRecoversEveryShard(t *testing.T) {
 	t.Parallel()
 	for _, release := range releases[2:] {
-		t.Run(release.archive, release.checkArchive)
+		release.run(t, release.checkArchive)
 	}
 }
 
@@ -102,7 +114,7 @@ func (release storedRelease) checkArchive(t *testing.T) {
 
 // unpack returns a stored network, with no node running.
 func unpack(t *testing.T, archive string, basePort int) *network {
-	t.Parallel()
+	inParallel(t)
 	config := testnet.Config{Binary: binary, Dir: t.TempDir()}
 	n := &network{testnet.Unpack(t, config, filepath.Join("testdata", archive), basePort), t}
 	token, err := os.ReadFile(n.Path("token"))
@@ -223,17 +235,19 @@ func (n *network) restoreStoredBackups() {
 
 // The first two releases' disks name no owner, so two seats may have each other's. Neither is then counted as intact.
 func TestSwappedDisksOfAnEarlyReleaseAreDoubtful(t *testing.T) {
-	n := unpack(t, releases[1].archive, releases[1].basePort)
-	a, b := filepath.Join(n.Folder(), "certifier-1", "data"), filepath.Join(n.Folder(), "certifier-2", "data")
-	n.must(errors.Join(os.Rename(a, a+".swapping"), os.Rename(b, a), os.Rename(a+".swapping", b)))
-	nodes := n.Adopt()
-	n.awaitDoubt()
-	for _, certifier := range n.Nodes("certifier") {
-		if certifier.Ready() {
-			t.Errorf("%s votes unasked", certifier.Name)
+	simulate(t, func(t *testing.T) {
+		n := unpack(t, releases[1].archive, releases[1].basePort)
+		a, b := filepath.Join(n.Folder(), "certifier-1", "data"), filepath.Join(n.Folder(), "certifier-2", "data")
+		n.must(errors.Join(os.Rename(a, a+".swapping"), os.Rename(b, a), os.Rename(a+".swapping", b)))
+		nodes := n.Adopt()
+		n.awaitDoubt()
+		for _, certifier := range n.Nodes("certifier") {
+			if certifier.Ready() {
+				t.Errorf("%s votes unasked", certifier.Name)
+			}
 		}
-	}
-	n.declareCopyLast()
-	n.AwaitReady(nodes...)
-	n.checkStoredBindings()
+		n.declareCopyLast()
+		n.AwaitReady(nodes...)
+		n.checkStoredBindings()
+	})
 }
