@@ -18,7 +18,7 @@ type Signature [ed25519.SignatureSize]byte
 // Verify reports whether signature is the key's over message, by the one rule
 // that Keelstone has: ZIP-215, with keys of small order refused.
 func (k PublicKey) Verify(message []byte, signature Signature) bool {
-	return ed25519.VerifyWithOptions(k[:], message, signature[:], sigrule.Options)
+	return sigrule.Verify(k, message, signature)
 }
 
 // Usable reports whether the key is a curve point, in its one canonical

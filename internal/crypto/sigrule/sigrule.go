@@ -16,3 +16,9 @@ var Options = &ed25519.Options{Verify: &ed25519.VerifyOptions{
 	AllowNonCanonicalA: true,
 	AllowNonCanonicalR: true,
 }}
+
+// Verify checks one signature. It is a variable so that the nodes of a simulation, which
+// share a process, need not each check the same one. Only package simloop sets it.
+var Verify = func(key [ed25519.PublicKeySize]byte, message []byte, signature [ed25519.SignatureSize]byte) bool {
+	return ed25519.VerifyWithOptions(key[:], message, signature[:], Options)
+}
