@@ -11,6 +11,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"keelstone.example/keelstone/internal/crypto/hashbatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -25,7 +26,7 @@ type Block struct {
 // Genesis returns round 0. time is in Unix milliseconds.
 func Genesis(network proof.Hash, time int64, cut proof.Cut, roots *proof.Roots, leaves uint64) Block {
 	return Block{Cut: cut, Roots: roots, Header: proof.Header{
-		Network: network, Time: time, Root: roots.Root(), Leaves: leaves,
+		Network: network, Time: time, Root: hashbatch.Root(roots), Leaves: leaves,
 		History: proof.HistoryRoot(nil), Cut: cut.Hash(),
 	}}
 }
@@ -46,7 +47,7 @@ func (b Block) Child(time int64, cut proof.Cut, roots *proof.Roots, leaves uint6
 	frontier := proof.ExtendHistory(b.Frontier, b.Header)
 	header := proof.Header{
 		Network: b.Header.Network, Epoch: b.NextEpoch(), Round: b.Header.Round + 1, Time: max(time, b.Header.Time),
-		Previous: b.Header.Hash(), Root: roots.Root(), Leaves: leaves,
+		Previous: b.Header.Hash(), Root: hashbatch.Root(roots), Leaves: leaves,
 		History: proof.HistoryRoot(frontier), Cut: cut.Hash(),
 	}
 	if next != nil {
@@ -94,7 +95,7 @@ func (b Block) checkParts() error {
 	switch {
 	case b.Cut.Hash() != h.Cut:
 		return fmt.Errorf("round %d: the cut does not match the header", h.Round)
-	case !b.Thin() && b.Roots.Root() != h.Root:
+	case !b.Thin() && hashbatch.Root(b.Roots) != h.Root:
 		return fmt.Errorf("round %d: the subtree roots do not match the header", h.Round)
 	case len(b.Frontier) != bits.OnesCount64(h.Round) || proof.HistoryRoot(b.Frontier) != h.History:
 		return fmt.Errorf("round %d: the history frontier does not match the header", h.Round)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"keelstone.example/keelstone/internal/crypto/hashbatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -61,7 +62,7 @@ func readSlot(file io.ReaderAt, at int64, rec record) (*proof.Roots, error) {
 	data := make([]byte, slotSize-len(number))
 	_, err = file.ReadAt(data, at+int64(len(number)))
 	roots := new(proof.Roots)
-	if err != nil || roots.UnmarshalBinary(data) != nil || roots.Root() != rec.Header.Root {
+	if err != nil || roots.UnmarshalBinary(data) != nil || hashbatch.Root(roots) != rec.Header.Root {
 		return nil, unlessEOF(err)
 	}
 	return roots, nil
