@@ -11,5 +11,6 @@ func TestNarrowerPathsMatchProof(t *testing.T) {
 		*path = false
 		checkEveryWidth(t)
 		TestStateIDsMatchProof(t)
+		TestRootIsThatOfPackageProof(t)
 	}
 }
