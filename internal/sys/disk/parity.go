@@ -81,6 +81,9 @@ func appendBlock(dst, data []byte) []byte {
 // With more it may return anything, so the caller needs a checksum too.
 func correct(block [blockSize]byte) []byte {
 	syndromes := syndromesOf(block)
+	if syndromes == [blockParity]byte{} {
+		return block[:blockData]
+	}
 	locator := locatorOf(syndromes)
 	var evaluator, derivative [blockParity]byte
 	for i, c := range locator[:blockParity] {
@@ -91,7 +94,7 @@ func correct(block [blockSize]byte) []byte {
 			derivative[i-1] = c
 		}
 	}
-	for i := 0; i < blockData && syndromes != [blockParity]byte{}; i++ { // Chien's search, and Forney's formula
+	for i := range blockData { // Chien's search, and Forney's formula
 		place := powers[blockSize-1-i]
 		if x := inverse(place); evaluate(locator[:], x) == 0 {
 			block[i] ^= times(times(place, evaluate(evaluator[:], x)), inverse(evaluate(derivative[:], x)))

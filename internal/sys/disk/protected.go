@@ -32,7 +32,9 @@ func protectedCapacity(n int) int { return n/blockSize*blockData - protectedOver
 
 // appendProtected appends one protected record, whose payload is the parts joined.
 func appendProtected(dst []byte, version byte, parts ...[]byte) []byte {
-	for data := range slices.Chunk(AppendRecord(marker(version), parts...), blockData) {
+	records := AppendRecord(marker(version), parts...)
+	dst = slices.Grow(dst, protectedSize(len(records)-protectedOverhead))
+	for data := range slices.Chunk(records, blockData) {
 		dst = appendBlock(dst, data)
 	}
 	return dst

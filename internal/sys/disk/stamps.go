@@ -16,6 +16,7 @@ const (
 
 // appendStamped appends blocks as whole sectors.
 func appendStamped(dst, blocks []byte, sequence uint64) []byte {
+	dst = slices.Grow(dst, stampedSize(len(blocks)))
 	for data := range slices.Chunk(blocks, sectorData) {
 		dst = append(append(dst, data...), make([]byte, sectorData-len(data))...)
 		dst = append(dst, byte(sequence), ^byte(sequence))
@@ -26,7 +27,8 @@ func appendStamped(dst, blocks []byte, sequence uint64) []byte {
 // stampedSize is the room that so many bytes of blocks take.
 func stampedSize(n int) int { return (n + sectorData - 1) / sectorData * sectorSize }
 
-func withoutStamps(buf []byte) (blocks []byte) {
+func withoutStamps(buf []byte) []byte {
+	blocks := make([]byte, 0, len(buf))
 	for sector := range slices.Chunk(buf, sectorSize) {
 		blocks = append(blocks, sector[:min(len(sector), sectorData)]...)
 	}
