@@ -24,13 +24,7 @@ func (r *Roster) Retires(key ed25519.PublicKey) bool {
 
 // Except returns nodes without the one of this name.
 func Except(nodes []Node, name string) []Node {
-	var rest []Node
-	for _, n := range nodes {
-		if n.Name != name {
-			rest = append(rest, n)
-		}
-	}
-	return rest
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Name == name })
 }
 
 // Origin returns the split that made a shard, if one did.

@@ -313,14 +313,18 @@ func (r *Roster) Next() *Roster {
 }
 
 func (r *Roster) filter(keep func(*Node) bool) []Node {
-	var nodes []Node
+	kept := make([]*Node, 0, 64) // nodes are large, so they are sorted first and copied once
 	for i := range r.Nodes {
 		if keep(&r.Nodes[i]) {
-			nodes = append(nodes, r.Nodes[i])
+			kept = append(kept, &r.Nodes[i])
 		}
 	}
-	slices.SortFunc(nodes, func(a, b Node) int {
+	slices.SortFunc(kept, func(a, b *Node) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Index, b.Index))
 	})
+	nodes := slices.Grow([]Node(nil), len(kept))
+	for _, n := range kept {
+		nodes = append(nodes, *n)
+	}
 	return nodes
 }
