@@ -6,9 +6,8 @@ import (
 	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -78,15 +77,10 @@ func (j *Judge) checkVotes(rounds []chain.Round) []error {
 		}
 	}
 	errs := make([]error, len(rounds))
-	var group errgroup.Group
-	group.SetLimit(min(runtime.GOMAXPROCS(0), maxVerifiers))
-	for i, r := range rounds {
-		group.Go(func() error {
-			_, err := j.Votes(r.Checkpoint())
-			errs[i] = errors.Join(err, r.CheckThin())
-			return nil
-		})
-	}
-	_ = group.Wait() // the errors are in errs
+	_ = parallel.Run(len(rounds), min(runtime.GOMAXPROCS(0), maxVerifiers), func(i int) error {
+		_, err := j.Votes(rounds[i].Checkpoint())
+		errs[i] = errors.Join(err, rounds[i].CheckThin())
+		return nil // one round's error must not stop the others
+	})
 	return errs
 }
