@@ -69,12 +69,21 @@ func (n *Nodes) lose(name string) {
 func (n *Nodes) Live(keep func(*Report) bool) []Report {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	var reports []Report
 	now := n.clock.Elapsed()
+	return n.copies(func(r *Report) bool { return keep(r) && r.up(now) })
+}
+
+// copies needs the lock. Reports are large, and are listed for each message, so it chooses first and copies once.
+func (n *Nodes) copies(keep func(*Report) bool) []Report {
+	kept := make([]*Report, 0, 64)
 	for _, r := range n.reports {
-		if keep(r) && r.up(now) {
-			reports = append(reports, *r)
+		if keep(r) {
+			kept = append(kept, r)
 		}
+	}
+	reports := make([]Report, len(kept))
+	for i, r := range kept {
+		reports[i] = *r
 	}
 	return reports
 }
@@ -82,10 +91,13 @@ func (n *Nodes) Live(keep func(*Report) bool) []Report {
 // byShard returns each shard's replicas that are up, in the roster's order.
 func (n *Nodes) byShard() map[uint16][]Report {
 	reports := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator })
-	slices.SortFunc(reports, func(a, b Report) int { return cmp.Compare(a.Node.Index, b.Node.Index) })
+	slices.SortFunc(reports, func(a, b Report) int {
+		return cmp.Or(cmp.Compare(a.Node.Shard, b.Node.Shard), cmp.Compare(a.Node.Index, b.Node.Index))
+	})
 	shards := map[uint16][]Report{}
-	for _, r := range reports {
-		shards[r.Node.Shard] = append(shards[r.Node.Shard], r)
+	for i := range reports {
+		shard := reports[i].Node.Shard
+		shards[shard] = reports[i-len(shards[shard]) : i+1 : i+1]
 	}
 	return shards
 }
