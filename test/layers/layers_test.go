@@ -6,6 +6,7 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"slices"
 	"strings"
@@ -104,6 +105,21 @@ func TestImportsRunOneWay(t *testing.T) {
 		})
 		if err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+// The check of a signature is a variable, which a simulation wraps. The program must run the real one.
+func TestNothingInTheProgramCanReplaceTheCheckOfASignature(t *testing.T) {
+	list := exec.Command("go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"cmd/keelstone", module+"client")
+	out, err := list.Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(out)) {
+		packages := strings.Fields(strings.ReplaceAll(line, module, ""))
+		if pkg := packages[0]; slices.Contains(packages[1:], "internal/crypto/sigrule") && pkg != "proof" && pkg != "internal/crypto/sigcheck" {
+			t.Errorf("%s is part of the program, and imports sigrule", pkg)
 		}
 	}
 }

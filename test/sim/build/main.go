@@ -5,6 +5,7 @@
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -15,7 +16,7 @@ import (
 func main() {
 	binary := flag.String("o", "simulate", "the file to write")
 	flag.Parse()
-	if err := overlay.Build(*binary, overlay.Memo); err != nil {
+	if err := errors.Join(os.Setenv("CGO_ENABLED", "0"), overlay.Build(*binary, overlay.Memo)); err != nil {
 		fmt.Fprintln(os.Stderr, "build:", err)
 		os.Exit(1)
 	}

@@ -49,7 +49,7 @@ func Apply(root string, edits []Edit) (map[string]string, error) {
 	return files, nil
 }
 
-// Build writes a static simulate command with the edits to binary.
+// Build writes a simulate command with the edits to binary.
 func Build(binary string, edits []Edit) error {
 	return BuildCommand(binary, "test/sim/simulate", edits)
 }
@@ -82,8 +82,9 @@ func compile(edits []Edit, command string, args ...string) error {
 	if err != nil {
 		return err
 	}
-	build := exec.Command("go", append([]string{command, "-trimpath", "-overlay", list}, args...)...)
-	build.Dir, build.Env = root, append(os.Environ(), "CGO_ENABLED=0")
+	// Any other flag would have the standard library and every dependency compiled again.
+	build := exec.Command("go", append([]string{command, "-overlay", list}, args...)...)
+	build.Dir = root
 	if out, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go %s: %w\n%s", command, err, out)
 	}
