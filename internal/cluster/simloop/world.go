@@ -69,6 +69,7 @@ type World struct {
 // New returns a world with a cast but no running nodes.
 func New(seed uint64, o Options) *World {
 	validSignatures.inUse.Store(true)
+	steadyTheHeap()
 	w := &World{
 		Latency: Span{100 * time.Microsecond, time.Millisecond},
 		JobTime: Span{10 * time.Microsecond, time.Millisecond},
