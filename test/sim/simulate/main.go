@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 
 	"keelstone.example/keelstone/test/sim"
@@ -60,7 +59,6 @@ func main() {
 
 func work(profile string) error {
 	runtime.GOMAXPROCS(1)
-	debug.SetGCPercent(400)
 	if profile != "" {
 		f, err := os.Create(profile)
 		if err != nil {
