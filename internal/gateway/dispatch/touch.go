@@ -140,17 +140,14 @@ func (n *Nodes) notePoll(name string, answer wire.PollAnswer, newest uint64) {
 }
 
 // level returns the nodes that had no round after newest when they were polled, later than since.
-func (n *Nodes) level(newest uint64, since Instant) (reports []Report) {
+func (n *Nodes) level(newest uint64, since Instant) []Report {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, r := range n.reports {
 		r.certified.reach(newest)
 		r.possible.reach(newest)
-		if r.certified.levelSince(since) {
-			reports = append(reports, *r)
-		}
 	}
-	return reports
+	return n.copies(func(r *Report) bool { return r.certified.levelSince(since) })
 }
 
 func (v *View) isMajority(replicas int, shard uint16) bool {
