@@ -28,37 +28,36 @@ func (u *user) wantOutput(got testnet.Output, code int, text string) {
 }
 
 // A last round that is too near draws the shard's word that the spend is not logged.
+// A wait to open a named pipe would stop a simulated clock.
 func TestSpendSaysRefusedOnlyByARecordThatItCanKeep(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		u := newUser(t)
-		u.up("--round 1s")
-		tooLate := func(flags string) testnet.Output {
-			return u.pay(1, 1, fmt.Sprint(flags, " --last-round ", u.run(0, "status NET")["round"].(float64)+8))
-		}
-		u.wantOutput(tooLate("--key owner"), 5, "refused")
+	u := newUser(t)
+	u.up("--round 1s")
+	tooLate := func(flags string) testnet.Output {
+		return u.pay(1, 1, fmt.Sprint(flags, " --last-round ", u.run(0, "status NET")["round"].(float64)+8))
+	}
+	u.wantOutput(tooLate("--key owner"), 5, "refused")
 
-		key, err := os.ReadFile(u.path("owner"))
-		u.check(err)
-		u.check(syscall.Mkfifo(u.path("pipe"), 0o600))
-		for flags, code := range map[string]int{"": 6, "--new": 5, "--record elsewhere/record": 5} {
-			go os.WriteFile(u.path("pipe"), key, 0o600) //nolint:errcheck // the spend then has no key
-			u.wantOutput(tooLate("--key pipe "+flags), code, "too late")
-		}
+	key, err := os.ReadFile(u.path("owner"))
+	u.check(err)
+	u.check(syscall.Mkfifo(u.path("pipe"), 0o600))
+	for flags, code := range map[string]int{"": 6, "--new": 5, "--record elsewhere/record": 5} {
+		go os.WriteFile(u.path("pipe"), key, 0o600) //nolint:errcheck // the spend then has no key
+		u.wantOutput(tooLate("--key pipe "+flags), code, "too late")
+	}
 
-		// Root can write in a read-only folder, but nobody can make a folder where a file is.
-		u.check(os.WriteFile(u.path("copy"), key, 0o600))
-		u.check(os.WriteFile(u.path("copy.sent"), nil, 0o600))
-		u.wantOutput(tooLate("--key copy"), 6, "cannot be kept")
-		u.wantOutput(u.pay(2, 1, "--key copy"), 0, "certified")
-		u.wantOutput(tooLate("--key owner --record copy"), 2, "want a folder")
+	// Root can write in a read-only folder, but nobody can make a folder where a file is.
+	u.check(os.WriteFile(u.path("copy"), key, 0o600))
+	u.check(os.WriteFile(u.path("copy.sent"), nil, 0o600))
+	u.wantOutput(tooLate("--key copy"), 6, "cannot be kept")
+	u.wantOutput(u.pay(2, 1, "--key copy"), 0, "certified")
+	u.wantOutput(tooLate("--key owner --record copy"), 2, "want a folder")
 
-		// Another process has a send of the state on record. A link to the key finds the same record.
-		u.check(os.Symlink("owner", u.path("link")))
-		state, err := proof.ParseHash(u.spend(5, 1, 1, "--last-round 0")["state_id"].(string))
-		u.check(err)
-		u.check(client.Folder(u.path("owner.sent")).Add([]client.Send{{State: state}}))
-		u.wantOutput(tooLate("--key link"), 6, "record has an earlier one")
-	})
+	// Another process has a send of the state on record. A link to the key finds the same record.
+	u.check(os.Symlink("owner", u.path("link")))
+	state, err := proof.ParseHash(u.spend(5, 1, 1, "--last-round 0")["state_id"].(string))
+	u.check(err)
+	u.check(client.Folder(u.path("owner.sent")).Add([]client.Send{{State: state}}))
+	u.wantOutput(tooLate("--key link"), 6, "record has an earlier one")
 }
 
 // Every disk goes back to one snapshot, so no node can tell.
