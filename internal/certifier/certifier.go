@@ -123,7 +123,10 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	case *wire.Echo:
 		if from.Role == roster.Aggregator {
 			answer := c.crew.Answer(from, m)
-			answer.Full = answer.Full || answer.Checker == c.env.Name && c.checker.Short(from.Shard)
+			answer.MarkSync = c.registry.SyncTime()
+			if answer.Checker == c.env.Name {
+				answer.Full, answer.StepSync = c.checker.Short(from.Shard), c.checker.SyncTime()
+			}
 			c.env.Send(from.Name, answer)
 		}
 	case *check.Report, *wire.Disconnected:

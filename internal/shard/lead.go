@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -11,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/lead"
+	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
 )
 
@@ -27,6 +29,7 @@ func (r *Replica) pulse() {
 	for _, name := range r.reach.Pulse(r.needs()) {
 		r.env.Send(name, &wire.Probe{})
 	}
+	r.noteOutage(now)
 	condition := r.condition(now)
 	r.lead.NotePulse(leader, r.rounds.HeardOf(), condition, now)
 	r.hindrance = condition.Hindrance()
@@ -37,6 +40,20 @@ func (r *Replica) pulse() {
 		r.pulseAsLeader(now)
 	case leader != "":
 		r.pulseAsFollower(leader, now)
+	}
+}
+
+// noteOutage starts the catching up once a whole round is missing, whatever the reason. One that this replica
+// is slow to store is not missing. It also does so while a split waits for its certificate, as all behind it must.
+func (r *Replica) noteOutage(now time.Duration) {
+	round := r.env.Network.RoundLength
+	if late := r.rounds.Age() - r.rounds.StoringFor() - round; late > max(round, 2*flow.PulseEvery) {
+		r.gauges.NoteOutage(late, round, now)
+	}
+	_, cut := r.calendar.Sealed()
+	sealedSplit := func(e *ledger.Entry) bool { return e.Split != nil && e.At.Index <= cut }
+	if slices.ContainsFunc(r.ledger.Tail(), sealedSplit) {
+		r.gauges.NoteOutage(round, round, now)
 	}
 }
 
@@ -91,6 +108,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		otherCause := r.term.othersLate || !r.hearsSequencer(now) || sameLog
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
 		work.Stalled, work.Light = r.stalled(now), r.term.flow.Light(now)
+		work.Excuse = r.gauges.Excuse(now)
 		meters.AdmitLimit.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {
@@ -130,7 +148,7 @@ func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 	if !caughtUp || !r.hearsSequencer(now) || r.hindrance != "" {
 		return
 	}
-	challenge := r.lead.TakeOver(r.ledger.RoundsUsed(r.calendar.Sealed()), now)
+	challenge := r.lead.TakeOver(r.ledger.RoundsUsed(r.calendar.Sealed()), r.gauges.CatchingUp(now), now)
 	if challenge {
 		r.noteMove(lead.TakenOver)
 		r.log.Challenge()
@@ -192,6 +210,7 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 func (r *Replica) takeEcho(seat int, m *wire.Echo) {
 	r.reach.NoteAnswer(roster.CertifierName(seat))
 	r.gauges.NoteEcho(seat, m.Sent, r.env.Elapsed())
+	r.gauges.NoteSyncs(seat, m.MarkSync, m.StepSync)
 	moved := r.routes.Take(seat, m)
 	if moved && r.term != nil {
 		r.term.proposer.Rerouted(seat)

@@ -43,6 +43,7 @@ func (r *Replica) Status() wire.Status {
 	s := wire.Status{Ready: r.Ready(), Round: r.ledger.Round(), Leader: r.term != nil, Term: r.elected, Hindrance: r.hindrance, Archived: r.archiver.Status()}
 	if r.term != nil {
 		s.Refusing = r.term.admitter.ReviewHealth()
+		s.CatchingUp = r.gauges.CatchingUp(r.env.Elapsed())
 	}
 	return s
 }

@@ -59,22 +59,20 @@ var admissionRules = []bug{
 	without("shard-wait-for-screening", admissionFile, `usual, most := `, `load.Screening = 0; usual, most := `).
 		by(flowFolder, "TestEachStageSlowsAdmissionAndThenStopsIt"),
 	without("shard-wait-for-marks", loadFile, `load.Log = now - unmarked[0].ProposedAt`, ``).under("quiet-shard-hangs"),
-	without("shard-wait-for-steps", admissionFile, `waited(c.window.age(now))`, `waited(0)`).
+	without("shard-wait-for-steps", admissionFile, `(c.window.age(now) - c.distance())`, `(-c.distance())`).
 		by(shardFolder, "TestALeaderWhoseSlicesGetNowhereYields"),
-	without("shard-wait-in-the-queue", admissionFile, `c.backlog.own(load.Queued, flooded)`, `0`).under("shard-surge-4x"),
+	without("shard-wait-in-the-queue", admissionFile, `float64(load.Queued)`, `float64(0)`).under("shard-surge-4x"),
 	without("shard-wait-for-proofs", loadFile, `a.cfg.Prover.ProofWait(),`, `0,`).
 		by(shardFolder, "TestAdmissionWaitsForLateProofs"),
 	without("shard-rounds-left", admissionFile, `7-load.RoundsUsed`, `7`).
 		by(shardFolder, "TestAdmissionStopsBeforeABacklogCanExpire"),
 	without("shard-memory-left", admissionFile, `(1 - load.Memory)`, `1`).
 		by(shardFolder, "TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare"),
-	without("shard-committee-excused", admissionFile, `c.backlog.heldUp = true`, ``).
-		by(flowFolder, "TestAQueueThatTheCommitteeCausedCountsOnlyOnceItGrows"),
 	without("shard-rate-climbs", admissionFile, `float64(now-c.behindAt)/`, `0/`).under("cores-come-back"),
 	without("shard-window-as-capacity", admissionFile, `if !flooded { //`, `if false { //`).under("stalls"),
 	without("shard-pace-of-steps", admissionFile, `cmp.Or(c.window.pace, most)`, `most`).
 		by(flowFolder, "TestALargeStepThatWasBarelyInTimeShowsHowLongAQueueWillTake"),
-	without("shard-aims-lower-in-a-flood", admissionFile, `0)), floodWait)`, `0)), stallWait)`).
+	without("shard-aims-lower-in-a-flood", admissionFile, `excuse), floodWait)`, `excuse), stallWait)`).
 		by(flowFolder, "TestGatewaysRefuseAFloodAndTheLeaderNone"),
 	without("shard-settling", bucketFile, `c.bucket.credit += float64(paid - weight)`, ``).
 		by(shardFolder, "TestForgeriesAndReplaysUseUpNoneOfTheRate"),

@@ -62,10 +62,11 @@ type Brief struct {
 // Work waits in bounded queues and is handed to a bounded number of jobs, so a
 // checker that falls behind can drop what has gone stale instead of doing it.
 type Checker struct {
-	env   loop.Env
-	cfg   Config
-	brief Brief
-	kept  *kept.Slices
+	env      loop.Env
+	cfg      Config
+	brief    Brief
+	kept     *kept.Slices
+	lastSync time.Duration // what the latest write to kept took
 
 	shards  []*shard // in the order first heard from
 	turn    int      // which of them is offered the next job

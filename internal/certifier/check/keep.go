@@ -33,9 +33,10 @@ func (c *Checker) keep(s *shard) {
 		if len(b.unsaved) == 0 || !inReach || !c.kept.Takes(s.id) {
 			continue
 		}
-		count := len(b.unsaved)
+		count, start := len(b.unsaved), c.env.Elapsed()
 		c.kept.Save(slices.DeleteFunc(slices.Clone(b.unsaved), func(step kept.Step) bool { return len(step.Spends) == 0 }), func(saved bool) {
 			if saved {
+				c.lastSync = c.env.Elapsed() - start
 				c.attestSaved(b, count)
 			}
 			c.keep(s)
@@ -52,6 +53,9 @@ func (c *Checker) attestSaved(b *build, count int) {
 		c.attest(b.leader, step, b.facts[step.Step])
 	}
 }
+
+// SyncTime is how long the latest attestation waited for its spends to be synced.
+func (c *Checker) SyncTime() time.Duration { return c.lastSync }
 
 // Short reports whether a shard should take no new spends, as this checker has little room to keep them.
 func (c *Checker) Short(shard uint16) bool { return c.kept.Short(shard) }

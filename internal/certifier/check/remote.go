@@ -29,8 +29,9 @@ const (
 // Report tells a voter that one of its checkers is alive, and which key it attests with.
 type Report struct {
 	Key     proof.PublicKey
-	Short   []uint16 // the shards that it has little room for, its own or not
-	Stalled []uint16 // those whose spends wait for its disk
+	Short   []uint16      // the shards that it has little room for, its own or not
+	Stalled []uint16      // those whose spends wait for its disk
+	Sync    time.Duration `cbor:",omitempty"` // see Checker.SyncTime
 }
 
 // Remote is a checker in a process of its own. Its methods are called on the loop.
@@ -114,7 +115,7 @@ func publicOf(key ed25519.PrivateKey) proof.PublicKey {
 func (r *Remote) report() {
 	if key := r.key(); key != nil {
 		stalled := slices.DeleteFunc(slices.Clone(r.brief.Shards), func(shard uint16) bool { return !r.Stalled(shard) })
-		r.env.Send(r.voter, &Report{Key: publicOf(key), Short: r.shortShards(), Stalled: stalled})
+		r.env.Send(r.voter, &Report{Key: publicOf(key), Short: r.shortShards(), Stalled: stalled, Sync: r.SyncTime()})
 	}
 }
 

@@ -76,7 +76,7 @@ func (c *Crew) Handle(from roster.Node, message any) {
 	case *check.Report:
 		if message.Key == m.key {
 			m.noteReport(c.env.Elapsed())
-			m.short, m.stalled = message.Short, message.Stalled
+			m.short, m.stalled, m.sync = message.Short, message.Stalled, message.Sync
 		}
 	case *wire.Disconnected:
 		m.noteBreak()
@@ -96,6 +96,7 @@ func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
 	}
 	if p.checker != nil {
 		answer.Checker, answer.Full = p.checker.name, slices.Contains(p.checker.short, replica.Shard)
+		answer.StepSync = p.checker.sync
 	}
 	return answer
 }

@@ -34,7 +34,8 @@ type member struct {
 	name string
 	key  proof.PublicKey
 
-	short, stalled []uint16 // see check.Report
+	short, stalled []uint16      // see check.Report
+	sync           time.Duration // likewise
 
 	heardUntil time.Duration // when its last report stops counting; zero if its connection has broken since
 	goneAt     time.Duration

@@ -140,6 +140,9 @@ type Echo struct {
 	Checker string
 	// Full, in the answer, says that this node has little room left to keep the shard's spends for the archive.
 	Full bool `cbor:",omitempty"`
+	// MarkSync and StepSync, in the answer, are how long the seat's disks lately took to sync a mark, and a
+	// step's spends. The Echo itself waits for no disk. Only a network with an archive syncs steps.
+	MarkSync, StepSync time.Duration `cbor:",omitempty"`
 }
 
 // Probe asks a gateway, a checker or a replica for a ProbeAnswer, which shows that the link works both ways.

@@ -54,6 +54,8 @@ type Registry struct {
 	dirty   bool     // records has changed since the last sync began
 	syncing bool     // a job owns the cell
 	waiting []answer // to send once records, as it is now, is synced
+
+	syncBegan, lastSync time.Duration
 }
 
 type answer struct {
@@ -237,11 +239,11 @@ func (r *Registry) flush() {
 		r.send(answers)
 		return
 	}
-	r.dirty, r.syncing = false, true
+	r.dirty, r.syncing, r.syncBegan = false, true, r.env.Elapsed()
 	records := r.Export()
 	var err error
 	r.env.Go(func() { err = r.cell.Store(encodeRecords(records)) }, func() {
-		r.syncing = false
+		r.syncing, r.lastSync = false, r.env.Elapsed()-r.syncBegan
 		switch {
 		case r.state == closed:
 			_ = r.cell.Close() // nothing that was answered depends on it
@@ -252,6 +254,14 @@ func (r *Registry) flush() {
 			r.flush()
 		}
 	})
+}
+
+// SyncTime is how long the latest sync took, or the one under way has taken if that is longer.
+func (r *Registry) SyncTime() time.Duration {
+	if r.syncing {
+		return max(r.lastSync, r.env.Elapsed()-r.syncBegan)
+	}
+	return r.lastSync
 }
 
 func (r *Registry) send(answers []answer) {

@@ -202,7 +202,9 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	if r.probedAt == 0 && rt.hasApplied(r.decidedIn) {
 		d.stopAsking(r)
 	}
-	if (passed || r.state == lateRetry && !rt.probes.open) && d.listening(r) && d.carry(r, rt) {
+	// A shard that is catching up is late and not dead, and the seats have their hands full with its backlog.
+	overdue := passed && (!rt.catchingUp || !covered || !d.waitsForProof(r, rt))
+	if (overdue || r.state == lateRetry && !rt.probes.open) && d.listening(r) && d.carry(r, rt) {
 		return
 	}
 	switch {

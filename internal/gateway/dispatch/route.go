@@ -24,6 +24,7 @@ type route struct {
 	leaderSeen Instant // when it last had one
 	followed   bool    // see stillLeads
 	countedAt  Instant // when that was worked out
+	catchingUp bool    // its leader says so
 	share      share
 	readers    []*reader
 	advancedAt Instant // when one of those last reported a later round than before
@@ -53,6 +54,7 @@ func (d *Dispatcher) reroute() {
 		}
 		leader := leaderOf(replicas[rt.shard])
 		d.followLeader(rt, leader.target())
+		rt.catchingUp = leader.CatchingUp
 		rt.share.follow(leader, d.now)
 		d.followReaders(rt, replicas[rt.shard])
 		moved = moved || rt.moved

@@ -29,6 +29,9 @@ func (a *Admitter) admit(spends []spend) {
 		switch {
 		case s.unspent != snapshot || s.unspent == nil:
 			stale = append(stale, *s)
+		case !s.signed && (pending || refusal == 0): // only a refusal may rest on a glance
+			s.unspent = nil
+			stale = append(stale, *s)
 		case pending && !first.batch.decided:
 			absent.add(s)
 			a.join(first, s, out, &refused)

@@ -23,6 +23,7 @@ type spend struct {
 	came    time.Duration // when it last joined the arrivals
 	id      proof.Hash
 	paid    bool           // it was charged at the door
+	glanced bool           // id is set, and it has had its one chance to be refused unchecked
 	signed  bool           // its signature is good, and id is set
 	unspent *tree.Snapshot // the snapshot in which its state was last seen unspent
 	costly  bool           // its bucket must be read and shown
@@ -82,11 +83,14 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 	if logsNone || yielding { // so that neither counts as a flood
 		asked = 0
 	}
+	if logsNone {
+		a.flow.NoteRefused(len(m.Tags), now)
+	}
 	allowed, bottleneck := a.flow.Admit(asked, int(m.Withheld), now)
 	answer.CountShed(bottleneck, int(m.Withheld))
 	a.tellLoad()
-	stuck := bottleneck == flow.RoundsBehind && a.backlog > 0 // what it has logged is about to expire
-	refusals, light := a.cfg.Outlet.UrgentReplies(), a.flow.Light(now) && !logsNone && !stuck
+	stuck := bottleneck == flow.RoundsBehind && a.backlog > 0 && !a.flow.CatchingUp(now) // what it has logged is about to expire
+	refusals, putsOff := a.cfg.Outlet.UrgentReplies(), a.flow.PutsOff(now) && !logsNone && !stuck
 	var putOff []uint64
 	for i, raw := range spendbatch.Batch(m.Data).All() {
 		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), first: now, came: now, raw: raw, paid: i < allowed}
@@ -95,7 +99,7 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 			q.spends = append(q.spends, s)
 		case yielding:
 			refusals.Add(s.Origin, wire.Again, nil)
-		case light:
+		case putsOff:
 			putOff = append(putOff, m.Tags[i])
 		default:
 			refusals.Shed(s.Origin, bottleneck)

@@ -39,10 +39,13 @@ func (a *Admitter) Review() flow.Verdict {
 	if unmarked := l.Proposed(); len(unmarked) > 0 {
 		load.Log = now - unmarked[0].ProposedAt
 	}
+	if len(a.batches) > 0 {
+		load.Uncertified = now - max(a.batches[0].ProposedAt, a.began)
+	}
 	if a.cfg.Strained() {
 		load.Memory = 1
 	}
-	a.flow.ExcuseStall(now)
+	a.flow.NoteSilence(now)
 	verdict := a.flow.Review(load, now)
 	a.tellLoad()
 	return verdict

@@ -24,11 +24,17 @@ func (a *Admitter) screen(spends []spend) {
 	}
 	q.jobs++
 	q.inJobs += n
+	refusing := a.ReviewHealth() != 0
 	var unread []spend
 	a.ledger.Run(func() error {
 		out := a.cfg.Outlet.Replies()
+		var unchecked []spend
+		if refusing {
+			spends, unchecked = glance(view, spends)
+		}
 		spends = checkSignatures(a.env.Network.ID, spends, out)
 		spends, unread = sift(view, spends, out)
+		spends = append(spends, unchecked...)
 		out.Send()
 		return nil
 	}, func(error) {
@@ -44,6 +50,30 @@ func (a *Admitter) screen(spends []spend) {
 			a.gather()
 		}
 	})
+}
+
+// glance is for a leader that logs nothing. It sets aside the spends whose states memory shows to be unspent. Unless
+// they are pending, those are refused with no signature check and no absence proof, which clients who try again
+// would otherwise multiply. That such a spend is not logged is true whoever signed it, and only its sender is told.
+func glance(v ledger.View, spends []spend) (rest, unchecked []spend) {
+	rest = spends[:0]
+	for _, s := range spends {
+		if !s.signed && !s.glanced && !s.dead(v) {
+			s.id, s.glanced = s.raw.StateID(), true
+			if v.Span.Has(s.id[0]) && !clashes(v, s.id) {
+				s.unspent = v.Snapshot
+				unchecked = append(unchecked, s)
+				continue
+			}
+		}
+		rest = append(rest, s)
+	}
+	return rest, unchecked
+}
+
+func clashes(v ledger.View, id proof.Hash) bool {
+	clash, _ := v.Snapshot.Peek(id)
+	return clash
 }
 
 type signatureScratch struct {

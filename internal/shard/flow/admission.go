@@ -29,6 +29,8 @@ var Bottlenecks = []Bottleneck{ScreeningBehind, ReadsBehind, LogBehind, SlicesBe
 type Load struct {
 	// How long the oldest has waited: to be screened, to be marked, and for its proof to be sent.
 	Screening, Log, Proofs time.Duration
+	// Uncertified is how long ago the oldest spend that no round has decided was logged.
+	Uncertified time.Duration
 	// Queued is the weight that is logged, and that no step has taken.
 	Queued int
 	// RoundsUsed is how many of its ten have been sealed without the oldest spend.
@@ -75,17 +77,17 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 		capacity = max(min(c.Capacity(), cmp.Or(c.window.pace, most)), usual)
 	}
 	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
-	marking := c.gauges.Distance().Seconds()      // no step can take a spend until it is marked
-	own := float64(c.backlog.own(load.Queued, flooded))
+	marking := c.gauges.markDistance()            // no step can take a spend until it is marked
+	own := float64(load.Queued)
 	if own > usual*round && c.window.age(now) > c.allowed() && load.RoundsUsed > 1 {
 		// With a round's work waiting and the steps late, what is being attested is all that can be. The usual
 		// rate is a peak, and fades slowly. It is believed by half, as a step that is about to land does not show yet.
 		// Until a spend has missed a round this may be a sick leader, which would refuse spends and so keep the lead.
 		capacity = max(c.window.attested.at(now), usual/2)
 	}
-	queued := own/capacity - marking
-	waited := func(age time.Duration) float64 { return (min(age, now-c.backlog.stalledAt) - c.distance()).Seconds() }
-	log, steps := waited(load.Log), waited(c.window.age(now))
+	queued := own/capacity - marking.Seconds()
+	toMark := max(marking, c.window.overhead)
+	log, steps := (load.Log - toMark).Seconds(), (c.window.age(now) - c.distance()).Seconds()
 	// Proofs are paced over half a round. What is beyond that counts double, as two more rounds of them are on their way.
 	proofs := 2*load.Proofs.Seconds() - round
 
@@ -104,18 +106,31 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 			v.Bottleneck, furthest = stage.name, stage.by
 		}
 	}
-	if v.Bottleneck != NoBottleneck {
+	stormed := c.stormed(now)
+	if v.Bottleneck != NoBottleneck || stormed {
 		c.behindAt = now
 	}
+	c.endCatchingUp(load.Uncertified, now)
+	excuse := c.gauges.Excuse(now).Seconds()
+	if furthest <= excuse {
+		v.Bottleneck = NoBottleneck
+	}
+	flooded = flooded || stormed
 	v.Rate, v.Aim = most, most
 	if v.Bottleneck != NoBottleneck || flooded {
-		wait := func(excused time.Duration) float64 {
-			return (load.Screening.Seconds() + max(max(queued, log)-excused.Seconds(), steps) + max(proofs, 0)) / round
+		wait := func(overhead, excuse float64) float64 { // an outage holds up the steps and the proofs alike
+			toAttest := max(max(queued, log)-overhead, steps)
+			return (load.Screening.Seconds() + toAttest - excuse + max(proofs-excuse, 0)) / round
 		}
 		base := usual * math.Exp2(min(float64(now-c.behindAt)/float64(doubleEvery), 30))
-		v.Rate = min(most, base*timesUsual(wait(0), stallWait))
+		v.Rate = min(most, base*timesUsual(wait(0, excuse), stallWait))
 		// A flood is cut down until its queue is short. A log that is slow by itself would never get there.
-		v.Aim = min(v.Rate, base*timesUsual(wait(max(c.marking.overhead-c.distance(), 0)), floodWait))
+		// An outage's backlog is no reason to call the load a flood. Nor, in a flood, to refuse the usual traffic.
+		overhead, least := max(c.marking.overhead-toMark, 0).Seconds(), 0.0
+		if flooded && excuse > 0 {
+			excuse, least = 0, overUsual*c.demand.served.amount
+		}
+		v.Aim = min(v.Rate, max(base*timesUsual(wait(overhead, excuse), floodWait), least))
 	}
 
 	// Whatever the wait, what is logged must have rounds left, and memory. Each has a share in use.
@@ -131,44 +146,6 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 		}
 	}
 	return v
-}
-
-// backlog tells the queue that the committee has caused from the one that the load has.
-type backlog struct {
-	heldUp  bool // since the last review
-	excused int  // weight
-
-	stalledAt time.Duration // five seats last failed to answer in time
-	catchUpBy time.Duration // what that stall held back has arrived
-}
-
-// ExcuseStall is called before each Review. While five seats do not answer, nothing can be marked or
-// attested however little comes in, so that time is no stage's wait. What the stall held back then comes
-// all at once: clients' repeats, the seats' checks and several rounds' proofs. That gets as long again.
-func (c *Controller) ExcuseStall(now time.Duration) {
-	b := &c.backlog
-	if silence := c.gauges.Unanswered(now); silence > c.allowed() {
-		b.stalledAt, b.catchUpBy = now, max(b.catchUpBy, now+min(silence, DeadlineRounds*c.round/2))
-	}
-	if now < b.catchUpBy {
-		c.NoteHeldUp()
-	}
-}
-
-// NoteHeldUp takes word that spends are queued because the committee is slow, or has failed an
-// attempt. That is no overload, so only what the queue later grows by counts as a wait.
-func (c *Controller) NoteHeldUp() { c.backlog.heldUp = true }
-
-// own returns the part of the queue that is not excused. A flood leaves no excuse.
-func (b *backlog) own(queued int, flooded bool) int {
-	switch {
-	case flooded:
-		b.excused = 0
-	case b.heldUp || queued < b.excused:
-		b.excused = queued
-	}
-	b.heldUp = false
-	return queued - b.excused
 }
 
 // timesUsual is 1 at the wait that is aimed for, and 2 and 0 at waitSpan below and above it.

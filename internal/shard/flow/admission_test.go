@@ -2,7 +2,6 @@ package flow
 
 import (
 	"math"
-	"slices"
 	"testing"
 	"time"
 )
@@ -51,19 +50,6 @@ func TestEachStageSlowsAdmissionAndThenStopsIt(t *testing.T) {
 		if v := busy().Review(c.limit, start); v != (Verdict{Bottleneck: c.name}) {
 			t.Errorf("%s, at its limit: %+v", c.name, v)
 		}
-	}
-}
-
-func TestAQueueThatTheCommitteeCausedCountsOnlyOnceItGrows(t *testing.T) {
-	c := busy()
-	c.NoteHeldUp()
-	for _, queued := range []int{500_000, 300_000, 350_000} {
-		if v := c.Review(Load{Queued: queued}, start); v.behind() {
-			t.Fatalf("with %d queued: %+v", queued, v)
-		}
-	}
-	if v := c.Review(Load{Queued: 460_000}, start); !near(v.Rate, 10_000) {
-		t.Fatalf("%+v", v)
 	}
 }
 
@@ -180,29 +166,6 @@ func TestTheUsualTrafficIsLetInWhenItComesInBunches(t *testing.T) {
 		if allowed, _ := c.Admit(4000, 0, now); allowed != 4000 {
 			t.Fatalf("%d of bunch %d were let in", allowed, i)
 		}
-	}
-}
-
-func TestAStallOfTheCommitteeIsNoWaitAndGetsAsLongAgainToCatchUp(t *testing.T) {
-	c := busy()
-	review := func(load Load, answered, now time.Duration) Verdict {
-		for seat := range 7 {
-			c.gauges.NoteEcho(seat, answered, answered)
-		}
-		c.ExcuseStall(now)
-		return c.Review(load, now)
-	}
-	c.Launch(10, start)
-	thaw := start + 2*time.Second
-	if v := review(Load{Log: 2 * time.Second, Queued: 200_000}, start, thaw); v.behind() {
-		t.Fatalf("in the stall: %+v", v)
-	}
-	c.Lose(slices.Clone(c.window.flights), thaw)
-	if v := review(Load{Queued: 400_000}, thaw+time.Second, thaw+time.Second); v.behind() {
-		t.Fatalf("as the clients' repeats come: %+v", v)
-	}
-	if v := review(Load{Queued: 600_000}, thaw+2*time.Second, thaw+2*time.Second); v.Rate != 0 {
-		t.Fatalf("with a queue that goes on growing: %+v", v)
 	}
 }
 

@@ -55,26 +55,36 @@ func (c *Controller) Admit(n, withheld int, now time.Duration) (int, Bottleneck)
 	c.demand.note(n+withheld, now)
 	runningDry := b.credit <= min(b.depth(), 2*c.usual(now))/4
 	noBurst := c.demand.overFor(now) >= longestBurst && b.verdict.Aim < c.demand.weight(now)
-	if withheld > 0 || n > 0 && (runningDry || noBurst) && !c.Light(now) {
+	if withheld > 0 || n > 0 && (runningDry && !c.PutsOff(now) || noBurst && !c.Light(now)) {
 		c.gauges.NoteFlood(now)
 		b.refusing = true
 	}
 	return allowed, cmp.Or(b.verdict.Bottleneck, RateSpent)
 }
 
-// Light reports whether so little is offered that a wait shows a stall, and no overload. Spends that may not
-// come in are then to be sent again. If the shard really is that slow, their copies soon make it a flood.
+// NoteRefused takes spends that a leader which logs none has refused. They are no flood, but their clients will be back.
+func (c *Controller) NoteRefused(n int, now time.Duration) { c.demand.note(n, now) }
+
+// Light reports whether so little is offered that a wait shows a stall, and no overload.
 func (c *Controller) Light(now time.Duration) bool {
 	little := c.demand.offered.at(now) < float64(min(lightLoad, c.limits.MaxRate/2))
 	return little && !c.gauges.Flooded(now) && c.bucket.verdict.Bottleneck != MemoryShort
+}
+
+// PutsOff reports whether spends that may not come in are to be sent again, and not refused. They
+// are if the cause is not the load: that is light, or the shard is catching up. If the wait lasts, their copies make it a flood.
+func (c *Controller) PutsOff(now time.Duration) bool {
+	return c.Light(now) || c.gauges.CatchingUp(now) && !c.gauges.Flooded(now)
 }
 
 // CarriedRate is the most spends a second for which the seats can keep several rounds' witnesses.
 const CarriedRate = 5000
 
 // Carries reports whether the load is such that spends get absence proofs with their acceptances.
+// What is offered around an outage says little, as gateways hold spends back then, so the rounds before it count too.
 func (c *Controller) Carries(now time.Duration) bool {
-	return c.demand.offered.at(now) <= CarriedRate && !c.gauges.Flooded(now)
+	wasBusy := c.gauges.CatchingUp(now) && c.gauges.throughput > CarriedRate
+	return c.demand.offered.at(now) <= CarriedRate && !wasBusy && !c.gauges.Flooded(now)
 }
 
 // Settle gives back what screened spends paid, and charges the weight of those that were

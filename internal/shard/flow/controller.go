@@ -14,7 +14,6 @@ type Controller struct {
 
 	Screening Screening
 	bucket    bucket
-	backlog   backlog
 	demand    demand
 	marking   marking
 	window    window

@@ -25,13 +25,18 @@ type Gauges struct {
 	applied    [3]appliedRound // the newest first
 	floodedAt  time.Duration   // the shard's leader last refused spends; 0 if it has not
 	seats      [proof.CommitteeSize]roundTrip
+	syncs      [proof.CommitteeSize]syncs
 	sequencer  roundTrip
+	catchUp    catchUp
 }
 
 type appliedRound struct {
 	weight int
 	at     time.Duration
 }
+
+// syncs is what a seat says that its disks take.
+type syncs struct{ mark, step time.Duration }
 
 // roundTrip is the time to one node and back.
 type roundTrip struct {
@@ -53,7 +58,10 @@ func (r roundTrip) time() time.Duration { return min(r.latest, r.previous) }
 func (g *Gauges) NoteRound(weight int, roundLength, now time.Duration) {
 	sum := weight + g.applied[0].weight + g.applied[1].weight
 	took := max(now-g.applied[2].at, 3*roundLength)
-	g.throughput = max(float64(sum)/took.Seconds(), throughputDecay*g.throughput)
+	if !g.CatchingUp(now) { // the rounds around an outage are small for want of time, and not of capacity
+		g.throughput *= throughputDecay
+	}
+	g.throughput = max(float64(sum)/took.Seconds(), g.throughput)
 	g.applied = [3]appliedRound{{weight, now}, g.applied[0], g.applied[1]}
 }
 
@@ -74,8 +82,22 @@ func (g *Gauges) NotePulse(sent, now time.Duration) { g.sequencer.note(sent, now
 // RoundTrip is the time to one seat and back, when it last answered.
 func (g *Gauges) RoundTrip(seat int) time.Duration { return g.seats[seat].time() }
 
-// Distance is the time to five seats and back.
-func (g *Gauges) Distance() time.Duration { return g.nth(proof.Quorum, roundTrip.time) }
+// NoteSyncs takes a seat's word of how long it takes to sync a mark, and a step. It is believed
+// up to maxDoubt, since a disk that takes longer cannot carry the load, and spends must then be refused.
+func (g *Gauges) NoteSyncs(seat int, mark, step time.Duration) {
+	g.syncs[seat] = syncs{min(max(mark, 0), maxDoubt), min(max(step, 0), maxDoubt)}
+}
+
+// Distance is what the smallest step takes: the time to five seats' disks and back. A write waits for the sync
+// before its own. Two liars can make it that of the slowest honest seat, as they could by being slow, and no more.
+func (g *Gauges) Distance() time.Duration {
+	return nth(proof.Quorum, func(seat int) time.Duration { return g.RoundTrip(seat) + 2*g.syncs[seat].step })
+}
+
+// markDistance is the same for a mark.
+func (g *Gauges) markDistance() time.Duration {
+	return nth(proof.Quorum, func(seat int) time.Duration { return g.RoundTrip(seat) + 2*g.syncs[seat].mark })
+}
 
 // Unanswered is how long the oldest probe that five seats have not answered has waited.
 func (g *Gauges) Unanswered(now time.Duration) time.Duration {
@@ -83,7 +105,7 @@ func (g *Gauges) Unanswered(now time.Duration) time.Duration {
 }
 
 func (g *Gauges) unanswered(seats int, now time.Duration) time.Duration {
-	return g.nth(seats, func(r roundTrip) time.Duration { return max(now-r.answered-PulseEvery, 0) })
+	return nth(seats, func(seat int) time.Duration { return max(now-g.seats[seat].answered-PulseEvery, 0) })
 }
 
 // Reach is the time to five seats and back, counting probes that are overdue. Two liars
@@ -91,16 +113,16 @@ func (g *Gauges) unanswered(seats int, now time.Duration) time.Duration {
 // doubt is how much of it may be their doing.
 func (g *Gauges) Reach(now time.Duration) (reach, doubt time.Duration) {
 	const honestOfFive = 2*proof.Quorum - proof.CommitteeSize
-	to := func(seats int) time.Duration { return max(g.nth(seats, roundTrip.time), g.unanswered(seats, now)) }
+	to := func(seats int) time.Duration { return max(nth(seats, g.RoundTrip), g.unanswered(seats, now)) }
 	reach = to(proof.Quorum)
 	return reach, min(reach-to(honestOfFive), maxDoubt)
 }
 
 // nth is the nth lowest of the seats' times. Two liars cannot take the third to fifth outside the honest ones'.
-func (g *Gauges) nth(n int, of func(roundTrip) time.Duration) time.Duration {
+func nth(n int, of func(seat int) time.Duration) time.Duration {
 	var times [proof.CommitteeSize]time.Duration
-	for seat, r := range g.seats {
-		times[seat] = of(r)
+	for seat := range times {
+		times[seat] = of(seat)
 	}
 	slices.Sort(times[:])
 	return times[n-1]

@@ -39,11 +39,12 @@ type window struct {
 
 // Flight is a step that waits for its attestations.
 type Flight struct {
-	weight int
-	load   int  // its weight and all that was ahead of it
-	least  bool // the window could not have been smaller
-	start  time.Duration
-	since  time.Duration // the oldest of its load began
+	weight  int
+	load    int  // its weight and all that was ahead of it
+	least   bool // the window could not have been smaller
+	stalled bool // five seats fell silent while it waited, so its time shows no rate
+	start   time.Duration
+	since   time.Duration // the oldest of its load began
 }
 
 // size is never below twice what has lately been attested in flightTime. One step that was held
@@ -79,9 +80,15 @@ func (f *Flight) measure(distance, now time.Duration) (rate float64, late bool) 
 func (w *window) review(distance, now time.Duration) {
 	w.shown = w.attested.at(now)
 	if len(w.flights) > 0 {
-		if rate, late := w.flights[0].measure(distance, now); late {
+		if rate, late := w.flights[0].measure(distance, now); late && !w.flights[0].stalled {
 			w.rate = min(w.rate, rate)
 		}
+	}
+}
+
+func (w *window) stall() {
+	for _, f := range w.flights {
+		f.stalled = true
 	}
 }
 
@@ -133,15 +140,15 @@ func (c *Controller) Overdue(start, now time.Duration) bool { return now-start >
 func (c *Controller) Land(f *Flight, now time.Duration) {
 	w := &c.window
 	rate, late := f.measure(c.distance(), now)
-	if late {
+	if late && !f.stalled {
 		w.rate = rate
-	} else {
+	} else if !late {
 		// What was ahead of it may have been nearly done, so beyond the first guess that counts from its own start.
 		took := max(now-f.since-c.distance(), flightTime/maxGrowth)
 		w.rate = max(w.rate, float64(f.load)/took.Seconds(), min(rate, firstRate))
 	}
 	w.pace = 0
-	if f.load >= 4*minWindow && now-f.start-c.distance() > flightTime/2 {
+	if !f.stalled && f.load >= 4*minWindow && now-f.start-c.distance() > flightTime/2 {
 		w.pace = rate
 	}
 	w.noteOverhead(now-f.start, f.least && late)

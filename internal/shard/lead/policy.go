@@ -10,7 +10,8 @@
 //   - A leader that yields rests. It gets the lead back early only for a reason
 //     that neither liars nor the work of leading could have made up, or once
 //     its successor has long been unready.
-//   - Leading makes a replica slower, so slowness is excused in a surge of spends.
+//   - Leading makes a replica slower, so slowness is excused in a surge of spends,
+//     and while the shard is catching up after an outage.
 //   - It is also excused after a move, until the new leader has once kept up.
 //     If it never does, the move did not help, and another would not.
 //
@@ -163,6 +164,8 @@ type Work struct {
 	Late    bool // work waits for a reason that another leader might not have
 	Surge   bool // it is offered well above what the shard has lately served
 	Light   bool // it is offered too little for that to be why it is slow, unless another leader was slow too
+	// Excuse is the wait that an outage explains, while the shard is catching up.
+	Excuse time.Duration
 }
 
 // Review is called by the leader at each pulse, with its own number and that of the preferred
@@ -178,6 +181,9 @@ func (p *Policy) Review(w Work, self, preferred int, now time.Duration) (why Rea
 	if justMoved || now < p.surgeUntil {
 		by, certain = excusedMargin, cost.lack
 	}
+	if w.Excuse > 0 && !w.Light {
+		by, certain = max(by, min(margin+w.Excuse, excusedMargin)), cost.lack
+	}
 	better := p.able(now, func(f follower) bool {
 		return f.Cost+by < certain || !f.Resting && f.Cost+by < cost.total()
 	})
@@ -187,7 +193,7 @@ func (p *Policy) Review(w Work, self, preferred int, now time.Duration) (why Rea
 	}
 
 	inTime := !w.Late && !w.Unready
-	keepsUp := inTime && now >= p.surgeUntil // in a surge, it is in time only by refusing
+	keepsUp := inTime && now >= p.surgeUntil && w.Excuse == 0 // in a surge, it is in time only by refusing
 	if keepsUp && len(p.able(now, func(f follower) bool { return f.Cost+margin < cost.total() })) == 0 {
 		p.proven++
 	}
@@ -234,11 +240,13 @@ func (p *Policy) leadersCost(w Work) (Cost, Reason) {
 }
 
 // TakeOver is called at each pulse by a follower that could lead. It reports whether
-// the certified rounds show a leader that is too sick even to yield.
-func (p *Policy) TakeOver(roundsUsed int, now time.Duration) bool {
+// the certified rounds show a leader that is too sick even to yield. While the shard is catching up,
+// a spend's rounds are the outage's doing and a new leader would start afresh, so it waits for the last.
+func (p *Policy) TakeOver(roundsUsed int, catchingUp bool, now time.Duration) bool {
 	hadGrace := p.round-p.sinceRound >= graceRounds && now-p.since >= graceTime
 	hopeless := p.own[0].timed-p.own[0].doubt >= tooSlow && roundsUsed < stoppedRounds
-	if roundsUsed < urgentRounds || !hadGrace || hopeless {
+	excused := catchingUp && roundsUsed < flow.DeadlineRounds-1
+	if roundsUsed < urgentRounds || excused || !hadGrace || hopeless {
 		return false
 	}
 	p.sinceRound = p.round // if this fails, the leader has its grace again

@@ -71,6 +71,10 @@ func TestWhenALeaderYields(t *testing.T) {
 	}{
 		"all is well":         {nil, Work{}, Stay, nil, 0},
 		"its work is late":    {nil, Work{Late: true}, WorkLate, both, late},
+		"it is catching up":   {steps{slow}, Work{Late: true, Excuse: 2 * time.Second}, Stay, nil, 0},
+		"a short outage":      {steps{slow}, Work{Excuse: 300 * ms}, Slower, both, soon},
+		"a quiet outage":      {steps{slow}, Work{Excuse: time.Hour, Light: true}, Slower, both, soon},
+		"it causes an outage": {nil, Work{Stalled: true, Excuse: time.Hour}, WorkLate, both, late},
 		"its tree lags":       {nil, Work{Unready: true}, WorkLate, both, late},
 		"its log is unfit":    {steps{bothRest, secondCosts(behindCost)}, Work{Unfit: true}, Unable, []int{1}, PulseEvery},
 		"it is 90 ms slower":  {steps{is(Condition{Delay: 90 * ms})}, Work{}, Stay, nil, 0},
@@ -203,7 +207,7 @@ func TestAFollowerTakesOverOnlyAfterRoundsWereMadeWithoutASpend(t *testing.T) {
 	var p Policy
 	takes := func(round uint64, used int, since time.Duration) bool {
 		p.NotePulse("other", round, Condition{}, start+since)
-		return p.TakeOver(used, start+since)
+		return p.TakeOver(used, false, start+since)
 	}
 	switch {
 	case takes(10, 9, 0), takes(13, 9, time.Hour):
@@ -212,10 +216,14 @@ func TestAFollowerTakesOverOnlyAfterRoundsWereMadeWithoutASpend(t *testing.T) {
 		t.Fatal("the rounds were too short for it to have yielded")
 	case takes(14, 6, time.Hour):
 		t.Fatal("the spend has four rounds left")
+	case p.TakeOver(8, true, start+time.Hour):
+		t.Fatal("the shard is catching up")
 	case !takes(14, 7, time.Hour):
 		t.Fatal("it did not")
 	case takes(15, 8, time.Hour):
 		t.Fatal("it tried again at once")
+	case takes(18, 0, time.Hour), !p.TakeOver(9, true, start+time.Hour):
+		t.Fatal("catching up excused the spend's last round")
 	}
 }
 
@@ -273,7 +281,7 @@ func TestASlowFollowerTakesOverOnlyFromALeaderThatHasStopped(t *testing.T) {
 	slow := Condition{Delay: 1500 * ms}
 	p.NotePulse("other", 10, slow, start)
 	p.NotePulse("other", 14, slow, start+time.Hour)
-	if p.TakeOver(7, start+time.Hour) || p.TakeOver(10, start+time.Hour) || !p.TakeOver(14, start+time.Hour) {
+	if p.TakeOver(7, false, start+time.Hour) || p.TakeOver(10, false, start+time.Hour) || !p.TakeOver(14, false, start+time.Hour) {
 		t.Fatal("it took over too soon, or never")
 	}
 }

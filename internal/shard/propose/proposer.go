@@ -184,9 +184,6 @@ func (p *Proposer) enterBallot(b proof.Ballot, epoch ballot.Epoch, sealed int) {
 		}
 	}
 	l.KeepOverlays(keep)
-	if p.ballot != (proof.Ballot{}) { // an attempt has failed
-		p.flow.NoteHeldUp()
-	}
 	p.ballot, p.epoch, p.missed = b, epoch, 0
 	for _, s := range p.slices { // its round may have closed already, and offers of the old ballot are gone
 		s.offer()

@@ -112,7 +112,6 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 			weight, first := next.weight+e.Weight(), next.weight == 0
 			leafRoom -= len(e.Leaves)
 			if weight > room || leafRoom < 0 && e.At.Index > due {
-				p.flow.NoteHeldUp() // only a certificate makes more room
 				break
 			}
 			if weight > limit && !first && e.At.Index > due {

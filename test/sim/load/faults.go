@@ -215,7 +215,7 @@ func slowerSplit(r *run) {
 	for _, id := range r.Split(1, 224) {
 		r.addMachine(id).Restart()
 	}
-	r.wait("split", 15*second).allCertified().nothingLost().refusesNoMoreThan(5)
+	r.wait("split", 15*second).allCertified().nothingLost().moves(0)
 }
 
 // hungDisks stops every disk of one shard for longer than a spend's deadline, while rounds go on.

@@ -28,10 +28,10 @@ var Known = []Miss{
 	{"slow-committee-in-400-mib", "slow spell: % certified", nil},
 	{"slow-committee-in-400-mib", "between: % not certified", nil},
 	{"slow-committee-in-400-mib", "after: % not certified", nil},
-	{"slow-committee-in-400-mib", "failing spell: % certified", []uint64{1, 3}},
 	{"weak-certifiers", "3 s later: p99", []uint64{3}},
-	{"slower-split", "split: % not certified", nil},
 	{"leader-starved", "20 s: p99", nil},
+
+	{"outage-of-10-s", "from 5 s after: % certified in the worst second", nil},
 
 	{"surge-2x", "surge: % of questions unanswered", nil},
 	{"surge-2x", "surge: % of capacity", nil},

@@ -13,6 +13,7 @@ package load
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,6 +30,9 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/test/sim"
@@ -48,6 +52,8 @@ type Layout struct {
 	Spare int64
 	// Impatient is the share of wallets that ask about an accepted spend whose proof is late.
 	Impatient float64
+	// Archive gives the network one, so that seats sync each step's spends before they attest it.
+	Archive bool
 }
 
 func (l *Layout) gatewayCount() int { return cmp.Or(l.Gateways, 3) }
@@ -65,6 +71,7 @@ type run struct {
 	log     io.Writer
 	dice    *rand.Rand // for the scenario and its traffic, which then stay the same when the product changes
 	genesis genesis.Generated
+	bucket  buckettest.Memory
 	report  Report
 
 	machines []*machine
@@ -102,6 +109,10 @@ func Run(name string, seed uint64, log io.Writer) (Report, error) {
 	})
 	r.Latency = simloop.Span{Min: 100 * time.Microsecond, Max: 300 * time.Microsecond}
 	r.Hook = func(p *simloop.Packet) { p.Delay = r.machineOf(p.From).away }
+	if r.Archive {
+		r.Roster.Archive = "memory"
+		_, _ = archive.Claim(context.Background(), &r.bucket, r.Network.ID) // an empty bucket refuses nothing
+	}
 	r.startMachines()
 	r.startTraffic()
 	if log != nil {
@@ -164,8 +175,9 @@ func (m *machine) startReplica(env loop.Env) (loop.Handler, error) {
 	}
 	return shard.Start(env, shard.Config{
 		Genesis: r.Genesis, Leaves: leaves, MemoryCap: r.Spare,
-		Store: leafstore.Options{MinMemtable: 1 << 14, BlockPages: 8, Workers: 1, Fillers: 1},
-		Log:   shardlog.Config{SegmentBytes: 64 << 20 / work.Scale, TailBytes: 1 << 30 / work.Scale},
+		OpenBucket: func(string) (bucket.Bucket, error) { return &r.bucket, nil },
+		Store:      leafstore.Options{MinMemtable: 1 << 14, BlockPages: 8, Workers: 1, Fillers: 1},
+		Log:        shardlog.Config{SegmentBytes: 64 << 20 / work.Scale, TailBytes: 1 << 30 / work.Scale},
 		StartGuest: func(env loop.Env, log *shard.GuestLog) shard.Guest {
 			return sequencer.Start(env, log, sequencer.Config{CertifyDelay: r.CertifyDelay, FailAttempt: func() bool { return r.failing }})
 		},

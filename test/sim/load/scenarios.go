@@ -31,6 +31,16 @@ var Scenarios = []Scenario{
 	{Name: "slow-committee-in-400-mib", layout: Layout{SharedCores: 22, CertifyDelay: 1500 * ms, Spare: 400 << 20, Impatient: 0.2}, play: slowCommittee},
 	{Name: "committee-stands-still-near-peak", layout: Layout{SharedCores: 15, CertifyDelay: 1500 * ms, Impatient: 0.2}, play: committeeStandsStill},
 
+	{Name: "outage-slow-certification", layout: littleToSpare, play: shortOutage(0, certifySlowly)},
+	{Name: "outage-of-2-s", layout: littleToSpare, play: shortOutage(0, failFor(2*second))},
+	{Name: "outage-of-the-leader", layout: littleToSpare, play: shortOutage(1, killLeader)},
+	{Name: "outage-of-10-s", layout: littleToSpare, play: longOutage},
+	{Name: "slow-seat-disks", layout: Layout{Shards: 2, Archive: true}, play: slowSeatDisks(3000)},
+	{Name: "slow-seat-disks-with-an-archive", layout: Layout{Archive: true}, play: slowSeatDisks(20_000)},
+	{Name: "slow-seat-disks-with-no-archive", layout: Layout{}, play: slowSeatDisks(40_000)},
+	{Name: "sudden-load", layout: littleToSpare, play: suddenLoad(60_000)},
+	{Name: "sudden-load-on-two-cores", layout: Layout{ReplicaCores: 2}, play: suddenLoad(50_000)},
+
 	{Name: "leader-killed", layout: oneMachine, play: leaderFails(kill)},
 	{Name: "leader-starved", layout: oneMachine, play: leaderFails(starve)},
 	{Name: "leader-silent-mid-round", layout: Layout{}, play: midRound(silence, 1200*ms)},

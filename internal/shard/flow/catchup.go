@@ -1,0 +1,67 @@
+package flow
+
+import "time"
+
+// An outage is a time in which a shard could certify nothing, whatever its load: rounds stopped, five seats
+// were silent, or it had no leader. Spends pile up meanwhile, and then everything comes at once: their steps,
+// several rounds' proofs and the clients' repeats. That looks like an overload, or like a sick leader,
+// and is neither. So from an outage until its backlog is gone, a shard is catching up:
+//
+//   - Admission does not count a wait that the outage explains, and cuts a flood only to the usual traffic.
+//   - The leader keeps the lead although it is slower than an idle follower (package lead).
+//   - A busy shard makes no absence proofs, although few spends come just then.
+//   - Gateways wait for its proofs, and do not have the seats make them (wire.Status).
+
+const (
+	// An outage explains a wait of twice its length: its own, and as much again while
+	// the proofs and the repeats that it held back take the cores from new spends.
+	timesOutage = 2
+	// The excuse fades by a second in so many. So it outlasts the backlog of
+	// a shard with a tenth of its capacity to spare. One that has less must refuse some spends.
+	workOff = 5
+)
+
+// catchUp is that state. Every replica keeps it, so that it outlasts a change of leader.
+type catchUp struct {
+	excuse time.Duration // as of the outage's end
+	ended  time.Duration
+}
+
+// NoteOutage takes how long an outage has lasted so far. No more than half of a spend's ten
+// rounds is excused, or five seconds: rounds then count as paused, and the backlog stops growing.
+func (g *Gauges) NoteOutage(lasted, round, now time.Duration) {
+	excuse := min(timesOutage*lasted, DeadlineRounds/2*max(round, time.Second))
+	g.catchUp = catchUp{excuse: max(excuse, g.Excuse(now)), ended: now}
+}
+
+// NoteSilence is called before each Review. While five seats do not answer, nothing can be marked or attested.
+func (c *Controller) NoteSilence(now time.Duration) {
+	if silence := c.gauges.Unanswered(now); silence > c.allowed() {
+		c.gauges.NoteOutage(silence, c.round, now)
+		c.window.stall()
+	}
+}
+
+// Excuse is the wait that an outage still explains. It fades, so that no backlog becomes an overload all at once.
+func (g *Gauges) Excuse(now time.Duration) time.Duration {
+	return max(g.catchUp.excuse-(now-g.catchUp.ended)/workOff, 0)
+}
+
+// CatchingUp reports whether the shard is in an outage, or has its backlog still.
+func (g *Gauges) CatchingUp(now time.Duration) bool { return g.Excuse(now) > 0 }
+
+// CatchingUp is that of the leader's gauges.
+func (c *Controller) CatchingUp(now time.Duration) bool { return c.gauges.CatchingUp(now) }
+
+// endCatchingUp ends the state early, once no stage is behind and all that was logged while one was has been certified.
+func (c *Controller) endCatchingUp(uncertified, now time.Duration) {
+	if up := &c.gauges.catchUp; now-max(up.ended, c.behindAt) > max(uncertified, keptUpFor) {
+		up.excuse = 0
+	}
+}
+
+// stormed reports whether refused clients had been trying again for more than a burst when the outage ended.
+// Letting them all in would add the whole outage's spends to the backlog, and keep new ones out for far longer.
+func (c *Controller) stormed(now time.Duration) bool {
+	return c.gauges.CatchingUp(now) && c.demand.overFor(now)-(now-c.gauges.catchUp.ended) >= longestBurst
+}

@@ -1,0 +1,100 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+// reviewed has all seats answer a probe that was sent at some time, and then reviews a load.
+func reviewed(c *Controller, load Load, answered, now time.Duration) Verdict {
+	for seat := range 7 {
+		c.gauges.NoteEcho(seat, answered, answered)
+	}
+	c.NoteSilence(now)
+	return c.Review(load, now)
+}
+
+// afterOutage returns the controller of a busy shard whose outage has just ended. It gets through 80,000 a second.
+func afterOutage(lasted time.Duration) *Controller {
+	c := busy()
+	c.gauges.NoteOutage(lasted, time.Second, start)
+	return c
+}
+
+func TestAStallOfTheCommitteeIsNoWaitAndGetsAsLongAgainToCatchUp(t *testing.T) {
+	c := busy()
+	flight, window, thaw := c.Launch(10, start), c.window.size(), start+2*time.Second
+	if v := reviewed(c, Load{Log: 2 * time.Second, Queued: 200_000}, start, thaw); v.behind() {
+		t.Fatalf("in the stall: %+v", v)
+	}
+	if c.Land(flight, thaw); c.window.size() != window {
+		t.Fatalf("the stall took the window from %d to %d", window, c.window.size())
+	}
+	if v := reviewed(c, Load{Queued: 320_000, Proofs: time.Second}, thaw+time.Second, thaw+time.Second); v.behind() {
+		t.Fatalf("as the clients' repeats come: %+v", v)
+	}
+	if v := reviewed(c, Load{Queued: 600_000}, thaw+2*time.Second, thaw+2*time.Second); v.Rate != 0 {
+		t.Fatalf("with a queue that goes on growing: %+v", v)
+	}
+}
+
+func TestCatchingUpLastsAsLongAsItsBacklog(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		load Load
+		ends time.Duration
+	}{
+		{"no backlog", Load{}, keptUpFor},
+		{"spends that wait for their round", Load{Uncertified: 3 * time.Second}, 3 * time.Second},
+		{"a backlog that never goes", Load{Queued: 100_000}, 25 * time.Second},
+	} {
+		controller, now := afterOutage(time.Minute), start
+		for ; controller.gauges.CatchingUp(now) && now < 2*start; now += PulseEvery {
+			reviewed(controller, c.load, now, now)
+		}
+		if took := now - start; took < c.ends || took > c.ends+2*PulseEvery {
+			t.Errorf("with %s it lasted %v, want %v", c.name, took, c.ends)
+		}
+	}
+}
+
+func TestAFloodAfterAnOutageIsCutToTheUsualTrafficAndNoFurther(t *testing.T) {
+	c := afterOutage(2 * time.Second)
+	c.demand.served = recent{10_000, start / slower}
+	c.gauges.NoteFlood(start)
+	if v := reviewed(c, Load{Queued: 30_000}, start, start); !near(v.Aim, 12_000) || v.Rate < v.Aim {
+		t.Fatalf("%+v", v)
+	}
+}
+
+func TestTheRetriesOfALongPauseAreAFloodFromItsEnd(t *testing.T) {
+	for pause, flood := range map[time.Duration]bool{time.Second: false, 4 * time.Second: true} {
+		c, now := busy(), start
+		for ; now < start+pause; now += PulseEvery {
+			c.gauges.NoteOutage(5*time.Second, time.Second, now)
+			c.NoteRefused(6000, now)
+			reviewed(c, Load{}, now, now)
+		}
+		if c.Carries(now) || c.gauges.Flooded(now) {
+			t.Errorf("in a pause of %v, absence proofs are made or it is a flood", pause)
+		}
+		c.gauges.NoteOutage(5*time.Second, time.Second, now)
+		reviewed(c, Load{}, now, now)
+		if c.Admit(6000, 0, now); (c.TakeNotice(now).Share > 0) != flood {
+			t.Errorf("after a pause of %v, the gateways are to refuse %v", pause, c.bucket.toldShare)
+		}
+	}
+}
+
+func TestOnlyAQuietShardMakesAbsenceProofsAsItCatchesUp(t *testing.T) {
+	for weight, carries := range map[int]bool{CarriedRate / 2: true, 2 * CarriedRate: false} {
+		g := afterRounds(weight, weight, weight)
+		g.NoteOutage(time.Second, time.Second, start)
+		for range 10 { // the rounds that an outage leaves empty
+			g.NoteRound(0, time.Second, start)
+		}
+		if NewController(Limits{}, time.Second, g, start).Carries(start) != carries {
+			t.Errorf("after rounds of %d, want %v", weight, carries)
+		}
+	}
+}

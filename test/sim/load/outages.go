@@ -1,0 +1,98 @@
+package load
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+)
+
+// These scenarios interrupt a network that has a fifth of its capacity to spare, and ask how it comes back.
+
+// littleToSpare is the machine that they run on. A backlog there competes with new spends for the same cores.
+var littleToSpare = Layout{SharedCores: 8, CertifyDelay: 1500 * ms, Impatient: 0.2}
+
+// fourFifths brings the load to that share of the capacity.
+func (r *run) fourFifths() {
+	r.warmUp(traffic{spends: 55_000})
+	r.Run(2 * second)
+	r.offered.spends = 0.8 * r.capacity()
+	r.wait("before", 4*second+r.between(0, second)).allCertified()
+}
+
+// shortOutage must cost nothing but time.
+func shortOutage(moves int, outage func(*run)) func(*run) {
+	return func(r *run) {
+		r.fourFifths()
+		r.phase("outage and after", func() {
+			outage(r)
+			r.Run(14 * second)
+		}).allCertified().nothingLost().moves(moves)
+	}
+}
+
+// longOutage has new spends refused, as rounds pause. Its backlog must not keep others out for long.
+func longOutage(r *run) {
+	r.fourFifths()
+	r.phase("outage", func() { failFor(10 * second)(r) }).moves(0)
+	r.wait("first 5 s", 5*second).moves(0)
+	r.wait("from 5 s after", 10*second).eachSecondCertifies(99).noOverload().nothingLost().moves(0)
+}
+
+func failFor(d time.Duration) func(*run) {
+	return func(r *run) {
+		r.failing = true
+		r.Run(d)
+		r.failing = false
+	}
+}
+
+// certifySlowly makes certification take 3 s.
+func certifySlowly(r *run) {
+	usual := r.Hook
+	r.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *ballot.PrepareVote, *ballot.CommitVote:
+			p.Delay = 1500 * ms
+		}
+	}
+	r.Run(10 * second)
+	r.Hook = usual
+}
+
+func killLeader(r *run) {
+	m := r.leaders[0].machine
+	m.Kill()
+	r.Run(4 * second)
+	m.Restart()
+}
+
+// slowSeatDisks slows the syncs of three certifiers, so that every step and mark waits for one of them.
+func slowSeatDisks(spends float64) func(*run) {
+	return func(r *run) {
+		r.warmUp(traffic{spends: spends})
+		r.Run(r.between(0, second))
+		r.each(r.Roster.Certifiers()[:3], func(m *machine) { m.syncTime = 500 * ms })
+		r.wait("slow", 20*second).allCertified().moves(0)
+	}
+}
+
+// suddenLoad gives an idle network, all at once, a load that it can carry.
+func suddenLoad(spends float64) func(*run) {
+	return func(r *run) {
+		r.Run(5*second + r.between(0, second))
+		r.offered.spends = spends
+		r.wait("sudden", 10*second).allCertified().moves(0)
+	}
+}
+
+// eachSecondCertifies holds the worst second of a phase to a share.
+func (p phase) eachSecondCertifies(percent float64) phase {
+	return p.atLeast("% certified in the worst second", percent, func() float64 {
+		worst := 100.0
+		for from := p.from; from+second <= p.to; from += second {
+			worst = min(worst, phase{run: p.run, from: from, to: from + second}.percent(newSpend, certified)())
+		}
+		return worst
+	})
+}
