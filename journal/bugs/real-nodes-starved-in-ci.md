@@ -13,3 +13,5 @@
 **A fourth failure had another cause.** `TestRotationUndoesARosterThatNothingCanFollow` had been changed to wait for a log line and then run `resume`. The later rule for evicting strangers that never served lets the rotation end by itself, sometimes before that line is written. The test is back in its released form, which gives no operator's word, and passed ten runs of ten.
 
 **So had a fifth.** `TestAShardComesBackPastTheDamageThatACheckNames` damaged the eighth base in the archive. In that run some subtrees had two, so the eighth was one of round 0 that I take to have been superseded, and the check rightly did not name it. The test now damages the last, which is always a subtree's newest.
+
+Since then most of these tests [run on a simulated clock](../simulated-networks.md), and CI runs the rest beside other work, but at a higher priority.

@@ -22,3 +22,5 @@ A second run, on 13697da3 and again beside heavy work on the other cores and the
 `TestRotationTakesBackShardsThatOnlyAThiefHolds` failed three times on a loaded machine. In one log, a copy of 128 nearly empty subtrees took 40 s. A copy syncs once for each subtree, which is the likely cause of all three tests' failures. No limit was changed, and no run was made on two quiet cores.
 
 The syncs for each subtree [are gone](../batched-copies.md).
+
+Those rotations, and the upgrades from all but the newest release, now [run on a simulated clock](../simulated-networks.md).
