@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -20,8 +22,8 @@ func (c *Certifier) Latest() wire.Latest {
 	return wire.Latest{Round: c.latestRound(), Handovers: c.trust.Handovers()}
 }
 
-// ErrLost says that a certifier's stored round or handovers are damaged beyond correction.
-var ErrLost = errors.New("the newest round that this certifier stored is lost")
+// ErrLost says that a certifier's stored round, handovers or marks are damaged beyond correction, or gone.
+var ErrLost = errors.New("some of what this certifier stored is lost")
 
 // StoredLatest returns what Latest would after a start. If a file cannot be read it fails,
 // since that may hold a later round. With ErrLost it still returns what is left.
@@ -43,7 +45,14 @@ func StoredLatest(env loop.Env) (wire.Latest, error) {
 	judge := trust.ForNode(env)
 	latest := wire.Latest{Round: chain.Round{Block: chain.Block{Header: env.Network.Genesis}}}
 	var state saved
-	err := errors.Join(judge.Load(read(disk.InspectFile, handoversFile)), state.decode(read(disk.InspectCell, ballotFile)))
+	ballot, marks := read(disk.InspectCell, ballotFile), read(disk.InspectCell, fence.File)
+	if len(ballot) > 0 && len(marks) == 0 { // the file of marks is made before anything is stored
+		names, err := files.List(".")
+		if unread = cmp.Or(unread, err); !slices.Contains(names, fence.File) {
+			lost = ErrLost
+		}
+	}
+	err := errors.Join(judge.Load(read(disk.InspectFile, handoversFile)), state.decode(ballot))
 	if err := cmp.Or(unread, err); err != nil {
 		return latest, err
 	}
