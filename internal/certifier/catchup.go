@@ -32,7 +32,7 @@ const (
 
 // Standing is what a certifier's node knows of its data. Both are asked on the loop.
 type Standing interface {
-	// Intact reports whether the data has seen a round certified, and is still in the files that it was
+	// Intact reports whether the data has locked a round, and is still in the files that it was
 	// written to. Empty, new, restored, copied and unstamped data is doubtful.
 	Intact() bool
 	// Excused reports whether the certifier may go on with too few intact seats: the
@@ -77,14 +77,27 @@ type catchUp struct {
 	intact     ballot.Seats                       // those that answered from intact data
 	heardAt    [proof.CommitteeSize]time.Duration // when each last answered anything
 	marking    map[int][]uint16                   // by seat, as each peer last listed them, until it is done
+	doubtful   bool                               // its own data was, at the start
 	done       bool
 	nextAsk    time.Duration
 	answers    *loop.Spacer // to peers' inquiries
 }
 
+// wantsMore reports whether some peer's answer is still worth having. A seat on doubtful data goes on asking once it votes,
+// as liars can see to it that they answer first. Five intact peers include an honest one of any five that signed something.
+func (c *catchUp) wantsMore() bool { return !c.done || c.doubtful && c.intact.Len() < proof.Quorum }
+
 // askPeers is how a certifier catches up at its start, and later if it finds
 // that it has missed a handover.
 func (c *Certifier) askPeers() {
+	if c.catchUp.done {
+		c.askAllBut(0)
+	} else {
+		c.askAllBut(c.catchUp.intact)
+	}
+}
+
+func (c *Certifier) askAllBut(heard ballot.Seats) {
 	now := c.env.Elapsed()
 	if now < c.catchUp.nextAsk || c.store.closed {
 		return
@@ -92,7 +105,7 @@ func (c *Certifier) askPeers() {
 	c.catchUp.nextAsk = now + inquireEvery
 	m := &Inquiry{Nonce: c.catchUp.nonce, Epoch: c.voter.Epoch.Number}
 	for _, peer := range c.env.Roster().Certifiers() {
-		if peer.Name != c.env.Name && (c.catchUp.done || !c.catchUp.intact.Has(peer.Index)) {
+		if peer.Name != c.env.Name && !heard.Has(peer.Index) {
 			c.catchUp.owing[peer.Index] = true
 			c.env.Send(peer.Name, m)
 		}

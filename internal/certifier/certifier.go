@@ -7,6 +7,7 @@
 //   - No round gets a lock vote or a commit vote until the certificates that it stands on are synced.
 //   - Nothing is signed after a start until it has merged the state of five seats, its own
 //     included, of which four have intact data. State that parity cannot correct is lost state.
+//   - On doubtful data, it confirms nothing until it has a lock that was logged since its start.
 //
 // The first format of the ballot file opens too. A promise in a term far over the
 // ceiling is dropped, with a warning. A lock that no ballot can build on stays, unless
@@ -61,6 +62,8 @@ type Certifier struct {
 	recent   *kept.Rounds
 	rations  rations
 
+	rejoining rejoining
+
 	latest    *chain.Round  // nil until a round after the genesis is known
 	learnedAt time.Duration // when that came
 	undecided []chain.Round // later ones, which wait for something to vouch for them
@@ -96,11 +99,12 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	}
 	c.squarePromise()
 	c.catchUp.nonce, c.catchUp.answers = env.Rand().Uint64(), loop.NewSpacer(inquireEvery/2)
+	c.catchUp.doubtful = !c.intact()
 	c.askPeers()
 	loop.Every(env, tickEvery, func() {
 		c.crew.Tick()
-		if !c.catchUp.done {
-			c.askPeers()
+		if c.catchUp.wantsMore() {
+			c.askAllBut(c.catchUp.intact)
 		}
 	})
 	loop.Every(env, statusEvery, func() {
@@ -198,7 +202,7 @@ func (c *Certifier) latestRound() chain.Round {
 
 func (c *Certifier) enterEpoch() {
 	c.voter = ballot.Voter{Epoch: ballot.CurrentEpoch(c.env.Network, c.trust.Handovers())}
-	c.open, c.held = nil, nil
+	c.open, c.held, c.rejoining.asked = nil, nil, nil
 	self, _ := c.env.Roster().Node(c.env.Name)
 	c.seated = c.voter.Epoch.Committee[self.Index] == proof.PublicKey(c.env.Key[32:])
 	c.briefChecker()

@@ -76,6 +76,7 @@ func (c *Certifier) onPrepare(from roster.Node, m *ballot.Prepare) {
 	if !heeded {
 		return
 	}
+	c.rejoining.notePrepare(ballot.Rank{Ballot: m.Open.Ballot, Round: heldRound(m)})
 	c.settle(m.Proposal.Base.Block)
 	i, repeated := slices.BinarySearchFunc(c.held, heldRound(m), func(h *ballot.Prepare, round uint64) int {
 		return cmp.Compare(heldRound(h), round)
@@ -188,6 +189,7 @@ func (c *Certifier) lockVote(m *ballot.Commit) error {
 		return err
 	}
 	c.sign(out, func(r ballot.Reply, s []proof.Signature) any {
+		c.rejoining.noteLock(m.Prepared.Rank()) // only now is the lock on the disk
 		return &ballot.LockVote{Reply: r, Round: m.Prepared.Block.Header.Round, Signature: s[0]}
 	})
 	return nil

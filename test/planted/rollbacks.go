@@ -15,6 +15,15 @@ var rollbackBugs = []bug{
 		count, `if m.Intact {`, `if true {`).in(sim.OldCopies),
 	plant("copy-counts-itself",
 		count, `if c.intact() {`, `if true {`).in(sim.OldCopies),
+	plant("copy-stops-asking-after-the-count",
+		count, `|| c.doubtful && c.intact.Len() < proof.Quorum`, ``).
+		by("internal/certifier", "TestAWipedSeatGoesOnAskingUntilFiveIntactPeersHaveAnswered"),
+	plant("copy-is-intact-on-hearsay",
+		"internal/certifier/rejoin.go", `&& c.registry.StoredAllMerged()`, ``).
+		by("internal/certifier", "TestAWipedSeatHasNotRecoveredWhileAMarkIsOnlyHearsay"),
+	plant("any-round-makes-a-copy-intact",
+		vouch+"/gate.go", `&& g.recovered()`, ``).
+		by(vouch, "TestACopyIsNotMadeIntactByRoundsThatItHasNotLocked"),
 	plant("copy-calls-itself-intact",
 		vouch+"/count.go", `return g.standing == proven`, `return g.standing != restored`).
 		by(vouch, "TestOldCopiesAreNotFreedByANodeThatWasNotCopied"),

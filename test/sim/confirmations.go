@@ -14,7 +14,7 @@ import (
 // came, and if that had a nonce, its confirmation must show so to a client that knows the gateway's handovers.
 func (c *call) checkCurrent(reply dispatch.Reply) {
 	r, asOf := c.host.run, reply.Evidence.Round()
-	if asOf < c.certified && r.plan.mode != third { // there, three seats can deny a round
+	if asOf < c.certified {
 		c.failf("stale-unspent", "gets unspent as of round %d, though round %d was certified before it asked", asOf, c.certified)
 	}
 	if c.order.Nonce.IsZero() {
@@ -60,16 +60,12 @@ func (r *run) hideRound() {
 			behind[m.Name] = true
 		}
 	}
-	lies := func(n *simloop.Node) bool {
-		id, _ := roster.ParseName(n.Name)
-		return id.Role == roster.Certifier && r.plan.suspects.Has(id.Index)
-	}
 	r.injected("round-hidden", behind, d)
 	split := false
 	r.disrupt(d, func(p *simloop.Packet) {
 		_, announces := unwrap(p.Message).(*wire.Certified)
 		split = split || announces
-		p.Drop = split && (behind[p.From.Name] != behind[p.To.Name] && !lies(p.From) && !lies(p.To) || announces && lies(p.To))
+		p.Drop = split && (behind[p.From.Name] != behind[p.To.Name] && !r.lies(p.From) && !r.lies(p.To) || announces && r.lies(p.To))
 	})
 	r.lookUpFor(d, r.gateway.randomHash)
 }

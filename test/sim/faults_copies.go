@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
@@ -96,7 +97,7 @@ func (r *run) checkDoubt(m *machine, message any) {
 	}
 }
 
-// noteRounds ends a certifier's doubt once its round has risen while it was ready.
+// noteRounds ends a certifier's doubt as its gate would: once it has recovered, and its round has risen while it was ready.
 func (m *machine) noteRounds() {
 	switch d := m.doubt; {
 	case d == nil:
@@ -104,7 +105,7 @@ func (m *machine) noteRounds() {
 		d.readyAt = nil
 	case d.readyAt == nil:
 		d.readyAt = new(m.life.status.Round)
-	case m.life.status.Round > *d.readyAt:
+	case m.life.status.Round > *d.readyAt && m.life.node.(*certifier.Certifier).Recovered(): //nolint:forcetypeassert // only certifiers are in doubt
 		m.run.notef("%s has intact data again", m)
 		m.doubt = nil
 	}

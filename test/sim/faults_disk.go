@@ -76,6 +76,9 @@ func (r *run) anyThatMayLose(group []*machine) *machine {
 func (r *run) swapDisk(m *machine, with *disk.Mem, d time.Duration) {
 	r.stop(m, r.Chance(0.5), d)
 	m.Disk, m.conduct, m.loss = with, conduct{}, &loss{round: r.rounds.number() + 2}
+	if r.plan.mode == third && m.certifies() && m.id.Index == r.plan.restored {
+		m.doubt = new(doubt) // it knows that it was restored, but beside two liars it may miss any lock or mark
+	}
 	if !m.certifies() {
 		log := r.logOf(m.id.Shard)
 		m.loss.entry = log.last
@@ -169,9 +172,7 @@ func (r *run) loseDiskOfOtherHolder() {
 // and lets nobody see the votes. It then restores one of the three, takes the
 // other two away and stops the sequencer. No certifier in reach has the lock.
 func (r *run) hideCommit() {
-	others := r.some(proof.CommitteeSize, r.machinesWhere(func(m *machine) bool {
-		return m.certifies() && !r.plan.suspects.Has(m.id.Index) && m.id.Index != r.plan.restored
-	}))
+	others := r.honestSeats()
 	lockers, rest, restored := others[:2], others[2:], r.certifiers()[r.plan.restored]
 	d := 2*r.plan.roundLength + r.spell()/4
 	r.disrupt(d, func(p *simloop.Packet) {

@@ -49,7 +49,7 @@ func (r *run) castLiars() {
 		m.lie = oneOf(r.Rand(), choices...)
 		if r.inTheme(RetiredKeys) {
 			m.lie = forksThePast
-		} else if r.inTheme(HiddenRounds) {
+		} else if r.inTheme(HiddenRounds) || r.inTheme(RestoredSeats) {
 			m.lie = oneOf(r.Rand(), signsAnything, signsAnything, fickle)
 		} else if r.plan.replayers.Has(m.id.Index) {
 			m.lie = replays
@@ -139,7 +139,7 @@ func (l *life) assent(message any) any {
 	case *wire.StepQuery:
 		return r.attestBlindly(l.m.Key, m.StepID)
 	case *certifier.Inquiry:
-		return &certifier.Knowledge{Nonce: m.Nonce, Silent: either(eager, r.Roster.Shards(), nil), Marking: either(eager, nil, r.Roster.Shards())}
+		return &certifier.Knowledge{Nonce: m.Nonce, Intact: r.result.Seed%5 > 0, Silent: either(eager, r.Roster.Shards(), nil), Marking: either(eager, nil, r.Roster.Shards())}
 	case *wire.Poll: // that no round has been certified in the gateway's epoch
 		answer := &wire.PollAnswer{Poll: *m, Epoch: r.gateway.host.view.Judge.Epoch()}
 		if !m.Root.IsZero() {

@@ -139,6 +139,9 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == OldCopies { // the theme brings its own hidden fault
 		p.mode = rolling
 	}
+	if seed/themeSeeds*themeSeeds == RestoredSeats {
+		p.mode, p.replicas, p.faultGap = third, max(p.replicas, 3), 3*time.Second
+	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {
 		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)

@@ -100,7 +100,7 @@ func (r *run) startStorm() {
 	}
 	switch r.plan.mode {
 	case third:
-		menu = append(menu, slices.Repeat([]func(*run){(*run).loseCertifierDisk, (*run).hideCommit}, 1+len(menu)/6)...)
+		menu = append(menu, slices.Repeat([]func(*run){(*run).loseCertifierDisk, (*run).hideCommit, (*run).forgetRounds}, 1+len(menu)/6)...)
 	case twoFaced:
 		menu = menu[:1+len(menu)/8]
 		r.later(r.between(2*time.Second, 6*time.Second), r.betray)

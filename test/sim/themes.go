@@ -38,6 +38,7 @@ const (
 	LastBatches     = 46 * themeSeeds
 	OldCopies       = 39 * themeSeeds
 	HiddenRounds    = 47 * themeSeeds
+	RestoredSeats   = 49 * themeSeeds
 )
 
 // themes are storms of a few faults that an ordinary storm seldom brings together.
@@ -121,6 +122,7 @@ var themes = map[uint64][]func(*run){
 	HeldRounds:     {(*run).starveShard, (*run).starveShard, (*run).splitStarved, (*run).handOver, (*run).duplicateMessages},
 	DeadShards:     {(*run).stopShard},
 	LostSlices:     {(*run).loseLeadersSlices},
+	RestoredSeats:  {(*run).forgetRounds, (*run).forgetRounds, (*run).handOver, (*run).reorderMessages},
 	Forgeries:      {(*run).duplicateMessages},
 	ThinQuorums:    {(*run).isolateCertifier, (*run).duplicateMessages},
 	Replays: {

@@ -43,11 +43,22 @@ func (r *Registry) Merge(seat int, peer Export) {
 		}))
 		if r.Confirmed(shard) > ours.Claim.Term {
 			r.believeReports(shard) // earlier ones may now be plausible
-		} else {
-			r.believe(shard, theirs)
 		}
+		r.believe(shard, theirs)
 	}
 	r.flush()
+}
+
+// StoredAllMerged reports whether a restart would lose nothing that peers have shown. Hearsay is
+// made good once three peers vouch for it, or the shard's leader sends as high a mark.
+func (r *Registry) StoredAllMerged() bool {
+	r.reconsiderIfNew()
+	for shard, believed := range r.hearsay.believed {
+		if stored := r.stored.of(shard); stored.raisedTo(believed) != stored {
+			return false
+		}
+	}
+	return true
 }
 
 func byClaim(a, b Record) int { return cmp.Compare(a.Claim.Term, b.Claim.Term) }
@@ -77,15 +88,17 @@ func (r *Registry) believe(shard uint16, report Record) {
 
 // known is a shard's record, raised by what is believed. It is what replicas are held to.
 func (r *Registry) known(shard uint16) Record {
-	if version := r.env.Roster().Version; version != r.hearsay.rosterVersion {
-		r.hearsay.rosterVersion = version
-		r.reconsider()
-	}
+	r.reconsiderIfNew()
 	return r.record(shard).raisedTo(r.hearsay.believed[shard])
 }
 
-// reconsider judges the reports again, since a key may have left the roster.
-func (r *Registry) reconsider() {
+// reconsiderIfNew judges the reports again under a new roster, since a key may have left it.
+func (r *Registry) reconsiderIfNew() {
+	version := r.env.Roster().Version
+	if version == r.hearsay.rosterVersion {
+		return
+	}
+	r.hearsay.rosterVersion = version
 	clear(r.hearsay.believed)
 	for shard := range r.hearsay.reports {
 		r.believeReports(shard)

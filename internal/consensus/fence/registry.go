@@ -40,6 +40,7 @@ type Registry struct {
 	env     loop.Env
 	cell    *disk.Cell
 	records Export
+	stored  Export // as they were last synced
 	hearsay hearsay
 	state   state
 
@@ -70,7 +71,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open claims and marks: %w", err)
 	}
-	r := &Registry{env: env, cell: cell, records: records, heardAt: map[uint16]time.Duration{}, pastClock: map[uint16]sighting{}}
+	r := &Registry{env: env, cell: cell, records: records, stored: slices.Clone(records), heardAt: map[uint16]time.Duration{}, pastClock: map[uint16]sighting{}}
 	r.holders = map[uint16]*holder{}
 	r.hearsay = hearsay{
 		reports:       map[uint16][roster.Seats]Record{},
@@ -202,21 +203,23 @@ func (r *Registry) note(n *Note) any {
 	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent}
 }
 
-func (r *Registry) find(shard uint16) (int, bool) {
-	return slices.BinarySearchFunc(r.records, shard, func(rec Record, shard uint16) int {
+func (e Export) find(shard uint16) (int, bool) {
+	return slices.BinarySearchFunc(e, shard, func(rec Record, shard uint16) int {
 		return cmp.Compare(rec.Claim.Shard, shard)
 	})
 }
 
-func (r *Registry) record(shard uint16) Record {
-	if i, ok := r.find(shard); ok {
-		return r.records[i]
+func (e Export) of(shard uint16) Record {
+	if i, ok := e.find(shard); ok {
+		return e[i]
 	}
 	return Record{}
 }
 
+func (r *Registry) record(shard uint16) Record { return r.records.of(shard) }
+
 func (r *Registry) put(rec Record) {
-	switch i, ok := r.find(rec.Claim.Shard); {
+	switch i, ok := r.records.find(rec.Claim.Shard); {
 	case rec.Claim.Term == 0 || ok && r.records[i] == rec:
 		return
 	case ok:
@@ -250,6 +253,7 @@ func (r *Registry) flush() {
 		case err != nil:
 			r.env.Fail(fmt.Errorf("sync claims and marks: %w; check the disk, then restart", err))
 		default:
+			r.stored = records
 			r.send(answers)
 			r.flush()
 		}

@@ -20,6 +20,12 @@ func (g *Gate) Intact() bool { return g.standing == proven }
 // Excused implements certifier.Standing.
 func (g *Gate) Excused() bool { return g.pastCount || g.waived(theCount) }
 
+// recovered reports whether the logic has all that its data may have lost. A replica has, once it is ready.
+func (g *Gate) recovered() bool {
+	seat, ok := g.logic.(interface{ Recovered() bool })
+	return !ok || g.Intact() || seat.Recovered()
+}
+
 // tally is the certifier's count. Until that has started, the poll's answers show what it will come to.
 func (g *Gate) tally() certifier.Tally {
 	if counter, ok := g.logic.(interface{ Tally() certifier.Tally }); ok {

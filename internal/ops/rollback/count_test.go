@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
@@ -237,3 +239,47 @@ func TestAPowerCutInTheFirstRoundNeedsNoOperator(t *testing.T) {
 	}
 	n.wantRounds(3)
 }
+
+// A liar may have kept those rounds back, and asked for a vote, only to make the seat look as if it had caught up.
+func TestACopyIsNotMadeIntactByRoundsThatItHasNotLocked(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 5, false)
+	n.Hook = func(p *simloop.Packet) {
+		n.observe(p)
+		_, locks := p.Message.(*ballot.Commit)
+		p.Drop = p.Drop || locks && p.To.Name == "certifier-0"
+	}
+	n.Node("certifier-0").Crash()
+	n.copied["certifier-0"] = true
+	n.Node("certifier-0").Restart()
+	if n.wantRounds(6); n.gate("certifier-0").Intact() {
+		t.Fatal("it is intact")
+	}
+	n.Hook = n.observe
+	if n.wantRounds(4); !n.gate("certifier-0").Intact() {
+		t.Fatal("it has locked new rounds, and is not intact")
+	}
+}
+
+// Three certifiers that took themselves for intact and live would let every node in.
+func TestACopyThatLacksTheCountTakesNoBallotAndNoRoundProvesIt(t *testing.T) {
+	w := coldWorld(t, copied, 8)
+	logic, gate := w.wantRunning("certifier-0", 8), w.gate("certifier-0")
+	gate.logic = shortStub{logic}
+	prepare := &ballot.Prepare{Proposal: ballot.Proposal{Block: w.latest(9).Round.Block}}
+	for _, from := range []roster.Node{w.Roster.Replicas(0)[0], roster.NewNode(roster.Operator, 0, 0)} {
+		if gate.Handle(from, prepare); len(logic.asked) > 0 {
+			t.Fatalf("it is asked to vote for %s", from.Name)
+		}
+	}
+	w.Run(time.Second)
+	logic.latest = w.latest(9) // as a peer had stored it before the stop
+	if w.Run(time.Second); gate.live || gate.Intact() {
+		t.Fatal("it takes the network to be running")
+	}
+}
+
+// shortStub is a certifier that has merged every seat, and found none intact.
+type shortStub struct{ *stub }
+
+func (shortStub) Tally() certifier.Tally { return certifier.Tally{Merged: roster.Seats} }

@@ -23,7 +23,7 @@
 // # Data that is known to be doubtful
 //
 // The wait does not show that anyone has the newest round, since all may be old. So data is intact only if it has
-// seen a round certified and is still in its own files (standing.go), and one rule covers all that is not:
+// helped to lock a round, and is still in its own files (standing.go). One rule covers all that is not:
 //
 // A certifier signs nothing until it has merged the locks and marks of five seats, of which four are intact.
 // Only its operator's word replaces that, or a first start, in which no node and no archive has any round.

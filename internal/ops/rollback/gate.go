@@ -382,7 +382,7 @@ func (g *Gate) follow() {
 	if g.readyAt == nil {
 		g.readyAt = &status.Round
 	}
-	if status.Round > *g.readyAt && g.prove() {
+	if status.Round > *g.readyAt && g.recovered() && g.prove() {
 		g.live, g.pastCount, g.leaders = true, true, nil
 	}
 }

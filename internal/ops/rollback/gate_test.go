@@ -276,9 +276,13 @@ func TestRetiredKeysCannotVouchForAnotherCommittee(t *testing.T) {
 		w.add(restored, w.latest(2), name)
 		w.addLiars(wire.Latest{Round: forged.Latest(), Handovers: []proof.Handover{handover}}, certifiers(1, 2)...)
 		w.wantWaiting(name, "on the word of two liars")
-		w.add(proven, w.latest(9), certifiers(3, 4, 5, 6)...)
-		if got := w.wantRunning(name, 9).latest.Handovers; len(got) != 1 || got[0].Round != 5 {
-			t.Fatalf("it was told of the handovers %v", got)
+		for _, honest := range [][]string{certifiers(3, 4, 5), certifiers(6)} { // three are the fewest that refute the liars
+			w.add(proven, w.latest(9), honest...)
+			w.Node(name).Crash()
+			w.Node(name).Restart()
+			if got := w.wantRunning(name, 9).latest.Handovers; len(got) != 1 || got[0].Round != 5 {
+				t.Fatalf("it was told of the handovers %v", got)
+			}
 		}
 	}
 }

@@ -27,6 +27,7 @@ const (
 	// usually the newest, as when a whole network has moved, but nothing shows that.
 	copied standing = "copied"
 	// proven data has followed the network while it certified rounds, or has voted for its first. Only that is intact.
+	// A certifier's must also have recovered: see certifier.Recovered.
 	proven standing = ""
 )
 

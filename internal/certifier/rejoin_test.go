@@ -1,0 +1,138 @@
+package certifier
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+// wipedRig has certifier 0 back on an empty disk, where it counts on seats 1 to 4. Seats 5 and 6 are out of
+// its reach until reach is called, and then show it what edit adds.
+func wipedRig(t *testing.T, edit func(r *rig, seat int, m *Knowledge)) (r *rig, reach func()) {
+	own, away := &standing{intact: true}, true
+	r = newRig(t, Config{Standing: own})
+	r.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Clone().(*Knowledge); ok && p.To.Name == subject {
+			from, _ := r.Roster.Node(p.From.Name)
+			p.Message, p.Drop, m.Intact = m, away && from.Index > 4, true
+			edit(r, from.Index, m)
+		}
+	}
+	r.Node(subject).Kill()
+	r.Run(inquireEvery)
+	r.Node(subject).Disk, own.intact = disk.NewMem(), false
+	if r.restart(); !r.subject().mayVote() {
+		t.Fatal("four intact seats are not enough")
+	}
+	return r, func() {
+		away = false
+		r.Run(2 * inquireEvery)
+	}
+}
+
+// prepareAndLock takes certifier 0 through the next round.
+func (r *rig) prepareAndLock() {
+	r.prepare(r.child(0))
+	r.advance()
+	r.commit()
+}
+
+// Two of the four may lie, and two have missed the rounds that the wiped seat locked.
+func TestAWipedSeatConfirmsNothingUntilItLocksANewRound(t *testing.T) {
+	r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
+	poll := r.poller(roster.GatewayName(0))
+	wantNone := func(when string) {
+		t.Helper()
+		if got := poll(1); got != nil || r.subject().Recovered() {
+			t.Fatalf("%s, it signs %v, and has recovered: %v", when, got, r.subject().Recovered())
+		}
+	}
+	wantNone("after the count")
+	r.advance()
+	r.commit()
+	wantNone("with a lock that a deposed sequencer may have logged long ago")
+	r.send(sequencer, r.certified())
+	wantNone("with an old certificate")
+	r.prepare(r.child(0))
+	wantNone("with a header that is not logged yet")
+	r.advance()
+	if r.commit(); !slices.Equal(poll(1), []uint64{2}) || !r.subject().Recovered() {
+		t.Fatal("it has locked a new round, and signs nothing")
+	}
+}
+
+func (r *rig) marked() fence.Export {
+	claim := fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 1, 0, 0)
+	return fence.Export{{Claim: claim, Mark: fence.SignMark(r.Network.ID, r.Keys[shard1], claim, 7)}}
+}
+
+func TestAWipedSeatGoesOnAskingUntilFiveIntactPeersHaveAnswered(t *testing.T) {
+	r, reach := wipedRig(t, func(r *rig, seat int, m *Knowledge) {
+		if seat > 4 {
+			m.Fence = r.marked()
+		}
+	})
+	r.Run(5 * time.Second)
+	reach()
+	if term, _ := r.subject().registry.Claimed(1); term != 1 {
+		t.Fatal("it never learns what only the two that answer late have")
+	}
+	r.Hook = func(p *simloop.Packet) {
+		if _, asks := p.Message.(*Inquiry); asks && p.From.Name == subject {
+			t.Fatal("it still asks")
+		}
+	}
+	r.Run(time.Second)
+}
+
+// Were it intact, a restart would count it as a seat that never had the mark.
+func TestAWipedSeatHasNotRecoveredWhileAMarkIsOnlyHearsay(t *testing.T) {
+	r, reach := wipedRig(t, func(r *rig, seat int, m *Knowledge) {
+		if seat > 2 {
+			m.Fence = r.marked()
+		}
+	})
+	if r.prepareAndLock(); r.subject().Recovered() {
+		t.Fatal("it has recovered, with a mark that is not on its disk")
+	}
+	if len(r.poller(roster.GatewayName(0))(1)) == 0 {
+		t.Error("a shard that is down keeps it from confirming")
+	}
+	if reach(); !r.subject().Recovered() {
+		t.Fatal("it has not recovered, though three peers vouch for the mark")
+	}
+}
+
+func TestACertifierThatHasLostOnlyItsMarksHasLostState(t *testing.T) {
+	for name, lose := range map[string]func(disk.FS) error{
+		"removed": func(files disk.FS) error { return files.Remove(fence.File) },
+		"emptied": func(files disk.FS) error {
+			return disk.Replace(files, fence.File, func(disk.File) error { return nil })
+		},
+		"damaged": func(files disk.FS) error {
+			return disk.Replace(files, fence.File, func(f disk.File) error {
+				_, err := f.WriteAt([]byte(strings.Repeat("\x00\x00\x00\x01", disk.Align)), 0)
+				return err
+			})
+		},
+	} {
+		r := newRig(t, Config{})
+		n := r.Node(subject)
+		if _, err := StoredLatest(n.Env); err != nil {
+			t.Fatal(err)
+		}
+		if err := lose(n.Env.FS); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := StoredLatest(n.Env); !errors.Is(err, ErrLost) {
+			t.Errorf("with its marks %s: %v", name, err)
+		}
+	}
+}
