@@ -171,9 +171,11 @@ func TestAnAbusiveDeviceIsRememberedAmongManyAndCostsThemNothing(t *testing.T) {
 			g.spend(mint("abuser"))
 		}
 		var heap [2]runtime.MemStats
-		for lap := range 3 {
-			for first := 0; first < deviceRows*devicesInRow; first += 4096 {
-				if refused := g.spendAll(mintAll(lap<<20+first, 4096)); refused > 0 {
+		// The process keeps 2 MiB for each batch of signatures that was ever checked at the same time as
+		// the others, and how many were is chance. So the lap that is measured sends one batch at a time.
+		for lap, atOnce := range []int{4096, 4096, maxBatch} {
+			for first := 0; first < deviceRows*devicesInRow; first += atOnce {
+				if refused := g.spendAll(mintAll(lap<<20+first, atOnce)); refused > 0 {
 					t.Fatalf("%d honest devices were refused", refused)
 				}
 			}
