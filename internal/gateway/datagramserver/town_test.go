@@ -2,15 +2,16 @@ package datagramserver_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	crand "crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"flag"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -39,6 +40,11 @@ const (
 	deeperTree = 240
 )
 
+var townSeed = flag.Uint64("seed", 1, "picks a town's requests, their times, and the packets that are lost")
+
+// diceKey is that of a request's own dice in its context, which its sockets draw from.
+type diceKey struct{}
+
 // conditions are what a town's gateway has to work with.
 type conditions struct {
 	// The link's cost of a byte and of a packet, and its queue, each way.
@@ -60,15 +66,17 @@ type town struct {
 	*port
 	t       *testing.T
 	began   time.Time
+	dice    *dice
 	in, out *bottleneck
 
-	phones   sync.Map // from a phone's address to its *townSocket
-	sockets  atomic.Uint32
-	requests sync.WaitGroup
-	apps     *client.Devices
-	browsers *client.Devices
-	streams  []*client.Stream
-	streamed sync.Map // from a tag to the channel for its outcome
+	phones     sync.Map // from a phone's address to its *townSocket
+	sockets    atomic.Uint32
+	requests   sync.WaitGroup
+	apps       *client.Devices
+	browsers   *client.Devices
+	streams    []*client.Stream
+	streamDice *dice
+	streamed   sync.Map // from a tag to the channel for its outcome
 
 	stalledUntil atomic.Int64 // in Unix nanoseconds
 
@@ -101,7 +109,7 @@ func (t tally) String() string {
 func inTown(t *testing.T, c conditions, test func(*testing.T, *town)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		w := &town{Network: gatewaytest.New(t, 1, 1), conditions: c, t: t, began: time.Now()}
+		w := &town{Network: gatewaytest.New(t, 1, 1), conditions: c, t: t, began: time.Now(), dice: newDice(*townSeed)}
 		w.port = &port{address: netip.MustParseAddrPort(gateway0), in: make(chan udp.Datagram, 1<<14), closed: make(chan struct{})}
 		w.in = &bottleneck{perByte: c.perByte, perPacket: c.perPacket, queue: c.queue}
 		w.out = &bottleneck{perByte: c.perByte, perPacket: c.perPacket, queue: c.queue}
@@ -117,8 +125,9 @@ func inTown(t *testing.T, c conditions, test func(*testing.T, *town)) {
 		w.began = time.Now()
 		w.linkShards(g)
 		if c.stalls {
+			stalls := w.dice.another()
 			w.Every(970*time.Millisecond, func() {
-				w.stalledUntil.Store(time.Now().Add(100*time.Millisecond + rand.N(200*time.Millisecond)).UnixNano())
+				w.stalledUntil.Store(time.Now().Add(stalls.between(100*time.Millisecond, 300*time.Millisecond)).UnixNano())
 			})
 		}
 		test(t, w)
@@ -127,7 +136,7 @@ func inTown(t *testing.T, c conditions, test func(*testing.T, *town)) {
 
 // linkShards has the shard's traffic cross the link, and certifies a round each second.
 func (w *town) linkShards(g *gatewaytest.Gateway) {
-	path := way{there: w.out, back: w.in, delay: 500 * time.Microsecond}
+	path := way{there: w.out, back: w.in, delay: 500 * time.Microsecond, dice: w.dice.another()}
 	if w.shardsApart {
 		path.there, path.back = nil, nil
 	}
@@ -177,6 +186,7 @@ func (w *town) linkShards(g *gatewaytest.Gateway) {
 }
 
 func (w *town) connect(o client.Options) {
+	w.streamDice = w.dice.another()
 	c, err := client.New(w.Public(), o)
 	if err != nil {
 		w.t.Fatal(err)
@@ -209,16 +219,17 @@ func (w *town) connect(o client.Options) {
 }
 
 // toGateway is the way from a new client.
-func (w *town) toGateway() way {
-	trip := roundTrip
+func (w *town) toGateway(ctx context.Context) way {
+	own, _ := ctx.Value(diceKey{}).(*dice)
+	trip, chance := roundTrip, cmp.Or(own, w.streamDice).another()
 	if w.farthest > 0 {
-		trip = 15*time.Millisecond + rand.N(w.farthest-15*time.Millisecond)
+		trip = chance.between(15*time.Millisecond, w.farthest)
 	}
-	return way{there: w.in, back: w.out, delay: trip / 2, loss: 0.01}
+	return way{there: w.in, back: w.out, delay: trip / 2, loss: 0.01, dice: chance}
 }
 
 func (w *town) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	path := w.toGateway()
+	path := w.toGateway(ctx)
 	for {
 		there, sent := path.carry(tcpHeaders)
 		back, answered := time.Duration(0), false
@@ -243,8 +254,9 @@ func (w *town) dial(ctx context.Context, network, address string) (net.Conn, err
 		return nil, err
 	}
 	near, middle := net.Pipe()
-	go newFlow(path).relay(far, middle)
-	go newFlow(path.reversed()).relay(middle, far)
+	there, back := newFlow(path), newFlow(path.reversed())
+	go there.relay(far, middle)
+	go back.relay(middle, far)
 	return near, nil
 }
 
@@ -256,9 +268,9 @@ type townSocket struct {
 	sealed  bool
 }
 
-func (w *town) dialDatagram(_ context.Context, _ string, receive func([]byte)) (io.WriteCloser, error) {
+func (w *town) dialDatagram(ctx context.Context, _ string, receive func([]byte)) (io.WriteCloser, error) {
 	n := w.sockets.Add(1)
-	s := &townSocket{town: w, path: w.toGateway(), receive: receive, address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), 1000)}
+	s := &townSocket{town: w, path: w.toGateway(ctx), receive: receive, address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), 1000)}
 	w.phones.Store(s.address, s)
 	return s, nil
 }
@@ -328,16 +340,17 @@ func (w *town) count(at time.Time, change func(*tally)) {
 func (w *town) offer(perSecond float64, seconds int) {
 	due := 0.0
 	for range seconds * 1000 {
-		for due += perSecond / 1000; due > 0; due -= rand.ExpFloat64() {
-			w.requests.Go(w.request)
+		for due += perSecond / 1000; due > 0; due -= w.dice.roll().ExpFloat64() {
+			own := w.dice.another()
+			w.requests.Go(func() { w.request(own) })
 		}
 		time.Sleep(time.Millisecond)
 	}
 }
 
-func (w *town) request() {
-	began, name, lookup := time.Now(), rand.Uint64(), rand.N(100) < 22
-	outcome := w.send(name, lookup)
+func (w *town) request(own *dice) {
+	began, name, lookup := time.Now(), own.Uint64(), own.roll().IntN(100) < 22
+	outcome := w.send(own, name, lookup)
 	w.count(began, func(t *tally) {
 		t.offered++
 		switch {
@@ -352,13 +365,13 @@ func (w *town) request() {
 	})
 }
 
-func (w *town) send(name uint64, lookup bool) client.Outcome {
+func (w *town) send(own *dice, name uint64, lookup bool) client.Outcome {
 	var spend proof.SignedSpend
 	if !lookup {
 		spend = new(w.Spend(name, "payload")).Signed()
 	}
-	devices, stream, done := w.apps, w.streams[rand.N(townStreams)], make(chan client.Outcome, 1)
-	switch lot := rand.N(100); {
+	devices, stream, done := w.apps, w.streams[own.roll().IntN(townStreams)], make(chan client.Outcome, 1)
+	switch lot := own.roll().IntN(100); {
 	case lot < 20 && lookup:
 		w.streamed.Store(name, done)
 		_ = stream.Lookup(name, chaintest.Hash(name), 0) // it is open, and has room
@@ -371,10 +384,11 @@ func (w *town) send(name uint64, lookup bool) client.Outcome {
 		devices = w.browsers
 	}
 	var result client.Result
+	ctx := context.WithValue(w.t.Context(), diceKey{}, own)
 	if lookup {
-		result, _ = devices.Lookup(w.t.Context(), "", chaintest.Hash(name), 0) // its outcome tells of any error
+		result, _ = devices.Lookup(ctx, "", chaintest.Hash(name), 0) // its outcome tells of any error
 	} else {
-		result, _ = devices.SpendSigned(w.t.Context(), "", spend)
+		result, _ = devices.SpendSigned(ctx, "", spend)
 	}
 	return result.Outcome
 }

@@ -40,14 +40,39 @@ type way struct {
 	there, back *bottleneck
 	delay       time.Duration
 	loss        float64
+	dice        *dice
 }
 
-func (w way) reversed() way { return way{w.back, w.there, w.delay, w.loss} }
+func (w way) reversed() way { return way{w.back, w.there, w.delay, w.loss, w.dice.another()} }
+
+// dice are a seeded source of chance. Whatever has a goroutine of its own gets its own
+// dice, so that what it draws does not depend on the order in which goroutines run.
+type dice struct {
+	mu     sync.Mutex
+	source *rand.Rand
+}
+
+func newDice(seed uint64) *dice { return &dice{source: rand.New(rand.NewPCG(seed, 0))} }
+
+// Uint64 implements rand.Source.
+func (d *dice) Uint64() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.source.Uint64()
+}
+
+func (d *dice) roll() *rand.Rand { return rand.New(d) }
+
+func (d *dice) another() *dice { return newDice(d.Uint64()) }
+
+func (d *dice) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(d.roll().Int64N(int64(high-low)))
+}
 
 // carry returns how long a packet takes to arrive.
 func (w way) carry(size int) (took time.Duration, arrives bool) {
 	took, arrives = w.there.pass(size)
-	return took + w.delay, arrives && rand.Float64() >= w.loss
+	return took + w.delay, arrives && w.dice.roll().Float64() >= w.loss
 }
 
 // flow is one direction of a TCP connection: in order, and with a window that halves at a loss.
@@ -129,7 +154,7 @@ func (b *bottleneck) longest() time.Duration {
 
 func (f *flow) arrive(s *segment) {
 	acknowledged := f.delay
-	if s.size < segmentSize || rand.N(2) == 0 {
+	if s.size < segmentSize || f.dice.roll().IntN(2) == 0 {
 		took, _ := f.back.pass(tcpHeaders)
 		acknowledged += took
 	}
