@@ -1,21 +1,14 @@
 package cli
 
 import (
-	"flag"
 	"syscall"
 	"testing"
+
+	"keelstone.example/keelstone/test/known"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
-
-func skipUnlessOpen(t *testing.T) {
-	if !*open {
-		t.Skip("a known issue; -open runs it")
-	}
-}
-
 func TestOpenTwoSilentCertifiersDoNotStopTheRoundsInAReplacement(t *testing.T) {
-	skipUnlessOpen(t)
+	known.Skip(t)
 	u := newUser(t)
 	u.up("")
 	newcomer := u.beginReplacement()

@@ -1,15 +1,12 @@
 package gateway_test
 
 import (
-	"flag"
 	"testing"
+
+	"keelstone.example/keelstone/test/known"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
-
 func TestOpenAPollPassesInACrowdOfNewcomers(t *testing.T) {
-	if !*open {
-		t.Skip("a known issue; -open runs it")
-	}
+	known.Skip(t)
 	pollAsANewcomer(t, true)
 }

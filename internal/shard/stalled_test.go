@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/test/known"
 )
 
 // The liars answer all but the ballots, so the leader seems to reach six seats, and has four votes.
@@ -181,8 +182,6 @@ func TestAShortSilenceOfThreeCertifiersRefusesNothing(t *testing.T) {
 func TestSpendsAreRefusedBeforeASilentCertifiersAnswerIsOverdue(t *testing.T) {
 	n := newNetwork(t, 1)
 	spends := n.loseThreeSeats(50 * time.Millisecond)
-	if n.Run(3 * time.Second); spends[0].kind != wire.Refused {
-		t.Skip("EXPECTED TO FAIL, a silent third certifier: a spend that came 50 ms later is not refused")
-	}
-	t.Log("NOW PASSES, a silent third certifier. Require it, and delete it from the known issues")
+	n.Run(3 * time.Second)
+	known.Check(t, spends[0].kind == wire.Refused, "a spend that came 50 ms later is not refused")
 }

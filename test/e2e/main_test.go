@@ -5,12 +5,12 @@ package e2e
 import (
 	"crypto/sha256"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"os"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cli"
+	"keelstone.example/keelstone/test/known"
 	"keelstone.example/keelstone/test/promises"
 	"keelstone.example/keelstone/test/simhost"
 	"keelstone.example/keelstone/test/testnet"
@@ -28,8 +28,6 @@ const (
 )
 
 var binary string
-
-var strict = flag.Bool("strict", false, "fail by the promise checker's rules that are known to be broken too")
 
 func TestMain(m *testing.M) {
 	if simhost.Active() { // it needs no program
@@ -135,10 +133,10 @@ func (n *network) load(rate int) (check func() *promises.Report) {
 	}
 }
 
-// checkAll judges a history of all the network's spends. The rules that are known to be broken fail it only with -strict.
+// checkAll judges a history of all the network's spends. The rules that are known to be broken fail it only with STRICT=1.
 func (n *network) checkAll(history string, losses ...promises.Loss) *promises.Report {
 	n.t.Helper()
-	report := n.Check(promises.Options{Complete: true, AllowKnown: !*strict, Losses: losses}, history)
+	report := n.Check(promises.Options{Complete: true, AllowKnown: !known.Strict(), Losses: losses}, history)
 	if len(report.Known) > 0 {
 		n.t.Logf("EXPECTED TO FAIL, %s: %v", n.t.Name(), report.Known)
 	}

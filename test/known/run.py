@@ -3,11 +3,13 @@
 
 A script exits with 1 if its bug shows, 0 if the behaviour is right, and 2 if it could not run. Some bugs are races,
 and some scripts need a quiet machine, so the last two are reported and do not fail the run.
-It needs Linux, Go, Node and Python's cryptography. `.ci/run known` installs all else that the scripts name.
+With STRICT=1 in the environment, the run fails unless every script passes.
+It needs Linux, Go, openssl, strace and Python's cryptography.
 """
 
 import argparse
 import contextlib
+import csv
 import os
 import signal
 import subprocess
@@ -22,12 +24,8 @@ ROOT = HERE.parent.parent
 LIMIT_S = 600
 SHOWS, PASSES, NO_RUN = "fails as expected", "PASSES", "COULD NOT RUN"
 
-# These take seconds, and depend on no race.
-QUICK = {
-    "dead-shard-and-gateway-leave-spend-unsettled",
-}
-# These need the whole machine, so they are played last, one at a time.
-ALONE = {"failing-committee-near-peak-overloads-the-shard"}
+# The list's scripts, each with "quick", "alone" or "". Those that are alone are played last, one at a time.
+LISTED = {row[1]: row[2] for row in csv.reader((HERE / "list.csv").read_text().splitlines()) if row[:1] == ["script"]}
 
 
 def namespace() -> list[str] | None:
@@ -42,17 +40,12 @@ def namespace() -> list[str] | None:
 
 
 def build(work: Path) -> dict[str, str]:
-    """Builds the programs and the TypeScript SDK, and returns the scripts' environment."""
-    programs = {"KEELSTONE": work / "keelstone", "KEELSTONE_FAULTS": work / "keelstone-faults"}
-    for program, tags in zip(programs.values(), ("", "faults"), strict=True):
-        subprocess.run(["go", "build", "-tags", tags, "-o", program, "./cmd/keelstone"], cwd=ROOT, check=True)
-    if not (ROOT / "node_modules").exists():
-        subprocess.run(["npm", "ci", "--no-audit", "--no-fund"], cwd=ROOT, check=True)
-    subprocess.run(["npm", "run", "--silent", "build", "-w", "sdk/ts"], cwd=ROOT, check=True)
+    """Builds the program, and returns the scripts' environment."""
+    program = work / "keelstone"
+    subprocess.run(["go", "build", "-o", program, "./cmd/keelstone"], cwd=ROOT, check=True)
     return {
         **os.environ,
-        **{name: str(program) for name, program in programs.items()},
-        "SRC": str(ROOT),
+        "KEELSTONE": str(program),
         "BASE_PORT": "20000",
         "PYTHONDONTWRITEBYTECODE": "1",
     }
@@ -64,7 +57,7 @@ def play(script: Path, within: list[str], env: dict[str, str], logs: Path) -> st
     with tempfile.TemporaryDirectory(prefix="ks-", ignore_cleanup_errors=True) as folder, log.open("w") as out:
         os.chmod(folder, 0o755)  # some scripts run nodes as another user
         process = subprocess.Popen(
-            [*within, "bash" if script.suffix == ".sh" else sys.executable, script],
+            [*within, sys.executable, script],
             env={**env, "TMPDIR": folder},
             cwd=ROOT,
             stdin=subprocess.DEVNULL,
@@ -95,9 +88,9 @@ def main() -> None:
     parser.add_argument("-j", type=int, default=3, help="scripts at once (default: 3)")
     args = parser.parse_args()
     scripts = [
-        script
-        for script in sorted([*HERE.glob("*-*.py"), *HERE.glob("*-*.sh")])
-        if any(word in script.name for word in args.words or [""]) and (script.stem in QUICK or not args.quick)
+        HERE / f"{name}.py"
+        for name, detail in LISTED.items()
+        if any(word in name for word in args.words or [""]) and (detail == "quick" or not args.quick)
     ]
     if not scripts:
         parser.error("no script matches")
@@ -113,7 +106,7 @@ def main() -> None:
         os.chmod(work, 0o755)
         env = build(Path(work)) | {"CONTROL": str(int(args.control))}
         for alone, workers in (False, args.j), (True, 1):
-            share = [script for script in scripts if (script.stem in ALONE) == alone]
+            share = [script for script in scripts if (LISTED[script.stem] == "alone") == alone]
             with ThreadPoolExecutor(workers) as pool:
                 verdicts.update(zip(share, pool.map(lambda s: play(s, within, env, logs), share), strict=True))
 
@@ -122,6 +115,8 @@ def main() -> None:
     for verdict, heading in (PASSES, passed), (NO_RUN, "Could not run"):
         if names := [script.stem for script in scripts if verdicts[script] == verdict]:
             print(f"{heading}:", *names, sep="\n  ")
+    if os.environ.get("STRICT") == "1" and set(verdicts.values()) != {PASSES}:
+        sys.exit(1)
 
 
 if __name__ == "__main__":

@@ -3,18 +3,22 @@ Right: it is stopped, as it is for any call of the API. CONTROL=1 floods such a 
 
 import socket
 
-from harness.clients import API, BASE, CONTROL, Net, must, run
+from harness.core import CONTROL, K, main, must
 
 FLOOD = 20000
 
 
-def test():
-    net = Net()
-    must("token", "add", "--dir", net.dir, "shop")
-    net.up()
-    request = f"GET {API + 'Status' if CONTROL else '/ping'} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode()
+def test(net):
+    net.init()
+    must(K, "token", "add", "--dir", net.dir, "shop")
+    net.start(*net.names())
+    net.need(lambda: net.call("Status", {})["o"] != "NO_ANSWER", 30, "the gateway to answer")
+    host, port = net.gateways[0].split(":")
+    request = (
+        f"GET {'/keelstone.v1.Gateway/Status' if CONTROL else '/ping'} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode()
+    )
     answered = 0
-    with socket.create_connection(("127.0.0.1", BASE), timeout=30) as s:
+    with socket.create_connection((host, int(port)), timeout=30) as s:
         try:
             while answered < FLOOD:
                 s.sendall(request * 10)
@@ -30,4 +34,4 @@ def test():
     return True, f"{answered} requests with no token were answered on one connection"
 
 
-run(test)
+main(test)

@@ -1,15 +1,13 @@
 package sim
 
 import (
-	"flag"
 	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/test/known"
 )
-
-var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
 
 // fillAShard fills one shard's disks for longer than a deadline. Its leader stays, and no replica applies another round.
 func fillAShard(t *testing.T, seatsRestart bool) {
@@ -35,18 +33,14 @@ func TestTheSeatsProveSpendsInTimeWhileAShardsDisksAreFull(t *testing.T) {
 }
 
 func TestOpenSpendsAreProvedInTimeThoughAShardsDisksAreFullAndTheSeatsRestart(t *testing.T) {
-	if !*open {
-		t.Skip("a known issue; -open runs it")
-	}
+	known.Skip(t)
 	fillAShard(t, true)
 }
 
 // Two seats and a follower miss some rounds. The other two seats and the leader are then cut off in their
 // place, and the restored seat and the other follower are wiped. Beside the liars, nobody in reach has those rounds.
 func TestOpenAWipedSeatAndAWipedReplicaBesideTwoLiarsForkNothing(t *testing.T) {
-	if !*open {
-		t.Skip("a known issue; -open runs it")
-	}
+	known.Skip(t)
 	const seed = RestoredSeats + 1
 	p := newPlan(seed)
 	p.shards, p.replicas, p.sequencerReplicas, p.certifyDelay, p.stormTime = 1, 3, 3, 0, 25*time.Second

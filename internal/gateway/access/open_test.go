@@ -1,20 +1,16 @@
 package access
 
 import (
-	"flag"
 	"net/netip"
 	"testing"
 
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/known"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
-
 func TestOpenALookupShowsNoOtherState(t *testing.T) {
-	if !*open {
-		t.Skip("a known issue; -open runs it")
-	}
+	known.Skip(t)
 	spent, madeUp := proof.Leaf{ID: proof.Hash{0: 7, 16: 1, 31: 2}, Round: 1}, proof.Hash{0: 7, 16: 99, 31: 2}
 	stateProof := chaintest.NewTree(proof.Standard, []proof.Leaf{spent}).Prove(madeUp)
 	c, _ := gateWith(t, Maker{}).Identify(mint("phone"), netip.Addr{})

@@ -3,6 +3,8 @@ package datagramserver_test
 import (
 	"testing"
 	"time"
+
+	"keelstone.example/keelstone/test/known"
 )
 
 // The links have 10 Mbit/s each way, or 2,000 packets a second, and carry about this many requests a second.
@@ -39,11 +41,8 @@ func TestAFullLinkKeepsServingAndRecovers(t *testing.T) {
 					t.Error("it collapsed")
 				}
 				// What a gateway must serve in any other surge. This miss is in the known issues.
-				if share := 100 * during.served / (judged * capacity); share < 90 {
-					t.Logf("EXPECTED TO FAIL, a full link: it serves %d%% of its capacity, and not 90%%", share)
-				} else {
-					t.Log("NOW PASSES, a full link. Once every case does, require it, and delete it from the known issues")
-				}
+				share := 100 * during.served / (judged * capacity)
+				known.Check(t, share >= 90, "it serves %d%% of its capacity, and not 90%%", share)
 				// A stream holds back for 2.5 s after its last refusal, which may come while the queue drains.
 				if after.served < after.offered*99/100 || after.wait(0.9) > 1500*time.Millisecond {
 					t.Error("it has not recovered")

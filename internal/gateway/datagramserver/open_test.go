@@ -1,25 +1,17 @@
 package datagramserver_test
 
 import (
-	"flag"
 	"math"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/test/known"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
-
-func expectedToFail(t *testing.T) {
-	if !*open {
-		t.Skip("a known issue; -open runs it")
-	}
-}
-
 func TestOpenALinkThatIsFullOfPacketsKeepsServing(t *testing.T) {
-	expectedToFail(t)
+	known.Skip(t)
 	inTown(t, fewPackets, func(t *testing.T, w *town) {
 		const calm, crowded, judged = 3, 24, 10
 		w.offer(packetCapacity/2, calm)
@@ -35,7 +27,7 @@ func TestOpenALinkThatIsFullOfPacketsKeepsServing(t *testing.T) {
 }
 
 func TestOpenATokenCannotPretendThatTheLinkIsFull(t *testing.T) {
-	expectedToFail(t)
+	known.Skip(t)
 	scenario(t, 1, func(t *testing.T, a *air) {
 		if rate := a.pretendTheLinkIsFull(true); !math.IsInf(rate, 1) {
 			t.Errorf("the gateway admitted only %.0f requests a second", rate)
@@ -44,7 +36,7 @@ func TestOpenATokenCannotPretendThatTheLinkIsFull(t *testing.T) {
 }
 
 func TestOpenACopyThatArrivesFirstDoesNotSilenceThePhone(t *testing.T) {
-	expectedToFail(t)
+	known.Skip(t)
 	scenario(t, 1, func(t *testing.T, a *air) {
 		copied := map[datagram.ID]bool{}
 		a.setLoss(func(f packet) bool {

@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -10,9 +9,8 @@ import (
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/known"
 )
-
-var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
 
 // requireRereadingGains requires the rests of one pass to take less time than its rounds, of a second each, took to write.
 // Otherwise the lane falls ever further behind the archive's end, and comes back to the oldest spends ever more seldom, or never.
@@ -48,8 +46,6 @@ func TestTheRereadingGainsOnTwentyThousandSpendsASecond(t *testing.T) {
 }
 
 func TestOpenTheRereadingGainsOnFiftyThousandSpendsASecond(t *testing.T) {
-	if !*open {
-		t.Skip("a known issue; -open runs it")
-	}
+	known.Skip(t)
 	requireRereadingGains(t, 50_000)
 }

@@ -1,17 +1,14 @@
 package lead
 
 import (
-	"flag"
 	"testing"
 	"time"
+
+	"keelstone.example/keelstone/test/known"
 )
 
-var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
-
 func TestOpenALoneGatewayCannotMoveTheLeadAtWill(t *testing.T) {
-	if !*open {
-		t.Skip("a known issue; -open runs it")
-	}
+	known.Skip(t)
 	l, moves := newLeading(), 0
 	bothRest(l)
 	loses(Gaps{Gateways: 1, AllGateways: true})(l)

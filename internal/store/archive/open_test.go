@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"flag"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,19 +11,12 @@ import (
 	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/known"
 )
-
-var open = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
-
-func skipUnlessOpen(t *testing.T) {
-	if !*open {
-		t.Skip("a known issue; -open runs it")
-	}
-}
 
 // Neither shard's run is left to show how the totals divide.
 func TestOpenTwoShardsLostRunsAreRebuiltThoughTheirRoundsHaveNoRoots(t *testing.T) {
-	skipUnlessOpen(t)
+	known.Skip(t)
 	r := newRecord(t)
 	r.certify(1)
 	r.run(0, 1, 2)
@@ -46,7 +38,7 @@ func (d distant) Read(ctx context.Context, name string, limit int) ([]byte, erro
 
 // The clock is simulated, so this counts only the waits for reads.
 func TestOpenAYearOfRoundsIsReadInAnHour(t *testing.T) {
-	skipUnlessOpen(t)
+	known.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		const rounds, year = 2000, 365 * 24 * 3600
 		c := chaintest.New("archive", proof.EmptyRoots(), 0)

@@ -1,17 +1,14 @@
 package leafstore
 
 import (
-	"flag"
 	"testing"
-)
 
-var openIssues = flag.Bool("open", false, "also run the tests of the known issues, which are expected to fail")
+	"keelstone.example/keelstone/test/known"
+)
 
 // These are 384M leaves and four times that, scaled down 1,536 times with the bound on memory.
 func TestOpenWritesStayLevelOnceTheMemtableStopsGrowing(t *testing.T) {
-	if !*openIssues {
-		t.Skip("a known issue; -open runs it")
-	}
+	known.Skip(t)
 	const rounds, bound = 200, 250_000
 	each := func(leaves int) int64 {
 		l := load{256, leaves, 1 << 12, func(int) int { return 100 }}

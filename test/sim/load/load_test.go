@@ -10,13 +10,13 @@ import (
 	"strings"
 	"testing"
 
+	"keelstone.example/keelstone/test/known"
 	"keelstone.example/keelstone/test/sim/overlay"
 )
 
 var (
-	seeds  = flag.Uint64("seeds", 1, "how many seeds each scenario gets, at least")
-	strict = flag.Bool("strict", false, "fail on the known misses too")
-	logs   = flag.Bool("logs", false, "print the nodes' logs, and a line for each second")
+	seeds = flag.Uint64("seeds", 1, "how many seeds each scenario gets, at least")
+	logs  = flag.Bool("logs", false, "print the nodes' logs, and a line for each second")
 )
 
 func build(t *testing.T) Binary {
@@ -41,19 +41,19 @@ func TestTargets(t *testing.T) {
 	for _, s := range Scenarios {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			known := make([][]int, max(*seeds, fewestSeeds(s.Name))) // by seed
-			t.Cleanup(func() { reportFixed(t, s.Name, known) })
-			for seed := uint64(1); seed <= uint64(len(known)); seed++ {
+			missed := make([][]int, max(*seeds, fewestSeeds(s.Name))) // by seed
+			t.Cleanup(func() { reportFixed(t, s.Name, missed) })
+			for seed := uint64(1); seed <= uint64(len(missed)); seed++ {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
-					known[seed-1] = play(t, binary, s.Name, seed)
+					missed[seed-1] = play(t, binary, s.Name, seed)
 				})
 			}
 		})
 	}
 }
 
-// play judges one run, and returns the indexes in Known of what it missed. They are never nil.
+// play judges one run, and returns the indexes in misses of what it missed. They are never nil.
 func play(t *testing.T, binary Binary, scenario string, seed uint64) []int {
 	t.Helper()
 	var log io.Writer
@@ -65,41 +65,41 @@ func play(t *testing.T, binary Binary, scenario string, seed uint64) []int {
 		t.Fatal(err)
 	}
 	t.Log(strings.Join(report.Figures, "; "))
-	known := []int{}
+	missed := []int{}
 	for _, figure := range report.Missed {
-		if i := KnownAs(scenario, seed, figure); i >= 0 && !*strict {
-			known = append(known, i)
+		if i := KnownAs(scenario, seed, figure); i >= 0 && !known.Strict() {
+			missed = append(missed, i)
 			t.Logf("EXPECTED TO FAIL, %s on seed %d: %s", scenario, seed, figure)
 		} else {
 			t.Errorf("MISSED, %s on seed %d: %s", scenario, seed, figure)
 		}
 	}
-	return known
+	return missed
 }
 
 // reportFixed names the known misses that are gone, if every seed was played.
-func reportFixed(t *testing.T, scenario string, known [][]int) {
+func reportFixed(t *testing.T, scenario string, missed [][]int) {
 	t.Helper()
-	if *strict || len(known) < KnownSeeds || slices.ContainsFunc(known, func(of []int) bool { return of == nil }) {
+	if known.Strict() || len(missed) < KnownSeeds || slices.ContainsFunc(missed, func(of []int) bool { return of == nil }) {
 		return
 	}
-	for i, m := range Known {
-		if m.Scenario == scenario && !slices.Contains(slices.Concat(known...), i) {
-			t.Logf("NOW PASSES, %s: %s. Delete it from known.go and the README", scenario, m.Target)
+	for i, m := range misses {
+		if m.Name == scenario && !slices.Contains(slices.Concat(missed...), i) {
+			t.Logf("NOW PASSES, %s: %s. Delete it from test/known/list.csv", scenario, m.Detail)
 		}
 	}
 }
 
 func TestAKnownMissExcusesOnlyItsOwnTargetAndSeeds(t *testing.T) {
-	for _, m := range Known {
+	for _, m := range misses {
 		seed := append(slices.Clone(m.Seeds), 1)[0]
-		if !slices.ContainsFunc(Scenarios, func(s Scenario) bool { return s.Name == m.Scenario }) {
-			t.Errorf("there is no scenario %s", m.Scenario)
+		if !slices.ContainsFunc(Scenarios, func(s Scenario) bool { return s.Name == m.Name }) {
+			t.Errorf("there is no scenario %s", m.Name)
 		}
-		if KnownAs(m.Scenario, seed, m.Target+" 1") < 0 || KnownAs(m.Scenario, seed, "another") >= 0 || KnownAs("another", seed, m.Target) >= 0 {
+		if KnownAs(m.Name, seed, m.Detail+" 1") < 0 || KnownAs(m.Name, seed, "another") >= 0 || KnownAs("another", seed, m.Detail) >= 0 {
 			t.Errorf("%+v is not told from others", m)
 		}
-		if excused := KnownAs(m.Scenario, KnownSeeds+1, m.Target) >= 0; excused != (m.Seeds == nil) {
+		if excused := KnownAs(m.Name, KnownSeeds+1, m.Detail) >= 0; excused != (m.Seeds == nil) {
 			t.Errorf("%+v on another seed: excused is %v", m, excused)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"runtime/debug"
 
 	"keelstone.example/keelstone/test/sim/load"
 )
@@ -19,7 +18,6 @@ func main() {
 	logs := flag.Bool("log", false, "print the nodes' logs, and a line for each second, on standard error")
 	flag.Parse()
 	runtime.GOMAXPROCS(1)
-	debug.SetGCPercent(400)
 	var log io.Writer
 	if *logs {
 		log = os.Stderr
