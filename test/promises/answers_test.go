@@ -57,13 +57,15 @@ var plantedAnswers = []struct {
 		again("expired", exchange{sent: 15.2, ended: 15.3, outcome: unknown})(s)
 	}},
 
-	{"unspent long after a round that no client held", Denied, func(s *story) {
+	{"unspent long after a round that no client held", Stale, func(s *story) {
 		s.requests["late"] = &exchange{id: s.requests["timed out"].spend.stateID(), sent: 10.2, ended: 10.3, outcome: unspent, asOf: 2}
 	}},
 	{"unspent a second after a client held the proof", Stale, func(s *story) {
 		x := s.requests["after"]
 		x.sent, x.ended, x.outcome, x.asOf = 3.1, 3.2, unspent, 1
 	}},
+	{"unspent as of an old round, of a state that nobody spends", Stale, func(s *story) { s.held(4, 5.2) }},
+	{"unspent as of an old round, asked before any client held the next", "", func(s *story) { s.held(4, 5.1) }},
 	{"unspent, asked before the certificate and answered after", "", func(s *story) { s.requests["before"].ended = 2.3 }},
 
 	{"an expiry with no proof", Unsettled, says("expired", object{"outcome": unknown, "unproven": true})},

@@ -159,7 +159,7 @@ var doctorings = []struct {
 		x := s.requests["retry"]
 		x.outcome, x.asOf, x.says = refused, 0, object{"refusal": "overloaded"}
 	}},
-	{"a gateway that was cut off says unspent", Denied, func(s *story) {
+	{"a gateway that was cut off says unspent", Stale, func(s *story) {
 		x := s.requests["after"]
 		x.sent, x.ended, x.outcome, x.asOf = 8.1, 8.2, unspent, 1
 	}},

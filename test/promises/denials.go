@@ -7,21 +7,21 @@ import (
 	"time"
 )
 
-// unspentLag is how long after a round an honest gateway may still call its states unspent. It
-// counts a silent node as heard for 1.5 s, and the rest allows for what is on its way to it.
-const unspentLag = 5 * time.Second
-
 // denial is a lookup that said unspent, or a valid spend that was called refused or expired.
 type denial struct {
 	outcome         string
 	sentAt, endedAt int64
-	payload         Hash // of a spend
+	payload         Hash   // of a spend
+	asOf            uint64 // the round of its proof, unless it was refused
 }
 
 func (c *Checker) noteDenial(q *request) {
 	d, id := denial{outcome: q.result.Outcome, sentAt: q.sent.At, endedAt: q.result.At}, q.sent.StateID
 	if q.isSpend() {
 		d.payload = q.spend().payload()
+	}
+	if q.evidence != nil {
+		d.asOf = q.evidence.Round
 	}
 	p := &c.parts[id[0]]
 	p.mu.Lock()
@@ -66,9 +66,11 @@ func (c *Checker) since(earlier, later int64) time.Duration {
 func (c *Checker) checkDenials(seen sightings) {
 	each(len(c.parts), func(i int) {
 		for id, denials := range c.parts[i].denials {
-			if s := c.parts[i].states[id]; s.bound {
-				for _, d := range denials {
-					c.checkDenial(id, s, d, seen.certifiedBy(s.round))
+			s := c.parts[i].states[id]
+			for _, d := range denials {
+				c.checkCurrent(id, d, seen)
+				if s.bound && d.outcome == refused && d.payload == s.payload {
+					c.checkRefusal(id, s, d, seen.certifiedBy(s.round))
 				}
 			}
 		}
@@ -82,19 +84,22 @@ func (c *Checker) checkDenials(seen sightings) {
 	}
 }
 
-func (c *Checker) checkDenial(id Hash, s state, d denial, certifiedAt int64) {
-	asked, answered := c.since(certifiedAt, d.sentAt), c.since(certifiedAt, d.endedAt)
-	itsOwnRefusal := d.outcome == refused && d.payload == s.payload
+// checkCurrent requires what a confirmation promises: that no later round than the proof's was certified when the
+// request began. It holds of every state, so a stale answer shows even if its own state was not spent meanwhile.
+func (c *Checker) checkCurrent(id Hash, d denial, seen sightings) {
+	rule, proved := map[string]Rule{unspent: Stale, expired: FalseExpiry}[d.outcome]
+	if late := c.since(seen.certifiedBy(d.asOf+1), d.sentAt); proved && late > 0 {
+		c.broke(rule, "state %v is called %s as of round %d, and was asked about %v after a client held a later one", id, d.outcome, d.asOf, late)
+	}
+}
+
+// checkRefusal judges the refusal of a spend whose payload was bound in the end.
+func (c *Checker) checkRefusal(id Hash, s state, d denial, certifiedAt int64) {
+	answered := c.since(certifiedAt, d.endedAt)
 	switch {
-	case d.outcome == unspent && asked > unspentLag:
-		c.broke(Denied, "state %v is called unspent %v after round %d bound it", id, asked, s.round)
-	case d.outcome == unspent && asked > 0:
-		c.broke(Stale, "state %v is called unspent %v after round %d bound it", id, asked, s.round)
-	case d.outcome == expired && asked > 0:
-		c.broke(FalseExpiry, "a spend of state %v is called expired, and was sent %v after round %d bound it", id, asked, s.round)
-	case itsOwnRefusal && answered > 0:
+	case answered > 0:
 		c.broke(Denied, "the spend of state %v is refused %v after round %d certified it", id, answered, s.round)
-	case itsOwnRefusal && s.acceptedAt != 0 && c.since(s.acceptedAt, d.sentAt) > 0:
+	case s.acceptedAt != 0 && c.since(s.acceptedAt, d.sentAt) > 0:
 		c.broke(Denied, "the spend of state %v is refused after its acceptance, which round %d honoured", id, s.round)
 	}
 }

@@ -27,8 +27,8 @@ const (
 	Unsigned  Rule = "unsigned"   // a binding is not that of a signed spend which may have been logged
 	LastRound Rule = "last-round" // a spend is bound, or given a deadline, after its last round
 	Verdict   Rule = "verdict"    // an outcome does not fit its request and its binding
-	Denied    Rule = "denied"     // a spend is refused though accepted or certified, or a state is unspent long after a client knew it spent
-	Stale     Rule = "stale"      // a state is unspent shortly after a client knew it spent
+	Denied    Rule = "denied"     // a spend is refused though accepted or certified
+	Stale     Rule = "stale"      // an unspent is from before a round that some client held when the lookup began
 	Leaves    Rule = "leaves"     // the certified tree holds other leaves than the record explains
 )
 
