@@ -162,6 +162,18 @@ for (const carrier of CARRIERS) {
       assert.deepEqual([(await via.lookup(id)).outcome, client.wrongAnswers], ["spent", 0]);
     });
 
+    for (const round of [11, 12, 40]) {
+      scenario(`a network that went back to before a handover and has reached round ${round} is shown it`, async () => {
+        const gateway = new FakeGateway(original().handOver(new Committee("successors")).idleUntil(13));
+        const { via } = connect(carrier, [gateway], { timeoutMs: 1000 });
+        await via.lookup(id);
+        const handover = gateway.chain.checkpoint(11);
+        gateway.chain = restored(round);
+        await assert.rejects(via.lookup(id), sdk.BadAnswerError);
+        assert.deepEqual(shown(gateway), [joined(handover)]);
+      });
+    }
+
     scenario("a held round that retired keys made up is dropped", async () => {
       const gateway = new FakeGateway(restored(40));
       const { via } = connect(carrier, [gateway]);

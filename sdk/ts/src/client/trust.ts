@@ -69,6 +69,7 @@ export class Trust {
 
   /** For a round that an answer rests on: it is of the newest epoch, and lies on the chain that the client holds. */
   async evidence(gateway: Gateway, signed: Signed, arrival: Arrival, signal: AbortSignal): Promise<Evidence> {
+    this.witness.noteEpoch(gateway, signed.checkpoint);
     const round = await this.#votes(gateway, signed.checkpoint, signal);
     await this.witness.link(gateway, round, arrival, signal);
     const { confirmation } = signed;

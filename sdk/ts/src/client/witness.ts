@@ -49,8 +49,8 @@ export class Witness {
   /** Returns once an answer's round is shown to lie on the held chain. A gateway's failure to show that is no fork. */
   async link(gateway: Gateway, round: CertifiedRound, arrival: Arrival, signal: AbortSignal): Promise<void> {
     const { floor, connection } = arrival;
-    this.#noteNewest(gateway, round, floor);
     this.#verifier.requireCurrent(round);
+    this.#noteNewest(gateway, round, floor);
     // A proof costs little where there is a connection already. For a datagram it costs a handshake.
     // Dates do not do for an earlier round, since a machine that is restored with its memory has its old clock too.
     const datesWillDo = round.header.round >= floor && (!connection || this.#linked.has(connection));
@@ -75,14 +75,20 @@ export class Witness {
     else this.lineage.see(round);
   }
 
+  /**
+   * Shows a gateway the handover, if what it gives as its newest round is of a finished epoch: a network that went back
+   * to before that knows only the old committee. Call it before verifying the round, which fails once it is past the handover.
+   */
+  noteEpoch(gateway: Gateway, newest: Uint8Array): void {
+    const checkpoint = this.#verifier.handoverThatEnded(newest);
+    if (checkpoint) void this.#tell(gateway, "behind", { checkpoint });
+  }
+
   /** Tells a gateway, in the background, if what it gives as its newest round is before `floor`. */
   #noteNewest(gateway: Gateway, round: CertifiedRound, floor: number): void {
     const { held } = this.lineage;
-    const { epoch, round: number } = round.header;
-    // A gateway knows only its own committee's keys.
-    const handover = this.#verifier.isCurrent(round) ? undefined : this.#verifier.handoverCheckpoint(epoch);
-    const checkpoint = handover ?? (held && number < Math.min(floor, held.header.round) ? held.checkpoint : undefined);
-    if (checkpoint) void this.#tell(gateway, "behind", { checkpoint });
+    if (held && round.header.round < Math.min(floor, held.header.round))
+      void this.#tell(gateway, "behind", { checkpoint: held.checkpoint });
   }
 
   #take(round: CertifiedRound): void {

@@ -192,10 +192,11 @@ export class Verifier {
     return this.#handovers[epoch]?.checkpoint.header;
   }
 
-  /** That round's checkpoint, in binary form. */
-  handoverCheckpoint(epoch: number): Uint8Array | undefined {
-    const handover = this.#handovers[epoch];
-    return handover && encodeCheckpoint(handover.checkpoint);
+  /** The handover's checkpoint, if this one is any other round of a finished epoch. It checks no votes. */
+  handoverThatEnded(checkpoint: Uint8Array): Uint8Array | undefined {
+    const { header } = Reader.whole(checkpoint, "checkpoint", readCheckpoint);
+    const last = this.#handovers[header.epoch]?.checkpoint;
+    return last && headerHash(last.header) !== headerHash(header) ? encodeCheckpoint(last) : undefined;
   }
 
   /** Verifies that the sitting committee signed a confirmation. The caller goes on to `requireCovers`. */
