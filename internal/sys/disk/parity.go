@@ -16,7 +16,7 @@ const (
 
 var (
 	powers, logs = fieldTables()
-	remainders   = remainderTable()
+	remainders   = remainderTables()
 )
 
 func fieldTables() (powers [blockSize]byte, logs [256]int) {
@@ -47,29 +47,42 @@ func evaluate(polynomial []byte, x byte) (y byte) {
 	return y
 }
 
-// remainderTable has each byte times the generator, less its leading term.
-func remainderTable() (table [256][blockParity / 8]uint64) {
+// remainderTables has, in table k, the parity of each byte when k zeros follow it. Parity is
+// linear, so that of eight bytes is the sum of eight rows, which a processor fetches at once.
+func remainderTables() (tables [8][256][blockParity / 8]uint64) {
 	generator := [blockParity + 1]byte{1} // highest coefficient first
 	for _, root := range powers[:blockParity] {
 		for i := blockParity; i > 0; i-- {
 			generator[i] ^= times(generator[i-1], root)
 		}
 	}
-	for b := range table {
+	for b := range tables[0] {
 		for i, c := range generator[1:] {
-			table[b][i/8] = table[b][i/8]<<8 | uint64(times(byte(b), c))
+			tables[0][b][i/8] = tables[0][b][i/8]<<8 | uint64(times(byte(b), c))
 		}
 	}
-	return table
+	for k := 1; k < len(tables); k++ {
+		for b, r := range &tables[k-1] {
+			t := &tables[0][r[0]>>56]
+			tables[k][b] = [...]uint64{(r[0]<<8 | r[1]>>56) ^ t[0], (r[1]<<8 | r[2]>>56) ^ t[1], (r[2]<<8 | r[3]>>56) ^ t[2], r[3]<<8 ^ t[3]}
+		}
+	}
+	return tables
 }
 
 // appendBlock appends up to blockData bytes, padded with zeros, and their parity.
 func appendBlock(dst, data []byte) []byte {
-	dst = append(append(dst, data...), make([]byte, blockData-len(data))...)
+	var words [1 + blockData]byte // a leading zero makes whole words, and changes no parity
+	copy(words[1:], data)
+	dst = append(dst, words[1:]...)
 	var r0, r1, r2, r3 uint64
-	for _, b := range dst[len(dst)-blockData:] {
-		t := &remainders[b^byte(r0>>56)]
-		r0, r1, r2, r3 = (r0<<8|r1>>56)^t[0], (r1<<8|r2>>56)^t[1], (r2<<8|r3>>56)^t[2], r3<<8^t[3]
+	for at := 0; at < len(words); at += 8 {
+		top := r0 ^ binary.BigEndian.Uint64(words[at:])
+		r0, r1, r2, r3 = r1, r2, r3, 0
+		for k := range remainders {
+			t := &remainders[k][byte(top)]
+			r0, r1, r2, r3, top = r0^t[0], r1^t[1], r2^t[2], r3^t[3], top>>8
+		}
 	}
 	for _, r := range [...]uint64{r0, r1, r2, r3} {
 		dst = binary.BigEndian.AppendUint64(dst, r)
