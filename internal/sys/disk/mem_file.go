@@ -8,7 +8,7 @@ import (
 	"syscall"
 )
 
-const pageSize = 4096
+const pageSize, maxSpare = 4096, 32
 
 // inode is a sparse file. A page that is missing or short reads as zeros.
 type inode struct {
@@ -16,6 +16,7 @@ type inode struct {
 	size       int64
 	synced     map[int64][]byte // the durable contents of pages changed since the last sync
 	syncedSize int64
+	spare      [][]byte       // pages that a sync has replaced, whose memory the next writes take
 	bad        []int64        // the offsets of sectors that cannot be read
 	rewritten  map[int64]bool // pages written since FailReads, which the kernel or the drive has at hand
 }
@@ -46,8 +47,11 @@ func (n *inode) dirty(i int64) []byte {
 		n.synced = map[int64][]byte{}
 	}
 	if _, saved := n.synced[i]; !saved {
-		n.synced[i] = n.pages[i]
-		n.pages[i] = slices.Clone(n.pages[i])
+		var room []byte
+		if last := len(n.spare) - 1; last >= 0 {
+			room, n.spare = n.spare[last][:0], n.spare[:last]
+		}
+		n.synced[i], n.pages[i] = n.pages[i], append(room, n.pages[i]...)
 	}
 	return n.pages[i]
 }
@@ -91,6 +95,11 @@ func (n *inode) truncate(size int64) {
 }
 
 func (n *inode) sync() {
+	for _, page := range n.synced {
+		if len(page) > 0 && len(n.spare) < maxSpare {
+			n.spare = append(n.spare, page)
+		}
+	}
 	clear(n.synced)
 	n.syncedSize = n.size
 }
@@ -101,7 +110,7 @@ func (n *inode) forget() {
 		n.pages[i] = page
 	}
 	n.size = n.syncedSize
-	n.sync()
+	clear(n.synced)
 }
 
 type memFile struct {
