@@ -33,9 +33,9 @@ type Table struct {
 	spends, questions rows
 }
 
-// New returns a table for about so many spends, at 5 bytes each.
+// New returns a table for about so many spends, at up to 5 bytes each.
 func New(spends int) Table {
-	return Table{make(rows, spends/len(row{})), make(rows, spends/len(row{})/4)}
+	return Table{newRows(spends / len(row{})), newRows(spends / len(row{}) / 4)}
 }
 
 // Grant remembers a spend.
@@ -55,20 +55,35 @@ func (t Table) Use(q Question) bool {
 	return true
 }
 
-type rows []row
+// rows makes each page at its first entry. A test starts thousands of replicas that see few spends.
+type rows struct {
+	count uint32
+	pages []*[pageRows]row
+}
+
+const pageRows = 128
+
+func newRows(count int) rows {
+	return rows{uint32(count), make([]*[pageRows]row, (count+pageRows-1)/pageRows)}
+}
 
 // row fills half a cache line. Each of its entries, newest first, has a fingerprint,
 // and in its last four bits the passes that are left.
 type row [8]uint32
 
-func (rs rows) place(key Key) (r *row, fingerprint uint32) {
+func (rs rows) place(key Key) (page, inPage, fingerprint uint32) {
 	const taken = Each + 1 // tells an entry from an empty place
-	return &rs[uint32(key)%uint32(len(rs))], uint32(key>>32)&^Each | taken
+	at := uint32(key) % rs.count
+	return at / pageRows, at % pageRows, uint32(key>>32)&^Each | taken
 }
 
 // find returns a key's entry, or nil.
 func (rs rows) find(key Key) *uint32 {
-	r, fingerprint := rs.place(key)
+	page, inPage, fingerprint := rs.place(key)
+	if rs.pages[page] == nil {
+		return nil
+	}
+	r := &rs.pages[page][inPage]
 	for i, entry := range r {
 		if entry&^Each == fingerprint {
 			return &r[i]
@@ -82,7 +97,11 @@ func (rs rows) add(key Key) *uint32 {
 	if known := rs.find(key); known != nil {
 		return known
 	}
-	r, fingerprint := rs.place(key)
+	page, inPage, fingerprint := rs.place(key)
+	if rs.pages[page] == nil {
+		rs.pages[page] = new([pageRows]row)
+	}
+	r := &rs.pages[page][inPage]
 	copy(r[1:], r[:])
 	r[0] = fingerprint | Each
 	return &r[0]
