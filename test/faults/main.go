@@ -49,6 +49,7 @@ import (
 	"syscall"
 	"time"
 
+	"keelstone.example/keelstone/test/known"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -91,7 +92,7 @@ func main() {
 	flag.IntVar(&s.parallel, "parallel", 2, "networks at once")
 	flag.StringVar(&s.only, "only", "", "use only the scenarios that match this `pattern`")
 	flag.BoolVar(&s.sick, "sick", false, "play slow disks, links and processors instead, and fail if they cost spends")
-	flag.BoolVar(&s.strict, "strict", false, "allow nothing for the known issues; it is expected to fail")
+	flag.BoolVar(&s.strict, "strict", known.Strict(), "allow nothing for the known issues, as STRICT=1 does; it is expected to fail")
 	flag.BoolVar(&s.powerCuts, "power-cuts", false, "play losses of power that destroy a shard instead; it implies --archive")
 	flag.IntVar(&s.wallets, "wallets", 0, "add this many wallets with last rounds and bad links, and give bench phones and P-256 owners")
 	flag.BoolVar(&s.archive, "archive", false, "archive each network, and have a mirror check all of it")

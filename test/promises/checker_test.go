@@ -326,7 +326,7 @@ func TestTheCheckerSharesNoCodeWithTheProduct(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, path := range strings.Fields(string(out)) {
-		if !strings.HasPrefix(path, "filippo.io/edwards25519") && !strings.Contains(path, "/test/promises") {
+		if !strings.HasPrefix(path, "filippo.io/edwards25519") && !strings.Contains(path, "/test/promises") && !strings.HasSuffix(path, "/test/known") {
 			t.Errorf("it imports %s", path)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"keelstone.example/keelstone/test/known"
 )
 
 // Rule names one check. The comments say what breaks it.
@@ -43,8 +45,13 @@ const (
 	Client      Rule = "client"      // the client itself saw a wrong answer
 )
 
-// KnownBroken are the rules that the product does not keep yet. Each is in the known issues.
-var KnownBroken = []Rule{Revived, Unsettled, Needless}
+// KnownBroken are the rules that the product does not keep yet.
+var KnownBroken = func() (rules []Rule) {
+	for _, miss := range known.Of(known.Rule) {
+		rules = append(rules, Rule(miss.Name))
+	}
+	return rules
+}()
 
 const maxExamples = 5
 
