@@ -6,10 +6,12 @@
 package wire
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -118,11 +120,10 @@ func SendsOn(sender roster.Role, lane Lane) bool {
 
 // Encode returns the two parts of m. bulk is m's own slice, not a copy.
 func Encode(m any) (head, bulk []byte, err error) {
-	body, err := cbor.Marshal(m)
+	head, err = marshalAfter(m, Version, specOf(m).kind)
 	if err != nil {
 		return nil, nil, fmt.Errorf("encode %T: %w", m, err)
 	}
-	head = append([]byte{Version, specOf(m).kind}, body...)
 	if b, ok := m.(bulky); ok {
 		bulk = b.bulk().Data
 	}
@@ -130,6 +131,18 @@ func Encode(m any) (head, bulk []byte, err error) {
 		return nil, nil, fmt.Errorf("%T of %d+%d bytes is over the bound", m, len(head), len(bulk))
 	}
 	return head, bulk, nil
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// marshalAfter returns prefix and then v in CBOR. It copies v once, which matters as a round has 8 KB of roots.
+func marshalAfter(v any, prefix ...byte) ([]byte, error) {
+	buffer := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(buffer)
+	buffer.Reset()
+	buffer.Write(prefix)
+	err := cbor.MarshalToBuffer(v, buffer)
+	return bytes.Clone(buffer.Bytes()), err
 }
 
 // Decode returns the message that a node of the given role sent. The message

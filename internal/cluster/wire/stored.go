@@ -10,11 +10,11 @@ import (
 // Pack returns the form in which a node stores parts of messages: a version
 // byte, then CBOR. Whatever holds it adds the checksum.
 func Pack(version byte, v any) []byte {
-	body, err := cbor.Marshal(v)
+	packed, err := marshalAfter(v, version)
 	if err != nil {
 		panic(err) // messages are plain data
 	}
-	return append([]byte{version}, body...)
+	return packed
 }
 
 // Unpack reads what Pack wrote under the same version.
