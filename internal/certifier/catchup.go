@@ -84,7 +84,7 @@ type catchUp struct {
 }
 
 // wantsMore reports whether some peer's answer is still worth having. A seat on doubtful data goes on asking once it votes,
-// as liars can see to it that they answer first. Five intact peers include an honest one of any five that signed something.
+// as liars can see to it that they answer first: see reviewDoubt.
 func (c *catchUp) wantsMore() bool { return !c.done || c.doubtful && c.intact.Len() < proof.Quorum }
 
 // askPeers is how a certifier catches up at its start, and later if it finds
@@ -156,6 +156,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 	if m.Intact {
 		c.catchUp.intact.Add(from.Index)
 	}
+	c.reviewDoubt()
 	if c.catchUp.done {
 		return
 	}

@@ -99,7 +99,9 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	}
 	c.squarePromise()
 	c.catchUp.nonce, c.catchUp.answers = env.Rand().Uint64(), loop.NewSpacer(inquireEvery/2)
-	c.catchUp.doubtful = !c.intact()
+	if c.catchUp.doubtful = !c.intact(); c.catchUp.doubtful {
+		c.registry.Doubt(c.catchUp.nonce)
+	}
 	c.askPeers()
 	loop.Every(env, tickEvery, func() {
 		c.crew.Tick()
@@ -110,6 +112,8 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	loop.Every(env, statusEvery, func() {
 		c.sendStatus()
 		c.askSeats()
+		c.reviewDoubt()
+		c.registry.AskTails()
 	})
 	return c, nil
 }

@@ -1,9 +1,12 @@
 package certifier
 
-import "keelstone.example/keelstone/internal/consensus/ballot"
+import (
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/proof"
+)
 
 // The count lets a seat on doubtful data vote, but two of its four intact seats may lie, and the other two may
-// have missed its lock. Shard 0's log makes up for that in a ballot. Nothing does in a confirmation, or when the
+// have missed its lock. Shard 0's log makes up for that in a ballot, and fence/doubt.go protects the logs. Nothing does in a confirmation, or when the
 // seat is counted by a peer. So both wait until the log has given it a lock.
 //
 // To see a round go by is not enough: a liar can pass on an old one, and so can a sequencer that has been deposed.
@@ -27,8 +30,17 @@ func (r *rejoining) noteLock(rank ballot.Rank) {
 }
 
 // Recovered reports whether doubtful data has made up for what it may have lost, and so may be called intact.
-// A mark that few peers have shown is not stored, so the data would lack it again after a restart.
-func (c *Certifier) Recovered() bool { return c.rejoining.done && c.registry.StoredAllMerged() }
+func (c *Certifier) Recovered() bool { return c.rejoining.done && c.registry.Recovered() }
+
+// Awaited names the replicas that it must hear before it serves their shard, as long as it has too few intact peers.
+func (c *Certifier) Awaited() []string { return c.registry.Awaited() }
+
+// reviewDoubt ends the registry's doubt once five intact peers have answered. They include an honest one of any five that signed something.
+func (c *Certifier) reviewDoubt() {
+	if c.catchUp.intact.Len() >= proof.Quorum || c.excused() {
+		c.registry.EndDoubt()
+	}
+}
 
 // knowsItsLock reports whether the certifier's lock is at least as high as any that its seat has voted for.
 func (c *Certifier) knowsItsLock() bool { return c.intact() || c.excused() || c.rejoining.done }

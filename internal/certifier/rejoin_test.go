@@ -31,6 +31,7 @@ func wipedRig(t *testing.T, edit func(r *rig, seat int, m *Knowledge)) (r *rig, 
 	if r.restart(); !r.subject().mayVote() {
 		t.Fatal("four intact seats are not enough")
 	}
+	r.subject().registry.EndDoubt() // as the shards' leaders would
 	return r, func() {
 		away = false
 		r.Run(2 * inquireEvery)

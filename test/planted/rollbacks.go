@@ -5,6 +5,8 @@ import "keelstone.example/keelstone/test/sim"
 const (
 	vouch = "internal/ops/rollback"
 	count = "internal/certifier/catchup.go"
+
+	doubtFile = "internal/consensus/fence/doubt.go"
 )
 
 // rollbackBugs that lie in that package are caught by its own simulation, in which every node goes back to an old disk.
@@ -18,8 +20,16 @@ var rollbackBugs = []bug{
 	plant("copy-stops-asking-after-the-count",
 		count, `|| c.doubtful && c.intact.Len() < proof.Quorum`, ``).
 		by("internal/certifier", "TestAWipedSeatGoesOnAskingUntilFiveIntactPeersHaveAnswered"),
+	plant("restored-seat-serves-a-shard-after-the-count",
+		"internal/certifier/certifier.go", `c.registry.Doubt(c.catchUp.nonce)`, ``).in(sim.RestoredSeats),
+	plant("restored-seat-grants-to-a-short-log",
+		doubtFile, `&& own.Last.Compare(other.Last) >= 0`, ``).
+		by("internal/consensus/fence", "TestARegistryInDoubtGrantsOnlyToTheLongestOfAllLogs"),
+	plant("restored-seat-notes-a-deposed-leaders-mark",
+		doubtFile, `return c.Term >= other.Term`, `return true`).
+		by("internal/consensus/fence", "TestARegistryInDoubtNotesNoMarkOfATermThatAReplicaHasLeft"),
 	plant("copy-is-intact-on-hearsay",
-		"internal/certifier/rejoin.go", `&& c.registry.StoredAllMerged()`, ``).
+		doubtFile, `stored.raisedTo(r.hearsay.believed[shard])`, `stored`).
 		by("internal/certifier", "TestAWipedSeatHasNotRecoveredWhileAMarkIsOnlyHearsay"),
 	plant("any-round-makes-a-copy-intact",
 		vouch+"/gate.go", `&& g.recovered()`, ``).

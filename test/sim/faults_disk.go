@@ -56,7 +56,7 @@ func (r *run) mayLose(m *machine) bool {
 	}
 	switch {
 	case !m.certifies():
-		return p.mode != third && others(r.replicas(m.id.Shard)) < p.minority(m.id.Shard)
+		return (p.mode != third || r.inTheme(RestoredSeats)) && others(r.replicas(m.id.Shard)) < p.minority(m.id.Shard)
 	case p.mode == rolling:
 		return others(r.certifiers()) < proof.CommitteeSize-quorum
 	}

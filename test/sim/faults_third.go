@@ -53,3 +53,27 @@ func (r *run) forgetRounds() {
 		r.lookUpFor(d, r.gateway.randomHash)
 	})
 }
+
+// forgetEntries lets two seats and a follower miss some of a shard's entries. The other two seats and the leader are then cut off in
+// their place, and the restored seat and the other follower lose their disks. Beside the liars, nobody in reach has those entries.
+func (r *run) forgetEntries() {
+	shard, seats := r.anyShard(), r.honestSeats()
+	replicas := r.some(r.plan.replicas, r.replicas(shard))
+	if r.leader(shard) == nil || r.leader(shard) == replicas[0] {
+		return
+	}
+	missing := r.between(500*time.Millisecond, 3*time.Second)
+	r.partFrom(missing, map[string]bool{seats[0].Name: true, seats[1].Name: true, replicas[0].Name: true})
+	r.later(missing, func() {
+		holder, other := replicas[1], replicas[2]
+		if r.leader(shard) == other {
+			holder, other = other, holder
+		}
+		if d := r.between(3*time.Second, 6*time.Second); r.mayLose(other) {
+			r.injected("entries-forgotten", other, d)
+			r.cutOff(d, seats[2], seats[3], holder)
+			r.loseDisk(r.certifiers()[r.plan.restored], 0)
+			r.loseDisk(other, 0)
+		}
+	})
+}

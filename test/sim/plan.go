@@ -140,7 +140,7 @@ func newPlan(seed uint64) plan {
 		p.mode = rolling
 	}
 	if seed/themeSeeds*themeSeeds == RestoredSeats {
-		p.mode, p.replicas, p.faultGap = third, max(p.replicas, 3), 3*time.Second
+		p.mode, p.replicas, p.faultGap = third, 3, 3*time.Second
 	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {

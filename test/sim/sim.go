@@ -7,7 +7,7 @@
 //
 // The storm stays inside the fault model:
 //   - At most two certifiers lie or have lost state. (One mode adds a third
-//     that is restored from a backup, and then keeps the replicas' disks whole.)
+//     that is restored, and knows it. Replicas then lose disks in one theme only.)
 //   - Every retired key is in the liars' hands.
 //   - One copy of each marked entry survives, unless the shard is then restarted.
 //   - With a two-faced sequencer only safety is owed, so such a run is not healed.

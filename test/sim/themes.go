@@ -122,7 +122,7 @@ var themes = map[uint64][]func(*run){
 	HeldRounds:     {(*run).starveShard, (*run).starveShard, (*run).splitStarved, (*run).handOver, (*run).duplicateMessages},
 	DeadShards:     {(*run).stopShard},
 	LostSlices:     {(*run).loseLeadersSlices},
-	RestoredSeats:  {(*run).forgetRounds, (*run).forgetRounds, (*run).handOver, (*run).reorderMessages},
+	RestoredSeats:  {(*run).forgetRounds, (*run).forgetEntries, (*run).forgetEntries, (*run).forgetEntries, (*run).handOver, (*run).reorderMessages},
 	Forgeries:      {(*run).duplicateMessages},
 	ThinQuorums:    {(*run).isolateCertifier, (*run).duplicateMessages},
 	Replays: {

@@ -117,6 +117,8 @@ var messages = []listing{
 	{76, "fence.Pong", Control, from{certifier}},
 	{77, "fence.Survey", Control, from{aggregator}},
 	{78, "fence.Extent", Control, from{certifier}},
+	{68, "fence.TailRequest", Control, from{certifier}},
+	{69, "fence.Tail", Control, from{aggregator}},
 
 	// Copying leaves, splitting, and reaching a replica by way of another.
 	{20, "wire.LeavesRequest", Control, from{aggregator}},

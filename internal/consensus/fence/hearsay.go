@@ -49,18 +49,6 @@ func (r *Registry) Merge(seat int, peer Export) {
 	r.flush()
 }
 
-// StoredAllMerged reports whether a restart would lose nothing that peers have shown. Hearsay is
-// made good once three peers vouch for it, or the shard's leader sends as high a mark.
-func (r *Registry) StoredAllMerged() bool {
-	r.reconsiderIfNew()
-	for shard, believed := range r.hearsay.believed {
-		if stored := r.stored.of(shard); stored.raisedTo(believed) != stored {
-			return false
-		}
-	}
-	return true
-}
-
 func byClaim(a, b Record) int { return cmp.Compare(a.Claim.Term, b.Claim.Term) }
 func byMark(a, b Record) int  { return a.Mark.Position().Compare(b.Mark.Position()) }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // Ask asks a certifier to grant a claim. The answer is Granted or Refused.
@@ -59,7 +60,20 @@ type Extent struct {
 	LastDue uint64
 }
 
+// TailRequest asks a replica where its log ends, for a registry that is in doubt.
+type TailRequest struct{ Nonce uint64 }
+
+// Tail answers a TailRequest.
+type Tail struct {
+	_     struct{} `cbor:",toarray"`
+	Nonce uint64
+	Term  uint64 // the highest that the replica has entered, or is claiming
+	Last  proof.Position
+}
+
 func init() {
+	wire.Register[TailRequest]()
+	wire.Register[Tail]()
 	wire.Register[Survey]()
 	wire.Register[Extent]()
 	wire.Register[Ask]()

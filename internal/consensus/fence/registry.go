@@ -42,6 +42,7 @@ type Registry struct {
 	records Export
 	stored  Export // as they were last synced
 	hearsay hearsay
+	doubt   *doubt // nil unless the records may lack something that this seat has signed
 	state   state
 
 	suspension suspensions
@@ -132,9 +133,11 @@ func (r *Registry) Handle(from roster.Node, m any) bool {
 			reply = &Pong{m.Nonce}
 		}
 	case *Survey: // it promises nothing, so it waits for no sync
-		if r.state == active {
+		if r.state == active && !r.doubts(from.Shard) {
 			r.env.Send(from.Name, &Extent{Nonce: m.Nonce, Index: r.known(from.Shard).Mark.Index, LastDue: r.lastDue(from.Shard)})
 		}
+	case *Tail:
+		r.takeTail(from, m)
 	default:
 		return false
 	}
@@ -170,6 +173,9 @@ func (r *Registry) grant(c Claim) any {
 	if c != rec.Claim && c.Term <= rec.Claim.Term {
 		return &Refused{rec.Claim}
 	}
+	if !r.mayGrant(c) {
+		return nil
+	}
 	r.put(Record{Claim: c, Mark: r.record(c.Shard).Mark})
 	r.noteUp(c.Shard)
 	self, _ := r.env.Roster().Node(r.env.Name)
@@ -197,9 +203,15 @@ func (r *Registry) note(n *Note) any {
 	if suspended {
 		return nil
 	}
+	if !r.mayNote(n.Claim) {
+		return nil
+	}
 	r.noteDues(n)
 	// If this certifier granted the term to a rival, the mark shows that the rival lost.
 	r.put(Record{Claim: n.Claim, Mark: n.Mark}.raisedTo(r.record(n.Claim.Shard)))
+	if r.doubts(n.Claim.Shard) {
+		r.doubt.noted[n.Claim.Shard] = r.record(n.Claim.Shard)
+	}
 	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent}
 }
 

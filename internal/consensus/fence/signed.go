@@ -20,6 +20,8 @@
 // counts only for what a present key signed, in a term that is Plausible.
 // Anything else counts once three certifiers say it: see Vouched.
 //
+// A certifier that has lost its disk may have forgotten its word: see doubt.go.
+//
 // Registry is the certifier's half. Candidacy and Marker are the replica's.
 package fence
 

@@ -201,7 +201,7 @@ func (l *Log) Handle(from roster.Node, m any) bool {
 		if peer && !l.closed && !l.banned(from.Index) {
 			l.fromPeer(from.Index, m)
 		}
-	case *fence.Granted, *fence.Noted, *fence.Refused, *fence.Pong:
+	case *fence.Granted, *fence.Noted, *fence.Refused, *fence.Pong, *fence.TailRequest:
 		if from.Role == roster.Certifier && !l.closed {
 			l.fromCertifier(from, m)
 		}
@@ -243,6 +243,12 @@ func (l *Log) fromCertifier(from roster.Node, m any) {
 		l.onRefused(from.Index, m.By)
 	case *fence.Pong:
 		l.onPong(from.Index, m.Nonce)
+	case *fence.TailRequest:
+		tail := &fence.Tail{Nonce: m.Nonce, Term: l.wal.Term(), Last: l.wal.Last()}
+		if c := l.election.campaign; c != nil && c.candidacy != nil { // grants may be on their way
+			tail.Term = max(tail.Term, c.candidacy.Claim().Term)
+		}
+		l.env.Send(from.Name, tail)
 	}
 }
 

@@ -53,7 +53,7 @@ func (g *Gate) short() bool {
 // is not in question asks only once five seats have answered, since until then its peers may only be starting.
 func (g *Gate) doubt() string {
 	if !g.short() {
-		return ""
+		return g.awaitedReplicas()
 	}
 	var why string
 	tally := g.tally()
@@ -70,4 +70,21 @@ func (g *Gate) doubt() string {
 		return ""
 	}
 	return fmt.Sprintf("%s, so it waits for four certifiers on intact data: it has %d", why, tally.Intact)
+}
+
+// awaitedReplicas explains why a certifier that has the count, but no fifth intact peer, does not serve some shard.
+func (g *Gate) awaitedReplicas() string {
+	seat, ok := g.logic.(interface{ Awaited() []string })
+	if !ok || g.Excused() {
+		return ""
+	}
+	var silent []unheardNode
+	for _, name := range seat.Awaited() {
+		silent = append(silent, unheardNode{name, "did not answer yet"})
+	}
+	if silent == nil {
+		return ""
+	}
+	return "this node's data is new, restored or copied, so it serves a shard only once five other certifiers on intact data " +
+		"have answered, or every replica of that shard: " + describe(silent)
 }

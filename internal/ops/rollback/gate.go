@@ -153,7 +153,7 @@ func (g *Gate) Held() string {
 	switch {
 	case g.fork != nil:
 		return g.fork.explain()
-	case g.poll != nil || g.short():
+	case g.poll != nil || g.short() || g.doubt() != "":
 		reason, _ := g.question()
 		return reason
 	}
@@ -336,7 +336,7 @@ func (g *Gate) tick() {
 	g.noticeWaking()
 	if g.poll != nil {
 		g.keepWaiting()
-	} else if g.short() || g.word.asking() {
+	} else if g.short() || g.doubt() != "" || g.word.asking() {
 		g.word.look()
 		g.askOperator()
 	}

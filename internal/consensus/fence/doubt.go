@@ -1,0 +1,110 @@
+package fence
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+)
+
+// A certifier on empty, restored or copied data may have forgotten a claim or a mark. If two of the four peers
+// that it has merged lie, the other two may have missed it too. The only trace in reach may then be on one
+// replica, and which one cannot be told, as the others may have gone back as well.
+//
+// So a registry in doubt asks every replica where its log ends, and serves a shard only once all have answered.
+// It grants no term that one of the others has entered, nor to a log that is shorter than another. It notes no
+// mark of a term that one has left. The first mark that it does note covers all that it forgot of that shard.
+
+// awaitedFor is how long a shard that was turned away counts as waiting. Its replicas try more often than that.
+const awaitedFor = 5 * time.Second
+
+type doubt struct {
+	nonce      uint64
+	tails      map[string]Tail          // each replica's latest answer
+	noted      map[uint16]Record        // the first of each shard that is no longer in doubt
+	turnedAway map[uint16]time.Duration // when each shard last was
+}
+
+// Doubt says that the stored records may be older than what this seat has signed.
+func (r *Registry) Doubt(nonce uint64) {
+	r.doubt = &doubt{nonce: nonce, tails: map[string]Tail{}, noted: map[uint16]Record{}, turnedAway: map[uint16]time.Duration{}}
+}
+
+// EndDoubt says that the records that have been merged cover all that this seat has signed.
+func (r *Registry) EndDoubt() { r.doubt = nil }
+
+func (r *Registry) doubts(shard uint16) bool {
+	if r.doubt == nil {
+		return false
+	}
+	_, noted := r.doubt.noted[shard]
+	return !noted
+}
+
+// AskTails asks the replicas of the shards in doubt. Call it a few times a second.
+func (r *Registry) AskTails() {
+	nodes := r.env.Roster()
+	for _, shard := range nodes.Shards() {
+		if r.state == active && r.doubts(shard) {
+			loop.Broadcast(r.env, nodes.Replicas(shard), &TailRequest{Nonce: r.doubt.nonce})
+		}
+	}
+}
+
+func (r *Registry) takeTail(from roster.Node, m *Tail) {
+	if r.doubt != nil && m.Nonce == r.doubt.nonce {
+		r.doubt.tails[from.Name] = *m
+	}
+}
+
+// allTails reports whether every replica of a claim's shard has answered, and fits beside its owner.
+func (r *Registry) allTails(c Claim, fits func(own, other Tail) bool) bool {
+	if !r.doubts(c.Shard) {
+		return true
+	}
+	tails := r.doubt.tails
+	for _, replica := range r.env.Roster().Replicas(c.Shard) {
+		if tail, heard := tails[replica.Name]; !heard || replica.Name != c.Owner() && !fits(tails[c.Owner()], tail) {
+			r.doubt.turnedAway[c.Shard] = r.env.Elapsed()
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Registry) mayGrant(c Claim) bool {
+	return r.allTails(c, func(own, other Tail) bool { return c.Term > other.Term && own.Last.Compare(other.Last) >= 0 })
+}
+
+func (r *Registry) mayNote(c Claim) bool {
+	return r.allTails(c, func(_, other Tail) bool { return c.Term >= other.Term })
+}
+
+// Awaited names the replicas whose silence keeps this certifier from serving a shard that asks it to.
+func (r *Registry) Awaited() (names []string) {
+	if r.doubt == nil {
+		return nil
+	}
+	for _, replica := range r.env.Roster().Aggregators() {
+		at, asks := r.doubt.turnedAway[replica.Shard]
+		if _, heard := r.doubt.tails[replica.Name]; !heard && asks && r.doubts(replica.Shard) && r.env.Elapsed()-at < awaitedFor {
+			names = append(names, replica.Name)
+		}
+	}
+	return names
+}
+
+// Recovered reports whether the disk has a record of each shard that covers all that this seat may have forgotten. Hearsay
+// is not stored. It is made good once three peers vouch for it, or the shard's leader sends as high a mark.
+func (r *Registry) Recovered() bool {
+	r.reconsiderIfNew()
+	return !slices.ContainsFunc(r.env.Roster().Shards(), func(shard uint16) bool {
+		stored := r.stored.of(shard)
+		needed := stored.raisedTo(r.hearsay.believed[shard])
+		if r.doubt != nil {
+			needed = needed.raisedTo(r.doubt.noted[shard])
+		}
+		return r.doubts(shard) || needed != stored
+	})
+}
