@@ -51,3 +51,5 @@ A file cannot hold its own change time, so the last choice uses an empty file be
 If three seats are on snapshots or lie, and no node that answers and no archive has a later round, rounds are certified twice. A network that lost power reads the same bytes, and must resume. That is outside the fault model, and so is an untrue `resume`. A copy that is written over its own files within 30 s of being made, after a crash, is such a snapshot.
 
 A copy beside two liars is the third fault, though the model allows any number of copies. It can then miss a lock, and the sequencer's log makes up for it (*old-disk-beside-liars*).
+
+That gap was later shown to lose accepted spends and give a stale *unspent*, and is closed: [a restored seat beside two liars](a-restored-seat-beside-two-liars.md).
