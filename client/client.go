@@ -75,12 +75,13 @@ type Options struct {
 	// file's CA if it has one, and otherwise the system's.
 	RootCAs *x509.CertPool
 	// Timeout is how long one request is retried: by default 15 s, or three
-	// rounds if that is longer. A context's deadline may shorten it.
+	// rounds if that is longer. A context's deadline may shorten it. If it is not set, a request
+	// on a Stream also waits for its token's rate limit for as long as others are being answered.
 	Timeout time.Duration
 	// MaxAge, if set, also takes an Unspent that no certifiers confirm, from a round that is at most
 	// this old by the device's clock. A mirror gives no other. It lets any gateway be that far out of date.
 	MaxAge time.Duration
-	// RetryOverloaded also retries the refusals Overloaded and RateLimited.
+	// RetryOverloaded also retries the refusals Overloaded and RateLimited. A Stream keeps to its token's rate without it.
 	RetryOverloaded bool
 	// Sent is the wallet's record of what it has sent, such as Folder("wallet/sent"). A spend is Refused only
 	// if that shows no earlier send of its state, and its shard says that it is not logged. Without
@@ -122,6 +123,7 @@ type Client struct {
 type shared struct {
 	network *proof.Network
 	options Options
+	patient bool // the caller set no Timeout
 	paths   carrier.Config
 	born    time.Time
 	token   atomic.Pointer[string] // replaces options.Token
@@ -157,6 +159,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 			return nil, errors.New("the network file's ca holds no PEM certificate")
 		}
 	}
+	patient := o.Timeout == 0
 	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
 	if both, ok := o.Sent.(Rounds); ok && o.Rounds == nil {
 		o.Rounds = both
@@ -165,6 +168,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	s := &shared{
 		network: network,
 		options: o,
+		patient: patient,
 		paths:   paths,
 		born:    time.Now(),
 		rounds:  newCheckpoints(network),

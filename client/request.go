@@ -198,7 +198,11 @@ func (r *request) conclude(result *Result) {
 	}
 	*result = r.result(Unknown)
 	result.Refusal, result.Reason, result.RetryAfter = Refusal(end.Refusal), r.refusalText, end.RetryAfter
-	if end.Refusal != r.refusal { // it was held back from a busy gateway
+	switch end.Refusal {
+	case r.refusal:
+	case pb.Refusal_REFUSAL_RATE_LIMITED:
+		result.Reason = "it was still waiting for its turn under the token's rate limit"
+	default: // it was held back from a busy gateway
 		result.Reason, result.HeldBack = busyText, true
 	}
 	switch {

@@ -56,7 +56,7 @@ func (s *Stream) add(tag uint64, r *request) error {
 	r.Request = p.Request // for its memory
 	p.request, p.tag, p.expiry = *r, tag, nil
 	s.client.enter(&p.request)
-	p.start(s.route, &machine.Ask{Carrier: machine.Stream, Timeout: s.client.options.Timeout})
+	p.start(s.route, &machine.Ask{Carrier: machine.Stream, Timeout: s.client.options.Timeout, Patient: s.client.patient})
 	s.now = p.began.Sub(s.client.born)
 	s.act(p)
 	if p.Ending.Outcome != machine.Unfinished { // this may be within OnResult, so the timer's goroutine reports it

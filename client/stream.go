@@ -36,7 +36,8 @@ type StreamOptions struct {
 // Stream carries many spends and lookups over one connection, with no goroutine
 // or allocation for each. If the connection fails, it moves to the next gateway
 // and sends what is pending again. If the gateway falls silent, it does the same
-// but keeps listening to the first. It is safe for concurrent use.
+// but keeps listening to the first. If its token's rate limit refuses a request, it
+// sends the rest in turn, at that rate. It is safe for concurrent use.
 type Stream struct {
 	client  *Client
 	route   *route

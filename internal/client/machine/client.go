@@ -9,7 +9,7 @@ import (
 type Settings struct {
 	Gateways int
 	Round    time.Duration
-	// RetryOverloaded also retries the refusals Overloaded and RateLimited.
+	// RetryOverloaded also retries the refusals Overloaded and RateLimited. A stream waits for its token's rate without it.
 	RetryOverloaded bool
 	// Random returns a number from 0 up to 1.
 	Random func() float64
@@ -24,6 +24,9 @@ type Client struct {
 	throttles []throttle // one for each gateway
 	current   atomic.Int32
 	budget    budget
+	pace      pace
+	// Of answers that wait for a round, and of those that do not.
+	lateRounds, lateLookups lateness
 	// blockedUntil is the Time until which datagrams are taken to be blocked.
 	blockedUntil atomic.Int64
 	// answeredAt is the Time of the latest final answer that verified.
@@ -42,28 +45,4 @@ func (c *Client) Current() int { return int(c.current.Load()) }
 // requests that meet one failure move the client once.
 func (c *Client) Move(from, to int) bool {
 	return c.current.CompareAndSwap(int32(from), int32(to%c.Gateways))
-}
-
-// budget bounds the extra tries that overdue answers cause, so that they cannot feed
-// an overload. It starts empty, or a crowd of new clients could double the load.
-type budget struct{ credit atomic.Int32 }
-
-const (
-	// Each request that ends earns 1, so one in extraTryCost can have an extra try.
-	extraTryCost = 32
-	maxCredit    = 16 * extraTryCost
-)
-
-func (b *budget) earn(amount int32) {
-	if b.credit.Load() < maxCredit {
-		b.credit.Add(amount)
-	}
-}
-
-func (b *budget) take() bool {
-	if b.credit.Add(-extraTryCost) >= 0 {
-		return true
-	}
-	b.credit.Add(extraTryCost)
-	return false
 }

@@ -11,7 +11,7 @@
 //	expiry.go   the lookup that confirms an expiry
 //	next.go     the choice of the next try, or of the end
 //	waits.go    every wait
-//	client.go   what outlives a request, with throttle.go and sent.go
+//	client.go   what outlives a request, with budget.go, throttle.go, pace.go and sent.go
 //
 // docs/requests.md gives the rules, and test/vectors/requests.json their traces.
 package machine
@@ -51,6 +51,8 @@ type Ask struct {
 	// MayUseHTTPS lets a request that starts by Datagram change carrier.
 	MayUseHTTPS bool
 	Timeout     time.Duration
+	// Patient begins the timeout again at each answer to another request, while this one waits for its turn on a stream.
+	Patient bool
 }
 
 // EventKind is what has happened.

@@ -1,8 +1,6 @@
 package machine
 
 import (
-	"time"
-
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 )
 
@@ -15,6 +13,9 @@ func (r *Request) openNext(now Time) {
 		r.fallBack(now)
 		return
 	}
+	if !extra && r.isPaced() && r.awaitsTurn(now) {
+		return
+	}
 	candidates, heldAt := c.Gateways, -1
 	if r.busy && !extra { // only the others
 		candidates = r.left
@@ -25,10 +26,11 @@ func (r *Request) openNext(now Time) {
 			continue
 		}
 		// A gateway answers for a spend that it may hold even when it is busy.
-		held, retryAfter := c.throttles[gateway].holds(now, c.Random)
-		if held && r.deadline == 0 && !r.unsettled {
-			heldAt, r.retryAfter = gateway, retryAfter
-			continue
+		if !r.isUrgent() && !r.unsettled {
+			if held, retryAfter := c.throttles[gateway].holds(now, c.Random); held {
+				heldAt, r.retryAfter = gateway, retryAfter
+				continue
+			}
 		}
 		if !extra || c.budget.take() {
 			r.cursor, r.left = gateway+1, max(r.left-passed-1, 0)
@@ -76,6 +78,7 @@ func (r *Request) open(now Time, gateway int, extra bool) {
 	i := r.freeTry()
 	r.tries[i] = try{stage: opening, carrier: r.carrier, extra: extra, gateway: gateway, openedAt: now, repeatAt: Never, limitAt: now + r.tryLimit()}
 	r.actions = append(r.actions, Action{Kind: Open, Try: i, Gateway: gateway, Carrier: r.carrier})
+	r.paused, r.askedTwice = false, r.askedTwice || extra
 	if extra {
 		return
 	}
@@ -170,6 +173,9 @@ func (r *Request) afterRefusal(now Time, gateway int) {
 		r.pause(now)
 	case inDoubt && r.refusal == pb.Refusal_REFUSAL_UNAUTHORIZED && r.deadline == 0 && !r.has(silent):
 		r.stop() // only the caller can mend a token, so it is told at once, though the spend is unknown
+	case r.isOverRate() && r.isPaced():
+		r.cursor, r.left = gateway, r.client.Gateways
+		r.openNext(now)
 	case inDoubt, overloaded && r.client.RetryOverloaded:
 		r.pause(now)
 	case r.has(silent):
@@ -181,6 +187,16 @@ func (r *Request) afterRefusal(now Time, gateway int) {
 
 // isOwnRefusal reports whether the latest refusal may be its gateway's alone, as no shard has been heard from.
 func (r *Request) isOwnRefusal() bool { return r.refusal == pb.Refusal_REFUSAL_NO_QUORUM && !r.hadWord }
+
+// isOverRate reports whether the latest refusal is for the token's rate. One for its quota asks for a longer wait.
+func (r *Request) isOverRate() bool {
+	return r.refusal == pb.Refusal_REFUSAL_RATE_LIMITED && r.retryAfter <= maxRetryAfter
+}
+
+// isUrgent reports whether the spend is known to be accepted, or has lapsed. Its client must hear by a deadline, so nothing holds it back.
+func (r *Request) isUrgent() bool {
+	return r.deadline != 0 || r.confirming || r.MinRound != 0 && !r.ask.Lookup
+}
 
 // askSilentAgain waits for each gateway that has the request and has not answered.
 // One that was only slow then refuses too, and the spend need not be unknown.
@@ -197,12 +213,9 @@ func (r *Request) askSilentAgain(now Time) {
 // pause waits before the next try. It makes none that the timeout would cut off, which would turn a refusal into unknown.
 func (r *Request) pause(now Time) {
 	c := r.client
-	wait := max(min(retryWait<<min(r.pauses, 8), maxBackOff), min(r.retryAfter, maxRetryAfter))
-	if r.hadWord && r.refusal == pb.Refusal_REFUSAL_NO_QUORUM {
-		wait = min(wait, maxPauseAfterWord)
-	}
-	r.nextAt, r.passedOver = now+wait+c.jitter(wait), 0
+	c.budget.noteFailure()
 	r.pauses, r.opens, r.left, r.busy = r.pauses+1, 0, c.Gateways, false
+	r.nextAt, r.passedOver, r.paused = now+r.pauseFor(), 0, true
 	if r.fellBack { // HTTPS has failed too, so datagrams were not the trouble
 		r.fellBack, r.carrier, r.quietFrom = false, Datagram, r.nextAt
 		r.closeOpening(HTTPS)
@@ -216,9 +229,26 @@ func (r *Request) pause(now Time) {
 		r.seenAt = c.Current()
 		r.cursor = r.seenAt
 	}
-	if r.nextAt+min(time.Second, r.ask.Timeout/8) < r.giveUp {
+	if r.isTooLate(r.nextAt) {
+		r.giveUpSending()
+	}
+}
+
+// resume ends a pause, or sits out another if the budget allows no retry. The last
+// try always goes, as only a fresh refusal can tell the caller that nothing was logged.
+func (r *Request) resume(now Time) {
+	next := now + r.pauseFor()
+	if r.isUrgent() || r.isTooLate(next) || r.client.budget.allowsRetry(now) {
+		r.paused = false
+		r.openNext(now)
 		return
 	}
+	r.quietFrom += next - now // no datagram goes unanswered meanwhile
+	r.nextAt = next
+}
+
+// giveUpSending ends the request, unless a silent gateway may yet answer.
+func (r *Request) giveUpSending() {
 	r.nextAt = Never
 	if !r.has(silent) {
 		r.stop()
@@ -250,6 +280,5 @@ func (r *Request) finish(outcome Outcome, left legacy) {
 	if outcome != WithAnswer && outcome != AsAccepted {
 		r.Ending.Refusal, r.Ending.RetryAfter = r.refusal, r.retryAfter
 	}
-	r.client.budget.earn(1)
 	r.actions = append(r.actions, Action{Kind: Finish})
 }

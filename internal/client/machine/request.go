@@ -83,6 +83,11 @@ type Request struct {
 	seenAt  int     // the client's current gateway, as this request last knew it
 	// These count the doublings of waits: tries opened since one was sent, tries that fell silent since an answer, and pauses.
 	opens, silences, pauses int
+	paused                  bool  // nextAt ends a pause
+	turn                    int64 // its place in the stream's pace, until it is sent
+	// dueAt is when the answer would be overdue if none had been late, and askedTwice is set once an extra try has followed.
+	dueAt      Time
+	askedTwice bool
 
 	// What is known of datagrams.
 	quietFrom Time
@@ -188,7 +193,11 @@ func (r *Request) tick(now Time) {
 			r.fallSilent(now, i)
 		}
 	}
-	if r.Ending.Outcome == Unfinished && now >= r.nextAt {
+	switch {
+	case r.Ending.Outcome != Unfinished || now < r.nextAt:
+	case r.paused:
+		r.resume(now)
+	default:
 		r.openNext(now)
 	}
 }
@@ -198,6 +207,9 @@ func (r *Request) stepTry(now Time, e *Event) {
 	accepted := r.deadline == 0 && e.Deadline != 0 && !r.looksUp()
 	if accepted {
 		r.deadline, r.maybeLogged, t.accepting = e.Deadline, true, true
+	}
+	if accepted || e.Kind == Answered && !t.accepting {
+		r.noteServed(now, t)
 	}
 	if t.carrier == Datagram && e.Kind != Ready && e.Kind != Lost {
 		r.hearDatagram(now, t, e.Kind)
@@ -248,6 +260,16 @@ func (r *Request) stepTry(now Time, e *Event) {
 	}
 }
 
+// noteServed takes a try's first sign that its request was let in.
+func (r *Request) noteServed(now Time, t *try) {
+	if r.pauses > 0 {
+		r.client.budget.noteRetryServed()
+	}
+	if t.carrier == Stream {
+		r.client.pace.noteServed(now)
+	}
+}
+
 // hearDatagram notes that datagrams get through, however late, and drops HTTPS unless the request has left by it.
 func (r *Request) hearDatagram(now Time, t *try, kind EventKind) {
 	if t.stage != opening && kind != Heard && kind != Cookie && kind != Stale {
@@ -288,9 +310,13 @@ func (r *Request) ready(now Time, i int, roundTrip, expect time.Duration) {
 	t.roundTrip, t.sentAt, t.limitAt = roundTrip, now, now+r.tryLimit()
 	r.relyOn(i)
 	r.transmit(now, i, Send)
-	r.opens, r.cursor, r.nextAt = 0, t.gateway+1, Never
+	r.opens, r.cursor, r.nextAt, r.turn = 0, t.gateway+1, Never, 0
 	if !t.extra && r.client.Gateways > 1 {
-		r.nextAt = now + r.overdueAfter(t)
+		r.dueAt, r.askedTwice = now+r.overdueAfter(t), false
+		r.nextAt = r.dueAt
+		if !r.confirming { // which has no time to be patient
+			r.nextAt += r.lateness().at(now)
+		}
 	}
 	if expect > 0 && t.carrier == Datagram {
 		// It asks again in time to hear of a refusal or the acceptance before it gives up.
@@ -310,7 +336,7 @@ func (r *Request) relyOn(i int) {
 	t := &r.tries[i]
 	t.unanswered = 0
 	if t.stage != active {
-		t.stage, r.nextAt = active, Never
+		t.stage, r.nextAt, r.paused = active, Never, false
 		r.closeOpening(t.carrier)
 	}
 }
@@ -327,6 +353,7 @@ func (r *Request) notice(now Time, i int, expect time.Duration, accepted bool) {
 	t := &r.tries[i]
 	if r.ask.UntilAccepted && r.deadline != 0 && !r.confirming {
 		r.moveTo(t.gateway)
+		r.client.budget.earn(1)
 		r.finish(AsAccepted, legacy{maybeLogged: true})
 		return
 	}
@@ -425,6 +452,8 @@ func (r *Request) refused(now Time, i int, e *Event) {
 		r.roomAt = t.gateway
 	case e.Busy:
 		r.client.throttles[t.gateway].noteBusy(now, &t, e.RetryAfter)
+	case t.carrier == Stream && r.isOverRate():
+		r.client.pace.noteRefused(now)
 	}
 	if e.Busy {
 		r.busyCount, r.cursor, r.left = r.busyCount+1, t.gateway+1, r.client.Gateways-1
@@ -463,6 +492,10 @@ func (r *Request) answered(now Time, t *try, e *Event) {
 		r.client.budget.earn(extraTryCost)
 		r.moveTo(t.gateway)
 	}
+	if r.askedTwice {
+		r.lateness().note(now, min(now-r.dueAt+lateBy, maxLateRounds*r.client.Round))
+	}
+	r.client.budget.earn(1)
 	r.client.answeredAt.Store(int64(now))
 	left := legacy{maybeLogged: e.Finding == Unproven}
 	if e.Finding == Bound {

@@ -48,6 +48,7 @@ type step struct {
 	Carrier       string `json:"carrier,omitempty"`
 	MayUseHTTPS   bool   `json:"may_use_https,omitempty"`
 	TimeoutMs     int64  `json:"timeout_ms,omitempty"`
+	Patient       bool   `json:"patient,omitempty"`
 
 	Try          int    `json:"try,omitempty"`
 	Deadline     uint64 `json:"deadline,omitempty"`
@@ -87,7 +88,7 @@ func (tr trace) play() []step {
 			requests[s.Request] = new(Request)
 			requests[s.Request].Start(c, ms(s.AtMs), &Ask{
 				s.Lookup, proof.Hash{s.State}, proof.Hash{s.Payload}, s.LastRound, s.UntilAccepted,
-				Carrier(slices.Index(carrierNames, s.Carrier)), s.MayUseHTTPS, ms(s.TimeoutMs),
+				Carrier(slices.Index(carrierNames, s.Carrier)), s.MayUseHTTPS, ms(s.TimeoutMs), s.Patient,
 			})
 			s.MinRound = requests[s.Request].MinRound
 		}

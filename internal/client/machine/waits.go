@@ -1,6 +1,10 @@
 package machine
 
-import "time"
+import (
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+)
 
 const (
 	// A try that is still opening after this long gets another beside it.
@@ -55,10 +59,38 @@ func (t *try) replyWait() time.Duration { return t.roundTrip + max(t.roundTrip/2
 
 // overdueAfter is how long after it is sent a request is worth sending to another gateway too.
 func (r *Request) overdueAfter(t *try) time.Duration {
-	if r.confirming || r.ask.Lookup && !r.unsettled { // otherwise it waits for a spend that its gateway holds
-		return lateBy + t.roundTrip
+	if r.awaitsRound() {
+		return lateBy + t.roundTrip + r.client.Round
 	}
-	return lateBy + t.roundTrip + r.client.Round
+	return lateBy + t.roundTrip
+}
+
+// awaitsRound reports whether the answer comes with a round. A lookup's does if its gateway holds a spend of the state.
+func (r *Request) awaitsRound() bool { return !r.confirming && (!r.ask.Lookup || r.unsettled) }
+
+// lateness returns that of answers like this request's.
+func (r *Request) lateness() *lateness {
+	if r.awaitsRound() {
+		return &r.client.lateRounds
+	}
+	return &r.client.lateLookups
+}
+
+// pauseFor returns the wait before a retry.
+func (r *Request) pauseFor() time.Duration {
+	wait := min(retryWait<<min(r.pauses-1, 8), maxBackOff)
+	if !r.confirming { // which has too little time to wait as long as it is asked
+		wait = max(wait, min(r.retryAfter, maxRetryAfter))
+	}
+	if r.hadWord && r.refusal == pb.Refusal_REFUSAL_NO_QUORUM {
+		wait = min(wait, maxPauseAfterWord)
+	}
+	return wait + r.client.jitter(wait)
+}
+
+// isTooLate reports whether the timeout would cut off a try that began at next.
+func (r *Request) isTooLate(next Time) bool {
+	return next+min(time.Second, r.ask.Timeout/8) >= r.giveUp
 }
 
 // tryLimit is how long a request relies on a gateway that shows life but gives no answer.

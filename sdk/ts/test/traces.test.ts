@@ -12,7 +12,7 @@ type Step = { at_ms: number; event: string; actions: string[] } & Partial<
   { carrier: CarrierName; refusal: string; finding: string } & Record<Count, number> & Record<Flag, boolean>
 >;
 type Count = "request" | "state" | "payload" | "last_round" | "try" | "deadline" | "min_round" | `${string}_ms`;
-type Flag = "lookup" | "until_accepted" | "may_use_https" | "unsent" | "busy" | "https_room" | "not_logged";
+type Flag = "lookup" | "until_accepted" | "may_use_https" | "unsent" | "busy" | "https_room" | "not_logged" | "patient";
 
 const hash = (firstByte = 0) => firstByte.toString(16).padStart(2, "0").padEnd(64, "0");
 
@@ -24,6 +24,7 @@ function start(memory: Memory, step: Step): Machine {
     carrier: step.carrier ?? "datagram",
     mayUseHttps: step.may_use_https ?? false,
     timeoutMs: step.timeout_ms ?? 0,
+    patient: step.patient,
   });
 }
 
@@ -58,7 +59,7 @@ for (const trace of traces) {
   test(trace.name, () => {
     const policy = { roundMs: trace.round_ms, retryOverloaded: trace.retry_overloaded, random: () => trace.random };
     const memory = new Memory(policy, new Place(trace.gateways), new SentSpends());
-    memory.earn(trace.credit);
+    memory.budget.earn(trace.credit);
     const machines: Machine[] = [];
     for (const step of trace.steps as Step[]) {
       const { request = 0, actions, wake_ms = Infinity, min_round = 0 } = step;

@@ -36,14 +36,17 @@ export interface ClientOptions {
   readonly gateways?: readonly string[];
   /** An access token or a device token, if the gateways ask for one. */
   readonly token?: string;
-  /** How long one request is retried: by default 15 s, or three rounds if that is longer. */
+  /**
+   * How long one request is retried: by default 15 s, or three rounds if that is longer. If it is not set,
+   * a request on a stream also waits for its token's rate limit for as long as others are being answered.
+   */
   readonly timeoutMs?: number;
   /**
    * Also takes an "unspent" that no certifiers confirm, if its round is at most this old by the device's clock. A mirror
    * gives no other. A lying gateway's "unspent" can then be that old too.
    */
   readonly maxAgeMs?: number;
-  /** Also retries the refusals "overloaded" and "rate limited". */
+  /** Also retries the refusals "overloaded" and "rate limited". A stream keeps to its token's rate without it. */
   readonly retryOverloaded?: boolean;
   /**
    * The wallet's durable record of what it has sent: under Node, `sentInFolder`. With it, a spend is "refused" if its
@@ -102,6 +105,7 @@ export class Client {
       timeoutMs: options.timeoutMs ?? Math.max(15_000, 3 * roundMs),
       maxAgeMs: options.maxAgeMs,
       retryOverloaded: options.retryOverloaded ?? false,
+      patient: options.timeoutMs === undefined,
       newSpends: options.newSpends === true && platform !== webPlatform,
     };
     this.#trust = new Trust(new Verifier(network), options.rounds ?? (keepsRounds(sent) ? sent : undefined));

@@ -89,6 +89,7 @@ export class Courier {
       mayUseHttps: carriers.https !== undefined,
       // The wait for the wallet's stores counts, but a store that hangs does not use up the spend's time.
       timeoutMs: Math.max(timeoutMs - (performance.now() - began), timeoutMs / 2),
+      patient: options.timeoutMs === undefined && this.#shared.settings.patient,
     };
     rotation.start();
     const counts = openOnly ? 0 : 1;

@@ -16,6 +16,8 @@ export interface Settings {
   readonly timeoutMs: number;
   readonly maxAgeMs: number | undefined;
   readonly retryOverloaded: boolean;
+  /** The caller set no timeout. */
+  readonly patient: boolean;
   readonly newSpends: boolean;
   /** How long a read of rounds waits for one gateway before it tries the next. */
   readonly patienceMs: number;

@@ -98,9 +98,14 @@ export abstract class Request<T> {
 
   protected abstract conclude(reply: Reply, evidence: Evidence | undefined): Verdict;
 
-  /** The machine also refuses in the name of a gateway that has lately been busy. */
+  /** The machine also refuses in the name of a gateway that has lately been busy, or has limited the rate. */
   protected reasonFor({ refusal }: Ending): string {
-    return refusal ? (this.#refusals.get(refusal) ?? "the gateway is overloaded; try again shortly") : this.failure;
+    if (!refusal) return this.failure;
+    const unsent =
+      refusal === "rate limited"
+        ? "it was still waiting for its turn under the token's rate limit"
+        : "the gateway is overloaded; try again shortly";
+    return this.#refusals.get(refusal) ?? unsent;
   }
 
   /** What the reply's proof says of its round. For "unspent", the caller goes on to check that the round is recent. */

@@ -21,6 +21,8 @@ export interface Ask {
   /** Lets a request that starts by datagram change carrier. */
   readonly mayUseHttps: boolean;
   readonly timeoutMs: number;
+  /** Begins the timeout again at each answer to another request, while this one waits for its turn on a stream. */
+  readonly patient?: boolean;
 }
 
 /** What a carrier can tell of a try without reading an answer. */

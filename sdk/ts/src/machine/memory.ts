@@ -1,9 +1,8 @@
+import { Budget, Lateness } from "./budget.js";
+import { Pace } from "./pace.js";
 import type { SentSpends } from "./sent.js";
 import { Throttle } from "./throttle.js";
-
-/** Each request that ends earns 1, so one in this many can have an extra try. */
-export const EXTRA_TRY_COST = 32;
-const MAX_CREDIT = 16 * EXTRA_TRY_COST;
+import type { Policy } from "./waits.js";
 
 /** Which of a client's gateways its requests start at. */
 export class Place {
@@ -22,14 +21,6 @@ export class Place {
   }
 }
 
-export interface Policy {
-  readonly roundMs: number;
-  /** Also retries the refusals "overloaded" and "rate limited". */
-  readonly retryOverloaded: boolean;
-  /** Returns a number from 0 up to 1. */
-  readonly random: () => number;
-}
-
 /** What the requests of one client, or of one stream, learn from each other. */
 export class Memory {
   readonly policy: Policy;
@@ -39,9 +30,12 @@ export class Memory {
   blockedUntil = 0;
   /** When the latest final answer verified. */
   answeredAt = 0;
+  readonly budget = new Budget();
+  readonly pace = new Pace();
+  /** Of answers that wait for a round, and of those that do not. */
+  readonly lateRounds = new Lateness();
+  readonly lateLookups = new Lateness();
   readonly #throttles: Throttle[] = [];
-  /** Pays for the extra tries that overdue answers cause. It starts empty, or new clients could double the load. */
-  #credit = 0;
 
   constructor(policy: Policy, place: Place, sent: SentSpends) {
     this.policy = policy;
@@ -52,15 +46,5 @@ export class Memory {
   throttle(gateway: number): Throttle {
     this.#throttles[gateway] ??= new Throttle();
     return this.#throttles[gateway];
-  }
-
-  earn(amount: number): void {
-    if (this.#credit < MAX_CREDIT) this.#credit += amount;
-  }
-
-  payForExtraTry(): boolean {
-    if (this.#credit < EXTRA_TRY_COST) return false;
-    this.#credit -= EXTRA_TRY_COST;
-    return true;
   }
 }

@@ -34,6 +34,12 @@ export abstract class Course {
   protected opens = 0;
   protected silences = 0;
   protected pauses = 0;
+  /** `nextAt` ends a pause. */
+  protected paused = false;
+  /** Its place in the stream's pace, until it is sent. */
+  protected turn = 0;
+  /** An extra try has been opened since the request was last sent. */
+  protected askedTwice = false;
 
   /** What is known of datagrams: since when they have drawn nothing, and whether any, or a sealed one, has drawn a reply. */
   protected quietFrom: number;
@@ -89,8 +95,7 @@ export abstract class Course {
   protected relyOn(t: Try): void {
     t.unanswered = 0;
     if (t.stage === "active") return;
-    t.stage = "active";
-    this.nextAt = Infinity;
+    [t.stage, this.nextAt, this.paused] = ["active", Infinity, false];
     this.closeOpening(t.carrier);
   }
 
@@ -118,6 +123,7 @@ export abstract class Course {
       this.fallBack();
       return;
     }
+    if (!extra && this.#isPaced && this.#awaitsTurn()) return;
     let heldAt: number | undefined;
     const candidates = this.busy && !extra ? this.left : this.gateways; // after a busy one, only the others
     for (let passed = 0; passed < candidates; passed++) {
@@ -127,8 +133,8 @@ export abstract class Course {
       if (this.open.some((t) => t.gateway === gateway && suffices(t))) continue;
       const throttle = this.memory.throttle(gateway);
       // A gateway answers for a spend that it may hold even when it is busy.
-      if (this.deadline || this.unsettled || !throttle.holds(this.now, this.memory.policy.random)) {
-        if (extra && !this.memory.payForExtraTry()) return;
+      if (this.#isUrgent || this.unsettled || !throttle.holds(this.now, this.memory.policy.random)) {
+        if (extra && !this.memory.budget.take()) return;
         [this.cursor, this.left] = [gateway + 1, Math.max(this.left - passed - 1, 0)];
         this.openAt(gateway, extra);
         return;
@@ -146,12 +152,40 @@ export abstract class Course {
     }
   }
 
+  /** The spend is known to be accepted, or has lapsed. Its client must hear by a deadline, so nothing holds it back. */
+  get #isUrgent(): boolean {
+    return this.deadline !== 0 || this.confirming || this.minRound !== 0;
+  }
+
+  get #isPaced(): boolean {
+    return this.carrier === "stream" && !this.#isUrgent;
+  }
+
+  /** The latest refusal is for the token's rate. One for its quota asks for a longer wait. */
+  protected get isOverRate(): boolean {
+    return this.refusal === "rate limited" && this.retryAfterMs <= waits.MAX_RETRY_MS;
+  }
+
+  /** Whether the stream's pace puts the next try off. */
+  #awaitsTurn(): boolean {
+    const [at, turn] = this.memory.pace.wait(this.now, this.turn);
+    this.turn = turn;
+    if (turn && this.ask.patient) this.giveUpAt = Math.max(this.giveUpAt, this.memory.answeredAt + this.ask.timeoutMs);
+    if (at === this.now) return false;
+    this.refusal ??= "rate limited"; // in the gateway's name
+    this.nextAt = at;
+    if (this.#isTooLate(at)) this.#giveUpSending();
+    return true;
+  }
+
   protected openAt(gateway: number, extra: boolean): void {
     const [number, carrier] = [this.#freeNumber(), this.carrier];
     const times = { openedAt: this.now, sentAt: 0, repeatAt: Infinity, limitAt: this.limitAt, roundTripMs: 0 };
     const counts = { unanswered: 0, cookies: 0, parts: 0 };
     this.tries[number] = { number, carrier, gateway, extra, stage: "opening", ...times, ...counts };
     this.actions.push({ kind: "open", try: number, carrier, gateway });
+    this.paused = false;
+    this.askedTwice ||= extra;
     if (extra) return;
     const nextAt =
       carrier === "datagram"
@@ -214,6 +248,9 @@ export abstract class Course {
       this.#pause();
     } else if (inDoubt && this.refusal === "unauthorized" && !this.deadline && !this.has("silent")) {
       this.stop(); // only the caller can mend a token, so it is told at once, though the spend is unknown
+    } else if (this.isOverRate && this.#isPaced) {
+      [this.cursor, this.left] = [gateway, this.gateways];
+      this.openNext();
     } else if (inDoubt || (overloaded && this.memory.policy.retryOverloaded)) {
       this.#pause();
     } else if (this.has("silent")) {
@@ -235,10 +272,11 @@ export abstract class Course {
 
   /** Waits before the next try. It makes none that the timeout would cut off, which would turn a refusal into unknown. */
   #pause(): void {
-    const { policy, place, answeredAt } = this.memory;
+    const { budget, place, answeredAt } = this.memory;
     const noQuorum = this.refusal === "no quorum";
-    const mostMs = noQuorum && this.hadWord ? waits.MAX_PAUSE_AFTER_WORD_MS : waits.MAX_RETRY_MS;
-    this.nextAt = this.now + waits.pauseMs(policy, this.pauses++, this.retryAfterMs, mostMs);
+    budget.noteFailure();
+    this.pauses++;
+    [this.nextAt, this.paused] = [this.now + this.#pauseMs(), true];
     [this.opens, this.left, this.busy, this.passedOver] = [0, this.gateways, false, 0];
     if (this.fellBack) {
       // HTTPS has failed too, so datagrams were not the trouble.
@@ -251,7 +289,37 @@ export abstract class Course {
     if (this.carrier === "stream" && gatewayIsUp && this.now - since < waits.STAY_MS) {
       this.cursor = this.seenAt = place.current;
     }
-    if (this.nextAt + Math.min(1000, this.ask.timeoutMs / 8) < this.giveUpAt) return;
+    if (this.#isTooLate(this.nextAt)) this.#giveUpSending();
+  }
+
+  #pauseMs(): number {
+    const mostMs = this.refusal === "no quorum" && this.hadWord ? waits.MAX_PAUSE_AFTER_WORD_MS : waits.MAX_RETRY_MS;
+    const askedMs = this.confirming ? 0 : this.retryAfterMs; // it has too little time to wait as long as it is asked
+    return waits.pauseMs(this.memory.policy, this.pauses - 1, askedMs, mostMs);
+  }
+
+  /**
+   * Ends a pause, or sits out another if the budget allows no retry. The last try always
+   * goes, as only a fresh refusal can tell the caller that nothing was logged.
+   */
+  protected resume(): void {
+    const next = this.now + this.#pauseMs();
+    if (this.#isUrgent || this.#isTooLate(next) || this.memory.budget.allowsRetry(this.now)) {
+      this.paused = false;
+      this.openNext();
+    } else {
+      this.quietFrom += next - this.now; // no datagram goes unanswered meanwhile
+      this.nextAt = next;
+    }
+  }
+
+  /** Whether the timeout would cut off a try that began then. */
+  #isTooLate(at: number): boolean {
+    return at + Math.min(1000, this.ask.timeoutMs / 8) >= this.giveUpAt;
+  }
+
+  /** Ends the request, unless a silent gateway may yet answer. */
+  #giveUpSending(): void {
     this.nextAt = Infinity;
     if (!this.has("silent")) this.stop();
   }
@@ -268,7 +336,6 @@ export abstract class Course {
     this.closeAll();
     const outcome = this.memory.sent.end(this.ask, legacy, this.deadline) ? "sent before" : own;
     const refusal = own === "answer" || own === "accepted" ? undefined : this.refusal;
-    this.memory.earn(1);
     this.finished = true;
     const clean = own !== "answer" && !legacy.maybeLogged;
     this.actions.push({ kind: "finish", outcome, refusal, retryAfterMs: this.retryAfterMs, clean });

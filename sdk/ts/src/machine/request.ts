@@ -1,5 +1,5 @@
+import { EXTRA_TRY_COST, type Lateness, MAX_LATE_ROUNDS } from "./budget.js";
 import type { Answered, Event, Refused, TryEvent } from "./events.js";
-import { EXTRA_TRY_COST } from "./memory.js";
 import { Course } from "./next.js";
 import type { Try } from "./try.js";
 import * as waits from "./waits.js";
@@ -20,6 +20,8 @@ export class Machine extends Course {
   /** A Hello has drawn a key before an earlier one did. */
   #lossy = false;
   #busyCount = 0;
+  /** When the answer would be overdue if none had been late. */
+  #dueAt = 0;
 
   step(now: number, event: Event): void {
     if (this.finished) return;
@@ -58,7 +60,9 @@ export class Machine extends Course {
         this.#lose(t);
       }
     }
-    if (!this.finished && this.now >= this.nextAt) this.openNext();
+    if (this.finished || this.now < this.nextAt) return;
+    if (this.paused) this.resume();
+    else this.openNext();
   }
 
   #stepTry(event: TryEvent): void {
@@ -66,6 +70,7 @@ export class Machine extends Course {
     if (!t || t.stage === "closed") return;
     const accepted = Boolean(this.sendsSpend && !this.deadline && event.deadline);
     if (accepted) [this.deadline, this.maybeLogged, t.accepting] = [event.deadline ?? 0, true, true];
+    if (accepted || (event.kind === "answered" && !t.accepting)) this.#noteServed(t);
     if (t.carrier === "datagram" && event.kind !== "ready" && event.kind !== "lost") this.#hearDatagram(t, event);
     switch (event.kind) {
       case "ready":
@@ -134,6 +139,21 @@ export class Machine extends Course {
     this.closeOpening("https");
   }
 
+  /** Takes a try's first sign that its request was let in. */
+  #noteServed(t: Try): void {
+    if (this.pauses > 0) this.memory.budget.noteRetryServed();
+    if (t.carrier === "stream") this.memory.pace.noteServed(this.now);
+  }
+
+  /** Whether the answer comes with a round. A lookup's does if its gateway holds a spend of the state. */
+  get #awaitsRound(): boolean {
+    return !this.confirming && (this.ask.spend !== undefined || this.unsettled);
+  }
+
+  get #lateness(): Lateness {
+    return this.#awaitsRound ? this.memory.lateRounds : this.memory.lateLookups;
+  }
+
   #ready(t: Try, roundTripMs: number, expectMs = 0): void {
     const overtaken = (other: Try) => other.stage === "opening" && other.openedAt < t.openedAt;
     const earlier = t.carrier === "datagram" && this.tries.find(overtaken);
@@ -160,12 +180,14 @@ export class Machine extends Course {
     [t.sentAt, t.limitAt] = [this.now, this.limitAt];
     this.relyOn(t);
     this.transmit(t, "send");
-    [this.opens, this.cursor] = [0, t.gateway + 1];
+    [this.opens, this.cursor, this.turn] = [0, t.gateway + 1, 0];
     if (t.extra) return;
-    // A lookup of an unsettled state waits for a spend that its gateway holds.
-    const awaitsRound = !this.confirming && (this.ask.spend || this.unsettled);
-    const roundMs = awaitsRound ? this.memory.policy.roundMs : 0;
-    if (this.gateways > 1) this.nextAt = this.now + waits.LATE_BY_MS + t.roundTripMs + roundMs;
+    if (this.gateways > 1) {
+      const roundMs = this.#awaitsRound ? this.memory.policy.roundMs : 0;
+      [this.#dueAt, this.askedTwice] = [this.now + waits.LATE_BY_MS + t.roundTripMs + roundMs, false];
+      // The lookup of a lapsed spend has no time to be patient.
+      this.nextAt = this.#dueAt + (this.confirming ? 0 : this.#lateness.at(this.now));
+    }
     // A shard's refusal says nothing against the gateway that passed it on.
     if (!this.refusal || this.busy) this.moveTo(t.gateway);
   }
@@ -173,6 +195,7 @@ export class Machine extends Course {
   #notice(t: Try, expectMs: number, accepted: boolean): void {
     if (this.ask.untilAccepted && this.deadline && !this.confirming) {
       this.moveTo(t.gateway);
+      this.memory.budget.earn(1);
       this.finish("accepted", { maybeLogged: true });
       return;
     }
@@ -249,6 +272,8 @@ export class Machine extends Course {
       if (httpsRoom && this.mayFallBack) this.roomAt = t.gateway;
       else this.memory.throttle(t.gateway).noteBusy(this.now, t.carrier, tookMs, retryAfterMs);
       [this.#busyCount, this.cursor, this.left] = [this.#busyCount + 1, t.gateway + 1, this.gateways - 1];
+    } else if (t.carrier === "stream" && this.isOverRate) {
+      this.memory.pace.noteRefused(this.now);
     }
     this.hadWord ||= notLogged;
     // This gateway alone may lack the token, or be cut off from a shard that another hears.
@@ -274,9 +299,14 @@ export class Machine extends Course {
       this.moveTo(t.gateway + 1); // if this gateway lied, the next can show it
     } else if (!t.extra || prompt) {
       // A prompt extra try shows room to spare. After a slow one, the shard or the committee may be what is slow.
-      if (t.extra) this.memory.earn(EXTRA_TRY_COST);
+      if (t.extra) this.memory.budget.earn(EXTRA_TRY_COST);
       this.moveTo(t.gateway);
     }
+    if (this.askedTwice) {
+      const mostMs = MAX_LATE_ROUNDS * this.memory.policy.roundMs;
+      this.#lateness.note(this.now, Math.min(this.now - this.#dueAt + waits.LATE_BY_MS, mostMs));
+    }
+    this.memory.budget.earn(1);
     this.memory.answeredAt = this.now;
     const { finding } = answer;
     this.finish("answer", finding === "bound" ? { boundTo: answer.payload } : { maybeLogged: finding === "unproven" });

@@ -1,4 +1,10 @@
-import type { Policy } from "./memory.js";
+export interface Policy {
+  readonly roundMs: number;
+  /** Also retries the refusals "overloaded" and "rate limited". A stream waits for its token's rate without it. */
+  readonly retryOverloaded: boolean;
+  /** Returns a number from 0 up to 1. */
+  readonly random: () => number;
+}
 
 /** A try that is still opening after this long gets another beside it. */
 export const HELLO_MS = 125;
