@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -34,6 +35,7 @@ type programs struct {
 // program is a goroutine that stands for a process.
 type program struct {
 	args      []string
+	folder    string // a node's own, as an absolute path
 	input     io.Closer
 	interrupt context.CancelFunc
 	code      int // set before done is closed
@@ -65,6 +67,9 @@ func (all *programs) start(cmd *exec.Cmd) (process.Process, error) {
 	}
 	stdin, input := io.Pipe()
 	p := &program{args: cmd.Args[1:], input: input, done: make(chan struct{})}
+	if len(p.args) > 1 && p.args[0] == "node" {
+		p.folder, _ = filepath.Abs(p.args[1]) // the working folder was just entered
+	}
 	var ctx context.Context
 	ctx, p.interrupt = context.WithCancel(context.WithValue(context.Background(), programKey{}, p))
 	all.mu.Lock()
@@ -73,6 +78,7 @@ func (all *programs) start(cmd *exec.Cmd) (process.Process, error) {
 	go func() {
 		p.code = all.main(ctx, p.args, stdin, output{p, cmd.Stdout}, output{p, cmd.Stderr})
 		p.closeSockets()
+		p.leavePIDFile()
 		p.interrupt()
 		time.Sleep(startTime)
 		close(p.done)
@@ -163,9 +169,7 @@ func (p *program) CloseInput() { p.input.Close() }
 
 func (p *program) Wait() process.Exit {
 	<-p.done
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.killed {
+	if p.wasKilled() {
 		return process.Exit{Code: -1, How: "signal: killed"}
 	}
 	return process.Exit{Code: p.code, How: fmt.Sprint("exit status ", p.code)}

@@ -106,7 +106,7 @@ func simulate(t *testing.T, main Main, test func(*testing.T)) {
 	network, began := newNetwork(), time.Now()
 	running = &programs{main: main}
 	sockets.Dial, sockets.Listen, udp.Serve, process.Start = network.dial, network.listen, network.serveUDP, running.start
-	disk.SyncFile, disk.SyncFolder = func(*os.File) error { return nil }, func(string) error { return nil }
+	disk.SyncFile, disk.SyncFolder = running.sync, func(string) error { return nil }
 	http.DefaultTransport = &http.Transport{DialContext: sockets.Dialler(net.Dialer{})}
 	bubble.Abandon(t, began, test)
 }

@@ -8,11 +8,16 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/internal/sys/process"
 	"keelstone.example/keelstone/internal/sys/sockets"
 )
@@ -80,6 +85,38 @@ func TestAProgramsSocketsEndWithIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// tidy is a node that stores a last state, and removes its pid file, however it ends.
+func tidy(ctx context.Context, args []string, _ io.Reader, _, _ io.Writer) int {
+	pid, err := pidfile.Acquire(filepath.Join(args[1], config.PIDFile))
+	if err != nil {
+		return 1
+	}
+	<-ctx.Done()
+	_ = disk.Replace(disk.OS(args[1]), "last", func(disk.File) error { return nil })
+	_ = pid.Release()
+	return 0
+}
+
+func TestAKilledNodeLeavesItsFolderAsACrashWould(t *testing.T) {
+	Test(t, tidy, func(t *testing.T) {
+		dir := t.TempDir()
+		for _, end := range []struct {
+			signal syscall.Signal
+			leaves string
+		}{{syscall.SIGKILL, config.PIDFile}, {syscall.SIGTERM, "last"}} {
+			node, err := process.Start(&exec.Cmd{Args: []string{"keelstone", "node", dir}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			node.Signal(end.signal)
+			node.Wait()
+			if left, _ := disk.OS(dir).List("."); !slices.Equal(left, []string{end.leaves}) {
+				t.Errorf("a node that was %v left %v, want only %s", end.signal, left, end.leaves)
+			}
+		}
+	})
 }
 
 func TestAReadEndsExactlyAtItsDeadline(t *testing.T) {
