@@ -194,7 +194,7 @@ func TestAStreamOnANarrowLinkIsRefusedSoonAndAlone(t *testing.T) {
 				longest[a.Outcome] = max(longest[a.Outcome], time.Since(time.Unix(0, int64(a.Tag))))
 			}
 			other.send(lookupRequest(1, proof.Hash{2}))
-			other.after(max(time.Duration(len(message))*time.Second/bytesPerSecond, 10*time.Millisecond), outcomes{1: proved})
+			other.after(max(time.Duration(len(message))*time.Second/bytesPerSecond, 30*time.Millisecond), outcomes{1: proved}) // it may wait 20 ms for a poll of the seats
 		}
 		if counts[refused] == 0 || longest[proved] > 5*time.Second || longest[refused] > time.Second {
 			t.Fatalf("the answers are %v, and their longest waits %v", counts, longest)

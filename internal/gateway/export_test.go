@@ -36,7 +36,7 @@ func (g *Gateway) Load() intake.Load { return g.load(clock.Now()) }
 // UseUpRate sets a rate, and admits all that it has room for.
 func (g *Gateway) UseUpRate() {
 	for range 20 {
-		g.intake.Observe(admission.Signs{Link: time.Hour})
+		g.intake.Observe(admission.Signs{Answers: time.Hour})
 	}
 	for range 1000 {
 		g.intake.Offer(new(access.Caller), 0, &dispatch.Order{Lookup: true, Born: clock.Now()}, goneSink{})

@@ -153,7 +153,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 // assemble makes the intake, the carriers over it, and the server over those.
 func (g *Gateway) assemble(timing dispatch.Timing) {
 	config := g.config
-	g.intake = intake.New(intake.Config{NoShardLink: config.Mirror, View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
+	g.intake = intake.New(intake.Config{View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
 	g.streams = streams.New(g.intake, timing)
 	g.reads = reads.New(reads.Config{
 		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,

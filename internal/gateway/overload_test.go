@@ -125,7 +125,7 @@ func (term *terminal) countOverloaded() (count int) {
 	return count
 }
 
-func TestAGatewayWhoseLinkIsSlowAdmitsLess(t *testing.T) {
+func TestAGatewayWhoseShardIsSlowAdmitsNoLess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := gatewaytest.New(t, 1, 1)
 		g := n.Start(0, gateway.Config{})
@@ -137,7 +137,7 @@ func TestAGatewayWhoseLinkIsSlowAdmitsLess(t *testing.T) {
 		}
 		heal(n)
 		time.Sleep(2 * time.Second)
-		if rate := g.Admitted(); rate > 500 {
+		if rate := g.Admitted(); !math.IsInf(rate, 1) {
 			t.Fatalf("it admits %.2f", rate)
 		}
 	})
@@ -467,30 +467,5 @@ func TestABusyGatewayAnswersForSpendsThatAnotherTook(t *testing.T) {
 		lose[wire.Recognized](n)
 		term.send(spendRequest(6, other))
 		term.after(600*time.Millisecond, outcomes{6: refused})
-	})
-}
-
-func TestLookupsThatWaitForARoundDoNotShowASlowLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := gatewaytest.New(t, 1, 1)
-		g := n.Start(0, gateway.Config{})
-		term := openTerminal(t, n, "")
-		newest := uint64(1)
-		for tag := range uint64(1000) {
-			if tag%100 == 99 {
-				n.Certify()
-				newest++
-			}
-			lookup := lookupRequest(tag, proof.Hash{byte(tag)})
-			lookup.MinRound = newest + 3
-			term.send(lookup)
-			time.Sleep(10 * time.Millisecond)
-			if rate := g.Admitted(); !math.IsInf(rate, 1) {
-				t.Fatalf("after %d lookups it admits %.2f", tag, rate)
-			}
-		}
-		if a := <-term.answers; a.Outcome != proved {
-			t.Fatalf("the first lookup got %v", a)
-		}
 	})
 }

@@ -39,10 +39,12 @@ func TestAGatewayRefusesTheShareThatTheLeaderNames(t *testing.T) {
 		term.after(moment, outcomes{1: accepted})
 
 		tell(0, wire.WholeShare/2)
-		for tag := range uint64(4) { // of one range, so that one dispatcher draws for them all
-			term.send(spendRequest(2+tag, inFirstRange(n, tag)))
+		for tag := range uint64(2000) { // of one range, so that one dispatcher draws for them all
+			term.send(spendRequest(10+tag, inFirstRange(n, tag)))
 		}
-		term.after(moment, outcomes{2: accepted, 3: refused, 4: accepted, 5: refused})
+		if lost := term.countOverloaded(); lost < 900 || lost > 1100 {
+			t.Fatalf("%d of 2,000 were refused", lost)
+		}
 
 		// A retry passes, and so does a lookup while the replicas are quick.
 		tell(0, wire.WholeShare)

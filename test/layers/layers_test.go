@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/gateway/access"},
 	{"internal/gateway/admission"},
 	{"internal/gateway/dispatch"},
-	{"internal/gateway/clock", "internal/gateway/meters"},
+	{"internal/gateway/clock", "internal/gateway/fair", "internal/gateway/meters"},
 	{"internal/certifier/check"},
 	{"internal/shard/admit", "internal/shard/archiver", "internal/shard/propose", "internal/shard/prove", "internal/shard/recovery", "internal/shard/restore", "internal/shard/split"},
 	{"internal/shard/answer", "internal/shard/cosign", "internal/shard/fetch"},

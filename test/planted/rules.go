@@ -50,7 +50,9 @@ const (
 	loadFile      = "internal/shard/admit/load.go"
 	arrivalsFile  = "internal/shard/admit/arrivals.go"
 	shareFile     = "internal/gateway/dispatch/share.go"
-	gatewayFile   = "internal/gateway/admission/admission.go"
+	gatewayFolder = "internal/gateway/admission"
+	gatewayFile   = gatewayFolder + "/admission.go"
+	paceFile      = gatewayFolder + "/cores.go"
 )
 
 var admissionRules = []bug{
@@ -92,14 +94,18 @@ var admissionRules = []bug{
 }
 
 var gatewayRules = []bug{
-	without("gateway-wait-for-a-core", gatewayFile, `min(c.recent[0].Requests, c.recent[1].Requests)`, `0`).under("gateway-forgeries"),
-	without("gateway-late-answers", gatewayFile, `min(c.recent[0].Answers, c.recent[1].Answers+c.Interval())`, `time.Duration(0)`).under("gateway-surge-2x"),
-	without("gateway-unsent-bytes", gatewayFile, `from.Unsent.Seconds()/`, `0/`).under("gateway-link-surge"),
-	without("gateway-rate", gatewayFile, `float64(c.paidUntil-now) / `, `0 / `).under("gateway-surge-2x"),
-	without("gateway-memory", gatewayFile, `, 1+(newest.Memory-0.75)/0.2)`, `)`).
+	without("gateway-wait-for-a-core", gatewayFile, `min(c.signs.Requests, s.Requests)`, `0`).under("gateway-forgeries"),
+	without("gateway-unsent-bytes", gatewayFile, `unsent.Seconds()/`, `0/`).under("gateway-link-surge"),
+	without("gateway-rate", gatewayFile, `c.cores.charge(now, states)`, ``).under("gateway-surge-2x"),
+	without("gateway-memory", gatewayFile, `1 + (c.signs.Memory-0.75)/0.2`, `0`).
 		by("internal/gateway", "TestABusyGatewayAnswersOnlyForAcceptedSpends"),
-	without("gateway-waste", gatewayFile, `fullness*(1+from.Waste)`, `fullness`).
-		by("internal/gateway", "TestAnOverloadedShardCostsTheWastefulTheirShareFirst"),
-	without("gateway-stall-is-no-load", gatewayFile, `c.behindFor() < stallSigns`, `c.behindFor() < 1`).under("gateway-stall"),
+	without("gateway-waste", gatewayFile, `wasteful && c.waste.backlog(now) > 1`, `false`).under("forgeries"),
+	without("gateway-fairness", gatewayFile, `c.callers.byCount.Cut(place.Level, chance(fullness))`, `chance(fullness)`).under("gateway-heavy-caller"),
+	without("gateway-polls-are-free", gatewayFile, `(verdict != Admitted || c.cores.limited())`, `verdict != Admitted`).
+		by(gatewayFolder, "TestABacklogAndItsPollsGetNoNewSpendRefused"),
+	without("gateway-stall-is-no-load", paceFile, `queued < stallSigns`, `queued < 1`).by(gatewayFolder, "TestTheRateIsThePaceAtWhichQueuedAnswersLeave"),
+	without("gateway-backlog-is-no-load", paceFile, `max(excess, 1)`, `math.Inf(1)+excess`).under("gateway-after-outage"),
+	without("gateway-shard-catches-up", paceFile, `if s.Backlog {`, `if false {`).under("outage-of-10-s"),
+	without("gateway-works-off-its-queue", paceFile, `max(excess, 1)`, `1+0*excess`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("client-throttle", "internal/client/machine/throttle.go", `halvings > 0 && random()`, `false && random()`).under("gateway-surge-2x"),
 }

@@ -20,6 +20,8 @@ type Caller struct {
 	// Memory is what it holds now, and LargeBodies how many of those it is sending.
 	Memory      Budget
 	LargeBodies atomic.Int32
+	// Account is how it stands with admission.
+	Account admission.Account
 
 	anonymous bool    // it is an address
 	device    *device // nil unless it is one
@@ -27,7 +29,6 @@ type Caller struct {
 	// lastNeighboured is the state of its last proof that showed another.
 	lastNeighboured              atomic.Pointer[proof.Hash]
 	refunds                      atomic.Pointer[rate.Limiter] // nil until it has had one
-	waste                        admission.Waste
 	connections, streams, audits atomic.Int32
 }
 
@@ -133,11 +134,8 @@ func (c *Caller) Note(r dispatch.Reply) {
 		c.refund(&r)
 		return
 	}
-	c.waste.Note(r.ID, wasted)
+	c.Account.Note(r.ID, r.Lookup, wasted)
 }
-
-// Waste is its [admission.Waste.Share].
-func (c *Caller) Waste() float64 { return c.waste.Share() }
 
 // MayAudit returns why the caller may not, or nil.
 func (c *Caller) MayAudit() error {

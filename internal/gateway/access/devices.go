@@ -12,6 +12,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
+	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -26,6 +27,7 @@ const (
 type maker struct {
 	terms       atomic.Pointer[terms]
 	memory      Budget
+	group       admission.Group
 	connections atomic.Int32
 	streams     int // guarded by the gate's sizing
 	log         *slog.Logger
@@ -192,6 +194,7 @@ func (g *Gate) grantClaim(c *claim, now time.Time) *Caller {
 
 func (g *Gate) newDevice(name deviceName, shown *grant, t *terms) *Caller {
 	c := &Caller{device: &device{deviceName: name}, Memory: Budget{parent: &name.maker.memory}}
+	c.Account.Group = &name.maker.group
 	c.device.grant.Store(shown)
 	g.limitDevice(c, t)
 	return c

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -45,6 +46,7 @@ type Gate struct {
 	callLife                                 time.Duration
 	streams, anonymousStreams, deviceStreams atomic.Int32
 	anonymousMemory                          Budget
+	anonymousGroup                           admission.Group
 	file                                     watchedFile // belongs to Reload
 	devices                                  deviceTable
 	checker                                  checker
@@ -212,6 +214,7 @@ func (g *Gate) addressee(address netip.Addr) *Caller {
 	c := g.addresses[bucket]
 	if c == nil {
 		c = &Caller{anonymous: true, Memory: Budget{parent: &g.anonymousMemory}}
+		c.Account.Group = &g.anonymousGroup
 		g.limitAddress(c)
 		g.addresses[bucket] = c
 	}

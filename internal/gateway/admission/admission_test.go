@@ -1,15 +1,12 @@
 package admission_test
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/internal/gateway/admission"
-	"keelstone.example/keelstone/proof"
 )
 
 // machine is a gateway, in steps of a millisecond. Half of a call's cost falls when it
@@ -17,7 +14,7 @@ import (
 type machine struct {
 	*admission.Controller
 	capacity float64 // calls a second
-	lots     *rand.Rand
+	caller   admission.Account
 
 	now           time.Duration
 	unread, ready queue
@@ -53,8 +50,20 @@ func (q *queue) take(most float64) float64 {
 	return taken
 }
 
+func newController() *admission.Controller {
+	return admission.New(time.Second, rand.New(rand.NewPCG(1, 2)).Float64)
+}
+
+func noPass() bool  { return false }
+func hasPass() bool { return true }
+
+func spend(c *admission.Controller, now time.Duration, from *admission.Account) admission.Verdict {
+	_, verdict := c.Admit(now, admission.Request{From: from, States: 1}, noPass)
+	return verdict
+}
+
 func newMachine(capacity float64) *machine {
-	return &machine{Controller: admission.New(time.Second), capacity: capacity, lots: rand.New(rand.NewPCG(1, 2))}
+	return &machine{Controller: newController(), capacity: capacity}
 }
 
 type outcome struct {
@@ -70,7 +79,7 @@ func (m *machine) offer(perSecond float64, seconds int) (o outcome) {
 	for range seconds * 1000 {
 		m.now += time.Millisecond
 		for range int(perSecond) / 1000 {
-			if m.Greets(m.now, m.lots.Float64()) {
+			if m.Greets(m.now) {
 				m.unread = append(m.unread, arrival{1, m.now})
 			} else {
 				o.refused++
@@ -78,7 +87,7 @@ func (m *machine) offer(perSecond float64, seconds int) (o outcome) {
 		}
 		halves := 2 * m.capacity / 1000
 		for ; halves >= 1 && m.unread.take(1) > 0; halves-- {
-			if m.Admit(m.now, admission.Client{}, m.lots.Float64()) == admission.Admitted {
+			if spend(m.Controller, m.now, &m.caller) == admission.Admitted {
 				m.waiting++
 			} else {
 				o.refused++
@@ -137,54 +146,62 @@ func TestAGatewayThatGetsItsCoresBackUsesThem(t *testing.T) {
 // observer shows a controller its signs.
 type observer struct {
 	*admission.Controller
+	caller   admission.Account
 	now      time.Duration
 	finished int64
 }
 
-// observe shows the same signs for a time, while this many calls a second are judged and finished.
-func (o *observer) observe(s admission.Signs, perSecond int, lasting time.Duration) float64 {
-	for range lasting / o.Interval() {
-		calls := perSecond * int(o.Interval()) / int(time.Second)
-		o.now += o.Interval()
-		for range calls {
-			o.Admit(o.now, admission.Client{}, 1)
-		}
-		o.finished += int64(calls)
-		s.Finished = o.finished
-		o.Observe(o.now, s)
-	}
-	return o.Rate()
+// spell is a time with the same signs, and so many new spends, polls with passes and final answers in a second.
+type spell struct {
+	signs                   admission.Signs
+	spends, polls, finished int
+	lasting                 time.Duration
 }
 
-func TestTheRateFollowsTheSigns(t *testing.T) {
-	const tick = 50 * time.Millisecond
-	unlimited, calm, unread := math.Inf(1), admission.Signs{}, admission.Signs{Requests: time.Second}
-	type spell struct {
-		signs     admission.Signs
-		perSecond int
-		lasting   time.Duration
+// play returns how many spends were refused.
+func (o *observer) play(spells ...spell) (refused int) {
+	for _, s := range spells {
+		for range s.lasting / time.Millisecond {
+			o.now += time.Millisecond
+			for range s.polls / 1000 {
+				o.Admit(o.now, admission.Request{From: &o.caller, Lookup: true, States: 1}, hasPass)
+			}
+			for range s.spends / 1000 {
+				if spend(o.Controller, o.now, &o.caller) != admission.Admitted {
+					refused++
+				}
+			}
+			o.finished += int64(s.finished / 1000)
+			if s.signs.Finished = o.finished; o.now%o.Interval() == 0 {
+				o.Observe(o.now, s.signs)
+			}
+		}
 	}
+	return refused
+}
+
+var queued, late = admission.Signs{Answers: 800 * time.Millisecond}, admission.Signs{Answers: 4 * time.Second}
+
+func TestTheRateIsThePaceAtWhichQueuedAnswersLeave(t *testing.T) {
+	const second, ms = time.Second, time.Millisecond
+	unlimited, calm, over := math.Inf(1), admission.Signs{}, spell{queued, 20_000, 0, 10_000, 3 * time.Second}
 	for name, c := range map[string]struct {
 		spells []spell
 		want   float64
 	}{
-		"requests wait":             {[]spell{{unread, 10_000, 11 * tick}}, 9500},
-		"they wait only briefly":    {[]spell{{unread, 10_000, 10 * tick}}, unlimited},
-		"answers are late":          {[]spell{{admission.Signs{Answers: 4 * time.Second}, 10_000, time.Second}}, 2375},
-		"the link is full":          {[]spell{{admission.Signs{Link: 2 * time.Second}, 10_000, time.Second}}, 2375},
-		"a stall":                   {[]spell{{admission.Signs{Requests: time.Second, Answers: 3 * time.Second}, 10_000, tick}}, unlimited},
-		"a distant shard":           {[]spell{{admission.Signs{Link: 400 * time.Millisecond}, 10_000, time.Second}}, unlimited},
-		"a collection":              {[]spell{{unread, 10_000, time.Second}, {calm, 10_000, 2 * time.Second}, {unread, 0, 4 * tick}}, 8550},
-		"a collection at the onset": {[]spell{{unread, 10_000, time.Second}, {unread, 0, 2 * tick}}, 8595},
-		"the rate is not reached":   {[]spell{{unread, 10_000, time.Second}, {calm, 20_000, 3500 * time.Millisecond}, {calm, 1000, 2 * time.Second}}, 9500},
-		"nothing gets done":         {[]spell{{unread, 0, 3 * time.Second}}, 500},
-		"clients are held back":     {[]spell{{unread, 10_000, time.Second}, {calm, 1000, 2 * time.Second}, {calm, 20_000, time.Second}}, 9500},
-		"it is close to falling":    {[]spell{{unread, 10_000, time.Second}, {admission.Signs{Answers: 900 * time.Millisecond}, 20_000, 9 * time.Second}}, 9990},
+		"an overload":                  {[]spell{over}, 10_000},
+		"answers queue half the time":  {[]spell{over, {calm, 20_000, 0, 0, second}, {queued, 20_000, 0, 10_000, second}}, 10_000},
+		"other work fills the cores":   {[]spell{{admission.Signs{Answers: 50 * ms}, 40_000, 0, 10_000, 3 * second}}, 17_100},
+		"the gateway keeps up":         {[]spell{{queued, 9000, 0, 10_000, 3 * second}}, unlimited},
+		"a stall":                      {[]spell{{late, 10_000, 0, 0, 400 * ms}}, unlimited},
+		"a backlog under a light load": {[]spell{{late, 8000, 0, 10_000, 3 * second}}, 10_000},
+		"a backlog under an overload":  {[]spell{{late, 80_000, 0, 10_000, 3 * second}}, 3600},
+		"clients hold back":            {[]spell{over, {calm, 1000, 0, 1000, second}, {late, 1000, 0, 10_000, second}}, 11_000},
+		"the queue has gone":           {[]spell{over, {calm, 20_000, 20_000, 1000, 1600 * ms}}, unlimited},
+		"nothing gets done":            {[]spell{{late, 0, 0, 0, 3 * second}}, 500},
 	} {
-		o := observer{Controller: admission.New(time.Second)}
-		for _, s := range c.spells {
-			o.observe(s.signs, s.perSecond, s.lasting)
-		}
+		o := observer{Controller: newController()}
+		o.play(c.spells...)
 		if rate := o.Rate(); rate < 0.99*c.want || rate > 1.01*c.want {
 			t.Errorf("%s: the rate is %.0f, want %v", name, rate, c.want)
 		}
@@ -192,109 +209,46 @@ func TestTheRateFollowsTheSigns(t *testing.T) {
 }
 
 // Several rounds' answers come faster than they can be passed on, while their clients ask again.
-func TestRepeatsDoNotMakeAnOverloadOfCatchingUp(t *testing.T) {
-	o := observer{Controller: admission.New(time.Second)}
-	for waited := time.Duration(0); waited < 2*time.Second; waited += o.Interval() * 6 / 10 {
-		for range 50 {
-			o.Admit(o.now, admission.Client{}, 1)
-		}
-		if rate := o.observe(admission.Signs{Answers: waited}, 10_000, o.Interval()); !math.IsInf(rate, 1) {
-			t.Fatalf("when answers have waited %v, the rate is %.0f", waited, rate)
-		}
+func TestABacklogAndItsPollsGetNoNewSpendRefused(t *testing.T) {
+	o := observer{Controller: newController()}
+	if refused := o.play(spell{late, 8000, 30_000, 10_000, 10 * time.Second}); refused > 0 {
+		t.Fatalf("%d were refused", refused)
 	}
-}
-
-// A gateway has been gaining on its late answers for three rounds, when the clients who wait all ask again.
-func TestOneRoundOfRepeatsDoesNotEndCatchingUp(t *testing.T) {
-	o := observer{Controller: admission.New(time.Second)}
-	play := func(repeats, gained int, span time.Duration) (rate float64) {
-		for range span / o.Interval() {
-			o.finished += int64(gained)
-			for range repeats {
-				o.Admit(o.now, admission.Client{}, 1)
-			}
-			rate = o.observe(admission.Signs{Answers: 1500 * time.Millisecond}, 10_000, o.Interval())
-		}
-		return rate
-	}
-	play(0, 100, 3*time.Second)
-	if rate := play(50, 0, time.Second); !math.IsInf(rate, 1) {
-		t.Fatalf("the rate is %.0f", rate)
-	}
-	if rate := play(50, 0, 2*time.Second); math.IsInf(rate, 1) {
+	if refused := o.play(spell{late, 12_000, 0, 10_000, 5 * time.Second}); refused == 0 {
 		t.Fatal("a lasting excess gets no limit")
 	}
 }
 
-func TestTheWastefulAreRefusedFirst(t *testing.T) {
-	for _, c := range []struct {
-		signs              admission.Signs
-		ordinary, wasteful admission.Verdict
-	}{
-		{admission.Signs{Memory: 0.5}, admission.Admitted, admission.Admitted},
-		{admission.Signs{Memory: 0.75}, admission.Admitted, admission.Wasteful},
-		{admission.Signs{ShardsRefuse: true}, admission.Admitted, admission.Wasteful},
-		{admission.Signs{Memory: 1}, admission.Busy, admission.Busy},
-	} {
-		controller := admission.New(time.Second)
-		controller.Observe(0, c.signs)
-		ordinary, wasteful := controller.Admit(0, admission.Client{}, 0.001), controller.Admit(0, admission.Client{Waste: 0.98}, 0.9)
-		if ordinary != c.ordinary || wasteful != c.wasteful {
-			t.Errorf("%+v: got %v and %v", c.signs, ordinary, wasteful)
-		}
-	}
-}
-
-func stateID(n int) proof.Hash { return sha256.Sum256(fmt.Append(nil, n)) }
-
-func TestWaste(t *testing.T) {
-	var ordinary, forger, grinder admission.Waste
-	for n := range 2000 {
-		id := stateID(n)
-		ordinary.Note(id, n%10 == 0)
-		forger.Note(id, true)
-		id[0] = byte(n % 3)
-		grinder.Note(id, false)
-	}
-	if ordinary.Share() != 0 || forger.Share() < 0.9 || grinder.Share() < 0.9 {
-		t.Fatalf("ordinary %v, forger %v, grinder %v", ordinary.Share(), forger.Share(), grinder.Share())
-	}
-	for n := range 500 {
-		forger.Note(stateID(n), false)
-	}
-	if forger.Share() != 0 {
-		t.Fatalf("one that has stopped has %v", forger.Share())
-	}
-}
-
 func TestRefusalsStartGentlyAndWithHellos(t *testing.T) {
-	overRate, unread := observer{Controller: admission.New(time.Second)}, observer{Controller: admission.New(time.Second)}
-	overRate.observe(admission.Signs{Link: 501 * time.Millisecond}, 0, time.Second)
-	for range 65 { // 130 ms at the least rate
-		overRate.Charge(overRate.now)
-	}
-	unread.observe(admission.Signs{Requests: 195 * time.Millisecond}, 0, time.Second)
-	for name, o := range map[string]observer{"over the rate": overRate, "waiting for a core": unread} {
-		if o.Greets(o.now, 0.7) || o.Admit(o.now, admission.Client{}, 0.01) != admission.Busy || o.Admit(o.now, admission.Client{}, 0.05) != admission.Admitted {
-			t.Errorf("a little %s, want a few calls refused, and most hellos", name)
+	overRate, unread := observer{Controller: newController()}, observer{Controller: newController()}
+	overRate.play(spell{queued, 0, 0, 10_000, 2 * time.Second}, spell{queued, 11_000, 0, 10_000, 10 * time.Second})
+	unread.play(spell{signs: admission.Signs{Requests: 195 * time.Millisecond}, lasting: time.Second})
+	for name, o := range map[string]*observer{"over the rate": &overRate, "waiting for a core": &unread} {
+		var hellos, calls int
+		for range 100 {
+			if !o.Greets(o.now) {
+				hellos++
+			}
+			if spend(o.Controller, o.now, &o.caller) == admission.Busy {
+				calls++
+			}
+		}
+		if hellos < 70 || calls == 0 || calls > 20 {
+			t.Errorf("a little %s, it refuses %d hellos and %d calls of 100", name, hellos, calls)
 		}
 	}
 }
 
 func TestAFloodOfBundlesIsHeldToTheRate(t *testing.T) {
 	const states, seconds = 64, 10
-	c, admitted := admission.New(time.Second), 0
-	for range 20 {
-		c.Observe(0, admission.Signs{Requests: time.Second})
-	}
-	c.Observe(0, admission.Signs{})
-	for now := time.Duration(0); now < seconds*time.Second; now += time.Millisecond {
-		if c.Admit(now, admission.Client{}, rand.Float64()) == admission.Admitted {
-			c.ChargeRest(states - 1)
+	o, admitted := observer{Controller: newController()}, 0
+	o.play(spell{signs: late, lasting: time.Second})
+	for end := o.now + seconds*time.Second; o.now < end; o.now += time.Millisecond {
+		if _, verdict := o.Admit(o.now, admission.Request{From: &o.caller, Lookup: true, States: states}, noPass); verdict == admission.Admitted {
 			admitted += states
 		}
 	}
-	if rate := int(c.Rate()); admitted < seconds*rate || admitted > (seconds+1)*rate {
+	if rate := int(o.Rate()); admitted < seconds*rate || admitted > (seconds+1)*rate {
 		t.Fatalf("%d lookups were admitted in %d s", admitted, seconds)
 	}
 }

@@ -29,6 +29,8 @@ const (
 	// the rate that first filled it, which may be several times too high, and later at laterFall,
 	// or at deepFall if a deep queue showed it full.
 	fallInRound, firstFall, laterFall, deepFall = 0.6, 0.3, 0.85, 0.7
+	// The rate goes when it has not been reached for unusedRounds. Clients hold back for less long.
+	unusedRounds = 4
 	// Until the queue has gone, each round also leaves only drainShare of that, down to minLinkRate.
 	drainShare, minLinkRate = 0.02, 64
 	// riseInRound is the most by which the rate rises, on an empty link with few refused.
@@ -44,7 +46,11 @@ const (
 // later for half of one. All are late too when the near phones leave, so a steady queue first counts
 // only if phones are repeating their requests. journal/full-link.md has the measurements.
 type link struct {
-	known bool // it has been full since the gateway last had no rate
+	bucket
+	// steady is the rate once its queue has gone. It is infinite unless the link is known to have been full.
+	steady    float64
+	known     bool
+	unusedFor int // signs since requests last came as fast as the rate
 	// While it is full, the rate may fall by the share fall, to lowest.
 	fall, lowest float64
 
@@ -72,8 +78,23 @@ func (c *Controller) NoteTrip(trip time.Duration) {
 // NoteRepeat counts an admitted request that its phone has sent again, once for each request.
 func (c *Controller) NoteRepeat() { c.link.now.repeats++ }
 
-// observe ends a moment, and returns the sums of the last round.
-func (l *link) observe() moment {
+// observe ends a moment, and sets the rate.
+func (l *link) observe(now, window time.Duration) {
+	round := l.judge()
+	l.unusedFor = countWhile(l.backlog(now) <= 0.5, l.unusedFor)
+	switch {
+	case l.fullFor > 0:
+		l.steady = l.cut(l.steady, round.admitted/window.Seconds())
+	case l.unusedFor >= unusedRounds*samples:
+		l.steady, l.known = math.Inf(1), false
+	default:
+		l.steady *= 1 + l.room(round)/samples
+	}
+	l.rate = max(l.steady*l.drain(), minLinkRate)
+}
+
+// judge finds whether the link is full, and returns the sums of the last round.
+func (l *link) judge() moment {
 	queued := l.hasQueue()
 	round := l.endMoment(queued)
 	l.queuedFor = countWhile(queued, l.queuedFor)
@@ -155,4 +176,13 @@ func (l *link) hasQueue() bool {
 	}
 	l.queue, l.grownFor = queue, countWhile(queue > max(l.queue, minQueue), l.grownFor)
 	return queue > minQueue
+}
+
+// take counts admitted requests. Those with passes come whatever the backlog, so each may bring it only to its bound.
+// The rest of a bundle may go beyond, or a flood of bundles would pay for few of its lookups.
+func (l *link) take(now time.Duration, states float64) {
+	l.now.admitted += states
+	l.charge(now, 1)
+	l.paidUntil = min(l.paidUntil, now+2*l.burst)
+	l.charge(now, states-1)
 }

@@ -4,14 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/test/known"
 )
 
 // It is expected to fail, and is in the known issues.
 func TestALimitedLinkRecoversWhenItsNearPhonesLeave(t *testing.T) {
 	const near, far = 20 * time.Millisecond, 150 * time.Millisecond
-	o := observer{Controller: admission.New(time.Second)}
+	o := observer{Controller: newController()}
 	o.carry(2, traffic{2000, 80, near})
 	o.carry(2, traffic{2000, 1000, 3 * near})
 	before := o.carry(1, traffic{2000, 80, near})

@@ -25,7 +25,7 @@ func (o *observer) carryFor(span time.Duration, clients ...traffic) float64 {
 		o.now += o.Interval()
 		for _, c := range clients {
 			for range c.requests / signs {
-				o.Charge(o.now)
+				o.Admit(o.now, admission.Request{From: &o.caller, States: 1}, hasPass)
 				if c.trip > 0 {
 					o.NoteTrip(c.trip)
 				}
@@ -53,7 +53,7 @@ func TestALinkIsFullOnlyIfAllTripsAreLateAndManyRepeat(t *testing.T) {
 		"a tenth of callers pretend": {[]traffic{{1000, 1000, late}, {9000, 0, 0}}, false},
 		"only streams are left":      {[]traffic{{2000, 0, 0}}, false},
 	} {
-		o := observer{Controller: admission.New(time.Second)}
+		o := observer{Controller: newController()}
 		o.carry(2, traffic{2000, 80, usual})
 		if rate := o.carry(10, c.clients...); math.IsInf(rate, 1) == c.full {
 			t.Errorf("%s: the rate is %.0f", name, rate)
@@ -77,7 +77,7 @@ func TestAQueueThatKeepsGrowingIsActedOnInHalfARound(t *testing.T) {
 		"three tokens pretend":       {300, 200, 40, 20 * time.Millisecond, false},
 		"a tenth of callers pretend": {1000, 9000, 40, 20 * time.Millisecond, false},
 	} {
-		o, streams := observer{Controller: admission.New(time.Second)}, traffic{requests: c.streams}
+		o, streams := observer{Controller: newController()}, traffic{requests: c.streams}
 		o.carry(2, traffic{c.phones, 0, usual}, streams)
 		for sign := range c.signs {
 			o.carryFor(o.Interval(), traffic{c.phones, 0, usual + time.Duration(sign+1)*c.step}, streams)
@@ -90,7 +90,7 @@ func TestAQueueThatKeepsGrowingIsActedOnInHalfARound(t *testing.T) {
 
 func TestADeepQueueCutsAKnownRateAtOnce(t *testing.T) {
 	const usual = 60 * time.Millisecond
-	o := observer{Controller: admission.New(time.Second)}
+	o := observer{Controller: newController()}
 	o.carry(2, traffic{2000, 80, usual})
 	o.carry(2, traffic{2000, 1000, 2 * usual})
 	known := o.carry(1, traffic{2000, 80, usual})

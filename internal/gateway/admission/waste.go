@@ -2,46 +2,73 @@ package admission
 
 import (
 	"sync/atomic"
+	"time"
 
 	"keelstone.example/keelstone/proof"
 )
 
-// Waste follows how many of a caller's latest requests were work for nothing new,
+// waste follows how many of a caller's latest requests were work for nothing new,
 // or were aimed at one part of the tree. The zero value has seen none. It is safe
 // for concurrent use, though updates that race may be lost.
-type Waste struct {
+type waste struct {
 	parts atomic.Int32 // of whole
+	seen  atomic.Int32 // requests, up to remembered
 	// subtrees holds the first bytes of the caller's last four state IDs.
 	subtrees atomic.Uint32
 }
 
 const (
-	whole      = 1 << 24
-	remembered = 256 // about how many requests count
+	whole         = 1 << 24
+	remembered    = 256 // about how many requests count
+	presumedSound = 16  // a new caller starts as if it had sent so many
 	// ordinaryWaste is forgiven: honest callers retry, poll and look up old states too.
 	ordinaryWaste = 0.25
 	// mostWaste lets a few requests through, by which a caller that has stopped is known.
 	mostWaste = 0.98
 )
 
-// Note counts a request that a shard has answered. Honest IDs are hashes, so one
+// note counts a request that a shard has answered. Honest IDs are hashes, so one
 // in the subtree of one just before it counts as ground.
-func (w *Waste) Note(id proof.Hash, wasted bool) {
+func (w *waste) note(id proof.Hash, wasted bool) {
 	subtrees := w.subtrees.Load()
 	w.subtrees.Store(subtrees<<8 | uint32(id[0]))
 	for shift := 0; shift < 32; shift += 8 {
 		wasted = wasted || byte(subtrees>>shift) == id[0]
 	}
 	parts := w.parts.Load()
-	parts -= parts / remembered
+	counted := min(presumedSound+w.seen.Load(), remembered)
+	if counted < remembered {
+		w.seen.Add(1)
+	}
+	parts -= parts / counted
 	if wasted {
-		parts += whole / remembered
+		parts += whole / counted
 	}
 	w.parts.Store(parts)
 }
 
-// Share is 0 for an ordinary caller, and nearly 1 for one that does nothing useful.
-func (w *Waste) Share() float64 {
+// share is 0 for an ordinary caller, and nearly 1 for one that does nothing useful.
+func (w *waste) share() float64 {
 	beyondOrdinary := (float64(w.parts.Load())/whole - ordinaryWaste) / (1 - ordinaryWaste)
 	return min(max(beyondOrdinary, 0), mostWaste)
+}
+
+// wasteLimit gives wasteful requests the room that others leave. A shard cannot tell whose
+// requests take its time, so the rate falls quickly while anyone is refused, and grows again in calm.
+type wasteLimit struct {
+	bucket
+	admitted float64 // in a second, over the last few signs
+	taken    float64 // since the last
+}
+
+// wasteFall is what one sign of shortage leaves of the rate.
+const wasteFall = 0.8
+
+func (l *wasteLimit) observe(short bool, interval time.Duration) {
+	l.admitted, l.taken = wasteFall*l.admitted+(1-wasteFall)*l.taken/interval.Seconds(), 0
+	if short {
+		l.rate = max(wasteFall*min(l.rate, l.admitted), minRate)
+	} else {
+		l.rate *= 1 + 1.0/samples
+	}
 }

@@ -45,7 +45,11 @@ func (s *Service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespo
 		return nil, guard.ErrOverBudget
 	}
 	defer v.Caller.Memory.Refund(cost)
-	findRoom := func() *pb.Failure { return s.intake.Admit(v.Caller, clock.Now(), ids...) }
+	lookup := dispatch.Order{Lookup: true, MinRound: r.MinRound, Nonce: nonce}
+	findRoom := func() (why *pb.Failure) {
+		lookup.Place, why = s.intake.Admit(v.Caller, clock.Now(), ids...)
+		return why
+	}
 	if why := v.Caller.AdmitLookups(len(ids), findRoom); why != nil {
 		for range ids {
 			intake.CountRefusal(why, true)
@@ -54,18 +58,18 @@ func (s *Service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespo
 		return &pb.ProveResponse{Failure: why}, nil
 	}
 
-	answers, round := make([]*pb.Answer, len(ids)), r.MinRound
+	answers := make([]*pb.Answer, len(ids))
 	for range maxBundlePasses {
-		if err := s.lookUpThoseBehind(ctx, v.Caller, ids, answers, round, nonce); err != nil {
+		if err := s.lookUpThoseBehind(ctx, v.Caller, ids, answers, lookup); err != nil {
 			return nil, err
 		}
 		for _, a := range answers {
 			if a.Failure != nil {
 				return &pb.ProveResponse{Failure: a.Failure}, nil
 			}
-			round = max(round, a.GetAsOfRound())
+			lookup.MinRound = max(lookup.MinRound, a.GetAsOfRound())
 		}
-		if !slices.ContainsFunc(answers, func(a *pb.Answer) bool { return a.GetAsOfRound() < round }) {
+		if !slices.ContainsFunc(answers, func(a *pb.Answer) bool { return a.GetAsOfRound() < lookup.MinRound }) {
 			return s.bundle(ctx, ids, answers, r.FromEpoch)
 		}
 	}
@@ -85,14 +89,15 @@ func parseStateIDs(texts []string) ([]proof.Hash, error) {
 	return ids, nil
 }
 
-// lookUpThoseBehind replaces each answer that is missing, or is from before round.
-func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, ids []proof.Hash, answers []*pb.Answer, round uint64, nonce proof.Nonce) error {
+// lookUpThoseBehind replaces each answer that is missing, or is from before the MinRound of a lookup that all share.
+func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, ids []proof.Hash, answers []*pb.Answer, lookup dispatch.Order) error {
 	calls := make([]*call, len(ids))
 	for i, id := range ids {
-		if answers[i] == nil || answers[i].GetAsOfRound() < round {
+		if answers[i] == nil || answers[i].GetAsOfRound() < lookup.MinRound {
 			calls[i] = s.newCall(ctx, from, false)
-			again := answers[i] != nil // if it waited for a pending spend, it would leave the others behind in turn
-			s.intake.Enter(from, &dispatch.Order{Lookup: true, ID: id, MinRound: round, Nonce: nonce, AtOnce: again, Born: clock.Now()}, calls[i])
+			lookup.ID, lookup.Born = id, clock.Now()
+			lookup.AtOnce = answers[i] != nil // if it waited for a pending spend, it would leave the others behind in turn
+			s.intake.Enter(from, &lookup, calls[i])
 		}
 	}
 	for i, c := range calls {

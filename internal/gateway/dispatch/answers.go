@@ -119,6 +119,10 @@ func (d *Dispatcher) notify(r *request, place Acceptance) {
 }
 
 func (d *Dispatcher) takeRefusal(r *request, rt *route, reason wire.Reason) {
+	if reason == wire.Overloaded && d.triesAgain(r) {
+		d.endTry(r, recheckEvery)
+		return
+	}
 	forged := reason == wire.Invalid && !r.state.logged() // so no try can have been logged
 	// A leader that has since stood down does not speak for the next.
 	if !forged && (r.maybeLogged() || !rt.withLeader(r)) {

@@ -42,6 +42,9 @@ type inquiry struct {
 // shed refuses a request of which nothing was logged, unless it turns out to be about an accepted spend.
 func (d *Dispatcher) shed(r *request, why *pb.Failure) {
 	rt := d.owners[r.ID[0]]
+	if why == Overloaded {
+		d.noteShortage()
+	}
 	if r.standing != unasked || len(rt.readers) == 0 {
 		d.finish(r, Refused(why), d.timing.BriefHold)
 		return

@@ -5,6 +5,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/passes"
+	"keelstone.example/keelstone/internal/gateway/fair"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -18,7 +19,9 @@ type Order struct {
 	AtOnce    bool        // a lookup does not wait for the proof of a pending spend
 	ClientTag uint64      // comes back with each reply
 	Born      Instant
-	Asker     passes.Asker // set by the intake
+	// The intake sets the rest.
+	Asker passes.Asker
+	Place fair.Place
 }
 
 // Question is what the order needs a pass for, if there is no room for it.

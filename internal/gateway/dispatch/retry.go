@@ -98,7 +98,10 @@ func (rt *route) noteServed(r *request, try uint8, now Instant) {
 
 // findsQueueFull reports that a request has just arrived, at a pipe that is clogged.
 func (d *Dispatcher) findsQueueFull(r *request, p *pipe) bool {
-	return r.justArrived(p) && p.clogged(d.now)
+	if p.open && len(p.waiting) > 0 && d.now-p.waiting[0].since > overloadQueueWait {
+		d.noteShortage() // others are not refused yet, but should not wait behind waste
+	}
+	return r.justArrived(p) && !r.Place.Light && p.clogged(d.now)
 }
 
 // justArrived reports that a request is new to a pipe, and not known to be about an accepted spend.
@@ -146,6 +149,7 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	switch {
 	case d.now > end || d.leaderless(rt), d.now > end-lastTryBefore && r.tried() && !r.maybeLogged():
 		d.giveUp(r, shardDown)
+	case d.waitsOutShare(r, rt):
 	case d.withholds(r, rt, p), d.findsQueueFull(r, p):
 		d.shed(r, Overloaded)
 	case rt.withLeader(r) && d.now-r.toLeader.at < resendAfter:

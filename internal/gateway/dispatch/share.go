@@ -4,14 +4,17 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/fair"
 )
 
 // A leader that is offered too much tells the gateways what share of new spends to refuse.
-// Such a refusal takes none of the leader's time.
+// Such a refusal takes none of the leader's time, and falls on the callers who send most (package fair).
 
 const (
 	// shareLife is how long a share that is not repeated holds.
 	shareLife = time.Second
+	// spareFor is long enough for a flood to be cut down, and for the queue that it left to go.
+	spareFor = 3 * time.Second
 	// Lookups are refused in the same share, since they come with the spends and take the same
 	// processors. But replicas that answer within idleLookup have time to spare, and get them all.
 	idleLookup = 10 * time.Millisecond
@@ -19,8 +22,9 @@ const (
 
 // share is a route's part in that.
 type share struct {
-	parts           uint16        // of wire.WholeShare
-	spends, lookups uint16        // parts of a refusal, carried over to the next
+	parts           uint16  // of wire.WholeShare
+	since           Instant // when it was last zero
+	spends, lookups lottery
 	lookupTook      time.Duration // the latest to be answered
 	withheld        uint32        // spends refused that the leader has not heard of
 }
@@ -34,19 +38,31 @@ func (n *Nodes) noteShare(name string, parts uint16) {
 }
 
 func (s *share) follow(leader Report, now Instant) {
+	if s.parts == 0 {
+		s.since = now
+	}
 	s.parts = 0
 	if now < leader.shareUntil {
 		s.parts = leader.share
 	}
 }
 
-// draw reports whether the next request falls in the share. owed is its kind's.
-func (s *share) draw(owed *uint16) bool {
-	*owed += s.parts
-	if *owed < wire.WholeShare {
+func (s *share) cut() float64 { return float64(s.parts) / wire.WholeShare }
+
+// lottery picks a share of one kind of request.
+type lottery struct {
+	crowd fair.Crowd
+	owed  float64 // the part of a refusal that is carried over to the next
+}
+
+// draw reports whether a request that has just arrived falls in the share.
+func (l *lottery) draw(now Instant, level fair.Level, share float64) bool {
+	l.crowd.Add(now, level, 1)
+	l.owed += l.crowd.Cut(level, share)
+	if l.owed < 1 {
 		return false
 	}
-	*owed -= wire.WholeShare
+	l.owed--
 	return true
 }
 
@@ -57,10 +73,37 @@ func (d *Dispatcher) withholds(r *request, rt *route, p *pipe) bool {
 	case !r.justArrived(p) || !p.open:
 		return false
 	case r.Lookup:
-		return s.lookupTook > idleLookup && s.draw(&s.lookups)
-	case !s.draw(&s.spends):
+		return s.lookupTook > idleLookup && s.lookups.draw(d.now, r.Place.Level, s.cut())
+	case !s.spends.draw(d.now, r.Place.Level, s.cut()):
 		return false
 	}
 	s.withheld++
 	return true
+}
+
+// waitsOutShare reports whether a light caller's spend is kept back, where it would have been refused.
+// A leader that meets a flood first refuses nearly everything, until the queue that the flood left has gone.
+func (d *Dispatcher) waitsOutShare(r *request, rt *route) bool {
+	s := &rt.share
+	return r.Place.Light && !r.tried() && d.now-s.since < spareFor && s.spends.crowd.Cut(r.Place.Level, s.cut()) > 0
+}
+
+// triesAgain takes a leader's refusal for overload, and reports whether the spend is to be sent again. A leader
+// knows no callers, so it refuses anyone's spends until the gateways have cut down those who flood it.
+func (d *Dispatcher) triesAgain(r *request) bool {
+	d.noteShortage()
+	return r.Place.Light && d.now-r.Born < spareFor
+}
+
+func (d *Dispatcher) noteShortage() { d.view.refusedAt.Store(int64(d.now)) }
+
+// ShardsRefuse reports whether a shard has just had no room for a request.
+func (v *View) ShardsRefuse(now Instant) bool {
+	at := Instant(v.refusedAt.Load())
+	return at != 0 && now-at < recheckEvery
+}
+
+// CatchingUp reports whether a shard's leader says that it is working off the backlog of an outage.
+func (v *View) CatchingUp() bool {
+	return len(v.Nodes.Live(func(r *Report) bool { return r.Leader && r.CatchingUp })) > 0
 }

@@ -21,6 +21,8 @@ type View struct {
 	// when they are about current, and nothing confirms that. Set it before the view is used.
 	Mirror bool
 
+	refusedAt atomic.Int64 // an Instant: see ShardsRefuse
+
 	network   proof.Hash
 	confirmer confirmer
 	roster    atomic.Pointer[roster.Roster] // as CatchUp last gave it

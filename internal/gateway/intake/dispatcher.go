@@ -7,28 +7,19 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
 // meter counts what dispatchers do in the process's metrics, and in the signs of overload.
-type meter struct{ shards *shardWatch }
+type meter struct{ finished *atomic.Int64 }
 
 func (meter) Resent() { resentTotal.Inc() }
 
 func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration) {
 	countFinal(final, lookup, waited)
-	if final.Failure == Busy || final.Failure == wasteful {
-		return // it was never admitted
-	}
-	m.shards.finished.Add(1)
-	switch {
-	// An answer that waited for a round, or for a busy disk, says nothing of the link.
-	case final.Outcome == pb.Outcome_OUTCOME_PROOF && !final.Pending && !access.ShowsLeaf(final.ID, final.Proof):
-		m.shards.answered(waited, clock.Now())
-	case final.Failure == dispatch.Overloaded && !lookup: // lookups give way at a busy disk long before spends are short of anything
-		m.shards.refusedAt.Store(int64(clock.Now()))
+	if final.Outcome != pb.Outcome_OUTCOME_REFUSED { // a refusal is far less work than a proof
+		m.finished.Add(1)
 	}
 }
 

@@ -2,6 +2,7 @@ package intake
 
 import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
@@ -15,3 +16,6 @@ var (
 	wasteful = dispatch.Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000,
 		"overloaded, and this caller's requests have mostly been forged, repeated, old or alike; try again shortly")
 )
+
+// Refusals has what is said for each verdict.
+var Refusals = [...]*pb.Failure{admission.Admitted: nil, admission.Busy: Busy, admission.Wasteful: wasteful}

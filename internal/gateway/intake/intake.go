@@ -2,8 +2,7 @@
 // admits or refuses each (package admission decides), and hands the admitted ones to a
 // dispatcher: a goroutine that owns the request from then on (package dispatch decides).
 //
-// Callers who mostly send forgeries, repeats, lookups of old spends, or IDs with one
-// first byte are refused first. A dispatcher never waits for a client.
+// A dispatcher never waits for a client.
 package intake
 
 import (
@@ -23,6 +22,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/fair"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -40,14 +40,13 @@ type Config struct {
 	Cores int
 	// Serial is where tags start. It should differ from run to run, so that old answers match nothing.
 	Serial uint32
-	// NoShardLink says that this process plays the shards, as a mirror does. Their slow answers then show no full link.
-	NoShardLink bool
 }
 
 // Intake admits requests, and passes them to the dispatchers. It is safe for concurrent use.
 type Intake struct {
 	dispatchers dispatchers
-	shards      shardWatch
+	view        *dispatch.View
+	finished    atomic.Int64 // requests that were served
 	stopped     chan struct{}
 	seed        maphash.Seed // of askers
 
@@ -62,12 +61,11 @@ type Intake struct {
 
 // New returns an intake. Its requests wait until Run is called.
 func New(config Config) *Intake {
-	in := &Intake{passes: passes.New(1 << 20), controller: admission.New(config.RoundLength), stopped: make(chan struct{}), seed: maphash.MakeSeed()}
-	in.shards.noLink = config.NoShardLink
+	in := &Intake{view: config.View, passes: passes.New(1 << 20), controller: admission.New(config.RoundLength, rand.Float64), stopped: make(chan struct{}), seed: maphash.MakeSeed()}
 	in.trickle = rate.NewLimiter(newcomersASecond, newcomersASecond)
 	for number := range min(dispatch.MaxDispatchers, (config.Cores+coresPerDispatcher-1)/coresPerDispatcher) {
 		logic := dispatch.Config{
-			View: config.View, Meter: meter{&in.shards}, Timing: dispatch.TimingFor(config.RoundLength),
+			View: config.View, Meter: meter{&in.finished}, Timing: dispatch.TimingFor(config.RoundLength),
 			Number: uint32(number), Serial: config.Serial,
 		}
 		in.dispatchers.all = append(in.dispatchers.all, newDispatcher(logic, in.stopped))
@@ -94,7 +92,7 @@ func (in *Intake) Strained() bool {
 }
 
 // Submit passes an order to the shards, or says why it is refused at once. The sink must
-// call the caller's Withhold and Note. Without room, an order goes only as far as to ask
+// call the caller's Withhold and Note. Without room, an order goes at most as far as to ask
 // whether it is about an accepted spend. Then admitted is false, and the sink gets any refusal.
 func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
 	o.Born = clock.Now()
@@ -109,28 +107,28 @@ func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 }
 
 // Offer is Submit for a carrier that has itself set Born and applied the caller's
-// limits, and that counts its own refusals. unsent is as in [admission.Client].
+// limits, and that counts its own refusals. unsent is as in [admission.Request].
 func (in *Intake) Offer(from *access.Caller, unsent time.Duration, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
 	o.Asker = in.asker(from)
 	in.mu.Lock()
-	why = in.admit(admission.Client{Waste: from.Waste(), Unsent: unsent}, o.Asker, o.Born, o.ID)
+	o.Place, why = in.admit(admission.Request{From: &from.Account, Lookup: o.Lookup, Unsent: unsent}, o.Asker, o.Born, o.ID)
 	if why == nil && !o.Lookup {
 		in.passes.Grant(passes.KeyOf(&o.ID))
 	}
 	in.mu.Unlock()
-	if why != nil && in.outOfMemory.Load() {
+	if why != nil && (in.outOfMemory.Load() || from.Account.Hostile()) {
 		return false, why
 	}
 	in.dispatchers.of(o).submit(o, to, why)
 	return why == nil, nil
 }
 
-// Admit says why there is no room for a request about one or more states, or returns nil.
+// Admit says why there is no room for a lookup of one or more states, or returns its place.
 // It draws one lot for them all: a bundle is useless if any of its states is refused.
-func (in *Intake) Admit(from *access.Caller, now clock.Instant, ids ...proof.Hash) *pb.Failure {
+func (in *Intake) Admit(from *access.Caller, now clock.Instant, ids ...proof.Hash) (fair.Place, *pb.Failure) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.admit(admission.Client{Waste: from.Waste()}, in.asker(from), now, ids...)
+	return in.admit(admission.Request{From: &from.Account, Lookup: true}, in.asker(from), now, ids...)
 }
 
 // asker names a caller to the tables of passes, and tells a replica nothing else about it.
@@ -139,21 +137,10 @@ func (in *Intake) asker(from *access.Caller) passes.Asker {
 }
 
 // admit is Admit for a caller that holds mu.
-func (in *Intake) admit(from admission.Client, asker passes.Asker, now clock.Instant, ids ...proof.Hash) *pb.Failure {
-	verdict := in.controller.Admit(now, from, rand.Float64())
-	switch {
-	case verdict == admission.Admitted:
-	case in.usePasses(asker, ids):
-		in.controller.Charge(now)
-	case verdict == admission.Wasteful:
-		return wasteful
-	default:
-		return Busy
-	}
-	if len(ids) > 1 {
-		in.controller.ChargeRest(len(ids) - 1)
-	}
-	return nil
+func (in *Intake) admit(r admission.Request, asker passes.Asker, now clock.Instant, ids ...proof.Hash) (fair.Place, *pb.Failure) {
+	r.States = len(ids)
+	place, verdict := in.controller.Admit(now, r, func() bool { return in.usePasses(asker, ids) })
+	return place, Refusals[verdict]
 }
 
 // usePasses reports whether every one of the states had a pass.
@@ -175,5 +162,5 @@ func (in *Intake) Enter(from *access.Caller, o *dispatch.Order, to dispatch.Sink
 func (in *Intake) AdmitsHandshake() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.controller.Greets(clock.Now(), rand.Float64()) || in.trickle.Allow()
+	return in.controller.Greets(clock.Now()) || in.trickle.Allow()
 }

@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"slices"
 	"strconv"
-	"strings"
 
 	"keelstone.example/keelstone/test/sim/load/work"
 	"keelstone.example/keelstone/test/sim/overlay"
@@ -58,7 +56,6 @@ var charge = work.Add
 
 // Edits returns the edits that scale the product, and an error for each name that it no longer has.
 func Edits(root string) (edits []overlay.Edit, err error) {
-	edits = slices.DeleteFunc(slices.Clone(overlay.Memo), func(e overlay.Edit) bool { return strings.Contains(e.File, "sigcheck") })
 	add := func(folder string, find func(*overlay.Package) (overlay.Edit, error)) {
 		p, failed := overlay.Parse(root, folder)
 		var edit overlay.Edit

@@ -24,14 +24,16 @@ const (
 	oldLookup      // of a state that was spent long ago
 	replay         // a spend that was certified before
 	forgery
-	crafted // a true spend, whose ID was ground to share a prefix with others
+	crafted    // a true spend, whose ID was ground to share a prefix with others
+	newLookup  // of a state that is unspent
+	heavySpend // a true spend of a caller who sends far more than others
 )
 
 // client is a stream. It stands for work.Scale real ones.
 type client struct {
 	*requests.Client
-	home  int
-	waste admission.Waste // as its gateways see it
+	home    int
+	account admission.Account // as its gateways see it
 }
 
 func (r *run) newClient(home int) *client {

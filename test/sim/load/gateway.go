@@ -42,16 +42,15 @@ type gateway struct {
 	inbox              []dispatch.Submission
 	sweepDue           dispatch.Instant
 
-	written      int64 // final answers of the dispatcher
+	written      int64 // final answers, other than refusals
 	unsentProofs int
-	refusedAt    time.Duration
 	outOfMemory  bool
 }
 
 func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
 	round := env.Network.RoundLength
 	g := &gateway{
-		process: m.process, controller: admission.New(round), passes: passes.New(1 << 20 / work.Scale),
+		process: m.process, controller: admission.New(round, env.Rand().Float64), passes: passes.New(1 << 20 / work.Scale),
 		reading: queue{on: m.cpu, most: &m.jobCores}, writing: queue{on: m.cpu, most: &m.jobCores}, socket: queue{on: m.link, most: &unbounded},
 	}
 	g.thread.most = new(min(math.Ceil(m.cpu.capacity/4), dispatch.MaxDispatchers)) // it stands for a dispatcher to each four cores
@@ -80,18 +79,14 @@ func (g *gateway) Elapsed() dispatch.Instant { return g.m.run.Elapsed() + 1 }
 func (*gateway) Resent() {}
 
 // Finished implements dispatch.Meter.
-func (g *gateway) Finished(final dispatch.Reply, lookup bool, _ time.Duration) {
-	if final.Failure == dispatch.Overloaded && !lookup {
-		g.refusedAt = g.Elapsed()
-	}
-}
+func (*gateway) Finished(dispatch.Reply, bool, time.Duration) {}
 
 func (g *gateway) observe() {
 	memory := float64(g.dispatcher.Pending()) / maxPending
 	g.outOfMemory = memory >= 1
 	g.controller.Observe(g.Elapsed(), admission.Signs{
 		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory,
-		ShardsRefuse: g.refusedAt != 0 && g.Elapsed()-g.refusedAt < time.Second, Finished: g.written,
+		ShardsRefuse: g.view.ShardsRefuse(g.Elapsed()), Backlog: g.view.CatchingUp(), Finished: g.written,
 	})
 }
 
@@ -106,26 +101,22 @@ func (g *gateway) unsent() time.Duration {
 }
 
 // admit is the intake's verdict on one request.
-func (g *gateway) admit(o *dispatch.Order, from *client) *pb.Failure {
-	verdict := g.controller.Admit(o.Born, admission.Client{Waste: from.waste.Share(), Unsent: g.unsent()}, g.Rand().Float64())
-	if verdict != admission.Admitted {
-		if g.outOfMemory || !g.passes.Use(o.Question()) {
-			return intake.Busy
-		}
-		g.controller.Charge(o.Born)
-	}
-	if !o.Lookup {
+func (g *gateway) admit(o *dispatch.Order, from *client) admission.Verdict {
+	request := admission.Request{From: &from.account, Lookup: o.Lookup, States: 1, Unsent: g.unsent()}
+	place, verdict := g.controller.Admit(o.Born, request, func() bool { return !g.outOfMemory && g.passes.Use(o.Question()) })
+	if o.Place = place; verdict == admission.Admitted && !o.Lookup {
 		g.passes.Grant(passes.KeyOf(&o.ID))
 	}
-	return nil
+	return verdict
 }
 
 // receive takes a request that has come in on a stream.
 func (g *gateway) receive(o dispatch.Order, from *try) {
 	g.reading.add(work.Scale*toRead.Seconds(), func() {
 		o.Born = g.Elapsed()
-		why := g.admit(&o, from.client)
-		if why != nil && g.outOfMemory {
+		verdict := g.admit(&o, from.client)
+		why := intake.Refusals[verdict]
+		if why != nil && (g.outOfMemory || from.client.account.Hostile()) {
 			g.write(dispatch.Refused(why), from, func() {})
 			return
 		}
@@ -201,11 +192,12 @@ type sink struct {
 // Deliver implements dispatch.Sink.
 func (s sink) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ time.Duration) {
 	final := reply.Outcome != pb.Outcome_OUTCOME_ACCEPTED
-	if final {
-		s.to.client.waste.Note(reply.ID, s.to.kind == forgery || s.to.kind == oldLookup || s.to.kind == replay)
+	served := final && reply.Outcome != pb.Outcome_OUTCOME_REFUSED
+	if served || reply.Failure.GetRefusal() == pb.Refusal_REFUSAL_INVALID {
+		s.to.client.account.Note(reply.ID, reply.Lookup, s.to.kind == forgery || s.to.kind == oldLookup || s.to.kind == replay)
 	}
 	s.write(reply, s.to, func() {
-		if final && reply.Failure != intake.Busy {
+		if served {
 			s.written++
 		}
 	})

@@ -108,7 +108,13 @@ func Run(name string, seed uint64, log io.Writer) (Report, error) {
 		RoundLength: r.Round, Shards: r.Shards, Gateways: r.gatewayCount(), Roots: sim.GenesisRoots(r.genesis), Leaves: r.genesis.Leaves, Log: log,
 	})
 	r.Latency = simloop.Span{Min: 100 * time.Microsecond, Max: 300 * time.Microsecond}
-	r.Hook = func(p *simloop.Packet) { p.Delay = r.machineOf(p.From).away }
+	r.Hook = func(p *simloop.Packet) {
+		from := r.machineOf(p.From)
+		p.Delay = from.away
+		if _, answers := p.Message.(*wire.Answers); answers {
+			p.Delay += from.toGateways
+		}
+	}
 	if r.Archive {
 		r.Roster.Archive = "memory"
 		_, _ = archive.Claim(context.Background(), &r.bucket, r.Network.ID) // an empty bucket refuses nothing

@@ -39,6 +39,7 @@ type machine struct {
 	loopCores, jobCores float64
 	syncTime            time.Duration
 	away                time.Duration // added to each message that it sends
+	toGateways          time.Duration // and to each of its answers
 
 	process      *process
 	status       wire.Status

@@ -23,7 +23,7 @@ const (
 var oneMachine = Layout{SharedCores: 22, Impatient: 0.2}
 
 // Scenarios lists them all.
-var Scenarios = []Scenario{
+var Scenarios = append([]Scenario{
 	{Name: "bursts", layout: oneMachine, play: bursts},
 	{Name: "old-states", layout: oneMachine, play: oldStates},
 	{Name: "hostile-tenth", layout: oneMachine, play: hostileTenth},
@@ -87,7 +87,7 @@ var Scenarios = []Scenario{
 	{Name: "weak-certifiers", layout: Layout{Shards: 2}, play: weakCertifiers},
 	{Name: "silent-certifiers", layout: Layout{Shards: 2}, play: silentCertifiers},
 	{Name: "lookup-flood", layout: Layout{ReplicaCores: 1}, play: lookupFlood},
-}
+}, gatewayScenarios...)
 
 // warmUp offers some traffic until the shard has settled.
 func (r *run) warmUp(offered traffic) {

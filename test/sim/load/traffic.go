@@ -18,6 +18,8 @@ const (
 // traffic is what clients offer, in real requests a second. It is open-loop, and may be changed at any time.
 type traffic struct {
 	spends, oldStates, forgeries, crafted float64
+	unspent                               float64 // lookups of states that nobody has spent
+	heavy, trawls                         float64 // the attackers' true spends, and their lookups of old states
 }
 
 func (r *run) startTraffic() {
@@ -45,6 +47,11 @@ func (r *run) startTraffic() {
 			o = r.fresh()
 		}
 		r.send(attacker(), crafted, o)
+	})
+	r.arrivals(&r.offered.unspent, func() { r.send(r.anyClient(), newLookup, dispatch.Order{Lookup: true, ID: r.fresh().ID}) })
+	r.arrivals(&r.offered.heavy, func() { r.send(attacker(), heavySpend, r.fresh()) })
+	r.arrivals(&r.offered.trawls, func() {
+		r.send(attacker(), oldLookup, dispatch.Order{Lookup: true, ID: r.genesis.Leaf(r.dice.Uint64N(r.genesis.Leaves)).ID})
 	})
 }
 
