@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/clock"
@@ -56,6 +58,7 @@ type Conn struct {
 	deadline *time.Timer // drops it
 	used     atomic.Bool // it has made a call
 	http2    atomic.Bool
+	probes   *rate.Limiter
 
 	// owner is the token that it counts against, or nil while it is unowned.
 	owner atomic.Pointer[access.Caller]
@@ -73,6 +76,7 @@ type Conn struct {
 	// These belong to the goroutine that reads.
 	turnBegan    clock.Instant
 	turnUsed     int  // bytes
+	idleBytes    int  // read outside any call, and not yet counted as a probe
 	offeredHTTP2 bool // in its TLS hello, and the server always takes that offer
 
 	// These are guarded by all.mu.
@@ -96,7 +100,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 	// WebSockets and HTTP/2 have pings for this, but a stream over HTTP/1.1 has nothing else.
 	tcpopt.GiveUpAfter(socket, VanishedAfter)
 	beneath := paced.New(socket)
-	c := &Conn{Conn: cork.New(fault.Link(beneath)), Pace: beneath.Pace, socket: socket, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now()}
+	c := &Conn{Conn: cork.New(fault.Link(beneath)), Pace: beneath.Pace, socket: socket, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now(), probes: NewProbeLimiter()}
 	c.turnBegan, c.proxy = c.born, l.all.proxies.made(socket)
 	l.all.mu.Lock()
 	c.deadline = time.AfterFunc(firstCallTimeout, c.Drop)
@@ -151,6 +155,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(p)
 	c.takeTurn(n)
+	if c.calls.Load() == 0 && (c.offeredHTTP2 || c.http2.Load()) {
+		c.noteIdleBytes(n)
+	}
 	if c.calls.Load() == 0 && !c.http2.Load() {
 		unfinished := c.unfinished.Add(int64(n))
 		if unfinished > FreeBytes {

@@ -82,6 +82,11 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor == 2 {
 		conn.SpeaksHTTP2()
 	}
+	if isProbe(r) {
+		conn.NoteProbe()
+	} else {
+		conn.NoteCall()
+	}
 	if conn.Retiring() || sentAhead(r, arrived) {
 		w.Header().Set("Connection", "close") // HTTP/2 makes this a GOAWAY
 	}
@@ -105,6 +110,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	serve(h.routes, w, r, &Call{Caller: from, badToken: badToken, Conn: conn})
 }
+
+func isProbe(r *http.Request) bool { return r.URL.Path == PingPath || r.URL.Path == HealthPath }
 
 // sentAhead reports whether much more arrived than r itself. The rest could be the
 // next request's headers, which the server would then hold with nobody paying.
@@ -153,7 +160,7 @@ func (h *Handler) refuseUnaffordable(w http.ResponseWriter, r *http.Request, fro
 	}
 	// A client with a token sends the first two without it, and they cost no more
 	// than a refusal. So a flood from its address must not stop them.
-	if r.Method == http.MethodOptions || r.URL.Path == PingPath || r.URL.Path == HealthPath {
+	if r.Method == http.MethodOptions || isProbe(r) {
 		serve(h.routes, w, r, v)
 		return
 	}

@@ -1,0 +1,80 @@
+package gateway_test
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+)
+
+// pingers each return a function that pings over a connection, and reports whether that was answered.
+var pingers = map[string]func(net.Conn) func() bool{
+	"GET /ping": func(conn net.Conn) func() bool {
+		replies := bufio.NewReader(conn)
+		return func() bool {
+			_, _ = io.WriteString(conn, "GET /ping HTTP/1.1\r\nHost: x\r\n\r\n") // a failure shows in the reply
+			reply, err := http.ReadResponse(replies, nil)
+			return err == nil && reply.Body.Close() == nil
+		}
+	},
+	"HTTP/2's own": func(conn net.Conn) func() bool {
+		frames, acks := http2.NewFramer(conn, conn), make(chan bool, 1)
+		go func() {
+			defer close(acks)
+			for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
+				if ping, ok := frame.(*http2.PingFrame); ok && ping.IsAck() {
+					acks <- true
+				}
+			}
+		}()
+		_, _ = io.WriteString(conn, http2.ClientPreface) // as above
+		_ = frames.WriteSettings()
+		var block bytes.Buffer
+		encoder := hpack.NewEncoder(&block)
+		for _, field := range [][2]string{{":method", "GET"}, {":scheme", "http"}, {":path", "/ping"}} {
+			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+		}
+		_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true})
+		return func() bool { return frames.WritePing(false, [8]byte{}) == nil && <-acks }
+	},
+}
+
+func TestOnlyAFloodOfPingsIsHungUpOn(t *testing.T) {
+	const pings = 5000
+	for name, pinger := range pingers {
+		for _, c := range []struct {
+			gap     time.Duration
+			proxies []netip.Prefix
+			hungUp  bool
+		}{{0, nil, true}, {11 * time.Millisecond, nil, false}, {0, []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, false}} {
+			synctest.Test(t, func(t *testing.T) {
+				n := gatewaytest.New(t, 1, 1)
+				n.Start(0, gateway.Config{TokensFile: t.TempDir() + "/none", TrustedProxies: c.proxies})
+				conn, err := n.Dial(t.Context(), "tcp", "127.0.0.1:7400")
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer conn.Close()
+				ping, answered := pinger(conn), 0
+				for answered < pings && ping() {
+					answered++
+					time.Sleep(c.gap)
+				}
+				if answered < 1000 || answered < pings != c.hungUp {
+					t.Errorf("%s, %+v: %d were answered", name, c, answered)
+				}
+			})
+		}
+	}
+}
