@@ -21,6 +21,8 @@ const (
 // Times that do not depend on the length of a round.
 const (
 	downAfter = 1500 * time.Millisecond // a node is down after this long without a status
+	// A shard is unreachable after this long without an answer to a poll, which waits behind a gateway's other messages.
+	unreachableAfter = 2 * downAfter
 	// maxQueueWait is the wait for a window beyond which new requests are refused.
 	// A frozen leader is found out before then.
 	maxQueueWait = downAfter

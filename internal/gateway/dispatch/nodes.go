@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -26,6 +27,8 @@ type Report struct {
 	Node   roster.Node
 	at     Instant // zero after a broken connection
 	breaks uint64  // how often its connection has broken
+
+	unansweredSince Instant // the first poll since its last answer, or zero
 
 	certified, possible polls // of the rounds that it has, and of those that it cannot rule out: see touch.go
 
@@ -52,6 +55,9 @@ func (n *Nodes) report(from roster.Node, status wire.Status) {
 	if r == nil {
 		r = &Report{}
 		n.reports[from.Name] = r
+	}
+	if !r.up(n.clock.Elapsed()) {
+		r.unansweredSince = 0
 	}
 	r.Status, r.Node, r.at = status, from, n.clock.Elapsed()
 }
@@ -88,7 +94,7 @@ func (n *Nodes) copies(keep func(*Report) bool) []Report {
 	return reports
 }
 
-// byShard returns each shard's replicas that are up, in the roster's order.
+// byShard returns each shard's replicas that are up, in the roster's order. It leaves out a shard that cannot be reached.
 func (n *Nodes) byShard() map[uint16][]Report {
 	reports := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator })
 	slices.SortFunc(reports, func(a, b Report) int {
@@ -99,7 +105,15 @@ func (n *Nodes) byShard() map[uint16][]Report {
 		shard := reports[i].Node.Shard
 		shards[shard] = reports[i-len(shards[shard]) : i+1 : i+1]
 	}
+	maps.DeleteFunc(shards, func(_ uint16, replicas []Report) bool { return n.unreachable(replicas) })
 	return shards
+}
+
+// unreachable reports that a shard's replicas are heard, but that none has answered a poll. Each
+// end dials its own connections, so a firewall can drop all that a gateway sends and nothing that it is sent.
+func (n *Nodes) unreachable(replicas []Report) bool {
+	now := n.clock.Elapsed()
+	return !slices.ContainsFunc(replicas, func(r Report) bool { return r.unansweredSince == 0 || now-r.unansweredSince < unreachableAfter })
 }
 
 func trueFirst(a, b bool) int {
@@ -124,7 +138,11 @@ func leaderOf(replicas []Report) (leader Report) {
 
 // Leader names a shard's leader, if it has one, and says why that takes no new spends.
 func (n *Nodes) Leader(shard uint16) (name string, refusing wire.Reason) {
-	leader := leaderOf(n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator && r.Node.Shard == shard }))
+	replicas := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator && r.Node.Shard == shard })
+	if n.unreachable(replicas) {
+		return "", 0
+	}
+	leader := leaderOf(replicas)
 	return leader.Node.Name, leader.Refusing
 }
 

@@ -98,10 +98,21 @@ func (v *View) CutOff() bool {
 
 func (t *Tip) cameSince(since Instant) bool { return t.Cut != nil && t.since > since }
 
-// poll answers each status of a certifier or a replica of shard 0. Lookups bring more: see confirmations.go.
+// poll answers each status of a certifier or a replica. Lookups bring more: see confirmations.go.
 func (v *View) poll(node roster.Node) {
-	if node.Role == roster.Certifier || node.Role == roster.Aggregator && node.Shard == 0 {
+	if node.Role == roster.Certifier || node.Role == roster.Aggregator {
 		v.host.Send(node.Name, &wire.Poll{Asked: v.host.Elapsed()})
+	}
+	if node.Role == roster.Aggregator && !v.Mirror { // its replicas answer only while new rounds reach it
+		v.Nodes.notePolled(node.Name)
+	}
+}
+
+func (n *Nodes) notePolled(name string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if r := n.reports[name]; r.unansweredSince == 0 {
+		r.unansweredSince = n.clock.Elapsed()
 	}
 }
 
@@ -132,6 +143,10 @@ func (n *Nodes) notePoll(name string, answer wire.PollAnswer, newest uint64) {
 	defer n.mu.Unlock()
 	r := n.reports[name]
 	if r == nil || answer.Asked > n.clock.Elapsed() { // an earlier process asked
+		return
+	}
+	r.unansweredSince = 0
+	if r.Node.Role == roster.Aggregator && r.Node.Shard != 0 { // rounds go on without it
 		return
 	}
 	r.certified.take(answer, newest)
