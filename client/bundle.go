@@ -34,7 +34,7 @@ func (c *Client) Prove(ctx context.Context, ids []proof.Hash, minRound uint64) (
 		if c.options.MaxAge == 0 || !refused { // see needsNonce
 			nonce = proof.NewNonce()
 		}
-		request.Nonce = nonceText(nonce)
+		request.Nonce, request.HeldRound = nonceText(nonce), c.toName()
 		response, err := g.rpc.Prove(ctx, request)
 		if err != nil {
 			return err
@@ -77,7 +77,7 @@ func (c *Client) readBundle(ctx context.Context, g *gateway, at contact, respons
 	if !slices.EqualFunc(b.States, ids, func(s proof.ProvedState, id proof.Hash) bool { return s.ID == id }) {
 		return nil, nil, c.badAnswer(g, errors.New("the bundle is about other states"))
 	}
-	evidence, err := c.readCallEvidence(ctx, g, at, b.Checkpoint.Append(nil), response.Confirmation, nonce)
+	evidence, err := c.readEvidence(ctx, g, at.told(response.HeldHash), b.Checkpoint.Append(nil), response.Confirmation, nonce)
 	if err != nil {
 		return nil, nil, err
 	}

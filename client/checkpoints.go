@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
@@ -33,7 +32,6 @@ type checkpoints struct {
 
 	held          held
 	heldNumber    atomic.Uint64 // of held.tip, or zero
-	roundLength   time.Duration
 	saver         saver
 	reports       reports
 	confirmations confirmations
@@ -45,7 +43,7 @@ type checkpoints struct {
 
 func newCheckpoints(network *proof.Network) *checkpoints {
 	return &checkpoints{
-		verifier: proof.NewVerifier(network), known: map[string]*round{}, roundLength: network.RoundLength,
+		verifier: proof.NewVerifier(network), known: map[string]*round{},
 		reports: reports{latest: map[reportKind]sentReport{}},
 	}
 }

@@ -115,6 +115,7 @@ func (t *datagramTry) send(context.Context) {
 	if !c.looksUp() {
 		asked = &pb.StreamRequest{Spend: c.spend.Append(nil)}
 	}
+	asked.HeldRound = c.client.toName()
 	if t.quiet {
 		asked.Tag = datagram.Quiet
 	}
@@ -229,7 +230,7 @@ func (t *datagramTry) takeAnswer(ctx context.Context, m datagram.Message) {
 	if err == nil {
 		ctx, cancel := context.WithDeadline(ctx, c.giveUp) // it may have to fetch a committee or a link, and no tick comes meanwhile
 		defer cancel()
-		evidence, err = c.client.readEvidence(ctx, g, c.at, a.Checkpoint, a.Confirmation, t.nonce)
+		evidence, err = c.client.readEvidence(ctx, g, c.at.told(a.HeldHash), a.Checkpoint, a.Confirmation, t.nonce)
 	}
 	c.takeFinal(t, g, a, evidence, err)
 }

@@ -17,11 +17,11 @@ func (s *shared) newestCut(ctx context.Context, g *gateway) (*round, []*pb.Shard
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	at := s.contactNow()
-	status, err := g.rpc.Status(ctx, &pb.StatusRequest{})
+	status, err := g.rpc.Status(ctx, &pb.StatusRequest{HeldRound: at.since})
 	if err != nil || status.Latest == nil {
 		return nil, nil
 	}
-	evidence, err := s.takeRound(ctx, g, at, status.Latest.Checkpoint)
+	evidence, err := s.takeRound(ctx, g, at.told(status.Latest.HeldHash), status.Latest.Checkpoint)
 	if err != nil {
 		return nil, nil
 	}

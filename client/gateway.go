@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,9 +28,8 @@ type gateway struct {
 	token     func() string
 	transport *carrier.Transport
 	rpc       keelstonev1connect.GatewayClient
-	// linking is held while it is asked for a consistency proof, and met is set once a call to it has brought a linked round.
+	// linking is held while it is asked for a consistency proof.
 	linking chan struct{}
-	met     atomic.Bool
 }
 
 func checkURL(address string) (string, error) {

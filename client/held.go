@@ -2,9 +2,10 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"sync"
-	"time"
 
+	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -31,7 +32,10 @@ type held struct {
 	mu     sync.Mutex
 	tip    *round // nil until the first
 	linked [linkedRounds]linkedRound
-	forked bool // some round has contradicted it
+	// heard has the starts of the hashes that gateways have lately given for linked rounds' ancestors. A late answer may be of one.
+	heard   [linkedRounds][pb.HeldHashSize]byte
+	heardAt int
+	forked  bool // some round has contradicted it
 }
 
 type linkedRound struct {
@@ -43,9 +47,12 @@ type linkedRound struct {
 type contact struct {
 	// since is the round that was held when the request began. A gateway that shows an earlier one is behind.
 	since uint64
-	// first is set for a connection's first round, where a consistency proof costs no handshake.
-	first bool
+	// heldHash is the gateway's word for the starts of hashes on the answer's chain, from that of the round which the request named.
+	heldHash []byte
 }
+
+// told returns the contact of one answer.
+func (at contact) told(heldHash []byte) contact { return contact{at.since, heldHash} }
 
 // heldRound returns the round that is held, or nil. One of a finished epoch shows nothing, as
 // its keys may be in anyone's hands. That also frees the clients of a network that was knowingly put back.
@@ -59,6 +66,7 @@ func (c *checkpoints) currentTip() *round {
 	h := &c.held
 	if h.tip != nil && c.checkCurrent(h.tip) != nil {
 		h.tip, h.linked, h.forked = nil, [linkedRounds]linkedRound{}, false
+		clear(h.heard[:])
 		c.heldNumber.Store(0)
 	}
 	return h.tip
@@ -84,11 +92,17 @@ func (c *checkpoints) compare(r *round, at contact, onto *round) (unlinked *roun
 		return nil, c.forkOf(tip, r)
 	case known.number == number, number == tip.Round()+1, number == tip.Round(), number+1 == tip.Round():
 	case onto != nil && (onto == tip || number <= onto.Round()):
-	case !at.first && !h.forked && number >= at.since && unbroken(tip, r, c.roundLength):
+	case h.vouchedBy(at.heldHash):
+	case !h.forked && number < tip.Round() && slices.Contains(h.heard[:], [pb.HeldHashSize]byte(r.hash[:])):
 	default:
 		return tip, nil
 	}
 	r.linked.Store(true)
+	for i, hash := range splitHashes(at.heldHash) {
+		if i > 0 { // the first is that of the named round, which may be after r, and so be no ancestor
+			h.heard[h.heardAt], h.heardAt = hash, (h.heardAt+1)%len(h.heard)
+		}
+	}
 	for _, l := range [...]linkedRound{{number - 1, r.checkpoint.Previous}, {number, r.hash}} {
 		if place := &h.linked[l.number%linkedRounds]; place.number < l.number {
 			*place = l
@@ -100,6 +114,27 @@ func (c *checkpoints) compare(r *round, at contact, onto *round) (unlinked *roun
 		c.saver.note(r)
 	}
 	return nil, nil
+}
+
+// vouchedBy reports whether a gateway says that the held round is on its chain. A false word can do harm only once
+// the network has gone back, so it counts until that is seen. A word about an earlier round would not do, as two
+// branches may both descend from that. The caller holds mu.
+func (h *held) vouchedBy(heldHash []byte) bool {
+	return h.tip != nil && !h.forked && slices.Contains(splitHashes(heldHash), [pb.HeldHashSize]byte(h.tip.hash[:]))
+}
+
+func splitHashes(heldHash []byte) (hashes [][pb.HeldHashSize]byte) {
+	for ; len(heldHash) >= pb.HeldHashSize && len(hashes) < pb.MaxHeldHashes; heldHash = heldHash[pb.HeldHashSize:] {
+		hashes = append(hashes, [pb.HeldHashSize]byte(heldHash))
+	}
+	return hashes
+}
+
+// vouchedBy is held.vouchedBy, for a caller that holds no lock.
+func (c *checkpoints) vouchedBy(heldHash []byte) bool {
+	c.held.mu.Lock()
+	defer c.held.mu.Unlock()
+	return c.held.vouchedBy(heldHash)
 }
 
 // forkOf notes that r is off the chain of tip. The caller holds held.mu.
@@ -115,12 +150,4 @@ func contradict(a, b *round) bool {
 		a, b = b, a
 	}
 	return chain.Contradict(a.Header(), b.Header()) || a.checkpoint.Time > b.checkpoint.Time
-}
-
-// unbroken reports whether a round was certified at every tick between two rounds. Ticks keep to a fixed
-// grid and none is made up for, while going back loses the ticks of the dropped rounds and of the restart.
-// So a phone needs no consistency proof, which would cost it a handshake, unless the network has stalled since its last answer.
-func unbroken(a, b *round, length time.Duration) bool {
-	apart := time.Duration(b.checkpoint.Time-a.checkpoint.Time) * time.Millisecond
-	return (apart - time.Duration(b.Round()-a.Round())*length).Abs() < length/2
 }

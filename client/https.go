@@ -71,7 +71,7 @@ func (t *httpsTry) send(ctx context.Context) {
 			report(func() { t.failed(err) })
 			return
 		}
-		evidence, err := c.client.readCallEvidence(ctx, g, c.at, a.Checkpoint, a.Confirmation, nonce)
+		evidence, err := c.client.readEvidence(ctx, g, c.at.told(a.HeldHash), a.Checkpoint, a.Confirmation, nonce)
 		report(func() {
 			c.takeFinal(t, g, &pb.StreamAnswer{
 				Outcome: a.Outcome, Proof: a.Proof, Acceptance: a.Acceptance, Failure: a.Failure, Pending: a.Pending, NoncePath: a.NoncePath,
@@ -84,12 +84,13 @@ func (t *httpsTry) send(ctx context.Context) {
 func (t *httpsTry) question(nonce proof.Nonce) func(context.Context) (*pb.Answer, error) {
 	c, rpc := t.call, t.gateway.rpc
 	if c.looksUp() {
-		request := &pb.LookupRequest{StateId: c.id.String(), MinRound: c.minRound, Nonce: nonceText(nonce)}
+		request := &pb.LookupRequest{StateId: c.id.String(), MinRound: c.minRound, Nonce: nonceText(nonce), HeldRound: c.client.toName()}
 		return func(ctx context.Context) (*pb.Answer, error) { return rpc.Lookup(ctx, request) }
 	}
 	request := &pb.SpendRequest{
 		Owner: c.spend.Owner.String(), Source: c.spend.Source.String(), Payload: c.spend.Payload.String(),
 		Signature: hex.EncodeToString(c.spend.Signature[:]), LastRound: c.spend.LastRound, ReturnAccepted: c.untilAccepted,
+		HeldRound: c.client.toName(),
 	}
 	return func(ctx context.Context) (*pb.Answer, error) { return rpc.Spend(ctx, request) }
 }
@@ -99,16 +100,6 @@ func nonceText(nonce proof.Nonce) string {
 		return ""
 	}
 	return nonce.String()
-}
-
-// readCallEvidence is readEvidence for an answer that came over HTTPS.
-func (s *shared) readCallEvidence(ctx context.Context, g *gateway, at contact, checkpoint, confirmed []byte, nonce proof.Nonce) (evidence, error) {
-	at.first = !g.met.Load()
-	e, err := s.readEvidence(ctx, g, at, checkpoint, confirmed, nonce)
-	if err == nil && e.round != nil {
-		g.met.Store(true)
-	}
-	return e, err
 }
 
 func (t *httpsTry) failed(err error) {

@@ -57,6 +57,7 @@ type link struct {
 	mu      sync.Mutex
 	unsent  []pb.Batch
 	request pb.StreamRequest
+	named   uint64 // the held round, as the gateway was last told it
 	// nonce serves the lookups in unsent. Nobody has seen it yet, so it is as new for the last of them as for the first.
 	nonce proof.Nonce
 	// entered is the latest write to the record that a spend in unsent must wait for.
@@ -80,7 +81,7 @@ func (s *Stream) linkTo(turn int) *link {
 	}
 	ctx, fail := context.WithCancelCause(s.life)
 	l := &link{stream: s, turn: turn, gateway: s.route.gateway(turn), token: token, fail: fail, redialAt: machine.Never, wake: make(chan struct{}, 1)}
-	l.at = contact{since: s.client.contactNow().since, first: true}
+	l.at = s.client.contactNow()
 	l.pulse = carrier.NewPulse(l.probe, &s.caution)
 	s.links[turn] = l
 	s.workers.Go(func() { l.end(l.serve(ctx)) })
@@ -245,6 +246,10 @@ func (l *link) queue(p *slot, wireTag uint64) (nonce proof.Nonce) {
 	}
 	r := &l.request
 	r.Tag, r.Spend, r.StateId, r.MinRound, r.Nonce = wireTag, p.spend.Append(r.Spend[:0]), nil, 0, nil
+	r.HeldRound = 0
+	if held := l.stream.client.toName(); held != l.named {
+		r.HeldRound, l.named = held, held
+	}
 	if p.looksUp() {
 		r.Spend, r.StateId, r.MinRound = r.Spend[:0], p.id[:], p.minRound
 	}
@@ -361,11 +366,10 @@ func (l *link) evidence(ctx context.Context, a *pb.StreamAnswer) (evidence, erro
 		keepLast(l.confirmations[:], c)
 	}
 	if len(a.Checkpoint) > 0 {
-		r, err := client.takeRound(ctx, l.gateway, l.at, a.Checkpoint)
+		r, err := client.takeRound(ctx, l.gateway, l.at.told(a.HeldHash), a.Checkpoint)
 		if err != nil {
 			return e, err
 		}
-		l.at.first = false
 		keepLast(l.kept[:], r)
 	}
 	for _, r := range slices.Backward(l.kept[:]) { // a round may come again, with more votes

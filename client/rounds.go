@@ -94,8 +94,8 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 func (c *Client) Latest(ctx context.Context) (proof.Checkpoint, error) {
 	fresh := proof.Freshness{MinRound: c.rounds.newest.Load(), MaxAge: proof.AnyAge}
 	at := c.contactNow()
-	return c.getRound(ctx, nil, func(ctx context.Context, g *gateway, got *round) error {
-		if _, err := c.readCallEvidence(ctx, g, at, got.checkpoint.Append(nil), nil, proof.Nonce{}); err != nil {
+	return c.getRound(ctx, nil, func(ctx context.Context, g *gateway, got *round, sent *pb.Round) error {
+		if _, err := c.takeRound(ctx, g, at.told(sent.HeldHash), sent.Checkpoint); err != nil {
 			return err
 		}
 		if err := c.rounds.checkCurrent(got); err != nil {
@@ -107,7 +107,7 @@ func (c *Client) Latest(ctx context.Context) (proof.Checkpoint, error) {
 
 // Round returns one certified round.
 func (c *Client) Round(ctx context.Context, number uint64) (proof.Checkpoint, error) {
-	return c.getRound(ctx, &number, func(ctx context.Context, g *gateway, got *round) error {
+	return c.getRound(ctx, &number, func(ctx context.Context, g *gateway, got *round, _ *pb.Round) error {
 		if got.Round() != number {
 			return c.badAnswer(g, fmt.Errorf("asked for round %d, and got round %d", number, got.Round()))
 		}
@@ -118,9 +118,9 @@ func (c *Client) Round(ctx context.Context, number uint64) (proof.Checkpoint, er
 	})
 }
 
-func (c *Client) getRound(ctx context.Context, number *uint64, check func(context.Context, *gateway, *round) error) (checkpoint proof.Checkpoint, err error) {
+func (c *Client) getRound(ctx context.Context, number *uint64, check func(context.Context, *gateway, *round, *pb.Round) error) (checkpoint proof.Checkpoint, err error) {
 	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
-		response, err := g.rpc.GetRound(ctx, &pb.GetRoundRequest{Round: number})
+		response, err := g.rpc.GetRound(ctx, &pb.GetRoundRequest{Round: number, HeldRound: c.toName()})
 		if err != nil && number != nil {
 			return c.unlessBehind(err, *number)
 		}
@@ -129,7 +129,7 @@ func (c *Client) getRound(ctx context.Context, number *uint64, check func(contex
 		}
 		r, err := c.verifyRound(ctx, g, response.Checkpoint)
 		if err == nil {
-			err = check(ctx, g, r)
+			err = check(ctx, g, r, response)
 		}
 		if err == nil {
 			checkpoint = r.checkpoint

@@ -25,7 +25,10 @@ const (
 )
 
 // contactNow returns the contact of a request that begins now.
-func (s *shared) contactNow() contact { return contact{since: s.rounds.heldNumber.Load()} }
+func (s *shared) contactNow() contact { return contact{since: s.toName()} }
+
+// toName returns the held round, for a request to name. The answer then links it with no further call.
+func (s *shared) toName() uint64 { return s.rounds.heldNumber.Load() }
 
 // takeRound verifies the checkpoint of an answer from g, and links it to the held round. It leaves a
 // round of a finished epoch for the caller to turn down.
@@ -81,7 +84,7 @@ func (s *shared) link(ctx context.Context, g *gateway, at contact, r *round) err
 	case <-ctx.Done():
 		return fmt.Errorf("link round %d to round %d: %w", r.Round(), tip.Round(), ctx.Err())
 	}
-	for proved := (*round)(nil); ; proved, at.first = tip, false { // the held round may move on meanwhile
+	for proved := (*round)(nil); ; proved = tip { // the held round may move on meanwhile
 		if tip, err = s.rounds.compare(r, at, proved); tip == nil {
 			return err
 		}
@@ -213,11 +216,11 @@ func (s *shared) checkNewest(ctx context.Context, g *gateway) error {
 	if at.since == 0 {
 		return nil
 	}
-	at.first = true
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout+linkTimeout)
 	defer cancel()
-	status, err := g.rpc.Status(ctx, &pb.StatusRequest{})
-	if err == nil && status.Latest != nil {
+	status, err := g.rpc.Status(ctx, &pb.StatusRequest{HeldRound: at.since})
+	// If all is well the held round stays, since the stream's first requests have named it.
+	if err == nil && status.Latest != nil && !s.rounds.vouchedBy(status.Latest.HeldHash) {
 		_, err = s.takeRound(ctx, g, at, status.Latest.Checkpoint)
 	}
 	if isFork(err) {

@@ -161,28 +161,49 @@ func TestARoundOfAFinishedEpochIsNoLongerHeld(t *testing.T) {
 	})
 }
 
-func TestAnHonestNetworkCostsOneProofAtFirstContactAndOneAfterAPause(t *testing.T) {
+func TestAnHonestNetworkCostsNoProofAtFirstContactOrAfterAPause(t *testing.T) {
 	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
 		o := client.Options{Gateways: w.Public().Gateways[:1], Sent: client.Folder(t.TempDir())}
 		first := start(o)
 		w.holdRound(first)
 		first.Close()
+		w.Skip(1000)
+		w.restartGateways()
 		shown := w.watchWitnesses(nil)
-		var c wallet
-		for i, step := range []struct {
-			pause  time.Duration
-			proofs int
-		}{{time.Second, 1}, {time.Second, 1}, {5 * time.Second, 2}, {time.Second, 2}} {
-			w.CertifyAfter(step.pause)
-			if w.CertifyAfter(time.Second); i == 0 {
-				time.Sleep(moment)
-				c = start(o)
-			}
+		c := start(o)
+		spend := func() error {
 			time.AfterFunc(time.Second, w.Certify)
-			w.want(c.spend(w.Spend(i, "bob")), client.Certified, 0)
-			if shown.proofs != step.proofs || len(shown.rounds) > 0 {
-				t.Fatalf("step %d: %d proofs were fetched, and %d rounds reported", i, shown.proofs, len(shown.rounds))
+			return w.want(c.spend(w.Spend(time.Now(), "bob")), client.Certified, 0).Err
+		}
+		for i, ask := range []func() error{
+			spend, spend, spend,
+			func() error { _, err := c.Lookup(t.Context(), proof.Hash{}, 0); return err },
+			func() error { _, _, err := c.Prove(t.Context(), []proof.Hash{{}}, 0); return err },
+			func() error { _, err := c.Latest(t.Context()); return err },
+			spend,
+		} {
+			w.CertifyAfter(5 * time.Second)
+			w.CertifyAfter(time.Second)
+			time.Sleep(moment)
+			if err := ask(); err != nil || shown.proofs > 0 || len(shown.rounds) > 0 {
+				t.Fatalf("step %d: %v; %d proofs were fetched, and %d rounds reported", i, err, shown.proofs, len(shown.rounds))
 			}
+		}
+	})
+}
+
+func TestAGatewayThatCannotSayCostsOneProof(t *testing.T) {
+	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+		c := start(client.Options{})
+		w.holdRound(c)
+		shown := w.watchWitnesses(func(_, _ string, m any) bool {
+			_, hasHashes := m.(*wire.Rounds)
+			return hasHashes
+		})
+		w.Skip(10)
+		time.AfterFunc(moment, w.Certify)
+		if w.want(c.spend(w.Spend("another", "bob")), client.Certified, 0); shown.proofs != 1 {
+			t.Errorf("%d proofs were fetched", shown.proofs)
 		}
 	})
 }
@@ -194,8 +215,10 @@ func TestAGatewayThatGivesNoProofIsLeftAndIsNoFork(t *testing.T) {
 		for i, mute := range []string{"gateway-0", "gateway-1"} {
 			shown := w.watchWitnesses(func(_, to string, m any) bool {
 				_, isProof := m.(*wire.Consistency)
-				return isProof && to == mute
+				_, hasHashes := m.(*wire.Rounds)
+				return (isProof || hasHashes) && to == mute
 			})
+			w.Skip(10) // or the gateway would know the held round's hash by itself
 			w.CertifyAfter(5 * time.Second)
 			time.AfterFunc(moment, w.Certify)
 			if r := c.spend(w.Spend(i, "bob")); r.Outcome != client.Certified || c.WrongAnswers() > 0 || len(shown.rounds) > 0 {

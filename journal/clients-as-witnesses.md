@@ -32,3 +32,5 @@ The shortcut trusts that a restored network's clocks moved on. A snapshot of mem
 - **Keeping a held round while five of its signers sit.** Operators who knowingly go on from a backup change one certifier, and their clients would have been stuck for ever. A round is held only until its epoch ends.
 
 Tests of the nodes' own guards use the command line, which now stops such a network by itself. Their harnesses delete its held round before each spend, or they would pass with the guards gone.
+
+The shortcut by dates and the proof at first contact were later replaced by [the gateway's word in the answer](linking-in-the-answer.md), and the test of their cost by `TestAPhoneThatWasIdleForDaysAndThroughStallsNeedsNoHTTPS`.

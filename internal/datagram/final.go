@@ -19,6 +19,8 @@ const (
 	// justCertified is the usual answer: an accepted spend is certified in the checkpoint's own round.
 	// It has no protobuf around it, and leaves out the spend's leaf, with which its proof ends.
 	justCertified = 1
+	// justCertifiedLinked is that, after a held hash.
+	justCertifiedLinked = 2
 )
 
 // handsOver is the bit of a short checkpoint's seats that no seat has. It says that the next committee follows.
@@ -29,7 +31,11 @@ const handsOver = 1 << proof.CommitteeSize
 func AppendFinal(dst []byte, a *pb.StreamAnswer, c *proof.Checkpoint, id proof.Hash) []byte {
 	if c != nil && isJustCertified(a, c.Round, id) {
 		at := a.Acceptance
-		dst = appendShort(append(dst, justCertified), c)
+		form := byte(justCertified)
+		if len(a.HeldHash) > 0 {
+			form = justCertifiedLinked
+		}
+		dst = appendShort(append(append(dst, form), a.HeldHash...), c)
 		dst = appendVarints(dst, uint64(at.Shard), at.Term, at.Index, at.Deadline-c.Round)
 		return append(dst, a.Proof[:len(a.Proof)-proof.LeafSize]...)
 	}
@@ -60,6 +66,9 @@ func ParseFinal(b []byte, network, id, payload proof.Hash) (*pb.StreamAnswer, er
 		ok = parseAnyAnswer(a, b[1:], network)
 	case b[0] == justCertified:
 		ok = parseJustCertified(a, b[1:], network, id, payload)
+	case b[0] == justCertifiedLinked && len(b) > pb.HeldHashSize:
+		a.HeldHash = b[1:][:pb.HeldHashSize]
+		ok = parseJustCertified(a, b[1+pb.HeldHashSize:], network, id, payload)
 	}
 	if !ok {
 		return nil, errMalformed

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/datagramserver"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
@@ -55,10 +57,13 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 	if why != nil {
 		intake.CountRefusal(why, len(r.Asked.StateId) > 0)
 	} else {
-		admitted, why = b.intake.Submit(from, &o, datagramSink{from, r.To})
+		admitted, why = b.intake.Submit(from, &o, datagramSink{from, r.To, r.Asked.HeldRound, b.reads.Ancestry})
 	}
 	if why != nil {
 		r.To.Deliver(dispatch.Refused(why))
+	}
+	if admitted {
+		b.reads.Ancestry.Prepare(r.Asked.HeldRound)
 	}
 	// A sender chooses its own trips and repeats, so a stranger's say nothing of the link.
 	if !admitted || from.Anonymous() && !from.MaySpend() {
@@ -71,13 +76,20 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 }
 
 type datagramSink struct {
-	from *access.Caller
-	to   *datagramserver.Exchange
+	from     *access.Caller
+	to       *datagramserver.Exchange
+	held     uint64
+	ancestry *ancestry.Table
 }
 
 func (s datagramSink) Deliver(_ uint64, r dispatch.Reply, _ clock.Instant, _ time.Duration) {
 	s.from.Note(r)
-	s.to.Deliver(r)
+	hash, fetched := s.ancestry.Hash(s.held, r.Evidence)
+	if fetched == nil {
+		s.to.DeliverLinked(r, hash)
+		return
+	}
+	go func() { s.to.DeliverLinked(r, s.ancestry.Await(context.Background(), s.held, r.Evidence)) }()
 }
 
 // Gone is never true: a phone does not say when it leaves, and its exchange must end in an answer.

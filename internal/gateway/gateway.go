@@ -8,7 +8,8 @@
 //	                   → streams  ├→ intake → dispatch → the shards
 //	UDP: datagramserver           ╯
 //
-// Package reads serves the rest of the API, and package access knows the callers.
+// Package reads serves the rest of the API, package access knows the callers, and
+// package ancestry links the round that a client holds to its answer.
 //
 // The invariants:
 //
@@ -154,11 +155,11 @@ func New(config Config, sender Sender) (*Gateway, error) {
 func (g *Gateway) assemble(timing dispatch.Timing) {
 	config := g.config
 	g.intake = intake.New(intake.Config{View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
-	g.streams = streams.New(g.intake, timing)
 	g.reads = reads.New(reads.Config{
 		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,
 		Send: g.sender.Send, Ready: g.Ready, Problem: g.problem, Closing: g.closing,
 	})
+	g.streams = streams.New(g.intake, g.reads.Ancestry, timing)
 	g.server = conns.NewServer(conns.Config{
 		KeyPair: g.keyPair, TrustedProxies: config.TrustedProxies, LongestCall: timing.AcceptedLife,
 		AdmitsHandshake: g.intake.AdmitsHandshake, Scheduler: g.scheduler, Log: config.Log,
@@ -254,6 +255,7 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 	for tick := 0; ctx.Err() == nil; tick++ {
 		g.view.CatchUp(g.config.Roster(), tick)
 		newestRound.Set(float64(g.view.Chain.Tip().Newest.Round()))
+		g.reads.Ancestry.Follow()
 		g.reads.ShowWitnessed()
 		reached := g.reads.ReviewReach()
 		g.wasUnfit.Store(g.reads.Unfit() != "")

@@ -33,7 +33,7 @@ type (
 
 // routes returns the handler of every path.
 func (g *Gateway) routes() http.Handler {
-	single := calls.New(g.intake, g.scheduler, g.view.Chain)
+	single := calls.New(g.intake, g.scheduler, g.view.Chain, g.reads.Ancestry)
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(pb.Codec{}),
 		connect.WithCodec(jsonCodec{"json"}),

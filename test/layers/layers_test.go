@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"internal/ops"},
 	{"internal/gateway", "internal/shard", "internal/sequencer", "internal/certifier"},
 	{"internal/gateway/calls", "internal/gateway/streams", "internal/gateway/datagramserver", "internal/gateway/reads", "internal/gateway/explorer"},
-	{"internal/gateway/guard", "internal/gateway/intake"},
+	{"internal/gateway/guard", "internal/gateway/intake", "internal/gateway/ancestry"},
 	{"internal/gateway/conns"},
 	{"internal/gateway/access"},
 	{"internal/gateway/admission"},

@@ -71,6 +71,7 @@ type finalCase struct {
 	Checkpoint proof.HexBytes `json:"checkpoint,omitzero"`
 	Proof      proof.HexBytes `json:"proof,omitzero"`
 	Acceptance proof.HexBytes `json:"acceptance,omitzero"`
+	HeldHash   proof.HexBytes `json:"held_hash,omitempty"`
 }
 
 const gatewayHost = "gateway.example"
@@ -189,10 +190,11 @@ func (f *datagramFile) buildFinals(network, id, payload proof.Hash) {
 		c.Votes = append(c.Votes, proof.Vote{Signer: seat, Signature: proof.Signature{seat, 7}})
 	}
 	accepted := &pb.Acceptance{Shard: 200, Term: 3, Index: 1 << 33, Deadline: c.Round + 9}
+	var heldHash []byte
 	add := func(name string, outcome pb.Outcome, c proof.Checkpoint, boundIn uint64, at *pb.Acceptance) []byte {
 		stateProof := binary.BigEndian.AppendUint64(slices.Concat([]byte("siblings and tags"), id[:], payload[:]), boundIn)
-		final := datagram.AppendFinal(nil, &pb.StreamAnswer{Outcome: outcome, Proof: stateProof, Acceptance: at}, &c, id)
-		f.Finals = append(f.Finals, finalCase{verdict{Name: name, Valid: true}, final, c.Append(nil), stateProof, must(at.MarshalVT())})
+		final := datagram.AppendFinal(nil, &pb.StreamAnswer{Outcome: outcome, Proof: stateProof, Acceptance: at, HeldHash: heldHash}, &c, id)
+		f.Finals = append(f.Finals, finalCase{verdict{Name: name, Valid: true}, final, c.Append(nil), stateProof, must(at.MarshalVT()), heldHash})
 		return final
 	}
 	invalid := func(name string, final ...[]byte) {
@@ -215,8 +217,12 @@ func (f *datagramFile) buildFinals(network, id, payload proof.Hash) {
 	add("an epoch's last round", pb.Outcome_OUTCOME_CERTIFIED, handover, c.Round, accepted)
 	add("a lookup in an epoch's last round", pb.Outcome_OUTCOME_PROOF, handover, c.Round, nil)
 	add("no votes, and a time before 1970", pb.Outcome_OUTCOME_PROOF, genesis, 0, nil)
+	heldHash = []byte{9, 8, 7, 6}
+	add("certified in this round, with a held hash", pb.Outcome_OUTCOME_CERTIFIED, c, c.Round, accepted)
+	add("a lookup, with a held hash", pb.Outcome_OUTCOME_PROOF, c, c.Round, nil)
+	invalid("a held hash cut short", []byte{2, 9, 8, 7})
 	seats := len(short) - 5*64 - 1
-	spoil("unknown form", 2, short)
+	spoil("unknown form", 3, short)
 	invalid("a leaf left out, and no checkpoint", []byte{1, 1, 1, 1, 1, 1})
 	invalid("an acceptance cut short", upToAcceptance, []byte{1, 1, 1})
 	invalid("shard of 17 bits", binary.AppendUvarint(slices.Clone(upToAcceptance), 1<<16), []byte{1, 1, 1, 1})
@@ -261,7 +267,7 @@ func TestDatagram(t *testing.T) {
 	for _, c := range f.Finals {
 		a, err := datagram.ParseFinal(c.Final, network, (*proof.Spend)(r.Spend).StateID(), chaintest.Hash("payload"))
 		if (err == nil) != c.Valid || !bytes.Equal(a.GetCheckpoint(), c.Checkpoint) || !bytes.Equal(a.GetProof(), c.Proof) ||
-			!bytes.Equal(must(a.GetAcceptance().MarshalVT()), c.Acceptance) {
+			!bytes.Equal(a.GetHeldHash(), c.HeldHash) || !bytes.Equal(must(a.GetAcceptance().MarshalVT()), c.Acceptance) {
 			t.Errorf("final answer %q reads as %v, %v", c.Name, a, err)
 		}
 	}

@@ -193,7 +193,9 @@ type SpendRequest struct {
 	// Return as soon as the spend is accepted. Send it again later for the proof.
 	ReturnAccepted bool `protobuf:"varint,5,opt,name=return_accepted,json=returnAccepted,proto3" json:"return_accepted,omitempty"`
 	// The last round that may certify the spend, if the owner signed one.
-	LastRound     uint64 `protobuf:"varint,6,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	LastRound uint64 `protobuf:"varint,6,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// The newest round that the client holds, if any. The answer's held_hash is about it.
+	HeldRound     uint64 `protobuf:"varint,7,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,13 +272,22 @@ func (x *SpendRequest) GetLastRound() uint64 {
 	return 0
 }
 
+func (x *SpendRequest) GetHeldRound() uint64 {
+	if x != nil {
+		return x.HeldRound
+	}
+	return 0
+}
+
 type LookupRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StateId string                 `protobuf:"bytes,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	// The proof is from this round or a later one.
 	MinRound uint64 `protobuf:"varint,2,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
 	// 16 random bytes, drawn after the lookup began. An unspent answer then has a confirmation.
-	Nonce         string `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce string `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// As in SpendRequest.
+	HeldRound     uint64 `protobuf:"varint,4,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +343,13 @@ func (x *LookupRequest) GetNonce() string {
 	return ""
 }
 
+func (x *LookupRequest) GetHeldRound() uint64 {
+	if x != nil {
+		return x.HeldRound
+	}
+	return 0
+}
+
 type ProveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each counts as one lookup.
@@ -341,7 +359,9 @@ type ProveRequest struct {
 	// Leave out the handovers that end earlier epochs.
 	FromEpoch uint32 `protobuf:"varint,3,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
 	// As in LookupRequest.
-	Nonce         string `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce string `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// As in SpendRequest.
+	HeldRound     uint64 `protobuf:"varint,5,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +424,13 @@ func (x *ProveRequest) GetNonce() string {
 	return ""
 }
 
+func (x *ProveRequest) GetHeldRound() uint64 {
+	if x != nil {
+		return x.HeldRound
+	}
+	return 0
+}
+
 // ProveResponse has either a bundle or a failure.
 type ProveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -414,8 +441,10 @@ type ProveResponse struct {
 	// Why one of the lookups was refused.
 	Failure *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	// As in Answer. Set if the request has a nonce and any of the states is unspent.
-	Confirmation  []byte `protobuf:"bytes,4,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
-	NoncePath     []byte `protobuf:"bytes,5,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
+	Confirmation []byte `protobuf:"bytes,4,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	NoncePath    []byte `protobuf:"bytes,5,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
+	// As in Answer.
+	HeldHash      []byte `protobuf:"bytes,6,opt,name=held_hash,json=heldHash,proto3" json:"held_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +514,13 @@ func (x *ProveResponse) GetNoncePath() []byte {
 	return nil
 }
 
+func (x *ProveResponse) GetHeldHash() []byte {
+	if x != nil {
+		return x.HeldHash
+	}
+	return nil
+}
+
 // Answer is the outcome of a single call.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -511,7 +547,11 @@ type Answer struct {
 	// after the checkpoint's was certified before they saw the nonce. A mirror sends none.
 	Confirmation []byte `protobuf:"bytes,11,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	// Leads from the nonce to the root that the confirmation names.
-	NoncePath     []byte `protobuf:"bytes,12,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
+	NoncePath []byte `protobuf:"bytes,12,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
+	// The first 4 bytes of the hash of the request's held_round, on the checkpoint's chain.
+	// If that is at most 32 rounds back, the same follows for each later round before the
+	// checkpoint's parent. This is the gateway's word, and is empty if it cannot say.
+	HeldHash      []byte `protobuf:"bytes,13,opt,name=held_hash,json=heldHash,proto3" json:"held_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +666,13 @@ func (x *Answer) GetConfirmation() []byte {
 func (x *Answer) GetNoncePath() []byte {
 	if x != nil {
 		return x.NoncePath
+	}
+	return nil
+}
+
+func (x *Answer) GetHeldHash() []byte {
+	if x != nil {
+		return x.HeldHash
 	}
 	return nil
 }
@@ -927,7 +974,9 @@ type StreamRequest struct {
 	// As in LookupRequest.
 	MinRound uint64 `protobuf:"varint,4,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
 	// As in LookupRequest: 16 bytes, or none. Lookups that wait together may share one.
-	Nonce         []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// As in SpendRequest. A stream remembers it, so only a later round need be named again.
+	HeldRound     uint64 `protobuf:"varint,6,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,6 +1046,13 @@ func (x *StreamRequest) GetNonce() []byte {
 	return nil
 }
 
+func (x *StreamRequest) GetHeldRound() uint64 {
+	if x != nil {
+		return x.HeldRound
+	}
+	return 0
+}
+
 // ExchangeResponse is empty when it is only a heartbeat.
 type ExchangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1062,7 +1118,10 @@ type StreamAnswer struct {
 	// the root of nonce_path applies, and this is empty if it would be a copy of that.
 	Confirmation []byte `protobuf:"bytes,9,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	// As in Answer.
-	NoncePath     []byte `protobuf:"bytes,10,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
+	NoncePath []byte `protobuf:"bytes,10,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
+	// As in Answer, and only with a checkpoint. Once a stream has named a round, this is about
+	// the highest that has been named or sent on it before.
+	HeldHash      []byte `protobuf:"bytes,11,opt,name=held_hash,json=heldHash,proto3" json:"held_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1167,8 +1226,17 @@ func (x *StreamAnswer) GetNoncePath() []byte {
 	return nil
 }
 
+func (x *StreamAnswer) GetHeldHash() []byte {
+	if x != nil {
+		return x.HeldHash
+	}
+	return nil
+}
+
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SpendRequest.
+	HeldRound     uint64 `protobuf:"varint,1,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1269,13 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StatusRequest) GetHeldRound() uint64 {
+	if x != nil {
+		return x.HeldRound
+	}
+	return 0
 }
 
 type StatusResponse struct {
@@ -1474,7 +1549,9 @@ func (x *Node) GetVersion() string {
 type GetRoundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest if unset.
-	Round         *uint64 `protobuf:"varint,1,opt,name=round,proto3,oneof" json:"round,omitempty"`
+	Round *uint64 `protobuf:"varint,1,opt,name=round,proto3,oneof" json:"round,omitempty"`
+	// As in SpendRequest, if round is unset.
+	HeldRound     uint64 `protobuf:"varint,2,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1589,13 @@ func (*GetRoundRequest) Descriptor() ([]byte, []int) {
 func (x *GetRoundRequest) GetRound() uint64 {
 	if x != nil && x.Round != nil {
 		return *x.Round
+	}
+	return 0
+}
+
+func (x *GetRoundRequest) GetHeldRound() uint64 {
+	if x != nil {
+		return x.HeldRound
 	}
 	return 0
 }
@@ -1575,8 +1659,10 @@ type Round struct {
 	Root     string `protobuf:"bytes,6,opt,name=root,proto3" json:"root,omitempty"`
 	Leaves   uint64 `protobuf:"varint,7,opt,name=leaves,proto3" json:"leaves,omitempty"`
 	// The seats of the certifiers whose votes are in the certificate.
-	Signers       []uint32 `protobuf:"varint,8,rep,packed,name=signers,proto3" json:"signers,omitempty"`
-	Checkpoint    []byte   `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Signers    []uint32 `protobuf:"varint,8,rep,packed,name=signers,proto3" json:"signers,omitempty"`
+	Checkpoint []byte   `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// As in Answer, for the newest round.
+	HeldHash      []byte `protobuf:"bytes,10,opt,name=held_hash,json=heldHash,proto3" json:"held_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1670,6 +1756,13 @@ func (x *Round) GetSigners() []uint32 {
 func (x *Round) GetCheckpoint() []byte {
 	if x != nil {
 		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *Round) GetHeldHash() []byte {
+	if x != nil {
+		return x.HeldHash
 	}
 	return nil
 }
@@ -2093,7 +2186,7 @@ var File_keelstone_v1_keelstone_proto protoreflect.FileDescriptor
 
 const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelstone/v1/keelstone.proto\x12\fkeelstone.v1\"\xbc\x01\n" +
+	"\x1ckeelstone/v1/keelstone.proto\x12\fkeelstone.v1\"\xdb\x01\n" +
 	"\fSpendRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -2101,25 +2194,32 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\tsignature\x18\x04 \x01(\tR\tsignature\x12'\n" +
 	"\x0freturn_accepted\x18\x05 \x01(\bR\x0ereturnAccepted\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x06 \x01(\x04R\tlastRound\"]\n" +
+	"last_round\x18\x06 \x01(\x04R\tlastRound\x12\x1d\n" +
+	"\n" +
+	"held_round\x18\a \x01(\x04R\theldRound\"|\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\tR\astateId\x12\x1b\n" +
 	"\tmin_round\x18\x02 \x01(\x04R\bminRound\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\tR\x05nonce\"}\n" +
+	"\x05nonce\x18\x03 \x01(\tR\x05nonce\x12\x1d\n" +
+	"\n" +
+	"held_round\x18\x04 \x01(\x04R\theldRound\"\x9c\x01\n" +
 	"\fProveRequest\x12\x1b\n" +
 	"\tstate_ids\x18\x01 \x03(\tR\bstateIds\x12\x1b\n" +
 	"\tmin_round\x18\x02 \x01(\x04R\bminRound\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x03 \x01(\rR\tfromEpoch\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\tR\x05nonce\"\xd0\x01\n" +
+	"\x05nonce\x18\x04 \x01(\tR\x05nonce\x12\x1d\n" +
+	"\n" +
+	"held_round\x18\x05 \x01(\x04R\theldRound\"\xed\x01\n" +
 	"\rProveResponse\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\fR\x06bundle\x12#\n" +
 	"\vas_of_round\x18\x02 \x01(\x04H\x00R\tasOfRound\x88\x01\x01\x12/\n" +
 	"\afailure\x18\x03 \x01(\v2\x15.keelstone.v1.FailureR\afailure\x12\"\n" +
 	"\fconfirmation\x18\x04 \x01(\fR\fconfirmation\x12\x1d\n" +
 	"\n" +
-	"nonce_path\x18\x05 \x01(\fR\tnoncePathB\x0e\n" +
-	"\f_as_of_round\"\xc6\x03\n" +
+	"nonce_path\x18\x05 \x01(\fR\tnoncePath\x12\x1b\n" +
+	"\theld_hash\x18\x06 \x01(\fR\bheldHashB\x0e\n" +
+	"\f_as_of_round\"\xe3\x03\n" +
 	"\x06Answer\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.keelstone.v1.OutcomeR\aoutcome\x12\x19\n" +
 	"\bstate_id\x18\x02 \x01(\tR\astateId\x12\x18\n" +
@@ -2138,7 +2238,8 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	" \x01(\bR\apending\x12\"\n" +
 	"\fconfirmation\x18\v \x01(\fR\fconfirmation\x12\x1d\n" +
 	"\n" +
-	"nonce_path\x18\f \x01(\fR\tnoncePathB\b\n" +
+	"nonce_path\x18\f \x01(\fR\tnoncePath\x12\x1b\n" +
+	"\theld_hash\x18\r \x01(\fR\bheldHashB\b\n" +
 	"\x06_roundB\x0e\n" +
 	"\f_as_of_round\"h\n" +
 	"\n" +
@@ -2162,15 +2263,17 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\"J\n" +
 	"\x0fExchangeRequest\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.keelstone.v1.StreamRequestR\brequests\"\x85\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.keelstone.v1.StreamRequestR\brequests\"\xa4\x01\n" +
 	"\rStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05spend\x18\x02 \x01(\fR\x05spend\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\fR\astateId\x12\x1b\n" +
 	"\tmin_round\x18\x04 \x01(\x04R\bminRound\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\fR\x05nonce\"H\n" +
+	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x1d\n" +
+	"\n" +
+	"held_round\x18\x06 \x01(\x04R\theldRound\"H\n" +
 	"\x10ExchangeResponse\x124\n" +
-	"\aanswers\x18\x01 \x03(\v2\x1a.keelstone.v1.StreamAnswerR\aanswers\"\xef\x02\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1a.keelstone.v1.StreamAnswerR\aanswers\"\x8c\x03\n" +
 	"\fStreamAnswer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x15.keelstone.v1.OutcomeR\aoutcome\x12\x1e\n" +
@@ -2187,8 +2290,11 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\fconfirmation\x18\t \x01(\fR\fconfirmation\x12\x1d\n" +
 	"\n" +
 	"nonce_path\x18\n" +
-	" \x01(\fR\tnoncePath\"\x0f\n" +
-	"\rStatusRequest\"\x8e\x02\n" +
+	" \x01(\fR\tnoncePath\x12\x1b\n" +
+	"\theld_hash\x18\v \x01(\fR\bheldHash\".\n" +
+	"\rStatusRequest\x12\x1d\n" +
+	"\n" +
+	"held_round\x18\x01 \x01(\x04R\theldRound\"\x8e\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12+\n" +
@@ -2209,13 +2315,15 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\bR\x06leader\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversion\"6\n" +
+	"\aversion\x18\b \x01(\tR\aversion\"U\n" +
 	"\x0fGetRoundRequest\x12\x19\n" +
-	"\x05round\x18\x01 \x01(\x04H\x00R\x05round\x88\x01\x01B\b\n" +
+	"\x05round\x18\x01 \x01(\x04H\x00R\x05round\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"held_round\x18\x02 \x01(\x04R\theldRoundB\b\n" +
 	"\x06_round\"6\n" +
 	"\x12WatchRoundsRequest\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01B\a\n" +
-	"\x05_from\"\xe2\x01\n" +
+	"\x05_from\"\xff\x01\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x17\n" +
@@ -2227,7 +2335,9 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\asigners\x18\b \x03(\rR\asigners\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\t \x01(\fR\n" +
-	"checkpoint\"4\n" +
+	"checkpoint\x12\x1b\n" +
+	"\theld_hash\x18\n" +
+	" \x01(\fR\bheldHash\"4\n" +
 	"\x13GetHandoversRequest\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\rR\tfromEpoch\"4\n" +

@@ -49,6 +49,11 @@ func (m *SpendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldRound))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LastRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRound))
 		i--
@@ -125,6 +130,11 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldRound))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Nonce) > 0 {
 		i -= len(m.Nonce)
 		copy(dAtA[i:], m.Nonce)
@@ -176,6 +186,11 @@ func (m *ProveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldRound))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Nonce) > 0 {
 		i -= len(m.Nonce)
@@ -235,6 +250,13 @@ func (m *ProveResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeldHash) > 0 {
+		i -= len(m.HeldHash)
+		copy(dAtA[i:], m.HeldHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeldHash)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.NoncePath) > 0 {
 		i -= len(m.NoncePath)
@@ -304,6 +326,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeldHash) > 0 {
+		i -= len(m.HeldHash)
+		copy(dAtA[i:], m.HeldHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeldHash)))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if len(m.NoncePath) > 0 {
 		i -= len(m.NoncePath)
@@ -663,6 +692,11 @@ func (m *StreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldRound))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Nonce) > 0 {
 		i -= len(m.Nonce)
 		copy(dAtA[i:], m.Nonce)
@@ -772,6 +806,13 @@ func (m *StreamAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HeldHash) > 0 {
+		i -= len(m.HeldHash)
+		copy(dAtA[i:], m.HeldHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeldHash)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if len(m.NoncePath) > 0 {
 		i -= len(m.NoncePath)
 		copy(dAtA[i:], m.NoncePath)
@@ -877,6 +918,11 @@ func (m *StatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldRound))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1160,6 +1206,11 @@ func (m *GetRoundRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldRound))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Round != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Round))
 		i--
@@ -1235,6 +1286,13 @@ func (m *Round) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeldHash) > 0 {
+		i -= len(m.HeldHash)
+		copy(dAtA[i:], m.HeldHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeldHash)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.Checkpoint) > 0 {
 		i -= len(m.Checkpoint)
@@ -1692,6 +1750,9 @@ func (m *SpendRequest) SizeVT() (n int) {
 	if m.LastRound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRound))
 	}
+	if m.HeldRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldRound))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1712,6 +1773,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	l = len(m.Nonce)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeldRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldRound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1739,6 +1803,9 @@ func (m *ProveRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HeldRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldRound))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1765,6 +1832,10 @@ func (m *ProveResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.NoncePath)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.HeldHash)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1819,6 +1890,10 @@ func (m *Answer) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.NoncePath)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.HeldHash)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1945,6 +2020,9 @@ func (m *StreamRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HeldRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldRound))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2007,6 +2085,10 @@ func (m *StreamAnswer) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.HeldHash)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2017,6 +2099,9 @@ func (m *StatusRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.HeldRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldRound))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2130,6 +2215,9 @@ func (m *GetRoundRequest) SizeVT() (n int) {
 	if m.Round != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Round))
 	}
+	if m.HeldRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldRound))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2185,6 +2273,10 @@ func (m *Round) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	l = len(m.Checkpoint)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.HeldHash)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2539,6 +2631,25 @@ func (m *SpendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRound", wireType)
+			}
+			m.HeldRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2681,6 +2792,25 @@ func (m *LookupRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nonce = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRound", wireType)
+			}
+			m.HeldRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2842,6 +2972,25 @@ func (m *ProveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nonce = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRound", wireType)
+			}
+			m.HeldRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3041,6 +3190,37 @@ func (m *ProveResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NoncePath = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldHash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3439,6 +3619,37 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NoncePath = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldHash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4179,6 +4390,25 @@ func (m *StreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nonce = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRound", wireType)
+			}
+			m.HeldRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4588,6 +4818,37 @@ func (m *StreamAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NoncePath = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldHash = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4639,6 +4900,25 @@ func (m *StatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: StatusRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRound", wireType)
+			}
+			m.HeldRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5409,6 +5689,25 @@ func (m *GetRoundRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Round = &v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRound", wireType)
+			}
+			m.HeldRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5821,6 +6120,37 @@ func (m *Round) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Checkpoint = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldHash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

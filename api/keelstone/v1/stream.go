@@ -19,6 +19,10 @@ const (
 	KeptCheckpoints = 4
 	// KeptConfirmations is the same for confirmations.
 	KeptConfirmations = 4
+	// HeldHashSize is the length of each hash in a held_hash. It is the gateway's word, so it need tell rounds apart only by chance.
+	HeldHashSize = 4
+	// MaxHeldHashes bounds the hashes in one held_hash.
+	MaxHeldHashes = 32
 	// Subprotocol names Exchange over a WebSocket.
 	Subprotocol = "keelstone.v1"
 	// TokenSubprotocol, followed by an access token, stands in for the

@@ -85,6 +85,8 @@ type RoundsRequest struct {
 	ID    uint64
 	From  uint64
 	Count int
+	// Top, if set, asks for only their headers, and for a Tie to this round.
+	Top uint64 `cbor:",omitempty"`
 }
 
 // Rounds answers a RoundsRequest with consecutive rounds, as many as the replica has.
@@ -94,6 +96,8 @@ type Rounds struct {
 	Latest uint64
 	// Tie leads from the last of Rounds to round Latest, if its own votes would not be believed.
 	Tie *proof.Consistency `cbor:",omitempty"`
+	// Headers stands in for Rounds if the request has a Top.
+	Headers []proof.Header `cbor:",omitempty"`
 }
 
 // MaxRecent bounds the rounds in one Recent message.

@@ -49,9 +49,25 @@ func (r Reader) Rounds(reply *wire.Rounds, m *wire.RoundsRequest) (err error) {
 	if len(reply.Rounds) == 0 {
 		return err
 	}
+	if m.Top != 0 {
+		return cmp.Or(err, r.keepHeaders(reply, m.Top))
+	}
 	tie, tieErr := r.tie(reply.Rounds[len(reply.Rounds)-1].Checkpoint())
 	reply.Tie = tie
 	return cmp.Or(err, tieErr)
+}
+
+// keepHeaders cuts an answer's rounds down to their headers, and ties the last to round top.
+func (r Reader) keepHeaders(reply *wire.Rounds, top uint64) error {
+	for _, round := range reply.Rounds {
+		reply.Headers = append(reply.Headers, round.Header)
+	}
+	reply.Rounds = nil
+	tie, err := r.History.Consistency(reply.Headers[len(reply.Headers)-1].Round, top)
+	if err == nil {
+		reply.Tie = &tie
+	}
+	return err
 }
 
 // Consistency fills in the answer to m.

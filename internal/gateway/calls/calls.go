@@ -12,6 +12,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
@@ -25,11 +26,12 @@ type Service struct {
 	intake    *intake.Intake
 	scheduler *conns.Scheduler
 	chain     *dispatch.Chain
+	ancestry  *ancestry.Table
 }
 
 // New returns a service whose calls go to in, and whose answers take turns in scheduler.
-func New(in *intake.Intake, scheduler *conns.Scheduler, rounds *dispatch.Chain) *Service {
-	return &Service{intake: in, scheduler: scheduler, chain: rounds}
+func New(in *intake.Intake, scheduler *conns.Scheduler, rounds *dispatch.Chain, hashes *ancestry.Table) *Service {
+	return &Service{intake: in, scheduler: scheduler, chain: rounds, ancestry: hashes}
 }
 
 // Spend serves the call of that name.
@@ -58,7 +60,7 @@ func (s *Service) spend(ctx context.Context, from *access.Caller, r *pb.SpendReq
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	o.ID = o.Spend.StateID()
-	return s.startCall(ctx, from, &o, r.ReturnAccepted).await(o.ID)
+	return s.startCall(ctx, from, &o, r.ReturnAccepted, r.HeldRound).await(o.ID)
 }
 
 // parseSpend has a frame of its own, so that a waiting call's stack fits in 4 KiB.
@@ -78,7 +80,7 @@ func (s *Service) lookup(ctx context.Context, from *access.Caller, r *pb.LookupR
 	if err := errors.Join(guard.ParseField("state_id", r.StateId, &o.ID), parseNonce(r.Nonce, &o.Nonce)); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	a, err := s.startCall(ctx, from, &o, false).await(o.ID)
+	a, err := s.startCall(ctx, from, &o, false, r.HeldRound).await(o.ID)
 	if a.GetOutcome() == pb.Outcome_OUTCOME_UNSPENT && !o.Nonce.IsZero() && a.Confirmation == nil {
 		a.Failure = unconfirmed
 	}
@@ -106,6 +108,8 @@ type call struct {
 	from           *access.Caller
 	scheduler      *conns.Scheduler
 	returnAccepted bool
+	held           uint64 // the round that the client holds, or zero
+	ancestry       *ancestry.Table
 	replies        chan dispatch.Reply
 	final          dispatch.Reply // while it waits for its turn
 }
@@ -139,16 +143,19 @@ func (c *call) send(r dispatch.Reply) {
 }
 
 // startCall submits an order without waiting for it.
-func (s *Service) startCall(ctx context.Context, from *access.Caller, o *dispatch.Order, returnAccepted bool) *call {
+func (s *Service) startCall(ctx context.Context, from *access.Caller, o *dispatch.Order, returnAccepted bool, held uint64) *call {
 	c := s.newCall(ctx, from, returnAccepted)
 	if _, why := s.intake.Submit(from, o, c); why != nil {
 		c.send(dispatch.Refused(why))
+	} else {
+		c.held = held
+		s.ancestry.Prepare(held)
 	}
 	return c
 }
 
 func (s *Service) newCall(ctx context.Context, from *access.Caller, returnAccepted bool) *call {
-	return &call{ctx: ctx, from: from, scheduler: s.scheduler, returnAccepted: returnAccepted, replies: make(chan dispatch.Reply, 1)}
+	return &call{ctx: ctx, from: from, scheduler: s.scheduler, ancestry: s.ancestry, returnAccepted: returnAccepted, replies: make(chan dispatch.Reply, 1)}
 }
 
 // noteRefusal holds a refusal against the connection. It may hang up on the caller,
@@ -167,7 +174,11 @@ func (c *call) await(id proof.Hash) (*pb.Answer, error) {
 	select {
 	case r := <-c.replies:
 		noteRefusal(c.ctx, c.from, r.Failure)
-		return spellOut(id, r)
+		a, err := spellOut(id, r)
+		if err == nil {
+			a.HeldHash = c.ancestry.Await(c.ctx, c.held, r.Evidence)
+		}
+		return a, err
 	case <-c.ctx.Done():
 		return nil, c.ctx.Err()
 	}

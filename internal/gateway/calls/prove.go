@@ -70,7 +70,7 @@ func (s *Service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespo
 			lookup.MinRound = max(lookup.MinRound, a.GetAsOfRound())
 		}
 		if !slices.ContainsFunc(answers, func(a *pb.Answer) bool { return a.GetAsOfRound() < lookup.MinRound }) {
-			return s.bundle(ctx, ids, answers, r.FromEpoch)
+			return s.bundle(ctx, ids, answers, r)
 		}
 	}
 	return &pb.ProveResponse{Failure: roundsKeepPassing}, nil
@@ -114,14 +114,14 @@ func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, id
 }
 
 // bundle packs answers that are all from one round.
-func (s *Service) bundle(ctx context.Context, ids []proof.Hash, answers []*pb.Answer, fromEpoch uint32) (*pb.ProveResponse, error) {
+func (s *Service) bundle(ctx context.Context, ids []proof.Hash, answers []*pb.Answer, r *pb.ProveRequest) (*pb.ProveResponse, error) {
 	checkpoint, err := proof.ParseCheckpoint(answers[0].Checkpoint)
 	if err != nil {
 		return nil, err
 	}
 	b := proof.Bundle{Checkpoint: s.chain.AwaitVotes(ctx, checkpoint)}
 	for _, h := range s.chain.Handovers() {
-		if fromEpoch <= h.Epoch && h.Epoch < checkpoint.Epoch {
+		if r.FromEpoch <= h.Epoch && h.Epoch < checkpoint.Epoch {
 			b.Handovers = append(b.Handovers, h)
 		}
 	}
@@ -133,6 +133,9 @@ func (s *Service) bundle(ctx context.Context, ids []proof.Hash, answers []*pb.An
 		return nil, err
 	}
 	response := &pb.ProveResponse{Bundle: encoded, AsOfRound: new(checkpoint.Round)}
+	if round, err := s.chain.Verify(checkpoint); err == nil { // which it has kept
+		response.HeldHash = s.ancestry.Await(ctx, r.HeldRound, round)
+	}
 	// A confirmation is about the round and the nonce, which all the states share.
 	if i := slices.IndexFunc(answers, func(a *pb.Answer) bool { return a.Confirmation != nil }); i >= 0 {
 		response.Confirmation, response.NoncePath = answers[i].Confirmation, answers[i].NoncePath

@@ -159,13 +159,17 @@ func (a *air) client(o client.Options) *client.Client {
 	if o.Sent == nil {
 		o.Sent = client.Folder(a.t.TempDir())
 	}
+	dial := a.Dial
+	if o.Dial != nil {
+		dial = o.Dial
+	}
 	o.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		a.with(func() { a.https++ })
 		if a.hangsHTTPS {
 			<-a.t.Context().Done()
 			return nil, net.ErrClosed
 		}
-		return a.Dial(ctx, network, address)
+		return dial(ctx, network, address)
 	}
 	o.DialDatagram = func(_ context.Context, to string, receive func([]byte)) (io.WriteCloser, error) {
 		s := &socket{air: a, to: to}

@@ -31,11 +31,12 @@ type Exchange struct {
 	mu sync.Mutex
 	// first sent the first copy, and is told all news. other stands for any other port of its address,
 	// as after a NAT's rebinding, and is told only when it asks. So a replayer can use up none of first's answers.
-	first   listener
-	other   listener
-	reply   *dispatch.Reply // the latest, if any
-	finalAt time.Time       // zero until reply is final
-	queued  bool            // reply is a proof that waits for its turn
+	first    listener
+	other    listener
+	reply    *dispatch.Reply // the latest, if any
+	heldHash []byte          // goes with its checkpoint
+	finalAt  time.Time       // zero until reply is final
+	queued   bool            // reply is a proof that waits for its turn
 	// unquestioned is set from when a proof leaves at the pace until first asks for it again.
 	unquestioned bool
 	quiet        bool      // its phone wants no notice unless it asks again
@@ -64,12 +65,16 @@ func (x *Exchange) keepQuiet(asksAt time.Time, asked *pb.StreamRequest) {
 func (x *Exchange) Taken() { x.taken.Store(true) }
 
 // Deliver takes the acceptance or the final answer. It never blocks.
-func (x *Exchange) Deliver(r dispatch.Reply) {
+func (x *Exchange) Deliver(r dispatch.Reply) { x.DeliverLinked(r, nil) }
+
+// DeliverLinked is Deliver, with what the gateway says of the round that the phone holds.
+func (x *Exchange) DeliverLinked(r dispatch.Reply, heldHash []byte) {
+	heldHash = heldHash[:min(len(heldHash), pb.HeldHashSize)] // those of later rounds could cost a datagram
 	final := r.Outcome != pb.Outcome_OUTCOME_ACCEPTED
 	x.reassured.Store(true)
 	x.mu.Lock()
-	r = x.first.withVotesThatFit(r)
-	x.reply = &r
+	r = x.first.withVotesThatFit(r, heldHash)
+	x.reply, x.heldHash = &r, heldHash
 	withItsRound := final && r.Accepted.Deadline != 0
 	if final {
 		x.finalAt, x.queued = time.Now(), withItsRound
@@ -189,7 +194,7 @@ func (x *Exchange) parts(to *listener, out *batch, now time.Time) []datagram.Par
 			room = 0 // the gateway is nearly idle, and either of two parts shows the other's loss long before that time
 		}
 		to.finals++
-		out.scratch = appendFinal(out.scratch[:0], x.reply)
+		out.scratch = appendFinal(out.scratch[:0], x.reply, x.heldHash)
 		return datagram.Split(out.parts[:0], out.scratch, room)
 	}
 	return nil
@@ -204,22 +209,22 @@ func (l *listener) room() int {
 	return datagram.MaxSize
 }
 
-func (l *listener) datagramsFor(r *dispatch.Reply) int {
+func (l *listener) datagramsFor(r *dispatch.Reply, heldHash []byte) int {
 	whole := sizing.Get().(*[]byte)
 	defer sizing.Put(whole)
-	*whole = appendFinal((*whole)[:0], r)
+	*whole = appendFinal((*whole)[:0], r, heldHash)
 	var parts [datagram.MaxParts]datagram.Part
 	return len(datagram.Split(parts[:0], *whole, l.room()))
 }
 
 // withVotesThatFit gives an answer all its votes, unless they cost a datagram. A spend's proof is
 // one that its owner stores, so it may take a second: a new address is sent that many unasked.
-func (l *listener) withVotesThatFit(r dispatch.Reply) dispatch.Reply {
+func (l *listener) withVotesThatFit(r dispatch.Reply, heldHash []byte) dispatch.Reply {
 	full, lean := r.WithLateVotes(), r.WithFiveVotes()
 	if full.Evidence == lean.Evidence {
 		return r
 	}
-	if n := l.datagramsFor(&full); n <= 2 && r.Outcome != pb.Outcome_OUTCOME_PROOF || n == l.datagramsFor(&lean) {
+	if n := l.datagramsFor(&full, heldHash); n <= 2 && r.Outcome != pb.Outcome_OUTCOME_PROOF || n == l.datagramsFor(&lean, heldHash) {
 		return full
 	}
 	return lean
@@ -245,8 +250,8 @@ func (x *Exchange) notice(now time.Time) datagram.Notice {
 	return n
 }
 
-func appendFinal(dst []byte, r *dispatch.Reply) []byte {
-	a := pb.StreamAnswer{Outcome: r.Outcome, Proof: r.Proof, Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Pending: r.Pending}
+func appendFinal(dst []byte, r *dispatch.Reply, heldHash []byte) []byte {
+	a := pb.StreamAnswer{Outcome: r.Outcome, Proof: r.Proof, Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Pending: r.Pending, HeldHash: heldHash}
 	if r.Confirmation != nil {
 		a.Confirmation, a.NoncePath = r.Confirmation.Encoded, r.NoncePath
 	}

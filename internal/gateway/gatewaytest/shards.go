@@ -80,6 +80,14 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 	case *wire.RoundsRequest:
 		rounds := n.Chain.Rounds[m.From:]
 		rounds = rounds[:min(len(rounds), m.Count)]
+		if m.Top != 0 {
+			headers := &wire.Rounds{ID: m.ID, Tie: new(n.Chain.Consistency(m.From+uint64(len(rounds))-1, m.Top))}
+			for _, r := range rounds {
+				headers.Headers = append(headers.Headers, r.Header)
+			}
+			reply(headers)
+			return
+		}
 		reply(&wire.Rounds{ID: m.ID, Rounds: rounds, Tie: n.tie(m.From + uint64(len(rounds)) - 1)})
 	case *wire.ConsistencyRequest:
 		if m.To+n.Shards[to.Shard].Behind[to.Index] > n.Chain.Latest().Header.Round {

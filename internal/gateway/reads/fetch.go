@@ -58,10 +58,19 @@ const (
 
 // fetch asks the replicas that keep chooses about a certified round, until check passes a reply.
 func fetch[Reply any](ctx context.Context, s *Service, round uint64, keep func(roster.Node) bool, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
+	room := maxFetches
+	if guard.CallOf(ctx).Caller.Anonymous() {
+		room /= 2
+	}
+	return fetchWithin(ctx, s, room, round, keep, timeout, request, check)
+}
+
+// fetchWithin is fetch, unless room replies are awaited already.
+func fetchWithin[Reply any](ctx context.Context, s *Service, room int, round uint64, keep func(roster.Node) bool, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
 	giveUp := clock.Now() + newRoundWait
 	for wait := askAgainAfter; ; wait *= 2 {
 		replicas := s.archives(round, keep)
-		err := askEach(ctx, s, replicas, timeout, request, check)
+		err := askEach(ctx, s, room, replicas, timeout, request, check)
 		onItsWay := len(replicas) > 0 && replicas[0].Round < round
 		if connect.CodeOf(err) != connect.CodeUnavailable || !onItsWay || clock.Now() > giveUp {
 			return err
@@ -75,12 +84,8 @@ func fetch[Reply any](ctx context.Context, s *Service, round uint64, keep func(r
 }
 
 // askEach asks one replica after another, until check passes a reply.
-func askEach[Reply any](ctx context.Context, s *Service, replicas []dispatch.Report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
+func askEach[Reply any](ctx context.Context, s *Service, room int, replicas []dispatch.Report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
 	failure := errors.New("none is up")
-	room := maxFetches
-	if guard.CallOf(ctx).Caller.Anonymous() {
-		room /= 2
-	}
 	for _, replica := range replicas {
 		id, arrived := s.replies.expect(room)
 		if arrived == nil {

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
@@ -35,6 +36,9 @@ type Config struct {
 
 // Service serves the calls that read.
 type Service struct {
+	// Ancestry is filled by this service's fetches, and serves every carrier.
+	Ancestry *ancestry.Table
+
 	config    Config
 	replies   *replies
 	witnesses *witnesses
@@ -46,7 +50,9 @@ type Service struct {
 
 // New returns a service. Pass it the messages from other nodes with Handle.
 func New(config Config) *Service {
-	return &Service{config: config, replies: newReplies(), witnesses: newWitnesses(), audits: make(chan struct{}, access.MaxAudits), lost: map[uint16]lostShard{}}
+	s := &Service{config: config, replies: newReplies(), witnesses: newWitnesses(), audits: make(chan struct{}, access.MaxAudits), lost: map[uint16]lostShard{}}
+	s.Ancestry = ancestry.New(config.View.Chain, s.ancestors)
+	return s
 }
 
 // Handle takes a replica's reply, and reports false if m is some other message.

@@ -33,7 +33,7 @@ func (s *Service) GetRound(ctx context.Context, r *pb.GetRoundRequest) (*pb.Roun
 		if _, refusing := s.config.View.Nodes.Leader(0); refusing != dispatch.ReadOnly && !s.config.View.LikelyInTouch() {
 			return nil, connect.NewError(connect.CodeUnavailable, errOutOfTouch)
 		}
-		return pb.EncodeRound(newest.Checkpoint()), nil
+		return s.encodeNewest(ctx, newest, r.HeldRound), nil
 	}
 	if err := s.checkRange(ctx, 0, *r.Round); err != nil {
 		return nil, err

@@ -41,12 +41,12 @@ func (s *Service) awaitRound(ctx context.Context, round uint64) *dispatch.Tip {
 }
 
 // Status serves the call of that name.
-func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+func (s *Service) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusResponse, error) {
 	t := s.freshTip(ctx)
 	response := &pb.StatusResponse{
 		Network: s.config.Network.ID.String(),
 		Gateway: s.config.Name,
-		Latest:  pb.EncodeRound(t.Newest.Checkpoint()),
+		Latest:  s.encodeNewest(ctx, t.Newest, r.GetHeldRound()),
 		Paused:  s.config.View.Chain.Paused(),
 		Cut:     pb.EncodeCut(t.Cut),
 		Archive: s.archiveStatus(t),

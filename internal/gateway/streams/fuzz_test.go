@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/access/accesstest"
+	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/intake"
@@ -60,7 +61,7 @@ func FuzzExchange(f *testing.F) {
 	exchange := func(t *testing.T, message, answers []byte) {
 		in := intake.New(intake.Config{View: known, RoundLength: rounds.Network.RoundLength, Cores: 1})
 		go in.Run(t.Context())
-		s := New(in, dispatch.TimingFor(rounds.Network.RoundLength)).newSession(&oneMessage{message}, from)
+		s := New(in, ancestry.New(known.Chain, nil), dispatch.TimingFor(rounds.Network.RoundLength)).newSession(&oneMessage{message}, from)
 		defer s.retire()
 		readErr := s.read()
 		time.Sleep(5 * time.Millisecond) // the dispatcher gathers a batch first

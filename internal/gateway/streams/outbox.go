@@ -8,6 +8,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
@@ -29,7 +30,8 @@ type outbox struct {
 	// allBacklog counts the bytes of every stream's chunks.
 	allBacklog *atomic.Int64
 	// caller pays for them.
-	caller *access.Caller
+	caller   *access.Caller
+	ancestry *ancestry.Table
 
 	mu    sync.Mutex
 	abort func() // makes the stream's reads and writes fail
@@ -39,6 +41,7 @@ type outbox struct {
 	due               clock.Instant // when the writer wakes
 	sentRounds        [pb.KeptCheckpoints]*dispatch.Round
 	sentConfirmations [pb.KeptConfirmations]*dispatch.Confirmation
+	held              uint64 // see heldHash
 	answer            pb.StreamAnswer
 	acceptance        pb.Acceptance
 }
@@ -84,6 +87,7 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold t
 		if !slices.Contains(o.sentRounds[:], r.Evidence) {
 			copy(o.sentRounds[:], o.sentRounds[1:])
 			o.sentRounds[len(o.sentRounds)-1], a.Checkpoint = r.Evidence, r.Evidence.Encoded
+			a.HeldHash = o.heldHash(r.Evidence)
 		}
 	}
 	if r.Confirmation != nil {

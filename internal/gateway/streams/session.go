@@ -46,6 +46,7 @@ var errFlooding = errors.New(access.Flooding.Message)
 
 func (all *Service) newSession(c carrier, token *access.StreamToken) *session {
 	out := newOutbox(c.abort, &all.backlog, token.Caller)
+	out.ancestry = all.ancestry
 	return &session{outbox: out, token: token, carrier: c, intake: all.intake, briefHold: all.briefHold, probes: newProbeLimiter()}
 }
 
@@ -151,6 +152,7 @@ func (s *session) admit(r *pb.StreamRequest, lapsed *pb.Failure, now clock.Insta
 	if why := s.caller.Admit(!o.Lookup); why != nil {
 		return why
 	}
+	s.noteHeld(r.HeldRound, o.Lookup)
 	if why := intake.ParseOrder(r, &o); why != nil {
 		return why
 	}

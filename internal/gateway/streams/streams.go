@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
@@ -38,6 +39,7 @@ var (
 // Service serves Exchange, and holds the open streams.
 type Service struct {
 	intake    *intake.Intake
+	ancestry  *ancestry.Table
 	briefHold time.Duration
 	backlog   atomic.Int64 // bytes waiting for their clients
 
@@ -48,8 +50,8 @@ type Service struct {
 }
 
 // New returns a service whose requests go to in.
-func New(in *intake.Intake, timing dispatch.Timing) *Service {
-	return &Service{intake: in, briefHold: timing.BriefHold}
+func New(in *intake.Intake, hashes *ancestry.Table, timing dispatch.Timing) *Service {
+	return &Service{intake: in, ancestry: hashes, briefHold: timing.BriefHold}
 }
 
 // Backlog returns the bytes that wait for clients to read them.

@@ -59,10 +59,11 @@ test("the vectors' final answers", () => {
   const spend = parseSpend(fromHex(file.request.spend));
   for (const c of file.finals) {
     const parse = () => {
-      const { checkpoint, proof, acceptance } = parseFinal(bytes(c.final), network.id, spend);
-      return [checkpoint, proof, toBinary(pb.AcceptanceSchema, create(pb.AcceptanceSchema, acceptance))].map(toHex);
+      const { checkpoint, proof, acceptance, heldHash } = parseFinal(bytes(c.final), network.id, spend);
+      const place = toBinary(pb.AcceptanceSchema, create(pb.AcceptanceSchema, acceptance));
+      return [checkpoint, proof, place, heldHash].map(toHex);
     };
-    if (c.valid) assert.deepEqual(parse(), [c.checkpoint, c.proof, c.acceptance ?? ""], c.name);
+    if (c.valid) assert.deepEqual(parse(), [c.checkpoint, c.proof, c.acceptance ?? "", c.held_hash ?? ""], c.name);
     else assert.throws(parse, c.name);
   }
   assert.throws(() => parseFinal(bytes(file.finals[0].final), network.id, undefined), /without its leaf/);
@@ -173,6 +174,7 @@ function tryOf(t: TestContext, { url }: { url: string }, untilAccepted: boolean)
     mayUseKeptKey: true,
     awaitsKey: false,
     signal: stop.signal,
+    heldRound: () => 0n,
     report: (said: News) => void reports.emit("news", said),
   };
   const channel = datagrams(local.network, new Addresses())({ url, token: undefined }, errand);

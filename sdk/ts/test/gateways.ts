@@ -5,6 +5,8 @@ import { type Streamed, streamed } from "../src/carriers/carrier.js";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
 import { unlessAborted } from "../src/time.js";
+import { Reader } from "../src/verify/bytes.js";
+import { HELD_HASH_BYTES, headerHash, readCheckpoint } from "../src/verify/checkpoint.js";
 import type { Chain } from "./chain.js";
 import { sleep } from "./clock.js";
 import { network } from "./vectors.js";
@@ -51,6 +53,12 @@ export class FakeGateway {
   onSpend = async (spend: sdk.Spend): Promise<Answer> => this.certify(spend);
   onLookup = async (stateId: sdk.Hash, nonce?: Uint8Array): Promise<Answer> => this.lookUp(stateId, nonce);
   onConsistency = (from: number, to: number) => this.chain.consistency(from, to);
+  /** What it says of the round that a request names. */
+  onHeld = (round: number): Uint8Array | undefined => {
+    if (round === 0 || round > this.chain.newest) return undefined;
+    const { header } = Reader.whole(this.chain.checkpoint(round), "checkpoint", readCheckpoint);
+    return sdk.fromHex(headerHash(header)).slice(0, HELD_HASH_BYTES);
+  };
   #waiting = 0;
 
   constructor(chain: Chain) {
@@ -81,6 +89,15 @@ export class FakeGateway {
   }
 
   async answer(request: Streamed): Promise<Answer> {
+    const answer = await this.#answer(request);
+    return { heldHash: answer.checkpoint && this.onHeld(Number(request.heldRound ?? 0)), ...answer };
+  }
+
+  #newest(heldRound: bigint) {
+    return { checkpoint: this.chain.checkpoint(), heldHash: this.onHeld(Number(heldRound)) };
+  }
+
+  async #answer(request: Streamed): Promise<Answer> {
     if (!("stateId" in request)) {
       this.calls.push("Spend");
       this.#waiting++;
@@ -96,13 +113,13 @@ export class FakeGateway {
   async fetch(method: string, body: Uint8Array): Promise<Response> {
     if (method === "ping") return new Response(null, { status: 204 });
     if (method === "Spend") {
-      const { lastRound, ...spend } = fromBinary(pb.SpendRequestSchema, body);
+      const { lastRound, heldRound, ...spend } = fromBinary(pb.SpendRequestSchema, body);
       const packed = sdk.encodeSpend({ ...spend, lastRound: Number(lastRound) || undefined });
-      return respond(pb.AnswerSchema, await this.answer({ spend: packed }));
+      return respond(pb.AnswerSchema, await this.answer({ spend: packed, heldRound }));
     }
     if (method === "Lookup") {
-      const { stateId, minRound, nonce } = fromBinary(pb.LookupRequestSchema, body);
-      const request = { stateId: sdk.fromHex(stateId), minRound, nonce: sdk.fromHex(nonce) };
+      const { stateId, minRound, nonce, heldRound } = fromBinary(pb.LookupRequestSchema, body);
+      const request = { stateId: sdk.fromHex(stateId), minRound, nonce: sdk.fromHex(nonce), heldRound };
       return respond(pb.AnswerSchema, await this.answer(request));
     }
     this.calls.push(method);
@@ -113,13 +130,16 @@ export class FakeGateway {
   async #read(method: string, body: Uint8Array): Promise<Response> {
     const { chain } = this;
     switch (method) {
-      case "Status":
-        return respond(pb.StatusResponseSchema, { latest: { checkpoint: chain.checkpoint() } });
+      case "Status": {
+        const { heldRound } = fromBinary(pb.StatusRequestSchema, body);
+        return respond(pb.StatusResponseSchema, { latest: this.#newest(heldRound) });
+      }
       case "GetHandovers":
         return respond(pb.GetHandoversResponseSchema, { handovers: chain.handovers });
       case "GetRound": {
-        const round = Number(fromBinary(pb.GetRoundRequestSchema, body).round ?? chain.newest);
-        return respond(pb.RoundSchema, { checkpoint: chain.checkpoint(round) });
+        const { round, heldRound } = fromBinary(pb.GetRoundRequestSchema, body);
+        if (round === undefined) return respond(pb.RoundSchema, this.#newest(heldRound));
+        return respond(pb.RoundSchema, { checkpoint: chain.checkpoint(Number(round)) });
       }
       case "Consistency": {
         const { from, to } = fromBinary(pb.ConsistencyRequestSchema, body);
@@ -136,13 +156,14 @@ export class FakeGateway {
   }
 
   /** Of one state. */
-  async #prove({ stateIds: [stateId = ""], nonce }: pb.ProveRequest): Promise<Response> {
+  async #prove({ stateIds: [stateId = ""], nonce, heldRound }: pb.ProveRequest): Promise<Response> {
     const { checkpoint, proof, confirmation, noncePath, failure } = await this.onLookup(stateId, sdk.fromHex(nonce));
     if (!checkpoint || !proof) return respond(pb.ProveResponseSchema, { failure });
     const verifier = new sdk.Verifier(network);
     verifier.learnAll(this.chain.handovers);
     const states = [verifier.claimedCheckpoint(checkpoint).state(stateId, proof, { maxAgeMs: Infinity })];
-    return respond(pb.ProveResponseSchema, { bundle: sdk.encodeBundle({ states }), confirmation, noncePath });
+    const [bundle, heldHash] = [sdk.encodeBundle({ states }), this.onHeld(Number(heldRound))];
+    return respond(pb.ProveResponseSchema, { bundle, confirmation, noncePath, heldHash });
   }
 }
 
@@ -164,14 +185,15 @@ export function connect(carrier: (typeof CARRIERS)[number], gateways: FakeGatewa
         if (requests.length === 0) reply([]);
         for (const { tag, spend, ...lookup } of requests) {
           void at(url)
-            .answer(spend.length > 0 ? { spend } : lookup)
+            .answer(spend.length > 0 ? { spend, heldRound: lookup.heldRound } : lookup)
             .then((answer) => reply([{ ...answer, tag }]));
         }
       }),
-    datagrams({ url }, { question, report }) {
+    datagrams({ url }, errand) {
+      const { report } = errand;
       report({ kind: "ready", roundTripMs: 10 });
       const tell = (answer: Answer) => report({ kind: "reply", reply: create(pb.StreamAnswerSchema, answer) });
-      const send = () => void at(url).answer(streamed(question)).then(tell);
+      const send = () => void at(url).answer(streamed(errand)).then(tell);
       return { send, repeat: () => report({ kind: "notice", expectMs: 1000, acceptance: undefined }) };
     },
     neverSent: () => false,

@@ -11,6 +11,7 @@ import { CARRIERS, connect, FakeGateway, spendOf } from "./gateways.js";
 const { spend, id } = spendOf("voucher");
 const [early, other] = [spendOf("spent in round 1"), spendOf("another")];
 const HOUR_MS = 3_600_000;
+const cannotSay = () => undefined;
 
 /** The voucher is spent in round 10, which is the newest. */
 const original = () => new Chain().bind(early.id, early.spend.payload).idleUntil(9).bind(id, spend.payload);
@@ -97,8 +98,9 @@ for (const carrier of CARRIERS) {
       assert.equal((await via.lookup(other.id)).outcome, "unspent");
     });
 
-    scenario("once a fork is seen, dates no longer link a round", async () => {
+    scenario("once a fork is seen, a gateway's word no longer links a round", async () => {
       const { gateway, via } = await holding();
+      gateway.onHeld = new FakeGateway(original()).onHeld;
       gateway.chain = original().backTo(5);
       for (const round of [10, 20]) {
         gateway.chain.idleUntil(round);
@@ -120,14 +122,67 @@ for (const carrier of CARRIERS) {
     scenario("a spent proof from an earlier round is taken once it is shown to be of the held chain", async () => {
       const { gateway, via } = await holding();
       gateway.onLookup = async (stateId) => gateway.lookUp(stateId, undefined, 3);
+      gateway.onHeld = cannotSay;
       assert.equal((await via.lookup(early.id)).asOf.header.round, 3);
       assert.equal(gateway.count("Consistency"), 1);
     });
 
-    scenario("a stop costs one proof for all the answers that follow it", async () => {
+    scenario("a stop costs no proof", async () => {
+      const { gateway, client, via } = await holding();
+      for (const ask of [
+        () => via.lookup(id),
+        () => via.spend(other.spend),
+        () => client.prove([id]),
+        () => client.latest(),
+      ]) {
+        gateway.chain.stopFor(HOUR_MS).idleUntil(gateway.chain.newest + 5);
+        await ask();
+      }
+      assert.deepEqual([gateway.count("Consistency"), gateway.count("Witness")], [0, 0]);
+    });
+
+    for (const order of [
+      [15, 20],
+      [20, 15],
+    ]) {
+      scenario(`answers of rounds ${order} to requests that overlap cost no proof`, async () => {
+        const { gateway, via } = await holding();
+        gateway.chain.idleUntil(20);
+        const rounds = [...order];
+        gateway.onLookup = async (stateId) => {
+          const round = rounds.shift() ?? 0;
+          await sleep(round === order[0] ? 20 : 40);
+          const hashes = Array.from({ length: round - 11 }, (_, i) => [...(gateway.onHeld(10 + i) ?? [])]);
+          return { ...gateway.lookUp(stateId, undefined, round), heldHash: Uint8Array.from(hashes.flat()) };
+        };
+        const answers = await Promise.all([via.lookup(id), via.lookup(id)]);
+        assert.deepEqual([answers.map(({ asOf }) => asOf.header.round), gateway.count("Consistency")], [order, 0]);
+      });
+    }
+
+    scenario("a false word about the held round costs a proof, and is no fork", async () => {
+      const { gateway, client, via } = await holding();
+      for (const bytes of [1, 4, 32]) {
+        gateway.onHeld = () => new Uint8Array(bytes);
+        gateway.chain.idleUntil(gateway.chain.newest + 5);
+        assert.equal((await via.lookup(id)).outcome, "spent");
+      }
+      assert.deepEqual([gateway.count("Consistency"), gateway.count("Witness"), client.wrongAnswers], [3, 0, 0]);
+    });
+
+    scenario("a copy that has kept time is a fork, also after the first answer", async () => {
       const { gateway, via } = await holding();
+      gateway.chain = original().backTo(5).idleUntil(40);
+      await assert.rejects(via.lookup(id), sdk.ForkError);
+    });
+
+    scenario("a gateway that cannot say costs one proof for all the answers of a round", async () => {
+      const { gateway, via } = await holding();
+      const { onHeld } = gateway;
+      gateway.onHeld = cannotSay;
       gateway.chain.stopFor(HOUR_MS).idleUntil(20);
       await Promise.all(Array.from({ length: 10 }, () => via.lookup(id)));
+      gateway.onHeld = onHeld;
       gateway.chain.idleUntil(30);
       assert.equal((await via.spend(other.spend)).outcome, "certified");
       assert.deepEqual([gateway.count("Consistency"), gateway.count("Witness")], [1, 0]);
@@ -136,6 +191,7 @@ for (const carrier of CARRIERS) {
     scenario("a missing or false proof is no fork", async () => {
       const { gateway, via } = await holding();
       gateway.chain.stopFor(HOUR_MS).idleUntil(20);
+      gateway.onHeld = cannotSay;
       gateway.failing.set("Consistency", "unavailable");
       await assert.rejects(via.lookup(id), sdk.UnavailableError);
       gateway.failing.clear();
@@ -209,14 +265,14 @@ for (const carrier of CARRIERS) {
   });
 }
 
-scenario("a phone's spend by datagram makes no call, unless the network has stopped since its last", async () => {
+scenario("a phone's spend by datagram makes no call, though days and stops have passed since its last", async () => {
   const [rounds, gateway] = [roundStore(), new FakeGateway(original())];
   for (const name of ["first", "second", "third"]) {
     const { client } = connect("datagram", [gateway], { rounds });
     assert.equal((await client.spend(spendOf(name).spend)).outcome, "certified");
     client.close();
     await sleep(1);
-    gateway.chain.idleUntil(gateway.chain.newest + 5);
+    gateway.chain.stopFor(72 * HOUR_MS).idleUntil(gateway.chain.newest + 5);
   }
   assert.deepEqual(gateway.calls, ["Spend", "Spend", "Spend"]);
 });

@@ -11,7 +11,6 @@ export function calls(roundMs: number): Carrier<Gateway> {
   return (gateway, errand) => {
     void gateway.greet().then(errand.report);
     return {
-      connection: gateway,
       send() {
         gateway.pulse.watch(errand);
         void call(gateway, errand).then(errand.report);
@@ -38,14 +37,15 @@ async function checkOn(gateway: Gateway, errand: Errand, everyMs: number): Promi
   }
 }
 
-async function call(gateway: Gateway, { question, signal }: Errand): Promise<News> {
+async function call(gateway: Gateway, errand: Errand): Promise<News> {
+  const [{ question, signal }, heldRound] = [errand, errand.heldRound()];
   try {
     if (!("spend" in question)) {
-      const request = { ...question, nonce: question.nonce && toHex(question.nonce()) };
+      const request = { ...question, heldRound, nonce: question.nonce && toHex(question.nonce()) };
       return { kind: "reply", reply: await gateway.rpc.lookup(request, { signal }) };
     }
     const { spend, untilAccepted } = question;
-    const request = { ...spend, lastRound: BigInt(spend.lastRound ?? 0), returnAccepted: untilAccepted };
+    const request = { ...spend, heldRound, lastRound: BigInt(spend.lastRound ?? 0), returnAccepted: untilAccepted };
     return { kind: "reply", reply: await gateway.rpc.spend(request, { signal }) };
   } catch (failure) {
     const { code, rawMessage, cause } = ConnectError.from(failure);

@@ -11,11 +11,15 @@ export type Question =
   | { readonly stateId: Hash; readonly minRound: bigint; readonly nonce?: () => Uint8Array };
 
 /** A question as a stream or a datagram carries it, less its tag. */
-export type Streamed = { spend: Uint8Array } | { stateId: Uint8Array; minRound: bigint; nonce?: Uint8Array };
+export type Streamed = { heldRound?: bigint } & (
+  | { spend: Uint8Array }
+  | { stateId: Uint8Array; minRound: bigint; nonce?: Uint8Array }
+);
 
-export function streamed(question: Question): Streamed {
-  if ("spend" in question) return { spend: encodeSpend(question.spend) };
-  return { stateId: fromHex(question.stateId), minRound: question.minRound, nonce: question.nonce?.() };
+export function streamed({ question, heldRound: held }: Errand): Streamed {
+  const heldRound = held();
+  if ("spend" in question) return { spend: encodeSpend(question.spend), heldRound };
+  return { stateId: fromHex(question.stateId), minRound: question.minRound, nonce: question.nonce?.(), heldRound };
 }
 
 /** A gateway's answer. Nothing in it is trusted yet. */
@@ -27,6 +31,7 @@ export type Reply = Pick<pb.Answer, "outcome" | "proof" | "checkpoint" | "accept
   readonly pending?: boolean;
   readonly confirmation?: Uint8Array;
   readonly noncePath?: Uint8Array;
+  readonly heldHash?: Uint8Array;
 };
 
 /** What a carrier reports of a try. A reply or a loss is its last word. */
@@ -48,6 +53,8 @@ export const unauthorized = (message: string) => refused(pb.Refusal.UNAUTHORIZED
 /** One try, as its carrier sees it. */
 export interface Errand {
   readonly question: Question;
+  /** The round that the client holds now, or 0. A request names it, so that its answer links it. */
+  heldRound(): bigint;
   /** 0 for a request's first try. It differs for the next at any gateway, so it can choose among their addresses. */
   readonly turn: number;
   /** Only a request's first try may. After silence or a failure, a gateway must be heard before it gets another copy. */
@@ -62,8 +69,6 @@ export interface Errand {
 export interface Channel {
   /** It has sent a Hello, and has no key yet. */
   readonly awaitsKey?: boolean;
-  /** Stands for the connection that it shares with other tries. A datagram has none. */
-  readonly connection?: object;
   send(): void;
   /** Only datagrams are repeated. */
   repeat?(): void;

@@ -41,7 +41,7 @@ export class Link {
   readonly #pulse: Pulse;
   #unsent: (Streamed & { tag: bigint })[] = [];
   /** Both are newest first. */
-  #checkpoints: { round: bigint; checkpoint: Uint8Array }[] = [];
+  #checkpoints: { round: bigint; checkpoint: Uint8Array; heldHash: Uint8Array }[] = [];
   #confirmations: { root: Hash; confirmation: Uint8Array }[] = [];
   #nextTag = 0n;
   #silentReviews = 0;
@@ -84,7 +84,7 @@ export class Link {
     void this.#opening.then((refusal) =>
       errand.report(refusal ?? { kind: "ready", roundTripMs: this.#pulse.distanceMs }),
     );
-    return { connection: this, send: () => this.#send(tag, errand) };
+    return { send: () => this.#send(tag, errand) };
   }
 
   #send(tag: bigint, errand: Errand): void {
@@ -92,7 +92,7 @@ export class Link {
     this.#waiting.set(tag, errand);
     this.#pulse.watch(errand);
     if (this.#unsent.length === 0) queueMicrotask(() => this.#flush());
-    this.#unsent.push({ tag, ...streamed(errand.question) });
+    this.#unsent.push({ tag, ...streamed(errand) });
   }
 
   #cannotOpen(): News {
@@ -167,8 +167,10 @@ export class Link {
   }
 
   #deliver(answer: pb.StreamAnswer): void {
-    const { asOfRound: round, checkpoint, confirmation } = answer;
-    if (checkpoint.length > 0) this.#checkpoints = [{ round, checkpoint }, ...this.#checkpoints].slice(0, KEPT);
+    const { asOfRound: round, checkpoint, heldHash, confirmation } = answer;
+    if (checkpoint.length > 0) {
+      this.#checkpoints = [{ round, checkpoint, heldHash }, ...this.#checkpoints].slice(0, KEPT);
+    }
     if (confirmation.length > 0) {
       const { root } = parseConfirmation(confirmation);
       this.#confirmations = [{ root, confirmation }, ...this.#confirmations].slice(0, KEPT);
@@ -179,8 +181,10 @@ export class Link {
       return;
     }
     if (!errand) return;
+    const kept = this.#checkpoints.find((kept) => kept.round === round) ?? answer;
     const shared = {
-      checkpoint: this.#checkpoints.find((kept) => kept.round === round)?.checkpoint ?? checkpoint,
+      checkpoint: kept.checkpoint,
+      heldHash: kept.heldHash,
       confirmation: this.#confirmationOf(answer, errand.question),
     };
     this.#waiting.delete(answer.tag);

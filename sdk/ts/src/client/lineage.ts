@@ -1,11 +1,21 @@
 // A network that is restored from old data certifies other rounds under numbers that it has used, and every one of
 // them verifies. Only someone who holds a round from before can tell. This file does no input or output.
 
-import type { Hash } from "../verify/bytes.js";
-import type { Header } from "../verify/checkpoint.js";
+import { type Hash, toHex } from "../verify/bytes.js";
+import { HELD_HASH_BYTES, type Header, MAX_HELD_HASHES } from "../verify/checkpoint.js";
 import type { CertifiedRound, Verifier } from "../verify/verifier.js";
 
 const MAX_HASHES = 512;
+
+/** The starts of the hashes in a gateway's word, in hex. */
+function splitHashes(heldHash: Uint8Array = new Uint8Array()): string[] {
+  const count = Math.min(Math.floor(heldHash.length / HELD_HASH_BYTES), MAX_HELD_HASHES);
+  return Array.from({ length: count }, (_, i) =>
+    toHex(heldHash.subarray(i * HELD_HASH_BYTES, (i + 1) * HELD_HASH_BYTES)),
+  );
+}
+
+const startOf = (hash: Hash) => hash.slice(0, 2 * HELD_HASH_BYTES);
 
 /** The one chain of rounds that a client follows. */
 export class Lineage {
@@ -16,6 +26,8 @@ export class Lineage {
   #held: CertifiedRound | undefined;
   /** Of the held round and some before it, by number. */
   readonly #hashes = new Map<number, Hash>();
+  /** The starts of the hashes that gateways have lately given for linked rounds' ancestors. A late answer may be of one. */
+  #heard: string[] = [];
   /** Of rounds that have been shown to lie on another chain. */
   readonly #strays = new Set<Hash>();
 
@@ -32,6 +44,7 @@ export class Lineage {
       this.#held = undefined;
       this.#hashes.clear();
       this.#strays.clear();
+      this.#heard = [];
     }
     return this.#held;
   }
@@ -45,27 +58,30 @@ export class Lineage {
     if (this.#strays.has(hash) || (parent && parent !== header.previous)) return false;
     // Dates never fall along a chain.
     if (header.round < held.round ? header.time > held.time : header.time < held.time) return false;
+    if (header.round < held.round && this.#strays.size === 0 && this.#heard.includes(startOf(hash))) return true;
     // The child of an older round shows nothing: that is just what a network that went back certifies first.
     return header.round === held.round + 1 ? true : undefined;
   }
 
   /**
-   * Whether the network has missed no slot between the held round and this one. Rounds close on a fixed grid, and going
-   * back takes time and repeats numbers, so such a network has not gone back.
+   * Whether a gateway says that the held round is on its chain. A false word can do harm only once the network has gone
+   * back, so it counts until that is seen. A word about an earlier round would not do, as two branches may both descend
+   * from that.
    */
-  unbrokenTo({ header }: CertifiedRound): boolean {
-    const held = this.held?.header;
-    if (!held || this.#strays.size > 0) return false;
-    const { roundMs } = this.#verifier.network;
-    return Math.abs(header.time - held.time - (header.round - held.round) * roundMs) < roundMs / 2;
+  vouchedBy(heldHash: Uint8Array | undefined): boolean {
+    const { held } = this;
+    return held !== undefined && this.#strays.size === 0 && splitHashes(heldHash).includes(startOf(held.hash));
   }
 
   /** Takes a round that has been shown to lie on the held chain. It returns whether that is now the held one. */
-  link(round: CertifiedRound): boolean {
+  link(round: CertifiedRound, heldHash?: Uint8Array): boolean {
     const { header, hash } = round;
     const advances = header.round > (this.held?.header.round ?? 0);
     this.#raise(header);
     if (header.round === 0) return false;
+    // The first is that of the named round, which may be after this one, and so be no ancestor.
+    const ancestors = this.#hashes.has(header.round) ? [] : splitHashes(heldHash).slice(1);
+    if (ancestors.length > 0) this.#heard = [...ancestors, ...this.#heard].slice(0, MAX_HASHES);
     this.#hashes.set(header.round - 1, header.previous).set(header.round, hash);
     for (const oldest of this.#hashes.keys()) {
       if (this.#hashes.size <= MAX_HASHES) break;

@@ -84,13 +84,14 @@ export class Rounds {
     const request = number === undefined ? {} : { round: BigInt(checkRound(number)) };
     const floor = await this.#trust.floor();
     return this.#persist(options, async (gateway, signal) => {
-      const { checkpoint } = await gateway.rpc.getRound(request, { signal }).catch(this.#unlessBehind(number));
+      const asked = { ...request, heldRound: this.#trust.heldRound() };
+      const got = await gateway.rpc.getRound(asked, { signal }).catch(this.#unlessBehind(number));
       if (number === undefined) {
-        const { round } = await this.#trust.evidence(gateway, { checkpoint }, { floor, connection: gateway }, signal);
+        const { round } = await this.#trust.evidence(gateway, got, floor, signal);
         round.requireRound(this.#trust.lowered(floor));
         return round;
       }
-      const round = await this.#trust.round(gateway, checkpoint, signal);
+      const round = await this.#trust.round(gateway, got.checkpoint, signal);
       check(round.header.round === number, `asked for round ${number}, and got round ${round.header.round}`);
       return this.#trust.withPath(gateway, round, signal);
     });
@@ -121,7 +122,8 @@ export class Rounds {
     return this.#persist(options, async (gateway, signal) => {
       const { minRound, nonce } = currency.terms(floor);
       const request = { stateIds, minRound, nonce: nonce && toHex(nonce()), fromEpoch: verifier.epoch };
-      const { bundle, confirmation, noncePath, failure } = await gateway.rpc.prove(request, { signal });
+      const asked = { ...request, heldRound: this.#trust.heldRound() };
+      const { bundle, confirmation, noncePath, heldHash, failure } = await gateway.rpc.prove(asked, { signal });
       if (failure) {
         currency.noteFailure();
         if (refusalOf(failure) === "unauthorized") throw new ConnectError(failure.message, Code.Unauthenticated);
@@ -131,8 +133,8 @@ export class Rounds {
       const unpacked = unpackBundle(bundle);
       check(unpacked.states.map((s) => s.stateId).join() === stateIds.join(), "the bundle is about other states");
       verifier.learnAll(unpacked.handovers);
-      const signed = { checkpoint: unpacked.checkpoint, confirmation };
-      const evidence = await this.#trust.evidence(gateway, signed, { floor, connection: gateway }, signal);
+      const signed = { checkpoint: unpacked.checkpoint, confirmation, heldHash };
+      const evidence = await this.#trust.evidence(gateway, signed, floor, signal);
       evidence.round.requireRound(options.minRound ?? 0); // of spent states too
       const proved = openBundle(evidence.round, unpacked, ANY_AGE);
       if (proved.states.some(({ outcome }) => outcome === "unspent"))

@@ -45,7 +45,7 @@ export class Stream {
         const wanted = () => this.#linkTo(rotation.at(rotation.current)) === added;
         const added: Link = new Link(gateway, wanted, () => {
           // A spare link is opened when the path is slow, which another handshake would make worse.
-          if (!this.#links.some(({ link }) => link !== added && link.up)) void shared.trust.checkOn(gateway, added);
+          if (!this.#links.some(({ link }) => link !== added && link.up)) void shared.trust.checkOn(gateway);
         });
         this.#links = [{ gateway, link: added }, ...this.#links.filter((other) => !other.link.closed)];
         link = added;

@@ -115,7 +115,8 @@ export class Trip {
     const carrier = this.#depot.carriers[name] as Carrier<Gateway>; // the machine uses only those of its Ask
     const mayUseKeptKey = turn === 0 && !this.#openOnly; // the gateway may have restarted since
     const awaitsKey = this.#tries.some((other) => !other.stop.signal.aborted && other.channel?.awaitsKey);
-    const errand = { question: this.#request.question, turn, mayUseKeptKey, awaitsKey, signal, report };
+    const { heldRound } = this.#depot.trust;
+    const errand = { question: this.#request.question, heldRound, turn, mayUseKeptKey, awaitsKey, signal, report };
     try {
       this.#tries[number] = { stop, channel: carrier(gateway, errand) };
     } catch (error) {
@@ -132,7 +133,7 @@ export class Trip {
     let event: Sign | Verdict;
     try {
       // The wait also keeps a carrier's report from arriving in the middle of an action.
-      const evidence = await (news.kind === "reply" ? this.#evidence(news.reply, number, gateway, signal) : undefined);
+      const evidence = await (news.kind === "reply" ? this.#evidence(news.reply, gateway, signal) : undefined);
       if (signal.aborted) return;
       if (news.kind === "lost") request.fail(trust.blame(gateway, news.error), news.unsent);
       if (news.kind === "notice") request.accept(news.acceptance, true);
@@ -148,12 +149,11 @@ export class Trip {
     this.#step({ ...event, try: number, deadline: request.deadline });
   }
 
-  async #evidence(reply: Reply, number: number, gateway: Gateway, signal: AbortSignal): Promise<Evidence | undefined> {
+  async #evidence(reply: Reply, gateway: Gateway, signal: AbortSignal): Promise<Evidence | undefined> {
     if (reply.checkpoint.length === 0 || signal.aborted) return undefined;
     const { trust } = this.#depot;
     if (!restsOnRound(reply)) return { round: await trust.round(gateway, reply.checkpoint, signal) };
-    const arrival = { floor: this.#request.floor, connection: this.#tries[number]?.channel?.connection };
-    const evidence = await trust.evidence(gateway, reply, arrival, signal);
+    const evidence = await trust.evidence(gateway, reply, this.#request.floor, signal);
     this.#request.floor = trust.lowered(this.#request.floor);
     return evidence;
   }

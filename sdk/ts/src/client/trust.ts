@@ -8,16 +8,17 @@ import type { Evidence } from "./currency.js";
 import { followUp } from "./followup.js";
 import { Keeper, type RoundStore } from "./keeper.js";
 import { BadAnswerError } from "./result.js";
-import { type Arrival, Witness } from "./witness.js";
+import { Witness } from "./witness.js";
 
 const MAX_REMEMBERED = 64;
 const HANDOVERS_TIMEOUT_MS = 5000;
 const STATUS_TIMEOUT_MS = 3000;
 
-/** The signed parts of an answer. */
+/** The parts of an answer that are about its round. */
 interface Signed {
   readonly checkpoint: Uint8Array;
   readonly confirmation?: Uint8Array;
+  readonly heldHash?: Uint8Array;
 }
 
 /** What a client has verified. Each checkpoint's or confirmation's signatures are checked once, however many proofs lean on it. */
@@ -41,6 +42,9 @@ export class Trust {
   get newest(): number {
     return this.witness.lineage.newest;
   }
+
+  /** The round that a request is to name, or 0. */
+  readonly heldRound = (): bigint => BigInt(this.witness.lineage.held?.header.round ?? 0);
 
   /** Every call begins with this. It waits for the stored round, the first time, and returns `newest`. */
   async floor(): Promise<number> {
@@ -68,10 +72,10 @@ export class Trust {
   }
 
   /** For a round that an answer rests on: it is of the newest epoch, and lies on the chain that the client holds. */
-  async evidence(gateway: Gateway, signed: Signed, arrival: Arrival, signal: AbortSignal): Promise<Evidence> {
+  async evidence(gateway: Gateway, signed: Signed, floor: number, signal: AbortSignal): Promise<Evidence> {
     this.witness.noteEpoch(gateway, signed.checkpoint);
     const round = await this.#votes(gateway, signed.checkpoint, signal);
-    await this.witness.link(gateway, round, arrival, signal);
+    await this.witness.link(gateway, round, { floor, heldHash: signed.heldHash }, signal);
     const { confirmation } = signed;
     if (!confirmation?.length) return { round };
     const verify = () => this.#once(this.#confirmations, confirmation, () => this.verifier.confirmation(confirmation));
@@ -79,12 +83,14 @@ export class Trust {
   }
 
   /** Asks for a gateway's newest round, since a network that has gone back and certifies nothing yet sends no other. */
-  async checkOn(gateway: Gateway, connection: object): Promise<void> {
+  async checkOn(gateway: Gateway): Promise<void> {
     if (!this.witness.lineage.held) return;
     const floor = this.newest;
     await within(STATUS_TIMEOUT_MS, undefined, async (signal) => {
-      const { latest } = await gateway.rpc.status({}, { signal });
-      if (latest) await this.evidence(gateway, latest, { floor, connection }, signal);
+      const { latest } = await gateway.rpc.status({ heldRound: this.heldRound() }, { signal });
+      // If all is well the held round stays, since the stream's first requests have named it.
+      if (latest && !this.witness.lineage.vouchedBy(latest.heldHash))
+        await this.evidence(gateway, latest, floor, signal);
     }).catch(() => {}); // the answers are checked in any case
   }
 

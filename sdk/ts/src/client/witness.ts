@@ -16,8 +16,8 @@ const TELL_EVERY_MS = 5000;
 export interface Arrival {
   /** The newest round that the client had verified when it began to ask. */
   readonly floor: number;
-  /** Stands for the stream, or for the calls to one gateway, that brought it. A datagram has none. */
-  readonly connection: object | undefined;
+  /** The gateway's word for the starts of hashes on the answer's chain, from that of the round which the request named. */
+  readonly heldHash: Uint8Array | undefined;
 }
 
 /**
@@ -28,8 +28,6 @@ export class Witness {
   readonly lineage: Lineage;
   readonly #verifier: Verifier;
   readonly #advanced: (held: CertifiedRound) => void;
-  /** The connections that have brought a round of the held chain. */
-  readonly #linked = new WeakSet<object>();
   /** A whole round's answers need the same proof at once, so they share one call. */
   readonly #proving = new Map<string, Promise<void>>();
   readonly #told = new Map<string, { at: number; done: Promise<unknown> }>();
@@ -48,22 +46,18 @@ export class Witness {
 
   /** Returns once an answer's round is shown to lie on the held chain. A gateway's failure to show that is no fork. */
   async link(gateway: Gateway, round: CertifiedRound, arrival: Arrival, signal: AbortSignal): Promise<void> {
-    const { floor, connection } = arrival;
+    const { floor, heldHash } = arrival;
     this.#verifier.requireCurrent(round);
     this.#noteNewest(gateway, round, floor);
-    // A proof costs little where there is a connection already. For a datagram it costs a handshake.
-    // Dates do not do for an earlier round, since a machine that is restored with its memory has its old clock too.
-    const datesWillDo = round.header.round >= floor && (!connection || this.#linked.has(connection));
     // The held round may advance during a proof, perhaps along another branch. Then it takes a second.
     for (let held = this.lineage.held; held; held = this.lineage.held) {
       const includes = this.lineage.includes(round);
       if (includes === false) await unlessAborted(this.#fork(gateway, round, held, round), signal);
-      if (includes || (datesWillDo && this.lineage.unbrokenTo(round))) break;
+      if (includes || this.lineage.vouchedBy(heldHash)) break;
       await unlessAborted(this.#shareProof(gateway, round, held), signal);
     }
     this.#verifier.requireCurrent(round);
-    this.#take(round);
-    if (connection) this.#linked.add(connection);
+    this.#take(round, heldHash);
   }
 
   /** For a round that was only read: it makes the checks that need no proof. */
@@ -91,8 +85,8 @@ export class Witness {
       void this.#tell(gateway, "behind", { checkpoint: held.checkpoint });
   }
 
-  #take(round: CertifiedRound): void {
-    if (this.lineage.link(round)) this.#advanced(round);
+  #take(round: CertifiedRound, heldHash?: Uint8Array): void {
+    if (this.lineage.link(round, heldHash)) this.#advanced(round);
   }
 
   #shareProof(gateway: Gateway, round: CertifiedRound, held: CertifiedRound): Promise<void> {

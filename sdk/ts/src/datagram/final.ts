@@ -3,11 +3,11 @@
 import { create, fromBinary } from "@bufbuild/protobuf";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import { type Hash, integer, join, Reader, toHex, ZERO_HASH } from "../verify/bytes.js";
-import { type Checkpoint, COMMITTEE_SIZE, encodeCheckpoint } from "../verify/checkpoint.js";
+import { type Checkpoint, COMMITTEE_SIZE, encodeCheckpoint, HELD_HASH_BYTES } from "../verify/checkpoint.js";
 import { check } from "../verify/errors.js";
 import { type Spend, stateId } from "../verify/spend.js";
 
-const Form = { anyAnswer: 0, justCertified: 1 } as const;
+const Form = { anyAnswer: 0, justCertified: 1, justCertifiedLinked: 2 } as const;
 /** The bit of the seats that no seat has. It says that the next committee follows. */
 const HANDS_OVER = 1 << COMMITTEE_SIZE;
 
@@ -15,9 +15,9 @@ const HANDS_OVER = 1 << COMMITTEE_SIZE;
 export function parseFinal(bytes: Uint8Array, network: Hash, spend: Spend | undefined): pb.StreamAnswer {
   const [form] = bytes;
   const body = Uint8Array.from(bytes.subarray(1)); // a copy, as a Buffer's slices share memory
-  if (form === Form.justCertified) {
+  if (form === Form.justCertified || form === Form.justCertifiedLinked) {
     check(spend, "a lookup's proof comes without its leaf");
-    return Reader.whole(body, "answer", (r) => readJustCertified(r, network, spend));
+    return Reader.whole(body, "answer", (r) => readJustCertified(r, form, network, spend));
   }
   check(form === Form.anyAnswer, "the answer has an unknown form");
   const answer = fromBinary(pb.StreamAnswerSchema, body);
@@ -28,7 +28,8 @@ export function parseFinal(bytes: Uint8Array, network: Hash, spend: Spend | unde
   return answer;
 }
 
-function readJustCertified(r: Reader, network: Hash, spend: Spend): pb.StreamAnswer {
+function readJustCertified(r: Reader, form: number, network: Hash, spend: Spend): pb.StreamAnswer {
+  const heldHash = r.bytes(form === Form.justCertifiedLinked ? HELD_HASH_BYTES : 0);
   const checkpoint = readShortCheckpoint(r, network);
   const { round } = checkpoint.header;
   const [shard, term, index, deadline] = [varint(r), varint(r), varint(r), varint(r) + BigInt(round)];
@@ -37,6 +38,7 @@ function readJustCertified(r: Reader, network: Hash, spend: Spend): pb.StreamAns
     outcome: pb.Outcome.CERTIFIED,
     acceptance: { shard: Number(shard), term, index, deadline },
     checkpoint: encodeCheckpoint(checkpoint),
+    heldHash,
     proof: join(r.bytes(r.left), stateId(spend.owner, spend.source), spend.payload, integer(round, 8)),
   });
 }

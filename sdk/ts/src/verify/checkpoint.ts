@@ -4,6 +4,9 @@ import { check } from "./errors.js";
 import { verifySignature } from "./signature.js";
 
 export const COMMITTEE_SIZE = 7;
+/** How much of a header's hash a gateway gives for the round that a client holds. */
+export const HELD_HASH_BYTES = 4;
+export const MAX_HELD_HASHES = 32;
 export const QUORUM = 5;
 /**
  * How many of a finished epoch's votes must come from keys that still sit. One honest vote is not enough, as retired keys
