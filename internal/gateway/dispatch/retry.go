@@ -207,7 +207,9 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 		d.stopAsking(r)
 	}
 	// A shard that is catching up is late and not dead, and the seats have their hands full with its backlog.
-	overdue := passed && (!rt.catchingUp || !covered || !d.waitsForProof(r, rt))
+	// But one whose replicas apply no rounds, as on full disks, sends no proof however long it is waited for.
+	applying := rt.hasApplied(r.decidedIn) || d.now-rt.advancedAt <= electionWait
+	overdue := passed && (!rt.catchingUp || !applying || !covered || !d.waitsForProof(r, rt))
 	if (overdue || r.state == lateRetry && !rt.probes.open) && d.listening(r) && d.carry(r, rt) {
 		return
 	}
