@@ -1,6 +1,6 @@
 # The closed losses, tried on real processes
 
-A tester who wrote none of the fixes for old data, witnesses, refusals, confirmations, imports, the log's last batch, keys and the examples tried their neighbouring cases. No run on the final code gave a wrong answer or lost an accepted spend within the fault model. One guard was missing, and is fixed. One double spend beyond the model is left.
+A tester who wrote none of the fixes for old data, witnesses, refusals, confirmations, imports, the log's last batch, keys and the examples tried their neighbouring cases. Within the fault model, one loss of accepted spends showed, which a review had just fixed, and no wrong answer. One guard was missing in TypeScript, and is fixed. One double spend beyond the model is left.
 
 Everything ran on four cores of a machine whose load average was 60 to 750, at a few hundred spends a second or less. So this says nothing of speed or of peak load. The code changed meanwhile: only the third run of the fault harness, the second of the recorder, and the last 18 copies came after the fix for [restored seats](#two-waves-of-restored-seats).
 
@@ -23,9 +23,9 @@ The promise checker used to judge an *unspent* only if its own state was bound m
 | Promise | Runs | Result |
 |---|---|---|
 | Doubtful data goes on only beside four intact seats | 48 networks. Each node was drawn as copied, wiped, restored, idle, on a snapshot, intact or late, with at most two seats on snapshots. Copies were by `cp`, `tar` and `rsync`, in place or not, running or stopped, on ext4 with and without birth times and on tmpfs. The archive was a folder, MinIO or none, and some went back too | No rival was taken, and no lookup was wrong. No network with under four intact seats made a round |
-| A client with a later round takes no answer, and stops the network | 34 networks put back whole, short of the held round or past it. Go on four carriers, TypeScript on three, and the command line, running or restarted, with a replacement before the snapshot, in the dropped rounds, or none | No client took an answer. All stopped, and stayed so after a restart, but for the two below, which stop with the fix |
+| A client with a later round takes no answer, and stops the network | 34 networks put back whole, short of the held round or past it. Go on four carriers, TypeScript on three, and the command line, running or restarted, with a replacement before the snapshot, in the dropped rounds, or none | No client took an answer, though a rival spend that brought the news was often certified, as the limits say. All stopped, and stayed so after a restart, but for the two below, which stop with the fix |
 | A gateway that is behind stops nothing; *unspent* is current, and says `pending` | 989 lookups at one gateway, right after another had accepted or certified the spend, through 56 faults: a replacement, slow certifier disks, two of three replicas killed, a deaf gateway and two liars among them. `pending` was checked in four of the six runs | None stale, none without `pending`, and no false fork |
-| *Refused* holds after a restart | 1,802 sends from processes that shared a record, and were killed at random. Only seven states ended refused, so seven pairs of wallets were also set up by hand, with a first send held in a frozen gateway | The seven states stayed unspent. Each second wallet heard *unknown*, in either language, and *refused* of a new state |
+| *Refused* holds after a restart | 1,802 sends from processes that shared a record, and were killed at random. Only seven states ended refused, so seven pairs of wallets were also arranged, each with a first send held in a frozen gateway | The seven states stayed unspent. Each second wallet heard *unknown*, in either language, and *refused* of a new state |
 | Damage to the last batch is no torn write | 17 networks, killed with 73 accepted spends in all. The note was put back, zeroed or removed, and the segment or its copy zeroed, flipped or cut | 16 certified every spend. In the other, a lone replica's segment was cut short and its note removed, after several batches: `check` named the damage, and the shard stopped |
 | A change that fails says what to run | 40 changes, with a timeout or a signal, most beside frozen nodes | Each command that was named finished the change, and all spends stayed bound. Four died of a signal in their first 0.4 s, and said nothing. A cancelled replacement kept its key, and a finished one erased it |
 | An import that is cut short or shifted is refused | 24 lists and flags, and 60 other spellings of two lists | No spelling was misread. A shift that starts after the expected spend's row passes |
