@@ -132,6 +132,10 @@ func TestAGatewayThatIsBackInTouchPassesOnNoUnspentFromBefore(t *testing.T) {
 					status.Round = old.AsOfRound
 					return false
 				}
+				if polled, ok := m.(*wire.PollAnswer); ok && to == "gateway-0" && from == "aggregator-0-2" {
+					polled.Round = old.AsOfRound
+					return false
+				}
 				return to == "gateway-0"
 			}
 		})
