@@ -12,7 +12,7 @@ Five years are 158 million rounds. Sizes are worked out from the formats, and on
 
 | | (a) A history path | (b) The gateway's word: chosen |
 |---|---|---|
-| In the answer | 22 hashes after a month, up to 28 after five years: 700 to 900 bytes | 4 bytes |
+| In the answer | 22 hashes after a month, up to 28 after five years: 700 to 900 bytes | 4 bytes, and up to 124 over a connection if the held round is recent |
 | Datagrams | Always two, as a fresh proof has 1,230 to 1,450 of 1,472 bytes | One, as before |
 | A gateway's link at 150,000 spends a second | About 1.1 Gbit/s more, on 1.6 | 5 Mbit/s more |
 | Its memory for 97 days | 537 MB with every node. 268 MB with leaves only, and then 127 hashes an answer | 40 MB |
@@ -42,7 +42,7 @@ Before, the first answer on a connection always had a true proof. That rule is g
 
 - **It must be the answer's chain.** My first sketch kept hashes by number, and checked the votes of what it fetched. But a gateway that is cut off while the rest goes back would then, in all honesty, vouch for dropped rounds beside the new chain's answers. So the table has one top round, a block comes with its history path to that, and a round that does not descend from the top empties the table. That needs no signature check either.
 - **Whole rounds were too heavy to fetch.** Each has its votes, cut, roots and frontier. `RoundsRequest.Top` asks for only headers and the path.
-- **Bounds.** 16 fetches at once. 256 a second within the newest 65,536 blocks, which ends when those are known, and 16 a second for older ones, which cannot push a recent one out. Only an admitted request starts one.
+- **Bounds.** 16 fetches at once. 256 a second within the newest 65,536 blocks, which ends when those are known, and 16 a second for older ones, which cannot push a recent one out. Only a request within its caller's rate starts one.
 - **A cold gateway.** Phones that last spent evenly over 30 days need 20,250 blocks, so 79 s at that rate. Until its block has come, a phone that finds the ration used pays the handshake, as all did before. Filling the table at the start would cost 2 GB of fetches for each restart, used or not. Keeping it on disk is the next step if that minute matters.
 
 ## Wrong guesses
