@@ -71,16 +71,18 @@ func TestALinkWithRoomRefusesNobody(t *testing.T) {
 		"a host that stalls":     {stalled, 0.65 * capacity},
 		"a slow committee":       {slow, 0.65 * capacity},
 	} {
-		t.Run(name, func(t *testing.T) {
-			inTown(t, c.conditions, func(t *testing.T, w *town) {
-				const seconds = 12
-				w.offer(c.perSecond, seconds)
-				all := w.between(0, seconds)
-				t.Log(all)
-				if all.refused > 0 || all.served < all.offered*999/1000 {
-					t.Error("not all were served")
-				}
-			})
-		})
+		t.Run(name, func(t *testing.T) { requireAllServed(t, c.conditions, c.perSecond) })
 	}
+}
+
+func requireAllServed(t *testing.T, c conditions, perSecond float64) {
+	inTown(t, c, func(t *testing.T, w *town) {
+		const seconds = 12
+		w.offer(perSecond, seconds)
+		all := w.between(0, seconds)
+		t.Log(all)
+		if all.refused > 0 || all.served < all.offered*999/1000 {
+			t.Error("not all were served")
+		}
+	})
 }

@@ -57,6 +57,8 @@ type conditions struct {
 	certifyIn func(second int) time.Duration
 	// stalls has the gateway's socket stand still for 100 to 300 ms in each second.
 	stalls bool
+	// seed, if set, stands in for the flag.
+	seed uint64
 }
 
 // town is one real gateway behind a link with a limit, and the clients of bench --phone-share 0.8.
@@ -109,7 +111,7 @@ func (t tally) String() string {
 func inTown(t *testing.T, c conditions, test func(*testing.T, *town)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		w := &town{Network: gatewaytest.New(t, 1, 1), conditions: c, t: t, began: time.Now(), dice: newDice(*townSeed)}
+		w := &town{Network: gatewaytest.New(t, 1, 1), conditions: c, t: t, began: time.Now(), dice: newDice(cmp.Or(c.seed, *townSeed))}
 		w.port = &port{address: netip.MustParseAddrPort(gateway0), in: make(chan udp.Datagram, 1<<14), closed: make(chan struct{})}
 		w.in = &bottleneck{perByte: c.perByte, perPacket: c.perPacket, queue: c.queue}
 		w.out = &bottleneck{perByte: c.perByte, perPacket: c.perPacket, queue: c.queue}
