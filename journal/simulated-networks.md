@@ -30,7 +30,7 @@ A simulated test takes 3.5 s on average, and an upgrade from an old release 8 s 
 
 The product has six variables that a test replaces, and no branch for tests: `sockets.Dial` and `Listen`, `udp.Serve`, `process.Start`, and the two syncs in `disk`. Passing a dialler down would have changed the client's public options and every operator's command, and one test to a process makes variables safe. The commands moved to `internal/cli`, since package main cannot be imported.
 
-- **A kill** closes the program's listeners, which are known by the context that it listened with. A node whose admin port fails ends at once, with no yield. It had to learn to close its transport then: otherwise a dead node's links would go on displacing its successor's. It does remove its pid file, and no write is cut short. So tests whose subject is a crash keep real processes.
+- **A kill** closes the program's listeners, which are known by the context that it listened with. A node whose admin port fails ends at once, with no yield. It had to learn to close its transport then: otherwise a dead node's links would go on displacing its successor's. It does remove its pid file, and no write is cut short. So tests whose subject is a crash keep real processes. [A review](reviews/the-moved-tests.md) later found that it renewed its stamp too, and made it leave both as a crash does.
 - **Writes never block,** and arrive within 250 µs. TLS and HTTP/2 hold mutexes while they write, and a goroutine that waits for a mutex stops the clock. I had expected such mutexes to be most of the work, and met none.
 - **Syncs do nothing.** I did not measure that alone. It keeps these tests off the disk that the real ones wait for.
 - **Two threads.** Three tests, twice each, took 7.2 and 7.3 s on one, 7.1 and 8.0 on two, and 9.1 and 8.2 on four. On one, goroutines that use files would seldom overlap, and the gate's races would go untested. `GOGC=100` cost 7 to 25% more.

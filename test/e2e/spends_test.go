@@ -8,28 +8,27 @@ import (
 	"keelstone.example/keelstone/test/testnet"
 )
 
+// It needs real processes. Simulated commands start 5 ms apart, so no rival would come while the first spend is being logged.
 func TestOneOfTwentyRivalsWinsAndTheRestGetItsProof(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		n := start(t, "--gateways", "2")
-		proofFile := func(rival int) string { return n.Path(fmt.Sprint("proof", rival)) }
-		var rivals []*testnet.Job
-		for rival := range 20 {
-			rivals = append(rivals, n.startSpend("voucher", rival, "--out", proofFile(rival)))
+	n := start(t, "--gateways", "2")
+	proofFile := func(rival int) string { return n.Path(fmt.Sprint("proof", rival)) }
+	var rivals []*testnet.Job
+	for rival := range 20 {
+		rivals = append(rivals, n.startSpend("voucher", rival, "--out", proofFile(rival)))
+	}
+	winner := slices.IndexFunc(rivals, func(j *testnet.Job) bool { return j.Wait().Code == exitDone })
+	if winner < 0 {
+		t.Fatalf("nobody won: %+v", rivals[0].Wait())
+	}
+	won := n.parse(exitDone, rivals[winner].Wait()).is("outcome", "certified", "payload", hash(winner))
+	binding := []any{"state_id", won.text("state_id"), "payload", hash(winner), "round", won.number("round")}
+	for rival, job := range rivals {
+		if rival != winner {
+			n.parse(exitConflict, job.Wait()).is("outcome", "conflict").is(binding...)
 		}
-		winner := slices.IndexFunc(rivals, func(j *testnet.Job) bool { return j.Wait().Code == exitDone })
-		if winner < 0 {
-			t.Fatalf("nobody won: %+v", rivals[0].Wait())
-		}
-		won := n.parse(exitDone, rivals[winner].Wait()).is("outcome", "certified", "payload", hash(winner))
-		binding := []any{"state_id", won.text("state_id"), "payload", hash(winner), "round", won.number("round")}
-		for rival, job := range rivals {
-			if rival != winner {
-				n.parse(exitConflict, job.Wait()).is("outcome", "conflict").is(binding...)
-			}
-			n.client("verify", proofFile(rival)).is(binding...)
-		}
-		n.client("status").is("leaves", 1)
-	})
+		n.client("verify", proofFile(rival)).is(binding...)
+	}
+	n.client("status").is("leaves", 1)
 }
 
 func TestARetryGetsTheSameBinding(t *testing.T) {
