@@ -44,3 +44,12 @@ One guard is gone by design. Copied replicas used to wait beside certifiers on s
 
 - Seed 1000000032 failed `left-waiting`, 1.6 s after a deadline where 1.5 s is allowed. A lone replica restarted, and its first reports looked like progress, for which a gateway waits up to 4 s. That code is the fifth release's, whose seed 18008100225 fails the same check at 1.7 s. The manual allows the wait, and the check does not. Neither was changed.
 - A leader whose backlog cannot meet its deadlines sends no due for the entries that will expire. A follower that lacks them may then leave `pending` out.
+
+## New seeds
+
+About 2,500 new seeds were played, over every theme but the new one, which had 240. Of those, 1,100 ran after the last fix, and two of them failed on dab61efb. No check was changed.
+
+| Seed | Check | Cause |
+|---|---|---|
+| 13007900021 | `stale-answer` | The shard was down, and the gateway knew round 10 but had only round 9's cut. The seats carried a proof to round 9. It showed the state *spent*, so it was true. That code is unchanged since the fifth release |
+| 7900039 | `left-waiting` | 1.7 s after a deadline, while all of one shard's disks were full. Not traced further |
