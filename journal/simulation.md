@@ -33,7 +33,7 @@ The machine was busy throughout. A seed is about 24 simulated seconds.
 | A cheaper trace digest | 0.26 s (2,500 seeds) |
 | With long storms, large rounds and the damage check | 0.36 s (3,000 seeds) |
 
-We guessed that signatures would be nearly all of it. Checking them was 21% of the first profile, and CBOR 30%: it reflected over each of a block's 8,192 bytes of roots, in the real network too. Remembering is applied by `go build -overlay`, so the public verifier has no hook. A test shows that both builds give the same traces.
+We guessed that signatures would be nearly all of it. Checking them was 21% of the first profile, and CBOR 30%: it reflected over each of a block's 8,192 bytes of roots, in the real network too. Remembering is applied by `go build -overlay`, so the public verifier has no hook. A test shows that both builds give the same traces. [Later](quick-tests.md#remembering-signatures), single signatures got a hook in an internal package, so that `go test` gains too.
 
 ## Bugs that it found
 
