@@ -67,3 +67,32 @@ so the stream measures what is served. It counts what was served, not what was s
 | 2 a second, in bursts of 10 | 100 | 9 | All | 46 s | 45 s |
 
 The wait for a turn cannot count against the default timeout of 15 s. A timeout that the caller set still holds.
+
+## On real processes
+
+5,000 spends a second on 400 streams, a fifth of them impatient, with certification failing for 10 s. The servers were the same, on two
+cores of a crowded machine, and only `bench`'s client differed. Three runs each, alternately:
+
+| Client | Refusals for no quorum at the gateway | Spends refused | Unknown | Seconds until 95% is served |
+|---|---|---|---|---|
+| Before | 116,000, 121,000, 118,000 | 10,896, 5,689, 7,122 | 509, 211, 131 | 2, 2, 4 |
+| After | 48,000, 48,000, 57,000 | 8,724, 5,786, 2,049 | 31, 26, 160 | 2, 2, 2 |
+
+Most refused spends were shed by the shard. Against the previous release's servers the new client did worse than that release's own:
+3,500 to 23,000 refused, with up to 1,029 unknown, against 0 to 6,500 and 31. Two runs of the client from just before this change gave
+226 and 11,500, with 4 and 301 unknown, and it too used about twice the processor time there. So that is at least partly another change's doing. I did not find which.
+
+## A link that is full of packets
+
+Nothing was changed, as nothing helped. `TestOpenALinkThatIsFullOfPacketsKeepsServing`, one run each:
+
+| Phones | The gateway | Served in the crowd's last 10 s | Served 15 s after, of 1,154 |
+|---|---|---|---|
+| As they are | As it is | 0 | 0 |
+| Never turn to HTTPS, and double their waits without limit | As it was | 0 | 217 |
+| Turn after 2.5 s of silence, not 0.6 s | Refuses 90% of Hellos from the crowd's first instant | 0 | 0 |
+| Never turn for silence | The same | 0 | 43 |
+
+So handshakes are not the whole cause. Each phone in that test is new, so none could know that UDP has worked, and its first Hello alone takes half
+the link. My guess is that the shard's connection, which shares the link, backs off while datagrams do not. Requests that were admitted
+then get no notice, and are repeated two or three times each. Try the shards on a link of their own (`shardsApart`) next.

@@ -16,4 +16,6 @@
 
 So a gateway would have to refuse nearly everyone before it had any sign, and once the link has collapsed, nothing that it can say gets through often enough. We gave up there. What is left to try is in the clients: a phone that hears nothing would have to back off, and not add a handshake. That would slow every phone whose network blocks UDP, and released SDKs would not do it.
 
+**Later.** Phones that back off and make no handshake [did not cure it either](../client-load.md#a-link-that-is-full-of-packets).
+
 **Test.** `TestOpenALinkThatIsFullOfPacketsKeepsServing`, which is expected to fail.
