@@ -118,3 +118,5 @@ Light streams on a lossy link were at first refused too, as their nearly empty c
 ## One rate
 
 The cores and the link had a rate each, with two ways to lift the limit. They now share one. Three attempts to share more each served less in `fulllink_test.go`, or failed it, in three runs: one rule for the rise, letting the cores' pace raise the rate of a full link, and forgetting the usual trip after four rounds with few repeats. Commit edc4b62 has all three. Those runs also had the needless copies to a silent shard that [accepted-questions.md](accepted-questions.md) describes, so they do not show each attempt's cost by itself.
+
+The rate for the cores was later [rebuilt with no memory](gateway-pace.md), and refusals [made fair](fair-shares.md).

@@ -129,3 +129,7 @@ Answers now take the lock one by one, after their round is verified. `test/bubbl
 - A lone spend from a browser costs its gateway about one more HTTP request, by estimate. Node's `fetch` speaks HTTP/1.1, so there
   the probe takes a second connection.
 - A gateway that is cut off from every node still answers probes, and holds accepted spends. A new phone waited 13 s for one.
+
+## A gateway that hears but cannot send
+
+Each end dials its own connections, so a wrong egress rule left a gateway hearing every status and round while nothing that it sent arrived. It held each spend for 10 s, and a phone took 11 s to be certified elsewhere. A gateway now polls every shard's replicas, as it did shard 0's. A shard none of whose replicas has answered for 3 s has no leader, so 4 s later its requests are refused at once, and clients take under 2 s. Judging by unanswered spends was rejected, as a shard with hung disks looks the same and is no better through another gateway. One replica's silence is not enough either, since a busy leader can be that late.

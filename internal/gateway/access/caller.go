@@ -116,7 +116,7 @@ func (c *Caller) refuseN(why *pb.Failure, requests int) *pb.Failure {
 	return Flooding
 }
 
-// oldAfter is how many rounds after its spend a lookup is likely to need the disk.
+// oldAfter is how many rounds after its spend a lookup is likely to need the disk. A state of the genesis needs it from the start.
 const oldAfter = 1000
 
 // Note learns from a reply whether the caller's request was a waste of the shard's time, or is to be refunded.
@@ -127,7 +127,7 @@ func (c *Caller) Note(r dispatch.Reply) {
 		wasted = r.Accepted.Deadline == 0 // it was bound before it came
 	case r.Outcome == pb.Outcome_OUTCOME_PROOF:
 		round, spent := spentIn(r.ID, r.Proof)
-		wasted = spent && round+oldAfter < r.Evidence.Round()
+		wasted = spent && (round == 0 || round+oldAfter < r.Evidence.Round())
 	case r.Failure.GetRefusal() == pb.Refusal_REFUSAL_INVALID:
 		wasted = true
 	default:
