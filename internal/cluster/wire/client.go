@@ -23,6 +23,8 @@ type Submit struct {
 	Tags []uint64
 	// Withheld is how many spends the gateway has refused for the leader since its last Submit. See Flooded.
 	Withheld uint32
+	// Suspects marks the spends whose callers have lately sent a forgery. It may be shorter than Tags.
+	Suspects []bool `cbor:",omitempty"`
 	Bulk
 }
 

@@ -129,6 +129,9 @@ func (d *Dispatcher) takeRefusal(r *request, rt *route, reason wire.Reason) {
 		d.endTry(r, 2*recheckEvery)
 		return
 	}
+	if forged {
+		d.forgers.note(r.Asker, d.now)
+	}
 	why := afterLooking[reason]
 	if why == nil || !d.stillLeads(rt) {
 		why = ShardRefusal(reason)

@@ -77,6 +77,7 @@ type Dispatcher struct {
 	// first has the slot of the spend that others of its state may join.
 	first     map[proof.Hash]uint32
 	claims    claims
+	forgers   forgers
 	routes    []*route
 	owners    [proof.Subtrees]*route // by the first byte of an ID
 	readers   map[uint32]*reader     // those of every route, by path

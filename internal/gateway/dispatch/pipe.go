@@ -18,6 +18,7 @@ type pipe struct {
 	maxBatch int
 	tags     []uint64
 	data     []byte
+	suspects []bool // see forgers.go
 	to       string
 	reader   *reader // if it is of lookups
 	minRound uint64  // the earliest that will do for any of those

@@ -154,6 +154,9 @@ func (d *Dispatcher) send(r *request, rt *route, p *pipe) {
 		return
 	}
 	r.toLeader, p.to = sent{open: true, path: p.path, at: d.now}, rt.leader.name
+	if d.forgers.has(r.Asker, d.now) {
+		p.markNext()
+	}
 	d.push(rt, p, r, r.try, r.Spend.Append(make([]byte, 0, proof.MaxSpendSize)))
 }
 
@@ -188,8 +191,8 @@ func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
 	}
 	tags, bulk := p.take()
 	if p == &rt.spends {
-		d.host.Send(p.to, &wire.Submit{Tags: tags, Withheld: rt.share.withheld, Bulk: bulk})
-		rt.share.withheld = 0
+		d.host.Send(p.to, &wire.Submit{Tags: tags, Withheld: rt.share.withheld, Suspects: p.suspects, Bulk: bulk})
+		rt.share.withheld, p.suspects = 0, nil
 		return
 	}
 	if p == &rt.probes {

@@ -23,6 +23,7 @@ type spend struct {
 	came    time.Duration // when it last joined the arrivals
 	id      proof.Hash
 	paid    bool           // it was charged at the door
+	suspect bool           // its caller has lately sent a forgery
 	glanced bool           // id is set, and it has had its one chance to be refused unchecked
 	signed  bool           // its signature is good, and id is set
 	unspent *tree.Snapshot // the snapshot in which its state was last seen unspent
@@ -94,6 +95,7 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 	var putOff []uint64
 	for i, raw := range spendbatch.Batch(m.Data).All() {
 		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), first: now, came: now, raw: raw, paid: i < allowed}
+		s.suspect = i < len(m.Suspects) && m.Suspects[i]
 		switch {
 		case s.paid || q.len()+q.inJobs < flow.MaxArrivals && (logsNone || a.isRetry(s.raw, usePass)): // the rate bounds only those that pay
 			q.spends = append(q.spends, s)

@@ -77,31 +77,21 @@ func clashes(v ledger.View, id proof.Hash) bool {
 }
 
 type signatureScratch struct {
-	spends [flow.MaxBatch * proof.MaxSpendSize]byte
-	ids    [flow.MaxBatch]proof.Hash
-	ok     [flow.MaxBatch]bool
+	spends  [flow.MaxBatch * proof.MaxSpendSize]byte
+	ids     [flow.MaxBatch]proof.Hash
+	ok      [flow.MaxBatch]bool
+	members [flow.MaxBatch]int
 }
 
 var signatureScratches spare.List[signatureScratch]
 
-// checkSignatures returns the spends that their owners signed, and refuses the rest.
+// checkSignatures returns the spends that their owners signed, and refuses the rest. One forgery
+// makes its whole batch dear, so the suspects' spends make a batch of their own.
 func checkSignatures(network proof.Hash, spends []spend, out *answer.Replies) []spend {
-	scratch := signatureScratches.Get()
-	defer signatureScratches.Put(scratch)
-	unchecked, count := scratch.spends[:0], 0
-	for i := range spends {
-		if !spends[i].signed {
-			unchecked, count = append(unchecked, spends[i].raw...), count+1
-		}
-	}
-	ids, ok := scratch.ids[:count], scratch.ok[:count]
-	sigcheck.Spends(network, unchecked, ids, ok)
+	checkBatch(network, spends, false)
+	checkBatch(network, spends, true)
 	good := spends[:0]
 	for _, s := range spends {
-		if !s.signed {
-			s.id, s.signed = ids[0], ok[0]
-			ids, ok = ids[1:], ok[1:]
-		}
 		if s.signed {
 			good = append(good, s)
 		} else {
@@ -109,6 +99,22 @@ func checkSignatures(network proof.Hash, spends []spend, out *answer.Replies) []
 		}
 	}
 	return good
+}
+
+// checkBatch checks the spends that are not known to be signed, of the suspects or of the others.
+func checkBatch(network proof.Hash, spends []spend, suspects bool) {
+	scratch := signatureScratches.Get()
+	defer signatureScratches.Put(scratch)
+	batch, members := scratch.spends[:0], scratch.members[:0]
+	for i := range spends {
+		if s := &spends[i]; !s.signed && s.suspect == suspects {
+			batch, members = append(batch, s.raw...), append(members, i)
+		}
+	}
+	sigcheck.Spends(network, batch, scratch.ids[:], scratch.ok[:])
+	for slot, i := range members {
+		spends[i].id, spends[i].signed = scratch.ids[slot], scratch.ok[slot]
+	}
 }
 
 // dead reports whether a view is from the spend's last round or later. If its state

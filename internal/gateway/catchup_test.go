@@ -1,0 +1,49 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+)
+
+// The shard takes the spend into a round, and has yet to apply that when the deadline passes.
+func TestTheSeatsAreNotAskedForTheProofsOfAShardThatIsCatchingUp(t *testing.T) {
+	for _, catchingUp := range []bool{false, true} {
+		scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+			spend, asked := n.SpendIn(128, 255, "voucher"), false
+			sendAbsence(n, spend.StateID())
+			term.send(spendRequest(1, spend))
+			term.after(moment, outcomes{1: accepted})
+			n.Do(func() {
+				n.Lose = func(from, to string, m any) bool {
+					switch m := m.(type) {
+					case *wire.Status:
+						m.CatchingUp = m.Leader && catchingUp
+					case *wire.Carry:
+						asked = true
+					}
+					return tellToAskAgain(from, to, m)
+				}
+			})
+			for range 11 {
+				n.Do(func() {
+					for i := range n.Shards[1].Behind {
+						n.Shards[1].Behind[i] = n.Chain.Latest().Header.Round
+					}
+				})
+				n.Certify()
+				term.after(time.Second, nil)
+			}
+			n.Do(func() {
+				if asked == catchingUp {
+					t.Fatalf("catching up is %v, and so is whether the seats were asked", catchingUp)
+				}
+			})
+			heal(n)
+			n.Do(func() { n.Shards[1].Behind = [3]uint64{} })
+			term.after(time.Second, outcomes{1: certified})
+		})
+	}
+}
