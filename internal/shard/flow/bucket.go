@@ -66,15 +66,18 @@ func (c *Controller) Admit(n, withheld int, now time.Duration) (int, Bottleneck)
 func (c *Controller) NoteRefused(n int, now time.Duration) { c.demand.note(n, now) }
 
 // Light reports whether so little is offered that a wait shows a stall, and no overload.
-func (c *Controller) Light(now time.Duration) bool {
-	little := c.demand.offered.at(now) < float64(min(lightLoad, c.limits.MaxRate/2))
-	return little && !c.gauges.Flooded(now) && c.bucket.verdict.Bottleneck != MemoryShort
+func (c *Controller) Light(now time.Duration) bool { return c.little(c.demand.offered.at(now), now) }
+
+// little reports whether a rate is too low to be why the shard is behind.
+func (c *Controller) little(rate float64, now time.Duration) bool {
+	return rate < float64(min(lightLoad, c.limits.MaxRate/2)) && !c.gauges.Flooded(now) && c.bucket.verdict.Bottleneck != MemoryShort
 }
 
-// PutsOff reports whether spends that may not come in are to be sent again, and not refused. They
-// are if the cause is not the load: that is light, or the shard is catching up. If the wait lasts, their copies make it a flood.
+// PutsOff reports whether spends that may not come in are to be sent again, and not refused. They are while nothing shows
+// that the load is too much: it is light, or the shard is catching up, or it has been so quiet that its usual
+// rate says nothing of its limit. If the wait lasts, their copies make it a flood.
 func (c *Controller) PutsOff(now time.Duration) bool {
-	return c.Light(now) || c.gauges.CatchingUp(now) && !c.gauges.Flooded(now)
+	return c.Light(now) || c.little(c.gauges.throughput, now) || c.gauges.CatchingUp(now) && !c.gauges.Flooded(now)
 }
 
 // CarriedRate is the most spends a second for which the seats can keep several rounds' witnesses.

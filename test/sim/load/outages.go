@@ -77,12 +77,19 @@ func slowSeatDisks(spends float64) func(*run) {
 	}
 }
 
-// suddenLoad gives an idle network, all at once, a load that it can carry.
+// suddenLoad gives an idle network, all at once, a load that it can carry. Its
+// first moments are slow, as they are for a process whose memory and caches are cold.
 func suddenLoad(spends float64) func(*run) {
 	return func(r *run) {
 		r.Run(5*second + r.between(0, second))
 		r.offered.spends = spends
-		r.wait("sudden", 10*second).allCertified().moves(0)
+		r.phase("sudden", func() {
+			r.Run(r.between(50*ms, 300*ms))
+			r.each(r.Roster.Replicas(0), func(m *machine) { m.cpu.change(func() { m.jobCores = 0.01 }) })
+			r.Run(400 * ms)
+			r.each(r.Roster.Replicas(0), func(m *machine) { m.freeze(false) })
+			r.Run(10 * second)
+		}).allCertified().moves(0)
 	}
 }
 
