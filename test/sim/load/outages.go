@@ -3,6 +3,7 @@ package load
 import (
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 )
@@ -65,6 +66,21 @@ func killLeader(r *run) {
 	m.Kill()
 	r.Run(4 * second)
 	m.Restart()
+}
+
+// shardLosesTheSeats holds up all that one shard sends to the certifiers for 2 s, while rounds go on without it.
+func shardLosesTheSeats(r *run) {
+	r.warmUp(traffic{spends: 40_000})
+	r.offered.spends = 0.8 * r.capacity()
+	r.wait("before", 3*second+r.between(0, second)).allCertified()
+	usual, mended := r.Hook, r.Elapsed()+2*second
+	r.Hook = func(p *simloop.Packet) {
+		usual(p)
+		if r.machineOf(p.From).id.Shard == 1 && r.machineOf(p.To).id.Role == roster.Certifier {
+			p.Delay = max(mended-r.Elapsed(), 0)
+		}
+	}
+	r.wait("outage and after", 14*second).nothingLost().noOverload().moves(0)
 }
 
 // slowSeatDisks slows the syncs of three certifiers, so that every step and mark waits for one of them.
