@@ -6,7 +6,7 @@ import "slices"
 // product only if clients are the worse without it, so each names a scenario under load, a
 // theme, or a test of whole nodes. The few that name a unit test have not been shown to
 // earn their place in that way: journal/rules-under-load.md lists them.
-var rules = slices.Concat(admissionRules, gatewayRules, windowRules, scheduleRules, leadRules, electionRules)
+var rules = slices.Concat(admissionRules, catchUpRules, gatewayRules, windowRules, scheduleRules, leadRules, electionRules)
 
 // without makes the bug of lacking a rule, from triples as plant does.
 func without(rule string, triples ...string) bug { return plant("without-"+rule, triples...) }
@@ -56,7 +56,7 @@ const (
 )
 
 var admissionRules = []bug{
-	without("light-load", flowFolder+"/bucket.go", `return little &&`, `return false && little &&`).
+	without("light-load", flowFolder+"/bucket.go", `return rate < float64(`, `return false && rate < float64(`).
 		by(shardFolder, "TestAStalledShardWithLittleToDoIsNotOverloaded"),
 	without("shard-wait-for-screening", admissionFile, `usual, most := `, `load.Screening = 0; usual, most := `).
 		by(flowFolder, "TestEachStageSlowsAdmissionAndThenStopsIt"),

@@ -3,11 +3,12 @@ package flow
 import "time"
 
 // An outage is a time in which a shard could certify nothing, whatever its load: rounds stopped, five seats
-// were silent, or it had no leader. Spends pile up meanwhile, and then everything comes at once: their steps,
+// were silent, or a split waited for its certificate. Spends pile up meanwhile, and then everything comes at once: their steps,
 // several rounds' proofs and the clients' repeats. That looks like an overload, or like a sick leader,
 // and is neither. So from an outage until its backlog is gone, a shard is catching up:
 //
 //   - Admission does not count a wait that the outage explains, and cuts a flood only to the usual traffic.
+//     Short of a flood, a spend that may not come in is sent round again, and not refused.
 //   - The leader keeps the lead although it is slower than an idle follower (package lead).
 //   - A busy shard makes no absence proofs, although few spends come just then.
 //   - Gateways wait for its proofs, and do not have the seats make them (wire.Status).

@@ -6,7 +6,7 @@
 //	schedule   when a slice takes a step, and its last
 //
 // Beside them, screening sizes the batches of signatures, and memory says how many
-// spends a replica has room for.
+// spends a replica has room for. catchup is the state that follows an outage.
 //
 // None asks why something is slow. Each looks at how long work waits, which
 // shows a slow disk, link or processor and a flood alike.
