@@ -63,7 +63,11 @@ func (c *Controller) Admit(n, withheld int, now time.Duration) (int, Bottleneck)
 }
 
 // NoteRefused takes spends that a leader which logs none has refused. They are no flood, but their clients will be back.
-func (c *Controller) NoteRefused(n int, now time.Duration) { c.demand.note(n, now) }
+// Each counts as an ordinary spend, or those that are logged unpaid as the pause ends would seem to weigh a hundred.
+func (c *Controller) NoteRefused(n int, now time.Duration) {
+	c.demand.note(n, now)
+	c.Settle(n, n, now)
+}
 
 // Light reports whether so little is offered that a wait shows a stall, and no overload.
 func (c *Controller) Light(now time.Duration) bool { return c.little(c.demand.offered.at(now), now) }

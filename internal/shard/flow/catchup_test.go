@@ -86,6 +86,15 @@ func TestTheRetriesOfALongPauseAreAFloodFromItsEnd(t *testing.T) {
 	}
 }
 
+func TestSpendsThatAreLoggedAsAPauseEndsDoNotInflateTheDemand(t *testing.T) {
+	c := afterOutage(time.Minute)
+	c.NoteRefused(15_000, start)
+	c.Settle(0, 15_000, start)
+	if each := c.demand.each(start); each > 2 {
+		t.Fatalf("each weighs %.0f", each)
+	}
+}
+
 func TestOnlyAQuietShardMakesAbsenceProofsAsItCatchesUp(t *testing.T) {
 	for weight, carries := range map[int]bool{CarriedRate / 2: true, 2 * CarriedRate: false} {
 		g := afterRounds(weight, weight, weight)
