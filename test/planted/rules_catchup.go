@@ -27,7 +27,7 @@ var catchUpRules = []bug{
 	without("catching-up-is-not-taken-over", policyFile, ` || excused ||`, ` || excused && false ||`).under("slower-split"),
 	without("catching-up-needs-no-rescue", "internal/gateway/dispatch/route.go", `rt.catchingUp = leader.CatchingUp`, ``).
 		by("internal/gateway", "TestTheSeatsAreNotAskedForTheProofsOfAShardThatIsCatchingUp"),
-	without("quiet-shard-puts-off", bucketFile, ` || c.little(c.gauges.throughput, now)`, ``).under("sudden-load"),
+	without("quiet-shard-puts-off", bucketFile, ` || c.untried(now)`, ``).under("sudden-load"),
 	without("syncs-of-marks", gaugesFile, `2*g.syncs[seat].mark`, `0`).under("slow-seat-disks-with-no-archive"),
 	without("syncs-of-steps", gaugesFile, `2*g.syncs[seat].step`, `0`).under("slow-seat-disks-with-an-archive"),
 	without("cheap-refusals", screenFile, `refusing := `, `refusing := false && `).

@@ -78,10 +78,16 @@ func (c *Controller) little(rate float64, now time.Duration) bool {
 }
 
 // PutsOff reports whether spends that may not come in are to be sent again, and not refused. They are while nothing shows
-// that the load is too much: it is light, or the shard is catching up, or it has been so quiet that its usual
-// rate says nothing of its limit. If the wait lasts, their copies make it a flood.
+// that the load is too much: it is light, or the shard is untried or catching up. If the wait lasts, their copies make it a flood.
 func (c *Controller) PutsOff(now time.Duration) bool {
-	return c.Light(now) || c.little(c.gauges.throughput, now) || c.gauges.CatchingUp(now) && !c.gauges.Flooded(now)
+	return c.Light(now) || c.untried(now) || c.gauges.CatchingUp(now) && !c.gauges.Flooded(now)
+}
+
+// untried reports whether the shard has been so quiet that its usual rate says nothing of its limit. A load
+// above the most that it ever takes is too much all the same, and so is any while even those few proofs are late.
+func (c *Controller) untried(now time.Duration) bool {
+	tooMuch := c.demand.offered.at(now) > float64(c.limits.MaxRate) || c.bucket.verdict.Bottleneck == ProofsBehind
+	return c.little(c.gauges.throughput, now) && !tooMuch
 }
 
 // CarriedRate is the most spends a second for which the seats can keep several rounds' witnesses.
