@@ -71,7 +71,8 @@ var admissionRules = []bug{
 	without("shard-memory-left", admissionFile, `(1 - load.Memory)`, `1`).
 		by(shardFolder, "TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare"),
 	without("shard-rate-climbs", admissionFile, `float64(now-c.behindAt)/`, `0/`).under("cores-come-back"),
-	without("shard-window-as-capacity", admissionFile, `if !flooded { //`, `if false { //`).under("stalls"),
+	without("shard-window-as-capacity", admissionFile, `if !flooded ||`, `if`).under("stalls"),
+	without("shard-one-step-is-no-queue", admissionFile, ` || load.Queued <= c.StepLimit()`, ``).under("cores-come-back"),
 	without("shard-pace-of-steps", admissionFile, `cmp.Or(c.window.pace, most)`, `most`).
 		by(flowFolder, "TestALargeStepThatWasBarelyInTimeShowsHowLongAQueueWillTake"),
 	without("shard-aims-lower-in-a-flood", admissionFile, `excuse), floodWait)`, `excuse), stallWait)`).

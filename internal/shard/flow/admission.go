@@ -73,7 +73,9 @@ const strainPatience = 10 * time.Second
 func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	usual, most := c.usual(now), float64(c.limits.MaxRate)
 	flooded, capacity := c.gauges.Flooded(now), usual
-	if !flooded { // the shard may be far from its limit, so the window's estimate is believed
+	// The window's estimate is believed while the shard may be far from its limit. So
+	// it is for a queue that one step will take, which only waits for that step's time.
+	if !flooded || load.Queued <= c.StepLimit() {
 		capacity = max(min(c.Capacity(), cmp.Or(c.window.pace, most)), usual)
 	}
 	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
