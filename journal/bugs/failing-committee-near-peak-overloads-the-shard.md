@@ -41,3 +41,5 @@ The scenario passed on its first five seeds by luck. On 24 it missed on 11, in t
   a flood which follows a catching up is seen up to three rounds later. Looking back without the first change made it worse.
 - **The shard counts as flooded,** on 7 or 8 seeds of 24, such as 7 and 14. Late proofs hold its rate to twice the usual, the repeats use that up, and a flood leaves no
   excuse. So the rate falls to zero for 0.6 s, and about 5% of the next 17 s is refused. Counting those proofs' wait by half changed nothing, and was dropped.
+
+**Since then** one state, [catching up](../catching-up.md), has replaced these excuses, and a flood no longer cancels it. The scenario passed on the six seeds that were tried.

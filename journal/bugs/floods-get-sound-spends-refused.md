@@ -7,3 +7,5 @@
 **Cause, fix and cost.** The history shows no attempt at these three. The [refusals near the peak](failing-committee-near-peak-overloads-the-shard.md) have their own entry.
 
 **Tests.** The load scenarios `lookup-flood`, `forgeries` and `slower-split` ask for the promise, and are expected to fail.
+
+**Since then** `slower-split` is fixed, as a split now counts as [an outage](../catching-up.md). That entry also says why `lookup-flood` stays.

@@ -7,3 +7,5 @@
 **Cause.** This is a guess from reading `flow/window.go`. The window holds what is attested in 200 ms, though each step takes 0.5 to 1 s whatever its size. So it shrinks towards its least, 512 spends.
 
 **Test.** `slow-certifier-disks-refuse-a-light-load`, which is expected to fail. It had 67% refused, and its control none.
+
+**Fixed.** The guess was right. Seats now report their syncs, which count as distance, and the gateway no longer takes a slow shard for a full link. See [catching up](../catching-up.md), and the load scenarios `slow-seat-disks*`.
