@@ -81,6 +81,13 @@ The traces also showed spends that came unpaid in the pause and were logged as i
 - Three seats can claim syncs of a second, and so lengthen the waits that are allowed by two. Two liars can only choose among the honest seats' times.
 - The count of named constants in `flow` rose by two. One state and its fields replaced four fields and three callers' excuses, but no threshold went.
 
+## Two smaller rules
+
+- **A queue that one step will take is judged by the window, even in a flood.** As the rate climbed back, the spends that waited for a round's first step looked like most of a round's work, and each round restarted the climb.
+  `cores-come-back` certified 95 to 97% on eight seeds before, and 100% after.
+- **What the last mark took beyond two rounds is added to the log's wait.** With syncs of 1.5 s, an empty log showed no wait, so the leader took two seconds of spends which then needed six rounds to be marked.
+  `very-slow-disks` lost 0.8 to 2.9% on five seeds of eight before, and none after. The cost is that such a shard takes little more than one batch for each mark. Adding that time to the rounds that are used changed nothing, as the lag was smaller than I had guessed.
+
 ## Misses that stay
 
 | Scenario | Why |
@@ -88,6 +95,8 @@ The traces also showed spends that came unpaid in the pause and were logged as i
 | `slow-committee-in-400-mib`, slow spell and just after | Its memory holds 4.4 s of the load, and overlays for 2.6 s. A round that takes 3 s to certify needs more of both. Only a smaller overlay would mend it. Its failing spell now passes on five seeds, but a failure of 3 s that starts just after a round can still outlast the putting off |
 | `surge-2x`, `surge-4x` | Gateways share the shard's cores there. At 7 µs a refusal, refusing three times the capacity takes a fifth of the machine, so 90% needs a cheaper door. The refusals wait for those same cores. On two seeds of three at twice the capacity the lead also moves before any stage is behind |
 | `lookup-flood` | A quarter of its flood is replays of certified spends, from every caller. Each costs the leader a signature, a read and a proof, and those alone need more than its one core. They are refunded at the door, and share the screening queue with new spends. A queue of their own, shed first, is the next thing to try |
-| `leader-starved`, `weak-certifiers`, and the four of hung disks and lost witnesses | Not looked at |
+| `surge-on-slow-disks`, on one seed | The replicas' own syncs make marks take up to 1.8 s, close to the two rounds at which spends are refused. Counting them as distance, as the seats' are, was not tried |
+| `shard-heavy-caller` | Every gateway is told the same share. A share for each, by what it offers, was not tried |
+| `leader-starved`, `weak-certifiers`, and the three of hung disks and lost witnesses | Not looked at |
 
 A retry of a spend in flight that reaches the leader still has its signature checked, which is 3 µs of the 45 that a new spend costs the network. Skipping that would need the signed bytes, which an entry drops once it is marked.

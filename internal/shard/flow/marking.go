@@ -7,6 +7,7 @@ import "time"
 type marking struct {
 	// overhead is what an entry would take with nothing ahead of it.
 	overhead time.Duration
+	latest   time.Duration // what the last entry took
 	// The entry that had the most weight ahead of it since overhead was last worked out.
 	mostAhead int
 	itsTime   time.Duration
@@ -19,7 +20,7 @@ type marking struct {
 // entries are compared, of which one had half as much ahead. If that saved no time, none is a queue's.
 func (c *Controller) NoteMarked(ahead int, took time.Duration) {
 	m := &c.marking
-	m.overhead = min(m.overhead, took)
+	m.overhead, m.latest = min(m.overhead, took), took
 	switch {
 	case ahead >= m.mostAhead:
 	case 2*ahead <= m.mostAhead:
@@ -29,4 +30,14 @@ func (c *Controller) NoteMarked(ahead int, took time.Duration) {
 		return
 	}
 	m.mostAhead, m.itsTime = ahead, took
+}
+
+// wait is how long a new spend would wait for its mark, given how long the oldest entry has. Age alone shows a very
+// slow disk only seconds after the log was last empty, and what came in meanwhile would expire. So what
+// the last entry took beyond stallWait is added. An empty log has no wait, so a new entry can show that the disk is well.
+func (m *marking) wait(oldest, round time.Duration) time.Duration {
+	if oldest == 0 {
+		return 0
+	}
+	return oldest + max(m.latest-stallWait*max(round, time.Second), 0)
 }

@@ -266,5 +266,5 @@ func silentCertifiers(r *run) {
 func verySlowDisks(r *run) {
 	r.warmUp(traffic{spends: 20_000})
 	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 1500 * ms })
-	r.wait("slow", 25*second).nothingLost().losesNoMoreThan(1)
+	r.wait("slow", 25*second).nothingLost()
 }
