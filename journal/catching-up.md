@@ -95,7 +95,7 @@ The traces also showed spends that came unpaid in the pause and were logged as i
 | `slow-committee-in-400-mib`, slow spell and just after | Its memory holds 4.4 s of the load, and overlays for 2.6 s. A round that takes 3 s to certify needs more of both. Only a smaller overlay would mend it. Its failing spell now passes on five seeds, but a failure of 3 s that starts just after a round can still outlast the putting off |
 | `surge-2x`, `surge-4x` | Gateways share the shard's cores there. At 7 µs a refusal, refusing three times the capacity takes a fifth of the machine, so 90% needs a cheaper door. The refusals wait for those same cores. On two seeds of three at twice the capacity the lead also moves before any stage is behind |
 | `lookup-flood` | A quarter of its flood is replays of certified spends, from every caller. Each costs the leader a signature, a read and a proof, and those alone need more than its one core. They are refunded at the door, and share the screening queue with new spends. A queue of their own, shed first, is the next thing to try |
-| `surge-on-slow-disks`, on one seed | The replicas' own syncs make marks take up to 1.8 s, close to the two rounds at which spends are refused. Counting them as distance, as the seats' are, was not tried |
+| `surge-on-slow-disks` | It passes on five seeds, with little margin, and missed one on the way. The replicas' own syncs make marks take up to 1.8 s, close to the two rounds at which spends are refused. Counting them as distance, as the seats' are, was not tried |
 | `shard-heavy-caller` | Every gateway is told the same share. A share for each, by what it offers, was not tried |
 | `leader-starved`, `weak-certifiers`, and the three of hung disks and lost witnesses | Not looked at |
 
