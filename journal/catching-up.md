@@ -41,7 +41,7 @@ Each row is the finished design with one part taken out. With all of them, none 
 | Syncs of steps as distance | `slow-seat-disks-with-an-archive` | 33 and 60% refused |
 | Putting off on a quiet shard | `sudden-load`, and on two cores | 2.7 to 8.2% refused, in eight runs |
 
-Five parts have only direct tests, as no scenario got worse without them or none was tried: the leader's own allowance, the cut of a storm, the floor under a flood, the absence proofs and the rescue.
+Four parts have only direct tests, as no scenario got worse without them or none was tried: the leader's own allowance, the floor under a flood, the absence proofs and the rescue.
 They answer what profiles of real processes showed. The simulation gives timers an even share of the cores, so its leaders are less late than real ones.
 
 ## On real processes
@@ -70,6 +70,8 @@ The traces also showed spends that came unpaid in the pause and were logged as i
 - **Aiming by the unexcused wait from the start.** Two seconds of repeats then counted as a flood. The excuse now decides whether a flood begins, and only then does the floor take its place.
 - **Letting the excuse hide that a stage is behind.** The rate doubles while none is, so it swung between the most and nothing.
 - **Dropping the silence of seats,** since a missing round shows most outages. Sixteen runs passed. It took a new scenario, in which rounds go on without one shard, to show that the rule is needed.
+- **Calling the retries of a long pause a flood from its end,** to keep them out of the backlog. It never gained clearly. And it took a light shard's usual rate for its limit: with three certifiers killed for 10 s
+  at 1,000 spends a second, a tester saw 11,000 of 23,000 refused that the fifth release certified. It was taken out, after the runs on real processes above.
 - **One sync time for marks and steps** was not built. With no archive a step waits for no disk, and every last step would have been taken a second early.
 
 ## What it costs

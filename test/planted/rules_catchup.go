@@ -17,8 +17,6 @@ var catchUpRules = []bug{
 	without("outage-keeps-the-usual-rate", gaugesFile, `if !g.CatchingUp(now) {`, `{`).under("committee-stands-still-near-peak"),
 	without("catching-up-ends-early", catchUpFile, `up.excuse = 0`, ``).by(flowFolder, "TestCatchingUpLastsAsLongAsItsBacklog"),
 	without("catching-up-puts-off", bucketFile, ` || c.gauges.CatchingUp(now) && !c.gauges.Flooded(now)`, ``).under("slower-split"),
-	without("catching-up-sheds-a-storm", admissionFile, `stormed := c.stormed(now)`, `stormed := false`).
-		by(flowFolder, "TestTheRetriesOfALongPauseAreAFloodFromItsEnd"),
 	without("catching-up-takes-the-usual", admissionFile, `overUsual*c.demand.served.amount`, `0`).
 		by(flowFolder, "TestAFloodAfterAnOutageIsCutToTheUsualTrafficAndNoFurther"),
 	without("catching-up-makes-no-absences", bucketFile, ` && !wasBusy`, ` && (!wasBusy || wasBusy)`).

@@ -108,8 +108,7 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 			v.Bottleneck, furthest = stage.name, stage.by
 		}
 	}
-	stormed := c.stormed(now)
-	if v.Bottleneck != NoBottleneck || stormed {
+	if v.Bottleneck != NoBottleneck {
 		c.behindAt = now
 	}
 	c.endCatchingUp(load.Uncertified, now)
@@ -117,7 +116,6 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	if furthest <= excuse {
 		v.Bottleneck = NoBottleneck
 	}
-	flooded = flooded || stormed
 	v.Rate, v.Aim = most, most
 	if v.Bottleneck != NoBottleneck || flooded {
 		wait := func(overhead, excuse float64) float64 { // an outage holds up the steps and the proofs alike

@@ -60,9 +60,3 @@ func (c *Controller) endCatchingUp(uncertified, now time.Duration) {
 		up.excuse = 0
 	}
 }
-
-// stormed reports whether refused clients had been trying again for more than a burst when the outage ended.
-// Letting them all in would add the whole outage's spends to the backlog, and keep new ones out for far longer.
-func (c *Controller) stormed(now time.Duration) bool {
-	return c.gauges.CatchingUp(now) && c.demand.overFor(now)-(now-c.gauges.catchUp.ended) >= longestBurst
-}

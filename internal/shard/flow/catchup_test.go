@@ -67,22 +67,19 @@ func TestAFloodAfterAnOutageIsCutToTheUsualTrafficAndNoFurther(t *testing.T) {
 	}
 }
 
-func TestTheRetriesOfALongPauseAreAFloodFromItsEnd(t *testing.T) {
-	for pause, flood := range map[time.Duration]bool{time.Second: false, 4 * time.Second: true} {
-		c, now := busy(), start
-		for ; now < start+pause; now += PulseEvery {
-			c.gauges.NoteOutage(5*time.Second, time.Second, now)
-			c.NoteRefused(6000, now)
-			reviewed(c, Load{}, now, now)
-		}
-		if c.Carries(now) || c.gauges.Flooded(now) {
-			t.Errorf("in a pause of %v, absence proofs are made or it is a flood", pause)
-		}
+// The usual rate is what a shard has been offered, and may be far below what it can carry.
+func TestTheRetriesOfALongPauseAreDemandButNoFloodWhileNothingWaits(t *testing.T) {
+	c, now := busy(), start
+	for ; now < start+4*time.Second; now += PulseEvery {
 		c.gauges.NoteOutage(5*time.Second, time.Second, now)
+		c.NoteRefused(6000, now)
 		reviewed(c, Load{}, now, now)
-		if c.Admit(6000, 0, now); (c.TakeNotice(now).Share > 0) != flood {
-			t.Errorf("after a pause of %v, the gateways are to refuse %v", pause, c.bucket.toldShare)
-		}
+	}
+	if c.Light(now) {
+		t.Error("the load counts as light")
+	}
+	if allowed, _ := c.Admit(50_000, 0, now); allowed != 50_000 || c.TakeNotice(now).Share > 0 {
+		t.Errorf("%d are let in, and the gateways are to refuse %v", allowed, c.bucket.toldShare)
 	}
 }
 
