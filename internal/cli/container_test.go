@@ -226,11 +226,10 @@ func TestNodesTakeTheWordOfAnotherUser(t *testing.T) {
 	for _, name := range present {
 		c.start(name, "true", "")
 	}
-	u.declareLast("certifier-*")
-	for _, name := range present {
-		u.eventually(name+" to wait for the gateway", func() bool {
+	for _, name := range present { // the word covers only what a node has named, so it must have named everything
+		u.eventually(name+" to wait for the gateway, and a certifier for its count too", func() bool {
 			held, _ := os.ReadFile(u.path("net/" + name + "/data/held"))
-			return strings.Contains(string(held), "gateway-0")
+			return strings.Contains(string(held), "gateway-0") && (name == "aggregator-0-0" || strings.Contains(string(held), "intact certifiers"))
 		})
 	}
 	u.run(0, "resume --last-state net/%s", strings.Join(present, " net/"))
