@@ -36,6 +36,8 @@ type sentPart struct {
 	// certified is a ring of fingerprints, whose oldest is at next.
 	certified []uint64
 	next      int
+	// overstayed has those that left the ring while a request for them was under way, until the last has ended.
+	overstayed map[uint64]bool
 }
 
 type unsettledState struct {
@@ -64,7 +66,7 @@ func (s *Sent) begin(ask *Ask) (deadline uint64, unsettled bool) {
 		return deadline, unsettled
 	}
 	if part.underWay == nil {
-		part.underWay, part.unsettled = map[uint64]int32{}, map[proof.Hash]unsettledState{}
+		part.underWay, part.unsettled, part.overstayed = map[uint64]int32{}, map[proof.Hash]unsettledState{}, map[uint64]bool{}
 	}
 	part.count(ask, 1)
 	if ask.LastRound != 0 {
@@ -102,7 +104,11 @@ func (s *Sent) end(ask *Ask, left legacy) (sentBefore bool) {
 	case left.maybeLogged:
 		part.keepUnsettled(ask, left.deadline)
 	}
-	return left.refused && part.mayBeLogged(ask)
+	sentBefore = left.refused && part.mayBeLogged(ask)
+	if spend := fingerprint(ask.ID, ask.Payload); part.overstayed[spend] && part.underWay[spend] == 0 {
+		delete(part.overstayed, spend)
+	}
+	return sentBefore
 }
 
 func (p *sentPart) count(ask *Ask, change int32) {
@@ -121,7 +127,7 @@ func (p *sentPart) mayBeLogged(ask *Ask) bool {
 	unsettled = unsettled && (state.several || state.spend == spend)
 	index, bit := spilledBit(ask.ID)
 	spilled := p.spilled != nil && p.spilled[index]&bit != 0
-	return unsettled || spilled || p.underWay[spend] > 0 || slices.Contains(p.certified, spend)
+	return unsettled || spilled || p.underWay[spend] > 0 || p.overstayed[spend] || slices.Contains(p.certified, spend)
 }
 
 func (p *sentPart) keepUnsettled(ask *Ask, deadline uint64) {
@@ -152,6 +158,9 @@ func (p *sentPart) settle(id, payload proof.Hash) {
 	if len(p.certified) < keptInPart {
 		p.certified = append(p.certified, spend)
 		return
+	}
+	if oldest := p.certified[p.next]; p.underWay[oldest] > 0 {
+		p.overstayed[oldest] = true
 	}
 	p.certified[p.next] = spend
 	p.next = (p.next + 1) % keptInPart

@@ -94,3 +94,29 @@ func TestARivalDoesNotMakeARefusedSpendUnknown(t *testing.T) {
 		}
 	}
 }
+
+// In an overload a request can wait while its copy is certified, and after that many other spends.
+func TestASpendThatWasCertifiedIsRememberedWhileARequestForItWaits(t *testing.T) {
+	var sent Sent
+	certify := func(ask *Ask) {
+		sent.begin(ask)
+		sent.end(ask, legacy{boundTo: &ask.Payload})
+	}
+	spend := &Ask{ID: chaintest.Hash("slow"), Payload: proof.Hash{1}}
+	sent.begin(spend)
+	certify(spend)
+	sent.begin(spend)
+	for i := range 3 * sentParts * keptInPart {
+		certify(&Ask{ID: chaintest.Hash(i)})
+	}
+	for request := range 2 {
+		if !sent.end(spend, legacy{refused: true}) {
+			t.Errorf("request %d is refused, though its spend is certified", request)
+		}
+	}
+	for i := range sent {
+		if kept := len(sent[i].overstayed); kept > 0 {
+			t.Errorf("part %d keeps %d spends that no request waits for", i, kept)
+		}
+	}
+}

@@ -61,3 +61,14 @@ test("a rival does not make a refused spend unknown", () => {
     [true, true, true],
   );
 });
+
+test("a spend that was certified is remembered while a request for it waits", () => {
+  const sent = new SentSpends();
+  sent.begin(about(0));
+  run(sent, 0, { boundTo: payload });
+  sent.begin(about(0));
+  for (let i = 1; i <= KEPT; i++) run(sent, i, { boundTo: payload });
+  assert(sent.end(about(0), { refused: true }, 0));
+  assert(sent.end(about(0), { refused: true }, 0));
+  assert(!run(sent, 0, { refused: true }), "it is kept for no request");
+});

@@ -30,6 +30,8 @@ export class SentSpends {
   #spilled: Uint8Array | undefined;
   /** The state ID and payload of each, oldest first. */
   readonly #certified = new Set<string>();
+  /** Those that were pushed out while a request for them was under way, until the last has ended. */
+  readonly #overstayed = new Set<string>();
 
   /** Notes a new request. If a spend of the state is under way or unsettled, returns its deadline or 0. */
   begin({ id, spend }: About): number | undefined {
@@ -45,7 +47,9 @@ export class SentSpends {
     if (!spend) return false;
     this.#count(id, spend.payload, -1);
     if (maybeLogged) this.#keepUnsettled(id, spend.payload, deadline);
-    return refused === true && this.#mayBeLogged(id, spend.payload);
+    const sentBefore = refused === true && this.#mayBeLogged(id, spend.payload);
+    if (!this.#underWay.has(id + spend.payload)) this.#overstayed.delete(id + spend.payload);
+    return sentBefore;
   }
 
   #count(id: Hash, payload: Hash, change: number): void {
@@ -61,7 +65,9 @@ export class SentSpends {
     this.#unsettled.delete(id);
     this.#certified.add(id + payload);
     const [oldest = ""] = this.#certified;
-    if (this.#certified.size > KEPT) this.#certified.delete(oldest);
+    if (this.#certified.size <= KEPT) return;
+    this.#certified.delete(oldest);
+    if (this.#underWay.has(oldest)) this.#overstayed.add(oldest);
   }
 
   #keepUnsettled(id: Hash, payload: Hash, latest: number): void {
@@ -85,7 +91,8 @@ export class SentSpends {
     const spilled = ((this.#spilled?.[index] ?? 0) & bit) !== 0;
     const state = this.#unsettled.get(id);
     const unsettled = state !== undefined && (state.only ?? payload) === payload;
-    return spilled || unsettled || this.#underWay.has(id + payload) || this.#certified.has(id + payload);
+    const known = [this.#underWay, this.#certified, this.#overstayed].some((spends) => spends.has(id + payload));
+    return spilled || unsettled || known;
   }
 }
 
