@@ -72,6 +72,9 @@ The traces also showed spends that came unpaid in the pause and were logged as i
 - **Dropping the silence of seats,** since a missing round shows most outages. Sixteen runs passed. It took a new scenario, in which rounds go on without one shard, to show that the rule is needed.
 - **Calling the retries of a long pause a flood from its end,** to keep them out of the backlog. It never gained clearly. And it took a light shard's usual rate for its limit: with three certifiers killed for 10 s
   at 1,000 spends a second, a tester saw 11,000 of 23,000 refused that the fifth release certified. It was taken out, after the runs on real processes above.
+- **Excusing a step's age, where it used to count from the end of the silence.** A step in flight through 10 s of silence is older than any excuse. So the rate was zero as the pause ended, and that began a flood:
+  `outage-far-below-capacity` had 37% refused on one seed of five. Ages count from the silence again, and sixteen seeds refuse none.
+- **Ending the state after one calm second.** The gateway still had the backlog's proofs, and lost its allowance: `gateway-after-outage` certified 98.5% on one seed of five, and now 100% on all. The calm must last as long as the excuse.
 - **One sync time for marks and steps** was not built. With no archive a step waits for no disk, and every last step would have been taken a second early.
 
 ## What it costs

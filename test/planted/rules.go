@@ -62,7 +62,7 @@ var admissionRules = []bug{
 		by(flowFolder, "TestEachStageSlowsAdmissionAndThenStopsIt"),
 	without("shard-wait-for-marks", loadFile, `load.Log = now - unmarked[0].ProposedAt`, ``).under("quiet-shard-hangs"),
 	without("shard-last-mark-counts", admissionFile, `c.marking.wait(load.Log, c.round)`, `load.Log`).under("very-slow-disks"),
-	without("shard-wait-for-steps", admissionFile, `(c.window.age(now) - c.distance())`, `(-c.distance())`).
+	without("shard-wait-for-steps", admissionFile, `min(c.window.age(now), answering)`, `0`).
 		by(shardFolder, "TestALeaderWhoseSlicesGetNowhereYields"),
 	without("shard-wait-in-the-queue", admissionFile, `float64(load.Queued)`, `float64(0)`).under("shard-surge-4x"),
 	without("shard-wait-for-proofs", loadFile, `a.cfg.Prover.ProofWait(),`, `0,`).

@@ -12,6 +12,7 @@ var catchUpRules = []bug{
 		by(shardFolder, "TestAPausedLeaderChecksOnlyTheSpendsThatItCannotCallNotLogged"),
 	without("outage-of-seats", catchUpFile, `c.gauges.NoteOutage(silence, c.round, now)`, ``).under("outage-of-one-shard"),
 	without("outage-of-a-split", pulseFile, `r.gauges.NoteOutage(round, round, now)`, ``).under("slower-split"),
+	without("outage-restarts-the-waits", catchUpFile, `c.silentAt = now`, ``).under("outage-far-below-capacity"),
 	without("outage-counts-twice", catchUpFile, `timesOutage*lasted`, `lasted`).under("committee-stands-still-near-peak"),
 	without("outage-keeps-the-window", catchUpFile, `c.window.stall()`, ``).under("outage-of-one-shard"),
 	without("outage-keeps-the-usual-rate", gaugesFile, `if !g.CatchingUp(now) {`, `{`).under("committee-stands-still-near-peak"),

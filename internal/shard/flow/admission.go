@@ -89,7 +89,9 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	}
 	queued := own/capacity - marking.Seconds()
 	toMark := max(marking, c.window.overhead)
-	log, steps := (c.marking.wait(load.Log, c.round) - toMark).Seconds(), (c.window.age(now) - c.distance()).Seconds()
+	answering := now - c.silentAt // what was in flight through a silence may be older than any excuse
+	log := (min(c.marking.wait(load.Log, c.round), answering) - toMark).Seconds()
+	steps := (min(c.window.age(now), answering) - c.distance()).Seconds()
 	// Proofs are paced over half a round. What is beyond that counts double, as two more rounds of them are on their way.
 	proofs := 2*load.Proofs.Seconds() - round
 

@@ -40,6 +40,7 @@ func (c *Controller) NoteSilence(now time.Duration) {
 	if silence := c.gauges.Unanswered(now); silence > c.allowed() {
 		c.gauges.NoteOutage(silence, c.round, now)
 		c.window.stall()
+		c.silentAt = now
 	}
 }
 
@@ -55,8 +56,9 @@ func (g *Gauges) CatchingUp(now time.Duration) bool { return g.Excuse(now) > 0 }
 func (c *Controller) CatchingUp(now time.Duration) bool { return c.gauges.CatchingUp(now) }
 
 // endCatchingUp ends the state early, once no stage is behind and all that was logged while one was has been certified.
+// That must have lasted as long as the excuse, since the gateways still have the proofs to pass on, and they read this state too.
 func (c *Controller) endCatchingUp(uncertified, now time.Duration) {
-	if up := &c.gauges.catchUp; now-max(up.ended, c.behindAt) > max(uncertified, keptUpFor) {
+	if up := &c.gauges.catchUp; now-max(up.ended, c.behindAt) > max(uncertified, c.gauges.Excuse(now)) {
 		up.excuse = 0
 	}
 }

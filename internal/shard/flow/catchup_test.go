@@ -44,8 +44,8 @@ func TestCatchingUpLastsAsLongAsItsBacklog(t *testing.T) {
 		load Load
 		ends time.Duration
 	}{
-		{"no backlog", Load{}, keptUpFor},
-		{"spends that wait for their round", Load{Uncertified: 3 * time.Second}, 3 * time.Second},
+		{"no backlog", Load{}, 25 * time.Second / 6},
+		{"spends that wait for their round", Load{Uncertified: 8 * time.Second}, 8 * time.Second},
 		{"a backlog that never goes", Load{Queued: 100_000}, 25 * time.Second},
 	} {
 		controller, now := afterOutage(time.Minute), start

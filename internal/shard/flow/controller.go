@@ -19,6 +19,7 @@ type Controller struct {
 	window    window
 	schedule  schedule
 
+	silentAt      time.Duration // five seats last were
 	behindAt      time.Duration // a stage last was
 	strainedSince time.Duration // memory has been short, with no backlog; 0 if it is not
 }

@@ -83,6 +83,22 @@ func shardLosesTheSeats(r *run) {
 	r.wait("outage and after", 14*second).nothingLost().noOverload().moves(0)
 }
 
+// quietOutage kills three certifiers for 10 s under a small part of the capacity. The
+// clients who waited then come all at once, and are far more than the usual and no overload.
+func quietOutage(spends float64) func(*run) {
+	return func(r *run) {
+		r.warmUp(traffic{spends: spends})
+		r.Run(3*second + r.between(0, second))
+		three := r.Roster.Certifiers()[:3]
+		r.phase("outage and after", func() {
+			r.each(three, func(m *machine) { m.Kill() })
+			r.Run(10 * second)
+			r.each(three, func(m *machine) { m.Restart() })
+			r.Run(8 * second)
+		}).noOverload()
+	}
+}
+
 // slowSeatDisks slows the syncs of three certifiers, so that every step and mark waits for one of them.
 func slowSeatDisks(spends float64) func(*run) {
 	return func(r *run) {

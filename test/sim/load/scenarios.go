@@ -36,6 +36,7 @@ var Scenarios = append([]Scenario{
 	{Name: "outage-of-the-leader", layout: littleToSpare, play: shortOutage(1, killLeader)},
 	{Name: "outage-of-10-s", layout: littleToSpare, play: longOutage},
 	{Name: "outage-of-one-shard", layout: Layout{Shards: 2, ReplicaCores: 1, Impatient: 0.2}, play: shardLosesTheSeats},
+	{Name: "outage-far-below-capacity", layout: Layout{}, play: quietOutage(10_000)},
 	{Name: "slow-seat-disks", layout: Layout{Shards: 2, Archive: true}, play: slowSeatDisks(3000)},
 	{Name: "slow-seat-disks-with-an-archive", layout: Layout{Archive: true}, play: slowSeatDisks(20_000)},
 	{Name: "slow-seat-disks-with-no-archive", layout: Layout{}, play: slowSeatDisks(40_000)},
