@@ -8,15 +8,21 @@ import (
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 )
 
-// The shard takes the spend into a round, and has yet to apply that when the deadline passes.
+// The shard takes the spend into a round, and goes on applying older ones until the deadline has passed.
 func TestTheSeatsAreNotAskedForTheProofsOfAShardThatIsCatchingUp(t *testing.T) {
 	for _, catchingUp := range []bool{false, true} {
 		scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+			const behind = 13
+			for range behind {
+				n.Certify()
+				time.Sleep(time.Second)
+			}
 			spend, asked := n.SpendIn(128, 255, "voucher"), false
 			sendAbsence(n, spend.StateID())
 			term.send(spendRequest(1, spend))
 			term.after(moment, outcomes{1: accepted})
 			n.Do(func() {
+				n.Shards[1].Behind = [3]uint64{behind, behind, behind}
 				n.Lose = func(from, to string, m any) bool {
 					switch m := m.(type) {
 					case *wire.Status:
@@ -28,11 +34,6 @@ func TestTheSeatsAreNotAskedForTheProofsOfAShardThatIsCatchingUp(t *testing.T) {
 				}
 			})
 			for range 11 {
-				n.Do(func() {
-					for i := range n.Shards[1].Behind {
-						n.Shards[1].Behind[i] = n.Chain.Latest().Header.Round
-					}
-				})
 				n.Certify()
 				term.after(time.Second, nil)
 			}
