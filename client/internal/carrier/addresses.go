@@ -9,19 +9,14 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/sys/names"
 	"keelstone.example/keelstone/internal/sys/sockets"
 )
 
-const (
-	// nextAddressAfter is how long a connection may take before the next address is dialled beside it, as in RFC 8305.
-	nextAddressAfter = 250 * time.Millisecond
-	// maxRemembered bounds the addresses that are remembered, as names may change theirs.
-	maxRemembered = 1024
-)
+// maxRemembered bounds the addresses that are remembered, as names may change theirs.
+const maxRemembered = 1024
 
 // Addresses opens sockets to gateways whose names have several addresses, some of which
 // may be silent. Each socket goes first to the address that has ignored the fewest since
@@ -106,41 +101,13 @@ func (a *Addresses) Dial(ctx context.Context, network, address string) (net.Conn
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type dialled struct {
-		conn net.Conn
-		err  error
-	}
-	results, over := make(chan dialled), make(chan struct{})
-	defer close(over)
-	for racing := 0; racing > 0 || len(left) > 0; {
-		var next <-chan time.Time
-		if len(left) > 0 {
-			var e endpoint
-			e, left = a.choose(left)
-			racing, next = racing+1, time.After(nextAddressAfter)
-			go func() {
-				conn, err := heardDial(a.dial, a.onReply(e))(ctx, network, e.address)
-				select {
-				case results <- dialled{conn, err}:
-				case <-over:
-					if err == nil {
-						conn.Close()
-					}
-				}
-			}()
+	return sockets.Race(ctx, len(left), sockets.HeadStart, func() sockets.Attempt {
+		var e endpoint
+		e, left = a.choose(left)
+		return func(ctx context.Context) (net.Conn, error) {
+			return heardDial(a.dial, a.onReply(e))(ctx, network, e.address)
 		}
-		select {
-		case r := <-results:
-			if r.err == nil {
-				return r.conn, nil
-			}
-			racing, err = racing-1, r.err
-		case <-next:
-		}
-	}
-	return nil, err
+	})
 }
 
 // DialDatagram opens a socket to one of a name's addresses. It does not wait for the

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/sockets"
 )
 
 // hosts is a network in memory. Every name has the same four addresses, of which the first three are silent.
@@ -81,7 +83,7 @@ func (h *hosts) addresses() *Addresses {
 func TestAConnectionGetsPastSilentAddressesAndTheNextGoesStraightThere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := new(hosts).addresses()
-		for _, want := range []time.Duration{3 * nextAddressAfter, 0} {
+		for _, want := range []time.Duration{3 * sockets.HeadStart, 0} {
 			began := time.Now()
 			conn, err := a.Dial(t.Context(), "tcp", "gateway.example:7400")
 			if err != nil || time.Since(began) != want {

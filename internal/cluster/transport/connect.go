@@ -1,9 +1,10 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +28,7 @@ func LookUpHosts(nodes []roster.Node) {
 	all.Wait()
 }
 
-// connect tries a host's addresses in turn. Its time limit starts once it has them.
+// connect opens a connection to any of a host's addresses. Its time limit starts once it has them.
 func connect(ctx context.Context, address string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
@@ -37,13 +38,36 @@ func connect(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
-	for _, ip := range addresses {
-		dialer := net.Dialer{Control: sharePort, Timeout: max(silenceLimit/time.Duration(len(addresses)), time.Second)}
-		raw, dialErr := sockets.Dial(&dialer, ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port))
-		if dialErr == nil {
-			return raw, nil
+	dial := sockets.Dialler(net.Dialer{Control: sharePort, Timeout: silenceLimit})
+	return reached.race(ctx, address, addresses, func(ctx context.Context, ip netip.Addr) (net.Conn, error) {
+		return dial(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port))
+	})
+}
+
+// lastReached holds the netip.Addr at which each host:port last took a connection.
+type lastReached struct{ sync.Map }
+
+var reached lastReached
+
+// race dials all of a peer's addresses at once, so that a dead one, such as a filtered IPv6 one, costs
+// no time. That leaves a peer with two live addresses a connection to drop, so one that has worked
+// before gets a head start, and then the others are seldom dialled.
+func (r *lastReached) race(ctx context.Context, peer string, ips []netip.Addr, dial func(context.Context, netip.Addr) (net.Conn, error)) (net.Conn, error) {
+	left, stagger := slices.Clone(ips), time.Duration(0)
+	if last, ok := r.Load(peer); ok {
+		if at := slices.Index(left, last.(netip.Addr)); at >= 0 {
+			left[0], left[at], stagger = left[at], left[0], sockets.HeadStart
 		}
-		err = cmp.Or(err, dialErr)
 	}
-	return nil, err
+	return sockets.Race(ctx, len(left), stagger, func() sockets.Attempt {
+		ip := left[0]
+		left = left[1:]
+		return func(ctx context.Context) (net.Conn, error) {
+			conn, err := dial(ctx, ip)
+			if err == nil {
+				r.Store(peer, ip)
+			}
+			return conn, err
+		}
+	})
 }
