@@ -24,9 +24,12 @@ import (
 )
 
 const (
-	// s3Tries is how often the client sends a request that is throttled or fails
-	// on the server, with growing, random waits. Callers then try again later.
+	// s3Tries is how often the client sends a request that fails on the
+	// server, with growing, random waits. Callers then try again later.
 	s3Tries = 4
+	// throttledFor is how long a request is sent again while the server asks for a lower rate.
+	// It is less than the patience, so that the caller gets the server's own reason.
+	throttledFor = patience / 2
 	// conflictWait follows S3's answer that another write of the name is under way.
 	conflictWait = 200 * time.Millisecond
 )
@@ -92,6 +95,20 @@ func openS3(place string) (Bucket, error) {
 
 func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
 
+// throughThrottling repeats a request for as long as the server only asks for a lower rate. Such a
+// server is up, and serves some requests. A job of hundreds, which starts again if one fails, would
+// never end if each had only s3Tries. The client's waits between those are what lowers the rate.
+func throughThrottling[T any](request func() (T, error)) (T, error) {
+	for began := time.Now(); ; {
+		result, err := request()
+		answer := minio.ToErrorResponse(err)
+		throttled := answer.Code == "SlowDown" || answer.StatusCode == http.StatusTooManyRequests
+		if !throttled || time.Since(began) > throttledFor {
+			return result, err
+		}
+	}
+}
+
 // Create is one PUT with If-None-Match. Its MD5 lets the server refuse a body
 // that was damaged on the way, and buckets with Object Lock require one.
 //
@@ -112,7 +129,9 @@ func (s *s3) put(ctx context.Context, name string, data []byte, options minio.Pu
 	sum := md5.Sum(data)
 	options.ContentType, options.DisableContentSha256 = "application/octet-stream", true
 	for try := 1; ; try++ {
-		_, err := s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(data), int64(len(data)), base64.StdEncoding.EncodeToString(sum[:]), "", options)
+		_, err := throughThrottling(func() (minio.UploadInfo, error) {
+			return s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(data), int64(len(data)), base64.StdEncoding.EncodeToString(sum[:]), "", options)
+		})
 		switch status := minio.ToErrorResponse(err).StatusCode; {
 		case status == http.StatusPreconditionFailed:
 			return fs.ErrExist
@@ -126,7 +145,8 @@ func (s *s3) put(ctx context.Context, name string, data []byte, options minio.Pu
 // Read asks again for an answer that was cut short, which the client does not.
 func (s *s3) Read(ctx context.Context, name string, limit int) (data []byte, err error) {
 	for range s3Tries {
-		if data, err = s.read(ctx, name, limit); !errors.Is(err, errCutShort) {
+		data, err = throughThrottling(func() ([]byte, error) { return s.read(ctx, name, limit) })
+		if !errors.Is(err, errCutShort) {
 			break
 		}
 	}
@@ -162,8 +182,12 @@ func (s *s3) read(ctx context.Context, name string, limit int) (data []byte, err
 	return data, nil
 }
 
-// List follows S3's continuation tokens, since a page holds at most 1,000 names.
 func (s *s3) List(ctx context.Context, folder string) ([]Entry, error) {
+	return throughThrottling(func() ([]Entry, error) { return s.list(ctx, folder) })
+}
+
+// list follows S3's continuation tokens, since a page holds at most 1,000 names.
+func (s *s3) list(ctx context.Context, folder string) ([]Entry, error) {
 	var entries []Entry
 	prefix := s.key(folder) + "/"
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, FetchOwner: new(false)}) {
