@@ -78,7 +78,7 @@ func TestCancellingAReplacementOnManyMachines(t *testing.T) {
 		u := newUser(t)
 		u.machines("")
 		sitting, _ := u.load("net/operator").Roster.Node("certifier-3")
-		folder := "far/" + setup.NewSite(u.load("net/operator")).Path(sitting)
+		folder := "far/" + setup.NewProvisioner(u.load("net/operator")).Path(sitting)
 		running := func() bool { return pidfile.Held(u.path(folder + "/pid")) }
 		bound := u.spend(0, 1, 1, "")
 		u.start("certifier replace --dir net --seat 3").await("five of the other").interrupt()

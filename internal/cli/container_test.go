@@ -207,7 +207,7 @@ func TestInitSetsTheAdminAddressOfPresentAndLaterNodes(t *testing.T) {
 		operator, err := config.Load(u.path(choice + "/operator"))
 		u.check(err)
 		later, _ := operator.Roster.Node("certifier-1")
-		u.check(setup.NewSite(operator).Write(u.path(choice+"-later"), later, nil))
+		u.check(setup.NewProvisioner(operator).Write(u.path(choice+"-later"), later, nil))
 		for _, dir := range []string{choice + "/127.0.0.2/gateway-0", choice + "-later/127.0.0.2/certifier-1"} {
 			f, err := config.Load(u.path(dir))
 			u.check(err)

@@ -112,7 +112,7 @@ func TestRemovingAGatewayOnManyMachines(t *testing.T) {
 		urls := u.publicFile().Gateways
 		operator := u.load("net/operator")
 		removed := operator.Roster.Gateways()[0]
-		folder := setup.NewSite(operator).Path(removed)
+		folder := setup.NewProvisioner(operator).Path(removed)
 		loot := u.newForger("far/" + folder)
 		if answered := loot.show(loot.SignedRoster); answered != len(loot.Roster.Servers()) {
 			t.Fatalf("only %d nodes answer a gateway", answered)

@@ -164,7 +164,7 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 		Network string            `json:"network"`
 		Folders map[string]string `json:"folders"`
 	}{genesis.Root, genesis.Leaves, filepath.Join(f.Dir, config.NetworkFile), map[string]string{}}
-	site := setup.NewSite(operator)
+	site := setup.NewProvisioner(operator)
 	for _, n := range operator.Roster.Servers() {
 		result.Folders[n.Name] = filepath.Join(f.Dir, site.Path(n))
 	}

@@ -100,7 +100,7 @@ func (u *user) wantReclaimed(root string) {
 	u.eventually("every node to have the roster", func() bool { return len(u.run(0, "roster publish --dir net")["missing"].([]any)) == 0 })
 	operator := u.load("net/operator")
 	for _, n := range operator.Roster.Servers() {
-		f := u.load(filepath.Join(root, setup.NewSite(operator).Path(n)))
+		f := u.load(filepath.Join(root, setup.NewProvisioner(operator).Path(n)))
 		if !n.Key.Equal(ed25519.PublicKey(f.PublicKey[:])) || string(f.SignedRoster) != string(operator.SignedRoster) {
 			u.Fatalf("%s is not the operator's, or has another roster", n.Name)
 		}

@@ -68,6 +68,11 @@ func (n Node) check() error {
 	if n.Role == Operator || n.Removed() {
 		return nil
 	}
+	if n.Site != "" {
+		if err := CheckSiteName(n.Site); err != nil {
+			return err
+		}
+	}
 	_, _, err := net.SplitHostPort(n.Address)
 	return err
 }

@@ -81,7 +81,9 @@ type Node struct {
 	Address string
 	// Admin is the host:port of its metrics and health checks.
 	Admin string
-	Key   ed25519.PublicKey
+	// Site is the data centre that it runs in, or empty in a network that names none.
+	Site string
+	Key  ed25519.PublicKey
 	// FormerKeys are the keys that this name had before it was moved or
 	// replaced. They open no connection, and give no authority: see Signed.
 	FormerKeys []ed25519.PublicKey
@@ -299,7 +301,7 @@ func (r *Roster) Reinstate(n Node) {
 // Remove shuts the named gateway or checker out. It is for a roster that is not yet shared.
 func (r *Roster) Remove(name string) {
 	n := r.Rekey(name, nil)
-	n.Address, n.Admin = "", ""
+	n.Address, n.Admin, n.Site = "", "", ""
 }
 
 // Next returns a copy with the next version, for the caller to change.

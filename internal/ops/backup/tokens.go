@@ -10,7 +10,7 @@ import (
 // dropTokens takes the tokens out of a public gateway's staged folder, since they
 // may have been revoked after the backup. It is closed until it gets the present ones.
 func dropTokens(f *config.Folder) error {
-	if f.Self().Role != roster.Gateway || !setup.NewSite(f).Spread() {
+	if f.Self().Role != roster.Gateway || !setup.NewProvisioner(f).Spread() {
 		return nil
 	}
 	return sudo.RemoveAll(f.Path(config.TokensFile))

@@ -18,7 +18,7 @@ type Draft struct {
 	Change
 	Roster      *roster.Roster
 	Network     *proof.Network
-	Site        *setup.Site
+	Provisioner *setup.Provisioner
 	ClientNames []string          // of a joining gateway
 	Data        map[string]string // folders that become joining nodes' data, by name
 }
@@ -27,7 +27,7 @@ type Draft struct {
 func (o *Operator) NewDraft(request string) *Draft {
 	folder, network := *o.Folder, *o.Network
 	folder.Network = &network
-	return &Draft{Change: Change{Version: config.Version, Request: request}, Roster: o.Roster.Next(), Network: &network, Site: setup.NewSite(&folder)}
+	return &Draft{Change: Change{Version: config.Version, Request: request}, Roster: o.Roster.Next(), Network: &network, Provisioner: setup.NewProvisioner(&folder)}
 }
 
 // Enlist gives the joining nodes, whose names are new, their keys and addresses.
@@ -39,11 +39,11 @@ func (d *Draft) Enlist(hosts []setup.Host) (err error) {
 			return err
 		}
 	}
-	d.Site.SkipBusyPorts(2 * len(d.Joining))
+	d.Provisioner.SkipBusyPorts(2 * len(d.Joining))
 	for i := range d.Joining {
 		n := &d.Joining[i]
-		n.Key = d.Site.NewKey(n.Name)
-		if err := d.Site.Locate(n, placed[n.Name].Name); err != nil {
+		n.Key = d.Provisioner.NewKey(n.Name)
+		if err := d.Provisioner.Locate(n, placed[n.Name].Name); err != nil {
 			return err
 		}
 	}
@@ -54,19 +54,19 @@ func (d *Draft) Enlist(hosts []setup.Host) (err error) {
 // Replace gives old's name to a node with a new key and new ports on host.
 func (d *Draft) Replace(old roster.Node, key ed25519.PublicKey, host string) error {
 	n := d.Roster.Rekey(old.Name, key)
-	d.Site.SkipBusyPorts(2)
-	err := d.Site.Locate(n, host)
+	d.Provisioner.SkipBusyPorts(2)
+	err := d.Provisioner.Locate(n, host)
 	d.Joining, d.Leaving = []roster.Node{*n}, &old
 	return err
 }
 
 // writeFolder writes a joining node's folder under root.
 func (d *Draft) writeFolder(root string, n roster.Node) error {
-	err := d.Site.Write(root, n, d.ClientNames)
+	err := d.Provisioner.Write(root, n, d.ClientNames)
 	if err != nil || d.Data[n.Name] == "" {
 		return err
 	}
-	data := filepath.Join(root, d.Site.Path(n), config.DataDir)
+	data := filepath.Join(root, d.Provisioner.Path(n), config.DataDir)
 	return errors.Join(sudo.Remove(data), config.Rename(d.Data[n.Name], data))
 }
 

@@ -20,14 +20,14 @@ import (
 
 // FolderOf returns where n's folder is.
 func (o *Operator) FolderOf(n roster.Node) string {
-	return filepath.Join(o.Root, setup.NewSite(o.Folder).Path(n))
+	return filepath.Join(o.Root, setup.NewProvisioner(o.Folder).Path(n))
 }
 
 // Spread reports whether the network was made for many machines.
-func (o *Operator) Spread() bool { return setup.NewSite(o.Folder).Spread() }
+func (o *Operator) Spread() bool { return setup.NewProvisioner(o.Folder).Spread() }
 
 func (o *Operator) stagedFolderOf(n roster.Node) string {
-	return o.Path(filepath.Join(pendingDir, foldersDir, setup.NewSite(o.Folder).Path(n)))
+	return o.Path(filepath.Join(pendingDir, foldersDir, setup.NewProvisioner(o.Folder).Path(n)))
 }
 
 // RetiredFolderOf returns where n's folder goes once n is shut out.
@@ -56,7 +56,7 @@ func (o *Operator) Install(ctx context.Context, n roster.Node, leaving *roster.N
 		return err
 	}
 	if public := filepath.Join(filepath.Dir(dir), config.NetworkFile); !config.Exists(public) {
-		if err := config.WriteFile(public, setup.NewSite(o.Folder).Public().Encode(), 0o644); err != nil {
+		if err := config.WriteFile(public, setup.NewProvisioner(o.Folder).Public().Encode(), 0o644); err != nil {
 			return err
 		}
 	}

@@ -118,7 +118,7 @@ func (o *Operator) Commit(d *Draft) (err error) {
 	if err := o.Roster.CheckSuccessor(d.Roster); err != nil {
 		return err
 	}
-	folder := d.Site.Operator
+	folder := d.Provisioner.Operator
 	folder.Roster = d.Roster
 	folder.SignedRoster, err = d.Roster.Sign(o.Network.ID, o.Signer)
 	if err != nil {

@@ -28,7 +28,7 @@ func (o *Operator) LoadPublic() (*proof.Network, error) {
 	public, err := proof.LoadNetwork(o.PublicPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return setup.NewSite(o.Folder).Public(), nil
+		return setup.NewProvisioner(o.Folder).Public(), nil
 	case err != nil:
 		return nil, fmt.Errorf("%w\nMend that file, or delete it to have a new one written", err)
 	case public.ID != o.Network.ID:
@@ -142,7 +142,7 @@ func (o *Operator) ListAllGateways(r *roster.Roster) error {
 			own.Gateways = append(own.Gateways, "")
 		}
 		if own.Gateways[n.Index] == "" {
-			own.Gateways[n.Index] = setup.NewSite(o.Folder).UsualURL(n)
+			own.Gateways[n.Index] = setup.NewProvisioner(o.Folder).UsualURL(n)
 		}
 	}
 	if slices.Equal(own.Gateways, o.Network.Gateways) {

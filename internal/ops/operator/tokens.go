@@ -35,12 +35,12 @@ func FindTokens(dir string) (*Tokens, error) {
 	if err != nil {
 		return nil, err
 	}
-	site := setup.NewSite(f)
-	t := &Tokens{Network: f.Network.ID, Master: f.Path(config.TokensFile), local: !site.Spread()}
+	provisioner := setup.NewProvisioner(f)
+	t := &Tokens{Network: f.Network.ID, Master: f.Path(config.TokensFile), local: !provisioner.Spread()}
 	switch f.Self().Role {
 	case roster.Gateway:
 	case roster.Operator:
-		t.Remote = site.Spread()
+		t.Remote = provisioner.Spread()
 		for _, folder := range gatewayFolders(f) {
 			t.Copies = append(t.Copies, filepath.Join(folder, config.TokensFile))
 		}
@@ -53,9 +53,9 @@ func FindTokens(dir string) (*Tokens, error) {
 // gatewayFolders lists those that lie beside the operator's. It includes any whose gateway
 // a stranger has removed from the roster, since a rotation brings that one back.
 func gatewayFolders(operator *config.Folder) (folders []string) {
-	root, site := filepath.Dir(operator.Dir), setup.NewSite(operator)
+	root, provisioner := filepath.Dir(operator.Dir), setup.NewProvisioner(operator)
 	for _, n := range operator.Roster.ServingGateways() {
-		if folder := filepath.Join(root, site.Path(n)); config.Exists(folder) {
+		if folder := filepath.Join(root, provisioner.Path(n)); config.Exists(folder) {
 			folders = append(folders, folder)
 		}
 	}

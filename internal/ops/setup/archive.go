@@ -48,7 +48,7 @@ func (b *builder) startArchive(ctx context.Context, leaves genesis.Source) error
 	if isNew {
 		writing = context.WithoutCancel(ctx)
 	}
-	a, err := ClaimArchive(writing, b.Archive, b.site.Operator.Network.ID)
+	a, err := ClaimArchive(writing, b.Archive, b.provisioner.Operator.Network.ID)
 	if errors.Is(err, archive.ErrForeign) {
 		return fmt.Errorf("%w. Choose another, or empty it if it is left from an init that did not finish", err)
 	}

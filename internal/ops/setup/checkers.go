@@ -13,9 +13,9 @@ func (b *builder) approveCheckers() error {
 	if b.Checkers == 0 || b.Committee != nil {
 		return nil
 	}
-	r := b.site.Operator.Roster
+	r := b.provisioner.Operator.Roster
 	load := func(n roster.Node) (*config.Folder, error) {
-		return config.Load(filepath.Join(b.scratch, b.site.Path(n)))
+		return config.Load(filepath.Join(b.scratch, b.provisioner.Path(n)))
 	}
 	for seat, certifier := range r.Certifiers() {
 		keys := config.CheckerKeys{}

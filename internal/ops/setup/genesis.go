@@ -68,11 +68,11 @@ func (b *builder) writeShares(ctx context.Context, leaves genesisLeaves) error {
 	if b.Import == "" {
 		return nil
 	}
-	operator := b.site.Operator
+	operator := b.provisioner.Operator
 	for i, part := range operator.Genesis.Cut {
 		written := ""
 		for _, n := range operator.Roster.Replicas(part.Shard) {
-			path := filepath.Join(b.scratch, b.site.Path(n), config.ShareFile)
+			path := filepath.Join(b.scratch, b.provisioner.Path(n), config.ShareFile)
 			if err := ctx.Err(); err != nil {
 				return err
 			}

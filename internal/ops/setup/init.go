@@ -38,9 +38,9 @@ const (
 // builder holds a network while Init makes it.
 type builder struct {
 	Options
-	scratch string
-	site    *Site
-	hosts   map[string]Host // by node name
+	scratch     string
+	provisioner *Provisioner
+	hosts       map[string]Host // by node name
 }
 
 // Init writes a new network into o.Dir, and returns its operator's folder.
@@ -87,7 +87,7 @@ func (b *builder) build(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	operator := b.site.Operator
+	operator := b.provisioner.Operator
 	operator.Genesis = chain.Genesis(operator.Network.ID, time.Now().UnixMilli(), proof.EvenCut(b.Shards), roots, leaves.count)
 	operator.Network.Genesis = operator.Genesis.Header
 	if err := b.writeFolders(); err != nil {
@@ -111,7 +111,7 @@ func (b *builder) enlist() (err error) {
 	_, _ = rand.Read(network.ID[:]) // never fails
 	operator := &config.Folder{Dir: filepath.Join(b.scratch, roster.OperatorName), Network: network, Roster: &roster.Roster{Version: 1, Archive: b.Archive}}
 	operator.Name, operator.Settings, operator.AdminOn = roster.OperatorName, b.Settings, b.AdminOn
-	b.site = NewSite(operator)
+	b.provisioner = NewProvisioner(operator)
 	nodes := roster.Members(b.Shards, b.Replicas, b.Gateways)
 	nodes = append(nodes, roster.NewReplicas(0, b.Replicas, b.SequencerReplicas)...)
 	nodes = append(nodes, roster.NewCheckers(b.Checkers)...)
@@ -123,10 +123,10 @@ func (b *builder) enlist() (err error) {
 		if n.Role == roster.Certifier && b.Committee != nil {
 			n.Key = b.Committee[n.Index][:]
 		} else {
-			n.Key = b.site.NewKey(n.Name)
+			n.Key = b.provisioner.NewKey(n.Name)
 		}
 	}
-	key := b.site.keys[roster.OperatorName]
+	key := b.provisioner.keys[roster.OperatorName]
 	operator.PublicKey, operator.OperatorKey = config.PublicKey(key), config.PublicKey(key)
 	operator.Roster.Nodes = nodes
 	network.Committee = operator.Roster.Committee()
@@ -137,7 +137,7 @@ func (b *builder) enlist() (err error) {
 // chooseAddresses gives the first ports to the gateways' clients, so that
 // gateway-0 answers at the base port.
 func (b *builder) chooseAddresses(nodes []roster.Node) (err error) {
-	operator := b.site.Operator
+	operator := b.provisioner.Operator
 	if err := os.Mkdir(operator.Dir, 0o700); err != nil {
 		return err
 	}
@@ -150,30 +150,30 @@ func (b *builder) chooseAddresses(nodes []roster.Node) (err error) {
 	} else if b.BasePort == 0 {
 		b.BasePort, err = FreePorts(b.ports())
 	}
-	b.site.nextPort = b.BasePort
+	b.provisioner.nextPort = b.BasePort
 	for i := range b.Gateways {
 		name := b.hosts[roster.GatewayName(i)].ClientNames()[0]
-		operator.Network.Gateways = append(operator.Network.Gateways, b.site.ClientURL(name))
+		operator.Network.Gateways = append(operator.Network.Gateways, b.provisioner.ClientURL(name))
 	}
 	for i := 0; i < len(nodes) && err == nil; i++ {
 		if n := &nodes[i]; n.Role != roster.Operator {
-			err = b.site.Locate(n, b.hosts[n.Name].Name)
+			err = b.provisioner.Locate(n, b.hosts[n.Name].Name)
 		}
 	}
 	return err
 }
 
 func (b *builder) writeFolders() error {
-	operator := b.site.Operator
-	if err := operator.Create(b.site.keys[roster.OperatorName]); err != nil {
+	operator := b.provisioner.Operator
+	if err := operator.Create(b.provisioner.keys[roster.OperatorName]); err != nil {
 		return err
 	}
 	for _, n := range operator.Roster.Servers() {
-		if err := b.site.Write(b.scratch, n, b.hosts[n.Name].ClientNames()); err != nil {
+		if err := b.provisioner.Write(b.scratch, n, b.hosts[n.Name].ClientNames()); err != nil {
 			return err
 		}
 	}
-	if b.site.Spread() {
+	if b.provisioner.Spread() {
 		return nil
 	}
 	return b.openToAll()
@@ -182,9 +182,9 @@ func (b *builder) writeFolders() error {
 // openToAll lets anyone use a local network, until it is given a token. The
 // operator's file is the one that gateways which join later get.
 func (b *builder) openToAll() error {
-	err := access.OpenToAll(b.site.Operator.Path(config.TokensFile))
-	for _, n := range b.site.Operator.Roster.Gateways() {
-		err = errors.Join(err, access.OpenToAll(filepath.Join(b.scratch, b.site.Path(n), config.TokensFile)))
+	err := access.OpenToAll(b.provisioner.Operator.Path(config.TokensFile))
+	for _, n := range b.provisioner.Operator.Roster.Gateways() {
+		err = errors.Join(err, access.OpenToAll(filepath.Join(b.scratch, b.provisioner.Path(n), config.TokensFile)))
 	}
 	return err
 }
@@ -213,5 +213,5 @@ func (b *builder) publish(ctx context.Context, leaves genesisLeaves) error {
 			return err
 		}
 	}
-	return config.WriteFile(filepath.Join(b.Dir, config.NetworkFile), b.site.Operator.Network.Encode(), 0o644)
+	return config.WriteFile(filepath.Join(b.Dir, config.NetworkFile), b.provisioner.Operator.Network.Encode(), 0o644)
 }

@@ -32,7 +32,7 @@ func made(t *testing.T, o Options) (*config.Folder, map[string]*config.Folder) {
 	}
 	folders := map[string]*config.Folder{}
 	for _, n := range operator.Roster.Servers() {
-		folders[n.Name], err = config.Load(filepath.Join(o.Dir, NewSite(operator).Path(n)))
+		folders[n.Name], err = config.Load(filepath.Join(o.Dir, NewProvisioner(operator).Path(n)))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -206,7 +206,7 @@ func TestANodeThatJoinsNeedsTwoPorts(t *testing.T) {
 	o := options(t)
 	o.BasePort = maxPort + 1 - o.withDefaults().ports()
 	operator, _ := made(t, o)
-	if err := NewSite(operator).Locate(new(roster.NewNode(roster.Aggregator, 1, 0)), ""); err == nil {
+	if err := NewProvisioner(operator).Locate(new(roster.NewNode(roster.Aggregator, 1, 0)), ""); err == nil {
 		t.Error("a node got a port past the last")
 	}
 }

@@ -45,8 +45,8 @@ func planGateway(o *operator.Operator, d *operator.Draft, host setup.Host) error
 			o.PublicPath(), config.TLSCertFile, config.TLSKeyFile))
 	}
 	d.Joining, d.ClientNames = []roster.Node{roster.NewNode(roster.Gateway, 0, number)}, host.ClientNames()
-	d.Site.SkipBusyPorts(3)
-	d.Network.Gateways = append(slices.Clone(d.Network.Gateways), d.Site.ClientURL(d.ClientNames[0]))
+	d.Provisioner.SkipBusyPorts(3)
+	d.Network.Gateways = append(slices.Clone(d.Network.Gateways), d.Provisioner.ClientURL(d.ClientNames[0]))
 	return d.Enlist([]setup.Host{host})
 }
 

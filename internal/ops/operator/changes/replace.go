@@ -39,7 +39,7 @@ func Move(ctx context.Context, o *operator.Operator, name, host string) (roster.
 		case born && d.Roster.Archive != "" && s.AloneHasUnarchived(replicas, name):
 			return fmt.Errorf("only %s may have signed spends that the archive lacks: %w", name, operator.ErrUnarchived)
 		}
-		return d.Replace(old, d.Site.NewKey(name), host)
+		return d.Replace(old, d.Provisioner.NewKey(name), host)
 	})
 	if err != nil {
 		return roster.Node{}, err
@@ -99,7 +99,7 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 			return err
 		}
 		if key == (proof.PublicKey{}) {
-			public = d.Site.NewKey(name)
+			public = d.Provisioner.NewKey(name)
 		}
 		return d.Replace(old, public, cmp.Or(host, setup.HostOf(old)))
 	})

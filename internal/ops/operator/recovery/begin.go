@@ -230,9 +230,9 @@ func (r *recovery) plan(restarts []roster.Restart) (*operator.Draft, error) {
 		d.Data[roster.AggregatorName(s.Shard, 0)] = data[s.Shard]
 	}
 	for _, old := range d.Lost {
-		n := d.Roster.Rekey(old.Name, d.Site.NewKey(old.Name))
+		n := d.Roster.Rekey(old.Name, d.Provisioner.NewKey(old.Name))
 		if host := cmp.Or(r.placed[old.Name].Name, setup.HostOf(old)); host != setup.HostOf(old) {
-			if err := d.Site.Locate(n, host); err != nil {
+			if err := d.Provisioner.Locate(n, host); err != nil {
 				return nil, err
 			}
 		}

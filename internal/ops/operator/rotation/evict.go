@@ -232,7 +232,7 @@ func (e *eviction) planSuccessor(d *operator.Draft, stranger roster.Node, own *r
 	if err != nil {
 		return err
 	}
-	err = d.Replace(stranger, d.Site.NewKey(stranger.Name), placed[stranger.Name].Name)
+	err = d.Replace(stranger, d.Provisioner.NewKey(stranger.Name), placed[stranger.Name].Name)
 	d.Leaving = nil // it has no folder here
 	return err
 }

@@ -16,9 +16,9 @@ import (
 // RetiredDir holds the folders of nodes that were moved, replaced or removed.
 const RetiredDir = "retired"
 
-// Site gives addresses and folders to nodes that join a network, at its start
+// Provisioner gives addresses and folders to nodes that join a network, at its start
 // or later.
-type Site struct {
+type Provisioner struct {
 	// Operator holds what every node's folder repeats: the network file, the
 	// genesis, the signed roster and the standing settings.
 	Operator *config.Folder
@@ -26,35 +26,35 @@ type Site struct {
 	keys     map[string]ed25519.PrivateKey
 }
 
-// NewSite returns a site that hands out the ports after those in the operator's roster.
-func NewSite(operator *config.Folder) *Site {
-	s := &Site{Operator: operator, keys: map[string]ed25519.PrivateKey{}}
+// NewProvisioner returns a provisioner that hands out the ports after those in the operator's roster.
+func NewProvisioner(operator *config.Folder) *Provisioner {
+	p := &Provisioner{Operator: operator, keys: map[string]ed25519.PrivateKey{}}
 	for _, n := range operator.Roster.Nodes {
-		s.nextPort = max(s.nextPort, PortOf(n.Admin)+1)
+		p.nextPort = max(p.nextPort, PortOf(n.Admin)+1)
 	}
-	return s
+	return p
 }
 
 // Spread reports whether the network runs on many machines. Only then do its
 // gateways have TLS, its nodes listen beyond loopback, and its folders lie
 // under one folder a machine.
-func (s *Site) Spread() bool { return s.Operator.Network.CA != "" }
+func (p *Provisioner) Spread() bool { return p.Operator.Network.CA != "" }
 
 // ClientURL takes a port for the clients of a gateway that they know by name.
-func (s *Site) ClientURL(name string) string {
-	s.nextPort++
-	if s.Spread() {
-		return "https://" + address(name, s.nextPort-1)
+func (p *Provisioner) ClientURL(name string) string {
+	p.nextPort++
+	if p.Spread() {
+		return "https://" + address(name, p.nextPort-1)
 	}
-	return "http://" + address(loopback, s.nextPort-1)
+	return "http://" + address(loopback, p.nextPort-1)
 }
 
 // UsualURL is the URL that a gateway got if it was added with no other name than its host's.
-func (s *Site) UsualURL(gateway roster.Node) string {
+func (p *Provisioner) UsualURL(gateway roster.Node) string {
 	if gateway.Removed() {
 		return ""
 	}
-	other := *s
+	other := *p
 	other.nextPort = PortOf(gateway.Address) - 1
 	return other.ClientURL(HostOf(gateway))
 }
@@ -72,77 +72,77 @@ func URLsInUse(own *proof.Network, r *roster.Roster) []string {
 }
 
 // Public returns the network file for anyone but the operator.
-func (s *Site) Public() *proof.Network {
-	public := *s.Operator.Network
-	public.Gateways = URLsInUse(s.Operator.Network, s.Operator.Roster)
+func (p *Provisioner) Public() *proof.Network {
+	public := *p.Operator.Network
+	public.Gateways = URLsInUse(p.Operator.Network, p.Operator.Roster)
 	return &public
 }
 
 // Locate gives n two ports of its own on host, which is empty on a local network.
-func (s *Site) Locate(n *roster.Node, host string) error {
-	if s.nextPort+1 > maxPort {
+func (p *Provisioner) Locate(n *roster.Node, host string) error {
+	if p.nextPort+1 > maxPort {
 		return errors.New("the nodes need more ports than remain above the base port")
 	}
-	if !s.Spread() {
+	if !p.Spread() {
 		host = loopback
 	}
-	n.Address, n.Admin = address(host, s.nextPort), address(host, s.nextPort+1)
-	s.nextPort += 2
+	n.Address, n.Admin = address(host, p.nextPort), address(host, p.nextPort+1)
+	p.nextPort += 2
 	return nil
 }
 
 // SkipBusyPorts moves a local network on to count ports that no other program holds.
-func (s *Site) SkipBusyPorts(count int) {
-	for !s.Spread() && s.nextPort < maxPort && !portsFree(s.nextPort, count) {
-		s.nextPort++
+func (p *Provisioner) SkipBusyPorts(count int) {
+	for !p.Spread() && p.nextPort < maxPort && !portsFree(p.nextPort, count) {
+		p.nextPort++
 	}
 }
 
 // NewKey makes the named node's key, for Write to store.
-func (s *Site) NewKey(name string) ed25519.PublicKey {
-	s.keys[name] = config.NewKey()
-	return s.keys[name].Public().(ed25519.PublicKey)
+func (p *Provisioner) NewKey(name string) ed25519.PublicKey {
+	p.keys[name] = config.NewKey()
+	return p.keys[name].Public().(ed25519.PublicKey)
 }
 
 // Path returns where n's folder belongs, relative to the network's.
-func (s *Site) Path(n roster.Node) string {
-	if s.Spread() {
+func (p *Provisioner) Path(n roster.Node) string {
+	if p.Spread() {
 		return filepath.Join(HostOf(n), n.Name)
 	}
 	return n.Name
 }
 
 // Write creates n's folder under root. clientNames are for a gateway's certificate.
-func (s *Site) Write(root string, n roster.Node, clientNames []string) error {
+func (p *Provisioner) Write(root string, n roster.Node, clientNames []string) error {
 	listenOn := loopback
-	if s.Spread() {
+	if p.Spread() {
 		listenOn = ""
 	}
-	f := *s.Operator
-	f.Dir, f.Name, f.PublicKey = filepath.Join(root, s.Path(n)), n.Name, proof.PublicKey(n.Key)
+	f := *p.Operator
+	f.Dir, f.Name, f.PublicKey = filepath.Join(root, p.Path(n)), n.Name, proof.PublicKey(n.Key)
 	f.Listen, f.AdminListen = address(listenOn, PortOf(n.Address)), address(f.AdminOn.Host(HostOf(n)), PortOf(n.Admin))
 	f.AdminOn = ""
 	if n.Role == roster.Gateway {
 		url := f.Network.Gateways[n.Index]
 		f.ClientListen = listenOn + url[strings.LastIndex(url, ":"):]
 	}
-	f.Network = s.Public()
+	f.Network = p.Public()
 	if n.Role != roster.Aggregator {
 		f.Settings = config.Settings{LogLevel: f.LogLevel}
 	}
 	if err := sudo.MkdirAll(filepath.Dir(f.Dir), 0o755); err != nil {
 		return err
 	}
-	if s.Spread() {
+	if p.Spread() {
 		if err := config.WriteFile(filepath.Join(filepath.Dir(f.Dir), config.NetworkFile), f.Network.Encode(), 0o644); err != nil {
 			return err
 		}
 	}
-	if err := f.Create(s.keys[n.Name]); err != nil {
+	if err := f.Create(p.keys[n.Name]); err != nil {
 		return err
 	}
-	if n.Role == roster.Gateway && s.Spread() {
-		if err := IssueCertificate(s.Operator, f.Dir, clientNames); err != nil {
+	if n.Role == roster.Gateway && p.Spread() {
+		if err := IssueCertificate(p.Operator, f.Dir, clientNames); err != nil {
 			return err
 		}
 	}
