@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/proof"
 )
 
 // route is the way to one shard. Routes share no window, queue or timer, so a
@@ -138,68 +137,4 @@ func (d *Dispatcher) revisit() {
 // awaitRound has a request attended to as soon as a round's cut is known.
 func (d *Dispatcher) awaitRound(r *request, round uint64) {
 	r.awaited, d.soonestRound = round, min(d.soonestRound, round)
-}
-
-// send starts a new try.
-func (d *Dispatcher) send(r *request, rt *route, p *pipe) {
-	if r.tried() {
-		d.meter.Resent()
-	}
-	r.nextTry()
-	if r.Lookup {
-		if !r.enrolled && !d.view.Mirror {
-			d.enrol(r)
-		}
-		d.ask(r, rt, p, r.try)
-		return
-	}
-	r.toLeader, p.to = sent{open: true, path: p.path, at: d.now}, rt.leader.name
-	if d.forgers.has(r.Asker, d.now) {
-		p.markNext()
-	}
-	d.push(rt, p, r, r.try, r.Spend.Append(make([]byte, 0, proof.MaxSpendSize)))
-}
-
-func (d *Dispatcher) push(rt *route, p *pipe, r *request, try uint8, body []byte) {
-	p.push(r, try, body, d.now)
-	if len(p.tags) == p.maxBatch {
-		d.flushPipe(rt, p)
-	}
-}
-
-func (rt *route) pipes() [4]*pipe { return [...]*pipe{&rt.probes, &rt.owed, &rt.spends, &rt.lookups} }
-
-func (d *Dispatcher) flush() {
-	for _, rt := range d.routes {
-		for _, p := range rt.pipes() {
-			d.release(p)
-		}
-	}
-	d.flushPoll()
-	for _, rt := range d.routes {
-		for _, p := range rt.pipes() {
-			d.flushPipe(rt, p)
-		}
-		d.flushInquiry(rt)
-		d.flushCarry(rt)
-	}
-}
-
-func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
-	if len(p.tags) == 0 {
-		return
-	}
-	tags, bulk := p.take()
-	if p == &rt.spends {
-		d.host.Send(p.to, &wire.Submit{Tags: tags, Withheld: rt.share.withheld, Suspects: p.suspects, Bulk: bulk})
-		rt.share.withheld, p.suspects = 0, nil
-		return
-	}
-	if p == &rt.probes {
-		d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: p.minRound, Owed: true, Outcomes: true})
-		return
-	}
-	// Asking for the newest round makes a lookup reflect every proof that was given before it.
-	newest := d.view.Chain.Tip().Newest.Round()
-	d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: newest, Owed: p == &rt.owed})
 }
