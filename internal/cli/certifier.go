@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/operator/changes"
+	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -49,7 +50,7 @@ func newReplaceCommand() *cobra.Command {
 	var (
 		f      operatorFlags
 		seat   seatFlags
-		host   string
+		host   setup.Host
 		cancel bool
 	)
 	cmd := &cobra.Command{
@@ -75,10 +76,10 @@ one short. If the handover is certified first, the newcomer stays, and it exits 
 			if err := seat.check(cmd); err != nil {
 				return err
 			}
-			if err := checkHostNames(host); err != nil {
+			if err := checkHostNames(host.Name); err != nil {
 				return err
 			}
-			if cancel && (host != "" || cmd.Flags().Changed("public-key")) {
+			if cancel && (host.Name != "" || host.Site != "" || cmd.Flags().Changed("public-key")) {
 				return usagef("--cancel brings back the sitting key on its own machine, so it takes no --public-key or --host")
 			}
 			if cancel {
@@ -101,9 +102,10 @@ one short. If the handover is certified first, the newcomer stays, and it exits 
 			})
 		},
 	}
-	f.add(cmd)
+	f.addPlacing(cmd)
 	seat.add(cmd)
-	cmd.Flags().StringVar(&host, "host", "", "the new certifier's `machine` (default: the old one's)")
+	cmd.Flags().StringVar(&host.Name, "host", "", "the new certifier's `machine` (default: the old one's)")
+	siteFlag(cmd, &host)
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off the seat's replacement, and bring its sitting key back")
 	return cmd
 }

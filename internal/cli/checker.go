@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/operator/changes"
+	"keelstone.example/keelstone/internal/ops/setup"
 )
 
 func init() {
@@ -21,7 +22,7 @@ func newAddCheckerCommand() *cobra.Command {
 	var (
 		f    operatorFlags
 		seat seatFlags
-		host string
+		host setup.Host
 	)
 	cmd := &cobra.Command{
 		Use:   "add --dir D --seat N [--host HOST]",
@@ -33,7 +34,7 @@ nothing, until the seat's own operator has run "keelstone checker approve".` + r
 			if err := seat.check(cmd); err != nil {
 				return err
 			}
-			if err := checkHostNames(host); err != nil {
+			if err := checkHostNames(host.Name); err != nil {
 				return err
 			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
@@ -44,9 +45,10 @@ nothing, until the seat's own operator has run "keelstone checker approve".` + r
 			})
 		},
 	}
-	f.add(cmd)
+	f.addPlacing(cmd)
 	cmd.Flags().IntVar(&seat.seat, "seat", 0, "the seat's `number`, from 0 to 6")
-	cmd.Flags().StringVar(&host, "host", "", "its `machine` (not on a local network)")
+	cmd.Flags().StringVar(&host.Name, "host", "", "its `machine` (not on a local network)")
+	siteFlag(cmd, &host)
 	require(cmd, "seat")
 	return cmd
 }

@@ -44,8 +44,9 @@ until it is ready. Older copies of network.json keep working.` + rerunHelp,
 			})
 		},
 	}
-	f.add(cmd)
+	f.addPlacing(cmd)
 	cmd.Flags().StringVar(&host.Name, "host", "", "its `machine` (not on a local network)")
+	siteFlag(cmd, &host)
 	cmd.Flags().StringArrayVar(&host.Aliases, "name", nil, "a further `name` for its certificate; clients use the first (may be repeated)")
 	return cmd
 }

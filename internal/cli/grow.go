@@ -46,7 +46,7 @@ of any two machines. That matters most for shard 0, without which no round is ma
 			})
 		},
 	}
-	f.add(cmd)
+	f.addPlacing(cmd)
 	cmd.Flags().Uint16Var(&shard, "shard", 0, "the shard's `number`")
 	cmd.Flags().IntVar(&want, "replicas", 5, "how many replicas it is to have")
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `file` of the machines for the new replicas, as for init")

@@ -26,7 +26,7 @@ type initFlags struct {
 const defaultArchive = "archive"
 
 // initOnlyFlags shape a network once and for all.
-var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "expect-states", "expect-spend", "hosts", "certifier-keys", "admin-on"}
+var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "expect-states", "expect-spend", "hosts", "sites", "allow-fragile", "certifier-keys", "admin-on"}
 
 func (f *initFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -45,10 +45,13 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.Uint64Var(&f.Expect.States, "expect-states", 0, "the `number` of distinct spent states, as the older system counts them; --import needs it")
 	textFlag(cmd, &f.Expect.Spend, "expect-spend", "one spend, as `OWNER,SOURCE,PAYLOAD`, looked up in the older system; --import needs it")
 	flags.StringVar(&f.hostsFile, "hosts", "", "spread the nodes over the machines in this `file`, one a line")
+	textFlag(cmd, (*siteNames)(&f.Sites), "sites", "lay a local network out over sites with these `names`, such as a,b,c,d, to try the loss of one")
+	allowFragileFlag(cmd, &f.AllowFragile)
 	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
 	flags.TextVar(&f.AdminOn, "admin-on", config.AdminOn(""), "`where` nodes serve metrics and health checks: loopback (the default), host (their address in --hosts) or all")
 	textFlag(cmd, (*placeOrNone)(&f.Archive), "archive", "archive every round to this `place`: "+placeHelp+", or none (default: D/"+defaultArchive+"; --hosts needs this flag)")
 	require(cmd, "dir")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "sites")
 	cmd.MarkFlagsMutuallyExclusive("leaves", "import")
 	cmd.MarkFlagsMutuallyExclusive("seed", "import")
 }
@@ -132,7 +135,11 @@ outlast the loss of D's disk, give --archive a place on another.
 With --hosts, the node folders lie under one folder for each machine. A line of
 that file is a host name, optionally followed by what the machine may run
 (certifier, checker, aggregator, gateway, or a node's name) and by name=ALIAS for
-each further name that its gateways answer to. Such a network needs --archive.`,
+each further name that its gateways answer to. Such a network needs --archive.
+
+Give every line a site=NAME if the machines stand in several data centres. The nodes
+are then placed so that the loss of any one site stops nothing, which takes four
+sites. A layout that falls short is refused, unless you give --allow-fragile.`,
 		Example: `  keelstone init --dir net
   keelstone init --dir net --leaves 20000000 --seed 1
   keelstone init --dir net --hosts hosts.txt --shards 4 --archive s3://vouchers/archive
@@ -164,9 +171,9 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 		Network string            `json:"network"`
 		Folders map[string]string `json:"folders"`
 	}{genesis.Root, genesis.Leaves, filepath.Join(f.Dir, config.NetworkFile), map[string]string{}}
-	site := setup.NewProvisioner(operator)
+	provisioner := setup.NewProvisioner(operator)
 	for _, n := range operator.Roster.Servers() {
-		result.Folders[n.Name] = filepath.Join(f.Dir, site.Path(n))
+		result.Folders[n.Name] = filepath.Join(f.Dir, provisioner.Path(n))
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "wrote %s and %d node folders\nroot    %s\nleaves  %s\n",
@@ -180,13 +187,13 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 			text.WriteString("Each then puts their checkers to work: keelstone checker approve CERTIFIER-FOLDER CHECKER-FOLDER...\n")
 		}
 	}
-	if site.Spread() {
+	if provisioner.Spread() {
 		fmt.Fprintf(&text, "Copy each %s to its machine, and there run: keelstone node HOST\n", filepath.Join(f.Dir, "HOST"))
-		for _, risk := range setup.Risks(operator.Roster) {
-			warn(cmd, "%s", risk)
-		}
 	} else {
 		fmt.Fprintf(&text, "Start it with: keelstone up --dir %s\n", f.Dir)
+	}
+	for _, risk := range risksOf(operator) {
+		warn(cmd, "%s", risk)
 	}
 	if f.Archive == "" {
 		warn(cmd, "with no archive, a shard that loses all its disks leaves no copy of its leaves; `keelstone archive set` adds one")

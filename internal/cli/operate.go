@@ -23,14 +23,21 @@ again: it carries on where it stopped.`
 
 // operatorFlags are the flags of the commands that use the network operator's key.
 type operatorFlags struct {
-	dir     string
-	timeout time.Duration
+	dir          string
+	timeout      time.Duration
+	allowFragile bool
 }
 
 func (f *operatorFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the `folder` that init wrote, with operator/ in it")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 0, "stop waiting after this long (default: never)")
 	require(cmd, "dir")
+}
+
+// addPlacing is add for a command that puts nodes on machines.
+func (f *operatorFlags) addPlacing(cmd *cobra.Command) {
+	f.add(cmd)
+	allowFragileFlag(cmd, &f.allowFragile)
 }
 
 // run makes a change to the network, and prints its result and text. If that fails, it says how far it came.
@@ -46,16 +53,16 @@ func (f *operatorFlags) run(cmd *cobra.Command, work func(context.Context, *oper
 		defer cancel()
 	}
 	bar := newProgress(cmd)
-	o.Waiting = bar.show
+	o.Waiting, o.AllowFragile = bar.show, f.allowFragile
 	o.Say = func(line string) {
 		bar.clear()
 		say(cmd, "%s", line)
 	}
-	known := setup.Risks(o.Roster)
+	known := risksOf(o.Folder)
 	result, text, err := work(ctx, o)
 	bar.clear()
-	for _, risk := range setup.Risks(o.Roster) {
-		if o.Spread() && !slices.Contains(known, risk) {
+	for _, risk := range risksOf(o.Folder) {
+		if !slices.Contains(known, risk) {
 			warn(cmd, "%s", risk)
 		}
 	}

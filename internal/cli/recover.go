@@ -60,7 +60,7 @@ have later rounds than the certifiers.` + rerunHelp,
 			})
 		},
 	}
-	f.add(cmd)
+	f.addPlacing(cmd)
 	cmd.Flags().StringSliceVar(&shards, "shard", nil, "the lost shard's `number`, several with commas between, or all")
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `file` of machines for the new replicas (default: those of the old ones)")
 	cmd.Flags().StringArrayVar(&loss.Backups, "backup", nil, "a lost shard's backup `file`, if the archive is not enough; may be repeated")

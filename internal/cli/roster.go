@@ -30,10 +30,17 @@ func newShowRosterCommand() *cobra.Command {
 			}
 			var text strings.Builder
 			table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-			fmt.Fprintf(table, "roster version %d\nNAME\tADDRESS\tADMIN\tKEY\n", f.Roster.Version)
-			for _, n := range f.Roster.Servers() {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%x\n", n.Name, n.Address, n.Admin, []byte(n.Key))
+			fmt.Fprintf(table, "roster version %d\nNAME\tADDRESS\tADMIN\tKEY", f.Roster.Version)
+			if len(f.Roster.Sites()) > 0 {
+				fmt.Fprint(table, "\tSITE")
 			}
+			for _, n := range f.Roster.Servers() {
+				fmt.Fprintf(table, "\n%s\t%s\t%s\t%x", n.Name, n.Address, n.Admin, []byte(n.Key))
+				if n.Site != "" {
+					fmt.Fprint(table, "\t", n.Site)
+				}
+			}
+			fmt.Fprintln(table)
 			table.Flush()
 			return emit(cmd, f.Roster, text.String())
 		},

@@ -48,7 +48,7 @@ round names them. The root does not change, and spends go on meanwhile.` + rerun
 			})
 		},
 	}
-	f.add(cmd)
+	f.addPlacing(cmd)
 	cmd.Flags().Uint16Var(&parent, "shard", 0, "the `number` of the shard to split")
 	cmd.Flags().Uint8Var(&first, "at", 0, "the new shard's first `subtree`, which is the first byte of its IDs (default: the middle)")
 	cmd.Flags().IntVar(&replicas, "replicas", 0, "number of replicas of the new shard (default: as many as the old one has, or for shard 0 as shard 1 has)")

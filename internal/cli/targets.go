@@ -91,6 +91,9 @@ func scrapeTargets(f *config.Folder, only string) (groups []targetGroup) {
 		if n.Role == roster.Aggregator {
 			labels["shard"] = strconv.Itoa(int(n.Shard))
 		}
+		if n.Site != "" {
+			labels["site"] = n.Site
+		}
 		groups = append(groups, targetGroup{[]string{address}, labels})
 	}
 	return groups

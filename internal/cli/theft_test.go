@@ -141,7 +141,7 @@ func TestRotationTakesBackAShardThatAThiefRestarted(t *testing.T) {
 		u.awaitArchive("current")
 		thief := u.newForger("thief/operator")
 		forged := thief.Roster.Next()
-		u.check(setup.NewProvisioner(thief.Folder).Locate(forged.Rekey("aggregator-1-0", newPublicKey()), ""))
+		u.check(setup.NewProvisioner(thief.Folder).Locate(forged.Rekey("aggregator-1-0", newPublicKey()), setup.Host{}))
 		thief.publish(forged)
 		recovery := u.start("recover --dir thief --shard 1")
 		u.eventually("the thief's replica", func() bool { return config.Exists(u.path("thief/aggregator-1-0")) })

@@ -33,6 +33,9 @@ func (o *Operator) NewDraft(request string) *Draft {
 // Enlist gives the joining nodes, whose names are new, their keys and addresses.
 func (d *Draft) Enlist(hosts []setup.Host) (err error) {
 	var placed map[string]setup.Host
+	if !d.Provisioner.Spread() && (hosts == nil || hosts[0].Site == "") {
+		hosts = setup.LocalHosts(d.Roster.Sites())
+	}
 	if hosts != nil {
 		placed, err = setup.Place(d.Joining, d.Roster.Servers(), hosts)
 		if err != nil {
@@ -43,7 +46,7 @@ func (d *Draft) Enlist(hosts []setup.Host) (err error) {
 	for i := range d.Joining {
 		n := &d.Joining[i]
 		n.Key = d.Provisioner.NewKey(n.Name)
-		if err := d.Provisioner.Locate(n, placed[n.Name].Name); err != nil {
+		if err := d.Provisioner.Locate(n, placed[n.Name]); err != nil {
 			return err
 		}
 	}
@@ -52,7 +55,7 @@ func (d *Draft) Enlist(hosts []setup.Host) (err error) {
 }
 
 // Replace gives old's name to a node with a new key and new ports on host.
-func (d *Draft) Replace(old roster.Node, key ed25519.PublicKey, host string) error {
+func (d *Draft) Replace(old roster.Node, key ed25519.PublicKey, host setup.Host) error {
 	n := d.Roster.Rekey(old.Name, key)
 	d.Provisioner.SkipBusyPorts(2)
 	err := d.Provisioner.Locate(n, host)
@@ -68,6 +71,15 @@ func (d *Draft) writeFolder(root string, n roster.Node) error {
 	}
 	data := filepath.Join(root, d.Provisioner.Path(n), config.DataDir)
 	return errors.Join(sudo.Remove(data), config.Rename(d.Data[n.Name], data))
+}
+
+// CheckSites refuses a draft that makes anything depend on one site, unless that is
+// allowed. A rotation is taking the network back from a thief, which no layout may hold up.
+func (o *Operator) CheckSites(d *Draft) error {
+	if o.Rotating {
+		return nil
+	}
+	return setup.CheckSites(o.Roster, d.Roster, o.AllowFragile)
 }
 
 // CheckHosts requires that machines are named exactly when the network has many.

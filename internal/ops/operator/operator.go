@@ -59,6 +59,8 @@ type Operator struct {
 	// Request is this command's, as in Change, so that Progress knows its pending change. A rotation owns any.
 	Request  string
 	Rotating bool
+	// AllowFragile accepts a change after which the loss of one site stops something.
+	AllowFragile bool
 
 	noKey     error // why Signer is only a placeholder
 	lock      *pidfile.File

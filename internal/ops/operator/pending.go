@@ -118,6 +118,9 @@ func (o *Operator) Commit(d *Draft) (err error) {
 	if err := o.Roster.CheckSuccessor(d.Roster); err != nil {
 		return err
 	}
+	if err := o.CheckSites(d); err != nil {
+		return err
+	}
 	folder := d.Provisioner.Operator
 	folder.Roster = d.Roster
 	folder.SignedRoster, err = d.Roster.Sign(o.Network.ID, o.Signer)

@@ -16,6 +16,8 @@ import (
 type Host struct {
 	// Name is the DNS name or IP address at which other nodes reach it.
 	Name string
+	// Site is the data centre that it stands in, if the network names any.
+	Site string
 	// Roles and Nodes say what it may run. With neither, it may run anything.
 	Roles []roster.Role
 	Nodes []string
@@ -38,7 +40,7 @@ func CheckHostName(name string) error {
 
 // ParseHosts reads a hosts file, which has one machine a line:
 //
-//	HOST [certifier] [checker] [aggregator] [gateway] [NODE-NAME...] [name=ALIAS...]   # comment
+//	HOST [site=NAME] [certifier] [checker] [aggregator] [gateway] [NODE-NAME...] [name=ALIAS...]   # comment
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
 	for number, words := range wordsByLine(text) {
@@ -79,12 +81,17 @@ func parseHost(words []string) (Host, error) {
 		role := slices.IndexFunc(roles, func(r roster.Role) bool { return r.String() == strings.TrimSuffix(word, "s") })
 		if alias, ok := strings.CutPrefix(word, "name="); ok {
 			host.Aliases, err = append(host.Aliases, alias), errors.Join(err, CheckHostName(alias))
+		} else if site, ok := strings.CutPrefix(strings.ToLower(word), "site="); ok {
+			if host.Site != "" {
+				return host, fmt.Errorf("%s is given two sites", host.Name)
+			}
+			host.Site, err = site, errors.Join(err, roster.CheckSiteName(site))
 		} else if role >= 0 {
 			host.Roles = append(host.Roles, roles[role])
 		} else if _, ok := roster.ParseName(word); ok && word != roster.OperatorName {
 			host.Nodes = append(host.Nodes, word)
 		} else {
-			return host, fmt.Errorf("%q is not certifier, checker, aggregator, gateway, a node's name or name=ALIAS", word)
+			return host, fmt.Errorf("%q is not certifier, checker, aggregator, gateway, a node's name, site=NAME or name=ALIAS", word)
 		}
 	}
 	return host, err
@@ -96,3 +103,25 @@ func (h Host) takes(role roster.Role) bool {
 
 // ClientNames lists the names by which clients know the machine, best first.
 func (h Host) ClientNames() []string { return append(slices.Clone(h.Aliases), h.Name) }
+
+// LocalHosts stands this machine in for one in each of some sites, to try a layout out.
+func LocalHosts(sites []string) []Host {
+	var hosts []Host
+	for _, site := range sites {
+		hosts = append(hosts, Host{Name: loopback, Site: site})
+	}
+	return hosts
+}
+
+// runs reports whether n is on this machine. Local hosts share a name, and differ by their sites.
+func (h Host) runs(n roster.Node) bool {
+	return strings.EqualFold(h.Name, n.Machine()) && (h.Site == "" || h.Site == n.Site)
+}
+
+// among returns h with the site of the nodes that it already runs, unless it names one.
+func (h Host) among(running []roster.Node) Host {
+	if i := slices.IndexFunc(running, h.runs); i >= 0 {
+		h.Site = running[i].Site
+	}
+	return h
+}

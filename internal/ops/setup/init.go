@@ -129,6 +129,9 @@ func (b *builder) enlist() (err error) {
 	key := b.provisioner.keys[roster.OperatorName]
 	operator.PublicKey, operator.OperatorKey = config.PublicKey(key), config.PublicKey(key)
 	operator.Roster.Nodes = nodes
+	if err := CheckSites(new(roster.Roster), operator.Roster, b.AllowFragile); err != nil {
+		return err
+	}
 	network.Committee = operator.Roster.Committee()
 	operator.SignedRoster, err = operator.Roster.Sign(network.ID, key)
 	return err
@@ -141,12 +144,15 @@ func (b *builder) chooseAddresses(nodes []roster.Node) (err error) {
 	if err := os.Mkdir(operator.Dir, 0o700); err != nil {
 		return err
 	}
+	if machines := b.machines(); machines != nil {
+		b.hosts, err = Place(nodes, nil, machines)
+		if err != nil {
+			return err
+		}
+	}
 	if b.Hosts != nil {
 		b.BasePort = cmp.Or(b.BasePort, DefaultBasePort)
-		b.hosts, err = Place(nodes, nil, b.Hosts)
-		if err == nil {
-			operator.Network.CA, err = NewAuthority(operator.Dir)
-		}
+		operator.Network.CA, err = NewAuthority(operator.Dir)
 	} else if b.BasePort == 0 {
 		b.BasePort, err = FreePorts(b.ports())
 	}
@@ -157,7 +163,7 @@ func (b *builder) chooseAddresses(nodes []roster.Node) (err error) {
 	}
 	for i := 0; i < len(nodes) && err == nil; i++ {
 		if n := &nodes[i]; n.Role != roster.Operator {
-			err = b.provisioner.Locate(n, b.hosts[n.Name].Name)
+			err = b.provisioner.Locate(n, b.hosts[n.Name])
 		}
 	}
 	return err

@@ -35,6 +35,10 @@ type Options struct {
 	Expect        genesis.Expectation
 	// Hosts spreads the nodes over machines. Without it they bind to loopback.
 	Hosts []Host
+	// Sites lays a local network out as if it had a machine in each.
+	Sites []string
+	// AllowFragile accepts a layout in which the loss of one site stops something.
+	AllowFragile bool
 	// Committee, if set, holds keys that the certifiers' operators made themselves.
 	Committee *proof.Committee
 	// Settings go into each aggregator's configuration.
@@ -47,9 +51,18 @@ type Options struct {
 	Progress func(step string, done float64)
 }
 
+// machines lists what nodes are placed on. It is nil for a local network without sites.
+func (o Options) machines() []Host {
+	if o.Hosts != nil {
+		return o.Hosts
+	}
+	return LocalHosts(o.Sites)
+}
+
 // withDefaults chooses the sizes that were left open. Every round needs shard 0
 // and every spend a gateway, so where there are machines enough, each gets as
-// many as outlast the loss of any two. A machine that may run only gateways gets one.
+// many as outlast the loss of any two. A machine that may run only gateways gets one,
+// and so does each site that may run any.
 func (o Options) withDefaults() Options {
 	sturdyShard := roster.NewReplicas(0, 0, sturdyReplicas)
 	if o.Replicas == 0 && o.SequencerReplicas == 0 && fitApart(sturdyShard, o.Hosts) {
@@ -66,7 +79,13 @@ func (o Options) withDefaults() Options {
 	edges := slices.DeleteFunc(slices.Clone(o.Hosts), func(h Host) bool {
 		return len(h.Nodes) > 0 || !slices.Equal(h.Roles, []roster.Role{roster.Gateway})
 	})
-	o.Replicas, o.Gateways = cmp.Or(o.Replicas, defaultReplicas), cmp.Or(o.Gateways, max(usualGateways, len(edges)))
+	sites := map[string]bool{}
+	for _, h := range o.machines() {
+		if h.takes(roster.Gateway) {
+			sites[h.Site] = true
+		}
+	}
+	o.Replicas, o.Gateways = cmp.Or(o.Replicas, defaultReplicas), cmp.Or(o.Gateways, max(usualGateways, len(edges), len(sites)))
 	o.SequencerReplicas = cmp.Or(o.SequencerReplicas, o.Replicas)
 	return o
 }
@@ -84,6 +103,14 @@ func (o Options) Check() error {
 	o = o.withDefaults()
 	if err := cmp.Or(CheckReplicas("--replicas", o.Replicas), CheckReplicas("--sequencer-replicas", o.SequencerReplicas)); err != nil {
 		return err
+	}
+	for i, site := range o.Sites {
+		if err := roster.CheckSiteName(site); err != nil {
+			return fmt.Errorf("--sites: %w", err)
+		}
+		if slices.Contains(o.Sites[:i], site) {
+			return fmt.Errorf("--sites names %s twice", site)
+		}
 	}
 	switch {
 	case o.Shards < 1 || o.Shards > roster.MaxShards:

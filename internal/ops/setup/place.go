@@ -3,44 +3,52 @@ package setup
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"slices"
-	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 // placement puts nodes on hosts.
 type placement struct {
-	hosts    []Host
-	replicas map[uint16]int  // by shard
-	on       [][]roster.Node // by host
+	hosts  []Host
+	sizes  map[group]int
+	on     [][]roster.Node          // by host
+	inSite map[string][]roster.Node // on any machine, and not only on hosts
 }
 
-// Place returns the host of each of nodes, which join those that already run.
-// It keeps seats apart, and the members of a group, and then evens out the load, in which
-// a shard's preferred leader counts most.
+// group is a set of nodes that stand in for one another: a shard's replicas, a
+// seat's checkers, the certifiers or the gateways.
+type group struct {
+	role  roster.Role
+	shard uint16
+}
+
+func groupOf(n roster.Node) group { return group{n.Role, n.Shard} }
+
+// Place returns the host of each of nodes, which join those that already run. It does the
+// best that the hosts allow, by the order in cost. CheckSites says whether that is enough.
 func Place(nodes, running []roster.Node, hosts []Host) (map[string]Host, error) {
-	p := placement{hosts, map[uint16]int{}, make([][]roster.Node, len(hosts))}
+	p := placement{sizes: map[group]int{}, on: make([][]roster.Node, len(hosts)), inSite: map[string][]roster.Node{}}
+	for _, h := range hosts {
+		p.hosts = append(p.hosts, h.among(running))
+	}
 	for _, n := range slices.Concat(nodes, running) {
-		if n.Role == roster.Aggregator {
-			p.replicas[n.Shard]++
-		}
+		p.sizes[groupOf(n)]++
 	}
 	for _, n := range running {
-		i := slices.IndexFunc(hosts, func(h Host) bool { return strings.EqualFold(h.Name, HostOf(n)) })
-		if i >= 0 {
+		p.inSite[n.Site] = append(p.inSite[n.Site], n)
+		if i := slices.IndexFunc(p.hosts, func(h Host) bool { return h.runs(n) }); i >= 0 {
 			p.on[i] = append(p.on[i], n)
 		}
 	}
 	placed := map[string]Host{}
-	for i, h := range hosts {
+	for i, h := range p.hosts {
 		for _, name := range h.Nodes {
 			at := slices.IndexFunc(nodes, func(n roster.Node) bool { return n.Name == name })
 			if _, twice := placed[name]; twice || at < 0 {
 				return nil, fmt.Errorf("the hosts file names %s, which is named twice or is not in this network", name)
 			}
-			placed[name], p.on[i] = h, append(p.on[i], nodes[at])
+			placed[name] = p.put(nodes[at], i)
 		}
 	}
 	// The heaviest nodes choose first.
@@ -54,9 +62,15 @@ func Place(nodes, running []roster.Node, hosts []Host) (map[string]Host, error) 
 		if best < 0 {
 			return nil, fmt.Errorf("the hosts file has no machine that may run %s: add %q to a line", n.Name, n.Role)
 		}
-		placed[n.Name], p.on[best] = hosts[best], append(p.on[best], n)
+		placed[n.Name] = p.put(n, best)
 	}
 	return placed, nil
+}
+
+func (p *placement) put(n roster.Node, host int) Host {
+	site := p.hosts[host].Site
+	p.on[host], p.inSite[site] = append(p.on[host], n), append(p.inSite[site], n)
+	return p.hosts[host]
 }
 
 // fitApart reports whether each node of a group can have a machine of its own:
@@ -82,10 +96,15 @@ func fitApart(group []roster.Node, hosts []Host) bool {
 	return spare >= unplaced
 }
 
+// leads reports whether n is the replica that leads its shard when all are well.
+func (p *placement) leads(n roster.Node) bool {
+	return n.Role == roster.Aggregator && n.Index == int(n.Shard)%p.sizes[groupOf(n)]
+}
+
 // weight is a node's rough share of a machine.
 func (p *placement) weight(n roster.Node) int {
 	switch {
-	case n.Role == roster.Aggregator && n.Index == int(n.Shard)%p.replicas[n.Shard]:
+	case p.leads(n):
 		return 5
 	case n.Role == roster.Certifier, n.Role == roster.Checker:
 		return 4
@@ -95,20 +114,62 @@ func (p *placement) weight(n roster.Node) int {
 	return 2
 }
 
+// company is what a node would share a machine or a site with.
+type company struct {
+	fellows    int // of its group
+	otherSeats int // certifiers and checkers of other seats, if it works for one
+	voters     int // its seat's certifier, if it is a checker
+	leaders    int // preferred leaders, if it is one
+	load       int
+}
+
+func (p *placement) company(n roster.Node, others []roster.Node) (c company) {
+	leads := p.leads(n)
+	for _, other := range others {
+		if groupOf(other) == groupOf(n) {
+			c.fellows++
+		}
+		switch {
+		case leads && p.leads(other):
+			c.leaders++
+		case n.Seat() < 0 || other.Seat() < 0:
+		case other.Seat() != n.Seat():
+			c.otherSeats++
+		case other.Role == roster.Certifier:
+			c.voters++
+		}
+		c.load += p.weight(other)
+	}
+	return c
+}
+
+// cost lists the reasons against putting n on a machine, the weightiest first.
+func (p *placement) cost(n roster.Node, machine, site company) []int {
+	endangers := max(0, site.fellows+1-spare(n.Role, p.sizes[groupOf(n)]))
+	if n.Role == roster.Checker {
+		endangers = 1 - site.voters // a seat that lies in two sites can be lost with either
+	}
+	return []int{
+		endangers,
+		machine.otherSeats, // whoever has that machine could speak for both seats
+		machine.fellows, site.fellows,
+		machine.leaders, site.leaders,
+		machine.load, site.load,
+	}
+}
+
+// best returns the cheapest host that may run n, or -1 if none may.
 func (p *placement) best(n roster.Node) int {
+	sites := map[string]company{}
+	for site, others := range p.inSite {
+		sites[site] = p.company(n, others)
+	}
 	best, bestCost := -1, []int(nil)
 	for i, h := range p.hosts {
-		cost := make([]int, 3)
-		for _, other := range p.on[i] {
-			if n.Seat() >= 0 && other.Seat() >= 0 && other.Seat() != n.Seat() {
-				cost[0]++ // whoever has that machine could speak for both seats
-			}
-			if other.Role == n.Role && other.Shard == n.Shard {
-				cost[1]++
-			}
-			cost[2] += p.weight(other)
+		if !h.takes(n.Role) {
+			continue
 		}
-		if h.takes(n.Role) && (best < 0 || slices.Compare(cost, bestCost) < 0) {
+		if cost := p.cost(n, p.company(n, p.on[i]), sites[h.Site]); best < 0 || slices.Compare(cost, bestCost) < 0 {
 			best, bestCost = i, cost
 		}
 	}
@@ -116,7 +177,4 @@ func (p *placement) best(n roster.Node) int {
 }
 
 // HostOf returns the machine that a node runs on.
-func HostOf(n roster.Node) string {
-	host, _, _ := net.SplitHostPort(n.Address)
-	return host
-}
+func HostOf(n roster.Node) string { return n.Machine() }

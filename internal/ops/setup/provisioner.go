@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"path/filepath"
@@ -78,15 +79,18 @@ func (p *Provisioner) Public() *proof.Network {
 	return &public
 }
 
-// Locate gives n two ports of its own on host, which is empty on a local network.
-func (p *Provisioner) Locate(n *roster.Node, host string) error {
+// Locate gives n two ports of its own on host, and that machine's site. On a local network
+// host needs no name, and n keeps its site unless host names one.
+func (p *Provisioner) Locate(n *roster.Node, host Host) error {
 	if p.nextPort+1 > maxPort {
 		return errors.New("the nodes need more ports than remain above the base port")
 	}
-	if !p.Spread() {
-		host = loopback
+	if p.Spread() {
+		host = host.among(p.Operator.Roster.Nodes)
+	} else {
+		host = Host{Name: loopback, Site: cmp.Or(host.Site, n.Site)}
 	}
-	n.Address, n.Admin = address(host, p.nextPort), address(host, p.nextPort+1)
+	n.Address, n.Admin, n.Site = address(host.Name, p.nextPort), address(host.Name, p.nextPort+1), host.Site
 	p.nextPort += 2
 	return nil
 }

@@ -206,7 +206,7 @@ func TestANodeThatJoinsNeedsTwoPorts(t *testing.T) {
 	o := options(t)
 	o.BasePort = maxPort + 1 - o.withDefaults().ports()
 	operator, _ := made(t, o)
-	if err := NewProvisioner(operator).Locate(new(roster.NewNode(roster.Aggregator, 1, 0)), ""); err == nil {
+	if err := NewProvisioner(operator).Locate(new(roster.NewNode(roster.Aggregator, 1, 0)), Host{}); err == nil {
 		t.Error("a node got a port past the last")
 	}
 }

@@ -13,13 +13,13 @@ import (
 // AddChecker lists one more checker for a seat, on host, which is empty on a local
 // network. It returns once the seat's certifier knows of it. The checker gets no work
 // until the seat's own operator approves it, so that is not waited for.
-func AddChecker(ctx context.Context, o *operator.Operator, seat int, host string) (roster.Node, error) {
-	if err := o.CheckHosts(host != "", "--host"); err != nil {
+func AddChecker(ctx context.Context, o *operator.Operator, seat int, host setup.Host) (roster.Node, error) {
+	if err := o.CheckHosts(host.Name != "", "--host"); err != nil {
 		return roster.Node{}, err
 	}
-	change, err := o.Begin(ctx, fmt.Sprintf("add a checker for seat %d on %s", seat, host), func(d *operator.Draft, _ *operator.Survey) error {
+	change, err := o.Begin(ctx, fmt.Sprintf("add a checker for seat %d on %s", seat, host.Name), func(d *operator.Draft, _ *operator.Survey) error {
 		d.Joining = []roster.Node{roster.NewNode(roster.Checker, uint16(seat), len(d.Roster.Checkers(seat)))}
-		return d.Enlist([]setup.Host{{Name: host}})
+		return d.Enlist([]setup.Host{host})
 	})
 	if err != nil {
 		return roster.Node{}, err

@@ -19,11 +19,11 @@ import (
 // Move gives a replica's name to a new, empty one on host, and waits until that
 // has caught up. To its shard this is a replica that lost its disk, which
 // marks and claims already make safe, so the shard's membership never changes.
-func Move(ctx context.Context, o *operator.Operator, name, host string) (roster.Node, error) {
-	if err := o.CheckHosts(host != "", "--host"); err != nil {
+func Move(ctx context.Context, o *operator.Operator, name string, host setup.Host) (roster.Node, error) {
+	if err := o.CheckHosts(host.Name != "", "--host"); err != nil {
 		return roster.Node{}, err
 	}
-	change, err := o.Begin(ctx, fmt.Sprintf("move %s to %s", name, host), func(d *operator.Draft, s *operator.Survey) error {
+	change, err := o.Begin(ctx, fmt.Sprintf("move %s to %s", name, host.Name), func(d *operator.Draft, s *operator.Survey) error {
 		old, ok := d.Roster.Node(name)
 		if !ok || old.Role != roster.Aggregator {
 			return fmt.Errorf("%q is not a replica of this network; `keelstone roster show` lists them", name)
@@ -70,15 +70,15 @@ type Replacement struct {
 // A newcomer with a key of its own may be waiting for this command to end before
 // it takes its folder. So if only its start is missing, the wait ends unseated,
 // and the certifiers finish by themselves.
-func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key proof.PublicKey, host string) (Replacement, error) {
+func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key proof.PublicKey, host setup.Host) (Replacement, error) {
 	name := roster.CertifierName(seat)
-	if err := o.CheckHosts(host != "" || o.Spread(), "--host"); err != nil {
+	if err := o.CheckHosts(host.Name != "" || o.Spread(), "--host"); err != nil {
 		return Replacement{}, err
 	}
-	_, err := o.Begin(ctx, fmt.Sprintf("replace %s by %s on %s", name, key, host), func(d *operator.Draft, s *operator.Survey) error {
+	_, err := o.Begin(ctx, fmt.Sprintf("replace %s by %s on %s", name, key, host.Name), func(d *operator.Draft, s *operator.Survey) error {
 		old, _ := d.Roster.Node(name)
 		public := ed25519.PublicKey(key[:])
-		if old.Key.Equal(public) && (host == "" || host == setup.HostOf(old)) {
+		if old.Key.Equal(public) && (host.Name == "" || host.Name == setup.HostOf(old)) {
 			return errDone
 		}
 		returns := old.Had(public) && !old.Key.Equal(public)
@@ -93,7 +93,7 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 		}
 		if returns && !o.EverSat(seat, key) { // a newcomer whose first try was called off
 			err := o.PlanReturn(d, name, public)
-			if err == nil && host != "" && host != setup.HostOf(*d.Returning) {
+			if err == nil && host.Name != "" && host.Name != setup.HostOf(*d.Returning) {
 				return fmt.Errorf("that key has a folder for %s already: leave out --host, or use a new key", setup.HostOf(*d.Returning))
 			}
 			return err
@@ -101,7 +101,7 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 		if key == (proof.PublicKey{}) {
 			public = d.Provisioner.NewKey(name)
 		}
-		return d.Replace(old, public, cmp.Or(host, setup.HostOf(old)))
+		return d.Replace(old, public, setup.Host{Name: cmp.Or(host.Name, old.Machine()), Site: host.Site})
 	})
 	if err != nil && !errors.Is(err, errDone) {
 		return Replacement{}, err

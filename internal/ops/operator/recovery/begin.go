@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,7 +135,17 @@ func (r *recovery) place() (err error) {
 	}
 	staying := slices.DeleteFunc(r.Roster.Servers(), func(n roster.Node) bool { return n.Role == roster.Aggregator && slices.Contains(r.Shards, n.Shard) })
 	r.placed, err = setup.Place(r.replicas(), staying, r.Hosts)
-	return err
+	if err != nil {
+		return err
+	}
+	trial := r.NewDraft(r.request) // so that a bad layout is refused before any shard is suspended
+	for _, n := range r.replicas() {
+		if err := trial.Provisioner.Locate(&n, r.placed[n.Name]); err != nil {
+			return err
+		}
+		trial.Roster.Put(n)
+	}
+	return r.CheckSites(trial)
 }
 
 // look takes a look, and refuses a committee that is behind the archive or any other node.
@@ -231,7 +240,7 @@ func (r *recovery) plan(restarts []roster.Restart) (*operator.Draft, error) {
 	}
 	for _, old := range d.Lost {
 		n := d.Roster.Rekey(old.Name, d.Provisioner.NewKey(old.Name))
-		if host := cmp.Or(r.placed[old.Name].Name, setup.HostOf(old)); host != setup.HostOf(old) {
+		if host, placed := r.placed[old.Name]; placed && host.Name != old.Machine() {
 			if err := d.Provisioner.Locate(n, host); err != nil {
 				return nil, err
 			}

@@ -214,8 +214,8 @@ func (e *eviction) accompany(ctx context.Context, stranger roster.Node, own *ros
 func hostsOf(nodes []roster.Node) []setup.Host {
 	var hosts []setup.Host
 	for _, n := range nodes {
-		if !slices.ContainsFunc(hosts, func(h setup.Host) bool { return h.Name == setup.HostOf(n) }) {
-			hosts = append(hosts, setup.Host{Name: setup.HostOf(n)})
+		if !slices.ContainsFunc(hosts, func(h setup.Host) bool { return h.Name == setup.HostOf(n) && h.Site == n.Site }) {
+			hosts = append(hosts, setup.Host{Name: setup.HostOf(n), Site: n.Site})
 		}
 	}
 	return hosts
@@ -232,7 +232,7 @@ func (e *eviction) planSuccessor(d *operator.Draft, stranger roster.Node, own *r
 	if err != nil {
 		return err
 	}
-	err = d.Replace(stranger, d.Provisioner.NewKey(stranger.Name), placed[stranger.Name].Name)
+	err = d.Replace(stranger, d.Provisioner.NewKey(stranger.Name), placed[stranger.Name])
 	d.Leaving = nil // it has no folder here
 	return err
 }
