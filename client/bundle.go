@@ -13,6 +13,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// ErrRateLimited means that Prove ran out of time while it waited for its token's rate. It counts one request for each state.
+var ErrRateLimited = errors.New(RateLimited.String())
+
 // Prove proves up to proof.MaxBundleStates states at one round, minRound or later.
 // It returns the verified bundle, whose Encode is the compact form to pass on, and
 // what that shows about each state, in order. Unspent is as fresh as in Lookup.
@@ -60,6 +63,9 @@ func waitOut(ctx context.Context, f *pb.Failure) error {
 	err := fmt.Errorf("%v: %s", Refusal(f.Refusal), printable(f.Message))
 	if Refusal(f.Refusal) == Unauthorized {
 		return connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	if Refusal(f.Refusal) == RateLimited {
+		err = fmt.Errorf("%w: %s", ErrRateLimited, printable(f.Message))
 	}
 	pause(ctx, min(time.Duration(f.RetryAfterMs)*time.Millisecond, maxRetryWait))
 	return err

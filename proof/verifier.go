@@ -35,6 +35,9 @@ func NewShapedVerifier(network *Network, shape Shape) *Verifier {
 	return v
 }
 
+// NetworkID returns the ID of the network that the verifier trusts.
+func (v *Verifier) NetworkID() Hash { return v.genesis.Network }
+
 // Handovers returns every handover learned so far, oldest first.
 func (v *Verifier) Handovers() []Handover { return slices.Clip(*v.handovers.Load()) }
 

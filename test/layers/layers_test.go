@@ -38,6 +38,8 @@ var layers = [][]string{
 	{"internal/shard/flow", "internal/shard/meters"},
 	{"internal/consensus"},
 	{"internal/store", "internal/cluster"},
+	{"mobile"},
+	{"voucher"},
 	{"client"},
 	{"internal/datagram", "internal/client"},
 	{"api"},
@@ -95,7 +97,7 @@ func checkFile(t *testing.T, file string) {
 }
 
 func TestImportsRunOneWay(t *testing.T) {
-	for _, root := range []string{"api", "client", "cmd", "internal", "proof"} {
+	for _, root := range []string{"api", "client", "cmd", "internal", "mobile", "proof", "voucher"} {
 		err := fs.WalkDir(os.DirFS("../.."), root, func(file string, _ fs.DirEntry, err error) error {
 			product := path.Ext(file) == ".go" && !strings.HasSuffix(file, "_test.go") && !forTests(path.Dir(file))
 			if product {

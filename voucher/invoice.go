@@ -1,0 +1,110 @@
+package voucher
+
+import (
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// invoiceRounds is how long an invoice can be paid, and so how long an abandoned payment locks its vouchers.
+const invoiceRounds = 60
+
+// Invoice asks for one payment, and may offer vouchers in return. Show its Price and Goods before you sign it.
+type Invoice struct {
+	bill
+	// checkpoint shows a payer with no signal that the last round is near. An old one only brings that nearer.
+	checkpoint proof.Checkpoint
+}
+
+// bill is the part of an invoice that its payment repeats.
+type bill struct {
+	nonce   nonce
+	last    uint64
+	payee   proof.Owner
+	price   Value
+	goods   uint64 // how much of the offered vouchers the payer gets
+	offered []*history
+}
+
+// Price returns what the payer gives.
+func (i *Invoice) Price() Value { return i.price }
+
+// Goods returns what the payer gets in a swap, and otherwise the zero Value.
+// Anyone can issue a voucher with any text, so compare the whole Value with the one you want.
+func (i *Invoice) Goods() Value { return i.goodsValue() }
+
+func (b *bill) goodsValue() Value {
+	if len(b.offered) == 0 {
+		return Value{}
+	}
+	return b.offered[0].Of(b.goods)
+}
+
+// payment is a payer's answer to a bill. It names no outputs: both parties work the deal out from it.
+type payment struct {
+	bill
+	payer      proof.Owner
+	paid       []*history
+	signatures []proof.Signature // of the spends of paid
+
+	deal *deal
+}
+
+// inputs returns the vouchers in the order of the deal's legs.
+func (p *payment) inputs() []*history { return slices.Concat(p.paid, p.offered) }
+
+// plan works out the deal.
+func (p *payment) plan() error {
+	p.deal = &deal{nonce: p.nonce, last: p.last, payee: p.payee, payer: p.payer}
+	price, err := cover(p.price, p.paid)
+	if err != nil {
+		return err
+	}
+	goods, err := cover(p.goodsValue(), p.offered)
+	if err != nil {
+		return err
+	}
+	for i, h := range p.paid {
+		p.deal.legs = append(p.deal.legs, leg{h.id, price[i]})
+	}
+	for i, h := range p.offered {
+		p.deal.legs = append(p.deal.legs, leg{h.id, h.Amount - goods[i]})
+	}
+	if p.deal.repeats() {
+		return fmt.Errorf("%w: a voucher is listed twice", ErrMalformed)
+	}
+	return nil
+}
+
+// cover returns what each voucher gives towards a value: all that it is worth, but for the last.
+func cover(v Value, vouchers []*history) (parts []uint64, err error) {
+	owed := v.Amount
+	for _, h := range vouchers {
+		switch {
+		case h.Terms != v.Terms:
+			return nil, fmt.Errorf("%w: a voucher for %q has another issuer, text or date than was asked for", ErrForeign, h.Text)
+		case !h.hasRoom():
+			return nil, errLongHistory
+		case owed == 0:
+			return nil, fmt.Errorf("%w: it has more vouchers than the amount takes", ErrMalformed)
+		}
+		part := min(owed, h.Amount)
+		parts, owed = append(parts, part), owed-part
+	}
+	if owed > 0 {
+		return nil, fmt.Errorf("%w: its vouchers are %d short of %d", ErrMalformed, owed, v.Amount)
+	}
+	return parts, nil
+}
+
+var errLongHistory = fmt.Errorf("%w: a voucher's history is too long; have its issuer restate it", ErrTooLarge)
+
+// spends returns the payer's spends.
+func (p *payment) spends() (spends []proof.SignedSpend) {
+	payload := p.deal.payload()
+	for i, h := range p.paid {
+		spends = append(spends, proof.SignedSpend{Owner: h.owner, Source: h.source(), Payload: payload, Signature: p.signatures[i], LastRound: p.last})
+	}
+	return spends
+}
