@@ -11,6 +11,11 @@
 //	go run ./benchmarks/run -up '--leaves 200000000 --gateways 3 --memory-cap 2GiB' -rate 150000 -duration 5m \
 //		bursts mix old-states slow-committee leader-killed surges
 //
+// The overload step prints each figure beside its mark. Its full links need a loopback of their own:
+//
+//	unshare -rn sh -c "ip link set lo up; go run ./benchmarks/run -up '--leaves 1000000' \
+//		-server-cores 0-3 -load-cores 4-31 -rate 40000 -duration 1m overload"
+//
 // It uses only the command line, the Go client and the admin ports, so
 // -keelstone may name the build of another commit, with -bench naming this one's.
 // A wrong answer or a node's death ends it with exit code 1. CPU and memory figures need Linux.
@@ -39,6 +44,8 @@ type options struct {
 	capacity                  int
 	seed                      uint64
 	bySecond                  bool
+	cases                     string
+	serverCores, loadCores    string
 }
 
 type step struct {
@@ -71,6 +78,7 @@ var steps = map[string]step{
 	"leader-old-disk": {"load, while the leader goes back to an old disk; copies one replica's data", leaderOldDisk},
 	"hostile":         {"load, with a tenth of the spends hostile", hostile},
 	"surges":          {"load, with surges of four and two times -capacity", surges},
+	"overload":        {"measure the capacity, and judge pauses, surges of -duration, floods and full links; needs -tags faults", overload},
 }
 
 func main() {
@@ -78,7 +86,7 @@ func main() {
 	flag.StringVar(&o.binary, "keelstone", "bin/keelstone", "the `binary` to measure")
 	flag.StringVar(&o.benchBinary, "bench", "", "the `binary` that sends the load (default -keelstone)")
 	flag.Uint64Var(&o.seed, "seed", uint64(rand.Uint32()), "decides the mixes, and when faults and surges come")
-	flag.IntVar(&o.capacity, "capacity", 0, "the `spends` a second that the network can certify (default -rate)")
+	flag.IntVar(&o.capacity, "capacity", 0, "the `spends` a second that the network can certify (default -rate; overload measures it)")
 	flag.BoolVar(&o.bySecond, "seconds", false, "print each second of a load with uneven traffic or faults")
 	flag.StringVar(&o.parent, "dir", "", "make the network under this `folder`, which should be on a real disk (default the temporary one)")
 	flag.StringVar(&o.up, "up", "", "`flags` for keelstone up")
@@ -86,6 +94,9 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 20*time.Second, "the length of a load")
 	flag.StringVar(&o.rates, "rates", "20000,40000,60000", "the ladder's `rates`, rising")
 	flag.IntVar(&o.rows, "rows", 10_000_000, "the `length` of the imported list")
+	flag.StringVar(&o.cases, "cases", "", "play only the cases of overload whose names match this `pattern`")
+	flag.StringVar(&o.serverCores, "server-cores", "", "keep the nodes to these `cores`, such as 0-7, with taskset")
+	flag.StringVar(&o.loadCores, "load-cores", "", "keep bench to these `cores`")
 	flag.Usage = usage
 	flag.Parse()
 	if slices.ContainsFunc(flag.Args(), func(name string) bool { return steps[name].run == nil }) {

@@ -51,13 +51,21 @@ func (n *network) path(names ...string) string {
 
 func (n *network) file() string { return n.path("network.json") }
 
+// onCores returns a command that runs on the cores listed, or on any if none is.
+func onCores(ctx context.Context, cores, binary string, args ...string) *exec.Cmd {
+	if cores == "" {
+		return exec.CommandContext(ctx, binary, args...)
+	}
+	return exec.CommandContext(ctx, "taskset", append([]string{"-c", cores, binary}, args...)...)
+}
+
 func (n *network) spawn(args ...string) (*daemon, error) {
 	out, err := os.CreateTemp(n.scratch, args[0])
 	if err != nil {
 		return nil, err
 	}
 	defer out.Close()
-	d := &daemon{cmd: exec.Command(n.binary, args...), output: out.Name(), ended: make(chan struct{})}
+	d := &daemon{cmd: onCores(context.Background(), n.serverCores, n.binary, args...), output: out.Name(), ended: make(chan struct{})}
 	d.cmd.Stdout, d.cmd.Stderr = out, out
 	if err := d.cmd.Start(); err != nil {
 		return nil, fmt.Errorf("%w; build it with `go build -o bin/keelstone ./cmd/keelstone`, or give -keelstone", err)
@@ -214,7 +222,9 @@ func numberAfter(text, label string) (number float64) {
 func (n *network) command(ctx context.Context, result any, args ...string) (*os.ProcessState, error) {
 	cmd := exec.CommandContext(ctx, n.binary, append(args, "--json")...)
 	if args[0] == "bench" {
-		cmd = exec.CommandContext(ctx, cmp.Or(n.benchBinary, n.binary), cmd.Args[1:]...)
+		cmd = onCores(ctx, n.loadCores, cmp.Or(n.benchBinary, n.binary), cmd.Args[1:]...)
+	}
+	if args[0] == "bench" && n.loadCores == "" {
 		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", halfTheCores())) // as docs/bench.md advises
 	}
 	var stderr bytes.Buffer

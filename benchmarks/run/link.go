@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os/exec"
+	"slices"
+	"strings"
+)
+
+// narrowLink returns a carrier's narrow. It limits what clients send to the gateways, and what they get
+// back, each by a tbf with these settings. The nodes' traffic with each other is left alone.
+func narrowLink(settings ...string) func(context.Context, *network) (func() error, error) {
+	return func(ctx context.Context, n *network) (func() error, error) {
+		interfaces, err := net.Interfaces()
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&net.FlagUp != 0 && i.Flags&net.FlagLoopback == 0 }) {
+			return nil, errors.New("this case slows the loopback, so it needs one of its own: use unshare -rn sh -c 'ip link set lo up; COMMAND'")
+		}
+		// With these, the loopback has the packets that Ethernet would.
+		commands := []string{"ip link set lo mtu 1500 gso_max_segs 1", "tc qdisc add dev lo root handle 1: prio bands 3 priomap" + strings.Repeat(" 0", 16)}
+		for band, end := range map[string]string{"1:2": "dport", "1:3": "sport"} {
+			commands = append(commands, "tc qdisc add dev lo parent "+band+" tbf burst 32kb latency 100ms "+strings.Join(settings, " "))
+			for _, gateway := range n.public.Gateways {
+				address, err := url.Parse(gateway)
+				if err != nil {
+					return nil, err
+				}
+				commands = append(commands, fmt.Sprintf("tc filter add dev lo parent 1: protocol ip u32 match ip %s %s 0xffff flowid %s", end, address.Port(), band))
+			}
+		}
+		widen := func() error {
+			return runAll(context.WithoutCancel(ctx), "ip link set lo mtu 65536 gso_max_segs 65535", "tc qdisc del dev lo root")
+		}
+		if err := runAll(ctx, commands...); err != nil {
+			return nil, errors.Join(err, widen())
+		}
+		return widen, nil
+	}
+}
+
+func runAll(ctx context.Context, commands ...string) error {
+	for _, command := range commands {
+		words := strings.Fields(command)
+		if out, err := exec.CommandContext(ctx, words[0], words[1:]...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%s: %w: %s", command, err, out)
+		}
+	}
+	return nil
+}

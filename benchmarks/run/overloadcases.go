@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+)
+
+var (
+	onStreams   = &carrier{name: "streams", share: 1}
+	asCalls     = &carrier{name: "calls", flags: []string{"--call-share", "1"}, share: 0.3}
+	inDatagrams = &carrier{name: "datagrams", flags: byDatagram, share: 0.2}
+
+	byDatagram = []string{"--phone-share", "1", "--phone-carrier", "datagram"}
+	byPhone    = []string{"--phone-share", "1"} // which turn to HTTPS when datagrams draw nothing
+
+	// These links carry far less than a core does, so it is they that are full.
+	fewBytes          = &carrier{name: "phones on 20 Mbit/s", flags: byPhone, share: 0.04, narrow: narrowLink("rate", "20mbit")}
+	fewPackets        = &carrier{name: "phones on 8,000 packets/s", flags: byPhone, share: 0.04, narrow: narrowLink("rate", "96mbit", "mpu", "1500")}
+	streamsOnFewBytes = &carrier{name: "streams on 20 Mbit/s", share: 0.06, narrow: narrowLink("rate", "20mbit")}
+)
+
+var overloadCases = []overloadCase{
+	{"slow-certification", onStreams, ridesOut(10, func(s *stage, to time.Time) error {
+		return s.fault(s.nodes("aggregator"), "sequencer.slow", `{"duration": "3s"}`, to)
+	})},
+	{"failure-of-2s", onStreams, ridesOut(2, failCertification)},
+	{"killed-leader", onStreams, killedLeader},
+	{"failure-of-10s", onStreams, longFailure},
+	{"surge-2x-streams", onStreams, surge(2, 90)},
+	{"surge-4x-streams", onStreams, surge(4, 90)},
+	{"surge-10x-streams", onStreams, surge(10, 90)},
+	{"surge-2x-calls", asCalls, surge(2, 90)},
+	{"surge-4x-calls", asCalls, surge(4, 90)},
+	{"surge-2x-datagrams", inDatagrams, surge(2, 90)},
+	{"surge-4x-datagrams", inDatagrams, surge(4, 90)},
+	{"flood-of-forgeries", onStreams, flood(func(c float64) []string {
+		return []string{"--rate", fmt.Sprint(c / 9), "--hostile", "0.9", "--hostile-kinds", "forged", "--reads", "recent=0,unspent=0,old=0"}
+	})},
+	{"flood-of-lookups", onStreams, flood(func(c float64) []string {
+		return []string{"--rate", "1", "--reads", fmt.Sprintf("old=%.0f/s", 2*c)}
+	})},
+	{"slow-seats", onStreams, slowSeats},
+	{"link-bytes-streams", streamsOnFewBytes, surge(4, 80)},
+	{"link-bytes-phones", fewBytes, surge(4, 80)},
+	{"link-packets-phones", fewPackets, surge(4, 80)},
+}
+
+// The shares of the capacity that cases start from.
+const busy, halfUsed = 0.8, 0.5
+
+// fault sets a fault control on some nodes, until a time.
+func (n *network) fault(nodes []string, control, body string, to time.Time) error {
+	set := func(method string) error {
+		for _, name := range nodes {
+			if _, ok := n.askAdmin(name, method, "/faults/"+control, body); !ok {
+				return fmt.Errorf("%s does not take %s: -keelstone must be built with -tags faults", name, control)
+			}
+		}
+		return nil
+	}
+	err := set(http.MethodPut)
+	time.Sleep(time.Until(to))
+	return errors.Join(err, set(http.MethodDelete))
+}
+
+func failCertification(s *stage, to time.Time) error {
+	return s.fault(s.nodes("aggregator"), "sequencer.fail", "{}", to)
+}
+
+// suffer is trouble, for a fault that needs no time to prepare.
+func (s *stage) suffer(ctx context.Context, share float64, length int, fault func(*stage, time.Time) error) (*trial, error) {
+	return s.trouble(ctx, share, length, func(from, to time.Time) error {
+		if err := sleep(ctx, time.Until(from)); err != nil {
+			return err
+		}
+		return fault(s, to)
+	})
+}
+
+// ridesOut is for a fault that must cost no spend its place.
+func ridesOut(length int, fault func(*stage, time.Time) error) func(context.Context, *stage) error {
+	return func(ctx context.Context, s *stage) error {
+		return s.losesNone(s.suffer(ctx, busy, length, fault))
+	}
+}
+
+func (s *stage) losesNone(t *trial, err error) error {
+	if err == nil {
+		s.atMost("spends refused, expired or unknown", float64(t.Refused+t.Expired+t.Unknown), 0)
+	}
+	return err
+}
+
+func killedLeader(ctx context.Context, s *stage) error {
+	return ridesOut(4, func(s *stage, to time.Time) error {
+		leader, err := s.leader(ctx)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(s.kill(ctx, leader), sleep(ctx, time.Until(to))); err != nil {
+			return err
+		}
+		_, err = s.revive(ctx, leader)
+		return err
+	})(ctx, s)
+}
+
+func slowSeats(ctx context.Context, s *stage) error {
+	return s.losesNone(s.suffer(ctx, halfUsed, 10, func(s *stage, to time.Time) error {
+		return s.fault(s.nodes("certifier")[:3], "disk.slow", `{"duration": "500ms"}`, to)
+	}))
+}
+
+func longFailure(ctx context.Context, s *stage) error {
+	const length = 10
+	t, err := s.suffer(ctx, busy, length, failCertification)
+	if err == nil {
+		s.calm(t, length)
+	}
+	return err
+}
+
+// surge offers a multiple of the capacity for -duration, of which a percentage must be certified all the while.
+func surge(times, percent float64) func(context.Context, *stage) error {
+	const (
+		// The proofs of the first seconds are for spends from before.
+		inFlight = 3
+		// Proofs come a round at a time, so a stretch of this many seconds may gain or lose a tenth by chance.
+		stretch = 10
+		// Beyond this multiple, reading the requests is itself too much for refusals to be quick.
+		promptUpTo, promptMs = 4, 250
+	)
+	return func(ctx context.Context, s *stage) error {
+		length := max(int(s.duration.Seconds()), inFlight+stretch)
+		t, err := s.trouble(ctx, halfUsed, length, nil, "--burst", fmt.Sprintf("times=%v,at=%ds,for=%ds", times/halfUsed, leadIn, length))
+		if err != nil {
+			return err
+		}
+		least := math.Inf(1)
+		for from := leadIn + inFlight; from+stretch <= leadIn+length; from++ {
+			least = min(least, float64(t.report.Period(from, from+stretch).Proofs)/stretch)
+		}
+		s.atLeast(fmt.Sprintf("%% of C certified in the worst %d s", stretch), 100*least/s.capacity, percent)
+		if wait := t.report.Period(leadIn, leadIn+length).RefusalWait.P99; wait != nil && times <= promptUpTo && s.carrier.narrow == nil {
+			s.atMost("refusals' p99 in ms", *wait, promptMs)
+		}
+		s.calm(t, length)
+		return nil
+	}
+}
+
+// flood has another caller send what bench does with these flags, given the capacity.
+func flood(flags func(capacity float64) []string) func(context.Context, *stage) error {
+	const length = 10
+	return func(ctx context.Context, s *stage) error {
+		var sound, flooder struct{ Token string }
+		for name, into := range map[string]any{"sound": &sound, "flooder": &flooder} {
+			if _, err := s.command(ctx, into, "token", "add", "--dir", s.path(), name, "--rate", "1000000"); err != nil {
+				return err
+			}
+		}
+		return s.losesNone(s.trouble(ctx, halfUsed, length, func(from, _ time.Time) error {
+			_, err := s.bench(ctx, 1, append(flags(s.capacity), "--token", flooder.Token, "--connections", "100",
+				"--start", from.Format(time.RFC3339Nano), "--duration", seconds(length).String())...)
+			return err
+		}, "--token", sound.Token))
+	}
+}
