@@ -10,7 +10,9 @@ var cutBugs = []bug{
 	plant("cut-uses-up-the-terms", fenceFile, `to.Term <= max(from.Term, Ceiling(now, from.Term)) && `, ``).in(sim.Forgeries),
 	plant("cut-uses-up-the-indexes", fenceFile, ` && to.Index-min(to.Index, from.Index) <= leap`, ``).in(sim.Forgeries),
 	plant("split-not-in-the-roster", moveFile, `m.splits() && !slices.Contains(`, `false && !slices.Contains(`).in(sim.Forgeries),
-	plant("mark-needs-no-ack", "internal/consensus/fence/ack.go", `(acknowledged || len(`, `(acknowledged || true || len(`).in(sim.LyingReplicas),
+	plant("mark-needs-no-ack", "internal/consensus/fence/verify.go", `if acknowledged || len(`, `if acknowledged || true || len(`).in(sim.LyingReplicas),
+	plant("mark-verified-by-an-old-roster", "internal/consensus/fence/verify.go", `if r.env.Roster() == nodes {`, `if true {`).
+		by("internal/consensus/fence", "TestAKeyThatLeavesWhileItsAckIsVerifiedDoesNotCount"),
 	plant("cut-needs-no-cosignature", moveFile, `if len(replicas) == 1 {`, `if true {`).in(sim.LyingReplicas),
 	plant("follower-cosigns-anything", "internal/shard/cosign/signer.go", `case held == a.Passage:`, `case true:`).in(sim.LyingReplicas),
 	plant("follower-stores-anything", "internal/consensus/shardlog/vet.go", `case a.verdict != nil:`, `case false:`).in(sim.FalseEntries),

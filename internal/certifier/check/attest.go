@@ -1,12 +1,10 @@
 package check
 
 import (
-	"crypto/ed25519"
-
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
-	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/internal/crypto/signing"
 )
 
 func (c *Checker) attest(leader string, step wire.StepID, fact attest.Fact) {
@@ -15,8 +13,8 @@ func (c *Checker) attest(leader string, step wire.StepID, fact attest.Fact) {
 		return // the leader asks again, by when a new licence may have come
 	}
 	if c.brief.Attesting {
-		signature := ed25519.Sign(c.env.Key, fact.Statement(c.env.Network.ID, c.brief.Epoch))
-		c.env.Send(leader, &wire.Attestation{StepID: step, Signature: proof.Signature(signature), Licence: licence})
+		signature := signing.Sign(c.env.Key, fact.Statement(c.env.Network.ID, c.brief.Epoch))
+		c.env.Send(leader, &wire.Attestation{StepID: step, Signature: signature, Licence: licence})
 	}
 }
 

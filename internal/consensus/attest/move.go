@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -88,7 +89,7 @@ func (m Move) statement(network proof.Hash) []byte {
 
 // Sign returns the signature of the shard's replica that has this number and key.
 func (m Move) Sign(network proof.Hash, replica int, key ed25519.PrivateKey) wire.MoveSignature {
-	return wire.MoveSignature{Replica: uint8(replica), Signature: proof.Signature(ed25519.Sign(key, m.statement(network)))}
+	return wire.MoveSignature{Replica: uint8(replica), Signature: signing.Sign(key, m.statement(network))}
 }
 
 // VerifyOffer checks that the shard's replicas signed an offer's move with their present keys,

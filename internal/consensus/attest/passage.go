@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -55,7 +56,7 @@ func (p Passage) statement(network proof.Hash) []byte {
 
 // Sign returns the cosignature of the shard's replica that has this number and key.
 func (p Passage) Sign(network proof.Hash, replica int, key ed25519.PrivateKey) wire.Cosignature {
-	return wire.Cosignature{Replica: uint8(replica), Signature: proof.Signature(ed25519.Sign(key, p.statement(network)))}
+	return wire.Cosignature{Replica: uint8(replica), Signature: signing.Sign(key, p.statement(network))}
 }
 
 // SignedBy reports whether a replica made the signature with its present key.

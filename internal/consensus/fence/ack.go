@@ -2,7 +2,6 @@ package fence
 
 import (
 	"crypto/ed25519"
-	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
@@ -24,16 +23,9 @@ func SignAck(network proof.Hash, key ed25519.PrivateKey, shard uint16, replica u
 
 // valid reports whether a follower of the claim's owner signed it, with its present key.
 func (a Ack) valid(network proof.Hash, r *roster.Roster, c Claim) bool {
-	message := statement(ackTag, network, c.Shard, a.Replica, c.Term, a.Index)
-	return a.Replica != c.Replica && signedNowBy(r, roster.AggregatorName(c.Shard, int(a.Replica)), message, a.Signature)
+	return a.Replica != c.Replica && signedNowBy(r, roster.AggregatorName(c.Shard, int(a.Replica)), a.message(network, c), a.Signature)
 }
 
-// borneOut reports whether the leader signed the mark, and a follower has acknowledged
-// the entry, if the shard has any. One is enough however large the shard, so nodes need
-// not agree on its size while it grows. The other acks may be a moved replica's.
-func (n *Note) borneOut(network proof.Hash, r *roster.Roster) bool {
-	acknowledged := len(n.Acks) < roster.MaxReplicas && slices.ContainsFunc(n.Acks, func(a Ack) bool {
-		return a.Index >= n.Mark.Index && a.valid(network, r, n.Claim)
-	})
-	return (acknowledged || len(r.Replicas(n.Claim.Shard)) == 1) && n.Mark.current(network, r, n.Claim.Shard)
+func (a Ack) message(network proof.Hash, c Claim) []byte {
+	return statement(ackTag, network, c.Shard, a.Replica, c.Term, a.Index)
 }

@@ -49,8 +49,12 @@ type Marker struct {
 
 // NewMarker returns the marker of the leader that was granted claim.
 func NewMarker(env loop.Env, claim Claim) *Marker {
-	share := time.Duration(len(env.Roster().Shards())) * time.Second / allMarks
-	return &Marker{env: env, claim: claim, spacing: min(max(share, markSpacing), maxSpacing)}
+	return &Marker{env: env, claim: claim, spacing: spacingAmong(len(env.Roster().Shards()))}
+}
+
+// spacingAmong is the time between one shard's marks in a network of so many.
+func spacingAmong(shards int) time.Duration {
+	return min(max(time.Duration(shards)*time.Second/allMarks, markSpacing), maxSpacing)
 }
 
 // SetDues gives the source of the dues that go with each mark. It is told the index of that.

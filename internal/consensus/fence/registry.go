@@ -46,6 +46,7 @@ type Registry struct {
 	state   state
 
 	suspension suspensions
+	unverified unverified
 
 	activeAt  time.Duration
 	heardAt   map[uint16]time.Duration // when each shard's leader last sent a mark
@@ -126,7 +127,7 @@ func (r *Registry) Handle(from roster.Node, m any) bool {
 		}
 	case *Note:
 		if r.answers(from, m.Claim) {
-			reply = r.note(m)
+			reply = r.note(m, false)
 		}
 	case *Ping:
 		if r.serving() {
@@ -184,15 +185,16 @@ func (r *Registry) grant(c Claim) any {
 	return &Granted{Claim: c, Grant: g, Mark: rec.Mark}
 }
 
-// note checks even the leader's own signature: candidates ignore a grant that comes with a bad one.
-func (r *Registry) note(n *Note) any {
+// note has even the leader's own signature verified: candidates ignore a grant that comes with a bad one.
+func (r *Registry) note(n *Note, verified bool) any {
 	rec := r.known(n.Claim.Shard)
 	switch {
 	case n.Mark.Term != n.Claim.Term || n.Mark.Replica != n.Claim.Replica:
 		return nil
 	case n.Mark.Term < rec.Claim.Term:
 		return &Refused{rec.Claim}
-	case n.Mark != r.record(n.Claim.Shard).Mark && !n.borneOut(r.env.Network.ID, r.env.Roster()):
+	case n.Mark != r.record(n.Claim.Shard).Mark && !verified:
+		r.queue(n)
 		return nil
 	}
 	suspended := r.suspension.obeyed.Covers(r.env.Roster().Version, n.Claim.Shard)

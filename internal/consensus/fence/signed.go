@@ -32,6 +32,7 @@ import (
 	"fmt"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -47,7 +48,7 @@ const (
 type Signature [ed25519.SignatureSize]byte
 
 func sign(key ed25519.PrivateKey, message []byte) Signature {
-	return Signature(ed25519.Sign(key, message))
+	return Signature(signing.Sign(key, message))
 }
 
 // Claim is a replica's signed bid to lead one term. The zero Claim is no claim.

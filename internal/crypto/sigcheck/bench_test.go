@@ -1,6 +1,8 @@
 package sigcheck
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"runtime"
 	"slices"
@@ -82,4 +84,19 @@ func BenchmarkAllCores(b *testing.B) {
 		}
 	})
 	b.ReportMetric(b.Elapsed().Seconds()*1e6*float64(runtime.GOMAXPROCS(0))/float64(b.N*Batch), "us/spend")
+}
+
+func BenchmarkNodeSignatures(b *testing.B) {
+	signed := make([]Signed, 64)
+	for i := range signed {
+		key, message := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i)}, ed25519.SeedSize)), make([]byte, 67)
+		signed[i] = Signed{proof.PublicKey(key[ed25519.SeedSize:]), message, proof.Signature(ed25519.Sign(key, message))}
+	}
+	for _, size := range []int{1, 2, 4, 8, 16, 64} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			for b.Loop() {
+				Messages(signed[:size])
+			}
+		})
+	}
 }

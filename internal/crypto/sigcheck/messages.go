@@ -22,13 +22,24 @@ var checkFitting = func(signed []Signed, _ []bool) (rest []int) {
 	return rest
 }
 
-// Messages returns whether each signature is valid, by the rule for spends. Pass
-// at most Batch. Messages of 48 to 175 bytes are the quickest.
+// Messages returns whether each signature is valid, by the rule for spends.
+// Messages of 48 to 175 bytes are the quickest.
 func Messages(signed []Signed) (valid []bool) {
 	valid = make([]bool, len(signed))
+	for first := 0; first < len(signed); first += Batch {
+		checkMessages(signed[first:min(first+Batch, len(signed))], valid[first:])
+	}
+	return valid
+}
+
+func checkMessages(signed []Signed, valid []bool) {
+	if s := &signed[0]; len(signed) == 1 { // it would leave seven lanes idle
+		valid[0] = sigrule.Verify(s.Key, s.Message, s.Signature)
+		return
+	}
 	rest := checkFitting(signed, valid)
 	if len(rest) == 0 {
-		return valid
+		return
 	}
 	v := libraryVerifiers.Get().(*ed25519.BatchVerifier)
 	defer libraryVerifiers.Put(v)
@@ -40,5 +51,4 @@ func Messages(signed []Signed) (valid []bool) {
 	for n, i := range rest {
 		valid[i] = verdicts[n]
 	}
-	return valid
 }
