@@ -6,8 +6,15 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
 	"slices"
+	"strings"
 
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -18,6 +25,26 @@ type Seed [32]byte
 func NewSeed() (s Seed) {
 	rand.Read(s[:])
 	return s
+}
+
+// SeedFile reads a seed of 64 hex digits. If the file is not there, it first writes a new seed to it.
+func SeedFile(path string) (Seed, error) {
+	err := disk.CreatePath(path, 0o600, func(w io.Writer) error {
+		_, err := fmt.Fprintf(w, "%x\n", NewSeed())
+		return err
+	})
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return Seed{}, err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Seed{}, err
+	}
+	seed, err := proof.ParseHash(strings.Join(strings.Fields(strings.TrimPrefix(string(text), "\ufeff")), ""))
+	if err != nil { // which may quote the secret
+		return Seed{}, fmt.Errorf("%s: a seed is 64 hex digits, in plain text or UTF-8", path)
+	}
+	return Seed(seed), nil
 }
 
 func newNonce() (n nonce) {

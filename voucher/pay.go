@@ -80,15 +80,16 @@ func (w *Wallet) answer(ctx context.Context, b bill) (*payment, error) {
 // earlier returns the bill's payment that is open or has committed, if there is one.
 func (w *Wallet) earlier(ctx context.Context, b *bill) (*payment, error) {
 	tag := w.records.billTag(b)
-	for _, p := range w.outbox() { // first, as a deal is marked paid when it leaves the outbox
-		if p.nonce == b.nonce && w.records.billTag(&p.bill) == tag {
-			return p, nil
-		}
-	}
+	open := w.outbox() // first, as a deal is marked paid when it leaves the outbox
 	w.mu.Lock()
 	name, paid := w.paid[tag]
 	w.mu.Unlock()
 	if !paid {
+		for _, p := range open {
+			if p.nonce == b.nonce && w.records.billTag(&p.bill) == tag {
+				return p, w.enter(ctx, p) // as the store may have failed last time
+			}
+		}
 		return nil, nil
 	}
 	found, err := load(ctx, w.records, []string{name}, parsePayment)

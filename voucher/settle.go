@@ -16,14 +16,13 @@ func unsettled(cause error) error { return fmt.Errorf("%w: %w", ErrUnsettled, ca
 
 // enter puts a payment in the outbox. No signature for it may leave before: the tree holds only the deal's
 // hash, so a voucher that is bound to a deal which nobody remembers is frozen for good.
+//
+// It stays in the outbox if the store fails, since the record may be there all the same, and a bill must not get a second.
 func (w *Wallet) enter(ctx context.Context, p *payment) error {
-	if err := w.records.put(ctx, w.records.paymentName(openRecord, p), p.encode()); err != nil {
-		return err
-	}
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	w.open[p.deal.payload()] = p
-	return nil
+	w.mu.Unlock()
+	return w.records.put(ctx, w.records.paymentName(openRecord, p), p.encode())
 }
 
 func (w *Wallet) outbox() []*payment {
@@ -158,6 +157,7 @@ func (w *Wallet) catchUp(ctx context.Context, p *payment) (over bool, err error)
 // Sync brings the wallet up to date with its store and the network. It settles the deals that have ended, drops
 // vouchers that a copy of the wallet has spent, and returns how many deals are still open. It sends no spend,
 // since a sale may have been abandoned. Call it after Open, and about once a minute while any deal is open.
+// The first call looks every voucher up, at its token's rate. The wallet can be used meanwhile.
 func (w *Wallet) Sync(ctx context.Context) (open int, err error) {
 	if err := w.read(ctx); err != nil {
 		return len(w.outbox()), err
@@ -170,10 +170,9 @@ func (w *Wallet) Sync(ctx context.Context) (open int, err error) {
 		_, err := w.catchUp(ctx, p)
 		failures = append(failures, err)
 	}
-	var ids []proof.Hash
-	for _, v := range w.Vouchers() {
-		ids = append(ids, v.ID)
-	}
+	w.mu.Lock()
+	ids := slices.Collect(maps.Keys(w.doubted))
+	w.mu.Unlock()
 	known := facts{}
 	failures = append(failures, w.prove(ctx, known, ids, 0), w.dropSpent(ctx, known))
 	return len(w.outbox()), errors.Join(failures...)

@@ -2,6 +2,7 @@ package voucher
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -55,6 +56,20 @@ func TestASeedAndAStoreGiveTheBalanceBack(t *testing.T) {
 		if _, err := Open(ctx, config); err == nil || !strings.Contains(err.Error(), other) {
 			t.Errorf("with one record in place of another, Open says: %v", err)
 		}
+	}
+}
+
+func TestASeedFileIsMadeOnceAndReadAsTyped(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "seed")
+	seed := must(SeedFile(path))
+	again := must(SeedFile(path))
+	want(t, os.WriteFile(path, fmt.Appendf(nil, "\ufeff%X %x \r\n", seed[:16], seed[16:]), 0o600), nil)
+	if seed == (Seed{}) || again != seed || must(SeedFile(path)) != seed {
+		t.Error("the seed changed")
+	}
+	want(t, os.WriteFile(path, nil, 0o600), nil)
+	if second(SeedFile(path)) == nil {
+		t.Error("an empty file gave a seed")
 	}
 }
 

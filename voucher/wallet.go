@@ -36,6 +36,7 @@ type Wallet struct {
 	open     map[proof.Hash]*payment // by the deal's payload
 	paid     map[string]string       // the name of each paid bill's record, by the bill's tag
 	reserved map[proof.Hash]*bill    // vouchers that are picked for a bill, and not signed away
+	doubted  map[proof.Hash]bool     // held vouchers that Sync has yet to look up: their records may be old, or are gone
 	spent    map[proof.Hash]bool     // dropped since Open, so that a call which read them earlier cannot bring them back
 }
 
@@ -55,7 +56,7 @@ func Open(ctx context.Context, c Config) (*Wallet, error) {
 	w := &Wallet{
 		keys: k, client: c.Client, records: newRecords(k, c.Store), signing: make(chan struct{}, 1),
 		held: map[proof.Hash]*history{}, open: map[proof.Hash]*payment{}, paid: map[string]string{},
-		reserved: map[proof.Hash]*bill{}, spent: map[proof.Hash]bool{},
+		reserved: map[proof.Hash]*bill{}, doubted: map[proof.Hash]bool{}, spent: map[proof.Hash]bool{},
 	}
 	if err := w.read(ctx); err != nil {
 		return nil, err
@@ -69,11 +70,17 @@ func (w *Wallet) read(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	seen := map[string]bool{}
+	unlisted := map[string]proof.Hash{}
 	for _, v := range w.Vouchers() {
-		seen[w.records.voucherName(v.ID)] = true
+		unlisted[w.records.voucherName(v.ID)] = v.ID
 	}
-	unseen := slices.DeleteFunc(names[heldRecord], func(name string) bool { return seen[name] })
+	var unseen []string
+	for _, name := range names[heldRecord] {
+		if _, seen := unlisted[name]; !seen {
+			unseen = append(unseen, name)
+		}
+		delete(unlisted, name)
+	}
 	vouchers, err := load(ctx, w.records, unseen, func(data []byte) (*history, error) {
 		h, _, err := parseVoucher(data)
 		if err != nil || !w.owns(h.owner, h.nonce) {
@@ -91,6 +98,12 @@ func (w *Wallet) read(ctx context.Context) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.hold(vouchers)
+	for _, h := range vouchers {
+		w.doubted[h.id] = true
+	}
+	for _, id := range unlisted {
+		w.doubted[id] = true
+	}
 	for _, p := range payments {
 		if w.isParty(p) {
 			w.open[p.deal.payload()] = p
@@ -143,6 +156,7 @@ func (w *Wallet) dropSpent(ctx context.Context, known facts) error {
 	var gone []proof.Hash
 	w.mu.Lock()
 	for id, a := range known {
+		delete(w.doubted, id)
 		if a.Spent && w.held[id] != nil {
 			delete(w.held, id)
 			w.spent[id], gone = true, append(gone, id)

@@ -23,7 +23,7 @@ func TestWallets(t *testing.T) {
 			tenVouchersPayInOneRound, aStaleVoucherSpoilsNoOther, aSwapMovesBothOrNeither, anAbandonedPaymentIsNeverMade,
 			aSaleIsPaidOnce, aPhoneSignsWithNoSignal, aRestatedTicketFitsACode, aWalletDiesAtEachWrite, aLostRecordComesBackFromTheOtherParty,
 			cheatsGetNoGoods, badInvoicesCostNothing, aChipSigns, anIssuerTallies, vouchersLapse, smallChangeIsMerged,
-			aFullHistoryIsRestated, aLeafHasTheFirstRoundThatHoldsIt,
+			aFullHistoryIsRestated, aFailedWriteMakesNoSecondPayment, aLeafHasTheFirstRoundThatHoldsIt,
 		} {
 			own := *n
 			own.issuer = n.reopen(&Wallet{keys: keys{seed: NewSeed()}, client: n.client}, newMemory())
@@ -209,6 +209,37 @@ func aWalletDiesAtEachWrite(n *town) {
 			n.settled(n.reopen(buyer, lives[0].Store), n.euro.Of(20-15*sold), n.tickets.Of(sold))
 			n.settled(n.reopen(seller, lives[1].Store), n.euro.Of(15*sold), n.tickets.Of(1-sold))
 		}
+	}
+}
+
+// unsure is a Store whose writes fail, and may be made all the same.
+type unsure struct {
+	Store
+	writes bool
+}
+
+func (u unsure) Put(ctx context.Context, account, name string, data []byte) error {
+	if u.writes {
+		_ = u.Store.Put(ctx, account, name, data)
+	}
+	return context.DeadlineExceeded
+}
+
+func aFailedWriteMakesNoSecondPayment(n *town) {
+	for _, writes := range []bool{false, true} {
+		alice, sale := n.purse(n.euro.Of(1), 20), must(n.wallet().Invoice(n.ctx, n.euro.Of(5)))
+		store, twin := alice.records.store, n.reopen(alice, alice.records.store)
+		n.settled(twin, n.euro.Of(20))
+		alice.records.store = unsure{store, writes}
+		want(n, second(alice.Sign(n.ctx, must(ParseInvoice(sale.Invoice())))), context.DeadlineExceeded)
+		alice.records.store = store
+		payment := n.sign(alice, sale)
+		if open := n.reopen(alice, store).outbox(); len(open) != 1 {
+			n.Errorf("the store has %d payments of one invoice", len(open))
+		}
+		want(n, alice.Submit(n.ctx, payment), nil)
+		want(n, sale.Collect(n.ctx, payment), nil)
+		n.settled(twin, n.euro.Of(15))
 	}
 }
 

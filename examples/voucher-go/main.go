@@ -1,20 +1,18 @@
-// Command voucher-go issues vouchers, pays with several and gives change, cuts a history
-// short, restores a wallet from its backup, and tries to spend a voucher twice.
+// Command voucher-go issues vouchers, pays at a till, resells a ticket, restores a wallet
+// from its seed, and redeems. docs/vouchers.md explains each call.
 //
 //	go run ./examples/voucher-go net/network.json
 package main
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"log"
 	"os"
-	"path/filepath"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/voucher"
 )
 
 func main() {
@@ -23,130 +21,66 @@ func main() {
 		log.Print("usage: voucher-go NETWORK_FILE")
 		os.Exit(2)
 	}
-	network, err := proof.LoadNetwork(os.Args[1])
-	if err == nil {
-		err = run(context.Background(), network, log.New(os.Stdout, "", 0))
+	run(context.Background(), must(proof.LoadNetwork(os.Args[1])), log.New(os.Stdout, "", 0))
+}
+
+func run(ctx context.Context, network *proof.Network, out *log.Logger) {
+	c := must(client.New(network, client.Options{Token: os.Getenv("KEELSTONE_TOKEN")}))
+	defer c.Close()
+	dir := must(os.MkdirTemp("", "wallets"))
+	defer os.RemoveAll(dir)
+	open := func(seed voucher.Seed) *voucher.Wallet {
+		return must(voucher.Open(ctx, voucher.Config{Client: c, Seed: seed, Store: voucher.Folder(dir)}))
 	}
+	alicesSeed := voucher.NewSeed()
+	town, cafe, alice, bob := open(voucher.NewSeed()), open(voucher.NewSeed()), open(alicesSeed), open(voucher.NewSeed())
+
+	euro := voucher.Terms{Issuer: town.Issuer(), Text: "EUR"}
+	ticket := voucher.Terms{Issuer: town.Issuer(), Text: "Concert"}.Of(1)
+	must(town.Issue(ctx, euro.Of(10), 3))
+	must(town.Issue(ctx, ticket, 1))
+	check(pay(ctx, town, must(alice.Invoice(ctx, euro.Of(30)))))
+	check(pay(ctx, town, must(bob.Invoice(ctx, ticket))))
+	out.Print("The town gives Alice three vouchers of 10, and Bob a ticket")
+
+	oldPhone := open(alicesSeed)
+	check(pay(ctx, alice, must(cafe.Invoice(ctx, euro.Of(17)))))
+	out.Printf("Alice pays the cafe %d, and keeps %d", cafe.Balance(euro), alice.Balance(euro))
+
+	if err := pay(ctx, oldPhone, must(cafe.Invoice(ctx, euro.Of(30)))); !errors.Is(err, voucher.ErrAborted) {
+		log.Fatal("a double spend ended with ", err)
+	}
+	out.Printf("Her old phone offers all 30 again. The deal aborts, and the cafe still has %d", cafe.Balance(euro))
+
+	alice = open(alicesSeed)
+	must(alice.Sync(ctx))
+	out.Printf("A new phone with only her seed finds %d", alice.Balance(euro))
+
+	check(pay(ctx, alice, must(bob.Offer(ctx, ticket, euro.Of(13)))))
+	out.Printf("She buys Bob's ticket for %d, in one deal", bob.Balance(euro))
+
+	restated := must(town.Restate(ctx, must(alice.Export(ctx, alice.Vouchers()[0].ID))))
+	check(alice.Import(ctx, restated))
+	out.Printf("The town restates it in %d bytes", len(restated))
+
+	tally := must(town.Tally(ctx, euro, must(cafe.Redeem(ctx, euro, "cafe"))))
+	out.Printf("The cafe redeems %d. Vouchers with something left: %d", tally.Redeemed["cafe"], len(tally.Unredeemed))
+}
+
+// pay plays both sides of a sale. Only the invoice and the payment pass between them.
+func pay(ctx context.Context, payer *voucher.Wallet, sale *voucher.Sale) error {
+	invoice := must(voucher.ParseInvoice(sale.Invoice())) // an app shows its Price and Goods here
+	payment := must(payer.Sign(ctx, invoice))
+	return errors.Join(sale.Collect(ctx, payment), payer.Await(ctx, payment))
+}
+
+func check(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-// town is a cafe that issues vouchers, and its customers.
-type town struct {
-	cafe, alice, bob, carol *Wallet
-	dir                     string
-	out                     *log.Logger
-}
-
-func newTown(network *proof.Network, c *client.Client, dir string, out *log.Logger) *town {
-	mint := Mint{Network: network, Client: c}
-	wallet := func(name string) *Wallet {
-		_, key, _ := ed25519.GenerateKey(nil) // the system's randomness does not fail
-		return NewWallet(mint, key, filepath.Join(dir, name))
-	}
-	cafe := wallet("the cafe")
-	cafe.Issuer, mint.Issuer = cafe.Owner(), cafe.Owner()
-	return &town{cafe, wallet("Alice"), wallet("Bob"), wallet("Carol"), dir, out}
-}
-
-func run(ctx context.Context, network *proof.Network, out *log.Logger) error {
-	dir, err := os.MkdirTemp("", "wallets")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	// Keep this folder as long as the wallets. It tells a refusal from a spend that may have got through, and has the newest round.
-	sent := client.Folder(filepath.Join(dir, "sent"))
-	c, err := client.New(network, client.Options{Token: os.Getenv("KEELSTONE_TOKEN"), Sent: sent})
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	t := newTown(network, c, dir, out)
-	for _, scene := range []func() error{
-		func() error { return t.issue(ctx, t.alice, 5) },
-		func() error { return t.issue(ctx, t.alice, 3) },
-		func() error { return t.alice.BackUp(filepath.Join(dir, "old backup")) },
-		func() error { return t.pay(ctx, t.alice, t.bob, 7) },
-		func() error { return t.pay(ctx, t.bob, t.carol, 6) },
-		func() error { return t.renew(ctx, t.carol) },
-		func() error { return t.losePhone(ctx) },
-		func() error { return t.spendTwice(ctx) },
-	} {
-		if err := scene(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func name(w *Wallet) string { return filepath.Base(w.path) }
-
-func (t *town) issue(ctx context.Context, to *Wallet, amount uint64) error {
-	invoice, err := to.Invoice(ctx, amount)
-	if err != nil {
-		return err
-	}
-	v, err := t.cafe.Issue(ctx, rand.Text(), invoice.Output)
-	if err != nil {
-		return err
-	}
-	t.out.Printf("The cafe issues %s a voucher of %d", name(to), v.Amount)
-	return to.Receive(invoice, []Voucher{v})
-}
-
-func (t *town) pay(ctx context.Context, from, to *Wallet, price uint64) error {
-	invoice, err := to.Invoice(ctx, price)
-	if err != nil {
-		return err
-	}
-	vouchers, err := from.Pay(ctx, invoice)
-	if err != nil {
-		return err
-	}
-	t.out.Printf("%s pays %s %d, and keeps %d. Vouchers: %d", name(from), name(to), price, from.Balance(), len(vouchers))
-	return to.Receive(invoice, vouchers) // needs only the network file and the issuer's key
-}
-
-func (t *town) renew(ctx context.Context, w *Wallet) error {
-	invoice, err := w.Invoice(ctx, w.Balance())
-	if err != nil {
-		return err
-	}
-	old, err := w.Surrender(ctx, invoice)
-	if err != nil {
-		return err
-	}
-	v, err := t.cafe.Renew(ctx, old)
-	if err != nil {
-		return err
-	}
-	t.out.Printf("%s trades %d vouchers for one of %d, which cuts a history of %d transfers to %d", name(w), len(old), v.Amount, len(old[0].Transfers), len(v.Transfers))
-	return w.Receive(invoice, []Voucher{v})
-}
-
-func (t *town) losePhone(ctx context.Context) error {
-	backup := filepath.Join(t.dir, "Carol's backup")
-	if err := t.carol.BackUp(backup); err != nil {
-		return err
-	}
-	restored, err := OpenWallet(t.carol.Mint, backup)
-	if err != nil {
-		return err
-	}
-	return t.pay(ctx, restored, t.cafe, 4)
-}
-
-// spendTwice uses Alice's old copies, which still check offline. Only the network knows that she has spent them.
-func (t *town) spendTwice(ctx context.Context) error {
-	stale, err := OpenWallet(t.alice.Mint, filepath.Join(t.dir, "old backup"))
-	if err != nil {
-		return err
-	}
-	if err := t.pay(ctx, stale, t.cafe, 5); !errors.Is(err, ErrConflict) {
-		return errors.Join(errors.New("expected a conflict"), err)
-	}
-	t.out.Print("Alice pays again from an old backup: conflict")
-	return nil
+func must[T any](value T, err error) T {
+	check(err)
+	return value
 }

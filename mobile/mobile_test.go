@@ -1,0 +1,96 @@
+package mobile
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cli"
+	"keelstone.example/keelstone/test/simhost"
+	"keelstone.example/keelstone/test/testnet"
+)
+
+// softChip answers in the forms that a phone's key store does.
+type softChip struct {
+	key             *ecdsa.PrivateKey
+	android, locked bool
+}
+
+func (c *softChip) PublicKey() ([]byte, error) {
+	if c.android {
+		return x509.MarshalPKIXPublicKey(c.key.Public())
+	}
+	return c.key.PublicKey.Bytes()
+}
+
+func (c *softChip) SignDigest(digest []byte) ([]byte, error) {
+	if c.locked {
+		return nil, errors.New("the user said no")
+	}
+	return ecdsa.SignASN1(rand.Reader, c.key, digest)
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func TestAnAppBuysATicketWithItsChip(t *testing.T) {
+	simhost.Test(t, cli.Run, func(t *testing.T) {
+		want := func(err error, label string) {
+			t.Helper()
+			if (err == nil) != (label == "") || err != nil && !strings.HasPrefix(err.Error(), label) {
+				t.Fatalf("got %v, want %q", err, label)
+			}
+		}
+		nodes := testnet.Start(t, testnet.Config{Dir: t.TempDir(), Init: []string{"--replicas", "1", "--archive", "none"}})
+		c := must(Connect(must(os.ReadFile(nodes.File())), "", t.TempDir()))
+		defer c.Close()
+		store, seed, chip := FolderStore(t.TempDir()), RandomSeed(), &softChip{key: must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))}
+		venue, phone := must(c.OpenWallet(RandomSeed(), store, nil)), must(c.OpenWallet(seed, store, chip))
+		issuer := venue.wallet.Issuer().String()
+		euro, ticket := NewTerms(issuer, "EUR", 0), NewTerms(issuer, "Ticket", 0)
+		must(venue.wallet.Issue(t.Context(), must(euro.parse()).Of(10), 3))
+		must(venue.wallet.Issue(t.Context(), must(ticket.parse()).Of(1), 1))
+		topUp := must(phone.Invoice(euro, 30))
+		want(topUp.Collect(must(venue.Sign(must(ParseInvoice(topUp.Invoice()))))), "")
+
+		chip.android, chip.locked = true, true
+		phone = must(c.OpenWallet(seed, store, chip))
+		sale := must(venue.Offer(ticket, 1, euro, 25))
+		invoice := must(ParseInvoice(sale.Invoice()))
+		want(second(phone.Sign(invoice)), "[failed]")
+		chip.locked = false
+		payment := must(phone.Sign(invoice))
+		time.AfterFunc(2*time.Second, c.Interrupt)
+		want(phone.AwaitPayment(payment), "[unsettled]")
+		want(sale.Collect(payment), "")
+		want(sale.Collect(payment), "[closed]")
+		want(phone.AwaitPayment(payment), "")
+
+		receipt := must(phone.Receipts()).Get(1)
+		if must(phone.Balance(euro)) != 5 || must(phone.Balance(invoice.GoodsTerms())) != 1 || receipt.SaleID != sale.SaleID() || *receipt.GoodsTerms != *ticket {
+			t.Errorf("the phone has %v, and the receipt %+v", phone.Vouchers().list, receipt)
+		}
+		held := phone.Vouchers().Get(0)
+		if shown := must(c.Verify(issuer, must(phone.ExportVoucher(held.StateID)))); shown.Serial != held.Serial {
+			t.Errorf("%+v verifies as %+v", held, shown)
+		}
+		want(phone.Redeem(euro, "Alice"), "")
+		want(second(phone.Offer(euro, 1, ticket, 1)), "[funds]")
+		want(second(phone.Invoice(euro, -1)), "[malformed]")
+		want(second(phone.Invoice(nil, 1)), "[failed]")
+		want(second(phone.Sign(nil)), "[failed]")
+		want(second(c.OpenWallet(seed[1:], store, nil)), "[malformed]")
+	})
+}

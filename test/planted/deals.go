@@ -1,0 +1,24 @@
+package main
+
+const (
+	dealFile   = "voucher/deal.go"
+	settleFile = "voucher/settle.go"
+)
+
+func (b bug) inTheMarket() bug { return b.by("voucher", "TestValueIsNeverMadeLostOrFrozen") }
+
+var dealBugs = []bug{
+	plant("deal-counts-a-late-leg", dealFile, ` && a.Round <= d.last:`, `:`).inTheMarket(),
+	plant("deal-counts-a-leg-bound-elsewhere", dealFile, `a.Spent && a.Payload == payload &&`, `a.Spent && !payload.IsZero() &&`).inTheMarket(),
+	plant("deal-commits-with-a-leg-unspent", dealFile, `		default:
+`, `		case a.AsOf == 0:
+`).inTheMarket(),
+	plant("deal-aborts-before-its-last-round", dealFile, `a.AsOf >= d.last:`, `a.AsOf+30 >= d.last && a.AsOf > 0:`).inTheMarket(),
+	plant("deal-refunds-a-leg-bound-elsewhere", dealFile, `f.bound(id, d.payload())`, `f[id].Spent`).inTheMarket(),
+	plant("deal-refunds-no-late-leg", dealFile, `f.bound(id, d.payload())`, `f.bound(id, d.payload()) && f[id].Round <= d.last`).inTheMarket(),
+	plant("deal-forgotten-while-its-signatures-live", settleFile, `known[h.id].AsOf < p.last`, `false`).inTheMarket(),
+	plant("deal-not-stored-before-it-is-signed-away", settleFile,
+		`return w.records.put(ctx, w.records.paymentName(openRecord, p), p.encode())`, `return nil`).inTheMarket(),
+	plant("deal-aborts-a-round-early", dealFile, `a.AsOf >= d.last:`, `a.AsOf+1 >= d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
+	plant("deal-refuses-a-leg-in-its-last-round", dealFile, `a.Round <= d.last:`, `a.Round < d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
+}
