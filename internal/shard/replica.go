@@ -166,8 +166,11 @@ func (r *Replica) route(from roster.Node, m any) {
 	case *fence.Extent:
 		r.prover.TakeExtent(from, m)
 	case *wire.Poll:
-		newest := max(r.rounds.Number(), r.rounds.HeardOf())
-		r.env.Send(from.Name, &wire.PollAnswer{Poll: *m, Round: newest, Follows: r.log.Leader()})
+		answer := &wire.PollAnswer{Poll: *m, Round: max(r.rounds.Number(), r.rounds.HeardOf()), Follows: r.log.Leader()}
+		if r.term != nil {
+			answer.ToCutOff = r.term.admitter.ToCutOff()
+		}
+		r.env.Send(from.Name, answer)
 	case *wire.Inquiry:
 		r.answerInquiry(from, m)
 	case *wire.LeavesRequest:

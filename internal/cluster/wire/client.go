@@ -25,6 +25,8 @@ type Submit struct {
 	Withheld uint32
 	// Suspects marks the spends whose callers have lately sent a forgery. It may be shorter than Tags.
 	Suspects []bool `cbor:",omitempty"`
+	// Prompt asks the leader not to wait for its beat, as a client waits for an acceptance.
+	Prompt bool `cbor:",omitempty"`
 	Bulk
 }
 

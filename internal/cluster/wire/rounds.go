@@ -67,6 +67,8 @@ type PollAnswer struct {
 	Signature proof.Signature `cbor:",omitzero"`
 	// Follows names a replica's leader. That may be itself.
 	Follows string `cbor:",omitempty"`
+	// ToCutOff is set by a leader that keeps beats: the time from the poll's arrival to its next cut-off. See package beat.
+	ToCutOff time.Duration `cbor:",omitempty"`
 }
 
 // Highest returns the round after which a certifier rules out all others.

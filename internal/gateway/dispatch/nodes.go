@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"keelstone.example/keelstone/internal/cluster/beat"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
@@ -17,6 +18,7 @@ type Nodes struct {
 	clock   Clock
 	mu      sync.Mutex
 	reports map[string]*Report
+	beats   map[string]beat.Grid // of the leaders that keep any: see gather.go
 
 	answeringUntil atomic.Int64 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
 }

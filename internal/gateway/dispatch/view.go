@@ -4,7 +4,9 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
+	"keelstone.example/keelstone/internal/cluster/beat"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/trust"
@@ -24,6 +26,7 @@ type View struct {
 	refusedAt atomic.Int64 // an Instant: see ShardsRefuse
 
 	network   proof.Hash
+	round     time.Duration
 	confirmer confirmer
 	roster    atomic.Pointer[roster.Roster] // as CatchUp last gave it
 	absences  absences
@@ -33,7 +36,7 @@ type View struct {
 
 // NewView returns a view that knows only the network's genesis.
 func NewView(network *proof.Network, shape proof.Shape, host Host, log *slog.Logger) (*View, error) {
-	v := &View{network: network.ID, Nodes: &Nodes{clock: host, reports: map[string]*Report{}}, host: host, log: log}
+	v := &View{network: network.ID, round: network.RoundLength, Nodes: &Nodes{clock: host, reports: map[string]*Report{}, beats: map[string]beat.Grid{}}, host: host, log: log}
 	v.absences.awaited, v.absences.spare = newAbsenceSet(), newAbsenceSet()
 	v.roster.Store(new(roster.Roster))
 	v.Judge = trust.New(proof.NewShapedVerifier(network, shape), v.roster.Load)
@@ -53,6 +56,7 @@ func (v *View) Handle(from roster.Node, m any) {
 		v.poll(from)
 	case *wire.PollAnswer:
 		v.Nodes.notePoll(from.Name, *m, v.Chain.Tip().Newest.Round())
+		v.Nodes.noteBeats(from.Name, m, v.round)
 		v.takeStatement(from, m)
 	case *wire.Probe:
 		v.host.Send(from.Name, &wire.ProbeAnswer{})

@@ -1,8 +1,8 @@
 // Package admit takes spends from the gateways into a shard's log, and sees that
 // each gets its answer.
 //
-// A spend is screened in a job: its signature is checked, and its state looked
-// up. If it is then the first for its state it is logged. A duplicate or a rival
+// Spends gather until a beat (tempo.go). Each is then screened in a job:
+// its signature is checked, and its state looked up. If it is the first for its state it is logged. A duplicate or a rival
 // waits for the first. Once a round decides the entry, all who wait get proofs.
 //
 // An Admitter lives for one term, and none of it is durable: the next leader
@@ -52,6 +52,8 @@ type Config struct {
 	Flow   *flow.Controller
 	// Sealed returns the newest sealed round, and the log index of its cut.
 	Sealed func() (round, cut uint64)
+	// Planned returns the timetable of a recent or coming round, if there is one.
+	Planned func() (flow.Slot, bool)
 	// Paused reports whether rounds are paused.
 	Paused func() bool
 	// CommitteeUntil returns when the answer of the fifth sitting certifier is, or was, overdue.
@@ -73,6 +75,7 @@ type Admitter struct {
 	began   time.Duration
 	stopped bool
 
+	tempo    tempo
 	arrivals arrivals
 	doubted  [][]spend // see doubts.go
 	batches  []*batch  // the entries of spends that no applied round has passed, in log order
@@ -86,6 +89,7 @@ type Admitter struct {
 func Start(env loop.Env, cfg Config) *Admitter {
 	l := cfg.Ledger
 	a := &Admitter{env: env, cfg: cfg, ledger: l, flow: cfg.Flow, began: env.Elapsed(), last: l.Span().Last, pending: newPending()}
+	a.tempo.round = env.Network.RoundLength
 	for _, e := range l.Tail() {
 		if e.Split != nil {
 			a.last = min(a.last, e.Split.First-1)
@@ -134,6 +138,9 @@ func (a *Admitter) sendBack(spends []spend) {
 // that the round has passed, and for those that it left behind at their deadline.
 // It returns the weight of the former.
 func (a *Admitter) Applied() (weight int) {
+	if slot, known := a.cfg.Planned(); known {
+		a.tempo.follow(a.flow.LastStepAt(slot))
+	}
 	cut := a.ledger.Span().Index
 	for _, b := range a.batches {
 		if b.decided || !a.ledger.Decided(b.Entry) {

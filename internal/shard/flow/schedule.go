@@ -82,6 +82,13 @@ func (c *Controller) reach(weight int) time.Duration {
 	return max(expected, seen+seen/4) + c.gauges.sequencer.time()
 }
 
+// LastStepAt returns when a slice that has kept up with the log takes its last step.
+func (c *Controller) LastStepAt(slot Slot) time.Duration {
+	return min(slot.lastBy(c.reach(0)), slot.Close)
+}
+
+func (s Slot) lastBy(reach time.Duration) time.Duration { return s.Close + s.Patience/2 - reach }
+
 // Next returns the move for a slice. For Wait, it also returns when the last
 // step will be due, or zero if only the close can make it so.
 //
@@ -89,7 +96,7 @@ func (c *Controller) reach(weight int) time.Duration {
 // a leader that is far away or overloaded takes it before the close, and no round waits for it.
 func (c *Controller) Next(slot Slot, w Waiting, now time.Duration) (Move, time.Duration) {
 	reach := c.reach(w.Weight)
-	lastBy := slot.Close + slot.Patience/2 - reach
+	lastBy := slot.lastBy(reach)
 	toLast := max(min(lastBy, slot.Close)-now, slot.Overdue)
 	gap := min(max(toLast, c.round/shortestGap), c.round/longestGap)
 	due := w.Weight >= c.limits.MinStep && now-c.schedule.stepped >= gap

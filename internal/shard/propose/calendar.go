@@ -95,6 +95,14 @@ func (c *Calendar) Sealed() (round, cut uint64) {
 	return c.agenda.Round() - 1, c.agenda.Cuts[len(c.agenda.Cuts)-1].Index
 }
 
+// Planned returns the latest close that the sequencer has planned, even if that has passed. Later ones are whole rounds after it.
+func (c *Calendar) Planned() (slot flow.Slot, known bool) {
+	if c.agenda == nil {
+		return flow.Slot{}, false
+	}
+	return flow.Slot{Close: c.closesAt, Patience: c.agenda.Patience}, true
+}
+
 // slot returns the timetable of the agenda's round, or of a later one. A later
 // one may have less patience, unless this shard is the only one.
 func (c *Calendar) slot(round uint64, sole bool, roundLength, now time.Duration) flow.Slot {
