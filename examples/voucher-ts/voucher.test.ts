@@ -60,7 +60,7 @@ const funds = ({ balance, records }: Wallet) => ({ balance, open: records.orders
 
 test("the example prints what the README says", async () => {
   const { stdout } = await run(process.execPath, ["--import", "tsx", "main.ts", local.file]);
-  assert.equal(stdout, /```text\n(.*?)```/s.exec(await readFile("../README.md", "utf8"))?.[1]);
+  assert.equal(stdout, /TypeScript:\n\n```text\n(.*?)```/s.exec(await readFile("../README.md", "utf8"))?.[1]);
 });
 
 test("true proofs do not make a false history", async () => {
