@@ -24,6 +24,9 @@ func (n *node) retirement() error {
 	if n.folder.Self().Role != roster.Certifier {
 		return config.ErrRetired
 	}
+	if now, err := config.Load(n.folder.Dir); err == nil && now.Roster.Lists(n.folder.Name, n.folder.PublicKey[:]) {
+		return fmt.Errorf("%w; its key now serves at %s, so destroy this copy once that one runs", config.ErrRetired, now.Self().Address)
+	}
 	return fmt.Errorf("%w; %s", config.ErrRetired, n.eraseRetiredKey())
 }
 
@@ -64,7 +67,7 @@ func (n *node) askWhoSits() (committees *proof.Verifier, working uint32, err err
 	if err := errors.Join(err, committees.Learn(stored...)); err != nil {
 		return nil, 0, err
 	}
-	t, err := transport.New(transport.Config{Name: f.Name, Key: key, Network: f.Network.ID, Roster: func() *roster.Roster { return f.Roster }, Log: n.log})
+	t, err := transport.New(transport.Config{Name: f.Name, Key: key, Instance: f.Instance, Network: f.Network.ID, Roster: func() *roster.Roster { return f.Roster }, Log: n.log})
 	if err != nil {
 		return nil, 0, err
 	}

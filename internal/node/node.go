@@ -179,7 +179,7 @@ func (n *node) start(life context.Context) error {
 		return err
 	}
 	n.transport, err = transport.New(transport.Config{
-		Name: n.folder.Name, Key: key, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
+		Name: n.folder.Name, Key: key, Instance: n.folder.Instance, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
 		Introduction: n.introduction, Dismissal: n.dismissal,
 	})
 	if err != nil {

@@ -75,7 +75,7 @@ func (r *rosters) use(next *roster.Roster, signed []byte) bool {
 }
 
 func (r *rosters) hasPlaceIn(next *roster.Roster) bool {
-	return next.Lists(r.node.folder.Name, r.node.folder.PublicKey[:])
+	return r.node.folder.ListedIn(next)
 }
 
 // offer adopts signed if it is a valid successor.

@@ -30,6 +30,8 @@ const (
 	GenesisFile   = "genesis.json"
 	ShareFile     = "genesis.share" // an aggregator's imported leaves
 	ApprovedFile  = "approved.json" // a certifier's signed consent to the next committee
+	MovesFile     = "moves.json"    // a certifier's signed approval of other seats' moves
+	AdmittedFile  = "admitted.json" // a moved certifier's signed record that five others admitted it
 	CheckersFile  = "checkers.json" // a certifier's signed list of its checkers' keys
 	AttestKeyFile = "attest.key"    // a checker's, from its seat's operator
 	TLSCertFile   = "tls.crt"       // a gateway's, towards clients
@@ -51,6 +53,8 @@ type Config struct {
 	Version   int             `json:"version"`
 	Name      string          `json:"name"`
 	PublicKey proof.PublicKey `json:"public_key"`
+	// Instance tells a certifier that has moved from the one that it left behind, as in the roster.
+	Instance uint64 `json:"instance,omitzero"`
 	// OperatorKey verifies rosters. In a loaded Folder it is the Trust's.
 	OperatorKey proof.PublicKey `json:"operator_key"`
 	// The addresses to listen on: for other nodes, for metrics and health
@@ -204,14 +208,14 @@ func (f *Folder) OpenRoster(signed []byte) (*roster.Roster, error) {
 var ErrRetired = errors.New("this node was moved, replaced or removed, and its folder is retired")
 
 // Retired reports whether the roster that is now at the folder's path has given
-// this node's name to another key, or to none.
+// this node's name to another key or instance, or to none.
 func (f *Folder) Retired() bool {
 	now := *f
 	if trust, err := f.ReadTrust(); err == nil {
 		now.obey(trust)
 	}
 	stored, err := now.readRoster(f.Path(RosterFile))
-	return err == nil && !stored.Lists(f.Name, f.PublicKey[:])
+	return err == nil && !f.ListedIn(stored.Roster)
 }
 
 // Key reads the folder's private key.

@@ -17,7 +17,7 @@ import (
 const SpareDir = "node"
 
 // writtenFiles are those of a folder that change on the node's own machine.
-var writtenFiles = []string{PIDFile, LogFile, RosterFile, ApprovedFile, StampFile}
+var writtenFiles = []string{PIDFile, LogFile, RosterFile, ApprovedFile, MovesFile, AdmittedFile, StampFile}
 
 // WritableDir returns where the node in dir keeps the files that it writes.
 func WritableDir(dir string) string {

@@ -84,8 +84,8 @@ func (f *Folder) standIn(stored *roster.Roster) *roster.Roster {
 	r := stored.Next()
 	r.Version = stored.Version
 	self, _ := roster.ParseName(f.Name)
-	self.Key, self.Address, self.Admin = f.PublicKey[:], f.Listen, f.AdminListen
-	if !stored.Lists(f.Name, self.Key) {
+	self.Key, self.Instance, self.Address, self.Admin = f.PublicKey[:], f.Instance, f.Listen, f.AdminListen
+	if !f.ListedIn(stored) {
 		r.Reinstate(self)
 	}
 	operator := roster.NewNode(roster.Operator, 0, 0)

@@ -55,6 +55,8 @@ func (n Node) check() error {
 		return errors.New("the name does not match the role and numbers")
 	case n.Role == Checker && n.Seat() >= Seats:
 		return errors.New("there is no such seat")
+	case n.Role != Certifier && n.Instance != 0:
+		return errors.New("only a certifier can move with its key")
 	case n.Removed() && n.Address != "":
 		return errors.New("it has an address and no key")
 	case len(n.FormerKeys) > MaxFormerKeys:
@@ -143,6 +145,9 @@ func (r *Roster) CheckSuccessor(next *Roster) error {
 	}
 	for _, old := range append(r.Certifiers(), r.Aggregators()...) {
 		n, _ := next.Node(old.Name)
+		if n.Key.Equal(old.Key) && n.Instance < old.Instance {
+			return fmt.Errorf("a new roster cannot take back a move of %s", old.Name)
+		}
 		for _, key := range old.Keys() {
 			if !n.Had(key) {
 				return fmt.Errorf("a new roster must keep the former keys of %s", old.Name)

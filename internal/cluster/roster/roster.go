@@ -87,6 +87,8 @@ type Node struct {
 	// FormerKeys are the keys that this name had before it was moved or
 	// replaced. They open no connection, and give no authority: see Signed.
 	FormerKeys []ed25519.PublicKey
+	// Instance rises each time that a certifier moves with its present key. It is zero if that never has.
+	Instance uint64
 }
 
 // Removed reports whether n is a gateway or checker that was taken out of the network. Its entry
@@ -199,9 +201,9 @@ func (r *Roster) Node(name string) (Node, bool) {
 }
 
 // Covers reports whether a node with r can do its work among nodes with other: r lists
-// every server of that, with the same key, and names the same archive.
+// every server of that, with the same key and instance, and names the same archive.
 func (r *Roster) Covers(other *Roster) bool {
-	return r.Archive == other.Archive && !slices.ContainsFunc(other.Servers(), func(n Node) bool { return !r.Lists(n.Name, n.Key) })
+	return r.Archive == other.Archive && !slices.ContainsFunc(other.Servers(), func(n Node) bool { return !r.ListsInstance(n.Name, n.Key, n.Instance) })
 }
 
 // SaysSameAs reports whether two rosters differ in nothing but their versions and the operator's key.
@@ -275,7 +277,7 @@ func (r *Roster) Committee() proof.Committee {
 // is for a roster that is not yet shared, and returns the entry for further changes.
 func (r *Roster) Rekey(name string, key ed25519.PublicKey) *Node {
 	n := &r.Nodes[slices.IndexFunc(r.Nodes, func(n Node) bool { return n.Name == name })]
-	n.FormerKeys, n.Key = append(n.FormerKeys, n.Key), key
+	n.FormerKeys, n.Key, n.Instance = append(n.FormerKeys, n.Key), key, 0
 	return n
 }
 

@@ -141,7 +141,8 @@ func authenticate(from *life, to *Node) (roster.Node, bool) {
 	if !known || to == from.node {
 		return sender, known
 	}
-	return sender, sender.Key.Equal(from.key) && receiver.Key.Equal(to.life.key)
+	sameInstances := sender.Instance == from.node.Instance && receiver.Instance == to.Instance
+	return sender, sameInstances && sender.Key.Equal(from.key) && receiver.Key.Equal(to.life.key)
 }
 
 func encode(m any) (head, bulk []byte) {

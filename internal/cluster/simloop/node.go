@@ -28,6 +28,8 @@ type Node struct {
 	Key  ed25519.PrivateKey
 	Disk *disk.Mem
 	Boot Boot
+	// Instance is as in roster.Node.
+	Instance uint64
 	// ClockOffset is added to the node's wall clock.
 	ClockOffset time.Duration
 	// Roster, if set, is what this node sees in place of the world's.

@@ -105,9 +105,12 @@ func (t *Transport) dialAs(ctx context.Context, peer roster.Node, lane wire.Lane
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	c := &conn{socket: newSocket(raw), peer: peer, lane: lane}
-	config := t.tlsConfig(func(key ed25519.PublicKey) error {
+	config := t.tlsConfig(func(key ed25519.PublicKey, instance uint64) error {
 		if !key.Equal(peer.Key) {
 			return fmt.Errorf("the node at %s does not hold the key of %s", peer.Address, peer.Name)
+		}
+		if instance != peer.Instance {
+			return fmt.Errorf("the node at %s is another instance of %s", peer.Address, peer.Name)
 		}
 		return nil
 	})
@@ -142,12 +145,15 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 	c := &conn{socket: newSocket(raw)}
 	var serverName string
 	var introducing bool
-	config := t.tlsConfig(func(key ed25519.PublicKey) error {
+	config := t.tlsConfig(func(key ed25519.PublicKey, instance uint64) error {
 		var known bool
 		c.peer, known = t.config.Roster().ByKey(key)
-		c.welcome, introducing = t.introduces(serverName, key)
+		c.welcome, introducing = t.introduces(serverName, key, instance < c.peer.Instance)
 		if !known && !introducing {
 			return errors.New("its key is not in the roster")
+		}
+		if instance != c.peer.Instance && !introducing {
+			return fmt.Errorf("it is another instance of %s than the roster's", c.peer.Name)
 		}
 		return nil
 	})
@@ -184,7 +190,7 @@ func (t *Transport) mayUse(role roster.Role, lane wire.Lane) bool {
 
 // tlsConfig trusts keys, not certificates. The handshake proves that the peer
 // holds the key in its certificate, and check decides whether that key may talk.
-func (t *Transport) tlsConfig(check func(ed25519.PublicKey) error) *tls.Config {
+func (t *Transport) tlsConfig(check func(key ed25519.PublicKey, instance uint64) error) *tls.Config {
 	protocol := t.protocol(wire.Version)
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
@@ -205,14 +211,14 @@ func (t *Transport) tlsConfig(check func(ed25519.PublicKey) error) *tls.Config {
 			if !proof.PublicKey(key).Usable() {
 				return errors.New("its key proves nothing") // TLS lets anyone sign for a key of small order
 			}
-			return check(key)
+			return check(key, state.PeerCertificates[0].SerialNumber.Uint64()-1)
 		},
 	}
 }
 
-// selfSigned wraps a key in the certificate that TLS insists on.
-func selfSigned(key ed25519.PrivateKey) (tls.Certificate, error) {
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+// selfSigned wraps a key in the certificate that TLS insists on. Its serial number, which must be positive, gives the instance.
+func selfSigned(key ed25519.PrivateKey, instance uint64) (tls.Certificate, error) {
+	template := &x509.Certificate{SerialNumber: new(big.Int).SetUint64(instance + 1)}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }

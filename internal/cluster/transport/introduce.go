@@ -74,7 +74,8 @@ func (t *Transport) AskDismissal(ctx context.Context, peer roster.Node) ([]byte,
 }
 
 // introduces reports whether a caller that gives this server name may use introduceLane, and how it is welcomed there.
-func (t *Transport) introduces(serverName string, key ed25519.PublicKey) (welcome byte, may bool) {
+// leftBehind says that it is the old instance of a certifier that has moved.
+func (t *Transport) introduces(serverName string, key ed25519.PublicKey, leftBehind bool) (welcome byte, may bool) {
 	digits, ok := strings.CutPrefix(serverName, introduction)
 	version, err := strconv.ParseUint(digits, 10, 64)
 	switch ours := t.config.Roster(); {
@@ -83,7 +84,7 @@ func (t *Transport) introduces(serverName string, key ed25519.PublicKey) (welcom
 	case version > ours.Version:
 		return 0, true
 	default:
-		return welcomeRetired, t.config.Dismissal != nil && ours.Retires(key)
+		return welcomeRetired, t.config.Dismissal != nil && (leftBehind || ours.Retires(key))
 	}
 }
 

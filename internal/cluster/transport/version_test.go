@@ -45,7 +45,7 @@ func (c *cluster) openLogged(name string) (*Transport, logLines) {
 // firstVersion is the handshake of a node that speaks version 1.
 func (c *cluster) firstVersion(name string) *tls.Config {
 	t := c.open(c.config(name))
-	config := t.tlsConfig(func(ed25519.PublicKey) error { return nil })
+	config := t.tlsConfig(func(ed25519.PublicKey, uint64) error { return nil })
 	config.NextProtos, config.VerifyConnection = []string{t.protocol(1)}, nil
 	return config
 }

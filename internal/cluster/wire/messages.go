@@ -131,6 +131,10 @@ var messages = []listing{
 	{55, "certifier.Inquiry", Control, from{certifier, operator}},
 	{56, "certifier.Knowledge", Control, from{certifier}},
 
+	// One instance of each certifier at a time.
+	{190, "tenure.Request", Control, from{certifier}},
+	{191, "tenure.Grant", Control, from{certifier}},
+
 	// Keeping nodes that have gone back in time from certifying old rounds again.
 	{120, "rollback.Request", Control, from{certifier, aggregator, operator}},
 	{121, "rollback.Answer", Control, from{certifier, checker, aggregator, gateway}},

@@ -25,7 +25,7 @@ var (
 	// config.json is last: until it is restored, a folder is not a node's.
 	settingFiles = []string{
 		config.NetworkFile, config.GenesisFile, config.TrustFile, setup.OwnFile, setup.FormerArchivesFile, config.RosterFile, config.TLSCertFile,
-		setup.ReachedFile, setup.DisplacedFile, config.TokensFile, config.UpFile, config.ShareFile, config.ConfigFile,
+		setup.ReachedFile, setup.DisplacedFile, config.MovesFile, config.AdmittedFile, config.TokensFile, config.UpFile, config.ShareFile, config.ConfigFile,
 	}
 )
 

@@ -180,7 +180,7 @@ func (c *child) reprieved() bool {
 	case now.Superseded:
 		return now.OperatorKey != c.folder.OperatorKey
 	}
-	return now.Roster.Lists(now.Name, now.PublicKey[:])
+	return now.ListedIn(now.Roster)
 }
 
 func (c *child) done() bool {

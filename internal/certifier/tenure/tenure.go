@@ -1,0 +1,249 @@
+// Package tenure sees to it that at most one instance of a certifier signs at a time.
+//
+// A certifier that moves to another machine keeps its key. Its old machine may only have been cut
+// off, and may run on with intact data and an old roster. Nobody can tell the two instances'
+// signatures apart, so together they would be a third liar. Four rules prevent that:
+//
+//  1. A certifier signs only under a lease: four other sitting seats have each granted
+//     a request that it sent within the last [Lease].
+//  2. A seat whose operator has approved a move grants nothing to a certifier whose roster lacks that move.
+//  3. It admits the new instance once its last such grant has run out, if it is admitted itself.
+//  4. A new instance signs nothing until five other sitting seats have admitted it.
+//
+// Those five include three honest ones, which leaves an old instance at most three grants of
+// the four that it needs. So it has stopped before the new one starts, and the pair is one
+// certifier that has lost its disk. Rule 2 looks at the whole roster, and not only at the
+// asker's seat, or else old instances of several seats could make up each other's number.
+//
+// This needs clocks that run at nearly one rate, though they need not agree. The journal's
+// entry is moving-a-certifier.md.
+package tenure
+
+import (
+	"fmt"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() {
+	wire.Register[Request]()
+	wire.Register[Grant]()
+}
+
+const (
+	// Lease is how long a grant counts, and so how long a certifier signs while it reaches too few peers.
+	Lease = 20 * time.Second
+	// Lapse is how long a grantor takes its grant to count. It allows for an asker's clock that is a fifth slow.
+	Lapse = Lease * 5 / 4
+
+	grantsNeeded = proof.Quorum - 1
+	renewEvery   = Lease / 8
+	retryEvery   = 200 * time.Millisecond // while it may not sign
+)
+
+// Moment is a reading of both of a node's clocks. The monotonic one stands still while
+// a machine is suspended, and the wall clock can be set back, so a lease ends by either.
+type Moment struct {
+	Elapsed   time.Duration
+	UnixMilli int64
+}
+
+func (m Moment) within(d time.Duration, of Moment) bool {
+	return of.Elapsed-m.Elapsed < d && of.UnixMilli-m.UnixMilli < d.Milliseconds()
+}
+
+// Request asks a peer to renew the sender's lease.
+type Request struct {
+	Nonce     uint64 // differs at each start
+	Sent      Moment
+	Instances [roster.Seats]uint64 // by seat, in the sender's roster
+}
+
+// Grant repeats a Request's nonce and time. A liar gains nothing by changing them, as it can grant for ever anyway.
+type Grant struct {
+	Nonce  uint64
+	Sent   Moment
+	Admits bool
+}
+
+// Config is what a certifier's folder says of moves. The zero Config is that of a certifier that has never moved, and approves no move.
+type Config struct {
+	// Approved lists the newest move of each seat that this certifier's operator has approved. It is asked on the loop.
+	Approved func() []roster.Move
+	// Admit is set if this is a new instance that has yet to be admitted. It is called
+	// off the loop, to record the admission, so that later starts need no approvals.
+	Admit func() error
+}
+
+// Tenure is one certifier's lease, and its grants to the others. Its methods are called on the loop.
+type Tenure struct {
+	env       loop.Env
+	cfg       Config
+	committee func() proof.Committee
+	changed   func()
+
+	nonce          uint64
+	askedAt        time.Duration
+	admitted, held bool // held is what Held said when changed was last called
+	grants         [roster.Seats]heldGrant
+	granted        [roster.Seats]lastGrants
+}
+
+// heldGrant is a peer's newest grant. It counts only while the key that gave it sits, as a retired one may be in anyone's hands.
+type heldGrant struct {
+	Grant
+	from proof.PublicKey
+}
+
+// lastGrants is when this certifier last granted to a roster with one seat's newest instance, and to one with an earlier.
+// Both begin at the start of the process, since it may have granted just before.
+type lastGrants struct {
+	instance            uint64
+	newestAt, earlierAt time.Duration
+}
+
+// note records a grant to a roster that lists the instance theirs, while the grantor's lists mine.
+func (l *lastGrants) note(mine, theirs uint64, now time.Duration) {
+	if l.instance != mine {
+		l.instance, l.earlierAt = mine, max(l.earlierAt, l.newestAt)
+	}
+	if theirs < mine {
+		l.earlierAt = now
+	} else {
+		l.newestAt = now
+	}
+}
+
+// Start asks for a first lease. committee gives the one in office. changed is called when Held or Admitted has changed.
+func Start(env loop.Env, cfg Config, committee func() proof.Committee, changed func()) *Tenure {
+	if cfg.Approved == nil {
+		cfg.Approved = func() []roster.Move { return nil }
+	}
+	t := &Tenure{env: env, cfg: cfg, committee: committee, changed: changed, nonce: env.Rand().Uint64(), admitted: cfg.Admit == nil}
+	t.ask()
+	return t
+}
+
+// Admitted reports whether every earlier instance of this certifier has stopped signing.
+func (t *Tenure) Admitted() bool { return t.admitted }
+
+// Held reports whether the certifier may sign now.
+func (t *Tenure) Held() bool {
+	now := t.now()
+	return t.admitted && t.count(func(g Grant) bool { return g.Sent.within(Lease, now) }) >= grantsNeeded
+}
+
+// Obstacle says why a new instance does not sign yet. It is empty once that is admitted.
+func (t *Tenure) Obstacle() string {
+	if t.admitted {
+		return ""
+	}
+	self, _ := t.env.Roster().Node(t.env.Name)
+	return fmt.Sprintf("this certifier has moved, and %d of the five others that must admit it have: their operators run "+
+		"`keelstone certifier approve --seat %d --address %s THEIR-FOLDER`", t.admissions(), self.Index, self.Address)
+}
+
+// Tick renews the lease. Call it many times a second.
+func (t *Tenure) Tick() {
+	t.review()
+	if waited := t.env.Elapsed() - t.askedAt; waited >= renewEvery || !t.held && waited >= retryEvery {
+		t.ask()
+	}
+}
+
+// Handle reports whether the message was one of this package's.
+func (t *Tenure) Handle(from roster.Node, m any) bool {
+	switch m := m.(type) {
+	case *Request:
+		t.onRequest(from, m)
+	case *Grant:
+		t.onGrant(from, m)
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *Tenure) now() Moment { return Moment{t.env.Elapsed(), t.env.Now().UnixMilli()} }
+
+func (t *Tenure) ask() {
+	t.askedAt = t.env.Elapsed()
+	m, seats := &Request{Nonce: t.nonce, Sent: t.now()}, t.env.Roster().Certifiers()
+	for _, n := range seats {
+		m.Instances[n.Index] = n.Instance
+	}
+	loop.Broadcast(t.env, roster.Except(seats, t.env.Name), m)
+}
+
+func (t *Tenure) onRequest(from roster.Node, m *Request) {
+	seats, approved := t.env.Roster().Certifiers(), [roster.Seats]uint64{}
+	for _, move := range t.cfg.Approved() {
+		if proof.PublicKey(seats[move.Seat].Key) == move.Key {
+			approved[move.Seat] = move.Instance
+		}
+	}
+	for _, n := range seats {
+		// A rotation of the operator's key can take a move out of every roster. That must stop no other seat.
+		undone := n.Instance < approved[n.Index] && n.Index != from.Index
+		if m.Instances[n.Index] < approved[n.Index] && !undone {
+			return
+		}
+	}
+	now := t.env.Elapsed()
+	for _, n := range seats {
+		t.granted[n.Index].note(n.Instance, m.Instances[n.Index], now)
+	}
+	last := t.granted[from.Index]
+	isApproved := m.Instances[from.Index] == approved[from.Index] && last.instance == approved[from.Index]
+	t.env.Send(from.Name, &Grant{m.Nonce, m.Sent, t.admitted && isApproved && now-last.earlierAt >= Lapse})
+}
+
+func (t *Tenure) onGrant(from roster.Node, m *Grant) {
+	if m.Nonce != t.nonce {
+		return
+	}
+	if held := &t.grants[from.Index]; held.from != proof.PublicKey(from.Key) || m.Sent.Elapsed >= held.Sent.Elapsed {
+		*held = heldGrant{*m, proof.PublicKey(from.Key)}
+	}
+	if !t.admitted && t.admissions() >= proof.Quorum {
+		t.admit()
+	}
+	t.review()
+}
+
+func (t *Tenure) admit() {
+	t.admitted = true
+	t.env.Log.Info("five certifiers have admitted this one at its new address")
+	var err error
+	t.env.Go(func() { err = t.cfg.Admit() }, func() {
+		if err != nil {
+			t.env.Log.Warn("cannot record the admission, so the next start asks for it again", "error", err)
+		}
+	})
+	t.changed()
+}
+
+func (t *Tenure) review() {
+	if t.held == t.Held() {
+		return
+	}
+	if t.held = !t.held; !t.held {
+		t.env.Log.Warn("this certifier signs nothing until four others renew its lease: they are out of reach, or its roster is out of date")
+	}
+	t.changed()
+}
+
+func (t *Tenure) admissions() int { return t.count(func(g Grant) bool { return g.Admits }) }
+
+func (t *Tenure) count(such func(Grant) bool) (count int) {
+	for seat, key := range t.committee() {
+		if g := t.grants[seat]; g.from == key && such(g.Grant) {
+			count++
+		}
+	}
+	return count
+}
