@@ -35,6 +35,7 @@ type NodeStatus struct {
 	Round             uint64 // the newest that it has applied
 	Detail            string // why a leader takes no new spends
 	Version           string // the build that it runs; empty while it is down
+	Site              string // the data centre that it runs in; empty if the network names none
 }
 
 // Status answers even while rounds are paused. It asks each gateway at most
@@ -85,7 +86,7 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 	archive := response.GetArchive()
 	status.Archive = ArchiveStatus{printable(archive.GetState()), archive.GetRound(), printable(archive.GetDetail())}
 	for _, n := range response.Nodes {
-		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail), printable(n.Version)})
+		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail), printable(n.Version), printable(n.Site)})
 	}
 	return status, nil
 }

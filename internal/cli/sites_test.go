@@ -70,6 +70,7 @@ func TestARunningNetworkIsGivenItsSites(t *testing.T) {
 				t.Fatalf("a node has version %d, with the sites %v", r.Version, r.Sites())
 			}
 		}
+		u.want(u.node("aggregator-0-0"), "site", "north")
 		u.refusedWhole("127.0.0.6 has no site", "gateway add --dir net --host 127.0.0.6")
 		u.refusedWhole("would stop the committee", "certifier replace --dir net --seat 3 --host 127.0.0.3")
 	})

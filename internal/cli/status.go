@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -57,6 +58,7 @@ type nodeResult struct {
 	Round   uint64  `json:"round"`
 	Detail  string  `json:"detail,omitzero"`
 	Version *string `json:"version"`
+	Site    string  `json:"site,omitzero"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -116,7 +118,7 @@ func newStatusResult(s client.Status) statusResult {
 	h := s.Checkpoint.Header
 	result := statusResult{h.Round, h.Root, h.Leaves, h.Epoch, time.UnixMilli(h.Time).UTC(), s.Paused, []nodeResult{}, archiveResult(s.Archive)}
 	for _, n := range s.Nodes {
-		node := nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail, nil}
+		node := nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail, nil, n.Site}
 		if n.Version != "" {
 			node.Version = &n.Version
 		}
@@ -135,6 +137,7 @@ func (r statusResult) String() string {
 		text.WriteString("\n        that is the genesis: the gateway has heard of no round since it started, and the nodes may hold later ones")
 	}
 	fmt.Fprintf(&text, "\nroot    %s\nleaves  %s\n%s", r.Root, count(r.Leaves), r.Archive)
+	text.WriteString(summariseSites(r.Nodes))
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, n := range r.Nodes {
 		state := "down"
@@ -152,8 +155,33 @@ func (r statusResult) String() string {
 		if n.Version != nil {
 			state += "\t" + *n.Version
 		}
+		if n.Site != "" {
+			state = n.Site + "\t" + state
+		}
 		fmt.Fprintf(table, "  %s\t%s\n", n.Name, state)
 	}
 	table.Flush()
 	return text.String()
+}
+
+// summariseSites returns a line for each site, with how many of its nodes are ready, and lead.
+func summariseSites(nodes []nodeResult) (text string) {
+	sites := map[string]struct{ all, ready, leaders int }{}
+	for _, n := range nodes {
+		site := sites[n.Site]
+		site.all++
+		if n.Ready {
+			site.ready++
+		}
+		if n.Leader {
+			site.leaders++
+		}
+		sites[n.Site] = site
+	}
+	delete(sites, "")
+	for _, name := range slices.Sorted(maps.Keys(sites)) {
+		site := sites[name]
+		text += fmt.Sprintf("site    %s: %d of %d ready, %d leading\n", name, site.ready, site.all, site.leaders)
+	}
+	return text
 }

@@ -1455,7 +1455,9 @@ type Node struct {
 	// Why it takes no new spends, if it leads and takes none.
 	Detail string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The build that it runs. Empty while it is down.
-	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	// The data centre that it runs in. Empty if the network names none.
+	Site          string `protobuf:"bytes,9,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1542,6 +1544,13 @@ func (x *Node) GetDetail() string {
 func (x *Node) GetVersion() string {
 	if x != nil {
 		return x.Version
+	}
+	return ""
+}
+
+func (x *Node) GetSite() string {
+	if x != nil {
+		return x.Site
 	}
 	return ""
 }
@@ -2306,7 +2315,7 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\aArchive\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xb4\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xc8\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x0e\n" +
@@ -2315,7 +2324,8 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\bR\x06leader\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversion\"U\n" +
+	"\aversion\x18\b \x01(\tR\aversion\x12\x12\n" +
+	"\x04site\x18\t \x01(\tR\x04site\"U\n" +
 	"\x0fGetRoundRequest\x12\x19\n" +
 	"\x05round\x18\x01 \x01(\x04H\x00R\x05round\x88\x01\x01\x12\x1d\n" +
 	"\n" +

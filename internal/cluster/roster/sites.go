@@ -33,3 +33,16 @@ func (r *Roster) Sites() []string {
 
 // Near reports whether two nodes are known to be in one site.
 func (n Node) Near(other Node) bool { return n.Site != "" && n.Site == other.Site }
+
+// NearestFirst sorts nodes so that those in the named node's site come first. The rest keep their order.
+func (r *Roster) NearestFirst(name string, nodes []Node) []Node {
+	self, _ := r.Node(name)
+	distance := func(n Node) int {
+		if self.Near(n) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(nodes, func(a, b Node) int { return distance(a) - distance(b) })
+	return nodes
+}

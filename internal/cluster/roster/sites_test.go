@@ -31,3 +31,14 @@ func TestSitesAreSignedAndOptional(t *testing.T) {
 		t.Error("a site's name may have a space")
 	}
 }
+
+func TestNearNodesComeFirst(t *testing.T) {
+	r := &roster.Roster{Nodes: roster.NewReplicas(0, 0, 5)}
+	for site, want := range map[string][]int{"": {1, 2, 3, 4}, "north": {3, 1, 2, 4}} {
+		r.Nodes[0].Site, r.Nodes[3].Site = site, site
+		got := r.NearestFirst("aggregator-0-0", r.Replicas(0)[1:])
+		if !slices.EqualFunc(got, want, func(n roster.Node, index int) bool { return n.Index == index }) {
+			t.Errorf("in site %q the order is %v", site, got)
+		}
+	}
+}

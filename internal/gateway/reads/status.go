@@ -57,7 +57,7 @@ func (s *Service) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusRe
 	}
 	for _, n := range s.config.Roster().Servers() {
 		r, up := live[n.Name]
-		node := &pb.Node{Name: n.Name, Role: n.Role.String(), Up: up, Ready: r.Ready, Round: r.Round, Version: printable(r.Release, longestVersion)}
+		node := &pb.Node{Name: n.Name, Role: n.Role.String(), Site: n.Site, Up: up, Ready: r.Ready, Round: r.Round, Version: printable(r.Release, longestVersion)}
 		if n.Name == s.config.Name {
 			node.Up, node.Ready, node.Round = true, s.config.Ready(), t.Newest.Round()
 			node.Version, node.Detail = release.Version(), s.config.Problem()

@@ -151,19 +151,21 @@ func (f *Fetcher) Progress() *Progress {
 }
 
 // sources are the shard's other replicas, and those of the shard that it was split from.
+// Of each, one in this site comes first: a tree is gigabytes, and links between sites are narrow.
 func (f *Fetcher) sources() []roster.Node {
 	nodes := f.env.Roster()
-	peers := roster.Except(nodes.Replicas(f.shard), f.env.Name)
+	peers := nodes.NearestFirst(f.env.Name, roster.Except(nodes.Replicas(f.shard), f.env.Name))
 	origin, wasSplit := nodes.Origin(f.shard)
+	parents := nodes.NearestFirst(f.env.Name, nodes.Replicas(origin.Parent))
 	// The old shard is the first to have the rounds that no log of ours is in.
 	inherited := f.ledger.Loaded() || f.transfer.Span.Index == 0
 	switch {
 	case !wasSplit:
 		return peers
 	case inherited:
-		return slices.Concat(nodes.Replicas(origin.Parent), peers)
+		return slices.Concat(parents, peers)
 	}
-	return slices.Concat(peers, nodes.Replicas(origin.Parent))
+	return slices.Concat(peers, parents)
 }
 
 func (f *Fetcher) startWants() {
