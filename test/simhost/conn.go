@@ -16,6 +16,7 @@ const latency = 250 * time.Microsecond
 // inbox holds what has been sent to one socket. It has no bound, so a writer never waits.
 // TLS and HTTP/2 hold mutexes while they write, and a wait there could stop the clock.
 type inbox struct {
+	owner    *program
 	mu       sync.Mutex
 	changed  sync.Cond
 	alarm    *time.Timer // wakes readers at the next arrival, or at the deadline
@@ -32,8 +33,8 @@ type parcel struct {
 	due  time.Time
 }
 
-func newInbox() *inbox {
-	b := new(inbox)
+func newInbox(owner *program) *inbox {
+	b := &inbox{owner: owner}
 	b.changed.L = &b.mu
 	b.alarm = time.AfterFunc(0, func() { b.change(func() {}) })
 	return b
@@ -47,17 +48,26 @@ func (b *inbox) change(f func()) {
 }
 
 // put reports whether the socket was still open.
-func (b *inbox) put(p parcel) bool {
+func (b *inbox) put(p parcel, delay time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.closed {
 		return false
 	}
-	p.due = time.Now().Truncate(latency).Add(latency)
+	p.due = time.Now().Add(delay).Truncate(latency).Add(latency)
 	if b.parcels = append(b.parcels, p); len(b.parcels) == 1 {
 		b.alarm.Reset(time.Until(p.due))
 	}
 	return true
+}
+
+// post is put for a datagram, which holds up no other while it travels.
+func (b *inbox) post(p parcel, sender *program) bool {
+	if delay := distance(sender, b.owner); delay > 0 {
+		time.AfterFunc(delay, func() { b.put(p, 0) })
+		return true
+	}
+	return b.put(p, 0)
 }
 
 // take waits for a parcel, and copies from it. What does not fit is left for the next call, unless it is a datagram's.
@@ -111,8 +121,8 @@ type conn struct {
 }
 
 // newPair returns the two ends of a TCP connection.
-func newPair(a, b net.Addr) (*conn, *conn) {
-	inA, inB := newInbox(), newInbox()
+func newPair(a, b net.Addr, ownerA, ownerB *program) (*conn, *conn) {
+	inA, inB := newInbox(ownerA), newInbox(ownerB)
 	return newEnd(a, b, inA, inB), newEnd(b, a, inB, inA)
 }
 
@@ -120,12 +130,12 @@ func newEnd(local, remote net.Addr, in, out *inbox) *conn {
 	return &conn{
 		local: local, remote: remote, in: in,
 		send: func(p parcel) error {
-			if !out.put(p) {
+			if !out.put(p, distance(in.owner, out.owner)) {
 				return syscall.EPIPE
 			}
 			return nil
 		},
-		hangUp: sync.OnceFunc(func() { out.put(parcel{err: io.EOF}) }),
+		hangUp: sync.OnceFunc(func() { out.put(parcel{err: io.EOF}, distance(in.owner, out.owner)) }),
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	firstLentPort = 32768
 	lentPorts     = 28000
 	backlog       = 4096
+	// synAgain is how long a dial waits for a reply before it starts again.
+	synAgain = time.Second
 )
 
 var loopback = netip.MustParseAddr("127.0.0.1")
@@ -82,7 +84,12 @@ func bind[S any](n *network, sockets map[netip.AddrPort]*S, at netip.AddrPort, s
 }
 
 // dial is sockets.Dial.
-func (n *network) dial(_ *net.Dialer, ctx context.Context, protocol, address string) (net.Conn, error) { //nolint:revive // a method's receiver comes first
+func (n *network) dial(options *net.Dialer, ctx context.Context, protocol, address string) (net.Conn, error) { //nolint:revive // a method's receiver comes first
+	if options.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, options.Timeout)
+		defer cancel()
+	}
 	open := n.dialTCP
 	if protocol == "udp" {
 		open = n.dialUDP
@@ -107,18 +114,30 @@ func (n *network) dialTCP(ctx context.Context, from, to netip.AddrPort) (*conn, 
 	if l == nil {
 		return nil, syscall.ECONNREFUSED
 	}
-	near, far := newPair(net.TCPAddrFromAddrPort(from), net.TCPAddrFromAddrPort(to))
+	dialler := programOf(ctx)
+	if roundTrip := distance(dialler, l.owner) + distance(l.owner, dialler); roundTrip > 0 {
+		select {
+		case <-time.After(min(roundTrip, synAgain)):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if roundTrip > synAgain {
+			return n.dialTCP(ctx, from, to)
+		}
+	}
+	near, far := newPair(net.TCPAddrFromAddrPort(from), net.TCPAddrFromAddrPort(to), dialler, l.owner)
+	dialler.closeAtExit(near)
 	if !l.offer(far) {
 		return nil, syscall.ECONNREFUSED
 	}
 	return near, nil
 }
 
-func (n *network) dialUDP(_ context.Context, from, to netip.AddrPort) (c *conn, err error) {
-	c = &conn{local: net.UDPAddrFromAddrPort(from), remote: net.UDPAddrFromAddrPort(to), in: newInbox()}
+func (n *network) dialUDP(ctx context.Context, from, to netip.AddrPort) (c *conn, err error) {
+	c = &conn{local: net.UDPAddrFromAddrPort(from), remote: net.UDPAddrFromAddrPort(to), in: newInbox(programOf(ctx))}
 	c.send = func(p parcel) error {
-		if out := bound(n, n.udp, to); out == nil || !out.put(p) {
-			c.in.put(parcel{err: syscall.ECONNREFUSED})
+		if out := bound(n, n.udp, to); out == nil || !out.post(p, c.in.owner) {
+			c.in.put(parcel{err: syscall.ECONNREFUSED}, 0)
 		}
 		return nil
 	}
@@ -196,7 +215,7 @@ type udpServer struct {
 // serveUDP is udp.Serve.
 func (n *network) serveUDP(ctx context.Context, address string) (udp.Server, error) {
 	at, err := n.parse(address)
-	s := &udpServer{network: n, address: at, in: newInbox()}
+	s := &udpServer{network: n, address: at, in: newInbox(programOf(ctx))}
 	if err == nil {
 		s.unbind, err = bind(n, n.udp, at, s.in)
 	}
@@ -220,7 +239,7 @@ func (s *udpServer) Read(batch []udp.Datagram) (int, error) {
 func (s *udpServer) Write(batch []udp.Datagram) {
 	for _, d := range batch {
 		if out := bound(s.network, s.network.udp, d.Remote); out != nil && !s.in.isClosed() {
-			out.put(parcel{data: append([]byte(nil), d.Data...), from: net.UDPAddrFromAddrPort(s.address)})
+			out.post(parcel{data: append([]byte(nil), d.Data...), from: net.UDPAddrFromAddrPort(s.address)}, s.in.owner)
 		}
 	}
 }

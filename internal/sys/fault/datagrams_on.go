@@ -15,11 +15,14 @@ func Datagrams(conn udp.Conn) udp.Conn { return datagramLink{conn} }
 type datagramLink struct{ udp.Conn }
 
 func (l datagramLink) Read(batch []udp.Datagram) (int, error) {
+	n, err := l.Conn.Read(batch)
+	for err == nil && Active("clients.cut") {
+		n, err = l.Conn.Read(batch)
+	}
 	perMiB := Delay("link.narrow")
 	if perMiB == 0 {
-		return l.Conn.Read(batch)
+		return n, err
 	}
-	n, err := l.Conn.Read(batch)
 	size := 0
 	for _, d := range batch[:n] {
 		size += len(d.Data)
@@ -29,6 +32,9 @@ func (l datagramLink) Read(batch []udp.Datagram) (int, error) {
 }
 
 func (l datagramLink) Write(batch []udp.Datagram) {
+	if Active("clients.cut") {
+		return
+	}
 	perMiB := Delay("link.narrow")
 	if perMiB == 0 {
 		l.send(batch)

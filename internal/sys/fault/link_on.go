@@ -5,11 +5,9 @@ package fault
 import (
 	"bytes"
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -42,7 +40,8 @@ func (d *direction) carry(size int, perMiB time.Duration) {
 
 // link is a connection that obeys link.slow and link.narrow.
 type link struct {
-	net.Conn
+	*cutConn
+	isFar    func() bool // nil if the other end is a client
 	closed   context.Context
 	hangUp   context.CancelFunc
 	writing  sync.Mutex
@@ -57,17 +56,28 @@ type parcel struct {
 // Link makes a connection obey two controls. With link.slow, what it writes
 // arrives late by the duration. With link.narrow, each MiB takes the duration,
 // in each direction and over all such connections together.
+// It is for a client's connection, which also obeys clients.cut.
 func Link(conn net.Conn) net.Conn {
+	return newLink(cuttable(conn, func() bool { return Active("clients.cut") }), nil)
+}
+
+// PeerLink is Link for a connection with another node. While isFar says that the node is in
+// another site, what is written arrives late by site.far, and site.cut lets nothing pass.
+func PeerLink(conn net.Conn, isFar func() bool) net.Conn {
+	return newLink(cuttable(conn, func() bool { return isFar() && Active("site.cut") }), isFar)
+}
+
+func newLink(conn *cutConn, isFar func() bool) *link {
 	closed, hangUp := context.WithCancel(context.Background())
-	return &link{Conn: conn, closed: closed, hangUp: hangUp}
+	return &link{cutConn: conn, isFar: isFar, closed: closed, hangUp: hangUp}
 }
 
 func (l *link) Read(p []byte) (int, error) {
 	perMiB := Delay("link.narrow")
 	if perMiB == 0 {
-		return l.Conn.Read(p)
+		return l.cutConn.Read(p)
 	}
-	n, err := l.Conn.Read(p[:min(len(p), packetSize)])
+	n, err := l.cutConn.Read(p[:min(len(p), packetSize)])
 	inward.carry(n, perMiB)
 	return n, err
 }
@@ -92,9 +102,12 @@ func (l *link) Write(p []byte) (int, error) {
 
 func (l *link) send(p []byte) (int, error) {
 	delay := Delay("link.slow")
+	if l.isFar != nil && l.isFar() {
+		delay += Delay("site.far")
+	}
 	if l.underway == nil {
 		if delay == 0 {
-			return l.Conn.Write(p)
+			return l.cutConn.Write(p)
 		}
 		l.underway = make(chan parcel, maxInTransit)
 		go l.deliver()
@@ -115,7 +128,7 @@ func (l *link) deliver() {
 		select {
 		case p := <-l.underway:
 			time.Sleep(time.Until(p.due))
-			if _, err := l.Conn.Write(p.data); err != nil {
+			if _, err := l.cutConn.Write(p.data); err != nil {
 				l.Close()
 			}
 		case <-l.closed.Done():
@@ -124,17 +137,8 @@ func (l *link) deliver() {
 	}
 }
 
-// SyscallConn lets a gateway peek at the socket.
-func (l *link) SyscallConn() (syscall.RawConn, error) {
-	socket, ok := l.Conn.(syscall.Conn)
-	if !ok {
-		return nil, errors.ErrUnsupported
-	}
-	return socket.SyscallConn()
-}
-
 // Close loses what is still underway.
 func (l *link) Close() error {
 	l.hangUp()
-	return l.Conn.Close()
+	return l.cutConn.Close()
 }

@@ -28,6 +28,9 @@ func Delay(string) time.Duration { return 0 }
 // Link makes a connection obey the controls link.slow and link.narrow.
 func Link(conn net.Conn) net.Conn { return conn }
 
+// PeerLink is Link for a connection with another node, which may be in another site.
+func PeerLink(conn net.Conn, _ func() bool) net.Conn { return conn }
+
 // Datagrams is Link for a UDP socket.
 func Datagrams(conn udp.Conn) udp.Conn { return conn }
 
