@@ -257,6 +257,8 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 		newestRound.Set(float64(g.view.Chain.Tip().Newest.Round()))
 		g.reads.Ancestry.Follow()
 		g.reads.ShowWitnessed()
+		self, _ := g.config.Roster().Node(g.config.Name)
+		g.streams.TurnAway(g.view.ReviewSite(self))
 		reached := g.reads.ReviewReach()
 		g.wasUnfit.Store(g.reads.Unfit() != "")
 		pendingRequests.Set(float64(g.intake.Pending()))

@@ -77,7 +77,7 @@ func (d *Dispatcher) inquire(q *inquiry) {
 	// A follower can answer before it has applied the newest round, and in a flood it is far less busy than the leader.
 	// But one that has fallen behind the other may lack the log's newest spends.
 	best := slices.MinFunc(readers, func(a, b *reader) int {
-		return cmp.Or(trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader), cmp.Compare(b.Round, a.Round), cmp.Compare(a.load(), b.load()))
+		return cmp.Or(trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader), cmp.Compare(b.Round, a.Round), cmp.Compare(a.load(d.now), b.load(d.now)))
 	})
 	q.asked = append(q.asked, best.Node.Name)
 	d.host.Send(best.Node.Name, &wire.Inquiry{Tag: q.tags[0], States: q.states})

@@ -18,6 +18,7 @@ type Nodes struct {
 	clock   Clock
 	mu      sync.Mutex
 	reports map[string]*Report
+	site    site
 	beats   map[string]beat.Grid // of the leaders that keep any: see gather.go
 
 	answeringUntil atomic.Int64 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
@@ -149,12 +150,13 @@ func (n *Nodes) Leader(shard uint16) (name string, refusing wire.Reason) {
 }
 
 // Archives returns the replicas to ask about a round: those that have applied
-// it first and, to spare the leaders, followers before them. Equals are shuffled.
+// it first, then those in this site and, to spare the leaders, followers before them. Equals are shuffled.
 func (n *Nodes) Archives(round uint64, keep func(roster.Node) bool) []Report {
 	replicas := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator && keep(r.Node) })
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	slices.SortStableFunc(replicas, func(a, b Report) int {
-		return cmp.Or(trueFirst(a.Round >= round, b.Round >= round), trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader))
+		return cmp.Or(trueFirst(a.Round >= round, b.Round >= round), trueFirst(a.Ready, b.Ready),
+			trueFirst(n.site.has(a.Node), n.site.has(b.Node)), trueFirst(!a.Leader, !b.Leader))
 	})
 	return replicas
 }

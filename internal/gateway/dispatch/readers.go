@@ -15,19 +15,33 @@ import (
 // leaderHandicap spares the leader until each follower has this many more lookups unanswered.
 const leaderHandicap = 128
 
+// farHandicap does the same for the links between sites, and outweighs that. It would also keep lookups
+// at a near replica that is sick, so one that has taken over slowAnswer counts as far for slowFor.
+const (
+	farHandicap = 2 * leaderHandicap
+	slowAnswer  = 250 * time.Millisecond
+	slowFor     = 2 * time.Second
+)
+
 // reader is a replica that is up, as a place to send lookups.
 type reader struct {
 	Report
 	path       uint32 // no other reader has had it
 	unanswered int
+	near       bool // it is in the gateway's site
+	slowUntil  Instant
 	unsureAt   Instant // when it last could not tell whether a state is pending
 }
 
-func (r *reader) load() int {
+func (r *reader) load(now Instant) int {
+	load := r.unanswered
 	if r.Leader {
-		return r.unanswered + leaderHandicap
+		load += leaderHandicap
 	}
-	return r.unanswered
+	if !r.near || now < r.slowUntil {
+		load += farHandicap
+	}
+	return load
 }
 
 // avoidUnsureFor is how long a replica that was unsure is asked only if the others were too.
@@ -61,7 +75,7 @@ func (d *Dispatcher) followReaders(rt *route, replicas []Report) {
 			rt.readers[i] = &reader{path: d.newPath()}
 			d.readers[rt.readers[i].path] = rt.readers[i]
 		}
-		rt.readers[i].Report = report
+		rt.readers[i].Report, rt.readers[i].near = report, d.view.Nodes.site.has(report.Node)
 	}
 	for _, lost := range before {
 		delete(d.readers, lost.path)
@@ -88,7 +102,7 @@ func (d *Dispatcher) bestReader(rt *route, probes bool) *reader {
 			// It must wait, and the leader, which built the round, will be first to have it.
 			order = cmp.Or(order, trueFirst(a.Leader, b.Leader))
 		}
-		return cmp.Or(order, cmp.Compare(b.Round, a.Round), cmp.Compare(a.load(), b.load()))
+		return cmp.Or(order, cmp.Compare(b.Round, a.Round), cmp.Compare(a.load(d.now), b.load(d.now)))
 	})
 }
 
@@ -124,6 +138,9 @@ func (d *Dispatcher) stopAsking(r *request) {
 	}
 	if asked := d.readers[r.toReader.path]; asked != nil {
 		asked.unanswered--
+		if d.now-r.toReader.at > slowAnswer {
+			asked.slowUntil = d.now + slowFor
+		}
 	}
 	r.toReader.open = false
 }

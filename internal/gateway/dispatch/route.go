@@ -44,6 +44,10 @@ func (d *Dispatcher) reroute() {
 	d.tip = d.view.Chain.Tip()
 	d.inTouch = d.view.mayConfirm()
 	replicas := d.view.Nodes.byShard()
+	isolated := d.view.Isolated()
+	if isolated {
+		d.inTouch, replicas = false, nil
+	}
 	moved := false
 	for _, shard := range d.tip.Cut {
 		rt := d.routeTo(shard.Shard)
@@ -56,6 +60,9 @@ func (d *Dispatcher) reroute() {
 		rt.catchingUp = leader.CatchingUp
 		rt.share.follow(leader, d.now)
 		d.followReaders(rt, replicas[rt.shard])
+		if isolated && !d.leaderless(rt) { // no election will bring it a leader
+			rt.leaderSeen, rt.moved = d.now-electionWait-1, true
+		}
 		moved = moved || rt.moved
 	}
 	if moved || d.tip.CutRound() >= d.soonestRound {

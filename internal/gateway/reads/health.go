@@ -33,6 +33,8 @@ func (s *Service) Unfit() string {
 		return "shutting down"
 	case len(heard) == 0:
 		return "no replica or certifier is heard from"
+	case s.config.View.Isolated():
+		return "its site is cut off from the others"
 	case s.config.View.CutOff():
 		return errOutOfTouch.Error()
 	case s.outdone.Load():

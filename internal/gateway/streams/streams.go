@@ -43,10 +43,11 @@ type Service struct {
 	briefHold time.Duration
 	backlog   atomic.Int64 // bytes waiting for their clients
 
-	mu      sync.Mutex
-	open    map[*session]struct{}
-	closed  bool
-	running sync.WaitGroup
+	mu          sync.Mutex
+	open        map[*session]struct{}
+	closed      bool
+	turningAway bool
+	running     sync.WaitGroup
 }
 
 // New returns a service whose requests go to in.
@@ -63,7 +64,7 @@ func (all *Service) Wait() { all.running.Wait() }
 func (all *Service) add(s *session) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.closed {
+	if all.closed || all.turningAway {
 		return false
 	}
 	if all.open == nil {
@@ -93,6 +94,19 @@ func (all *Service) Sweep(unfit bool) {
 			cutOffTotal.Inc()
 			s.close()
 		} else if _, outdated := s.token.Check(); outdated || unfit && s.proxied {
+			s.close()
+		}
+	}
+}
+
+// TurnAway, while it is on, cuts off every stream, old or new. A client retries a
+// refusal at the same gateway for seconds, but leaves a broken stream's at once.
+func (all *Service) TurnAway(on bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.turningAway = on
+	if on {
+		for s := range all.open {
 			s.close()
 		}
 	}

@@ -1,0 +1,91 @@
+package dispatch
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/proof"
+)
+
+func newSteppedView(t *testing.T) (*View, *steppedHost) {
+	host := &steppedHost{now: time.Second}
+	view, err := NewView(chaintest.New("net", proof.EmptyRoots(), 0).Network, proof.Standard, host, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return view, host
+}
+
+func nodeIn(site string, role roster.Role, index int) roster.Node {
+	n := roster.NewNode(role, 0, index)
+	n.Site = site
+	return n
+}
+
+func TestAGatewayIsIsolatedOnlyIfOtherSitesCanGoOnWithoutIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		site     string
+		heard    []string // the sites of the seats that go on sending
+		isolated bool
+	}{
+		"two seats beside it":    {"a", []string{"a", "a"}, true},
+		"nobody":                 {"a", nil, true},
+		"one seat elsewhere":     {"a", []string{"a", "b"}, false},
+		"three seats beside it":  {"a", []string{"a", "a", "a"}, false},
+		"a network has no sites": {"", nil, false},
+	} {
+		view, host := newSteppedView(t)
+		review := func(after time.Duration, heard ...string) bool {
+			for seat, site := range heard {
+				view.Handle(nodeIn(site, roster.Certifier, seat), &wire.Status{})
+			}
+			host.now += after
+			return view.ReviewSite(nodeIn(c.site, roster.Gateway, 0))
+		}
+		all := []string{"a", "a", "b", "b", "c", "c", "d"}
+		const tick = 250 * time.Millisecond
+		if review(tick, all...) || review(time.Minute) || review(tick, all...) {
+			t.Errorf("%s: its own stall isolated it", name)
+		}
+		if review(tick, c.heard...) || review(tick, c.heard...) || review(tick, c.heard...) != c.isolated {
+			t.Errorf("%s: isolated is %v", name, view.Isolated())
+		}
+		if review(tick, all...) {
+			t.Errorf("%s: it stays isolated", name)
+		}
+	}
+}
+
+func TestLookupsGoToANearReplicaWhileItKeepsUp(t *testing.T) {
+	view, host := newSteppedView(t)
+	view.ReviewSite(nodeIn("c", roster.Gateway, 0))
+	for i, site := range []string{"a", "b", "c"} {
+		view.Handle(nodeIn(site, roster.Aggregator, i), &wire.Status{Ready: true})
+	}
+	d, rt := &Dispatcher{view: view, now: host.now, readers: map[uint32]*reader{}}, new(route)
+	d.followReaders(rt, view.Nodes.byShard()[0])
+	want := func(when string, near bool) {
+		t.Helper()
+		if got := d.bestReader(rt, false).Node; (got.Site == "c") != near {
+			t.Errorf("%s, it asks site %s", when, got.Site)
+		}
+	}
+	want("at first", true)
+	if first := view.Nodes.Archives(0, func(roster.Node) bool { return true })[0]; first.Node.Site != "c" {
+		t.Errorf("it asks site %s for rounds", first.Node.Site)
+	}
+	near := rt.readers[2]
+	near.unanswered = 1000
+	want("under a backlog", false)
+	near.unanswered = 1
+	asked := &request{toReader: sent{open: true, path: near.path, at: d.now}}
+	d.now += time.Second
+	d.stopAsking(asked)
+	want("after a slow answer", false)
+	d.now += slowFor
+	want("later", true)
+}
