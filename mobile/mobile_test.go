@@ -58,10 +58,10 @@ func TestAnAppBuysATicketWithItsChip(t *testing.T) {
 		defer c.Close()
 		store, seed, chip := FolderStore(t.TempDir()), RandomSeed(), &softChip{key: must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))}
 		venue, phone := must(c.OpenWallet(RandomSeed(), store, nil)), must(c.OpenWallet(seed, store, chip))
-		issuer := venue.wallet.Issuer().String()
+		issuer := venue.Issuer()
 		euro, ticket := NewTerms(issuer, "EUR", 0), NewTerms(issuer, "Ticket", 0)
-		must(venue.wallet.Issue(t.Context(), must(euro.parse()).Of(10), 3))
-		must(venue.wallet.Issue(t.Context(), must(ticket.parse()).Of(1), 1))
+		want(venue.Issue(euro, 10, 3), "")
+		want(venue.Issue(ticket, 1, 1), "")
 		topUp := must(phone.Invoice(euro, 30))
 		want(topUp.Collect(must(venue.Sign(must(ParseInvoice(topUp.Invoice()))))), "")
 

@@ -52,6 +52,27 @@ func (c *Client) OpenWallet(seed []byte, store *Store, chip Chip) (w *Wallet, er
 // Sync settles the deals that have ended, and returns how many are still open.
 func (w *Wallet) Sync() (int, error) { return result(w.wallet.Sync(w.client.context())) }
 
+// SyncWith is Sync for a wallet with a second store. It backs the wallet up there, or restores it.
+func (w *Wallet) SyncWith(backup *Store) (int, error) {
+	if backup == nil {
+		return 0, errNull
+	}
+	return result(w.wallet.SyncWith(w.client.context(), backup.store))
+}
+
+// Issuer returns the key that names this wallet in the terms of what it issues.
+func (w *Wallet) Issuer() string { return w.wallet.Issuer().String() }
+
+// Issue puts count new vouchers of one amount into the issuer's own wallet.
+func (w *Wallet) Issue(terms *Terms, amount int64, count int) error {
+	parsed, err := terms.parse()
+	if err != nil {
+		return err
+	}
+	_, err = w.wallet.Issue(w.client.context(), parsed.Of(uint64(amount)), count)
+	return labelled(err)
+}
+
 // Balance returns the worth of the vouchers on these terms that are not locked.
 func (w *Wallet) Balance(terms *Terms) (int64, error) {
 	parsed, err := terms.parse()

@@ -75,6 +75,18 @@ func (r records) list(ctx context.Context) (byKind map[string][]string, err erro
 	return byKind, nil
 }
 
+// get returns nil for a record that is not there.
+func (r records) get(ctx context.Context, name string) ([]byte, error) {
+	data, err := r.store.Get(ctx, r.account, name)
+	if err == nil && data != nil {
+		data, err = r.cipher.Open(nil, nil, data, []byte(name))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the record %s: %w", name, err)
+	}
+	return data, nil
+}
+
 func (r records) put(ctx context.Context, name string, data []byte) error {
 	if err := r.store.Put(ctx, r.account, name, r.cipher.Seal(nil, nil, data, []byte(name))); err != nil {
 		return fmt.Errorf("store a record: %w", err)
@@ -93,20 +105,11 @@ func (r records) delete(ctx context.Context, name string) error {
 func load[T any](ctx context.Context, r records, names []string, parse func([]byte) (*T, error)) ([]*T, error) {
 	parsed := make([]*T, len(names))
 	err := each(ctx, names, func(i int, name string) error {
-		data, err := r.store.Get(ctx, r.account, name)
-		if err == nil && data == nil {
-			return nil
-		}
-		if err == nil {
-			data, err = r.cipher.Open(nil, nil, data, []byte(name))
-		}
-		if err == nil {
+		data, err := r.get(ctx, name)
+		if data != nil {
 			parsed[i], err = parse(data)
 		}
-		if err != nil {
-			return fmt.Errorf("read the record %s: %w", name, err)
-		}
-		return nil
+		return err
 	})
 	return slices.DeleteFunc(parsed, func(p *T) bool { return p == nil }), err
 }

@@ -156,11 +156,11 @@ func (w *Wallet) dropSpent(ctx context.Context, known facts) error {
 	var gone []proof.Hash
 	w.mu.Lock()
 	for id, a := range known {
-		delete(w.doubted, id)
-		if a.Spent && w.held[id] != nil {
+		if a.Spent && (w.held[id] != nil || w.doubted[id]) {
 			delete(w.held, id)
 			w.spent[id], gone = true, append(gone, id)
 		}
+		delete(w.doubted, id)
 	}
 	w.mu.Unlock()
 	return each(ctx, gone, func(_ int, id proof.Hash) error { return w.records.delete(ctx, w.records.voucherName(id)) })

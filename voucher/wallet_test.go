@@ -23,7 +23,7 @@ func TestWallets(t *testing.T) {
 			tenVouchersPayInOneRound, aStaleVoucherSpoilsNoOther, aSwapMovesBothOrNeither, anAbandonedPaymentIsNeverMade,
 			aSaleIsPaidOnce, aPhoneSignsWithNoSignal, aRestatedTicketFitsACode, aWalletDiesAtEachWrite, aLostRecordComesBackFromTheOtherParty,
 			cheatsGetNoGoods, badInvoicesCostNothing, aChipSigns, anIssuerTallies, vouchersLapse, smallChangeIsMerged,
-			aFullHistoryIsRestated, aFailedWriteMakesNoSecondPayment, aLeafHasTheFirstRoundThatHoldsIt,
+			aFullHistoryIsRestated, aSecondStoreRestoresAPhone, aFailedWriteMakesNoSecondPayment, aLeafHasTheFirstRoundThatHoldsIt,
 		} {
 			own := *n
 			own.issuer = n.reopen(&Wallet{keys: keys{seed: NewSeed()}, client: n.client}, newMemory())
@@ -240,6 +240,26 @@ func aFailedWriteMakesNoSecondPayment(n *town) {
 		want(n, alice.Submit(n.ctx, payment), nil)
 		want(n, sale.Collect(n.ctx, payment), nil)
 		n.settled(twin, n.euro.Of(15))
+	}
+}
+
+func aSecondStoreRestoresAPhone(n *town) {
+	alice, shop, server := n.purse(n.euro.Of(10), 2), n.wallet(), newMemory()
+	sale := must(shop.Invoice(n.ctx, n.euro.Of(3)))
+	payment := n.sign(alice, sale)
+	must(alice.SyncWith(n.ctx, server))
+	want(n, sale.Collect(n.ctx, payment), nil)
+	early := server.backup()
+	want(n, alice.Await(n.ctx, payment), nil)
+	must(alice.SyncWith(n.ctx, server))
+	if left := n.reopen(alice, server); len(left.held) != 2 || len(left.open) > 0 {
+		n.Errorf("the backup has %d vouchers and %d open deals", len(left.held), len(left.open))
+	}
+	for _, backup := range []*memory{early, server} {
+		phone := n.reopen(alice, newMemory())
+		must(phone.SyncWith(n.ctx, backup))
+		n.has(phone, n.euro.Of(17))
+		n.has(n.reopen(alice, backup), n.euro.Of(17)) // an empty phone does not empty its backup
 	}
 }
 
