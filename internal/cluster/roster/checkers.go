@@ -35,7 +35,7 @@ func NewCheckers(count int) []Node {
 
 // Checkers lists a seat's checkers by number, removed ones included.
 func (r *Roster) Checkers(seat int) []Node {
-	return r.filter(func(n *Node) bool { return n.Role == Checker && n.Seat() == seat })
+	return r.ofGroup(Checker, uint16(seat))
 }
 
 // ServingCheckers lists those of a seat's checkers that have not been removed.
@@ -45,5 +45,5 @@ func (r *Roster) ServingCheckers(seat int) []Node {
 
 // Attesters lists every node that may check slices: the certifiers, then the serving checkers.
 func (r *Roster) Attesters() []Node {
-	return r.filter(func(n *Node) bool { return n.Seat() >= 0 && !n.Removed() })
+	return append(r.Certifiers(), slices.DeleteFunc(r.ofRole(Checker), Node.Removed)...)
 }

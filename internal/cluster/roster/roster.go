@@ -10,7 +10,6 @@
 package roster
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"reflect"
@@ -188,14 +187,14 @@ type Roster struct {
 	Restarts []Restart `json:"restarts,omitempty"`
 	// Archive is where the replicas archive: a folder or an s3:// URL. It holds no secret.
 	Archive string `json:"archive,omitempty"`
+
+	index *index
 }
 
 // Node finds a node by name.
 func (r *Roster) Node(name string) (Node, bool) {
-	for i := range r.Nodes {
-		if r.Nodes[i].Name == name {
-			return r.Nodes[i], true
-		}
+	if i, ok := r.position(name); ok {
+		return r.Nodes[i], true
 	}
 	return Node{}, false
 }
@@ -224,22 +223,22 @@ func (r *Roster) ByKey(key ed25519.PublicKey) (Node, bool) {
 
 // Certifiers lists the certifiers by seat.
 func (r *Roster) Certifiers() []Node {
-	return r.filter(func(n *Node) bool { return n.Role == Certifier })
+	return r.ofRole(Certifier)
 }
 
 // Replicas lists the aggregators of a shard by replica number.
 func (r *Roster) Replicas(shard uint16) []Node {
-	return r.filter(func(n *Node) bool { return n.Role == Aggregator && n.Shard == shard })
+	return r.ofGroup(Aggregator, shard)
 }
 
 // Aggregators lists every aggregator by shard, then replica number.
 func (r *Roster) Aggregators() []Node {
-	return r.filter(func(n *Node) bool { return n.Role == Aggregator })
+	return r.ofRole(Aggregator)
 }
 
 // Gateways lists the gateways by number, removed ones included. What is sent to those is dropped.
 func (r *Roster) Gateways() []Node {
-	return r.filter(func(n *Node) bool { return n.Role == Gateway })
+	return r.ofRole(Gateway)
 }
 
 // ServingGateways lists the gateways that have not been removed.
@@ -249,7 +248,7 @@ func (r *Roster) ServingGateways() []Node {
 
 // Servers lists every node that runs as a process: all but the operator and removed ones.
 func (r *Roster) Servers() []Node {
-	return r.filter(func(n *Node) bool { return n.Role != Operator && !n.Removed() })
+	return slices.DeleteFunc(r.ranked(0, rank(Operator, 0)), Node.Removed)
 }
 
 // Shards lists the shards that have replicas, in order.
@@ -283,11 +282,10 @@ func (r *Roster) Rekey(name string, key ed25519.PublicKey) *Node {
 
 // Put adds n, in place of any entry of that name. It is for a roster that is not yet shared.
 func (r *Roster) Put(n Node) {
-	at := slices.IndexFunc(r.Nodes, func(other Node) bool { return other.Name == n.Name })
-	if at < 0 {
-		r.Nodes = append(r.Nodes, n)
-	} else {
+	if at, listed := r.position(n.Name); listed {
 		r.Nodes[at] = n
+	} else {
+		r.Nodes, r.index = append(r.Nodes, n), nil
 	}
 }
 
@@ -314,21 +312,4 @@ func (r *Roster) Next() *Roster {
 		next.Nodes[i].FormerKeys = slices.Clone(next.Nodes[i].FormerKeys)
 	}
 	return next
-}
-
-func (r *Roster) filter(keep func(*Node) bool) []Node {
-	kept := make([]*Node, 0, 64) // nodes are large, so they are sorted first and copied once
-	for i := range r.Nodes {
-		if keep(&r.Nodes[i]) {
-			kept = append(kept, &r.Nodes[i])
-		}
-	}
-	slices.SortFunc(kept, func(a, b *Node) int {
-		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Index, b.Index))
-	})
-	nodes := slices.Grow([]Node(nil), len(kept))
-	for _, n := range kept {
-		nodes = append(nodes, *n)
-	}
-	return nodes
 }

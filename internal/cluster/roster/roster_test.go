@@ -29,7 +29,7 @@ func changed(tb testing.TB) (c simloop.Cast, operator ed25519.PublicKey, signed 
 
 func TestSignatureBindsContentNetworkAndOperator(t *testing.T) {
 	c, operator, signed := changed(t)
-	if r, err := roster.Open(signed, c.Network.ID, operator); err != nil || !reflect.DeepEqual(r, c.Roster) {
+	if r, err := roster.Open(signed, c.Network.ID, operator); err != nil || !reflect.DeepEqual(r.Next(), c.Roster.Next()) {
 		t.Fatalf("opened %+v, %v", r, err)
 	}
 	if _, err := roster.Open(bytes.Replace(signed, []byte(".invalid:1"), []byte(".invalid:2"), 1), c.Network.ID, operator); err == nil {
@@ -168,7 +168,7 @@ func FuzzOpen(f *testing.F) {
 	c, operator, signed := changed(f)
 	f.Add(signed)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if r, err := roster.Open(data, c.Network.ID, operator); err == nil && !reflect.DeepEqual(r, c.Roster) {
+		if r, err := roster.Open(data, c.Network.ID, operator); err == nil && !reflect.DeepEqual(r.Next(), c.Roster.Next()) {
 			t.Fatalf("opened a roster that was never signed: %+v", r)
 		}
 	})

@@ -68,6 +68,7 @@ func Open(signed []byte, network proof.Hash, operator ed25519.PublicKey) (*Roste
 	if err := r.Check(); err != nil {
 		return nil, err
 	}
+	r.makeIndex()
 	return r, nil
 }
 
