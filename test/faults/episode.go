@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/test/promises"
@@ -33,14 +34,16 @@ type episode struct {
 	rng    *rand.Rand
 	log    io.Writer
 	probes *probes
+	apart  *testnet.Sites // with --sites
 
 	// What the scenarios know, and the check needs.
-	pauses   []promises.Window
-	losses   []promises.Loss
-	outages  []outage
-	down     []promises.Outage // the shards of each
-	spells   []spell
-	requeued []int // by each run of requeue
+	pauses     []promises.Window
+	losses     []promises.Loss
+	outages    []outage
+	down       []promises.Outage // the shards of each
+	spells     []spell
+	siteLosses []spell
+	requeued   []int // by each run of requeue
 
 	step     string
 	passed   []string
@@ -110,6 +113,9 @@ func (e *episode) start(dir string) {
 	config := testnet.Config{Binary: cmp.Or(e.oldBinary, e.binary), Dir: dir, Patience: e.patience, Init: []string{
 		"--gateways", "2", "--shards", strconv.Itoa(shards), "--replicas", strconv.Itoa(e.replicas), "--leaves", strconv.Itoa(e.leaves),
 	}}
+	if e.sites {
+		config.Init = append(config.Init, "--sites", strings.Join(siteNames, ","), "--gateways", "4", "--shards", strconv.Itoa(cmp.Or(e.shards, 4)))
+	}
 	if e.checkers {
 		config.Init = append(config.Init, "--checkers", "2")
 	}
@@ -127,6 +133,9 @@ func (e *episode) start(dir string) {
 	e.logf("init %v", config.Init)
 	e.Network = testnet.Start(e, config)
 	e.probes = newProbes(e)
+	if e.sites {
+		e.apart = e.SetApart(betweenSites)
+	}
 }
 
 func (e *episode) play(ctx context.Context, hand []string) {
@@ -140,7 +149,7 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	if e.sick {
 		args = append(args, "--unruly", "0.1")
 	}
-	if e.wallets > 0 {
+	if e.wallets > 0 || e.sites {
 		args = append(args, "--phone-share", fmt.Sprint(min(0.2, 400/e.rate)), "--p256-share", "0.2")
 	}
 	bench, wallets := e.Go(args...), startWallets(e)
@@ -177,6 +186,9 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	}
 	if e.archive {
 		e.checkArchive()
+	}
+	if e.sites {
+		e.checkSiteLosses(history)
 	}
 	e.checkSpells(benchReport)
 	e.checkExpiries()

@@ -24,6 +24,10 @@
 // scenario's spends are refused or unknown, or if a replica with a steadily slow disk
 // or far link keeps the lead.
 //
+// With --sites the network has four shards in four sites, 30 ms apart. Each site crashes,
+// freezes, goes silent, is cut off from all but its clients, and turns slow. An episode then
+// also fails if a scenario leaves a spend unanswered, or over 0.1% of them take 3 s.
+//
 // Up to 27 networks run at once. They use 2,700 ports, from 30000 or just above the
 // range for outgoing connections. Ctrl-C finishes the current scenarios and checks
 // them.
@@ -66,13 +70,16 @@ type settings struct {
 	binary, oldBinary, dir    string
 	light, keep, list, chatty bool
 	sick, archive, powerCuts  bool
-	strict                    bool
+	strict, sites             bool
 }
 
 // deck returns the scenarios of the run's theme.
 func (s settings) deck() map[string]scenario {
 	if s.sick {
 		return sickScenarios
+	}
+	if s.sites {
+		return siteScenarios
 	}
 	if s.powerCuts {
 		return powerCutScenarios
@@ -92,6 +99,7 @@ func main() {
 	flag.IntVar(&s.parallel, "parallel", 2, "networks at once")
 	flag.StringVar(&s.only, "only", "", "use only the scenarios that match this `pattern`")
 	flag.BoolVar(&s.sick, "sick", false, "play slow disks, links and processors instead, and fail if they cost spends")
+	flag.BoolVar(&s.sites, "sites", false, "play the loss of each of four sites instead, and fail if spends are refused or late")
 	flag.BoolVar(&s.strict, "strict", known.Strict(), "allow nothing for the known issues, as STRICT=1 does; it is expected to fail")
 	flag.BoolVar(&s.powerCuts, "power-cuts", false, "play losses of power that destroy a shard instead; it implies --archive")
 	flag.IntVar(&s.wallets, "wallets", 0, "add this many wallets with last rounds and bad links, and give bench phones and P-256 owners")
@@ -175,8 +183,8 @@ func deal(s settings) ([][]string, error) {
 		return nil, errors.New("--only matches no scenario; --list shows them")
 	case s.hand < 1 || s.parallel < 1 || s.faults < 0 || s.replicas < 3 || flag.NArg() > 0:
 		return nil, errors.New("a flag is out of range, or an argument is not a flag; see --help")
-	case (s.sick || s.archive || s.wallets > 0 || s.checkers) && s.oldBinary != "":
-		return nil, errors.New("--sick, --archive, --wallets and --checkers need this release, and --upgrade-from starts on the older one")
+	case (s.sick || s.sites || s.archive || s.wallets > 0 || s.checkers) && s.oldBinary != "":
+		return nil, errors.New("--sick, --sites, --archive, --wallets and --checkers need this release, and --upgrade-from starts on the older one")
 	case s.faults == 0:
 		s.faults = len(deck)
 	}

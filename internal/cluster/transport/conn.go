@@ -12,6 +12,7 @@ import (
 	"io"
 	"math/big"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,12 +33,21 @@ type socket struct {
 	net.Conn
 	in  io.Reader
 	out io.Writer
+	// near says, for the fault controls, that the peer is in this node's site.
+	near atomic.Bool
 }
 
 // newSocket returns a socket that reads no more than a handshake needs, until it is trusted.
 func newSocket(raw net.Conn) *socket {
-	raw = fault.Link(raw)
-	return &socket{Conn: raw, in: io.LimitReader(timed{raw}, maxHandshakeBytes), out: timed{raw}}
+	s := new(socket)
+	s.Conn = fault.PeerLink(raw, func() bool { return !s.near.Load() })
+	s.in, s.out = io.LimitReader(timed{s.Conn}, maxHandshakeBytes), timed{s.Conn}
+	return s
+}
+
+func (t *Transport) isNear(peer roster.Node) bool {
+	self, _ := t.config.Roster().Node(t.config.Name)
+	return self.Near(peer)
 }
 
 func (s *socket) trust() { s.in = timed{s.Conn} }
@@ -105,6 +115,7 @@ func (t *Transport) dialAs(ctx context.Context, peer roster.Node, lane wire.Lane
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	c := &conn{socket: newSocket(raw), peer: peer, lane: lane}
+	c.socket.near.Store(t.isNear(peer))
 	config := t.tlsConfig(func(key ed25519.PublicKey, instance uint64) error {
 		if !key.Equal(peer.Key) {
 			return fmt.Errorf("the node at %s does not hold the key of %s", peer.Address, peer.Name)
@@ -143,11 +154,13 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	c := &conn{socket: newSocket(raw)}
+	c.socket.near.Store(true) // until it has shown its key
 	var serverName string
 	var introducing bool
 	config := t.tlsConfig(func(key ed25519.PublicKey, instance uint64) error {
 		var known bool
 		c.peer, known = t.config.Roster().ByKey(key)
+		c.socket.near.Store(t.isNear(c.peer))
 		c.welcome, introducing = t.introduces(serverName, key, instance < c.peer.Instance)
 		if !known && !introducing {
 			return errors.New("its key is not in the roster")
