@@ -100,3 +100,20 @@ func BenchmarkNodeSignatures(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkGivenXs(b *testing.B) {
+	flat := flatten(newMaker(8).honest(benchSpends, 0.2))
+	ids, ok := make([]proof.Hash, benchSpends), make([]bool, benchSpends)
+	xs := SpendsFindingXs(network, flat, ids, ok)
+	for _, size := range []int{256, 2048} {
+		for _, each := range []int{0, len(xs) / benchSpends} {
+			b.Run(fmt.Sprint(size, "_with_", each), func(b *testing.B) {
+				for i := 0; b.Loop(); i++ {
+					first := i * size % benchSpends
+					SpendsGivenXs(network, flat[first*proof.SpendSize:][:size*proof.SpendSize], xs[first*each:][:size*each], ids, ok)
+				}
+				b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*size), "us/spend")
+			})
+		}
+	}
+}

@@ -15,7 +15,7 @@ const libraryBatch = 1024
 var libraryVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifierWithCapacity(libraryBatch) }}
 
 // checkWithLibrary is the checker for any processor.
-func checkWithLibrary(checks []ed25519Check, valid []bool) {
+func checkWithLibrary(checks []ed25519Check, valid []bool, _ bool) (xs []byte) {
 	v := libraryVerifiers.Get().(*ed25519.BatchVerifier)
 	defer libraryVerifiers.Put(v)
 	for first := 0; first < len(checks); first += libraryBatch {
@@ -27,4 +27,5 @@ func checkWithLibrary(checks []ed25519Check, valid []bool) {
 		_, signed := v.Verify(nil)
 		copy(valid[first:], signed)
 	}
+	return nil
 }

@@ -22,11 +22,11 @@ func checkMessagesWithVectors(signed []Signed, valid []bool) (rest []int) {
 			rest = append(rest, i)
 			continue
 		}
-		v.Add((*[32]byte)(&s.Key), s.Message, (*[64]byte)(&s.Signature))
+		v.Add((*[32]byte)(&s.Key), s.Message, (*[64]byte)(&s.Signature), &noXs)
 		added = append(added, i)
 	}
 	verdicts := make([]bool, len(added))
-	v.Verify(verdicts)
+	v.Verify(verdicts, nil)
 	returnVerifier(v)
 	for n, i := range added {
 		valid[i] = verdicts[n]

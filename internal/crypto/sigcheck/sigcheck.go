@@ -7,6 +7,10 @@
 // For Ed25519, processors with AVX-512 IFMA or AVX2 use package edwards, and all
 // others curve25519-voi. GODEBUG=cpu.avx512f=off selects AVX2, and building with
 // the purego tag the library. Package p256 chooses for itself.
+//
+// An Ed25519 key and a signature's R are compressed: each gives a point's y, and finding
+// its x takes a square root. Ten nodes check each spend, so the first can pass the xs on,
+// and the others need only see that they fit. No verdict depends on them either.
 package sigcheck
 
 import (
@@ -23,16 +27,26 @@ import (
 // is correct; larger batches are only slightly cheaper for each spend.
 const Batch = 1024
 
+// XsSize is what each spend adds to a batch's xs: the x of its R and of its key, or zeros.
+const XsSize = 64
+
+// minXsBatch is the fewest signatures whose xs are found. It is the same with AVX2
+// and with IFMA, so that a simulation sends the same messages on both.
+const minXsBatch = 24
+
+var noXs [XsSize]byte
+
 // ed25519Check is one signature to check.
 type ed25519Check struct {
 	key       proof.PublicKey
 	signature proof.Signature
 	message   [proof.MaxSpendMessageSize]byte
 	size      int // of the message
+	xs        *[XsSize]byte
 }
 
-// A checker sets valid[i] to the verdict on checks[i].
-type checker func(checks []ed25519Check, valid []bool)
+// A checker sets valid[i] to the verdict on checks[i]. It returns their xs if they are wanted and it has them.
+type checker func(checks []ed25519Check, valid []bool, wantXs bool) (xs []byte)
 
 var check checker = checkWithLibrary
 
@@ -55,7 +69,23 @@ var scratches spare.List[sorted]
 // spend's own fields. It panics unless the batch is whole, and ids and ok have room
 // for it. It uses one goroutine and may be called concurrently.
 func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []bool) {
-	if n, whole := batch.Count(); !whole || len(ids) < n || len(ok) < n {
+	SpendsGivenXs(network, batch, nil, ids, ok)
+}
+
+// SpendsGivenXs is Spends, a quarter quicker if xs is what SpendsFindingXs returned. Any other bytes are harmless.
+func SpendsGivenXs(network proof.Hash, batch spendbatch.Batch, xs []byte, ids []proof.Hash, ok []bool) {
+	checkSpends(network, batch, xs, false, ids, ok)
+}
+
+// SpendsFindingXs is Spends, and returns XsSize bytes for each spend. It returns none
+// for a small batch, or on a processor whose check does not show them.
+func SpendsFindingXs(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []bool) (xs []byte) {
+	return checkSpends(network, batch, nil, true, ids, ok)
+}
+
+func checkSpends(network proof.Hash, batch spendbatch.Batch, given []byte, wantXs bool, ids []proof.Hash, ok []bool) (found []byte) {
+	n, whole := batch.Count()
+	if !whole || len(ids) < n || len(ok) < n {
 		panic("sigcheck: pass whole spends, and one ID and one verdict for each")
 	}
 	s := scratches.Get()
@@ -66,21 +96,34 @@ func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []b
 		ok[slot] = false
 		spend, err := proof.ParseSignedSpend(raw)
 		if err == nil {
-			s.add(network, &spend, ids[slot], slot)
+			s.add(network, &spend, ids[slot], slot, given)
 		}
 	}
 	if len(s.ed25519) > 0 {
-		check(s.ed25519, s.valid)
+		found = spread(check(s.ed25519, s.valid, wantXs && len(s.ed25519) >= minXsBatch), s.ed25519Slots, n)
 		s.report(s.ed25519Slots, ok)
 	}
 	if len(s.p256) > 0 {
 		p256.Verify(s.p256, s.valid)
 		s.report(s.p256Slots, ok)
 	}
+	return found
+}
+
+// spread puts the xs of some slots in their places among those of n.
+func spread(xs []byte, slots []int, n int) []byte {
+	if xs == nil || len(slots) == n {
+		return xs
+	}
+	all := make([]byte, n*XsSize)
+	for i, slot := range slots {
+		copy(all[slot*XsSize:], xs[i*XsSize:][:XsSize])
+	}
+	return all
 }
 
 // add takes a well-formed spend.
-func (s *sorted) add(network proof.Hash, spend *proof.SignedSpend, id proof.Hash, slot int) {
+func (s *sorted) add(network proof.Hash, spend *proof.SignedSpend, id proof.Hash, slot int, xs []byte) {
 	s.valid = append(s.valid, false)
 	if key, isP256 := spend.Owner.P256(); isP256 {
 		message := spend.AppendMessage(make([]byte, 0, proof.MaxSpendMessageSize), network, id)
@@ -88,8 +131,11 @@ func (s *sorted) add(network proof.Hash, spend *proof.SignedSpend, id proof.Hash
 		s.p256Slots = append(s.p256Slots, slot)
 		return
 	}
-	s.ed25519, s.ed25519Slots = append(s.ed25519, ed25519Check{signature: spend.Signature}), append(s.ed25519Slots, slot)
+	s.ed25519, s.ed25519Slots = append(s.ed25519, ed25519Check{signature: spend.Signature, xs: &noXs}), append(s.ed25519Slots, slot)
 	c := &s.ed25519[len(s.ed25519)-1]
+	if end := (slot + 1) * XsSize; end <= len(xs) {
+		c.xs = (*[XsSize]byte)(xs[end-XsSize:])
+	}
 	c.key, _ = spend.Owner.Ed25519()
 	c.size = len(spend.AppendMessage(c.message[:0], network, id))
 }

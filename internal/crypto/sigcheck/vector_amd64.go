@@ -17,7 +17,7 @@ func init() {
 }
 
 // minAVX2Batch is the fewest signatures for which AVX2's lanes beat the library.
-var minAVX2Batch = 24
+var minAVX2Batch = minXsBatch
 
 func worthVectors(signatures int) bool { return edwards.IFMA || signatures >= minAVX2Batch }
 
@@ -45,10 +45,12 @@ func returnVerifier(v *edwards.Verifier) {
 }
 
 // checkWithVectors is the checker for processors with AVX-512 IFMA or AVX2.
-func checkWithVectors(checks []ed25519Check, valid []bool) {
+func checkWithVectors(checks []ed25519Check, valid []bool, wantXs bool) (xs []byte) {
 	if !worthVectors(len(checks)) {
-		checkWithLibrary(checks, valid)
-		return
+		return checkWithLibrary(checks, valid, wantXs)
+	}
+	if wantXs {
+		xs = make([]byte, len(checks)*XsSize)
 	}
 	v := takeVerifier()
 	// Batches are of equal size, because a small last one would cost more a spend.
@@ -57,9 +59,10 @@ func checkWithVectors(checks []ed25519Check, valid []bool) {
 		first, end := b*len(checks)/batches, (b+1)*len(checks)/batches
 		for i := first; i < end; i++ {
 			c := &checks[i]
-			v.Add((*[32]byte)(&c.key), c.message[:c.size], (*[64]byte)(&c.signature))
+			v.Add((*[32]byte)(&c.key), c.message[:c.size], (*[64]byte)(&c.signature), c.xs)
 		}
-		v.Verify(valid[first:end])
+		v.Verify(valid[first:end], xs[min(first*XsSize, len(xs)):])
 	}
 	returnVerifier(v) // not deferred: after a panic it may hold half a batch
+	return xs
 }

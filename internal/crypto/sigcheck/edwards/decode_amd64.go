@@ -15,41 +15,63 @@ type decoder struct {
 }
 
 // decode sets onCurve[i] to whether encoded[i] is a point, and if so sets rows
-// 2i and 2i+1 to it and its negative.
-func (d *decoder) decode(rows []row, onCurve []bool, encoded [][32]byte) {
+// 2i and 2i+1 to it and its negative, and xs[i] to its x.
+//
+// What xs[i] holds beforehand is a guess at that x, which spares the square root if it
+// is right. It goes through correctRoot as a computed root does, so no guess changes a result.
+func (d *decoder) decode(rows []row, onCurve []bool, encoded, xs [][32]byte) {
 	for first := 0; first < len(encoded); first += decodeWidth {
 		group := encoded[first:min(first+decodeWidth, len(encoded))]
-		var signs [2]uint8
-		for i := range group {
-			d.y[i/lanes].setBytes(i%lanes, &group[i])
-			signs[i/lanes] |= group[i][31] >> 7 << (i % lanes)
-		}
-		d.guessRoots()
+		found := d.solve(group, xs[first:][:len(group)])
 		for half := 0; half*lanes < len(group); half++ {
-			found := d.correctRoot(half, signs[half])
 			at, n := first+half*lanes, min(lanes, len(group)-half*lanes)
 			d.writeRows(rows[2*at:2*(at+n)], half)
-			for lane := range n {
-				onCurve[at+lane] = found>>lane&1 == 1
-			}
+		}
+		for i := range group {
+			onCurve[first+i] = found>>i&1 == 1
 		}
 	}
 }
 
-// guessRoots starts to solve vx² = u, where u = y²-1 and v = dy²+1 is never
-// zero. If there is a root, x = u(uv)^((p-5)/8) is one, or one times √-1.
-func (d *decoder) guessRoots() {
+// solve sets y and x for up to decodeWidth points, and returns a mask of those that are on the curve.
+// The equation is vx² = u, where u = y²-1 and v = dy²+1 is never zero.
+func (d *decoder) solve(encoded, xs [][32]byte) (found uint16) {
+	var signs uint16
+	for i := range encoded {
+		d.y[i/lanes].setBytes(i%lanes, &encoded[i])
+		d.x[i/lanes].setBytes(i%lanes, &xs[i])
+		signs |= uint16(encoded[i][31]>>7) << i
+	}
 	squarePair(&d.u, &d.y, 1)
 	for h := range 2 {
 		mul(&d.v[h], &d.u[h], &curveD)
 		sub(&d.u[h], &d.u[h], &one)
 		add(&d.v[h], &d.v[h], &one)
+	}
+	if all := uint16(1<<len(encoded) - 1); d.correctRoots(signs)&all == all {
+		return all
+	}
+	d.guessRoots()
+	found = d.correctRoots(signs)
+	for i := range xs {
+		d.x[i/lanes].putBytes(&xs[i], i%lanes)
+	}
+	return found
+}
+
+// guessRoots sets x to u(uv)^((p-5)/8). If there is a root, that is one, or one times √-1.
+func (d *decoder) guessRoots() {
+	for h := range 2 {
 		mul(&d.uv[h], &d.u[h], &d.v[h])
 	}
 	d.power.raise(&d.x, &d.uv)
 	for h := range 2 {
 		mul(&d.x[h], &d.x[h], &d.u[h])
 	}
+}
+
+func (d *decoder) correctRoots(signs uint16) (found uint16) {
+	return uint16(d.correctRoot(0, uint8(signs))) | uint16(d.correctRoot(1, uint8(signs>>lanes)))<<lanes
 }
 
 // correctRoot makes x the root with the given sign, and returns a mask of the

@@ -48,6 +48,15 @@ func (e *element) setBytes(i int, b *[32]byte) {
 	e[4][i] = binary.LittleEndian.Uint64(b[24:]) >> 12 & limbMask
 }
 
+// putBytes writes a lane's least residue as setBytes reads it.
+func (e *element) putBytes(b *[32]byte, i int) {
+	l := leastResidue(e.lane(i))
+	binary.LittleEndian.PutUint64(b[0:], l[0]|l[1]<<51)
+	binary.LittleEndian.PutUint64(b[8:], l[1]>>13|l[2]<<38)
+	binary.LittleEndian.PutUint64(b[16:], l[2]>>26|l[3]<<25)
+	binary.LittleEndian.PutUint64(b[24:], l[3]>>39|l[4]<<12)
+}
+
 // leastResidue returns the number under p that equals l, in limbs of 51 bits.
 func leastResidue(l [5]uint64) [5]uint64 {
 	l[0] += 19 * (l[4] >> 51)

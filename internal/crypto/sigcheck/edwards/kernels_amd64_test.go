@@ -220,7 +220,7 @@ func TestDecodeAgreesWithLibrary(t *testing.T) {
 		encoded = append(encoded, [32]byte(randomBytes(rng, 32)))
 	}
 	rows, onCurve := make([]row, 2*len(encoded)), make([]bool, len(encoded))
-	new(decoder).decode(rows, onCurve, encoded)
+	new(decoder).decode(rows, onCurve, encoded, make([][32]byte, len(encoded)))
 	for i := range encoded {
 		want, err := new(edwards25519.Point).SetBytes(encoded[i][:])
 		if onCurve[i] != (err == nil) {

@@ -86,7 +86,7 @@ func TestMultiscalarAgreesWithLibrary(t *testing.T) {
 		encoded[i] = [32]byte(points[i].Bytes())
 	}
 	v := NewVerifier(0)
-	v.decoder.decode(v.rows[:], v.onCurve[:], encoded)
+	v.decoder.decode(v.rows[:], v.onCurve[:], encoded, v.xs[:])
 
 	sizes := []int{0, 1, 2, 3, 17, wideFrom/2 - 1, wideFrom / 2, wideFrom - 1, wideFrom, 777, MaxBatch}
 	for _, n := range slices.Repeat(sizes, 4) {

@@ -22,7 +22,7 @@ var baseRows = sync.OnceValue(func() []row {
 		p.Subtract(p, edwards25519.NewGeneratorPoint())
 	}
 	rows := make([]row, 2*len(encoded))
-	new(decoder).decode(rows, make([]bool, len(encoded)), encoded[:])
+	new(decoder).decode(rows, make([]bool, len(encoded)), encoded[:], make([][32]byte, len(encoded)))
 	return rows
 })
 

@@ -34,6 +34,7 @@ type Verifier struct {
 
 	// Point 0 is -B. The others are the batch's Rs and distinct keys.
 	encoded [maxTerms][32]byte
+	xs      [maxTerms][32]byte // guesses, until the points are decoded
 	onCurve [maxTerms]bool
 	points  int
 
@@ -67,8 +68,12 @@ func NewVerifier(messageSize int) *Verifier {
 	return v
 }
 
-// Add adds a signature to the batch. It keeps none of its arguments.
-func (v *Verifier) Add(key *[32]byte, message []byte, sig *[64]byte) {
+// Xs is the x of a signature's R and then of its key, little-endian.
+type Xs = [64]byte
+
+// Add adds a signature to the batch. It keeps none of its arguments. If xs is
+// right the check is quicker, and if not, the verdict is the same.
+func (v *Verifier) Add(key *[32]byte, message []byte, sig *[64]byte, xs *Xs) {
 	if paddedSize(len(message)) != paddedSize(v.messageSize) || v.added == MaxBatch {
 		panic("edwards: add up to MaxBatch messages, of about the size given to NewVerifier")
 	}
@@ -79,7 +84,7 @@ func (v *Verifier) Add(key *[32]byte, message []byte, sig *[64]byte) {
 		return
 	}
 	r := (*[32]byte)(sig[:])
-	s.r, s.key = v.addPoint(r), v.addKey(key)
+	s.r, s.key = v.addPoint(r, (*[32]byte)(xs[:])), v.addKey(key, (*[32]byte)(xs[32:]))
 	v.hasher.set(v.kept%lanes, r, key, message)
 	v.kept++
 	if v.kept%lanes == 0 {
@@ -87,8 +92,9 @@ func (v *Verifier) Add(key *[32]byte, message []byte, sig *[64]byte) {
 	}
 }
 
-func (v *Verifier) addPoint(encoded *[32]byte) uint32 {
+func (v *Verifier) addPoint(encoded, x *[32]byte) uint32 {
 	v.encoded[v.points] = *encoded
+	v.xs[v.points] = *x
 	v.points++
 	return uint32(v.points - 1)
 }
@@ -96,11 +102,11 @@ func (v *Verifier) addPoint(encoded *[32]byte) uint32 {
 // addKey is addPoint, except that a key seen before keeps its number, and so is
 // decoded and multiplied once. The table is at most half full, and its seed is
 // secret, so keys cannot be chosen to crowd it.
-func (v *Verifier) addKey(key *[32]byte) uint32 {
+func (v *Verifier) addKey(key, x *[32]byte) uint32 {
 	for at := maphash.Bytes(v.seed, key[:]); ; at++ {
 		slot := &v.keyTable[at%uint64(len(v.keyTable))]
 		if *slot == 0 {
-			*slot = uint16(v.addPoint(key))
+			*slot = uint16(v.addPoint(key, x))
 			return uint32(*slot)
 		}
 		if v.encoded[*slot] == *key {
@@ -110,10 +116,16 @@ func (v *Verifier) addKey(key *[32]byte) uint32 {
 }
 
 // Verify sets valid[i] to the verdict on the i-th signature added, and empties
-// the batch.
-func (v *Verifier) Verify(valid []bool) {
+// the batch. If xs is not nil and that signature is valid, the i-th Xs in it is set too.
+func (v *Verifier) Verify(valid []bool, xs []byte) {
 	clear(valid[:v.added])
-	v.judge(v.prepare(), valid)
+	signatures := v.prepare()
+	v.judge(signatures, valid)
+	for i := 0; xs != nil && i < len(signatures); i++ {
+		s := &signatures[i]
+		out := xs[s.index*len(Xs{}):]
+		*(*[32]byte)(out), *(*[32]byte)(out[32:]) = v.xs[s.r], v.xs[s.key]
+	}
 	v.points, v.kept, v.added = 1, 0, 0
 	clear(v.keyTable[:])
 }
@@ -123,7 +135,7 @@ func (v *Verifier) prepare() []signature {
 	if rest := v.kept % lanes; rest > 0 {
 		v.hasher.challenges(v.signatures[v.kept-rest:v.kept], v.messageSize)
 	}
-	v.decoder.decode(v.rows[2:], v.onCurve[1:], v.encoded[1:v.points])
+	v.decoder.decode(v.rows[2:], v.onCurve[1:], v.encoded[1:v.points], v.xs[1:])
 	_, _ = rand.Read(v.random[:16*v.kept]) // never fails
 
 	n := 0

@@ -32,7 +32,7 @@ func signedBatch(rng *rand.Rand, n int) (batch []signed) {
 
 func (v *Verifier) addAll(batch []signed) *Verifier {
 	for i := range batch {
-		v.Add(&batch[i].key, batch[i].message, &batch[i].signature)
+		v.Add(&batch[i].key, batch[i].message, &batch[i].signature, new(Xs))
 	}
 	return v
 }
@@ -70,7 +70,7 @@ func TestCoefficientsAreFreshAndFullWidth(t *testing.T) {
 	batch := signedBatch(needVectors(t), 200)
 	v, seen := NewVerifier(testMessageSize), map[uint64]bool{}
 	for range 2 {
-		v.addAll(batch).Verify(make([]bool, len(batch)))
+		v.addAll(batch).Verify(make([]bool, len(batch)), nil)
 		var ones, zeros coefficient
 		for _, s := range v.signatures[:len(batch)] {
 			for i, word := range s.z {
@@ -96,5 +96,20 @@ func TestPointsOffTheCurveEnterNoSum(t *testing.T) {
 	kept := NewVerifier(testMessageSize).addAll(batch).prepare()
 	if len(kept) != 18 || slices.ContainsFunc(kept, func(s signature) bool { return s.index == 4 || s.index == 7 }) {
 		t.Errorf("kept %d signatures, want all but numbers 4 and 7", len(kept))
+	}
+}
+
+// Verdicts cannot show that a guess was used, since a square root gives the same point.
+func TestRightXsSpareEverySquareRoot(t *testing.T) {
+	batch := signedBatch(needVectors(t), 37)
+	valid, xs := make([]bool, len(batch)), make([]byte, len(batch)*len(Xs{}))
+	NewVerifier(testMessageSize).addAll(batch).Verify(valid, xs)
+	v := NewVerifier(testMessageSize)
+	for i, s := range batch {
+		v.Add(&s.key, s.message, &s.signature, (*Xs)(xs[i*len(Xs{}):]))
+	}
+	v.Verify(valid, nil)
+	if raised := v.decoder.power != (power{}); raised || slices.Contains(valid, false) {
+		t.Errorf("verdicts %v; took a square root: %v", valid, raised)
 	}
 }
