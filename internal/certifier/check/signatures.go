@@ -9,36 +9,49 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// startBatch starts checking the oldest queued spends, if they make a batch or
-// have been flushed.
+// startBatch starts checking a shard's oldest queued spends, if they make a batch or have been flushed.
+// A small batch costs more for each spend, so any room in it goes to the other shards' queues.
 func (c *Checker) startBatch(s *shard) bool {
 	if s.queued < sigcheck.Batch && s.flushed == 0 {
 		return false
 	}
-	var batch []entry
-	count := 0
-	for count < sigcheck.Batch && len(batch) < len(s.queue) {
-		batch = append(batch, *s.queue[len(batch)])
-		count += batch[len(batch)-1].count
+	var b batch
+	b.fill(s)
+	for _, other := range c.shards {
+		b.fill(other)
 	}
-	taken := slices.Clone(s.queue[:len(batch)])
-	clear(s.queue[:len(batch)])
-	s.queue, s.queued, s.flushed = s.queue[len(batch):], s.queued-count, max(s.flushed-count, 0)
-
 	network := c.env.Network.ID
-	c.run(func() { checkSignatures(network, batch, count) }, func() {
-		for i, e := range taken {
-			if s.entries[e.index] == e { // it may have been discarded meanwhile
-				s.spendBytes += batch[i].size() - e.size()
-				*e = batch[i]
+	c.run(func() { checkSignatures(network, b.copies, b.count) }, func() {
+		for i, e := range b.entries {
+			if s := b.shards[i]; s.entries[e.index] == e { // it may have been discarded meanwhile
+				s.spendBytes += b.copies[i].size() - e.size()
+				*e = b.copies[i]
 			}
 		}
 	})
 	return true
 }
 
+// batch is the entries of one job, each with its shard and the copy that the job changes.
+type batch struct {
+	entries []*entry
+	shards  []*shard
+	copies  []entry
+	count   int // of spends
+}
+
+func (b *batch) fill(s *shard) {
+	for b.count < sigcheck.Batch && len(s.queue) > 0 {
+		e := s.queue[0]
+		b.entries, b.shards, b.copies, b.count = append(b.entries, e), append(b.shards, s), append(b.copies, *e), b.count+e.count
+		s.queue[0], s.queue = nil, s.queue[1:]
+		s.queued, s.flushed = s.queued-e.count, max(s.flushed-e.count, 0)
+	}
+}
+
 type scratch struct {
 	spends []byte
+	xs     []byte
 	ids    []proof.Hash
 }
 
@@ -48,17 +61,18 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func checkSignatures(network proof.Hash, entries []entry, count int) {
 	tmp := scratches.Get().(*scratch)
 	defer scratches.Put(tmp)
-	spends := entries[0].raw
+	spends, xs := entries[0].raw, entries[0].xs
 	if len(entries) > 1 {
-		tmp.spends = tmp.spends[:0]
+		tmp.spends, tmp.xs = tmp.spends[:0], tmp.xs[:0]
 		for _, e := range entries {
 			tmp.spends = append(tmp.spends, e.raw...)
+			tmp.xs = append(append(tmp.xs, e.xs...), make([]byte, e.count*sigcheck.XsSize-len(e.xs))...)
 		}
-		spends = tmp.spends
+		spends, xs = tmp.spends, tmp.xs
 	}
 	tmp.ids = slices.Grow(tmp.ids[:0], count)[:count]
 	valid := make([]bool, count)
-	sigcheck.Spends(network, spends, tmp.ids, valid)
+	sigcheck.SpendsGivenXs(network, spends, xs, tmp.ids, valid)
 	spendsChecked.Add(float64(count))
 
 	ids := tmp.ids

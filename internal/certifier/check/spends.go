@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
+	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/proof"
 )
@@ -38,6 +39,7 @@ type entry struct {
 	index    uint64
 	count    int                // of spends
 	raw      spendbatch.Batch   // nil once checked
+	xs       []byte             // the same
 	signed   []spendbatch.Spend // once checked
 	digest   proof.Hash         // once checked
 	bindings []binding
@@ -48,7 +50,9 @@ type entry struct {
 }
 
 func (e *entry) checked() bool { return e.raw == nil }
-func (e *entry) size() int     { return entryOverhead + len(e.raw) + len(e.bindings)*checkedSize }
+func (e *entry) size() int {
+	return entryOverhead + len(e.raw) + len(e.xs) + len(e.bindings)*checkedSize
+}
 
 // digestOf stands for the spends in the slots that are used.
 func (e *entry) digestOf(used func(slot int) bool) proof.Hash {
@@ -136,6 +140,9 @@ func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
 		turnedAway.WithLabelValues("spends").Inc()
 		s.overflowed = true
 		return
+	}
+	if len(m.Xs) <= count*sigcheck.XsSize && s.spendBytes < c.cfg.SpendBytes/4 { // they must not crowd out spends
+		e.xs = m.Xs
 	}
 	s.entries[e.index], s.queue = e, append(s.queue, e)
 	s.spendBytes += e.size()

@@ -25,6 +25,7 @@ const (
 // shard is the sender's. Data holds whole spends.
 type Ahead struct {
 	Index uint64
+	Xs    []byte `cbor:",omitempty"` // see sigcheck.SpendsGivenXs
 	Bulk
 }
 

@@ -58,7 +58,7 @@ func (h *timingHost) propose(b *testing.B, data []byte) {
 		h.marks.Done()
 		return
 	}
-	h.pending = append(h.pending, proposal{p.Index, at})
+	h.pending = append(h.pending, proposal{index: p.Index, at: at})
 }
 
 func (h *timingHost) Marked() {

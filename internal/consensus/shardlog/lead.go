@@ -40,6 +40,7 @@ type leadState struct {
 type proposal struct {
 	index uint64
 	at    time.Duration
+	aid   []byte
 }
 
 func (l *Log) startLeading() {

@@ -229,7 +229,7 @@ func (l *Log) fromPeer(peer int, m any) {
 	case *Fetch:
 		l.onFetch(peer, m)
 	case *Fetched:
-		l.afterVetting(peer, m.Data, func() { l.onFetched(peer, m) })
+		l.afterVetting(peer, m.Data, nil, func() { l.onFetched(peer, m) })
 	}
 }
 

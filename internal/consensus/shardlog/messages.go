@@ -34,6 +34,7 @@ type Append struct {
 	Mark      uint64 `cbor:"4,keyasint"`
 	EntryTerm uint64 `cbor:"5,keyasint"` // zero if there is no entry
 	Sum       uint32 `cbor:"6,keyasint"`
+	Aid       []byte `cbor:"7,keyasint,omitempty"` // see ProposeAided
 	wire.Bulk
 }
 

@@ -21,7 +21,8 @@ const (
 // Vetter is the host's judge of the entries that peers send.
 type Vetter interface {
 	// Vet says why no honest leader would ever log the data. It runs in a job.
-	Vet(data []byte) error
+	// The aid may be missing or false, so the verdict must not depend on it.
+	Vet(data, aid []byte) error
 	// Premature reports whether no honest leader would have logged it yet, for all that this
 	// replica knows. It may only be behind, so the entry is dropped, and its leader sends it again.
 	Premature(data []byte) bool
@@ -42,6 +43,7 @@ type vetQueue struct {
 
 type arrival struct {
 	data    []byte
+	aid     []byte
 	take    func()
 	vetted  bool
 	verdict error
@@ -50,7 +52,7 @@ type arrival struct {
 func (l *Log) banned(peer int) bool { return l.env.Elapsed() < l.vetting.peers[peer].bannedUntil }
 
 // afterVetting calls take if the host approves of the data, in the order in which the peer's messages came.
-func (l *Log) afterVetting(peer int, data []byte, take func()) {
+func (l *Log) afterVetting(peer int, data, aid []byte, take func()) {
 	if l.config.Vetter == nil {
 		take()
 		return
@@ -59,15 +61,15 @@ func (l *Log) afterVetting(peer int, data []byte, take func()) {
 	if len(q.waiting) >= maxQueued || q.bytes >= maxBacklog {
 		return
 	}
-	q.waiting = append(q.waiting, &arrival{data: data, take: take, vetted: len(data) == 0})
-	q.bytes += len(data)
+	q.waiting = append(q.waiting, &arrival{data: data, aid: aid, take: take, vetted: len(data) == 0})
+	q.bytes += len(data) + len(aid)
 	l.advanceVetting(peer)
 }
 
 // vetAppend drops an entry that was damaged on its way, for which its leader is not to blame.
 func (l *Log) vetAppend(peer int, a *Append) {
 	if len(a.Data) <= MaxEntry && disk.Checksum(0, a.Data) == a.Sum {
-		l.afterVetting(peer, a.Data, func() { l.onAppend(peer, a) })
+		l.afterVetting(peer, a.Data, a.Aid, func() { l.onAppend(peer, a) })
 	}
 }
 
@@ -85,7 +87,7 @@ func (l *Log) advanceVetting(peer int) {
 	taken := slices.Clone(q.waiting[:ready])
 	q.waiting, q.started = slices.Delete(q.waiting, 0, ready), q.started-ready
 	for _, a := range taken {
-		q.bytes -= len(a.data)
+		q.bytes -= len(a.data) + len(a.aid)
 		switch {
 		case l.banned(peer):
 		case a.verdict != nil:
@@ -98,7 +100,7 @@ func (l *Log) advanceVetting(peer int) {
 
 func (l *Log) startVetting(a *arrival) {
 	l.vetting.jobs++
-	l.env.Go(func() { a.verdict = l.config.Vetter.Vet(a.data) }, func() {
+	l.env.Go(func() { a.verdict = l.config.Vetter.Vet(a.data, a.aid) }, func() {
 		l.vetting.jobs--
 		a.vetted = true
 		if l.closed {

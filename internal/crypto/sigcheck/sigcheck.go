@@ -72,7 +72,7 @@ func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []b
 	SpendsGivenXs(network, batch, nil, ids, ok)
 }
 
-// SpendsGivenXs is Spends, a quarter quicker if xs is what SpendsFindingXs returned. Any other bytes are harmless.
+// SpendsGivenXs is Spends, up to a third quicker if xs is what SpendsFindingXs returned. Any other bytes are harmless.
 func SpendsGivenXs(network proof.Hash, batch spendbatch.Batch, xs []byte, ids []proof.Hash, ok []bool) {
 	checkSpends(network, batch, xs, false, ids, ok)
 }

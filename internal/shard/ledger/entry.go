@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/hashbatch"
+	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
@@ -42,6 +43,7 @@ type Entry struct {
 	ProposedAt time.Duration
 	costly     int    // leaves whose bucket must be read and shown
 	data       []byte // until it is marked
+	xs         []byte // the same: see SetXs
 	onMarked   func()
 }
 
@@ -63,6 +65,21 @@ func (e *Entry) Add(id proof.Hash, spend spendbatch.Spend, costly bool) {
 		e.costly++
 	}
 }
+
+// SetXs keeps the x coordinates of the spend that was added last, if they are known, for the other nodes that check it.
+func (e *Entry) SetXs(xs *[sigcheck.XsSize]byte) {
+	if xs == nil {
+		return
+	}
+	if e.xs == nil {
+		e.xs = make([]byte, 0, cap(e.Leaves)*len(xs))
+	}
+	unknown := (len(e.Leaves)-1)*len(xs) - len(e.xs)
+	e.xs = append(append(e.xs, make([]byte, unknown)...), xs[:]...)
+}
+
+// Xs returns what sigcheck.SpendsGivenXs takes with Spends.
+func (e *Entry) Xs() []byte { return e.xs }
 
 // NewRecord returns an entry that holds a record of the sequencer's.
 func NewRecord(record []byte) *Entry {

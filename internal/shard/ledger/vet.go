@@ -16,7 +16,8 @@ import (
 // state is free, or in the shard's range: one that is not simply loses. See Winners.
 
 // Vet says why no seat would attest an entry's stored form, or no replica could parse it.
-func Vet(network proof.Hash, data []byte) error {
+// xs only makes that quicker: see package sigcheck.
+func Vet(network proof.Hash, data, xs []byte) error {
 	spends := SpendsOf(data)
 	count, whole := spends.Count()
 	if spends == nil || !whole {
@@ -27,7 +28,7 @@ func Vet(network proof.Hash, data []byte) error {
 		return fmt.Errorf("it has %d spends", count)
 	}
 	signed := make([]bool, count)
-	sigcheck.Spends(network, spends, make([]proof.Hash, count), signed)
+	sigcheck.SpendsGivenXs(network, spends, xs, make([]proof.Hash, count), signed)
 	for slot, spend := range spends.All() {
 		if !signed[slot] {
 			return fmt.Errorf("its owner did not sign spend %d", slot)

@@ -113,10 +113,19 @@ func (p *Proposer) uncertified(indexes []uint64) []uint64 {
 }
 
 // SendAhead streams a marked entry to the seats' checkers, who check its signatures while the round is open.
+//
+// The spends' x coordinates save a checker a third of that work, for a tenth more bytes.
+// That pays within a site. Between sites, bytes are scarcer than processor time.
 func (p *Proposer) SendAhead(e *ledger.Entry) {
-	m := p.ahead(e.At.Index, e.Spends())
+	far := p.ahead(e.At.Index, e.Spends())
+	near := *far
+	near.Xs = e.Xs()
 	for _, to := range p.cfg.Routes.all() {
-		p.env.Send(to, m)
+		if near.Xs != nil && p.env.Roster().SameSite(p.env.Name, to) {
+			p.env.Send(to, &near)
+		} else {
+			p.env.Send(to, far)
+		}
 	}
 }
 

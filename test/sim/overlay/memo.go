@@ -10,6 +10,7 @@ var sigcheckMemo string
 // same spends. Every input is still checked once by the real code, so a run's trace does not change.
 var Memo = []Edit{
 	{File: "internal/crypto/sigcheck/simulation_memo.go", New: sigcheckMemo},
-	{File: "internal/crypto/sigcheck/sigcheck.go", Old: "func Spends(", New: "func spendsAfresh("},
+	{File: "internal/crypto/sigcheck/sigcheck.go", Old: "func SpendsGivenXs(", New: "func spendsAfresh("},
+	{File: "internal/crypto/sigcheck/sigcheck.go", Old: "func SpendsFindingXs(", New: "func findXsAfresh("},
 	{File: "internal/crypto/sigcheck/messages.go", Old: "func Messages(", New: "func messagesAfresh("},
 }

@@ -13,7 +13,7 @@ var memo struct {
 	verdicts map[string]bool
 }
 
-func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []bool) {
+func SpendsGivenXs(network proof.Hash, batch spendbatch.Batch, xs []byte, ids []proof.Hash, ok []bool) {
 	memo.Lock()
 	defer memo.Unlock()
 	if memo.verdicts == nil || memo.network != network {
@@ -30,10 +30,18 @@ func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []b
 	if known {
 		return
 	}
-	spendsAfresh(network, batch, ids, ok)
+	spendsAfresh(network, batch, xs, ids, ok)
 	for i, spend := range batch.All() {
 		memo.verdicts[string(spend)] = ok[i]
 	}
+}
+
+func SpendsFindingXs(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []bool) (xs []byte) {
+	if count, _ := batch.Count(); count >= minXsBatch {
+		return findXsAfresh(network, batch, ids, ok)
+	}
+	Spends(network, batch, ids, ok)
+	return nil
 }
 
 var messageMemo struct {
