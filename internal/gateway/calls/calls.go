@@ -55,7 +55,7 @@ func isMalformed(err error) bool {
 }
 
 func (s *Service) spend(ctx context.Context, from *access.Caller, r *pb.SpendRequest) (*pb.Answer, error) {
-	var o dispatch.Order
+	o := dispatch.Order{Prompt: r.ReturnAccepted}
 	if err := parseSpend(r, &o); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}

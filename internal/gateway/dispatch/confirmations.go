@@ -19,8 +19,14 @@ import (
 // So a liar gains nothing by naming too high a round: its statement waits for that round, while five
 // honest ones complete the poll. If honest seats name a round that is under way, the poll waits for it too.
 
-// pollEvery is the least time between two polls that a gateway makes for its lookups.
-const pollEvery = 20 * time.Millisecond
+const (
+	// Time is cut into slots of pollEvery, and a gateway polls for its lookups at most once in each.
+	pollEvery = 20 * time.Millisecond
+	// Busy dispatchers bring their lookups pollNotice before a slot begins, and the poll then waits for them all.
+	pollNotice = 2 * time.Millisecond
+)
+
+func nextPollSlot(now Instant) Instant { return now + pollEvery - (now%pollEvery+pollEvery)%pollEvery }
 
 // Confirmation is a verified proof.Confirmation, with the binary form that clients get. It is immutable.
 type Confirmation struct {
@@ -76,8 +82,9 @@ func (c *confirmer) seal(now Instant) (m *wire.Poll, again Instant) {
 	if c.open == nil {
 		return nil, never
 	}
-	if n := len(c.sent); n > 0 && now < c.sent[n-1].Asked+pollEvery {
-		return nil, c.sent[n-1].Asked + pollEvery
+	next := nextPollSlot(now)
+	if n := len(c.sent); n > 0 && nextPollSlot(c.sent[n-1].Asked) == next || next-now <= pollNotice {
+		return nil, next
 	}
 	p := c.open
 	p.tree = proof.NewNonceTree(c.nonces)

@@ -90,6 +90,11 @@ type Dispatcher struct {
 	soonestRound uint64 // no request awaits an earlier one
 	sweepFrom    int    // the slot at which the sweep goes on
 	sweepDue     Instant
+
+	// See gather.go.
+	flushDue  Instant // when gathered spends, or a poll, are next to be sent
+	nextBeat  Instant // of any shard that has lately had a spend
+	busyUntil Instant
 }
 
 // Submission is an order, and where its replies go.
@@ -110,7 +115,7 @@ func New(c Config) *Dispatcher {
 		first: map[proof.Hash]uint32{}, claims: newClaims(), readers: map[uint32]*reader{}, soonestRound: noRound,
 		polled: map[uint32]*polled{},
 	}
-	d.sweepDue = d.now + sweepEvery
+	d.sweepDue, d.flushDue, d.nextBeat, d.busyUntil = d.now+sweepEvery, never, never, d.now
 	// Until a cut is known, everything waits on a shard that has no replicas.
 	nowhere := &route{leaderSeen: d.now}
 	for i := range d.owners {
@@ -123,6 +128,9 @@ func New(c Config) *Dispatcher {
 // All requests about one state must go to the same dispatcher, to be joined.
 func (d *Dispatcher) Submit(batch []Submission) {
 	d.now = d.host.Elapsed()
+	if len(batch) >= busyBatch {
+		d.busyUntil = d.now + d.timing.BusyBatchWait
+	}
 	for i := range batch {
 		r := d.table.add(&batch[i].Order, batch[i].To)
 		if why := batch[i].Refusal; why != nil {
@@ -151,12 +159,14 @@ func (d *Dispatcher) Reroute() {
 // Sweep is called at SweepDue.
 func (d *Dispatcher) Sweep() {
 	d.now = d.host.Elapsed()
-	d.sweep()
+	if d.now >= d.sweepDue {
+		d.sweep()
+	}
 	d.flush()
 }
 
 // SweepDue returns when Sweep is next to be called. Any other call may bring that forward.
-func (d *Dispatcher) SweepDue() Instant { return d.sweepDue }
+func (d *Dispatcher) SweepDue() Instant { return min(d.sweepDue, d.flushDue) }
 
 // Pending returns how many requests have no final answer.
 func (d *Dispatcher) Pending() int { return len(d.table.sinks) - len(d.table.free) }

@@ -7,6 +7,44 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
+// Every message wakes threads at both ends, which costs more than several spends. So requests gather twice:
+//
+//   - In the host's inbox, until GatherUntil. At a busy gateway, lookups then leave just before the poll that confirms them.
+//   - A new spend then waits here for its shard's next beat, as its leader would keep it until then anyway (package beat).
+
+const (
+	// fullBatch spends leave without waiting for the beat. Their message costs little for each, and at a
+	// high rate a whole gap's spends would come to the leader, and their proofs back, in one burst.
+	fullBatch = 256
+	// Spends are sent to arrive this long before their beat, and a further share of its gap.
+	// One that is late waits for the next beat, so the long gaps leave more room.
+	beatMargin, marginsPerGap = 2 * time.Millisecond, 16
+
+	// BatchWait is how long a request waits in the inbox of a gateway that is not busy.
+	BatchWait = 2 * time.Millisecond
+	// A dispatcher is busy while it keeps a shard's beats, or after busyBatch requests have come together.
+	busyBatch = 16
+	// fullInbox requests have nothing to gain by waiting for more.
+	fullInbox = 512
+)
+
+// gathering is where a spend stands with its beat. Only a first try waits for one.
+type gathering uint8
+
+const (
+	ungathered gathering = iota
+	awaitingBeat
+	pastBeat
+)
+
+// gatherer holds one shard's new spends until its next beat.
+type gatherer struct {
+	tags     []uint64
+	sendAt   Instant // for the next beat; zero while it keeps none
+	lastUsed Instant
+	prompt   bool // the next message has a spend whose client waits for the acceptance
+}
+
 // noteBeats takes a leader's word of the time from a poll's arrival to its cut-off. Spends take as long
 // to get there as the poll did. So if that time is counted from the poll's sending, it gives the last
 // moment to send them, however far away the leader is and whatever its clock says.
@@ -18,4 +56,93 @@ func (n *Nodes) noteBeats(name string, m *wire.PollAnswer, round time.Duration) 
 		return
 	}
 	n.beats[name] = beat.Grid{CutOff: m.Asked + min(m.ToCutOff, round), Round: round}
+}
+
+// nextSend returns when spends must next leave to meet a beat of a leader's, or zero if it keeps none.
+func (n *Nodes) nextSend(leader string, now Instant) Instant {
+	n.mu.Lock()
+	grid := n.beats[leader]
+	n.mu.Unlock()
+	if grid.IsZero() {
+		return 0
+	}
+	for at, gap := grid.Next(now); ; at, gap = grid.Next(at) {
+		if send := at - beatMargin - gap/marginsPerGap; send > now {
+			return send
+		}
+	}
+}
+
+// gathers reports whether a spend waits for its shard's beat.
+func (d *Dispatcher) gathers(r *request, rt *route) bool {
+	g := &rt.spends.gatherer
+	if r.gathering != ungathered || !rt.spends.open {
+		return r.gathering == awaitingBeat
+	}
+	if len(g.tags) == 0 && (g.sendAt == 0 || g.sendAt < r.Born) && g.lastUsed != d.now {
+		g.sendAt = d.view.Nodes.nextSend(rt.leader.name, d.now)
+	}
+	g.lastUsed = d.now
+	if g.sendAt == 0 || r.Prompt {
+		r.gathering = pastBeat
+		return false
+	}
+	r.gathering, g.tags = awaitingBeat, append(g.tags, r.tag(probeTry))
+	return true
+}
+
+// keepBeat lets a shard's gathered spends go, if their beat has come or they fill a batch.
+func (d *Dispatcher) keepBeat(rt *route) {
+	g := &rt.spends.gatherer
+	if g.sendAt == 0 {
+		return
+	}
+	due := d.now >= g.sendAt
+	if due || len(g.tags) >= fullBatch {
+		for _, tag := range g.tags {
+			if r, _ := d.table.find(tag); r != nil {
+				r.gathering = pastBeat
+				d.attend(r)
+			}
+		}
+		g.tags = g.tags[:0]
+	}
+	if due {
+		g.sendAt = 0
+		if d.now-g.lastUsed < d.view.round { // or a spend could sit in the inbox through the next beat
+			g.sendAt = d.view.Nodes.nextSend(rt.leader.name, d.now)
+		}
+	}
+	if g.sendAt != 0 {
+		d.nextBeat = min(d.nextBeat, g.sendAt)
+	}
+	if len(g.tags) > 0 {
+		d.flushDue = min(d.flushDue, g.sendAt)
+	}
+}
+
+// GatherUntil returns until when the host may keep new requests. Any other call may change it.
+// If it has passed, a request waits for BatchWait. The host also submits what it has before each Sweep.
+func (d *Dispatcher) GatherUntil() Instant {
+	if d.nextBeat == never && d.now >= d.busyUntil {
+		return d.now
+	}
+	beforePoll := nextPollSlot(d.now+pollNotice) - pollNotice
+	return min(d.nextBeat, beforePoll, d.now+d.timing.BusyBatchWait)
+}
+
+// InboxWait is called for each request that joins a host's inbox. If that changes when
+// the inbox is to be submitted, it returns how long after the request's birth.
+func InboxWait(inbox []Submission, gatherUntil Instant) (wait time.Duration, changed bool) {
+	newest := &inbox[len(inbox)-1]
+	left := gatherUntil - newest.Born
+	switch {
+	case len(inbox) == fullInbox, newest.Prompt && left > BatchWait:
+		return max(inbox[0].Born+BatchWait-newest.Born, 0), true
+	case len(inbox) > 1:
+		return 0, false
+	case left > 0:
+		return left, true
+	}
+	return BatchWait, true
 }

@@ -155,6 +155,6 @@ func (d *Dispatcher) unenrol(r *request) {
 // flushPoll sees that the poll in which this dispatcher's latest lookups wait goes out.
 func (d *Dispatcher) flushPoll() {
 	if len(d.polls) > 0 {
-		d.sweepDue = min(d.sweepDue, d.view.sendPoll(d.now))
+		d.flushDue = min(d.flushDue, d.view.sendPoll(d.now))
 	}
 }

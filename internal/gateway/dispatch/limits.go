@@ -62,7 +62,7 @@ func TimingFor(round time.Duration) Timing {
 		AcceptedLife:   max(30*time.Second, 15*round),
 		BriefHold:      min(round/20, 50*time.Millisecond),
 		LongHold:       min(round/5, 200*time.Millisecond),
-		BusyBatchWait:  min(round/160, 6*time.Millisecond),
+		BusyBatchWait:  min(round/10, pollEvery),
 	}
 }
 

@@ -14,6 +14,8 @@ type pipe struct {
 	// path changes whenever what was sent before may have been lost. No two pipes share one.
 	path uint32
 
+	gatherer gatherer // of spends
+
 	// The batch, and where it will go.
 	maxBatch int
 	tags     []uint64

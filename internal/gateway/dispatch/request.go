@@ -17,6 +17,7 @@ type Order struct {
 	MinRound  uint64      // of a lookup
 	Nonce     proof.Nonce // of a lookup that wants its confirmation
 	AtOnce    bool        // a lookup does not wait for the proof of a pending spend
+	Prompt    bool        // a spend's client waits only for its acceptance, so it waits for no beat
 	ClientTag uint64      // comes back with each reply
 	Born      Instant
 	// The intake sets the rest.
@@ -75,9 +76,10 @@ type Sink interface {
 // request is a pending order. It holds no pointers, so the collector skips the table.
 type request struct {
 	Order
-	state    state
-	standing standing
-	try      uint8 // tells its present try from earlier ones; probeTry until the first
+	state     state
+	standing  standing
+	gathering gathering
+	try       uint8 // tells its present try from earlier ones; probeTry until the first
 	// A lookup is enrolled in polls, and its proof held, until one confirms that its MinRound, or any later round, will do.
 	enrolled, held, confirmed bool
 	// unanswered has a bit for each try until the shard says that it logged nothing of it.

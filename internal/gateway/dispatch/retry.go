@@ -106,7 +106,7 @@ func (d *Dispatcher) findsQueueFull(r *request, p *pipe) bool {
 
 // justArrived reports that a request is new to a pipe, and not known to be about an accepted spend.
 func (r *request) justArrived(p *pipe) bool {
-	return !r.tried() && r.standing != owed && r.waitingOn == 0 && !p.releasing
+	return !r.tried() && r.standing != owed && r.gathering == ungathered && r.waitingOn == 0 && !p.releasing
 }
 
 func (d *Dispatcher) attendLookup(r *request, rt *route) {
@@ -152,6 +152,7 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	case d.waitsOutShare(r, rt):
 	case d.withholds(r, rt, p), d.findsQueueFull(r, p):
 		d.shed(r, Overloaded)
+	case d.gathers(r, rt):
 	case rt.withLeader(r) && d.now-r.toLeader.at < resendAfter:
 		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)
 	case rt.withLeader(r) && !d.lost(rt, r.toLeader.at):

@@ -19,6 +19,7 @@ func (d *Dispatcher) send(r *request, rt *route, p *pipe) {
 		return
 	}
 	r.toLeader, p.to = sent{open: true, path: p.path, at: d.now}, rt.leader.name
+	p.gatherer.prompt = p.gatherer.prompt || r.Prompt
 	if d.forgers.has(r.Asker, d.now) {
 		p.markNext()
 	}
@@ -34,8 +35,11 @@ func (d *Dispatcher) push(rt *route, p *pipe, r *request, try uint8, body []byte
 
 func (rt *route) pipes() [4]*pipe { return [...]*pipe{&rt.probes, &rt.owed, &rt.spends, &rt.lookups} }
 
+// flush ends each call. It sends all that need not wait, and notes when more will be due.
 func (d *Dispatcher) flush() {
+	d.nextBeat, d.flushDue = never, never
 	for _, rt := range d.routes {
+		d.keepBeat(rt)
 		for _, p := range rt.pipes() {
 			d.release(p)
 		}
@@ -56,8 +60,8 @@ func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
 	}
 	tags, bulk := p.take()
 	if p == &rt.spends {
-		d.host.Send(p.to, &wire.Submit{Tags: tags, Withheld: rt.share.withheld, Suspects: p.suspects, Bulk: bulk})
-		rt.share.withheld, p.suspects = 0, nil
+		d.host.Send(p.to, &wire.Submit{Tags: tags, Withheld: rt.share.withheld, Suspects: p.suspects, Prompt: p.gatherer.prompt, Bulk: bulk})
+		rt.share.withheld, p.suspects, p.gatherer.prompt = 0, nil, false
 		return
 	}
 	if p == &rt.probes {

@@ -23,7 +23,7 @@ var counts = map[string][]string{
 	"internal/shard":             {"rememberedSpends"},
 	"internal/shard/answer":      {"maxUnsent", "maxQueued"},
 	"internal/shard/ledger":      {"minBusyRound", "minHintedRound", "readAhead"},
-	"internal/gateway/dispatch":  {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "maxClaims"},
+	"internal/gateway/dispatch":  {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "maxClaims", "fullBatch", "fullInbox"},
 	"internal/gateway/admission": {"minRate"},
 }
 
