@@ -103,6 +103,7 @@ func (a *Admitter) accept(b *batch) {
 	took := a.env.Elapsed() - b.ProposedAt
 	meters.MarkSeconds.Observe(took.Seconds())
 	a.flow.NoteMarked(b.ahead, took)
+	a.tempo.marking.note(took)
 	if !a.inTime(b) {
 		return
 	}

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,27 +39,31 @@ func (s *spend) ask(purpose answer.Purpose) answer.Ask {
 
 // arrivals is the queue in front of screening.
 type arrivals struct {
-	spends    []spend // from head on
-	head      int
-	inJobs    int // spends, with those that are doubted
-	jobs      int
-	gathering bool // a timer will screen what is waiting
+	spends []spend // from head on
+	head   int
+	inJobs int // spends, with those that are doubted
+	jobs   int
+
+	dueAt time.Duration // when a timer will screen all that wait; zero if none is set
+	due   int           // how many of the first have had their time
+	// stuckSince is when those, or a whole batch, began to wait for a job. It is zero if none does.
+	stuckSince time.Duration
 }
 
 func (q *arrivals) waiting() []spend { return q.spends[q.head:] }
 func (q *arrivals) len() int         { return len(q.spends) - q.head }
 
-// oldest returns how long the first has waited.
+// oldest returns how long the first has waited for a job. A wait for the beat shows no shortage, and does not count.
 func (q *arrivals) oldest(now time.Duration) time.Duration {
-	if q.len() == 0 {
+	if q.len() == 0 || q.stuckSince == 0 {
 		return 0
 	}
-	return now - q.spends[q.head].came
+	return now - max(q.spends[q.head].came, q.stuckSince)
 }
 
 // drop removes the first n, and reuses the space once most of it is free.
 func (q *arrivals) drop(n int) {
-	q.head += n
+	q.head, q.due = q.head+n, max(q.due-n, 0)
 	if q.head >= q.len() {
 		q.spends, q.head = slices.Delete(q.spends, 0, q.head), 0
 	}
@@ -111,7 +116,8 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 	if len(putOff) > 0 {
 		a.env.After(flow.PutOffFor, func() { a.cfg.Outlet.AgainAll(from, putOff) })
 	}
-	a.gather()
+	a.tempo.noteOffered(len(m.Tags), now)
+	a.gather(m.Prompt || logsNone || yielding)
 }
 
 // isRetry reports whether a spend's state is in the log already, or was lately certified. Such
@@ -142,39 +148,43 @@ func (a *Admitter) screenAgain(spends ...spend) {
 		s.came, s.paid = a.env.Elapsed(), false
 		a.arrivals.spends = append(a.arrivals.spends, s)
 	}
-	a.gather()
+	a.gather(true) // they have had their beat
 }
 
-// gather screens the arrivals that make whole batches.
-func (a *Admitter) gather() {
-	enough, _ := a.flow.Screening.Gather(a.env.Network.RoundLength)
-	a.screenWhile(enough)
+// gather screens the arrivals that make whole batches, and sets a time for the rest.
+func (a *Admitter) gather(prompt bool) {
+	a.screenDue()
+	q, now := &a.arrivals, a.env.Elapsed()
+	at := a.tempo.due(prompt, now)
+	if q.len() == 0 || q.dueAt != 0 && q.dueAt <= at {
+		return
+	}
+	q.dueAt = at
+	a.env.After(at-now, func() {
+		if q.dueAt == at && !a.stopped {
+			q.dueAt, q.due = 0, q.len()
+			a.gather(false)
+		}
+	})
 }
 
-// screenWhile screens the arrivals while there are at least enough, and sees that
-// the rest do not wait long. If the tree was just found damaged they stay, and
-// Stop sends them back.
-func (a *Admitter) screenWhile(enough int) {
+// screenDue screens the arrivals that are due, or make whole batches, as far as there are jobs
+// to spare. If the tree was just found damaged they stay, and Stop sends them back.
+func (a *Admitter) screenDue() {
 	q := &a.arrivals
 	if a.ledger.Standing() != ledger.Unsure { // then admit sends them round again
 		a.shedLate()
 	}
-	for q.len() >= enough && q.jobs < flow.MaxScreeners && a.ledger.Loaded() {
-		n := min(q.len(), a.flow.Screening.Batch())
+	for q.due > 0 || q.len() >= flow.MaxBatch {
+		if q.jobs >= flow.MaxScreeners || !a.ledger.Loaded() {
+			q.stuckSince = cmp.Or(q.stuckSince, a.env.Elapsed())
+			return
+		}
+		n := min(q.len(), a.flow.Screening.Batch(), a.flow.SliceLimit()) // a slice takes only whole entries
 		a.screen(slices.Clone(q.waiting()[:n]))
 		q.drop(n)
 	}
-	if q.len() == 0 || q.gathering {
-		return
-	}
-	q.gathering = true
-	_, wait := a.flow.Screening.Gather(a.env.Network.RoundLength)
-	a.env.After(wait, func() {
-		q.gathering = false
-		if !a.stopped {
-			a.screenWhile(1)
-		}
-	})
+	q.stuckSince = 0
 }
 
 func (a *Admitter) shedLate() {

@@ -37,7 +37,7 @@ func (a *Admitter) Review() flow.Verdict {
 	}
 	load.Memory = max(load.Memory, float64(a.arrivals.len()+a.arrivals.inJobs)/flow.MaxArrivals)
 	if unmarked := l.Proposed(); len(unmarked) > 0 {
-		load.Log = now - unmarked[0].ProposedAt
+		load.Log = a.tempo.logWait(now - unmarked[0].ProposedAt)
 	}
 	if len(a.batches) > 0 {
 		load.Uncertified = now - max(a.batches[0].ProposedAt, a.began)

@@ -22,6 +22,7 @@ func (a *Admitter) screen(spends []spend) {
 	for i := range spends {
 		spends[i].carried = carries
 	}
+	a.tempo.cutAt = start
 	q.jobs++
 	q.inJobs += n
 	refusing := a.ReviewHealth() != 0
@@ -40,14 +41,16 @@ func (a *Admitter) screen(spends []spend) {
 	}, func(error) {
 		q.jobs--
 		q.inJobs -= n
-		a.flow.Screening.NoteJob(n, a.env.Elapsed()-start)
+		took := a.env.Elapsed() - start
+		a.flow.Screening.NoteJob(n, took)
+		a.tempo.screening.note(took)
 		for _, s := range unread {
 			a.readBucket(s)
 		}
 		a.flow.Settle(paid, 0, a.env.Elapsed()) // those that are logged pay by their weight instead
 		a.admit(spends)
 		if !a.stopped {
-			a.gather()
+			a.gather(false)
 		}
 	})
 }

@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// gatherFor is how long a spend that waits for no beat waits for others.
-	gatherFor = 4 * time.Millisecond
-	// promptEvery is how often clients who wait for their acceptances can have an entry made between beats.
-	promptEvery = 20 * time.Millisecond
+	// A spend that waits for no beat waits gatherFor for others, and until entriesEvery has passed since the last entry.
+	gatherFor, entriesEvery = 4 * time.Millisecond, 12 * time.Millisecond
 	// Under busyRate spends a second, most would be alone in their beats, so waiting would save nothing.
 	// One message counts as at most burstCounts of them, as a lone burst makes few entries anyway.
 	busyRate, burstCounts = 16, 8
@@ -32,12 +30,14 @@ type tempo struct {
 }
 
 // quickest is the least time that a stage took, in the last round in which it had work.
-type quickest struct{ past, present time.Duration }
+type quickest struct{ past, present, latest time.Duration }
 
-func (q *quickest) note(took time.Duration) { q.present = min(cmp.Or(q.present, took), took) }
+func (q *quickest) note(took time.Duration) {
+	q.present, q.latest = min(cmp.Or(q.present, took), took), took
+}
 
 func (q *quickest) endRound() time.Duration {
-	*q = quickest{past: cmp.Or(q.present, q.past)}
+	q.past, q.present = cmp.Or(q.present, q.past), 0
 	return q.past
 }
 
@@ -68,15 +68,21 @@ func (t *tempo) beats(now time.Duration) beat.Grid {
 
 // due returns when a spend that has just come is to be screened, unless a whole batch gathers sooner.
 func (t *tempo) due(prompt bool, now time.Duration) time.Duration {
-	grid := t.beats(now)
+	grid, soon := t.beats(now), max(now+gatherFor, t.cutAt+entriesEvery)
 	if grid.IsZero() {
-		return now + gatherFor
+		return soon
 	}
 	at, _ := grid.Next(now)
 	if prompt {
-		return min(at, max(now+gatherFor, t.cutAt+promptEvery))
+		return min(at, soon)
 	}
 	return at
+}
+
+// logWait returns how long entries wait for their marks, given the age of the oldest that has none. Just after
+// a mark, the next entry is younger by the gap between them, though the log is no quicker than the last one found it.
+func (t *tempo) logWait(oldest time.Duration) time.Duration {
+	return max(oldest, min(t.marking.latest, oldest+beat.LongestGap))
 }
 
 // ToCutOff returns the time until the next cut-off, or zero if the leader keeps no beats.

@@ -24,22 +24,3 @@ func TestBatchesFollowTheTimeThatJobsTake(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyABusyShardGathersForLonger(t *testing.T) {
-	var s Screening
-	for _, c := range []struct {
-		spends, enough int
-		round, wait    time.Duration
-	}{
-		{1, GatherSpends, time.Second, 4 * time.Millisecond},
-		{busyBatch, MaxBatch, time.Second, 12500 * time.Microsecond},
-		{MaxBatch, MaxBatch, 50 * time.Millisecond, 4 * time.Millisecond},
-		{MaxBatch, MaxBatch, time.Minute, 16 * time.Millisecond},
-		{busyBatch - 1, GatherSpends, time.Second, 4 * time.Millisecond},
-	} {
-		s.NoteJob(c.spends, time.Millisecond)
-		if enough, wait := s.Gather(c.round); enough != c.enough || wait != c.wait {
-			t.Errorf("%+v: it gathers %d for %v", c, enough, wait)
-		}
-	}
-}

@@ -16,7 +16,7 @@ import (
 // counts names the product's constants that count spends, or their bytes, by folder. The scaled build divides them.
 var counts = map[string][]string{
 	"internal/shard/flow": {
-		"minRoom", "maxRoom", "GatherSpends", "busyBatch", "minBatch", "MaxArrivals", "minWindow", "firstRate",
+		"minRoom", "maxRoom", "GatherSpends", "minBatch", "MaxArrivals", "minWindow", "firstRate",
 		"defaultMaxRate", "defaultMinStep", "defaultMaxSlice", "MaxWaiters", "CarriedRate",
 	},
 	"internal/shard/prove":       {"maxLookups", "maxQueuedReads"},
