@@ -23,7 +23,7 @@ var counts = map[string][]string{
 	"internal/shard":             {"rememberedSpends"},
 	"internal/shard/answer":      {"maxUnsent", "maxQueued"},
 	"internal/shard/ledger":      {"minBusyRound", "minHintedRound", "readAhead"},
-	"internal/gateway/dispatch":  {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "maxClaims", "fullBatch", "fullInbox"},
+	"internal/gateway/dispatch":  {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "farHandicap", "maxClaims", "fullBatch", "fullInbox"},
 	"internal/gateway/admission": {"minRate"},
 }
 
@@ -36,7 +36,7 @@ var shares = map[string][]string{
 // costs are the functions that take most of a server's time, each with the statement that counts it.
 // Spends are not really signed, which would take most of the simulation's own time.
 var costs = []struct{ folder, function, statement string }{
-	{"internal/crypto/sigcheck", "func Spends(", `if true {
+	{"internal/crypto/sigcheck", "func checkSpends(", `if true {
 		for i, spend := range batch.All() {
 			ids[i], ok[i] = spend.StateID(), spend.Payload()[0] != ` + strconv.Itoa(forgedMark) + `
 			charge(1, costOfSignature)
