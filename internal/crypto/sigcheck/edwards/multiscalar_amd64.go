@@ -26,10 +26,22 @@ var (
 // wideFrom is the number of terms from which wide windows are cheaper.
 const wideFrom = 320
 
-// term is 128 bits of a multiplier, and the row of the point that it multiplies.
-type term struct {
-	chunks chunks
-	row    uint32
+// terms holds 128 bits of each multiplier, and the row of the point that it multiplies. It is
+// laid out by lane, so that sorting one lane stays within the first-level cache.
+type terms struct {
+	chunks [lanes][maxTerms + skew]uint32
+	rows   [maxTerms]uint16
+	count  int
+}
+
+// skew keeps the lanes' arrays out of each other's cache sets.
+const skew = 31
+
+func (t *terms) add(row uint32, c *chunks) {
+	i := t.count
+	t.rows[i], t.count = uint16(row), i+1
+	t.chunks[0][i], t.chunks[1][i], t.chunks[2][i], t.chunks[3][i] = c[0], c[1], c[2], c[3]
+	t.chunks[4][i], t.chunks[5][i], t.chunks[6][i], t.chunks[7][i] = c[4], c[5], c[6], c[7]
 }
 
 // multiscalar holds the terms of a sum, and the space to compute it.
@@ -38,42 +50,38 @@ type multiscalar struct {
 	running       point
 	low, high, in point // results for each chunk of the two halves; a chunk on its way into the total
 
-	order [maxTerms + 1]picks // the rows that each step adds
+	order [lanes][maxTerms + skew]uint16 // the row that each lane adds at each step
 	// The copies to save before each step are a linked list. Copy number
 	// lanes*m + l is lane l's for digit m, and 0 ends a list.
 	firstSave [maxTerms + 1]uint16
 	nextSave  [lanes * (maxDigit + 1)]uint16
 
-	lowTerms    [maxTerms]term
-	highTerms   [MaxBatch + 1]term
-	lows, highs int
+	lowTerms, highTerms terms
 }
 
-func (m *multiscalar) reset() { m.lows, m.highs = 0, 0 }
+func (m *multiscalar) reset() { m.lowTerms.count, m.highTerms.count = 0, 0 }
 
 // addShort adds z times the point at row.
 func (m *multiscalar) addShort(row uint32, z *coefficient) {
-	t := &m.lowTerms[m.lows]
-	t.row = row
-	t.chunks.set(0, z[0], z[1])
-	m.lows++
+	var c chunks
+	c.set(0, z[0], z[1])
+	m.lowTerms.add(row, &c)
 }
 
 // addWide adds w mod L times the point at row, give or take its torsion.
 func (m *multiscalar) addWide(row uint32, w *wide) {
 	var s scalar
+	var low, high chunks
 	s.reduce(w)
-	low, high := &m.lowTerms[m.lows], &m.highTerms[m.highs]
-	low.row, high.row = row, row
-	s.split(&low.chunks, &high.chunks)
-	m.lows++
-	m.highs++
+	s.split(&low, &high)
+	m.lowTerms.add(row, &low)
+	m.highTerms.add(row, &high)
 }
 
 // total sets lane 0 of out to the sum of the terms.
 func (m *multiscalar) total(out *point, rows []row) {
-	m.sumChunks(&m.high, rows, m.highTerms[:m.highs])
-	m.sumChunks(&m.low, rows, m.lowTerms[:m.lows])
+	m.sumChunks(&m.high, rows, &m.highTerms)
+	m.sumChunks(&m.low, rows, &m.lowTerms)
 
 	// Horner's rule over the sixteen chunks is serial, and fills only one lane.
 	m.in = identity
@@ -91,9 +99,9 @@ func (m *multiscalar) total(out *point, rows []row) {
 }
 
 // sumChunks sets each lane of out to the sum of the points times that lane's chunks.
-func (m *multiscalar) sumChunks(out *point, rows []row, terms []term) {
+func (m *multiscalar) sumChunks(out *point, rows []row, t *terms) {
 	windows := wideWindows
-	if len(terms) < wideFrom {
+	if t.count < wideFrom {
 		windows = narrowWindows
 	}
 	*out = identity
@@ -101,7 +109,7 @@ func (m *multiscalar) sumChunks(out *point, rows []row, terms []term) {
 		if i > 0 {
 			double(out, int(w.width))
 		}
-		m.walk(rows, m.sort(terms, w))
+		m.walk(rows, m.sort(t, w))
 		for digit := range 1 << (w.width - 1) {
 			addPoints(out, out, &m.saved[digit])
 		}
@@ -109,48 +117,59 @@ func (m *multiscalar) sumChunks(out *point, rows []row, terms []term) {
 }
 
 // sort plans a walk by a counting sort in each lane, and returns its length.
-func (m *multiscalar) sort(terms []term, w window) (steps int) {
-	// A digit's key is twice its size, plus one if it is negative.
-	var keys [4 * maxDigit]uint16
-	mask := uint32(2<<w.width - 1)
-	for bits := range mask + 1 {
-		keys[bits] = uint16(signedRow(w.digit(bits << w.offset)))
+func (m *multiscalar) sort(t *terms, w window) (steps int) {
+	keys := digitKeys{offset: w.offset, mask: 2<<w.width - 1}
+	for bits := range keys.mask + 1 {
+		keys.byBits[bits] = uint16(signedRow(w.digit(bits << w.offset)))
 	}
-	offset := w.offset & 31
-	mask &= uint32(len(keys) - 1)
-
-	var places [2 * maxDigit][lanes]uint16
-	for i := range terms {
-		for lane, chunk := range &terms[i].chunks {
-			places[uint8(keys[chunk>>offset&mask]>>1)][lane]++
-		}
-	}
-	clear(m.firstSave[:len(terms)+1])
+	clear(m.firstSave[:t.count+1])
 	for lane := range lanes {
+		var places [2 * maxDigit]uint16
+		keys.count(&places, t.chunks[lane][:t.count])
 		var end uint16
 		for size := 1 << (w.width - 1); size > 0; size-- {
-			places[size][lane], end = end, end+places[size][lane]
+			places[size], end = end, end+places[size]
 			save := uint16(lanes*size + lane)
 			m.firstSave[end], m.nextSave[save] = save, m.firstSave[end]
 		}
-		places[0][lane] = end // a lane may add these, but only after its last copy
+		places[0] = end // a lane may add these, but only after its last copy
 		steps = max(steps, int(end))
-	}
-	for i := range terms {
-		row := terms[i].row
-		for lane, chunk := range &terms[i].chunks {
-			key := keys[chunk>>offset&mask]
-			place := &places[uint8(key>>1)][lane]
-			m.order[*place][lane] = row ^ uint32(key&1)
-			*place++
-		}
+		keys.scatter(m.order[lane][:], &places, t.chunks[lane][:t.count], t.rows[:])
 	}
 	return steps
+}
+
+// digitKeys gives one window's digits their keys: twice the size, plus one if it is negative.
+type digitKeys struct {
+	byBits [4 * maxDigit]uint16
+	offset uint
+	mask   uint32
+}
+
+// count adds up how many digits have each size.
+func (k *digitKeys) count(counts *[2 * maxDigit]uint16, chunks []uint32) {
+	offset, mask := k.offset&31, k.mask%uint32(len(k.byBits))
+	for _, chunk := range chunks {
+		counts[uint8(k.byBits[chunk>>offset&mask]>>1)]++
+	}
+}
+
+// scatter puts each row, or its negative, at the next place for its digit's size.
+func (k *digitKeys) scatter(order []uint16, places *[2 * maxDigit]uint16, chunks []uint32, rows []uint16) {
+	offset, mask := k.offset&31, k.mask%uint32(len(k.byBits))
+	rows = rows[:len(chunks)]
+	for i, chunk := range chunks {
+		key := k.byBits[chunk>>offset&mask]
+		place := places[uint8(key>>1)]
+		places[uint8(key>>1)], order[place] = place+1, rows[i]^key&1
+	}
 }
 
 // walk adds up the sorted points, saving copies on the way.
 func (m *multiscalar) walk(rows []row, steps int) {
 	m.running = identity
+	var at [2]picks // this step's and the next's, by turns
+	m.pick(&at[0], 0)
 	for step := 0; ; step++ {
 		for save := m.firstSave[step]; save != 0; save = m.nextSave[save] {
 			copyPointLane(&m.saved[save/lanes-1], &m.running, int(save%lanes))
@@ -158,6 +177,13 @@ func (m *multiscalar) walk(rows []row, steps int) {
 		if step == steps {
 			return
 		}
-		addRows(&m.running, &rows[0], &m.order[step], &m.order[step+1])
+		m.pick(&at[^step&1], step+1)
+		addRows(&m.running, &rows[0], &at[step&1], &at[^step&1])
 	}
+}
+
+func (m *multiscalar) pick(p *picks, step int) {
+	o := &m.order
+	p[0], p[1], p[2], p[3] = uint32(o[0][step]), uint32(o[1][step]), uint32(o[2][step]), uint32(o[3][step])
+	p[4], p[5], p[6], p[7] = uint32(o[4][step]), uint32(o[5][step]), uint32(o[6][step]), uint32(o[7][step])
 }
