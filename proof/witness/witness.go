@@ -104,14 +104,26 @@ func (r *Round) Step(first, last uint8, leaves []proof.Leaf, w []byte, more bool
 	walker := insert.NewWalker(r.shape)
 	defer walker.Release()
 
+	walked := make([]walkedSubtree, 0, proof.Subtrees)
 	for s := int(first); s <= int(last); s++ {
 		at := insert.Position{Start: proof.Hash{uint8(s)}, Depth: proof.TopDepth}
-		n := at.Count(leaves)
-		w, err = r.stepSubtree(walker, at, leaves[:n], w, more)
+		t := walkedSubtree{number: uint8(s), leaves: leaves[:at.Count(leaves)]}
+		t.before, t.after, w, err = plan(walker, at, r.number-1, r.number, r.earlier[s], t.leaves, w)
 		if err != nil {
 			return invalid("witness: subtree %d: %v", s, err)
 		}
-		leaves = leaves[n:]
+		walked, leaves = append(walked, t), leaves[len(t.leaves):]
+		if walker.Len() < hashesTogether && s < int(last) {
+			continue
+		}
+		walker.Run()
+		for _, t := range walked {
+			if err := r.advance(t.number, *walker.Hash(t.before), *walker.Hash(t.after), t.leaves, more); err != nil {
+				return invalid("witness: subtree %d: %v", t.number, err)
+			}
+		}
+		walker.Reset()
+		walked = walked[:0]
 	}
 	if len(leaves) > 0 {
 		return invalid("witness: leaf %s is out of order or outside subtrees %d to %d", leaves[0].ID, first, last)
@@ -122,34 +134,46 @@ func (r *Round) Step(first, last uint8, leaves []proof.Leaf, w []byte, more bool
 	return nil
 }
 
-func (r *Round) stepSubtree(walker *insert.Walker, at insert.Position, leaves []proof.Leaf, w []byte, more bool) (rest []byte, err error) {
-	s := at.Start[0]
-	earlier := r.earlier[s]
-	before, after, rest, err := walk(walker, at, r.number-1, r.number, earlier, leaves, w)
+// hashesTogether is about how many hashes wait before they are computed. The top
+// levels of one subtree fill few lanes, so several subtrees share them.
+const hashesTogether = 6000
+
+// walkedSubtree is one whose hashes are not computed yet.
+type walkedSubtree struct {
+	number        uint8
+	leaves        []proof.Leaf
+	before, after insert.Ref
+}
+
+// advance takes a subtree one step further.
+func (r *Round) advance(s uint8, before, after proof.Hash, leaves []proof.Leaf, more bool) error {
 	switch {
-	case err != nil:
-		return nil, err
 	case r.ended[s]:
-		return nil, errors.New("a step follows the last")
+		return errors.New("a step follows the last")
 	case !r.begun[s]:
 		r.Before[s] = before
 	case before != r.After[s]:
-		return nil, errors.New("the step does not start where the one before ended")
+		return errors.New("the step does not start where the one before ended")
 	}
 	r.After[s], r.begun[s], r.ended[s] = after, true, !more
-	if more && len(leaves) > 0 { // the walk has refused any ID that is in both
+	if earlier := r.earlier[s]; more && len(leaves) > 0 { // the walk has refused any ID that is in both
 		r.earlier[s], _ = insert.Merge(make([]proof.Leaf, 0, len(earlier)+len(leaves)), earlier, leaves)
 	}
-	return rest, nil
+	return nil
 }
 
-// walk takes one position from round from to round to.
-func walk(walker *insert.Walker, at insert.Position, from, to uint64, earlier, leaves []proof.Leaf, w []byte) (before, after proof.Hash, rest []byte, err error) {
+// plan walks one position from round from to round to. The hashes are ready once the walker has run.
+func plan(walker *insert.Walker, at insert.Position, from, to uint64, earlier, leaves []proof.Leaf, w []byte) (before, after insert.Ref, rest []byte, err error) {
 	if err := insert.CheckLeaves(at, leaves, from+1, to); err != nil {
 		return before, after, nil, err
 	}
+	return walker.Walk(at, from, earlier, leaves, w)
+}
+
+// walk is plan for a position by itself, with the hashes.
+func walk(walker *insert.Walker, at insert.Position, from, to uint64, earlier, leaves []proof.Leaf, w []byte) (before, after proof.Hash, rest []byte, err error) {
 	walker.Reset()
-	b, a, rest, err := walker.Walk(at, from, earlier, leaves, w)
+	b, a, rest, err := plan(walker, at, from, to, earlier, leaves, w)
 	if err != nil {
 		return before, after, nil, err
 	}

@@ -79,6 +79,9 @@ func (p *Plan) forgetWork() {
 // Size is the number of hashes that the plan has room for.
 func (p *Plan) Size() int { return cap(p.hashes) }
 
+// Len is the number of hashes that it holds.
+func (p *Plan) Len() int { return len(p.hashes) }
+
 // Hash returns a result of Run, or a known hash.
 func (p *Plan) Hash(r Ref) *proof.Hash { return &p.hashes[r] }
 

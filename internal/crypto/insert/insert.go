@@ -225,7 +225,7 @@ func (w *Walker) faultIn(shown []proof.Leaf, depth int, tags []byte, leaves []pr
 		switch {
 		case w.shape.Tag(leaf.ID) != tag:
 			return "a shown leaf does not match its tag"
-		case !leaf.ID.SharesPrefix(&leaves[0].ID, depth):
+		case !sharePrefix(&leaf.ID, &leaves[0].ID, depth):
 			return "a shown leaf does not belong on its path"
 		case leaf.Round > w.oldRound:
 			return "a shown leaf is later than the old tree"

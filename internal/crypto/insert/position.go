@@ -16,6 +16,10 @@ type Position struct {
 // At returns the position at a depth on an ID's path.
 func At(id *proof.Hash, depth int) Position {
 	p := Position{Depth: depth}
+	if depth < 64 {
+		binary.BigEndian.PutUint64(p.Start[:], binary.BigEndian.Uint64(id[:])&^(^uint64(0)>>depth))
+		return p
+	}
 	whole := copy(p.Start[:depth/8], id[:])
 	if depth%8 != 0 {
 		p.Start[whole] = id[whole] &^ (0xff >> (depth % 8))
@@ -24,7 +28,15 @@ func At(id *proof.Hash, depth int) Position {
 }
 
 // Holds reports whether an ID lies under p.
-func (p *Position) Holds(id *proof.Hash) bool { return p.Start.SharesPrefix(id, p.Depth) }
+func (p *Position) Holds(id *proof.Hash) bool { return sharePrefix(&p.Start, id, p.Depth) }
+
+// sharePrefix is Hash.SharesPrefix, in one step at the depths that random IDs reach.
+func sharePrefix(a, b *proof.Hash, depth int) bool {
+	if depth < 64 {
+		return (binary.BigEndian.Uint64(a[:])^binary.BigEndian.Uint64(b[:]))>>(64-depth) == 0
+	}
+	return a.SharesPrefix(b, depth)
+}
 
 // Count returns how many leaves at the front of a list lie under p. The list is
 // in ID order and has no leaf before p.

@@ -81,8 +81,8 @@ func (p *Prover) prove(asks []answer.Ask, done func()) {
 	p.ledger.Run(func() error {
 		out := p.cfg.Outlet.Replies()
 		defer out.Send()
-		for _, a := range tree.Proving(view.Snapshot, asks, func(a *answer.Ask) *proof.Hash { return &a.ID }) {
-			_, err := out.Prove(view, a, nil)
+		for batch, a := range tree.Proving(view.Snapshot, asks, func(a *answer.Ask) *proof.Hash { return &a.ID }) {
+			_, err := out.Prove(view, a, batch)
 			switch {
 			case errors.Is(err, tree.ErrStale):
 				stale = append(stale, a)

@@ -205,22 +205,6 @@ func (s stack) siblings(dst []place, id *proof.Hash) []place {
 	return dst
 }
 
-// siblingHash returns the hash of the record beside an ID's path at a depth.
-func (s stack) siblingHash(p place, id *proof.Hash, depth int) proof.Hash {
-	a := s[p.layer].arena
-	switch {
-	case p.ref.isTwig():
-		return proof.NodeHash(a.bucketHash(a.child(p.ref, 0)), a.bucketHash(a.child(p.ref, 1)))
-	case p.ref.isNode():
-		return *a.hash(p.ref)
-	case p.ref.isTail():
-		beside := *id
-		beside[depth/8] ^= 0x80 >> (depth % 8)
-		return proof.BucketHash(s.find(&beside, new(tagRoom)).tags, *a.hash(p.ref))
-	}
-	return a.bucketHash(p.ref)
-}
-
 func (a arena) bucketHash(r ref) proof.Hash { return proof.BucketHash(a.tags(r), *a.hash(r)) }
 
 // extend lengthens an arena by n bytes, whatever they hold, and returns their offset.

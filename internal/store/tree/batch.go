@@ -16,9 +16,10 @@ import (
 // A bucket by itself costs a wait for the disk, and a chain of hashes that each need the
 // one before. A batch waits once for all its reads, and hashes its chains in lanes.
 type Batch struct {
-	walker  *insert.Walker // has the hashes of the chains
-	buckets map[insert.Position]*bucket
-	unread  []*bucket // those that memory lacked
+	walker   *insert.Walker // has the hashes of the chains
+	buckets  map[insert.Position]*bucket
+	unread   []*bucket    // those that memory lacked
+	siblings siblingLists // from Proving
 
 	// Memory that is kept for the next batch.
 	all    []bucket
@@ -27,6 +28,12 @@ type Batch struct {
 }
 
 var batches spare.List[Batch]
+
+func (s *Snapshot) newBatch() *Batch {
+	batch := batches.Get()
+	batch.walker = insert.NewWalker(s.tree.shape)
+	return batch
+}
 
 // Open reads the buckets of states for which Prove has said ErrNeedsRead. It passes over those
 // for which Prove now fails in any case. Release the batch when its proofs are made.
@@ -69,8 +76,7 @@ func (s *Snapshot) Warm(ids ...proof.Hash) error {
 }
 
 func (s *Snapshot) open(ids []proof.Hash, counter prometheus.Counter, fromMemory func(*view, *bucket) bool) (*Batch, error) {
-	v, batch := s.view(), batches.Get()
-	batch.walker = insert.NewWalker(s.tree.shape)
+	v, batch := s.view(), s.newBatch()
 	batch.find(&v, ids, fromMemory)
 	err := v.openFromDisk(batch.unread, counter)
 	if err == nil {
@@ -135,6 +141,7 @@ func (batch *Batch) Release() {
 	batch.walker.Release()
 	clear(batch.buckets)
 	clear(batch.all)
+	batch.siblings.of = nil
 	batch.walker, batch.all, batch.unread = nil, batch.all[:0], batch.unread[:0]
 	if cap(batch.leaves)*proof.LeafSize <= maxPooledBytes {
 		batches.Put(batch)

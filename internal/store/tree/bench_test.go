@@ -232,8 +232,8 @@ func BenchmarkRound(b *testing.B) {
 				return err
 			}
 			var out []byte
-			for _, leaf := range Proving(s, candidates, idOf) {
-				out, _, _, err = s.Prove(out[:0], leaf.ID, nil)
+			for batch, leaf := range Proving(s, candidates, idOf) {
+				out, _, _, err = s.Prove(out[:0], leaf.ID, batch)
 				if err != nil {
 					return err
 				}

@@ -14,6 +14,10 @@ func (c *change) has(id *proof.Hash) bool {
 	if c == nil {
 		return false
 	}
+	key := keyOf(id)
+	if i := c.search(key); i == len(c.keys) || c.keys[i] != key { // as is usual, and with no look at the leaves
+		return false
+	}
 	start, end := c.under(&insert.Position{Start: *id, Depth: 8 * proof.HashSize})
 	return end > start
 }

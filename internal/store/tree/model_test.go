@@ -45,8 +45,9 @@ func TestRandomHistories(t *testing.T) {
 			for _, leaf := range treetest.Candidates(w.rng, w.tip.leaves, 10) {
 				w.must(w.tip.snapshot.Warm(leaf.ID))
 			}
-			for _, leaf := range Proving(w.tip.snapshot, append(w.candidates(15), w.sample(w.tip.leaves, 15)...), idOf) {
+			for batch, leaf := range Proving(w.tip.snapshot, append(w.candidates(15), w.sample(w.tip.leaves, 15)...), idOf) {
 				w.must(w.prove(w.tip, leaf.ID, true))
+				w.provesAlike(w.tip.snapshot, leaf.ID, batch)
 				if len(certified) > 0 {
 					if err := w.prove(certified[w.rng.IntN(len(certified))], leaf.ID, true); !errors.Is(err, ErrStale) {
 						w.must(err)
@@ -143,7 +144,8 @@ func TestConcurrentUse(t *testing.T) {
 				for rng := rand.New(rand.NewPCG(uint64(reader), 0)); !stop.Load(); {
 					v := latest.Load()
 					candidates := treetest.Candidates(rng, v.leaves, 30)
-					for _, leaf := range Proving(v.snapshot, candidates, idOf) {
+					for batch, leaf := range Proving(v.snapshot, candidates, idOf) {
+						w.provesAlike(v.snapshot, leaf.ID, batch)
 						tolerate(w.prove(v, leaf.ID, true))
 					}
 					tolerate(v.snapshot.Warm(candidates[0].ID))

@@ -22,28 +22,34 @@ const (
 // Peeking yields items, and readies memory for a Peek at each one's ID. That
 // makes a batch several times cheaper on a large tree.
 func Peeking[T any](s *Snapshot, items []T, id func(*T) *proof.Hash) iter.Seq2[int, T] {
-	return prefetching(s, items, id, false)
+	return func(yield func(int, T) bool) { prefetching(s, items, id, nil, yield) }
 }
 
-// Proving is Peeking for Prove.
-func Proving[T any](s *Snapshot, items []T, id func(*T) *proof.Hash) iter.Seq2[int, T] {
-	return prefetching(s, items, id, true)
+// Proving is Peeking for Prove. Pass that the batch which comes with each item.
+func Proving[T any](s *Snapshot, items []T, id func(*T) *proof.Hash) iter.Seq2[*Batch, T] {
+	return func(yield func(*Batch, T) bool) {
+		batch := s.newBatch()
+		defer batch.Release()
+		prefetching(s, items, id, batch, func(_ int, item T) bool { return yield(batch, item) })
+	}
 }
 
-func prefetching[T any](s *Snapshot, items []T, id func(*T) *proof.Hash, proofs bool) iter.Seq2[int, T] {
-	return func(yield func(int, T) bool) {
-		var ids [prefetchIDs]*proof.Hash
-		for i := range items {
-			if i%prefetchIDs == 0 && len(items)-i > 1 {
-				n := min(prefetchIDs, len(items)-i)
-				for j := range n {
-					ids[j] = id(&items[i+j])
-				}
-				s.prefetch(ids[:n], proofs)
+// prefetching readies memory for proofs if it is given a batch.
+func prefetching[T any](s *Snapshot, items []T, id func(*T) *proof.Hash, batch *Batch, yield func(int, T) bool) {
+	var ids [prefetchIDs]*proof.Hash
+	for i := range items {
+		if i%prefetchIDs == 0 && len(items)-i > 1 {
+			n := min(prefetchIDs, len(items)-i)
+			for j := range n {
+				ids[j] = id(&items[i+j])
 			}
-			if !yield(i, items[i]) {
-				return
+			s.prefetch(ids[:n], batch != nil)
+			if batch != nil {
+				batch.siblings.gather(s, batch.walker, ids[:n])
 			}
+		}
+		if !yield(i, items[i]) {
+			return
 		}
 	}
 }

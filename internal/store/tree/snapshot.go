@@ -108,7 +108,10 @@ func (s *Snapshot) Prove(dst []byte, id proof.Hash, batch *Batch) (out []byte, l
 		}
 		tail = b.leaves
 	}
-	siblings := s.appendSiblings(make([]proof.Hash, 0, usualDepth), layers, &id)
+	siblings := batch.siblingsOf(s, &id)
+	if siblings == nil {
+		siblings = s.appendSiblings(make([]proof.Hash, 0, usualDepth), layers, &id)
+	}
 	v.unlock(id[0])
 
 	for i := range tail {
@@ -117,16 +120,6 @@ func (s *Snapshot) Prove(dst []byte, id proof.Hash, batch *Batch) (out []byte, l
 		}
 	}
 	return proof.AppendStateProof(dst, shape, id, siblings, tags, chain, tail), leaf, spent, nil
-}
-
-func (s *Snapshot) appendSiblings(dst []proof.Hash, layers stack, id *proof.Hash) []proof.Hash {
-	for shift := proof.TopDepth - 1; shift >= 0; shift-- {
-		dst = append(dst, s.top[(proof.Subtrees+int(id[0]))>>shift^1])
-	}
-	for i, p := range layers.siblings(make([]place, 0, usualDepth), id) {
-		dst = append(dst, layers.siblingHash(p, id, proof.TopDepth+i))
-	}
-	return dst
 }
 
 // recentTail fills tail with a bucket's last leaves, if they are all recent, and

@@ -41,12 +41,11 @@ func (w *witnessWriter) walk(top, depth int, leaves []proof.Leaf) {
 		n := w.out.extend(proof.HashSize)
 		switch {
 		case r.isTwig():
-			left, right := a.child(r, 0), a.child(r, 1)
-			w.blanks = append(w.blanks, blank{n, w.walker.Node(depth, w.bucket(a.tags(left), a.hash(left)), w.bucket(a.tags(right), a.hash(right)))})
+			w.blanks = append(w.blanks, blank{n, a.askTwig(w.walker, r)})
 		case r.isNode():
 			*(*proof.Hash)(w.out[n:]) = *a.hash(r)
 		default:
-			w.blanks = append(w.blanks, blank{n, w.bucket(w.layers.tags(w.places[top:], &w.room), a.hash(r))})
+			w.blanks = append(w.blanks, blank{n, askBucket(w.walker, w.layers.tags(w.places[top:], &w.room), a.hash(r))})
 		}
 	case r.isNode():
 		w.out = append(w.out, insert.NodeMarker)
@@ -63,11 +62,6 @@ func (w *witnessWriter) walk(top, depth int, leaves []proof.Leaf) {
 			w.out = insert.AppendClosed(w.out, f.tags, f.chain)
 		}
 	}
-}
-
-// bucket asks for a bucket's hash.
-func (w *witnessWriter) bucket(tags []byte, chain *proof.Hash) insert.Ref {
-	return w.walker.Bucket(tags, w.walker.Known(chain))
 }
 
 // descend puts one child of places[top:end] after them.

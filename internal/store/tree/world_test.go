@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -187,4 +188,14 @@ func (w *world) prove(v *version, id proof.Hash, mayRead bool) error {
 		w.Errorf("Peek calls %s unspent", id)
 	}
 	return nil
+}
+
+// provesAlike checks that a batch from Proving changes no proof.
+func (w *world) provesAlike(s *Snapshot, id proof.Hash, batch *Batch) {
+	w.Helper()
+	together, _, _, err := s.Prove(nil, id, batch)
+	alone, _, _, aloneErr := s.Prove(nil, id, nil)
+	if err == nil && aloneErr == nil && !bytes.Equal(together, alone) {
+		w.Errorf("the proof of %s differs in a batch", id)
+	}
 }
