@@ -77,6 +77,7 @@ type catchUp struct {
 	intact     ballot.Seats                       // those that answered from intact data
 	heardAt    [proof.CommitteeSize]time.Duration // when each last answered anything
 	marking    map[int][]uint16                   // by seat, as each peer last listed them, until it is done
+	promised   [proof.CommitteeSize]*ballot.Open  // as each last showed it
 	doubtful   bool                               // its own data was, at the start
 	done       bool
 	nextAsk    time.Duration
@@ -132,7 +133,7 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 	if m.Suspend != nil {
 		c.registry.Suspend(*m.Suspend)
 	}
-	// The newest round is otherwise stored only with the next vote. If it restarts shard 0, and
+	// The newest round is otherwise stored only with the next vote. If it restarts every shard, and
 	// the committee then lost power, nobody would tell the new replicas of it or certify it again.
 	c.store.changed()
 	c.store.whenSynced(func() { c.env.Send(from.Name, knowledge) })
@@ -157,7 +158,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		c.catchUp.intact.Add(from.Index)
 	}
 	c.reviewDoubt()
-	if c.catchUp.done {
+	if c.catchUp.done || !c.tenure.Admitted() {
 		return
 	}
 	if c.catchUp.marking == nil {
@@ -198,5 +199,5 @@ func (c *Certifier) merge(from roster.Node, m *Knowledge) error {
 		return err
 	}
 	c.registry.Merge(from.Index, m.Fence)
-	return c.adoptBallot(m.Open, m.Lock)
+	return c.adoptBallot(from.Index, m.Open, m.Lock)
 }

@@ -7,7 +7,7 @@
 //   - No round gets a lock vote or a commit vote until the certificates that it stands on are synced.
 //   - Nothing is signed after a start until it has merged the state of five seats, its own
 //     included, of which four have intact data. State that parity cannot correct is lost state.
-//   - On doubtful data, it confirms nothing until it has a lock that was logged since its start.
+//   - On doubtful data, it confirms nothing until it has a lock that was recorded since its start.
 //
 // The first format of the ballot file opens too. A promise in a term far over the
 // ceiling is dropped, with a warning. A lock that no ballot can build on stays, unless
@@ -21,6 +21,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/certifier/crew"
+	"keelstone.example/keelstone/internal/certifier/tenure"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -47,6 +48,7 @@ type Config struct {
 	Check    check.Config
 	// Standing says whether the data is intact. If it is nil, it is.
 	Standing Standing
+	Tenure   tenure.Config
 }
 
 // Certifier is a running certifier. Its methods are called on the loop.
@@ -58,9 +60,11 @@ type Certifier struct {
 	store    *store
 	checker  *check.Checker
 	crew     *crew.Crew
+	tenure   *tenure.Tenure
 	catchUp  catchUp
 	recent   *kept.Rounds
 	rations  rations
+	lease    lease
 
 	rejoining rejoining
 
@@ -90,6 +94,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 		return nil, err
 	}
 	c.crew = crew.Start(env, cfg.Checkers)
+	c.startTenure()
 	if err := c.load(); err != nil {
 		return nil, err
 	}
@@ -104,7 +109,9 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	}
 	c.askPeers()
 	loop.Every(env, tickEvery, func() {
+		c.tenure.Tick()
 		c.crew.Tick()
+		c.callCandidates()
 		if c.catchUp.wantsMore() {
 			c.askAllBut(c.catchUp.intact)
 		}
@@ -123,7 +130,7 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	if c.store.closed {
 		return
 	}
-	taken := c.registry.Handle(from, m) || c.lie(from, m)
+	taken := c.tenure.Handle(from, m) || c.tenure.Held() && c.registry.Handle(from, m) || c.lie(from, m)
 	if taken {
 		return
 	}
@@ -137,8 +144,13 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 			}
 			c.env.Send(from.Name, answer)
 		}
-	case *check.Report, *wire.Disconnected:
+	case *check.Report:
 		c.crew.Handle(from, m)
+	case *wire.Disconnected:
+		c.crew.Handle(from, m)
+		c.endLease(from)
+	case *ballot.Renew:
+		c.onRenew(from, m)
 	case *ballot.Open:
 		c.onOpen(from, m)
 	case *ballot.Prepare:
@@ -171,15 +183,15 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	}
 }
 
-// mayVote reports whether the certifier has caught up, and has a seat.
-func (c *Certifier) mayVote() bool { return c.catchUp.done && c.seated }
+// mayVote reports whether the certifier has caught up, has a seat, and is that seat's only instance.
+func (c *Certifier) mayVote() bool { return c.catchUp.done && c.seated && c.tenure.Held() }
 
 // Ready reports whether the certifier votes: it may, is not cut off, and has room for the rounds.
 func (c *Certifier) Ready() bool { return c.mayVote() && c.inTouch() && !c.recent.Stuck() }
 
 // Status is what the certifier tells the gateways.
 func (c *Certifier) Status() wire.Status {
-	return wire.Status{Ready: c.Ready(), Round: c.latestRound().Header.Round}
+	return wire.Status{Ready: c.Ready(), Round: c.latestRound().Header.Round, Held: c.tenure.Obstacle()}
 }
 
 // Close stops answering and releases the files. All that was signed is already synced.
@@ -206,7 +218,7 @@ func (c *Certifier) latestRound() chain.Round {
 
 func (c *Certifier) enterEpoch() {
 	c.voter = ballot.Voter{Epoch: ballot.CurrentEpoch(c.env.Network, c.trust.Handovers())}
-	c.open, c.held, c.rejoining.asked = nil, nil, nil
+	c.open, c.held, c.rejoining = nil, nil, rejoining{done: c.rejoining.done}
 	self, _ := c.env.Roster().Node(c.env.Name)
 	c.seated = c.voter.Epoch.Committee[self.Index] == proof.PublicKey(c.env.Key[32:])
 	c.briefChecker()

@@ -148,11 +148,11 @@ func TestAStartingCertifierWaitsForNoShardThatItsPeersDoNotHear(t *testing.T) {
 			note(shard1, r.dueNote(1), r.Roster.Certifiers())
 			r.Run(10 * time.Second)
 			note(shard1, r.dueNote(1), r.Roster.Certifiers()[1:1+c.hearing])
-			note(sequencer, shardtest.Note(r.World, r.open.Claim, 1), r.Roster.Certifiers()[1:])
+			note(sequencer, shardtest.Note(r.World, fence.SignClaim(r.Network.ID, r.Keys[sequencer], 0, 1, 0, 0), 1), r.Roster.Certifiers()[1:])
 			r.Node(subject).Kill()
 			r.Node(subject).Restart()
 			r.Run(300 * time.Millisecond)
-			nothingDue := shardtest.Note(r.World, r.open.Claim, 1)
+			nothingDue := shardtest.Note(r.World, fence.SignClaim(r.Network.ID, r.Keys[sequencer], 0, 1, 0, 0), 1)
 			nothingDue.KnowsDues = true
 			r.send(sequencer, nothingDue)
 			if c.electing {

@@ -10,10 +10,10 @@ import (
 // An honest peer's may be signed by a replica that has since moved, or be from
 // before endorsements. So one that does not count is only passed over, and the
 // rest of the peer's answer stands.
-func (c *Certifier) adoptBallot(open *ballot.Open, lock *ballot.Prepared) error {
+func (c *Certifier) adoptBallot(seat int, open *ballot.Open, lock *ballot.Prepared) error {
 	// This certifier's roster may be out of date, and show a former key as present.
-	// The log would never outbid a term that only such a key had claimed.
-	if open != nil && c.registry.Confirms(open.Claim) {
+	// No sequencer would outbid a term that only such a key had opened.
+	if open != nil && c.vouchedFor(seat, open) {
 		c.promise(open)
 	}
 	if c.voter.Epoch.CheckEndorsement(lock, c.env.Roster()) != nil {
@@ -35,6 +35,21 @@ func (c *Certifier) adoptBallot(open *ballot.Open, lock *ballot.Prepared) error 
 	return err
 }
 
+// vouchedFor notes a peer's promise. It reports whether this seat, or three peers, have promised that term to that owner, or a later term.
+func (c *Certifier) vouchedFor(seat int, open *ballot.Open) bool {
+	c.catchUp.promised[seat] = open
+	covers := func(o *ballot.Open) bool {
+		return o != nil && (o.Ballot.Term > open.Ballot.Term || o.Ballot.Term == open.Ballot.Term && o.Owner == open.Owner)
+	}
+	var vouching ballot.Seats
+	for peer, promised := range c.catchUp.promised {
+		if covers(promised) {
+			vouching.Add(peer)
+		}
+	}
+	return covers(c.open) || vouching.Blocking()
+}
+
 // releaseFile, an empty file in the data folder, is the operator's leave to release a stranded lock at the next start.
 const releaseFile = "release-lock"
 
@@ -42,7 +57,7 @@ const releaseFile = "release-lock"
 //
 // That frees a network which is stuck with no_base. It is off because the lock may be of a round
 // that a lying sequencer had certified in secret: see ballot.Voter.Release. Use it only on a network
-// that is stuck, and whose shard 0 is trusted. The journal's entry is locks-and-clocks.md.
+// that is stuck, and whose replicas are trusted. The journal's entry is locks-and-clocks.md.
 func AllowRelease(data disk.FS) error { return disk.WriteFile(data, releaseFile, nil) }
 
 // releaseStrandedLock runs once the certifier has caught up, when it knows the

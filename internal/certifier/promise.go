@@ -15,18 +15,22 @@ func (c *Certifier) heed(from roster.Node, open *ballot.Open) bool {
 	if open.Epoch > c.voter.Epoch.Number {
 		c.askPeers()
 	}
-	if !c.mayVote() || open.Epoch != c.voter.Epoch.Number || open.Owner() != from.Name || !c.mayOpen(open) {
+	if !c.mayVote() || open.Epoch != c.voter.Epoch.Number || open.Owner != from.Name || !c.mayOpen(from) {
 		return false
 	}
 	c.promise(open)
 	if c.open == nil {
 		return false
 	}
-	if c.open.Ballot.Compare(open.Ballot) > 0 {
-		c.env.Send(from.Name, &ballot.Refusal{Reply: c.reply(open), Beaten: c.open})
-		return false
+	order := c.open.Ballot.Compare(open.Ballot)
+	if order == 0 && c.open.Owner == from.Name {
+		c.leaseTo(from.Name)
+		return true
 	}
-	return c.open.Ballot == open.Ballot && c.open.Owner() == from.Name
+	if order >= 0 {
+		c.env.Send(from.Name, &ballot.Refusal{Reply: c.reply(open), Beaten: c.open})
+	}
+	return false
 }
 
 // promise takes up open's ballot, if it is valid and either is above the promise
@@ -37,17 +41,16 @@ func (c *Certifier) promise(open *ballot.Open) {
 		return
 	}
 	if err := open.Current(c.voter.Epoch, c.env.Roster(), c.env.Now()); err != nil {
-		c.env.Log.Debug("ignored a ballot", "owner", open.Owner(), "error", err)
+		c.env.Log.Debug("ignored a ballot", "owner", open.Owner, "error", err)
 		return
 	}
-	if !c.registry.Confirms(open.Claim) && !c.registry.Credible(open.Claim) {
-		c.env.Log.Debug("ignored a ballot whose term is over the ceiling", "owner", open.Owner(), "term", open.Ballot.Term)
+	if open.Ballot.Term > fence.Ceiling(c.env.Now(), c.settledTerm()) {
+		c.env.Log.Debug("ignored a ballot whose term is over the ceiling", "owner", open.Owner, "term", open.Ballot.Term)
 		return
 	}
 	if _, err := c.voter.Open(open.Ballot); err != nil {
 		return
 	}
-	c.registry.Learn(open.Claim)
 	proven := *open
 	c.enterBallot(&proven)
 }
@@ -60,21 +63,25 @@ func (c *Certifier) enterBallot(open *ballot.Open) {
 	c.briefChecker()
 }
 
+// settledTerm is the highest in which five seats are known to have voted.
+func (c *Certifier) settledTerm() uint64 {
+	return max(c.voter.State.Lock.Rank().Ballot.Term, c.latestRound().Certificate.Term)
+}
+
 // squarePromise makes sure, at the start, that the stored promise can be outbid.
-// The registry is synced apart from it, and so may not hold its term.
 //
-// Stored state of version 1 may also hold a term far over the ceiling. Nobody
+// Stored state of version 1 may hold a term far over the ceiling. Nobody
 // will be heard in that term again, so promising it protects nothing. It took the
 // place of a real promise, which is kept by giving up every real term known here.
 func (c *Certifier) squarePromise() {
 	state := &c.voter.State
-	settled := max(c.registry.Confirmed(0), state.Lock.Rank().Ballot.Term, c.latestRound().Certificate.Term)
+	settled := max(c.registry.Confirmed(0), c.settledTerm()) // that version's ballots took their terms from shard 0's log
 	if fence.Void(c.env.Now(), state.Promise.Term, settled) {
 		c.env.Log.Warn("dropping a promise in an impossible term", "term", state.Promise.Term)
 		state.Promise, state.Tip = proof.Ballot{Term: settled, Attempt: math.MaxUint64}, ballot.Tip{}
 		c.enterBallot(nil)
 	}
 	if c.open != nil {
-		c.registry.Learn(c.open.Claim)
+		c.lease = lease{holder: c.open.Owner, since: c.env.Elapsed()} // which may renew it
 	}
 }

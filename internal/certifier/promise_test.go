@@ -8,7 +8,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
-	"keelstone.example/keelstone/internal/consensus/shardtest"
 )
 
 // wantVoting checks that certifier 0 votes in the rig's ballot.
@@ -24,6 +23,7 @@ func TestNoKeyOpensABallotThatCannotBeOutbid(t *testing.T) {
 	for _, b := range [][2]uint64{{math.MaxUint64 - 1, 1}, {1, math.MaxUint64}, {1, 1 << 50}} {
 		r := newRig(t, Config{})
 		last := r.signOpen(1, b[0], b[1])
+		r.Run(ballot.LeaseTime)
 		r.send(follower, &last)
 		r.restartHearing(func(m *Knowledge) { m.Open = &last })
 		r.wantVoting()
@@ -48,14 +48,19 @@ func TestAPeerCannotOpenABallotWithAFormerKey(t *testing.T) {
 				if rosterShowsTheMove {
 					r.Rekey(follower)
 				}
-				r.restartHearing(func(m *Knowledge) { m.Open = &forged })
+				liars := 2
+				r.restartHearing(func(m *Knowledge) {
+					if liars--; liars >= 0 {
+						m.Open = &forged
+					}
+				})
 				r.wantVoting()
 			})
 		}
 	}
 }
 
-func TestAFormerKeyCannotUseItsSuccessorsClaim(t *testing.T) {
+func TestAFormerKeyCannotUseItsSuccessorsTerm(t *testing.T) {
 	r := newRig(t, Config{})
 	former := r.Keys[sequencer]
 	r.Node(sequencer).Key = r.Rekey(sequencer)
@@ -63,25 +68,29 @@ func TestAFormerKeyCannotUseItsSuccessorsClaim(t *testing.T) {
 	r.openBallot(2)
 	higher := r.open.Ballot
 	higher.Attempt = 9
-	forged := ballot.SignOpen(r.epoch, higher, r.open.Claim, former)
+	forged := ballot.SignOpen(r.epoch, higher, sequencer, former)
 	r.restartHearing(func(m *Knowledge) { m.Open = &forged })
 	r.wantVoting()
 }
 
-// Otherwise the leader would keep its term, and be outbid in every attempt.
-func TestAPromiseInAHigherTermStopsTheLogsLeader(t *testing.T) {
+func TestARivalIsIgnoredWhileTheLeaseIsRenewedUnlessNoRoundComesOfIt(t *testing.T) {
 	r := newRig(t, Config{})
 	higher := r.signOpen(1, 50, 1)
-	r.send(follower, &higher)
-	claim := r.open.Claim
-	r.send(sequencer, shardtest.Note(r.World, claim, 1))
-	if by := want[fence.Refused](r).By; by != higher.Claim {
-		t.Fatalf("refused by %+v", by)
+	for r.Elapsed() < 29*time.Second {
+		r.send(sequencer, new(ballot.Renew))
+		r.Run(ballot.LeaseTime - 3*beat)
+		r.send(follower, &higher)
+		wantNo[ballot.Promised](r)
 	}
+	r.Run(2 * time.Second)
+	r.send(sequencer, new(ballot.Renew)) // it has certified nothing in all that time
+	r.send(follower, &higher)
+	want[ballot.Promised](r)
 }
 
 func TestAStoredPromiseInAnImpossibleTermIsDropped(t *testing.T) {
 	r := newRig(t, Config{})
+	r.send(sequencer, &fence.Ask{Claim: fence.SignClaim(r.Network.ID, r.Keys[sequencer], 0, 1, 0, 0)})
 	c, void := r.subject(), r.signOpen(1, math.MaxUint64-1, 1)
 	c.voter.State.Promise = void.Ballot // as a release with no ceiling would have
 	c.enterBallot(&void)

@@ -1,22 +1,27 @@
 package certifier
 
 import (
+	"slices"
+
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
 )
 
 // The count lets a seat on doubtful data vote, but two of its four intact seats may lie, and the other two may
-// have missed its lock. Shard 0's log makes up for that in a ballot, and fence/doubt.go protects the logs. Nothing does in a confirmation, or when the
-// seat is counted by a peer. So both wait until the log has given it a lock.
+// have missed its lock. The sequencer's record makes up for that in a ballot, and fence/doubt.go protects the logs.
+// Nothing does in a confirmation, or when the seat is counted by a peer. So both wait until it has a lock that is recorded.
 //
 // To see a round go by is not enough: a liar can pass on an old one, and so can a sequencer that has been deposed.
-// But a sequencer asks for prepare votes before it logs a round, and for locks afterwards. If it has asked this
-// process for both, it has logged since this process began. It then still led, and had every round that was locked before.
+// But a sequencer asks for prepare votes before it records a round, and for commit votes afterwards. If it has asked this
+// process for both, it has recorded since this process began. It then still led, and had every round that was certified before.
 
 // rejoining follows a certifier from its start to such a lock.
 type rejoining struct {
 	asked *ballot.Rank // the first header of the epoch that it was asked to prepare
-	done  bool
+	// locked is the highest that it has locked since, and recorded the first that it was then asked to commit.
+	locked   ballot.Rank
+	recorded *ballot.Rank
+	done     bool
 }
 
 func (r *rejoining) notePrepare(rank ballot.Rank) {
@@ -26,14 +31,37 @@ func (r *rejoining) notePrepare(rank ballot.Rank) {
 }
 
 func (r *rejoining) noteLock(rank ballot.Rank) {
-	r.done = r.done || r.asked != nil && rank.Compare(*r.asked) >= 0
+	if rank.Compare(r.locked) > 0 {
+		r.locked = rank
+	}
+	r.review()
+}
+
+func (r *rejoining) noteCommit(rank ballot.Rank) {
+	if r.recorded == nil && r.asked != nil && rank.Compare(*r.asked) >= 0 {
+		r.recorded = &rank
+	}
+	r.review()
+}
+
+// review allows for either order, since a seat with a slow disk is asked to commit before its own lock is synced.
+func (r *rejoining) review() {
+	r.done = r.done || r.recorded != nil && r.locked.Compare(*r.recorded) >= 0
 }
 
 // Recovered reports whether doubtful data has made up for what it may have lost, and so may be called intact.
 func (c *Certifier) Recovered() bool { return c.rejoining.done && c.registry.Recovered() }
 
-// Awaited names the replicas that it must hear before it serves their shard, as long as it has too few intact peers.
-func (c *Certifier) Awaited() []string { return c.registry.Awaited() }
+// Awaited names the replicas that must be heard because this seat's data is doubtful: by the seat
+// before it serves their shard, or by the sequencer before it counts on the seat.
+func (c *Certifier) Awaited() []string {
+	names := c.registry.Awaited()
+	if !c.knowsItsLock() {
+		names = append(names, c.lease.awaited...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
 
 // reviewDoubt ends the registry's doubt once five intact peers have answered. They include an honest one of any five that signed something.
 func (c *Certifier) reviewDoubt() {

@@ -42,7 +42,13 @@ func wipedRig(t *testing.T, edit func(r *rig, seat int, m *Knowledge)) (r *rig, 
 func (r *rig) prepareAndLock() {
 	r.prepare(r.child(0))
 	r.advance()
-	r.commit()
+	r.lockAndCommit()
+}
+
+func (r *rig) lockAndCommit() {
+	m := r.commitOf(r.base)
+	m.Locked = r.votes(r.epoch.LockStatement(r.open.Ballot, r.base.Block.Header))
+	r.send(sequencer, r.commitOf(r.base), m)
 }
 
 // Two of the four may lie, and two have missed the rounds that the wiped seat locked.
@@ -57,14 +63,16 @@ func TestAWipedSeatConfirmsNothingUntilItLocksANewRound(t *testing.T) {
 	}
 	wantNone("after the count")
 	r.advance()
-	r.commit()
-	wantNone("with a lock that a deposed sequencer may have logged long ago")
+	r.lockAndCommit()
+	wantNone("with a lock that a deposed sequencer may have recorded long ago")
 	r.send(sequencer, r.certified())
 	wantNone("with an old certificate")
 	r.prepare(r.child(0))
-	wantNone("with a header that is not logged yet")
+	wantNone("with a header that is only prepared")
 	r.advance()
-	if r.commit(); !slices.Equal(poll(1), []uint64{2}) || !r.subject().Recovered() {
+	r.commit()
+	wantNone("with a lock that may not be recorded")
+	if r.lockAndCommit(); !slices.Equal(poll(1), []uint64{2}) || !r.subject().Recovered() {
 		t.Fatal("it has locked a new round, and signs nothing")
 	}
 }

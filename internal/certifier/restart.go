@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 )
 
 // honoured lists the restarts that have yet to happen, and that this certifier agrees to.
@@ -21,10 +21,29 @@ func (c *Certifier) honours(s roster.Restart) bool {
 	return fence.LeavesRoom(span.Position, s.At, fence.MaxRestartLeap, c.env.Now()) && c.registry.Honours(s)
 }
 
-// mayOpen keeps the operator from being the sequencer while shard 0 has one of its own.
-func (c *Certifier) mayOpen(open *ballot.Open) bool {
-	restart, _ := c.env.Roster().RestartOf(0)
-	return open.Owner() != roster.OperatorName || c.honours(restart)
+// candidatesGivenUp reports whether most candidates are in shards that are suspended, or await a restart. The operator
+// has then settled which locked rounds can be rebuilt, and no replica may certify another behind its back.
+func (c *Certifier) candidatesGivenUp() bool {
+	nodes := c.env.Roster()
+	var shards []uint16
+	if suspended := c.registry.Suspended(); suspended.Roster == nodes.Version {
+		shards = slices.Clone(suspended.Shards)
+	}
+	for _, s := range nodes.Awaited(c.latestRound().Cut) {
+		shards = append(shards, s.Shard)
+	}
+	return len(shards) > 0 && roster.MostIn(nodes.Candidates(), shards)
+}
+
+// needsOperator reports whether the operator may sequence: this seat honours a restart, and the replicas cannot have it certified.
+func (c *Certifier) needsOperator() bool {
+	nodes := c.env.Roster()
+	lost := c.shardsThat(func(shard uint16) bool {
+		s, restarted := nodes.RestartOf(shard)
+		return restarted && c.honours(s)
+	})
+	paused := c.env.Elapsed()-c.learnedAt >= rounds.PausedAfter(c.env.Network.RoundLength)
+	return len(lost) > 0 && (paused || c.lessee() == roster.OperatorName || roster.MostIn(nodes.Candidates(), lost))
 }
 
 // shardsThat lists the roster's shards of which is holds.

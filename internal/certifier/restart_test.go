@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -16,7 +17,7 @@ func TestTheOperatorSequencesOnlyARestartThatIsHonoured(t *testing.T) {
 	r.AddStub(roster.OperatorName, func(_ roster.Node, m any) { r.heard = append(r.heard, m) })
 	open := func(term uint64) {
 		key := r.Keys[roster.OperatorName]
-		m := ballot.SignOpen(r.epoch, proof.Ballot{Term: term, Attempt: 1}, fence.SignClaim(r.Network.ID, key, 0, term, fence.ByOperator, 0), key)
+		m := ballot.SignOpen(r.epoch, proof.Ballot{Term: term, Attempt: 1}, roster.OperatorName, key)
 		r.send(roster.OperatorName, &m)
 	}
 	restart := roster.Restart{Replaces: 1, At: proof.Position{Term: 9, Index: 99}}
@@ -26,12 +27,14 @@ func TestTheOperatorSequencesOnlyARestartThatIsHonoured(t *testing.T) {
 	wantNo[ballot.Promised](r)
 
 	r.Run(fence.Silence(r.Network.RoundLength))
-	open(10)
-	wantNo[ballot.Promised](r)
 	open(9)
 	if honours := want[ballot.Promised](r).Honours; !slices.Equal(honours, []roster.Restart{restart}) {
 		t.Fatalf("it honours %+v", honours)
 	}
+
+	r.send(sequencer, shardtest.Note(r.World, fence.SignClaim(r.Network.ID, r.Keys[sequencer], 0, 10, 0, 0), 100)) // the new log works
+	open(10)
+	wantNo[ballot.Promised](r)
 }
 
 // Cuts never go back, so a thief of the operator's key could otherwise end a shard for good.
@@ -41,7 +44,7 @@ func TestARestartThatLeavesNoRoomIsNotHonoured(t *testing.T) {
 		r.Roster = r.Roster.Next()
 		r.Roster.SetRestart(roster.Restart{Shard: 1, Replaces: 1, At: at})
 		r.Run(fence.Silence(r.Network.RoundLength))
-		m := ballot.SignOpen(r.epoch, proof.Ballot{Term: 1, Attempt: 2}, r.open.Claim, r.Keys["aggregator-0-0"])
+		m := ballot.SignOpen(r.epoch, proof.Ballot{Term: 1, Attempt: 2}, sequencer, r.Keys["aggregator-0-0"])
 		r.send("aggregator-0-0", &m)
 		if honours := want[ballot.Promised](r).Honours; len(honours) > 0 {
 			t.Errorf("it honours %+v", honours)

@@ -13,7 +13,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
-	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
@@ -52,7 +51,8 @@ func newRig(t testing.TB, cfg Config) *rig {
 	r.epoch, r.base = ballot.CurrentEpoch(r.Network, nil), ballot.Prepared{Block: r.Genesis}
 	for _, n := range r.Roster.Aggregators() {
 		r.AddStub(n.Name, func(from roster.Node, m any) {
-			if _, hint := m.(*wire.Disconnected); from.Name == subject && !hint {
+			_, call := m.(*ballot.Vacant)
+			if _, hint := m.(*wire.Disconnected); from.Name == subject && !hint && !call {
 				r.heard = append(r.heard, m)
 			}
 		})
@@ -79,7 +79,7 @@ func (r *rig) send(from string, messages ...any) {
 
 func (r *rig) signOpen(replica uint8, term, attempt uint64) ballot.Open {
 	key := r.Keys[roster.AggregatorName(0, int(replica))]
-	return ballot.SignOpen(r.epoch, proof.Ballot{Term: term, Attempt: attempt}, fence.SignClaim(r.Network.ID, key, 0, term, replica, 0), key)
+	return ballot.SignOpen(r.epoch, proof.Ballot{Term: term, Attempt: attempt}, roster.AggregatorName(0, int(replica)), key)
 }
 
 func (r *rig) openBallot(attempt uint64) {

@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -20,8 +21,8 @@ const (
 	handoversFile = trust.File
 
 	// ballotVersion 2 added the lock's endorsement, the floor and the seal. Version 1
-	// reads as version 2 without them.
-	ballotVersion = 2
+	// reads as version 2 without them. Version 3 names the sequencer, where those had a claim to shard 0's log.
+	ballotVersion = 3
 
 	// ballotCapacity fits a lock, its ancestors and a certified round, with 256 shards.
 	ballotCapacity = 192 << 10
@@ -147,8 +148,15 @@ func (s *saved) decode(data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
-	if data[0] == 1 {
-		return wire.Unpack(1, data, s)
+	if data[0] != 1 && data[0] != 2 {
+		return wire.Unpack(ballotVersion, data, s)
 	}
-	return wire.Unpack(ballotVersion, data, s)
+	var old struct{ Open *struct{ Claim fence.Claim } }
+	if err := errors.Join(wire.Unpack(data[0], data, s), wire.Unpack(data[0], data, &old)); err != nil {
+		return err
+	}
+	if s.Open != nil {
+		s.Open.Owner = old.Open.Claim.Owner()
+	}
+	return nil
 }

@@ -19,7 +19,7 @@ const maxHeld = ballot.MaxAncestors + 1
 
 func (c *Certifier) reply(open *ballot.Open) ballot.Reply {
 	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli(), Honours: c.honoured(), Holds: c.holds()}
-	r.Unable = c.unable(r.Holds)
+	r.Unable, r.Unsure = c.unable(r.Holds), !c.knowsItsLock()
 	if next := c.env.Roster().Committee(); next != c.voter.Epoch.Committee && c.cfg.Approved(c.voter.Epoch.Number, next) {
 		r.Approves = next.Hash()
 	}
@@ -34,7 +34,7 @@ func (c *Certifier) sign(out ballot.Output, answer func(ballot.Reply, []proof.Si
 	}
 	open := c.open
 	c.store.whenSynced(func() {
-		c.env.Send(open.Owner(), answer(c.reply(open), c.signatures(out.Sign)))
+		c.env.Send(open.Owner, answer(c.reply(open), c.signatures(out.Sign)))
 	})
 }
 
@@ -48,10 +48,10 @@ func (c *Certifier) signatures(statements [][]byte) []proof.Signature {
 
 func (c *Certifier) refuse(round uint64, err error) {
 	refusals.Inc()
-	c.env.Log.Warn("refused to vote", "round", round, "sequencer", c.open.Owner(), "error", err)
+	c.env.Log.Warn("refused to vote", "round", round, "sequencer", c.open.Owner, "error", err)
 	reason := []rune(err.Error())
 	reason = reason[:min(len(reason), ballot.MaxReason)]
-	c.env.Send(c.open.Owner(), &ballot.Refusal{Reply: c.reply(c.open), Round: round, Reason: string(reason)})
+	c.env.Send(c.open.Owner, &ballot.Refusal{Reply: c.reply(c.open), Round: round, Reason: string(reason)})
 }
 
 func (c *Certifier) onOpen(from roster.Node, m *ballot.Open) {
@@ -200,10 +200,11 @@ func (c *Certifier) commitVote(m *ballot.Commit) error {
 	if err != nil {
 		return err
 	}
+	c.rejoining.noteCommit(m.Prepared.Rank())
 	vote := &ballot.CommitVote{Reply: c.reply(c.open), Round: m.Prepared.Block.Header.Round, Signatures: c.signatures(statements)}
 	for _, certified := range m.Certified {
 		vote.Kept = max(vote.Kept, certified.Header.Round)
 	}
-	c.env.Send(c.open.Owner(), vote)
+	c.env.Send(c.open.Owner, vote)
 	return nil
 }

@@ -24,14 +24,13 @@ func TestOnlyABallotsOwnerMayUseIt(t *testing.T) {
 	sameTerm.Open = r.signOpen(1, 1, 1)
 	r.send(follower, sameTerm)
 
-	stolen, unsigned, otherTerm := r.signOpen(0, 2, 1), r.signOpen(1, 2, 1), r.signOpen(1, 2, 1)
+	r.Run(ballot.LeaseTime)
+	stolen, unsigned := r.signOpen(0, 2, 1), r.signOpen(1, 2, 1)
 	unsigned.Ballot.Attempt++
-	otherTerm = ballot.SignOpen(r.epoch, proof.Ballot{Term: 3}, otherTerm.Claim, r.Keys[follower])
-	r.send(follower, &stolen, &unsigned, &otherTerm)
+	r.send(follower, &stolen, &unsigned)
 
-	key := r.Keys[shard1]
-	otherShard := ballot.SignOpen(r.epoch, proof.Ballot{Term: 2}, fence.SignClaim(r.Network.ID, key, 1, 2, 0, 0), key)
-	r.send(shard1, &otherShard)
+	const noCandidate = "aggregator-1-2"
+	r.send(noCandidate, new(ballot.SignOpen(r.epoch, proof.Ballot{Term: 2}, noCandidate, r.Keys[noCandidate])))
 	if len(r.heard) > 0 {
 		t.Fatalf("it answered %+v", r.heard[0])
 	}
@@ -42,7 +41,8 @@ func TestOnlyABallotsOwnerMayUseIt(t *testing.T) {
 func TestARefusalProvesTheHigherBallot(t *testing.T) {
 	r := newRig(t, Config{})
 	higher := r.signOpen(1, 2, 1)
-	r.send(follower, &higher)
+	r.Run(ballot.LeaseTime)
+	r.send(follower, &higher, &ballot.Renew{Yields: true})
 	r.prepare(r.child(0))
 	if beaten := want[ballot.Refusal](r).Beaten; beaten.Ballot != higher.Ballot || beaten.Verify(r.epoch, r.Roster) != nil {
 		t.Fatalf("beaten by %+v", beaten)

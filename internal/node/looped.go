@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/tenure"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -104,12 +105,16 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 	}
 	if role == roster.Certifier { // a replica needs no stamp, as the certifiers' marks keep an old log from leading
 		data := n.folder.Path(config.DataDir)
+		moves, err := n.prepareTenure(life)
+		if err != nil {
+			return nil, err
+		}
 		if cfg.Copied, err = stampAtStart(data, n.log); err != nil {
 			return nil, err
 		}
 		cfg.Proven = func() { n.stamps.start(life, data, n.log) }
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
-		cfg.Start = func(s certifier.Standing) (rollback.Logic, error) { return n.startCertifier(life, env, s) }
+		cfg.Start = func(s certifier.Standing) (rollback.Logic, error) { return n.startCertifier(life, env, s, moves) }
 		cfg.Locked = certifier.StoredLock(env)
 	}
 	g, err := rollback.Open(env, cfg)
@@ -136,9 +141,10 @@ func (l *looped) completeStatus(m any, outdated string) any {
 	return &whole
 }
 
-func (n *node) startCertifier(life context.Context, env loop.Env, standing certifier.Standing) (rollback.Logic, error) {
+func (n *node) startCertifier(life context.Context, env loop.Env, standing certifier.Standing, moves tenure.Config) (rollback.Logic, error) {
 	return certifier.Start(env, certifier.Config{
 		Standing: standing,
+		Tenure:   moves,
 		Approved: startConsent(life, n).approves,
 		Checkers: keepReading(life, n, n.folder.ApprovedCheckers),
 	})
@@ -150,20 +156,13 @@ func (n *node) startReplica(env loop.Env) (rollback.Logic, error) {
 		return nil, err
 	}
 	return shard.Start(env, shard.Config{
-		Genesis:    n.folder.Genesis,
-		Leaves:     leaves,
-		StartGuest: n.startSequencer,
-		MemoryCap:  int64(n.settings.MemoryCap),
-		Log:        logConfig(n.settings.MemoryCap),
-		Strained:   strained.Load,
-		Outdated:   n.rosters.refused.outdated,
-	})
-}
-
-// startSequencer runs the sequencer for as long as this replica leads shard 0.
-func (n *node) startSequencer(env loop.Env, log *shard.GuestLog) shard.Guest {
-	return sequencer.Start(env, log, sequencer.Config{
-		CertifyDelay: time.Duration(n.settings.CertifyDelay), Timeout: time.Duration(n.settings.CertifyTimeout),
+		Genesis:   n.folder.Genesis,
+		Leaves:    leaves,
+		Sequencer: sequencer.Config{CertifyDelay: time.Duration(n.settings.CertifyDelay), Timeout: time.Duration(n.settings.CertifyTimeout)},
+		MemoryCap: int64(n.settings.MemoryCap),
+		Log:       logConfig(n.settings.MemoryCap),
+		Strained:  strained.Load,
+		Outdated:  n.rosters.refused.outdated,
 	})
 }
 

@@ -20,6 +20,8 @@ func TestARetiredKeyCompletesNoAbandonedRoundForAnOldNetworkFile(t *testing.T) {
 	var signed []proof.Vote // all that seats 0 and 1 have given for it
 	n.hook = func(p *simloop.Packet) {
 		switch m := p.Message.(type) {
+		case *Write: // a lying sequencer records nothing
+			p.Drop = true
 		case *ballot.Commit:
 			p.Drop = p.To != n.certifier(0) && p.To != n.certifier(1)
 		case *ballot.LockVote:
@@ -28,10 +30,9 @@ func TestARetiredKeyCompletesNoAbandonedRoundForAnOldNetworkFile(t *testing.T) {
 			signed = append(signed, proof.Vote{Signer: uint8(slices.Index([]*simloop.Node{n.certifier(0), n.certifier(1)}, p.From)), Signature: m.Signatures[0]})
 		}
 	}
-	logged := len(n.records)
 	commit := untilSent[ballot.Commit](n)
 	n.Run(50 * ms)
-	n.hook, n.records, n.lag = nil, n.records[:logged], func() int { return 0 } // a lying sequencer logs nothing
+	n.hook, n.lag = nil, func() int { return 0 }
 	n.Isolate(n.certifier(0).Name, n.certifier(1).Name)
 	n.elect()
 	n.wantRounds(2, 3*time.Second)

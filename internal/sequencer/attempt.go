@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -23,6 +24,9 @@ type attempt struct {
 	open    ballot.Open
 	opened  time.Duration
 	canvass *ballot.Canvass // nil once the base is chosen
+	unsure  ballot.Seats    // so their statuses said
+	rumour  uint64          // a higher term that only one or two seats are known to have promised
+	recording
 
 	base      *ballot.Prepared // the highest prepared, first from a lower ballot and then from this one
 	statuses  []ballot.Status  // justify a base from a lower ballot
@@ -71,12 +75,17 @@ func (s *Sequencer) open() {
 		return
 	}
 	s.ballot.Attempt++
+	s.catchUp(s.host)
 	a := &attempt{
-		open:    ballot.SignOpen(s.epoch, s.ballot, s.log.Claim(), s.env.Key),
+		open:    ballot.SignOpen(s.epoch, s.ballot, s.env.Name, s.env.Key),
 		opened:  s.env.Elapsed(),
 		canvass: ballot.NewCanvass(s.epoch, s.ballot),
 		offers:  offers{},
 		halves:  map[uint16]halves{},
+	}
+	a.recording = recording{
+		bid: Bid{s.ballot, s.nonce}, holders: ballot.Holders{names(s.env.Roster().Candidates())},
+		found: map[string]bool{}, written: map[string]uint64{},
 	}
 	s.attempt, s.due = a, true
 	s.persist(func() bool { return a.canvass != nil }, func() {
@@ -85,10 +94,14 @@ func (s *Sequencer) open() {
 			s.sendExcept(a.canvass.Answered, &wire.Certified{Round: s.latest})
 		}
 		s.sendExcept(a.canvass.Answered, &a.open)
+		s.chooseBase() // the host may have fetched the rounds that it lacked
 	})
 	s.after(s.timeout(), func() {
 		switch {
 		case a.canvass == nil:
+		case a.canvass.Answered.Quorum() && a.unread:
+			s.env.Log.Error("too few candidates show the sequencer's record: see no_record in the runbook", "silent", s.unheard())
+			s.fail("no_record")
 		case a.canvass.Answered.Quorum():
 			s.env.Log.Error("the certifiers' locks do not continue this replica's history: see no_base in the runbook",
 				"round", s.latest.Header.Round)
@@ -139,27 +152,64 @@ func (s *Sequencer) successor() *proof.Committee {
 
 func (s *Sequencer) onPromised(from roster.Node, m *ballot.Promised) {
 	a := s.attempt
-	if a.canvass == nil {
+	if a.canvass == nil || a.canvass.Answered.Has(from.Index) {
 		return
 	}
 	if err := a.canvass.Add(from.Index, m); err != nil {
 		s.badReply(from, err)
 		return
 	}
+	if m.Unsure {
+		a.unsure.Add(from.Index)
+	}
+	if comparePrepared(m.Lock, a.guide) > 0 && s.epoch.CheckEndorsement(m.Lock, s.env.Roster()) == nil {
+		a.follow(m.Lock)
+	}
+	s.chooseBase()
+}
+
+// chooseBase starts the ballot's rounds, if the seats and the holders have said enough.
+func (s *Sequencer) chooseBase() {
+	a := s.attempt
+	if s.catchUp(s.host); s.epoch.Number != a.open.Epoch {
+		s.open()
+		return
+	}
+	if !a.canvass.Answered.Quorum() {
+		return
+	}
+	s.read()
 	a.canvass.PassOver(s.cannotRebuild)
 	base, statuses, ok := a.canvass.Choose(s.best, s.latest.Header)
 	if !ok && s.latest.Header != s.epoch.Base {
 		base, statuses, ok = a.canvass.Choose(ballot.AsBase(s.latest), s.latest.Header)
 	}
-	if !ok {
+	ok = ok && (s.candidate == nil || base.Block.Header.Round >= s.candidate.host.HeardOf())
+	if a.unread = ok && !s.hasRead(base); !ok || a.unread {
 		return
 	}
+	s.establish()
 	s.observe("open", a.opened)
 	a.canvass, a.base, a.statuses = nil, base, statuses
 	s.remember(base)
 	s.resume(base)
 	s.closeIfDue()
 	s.after(resendEvery, func() { s.persist(func() bool { return true }, s.sendAgendas) })
+}
+
+// establish follows the choice of a base. The last sequencer may have died while it announced the newest round.
+func (s *Sequencer) establish() {
+	if s.candidate == nil {
+		return
+	}
+	if number := s.latest.Header.Round; number > 0 && !s.established || number > s.host.Latest().Header.Round {
+		s.announce(s.latest)
+	}
+	if !s.established {
+		s.established = true
+		sequencing.Set(1)
+		s.env.Log.Info("sequencing", "term", s.ballot.Term, "round", s.latest.Header.Round)
+	}
 }
 
 func (s *Sequencer) onRefusal(from roster.Node, m *ballot.Refusal) {
@@ -181,31 +231,35 @@ func (s *Sequencer) onRefusal(from roster.Node, m *ballot.Refusal) {
 
 // onBeaten ends the attempt if a certifier has truly promised a higher ballot.
 //
-// A liar may hold a moved replica's former key, and this roster may not show the
-// move yet. So another replica's ballot in this term, which would use up
-// attempts, counts only once three certifiers report it.
+// A liar may hold a moved replica's former key, and this roster may not show the move yet. So one seat's word
+// ends it only for a term that elections could have led to. Any other must wait until the attempt fails without that seat.
 func (s *Sequencer) onBeaten(from roster.Node, open *ballot.Open) {
-	a := s.attempt
-	if open.Ballot.Compare(a.open.Ballot) <= 0 {
+	a, nodes := s.attempt, s.env.Roster()
+	if open.Ballot.Compare(a.open.Ballot) < 0 || *open == a.open {
 		return
 	}
 	a.beaten[from.Index] = open.Ballot
 	higher := fence.Vouched(a.beaten, proof.Ballot.Compare)
-	if open.Ballot.Term > s.ballot.Term || open.Owner() == s.env.Name {
-		if err := open.Current(s.epoch, s.env.Roster(), s.env.Now()); err != nil {
-			s.badReply(from, err)
-		} else {
-			higher = open.Ballot
-		}
+	term := open.Ballot.Term
+	switch err := open.Current(s.epoch, nodes, s.env.Now()); {
+	case err == nil && fence.Plausible(term, s.ballot.Term):
+		higher = open.Ballot
+	case term < fence.Ceiling(s.env.Now(), s.ballot.Term) && open.Verify(s.epoch, nodes) == nil:
+		a.rumour = max(a.rumour, term)
+	default:
+		s.badReply(from, err)
 	}
-	if higher.Compare(a.open.Ballot) <= 0 {
-		return
+	if higher.Compare(a.open.Ballot) >= 0 {
+		s.outbid(higher.Term)
+		s.fail("outbid")
 	}
-	// A higher term cannot be outbid: the log is about to stop this sequencer.
-	if higher.Term == s.ballot.Term {
-		s.ballot = higher
+}
+
+// outbid puts the next ballot above all of a term.
+func (s *Sequencer) outbid(term uint64) {
+	if term >= s.ballot.Term {
+		s.ballot = proof.Ballot{Term: term + 1}
 	}
-	s.fail("outbid")
 }
 
 // timeout is how long a round that closes now may take.
@@ -213,9 +267,6 @@ func (s *Sequencer) timeout() time.Duration {
 	timeout := s.cfg.Timeout + s.cfg.Timeout*time.Duration(min(s.failures, 2))/2
 	return max(timeout, s.cfg.CertifyDelay+timeout/2)
 }
-
-// Failing reports whether an attempt has failed since the last certificate.
-func (s *Sequencer) Failing() bool { return s.failures > 0 }
 
 // fail ends the attempt and opens another ballot: at once the first time, and
 // after a growing pause when failures follow each other.
@@ -236,6 +287,12 @@ func (s *Sequencer) fail(reason string) {
 	pause := min(time.Duration(s.failures)*resendEvery/2, maxBackoff)
 	if reason == "no_quorum" {
 		pause = 0 // it has just waited, and a returning certifier should not have to
+	}
+	if a.canvass != nil && !a.canvass.Answered.Quorum() && a.heard.Quorum() || reason == "timeout" && fence.Plausible(a.rumour, s.ballot.Term) {
+		s.outbid(a.rumour)
+	}
+	if slices.Contains([]string{"no_base", "no_quorum", "no_record", "no_slices", "timeout"}, reason) {
+		s.yield(reason) // something did not come, and the fault may be in this replica's links
 	}
 	s.attempt = nil
 	s.failures++

@@ -50,7 +50,7 @@ func (s *Sequencer) whole(shard uint16, o *wire.Offer) *wire.Offer {
 
 func (s *Sequencer) onCosigned(from roster.Node, m *attest.Cosigned) {
 	a := s.attempt
-	if a == nil {
+	if a == nil || a.base == nil {
 		return
 	}
 	h := a.halves[from.Shard]

@@ -12,8 +12,8 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// offerUnmarkedLock leaves shard 0 dead, with round 2 certified, and rounds 3 and
-// 4 prepared but not marked. Certifier 6 has kept back its answer to each peer's
+// offerUnmarkedLock leaves the sequencer dead, with round 2 certified, and rounds 3 and
+// 4 prepared but neither recorded nor locked. Certifier 6 has kept back its answer to each peer's
 // start, and now gives it. The lock in it is round 4's certificate as a Prepare
 // carries it: without round 3, which nobody alive can then supply.
 func (n *net) offerUnmarkedLock() {
@@ -35,13 +35,18 @@ func (n *net) offerUnmarkedLock() {
 	}
 	n.wantRounds(2, 3*time.Second)
 	n.Run(100 * ms)
-	n.markDelay = time.Hour
+	silenced := n.hook
+	n.hook = func(p *simloop.Packet) {
+		silenced(p)
+		drop[Write](p)
+		drop[ballot.Commit](p)
+	}
 	var seen *ballot.Prepare
 	for seen == nil || seen.Proposal.Base.Block.Header.Round < 4 {
 		seen = untilSent[ballot.Prepare](n)
 	}
 	n.leader.Kill()
-	n.hook, n.markDelay = nil, 3*ms
+	n.hook = nil
 	for seat := range 6 {
 		liar.Env.Send(n.certifier(seat).Name, &certifier.Knowledge{Nonce: nonces[seat], Open: &seen.Open, Lock: &seen.Proposal.Base})
 	}
@@ -80,11 +85,11 @@ func TestStrandedLocksAreReleasedOnlyOnTheOperatorsWord(t *testing.T) {
 	for _, name := range names {
 		data, err := fs.ReadFile(archive, name)
 		must(t, err)
-		r, err := parseRecord(data)
+		r, err := parseLogged(data)
 		must(t, err)
-		n.records = append(n.records, data)
+		n.logged = append(n.logged, data)
 		if r.Certified != nil {
-			n.announced(*r.Certified) // so a rival of it would fail the test
+			n.announced(r.Certified[0]) // so a rival of it would fail the test
 		}
 	}
 	if n.round() != 2 {
@@ -94,7 +99,7 @@ func TestStrandedLocksAreReleasedOnlyOnTheOperatorsWord(t *testing.T) {
 	for _, c := range n.Roster.Certifiers() {
 		n.Node(c.Name).Restart()
 	}
-	n.term = 3
+	n.turns = 3
 	n.elect()
 	n.Run(20 * time.Second)
 	if n.round() != 2 {

@@ -12,15 +12,14 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 
 var logFlag = flag.Bool("log", false, "print the nodes' logs")
 
-// net is a simulated network of real certifiers and a real sequencer, with
-// stand-ins for the shards and for shard 0's log. All times are simulated.
+// net is a simulated network of real certifiers and real candidates, with
+// stand-ins for the shards. All times are simulated.
 type net struct {
 	*simloop.World
 	t        *testing.T
@@ -28,13 +27,15 @@ type net struct {
 	verifier *proof.Verifier
 	approve  func(seat int, next proof.Committee) bool
 
-	shards    []*shard
-	leader    *simloop.Node // of shard 0
-	sequencer *Sequencer
-	term      uint64
-	records   [][]byte      // marked
-	lag       func() int    // how many of the newest rounds a new leader has not heard of
-	markDelay time.Duration // from Log until marked
+	shards     []*shard
+	leader     *simloop.Node // the sequencer's, which shard 0's stand-in shares
+	sequencer  *Sequencer
+	turns      int // of elect
+	candidates map[string]*Candidate
+	fit        bool                     // candidates stand by themselves
+	delays     map[string]time.Duration // of their hosts
+	logged     [][]byte                 // in shard 0, by an earlier release
+	lag        func() int               // how many of the newest rounds a new sequencer has not heard of
 
 	rounds    []chain.Round // every one announced; the genesis is first
 	certified []time.Duration
@@ -48,13 +49,13 @@ func newNet(t *testing.T, seed uint64, shards int, cfg Config) *net {
 	return n
 }
 
-// newCommittee returns a net in which shard 0 has no leader yet.
+// newCommittee returns a net in which nobody sequences yet.
 func newCommittee(t *testing.T, seed uint64, shards int, cfg Config) *net {
 	options := simloop.Options{Shards: shards}
 	if *logFlag {
 		options.Log = os.Stderr
 	}
-	n := &net{World: simloop.New(seed, options), t: t, cfg: cfg, markDelay: 3 * time.Millisecond, closed: map[uint64]time.Duration{}}
+	n := &net{World: simloop.New(seed, options), t: t, cfg: cfg, candidates: map[string]*Candidate{}, closed: map[uint64]time.Duration{}}
 	n.verifier = proof.NewVerifier(n.Network)
 	n.rounds, n.certified = []chain.Round{{Block: n.Genesis}}, []time.Duration{0}
 	n.Latency, n.JobTime = simloop.Span{Min: time.Millisecond, Max: 2 * time.Millisecond}, simloop.Span{Max: time.Millisecond}
@@ -68,6 +69,11 @@ func newCommittee(t *testing.T, seed uint64, shards int, cfg Config) *net {
 	}
 	for range shards {
 		n.addShard()
+	}
+	for _, replica := range n.Roster.Aggregators() {
+		if n.Node(replica.Name) == nil {
+			n.Add(replica.Name, n.boot(n.shards[replica.Shard]))
+		}
 	}
 	n.Run(300 * time.Millisecond) // the certifiers find each other
 	return n
@@ -105,62 +111,76 @@ func (n *net) announced(round chain.Round) {
 func (n *net) latest() chain.Round { return n.rounds[len(n.rounds)-1] }
 func (n *net) round() uint64       { return n.latest().Header.Round }
 
-// elect kills shard 0's leader and starts a sequencer in a new term on the next
-// replica.
+// elect restarts the sequencer's process, and has the next replica of shard 0 stand.
 func (n *net) elect() {
 	if n.leader != nil {
-		n.leader.Kill()
+		n.leader.Restart()
+		n.Run(n.Latency.Max) // for the seats to see that
 	}
-	n.term++
-	replica := uint8(n.term % 3)
-	name := roster.AggregatorName(0, int(replica))
-	n.leader = n.Node(name)
-	if n.leader == nil {
-		n.leader = n.AddStopped(name, n.bootLeader)
-	}
-	n.leader.Restart()
-}
-
-// fakeLog is shard 0's log for one term.
-type fakeLog struct {
-	n        *net
-	env      loop.Env
-	claim    fence.Claim
-	known    chain.Round
-	unmarked []func()
-}
-
-func (l *fakeLog) Claim() fence.Claim                       { return l.claim }
-func (l *fakeLog) Latest() chain.Round                      { return l.known }
-func (l *fakeLog) Handovers() []proof.Handover              { return l.n.verifier.Handovers() }
-func (l *fakeLog) Round(number uint64) (chain.Round, error) { return l.n.rounds[number], nil }
-func (l *fakeLog) Records() [][]byte                        { return l.n.records }
-func (l *fakeLog) Learn(round chain.Round)                  { l.env.Send(l.env.Name, &wire.Certified{Round: round}) }
-
-func (l *fakeLog) Append(record []byte, marked func()) {
-	l.unmarked = append(l.unmarked, func() {
-		l.n.records = append(l.n.records, record)
-		marked()
-	})
-	l.env.After(l.n.markDelay, func() {
-		oldest := l.unmarked[0]
-		l.unmarked = l.unmarked[1:]
-		oldest()
-	})
-}
-
-func (n *net) bootLeader(env loop.Env) (loop.Handler, error) {
-	log := &fakeLog{
-		n: n, env: env, claim: fence.SignClaim(n.Network.ID, env.Key, 0, n.term, uint8(n.term%3), 0),
-		known: n.rounds[max(len(n.rounds)-1-n.lag(), 0)],
-	}
-	s := Start(env, log, n.cfg)
-	n.sequencer, n.shards[0].env = s, env
-	return simloop.HandlerFunc(func(from roster.Node, m any) {
-		if !s.Handle(from, m) {
-			n.shards[0].Handle(from, m)
+	n.turns++
+	n.leader = n.Node(roster.AggregatorName(0, n.turns%3))
+	c := n.candidates[n.leader.Name]
+	c.host.(*fakeHost).known = n.rounds[max(len(n.rounds)-1-n.lag(), 0)]
+	for seat := range c.vacant { // as the seats would say
+		if c.vacant[seat].term = uint64(n.turns - 1); n.sequencer != nil {
+			c.vacant[seat].term = n.sequencer.ballot.Term
 		}
-	}), nil
+	}
+	c.stand()
+	n.sequencer, n.shards[0].env = c.sequencer, n.leader.Env
+}
+
+// fakeHost is a replica with no shard.
+type fakeHost struct {
+	n     *net
+	env   loop.Env
+	known chain.Round
+}
+
+func (h *fakeHost) Latest() chain.Round                      { return h.known }
+func (h *fakeHost) Handovers() []proof.Handover              { return h.n.verifier.Handovers() }
+func (h *fakeHost) Round(number uint64) (chain.Round, error) { return h.n.rounds[number], nil }
+func (h *fakeHost) Learn(round chain.Round) {
+	h.learn(round)
+}
+func (h *fakeHost) HeardOf() uint64                     { return h.known.Header.Round }
+func (h *fakeHost) Fit() bool                           { return h.n.fit }
+func (h *fakeHost) Delay() (delay, doubt time.Duration) { return h.n.delays[h.env.Name], 0 }
+func (h *fakeHost) Logged() ([][]byte, bool)            { return h.n.logged, h.env.Name == h.n.shards[0].env.Name }
+
+func (h *fakeHost) learn(round chain.Round) {
+	if number := round.Header.Round; number > h.known.Header.Round && number <= h.n.round() {
+		h.known = h.n.rounds[number]
+	}
+}
+
+// boot starts a replica, which may be the one that s stands in on.
+func (n *net) boot(s *shard) simloop.Boot {
+	return func(env loop.Env) (loop.Handler, error) {
+		host := &fakeHost{n, env, n.latest()}
+		c := NewCandidate(env, host, n.cfg)
+		if n.candidates[env.Name] = c; s.id > 0 && env.Name == roster.AggregatorName(s.id, 0) {
+			s.env = env
+		}
+		loop.Every(env, 1500*time.Millisecond, func() {
+			if s := c.sequencer; s != nil && !s.stopped {
+				loop.Broadcast(env, n.Roster.Certifiers(), new(wire.LatestRequest))
+			}
+		})
+		return simloop.HandlerFunc(func(from roster.Node, m any) {
+			switch m := m.(type) {
+			case *wire.Certified:
+				host.learn(m.Round)
+			case *wire.Latest:
+				host.learn(m.Round)
+			case *wire.Probe:
+				env.Send(from.Name, &wire.ProbeAnswer{})
+			}
+			if !c.Handle(from, m) && s.env.Name == env.Name {
+				s.Handle(from, m)
+			}
+		}), nil
+	}
 }
 
 // wantRounds runs until count more rounds are certified.

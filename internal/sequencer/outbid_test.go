@@ -14,16 +14,15 @@ import (
 
 // rival signs a ballot as replica 2, which does not lead.
 func (n *net) rival(b proof.Ballot) *ballot.Open {
-	key := n.Keys[roster.AggregatorName(0, 2)]
-	claim := fence.SignClaim(n.Network.ID, key, 0, b.Term, 2, 0)
-	return new(ballot.SignOpen(ballot.CurrentEpoch(n.Network, nil), b, claim, key))
+	name := roster.AggregatorName(0, 2)
+	return new(ballot.SignOpen(ballot.CurrentEpoch(n.Network, nil), b, name, n.Keys[name]))
 }
 
 func TestTwoLiarsWithAFormerKeyEndNoAttempt(t *testing.T) {
 	for _, b := range []proof.Ballot{{Term: 1, Attempt: 9}, {Term: 1, Attempt: math.MaxUint64}, {Term: 2}, {Term: math.MaxUint64 - 1}} {
 		n := newNet(t, 80, 1, Config{})
 		forged := n.rival(b)
-		n.Rekey(forged.Owner())
+		n.Rekey(forged.Owner)
 		n.hook = func(p *simloop.Packet) {
 			m, ok := p.Message.(*ballot.PrepareVote)
 			if ok && (p.From == n.certifier(0) || p.From == n.certifier(1)) {
@@ -39,11 +38,15 @@ func TestTwoLiarsWithAFormerKeyEndNoAttempt(t *testing.T) {
 
 func TestAReplicaCannotUseUpTheAttemptsOfAnothersTerm(t *testing.T) {
 	n := newNet(t, 81, 1, Config{})
-	rival := n.AddStub(roster.AggregatorName(0, 2), func(roster.Node, any) {})
+	rival := n.Node(roster.AggregatorName(0, 2))
 	for _, attempt := range []uint64{math.MaxUint64, fence.Ceiling(simloop.Start, 0)} {
+		n.leader.Pause() // so that its lease runs out
+		n.Run(time.Second)
 		for seat := range proof.CommitteeSize {
 			rival.Env.Send(n.certifier(seat).Name, n.rival(proof.Ballot{Term: 1, Attempt: attempt}))
 		}
+		n.Run(time.Second)
+		n.leader.Resume()
 		n.wantRounds(3, 4*time.Second)
 	}
 }

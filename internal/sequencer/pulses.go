@@ -16,6 +16,7 @@ type pulses map[uint16]pulse
 type pulse struct {
 	aliveUntil, lateUntil time.Duration
 	machine               string // of its leader
+	local                 bool   // that is the sequencer's host, so its pulses show nothing of the links
 }
 
 func (p pulses) alive(shard uint16, now time.Duration) bool { return now < p[shard].aliveUntil }
@@ -25,7 +26,7 @@ func (p pulses) alive(shard uint16, now time.Duration) bool { return now < p[sha
 // says where their leaders are, so that a machine does not get two while another has none.
 func (s *Sequencer) onPulse(from roster.Node, m *wire.Pulse) {
 	now, own := s.env.Elapsed(), s.pulses[from.Shard]
-	own.aliveUntil, own.machine = now+pulseMemory, from.Machine()
+	own.aliveUntil, own.machine, own.local = now+pulseMemory, from.Machine(), from.Name == s.env.Name
 	if m.Late {
 		own.lateUntil = own.aliveUntil
 	}

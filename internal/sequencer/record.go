@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -10,107 +11,137 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-const recordVersion = 1
+// Record is all that a successor needs to finish what a sequencer has begun.
+type Record struct {
+	// Prepared is its highest prepare certificate, whose endorsement names the holders. It is nil in an empty record.
+	Prepared *ballot.Prepared `cbor:",omitempty"`
+	// Certified are its last few rounds, which Prepared leaves out of its ancestors.
+	Certified []chain.Round `cbor:",omitempty"`
+}
 
-// record is what a sequencer keeps in shard 0's log: a version byte, then CBOR
-// with exactly one field set. The log adds the checksum.
-type record struct {
+// certified is the number of the record's newest certified round.
+func (r Record) certified() uint64 {
+	if len(r.Certified) == 0 {
+		return 0
+	}
+	return r.Certified[len(r.Certified)-1].Header.Round
+}
+
+// comparePrepared orders prepare certificates, also of different epochs. Nil is the lowest.
+func comparePrepared(a, b *ballot.Prepared) int {
+	epoch := func(p *ballot.Prepared) int64 {
+		if p == nil {
+			return -1
+		}
+		return int64(p.Block.Header.Epoch)
+	}
+	return cmp.Or(cmp.Compare(epoch(a), epoch(b)), a.Rank().Compare(b.Rank()))
+}
+
+// progress is how far the rounds are known to have got.
+type progress struct {
+	network *proof.Network
+	latest  chain.Round
+	recent  []chain.Round // up to latest: as many as one Commit can certify
+	epoch   ballot.Epoch
+	best    *ballot.Prepared // the highest-ranked known in this epoch
+}
+
+// catchUp moves on to the host's newest round, if that is later.
+func (p *progress) catchUp(host History) {
+	latest := host.Latest()
+	number := latest.Header.Round
+	if p.latest.Cut != nil && (number <= p.latest.Header.Round || latest.Thin()) {
+		return
+	}
+	handovers := slices.DeleteFunc(slices.Clone(host.Handovers()), func(h proof.Handover) bool { return h.Round > number })
+	epoch, first := ballot.CurrentEpoch(p.network, handovers), p.latest.Cut == nil
+	p.latest, p.recent = latest, nil
+	if first || epoch.Number > p.epoch.Number {
+		p.enter(epoch)
+	}
+	// Whoever certified these may have died before the seats had them on their disks.
+	for n := max(number, ballot.MaxAncestors+1) - ballot.MaxAncestors; n < number; n++ {
+		if round, err := host.Round(n); err == nil && !round.Thin() {
+			p.recent = append(p.recent, round)
+		}
+	}
+	p.advance(latest)
+}
+
+// advance makes a round the latest, and starts the next epoch if it ends one.
+func (p *progress) advance(round chain.Round) {
+	p.latest = round
+	p.recent = slices.Concat(p.recent[max(len(p.recent)-ballot.MaxAncestors, 0):], []chain.Round{round})
+	if handover, ok := round.Handover(); ok {
+		p.enter(ballot.CurrentEpoch(p.network, []proof.Handover{handover}))
+	}
+}
+
+func (p *progress) enter(epoch ballot.Epoch) {
+	p.epoch, p.best = epoch, nil
+	if p.latest.Header == epoch.Base {
+		p.best = &ballot.Prepared{Block: p.latest.Block}
+	}
+}
+
+func (p *progress) remember(prepared *ballot.Prepared) {
+	if prepared.Rank().Compare(p.best.Rank()) > 0 {
+		p.best = prepared
+	}
+}
+
+var errAhead = errors.New("the record stands on rounds that this replica lacks")
+
+// absorb takes up where the writer of a record left off, and gives learn each round that it certified.
+// That sequencer may have lied, so a record counts only with the committee's votes.
+func (p *progress) absorb(r Record, learn func(chain.Round)) error {
+	for _, round := range r.Certified {
+		if round.Header.Previous != p.latest.Header.Hash() {
+			continue
+		}
+		votes := p.epoch.Committee.VerifyVotes(p.epoch.CommitStatement(round.Certificate.Ballot, round.Header), round.Certificate.Votes)
+		if err := cmp.Or(round.Check(), votes); err != nil {
+			return err
+		}
+		p.advance(round)
+		learn(round)
+	}
+	switch {
+	case r.Prepared == nil || r.Prepared.Block.Header.Epoch < p.epoch.Number:
+		return nil
+	case r.Prepared.Block.Header.Epoch > p.epoch.Number:
+		return errAhead
+	}
+	if err := p.epoch.Verify(r.Prepared); err != nil {
+		return err
+	}
+	if !p.epoch.Stranded(r.Prepared, p.latest.Header) {
+		p.remember(r.Prepared)
+		return nil
+	}
+	if abandoned := p.latest.Header != p.epoch.Base && r.Prepared.Ballot.Compare(p.latest.Certificate.Ballot) < 0; abandoned {
+		return nil
+	}
+	return errAhead
+}
+
+// logged is how the fifth release and earlier ones kept their records: each certificate
+// was an entry of shard 0's log, with a version byte and then CBOR.
+type logged struct {
 	Prepared  *ballot.Prepared `cbor:",omitempty"`
 	Certified *chain.Round     `cbor:",omitempty"`
 }
 
-func (r record) encode() []byte { return wire.Pack(recordVersion, r) }
+const loggedVersion = 1
 
-func parseRecord(data []byte) (r record, err error) {
-	if err := wire.Unpack(recordVersion, data, &r); err != nil {
-		return r, err
+func parseLogged(data []byte) (Record, error) {
+	var entry logged
+	if err := wire.Unpack(loggedVersion, data, &entry); err != nil {
+		return Record{}, err
 	}
-	if (r.Prepared == nil) == (r.Certified == nil) {
-		return r, errors.New("it is not one certificate")
+	if entry.Certified != nil {
+		return Record{Certified: []chain.Round{*entry.Certified}}, nil
 	}
-	return r, nil
-}
-
-// replay takes up where earlier sequencers left off. It returns the rounds to
-// announce: those that they certified but may have told nobody of. It also
-// reports the opposite case, that the known round was announced and is not in the log.
-// An earlier sequencer may have lied, so a record counts only with the committee's votes.
-func (s *Sequencer) replay(known chain.Round) (rounds []chain.Round, unlogged bool) {
-	s.latest = known
-	handovers := slices.DeleteFunc(slices.Clone(s.log.Handovers()), func(h proof.Handover) bool {
-		return h.Round > s.latest.Header.Round
-	})
-	s.enter(ballot.CurrentEpoch(s.env.Network, handovers))
-	s.advance(s.latest)
-
-	unlogged = s.latest.Header.Round > 0
-	for i, data := range s.log.Records() {
-		r, err := parseRecord(data)
-		switch {
-		case err != nil:
-		case r.Prepared != nil && r.Prepared.Block.Header.Epoch == s.epoch.Number:
-			if err = s.epoch.Verify(r.Prepared); err == nil {
-				s.remember(r.Prepared)
-			}
-		case r.Certified != nil && r.Certified.Header == known.Header:
-			unlogged = false
-		case r.Certified != nil && r.Certified.Header.Previous == s.latest.Header.Hash():
-			if err = s.verifyCertified(*r.Certified); err == nil {
-				s.advance(*r.Certified)
-				rounds = append(rounds, s.latest)
-			}
-		}
-		if err != nil {
-			s.env.Log.Error("passing over a false record of an earlier sequencer", "record", i, "after", known.Header.Round, "error", err)
-		}
-	}
-	if last := s.best.Rank().Ballot; last.Term == s.ballot.Term {
-		s.ballot = last // this replica has already sequenced in this term
-	}
-	return rounds, unlogged
-}
-
-// verifyCertified checks a whole round of the present epoch.
-func (s *Sequencer) verifyCertified(r chain.Round) error {
-	if err := r.Check(); err != nil {
-		return err
-	}
-	return s.epoch.Committee.VerifyVotes(s.epoch.CommitStatement(r.Certificate.Ballot, r.Header), r.Certificate.Votes)
-}
-
-// logAgain logs the certificates that an earlier sequencer announced and may
-// have died before logging: at most one prepare certificate's worth. This one
-// will leave them out of its ancestors, and its successor may not have heard of them.
-func (s *Sequencer) logAgain(latest chain.Round) {
-	for n := max(latest.Header.Round, ballot.MaxAncestors+1) - ballot.MaxAncestors; n < latest.Header.Round; n++ {
-		round, err := s.log.Round(n)
-		if err != nil {
-			s.env.Log.Warn("cannot log a recent certificate again", "round", n, "error", err)
-			continue
-		}
-		s.log.Append(record{Certified: &round}.encode(), func() {})
-	}
-	s.log.Append(record{Certified: &latest}.encode(), func() {})
-}
-
-// advance makes a round the latest, and starts the next epoch if it ends one.
-func (s *Sequencer) advance(round chain.Round) {
-	s.latest = round
-	s.recent = slices.Concat(s.recent[max(len(s.recent)-ballot.MaxAncestors, 0):], []chain.Round{round})
-	if handover, ok := round.Handover(); ok {
-		s.enter(ballot.CurrentEpoch(s.env.Network, []proof.Handover{handover}))
-	}
-}
-
-func (s *Sequencer) enter(epoch ballot.Epoch) {
-	s.epoch, s.best = epoch, nil
-	if s.latest.Header == epoch.Base {
-		s.best = &ballot.Prepared{Block: s.latest.Block}
-	}
-}
-
-func (s *Sequencer) remember(p *ballot.Prepared) {
-	if p.Rank().Compare(s.best.Rank()) > 0 {
-		s.best = p
-	}
+	return Record{Prepared: entry.Prepared}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -26,7 +27,7 @@ var steps = []struct {
 	{"marked", func(n *net) { untilSent[ballot.Commit](n) }},
 	{"committing", func(n *net) { untilSent[ballot.CommitVote](n) }},
 	{"certified", func(n *net) {
-		// The test sees the certificate. No node does, and it is not yet marked.
+		// The test sees the certificate. No node does, and it is in no record.
 		n.hook = drop[wire.Certified]
 		untilSent[wire.Certified](n)
 		n.hook = nil
@@ -61,9 +62,9 @@ func TestANewSequencerCarriesOnAtOnceFromEachStep(t *testing.T) {
 	}
 }
 
-// A announces rounds and dies before their certificates are marked. B has heard
+// A announces rounds and dies before their certificates are recorded. B has heard
 // of them, builds on them and dies. C has not, and nobody can certify them again.
-func TestAnnouncedCertificatesAreLoggedByTheNextSequencer(t *testing.T) {
+func TestAnnouncedCertificatesAreRecordedByTheNextSequencer(t *testing.T) {
 	n := newNet(t, 39, 1, Config{})
 	n.hook = func(p *simloop.Packet) { // so that one Commit certifies rounds 1 to 3
 		if m, ok := p.Message.(*ballot.CommitVote); ok && m.Round < 3 {
@@ -77,35 +78,6 @@ func TestAnnouncedCertificatesAreLoggedByTheNextSequencer(t *testing.T) {
 	n.lag = func() int { return 3 }
 	n.elect()
 	n.wantRounds(2, time.Second)
-}
-
-// Round 3 is certified by two liars and certifiers 0, 1 and 2. Then 2 goes back
-// to a backup, and the next sequencer hears from nobody who admits to the lock.
-func TestTheLogStopsTwoLiarsAndARestoredCertifierFromForking(t *testing.T) {
-	n := newNet(t, 40, 1, Config{})
-	n.wantRounds(2, 2*time.Second)
-	n.Run(100 * ms)
-	backups := map[int]*disk.Mem{}
-	for _, seat := range []int{2, 5, 6} { // the liars lie by forgetting, too
-		backups[seat] = n.certifier(seat).Disk.Clone()
-	}
-	n.Isolate(n.certifier(3).Name, n.certifier(4).Name)
-	steps[len(steps)-1].reach(n)
-
-	n.Heal()
-	n.Isolate(n.certifier(0).Name, n.certifier(1).Name)
-	for seat, backup := range backups {
-		n.certifier(seat).Crash()
-		n.certifier(seat).Disk = backup
-	}
-	for _, seat := range []int{2, 5, 6} {
-		n.certifier(seat).Restart()
-	}
-	n.elect()
-	if lock := untilSent[ballot.Promised](n).Lock; lock.Block.Header.Round != 2 {
-		t.Fatalf("the script is wrong: a certifier is locked on round %d", lock.Block.Header.Round)
-	}
-	n.wantRounds(2, 2*time.Second) // a second header for round 3 would fail the test
 }
 
 func (n *net) replace(seat int) {
@@ -231,16 +203,16 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func FuzzRecord(f *testing.F) {
-	genesis := simloop.NewCast(1, simloop.Options{}).Genesis
-	f.Add(record{Prepared: &ballot.Prepared{Block: genesis}}.encode())
-	f.Add(record{}.encode())
+	cast := simloop.NewCast(1, simloop.Options{})
+	f.Add(wire.Pack(loggedVersion, logged{Prepared: &ballot.Prepared{Block: cast.Genesis}}))
+	f.Add(wire.Pack(loggedVersion, logged{Certified: &chain.Round{Block: cast.Genesis.Child(1, cast.Genesis.Cut, cast.Genesis.Roots, 0, nil)}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		r, err := parseRecord(data)
-		if err != nil {
-			return
-		}
-		if again, err := parseRecord(r.encode()); err != nil || string(again.encode()) != string(r.encode()) {
-			t.Fatalf("a record does not survive a round trip: %v", err)
+		p := progress{network: cast.Network, latest: chain.Round{Block: cast.Genesis}}
+		p.enter(ballot.CurrentEpoch(cast.Network, nil))
+		r, _ := parseLogged(data)
+		_ = p.absorb(r, func(chain.Round) { t.Fatal("a round with no votes is taken") })
+		if p.best.Rank() != (ballot.Rank{}) {
+			t.Fatal("a prepare certificate with no votes is taken")
 		}
 	})
 }

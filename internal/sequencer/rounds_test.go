@@ -114,22 +114,6 @@ func TestPreparedRoundsSurviveAFailedAttempt(t *testing.T) {
 	}
 }
 
-func TestCommitWaitsForTheMark(t *testing.T) {
-	n := newNet(t, 7, 1, Config{})
-	n.markDelay = 300 * ms
-	n.hook = func(p *simloop.Packet) {
-		if m, ok := p.Message.(*ballot.Commit); ok {
-			for _, data := range n.records {
-				if r, _ := parseRecord(data); r.Prepared.Rank() == m.Prepared.Rank() {
-					return
-				}
-			}
-			t.Fatalf("Commit of %v was sent before its mark", m.Prepared.Rank())
-		}
-	}
-	n.wantRounds(3, 3*time.Second)
-}
-
 func TestTwoCertifiersDownCostNothingAndThreePauseRounds(t *testing.T) {
 	n := newNet(t, 8, 1, Config{})
 	n.wantRounds(2, 2*time.Second)
@@ -153,6 +137,7 @@ func TestAnyFiveResumeAfterAllLosePower(t *testing.T) {
 	for _, node := range n.Nodes() {
 		node.Crash()
 	}
+	n.Node("aggregator-0-2").Restart()
 	n.elect()
 	for _, seat := range []int{1, 2, 4, 5} {
 		n.certifier(seat).Restart()
@@ -231,7 +216,9 @@ func TestASequencerOutbidsItsOwnForgottenBallots(t *testing.T) {
 	n.hook = drop[wire.Offer]
 	n.wantPause(12 * time.Second)
 	n.hook = nil
-	n.leader.Restart() // in the same term
+	n.leader.Restart()
+	n.candidates[n.leader.Name].stand() // in the same term, as it has not read its disk
+	n.shards[0].env = n.leader.Env
 	n.wantRounds(1, 300*ms)
 }
 

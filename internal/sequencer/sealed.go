@@ -28,8 +28,11 @@ type sealedRound struct {
 	prepareVotes *ballot.Tally
 	prepared     *ballot.Prepared
 	commit       *ballot.Commit
+	serial       uint64 // of the first record that covers it
+	recorded     bool   // most holders have that
 	lockVotes    *ballot.Tally
-	commitVotes  *ballot.Tally // nil until five have locked it
+	sureLocks    ballot.Seats
+	commitVotes  *ballot.Tally // nil until five have locked it, and it is recorded
 	lockedAt     time.Duration
 	quorumAt     time.Duration // when its fifth commit vote came, or zero
 }
@@ -131,16 +134,17 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 	s.remember(r.prepared)
 	a.base, a.statuses = s.best, nil
 	fault.Point("sequencer.kill.prepared")
-	s.log.Append(record{Prepared: r.prepared}.encode(), func() {
-		if s.attempt == a {
-			s.onMarked(r)
-		}
+	r.commit = ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key, s.nextHolders()...)
+	if s.best == r.prepared { // or else a descendant got its votes first, and is recorded again in its place
+		a.newest = &r.commit.Prepared
+	}
+	began := s.env.Elapsed()
+	r.serial = s.record(func() bool { return s.findSealed(a.newest.Block.Header.Round) != nil }, func() {
+		s.observe("mark", began)
+		fault.Point("sequencer.kill.marked")
+		r.recorded = true
+		s.askForCommitVotes(r)
 	})
-}
-
-func (s *Sequencer) onMarked(r *sealedRound) {
-	s.endPhase(r, "mark")
-	fault.Point("sequencer.kill.marked")
 	if wait := r.release - s.env.Elapsed(); wait > 0 {
 		s.after(wait, func() { s.commit(r) })
 		return
@@ -149,10 +153,8 @@ func (s *Sequencer) onMarked(r *sealedRound) {
 }
 
 func (s *Sequencer) commit(r *sealedRound) {
-	a := s.attempt
 	r.since = s.env.Elapsed()
-	r.lockVotes = ballot.NewTally(s.epoch, s.epoch.LockStatement(a.open.Ballot, r.block.Header))
-	r.commit = ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key)
+	r.lockVotes = ballot.NewTally(s.epoch, s.epoch.LockStatement(s.attempt.open.Ballot, r.block.Header))
 	s.persist(func() bool { return s.findSealed(r.round()) == r }, func() { s.sendCommit(r) })
 	fault.Point("sequencer.kill.committing")
 }
@@ -170,22 +172,36 @@ func (s *Sequencer) sendCommit(r *sealedRound) {
 
 func (s *Sequencer) onLockVote(from roster.Node, m *ballot.LockVote) {
 	r := s.findSealed(m.Round)
-	if r == nil || r.lockVotes == nil || r.commitVotes != nil {
+	if r == nil || r.lockVotes == nil || r.commitVotes != nil || r.sureLocks.Quorum() || r.lockVotes.Voted.Has(from.Index) {
 		return
 	}
-	if err := r.lockVotes.Add(from.Index, []proof.Signature{m.Signature}); err != nil {
+	if err := r.lockVotes.AddSpare(from.Index, []proof.Signature{m.Signature}); err != nil {
 		s.badReply(from, err)
+		return
 	}
-	if r.lockVotes.Voted.Quorum() {
-		r.lockedAt = s.env.Elapsed()
-		r.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(s.attempt.open.Ballot, r.prepared)...)
-		s.sendCommit(r)
+	if !m.Unsure {
+		r.sureLocks.Add(from.Index)
 	}
+	s.askForCommitVotes(r)
+}
+
+// askForCommitVotes does so once five have locked a round, and its record is on enough holders.
+func (s *Sequencer) askForCommitVotes(r *sealedRound) {
+	a := s.attempt
+	if !r.recorded || r.lockVotes == nil || !r.lockVotes.Voted.Quorum() || r.commitVotes != nil {
+		return
+	}
+	if s.candidate != nil && !s.enough(r.sureLocks, r.commit.Prepared.Holders(), a.hasSynced(r.serial)) {
+		return
+	}
+	r.lockedAt = s.env.Elapsed()
+	r.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(a.open.Ballot, r.prepared)...)
+	s.sendCommit(r)
 }
 
 // keepers returns the seats that have the latest certificate on their disks, or all if there is
 // no archive. The next is shown to nobody until five do. Whoever kept that one alone, through
-// the loss of shard 0, would leave a round whose certificate nobody has or can make again.
+// the loss of the holders, would leave a round whose certificate nobody has or can make again.
 func (s *Sequencer) keepers() (seats ballot.Seats) {
 	for seat, kept := range s.attempt.kept {
 		if kept >= s.latest.Header.Round || s.env.Roster().Archive == "" {
@@ -235,26 +251,21 @@ func (s *Sequencer) certifyIfVoted(r *sealedRound) {
 	s.closeIfDue()
 }
 
-// certify announces a round and logs its certificate, without waiting for the log.
+// certify announces a round.
 //
-// A handover does wait. A certifier that hears of it stops voting in the old
+// A handover is recorded first. A certifier that hears of it stops voting in the old
 // epoch, so a certificate up to it that was then lost could never be made again.
 func (s *Sequencer) certify(round chain.Round) {
 	s.advance(round)
-	entry := record{Certified: &round}.encode()
 	if round.Next == nil {
 		s.announce(round)
 		fault.Point("sequencer.kill.announced")
-		if !s.stopped {
-			s.log.Append(entry, func() {})
-		}
 		return
 	}
-	s.attempt = nil
-	s.log.Append(entry, func() {
-		if s.stopped {
-			return
-		}
+	s.attempt.unwritten = nil
+	s.attempt = &attempt{recording: s.attempt.recording} // with no ballot, so all else that was under way ends
+	s.after(s.timeout(), func() { s.fail("no_record") })
+	s.record(func() bool { return true }, func() {
 		s.env.Log.Info("the committee has handed over", "round", round.Header.Round, "epoch", s.epoch.Number)
 		s.announce(round)
 		s.open()

@@ -1,17 +1,15 @@
-// Package sequencer closes rounds and gets them certified. The leader of shard
-// 0 runs it for as long as it leads.
+// Package sequencer closes rounds and gets them certified. Up to seven replicas are candidates
+// for that (candidate.go), and the one that has the committee's lease does it (lease.go).
 //
 // A round is gathered (the shards offer slices that five seats have attested),
-// prepared, marked in shard 0's log, locked, committed and announced. Up to
+// prepared, locked and recorded, committed and announced. Up to
 // [ballot.MaxAncestors] speculative rounds stand on the oldest uncertified one.
 // When an attempt fails, a new ballot drops all that lies past its base.
 //
-// Two rules tie the sequencer to the log, so that its successor can finish
-// what it started even if certifiers have lost state:
-//   - Commit is sent only once the prepare certificate is marked. It is signed,
-//     so a certifier cannot be made to lock one in any other way.
-//   - A round's certificate is logged ahead of any prepare certificate that
-//     leaves that round out of its ancestors, so history never has a hole.
+// Two rules let a successor finish what a sequencer started, even if certifiers have lost state:
+//   - Commit votes are asked for only once the prepare certificate is on most candidates' disks (holders.go).
+//   - Each record and each Commit carries the certificates of the rounds that it leaves out of its
+//     ancestors, and holders and seats sync those first. So history never has a hole.
 //
 // If a needed voter's clock is slow by over 4 s, dates stand still, and then follow it
 // 4 s ahead. A ballot's first round may lag too. Once the clock is mended or another
@@ -27,7 +25,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
-	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
@@ -39,23 +36,13 @@ const DefaultTimeout = 4 * time.Second
 // resendEvery is how long a request waits for its answer before it is repeated.
 const resendEvery = 200 * time.Millisecond
 
-// Log is a replicated log that the sequencer's host leads for one term, with the
-// certified rounds that the host knows.
-type Log interface {
-	// Claim proves that the host owns its term.
-	Claim() fence.Claim
+// History is the certified rounds that the sequencer's host knows.
+type History interface {
 	// Latest is the newest certified round known, and Handovers lead up to it.
 	Latest() chain.Round
 	Handovers() []proof.Handover
 	// Round returns a certified round shortly before Latest.
 	Round(number uint64) (chain.Round, error)
-	// Records are all that sequencers passed to Append and that lie in the marked
-	// log after Latest's cut, in order.
-	Records() [][]byte
-	// Append logs a record. While the term lasts, the log keeps records in order
-	// and drops none. It calls marked, which is never nil, on the loop once the
-	// record is marked.
-	Append(record []byte, marked func())
 	// Learn is given each certified round, in order and on the loop, in place of
 	// a message to the host.
 	Learn(chain.Round)
@@ -70,24 +57,27 @@ type Config struct {
 	// CertifyDelay holds back each certificate until this long after its round closed.
 	CertifyDelay time.Duration
 	// LeavesLost, if set, reports an uncertified round that must not be built on, because
-	// nobody could supply its leaves. Only a sequencer that has no log to go by needs it.
+	// nobody could supply its leaves. Only a sequencer that has no record to go by needs it.
 	LeavesLost func(chain.Block) bool
 	// FailAttempt is asked before each Prepare, and ends the attempt if it says so. It lets
 	// a test make certification fail outright. The default is the fault control sequencer.fail.
 	FailAttempt func() bool
 }
 
-// Sequencer is one term's sequencer. Its methods are called on the loop.
+// Sequencer is one node's time as the sequencer. Its methods are called on the loop.
 type Sequencer struct {
-	env loop.Env
-	log Log
-	cfg Config
+	env  loop.Env
+	host History
+	cfg  Config
 
-	latest   chain.Round
-	recent   []chain.Round    // up to latest: as many as one Commit can certify
+	candidate   *Candidate // nil in the operator's
+	nonce       uint64     // see Bid
+	lease       lease
+	began       time.Duration
+	established bool // a ballot of its own has found a base
+
+	progress
 	fullest  proof.Checkpoint // latest with its late votes, once any have come
-	epoch    ballot.Epoch
-	best     *ballot.Prepared // the highest-ranked known in this epoch
 	ballot   proof.Ballot     // the last one opened
 	attempt  *attempt         // nil between ballots
 	failures int              // since the last certificate
@@ -101,35 +91,35 @@ type Sequencer struct {
 	lies          lies
 }
 
-// Start opens a ballot and closes the first round at once. The caller has
-// applied an entry of its own term, so Records is complete.
-func Start(env loop.Env, log Log, cfg Config) *Sequencer {
+// StartAlone starts the operator's sequencer, in a term above any that the seats have promised. It is for
+// when most candidates are lost, so it keeps no record. Its locks name the roster's candidates as their holders.
+func StartAlone(env loop.Env, host History, term uint64, cfg Config) *Sequencer {
+	return start(env, host, nil, term, cfg)
+}
+
+// start opens a ballot and closes the first round at once.
+func start(env loop.Env, host History, c *Candidate, term uint64, cfg Config) *Sequencer {
 	cfg.RoundLength = cmp.Or(cfg.RoundLength, env.Network.RoundLength)
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	if cfg.FailAttempt == nil {
 		cfg.FailAttempt = func() bool { return fault.Active("sequencer.fail") }
 	}
-	s := &Sequencer{env: env, log: log, cfg: cfg, pulses: pulses{}, ballot: proof.Ballot{Term: log.Claim().Term}}
-	known := log.Latest()
-	recovered, unlogged := s.replay(known)
-	// The host is not called back before Start has returned.
+	s := &Sequencer{env: env, host: host, cfg: cfg, candidate: c, nonce: env.Rand().Uint64(), began: env.Elapsed(), pulses: pulses{}}
+	s.ballot.Term, s.network, s.lease = term, env.Network, newLease(s.began, cfg.Timeout)
+	s.catchUp(host)
+	// The host is not called back before start has returned.
 	env.After(0, func() {
-		if unlogged && !s.stopped {
-			s.logAgain(known)
-		}
-		for _, round := range recovered {
-			if !s.stopped {
-				s.announce(round)
-			}
-		}
-		// After a change of leader, the first round takes what the last left in the log. Spends that
+		// After a change of sequencer, the first round takes what the last left in the logs. Spends that
 		// waited at the gateways come just too late for it, so the second follows in half the time.
 		began := env.Elapsed()
-		if known.Header.Round > 0 {
+		if s.latest.Header.Round > 0 {
 			began -= cfg.RoundLength / 2
 		}
 		s.tick(began)
 		s.open()
+		if c != nil {
+			s.renew()
+		}
 	})
 	return s
 }
@@ -157,6 +147,19 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 		s.onReply(from, m.Reply, func() { s.onRefusal(from, m) })
 	case *ballot.Waited:
 		s.onReply(from, m.Reply, s.sealIfDone)
+	case *ballot.Renewed:
+		if s.candidate != nil {
+			s.onRenewed(from.Index, m)
+		}
+	case *Found:
+		s.onFound(from, m)
+	case *Written:
+		s.onWritten(from, m)
+	case *Outbid:
+		s.onOutbid(m)
+	case *wire.ProbeAnswer:
+		delete(s.lease.unanswered, from.Name)
+		return false // the host probes too
 	case *attest.Cosigned:
 		s.onCosigned(from, m)
 	case *wire.Offer:
@@ -193,7 +196,7 @@ func (s *Sequencer) announce(round chain.Round) {
 	}
 	loop.Broadcast(s.env, nodes.Gateways(), m)
 	loop.Broadcast(s.env, nodes.Certifiers(), m)
-	s.log.Learn(round)
+	s.host.Learn(round)
 }
 
 // sendExcept sends m to the certifiers that are not in done.

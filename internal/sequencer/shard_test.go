@@ -49,10 +49,7 @@ func (n *net) addShard() *shard {
 	s.buildTime = func(int) time.Duration { return 20 * time.Millisecond }
 	n.shards = append(n.shards, s)
 	if s.id > 0 {
-		s.node = n.Add(roster.AggregatorName(s.id, 0), func(env loop.Env) (loop.Handler, error) {
-			s.env = env
-			return s, nil
-		})
+		s.node = n.Add(roster.AggregatorName(s.id, 0), n.boot(s))
 	}
 	n.After(entryEvery, s.grow)
 	return s

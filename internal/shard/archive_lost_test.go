@@ -133,6 +133,7 @@ func TestALoneReplicaGoesOnWithoutAnUnreadableEntryOnlyIfItIsArchived(t *testing
 	node := n.Node(n.leader(0))
 	n.replica(node.Name).ledger.FlushAll()
 	n.Run(2 * time.Second)
+	n.certify(1, 5) // an entry after its tree
 	node.Kill()
 	files := node.Disk.Files()
 	segment := files[slices.IndexFunc(files, func(name string) bool { return strings.HasPrefix(name, "log/0") })]

@@ -172,7 +172,7 @@ func TestTheArchiveCatchesUpAfterTenMinutesAndARestart(t *testing.T) {
 	b.SetDown(false)
 	n.checkWholeArchive(b, bound)
 	for _, node := range n.Roster.Replicas(0) {
-		n.until(node.Name+" trims its log", func() bool { return n.replica(node.Name).log.First() > held+100 })
+		n.until(node.Name+" trims its log", func() bool { return n.replica(node.Name).log.First() > (held+n.cut[0].Index)/2 })
 	}
 }
 

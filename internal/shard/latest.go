@@ -14,6 +14,7 @@ func (r *Replica) Learn(latest *wire.Latest) error {
 	if span, born := latest.Round.Cut.Of(r.shard); born {
 		r.mustReach = span.Position
 	}
+	r.shown = max(r.shown, latest.Round.Header.Round)
 	r.Handle(self, latest)
 	return nil
 }

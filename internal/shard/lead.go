@@ -61,14 +61,6 @@ func (r *Replica) noteOutage(now time.Duration) {
 func (r *Replica) needs() lead.Needs {
 	nodes := r.env.Roster()
 	n := lead.Needs{Gateways: nodes.ServingGateways(), Peers: roster.Except(nodes.Replicas(r.shard), r.env.Name), Checkers: r.routes.BySeat()}
-	if r.shard == 0 {
-		for _, shard := range nodes.Shards() {
-			if shard != 0 {
-				n.Shards = append(n.Shards, nodes.Replicas(shard))
-			}
-		}
-		return n // which covers its own splits
-	}
 	for _, split := range nodes.Splits {
 		if _, born := r.ledger.Applied().Cut.Of(split.Shard); split.Parent == r.shard && !born {
 			n.Children = append(n.Children, nodes.Replicas(split.Shard))
@@ -105,7 +97,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		verdict := r.term.admitter.Review()
 		late := r.term.late(verdict.Bottleneck)
 		sameLog := verdict.Bottleneck == flow.LogBehind && !r.log.FollowersCanElect() // any leader would wait for these same replicas
-		otherCause := r.term.othersLate || !r.hearsSequencer(now) || sameLog
+		otherCause := r.term.othersLate || !r.calendar.Current(now) || sameLog
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
 		work.Stalled, work.Light = r.stalled(now), r.term.flow.Light(now)
 		work.Excuse = r.gauges.Excuse(now)
@@ -123,12 +115,11 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 	}
 }
 
-// stalled reports whether the leader gets too few votes or marks. Probes cannot show that: a liar,
+// stalled reports whether the leader gets too few marks. Probes cannot show that: a liar,
 // or a certifier whose disk hangs, answers them. It is a reason to move only if a follower
 // reaches a seat that this one does not: a committee that is slow or away is so for all.
 func (r *Replica) stalled(now time.Duration) bool {
-	noVotes := r.term.guest != nil && r.term.guest.Failing() && r.rounds.Paused()
-	return (noVotes || !r.log.Witnessed()) && r.lead.FollowerReachesBeyond(r.seatsInReach(), now)
+	return !r.log.Witnessed() && r.lead.FollowerReachesBeyond(r.seatsInReach(), now)
 }
 
 func (r *Replica) seatsInReach() uint8 { return r.reach.Seats() & r.routes.Prompt() }
@@ -145,7 +136,7 @@ func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 	health := r.lead.Health(r.log.Fit(), caughtUp, now)
 	health.Seats = r.seatsInReach()
 	r.env.Send(leader, health)
-	if !caughtUp || !r.hearsSequencer(now) || r.hindrance != "" {
+	if !caughtUp || !r.calendar.Current(now) || r.hindrance != "" {
 		return
 	}
 	challenge := r.lead.TakeOver(r.ledger.RoundsUsed(r.calendar.Sealed()), r.gauges.CatchingUp(now), now)
@@ -153,11 +144,6 @@ func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 		r.noteMove(lead.TakenOver)
 		r.log.Challenge()
 	}
-}
-
-// hearsSequencer is always true in shard 0, whose leader is its own sequencer.
-func (r *Replica) hearsSequencer(now time.Duration) bool {
-	return r.shard == 0 || r.calendar.Current(now)
 }
 
 func (r *Replica) noteMove(why lead.Reason) {
@@ -236,9 +222,10 @@ func (r *Replica) mayStandIn() bool {
 // Leader reports whether the replica leads its shard.
 func (r *Replica) Leader() bool { return r.elected != 0 }
 
-// Yield passes the lead to another replica, ahead of a clean shutdown.
+// Yield passes the lead, and the sequencer's lease, to other replicas, ahead of a clean shutdown.
 func (r *Replica) Yield() {
 	r.leaving = true
+	r.candidate.Leave()
 	r.log.SetEligible(false)
 	r.log.Yield(r.lead.Successors(r.env.Elapsed())...)
 }

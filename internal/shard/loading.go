@@ -103,7 +103,7 @@ func (h loadHost) applied(round ledger.Applied) {
 // splitDue waits for the sequencer to know of the split. Until the split is certified
 // nothing can be built past it, and a sequencer leaves out one that its roster lacks.
 func (h loadHost) splitDue(s wire.Split) {
-	if t := h.r.term; t != nil && (h.r.shard == 0 || slices.Contains(t.sequencerKnows, s.Shard)) {
+	if t := h.r.term; t != nil && slices.Contains(t.sequencerKnows, s.Shard) {
 		t.admitter.Split(s)
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
-	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -97,7 +96,6 @@ func (n *network) addReplica(name string, leaves genesis.Source) {
 		env.Loop = n.slowJobs[name]
 		r, err := Start(env, Config{
 			Genesis: n.Genesis, Leaves: leaves, Store: leafstore.Tiny, MinOutline: n.minOutline, Flow: n.limits, MemoryCap: n.memoryCap,
-			StartGuest: func(env loop.Env, log *GuestLog) Guest { return sequencer.Start(env, log, sequencer.Config{}) },
 			Log:        shardlog.Config{SegmentBytes: 16 << 10, TailBytes: 16 << 10, CacheBytes: 16 << 10, HoldEntries: n.holdEntries},
 			OpenBucket: func(string) (bucket.Bucket, error) { return n.buckets(name), nil },
 		})

@@ -83,7 +83,8 @@ func TestASliceThatOutlivesItsSequencerTakesTheSpendsSince(t *testing.T) {
 	}
 	n.Run(1050 * time.Millisecond) // the slice is finished, and no round is sealed
 	later := n.submit(n.freshIn(1, 5)...)
-	n.Node(n.leader(0)).Kill()
+	n.Run(100 * time.Millisecond) // they are accepted
+	n.Node("aggregator-0-0").Kill()
 	n.Run(10 * time.Millisecond)
 	n.Hook = nil
 	if q := n.expect(wire.Bound, later)[0]; q.answer.Round != next {

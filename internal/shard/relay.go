@@ -6,7 +6,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
-// relay is the loop of a replica's parts. Outside shard 0, what passes between the
+// relay is the loop of a replica's parts. What passes between the
 // sequencer and the leader also goes by way of each follower. It is a few kilobytes
 // a round. A leader that is cut off from the sequencer then misses no round, where
 // finding that out and changing leader would take several.
@@ -27,7 +27,7 @@ func relayed(m any) bool {
 // Send implements loop.Loop.
 func (l *relay) Send(to string, m any) {
 	l.Env.Send(to, m)
-	if l.shard != 0 && relayed(m) {
+	if to != l.Name && relayed(m) {
 		loop.Broadcast(l.Env, roster.Except(l.Roster().Replicas(l.shard), l.Name), wire.NewRelay(l.Name, to, m))
 	}
 }
@@ -35,7 +35,7 @@ func (l *relay) Send(to string, m any) {
 // passOn sends the leader what a follower has heard from the sequencer.
 func (l *relay) passOn(from roster.Node, m any, leader string) {
 	following := leader != "" && leader != l.Name
-	if following && l.shard != 0 && relayed(m) {
+	if following && from.Name != leader && relayed(m) {
 		l.Env.Send(leader, wire.NewRelay(from.Name, leader, m))
 	}
 }

@@ -1,9 +1,9 @@
 // Package shard is one replica of a shard. It only wires the parts together and
 // routes messages to them. The parts have three lifetimes:
 //
-//	the process    the log, cosign, the certified rounds, recovery, the calendar, routes, health
+//	the process    the log, cosign, the certified rounds, recovery, the calendar, routes, health, the candidate to sequence
 //	one loading    ledger, and with it prove, fetch and split
-//	one term       admit, propose and flow, and shard 0's guest
+//	one term       admit, propose and flow
 //
 // Everything runs on the node's loop, and slow work in its jobs.
 package shard
@@ -19,6 +19,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/archiver"
 	"keelstone.example/keelstone/internal/shard/cosign"
@@ -42,8 +43,8 @@ type Config struct {
 	Genesis chain.Block
 	Leaves  genesis.Source // the genesis leaves; nil for a shard born of a split
 
-	// StartGuest, if set, is called each time this replica starts to lead shard 0.
-	StartGuest func(loop.Env, *GuestLog) Guest
+	// Sequencer is for whenever this replica is the sequencer.
+	Sequencer sequencer.Config
 
 	// OpenBucket, if set, stands in for bucket.Open.
 	OpenBucket func(place string) (bucket.Bucket, error)
@@ -67,21 +68,22 @@ type Replica struct {
 	cfg   Config
 	shard uint16
 
-	log      *shardlog.Log
-	rounds   *rounds.Keeper
-	loader   *recovery.Loader
-	restorer *restore.Restorer
-	children *split.Children
-	archiver *archiver.Archiver
-	cosigner *cosign.Signer
-	outlet   *answer.Outlet
-	relay    *relay
-	accepted acceptedSpends
-	calendar propose.Calendar
-	routes   *propose.Routes
-	gauges   flow.Gauges
-	reach    lead.Reach
-	lead     lead.Policy
+	log       *shardlog.Log
+	rounds    *rounds.Keeper
+	loader    *recovery.Loader
+	restorer  *restore.Restorer
+	children  *split.Children
+	archiver  *archiver.Archiver
+	cosigner  *cosign.Signer
+	outlet    *answer.Outlet
+	relay     *relay
+	candidate *sequencer.Candidate
+	accepted  acceptedSpends
+	calendar  propose.Calendar
+	routes    *propose.Routes
+	gauges    flow.Gauges
+	reach     lead.Reach
+	lead      lead.Policy
 
 	hindrance string // why it could not serve as leader, at the last pulse
 
@@ -93,6 +95,7 @@ type Replica struct {
 	leaving bool   // the process is shutting down, and must not lead again
 
 	mustReach proof.Position // a certified cut, which a log that leads must hold: see Learn
+	shown     uint64         // the number of that round, below which the replica must not sequence
 }
 
 // Start opens the replica's data and starts to catch up.
@@ -126,6 +129,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	r.archiver = archiver.New(env, archiver.Config{Shard: r.shard, Index: self.Index, Log: r.log, Rounds: r.rounds, Open: cfg.OpenBucket})
 	r.restorer = restore.New(env, restore.Config{Shard: r.shard, Rounds: r.rounds, Open: cfg.OpenBucket})
 	r.loader = recovery.New(env, recovery.Config{Log: r.log, Rounds: r.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Host: loadHost{r}})
+	r.candidate = sequencer.NewCandidate(env, candidateHost{r}, cfg.Sequencer)
 	r.loader.Start()
 	loop.Every(env, flow.Tick, r.tick)
 	loop.Every(env, lead.PulseEvery, r.pulse)
@@ -141,7 +145,7 @@ func (r *Replica) Handle(from roster.Node, m any) {
 // route gives a message to the part that it is for. One that only a leader takes
 // is dropped by a follower, except that spends are sent back.
 func (r *Replica) route(from roster.Node, m any) {
-	taken := r.log.Handle(from, m) || r.takeHealth(from, m)
+	taken := r.log.Handle(from, m) || r.candidate.Handle(from, m) || r.takeHealth(from, m)
 	if !taken && r.term != nil {
 		taken = r.term.handle(from, m)
 	}
@@ -150,7 +154,8 @@ func (r *Replica) route(from roster.Node, m any) {
 	}
 	switch m := m.(type) {
 	case *wire.Agenda:
-		taken := r.calendar.Take(from, m, r.env.Elapsed())
+		mayLead := from.Name == r.calendar.Sequencer() || r.env.Roster().IsCandidate(from.Name)
+		taken := mayLead && r.calendar.Take(from, m, r.env.Elapsed())
 		if taken && r.term != nil {
 			r.term.proposer.AgendaCame()
 		}

@@ -46,7 +46,10 @@ func (n *network) splitAndLoseChild() (bound []*request, children []roster.Node)
 	}
 	n.until("the split is certified", func() bool { return len(n.cut) == 2 })
 	split := n.cut[0].Index
-	n.Run(20 * time.Second)
+	for range 20 {
+		kept := slices.DeleteFunc(n.freshIn(0, 60), func(s proof.Spend) bool { return s.StateID()[0] > n.cut[0].Last })
+		n.expect(wire.Bound, n.offer(kept...))
+	}
 	n.until("the log is trimmed", func() bool { return n.replica(n.leader(0)).log.First() > split })
 	return bound, children
 }

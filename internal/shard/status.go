@@ -41,6 +41,7 @@ func (r *Replica) caughtUp() bool {
 // Status is what the replica tells the gateways.
 func (r *Replica) Status() wire.Status {
 	s := wire.Status{Ready: r.Ready(), Round: r.ledger.Round(), Leader: r.term != nil, Term: r.elected, Hindrance: r.hindrance, Archived: r.archiver.Status()}
+	s.Sequencer = r.candidate.Sequencing()
 	if r.term != nil {
 		s.Refusing = r.term.admitter.ReviewHealth()
 		s.CatchingUp = r.gauges.CatchingUp(r.env.Elapsed())

@@ -19,8 +19,6 @@ type term struct {
 	flow     *flow.Controller
 	admitter *admit.Admitter
 	proposer *propose.Proposer
-	guest    Guest // in shard 0
-	guestLog *GuestLog
 
 	othersLate     bool     // the sequencer last said that most other shards are
 	sequencerKnows []uint16 // the shards that its roster splits from this one
@@ -31,13 +29,10 @@ func (t *term) handle(from roster.Node, m any) bool {
 		t.admitter.Submit(from, submit, t.usePass)
 		return true
 	}
-	return t.proposer.Handle(from, m) || t.guest != nil && t.guest.Handle(from, m)
+	return t.proposer.Handle(from, m)
 }
 
 func (t *term) tick() {
-	if t.guest != nil {
-		t.guestLog.propose()
-	}
 	t.admitter.Tick()
 }
 
@@ -54,10 +49,6 @@ func (r *Replica) beginTerm() {
 	r.term = t
 	r.log.SetDues(t.proposer.Dues)
 	r.env.Log.Info("leading", "term", r.elected, "round", r.ledger.Round(), "pending", t.admitter.Pending())
-	if r.shard == 0 && r.cfg.StartGuest != nil {
-		t.guestLog = &GuestLog{loop: r.env, claim: r.log.Claim(), ledger: r.ledger, rounds: r.rounds}
-		t.guest = r.cfg.StartGuest(r.env, t.guestLog)
-	}
 	r.announce()
 }
 
@@ -68,10 +59,6 @@ func (r *Replica) endTerm() {
 	}
 	r.term = nil
 	r.log.SetDues(nil)
-	if t.guest != nil {
-		t.guestLog.closed = true
-		t.guest.Stop()
-	}
 	t.admitter.Stop()
 	t.proposer.Stop()
 	r.ledger.ForgetProposals()

@@ -55,7 +55,7 @@ func TestARetryGetsTheSameBinding(t *testing.T) {
 // The spend's call times out after it was logged, which the caller must not take for a refusal.
 func TestATimeoutIsUnknownAndItsRetryGetsTheProof(t *testing.T) {
 	n := start(t, "--round", "2s") // so that the slow rounds are far from counting as a pause
-	sequencer := n.Leader(0)
+	sequencer := n.Sequencer()
 	sequencer.Set("sequencer.slow", testnet.Fault{Duration: "3s"})
 	sequencer.AwaitFired("sequencer.slow")
 	lost := n.spend(exitUnknown, "voucher", "bob", "--timeout", "1s").is("outcome", "unknown", "payload", nil, "round", nil).has("reason")

@@ -29,7 +29,7 @@ func init() {
 			nodes[0].AwaitFired("certifier." + lie)
 			e.progress()
 			if e.coin() { // a new ballot gives them more to lie about
-				e.Leader(0).Kill()
+				e.Sequencer().Kill()
 				e.progress()
 			}
 		})
@@ -41,7 +41,7 @@ func init() {
 
 // misbehave sets a control on the sequencer. Rounds must go on in spite of it.
 func (e *episode) misbehave(control string, f fault) {
-	sequencer := e.Leader(0)
+	sequencer := e.Sequencer()
 	e.logf("%s", sequencer.Name)
 	sequencer.Set(control, f)
 	sequencer.AwaitFired(control)
@@ -52,13 +52,13 @@ func (e *episode) misbehave(control string, f fault) {
 // longer than ten rounds would take. No round passes, so no spend may expire.
 func keepFailing(e *episode) {
 	for _, late := range []string{"0s", "1s", "2.8s"} {
-		set(e.Replicas(0), "sequencer.slow", fault{Duration: late})
-		set(e.Replicas(0), "sequencer.fail", fault{})
+		set(e.Nodes("aggregator"), "sequencer.slow", fault{Duration: late})
+		set(e.Nodes("aggregator"), "sequencer.fail", fault{})
 		time.Sleep((deadlineRounds + 2) * time.Second)
-		if !slices.ContainsFunc(e.Replicas(0), func(n *node) bool { return n.Faults()["sequencer.fail"].Fired > 0 }) {
+		if !slices.ContainsFunc(e.Nodes("aggregator"), func(n *node) bool { return n.Faults()["sequencer.fail"].Fired > 0 }) {
 			e.Fatalf("no attempt failed")
 		}
-		for _, n := range e.Replicas(0) {
+		for _, n := range e.Nodes("aggregator") {
 			n.Clear("sequencer.fail")
 			n.Clear("sequencer.slow")
 		}

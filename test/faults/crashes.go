@@ -225,10 +225,10 @@ func addKillPoints() {
 		}
 	}
 	for _, step := range []string{"closed", "sealed", "proposed", "prepared", "marked", "committing", "certified", "announced"} {
-		scenarios["die-sequencer-"+step] = func(e *episode) { afterDeath(e, e.KillLeaderAt(0, "sequencer.kill."+step, nil)) }
+		scenarios["die-sequencer-"+step] = func(e *episode) { afterDeath(e, e.KillAt(e.Sequencer(), "sequencer.kill."+step, nil)) }
 	}
 	scenarios["die-sequencer-opened"] = func(e *episode) {
-		afterDeath(e, e.KillLeaderAt(0, "sequencer.kill.opened", func(n *node) { n.Set("sequencer.fail", fault{Times: 1}) }))
+		afterDeath(e, e.KillAt(e.Sequencer(), "sequencer.kill.opened", func(n *node) { n.Set("sequencer.fail", fault{Times: 1}) }))
 	}
 	anyReplica := []string{"before-round-stored", "before-commit", "after-commit", "after-flush"}
 	for _, step := range append([]string{"after-propose", "before-accepted", "before-slice", "after-slice"}, anyReplica...) {

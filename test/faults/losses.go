@@ -31,7 +31,7 @@ func (e *episode) lose(meanwhile func(), shards ...int) {
 
 	if shards[0] == 0 && e.coin() {
 		e.logf("the committee has locked a round that nobody has the certificate of")
-		e.KillLeaderAt(0, "sequencer.kill.certified", nil)
+		e.KillAt(e.Sequencer(), "sequencer.kill.certified", nil)
 	}
 	e.loseLogs(shards)
 	e.recoverShards(shards, func() {

@@ -33,7 +33,7 @@ func (e *episode) losePowerAndShard(spoilArchive func(away, back func())) {
 		}
 		isAway = false
 	}
-	set(e.Replicas(0), "sequencer.slow", fault{Duration: fmt.Sprintf("%dms", 1500+e.rng.IntN(1500))})
+	set(e.Nodes("aggregator"), "sequencer.slow", fault{Duration: fmt.Sprintf("%dms", 1500+e.rng.IntN(1500))})
 	spoilArchive(func() {
 		e.must(os.Rename(place, aside))
 		isAway = true

@@ -39,7 +39,7 @@ var sicknesses = map[string]sickness{
 
 func init() {
 	roles := map[string]func(*episode) []*node{
-		"sequencer":  func(e *episode) []*node { return []*node{e.Leader(0)} },
+		"sequencer":  func(e *episode) []*node { return []*node{e.Sequencer()} },
 		"leader":     func(e *episode) []*node { return []*node{e.Leader(e.Shards() - 1)} },
 		"follower":   targets["follower"],
 		"gateway":    targets["gateway"],

@@ -79,8 +79,6 @@ var bugs = append([]bug{
 		moveFile, `if o.Added > 0 {
 		if err := b.addQuorum(`, `if false {
 		if err := b.addQuorum(`),
-	plant("sequencer-forgets-its-log",
-		"internal/sequencer/record.go", `			s.remember(r.Prepared)`, ``),
 	plant("owner-signatures-not-checked",
 		"internal/crypto/sigcheck/sigcheck.go", `ok[slot] = s.valid[i]`, `ok[slot] = i >= 0`),
 	plant("p256-signatures-not-checked",
@@ -210,4 +208,4 @@ var bugs = append([]bug{
 		by("internal/shard/flow", "TestABurstOfCostlySpendsShutsTheDoorOnlyBriefly"),
 	plant("flipped-bits-not-corrected",
 		"internal/sys/disk/protected.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
-}, slices.Concat(rollbackBugs, witnessBugs, confirmationBugs, attestationBugs, cutBugs, holdBugs, checkerBugs, restartBugs, diskBugs, archiveBugs, retiredKeyBugs, dealBugs, rules)...)
+}, slices.Concat(rollbackBugs, witnessBugs, confirmationBugs, sequencerBugs, attestationBugs, cutBugs, holdBugs, checkerBugs, restartBugs, diskBugs, archiveBugs, retiredKeyBugs, dealBugs, rules)...)

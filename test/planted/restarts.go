@@ -44,6 +44,6 @@ var restartBugs = []bug{
 		by("internal/ops/restart", "TestARestartOutbidsTheLastBallotOfTheLostLog"),
 	plant("restart-not-stored", "internal/certifier/catchup.go", `from.Role != roster.Operator`, `true`).
 		by("internal/ops/restart", "TestARestartOutlastsAPowerLossOfTheWholeCommittee"),
-	plant("operator-opens-at-once", "internal/certifier/promise.go", ` || !c.mayOpen(open)`, ``).
+	plant("operator-opens-at-once", leaseFile, `return c.needsOperator()`, `return true`).
 		by("internal/certifier", "TestTheOperatorSequencesOnlyARestartThatIsHonoured"),
 }

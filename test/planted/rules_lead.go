@@ -1,7 +1,5 @@
 package main
 
-import "keelstone.example/keelstone/test/sim"
-
 const (
 	shardFolder, policyFolder, logFolder = "internal/shard", "internal/shard/lead", "internal/consensus/shardlog"
 
@@ -33,8 +31,7 @@ var leadRules = []bug{
 		by(shardFolder, "TestTheLeadReachesAReplicaThatItsLeaderIsCutOffFrom"),
 	without("lead-cost-of-peers", costFile, `cost.delay += time.Duration(g.Peers) * peerCost`, ``).
 		by(shardFolder, "TestTheLeadReachesAReplicaThatItsLeaderIsCutOffFrom"),
-	without("lead-cost-of-shards", costFile, `time.Duration(g.Shards)*shardCost + `, ``).in(sim.LastingCuts),
-	without("lead-cost-of-children", costFile, ` + time.Duration(g.Children)*splitCost`, ``).by(policyFolder, "TestWhenALeaderYields"),
+	without("lead-cost-of-children", costFile, `time.Duration(g.Children) * splitCost`, `0`).by(policyFolder, "TestWhenALeaderYields"),
 	without("lead-cost-of-seats", costFile, `cost.lack += seatsCost`, ``).
 		by(shardFolder, "TestAFollowerReportsSlowSyncsOfItsLogAndALostCommittee"),
 	without("lead-doubt", policyFile, `cost.total()-cost.doubt`, `cost.total()`).

@@ -18,6 +18,9 @@ const quorum = 5
 // rounds finds the certified chain from the lock votes on the wire. A header
 // counts as certified as soon as anyone could have its certificate signed: when the
 // honest votes for it in one ballot, with the suspects' added, come to five.
+//
+// If those five need the restored seat, which may forget, it counts once the sequencer asks for commit
+// votes. Nobody else can ask for them, and in that mode the sequencer does not lie.
 type rounds struct {
 	run      *run
 	model    *model
@@ -113,6 +116,9 @@ func (c *rounds) committing(m *ballot.Commit) {
 	if !slices.Contains(c.commits[key], &m.Prepared) {
 		c.commits[key] = append(c.commits[key], &m.Prepared)
 	}
+	if len(m.Locked) > 0 && c.votes[vote{m.Open.Ballot, m.Prepared.Block.Header.Hash()}].Len() >= quorum {
+		c.certify(m.Prepared.Block)
+	}
 }
 
 // lied takes a replayer's message, which may ask for votes as a true one does.
@@ -124,7 +130,9 @@ func (c *rounds) lied(message any) {
 		}
 	case *ballot.Commit:
 		if linked(m.Prepared.Blocks()) {
-			c.committing(m)
+			asked := *m
+			asked.Locked = nil // only the ballot's owner is given commit votes
+			c.committing(&asked)
 		}
 	}
 }
@@ -155,6 +163,9 @@ func (c *rounds) locked(from *machine, m *ballot.LockVote) {
 		seats := c.votes[v] | c.run.plan.suspects
 		seats.Add(from.id.Index)
 		c.votes[v] = seats
+		if c.run.plan.mode == third {
+			seats &^= 1 << c.run.plan.restored
+		}
 		if bits.OnesCount8(uint8(seats)) >= quorum {
 			c.certify(block)
 		}

@@ -30,7 +30,7 @@ func (r *run) halfFinish() {
 		p.Drop = ok && len(commit.Locked) > 0 == locked && !has(few, p.To)
 	})
 	r.later(d, func() {
-		if leader := r.leader(0); leader != nil {
+		if leader := r.sequencer(); leader != nil {
 			r.stop(leader, r.Chance(0.5), r.spell())
 		}
 	})

@@ -20,6 +20,7 @@ const (
 type cut struct {
 	replica *machine
 	from    map[string]bool // by name
+	shards  []uint16        // when it began
 }
 
 // cutForLong draws such a cut, one way or both. It lasts past a spend's deadline.
@@ -29,7 +30,10 @@ func (r *run) cutForLong() {
 	if r.storm.cut != nil || leader == nil || r.rounds.number() < 2 || slices.ContainsFunc(r.replicas(shard), func(m *machine) bool { return !m.ready() }) {
 		return
 	}
-	c := &cut{replica: either(r.Chance(0.8), leader, oneOf(r.Rand(), r.replicas(shard)...)), from: map[string]bool{}}
+	c := &cut{replica: either(r.Chance(0.8), leader, oneOf(r.Rand(), r.replicas(shard)...)), from: map[string]bool{}, shards: r.Roster.Shards()}
+	if s := r.sequencer(); s != nil && s.id.Shard == shard && r.Chance(0.5) {
+		c.replica = s
+	}
 	if r.Chance(0.2) {
 		r.splitWhole(shard)
 	}
@@ -72,13 +76,15 @@ func (r *run) splitWhole(shard uint16) {
 	}
 }
 
+// fromMost reports whether the cut parts its replica from most of a shard.
+func (c *cut) fromMost(shard uint16) bool {
+	replicas := c.replica.run.Roster.Replicas(shard)
+	lost := slices.DeleteFunc(roster.Except(replicas, c.replica.Name), func(n roster.Node) bool { return !c.from[n.Name] })
+	return 2*len(lost) > len(replicas)
+}
+
 // disables reports whether the cut keeps its replica from serving as leader.
 func (c *cut) disables(r *run) bool {
-	cutFromMost := func(shard uint16) bool {
-		others := roster.Except(r.Roster.Replicas(shard), c.replica.Name)
-		lost := len(slices.DeleteFunc(others, func(n roster.Node) bool { return !c.from[n.Name] }))
-		return 2*lost > len(r.Roster.Replicas(shard))
-	}
 	seats := 0
 	for seat, voter := range r.Roster.Certifiers() {
 		crew := r.crewOf(seat)
@@ -86,11 +92,13 @@ func (c *cut) disables(r *run) bool {
 			seats++
 		}
 	}
-	shard := c.replica.id.Shard
-	return c.from[r.gateway.node.Name] || seats < quorum || cutFromMost(shard) || shard == 0 && slices.ContainsFunc(r.Roster.Shards(), cutFromMost)
+	return c.from[r.gateway.node.Name] || seats < quorum || c.fromMost(c.replica.id.Shard)
 }
 
 func (r *run) checkLeader(c *cut) {
+	if r.sequencer() == c.replica && slices.ContainsFunc(c.shards, c.fromMost) {
+		r.failf("lead-stays", "%s cannot sequence without %v", c.replica, c.from)
+	}
 	if !c.disables(r) {
 		return
 	}

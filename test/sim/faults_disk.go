@@ -56,7 +56,7 @@ func (r *run) mayLose(m *machine) bool {
 	}
 	switch {
 	case !m.certifies():
-		return (p.mode != third || r.inTheme(RestoredSeats)) && others(r.replicas(m.id.Shard)) < p.minority(m.id.Shard)
+		return (p.mode != third || r.inTheme(RestoredSeats) || r.inTheme(ForgottenRecords) || r.inTheme(ChangingCandidates)) && others(r.replicas(m.id.Shard)) < p.minority(m.id.Shard)
 	case p.mode == rolling:
 		return others(r.certifiers()) < proof.CommitteeSize-quorum
 	}
@@ -177,7 +177,7 @@ func (r *run) hideCommit() {
 	d := 2*r.plan.roundLength + r.spell()/4
 	r.disrupt(d, func(p *simloop.Packet) {
 		_, commit := p.Message.(*ballot.Commit)
-		_, vote := p.Message.(*ballot.LockVote)
+		_, vote := p.Message.(*ballot.CommitVote)
 		p.Drop = vote || commit && has(rest, p.To)
 	})
 	r.later(d, func() {
@@ -186,7 +186,7 @@ func (r *run) hideCommit() {
 		if r.mayLose(restored) {
 			r.loseDisk(restored, 0)
 		}
-		if leader := r.leader(0); leader != nil {
+		if leader := r.sequencer(); leader != nil {
 			r.stop(leader, r.Chance(0.5), r.spell())
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -66,6 +67,7 @@ var steps = []any{
 	&wire.Attestation{}, &wire.Certified{}, &wire.Agenda{}, &wire.Offer{}, &wire.SlicePart{}, &wire.Ahead{},
 	&wire.Answers{}, &wire.Leaves{}, &wire.Rounds{}, &wire.SplitProgress{},
 	&fence.Ask{}, &fence.Granted{}, &fence.Note{}, &fence.Noted{}, &shardlog.Append{},
+	&ballot.Renew{}, &ballot.Renewed{}, &sequencer.Found{}, &sequencer.Write{}, &sequencer.Written{},
 }
 
 // starveOneKind loses or holds back one step, which fails attempts at that step.
@@ -141,10 +143,11 @@ func (r *run) cutLinks() {
 // cutFromSequencer leaves a shard's leader with its followers and the certifiers,
 // but not the sequencer. The shard is not down, so nothing may expire.
 func (r *run) cutFromSequencer() {
-	m, sequencers, d := r.leader(r.anyShard()), r.replicas(0), r.between(8*time.Second, 14*time.Second)
-	if m == nil || m.id.Shard == 0 {
+	m, sequencers, d := r.leader(r.anyShard()), r.candidates(), r.between(8*time.Second, 14*time.Second)
+	if m == nil {
 		return
 	}
+	sequencers = slices.DeleteFunc(sequencers, func(s *machine) bool { return s.id.Shard == m.id.Shard })
 	outward, inward := oneOf(r.Rand(), true, false), r.Chance(0.5)
 	r.injected("leader-cut-from-sequencer", m, d)
 	r.raise(d, &m.troubles)
@@ -156,7 +159,7 @@ func (r *run) cutFromSequencer() {
 // loseLeadersSlices lets one replica of a shard do all but get a witness to the certifiers.
 func (r *run) loseLeadersSlices() {
 	m, d := r.leader(r.anyShard()), r.between(12*time.Second, 18*time.Second)
-	if m == nil || m.id.Shard == 0 || slices.ContainsFunc(r.replicas(m.id.Shard), func(o *machine) bool { return o.troubles > 0 }) {
+	if m == nil || slices.ContainsFunc(r.replicas(m.id.Shard), func(o *machine) bool { return o.troubles > 0 }) {
 		return
 	}
 	r.injected("leader-cannot-send-slices", m, d)

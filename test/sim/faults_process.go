@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/shard"
 )
 
@@ -57,10 +58,10 @@ func (r *run) stopThreeCertifiers() {
 	}
 }
 
-// stopShard takes a shard other than the sequencer's away for over ten rounds.
+// stopShard takes a shard away for over ten rounds, if those go on without it.
 func (r *run) stopShard() {
 	shard, d := r.anyShard(), 11*max(r.plan.roundLength, r.plan.certifyDelay/3)+r.spell()
-	if shard == 0 || r.Elapsed()+d > r.plan.stormTime {
+	if roster.MostIn(r.Roster.Candidates(), []uint16{shard}) || r.Elapsed()+d > r.plan.stormTime {
 		return
 	}
 	r.injected("shard-down-past-deadlines", shard, d)

@@ -137,7 +137,7 @@ func (r *run) replaceCertifier() {
 	r.storm.committees[committee.Hash()] = committee
 	for range r.Rand().IntN(3) {
 		r.later(r.between(0, 4*time.Second), func() {
-			if leader := r.leader(0); leader != nil {
+			if leader := r.sequencer(); leader != nil {
 				r.arm(leader)
 			}
 		})

@@ -42,9 +42,9 @@ func (r *run) sicken() {
 	}
 	s := &sickness{active: true, busyUntil: map[*simloop.Node]time.Duration{}}
 	var role string
-	switch leader := r.leader(oneOf(r.Rand(), 0, r.anyShard())); {
+	switch leader := oneOf(r.Rand(), r.sequencer(), r.leader(r.anyShard())); {
 	case r.Chance(0.5) && leader != nil:
-		s.nodes, role = []*simloop.Node{leader.Node}, either(leader.id.Shard == 0, "sequencer", "leader")
+		s.nodes, role = []*simloop.Node{leader.Node}, either(leader == r.sequencer(), "sequencer", "leader")
 	case r.Chance(0.4):
 		s.nodes, role = []*simloop.Node{oneOf(r.Rand(), r.replicas(r.anyShard())...).Node}, "replica"
 	case r.Chance(0.7):

@@ -43,7 +43,7 @@ func (g *rogue) forgeCut(parent chain.Block) (child chain.Block, moves []wire.Mo
 
 // signMove has a follower lie too, so that no cosignature hides a flaw in the other checks.
 func (g *rogue) signMove(m attest.Move, e attest.Evidence) []wire.MoveSignature {
-	signature, passage := m.Sign(g.run.Network.ID, int(g.claim.Replica), g.node.Key), m.Passage(e)
+	signature, passage := m.Sign(g.run.Network.ID, 0, g.node.Key), m.Passage(e)
 	if len(g.run.Roster.Replicas(passage.From.Shard)) > 0 { // a shard that an earlier forgery made up has no follower
 		signature = shardtest.Cosign(g.run.World, signature, passage)
 	}

@@ -107,9 +107,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 		replica, err = shard.Start(env, shard.Config{
 			Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, MinOutline: p.minOutline, Log: p.log, Flow: flow.Limits{MaxRate: p.maxRate, MinStep: p.minStep},
 			OpenBucket: m.run.openBucket,
-			StartGuest: func(env loop.Env, log *shard.GuestLog) shard.Guest {
-				return sequencer.Start(env, log, sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout, FailAttempt: m.run.attemptFails})
-			},
+			Sequencer:  sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout, FailAttempt: m.run.attemptFails},
 		})
 		l.node = replica
 		if err == nil {
@@ -257,6 +255,20 @@ func (r *run) leader(shard uint16) (best *machine) {
 		}
 	}
 	return best
+}
+
+// sequencer returns a replica that says it is the sequencer, or nil.
+func (r *run) sequencer() *machine {
+	for _, m := range r.machines {
+		if m.Up() && m.life.status.Sequencer {
+			return m
+		}
+	}
+	return nil
+}
+
+func (r *run) candidates() []*machine {
+	return r.machinesWhere(func(m *machine) bool { return r.Roster.IsCandidate(m.Name) })
 }
 
 func describe(message any) string {

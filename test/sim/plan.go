@@ -118,7 +118,7 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == PowerCuts {
 		p.mode, p.certifyDelay = pair, oneOf(rng, 0, 1500*ms, 3000*ms)
 	}
-	if theme := seed / themeSeeds * themeSeeds; theme == Restarts || theme == PowerCuts { // only shard 0's log makes a third faulty certifier safe, and that is lost
+	if theme := seed / themeSeeds * themeSeeds; theme == Restarts || theme == PowerCuts { // only the sequencer's record makes a third faulty certifier safe, and that may be lost
 		p.mode, p.roundLength = either(p.mode == rolling, rolling, pair), oneOf(rng, 500*ms, 500*ms, time.Second)
 		p.stormTime, p.faultGap = p.stormTime+40*p.roundLength, 2*p.faultGap
 	}
@@ -139,8 +139,14 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == OldCopies { // the theme brings its own hidden fault
 		p.mode = rolling
 	}
-	if seed/themeSeeds*themeSeeds == RestoredSeats {
+	if theme := seed / themeSeeds * themeSeeds; theme == RestoredSeats || theme == ForgottenRecords || theme == ChangingCandidates {
 		p.mode, p.replicas, p.faultGap = third, 3, 3*time.Second
+	}
+	if seed/themeSeeds*themeSeeds == Duels {
+		p.mode = oneOf(rng, pair, rolling, third)
+	}
+	if seed/themeSeeds*themeSeeds == DestroyedShards {
+		p.mode, p.shards, p.certifyDelay = sickly, oneOf(rng, 3, 3, 4), 0
 	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {

@@ -41,13 +41,11 @@ func (p *replayer) forgeAsReplica(old retiredKey) {
 	claim := fence.SignClaim(r.Network.ID, old.key, old.id.Shard, term, uint8(old.id.Index), p.rng.Uint64())
 	mark := fence.SignMark(r.Network.ID, old.key, claim, farFrom(p.rng, last.Index))
 	p.loot.forged.note(p.rng, reflect.ValueOf(fence.Export{{Claim: claim, Mark: mark}}))
-	if old.id.Shard != 0 {
-		return
-	}
+	term = oneOf(p.rng, term, r.offers.newest.Ballot.Term, farFrom(p.rng, r.offers.newest.Ballot.Term))
 	epoch := ballot.CurrentEpoch(r.Network, r.rounds.verifier.Handovers())
-	open := ballot.SignOpen(epoch, proof.Ballot{Term: term, Attempt: farFrom(p.rng, r.offers.newest.Ballot.Attempt)}, claim, old.key)
+	open := ballot.SignOpen(epoch, proof.Ballot{Term: term, Attempt: farFrom(p.rng, r.offers.newest.Ballot.Attempt)}, old.id.Name, old.key)
 	prepared := p.loot.seen.recall(reflect.ValueOf(ballot.Prepared{}), newest).Interface().(ballot.Prepared)
-	p.loot.forged.note(p.rng, reflect.ValueOf(ballot.SignCommit(epoch, open, prepared, old.key)))
+	p.loot.forged.note(p.rng, reflect.ValueOf(ballot.SignCommit(epoch, open, prepared, old.key, []string{old.id.Name})))
 }
 
 // forgeAsCertifier grants the newest claim, true or forged.

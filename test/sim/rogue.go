@@ -9,10 +9,11 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
-	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
+
+const rogueTerm = 1 << 20
 
 // rogue holds a sequencer's key and keeps none of the rules. It opens ballots,
 // returns to old ones, builds on stale bases, shows certifiers different
@@ -22,7 +23,6 @@ type rogue struct {
 	run      *run
 	node     *simloop.Node
 	epoch    ballot.Epoch
-	claim    fence.Claim
 	ballots  []*rogueBallot
 	prepared []*ballot.Prepared
 
@@ -53,16 +53,20 @@ type bid struct {
 
 func startRogue(r *run, name string) {
 	g := &rogue{run: r, epoch: ballot.CurrentEpoch(r.Network, nil), prepared: []*ballot.Prepared{{Block: r.Genesis}}}
-	g.claim = fence.SignClaim(r.Network.ID, r.Keys[name], 0, 1<<20, 0, 0)
 	g.node = r.AddStub(name, g.receive)
+	r.meddle(time.Hour, func(p *simloop.Packet) { // so that no true sequencer's lease keeps it out
+		_, renews := p.Message.(*ballot.Renew)
+		p.Drop = renews && p.From != g.node
+	})
 	r.every(150*time.Millisecond, g.act)
 }
 
 func (g *rogue) act() {
 	r := g.run
+	g.send(&ballot.Renew{Yields: !r.forging() && r.Chance(0.1)})
 	if len(g.ballots) == 0 || r.Chance(0.2) {
-		b := proof.Ballot{Term: g.claim.Term, Attempt: uint64(len(g.ballots) + 1)}
-		g.ballots = append(g.ballots, &rogueBallot{open: ballot.SignOpen(g.epoch, b, g.claim, g.node.Key)})
+		b := proof.Ballot{Term: rogueTerm, Attempt: uint64(len(g.ballots) + 1)}
+		g.ballots = append(g.ballots, &rogueBallot{open: ballot.SignOpen(g.epoch, b, g.node.Name, g.node.Key)})
 		g.send(&g.ballots[len(g.ballots)-1].open)
 		return
 	}

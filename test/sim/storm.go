@@ -164,10 +164,13 @@ func (r *run) spell() time.Duration {
 	return r.between(0, oneOf(r.Rand(), 300*time.Millisecond, 2*time.Second, 2*time.Second, 6*time.Second))
 }
 
-// victim picks a machine, with a liking for leaders.
+// victim picks a machine, with a liking for leaders and the sequencer.
 func (r *run) victim() *machine {
 	if leader := r.leader(r.anyShard()); leader != nil && r.Chance(0.35) {
 		return leader
+	}
+	if m := r.sequencer(); m != nil && r.World.Chance(0.2) {
+		return m
 	}
 	if r.Chance(0.5) {
 		return oneOf(r.Rand(), r.replicas(r.anyShard())...)

@@ -39,6 +39,11 @@ const (
 	OldCopies       = 39 * themeSeeds
 	HiddenRounds    = 47 * themeSeeds
 	RestoredSeats   = 49 * themeSeeds
+
+	Duels              = 50 * themeSeeds
+	DestroyedShards    = 51 * themeSeeds
+	ChangingCandidates = 52 * themeSeeds
+	ForgottenRecords   = 53 * themeSeeds
 )
 
 // themes are storms of a few faults that an ordinary storm seldom brings together.
@@ -114,6 +119,17 @@ var themes = map[uint64][]func(*run){
 	FalseEntries: {
 		(*run).logFalsely, (*run).logFalsely, (*run).logFalsely, (*run).handOver, (*run).splitShard, (*run).duplicateMessages,
 	},
+	Duels: {
+		(*run).provokeDuel, (*run).provokeDuel, (*run).provokeDuel, (*run).freezeSequencer, (*run).freezeSequencer, (*run).halfFinish,
+		(*run).partition, (*run).loseCertifierDisk, (*run).replaceCertifier, (*run).reorderMessages,
+	},
+	ChangingCandidates: {
+		(*run).renameSites, (*run).renameSites, (*run).growShard, (*run).splitShard, (*run).moveReplica,
+		(*run).forgetRecord, (*run).freezeSequencer, (*run).provokeDuel,
+	},
+	ForgottenRecords: {(*run).forgetRecord, (*run).forgetRecord, (*run).forgetRecord, (*run).forgetRounds, (*run).freezeSequencer},
+	DestroyedShards:  {(*run).destroyShard},
+
 	ForgedLicences: {(*run).plantChecker},
 	CutLeaders:     {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
 	LastingCuts:    {(*run).cutForLong},

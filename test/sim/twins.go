@@ -7,13 +7,16 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/sequencer"
 )
 
 // betray makes the sequencer two-faced, in one of four ways.
 func (r *run) betray() {
 	original := r.replicas(0)[0]
 	if r.forging() { // alone, so that no true sequencer outbids it
-		for _, m := range r.replicas(0) {
+		for _, m := range append(r.replicas(0), r.candidates()...) {
 			r.stop(m, false, time.Hour)
 		}
 		startRogue(r, original.Name)
@@ -21,7 +24,7 @@ func (r *run) betray() {
 	}
 	if r.plan.replayers != 0 && r.Chance(0.5) {
 		r.injected("sequencer-replays")
-		for _, m := range r.replicas(0) {
+		for _, m := range r.candidates() {
 			r.startReplayer(m)
 		}
 		return
@@ -45,10 +48,14 @@ func (r *run) twinOf(m *machine) *machine {
 	return other
 }
 
-// twinsInOneTerm runs two real sequencers under one key. Claims would give them
-// different terms, so they skip the claims, as a liar can. They start from one
+// twinsInOneTerm runs two real sequencers under one key. Claims and the record would
+// give them different terms, so they skip those, as a liar can. They start from one
 // disk, open the same ballots, take different spends and propose different roots.
 func (r *run) twinsInOneTerm(original *machine) {
+	r.meddle(time.Hour, func(p *simloop.Packet) { // so that no other candidate stands
+		_, call := p.Message.(*ballot.Vacant)
+		p.Drop = call && p.To.Name != original.Name
+	})
 	for _, m := range r.replicas(0) {
 		r.stop(m, false, either(m == original, 0, time.Hour))
 	}
@@ -89,10 +96,19 @@ func (r *run) reunite(twins []*machine) {
 	r.logOf(0).fork(twins[1], twins[0].face)
 }
 
-// fakeFence answers a soloist's claims and marks in the certifiers' place.
+// fakeFence answers a soloist's claims and marks in the certifiers' place, and its records in the holders'.
 func (l *life) fakeFence(to string, message any) bool {
 	r := l.m.run
 	answer := r.assentToFence(to, r.Keys[to], message)
+	switch m := message.(type) {
+	case *sequencer.Read:
+		answer = &sequencer.Found{Bid: m.Bid, Logged: new(sequencer.Record)}
+	case *sequencer.Write:
+		answer = &sequencer.Written{Bid: m.Bid, Serial: m.Serial}
+	case *fence.Note: // the seats hear no leader, so they call no candidate
+		seat, _ := r.Roster.Node(to)
+		l.After(time.Millisecond, func() { l.node.Handle(seat, new(ballot.Vacant)) })
+	}
 	if answer != nil {
 		from, _ := r.Roster.Node(to)
 		l.After(time.Millisecond, func() { l.node.Handle(from, answer) })

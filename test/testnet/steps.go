@@ -14,7 +14,12 @@ const clockSkew = 100 * time.Millisecond
 // prepare, if not nil, is whatever else must be done to a leader to take it there.
 func (n *Network) KillLeaderAt(shard int, point string, prepare func(*Node)) *Node {
 	n.T.Helper()
-	leader := n.Leader(shard)
+	return n.KillAt(n.Leader(shard), point, prepare)
+}
+
+// KillAt is KillLeaderAt for any node.
+func (n *Network) KillAt(leader *Node, point string, prepare func(*Node)) *Node {
+	n.T.Helper()
 	leader.MayDie()
 	leader.Set(point, Fault{})
 	if prepare != nil {
@@ -34,7 +39,7 @@ func (n *Network) FailSpeculating() int {
 		}
 		return sum
 	}
-	before, sequencer := requeued(), n.Leader(0)
+	before, sequencer := requeued(), n.Sequencer()
 	sequencer.Set("sequencer.slow", Fault{Duration: "2.8s"})
 	sequencer.AwaitFired("sequencer.slow")
 	sequencer.Set("sequencer.fail", Fault{Times: 1})

@@ -134,6 +134,8 @@ type Status struct {
 	Leader   bool
 	Term     uint64
 	Refusing Reason // why the leader takes no new spends; zero if it does
+	// Sequencer says that the replica has the committee's lease.
+	Sequencer bool `cbor:",omitempty"`
 	// CatchingUp says that the leader works off an outage's backlog, so its proofs are late but will come.
 	CatchingUp bool `cbor:",omitempty"`
 	// Hindrance says why the replica could serve nobody as leader, if that is so.

@@ -87,6 +87,16 @@ var messages = []listing{
 	{140, "ballot.Wait", Control, from{aggregator, operator}},
 	{141, "ballot.Waited", Control, from{certifier}},
 
+	// The sequencer's lease from the seats, and its record on the candidates.
+	{130, "ballot.Renew", Control, from{aggregator}},
+	{131, "ballot.Renewed", Control, from{certifier}},
+	{132, "ballot.Vacant", Control, from{certifier}},
+	{133, "sequencer.Read", Control, from{aggregator}},
+	{134, "sequencer.Found", Control, from{aggregator}},
+	{135, "sequencer.Write", Control, from{aggregator}},
+	{136, "sequencer.Written", Control, from{aggregator}},
+	{137, "sequencer.Outbid", Control, from{aggregator}},
+
 	// Reading certified rounds.
 	{6, "wire.Certified", Control, from{aggregator, operator}},
 	{160, "wire.LateVotes", Control, from{aggregator, operator}},

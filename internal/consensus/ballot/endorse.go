@@ -3,21 +3,53 @@ package ballot
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
+	"math"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
 )
 
-// Endorsement is a sequencer's signed word that a prepare certificate may be
-// locked: it is marked in shard 0's log, with exactly these ancestors.
+// Endorsement is a sequencer's signed word that a prepare certificate may be locked with exactly
+// these ancestors. It also says where the sequencer keeps its record of it.
 //
-// The five votes do not say so. They cover the header alone, and every
-// certifier sees them before the mark. A lock that the log does not hold, and
-// whose ancestors are missing, is one that no later sequencer can build on.
+// The five votes cover the header alone, and every certifier sees them. So a liar could
+// otherwise pass on a lock whose ancestors are missing, which no later sequencer can build on.
 type Endorsement struct {
-	Replica   uint8 // of shard 0, or fence.ByOperator
+	By      string  `cbor:",omitempty"`
+	Holders Holders `cbor:",omitempty"`
+	// Replica stands in for both in a lock that the fifth release or an earlier one stored. It is a
+	// replica of shard 0, whose log has the record, or else 255 for the operator.
+	Replica   uint8 `cbor:",omitempty"`
 	Signature proof.Signature
+}
+
+// Holders is one set of replicas' names, or two while the record moves from the first to the second. Most of each must have it.
+type Holders [][]string
+
+// Valid reports whether there are one or two sets, each of a possible size.
+func (h Holders) Valid() bool {
+	impossible := func(set []string) bool { return len(set) == 0 || len(set) > roster.MaxCandidates }
+	return (len(h) == 1 || len(h) == 2) && !slices.ContainsFunc(h, impossible)
+}
+
+// Holders returns those that p's endorsement names, if it has one.
+func (p *Prepared) Holders() Holders {
+	if p == nil || p.Endorsement == nil {
+		return nil
+	}
+	return p.Endorsement.Holders
+}
+
+func (n *Endorsement) signer() string {
+	switch {
+	case n.By != "":
+		return n.By
+	case n.Replica == math.MaxUint8:
+		return roster.OperatorName
+	}
+	return roster.AggregatorName(0, int(n.Replica))
 }
 
 // endorsement is the statement. The header's hash fixes what the ancestors
@@ -25,22 +57,27 @@ type Endorsement struct {
 func (e Epoch) endorsement(p *Prepared) []byte {
 	hash := p.Block.Header.Hash()
 	m := append(e.statement(endorseDomain, p.Ballot), hash[:]...)
-	return append(m, byte(len(p.Ancestors)))
+	m = append(m, byte(len(p.Ancestors)))
+	for _, set := range p.Holders() {
+		m = fmt.Appendf(m, "%q", set)
+	}
+	return m
 }
 
 // SignCommit returns the Commit of p in open's ballot. key is the ballot's owner's.
-func SignCommit(e Epoch, open Open, p Prepared, key ed25519.PrivateKey) *Commit {
-	p.Endorsement = &Endorsement{open.Claim.Replica, proof.Signature(ed25519.Sign(key, e.endorsement(&p)))}
+func SignCommit(e Epoch, open Open, p Prepared, key ed25519.PrivateKey, holders ...[]string) *Commit {
+	p.Endorsement = &Endorsement{By: open.Owner, Holders: holders}
+	p.Endorsement.Signature = proof.Signature(ed25519.Sign(key, e.endorsement(&p)))
 	return &Commit{Open: open, Prepared: p}
 }
 
-// CheckEndorsement checks that a replica of shard 0 endorsed p with the key that
+// CheckEndorsement checks that a sequencer endorsed p with the key that
 // it has now. A moved replica's former key could endorse anything, long after.
 func (e Epoch) CheckEndorsement(p *Prepared, r *roster.Roster) error {
 	if p == nil || p.Endorsement == nil {
 		return errors.New("the prepare certificate is not endorsed")
 	}
-	signer, ok := r.Node(fence.Signer(0, p.Endorsement.Replica))
+	signer, ok := sequencerNamed(r, p.Endorsement.signer())
 	if !ok || !signer.SignedNow(e.endorsement(p), p.Endorsement.Signature[:]) {
 		return errors.New("no sequencer endorsed the prepare certificate with these ancestors")
 	}

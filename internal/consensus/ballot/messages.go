@@ -2,7 +2,6 @@ package ballot
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"time"
 
@@ -32,29 +31,29 @@ func init() {
 type Open struct {
 	Epoch     uint32
 	Ballot    proof.Ballot
-	Claim     fence.Claim // to the ballot's term in shard 0
+	Owner     string // the replica, or the operator, that may send the ballot's messages
 	Signature proof.Signature
 }
 
-// SignOpen returns the Open of a ballot in claim's term. key is the claimant's.
-func SignOpen(e Epoch, b proof.Ballot, claim fence.Claim, key ed25519.PrivateKey) Open {
-	return Open{e.Number, b, claim, proof.Signature(ed25519.Sign(key, e.statement(openDomain, b)))}
+// SignOpen returns the Open of a ballot. key is the owner's.
+func SignOpen(e Epoch, b proof.Ballot, owner string, key ed25519.PrivateKey) Open {
+	return Open{e.Number, b, owner, proof.Signature(ed25519.Sign(key, e.statement(openDomain, b)))}
 }
 
-// Owner names the replica that may send the ballot's messages.
-func (o *Open) Owner() string { return o.Claim.Owner() }
+// sequencerNamed finds a node whose role lets it sequence. A seat's key, which may be a liar's, opens and endorses nothing.
+func sequencerNamed(r *roster.Roster, name string) (roster.Node, bool) {
+	n, _ := r.Node(name)
+	return n, n.Role == roster.Aggregator || n.Role == roster.Operator
+}
 
-// Verify checks that the owner of the ballot's term opened it, in this epoch,
+// Verify checks that the ballot's owner opened it, in this epoch,
 // with its present key or a former one. That suits stored state. See Current.
 func (o *Open) Verify(e Epoch, r *roster.Roster) error {
 	if err := o.checkForm(e); err != nil {
 		return err
 	}
-	if err := o.Claim.Verify(e.Base.Network, r); err != nil {
-		return err
-	}
-	if owner, ok := r.Node(o.Owner()); !ok || !owner.Signed(e.statement(openDomain, o.Ballot), o.Signature[:]) {
-		return fmt.Errorf("%s did not open this ballot", o.Owner())
+	if owner, ok := sequencerNamed(r, o.Owner); !ok || !owner.Signed(e.statement(openDomain, o.Ballot), o.Signature[:]) {
+		return fmt.Errorf("%s did not open this ballot", o.Owner)
 	}
 	return nil
 }
@@ -69,12 +68,9 @@ func (o *Open) Current(e Epoch, r *roster.Roster, now time.Time) error {
 	if o.Ballot.Attempt > fence.Ceiling(now, 0) {
 		return fmt.Errorf("attempt %d is over the ceiling", o.Ballot.Attempt)
 	}
-	owner, ok := r.Node(o.Owner())
+	owner, ok := sequencerNamed(r, o.Owner)
 	if !ok || !owner.SignedNow(e.statement(openDomain, o.Ballot), o.Signature[:]) {
-		return fmt.Errorf("the present key of %s did not open this ballot", o.Owner())
-	}
-	if !o.Claim.Current(e.Base.Network, r) {
-		return fmt.Errorf("the present key of %s did not claim term %d", o.Owner(), o.Claim.Term)
+		return fmt.Errorf("the present key of %s did not open this ballot", o.Owner)
 	}
 	return nil
 }
@@ -82,9 +78,6 @@ func (o *Open) Current(e Epoch, r *roster.Roster, now time.Time) error {
 func (o *Open) checkForm(e Epoch) error {
 	if o.Epoch != e.Number {
 		return fmt.Errorf("the ballot is of epoch %d, not %d", o.Epoch, e.Number)
-	}
-	if o.Claim.Shard != 0 || o.Claim.Term != o.Ballot.Term {
-		return errors.New("the claim is not to the ballot's term in shard 0")
 	}
 	return nil
 }
@@ -101,7 +94,7 @@ type Commit struct {
 	Prepared Prepared
 	// Locked are five lock votes for Prepared, which show that it can no longer be abandoned.
 	Locked []proof.Vote `cbor:",omitempty"`
-	// Certified are the last few rounds before it. If shard 0 is lost, whoever holds a lock
+	// Certified are the last few rounds before it. If the sequencer is lost, whoever holds a lock
 	// must also hold the certificates that it stands on: they cannot be made again.
 	Certified []chain.Round `cbor:",omitempty"`
 }
@@ -136,6 +129,8 @@ type Reply struct {
 	Holds []fence.Hold `cbor:",omitempty"`
 	// Unable lists those of their shards that its seat cannot attest for. Their holds do not run out.
 	Unable []uint16 `cbor:",omitempty"`
+	// Unsure says that its data is empty, restored or copied, so it may have forgotten a promise or a lock.
+	Unsure bool `cbor:",omitempty"`
 }
 
 // Promised carries a status, and the lock and floor whose higher rank it signs.
@@ -165,7 +160,7 @@ type CommitVote struct {
 	Reply
 	Round      uint64
 	Signatures []proof.Signature
-	// Kept is the last of the Commit's Certified rounds. With an archive, the certifier has synced them.
+	// Kept is the last of the Commit's Certified rounds. The certifier has synced them.
 	Kept uint64
 }
 

@@ -140,10 +140,21 @@ func (c *Canvass) Choose(known *Prepared, certified proof.Header) (base *Prepare
 	if base == nil {
 		return nil, nil, false
 	}
+	backers := c.Backers(base)
 	for seat, status := range c.statuses {
-		if c.Answered.Has(seat) && status.Lock.Compare(base.Rank()) <= 0 && len(statuses) < proof.Quorum {
+		if backers.Has(seat) && len(statuses) < proof.Quorum {
 			statuses = append(statuses, status)
 		}
 	}
 	return base, statuses, len(statuses) == proof.Quorum
+}
+
+// Backers returns the seats whose statuses allow a base.
+func (c *Canvass) Backers(base *Prepared) (seats Seats) {
+	for seat, status := range c.statuses {
+		if c.Answered.Has(seat) && status.Lock.Compare(base.Rank()) <= 0 {
+			seats.Add(seat)
+		}
+	}
+	return seats
 }

@@ -21,7 +21,7 @@ var ErrSuperseded = errors.New("its old replicas got further than was known when
 // Rebuildable returns nil if the lost shards' leaves can be had up to an uncertified round. It may be slow.
 type Rebuildable func(chain.Block) error
 
-// enactor waits until the roster's restarts have happened, and is the sequencer while shard 0 has none.
+// enactor waits until the roster's restarts have happened, and is the sequencer while the replicas can have none.
 type enactor struct {
 	task
 	rebuildable Rebuildable

@@ -26,8 +26,8 @@ const (
 var (
 	ErrAlive       = errors.New("it has a leader, so it is not lost")
 	ErrUnborn      = errors.New("the newest certified round does not name it: recover any other lost shard first, and if it still does not, move its replicas")
-	ErrNoSequencer = errors.New("shard 0 has no leader either, so no round can be certified: bring it back first, or recover it too if its disks are lost. " +
-		"If `keelstone status` says that its replicas wait for the lost ones, run `keelstone resume --last-state` on them")
+	ErrNoSequencer = errors.New("no round is being certified, as most of the replicas that may sequence are away: bring their shards back first, " +
+		"or recover those too if their disks are lost. If `keelstone status` says that replicas wait for the lost ones, run `keelstone resume --last-state` on them")
 )
 
 // Outlook is how some lost shards stand.
@@ -35,8 +35,8 @@ type Outlook struct {
 	// Latest is the newest certified round, and Handovers lead up to it.
 	Latest    chain.Round
 	Handovers []proof.Handover
-	// Locked are the rounds after Latest that may have to be certified before shard 0
-	// can restart. Parents come first. With shard 0 alive, no later round changes a lost shard's roots.
+	// Locked are the rounds after Latest that may have to be certified before the restart, if the
+	// rounds have stopped with the shards. Parents come first. If they have gone on, no later round changes a lost shard's roots.
 	Locked []chain.Block
 	// Binding says, by their headers' hashes, which of those no five certifiers that answer can pass over.
 	Binding map[proof.Hash]bool
@@ -111,7 +111,7 @@ func (l *looker) review() {
 		}
 	}
 	flushed := l.stoppedBy != nil && round >= *l.stoppedBy+flushRounds
-	if !flushed && !slices.Contains(l.shards, 0) {
+	if !flushed && !l.survey.stoppedWithout(l.shards) {
 		l.waitFor("the rounds in flight to be certified")
 		return
 	}
@@ -157,7 +157,8 @@ func (l *looker) refusal() error {
 			return fmt.Errorf("shard %d: %w", shard, ErrUnborn)
 		}
 	}
-	if l.survey.silent(0).Quorum() && !slices.Contains(l.shards, 0) {
+	silent := slices.DeleteFunc(slices.Clone(l.env.Roster().Shards()), func(shard uint16) bool { return !l.survey.silent(shard).Quorum() })
+	if l.survey.paused() && l.survey.stoppedWithout(silent) && !l.survey.stoppedWithout(l.shards) {
 		return ErrNoSequencer
 	}
 	return nil
@@ -165,7 +166,7 @@ func (l *looker) refusal() error {
 
 func (l *looker) outlook() (*Outlook, error) {
 	o := &Outlook{Latest: l.survey.latest, Handovers: l.survey.judge.Handovers()}
-	if slices.Contains(l.shards, 0) {
+	if l.survey.stoppedWithout(l.shards) {
 		o.Locked, o.Binding = l.survey.locked()
 	}
 	for _, span := range o.Latest.Cut {

@@ -57,7 +57,7 @@ func highest(bySeat [roster.Seats]uint64, known uint64) uint64 {
 }
 
 // plan returns the restart of a shard, given its place in the newest certified cut. That
-// lies above the claims too, since each may have come with a ballot that must be outbid.
+// lies above the claims too, since the new log must be granted a later term.
 func (s *survey) plan(span proof.ShardCut) (roster.Restart, error) {
 	previous, _ := s.env.Roster().RestartOf(span.Shard)
 	t := s.terms(span.Shard)
@@ -81,11 +81,10 @@ func (s *survey) plan(span proof.ShardCut) (roster.Restart, error) {
 }
 
 // outdates reports whether some seat holds what would keep an awaited restart from happening: a later
-// mark than it replaces, a claim whose ballots the operator's cannot outbid, or a cut that has reached its term.
+// mark than it replaces, or a cut that has reached its term.
 func (s *survey) outdates(restart roster.Restart) bool {
 	t := s.terms(restart.Shard)
 	markedLater := slices.Max(t.marked[:]) > restart.Replaces
-	outbid := restart.Shard == 0 && slices.Max(t.claimed[:]) > restart.At.Term
 	span, _ := s.latest.Cut.Of(restart.Shard)
-	return markedLater || outbid || span.Term >= restart.At.Term
+	return markedLater || span.Term >= restart.At.Term
 }

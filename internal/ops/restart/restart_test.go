@@ -94,8 +94,7 @@ func (r *rig) plan() roster.Restart {
 // openBallot has a replica of shard 0 get some certifiers' promises in a term that it never won.
 func (r *rig) openBallot(term uint64, seats int) {
 	liar := r.AddStub(roster.AggregatorName(0, 2), nil)
-	claim := fence.SignClaim(r.Network.ID, liar.Key, 0, term, 2, 0)
-	open := ballot.SignOpen(ballot.CurrentEpoch(r.Network, nil), proof.Ballot{Term: term, Attempt: 1}, claim, liar.Key)
+	open := ballot.SignOpen(ballot.CurrentEpoch(r.Network, nil), proof.Ballot{Term: term, Attempt: 1}, liar.Name, liar.Key)
 	loop.Broadcast(liar.Env, r.Roster.Certifiers()[:seats], &open)
 	r.Run(time.Second)
 	liar.Crash()
@@ -129,15 +128,12 @@ func TestARestartOutbidsTheLastBallotOfTheLostLog(t *testing.T) {
 	}
 }
 
-func TestARestartThatWasOutbidGivesWayToOneThatIsNot(t *testing.T) {
+func TestARestartOutbidsABallotThatCameAfterItsPlan(t *testing.T) {
 	r := newRig(t)
 	r.onlyFive()
 	first := r.plan()
 	r.openBallot(1_000_000, 1)
-	if err := r.enact(first); !errors.Is(err, ErrSuperseded) {
-		t.Fatalf("the first restart ends with %v", err)
-	}
-	if err := r.enact(r.plan()); err != nil {
+	if err := r.enact(first); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -147,7 +143,7 @@ func (r *rig) certifyCut(liar *simloop.Node, at proof.Position) {
 	cut := slices.Clone(r.Genesis.Cut)
 	cut[0].Position = at
 	block, epoch, first := r.Genesis.Child(r.latestDate(), cut, r.Genesis.Roots, 0, nil), ballot.CurrentEpoch(r.Network, nil), proof.Ballot{Term: 1, Attempt: 1}
-	open := ballot.SignOpen(epoch, first, fence.SignClaim(r.Network.ID, liar.Key, 0, 1, 2, 0), liar.Key)
+	open := ballot.SignOpen(epoch, first, liar.Name, liar.Key)
 	prepared := ballot.Prepared{Ballot: first, Block: block, Votes: r.votes(epoch.PrepareStatement(first, block.Header))}
 	loop.Broadcast(liar.Env, r.Roster.Certifiers(), ballot.SignCommit(epoch, open, prepared, liar.Key))
 	r.Run(100 * time.Millisecond)

@@ -6,7 +6,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/proof"
@@ -21,11 +20,15 @@ type verdict struct {
 	at  time.Duration
 }
 
-// keepSequencing runs a sequencer on the newest round, until shard 0's new log has one of its own.
+// keepSequencing runs a sequencer on the newest round, for as long as the replicas can have none of their own.
 func (e *enactor) keepSequencing(latest chain.Round, awaited []roster.Restart) {
-	restart, lost := e.env.Roster().RestartOf(0)
-	span, _ := latest.Cut.Of(0)
-	wanted := len(awaited) > 0 && lost && span.Term <= restart.At.Term
+	var idle []uint16 // their new replicas have yet to work
+	for _, restart := range e.env.Roster().Restarts {
+		if span, _ := latest.Cut.Of(restart.Shard); span.Term <= restart.At.Term {
+			idle = append(idle, restart.Shard)
+		}
+	}
+	wanted := len(awaited) > 0 && e.survey.stoppedWithout(idle)
 	overtaken := latest.Header.Round > e.journal.newest()
 	if e.sequencer != nil && (!wanted || overtaken) {
 		e.sequencer.Stop()
@@ -35,10 +38,9 @@ func (e *enactor) keepSequencing(latest chain.Round, awaited []roster.Restart) {
 		return
 	}
 	e.keep(latest)
-	claim := fence.SignClaim(e.env.Network.ID, e.env.Key, 0, restart.At.Term, fence.ByOperator, 0)
 	env := e.env
 	env.Loop = toCertifiers{e.env}
-	e.sequencer = sequencer.Start(env, &operatorLog{e, claim, latest}, sequencer.Config{LeavesLost: e.seekLeaves})
+	e.sequencer = sequencer.StartAlone(env, &operatorHistory{e, latest}, e.survey.promised()+1, sequencer.Config{LeavesLost: e.seekLeaves})
 }
 
 // mayBuildOn asks the caller, who may know of a later round. If that is a handover, the survey is still looking for it.
@@ -79,22 +81,16 @@ func (l toCertifiers) Send(to string, m any) {
 	}
 }
 
-// operatorLog takes the place of shard 0's log. It keeps certificates and no records. The
-// log's prepare certificates only guard against a third certifier that has lost state.
-type operatorLog struct {
+// operatorHistory is the sequencer.History of an enactment.
+type operatorHistory struct {
 	e      *enactor
-	claim  fence.Claim
 	latest chain.Round
 }
 
-func (l *operatorLog) Claim() fence.Claim          { return l.claim }
-func (l *operatorLog) Latest() chain.Round         { return l.latest }
-func (l *operatorLog) Handovers() []proof.Handover { return l.e.survey.judge.Handovers() }
-func (l *operatorLog) Records() [][]byte           { return nil }
-func (l *operatorLog) Learn(round chain.Round)     { l.e.keep(round) }
+func (h *operatorHistory) Latest() chain.Round         { return h.latest }
+func (h *operatorHistory) Handovers() []proof.Handover { return h.e.survey.judge.Handovers() }
+func (h *operatorHistory) Learn(round chain.Round)     { h.e.keep(round) }
 
-func (l *operatorLog) Append(_ []byte, marked func()) { l.e.env.After(0, marked) }
-
-func (l *operatorLog) Round(uint64) (chain.Round, error) {
+func (h *operatorHistory) Round(uint64) (chain.Round, error) {
 	return chain.Round{}, errors.New("the operator keeps no history")
 }

@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
@@ -26,7 +28,8 @@ type survey struct {
 	env     loop.Env
 	nonce   uint64
 	judge   *trust.Judge
-	latest  chain.Round // the newest that anyone has shown
+	latest  chain.Round   // the newest that anyone has shown
+	roseAt  time.Duration // when that was first shown
 	reports [roster.Seats]report
 	suspend *fence.Suspension // goes with each question, once it is set
 }
@@ -38,7 +41,7 @@ type report struct {
 
 func newSurvey(env loop.Env, genesis chain.Block) *survey {
 	return &survey{
-		env: env, nonce: env.Rand().Uint64(),
+		env: env, nonce: env.Rand().Uint64(), roseAt: env.Elapsed(),
 		judge: trust.ForNode(env), latest: chain.Round{Block: genesis},
 	}
 }
@@ -100,7 +103,7 @@ func (s *survey) learn(round chain.Round) error {
 		err = s.judge.Round(round)
 	}
 	if err == nil {
-		s.latest = round
+		s.latest, s.roseAt = round, s.env.Elapsed()
 	}
 	return err
 }
@@ -139,6 +142,35 @@ func (s *survey) silent(shard uint16) ballot.Seats {
 // suspended leaves out a seat that has another roster, since its suspension ends when it gets this one.
 func (s *survey) suspended(shard uint16) ballot.Seats {
 	return s.saying(func(k *certifier.Knowledge) bool { return k.Suspended.Covers(s.env.Roster().Version, shard) })
+}
+
+// paused reports whether no round has been certified for a while.
+func (s *survey) paused() bool {
+	return s.env.Elapsed()-s.roseAt > rounds.PausedAfter(s.env.Network.RoundLength)
+}
+
+// stoppedWithout reports whether no replica can sequence without some shards. They have most of the candidates, or else
+// the rounds have stopped, and they have most of the holders that three seats' locks name. An earlier release's name shard 0.
+func (s *survey) stoppedWithout(shards []uint16) bool {
+	nodes := s.env.Roster()
+	lost := func(set []string) bool {
+		return roster.MostIn(slices.DeleteFunc(slices.Clone(nodes.Aggregators()), func(n roster.Node) bool { return !slices.Contains(set, n.Name) }), shards)
+	}
+	return roster.MostIn(nodes.Candidates(), shards) || s.paused() && s.saying(func(k *certifier.Knowledge) bool {
+		holders := k.Lock.Holders()
+		return holders == nil && slices.Contains(shards, 0) || holders.Valid() && slices.ContainsFunc(holders, lost)
+	}).Blocking()
+}
+
+// promised returns a term that an honest seat has promised, and that at most two seats have passed.
+func (s *survey) promised() uint64 {
+	var terms [roster.Seats]uint64
+	for seat, k := range s.fresh {
+		if terms[seat] = k.Lock.Rank().Ballot.Term; k.Open != nil {
+			terms[seat] = k.Open.Ballot.Term
+		}
+	}
+	return max(fence.Vouched(terms, cmp.Compare), s.latest.Certificate.Term)
 }
 
 // locked returns the blocks above the newest certified round that any seat has locked. Parents come first.

@@ -51,7 +51,7 @@ func TestALookSaysWhetherALockedRoundCanBePassedOver(t *testing.T) {
 		r := newRig(t)
 		leader := r.AddStub(roster.AggregatorName(0, 2), nil)
 		block, epoch, first := r.Genesis.Child(r.latestDate(), r.Genesis.Cut, r.Genesis.Roots, 0, nil), ballot.CurrentEpoch(r.Network, nil), proof.Ballot{Term: 1, Attempt: 1}
-		open := ballot.SignOpen(epoch, first, fence.SignClaim(r.Network.ID, leader.Key, 0, 1, 2, 0), leader.Key)
+		open := ballot.SignOpen(epoch, first, leader.Name, leader.Key)
 		prepared := ballot.Prepared{Ballot: first, Block: block, Votes: r.votes(epoch.PrepareStatement(first, block.Header))}
 		loop.Broadcast(leader.Env, r.Roster.Certifiers()[:c.lockers], ballot.SignCommit(epoch, open, prepared, leader.Key))
 		r.Run(time.Second)

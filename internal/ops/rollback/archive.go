@@ -21,7 +21,7 @@ const (
 	retryArchive = time.Second
 	// slowArchive is when a read that has not ended is reported as failing. It is still waited for.
 	slowArchive = 3 * time.Second
-	// lookEvery is how often a running replica of shard 0 compares the archive's last round with the network's.
+	// lookEvery is how often a running candidate compares the archive's last round with the network's.
 	lookEvery = 10 * time.Second
 )
 

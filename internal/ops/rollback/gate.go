@@ -67,7 +67,7 @@ type Gate struct {
 	nextRead  time.Duration
 	poll      *poll // set while the node waits
 	logic     Logic // set once it has started
-	leaders   *poll // set while a certifier that has started waits for shard 0
+	leaders   *poll // set while a certifier that has started waits for the candidates
 	wakings   uint64
 	lately    atomic.Pointer[wire.Latest]
 
@@ -345,7 +345,7 @@ func (g *Gate) tick() {
 	}
 	if g.archive != nil {
 		g.archive.tick(g.poll != nil, g.standing == restored && g.mayBeFirstStart())
-		if self, _ := g.env.Roster().Node(g.env.Name); self.Shard == 0 && g.live {
+		if g.live && g.env.Roster().IsCandidate(g.env.Name) {
 			g.archive.lookAgain(g.watch.newest)
 		}
 	}

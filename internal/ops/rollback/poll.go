@@ -104,7 +104,7 @@ func (p *poll) answerOf(peer roster.Node) *Answer {
 }
 
 // ask asks those whose answer it lacks. It keeps asking those whose state matters, and may change: the
-// certifiers, shard 0 and, for a certifier whose network may be new, the replicas that read the archive.
+// certifiers, the candidates and, for a certifier whose network may be new, the replicas that read the archive.
 func (p *poll) ask() {
 	request := &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round}
 	unheard := map[string]bool{}
@@ -112,8 +112,10 @@ func (p *poll) ask() {
 		unheard[u.name] = true
 	}
 	mayBeNew := p.role == roster.Certifier && p.knowsNoRound()
+	candidates := p.env.Roster().Candidates()
 	for _, peer := range p.holders() {
-		mayChange := peer.Role == roster.Certifier || peer.Role == roster.Aggregator && (peer.Shard == 0 || mayBeNew)
+		mayChange := peer.Role == roster.Certifier || peer.Role == roster.Aggregator && mayBeNew ||
+			slices.ContainsFunc(candidates, func(n roster.Node) bool { return n.Name == peer.Name })
 		if mayChange || unheard[peer.Name] {
 			p.owing[peer.Name] = true
 			p.env.Send(peer.Name, request)
@@ -172,7 +174,7 @@ func (p *poll) certifiersHeard() int {
 // came through a cold start themselves, and have missed nothing since.
 func (p *poll) warm() bool {
 	nodes, live := p.env.Roster(), func(a *Answer) bool { return a.Live }
-	return p.count(nodes.Certifiers(), live) >= someHonest || p.mostOf(nodes.Replicas(0), live)
+	return p.count(nodes.Certifiers(), live) >= someHonest || p.mostOf(nodes.Candidates(), live)
 }
 
 // knowsNoRound reports whether neither the node, nor the archive, nor any answer so far has a certified round.

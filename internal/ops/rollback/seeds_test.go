@@ -15,7 +15,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -104,9 +103,6 @@ func (n *network) boot(env loop.Env, role roster.Role, folder disk.FS) (loop.Han
 		cfg.Start = func(certifier.Standing) (Logic, error) {
 			replica, err := shard.Start(env, shard.Config{
 				Genesis: n.Genesis, Leaves: genesis.Of(n.Network), OpenBucket: cfg.OpenBucket,
-				StartGuest: func(env loop.Env, log *shard.GuestLog) shard.Guest {
-					return sequencer.Start(env, log, sequencer.Config{})
-				},
 			})
 			if err == nil {
 				if last := n.replicas[env.Name]; last != nil {
@@ -132,8 +128,10 @@ func (n *network) observe(p *simloop.Packet) {
 	} else {
 		n.certified[header.Round] = header
 	}
+	if n.newest != header.Round { // each new sequencer repeats the last
+		n.announced++
+	}
 	n.newest = header.Round
-	n.announced++
 }
 
 func (n *network) upTo(most time.Duration) time.Duration {

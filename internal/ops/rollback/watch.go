@@ -49,7 +49,7 @@ type watch struct {
 // doubted is a round that the node has not seen the network build on.
 type doubted struct {
 	wire.Latest
-	foundBy map[string]bool // the replicas of shard 0 that have it in their history
+	foundBy map[string]bool // the candidates that have it in their history
 }
 
 func newWatch(env loop.Env, role roster.Role, stored wire.Latest) *watch {
@@ -111,7 +111,7 @@ func (w *watch) compare(from roster.Node, theirs []chain.Round) (agree bool) {
 	}
 	for _, round := range theirs {
 		for _, d := range w.doubted {
-			if !contradicts(d.Round, round) && round.Header == d.Round.Header && from.Role == roster.Aggregator && from.Shard == 0 {
+			if !contradicts(d.Round, round) && round.Header == d.Round.Header && w.env.Roster().IsCandidate(from.Name) {
 				d.foundBy[from.Name] = true
 			}
 		}
@@ -139,7 +139,7 @@ func (w *watch) tick() {
 	nodes := w.env.Roster()
 	w.doubted = slices.DeleteFunc(w.doubted, func(d *doubted) bool {
 		// Once its committee has left office, a round is no evidence of anything.
-		return 2*len(d.foundBy) > len(nodes.Replicas(0)) || w.outOfOffice(d.Round.Header)
+		return 2*len(d.foundBy) > len(nodes.Candidates()) || w.outOfOffice(d.Round.Header)
 	})
 	shown := w.newest
 	for _, d := range w.doubted {

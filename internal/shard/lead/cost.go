@@ -56,7 +56,7 @@ func (c *Cost) addDoubtful(d time.Duration) { c.delay, c.doubt = c.delay+d, c.do
 
 func (c Condition) cost(g Gaps) Cost {
 	cost := Cost{
-		lack:  time.Duration(g.Shards)*shardCost + time.Duration(g.Children)*splitCost,
+		lack:  time.Duration(g.Children) * splitCost,
 		delay: c.Delay + time.Duration(g.Gateways)*peerCost,
 		timed: c.Delay,
 		doubt: c.Doubt + time.Duration(min(g.Gateways, 1))*peerCost, // one gateway may lie

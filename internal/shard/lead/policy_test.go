@@ -85,7 +85,7 @@ func TestWhenALeaderYields(t *testing.T) {
 		"it has lost a follower":      {steps{loses(Gaps{Peers: 1})}, Work{}, Stay, nil, 0},
 		"it has lost every gateway":   {steps{bothRest, surges, loses(Gaps{Gateways: 1, AllGateways: true})}, Work{}, Unable, both, soon},
 		"it has lost three seats":     {steps{bothRest, surges, loses(Gaps{Seats: true})}, Work{}, Unable, both, soon},
-		"it has lost a shard":         {steps{bothRest, surges, loses(Gaps{Shards: 1})}, Work{}, Unable, both, soon},
+		"it has lost a split's child": {steps{bothRest, surges, loses(Gaps{Children: 1})}, Work{}, Unable, both, soon},
 		"it has lost a split's shard": {steps{bothRest, surges, loses(Gaps{Children: 1})}, Work{}, Unable, both, soon},
 		"nodes are only quiet":        {steps{is(Condition{Quiet: Gaps{Seats: true}})}, Work{}, Stay, nil, 0},
 

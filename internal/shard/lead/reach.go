@@ -17,20 +17,19 @@ const (
 
 // Needs names the nodes that a replica would work with as leader.
 //
-// A leader outside shard 0 needs no link to the sequencer, since its followers relay. That
+// A leader needs no link to the sequencer, since its followers relay. That
 // works if the sequencer reaches most of them, which is the sequencer's need.
 type Needs struct {
 	Gateways, Peers []roster.Node
 	Checkers        [proof.CommitteeSize]string // who checks the shard for each seat: its voter, a checker or nobody
-	Shards          [][]roster.Node             // the replicas of each other shard, for shard 0
-	Children        [][]roster.Node             // those of each shard that is being split from this one
+	Children        [][]roster.Node             // the replicas of each shard that is being split from this one
 }
 
 // Gaps is what a replica does not reach, of what it needs. A shard is reached if most of its replicas are.
 type Gaps struct {
-	Gateways, Peers, Shards, Children int
-	AllGateways                       bool
-	Seats                             bool // it reaches fewer than five, each with its checker
+	Gateways, Peers, Children int
+	AllGateways               bool
+	Seats                     bool // it reaches fewer than five, each with its checker
 }
 
 // Reach finds out which nodes answer a replica. An answer shows that the link works both ways.
@@ -47,7 +46,7 @@ type Reach struct {
 func (r *Reach) Pulse(needs Needs) (probe []string) {
 	before := r.silence
 	r.needs, r.silence = needs, make(map[string]int, len(before))
-	for _, n := range slices.Concat(needs.Gateways, needs.Peers, slices.Concat(needs.Shards...), slices.Concat(needs.Children...)) {
+	for _, n := range slices.Concat(needs.Gateways, needs.Peers, slices.Concat(needs.Children...)) {
 		r.silence[n.Name], probe = before[n.Name]+1, append(probe, n.Name)
 	}
 	for seat, checker := range needs.Checkers {
@@ -107,7 +106,7 @@ func (r *Reach) gaps(limit int) Gaps {
 	}
 	seats := bits.OnesCount8(r.seats(limit))
 	n := r.needs
-	g := Gaps{Gateways: silent(n.Gateways), Peers: silent(n.Peers), Shards: mostlySilent(n.Shards), Children: mostlySilent(n.Children)}
+	g := Gaps{Gateways: silent(n.Gateways), Peers: silent(n.Peers), Children: mostlySilent(n.Children)}
 	g.AllGateways, g.Seats = g.Gateways > 0 && g.Gateways == len(n.Gateways), seats < proof.Quorum
 	return g
 }

@@ -17,7 +17,7 @@ func someNeeds() Needs {
 	}
 	n := Needs{
 		Gateways: []roster.Node{{Name: "gateway-0"}, {Name: "gateway-1"}}, Peers: replicas(0)[1:],
-		Shards: [][]roster.Node{replicas(1)}, Children: [][]roster.Node{replicas(2)},
+		Children: [][]roster.Node{replicas(1), replicas(2)},
 	}
 	for seat := range n.Checkers {
 		n.Checkers[seat] = fmt.Sprintf("checker-%d-0", seat)
@@ -48,7 +48,7 @@ func TestSilentNodesAreFirstQuietAndThenLost(t *testing.T) {
 		{[]string{"gateway-0", "gateway-1"}, Gaps{Gateways: 2, AllGateways: true}},
 		{[]string{"aggregator-0-2"}, Gaps{Peers: 1}},
 		{[]string{"aggregator-1-0", "aggregator-2-0"}, Gaps{}},
-		{[]string{"aggregator-1-0", "aggregator-1-2"}, Gaps{Shards: 1}},
+		{[]string{"aggregator-1-0", "aggregator-1-2"}, Gaps{Children: 1}},
 		{[]string{"aggregator-2-0", "aggregator-2-1"}, Gaps{Children: 1}},
 		{[]string{"certifier-0", "checker-0-0", "checker-1-0"}, Gaps{}},
 		{[]string{"certifier-0", "checker-1-0", "checker-2-0"}, Gaps{Seats: true}},

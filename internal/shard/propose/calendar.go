@@ -27,7 +27,7 @@ type Calendar struct {
 
 // Take keeps an agenda, and reports whether it did.
 func (c *Calendar) Take(from roster.Node, m *wire.Agenda, now time.Duration) bool {
-	if from.Shard != 0 || len(m.Cuts) == 0 {
+	if len(m.Cuts) == 0 {
 		return false
 	}
 	outranked := c.Current(now) && m.Compare(c.agenda) < 0

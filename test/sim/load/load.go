@@ -184,9 +184,7 @@ func (m *machine) startReplica(env loop.Env) (loop.Handler, error) {
 		OpenBucket: func(string) (bucket.Bucket, error) { return &r.bucket, nil },
 		Store:      leafstore.Options{MinMemtable: 1 << 14, BlockPages: 8, Workers: 1, Fillers: 1},
 		Log:        shardlog.Config{SegmentBytes: 64 << 20 / work.Scale, TailBytes: 1 << 30 / work.Scale},
-		StartGuest: func(env loop.Env, log *shard.GuestLog) shard.Guest {
-			return sequencer.Start(env, log, sequencer.Config{CertifyDelay: r.CertifyDelay, FailAttempt: func() bool { return r.failing }})
-		},
+		Sequencer:  sequencer.Config{CertifyDelay: r.CertifyDelay, FailAttempt: func() bool { return r.failing }},
 	})
 }
 

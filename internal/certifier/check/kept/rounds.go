@@ -82,10 +82,11 @@ func (k *Rounds) Keep(round chain.Round) {
 // Distrust is for when the newest round turns out to be forged. The true ones take the place of any that are stored.
 func (k *Rounds) Distrust() { k.newest, k.lately = chain.Round{}, nil }
 
-// WhenSaved runs f once the rounds so far are synced, or at once on a network with no archive.
+// WhenSaved runs f once the rounds so far are synced. With no archive it does not wait out a full disk: the
+// candidates and the replicas have the rounds too, and no recovery counts on this seat for them.
 func (k *Rounds) WhenSaved(f func()) {
 	switch {
-	case len(k.unsaved) == 0 || k.env.Roster().Archive == "":
+	case len(k.unsaved) == 0 || k.full && !k.Stuck():
 		f()
 	case len(k.waiting) < maxWaiting:
 		k.waiting = append(k.waiting, waiter{len(k.unsaved), f})
@@ -114,8 +115,14 @@ func (k *Rounds) save() {
 		k.full = !synced
 		if synced {
 			k.saved(len(batch))
-		} else {
-			k.env.After(retryFull, k.save)
+			return
+		}
+		k.env.After(retryFull, k.save)
+		if waiting := k.waiting; !k.Stuck() {
+			k.waiting = nil
+			for _, w := range waiting {
+				w.then()
+			}
 		}
 	})
 }

@@ -22,8 +22,8 @@ import (
 )
 
 // After a full stop, the certifiers may be on old disks. They start without hearing the replicas or
-// the archive, because shard 0 waits for those and no round is certified without it (see package rollback).
-// A recovery of shard 0 has rounds certified in its place, so it must hear the same holders of rounds.
+// the archive, because the candidates wait for those and no round is certified without them (see package rollback).
+// A recovery may have rounds certified in their place, so it must hear the same holders of rounds.
 
 // hearHolders learns how far the network has got from everything but the certifiers. It comes before they are asked.
 func (r *recovery) hearHolders(ctx context.Context) error {
@@ -33,9 +33,6 @@ func (r *recovery) hearHolders(ctx context.Context) error {
 		return err
 	}
 	r.noteHolder("the archive", archived)
-	if !slices.Contains(r.Shards, 0) {
-		return nil
-	}
 	answers, err := r.askHolders(ctx)
 	if err != nil || answers.warm() {
 		return err

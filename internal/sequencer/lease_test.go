@@ -1,0 +1,104 @@
+package sequencer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+)
+
+// newLeasedNet has three shards, and candidates that stand by themselves.
+func newLeasedNet(t *testing.T) *net {
+	n := newNet(t, 90, 3, Config{})
+	n.shards[1].mark()
+	n.fit = true
+	n.wantRounds(3, 3*time.Second)
+	return n
+}
+
+// sequencers names those that five seats answer.
+func (n *net) sequencers() (names []string) {
+	for name, c := range n.candidates {
+		if n.Node(name).Up() && c.Sequencing() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (n *net) lies(seat *simloop.Node) bool { return seat == n.certifier(5) || seat == n.certifier(6) }
+
+func TestASequencerThatFailsGivesWayThoughTwoSeatsWouldKeepIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		within time.Duration
+		fail   func(n *net)
+	}{
+		"crashed": {300 * ms, func(n *net) { n.leader.Kill() }},
+		"silent":  {1200 * ms, func(n *net) { n.Isolate(n.leader.Name) }},
+		"slow":    {1600 * ms, func(n *net) { n.delays = map[string]time.Duration{n.leader.Name: 200 * ms} }},
+		"deaf": {1600 * ms, func(n *net) {
+			n.hook = func(p *simloop.Packet) { p.Drop = p.To == n.leader }
+		}},
+		"cut off from a shard": {3 * time.Second, func(n *net) {
+			n.hook = func(p *simloop.Packet) { p.Drop = p.To == n.leader && strings.HasPrefix(p.From.Name, "aggregator-1") }
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newLeasedNet(t)
+			c.fail(n)
+			failure := n.hook
+			n.hook = func(p *simloop.Packet) {
+				if failure != nil {
+					failure(p)
+				}
+				if n.lies(p.From) {
+					drop[ballot.Vacant](p)
+				}
+			}
+			n.Run(c.within)
+			if now := n.sequencers(); len(now) != 1 || now[0] == n.leader.Name {
+				t.Fatalf("%v are sequencing", now)
+			}
+			n.wantRounds(1, time.Second)
+		})
+	}
+}
+
+func TestTwoLiarsDeposeNoSoundSequencer(t *testing.T) {
+	n := newLeasedNet(t)
+	before := n.sequencer.ballot
+	n.hook = func(p *simloop.Packet) {
+		if _, ok := p.Message.(*ballot.Renewed); ok && n.lies(p.From) {
+			p.Message = &ballot.Renewed{Taken: true, Marking: []uint16{1}}
+			for name := range n.candidates {
+				p.From.Env.Send(name, &ballot.Vacant{Term: 1 << 40})
+			}
+		}
+	}
+	n.wantRounds(10, 11*time.Second)
+	if n.latest().Certificate.Ballot != before {
+		t.Fatalf("the ballot has gone from %v to %v", before, n.latest().Certificate.Ballot)
+	}
+}
+
+func TestADuelOfEveryCandidateEnds(t *testing.T) {
+	for dead := range 3 {
+		n := newLeasedNet(t)
+		for seat := range dead {
+			n.certifier(seat).Crash()
+		}
+		n.Latency, n.fit = simloop.Span{Min: 5 * ms, Max: 30 * ms}, false
+		n.leader.Restart()
+		n.Run(time.Second)
+		for _, c := range n.Roster.Candidates() {
+			n.candidates[c.Name].stand()
+		}
+		n.fit = true
+		n.wantRounds(2, 4*time.Second)
+		if now := n.sequencers(); len(now) != 1 {
+			t.Fatalf("with %d seats dead, %v are sequencing", dead, now)
+		}
+	}
+}

@@ -1,0 +1,30 @@
+# A sequencer on a lease
+
+**The problem.** The leader of shard 0 was the sequencer, and kept its records in that shard's log. So shard 0 without a majority stopped every shard, a change of its leader paused them all, and each round waited for a Raft commit and a mark (four hops and two syncs) between Prepare and Lock.
+
+The log gave the sequencer four things. Each needed a replacement with the same outcome.
+
+| The log gave | Now |
+|---|---|
+| One sequencer at a time | A lease from each seat. Safety does not rest on it |
+| The newest prepare certificate, when two liars and a restored seat deny it | A record on most *holders*, written beside the Lock phase |
+| Proof to a restored seat that a sequencer still led | The request for a commit vote, which follows the record |
+| A history with no holes | Five seats sync a certificate before the next is announced, with or without an archive. Records carry the last three too |
+
+## Why it is safe
+
+With at most two faulty seats, the argument of package `ballot` needs nothing of the sequencer, so duels cost only time. The rest is about a third seat D, which has lost its data and knows it, beside two liars. Replicas only crash, but any may be back on an old disk without knowing.
+
+**The record is one Paxos register.** For each ballot the sequencer has most holders promise it, and builds on nothing lower than the highest record that they return. It asks for no commit vote until most holders have synced that round's record under that promise. Two majorities meet, so a round with even one commit vote is known to every later ballot, and a deposed sequencer gets no commit vote for anything new. A round that five have locked but most holders lack can now be abandoned, if D forgets it. No client can tell: only a ballot's owner can ask for commit votes, and it has not.
+
+**Holders that forget.** A majority that includes a wiped holder may miss the record. So each reply of a seat says whether it is *unsure* of its lock. Five seats that are sure include an honest one of any five that locked or promised, so the record adds nothing to them. A sequencer that needs an unsure seat among its five statuses must hear *every* holder, and one that needs it among its five locks must have the record on every holder. One surviving copy is then enough. That is the rule of `fence/doubt.go` for a log, at the same price. A holder needs no stamp, and counts from the moment that it starts on an empty disk.
+
+A candidate that has opened a ballot holds D's promise before any holder has heard of it. So, for as long as it stands, it stores no record of a lower ballot.
+
+**A restored seat confirms lookups** once it has been asked to prepare a header, has locked it, and has been asked for a commit vote, all since its start. Between the first and the last, either five sure seats locked in that ballot or every holder stored its record. So no higher ballot had certified anything when D started.
+
+**Changes of roster.** Each record names its holders, and a lock does too, under the sequencer's signature. A successor must hear most of each set that the highest one that it finds names. To move to the roster's candidates, a sequencer names both sets, and drops the old only when most of both have that record. So the first finished record above any other shares a set with it, and a reader of the lower is led to it. This is Raft's joint consensus. The move waits until the new set has as many members to spare as the old, so the replicas of a split that nobody has started yet cost nothing.
+
+**Earlier releases** named no holders. A sequencer that finds none named waits for the leader of shard 0, which reads its log as the sequencer used to. That also happens before a network's first round.
+
+**Recovery.** If the lost shards have most candidates, the record is lost, as shard 0's log could be. The operator then sequences, as before. Seats that have suspended those shards heed no replica, so none can certify a round whose leaves the operator found to be lost.
