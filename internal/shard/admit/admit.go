@@ -74,6 +74,7 @@ func (a *Admitter) add(b *batch, s *spend) {
 	}
 	b.wait(s.Origin, len(b.Leaves))
 	b.Add(s.id, s.raw, s.costly)
+	b.SetXs(s.xs)
 	a.pending.add(b, len(b.Leaves)-1)
 	a.waiters++
 }

@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/flow"
@@ -31,6 +32,7 @@ type spend struct {
 	costly  bool           // its bucket must be read and shown
 	carried bool           // its gateway is to get absence: see absences.go
 	absence []byte
+	xs      *[sigcheck.XsSize]byte // what checking its signature found, if anything
 }
 
 func (s *spend) ask(purpose answer.Purpose) answer.Ask {

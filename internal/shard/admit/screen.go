@@ -114,9 +114,12 @@ func checkBatch(network proof.Hash, spends []spend, suspects bool) {
 			batch, members = append(batch, s.raw...), append(members, i)
 		}
 	}
-	sigcheck.Spends(network, batch, scratch.ids[:], scratch.ok[:])
+	xs := sigcheck.SpendsFindingXs(network, batch, scratch.ids[:], scratch.ok[:])
 	for slot, i := range members {
 		spends[i].id, spends[i].signed = scratch.ids[slot], scratch.ok[slot]
+		if xs != nil {
+			spends[i].xs = (*[sigcheck.XsSize]byte)(xs[slot*sigcheck.XsSize:])
+		}
 	}
 }
 
