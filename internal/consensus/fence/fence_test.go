@@ -18,13 +18,13 @@ import (
 // committee is seven registries, and replicas that the test speaks for.
 type committee struct {
 	*simloop.World
-	t          *testing.T
+	t          testing.TB
 	registries [roster.Seats]*Registry
 	inactive   bool
 	hear       func(from roster.Node, m any)
 }
 
-func newCommittee(t *testing.T, shards int) *committee {
+func newCommittee(t testing.TB, shards int) *committee {
 	c := &committee{World: simloop.New(1, simloop.Options{Shards: shards}), t: t}
 	for seat, n := range c.Roster.Certifiers() {
 		c.Add(n.Name, func(env loop.Env) (loop.Handler, error) {

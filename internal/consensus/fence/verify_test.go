@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 )
@@ -70,5 +71,68 @@ func TestAKeyThatLeavesWhileItsAckIsVerifiedDoesNotCount(t *testing.T) {
 	c.Run(time.Second)
 	if moved, other := c.registries[0].record(0).Mark.Index, c.registries[0].record(1).Mark.Index; moved != 0 || other != 9 {
 		t.Errorf("the marks are at %d and %d, want 0 and 9", moved, other)
+	}
+}
+
+// timedLoop adds up the real time that a simulated node spends on its loop and in jobs.
+type timedLoop struct {
+	loop.Loop
+	onLoop, inJobs time.Duration
+	jobs           int
+}
+
+func timed(sum *time.Duration, f func()) func() {
+	return func() {
+		start := time.Now()
+		f()
+		*sum += time.Since(start)
+	}
+}
+
+func (l *timedLoop) After(d time.Duration, f func()) { l.Loop.After(d, timed(&l.onLoop, f)) }
+
+func (l *timedLoop) Go(work, done func()) {
+	l.jobs++
+	l.Loop.Go(timed(&l.inJobs, work), timed(&l.onLoop, done))
+}
+
+// markAtFullPace gives seat 0 so many marks of each shard, evenly spread.
+func (c *committee) markAtFullPace(shards int, marks uint64) *timedLoop {
+	l := &timedLoop{Loop: c.registries[0].env.Loop}
+	c.registries[0].env.Loop, c.hear = l, func(roster.Node, any) {}
+	for index := range marks + 1 {
+		if index == 1 { // the first brought the claims
+			*l = timedLoop{Loop: l.Loop}
+		}
+		for shard := range uint16(shards) {
+			n := c.noteOf(shard, index+1)
+			timed(&l.onLoop, func() { c.hand(n) })()
+			c.Run(spacingAmong(shards) / time.Duration(shards))
+		}
+	}
+	return l
+}
+
+func TestAWideNetworksMarksShareTheirChecksAndSyncs(t *testing.T) {
+	const shards, marks = 64, 4
+	c := newCommittee(t, shards)
+	if jobs := c.markAtFullPace(shards, marks).jobs; jobs > 2*(marks*batchesPerSpacing+1) {
+		t.Errorf("%d marks took %d jobs", shards*marks, jobs)
+	}
+	c.Run(10 * time.Millisecond)
+	for shard := range uint16(shards) {
+		if index := c.registries[0].stored.of(shard).Mark.Index; index != marks+1 {
+			t.Errorf("shard %d is marked at %d", shard, index)
+		}
+	}
+}
+
+// BenchmarkMarksOfTheWidestNetwork reports what a second of them takes of one seat.
+func BenchmarkMarksOfTheWidestNetwork(b *testing.B) {
+	for b.Loop() {
+		l := newCommittee(b, roster.MaxShards).markAtFullPace(roster.MaxShards, uint64(time.Second/maxSpacing))
+		b.ReportMetric(l.onLoop.Seconds(), "loop-cores")
+		b.ReportMetric(l.inJobs.Seconds(), "job-cores")
+		b.ReportMetric(float64(l.jobs), "jobs")
 	}
 }
