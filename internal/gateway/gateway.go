@@ -31,6 +31,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -250,9 +251,7 @@ var (
 
 // runPeriodic does everything that runs on a slow timer.
 func (g *Gateway) runPeriodic(ctx context.Context) {
-	ticker := time.NewTicker(reads.StatusEvery)
-	defer ticker.Stop()
-	for tick := 0; ctx.Err() == nil; tick++ {
+	for tick := range loop.Ticks(ctx, reads.StatusEvery) {
 		g.view.CatchUp(g.config.Roster(), tick)
 		newestRound.Set(float64(g.view.Chain.Tip().Newest.Round()))
 		g.reads.Ancestry.Follow()
@@ -275,10 +274,6 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 			g.reloadFiles()
 			g.streams.Sweep(g.wasUnfit.Load())
 			g.saveHandovers()
-		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
 		}
 	}
 }

@@ -29,7 +29,7 @@ func keepReading[T any](life context.Context, n *node, read func() (T, error)) f
 	}
 	reread()
 	go func() {
-		for tick := time.Tick(rereadEvery); life.Err() == nil; <-tick {
+		for range loop.Ticks(life, rereadEvery) {
 			reread()
 		}
 	}()

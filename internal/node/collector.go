@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/store/tree"
@@ -37,7 +38,7 @@ var strained atomic.Bool
 func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 	paced := os.Getenv("GOGC") == ""
 	var percent, limit int64
-	for tick := time.Tick(200 * time.Millisecond); ctx.Err() == nil; <-tick {
+	for range loop.Ticks(ctx, 200*time.Millisecond) {
 		live := liveHeap()
 		if role == roster.Aggregator && memoryCap > 0 {
 			// Near the cap, the runtime collects sooner and gives pages back.

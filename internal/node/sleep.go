@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
 )
 
 // longSleep is the least suspension that may have been a return to a snapshot of memory. To take
@@ -21,7 +23,7 @@ type sleepWatch struct {
 func watchSleep(life context.Context) *sleepWatch {
 	w := &sleepWatch{looked: time.Now()}
 	go func() {
-		for tick := time.Tick(longSleep / 20); life.Err() == nil; <-tick {
+		for range loop.Ticks(life, longSleep/20) {
 			w.count()
 		}
 	}()

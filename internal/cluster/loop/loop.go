@@ -58,14 +58,6 @@ type Handler interface {
 	Handle(from roster.Node, m any)
 }
 
-// Every runs f every d, starting d from now, until the node stops.
-func Every(l Loop, d time.Duration, f func()) {
-	l.After(d, func() {
-		Every(l, d, f)
-		f()
-	})
-}
-
 // Broadcast sends m to each of nodes.
 func Broadcast(l Loop, nodes []roster.Node, m any) {
 	for i := range nodes {
