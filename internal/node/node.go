@@ -180,7 +180,7 @@ func (n *node) start(life context.Context) error {
 	}
 	n.transport, err = transport.New(transport.Config{
 		Name: n.folder.Name, Key: key, Instance: n.folder.Instance, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
-		Introduction: n.introduction, Dismissal: n.dismissal, Life: life,
+		Introduction: n.introduction, Dismissal: n.dismissal, RosterDigest: n.rosters.digest, Life: life,
 	})
 	if err != nil {
 		return err

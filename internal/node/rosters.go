@@ -3,8 +3,8 @@ package node
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +14,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
 )
@@ -35,6 +36,7 @@ type signedRoster struct {
 type rosters struct {
 	node     *node
 	newest   atomic.Pointer[signedRoster]
+	hash     atomic.Pointer[proof.Hash] // of the newest, as it was signed
 	adopting sync.Mutex
 	// folder says whom the node obeys, and whether it has had a roster from them. adopting guards it.
 	folder   *config.Folder
@@ -57,6 +59,8 @@ func newRosters(n *node) (*rosters, error) {
 
 func (r *rosters) current() *roster.Roster { return r.newest.Load().roster }
 
+func (r *rosters) digest() proof.Hash { return *r.hash.Load() }
+
 // obeyed returns a copy of the folder, which says whom the node obeys now.
 func (r *rosters) obeyed() *config.Folder {
 	r.adopting.Lock()
@@ -70,6 +74,7 @@ func (r *rosters) use(next *roster.Roster, signed []byte) bool {
 		return false
 	}
 	r.newest.Store(&signedRoster{next, signed})
+	r.hash.Store(new(proof.Hash(sha256.Sum256(signed))))
 	rosterGauge.Set(float64(next.Version))
 	return true
 }
@@ -138,7 +143,7 @@ func (r *rosters) adopt(ctx context.Context, signed []byte) error {
 // followTrust takes up a new key of the operator's from the folder, until ctx ends.
 func (r *rosters) followTrust(ctx context.Context) {
 	complain := rate.Sometimes{Interval: time.Minute}
-	for tick := time.Tick(trustEvery); ctx.Err() == nil; <-tick {
+	for range loop.Ticks(ctx, trustEvery) {
 		if err := r.rereadTrust(); err != nil {
 			complain.Do(func() {
 				r.node.log.Error("keeping the operator's previous key", "file", config.TrustFile, "error", err)
@@ -178,12 +183,14 @@ func (n *node) retire() {
 // some certifier's, it asks them all, to learn at once of a change that it misses.
 func (r *rosters) gossip(ctx context.Context) {
 	_ = r.canvass(ctx, r.obeyed(), r.newest.Load()) // so that the log says at once if the key is gone
-	for tick := time.Tick(gossipEvery); ctx.Err() == nil; <-tick {
+	for turn := range loop.Ticks(ctx, gossipEvery) {
 		mine := r.newest.Load()
-		servers := mine.roster.Servers()
-		peers := []roster.Node{servers[rand.IntN(len(servers))]}
+		var peers []roster.Node
 		if r.refused.any() {
-			peers = append(roster.Except(mine.roster.Certifiers(), peers[0].Name), peers[0])
+			peers = mine.roster.Certifiers()
+		}
+		if peer, ok := gossip.Whom(r.node.transport, mine.roster, turn); ok {
+			peers = append(roster.Except(peers, peer.Name), peer)
 		}
 		var calls sync.WaitGroup
 		for _, peer := range peers {

@@ -1,6 +1,6 @@
 // Package gossip is the conversation by which rosters spread: the caller shows
 // its signed roster, and the node answers with its own, having adopted the
-// caller's if that was newer. Nodes hold it with each other every few seconds,
+// caller's if that was newer. Nodes hold it with those whose rosters may differ,
 // and the operator with all of them to publish a change.
 package gossip
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -11,6 +12,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // allowance is what one peer may take of this node on one lane.
@@ -77,6 +79,8 @@ type budget struct {
 	reading *semaphore.Weighted
 	// hangUpNewest ends the newest connection. It is guarded by Transport.mu.
 	hangUpNewest context.CancelCauseFunc
+	// digest is that of the peer's roster, while it is connected and has given one.
+	digest atomic.Pointer[proof.Hash]
 }
 
 func newBudget(role roster.Role, lane wire.Lane) *budget {
@@ -111,10 +115,10 @@ func (b *budget) reserve(ctx context.Context, size int) (release func(), err err
 type peerReader struct {
 	frames frameReader
 	budget *budget
-	hangUp context.CancelCauseFunc
+	watch  *watch
 }
 
-// next returns the next frame that is not a heartbeat, and what to call once it is used.
+// next returns the next message, and what to call once it is used.
 func (in *peerReader) next(ctx context.Context) (f frame, release func(), err error) {
 	size, err := in.nextSize(ctx)
 	if err != nil {
@@ -124,8 +128,8 @@ func (in *peerReader) next(ctx context.Context) (f frame, release func(), err er
 	if err != nil {
 		return frame{}, nil, err
 	}
-	deadline := time.AfterFunc(timeFor(size.total()), func() { in.hangUp(errTooSlow) })
-	defer deadline.Stop()
+	in.watch.frame.set(timeFor(size.total()))
+	defer in.watch.frame.clear()
 	f, err = in.frames.readBody(size)
 	if err != nil {
 		release()
@@ -140,10 +144,17 @@ func (in *peerReader) nextSize(ctx context.Context) (frameSize, error) {
 		if err != nil {
 			return size, err
 		}
-		if size.total() > 0 {
+		if size == goodbye {
+			return size, errIdle
+		}
+		if size.total() > 0 && size != digestHeader {
 			return size, in.budget.check(size)
 		}
-		if err := in.budget.pace.WaitN(ctx, leastCharge); err != nil {
+		err = in.budget.pace.WaitN(ctx, leastCharge)
+		if err == nil && size == digestHeader {
+			err = in.readDigest()
+		}
+		if err != nil {
 			return size, err
 		}
 	}

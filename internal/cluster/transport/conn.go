@@ -20,6 +20,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/sys/fault"
+	"keelstone.example/keelstone/internal/sys/rawio"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -40,7 +41,7 @@ type socket struct {
 // newSocket returns a socket that reads no more than a handshake needs, until it is trusted.
 func newSocket(raw net.Conn) *socket {
 	s := new(socket)
-	s.Conn = fault.PeerLink(raw, func() bool { return !s.near.Load() })
+	s.Conn = fault.PeerLink(rawio.Wrap(raw), func() bool { return !s.near.Load() })
 	s.in, s.out = io.LimitReader(timed{s.Conn}, maxHandshakeBytes), timed{s.Conn}
 	return s
 }
@@ -83,6 +84,7 @@ type conn struct {
 	lane   wire.Lane
 	// welcome is the byte with which the call was accepted.
 	welcome byte
+	watch   *watch // nil until the patrol visits it
 }
 
 // close hangs up without a TLS alert, which could block. Frames carry their

@@ -71,7 +71,7 @@ func (t *Transport) answer(ctx context.Context, c *conn, in *peerReader) error {
 	if t.receiver.Exchange == nil || t.cutOff("out", c.peer.Name) || t.cutOff("in", c.peer.Name) {
 		return nil
 	}
-	deadline := time.AfterFunc(timeFor(exchangeAllowance.maxHead), func() { in.hangUp(errTooSlow) })
+	deadline := time.AfterFunc(timeFor(exchangeAllowance.maxHead), func() { in.watch.hangUp(errTooSlow) })
 	defer deadline.Stop()
 	request, release, err := in.next(ctx)
 	if err != nil {

@@ -32,9 +32,7 @@ type frameWriter struct {
 }
 
 func (fw *frameWriter) write(f frame) error {
-	fw.start = binary.BigEndian.AppendUint32(fw.start[:0], uint32(len(f.head)))
-	fw.start = binary.BigEndian.AppendUint32(fw.start, uint32(len(f.bulk)))
-	fw.start = append(fw.start, f.head...)
+	fw.start = append(frameSize{len(f.head), len(f.bulk)}.append(fw.start[:0]), f.head...)
 	_, err := fw.w.Write(fw.start)
 	if err == nil && len(f.bulk) > 0 {
 		_, err = fw.w.Write(f.bulk)
@@ -45,7 +43,14 @@ func (fw *frameWriter) write(f frame) error {
 // frameSize is what a frame's header announces.
 type frameSize struct{ head, bulk int }
 
+// goodbye is the header with which a dialler ends a connection that it has no more use for. No message has bulk and no head.
+var goodbye = frameSize{bulk: 1}
+
 func (s frameSize) total() int { return s.head + s.bulk }
+
+func (s frameSize) append(dst []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(dst, uint32(s.head)), uint32(s.bulk))
+}
 
 // frameReader reads each frame in two steps, so that its caller can refuse it,
 // or wait for room, before any memory is taken.

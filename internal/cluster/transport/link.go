@@ -2,31 +2,49 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
-var errReplaced = errors.New("the roster has replaced this peer")
+var (
+	errReplaced = errors.New("the roster has replaced this peer")
+	errIdle     = errors.New("the connection is no longer needed")
+)
 
-// link sends to one peer on one lane, and keeps a connection open for that.
+// idleLimit is how long a link keeps or seeks a connection with nothing to send. Nodes that work together
+// talk on the control lane several times a second, and the rest only at a start. The other lanes
+// fall silent whenever spends do, and a handshake would delay the next spend by two round trips.
+func idleLimit(lane wire.Lane) time.Duration {
+	if lane == wire.Control {
+		return 3 * time.Second
+	}
+	return 5 * time.Minute
+}
+
+// link sends to one peer on one lane, and keeps a connection open while it is in use.
 type link struct {
 	t *Transport
 	linkKey
 	queue *queue
 	// redial cuts a wait short: the peer has just connected to us.
 	redial chan struct{}
-	// hangUp ends its newest connection.
+	// hangUp ends its connection. It is nil if there is none.
 	hangUp atomic.Pointer[context.CancelCauseFunc]
+	// usedAt is when run last took a message from the queue.
+	usedAt time.Time
 }
 
 func newLink(t *Transport, key linkKey) *link {
-	return &link{t: t, linkKey: key, queue: newQueue(maxQueued[key.lane]), redial: make(chan struct{}, 1)}
+	return &link{t: t, linkKey: key, queue: newQueue(maxQueued[key.lane]), redial: make(chan struct{}, 1), usedAt: time.Now()}
 }
 
 func (l *link) dropStale() {
@@ -42,7 +60,7 @@ func (l *link) run() {
 	}
 	wait, down := minRedial, false
 	introductions := rate.Sometimes{Interval: introduceEvery}
-	for l.t.ctx.Err() == nil {
+	for l.awaitUse() {
 		peer, listed := l.t.config.Roster().Node(l.peer)
 		if !listed || peer.Removed() {
 			l.end()
@@ -58,10 +76,15 @@ func (l *link) run() {
 			introductions.Do(func() { l.t.introduce(peer) })
 		}
 		if err == nil {
-			l.t.broke(peer, l.lane, l.feed(c), func() {})
+			if err := l.feed(c); !errors.Is(err, errIdle) {
+				l.t.broke(peer, l.lane, err, func() {})
+			}
 			wait = minRedial
 		} else {
-			l.queue.drain(func(frame, bool) { dropped.WithLabelValues(laneNames[l.lane], "peer_down").Inc() })
+			l.queue.drain(func(frame, bool) {
+				dropped.WithLabelValues(laneNames[l.lane], "peer_down").Inc()
+				l.usedAt = time.Now()
+			})
 			wait = min(2*wait, maxRedial)
 		}
 		select {
@@ -70,6 +93,20 @@ func (l *link) run() {
 		case <-l.t.ctx.Done():
 		}
 	}
+}
+
+func (l *link) idle() bool { return time.Since(l.usedAt) > idleLimit(l.lane) && l.queue.size() == 0 }
+
+// awaitUse waits for as long as the link is idle, and reports whether the transport is still open.
+func (l *link) awaitUse() bool {
+	for l.idle() && l.t.ctx.Err() == nil {
+		select {
+		case <-l.queue.ready:
+		case <-l.t.ctx.Done():
+		}
+	}
+	signal(l.queue.ready) // for feed
+	return l.t.ctx.Err() == nil
 }
 
 var errDataStalled = errors.New("the data lane cannot connect")
@@ -109,18 +146,17 @@ func (l *link) report(down *bool, err error) {
 	}
 }
 
-// feed writes the queue to c until c breaks.
+// feed writes the queue to c until c breaks, or the link is idle.
 func (l *link) feed(c *conn) (err error) {
 	ctx, hangUp := context.WithCancelCause(l.t.ctx)
 	defer hangUp(nil)
 	l.hangUp.Store(&hangUp)
+	defer l.hangUp.Store(nil)
 	context.AfterFunc(ctx, c.close)
-	out := bufio.NewWriterSize(timed{c.socket.Conn}, bufferSize(l.lane))
+	l.t.watch(ctx, c, hangUp)
+	out := bufio.NewWriterSize(c.patrolled(), bufferSize(l.lane))
 	c.socket.out = out
 	l.t.tasks.Go(func() { hangUp(hearBeats(ctx, c)) })
-	l.t.tasks.Go(func() { hangUp(l.t.watchRoster(ctx, c.peer)) })
-	heartbeat := time.NewTicker(heartbeatEvery)
-	defer heartbeat.Stop()
 	writer, sent := frameWriter{w: c.tls}, sentBytes.WithLabelValues(laneNames[l.lane])
 	write := func(f frame, last bool) {
 		if f.isStale() {
@@ -133,17 +169,49 @@ func (l *link) feed(c *conn) (err error) {
 			err = out.Flush()
 		}
 	}
+	var told proof.Hash
+	tellRoster := func() {
+		if digest := l.t.config.RosterDigest; l.lane == wire.Control && digest != nil && digest() != told {
+			told = digest()
+			err = cmp.Or(writeDigest(c.tls, told), out.Flush())
+		}
+	}
+	tellRoster()
 	for err == nil {
 		select {
 		case <-l.queue.ready:
-			l.queue.drain(write)
-		case <-heartbeat.C:
-			write(frame{}, true)
+			l.queue.drain(func(f frame, last bool) {
+				write(f, last)
+				l.usedAt = time.Now()
+			})
+		case <-c.watch.visited:
+			if l.idle() {
+				return sayGoodbye(ctx, c, out)
+			}
+			tellRoster()
+			if time.Since(l.usedAt) > heartbeatSpared {
+				write(frame{}, true)
+			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
-	return err
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// sayGoodbye returns errIdle once the peer has hung up in reply, having read all that came before.
+// To hang up first could fail the peer's next heartbeat, which it would take for a break.
+func sayGoodbye(ctx context.Context, c *conn, out *bufio.Writer) error {
+	_, err := c.tls.Write(goodbye.append(nil))
+	if err = cmp.Or(err, out.Flush()); err != nil {
+		return err
+	}
+	c.watch.frame.set(silenceLimit)
+	<-ctx.Done()
+	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return errIdle
 }
 
 // hearBeats reads the peer's heartbeats until they stop. It reads below TLS: their
@@ -153,7 +221,7 @@ func hearBeats(ctx context.Context, c *conn) error {
 	pace := rate.NewLimiter(rate.Every(10*time.Millisecond), 16)
 	beats := make([]byte, 256)
 	for {
-		if _, err := (timed{c.socket.Conn}).Read(beats); err != nil {
+		if _, err := (patrolled{c}).Read(beats); err != nil {
 			return err
 		}
 		if err := pace.Wait(ctx); err != nil {

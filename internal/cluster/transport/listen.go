@@ -24,7 +24,7 @@ func (t *Transport) Listen(listener net.Listener, receiver Receiver) {
 func (t *Transport) accept(listener net.Listener) {
 	for {
 		raw, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
+		if errors.Is(err, net.ErrClosed) || err != nil && t.ctx.Err() != nil {
 			return
 		}
 		if err != nil {
@@ -80,14 +80,19 @@ func (t *Transport) serve(c *conn) error {
 		return context.Cause(ctx)
 	}
 	defer b.reading.Release(1)
-	t.tasks.Go(func() { hangUp(t.watchRoster(ctx, c.peer)) })
-	in := &peerReader{frames: frameReader{r: c.tls}, budget: b, hangUp: hangUp}
+	defer b.digest.Store(nil)
+	t.watch(ctx, c, hangUp)
+	in := &peerReader{frames: frameReader{r: c.tls}, budget: b, watch: c.watch}
 	if c.lane == exchangeLane {
 		hangUp(t.answer(ctx, c, in))
 		return context.Cause(ctx)
 	}
+	c.socket.in = bufio.NewReaderSize(c.patrolled(), bufferSize(c.lane))
 	t.tasks.Go(func() { hangUp(beat(ctx, c)) })
 	hangUp(t.receive(ctx, c, in))
+	if errors.Is(context.Cause(ctx), errIdle) {
+		return nil // nothing was lost, and the peer is well
+	}
 	// The news of the break waits for the receiver too, so it is paid for like a message.
 	release, err := b.reserve(t.ctx, 0)
 	if err == nil {
@@ -121,7 +126,7 @@ func (t *Transport) enrol(c *conn, hangUp context.CancelCauseFunc) *budget {
 func beat(ctx context.Context, c *conn) error {
 	for {
 		select {
-		case <-time.After(heartbeatEvery):
+		case <-c.watch.visited:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -132,7 +137,6 @@ func beat(ctx context.Context, c *conn) error {
 }
 
 func (t *Transport) receive(ctx context.Context, c *conn, in *peerReader) error {
-	c.socket.in = bufio.NewReaderSize(timed{c.socket.Conn}, bufferSize(c.lane))
 	received := receivedBytes.WithLabelValues(laneNames[c.lane])
 	for {
 		f, release, err := in.next(ctx)

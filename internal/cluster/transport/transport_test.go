@@ -261,13 +261,13 @@ func FuzzFrames(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 0, 0, 0, 1, 1, 2, 3})
 	f.Add(bytes.Repeat([]byte{255}, frameHeader))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if bytes.HasPrefix(data, make([]byte, frameHeader)) {
-			return // a heartbeat, which is not handed on
+		if bytes.HasPrefix(data, make([]byte, frameHeader)) || bytes.HasPrefix(data, digestHeader.append(nil)) {
+			return // a heartbeat or a digest, which is not handed on
 		}
-		in := peerReader{frames: frameReader{r: bytes.NewReader(data)}, budget: newBudget(roster.Gateway, wire.Data), hangUp: func(error) {}}
+		in := peerReader{frames: frameReader{r: bytes.NewReader(data)}, budget: newBudget(roster.Gateway, wire.Data), watch: newWatch(nil)}
 		got, _, err := in.next(t.Context())
 		if err != nil {
-			if !errors.Is(err, errMalformed) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			if !errors.Is(err, errMalformed) && !errors.Is(err, errIdle) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 				t.Fatal(err)
 			}
 			return
