@@ -18,7 +18,7 @@ const leaderHandicap = 128
 // farHandicap does the same for the links between sites, and outweighs that. It would also keep lookups
 // at a near replica that is sick, so one that has taken over slowAnswer counts as far for slowFor.
 const (
-	farHandicap = 2 * leaderHandicap
+	farHandicap = 256
 	slowAnswer  = 250 * time.Millisecond
 	slowFor     = 2 * time.Second
 )

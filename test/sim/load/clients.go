@@ -32,12 +32,16 @@ const (
 // client is a stream. It stands for work.Scale real ones.
 type client struct {
 	*requests.Client
-	home    int
+	order   []int // in which it tries the gateways
 	account admission.Account // as its gateways see it
 }
 
 func (r *run) newClient(home int) *client {
-	return &client{home: home, Client: requests.NewClient(requests.Settings{
+	order := make([]int, r.gatewayCount())
+	for i := range order {
+		order[i] = (home + i) % len(order)
+	}
+	return &client{order: order, Client: requests.NewClient(requests.Settings{
 		Gateways: r.gatewayCount(), Round: r.Network.RoundLength, Random: r.Rand().Float64, Sent: &r.sent,
 	})}
 }
@@ -82,7 +86,7 @@ func (q *request) act() {
 	for a, ok := q.machine.Next(); ok; a, ok = q.machine.Next() {
 		switch a.Kind {
 		case requests.Open:
-			q.tries[a.Try] = &try{q, a.Try, r.gateways[(q.client.home+a.Gateway)%len(r.gateways)]}
+			q.tries[a.Try] = &try{q, a.Try, r.gateways[q.client.order[a.Gateway]]}
 			q.machine.Step(r.Elapsed(), &requests.Event{Kind: requests.Ready, Try: a.Try, RoundTrip: 2 * toGateway})
 		case requests.Send:
 			t := q.tries[a.Try]
