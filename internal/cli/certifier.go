@@ -126,27 +126,46 @@ func replacementResult(o *operator.Operator, r changes.Replacement) map[string]a
 }
 
 func newApproveCommand() *cobra.Command {
-	var f seatFlags
+	var (
+		f            seatFlags
+		address      string
+		onlyInstance bool
+	)
 	cmd := &cobra.Command{
-		Use:   "approve --seat N --public-key KEY FOLDER...",
-		Short: "Agree to a new key for a seat (run by each certifier's operator)",
+		Use:   "approve --seat N (--public-key KEY | --address HOST:PORT) FOLDER...",
+		Short: "Agree to a new key or address for a seat (run by each certifier's operator)",
 		Long: `Signs, with the key of the certifier in FOLDER, its consent to one change: the
 committee in office, with this key in this seat. The consent replaces any earlier
 one, and lapses when the committee changes. A running certifier sees it at once.
 To withdraw it, delete approved.json.
 
-Get the key from the newcomer itself, not from the network's operator.`,
-		Example: `  keelstone certifier approve --seat 3 --public-key $NEW_KEY net/certifier-0`,
+With --address it agrees that the seat has moved there and kept its key, after
+"keelstone replace". This certifier then shuts the old instance out for good.
+
+Get the key or the address from that seat's operator, not from the network's.`,
+		Example: `  keelstone certifier approve --seat 3 --public-key $NEW_KEY net/certifier-0
+  keelstone certifier approve --seat 3 --address vote9.example.org:7440 net/certifier-0`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
 			if err := f.check(cmd); err != nil {
 				return err
 			}
+			switch moves := cmd.Flags().Changed("address"); {
+			case moves == cmd.Flags().Changed("public-key"):
+				return usagef("give either --public-key or --address")
+			case moves:
+				return approveMove(cmd, f.seat, strings.TrimSpace(address), onlyInstance, dirs)
+			case onlyInstance:
+				return usagef("--only-instance goes with --address")
+			}
 			return approve(cmd, f, dirs)
 		},
 	}
 	f.add(cmd)
-	require(cmd, "public-key")
+	cmd.Flags().StringVar(&address, "address", "", "the `host:port` that the seat has moved to")
+	// Only admitted seats admit others, so three moved seats that all lose their admitted.json would wait for ever.
+	// This ends that wait. It is off because a live old instance would then be a third liar: journal/moving-a-certifier.md.
+	cmd.Flags().BoolVar(&onlyInstance, "only-instance", false, "in the moved certifier's own folder: vote without five approvals, as its old machine is certainly destroyed")
 	return cmd
 }
 

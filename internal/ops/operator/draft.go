@@ -19,15 +19,18 @@ type Draft struct {
 	Roster      *roster.Roster
 	Network     *proof.Network
 	Provisioner *setup.Provisioner
-	ClientNames []string          // of a joining gateway
-	Data        map[string]string // folders that become joining nodes' data, by name
+	ClientNames map[string][]string // of joining gateways, by name
+	Data        map[string]string   // folders that become joining nodes' data, by name
 }
 
 // NewDraft starts a change from a copy of the roster. request is as in Change.
 func (o *Operator) NewDraft(request string) *Draft {
 	folder, network := *o.Folder, *o.Network
 	folder.Network = &network
-	return &Draft{Change: Change{Version: config.Version, Request: request}, Roster: o.Roster.Next(), Network: &network, Provisioner: setup.NewProvisioner(&folder)}
+	return &Draft{
+		Change: Change{Version: config.Version, Request: request}, Roster: o.Roster.Next(), Network: &network,
+		Provisioner: setup.NewProvisioner(&folder), ClientNames: map[string][]string{},
+	}
 }
 
 // Enlist gives the joining nodes, whose names are new, their keys and addresses.
@@ -65,7 +68,7 @@ func (d *Draft) Replace(old roster.Node, key ed25519.PublicKey, host setup.Host)
 
 // writeFolder writes a joining node's folder under root.
 func (d *Draft) writeFolder(root string, n roster.Node) error {
-	err := d.Provisioner.Write(root, n, d.ClientNames)
+	err := d.Provisioner.Write(root, n, d.ClientNames[n.Name])
 	if err != nil || d.Data[n.Name] == "" {
 		return err
 	}

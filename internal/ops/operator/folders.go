@@ -32,11 +32,20 @@ func (o *Operator) stagedFolderOf(n roster.Node) string {
 
 // RetiredFolderOf returns where n's folder goes once n is shut out.
 func (o *Operator) RetiredFolderOf(n roster.Node) string {
-	return filepath.Join(o.Root, setup.RetiredDir, fmt.Sprintf("%s-%x", n.Name, n.Key[:4]))
+	name := fmt.Sprintf("%s-%x", n.Name, n.Key[:4])
+	if n.Instance != 0 {
+		name += fmt.Sprint("-", n.Instance)
+	}
+	return filepath.Join(o.Root, setup.RetiredDir, name)
 }
 
 // Install moves a new node's folder into place, and the one that it replaces aside.
 func (o *Operator) Install(ctx context.Context, n roster.Node, leaving *roster.Node) error {
+	return o.install(ctx, n, leaving, true)
+}
+
+// install is Install, for a command that may list the next steps itself.
+func (o *Operator) install(ctx context.Context, n roster.Node, leaving *roster.Node, explain bool) error {
 	staged := o.stagedFolderOf(n)
 	if !config.Exists(staged) {
 		return nil
@@ -60,7 +69,7 @@ func (o *Operator) Install(ctx context.Context, n roster.Node, leaving *roster.N
 			return err
 		}
 	}
-	if err := errors.Join(config.SyncDir(o.Root), config.Rename(staged, dir)); err != nil {
+	if err := errors.Join(config.SyncDir(o.Root), config.Rename(staged, dir)); err != nil || !explain {
 		return err
 	}
 	if o.Spread() {

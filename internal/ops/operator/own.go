@@ -28,7 +28,7 @@ func (o *Operator) noteOwn(next *roster.Roster) error {
 		return err
 	}
 	for _, n := range next.Nodes {
-		if !o.Roster.Lists(n.Name, n.Key) {
+		if !o.Roster.ListsInstance(n.Name, n.Key, n.Instance) {
 			own.Put(n)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"time"
 
@@ -50,10 +51,20 @@ type Change struct {
 	Returning *roster.Node `json:"returning,omitzero"`
 	// Lost are the replicas that a recovery replaces, in the order of Joining.
 	Lost []roster.Node `json:"lost,omitzero"`
+	// Replaced are the nodes of lost machines, in the order of Joining. Their shards live on.
+	Replaced []roster.Node `json:"replaced,omitzero"`
 	// Silent are the shards that had no leader when it began.
 	Silent []uint16 `json:"silent,omitzero"`
 	// Round is only read, from a record that was stored before there was a setup.ReachedFile.
 	Round uint64 `json:"round,omitzero"`
+}
+
+// predecessor returns the node whose name the i-th joining one takes, or nil.
+func (c *Change) predecessor(i int) *roster.Node {
+	if gone := slices.Concat(c.Lost, c.Replaced); gone != nil {
+		return &gone[i]
+	}
+	return c.Leaving
 }
 
 // Begin plans and publishes a change, or resumes it if it was begun before.
@@ -140,6 +151,7 @@ func (o *Operator) Commit(d *Draft) (err error) {
 		}
 	}
 	err = errors.Join(
+		o.carryKeys(d, filepath.Join(scratch, foldersDir)),
 		config.SyncDir(filepath.Join(scratch, foldersDir)),
 		config.WriteFile(filepath.Join(scratch, config.RosterFile), folder.SignedRoster, 0o644),
 		config.WriteFile(filepath.Join(scratch, config.NetworkFile), d.Network.Encode(), 0o644),
@@ -208,7 +220,7 @@ func (o *Operator) Resume(wait context.Context) (*Change, error) {
 			time.Sleep(YieldTime)
 		}
 	}
-	o.Show(ctx, c.Lost) // one that runs on an empty disk stops when it sees its successor
+	o.Show(ctx, slices.Concat(c.Lost, c.Replaced)) // one that runs on an empty disk stops when it sees its successor
 	CrashPoint("adopted")
 	survey, err := o.Survey(ctx)
 	if errors.Is(err, ErrUnreachable) || err == nil && len(survey.Current) == 0 { // each stores the roster before it answers, which a busy disk can make late
@@ -233,11 +245,7 @@ func (o *Operator) Resume(wait context.Context) (*Change, error) {
 		return nil, err
 	}
 	for i, n := range c.Joining {
-		leaving := c.Leaving
-		if c.Lost != nil {
-			leaving = &c.Lost[i]
-		}
-		if err := o.Install(ctx, n, leaving); err != nil {
+		if err := o.install(ctx, n, c.predecessor(i), c.Replaced == nil); err != nil {
 			return nil, err
 		}
 		CrashPoint("installed")
@@ -267,6 +275,9 @@ func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 	if first := c.Joining[0]; c.Lost != nil || first.Role == roster.Certifier && !s.Ready[first.Name] {
 		return s, nil // a recovery or a handover has steps left
 	}
+	if slices.ContainsFunc(c.Replaced, func(n roster.Node) bool { return !s.Current[n.Name] }) {
+		return s, nil // the same command must still list the steps, and not replace the site again
+	}
 	return s, o.Forget()
 }
 
@@ -284,10 +295,8 @@ func (o *Operator) AdoptPending() error {
 	if err != nil {
 		return err
 	}
-	if len(network.Gateways) <= len(o.Network.Gateways) {
-		network = o.Network // `gateway url` may have changed it since
-	}
-	if len(next.ServingGateways()) != len(o.Roster.ServingGateways()) {
+	network = o.withNewGateways(network, next)
+	if !reflect.DeepEqual(next.ServingGateways(), o.Roster.ServingGateways()) {
 		if err := o.publishNetwork(network, next); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -85,7 +86,7 @@ func (o *Operator) changeProgress(c *Change) []string {
 	} else if c.setsArchive() {
 		done = append(done, "it sets the archive to "+next.Archive)
 	}
-	leaving := c.Lost
+	leaving := slices.Concat(c.Lost, c.Replaced)
 	if c.Leaving != nil {
 		leaving = append(leaving, *c.Leaving)
 	}

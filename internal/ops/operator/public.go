@@ -53,6 +53,19 @@ func (o *Operator) publishNetwork(own *proof.Network, next *roster.Roster) error
 	return o.keepNetwork(own)
 }
 
+// withNewGateways returns the operator's network file with the planned URLs of the gateways
+// that are new in next. The others keep theirs, as `gateway url` may have changed them since.
+func (o *Operator) withNewGateways(planned *proof.Network, next *roster.Roster) *proof.Network {
+	own := *o.Network
+	own.Gateways = append(slices.Clone(own.Gateways), planned.Gateways[min(len(own.Gateways), len(planned.Gateways)):]...)
+	for _, n := range next.ServingGateways() {
+		if !o.Roster.Lists(n.Name, n.Key) && n.Index < len(planned.Gateways) {
+			own.Gateways[n.Index] = planned.Gateways[n.Index]
+		}
+	}
+	return &own
+}
+
 func (o *Operator) keepNetwork(own *proof.Network) error {
 	if err := config.WriteFile(o.Path(config.NetworkFile), own.Encode(), 0o644); err != nil {
 		return err

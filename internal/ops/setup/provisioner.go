@@ -125,7 +125,7 @@ func (p *Provisioner) Write(root string, n roster.Node, clientNames []string) er
 	f := *p.Operator
 	f.Dir, f.Name, f.PublicKey = filepath.Join(root, p.Path(n)), n.Name, proof.PublicKey(n.Key)
 	f.Listen, f.AdminListen = address(listenOn, PortOf(n.Address)), address(f.AdminOn.Host(HostOf(n)), PortOf(n.Admin))
-	f.AdminOn = ""
+	f.AdminOn, f.Instance = "", n.Instance
 	if n.Role == roster.Gateway {
 		url := f.Network.Gateways[n.Index]
 		f.ClientListen = listenOn + url[strings.LastIndex(url, ":"):]

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
@@ -29,27 +28,15 @@ func AddChecker(ctx context.Context, o *operator.Operator, seat int, host setup.
 }
 
 // RemoveChecker shuts a checker out, which stops it. It need not be running. Its name is never used again.
-// No recovery would ask it for what it keeps, so the archive must first have the rounds so far.
 func RemoveChecker(ctx context.Context, o *operator.Operator, name string) error {
-	var goal *chain.Block
+	kept := new(keptCopies)
 	return remove(ctx, o, name, func(old roster.Node, s *operator.Survey) error {
 		switch {
 		case old.Role != roster.Checker:
 			return fmt.Errorf("%q is not a checker of this network; `keelstone roster show` lists them", name)
 		case old.Removed():
 			return errDone
-		case o.Roster.Archive == "":
-			return nil
-		case goal == nil && !s.RoundIsKnown():
-			return operator.ErrNoRound
-		case goal == nil:
-			goal = &s.Latest
 		}
-		for _, span := range goal.Cut {
-			if err := o.CheckArchived(ctx, s, span, goal.Header.Round); err != nil {
-				return fmt.Errorf("%s may keep spends of shard %d that the archive lacks, as %w", name, span.Shard, err)
-			}
-		}
-		return nil
+		return kept.check(ctx, o, s, name)
 	})
 }

@@ -44,9 +44,9 @@ func planGateway(o *operator.Operator, d *operator.Draft, host setup.Host) error
 		o.Say(fmt.Sprintf("the ca in %s was edited, and stays so: give the new gateway a %s and %s that clients trust",
 			o.PublicPath(), config.TLSCertFile, config.TLSKeyFile))
 	}
-	d.Joining, d.ClientNames = []roster.Node{roster.NewNode(roster.Gateway, 0, number)}, host.ClientNames()
+	d.Joining, d.ClientNames[roster.GatewayName(number)] = []roster.Node{roster.NewNode(roster.Gateway, 0, number)}, host.ClientNames()
 	d.Provisioner.SkipBusyPorts(3)
-	d.Network.Gateways = append(slices.Clone(d.Network.Gateways), d.Provisioner.ClientURL(d.ClientNames[0]))
+	d.Network.Gateways = append(slices.Clone(d.Network.Gateways), d.Provisioner.ClientURL(host.ClientNames()[0]))
 	return d.Enlist([]setup.Host{host})
 }
 

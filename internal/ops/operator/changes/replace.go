@@ -28,16 +28,8 @@ func Move(ctx context.Context, o *operator.Operator, name string, host setup.Hos
 		if !ok || old.Role != roster.Aggregator {
 			return fmt.Errorf("%q is not a replica of this network; `keelstone roster show` lists them", name)
 		}
-		replicas := d.Roster.Replicas(old.Shard)
-		need, ready := len(replicas)/2+1, s.CountReady(replicas, name)
-		born := !s.Unborn(old.Shard)
-		switch {
-		case len(replicas) < 3:
-			return fmt.Errorf("shard %d cannot do without %s while its successor catches up: moving needs three replicas", old.Shard, name)
-		case born && ready < need: // before its split ends, a shard holds nothing of its own
-			return fmt.Errorf("shard %d needs %d other replicas to be ready, and has %d: %w", old.Shard, need, ready, operator.ErrTooFewReady)
-		case born && d.Roster.Archive != "" && s.AloneHasUnarchived(replicas, name):
-			return fmt.Errorf("only %s may have signed spends that the archive lacks: %w", name, operator.ErrUnarchived)
+		if err := checkShardWithout(d.Roster, s, old); err != nil {
+			return err
 		}
 		return d.Replace(old, d.Provisioner.NewKey(name), host)
 	})

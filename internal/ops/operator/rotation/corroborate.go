@@ -66,5 +66,5 @@ func (t testimony) corroborated(held, own *roster.Roster) *roster.Roster {
 
 func sameEntry(r *roster.Roster, n roster.Node) bool {
 	theirs, listed := r.Node(n.Name)
-	return listed && theirs.Key.Equal(n.Key) && theirs.Address == n.Address && theirs.Admin == n.Admin
+	return listed && theirs.Key.Equal(n.Key) && theirs.Instance == n.Instance && theirs.Address == n.Address && theirs.Admin == n.Admin
 }

@@ -57,7 +57,7 @@ func gather(ctx context.Context, o *operator.Operator, how Options) (*findings, 
 	p := patience{force: how.Force}
 	for began := time.Now(); ; time.Sleep(operator.PollEvery) {
 		f := ask(ctx, o, own)
-		if keepKnown(o, f, how.Keep) {
+		if keepKnown(ctx, o, f, how.Keep) {
 			continue // those must be asked too
 		}
 		awaited := p.awaited(f, time.Since(began))
@@ -139,7 +139,7 @@ func (f *findings) weigh(answers []heldRoster) {
 
 // keepKnown adds to f.own the changes that are known to be the operator's, though
 // this copy of the folder did not make them. It reports whether there were any.
-func keepKnown(o *operator.Operator, f *findings, keep []string) (added bool) {
+func keepKnown(ctx context.Context, o *operator.Operator, f *findings, keep []string) (added bool) {
 	if slices.Contains(keep, KeepArchive) {
 		f.own.Archive = f.rosters[0].Archive
 	}
@@ -156,6 +156,8 @@ func keepKnown(o *operator.Operator, f *findings, keep []string) (added bool) {
 				known = f.inForce(n)
 			case n.Removed():
 				known = mine.Key != nil && config.Exists(o.RetiredFolderOf(mine))
+			case mine.Key.Equal(n.Key): // a certifier's move
+				known = hasFolder(local, n) || f.inForce(n) && isAdmitted(ctx, o, n)
 			case n.Role == roster.Certifier && committee[n.Index] == proof.PublicKey(n.Key):
 				known = f.inForce(n) // five certifiers approved it
 			default:
@@ -171,18 +173,24 @@ func keepKnown(o *operator.Operator, f *findings, keep []string) (added bool) {
 	return added
 }
 
-// isStranger reports whether an entry has a key, or lacks one, that the operator knows nothing of.
+// isAdmitted reports whether a moved certifier votes, which it does only once five others have approved. Its own key says so.
+func isAdmitted(ctx context.Context, o *operator.Operator, moved roster.Node) bool {
+	replies, _ := o.Show(ctx, []roster.Node{moved})
+	return replies[0] != nil && replies[0].Ready
+}
+
+// isStranger reports whether an entry has a key or an instance, or lacks a key, that the operator knows nothing of.
 func (f *findings) isStranger(n roster.Node) bool {
 	mine, listed := f.own.Node(n.Name)
 	if n.Removed() {
 		return listed && !mine.Removed()
 	}
-	return n.Role != roster.Operator && !mine.Had(n.Key)
+	return n.Role != roster.Operator && !mine.Had(n.Key) || mine.Key.Equal(n.Key) && n.Instance > mine.Instance
 }
 
 // inForce reports whether n can have had any effect.
 func (f *findings) inForce(n roster.Node) bool {
-	return f.certifiers.agree(func(held *roster.Roster) bool { return held.Lists(n.Name, n.Key) })
+	return f.certifiers.agree(func(held *roster.Roster) bool { return held.ListsInstance(n.Name, n.Key, n.Instance) })
 }
 
 // usurper returns the stranger's entry that is in force under a name.
@@ -201,13 +209,13 @@ func (f *findings) usurper(name string) (roster.Node, bool) {
 func (f *findings) awaited(patient bool, excused func(roster.Node) bool) string {
 	var deaf, ousted []string
 	for _, n := range f.own.Servers() {
-		_, usurped := f.usurper(n.Name)
+		usurper, usurped := f.usurper(n.Name)
 		switch {
 		case f.answered[n.Name]:
 		case !f.down[n.Name] && excused(n):
 		case !f.down[n.Name]:
 			deaf = append(deaf, n.Name)
-		case usurped && n.Role != roster.Certifier && patient:
+		case usurped && (n.Role != roster.Certifier || usurper.Key.Equal(n.Key)) && patient:
 			ousted = append(ousted, n.Name)
 		}
 	}

@@ -18,7 +18,7 @@ func TestARotationInstallsAPendingGatewayBeforeItRenewsItsCertificate(t *testing
 	host := setup.Host{Name: "a.test"}
 	o := newNetworkFolder(t, setup.Options{Gateways: 1, Hosts: []setup.Host{host}})
 	d := o.NewDraft("add a gateway")
-	d.Joining, d.ClientNames = []roster.Node{roster.NewNode(roster.Gateway, 0, 1)}, host.ClientNames()
+	d.Joining, d.ClientNames["gateway-1"] = []roster.Node{roster.NewNode(roster.Gateway, 0, 1)}, host.ClientNames()
 	d.Network.Gateways = append(slices.Clone(d.Network.Gateways), d.Provisioner.ClientURL(host.Name))
 	check(t, d.Enlist([]setup.Host{host}))
 	check(t, o.Commit(d))

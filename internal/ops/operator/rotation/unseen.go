@@ -55,5 +55,7 @@ func mayReturn(ctx context.Context, o *operator.Operator, n roster.Node) bool {
 }
 
 func hasFolder(folders []config.Folder, n roster.Node) bool {
-	return slices.ContainsFunc(folders, func(f config.Folder) bool { return f.Name == n.Name && n.Key.Equal(ed25519.PublicKey(f.PublicKey[:])) })
+	return slices.ContainsFunc(folders, func(f config.Folder) bool {
+		return f.Name == n.Name && f.Instance == n.Instance && n.Key.Equal(ed25519.PublicKey(f.PublicKey[:]))
+	})
 }

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+)
+
+// approveMove has each folder approve that a seat has moved to an address. It signs in none unless it can in all.
+// onlyInstance is the moved certifier's own operator's word in place of five approvals.
+func approveMove(cmd *cobra.Command, seat int, address string, onlyInstance bool, dirs []string) error {
+	folders, err := loadFolders(dirs, roster.Certifier)
+	if err != nil {
+		return err
+	}
+	name := roster.CertifierName(seat)
+	for _, f := range folders {
+		if onlyInstance && f.Name != name {
+			return usagef("--only-instance is for the new folder of %s, and %s is that of %s", name, f.Dir, f.Name)
+		}
+		if err := checkMove(f, seat, address); err != nil {
+			return err
+		}
+	}
+	approved := map[string]roster.Move{}
+	var text strings.Builder
+	for _, f := range folders {
+		move := f.Roster.Certifiers()[seat].Move()
+		switch {
+		case onlyInstance:
+			err = f.Admit()
+			fmt.Fprintf(&text, "%s is taken to be its seat's only instance: restart it\n", f.Name)
+		case f.Name == name:
+			fmt.Fprintf(&text, "%s has no say in its own move\n", f.Name)
+			continue
+		default:
+			err = f.ApproveMove(move)
+			fmt.Fprintf(&text, "%s approves that seat %d, with the key %s, is now at %s\n", f.Name, seat, move.Key, address)
+		}
+		if err != nil {
+			return err
+		}
+		approved[f.Name] = move
+	}
+	fingerprint := folders[0].Fingerprint()
+	fmt.Fprintf(&text, "network fingerprint %s", fingerprint)
+	return emit(cmd, map[string]any{"approved": approved, "fingerprint": fingerprint}, text.String())
+}
+
+func checkMove(f *config.Folder, seat int, address string) error {
+	switch n := f.Roster.Certifiers()[seat]; {
+	case !strings.EqualFold(n.Address, address):
+		return fmt.Errorf("the roster of %s has %s at %s, and not at %q: check the address, and that `keelstone replace` has run and %s is up", f.Name, n.Name, n.Address, address, f.Name)
+	case n.Instance == 0:
+		return fmt.Errorf("%s has not moved, so there is nothing to approve", n.Name)
+	case n.Name == f.Name:
+		return nil
+	}
+	if _, err := f.ApprovedMoves(); err != nil {
+		return err
+	}
+	_, err := f.Key()
+	return err
+}

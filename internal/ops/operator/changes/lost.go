@@ -1,0 +1,128 @@
+package changes
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/setup"
+)
+
+// Loss names what is gone for good.
+type Loss struct{ Sites, Machines, Nodes []string }
+
+// request is the same however the names are ordered or capitalised, so that the command is known when it is run again.
+func (l Loss) request(hosts []setup.Host) string {
+	tidy := func(names []string) []string {
+		return slices.Compact(slices.Sorted(strings.FieldsSeq(strings.ToLower(strings.Join(names, " ")))))
+	}
+	return fmt.Sprintf("rebuild the sites %v, machines %v and nodes %v on %v", tidy(l.Sites), tidy(l.Machines), tidy(l.Nodes), hosts)
+}
+
+// find lists the lost servers. Every name must match one, since a typo would leave part of a site unreplaced.
+func (l Loss) find(r *roster.Roster) ([]roster.Node, error) {
+	lost := map[string]bool{}
+	for _, by := range []struct {
+		names []string
+		of    func(roster.Node) string
+		none  string
+	}{
+		{l.Sites, func(n roster.Node) string { return n.Site }, "is in the site"},
+		{l.Machines, roster.Node.Machine, "is on the machine"},
+		{l.Nodes, func(n roster.Node) string { return n.Name }, "is called"},
+	} {
+		for _, name := range by.names {
+			found := slices.DeleteFunc(r.Servers(), func(n roster.Node) bool { return name == "" || !strings.EqualFold(by.of(n), name) })
+			if len(found) == 0 {
+				return nil, fmt.Errorf("no node %s %q, which may have been replaced already; `keelstone roster show` lists the nodes", by.none, name)
+			}
+			for _, n := range found {
+				lost[n.Name] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(r.Servers(), func(n roster.Node) bool { return !lost[n.Name] }), nil
+}
+
+// ReplaceLost gives the name of every lost node to a new one on hosts, in one roster, and waits until
+// those work. It returns them. A certifier keeps its key, and so the committee stays as it is; the others get new keys.
+//
+// Only the wait needs the operator's key after the folders are written. The nodes finish by themselves.
+func ReplaceLost(ctx context.Context, o *operator.Operator, loss Loss, hosts []setup.Host) ([]roster.Node, error) {
+	if err := o.CheckHosts(hosts != nil, "--hosts"); err != nil {
+		return nil, err
+	}
+	kept := new(keptCopies)
+	change, err := o.Begin(ctx, loss.request(hosts), func(d *operator.Draft, s *operator.Survey) error {
+		lost, err := loss.find(o.Roster)
+		if err != nil {
+			return err
+		}
+		if err := planSuccessors(o, d, lost, hosts); err != nil {
+			return err
+		}
+		return checkSurvivors(ctx, o, s, lost, kept)
+	})
+	if err != nil {
+		return nil, err
+	}
+	o.Say(stepsAfter(o, change))
+	working := map[string]bool{}
+	return change.Joining, o.Await(ctx, "the new nodes to start and catch up", func(s *operator.Survey) bool {
+		for _, n := range change.Joining {
+			// Whether a checker gets work is for its seat to decide.
+			if !working[n.Name] && (s.Ready[n.Name] || n.Role == roster.Checker && s.Current[n.Name]) {
+				working[n.Name] = true
+				o.Say(fmt.Sprintf("%s runs at %s (%d of %d)", n.Name, n.Address, len(working), len(change.Joining)))
+			}
+		}
+		return len(working) == len(change.Joining)
+	})
+}
+
+func among(nodes []roster.Node) func(roster.Node) bool {
+	return func(n roster.Node) bool {
+		return slices.ContainsFunc(nodes, func(other roster.Node) bool { return other.Name == n.Name })
+	}
+}
+
+// planSuccessors places a successor for each lost node, and refuses a layout that is weaker than the last.
+func planSuccessors(o *operator.Operator, d *operator.Draft, lost []roster.Node, hosts []setup.Host) (err error) {
+	var placed map[string]setup.Host
+	if hosts != nil {
+		if placed, err = setup.Place(lost, slices.DeleteFunc(o.Roster.Servers(), among(lost)), hosts); err != nil {
+			return err
+		}
+	}
+	for _, old := range lost {
+		if err := o.PlanSuccessor(d, old, placed[old.Name]); err != nil {
+			return err
+		}
+	}
+	if err := o.CheckSites(d); err != nil || o.AllowFragile || !o.Spread() {
+		return err
+	}
+	return checkMachines(o.Roster, d)
+}
+
+// checkMachines refuses a draft in which one machine could stop something that none could stop before.
+func checkMachines(before *roster.Roster, d *operator.Draft) error {
+	stops := func(r *roster.Roster, with roster.Node) []string {
+		return setup.Stops(r, func(n roster.Node) bool { return strings.EqualFold(n.Machine(), with.Machine()) })
+	}
+	var fragile []string
+	for _, n := range slices.Concat(d.Replaced, d.Joining) {
+		fragile = append(fragile, stops(before, n)...)
+	}
+	for _, n := range d.Joining {
+		for _, what := range stops(d.Roster, n) {
+			if !slices.Contains(fragile, what) {
+				return fmt.Errorf("losing %s alone would then stop %s: list more machines, or accept the risk with --allow-fragile", n.Machine(), what)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package operator
+
+import (
+	"errors"
+	"io/fs"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
+)
+
+// PlanSuccessor adds to the draft a node on host that takes old's name. It may be called for many nodes.
+func (o *Operator) PlanSuccessor(d *Draft, old roster.Node, host setup.Host) error {
+	n := old
+	if old.Role == roster.Certifier {
+		n.Instance = old.NextInstance(time.Now())
+	} else {
+		n = *d.Roster.Rekey(old.Name, d.Provisioner.NewKey(old.Name))
+	}
+	d.Provisioner.SkipBusyPorts(3)
+	if n.Role == roster.Gateway {
+		if _, err := o.LoadPublic(); err != nil { // it is about to be edited
+			return err
+		}
+		d.relocateGateway(old, host)
+	}
+	if err := d.Provisioner.Locate(&n, host); err != nil {
+		return err
+	}
+	d.Roster.Put(n)
+	d.Joining, d.Replaced = append(d.Joining, n), append(d.Replaced, old)
+	return nil
+}
+
+// relocateGateway gives a gateway its URL on host.
+func (d *Draft) relocateGateway(n roster.Node, host setup.Host) {
+	names := host.ClientNames()
+	next := d.Provisioner.ClientURL(names[0])
+	// With the same port, clients that have the old network file find it once its DNS name has followed.
+	if port, own := d.ownClientPort(n); own && d.Provisioner.Spread() {
+		next = "https://" + net.JoinHostPort(names[0], strconv.Itoa(port))
+	}
+	d.Network.Gateways = slices.Clone(d.Network.Gateways)
+	d.Network.Gateways[n.Index], d.ClientNames[n.Name] = next, names
+}
+
+// ownClientPort returns the port in a gateway's URL, and whether the gateway can listen there. A proxy's may be privileged, or shared.
+func (d *Draft) ownClientPort(gateway roster.Node) (port int, own bool) {
+	portOf := func(n roster.Node) int {
+		_, address, _ := strings.Cut(d.Network.Gateways[n.Index], "://")
+		return setup.PortOf(address)
+	}
+	port = portOf(gateway)
+	taken := slices.ContainsFunc(d.Roster.Servers(), func(n roster.Node) bool {
+		return port == setup.PortOf(n.Address) || port == setup.PortOf(n.Admin) || n.Role == roster.Gateway && n.Name != gateway.Name && port == portOf(n)
+	})
+	return port, !taken && port >= firstUserPort && port < setup.PortOf(gateway.Address) // higher ones are still to be given out
+}
+
+const firstUserPort = 1024
+
+// carryKeys copies each moving certifier's key into its new folder under root, if its old folder lies here and has it.
+func (o *Operator) carryKeys(d *Draft, root string) error {
+	for i, old := range d.Replaced {
+		if old.Role != roster.Certifier {
+			continue
+		}
+		key, err := config.ReadKey(filepath.Join(o.FolderOf(old), config.KeyFile))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			o.Say(err.Error()) // its operator can still supply it
+		}
+		if err != nil || config.PublicKey(key) != proof.PublicKey(old.Key) {
+			continue
+		}
+		if err := config.WriteKey(filepath.Join(root, d.Provisioner.Path(d.Joining[i]), config.KeyFile), key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
