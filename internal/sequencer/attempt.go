@@ -207,7 +207,7 @@ func (s *Sequencer) establish() {
 	}
 	if !s.established {
 		s.established = true
-		sequencing.Set(1)
+		s.candidate.measure()
 		s.env.Log.Info("sequencing", "term", s.ballot.Term, "round", s.latest.Header.Round)
 	}
 }

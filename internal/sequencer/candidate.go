@@ -72,10 +72,10 @@ func (c *Candidate) all() []string {
 	return c.names
 }
 
-// Sequencing reports whether the replica runs a sequencer that five seats answer.
+// Sequencing reports whether the replica has taken over, and three seats have lately said that no other has.
 func (c *Candidate) Sequencing() bool {
 	s := c.sequencer
-	return s != nil && s.established && (s.lease.heard(c.env.Elapsed()) &^ s.lease.taken).Quorum()
+	return s != nil && s.established && (s.lease.heard(c.env.Elapsed()) &^ s.lease.taken).Blocking()
 }
 
 // Leave hands the lease on, ahead of a clean shutdown. The host must no longer be Fit.
@@ -151,7 +151,15 @@ func (c *Candidate) ended(s *Sequencer) {
 	if c.defeats++; s.established {
 		c.defeats = 0
 	}
-	sequencing.Set(0)
+	c.measure()
+}
+
+func (c *Candidate) measure() {
+	if c.Sequencing() {
+		sequencing.Set(1)
+	} else {
+		sequencing.Set(0)
+	}
 }
 
 // heardFrom notes that a sequencer is at work, so what the seats said before is out of date.

@@ -1,10 +1,10 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
@@ -13,7 +13,7 @@ import (
 // A seat can tell only that its sequencer is silent. One that is slow or half connected must see that itself,
 // and yield. It works on meanwhile, so yielding costs nothing if no other candidate can take over.
 const (
-	// silence is how long a seat or a replica may leave a sequencer unanswered before it counts as out of reach.
+	// silence is how long a seat may leave a sequencer unanswered before it counts as out of reach.
 	silence = time.Second
 	// yieldFor is long enough for every other candidate to have had its turn.
 	yieldFor = 2 * time.Second
@@ -73,18 +73,20 @@ func (s *Sequencer) renew() {
 		return
 	}
 	s.env.After(ballot.RenewEvery, s.renew)
-	m := &ballot.Renew{Unreached: s.unreached()}
-	if why := s.unfitness(); why != "" {
+	unreached, reachesHolders := s.probe()
+	m := &ballot.Renew{Unreached: unreached}
+	if why := s.unfitness(reachesHolders); why != "" {
 		s.yield(why)
 	}
 	if m.Yields = s.env.Elapsed() < s.lease.yieldUntil; s.failures > 0 {
 		m.Awaited = s.lease.awaited
 	}
 	s.sendExcept(0, m)
+	s.candidate.measure()
 }
 
 // unfitness says why another candidate may do better, if one may. Two lying seats cannot bring about any of it.
-func (s *Sequencer) unfitness() string {
+func (s *Sequencer) unfitness(reachesHolders bool) string {
 	c, l, now := s.candidate, &s.lease, s.env.Elapsed()
 	delay, doubt := c.host.Delay()
 	quicker := func(name string) bool {
@@ -99,9 +101,9 @@ func (s *Sequencer) unfitness() string {
 		return "it hears fewer than five seats"
 	case now-l.quickAt > slowFor:
 		return "it is slow"
-	case (l.marking & l.heard(now)).Blocking() && now >= c.restUntil:
+	case (!reachesHolders || (l.marking & l.heard(now)).Blocking()) && now >= c.restUntil:
 		c.restUntil = now + restTime
-		return "it does not reach a shard that is up"
+		return "it does not reach most candidates, or a shard that is up"
 	case !slices.Contains(c.all(), s.env.Name) && a != nil && a.base != nil && slices.Equal(a.holders[0], c.all()):
 		return "it is no longer a candidate"
 	}
@@ -115,31 +117,27 @@ func (s *Sequencer) yield(why string) {
 	}
 }
 
-// unreached probes the shards whose leaders send no pulses, and lists those of which most replicas do not answer.
-// To reach most is enough, since followers relay.
-func (s *Sequencer) unreached() (shards []uint16) {
+// probe tries the links to the shards whose leaders send no pulses, and to the holders while a record waits for them. It lists
+// the shards of which most replicas do not answer, and says whether most holders do. Most of a shard is enough, since followers relay.
+func (s *Sequencer) probe() (unreached []uint16, reachesHolders bool) {
 	now, before := s.env.Elapsed(), s.lease.unanswered
 	s.lease.unanswered = map[string]time.Duration{}
+	answers := func(name string) bool {
+		since, asked := s.lease.unanswered[name]
+		if !asked {
+			since = cmp.Or(before[name], now)
+			s.lease.unanswered[name] = since
+			s.env.Send(name, &wire.Probe{})
+		}
+		return now-since < ballot.LeaseTime
+	}
 	for _, span := range s.latest.Cut {
-		if s.pulses.alive(span.Shard, now) && !s.pulses[span.Shard].local || now < s.began+silence {
-			continue
-		}
-		replicas, silent := s.env.Roster().Replicas(span.Shard), 0
-		loop.Broadcast(s.env, replicas, &wire.Probe{})
-		for _, n := range replicas {
-			since, asked := before[n.Name]
-			if !asked {
-				since = now
-			}
-			if s.lease.unanswered[n.Name] = since; now-since > silence {
-				silent++
-			}
-		}
-		if 2*silent > len(replicas) {
-			shards = append(shards, span.Shard)
+		if !s.pulses.showsLink(span.Shard, now) && now > s.began+silence && s.spare(names(s.env.Roster().Replicas(span.Shard)), answers) < 0 {
+			unreached = append(unreached, span.Shard)
 		}
 	}
-	return shards
+	a := s.attempt
+	return unreached, a == nil || len(a.unwritten) == 0 && !a.unread || s.most(a.holders, answers)
 }
 
 func (s *Sequencer) onRenewed(seat int, m *ballot.Renewed) {

@@ -21,6 +21,11 @@ type pulse struct {
 
 func (p pulses) alive(shard uint16, now time.Duration) bool { return now < p[shard].aliveUntil }
 
+// showsLink reports whether a shard's last pulse came over a link, and the next is not overdue.
+func (p pulses) showsLink(shard uint16, now time.Duration) bool {
+	return p.alive(shard, now+pulseMemory/2) && !p[shard].local
+}
+
 // onPulse tells a leader whether most other shards are late. The cause is then
 // the committee or the load, and a change of leader would only add to it. It also
 // says where their leaders are, so that a machine does not get two while another has none.

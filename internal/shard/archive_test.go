@@ -176,6 +176,21 @@ func TestTheArchiveCatchesUpAfterTenMinutesAndARestart(t *testing.T) {
 	}
 }
 
+func TestRoundsAreArchivedWhileTheFirstShardIsLost(t *testing.T) {
+	n := newNetwork(t, 3)
+	b := n.startArchive()
+	n.untilArchived()
+	for _, replica := range n.Roster.Replicas(0) {
+		n.Node(replica.Name).Crash()
+	}
+	n.Run(20 * time.Second)
+	a, err := archive.Open(t.Context(), b, n.Network.ID)
+	n.must(err)
+	if end, err := a.RoundsChain().Tip(t.Context()); err != nil || n.round < 20 || end.Last+2 < n.round {
+		t.Fatalf("the archive ends at round %d of %d: %v", end.Last, n.round, err)
+	}
+}
+
 func TestAFollowerArchivesForALeaderThatCannot(t *testing.T) {
 	n := newNetwork(t, 1)
 	b, cutOff, leader := n.startArchive(), new(buckettest.Memory), n.leader(0)

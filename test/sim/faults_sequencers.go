@@ -44,7 +44,7 @@ func (r *run) destroyShard() {
 	if s == nil || r.rounds.issued < 2 || slices.ContainsFunc(r.machines, func(m *machine) bool { return !m.ready() || m.troubles > 0 }) {
 		return
 	}
-	shard, d := oneOf(r.Rand(), s.id.Shard, s.id.Shard, r.anyShard()), r.between(5*time.Second, 8*time.Second)
+	shard, d := oneOf(r.Rand(), s.id.Shard, s.id.Shard, r.anyShard()), r.between(4*time.Second, 7*time.Second) // within a deadline
 	lost, silently := r.replicas(shard), r.Chance(0.5)
 	r.injected("any-shard-lost", shard, silently, d)
 	for _, m := range lost {

@@ -146,7 +146,7 @@ func newPlan(seed uint64) plan {
 		p.mode = oneOf(rng, pair, rolling, third)
 	}
 	if seed/themeSeeds*themeSeeds == DestroyedShards {
-		p.mode, p.shards, p.certifyDelay = sickly, oneOf(rng, 3, 3, 4), 0
+		p.mode, p.shards, p.certifyDelay, p.roundLength = sickly, oneOf(rng, 3, 3, 4), 0, time.Second
 	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {

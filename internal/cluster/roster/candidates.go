@@ -10,8 +10,11 @@ const MaxCandidates = 7
 
 // Candidates lists the replicas that may sequence, in the order in which they take over. Rounds need
 // most of them, so they are an odd number, taken from the shards in turn, and each is the replica of
-// its shard whose site, and then machine, has the fewest so far. It is too slow to call for each message.
+// its shard whose site, and then machine, has the fewest so far.
 func (r *Roster) Candidates() []Node {
+	if r.index != nil && r.index.candidates != nil {
+		return slices.Clone(r.index.candidates)
+	}
 	var left [][]Node
 	shards := r.Shards()
 	for _, shard := range shards[:min(len(shards), MaxCandidates)] {

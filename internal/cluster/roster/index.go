@@ -9,15 +9,17 @@ import (
 // index finds a roster's entries without reading them all, which nodes do for nearly every
 // message. Open makes it, as an opened roster no longer changes. One that is being built has none.
 type index struct {
-	byName map[string]int
-	order  []int // positions in Nodes, by role, group and number
+	byName     map[string]int
+	order      []int // positions in Nodes, by role, group and number
+	candidates []Node
 }
 
 func (r *Roster) makeIndex() {
-	r.index = &index{make(map[string]int, len(r.Nodes)), r.order()}
+	r.index = &index{byName: make(map[string]int, len(r.Nodes)), order: r.order()}
 	for i := range r.Nodes {
 		r.index.byName[r.Nodes[i].Name] = i
 	}
+	r.index.candidates = r.Candidates()
 }
 
 // position returns where the named node is in Nodes.

@@ -9,14 +9,13 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// ByOperator stands for the operator where a statement names a replica of shard 0.
-// While that shard awaits a restart it has no leader, so the operator is the
-// sequencer, in the restart's own term. Nobody marks anything in that term.
-const ByOperator = math.MaxUint8
+// byOperator stands for the operator where a stored claim names a replica of shard 0. Up to the fifth
+// release, its sequencer made such a claim. That can still be verified, and gives no authority.
+const byOperator = math.MaxUint8
 
 // Signer names the node that a statement's shard and replica stand for.
 func Signer(shard uint16, replica uint8) string {
-	if shard == 0 && replica == ByOperator {
+	if shard == 0 && replica == byOperator {
 		return roster.OperatorName
 	}
 	return roster.AggregatorName(shard, int(replica))

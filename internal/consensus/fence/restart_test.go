@@ -41,17 +41,11 @@ func TestARestartEndsTheOldTermsWhateverTheKey(t *testing.T) {
 	c.wantGrant(c.claim(10, 0, 1), Mark{})
 }
 
-func TestTheOperatorOwnsOnlyTheTermOfShardZerosRestart(t *testing.T) {
+func TestTheOperatorsStoredClaimVerifiesAndGivesNoAuthority(t *testing.T) {
 	c := newCommittee(t, 2)
-	current := func(shard uint16, term uint64) bool {
-		return SignClaim(c.Network.ID, c.Keys[roster.OperatorName], shard, term, ByOperator, 0).Current(c.Network.ID, c.Roster)
-	}
-	c.Roster.SetRestart(roster.Restart{Shard: 1, At: proof.Position{Term: 9}})
-	if current(0, 9) || current(1, 9) {
-		t.Error("the operator has a term, though shard 0 has no restart")
-	}
 	c.Roster.SetRestart(roster.Restart{At: proof.Position{Term: 9}})
-	if current(0, 8) || !current(0, 9) || current(0, 10) || current(1, 9) {
-		t.Error("the operator does not have exactly the restart's term")
+	claim := SignClaim(c.Network.ID, c.Keys[roster.OperatorName], 0, 9, byOperator, 0)
+	if err := claim.Verify(c.Network.ID, c.Roster); err != nil || claim.Current(c.Network.ID, c.Roster) {
+		t.Errorf("it is current, or does not verify: %v", err)
 	}
 }

@@ -82,12 +82,8 @@ func (c Claim) Verify(network proof.Hash, r *roster.Roster) error {
 }
 
 // Current reports whether the claim's owner signed it with its present key.
-// The operator's counts only for the term of shard 0's restart.
 func (c Claim) Current(network proof.Hash, r *roster.Roster) bool {
-	if restart, _ := r.RestartOf(0); c.Replica == ByOperator && c.Term != restart.At.Term {
-		return false
-	}
-	return c.Term != 0 && signedNowBy(r, c.Owner(), c.message(claimTag, network), c.Signature)
+	return c.Term != 0 && c.Replica != byOperator && signedNowBy(r, c.Owner(), c.message(claimTag, network), c.Signature)
 }
 
 func (c Claim) message(tag string, network proof.Hash) []byte {

@@ -8,7 +8,7 @@
 // The work is in lanes, each with at most one job running. Three write:
 //
 //	leaves   the shard's leaves and their spends
-//	rounds   the certified rounds, in shard 0 only
+//	rounds   the certified rounds, in shard 0, or on any candidate while that is away
 //	bases    a new copy of each subtree, now and then
 //
 // A store may lose or damage what it has acknowledged, so nothing counts until it
@@ -275,7 +275,7 @@ func (a *Archiver) advance() {
 	if s.archive.Load() == nil { // one lane is enough to open it, and to say why it cannot
 		return
 	}
-	if a.cfg.Shard == 0 {
+	if a.cfg.Shard == 0 || a.env.Roster().IsCandidate(a.env.Name) {
 		a.start(s, &s.rounds)
 	}
 	if !s.runs.known || a.cfg.Shard == 0 && !s.rounds.known {
