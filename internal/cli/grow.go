@@ -25,7 +25,7 @@ func newGrowCommand() *cobra.Command {
 		Short: "Give a shard more replicas, while the network runs",
 		Long: `Takes a shard from three replicas to five, or from five to seven. It writes folders
 for the new ones, and waits until they have copied the tree. Five outlast the loss
-of any two machines. That matters most for shard 0, without which no round is made.` + rerunHelp,
+of any two machines.` + rerunHelp,
 		Example: `  keelstone grow --dir net --shard 0 --hosts new-machines.txt`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := setup.CheckReplicas("--replicas", want); err != nil {

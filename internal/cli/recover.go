@@ -32,8 +32,8 @@ until those have loaded the archive and take spends. On one machine, "keelstone 
 starts them. On many, copy each to its machine and start it there.
 
 It needs five certifiers, which must have heard nothing of the shard for 20 rounds,
-and it must be able to read the archive, even with --backup. To recover shard 0
-after a full stop, it also waits for every replica of the other shards, since one may
+and it must be able to read the archive, even with --backup. After a full stop,
+it also waits for every replica of the other shards, since one may
 have later rounds than the certifiers.` + rerunHelp,
 		Example: `  keelstone recover --dir net --shard 2
   keelstone recover --dir net --shard all --hosts new-machines.txt

@@ -42,12 +42,12 @@ it forgets it when it stops, so that no snapshot of its disk can bring it back.
 
 A node then goes on without what it was waiting for, which the command prints, and
 without nothing else. So it may ask again, for a node or an archive that is gone.
-Five certifiers and most replicas of shard 0 are enough, and the rest follow. A node
+Five certifiers and the replicas that ask are enough, and the rest follow. A node
 that is shown a later round stops all the same.
 
 --release-lock is for a network that the second release left stuck with no_base. It
 lets each certifier, at its next start only, give up the lock that no round can be built
-on. With it you state that the replicas of shard 0 are honest. If one is not, up to
+on. With it you state that all the replicas are honest. If one is not, up to
 three rounds can be certified a second time.`,
 		Example: `  keelstone resume --last-state net/certifier-* net/aggregator-*
   keelstone resume --release-lock net/certifier-*`,

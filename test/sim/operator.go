@@ -97,7 +97,7 @@ func (o *operator) supervise() {
 		if newest := slices.Max(o.shards); len(o.shards) > 1 {
 			o.shards, o.later = slices.DeleteFunc(o.shards, func(shard uint16) bool { return shard == newest }), append(o.later, newest)
 		}
-	case errors.Is(err, restart.ErrNoSequencer): // the storm has kept shard 0 from marking
+	case errors.Is(err, restart.ErrNoSequencer): // the storm has stopped most candidates
 		o.callOff()
 	default:
 		r.failf("node-stopped", "the operator: %v", err)

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/history"
@@ -109,6 +110,7 @@ func (c *replica) checkRounds(ctx context.Context, store *leafstore.Store) (map[
 
 // checkLog also requires the log to lead from the stored leaves to the newest cut, unless a peer can.
 func (c *replica) checkLog(store *leafstore.Store, at map[uint64]*reached, cut proof.Cut) error {
+	disk.InspectCell(disk.Frozen(c.folder.Path(config.DataDir)), sequencer.RecordFile, c.in(config.DataDir))
 	base, last, err := wal.Inspect(Frozen(c.folder, shardlog.Dir), c.in(config.DataDir, shardlog.Dir))
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ export function Trouble({ condition, live: { status, fork } }: { condition: Cond
   return (
     <Banner tone="warn" title="Rounds are paused">
       The gateway has seen no round since {moment(status.latest.header.time)}, and new spends are refused. It hears from{" "}
-      {certifiersUp(status)} of 7 certifiers. Rounds need 5, and a leader of shard 0.
+      {certifiersUp(status)} of 7 certifiers. Rounds need 5, and a sequencer.
     </Banner>
   );
 }
