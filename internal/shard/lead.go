@@ -165,6 +165,9 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 		r.env.Send(from.Name, &wire.ProbeAnswer{})
 	case *wire.ProbeAnswer:
 		r.reach.NoteAnswer(from.Name)
+	case *wire.Poll:
+		r.reach.NoteAnswer(from.Name)
+		return false // it wants an answer too
 	case *wire.PulseAnswer:
 		r.lead.NoteNeighbours(m.Neighbours)
 		r.gauges.NotePulse(m.Sent, now)

@@ -168,8 +168,8 @@ func (n *network) open() bool {
 
 func (n *network) receive(from roster.Node, m any) {
 	switch m := m.(type) {
-	case *wire.Probe:
-		n.gateway.Env.Send(from.Name, &wire.ProbeAnswer{})
+	case *wire.Status:
+		n.gateway.Env.Send(from.Name, &wire.Poll{})
 	case *wire.Certified:
 		if m.Round.Header.Round > n.round {
 			n.cut, n.round = m.Round.Cut, m.Round.Header.Round

@@ -86,6 +86,7 @@ type Replica struct {
 	lead      lead.Policy
 
 	hindrance string // why it could not serve as leader, at the last pulse
+	announced announcement
 
 	loading
 

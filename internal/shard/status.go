@@ -70,5 +70,19 @@ func (r *Replica) announce() {
 	} else {
 		meters.Leader.Set(1)
 	}
-	loop.Broadcast(r.env, r.env.Roster().Gateways(), &s)
+	if now := r.env.Elapsed(); !r.announced.covers(&s, now) {
+		r.announced = announcement{s, now}
+		loop.Broadcast(r.env, r.env.Roster().Gateways(), &s)
+	}
+}
+
+// announcement is the last status that the gateways were sent.
+type announcement struct {
+	wire.Status
+	at time.Duration
+}
+
+// covers lets a follower with no news skip every other tick. Each status costs three messages for each gateway.
+func (a *announcement) covers(s *wire.Status, now time.Duration) bool {
+	return a.at != 0 && now-a.at < flow.Tick*3/2 && !a.Leader && !s.Leader && a.Ready == s.Ready && a.Round == s.Round
 }

@@ -42,11 +42,14 @@ type Reach struct {
 }
 
 // Pulse takes what is needed just now, and returns the nodes to probe. Voters are
-// not among them: they answer an echo at every pulse.
+// not among them, as they answer an echo at every pulse. Nor are gateways, which answer each status with a poll.
 func (r *Reach) Pulse(needs Needs) (probe []string) {
 	before := r.silence
 	r.needs, r.silence = needs, make(map[string]int, len(before))
-	for _, n := range slices.Concat(needs.Gateways, needs.Peers, slices.Concat(needs.Children...)) {
+	for _, n := range needs.Gateways {
+		r.silence[n.Name] = before[n.Name] + 1
+	}
+	for _, n := range slices.Concat(needs.Peers, slices.Concat(needs.Children...)) {
 		r.silence[n.Name], probe = before[n.Name]+1, append(probe, n.Name)
 	}
 	for seat, checker := range needs.Checkers {
@@ -64,7 +67,7 @@ func (r *Reach) Pulse(needs Needs) (probe []string) {
 	return probe
 }
 
-// NoteAnswer takes a node's answer to a probe or an echo.
+// NoteAnswer takes a node's answer to a probe, an echo or a status.
 func (r *Reach) NoteAnswer(from string) {
 	delete(r.silence, from)
 	if seat := slices.Index(r.needs.Checkers[:], from); seat >= 0 {

@@ -31,6 +31,9 @@ func pulse(r *Reach, needs Needs, silent ...string) {
 	for seat := range needs.Checkers {
 		asked = append(asked, roster.CertifierName(seat))
 	}
+	for _, gateway := range needs.Gateways {
+		asked = append(asked, gateway.Name)
+	}
 	for _, name := range asked {
 		if !slices.Contains(silent, name) {
 			r.NoteAnswer(name)
