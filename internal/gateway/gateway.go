@@ -185,11 +185,8 @@ func (g *Gateway) Handle(from roster.Node, m any) {
 		g.intake.Post(g.view.Check(from, m))
 	case *wire.Recognized:
 		g.intake.PostRecognized(m)
-	case *wire.Absences, *wire.Carried, *wire.Probe:
-		g.view.Handle(from, m)
 	default:
-		if !g.reads.Handle(m) {
-			g.view.Handle(from, m)
+		if !g.reads.Handle(m) && g.view.Handle(from, m) {
 			g.intake.ViewChanged()
 		}
 	}

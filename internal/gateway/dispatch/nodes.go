@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,11 +14,13 @@ import (
 
 // Nodes keeps what each node last said about itself. It is safe for concurrent use.
 type Nodes struct {
-	clock   Clock
-	mu      sync.Mutex
-	reports map[string]*Report
-	site    site
-	beats   map[string]beat.Grid // of the leaders that keep any: see gather.go
+	clock      Clock
+	mu         sync.Mutex
+	reports    map[string]*Report
+	all, seats []*Report // the same, and the certifiers'
+	shards     map[uint16]*shardReports
+	site       site
+	beats      map[string]beat.Grid // of the leaders that keep any: see gather.go
 
 	answeringUntil atomic.Int64 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
 }
@@ -39,7 +40,7 @@ type Report struct {
 	shareUntil Instant
 }
 
-func (r Report) up(now Instant) bool { return r.at != 0 && now-r.at < downAfter }
+func (r *Report) up(now Instant) bool { return r.at != 0 && now-r.at < downAfter }
 
 // target is a replica as a destination. If two differ, what was sent to the first
 // may never be answered.
@@ -51,18 +52,22 @@ type target struct {
 
 func (r Report) target() target { return target{r.Node.Name, r.Term, r.breaks} }
 
-func (n *Nodes) report(from roster.Node, status wire.Status) {
+// report takes a status, and returns whether it could change a route.
+func (n *Nodes) report(from roster.Node, s wire.Status) (news bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	r := n.reports[from.Name]
+	r, now := n.reports[from.Name], n.clock.Elapsed()
 	if r == nil {
-		r = &Report{}
-		n.reports[from.Name] = r
+		r = n.add(from)
 	}
-	if !r.up(n.clock.Elapsed()) {
+	if !r.up(now) {
 		r.unansweredSince = 0
 	}
-	r.Status, r.Node, r.at = status, from, n.clock.Elapsed()
+	if news = !r.up(now) || r.Ready != s.Ready || r.Round != s.Round || r.Leader != s.Leader || r.Term != s.Term || r.CatchingUp != s.CatchingUp; news {
+		n.changed(r)
+	}
+	r.Status, r.Node, r.at = s, from, now
+	return news
 }
 
 func (n *Nodes) lose(name string) {
@@ -71,6 +76,7 @@ func (n *Nodes) lose(name string) {
 	if r := n.reports[name]; r != nil {
 		r.at = 0
 		r.breaks++
+		n.changed(r)
 	}
 }
 
@@ -85,7 +91,7 @@ func (n *Nodes) Live(keep func(*Report) bool) []Report {
 // copies needs the lock. Reports are large, and are listed for each message, so it chooses first and copies once.
 func (n *Nodes) copies(keep func(*Report) bool) []Report {
 	kept := make([]*Report, 0, 64)
-	for _, r := range n.reports {
+	for _, r := range n.all {
 		if keep(r) {
 			kept = append(kept, r)
 		}
@@ -95,28 +101,6 @@ func (n *Nodes) copies(keep func(*Report) bool) []Report {
 		reports[i] = *r
 	}
 	return reports
-}
-
-// byShard returns each shard's replicas that are up, in the roster's order. It leaves out a shard that cannot be reached.
-func (n *Nodes) byShard() map[uint16][]Report {
-	reports := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator })
-	slices.SortFunc(reports, func(a, b Report) int {
-		return cmp.Or(cmp.Compare(a.Node.Shard, b.Node.Shard), cmp.Compare(a.Node.Index, b.Node.Index))
-	})
-	shards := map[uint16][]Report{}
-	for i := range reports {
-		shard := reports[i].Node.Shard
-		shards[shard] = reports[i-len(shards[shard]) : i+1 : i+1]
-	}
-	maps.DeleteFunc(shards, func(_ uint16, replicas []Report) bool { return n.unreachable(replicas) })
-	return shards
-}
-
-// unreachable reports that a shard's replicas are heard, but that none has answered a poll. Each
-// end dials its own connections, so a firewall can drop all that a gateway sends and nothing that it is sent.
-func (n *Nodes) unreachable(replicas []Report) bool {
-	now := n.clock.Elapsed()
-	return !slices.ContainsFunc(replicas, func(r Report) bool { return r.unansweredSince == 0 || now-r.unansweredSince < unreachableAfter })
 }
 
 func trueFirst(a, b bool) int {
@@ -141,11 +125,7 @@ func leaderOf(replicas []Report) (leader Report) {
 
 // Leader names a shard's leader, if it has one, and says why that takes no new spends.
 func (n *Nodes) Leader(shard uint16) (name string, refusing wire.Reason) {
-	replicas := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator && r.Node.Shard == shard })
-	if n.unreachable(replicas) {
-		return "", 0
-	}
-	leader := leaderOf(replicas)
+	leader := leaderOf(n.appendLive(make([]Report, 0, roster.MaxReplicas), n.shard(shard)))
 	return leader.Node.Name, leader.Refusing
 }
 

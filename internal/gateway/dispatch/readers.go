@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 // Lookups are shared among a shard's replicas. Each batch goes to one that has
@@ -60,9 +62,9 @@ func (r *reader) avoidedFor(now Instant) time.Duration {
 // would look the best of all, and hold up the proofs of every spend that it accepted.
 func (d *Dispatcher) followReaders(rt *route, replicas []Report) {
 	term := leaderOf(replicas).Term
-	replicas = slices.DeleteFunc(slices.Clone(replicas), func(r Report) bool { return r.Leader && r.Term < term })
-	before := rt.readers
-	rt.readers = make([]*reader, len(replicas))
+	replicas = slices.DeleteFunc(replicas, func(r Report) bool { return r.Leader && r.Term < term })
+	before := append(make([]*reader, 0, roster.MaxReplicas), rt.readers...)
+	rt.readers = slices.Grow(rt.readers[:0], len(replicas))[:len(replicas)]
 	for i, report := range replicas {
 		known := slices.IndexFunc(before, func(r *reader) bool { return r.Node.Name == report.Node.Name && r.breaks == report.breaks })
 		if known >= 0 {

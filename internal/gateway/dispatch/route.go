@@ -5,13 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // route is the way to one shard. Routes share no window, queue or timer, so a
 // shard that is hard to reach holds up no other.
 type route struct {
-	shard uint16
+	shard      uint16
+	reports    *shardReports // nil in the route of subtrees whose shard is not known yet
+	changes    uint64        // of those, at followedAt
+	followedAt Instant
 	// Spends go to the leader, and the rest to the readers. owed carries the clients'
 	// questions about accepted spends, which must not queue behind other lookups. probes
 	// carries the gateway's own, which need only the round that decided the spend.
@@ -41,27 +45,24 @@ type route struct {
 // reroute follows the newest cut and the replicas' statuses, and attends at once
 // to the requests for which anything has changed.
 func (d *Dispatcher) reroute() {
-	d.tip = d.view.Chain.Tip()
-	d.inTouch = d.view.mayConfirm()
-	replicas := d.view.Nodes.byShard()
-	isolated := d.view.Isolated()
-	if isolated {
-		d.inTouch, replicas = false, nil
-	}
-	moved := false
-	for _, shard := range d.tip.Cut {
-		rt := d.routeTo(shard.Shard)
-		for i := int(shard.First); i <= int(shard.Last); i++ {
-			rt.moved = rt.moved || d.owners[i] != rt
-			d.owners[i] = rt
+	tip, isolated := d.view.Chain.Tip(), d.view.Isolated()
+	d.inTouch = !isolated && d.view.mayConfirm()
+	// A sweep looks at every shard, since nodes also go down by falling silent.
+	all, moved := tip != d.tip || d.now >= d.sweepDue || isolated, false
+	d.tip = tip
+	for i := range tip.Cut {
+		shard := &tip.Cut[i]
+		rt := d.owners[shard.First]
+		if rt.reports == nil || rt.shard != shard.Shard || d.owners[shard.Last] != rt {
+			rt = d.routeTo(shard.Shard)
+			rt.moved = true
+			for subtree := int(shard.First); subtree <= int(shard.Last); subtree++ {
+				d.owners[subtree] = rt
+			}
 		}
-		leader := leaderOf(replicas[rt.shard])
-		d.followLeader(rt, leader.target())
-		rt.catchingUp = leader.CatchingUp
-		rt.share.follow(leader, d.now)
-		d.followReaders(rt, replicas[rt.shard])
-		if isolated && !d.leaderless(rt) { // no election will bring it a leader
-			rt.leaderSeen, rt.moved = d.now-electionWait-1, true
+		if changes := rt.reports.changes.Load(); all || rt.moved || changes != rt.changes || d.now-rt.followedAt >= sweepEvery {
+			rt.changes, rt.followedAt = changes, d.now
+			d.followShard(rt, isolated)
 		}
 		moved = moved || rt.moved
 	}
@@ -71,6 +72,21 @@ func (d *Dispatcher) reroute() {
 	d.releaseHeld()
 }
 
+func (d *Dispatcher) followShard(rt *route, isolated bool) {
+	var replicas []Report
+	if !isolated {
+		replicas = d.view.Nodes.appendLive(make([]Report, 0, roster.MaxReplicas), rt.reports)
+	}
+	leader := leaderOf(replicas)
+	d.followLeader(rt, leader.target())
+	rt.catchingUp = leader.CatchingUp
+	rt.share.follow(leader, d.now)
+	d.followReaders(rt, replicas)
+	if isolated && !d.leaderless(rt) { // no election will bring it a leader
+		rt.leaderSeen, rt.moved = d.now-electionWait-1, true
+	}
+}
+
 func (d *Dispatcher) routeTo(shard uint16) *route {
 	for _, rt := range d.routes {
 		if rt.shard == shard {
@@ -78,7 +94,7 @@ func (d *Dispatcher) routeTo(shard uint16) *route {
 		}
 	}
 	rt := &route{
-		shard: shard, leaderSeen: d.now, advancedAt: d.now, servedAt: d.now, servedUpTo: d.now, copiedAt: d.now,
+		shard: shard, reports: d.view.Nodes.shard(shard), leaderSeen: d.now, advancedAt: d.now, servedAt: d.now, servedUpTo: d.now, copiedAt: d.now,
 		spends:  pipe{window: spendWindow, maxBatch: wire.MaxEntrySpends},
 		lookups: pipe{window: lookupWindow, maxBatch: maxLookupBatch, path: d.newPath()},
 		owed:    pipe{window: owedWindow, maxBatch: maxLookupBatch, path: d.newPath()},

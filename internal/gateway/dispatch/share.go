@@ -34,6 +34,7 @@ func (n *Nodes) noteShare(name string, parts uint16) {
 	defer n.mu.Unlock()
 	if r := n.reports[name]; r != nil {
 		r.share, r.shareUntil = min(parts, wire.WholeShare), n.clock.Elapsed()+shareLife
+		n.changed(r)
 	}
 }
 

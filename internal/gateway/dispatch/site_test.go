@@ -67,7 +67,7 @@ func TestLookupsGoToANearReplicaWhileItKeepsUp(t *testing.T) {
 		view.Handle(nodeIn(site, roster.Aggregator, i), &wire.Status{Ready: true})
 	}
 	d, rt := &Dispatcher{view: view, now: host.now, readers: map[uint32]*reader{}}, new(route)
-	d.followReaders(rt, view.Nodes.byShard()[0])
+	d.followReaders(rt, view.Nodes.appendLive(nil, view.Nodes.shard(0)))
 	want := func(when string, near bool) {
 		t.Helper()
 		if got := d.bestReader(rt, false).Node; (got.Site == "c") != near {

@@ -18,15 +18,13 @@ import (
 // InTouch reports whether five certifiers that were polled lately have locked no round after the gateway's newest.
 // Not to have heard of one is not enough, as a link can break between a round's votes and its announcement.
 // Any five share three seats with the five that lock a round, and one of those three is honest.
-func (v *View) InTouch() bool { return v.inTouchWithin(downAfter) }
-
-func (v *View) inTouchWithin(window time.Duration) bool {
-	since := v.host.Elapsed() - window
-	level := v.Nodes.level(v.Chain.Tip().Newest.Round(), since)
+func (v *View) InTouch() bool {
+	newest := v.Chain.Tip().Newest.Round()
 	if v.Mirror { // its replicas answer polls only while new rounds reach it
-		return len(level) > 0
+		return len(v.Nodes.level(newest, v.host.Elapsed()-downAfter)) > 0
 	}
-	return unlocked(level, since) >= proof.Quorum
+	_, unlocked := v.Nodes.countSeats(newest, downAfter)
+	return unlocked >= proof.Quorum
 }
 
 // mayConfirm reports whether a lookup has a chance of being confirmed. It is InTouch, with time for a
@@ -35,20 +33,29 @@ func (v *View) mayConfirm() bool {
 	if v.Mirror {
 		return v.InTouch()
 	}
-	return len(v.Nodes.Live(isCertifier)) >= proof.Quorum && v.inTouchWithin(confirmWait)
+	up, unlocked := v.Nodes.countSeats(v.Chain.Tip().Newest.Round(), confirmWait)
+	return min(up, unlocked) >= proof.Quorum
+}
+
+// countSeats counts the certifiers that are up, and those that had locked no round after newest when they were polled within a window.
+func (n *Nodes) countSeats(newest uint64, window time.Duration) (up, unlocked int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := n.clock.Elapsed()
+	for _, r := range n.seats {
+		r.certified.reach(newest)
+		r.possible.reach(newest)
+		if r.up(now) {
+			up++
+		}
+		if r.certified.levelSince(now-window) && r.possible.levelSince(now-window) {
+			unlocked++
+		}
+	}
+	return up, unlocked
 }
 
 func isCertifier(r *Report) bool { return r.Node.Role == roster.Certifier }
-
-// unlocked counts the certifiers that had locked no round after the gateway's newest, when they were polled later than since.
-func unlocked(level []Report, since Instant) (n int) {
-	for i := range level {
-		if r := &level[i]; isCertifier(r) && r.possible.levelSince(since) {
-			n++
-		}
-	}
-	return n
-}
 
 // LikelyInTouch is InTouch with three certifiers taken at their word, so that it lasts through a long pause. That is enough to
 // give out the newest round, which is certified in any case, but not to deny anything. If they have locked a round that was
@@ -65,7 +72,8 @@ func (v *View) LikelyInTouch() bool {
 		}
 	}
 	const others = proof.CommitteeSize - proof.Quorum
-	return unlocked(level, since) > others || led && (heard > others || tip.cameSince(since))
+	_, unlocked := v.Nodes.countSeats(tip.Newest.Round(), downAfter)
+	return unlocked > others || led && (heard > others || tip.cameSince(since))
 }
 
 func followers(reports []Report, leader string, since Instant) (n int) {

@@ -36,7 +36,7 @@ type View struct {
 
 // NewView returns a view that knows only the network's genesis.
 func NewView(network *proof.Network, shape proof.Shape, host Host, log *slog.Logger) (*View, error) {
-	v := &View{network: network.ID, round: network.RoundLength, Nodes: &Nodes{clock: host, reports: map[string]*Report{}, beats: map[string]beat.Grid{}}, host: host, log: log}
+	v := &View{network: network.ID, round: network.RoundLength, Nodes: &Nodes{clock: host, reports: map[string]*Report{}, shards: map[uint16]*shardReports{}, beats: map[string]beat.Grid{}}, host: host, log: log}
 	v.absences.awaited, v.absences.spare = newAbsenceSet(), newAbsenceSet()
 	v.roster.Store(new(roster.Roster))
 	v.Judge = trust.New(proof.NewShapedVerifier(network, shape), v.roster.Load)
@@ -48,22 +48,25 @@ func NewView(network *proof.Network, shape proof.Shape, host Host, log *slog.Log
 	return v, nil
 }
 
-// Handle takes the messages that announce a round, tell of a node or bring absence proofs, answers probes, and ignores others.
-func (v *View) Handle(from roster.Node, m any) {
+// Handle takes the messages that announce a round, tell of a node or bring absence proofs, and ignores others.
+// It returns whether the dispatchers should Reroute.
+func (v *View) Handle(from roster.Node, m any) (news bool) {
 	switch m := m.(type) {
 	case *wire.Status:
-		v.Nodes.report(from, *m)
+		news = v.Nodes.report(from, *m)
 		v.poll(from)
+		return news
 	case *wire.PollAnswer:
 		v.Nodes.notePoll(from.Name, *m, v.Chain.Tip().Newest.Round())
 		v.Nodes.noteBeats(from.Name, m, v.round)
 		v.takeStatement(from, m)
-	case *wire.Probe:
-		v.host.Send(from.Name, &wire.ProbeAnswer{})
+		return from.Role == roster.Certifier || v.Mirror // a replica's answer can wait for the sweep
 	case *wire.Absences:
 		v.takeAbsences(m)
+		return false
 	case *wire.Carried:
 		v.takeCarried(m)
+		return false
 	case *wire.Flooded:
 		v.Nodes.noteShare(from.Name, m.Share)
 	case *wire.Disconnected:
@@ -77,6 +80,7 @@ func (v *View) Handle(from roster.Node, m any) {
 		v.Chain.followEpoch()
 		v.noteFailure(from, v.Chain.learn(m.Round))
 	}
+	return true
 }
 
 // noteFailure logs a false round. One that only lacks the seats' word is left to CatchUp.
