@@ -157,7 +157,7 @@ func TestALyingGatewayCannotKeepTheLeadMoving(t *testing.T) {
 	n := newNetworkOf(t, simloop.Options{Shards: 1, Gateways: 2})
 	var liar *simloop.Node
 	liar = n.AddStub(roster.GatewayName(1), func(from roster.Node, m any) {
-		if _, ok := m.(*wire.Probe); ok && from.Name != n.leader(0) {
+		if _, ok := m.(*wire.Status); ok && from.Name != n.leader(0) {
 			liar.Env.Send(from.Name, &wire.ProbeAnswer{})
 		}
 	})
