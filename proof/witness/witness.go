@@ -156,8 +156,8 @@ func (r *Round) advance(s uint8, before, after proof.Hash, leaves []proof.Leaf, 
 		return errors.New("the step does not start where the one before ended")
 	}
 	r.After[s], r.begun[s], r.ended[s] = after, true, !more
-	if earlier := r.earlier[s]; more && len(leaves) > 0 { // the walk has refused any ID that is in both
-		r.earlier[s], _ = insert.Merge(make([]proof.Leaf, 0, len(earlier)+len(leaves)), earlier, leaves)
+	if more {
+		r.earlier[s] = insert.MergeInto(r.earlier[s], leaves) // the walk has refused any ID that is in both
 	}
 	return nil
 }

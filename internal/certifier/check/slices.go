@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier/check/carry"
@@ -180,9 +179,8 @@ func (c *Checker) startPart(s *shard) bool {
 			var used []slots
 			var leaves []proof.Leaf
 			var err error
-			carried := !b.checked.dropped
 			c.run(func() {
-				leaves, err = checkPart(b.tree, p.SlicePart, entries, carried)
+				leaves, err = checkPart(b.tree, p.SlicePart, entries)
 				if err == nil {
 					used = slotsUsed(p.SlicePart, entries)
 				}
@@ -207,15 +205,9 @@ func (c *Checker) startPart(s *shard) bool {
 	return false
 }
 
-var leafBuffers = sync.Pool{New: func() any { return new([]proof.Leaf) }}
-
-// checkPart is a job. It takes the part's subtrees one step further, and returns its leaves if they are wanted.
-func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry, wanted bool) (kept []proof.Leaf, err error) {
-	buffer := leafBuffers.Get().(*[]proof.Leaf)
-	defer leafBuffers.Put(buffer)
-	count := len(m.Refs) / wire.RefSize
-	*buffer = slices.Grow((*buffer)[:0], count)
-	leaves := (*buffer)[:count]
+// checkPart is a job. It takes the part's subtrees one step further, and returns its leaves.
+func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) ([]proof.Leaf, error) {
+	leaves := make([]proof.Leaf, len(m.Refs)/wire.RefSize)
 	for i := range leaves {
 		index, slot := m.Ref(i)
 		e := entries[index-m.Base]
@@ -227,10 +219,7 @@ func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry, wanted
 		}
 		leaves[i] = proof.Leaf{ID: e.bindings[slot].id, Payload: e.bindings[slot].payload, Round: m.Round}
 	}
-	if wanted {
-		kept = slices.Clone(leaves)
-	}
-	return kept, round.Step(m.PartFirst, m.PartLast, leaves, m.Data, true) // any step may have another after it
+	return leaves, round.Step(m.PartFirst, m.PartLast, leaves, m.Data, true) // any step may have another after it
 }
 
 // reject drops a build that has a bad part, and the entries that the part used:

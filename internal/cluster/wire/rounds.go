@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -76,7 +77,7 @@ func (a *PollAnswer) Highest() uint64 { return max(a.Round, a.Unsure) }
 
 // Sign makes the answer a statement of the seat with this key, in the answer's epoch.
 func (a *PollAnswer) Sign(network proof.Hash, key ed25519.PrivateKey) {
-	a.Signature = proof.Signature(ed25519.Sign(key, proof.ConfirmMessage(network, a.Epoch, a.Root, a.Highest())))
+	a.Signature = signing.Sign(key, proof.ConfirmMessage(network, a.Epoch, a.Root, a.Highest()))
 }
 
 // AnyRound is the PollAnswer.Unsure of a certifier that can rule out no round.

@@ -111,6 +111,19 @@ func Merge(dst, many, few []proof.Leaf) (_ []proof.Leaf, ok bool) {
 	return append(dst, many...), true
 }
 
+// MergeInto is Merge in the memory of many, which grows as for append. No ID may be in both.
+func MergeInto(many, few []proof.Leaf) []proof.Leaf {
+	unmoved := len(many)
+	many = append(many, few...)
+	for i := len(few) - 1; i >= 0 && len(many) > len(few); i-- {
+		for ; unmoved > 0 && Less(&few[i].ID, &many[unmoved-1].ID); unmoved-- {
+			many[unmoved+i] = many[unmoved-1]
+		}
+		many[unmoved+i] = few[i]
+	}
+	return many
+}
+
 // Before returns how many leaves at the front of a list in ID order come before
 // an ID. It is for a cursor, which seldom has far to go.
 func Before(leaves []proof.Leaf, id *proof.Hash) (n int) {

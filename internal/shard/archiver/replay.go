@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/hashbatch"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/proof"
@@ -53,6 +54,7 @@ func (v view) added(parent, round chain.Round) ([]candidate, error) {
 // from span's position up to an index, in ID order.
 func (v view) candidates(span ledger.Span, upTo, round uint64) ([]candidate, error) {
 	var logged []candidate
+	var ids []proof.Hash
 	for after := span.Index; after < upTo; {
 		entries, err := v.Log.Read(after, upTo)
 		switch {
@@ -64,8 +66,12 @@ func (v view) candidates(span ledger.Span, upTo, round uint64) ([]candidate, err
 			return nil, fmt.Errorf("entry %d of the log cannot be read yet", after+1)
 		}
 		for _, e := range entries {
-			for _, spend := range ledger.Offered(e.Data, round).All() {
-				if id := spend.StateID(); span.Has(id[0]) {
+			offered := ledger.Offered(e.Data, round)
+			count, _ := offered.Count()
+			ids = slices.Grow(ids[:0], count)[:count]
+			hashbatch.StateIDs(offered, ids)
+			for slot, spend := range offered.All() {
+				if id := ids[slot]; span.Has(id[0]) {
 					logged = append(logged, candidate{id, spend})
 				}
 			}

@@ -3,9 +3,9 @@
 package edwards
 
 import (
-	"crypto/rand"
-	"encoding/binary"
+	crand "crypto/rand"
 	"hash/maphash"
+	"math/rand/v2"
 )
 
 // MaxBatch is the most signatures that a Verifier holds.
@@ -46,7 +46,8 @@ type Verifier struct {
 	signatures  [MaxBatch]signature // those that Add did not refuse at once
 	kept, added int
 	messageSize int
-	random      [16 * MaxBatch]byte
+	random      rand.ChaCha8 // a cryptographic generator, keyed afresh by the system for each batch
+	randomKey   [32]byte
 }
 
 // keySum is the multiplier of one key, summed over its signatures.
@@ -136,7 +137,8 @@ func (v *Verifier) prepare() []signature {
 		v.hasher.challenges(v.signatures[v.kept-rest:v.kept], v.messageSize)
 	}
 	v.decoder.decode(v.rows[2:], v.onCurve[1:], v.encoded[1:v.points], v.xs[1:])
-	_, _ = rand.Read(v.random[:16*v.kept]) // never fails
+	_, _ = crand.Read(v.randomKey[:]) // never fails
+	v.random.Seed(v.randomKey)
 
 	n := 0
 	for i := range v.kept {
@@ -144,7 +146,7 @@ func (v *Verifier) prepare() []signature {
 		if !v.onCurve[s.r] || !v.onCurve[s.key] {
 			continue
 		}
-		s.z = coefficient{binary.LittleEndian.Uint64(v.random[16*i:]), binary.LittleEndian.Uint64(v.random[16*i+8:])}
+		s.z = coefficient{v.random.Uint64(), v.random.Uint64()}
 		if n != i {
 			v.signatures[n] = *s
 		}

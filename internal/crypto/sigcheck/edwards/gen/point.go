@@ -134,12 +134,15 @@ func (k curve[E]) addRows() {
 	c, q := k.completed(space), space.Offset(pointSize)
 	k.gatherRows(q)
 
-	a, b := k.mul(p.minus, k.at(q)), k.mul(p.plus, k.at(q.Offset(elementSize)))
+	a, b := k.mulTwo(p.minus, k.at(q), p.plus, k.at(q.Offset(elementSize)))
 	cc := k.mul(p.t, k.at(q.Offset(2*elementSize)))
 	k.butterfly(c.e, c.h, b, a)
 	k.butterfly(c.f, c.g, k.add(p.z, p.z), cc)
-	k.finish(p, c)
-	k.finishT(p, c)
+	y, x := k.mulTwo(c.h, c.g, c.e, c.f)
+	k.butterfly(p.minus, p.plus, y, x)
+	t, z := k.mulTwo(c.e, c.h, c.f, c.g)
+	k.store(p.t, k.carry(t))
+	k.store(p.z, k.carry(z))
 }
 
 // addPoints adds two points in 9 multiplications.
