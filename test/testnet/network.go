@@ -95,7 +95,7 @@ func (n *Network) File() string { return filepath.Join(n.Folder(), "network.json
 // Path names a file beside the network's folder.
 func (n *Network) Path(name string) string { return filepath.Join(n.Dir, name) }
 
-// Adopt starts the node folders that are new, or have a new key, and returns their nodes.
+// Adopt starts the node folders that are new, or have a new key or address, and returns their nodes.
 func (n *Network) Adopt() (started []*Node) {
 	files, _ := filepath.Glob(filepath.Join(n.Folder(), "*-*", "config.json")) // the pattern is valid
 	for _, file := range files {
@@ -103,7 +103,7 @@ func (n *Network) Adopt() (started []*Node) {
 		if data, err := os.ReadFile(file); err != nil || json.Unmarshal(data, node) != nil {
 			continue // a move is replacing it
 		}
-		if known := n.nodes[node.Name]; known == nil || known.Key != node.Key {
+		if known := n.nodes[node.Name]; known == nil || known.Key != node.Key || known.Address != node.Address {
 			if known != nil {
 				known.AwaitExit()
 			}

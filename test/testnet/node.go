@@ -17,10 +17,11 @@ const (
 
 // Node is one node's folder, and the latest process that was started in it.
 type Node struct {
-	Name  string `json:"name"`
-	Key   string `json:"public_key"`
-	Admin string `json:"admin_listen"`
-	Dir   string `json:"-"`
+	Name    string `json:"name"`
+	Key     string `json:"public_key"`
+	Address string `json:"listen"`
+	Admin   string `json:"admin_listen"`
+	Dir     string `json:"-"`
 
 	network *Network
 	process process.Process // it stops when its input closes, so it cannot outlive the test

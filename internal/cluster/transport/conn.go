@@ -151,11 +151,11 @@ func sharePort(_, _ string, raw syscall.RawConn) error {
 }
 
 // greet is the accepting side of dial.
-func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
+func (t *Transport) greet(s *socket, guest *lobby.Guest) (*conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, silenceLimit)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	c := &conn{socket: newSocket(raw)}
+	defer context.AfterFunc(ctx, func() { s.Close() })()
+	c := &conn{socket: s}
 	c.socket.near.Store(true) // until it has shown its key
 	var serverName string
 	var introducing bool

@@ -11,7 +11,7 @@ func greetNext(t *Transport, listener net.Listener) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.greet(raw, t.door.enter(raw))
+	return t.greet(newSocket(raw), t.door.enter(raw))
 }
 
 // fromHost is a connection that only has an address and can be closed.

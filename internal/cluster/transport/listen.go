@@ -39,8 +39,9 @@ func (t *Transport) accept(listener net.Listener) {
 
 // attend runs an accepted connection from its handshake to its end.
 func (t *Transport) attend(raw net.Conn, guest *lobby.Guest) {
-	defer raw.Close()
-	c, err := t.greet(raw, guest)
+	socket := newSocket(raw)
+	defer socket.Close() // and not raw, as a fault control may still hold the last reply
+	c, err := t.greet(socket, guest)
 	guest.Leave()
 	if errors.Is(err, errOtherVersion) {
 		t.reject("version", raw.RemoteAddr().String(), err)

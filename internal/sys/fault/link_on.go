@@ -16,6 +16,8 @@ const (
 	packetSize = 1 << 10
 	// maxInTransit bounds the writes that one slow connection holds, as a TCP window would.
 	maxInTransit = 256
+	// closeMargin lets a busy machine write the last parcel before the close that follows it.
+	closeMargin = 50 * time.Millisecond
 )
 
 // direction is one way of the process's link, which all of its connections share.
@@ -137,8 +139,16 @@ func (l *link) deliver() {
 	}
 }
 
-// Close loses what is still underway.
+// Close loses what link.slow still holds. Distance alone loses nothing, so with site.far the close arrives after the data.
 func (l *link) Close() error {
+	if far := Delay("site.far"); far > 0 && l.isFar != nil && l.isFar() {
+		time.AfterFunc(far+closeMargin, func() { _ = l.closeNow() }) // its caller has gone on
+		return nil
+	}
+	return l.closeNow()
+}
+
+func (l *link) closeNow() error {
 	l.hangUp()
 	return l.cutConn.Close()
 }
