@@ -39,6 +39,7 @@ type election struct {
 	standIn     bool
 	longerUntil time.Duration // a peer waits for entries that it has
 	leaderless  time.Duration // when the last leader was lost
+	heardAt     time.Duration // when a leader last was, until TakeVacancy
 	silence     int           // ticks since the leader was heard
 	leaderMark  uint64        // the mark that it last gave
 	notBefore   time.Duration // of the next campaign
@@ -85,6 +86,14 @@ func (l *Log) firstWait() time.Duration {
 // jittered is d and up to as much again.
 func (l *Log) jittered(d time.Duration) time.Duration {
 	return d + time.Duration(l.env.Rand().Int64N(int64(d)))
+}
+
+// TakeVacancy returns, once, how long ago a replica that now leads last heard its predecessor.
+func (l *Log) TakeVacancy() (vacancy time.Duration) {
+	if e := &l.election; e.heardAt != 0 {
+		vacancy, e.heardAt = l.env.Elapsed()-e.heardAt, 0
+	}
+	return vacancy
 }
 
 // Fit reports whether this replica may stand for election. If a leader is not, its host should yield.

@@ -30,7 +30,7 @@ func (l *Log) fromLeader(m *pb.Message, mark uint64) {
 		l.forgetLeader()
 		return
 	}
-	e.silence, e.leaderMark, e.notBefore = 0, mark, 0
+	e.silence, e.heardAt, e.leaderMark, e.notBefore = 0, l.env.Elapsed(), mark, 0
 	l.repair.short = proof.Position{} // a leader holds all that was marked
 	if c := e.campaign; c != nil && c.candidacy == nil && c.ping == 0 {
 		e.campaign = nil
