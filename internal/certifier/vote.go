@@ -20,10 +20,22 @@ const maxHeld = ballot.MaxAncestors + 1
 func (c *Certifier) reply(open *ballot.Open) ballot.Reply {
 	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli(), Honours: c.honoured(), Holds: c.holds()}
 	r.Unable, r.Unsure = c.unable(r.Holds), !c.knowsItsLock()
+	r.Keeps = c.keeps()
 	if next := c.env.Roster().Committee(); next != c.voter.Epoch.Committee && c.cfg.Approved(c.voter.Epoch.Number, next) {
 		r.Approves = next.Hash()
 	}
 	return r
+}
+
+// keeps is ballot.Reply.Keeps.
+func (c *Certifier) keeps() uint64 {
+	newest := c.latestRound().Header.Round
+	for n := newest; n > 0 && n+ballot.MaxAncestors >= newest; n-- {
+		if !c.recent.Has(n) {
+			return 0
+		}
+	}
+	return newest
 }
 
 // sign sends the ballot's owner the answer that carries out's signatures, once
@@ -151,15 +163,17 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 }
 
 func (c *Certifier) onCommit(from roster.Node, m *ballot.Commit) {
+	kept := c.keeps()
 	for _, round := range m.Certified[:min(len(m.Certified), maxHeld)] {
+		kept = max(kept, round.Header.Round)
 		_ = c.learnRound(&round) // the vote rests on the lock, and not on believing this
 		c.keepAnyway(round)
 	}
 	// The new lock leaves out the rounds that are certified, so they go to the disk first.
-	c.recent.WhenSaved(func() { c.commit(from, m) })
+	c.recent.WhenSaved(func() { c.commit(from, m, kept) })
 }
 
-func (c *Certifier) commit(from roster.Node, m *ballot.Commit) {
+func (c *Certifier) commit(from roster.Node, m *ballot.Commit, kept uint64) {
 	if c.store.closed {
 		return
 	}
@@ -167,23 +181,21 @@ func (c *Certifier) commit(from roster.Node, m *ballot.Commit) {
 	if !heeded {
 		return
 	}
-	round := m.Prepared.Block.Header.Round
-	if err := c.voter.Epoch.CheckEndorsement(&m.Prepared, c.env.Roster()); err != nil {
-		c.refuse(round, err)
-		return
-	}
-	vote := c.lockVote
+	var err error
 	if len(m.Locked) > 0 {
-		vote = c.commitVote
+		err = c.commitVote(m, kept)
+	} else {
+		err = c.lockVote(m)
 	}
-	if err := vote(m); err != nil {
-		c.refuse(round, err)
-		return
+	if err != nil {
+		c.refuse(m.Prepared.Block.Header.Round, err)
 	}
-	c.settle(m.Prepared.Block)
 }
 
 func (c *Certifier) lockVote(m *ballot.Commit) error {
+	if err := c.voter.Epoch.CheckEndorsement(&m.Prepared, c.env.Roster()); err != nil {
+		return err
+	}
 	out, err := c.voter.Lock(m.Open.Ballot, &m.Prepared)
 	if err != nil {
 		return err
@@ -192,19 +204,17 @@ func (c *Certifier) lockVote(m *ballot.Commit) error {
 		c.rejoining.noteLock(m.Prepared.Rank()) // only now is the lock on the disk
 		return &ballot.LockVote{Reply: r, Round: m.Prepared.Block.Header.Round, Signature: s[0]}
 	})
+	c.settle(m.Prepared.Block)
 	return nil
 }
 
-func (c *Certifier) commitVote(m *ballot.Commit) error {
+func (c *Certifier) commitVote(m *ballot.Commit, kept uint64) error {
 	statements, err := c.voter.Epoch.Commit(m.Open.Ballot, &m.Prepared, m.Locked)
 	if err != nil {
 		return err
 	}
 	c.rejoining.noteCommit(m.Prepared.Rank())
-	vote := &ballot.CommitVote{Reply: c.reply(c.open), Round: m.Prepared.Block.Header.Round, Signatures: c.signatures(statements)}
-	for _, certified := range m.Certified {
-		vote.Kept = max(vote.Kept, certified.Header.Round)
-	}
+	vote := &ballot.CommitVote{Reply: c.reply(c.open), Round: m.Prepared.Block.Header.Round, Signatures: c.signatures(statements), Kept: kept}
 	c.env.Send(c.open.Owner, vote)
 	return nil
 }

@@ -177,6 +177,14 @@ func randomFaults(t *testing.T, seed uint64) (trace uint64) {
 			p.Delay, p.Duplicates = n.Draw(simloop.Span{Max: 1500 * ms}), n.Rand().IntN(2)
 		}
 	}
+	var replace func() // one that has stepped down, as the seats would have it be if a shard were marking
+	replace = func() {
+		if n.After(ballot.LeaseTime, replace); n.sequencer.stopped {
+			n.candidates[n.leader.Name].stand()
+			n.sequencer = n.candidates[n.leader.Name].sequencer
+		}
+	}
+	replace()
 	for range 20 {
 		n.Run(n.Draw(simloop.Span{Max: 1200 * ms}))
 		n.misbehave()

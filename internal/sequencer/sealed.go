@@ -159,15 +159,28 @@ func (s *Sequencer) commit(r *sealedRound) {
 	fault.Point("sequencer.kill.committing")
 }
 
+// sendCommit asks for lock votes, or once five are in for commit votes. Each seat is sent only the certified rounds that it lacks.
 func (s *Sequencer) sendCommit(r *sealedRound) {
-	m := *r.commit
-	m.Certified = s.recent
-	if r.commitVotes == nil {
-		s.sendExcept(r.lockVotes.Voted, &m)
-		return
+	request, done := *r.commit, r.lockVotes.Voted
+	if r.commitVotes != nil {
+		request.Prepared, request.Locked = r.prepared.Headers(), r.lockVotes.Votes(0)[:proof.Quorum]
+		done = r.commitVotes.Voted & s.keepers()
 	}
-	m.Locked = r.lockVotes.Votes(0)
-	s.sendExcept(r.commitVotes.Voted&s.keepers(), &m)
+	for _, n := range s.env.Roster().Certifiers() {
+		m := request
+		m.Certified = above(s.recent, s.attempt.keeps[n.Index])
+		if !done.Has(n.Index) {
+			s.env.Send(n.Name, &m)
+		}
+	}
+}
+
+// above returns those of some rounds, which are in order, that come after a number.
+func above(rounds []chain.Round, number uint64) []chain.Round {
+	for len(rounds) > 0 && rounds[0].Header.Round <= number {
+		rounds = rounds[1:]
+	}
+	return rounds
 }
 
 func (s *Sequencer) onLockVote(from roster.Node, m *ballot.LockVote) {

@@ -86,6 +86,7 @@ type Sequencer struct {
 	due           bool // a tick has passed since the last close
 	nextTick      time.Duration
 	pulses        pulses
+	lastCensus    *census
 	handoverAfter time.Duration // a failed handover is not tried again before this
 	heldBackUntil time.Duration // until then, headers are dated to suit the slowest clock
 	lies          lies

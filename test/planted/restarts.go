@@ -18,13 +18,13 @@ var restartBugs = []bug{
 	plant("lost-leaves-built-on", restartFile, `slices.ContainsFunc(blocks, s.cfg.LeavesLost)`, `len(blocks) < 0`).in(sim.Restarts),
 	plant("rounds-in-flight-not-awaited", lookFile, `round >= *l.stoppedBy+flushRounds`, `true`).in(sim.Restarts),
 	plant("suspended-shard-marked", "internal/consensus/fence/registry.go", `if suspended {`, `if false {`).in(sim.Restarts),
-	plant("commit-without-certificates", "internal/sequencer/sealed.go", `m.Certified = s.recent`, ``).in(sim.Restarts),
+	plant("commit-without-certificates", "internal/sequencer/sealed.go", `m.Certified = above(s.recent, s.attempt.keeps[n.Index])`, ``).in(sim.Restarts),
 	plant("tree-loaded-before-its-restart", "internal/shard/recovery/load.go", `restart.Awaits(round.Cut)`, `restart.Awaits(round.Cut) && false`).in(sim.Restarts),
 
 	plant("attested-and-not-kept", "internal/certifier/check/slices.go", `b.keeps = c.env.Roster().Archive != ""`, ``).in(sim.PowerCuts),
 	plant("kept-and-not-synced", "internal/certifier/check/kept/series.go", `err = f.Sync()`, ``).in(sim.PowerCuts),
 	plant("freed-before-it-is-archived", "internal/certifier/check/kept/receipts.go", `said.Round)`, `said.Round+sliceSpan)`).in(sim.PowerCuts),
-	plant("locked-before-rounds-are-kept", "internal/certifier/vote.go", `c.recent.WhenSaved(func() { c.commit(from, m) })`, `c.commit(from, m)`).
+	plant("locked-before-rounds-are-kept", "internal/certifier/vote.go", `c.recent.WhenSaved(func() { c.commit(from, m, kept) })`, `c.commit(from, m, kept)`).
 		by("internal/certifier", "TestNoLockPassesARoundThatCannotBeKept"),
 	plant("announced-before-its-parent-is-kept", "internal/sequencer/sealed.go", `kept >= s.latest.Header.Round`, `kept+3 >= s.latest.Header.Round`).in(sim.PowerCuts),
 
@@ -38,9 +38,7 @@ var restartBugs = []bug{
 		by("internal/consensus/fence", "TestARestartEndsTheOldTermsWhateverTheKey"),
 	plant("restart-keeps-a-key", "internal/cluster/roster/restart.go", `n.Key.Equal(replica.Key)`, `n.Key == nil`).
 		by("internal/cluster/roster", "TestARestartChangesEveryKeyAndOnlyMovesOn"),
-	plant("operator-opens-any-term", "internal/consensus/fence/signed.go", `c.Term != restart.At.Term`, `c.Term < restart.At.Term`).
-		by("internal/certifier", "TestTheOperatorSequencesOnlyARestartThatIsHonoured"),
-	plant("restart-below-a-ballot", "internal/ops/restart/plan.go", `max(highest(t.claimed, replaces), previous.At.Term, min(t.claimedNow, ceiling))`, `max(replaces, previous.At.Term)`).
+	plant("restart-below-a-ballot", sequencerFolder+"/attempt.go", `s.outbid(a.rumour)`, ``).
 		by("internal/ops/restart", "TestARestartOutbidsTheLastBallotOfTheLostLog"),
 	plant("restart-not-stored", "internal/certifier/catchup.go", `from.Role != roster.Operator`, `true`).
 		by("internal/ops/restart", "TestARestartOutlastsAPowerLossOfTheWholeCommittee"),

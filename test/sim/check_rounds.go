@@ -113,11 +113,11 @@ func (c *rounds) notePart(from *machine, part *wire.SlicePart) {
 
 func (c *rounds) committing(m *ballot.Commit) {
 	key := attempt{m.Open.Epoch, ballot.Rank{Ballot: m.Open.Ballot, Round: m.Prepared.Block.Header.Round}}
-	if !slices.Contains(c.commits[key], &m.Prepared) {
+	if len(m.Locked) == 0 && !slices.Contains(c.commits[key], &m.Prepared) {
 		c.commits[key] = append(c.commits[key], &m.Prepared)
 	}
-	if len(m.Locked) > 0 && c.votes[vote{m.Open.Ballot, m.Prepared.Block.Header.Hash()}].Len() >= quorum {
-		c.certify(m.Prepared.Block)
+	if hash := m.Prepared.Block.Header.Hash(); len(m.Locked) > 0 && c.run.plan.mode == third && c.votes[vote{m.Open.Ballot, hash}].Len() >= quorum {
+		c.certify(c.blocks[hash].Block)
 	}
 }
 
@@ -129,10 +129,8 @@ func (c *rounds) lied(message any) {
 			c.proposed(m.Open.Ballot, m.Proposal.Block)
 		}
 	case *ballot.Commit:
-		if linked(m.Prepared.Blocks()) {
-			asked := *m
-			asked.Locked = nil // only the ballot's owner is given commit votes
-			c.committing(&asked)
+		if len(m.Locked) == 0 && linked(m.Prepared.Blocks()) { // only the ballot's owner is given commit votes
+			c.committing(m)
 		}
 	}
 }

@@ -92,9 +92,10 @@ type Prepare struct {
 type Commit struct {
 	Open     Open
 	Prepared Prepared
-	// Locked are five lock votes for Prepared, which show that it can no longer be abandoned.
+	// Locked are five lock votes for Prepared, which show that it can no longer be abandoned. With them, its Headers are enough.
 	Locked []proof.Vote `cbor:",omitempty"`
-	// Certified are the last few rounds before it. If the sequencer is lost, whoever holds a lock
+	// Certified are the last few rounds before it, less those that the seat Keeps.
+	// If the sequencer is lost, whoever holds a lock
 	// must also hold the certificates that it stands on: they cannot be made again.
 	Certified []chain.Round `cbor:",omitempty"`
 }
@@ -129,6 +130,8 @@ type Reply struct {
 	Holds []fence.Hold `cbor:",omitempty"`
 	// Unable lists those of their shards that its seat cannot attest for. Their holds do not run out.
 	Unable []uint16 `cbor:",omitempty"`
+	// Keeps is the newest certified round that it has with the MaxAncestors before it, or zero.
+	Keeps uint64 `cbor:",omitempty"`
 	// Unsure says that its data is empty, restored or copied, so it may have forgotten a promise or a lock.
 	Unsure bool `cbor:",omitempty"`
 }
@@ -160,7 +163,7 @@ type CommitVote struct {
 	Reply
 	Round      uint64
 	Signatures []proof.Signature
-	// Kept is the last of the Commit's Certified rounds. The certifier has synced them.
+	// Kept is the last of the Commit's Certified rounds, or of those that it kept already. The certifier has synced them.
 	Kept uint64
 }
 

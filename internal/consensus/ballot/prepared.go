@@ -42,6 +42,15 @@ func (p *Prepared) isBase() bool { return p.Ballot == proof.Ballot{} }
 // Blocks returns the ancestors and then the block itself.
 func (p *Prepared) Blocks() []chain.Block { return append(slices.Clip(p.Ancestors), p.Block) }
 
+// Headers returns p with only its ballot and headers, which is all that commit votes need. A block's roots take 8 KB.
+func (p *Prepared) Headers() Prepared {
+	bare := Prepared{Ballot: p.Ballot, Block: chain.Block{Header: p.Block.Header}}
+	for _, ancestor := range p.Ancestors {
+		bare.Ancestors = append(bare.Ancestors, chain.Block{Header: ancestor.Header})
+	}
+	return bare
+}
+
 // Above returns the blocks that lead from a certified header up to p's. It
 // returns false if p does not show that it descends from that header, or is it.
 func (p *Prepared) Above(certified proof.Header) ([]chain.Block, bool) {
@@ -69,8 +78,8 @@ func (e Epoch) Stranded(p *Prepared, certified proof.Header) bool {
 // Verify checks a Prepared from anyone: its votes, and that every part of it
 // is what the prepared header commits to.
 func (e Epoch) Verify(p *Prepared) error {
-	if len(p.Ancestors) > MaxAncestors || len(p.Votes) > proof.CommitteeSize {
-		return errors.New("prepare certificate: too many ancestors or votes")
+	if len(p.Votes) > proof.CommitteeSize {
+		return errors.New("prepare certificate: too many votes")
 	}
 	if p.isBase() {
 		if p.Block.Header != e.Base || len(p.Ancestors) > 0 {
@@ -81,17 +90,30 @@ func (e Epoch) Verify(p *Prepared) error {
 	if err := (chain.Round{Block: p.Block, Next: p.Next}).Check(); err != nil {
 		return err
 	}
+	if err := e.checkAncestry(p); err != nil {
+		return err
+	}
+	for _, ancestor := range p.Ancestors {
+		if err := ancestor.Check(); err != nil {
+			return err
+		}
+	}
+	return e.Committee.VerifyVotes(e.PrepareStatement(p.Ballot, p.Block.Header), p.Votes)
+}
+
+// checkAncestry checks that p's header descends from its ancestors' headers.
+func (e Epoch) checkAncestry(p *Prepared) error {
+	if len(p.Ancestors) > MaxAncestors {
+		return errors.New("prepare certificate: too many ancestors")
+	}
 	child := p.Block.Header
 	for _, ancestor := range slices.Backward(p.Ancestors) {
 		if ancestor.Header.Hash() != child.Previous || !e.holds(ancestor.Header) {
 			return fmt.Errorf("prepare certificate: round %d is not an ancestor in this epoch", ancestor.Header.Round)
 		}
-		if err := ancestor.Check(); err != nil {
-			return err
-		}
 		child = ancestor.Header
 	}
-	return e.Committee.VerifyVotes(e.PrepareStatement(p.Ballot, p.Block.Header), p.Votes)
+	return nil
 }
 
 // AsBase returns a certified round as the base of a later ballot. It is for a committee that has

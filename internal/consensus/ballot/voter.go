@@ -231,7 +231,7 @@ func (e Epoch) Commit(b proof.Ballot, p *Prepared, locked []proof.Vote) ([][]byt
 	if err := e.Committee.VerifyVotes(e.LockStatement(b, p.Block.Header), locked); err != nil {
 		return nil, fmt.Errorf("the lock votes: %w", err)
 	}
-	if err := e.Verify(p); err != nil { // the votes say nothing of the ancestors that came with them
+	if err := e.checkAncestry(p); err != nil { // the votes say nothing of the ancestors that came with them
 		return nil, err
 	}
 	return e.CommitStatements(b, p), nil
