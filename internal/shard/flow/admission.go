@@ -115,6 +115,9 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	}
 	c.endCatchingUp(load.Uncertified, now)
 	excuse := c.gauges.Excuse(now).Seconds()
+	if c.judgeCrowd(furthest / round) {
+		excuse = 0
+	}
 	if furthest <= excuse {
 		v.Bottleneck = NoBottleneck
 	}

@@ -67,6 +67,7 @@ func (c *Controller) Admit(n, withheld int, now time.Duration) (int, Bottleneck)
 func (c *Controller) NoteRefused(n int, now time.Duration) {
 	c.demand.note(n, now)
 	c.Settle(n, n, now)
+	c.crowd.spends += n
 }
 
 // Light reports whether so little is offered that a wait shows a stall, and no overload.
@@ -80,7 +81,8 @@ func (c *Controller) little(rate float64, now time.Duration) bool {
 // PutsOff reports whether spends that may not come in are to be sent again, and not refused. They are while nothing shows
 // that the load is too much: it is light, or the shard is untried or catching up. If the wait lasts, their copies make it a flood.
 func (c *Controller) PutsOff(now time.Duration) bool {
-	return c.Light(now) || c.untried(now) || c.gauges.CatchingUp(now) && !c.gauges.Flooded(now)
+	crowded := c.crowd.tooBig && c.bucket.verdict.Rate < c.usual(now)
+	return c.Light(now) || c.untried(now) || c.gauges.CatchingUp(now) && !c.gauges.Flooded(now) && !crowded
 }
 
 // untried reports whether the shard has been so quiet that its usual rate says nothing of its limit. A load

@@ -8,7 +8,7 @@ import "time"
 // and is neither. So from an outage until its backlog is gone, a shard is catching up:
 //
 //   - Admission does not count a wait that the outage explains, and cuts a flood only to the usual traffic.
-//     Short of a flood, a spend that may not come in is sent round again, and not refused.
+//     Short of a flood, a spend that may not come in is sent round again, and not refused. Neither holds for a crowd that is too big.
 //   - The leader keeps the lead although it is slower than an idle follower (package lead).
 //   - A busy shard makes no absence proofs, although few spends come just then.
 //   - Gateways wait for its proofs, and do not have the seats make them (wire.Status).
@@ -61,4 +61,24 @@ func (c *Controller) endCatchingUp(uncertified, now time.Duration) {
 	if up := &c.gauges.catchUp; now-max(up.ended, c.behindAt) > max(uncertified, c.gauges.Excuse(now)) {
 		up.excuse = 0
 	}
+	if !c.CatchingUp(now) {
+		c.crowd = crowd{}
+	}
+}
+
+// crowd is the spends that a pause has refused. Their clients all come back at once, and the impatient
+// ask again for as long as they wait. So a long queue would make its own load, and never go.
+type crowd struct {
+	spends int
+	// tooBig is set once they are over a stall's worth, and have put the shard a round behind. Admission
+	// then excuses no wait: it takes what it has room for, and has refused the rest within seconds.
+	tooBig bool
+}
+
+// judgeCrowd takes how many rounds the furthest stage is behind.
+func (c *Controller) judgeCrowd(behind float64) (tooBig bool) {
+	if behind > 1 && float64(c.crowd.spends) > stallWait*max(c.gauges.throughput, lightLoad) {
+		c.crowd.tooBig = true
+	}
+	return c.crowd.tooBig
 }

@@ -15,6 +15,7 @@ type Controller struct {
 	Screening Screening
 	bucket    bucket
 	demand    demand
+	crowd     crowd
 	marking   marking
 	window    window
 	schedule  schedule
