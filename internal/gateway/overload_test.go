@@ -71,7 +71,7 @@ func TestAnOverloadedShardCostsTheWastefulTheirShareFirst(t *testing.T) {
 			return lookupRequest(i, new(n.Spend(i%50, "bob")).StateID())
 		},
 		"ground IDs": func(_ *gatewaytest.Network, i uint64) *pb.StreamRequest {
-			return lookupRequest(i, proof.Hash{7, byte(i)})
+			return lookupRequest(i, proof.Hash{0: 7, 31: byte(i)})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -86,10 +86,8 @@ func TestAnOverloadedShardCostsTheWastefulTheirShareFirst(t *testing.T) {
 				}
 				time.Sleep(moment)
 				n.Certify()
-				if name == "old lookups" {
-					for range 1001 {
-						n.Certify()
-					}
+				for range map[string]int{"replays": 11, "old lookups": 1001}[name] {
+					n.Certify()
 				}
 				for i := range uint64(1000) {
 					abuser.send(waste(n, 100+i))

@@ -41,6 +41,13 @@ func New(spends int) Table {
 // Grant remembers a spend.
 func (t Table) Grant(key Key) { t.spends.add(key) }
 
+// Revoke forgets a spend.
+func (t Table) Revoke(key Key) {
+	if entry := t.spends.find(key); entry != nil {
+		*entry = 0
+	}
+}
+
 // Use takes one of the asker's passes for a state, and reports whether it had any.
 func (t Table) Use(q Question) bool {
 	if t.spends.find(q.State) == nil {

@@ -119,12 +119,19 @@ func (c *Caller) refuseN(why *pb.Failure, requests int) *pb.Failure {
 // oldAfter is how many rounds after its spend a lookup is likely to need the disk. A state of the genesis needs it from the start.
 const oldAfter = 1000
 
+// retriedFor is how many rounds after its spend a repeat is taken for a retry, and not a replay. When proofs
+// are late, honest clients send many. To count those would get their new spends refused just as the backlog clears.
+const retriedFor = 10
+
 // Note learns from a reply whether the caller's request was a waste of the shard's time, or is to be refunded.
 func (c *Caller) Note(r dispatch.Reply) {
 	var wasted bool
 	switch {
 	case r.Outcome == pb.Outcome_OUTCOME_CERTIFIED || r.Outcome == pb.Outcome_OUTCOME_CONFLICT:
-		wasted = r.Accepted.Deadline == 0 // it was bound before it came
+		if r.Accepted.Deadline == 0 { // it was bound before it came
+			round, _ := spentIn(r.ID, r.Proof)
+			wasted = round == 0 || round+retriedFor < r.Evidence.Round()
+		}
 	case r.Outcome == pb.Outcome_OUTCOME_PROOF:
 		round, spent := spentIn(r.ID, r.Proof)
 		wasted = spent && (round == 0 || round+oldAfter < r.Evidence.Round())
@@ -134,7 +141,7 @@ func (c *Caller) Note(r dispatch.Reply) {
 		c.refund(&r)
 		return
 	}
-	c.Account.Note(r.ID, r.Lookup, wasted)
+	c.Account.Note(r.Lookup, wasted)
 }
 
 // MayAudit returns why the caller may not, or nil.

@@ -23,3 +23,22 @@ func TestAStateOfTheGenesisIsOldInAYoungNetwork(t *testing.T) {
 		t.Fatalf("its reader's waste is %v", waste)
 	}
 }
+
+func TestARetryIsNoWasteButAReplayIs(t *testing.T) {
+	network := chaintest.New("waste", proof.EmptyRoots(), 0)
+	newest, err := proof.NewVerifier(network.Network).VerifyVotes(network.Keys.Sign(proof.Header{Network: network.Network.ID, Round: 100}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	evidence := &dispatch.Round{Certified: newest}
+	for age, wasteful := range map[uint64]bool{5: false, 20: true} {
+		leaf := proof.Leaf{ID: chaintest.Hash("state"), Round: 100 - age}
+		tree, caller := chaintest.NewTree(proof.Standard, []proof.Leaf{leaf}), new(access.Caller)
+		for range 100 {
+			caller.Note(dispatch.Reply{ID: leaf.ID, Outcome: pb.Outcome_OUTCOME_CERTIFIED, Proof: tree.Prove(leaf.ID), Evidence: evidence})
+		}
+		if waste := caller.Account.Waste(false); (waste > 0) != wasteful {
+			t.Errorf("repeats of a spend from %d rounds before give a waste of %v", age, waste)
+		}
+	}
+}

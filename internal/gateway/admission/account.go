@@ -14,6 +14,7 @@ type Account struct {
 	Group *Group
 
 	spends, lookups waste
+	ground          grinding
 	cost            fading // of what it has offered
 }
 
@@ -34,27 +35,36 @@ const (
 )
 
 // Note learns from a shard's answer whether a request was work for nothing new.
-func (a *Account) Note(id proof.Hash, lookup, wasted bool) {
+func (a *Account) Note(lookup, wasted bool) {
 	if lookup {
-		a.lookups.note(id, wasted)
+		a.lookups.note(wasted)
 	} else {
-		a.spends.note(id, wasted)
+		a.spends.note(wasted)
 	}
 	if a.Group != nil {
-		a.Group.all.Note(id, lookup, wasted)
+		a.Group.all.Note(lookup, wasted)
+	}
+}
+
+// NoteArrival takes the state of each request as it arrives.
+func (a *Account) NoteArrival(id *proof.Hash) {
+	a.ground.arrive(id)
+	if a.Group != nil {
+		a.Group.all.NoteArrival(id)
 	}
 }
 
 // Waste is the chance that its next request is wasteful. Reading old states says nothing against a caller's spends.
 func (a *Account) Waste(lookup bool) float64 {
+	share := max(a.spends.share(), a.ground.share())
 	if lookup {
-		return max(a.spends.share(), a.lookups.share())
+		return max(share, a.lookups.share())
 	}
-	return a.spends.share()
+	return share
 }
 
 // Hostile reports that hardly any of its spends are new and true. No replica need be asked before it is refused.
-func (a *Account) Hostile() bool { return a.spends.share() > 0.9 }
+func (a *Account) Hostile() bool { return a.Waste(false) > 0.9 }
 
 func (a *Account) costOf(r *Request) float64 {
 	return float64(r.States) * (1 + (wastedCost-1)*a.Waste(r.Lookup))

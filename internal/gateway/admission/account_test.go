@@ -14,8 +14,8 @@ func stateID(n int) proof.Hash { return sha256.Sum256(fmt.Append(nil, n)) }
 
 func forger() *admission.Account {
 	a := new(admission.Account)
-	for n := range 1000 {
-		a.Note(stateID(n), false, true)
+	for range 1000 {
+		a.Note(false, true)
 	}
 	return a
 }
@@ -24,10 +24,13 @@ func TestWaste(t *testing.T) {
 	var ordinary, grinder, reader admission.Account
 	for n := range 2000 {
 		id := stateID(n)
-		ordinary.Note(id, false, n%10 == 0)
-		reader.Note(id, true, true)
+		for range 1 + n%4 { // it is retried at once
+			ordinary.NoteArrival(&id)
+		}
+		ordinary.Note(false, n%10 == 0)
+		reader.Note(true, true)
 		id[0] = byte(n % 3)
-		grinder.Note(id, false, false)
+		grinder.NoteArrival(&id)
 	}
 	forger := forger()
 	if ordinary.Waste(false) != 0 || forger.Waste(false) < 0.9 || grinder.Waste(false) < 0.9 {
@@ -36,8 +39,8 @@ func TestWaste(t *testing.T) {
 	if reader.Waste(true) < 0.9 || reader.Waste(false) != 0 {
 		t.Fatalf("a reader of old states has %v, and %v for its spends", reader.Waste(true), reader.Waste(false))
 	}
-	for n := range 500 {
-		forger.Note(stateID(n), false, false)
+	for range 500 {
+		forger.Note(false, false)
 	}
 	if forger.Waste(false) != 0 {
 		t.Fatalf("one that has stopped has %v", forger.Waste(false))

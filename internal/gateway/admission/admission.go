@@ -75,14 +75,15 @@ const (
 
 // Controller gives the verdicts. It is not safe for concurrent use.
 type Controller struct {
-	window  time.Duration // a round, but at least a second
-	random  func() float64
-	signs   Signs
-	reading time.Duration // the wait for a core that has lasted for two signs, and so is no stall
-	callers callers
-	cores   cores
-	link    link
-	waste   wasteLimit
+	window       time.Duration // a round, but at least a second
+	random       func() float64
+	signs        Signs
+	reading      time.Duration // the wait for a core that has lasted for two signs, and so is no stall
+	shardsBehind bool          // the latest Backlog, whether or not it is an excuse
+	callers      callers
+	cores        cores
+	link         link
+	waste        wasteLimit
 }
 
 // New returns a controller that has no limit yet. random draws from 0 up to 1.
@@ -106,9 +107,16 @@ func (c *Controller) Rate() float64 {
 
 // Observe takes the newest signs, and sets the rates.
 func (c *Controller) Observe(now time.Duration, s Signs) {
+	// An overload makes rounds late too. Only an outage that found the gateway keeping up is any excuse.
+	begins := !c.shardsBehind && c.cores.strain <= 1 && !s.ShardsRefuse
+	c.shardsBehind, s.Backlog = s.Backlog, s.Backlog && (begins || c.signs.Backlog)
 	c.cores.observe(c.window, c.signs, s)
 	c.link.observe(now, c.window)
 	c.reading, c.signs = min(c.signs.Requests, s.Requests), s
+	if s.Backlog || !c.cores.pressed && !s.ShardsRefuse {
+		// A round's proofs hold up the reading at a load that is well carried. Refusals would not shorten that wait.
+		c.reading -= stallSigns * c.Interval()
+	}
 	c.waste.observe(s.ShardsRefuse || c.Full(now), c.Interval())
 }
 
@@ -154,6 +162,7 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 		fallthrough
 	default:
 		c.cores.offered += states
+		c.cores.admitted += states
 		c.cores.charge(now, states)
 	}
 	c.link.take(now, states) // a question's answer takes as many bytes as any

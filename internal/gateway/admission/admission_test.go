@@ -219,10 +219,27 @@ func TestABacklogAndItsPollsGetNoNewSpendRefused(t *testing.T) {
 	}
 }
 
+func TestAShardThatTakesInItsBacklogGetsNoSteadyLoadRefused(t *testing.T) {
+	o, behind := observer{Controller: newController()}, admission.Signs{Answers: time.Second, Backlog: true}
+	if refused := o.play(spell{spends: 9000, lasting: 2 * time.Second}, spell{behind, 9000, 0, 1000, 4 * time.Second}); refused > 0 {
+		t.Fatalf("%d were refused", refused)
+	}
+}
+
+func TestAWaitToBeReadRefusesARisingLoadAndNotASteadyOne(t *testing.T) {
+	heldUp := admission.Signs{Requests: 300 * time.Millisecond}
+	for spends, refuses := range map[int]bool{10_000: false, 30_000: true} {
+		o := observer{Controller: newController()}
+		if refused := o.play(spell{spends: 10_000, lasting: 3 * time.Second}, spell{heldUp, spends, 0, 0, time.Second}); (refused > 0) != refuses {
+			t.Errorf("from 10,000 to %d a second, it refused %d", spends, refused)
+		}
+	}
+}
+
 func TestRefusalsStartGentlyAndWithHellos(t *testing.T) {
 	overRate, unread := observer{Controller: newController()}, observer{Controller: newController()}
 	overRate.play(spell{queued, 0, 0, 10_000, 2 * time.Second}, spell{queued, 11_000, 0, 10_000, 10 * time.Second})
-	unread.play(spell{signs: admission.Signs{Requests: 195 * time.Millisecond}, lasting: time.Second})
+	unread.play(spell{signs: admission.Signs{Requests: 195 * time.Millisecond, ShardsRefuse: true}, lasting: time.Second})
 	for name, o := range map[string]*observer{"over the rate": &overRate, "waiting for a core": &unread} {
 		var hellos, calls int
 		for range 100 {

@@ -15,16 +15,18 @@ import (
 // sign, and nothing else is remembered. Fewer requests leave less of a queue, and so cannot bring the rate down.
 type cores struct {
 	bucket
-	recent  [paceRounds * samples]interval // newest first
-	offered float64                        // new requests since the last sign, admitted or not
+	recent            [paceRounds * samples]interval // newest first
+	offered, admitted float64                        // new requests since the last sign
+	// pressed is set while clearly more is offered than was admitted a round before: the load is rising, or is being cut.
+	pressed bool
 	// strain is above 1 while the gateway does not keep up.
 	strain float64
 }
 
 // interval is what happened between two signs.
 type interval struct {
-	offered, finished float64
-	wait              time.Duration
+	offered, admitted, finished float64
+	wait                        time.Duration
 }
 
 const (
@@ -33,6 +35,8 @@ const (
 	stallSigns = samples / 2
 	// usedShare of the pace is admitted when answers wait a whole round. The rest works off the queue.
 	usedShare = 0.9
+	// clearlyMore is beyond what a steady load varies by from round to round.
+	clearlyMore = 1.25
 )
 
 // limited reports whether there is a rate, or the queue that may bring one.
@@ -41,19 +45,26 @@ func (c *cores) limited() bool { return !math.IsInf(c.rate, 1) || c.recent[0].wa
 func (c *cores) observe(window time.Duration, before, s Signs) {
 	each := window / samples
 	copy(c.recent[1:], c.recent[:])
-	c.recent[0], c.offered = interval{c.offered, float64(s.Finished - before.Finished), s.Answers}, 0
-	var offered, finished, queued float64
-	var longest time.Duration
+	c.recent[0] = interval{c.offered, c.admitted, float64(s.Finished - before.Finished), s.Answers}
+	c.offered, c.admitted = 0, 0
+	var offered, admittedBefore, refused, finished, queued float64
+	var longest, longestOfAll time.Duration
 	for ago, i := range c.recent {
-		finished += i.finished
+		finished, longestOfAll = finished+i.finished, max(longestOfAll, i.wait)
+		refused += i.offered - i.admitted
 		if i.wait >= each/2 {
 			queued++
 		}
 		if ago < samples {
 			offered, longest = offered+i.offered, max(longest, i.wait)
+		} else {
+			admittedBefore += i.admitted
 		}
 	}
-	if queued < stallSigns {
+	// While any are refused, clients hold back, which hides how much they would offer.
+	c.pressed = offered > clearlyMore*admittedBefore || refused > 0 && !math.IsInf(c.rate, 1)
+	// Under a steady load, short waits come of other work. All that the shards sent was passed on, so they show no pace.
+	if queued < stallSigns || !c.pressed && longestOfAll < stallSigns*each {
 		c.bucket, c.strain = newBucket(c.burst), 0
 		return
 	}
@@ -68,5 +79,8 @@ func (c *cores) observe(window time.Duration, before, s Signs) {
 	// If they wait longer, that alone is no reason to admit less than the pace. A committee that was held up certifies
 	// several rounds at once, and under a load below the pace that backlog goes by itself. Under a higher one it would stay.
 	c.rate = max(pace/min((1+lateness)/2/usedShare, max(excess, 1)), minRate)
+	if s.Backlog { // few answers are final while the shard takes in what waited, so the pace says little
+		c.rate = max(c.rate, admittedBefore/window.Seconds()/usedShare)
+	}
 	c.strain = max(offered/window.Seconds()/c.rate, lateness)
 }

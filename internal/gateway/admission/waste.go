@@ -7,14 +7,11 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// waste follows how many of a caller's latest requests were work for nothing new,
-// or were aimed at one part of the tree. The zero value has seen none. It is safe
-// for concurrent use, though updates that race may be lost.
+// waste follows how many of a caller's latest requests were of one wasteful kind. The zero
+// value has seen none. It is safe for concurrent use, though updates that race may be lost.
 type waste struct {
 	parts atomic.Int32 // of whole
 	seen  atomic.Int32 // requests, up to remembered
-	// subtrees holds the first bytes of the caller's last four state IDs.
-	subtrees atomic.Uint32
 }
 
 const (
@@ -27,14 +24,7 @@ const (
 	mostWaste = 0.98
 )
 
-// note counts a request that a shard has answered. Honest IDs are hashes, so one
-// in the subtree of one just before it counts as ground.
-func (w *waste) note(id proof.Hash, wasted bool) {
-	subtrees := w.subtrees.Load()
-	w.subtrees.Store(subtrees<<8 | uint32(id[0]))
-	for shift := 0; shift < 32; shift += 8 {
-		wasted = wasted || byte(subtrees>>shift) == id[0]
-	}
+func (w *waste) note(wasted bool) {
 	parts := w.parts.Load()
 	counted := min(presumedSound+w.seen.Load(), remembered)
 	if counted < remembered {
@@ -51,6 +41,24 @@ func (w *waste) note(id proof.Hash, wasted bool) {
 func (w *waste) share() float64 {
 	beyondOrdinary := (float64(w.parts.Load())/whole - ordinaryWaste) / (1 - ordinaryWaste)
 	return min(max(beyondOrdinary, 0), mostWaste)
+}
+
+// grinding follows how many of a caller's spends are aimed at one part of the tree. Honest IDs are hashes,
+// so few share a subtree with one sent just before. That holds only for the order in which they
+// arrive: answers come shard by shard, and a spend's comes together with those of its retries.
+type grinding struct {
+	waste
+	latest [4]struct{ subtree, last byte } // of each ID; the last byte tells a retry from a neighbour
+}
+
+func (g *grinding) arrive(id *proof.Hash) {
+	alike, last := false, id[len(id)-1]
+	for _, before := range g.latest {
+		alike = alike || before.subtree == id[0] && before.last != last
+	}
+	copy(g.latest[1:], g.latest[:])
+	g.latest[0].subtree, g.latest[0].last = id[0], last
+	g.note(alike)
 }
 
 // wasteLimit gives wasteful requests the room that others leave. A shard cannot tell whose

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
 // meter counts what dispatchers do in the process's metrics, and in the signs of overload.
-type meter struct{ finished *atomic.Int64 }
+type meter struct{ *Intake }
 
 func (meter) Resent() { resentTotal.Inc() }
 
@@ -21,23 +22,22 @@ func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration)
 	if final.Outcome != pb.Outcome_OUTCOME_REFUSED { // a refusal is far less work than a proof
 		m.finished.Add(1)
 	}
+	if LosesPasses(final) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.passes.Revoke(passes.KeyOf(&final.ID))
+	}
 }
 
-const (
-	batchWait        = 2 * time.Millisecond // a request waits this long for batch-mates
-	maxAnswerBatches = 1024                 // waiting for a dispatcher; the transport then waits
-)
-
-// After a batch of busyBatch requests, one that follows closely is gathered for longer.
-// Each costs a message to every shard, and wakes several threads at both ends.
-const busyBatch = 16
+// maxAnswerBatches may wait for a dispatcher. The transport then waits.
+const maxAnswerBatches = 1024
 
 // dispatcher is the goroutine that runs one dispatch.Dispatcher. Others call only submit and post.
 type dispatcher struct {
-	timing dispatch.Timing
-
 	pending atomic.Int64 // in the inbox or with logic
-	batches chan postedBatch
+	// Answers without proofs are taken first. Behind several rounds' proofs, acceptances
+	// would leave the window to the shard shut, and new spends would be refused with the shard idle.
+	batches, notices chan postedBatch
 	// recognized is apart from batches, so that refusals do not wait behind a round's proofs.
 	recognized chan *wire.Recognized
 	nudged     chan struct{}
@@ -45,10 +45,10 @@ type dispatcher struct {
 	// oldest is when the answers in hand were posted, or zero if none waits.
 	oldest atomic.Int64
 
-	inboxMu    sync.Mutex
-	inbox      []dispatch.Submission
-	inboxTimer *time.Timer   // runs while the inbox is not empty
-	busyUntil  clock.Instant // a batch that begins before then is gathered for longer
+	inboxMu     sync.Mutex
+	inbox       []dispatch.Submission
+	inboxTimer  *time.Timer  // runs while the inbox is not empty
+	gatherUntil atomic.Int64 // as logic last gave it
 
 	// The rest belongs to run.
 	logic *dispatch.Dispatcher
@@ -57,16 +57,17 @@ type dispatcher struct {
 }
 
 func newDispatcher(config dispatch.Config, stopped <-chan struct{}) *dispatcher {
-	return &dispatcher{
-		timing:     config.Timing,
+	d := &dispatcher{
 		batches:    make(chan postedBatch, maxAnswerBatches),
+		notices:    make(chan postedBatch, maxAnswerBatches),
 		recognized: make(chan *wire.Recognized, maxAnswerBatches),
 		nudged:     make(chan struct{}, 1),
 		stopped:    stopped,
-		busyUntil:  clock.Already,
-		inboxTimer: time.NewTimer(batchWait),
+		inboxTimer: time.NewTimer(dispatch.BatchWait),
 		logic:      dispatch.New(config),
 	}
+	d.gatherUntil.Store(int64(d.logic.GatherUntil()))
+	return d
 }
 
 // submit takes an order, with its refusal if it has not been admitted.
@@ -74,16 +75,20 @@ func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink, refusal *pb.Fai
 	d.pending.Add(1)
 	d.inboxMu.Lock()
 	d.inbox = append(d.inbox, dispatch.Submission{Order: *o, To: to, Refusal: refusal})
-	first, busyUntil := len(d.inbox) == 1, d.busyUntil
+	if wait, changed := dispatch.InboxWait(d.inbox, clock.Instant(d.gatherUntil.Load())); changed {
+		d.inboxTimer.Reset(wait)
+	}
 	d.inboxMu.Unlock()
-	if !first {
-		return
+}
+
+// unread returns how long the oldest order in the inbox has waited.
+func (d *dispatcher) unread(now clock.Instant) time.Duration {
+	d.inboxMu.Lock()
+	defer d.inboxMu.Unlock()
+	if len(d.inbox) == 0 {
+		return 0
 	}
-	wait := batchWait
-	if clock.Now() < busyUntil {
-		wait = max(batchWait, d.timing.BusyBatchWait)
-	}
-	d.inboxTimer.Reset(wait)
+	return now - d.inbox[0].Born
 }
 
 type postedBatch struct {
@@ -92,8 +97,12 @@ type postedBatch struct {
 }
 
 func (d *dispatcher) post(b dispatch.Batch) {
+	queue := d.notices
+	if b.Proves() {
+		queue = d.batches
+	}
 	select {
-	case d.batches <- postedBatch{b, clock.Now()}:
+	case queue <- postedBatch{b, clock.Now()}:
 	case <-d.stopped:
 	}
 }
@@ -107,11 +116,15 @@ func (d *dispatcher) run() {
 			d.takeInbox()
 		case b := <-d.batches:
 			d.takeAnswers(b)
+		case b := <-d.notices:
+			d.logic.TakeAnswers(b.Batch)
+			d.takeNotices()
 		case m := <-d.recognized:
 			d.logic.TakeRecognized(m)
 		case <-d.nudged:
 			d.logic.Reroute()
 		case <-sweepTimer.C:
+			d.takeInbox()
 			d.logic.Sweep()
 			sweepDue = clock.Never
 		case <-d.stopped:
@@ -121,28 +134,46 @@ func (d *dispatcher) run() {
 			sweepDue = due
 			sweepTimer.Reset(due - clock.Now())
 		}
+		d.gatherUntil.Store(int64(d.logic.GatherUntil()))
 		held := d.logic.Pending()
 		d.pending.Add(int64(held - d.held))
 		d.held = held
 	}
 }
 
+// overdueAnswers go before all other work. The other turns each take all that is due, and clients ask again
+// for as long as they wait. So one batch in each turn would leave a backlog next to none of the dispatcher's time.
+const overdueAnswers = time.Second
+
 func (d *dispatcher) takeAnswers(b postedBatch) {
-	d.oldest.Store(int64(b.at))
-	d.logic.TakeAnswers(b.Batch)
-	if len(d.batches) == 0 {
-		d.oldest.Store(0)
+	for ; ; b = <-d.batches {
+		d.oldest.Store(int64(b.at))
+		d.takeNotices() // so that no proof overtakes its acceptance
+		d.logic.TakeAnswers(b.Batch)
+		if len(d.batches) == 0 {
+			d.oldest.Store(0)
+			return
+		}
+		if clock.Now()-b.at < overdueAnswers {
+			return
+		}
+	}
+}
+
+func (d *dispatcher) takeNotices() {
+	for range len(d.notices) {
+		d.logic.TakeAnswers((<-d.notices).Batch)
 	}
 }
 
 func (d *dispatcher) takeInbox() {
 	d.inboxMu.Lock()
 	d.taken, d.inbox = d.inbox, d.taken[:0]
-	d.busyUntil = clock.Already
-	if len(d.taken) >= busyBatch {
-		d.busyUntil = clock.Now() + d.timing.BusyBatchWait
-	}
+	d.inboxTimer.Stop()
 	d.inboxMu.Unlock()
+	if len(d.taken) == 0 {
+		return
+	}
 	d.held += len(d.taken)
 	d.logic.Submit(d.taken)
 	clear(d.taken) // or their sinks could not be collected

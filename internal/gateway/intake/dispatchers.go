@@ -9,7 +9,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// dispatchers share the states, so that all requests about one meet. They have
+// dispatchers share the states, so that all admitted requests about one meet. They have
 // nothing else in common, and to the shards they look like as many gateways.
 type dispatchers struct {
 	all []*dispatcher
@@ -19,8 +19,13 @@ type dispatchers struct {
 const coresPerDispatcher = 4
 
 // of gives each a range of states, so that one shard's spends fill few messages.
-func (ds *dispatchers) of(o *dispatch.Order) *dispatcher {
-	return ds.all[int(o.ID[0])*len(ds.all)/proof.Subtrees]
+// The last has all that were not admitted, so that refusals neither wait for a round's proofs nor hold them up.
+func (ds *dispatchers) of(o *dispatch.Order, admitted bool) *dispatcher {
+	last := len(ds.all) - 1
+	if !admitted {
+		return ds.all[last]
+	}
+	return ds.all[int(o.ID[0])*last/proof.Subtrees]
 }
 
 // Post hands answers to each dispatcher that has one among them.
@@ -51,14 +56,15 @@ func (in *Intake) ViewChanged() {
 	}
 }
 
-// behind returns how long the oldest answers have waited for their dispatcher.
-func (ds *dispatchers) behind(now clock.Instant) (longest time.Duration) {
+// behind returns how long the oldest requests, and the oldest answers, have waited for their dispatchers.
+func (ds *dispatchers) behind(now clock.Instant) (requests, answers time.Duration) {
 	for _, d := range ds.all {
+		requests = max(requests, d.unread(now))
 		if oldest := clock.Instant(d.oldest.Load()); oldest != 0 {
-			longest = max(longest, now-oldest)
+			answers = max(answers, now-oldest)
 		}
 	}
-	return longest
+	return requests, answers
 }
 
 // Pending counts the requests without a final answer.

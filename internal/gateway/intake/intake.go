@@ -63,9 +63,9 @@ type Intake struct {
 func New(config Config) *Intake {
 	in := &Intake{view: config.View, passes: passes.New(1 << 20), controller: admission.New(config.RoundLength, rand.Float64), stopped: make(chan struct{}), seed: maphash.MakeSeed()}
 	in.trickle = rate.NewLimiter(newcomersASecond, newcomersASecond)
-	for number := range min(dispatch.MaxDispatchers, (config.Cores+coresPerDispatcher-1)/coresPerDispatcher) {
+	for number := range min(dispatch.MaxDispatchers, (config.Cores+coresPerDispatcher-1)/coresPerDispatcher+1) {
 		logic := dispatch.Config{
-			View: config.View, Meter: meter{&in.finished}, Timing: dispatch.TimingFor(config.RoundLength),
+			View: config.View, Meter: meter{in}, Timing: dispatch.TimingFor(config.RoundLength),
 			Number: uint32(number), Serial: config.Serial,
 		}
 		in.dispatchers.all = append(in.dispatchers.all, newDispatcher(logic, in.stopped))
@@ -111,6 +111,7 @@ func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 func (in *Intake) Offer(from *access.Caller, unsent time.Duration, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
 	o.Asker = in.asker(from)
 	in.mu.Lock()
+	from.Account.NoteArrival(&o.ID)
 	o.Place, why = in.admit(admission.Request{From: &from.Account, Lookup: o.Lookup, Unsent: unsent}, o.Asker, o.Born, o.ID)
 	if why == nil && !o.Lookup {
 		in.passes.Grant(passes.KeyOf(&o.ID))
@@ -119,7 +120,7 @@ func (in *Intake) Offer(from *access.Caller, unsent time.Duration, o *dispatch.O
 	if why != nil && (in.outOfMemory.Load() || from.Account.Hostile()) {
 		return false, why
 	}
-	in.dispatchers.of(o).submit(o, to, why)
+	in.dispatchers.of(o, why == nil).submit(o, to, why)
 	return why == nil, nil
 }
 
@@ -153,7 +154,7 @@ func (in *Intake) usePasses(asker passes.Asker, ids []proof.Hash) bool {
 // Enter passes an order that Admit has let in to the shards.
 func (in *Intake) Enter(from *access.Caller, o *dispatch.Order, to dispatch.Sink) {
 	o.Asker = in.asker(from)
-	in.dispatchers.of(o).submit(o, to, nil)
+	in.dispatchers.of(o, true).submit(o, to, nil)
 }
 
 // AdmitsHandshake reports whether there is room for a new client's key exchange. There always is for a

@@ -42,9 +42,10 @@ func (in *Intake) Observe(signs admission.Signs) {
 }
 
 func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
+	requests, answers := in.dispatchers.behind(now)
 	return admission.Signs{
-		Requests:     carriers.Reading,
-		Answers:      in.dispatchers.behind(now) + carriers.Answering,
+		Requests:     max(carriers.Reading, requests),
+		Answers:      answers + carriers.Answering,
 		Memory:       max(carriers.Memory, float64(in.Pending())/maxPending),
 		ShardsRefuse: in.view.ShardsRefuse(now),
 		Backlog:      in.view.CatchingUp(),

@@ -22,7 +22,6 @@ const (
 	toNotify, toSendBack   = time.Microsecond, 20 * time.Microsecond // a reply with no proof, and one with
 	replyBytes, proofBytes = 30, 1000
 
-	batchWait    = 6 * time.Millisecond
 	catchUpEvery = 250 * time.Millisecond
 	maxPending   = 1 << 21 / work.Scale
 )
@@ -39,7 +38,7 @@ type gateway struct {
 	reading, writing   queue // on the processor
 	socket             queue // on the link
 	refusing, refusals queue // as writing and socket: a stream sends its refusals first
-	inbox              []dispatch.Submission
+	admitted, refused  inbox
 	sweepDue           dispatch.Instant
 
 	written      int64 // final answers, other than refusals
@@ -55,6 +54,7 @@ func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
 	}
 	g.thread.most = new(min(math.Ceil(m.cpu.capacity/4), dispatch.MaxDispatchers)) // it stands for a dispatcher to each four cores
 	g.refusing, g.refusals = g.writing, g.socket
+	g.admitted.thread, g.refused.thread = &g.thread, &g.refuser
 	var err error
 	g.view, err = dispatch.NewView(env.Network, env.Shape, g, env.Log)
 	if err != nil {
@@ -79,7 +79,11 @@ func (g *gateway) Elapsed() dispatch.Instant { return g.m.run.Elapsed() + 1 }
 func (*gateway) Resent() {}
 
 // Finished implements dispatch.Meter.
-func (*gateway) Finished(dispatch.Reply, bool, time.Duration) {}
+func (g *gateway) Finished(final dispatch.Reply, _ bool, _ time.Duration) {
+	if intake.LosesPasses(final) {
+		g.passes.Revoke(passes.KeyOf(&final.ID))
+	}
+}
 
 func (g *gateway) observe() {
 	memory := float64(g.dispatcher.Pending()) / maxPending
@@ -102,6 +106,7 @@ func (g *gateway) unsent() time.Duration {
 
 // admit is the intake's verdict on one request.
 func (g *gateway) admit(o *dispatch.Order, from *client) admission.Verdict {
+	from.account.NoteArrival(&o.ID)
 	request := admission.Request{From: &from.account, Lookup: o.Lookup, States: 1, Unsent: g.unsent()}
 	place, verdict := g.controller.Admit(o.Born, request, func() bool { return !g.outOfMemory && g.passes.Use(o.Question()) })
 	if o.Place = place; verdict == admission.Admitted && !o.Lookup {
@@ -120,16 +125,38 @@ func (g *gateway) receive(o dispatch.Order, from *try) {
 			g.write(dispatch.Refused(why), from, func() {})
 			return
 		}
-		g.inbox = append(g.inbox, dispatch.Submission{Order: o, To: sink{g, from}, Refusal: why})
-		if len(g.inbox) == 1 {
-			g.After(batchWait, g.submit)
+		if why == nil {
+			g.gather(&g.admitted, dispatch.Submission{Order: o, To: sink{g, from}})
+		} else {
+			g.gather(&g.refused, dispatch.Submission{Order: o, To: sink{g, from}, Refusal: why})
 		}
 	})
 }
 
-func (g *gateway) submit() {
-	batch := g.inbox
-	g.inbox = nil
+// inbox is the requests that wait for one of the gateway's threads.
+type inbox struct {
+	thread  *queue
+	waiting []dispatch.Submission
+	submits int // so far
+}
+
+func (g *gateway) gather(in *inbox, s dispatch.Submission) {
+	in.waiting = append(in.waiting, s)
+	if wait, changed := dispatch.InboxWait(in.waiting, g.dispatcher.GatherUntil()); changed {
+		submits := in.submits
+		g.Loop.After(wait, func() {
+			g.postOn(in.thread, func() {
+				if in.submits == submits {
+					g.submit(in)
+				}
+			})
+		})
+	}
+}
+
+func (g *gateway) submit(in *inbox) {
+	batch := in.waiting
+	in.waiting, in.submits = nil, in.submits+1
 	g.charge(len(batch), toDispatch)
 	g.dispatcher.Submit(batch)
 	g.setTimer()
@@ -177,6 +204,7 @@ func (g *gateway) setTimer() {
 	g.sweepDue = due
 	g.After(due-g.Elapsed(), func() {
 		if g.sweepDue == due {
+			g.submit(&g.admitted)
 			g.dispatcher.Sweep()
 			g.setTimer()
 		}
@@ -194,7 +222,7 @@ func (s sink) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ time
 	final := reply.Outcome != pb.Outcome_OUTCOME_ACCEPTED
 	served := final && reply.Outcome != pb.Outcome_OUTCOME_REFUSED
 	if served || reply.Failure.GetRefusal() == pb.Refusal_REFUSAL_INVALID {
-		s.to.client.account.Note(reply.ID, reply.Lookup, s.to.kind == forgery || s.to.kind == oldLookup || s.to.kind == replay)
+		s.to.client.account.Note(reply.Lookup, s.to.kind == forgery || s.to.kind == oldLookup || s.to.kind == replay)
 	}
 	s.write(reply, s.to, func() {
 		if served {

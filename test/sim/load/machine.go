@@ -78,6 +78,7 @@ type process struct {
 	m           *machine
 	node        loop.Handler
 	thread      queue
+	refuser     queue // a gateway's second thread, for the requests that it has not admitted
 	connections map[connection]*queue
 
 	// Of the callback or job that is running.
@@ -93,6 +94,7 @@ type connection struct {
 
 func (m *machine) boot(env loop.Env, start simloop.Boot) (loop.Handler, error) {
 	p := &process{Loop: env.Loop, m: m, thread: queue{on: m.cpu, most: &m.loopCores}, connections: map[connection]*queue{}}
+	p.refuser = p.thread
 	m.process, m.status, env.Loop = p, wire.Status{}, p
 	m.Disk.SetHook(m.onDisk)
 	var err error
@@ -130,8 +132,10 @@ func (p *process) afterCost(effect func()) {
 func (p *process) charge(n int, each time.Duration) { p.cost += time.Duration(n) * work.Scale * each }
 
 // post runs f on the loop.
-func (p *process) post(f func()) {
-	p.thread.push(func() (float64, func()) { return p.measure(f) })
+func (p *process) post(f func()) { p.postOn(&p.thread, f) }
+
+func (p *process) postOn(thread *queue, f func()) {
+	thread.push(func() (float64, func()) { return p.measure(f) })
 }
 
 // After implements loop.Loop.
@@ -204,8 +208,12 @@ func (p *process) Handle(from roster.Node, message any) {
 	if p.connections[key] == nil {
 		p.connections[key] = &queue{on: p.m.cpu, most: &p.m.loopCores}
 	}
+	thread := &p.thread
+	if _, ok := message.(*wire.Recognized); ok {
+		thread = &p.refuser
+	}
 	p.connections[key].add(cost.Seconds(), func() {
-		p.post(func() {
+		p.postOn(thread, func() {
 			if m, ok := message.(*wire.Submit); ok {
 				p.charge(len(m.Tags), perArrival)
 			}
