@@ -46,5 +46,6 @@ A store that goes back still misses a deal, and the tree has only its hash. But 
 - **That a sale could be named by its nonce.** A payer could then pay a cheaper bill with that nonce, and a till that imported it would hold a receipt for the sale. The name is now a hash of the bill.
 - **That a failed write left nothing behind.** A store may time out after it has written. Signing again could then pick other vouchers, and leave two live payments of one invoice. The payment now stays in the outbox.
 - **That a backup could delete what the phone lacks.** A new, empty phone would have emptied it. `SyncWith` first fetches such records, and deletes only those that the network then shows to be outdated.
+- **That reports could be checked side by side.** With a default token on real processes, sixteen bundles at once kept `Tally` at over four times its rate, and the gateway cut it off. It now checks them in turn.
 
-All four came from reading, before a test failed. The market test has found no loss in the library, so its worth rests on the planted bugs in `test/planted/deals.go`. Its timing seldom puts a leg exactly in the last round, so the two bugs of one round either way are left to an exhaustive test of the rule.
+The first four came from reading, before a test failed. The market test has found no loss in the library, so its worth rests on the planted bugs in `test/planted/deals.go`. Its timing seldom puts a leg exactly in the last round, so the two bugs of one round either way are left to an exhaustive test of the rule.

@@ -29,7 +29,8 @@ const (
 // trader is a party whose program crashes, and is started again from its seed and its store.
 type trader struct {
 	seed     Seed
-	careless bool // it also puts its store back to old backups
+	careless bool    // it also puts its store back to old backups
+	server   *memory // its second store
 
 	mu            sync.Mutex
 	store, backup *memory
@@ -91,7 +92,7 @@ func (m *market) open() {
 	must(m.issuer.Issue(m.ctx, m.euro.Of(20), 20*traders))
 	must(m.issuer.Issue(m.ctx, m.tickets.Of(1), 4*traders))
 	for i := range traders {
-		m.traders = append(m.traders, &trader{seed: NewSeed(), careless: i%4 == 0, store: newMemory()})
+		m.traders = append(m.traders, &trader{seed: NewSeed(), careless: i%4 == 0, store: newMemory(), server: newMemory()})
 	}
 	want(m, each(m.ctx, m.traders, func(_ int, t *trader) error {
 		w, _ := m.run(t)
@@ -207,7 +208,7 @@ func (m *market) deal(random *rand.Rand) {
 	w, life := m.run(payer)
 	ctx := life.ctx
 	if random.IntN(6) == 0 {
-		m.tidy(ctx, w)
+		m.tidy(ctx, w, payer.server)
 	}
 	if random.IntN(8) == 0 {
 		_, doomed := m.run([]*trader{payer, payee}[random.IntN(2)])
@@ -285,8 +286,8 @@ func (m *market) spoil(ctx context.Context, buyer *Wallet, t *trade) {
 }
 
 // tidy does what an app does now and then. Any of it may fail, as nodes are down.
-func (m *market) tidy(ctx context.Context, w *Wallet) {
-	_, _ = w.Sync(ctx)
+func (m *market) tidy(ctx context.Context, w *Wallet, server Store) {
+	_, _ = w.SyncWith(ctx, server)
 	for _, v := range w.Vouchers() {
 		if v.History < 30 {
 			continue
@@ -330,6 +331,10 @@ func (m *market) restoreAll() map[*trader]*Wallet {
 			if t := m.trades[must(parsePayment(r.Payment)).deal.payload()]; t != nil {
 				m.heard(t, map[bool]error{false: ErrAborted}[r.Paid])
 			}
+		}
+		must(m.reopen(w, who.store.backup()).SyncWith(m.ctx, who.server)) // on a copy, or it could hide a loss
+		if !slices.EqualFunc(m.reopen(w, who.server).Vouchers(), w.Vouchers(), func(a, b Voucher) bool { return a.ID == b.ID }) {
+			m.Error("a wallet's second store has other vouchers than its own")
 		}
 		return nil
 	}), nil)

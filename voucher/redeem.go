@@ -76,20 +76,16 @@ func (w *Wallet) Tally(ctx context.Context, terms Terms, reports [][]byte) (*Tal
 			}
 		}
 	}
-	payments, refusals := make([]*payment, len(reports)), make([]error, len(reports))
-	err = each(ctx, reports, func(i int, report []byte) (err error) {
-		if payments[i], refusals[i] = parsePayment(report); refusals[i] == nil {
-			refusals[i], err = w.checkReport(ctx, terms, payments[i])
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
 	counted := map[proof.Hash]bool{}
-	for i, p := range payments {
-		if refusals[i] != nil {
-			t.Refused[i] = refusals[i]
+	for i, report := range reports { // in turn, as a gateway cuts off a caller that keeps asking far beyond its rate
+		p, refusal := parsePayment(report)
+		if refusal == nil {
+			if refusal, err = w.checkReport(ctx, terms, p); err != nil {
+				return nil, err
+			}
+		}
+		if refusal != nil {
+			t.Refused[i] = refusal
 		} else if payload := p.deal.payload(); !counted[payload] {
 			counted[payload] = true
 			t.count(p)
