@@ -49,3 +49,15 @@ A store that goes back still misses a deal, and the tree has only its hash. But 
 - **That reports could be checked side by side.** With a default token on real processes, sixteen bundles at once kept `Tally` at over four times its rate, and the gateway cut it off. It now checks them in turn.
 
 The first four came from reading, before a test failed. The market test has found no loss in the library, so its worth rests on the planted bugs in `test/planted/deals.go`. Its timing seldom puts a leg exactly in the last round, so the two bugs of one round either way are left to an exhaustive test of the rule.
+
+## Figures
+
+One run each, on four busy cores, with two shards of real processes, rounds of 1 s and a default token.
+
+| Job | Time | Bound by |
+|---|---|---|
+| Pay with 1, 10 or 32 vouchers | 0.99 to 1.03 s | One round |
+| The first `Sync` of 1,000 vouchers, and the next | 8.5 s, 11 ms | The token |
+| Redeem 1,000 | 33 s | One deal of 32 a round |
+| Tally those | 50 s | The token, as their histories are checked too |
+| Issue 10,000 into a folder, and open that wallet (`go test ./voucher -bench .`) | 3.6 s, 0.16 s | Not profiled |
