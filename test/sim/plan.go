@@ -148,6 +148,10 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == DestroyedShards {
 		p.mode, p.shards, p.certifyDelay, p.roundLength = sickly, oneOf(rng, 3, 3, 4), 0, time.Second
 	}
+	if seed/themeSeeds*themeSeeds == LostSites {
+		p.mode, p.replicas, p.maxRate = oneOf(rng, sickly, sickly, sickly, pair), max(p.replicas, 3), 0
+		p.shards, p.stormTime = 1+rng.IntN(4), p.stormTime+5*time.Second
+	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {
 		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)

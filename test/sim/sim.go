@@ -136,6 +136,9 @@ func (r *run) build() {
 	r.Latency, r.JobTime, r.Hook = p.latency, p.jobTime, r.storm.filter
 	r.notef("plan: %+v", *p)
 	p.count(r.result.Counts)
+	if r.inTheme(LostSites) {
+		r.spreadOverSites()
+	}
 	r.startArchive()
 	r.rounds, r.spends = newRounds(r, model), newSpends(r)
 	for _, n := range append(r.Roster.Certifiers(), r.Roster.Aggregators()...) {

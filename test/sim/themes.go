@@ -39,6 +39,7 @@ const (
 	OldCopies       = 39 * themeSeeds
 	HiddenRounds    = 47 * themeSeeds
 	RestoredSeats   = 49 * themeSeeds
+	LostSites       = 54 * themeSeeds
 
 	Duels              = 50 * themeSeeds
 	DestroyedShards    = 51 * themeSeeds
@@ -132,6 +133,7 @@ var themes = map[uint64][]func(*run){
 
 	ForgedLicences: {(*run).plantChecker},
 	CutLeaders:     {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
+	LostSites:      {(*run).loseSite},
 	LastingCuts:    {(*run).cutForLong},
 	Sick:           {(*run).sicken},
 	Calm:           nil, // no faults, whatever mode the seed draws

@@ -32,7 +32,7 @@ const (
 // client is a stream. It stands for work.Scale real ones.
 type client struct {
 	*requests.Client
-	order   []int // in which it tries the gateways
+	order   []int             // in which it tries the gateways
 	account admission.Account // as its gateways see it
 }
 
@@ -133,6 +133,8 @@ func (t *try) hear(reply dispatch.Reply) {
 		RetryAfter: time.Duration(reply.Failure.GetRetryAfterMs()) * time.Millisecond,
 	}
 	switch {
+	case t.gateway.view.Isolated(): // it has closed the stream
+		e = requests.Event{Try: t.number, Kind: requests.Lost}
 	case reply.Outcome == pb.Outcome_OUTCOME_ACCEPTED:
 		e.Kind = requests.Notice
 		t.noteAccepted()

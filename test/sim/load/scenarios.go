@@ -1,6 +1,7 @@
 package load
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -89,7 +90,7 @@ var Scenarios = append([]Scenario{
 	{Name: "weak-certifiers", layout: Layout{Shards: 2}, play: weakCertifiers},
 	{Name: "silent-certifiers", layout: Layout{Shards: 2}, play: silentCertifiers},
 	{Name: "lookup-flood", layout: Layout{ReplicaCores: 1}, play: lookupFlood},
-}, gatewayScenarios...)
+}, slices.Concat(gatewayScenarios, siteScenarios)...)
 
 // warmUp offers some traffic until the shard has settled.
 func (r *run) warmUp(offered traffic) {
