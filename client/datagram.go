@@ -118,6 +118,8 @@ func (t *datagramTry) send(context.Context) {
 	asked.HeldRound = c.client.toName()
 	if t.quiet {
 		asked.Tag = datagram.Quiet
+	} else if c.untilAccepted {
+		asked.Tag = datagram.Prompt
 	}
 	contents := datagram.Contents{Stamp: t.key.stamp(), Token: c.client.callToken(), Asked: asked, Proven: t.cookie != datagram.Cookie{}}
 	sealed, opener, err := datagram.SealRequest(c.client.seal, c.client.network.ID, t.key.key, t.id, contents)

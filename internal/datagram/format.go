@@ -55,6 +55,8 @@ const (
 	QuietRoundTrip = 120 * time.Millisecond
 	// Quiet, as the tag of a spend's StreamRequest, asks for no notice: the phone relies on the Key's wait and the Reminder.
 	Quiet = 1
+	// Prompt, as that tag, says that the phone waits only for the acceptance, so the spend should wait for no batch.
+	Prompt = 2
 )
 
 // TryHTTPS, as the first byte of a Busy's cookie, says that only the gateway's UDP socket is full.

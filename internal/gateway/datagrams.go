@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
@@ -49,7 +50,7 @@ func (b datagramBackend) Submit(requests []datagramserver.Request) {
 }
 
 func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagramserver.Request) {
-	var o dispatch.Order
+	o := dispatch.Order{Prompt: r.Asked.Tag == datagram.Prompt}
 	var admitted bool
 	if why == nil {
 		why = intake.ParseOrder(r.Asked, &o)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/beat"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/sys/udp"
@@ -40,6 +41,7 @@ type Exchange struct {
 	// unquestioned is set from when a proof leaves at the pace until first asks for it again.
 	unquestioned bool
 	quiet        bool      // its phone wants no notice unless it asks again
+	gathered     bool      // it is a spend that may wait for its shard's beat
 	guessed      bool      // the time in the last notice rested on no forecast
 	keptUntil    time.Time // when the phone has had its chance to ask for a final answer again
 }
@@ -55,6 +57,7 @@ type listener struct {
 
 // keepQuiet leaves out the notice if the phone does not want it, and its Key has told it to ask again at asksAt.
 func (x *Exchange) keepQuiet(asksAt time.Time, asked *pb.StreamRequest) {
+	x.gathered = len(asked.Spend) > 0 && asked.Tag != datagram.Prompt
 	if x.quiet = !asksAt.IsZero() && asked.Tag == datagram.Quiet; x.quiet {
 		x.lingerAfter(asksAt)
 		x.reassured.Store(true)
@@ -237,6 +240,9 @@ var sizing = sync.Pool{New: func() any { return new([]byte) }}
 func (x *Exchange) notice(now time.Time) datagram.Notice {
 	waited := now.Sub(x.born)
 	n := datagram.Notice{Expect: max(minExpect, waited)}
+	if x.gathered { // or the phone would ask again just before its acceptance came
+		n.Expect = max(minExpect+beat.LongestGap, waited)
+	}
 	if x.reply != nil {
 		n.Accepted = x.reply.Accepted.Encode(new(pb.Acceptance))
 		wait, known := x.server.outbox.expectedWait(x.born)

@@ -10,6 +10,8 @@ export const Kind = { hello: 1, request: 2, key: 3, answer: 4, retry: 5, stale: 
 
 /** As a spend's tag, this asks for no notice. The round trip must be short enough for a request to forestall its reminder. */
 export const [QUIET_TAG, QUIET_ROUND_TRIP_MS] = [1n, 120];
+/** As a spend's tag, this says that the phone waits only for the acceptance, so the spend should wait for no batch. */
+export const PROMPT_TAG = 2n;
 
 export const ID_BYTES = 8;
 const COOKIE_AT = 2 + ID_BYTES;

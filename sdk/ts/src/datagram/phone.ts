@@ -112,7 +112,9 @@ class Leg implements Channel {
   }
 
   async #seal({ key, timeMs, heardAt }: KeptKey): Promise<void> {
-    const fields = { ...streamed(this.#errand), tag: this.#quiet ? format.QUIET_TAG : 0n };
+    const { question } = this.#errand;
+    const unlessQuiet = "spend" in question && question.untilAccepted ? format.PROMPT_TAG : 0n;
+    const fields = { ...streamed(this.#errand), tag: this.#quiet ? format.QUIET_TAG : unlessQuiet };
     const asked = toBinary(pb.StreamRequestSchema, create(pb.StreamRequestSchema, fields));
     const stampMs = timeMs + Math.floor(performance.now() - heardAt);
     const plaintext = format.contents(stampMs, this.#gateway.token ?? "", asked, this.#cookie.length > 0);
