@@ -22,13 +22,16 @@ const (
 // Unlike a vote, the signature waits for no sync. It promises nothing, and a lock that is lost
 // before it is synced was never voted for.
 func (c *Certifier) answerPoll(from roster.Node, m *wire.Poll) {
-	answer := &wire.PollAnswer{Poll: *m, Round: c.latestRound().Header.Round, Unsure: wire.AnyRound}
+	answer := &wire.PollAnswer{Poll: wire.Poll{Asked: m.Asked, Root: m.Root}, Round: c.latestRound().Header.Round, Unsure: wire.AnyRound}
 	if c.mayVote() && c.knowsItsLock() { // otherwise it may have lost its seat's lock, or never had it
 		answer.Unsure = max(c.voter.Epoch.Base.Round, c.voter.State.Rank().Round)
 		if !m.Root.IsZero() && c.rations.take(from.Name, c.env.Elapsed()) {
 			answer.Epoch = c.voter.Epoch.Number
 			answer.Sign(c.env.Network.ID, c.env.Key)
 			confirmations.Inc()
+			for _, shard := range m.Shards[:min(len(m.Shards), roster.MaxShards)] {
+				answer.Extents = append(answer.Extents, c.registry.Extent(shard))
+			}
 		}
 	}
 	c.env.Send(from.Name, answer)

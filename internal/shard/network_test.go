@@ -321,7 +321,11 @@ func (n *network) certify(rounds, count int) (all []*request) {
 
 // lookup asks one replica about the requests' states.
 func (n *network) lookup(name string, of []*request) []*request {
-	m, first := &wire.Lookup{MinRound: n.round}, len(n.requests)
+	return n.sendLookup(name, &wire.Lookup{MinRound: n.round}, of)
+}
+
+func (n *network) sendLookup(name string, m *wire.Lookup, of []*request) []*request {
+	first := len(n.requests)
 	for _, q := range of {
 		m.Tags, m.Data = append(m.Tags, uint64(len(n.requests))), append(m.Data, q.id[:]...)
 		n.requests = append(n.requests, &request{spend: q.spend, id: q.id})

@@ -1,17 +1,15 @@
 package shard
 
 import (
-	"math"
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
-	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/proof"
 )
-
-var neverSpent = []*request{{id: hashOf("never spent")}}
 
 // acceptUnheard has a shard accept spends of which one follower hears nothing, while no round is certified.
 func (n *network) acceptUnheard(shard uint16) (follower string, waiting []*request) {
@@ -27,21 +25,29 @@ func (n *network) acceptUnheard(shard uint16) (follower string, waiting []*reque
 	return follower, waiting
 }
 
+// lookUpAt asks a replica about states, once it has read the log up to an index.
+func (n *network) lookUpAt(name string, index uint64, of []*request) []*request {
+	return n.sendLookup(name, &wire.Lookup{MinRound: n.round, MinIndex: index}, of)
+}
+
+func (n *network) logEnd(shard uint16) uint64 { return n.replica(n.leader(shard)).ledger.End() }
+
 func TestAFollowerThatHasNotHeardOfAnAcceptedSpendWaitsToSayPending(t *testing.T) {
 	n := newNetwork(t, 1)
-	bound := n.certify(1, 5)
+	n.certify(1, 5)
 	n.Run(100 * time.Millisecond)
 	follower, waiting := n.acceptUnheard(0)
-	// Two seats deny every mark.
-	stall := n.Hook
+	stall, claimed := n.Hook, n.logEnd(0)
 	n.Hook = func(p *simloop.Packet) {
-		if m, ok := p.Message.(*fence.Extent); ok && p.From.Name < n.Roster.Certifiers()[2].Name {
-			m.Index, m.LastDue = 0, 0
+		if m, ok := p.Message.(*wire.Answers); ok && p.From.Name == follower {
+			claimed = m.LogEnd
 		}
 		stall(p)
 	}
-	asked := n.lookup(follower, waiting)
-	n.expect(wire.Proof, n.lookup(follower, bound)) // a spent state waits for nothing
+	if n.expect(wire.Proof, n.lookup(follower, waiting)); claimed >= n.logEnd(0) {
+		t.Fatalf("it claims to have read up to entry %d", claimed)
+	}
+	asked := n.lookUpAt(follower, n.logEnd(0), waiting)
 	n.Run(200 * time.Millisecond)
 	if count(asked, 0) != len(asked) {
 		t.Fatal("it has answered, and knows nothing of the spends")
@@ -50,46 +56,45 @@ func TestAFollowerThatHasNotHeardOfAnAcceptedSpendWaitsToSayPending(t *testing.T
 	n.expect(wire.Pending, asked)
 }
 
-func TestTwoSeatsThatInventMarksDelayNoLookup(t *testing.T) {
-	n := newNetwork(t, 1)
-	n.certify(1, 5)
-	n.Hook = func(p *simloop.Packet) {
-		if m, ok := p.Message.(*fence.Extent); ok && p.From.Name < n.Roster.Certifiers()[2].Name {
-			m.Index, m.LastDue = math.MaxUint64, math.MaxUint64
-		}
-	}
-	for range 50 {
-		n.submit(n.fresh(3)...)
-		n.Run(time.Millisecond)
-		asked, start := n.lookup(n.follower(0), neverSpent), n.Elapsed()
-		if took := n.expect(wire.Proof, asked)[0].ended - start; took > 50*time.Millisecond {
-			t.Fatalf("a lookup took %v", took)
-		}
-	}
-}
-
-func TestAReplicaThatReachesFourSeatsIsUnsure(t *testing.T) {
+func TestAReplicaThatGetsNeitherTheLogNorARoundIsUnsure(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.certify(1, 1)
-	for _, seat := range n.Roster.Certifiers()[4:] {
-		n.Cut(seat.Name, n.follower(0))
-	}
-	if q := n.expect(wire.Refused, n.lookup(n.follower(0), neverSpent))[0]; q.reason != wire.Unsure {
+	n.Run(100 * time.Millisecond)
+	follower, waiting := n.acceptUnheard(0)
+	if q := n.expect(wire.Refused, n.lookUpAt(follower, n.logEnd(0), waiting))[0]; q.reason != wire.Unsure {
 		t.Fatalf("refused for reason %d", q.reason)
 	}
 }
 
-func TestALoneFollowerSaysUnspentOnceTheSpendsThatItMissedHaveExpired(t *testing.T) {
+// Its gateway can then see whether the round has passed the last deadline that the seats know of.
+func TestALoneFollowerAnswersAfterEachRoundThoughItLacksTheLog(t *testing.T) {
 	n := newNetwork(t, 2)
 	n.certify(1, 5)
 	follower, waiting := n.acceptUnheard(1)
+	end := n.logEnd(1)
 	for _, replica := range n.Roster.Replicas(1) {
 		if replica.Name != follower {
 			n.Node(replica.Name).Kill()
 		}
 	}
-	n.Hook = nil
-	n.expect(wire.Refused, n.lookup(follower, waiting))
+	var undecided int
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.PollAnswer); ok && len(m.Extents) > 0 && m.Extents[0].Undecided(n.round) > 0 {
+			undecided++
+		}
+	}
+	poll := func() int {
+		undecided = 0
+		loop.Broadcast(n.gateway.Env, n.Roster.Certifiers(), &wire.Poll{Root: hashOf("nonces"), Shards: []uint16{1}})
+		n.Run(100 * time.Millisecond)
+		return undecided
+	}
+	if seats := poll(); seats < proof.Quorum {
+		t.Fatalf("only %d seats know of the spends", seats)
+	}
 	n.until("their deadline passes", func() bool { return n.round >= waiting[len(waiting)-1].deadline })
-	n.expect(wire.Proof, n.lookup(follower, waiting))
+	if seats := poll(); seats > 0 {
+		t.Fatalf("%d seats still call them undecided", seats)
+	}
+	n.expect(wire.Proof, n.lookUpAt(follower, end, waiting))
 }

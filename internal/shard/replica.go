@@ -15,7 +15,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -169,8 +168,6 @@ func (r *Replica) route(from roster.Node, m any) {
 		r.outlet.AgainAll(from, m.Tags)
 	case *wire.Lookup:
 		r.prover.Lookup(from, m)
-	case *fence.Extent:
-		r.prover.TakeExtent(from, m)
 	case *wire.Poll:
 		answer := &wire.PollAnswer{Poll: *m, Round: max(r.rounds.Number(), r.rounds.HeardOf()), Follows: r.log.Leader()}
 		if r.term != nil {

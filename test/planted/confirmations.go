@@ -3,8 +3,8 @@ package main
 import "keelstone.example/keelstone/test/sim"
 
 const (
-	pollFile    = "internal/certifier/poll.go"
-	surveysFile = "internal/shard/prove/surveys.go"
+	pollFile  = "internal/certifier/poll.go"
+	marksFile = "internal/gateway/dispatch/marks.go"
 )
 
 var confirmationBugs = []bug{
@@ -19,7 +19,7 @@ var confirmationBugs = []bug{
 		`if p == nil || !v.Judge`, `if p == nil || false && !v.Judge`).by("internal/gateway", "TestTwoBadSeatsDelayNoLookup"),
 	plant("gateway-keeps-a-proof-from-before-the-confirmed-round", "internal/gateway/dispatch/held.go",
 		`max(r.MinRound, p.confirmed.round)`, `r.MinRound`).in(sim.HiddenRounds),
-	plant("replica-goes-by-its-own-log-for-pending", "internal/shard/prove/lookup.go",
-		`!asks[i].Pending && !m.Outcomes`, `false`).in(sim.HiddenRounds),
-	plant("replica-goes-by-two-seats-for-pending", surveysFile, `reached >= proof.Quorum`, `reached >= 2`).in(sim.HiddenRounds),
+	plant("gateway-goes-by-a-replicas-log-for-pending", marksFile, `proved.Pending || !proved.read.byReplica`, `true`).in(sim.HiddenRounds),
+	plant("gateway-goes-by-two-seats-for-pending", marksFile, `high[proof.Quorum-1]`, `high[1]`).in(sim.HiddenRounds),
+	plant("replica-claims-more-log-than-it-has-read", "internal/shard/prove/lookup.go", `LogEnd: end}`, `LogEnd: end + 1000}`).in(sim.HiddenRounds),
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -147,11 +148,11 @@ func (c *spends) answered(from *life, m *wire.Answers) {
 		}
 		data = rest
 		delete(from.owed, a.Tag)
-		c.checkAnswer(from, a, certified)
+		c.checkAnswer(from, a, certified, m.LogEnd)
 	}
 }
 
-func (c *spends) checkAnswer(from *life, a wire.Answer, certified *proof.Certified) {
+func (c *spends) checkAnswer(from *life, a wire.Answer, certified *proof.Certified, logEnd uint64) {
 	s := c.requests[a.Tag].spend
 	switch a.Kind {
 	case wire.Accepted:
@@ -172,7 +173,7 @@ func (c *spends) checkAnswer(from *life, a wire.Answer, certified *proof.Certifi
 	case wire.Unknown:
 		c.run.saw("unknown")
 	default:
-		c.checkProof(from, a, certified)
+		c.checkProof(from, a, certified, logEnd)
 	}
 }
 
@@ -183,7 +184,7 @@ func (c *spends) checkTooLate(from *life, s *spend) {
 	}
 }
 
-func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certified) {
+func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certified, logEnd uint64) {
 	r, q := c.run, c.requests[a.Tag]
 	if certified == nil {
 		r.failf("bad-proof", "%s gives a proof with no checkpoint", from.m)
@@ -206,7 +207,7 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 			r.saw("pending")
 		}
 		if a.Kind == wire.Proof && !got.Spent && !q.outcome {
-			c.checkNotPending(from, q, got.AsOf)
+			c.checkNotPending(from.m.Name, q, got.AsOf, logEnd)
 		}
 		if need := max(q.minRound, from.floor); got.AsOf < need {
 			r.failf("stale-answer", "%s answers a lookup as of round %d, before round %d", from.m, got.AsOf, need)
@@ -233,12 +234,13 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 }
 
 // checkNotPending judges a plain unspent. No spend of the state may have been accepted before it was asked for, and still await its round.
-func (c *spends) checkNotPending(from *life, q request, asOf uint64) {
+// A replica says so only of the log up to some index, and a gateway of all of it.
+func (c *spends) checkNotPending(who string, q request, asOf, upTo uint64) {
 	for _, a := range c.open {
 		// If its shard was born after that round, the gateway's confirmation names a later one, and no client gets this answer.
 		_, born := c.run.rounds.chain[asOf].Cut.Of(a.shard)
-		if born && a.spend.id == q.id && c.accepted[a] < q.reached && asOf < a.deadline && !c.run.inLostLog(a.entry) {
-			c.run.failf("not-pending", "%s calls %v unspent as of round %d, and not pending, though entry %d has it", from.m, q.id, asOf, a.index)
+		if (born || upTo == math.MaxUint64) && a.index <= upTo && a.spend.id == q.id && c.accepted[a] < q.reached && asOf < a.deadline && !c.run.inLostLog(a.entry) {
+			c.run.failf("not-pending", "%s calls %v unspent as of round %d, and not pending, though entry %d has it", who, q.id, asOf, a.index)
 			return
 		}
 	}

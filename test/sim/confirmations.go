@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -16,6 +18,10 @@ func (c *call) checkCurrent(reply dispatch.Reply) {
 	r, asOf := c.host.run, reply.Evidence.Round()
 	if asOf < c.certified {
 		c.failf("stale-unspent", "gets unspent as of round %d, though round %d was certified before it asked", asOf, c.certified)
+	}
+	if !reply.Pending && slices.Contains(c.fromReplicas, &reply.Proof[0]) {
+		r.saw("not-pending")
+		r.spends.checkNotPending("the gateway", request{id: c.order.ID, reached: c.order.Born - 1}, asOf, math.MaxUint64)
 	}
 	if c.order.Nonce.IsZero() {
 		return

@@ -140,8 +140,8 @@ func (l *life) assent(message any) any {
 		return r.attestBlindly(l.m.Key, m.StepID)
 	case *certifier.Inquiry:
 		return &certifier.Knowledge{Nonce: m.Nonce, Intact: r.result.Seed%5 > 0, Silent: either(eager, r.Roster.Shards(), nil), Marking: either(eager, nil, r.Roster.Shards())}
-	case *wire.Poll: // that no round has been certified in the gateway's epoch
-		answer := &wire.PollAnswer{Poll: *m, Epoch: r.gateway.host.view.Judge.Epoch()}
+	case *wire.Poll: // that no round has been certified in the gateway's epoch, and no spend accepted
+		answer := &wire.PollAnswer{Poll: *m, Epoch: r.gateway.host.view.Judge.Epoch(), Extents: make([]wire.Extent, len(m.Shards))}
 		if !m.Root.IsZero() {
 			answer.Sign(r.Network.ID, l.m.Key)
 		}
@@ -165,8 +165,6 @@ func (r *run) assentToFence(name string, key ed25519.PrivateKey, message any) an
 	switch m := message.(type) {
 	case *fence.Ping:
 		return &fence.Pong{Nonce: m.Nonce}
-	case *fence.Survey:
-		return &fence.Extent{Nonce: m.Nonce}
 	case *fence.Note:
 		return &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent}
 	case *fence.Ask:
@@ -223,9 +221,10 @@ func (l *life) garble(answer any) any {
 	case *fence.Granted:
 		m.Mark = fence.Mark{Term: 1 << 40}
 		return oneOf[any](rng, m, &fence.Refused{By: fence.Claim{Shard: m.Claim.Shard, Term: 1 << 40}})
-	case *fence.Extent:
-		m.Index, m.LastDue = math.MaxUint64, math.MaxUint64
 	case *wire.PollAnswer:
+		for i := range m.Extents {
+			m.Extents[i] = wire.Extent{Index: oneOf(rng, m.Extents[i].Index+1, math.MaxUint64), LastDue: math.MaxUint64}
+		}
 		m.Unsure = oneOf(rng, r.rounds.number()+1, wire.AnyRound)
 		if r.Chance(0.7) {
 			m.Sign(r.Network.ID, l.m.Key)

@@ -36,6 +36,8 @@ type Submit struct {
 type Lookup struct {
 	Tags     []uint64
 	MinRound uint64
+	// MinIndex has the replica wait until it has read its log that far, or has a round after MinRound.
+	MinIndex uint64 `cbor:",omitempty"`
 	// Owed marks lookups for the outcomes of spends that the shard accepted. They
 	// stand in for answers that were promised, and do not give way to new spends.
 	Owed bool
@@ -49,6 +51,8 @@ type Answers struct {
 	// Checkpoint is the certified round that every proof in Data is cut from.
 	// It is nil if there are none.
 	Checkpoint *proof.Checkpoint
+	// LogEnd is how far the replica had read its log. A state that gets Proof, not Pending, has no undecided spend up to there.
+	LogEnd uint64 `cbor:",omitempty"`
 	Bulk
 }
 

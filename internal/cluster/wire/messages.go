@@ -125,8 +125,6 @@ var messages = []listing{
 	{74, "fence.Refused", Control, from{certifier}},
 	{75, "fence.Ping", Control, from{aggregator}},
 	{76, "fence.Pong", Control, from{certifier}},
-	{77, "fence.Survey", Control, from{aggregator}},
-	{78, "fence.Extent", Control, from{certifier}},
 	{68, "fence.TailRequest", Control, from{certifier}},
 	{69, "fence.Tail", Control, from{aggregator}},
 

@@ -55,6 +55,25 @@ type Poll struct {
 	Asked time.Duration // by the asker's clock
 	// Root, if set, is that of the nonces of waiting lookups. A certifier signs its answer to those.
 	Root proof.Hash `cbor:",omitzero"`
+	// Shards are those of the lookups' states. A certifier names their extents in their place.
+	Shards []uint16 `cbor:",omitempty"`
+}
+
+// Extent is how far a certifier knows a shard to have accepted spends. Five seats note a spend's mark and its
+// deadline before it is accepted. So among any five answers, one covers every spend that was accepted before the poll.
+type Extent struct {
+	_     struct{} `cbor:",toarray"`
+	Index uint64   // of the highest mark
+	// LastDue is the latest deadline of any entry up to there. That round decides them all.
+	LastDue uint64
+}
+
+// Undecided returns the index of the last entry that a round may have left undecided, or zero.
+func (e Extent) Undecided(round uint64) uint64 {
+	if e.LastDue <= round {
+		return 0
+	}
+	return e.Index
 }
 
 // PollAnswer repeats its Poll, so the asker knows how old it is at most, however slow the link.
@@ -66,6 +85,8 @@ type PollAnswer struct {
 	// Signature, if set, is a certifier's over the proof.ConfirmMessage of Epoch, Root and Highest.
 	Epoch     uint32          `cbor:",omitempty"`
 	Signature proof.Signature `cbor:",omitzero"`
+	// Extents comes with a signature, which does not cover it. It has one for each of the poll's Shards.
+	Extents []Extent `cbor:",omitempty"`
 	// Follows names a replica's leader. That may be itself.
 	Follows string `cbor:",omitempty"`
 	// ToCutOff is set by a leader that keeps beats: the time from the poll's arrival to its next cut-off. See package beat.

@@ -23,7 +23,9 @@ func TestARegistryInDoubtGrantsOnlyToTheLongestOfAllLogs(t *testing.T) {
 	c.tell(2, 0, proof.Position{})
 	c.call(long.Owner(), 0, &Tail{Nonce: doubtNonce + 1}) // for an earlier process
 	c.want(short, &Ask{short}, nil)
-	c.want(short, &Survey{}, nil)
+	if got := seat.Extent(short.Shard).Undecided(1 << 60); got != ^uint64(0) {
+		t.Fatalf("it rules out spends after entry %d", got)
+	}
 	if got := seat.Awaited(); !slices.Equal(got, []string{long.Owner()}) {
 		t.Fatalf("it waits for %v", got)
 	}

@@ -47,19 +47,6 @@ type Ping struct{ Nonce uint64 }
 // Pong answers a Ping.
 type Pong struct{ Nonce uint64 }
 
-// Survey asks a certifier how far the asker's shard may have accepted spends. It changes nothing.
-type Survey struct{ Nonce uint64 }
-
-// Extent answers a Survey. Five seats note a spend's mark and its deadline before it is accepted.
-// So among any five answers, one covers every spend that had been accepted when they were asked.
-type Extent struct {
-	_     struct{} `cbor:",toarray"`
-	Nonce uint64
-	Index uint64 // of the highest mark
-	// LastDue is the latest deadline of any entry up to there. A later round has decided them all.
-	LastDue uint64
-}
-
 // TailRequest asks a replica where its log ends, for a registry that is in doubt.
 type TailRequest struct{ Nonce uint64 }
 
@@ -74,8 +61,6 @@ type Tail struct {
 func init() {
 	wire.Register[TailRequest]()
 	wire.Register[Tail]()
-	wire.Register[Survey]()
-	wire.Register[Extent]()
 	wire.Register[Ask]()
 	wire.Register[Granted]()
 	wire.Register[Note]()

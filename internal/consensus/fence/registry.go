@@ -133,10 +133,6 @@ func (r *Registry) Handle(from roster.Node, m any) bool {
 		if r.serving() {
 			reply = &Pong{m.Nonce}
 		}
-	case *Survey: // it promises nothing, so it waits for no sync
-		if r.state == active && !r.doubts(from.Shard) {
-			r.env.Send(from.Name, &Extent{Nonce: m.Nonce, Index: r.known(from.Shard).Mark.Index, LastDue: r.lastDue(from.Shard)})
-		}
 	case *Tail:
 		r.takeTail(from, m)
 	default:

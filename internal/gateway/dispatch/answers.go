@@ -31,7 +31,7 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 		case r.state.joined(): // it has asked nothing
 		case r.Lookup:
 			rt.share.lookupTook = d.now - r.toReader.at
-			d.takeLookupAnswer(r, a, b.evidence, try == r.try && r.toReader.open)
+			d.takeLookupAnswer(r, a, b, try == r.try && r.toReader.open)
 		case try == probeTry:
 			d.takeProbeAnswer(r, a, b.evidence)
 		case a.Kind == wire.Accepted:
@@ -144,10 +144,11 @@ func isProof(a wire.Answer, evidence *Round) bool {
 }
 
 // takeLookupAnswer takes a proof from any try, and the rest only from the present one.
-func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, evidence *Round, present bool) {
+func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, b Batch, present bool) {
 	switch {
-	case isProof(a, evidence):
-		d.finishLookup(r, Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: evidence, Proof: a.Body, Pending: a.Kind == wire.Pending})
+	case isProof(a, b.evidence):
+		read := logRead{byReplica: true, shard: b.shard, end: b.logEnd}
+		d.finishLookup(r, Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: b.evidence, Proof: a.Body, Pending: a.Kind == wire.Pending, read: read})
 	case !present:
 	case a.Kind == wire.Refused && bytes.Equal(a.Body, []byte{byte(wire.Unsure)}):
 		d.takeUnsure(r)
@@ -158,8 +159,8 @@ func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, evidence *Round
 	}
 }
 
-// takeUnsure acts on a replica's word that it cannot tell whether an unspent state is pending. Either
-// it lags, or it cannot reach five seats. If this gateway can, another replica may do better.
+// takeUnsure acts on a replica's word that it cannot tell whether an unspent state is pending,
+// as its log has not reached the seats' marks. Another replica may do better.
 func (d *Dispatcher) takeUnsure(r *request) {
 	if !d.inTouch {
 		d.finish(r, Refused(outOfTouch), 0)

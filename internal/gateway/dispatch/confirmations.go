@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -26,8 +27,6 @@ const (
 	pollNotice = 2 * time.Millisecond
 )
 
-func nextPollSlot(now Instant) Instant { return now + pollEvery - (now%pollEvery+pollEvery)%pollEvery }
-
 // Confirmation is a verified proof.Confirmation, with the binary form that clients get. It is immutable.
 type Confirmation struct {
 	Root    proof.Hash
@@ -43,11 +42,20 @@ type confirmer struct {
 	leaves map[proof.Nonce]int
 	nonces []proof.Nonce
 	sent   []*poll // those of the last confirmWait, oldest first
+	// origin is an Instant at which a slot begins: that of the first poll after a lull, which so has a whole slot.
+	origin atomic.Int64
+}
+
+// nextSlot returns when the slot after now's begins.
+func (c *confirmer) nextSlot(now Instant) Instant {
+	return now + pollEvery - ((now-Instant(c.origin.Load()))%pollEvery+pollEvery)%pollEvery
 }
 
 type poll struct {
-	wire.Poll                  // zero until it is sent
-	tree      *proof.NonceTree // the same
+	wire.Poll                           // it has only its Shards until it is sent
+	tree      *proof.NonceTree          // nil until then
+	asked     [proof.CommitteeSize]bool // the seats that were up then
+	extents   [proof.CommitteeSize][]wire.Extent
 	// answered has the seats that have had their one signature checked.
 	answered   [proof.CommitteeSize]bool
 	statements []statement
@@ -61,11 +69,14 @@ type statement struct {
 
 // enrol puts a nonce in the next poll to be sent, and returns its leaf there. A lookup
 // that has none waits in the same way, with the zero nonce.
-func (c *confirmer) enrol(nonce proof.Nonce) (p *poll, leaf int) {
+func (c *confirmer) enrol(nonce proof.Nonce, shard uint16) (p *poll, leaf int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.open == nil {
 		c.open, c.leaves, c.nonces = new(poll), map[proof.Nonce]int{}, c.nonces[:0]
+	}
+	if !slices.Contains(c.open.Shards, shard) {
+		c.open.Shards = append(c.open.Shards, shard)
 	}
 	leaf, shared := c.leaves[nonce]
 	if !shared {
@@ -75,30 +86,35 @@ func (c *confirmer) enrol(nonce proof.Nonce) (p *poll, leaf int) {
 	return c.open, leaf
 }
 
-// seal closes the open poll, and returns its message. If it is too soon for that, it returns when to try again.
-func (c *confirmer) seal(now Instant) (m *wire.Poll, again Instant) {
+// seal closes the open poll, and returns its message and who gets it. If it is too soon for that, it returns when to try again.
+func (c *confirmer) seal(now Instant, liveSeats func() []Report) (m *wire.Poll, to []Report, again Instant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.open == nil {
-		return nil, never
+		return nil, nil, never
 	}
-	next := nextPollSlot(now)
-	if n := len(c.sent); n > 0 && nextPollSlot(c.sent[n-1].Asked) == next || next-now <= pollNotice {
-		return nil, next
+	switch n, next := len(c.sent), c.nextSlot(now); {
+	case n == 0 || now-c.sent[n-1].Asked > recheckEvery:
+		c.origin.Store(int64(now))
+	case c.nextSlot(c.sent[n-1].Asked) >= next || next-now <= pollNotice:
+		return nil, nil, next
 	}
 	p := c.open
 	p.tree = proof.NewNonceTree(c.nonces)
-	p.Poll = wire.Poll{Asked: now, Root: p.tree.Root()}
+	p.Asked, p.Root = now, p.tree.Root()
+	to = liveSeats()
+	for _, seat := range to {
+		p.asked[seat.Node.Index] = true
+	}
 	c.sent = slices.DeleteFunc(c.sent, func(old *poll) bool { return now-old.Asked > confirmWait })
 	c.open, c.sent = nil, append(c.sent, p)
-	return new(p.Poll), never
+	return new(p.Poll), to, never
 }
 
 // sendPoll sends the open poll, if there is one. If it is too soon for that, it returns when to try again.
 func (v *View) sendPoll(now Instant) (again Instant) {
-	m, again := v.confirmer.seal(now)
+	m, seats, again := v.confirmer.seal(now, func() []Report { return v.Nodes.Live(isCertifier) })
 	if m != nil {
-		seats := v.Nodes.Live(isCertifier)
 		slices.SortFunc(seats, func(a, b Report) int { return strings.Compare(a.Node.Name, b.Node.Name) })
 		for _, seat := range seats {
 			v.host.Send(seat.Node.Name, m)
@@ -107,9 +123,13 @@ func (v *View) sendPoll(now Instant) (again Instant) {
 	return again
 }
 
-// takeStatement keeps a seat's answer to a poll, if the sitting committee's key for that seat signed it.
+// takeStatement keeps a seat's answer to a poll. Its round counts only if the sitting committee's key for that seat signed it.
 func (v *View) takeStatement(from roster.Node, m *wire.PollAnswer) {
-	if from.Role != roster.Certifier || m.Signature == (proof.Signature{}) || m.Epoch != v.Judge.Epoch() {
+	if from.Role != roster.Certifier || m.Signature == (proof.Signature{}) {
+		return
+	}
+	v.confirmer.takeExtents(from.Index, m)
+	if m.Epoch != v.Judge.Epoch() {
 		return
 	}
 	p := v.confirmer.awaiting(m.Poll, from.Index)
@@ -129,11 +149,20 @@ func (v *View) takeStatement(from roster.Node, m *wire.PollAnswer) {
 func (c *confirmer) awaiting(asked wire.Poll, seat int) *poll {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	i, found := slices.BinarySearchFunc(c.sent, asked.Asked, func(p *poll, at Instant) int { return cmp.Compare(p.Asked, at) })
-	if !found || c.sent[i].Poll != asked || c.sent[i].confirmed != nil || c.sent[i].answered[seat] {
+	p := c.find(asked)
+	if p == nil || p.confirmed != nil || p.answered[seat] {
 		return nil
 	}
-	c.sent[i].answered[seat] = true
+	p.answered[seat] = true
+	return p
+}
+
+// find returns the poll that an answer repeats, or nil. The caller holds mu.
+func (c *confirmer) find(asked wire.Poll) *poll {
+	i, found := slices.BinarySearchFunc(c.sent, asked.Asked, func(p *poll, at Instant) int { return cmp.Compare(p.Asked, at) })
+	if !found || c.sent[i].Root != asked.Root {
+		return nil
+	}
 	return c.sent[i]
 }
 

@@ -34,7 +34,7 @@ func BenchmarkPoll(b *testing.B) {
 			for b.Loop() {
 				var p *poll
 				for _, nonce := range nonces {
-					p, _ = view.confirmer.enrol(nonce)
+					p, _ = view.confirmer.enrol(nonce, 0)
 				}
 				host.now += pollEvery
 				view.sendPoll(host.now)

@@ -7,7 +7,7 @@
 // Lookups go to any replica (readers.go), and a request about a spend in flight goes
 // nowhere (join.go). None about an accepted spend is refused for overload (inquiry.go).
 // If a shard is down, the seats complete its accepted spends' proofs (absences.go).
-// A proof that a state is unspent waits until five seats confirm that it is current (held.go, confirmations.go).
+// A proof that a state is unspent waits until five seats confirm that it is current (held.go, confirmations.go, marks.go).
 // It routes by a [View] of the rounds and the nodes.
 // Neither starts a goroutine or a timer: their [Host] gives them time and carries
 // their messages, so the simulation runs the code that a gateway does.
@@ -86,6 +86,8 @@ type Dispatcher struct {
 
 	polled map[uint32]*polled // by slot: see held.go
 	polls  []pollShare        // that are not confirmed yet, oldest first
+	// awaitingMarks has the tags of the confirmed lookups that are still held: see marks.go.
+	awaitingMarks []uint64
 
 	soonestRound uint64 // no request awaits an earlier one
 	sweepFrom    int    // the slot at which the sweep goes on

@@ -127,7 +127,7 @@ func (d *Dispatcher) GatherUntil() Instant {
 	if d.nextBeat == never && d.now >= d.busyUntil {
 		return d.now
 	}
-	beforePoll := nextPollSlot(d.now+pollNotice) - pollNotice
+	beforePoll := d.view.confirmer.nextSlot(d.now+pollNotice) - pollNotice
 	return min(d.nextBeat, beforePoll, d.now+d.timing.BusyBatchWait)
 }
 

@@ -10,6 +10,7 @@ import (
 // A gateway that was in touch a moment ago may have been cut off since. So a proof that a state is
 // unspent is held until five seats, polled after the lookup came, rule out any later round. It then
 // reflects every spend that was certified before the lookup. A spent state needs no such wait.
+// The same poll shows whether the state may be pending: see marks.go.
 //
 // The seats are polled while the replica is asked, so a lookup waits for the slower of the two. If they name a
 // later round than the proof's, the lookup keeps their confirmation, and asks a replica again. So it never
@@ -17,13 +18,20 @@ import (
 
 // polled is what a lookup has from when it is first enrolled in a poll.
 type polled struct {
-	enrolledAt Instant // in its latest poll
+	polls      []*poll
+	firstPoll  [1]*poll // room for those of most lookups
+	enrolledAt Instant  // in the latest
 
 	proved Reply // while it is held
 	heldAt Instant
 
 	confirmation *Confirmation // once it is confirmed
 	path         []byte
+
+	// A confirmed lookup may be held for more seats to name their marks: until marksBy,
+	// or if it is hopeless, until another poll, as no log would satisfy five of those asked.
+	awaitsMarks, hopeless bool
+	marksBy               Instant
 }
 
 // pollShare is the lookups that one dispatcher has in a poll.
@@ -47,6 +55,9 @@ func (d *Dispatcher) holds(r *request, proved *Reply) bool {
 	case r.confirmed && proved.Evidence.Round() < r.MinRound:
 		d.askAgainSoon(r)
 	case r.confirmed && d.polled[r.slot].confirmation.epoch == proved.Evidence.Header().NextEpoch():
+		if d.mayBePending(r, proved) {
+			return true
+		}
 		if h := d.polled[r.slot]; !r.Nonce.IsZero() {
 			proved.Confirmation, proved.NoncePath = h.confirmation, h.path
 		}
@@ -60,12 +71,23 @@ func (d *Dispatcher) holds(r *request, proved *Reply) bool {
 			r.confirmed = false
 			d.enrol(r)
 		}
-		d.stopAsking(r)
-		h := d.polled[r.slot]
-		r.held, h.proved, h.heldAt = true, *proved, d.now
-		d.table.due[r.slot] = h.enrolledAt + recheckEvery
+		d.hold(r, proved)
+		d.table.due[r.slot] = d.polled[r.slot].enrolledAt + recheckEvery
 	}
 	return true
+}
+
+func (d *Dispatcher) hold(r *request, proved *Reply) {
+	d.stopAsking(r)
+	h := d.polled[r.slot]
+	r.held, h.proved, h.heldAt = true, *proved, d.now
+}
+
+// unhold returns the proof that was held.
+func (d *Dispatcher) unhold(r *request) Reply {
+	h := d.polled[r.slot]
+	r.held, r.early = false, r.early+d.now-h.heldAt
+	return h.proved
 }
 
 func showsSpent(id proof.Hash, proved Reply) bool {
@@ -78,32 +100,40 @@ func showsSpent(id proof.Hash, proved Reply) bool {
 
 // enrol puts a lookup in the next poll. Its earlier polls still count, however slow the link is.
 func (d *Dispatcher) enrol(r *request) {
-	p, leaf := d.view.confirmer.enrol(r.Nonce)
+	p, leaf := d.view.confirmer.enrol(r.Nonce, d.owners[r.ID[0]].shard)
 	if n := len(d.polls); n == 0 || d.polls[n-1].poll != p {
 		d.polls = append(d.polls, pollShare{poll: p})
 	}
 	last := &d.polls[len(d.polls)-1]
 	last.lookups = append(last.lookups, enrolment{r.tag(probeTry), leaf})
 	if !r.enrolled {
-		r.enrolled, d.polled[r.slot] = true, new(polled)
+		h := new(polled)
+		r.enrolled, d.polled[r.slot], h.polls = true, h, h.firstPoll[:0]
 	}
-	d.polled[r.slot].enrolledAt = d.now
+	h := d.polled[r.slot]
+	h.polls, h.enrolledAt = append(h.polls, p), d.now
 }
 
 // attendHeld polls again for a lookup that is still held. A message may have been
 // lost, a seat may have been starting, or the committee may have changed.
 func (d *Dispatcher) attendHeld(r *request) {
-	switch h := d.polled[r.slot]; {
-	case !d.inTouch || d.now-h.heldAt > confirmWait:
-		r.early += d.now - h.heldAt
+	h := d.polled[r.slot]
+	if !d.inTouch || d.now-h.heldAt > confirmWait || h.awaitsMarks && d.now-h.marksBy > confirmWait {
+		d.unhold(r)
 		d.finish(r, Refused(outOfTouch), 0)
-	case d.now-h.enrolledAt >= recheckEvery:
+		return
+	}
+	if d.now-h.enrolledAt >= recheckEvery {
 		d.enrol(r)
+	}
+	if r.confirmed {
+		d.attendAwaitingMarks(r, h)
 	}
 }
 
 // releaseHeld ends the wait of the lookups whose polls are confirmed.
 func (d *Dispatcher) releaseHeld() {
+	d.reviewMarks()
 	if len(d.polls) == 0 {
 		return
 	}
@@ -135,9 +165,8 @@ func (d *Dispatcher) takeConfirmation(r *request, p *poll, leaf int) {
 	if !r.held {
 		return
 	}
-	r.held, r.early = false, r.early+d.now-h.heldAt
-	if h.proved.Evidence.Round() >= r.MinRound {
-		d.finishLookup(r, h.proved)
+	if proved := d.unhold(r); proved.Evidence.Round() >= r.MinRound {
+		d.finishLookup(r, proved)
 		return
 	}
 	r.carriedAt = 0 // if its shard is down, the seats have their time again to carry the proof on

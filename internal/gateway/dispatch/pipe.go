@@ -24,6 +24,7 @@ type pipe struct {
 	to       string
 	reader   *reader // if it is of lookups
 	minRound uint64  // the earliest that will do for any of those
+	minIndex uint64  // likewise
 
 	// sent counts requests, and heard is the count at the latest to be answered.
 	// So one whose answer rightly takes long, or is lost, holds up no other.
@@ -69,6 +70,9 @@ func (p *pipe) clear(r *request, now Instant) bool {
 func (p *pipe) push(r *request, try uint8, body []byte, now Instant) {
 	if p.sent == p.heard {
 		p.heardAt = now
+	}
+	if len(p.tags) == 0 || r.minIndex < p.minIndex {
+		p.minIndex = r.minIndex
 	}
 	p.sent++
 	r.pushedOn, r.pushedAs = p.path, p.sent

@@ -61,6 +61,8 @@ type Reply struct {
 	Failure      *pb.Failure // shared, and never modified
 	// Dead marks the expiry of a spend that came after its last round, which is no fault of the network's.
 	Dead bool
+
+	read logRead // of a lookup's proof
 }
 
 // Sink is where a request's replies go: a stream, or a single call.
@@ -94,6 +96,7 @@ type request struct {
 	decidedIn uint64        // the round that has its outcome, if it is decided
 	probedAt  Instant       // when a replica that had that round was first asked, or zero
 	carriedAt Instant       // when the seats were asked for its proof, or zero
+	minIndex  uint64        // how far a replica must have read the log to answer a lookup, if one has fallen short
 	early     time.Duration // how long a lookup has waited for its MinRound, or been held
 
 	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted

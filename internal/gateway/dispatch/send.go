@@ -70,5 +70,5 @@ func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
 	}
 	// Asking for the newest round makes a lookup reflect every proof that was given before it.
 	newest := d.view.Chain.Tip().Newest.Round()
-	d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: newest, Owed: p == &rt.owed})
+	d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: newest, MinIndex: p.minIndex, Owed: p == &rt.owed})
 }

@@ -114,6 +114,7 @@ func (v *View) CatchUp(nodes *roster.Roster, turn int) {
 // Batch is a wire.Answers with its checkpoint verified.
 type Batch struct {
 	shard    uint16
+	logEnd   uint64
 	data     []byte
 	evidence *Round
 }
@@ -121,7 +122,7 @@ type Batch struct {
 // Check verifies the checkpoint of some answers, and keeps their bytes. If it does
 // not verify, their proofs count as lost, and are asked for again.
 func (v *View) Check(from roster.Node, m *wire.Answers) Batch {
-	b := Batch{shard: from.Shard, data: m.Data}
+	b := Batch{shard: from.Shard, logEnd: m.LogEnd, data: m.Data}
 	if m.Checkpoint != nil {
 		var err error
 		b.evidence, err = v.Chain.Verify(*m.Checkpoint)

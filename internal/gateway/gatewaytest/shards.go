@@ -70,7 +70,9 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 			}
 			data = wire.AppendAnswer(data, tag, kind, n.tree.Prove(id))
 		}
-		reply(n.answers(data))
+		answers := n.answers(data)
+		answers.LogEnd = uint64(len(n.Shards[to.Shard].Log))
+		reply(answers)
 	case *wire.Inquiry:
 		reply(m.Answer(n.passes.Use))
 	case *wire.LatestRequest:
@@ -108,6 +110,9 @@ func (n *Network) answerPoll(at roster.Node, m *wire.Poll) *wire.PollAnswer {
 	if at.Role == roster.Certifier && !m.Root.IsZero() {
 		answer.Epoch = n.Chain.Latest().Header.NextEpoch()
 		answer.Sign(n.Public().ID, n.Chain.Keys[at.Index])
+		for _, shard := range m.Shards {
+			answer.Extents = append(answer.Extents, wire.Extent{Index: uint64(len(n.Shards[shard].Log)), LastDue: wire.AnyRound})
+		}
 	}
 	if leader := n.Shards[0].Leader; at.Role == roster.Aggregator && leader != NoLeader {
 		answer.Follows = roster.AggregatorName(0, leader)

@@ -43,12 +43,9 @@ type Ask struct {
 	Purpose     Purpose
 	// Of a lookup: that it is about an accepted spend, and that its state had an undecided one when it came.
 	Owed, Pending bool
-	// Unsure says that the state may have an accepted spend of which this replica has yet to hear.
-	Unsure bool
+	// LogEnd is how far the log was searched for that.
+	LogEnd uint64
 }
-
-// ErrUnsure means that a lookup's state is unspent, and that it is too soon to say whether it is pending.
-var ErrUnsure = errors.New("the state may have an accepted spend")
 
 // GiveUp answers an ask whose proof this replica will not get to.
 func (p *Replies) GiveUp(a Ask) {
@@ -61,7 +58,7 @@ func (p *Replies) GiveUp(a Ask) {
 
 // Prove proves one state in a view, and adds what that means for the asker. The
 // error is tree.ErrStale if a newer view must be used, and tree.ErrNeedsRead if
-// neither memory nor batch, which may be nil, is enough. With ErrUnsure too, nothing is added.
+// neither memory nor batch, which may be nil, is enough.
 func (p *Replies) Prove(v ledger.View, a Ask, batch *tree.Batch) (spent bool, err error) {
 	if !v.Span.Has(a.ID[0]) {
 		if a.Purpose != Screened {
@@ -76,11 +73,6 @@ func (p *Replies) Prove(v ledger.View, a Ask, batch *tree.Batch) (spent bool, er
 	if v.Unchecked { // a later round will do
 		return false, tree.ErrStale
 	}
-	if a.Unsure { // so that most such states are not proved twice
-		if clash, _ := v.Snapshot.Peek(a.ID); !clash {
-			return false, ErrUnsure
-		}
-	}
 	if p.scratch == nil {
 		p.scratch = make([]byte, 0, usualProof)
 	}
@@ -94,12 +86,13 @@ func (p *Replies) Prove(v ledger.View, a Ask, batch *tree.Batch) (spent bool, er
 	}
 	var kind wire.Kind
 	switch {
-	case a.Unsure && !spent:
-		return false, ErrUnsure
 	case a.Purpose == Lookup && a.Pending && !spent:
 		kind = wire.Pending
 	case a.Purpose == Lookup:
 		kind = wire.Proof
+		if p.counts[kind] == 0 || a.LogEnd < p.logEnd {
+			p.logEnd = a.LogEnd
+		}
 	case spent && leaf.Payload == a.Payload:
 		kind = wire.Bound
 	case spent:

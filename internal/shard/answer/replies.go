@@ -23,6 +23,7 @@ var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 type Replies struct {
 	outlet     *Outlet
 	checkpoint *proof.Checkpoint
+	logEnd     uint64   // the least of its lookups'
 	data       [][]byte // by gateway; each is nil or one of chunks
 	counts     [wire.Unknown + 1]int
 	scratch    []byte
@@ -93,7 +94,7 @@ func (p *Replies) flush(gateway int) {
 			chunks.Put(chunk)
 		}
 	}
-	m := &wire.Answers{Checkpoint: p.checkpoint, Bulk: wire.Bulk{Data: data, Urgent: p.urgent, Sent: sent}}
+	m := &wire.Answers{Checkpoint: p.checkpoint, LogEnd: p.logEnd, Bulk: wire.Bulk{Data: data, Urgent: p.urgent, Sent: sent}}
 	p.outlet.loop.Send(roster.GatewayName(gateway), m)
 }
 

@@ -18,7 +18,7 @@ const (
 	maxParked = time.Second
 )
 
-// parkedLookup waits for a round that the gateway has seen and we have not applied.
+// parkedLookup waits for a round that the gateway has seen and we have not applied, or for an entry that seats have marked.
 type parkedLookup struct {
 	from  roster.Node
 	m     *wire.Lookup
@@ -48,17 +48,22 @@ func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
 		return
 	}
 	p.pending.follow(p.ledger.Tail())
-	view, asks := p.ledger.View(), make([]answer.Ask, n)
+	view, end, asks := p.ledger.View(), p.ledger.End(), make([]answer.Ask, n)
 	for i, tag := range m.Tags {
 		id := proof.Hash(m.Data[i*proof.HashSize:])
-		asks[i] = answer.Ask{Origin: answer.OriginOf(from, tag), ID: id, Purpose: answer.Lookup, Owed: m.Owed, Pending: p.pending.has(id, view)}
-		asks[i].Unsure = !asks[i].Pending && !m.Outcomes // a spend's outcome is never pending
+		asks[i] = answer.Ask{Origin: answer.OriginOf(from, tag), ID: id, Purpose: answer.Lookup, Owed: m.Owed, Pending: p.pending.has(id, view), LogEnd: end}
 	}
 	p.prove(asks, func() { p.lookups -= n })
 }
 
 func (p *Prover) canAnswer(m *wire.Lookup) bool {
-	return m.MinRound <= p.ledger.Round() && (m.Outcomes || !p.ledger.Lagging())
+	// Until a split is certified, the new shard's states are spent in the old one's log.
+	return m.MinRound <= p.ledger.Round() && (m.Outcomes || !p.ledger.Lagging() && p.ledger.Born()) && !p.lacksLog(m)
+}
+
+// lacksLog is false once there is a later round, which may have decided the entries that this replica will never get.
+func (p *Prover) lacksLog(m *wire.Lookup) bool {
+	return m.MinIndex > p.ledger.End() && m.MinRound >= p.ledger.Round()
 }
 
 func (p *Prover) takeLookups(n int, owed bool) bool {
@@ -76,23 +81,25 @@ func (p *Prover) applied() {
 		p.cfg.Announce()
 	}
 	p.inDemand = false
-	p.releaseLookups()
 	p.ReviewSurveys()
 }
 
-// releaseLookups answers those that waited for the round just applied.
-func (p *Prover) releaseLookups() {
+// ReviewSurveys answers those that waited for a round or an entry which the ledger now has.
+func (p *Prover) ReviewSurveys() {
 	for _, l := range p.unpark(func(l parkedLookup) bool { return p.canAnswer(l.m) }) {
 		p.Lookup(l.from, l.m)
 	}
 }
 
-// Tick sends back the lookups that have waited too long for their round.
+// Tick sends back the lookups that have waited too long.
 func (p *Prover) Tick() {
 	for _, l := range p.unpark(func(l parkedLookup) bool { return p.env.Elapsed()-l.since > maxParked }) {
-		p.cfg.Outlet.AgainAll(l.from, l.m.Tags)
+		if p.lacksLog(l.m) {
+			p.cfg.Outlet.RefuseAll(l.from, l.m.Tags, wire.Unsure)
+		} else {
+			p.cfg.Outlet.AgainAll(l.from, l.m.Tags)
+		}
 	}
-	p.ReviewSurveys()
 }
 
 // unpark removes and returns the parked lookups that are due.

@@ -21,6 +21,7 @@ type Ledger interface {
 	Loaded() bool
 	Standing() ledger.Standing
 	Lagging() bool
+	Born() bool
 	Busy() bool
 	Round() uint64
 	View() ledger.View
@@ -57,7 +58,6 @@ type Prover struct {
 	lookups    int // being proved or parked
 	parked     []parkedLookup
 	pending    pendingStates
-	surveys    surveys
 	inDemand   bool // a lookup has come since the last round
 	reads      [purposes]readQueue
 	scans      int // pages being read
@@ -77,7 +77,7 @@ func (p *Prover) prove(asks []answer.Ask, done func()) {
 		return
 	}
 	view := p.ledger.View()
-	var stale, unread, unsure []answer.Ask
+	var stale, unread []answer.Ask
 	p.ledger.Run(func() error {
 		out := p.cfg.Outlet.Replies()
 		defer out.Send()
@@ -88,8 +88,6 @@ func (p *Prover) prove(asks []answer.Ask, done func()) {
 				stale = append(stale, a)
 			case errors.Is(err, tree.ErrNeedsRead):
 				unread = append(unread, a)
-			case errors.Is(err, answer.ErrUnsure):
-				unsure = append(unsure, a)
 			case err != nil:
 				return err
 			}
@@ -101,7 +99,6 @@ func (p *Prover) prove(asks []answer.Ask, done func()) {
 			return
 		}
 		p.proveFromDisk(unread...)
-		p.awaitSurvey(unsure...)
 		if len(stale) > 0 {
 			p.ledger.After(time.Millisecond, func() { p.prove(stale, done) })
 			return
@@ -117,18 +114,11 @@ func (p *Prover) proveFromDisk(asks ...answer.Ask) {
 		if a.Purpose == answer.Lookup && !a.Owed {
 			purpose = forLookups
 		}
-		var unsure bool
 		queued := p.read(purpose, read{a.ID, func(v ledger.View, batch *tree.Batch, out *answer.Replies) error {
 			_, err := out.Prove(v, a, batch)
-			if unsure = errors.Is(err, answer.ErrUnsure); unsure {
-				return nil
-			}
 			return err
 		}, func(err error) {
-			switch {
-			case unsure:
-				p.awaitSurvey(a)
-			case errors.Is(err, tree.ErrStale):
+			if errors.Is(err, tree.ErrStale) {
 				p.proveFromDisk(a)
 			}
 		}})
