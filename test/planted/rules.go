@@ -34,7 +34,7 @@ var scheduleRules = []bug{
 	without("early-steps", scheduleFile, `wanted := due ||`, `wanted := due && false ||`).under("narrow-links"),
 	without("hurry", scheduleFile, ` || c.schedule.hurry`, ``).under("far-quiet-shard"),
 	without("skip", scheduleFile, `case w.MaySkip &&`, `case false &&`).under("far-follower"),
-	without("early-last-step", scheduleFile, `slot.Patience/2 - reach`, `slot.Patience/2`).under("far-shard"),
+	without("early-last-step", scheduleFile, `s.Patience/2 - reach`, `s.Patience/2`).under("far-shard"),
 	without("last-round-ignores-window", "internal/shard/propose/steps.go", ` && !first && e.At.Index > due`, ` && !first`).
 		by(shardFolder, "TestSpendsThatCannotBeScreenedInTimeAreRefused"),
 	without("batches-shrink", "internal/shard/flow/screening.go", `return cmp.Or(s.batch, GatherSpends)`, `return cmp.Or(MaxBatch, 0)`).
@@ -60,7 +60,7 @@ var admissionRules = []bug{
 		by(shardFolder, "TestAStalledShardWithLittleToDoIsNotOverloaded"),
 	without("shard-wait-for-screening", admissionFile, `usual, most := `, `load.Screening = 0; usual, most := `).
 		by(flowFolder, "TestEachStageSlowsAdmissionAndThenStopsIt"),
-	without("shard-wait-for-marks", loadFile, `load.Log = now - unmarked[0].ProposedAt`, ``).under("quiet-shard-hangs"),
+	without("shard-wait-for-marks", loadFile, `load.Log = a.tempo.logWait(now - unmarked[0].ProposedAt)`, ``).under("quiet-shard-hangs"),
 	without("shard-last-mark-counts", admissionFile, `c.marking.wait(load.Log, c.round)`, `load.Log`).under("very-slow-disks"),
 	without("shard-wait-for-steps", admissionFile, `min(c.window.age(now), answering)`, `0`).
 		by(shardFolder, "TestALeaderWhoseSlicesGetNowhereYields"),
