@@ -4,6 +4,7 @@ import (
 	"context"
 	crand "crypto/rand"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/sys/fault"
@@ -14,10 +15,14 @@ import (
 // The transport lets gateways have half.
 const maxBacklog = 8192
 
+const maxIdleWorkers = 8
+
 // Runner is the Loop of a real process.
 type Runner struct {
 	send   func(to string, m any)
 	queue  chan func()
+	jobs   chan job // to a worker that is idle
+	idle   atomic.Int32
 	start  time.Time
 	timers timers
 	rand   *rand.Rand
@@ -30,7 +35,7 @@ type Runner struct {
 func NewRunner(send func(to string, m any)) *Runner {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
-	r := &Runner{send: send, queue: make(chan func(), maxBacklog), start: time.Now()}
+	r := &Runner{send: send, queue: make(chan func(), maxBacklog), jobs: make(chan job), start: time.Now()}
 	r.rand = rand.New(rand.NewChaCha8(seed))
 	r.failed, r.fail = context.WithCancelCause(context.Background())
 	return r
@@ -74,12 +79,33 @@ func (r *Runner) After(d time.Duration, f func()) {
 
 // Go implements Loop.
 func (r *Runner) Go(work, done func()) {
-	go func() {
-		work()
-		if done != nil {
-			r.Post(done)
+	select {
+	case r.jobs <- job{work, done}:
+	default:
+		go r.work(job{work, done})
+	}
+}
+
+type job struct{ work, done func() }
+
+// work does a job, and may stay for more. A new goroutine has to grow its stack, which costs as much as a small job.
+func (r *Runner) work(j job) {
+	for {
+		j.work()
+		if j.done != nil {
+			r.Post(j.done)
 		}
-	}()
+		if r.idle.Load() >= maxIdleWorkers {
+			return
+		}
+		r.idle.Add(1)
+		select {
+		case j = <-r.jobs:
+			r.idle.Add(-1)
+		case <-r.failed.Done():
+			return
+		}
+	}
 }
 
 // Send implements Loop.
