@@ -16,9 +16,14 @@ import (
 )
 
 const (
-	// garbageBudget is the garbage that may gather between two collections:
+	// garbageBudget is the most garbage that may gather between two collections:
 	// a few peak rounds' worth of witnesses, spends and proofs.
 	garbageBudget = 256 << 20
+	// A node with less to do gets room for garbageTime's worth, and at least minGarbage. Otherwise each
+	// of a machine's nodes would come to hold the whole budget, which the kernel must first clear.
+	garbageTime = 4 * time.Second
+	minGarbage  = 32 << 20
+	paceEvery   = 250 * time.Millisecond
 	// outsideGo is the part of a memory cap kept for what neither Go's runtime nor
 	// the tree counts: the program, page tables, and the log's unsynced pages.
 	outsideGo = 96 << 20
@@ -30,7 +35,7 @@ const (
 // strained is set while the live heap leaves the collector little room under the cap.
 var strained atomic.Bool
 
-// paceCollector keeps the room for garbage constant until ctx ends. Go's default
+// paceCollector keeps the room for garbage in step with the load until ctx ends. Go's default
 // makes it equal to the live heap. Nodes keep little and pass on much, so they
 // would collect many times a round. It also keeps a capped aggregator's heap
 // within what its tree leaves of the cap. GOGC in the environment turns off the
@@ -38,7 +43,8 @@ var strained atomic.Bool
 func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 	paced := os.Getenv("GOGC") == ""
 	var percent, limit int64
-	for range loop.Ticks(ctx, 200*time.Millisecond) {
+	var garbage garbageGauge
+	for range loop.Ticks(ctx, paceEvery) {
 		live := liveHeap()
 		if role == roster.Aggregator && memoryCap > 0 {
 			// Near the cap, the runtime collects sooner and gives pages back.
@@ -55,7 +61,7 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 			strained.Store(live > limit*7/8)
 		}
 		// Setting it stops the world, so small changes are not worth it.
-		if want := garbagePercent(role, live, strangersBytes()); paced && (4*want < 3*percent || 3*want > 4*percent) {
+		if want := garbagePercent(role, live, strangersBytes(), garbage.room(allocated())); paced && (4*want < 3*percent || 3*want > 4*percent) {
 			percent = want
 			debug.SetGCPercent(int(percent))
 		}
@@ -69,16 +75,34 @@ func liveHeap() int64 {
 	return max(int64(sample[0].Value.Uint64()+sample[1].Value.Uint64()), minHeap)
 }
 
+func allocated() int64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}
+
+// garbageGauge follows a rise in allocation at once, and a fall over about a minute.
+type garbageGauge struct{ allocated, wanted int64 }
+
+// room takes the bytes allocated so far, every paceEvery.
+func (g *garbageGauge) room(allocated int64) int64 {
+	if g.allocated != 0 {
+		g.wanted = min(max(g.wanted-g.wanted/128, (allocated-g.allocated)*int64(garbageTime/paceEvery)), garbageBudget)
+	}
+	g.allocated = allocated
+	return max(g.wanted, minGarbage)
+}
+
 // garbagePercent is the room for garbage, in percent of the live heap. A gateway's
 // heap is the calls that wait for a round, and they all turn to garbage with it: at 100
 // it would scan their stacks in every round, just as they wake. What strangers hold
 // earns no room, or a flood with no token would take five times what it is allowed.
-func garbagePercent(role roster.Role, live, strangers int64) int64 {
+func garbagePercent(role roster.Role, live, strangers, least int64) int64 {
 	room := live
 	if role == roster.Gateway {
 		room = 4 * (live - strangers)
 	}
-	return 100 * max(room, garbageBudget) / live
+	return 100 * max(room, least) / live
 }
 
 // servingGateway is this process's gateway, if it has started one.
