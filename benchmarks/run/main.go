@@ -55,6 +55,7 @@ type step struct {
 
 var steps = map[string]step{
 	"load":        {"bench's default mix, with each role's cores", load},
+	"cost":        {"the servers' processor time over -duration, idle and then at -rate", cost},
 	"grpc":        {"the same, with streams over gRPC", loadOverGRPC},
 	"calls":       {"the same, as single calls", loadAsCalls},
 	"ladder":      {"each of -rates in turn, until p99 is over 2 s", ladder},
