@@ -202,8 +202,7 @@ func (*avx2) carry(e number) number {
 	return number{max: bound, digit: func(i int, _ []Register) Op { return accumulators[i] }}
 }
 
-func (v *avx2) mul(a, b number) number { return v.spill(v.product(a, b, false)) }
-func (v *avx2) square(a number) number { return v.spill(v.product(a, a, true)) }
+func (v *avx2) square(a number) number { return v.spill(v.squared(a)) }
 
 // There are registers for only one product at a time.
 func (v *avx2) mulTwo(a, b, c, d number) (ab, cd number) { return v.mul(a, b), v.mul(c, d) }
@@ -239,29 +238,20 @@ func multiples(b number, from int) (plain, wrapped [digits]Op) {
 	return plain, wrapped
 }
 
-// product leaves a*b in the accumulators. The product of digits i and j belongs to
+// squared leaves a*a in the accumulators. The product of digits i and j belongs to
 // digit i+j, or 19 times over to digit i+j-10. It counts twice if both are odd, and
-// twice again if a square needs it for both (i, j) and (j, i).
-func (*avx2) product(a, b number, squaring bool) number {
-	firstWrapped := 1
-	if squaring {
-		firstWrapped = digits / 2
-	}
-	plain, wrapped := multiples(b, firstWrapped)
+// twice again if it stands for both (i, j) and (j, i).
+func (*avx2) squared(a number) number {
+	plain, wrapped := multiples(a, digits/2)
 	out := number{digit: func(i int, _ []Register) Op { return accumulators[i] }}
 	for i := range digits {
-		require(a.max[i] <= maxDigit, "a factor may pass 26 bits; carry first")
-		if squaring {
-			moveTo(factor, plain[i])
-		} else {
-			moveTo(factor, a.digit(i, []Register{factor}))
-		}
-		for doublings, partners := range partnersOf(i, squaring) {
+		moveTo(factor, plain[i])
+		for doublings, partners := range partnersOf(i) {
 			if doublings > 0 {
 				VPADDQ(factor, factor, factor)
 			}
 			for _, j := range partners {
-				k, other, bound := (i+j)%digits, plain[j], a.max[i]<<doublings*b.max[j]
+				k, other, bound := (i+j)%digits, plain[j], a.max[i]<<doublings*a.max[j]
 				if i+j >= digits {
 					other, bound = wrapped[j], 19*bound
 				}
@@ -279,12 +269,12 @@ func (*avx2) product(a, b number, squaring bool) number {
 }
 
 // partnersOf lists the digits that digit i is multiplied by, by how often their product is doubled.
-func partnersOf(i int, squaring bool) (partners [][]int) {
+func partnersOf(i int) (partners [][]int) {
 	for j := range digits {
 		doublings := i & j & 1
-		if squaring && j < i {
+		if j < i {
 			continue
-		} else if squaring && j > i {
+		} else if j > i {
 			doublings++
 		}
 		for len(partners) <= doublings {
@@ -304,7 +294,7 @@ func (v *avx2) squarePair() {
 	}
 	repeat("times", func() {
 		for _, x := range pair {
-			v.store(x, v.carry(v.product(x, x, true)))
+			v.store(x, v.carry(v.squared(x)))
 		}
 	})
 	for i, x := range pair {
