@@ -36,6 +36,7 @@ type NodeStatus struct {
 	Detail            string // why a leader takes no new spends
 	Version           string // the build that it runs; empty while it is down
 	Site              string // the data centre that it runs in; empty if the network names none
+	Sequencer         bool   // it is the replica that closes rounds
 }
 
 // Status answers even while rounds are paused. It asks each gateway at most
@@ -86,7 +87,7 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 	archive := response.GetArchive()
 	status.Archive = ArchiveStatus{printable(archive.GetState()), archive.GetRound(), printable(archive.GetDetail())}
 	for _, n := range response.Nodes {
-		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail), printable(n.Version), printable(n.Site)})
+		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail), printable(n.Version), printable(n.Site), n.Sequencer})
 	}
 	return status, nil
 }

@@ -59,6 +59,8 @@ type nodeResult struct {
 	Detail  string  `json:"detail,omitzero"`
 	Version *string `json:"version"`
 	Site    string  `json:"site,omitzero"`
+
+	Sequencer bool `json:"sequencer,omitzero"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -118,7 +120,7 @@ func newStatusResult(s client.Status) statusResult {
 	h := s.Checkpoint.Header
 	result := statusResult{h.Round, h.Root, h.Leaves, h.Epoch, time.UnixMilli(h.Time).UTC(), s.Paused, []nodeResult{}, archiveResult(s.Archive)}
 	for _, n := range s.Nodes {
-		node := nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail, nil, n.Site}
+		node := nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail, nil, n.Site, n.Sequencer}
 		if n.Version != "" {
 			node.Version = &n.Version
 		}
@@ -148,6 +150,9 @@ func (r statusResult) String() string {
 		}
 		if n.Leader {
 			state += ", leader"
+		}
+		if n.Sequencer {
+			state += ", sequencer"
 		}
 		if n.Detail != "" {
 			state += " (" + n.Detail + ")"

@@ -25,7 +25,7 @@ type attempt struct {
 	opened  time.Duration
 	canvass *ballot.Canvass // nil once the base is chosen
 	unsure  ballot.Seats    // so their statuses said
-	rumour  uint64          // a higher term that only one or two seats are known to have promised
+	rumour  uint64          // a higher term that only a few seats or holders are known to have promised
 	recording
 
 	base      *ballot.Prepared // the highest prepared, first from a lower ballot and then from this one
@@ -86,7 +86,7 @@ func (s *Sequencer) open() {
 	}
 	a.recording = recording{
 		bid: Bid{s.ballot, s.nonce}, holders: ballot.Holders{names(s.env.Roster().Candidates())},
-		found: map[string]bool{}, written: map[string]uint64{},
+		found: map[string]bool{}, refusing: map[string]bool{}, written: map[string]uint64{},
 	}
 	s.attempt, s.due = a, true
 	s.persist(func() bool { return a.canvass != nil }, func() {
@@ -290,7 +290,8 @@ func (s *Sequencer) fail(reason string) {
 	if reason == "no_quorum" {
 		pause = 0 // it has just waited, and a returning certifier should not have to
 	}
-	if a.canvass != nil && !a.canvass.Answered.Quorum() && a.heard.Quorum() || reason == "timeout" && fence.Plausible(a.rumour, s.ballot.Term) {
+	blocked := a.canvass != nil && !a.canvass.Answered.Quorum() && a.heard.Quorum()
+	if blocked || fence.Plausible(a.rumour, s.ballot.Term) {
 		s.outbid(a.rumour)
 	}
 	if slices.Contains([]string{"no_base", "no_quorum", "no_record", "no_slices", "timeout"}, reason) {

@@ -167,8 +167,13 @@ func (c *Candidate) heardFrom(sequencer string) {
 	c.last, c.vacant = sequencer, [proof.CommitteeSize]vacancy{}
 }
 
+// maySequence allows for a sequencer that a new roster has dropped, until another takes over.
+func (c *Candidate) maySequence(name string) bool {
+	return name == c.last || slices.Contains(c.all(), name)
+}
+
 func (c *Candidate) onRead(from string, m *Read) {
-	if !c.holder.promise(from, m.Bid) {
+	if !c.maySequence(from) || !c.holder.promise(from, m.Bid) {
 		return
 	}
 	c.heardFrom(from)
@@ -203,7 +208,7 @@ func (c *Candidate) readLog(p progress) *Record {
 func (c *Candidate) onWrite(from string, m *Write) {
 	// A seat may have promised this replica's own ballot and then lost its data. No holder has heard of that ballot yet.
 	outbidding := c.sequencer != nil && c.sequencer.ballot.Compare(m.Ballot) > 0
-	if m.Record.Prepared == nil || outbidding || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {
+	if m.Record.Prepared == nil || outbidding || !c.maySequence(from) || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {
 		return
 	}
 	c.last = from

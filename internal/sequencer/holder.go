@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -27,8 +28,8 @@ type held struct {
 	Record  Record
 }
 
-// holder keeps one copy of the sequencers' record: it is an acceptor, as in Paxos. A disk that fails
-// only makes it silent, and a file that is damaged makes it empty. The other holders make up for both.
+// holder keeps one copy of the sequencers' record: it is an acceptor, as in Paxos. A disk that is full or
+// unreadable makes it silent, and a file that is damaged makes it empty. The other holders make up for both.
 type holder struct {
 	env     loop.Env
 	settled func() uint64 // the term of the newest certified round
@@ -107,7 +108,7 @@ func (h *holder) sync() {
 			return
 		}
 		if !loaded {
-			h.held, h.loaded = state, true
+			h.held, h.loaded, h.dirty = state, true, true // a process that was killed may have left it unsynced
 		}
 		h.busy, h.failing = false, false
 		runAll(served)
@@ -122,8 +123,12 @@ func runAll(all []func()) {
 }
 
 func (h *holder) failed(err error) {
+	if passes := errors.Is(err, disk.ErrFull) || errors.Is(err, disk.ErrUnreadable) || disk.IsMediaError(err); !passes {
+		h.env.Fail(fmt.Errorf("keep the sequencer's record (repair the disk, then start the node again): %w", err))
+		return
+	}
 	if !h.failing {
-		h.env.Log.Error("cannot keep the sequencer's record, without which most candidates stop the rounds; trying again", "error", err)
+		h.env.Log.Error("cannot keep the sequencer's record; trying again", "error", err)
 	}
 	h.dirty, h.failing = h.loaded, true
 	h.env.After(retryDisk, func() {

@@ -19,7 +19,8 @@ import (
 
 // recording is one ballot's dealings with the holders.
 type recording struct {
-	bid Bid
+	bid      Bid
+	refusing map[string]bool // the holders that have promised another
 
 	found   map[string]bool  // the holders whose records have been absorbed
 	guide   *ballot.Prepared // the highest record or lock that names its holders
@@ -207,9 +208,15 @@ func (s *Sequencer) onWritten(from roster.Node, m *Written) {
 	}
 }
 
-func (s *Sequencer) onOutbid(m *Outbid) {
-	if a := s.attempt; a != nil && m.Bid == a.bid && m.By.Term < fence.Ceiling(s.env.Now(), s.ballot.Term) {
-		s.outbid(m.By.Term)
+// onOutbid ends the attempt once the other holders are too few. One that lies could otherwise end them all.
+func (s *Sequencer) onOutbid(from roster.Node, m *Outbid) {
+	a := s.attempt
+	if a == nil || m.Bid != a.bid || m.By.Term >= fence.Ceiling(s.env.Now(), s.ballot.Term) {
+		return
+	}
+	a.refusing[from.Name], a.rumour = true, max(a.rumour, m.By.Term)
+	if !s.most(a.holders, func(name string) bool { return !a.refusing[name] }) {
+		s.outbid(a.rumour)
 		s.fail("outbid")
 	}
 }

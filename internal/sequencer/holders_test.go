@@ -163,6 +163,19 @@ func TestARecordThatAnEarlierReleaseLoggedStopsTheSameFork(t *testing.T) {
 	n.wantRounds(2, 3*time.Second)
 }
 
+func TestOneHolderThatLiesEndsNoAttempt(t *testing.T) {
+	n := newNet(t, 7, 1, Config{})
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*Written); ok && p.From.Name == "aggregator-0-0" {
+			p.Message = &Outbid{Bid: m.Bid, By: m.Ballot}
+		}
+	}
+	n.wantRounds(5, 4200*ms)
+	if b := n.sequencer.ballot; b.Term != 1 || b.Attempt != 1 {
+		t.Fatalf("it went on to %v", b)
+	}
+}
+
 func TestLocksAreAskedForAtOnceAndCommitVotesAfterTheRecord(t *testing.T) {
 	n := newNet(t, 7, 1, Config{})
 	n.hook = func(p *simloop.Packet) {

@@ -96,7 +96,7 @@ func (s *Sequencer) unfitness(reachesHolders bool) string {
 	if !slices.ContainsFunc(c.all(), quicker) {
 		l.quickAt = now
 	}
-	switch a := s.attempt; {
+	switch {
 	case !l.heard(now).Quorum():
 		return "it hears fewer than five seats"
 	case now-l.quickAt > slowFor:
@@ -104,7 +104,7 @@ func (s *Sequencer) unfitness(reachesHolders bool) string {
 	case (!reachesHolders || (l.marking & l.heard(now)).Blocking()) && now >= c.restUntil:
 		c.restUntil = now + restTime
 		return "it does not reach most candidates, or a shard that is up"
-	case !slices.Contains(c.all(), s.env.Name) && a != nil && a.base != nil && slices.Equal(a.holders[0], c.all()):
+	case !slices.Contains(c.all(), s.env.Name):
 		return "it is no longer a candidate"
 	}
 	return ""

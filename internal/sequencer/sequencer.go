@@ -157,7 +157,7 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 	case *Written:
 		s.onWritten(from, m)
 	case *Outbid:
-		s.onOutbid(m)
+		s.onOutbid(from, m)
 	case *wire.ProbeAnswer:
 		delete(s.lease.unanswered, from.Name)
 		return false // the host probes too

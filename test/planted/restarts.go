@@ -38,7 +38,7 @@ var restartBugs = []bug{
 		by("internal/consensus/fence", "TestARestartEndsTheOldTermsWhateverTheKey"),
 	plant("restart-keeps-a-key", "internal/cluster/roster/restart.go", `n.Key.Equal(replica.Key)`, `n.Key == nil`).
 		by("internal/cluster/roster", "TestARestartChangesEveryKeyAndOnlyMovesOn"),
-	plant("restart-below-a-ballot", sequencerFolder+"/attempt.go", `s.outbid(a.rumour)`, ``).
+	plant("restart-below-a-ballot", sequencerFolder+"/attempt.go", `if blocked ||`, `if blocked && false ||`).
 		by("internal/ops/restart", "TestARestartOutbidsTheLastBallotOfTheLostLog"),
 	plant("restart-not-stored", "internal/certifier/catchup.go", `from.Role != roster.Operator`, `true`).
 		by("internal/ops/restart", "TestARestartOutlastsAPowerLossOfTheWholeCommittee"),

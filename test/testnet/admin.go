@@ -80,6 +80,7 @@ func (n *Node) Round() uint64 {
 type nodeStatus struct {
 	Name       string
 	Up, Leader bool
+	Sequencer  bool
 	Round      uint64
 }
 

@@ -1457,7 +1457,9 @@ type Node struct {
 	// The build that it runs. Empty while it is down.
 	Version string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
 	// The data centre that it runs in. Empty if the network names none.
-	Site          string `protobuf:"bytes,9,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,9,opt,name=site,proto3" json:"site,omitempty"`
+	// It is the replica that closes rounds and has them certified.
+	Sequencer     bool `protobuf:"varint,10,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1553,6 +1555,13 @@ func (x *Node) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *Node) GetSequencer() bool {
+	if x != nil {
+		return x.Sequencer
+	}
+	return false
 }
 
 type GetRoundRequest struct {
@@ -2315,7 +2324,7 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\aArchive\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xc8\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xe6\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x0e\n" +
@@ -2325,7 +2334,9 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x05round\x18\x06 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x18\n" +
 	"\aversion\x18\b \x01(\tR\aversion\x12\x12\n" +
-	"\x04site\x18\t \x01(\tR\x04site\"U\n" +
+	"\x04site\x18\t \x01(\tR\x04site\x12\x1c\n" +
+	"\tsequencer\x18\n" +
+	" \x01(\bR\tsequencer\"U\n" +
 	"\x0fGetRoundRequest\x12\x19\n" +
 	"\x05round\x18\x01 \x01(\x04H\x00R\x05round\x88\x01\x01\x12\x1d\n" +
 	"\n" +

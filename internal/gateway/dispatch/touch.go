@@ -59,7 +59,7 @@ func isCertifier(r *Report) bool { return r.Node.Role == roster.Certifier }
 
 // LikelyInTouch is InTouch with three certifiers taken at their word, so that it lasts through a long pause. That is enough to
 // give out the newest round, which is certified in any case, but not to deny anything. If they have locked a round that was
-// never finished, it takes shard 0's leader too. So does a gateway that hears fewer, and to which rounds still come.
+// never finished, it takes the sequencer too. So does a gateway that hears fewer, and to which rounds still come.
 func (v *View) LikelyInTouch() bool {
 	tip, since := v.Chain.Tip(), v.host.Elapsed()-downAfter
 	level := v.Nodes.level(tip.Newest.Round(), since)
@@ -68,7 +68,7 @@ func (v *View) LikelyInTouch() bool {
 		if isCertifier(&r) {
 			heard++
 		} else {
-			led = led || r.certified.level.Follows == r.Node.Name && v.isMajority(1+followers(level, r.Node.Name, since), 0)
+			led = led || r.Sequencer
 		}
 	}
 	const others = proof.CommitteeSize - proof.Quorum
@@ -76,32 +76,25 @@ func (v *View) LikelyInTouch() bool {
 	return unlocked > others || led && (heard > others || tip.cameSince(since))
 }
 
-func followers(reports []Report, leader string, since Instant) (n int) {
-	for i := range reports {
-		if r := &reports[i]; r.certified.levelSince(since) && r.certified.level.Follows == leader && r.Node.Name != leader {
-			n++
-		}
-	}
-	return n
-}
 
 // CutOff reports whether rounds may have gone on without the gateway, for as long as it takes to call them paused.
-// They cannot without three certifiers, or most of shard 0. Doubt of the one that was under way
+// They cannot without three certifiers, or most of the candidates to sequence. Doubt of the one that was under way
 // does not count: in a pause every gateway may have it, and a balancer would leave them all.
 func (v *View) CutOff() bool {
 	tip, since := v.Chain.Tip(), v.host.Elapsed()-v.Chain.pausedAfter
-	var certifiers, replicas int
+	nodes := v.roster.Load()
+	var certifiers, candidates int
 	for _, r := range v.Nodes.level(tip.Newest.Round(), since) {
 		switch {
 		case r.Node.Role == roster.Certifier:
 			certifiers++
-		case r.Leader && tip.cameSince(since):
+		case r.Sequencer && tip.cameSince(since):
 			return false
-		default:
-			replicas++
+		case nodes.IsCandidate(r.Node.Name):
+			candidates++
 		}
 	}
-	return certifiers <= proof.CommitteeSize-proof.Quorum && !v.isMajority(replicas, 0)
+	return certifiers <= proof.CommitteeSize-proof.Quorum && 2*candidates <= len(nodes.Candidates())
 }
 
 func (t *Tip) cameSince(since Instant) bool { return t.Cut != nil && t.since > since }
@@ -154,9 +147,6 @@ func (n *Nodes) notePoll(name string, answer wire.PollAnswer, newest uint64) {
 		return
 	}
 	r.unansweredSince = 0
-	if r.Node.Role == roster.Aggregator && r.Node.Shard != 0 { // rounds go on without it
-		return
-	}
 	r.certified.take(answer, newest)
 	answer.Round = answer.Highest()
 	r.possible.take(answer, newest)

@@ -67,9 +67,7 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 	type answers map[string]wire.PollAnswer
 	const leader = "aggregator-0-0"
 	sure, unsure := wire.PollAnswer{Round: 1, Unsure: 1}, wire.PollAnswer{Round: 1, Unsure: 2}
-	follows := func(name string) wire.PollAnswer {
-		return wire.PollAnswer{Round: 1, Follows: name}
-	}
+	level := wire.PollAnswer{Round: 1}
 	seats := func(said ...wire.PollAnswer) answers {
 		heard := answers{}
 		for seat, answer := range said {
@@ -78,7 +76,7 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 		return heard
 	}
 	withLeader := func(heard answers) answers {
-		heard[leader], heard["aggregator-0-1"] = follows(leader), follows(leader)
+		heard[leader], heard["aggregator-0-1"] = level, level
 		return heard
 	}
 	for name, test := range map[string]struct {
@@ -90,8 +88,8 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 		"four seats, two of which may lie":     {seats(sure, sure, sure, sure), false, true},
 		"three seats, one of which may lie":    {seats(sure, sure, sure), false, true},
 		"one of three has locked it":           {seats(sure, sure, unsure), false, false},
-		"two followers":                        {answers{"aggregator-0-1": follows(leader), "aggregator-0-2": follows(leader)}, false, false},
-		"a leader and its follower":            {withLeader(answers{}), false, false},
+		"two candidates":                        {answers{"aggregator-0-1": level, "aggregator-0-2": level}, false, false},
+		"the sequencer and a candidate":            {withLeader(answers{}), false, false},
 		"those, and two seats":                 {withLeader(seats(sure, sure)), false, false},
 		"those, and three that have locked it": {withLeader(seats(unsure, unsure, unsure)), false, true},
 	} {
@@ -112,7 +110,7 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 			for name, answer := range test.heard {
 				node, _ := roster.ParseName(name)
 				answer.Asked = host.now
-				view.Handle(node, &wire.Status{Round: 1, Leader: name == leader})
+				view.Handle(node, &wire.Status{Round: 1, Sequencer: name == leader})
 				view.Handle(node, &answer)
 			}
 			// No further round can be certified without these nodes, so a balancer has no reason to leave.

@@ -64,6 +64,7 @@ func (s *Service) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusRe
 		}
 		leader, _ := s.config.View.Nodes.Leader(n.Shard)
 		node.Leader = r.Leader && leader == n.Name
+		node.Sequencer = r.Sequencer && n.Role == roster.Aggregator
 		if r.Hindrance != "" {
 			node.Detail = "cannot serve as leader: " + printable(r.Hindrance, longestReason)
 		}
