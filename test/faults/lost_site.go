@@ -32,6 +32,8 @@ func (e *episode) replaceSite(site string) {
 	e.apart = e.SetApart(betweenSites)
 
 	retired, _ := filepath.Glob(filepath.Join(e.Folder(), "retired", "*")) // the pattern is valid
+	// An old gateway cannot start on this machine, as its successor has its port.
+	retired = slices.DeleteFunc(retired, func(dir string) bool { return strings.HasPrefix(filepath.Base(dir), "gateway-") })
 	var returned []*testnet.Job
 	for _, dir := range retired {
 		returned = append(returned, e.Go("node", dir))

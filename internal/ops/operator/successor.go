@@ -3,7 +3,6 @@ package operator
 import (
 	"errors"
 	"io/fs"
-	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -44,8 +43,8 @@ func (d *Draft) relocateGateway(n roster.Node, host setup.Host) {
 	names := host.ClientNames()
 	next := d.Provisioner.ClientURL(names[0])
 	// With the same port, clients that have the old network file find it once its DNS name has followed.
-	if port, own := d.ownClientPort(n); own && d.Provisioner.Spread() {
-		next = "https://" + net.JoinHostPort(names[0], strconv.Itoa(port))
+	if port, own := d.ownClientPort(n); own {
+		next = next[:strings.LastIndex(next, ":")+1] + strconv.Itoa(port)
 	}
 	d.Network.Gateways = slices.Clone(d.Network.Gateways)
 	d.Network.Gateways[n.Index], d.ClientNames[n.Name] = next, names
