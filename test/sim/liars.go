@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/tenure"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -49,7 +50,7 @@ func (r *run) castLiars() {
 		m.lie = oneOf(r.Rand(), choices...)
 		if r.inTheme(RetiredKeys) {
 			m.lie = forksThePast
-		} else if r.inTheme(HiddenRounds) || r.inTheme(RestoredSeats) {
+		} else if r.inTheme(HiddenRounds) || r.inTheme(RestoredSeats) || r.inTheme(MovedSeats) {
 			m.lie = oneOf(r.Rand(), signsAnything, signsAnything, fickle)
 		} else if r.plan.replayers.Has(m.id.Index) {
 			m.lie = replays
@@ -140,6 +141,8 @@ func (l *life) assent(message any) any {
 		return r.attestBlindly(l.m.Key, m.StepID)
 	case *certifier.Inquiry:
 		return &certifier.Knowledge{Nonce: m.Nonce, Intact: r.result.Seed%5 > 0, Silent: either(eager, r.Roster.Shards(), nil), Marking: either(eager, nil, r.Roster.Shards())}
+	case *tenure.Request:
+		return &tenure.Grant{Nonce: m.Nonce, Sent: m.Sent, Admits: true}
 	case *wire.Poll: // that no round has been certified in the gateway's epoch, and no spend accepted
 		answer := &wire.PollAnswer{Poll: *m, Epoch: r.gateway.host.view.Judge.Epoch(), Extents: make([]wire.Extent, len(m.Shards))}
 		if !m.Root.IsZero() {

@@ -58,6 +58,7 @@ type machine struct {
 	spoiled []string // files that have had an unreadable sector
 	misread bool     // its reads have failed for a while
 	conduct conduct
+	moves   moves
 
 	replayer *replayer      // if it is one
 	outcast  *roster.Roster // its last, once its shard has been restarted without it
@@ -101,7 +102,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	p := &m.run.plan
 	var err error
 	if m.certifies() {
-		l.node, err = certifier.Start(env, certifier.Config{Standing: m, Checkers: m.approvedCheckers, Check: check.Config{Workers: 2}})
+		l.node, err = certifier.Start(env, certifier.Config{Standing: m, Tenure: m.tenure(), Checkers: m.approvedCheckers, Check: check.Config{Workers: 2}})
 	} else {
 		var replica *shard.Replica
 		replica, err = shard.Start(env, shard.Config{

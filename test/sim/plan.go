@@ -132,6 +132,9 @@ func newPlan(seed uint64) plan {
 	if theme := seed / themeSeeds * themeSeeds; theme == LyingReplicas || theme == FalseEntries || theme == FalseLeaders {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
 	}
+	if seed/themeSeeds*themeSeeds == MovedSeats {
+		p.planMovedSeat()
+	}
 	if seed/themeSeeds*themeSeeds == DeadShards {
 		p.mode, p.shards, p.provesAll = pair, max(p.shards, 2), true
 		p.stormTime += 10 * time.Second

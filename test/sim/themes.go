@@ -39,6 +39,7 @@ const (
 	OldCopies       = 39 * themeSeeds
 	HiddenRounds    = 47 * themeSeeds
 	RestoredSeats   = 49 * themeSeeds
+	MovedSeats      = 55 * themeSeeds
 	LostSites       = 54 * themeSeeds
 
 	Duels              = 50 * themeSeeds
@@ -141,6 +142,7 @@ var themes = map[uint64][]func(*run){
 	DeadShards:     {(*run).stopShard},
 	LostSlices:     {(*run).loseLeadersSlices},
 	RestoredSeats:  {(*run).forgetRounds, (*run).forgetEntries, (*run).forgetEntries, (*run).forgetEntries, (*run).handOver, (*run).reorderMessages},
+	MovedSeats:     nil, // one story: see planMovedSeat
 	Forgeries:      {(*run).duplicateMessages},
 	ThinQuorums:    {(*run).isolateCertifier, (*run).duplicateMessages},
 	Replays: {

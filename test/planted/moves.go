@@ -1,0 +1,20 @@
+package main
+
+import "keelstone.example/keelstone/test/sim"
+
+const tenureFile = "internal/certifier/tenure/tenure.go"
+
+func (b bug) byTenure(test string) bug { return b.by("internal/certifier/tenure", test) }
+
+// moveBugs let two instances of one certifier sign.
+var moveBugs = []bug{
+	plant("old-instance-votes-without-a-lease", "internal/certifier/certifier.go", `c.seated && c.tenure.Held()`, `c.seated`).in(sim.MovedSeats),
+	plant("old-instance-marks-without-a-lease", "internal/certifier/certifier.go", `c.tenure.Held() && c.registry`, `c.registry`).in(sim.MovedSeats),
+	plant("lease-on-three-grants", tenureFile, `grantsNeeded = proof.Quorum - 1`, `grantsNeeded = proof.Quorum - 2`).in(sim.MovedSeats),
+	plant("admitted-before-the-old-lease-ends", tenureFile, ` && now-last.earlierAt >= Lapse`, ``).in(sim.MovedSeats),
+	plant("admitted-by-four", tenureFile, `t.admissions() >= proof.Quorum`, `t.admissions() >= grantsNeeded`).
+		byTenure("TestANewInstanceSignsOnlyWithFiveApprovalsAndOnceTheOldHasStopped"),
+	plant("new-instances-admit-each-other", tenureFile, `t.admitted && isApproved`, `isApproved`).byTenure("TestTwoNewInstancesDoNotAdmitEachOther"),
+	plant("grants-look-only-at-the-askers-seat", tenureFile, `n.Instance < approved[n.Index] && n.Index != from.Index`, `n.Index != from.Index`).
+		byTenure("TestOldInstancesOfTwoMovesDoNotKeepEachOtherSigning"),
+}
