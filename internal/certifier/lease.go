@@ -64,8 +64,10 @@ func (c *Certifier) onRenew(from roster.Node, m *ballot.Renew) {
 	if !c.mayVote() {
 		return
 	}
-	if from.Name == c.lease.holder {
-		c.lease.until, c.lease.awaited = c.env.Elapsed()+ballot.LeaseTime, m.Awaited
+	now := c.env.Elapsed()
+	justLapsed := c.lease.until > 0 && now >= c.lease.until && now < c.lease.until+ballot.VacantFor
+	if from.Name == c.lease.holder && !justLapsed {
+		c.lease.until, c.lease.awaited = now+ballot.LeaseTime, m.Awaited
 	}
 	if m.Yields {
 		c.endLease(from)

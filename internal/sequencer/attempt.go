@@ -297,6 +297,9 @@ func (s *Sequencer) fail(reason string) {
 	if slices.Contains([]string{"no_base", "no_quorum", "no_record", "no_slices", "timeout"}, reason) {
 		s.yield(reason) // something did not come, and the fault may be in this replica's links
 	}
+	if reason == "outbid" && s.established && s.env.Elapsed() < s.lease.yieldUntil {
+		s.stepDown() // its offer has been taken up
+	}
 	s.attempt = nil
 	s.failures++
 	s.env.After(pause, s.open)

@@ -15,8 +15,6 @@ import (
 const (
 	// silence is how long a seat may leave a sequencer unanswered before it counts as out of reach.
 	silence = time.Second
-	// yieldFor is long enough for every other candidate to have had its turn.
-	yieldFor = 2 * time.Second
 	// muchSlower is by how much a sequencer must be slower than another candidate, for slowFor, to yield.
 	muchSlower, slowFor = 100 * time.Millisecond, time.Second
 	// restTime keeps a shard that no candidate reaches from moving the lease round and round.
@@ -113,7 +111,7 @@ func (s *Sequencer) unfitness(reachesHolders bool) string {
 func (s *Sequencer) yield(why string) {
 	if now := s.env.Elapsed(); now >= s.lease.yieldUntil {
 		s.env.Log.Info("offering the sequencer's lease to the other candidates", "why", why)
-		s.lease.yieldUntil = now + yieldFor
+		s.lease.yieldUntil = now + ballot.VacantFor
 	}
 }
 

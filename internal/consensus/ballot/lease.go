@@ -19,6 +19,9 @@ const (
 	RenewEvery = 200 * time.Millisecond
 	// LeaseTime is how long a renewal lasts. Two in a row may be lost.
 	LeaseTime = 700 * time.Millisecond
+	// VacantFor is how long a lease that has run out, or been yielded, stays vacant. Every candidate has its turn
+	// in that time, which the late renewals of a sequencer that has turned slow would otherwise cut short.
+	VacantFor = 2 * time.Second
 )
 
 // Renew is a sequencer's heartbeat. The answer is Renewed.

@@ -16,6 +16,7 @@ import (
 var fourSites = Layout{Shards: 4, Gateways: 4, ReplicaCores: 2, GatewayCores: 3, Impatient: 0.2}
 
 var siteScenarios = []Scenario{
+	{Name: "site-turns-slow", layout: fourSites, play: loseSite((*site).turnSlow, 3*second)},
 	{Name: "site-crashes", layout: fourSites, play: loseSite((*site).crash, untilLeadsReturn)},
 	{Name: "site-goes-silent", layout: fourSites, play: loseSite((*site).goSilent, 3*second)},
 	{Name: "site-is-cut-off", layout: fourSites, play: loseSite((*site).cutOff, 3*second)},
