@@ -58,7 +58,8 @@ func blendPointIFMA(out, a *point, mask uint8)
 //go:noescape
 func pickPointsIFMA(out, table *point, picks *picks)
 
-// sha512BlockIFMA absorbs one block in each lane. Lanes are hashStride bytes apart.
-//
 //go:noescape
 func sha512BlockIFMA(state *[8][lanes]uint64, block *byte)
+
+//go:noescape
+func sha512BlockAVX2(state *[8][lanes]uint64, block *byte)

@@ -9331,3 +9331,542 @@ DATA four3ffffff000000000<>+8(SB)/8, $0x3ffffff000000000
 DATA four3ffffff000000000<>+16(SB)/8, $0x3ffffff000000000
 DATA four3ffffff000000000<>+24(SB)/8, $0x3ffffff000000000
 GLOBL four3ffffff000000000<>(SB), RODATA|NOPTR, $32
+
+DATA sha512K<>+0(SB)/8, $0x428a2f98d728ae22
+DATA sha512K<>+8(SB)/8, $0x7137449123ef65cd
+DATA sha512K<>+16(SB)/8, $0xb5c0fbcfec4d3b2f
+DATA sha512K<>+24(SB)/8, $0xe9b5dba58189dbbc
+DATA sha512K<>+32(SB)/8, $0x3956c25bf348b538
+DATA sha512K<>+40(SB)/8, $0x59f111f1b605d019
+DATA sha512K<>+48(SB)/8, $0x923f82a4af194f9b
+DATA sha512K<>+56(SB)/8, $0xab1c5ed5da6d8118
+DATA sha512K<>+64(SB)/8, $0xd807aa98a3030242
+DATA sha512K<>+72(SB)/8, $0x12835b0145706fbe
+DATA sha512K<>+80(SB)/8, $0x243185be4ee4b28c
+DATA sha512K<>+88(SB)/8, $0x550c7dc3d5ffb4e2
+DATA sha512K<>+96(SB)/8, $0x72be5d74f27b896f
+DATA sha512K<>+104(SB)/8, $0x80deb1fe3b1696b1
+DATA sha512K<>+112(SB)/8, $0x9bdc06a725c71235
+DATA sha512K<>+120(SB)/8, $0xc19bf174cf692694
+DATA sha512K<>+128(SB)/8, $0xe49b69c19ef14ad2
+DATA sha512K<>+136(SB)/8, $0xefbe4786384f25e3
+DATA sha512K<>+144(SB)/8, $0x0fc19dc68b8cd5b5
+DATA sha512K<>+152(SB)/8, $0x240ca1cc77ac9c65
+DATA sha512K<>+160(SB)/8, $0x2de92c6f592b0275
+DATA sha512K<>+168(SB)/8, $0x4a7484aa6ea6e483
+DATA sha512K<>+176(SB)/8, $0x5cb0a9dcbd41fbd4
+DATA sha512K<>+184(SB)/8, $0x76f988da831153b5
+DATA sha512K<>+192(SB)/8, $0x983e5152ee66dfab
+DATA sha512K<>+200(SB)/8, $0xa831c66d2db43210
+DATA sha512K<>+208(SB)/8, $0xb00327c898fb213f
+DATA sha512K<>+216(SB)/8, $0xbf597fc7beef0ee4
+DATA sha512K<>+224(SB)/8, $0xc6e00bf33da88fc2
+DATA sha512K<>+232(SB)/8, $0xd5a79147930aa725
+DATA sha512K<>+240(SB)/8, $0x06ca6351e003826f
+DATA sha512K<>+248(SB)/8, $0x142929670a0e6e70
+DATA sha512K<>+256(SB)/8, $0x27b70a8546d22ffc
+DATA sha512K<>+264(SB)/8, $0x2e1b21385c26c926
+DATA sha512K<>+272(SB)/8, $0x4d2c6dfc5ac42aed
+DATA sha512K<>+280(SB)/8, $0x53380d139d95b3df
+DATA sha512K<>+288(SB)/8, $0x650a73548baf63de
+DATA sha512K<>+296(SB)/8, $0x766a0abb3c77b2a8
+DATA sha512K<>+304(SB)/8, $0x81c2c92e47edaee6
+DATA sha512K<>+312(SB)/8, $0x92722c851482353b
+DATA sha512K<>+320(SB)/8, $0xa2bfe8a14cf10364
+DATA sha512K<>+328(SB)/8, $0xa81a664bbc423001
+DATA sha512K<>+336(SB)/8, $0xc24b8b70d0f89791
+DATA sha512K<>+344(SB)/8, $0xc76c51a30654be30
+DATA sha512K<>+352(SB)/8, $0xd192e819d6ef5218
+DATA sha512K<>+360(SB)/8, $0xd69906245565a910
+DATA sha512K<>+368(SB)/8, $0xf40e35855771202a
+DATA sha512K<>+376(SB)/8, $0x106aa07032bbd1b8
+DATA sha512K<>+384(SB)/8, $0x19a4c116b8d2d0c8
+DATA sha512K<>+392(SB)/8, $0x1e376c085141ab53
+DATA sha512K<>+400(SB)/8, $0x2748774cdf8eeb99
+DATA sha512K<>+408(SB)/8, $0x34b0bcb5e19b48a8
+DATA sha512K<>+416(SB)/8, $0x391c0cb3c5c95a63
+DATA sha512K<>+424(SB)/8, $0x4ed8aa4ae3418acb
+DATA sha512K<>+432(SB)/8, $0x5b9cca4f7763e373
+DATA sha512K<>+440(SB)/8, $0x682e6ff3d6b2b8a3
+DATA sha512K<>+448(SB)/8, $0x748f82ee5defb2fc
+DATA sha512K<>+456(SB)/8, $0x78a5636f43172f60
+DATA sha512K<>+464(SB)/8, $0x84c87814a1f0ab72
+DATA sha512K<>+472(SB)/8, $0x8cc702081a6439ec
+DATA sha512K<>+480(SB)/8, $0x90befffa23631e28
+DATA sha512K<>+488(SB)/8, $0xa4506cebde82bde9
+DATA sha512K<>+496(SB)/8, $0xbef9a3f7b2c67915
+DATA sha512K<>+504(SB)/8, $0xc67178f2e372532b
+DATA sha512K<>+512(SB)/8, $0xca273eceea26619c
+DATA sha512K<>+520(SB)/8, $0xd186b8c721c0c207
+DATA sha512K<>+528(SB)/8, $0xeada7dd6cde0eb1e
+DATA sha512K<>+536(SB)/8, $0xf57d4f7fee6ed178
+DATA sha512K<>+544(SB)/8, $0x06f067aa72176fba
+DATA sha512K<>+552(SB)/8, $0x0a637dc5a2c898a6
+DATA sha512K<>+560(SB)/8, $0x113f9804bef90dae
+DATA sha512K<>+568(SB)/8, $0x1b710b35131c471b
+DATA sha512K<>+576(SB)/8, $0x28db77f523047d84
+DATA sha512K<>+584(SB)/8, $0x32caab7b40c72493
+DATA sha512K<>+592(SB)/8, $0x3c9ebe0a15c9bebc
+DATA sha512K<>+600(SB)/8, $0x431d67c49c100d4c
+DATA sha512K<>+608(SB)/8, $0x4cc5d4becb3e42b6
+DATA sha512K<>+616(SB)/8, $0x597f299cfc657e2a
+DATA sha512K<>+624(SB)/8, $0x5fcb6fab3ad6faec
+DATA sha512K<>+632(SB)/8, $0x6c44198c4a475817
+GLOBL sha512K<>(SB), RODATA|NOPTR, $640
+
+DATA wordSwap<>+0(SB)/8, $0x0001020304050607
+DATA wordSwap<>+8(SB)/8, $0x08090a0b0c0d0e0f
+DATA wordSwap<>+16(SB)/8, $0x0001020304050607
+DATA wordSwap<>+24(SB)/8, $0x08090a0b0c0d0e0f
+GLOBL wordSwap<>(SB), RODATA|NOPTR, $32
+
+// func sha512BlockAVX2(state *[8][8]uint64, block *byte)
+// Requires: AVX, AVX2
+TEXT ·sha512BlockAVX2(SB), $2624-16
+	MOVQ $0x00000000, AX
+
+half:
+	LEAQ        63(SP), CX
+	ANDQ        $-64, CX
+	MOVQ        block+8(FP), DX
+	IMUL3Q      $0x00000020, AX, BX
+	ADDQ        BX, DX
+	VMOVDQU     (DX), X0
+	VINSERTI128 $0x01, 512(DX), Y0, Y0
+	VMOVDQU     256(DX), X1
+	VINSERTI128 $0x01, 768(DX), Y1, Y1
+	VPUNPCKLQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, (CX)
+	VPUNPCKHQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 32(CX)
+	VMOVDQU     16(DX), X0
+	VINSERTI128 $0x01, 528(DX), Y0, Y0
+	VMOVDQU     272(DX), X1
+	VINSERTI128 $0x01, 784(DX), Y1, Y1
+	VPUNPCKLQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 64(CX)
+	VPUNPCKHQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 96(CX)
+	VMOVDQU     32(DX), X0
+	VINSERTI128 $0x01, 544(DX), Y0, Y0
+	VMOVDQU     288(DX), X1
+	VINSERTI128 $0x01, 800(DX), Y1, Y1
+	VPUNPCKLQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 128(CX)
+	VPUNPCKHQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 160(CX)
+	VMOVDQU     48(DX), X0
+	VINSERTI128 $0x01, 560(DX), Y0, Y0
+	VMOVDQU     304(DX), X1
+	VINSERTI128 $0x01, 816(DX), Y1, Y1
+	VPUNPCKLQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 192(CX)
+	VPUNPCKHQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 224(CX)
+	VMOVDQU     64(DX), X0
+	VINSERTI128 $0x01, 576(DX), Y0, Y0
+	VMOVDQU     320(DX), X1
+	VINSERTI128 $0x01, 832(DX), Y1, Y1
+	VPUNPCKLQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 256(CX)
+	VPUNPCKHQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 288(CX)
+	VMOVDQU     80(DX), X0
+	VINSERTI128 $0x01, 592(DX), Y0, Y0
+	VMOVDQU     336(DX), X1
+	VINSERTI128 $0x01, 848(DX), Y1, Y1
+	VPUNPCKLQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 320(CX)
+	VPUNPCKHQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 352(CX)
+	VMOVDQU     96(DX), X0
+	VINSERTI128 $0x01, 608(DX), Y0, Y0
+	VMOVDQU     352(DX), X1
+	VINSERTI128 $0x01, 864(DX), Y1, Y1
+	VPUNPCKLQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 384(CX)
+	VPUNPCKHQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 416(CX)
+	VMOVDQU     112(DX), X0
+	VINSERTI128 $0x01, 624(DX), Y0, Y0
+	VMOVDQU     368(DX), X1
+	VINSERTI128 $0x01, 880(DX), Y1, Y1
+	VPUNPCKLQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 448(CX)
+	VPUNPCKHQDQ Y1, Y0, Y11
+	VPSHUFB     wordSwap<>+0(SB), Y11, Y11
+	VMOVDQU     Y11, 480(CX)
+	LEAQ        (CX), DX
+	LEAQ        2048(CX), BX
+
+schedule:
+	VMOVDQU (DX), Y11
+	VPADDQ  288(DX), Y11, Y11
+	VMOVDQU 32(DX), Y10
+	VPSRLQ  $0x01, Y10, Y13
+	VPSLLQ  $0x3f, Y10, Y14
+	VPSRLQ  $0x08, Y10, Y15
+	VPXOR   Y15, Y13, Y13
+	VPSLLQ  $0x38, Y10, Y15
+	VPXOR   Y15, Y14, Y14
+	VPSRLQ  $0x07, Y10, Y15
+	VPXOR   Y15, Y13, Y13
+	VPXOR   Y14, Y13, Y13
+	VPADDQ  Y13, Y11, Y11
+	VMOVDQU 448(DX), Y10
+	VPSRLQ  $0x13, Y10, Y13
+	VPSLLQ  $0x2d, Y10, Y14
+	VPSRLQ  $0x3d, Y10, Y15
+	VPXOR   Y15, Y13, Y13
+	VPSLLQ  $0x03, Y10, Y15
+	VPXOR   Y15, Y14, Y14
+	VPSRLQ  $0x06, Y10, Y15
+	VPXOR   Y15, Y13, Y13
+	VPXOR   Y14, Y13, Y13
+	VPADDQ  Y13, Y11, Y11
+	VMOVDQU Y11, 512(DX)
+	ADDQ    $0x20, DX
+	CMPQ    DX, BX
+	JNE     schedule
+	MOVQ    state+0(FP), DX
+	ADDQ    AX, DX
+	VMOVDQU (DX), Y0
+	VMOVDQU 64(DX), Y1
+	VMOVDQU 128(DX), Y2
+	VMOVDQU 192(DX), Y3
+	VMOVDQU 256(DX), Y4
+	VMOVDQU 320(DX), Y5
+	VMOVDQU 384(DX), Y6
+	VMOVDQU 448(DX), Y7
+	LEAQ    sha512K<>+0(SB), BX
+	LEAQ    640(BX), SI
+	VPXOR   Y1, Y2, Y9
+
+rounds:
+	VPBROADCASTQ (BX), Y11
+	VPADDQ       (CX), Y11, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPXOR        Y5, Y6, Y11
+	VPAND        Y4, Y11, Y11
+	VPXOR        Y6, Y11, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x0e, Y4, Y13
+	VPSLLQ       $0x32, Y4, Y14
+	VPSRLQ       $0x12, Y4, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x2e, Y4, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x29, Y4, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x17, Y4, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPXOR        Y0, Y1, Y8
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y1, Y9, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPSRLQ       $0x1c, Y0, Y13
+	VPSLLQ       $0x24, Y0, Y14
+	VPSRLQ       $0x22, Y0, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x1e, Y0, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x27, Y0, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x19, Y0, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y7, Y7
+	VPBROADCASTQ 8(BX), Y11
+	VPADDQ       32(CX), Y11, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPXOR        Y4, Y5, Y11
+	VPAND        Y3, Y11, Y11
+	VPXOR        Y5, Y11, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x0e, Y3, Y13
+	VPSLLQ       $0x32, Y3, Y14
+	VPSRLQ       $0x12, Y3, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x2e, Y3, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x29, Y3, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x17, Y3, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y9, Y8, Y8
+	VPXOR        Y0, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x1c, Y7, Y13
+	VPSLLQ       $0x24, Y7, Y14
+	VPSRLQ       $0x22, Y7, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x1e, Y7, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x27, Y7, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x19, Y7, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y6, Y6
+	VPBROADCASTQ 16(BX), Y11
+	VPADDQ       64(CX), Y11, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPXOR        Y3, Y4, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y4, Y11, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y13
+	VPSLLQ       $0x32, Y2, Y14
+	VPSRLQ       $0x12, Y2, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x2e, Y2, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x29, Y2, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x17, Y2, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y7, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPSRLQ       $0x1c, Y6, Y13
+	VPSLLQ       $0x24, Y6, Y14
+	VPSRLQ       $0x22, Y6, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x1e, Y6, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x27, Y6, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x19, Y6, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y5, Y5
+	VPBROADCASTQ 24(BX), Y11
+	VPADDQ       96(CX), Y11, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPXOR        Y2, Y3, Y11
+	VPAND        Y1, Y11, Y11
+	VPXOR        Y3, Y11, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x0e, Y1, Y13
+	VPSLLQ       $0x32, Y1, Y14
+	VPSRLQ       $0x12, Y1, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x2e, Y1, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x29, Y1, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x17, Y1, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y9, Y8, Y8
+	VPXOR        Y6, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x1c, Y5, Y13
+	VPSLLQ       $0x24, Y5, Y14
+	VPSRLQ       $0x22, Y5, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x1e, Y5, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x27, Y5, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x19, Y5, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y4, Y4
+	VPBROADCASTQ 32(BX), Y11
+	VPADDQ       128(CX), Y11, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPXOR        Y1, Y2, Y11
+	VPAND        Y0, Y11, Y11
+	VPXOR        Y2, Y11, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x0e, Y0, Y13
+	VPSLLQ       $0x32, Y0, Y14
+	VPSRLQ       $0x12, Y0, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x2e, Y0, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x29, Y0, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x17, Y0, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPXOR        Y4, Y5, Y8
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y5, Y9, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPSRLQ       $0x1c, Y4, Y13
+	VPSLLQ       $0x24, Y4, Y14
+	VPSRLQ       $0x22, Y4, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x1e, Y4, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x27, Y4, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x19, Y4, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y3, Y3
+	VPBROADCASTQ 40(BX), Y11
+	VPADDQ       160(CX), Y11, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y7, Y11, Y11
+	VPXOR        Y1, Y11, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x0e, Y7, Y13
+	VPSLLQ       $0x32, Y7, Y14
+	VPSRLQ       $0x12, Y7, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x2e, Y7, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x29, Y7, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x17, Y7, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y9, Y8, Y8
+	VPXOR        Y4, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y13
+	VPSLLQ       $0x24, Y3, Y14
+	VPSRLQ       $0x22, Y3, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x1e, Y3, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x27, Y3, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x19, Y3, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y2, Y2
+	VPBROADCASTQ 48(BX), Y11
+	VPADDQ       192(CX), Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPXOR        Y7, Y0, Y11
+	VPAND        Y6, Y11, Y11
+	VPXOR        Y0, Y11, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y13
+	VPSLLQ       $0x32, Y6, Y14
+	VPSRLQ       $0x12, Y6, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x2e, Y6, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x29, Y6, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x17, Y6, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPXOR        Y2, Y3, Y8
+	VPAND        Y8, Y9, Y9
+	VPXOR        Y3, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x1c, Y2, Y13
+	VPSLLQ       $0x24, Y2, Y14
+	VPSRLQ       $0x22, Y2, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x1e, Y2, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x27, Y2, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x19, Y2, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y1, Y1
+	VPBROADCASTQ 56(BX), Y11
+	VPADDQ       224(CX), Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPXOR        Y6, Y7, Y11
+	VPAND        Y5, Y11, Y11
+	VPXOR        Y7, Y11, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x0e, Y5, Y13
+	VPSLLQ       $0x32, Y5, Y14
+	VPSRLQ       $0x12, Y5, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x2e, Y5, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x29, Y5, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x17, Y5, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y9, Y8, Y8
+	VPXOR        Y2, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x1c, Y1, Y13
+	VPSLLQ       $0x24, Y1, Y14
+	VPSRLQ       $0x22, Y1, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x1e, Y1, Y15
+	VPXOR        Y15, Y14, Y14
+	VPSRLQ       $0x27, Y1, Y15
+	VPXOR        Y15, Y13, Y13
+	VPSLLQ       $0x19, Y1, Y15
+	VPXOR        Y15, Y14, Y14
+	VPXOR        Y14, Y13, Y13
+	VPADDQ       Y13, Y0, Y0
+	ADDQ         $0x00000100, CX
+	ADDQ         $0x40, BX
+	CMPQ         BX, SI
+	JNE          rounds
+	VPADDQ       (DX), Y0, Y0
+	VMOVDQU      Y0, (DX)
+	VPADDQ       64(DX), Y1, Y1
+	VMOVDQU      Y1, 64(DX)
+	VPADDQ       128(DX), Y2, Y2
+	VMOVDQU      Y2, 128(DX)
+	VPADDQ       192(DX), Y3, Y3
+	VMOVDQU      Y3, 192(DX)
+	VPADDQ       256(DX), Y4, Y4
+	VMOVDQU      Y4, 256(DX)
+	VPADDQ       320(DX), Y5, Y5
+	VMOVDQU      Y5, 320(DX)
+	VPADDQ       384(DX), Y6, Y6
+	VMOVDQU      Y6, 384(DX)
+	VPADDQ       448(DX), Y7, Y7
+	VMOVDQU      Y7, 448(DX)
+	XORQ         $0x20, AX
+	JNZ          half
+	VZEROUPPER
+	RET

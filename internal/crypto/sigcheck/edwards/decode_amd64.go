@@ -48,7 +48,8 @@ func (d *decoder) solve(encoded, xs [][32]byte) (found uint16) {
 		sub(&d.u[h], &d.u[h], &one)
 		add(&d.v[h], &d.v[h], &one)
 	}
-	if all := uint16(1<<len(encoded) - 1); d.correctRoots(signs)&all == all {
+	guessed := xs[0] != [32]byte{}
+	if all := uint16(1<<len(encoded) - 1); guessed && d.correctRoots(signs)&all == all {
 		return all
 	}
 	d.guessRoots()
@@ -80,16 +81,19 @@ func (d *decoder) correctRoot(h int, signs uint8) (found uint8) {
 	x, t := &d.x[h], &d.t
 	mul(t, x, x)
 	mul(t, t, &d.v[h])
-	right := equal(t, &d.u[h])
-	add(t, t, &d.u[h])
-	turned, _ := classify(t)
-	mul(t, x, &rootOfMinusOne)
-	blend(x, t, turned)
+	found = equal(t, &d.u[h])
+	if found != allLanes {
+		add(t, t, &d.u[h])
+		turned, _ := classify(t)
+		mul(t, x, &rootOfMinusOne)
+		blend(x, t, turned)
+		found |= turned
+	}
 
 	_, odd := classify(x)
 	sub(t, &zero, x)
 	blend(x, t, odd^signs)
-	return right | turned
+	return found
 }
 
 func (d *decoder) writeRows(rows []row, h int) {

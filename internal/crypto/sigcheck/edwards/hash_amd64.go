@@ -57,31 +57,16 @@ func (h *hasher) set(lane int, r, a *[32]byte, message []byte) {
 
 // challenges sets the k of one signature from each of the first lanes.
 func (h *hasher) challenges(signatures []signature, messageSize int) {
-	if !IFMA {
-		h.challengesSingly(signatures)
-		return
-	}
 	for i, word := range sha512Start {
 		h.state[i] = [lanes]uint64{word, word, word, word, word, word, word, word}
 	}
 	for at := 0; at < paddedSize(messageSize); at += sha512.BlockSize {
-		sha512BlockIFMA(&h.state, &h.padded[0][at])
+		sha512Block(&h.state, &h.padded[0][at])
 	}
 	for lane := range signatures {
 		var digest wide
 		for i := range digest {
 			digest[i] = bits.ReverseBytes64(h.state[i][lane])
-		}
-		signatures[lane].k.reduce(&digest)
-	}
-}
-
-func (h *hasher) challengesSingly(signatures []signature) {
-	for lane := range signatures {
-		sum := sha512.Sum512(h.padded[lane][:64+h.sizes[lane]])
-		var digest wide
-		for i := range digest {
-			digest[i] = binary.LittleEndian.Uint64(sum[8*i:])
 		}
 		signatures[lane].k.reduce(&digest)
 	}

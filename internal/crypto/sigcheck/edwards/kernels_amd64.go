@@ -143,3 +143,12 @@ func pickPoints(out *point, table []point, picks *picks) {
 		out.moveLane(lane, &table[pick], lane)
 	}
 }
+
+// sha512Block absorbs one block in each lane. Lanes are hashStride bytes apart.
+func sha512Block(state *[8][lanes]uint64, block *byte) {
+	if IFMA {
+		sha512BlockIFMA(state, block)
+	} else {
+		sha512BlockAVX2(state, block)
+	}
+}

@@ -317,17 +317,22 @@ func (v *avx2) gatherRows(out Mem) {
 	for lane := range entries {
 		entries[lane] = pickedOne(rows, picks, lane, rowSize)
 	}
-	for word := 0; word < rowSize/8; word += 2 {
+	transposeFour(entries, func(word int) { VMOVDQU(term, out.Offset(word*vectorSize)) })
+	prefetchRows(rows, v.halfOfPicks("next"), len(entries))
+}
+
+// transposeFour calls use for each of the entries' first sixteen words, with all four's in term.
+func transposeFour(entries [4]Mem, use func(word int)) {
+	for word := 0; word < 16; word += 2 {
 		for lane, r := range []VecPhysical{Y0, Y1} { // two words of this lane, and of the next but one
 			VMOVDQU(entries[lane].Offset(8*word), r.AsX())
 			VINSERTI128(U8(1), entries[lane+2].Offset(8*word), r, r)
 		}
 		for i, unpack := range []func(...Op){VPUNPCKLQDQ, VPUNPCKHQDQ} {
 			unpack(Y1, Y0, term)
-			VMOVDQU(term, out.Offset((word+i)*vectorSize))
+			use(word + i)
 		}
 	}
-	prefetchRows(rows, v.halfOfPicks("next"), len(entries))
 }
 
 func (*avx2) exchange(a, b Mem, vectors int) {

@@ -29,6 +29,7 @@ func main() {
 		sha512Kernel()
 	case "ed25519-avx2":
 		curveKernels(new(avx2))
+		new(avx2).sha512()
 	case "p256":
 		p256FieldKernels()
 		p256PointKernels()
