@@ -43,6 +43,8 @@ const (
 	grantsNeeded = proof.Quorum - 1
 	renewEvery   = Lease / 8
 	retryEvery   = 200 * time.Millisecond // while it may not sign
+
+	noLease = "this certifier signs nothing until four other certifiers answer it: they are out of its reach, or its roster is out of date"
 )
 
 // Moment is a reading of both of a node's clocks. The monotonic one stands still while
@@ -89,6 +91,7 @@ type Tenure struct {
 	nonce          uint64
 	askedAt        time.Duration
 	admitted, held bool // held is what Held said when changed was last called
+	lapsed         bool // it had a lease, and has none now
 	grants         [roster.Seats]heldGrant
 	granted        [roster.Seats]lastGrants
 }
@@ -137,9 +140,12 @@ func (t *Tenure) Held() bool {
 	return t.admitted && t.count(func(g Grant) bool { return g.Sent.within(Lease, now) }) >= grantsNeeded
 }
 
-// Obstacle says why a new instance does not sign yet. It is empty once that is admitted.
+// Obstacle says why the certifier does not sign, if it has yet to be admitted or has lost its lease.
 func (t *Tenure) Obstacle() string {
-	if t.admitted {
+	switch {
+	case t.lapsed:
+		return noLease
+	case t.admitted:
 		return ""
 	}
 	self, _ := t.env.Roster().Node(t.env.Name)
@@ -231,8 +237,8 @@ func (t *Tenure) review() {
 	if t.held == t.Held() {
 		return
 	}
-	if t.held = !t.held; !t.held {
-		t.env.Log.Warn("this certifier signs nothing until four others renew its lease: they are out of reach, or its roster is out of date")
+	if t.held, t.lapsed = !t.held, t.held; t.lapsed {
+		t.env.Log.Warn(noLease)
 	}
 	t.changed()
 }

@@ -199,6 +199,9 @@ func TestALeaseEndsByEitherClock(t *testing.T) {
 	r.want(false, "on waking", suspended)
 	r.run(Lease)
 	r.want(false, "with its clock set back", setBack)
+	if setBack.Obstacle() != noLease {
+		t.Fatalf("it gives the reason %q", setBack.Obstacle())
+	}
 	r.Heal()
 	r.run(2 * retryEvery)
 	r.want(true, "in touch again", suspended, setBack)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -31,15 +32,20 @@ func (f *Folder) movesMessage(name string, moves []roster.Move) []byte {
 	return message
 }
 
+// readMoves takes the file that came with a read-only folder, if none was written since. That one outlasts the data.
 func (f *Folder) readMoves(name string) ([]roster.Move, error) {
+	path := f.Path(name)
+	if !Exists(path) {
+		path = filepath.Join(f.Dir, name)
+	}
 	var file movesFile
-	switch err := ReadJSON(f.Path(name), &file); {
+	switch err := ReadJSON(path, &file); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
 	case err != nil:
 		return nil, err
 	case !f.PublicKey.Verify(f.movesMessage(name, file.Moves), file.Signature):
-		return nil, fmt.Errorf("%s: %w", f.Path(name), errNotSigned)
+		return nil, fmt.Errorf("%s: %w", path, errNotSigned)
 	}
 	return file.Moves, nil
 }

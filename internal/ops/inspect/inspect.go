@@ -182,5 +182,9 @@ func (r *Result) checkSettings(f *config.Folder, everything bool) {
 	if everything { // damage to these must not keep the keys from being backed up or restored
 		setup.ReadRecords(f, check)
 		f.ReadCheckerFiles(check)
+		_, err = f.ApprovedMoves()
+		check(config.MovesFile, err)
+		_, err = f.Admitted()
+		check(config.AdmittedFile, err)
 	}
 }
