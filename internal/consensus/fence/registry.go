@@ -41,6 +41,7 @@ type Registry struct {
 	cell    *disk.Cell
 	records Export
 	stored  Export // as they were last synced
+	spare   Export // room for the next sync's copy
 	hearsay hearsay
 	doubt   *doubt // nil unless the records may lack something that this seat has signed
 	state   state
@@ -253,7 +254,7 @@ func (r *Registry) flush() {
 		return
 	}
 	r.dirty, r.syncing, r.syncBegan = false, true, r.env.Elapsed()
-	records := r.Export()
+	records := append(r.spare[:0], r.records...) //nolint:gocritic // it becomes stored
 	var err error
 	r.env.Go(func() { err = r.cell.Store(encodeRecords(records)) }, func() {
 		r.syncing, r.lastSync = false, r.env.Elapsed()-r.syncBegan
@@ -263,7 +264,7 @@ func (r *Registry) flush() {
 		case err != nil:
 			r.env.Fail(fmt.Errorf("sync claims and marks: %w; check the disk, then restart", err))
 		default:
-			r.stored = records
+			r.stored, r.spare = records, r.stored
 			r.send(answers)
 			r.flush()
 		}

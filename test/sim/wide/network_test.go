@@ -132,8 +132,7 @@ func (g *gateway) receive(spend proof.Spend) {
 func (g *gateway) Handle(from roster.Node, message any) {
 	if m, ok := message.(*wire.Answers); ok {
 		g.dispatcher.TakeAnswers(g.view.Check(from, m))
-	} else {
-		g.view.Handle(from, message)
+	} else if g.view.Handle(from, message) {
 		g.dispatcher.Reroute()
 	}
 	g.setTimer()

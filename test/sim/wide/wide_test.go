@@ -45,6 +45,42 @@ func total(tb testing.TB, byKind map[string]cost) (sum cost) {
 	return sum
 }
 
+// Every gateway and certifier works with every replica, so each node's work may grow in step with the network,
+// and no faster. Only what passes between gateways and replicas may grow with the product of their numbers.
+func TestNoNodesWorkGrowsWithTheSquareOfTheNetwork(t *testing.T) {
+	const (
+		growth = 4
+		// Messages a second in an idle network. A status, a poll and its answer pass four times for a leader, and twice for a follower.
+		forEachPair, forEachReplica, forEachGateway = 8, 220, 90
+	)
+	measures := map[string]func(cost) int{
+		"messages":         func(c cost) int { return c.messages },
+		"signature checks": func(c cost) int { return c.verifications },
+		"bytes allocated":  func(c cost) int { return c.allocated },
+	}
+	var sizes []map[string]cost
+	for _, gateways := range []int{3, 3 * growth} {
+		shards := 2 * gateways
+		n := start(t, shards, gateways)
+		_, byKind := n.serve(0, window)
+		replicas := len(n.Roster.Aggregators())
+		if sent, most := total(t, byKind).messages/seconds, replicas*gateways*forEachPair+replicas*forEachReplica+gateways*forEachGateway; sent > most {
+			t.Errorf("%d idle shards and %d gateways send %d messages a second, and may send %d", shards, gateways, sent, most)
+		}
+		byNode, _ := n.serve(10*shards, window)
+		sizes = append(sizes, byNode)
+	}
+	for _, role := range roles {
+		for name, measure := range measures {
+			small, large := slices.Max(ranked(sizes[0], role, measure)), slices.Max(ranked(sizes[1], role, measure))
+			t.Logf("the busiest %s's %s go from %d to %d", role, name, small, large)
+			if large > small*growth*5/4 {
+				t.Errorf("in a network %d times as wide, the busiest %s's %s go from %d to %d", growth, role, name, small, large)
+			}
+		}
+	}
+}
+
 // BenchmarkLoops reports how busy the busiest loop of each role is. The busiest aggregator runs the sequencer.
 func BenchmarkLoops(b *testing.B) {
 	n := start(b, *shards, *gateways)
