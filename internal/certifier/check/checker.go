@@ -10,7 +10,6 @@ package check
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -95,7 +95,7 @@ type shard struct {
 // Start returns a checker that attests nothing until it is briefed.
 func Start(env loop.Env, cfg Config) (*Checker, error) {
 	// One processor is left for the loop, so that votes never queue behind checks.
-	cfg.Workers = cmp.Or(cfg.Workers, min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkers))
+	cfg.Workers = cmp.Or(cfg.Workers, min(max(parallel.Cores()-1, 1), maxWorkers))
 	cfg.SpendBytes = cmp.Or(cfg.SpendBytes, DefaultSpendBytes)
 	cfg.WitnessBytes = cmp.Or(cfg.WitnessBytes, DefaultWitnessBytes)
 	store, err := kept.OpenSlices(env)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -70,7 +70,7 @@ const (
 // with the certified one. If all agree it calls done, with what Begin takes.
 func (l *Ledger) Load(round chain.Round, origin Origin, done func(*tree.Snapshot)) {
 	span, began := l.SpanIn(round), l.env.Elapsed()
-	workers := min(runtime.GOMAXPROCS(0), maxLoaders)
+	workers := min(parallel.Cores(), maxLoaders)
 	var snapshot *tree.Snapshot
 	var outlined []uint8
 	var errs [proof.Subtrees]error

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -30,7 +29,7 @@ func (s *Source) Check(reading Reading) error {
 	return s.check(s.want.subtrees(), scanners(), reading)
 }
 
-func scanners() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
+func scanners() int { return min(parallel.Cores(), maxWorkers) }
 
 func (s *Source) check(subtrees []uint8, workers int, reading Reading) error {
 	var likeliest atomic.Int64 // the account that was last found right

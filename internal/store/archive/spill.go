@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -58,7 +57,7 @@ func (s *spill) flushIfFull() error {
 }
 
 func (s *spill) flush() error {
-	_ = parallel.Run(proof.Subtrees, runtime.GOMAXPROCS(0), func(subtree int) error { // it has no errors
+	_ = parallel.Run(proof.Subtrees, parallel.Cores(), func(subtree int) error { // it has no errors
 		slices.SortFunc(s.waiting[subtree], ByIDThenRound)
 		return nil
 	})
