@@ -59,13 +59,12 @@ func (o Options) machines() []Host {
 	return LocalHosts(o.Sites)
 }
 
-// withDefaults chooses the sizes that were left open. Every round needs shard 0
-// and every spend a gateway, so where there are machines enough, each gets as
-// many as outlast the loss of any two. A machine that may run only gateways gets one,
-// and so does each site that may run any.
+// withDefaults chooses the sizes that were left open. Every spend needs a gateway and most of the sequencer's
+// candidates, which with under three shards are in shard 0. So where there are machines enough, each gets as many as
+// outlast the loss of any two. A machine that may run only gateways gets one, and so does each site that may run any.
 func (o Options) withDefaults() Options {
 	sturdyShard := roster.NewReplicas(0, 0, sturdyReplicas)
-	if o.Replicas == 0 && o.SequencerReplicas == 0 && fitApart(sturdyShard, o.Hosts) {
+	if o.Shards < 3 && o.Replicas == 0 && o.SequencerReplicas == 0 && fitApart(sturdyShard, o.Hosts) {
 		o.SequencerReplicas = sturdyReplicas
 	}
 	var gateways []roster.Node

@@ -24,12 +24,12 @@ func partsOf(r *roster.Roster) []part {
 		committee.checkers = append(committee.checkers, r.ServingCheckers(seat))
 	}
 	parts := []part{committee, {name: "every gateway", members: r.ServingGateways(), vital: true}}
-	for _, shard := range r.Shards() {
-		p := part{name: fmt.Sprint("shard ", shard), members: r.Replicas(shard)}
-		if shard == 0 {
-			p.name, p.vital = "shard 0, and so every round", true
-		}
-		parts = append(parts, p)
+	shards := r.Shards()
+	if len(shards) > 1 { // an only shard's replicas are the candidates
+		parts = append(parts, part{name: "the sequencer", members: r.Candidates(), vital: true})
+	}
+	for _, shard := range shards {
+		parts = append(parts, part{name: fmt.Sprint("shard ", shard), members: r.Replicas(shard), vital: len(shards) == 1})
 	}
 	return parts
 }

@@ -60,7 +60,7 @@ func TestNoTwoOfSevenMachinesStopADefaultNetwork(t *testing.T) {
 			left := func(group []roster.Node) int {
 				return len(slices.DeleteFunc(group, func(n roster.Node) bool { return HostOf(n) == a.Name || HostOf(n) == b.Name }))
 			}
-			if left(r.Certifiers()) < 5 || left(r.Replicas(0)) < 3 || left(r.Gateways()) < 1 {
+			if left(r.Certifiers()) < 5 || left(r.Candidates()) < 4 || left(r.Gateways()) < 1 {
 				t.Errorf("losing %s and %s stops the network", a.Name, b.Name)
 			}
 		}
@@ -84,7 +84,6 @@ func TestRisksNameTheMachines(t *testing.T) {
 	want := []string{
 		"losing a and b together would stop the committee",
 		"losing b alone would stop every gateway",
-		"losing a and b together would stop shard 0, and so every round",
 		"losing d alone would stop shard 1",
 	}
 	if got := Risks(operator.Roster); !slices.Equal(got, want) {
@@ -118,5 +117,14 @@ func TestRisksCountASeatsCheckers(t *testing.T) {
 		if len(got) != min(len(want), 1) || !strings.Contains(strings.Join(got, ""), want) {
 			t.Errorf("with %d machines for checkers, the risks are %q", count, got)
 		}
+	}
+}
+
+func TestRisksCountTheSequencersCandidates(t *testing.T) {
+	o := options(t)
+	o.Shards, o.Hosts = 3, mustParseHosts(t, machines("c", 7, "certifier gateway")+machines("a", 3, "aggregator"))
+	operator, _ := made(t, o)
+	if got := Risks(operator.Roster); !slices.Contains(got, "losing a0 and a1 together would stop the sequencer") {
+		t.Errorf("risks are %q", got)
 	}
 }

@@ -44,7 +44,7 @@ func outlastsEachSite(r *roster.Roster) bool {
 		}
 		seats := slices.DeleteFunc(r.Certifiers(), func(n roster.Node) bool { return len(r.Checkers(n.Index)) > 0 && left(r.Checkers(n.Index)) == 0 })
 		stopped := slices.ContainsFunc(r.Shards(), func(shard uint16) bool { return 2*left(r.Replicas(shard)) < len(r.Replicas(shard)) })
-		if stopped || left(seats) < 5 || left(r.Gateways()) == 0 {
+		if stopped || 2*left(r.Candidates()) < len(r.Candidates()) || left(seats) < 5 || left(r.Gateways()) == 0 {
 			return false
 		}
 	}
