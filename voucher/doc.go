@@ -33,7 +33,8 @@ var (
 	ErrFunds = errors.New("not enough vouchers")
 	// ErrAborted is final: nothing has changed hands, or ever will, by this payment.
 	ErrAborted = errors.New("the deal has aborted, and nothing was paid")
-	// ErrUnsettled means that the payment may yet go either way. Call again, or leave it to Sync.
+	// ErrUnsettled means that the payment may yet go either way. Call again: Sync finishes only
+	// what is stored, and Collect stores a payment only once the network has borne its vouchers out.
 	ErrUnsettled = errors.New("the deal is not settled yet")
 	// ErrClosed means that the sale takes no payment now, and that no goods are due.
 	ErrClosed = errors.New("the sale is paid, cancelled or busy with another payment")

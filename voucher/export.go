@@ -60,7 +60,7 @@ func (w *Wallet) importPayment(ctx context.Context, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if !w.isParty(p) {
+	if !w.hasStake(p) {
 		return fmt.Errorf("%w: the payment is between other wallets", ErrForeign)
 	}
 	if err := w.checkPayment(ctx, p, p.inputs()); err != nil {

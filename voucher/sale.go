@@ -18,6 +18,7 @@ type Sale struct {
 
 	mu     sync.Mutex
 	taken  proof.Hash // the payload of the deal that is under way, if any
+	paidBy proof.Hash // and of the one that paid
 	closed bool
 }
 
@@ -85,7 +86,7 @@ func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 	}
 	payload := p.deal.payload()
 	if !s.take(payload) {
-		return ErrClosed
+		return s.decline(ctx, p)
 	}
 	own, err := w.signLegs(p.deal, p.offered)
 	if err == nil {
@@ -107,6 +108,20 @@ func (s *Sale) take(payload proof.Hash) bool {
 	return s.taken == payload
 }
 
+// decline refuses a true payment. Unless it is a swap, the payer can still commit it.
+// Only this wallet could spend the price, so it keeps watch.
+func (s *Sale) decline(ctx context.Context, p *payment) error {
+	s.mu.Lock()
+	settled := s.paidBy == p.deal.payload()
+	s.mu.Unlock()
+	if len(p.offered) == 0 && !settled {
+		if err := s.wallet.enter(ctx, p); err != nil {
+			return unsettled(err)
+		}
+	}
+	return ErrClosed
+}
+
 // end lets one caller hear that the sale is paid.
 func (s *Sale) end(payload proof.Hash, result error) error {
 	s.mu.Lock()
@@ -115,7 +130,7 @@ func (s *Sale) end(payload proof.Hash, result error) error {
 	case result == nil && !first:
 		return ErrClosed
 	case result == nil:
-		s.taken, s.closed = proof.Hash{}, true
+		s.taken, s.paidBy, s.closed = proof.Hash{}, payload, true
 	case errors.Is(result, ErrAborted) && first:
 		s.taken = proof.Hash{}
 	}

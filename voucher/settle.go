@@ -123,7 +123,8 @@ func (w *Wallet) settle(ctx context.Context, p *payment, known facts) error {
 		func() error { return w.records.put(ctx, receipt, p.encode()) },
 		func() error { return w.dropSpent(ctx, known) },
 	}, func(_ int, do func() error) error { return do() })
-	if err == nil {
+	// A deal that names a chip which this copy lacks may have outputs for that chip, and the record is their only trace.
+	if err == nil && w.isParty(p) {
 		err = w.records.delete(ctx, w.records.paymentName(openRecord, p))
 	}
 	if err != nil {

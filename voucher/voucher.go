@@ -24,9 +24,9 @@ const (
 
 // Terms say what kind of voucher one is. Vouchers pay for each other only if their terms are equal.
 type Terms struct {
-	Issuer proof.Owner
-	Text   string // such as "EUR cents", a seat, or the address and hash of a longer text
-	Lapses int64  // the Unix second from which nobody takes it, or 0 for never
+	Issuer proof.Owner `json:"issuer"`
+	Text   string      `json:"text"`   // such as "EUR cents", a seat, or the address and hash of a longer text
+	Lapses int64       `json:"lapses"` // the Unix second from which nobody takes it, or 0 for never
 }
 
 func (t Terms) checkLapse() error {
@@ -42,7 +42,7 @@ func (t Terms) Of(amount uint64) Value { return Value{t, amount} }
 // Value is an amount of one kind of voucher.
 type Value struct {
 	Terms
-	Amount uint64
+	Amount uint64 `json:"amount"`
 }
 
 func (v Value) check() error {

@@ -105,7 +105,7 @@ func (w *Wallet) read(ctx context.Context) error {
 		w.doubted[id] = true
 	}
 	for _, p := range payments {
-		if w.isParty(p) {
+		if w.hasStake(p) {
 			w.open[p.deal.payload()] = p
 		}
 	}
@@ -117,6 +117,11 @@ func (w *Wallet) read(ctx context.Context) error {
 
 func (w *Wallet) isParty(p *payment) bool {
 	return w.owns(p.payer, p.nonce) || w.owns(p.payee, p.nonce)
+}
+
+// hasStake reports whether a deal can give the wallet anything. A copy with a chip may have put in vouchers whose refunds are the seed's.
+func (w *Wallet) hasStake(p *payment) bool {
+	return w.isParty(p) || slices.ContainsFunc(p.inputs(), func(h *history) bool { return w.owns(h.owner, h.nonce) })
 }
 
 // hold adds stored vouchers, and of two histories of one keeps the shorter. The caller holds mu.

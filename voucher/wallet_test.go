@@ -24,6 +24,7 @@ func TestWallets(t *testing.T) {
 			aSaleIsPaidOnce, aPhoneSignsWithNoSignal, aRestatedTicketFitsACode, aWalletDiesAtEachWrite, aLostRecordComesBackFromTheOtherParty,
 			cheatsGetNoGoods, badInvoicesCostNothing, aChipSigns, anIssuerTallies, vouchersLapse, smallChangeIsMerged,
 			aFullHistoryIsRestated, aSecondStoreRestoresAPhone, aFailedWriteMakesNoSecondPayment, aLeafHasTheFirstRoundThatHoldsIt,
+			aDeclinedPaymentIsNotLost, aLostChipTakesNoRefundWithIt, aDealThatSettlesDuringABackupIsInIt,
 		} {
 			own := *n
 			own.issuer = n.reopen(&Wallet{keys: keys{seed: NewSeed()}, client: n.client}, newMemory())
@@ -140,6 +141,7 @@ func aSaleIsPaidOnce(n *town) {
 	if len(must(shop.Receipts(n.ctx))) > 0 {
 		n.Error("a receipt was not forgotten")
 	}
+	n.outlastInvoices() // until then Bob could submit his payment
 	n.settled(n.reopen(shop, shop.records.store), n.euro.Of(5))
 
 	cancelled := must(shop.Invoice(n.ctx, n.euro.Of(5)))
