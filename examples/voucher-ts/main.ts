@@ -1,68 +1,66 @@
-// Issues vouchers, pays with several and gives change, cuts a history short, restores a wallet from its backup, and
-// tries to spend a voucher twice.
+// Issues vouchers, pays at a till, resells a ticket, restores a wallet from its seed, and redeems.
+// docs/vouchers.md explains each call.
 //
 //     npx tsx examples/voucher-ts/main.ts net/network.json
 
-import { randomUUID } from "node:crypto";
-import { rmSync } from "node:fs";
-import { mkdtemp, readFile } from "node:fs/promises";
+import { rejects } from "node:assert/strict";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { basename, join } from "node:path";
-import { Client, OwnerKey, parseNetwork, sentInFolder } from "@keelstone/sdk";
-import { backUp, newRecords } from "./backup.js";
-import { newInvoice, receive } from "./invoice.js";
-import { issue, renew } from "./issuer.js";
-import { pay, surrender } from "./pay.js";
-import { Wallet, WalletError } from "./wallet.js";
+import { join } from "node:path";
+import { Client, parseNetwork } from "@keelstone/sdk";
+import { amountOf, newSeed, type Sale, Wallet } from "@keelstone/sdk/voucher";
+import { folderStore } from "@keelstone/sdk/voucher/node";
 
 const [, , path] = process.argv;
 if (!path) {
   console.error("usage: main.ts NETWORK_FILE");
   process.exit(2);
 }
-const [network, dir] = [parseNetwork(await readFile(path)), await mkdtemp(join(tmpdir(), "wallets"))];
-// Keep this folder as long as the wallets. It tells a refusal from a spend that may have got through, and has the newest round.
-const client = new Client(network, { token: process.env.KEELSTONE_TOKEN, sent: sentInFolder(join(dir, "sent")) });
+const client = new Client(parseNetwork(await readFile(path)), { token: process.env.KEELSTONE_TOKEN });
+const dir = await mkdtemp(join(tmpdir(), "wallets"));
+const open = (seed = newSeed()) => Wallet.open({ client, seed, store: folderStore(dir) });
 
-const cafeKey = OwnerKey.generate();
-const mint = { client, issuer: cafeKey.publicKey };
-const wallet = (name: string, key = OwnerKey.generate()) => new Wallet(mint, newRecords(key), join(dir, name));
-const [cafe, alice, bob, carol] = [wallet("the cafe", cafeKey), wallet("Alice"), wallet("Bob"), wallet("Carol")];
-const name = ({ path }: Wallet) => basename(path);
-
-async function buy(from: Wallet, to: Wallet, price: number): Promise<void> {
-  const invoice = await newInvoice(to, price);
-  const vouchers = await pay(from, invoice);
-  await receive(to, invoice, vouchers); // needs only the network file and the issuer's key
-  console.log(`${name(from)} pays ${name(to)} ${price}, and keeps ${from.balance}. Vouchers: ${vouchers.length}`);
+/** Plays both sides of a sale. Only the invoice and the payment pass between them. */
+async function pay(payer: Wallet, sale: Sale): Promise<void> {
+  const payment = await payer.sign(sale.invoice); // an app first shows what parseInvoice says of it
+  await sale.collect(payment).finally(() => payer.wait(payment));
 }
 
 try {
-  for (const amount of [5, 3]) {
-    const invoice = await newInvoice(alice, amount);
-    await receive(alice, invoice, [await issue(cafe, randomUUID(), invoice)]);
-    console.log(`The cafe issues Alice a voucher of ${amount}`);
+  const alicesSeed = newSeed();
+  const [town, cafe, alice, bob] = await Promise.all([open(), open(), open(alicesSeed), open()]);
+
+  const euro = { issuer: town.issuer, text: "EUR", lapses: 0 };
+  const ticket = { issuer: town.issuer, text: "Concert", lapses: 0, amount: 1 };
+  await town.issue(amountOf(euro, 10), 3);
+  await town.issue(ticket);
+  await pay(town, await alice.invoice(amountOf(euro, 30)));
+  await pay(town, await bob.invoice(ticket));
+  console.log("The town gives Alice three vouchers of 10, and Bob a ticket");
+
+  const oldPhone = await open(alicesSeed);
+  await pay(alice, await cafe.invoice(amountOf(euro, 17)));
+  console.log(`Alice pays the cafe ${cafe.balance(euro)}, and keeps ${alice.balance(euro)}`);
+
+  await rejects(pay(oldPhone, await cafe.invoice(amountOf(euro, 30))), { code: "aborted" });
+  console.log(`Her old phone offers all 30 again. The deal aborts, and the cafe still has ${cafe.balance(euro)}`);
+
+  const newPhone = await open(alicesSeed);
+  await newPhone.sync();
+  console.log(`A new phone with only her seed finds ${newPhone.balance(euro)}`);
+
+  await pay(newPhone, await bob.offer(ticket, amountOf(euro, 13)));
+  console.log(`She buys Bob's ticket for ${bob.balance(euro)}, in one deal`);
+
+  for (const { id } of newPhone.vouchers()) {
+    const restated = await town.restate(await newPhone.export(id));
+    await newPhone.import(restated);
+    console.log(`The town restates it in ${restated.length} bytes`);
   }
-  await backUp(alice.records, join(dir, "old backup"));
-  await buy(alice, bob, 7);
-  await buy(bob, carol, 6);
 
-  const invoice = await newInvoice(carol, carol.balance);
-  const old = await surrender(carol, invoice);
-  const renewed = await renew(cafe, old);
-  await receive(carol, invoice, [renewed]);
-  const cut = `cuts a history of ${old[0]?.transfers.length} transfers to ${renewed.transfers.length}`;
-  console.log(`Carol trades ${old.length} vouchers for one of ${renewed.amount}, which ${cut}`);
-
-  await backUp(carol.records, join(dir, "Carol's backup"));
-  await buy(await Wallet.open(mint, join(dir, "Carol's backup")), cafe, 4);
-
-  // Alice's old copies still check offline. Only the network knows that she has spent them.
-  await buy(await Wallet.open(mint, join(dir, "old backup")), cafe, 5).catch((error) => {
-    if (!(error instanceof WalletError)) throw error;
-    console.log(`Alice pays again from an old backup: ${error.code}`);
-  });
+  const { redeemed, unredeemed } = await town.tally(euro, await cafe.redeem(euro, "cafe"));
+  console.log(`The cafe redeems ${redeemed.get("cafe")}. Vouchers with something left: ${unredeemed.size}`);
 } finally {
   client.close();
-  process.on("exit", () => rmSync(dir, { recursive: true })); // once the client has saved its round
+  await rm(dir, { recursive: true });
 }

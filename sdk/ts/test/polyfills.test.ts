@@ -5,8 +5,10 @@ import { test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
+import { httpStore, Wallet } from "../src/voucher/index.js";
 import { simulated } from "./clock.js";
 import { network, vector } from "./vectors.js";
+import { MemoryStore, voucherVectors } from "./vouchers.js";
 
 /** It has no `any`, `timeout`, `reason` or `throwIfAborted`. */
 class BareSignal extends EventTarget {
@@ -64,3 +66,23 @@ test("a read says why it was stopped", () =>
       assert.rejects(client.lookup(stateId), /was closed/),
     ]);
   }));
+
+test("a wallet opens from an HTTP store, and issues into it, with no WebCrypto but random numbers", async (t) => {
+  t.mock.getter(Object.getPrototypeOf(crypto), "subtle", () => undefined);
+  const { records } = MemoryStore.ofVectors();
+  globalThis.fetch = async (url, init) => {
+    const name = String(url).replace("store/", "");
+    if (init?.method === "PUT") records.set(name, init.body as Uint8Array);
+    const body = records.get(name) ?? new TextEncoder().encode([...records.keys()].join("\n"));
+    const headers = new Headers({ "Content-Type": "application/octet-stream" });
+    return { status: init?.method === "GET" ? 200 : 204, headers, arrayBuffer: async () => body.buffer } as Response;
+  };
+  const client = new sdk.Client(sdk.parseNetwork(JSON.stringify(voucherVectors.network)));
+  const options = { signal: new AbortController().signal };
+  const open = () =>
+    Wallet.open({ client, seed: sdk.fromHex(voucherVectors.wallet.seed), store: httpStore("store") }, options);
+  const value = { issuer: voucherVectors.wallet.issuer, text: "é", lapses: 0, amount: 5 };
+  await (await open()).issue(value, 2, options);
+  const wallet = await open();
+  assert.deepEqual([wallet.vouchers().length, wallet.balance(value)], [3, 10]);
+});

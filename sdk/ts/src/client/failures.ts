@@ -39,7 +39,8 @@ export class Failures {
     if (error instanceof ForkError || error instanceof BadAnswerError) {
       this.worst = error;
     } else if (!(this.worst instanceof BadAnswerError) && (this.refusing.size === 0 || this.refusing.has(gateway))) {
-      const refusal = denied ? "unauthorized" : undefined;
+      const given = error instanceof UnavailableError ? error.refusal : undefined;
+      const refusal = denied ? "unauthorized" : given;
       this.worst = new UnavailableError(`${gateway.url}: ${messageOf(rawMessage)}`, refusal);
     }
   }

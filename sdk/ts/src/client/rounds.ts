@@ -13,7 +13,7 @@ import { Failures } from "./failures.js";
 import type { Nonces } from "./nonce.js";
 import { type CallOptions, checkRound, freshnessOf, type LookupOptions, type Settings } from "./options.js";
 import { refusalOf } from "./request.js";
-import { printable } from "./result.js";
+import { printable, UnavailableError } from "./result.js";
 import type { Rotation } from "./rotation.js";
 import type { Trust } from "./trust.js";
 
@@ -128,7 +128,7 @@ export class Rounds {
         currency.noteFailure();
         if (refusalOf(failure) === "unauthorized") throw new ConnectError(failure.message, Code.Unauthenticated);
         await pause(Math.min(failure.retryAfterMs, MAX_RETRY_MS), signal);
-        throw new Error(`${refusalOf(failure)}: ${failure.message}`);
+        throw new UnavailableError(`${refusalOf(failure)}: ${failure.message}`, refusalOf(failure));
       }
       const unpacked = unpackBundle(bundle);
       check(unpacked.states.map((s) => s.stateId).join() === stateIds.join(), "the bundle is about other states");

@@ -62,10 +62,13 @@ export function spendMessage(network: Hash, spend: UnsignedSpend): Uint8Array {
 
 export function verifySpend(network: Hash, spend: Spend): boolean {
   const signature = fromHex(spend.signature, "the signature", SIGNATURE_BYTES);
-  const [owner, message] = [ownerBytes(spend.owner), spendMessage(network, spend)];
-  return owner[0] === ED25519
-    ? verifySignature(spend.owner, message, signature)
-    : verifyP256(owner, message, signature);
+  return verifyOwner(spend.owner, spendMessage(network, spend), signature);
+}
+
+/** Checks a signature by the rule of its owner's scheme. */
+export function verifyOwner(owner: string, message: Uint8Array, signature: Uint8Array): boolean {
+  const key = ownerBytes(owner);
+  return key[0] === ED25519 ? verifySignature(owner, message, signature) : verifyP256(key, message, signature);
 }
 
 /**

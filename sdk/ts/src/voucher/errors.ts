@@ -1,0 +1,45 @@
+import { messageOf } from "../client/result.js";
+
+export type VoucherErrorCode =
+  // About what another party sent. Nothing was signed, stored or spent.
+  | "malformed"
+  | "too_large"
+  | "foreign" // of another issuer, terms, sale or wallet
+  | "counterfeit" // a signature or a history is false
+  | "lapsed"
+  // About a payment.
+  | "funds" // the vouchers that are free do not cover the amount
+  | "aborted" // final: nothing has changed hands, or ever will, by this payment
+  | "unsettled" // it may yet go either way: call again
+  | "closed"; // the sale takes no payment now, and no goods are due
+
+export class VoucherError extends Error {
+  override name = "VoucherError";
+  readonly code: VoucherErrorCode;
+
+  constructor(code: VoucherErrorCode, message: string, options?: ErrorOptions) {
+    super(`${code}: ${message}`, options);
+    this.code = code;
+  }
+}
+
+export function demand(condition: unknown, code: VoucherErrorCode, problem: string): asserts condition {
+  if (!condition) throw new VoucherError(code, problem);
+}
+
+export function hasCode(error: unknown, code: VoucherErrorCode): boolean {
+  return error instanceof VoucherError && error.code === code;
+}
+
+export function causedBy(code: VoucherErrorCode, cause: unknown): VoucherError {
+  return new VoucherError(code, messageOf(cause), { cause });
+}
+
+/** For a failure that says nothing of how a deal ends. */
+export function unsettled(cause: unknown): never {
+  throw causedBy("unsettled", cause);
+}
+
+export const ABORTED = "the deal has failed, and nothing was paid";
+export const CLOSED = "the sale is paid, cancelled or busy with another payment";
+export const UNDECIDED = "the deal has not ended yet";

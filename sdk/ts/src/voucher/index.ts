@@ -1,0 +1,34 @@
+// Vouchers for wallets, tills and issuers. docs/vouchers.md is the guide, and docs/voucher-format.md gives every byte.
+//
+// Keelstone sees only hashes, so these rules are all the clients'. The invariants:
+//
+// - A state's ID covers its terms and amount, so no state can pass for two vouchers.
+// - Value moves only in a deal, which commits or aborts as a whole, and never does both.
+// - A deal is in the wallet's store before any signature for it leaves.
+// - A record leaves the store only on a proof, and after what follows from it is stored.
+//   So an old record that comes back costs a lookup, and loses nothing.
+// - A spend is sent only by a call that names its payment, and never by `sync`.
+
+export { VoucherError, type VoucherErrorCode } from "./errors.js";
+export type { Voucher } from "./history.js";
+export { MAX_ISSUE } from "./issuer.js";
+export { type Chip, newSeed } from "./keys.js";
+export { type Invoice, parseInvoice } from "./parse.js";
+export type { Receipt } from "./receipts.js";
+export type { Tally } from "./redeem.js";
+export type { Sale } from "./sale.js";
+export { type HttpStoreOptions, httpStore, type Store } from "./store.js";
+export {
+  amountOf,
+  MAX_AMOUNT,
+  MAX_HISTORY,
+  MAX_LEGS,
+  MAX_SIZE,
+  MAX_TEXT,
+  sameTerms,
+  sameValue,
+  type Terms,
+  type Value,
+} from "./terms.js";
+export { verifyVoucher } from "./verify.js";
+export { Wallet, type WalletConfig } from "./wallet.js";

@@ -1,0 +1,157 @@
+// Reads untrusted bytes. The first fault in reading order is the one that is thrown.
+
+import { MAX_BUNDLE_STATES } from "../verify/bundle.js";
+import { Reader, toHex } from "../verify/bytes.js";
+import { type Checkpoint, readCheckpoint } from "../verify/checkpoint.js";
+import { InvalidError } from "../verify/errors.js";
+import { isUsableOwner } from "../verify/owner.js";
+import { Deal, SIDES } from "./deal.js";
+import { type Magic, MESSAGES, saleId } from "./encode.js";
+import { causedBy, demand } from "./errors.js";
+import { after, type History, hasRoom, LONG_HISTORY, newHistory, sourceOf } from "./history.js";
+import { type Bill, cover, goodsOf, type Payment, plan } from "./payment.js";
+import {
+  checkValue,
+  decodeOwner,
+  decodeText,
+  MAX_HISTORY,
+  MAX_LEGS,
+  MAX_SIZE,
+  NONCE_BYTES,
+  type Value,
+} from "./terms.js";
+
+/** Enough for the longest history. Each costs a reader a certificate's signatures. */
+const MAX_BUNDLES = MAX_HISTORY / MAX_BUNDLE_STATES;
+
+/** What an invoice asks for. Show its price and goods before you sign it. */
+export interface Invoice {
+  /** The sale's ID. */
+  readonly sale: string;
+  /** What the payer gives. */
+  readonly price: Value;
+  /** What the payer gets, in a swap. Check it with `sameValue`. */
+  readonly goods: Value | undefined;
+  readonly lastRound: number;
+}
+
+/** Runs a parser of the SDK's own, whose faults are InvalidErrors. */
+export function parsing<T>(parse: () => T): T {
+  try {
+    return parse();
+  } catch (error) {
+    throw error instanceof InvalidError ? causedBy("malformed", error) : error;
+  }
+}
+
+export const magicOf = (data: Uint8Array) => String.fromCharCode(...data.subarray(0, 3));
+
+function message<T>(data: Uint8Array, magic: Magic, read: (r: Reader) => T): T {
+  const notOne = `${MESSAGES[magic]} is binary, in a Uint8Array, and starts with "${magic}"`;
+  demand(ArrayBuffer.isView(data), "malformed", notOne);
+  demand(data.length <= MAX_SIZE, "too_large", `${data.length} bytes, and the limit is ${MAX_SIZE}`);
+  const [found, name] = Object.entries(MESSAGES).find(([letters]) => letters === magicOf(data)) ?? [];
+  demand(found === magic, "malformed", found ? `this is ${name}, not ${MESSAGES[magic]}` : notOne);
+  return parsing(() =>
+    Reader.whole(data.subarray(magic.length), "message", (r) => {
+      r.version();
+      return read(r);
+    }),
+  );
+}
+
+const readNonce = (r: Reader) => toHex(r.bytes(NONCE_BYTES));
+const readOwner = (r: Reader) => decodeOwner(r.bytes(33));
+const readSignature = (r: Reader) => toHex(r.bytes(64));
+
+function readList<T>(r: Reader, what: string, limit: number, read: (r: Reader) => T): T[] {
+  const count = r.number(1);
+  demand(count <= limit, "too_large", `${count} ${what}, and the limit is ${limit}`);
+  return r.list(count, () => read(r));
+}
+
+function readLastRound(r: Reader): number {
+  const round = r.number(8);
+  demand(round > 0, "malformed", "0 cannot be a last round"); // a spend reads it as no limit
+  return round;
+}
+
+function readValue(r: Reader): Value {
+  const [issuer, lapses, text, amount] = [readOwner(r), Number(r.uint64()), r.bytes(r.number(1)), Number(r.uint64())];
+  // Bytes that are not UTF-8 are refused as that many control characters would be.
+  return checkValue({ issuer, lapses, text: decodeText(text) ?? "\0".repeat(text.length), amount });
+}
+
+function readDeal(r: Reader): Deal {
+  const parties = { nonce: readNonce(r), lastRound: readLastRound(r), payee: readOwner(r), payer: readOwner(r) };
+  const legs = readList(r, "legs", MAX_LEGS, () => ({ id: r.hash(), share: r.uint64() }));
+  const deal = new Deal(parties, legs);
+  demand(!deal.repeats, "malformed", "a deal lists a voucher twice");
+  return deal;
+}
+
+function readHistory(r: Reader): History {
+  const value = readValue(r);
+  const first = { value, serial: readNonce(r), owner: readOwner(r), nonce: readNonce(r), origin: r.hash() };
+  let history = newHistory(first, readSignature(r));
+  for (let i = 1, count = r.number(1); i <= count; i++) {
+    demand(hasRoom(history), "too_large", LONG_HISTORY);
+    const [deal, side] = [readDeal(r), SIDES[r.number(1)]];
+    const next: History | undefined = side && after(history, deal, side);
+    demand(next, "malformed", `deal ${i} of a history has no such output`);
+    history = next;
+  }
+  return history;
+}
+
+function readBill(r: Reader): Bill {
+  const asked = { nonce: readNonce(r), lastRound: readLastRound(r), payee: readOwner(r), price: readValue(r) };
+  const [goods, offered] = [r.number(8), readList(r, "vouchers", MAX_LEGS / 2, readHistory)];
+  demand(goods === 0 || offered.length > 0, "malformed", "it promises goods, and offers no voucher");
+  return { ...asked, goods, offered };
+}
+
+export function parseVoucher(data: Uint8Array): { history: History; bundles: Uint8Array[] } {
+  return message(data, "KSV", (r) => ({
+    history: readHistory(r),
+    bundles: readList(r, "bundles", MAX_BUNDLES, () => r.bytes(r.number(4))),
+  }));
+}
+
+/** The checkpoint shows a payer with no signal that the last round is near. An old one only brings that nearer. */
+export function openInvoice(data: Uint8Array): { bill: Bill; checkpoint: Checkpoint } {
+  return message(data, "KSI", (r) => {
+    const bill = readBill(r);
+    demand(isUsableOwner(bill.payee), "malformed", "the payee is not a real key, so a payment would be lost");
+    cover(goodsOf(bill), bill.offered);
+    return { bill, checkpoint: readCheckpoint(r) };
+  });
+}
+
+/** Reads a sale's `invoice`. `Wallet.sign` checks the vouchers that it offers. */
+export function parseInvoice(data: Uint8Array): Invoice {
+  return summarize(openInvoice(data).bill);
+}
+
+export function summarize(bill: Bill): Invoice {
+  return { sale: saleId(bill), price: bill.price, goods: goodsOf(bill), lastRound: bill.lastRound };
+}
+
+export function parsePayment(data: Uint8Array): Payment {
+  const { bill, payer, paid, signed } = message(data, "KSP", (r) => {
+    const [bill, payer] = [readBill(r), readOwner(r)];
+    const paid = readList(r, "vouchers", MAX_LEGS - bill.offered.length, readHistory);
+    const signed = paid.map((h) => ({ owner: h.owner, source: sourceOf(h), signature: readSignature(r) }));
+    return { bill, payer, paid, signed };
+  });
+  const deal = plan(bill, payer, paid);
+  return { bill, paid, deal, spends: signed.map((s) => ({ ...s, payload: deal.payload, lastRound: bill.lastRound })) };
+}
+
+/** The record of one call of `issue`. */
+export function parseBatch(data: Uint8Array): { value: Value; serials: string[] } {
+  return Reader.whole(data, "record", (r) => ({
+    value: readValue(r),
+    serials: r.list(r.left / NONCE_BYTES, () => readNonce(r)),
+  }));
+}
