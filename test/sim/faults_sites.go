@@ -25,7 +25,7 @@ func InFourSites(r *roster.Roster) *roster.Roster {
 // spreadOverSites puts a distance between four sites for as long as the storm lasts.
 func (r *run) spreadOverSites() {
 	r.Roster = InFourSites(r.Roster)
-	apart := oneOf[time.Duration](r.Rand(), 0, 5, 15, 15, 40) * time.Millisecond
+	apart := time.Duration(oneOf(r.Rand(), 0, 5, 15, 15, 40)) * time.Millisecond
 	r.meddle(r.plan.stormTime, func(p *simloop.Packet) {
 		if r.siteOf(p.From) != r.siteOf(p.To) {
 			p.Delay += apart

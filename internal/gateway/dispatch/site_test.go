@@ -51,8 +51,10 @@ func TestAGatewayIsIsolatedOnlyIfOtherSitesCanGoOnWithoutIt(t *testing.T) {
 		if review(tick, all...) || review(time.Minute) || review(tick, all...) {
 			t.Errorf("%s: its own stall isolated it", name)
 		}
-		if review(tick, c.heard...) || review(tick, c.heard...) || review(tick, c.heard...) != c.isolated {
-			t.Errorf("%s: isolated is %v", name, view.Isolated())
+		for i, want := range []bool{false, false, c.isolated} {
+			if review(tick, c.heard...) != want {
+				t.Errorf("%s: at review %d, isolated is %v", name, i+1, view.Isolated())
+			}
 		}
 		if review(tick, all...) {
 			t.Errorf("%s: it stays isolated", name)

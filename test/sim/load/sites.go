@@ -91,9 +91,8 @@ func (s *site) reviewGateways() {
 	for _, g := range s.gateways {
 		g.post(func() { g.view.ReviewSite(g.m.id) })
 	}
-	const often = 5
-	for i := range time.Duration(often) {
-		s.After(i*catchUpEvery/often, s.tellClients)
+	for at := time.Duration(0); at < catchUpEvery; at += 50 * ms {
+		s.After(at, s.tellClients)
 	}
 }
 
