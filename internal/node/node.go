@@ -158,6 +158,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	go n.serveAdmin(admin)
+	go fitThreads(life)
 	go n.rosters.gossip(life)
 	go n.rosters.followTrust(life)
 	select {

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime/metrics"
+	"syscall"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/sys/parallel"
+)
+
+// While Go has an idle thread, it wakes that whenever one goroutine hands work to another, and a
+// message passes through three. On a lightly loaded node that is a fifth of the processor time.
+// So a node runs few threads until it needs more. journal/a-quiet-network.md has the figures.
+
+const (
+	// threadsEvery is a period at which replicas wake anyway.
+	threadsEvery = 125 * time.Millisecond
+	// keepThreads spans several rounds, since most work comes as one closes.
+	keepThreads = 5 * time.Second
+	allThreads  = math.MaxInt
+	// A change waits for the collector to finish, which on one thread and a large heap would take seconds.
+	maxScanned = 32 << 20
+)
+
+// gears gives the most processor time in one period for each number of threads. If all
+// that work came at once, the last of it would wait 25 ms at most.
+var gears = [...]struct {
+	threads int
+	upTo    time.Duration
+}{{1, 25 * time.Millisecond}, {4, 100 * time.Millisecond}}
+
+// gearbox holds the number of periods for which each gear is still too low.
+type gearbox [len(gears)]int
+
+// shift takes one period's need, and returns the threads for the next.
+func (b *gearbox) shift(needed time.Duration) (threads int) {
+	threads = allThreads
+	for i, gear := range gears {
+		if b[i] = max(b[i]-1, 0); needed > gear.upTo {
+			b[i] = int(keepThreads / threadsEvery)
+		}
+		if b[i] == 0 {
+			threads = min(threads, gear.threads)
+		}
+	}
+	return threads
+}
+
+// fitThreads follows the load until ctx ends. GOMAXPROCS in the environment turns it off.
+func fitThreads(ctx context.Context) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	defer parallel.UseThreads(allThreads)
+	var box gearbox
+	box.shift(math.MaxInt64)
+	used, at := processorTime(), time.Now()
+	scanned := []metrics.Sample{{Name: "/gc/scan/total:bytes"}}
+	for tick := range loop.Ticks(ctx, threadsEvery) {
+		usedBefore, before := used, at
+		used, at = processorTime(), time.Now()
+		// A process that is kept waiting for a core or a page uses little, whatever it needs. This tick is then late.
+		needed := max(used-usedBefore, at.Sub(before)-threadsEvery)
+		if tick%8 == 0 {
+			metrics.Read(scanned)
+		}
+		if scanned[0].Value.Uint64() > maxScanned {
+			needed = math.MaxInt64
+		}
+		parallel.UseThreads(box.shift(needed))
+	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
