@@ -73,7 +73,7 @@ func (h loadHost) Urgency() ledger.Urgency {
 
 func (h loadHost) Idle() {
 	r := h.r
-	r.prover.ReviewSurveys() // the tail may have grown
+	r.prover.ReleaseLookups() // the tail may have grown
 	// A replica that reloaded its tree within a term may have proposals on their
 	// way, and waits for them too: it would otherwise log their states again.
 	if r.elected != 0 && r.term == nil && r.ledger.HasWholeLog() {

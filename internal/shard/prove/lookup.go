@@ -81,11 +81,11 @@ func (p *Prover) applied() {
 		p.cfg.Announce()
 	}
 	p.inDemand = false
-	p.ReviewSurveys()
+	p.ReleaseLookups()
 }
 
-// ReviewSurveys answers those that waited for a round or an entry which the ledger now has.
-func (p *Prover) ReviewSurveys() {
+// ReleaseLookups answers those that waited for a round or an entry which the ledger now has.
+func (p *Prover) ReleaseLookups() {
 	for _, l := range p.unpark(func(l parkedLookup) bool { return p.canAnswer(l.m) }) {
 		p.Lookup(l.from, l.m)
 	}
