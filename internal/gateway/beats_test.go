@@ -46,7 +46,7 @@ func TestSpendsLeaveJustBeforeTheirLeadersBeats(t *testing.T) {
 		n.Do(func() {
 			spends := 0
 			for _, m := range *got {
-				if spends += len(m.Tags); m.early < 2*time.Millisecond || m.early > 15*time.Millisecond {
+				if spends += len(m.Tags); m.early < time.Millisecond || m.early > 16*time.Millisecond {
 					t.Errorf("%d spends left %v before a beat", len(m.Tags), m.early)
 				}
 			}

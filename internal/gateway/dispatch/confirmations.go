@@ -56,6 +56,8 @@ type poll struct {
 	tree      *proof.NonceTree          // nil until then
 	asked     [proof.CommitteeSize]bool // the seats that were up then
 	extents   [proof.CommitteeSize][]wire.Extent
+	// disputed is set once a lookup has found that the extents so far will not do.
+	disputed bool
 	// answered has the seats that have had their one signature checked.
 	answered   [proof.CommitteeSize]bool
 	statements []statement
@@ -164,6 +166,14 @@ func (c *confirmer) find(asked wire.Poll) *poll {
 		return nil
 	}
 	return c.sent[i]
+}
+
+// mayRelease reports whether the answers to a poll may have ended a lookup's wait. Usually only the fifth does.
+func (c *confirmer) mayRelease(asked wire.Poll) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.find(asked)
+	return p != nil && (p.disputed || p.confirmed == nil && len(p.statements) >= proof.Quorum)
 }
 
 // outcome returns a poll's confirmation, if its statements make one for newest. Otherwise it reports whether it has lapsed.

@@ -18,6 +18,7 @@ const (
 	fullBatch = 256
 	// Spends are sent to arrive this long before their beat, and a further share of its gap.
 	// One that is late waits for the next beat, so the long gaps leave more room.
+	// The times are rounded to it, so that shards whose beats are close share a wake-up.
 	beatMargin, marginsPerGap = 2 * time.Millisecond, 16
 
 	// BatchWait is how long a request waits in the inbox of a gateway that is not busy.
@@ -67,7 +68,7 @@ func (n *Nodes) nextSend(leader string, now Instant) Instant {
 		return 0
 	}
 	for at, gap := grid.Next(now); ; at, gap = grid.Next(at) {
-		if send := at - beatMargin - gap/marginsPerGap; send > now {
+		if send := (at - beatMargin - gap/marginsPerGap).Round(beatMargin); send > now {
 			return send
 		}
 	}

@@ -36,17 +36,18 @@ func (c *confirmer) takeExtents(seat int, m *wire.PollAnswer) {
 	}
 }
 
-// mustRead returns how far a log must have been read to hold every spend that a shard accepted before
-// some polls, and that a round has not decided. Five seats show that enough will do. Those
-// that have yet to answer may lower that, but not below least, so two liars cannot raise least.
-func (c *confirmer) mustRead(polls []*poll, shard uint16, round uint64) (least, enough uint64) {
+// covers reports whether five seats show that a replica had read every spend that its shard accepted before some polls,
+// and that a round has not decided. If not, it returns the least that could do, whatever the seats that have
+// yet to answer say. So two liars cannot raise that.
+func (c *confirmer) covers(polls []*poll, read logRead, round uint64) (covered bool, least uint64) {
 	var low, high [proof.CommitteeSize]uint64
 	for seat := range low {
 		low[seat], high[seat] = noIndex, noIndex
 	}
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, p := range polls {
-		column := slices.Index(p.Shards, shard)
+		column := slices.Index(p.Shards, read.shard)
 		if column < 0 { // the shard has been split since
 			continue
 		}
@@ -60,10 +61,15 @@ func (c *confirmer) mustRead(polls []*poll, shard uint16, round uint64) (least, 
 			}
 		}
 	}
-	c.mu.Unlock()
 	slices.Sort(low[:])
 	slices.Sort(high[:])
-	return low[proof.Quorum-1], high[proof.Quorum-1]
+	if enough := high[proof.Quorum-1]; enough != noIndex && read.end >= enough {
+		return true, 0
+	}
+	for _, p := range polls {
+		p.disputed = true
+	}
+	return false, low[proof.Quorum-1]
 }
 
 // mayBePending reports whether a confirmed lookup's state may have an accepted spend that its
@@ -73,9 +79,9 @@ func (d *Dispatcher) mayBePending(r *request, proved *Reply) bool {
 		return false
 	}
 	h := d.polled[r.slot]
-	least, enough := d.view.confirmer.mustRead(h.polls, proved.read.shard, proved.Evidence.Round())
+	covered, least := d.view.confirmer.covers(h.polls, proved.read, proved.Evidence.Round())
 	switch {
-	case enough != noIndex && proved.read.end >= enough:
+	case covered:
 		return false
 	case least != noIndex && proved.read.end < least:
 		if asked := d.readers[r.toReader.path]; asked != nil && r.minIndex != 0 && d.now-r.toReader.at >= recheckEvery {

@@ -60,6 +60,9 @@ func (v *View) Handle(from roster.Node, m any) (news bool) {
 		v.Nodes.notePoll(from.Name, *m, v.Chain.Tip().Newest.Round())
 		v.Nodes.noteBeats(from.Name, m, v.round)
 		v.takeStatement(from, m)
+		if !m.Root.IsZero() {
+			return v.confirmer.mayRelease(m.Poll)
+		}
 		return from.Role == roster.Certifier || v.Mirror // a replica's answer can wait for the sweep
 	case *wire.Absences:
 		v.takeAbsences(m)
