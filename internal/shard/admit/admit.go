@@ -50,7 +50,7 @@ func (a *Admitter) admit(spends []spend) {
 		case s.first > committeeUntil:
 			refused.add(s, wire.NoQuorum)
 		default:
-			absent.add(s)
+			b.absences.add(s)
 			a.add(b, s)
 		}
 	}
@@ -105,6 +105,8 @@ func (a *Admitter) accept(b *batch) {
 	meters.MarkSeconds.Observe(took.Seconds())
 	a.flow.NoteMarked(b.ahead, took)
 	a.tempo.marking.note(took)
+	a.sendAbsences(b.absences) // only now, so that they share a write with the acceptances
+	b.absences = nil
 	if !a.inTime(b) {
 		return
 	}

@@ -8,11 +8,12 @@ import (
 // batch is a log entry of spends, with those who wait for it.
 type batch struct {
 	*ledger.Entry
-	waiters []waiter // for its own spends and their duplicates
-	rivals  []answer.Ask
-	serial  uint32 // its name in pending
-	ahead   int    // the weight that was unmarked once it had been proposed
-	decided bool   // certified or expired
+	waiters  []waiter // for its own spends and their duplicates
+	rivals   []answer.Ask
+	absences absences // until it is marked
+	serial   uint32   // its name in pending
+	ahead    int      // the weight that was unmarked once it had been proposed
+	decided  bool     // certified or expired
 }
 
 // slot is one spend in a batch.

@@ -13,6 +13,8 @@ const (
 	proofInterval = 2 * time.Microsecond
 	paceSlack     = 4 * time.Millisecond
 	maxDeliveries = 4 // jobs at once
+	// Small entries share a job, and a message to each gateway, until they have this many proofs.
+	sharedProofs = 1024
 )
 
 // deliveries is the queue of decided entries whose proofs are owed.
@@ -23,6 +25,8 @@ type deliveries struct {
 	resting bool          // a timer will start it
 	// lag is how long after it was logged the entry was decided that found the queue empty.
 	lag time.Duration
+	// first is when the entry was logged that found no delivery under way.
+	first time.Duration
 }
 
 // add queues a delivery, and sets the time from which it counts as waiting. That is
@@ -33,8 +37,28 @@ func (q *deliveries) add(d delivery, logged, now, round time.Duration) {
 	if len(q.waiting) == 0 {
 		q.lag = now - logged
 	}
+	if len(q.waiting)+q.running == 0 {
+		q.first = logged
+	}
 	d.since = max(now, logged+q.lag-round)
+	d.relaxed = logged-q.first > round/3 // further than any two beats are apart
 	q.waiting = append(q.waiting, d)
+}
+
+// take removes the next delivery. If its spends have time in hand, it takes those after it too, up to sharedProofs.
+func (q *deliveries) take() (asks []answer.Ask, done []func()) {
+	for more := true; more; {
+		d := q.waiting[0]
+		q.waiting[0], q.waiting = delivery{}, q.waiting[1:]
+		if own := d.asks(); len(asks) == 0 {
+			asks = own
+		} else {
+			asks = append(asks, own...)
+		}
+		done = append(done, d.done)
+		more = d.relaxed && len(asks) < sharedProofs && len(q.waiting) > 0
+	}
+	return asks, done
 }
 
 func (q *deliveries) wait(now time.Duration) time.Duration {
@@ -48,13 +72,18 @@ type delivery struct {
 	asks  func() []answer.Ask
 	done  func()
 	since time.Duration
+	// relaxed says that its spends are much younger than the queue's first, whose wait is the longest.
+	relaxed bool
 }
 
 // Deliver queues the proofs of an entry that was logged at some time. When its turn
 // comes it calls asks for those who then wait, answers them, and calls done.
 func (p *Prover) Deliver(logged time.Duration, asks func() []answer.Ask, done func()) {
 	p.deliveries.add(delivery{asks: asks, done: done}, logged, p.env.Elapsed(), p.env.Network.RoundLength)
-	p.pace()
+	// One that has time in hand waits for the rest of its round's, until a job ends.
+	if q := &p.deliveries; q.running == 0 || !q.waiting[0].relaxed {
+		p.pace()
+	}
 }
 
 // ProofWait returns how long the oldest delivery has waited for its turn.
@@ -72,15 +101,15 @@ func (p *Prover) pace() {
 			})
 			return
 		}
-		d := q.waiting[0]
-		q.waiting[0], q.waiting = delivery{}, q.waiting[1:]
-		asks := d.asks()
+		asks, done := q.take()
 		q.due = max(q.due, now-4*paceSlack) + time.Duration(len(asks))*proofInterval
 		q.running++
 		p.prove(asks, func() {
 			q.running--
 			p.pace()
-			d.done()
+			for _, f := range done {
+				f()
+			}
 		})
 	}
 }

@@ -19,7 +19,7 @@ var counts = map[string][]string{
 		"minRoom", "maxRoom", "GatherSpends", "minBatch", "MaxArrivals", "minWindow", "firstRate",
 		"defaultMaxRate", "defaultMinStep", "defaultMaxSlice", "MaxWaiters", "CarriedRate",
 	},
-	"internal/shard/prove":       {"maxLookups", "maxQueuedReads"},
+	"internal/shard/prove":       {"sharedProofs", "maxLookups", "maxQueuedReads"},
 	"internal/shard":             {"rememberedSpends"},
 	"internal/shard/answer":      {"maxUnsent", "maxQueued"},
 	"internal/shard/ledger":      {"minBusyRound", "minHintedRound", "readAhead"},
