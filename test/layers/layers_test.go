@@ -30,6 +30,8 @@ var layers = [][]string{
 	{"internal/gateway/access"},
 	{"internal/gateway/admission"},
 	{"internal/gateway/dispatch"},
+	{"internal/gateway/fresh"},
+	{"internal/gateway/netview"},
 	{"internal/gateway/clock", "internal/gateway/fair", "internal/gateway/meters"},
 	{"internal/sequencer", "internal/certifier/check"},
 	{"internal/shard/admit", "internal/shard/archiver", "internal/shard/propose", "internal/shard/prove", "internal/shard/recovery", "internal/shard/restore", "internal/shard/split"},

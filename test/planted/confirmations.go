@@ -15,11 +15,11 @@ var confirmationBugs = []bug{
 	plant("restored-seat-confirms-after-the-count", pollFile, `&& c.knowsItsLock()`, ``).in(sim.RestoredSeats),
 	plant("any-lock-ends-a-seats-doubt", "internal/certifier/rejoin.go", `r.asked != nil && rank.Compare(*r.asked) >= 0`, `true`).
 		by("internal/certifier", "TestAWipedSeatConfirmsNothingUntilItLocksANewRound"),
-	plant("gateway-takes-any-statement", "internal/gateway/dispatch/confirmations.go",
-		`if p == nil || !v.Judge`, `if p == nil || false && !v.Judge`).by("internal/gateway", "TestTwoBadSeatsDelayNoLookup"),
+	plant("gateway-takes-any-statement", "internal/gateway/fresh/polls.go",
+		`if p == nil || !c.view.Judge`, `if p == nil || false && !c.view.Judge`).by("internal/gateway", "TestTwoBadSeatsDelayNoLookup"),
 	plant("gateway-keeps-a-proof-from-before-the-confirmed-round", "internal/gateway/dispatch/held.go",
-		`max(r.MinRound, p.confirmed.round)`, `r.MinRound`).in(sim.HiddenRounds),
+		`max(r.MinRound, p.Confirmation().Round)`, `r.MinRound`).in(sim.HiddenRounds),
 	plant("gateway-goes-by-a-replicas-log-for-pending", marksFile, `proved.Pending || !proved.read.byReplica`, `true`).in(sim.HiddenRounds),
-	plant("gateway-goes-by-two-seats-for-pending", marksFile, `high[proof.Quorum-1]`, `high[1]`).in(sim.HiddenRounds),
+	plant("gateway-goes-by-two-seats-for-pending", "internal/gateway/fresh/marks.go", `high[proof.Quorum-1]`, `high[1]`).in(sim.HiddenRounds),
 	plant("replica-claims-more-log-than-it-has-read", "internal/shard/prove/lookup.go", `LogEnd: end}`, `LogEnd: end + 1000}`).in(sim.HiddenRounds),
 }

@@ -16,7 +16,7 @@ var retiredKeyBugs = []bug{
 	plant("handover-on-the-word-of-two", seatsFile, `len(copies) >= agreeing`, `len(copies) >= 2`).in(sim.RetiredKeys),
 	plant("epoch-confirmed-by-two", seatsFile, `!d.confirmed.Quorum()`, `d.confirmed.Len() < 2`).in(sim.RetiredKeys),
 	plant("history-path-not-checked", siftFile, `j.checkTie(tie.From, tie) == nil`, `true`).in(sim.RetiredKeys),
-	plant("gateway-believes-votes", "internal/gateway/dispatch/chain.go",
+	plant("gateway-believes-votes", "internal/gateway/netview/chain.go",
 		`certified, err := ch.judge.Checkpoint(c)`, `certified, err := ch.judge.Votes(c)`).in(sim.RetiredKeys),
 	plant("replica-believes-votes", "internal/consensus/rounds/store.go",
 		`if errs[i] == nil {`, `if errs[i] == nil || errors.Is(errs[i], trust.ErrUntied) || errors.Is(errs[i], trust.ErrUnconfirmed) {`).in(sim.RetiredKeys),

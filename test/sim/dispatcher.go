@@ -53,10 +53,10 @@ func startDispatcher(r *run, env loop.Env) *dispatchHost {
 	return h
 }
 
-// Now implements dispatch.Host.
+// Now implements netview.Host.
 func (h *dispatchHost) Now() time.Time { return h.env.Now() }
 
-// Elapsed implements dispatch.Host.
+// Elapsed implements netview.Host.
 func (h *dispatchHost) Elapsed() dispatch.Instant { return h.run.Elapsed() + 1 }
 
 // Resent implements dispatch.Meter.
@@ -70,7 +70,7 @@ func (h *dispatchHost) Finished(final dispatch.Reply, _ bool, _ time.Duration) {
 // callOf relies on a tag's top half counting the requests, from 1.
 func (h *dispatchHost) callOf(realTag uint64) *call { return h.calls[realTag>>32-1] }
 
-// Send implements dispatch.Host.
+// Send implements netview.Host.
 func (h *dispatchHost) Send(to string, message any) {
 	spends := h.run.spends
 	switch m := message.(type) {

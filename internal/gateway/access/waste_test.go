@@ -7,6 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -17,7 +18,7 @@ func TestAStateOfTheGenesisIsOldInAYoungNetwork(t *testing.T) {
 	}
 	tree, reader := chaintest.NewTree(proof.Standard, leaves), new(access.Caller)
 	for _, leaf := range leaves {
-		reader.Note(dispatch.Reply{ID: leaf.ID, Lookup: true, Outcome: pb.Outcome_OUTCOME_PROOF, Proof: tree.Prove(leaf.ID), Evidence: new(dispatch.Round)})
+		reader.Note(dispatch.Reply{ID: leaf.ID, Lookup: true, Outcome: pb.Outcome_OUTCOME_PROOF, Proof: tree.Prove(leaf.ID), Evidence: new(netview.Round)})
 	}
 	if waste := reader.Account.Waste(true); waste < 0.5 {
 		t.Fatalf("its reader's waste is %v", waste)
@@ -30,7 +31,7 @@ func TestARetryIsNoWasteButAReplayIs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	evidence := &dispatch.Round{Certified: newest}
+	evidence := &netview.Round{Certified: newest}
 	for age, wasteful := range map[uint64]bool{5: false, 20: true} {
 		leaf := proof.Leaf{ID: chaintest.Hash("state"), Round: 100 - age}
 		tree, caller := chaintest.NewTree(proof.Standard, []proof.Leaf{leaf}), new(access.Caller)

@@ -22,7 +22,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -42,13 +42,13 @@ const (
 
 // Chain is the rounds that the gateway has verified.
 type Chain interface {
-	Tip() *dispatch.Tip
-	Kept(number uint64) *dispatch.Round
+	Tip() *netview.Tip
+	Kept(number uint64) *netview.Round
 	Handovers() []proof.Handover
 }
 
 // Fetch returns the headers of count rounds, which it has checked to be top or its ancestors.
-type Fetch func(from uint64, count int, top *dispatch.Round) ([]proof.Header, error)
+type Fetch func(from uint64, count int, top *netview.Round) ([]proof.Header, error)
 
 // short is the start of a header's hash. Zero stands for one that is not known.
 type short = [pb.HeldHashSize]byte
@@ -65,7 +65,7 @@ type Table struct {
 	windowRation, spareRation *rate.Limiter
 
 	mu  sync.Mutex
-	top *dispatch.Round
+	top *netview.Round
 	// first is the first round of top's epoch. No client holds an earlier one once it has seen top.
 	first    uint64
 	blocks   map[uint64]*block          // by place
@@ -97,7 +97,7 @@ func (t *Table) Prepare(held uint64) <-chan struct{} {
 // Hash returns the start of the held round's hash on the chain of an answer's round, or nil. If those are
 // close, the hashes of the rounds between follow.
 // If a fetch that may change that is under way, it also returns what ends with that. It never blocks.
-func (t *Table) Hash(held uint64, answer *dispatch.Round) (hash []byte, fetched <-chan struct{}) {
+func (t *Table) Hash(held uint64, answer *netview.Round) (hash []byte, fetched <-chan struct{}) {
 	if held == 0 || answer == nil {
 		return nil, nil
 	}
@@ -126,7 +126,7 @@ func (t *Table) Hash(held uint64, answer *dispatch.Round) (hash []byte, fetched 
 }
 
 // Await is Hash for a caller that can wait.
-func (t *Table) Await(ctx context.Context, held uint64, answer *dispatch.Round) []byte {
+func (t *Table) Await(ctx context.Context, held uint64, answer *netview.Round) []byte {
 	for range 3 { // the top, the answer and the held round may each need a block
 		hash, fetched := t.Hash(held, answer)
 		if fetched == nil {
@@ -142,7 +142,7 @@ func (t *Table) Await(ctx context.Context, held uint64, answer *dispatch.Round) 
 }
 
 // advance moves the top up to r by way of the rounds that the chain keeps. It reports false if one is missing.
-func (t *Table) advance(r *dispatch.Round) bool {
+func (t *Table) advance(r *netview.Round) bool {
 	if epochOf(r) > epochOf(t.top) || t.top.Round() == 0 && r.Round() > 0 {
 		t.raise(r, false)
 	}
@@ -159,10 +159,10 @@ func (t *Table) advance(r *dispatch.Round) bool {
 	return true
 }
 
-func epochOf(r *dispatch.Round) uint32 { return r.Header().Epoch }
+func epochOf(r *netview.Round) uint32 { return r.Header().Epoch }
 
 // raise makes r the top. Unless it is shown to descend from the old one, the table starts again.
-func (t *Table) raise(r *dispatch.Round, descends bool) {
+func (t *Table) raise(r *netview.Round, descends bool) {
 	if !descends {
 		clear(t.blocks)
 		t.first = 1
@@ -177,7 +177,7 @@ func (t *Table) raise(r *dispatch.Round, descends bool) {
 }
 
 // load fetches a round's block, as ancestors of anchor, unless that would be one fetch too many.
-func (t *Table) load(round uint64, anchor *dispatch.Round) <-chan struct{} {
+func (t *Table) load(round uint64, anchor *netview.Round) <-chan struct{} {
 	number := round / blockRounds
 	if waiting := t.fetching[number]; waiting != nil {
 		if waiting.Err() != nil {
@@ -209,7 +209,7 @@ func (t *Table) load(round uint64, anchor *dispatch.Round) <-chan struct{} {
 }
 
 // store keeps consecutive ancestors of anchor, if that is on the table's chain or is shown by them to continue it.
-func (t *Table) store(headers []proof.Header, anchor *dispatch.Round) {
+func (t *Table) store(headers []proof.Header, anchor *netview.Round) {
 	if i := t.top.Round() - headers[0].Round; epochOf(anchor) == epochOf(t.top) && anchor.Round() > t.top.Round() && i < uint64(len(headers)) {
 		t.raise(anchor, headers[i] == t.top.Header())
 	}
@@ -220,7 +220,7 @@ func (t *Table) store(headers []proof.Header, anchor *dispatch.Round) {
 	}
 }
 
-func (t *Table) includes(r *dispatch.Round) bool {
+func (t *Table) includes(r *netview.Round) bool {
 	return r.Certified == t.top.Certified || r.Round() <= t.top.Round() && t.get(r.Round()) == shortHash(r.Header())
 }
 

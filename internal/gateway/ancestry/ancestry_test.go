@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
-	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -17,8 +17,8 @@ import (
 // So no round names its parent, and the table can link two only by a fetch.
 type world struct {
 	*Table
-	tip     dispatch.Tip
-	kept    map[uint64]*dispatch.Round
+	tip     netview.Tip
+	kept    map[uint64]*netview.Round
 	fetches atomic.Int64
 	silent  bool
 }
@@ -36,21 +36,21 @@ func header(branch byte, round uint64) proof.Header {
 	return h
 }
 
-func certify(h proof.Header) *dispatch.Round {
+func certify(h proof.Header) *netview.Round {
 	certified, err := proof.NewVerifier(network.Network).VerifyVotes(network.Keys.Sign(h))
 	if err != nil {
 		panic(err)
 	}
-	return &dispatch.Round{Certified: certified}
+	return &netview.Round{Certified: certified}
 }
 
-func (w *world) Tip() *dispatch.Tip                 { return &w.tip }
-func (w *world) Kept(number uint64) *dispatch.Round { return w.kept[number] }
-func (w *world) Handovers() []proof.Handover        { return nil }
+func (w *world) Tip() *netview.Tip                 { return &w.tip }
+func (w *world) Kept(number uint64) *netview.Round { return w.kept[number] }
+func (w *world) Handovers() []proof.Handover       { return nil }
 
 func newWorld(newest uint64) *world {
-	w := &world{tip: dispatch.Tip{Newest: certify(header(0, newest))}, kept: map[uint64]*dispatch.Round{}}
-	w.Table = New(w, func(from uint64, count int, top *dispatch.Round) (headers []proof.Header, err error) {
+	w := &world{tip: netview.Tip{Newest: certify(header(0, newest))}, kept: map[uint64]*netview.Round{}}
+	w.Table = New(w, func(from uint64, count int, top *netview.Round) (headers []proof.Header, err error) {
 		w.fetches.Add(1)
 		if time.Sleep(time.Millisecond); w.silent {
 			time.Sleep(10 * time.Second)
@@ -64,7 +64,7 @@ func newWorld(newest uint64) *world {
 	return w
 }
 
-func (w *world) want(t *testing.T, answer *dispatch.Round, held proof.Header) {
+func (w *world) want(t *testing.T, answer *netview.Round, held proof.Header) {
 	t.Helper()
 	if got, want := w.Await(t.Context(), held.Round, answer), shortHash(held); !bytes.Equal(got, want[:]) {
 		t.Fatalf("round %d is %x, want %x", held.Round, got, want)

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/guard"
 	"keelstone.example/keelstone/internal/gateway/intake"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -25,12 +26,12 @@ import (
 type Service struct {
 	intake    *intake.Intake
 	scheduler *conns.Scheduler
-	chain     *dispatch.Chain
+	chain     *netview.Chain
 	ancestry  *ancestry.Table
 }
 
 // New returns a service whose calls go to in, and whose answers take turns in scheduler.
-func New(in *intake.Intake, scheduler *conns.Scheduler, rounds *dispatch.Chain, hashes *ancestry.Table) *Service {
+func New(in *intake.Intake, scheduler *conns.Scheduler, rounds *netview.Chain, hashes *ancestry.Table) *Service {
 	return &Service{intake: in, scheduler: scheduler, chain: rounds, ancestry: hashes}
 }
 

@@ -8,6 +8,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -30,9 +31,9 @@ type absences struct {
 
 type absence struct {
 	proof   []byte
-	cameIn  uint64 // the newest round when the leader sent it
-	askedIn uint64 // the last round to which the seats were asked to carry it
-	carried *Round // in which it has been verified, if a seat has carried it
+	cameIn  uint64         // the newest round when the leader sent it
+	askedIn uint64         // the last round to which the seats were asked to carry it
+	carried *netview.Round // in which it has been verified, if a seat has carried it
 }
 
 func (a absence) size() int { return len(a.proof) + 128 }
@@ -205,12 +206,12 @@ func (d *Dispatcher) flushCarry(rt *route) {
 	if len(rt.toCarry) == 0 {
 		return
 	}
-	seats := d.view.Nodes.Live(func(r *Report) bool {
+	seats := d.view.Nodes.Live(func(r *netview.Report) bool {
 		return r.Node.Role == roster.Certifier || r.Node.Role == roster.Checker && slices.Contains(r.Shards, rt.shard)
 	})
-	slices.SortFunc(seats, func(a, b Report) int { return strings.Compare(a.Node.Name, b.Node.Name) })
+	slices.SortFunc(seats, func(a, b netview.Report) int { return strings.Compare(a.Node.Name, b.Node.Name) })
 	for _, seat := range seats {
-		d.host.Send(seat.Node.Name, &wire.Carry{Round: d.tip.CutRound(), Roots: d.tip.roots, Bulk: wire.Bulk{Data: rt.toCarry}})
+		d.host.Send(seat.Node.Name, &wire.Carry{Round: d.tip.CutRound(), Roots: d.tip.Roots, Bulk: wire.Bulk{Data: rt.toCarry}})
 	}
 	rt.toCarry = nil
 }

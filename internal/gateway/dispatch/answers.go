@@ -6,6 +6,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -47,7 +48,7 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 
 // takeSpendAnswer acts on the answer to one try. A binding is true whichever try it
 // answers. The rest count only for the present one.
-func (d *Dispatcher) takeSpendAnswer(r *request, rt *route, a wire.Answer, evidence *Round, present bool) {
+func (d *Dispatcher) takeSpendAnswer(r *request, rt *route, a wire.Answer, evidence *netview.Round, present bool) {
 	proved := Reply{Evidence: evidence, Proof: a.Body}
 	switch {
 	case a.Kind == wire.Bound && evidence != nil:
@@ -139,7 +140,7 @@ func (d *Dispatcher) takeRefusal(r *request, rt *route, reason wire.Reason) {
 	d.finish(r, Refused(why), d.timing.BriefHold)
 }
 
-func isProof(a wire.Answer, evidence *Round) bool {
+func isProof(a wire.Answer, evidence *netview.Round) bool {
 	return evidence != nil && (a.Kind == wire.Proof || a.Kind == wire.Pending)
 }
 
@@ -188,7 +189,7 @@ func (d *Dispatcher) askAgainSoon(r *request) {
 }
 
 // takeProbeAnswer reads the proof of what became of an accepted spend.
-func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *Round) {
+func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *netview.Round) {
 	if !r.state.logged() {
 		return // it has sent no probe
 	}
@@ -222,7 +223,7 @@ func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *Round)
 // holdFor returns how long a proof may wait to share a write. A round's proofs
 // arrive oldest spend first. Each may wait for half of its lead over the oldest,
 // so a busy stream needs a few writes a round, and its longest wait does not grow.
-func (d *Dispatcher) holdFor(r *request, evidence *Round) time.Duration {
+func (d *Dispatcher) holdFor(r *request, evidence *netview.Round) time.Duration {
 	if !r.state.logged() {
 		return d.timing.BriefHold // a repeat of a spend that was certified before
 	}

@@ -1,15 +1,15 @@
 // Package dispatch takes a gateway's spends and lookups to the shards, and turns
 // lost messages, changes of leader and dead shards into honest outcomes.
 //
-// A [Dispatcher] batches each request to its shard (route.go, pipe.go), acts on
+// A [Dispatcher] batches each request to its shard (route.go, gather.go, pipe.go), acts on
 // the answer (answers.go) or on the lack of one (retry.go), and hands the outcome
 // to a [Sink]. What it does depends on the request's state, and state.go has them all.
 // Lookups go to any replica (readers.go), and a request about a spend in flight goes
 // nowhere (join.go). None about an accepted spend is refused for overload (inquiry.go).
 // If a shard is down, the seats complete its accepted spends' proofs (absences.go).
-// A proof that a state is unspent waits until five seats confirm that it is current (held.go, confirmations.go, marks.go).
+// A proof that a state is unspent waits until five seats confirm that it is current (held.go, marks.go, package fresh).
 // It routes by a [View] of the rounds and the nodes.
-// Neither starts a goroutine or a timer: their [Host] gives them time and carries
+// Neither starts a goroutine or a timer: their [netview.Host] gives them time and carries
 // their messages, so the simulation runs the code that a gateway does.
 //
 // The invariants:
@@ -27,22 +27,9 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
-
-// Clock tells the time.
-type Clock interface {
-	// Now is the wall clock. It only ever tells the age of the first round to be heard of.
-	Now() time.Time
-	Elapsed() Instant
-}
-
-// Host is all that this package knows of the world.
-type Host interface {
-	Clock
-	// Send never blocks, and may lose the message.
-	Send(to string, m any)
-}
 
 // Meter counts what a Dispatcher does.
 type Meter interface {
@@ -65,14 +52,14 @@ type Config struct {
 // Dispatcher owns pending requests. It is a state machine: the host calls one
 // method at a time, and after each reads SweepDue to set its timer.
 type Dispatcher struct {
-	host   Host
+	host   netview.Host
 	view   *View
 	meter  Meter
 	timing Timing
 
-	now     Instant // when the present call began
-	tip     *Tip    // the one that the routes follow
-	inTouch bool    // whether lookups could be confirmed when they last did
+	now     Instant      // when the present call began
+	tip     *netview.Tip // the one that the routes follow
+	inTouch bool         // whether lookups could be confirmed when they last did
 	table   table
 	// first has the slot of the spend that others of its state may join.
 	first     map[proof.Hash]uint32

@@ -1,11 +1,6 @@
 package dispatch
 
-import (
-	"time"
-
-	"keelstone.example/keelstone/internal/cluster/beat"
-	"keelstone.example/keelstone/internal/cluster/wire"
-)
+import "time"
 
 // Every message wakes threads at both ends, which costs more than several spends. So requests gather twice:
 //
@@ -46,24 +41,9 @@ type gatherer struct {
 	prompt   bool // the next message has a spend whose client waits for the acceptance
 }
 
-// noteBeats takes a leader's word of the time from a poll's arrival to its cut-off. Spends take as long
-// to get there as the poll did. So if that time is counted from the poll's sending, it gives the last
-// moment to send them, however far away the leader is and whatever its clock says.
-func (n *Nodes) noteBeats(name string, m *wire.PollAnswer, round time.Duration) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if m.ToCutOff <= 0 {
-		delete(n.beats, name)
-		return
-	}
-	n.beats[name] = beat.Grid{CutOff: m.Asked + min(m.ToCutOff, round), Round: round}
-}
-
 // nextSend returns when spends must next leave to meet a beat of a leader's, or zero if it keeps none.
-func (n *Nodes) nextSend(leader string, now Instant) Instant {
-	n.mu.Lock()
-	grid := n.beats[leader]
-	n.mu.Unlock()
+func (d *Dispatcher) nextSend(rt *route) Instant {
+	grid, now := d.view.Nodes.Beats(rt.leader.name), d.now
 	if grid.IsZero() {
 		return 0
 	}
@@ -81,7 +61,7 @@ func (d *Dispatcher) gathers(r *request, rt *route) bool {
 		return r.gathering == awaitingBeat
 	}
 	if len(g.tags) == 0 && (g.sendAt == 0 || g.sendAt < r.Born) && g.lastUsed != d.now {
-		g.sendAt = d.view.Nodes.nextSend(rt.leader.name, d.now)
+		g.sendAt = d.nextSend(rt)
 	}
 	g.lastUsed = d.now
 	if g.sendAt == 0 || r.Prompt {
@@ -111,7 +91,7 @@ func (d *Dispatcher) keepBeat(rt *route) {
 	if due {
 		g.sendAt = 0
 		if d.now-g.lastUsed < d.view.round { // or a spend could sit in the inbox through the next beat
-			g.sendAt = d.view.Nodes.nextSend(rt.leader.name, d.now)
+			g.sendAt = d.nextSend(rt)
 		}
 	}
 	if g.sendAt != 0 {
@@ -128,7 +108,7 @@ func (d *Dispatcher) GatherUntil() Instant {
 	if d.nextBeat == never && d.now >= d.busyUntil {
 		return d.now
 	}
-	beforePoll := d.view.confirmer.nextSlot(d.now+pollNotice) - pollNotice
+	beforePoll := d.view.polls.EnrolBy(d.now)
 	return min(d.nextBeat, beforePoll, d.now+d.timing.BusyBatchWait)
 }
 

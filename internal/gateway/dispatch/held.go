@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"keelstone.example/keelstone/internal/gateway/fresh"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -18,14 +19,14 @@ import (
 
 // polled is what a lookup has from when it is first enrolled in a poll.
 type polled struct {
-	polls      []*poll
-	firstPoll  [1]*poll // room for those of most lookups
-	enrolledAt Instant  // in the latest
+	polls      []*fresh.Poll
+	firstPoll  [1]*fresh.Poll // room for those of most lookups
+	enrolledAt Instant        // in the latest
 
 	proved Reply // while it is held
 	heldAt Instant
 
-	confirmation *Confirmation // once it is confirmed
+	confirmation *fresh.Confirmation // once it is confirmed
 	path         []byte
 
 	// A confirmed lookup may be held for more seats to name their marks: until marksBy,
@@ -36,7 +37,7 @@ type polled struct {
 
 // pollShare is the lookups that one dispatcher has in a poll.
 type pollShare struct {
-	poll    *poll
+	poll    *fresh.Poll
 	lookups []enrolment
 }
 
@@ -54,7 +55,7 @@ func (d *Dispatcher) holds(r *request, proved *Reply) bool {
 	case r.held: // this answers an earlier try
 	case r.confirmed && proved.Evidence.Round() < r.MinRound:
 		d.askAgainSoon(r)
-	case r.confirmed && d.polled[r.slot].confirmation.epoch == proved.Evidence.Header().NextEpoch():
+	case r.confirmed && d.polled[r.slot].confirmation.Epoch == proved.Evidence.Header().NextEpoch():
 		if d.mayBePending(r, proved) {
 			return true
 		}
@@ -62,7 +63,7 @@ func (d *Dispatcher) holds(r *request, proved *Reply) bool {
 			proved.Confirmation, proved.NoncePath = h.confirmation, h.path
 		}
 		return false
-	case !d.inTouch && !d.view.mayConfirm():
+	case !d.inTouch && !d.view.MayConfirm(fresh.Wait):
 		d.finish(r, Refused(outOfTouch), 0)
 	case d.view.Mirror:
 		return false
@@ -100,7 +101,7 @@ func showsSpent(id proof.Hash, proved Reply) bool {
 
 // enrol puts a lookup in the next poll. Its earlier polls still count, however slow the link is.
 func (d *Dispatcher) enrol(r *request) {
-	p, leaf := d.view.confirmer.enrol(r.Nonce, d.owners[r.ID[0]].shard)
+	p, leaf := d.view.polls.Enrol(r.Nonce, d.owners[r.ID[0]].shard)
 	if n := len(d.polls); n == 0 || d.polls[n-1].poll != p {
 		d.polls = append(d.polls, pollShare{poll: p})
 	}
@@ -118,7 +119,7 @@ func (d *Dispatcher) enrol(r *request) {
 // lost, a seat may have been starting, or the committee may have changed.
 func (d *Dispatcher) attendHeld(r *request) {
 	h := d.polled[r.slot]
-	if !d.inTouch || d.now-h.heldAt > confirmWait || h.awaitsMarks && d.now-h.marksBy > confirmWait {
+	if !d.inTouch || d.now-h.heldAt > fresh.Wait || h.awaitsMarks && d.now-h.marksBy > fresh.Wait {
 		d.unhold(r)
 		d.finish(r, Refused(outOfTouch), 0)
 		return
@@ -140,7 +141,7 @@ func (d *Dispatcher) releaseHeld() {
 	newest := d.tip.Newest.Header()
 	var confirmed []pollShare // releasing one may enrol it again
 	d.polls = slices.DeleteFunc(d.polls, func(e pollShare) bool {
-		c, lapsed := d.view.confirmer.outcome(e.poll, &newest, d.now)
+		c, lapsed := d.view.polls.Outcome(e.poll, &newest, d.now)
 		if c != nil {
 			confirmed = append(confirmed, e)
 		}
@@ -156,11 +157,11 @@ func (d *Dispatcher) releaseHeld() {
 }
 
 // takeConfirmation reads a poll that has been confirmed, and so no longer changes.
-func (d *Dispatcher) takeConfirmation(r *request, p *poll, leaf int) {
+func (d *Dispatcher) takeConfirmation(r *request, p *fresh.Poll, leaf int) {
 	h := d.polled[r.slot]
-	r.confirmed, r.MinRound, h.confirmation = true, max(r.MinRound, p.confirmed.round), p.confirmed
+	r.confirmed, r.MinRound, h.confirmation = true, max(r.MinRound, p.Confirmation().Round), p.Confirmation()
 	if !r.Nonce.IsZero() {
-		h.path = p.tree.Path(leaf)
+		h.path = p.Path(leaf)
 	}
 	if !r.held {
 		return
@@ -184,6 +185,6 @@ func (d *Dispatcher) unenrol(r *request) {
 // flushPoll sees that the poll in which this dispatcher's latest lookups wait goes out.
 func (d *Dispatcher) flushPoll() {
 	if len(d.polls) > 0 {
-		d.flushDue = min(d.flushDue, d.view.sendPoll(d.now))
+		d.flushDue = min(d.flushDue, d.view.polls.Send(d.now))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/netview"
 )
 
 // A poll or a retry of an accepted spend must be answered however busy the gateway or the shard
@@ -77,7 +78,7 @@ func (d *Dispatcher) inquire(q *inquiry) {
 	// A follower can answer before it has applied the newest round, and in a flood it is far less busy than the leader.
 	// But one that has fallen behind the other may lack the log's newest spends.
 	best := slices.MinFunc(readers, func(a, b *reader) int {
-		return cmp.Or(trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader), cmp.Compare(b.Round, a.Round), cmp.Compare(a.load(d.now), b.load(d.now)))
+		return cmp.Or(netview.TrueFirst(a.Ready, b.Ready), netview.TrueFirst(!a.Leader, !b.Leader), cmp.Compare(b.Round, a.Round), cmp.Compare(a.load(d.now), b.load(d.now)))
 	})
 	q.asked = append(q.asked, best.Node.Name)
 	d.host.Send(best.Node.Name, &wire.Inquiry{Tag: q.tags[0], States: q.states})
@@ -86,7 +87,7 @@ func (d *Dispatcher) inquire(q *inquiry) {
 // TakeRecognized acts on a replica's answer to an inquiry.
 func (d *Dispatcher) TakeRecognized(m *wire.Recognized) {
 	d.now = d.host.Elapsed()
-	d.view.Nodes.answeringUntil.Store(int64(d.now + inquiryWait))
+	d.view.answeringUntil.Store(int64(d.now + inquiryWait))
 	if i := slices.IndexFunc(d.inquiries, func(q inquiry) bool { return q.tags[0] == m.Tag }); i >= 0 {
 		d.endInquiry(i, m.Places)
 	}
@@ -98,7 +99,7 @@ func Addressee(m *wire.Recognized) int { return int(tableOf(m.Tag)) }
 
 func (d *Dispatcher) attendInquiries() {
 	wait := inquiryWait
-	if d.now < Instant(d.view.Nodes.answeringUntil.Load()) {
+	if d.now < Instant(d.view.answeringUntil.Load()) {
 		wait = resendAfter
 	}
 	for len(d.inquiries) > 0 && d.now-d.inquiries[0].sentAt >= wait {

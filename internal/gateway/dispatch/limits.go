@@ -3,6 +3,9 @@ package dispatch
 import (
 	"math"
 	"time"
+
+	"keelstone.example/keelstone/internal/gateway/fresh"
+	"keelstone.example/keelstone/internal/gateway/netview"
 )
 
 const (
@@ -14,25 +17,17 @@ const (
 
 	// maxLookupBatch is small enough that a burst of lookups is shared among the replicas.
 	maxLookupBatch = 512
-
-	keptRounds = 256
 )
 
 // Times that do not depend on the length of a round.
 const (
-	downAfter = 1500 * time.Millisecond // a node is down after this long without a status
-	// A shard is unreachable after this long without an answer to a poll, which waits behind a gateway's other messages.
-	unreachableAfter = 2 * downAfter
 	// maxQueueWait is the wait for a window beyond which new requests are refused.
 	// A frozen leader is found out before then.
-	maxQueueWait = downAfter
+	maxQueueWait = netview.DownAfter
 	// overloadQueueWait takes its place from the first such refusal, until they stop.
 	overloadQueueWait = 100 * time.Millisecond
 	// electionWait is how long spends are held for a shard that has no leader.
 	electionWait = 4 * time.Second
-	// confirmWait is how long a lookup waits for its confirmation. The seats give none from when they lock a round
-	// until it is certified, and if its sequencer dies in between, that takes an election.
-	confirmWait = electionWait
 	// A try is lost once its shard has served a request that much younger, or none for that long.
 	resendAfter = 2 * time.Second
 	// abandonedAfter is how long an accepted spend stays in flight for a client that has left, and may poll.
@@ -62,13 +57,12 @@ func TimingFor(round time.Duration) Timing {
 		AcceptedLife:   max(30*time.Second, 15*round),
 		BriefHold:      min(round/20, 50*time.Millisecond),
 		LongHold:       min(round/5, 200*time.Millisecond),
-		BusyBatchWait:  min(round/10, pollEvery),
+		BusyBatchWait:  min(round/10, fresh.PollEvery),
 	}
 }
 
-// Instant is a time on the host's monotonic clock. Unlike a time.Time, it holds no
-// pointer. It is never zero, which leaves zero to mean "not yet".
-type Instant = time.Duration
+// Instant is a time on the host's monotonic clock.
+type Instant = netview.Instant
 
 const (
 	never   = Instant(math.MaxInt64)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/gateway/netview"
 )
 
 // Lookups are shared among a shard's replicas. Each batch goes to one that has
@@ -27,7 +28,7 @@ const (
 
 // reader is a replica that is up, as a place to send lookups.
 type reader struct {
-	Report
+	netview.Report
 	path       uint32 // no other reader has had it
 	unanswered int
 	near       bool // it is in the gateway's site
@@ -60,13 +61,13 @@ func (r *reader) avoidedFor(now Instant) time.Duration {
 // followReaders brings a route's readers up to date with the replicas that are up.
 // One whose last word is that it leads a past term has most likely fallen silent. It
 // would look the best of all, and hold up the proofs of every spend that it accepted.
-func (d *Dispatcher) followReaders(rt *route, replicas []Report) {
-	term := leaderOf(replicas).Term
-	replicas = slices.DeleteFunc(replicas, func(r Report) bool { return r.Leader && r.Term < term })
+func (d *Dispatcher) followReaders(rt *route, replicas []netview.Report) {
+	term := netview.LeaderOf(replicas).Term
+	replicas = slices.DeleteFunc(replicas, func(r netview.Report) bool { return r.Leader && r.Term < term })
 	before := append(make([]*reader, 0, roster.MaxReplicas), rt.readers...)
 	rt.readers = slices.Grow(rt.readers[:0], len(replicas))[:len(replicas)]
 	for i, report := range replicas {
-		known := slices.IndexFunc(before, func(r *reader) bool { return r.Node.Name == report.Node.Name && r.breaks == report.breaks })
+		known := slices.IndexFunc(before, func(r *reader) bool { return r.Node.Name == report.Node.Name && r.Breaks == report.Breaks })
 		if known >= 0 {
 			rt.readers[i] = before[known]
 			if report.Round > before[known].Round {
@@ -77,7 +78,7 @@ func (d *Dispatcher) followReaders(rt *route, replicas []Report) {
 			rt.readers[i] = &reader{path: d.newPath()}
 			d.readers[rt.readers[i].path] = rt.readers[i]
 		}
-		rt.readers[i].Report, rt.readers[i].near = report, d.view.Nodes.site.has(report.Node)
+		rt.readers[i].Report, rt.readers[i].near = report, d.view.Nodes.Near(report.Node)
 	}
 	for _, lost := range before {
 		delete(d.readers, lost.path)
@@ -96,13 +97,13 @@ func (d *Dispatcher) followReaders(rt *route, replicas []Report) {
 func (d *Dispatcher) bestReader(rt *route, probes bool) *reader {
 	newest := d.view.Chain.Tip().Newest.Round()
 	return slices.MinFunc(rt.readers, func(a, b *reader) int {
-		order := trueFirst(a.Ready, b.Ready)
+		order := netview.TrueFirst(a.Ready, b.Ready)
 		if !probes { // of two that have been unsure, the one that was so longer ago
 			order = cmp.Or(order, cmp.Compare(a.avoidedFor(d.now), b.avoidedFor(d.now)))
 		}
 		if a.Ready && max(a.Round, b.Round) < newest && (!probes || a.Round == b.Round) {
 			// It must wait, and the leader, which built the round, will be first to have it.
-			order = cmp.Or(order, trueFirst(a.Leader, b.Leader))
+			order = cmp.Or(order, netview.TrueFirst(a.Leader, b.Leader))
 		}
 		return cmp.Or(order, cmp.Compare(b.Round, a.Round), cmp.Compare(a.load(d.now), b.load(d.now)))
 	})
@@ -145,4 +146,13 @@ func (d *Dispatcher) stopAsking(r *request) {
 		}
 	}
 	r.toReader.open = false
+}
+
+// stillLeads reports whether most of a shard's replicas are heard, so that no other is likely to lead. A leader
+// that is cut off goes on for a moment, and knows nothing of the spends that its successor takes.
+func (d *Dispatcher) stillLeads(rt *route) bool {
+	if rt.countedAt != d.now { // refusals come in batches
+		rt.countedAt, rt.followed = d.now, d.view.IsMajority(len(rt.readers), rt.shard)
+	}
+	return rt.followed
 }

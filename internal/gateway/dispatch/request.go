@@ -6,6 +6,8 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/gateway/fair"
+	"keelstone.example/keelstone/internal/gateway/fresh"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -52,17 +54,34 @@ type Reply struct {
 	Lookup   bool       // it answers one; set in a final reply
 	Outcome  pb.Outcome
 	Accepted Acceptance
-	Evidence *Round
+	Evidence *netview.Round
 	Proof    []byte
 	Pending  bool // the proof shows a lookup's state unspent, and a spend of it awaits its round
 	// Confirmation shows that the proof is current, if the state is unspent and the lookup has a nonce. NoncePath leads to its root.
-	Confirmation *Confirmation
+	Confirmation *fresh.Confirmation
 	NoncePath    []byte
 	Failure      *pb.Failure // shared, and never modified
 	// Dead marks the expiry of a spend that came after its last round, which is no fault of the network's.
 	Dead bool
 
 	read logRead // of a lookup's proof
+}
+
+// WithLateVotes gives a lookup's answer all the votes that have come for its round.
+// It leaves any other reply as it is.
+func (r Reply) WithLateVotes() Reply {
+	if r.Outcome == pb.Outcome_OUTCOME_PROOF && r.Evidence != nil {
+		r.Evidence = r.Evidence.Fullest()
+	}
+	return r
+}
+
+// WithFiveVotes leaves out the votes that an answer can do without.
+func (r Reply) WithFiveVotes() Reply {
+	if r.Evidence != nil {
+		r.Evidence = r.Evidence.Lean()
+	}
+	return r
 }
 
 // Sink is where a request's replies go: a stream, or a single call.

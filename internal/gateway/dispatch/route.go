@@ -7,14 +7,16 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/fresh"
+	"keelstone.example/keelstone/internal/gateway/netview"
 )
 
 // route is the way to one shard. Routes share no window, queue or timer, so a
 // shard that is hard to reach holds up no other.
 type route struct {
 	shard      uint16
-	reports    *shardReports // nil in the route of subtrees whose shard is not known yet
-	changes    uint64        // of those, at followedAt
+	reports    *netview.ShardReports // nil in the route of subtrees whose shard is not known yet
+	changes    uint64                // of those, at followedAt
 	followedAt Instant
 	// Spends go to the leader, and the rest to the readers. owed carries the clients'
 	// questions about accepted spends, which must not queue behind other lookups. probes
@@ -42,11 +44,21 @@ type route struct {
 	longestWait time.Duration
 }
 
+// target is a replica as a destination. If two differ, what was sent to the first
+// may never be answered.
+type target struct {
+	name   string // empty if there is none
+	term   uint64
+	Breaks uint64
+}
+
+func targetOf(r netview.Report) target { return target{r.Node.Name, r.Term, r.Breaks} }
+
 // reroute follows the newest cut and the replicas' statuses, and attends at once
 // to the requests for which anything has changed.
 func (d *Dispatcher) reroute() {
 	tip, isolated := d.view.Chain.Tip(), d.view.Isolated()
-	d.inTouch = !isolated && d.view.mayConfirm()
+	d.inTouch = !isolated && d.view.MayConfirm(fresh.Wait)
 	// A sweep looks at every shard, since nodes also go down by falling silent.
 	all, moved := tip != d.tip || d.now >= d.sweepDue || isolated, false
 	d.tip = tip
@@ -60,7 +72,7 @@ func (d *Dispatcher) reroute() {
 				d.owners[subtree] = rt
 			}
 		}
-		if changes := rt.reports.changes.Load(); all || rt.moved || changes != rt.changes || d.now-rt.followedAt >= sweepEvery {
+		if changes := rt.reports.Changes(); all || rt.moved || changes != rt.changes || d.now-rt.followedAt >= sweepEvery {
 			rt.changes, rt.followedAt = changes, d.now
 			d.followShard(rt, isolated)
 		}
@@ -73,12 +85,12 @@ func (d *Dispatcher) reroute() {
 }
 
 func (d *Dispatcher) followShard(rt *route, isolated bool) {
-	var replicas []Report
+	var replicas []netview.Report
 	if !isolated {
-		replicas = d.view.Nodes.appendLive(make([]Report, 0, roster.MaxReplicas), rt.reports)
+		replicas = d.view.Nodes.AppendLive(make([]netview.Report, 0, roster.MaxReplicas), rt.reports)
 	}
-	leader := leaderOf(replicas)
-	d.followLeader(rt, leader.target())
+	leader := netview.LeaderOf(replicas)
+	d.followLeader(rt, targetOf(leader))
 	rt.catchingUp = leader.CatchingUp
 	rt.share.follow(leader, d.now)
 	d.followReaders(rt, replicas)
@@ -94,7 +106,7 @@ func (d *Dispatcher) routeTo(shard uint16) *route {
 		}
 	}
 	rt := &route{
-		shard: shard, reports: d.view.Nodes.shard(shard), leaderSeen: d.now, advancedAt: d.now, servedAt: d.now, servedUpTo: d.now, copiedAt: d.now,
+		shard: shard, reports: d.view.Nodes.Shard(shard), leaderSeen: d.now, advancedAt: d.now, servedAt: d.now, servedUpTo: d.now, copiedAt: d.now,
 		spends:  pipe{window: spendWindow, maxBatch: wire.MaxEntrySpends},
 		lookups: pipe{window: lookupWindow, maxBatch: maxLookupBatch, path: d.newPath()},
 		owed:    pipe{window: owedWindow, maxBatch: maxLookupBatch, path: d.newPath()},

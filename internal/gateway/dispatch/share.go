@@ -5,14 +5,13 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/fair"
+	"keelstone.example/keelstone/internal/gateway/netview"
 )
 
 // A leader that is offered too much tells the gateways what share of new spends to refuse.
 // Such a refusal takes none of the leader's time, and falls on the callers who send most (package fair).
 
 const (
-	// shareLife is how long a share that is not repeated holds.
-	shareLife = time.Second
 	// spareFor is long enough for a flood to be cut down, and for the queue that it left to go.
 	spareFor = 3 * time.Second
 	// Lookups are refused in the same share, since they come with the spends and take the same
@@ -29,23 +28,11 @@ type share struct {
 	withheld        uint32        // spends refused that the leader has not heard of
 }
 
-func (n *Nodes) noteShare(name string, parts uint16) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if r := n.reports[name]; r != nil {
-		r.share, r.shareUntil = min(parts, wire.WholeShare), n.clock.Elapsed()+shareLife
-		n.changed(r)
-	}
-}
-
-func (s *share) follow(leader Report, now Instant) {
+func (s *share) follow(leader netview.Report, now Instant) {
 	if s.parts == 0 {
 		s.since = now
 	}
-	s.parts = 0
-	if now < leader.shareUntil {
-		s.parts = leader.share
-	}
+	s.parts = leader.Share(now)
 }
 
 func (s *share) cut() float64 { return float64(s.parts) / wire.WholeShare }
@@ -106,5 +93,5 @@ func (v *View) ShardsRefuse(now Instant) bool {
 
 // CatchingUp reports whether a shard's leader says that it is working off the backlog of an outage.
 func (v *View) CatchingUp() bool {
-	return len(v.Nodes.Live(func(r *Report) bool { return r.Leader && r.CatchingUp })) > 0
+	return len(v.Nodes.Live(func(r *netview.Report) bool { return r.Leader && r.CatchingUp })) > 0
 }

@@ -1,143 +1,60 @@
 package dispatch
 
 import (
-	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/beat"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/trust"
+	"keelstone.example/keelstone/internal/gateway/fresh"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
-// View is what a gateway knows of the network. Its dispatchers share one, and it
-// is safe for concurrent use.
+// View is all that a gateway's dispatchers share. It is safe for concurrent use.
 type View struct {
-	Chain *Chain
-	Nodes *Nodes
-	Judge *trust.Judge
-	// Mirror says that there are no certifiers to ask. The replicas that a mirror plays answer only
-	// when they are about current, and nothing confirms that. Set it before the view is used.
-	Mirror bool
+	*netview.View
+	polls    *fresh.Polls
+	absences absences
 
-	refusedAt atomic.Int64 // an Instant: see ShardsRefuse
+	refusedAt      atomic.Int64 // an Instant: see ShardsRefuse
+	answeringUntil atomic.Int64 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
 
-	network   proof.Hash
-	round     time.Duration
-	confirmer confirmer
-	roster    atomic.Pointer[roster.Roster] // as CatchUp last gave it
-	absences  absences
-	host      Host
-	log       *slog.Logger
+	host  netview.Host
+	round time.Duration
 }
 
 // NewView returns a view that knows only the network's genesis.
-func NewView(network *proof.Network, shape proof.Shape, host Host, log *slog.Logger) (*View, error) {
-	v := &View{network: network.ID, round: network.RoundLength, Nodes: &Nodes{clock: host, reports: map[string]*Report{}, shards: map[uint16]*shardReports{}, beats: map[string]beat.Grid{}}, host: host, log: log}
-	v.absences.awaited, v.absences.spare = newAbsenceSet(), newAbsenceSet()
-	v.roster.Store(new(roster.Roster))
-	v.Judge = trust.New(proof.NewShapedVerifier(network, shape), v.roster.Load)
-	var err error
-	v.Chain, err = newChain(network, v.Judge, host)
+func NewView(network *proof.Network, shape proof.Shape, host netview.Host, log *slog.Logger) (*View, error) {
+	known, err := netview.New(network, shape, host, log)
 	if err != nil {
 		return nil, err
 	}
+	v := &View{View: known, polls: fresh.New(network.ID, known, host), host: host, round: network.RoundLength}
+	v.absences.awaited, v.absences.spare = newAbsenceSet(), newAbsenceSet()
 	return v, nil
 }
 
-// Handle takes the messages that announce a round, tell of a node or bring absence proofs, and ignores others.
-// It returns whether the dispatchers should Reroute.
+// Handle takes the messages that announce a round, tell of a node, answer a poll or bring
+// absence proofs, and ignores others. It returns whether the dispatchers should Reroute.
 func (v *View) Handle(from roster.Node, m any) (news bool) {
+	news = v.View.Handle(from, m)
 	switch m := m.(type) {
-	case *wire.Status:
-		news = v.Nodes.report(from, *m)
-		v.poll(from)
-		return news
 	case *wire.PollAnswer:
-		v.Nodes.notePoll(from.Name, *m, v.Chain.Tip().Newest.Round())
-		v.Nodes.noteBeats(from.Name, m, v.round)
-		v.takeStatement(from, m)
 		if !m.Root.IsZero() {
-			return v.confirmer.mayRelease(m.Poll)
+			return v.polls.Take(from, m)
 		}
-		return from.Role == roster.Certifier || v.Mirror // a replica's answer can wait for the sweep
 	case *wire.Absences:
 		v.takeAbsences(m)
-		return false
 	case *wire.Carried:
 		v.takeCarried(m)
-		return false
-	case *wire.Flooded:
-		v.Nodes.noteShare(from.Name, m.Share)
-	case *wire.Disconnected:
-		v.Nodes.lose(from.Name)
-	case *wire.Certified:
-		v.noteFailure(from, v.Chain.learn(m.Round))
-	case *wire.LateVotes:
-		v.noteFailure(from, v.Chain.takeLateVotes(m.Checkpoint))
-	case *wire.Latest:
-		v.Judge.Hear(from, m.ID, m.Handovers)
-		v.Chain.followEpoch()
-		v.noteFailure(from, v.Chain.learn(m.Round))
 	}
-	return true
+	return news
 }
 
-// noteFailure logs a false round. One that only lacks the seats' word is left to CatchUp.
-func (v *View) noteFailure(from roster.Node, err error) {
-	early := errors.Is(err, proof.ErrUnknownEpoch) || errors.Is(err, trust.ErrUnconfirmed)
-	if err != nil && !early {
-		v.log.Warn("ignored a round that does not verify", "from", from.Name, "error", err)
-	}
-}
-
-// CatchUp fetches the newest round if its announcement was missed, and whatever the judge
-// lacks. The host calls it before any message, then a few times a second, and turn counts the calls.
+// CatchUp is [netview.View.CatchUp], and also drops old absence proofs.
 func (v *View) CatchUp(nodes *roster.Roster, turn int) {
-	v.roster.Store(nodes)
-	if question := v.Judge.Ask(); question != nil {
-		for _, certifier := range nodes.Certifiers() {
-			v.host.Send(certifier.Name, question)
-		}
-	}
-	tip := v.Chain.Tip()
-	v.absences.forgetOld(tip.CutRound())
-	if ahead := v.Nodes.ahead(tip.CutRound()); len(ahead) > 0 {
-		v.host.Send(ahead[turn%len(ahead)], &wire.LatestRequest{})
-	} else if tip.Cut == nil {
-		for _, certifier := range nodes.Certifiers() {
-			v.host.Send(certifier.Name, &wire.LatestRequest{})
-		}
-	}
-}
-
-// Batch is a wire.Answers with its checkpoint verified.
-type Batch struct {
-	shard    uint16
-	logEnd   uint64
-	data     []byte
-	evidence *Round
-}
-
-// Check verifies the checkpoint of some answers, and keeps their bytes. If it does
-// not verify, their proofs count as lost, and are asked for again.
-func (v *View) Check(from roster.Node, m *wire.Answers) Batch {
-	b := Batch{shard: from.Shard, logEnd: m.LogEnd, data: m.Data}
-	if m.Checkpoint != nil {
-		var err error
-		b.evidence, err = v.Chain.Verify(*m.Checkpoint)
-		v.noteFailure(from, err)
-	}
-	return b
-}
-
-// Addressees reports, by their numbers, which dispatchers have an answer in b.
-func (b Batch) Addressees() (named [MaxDispatchers]bool) {
-	for a, rest, err := wire.NextAnswer(b.data); err == nil; a, rest, err = wire.NextAnswer(rest) {
-		named[tableOf(a.Tag)] = true
-	}
-	return named
+	v.View.CatchUp(nodes, turn)
+	v.absences.forgetOld(v.Chain.Tip().CutRound())
 }

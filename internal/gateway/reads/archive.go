@@ -8,7 +8,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -16,19 +16,19 @@ import (
 const maxArchiveLag, maxArchiveRounds = 10 * time.Second, 3
 
 // archiveStatus sums up what the replicas say of the archive.
-func (s *Service) archiveStatus(t *dispatch.Tip) *pb.Archive {
+func (s *Service) archiveStatus(t *netview.Tip) *pb.Archive {
 	place := s.config.Roster().Archive
 	if place == "" {
 		return &pb.Archive{State: "none", Detail: "a shard that loses all its disks leaves no copy of its leaves; see `keelstone archive set`"}
 	}
-	replicas := s.config.View.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role == roster.Aggregator })
+	replicas := s.config.View.Nodes.Live(func(r *netview.Report) bool { return r.Node.Role == roster.Aggregator })
 	return sumUpArchive(place, t.Newest.Round(), t.Cut, replicas, s.config.Network.RoundLength)
 }
 
 // sumUpArchive takes each shard as its best-informed replica has it, which is any
 // that knows of something missing, and the network as its worst shard.
 // What a replica says of another place counts for nothing.
-func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []dispatch.Report, roundLength time.Duration) *pb.Archive {
+func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []netview.Report, roundLength time.Duration) *pb.Archive {
 	status := &pb.Archive{State: "current", Round: newest}
 	if len(cut) == 0 {
 		status.State, status.Detail = "copying", "no shard has reported yet"
@@ -79,7 +79,7 @@ func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []dispatc
 	if damage != "" {
 		status.State, status.Detail = "damaged", damage
 	}
-	if status.Detail == "" && slices.ContainsFunc(replicas, func(r dispatch.Report) bool { return r.Archived.Place == place && r.Archived.FewFiles }) {
+	if status.Detail == "" && slices.ContainsFunc(replicas, func(r netview.Report) bool { return r.Archived.Place == place && r.Archived.FewFiles }) {
 		status.Detail = "its file system is running out of inodes (see `df -i`), and all writes there will then fail: move the archive, or delete old objects"
 	}
 	return status

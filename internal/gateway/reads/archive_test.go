@@ -6,7 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -24,9 +24,9 @@ func TestOneReplicaThatKnowsOfAHoleOutweighsOneThatDoesNot(t *testing.T) {
 		"damaged": {unaware, {Hole: "it is missing"}},
 		"lagging": {{Round: 80, Based: true}, {}},
 	} {
-		var replicas []dispatch.Report
+		var replicas []netview.Report
 		for i, archived := range known {
-			replicas = append(replicas, dispatch.Report{Node: roster.NewNode(roster.Aggregator, 0, i), Status: wire.Status{Archived: archived}})
+			replicas = append(replicas, netview.Report{Node: roster.NewNode(roster.Aggregator, 0, i), Status: wire.Status{Archived: archived}})
 		}
 		if status := sumUpArchive("", 100, proof.EvenCut(1), replicas, time.Second); status.State != want {
 			t.Errorf("with %+v the archive is %s, want %s", known, status.State, want)
@@ -36,7 +36,7 @@ func TestOneReplicaThatKnowsOfAHoleOutweighsOneThatDoesNot(t *testing.T) {
 
 func TestAReportOfTheOldPlaceDoesNotMakeTheNewOneCurrent(t *testing.T) {
 	old := wire.Status{Archived: wire.Archived{Place: "old", Round: 2, Based: true}}
-	replicas := []dispatch.Report{{Node: roster.NewNode(roster.Aggregator, 0, 0), Status: old}}
+	replicas := []netview.Report{{Node: roster.NewNode(roster.Aggregator, 0, 0), Status: old}}
 	for place, want := range map[string]string{"old": "current", "new": "copying"} {
 		if status := sumUpArchive(place, 2, proof.EvenCut(1), replicas, time.Second); status.State != want {
 			t.Errorf("the %s archive is %s, want %s", place, status.State, want)
@@ -45,7 +45,7 @@ func TestAReportOfTheOldPlaceDoesNotMakeTheNewOneCurrent(t *testing.T) {
 }
 
 func TestAShardThatIsLostDoesNotMakeTheArchiveLag(t *testing.T) {
-	replicas := []dispatch.Report{{Node: roster.NewNode(roster.Aggregator, 0, 0), Status: wire.Status{Archived: wire.Archived{Round: 500, Based: true}}}}
+	replicas := []netview.Report{{Node: roster.NewNode(roster.Aggregator, 0, 0), Status: wire.Status{Archived: wire.Archived{Round: 500, Based: true}}}}
 	if status := sumUpArchive("", 500, proof.EvenCut(2), replicas, time.Second); status.State != "unknown" {
 		t.Errorf("the archive is %s: %s", status.State, status.Detail)
 	}
@@ -62,7 +62,7 @@ func TestAnArchiveThatNobodyHasReadYetDoesNotLag(t *testing.T) {
 		{wire.Archived{Place: "here", Unread: true, Hole: "it has gone back"}, "damaged"},
 		{wire.Archived{Place: "here"}, "lagging"}, // it has been read, and is empty
 	} {
-		replicas := []dispatch.Report{{Node: roster.NewNode(roster.Aggregator, 0, 0), Status: wire.Status{Archived: c.told}}}
+		replicas := []netview.Report{{Node: roster.NewNode(roster.Aggregator, 0, 0), Status: wire.Status{Archived: c.told}}}
 		if status := sumUpArchive("here", 500, proof.EvenCut(1), replicas, time.Second); status.State != c.want {
 			t.Errorf("with %+v the archive is %s, want %s: %s", c.told, status.State, c.want, status.Detail)
 		}

@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/guard"
+	"keelstone.example/keelstone/internal/gateway/netview"
 )
 
 // maxFetches bounds the old rounds and consistency proofs being asked of replicas.
@@ -84,7 +85,7 @@ func fetchWithin[Reply any](ctx context.Context, s *Service, room int, round uin
 }
 
 // askEach asks one replica after another, until check passes a reply.
-func askEach[Reply any](ctx context.Context, s *Service, room int, replicas []dispatch.Report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
+func askEach[Reply any](ctx context.Context, s *Service, room int, replicas []netview.Report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
 	failure := errors.New("none is up")
 	for _, replica := range replicas {
 		id, arrived := s.replies.expect(room)
@@ -119,7 +120,7 @@ func askEach[Reply any](ctx context.Context, s *Service, room int, replicas []di
 const maxAsked = 5
 
 // archives returns the best few replicas to ask about a round.
-func (s *Service) archives(round uint64, keep func(roster.Node) bool) []dispatch.Report {
+func (s *Service) archives(round uint64, keep func(roster.Node) bool) []netview.Report {
 	replicas := s.config.View.Nodes.Archives(round, keep)
 	return replicas[:min(len(replicas), maxAsked)]
 }

@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/grpchealth"
 
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
-	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/netview"
 )
 
 // ServeHealth tells a load balancer whether another gateway could do better. Unlike
@@ -27,7 +27,7 @@ func (s *Service) ServeHealth(w http.ResponseWriter, _ *http.Request) {
 
 // Unfit says why callers should be sent to another gateway. It is empty if they should not.
 func (s *Service) Unfit() string {
-	heard := s.config.View.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role.KeepsRounds() })
+	heard := s.config.View.Nodes.Live(func(r *netview.Report) bool { return r.Node.Role.KeepsRounds() })
 	switch {
 	case s.config.Closing.Err() != nil:
 		return "shutting down"

@@ -6,7 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway/clock"
-	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -43,7 +43,7 @@ func (s *Service) ReviewReach() (reached []uint16) {
 			serving = append(serving, span.Shard)
 		}
 	}
-	better := view.Nodes.Live(func(peer *dispatch.Report) bool {
+	better := view.Nodes.Live(func(peer *netview.Report) bool {
 		has := func(shard uint16) bool { return slices.Contains(peer.Shards, shard) }
 		lacks := func(shard uint16) bool { return !has(shard) }
 		return peer.Node.Role == roster.Gateway && peer.Ready && slices.ContainsFunc(serving, has) && !slices.ContainsFunc(reached, lacks)

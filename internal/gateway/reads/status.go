@@ -8,6 +8,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/internal/sys/release"
 )
 
@@ -15,9 +16,9 @@ import (
 const catchUpWait = 2 * StatusEvery
 
 // freshTip returns the tip, after a short wait if a replica is known to be ahead of it.
-func (s *Service) freshTip(ctx context.Context) *dispatch.Tip {
+func (s *Service) freshTip(ctx context.Context) *netview.Tip {
 	var want uint64
-	for _, r := range s.config.View.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role == roster.Aggregator }) {
+	for _, r := range s.config.View.Nodes.Live(func(r *netview.Report) bool { return r.Node.Role == roster.Aggregator }) {
 		want = max(want, r.Round)
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
@@ -26,7 +27,7 @@ func (s *Service) freshTip(ctx context.Context) *dispatch.Tip {
 }
 
 // awaitRound returns the tip once it has reached a round, or ctx has ended.
-func (s *Service) awaitRound(ctx context.Context, round uint64) *dispatch.Tip {
+func (s *Service) awaitRound(ctx context.Context, round uint64) *netview.Tip {
 	for {
 		t := s.config.View.Chain.Tip()
 		if t.Cut != nil && t.Newest.Round() >= round {
@@ -51,8 +52,8 @@ func (s *Service) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusRe
 		Cut:     pb.EncodeCut(t.Cut),
 		Archive: s.archiveStatus(t),
 	}
-	live := map[string]dispatch.Report{}
-	for _, r := range s.config.View.Nodes.Live(func(*dispatch.Report) bool { return true }) {
+	live := map[string]netview.Report{}
+	for _, r := range s.config.View.Nodes.Live(func(*netview.Report) bool { return true }) {
 		live[r.Node.Name] = r
 	}
 	for _, n := range s.config.Roster().Servers() {

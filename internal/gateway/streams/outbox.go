@@ -11,6 +11,8 @@ import (
 	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/fresh"
+	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -39,8 +41,8 @@ type outbox struct {
 	chunks, refusals  []*pb.Batch
 	backlog           int           // bytes of chunks, and of those being written
 	due               clock.Instant // when the writer wakes
-	sentRounds        [pb.KeptCheckpoints]*dispatch.Round
-	sentConfirmations [pb.KeptConfirmations]*dispatch.Confirmation
+	sentRounds        [pb.KeptCheckpoints]*netview.Round
+	sentConfirmations [pb.KeptConfirmations]*fresh.Confirmation
 	held              uint64 // see heldHash
 	answer            pb.StreamAnswer
 	acceptance        pb.Acceptance
@@ -112,9 +114,9 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold t
 
 // unlessKept returns a confirmation's bytes, and notes them as sent, unless the client would find it among
 // those that it keeps. That takes the newest with its root: two polls have one root if they have the same nonces.
-func (o *outbox) unlessKept(c *dispatch.Confirmation) []byte {
+func (o *outbox) unlessKept(c *fresh.Confirmation) []byte {
 	kept := o.sentConfirmations[:] // newest first
-	if i := slices.IndexFunc(kept, func(k *dispatch.Confirmation) bool { return k != nil && k.Root == c.Root }); i >= 0 && kept[i] == c {
+	if i := slices.IndexFunc(kept, func(k *fresh.Confirmation) bool { return k != nil && k.Root == c.Root }); i >= 0 && kept[i] == c {
 		return nil
 	}
 	copy(kept[1:], kept)

@@ -72,7 +72,7 @@ func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
 	return g, nil
 }
 
-// Elapsed implements dispatch.Host.
+// Elapsed implements netview.Host.
 func (g *gateway) Elapsed() dispatch.Instant { return g.m.run.Elapsed() + 1 }
 
 // Resent implements dispatch.Meter.

@@ -1,10 +1,10 @@
-package dispatch
+package netview
 
 import (
+	"cmp"
 	"context"
 	"time"
 
-	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -15,32 +15,18 @@ import (
 // lateVotesWait is how long after a round's arrival a bundle may wait for its late votes.
 const lateVotesWait = 500 * time.Millisecond
 
-// WithLateVotes gives a lookup's answer all the votes that have come for its round.
-// It leaves any other reply as it is.
-func (r Reply) WithLateVotes() Reply {
-	if r.Outcome == pb.Outcome_OUTCOME_PROOF && r.Evidence != nil {
-		r.Evidence = r.Evidence.fullest()
-	}
-	return r
-}
-
-// WithFiveVotes leaves out the votes that an answer can do without.
-func (r Reply) WithFiveVotes() Reply {
-	if r.Evidence != nil && r.Evidence.lean != nil {
-		r.Evidence = r.Evidence.lean
-	}
-	return r
-}
-
-// fullest returns the same round with the most votes that have come for it.
-func (r *Round) fullest() *Round {
+// Fullest returns the same round with the most votes that have come for it.
+func (r *Round) Fullest() *Round {
 	if fuller := r.fuller.Load(); fuller != nil {
 		return fuller
 	}
 	return r
 }
 
-func (r *Round) votes() int { return len(r.fullest().Checkpoint().Votes) }
+// Lean returns the same round with only five votes.
+func (r *Round) Lean() *Round { return cmp.Or(r.lean, r) }
+
+func (r *Round) votes() int { return len(r.Fullest().Checkpoint().Votes) }
 
 // takeLateVotes keeps c if it has more votes for a round that is already believed.
 func (ch *Chain) takeLateVotes(c proof.Checkpoint) error {
@@ -77,5 +63,5 @@ func (ch *Chain) AwaitVotes(ctx context.Context, c proof.Checkpoint) proof.Check
 		case <-ctx.Done():
 		}
 	}
-	return r.fullest().Checkpoint()
+	return r.Fullest().Checkpoint()
 }

@@ -1,4 +1,4 @@
-package dispatch
+package netview
 
 import (
 	"time"
@@ -21,15 +21,15 @@ import (
 func (v *View) InTouch() bool {
 	newest := v.Chain.Tip().Newest.Round()
 	if v.Mirror { // its replicas answer polls only while new rounds reach it
-		return len(v.Nodes.level(newest, v.host.Elapsed()-downAfter)) > 0
+		return len(v.Nodes.level(newest, v.host.Elapsed()-DownAfter)) > 0
 	}
-	_, unlocked := v.Nodes.countSeats(newest, downAfter)
+	_, unlocked := v.Nodes.countSeats(newest, DownAfter)
 	return unlocked >= proof.Quorum
 }
 
-// mayConfirm reports whether a lookup has a chance of being confirmed. It is InTouch, with time for a
+// MayConfirm reports whether a lookup has a chance of being confirmed. It is InTouch, with time for a
 // round that has been locked to be certified, as long as five certifiers are up.
-func (v *View) mayConfirm() bool {
+func (v *View) MayConfirm(confirmWait time.Duration) bool {
 	if v.Mirror {
 		return v.InTouch()
 	}
@@ -61,7 +61,7 @@ func isCertifier(r *Report) bool { return r.Node.Role == roster.Certifier }
 // give out the newest round, which is certified in any case, but not to deny anything. If they have locked a round that was
 // never finished, it takes the sequencer too. So does a gateway that hears fewer, and to which rounds still come.
 func (v *View) LikelyInTouch() bool {
-	tip, since := v.Chain.Tip(), v.host.Elapsed()-downAfter
+	tip, since := v.Chain.Tip(), v.host.Elapsed()-DownAfter
 	level := v.Nodes.level(tip.Newest.Round(), since)
 	heard, led := 0, false
 	for _, r := range level {
@@ -72,10 +72,9 @@ func (v *View) LikelyInTouch() bool {
 		}
 	}
 	const others = proof.CommitteeSize - proof.Quorum
-	_, unlocked := v.Nodes.countSeats(tip.Newest.Round(), downAfter)
+	_, unlocked := v.Nodes.countSeats(tip.Newest.Round(), DownAfter)
 	return unlocked > others || led && (heard > others || tip.cameSince(since))
 }
-
 
 // CutOff reports whether rounds may have gone on without the gateway, for as long as it takes to call them paused.
 // They cannot without three certifiers, or most of the candidates to sequence. Doubt of the one that was under way
@@ -99,7 +98,7 @@ func (v *View) CutOff() bool {
 
 func (t *Tip) cameSince(since Instant) bool { return t.Cut != nil && t.since > since }
 
-// poll answers each status of a certifier or a replica. Lookups bring more: see confirmations.go.
+// poll answers each status of a certifier or a replica. Lookups bring more: see package fresh.
 func (v *View) poll(node roster.Node) {
 	if node.Role == roster.Certifier || node.Role == roster.Aggregator {
 		v.host.Send(node.Name, &wire.Poll{Asked: v.host.Elapsed()})
@@ -163,15 +162,7 @@ func (n *Nodes) level(newest uint64, since Instant) []Report {
 	return n.copies(func(r *Report) bool { return r.certified.levelSince(since) })
 }
 
-func (v *View) isMajority(replicas int, shard uint16) bool {
+// IsMajority reports whether so many replicas are most of a shard's.
+func (v *View) IsMajority(replicas int, shard uint16) bool {
 	return 2*replicas > len(v.roster.Load().Replicas(shard))
-}
-
-// stillLeads reports whether most of a shard's replicas are heard, so that no other is likely to lead. A leader
-// that is cut off goes on for a moment, and knows nothing of the spends that its successor takes.
-func (d *Dispatcher) stillLeads(rt *route) bool {
-	if rt.countedAt != d.now { // refusals come in batches
-		rt.countedAt, rt.followed = d.now, d.view.isMajority(len(rt.readers), rt.shard)
-	}
-	return rt.followed
 }

@@ -1,4 +1,4 @@
-package dispatch
+package netview
 
 import (
 	"fmt"
@@ -11,6 +11,8 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
+
+const keptRounds = 256
 
 // Round is a verified checkpoint, with the binary form that clients get.
 type Round struct {
@@ -28,7 +30,7 @@ type Tip struct {
 	// can arrive with an answer, as a bare checkpoint.
 	Cut   proof.Cut
 	CutOf *Round
-	roots *proof.Roots // of that round
+	Roots *proof.Roots // of that round
 	// Replaced is closed when there is a newer tip.
 	Replaced chan struct{}
 }
@@ -170,7 +172,7 @@ func (ch *Chain) learn(announced chain.Round) error {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
 	if t := *ch.Tip(); t.Cut == nil || r.Round() > t.CutRound() {
-		t.Cut, t.CutOf, t.roots = announced.Cut, r, announced.Roots
+		t.Cut, t.CutOf, t.Roots = announced.Cut, r, announced.Roots
 		ch.replace(t)
 	}
 	return nil

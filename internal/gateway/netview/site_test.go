@@ -1,4 +1,4 @@
-package dispatch
+package netview
 
 import (
 	"log/slog"
@@ -8,12 +8,13 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/gateway/netview/netviewtest"
 	"keelstone.example/keelstone/proof"
 )
 
-func newSteppedView(t *testing.T) (*View, *steppedHost) {
-	host := &steppedHost{now: time.Second}
-	view, err := NewView(chaintest.New("net", proof.EmptyRoots(), 0).Network, proof.Standard, host, slog.New(slog.DiscardHandler))
+func newSteppedView(t *testing.T) (*View, *netviewtest.Host) {
+	host := &netviewtest.Host{At: time.Second}
+	view, err := New(chaintest.New("net", proof.EmptyRoots(), 0).Network, proof.Standard, host, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,7 +44,7 @@ func TestAGatewayIsIsolatedOnlyIfOtherSitesCanGoOnWithoutIt(t *testing.T) {
 			for seat, site := range heard {
 				view.Handle(nodeIn(site, roster.Certifier, seat), &wire.Status{})
 			}
-			host.now += after
+			host.At += after
 			return view.ReviewSite(nodeIn(c.site, roster.Gateway, 0))
 		}
 		all := []string{"a", "a", "b", "b", "c", "c", "d"}
@@ -60,34 +61,4 @@ func TestAGatewayIsIsolatedOnlyIfOtherSitesCanGoOnWithoutIt(t *testing.T) {
 			t.Errorf("%s: it stays isolated", name)
 		}
 	}
-}
-
-func TestLookupsGoToANearReplicaWhileItKeepsUp(t *testing.T) {
-	view, host := newSteppedView(t)
-	view.ReviewSite(nodeIn("c", roster.Gateway, 0))
-	for i, site := range []string{"a", "b", "c"} {
-		view.Handle(nodeIn(site, roster.Aggregator, i), &wire.Status{Ready: true})
-	}
-	d, rt := &Dispatcher{view: view, now: host.now, readers: map[uint32]*reader{}}, new(route)
-	d.followReaders(rt, view.Nodes.appendLive(nil, view.Nodes.shard(0)))
-	want := func(when string, near bool) {
-		t.Helper()
-		if got := d.bestReader(rt, false).Node; (got.Site == "c") != near {
-			t.Errorf("%s, it asks site %s", when, got.Site)
-		}
-	}
-	want("at first", true)
-	if first := view.Nodes.Archives(0, func(roster.Node) bool { return true })[0]; first.Node.Site != "c" {
-		t.Errorf("it asks site %s for rounds", first.Node.Site)
-	}
-	near := rt.readers[2]
-	near.unanswered = 1000
-	want("under a backlog", false)
-	near.unanswered = 1
-	asked := &request{toReader: sent{open: true, path: near.path, at: d.now}}
-	d.now += time.Second
-	d.stopAsking(asked)
-	want("after a slow answer", false)
-	d.now += slowFor
-	want("later", true)
 }

@@ -1,15 +1,24 @@
-package dispatch
+package netview
 
 import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/beat"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+const (
+	// DownAfter this long without a status, a node is down.
+	DownAfter = 1500 * time.Millisecond
+	// A shard is unreachable after this long without an answer to a poll, which waits behind a gateway's other messages.
+	unreachableAfter = 2 * DownAfter
+	// shareLife is how long a share that is not repeated holds.
+	shareLife = time.Second
 )
 
 // Nodes keeps what each node last said about itself. It is safe for concurrent use.
@@ -18,11 +27,9 @@ type Nodes struct {
 	mu         sync.Mutex
 	reports    map[string]*Report
 	all, seats []*Report // the same, and the certifiers'
-	shards     map[uint16]*shardReports
+	shards     map[uint16]*ShardReports
 	site       site
-	beats      map[string]beat.Grid // of the leaders that keep any: see gather.go
-
-	answeringUntil atomic.Int64 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
+	beats      map[string]beat.Grid // of the leaders that keep any: see beats.go
 }
 
 // Report is a node's last status.
@@ -30,27 +37,17 @@ type Report struct {
 	wire.Status
 	Node   roster.Node
 	at     Instant // zero after a broken connection
-	breaks uint64  // how often its connection has broken
+	Breaks uint64  // how often its connection has broken
 
 	unansweredSince Instant // the first poll since its last answer, or zero
 
 	certified, possible polls // of the rounds that it has, and of those that it cannot rule out: see touch.go
 
-	share      uint16 // see share.go
+	share      uint16 // see Share
 	shareUntil Instant
 }
 
-func (r *Report) up(now Instant) bool { return r.at != 0 && now-r.at < downAfter }
-
-// target is a replica as a destination. If two differ, what was sent to the first
-// may never be answered.
-type target struct {
-	name   string // empty if there is none
-	term   uint64
-	breaks uint64
-}
-
-func (r Report) target() target { return target{r.Node.Name, r.Term, r.breaks} }
+func (r *Report) up(now Instant) bool { return r.at != 0 && now-r.at < DownAfter }
 
 // report takes a status, and returns whether it could change a route.
 func (n *Nodes) report(from roster.Node, s wire.Status) (news bool) {
@@ -75,7 +72,7 @@ func (n *Nodes) lose(name string) {
 	defer n.mu.Unlock()
 	if r := n.reports[name]; r != nil {
 		r.at = 0
-		r.breaks++
+		r.Breaks++
 		n.changed(r)
 	}
 }
@@ -103,7 +100,8 @@ func (n *Nodes) copies(keep func(*Report) bool) []Report {
 	return reports
 }
 
-func trueFirst(a, b bool) int {
+// TrueFirst orders true before false.
+func TrueFirst(a, b bool) int {
 	switch {
 	case a == b:
 		return 0
@@ -113,8 +111,8 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
-// leaderOf returns the replica that claims to lead in the highest term, or the zero Report.
-func leaderOf(replicas []Report) (leader Report) {
+// LeaderOf returns the replica that claims to lead in the highest term, or the zero Report.
+func LeaderOf(replicas []Report) (leader Report) {
 	for _, r := range replicas {
 		if r.Leader && (!leader.Leader || r.Term > leader.Term) {
 			leader = r
@@ -125,7 +123,7 @@ func leaderOf(replicas []Report) (leader Report) {
 
 // Leader names a shard's leader, if it has one, and says why that takes no new spends.
 func (n *Nodes) Leader(shard uint16) (name string, refusing wire.Reason) {
-	leader := leaderOf(n.appendLive(make([]Report, 0, roster.MaxReplicas), n.shard(shard)))
+	leader := LeaderOf(n.AppendLive(make([]Report, 0, roster.MaxReplicas), n.Shard(shard)))
 	return leader.Node.Name, leader.Refusing
 }
 
@@ -135,8 +133,8 @@ func (n *Nodes) Archives(round uint64, keep func(roster.Node) bool) []Report {
 	replicas := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator && keep(r.Node) })
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	slices.SortStableFunc(replicas, func(a, b Report) int {
-		return cmp.Or(trueFirst(a.Round >= round, b.Round >= round), trueFirst(a.Ready, b.Ready),
-			trueFirst(n.site.has(a.Node), n.site.has(b.Node)), trueFirst(!a.Leader, !b.Leader))
+		return cmp.Or(TrueFirst(a.Round >= round, b.Round >= round), TrueFirst(a.Ready, b.Ready),
+			TrueFirst(n.site.has(a.Node), n.site.has(b.Node)), TrueFirst(!a.Leader, !b.Leader))
 	})
 	return replicas
 }
@@ -149,4 +147,21 @@ func (n *Nodes) ahead(round uint64) []string {
 	}
 	slices.Sort(names)
 	return names
+}
+
+func (n *Nodes) noteShare(name string, parts uint16) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if r := n.reports[name]; r != nil {
+		r.share, r.shareUntil = min(parts, wire.WholeShare), n.clock.Elapsed()+shareLife
+		n.changed(r)
+	}
+}
+
+// Share returns the parts of wire.WholeShare of new spends that a leader wants refused.
+func (r *Report) Share(now Instant) uint16 {
+	if now >= r.shareUntil {
+		return 0
+	}
+	return r.share
 }

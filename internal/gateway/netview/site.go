@@ -1,4 +1,4 @@
-package dispatch
+package netview
 
 import (
 	"sync/atomic"
@@ -30,6 +30,9 @@ func (s *site) has(n roster.Node) bool {
 	self := s.self.Load()
 	return self != nil && self.Near(n)
 }
+
+// Near reports whether a node is in the gateway's site.
+func (n *Nodes) Near(node roster.Node) bool { return n.site.has(node) }
 
 // ReviewSite takes the gateway's own entry in the roster, and reports whether it is isolated.
 // One goroutine calls it, as often as nodes send their statuses.

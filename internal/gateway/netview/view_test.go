@@ -1,4 +1,4 @@
-package dispatch
+package netview
 
 import (
 	"log/slog"
@@ -8,14 +8,9 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/gateway/netview/netviewtest"
 	"keelstone.example/keelstone/proof"
 )
-
-type muteHost struct{}
-
-func (muteHost) Now() time.Time   { return chaintest.GenesisTime }
-func (muteHost) Elapsed() Instant { return time.Second }
-func (muteHost) Send(string, any) {}
 
 // With no roster to show that the first keys have left, a gateway believes their rounds for a while.
 func TestTheTrueHandoversFreeAGatewayFromRetiredKeys(t *testing.T) {
@@ -25,7 +20,7 @@ func TestTheTrueHandoversFreeAGatewayFromRetiredKeys(t *testing.T) {
 	for range 10 {
 		forged.Idle()
 	}
-	view, err := NewView(honest.Network, proof.Standard, muteHost{}, slog.New(slog.DiscardHandler))
+	view, err := New(honest.Network, proof.Standard, &netviewtest.Host{At: time.Second}, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +35,7 @@ func TestTheTrueHandoversFreeAGatewayFromRetiredKeys(t *testing.T) {
 }
 
 // hourLater is a gateway that starts long after the last round.
-type hourLater struct{ muteHost }
+type hourLater struct{ *netviewtest.Host }
 
 func (hourLater) Now() time.Time { return chaintest.GenesisTime.Add(time.Hour) }
 
@@ -49,7 +44,7 @@ func TestCatchingUpWithOldRoundsEndsNoPause(t *testing.T) {
 	for range 12 {
 		c.Idle()
 	}
-	view, err := NewView(c.Network, proof.Standard, hourLater{}, slog.New(slog.DiscardHandler))
+	view, err := New(c.Network, proof.Standard, hourLater{&netviewtest.Host{At: time.Second}}, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -88,8 +83,8 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 		"four seats, two of which may lie":     {seats(sure, sure, sure, sure), false, true},
 		"three seats, one of which may lie":    {seats(sure, sure, sure), false, true},
 		"one of three has locked it":           {seats(sure, sure, unsure), false, false},
-		"two candidates":                        {answers{"aggregator-0-1": level, "aggregator-0-2": level}, false, false},
-		"the sequencer and a candidate":            {withLeader(answers{}), false, false},
+		"two candidates":                       {answers{"aggregator-0-1": level, "aggregator-0-2": level}, false, false},
+		"the sequencer and a candidate":        {withLeader(answers{}), false, false},
 		"those, and two seats":                 {withLeader(seats(sure, sure)), false, false},
 		"those, and three that have locked it": {withLeader(seats(unsure, unsure, unsure)), false, true},
 	} {
@@ -98,18 +93,18 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 			for i := range 3 {
 				nodes.Nodes = append(nodes.Nodes, roster.NewNode(roster.Aggregator, 0, i))
 			}
-			host := &steppedHost{now: time.Second}
-			view, err := NewView(c.Network, proof.Standard, host, slog.New(slog.DiscardHandler))
+			host := &netviewtest.Host{At: time.Second}
+			view, err := New(c.Network, proof.Standard, host, slog.New(slog.DiscardHandler))
 			if err != nil {
 				t.Fatal(err)
 			}
 			view.CatchUp(nodes, 0)
 			c.Idle()
 			view.Handle(nodes.Nodes[0], &wire.Certified{Round: c.Latest()})
-			host.now += time.Minute
+			host.At += time.Minute
 			for name, answer := range test.heard {
 				node, _ := roster.ParseName(name)
-				answer.Asked = host.now
+				answer.Asked = host.At
 				view.Handle(node, &wire.Status{Round: 1, Sequencer: name == leader})
 				view.Handle(node, &answer)
 			}
@@ -120,10 +115,3 @@ func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *test
 		})
 	}
 }
-
-type steppedHost struct {
-	muteHost
-	now Instant
-}
-
-func (h *steppedHost) Elapsed() Instant { return h.now }

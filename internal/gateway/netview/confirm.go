@@ -1,4 +1,4 @@
-package dispatch
+package netview
 
 import (
 	"keelstone.example/keelstone/internal/cluster/wire"

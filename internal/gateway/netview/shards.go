@@ -1,4 +1,4 @@
-package dispatch
+package netview
 
 import (
 	"cmp"
@@ -11,11 +11,14 @@ import (
 // A gateway of a wide network gets thousands of statuses a second. So the reports are
 // also kept by shard, and the work that one status causes does not grow with the network.
 
-// shardReports is those of one shard's replicas.
-type shardReports struct {
+// ShardReports is those of one shard's replicas.
+type ShardReports struct {
 	replicas []*Report     // in the roster's order, under the lock of Nodes
 	changes  atomic.Uint64 // counts the news that must not wait for a sweep
 }
+
+// Changes counts the news of the shard that could change a route.
+func (s *ShardReports) Changes() uint64 { return s.changes.Load() }
 
 // add needs the lock.
 func (n *Nodes) add(node roster.Node) *Report {
@@ -39,21 +42,22 @@ func (n *Nodes) changed(r *Report) {
 	}
 }
 
-func (n *Nodes) shard(shard uint16) *shardReports {
+// Shard returns the reports of a shard, which stay up to date.
+func (n *Nodes) Shard(shard uint16) *ShardReports {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.shardLocked(shard)
 }
 
-func (n *Nodes) shardLocked(shard uint16) *shardReports {
+func (n *Nodes) shardLocked(shard uint16) *ShardReports {
 	if n.shards[shard] == nil {
-		n.shards[shard] = new(shardReports)
+		n.shards[shard] = new(ShardReports)
 	}
 	return n.shards[shard]
 }
 
-// appendLive appends a shard's replicas that are up, or none if it cannot be reached.
-func (n *Nodes) appendLive(dst []Report, s *shardReports) []Report {
+// AppendLive appends a shard's replicas that are up, or none if it cannot be reached.
+func (n *Nodes) AppendLive(dst []Report, s *ShardReports) []Report {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := n.clock.Elapsed()

@@ -1,4 +1,4 @@
-package dispatch
+package fresh
 
 import (
 	"fmt"
@@ -9,6 +9,8 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/gateway/netview"
+	"keelstone.example/keelstone/internal/gateway/netview/netviewtest"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -16,11 +18,12 @@ import (
 func BenchmarkPoll(b *testing.B) {
 	for _, size := range []int{1, 32, 1024} {
 		b.Run(fmt.Sprint(size, " nonces"), func(b *testing.B) {
-			c, host := chaintest.New("net", proof.EmptyRoots(), 0), &steppedHost{now: time.Second}
-			view, err := NewView(c.Network, proof.Standard, host, slog.New(slog.DiscardHandler))
+			c, host := chaintest.New("net", proof.EmptyRoots(), 0), &netviewtest.Host{At: time.Second}
+			view, err := netview.New(c.Network, proof.Standard, host, slog.New(slog.DiscardHandler))
 			if err != nil {
 				b.Fatal(err)
 			}
+			polls := New(c.Network.ID, view, host)
 			nonces := make([]proof.Nonce, size)
 			for i := range nonces {
 				nonces[i] = proof.NewNonce()
@@ -32,17 +35,17 @@ func BenchmarkPoll(b *testing.B) {
 				answers[seat].Sign(c.Network.ID, c.Keys[seat])
 			}
 			for b.Loop() {
-				var p *poll
+				var p *Poll
 				for _, nonce := range nonces {
-					p, _ = view.confirmer.enrol(nonce, 0)
+					p, _ = polls.Enrol(nonce, 0)
 				}
-				host.now += pollEvery
-				view.sendPoll(host.now)
+				host.At += PollEvery
+				polls.Send(host.At)
 				var confirmed *Confirmation
 				for seat := range answers {
-					answers[seat].Asked = host.now
-					view.takeStatement(roster.NewNode(roster.Certifier, 0, seat), &answers[seat])
-					confirmed, _ = view.confirmer.outcome(p, &c.Network.Genesis, host.now)
+					answers[seat].Asked = host.At
+					polls.Take(roster.NewNode(roster.Certifier, 0, seat), &answers[seat])
+					confirmed, _ = polls.Outcome(p, &c.Network.Genesis, host.At)
 				}
 				if confirmed == nil {
 					b.Fatal("the poll is not confirmed")
