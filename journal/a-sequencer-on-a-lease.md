@@ -9,7 +9,7 @@ The log gave the sequencer four things. Each needed a replacement with the same 
 | One sequencer at a time | A lease from each seat. Safety does not rest on it |
 | The newest prepare certificate, when two liars and a restored seat deny it | A record on most *holders*, written beside the Lock phase |
 | Proof to a restored seat that a sequencer still led | The request for a commit vote, which follows the record |
-| A history with no holes | Five seats sync a certificate before the next is announced, with or without an archive. Records carry the last three too |
+| A history with no holes | Each record and each `Commit` carries the last three certificates, and seats now sync those before they lock, with or without an archive |
 
 ## Why it is safe
 
@@ -28,3 +28,38 @@ A candidate that has opened a ballot holds D's promise before any holder has hea
 **Earlier releases** named no holders. A sequencer that finds none named waits for the leader of shard 0, which reads its log as the sequencer used to. That also happens before a network's first round.
 
 **Recovery.** If the lost shards have most candidates, the record is lost, as shard 0's log could be. The operator then sequences, as before. Seats that have suspended those shards heed no replica, so none can certify a round whose leaves the operator found to be lost.
+
+## Who takes over
+
+| Option | Verdict |
+|---|---|
+| Certifiers take turns | Two may lie, so a lying sequencer would become an ordinary case |
+| Candidates watch the sequencer, and ask the seats for pre-votes | A round trip more, and a candidate that hears nothing asks for ever |
+| **Seats with no sequencer tell the candidates** | Chosen. Only the sequencer has a heartbeat, of 70 messages a second. Five calls are the pre-vote, so two liars can neither cause it nor prevent it |
+| Read the holders beside the `Open` | Saves a round trip at a takeover, but a candidate that lost at the seats would still have shut the winner out of the holders |
+| A sequencer that fails stops | With three seats down there would be none, and no log of why. So it *yields*: it frees the seats, and works on until one is taken |
+
+A seat sees only silence. Slowness and cut links are judged by the sequencer, against the delays that holders report with each record.
+
+## Figures
+
+In simulated time. Hops and bytes are exact.
+
+| | Before | Now |
+|---|---|---|
+| Header to certificate | 10 hops, 4 syncs | 6 hops, 2 syncs, also beside two dead seats |
+| Sent to a seat for its lock and commit vote | 74,715 bytes | 10,361: the second request has only headers, and neither repeats a certificate that the seat has |
+| A pulse, with 8 and 256 shards (processor time, one run each) | 1.0 and 39 µs | 0.8 and 1.2 µs |
+| A successor sequences, after a crash | | Under 0.3 s |
+| The same, after its site goes silent, with sites 30 ms apart | | 0.74 s |
+
+Two more hops could go if seats sent their prepare and lock votes to each other. Then anyone could have a locked round committed, and seats would have to judge the holders themselves. That is 30 ms across sites for a second safety argument, and was not built.
+
+## Wrong guesses
+
+- **Five seats must sync a certificate before the next is announced, archive or not.** That makes overlapping rounds wait a round trip each: with votes 1.4 s late, 5 rounds of 9 were certified. It is kept only with an archive, as before. Without one, a candidate may stand while it lacks up to three rounds, since it may have to certify them again.
+- **A renewal always counts.** When the sequencer's site turned 600 ms slow, its lease lapsed, a late renewal revived it, and three candidates lost in turn: p99.9 was 4.4 s. A lease that has lapsed now stays vacant for 2 s, which gives 2.5 to 2.6 s.
+- **The record can move with the rounds.** It took three, so `grow` had ended while two losses could still stop the network. It now moves as soon as the newcomers answer.
+- **A seat that restarts should keep its last sequencer's lease.** It only made a rightful successor step down.
+- **Two scripted forks proved their rules.** Planted bugs showed that they did not: a replica that restarted in the test was handed the hidden round.
+- Six tests of other things had leant on the records, which kept shard 0's log growing while it was idle.

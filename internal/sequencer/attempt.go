@@ -85,7 +85,7 @@ func (s *Sequencer) open() {
 		halves:  map[uint16]halves{},
 	}
 	a.recording = recording{
-		bid: Bid{s.ballot, s.nonce}, holders: ballot.Holders{names(s.env.Roster().Candidates())},
+		bid: Bid{s.ballot, s.nonce}, holders: ballot.Holders{s.candidates()},
 		found: map[string]bool{}, refusing: map[string]bool{}, written: map[string]uint64{},
 	}
 	s.attempt, s.due = a, true
@@ -164,8 +164,8 @@ func (s *Sequencer) onPromised(from roster.Node, m *ballot.Promised) {
 	if m.Unsure {
 		a.unsure.Add(from.Index)
 	}
-	if comparePrepared(m.Lock, a.guide) > 0 && s.epoch.CheckEndorsement(m.Lock, s.env.Roster()) == nil {
-		a.follow(m.Lock)
+	if comparePrepared(m.Lock, a.guide.Prepared) > 0 && s.epoch.CheckEndorsement(m.Lock, s.env.Roster()) == nil {
+		a.follow(Record{Prepared: m.Lock})
 	}
 	s.chooseBase()
 }

@@ -214,6 +214,6 @@ func (c *Candidate) onWrite(from string, m *Write) {
 	c.last = from
 	c.holder.whenSynced(func() {
 		delay, _ := c.host.Delay()
-		c.env.Send(from, &Written{Bid: m.Bid, Serial: m.Serial, Fit: c.fit(), Delay: delay})
+		c.env.Send(from, &Written{Bid: m.Bid, Serial: m.Record.Serial, Fit: c.fit(), Delay: delay})
 	})
 }

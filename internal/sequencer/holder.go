@@ -76,8 +76,7 @@ func (h *holder) promise(to string, bid Bid) bool {
 
 // keep replaces the record, unless it has a later one. It reports false if that is of a later ballot or epoch.
 func (h *holder) keep(r Record) bool {
-	order := comparePrepared(r.Prepared, h.Record.Prepared)
-	if order > 0 || order == 0 && r.certified() > h.Record.certified() {
+	if r.compare(h.Record) > 0 {
 		h.Record, h.dirty = r, true
 	}
 	kept := h.Record.Prepared

@@ -22,9 +22,9 @@ type recording struct {
 	bid      Bid
 	refusing map[string]bool // the holders that have promised another
 
-	found   map[string]bool  // the holders whose records have been absorbed
-	guide   *ballot.Prepared // the highest record or lock that names its holders
-	readLog bool             // the leader of shard 0 has shown what an earlier release logged
+	found   map[string]bool // the holders whose records have been absorbed
+	guide   Record          // the highest record or lock that names its holders
+	readLog bool            // the leader of shard 0 has shown what an earlier release logged
 	reading bool
 	unread  bool // the ballot would have a base, if more holders had answered
 
@@ -61,9 +61,17 @@ func (s *Sequencer) most(holders ballot.Holders, has func(name string) bool) boo
 	return !slices.ContainsFunc(holders, func(set []string) bool { return s.spare(set, has) < 0 })
 }
 
+// candidates names the roster's.
+func (s *Sequencer) candidates() []string {
+	if s.candidate == nil {
+		return names(s.env.Roster().Candidates())
+	}
+	return s.candidate.all()
+}
+
 // everyone names the holders and the candidates, each once.
 func (s *Sequencer) everyone(holders ballot.Holders) []string {
-	names := append(slices.Concat(holders...), s.candidate.all()...)
+	names := append(slices.Concat(holders...), s.candidates()...)
 	slices.Sort(names)
 	return slices.Compact(names)
 }
@@ -78,9 +86,9 @@ func (s *Sequencer) enough(sure ballot.Seats, holders ballot.Holders, has func(n
 }
 
 // follow takes the holders that a record or a lock names, if it is the highest to name any.
-func (r *recording) follow(p *ballot.Prepared) {
-	if p.Holders().Valid() && comparePrepared(p, r.guide) > 0 {
-		r.guide, r.holders = p, p.Holders()
+func (r *recording) follow(found Record) {
+	if holders := found.Prepared.Holders(); holders.Valid() && found.compare(r.guide) > 0 {
+		r.guide, r.holders = found, holders
 	}
 }
 
@@ -93,7 +101,7 @@ func (s *Sequencer) read() {
 	}
 	a.reading = true
 	s.persist(func() bool { return a.canvass != nil }, func() {
-		m := &Read{Bid: a.bid, Logged: a.guide == nil && !a.readLog}
+		m := &Read{Bid: a.bid, Logged: a.guide.Prepared == nil && !a.readLog}
 		asked := s.unheard()
 		if m.Logged {
 			asked = append(asked, names(s.env.Roster().Replicas(0))...)
@@ -117,7 +125,7 @@ func (s *Sequencer) hasRead(base *ballot.Prepared) bool {
 	if s.candidate == nil {
 		return true
 	}
-	return (a.guide != nil || a.readLog) && s.enough(a.canvass.Backers(base)&^a.unsure, a.holders, func(name string) bool { return a.found[name] })
+	return (a.guide.Prepared != nil || a.readLog) && s.enough(a.canvass.Backers(base)&^a.unsure, a.holders, func(name string) bool { return a.found[name] })
 }
 
 func (s *Sequencer) onFound(from roster.Node, m *Found) {
@@ -131,7 +139,7 @@ func (s *Sequencer) onFound(from roster.Node, m *Found) {
 	}
 	if s.take(from, m.Record) {
 		a.found[from.Name] = true
-		a.follow(m.Record.Prepared)
+		a.follow(m.Record)
 	}
 	s.chooseBase()
 }
@@ -148,19 +156,20 @@ func (s *Sequencer) take(from roster.Node, r Record) bool {
 	return err == nil
 }
 
-// nextHolders returns those that the next record names. They come to be the roster's candidates in two
-// steps, as in Raft's joint consensus, and only once those could spare as many as the present ones.
-func (s *Sequencer) nextHolders() ballot.Holders {
-	a := s.attempt
-	if s.candidate == nil || len(a.holders) > 1 {
-		return a.holders
+// moveRecord takes the record's next step towards the roster's candidates, if it has one to take. As in Raft's joint
+// consensus, it first names both sets. It starts once the new set could spare as many as the old, and waits for no round.
+func (s *Sequencer) moveRecord() {
+	a, wanted := s.attempt, s.candidates()
+	if len(a.holders) == 1 && !slices.Equal(wanted, a.holders[0]) {
+		works := func(name string) bool { return a.written[name] > 0 && a.written[name]+1 >= a.serial }
+		if s.spare(wanted, works) >= max(min(s.spare(a.holders[0], works), len(wanted)/2), 0) && a.serial > 1 {
+			a.holders = ballot.Holders{a.holders[0], wanted}
+		}
 	}
-	wanted, works := s.candidate.all(), func(name string) bool { return a.written[name] > 0 && a.written[name]+1 >= a.serial }
-	spare := s.spare(wanted, works)
-	if !slices.Equal(wanted, a.holders[0]) && spare >= max(min(s.spare(a.holders[0], works), len(wanted)/2), 0) {
-		a.holders = ballot.Holders{a.holders[0], wanted}
+	if !slices.EqualFunc(a.holders, a.newest.Holders(), slices.Equal) {
+		a.newest = &ballot.SignCommit(s.epoch, a.open, *a.newest, s.env.Key, a.holders...).Prepared
+		s.record(func() bool { return true }, func() {})
 	}
-	return a.holders
 }
 
 // record writes the newest prepare certificate for as long as wanted, and calls then once most of its holders have it. It returns its serial.
@@ -170,18 +179,19 @@ func (s *Sequencer) record(wanted func() bool, then func()) uint64 {
 		s.after(0, then)
 		return 0
 	}
-	p := a.newest
 	a.serial++
-	m := &Write{Bid: a.bid, Serial: a.serial, Record: Record{Prepared: p, Certified: s.recent}}
-	a.unwritten = append(a.unwritten, unwritten{m.Serial, p.Holders(), then})
-	s.persist(func() bool { return a.serial == m.Serial && wanted() }, func() {
+	p, serial := a.newest, a.serial
+	m := &Write{Bid: a.bid, Record: Record{Prepared: p, Certified: s.recent, Serial: serial}}
+	a.unwritten = append(a.unwritten, unwritten{serial, p.Holders(), then})
+	awaitsNewcomers := func() bool { return !slices.Equal(a.holders[0], s.candidates()) }
+	s.persist(func() bool { return a.serial == serial && (wanted() || awaitsNewcomers()) }, func() {
 		for _, name := range s.everyone(p.Holders()) {
-			if a.written[name] < m.Serial {
+			if a.written[name] < serial {
 				s.env.Send(name, m)
 			}
 		}
 	})
-	return m.Serial
+	return serial
 }
 
 func (r *recording) hasSynced(serial uint64) func(name string) bool {
@@ -205,6 +215,9 @@ func (s *Sequencer) onWritten(from roster.Node, m *Written) {
 	}
 	for i := 0; s.attempt == a && i < len(a.sealed); i++ {
 		s.askForCommitVotes(a.sealed[i])
+	}
+	if s.attempt == a && a.base != nil && a.newest != nil {
+		s.moveRecord()
 	}
 }
 

@@ -35,7 +35,7 @@ func (n *net) hideRound(writes func(to string) bool) {
 	if !n.RunUntil(3*time.Second, func() bool { return hidden != nil && n.round() == hidden.Block.Header.Round }) {
 		n.t.Fatal("the script is wrong: no round is certified")
 	}
-	n.hook, n.lag = nil, func() int { return 1 }
+	n.hook, n.hidden, n.lag = nil, 1, func() int { return 1 }
 	n.leader.Kill()
 	n.Heal()
 	n.Isolate(n.certifier(0).Name, n.certifier(1).Name)
@@ -143,7 +143,7 @@ func TestARecordThatAnEarlierReleaseLoggedStopsTheSameFork(t *testing.T) {
 	n.elect()
 	prepared := untilSent[ballot.Commit](n).Prepared
 	n.wantRounds(1, time.Second)
-	prepared.Endorsement = nil
+	prepared.Endorsement, n.hidden = nil, 1
 	n.logged = [][]byte{[]byte("nonsense"), wire.Pack(loggedVersion, logged{Prepared: &prepared})}
 
 	n.leader.Kill()

@@ -42,7 +42,6 @@ type Found struct {
 // Write asks a holder to replace its record. The answer is Written or Outbid.
 type Write struct {
 	Bid
-	Serial uint64 // counts the ballot's records, from 1
 	Record Record
 }
 

@@ -30,6 +30,7 @@ type net struct {
 	shards     []*shard
 	leader     *simloop.Node // the sequencer's, which shard 0's stand-in shares
 	sequencer  *Sequencer
+	hidden     int // how many of the newest rounds no replica that starts has heard of
 	turns      int // of elect
 	candidates map[string]*Candidate
 	fit        bool                     // candidates stand by themselves
@@ -157,7 +158,7 @@ func (h *fakeHost) learn(round chain.Round) {
 // boot starts a replica, which may be the one that s stands in on.
 func (n *net) boot(s *shard) simloop.Boot {
 	return func(env loop.Env) (loop.Handler, error) {
-		host := &fakeHost{n, env, n.latest()}
+		host := &fakeHost{n, env, n.rounds[len(n.rounds)-1-n.hidden]}
 		c := NewCandidate(env, host, n.cfg)
 		if n.candidates[env.Name] = c; s.id > 0 && env.Name == roster.AggregatorName(s.id, 0) {
 			s.env = env

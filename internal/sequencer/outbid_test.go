@@ -37,16 +37,20 @@ func TestTwoLiarsWithAFormerKeyEndNoAttempt(t *testing.T) {
 }
 
 func TestAReplicaCannotUseUpTheAttemptsOfAnothersTerm(t *testing.T) {
-	n := newNet(t, 81, 1, Config{})
+	n := newLeasedNet(t)
 	rival := n.Node(roster.AggregatorName(0, 2))
+	n.delays = map[string]time.Duration{rival.Name: time.Second} // so that it is never the one to be paused
 	for _, attempt := range []uint64{math.MaxUint64, fence.Ceiling(simloop.Start, 0)} {
-		n.leader.Pause() // so that its lease runs out
+		leader := n.Node(n.sequencers()[0])
+		n.fit = false
+		leader.Pause() // so that its lease runs out
 		n.Run(time.Second)
 		for seat := range proof.CommitteeSize {
 			rival.Env.Send(n.certifier(seat).Name, n.rival(proof.Ballot{Term: 1, Attempt: attempt}))
 		}
 		n.Run(time.Second)
-		n.leader.Resume()
+		n.fit = true
+		leader.Resume()
 		n.wantRounds(3, 4*time.Second)
 	}
 }

@@ -17,14 +17,12 @@ type Record struct {
 	Prepared *ballot.Prepared `cbor:",omitempty"`
 	// Certified are its last few rounds, which Prepared leaves out of its ancestors.
 	Certified []chain.Round `cbor:",omitempty"`
+	// Serial counts the records of Prepared's ballot, from 1. Several may have the same Prepared.
+	Serial uint64 `cbor:",omitempty"`
 }
 
-// certified is the number of the record's newest certified round.
-func (r Record) certified() uint64 {
-	if len(r.Certified) == 0 {
-		return 0
-	}
-	return r.Certified[len(r.Certified)-1].Header.Round
+func (r Record) compare(other Record) int {
+	return cmp.Or(comparePrepared(r.Prepared, other.Prepared), cmp.Compare(r.Serial, other.Serial))
 }
 
 // comparePrepared orders prepare certificates, also of different epochs. Nil is the lowest.

@@ -134,7 +134,7 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 	s.remember(r.prepared)
 	a.base, a.statuses = s.best, nil
 	fault.Point("sequencer.kill.prepared")
-	r.commit = ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key, s.nextHolders()...)
+	r.commit = ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key, a.holders...)
 	if s.best == r.prepared { // or else a descendant got its votes first, and is recorded again in its place
 		a.newest = &r.commit.Prepared
 	}

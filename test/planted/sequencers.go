@@ -12,22 +12,23 @@ const (
 
 var sequencerBugs = []bug{
 	plant("sequencer-ignores-the-record", sequencerFolder+"/record.go", `		p.remember(r.Prepared)`, ``).in(sim.ForgottenRecords),
-	plant("most-holders-do-beside-an-unsure-seat", holdersFile, `if !sure.Quorum() {`, `if false {`).in(sim.ForgottenRecords),
+	plant("most-holders-do-beside-an-unsure-seat", holdersFile, `if !sure.Quorum() {`, `if false {`).
+		by(sequencerFolder, "TestASuccessorThatNeedsAnUnsureSeatReadsEveryHolder"),
 	plant("restored-seat-says-it-is-sure", "internal/certifier/vote.go", `!c.knowsItsLock()`, `false`).in(sim.ChangingCandidates),
 	plant("an-unsure-lock-counts-as-sure", sequencerFolder+"/sealed.go", `if !m.Unsure {`, `{`).
 		by(sequencerFolder, "TestASequencerThatNeedsAnUnsureSeatWritesToEveryHolder"),
 	plant("one-holder-is-enough", holdersFile, `min(len(set)/2+1, listed)`, `min(1, listed)`).
 		by(sequencerFolder, "TestLocksAreAskedForAtOnceAndCommitVotesAfterTheRecord"),
-	plant("successor-reads-its-own-candidates", holdersFile, `r.guide, r.holders = p, p.Holders()`, `r.guide = p`).
+	plant("successor-reads-its-own-candidates", holdersFile, `r.guide, r.holders = found, holders`, `r.guide = found`).
 		by(sequencerFolder, "TestASuccessorFollowsTheRecordToOtherHolders"),
-	plant("record-moves-to-dead-candidates", holdersFile, ` && spare >= max(`, ` && spare+9 >= max(`).
+	plant("record-moves-to-dead-candidates", holdersFile, `s.spare(wanted, works) >= `, `9 >= `).
 		by(sequencerFolder, "TestTheRecordDoesNotMoveToCandidatesThatHaveNotStarted"),
-	plant("upgrade-ignores-the-log", holdersFile, `(a.guide != nil || a.readLog) && `, ``).
+	plant("upgrade-ignores-the-log", holdersFile, `(a.guide.Prepared != nil || a.readLog) && `, ``).
 		by(sequencerFolder, "TestARecordThatAnEarlierReleaseLoggedStopsTheSameFork"),
 
 	plant("candidates-all-of-one-shard", "internal/cluster/roster/candidates.go", `min(len(shards), MaxCandidates)`, `1`).in(sim.DestroyedShards),
 	plant("lease-outlasts-its-holder", leaseFile, `now >= l.until || `, ``).in(sim.DestroyedShards),
-	plant("loser-of-a-duel-does-not-outbid", sequencerFolder+"/attempt.go", `s.ballot = proof.Ballot{Term: term + 1}`, `s.Stop()`).in(sim.Duels),
+	plant("seats-settle-no-duel", leaseFile, "if m.Yields {\n\t\tc.endLease(from)\n\t}\n\tlessee := c.lessee()", `lessee := ""`).in(sim.Duels),
 	plant("seat-heeds-any-candidate", leaseFile, `c.lessee() == "" && c.env`, `c.env`).
 		by("internal/certifier", "TestARivalIsIgnoredWhileTheLeaseIsRenewedUnlessNoRoundComesOfIt"),
 	plant("one-seat-deposes-a-sequencer", renewFile, ` && !(heard &^ l.taken).Quorum()`, ``).by(sequencerFolder, "TestTwoLiarsDeposeNoSoundSequencer"),

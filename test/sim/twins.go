@@ -104,7 +104,7 @@ func (l *life) fakeFence(to string, message any) bool {
 	case *sequencer.Read:
 		answer = &sequencer.Found{Bid: m.Bid, Logged: new(sequencer.Record)}
 	case *sequencer.Write:
-		answer = &sequencer.Written{Bid: m.Bid, Serial: m.Serial}
+		answer = &sequencer.Written{Bid: m.Bid, Serial: m.Record.Serial}
 	case *fence.Note: // the seats hear no leader, so they call no candidate
 		seat, _ := r.Roster.Node(to)
 		l.After(time.Millisecond, func() { l.node.Handle(seat, new(ballot.Vacant)) })
