@@ -60,9 +60,10 @@ type Signer struct {
 	looksUp *ledger.Ledger // whose job is under way, if any: see losers.go
 	self    roster.Node
 	waiting []asked
-	busy    bool           // a job owns last
-	last    reading        // what the last request needed
-	warned  proof.Position // how far it had read for the last false passage
+	busy    bool            // a job owns last
+	last    reading         // what the last request needed
+	tail    []*ledger.Entry // the marked entries that the ledger had parsed when the job began
+	warned  proof.Position  // how far it had read for the last false passage
 }
 
 type asked struct {
@@ -121,7 +122,7 @@ func (s *Signer) Advance() {
 	if len(due) == 0 {
 		return
 	}
-	s.busy = true
+	s.busy, s.tail = true, s.ledger().Tail()
 	var doubtful *asked
 	s.env.Go(func() {
 		for _, a := range due {
@@ -130,7 +131,7 @@ func (s *Signer) Advance() {
 			}
 		}
 	}, func() {
-		s.busy = false
+		s.busy, s.tail = false, nil
 		if doubtful != nil {
 			s.lookUp(*doubtful)
 		}
@@ -209,6 +210,9 @@ func (s *Signer) entry(index, upTo uint64) (summary, error) {
 
 // read returns at least the first of the entries after one index and up to another.
 func (s *Signer) read(after, upTo uint64) ([]*ledger.Entry, error) {
+	if i := slices.IndexFunc(s.tail, func(e *ledger.Entry) bool { return e.At.Index == after+1 }); i >= 0 {
+		return s.tail[i:min(i+int(upTo-after), len(s.tail))], nil
+	}
 	stored, err := s.log.Read(after, upTo)
 	if len(stored) == 0 {
 		return nil, errors.Join(fmt.Errorf("cannot read entry %d", after+1), err)
