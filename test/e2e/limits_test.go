@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"net"
 	"os"
 	"strings"
@@ -70,7 +71,7 @@ func (n *network) dialAs(peer *testnet.Node, address string) net.Conn {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	der, _ := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key) // the handshake shows any failure
+	der, _ := x509.CreateCertificate(rand.Reader, &x509.Certificate{SerialNumber: big.NewInt(1)}, &x509.Certificate{}, key.Public(), key) // the handshake shows any failure
 	id := n.public().ID
 	var conn *tls.Conn
 	n.Await(peer.Name+" is let in", func() bool { // a busy machine can make a handshake too slow
