@@ -12,7 +12,8 @@ import (
 // finding that out and changing leader would take several.
 type relay struct {
 	loop.Env
-	shard uint16
+	shard     uint16
+	announced *wire.Certified // the last that came straight from the sequencer, until the leader has asked for it
 }
 
 // relayed reports whether a message takes that way too.
@@ -35,8 +36,28 @@ func (l *relay) Send(to string, m any) {
 // passOn sends the leader what a follower has heard from the sequencer.
 func (l *relay) passOn(from roster.Node, m any, leader string) {
 	following := leader != "" && leader != l.Name
-	if following && from.Name != leader && relayed(m) {
+	round, isRound := m.(*wire.Certified)
+	if isRound {
+		l.announced = round
+	}
+	switch {
+	case !following || from.Name == leader:
+	case isRound:
+		l.Env.Send(leader, &wire.Relay{Round: round.Round.Header.Round})
+	case relayed(m):
 		l.Env.Send(leader, wire.NewRelay(from.Name, leader, m))
+	}
+}
+
+// takeRoundNumber takes a follower's offer of a round, or the leader's wish for it. stored is this replica's newest.
+func (l *relay) takeRoundNumber(peer string, m *wire.Relay, stored uint64) {
+	has := l.announced != nil && l.announced.Round.Header.Round == m.Round
+	switch {
+	case m.Wanted && has:
+		l.Env.Send(peer, wire.NewRelay(l.Name, peer, l.announced))
+		l.announced = nil
+	case !m.Wanted && !has && m.Round > stored:
+		l.Env.Send(peer, &wire.Relay{Round: m.Round, Wanted: true})
 	}
 }
 
@@ -44,6 +65,10 @@ func (l *relay) passOn(from roster.Node, m any, leader string) {
 // who sent it first: an agenda counts as the sequencer's only under its signature. An offer or
 // a round is taken as its carrier's own, and carries the signatures that make it count.
 func (r *Replica) takeRelay(via roster.Node, wrapped *wire.Relay) {
+	if wrapped.Round != 0 {
+		r.relay.takeRoundNumber(via.Name, wrapped, r.rounds.Number())
+		return
+	}
 	if wrapped.To != r.env.Name {
 		if via.Name == wrapped.From && via.Shard == r.shard {
 			r.env.Send(wrapped.To, wrapped)

@@ -38,6 +38,29 @@ func TestALeaderCutOffFromTheSequencerMissesNoRound(t *testing.T) {
 	}
 }
 
+func TestARoundIsRelayedOnlyToALeaderThatLacksIt(t *testing.T) {
+	n := newNetwork(t, 2)
+	leader := n.leader(1)
+	for _, deaf := range []bool{false, true} {
+		relayed := 0
+		n.Hook = func(p *simloop.Packet) {
+			switch m := p.Message.(type) {
+			case *wire.Certified:
+				p.Drop = deaf && p.To.Name == leader
+			case *wire.Relay:
+				p.Delay = n.Latency.Max // two hops take longer than one
+				if inner, _ := m.Open(); inner != nil && wire.RoundsIn(inner) != nil {
+					relayed++
+				}
+			}
+		}
+		n.certify(3, 20)
+		if (relayed > 0) != deaf {
+			t.Errorf("%d rounds were relayed to a leader for which deaf is %v", relayed, deaf)
+		}
+	}
+}
+
 func TestALeaderWhoseSlicesGetNowhereYields(t *testing.T) {
 	n := newNetwork(t, 2)
 	leader := n.leader(1)

@@ -64,6 +64,10 @@ type SplitProgress struct {
 type Relay struct {
 	From, To string
 	Head     []byte
+	// Round stands in for a Certified, which is large and seldom needed. With it a follower
+	// offers one to its leader, which sends it back with Wanted if it lacks that round.
+	Round  uint64 `cbor:",omitempty"`
+	Wanted bool   `cbor:",omitempty"`
 }
 
 // NewRelay wraps a message.
