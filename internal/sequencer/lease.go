@@ -99,9 +99,8 @@ func (s *Sequencer) unfitness(reachesHolders bool) string {
 		return "it hears fewer than five seats"
 	case now-l.quickAt > slowFor:
 		return "it is slow"
-	case (!reachesHolders || (l.marking & l.heard(now)).Blocking()) && now >= c.restUntil:
-		c.restUntil = now + restTime
-		return "it does not reach most candidates, or a shard that is up"
+	case !reachesHolders && c.rested():
+		return "it does not reach most candidates"
 	case !slices.Contains(c.all(), s.env.Name):
 		return "it is no longer a candidate"
 	}
@@ -151,7 +150,20 @@ func (s *Sequencer) onRenewed(seat int, m *ballot.Renewed) {
 	// Taken seats that leave it no five mean that it has been replaced, or has lost a duel.
 	if heard := l.heard(now); l.taken&heard != 0 && !(heard &^ l.taken).Quorum() {
 		s.stepDown()
+	} else if (l.marking & heard).Blocking() && s.candidate.rested() {
+		s.yield("it does not reach a shard that is up")
+		s.sendExcept(0, &ballot.Renew{Yields: true})
 	}
+}
+
+// rested reports whether the replica may yield for a cut link, and if so starts its restTime.
+func (c *Candidate) rested() bool {
+	now := c.env.Elapsed()
+	if now < c.restUntil {
+		return false
+	}
+	c.restUntil = now + restTime
+	return true
 }
 
 // stepDown stops the sequencer, and frees the seats whose leases it has.

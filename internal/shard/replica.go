@@ -169,7 +169,7 @@ func (r *Replica) route(from roster.Node, m any) {
 	case *wire.Lookup:
 		r.prover.Lookup(from, m)
 	case *wire.Poll:
-		answer := &wire.PollAnswer{Poll: *m, Round: max(r.rounds.Number(), r.rounds.HeardOf()), Follows: r.log.Leader()}
+		answer := &wire.PollAnswer{Poll: *m, Round: max(r.rounds.Number(), r.rounds.HeardOf())}
 		if r.term != nil {
 			answer.ToCutOff = r.term.admitter.ToCutOff()
 		}

@@ -84,5 +84,5 @@ type announcement struct {
 
 // covers lets a follower with no news skip every other tick. Each status costs three messages for each gateway.
 func (a *announcement) covers(s *wire.Status, now time.Duration) bool {
-	return a.at != 0 && now-a.at < flow.Tick*3/2 && !a.Leader && !s.Leader && a.Ready == s.Ready && a.Round == s.Round
+	return a.at != 0 && now-a.at < flow.Tick*3/2 && !a.Leader && !s.Leader && a.Ready == s.Ready && a.Round == s.Round && a.Sequencer == s.Sequencer
 }

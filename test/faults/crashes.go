@@ -92,20 +92,29 @@ func killAllAndReturnAQuorum(e *episode) {
 	five := e.pick(5, e.Nodes("certifier"))
 	quorum := slices.Concat(five, e.checkersOf(five...), e.pick(1, e.Nodes("gateway")))
 	for shard := range e.Shards() {
-		quorum = append(quorum, e.pick(e.minority(shard)+1, e.Replicas(shard))...)
+		replicas, majority := e.Replicas(shard), e.minority(shard)+1
+		if e.Shards() > 3 || e.Shards() > 1 && len(replicas) > 3 { // or they might include too few candidates
+			replicas = replicas[:majority]
+		}
+		quorum = append(quorum, e.pick(majority, replicas)...)
 	}
 	for _, n := range quorum {
 		n.Start()
 	}
 	// The absent nodes may have later rounds, for all that these can tell.
-	waiting := slices.DeleteFunc(slices.Clone(quorum), func(n *node) bool { return !slices.Contains(five, n) && !slices.Contains(e.Replicas(0), n) })
+	waiting := slices.DeleteFunc(slices.Clone(quorum), func(n *node) bool { return !slices.Contains(five, n) && !slices.Contains(e.Nodes("aggregator"), n) })
 	e.Await("the quorum to ask for its operators' word", func() bool { return e.allSay(waiting, "resume --last-state") })
 	e.throughout(snapshotWatch, "none goes on without it", func() bool { return !slices.ContainsFunc(waiting, (*node).Ready) })
-	for _, n := range waiting {
-		e.MustRun("resume", "--last-state", n.Dir)
-	}
+	e.resume(waiting)
 	e.AwaitReady(quorum...)
 	e.progress()
+}
+
+// resume gives nodes their operators' word. Once enough have it, the rest may go on unasked, and then refuse it.
+func (e *episode) resume(nodes []*node) {
+	for _, n := range nodes {
+		e.Run("resume", "--last-state", n.Dir)
+	}
 }
 
 // allSay reports whether status gives each of the nodes a reason with these words.

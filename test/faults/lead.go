@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -26,7 +27,7 @@ func init() {
 			if e.Shards() == 1 {
 				e.split(func([]*node) {})
 			}
-			e.hinderLeader(0, cutting(ways, e.Replicas(e.Shards()-1)))
+			e.cutSequencer(ways)
 		}
 	}
 	scenarios["leader-short-of-disk"] = leaderShortOfDisk
@@ -59,6 +60,23 @@ func (e *episode) hinderLeader(shard int, hinder func(*node)) (hindered *node) {
 	return hindered
 }
 
+// cutSequencer parts the sequencer from another shard, and wants of the lease what hinderLeader does of the lead.
+func (e *episode) cutSequencer(ways []string) {
+	hindered, from := e.Sequencer(), e.Replicas(e.Shards()-1)
+	if slices.Contains(from, hindered) {
+		from = e.Replicas(0)
+	}
+	e.logf("%s", hindered.Name)
+	cutting(ways, from)(hindered)
+	began := time.Now()
+	e.Await("another replica to sequence", func() bool { return e.Sequencer() != hindered })
+	if took := time.Since(began); took > moveLimit {
+		e.Fatalf("%s kept the lease for %v", hindered.Name, took)
+	}
+	e.throughout(deadlineRounds*e.probes.network.RoundLength, hindered.Name+" does not sequence", func() bool { return e.Sequencer() != hindered })
+	e.progress()
+}
+
 func (e *episode) staysAway(n *node, d time.Duration) {
 	e.throughout(d, n.Name+" does not lead", func() bool { return !n.Leads() })
 	e.progress()
@@ -77,7 +95,7 @@ func leaderShortOfDisk(e *episode) {
 // leaderCutFromItsSplit needs the split to end while the cut lasts.
 func leaderCutFromItsSplit(e *episode) {
 	if e.Shards() >= maxShards {
-		e.hinderLeader(0, cutting([]string{"in", "out"}, e.Replicas(e.Shards()-1)))
+		e.cutSequencer([]string{"in", "out"})
 		return
 	}
 	parent := e.Shards() - 1

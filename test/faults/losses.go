@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +30,7 @@ func (e *episode) lose(meanwhile func(), shards ...int) {
 	e.must(os.Rename(place, away))
 	e.progress()
 
-	if shards[0] == 0 && e.coin() {
+	if slices.Contains(e.replicasOf(shards), e.Sequencer()) && e.coin() {
 		e.logf("the committee has locked a round that nobody has the certificate of")
 		e.KillAt(e.Sequencer(), "sequencer.kill.certified", nil)
 	}

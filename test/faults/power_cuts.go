@@ -49,12 +49,11 @@ func (e *episode) losePowerAndShard(spoilArchive func(away, back func())) {
 			n.Start()
 		}
 		e.AwaitReady(e.Nodes("certifier")...)
-		if shards[0] != 0 { // shard 0 waits for the lost replicas, which might have later rounds
-			e.Await("shard 0 to ask for its operators' word", func() bool { return e.allSay(e.Replicas(0), "resume --last-state") })
-			for _, n := range e.Replicas(0) {
-				e.MustRun("resume", "--last-state", n.Dir)
-			}
-			e.AwaitReady(e.Replicas(0)...)
+		if shards[0] != 0 || e.Shards() > 2 { // most candidates are left, and wait for the lost replicas, which might have later rounds
+			left := without(e.Nodes("aggregator"), e.replicasOf(shards)...)
+			e.Await("the other shards to ask for their operators' word", func() bool { return e.allSay(left, "resume --last-state") })
+			e.resume(left)
+			e.AwaitReady(left...)
 		}
 	})
 }

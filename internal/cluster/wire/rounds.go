@@ -87,8 +87,6 @@ type PollAnswer struct {
 	Signature proof.Signature `cbor:",omitzero"`
 	// Extents comes with a signature, which does not cover it. It has one for each of the poll's Shards.
 	Extents []Extent `cbor:",omitempty"`
-	// Follows names a replica's leader. That may be itself.
-	Follows string `cbor:",omitempty"`
 	// ToCutOff is set by a leader that keeps beats: the time from the poll's arrival to its next cut-off. See package beat.
 	ToCutOff time.Duration `cbor:",omitempty"`
 }

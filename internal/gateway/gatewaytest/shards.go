@@ -114,9 +114,6 @@ func (n *Network) answerPoll(at roster.Node, m *wire.Poll) *wire.PollAnswer {
 			answer.Extents = append(answer.Extents, wire.Extent{Index: uint64(len(n.Shards[shard].Log)), LastDue: wire.AnyRound})
 		}
 	}
-	if leader := n.Shards[0].Leader; at.Role == roster.Aggregator && leader != NoLeader {
-		answer.Follows = roster.AggregatorName(0, leader)
-	}
 	return answer
 }
 
@@ -286,7 +283,7 @@ func (n *Network) report() {
 		if s := n.Shards[node.Shard]; !s.Down[node.Index] {
 			status := &wire.Status{Ready: true, Round: round - s.Behind[node.Index], Term: s.Term}
 			if s.Leader == node.Index {
-				status.Leader = true
+				status.Leader, status.Sequencer = true, node.Shard == 0
 			}
 			// A leader reports no overload: it only answers each spend with it.
 			if status.Leader && s.Refusing != wire.Overloaded {
