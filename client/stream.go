@@ -31,6 +31,8 @@ type StreamOptions struct {
 	Interim bool
 	// MaxPending bounds the requests that have no final Result yet.
 	MaxPending int
+
+	retryOverloaded bool // whatever the client's Options say
 }
 
 // Stream carries many spends and lookups over one connection, with no goroutine
@@ -101,6 +103,7 @@ func (c *Client) newStream(o StreamOptions) *Stream {
 		client: c, route: c.newRoute(), options: o, opened: make(chan error, 1), suspicions: make(chan *gateway, 1),
 		links: make([]*link, len(c.gateways)), timer: time.NewTimer(machine.Never), tickAt: machine.Never,
 	}
+	s.route.RetryOverloaded = s.route.RetryOverloaded || o.retryOverloaded
 	s.life, s.stop = context.WithCancel(context.Background())
 	return s
 }

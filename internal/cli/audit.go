@@ -35,7 +35,9 @@ certificates disagree it prints evidence, which "keelstone verify" accepts, and
 exits with 1. One gateway that lies or fails does not stop it.
 
 Unless the network is open to all, an audit needs a --token that was made with
-"keelstone token add --audit". --headers-only does not.`,
+"keelstone token add --audit". --headers-only does not.
+
+` + datesHelp,
 		Example: `  keelstone audit --network net/network.json --from 0 --to 10
   keelstone audit --network net/network.json --follow --out evidence.json`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -47,6 +49,9 @@ Unless the network is open to all, an audit needs a --token that was made with
 				return err
 			}
 			defer c.Close()
+			if err := f.span.resolveOnline(cmd, c); err != nil {
+				return err
+			}
 			if f.follow {
 				return f.runFollow(cmd, network, c)
 			}
@@ -68,14 +73,14 @@ func (f *auditFlags) check(cmd *cobra.Command) error {
 	case !f.follow || cmd.Flags().Changed("from") && cmd.Flags().Changed("to"):
 		return errors.Join(f.span.check(cmd), f.out.check())
 	case !cmd.Flags().Changed("to"):
-		f.span.to = math.MaxUint64
+		f.span.to.round = math.MaxUint64
 	}
 	return f.out.check()
 }
 
 func (f *auditFlags) runOnce(cmd *cobra.Command, c *client.Client) error {
 	bar := newProgress(cmd)
-	audit, err := c.Audit(cmd.Context(), f.span.from, f.span.to, func(done float64) { bar.step("auditing", done) })
+	audit, err := c.Audit(cmd.Context(), f.span.from.round, f.span.to.round, func(done float64) { bar.step("auditing", done) })
 	bar.clear()
 	if err != nil {
 		return err
@@ -87,14 +92,14 @@ func (f *auditFlags) runOnce(cmd *cobra.Command, c *client.Client) error {
 
 func (f *auditFlags) runFollow(cmd *cobra.Command, network *proof.Network, c *client.Client) (err error) {
 	o := monitor.Options{
-		Network: network, Any: c, To: f.span.to, HeadersOnly: f.headersOnly,
+		Network: network, Any: c, To: f.span.to.round, HeadersOnly: f.headersOnly,
 		Warn: func(err error) { warn(cmd, "%v", err) },
 		Checked: func(from, to proof.Header) {
 			say(cmd, "round %d checked: root %s, %s leaves since round %d", to.Round, to.Root, count(to.Leaves-from.Leaves), from.Round)
 		},
 	}
 	if cmd.Flags().Changed("from") {
-		o.From, err = c.Round(cmd.Context(), f.span.from)
+		o.From, err = c.Round(cmd.Context(), f.span.from.round)
 	} else {
 		o.From, err = c.Latest(cmd.Context())
 		if err == nil && o.From.Round > o.To {

@@ -120,20 +120,22 @@ func (f *mirrorFlags) follow(cmd *cobra.Command, m *mirror.Mirror) error {
 
 func newExportCommand() *cobra.Command {
 	var dir string
-	var from, to uint64
+	var span spanFlags
 	cmd := &cobra.Command{
 		Use:   "export --dir D [--from A] --to B",
 		Short: "List the leaves that some rounds certified, from a mirror",
 		Long: `Prints the leaves with A < round <= B as JSON Lines, in order of state ID. With no
 --from, or --from 0, it prints every leaf up to round B, also those that the network
 began with. Their number, for init --expect-states, goes to standard error. The
-mirror may be running.`,
+mirror may be running.
+
+` + datesHelp,
 		Example: `  keelstone export --dir copy --to 1000 > leaves.jsonl`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if from > to {
-				return usagef("--from (%d) must not be after --to (%d)", from, to)
+			if err := span.resolve(cmd, func(at time.Time) (uint64, error) { return mirror.RoundAt(dir, at) }); err != nil {
+				return err
 			}
-			leaves, err := mirror.Export(cmd.Context(), dir, from, to, cmd.OutOrStdout())
+			leaves, err := mirror.Export(cmd.Context(), dir, span.from.round, span.to.round, cmd.OutOrStdout())
 			if err == nil {
 				cmd.PrintErrf("exported %d states\n", leaves)
 			}
@@ -141,8 +143,8 @@ mirror may be running.`,
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the mirror's `folder`")
-	cmd.Flags().Uint64Var(&from, "from", 0, "list the rounds after this `round`")
-	cmd.Flags().Uint64Var(&to, "to", 0, "up to and including this `round`")
+	cmd.Flags().Var(&span.from, "from", "list the rounds after this `round` or date")
+	cmd.Flags().Var(&span.to, "to", "up to and including this `round` or date")
 	require(cmd, "dir", "to")
 	return cmd
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 )
@@ -41,7 +42,9 @@ func (u *user) mirrorsAndExports(place string) {
 
 	served := u.start("mirror NET --archive %s --dir copy --listen 127.0.0.1:0", place).await("serving at ")
 	mirror := "--gateway http://" + strings.TrimSpace(strings.TrimPrefix(served.Stdout.String(), "serving at "))
+	before := time.Now()
 	last := u.spend(0, 6, 106, "")
+	dates := fmt.Sprint("--from ", before.Format(time.RFC3339Nano), " --to ", time.Now().Format(time.RFC3339Nano))
 	u.eventually("the mirror to follow", func() bool {
 		return u.run(0, "lookup NET %s --state-id %s", mirror, last["state_id"])["outcome"] == "spent"
 	})
@@ -60,6 +63,16 @@ func (u *user) mirrorsAndExports(place string) {
 	if export.wait() != 0 || export.Stdout.String() != want {
 		u.Fatalf("a running mirror exports %q, want %q", &export.Stdout, want)
 	}
+	u.eventually("the mirror to pass the date", func() bool {
+		export = u.start("export --dir copy %s", dates)
+		return export.wait() == 0
+	})
+	if export.Stdout.String() != want {
+		u.Fatalf("%s exports %q, want %q", dates, &export.Stdout, want)
+	}
+	u.want(u.run(0, "audit NET %s", dates), "inserted", 1)
+	u.run(1, "export --dir copy --to 2999-01-01")
+	u.run(2, "audit NET --from 2020-01-02 --to 2020-01-01")
 	for _, from := range []string{"", "--from 0"} {
 		all := u.start("export --dir copy %s --to %v", from, last["round"])
 		if code := all.wait(); code != 0 || strings.Count(all.Stdout.String(), "\n") != 5007 {

@@ -29,11 +29,7 @@ const (
 // state ID. From 0 it also writes those of the genesis, or no export would have them.
 // It returns how many it wrote. It changes nothing, and the mirror may be running.
 func Export(ctx context.Context, dir string, from, to uint64, out io.Writer) (count uint64, err error) {
-	err = config.ReadJSON(filepath.Join(dir, recordFile), new(record))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("%s is not a folder that `keelstone mirror` made: it has no %s", dir, recordFile)
-	}
-	if err != nil {
+	if _, err := readRecord(dir); err != nil {
 		return 0, err
 	}
 	r := &frozenReader{dir: dir, to: to}
@@ -61,6 +57,14 @@ func Export(ctx context.Context, dir string, from, to uint64, out io.Writer) (co
 		}
 		start = next
 	}
+}
+
+func readRecord(dir string) (r record, err error) {
+	err = config.ReadJSON(filepath.Join(dir, recordFile), &r)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s is not a folder that `keelstone mirror` made: it has no %s", dir, recordFile)
+	}
+	return r, err
 }
 
 // frozenReader reads a store as it was when it was opened. A running mirror

@@ -12,6 +12,7 @@ import type { Network } from "./verify/network.js";
 export { replaceFile } from "./files.js";
 export { scansInFolder } from "./folder.js";
 export * from "./index.js";
+export { OwnerKey } from "./nodekey.js";
 export { sentInFolder } from "./sent.js";
 
 const CONNECT_TIMEOUT_MS = 3000;

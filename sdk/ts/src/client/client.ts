@@ -1,8 +1,9 @@
 import { calls as https } from "../carriers/call.js";
 import { Gateway, type Platform, webPlatform } from "../carriers/gateway.js";
 import { SentSpends } from "../machine/sent.js";
+import { mapPooled } from "../pool.js";
 import { unlessAborted, within } from "../time.js";
-import type { Bundle } from "../verify/bundle.js";
+import { type Bundle, intoBundles } from "../verify/bundle.js";
 import type { Hash } from "../verify/bytes.js";
 import type { ProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
@@ -30,6 +31,9 @@ export type CallCarrier = "auto" | "datagram" | "https";
 
 /** How long a closed client's connections stay open, if it is telling a gateway of a round. */
 const LAST_WORD_MS = 1000;
+
+/** How many of a list's requests are under way at once: about as many as one thread can check in a round. */
+const LIST_WINDOW = 2048;
 
 export interface ClientOptions {
   /** Replaces the URLs in the network file. */
@@ -166,9 +170,41 @@ export class Client {
     return this.#pending.run(options, (o) => this.#courier.lookup(stateId, o));
   }
 
+  /** A state's proof, once it is spent. Check the payload, which may be anyone's. It costs a lookup each round. */
+  waitSpent(stateId: Hash, options: CallOptions = {}): Promise<LookupResult & { readonly outcome: "spent" }> {
+    return this.#pending.run(options, async (o) => {
+      for (let minRound = 0; ; ) {
+        const found = await this.#courier.lookup(stateId, { ...o, minRound });
+        if (found.outcome === "spent") return found;
+        minRound = found.asOf.header.round + 1;
+      }
+    });
+  }
+
+  /**
+   * Sends any number of spends on a stream of its own, at the pace of its token and of the network, and returns their
+   * results in order. Read each outcome: a list is not all or nothing. If it throws, it is safe to send again.
+   */
+  spendAll(spends: readonly Spend[], options: CallOptions = {}): Promise<SpendResult[]> {
+    return this.#streamAll(spends, options, (stream, spend, o) => stream.spend(spend, o));
+  }
+
+  /** As spendAll, for lookups. It throws if one fails, and the answers may be from different rounds. */
+  lookupAll(stateIds: readonly Hash[], options: LookupOptions = {}): Promise<LookupResult[]> {
+    return this.#streamAll(stateIds, options, (stream, id, o) => stream.lookup(id, o));
+  }
+
   /** Proves up to 64 states at one round, or throws. `encodeBundle` gives the compact form to pass on. */
   prove(stateIds: readonly Hash[], options: LookupOptions = {}): Promise<Bundle> {
     return this.#pending.run(options, (o) => this.#rounds.prove(stateIds, o));
+  }
+
+  /**
+   * Proves any number of states, in bundles by round and then by ID. It packs the answers of lookupAll, since each call
+   * of prove checks a confirmation of its own. So a bundle has a lookup's votes, which may be fewer than prove's.
+   */
+  async proveAll(stateIds: readonly Hash[], options: LookupOptions = {}): Promise<Bundle[]> {
+    return intoBundles(await this.lookupAll(stateIds, options));
   }
 
   /** Proves a file's answer again under the newest committee, or throws AnswerDiffersError if the network's is another. */
@@ -200,6 +236,11 @@ export class Client {
 
   round(number: number, options: CallOptions = {}): Promise<CertifiedRound> {
     return this.#pending.run(options, (o) => this.#rounds.round(number, o));
+  }
+
+  /** The last round that is dated at or before a time, or round 0 if none is. It throws until a later round exists. */
+  roundAt(date: Date, options: CallOptions = {}): Promise<CertifiedRound> {
+    return this.#pending.run(options, (o) => this.#rounds.at(date, o));
   }
 
   /** The short proof that round `to` descends from round `from`. */
@@ -234,6 +275,17 @@ export class Client {
     const hangUp = () => this.#platform.close();
     if (telling) within(LAST_WORD_MS, undefined, (signal) => unlessAborted(telling, signal)).then(hangUp, hangUp);
     else hangUp();
+  }
+
+  #streamAll<T, R>(
+    items: readonly T[],
+    options: LookupOptions,
+    send: (stream: Stream, item: T, options: LookupOptions) => Promise<R>,
+  ): Promise<R[]> {
+    const settings = { ...this.#shared.settings, retryOverloaded: true };
+    const stream = new Stream({ ...this.#shared, settings }, this.#gateways, {});
+    const sendAll = (o: LookupOptions) => mapPooled(items, LIST_WINDOW, (item) => send(stream, item, o), o.signal);
+    return this.#pending.run(options, sendAll).finally(() => stream.close());
   }
 }
 

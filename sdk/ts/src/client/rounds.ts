@@ -97,6 +97,20 @@ export class Rounds {
     });
   }
 
+  /** No round is dated before its parent, so it bisects. */
+  async at(date: Date, options: CallOptions): Promise<CertifiedRound> {
+    const [time, shown] = [date.getTime(), date.toISOString()]; // which throws for an invalid date
+    const { header } = await this.round(undefined, options);
+    if (header.time <= time) throw new RangeError(`no round after ${shown} is known yet`);
+    let [early, late] = [0, header.round];
+    while (late - early > 1) {
+      const middle = Math.floor((early + late) / 2);
+      if ((await this.round(middle, options)).header.time <= time) early = middle;
+      else late = middle;
+    }
+    return this.round(early, options);
+  }
+
   async consistency(from: number, to: number, options: CallOptions): Promise<Consistency> {
     const request = { from: BigInt(checkRound(from)), to: BigInt(checkRound(to)) };
     await this.#trust.floor();

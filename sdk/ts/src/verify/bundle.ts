@@ -64,6 +64,18 @@ export function encodeBundle(
   );
 }
 
+/** Groups states by round, and then by ID, as neighbours share the most hashes. */
+export function intoBundles(states: readonly State[]): Bundle[] {
+  const order = (a: State, b: State) => a.asOf.header.round - b.asOf.header.round || (a.stateId < b.stateId ? -1 : 1);
+  const bundles: (Bundle & { states: State[] })[] = [];
+  for (const state of [...states].sort(order)) {
+    const last = bundles.at(-1);
+    if (last?.asOf.hash === state.asOf.hash && last.states.length < MAX_BUNDLE_STATES) last.states.push(state);
+    else bundles.push({ kind: "bundle", asOf: state.asOf, states: [state] });
+  }
+  return bundles;
+}
+
 /** Parts the paths through a node into those that go left and right. */
 function branch<T extends { readonly stateId: Hash }>(paths: readonly T[], depth: number): [T[], T[]] {
   return [paths.filter((p) => !goesRight(p.stateId, depth)), paths.filter((p) => goesRight(p.stateId, depth))];

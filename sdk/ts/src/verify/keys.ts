@@ -6,7 +6,7 @@ import { type Spend, spendMessage, type UnsignedSpend } from "./spend.js";
 
 export type SignOptions = Pick<Spend, "lastRound">;
 
-const SEED_BYTES = 32;
+export const SEED_BYTES = 32;
 /** What comes before the seed in the PKCS #8 form of an Ed25519 key (RFC 8410). */
 const PKCS8_PREFIX = "302e020100300506032b657004220420";
 
@@ -27,10 +27,7 @@ export class OwnerKey {
 
   /** Reads what `keelstone keygen` and `openssl genpkey -algorithm ed25519` write. */
   static fromPem(pem: string): OwnerKey {
-    const problem = "the key is not an unencrypted Ed25519 key in PKCS #8 PEM";
-    const der = fromPem(pem, problem);
-    check(toHex(der.subarray(0, -SEED_BYTES)) === PKCS8_PREFIX, problem);
-    return new OwnerKey(der.subarray(-SEED_BYTES));
+    return new OwnerKey(seedInPem(pem));
   }
 
   toPem(): string {
@@ -41,8 +38,19 @@ export class OwnerKey {
   /** Signs a spend for one network. The same arguments always give the same spend. */
   sign(network: Hash, source: Hash, payload: Hash, options: SignOptions = {}): Spend {
     const unsigned = unsignedSpend(this.publicKey, source, payload, options);
-    return { ...unsigned, signature: toHex(ed25519.sign(spendMessage(network, unsigned), this.#seed)) };
+    return { ...unsigned, signature: toHex(this.signMessage(spendMessage(network, unsigned))) };
   }
+
+  protected signMessage(message: Uint8Array): Uint8Array {
+    return ed25519.sign(message, this.#seed);
+  }
+}
+
+export function seedInPem(pem: string): Uint8Array {
+  const problem = "the key is not an unencrypted Ed25519 key in PKCS #8 PEM";
+  const der = fromPem(pem, problem);
+  check(toHex(der.subarray(0, -SEED_BYTES)) === PKCS8_PREFIX, problem);
+  return der.subarray(-SEED_BYTES);
 }
 
 const P256 = { name: "ECDSA", namedCurve: "P-256" } as const;

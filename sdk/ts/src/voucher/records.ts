@@ -3,7 +3,6 @@ import { managedNonce } from "@noble/ciphers/utils.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import type { CallOptions } from "../client/options.js";
 import { mapPooled } from "../pool.js";
-import { throwIfAborted } from "../stop.js";
 import { type Hash, toHex } from "../verify/bytes.js";
 import { encodeBill } from "./encode.js";
 import type { Keys } from "./keys.js";
@@ -25,10 +24,7 @@ const TAG_DIGITS = 32;
 const STORE_CALLS = 16;
 
 export function each<T, R>(items: readonly T[], { signal }: CallOptions, work: (item: T) => Promise<R>): Promise<R[]> {
-  return mapPooled(items, STORE_CALLS, (item) => {
-    throwIfAborted(signal);
-    return work(item);
-  });
+  return mapPooled(items, STORE_CALLS, work, signal);
 }
 
 export const billTagIn = (paymentName: string) => paymentName.slice(1, 1 + TAG_DIGITS);

@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cli"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/simhost"
+	"keelstone.example/keelstone/test/testnet"
+)
+
+func surely[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// The list takes its token 20 s, which is longer than a request's timeout.
+func TestEverydayCalls(t *testing.T) {
+	simhost.Test(t, cli.Run, func(t *testing.T) {
+		nodes := testnet.Start(t, testnet.Config{Dir: t.TempDir(), Init: []string{"--replicas", "1", "--archive", "none"}})
+		token := gjson.Get(nodes.MustRun("token", "add", "shop", "--rate", "10", "--dir", nodes.Folder(), "--json").Stdout, "token")
+		ctx, network := t.Context(), surely(proof.LoadNetwork(nodes.File()))
+		c := surely(client.New(network, client.Options{Token: token.String()}))
+		defer c.Close()
+		var spends []proof.SignedSpend
+		var ids []proof.Hash
+		for i := range byte(222) {
+			spend := chaintest.Sign(network.ID, chaintest.P256Key("owner"), proof.Hash{i}, proof.Hash{1, i}, 0)
+			spends, ids = append(spends, spend), append(ids, spend.StateID())
+		}
+		heard, began := make(chan client.Result, 1), time.Now()
+		go func() { heard <- surely(c.WaitSpent(ctx, ids[221])) }()
+		time.Sleep(20 * time.Second)
+		spent := surely(c.SpendSigned(ctx, spends[221]))
+		if r := <-heard; r.Outcome != client.Spent || r.Payload != spent.Payload || r.AsOfRound > spent.Round+1 {
+			t.Errorf("a spend of round %d was heard as %+v", spent.Round, r)
+		}
+
+		for i, r := range surely(c.SpendAll(ctx, spends[:220])) {
+			if r.Outcome != client.Certified || r.StateID != ids[i] {
+				t.Fatalf("spend %d: %+v", i, r)
+			}
+		}
+		if took := time.Since(began); took < 38*time.Second {
+			t.Errorf("the token's rate did not bind: %v", took)
+		}
+		proved := map[proof.Hash]proof.Answer{}
+		for _, bundle := range surely(c.ProveAll(ctx, ids, 0)) {
+			parsed := surely(proof.ParseBundle(surely(bundle.Encode())))
+			for _, a := range surely(proof.NewVerifier(network).VerifyBundle(parsed, proof.Freshness{MaxAge: proof.AnyAge})) {
+				proved[a.ID] = a
+			}
+		}
+		for i, id := range ids {
+			if a, found := proved[id]; !found || a.Spent != (i != 220) {
+				t.Fatalf("state %d: %+v", i, a)
+			}
+		}
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if _, err := c.LookupAll(brief, ids, 0); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a list that was cut short gives %v", err)
+		}
+
+		at := time.UnixMilli(surely(c.Round(ctx, spent.Round)).Time)
+		for date, want := range map[time.Time]uint64{at: spent.Round, at.Add(-time.Millisecond): spent.Round - 1, {}: 0} {
+			if got := surely(c.RoundAt(ctx, date)).Round; got != want {
+				t.Errorf("the round at %v is %d, want %d", date, got, want)
+			}
+		}
+		if _, err := c.RoundAt(ctx, time.Now().Add(time.Hour)); err == nil {
+			t.Error("a time to come has a round")
+		}
+	})
+}
