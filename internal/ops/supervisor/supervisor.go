@@ -51,8 +51,9 @@ type Supervisor struct {
 }
 
 type identity struct {
-	key    proof.PublicKey
-	hasKey bool
+	key      proof.PublicKey
+	instance uint64
+	hasKey   bool
 }
 
 // CheckCap reports why this process cannot cap its children's memory. In a
@@ -94,7 +95,7 @@ func Start(ctx context.Context, o Options) (*Supervisor, error) {
 	return s, nil
 }
 
-// scan starts each folder that is new, has a new key under an old name, has
+// scan starts each folder that is new, has a new key or instance under an old name, has
 // just been given the private key that it lacked, or is reprieved or vacated.
 func (s *Supervisor) scan() {
 	dirs, _ := config.NodeDirs(s.Dir) // what cannot be listed now is found next time
@@ -102,10 +103,10 @@ func (s *Supervisor) scan() {
 	for _, dir := range dirs {
 		var c config.Config
 		err := config.ReadJSON(filepath.Join(dir, config.ConfigFile), &c)
-		now := identity{c.PublicKey, config.Exists(filepath.Join(dir, config.KeyFile))}
+		now := identity{c.PublicKey, c.Instance, config.Exists(filepath.Join(dir, config.KeyFile))}
 		was, seen := s.seen[dir]
 		keyArrived := now.hasKey && !was.hasKey
-		changed := err == nil && (was.key != now.key || keyArrived)
+		changed := err == nil && (was.key != now.key || was.instance != now.instance || keyArrived)
 		if last := children[filepath.Base(dir)]; seen && !changed && !last.reprieved() && !last.vacated.Load() {
 			continue
 		}
