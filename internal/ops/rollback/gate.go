@@ -226,6 +226,7 @@ func (g *Gate) pass(from roster.Node, m any) {
 		g.readyAt = nil // a round from before the stop, which a peer had stored
 	}
 	g.follow()
+	g.lately.Store(new(g.watch.newest))
 }
 
 // mayConfirm reports whether a certifier may answer a poll, in which it signs that it knows of no later
