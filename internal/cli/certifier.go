@@ -145,7 +145,7 @@ With --address it agrees that the seat has moved there and kept its key, after
 Get the key or the address from that seat's operator, not from the network's.`,
 		Example: `  keelstone certifier approve --seat 3 --public-key $NEW_KEY net/certifier-0
   keelstone certifier approve --seat 3 --address vote9.example.org:7440 net/certifier-0`,
-		Args:    cobra.MinimumNArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
 			if err := f.check(cmd); err != nil {
 				return err
