@@ -62,4 +62,6 @@ Two more hops could go if seats sent their prepare and lock votes to each other.
 - **The record can move with the rounds.** It took three, so `grow` had ended while two losses could still stop the network. It now moves as soon as the newcomers answer.
 - **A seat that restarts should keep its last sequencer's lease.** It only made a rightful successor step down.
 - **Two scripted forks proved their rules.** Planted bugs showed that they did not: a replica that restarted in the test was handed the hidden round.
+- **A record that fits a full disk is a gain.** Rounds then went on while the only replica could store none, and its clients waited past their deadlines. A holder with no room for rounds now takes no record.
+- **Any sequencer that is slow should yield.** With five networks on four cores, each was slow in turn, and the lease moved every three seconds. A successor now has 10 s first, and a replica yields for this once in 30 s.
 - Six tests of other things had leant on the records, which kept shard 0's log growing while it was idle.

@@ -22,6 +22,8 @@ type Host interface {
 	HeardOf() uint64
 	// Fit reports whether the replica has asked the seats for that, can build on Latest, and means to stay.
 	Fit() bool
+	// OutOfRoom reports whether the replica's disk is too full for the next round.
+	OutOfRoom() bool
 	// Delay is how long the replica takes to get an answer from five seats. Two liars may have added doubt of that.
 	Delay() (delay, doubt time.Duration)
 	// Logged returns the records that earlier releases left in shard 0's log, if the replica leads that shard.
@@ -206,6 +208,9 @@ func (c *Candidate) readLog(p progress) *Record {
 }
 
 func (c *Candidate) onWrite(from string, m *Write) {
+	if c.host.OutOfRoom() { // rounds that most candidates cannot store would only use up deadlines
+		return
+	}
 	// A seat may have promised this replica's own ballot and then lost its data. No holder has heard of that ballot yet.
 	outbidding := c.sequencer != nil && c.sequencer.ballot.Compare(m.Ballot) > 0
 	if m.Record.Prepared == nil || outbidding || !c.maySequence(from) || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {

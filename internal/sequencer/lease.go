@@ -17,8 +17,9 @@ const (
 	silence = time.Second
 	// muchSlower is by how much a sequencer must be slower than another candidate, for slowFor, to yield.
 	muchSlower, slowFor = 100 * time.Millisecond, time.Second
-	// restTime keeps a shard that no candidate reaches from moving the lease round and round.
-	restTime = 30 * time.Second
+	// restTime keeps a shard that no candidate reaches, or a load that slows them all by turns, from moving
+	// the lease round and round. For the same reason, one that has taken over is not judged slow for settleTime.
+	restTime, settleTime = 30 * time.Second, 10 * time.Second
 )
 
 // lease is what a sequencer knows of its standing with the seats.
@@ -94,10 +95,11 @@ func (s *Sequencer) unfitness(reachesHolders bool) string {
 	if !slices.ContainsFunc(c.all(), quicker) {
 		l.quickAt = now
 	}
+	settled := s.ballot.Term == 1 || now-s.began > settleTime
 	switch {
 	case !l.heard(now).Quorum():
 		return "it hears fewer than five seats"
-	case now-l.quickAt > slowFor:
+	case now-l.quickAt > slowFor && settled && c.rested():
 		return "it is slow"
 	case !reachesHolders && c.rested():
 		return "it does not reach most candidates"
@@ -156,7 +158,7 @@ func (s *Sequencer) onRenewed(seat int, m *ballot.Renewed) {
 	}
 }
 
-// rested reports whether the replica may yield for a cut link, and if so starts its restTime.
+// rested reports whether the replica may yield for a cut link or slowness, and if so starts its restTime.
 func (c *Candidate) rested() bool {
 	now := c.env.Elapsed()
 	if now < c.restUntil {

@@ -13,6 +13,7 @@ type candidateHost struct{ r *Replica }
 func (h candidateHost) Latest() chain.Round                      { return h.r.rounds.Latest() }
 func (h candidateHost) Handovers() []proof.Handover              { return h.r.rounds.Handovers() }
 func (h candidateHost) Round(number uint64) (chain.Round, error) { return h.r.rounds.Get(number) }
+func (h candidateHost) OutOfRoom() bool                          { return h.r.rounds.OutOfRoom() }
 func (h candidateHost) Learn(round chain.Round)                  { h.r.rounds.Learn(round) }
 
 func (h candidateHost) HeardOf() uint64 { return max(h.r.rounds.HeardOf(), h.r.shown) }

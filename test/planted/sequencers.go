@@ -33,6 +33,6 @@ var sequencerBugs = []bug{
 		by("internal/certifier", "TestARivalIsIgnoredWhileTheLeaseIsRenewedUnlessNoRoundComesOfIt"),
 	plant("one-seat-deposes-a-sequencer", renewFile, ` && !(heard &^ l.taken).Quorum()`, ``).by(sequencerFolder, "TestTwoLiarsDeposeNoSoundSequencer"),
 	without("deaf-sequencer-yields", renewFile, `case !l.heard(now).Quorum():`, `case false:`).by(sequencerFolder, givesWay),
-	without("slow-sequencer-yields", renewFile, `case now-l.quickAt > slowFor:`, `case false:`).by(sequencerFolder, givesWay),
+	without("slow-sequencer-yields", renewFile, `case now-l.quickAt > slowFor &&`, `case false &&`).by(sequencerFolder, givesWay),
 	without("cut-off-sequencer-yields", renewFile, `l.marking.Add(seat)`, ``).in(sim.LastingCuts),
 }

@@ -171,7 +171,7 @@ func (d *Dispatcher) carryForLookup(r *request, rt *route) bool {
 		return false
 	}
 	if r.carriedAt == 0 {
-		r.carriedAt, r.MinRound = d.now, max(r.MinRound, d.tip.CutRound())
+		r.carriedAt, r.MinRound = d.now, max(r.MinRound, d.tip.Newest.Round())
 	}
 	if a.carried != nil && a.carried.Round() >= r.MinRound {
 		proved := Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: a.carried, Proof: a.proof}
