@@ -23,9 +23,10 @@ func narrowLink(settings ...string) func(context.Context, *network) (func() erro
 			return nil, errors.New("this case slows the loopback, so it needs one of its own: use unshare -rn sh -c 'ip link set lo up; COMMAND'")
 		}
 		// With these, the loopback has the packets that Ethernet would.
-		commands := []string{"ip link set lo mtu 1500 gso_max_segs 1", "tc qdisc add dev lo root handle 1: prio bands 3 priomap" + strings.Repeat(" 0", 16)}
+		commands := []string{"ip link set lo mtu 1500 gso_max_segs 1", "tc qdisc add dev lo root handle 1: htb"}
 		for band, end := range map[string]string{"1:2": "dport", "1:3": "sport"} {
-			commands = append(commands, "tc qdisc add dev lo parent "+band+" tbf burst 32kb latency 100ms "+strings.Join(settings, " "))
+			commands = append(commands, "tc class add dev lo parent 1: classid "+band+" htb rate 10gbit quantum 1500",
+				"tc qdisc add dev lo parent "+band+" tbf burst 32kb latency 100ms "+strings.Join(settings, " "))
 			for _, gateway := range n.public.Gateways {
 				address, err := url.Parse(gateway)
 				if err != nil {
