@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -21,17 +22,13 @@ const (
 
 // share is a route's part in that.
 type share struct {
-	parts           uint16  // of wire.WholeShare
-	since           Instant // when it was last zero
+	parts           uint16 // of wire.WholeShare
 	spends, lookups lottery
 	lookupTook      time.Duration // the latest to be answered
 	withheld        uint32        // spends refused that the leader has not heard of
 }
 
 func (s *share) follow(leader netview.Report, now Instant) {
-	if s.parts == 0 {
-		s.since = now
-	}
 	s.parts = leader.Share(now)
 }
 
@@ -61,6 +58,9 @@ func (d *Dispatcher) withholds(r *request, rt *route, p *pipe) bool {
 	case !r.justArrived(p) || !p.open:
 		return false
 	case r.Lookup:
+		if s.lookupTook > overloadQueueWait && slices.ContainsFunc(rt.readers, (*reader).swampedLeader) {
+			d.noteShortage() // the replicas may just keep up with a flood of lookups, and leave no cores for spends
+		}
 		return s.lookupTook > idleLookup && s.lookups.draw(d.now, r.Place.Level, s.cut())
 	case !s.spends.draw(d.now, r.Place.Level, s.cut()):
 		return false
@@ -69,11 +69,14 @@ func (d *Dispatcher) withholds(r *request, rt *route, p *pipe) bool {
 	return true
 }
 
+// swampedLeader reports whether even the leader, which is spared, has more than a batch of lookups to answer.
+func (r *reader) swampedLeader() bool { return r.Leader && r.unanswered > maxLookupBatch }
+
 // waitsOutShare reports whether a light caller's spend is kept back, where it would have been refused.
-// A leader that meets a flood first refuses nearly everything, until the queue that the flood left has gone.
+// A flooded leader refuses nearly everything now and then, until its queue has gone.
 func (d *Dispatcher) waitsOutShare(r *request, rt *route) bool {
 	s := &rt.share
-	return r.Place.Light && !r.tried() && d.now-s.since < spareFor && s.spends.crowd.Cut(r.Place.Level, s.cut()) > 0
+	return r.Place.Light && !r.tried() && d.now-r.Born < spareFor && s.spends.crowd.Cut(r.Place.Level, s.cut()) > 0
 }
 
 // triesAgain takes a leader's refusal for overload, and reports whether the spend is to be sent again. A leader

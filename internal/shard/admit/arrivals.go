@@ -94,7 +94,7 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 	if logsNone {
 		a.flow.NoteRefused(len(m.Tags), now)
 	}
-	allowed, bottleneck := a.flow.Admit(asked, int(m.Withheld), now)
+	allowed, bottleneck := a.flow.Admit(from.Index, asked, int(m.Withheld), now)
 	answer.CountShed(bottleneck, int(m.Withheld))
 	a.tellLoad()
 	stuck := bottleneck == flow.RoundsBehind && a.backlog > 0 && !a.flow.CatchingUp(now) // what it has logged is about to expire

@@ -55,7 +55,9 @@ func (a *Admitter) Review() flow.Verdict {
 func (a *Admitter) tellLoad() {
 	notice, nodes := a.flow.TakeNotice(a.env.Elapsed()), a.env.Roster()
 	if notice.Gateways {
-		loop.Broadcast(a.env, nodes.Gateways(), &wire.Flooded{Share: uint16(notice.Share * wire.WholeShare)})
+		for _, gateway := range nodes.Gateways() {
+			a.env.Send(gateway.Name, &wire.Flooded{Share: uint16(a.flow.ShareOf(gateway.Index) * wire.WholeShare)})
+		}
 	}
 	if notice.Followers {
 		loop.Broadcast(a.env, roster.Except(nodes.Replicas(a.ledger.Span().Shard), a.env.Name), &wire.Flooded{})

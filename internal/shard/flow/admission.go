@@ -114,10 +114,8 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 		c.behindAt = now
 	}
 	c.endCatchingUp(load.Uncertified, now)
-	excuse := c.gauges.Excuse(now).Seconds()
-	if c.judgeCrowd(furthest / round) {
-		excuse = 0
-	}
+	c.judgeCrowd(furthest / round)
+	excuse := c.excuse(now).Seconds()
 	if furthest <= excuse {
 		v.Bottleneck = NoBottleneck
 	}

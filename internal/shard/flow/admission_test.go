@@ -70,12 +70,12 @@ func TestTheStagesWaitsAddUp(t *testing.T) {
 func TestNothingIsSavedUpForAStageThatIsBehind(t *testing.T) {
 	c := busy()
 	c.Review(Load{}, start)
-	if n, why := c.Admit(1<<30, 0, start); n != defaultMaxRate || why != RateSpent {
+	if n, why := c.Admit(0, 1<<30, 0, start); n != defaultMaxRate || why != RateSpent {
 		t.Fatalf("%d, %q", n, why)
 	}
 	c.Settle(defaultMaxRate, 0, start)
 	c.Review(Load{RoundsUsed: 6}, start)
-	if n, why := c.Admit(1<<30, 0, start); n != 10_000 || why != RoundsBehind {
+	if n, why := c.Admit(0, 1<<30, 0, start); n != 10_000 || why != RoundsBehind {
 		t.Fatalf("%d, %q", n, why)
 	}
 }
@@ -145,15 +145,15 @@ func TestOneSlowAnswerAReplayedOneAndOneFromTheFutureShowNoDistance(t *testing.T
 func TestABurstOfCostlySpendsShutsTheDoorOnlyBriefly(t *testing.T) {
 	c := busy()
 	c.Review(Load{}, start)
-	n, _ := c.Admit(1<<30, 0, start)
+	n, _ := c.Admit(0, 1<<30, 0, start)
 	c.Settle(n, n*(1+CostlyWeight), start)
 	c.Review(Load{}, start)
 	c.Review(Load{}, start+bucketDepth)
-	if n, _ := c.Admit(1, 0, start+bucketDepth); n != 0 {
+	if n, _ := c.Admit(0, 1, 0, start+bucketDepth); n != 0 {
 		t.Fatal("none of the debt was paid")
 	}
 	c.Review(Load{}, start+bucketDepth+Tick)
-	if n, _ := c.Admit(1, 0, start+bucketDepth+Tick); n != 1 {
+	if n, _ := c.Admit(0, 1, 0, start+bucketDepth+Tick); n != 1 {
 		t.Fatal("the door is still shut")
 	}
 }
@@ -163,7 +163,7 @@ func TestTheUsualTrafficIsLetInWhenItComesInBunches(t *testing.T) {
 	for i := range 3 {
 		now := start + time.Duration(i)*400*ms
 		c.Review(Load{Log: 1200 * ms}, now)
-		if allowed, _ := c.Admit(4000, 0, now); allowed != 4000 {
+		if allowed, _ := c.Admit(0, 4000, 0, now); allowed != 4000 {
 			t.Fatalf("%d of bunch %d were let in", allowed, i)
 		}
 	}

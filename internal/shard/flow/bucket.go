@@ -2,7 +2,6 @@ package flow
 
 import (
 	"cmp"
-	"math"
 	"time"
 )
 
@@ -32,6 +31,7 @@ type bucket struct {
 	refusing  bool // since toldAt
 	toldAt    time.Duration
 	toldShare float64
+	shares    shares
 }
 
 func (b *bucket) depth() float64 { return b.verdict.Rate * bucketDepth.Seconds() }
@@ -45,16 +45,16 @@ func (b *bucket) fill(v Verdict, now time.Duration) {
 }
 
 // Admit returns how many of n spends may come in just now, and why no more may. It charges for them.
-// withheld is how many more their gateway has refused for the leader. It is believed only up to twice
-// what the share explains, or one gateway could have all the others refuse a flood that it made up.
-func (c *Controller) Admit(n, withheld int, now time.Duration) (int, Bottleneck) {
+// withheld is how many more their gateway has refused for the leader.
+func (c *Controller) Admit(gateway, n, withheld int, now time.Duration) (int, Bottleneck) {
 	b := &c.bucket
-	withheld = min(withheld, int(math.Ceil(2*float64(n)*b.toldShare/(1-b.toldShare))))
+	withheld = b.shares.note(gateway, n, withheld, now)
 	allowed := min(max(int(b.credit), 0), n)
 	b.credit -= float64(allowed)
 	c.demand.note(n+withheld, now)
 	runningDry := b.credit <= min(b.depth(), 2*c.usual(now))/4
-	noBurst := c.demand.overFor(now) >= longestBurst && b.verdict.Aim < c.demand.weight(now)
+	// What an outage held up comes in one bunch, and shows in the demand for about as long as the outage was.
+	noBurst := c.demand.overFor(now) >= longestBurst+c.excuse(now)/timesOutage && b.verdict.Aim < c.demand.weight(now)
 	if withheld > 0 || n > 0 && (runningDry && !c.PutsOff(now) || noBurst && !c.Light(now)) {
 		c.gauges.NoteFlood(now)
 		b.refusing = true
@@ -112,8 +112,8 @@ func (c *Controller) Settle(paid, weight int, now time.Duration) {
 
 // Notice is what a leader has to tell about its load.
 type Notice struct {
-	Gateways  bool    // they are to be told Share
-	Share     float64 // of new spends, that they are to refuse
+	Gateways  bool    // each is to be told its ShareOf
+	Share     float64 // of new spends, that they are to refuse in all
 	Followers bool    // they are to be told that spends are being refused
 }
 
@@ -131,6 +131,7 @@ func (c *Controller) TakeNotice(now time.Duration) Notice {
 	n.Gateways = n.Share > 0 || b.toldShare > 0
 	if n.Gateways || n.Followers {
 		b.refusing, b.toldAt, b.toldShare = false, now, n.Share
+		b.shares.divide(n.Share, now)
 	}
 	return n
 }

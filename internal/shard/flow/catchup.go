@@ -76,9 +76,16 @@ type crowd struct {
 }
 
 // judgeCrowd takes how many rounds the furthest stage is behind.
-func (c *Controller) judgeCrowd(behind float64) (tooBig bool) {
+func (c *Controller) judgeCrowd(behind float64) {
 	if behind > 1 && float64(c.crowd.spends) > stallWait*max(c.gauges.throughput, lightLoad) {
 		c.crowd.tooBig = true
 	}
-	return c.crowd.tooBig
+}
+
+// excuse is the wait that admission does not count.
+func (c *Controller) excuse(now time.Duration) time.Duration {
+	if c.crowd.tooBig {
+		return 0
+	}
+	return c.gauges.Excuse(now)
 }

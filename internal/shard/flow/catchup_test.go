@@ -78,7 +78,7 @@ func TestTheRetriesOfALongPauseAreDemandButNoFloodWhileNothingWaits(t *testing.T
 	if c.Light(now) {
 		t.Error("the load counts as light")
 	}
-	if allowed, _ := c.Admit(50_000, 0, now); allowed != 50_000 || c.TakeNotice(now).Share > 0 {
+	if allowed, _ := c.Admit(0, 50_000, 0, now); allowed != 50_000 || c.TakeNotice(now).Share > 0 {
 		t.Errorf("%d are let in, and the gateways are to refuse %v", allowed, c.bucket.toldShare)
 	}
 }

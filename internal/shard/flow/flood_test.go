@@ -6,7 +6,7 @@ import (
 )
 
 // flood has the controller refuse spends at now.
-func flood(c *Controller, now time.Duration) { c.Admit(1<<30, 0, now) }
+func flood(c *Controller, now time.Duration) { c.Admit(0, 1<<30, 0, now) }
 
 // offer plays gateways that are offered a rate of spends, of which a share is good, while the
 // leader's load stays as it is. It returns their last share, and how many the leader itself refused.
@@ -16,7 +16,7 @@ func offer(c *Controller, load Load, rate int, good float64, from, to time.Durat
 		c.Review(load, now)
 		offered := rate / int(time.Second/every)
 		withheld := int(share * float64(offered))
-		allowed, _ := c.Admit(offered-withheld, withheld, now)
+		allowed, _ := c.Admit(0, offered-withheld, withheld, now)
 		c.Settle(allowed, int(good*float64(allowed)), now)
 		refused += offered - withheld - allowed
 		if n := c.TakeNotice(now); n.Gateways {
@@ -75,7 +75,7 @@ func TestTheRateClimbsBackOnceNoStageIsBehind(t *testing.T) {
 func TestOnlyARefusalIsAFloodAndItIsToldOnce(t *testing.T) {
 	c := busy()
 	c.Review(Load{}, start)
-	if c.Admit(100, 0, start); c.gauges.Flooded(start) || c.TakeNotice(start).Followers {
+	if c.Admit(0, 100, 0, start); c.gauges.Flooded(start) || c.TakeNotice(start).Followers {
 		t.Fatal("all were let in")
 	}
 	flood(c, start)
@@ -109,7 +109,7 @@ func TestAShardIsSaturatedByMoreTrafficAndNotByABunchOfTheUsual(t *testing.T) {
 	for ; now < start+5*time.Second; now += PulseEvery {
 		c.Review(justBehind, now)
 		if now%(4*PulseEvery) == 0 {
-			c.Admit(5000, 0, now)
+			c.Admit(0, 5000, 0, now)
 			c.Settle(5000, 5000, now)
 		}
 		if c.Saturated(now) {
@@ -150,7 +150,7 @@ func TestOneGatewayCannotKeepAFloodGoingByItsWordAlone(t *testing.T) {
 	share, _ := offer(c, justBehind, 40_000, 1, start, now)
 	for ; now < start+10*time.Second; now += 10 * ms {
 		c.Review(justBehind, now)
-		allowed, _ := c.Admit(20, 1<<30, now)
+		allowed, _ := c.Admit(0, 20, 1<<30, now)
 		c.Settle(allowed, allowed, now)
 		if n := c.TakeNotice(now); n.Gateways {
 			share = n.Share
