@@ -72,15 +72,12 @@ func (c *cores) observe(window time.Duration, before, s Signs) {
 	excess := offered / window.Seconds() / pace
 	// Proofs come all at once, so a gateway that is fully used needs a round to pass them on. If they wait less,
 	// it is other work that fills the cores, and the pace shows only what was admitted. So up to twice that is.
-	lateness := longest.Seconds() / window.Seconds()
+	lateness, least := longest.Seconds()/window.Seconds(), 0.0
 	if s.Backlog { // on a shared machine it takes the cores as well, and would leave the gateway a pace below its load
-		lateness = 0
+		lateness, least = 0, admittedBefore/window.Seconds()/usedShare
 	}
 	// If they wait longer, that alone is no reason to admit less than the pace. A committee that was held up certifies
 	// several rounds at once, and under a load below the pace that backlog goes by itself. Under a higher one it would stay.
-	c.rate = max(pace/min((1+lateness)/2/usedShare, max(excess, 1)), minRate)
-	if s.Backlog { // few answers are final while the shard takes in what waited, so the pace says little
-		c.rate = max(c.rate, admittedBefore/window.Seconds()/usedShare)
-	}
+	c.rate = max(pace/min((1+lateness)/2/usedShare, max(excess, 1)), least, minRate)
 	c.strain = max(offered/window.Seconds()/c.rate, lateness)
 }

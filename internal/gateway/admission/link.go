@@ -33,6 +33,9 @@ const (
 	unusedRounds = 4
 	// Until the queue has gone, each round also leaves only drainShare of that, down to minLinkRate.
 	drainShare, minLinkRate = 0.02, 64
+	// If trips are still late after drainRounds of that, and phones no longer repeat, they are only
+	// further away. Refusing everyone would not end that, so such trips become the usual ones.
+	drainRounds = 4
 	// riseInRound is the most by which the rate rises, on an empty link with few refused.
 	// It is scaled by the share that is served, to the power crowdPower.
 	riseInRound, crowdPower = 0.75, 1.3
@@ -103,6 +106,9 @@ func (l *link) judge() moment {
 	flooded := !l.known && l.grownFor >= floodSigns && l.queue >= floodQueue && round.trips > max(minRepeats, round.admitted*lossyShare)
 	deep := l.known && queued && l.queue > deepQueue
 	l.fullFor = countWhile(queued && (flooded || deep || l.fullFor > 0) || rounds >= 1 && (lossy || l.known), l.fullFor)
+	if l.fullFor >= drainRounds*samples && round.repeats < lossyShare*round.trips {
+		clear(l.usual[:])
+	}
 	l.fall = laterFall
 	if deep {
 		l.fall = deepFall

@@ -101,3 +101,15 @@ func TestADeepQueueCutsAKnownRateAtOnce(t *testing.T) {
 		t.Errorf("a deep queue took the rate from %.0f only to %.0f", known, rate)
 	}
 }
+
+func TestALimitedLinkRecoversWhenItsNearPhonesLeave(t *testing.T) {
+	const near, far = 20 * time.Millisecond, 150 * time.Millisecond
+	o := observer{Controller: newController()}
+	o.carry(2, traffic{2000, 80, near})
+	o.carry(2, traffic{2000, 1000, 3 * near})
+	before := o.carry(1, traffic{2000, 80, near})
+	rate := o.carry(7, traffic{2000, 80, far})
+	if rate < before {
+		t.Errorf("7 s later, the rate has gone from %.0f to %.0f", before, rate)
+	}
+}
