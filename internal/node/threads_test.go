@@ -10,7 +10,7 @@ func TestThreadsComeAtOnceAndGoOnlyAfterSeveralRounds(t *testing.T) {
 	for _, step := range []struct {
 		what     string
 		periods  int
-		neededMs time.Duration
+		neededMs int
 		want     int
 	}{
 		{"idle", 1, 2, 1},
@@ -22,7 +22,7 @@ func TestThreadsComeAtOnceAndGoOnlyAfterSeveralRounds(t *testing.T) {
 	} {
 		var threads int
 		for range step.periods {
-			threads = box.shift(step.neededMs * time.Millisecond)
+			threads = box.shift(time.Duration(step.neededMs) * time.Millisecond)
 		}
 		if threads != step.want {
 			t.Errorf("%s: %d threads, want %d", step.what, threads, step.want)
