@@ -32,7 +32,11 @@ func (c *Certifier) candidatesGivenUp() bool {
 	for _, s := range nodes.Awaited(c.latestRound().Cut) {
 		shards = append(shards, s.Shard)
 	}
-	return len(shards) > 0 && roster.MostIn(nodes.Candidates(), shards)
+	if len(shards) == 0 {
+		return false
+	}
+	// A split or a growth may have changed the roster's candidates since. The lock and the cut still show what they were.
+	return nodes.MostCandidatesIn(shards, c.latestRound().Cut) || c.voter.State.Lock.Holders().MostIn(nodes, shards)
 }
 
 // needsOperator reports whether the operator may sequence: this seat honours a restart, and the replicas cannot have it certified.

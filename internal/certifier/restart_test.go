@@ -37,6 +37,19 @@ func TestTheOperatorSequencesOnlyARestartThatIsHonoured(t *testing.T) {
 	wantNo[ballot.Promised](r)
 }
 
+// The operator may have found that a locked round's leaves are lost, and a replica would certify it.
+func TestASplitLetsNoReplicaSequenceInTheOperatorsPlace(t *testing.T) {
+	r := newRig(t, Config{})
+	r.advance()
+	r.send(sequencer, r.certified())
+	r.Roster = r.Roster.Next()
+	r.Roster.SetRestart(roster.Restart{Replaces: 1, At: proof.Position{Term: 9, Index: 99}})
+	r.Split(1, 200) // so shard 0 has three of seven candidates, where it had three of five
+	r.Run(ballot.LeaseTime)
+	r.send(follower, new(r.signOpen(1, 2, 1)))
+	wantNo[ballot.Promised](r)
+}
+
 // Cuts never go back, so a thief of the operator's key could otherwise end a shard for good.
 func TestARestartThatLeavesNoRoomIsNotHonoured(t *testing.T) {
 	for _, at := range []proof.Position{{Term: math.MaxUint64, Index: 99}, {Term: 9, Index: math.MaxInt64}} {

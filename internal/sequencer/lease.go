@@ -110,7 +110,7 @@ func (s *Sequencer) unfitness(reachesHolders bool) string {
 }
 
 func (s *Sequencer) yield(why string) {
-	if now := s.env.Elapsed(); now >= s.lease.yieldUntil {
+	if now := s.env.Elapsed(); now >= s.lease.yieldUntil && s.candidate != nil {
 		s.env.Log.Info("offering the sequencer's lease to the other candidates", "why", why)
 		s.lease.yieldUntil = now + ballot.VacantFor
 	}

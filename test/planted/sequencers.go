@@ -25,6 +25,8 @@ var sequencerBugs = []bug{
 		by(sequencerFolder, "TestTheRecordDoesNotMoveToCandidatesThatHaveNotStarted"),
 	plant("upgrade-ignores-the-log", holdersFile, `(a.guide.Prepared != nil || a.readLog) && `, ``).
 		by(sequencerFolder, "TestARecordThatAnEarlierReleaseLoggedStopsTheSameFork"),
+	plant("a-split-ends-the-operators-turn", "internal/certifier/restart.go", `(shards, c.latestRound().Cut)`, `(shards, nil)`).
+		by("internal/certifier", "TestASplitLetsNoReplicaSequenceInTheOperatorsPlace"),
 
 	plant("candidates-all-of-one-shard", "internal/cluster/roster/candidates.go", `min(len(shards), MaxCandidates)`, `1`).in(sim.DestroyedShards),
 	plant("lease-outlasts-its-holder", leaseFile, `now >= l.until || `, ``).in(sim.DestroyedShards),

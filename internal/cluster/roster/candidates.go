@@ -3,6 +3,8 @@ package roster
 import (
 	"cmp"
 	"slices"
+
+	"keelstone.example/keelstone/proof"
 )
 
 // MaxCandidates bounds the replicas that may sequence.
@@ -50,6 +52,11 @@ func (r *Roster) Candidates() []Node {
 // IsCandidate reports whether the named node is among the Candidates.
 func (r *Roster) IsCandidate(name string) bool {
 	return slices.ContainsFunc(r.Candidates(), func(n Node) bool { return n.Name == name })
+}
+
+// MostCandidatesIn reports whether some shards have most candidates, or had before a split that a cut does not show yet.
+func (r *Roster) MostCandidatesIn(shards []uint16, cut proof.Cut) bool {
+	return MostIn(r.Candidates(), shards) || len(cut) > 0 && len(cut) < 3 && slices.Contains(shards, 0)
 }
 
 // MostIn reports whether some replicas would have no majority without these shards.

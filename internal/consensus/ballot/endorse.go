@@ -34,6 +34,13 @@ func (h Holders) Valid() bool {
 	return (len(h) == 1 || len(h) == 2) && !slices.ContainsFunc(h, impossible)
 }
 
+// MostIn reports whether either set would have no majority without some shards.
+func (h Holders) MostIn(r *roster.Roster, shards []uint16) bool {
+	return h.Valid() && slices.ContainsFunc(h, func(set []string) bool {
+		return roster.MostIn(slices.DeleteFunc(r.Aggregators(), func(n roster.Node) bool { return !slices.Contains(set, n.Name) }), shards)
+	})
+}
+
 // Holders returns those that p's endorsement names, if it has one.
 func (p *Prepared) Holders() Holders {
 	if p == nil || p.Endorsement == nil {

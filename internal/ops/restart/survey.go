@@ -153,12 +153,9 @@ func (s *survey) paused() bool {
 // the rounds have stopped, and they have most of the holders that three seats' locks name. An earlier release's name shard 0.
 func (s *survey) stoppedWithout(shards []uint16) bool {
 	nodes := s.env.Roster()
-	lost := func(set []string) bool {
-		return roster.MostIn(slices.DeleteFunc(slices.Clone(nodes.Aggregators()), func(n roster.Node) bool { return !slices.Contains(set, n.Name) }), shards)
-	}
-	return roster.MostIn(nodes.Candidates(), shards) || s.paused() && s.saying(func(k *certifier.Knowledge) bool {
+	return nodes.MostCandidatesIn(shards, s.latest.Cut) || s.paused() && s.saying(func(k *certifier.Knowledge) bool {
 		holders := k.Lock.Holders()
-		return holders == nil && slices.Contains(shards, 0) || holders.Valid() && slices.ContainsFunc(holders, lost)
+		return holders == nil && slices.Contains(shards, 0) || holders.MostIn(nodes, shards)
 	}).Blocking()
 }
 
