@@ -1,5 +1,7 @@
 # A replica asks the seats before it says "not pending"
 
+The question has since moved [into the gateway's poll](marks-in-the-poll.md).
+
 **Problem.** A replica took `pending` from its own marked log, which a follower has later than the client has its acceptance, and a replica that is cut off
 [may never have](bugs/unspent-without-pending.md). The simulation counted the misses.
 

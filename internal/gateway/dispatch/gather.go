@@ -10,7 +10,7 @@ import "time"
 const (
 	// fullBatch spends leave without waiting for the beat. Their message costs little for each, and at a
 	// high rate a whole gap's spends would come to the leader, and their proofs back, in one burst.
-	fullBatch = 256
+	fullBatch = 128
 	// Spends are sent to arrive this long before their beat, and a further share of its gap.
 	// One that is late waits for the next beat, so the long gaps leave more room.
 	// The times are rounded to it, so that shards whose beats are close share a wake-up.

@@ -7,7 +7,7 @@ import (
 
 // send starts a new try.
 func (d *Dispatcher) send(r *request, rt *route, p *pipe) {
-	if r.tried() {
+	if r.tried() && r.minIndex == 0 { // a replica that is a moment behind the seats has lost nothing
 		d.meter.Resent()
 	}
 	r.nextTry()
