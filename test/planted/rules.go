@@ -80,7 +80,9 @@ var admissionRules = []bug{
 		by(flowFolder, "TestGatewaysRefuseAFloodAndTheLeaderNone"),
 	without("shard-settling", bucketFile, `c.bucket.credit += float64(paid - weight)`, ``).
 		by(shardFolder, "TestForgeriesAndReplaysUseUpNoneOfTheRate"),
-	without("shard-share", shareFile, `s.parts = leader.share`, ``).under("shard-surge-10x"),
+	without("shard-share", shareFile, `s.parts = leader.Share(now)`, ``).under("shard-surge-10x"),
+	without("shard-crowd", flowFolder+"/catchup.go", `c.crowd.tooBig = true`, ``).by(flowFolder, "TestOnlyTheCrowdOfALongPauseLosesTheExcuse"),
+	without("dispatch-swamped-leader", shareFile, `r.Leader && r.unanswered`, `false && r.unanswered`).under("another-callers-lookups"),
 	without("shard-share-of-lookups", shareFile, `s.lookupTook > idleLookup && `, `false && `).under("shard-surge-with-reads"),
 	without("shard-followers-told", loadFile, `if notice.Followers {`, `if false {`).by(shardFolder, "TestFollowersKnowOfAFloodOnlyWhileSpendsAreRefused"),
 	without("shard-late-screening-shed", arrivalsFile, `q.oldest(now) > flow.ScreeningLimit`, `now < 0`).
@@ -97,6 +99,8 @@ var admissionRules = []bug{
 
 var gatewayRules = []bug{
 	without("gateway-wait-for-a-core", gatewayFile, `min(c.signs.Requests, s.Requests)`, `0`).under("gateway-forgeries"),
+	without("gateway-steady-load-waits", gatewayFile, `c.reading -= stallSigns * c.Interval()`, ``).
+		by(gatewayFolder, "TestAWaitToBeReadRefusesARisingLoadAndNotASteadyOne"),
 	without("gateway-unsent-bytes", gatewayFile, `unsent.Seconds()/`, `0/`).under("gateway-link-surge"),
 	without("gateway-rate", gatewayFile, `c.cores.charge(now, states)`, ``).under("gateway-surge-2x"),
 	without("gateway-memory", gatewayFile, `1 + (c.signs.Memory-0.75)/0.2`, `0`).

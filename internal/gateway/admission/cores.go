@@ -35,8 +35,8 @@ const (
 	stallSigns = samples / 2
 	// usedShare of the pace is admitted when answers wait a whole round. The rest works off the queue.
 	usedShare = 0.9
-	// clearlyMore is beyond what a steady load varies by from round to round.
-	clearlyMore = 1.25
+	// clearlyMore is beyond what a steady load varies by from round to round, with the polls of impatient clients.
+	clearlyMore = 1.5
 )
 
 // limited reports whether there is a rate, or the queue that may bring one.

@@ -43,12 +43,16 @@ func (in *Intake) Observe(signs admission.Signs) {
 
 func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 	requests, answers := in.dispatchers.behind(now)
+	backlog := in.view.CatchingUp()
+	if backlog { // its overdue proofs go first, and refusals would have clients hold back for seconds after those had gone
+		requests = 0
+	}
 	return admission.Signs{
 		Requests:     max(carriers.Reading, requests),
 		Answers:      answers + carriers.Answering,
 		Memory:       max(carriers.Memory, float64(in.Pending())/maxPending),
 		ShardsRefuse: in.view.ShardsRefuse(now),
-		Backlog:      in.view.CatchingUp(),
+		Backlog:      backlog,
 		Finished:     in.finished.Load() - int64(carriers.Unsent),
 	}
 }

@@ -104,3 +104,23 @@ func TestOnlyAQuietShardMakesAbsenceProofsAsItCatchesUp(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheCrowdOfALongPauseLosesTheExcuse(t *testing.T) {
+	for name, c := range map[string]struct {
+		refused int
+		wait    time.Duration
+		cut     bool
+	}{
+		"a short pause":        {10_000, 4 * time.Second, false},
+		"a long one":           {50_000, 4 * time.Second, true},
+		"a long one with room": {50_000, time.Second, false},
+	} {
+		leader := busy()
+		leader.gauges.NoteOutage(10*time.Second, time.Second, start)
+		leader.NoteRefused(c.refused, start)
+		v := leader.Review(Load{Log: c.wait}, start)
+		if cut := v.Rate < 10_000; cut != c.cut || leader.PutsOff(start) == c.cut {
+			t.Errorf("%s: %+v, and putting off is %v", name, v, leader.PutsOff(start))
+		}
+	}
+}
