@@ -38,11 +38,11 @@ func keepBeats(n *gatewaytest.Network) *[]submitted {
 func TestSpendsLeaveJustBeforeTheirLeadersBeats(t *testing.T) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		got := keepBeats(n)
-		for tag := range uint64(995) {
+		for tag := range uint64(498) { // too few to fill a batch in any gap
 			term.send(spendRequest(tag, inFirstRange(n, tag)))
-			time.Sleep(time.Millisecond)
+			time.Sleep(2 * time.Millisecond)
 		}
-		time.Sleep(5 * time.Millisecond)
+		time.Sleep(4 * time.Millisecond)
 		n.Do(func() {
 			spends := 0
 			for _, m := range *got {
@@ -50,7 +50,7 @@ func TestSpendsLeaveJustBeforeTheirLeadersBeats(t *testing.T) {
 					t.Errorf("%d spends left %v before a beat", len(m.Tags), m.early)
 				}
 			}
-			if len(*got) != 9 || spends != 995 {
+			if len(*got) != 9 || spends != 498 {
 				t.Errorf("%d messages had brought %d spends by the cut-off", len(*got), spends)
 			}
 		})
@@ -63,12 +63,12 @@ func TestAFullBatchAndAWaitingCallerWaitForNoBeat(t *testing.T) {
 		defer transport.CloseIdleConnections()
 		got, began := keepBeats(n), time.Now()
 		post(t, transport, base+"Spend", "", spendJSON(n.Spend("voucher", "bob"), `,"return_accepted":true`))
-		for tag := range uint64(256) {
+		for tag := range uint64(128) {
 			term.send(spendRequest(tag, inFirstRange(n, tag)))
 		}
 		time.Sleep(50*time.Millisecond - time.Since(began))
 		n.Do(func() {
-			if m := *got; time.Since(began) > 50*time.Millisecond || len(m) != 2 || !m[0].Prompt || m[1].Prompt || len(m[1].Tags) != 256 {
+			if m := *got; time.Since(began) > 50*time.Millisecond || len(m) != 2 || !m[0].Prompt || m[1].Prompt || len(m[1].Tags) != 128 {
 				t.Errorf("after %v, the leaders have %+v", time.Since(began), m)
 			}
 		})
