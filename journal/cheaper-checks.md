@@ -38,6 +38,8 @@ The aim was 0.65 of the fifth release's processor time on one shard. A profile o
 
 They are 64 bytes a spend to nine nodes, a tenth more than the 5.9 KB that nodes exchanged. Sending them takes about 1 µs in all, and they save 6 with IFMA and 19 with AVX2. But the leader's link is a shard's first ceiling, and bytes between sites cost far more than that time. So they go only to nodes in the leader's site. **A network in four sites gets about a fifth of this gain.**
 
+The bytes also hurt where a link is too narrow. On a simulated link a third of what 1,000 spends a second need, the longest wait over twelve seeds rose from 1.6–2.2 s to 2.1–2.7 s. So entries of under 256 spends go without. That rule came after the measurements below. A busy shard on a failing link still sends the extra tenth.
+
 Half the bytes would do in principle: x is a fraction of two 128-bit numbers, and the denominator gives the numerator by an integer square root. By estimate, finding the fraction and two batched inversions cost most of the gain. It was not built. Nor were coordinates for P-256, which the default mix lacks.
 
 **Karatsuba.** We had counted AVX2's multiplications, but each also loaded a vector, and the processor loads two a cycle while it computes four. The even and the odd digits are each a five-digit number, whose product fits in the registers. An addition of points went from 616–620 ns to 509–513 (medians).

@@ -52,7 +52,7 @@ func TestOnlyNodesInTheLeadersSiteGetTheXsOfWhatItLogged(t *testing.T) {
 			t.Errorf("%s got %d bytes of xs, which are not the %d wanted", p.To.Name, len(*xs), len(want))
 		}
 	}
-	spends := n.fresh(60)
+	spends := n.fresh(300)
 	spends[0][proof.SpendPayloadOffset]++ // so that the entry's slots are not the batch's
 	n.expect(wire.Bound, n.submit(spends...)[1:])
 	if len(sentTo) != roster.Seats+2 {

@@ -78,8 +78,17 @@ func (e *Entry) SetXs(xs *[sigcheck.XsSize]byte) {
 	e.xs = append(append(e.xs, make([]byte, unknown)...), xs[:]...)
 }
 
+// minXsEntry is the fewest spends whose xs are sent. They trade bytes for processor time, of
+// which a shard with smaller entries has plenty, while its link may still be narrow.
+const minXsEntry = 256
+
 // Xs returns what sigcheck.SpendsGivenXs takes with Spends.
-func (e *Entry) Xs() []byte { return e.xs }
+func (e *Entry) Xs() []byte {
+	if len(e.Leaves) < minXsEntry {
+		return nil
+	}
+	return e.xs
+}
 
 // NewRecord returns an entry that holds a record of the sequencer's.
 func NewRecord(record []byte) *Entry {

@@ -85,7 +85,7 @@ func (l *Ledger) Weigh(entries []*Entry) (weight int) {
 // Propose appends an entry to the log, if the log takes it. Once it is marked it
 // joins the tail with no reading or parsing, and then marked, if not nil, is called.
 func (l *Ledger) Propose(e *Entry, marked func()) bool {
-	at, ok := l.cfg.Log.ProposeAided(e.data, e.xs)
+	at, ok := l.cfg.Log.ProposeAided(e.data, e.Xs())
 	if !ok {
 		return false
 	}
