@@ -46,8 +46,9 @@ func TestOnlyAGatewayThatIsInTouchSaysUnspentOrNotCertified(t *testing.T) {
 		"aggregator-0-2 certifier-0 certifier-1 aggregator-1-0 aggregator-1-1":       {false, false, false},
 		"aggregator-0-2 certifier-0 certifier-1 certifier-2":                         {false, true, true}, // one of them may be faulty
 		"aggregator-0-2 certifier-0 certifier-1 certifier-2 certifier-3 certifier-4": {true, true, true},
-		"aggregator-0-2 aggregator-0-0":                                              {false, false, true}, // only seats can confirm
-		"aggregator-0-2 aggregator-0-1":                                              {false, false, true}, // their leader may have finished a round
+		"aggregator-0-2 aggregator-0-0":                                              {false, false, false}, // rounds can go on without a few candidates
+		"aggregator-0-2 aggregator-0-0 aggregator-1-0 aggregator-1-1":                {false, false, true},  // only seats can confirm
+		"aggregator-0-2 aggregator-0-1 aggregator-1-0 aggregator-1-1":                {false, false, true},  // their leader may have finished a round
 	} {
 		inTouch := want.inTouch
 		bubble.Run(t, heard, func(t *testing.T) {
