@@ -10,6 +10,8 @@ const (
 var catchUpRules = []bug{
 	without("outage-of-rounds", pulseFile, `r.gauges.NoteOutage(late, round, now)`, `_ = late`).
 		by(shardFolder, "TestAPausedLeaderChecksOnlyTheSpendsThatItCannotCallNotLogged"),
+	without("outage-of-the-lead", "internal/shard/loading.go", `r.log.TakeVacancy()`, `0`).
+		by(shardFolder, "TestTheSuccessorOfASilentLeaderIsCatchingUp"),
 	without("outage-of-seats", catchUpFile, `c.gauges.NoteOutage(silence, c.round, now)`, ``).under("outage-of-one-shard"),
 	without("outage-of-a-split", pulseFile, `r.gauges.NoteOutage(round, round, now)`, ``).under("slower-split"),
 	without("outage-restarts-the-waits", catchUpFile, `c.silentAt = now`, ``).under("outage-far-below-capacity"),
