@@ -70,6 +70,10 @@ var steps = map[string]step{
 	"import":      {"init --import of -rows rows, beside the network", importList},
 	"idle":        {"let rounds pass for -duration", idle},
 
+	"phones":          {"the gateways' time for a spend, with four in five from phones; only phones' steps may follow", phones},
+	"phones-datagram": {"the same, with all by datagram", phonesByDatagram},
+	"phones-https":    {"the same, with all by HTTPS, at a tenth of -rate", phonesByHTTPS},
+
 	"bursts":          {"short bursts of twice -rate, with reads and replays of old states", bursts},
 	"mix":             {"bursts, uploads and reads as -seed draws them; another mix each time it is named", drawnMix},
 	"old-states":      {"two thirds of -rate, beside two fifths of it in lookups of old states", oldStates},
