@@ -190,6 +190,9 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	if e.sites {
 		e.checkSiteLosses(history)
 	}
+	if e.wallets > 0 {
+		e.checkPending(wallets)
+	}
 	e.checkSpells(benchReport)
 	e.checkExpiries()
 	e.checkUnknown()

@@ -70,7 +70,9 @@ func (e *episode) cutSequencer(ways []string) {
 	cutting(ways, from)(hindered)
 	began := time.Now()
 	e.Await("another replica to sequence", func() bool { return e.Sequencer() != hindered })
-	if took := time.Since(began); took > moveLimit {
+	took := time.Since(began)
+	e.logf("the lease moved after %v", took)
+	if took > moveLimit {
 		e.Fatalf("%s kept the lease for %v", hindered.Name, took)
 	}
 	e.throughout(deadlineRounds*e.probes.network.RoundLength, hindered.Name+" does not sequence", func() bool { return e.Sequencer() != hindered })

@@ -102,7 +102,7 @@ func main() {
 	flag.BoolVar(&s.sites, "sites", false, "play the loss of each of four sites instead, and fail if spends are refused or late")
 	flag.BoolVar(&s.strict, "strict", known.Strict(), "allow nothing for the known issues, as STRICT=1 does; it is expected to fail")
 	flag.BoolVar(&s.powerCuts, "power-cuts", false, "play losses of power that destroy a shard instead; it implies --archive")
-	flag.IntVar(&s.wallets, "wallets", 0, "add this many wallets with last rounds and bad links, and give bench phones and P-256 owners")
+	flag.IntVar(&s.wallets, "wallets", 0, "add this many wallets with last rounds and bad links, as many tills that require pending, and give bench phones and P-256 owners")
 	flag.BoolVar(&s.archive, "archive", false, "archive each network, and have a mirror check all of it")
 	flag.BoolVar(&s.checkers, "checkers", false, "give each seat two checker processes, and add their scenarios")
 	flag.Float64Var(&s.rate, "rate", 300, "spends a second on each network")

@@ -39,7 +39,7 @@ func forEach(name string, targetNames []string, run func(*episode, []*node)) {
 	}
 }
 
-// anyShard favours shard 0, whose leader is the sequencer.
+// anyShard favours shard 0, which has the first sequencer.
 func (e *episode) anyShard() int { return max(0, e.rng.IntN(e.Shards()+1)-1) }
 
 func (e *episode) allShards() (all []int) {

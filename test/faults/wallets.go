@@ -35,6 +35,7 @@ type wallets struct {
 	network proof.Hash
 	newest  atomic.Uint64 // round that any has seen
 	lastID  atomic.Uint64
+	pending atomic.Uint64 // answers to tills that said so
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
@@ -42,6 +43,8 @@ type wallets struct {
 	file    *os.File
 	history *bufio.Writer // keeps its first error for stop
 	written map[uint64]proof.Header
+
+	omissions []omission
 }
 
 type event = map[string]any
@@ -70,6 +73,7 @@ func startWallets(e *episode) *wallets {
 				w.handOver(c, owner)
 			}
 		})
+		w.startTill(ctx, e)
 	}
 	return w
 }
@@ -106,7 +110,7 @@ func (w *wallets) handOver(c *client.Client, owner crypto.Signer) {
 	case 1:
 		w.spend(c, "retry", w.sign(owner, source, spend.Payload))
 	default:
-		w.lookUp(c, spend.StateID())
+		w.lookUp(c, spend.StateID(), w.newest.Load())
 	}
 }
 
@@ -130,11 +134,12 @@ func (w *wallets) spend(c *client.Client, kind string, spend proof.SignedSpend) 
 	w.recordResult(c, id, result)
 }
 
-func (w *wallets) lookUp(c *client.Client, state proof.Hash) {
-	id, minRound := w.lastID.Add(1), w.newest.Load()
+func (w *wallets) lookUp(c *client.Client, state proof.Hash, minRound uint64) client.Result {
+	id := w.lastID.Add(1)
 	w.record(event{"event": "send", "id": id, "kind": "lookup_recent", "state_id": state, "min_round": minRound})
 	result, _ := c.Lookup(context.Background(), state, minRound) // as above
 	w.recordResult(c, id, result)
+	return result
 }
 
 func (w *wallets) recordResult(c *client.Client, id uint64, r client.Result) {
