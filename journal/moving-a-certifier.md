@@ -58,7 +58,7 @@ They are in `internal/certifier/tenure`. The roster gives each certifier an *ins
 
 Each certifier sends six requests every 2.5 s, so the committee has 34 more small messages a second, with no signature or sync. None is on a round's path.
 
-A certifier that reaches fewer than four peers for 20 s now stops signing, even if the sequencer reaches it. So with two seats down, a lasting cut between two of the other five pauses rounds. It already needed four peers to start.
+At first a certifier had to reach four peers itself, so with two seats down, a lasting cut between two of the other five paused rounds. Grants now [go through the candidates too](reviews/leases.md#a-lease-without-links-between-seats).
 
 ## Limits
 

@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
@@ -96,6 +97,10 @@ func (c *Candidate) Handle(from roster.Node, m any) bool {
 		c.holder.whenLoaded(func() { c.onRead(from.Name, m) })
 	case *Write:
 		c.holder.whenLoaded(func() { c.onWrite(from.Name, m) })
+	case *wire.SeatRelay:
+		if to, _ := c.env.Roster().Node(m.To); from.Name == m.From && to.Role == roster.Certifier {
+			c.env.Send(m.To, m)
+		}
 	default:
 		return c.sequencer != nil && c.sequencer.Handle(from, m)
 	}

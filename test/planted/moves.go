@@ -2,11 +2,14 @@ package main
 
 import "keelstone.example/keelstone/test/sim"
 
-const tenureFile = "internal/certifier/tenure/tenure.go"
+const (
+	tenureFile    = "internal/certifier/tenure/tenure.go"
+	seatRelayFile = "internal/certifier/tenure/relay.go"
+)
 
 func (b bug) byTenure(test string) bug { return b.by("internal/certifier/tenure", test) }
 
-// moveBugs let two instances of one certifier sign.
+// moveBugs let two instances of one certifier sign, or none.
 var moveBugs = []bug{
 	plant("old-instance-votes-without-a-lease", "internal/certifier/certifier.go", `c.seated && c.tenure.Held()`, `c.seated`).in(sim.MovedSeats),
 	plant("old-instance-marks-without-a-lease", "internal/certifier/certifier.go", `c.tenure.Held() && c.registry`, `c.registry`).in(sim.MovedSeats),
@@ -17,4 +20,9 @@ var moveBugs = []bug{
 	plant("new-instances-admit-each-other", tenureFile, `t.admitted && isApproved`, `isApproved`).byTenure("TestTwoNewInstancesDoNotAdmitEachOther"),
 	plant("grants-look-only-at-the-askers-seat", tenureFile, `n.Instance < approved[n.Index] && n.Index != from.Index`, `n.Index != from.Index`).
 		byTenure("TestOldInstancesOfTwoMovesDoNotKeepEachOtherSigning"),
+	plant("candidates-relay-no-grants", "internal/sequencer/candidate.go", `from.Name == m.From &&`, `false &&`).in(sim.PartedSeats),
+	plant("relayed-grant-serves-any-seat", seatRelayFile, `[]roster.Move{from, to}`, `[]roster.Move{from}`).
+		byTenure("TestARelayedGrantCountsOnlyWhereAConnectionWould"),
+	plant("relayed-grant-of-any-instance", seatRelayFile, `end.Key, end.Instance)`, `end.Key, 0)`).
+		byTenure("TestARelayedGrantCountsOnlyWhereAConnectionWould"),
 }

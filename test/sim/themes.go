@@ -40,6 +40,7 @@ const (
 	HiddenRounds    = 47 * themeSeeds
 	RestoredSeats   = 49 * themeSeeds
 	MovedSeats      = 55 * themeSeeds
+	PartedSeats     = 59 * themeSeeds
 	LostSites       = 54 * themeSeeds
 
 	Duels              = 50 * themeSeeds
@@ -143,6 +144,7 @@ var themes = map[uint64][]func(*run){
 	LostSlices:     {(*run).loseLeadersSlices},
 	RestoredSeats:  {(*run).forgetRounds, (*run).forgetEntries, (*run).forgetEntries, (*run).forgetEntries, (*run).handOver, (*run).reorderMessages},
 	MovedSeats:     nil, // one story: see planMovedSeat
+	PartedSeats:    nil, // and planPartedSeats
 	Forgeries:      {(*run).duplicateMessages},
 	ThinQuorums:    {(*run).isolateCertifier, (*run).duplicateMessages},
 	Replays: {

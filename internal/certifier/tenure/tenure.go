@@ -5,7 +5,7 @@
 // signatures apart, so together they would be a third liar. Four rules prevent that:
 //
 //  1. A certifier signs only under a lease: four other sitting seats have each granted
-//     a request that it sent within the last [Lease].
+//     a request that it sent within the last [Lease], directly or through a replica (relay.go).
 //  2. A seat whose operator has approved a move grants nothing to a certifier whose roster lacks that move.
 //  3. It admits the new instance once its last such grant has run out, if it is admitted itself.
 //  4. A new instance signs nothing until five other sitting seats have admitted it.
@@ -88,8 +88,11 @@ type Tenure struct {
 	committee func() proof.Committee
 	changed   func()
 
+	self           roster.Move // as at the start, since a later roster may list its successor
 	nonce          uint64
 	askedAt        time.Duration
+	relayedAt      time.Duration
+	relays         *loop.Spacer
 	admitted, held bool // held is what Held said when changed was last called
 	lapsed         bool // it had a lease, and has none now
 	grants         [roster.Seats]heldGrant
@@ -127,6 +130,8 @@ func Start(env loop.Env, cfg Config, committee func() proof.Committee, changed f
 		cfg.Approved = func() []roster.Move { return nil }
 	}
 	t := &Tenure{env: env, cfg: cfg, committee: committee, changed: changed, nonce: env.Rand().Uint64(), admitted: cfg.Admit == nil}
+	self, _ := env.Roster().Node(env.Name)
+	t.self, t.relayedAt, t.relays = self.Move(), env.Elapsed(), loop.NewSpacer(relayEvery/4)
 	t.ask()
 	return t
 }
@@ -165,7 +170,11 @@ func (t *Tenure) Tick() {
 func (t *Tenure) Handle(from roster.Node, m any) bool {
 	switch m := m.(type) {
 	case *Request:
-		t.onRequest(from, m)
+		if grant := t.grant(from, m); grant != nil {
+			t.env.Send(from.Name, grant)
+		}
+	case *wire.SeatRelay:
+		t.onRelay(from, m)
 	case *Grant:
 		t.onGrant(from, m)
 	default:
@@ -183,9 +192,11 @@ func (t *Tenure) ask() {
 		m.Instances[n.Index] = n.Instance
 	}
 	loop.Broadcast(t.env, roster.Except(seats, t.env.Name), m)
+	t.askByRelay(m)
 }
 
-func (t *Tenure) onRequest(from roster.Node, m *Request) {
+// grant returns the answer to a request, or nil if it is refused.
+func (t *Tenure) grant(from roster.Node, m *Request) *Grant {
 	seats, approved := t.env.Roster().Certifiers(), [roster.Seats]uint64{}
 	for _, move := range t.cfg.Approved() {
 		if proof.PublicKey(seats[move.Seat].Key) == move.Key {
@@ -196,7 +207,7 @@ func (t *Tenure) onRequest(from roster.Node, m *Request) {
 		// A rotation of the operator's key can take a move out of every roster. That must stop no other seat.
 		undone := n.Instance < approved[n.Index] && n.Index != from.Index
 		if m.Instances[n.Index] < approved[n.Index] && !undone {
-			return
+			return nil
 		}
 	}
 	now := t.env.Elapsed()
@@ -205,7 +216,7 @@ func (t *Tenure) onRequest(from roster.Node, m *Request) {
 	}
 	last := t.granted[from.Index]
 	isApproved := m.Instances[from.Index] == approved[from.Index] && last.instance == approved[from.Index]
-	t.env.Send(from.Name, &Grant{m.Nonce, m.Sent, t.admitted && isApproved && now-last.earlierAt >= Lapse})
+	return &Grant{m.Nonce, m.Sent, t.admitted && isApproved && now-last.earlierAt >= Lapse}
 }
 
 func (t *Tenure) onGrant(from roster.Node, m *Grant) {

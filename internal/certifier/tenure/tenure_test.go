@@ -26,6 +26,7 @@ type rig struct {
 	sitting proof.Committee
 	first   []*instance // by seat
 	all     []*instance
+	relay   *simloop.Node
 }
 
 func newRig(t *testing.T) *rig {
@@ -35,6 +36,7 @@ func newRig(t *testing.T) *rig {
 		r.first = append(r.first, r.start(seat))
 	}
 	r.addLiars()
+	r.addRelay()
 	r.run(time.Minute)
 	return r
 }

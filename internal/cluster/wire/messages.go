@@ -142,6 +142,7 @@ var messages = []listing{
 	// One instance of each certifier at a time.
 	{190, "tenure.Request", Control, from{certifier}},
 	{191, "tenure.Grant", Control, from{certifier}},
+	{192, "wire.SeatRelay", Control, from{certifier, aggregator}},
 
 	// Keeping nodes that have gone back in time from certifying old rounds again.
 	{120, "rollback.Request", Control, from{certifier, aggregator, operator}},
