@@ -119,7 +119,7 @@ func TestSmallDamageToAnyFileIsMended(t *testing.T) {
 							n.restartAndKeep(node)
 							n.until("there is a leader", n.open)
 						}
-						bound = append(bound, n.certify(1, 60)[:5]...) // several blocks, as a file with no readable one counts as a failed disk
+						bound = append(bound, n.certify(1, 5)...)
 						round := n.round
 						n.until(fmt.Sprintf("%s works after damage to %s at %d", node.Name, name, at), func() bool { return n.works(node, round) })
 						if r := n.replica(node.Name); r != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"path"
 	"slices"
 	"sync"
 	"syscall"
@@ -21,7 +22,7 @@ var ErrSyncFailed = errors.New("a sync failed, so check the disk and restart the
 //     that fail every checksum. So the node goes on, and looks for another copy.
 //   - No room. A full disk and a spent quota both match ErrFull, and can be waited out.
 //   - Anything else stops the node. That includes every failed sync, and failed reads
-//     when the rest of the file cannot be read either.
+//     when nothing else can be read of a large file, or of a small file's folder.
 //
 // No probe can tell a bad sector from an error that will pass. So a store keeps what
 // it cannot read until it holds a verified copy, and Guard never writes over it by itself.
@@ -71,7 +72,7 @@ func (g guardedFS) open(open func(string) (File, error), name string) (File, err
 	if err != nil {
 		return nil, quotaAsFull(err)
 	}
-	return &guardedFile{File: f, name: name, log: g.log}, nil
+	return &guardedFile{File: f, fs: g.FS, name: name, log: g.log}, nil
 }
 
 func (g guardedFS) Create(name string) (File, error)       { return g.open(g.FS.Create, name) }
@@ -84,6 +85,7 @@ func (g guardedFS) SyncDir(dir string) error               { return syncError(g.
 
 type guardedFile struct {
 	File
+	fs   FS
 	name string
 	log  *slog.Logger
 	bad  sync.Map // the offsets of blocks that were found unreadable, until a write to a part of them
@@ -142,7 +144,11 @@ func (f *guardedFile) tryBlock(block []byte, at int64) error {
 	return err
 }
 
-// readsElsewhere reports whether the disk gives some other block of the file, if there is
+// fewBlocks is how many failed probes bad sectors may explain. The probes double their distance,
+// so they reach this many in a file with some tens of KiB written.
+const fewBlocks = 4
+
+// readsElsewhere reports whether the disk gives some other block, if the file has
 // one. Zeros prove nothing: a file system makes them up for space that was never written.
 func (f *guardedFile) readsElsewhere(scratch []byte, failed, size int64) bool {
 	f.DropCache() // the page cache would answer for a dead disk
@@ -163,7 +169,25 @@ func (f *guardedFile) readsElsewhere(scratch []byte, failed, size int64) bool {
 			return true
 		}
 	}
-	return failures <= min(blank, 1) // so little was written that bad sectors may cover it all
+	// So little may have been written that bad sectors cover it all.
+	return failures <= min(blank, 1) || failures <= fewBlocks && f.readsNextDoor(scratch)
+}
+
+// readsNextDoor reports whether the disk gives the first block of another file in the folder.
+func (f *guardedFile) readsNextDoor(scratch []byte) bool {
+	dir := path.Dir(f.name)
+	names, _ := f.fs.List(dir) // a folder that cannot be listed shows no working disk
+	names = slices.DeleteFunc(names, func(name string) bool { return name == path.Base(f.name) })
+	return slices.ContainsFunc(names, func(name string) bool {
+		other, err := f.fs.Open(path.Join(dir, name))
+		if err != nil {
+			return false
+		}
+		defer other.Close()
+		other.DropCache()
+		n, err := other.ReadAt(scratch, 0)
+		return (err == nil || errors.Is(err, io.EOF)) && !allZero(scratch[:n])
+	})
 }
 
 func allZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }

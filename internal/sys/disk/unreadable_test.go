@@ -18,6 +18,24 @@ func TestReservedSpaceDoesNotMakeAnOutageLookLikeABadSector(t *testing.T) {
 	}
 }
 
+func TestOtherFilesTellBadSectorsAllOverASmallFileFromAFailedDisk(t *testing.T) {
+	for _, c := range []struct {
+		blocks           int
+		diskFails, stops bool
+	}{{3, false, false}, {4, false, false}, {4, true, true}, {200, false, true}} {
+		fs := NewMem()
+		put(t, fs, "f", bytes.Repeat([]byte{7}, c.blocks*Align))
+		put(t, fs, "written", []byte{7})
+		must(t, put(t, fs, "spare", nil).Preallocate(Align))
+		fs.FailReads(func(name string, _ int64) bool { return name == "f" || c.diskFails })
+		f, err := guard(fs).Open("f")
+		must(t, err)
+		if got, err := ReadAll(f); errors.Is(err, syscall.EIO) != c.stops || HasUnreadable(got) == c.stops {
+			t.Errorf("%+v: the read gave %v", c, err)
+		}
+	}
+}
+
 func TestAnAppendNeverWritesOffABlockThatCannotBeRead(t *testing.T) {
 	fs := NewMem()
 	put(t, fs, "f", []byte("first"))
