@@ -51,9 +51,12 @@ func newRig(t testing.TB, cfg Config) *rig {
 	r.epoch, r.base = ballot.CurrentEpoch(r.Network, nil), ballot.Prepared{Block: r.Genesis}
 	for _, n := range r.Roster.Aggregators() {
 		r.AddStub(n.Name, func(from roster.Node, m any) {
-			_, call := m.(*ballot.Vacant)
-			if _, hint := m.(*wire.Disconnected); from.Name == subject && !hint && !call {
-				r.heard = append(r.heard, m)
+			switch m.(type) {
+			case *ballot.Vacant, *wire.SeatRelay, *wire.Disconnected: // which answer nothing that a test asks
+			default:
+				if from.Name == subject {
+					r.heard = append(r.heard, m)
+				}
 			}
 		})
 	}
