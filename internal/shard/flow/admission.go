@@ -113,7 +113,7 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	if v.Bottleneck != NoBottleneck {
 		c.behindAt = now
 	}
-	c.endCatchingUp(load.Uncertified, now)
+	c.endCatchingUp(load, round, now)
 	c.judgeCrowd(furthest / round)
 	excuse := c.excuse(now).Seconds()
 	if furthest <= excuse {

@@ -57,8 +57,12 @@ func (c *Controller) CatchingUp(now time.Duration) bool { return c.gauges.Catchi
 
 // endCatchingUp ends the state early, once no stage is behind and all that was logged while one was has been certified.
 // That must have lasted as long as the excuse, since the gateways still have the proofs to pass on, and they read this state too.
-func (c *Controller) endCatchingUp(uncertified, now time.Duration) {
-	if up := &c.gauges.catchUp; now-max(up.ended, c.behindAt) > max(uncertified, c.gauges.Excuse(now)) {
+// One quick step can make a long queue seem short, so here it is measured against what the shard usually gets through.
+func (c *Controller) endCatchingUp(load Load, round float64, now time.Duration) {
+	if float64(load.Queued) > floodWait*round*c.usual(now) {
+		c.queuedAt = now
+	}
+	if up := &c.gauges.catchUp; now-max(up.ended, c.behindAt, c.queuedAt) > max(load.Uncertified, c.gauges.Excuse(now)) {
 		up.excuse = 0
 	}
 	if !c.CatchingUp(now) {

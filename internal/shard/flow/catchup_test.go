@@ -124,3 +124,14 @@ func TestOnlyTheCrowdOfALongPauseLosesTheExcuse(t *testing.T) {
 		}
 	}
 }
+
+func TestQuickStepsDoNotEndCatchingUpWhileARoundOfSpendsWaits(t *testing.T) {
+	c := afterOutage(time.Minute)
+	load := Load{Queued: int(1.5 * c.usual(start))}
+	for now := start; now < start+10*time.Second; now += PulseEvery {
+		reviewed(c, load, now, now)
+		if c.behindAt != 0 || !c.CatchingUp(now) {
+			t.Fatalf("after %v it was last behind at %v, and catching up is %v", now-start, c.behindAt, c.CatchingUp(now))
+		}
+	}
+}

@@ -22,6 +22,7 @@ type Controller struct {
 
 	silentAt      time.Duration // five seats last were
 	behindAt      time.Duration // a stage last was
+	queuedAt      time.Duration // most of a round's usual spends last waited for a step
 	strainedSince time.Duration // memory has been short, with no backlog; 0 if it is not
 }
 

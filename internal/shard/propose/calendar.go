@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
 )
@@ -23,6 +24,9 @@ type Calendar struct {
 	closesAt  time.Duration // when its ClosesIn ends
 	// earlier has the shard's cuts in the rounds before the agenda's certified one, oldest first.
 	earlier []proof.Position
+	// closed is when the latest rounds were heard to close, newest first.
+	closed [ballot.MaxAncestors + 2]time.Duration
+	held   bool // the newest of those closes was held up
 }
 
 // Take keeps an agenda, and reports whether it did.
@@ -33,6 +37,10 @@ func (c *Calendar) Take(from roster.Node, m *wire.Agenda, now time.Duration) boo
 	outranked := c.Current(now) && m.Compare(c.agenda) < 0
 	if outranked {
 		return false
+	}
+	if m.Closed && c.agenda != nil && m.Compare(c.agenda) != 0 {
+		copy(c.closed[1:], c.closed[:])
+		c.closed[0], c.held = now, c.agenda.ClosesIn < 0 && len(m.Cuts) > ballot.MaxAncestors
 	}
 	switch closesAt := now + m.ClosesIn; {
 	case c.agenda == nil || m.Compare(c.agenda) != 0:
@@ -103,6 +111,17 @@ func (c *Calendar) Planned() (slot flow.Slot, known bool) {
 	return flow.Slot{Close: c.closesAt, Patience: c.agenda.Patience}, true
 }
 
+// nextClose returns when the next round is expected to close. With a slow committee that is not when it is planned:
+// each close waits for the certificate of the third round before it, so the gaps between closes repeat.
+// A far leader that went by the plan would end its slices up to a round too soon, or skip them.
+func (c *Calendar) nextClose(roundLength time.Duration) time.Duration {
+	if !c.held {
+		return c.closesAt
+	}
+	gap := c.closed[ballot.MaxAncestors] - c.closed[ballot.MaxAncestors+1]
+	return max(c.closesAt, c.closed[0]+min(gap, roundLength))
+}
+
 // slot returns the timetable of the agenda's round, or of a later one. A later
 // one may have less patience, unless this shard is the only one.
 func (c *Calendar) slot(round uint64, sole bool, roundLength, now time.Duration) flow.Slot {
@@ -111,7 +130,7 @@ func (c *Calendar) slot(round uint64, sole bool, roundLength, now time.Duration)
 	if a.Closed && later == 0 {
 		return flow.Slot{Closed: true, Close: c.beganAt, Patience: a.Patience}
 	}
-	expected := c.closesAt
+	expected := c.nextClose(roundLength)
 	if later == 0 {
 		return flow.Slot{Close: max(expected, now), Overdue: max(now-expected, 0), Patience: a.Patience}
 	}

@@ -48,3 +48,27 @@ func TestALateCopyOfAnAgendaDoesNotPutOffTheClose(t *testing.T) {
 		}
 	}
 }
+
+func TestClosesThatWaitForCertificatesAreExpectedAsLateAgain(t *testing.T) {
+	const ms = time.Millisecond
+	for name, want := range map[string]struct {
+		uncertified int
+		late, close time.Duration
+	}{
+		"held by the committee":  {3, 600 * ms, 5600 * ms},
+		"held by something else": {1, 600 * ms, 5000 * ms},
+		"in time":                {3, 0, 5000 * ms},
+	} {
+		var c Calendar
+		var now time.Duration
+		for round := range uint64(4) {
+			now = time.Duration(round+1)*time.Second + want.late
+			cuts := make([]proof.Position, want.uncertified)
+			c.Take(roster.Node{}, &wire.Agenda{Certified: round, Cuts: cuts, ClosesIn: -want.late}, now)
+			c.Take(roster.Node{}, &wire.Agenda{Certified: round, Cuts: cuts, Closed: true, ClosesIn: time.Second - want.late}, now)
+		}
+		if got := c.slot(c.agenda.Round()+1, false, time.Second, now).Close; got != want.close {
+			t.Errorf("%s: the next closes at %v, want %v", name, got, want.close)
+		}
+	}
+}
