@@ -38,16 +38,13 @@ func (r *run) atItsRate(shard uint16) bool {
 // may still wait is the spends of a shard that is at its rate.
 func (r *run) requireAnswers(round uint64) {
 	r.drain = drain{r.Elapsed(), map[uint16]int{}}
-	wereReady := false
 	for !r.failed() && r.unanswered(round, func(uint16) bool { return false }) != "" {
 		if waited := r.Elapsed() - r.drain.since; waited > answerLimit {
-			// A preferred replica may take the lead back meanwhile, which leaves its shard unready for one poll at most.
-			if what := r.unanswered(round, r.atItsRate); what != "" && (!wereReady || what != r.unready()) {
+			if what := r.unanswered(round, r.atItsRate); what != "" {
 				r.failf("unanswered", "after %v, %s", waited, what)
 			}
 			r.saw("waits-for-the-rate")
 		}
-		wereReady = r.unready() == ""
 		r.wait(pollEvery, func() bool { return false })
 	}
 }
