@@ -73,6 +73,7 @@ type catchUp struct {
 	nonce      uint64
 	owing      [proof.CommitteeSize]bool // asked since it last answered
 	questioned ballot.Seats              // the same, for the judge's question
+	newcomers  []string                  // the same, for the replicas of restarted shards
 	answered   ballot.Seats
 	intact     ballot.Seats                       // those that answered from intact data
 	heardAt    [proof.CommitteeSize]time.Duration // when each last answered anything

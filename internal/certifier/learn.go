@@ -91,6 +91,20 @@ func (c *Certifier) askSeats() {
 			c.catchUp.questioned.Add(seat.Index)
 			c.env.Send(seat.Name, question)
 		}
+		c.askNewcomers()
+	}
+}
+
+// askNewcomers asks the new replicas of the shards that await a restart for their newest round. The round that restarted them
+// may be known to them alone, after a power cut. Once they have marked entries the operator cannot have it certified
+// again, and until the seats know of it they heed no candidate.
+func (c *Certifier) askNewcomers() {
+	c.catchUp.newcomers = nil
+	for _, restart := range c.env.Roster().Awaited(c.latestRound().Cut) {
+		for _, replica := range c.env.Roster().Replicas(restart.Shard) {
+			c.catchUp.newcomers = append(c.catchUp.newcomers, replica.Name)
+			c.env.Send(replica.Name, new(wire.LatestRequest))
+		}
 	}
 }
 
@@ -114,6 +128,10 @@ func (c *Certifier) inTouch() bool {
 
 // onLatest takes one answer for each question, as onKnowledge does.
 func (c *Certifier) onLatest(from roster.Node, m *wire.Latest) {
+	if i := slices.Index(c.catchUp.newcomers, from.Name); i >= 0 {
+		c.catchUp.newcomers = slices.Delete(c.catchUp.newcomers, i, i+1)
+		_ = c.learnRound(&m.Round) // it is judged as any announcement is
+	}
 	if from.Role != roster.Certifier || !c.catchUp.questioned.Has(from.Index) {
 		return
 	}
