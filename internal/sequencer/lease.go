@@ -20,6 +20,8 @@ const (
 	// restTime keeps a shard that no candidate reaches, or a load that slows them all by turns, from moving
 	// the lease round and round. For the same reason, one that has taken over is not judged slow for settleTime.
 	restTime, settleTime = 30 * time.Second, 10 * time.Second
+	// A pulse shows the link to a shard's leader, but not to those who would succeed it. So each shard is also probed at one renewal in probeTurns.
+	probeTurns = 5
 )
 
 // lease is what a sequencer knows of its standing with the seats.
@@ -32,6 +34,7 @@ type lease struct {
 	quickAt    time.Duration // when no other candidate was last seen to be much quicker
 	rivals     map[string]rival
 	unanswered map[string]time.Duration // since when each replica has been probed in vain
+	probes     int                      // how many turns of probes there have been
 	awaited    []string                 // see ballot.Renew
 }
 
@@ -116,7 +119,7 @@ func (s *Sequencer) yield(why string) {
 	}
 }
 
-// probe tries the links to the shards whose leaders send no pulses, and to the holders while a record waits for them. It lists
+// probe tries the links to the shards whose leaders send no pulses or whose turn it is, and to the holders while a record waits for them. It lists
 // the shards of which most replicas do not answer, and says whether most holders do. Most of a shard is enough, since followers relay.
 func (s *Sequencer) probe() (unreached []uint16, reachesHolders bool) {
 	now, before := s.env.Elapsed(), s.lease.unanswered
@@ -130,8 +133,12 @@ func (s *Sequencer) probe() (unreached []uint16, reachesHolders bool) {
 		}
 		return now-since < ballot.LeaseTime
 	}
+	s.lease.probes++
 	for _, span := range s.latest.Cut {
-		if !s.pulses.showsLink(span.Shard, now) && now > s.began+silence && s.spare(names(s.env.Roster().Replicas(span.Shard)), answers) < 0 {
+		replicas := names(s.env.Roster().Replicas(span.Shard))
+		awaited := s.spare(replicas, func(name string) bool { return before[name] == 0 }) < 0
+		due := awaited || !s.pulses.showsLink(span.Shard, now) || (s.lease.probes+int(span.Shard))%probeTurns == 0
+		if due && now > s.began+silence && s.spare(replicas, answers) < 0 {
 			unreached = append(unreached, span.Shard)
 		}
 	}
