@@ -210,7 +210,9 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	// A shard that is catching up is late and not dead, and the seats have their hands full with its backlog.
 	// But one whose replicas apply no rounds, as on full disks, sends no proof however long it is waited for.
 	applying := rt.hasApplied(r.decidedIn) || d.now-rt.advancedAt <= electionWait
-	overdue := passed && (!rt.catchingUp || !applying || !covered || !d.waitsForProof(r, rt))
+	// The seats are asked before a replica's time is up, or the client would wait for the two in turn.
+	unanswered := r.probedAt != 0 && d.now-r.probedAt >= recheckEvery
+	overdue := passed && (!rt.catchingUp || !applying || !covered || unanswered || !d.waitsForProof(r, rt))
 	if (overdue || r.state == lateRetry && !rt.probes.open) && d.listening(r) && d.carry(r, rt) {
 		return
 	}
