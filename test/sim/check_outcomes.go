@@ -13,7 +13,7 @@ import (
 
 // The gateway's promises to a client, with a little time to act on them.
 const (
-	// From its learning of the deadline round, if no round has covered the spend's entry.
+	// From its learning of the deadline round. See noteAdvance for the one exception.
 	expiryLimit = 1500 * time.Millisecond
 	// From its getting the request.
 	unacceptedLimit, acceptedLimit = 11 * time.Second, 31 * time.Second
@@ -33,6 +33,8 @@ type call struct {
 	mayBeLogged []uint64 // its sendings, but for those that the gateway has heard logged nothing
 	accepted    dispatch.Acceptance
 	acceptedAt  time.Duration
+	witnesses   []*life       // the honest seats' processes that ran then
+	advancedAt  time.Duration // see noteAdvance
 	ended       bool
 }
 
@@ -119,6 +121,24 @@ func (c *call) checkAcceptance(a dispatch.Acceptance) {
 		c.failf("false-acceptance", "is told of %+v, after %+v", a, c.accepted)
 	}
 	c.accepted, c.acceptedAt = a, r.Elapsed()
+	for _, seat := range r.certifiers() {
+		if seat.lie == honest && seat.Up() {
+			c.witnesses = append(c.witnesses, seat.life)
+		}
+	}
+}
+
+// noteAdvance takes a replica's word that it has applied the rounds after one. If the spend made its deadline and every
+// honest seat has since lost its witnesses, only the shard can prove it. The promise is then to wait while that advances.
+func (c *call) noteAdvance(shard uint16, after uint64) {
+	r, a := c.host.run, c.accepted
+	runs := func(l *life) bool { return l.m.Up() && l.m.life == l }
+	if shard != a.Shard || after >= a.Deadline || a.Deadline > r.rounds.number() || slices.ContainsFunc(c.witnesses, runs) {
+		return
+	}
+	if cut, _ := r.rounds.chain[a.Deadline].Cut.Of(shard); cut.Index >= a.Position.Index {
+		c.advancedAt = r.Elapsed()
+	}
 }
 
 func (c *call) checkRefusal(why *pb.Failure) {
@@ -191,7 +211,7 @@ func (c *call) checkOverdue() {
 	if deadline == 0 || deadline >= uint64(len(h.cutSince)) {
 		return
 	}
-	if waited := now - max(h.cutSince[deadline], c.acceptedAt); waited > expiryLimit {
+	if waited := now - max(h.cutSince[deadline], c.acceptedAt, c.advancedAt); waited > expiryLimit {
 		c.failf("left-waiting", "has no outcome %v after its deadline, round %d", waited, deadline)
 	}
 }

@@ -33,10 +33,11 @@ type dispatchHost struct {
 	open     []*call           // those that may lack a final answer
 	realTags map[uint64]uint64 // by the checks' tags
 	cutSince []time.Duration   // by round: when the gateway learnt of it, or of a later one
+	applied  map[string]uint64 // the round in each replica's last status
 }
 
 func startDispatcher(r *run, env loop.Env) *dispatchHost {
-	h := &dispatchHost{run: r, env: env, timing: dispatch.TimingFor(r.plan.roundLength), realTags: map[uint64]uint64{}}
+	h := &dispatchHost{run: r, env: env, timing: dispatch.TimingFor(r.plan.roundLength), realTags: map[uint64]uint64{}, applied: map[string]uint64{}}
 	var err error
 	h.view, err = dispatch.NewView(r.Network, r.Shape, h, env.Log)
 	if err != nil {
@@ -137,6 +138,14 @@ func (h *dispatchHost) takeAnswers(from roster.Node, m *wire.Answers) {
 
 func (h *dispatchHost) handle(from roster.Node, message any) {
 	h.view.Handle(from, message)
+	if status, ok := message.(*wire.Status); ok && from.Role == roster.Aggregator {
+		if before := h.applied[from.Name]; status.Round > before {
+			for _, c := range h.open {
+				c.noteAdvance(from.Shard, before)
+			}
+		}
+		h.applied[from.Name] = status.Round
+	}
 	for uint64(len(h.cutSince)) <= h.view.Chain.Tip().CutRound() {
 		h.cutSince = append(h.cutSince, h.run.Elapsed())
 	}
