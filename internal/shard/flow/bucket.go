@@ -99,7 +99,9 @@ const CarriedRate = 5000
 // What is offered around an outage says little, as gateways hold spends back then, so the rounds before it count too.
 func (c *Controller) Carries(now time.Duration) bool {
 	wasBusy := c.gauges.CatchingUp(now) && c.gauges.throughput > CarriedRate
-	return c.demand.offered.at(now) <= CarriedRate && !wasBusy && !c.gauges.Flooded(now)
+	// One that refuses spends only for its operator's limit has time to spare.
+	onlyLimited := c.limits.MaxRate <= CarriedRate && c.bucket.verdict.Bottleneck == NoBottleneck
+	return c.demand.offered.at(now) <= CarriedRate && !wasBusy && (!c.gauges.Flooded(now) || onlyLimited)
 }
 
 // Settle gives back what screened spends paid, and charges the weight of those that were
