@@ -13,7 +13,7 @@ import (
 // Ready reports whether the replica has caught up while rounds are being
 // certified, and so would keep its shard's data if the others lost their disks.
 func (r *Replica) Ready() bool {
-	if !r.caughtUp() || r.paused() {
+	if !r.caughtUp() || r.rounds.Paused() || r.paused() {
 		return false
 	}
 	return !r.ledger.Born() || r.splitter.Settled()
@@ -22,7 +22,7 @@ func (r *Replica) Ready() bool {
 // paused reports whether no spend of this shard could be certified: rounds have
 // stopped, or fewer than five seats have anybody to check it.
 func (r *Replica) paused() bool {
-	return r.rounds.Paused() || r.routes.Unstaffed(r.rounds.Judge().Committee())
+	return r.rounds.Paused() && !r.rounds.Resumed() || r.routes.Unstaffed(r.rounds.Judge().Committee())
 }
 
 // committeeUntil returns when the answer of the fifth sitting certifier is overdue. It allows for one late probe.

@@ -65,6 +65,11 @@ var regressions = map[uint64]string{
 	1000011239:         "a shard was booked rounds ahead because the committee was short",
 	18000000099:        "a run that was left under a mount point passed for the archive, which was labelled there",
 	5000001871:         "liars kept rounds going without a shard, beside a certifier that was cut off",
+	13000500054:        "only the new replicas knew the round that restarted their shard, so no seat heeded a candidate",
+	21000002006:        "a sequencer that was cut off from a shard's followers kept the lease",
+	23000000011:        "a client waited for a silent replica, and then for the seats",
+	38000000030:        "a leader at its configured rate sent no absence proofs",
+	54000000392:        "a leader that had just restarted took the rounds for paused",
 	38008100076:        "the first of two requests for a state took the carried proof away from the second",
 	38008100085:        "a second request for a state ended unknown, though the seats had carried its proof",
 }

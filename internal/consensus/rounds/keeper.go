@@ -52,6 +52,8 @@ type Keeper struct {
 	heardCut  proof.Cut     // of that round
 	learnedAt time.Duration // when latest last rose; 0 if it has not
 
+	resumedUntil time.Duration // see Resumed
+
 	poll       poll
 	everPolled bool
 	awaited    [proof.CommitteeSize]bool // the seat has not answered since it was last asked
@@ -86,6 +88,10 @@ func Open(env loop.Env, cfg Config) (*Keeper, error) {
 		return nil, errors.Join(err, stored.Close())
 	}
 	k.heardOf, k.heardCut = k.Number(), k.latest.Cut
+	// Only the wall clock spans a restart. If it is wrong, some spends are refused or wait, and none is lost.
+	if pause := PausedAfter(env.Network.RoundLength); k.Number() > 0 && env.Now().Sub(time.UnixMilli(k.latest.Header.Time)).Abs() < pause {
+		k.resumedUntil = env.Elapsed() + pause
+	}
 	k.startPoll()
 	k.Tick()
 	return k, nil
@@ -162,6 +168,10 @@ func (k *Keeper) Complete() bool { return k.Polled() && k.Number()+MaxLag >= k.h
 func (k *Keeper) Paused() bool {
 	return !k.Complete() || k.learnedAt == 0 || k.Age() >= PausedAfter(k.env.Network.RoundLength)
 }
+
+// Resumed reports whether the replica has restarted so soon after a round, and so lately, that
+// it has no sign of a pause. That it has stored no round since then means nothing yet.
+func (k *Keeper) Resumed() bool { return k.Complete() && k.env.Elapsed() < k.resumedUntil }
 
 // PausedAfter is how long with no new round counts as a pause: five rounds, and
 // at least five seconds.
