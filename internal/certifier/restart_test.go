@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/proof"
 )
@@ -48,6 +50,22 @@ func TestASplitLetsNoReplicaSequenceInTheOperatorsPlace(t *testing.T) {
 	r.Run(ballot.LeaseTime)
 	r.send(follower, new(r.signOpen(1, 2, 1)))
 	wantNo[ballot.Promised](r)
+}
+
+func TestASeatLearnsOfARestartFromTheNewReplicas(t *testing.T) {
+	r := newRig(t, Config{})
+	r.advance()
+	r.Roster = r.Roster.Next()
+	r.Roster.SetRestart(roster.Restart{Replaces: 1, At: proof.Position{Term: 9, Index: 99}})
+	latest := &wire.Latest{Round: r.certified().Round}
+	if r.send(follower, latest); r.subject().latestRound().Header.Round != 0 {
+		t.Fatal("it took an answer to no question")
+	}
+	r.Run(rounds.PausedAfter(r.Network.RoundLength))
+	asked := len(take[wire.LatestRequest](r))
+	if r.send(follower, latest); asked == 0 || r.subject().latestRound().Header.Round != 1 {
+		t.Fatalf("after %d questions it has not learnt the round", asked)
+	}
 }
 
 // Cuts never go back, so a thief of the operator's key could otherwise end a shard for good.

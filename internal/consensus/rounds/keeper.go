@@ -89,7 +89,8 @@ func Open(env loop.Env, cfg Config) (*Keeper, error) {
 	}
 	k.heardOf, k.heardCut = k.Number(), k.latest.Cut
 	// Only the wall clock spans a restart. If it is wrong, some spends are refused or wait, and none is lost.
-	if pause := PausedAfter(env.Network.RoundLength); k.Number() > 0 && env.Now().Sub(time.UnixMilli(k.latest.Header.Time)).Abs() < pause {
+	// A round is dated at its close, which a change of sequencer can put seconds before its certificate.
+	if pause := PausedAfter(env.Network.RoundLength); k.Number() > 0 && env.Now().Sub(time.UnixMilli(k.latest.Header.Time)).Abs() < 2*pause {
 		k.resumedUntil = env.Elapsed() + pause
 	}
 	k.startPoll()
