@@ -37,6 +37,7 @@ type NodeStatus struct {
 	Version           string // the build that it runs; empty while it is down
 	Site              string // the data centre that it runs in; empty if the network names none
 	Sequencer         bool   // it is the replica that closes rounds
+	QuorumStart       bool   // it is a certifier that approves starting on a quorum after a full stop
 }
 
 // Status answers even while rounds are paused. It asks each gateway at most
@@ -87,7 +88,7 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 	archive := response.GetArchive()
 	status.Archive = ArchiveStatus{printable(archive.GetState()), archive.GetRound(), printable(archive.GetDetail())}
 	for _, n := range response.Nodes {
-		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail), printable(n.Version), printable(n.Site), n.Sequencer})
+		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail), printable(n.Version), printable(n.Site), n.Sequencer, n.QuorumStart})
 	}
 	return status, nil
 }

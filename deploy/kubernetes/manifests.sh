@@ -26,7 +26,7 @@ check() {
 
 secret() {
 	printf 'apiVersion: v1\nkind: Secret\nmetadata:\n  name: %s\ndata:\n' "$node"
-	for name in config.json node.key network.json roster.json operator.json genesis.json genesis.share tls.crt tls.key tokens.json checkers.json moves.json admitted.json attest.key; do
+	for name in config.json node.key network.json roster.json operator.json genesis.json genesis.share tls.crt tls.key tokens.json checkers.json cold-start.json moves.json admitted.json attest.key; do
 		if [[ -f $folder/$name ]]; then
 			printf '  %s: %s\n' "$name" "$(base64 <"$folder/$name" | tr -d '\n')"
 		fi

@@ -77,7 +77,8 @@ func newStopArchiveCommand() *cobra.Command {
 		Short: "Stop archiving, and leave what has been written",
 		Long: `The replicas stop keeping their logs for the archive. Signed spends that it lacks are
 then lost, though their leaves are not. This is the way out when an archive stays down
-so long that a shard refuses spends as full.`,
+so long that a shard refuses spends as full. With no archive, a start after a full
+stop waits for every node, even if the certifiers have approved --cold-start quorum.`,
 		Example: `  keelstone archive stop --dir net`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return setArchive(cmd, &f, "") },
 	}

@@ -33,7 +33,6 @@ type seatFlags struct {
 func (f *seatFlags) add(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&f.seat, "seat", 0, "the certifier's `number`, from 0 to 6")
 	textFlag(cmd, &f.key, "public-key", "the new certifier's public `key`, from keygen")
-	require(cmd, "seat")
 }
 
 func (f *seatFlags) check(cmd *cobra.Command) error {
@@ -104,6 +103,7 @@ one short. If the handover is certified first, the newcomer stays, and it exits 
 	}
 	f.addPlacing(cmd)
 	seat.add(cmd)
+	require(cmd, "seat")
 	cmd.Flags().StringVar(&host.Name, "host", "", "the new certifier's `machine` (default: the old one's)")
 	siteFlag(cmd, &host)
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off the seat's replacement, and bring its sitting key back")
@@ -130,10 +130,11 @@ func newApproveCommand() *cobra.Command {
 		f            seatFlags
 		address      string
 		onlyInstance bool
+		coldStart    config.ColdStart
 	)
 	cmd := &cobra.Command{
-		Use:   "approve --seat N (--public-key KEY | --address HOST:PORT) FOLDER...",
-		Short: "Agree to a new key or address for a seat (run by each certifier's operator)",
+		Use:   "approve (--seat N (--public-key KEY | --address HOST:PORT) | --cold-start quorum|all) FOLDER...",
+		Short: "Agree to a seat's new key or address, or to a quorum start (run by each certifier's operator)",
 		Long: `Signs, with the key of the certifier in FOLDER, its consent to one change: the
 committee in office, with this key in this seat. The consent replaces any earlier
 one, and lapses when the committee changes. A running certifier sees it at once.
@@ -142,11 +143,25 @@ To withdraw it, delete approved.json.
 With --address it agrees that the seat has moved there and kept its key, after
 "keelstone replace". This certifier then shuts the old instance out for good.
 
-Get the key or the address from that seat's operator, not from the network's.`,
+Get the key or the address from that seat's operator, not from the network's.
+
+With --cold-start quorum it agrees to start after a full stop without the silent nodes,
+once five certifiers that agree answer from intact data, and the archive has been read.
+--cold-start all withdraws that.
+` + quorumStartRisk,
 		Example: `  keelstone certifier approve --seat 3 --public-key $NEW_KEY net/certifier-0
-  keelstone certifier approve --seat 3 --address vote9.example.org:7440 net/certifier-0`,
+  keelstone certifier approve --seat 3 --address vote9.example.org:7440 net/certifier-0
+  keelstone certifier approve --cold-start quorum net/certifier-0`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
+			switch given := cmd.Flags().Changed; {
+			case coldStart != "" && (given("seat") || given("public-key") || given("address") || onlyInstance):
+				return usagef("--cold-start is an approval of its own, so it takes no --seat, --public-key, --address or --only-instance")
+			case coldStart != "":
+				return approveColdStart(cmd, coldStart, dirs)
+			case !given("seat"):
+				return usagef("give --seat or --cold-start")
+			}
 			if err := f.check(cmd); err != nil {
 				return err
 			}
@@ -163,6 +178,7 @@ Get the key or the address from that seat's operator, not from the network's.`,
 	}
 	f.add(cmd)
 	cmd.Flags().StringVar(&address, "address", "", "the `host:port` that the seat has moved to")
+	textFlag(cmd, &coldStart, "cold-start", "`whom` this certifier waits for after a full stop: all, as it does by default, or quorum")
 	// Only admitted seats admit others, so three moved seats that all lose their admitted.json would wait for ever.
 	// This ends that wait. It is off because a live old instance would then be a third liar: journal/moving-a-certifier.md.
 	cmd.Flags().BoolVar(&onlyInstance, "only-instance", false, "in the moved certifier's own folder: vote without five approvals, as its old machine is certainly destroyed")

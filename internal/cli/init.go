@@ -26,7 +26,7 @@ type initFlags struct {
 const defaultArchive = "archive"
 
 // initOnlyFlags shape a network once and for all.
-var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "expect-states", "expect-spend", "hosts", "sites", "allow-fragile", "certifier-keys", "admin-on"}
+var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "expect-states", "expect-spend", "hosts", "sites", "allow-fragile", "certifier-keys", "admin-on", "cold-start"}
 
 func (f *initFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -50,6 +50,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
 	flags.TextVar(&f.AdminOn, "admin-on", config.AdminOn(""), "`where` nodes serve metrics and health checks: loopback (the default), host (their address in --hosts) or all")
 	textFlag(cmd, (*placeOrNone)(&f.Archive), "archive", "archive every round to this `place`: "+placeHelp+", or none (default: D/"+defaultArchive+"; --hosts needs this flag)")
+	textFlag(cmd, &f.ColdStart, "cold-start", "`whom` a start after a full stop waits for: all (the default), or quorum, for five certifiers and the archive")
 	require(cmd, "dir")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "sites")
 	cmd.MarkFlagsMutuallyExclusive("leaves", "import")
@@ -104,6 +105,9 @@ func (f *initFlags) run(cmd *cobra.Command) (operator *config.Folder, err error)
 			return nil, err
 		}
 	}
+	if f.ColdStart == config.ColdStartQuorum && f.Archive == "" {
+		return nil, usageError{config.ErrQuorumNeedsArchive}
+	}
 	bar := newProgress(cmd)
 	defer bar.clear()
 	f.Progress = bar.step
@@ -139,7 +143,10 @@ each further name that its gateways answer to. Such a network needs --archive.
 
 Give every line a site=NAME if the machines stand in several data centres. The nodes
 are then placed so that the loss of any one site stops nothing, which takes four
-sites. A layout that falls short is refused, unless you give --allow-fragile.`,
+sites. A layout that falls short is refused, unless you give --allow-fragile.
+
+With --cold-start quorum, the network restarts unattended while a machine or site is dead.
+` + quorumStartRisk,
 		Example: `  keelstone init --dir net
   keelstone init --dir net --leaves 20000000 --seed 1
   keelstone init --dir net --hosts hosts.txt --shards 4 --archive s3://vouchers/archive
@@ -183,6 +190,9 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 	}
 	if f.Committee != nil {
 		fmt.Fprintf(&text, "Each certifier's operator copies their own key to %s in that certifier's folder.\n", config.KeyFile)
+		if f.ColdStart == config.ColdStartQuorum {
+			text.WriteString("A quorum start is OFF until five have then run: keelstone certifier approve --cold-start quorum FOLDER\n")
+		}
 		if f.Checkers > 0 {
 			text.WriteString("Each then puts their checkers to work: keelstone checker approve CERTIFIER-FOLDER CHECKER-FOLDER...\n")
 		}
@@ -194,6 +204,9 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 	}
 	for _, risk := range risksOf(operator) {
 		warn(cmd, "%s", risk)
+	}
+	if f.ColdStart == config.ColdStartQuorum {
+		fmt.Fprintln(&text, quorumStartRisk)
 	}
 	if f.Archive == "" {
 		warn(cmd, "with no archive, a shard that loses all its disks leaves no copy of its leaves; `keelstone archive set` adds one")

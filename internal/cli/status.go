@@ -60,7 +60,8 @@ type nodeResult struct {
 	Version *string `json:"version"`
 	Site    string  `json:"site,omitzero"`
 
-	Sequencer bool `json:"sequencer,omitzero"`
+	Sequencer   bool `json:"sequencer,omitzero"`
+	QuorumStart bool `json:"quorum_start,omitzero"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -120,7 +121,7 @@ func newStatusResult(s client.Status) statusResult {
 	h := s.Checkpoint.Header
 	result := statusResult{h.Round, h.Root, h.Leaves, h.Epoch, time.UnixMilli(h.Time).UTC(), s.Paused, []nodeResult{}, archiveResult(s.Archive)}
 	for _, n := range s.Nodes {
-		node := nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail, nil, n.Site, n.Sequencer}
+		node := nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail, nil, n.Site, n.Sequencer, n.QuorumStart}
 		if n.Version != "" {
 			node.Version = &n.Version
 		}
@@ -139,7 +140,7 @@ func (r statusResult) String() string {
 		text.WriteString("\n        that is the genesis: the gateway has heard of no round since it started, and the nodes may hold later ones")
 	}
 	fmt.Fprintf(&text, "\nroot    %s\nleaves  %s\n%s", r.Root, count(r.Leaves), r.Archive)
-	text.WriteString(summariseSites(r.Nodes))
+	text.WriteString(r.describeColdStart() + summariseSites(r.Nodes))
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, n := range r.Nodes {
 		state := "down"

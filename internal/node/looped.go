@@ -115,6 +115,8 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 		cfg.Proven = func() { n.stamps.start(life, data, n.log) }
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
 		cfg.Start = func(s certifier.Standing) (rollback.Logic, error) { return n.startCertifier(life, env, s, moves) }
+		coldStart := keepReading(life, n, n.folder.ColdStart)
+		cfg.QuorumStart = func() bool { return coldStart() == config.ColdStartQuorum }
 		cfg.Locked = certifier.StoredLock(env)
 	}
 	g, err := rollback.Open(env, cfg)
@@ -137,6 +139,9 @@ func (l *looped) completeStatus(m any, outdated string) any {
 	if l.gate != nil {
 		whole.Held = cmp.Or(l.gate.Held(), outdated, whole.Held)
 		whole.Ready = whole.Ready && whole.Held == ""
+	}
+	if guard, ok := l.gate.(*rollback.Gate); ok {
+		whole.QuorumStart = guard.ApprovesQuorumStart()
 	}
 	return &whole
 }

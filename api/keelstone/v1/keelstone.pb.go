@@ -1459,7 +1459,9 @@ type Node struct {
 	// The data centre that it runs in. Empty if the network names none.
 	Site string `protobuf:"bytes,9,opt,name=site,proto3" json:"site,omitempty"`
 	// It is the replica that closes rounds and has them certified.
-	Sequencer     bool `protobuf:"varint,10,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	Sequencer bool `protobuf:"varint,10,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	// It is a certifier whose operator has approved starting on a quorum after a full stop.
+	QuorumStart   bool `protobuf:"varint,11,opt,name=quorum_start,json=quorumStart,proto3" json:"quorum_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1560,6 +1562,13 @@ func (x *Node) GetSite() string {
 func (x *Node) GetSequencer() bool {
 	if x != nil {
 		return x.Sequencer
+	}
+	return false
+}
+
+func (x *Node) GetQuorumStart() bool {
+	if x != nil {
+		return x.QuorumStart
 	}
 	return false
 }
@@ -2324,7 +2333,7 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\aArchive\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xe6\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x89\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x0e\n" +
@@ -2336,7 +2345,8 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\tR\aversion\x12\x12\n" +
 	"\x04site\x18\t \x01(\tR\x04site\x12\x1c\n" +
 	"\tsequencer\x18\n" +
-	" \x01(\bR\tsequencer\"U\n" +
+	" \x01(\bR\tsequencer\x12!\n" +
+	"\fquorum_start\x18\v \x01(\bR\vquorumStart\"U\n" +
 	"\x0fGetRoundRequest\x12\x19\n" +
 	"\x05round\x18\x01 \x01(\x04H\x00R\x05round\x88\x01\x01\x12\x1d\n" +
 	"\n" +

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -32,12 +31,8 @@ func (f *Folder) movesMessage(name string, moves []roster.Move) []byte {
 	return message
 }
 
-// readMoves takes the file that came with a read-only folder, if none was written since. That one outlasts the data.
 func (f *Folder) readMoves(name string) ([]roster.Move, error) {
-	path := f.Path(name)
-	if !Exists(path) {
-		path = filepath.Join(f.Dir, name)
-	}
+	path := f.writtenOrGiven(name)
 	var file movesFile
 	switch err := ReadJSON(path, &file); {
 	case errors.Is(err, fs.ErrNotExist):

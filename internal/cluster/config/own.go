@@ -17,7 +17,7 @@ import (
 const SpareDir = "node"
 
 // writtenFiles are those of a folder that change on the node's own machine.
-var writtenFiles = []string{PIDFile, LogFile, RosterFile, ApprovedFile, MovesFile, AdmittedFile, StampFile}
+var writtenFiles = []string{PIDFile, LogFile, RosterFile, ApprovedFile, ColdStartFile, MovesFile, AdmittedFile, StampFile}
 
 // WritableDir returns where the node in dir keeps the files that it writes.
 func WritableDir(dir string) string {
@@ -27,6 +27,14 @@ func WritableDir(dir string) string {
 		return dir
 	}
 	return spare
+}
+
+// writtenOrGiven finds the file that came with a read-only folder, if none was written since. That one outlasts the data.
+func (f *Folder) writtenOrGiven(name string) string {
+	if path := f.Path(name); Exists(path) {
+		return path
+	}
+	return filepath.Join(f.Dir, name)
 }
 
 // PathIn returns the path of a name in the node's folder dir.

@@ -134,6 +134,8 @@ type Status struct {
 	Held string `cbor:",omitempty"`
 	// Release names the build that the node runs.
 	Release string
+	// QuorumStart says that a certifier's operator has approved starting on a quorum after a full stop.
+	QuorumStart bool `cbor:",omitempty"`
 	// The rest is about replicas. Of two that claim to lead, the higher Term does.
 	Leader   bool
 	Term     uint64

@@ -66,6 +66,7 @@ func (s *Service) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusRe
 		leader, _ := s.config.View.Nodes.Leader(n.Shard)
 		node.Leader = r.Leader && leader == n.Name
 		node.Sequencer = r.Sequencer && n.Role == roster.Aggregator
+		node.QuorumStart = r.QuorumStart && n.Role == roster.Certifier
 		if r.Hindrance != "" {
 			node.Detail = "cannot serve as leader: " + printable(r.Hindrance, longestReason)
 		}

@@ -184,6 +184,8 @@ func (r *Result) checkSettings(f *config.Folder, everything bool) {
 		f.ReadCheckerFiles(check)
 		_, err = f.ApprovedMoves()
 		check(config.MovesFile, err)
+		_, err = f.ColdStart()
+		check(config.ColdStartFile, err)
 		_, err = f.Admitted()
 		check(config.AdmittedFile, err)
 	}

@@ -17,6 +17,9 @@
 // anything else, but never on the word of fewer than five certifiers. A node that wakes
 // from a long sleep does the same (wake.go).
 //
+// If the certifiers have approved it, five of them on intact data and the archive end the wait
+// for silent nodes too (quorum.go).
+//
 // A certifier on its own data starts without the replicas, so that a lost shard can be recovered.
 // It then votes only once those that sequence have come through their own wait (leaders.go).
 //

@@ -49,6 +49,14 @@ type Config struct {
 	Locked uint64
 	// Start starts the logic. Only a certifier needs the Standing.
 	Start func(certifier.Standing) (Logic, error)
+	// QuorumStart, if set, reports whether a certifier's operator has approved `--cold-start quorum`. Five such
+	// seats on intact data, and the archive, then restart a network unattended while a machine or a site stays dead.
+	//
+	// It is off by default because it opens one more way to spend twice: three or more seats lie or are on
+	// snapshots, and the archive has no later round, and every node that has one is silent. Turn it on where no
+	// certifier's disk is ever snapshotted, and the archive cannot go back with the nodes.
+	// See journal/starting-on-a-quorum.md.
+	QuorumStart func() bool
 	// Wakings, if set, counts the times that the process has been suspended for long.
 	Wakings func() uint64
 	// OpenBucket, if set, stands in for bucket.Open.
@@ -128,6 +136,7 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 // beginPoll forgets what the node has heard, and makes it wait.
 func (g *Gate) beginPoll() {
 	g.poll = newPoll(g.env, g.role, g.watch.newest)
+	g.poll.ownLock = g.cfg.Locked
 	if g.archive != nil {
 		g.archive.forget(g.watch.newest)
 	}
@@ -238,12 +247,15 @@ func (g *Gate) mayConfirm() bool {
 	return g.fork == nil && g.poll == nil && g.leaders == nil && !g.short() && !shownLater && !g.lacksWitnessed()
 }
 
+// whole reports whether the node's data has followed the network, and can all be read.
+func (g *Gate) whole() bool { return g.standing == proven && g.shortfall.error == nil }
+
 func (g *Gate) answer(to roster.Node, m *Request) {
 	if !g.answers.Take(to.Name, g.env.Elapsed()) {
 		return
 	}
 	g.follow()
-	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.standing == proven && g.shortfall.error == nil, Live: g.live}
+	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.whole(), Live: g.live, QuorumStart: g.ApprovesQuorumStart()}
 	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
 	answer.Emptied = g.awaitsOwnDisk()
 	answer.MayBeNew = answer.Emptied && g.cfg.MayBeNew
@@ -252,6 +264,11 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 	if g.archive != nil {
 		found := g.archive.current()
 		answer.Latest, answer.ArchiveRead = later(answer.Latest, found.newest), found.whole && !found.begun && found.reach <= found.newest.Round.Header.Round
+		if found.whole {
+			answer.ArchiveEnd = &found.reach
+		}
+		// A replica that running peers let in has not read it, and they may have stopped before it saw a round.
+		g.archive.wanted = g.archive.wanted || !g.live && to.Role == roster.Certifier
 	}
 	if memory, ok := g.logic.(*Memory); ok {
 		memory.describe(answer)

@@ -60,9 +60,10 @@ type world struct {
 
 	partial bool // see partWorld
 	// Of the nodes that are added:
-	mayBeNew bool
-	locked   uint64
-	wakings  map[string]uint64
+	mayBeNew  bool
+	locked    uint64
+	approving []string // a quorum start
+	wakings   map[string]uint64
 }
 
 // partWorld lets a test start only the nodes that it is about. Whenever it asks whether
@@ -128,14 +129,15 @@ func (w *world) add(s standing, latest wire.Latest, names ...string) {
 				return gate, memory.Learn(&latest)
 			}
 			return Open(env, Config{
-				Folder:     folder,
-				MayBeNew:   w.mayBeNew,
-				Copied:     s == copied,
-				Locked:     locked,
-				Wakings:    func() uint64 { return w.wakings[name] },
-				OpenBucket: func(string) (bucket.Bucket, error) { return w.archive, nil },
-				Stored:     func() (wire.Latest, error) { return latest, nil },
-				Start:      func(certifier.Standing) (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
+				Folder:      folder,
+				MayBeNew:    w.mayBeNew,
+				Copied:      s == copied,
+				Locked:      locked,
+				QuorumStart: func() bool { return slices.Contains(w.approving, name) },
+				Wakings:     func() uint64 { return w.wakings[name] },
+				OpenBucket:  func(string) (bucket.Bucket, error) { return w.archive, nil },
+				Stored:      func() (wire.Latest, error) { return latest, nil },
+				Start:       func(certifier.Standing) (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
 			})
 		})
 		switch s {

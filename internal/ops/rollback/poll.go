@@ -48,6 +48,10 @@ type Answer struct {
 	Running bool `cbor:",omitempty"`
 	// InDoubt says that a certifier has too few intact seats, and asks for its operator's word in their place.
 	InDoubt bool `cbor:",omitempty"`
+	// QuorumStart says that a certifier's operator has approved starting on a quorum.
+	QuorumStart bool `cbor:",omitempty"`
+	// ArchiveEnd is the last round of which the archive has a trace, once a replica has read it to its end.
+	ArchiveEnd *uint64 `cbor:",omitempty"`
 }
 
 const (
@@ -64,6 +68,8 @@ type poll struct {
 	role  roster.Role
 	nonce uint64
 	own   wire.Latest
+	// ownLock is the round that this node had locked at its start, if it is a certifier.
+	ownLock uint64
 
 	// owing holds the peers that were asked since they last answered. Only their
 	// answers are checked, so a liar cannot keep the loop busy with signatures.
@@ -73,8 +79,9 @@ type poll struct {
 	shown map[string]wire.Latest
 
 	began     time.Duration
-	listened  bool // for listenFor
-	heardFive bool // certifiers, this one included
+	shortAt   time.Duration // when it last had too few approvals for a quorum start
+	listened  bool          // for listenFor
+	heardFive bool          // certifiers, this one included
 }
 
 // answered is an answer, and the key that gave it.
@@ -85,7 +92,7 @@ type answered struct {
 
 func newPoll(env loop.Env, role roster.Role, own wire.Latest) *poll {
 	return &poll{
-		env: env, role: role, own: own, nonce: env.Rand().Uint64() | 1, began: env.Elapsed(),
+		env: env, role: role, own: own, nonce: env.Rand().Uint64() | 1, began: env.Elapsed(), shortAt: env.Elapsed(),
 		owing: map[string]bool{}, answers: map[string]answered{}, shown: map[string]wire.Latest{},
 	}
 }
@@ -189,7 +196,11 @@ func (p *poll) mostOf(peers []roster.Node, says func(*Answer) bool) bool {
 
 // locked reports whether three certifiers had locked a round, or a later one. No rival of it can then be prepared.
 func (p *poll) locked(round uint64) bool {
-	return p.count(p.env.Roster().Certifiers(), func(answer *Answer) bool { return answer.Locked >= round }) >= someHonest
+	seats := p.count(p.env.Roster().Certifiers(), func(answer *Answer) bool { return answer.Locked >= round })
+	if p.role == roster.Certifier && p.ownLock >= round {
+		seats++
+	}
+	return seats >= someHonest
 }
 
 // credible reports whether a round may be taken on one holder's word.

@@ -37,6 +37,8 @@ type network struct {
 	wakings map[string]uint64
 	copied  map[string]bool // the certifiers whose stamps do not fit
 
+	quorumStart bool // every seat approves one
+
 	replicas map[string]*shard.Replica // only the newest life of each, as all would take gigabytes
 
 	certified map[uint64]proof.Header // the first that was announced
@@ -47,11 +49,15 @@ type network struct {
 
 // eachSeed runs a story with each kind of holder in turn. 2% of all messages are lost.
 func eachSeed(t *testing.T, story func(n *network, holder string)) {
+	eachSeedOf(t, func(holder string) bool { return holder == theArchive }, story)
+}
+
+func eachSeedOf(t *testing.T, archived func(holder string) bool, story func(n *network, holder string)) {
 	for seed := range *seeds {
 		holder := holders[seed%uint64(len(holders))]
 		t.Run(fmt.Sprint(seed, " ", holder), func(t *testing.T) {
 			t.Parallel()
-			n := newNetwork(t, seed, holder == theArchive)
+			n := newNetwork(t, seed, archived(holder))
 			story(n, holder)
 		})
 	}
@@ -92,7 +98,7 @@ func (n *network) boot(env loop.Env, role roster.Role, folder disk.FS) (loop.Han
 		gate, _ := OpenMemory(env, Disks{}, func(round chain.Round) (wire.Latest, bool) { return verified(env, wire.Latest{Round: round}) })
 		return gate, nil
 	case roster.Certifier:
-		cfg.Locked = certifier.StoredLock(env)
+		cfg.Locked, cfg.QuorumStart = certifier.StoredLock(env), func() bool { return n.quorumStart }
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
 		cfg.Copied, cfg.Proven = n.copied[env.Name], func() { delete(n.copied, env.Name) }
 		cfg.Start = func(s certifier.Standing) (Logic, error) {

@@ -69,6 +69,10 @@ func (g *Gate) obstacle() (reason string, waivable []string) {
 func (g *Gate) coldObstacle() (reason string, waivable []string) {
 	var waits []string
 	unheard := g.poll.awaited(g.standing)
+	onQuorum, quorumLacks := g.onQuorum()
+	if onQuorum {
+		unheard = g.poll.claimants(unheard)
+	}
 	_, highest := g.poll.highest()
 	switch known := highest.Round.Header.Round; {
 	case g.shortfall.unreadable || g.shortfall.reached > known:
@@ -82,7 +86,7 @@ func (g *Gate) coldObstacle() (reason string, waivable []string) {
 	if unheard = slices.DeleteFunc(unheard, func(u unheardNode) bool { return g.waived(u.name) }); len(unheard) > 0 {
 		waits = append(waits, "waits for nodes that may have a later round: "+describe(unheard))
 	}
-	wait, mayWaive := g.archiveObstacle()
+	wait, mayWaive := g.archiveObstacle(onQuorum)
 	if mayWaive {
 		waivable = append(waivable, theArchive)
 	}
@@ -92,7 +96,11 @@ func (g *Gate) coldObstacle() (reason string, waivable []string) {
 	if len(waits) == 0 {
 		return "", nil
 	}
-	return "no peer has seen a round since it started, so this node " + strings.Join(waits, ". It also "), waivable
+	reason = "no peer has seen a round since it started, so this node " + strings.Join(waits, ". It also ")
+	if quorumLacks != "" && len(unheard) > 0 {
+		reason += ". To start on a quorum it needs " + quorumLacks
+	}
+	return reason, waivable
 }
 
 // awaitsOwnDisk reports whether the node found its disk empty, and its operator has not yet said that the data is lost.
@@ -101,9 +109,9 @@ func (g *Gate) awaitsOwnDisk() bool {
 }
 
 // archiveObstacle says what the node waits for of the archive, and whether the operator may waive that.
-func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
+func (g *Gate) archiveObstacle(onQuorum bool) (wait string, mayWaive bool) {
 	nodes := g.env.Roster()
-	if nodes.Archive == "" {
+	if nodes.Archive == "" || onQuorum { // which has accounted for the archive
 		return "", false
 	}
 	if g.archive == nil {
@@ -148,6 +156,7 @@ func (g *Gate) keepWaiting() {
 		return
 	}
 	g.poll.listened = g.env.Elapsed()-g.poll.began >= listenFor
+	g.timeStragglers()
 	g.startIfFree()
 	if g.poll == nil {
 		return

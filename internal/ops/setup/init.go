@@ -179,10 +179,27 @@ func (b *builder) writeFolders() error {
 			return err
 		}
 	}
-	if b.provisioner.Spread() {
-		return nil
+	if err := b.approveColdStart(); err != nil || b.provisioner.Spread() {
+		return err
 	}
 	return b.openToAll()
+}
+
+// approveColdStart signs for the certifiers, unless their own operators hold their keys.
+func (b *builder) approveColdStart() error {
+	if b.ColdStart != config.ColdStartQuorum || b.Committee != nil {
+		return nil
+	}
+	for _, n := range b.provisioner.Operator.Roster.Certifiers() {
+		f, err := config.Load(filepath.Join(b.scratch, b.provisioner.Path(n)))
+		if err != nil {
+			return err
+		}
+		if err := f.ApproveColdStart(b.ColdStart); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // openToAll lets anyone use a local network, until it is given a token. The

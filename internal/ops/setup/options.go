@@ -47,6 +47,8 @@ type Options struct {
 	AdminOn config.AdminOn
 	// Archive, if set, is where the replicas archive. See bucket.Clean.
 	Archive string
+	// ColdStart is approved for each certifier whose key is made here.
+	ColdStart config.ColdStart
 	// Progress, if set, is told how far each long step has come, from 0 to 1.
 	Progress func(step string, done float64)
 }

@@ -1,0 +1,74 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// ColdStart says whom a certifier waits for after a full stop. See rollback.Config.QuorumStart.
+type ColdStart string
+
+// The kinds of cold start. ColdStartAll is the default.
+const (
+	ColdStartAll    ColdStart = "all"
+	ColdStartQuorum ColdStart = "quorum"
+)
+
+// ErrQuorumNeedsArchive refuses ColdStartQuorum to a network that has no archive.
+var ErrQuorumNeedsArchive = errors.New("--cold-start quorum needs an archive, which stands in for the nodes that are not waited for")
+
+// MarshalText implements encoding.TextMarshaler.
+func (c ColdStart) MarshalText() ([]byte, error) { return []byte(c), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *ColdStart) UnmarshalText(text []byte) error {
+	kind := ColdStart(strings.ToLower(strings.TrimSpace(string(text))))
+	if kind != ColdStartAll && kind != ColdStartQuorum {
+		return fmt.Errorf("%q is neither %s nor %s", text, ColdStartAll, ColdStartQuorum)
+	}
+	*c = kind
+	return nil
+}
+
+// coldStartFile is ColdStartFile. The network's operator writes a certifier's
+// folder, so like any consent it counts only under the certifier's own signature.
+type coldStartFile struct {
+	Version   int             `json:"version"`
+	ColdStart ColdStart       `json:"cold_start"`
+	Signature proof.Signature `json:"signature"`
+}
+
+func (f *Folder) coldStartMessage(kind ColdStart) []byte {
+	return fmt.Appendf(nil, "keelstone/coldstart1 %s %s", f.Fingerprint(), kind)
+}
+
+// ColdStart returns what this certifier's key has approved. With no file, or an error, that is ColdStartAll.
+func (f *Folder) ColdStart() (ColdStart, error) {
+	path := f.writtenOrGiven(ColdStartFile)
+	var file coldStartFile
+	err := ReadJSON(path, &file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return ColdStartAll, nil
+	}
+	if err == nil && !f.PublicKey.Verify(f.coldStartMessage(file.ColdStart), file.Signature) {
+		err = fmt.Errorf("%s: %w", path, errNotSigned)
+	}
+	if err != nil {
+		return ColdStartAll, fmt.Errorf("%w\nIt counts for nothing: run `keelstone certifier approve --cold-start` again", err)
+	}
+	return file.ColdStart, nil
+}
+
+// ApproveColdStart signs this certifier's choice, in place of any earlier one. A running certifier sees it at once.
+func (f *Folder) ApproveColdStart(kind ColdStart) error {
+	key, err := f.Key()
+	if err != nil {
+		return err
+	}
+	return WriteJSON(f.Path(ColdStartFile), coldStartFile{Version, kind, proof.Signature(ed25519.Sign(key, f.coldStartMessage(kind)))})
+}
