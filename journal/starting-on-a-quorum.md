@@ -24,13 +24,13 @@ Call a seat *hidden* if it lies, or is on old data that looks intact, as a disk 
 
 **With at most two hidden seats, nothing is lost.** Five seats locked the last certified round, and five noted each mark. Any five intact seats include three of those, so one is not hidden. It shows the lock, and votes against a rival. That is the argument by which a running network outlasts two dead seats, and it never needed the wait. Seats that know their data for a copy are not among the five, and are still bound by [the count](four-intact-seats.md).
 
-**With more, the archive stops them.** If it has a later round, each honest replica finds that before it starts, and passes it on in the answer that says it has read. A majority of candidates is needed both to free a certifier and to sequence.
+**With more, the archive protects the rounds that it has.** If it has a later round, each honest replica finds that before it starts, and passes it on in the answer that says it has read. A majority of candidates is needed both to free a certifier and to sequence.
 
 **So one further case spends twice.** It takes all three of:
 
 - three or more seats that lie or are on snapshots;
-- an archive with nothing after the snapshots' locks, because it went back too, or was down, left or behind ever since;
-- every node that can prove a later round stays silent for the ten seconds. (A seat that has lost its proof counts as silent.)
+- an archive that lacks a certified round, because it went back too, or was down, left or behind;
+- every node that can prove that round stays silent for the ten seconds. (A seat that has lost its proof counts as silent.)
 
 The default waits for that node. If there is none, the default spends twice too. When the node comes late, it shows its round, and the certifiers stop for good, as after an untrue `resume`. What was spent twice until then stays so.
 

@@ -13,7 +13,7 @@ import (
 
 // quorumStartRisk is told to whoever turns it on. rollback.Config.QuorumStart says when to.
 const quorumStartRisk = `A quorum start opens one more way to spend twice: three or more certifiers lie or are
-on snapshots, AND the archive has no later round, AND every node that has one is silent.`
+on snapshots, AND the archive lacks a certified round, AND every node that has it is silent.`
 
 // approveColdStart has each folder approve a kind of cold start. It signs in none unless it can in all.
 func approveColdStart(cmd *cobra.Command, kind config.ColdStart, dirs []string) error {

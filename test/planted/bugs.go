@@ -208,4 +208,4 @@ var bugs = append([]bug{
 		by("internal/shard/flow", "TestABurstOfCostlySpendsShutsTheDoorOnlyBriefly"),
 	plant("flipped-bits-not-corrected",
 		"internal/sys/disk/protected.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
-}, slices.Concat(rollbackBugs, witnessBugs, confirmationBugs, sequencerBugs, attestationBugs, cutBugs, holdBugs, checkerBugs, restartBugs, diskBugs, archiveBugs, retiredKeyBugs, moveBugs, dealBugs, rules)...)
+}, slices.Concat(rollbackBugs, witnessBugs, confirmationBugs, sequencerBugs, attestationBugs, cutBugs, holdBugs, checkerBugs, restartBugs, diskBugs, archiveBugs, retiredKeyBugs, moveBugs, coldStartBugs, dealBugs, rules)...)

@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -153,6 +154,10 @@ func (g *gateway) flush() {
 }
 
 func (g *gateway) receive(from roster.Node, message any) {
+	if asked, ok := message.(*rollback.Request); ok { // it remembers no round
+		g.node.Env.Send(from.Name, &rollback.Answer{Nonce: asked.Nonce})
+		return
+	}
 	switch m := message.(type) {
 	case *wire.Answers:
 		g.takeStrayAnswers(m)

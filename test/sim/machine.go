@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/internal/shard/flow"
@@ -59,6 +60,7 @@ type machine struct {
 	misread bool     // its reads have failed for a while
 	conduct conduct
 	moves   moves
+	guard   guarded
 
 	replayer *replayer      // if it is one
 	outcast  *roster.Roster // its last, once its shard has been restarted without it
@@ -99,24 +101,30 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	m.Disk.SetHook(m.onDisk)
 	m.Disk.SetFull(m.full > 0)
 	m.run.noteStart(l)
-	p := &m.run.plan
 	var err error
-	if m.certifies() {
-		l.node, err = certifier.Start(env, certifier.Config{Standing: m, Tenure: m.tenure(), Checkers: m.approvedCheckers, Check: check.Config{Workers: 2}})
+	if m.run.inTheme(ColdStarts) {
+		l.node, err = m.openGate(env)
 	} else {
-		var replica *shard.Replica
-		replica, err = shard.Start(env, shard.Config{
-			Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, MinOutline: p.minOutline, Log: p.log, Flow: flow.Limits{MaxRate: p.maxRate, MinStep: p.minStep},
-			OpenBucket: m.run.openBucket,
-			Sequencer:  sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout, FailAttempt: m.run.attemptFails},
-		})
-		l.node = replica
-		if err == nil {
-			m.opened = append(m.opened, replica)
-		}
+		l.node, err = m.startLogic(env, m)
 	}
 	l.started = err == nil
 	return l, err
+}
+
+func (m *machine) startLogic(env loop.Env, standing certifier.Standing) (rollback.Logic, error) {
+	if m.certifies() {
+		return certifier.Start(env, certifier.Config{Standing: standing, Tenure: m.tenure(), Checkers: m.approvedCheckers, Check: check.Config{Workers: 2}})
+	}
+	p := &m.run.plan
+	replica, err := shard.Start(env, shard.Config{
+		Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, MinOutline: p.minOutline, Log: p.log, Flow: flow.Limits{MaxRate: p.maxRate, MinStep: p.minStep},
+		OpenBucket: m.run.openBucket,
+		Sequencer:  sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout, FailAttempt: m.run.attemptFails},
+	})
+	if err == nil {
+		m.opened = append(m.opened, replica)
+	}
+	return replica, err
 }
 
 func (r *run) release() {
@@ -140,6 +148,11 @@ func (l *life) Handle(from roster.Node, message any) {
 		l.attesters.note(from.Seat(), m, l.m.run.offers.madeUp)
 	case *fence.Noted:
 		l.firstMark.heard(from.Index, m)
+	case *rollback.Request:
+		if l.m.lie != honest {
+			l.Send(from.Name, urgeOn(m))
+			return
+		}
 	}
 	l.m.run.noteReceived(l.m, message)
 	if l.m.replayer != nil {

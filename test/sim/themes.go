@@ -41,6 +41,7 @@ const (
 	RestoredSeats   = 49 * themeSeeds
 	MovedSeats      = 55 * themeSeeds
 	PartedSeats     = 59 * themeSeeds
+	ColdStarts      = 56 * themeSeeds
 	LostSites       = 54 * themeSeeds
 
 	Duels              = 50 * themeSeeds
@@ -145,6 +146,7 @@ var themes = map[uint64][]func(*run){
 	RestoredSeats:  {(*run).forgetRounds, (*run).forgetEntries, (*run).forgetEntries, (*run).forgetEntries, (*run).handOver, (*run).reorderMessages},
 	MovedSeats:     nil, // one story: see planMovedSeat
 	PartedSeats:    nil, // and planPartedSeats
+	ColdStarts:     nil, // one story: see planColdStart
 	Forgeries:      {(*run).duplicateMessages},
 	ThinQuorums:    {(*run).isolateCertifier, (*run).duplicateMessages},
 	Replays: {

@@ -53,8 +53,8 @@ type Config struct {
 	// seats on intact data, and the archive, then restart a network unattended while a machine or a site stays dead.
 	//
 	// It is off by default because it opens one more way to spend twice: three or more seats lie or are on
-	// snapshots, and the archive has no later round, and every node that has one is silent. Turn it on where no
-	// certifier's disk is ever snapshotted, and the archive cannot go back with the nodes.
+	// snapshots, and the archive lacks a certified round, and every node that has that round is silent. Even a
+	// sound archive may lack the last second. Turn it on where no certifier's disk is ever snapshotted.
 	// See journal/starting-on-a-quorum.md.
 	QuorumStart func() bool
 	// Wakings, if set, counts the times that the process has been suspended for long.

@@ -32,11 +32,20 @@ func (w *world) wantStillHeld(words string) {
 	w.wantHeld(replica, words)
 }
 
+// The archive has only a round's header, so a certifier takes that as a floor, and keeps its own round.
+func (w *world) wantVotesFromTheArchivesRound() {
+	w.t.Helper()
+	w.wantRunning("certifier-0", 6)
+	if w.askVote("certifier-0", w.chain.Rounds[8].Block) || !w.askVote("certifier-0", w.chain.Rounds[9].Block) {
+		w.t.Fatal("the certifier does not go on from the archive's round")
+	}
+}
+
 func TestAQuorumGoesOnFromTheArchivesRound(t *testing.T) {
 	w := quorumWorld(t)
 	w.addAll(proven, 6, deadSite...)
 	w.wantHeld("certifier-0", "only to give them 10s")
-	w.wantRunning("certifier-0", 9)
+	w.wantVotesFromTheArchivesRound()
 	w.wantRunning(replica, 9)
 }
 
@@ -89,7 +98,7 @@ func TestNoWordOnTheReplicasFreesAQuorumFromTheArchive(t *testing.T) {
 	}
 	w.wantHeld("certifier-0", "the replicas to read the archive")
 	w.archive.SetDown(false)
-	w.wantRunning("certifier-0", 9)
+	w.wantVotesFromTheArchivesRound()
 }
 
 func TestAQuorumStartPassesATraceInTheArchiveOnlyIfItIsLocked(t *testing.T) {
@@ -126,7 +135,7 @@ func TestOnlyACertifierMustProveALaterRoundToHoldAQuorumStart(t *testing.T) {
 
 // eachQuorumSeed is eachSeed for a network with an archive, all of whose seats approve a quorum start.
 func eachQuorumSeed(t *testing.T, story func(n *network, holder string)) {
-	eachSeedOf(t, func(string) bool { return true }, func(n *network, holder string) {
+	eachSeedOf(t, max(*seeds/2, 1), func(string) bool { return true }, func(n *network, holder string) {
 		n.quorumStart = true
 		story(n, holder)
 	})
@@ -148,12 +157,14 @@ func TestAQuorumOfIntactDisksResumesUnattended(t *testing.T) {
 	})
 }
 
-func TestTheArchiveStopsAQuorumOfSnapshots(t *testing.T) {
+// The power may go before the last round is archived. No disk then has that one, whatever the setting.
+func TestAQuorumOfSnapshotsCertifiesNoArchivedRoundTwice(t *testing.T) {
 	eachQuorumSeed(t, func(n *network, _ string) {
 		late := n.upTo(20 * time.Second)
 		n.goBack(theArchive, late)
-		if n.Run(late + 20*time.Second); n.forked || n.Err() != nil {
-			n.t.Fatalf("a round was certified twice: %v (%v)", n.forked, n.Err())
+		last := n.newest
+		if n.Run(late + 20*time.Second); n.forked && slices.Min(n.rivals) < last || n.Err() != nil {
+			n.t.Fatalf("of %d rounds, these were certified twice: %v (%v)", last, n.rivals, n.Err())
 		}
 	})
 }

@@ -45,15 +45,16 @@ type network struct {
 	newest    uint64                  // of the last announcement
 	announced int
 	forked    bool
+	rivals    []uint64 // the rounds that were certified twice
 }
 
 // eachSeed runs a story with each kind of holder in turn. 2% of all messages are lost.
 func eachSeed(t *testing.T, story func(n *network, holder string)) {
-	eachSeedOf(t, func(holder string) bool { return holder == theArchive }, story)
+	eachSeedOf(t, *seeds, func(holder string) bool { return holder == theArchive }, story)
 }
 
-func eachSeedOf(t *testing.T, archived func(holder string) bool, story func(n *network, holder string)) {
-	for seed := range *seeds {
+func eachSeedOf(t *testing.T, count uint64, archived func(holder string) bool, story func(n *network, holder string)) {
+	for seed := range count {
 		holder := holders[seed%uint64(len(holders))]
 		t.Run(fmt.Sprint(seed, " ", holder), func(t *testing.T) {
 			t.Parallel()
@@ -130,7 +131,9 @@ func (n *network) observe(p *simloop.Packet) {
 	}
 	header := m.Round.Header
 	if first, seen := n.certified[header.Round]; seen {
-		n.forked = n.forked || first != header
+		if first != header {
+			n.forked, n.rivals = true, append(n.rivals, header.Round)
+		}
 	} else {
 		n.certified[header.Round] = header
 	}
