@@ -33,6 +33,11 @@ func (w *Wallet) checkInvoice(ctx context.Context, i *Invoice) error {
 	if err := errors.Join(i.price.checkLapse(), i.Goods().checkLapse()); err != nil {
 		return err
 	}
+	for _, h := range i.offered {
+		if !h.canBeSold() {
+			return errLongHistory
+		}
+	}
 	reached := i.checkpoint
 	if _, err := w.client.Verifier().Verify(reached); errors.Is(err, proof.ErrInvalid) {
 		return fmt.Errorf("%w: the invoice's round: %w", ErrCounterfeit, err)
@@ -60,7 +65,7 @@ func (w *Wallet) answer(ctx context.Context, b bill) (*payment, error) {
 		return p, err
 	}
 	p = &payment{bill: b, payer: w.receiver(b.nonce)}
-	if p.paid, err = w.reserve(&b, b.price, MaxLegs-len(b.offered)); err != nil {
+	if p.paid, err = w.reserve(&b, b.price, MaxLegs-len(b.offered), (*history).hasRoom); err != nil {
 		return nil, err
 	}
 	defer w.release(b.is)
@@ -120,13 +125,25 @@ func (w *Wallet) follow(ctx context.Context, payment []byte, send bool) error {
 	w.mu.Lock()
 	p := w.open[given.deal.payload()]
 	w.mu.Unlock()
-	switch {
-	case p == nil:
+	if p == nil {
 		return w.recall(ctx, given)
-	case send:
+	}
+	defer w.doubtProceeds(p)
+	if send {
 		return w.drive(ctx, p, p.spends())
 	}
 	return w.drive(ctx, p, nil)
+}
+
+// doubtProceeds has the next Sync look up what a deal gave. It may have ended long ago, and a copy of the wallet spent that since.
+func (w *Wallet) doubtProceeds(p *payment) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for id, h := range w.held {
+		if len(h.steps) > 0 && h.steps[len(h.steps)-1].deal == p.deal {
+			w.doubted[id] = true
+		}
+	}
 }
 
 // recall says how a payment that has left the outbox ended.

@@ -46,7 +46,7 @@ func (w *Wallet) Offer(ctx context.Context, goods, price Value) (*Sale, error) {
 		return nil, err
 	}
 	s.invoice.goods = goods.Amount
-	if s.invoice.offered, err = w.reserve(&s.invoice.bill, goods, MaxLegs/2); err != nil {
+	if s.invoice.offered, err = w.reserve(&s.invoice.bill, goods, MaxLegs/2, (*history).canBeSold); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -68,7 +68,8 @@ func (s *Sale) Invoice() []byte { return s.invoice.encode() }
 // Collect checks a payment, submits it, and waits for the deal's end. Release the goods if it returns nil,
 // which it does once for a sale. It makes no difference if the payer has submitted the payment too.
 //
-// After ErrUnsettled, call it again with the same payment. After ErrAborted, the payer may try another.
+// After ErrUnsettled, call it again with the same payment. After ErrAborted, the payer may try another,
+// unless one was declined meanwhile.
 func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 	w := s.wallet
 	p, err := parsePayment(payment)
@@ -104,6 +105,8 @@ func (s *Sale) take(payload proof.Hash) bool {
 	defer s.mu.Unlock()
 	if s.taken.IsZero() && !s.closed {
 		s.taken = payload
+	} else if s.taken != payload && len(s.invoice.offered) == 0 {
+		s.closed = true // a declined payment may be refunded, so it must not get the goods if the other aborts
 	}
 	return s.taken == payload
 }

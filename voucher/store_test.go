@@ -118,7 +118,7 @@ func BenchmarkAnIssuerOfTenThousand(b *testing.B) {
 		})
 		b.Run(name+"/pick", func(b *testing.B) {
 			for sale, price := new(bill), (Terms{Issuer: w.Issuer()}).Of(4); b.Loop(); w.release(sale.is) {
-				must(w.reserve(sale, price, MaxLegs))
+				must(w.reserve(sale, price, MaxLegs, (*history).hasRoom))
 			}
 		})
 	}

@@ -142,6 +142,9 @@ func (h *history) after(d *deal, to side) *history {
 // hasRoom reports whether the history could take any deal, and still be read.
 func (h *history) hasRoom() bool { return h.cost+MaxLegs <= MaxHistory }
 
+// canBeSold reports whether it has room for two deals. A ticket with room for one might be of no use to its buyer.
+func (h *history) canBeSold() bool { return h.cost+2*MaxLegs <= MaxHistory }
+
 // Voucher describes one voucher.
 type Voucher struct {
 	Value

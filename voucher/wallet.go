@@ -214,7 +214,7 @@ func (w *Wallet) Balance(terms Terms) (total uint64) {
 
 // reserve picks at most limit vouchers that cover a value, and sets them aside for a bill. Every later holder must
 // check every leg, so it takes as few as it can: the largest, until one covers the rest, and then the smallest that does.
-func (w *Wallet) reserve(b *bill, v Value, limit int) (picked []*history, err error) {
+func (w *Wallet) reserve(b *bill, v Value, limit int, fits func(*history) bool) (picked []*history, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var free []*history
@@ -225,7 +225,7 @@ func (w *Wallet) reserve(b *bill, v Value, limit int) (picked []*history, err er
 		case h.Terms != v.Terms:
 		case locked[id]:
 			tied += h.Amount
-		case !h.hasRoom():
+		case !fits(h):
 			long += h.Amount
 		default:
 			free = append(free, h)

@@ -6,12 +6,15 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, describe, test } from "node:test";
-import { Client, fromHex, P256OwnerKey, toHex } from "../src/node.js";
-import { encodePayment } from "../src/voucher/encode.js";
+import { Client, fromHex, NeedsRefreshError, OwnerKey, P256OwnerKey, toHex, UnknownEpochError } from "../src/node.js";
+import { encodeCheckpoint } from "../src/verify/checkpoint.js";
+import { Deal } from "../src/voucher/deal.js";
+import { encodeInvoice, encodePayment } from "../src/voucher/encode.js";
 import { type History, after as output } from "../src/voucher/history.js";
 import {
   amountOf,
   httpStore,
+  MAX_SIZE,
   newSeed,
   parseInvoice,
   type Sale,
@@ -25,7 +28,7 @@ import { Keys } from "../src/voucher/keys.js";
 import { folderStore, seedFile } from "../src/voucher/node.js";
 import { openInvoice, parsePayment } from "../src/voucher/parse.js";
 import { plan } from "../src/voucher/payment.js";
-import { LocalNetwork, repository, run } from "./network.js";
+import { LocalNetwork, repository, run, until } from "./network.js";
 import { MemoryStore } from "./vouchers.js";
 
 const local = await LocalNetwork.init("--round", "250ms", "--shards", "2", "--replicas", "1");
@@ -117,6 +120,45 @@ describe("wallets", { concurrency: 3 }, () => {
     await assert.rejects(cancelled.collect(payment), { code: "closed" });
     await alice.wallet.submit(payment);
     assert.deepEqual(await alice.settled(alice.wallet, shop), [5, 10]);
+  });
+
+  test("a declined payment, for which a refund is owed, never gets the goods", async () => {
+    const [alice, store] = [await person(5, 6), new MemoryStore()];
+    const shop = await Wallet.open({ client, seed: newSeed(), store });
+    const stale = await alice.reopen({ store: new MemoryStore(alice.store.records) });
+    await pay(alice.wallet, await shop.invoice(alice.of(5)));
+    const sale = await shop.invoice(alice.of(5));
+    const [dud, declined] = [await stale.sign(sale.invoice), await alice.wallet.sign(sale.invoice)];
+    store.fuse = 0; // which keeps the sale busy
+    await assert.rejects(sale.collect(dud), { code: "unsettled" });
+    store.fuse = Infinity;
+    await assert.rejects(sale.collect(declined), { code: "closed" });
+    await assert.rejects(sale.collect(dud), { code: "aborted" });
+    await assert.rejects(sale.collect(declined), { code: "closed" });
+  });
+
+  test("nobody buys a ticket whose history might then be too long to use", async () => {
+    const [buyer, seller] = await Promise.all([person(1), person(1)]);
+    const { bill, checkpoint } = openInvoice((await seller.wallet.offer(seller.of(1), buyer.of(1))).invoice);
+    const sign = (cost: number) => {
+      let [h] = bill.offered;
+      while (h && h.cost < cost)
+        h = output(h, new Deal({ ...bill, payer: h.owner }, [{ id: h.id, share: 0n }]), "refund");
+      assert(h);
+      return buyer.wallet.sign(encodeInvoice({ ...bill, offered: [h] }, checkpoint));
+    };
+    await assert.rejects(sign(192), { code: "counterfeit" }); // short enough to be looked up
+    await assert.rejects(sign(193), { code: "too_large" });
+  });
+
+  test("spent change does not come back with an old store", async () => {
+    const [alice, shop] = [await person(10), await stranger()];
+    const payment = await alice.wallet.sign((await shop.invoice(alice.of(3))).invoice);
+    const restored = await alice.reopen({ store: new MemoryStore(alice.store.records) });
+    await alice.wallet.submit(payment);
+    await pay(alice.wallet, await shop.invoice(alice.of(7)));
+    await restored.wait(payment);
+    assert.deepEqual(await alice.settled(restored), [0]);
   });
 
   test("a wallet that dies at each write loses nothing", async () => {
@@ -221,6 +263,20 @@ describe("wallets", { concurrency: 3 }, () => {
     assert.deepEqual(await seedFile(path), seed);
   });
 
+  test("a store's answer is bounded, with or without streams", async () => {
+    const get = (response: unknown) => httpStore("/", { fetch: async () => response as Response }).get("a", "b");
+    const binary = { headers: { "Content-Type": "application/octet-stream" } };
+    const largest = new Uint8Array(MAX_SIZE + 28);
+    assert.equal((await get(new Response(largest, binary)))?.length, largest.length);
+    let left = 100;
+    const long = new ReadableStream({ pull: (out) => (left-- > 0 ? out.enqueue(largest) : out.close()) });
+    await assert.rejects(get(new Response(long, binary)), /too large/);
+    assert(left > 90);
+    const { status, headers } = new Response(null, binary);
+    const arrayBuffer = async () => new ArrayBuffer(largest.length + 1);
+    await assert.rejects(get({ status, headers, arrayBuffer }), /too large/);
+  });
+
   test("Go and TypeScript pay each other, and open each other's stores", async (t) => {
     const [seedPath, folder] = [join(local.scratch, "go.seed"), join(local.scratch, "store")];
     const seed = await seedFile(seedPath);
@@ -260,4 +316,33 @@ describe("wallets", { concurrency: 3 }, () => {
     assert(alice.vouchers().every((v) => v.history === 0));
     assert.deepEqual(await go("tally", pounds, (await alice.redeem(pounds, "alice"))[0]), { alice: 45 });
   });
+});
+
+test("sales outlast a change of committee", async (t) => {
+  const [early, informed, asleep, shop] = await Promise.all([person(5), person(5), person(5), stranger()]);
+  const behind = new Client(local.network);
+  t.after(() => behind.close());
+  const newcomer = OwnerKey.generate();
+  const checkpointOf = (sale: Sale) => openInvoice(sale.invoice).checkpoint;
+  const change = ["--seat", "0", "--public-key", newcomer.publicKey];
+  const folder = (seat: number) => join(local.dir, `certifier-${seat}`);
+  await Promise.all([1, 2, 3, 4, 5, 6].map((seat) => local.command("certifier", "approve", ...change, folder(seat))));
+  let shown = await shop.invoice(informed.of(4));
+  while (checkpointOf(shown).votes[0]?.seat !== 0) shown = await shop.invoice(informed.of(4));
+
+  await local.command("certifier", "replace", "--dir", local.dir, ...change);
+  await writeFile(join(folder(0), "node.key"), newcomer.toPem(), { mode: 0o600 });
+  const signed = await shop.invoice(early.of(4));
+  const payment = await early.wallet.sign(signed.invoice);
+  assert.equal(checkpointOf(signed).header.epoch, 0);
+  local.restart("certifier-0");
+  await until("the new committee", async () => (await client.latest()).header.epoch === 1);
+
+  assert.throws(() => client.verifier.checkpoint(encodeCheckpoint(checkpointOf(shown))), NeedsRefreshError);
+  await signed.collect(payment);
+  await informed.wallet.sign(shown.invoice); // it is too old by now to be sure of a commit
+  const fresh = await shop.invoice(asleep.of(4));
+  assert.throws(() => behind.verifier.checkpoint(encodeCheckpoint(checkpointOf(fresh))), UnknownEpochError);
+  await pay(await asleep.reopen({ client: behind }), fresh);
+  for (const { wallet, settled } of [early, asleep]) assert.deepEqual(await settled(wallet, shop), [1, 4]);
 });

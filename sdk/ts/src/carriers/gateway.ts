@@ -1,5 +1,6 @@
 import { createClient, type Client as Rpc } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
+import { bounded } from "../bounded.js";
 import { Gateway as Service } from "../generated/keelstone/v1/keelstone_pb.js";
 import { pause, within } from "../time.js";
 import type { Carrier, Destination, News } from "./carrier.js";
@@ -29,7 +30,6 @@ export const webPlatform: Platform = {
 
 /** Bounds the response to a single call, and each message of a watch. A list of handovers is the largest. */
 const MAX_RESPONSE_BYTES = 4 << 20;
-const TOO_LARGE = "the gateway's response is too large";
 
 /** Longer than on a stream, since each probe of single calls is an HTTP request. */
 const PROBE_AFTER_MS = 500;
@@ -100,30 +100,12 @@ export class Gateway {
     if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
     const response = await this.platform.fetch(input, { ...init, headers, redirect: "error" });
     this.pulse.hear();
-    if (response.body === undefined) return bounded(response);
     // A stream of rounds has no end. Its reader hangs up when no round verifies in time.
     const endless = response.ok && headers.get("Content-Type") === "application/connect+proto";
-    const body = response.body?.pipeThrough((endless ? limitEach : limit)(MAX_RESPONSE_BYTES));
+    if (!endless || !response.body) return bounded(response, MAX_RESPONSE_BYTES);
+    const body = response.body.pipeThrough(limitEach(MAX_RESPONSE_BYTES));
     return new Response(body, { status: response.status, headers: [...response.headers] });
   }
-}
-
-/** React Native's fetch has no stream, and has read the whole body by now. So only the parsing can be spared. */
-async function bounded(response: Response): Promise<Response> {
-  const body = await response.arrayBuffer();
-  if (body.byteLength > MAX_RESPONSE_BYTES) throw new Error(TOO_LARGE);
-  return new Response(body, { status: response.status, headers: [...response.headers] });
-}
-
-function limit(bytes: number): TransformStream<Uint8Array, Uint8Array> {
-  let left = bytes;
-  return new TransformStream({
-    transform(chunk, out) {
-      left -= chunk.length;
-      if (left < 0) throw new Error(TOO_LARGE);
-      out.enqueue(chunk);
-    },
-  });
 }
 
 /** Connect would buffer a message of any length. Each starts with a byte of flags, and four of length. */

@@ -47,7 +47,7 @@ export function hashOf(...parts: (Uint8Array | string)[]): Hash {
 }
 
 /** Joins bytes and hex that has already been checked. */
-export function join(...parts: (Uint8Array | Hash)[]): Uint8Array {
+export function join(...parts: (Uint8Array | Hash)[]): Uint8Array<ArrayBuffer> {
   return concatBytes(...parts.map((part) => (typeof part === "string" ? hexToBytes(part) : part)));
 }
 

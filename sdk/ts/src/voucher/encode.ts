@@ -26,16 +26,16 @@ export function encodeBill({ nonce, lastRound, payee, price, goods, offered }: B
 /** It covers the whole bill, or a payer could pay a cheaper one of its own making, and get a receipt for the sale. */
 export const saleId = (bill: Bill) => hashFor("sale", encodeBill(bill)).slice(0, 32);
 
-export function encodeVoucher(h: History, bundles: readonly Uint8Array[] = []): Uint8Array {
+export function encodeVoucher(h: History, bundles: readonly Uint8Array[] = []): Uint8Array<ArrayBuffer> {
   const proofs = encodeList(bundles, (bundle) => join(integer(bundle.length, 4), bundle));
   return join(begin("KSV"), encodeHistory(h), proofs);
 }
 
-export function encodeInvoice(bill: Bill, checkpoint: Checkpoint): Uint8Array {
+export function encodeInvoice(bill: Bill, checkpoint: Checkpoint): Uint8Array<ArrayBuffer> {
   return join(begin("KSI"), encodeBill(bill), encodeCheckpoint(checkpoint));
 }
 
-export function encodePayment({ bill, deal, paid, spends }: Payment): Uint8Array {
+export function encodePayment({ bill, deal, paid, spends }: Payment): Uint8Array<ArrayBuffer> {
   const [vouchers, signatures] = [encodeList(paid, encodeHistory), spends.map((spend) => spend.signature)];
   return join(begin("KSP"), encodeBill(bill), encodeOwner(deal.parties.payer), vouchers, ...signatures);
 }

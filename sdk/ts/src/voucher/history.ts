@@ -65,6 +65,9 @@ export function after(h: History, deal: Deal, side: Side): History | undefined {
 /** Whether the history could take any deal, and still be read. */
 export const hasRoom = (h: History) => h.cost + MAX_LEGS <= MAX_HISTORY;
 
+/** Whether it has room for two deals. A ticket with room for one might be of no use to its buyer. */
+export const canBeSold = (h: History) => h.cost + 2 * MAX_LEGS <= MAX_HISTORY;
+
 /** The legs of the histories' deals in order, each once. */
 export function restsOn(histories: readonly History[]): Hash[] {
   return [...new Set(histories.flatMap((h) => h.steps.flatMap(({ deal }) => deal.ids)))];

@@ -89,11 +89,11 @@ export class Holdings {
    * Sets aside at most `limit` vouchers that cover a value. Every later holder must check every leg, so it
    * takes as few as it can: the largest, until one covers the rest, and then the smallest that does.
    */
-  reserve(value: Value, limit: number, lastRound: number): Reservation {
+  reserve(value: Value, limit: number, lastRound: number, fits = hasRoom): Reservation {
     const free = this.free(value);
     const short = `${value.amount} of "${value.text}" are needed, and ${worth(free)} are free`;
     demand(worth(free) >= value.amount, "funds", short);
-    const [usable, vouchers] = [free.filter(hasRoom), [] as History[]];
+    const [usable, vouchers] = [free.filter(fits), [] as History[]];
     for (let owed = value.amount; owed > 0; ) {
       const next = usable.find((h) => h.value.amount >= owed) ?? usable.pop();
       demand(next, "too_large", LONG_HISTORY);

@@ -28,7 +28,11 @@ export async function issue(core: Core, given: Value, count: number, options: Ca
   return serials;
 }
 
-export async function restate({ keys, prover }: Core, voucher: Uint8Array, options: CallOptions): Promise<Uint8Array> {
+export async function restate(
+  { keys, prover }: Core,
+  voucher: Uint8Array,
+  options: CallOptions,
+): Promise<Uint8Array<ArrayBuffer>> {
   const { history } = parseVoucher(voucher);
   checkIssuer(history.value, keys.issuer);
   await prover.checkHistories([history], options);

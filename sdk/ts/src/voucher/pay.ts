@@ -3,6 +3,7 @@ import { throwIfAborted } from "../stop.js";
 import { type Checkpoint, encodeCheckpoint } from "../verify/checkpoint.js";
 import { type Core, latest } from "./core.js";
 import { ABORTED, CLOSED, causedBy, demand, unsettled, VoucherError } from "./errors.js";
+import { canBeSold, LONG_HISTORY } from "./history.js";
 import { openInvoice, parsePayment } from "./parse.js";
 import { type Bill, INVOICE_ROUNDS, type Payment, plan } from "./payment.js";
 import { Kind } from "./records.js";
@@ -26,6 +27,7 @@ export class Payer {
     demand(checkpoint.header.network === client.network.id, "foreign", "the invoice is for another network");
     if (keys.owns(bill.payee, bill.nonce)) throw new Error("a wallet cannot pay its own invoice");
     for (const terms of [bill.price, ...bill.offered.map((h) => h.value)]) checkLapse(terms);
+    demand(bill.offered.every(canBeSold), "too_large", LONG_HISTORY);
     const near = bill.lastRound <= (await this.#reached(checkpoint, options)) + INVOICE_ROUNDS;
     demand(near, "malformed", `the invoice could lock vouchers for over ${INVOICE_ROUNDS} rounds`);
     await prover.checkHistories(bill.offered, options);
@@ -47,11 +49,17 @@ export class Payer {
     const { holdings, records } = this.#core;
     const given = parsePayment(payment);
     const open = holdings.open.get(given.deal.payload);
-    if (open) return drive(this.#core, open, send ? open.spends : [], options);
+    if (open) return drive(this.#core, open, send ? open.spends : [], options).finally(() => this.#doubtProceeds(open));
     const receipt = (kind: Kind) => records.get(records.paymentName(kind, given), options).catch(unsettled);
     if (await receipt(Kind.committed)) return;
     demand(await receipt(Kind.aborted), "foreign", "this wallet has no record of the payment");
     throw new VoucherError("aborted", ABORTED);
+  }
+
+  /** Has the next `sync` look up what a deal gave. It may have ended long ago, and a copy of the wallet spent that since. */
+  #doubtProceeds({ deal }: Payment): void {
+    const { held, doubted } = this.#core.holdings;
+    for (const { id, steps } of held.values()) if (steps.at(-1)?.deal === deal) doubted.add(id);
   }
 
   /** A round that the network is known to have reached. */

@@ -36,7 +36,7 @@ export function accountIn(payee: string): string | undefined {
 export async function redeem(core: Core, payer: Payer, terms: Terms, account: string, options: CallOptions) {
   const payee = `00${toHex(utf8ToBytes(account)).padEnd(64, "0")}`;
   demand(accountIn(payee) === account, "malformed", "an account is 1 to 32 bytes of text");
-  const reports: Uint8Array[] = [];
+  const reports: Uint8Array<ArrayBuffer>[] = [];
   for (;;) {
     const free = core.holdings.free(terms);
     // If only long histories are left, paying them fails, and says why.

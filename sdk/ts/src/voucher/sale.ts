@@ -6,6 +6,7 @@ import type { CertifiedRound } from "../verify/verifier.js";
 import type { Core } from "./core.js";
 import { encodeBill, encodeInvoice, saleId } from "./encode.js";
 import { CLOSED, demand, hasCode, unsettled, VoucherError } from "./errors.js";
+import { canBeSold } from "./history.js";
 import type { Reservation } from "./holdings.js";
 import { newNonce } from "./keys.js";
 import { parsePayment } from "./parse.js";
@@ -21,7 +22,7 @@ export class Sale {
   /** Names the sale in both parties' receipts. */
   readonly id: string;
   /** What to show the payer. */
-  readonly invoice: Uint8Array;
+  readonly invoice: Uint8Array<ArrayBuffer>;
   readonly #core: Core;
   readonly #bill: Bill;
   readonly #offer: Reservation | undefined;
@@ -33,7 +34,7 @@ export class Sale {
   constructor(core: Core, latest: CertifiedRound, price: Value, goods?: Value) {
     const [nonce, lastRound] = [newNonce(), latest.header.round + INVOICE_ROUNDS];
     this.#core = core;
-    this.#offer = goods && core.holdings.reserve(goods, MAX_LEGS / 2, lastRound);
+    this.#offer = goods && core.holdings.reserve(goods, MAX_LEGS / 2, lastRound, canBeSold);
     const offered = this.#offer?.vouchers ?? [];
     this.#bill = { nonce, lastRound, payee: core.keys.receiver(nonce), price, goods: goods?.amount ?? 0, offered };
     this.id = saleId(this.#bill);
@@ -46,7 +47,8 @@ export class Sale {
    * Checks a payment, submits it, and waits for the deal's end. Release the goods if it resolves, which
    * it does once for a sale. It makes no difference if the payer has submitted the payment too.
    *
-   * After "unsettled", call it again with the same payment. After "aborted", the payer may try another.
+   * After "unsettled", call it again with the same payment. After "aborted", the payer may try another,
+   * unless one was declined meanwhile.
    */
   async collect(payment: Uint8Array, options: CallOptions = {}): Promise<void> {
     const core = this.#core;
@@ -82,7 +84,10 @@ export class Sale {
 
   /** Unless it is a swap, the payer can still commit it. Only this wallet could spend the price, so it keeps watch. */
   async #decline(p: Payment, options: CallOptions): Promise<never> {
-    if (!this.#offer && p.deal.payload !== this.#paidBy) await enter(this.#core, p, options).catch(unsettled);
+    if (!this.#offer && p.deal.payload !== this.#paidBy) {
+      this.#cancelled = true; // it may be refunded, so it must not get the goods if the other payment aborts
+      await enter(this.#core, p, options).catch(unsettled);
+    }
     throw new VoucherError("closed", CLOSED);
   }
 

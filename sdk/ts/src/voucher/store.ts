@@ -1,4 +1,6 @@
+import { bounded } from "../bounded.js";
 import { within } from "../time.js";
+import { MAX_SIZE } from "./terms.js";
 
 /**
  * Keeps wallets' encrypted records. It can lose or withhold vouchers, but can neither read nor spend them.
@@ -24,6 +26,8 @@ export interface HttpStoreOptions {
 }
 
 const TIMEOUT_MS = 30_000;
+const MAX_RECORD_BYTES = MAX_SIZE + 28; // with AES-GCM's nonce and tag
+const MAX_LIST_BYTES = 128 << 20; // two million names
 
 /** A store on a server, such as the wallet maker's, which runs the Go package's StoreHandler. */
 export function httpStore(url: string, { token, fetch: send }: HttpStoreOptions = {}): Store {
@@ -41,7 +45,10 @@ export function httpStore(url: string, { token, fetch: send }: HttpStoreOptions 
       // A wrong URL gives 404 or some page, which must pass neither for an empty wallet nor for a stored record.
       if (response.status === 204) return undefined;
       const binary = response.headers.get("Content-Type") === "application/octet-stream";
-      if (response.status === 200 && method === "GET" && binary) return new Uint8Array(await response.arrayBuffer());
+      if (response.status === 200 && method === "GET" && binary) {
+        const answer = await bounded(response, name ? MAX_RECORD_BYTES : MAX_LIST_BYTES);
+        return new Uint8Array(await answer.arrayBuffer());
+      }
       throw new Error(`the answer to ${method}, with status ${response.status}, is not that of a working wallet store`);
     });
   return {

@@ -12,7 +12,11 @@ import { parsePayment, parseVoucher } from "./parse.js";
 import { inputsOf } from "./payment.js";
 import { catchUp } from "./settle.js";
 
-export async function exportVoucher({ holdings, prover }: Core, id: Hash, options: CallOptions): Promise<Uint8Array> {
+export async function exportVoucher(
+  { holdings, prover }: Core,
+  id: Hash,
+  options: CallOptions,
+): Promise<Uint8Array<ArrayBuffer>> {
   const history = holdings.held.get(parseHash(id, "the voucher's ID"));
   demand(history, "foreign", `this wallet holds no voucher ${id}`);
   const bundles = [];

@@ -103,7 +103,7 @@ export class Wallet {
    *
    * It needs the store. It needs the network only to check goods, or to learn of a new committee.
    */
-  async sign(invoice: Uint8Array, options: CallOptions = {}): Promise<Uint8Array> {
+  async sign(invoice: Uint8Array, options: CallOptions = {}): Promise<Uint8Array<ArrayBuffer>> {
     return encodePayment(await this.#payer.sign(invoice, options));
   }
 
@@ -131,7 +131,7 @@ export class Wallet {
   }
 
   /** One of its vouchers, with bundles that prove its history, for `verifyVoucher` or `restate`. It holds no secret. */
-  export(id: Hash, options: CallOptions = {}): Promise<Uint8Array> {
+  export(id: Hash, options: CallOptions = {}): Promise<Uint8Array<ArrayBuffer>> {
     return exportVoucher(this.#core, id, options);
   }
 
@@ -148,7 +148,7 @@ export class Wallet {
    * name of up to 32 bytes. It returns reports for the issuer's `tally`, one for each deal of up to MAX_LEGS vouchers.
    * If it throws, some deals may have committed: `sync`, and `receipts` has their reports.
    */
-  redeem(terms: Terms, account: string, options: CallOptions = {}): Promise<Uint8Array[]> {
+  redeem(terms: Terms, account: string, options: CallOptions = {}): Promise<Uint8Array<ArrayBuffer>[]> {
     return redeem(this.#core, this.#payer, terms, account, options);
   }
 
@@ -170,7 +170,7 @@ export class Wallet {
    * in at most 300 bytes, for its holder's `import`. The state is the same, and can still be spent only once. So the
    * holder gives nothing up, and the issuer may do this for anyone, any number of times.
    */
-  restate(voucher: Uint8Array, options: CallOptions = {}): Promise<Uint8Array> {
+  restate(voucher: Uint8Array, options: CallOptions = {}): Promise<Uint8Array<ArrayBuffer>> {
     return restate(this.#core, voucher, options);
   }
 
