@@ -22,7 +22,7 @@ func (n *network) archivedAtLeader() wire.Archived { return n.replica(n.leader(0
 // The seats must go on letting go, as nothing in the network can mend it.
 func TestSignedSpendsThatAreLostForGoodAreReportedUntilTheyArePutBack(t *testing.T) {
 	t.Parallel()
-	n, b, _ := archivedNetwork(t, 1)
+	n, b, _ := archivedWithoutParts(t, 1)
 	n.outlastTheLogs()
 	names := b.Names("spends/")
 	b.Tamper(names[0], harms["deleted"])
@@ -56,7 +56,7 @@ func TestSignedSpendsThatAreLostForGoodAreReportedUntilTheyArePutBack(t *testing
 
 func TestWrongBytesInOldSignedSpendsAreReportedUntilTheyArePutBack(t *testing.T) {
 	t.Parallel()
-	n, b, _ := archivedNetwork(t, 1)
+	n, b, _ := archivedWithoutParts(t, 1)
 	n.outlastTheLogs()
 	names, sound := b.Names("spends/")[:2], map[string][]byte{}
 	for _, name := range names {
@@ -80,7 +80,7 @@ func TestWrongBytesInOldSignedSpendsAreReportedUntilTheyArePutBack(t *testing.T)
 
 func TestLostSpendsAreReportedThoughTheRoundToKeepFromCannotBeRead(t *testing.T) {
 	t.Parallel()
-	n, b, _ := archivedNetwork(t, 1)
+	n, b, _ := archivedWithoutParts(t, 1)
 	n.outlastTheLogs()
 	names := b.Names("spends/")
 	b.Tamper(names[0], harms["deleted"])
@@ -96,7 +96,7 @@ func TestLostSpendsAreReportedThoughTheRoundToKeepFromCannotBeRead(t *testing.T)
 
 func TestAReadThatFailsForASecondIsNoHole(t *testing.T) {
 	t.Parallel()
-	n, b, _ := archivedNetwork(t, 1)
+	n, b, _ := archivedWithoutParts(t, 1)
 	share := &timingOut{Memory: b}
 	n.buckets = func(string) bucket.Bucket { return share }
 	n.restartReplicas()

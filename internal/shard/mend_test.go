@@ -25,11 +25,20 @@ var harms = map[string]func([]byte) []byte{
 	"flipped body":   func(b []byte) []byte { b[len(b)-3] ^= 1; return b },
 }
 
-// archivedNetwork returns a network whose archive has every kind of object, and the spends that are in it.
-func archivedNetwork(t *testing.T, shards int) (*network, *buckettest.Memory, []*request) {
+// useSmallParts makes small bases have parts. It sets a global, so no parallel test may call it.
+func useSmallParts(t *testing.T) {
 	usual := archive.PartLeaves
 	archive.PartLeaves = 2
 	t.Cleanup(func() { archive.PartLeaves = usual })
+}
+
+// archivedNetwork returns a network whose archive has every kind of object, and the spends that are in it.
+func archivedNetwork(t *testing.T, shards int) (*network, *buckettest.Memory, []*request) {
+	useSmallParts(t)
+	return archivedWithoutParts(t, shards)
+}
+
+func archivedWithoutParts(t *testing.T, shards int) (*network, *buckettest.Memory, []*request) {
 	n := newNetwork(t, shards)
 	signed := n.certify(1, 100)
 	b := n.startArchive()
@@ -289,7 +298,7 @@ func TestWritesThatAreAcknowledgedAndDroppedAreMadeAgainAcrossASplit(t *testing.
 }
 
 func TestABaseIsNotWrittenFromLeavesThatMissTheirRoot(t *testing.T) {
-	t.Parallel()
+	useSmallParts(t) // which are written before the root is known
 	n := newNetwork(t, 1)
 	bound := n.certify(30, 60)
 	n.Run(time.Minute)

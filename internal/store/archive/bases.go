@@ -1,8 +1,12 @@
 package archive
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -20,13 +24,17 @@ var PartLeaves = 1 << 17
 func (a *Archive) PutBase(ctx context.Context, subtree uint8, round uint64, scan tree.Scan) (size int, err error) {
 	h := header{Kind: kindPart, Owner: uint16(subtree), First: round, Last: round}
 	object := newObject(0)
+	var spoilt error
 	err = scan(func(leaves []proof.Leaf) error {
 		for i := range leaves {
 			object = leaves[i].Append(object)
 			if len(object) < headerSize+PartLeaves*proof.LeafSize {
 				continue
 			}
-			if err := a.putFixed(ctx, partName(subtree, round, h.Extra), h, object); err != nil {
+			switch err := a.putPart(ctx, h, object); {
+			case IsHole(err):
+				spoilt = err // the scan goes on, as only its end tells whether these leaves are the wrong ones
+			case err != nil:
 				return err
 			}
 			size += len(object)
@@ -35,11 +43,25 @@ func (a *Archive) PutBase(ctx context.Context, subtree uint8, round uint64, scan
 		}
 		return nil
 	})
-	if err != nil {
+	if err := cmp.Or(err, spoilt); err != nil {
 		return size, err
 	}
 	h.Kind = kindBase
 	return size + len(object), a.putFixed(ctx, basesOf(subtree).name(round), h, object)
+}
+
+// putPart stores a part, or checks the one that is there. A replica with damaged leaves writes parts before it
+// finds that they miss their root, and nobody may put an end on those.
+func (a *Archive) putPart(ctx context.Context, h header, object []byte) error {
+	at := address{partName(uint8(h.Owner), h.First, h.Extra), kindPart, h.Owner, h.First}
+	if err := a.put(ctx, at.name, h, object); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	stored, err := a.get(ctx, at)
+	if err == nil && !bytes.Equal(stored.body, object[headerSize:]) {
+		return stored.blame(fmt.Errorf("%w: another replica wrote other leaves", ErrDamaged))
+	}
+	return err
 }
 
 // NewestBases returns the round of the newest base of each subtree from first to last that has one.
