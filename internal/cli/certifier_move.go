@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/node"
 )
 
 // approveMove has each folder approve that a seat has moved to an address. It signs in none unless it can in all.
@@ -32,7 +33,7 @@ func approveMove(cmd *cobra.Command, seat int, address string, onlyInstance bool
 		move := f.Roster.Certifiers()[seat].Move()
 		switch {
 		case onlyInstance:
-			err = f.Admit()
+			err = node.AdmitAlone(f)
 			fmt.Fprintf(&text, "%s is taken to be its seat's only instance: restart it\n", f.Name)
 		case f.Name == name:
 			fmt.Fprintf(&text, "%s has no say in its own move\n", f.Name)

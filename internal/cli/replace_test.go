@@ -230,3 +230,19 @@ func TestAMovedCertifierTakesItsOldDiskForACopy(t *testing.T) {
 		u.awaitReady("certifier-3")
 	})
 }
+
+func TestAnOnlyInstanceThatHasNeverStartedTakesItsOldDiskForACopy(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--replicas 1 --round 1s")
+		u.check(os.CopyFS(u.path("elsewhere/operator"), os.DirFS(u.path("net/operator"))))
+		address := u.moveSeat("elsewhere")
+		u.check(syscall.Rename(u.path("net/certifier-3/data"), u.path("elsewhere/certifier-3/data")))
+		stamp := u.path("elsewhere/certifier-3/data/stamp")
+		stamped := config.Exists(stamp)
+		u.run(0, "certifier approve --seat 3 --address %s --only-instance elsewhere/certifier-3", address)
+		if !stamped || config.Exists(stamp) {
+			t.Fatalf("its data still passes for intact, or never did (%v)", stamped)
+		}
+	})
+}
