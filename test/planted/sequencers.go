@@ -11,6 +11,8 @@ const (
 )
 
 var sequencerBugs = []bug{
+	plant("three-missing-locks-call-the-operator-in", "internal/ops/restart/survey.go", `return k.Lock != nil })`, `return true })`).
+		by("internal/ops/restart", "TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence"),
 	plant("sequencer-ignores-the-record", sequencerFolder+"/record.go", `		p.remember(r.Prepared)`, ``).in(sim.ForgottenRecords),
 	plant("most-holders-do-beside-an-unsure-seat", holdersFile, `if !sure.Quorum() {`, `if false {`).
 		by(sequencerFolder, "TestASuccessorThatNeedsAnUnsureSeatReadsEveryHolder"),

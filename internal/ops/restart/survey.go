@@ -151,12 +151,16 @@ func (s *survey) paused() bool {
 
 // stoppedWithout reports whether no replica can sequence without some shards. They have most of the candidates, or else
 // the rounds have stopped, and they have most of the holders that three seats' locks name. An earlier release's name shard 0.
+//
+// So does having no lock, but that takes five seats. Three could be two liars and one on an empty disk, which is when the record matters.
 func (s *survey) stoppedWithout(shards []uint16) bool {
 	nodes := s.env.Roster()
-	return nodes.MostCandidatesIn(shards, s.latest.Cut) || s.paused() && s.saying(func(k *certifier.Knowledge) bool {
+	lost := s.saying(func(k *certifier.Knowledge) bool {
 		holders := k.Lock.Holders()
 		return holders == nil && slices.Contains(shards, 0) || holders.MostIn(nodes, shards)
-	}).Blocking()
+	})
+	locked := s.saying(func(k *certifier.Knowledge) bool { return k.Lock != nil })
+	return nodes.MostCandidatesIn(shards, s.latest.Cut) || s.paused() && (lost.Quorum() || (lost & locked).Blocking())
 }
 
 // promised returns a term that an honest seat has promised, and that at most two seats have passed.
