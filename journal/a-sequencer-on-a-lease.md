@@ -21,7 +21,7 @@ With at most two faulty seats, the argument of package `ballot` needs nothing of
 
 A candidate that has opened a ballot holds D's promise before any holder has heard of it. So, for as long as it stands, it stores no record of a lower ballot.
 
-**A restored seat confirms lookups** once it has been asked to prepare a header, has locked it, and has been asked for a commit vote, all since its start. Between the first and the last, either five sure seats locked in that ballot or every holder stored its record. So no higher ballot had certified anything when D started.
+**A restored seat confirms lookups** once it has locked a header, and the request for its commit vote repeats a nonce that it sent before the record was begun. (The order of the requests alone [was not enough](reviews/leases.md).) Between the nonce and that request, either five sure seats locked in that ballot or every holder stored its record. So no higher ballot had certified anything when D started.
 
 **Changes of roster.** Each record names its holders, and a lock does too, under the sequencer's signature. A successor must hear most of each set that the highest one that it finds names. To move to the roster's candidates, a sequencer names both sets, and drops the old only when most of both have that record. So the first finished record above any other shares a set with it, and a reader of the lower is led to it. This is Raft's joint consensus. The move waits until the new set has as many members to spare as the old, so the replicas of a split that nobody has started yet cost nothing.
 

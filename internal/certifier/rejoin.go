@@ -11,23 +11,16 @@ import (
 // have missed its lock. The sequencer's record makes up for that in a ballot, and fence/doubt.go protects the logs.
 // Nothing does in a confirmation, or when the seat is counted by a peer. So both wait until it has a lock that is recorded.
 //
-// To see a round go by is not enough: a liar can pass on an old one, and so can a sequencer that has been deposed.
-// But a sequencer asks for prepare votes before it records a round, and for commit votes afterwards. If it has asked this
-// process for both, it has recorded since this process began. It then still led, and had every round that was certified before.
+// To see a round go by is not enough: a liar can pass on an old one, and a deposed sequencer's requests can all be late.
+// So the seat's replies carry a nonce, and a request for a commit vote repeats the one that the sequencer had before it
+// recorded that round. If that is this process's, the sequencer has led since it began, and had every round that was certified before.
 
 // rejoining follows a certifier from its start to such a lock.
 type rejoining struct {
-	asked *ballot.Rank // the first header of the epoch that it was asked to prepare
-	// locked is the highest that it has locked since, and recorded the first that it was then asked to commit.
+	// locked is the highest header that it has locked since, and recorded the first that came with its nonce.
 	locked   ballot.Rank
 	recorded *ballot.Rank
 	done     bool
-}
-
-func (r *rejoining) notePrepare(rank ballot.Rank) {
-	if r.asked == nil {
-		r.asked = &rank
-	}
 }
 
 func (r *rejoining) noteLock(rank ballot.Rank) {
@@ -37,8 +30,8 @@ func (r *rejoining) noteLock(rank ballot.Rank) {
 	r.review()
 }
 
-func (r *rejoining) noteCommit(rank ballot.Rank) {
-	if r.recorded == nil && r.asked != nil && rank.Compare(*r.asked) >= 0 {
+func (r *rejoining) noteRecord(rank ballot.Rank) {
+	if r.recorded == nil {
 		r.recorded = &rank
 	}
 	r.review()

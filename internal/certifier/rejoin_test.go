@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
@@ -45,8 +46,15 @@ func (r *rig) prepareAndLock() {
 	r.lockAndCommit()
 }
 
+// lockAndCommit plays a sequencer that records the base now, after any answer of certifier 0 to a Prepare.
 func (r *rig) lockAndCommit() {
 	m := r.commitOf(r.base)
+	for _, vote := range take[ballot.PrepareVote](r) {
+		m.Nonce = vote.Nonce
+	}
+	for _, refusal := range take[ballot.Refusal](r) {
+		m.Nonce = refusal.Nonce
+	}
 	m.Locked = r.votes(r.epoch.LockStatement(r.open.Ballot, r.base.Block.Header))
 	r.send(sequencer, r.commitOf(r.base), m)
 }
@@ -142,6 +150,23 @@ func TestACertifierThatHasLostOnlyItsMarksHasLostState(t *testing.T) {
 		}
 		if _, err := StoredLatest(n.Env); !errors.Is(err, ErrLost) {
 			t.Errorf("with its marks %s: %v", name, err)
+		}
+	}
+}
+
+// A sequencer that stalls can hold its requests for a round while others certify more, and the seat is wiped.
+func TestRequestsFromBeforeItsStartDoNotEndASeatsDoubt(t *testing.T) {
+	for name, between := range map[string]func(*rig){
+		"all of one deposed sequencer": func(*rig) {},
+		"of two ballots":               func(r *rig) { r.openBallot(2) },
+	} {
+		r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
+		r.prepare(r.child(0))
+		between(r)
+		r.heard = nil // the requests that follow were made before any of these answers
+		r.advance()
+		if r.lockAndCommit(); r.poller(roster.GatewayName(0))(1) != nil {
+			t.Errorf("it confirms after old requests, %s", name)
 		}
 	}
 }

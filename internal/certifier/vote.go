@@ -21,6 +21,9 @@ func (c *Certifier) reply(open *ballot.Open) ballot.Reply {
 	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli(), Honours: c.honoured(), Holds: c.holds()}
 	r.Unable, r.Unsure = c.unable(r.Holds), !c.knowsItsLock()
 	r.Keeps = c.keeps()
+	if !c.rejoining.done {
+		r.Nonce = c.catchUp.nonce
+	}
 	if next := c.env.Roster().Committee(); next != c.voter.Epoch.Committee && c.cfg.Approved(c.voter.Epoch.Number, next) {
 		r.Approves = next.Hash()
 	}
@@ -88,7 +91,6 @@ func (c *Certifier) onPrepare(from roster.Node, m *ballot.Prepare) {
 	if !heeded {
 		return
 	}
-	c.rejoining.notePrepare(ballot.Rank{Ballot: m.Open.Ballot, Round: heldRound(m)})
 	c.settle(m.Proposal.Base.Block)
 	i, repeated := slices.BinarySearchFunc(c.held, heldRound(m), func(h *ballot.Prepare, round uint64) int {
 		return cmp.Compare(heldRound(h), round)
@@ -213,7 +215,9 @@ func (c *Certifier) commitVote(m *ballot.Commit, kept uint64) error {
 	if err != nil {
 		return err
 	}
-	c.rejoining.noteCommit(m.Prepared.Rank())
+	if m.Nonce == c.catchUp.nonce {
+		c.rejoining.noteRecord(m.Prepared.Rank())
+	}
 	vote := &ballot.CommitVote{Reply: c.reply(c.open), Round: m.Prepared.Block.Header.Round, Signatures: c.signatures(statements), Kept: kept}
 	c.env.Send(c.open.Owner, vote)
 	return nil

@@ -45,6 +45,7 @@ type attempt struct {
 	approve [proof.CommitteeSize]proof.Hash
 	kept    [proof.CommitteeSize]uint64 // see ballot.CommitVote
 	keeps   [proof.CommitteeSize]uint64 // see ballot.Reply
+	nonces  [proof.CommitteeSize]uint64 // the same
 	honours [proof.CommitteeSize][]roster.Restart
 	holds   [proof.CommitteeSize][]fence.Hold
 	unable  [proof.CommitteeSize][]uint16
@@ -126,7 +127,7 @@ func (s *Sequencer) onReply(from roster.Node, r ballot.Reply, handle func()) {
 	a.heard.Add(from.Index)
 	a.clocks[from.Index] = min(max(r.Clock, 0), farFuture) - s.env.Elapsed().Milliseconds()
 	a.approve[from.Index], a.honours[from.Index] = r.Approves, r.Honours
-	a.keeps[from.Index] = r.Keeps
+	a.keeps[from.Index], a.nonces[from.Index] = r.Keeps, r.Nonce
 	a.holds[from.Index] = r.Holds[:min(len(r.Holds), roster.MaxShards*fence.MaxDues)]
 	a.unable[from.Index] = r.Unable[:min(len(r.Unable), roster.MaxShards)]
 	handle()

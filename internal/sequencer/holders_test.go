@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -190,4 +191,31 @@ func TestLocksAreAskedForAtOnceAndCommitVotesAfterTheRecord(t *testing.T) {
 	n.Run(time.Second)
 	n.hook = nil
 	n.wantRounds(1, 300*ms)
+}
+
+func TestASeatsNonceIsRepeatedOnlyForARoundThatIsRecordedAfterItCame(t *testing.T) {
+	const nonce = 77
+	n := newNet(t, 40, 1, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.Isolate(n.certifier(5).Name, n.certifier(6).Name)
+	var startedIn, repeatedIn uint64
+	n.hook = func(p *simloop.Packet) {
+		switch m := p.Clone().(type) {
+		case *ballot.LockVote:
+			if p.From == n.certifier(2) {
+				p.Message, m.Nonce, startedIn = m, nonce, cmp.Or(startedIn, m.Round)
+			}
+		case *ballot.PrepareVote:
+			if p.From == n.certifier(2) && startedIn > 0 {
+				p.Message, m.Nonce = m, nonce
+			}
+		case *ballot.Commit:
+			if m.Nonce == nonce {
+				repeatedIn = cmp.Or(repeatedIn, m.Prepared.Block.Header.Round)
+			}
+		}
+	}
+	if n.wantRounds(3, 4*time.Second); repeatedIn != startedIn+1 {
+		t.Fatalf("a nonce that came with the lock of round %d is first repeated for round %d", startedIn, repeatedIn)
+	}
 }

@@ -28,8 +28,9 @@ type sealedRound struct {
 	prepareVotes *ballot.Tally
 	prepared     *ballot.Prepared
 	commit       *ballot.Commit
-	serial       uint64 // of the first record that covers it
-	recorded     bool   // most holders have that
+	serial       uint64                      // of the first record that covers it
+	nonces       [proof.CommitteeSize]uint64 // the seats', as they were before that was sent
+	recorded     bool                        // most holders have the record
 	lockVotes    *ballot.Tally
 	sureLocks    ballot.Seats
 	commitVotes  *ballot.Tally // nil until five have locked it, and it is recorded
@@ -139,6 +140,7 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 		a.newest = &r.commit.Prepared
 	}
 	began := s.env.Elapsed()
+	r.nonces = a.nonces
 	r.serial = s.record(func() bool { return s.findSealed(a.newest.Block.Header.Round) != nil }, func() {
 		s.observe("mark", began)
 		fault.Point("sequencer.kill.marked")
@@ -169,6 +171,9 @@ func (s *Sequencer) sendCommit(r *sealedRound) {
 	for _, n := range s.env.Roster().Certifiers() {
 		m := request
 		m.Certified = above(s.recent, s.attempt.keeps[n.Index])
+		if r.commitVotes != nil {
+			m.Nonce = r.nonces[n.Index]
+		}
 		if !done.Has(n.Index) {
 			s.env.Send(n.Name, &m)
 		}

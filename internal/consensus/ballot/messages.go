@@ -98,6 +98,8 @@ type Commit struct {
 	// If the sequencer is lost, whoever holds a lock
 	// must also hold the certificates that it stands on: they cannot be made again.
 	Certified []chain.Round `cbor:",omitempty"`
+	// Nonce goes with Locked. It is the last that the seat had sent when the sequencer began to record Prepared.
+	Nonce uint64 `cbor:",omitempty"`
 }
 
 // Wait says that a round would be sealed with this cut, if it were not held. The answer is Waited.
@@ -134,6 +136,8 @@ type Reply struct {
 	Keeps uint64 `cbor:",omitempty"`
 	// Unsure says that its data is empty, restored or copied, so it may have forgotten a promise or a lock.
 	Unsure bool `cbor:",omitempty"`
+	// Nonce differs at each start. It is sent until the seat has locked a round whose Commit repeats it.
+	Nonce uint64 `cbor:",omitempty"`
 }
 
 // Promised carries a status, and the lock and floor whose higher rank it signs.
