@@ -41,7 +41,7 @@ type Candidate struct {
 
 	sequencer *Sequencer // nil unless it runs one
 	defeats   int        // how often in a row it has stood in vain
-	restUntil time.Duration
+	restUntil [complaints]time.Duration
 
 	last    string // the sequencer that was last heard
 	vacant  [proof.CommitteeSize]vacancy

@@ -31,6 +31,7 @@ type lease struct {
 	marking    ballot.Seats // they hear a shard that this one does not reach
 
 	yieldUntil time.Duration
+	offered    [complaints]bool
 	quickAt    time.Duration // when no other candidate was last seen to be much quicker
 	rivals     map[string]rival
 	unanswered map[string]time.Duration // since when each replica has been probed in vain
@@ -102,9 +103,9 @@ func (s *Sequencer) unfitness(reachesHolders bool) string {
 	switch {
 	case !l.heard(now).Quorum():
 		return "it hears fewer than five seats"
-	case now-l.quickAt > slowFor && settled && c.rested():
+	case now-l.quickAt > slowFor && settled && s.rested(slowness):
 		return "it is slow"
-	case !reachesHolders && c.rested():
+	case !reachesHolders && s.rested(cutLink):
 		return "it does not reach most candidates"
 	case !slices.Contains(c.all(), s.env.Name):
 		return "it is no longer a candidate"
@@ -159,19 +160,30 @@ func (s *Sequencer) onRenewed(seat int, m *ballot.Renewed) {
 	// Taken seats that leave it no five mean that it has been replaced, or has lost a duel.
 	if heard := l.heard(now); l.taken&heard != 0 && !(heard &^ l.taken).Quorum() {
 		s.stepDown()
-	} else if (l.marking & heard).Blocking() && s.candidate.rested() {
+	} else if (l.marking & heard).Blocking() && s.rested(cutLink) {
 		s.yield("it does not reach a shard that is up")
 		s.sendExcept(0, &ballot.Renew{Yields: true})
 	}
 }
 
-// rested reports whether the replica may yield for a cut link or slowness, and if so starts its restTime.
-func (c *Candidate) rested() bool {
-	now := c.env.Elapsed()
-	if now < c.restUntil {
+// A complaint is a reason to yield that the next sequencer may have too. Each has its own
+// restTime, so that a moment of slowness does not leave a replica sitting on a cut link.
+type complaint int
+
+const (
+	slowness complaint = iota
+	cutLink
+	complaints
+)
+
+// rested reports whether the sequencer may now make an offer for a complaint, and if so starts its restTime.
+// The rest binds only the replica's later sequencers: an offer that nobody took has moved nothing.
+func (s *Sequencer) rested(of complaint) bool {
+	c, l, now := s.candidate, &s.lease, s.env.Elapsed()
+	if now < l.yieldUntil || now < c.restUntil[of] && !l.offered[of] {
 		return false
 	}
-	c.restUntil = now + restTime
+	c.restUntil[of], l.offered[of] = now+restTime, true
 	return true
 }
 

@@ -102,3 +102,32 @@ func TestADuelOfEveryCandidateEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOfferThatNobodyTookDoesNotBarTheNext(t *testing.T) {
+	cutOff := func(n *net) {
+		n.hook = func(p *simloop.Packet) { p.Drop = p.To == n.leader && strings.HasPrefix(p.From.Name, "aggregator-1") }
+	}
+	slow := func(n *net) { n.delays = map[string]time.Duration{n.leader.Name: 200 * ms} }
+	for name, first := range map[string]func(*net){"cut off": cutOff, "slow": slow} {
+		t.Run(name, func(t *testing.T) {
+			n := newLeasedNet(t)
+			first(n)
+			failure := n.hook
+			n.hook = func(p *simloop.Packet) {
+				if failure != nil {
+					failure(p)
+				}
+				if _, calls := p.Message.(*ballot.Vacant); calls {
+					p.Drop = true
+				}
+			}
+			n.Run(5 * time.Second)
+			n.delays = nil
+			cutOff(n)
+			n.Run(3 * time.Second)
+			if now := n.sequencers(); len(now) != 1 || now[0] == n.leader.Name {
+				t.Fatalf("%v are sequencing", now)
+			}
+		})
+	}
+}
