@@ -18,6 +18,16 @@ func (e *episode) upgrade() {
 	e.Await("the old release to write its data", func() bool { return e.round() >= oldRounds })
 	e.Binary = e.binary
 	e.mayExpire(false, e.allShards()...)
+	if e.number%4 == 3 {
+		e.logf("only the old log's record and the seats' votes know of the last round")
+		for _, n := range e.Replicas(0) {
+			n.MayDie()
+			n.Set("sequencer.kill.certified", fault{})
+		}
+		e.Await("shard 0 to lose its majority", func() bool {
+			return len(slices.DeleteFunc(e.Replicas(0), (*node).Running)) > e.minority(0)
+		})
+	}
 	if e.number%2 == 1 {
 		testnet.Kill(e.Nodes("")...)
 	} else {
