@@ -38,7 +38,7 @@ Each of these has struck a transparency log, a replicated store or an authentica
 | The guards round Raft | A restored replica commits a stale tail, a former leader keeps an erased entry, or an empty one panics | `TestHeartbeatsDoNotCommitAStaleTail`, `TestNothingPastTheMarkIsReadable`, `TestAnEmptyReplicaRejoinsAnIdleLeader` |
 | Cutting only at or below the mark | A cut-off leader's tail is certified and then overwritten | `TestNothingPastTheMarkIsReadable`, *cut-leader-from-followers* |
 | Any one of the seven ballot rules | A round gets two roots | `TestExploreFindsTheForkWithoutEachRule`, `TestFirstHeaderRule`, `TestParentCheck`, `TestRankIsByBallotBeforeRound`, `TestOneBallotACertificate`, `TestPromiseCheck`, `TestOnlyCertificatesOfThisBallotCount`, `TestTipsOnlyMoveForward` |
-| Counting a wiped certifier as faulty | With two liars and a lying sequencer, a fork. Making it sit out instead stalls rolling restarts | `TestAWipedCertifierCountsAsAFault`, `TestTheLogStopsTwoLiarsAndARestoredCertifierFromForking`, *rolling-restart* |
+| Counting a wiped certifier as faulty | With two liars and a lying sequencer, a fork. Making it sit out instead stalls rolling restarts | `TestAWipedCertifierCountsAsAFault`, `TestTheRecordStopsTwoLiarsAndARestoredCertifierFromForking`, *rolling-restart* |
 | Deriving a proof's opening from the tags | A spent state is proved unspent | `TestProverCannotChooseTheOpening` |
 | Refusing two shown leaves with one ID | A dishonest root proves two answers | `TestStates`, `TestDishonestBucketsAreRefused` |
 | The round range in audits, and ID order within a round | Roots pass that no set of leaves gives | `TestAuditChecksTheRoundRange`, `TestDishonestBucketsAreRefused` |
