@@ -34,6 +34,8 @@ const (
 	abandonedAfter = 2 * time.Second
 	// expiryWait is how long a proof is waited for past the spend's deadline, once a replica could give it.
 	expiryWait = 750 * time.Millisecond
+	// standstillWait takes its place at a shard that has no leader and applies no rounds. It allows for one election.
+	standstillWait = 1200 * time.Millisecond
 )
 
 // Timing holds the times that grow with the length of a round.

@@ -243,7 +243,7 @@ func (d *Dispatcher) waitsForProof(r *request, rt *route) bool {
 	if r.probedAt != 0 {
 		return rt.probes.open && d.now-r.probedAt < expiryWait
 	}
-	return rt.probes.open && (!d.leaderless(rt) || d.now-rt.advancedAt <= electionWait || rt.hasApplied(r.decidedIn))
+	return rt.probes.open && (rt.spends.open || d.now-max(rt.leaderSeen, rt.advancedAt) <= standstillWait || rt.hasApplied(r.decidedIn))
 }
 
 // endUnproven tells the client of a logged spend as much as the newest cut shows.
