@@ -280,6 +280,9 @@ func (s *Sequencer) certify(round chain.Round) {
 		fault.Point("sequencer.kill.announced")
 		return
 	}
+	if s.candidate == nil {
+		s.host.Learn(round) // the operator has no holders, and its own disk is the record
+	}
 	s.attempt.unwritten = nil
 	s.attempt = &attempt{recording: s.attempt.recording} // with no ballot, so all else that was under way ends
 	s.after(s.timeout(), func() { s.fail("no_record") })

@@ -66,6 +66,8 @@ var regressions = map[uint64]string{
 	18000000099:        "a run that was left under a mount point passed for the archive, which was labelled there",
 	5000001871:         "liars kept rounds going without a shard, beside a certifier that was cut off",
 	13000500054:        "only the new replicas knew the round that restarted their shard, so no seat heeded a candidate",
+	13000600063:        "the operator announced a handover before it had stored it, and a power cut took the round",
+	31000600051:        "a client waited past its deadline for a shard that had no leader and stood still",
 	21000002006:        "a sequencer that was cut off from a shard's followers kept the lease",
 	23000000011:        "a client waited for a silent replica, and then for the seats",
 	38000000030:        "a leader at its configured rate sent no absence proofs",
