@@ -27,6 +27,10 @@ var sequencerBugs = []bug{
 		by(sequencerFolder, "TestTheRecordDoesNotMoveToCandidatesThatHaveNotStarted"),
 	plant("upgrade-ignores-the-log", holdersFile, `(a.guide.Prepared != nil || a.readLog) && `, ``).
 		by(sequencerFolder, "TestARecordThatAnEarlierReleaseLoggedStopsTheSameFork"),
+	plant("operator-announces-an-unstored-handover", sequencerFolder+"/sealed.go", `s.host.Learn(round) //`, `//`).
+		by("internal/ops/restart", "TestTheOperatorStoresAHandoverBeforeItAnnouncesIt"),
+	plant("seats-never-ask-the-new-replicas", "internal/certifier/learn.go", "\t\tc.askNewcomers()", ``).
+		by("internal/certifier", "TestASeatLearnsOfARestartFromTheNewReplicas"),
 	plant("a-split-ends-the-operators-turn", "internal/certifier/restart.go", `(shards, c.latestRound().Cut)`, `(shards, nil)`).
 		by("internal/certifier", "TestASplitLetsNoReplicaSequenceInTheOperatorsPlace"),
 
