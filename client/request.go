@@ -228,11 +228,13 @@ func (r *request) result(outcome Outcome) Result {
 }
 
 // printable returns a copy of a gateway's text that is safe to show on a terminal.
-func printable(text string) string {
+func printable(text string) string { return printableUpTo(text, maxReasonBytes) }
+
+func printableUpTo(text string, longest int) string {
 	return strings.Clone(strings.Map(func(c rune) rune {
 		if unicode.IsPrint(c) {
 			return c
 		}
 		return ' '
-	}, text[:min(len(text), maxReasonBytes)]))
+	}, text[:min(len(text), longest)]))
 }

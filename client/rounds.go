@@ -28,6 +28,9 @@ type ArchiveStatus struct {
 	Detail string // what is wrong, if anything
 }
 
+// maxDetailBytes fits all that a node waits for after a full stop, and what to do about it.
+const maxDetailBytes = 600
+
 // NodeStatus is one node's health.
 type NodeStatus struct {
 	Name, Role        string
@@ -88,7 +91,7 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 	archive := response.GetArchive()
 	status.Archive = ArchiveStatus{printable(archive.GetState()), archive.GetRound(), printable(archive.GetDetail())}
 	for _, n := range response.Nodes {
-		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail), printable(n.Version), printable(n.Site), n.Sequencer, n.QuorumStart})
+		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printableUpTo(n.Detail, maxDetailBytes), printable(n.Version), printable(n.Site), n.Sequencer, n.QuorumStart})
 	}
 	return status, nil
 }

@@ -48,3 +48,20 @@ Only the chosen one was built.
 | A certifier goes by candidates that have *started* | Their operator can waive the archive with `resume`. The seats would then go on with neither the archive nor the silent nodes, which none approved |
 | Wait for a seat that claims a later round with no proof | One liar would hold every start. A replica's or gateway's claim is still waited for, as those are the network operator's own to mend |
 | Wait whenever the archive has a trace beyond the newest stored round | A leader archives leaves before others have stored that round. If its site stays dead, an ordinary power cut would need an operator. Hence the locks in rule 3 |
+
+## Wrong guesses
+
+- **That an archive with any later round is enough.** I first stated the further case that way. Then every disk went back beside a sound archive, and two seeds of five certified a round twice: the power had gone before the last one was archived, and the seats went on from the one before. The default does the same when no node has that round. So the condition is that the archive lacks *a* round, and a sound one often does. The setting rests mainly on certifiers not being snapshotted. The archive only bounds the damage.
+- **That the old advice could stay.** On real processes, `status` suggested `resume --last-state` during the ten seconds in which nothing was wrong.
+
+## Evidence
+
+In the simulation's theme 56, every node runs behind the guard and loses power, and one site of four stays dead. Any number of seats approve, the archive may be down, and two seats lie or are on snapshots or copies. Nine planted bugs are caught: five by that theme, within 15 seeds each, and four by the package's tests. The further case itself is `TestALateHolderStopsAQuorumOfSnapshotsThatHasGoneOn`, which requires both the fork and the stop.
+
+On real processes, 27 nodes in four sites were approved while they ran, and all killed. With the site that stayed dead holding two seats, a new spend was certified 12.3, 12.2 and 12.0 s after the others were started, and an old one still conflicted. The dead site then rejoined.
+
+## Limits
+
+- A withdrawn approval comes back with an old copy of the seat's folder. `status` shows it.
+- With a site dead, all five seats that are left are needed, so one liar among them can hold the start, as it could stop the rounds.
+- A replica that claims a later round and then dies still holds the nodes that heard it, until `resume` or their restart.

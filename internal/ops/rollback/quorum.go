@@ -17,6 +17,9 @@ import (
 // but a node that is only slow to start is then heard before the first round, and not after.
 const stragglersGet = 10 * time.Second
 
+// onlyTime is what a quorum start lacks meanwhile.
+var onlyTime = fmt.Sprintf("only to give them %v", stragglersGet)
+
 // ApprovesQuorumStart reports whether this is a certifier whose operator has approved starting on a quorum.
 func (g *Gate) ApprovesQuorumStart() bool { return g.cfg.QuorumStart != nil && g.cfg.QuorumStart() }
 
@@ -54,9 +57,18 @@ func (g *Gate) onQuorum() (may bool, lacks string) {
 	case !g.archiveAccountedFor():
 		return false, "the replicas to read the archive, and find no later round there"
 	case g.env.Elapsed()-p.shortAt < stragglersGet:
-		return false, fmt.Sprintf("only to give them %v", stragglersGet)
+		return false, onlyTime
 	}
 	return true, ""
+}
+
+// aboutToStart reports whether the node has its quorum, and only listens for stragglers.
+func (g *Gate) aboutToStart() bool {
+	if g.poll == nil {
+		return false
+	}
+	_, lacks := g.onQuorum()
+	return lacks == onlyTime
 }
 
 // archiveAccountedFor reports whether the archive has been read, and has nothing that a start would lose. No

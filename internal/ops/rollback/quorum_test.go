@@ -45,6 +45,9 @@ func TestAQuorumGoesOnFromTheArchivesRound(t *testing.T) {
 	w := quorumWorld(t)
 	w.addAll(proven, 6, deadSite...)
 	w.wantHeld("certifier-0", "only to give them 10s")
+	if held := w.gate("certifier-0").Held(); strings.Contains(held, lastResort) {
+		t.Fatalf("it is about to start by itself, and says %q", held)
+	}
 	w.wantVotesFromTheArchivesRound()
 	w.wantRunning(replica, 9)
 }

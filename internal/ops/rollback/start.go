@@ -29,7 +29,7 @@ func (g *Gate) question() (reason string, waivable []string) {
 	if doubt := g.doubt(); doubt != "" {
 		reason, waivable = strings.TrimSuffix(doubt+". Also, "+reason, ". Also, "), append(waivable, theCount)
 	}
-	if slices.ContainsFunc(waivable, func(name string) bool { return !g.waived(name) }) {
+	if !g.aboutToStart() && slices.ContainsFunc(waivable, func(name string) bool { return !g.waived(name) }) {
 		round := g.lastKnown()
 		reason += fmt.Sprintf(". If that cannot be mended, and no round after %d was ever certified, use %s", round.Round, lastResort)
 	}
