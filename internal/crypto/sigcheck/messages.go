@@ -22,12 +22,28 @@ var checkFitting = func(signed []Signed, _ []bool) (rest []int) {
 	return rest
 }
 
+// checkRegulars judges the signatures by keys that sign often, if this processor has a quick way, and leaves the rest to others.
+var checkRegulars = func(signed []Signed, valid []bool, others func([]Signed, []bool)) { others(signed, valid) }
+
+// Single checks one signature, as sigrule.Verify does.
+type Single = func(key [ed25519.PublicKeySize]byte, message []byte, signature [ed25519.SignatureSize]byte) bool
+
+// Quickened gives the verdicts of verify, several times sooner for a key that signs often.
+func Quickened(verify Single) Single {
+	alone := func(s []Signed, valid []bool) { valid[0] = verify(s[0].Key, s[0].Message, s[0].Signature) }
+	return func(key [ed25519.PublicKeySize]byte, message []byte, signature [ed25519.SignatureSize]byte) bool {
+		var valid [1]bool
+		checkRegulars([]Signed{{key, message, signature}}, valid[:], alone)
+		return valid[0]
+	}
+}
+
 // Messages returns whether each signature is valid, by the rule for spends.
-// Messages of 48 to 175 bytes are the quickest.
+// The quickest are by keys that sign often, and then those of messages of 48 to 175 bytes.
 func Messages(signed []Signed) (valid []bool) {
 	valid = make([]bool, len(signed))
 	for first := 0; first < len(signed); first += Batch {
-		checkMessages(signed[first:min(first+Batch, len(signed))], valid[first:])
+		checkRegulars(signed[first:min(first+Batch, len(signed))], valid[first:], checkMessages)
 	}
 	return valid
 }

@@ -6,7 +6,7 @@ import "keelstone.example/keelstone/internal/crypto/sigcheck/edwards"
 
 func init() {
 	if edwards.Supported {
-		checkFitting = checkMessagesWithVectors
+		checkFitting, checkRegulars = checkMessagesWithVectors, regularSigners.check
 	}
 }
 
