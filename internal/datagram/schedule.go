@@ -3,9 +3,12 @@ package datagram
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
+
+	"keelstone.example/keelstone/internal/crypto/hashbatch"
+	"keelstone.example/keelstone/proof"
 )
 
 // This is the key schedule of RFC 9180, sections 4.1 and 5.1, for one message in
@@ -19,58 +22,69 @@ const (
 	hpkeSuite = "HPKE-v1HPKE\x00\x20\x00\x01\x00\x01"
 )
 
-// Schedule is what all the requests to one key have in common.
+// Schedule is what all the requests to one key have in common: the messages of their HMACs.
 type Schedule struct {
-	to      [32]byte
-	context []byte
-	export  []byte
+	// shared has zeros at encAt, in place of a request's one-time key.
+	shared, key, nonce, exporter, exported []byte
 }
+
+const encAt = 2 + len(kemSuite+"shared_secret")
 
 // NewSchedule takes the recipient's public key, HPKE's info, and the context of the exported secret.
 func NewSchedule(to [32]byte, info []byte, export string) *Schedule {
-	noKey, infoHash := extract(nil, hpkeSuite+"psk_id_hash", nil), extract(nil, hpkeSuite+"info_hash", info)
-	return &Schedule{to, slices.Concat([]byte{0}, noKey[:], infoHash[:]), []byte(export)}
-}
-
-// Derive returns the cipher and nonce of a request, and the secret of its answers.
-// exchanged is the X25519 of its one-time key with the recipient's.
-func (s *Schedule) Derive(enc, exchanged *[32]byte) (aead cipher.AEAD, nonce [12]byte, exported [secretSize]byte) {
-	var keys [64]byte
-	copy(keys[copy(keys[:], enc[:]):], s.to[:])
-	shared := expand(extract(nil, kemSuite+"eae_prk", exchanged[:]), kemSuite+"shared_secret", keys[:], 32)
-	secret := extract(shared[:], hpkeSuite+"secret", nil)
-	key := expand(secret, hpkeSuite+"key", s.context, 16)
-	longNonce := expand(secret, hpkeSuite+"base_nonce", s.context, byte(len(nonce)))
-	longSecret := expand(expand(secret, hpkeSuite+"exp", s.context, 32), hpkeSuite+"sec", s.export, byte(secretSize))
-	return newAEAD(key[:16]), [12]byte(longNonce[:]), [secretSize]byte(longSecret[:])
-}
-
-type digest = [sha256.Size]byte
-
-// maxHashed has room for the longest message here, so that none is allocated.
-const maxHashed = 128
-
-func extract(salt []byte, label string, secret []byte) digest {
-	return hmacOf(salt, append(append(make([]byte, 0, maxHashed), label...), secret...))
-}
-
-// expand returns one block, of which the caller uses length bytes.
-func expand(key digest, label string, info []byte, length byte) digest {
-	message := append(append(make([]byte, 0, maxHashed), 0, length), label...)
-	return hmacOf(key[:], append(append(message, info...), 1))
-}
-
-// hmacOf is HMAC-SHA256 (RFC 2104) for a key of at most 64 bytes. Unlike crypto/hmac, it allocates nothing.
-func hmacOf(key, message []byte) digest {
-	var inner, outer [sha256.BlockSize + maxHashed]byte
-	copy(inner[:sha256.BlockSize], key)
-	for i := 0; i < sha256.BlockSize; i += 8 {
-		word := binary.LittleEndian.Uint64(inner[i:])
-		binary.LittleEndian.PutUint64(inner[i:], word^0x3636363636363636)
-		binary.LittleEndian.PutUint64(outer[i:], word^0x5c5c5c5c5c5c5c5c)
+	// Neither fails with a secret this long.
+	noKey, _ := hkdf.Extract(sha256.New, []byte(hpkeSuite+"psk_id_hash"), nil)
+	infoHash, _ := hkdf.Extract(sha256.New, append([]byte(hpkeSuite+"info_hash"), info...), nil)
+	context := slices.Concat([]byte{0}, noKey, infoHash)
+	var k Keys
+	return &Schedule{
+		shared:   expansion(kemSuite+"shared_secret", slices.Concat(new(Enc)[:], to[:]), sha256.Size),
+		key:      expansion(hpkeSuite+"key", context, len(k.key)),
+		nonce:    expansion(hpkeSuite+"base_nonce", context, len(k.Nonce)),
+		exporter: expansion(hpkeSuite+"exp", context, sha256.Size),
+		exported: expansion(hpkeSuite+"sec", []byte(export), len(k.Exported)),
 	}
-	sum := sha256.Sum256(append(inner[:sha256.BlockSize], message...))
-	return sha256.Sum256(append(outer[:sha256.BlockSize], sum[:]...))
+}
+
+// expansion is the message whose HMAC starts with the length bytes of a LabeledExpand.
+func expansion(label string, info []byte, length int) []byte {
+	return slices.Concat([]byte{0, byte(length)}, []byte(label), info, []byte{1})
+}
+
+// Keys is what seals one request, and the secret of its answers.
+type Keys struct {
+	key      [16]byte
+	Nonce    [12]byte
+	Exported [secretSize]byte
+}
+
+// Cipher returns that of the request.
+func (k *Keys) Cipher() cipher.AEAD { return newAEAD(k.key[:]) }
+
+// Derive takes requests' one-time keys, and the X25519 of each with the recipient's.
+// One request's HMACs wait for each other, so each step is taken for all of them, in lanes.
+func (s *Schedule) Derive(encs, exchanged [][32]byte) []Keys {
+	n := len(encs)
+	keys, space := make([]Keys, n), make([]proof.Hash, 3*n)
+	secret, key, nonce := space[:n], space[n:2*n], space[2*n:] // secret starts as the empty salt
+	macAll := func(macs []proof.Hash, message []byte) {
+		hashbatch.HMACs(macs, secret, len(message), func(_ int, m []byte) { copy(m, message) })
+	}
+	const extraction = kemSuite + "eae_prk"
+	hashbatch.HMACs(secret, secret, len(extraction)+len(Enc{}), func(i int, m []byte) { copy(m[copy(m, extraction):], exchanged[i][:]) })
+	hashbatch.HMACs(secret, secret, len(s.shared), func(i int, m []byte) {
+		copy(m, s.shared)
+		copy(m[encAt:], encs[i][:])
+	})
+	macAll(secret, []byte(hpkeSuite+"secret"))
+	macAll(key, s.key)
+	macAll(nonce, s.nonce)
+	macAll(secret, s.exporter)
+	macAll(secret, s.exported)
+	for i := range keys {
+		keys[i] = Keys{[16]byte(key[i][:]), [12]byte(nonce[i][:]), [secretSize]byte(secret[i][:])}
+	}
+	return keys
 }
 
 // newAEAD returns AES-128-GCM.

@@ -92,30 +92,31 @@ type Opened struct {
 
 // Open opens Requests. Eight cost little more than one.
 func (o *Opener) Open(requests []Message) []Opened {
-	shared := make([]x25519.Point, len(requests))
+	encs := make([]x25519.Point, len(requests))
 	for i, m := range requests {
-		shared[i] = m.Enc()
+		encs[i] = m.Enc()
 	}
+	shared := slices.Clone(encs)
 	x25519.Exchange(o.private, shared)
+	keys := o.schedule.Derive(encs, shared)
 	opened := make([]Opened, len(requests))
 	for i, m := range requests {
-		opened[i].Contents, opened[i].Key, opened[i].Err = o.open(m, &shared[i])
+		opened[i].Contents, opened[i].Key, opened[i].Err = openRequest(m, &shared[i], &keys[i])
 	}
 	return opened
 }
 
-func (o *Opener) open(m Message, exchanged *x25519.Point) (Contents, AnswerKey, error) {
+func openRequest(m Message, exchanged *x25519.Point, keys *Keys) (Contents, AnswerKey, error) {
 	if subtle.ConstantTimeCompare(exchanged[:], new(x25519.Point)[:]) == 1 {
 		return Contents{}, AnswerKey{}, errors.New("the request's key has small order")
 	}
 	enc := m.Enc()
-	aead, nonce, secret := o.schedule.Derive(&enc, exchanged)
-	plaintext, err := aead.Open(nil, nonce[:], m.Body[len(KeyID{})+len(enc):], associated(m.ID))
+	plaintext, err := keys.Cipher().Open(nil, keys.Nonce[:], m.Body[len(KeyID{})+len(enc):], associated(m.ID))
 	if err != nil {
 		return Contents{}, AnswerKey{}, err
 	}
 	c, err := ParseContents(plaintext)
-	return c, AnswerKey{ID: m.ID, Enc: enc, Secret: secret}, err
+	return c, AnswerKey{ID: m.ID, Enc: enc, Secret: keys.Exported}, err
 }
 
 // Seal appends an Answer that holds p, under the next number.

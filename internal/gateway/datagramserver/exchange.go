@@ -223,6 +223,9 @@ func (l *listener) datagramsFor(r *dispatch.Reply, heldHash []byte) int {
 // withVotesThatFit gives an answer all its votes, unless they cost a datagram. A spend's proof is
 // one that its owner stores, so it may take a second: a new address is sent that many unasked.
 func (l *listener) withVotesThatFit(r dispatch.Reply, heldHash []byte) dispatch.Reply {
+	if r.Outcome == pb.Outcome_OUTCOME_CERTIFIED && len(r.Proof) <= datagram.MaxSize {
+		return r // any checkpoint fills under two thirds of a second datagram, so this need not be encoded to tell
+	}
 	full, lean := r.WithLateVotes(), r.WithFiveVotes()
 	if full.Evidence == lean.Evidence {
 		return r

@@ -93,6 +93,6 @@ func sealCheaply(gatewayKey [32]byte, info, associated, plaintext []byte, export
 	}
 	w.left -= 2
 	public := w.encoded[w.left]
-	aead, nonce, secret := w.schedule.Derive(&public, &w.encoded[w.left+1])
-	return public[:], aead.Seal(nil, nonce[:], plaintext, associated), secret[:], nil
+	keys := &w.schedule.Derive(w.encoded[w.left:][:1], w.encoded[w.left+1:])[0]
+	return public[:], keys.Cipher().Seal(nil, keys.Nonce[:], plaintext, associated), keys.Exported[:], nil
 }
