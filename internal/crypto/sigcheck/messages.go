@@ -25,17 +25,9 @@ var checkFitting = func(signed []Signed, _ []bool) (rest []int) {
 // checkRegulars judges the signatures by keys that sign often, if this processor has a quick way, and leaves the rest to others.
 var checkRegulars = func(signed []Signed, valid []bool, others func([]Signed, []bool)) { others(signed, valid) }
 
-// Single checks one signature, as sigrule.Verify does.
-type Single = func(key [ed25519.PublicKeySize]byte, message []byte, signature [ed25519.SignatureSize]byte) bool
-
-// Quickened gives the verdicts of verify, several times sooner for a key that signs often.
-func Quickened(verify Single) Single {
-	alone := func(s []Signed, valid []bool) { valid[0] = verify(s[0].Key, s[0].Message, s[0].Signature) }
-	return func(key [ed25519.PublicKeySize]byte, message []byte, signature [ed25519.SignatureSize]byte) bool {
-		var valid [1]bool
-		checkRegulars([]Signed{{key, message, signature}}, valid[:], alone)
-		return valid[0]
-	}
+// One gives the verdict of key.Verify, and sooner if the key signs often.
+func One(key proof.PublicKey, message []byte, signature proof.Signature) bool {
+	return Messages([]Signed{{key, message, signature}})[0]
 }
 
 // Messages returns whether each signature is valid, by the rule for spends.

@@ -18,8 +18,7 @@ var Options = &ed25519.Options{Verify: &ed25519.VerifyOptions{
 }}
 
 // Verify checks one signature. It is a variable so that the nodes of a simulation, which
-// share a process, need not each check the same one. The command also sets it, to keep tables
-// for the keys that sign often, which a wallet would carry for nothing.
+// share a process, need not each check the same one. Only package simloop sets it.
 var Verify = func(key [ed25519.PublicKeySize]byte, message []byte, signature [ed25519.SignatureSize]byte) bool {
 	return ed25519.VerifyWithOptions(key[:], message, signature[:], Options)
 }

@@ -20,6 +20,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
@@ -172,7 +173,7 @@ func (c *Polls) takeStatement(from roster.Node, m *wire.PollAnswer) {
 		return
 	}
 	p := c.awaiting(m.Poll, from.Index)
-	if p == nil || !c.view.Judge.Committee()[from.Index].Verify(proof.ConfirmMessage(c.network, m.Epoch, m.Root, m.Highest()), m.Signature) {
+	if p == nil || !sigcheck.One(c.view.Judge.Committee()[from.Index], proof.ConfirmMessage(c.network, m.Epoch, m.Root, m.Highest()), m.Signature) {
 		return
 	}
 	if m.Epoch != c.view.Judge.Epoch() { // a handover came meanwhile, so that key may be of the next committee
