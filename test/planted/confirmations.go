@@ -18,7 +18,7 @@ var confirmationBugs = []bug{
 	plant("nonce-repeated-for-an-earlier-record", "internal/sequencer/sealed.go", `r.nonces[n.Index]`, `s.attempt.nonces[n.Index]`).
 		by(sequencerFolder, "TestASeatsNonceIsRepeatedOnlyForARoundThatIsRecordedAfterItCame"),
 	plant("gateway-takes-any-statement", "internal/gateway/fresh/polls.go",
-		`if p == nil || !c.view.Judge`, `if p == nil || false && !c.view.Judge`).by("internal/gateway", "TestTwoBadSeatsDelayNoLookup"),
+		`if p == nil || !sigcheck.One`, `if p == nil || false && !sigcheck.One`).by("internal/gateway", "TestTwoBadSeatsDelayNoLookup"),
 	plant("gateway-keeps-a-proof-from-before-the-confirmed-round", "internal/gateway/dispatch/held.go",
 		`max(r.MinRound, p.Confirmation().Round)`, `r.MinRound`).in(sim.HiddenRounds),
 	plant("gateway-goes-by-a-replicas-log-for-pending", marksFile, `proved.Pending || !proved.read.byReplica`, `true`).in(sim.HiddenRounds),
