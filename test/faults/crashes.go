@@ -93,7 +93,7 @@ func killAllAndReturnAQuorum(e *episode) {
 	quorum := slices.Concat(five, e.checkersOf(five...), e.pick(1, e.Nodes("gateway")))
 	for shard := range e.Shards() {
 		replicas, majority := e.Replicas(shard), e.minority(shard)+1
-		if e.Shards() > 3 || e.Shards() > 1 && len(replicas) > 3 { // or they might include too few candidates
+		if e.Shards() > 3 || e.Shards() > 2 && len(replicas) > 3 { // or they might include too few candidates
 			replicas = replicas[:majority]
 		}
 		quorum = append(quorum, e.pick(majority, replicas)...)
@@ -110,10 +110,10 @@ func killAllAndReturnAQuorum(e *episode) {
 	e.progress()
 }
 
-// resume gives nodes their operators' word. Once enough have it, the rest may go on unasked, and then refuse it.
+// resume gives nodes their operators' word. Once enough have it, the rest may go on unasked, which is no error.
 func (e *episode) resume(nodes []*node) {
 	for _, n := range nodes {
-		e.Run("resume", "--last-state", n.Dir)
+		e.MustRun("resume", "--last-state", n.Dir)
 	}
 }
 
