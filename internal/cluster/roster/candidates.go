@@ -19,6 +19,10 @@ func (r *Roster) Candidates() []Node {
 	}
 	var left [][]Node
 	shards := r.Shards()
+	// Of two shards, one would have most candidates anyway. Any in the other would only make rounds depend on both.
+	if len(shards) == 2 {
+		shards = shards[:1]
+	}
 	for _, shard := range shards[:min(len(shards), MaxCandidates)] {
 		left = append(left, r.Replicas(shard))
 	}
@@ -36,14 +40,9 @@ func (r *Roster) Candidates() []Node {
 		onMachine[n.Machine()]++
 		chosen, *replicas = append(chosen, n), Except(*replicas, n.Name)
 	}
-	// A large shard beside small ones must not have most of them. Of two shards one has to, and
-	// that is the first, since the second may be a split's that has yet to start.
-	mayBeLost := shards
-	if len(shards) < 3 {
-		mayBeLost = shards[min(len(shards), 1):]
-	}
-	hasMost := func(shard uint16) bool { return MostIn(chosen, []uint16{shard}) }
-	for len(chosen) > 1 && (len(chosen)%2 == 0 || slices.ContainsFunc(mayBeLost, hasMost)) {
+	// A large shard beside small ones must not have most of them.
+	hasMost := func(shard uint16) bool { return len(shards) > 1 && MostIn(chosen, []uint16{shard}) }
+	for len(chosen) > 1 && (len(chosen)%2 == 0 || slices.ContainsFunc(shards, hasMost)) {
 		chosen = chosen[:len(chosen)-1]
 	}
 	return chosen

@@ -28,6 +28,9 @@ func TestMostCandidatesOutliveAnyShardOrSite(t *testing.T) {
 			if inSite[n.Site]++; 2*inSite[n.Site] > len(candidates) && slices.Min(sizes) > 1 {
 				t.Fatalf("site %s has most of %v", n.Site, candidates)
 			}
+			if len(sizes) == 2 && n.Shard > 0 {
+				t.Fatalf("of shards of %v, a majority of the first is not enough for rounds", sizes)
+			}
 			if MostIn(candidates, []uint16{n.Shard}) && (len(sizes) > 2 || n.Shard > 0) {
 				t.Fatalf("of shards of %v, shard %d has most candidates", sizes, n.Shard)
 			}

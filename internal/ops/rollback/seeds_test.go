@@ -295,7 +295,7 @@ func TestAQuorumOfIntactDisksResumesOnItsOperatorsWord(t *testing.T) {
 	})
 }
 
-// Any nodes may restart, so long as three certifiers or most candidates run on.
+// Any nodes may restart, so long as three certifiers or most of shard 0 run on.
 func TestARunningNetworkWaitsForNoDeadNode(t *testing.T) {
 	eachSeed(t, func(n *network, _ string) {
 		seats := n.Rand().Perm(roster.Seats)
@@ -305,7 +305,9 @@ func TestARunningNetworkWaitsForNoDeadNode(t *testing.T) {
 		if n.archive != nil {
 			n.archive.SetDown(true)
 		}
-		restart := func(names ...string) {
+		for _, names := range [][]string{
+			certifiers(seats[2:]...), append(certifiers(seats[2:4]...), shardZero...), append(certifiers(seats[2:]...), shardZero[0]), shardZero[1:2],
+		} {
 			n.wantRounds(4)
 			for _, name := range names {
 				n.Node(name).Crash()
@@ -313,15 +315,6 @@ func TestARunningNetworkWaitsForNoDeadNode(t *testing.T) {
 			}
 			n.Run(2 * time.Second)
 		}
-		restart(certifiers(seats[2:]...)...)
-		restart(append(certifiers(seats[2:4]...), shardZero...)...)
-		restart(shardZero[1])
-		n.wantRounds(3)
-		// Three of the five candidates must run on. The third counts once it is ready, which takes most of its shard.
-		n.Node("aggregator-1-0").Restart()
-		n.Node("aggregator-1-2").Restart()
-		n.wantRounds(4)
-		restart(append(certifiers(seats[2:]...), shardZero[0])...)
 		n.wantRounds(3)
 	})
 }

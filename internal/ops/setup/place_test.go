@@ -84,6 +84,7 @@ func TestRisksNameTheMachines(t *testing.T) {
 	want := []string{
 		"losing a and b together would stop the committee",
 		"losing b alone would stop every gateway",
+		"losing a and b together would stop the sequencer",
 		"losing d alone would stop shard 1",
 	}
 	if got := Risks(operator.Roster); !slices.Equal(got, want) {
