@@ -61,7 +61,8 @@ type Report struct {
 	Broken   map[Rule]int `json:"broken"`
 	Examples []string     `json:"examples"`
 	// Known counts the violations that Options.AllowKnown let pass.
-	Known map[Rule]int `json:"known"`
+	Known     map[Rule]int `json:"known"`
+	lastKnown string
 
 	Spends   int            `json:"spends"`
 	Limited  int            `json:"limited"` // spends with a last round
@@ -100,6 +101,9 @@ func (r *Report) String() string {
 	for _, rule := range slices.Sorted(maps.Keys(r.Known)) {
 		fmt.Fprintf(&b, "\nknown to be broken, %s: %d times", rule, r.Known[rule])
 	}
+	if r.lastKnown != "" {
+		b.WriteString("\n  the last: " + r.lastKnown)
+	}
 	if r.Clean() && len(r.Known) > 0 {
 		return b.String() + "\nno other promise was broken"
 	} else if r.Clean() {
@@ -116,6 +120,7 @@ func (c *Checker) broke(rule Rule, format string, args ...any) {
 	defer c.reportMu.Unlock()
 	if c.options.AllowKnown && slices.Contains(KnownBroken, rule) {
 		c.report.Known[rule]++
+		c.report.lastKnown = fmt.Sprintf(format, args...)
 		return
 	}
 	c.report.Broken[rule]++
