@@ -12,7 +12,7 @@ The aim was 0.75 of 90694c0's processor time. **It was missed: 0.80 to 0.87 by d
 | Four in five from phones, 2,500/s | 180, 193, 179 | 170, 177, 175 | 1,196 to 1,618; 1,231 to 1,293 |
 | HTTPS, 300/s | 1,665, 1,781, 1,799 | 1,607, 1,740, 1,733 | 1,121 to 1,213; 1,129 to 1,213 |
 
-Lookups by datagram had a p99 of 89 to 140 ms then, and 116 to 214 now. The cause was not looked for.
+Lookups by datagram had a p99 of 89 to 140 ms then, and 116 to 214 now. Six later runs of the new build gave 76 to 124, so that is probably the crowded cores.
 
 ## The roofline
 
@@ -31,7 +31,6 @@ Shares of a gateway's `perf` profile. The datagrams' is from a run at 8,000 a se
 | HPKE's seven HMACs are taken for a whole batch at a time, in the tree's SHA-256 lanes | 8.8 to 9.2 µs an opening became 6.8 to 6.9 (`BenchmarkOpen`, three runs each) |
 | A table of multiples for each key that signs often: makers', and nodes' in polls, marks and attestations | Below |
 | A spend's proof is no longer encoded just to learn that it fits two datagrams | At most 1.3% of the profile. Not timed alone |
-| A reader that empties the socket keeps its turn, and no writer wakes for a phone that needs no notice | One hand-off a batch fewer. Not timed alone |
 
 | µs a signature by one key (`BenchmarkOneSigner`, one run) | 1 | 4 | 16 | 64 | 256 |
 |---|---|---|---|---|---|
@@ -43,5 +42,6 @@ The guess was that tables would win at every size. But a batch by one key multip
 ## What was not
 
 - **Tables behind every single check,** by setting `sigrule.Verify` in the command (commit "Keep a table of multiples for each key that signs often"). `test/layers` rightly lets nothing in the program replace that check. Callers ask for tables by `sigcheck.One`.
+- **Fewer hand-offs:** a reader that empties the socket keeps its turn, and no writer wakes for a phone that needs no notice (commit "Wake fewer threads for a batch of datagrams"). Three pairs gave 144, 123 and 122 µs with it, and 139, 122 and 119 without. It was taken out after the first table was measured.
 - **Timer slack for all nodes and threads,** inherited from the parent. Go's monitor thread is 4% of a one-shard network's profile. One pair at 5,000 a second gave 214 µs against 220, which is noise on crowded cores. Idle cores may show more.
 - **Chasing page faults.** Clearing huge pages was 8% of that network's profile, but most of it ends about 14 s into a load of 20,000 a second, once the heaps have grown.

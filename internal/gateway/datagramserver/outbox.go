@@ -154,8 +154,7 @@ func (o *outbox) take(into []*Exchange, now time.Time) []*Exchange {
 	into = append(into, o.prompt[:n]...)
 	clear(o.prompt[:n])
 	o.prompt = o.prompt[n:]
-	// Most have been reassured long before their time, and no writer need wake for those.
-	for len(o.young) > 0 && (o.young[0].reassured.Load() || now.Sub(o.young[0].born) >= noticeAfter) {
+	for len(o.young) > 0 && now.Sub(o.young[0].born) >= noticeAfter {
 		if !o.young[0].reassured.Load() {
 			into = append(into, o.young[0])
 		}

@@ -19,8 +19,7 @@ const (
 	stallAfter = 25 * time.Millisecond
 )
 
-// turn lets one reader at a time at the socket. One that has emptied the socket keeps its turn: it
-// has the pause in which to do its batch, and another would need a thread woken and find its caches cold.
+// turn lets one reader at a time at the socket.
 type turn struct {
 	taken chan struct{} // holds a token during a turn
 	// readAt is when the last read ended.
@@ -29,8 +28,9 @@ type turn struct {
 	backlog time.Duration
 }
 
-// read is for the reader whose turn it is.
 func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, backlogged bool, err error) {
+	t.taken <- struct{}{}
+	defer func() { <-t.taken }()
 	if t.backlog == 0 {
 		time.Sleep(time.Until(t.readAt.Add(gatherFor)))
 	}
@@ -77,14 +77,8 @@ func newReader(s *Server) *reader {
 }
 
 func (r *reader) run() error {
-	for hasTurn := false; ; {
-		if !hasTurn {
-			r.turn.taken <- struct{}{}
-		}
+	for {
 		n, backlogged, err := r.turn.read(r.conn, r.in)
-		if hasTurn = err == nil && n < len(r.in); !hasTurn {
-			<-r.turn.taken
-		}
 		if err != nil {
 			return err
 		}
