@@ -27,7 +27,7 @@ func (r *Request) openNext(now Time) {
 		}
 		// A gateway answers for a spend that it may hold even when it is busy.
 		if !r.isUrgent() && !r.unsettled {
-			if held, retryAfter := c.throttles[gateway].of(r.looksUp()).holds(now, c.Random); held {
+			if held, retryAfter := c.throttles[gateway].holds(now, c.Random); held {
 				heldAt, r.retryAfter = gateway, retryAfter
 				continue
 			}

@@ -6,24 +6,6 @@ import (
 	"time"
 )
 
-// throttles are one gateway's. It refuses lookups before spends, so a refused
-// spend shows that it has room for neither, and a refused lookup says nothing of spends.
-type throttles struct{ spends, lookups throttle }
-
-func (ts *throttles) of(lookup bool) *throttle {
-	if lookup {
-		return &ts.lookups
-	}
-	return &ts.spends
-}
-
-func (ts *throttles) noteBusy(now Time, lookup bool, refused *try, retryAfter time.Duration) {
-	ts.lookups.noteBusy(now, refused, retryAfter)
-	if !lookup {
-		ts.spends.noteBusy(now, refused, retryAfter)
-	}
-}
-
 // throttle holds back a share of the requests for a gateway that has said it is busy. Refusing a single call costs
 // a gateway over half of what serving it does, so it gets through a flood only if most are refused before they are sent.
 //

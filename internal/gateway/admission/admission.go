@@ -84,14 +84,12 @@ type Controller struct {
 	cores        cores
 	link         link
 	waste        wasteLimit
-	mix          mix
 }
 
 // New returns a controller that has no limit yet. random draws from 0 up to 1.
 func New(round time.Duration, random func() float64) *Controller {
 	c := &Controller{window: max(round, time.Second), random: random}
 	c.cores.bucket, c.link.bucket, c.waste.bucket = newBucket(c.window/4), newBucket(maxBurst), newBucket(maxBurst/4)
-	c.cores.surge = c.cores.bucket
 	c.link.steady = math.Inf(1)
 	return c
 }
@@ -102,9 +100,9 @@ func (c *Controller) Interval() time.Duration { return c.window / samples }
 // Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up.
 func (c *Controller) Rate() float64 {
 	if c.cores.strain <= 1 {
-		return min(c.cores.surge.rate, c.link.rate)
+		return c.link.rate
 	}
-	return min(c.cores.rate, c.cores.surge.rate, c.link.rate)
+	return min(c.cores.rate, c.link.rate)
 }
 
 // Observe takes the newest signs, and sets the rates.
@@ -119,7 +117,6 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 		// A round's proofs hold up the reading at a load that is well carried. Refusals would not shorten that wait.
 		c.reading -= stallSigns * c.Interval()
 	}
-	c.cores.followSurge(c.window, c.readingFullness())
 	c.waste.observe(s.ShardsRefuse || c.Full(now), c.Interval())
 }
 
@@ -128,7 +125,7 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 func (c *Controller) readingFullness() float64 { return float64(c.reading) / float64(maxWait) }
 
 func (c *Controller) rateFullness(now time.Duration) float64 {
-	return max(c.cores.backlog(now), c.cores.surge.backlog(now), c.link.backlog(now))
+	return max(c.cores.backlog(now), c.link.backlog(now))
 }
 
 // One caller may hold three quarters. The last twentieth is for questions about accepted spends.
@@ -145,7 +142,7 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 	wasteful := c.random() < r.From.Waste(r.Lookup)
 	verdict := Admitted
 	switch {
-	case c.random() < c.refusedShare(now, place, &r):
+	case c.random() < c.refusedShare(now, place, r.Unsent):
 		verdict = Busy
 	case wasteful && c.waste.backlog(now) > 1:
 		verdict = Wasteful
@@ -167,23 +164,18 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 		c.cores.offered += states
 		c.cores.admitted += states
 		c.cores.charge(now, states)
-		c.mix.note(now, r.Lookup, states)
-		c.cores.surge.charge(now, states)
 	}
 	c.link.take(now, states) // a question's answer takes as many bytes as any
 	return place, Admitted
 }
 
 // refusedShare is the chance that a request finds the gateway busy.
-func (c *Controller) refusedShare(now time.Duration, place fair.Place, r *Request) float64 {
+func (c *Controller) refusedShare(now time.Duration, place fair.Place, unsent time.Duration) float64 {
 	fullness := max(c.rateFullness(now), c.memoryFullness())
 	if !place.Light { // it has been read already, and refusing it would not slow those who flood
 		fullness = max(fullness, min(c.readingFullness(), mostUnread))
-		if r.Lookup && c.mix.lookupsCrowd(now) { // they are all refused by the time that the first spend is
-			fullness = max(fullness, 2*c.rateFullness(now), 2*c.readingFullness())
-		}
 	}
-	return max(c.callers.byCount.Cut(place.Level, chance(fullness)), chance(r.Unsent.Seconds()/(maxUnsentRounds*c.window.Seconds())))
+	return max(c.callers.byCount.Cut(place.Level, chance(fullness)), chance(unsent.Seconds()/(maxUnsentRounds*c.window.Seconds())))
 }
 
 // chance starts gently. Each refusal makes its client hold back, and clients

@@ -21,8 +21,6 @@ type cores struct {
 	pressed bool
 	// strain is above 1 while the gateway does not keep up.
 	strain float64
-	surge bucket
-	calm int
 }
 
 // interval is what happened between two signs.
@@ -42,7 +40,7 @@ const (
 )
 
 // limited reports whether there is a rate, or the queue that may bring one.
-func (c *cores) limited() bool { return !math.IsInf(min(c.rate, c.surge.rate), 1) || c.recent[0].wait > 0 }
+func (c *cores) limited() bool { return !math.IsInf(c.rate, 1) || c.recent[0].wait > 0 }
 
 func (c *cores) observe(window time.Duration, before, s Signs) {
 	each := window / samples
@@ -64,7 +62,7 @@ func (c *cores) observe(window time.Duration, before, s Signs) {
 		}
 	}
 	// While any are refused, clients hold back, which hides how much they would offer.
-	c.pressed = offered > clearlyMore*admittedBefore || refused > 0 && !math.IsInf(min(c.rate, c.surge.rate), 1)
+	c.pressed = offered > clearlyMore*admittedBefore || refused > 0 && !math.IsInf(c.rate, 1)
 	// Under a steady load, short waits come of other work. All that the shards sent was passed on, so they show no pace.
 	if queued < stallSigns || !c.pressed && longestOfAll < stallSigns*each {
 		c.bucket, c.strain = newBucket(c.burst), 0
