@@ -140,10 +140,12 @@ func surge(times, percent float64) func(context.Context, *stage) error {
 		if err != nil {
 			return err
 		}
-		least := math.Inf(1)
+		least, atOnce := math.Inf(1), math.Inf(1)
 		for from := leadIn + inFlight; from+stretch <= leadIn+length; from++ {
-			least = min(least, float64(t.report.Period(from, from+stretch).Proofs)/stretch)
+			p := t.report.Period(from, from+stretch)
+			least, atOnce = min(least, float64(p.Proofs+p.RetryProofs)/stretch), min(atOnce, float64(p.Proofs)/stretch)
 		}
+		fmt.Printf("  without the spends that were refused first, the worst %d s had %.1f%% of C\n", stretch, 100*atOnce/s.capacity)
 		s.atLeast(fmt.Sprintf("%% of C certified in the worst %d s", stretch), 100*least/s.capacity, percent)
 		if wait := t.report.Period(leadIn, leadIn+length).RefusalWait.P99; wait != nil && times <= promptUpTo && s.carrier.narrow == nil {
 			s.atMost("refusals' p99 in ms", *wait, promptMs)

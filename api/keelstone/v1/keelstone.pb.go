@@ -976,7 +976,10 @@ type StreamRequest struct {
 	// As in LookupRequest: 16 bytes, or none. Lookups that wait together may share one.
 	Nonce []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// As in SpendRequest. A stream remembers it, so only a later round need be named again.
-	HeldRound     uint64 `protobuf:"varint,6,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
+	HeldRound uint64 `protobuf:"varint,6,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
+	// The client knows of no earlier send that may have got this state's spend accepted. A gateway
+	// with no room then refuses it at once, without asking a shard.
+	FirstSend     bool `protobuf:"varint,7,opt,name=first_send,json=firstSend,proto3" json:"first_send,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,6 +1054,13 @@ func (x *StreamRequest) GetHeldRound() uint64 {
 		return x.HeldRound
 	}
 	return 0
+}
+
+func (x *StreamRequest) GetFirstSend() bool {
+	if x != nil {
+		return x.FirstSend
+	}
+	return false
 }
 
 // ExchangeResponse is empty when it is only a heartbeat.
@@ -2290,7 +2300,7 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\"J\n" +
 	"\x0fExchangeRequest\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.keelstone.v1.StreamRequestR\brequests\"\xa4\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.keelstone.v1.StreamRequestR\brequests\"\xc3\x01\n" +
 	"\rStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05spend\x18\x02 \x01(\fR\x05spend\x12\x19\n" +
@@ -2298,7 +2308,9 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\tmin_round\x18\x04 \x01(\x04R\bminRound\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x1d\n" +
 	"\n" +
-	"held_round\x18\x06 \x01(\x04R\theldRound\"H\n" +
+	"held_round\x18\x06 \x01(\x04R\theldRound\x12\x1d\n" +
+	"\n" +
+	"first_send\x18\a \x01(\bR\tfirstSend\"H\n" +
 	"\x10ExchangeResponse\x124\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1a.keelstone.v1.StreamAnswerR\aanswers\"\x8c\x03\n" +
 	"\fStreamAnswer\x12\x10\n" +

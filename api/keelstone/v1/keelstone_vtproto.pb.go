@@ -692,6 +692,16 @@ func (m *StreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstSend {
+		i--
+		if m.FirstSend {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HeldRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldRound))
 		i--
@@ -2049,6 +2059,9 @@ func (m *StreamRequest) SizeVT() (n int) {
 	}
 	if m.HeldRound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldRound))
+	}
+	if m.FirstSend {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4446,6 +4459,26 @@ func (m *StreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSend", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstSend = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,6 +52,7 @@ func (r *Report) add(other *Report, offset time.Duration) {
 			sum.Carriers[c].add(&part.Carriers[c])
 		}
 		sum.Proofs += part.Proofs
+		sum.RetryProofs += part.RetryProofs
 		if part.Detail == nil {
 			sum.Detail = nil
 		} else if sum.Detail != nil {

@@ -71,6 +71,8 @@ type Second struct {
 	Carriers [carriers]Tally `json:"carriers"`
 	Proofs   uint64          `json:"proofs"`          // the certified answers that arrived in it, to fresh spends and rivals
 	Detail   *Detail         `json:"detail,omitzero"` // nil in a very long run
+	// RetryProofs counts the refused spends that an unruly client's retry got certified in it, each once.
+	RetryProofs uint64 `json:"retry_proofs,omitzero"`
 }
 
 // Report is the raw result of one run, or of several merged. While a run lasts,
@@ -159,6 +161,7 @@ func (r *Report) record(e *expectation, result *client.Result, now time.Duration
 		outcome = client.Expired
 	}
 	r.update(e, func(t *Tally) { t.record(e.kind, outcome, now-e.at) })
+	r.recordRetry(e, outcome, now)
 	if outcome == client.Refused && result.HeldBack {
 		r.update(e, (*Tally).countWithheld)
 		return // it has no gateway's reason, and its wait of nothing would hide how long a refusal takes
@@ -195,6 +198,16 @@ func (t *Tally) record(k kind, outcome client.Outcome, wait time.Duration) {
 	atomic.AddUint64(counter, 1)
 	if answered {
 		t.Wait.record(wait)
+	}
+}
+
+func (r *Report) recordRetry(e *expectation, outcome client.Outcome, now time.Duration) {
+	switch second := int(now / time.Second); {
+	case e.contest == nil || second >= len(r.Seconds):
+	case e.kind == fresh && outcome == client.Refused:
+		e.contest.refused.Store(true)
+	case e.kind == resent && outcome == client.Certified && e.contest.refused.Swap(false):
+		atomic.AddUint64(&r.Seconds[second].RetryProofs, 1)
 	}
 }
 

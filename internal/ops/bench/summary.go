@@ -45,6 +45,8 @@ type Period struct {
 	Proofs uint64         `json:"proofs"`           // certified answers that arrived in the period, whenever they were due
 	Shards []ShardFigures `json:"shards,omitempty"` // of a window
 	Phones *PhoneSpends   `json:"phones,omitzero"`  // of a window
+	// RetryProofs are those of spends that were refused, and then sent again by unruly clients.
+	RetryProofs uint64 `json:"retry_proofs,omitzero"`
 }
 
 // Window is Period with each shard's figures too, and the phones'.
@@ -62,6 +64,7 @@ func (r *Report) Period(from, to int) Period {
 	for i := p.From; i < p.To; i++ {
 		tallies = append(tallies, &r.Seconds[i].Fresh)
 		p.Proofs += r.Seconds[i].Proofs
+		p.RetryProofs += r.Seconds[i].RetryProofs
 	}
 	p.Figures, p.DetailFigures = figuresOf(tallies...), r.detailOf(p.From, p.To)
 	return p

@@ -42,6 +42,11 @@ func TestRefusedSpendsAreRetriedAndStillCountAsRefused(t *testing.T) {
 	s := f.run(t, Config{Rate: 300, Duration: 6 * time.Second, Unruly: 1, UnrulyHabits: []string{"retry"}}, maxInFlight, 0).Summary()
 	near(t, "refused", s.Seconds[0].Refused, 300, 0.2)
 	near(t, "certified by a retry", s.Unruly["retry"].Certified, float64(s.Refused), 0.05)
+	var proofs uint64
+	for _, second := range s.Seconds {
+		proofs += second.RetryProofs
+	}
+	near(t, "their proofs", proofs, float64(s.Refused), 0.05)
 	if len(s.Unruly) != 1 || s.P99 != nil {
 		t.Errorf("got\n%v", s)
 	}

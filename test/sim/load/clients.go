@@ -89,8 +89,9 @@ func (q *request) act() {
 			q.tries[a.Try] = &try{q, a.Try, r.gateways[q.client.order[a.Gateway]]}
 			q.machine.Step(r.Elapsed(), &requests.Event{Kind: requests.Ready, Try: a.Try, RoundTrip: 2 * toGateway})
 		case requests.Send:
-			t := q.tries[a.Try]
-			r.After(toGateway, func() { t.gateway.receive(q.order, t) })
+			t, order := q.tries[a.Try], q.order
+			order.FirstSend = q.machine.IsFirstSend()
+			r.After(toGateway, func() { t.gateway.receive(order, t) })
 		case requests.Close:
 			delete(q.tries, a.Try)
 		case requests.Finish:
