@@ -10,17 +10,14 @@ import (
 
 func TestABusyGatewayAsksNoShardAboutAFirstSend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := gatewaytest.New(t, 1, 1)
+		n := gatewaytest.New(t, 1, 2)
 		g, spend := n.Start(0, gateway.Config{}), n.Spend("taken", "bob")
+		acceptElsewhere(t, n, spend)
 		term := openTerminal(t, n, "")
-		term.send(spendRequest(1, spend))
-		term.after(moment, outcomes{1: accepted})
-		g.Stop() // so that only the shard knows of the spend
-		makeBusy(n.Start(0, gateway.Config{}))
+		makeBusy(g)
 
 		first := spendRequest(2, spend)
 		first.FirstSend = true
-		term = openTerminal(t, n, "")
 		term.send(first, spendRequest(3, spend))
 		term.after(moment, outcomes{2: refused, 3: accepted})
 	})
