@@ -82,7 +82,8 @@ var admissionRules = []bug{
 		by(shardFolder, "TestForgeriesAndReplaysUseUpNoneOfTheRate"),
 	without("shard-share", shareFile, `s.parts = leader.Share(now)`, ``).under("shard-surge-10x"),
 	without("shard-crowd", flowFolder+"/catchup.go", `c.crowd.tooBig = true`, ``).by(flowFolder, "TestOnlyTheCrowdOfALongPauseLosesTheExcuse"),
-	without("dispatch-swamped-leader", shareFile, `r.Leader && r.unanswered`, `false && r.unanswered`).under("another-callers-lookups"),
+	without("dispatch-swamped-leader", shareFile, `r.Leader && r.unanswered`, `false && r.unanswered`).
+		by("internal/gateway/dispatch", "TestSlowLookupsAreAShortageOnceTheySwampTheLeader"),
 	without("shard-share-of-lookups", shareFile, `s.lookupTook > idleLookup && `, `false && `).under("shard-surge-with-reads"),
 	without("shard-followers-told", loadFile, `if notice.Followers {`, `if false {`).by(shardFolder, "TestFollowersKnowOfAFloodOnlyWhileSpendsAreRefused"),
 	without("shard-late-screening-shed", arrivalsFile, `q.oldest(now) > flow.ScreeningLimit`, `now < 0`).
