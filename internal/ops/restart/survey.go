@@ -152,7 +152,8 @@ func (s *survey) paused() bool {
 // stoppedWithout reports whether no replica can sequence without some shards. They have most of the candidates, or else
 // the rounds have stopped, and they have most of the holders that three seats' locks name. An earlier release's name shard 0.
 //
-// So does having no lock, but that takes five seats. Three could be two liars and one on an empty disk, which is when the record matters.
+// So does having no lock, but that takes five intact seats, which include an honest one of any five that locked. A handover drops every
+// lock, so any five could be two liars, one on an empty disk and two that missed the next round, which is when the record matters.
 func (s *survey) stoppedWithout(shards []uint16) bool {
 	nodes := s.env.Roster()
 	lost := s.saying(func(k *certifier.Knowledge) bool {
@@ -160,7 +161,8 @@ func (s *survey) stoppedWithout(shards []uint16) bool {
 		return holders == nil && slices.Contains(shards, 0) || holders.MostIn(nodes, shards)
 	})
 	locked := s.saying(func(k *certifier.Knowledge) bool { return k.Lock != nil })
-	return nodes.MostCandidatesIn(shards, s.latest.Cut) || s.paused() && (lost.Quorum() || (lost & locked).Blocking())
+	intact := s.saying(func(k *certifier.Knowledge) bool { return k.Intact })
+	return nodes.MostCandidatesIn(shards, s.latest.Cut) || s.paused() && ((lost&intact).Quorum() || (lost&locked).Blocking())
 }
 
 // promised returns a term that an honest seat has promised, and that at most two seats have passed.

@@ -23,14 +23,17 @@ func TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence(t *testing.T) {
 	logged := &ballot.Prepared{Endorsement: new(ballot.Endorsement)}
 	for name, c := range map[string]struct {
 		locks   []*ballot.Prepared
+		wiped   ballot.Seats
 		stopped bool
 	}{
-		"three seats show no lock":        {[]*ballot.Prepared{nil, nil, nil, recorded, recorded}, false},
-		"three show an earlier release's": {[]*ballot.Prepared{logged, logged, logged, recorded, recorded}, true},
-		"five name no holders":            {[]*ballot.Prepared{nil, nil, nil, nil, logged}, true},
+		"three seats show no lock":        {[]*ballot.Prepared{nil, nil, nil, recorded, recorded}, 1, false},
+		"three show an earlier release's": {[]*ballot.Prepared{logged, logged, logged, recorded, recorded}, 1, true},
+		"five name no holders":            {[]*ballot.Prepared{nil, nil, nil, nil, logged}, 0, true},
+		// A handover drops every lock, so the two honest seats that missed the next round have none either.
+		"five show no lock, and one is wiped": {[]*ballot.Prepared{nil, nil, nil, nil, nil}, 1, false},
 	} {
 		for seat, lock := range c.locks {
-			s.reports[seat] = report{&certifier.Knowledge{Lock: lock}, time.Hour}
+			s.reports[seat] = report{&certifier.Knowledge{Lock: lock, Intact: !c.wiped.Has(seat)}, time.Hour}
 		}
 		if got := s.stoppedWithout([]uint16{0}); got != c.stopped {
 			t.Errorf("%s: the record counts as lost with shard 0: %v", name, got)
