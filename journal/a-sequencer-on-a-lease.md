@@ -63,6 +63,6 @@ Two more hops could go if seats sent their prepare and lock votes to each other.
 - **A seat that restarts should keep its last sequencer's lease.** It only made a rightful successor step down.
 - **Two scripted forks proved their rules.** Planted bugs showed that they did not: a replica that restarted in the test was handed the hidden round.
 - **A record that fits a full disk is a gain.** Rounds then went on while the only replica could store none, and its clients waited past their deadlines. A holder with no room for rounds now takes no record.
-- **Any sequencer that is slow should yield.** With five networks on four cores, each was slow in turn, and the lease moved every three seconds. A successor now has 10 s first, and a replica yields for this once in 30 s.
+- **Any sequencer that is slow should yield.** With five networks on four cores, each was slow in turn, and the lease moved every three seconds. A successor now has 10 s first, and a replica gives the lease up for this once in 30 s. [Cut links have a rest of their own](reviews/the-lease-and-sites-on-real-processes.md#what-was-found).
 - **The roster shows whether a recovery has lost most candidates.** A split in mid-recovery changed them, the seats heeded a replica again, and it certified a locked round whose leaves were lost (seed 13000000002). Seats now go by their lock's holders and the certified cut too.
 - Six tests of other things had leant on the records, which kept shard 0's log growing while it was idle.
