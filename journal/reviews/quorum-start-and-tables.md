@@ -1,6 +1,6 @@
 # A second reading of the quorum start, the lease fixes and the signature tables
 
-This reads [the quorum start](../starting-on-a-quorum.md), the fixes from [the reading of the leases](leases.md), the tables for keys that sign often, and four smaller changes. The reader wrote none of it. The fault model is the usual one, and also two liars beside one restored seat.
+This reads [the quorum start](../starting-on-a-quorum.md), the fixes from [the reading of the leases](leases.md), the tables for keys that sign often, and some smaller changes. The reader wrote none of it. The fault model is the usual one, and also two liars beside one restored seat.
 
 ## One find: five missing locks could still hide a round
 
@@ -25,11 +25,13 @@ The five must now be intact, so they include an honest seat that locked. The new
 | Relayed grants | Both instances are signed, and a grant needs the asker's nonce. A node never uses a roster that lists its successor, so an old instance cannot sign as the new |
 | The restored seat's nonce | It is copied before the record gets its serial, and only acknowledgements from that serial on count. Admission draws a new one |
 | Two shards' candidates | They are shard 0's, as `MostCandidatesIn` assumes |
-| The operator's handover | It is written before the announcement is scheduled |
+| The operator's handover | It is written before the announcement is scheduled, and a failed write ends the loop first |
 | A restarted leader | Only admission changes, and that still needs a witnessed log. Readiness is as before |
 | Seats that ask new replicas | Their rounds are judged as any announcement is |
 | Bad sectors over a small file | The node goes on in more cases, with bytes that fail every checksum |
 | A base's parts | An existing part must equal the writer's, and no end is written after a failed scan |
+| The wait of 1.2 s for a shard that stands still | It changes only when an unproven answer is given |
+| [First sends](../first-sends.md) | The inquiry that they skip could always fail, so *refused* never rested on it. But the mark goes by the client's memory, and not its stored record. So a restarted wallet's retry carries it, and a busy gateway turns that away |
 | Signature tables | Each signature has its own cofactored equation. S must be canonical, R on the curve, and the key not of small order. The hash takes the bytes as sent, and unused lanes are masked. The comparison with the library passes on a processor with IFMA |
 
 One sentence of the quorum start's entry is too strong. Approvals are counted among the roster's seats, so a roster with made-up seats can free a seat that has approved, and not only replicas.
@@ -40,7 +42,7 @@ One sentence of the quorum start's entry is too strong. Approvals are counted am
 |---|---|
 | The warm start | Eased, and then restored to the byte |
 | The certifier's rig passes over relayed requests | As strict: they answer nothing that it asks |
-| The simulation's *left-waiting* | Looser in one case: the spend made its deadline, every honest seat has since stopped, and its shard is advancing |
+| The simulation's *left-waiting* | Looser in one case: the spend made its deadline, every honest seat has since stopped, and its shard is advancing. The release already promised that wait, so the old check was wrong. The new one still fails seed 13000000040, where the gateway waits 0.75 s after an advance. That spend's state belongs to a split's new shard, which the exception seems to miss |
 | Small damage, a base from damaged leaves, the last wait, `resume`'s exit code | Stricter |
 | Four tests of lost signed spends, now without small parts | As strict: they damage spends, and no base |
 
