@@ -4,7 +4,7 @@ import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, rm } from "node:fs/promises";
 import type { Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -26,6 +26,7 @@ export class LocalNetwork {
   readonly #binary: string;
   readonly #children: ChildProcess[] = [];
   readonly #owner = OwnerKey.generate();
+  readonly #claim = createSocket("udp4").unref();
 
   private constructor(scratch: string) {
     // Also when a test file fails before its cleanup is set up.
@@ -45,7 +46,20 @@ export class LocalNetwork {
       await run("go", ["build", "-o", local.#binary, "./cmd/keelstone"], { cwd: repository });
     await local.command("init", "--dir", local.dir, ...flags);
     local.network = parseNetwork(await readFile(local.file));
+    await local.#claimPorts();
     return local;
+  }
+
+  /** `init` passes over a hundred ports while the UDP port before them is bound. Otherwise it could take those of stopped nodes. */
+  async #claimPorts(): Promise<void> {
+    const port = Number(new URL(this.network.gateways[0] ?? "").port);
+    // Another init holds that port for a moment while it tries these.
+    await until("the ports are claimed", () =>
+      once(this.#claim.bind(port - (port % 100) - 1, "127.0.0.1"), "listening").then(
+        () => true,
+        () => false,
+      ),
+    );
   }
 
   static async start(...flags: string[]): Promise<LocalNetwork> {
@@ -61,6 +75,10 @@ export class LocalNetwork {
     up.stderr.on("data", (text) => (complaints += text));
     for await (const line of createInterface(up.stdout)) {
       if (line.startsWith("ready")) return void up.stdout.resume();
+    }
+    for (const node of await readdir(this.dir)) {
+      const log = await readFile(join(this.dir, node, "log"), "utf8").catch(() => "");
+      if (log) complaints += `${node}: ${log.slice(-600)}`;
     }
     throw new Error(`keelstone up ended before it was ready:\n${complaints}`);
   }
@@ -95,6 +113,7 @@ export class LocalNetwork {
 
   async stop(): Promise<void> {
     await this.down();
+    this.#claim.close();
     await rm(this.scratch, { recursive: true, force: true });
   }
 }
