@@ -23,6 +23,8 @@ type Host interface {
 	HeardOf() uint64
 	// Fit reports whether the replica has asked the seats for that, can build on Latest, and means to stay.
 	Fit() bool
+	// Outdated reports whether the network uses a roster that the replica cannot take, and which may name a new shard.
+	Outdated() bool
 	// OutOfRoom reports whether the replica's disk is too full for the next round.
 	OutOfRoom() bool
 	// Delay is how long the replica takes to get an answer from five seats. Two liars may have added doubt of that.

@@ -109,6 +109,8 @@ func (s *Sequencer) unfitness(reachesHolders bool) string {
 		return "it does not reach most candidates"
 	case !slices.Contains(c.all(), s.env.Name):
 		return "it is no longer a candidate"
+	case c.host.Outdated():
+		return "it cannot take the network's roster"
 	}
 	return ""
 }

@@ -131,3 +131,13 @@ func TestAnOfferThatNobodyTookDoesNotBarTheNext(t *testing.T) {
 		})
 	}
 }
+
+func TestASequencerThatCannotTakeTheRosterGivesWay(t *testing.T) {
+	n := newLeasedNet(t)
+	n.candidates[n.leader.Name].host.(*fakeHost).outdated = true
+	n.Run(2 * time.Second)
+	if now := n.sequencers(); len(now) != 1 || now[0] == n.leader.Name {
+		t.Fatalf("%v are sequencing", now)
+	}
+	n.wantRounds(2, 3*time.Second)
+}

@@ -133,9 +133,10 @@ func (n *net) elect() {
 
 // fakeHost is a replica with no shard.
 type fakeHost struct {
-	n     *net
-	env   loop.Env
-	known chain.Round
+	n        *net
+	env      loop.Env
+	known    chain.Round
+	outdated bool
 }
 
 func (h *fakeHost) Latest() chain.Round                      { return h.known }
@@ -146,7 +147,8 @@ func (h *fakeHost) Learn(round chain.Round) {
 }
 func (h *fakeHost) HeardOf() uint64                     { return h.known.Header.Round }
 func (h *fakeHost) OutOfRoom() bool                     { return false }
-func (h *fakeHost) Fit() bool                           { return h.n.fit }
+func (h *fakeHost) Fit() bool                           { return h.n.fit && !h.outdated }
+func (h *fakeHost) Outdated() bool                      { return h.outdated }
 func (h *fakeHost) Delay() (delay, doubt time.Duration) { return h.n.delays[h.env.Name], 0 }
 func (h *fakeHost) Logged() ([][]byte, bool)            { return h.n.logged, h.env.Name == h.n.shards[0].env.Name }
 
@@ -159,7 +161,7 @@ func (h *fakeHost) learn(round chain.Round) {
 // boot starts a replica, which may be the one that s stands in on.
 func (n *net) boot(s *shard) simloop.Boot {
 	return func(env loop.Env) (loop.Handler, error) {
-		host := &fakeHost{n, env, n.rounds[len(n.rounds)-1-n.hidden]}
+		host := &fakeHost{n: n, env: env, known: n.rounds[len(n.rounds)-1-n.hidden]}
 		c := NewCandidate(env, host, n.cfg)
 		if n.candidates[env.Name] = c; s.id > 0 && env.Name == roster.AggregatorName(s.id, 0) {
 			s.env = env

@@ -21,8 +21,10 @@ func (h candidateHost) HeardOf() uint64 { return max(h.r.rounds.HeardOf(), h.r.s
 func (h candidateHost) Fit() bool {
 	r, known := h.r, h.r.rounds
 	informed := known.Polled() && !known.HeldUp() && !known.Latest().Thin()
-	return informed && !r.leaving && (r.cfg.Outdated == nil || r.cfg.Outdated() == "")
+	return informed && !r.leaving && !h.Outdated()
 }
+
+func (h candidateHost) Outdated() bool { return h.r.cfg.Outdated != nil && h.r.cfg.Outdated() != "" }
 
 // Delay counts a late timer three times, since a round waits for the sequencer's loop at each of its three votes.
 func (h candidateHost) Delay() (delay, doubt time.Duration) {
