@@ -25,6 +25,7 @@ type part struct {
 	// offers are the valid spends that may have been logged, but were not seen certified.
 	offers  map[Hash][]offer
 	denials map[Hash][]denial
+	repeats map[Hash][]repeat
 }
 
 // offer is what one signature allows.

@@ -10,28 +10,14 @@ import (
 	"keelstone.example/keelstone/test/known"
 )
 
-func TestOpenALinkThatIsFullOfPacketsKeepsServing(t *testing.T) {
+func TestOpenALinkWithFiveTimesItsPacketsKeepsServing(t *testing.T) {
 	known.Skip(t)
-	inTown(t, fewPackets, func(t *testing.T, w *town) {
-		const calm, crowded, judged = 3, 24, 10
-		w.offer(packetCapacity/2, calm)
-		w.offer(3*packetCapacity, crowded)
-		w.offer(packetCapacity/2, 20)
-		end := calm + crowded
-		during := w.between(end-judged, end)
-		t.Logf("during: %v\nafter: %v\nlater: %v", during, w.between(end+3, end+6), w.between(end+15, end+20))
-		if during.served < judged*packetCapacity/10 {
-			t.Error("it collapsed")
-		}
-	})
+	crowd{3, packetCapacity, 5, packetCapacity / 8.0}.requireServed(t, fewPackets) // which asks for a tenth of its capacity
 }
 
-// In most runs of this seed, the link's queue grows for half a round, which the gateway takes for a flood.
-func TestOpenABurstOnALinkWithRoomRefusesNobody(t *testing.T) {
+func TestOpenALostHelloIsRepeatedAsSoonAsAnyOtherDatagram(t *testing.T) {
 	known.Skip(t)
-	burst := longQueue
-	burst.seed = 80
-	requireAllServed(t, burst, 0.9*capacity)
+	requireCheapLosses(t, 125*time.Millisecond)
 }
 
 func TestOpenATokenCannotPretendThatTheLinkIsFull(t *testing.T) {

@@ -90,6 +90,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 		return
 	}
 	fault.Point("kill.after-propose")
+	a.cfg.Proposed(b.Entry)
 	meters.Admitted.Add(float64(len(b.Leaves)))
 	b.ahead = a.ledger.Weigh(a.ledger.Proposed())
 	a.batches = append(a.batches, b)
@@ -100,7 +101,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 // accept tells those who wait for a marked entry that their spend is safe.
 func (a *Admitter) accept(b *batch) {
 	fault.Point("kill.before-accepted")
-	a.cfg.Marked(b.Entry)
+	a.cfg.Marked()
 	took := a.env.Elapsed() - b.ProposedAt
 	meters.MarkSeconds.Observe(took.Seconds())
 	a.flow.NoteMarked(b.ahead, took)
