@@ -10,5 +10,3 @@
 | 38008100127 | `unsettled` | Not traced | Passes on 49ae00ef, which may be a fix or only a shift of timing |
 | 18008100225 | `left-waiting` | Not traced. The outcome took 1.7 s after its deadline | Open. It still fails on 49ae00ef |
 | 8107688 | `needless-expiry` | Not traced. The shard was working for four of the spend's rounds | Open. It still fails on 49ae00ef |
-
-The last two were [traced later](reviews/wrong-answers.md#four-seeds).

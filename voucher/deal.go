@@ -39,11 +39,6 @@ func (d *deal) ids() (ids []proof.Hash) {
 	return ids
 }
 
-// unspent lists the legs that are not known to be spent.
-func (d *deal) unspent(f facts) []proof.Hash {
-	return slices.DeleteFunc(d.ids(), func(id proof.Hash) bool { return f[id].Spent })
-}
-
 // repeats reports a state that is listed twice. One spend would bind both legs, and count twice towards a price.
 func (d *deal) repeats() bool {
 	ids := d.ids()

@@ -16,28 +16,19 @@ func (w *Wallet) Export(ctx context.Context, id proof.Hash) ([]byte, error) {
 	if h == nil {
 		return nil, fmt.Errorf("%w: this wallet holds no voucher %s", ErrForeign, id)
 	}
-	data, proved, err := h.export(ctx, w.client.Prove)
-	if err == nil && !proved { // the answers are older than a deal, and Verify would call the voucher counterfeit
-		data, _, err = h.export(ctx, w.client.ProveConfirmed)
-	}
-	return data, err
-}
-
-func (h *history) export(ctx context.Context, prove prover) (data []byte, proved bool, err error) {
 	var bundles [][]byte
-	known := facts{}
 	for ids := range slices.Chunk(restsOn(h), proof.MaxBundleStates) {
-		bundle, answers, err := fetchBundle(ctx, prove, ids, 0)
-		if err == nil {
-			data, err = bundle.Encode()
-		}
+		bundle, _, err := w.bundle(ctx, ids, 0)
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
-		known.add(answers...)
+		data, err := bundle.Encode()
+		if err != nil {
+			return nil, err
+		}
 		bundles = append(bundles, data)
 	}
-	return h.encode(bundles...), h.checkSteps(known, learnNothing) == nil, nil
+	return h.encode(bundles...), nil
 }
 
 // Import takes a voucher of this wallet's, such as one that its issuer has restated, or a payment that the wallet was

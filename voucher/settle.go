@@ -56,7 +56,7 @@ func (w *Wallet) drive(ctx context.Context, p *payment, spends []proof.SignedSpe
 // watch waits a round for news of an undecided deal. Each state costs one of a phone's two requests a second, so it asks about
 // one unspent leg, and about the rest only once that is spent or out of time. The deal cannot commit without that leg.
 func (w *Wallet) watch(ctx context.Context, known facts, d *deal) error {
-	unspent := d.unspent(known)
+	unspent := slices.DeleteFunc(d.ids(), func(id proof.Hash) bool { return known[id].Spent })
 	first := unspent[0]
 	if err := w.prove(ctx, known, unspent[:1], known[first].AsOf+1); err != nil || !known[first].Spent && known[first].AsOf < d.last {
 		return err

@@ -43,7 +43,7 @@ func Verify(verifier *proof.Verifier, issuer proof.Owner, voucher []byte) (Vouch
 		}
 		known.add(answers...)
 	}
-	if err := h.checkSteps(known, learnNothing); err != nil {
+	if err := h.checkSteps(known, func(*deal) error { return nil }); err != nil {
 		return Voucher{}, err
 	}
 	return h.describe(), nil
@@ -63,14 +63,14 @@ func (h *history) checkStatement(network proof.Hash) error {
 	return nil
 }
 
-// checkSteps follows the history. It calls learn before each step, which may add facts about its deal.
-func (h *history) checkSteps(known facts, learn func(s step, input proof.Hash) error) error {
+// checkSteps follows the history. It calls learn before each deal, which may add facts about it.
+func (h *history) checkSteps(known facts, learn func(*deal) error) error {
 	at := h.first
 	for i, s := range h.steps {
-		id := at.id()
-		if err := learn(s, id); err != nil {
+		if err := learn(s.deal); err != nil {
 			return err
 		}
+		id := at.id()
 		if !s.yields(known, id, s.side) {
 			return fmt.Errorf("%w: the proofs do not bear out deal %d of a voucher's history", ErrCounterfeit, i+1)
 		}
@@ -78,8 +78,6 @@ func (h *history) checkSteps(known facts, learn func(s step, input proof.Hash) e
 	}
 	return nil
 }
-
-func learnNothing(step, proof.Hash) error { return nil }
 
 // restsOn lists the legs of the histories' deals in order, each once.
 func restsOn(histories ...*history) (ids []proof.Hash) {
@@ -99,12 +97,9 @@ func restsOn(histories ...*history) (ids []proof.Hash) {
 // rateLimitTries is how many of the client's timeouts a bundle may wait. A phone's token earns a full one in 32 s, which is over two.
 const rateLimitTries = 4
 
-// prover is a client's Prove or ProveConfirmed.
-type prover func(ctx context.Context, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error)
-
-func fetchBundle(ctx context.Context, prove prover, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error) {
+func (w *Wallet) bundle(ctx context.Context, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error) {
 	for try := 1; ; try++ {
-		bundle, answers, err := prove(ctx, ids, minRound)
+		bundle, answers, err := w.client.Prove(ctx, ids, minRound)
 		if err == nil {
 			return bundle, answers, nil
 		} else if !errors.Is(err, client.ErrRateLimited) || try == rateLimitTries {
@@ -116,7 +111,7 @@ func fetchBundle(ctx context.Context, prove prover, ids []proof.Hash, minRound u
 // prove adds what the network says of some states to the facts.
 func (w *Wallet) prove(ctx context.Context, known facts, ids []proof.Hash, minRound uint64) error {
 	for some := range slices.Chunk(ids, proof.MaxBundleStates) {
-		_, answers, err := fetchBundle(ctx, w.client.Prove, some, minRound)
+		_, answers, err := w.bundle(ctx, some, minRound)
 		if err != nil {
 			return err
 		}
@@ -126,26 +121,16 @@ func (w *Wallet) prove(ctx context.Context, known facts, ids []proof.Hash, minRo
 }
 
 // checkHistories checks vouchers against the network. It fetches a bundle only when it gets to
-// a deal that needs it, so a long history that is made up costs two calls.
-//
-// A client with a MaxAge may get an "unspent" from before a true deal. So only a confirmed one makes a voucher counterfeit.
+// a deal that needs it, so a long history that is made up costs one call.
 func (w *Wallet) checkHistories(ctx context.Context, histories ...*history) error {
 	known, ahead := facts{}, restsOn(histories...)
-	learn := func(s step, input proof.Hash) error {
-		if len(ahead) > 0 && slices.Contains(s.ids(), ahead[0]) {
-			next := ahead[:min(len(ahead), proof.MaxBundleStates)] // which is more than a deal has legs
-			ahead = ahead[len(next):]
-			if err := w.prove(ctx, known, next, 0); err != nil {
-				return err
-			}
-		}
-		unspent := s.unspent(known)
-		if len(unspent) == 0 || s.yields(known, input, s.side) {
+	learn := func(d *deal) error {
+		if len(ahead) == 0 || !slices.Contains(d.ids(), ahead[0]) {
 			return nil
 		}
-		_, answers, err := fetchBundle(ctx, w.client.ProveConfirmed, unspent, 0)
-		known.add(answers...)
-		return err
+		next := ahead[:min(len(ahead), proof.MaxBundleStates)] // which is more than a deal has legs
+		ahead = ahead[len(next):]
+		return w.prove(ctx, known, next, 0)
 	}
 	for _, h := range histories {
 		if err := h.checkStatement(w.network); err != nil {

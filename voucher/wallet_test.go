@@ -25,7 +25,7 @@ func TestWallets(t *testing.T) {
 			cheatsGetNoGoods, badInvoicesCostNothing, aChipSigns, anIssuerTallies, vouchersLapse, smallChangeIsMerged,
 			aFullHistoryIsRestated, aSecondStoreRestoresAPhone, aFailedWriteMakesNoSecondPayment, aLeafHasTheFirstRoundThatHoldsIt,
 			aDeclinedPaymentIsNotLost, aLostChipTakesNoRefundWithIt, aDealThatSettlesDuringABackupIsInIt,
-			aDeclinedPaymentNeverBuys, aTicketThatIsSoldCanBeUsed, spentChangeDoesNotComeBack, aLaggingMirrorMakesNoVoucherCounterfeit,
+			aDeclinedPaymentNeverBuys, aTicketThatIsSoldCanBeUsed, spentChangeDoesNotComeBack,
 		} {
 			own := *n
 			own.issuer = n.reopen(&Wallet{keys: keys{seed: NewSeed()}, client: n.client}, newMemory())

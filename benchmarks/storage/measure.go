@@ -34,16 +34,12 @@ func used() usage {
 		err = syscall.Getrusage(syscall.RUSAGE_SELF, &r)
 	}
 	u := usage{wall: time.Since(started), cpu: time.Duration(r.Utime.Nano() + r.Stime.Nano())}
-	var skip, passed int64
-	if err == nil {
+	if skip := int64(0); err == nil {
 		_, err = fmt.Sscanf(string(text), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d\nread_bytes: %d\nwrite_bytes: %d\n",
-			&skip, &passed, &u.readCalls, &skip, &u.readBytes, &u.writes)
+			&skip, &skip, &u.readCalls, &skip, &u.readBytes, &u.writes)
 	}
 	if err != nil {
 		panic(fmt.Errorf("reading this process's usage, which needs Linux: %w", err))
-	}
-	if u.writes == 0 { // the folder is in memory
-		u.writes = passed
 	}
 	return u
 }
@@ -91,9 +87,6 @@ func measure(c config, e engine) error {
 		return err
 	}
 	fmt.Println(summarize(samples, 0), "whole run")
-	if r, ok := e.(*replicaEngine); ok {
-		return r.measureRestart()
-	}
 	if r, ok := e.(leafReader); ok {
 		return measureReads(c, r, samples)
 	}

@@ -1,16 +1,6 @@
 // Command keelstone makes, runs, uses and audits a Keelstone network.
 package main
 
-import (
-	"os"
+import "keelstone.example/keelstone/internal/cli"
 
-	"keelstone.example/keelstone/internal/cli"
-	"keelstone.example/keelstone/internal/sys/slack"
-)
-
-func main() {
-	if len(os.Args) > 1 && os.Args[1] == "node" {
-		slack.Timers()
-	}
-	cli.Main()
-}
+func main() { cli.Main() }

@@ -35,9 +35,8 @@ type datagramBackend struct{ *Gateway }
 
 func (b datagramBackend) Certificate() *tls.Certificate { return b.keyPair.Certificate() }
 func (b datagramBackend) Greets() bool                  { return b.intake.AdmitsHandshake() }
-func (b datagramBackend) Greeted()                      { b.intake.NoteKey() }
+func (b datagramBackend) Repeated()                     { b.intake.NoteRepeat() }
 func (b datagramBackend) Strained() bool                { return b.intake.Strained() }
-func (b datagramBackend) Unfit() bool                   { return b.wasUnfit.Load() }
 
 func (b datagramBackend) Submit(requests []datagramserver.Request) {
 	visitors := make([]access.Visitor, len(requests))
@@ -71,6 +70,7 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 	if !admitted || from.Anonymous() && !from.MaySpend() {
 		return
 	}
+	r.To.Taken()
 	if r.Trip > 0 {
 		b.intake.NoteTrip(r.Trip)
 	}

@@ -57,8 +57,6 @@ type Config struct {
 	Roster func() *roster.Roster
 	// Outdated, if set, says why it cannot take the roster that the network uses, if that is so.
 	Outdated func() string
-	// Symptoms, if set, returns those of the gateway's own node. Without it the gateway diagnoses nothing.
-	Symptoms func() []wire.Symptom
 	Log      *slog.Logger
 	// CertFile and KeyFile hold the PEM certificate chain and key for clients'
 	// TLS, which is required off loopback. They are reloaded when they change.
@@ -151,7 +149,6 @@ func New(config Config, sender Sender) (*Gateway, error) {
 	g.background.Go(func() { g.intake.Run(life) })
 	g.background.Go(func() { g.intake.Watch(life, g.load) })
 	g.background.Go(func() { g.runPeriodic(life) })
-	g.background.Go(func() { g.reads.ReviewProblems(life) })
 	return g, nil
 }
 
@@ -162,12 +159,11 @@ func (g *Gateway) assemble(timing dispatch.Timing) {
 	g.reads = reads.New(reads.Config{
 		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,
 		Send: g.sender.Send, Ready: g.Ready, Problem: g.problem, Closing: g.closing,
-		Symptoms: config.Symptoms, Log: config.Log,
 	})
 	g.streams = streams.New(g.intake, g.reads.Ancestry, timing)
 	g.server = conns.NewServer(conns.Config{
 		KeyPair: g.keyPair, TrustedProxies: config.TrustedProxies, LongestCall: timing.AcceptedLife,
-		AdmitsHandshake: g.intake.AdmitsHandshake, Unwanted: g.intake.Unwanted, Scheduler: g.scheduler, Log: config.Log,
+		AdmitsHandshake: g.intake.AdmitsHandshake, Scheduler: g.scheduler, Log: config.Log,
 	}, g.routes())
 }
 
@@ -175,7 +171,6 @@ func (g *Gateway) assemble(timing dispatch.Timing) {
 func (g *Gateway) load(now clock.Instant) intake.Load {
 	load := intake.Load{Memory: g.access.Memory.Used()}
 	load.Reading, load.Answering, load.Unsent = g.scheduler.Waits(now)
-	load.Reading = max(load.Reading, g.server.ReadWait())
 	if server := g.datagrams.Load(); server != nil {
 		waited, proofs := server.Unsent()
 		load.Answering, load.Unsent = max(load.Answering, waited), load.Unsent+proofs
@@ -188,8 +183,6 @@ func (g *Gateway) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Answers:
 		g.intake.Post(g.view.Check(from, m))
-	case *wire.Symptoms:
-		g.reads.HearSymptoms(from, m)
 	case *wire.Recognized:
 		g.intake.PostRecognized(m)
 	default:
@@ -276,7 +269,7 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 		}
 		if tick%int(time.Second/reads.StatusEvery) == 0 {
 			g.reloadFiles()
-			g.streams.Sweep(g.stillUnfit)
+			g.streams.Sweep(g.wasUnfit.Load())
 			g.saveHandovers()
 		}
 	}

@@ -18,13 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
-	"keelstone.example/keelstone/internal/cluster/vitals"
-	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
-	"keelstone.example/keelstone/internal/ops/upgrade"
-	"keelstone.example/keelstone/internal/ops/upgrade/keeper"
-	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/sys/cgroup"
-	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/hugeheap"
 	"keelstone.example/keelstone/internal/sys/release"
 	"keelstone.example/keelstone/internal/sys/sockets"
@@ -66,15 +60,6 @@ type node struct {
 	service   service
 	stopping  atomic.Bool
 	stamps    stamper
-	vitals    *vitals.Watch
-	diskTimes disk.Stopwatch
-	// These are for upgrades.
-	format        int
-	keeper        *keeper.Node
-	follower      *upgrade.Follower
-	clientSockets map[string]syscall.Conn
-	early         *outline.Early
-	earlyLog      wal.Early
 	// holder is set once the node knows its newest round.
 	holder atomic.Pointer[holder]
 	// fail ends Run with an error.
@@ -83,25 +68,8 @@ type node struct {
 
 // Run runs the node in dir until ctx ends, when it stops cleanly and returns
 // nil, or until it fails. The process must then exit, as jobs may still be running.
-// If the network switches to another program, the process goes on as that, and Run does not return.
 func Run(ctx context.Context, dir string, o Options) (err error) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	n := &node{clientSockets: map[string]syscall.Conn{}}
-	n.keeper, err = keeper.Join(ctx, stop, func(ctx context.Context, ready func()) error { return n.standBy(ctx, dir, o, ready) })
-	if errors.Is(err, context.Canceled) {
-		return nil
-	}
-	if err == nil {
-		err = n.runFolder(ctx, dir, o)
-	}
-	if path, ok := errors.AsType[leaving](err); ok {
-		return n.keeper.Leave(string(path), n.note())
-	}
-	return err
-}
-
-func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error) {
+	n := new(node)
 	n.folder, err = config.Load(dir)
 	if err != nil {
 		return err
@@ -127,22 +95,8 @@ func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error)
 		return fmt.Errorf("%s: %w", n.folder.Name, err)
 	}
 	defer data.Close()
-	next, err := upgrade.AtStart(n.folder, n.keeper)
-	if next != "" {
-		return leaving(next)
-	}
-	if err == nil {
-		err = n.raiseFormat()
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", n.folder.Name, err)
-	}
-	n.log.Info("starting", "version", release.Version(), "format", n.format, "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
+	n.log.Info("starting", "version", release.Version(), "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
 	err = n.runCapped(ctx)
-	if path, ok := errors.AsType[leaving](err); ok {
-		n.log.Info("switching", "program", string(path))
-		return err
-	}
 	if err != nil {
 		n.log.Error("stopped", "error", err)
 		return fmt.Errorf("%s: %w", n.folder.Name, err)
@@ -183,14 +137,19 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.fail = fail
 	defer n.stamps.finish()
 	defer fail(nil)
-	reserveHeap(n.folder.Self().Role, n.settings)
+	// A capped aggregator counts on the pages that it gives back staying given.
+	if n.folder.Self().Role != roster.Aggregator || n.settings.MemoryCap == 0 {
+		hugeheap.Reserve()
+	}
 	go paceCollector(life, n.folder.Self().Role, int64(n.settings.MemoryCap))
 	n.rosters, err = newRosters(n)
 	if err != nil {
 		return err
 	}
-	n.follower = n.newFollower()
 	shareCores(n.folder.Self(), n.rosters.current())
+	if n.folder.Self().Role == roster.Gateway {
+		slackenTimers()
+	}
 	admin, err := listen(life, net.ListenConfig{}, n.folder.AdminListen)
 	if err != nil {
 		return err
@@ -198,13 +157,8 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err := n.start(life); err != nil {
 		return err
 	}
-	n.holdSockets()
 	go n.serveAdmin(admin)
-	go n.followReleases(life)
-	go n.keepDepositing(life)
-	go fitThreads(life, n.folder.Network.RoundLength)
-	go n.watchVitals(life)
-	go n.warmMemory(life)
+	go fitThreads(life)
 	go n.rosters.gossip(life)
 	go n.rosters.followTrust(life)
 	select {
@@ -213,13 +167,6 @@ func (n *node) run(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		n.stop()
 		return nil
-	}
-}
-
-// reserveHeap leaves out a capped aggregator, which counts on the pages that it gives back staying given.
-func reserveHeap(role roster.Role, s config.Settings) {
-	if role != roster.Aggregator || s.MemoryCap == 0 {
-		hugeheap.Reserve()
 	}
 }
 
@@ -232,10 +179,9 @@ func (n *node) start(life context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.vitals = vitals.New(n.folder.Self())
 	n.transport, err = transport.New(transport.Config{
 		Name: n.folder.Name, Key: key, Instance: n.folder.Instance, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
-		Introduction: n.introduction, Dismissal: n.dismissal, RosterDigest: n.rosters.digest, Life: life, Observer: n.vitals,
+		Introduction: n.introduction, Dismissal: n.dismissal, RosterDigest: n.rosters.digest, Life: life,
 	})
 	if err != nil {
 		return err
@@ -250,7 +196,7 @@ func (n *node) start(life context.Context) error {
 	if err != nil {
 		return err
 	}
-	receiver.Exchange, receiver.ExchangeAcross = n.answer, n.answerAnyVersion
+	receiver.Exchange = n.answer
 	receiver.Introduce = n.hearIntroduction
 	n.transport.Listen(n.peers, receiver)
 	return nil
@@ -259,7 +205,6 @@ func (n *node) start(life context.Context) error {
 func (n *node) stop() {
 	n.log.Info("stopping")
 	n.stopping.Store(true)
-	n.keeper.Hold(nil)
 	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()
 	n.service.stop(ctx)

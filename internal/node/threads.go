@@ -5,7 +5,6 @@ import (
 	"math"
 	"os"
 	"runtime/metrics"
-	"slices"
 	"syscall"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 
 // While Go has an idle thread, it wakes that whenever one goroutine hands work to another, and a
 // message passes through three. On a lightly loaded node that is a fifth of the processor time.
-// So a node runs few threads until it needs more. journal/a-quiet-network.md and journal/threads-for-the-close.md have the figures.
+// So a node runs few threads until it needs more. journal/a-quiet-network.md has the figures.
 
 const (
 	// threadsEvery is a period at which replicas wake anyway.
@@ -34,42 +33,30 @@ var gears = [...]struct {
 	upTo    time.Duration
 }{{1, 25 * time.Millisecond}, {4, 100 * time.Millisecond}}
 
-// gearbox holds what each recent period needed, the newest first.
-type gearbox struct {
-	round time.Duration
-	needs [keepThreads / threadsEvery]time.Duration
-}
+// gearbox holds the number of periods for which each gear is still too low.
+type gearbox [len(gears)]int
 
-// shift takes one period's need, and returns the threads for the next. A busy node keeps them all.
+// shift takes one period's need, and returns the threads for the next.
 func (b *gearbox) shift(needed time.Duration) (threads int) {
-	copy(b.needs[1:], b.needs[:])
-	b.needs[0] = needed
-	if threadsFor(slices.Max(b.needs[:])) == allThreads {
-		return allThreads
-	}
-	// The next may need as much as this one, or as the same part of any recent round, which may straddle two periods.
-	for ago := max(b.round, threadsEvery); ago <= keepThreads; ago += b.round {
-		needed = max(needed, b.needs[ago/threadsEvery-1], b.needs[(ago-1)/threadsEvery])
-	}
-	return threadsFor(needed)
-}
-
-func threadsFor(needed time.Duration) int {
-	for _, gear := range gears {
-		if needed <= gear.upTo {
-			return gear.threads
+	threads = allThreads
+	for i, gear := range gears {
+		if b[i] = max(b[i]-1, 0); needed > gear.upTo {
+			b[i] = int(keepThreads / threadsEvery)
+		}
+		if b[i] == 0 {
+			threads = min(threads, gear.threads)
 		}
 	}
-	return allThreads
+	return threads
 }
 
 // fitThreads follows the load until ctx ends. GOMAXPROCS in the environment turns it off.
-func fitThreads(ctx context.Context, round time.Duration) {
+func fitThreads(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
 	defer parallel.UseThreads(allThreads)
-	box := gearbox{round: round}
+	var box gearbox
 	box.shift(math.MaxInt64)
 	used, at := processorTime(), time.Now()
 	scanned := []metrics.Sample{{Name: "/gc/scan/total:bytes"}}

@@ -28,9 +28,6 @@ type attempt struct {
 	rumour  uint64          // a higher term that only a few seats or holders are known to have promised
 	recording
 
-	editions  [proof.CommitteeSize]roster.Edition // see ballot.Promised
-	inherited roster.Edition                      // the roster that a split needs
-
 	base      *ballot.Prepared // the highest prepared, first from a lower ballot and then from this one
 	statuses  []ballot.Status  // justify a base from a lower ballot
 	sealed    []*sealedRound   // the uncertified rounds, oldest first
@@ -165,7 +162,6 @@ func (s *Sequencer) onPromised(from roster.Node, m *ballot.Promised) {
 		s.badReply(from, err)
 		return
 	}
-	a.editions[from.Index] = m.CancelEdition
 	if m.Unsure {
 		a.unsure.Add(from.Index)
 	}
@@ -187,11 +183,7 @@ func (s *Sequencer) chooseBase() {
 	}
 	s.read()
 	a.canvass.PassOver(s.cannotRebuild)
-	known := s.best
-	if s.cannotRebuild(known) {
-		known = s.origin()
-	}
-	base, statuses, ok := a.canvass.Choose(known, s.latest.Header)
+	base, statuses, ok := a.canvass.Choose(s.best, s.latest.Header)
 	if !ok && s.latest.Header != s.epoch.Base {
 		base, statuses, ok = a.canvass.Choose(ballot.AsBase(s.latest), s.latest.Header)
 	}
@@ -199,7 +191,6 @@ func (s *Sequencer) chooseBase() {
 	if a.unread = ok && !s.hasRead(base); !ok || a.unread {
 		return
 	}
-	s.inheritEdition()
 	s.establish()
 	s.observe("open", a.opened)
 	a.canvass, a.base, a.statuses = nil, base, statuses
@@ -211,8 +202,7 @@ func (s *Sequencer) chooseBase() {
 
 // establish follows the choice of a base. The last sequencer may have died while it announced the newest round.
 func (s *Sequencer) establish() {
-	if s.operator != nil {
-		s.attempt.holders = ballot.Holders{s.candidates()} // too few of the old ones are left for a move
+	if s.candidate == nil {
 		return
 	}
 	if number := s.latest.Header.Round; number > 0 && !s.established || number > s.host.Latest().Header.Round {

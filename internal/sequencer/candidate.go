@@ -10,15 +10,11 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
-	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/proof"
 )
 
 // turnTime is how long each candidate has to take over before the next tries. It takes one and a half round trips and a sync.
 const turnTime = 120 * time.Millisecond
-
-// laggardsTurns is how many turns a candidate that is usually slow leaves to others.
-const laggardsTurns = 3
 
 // Host is the replica in which a Candidate runs. It needs no tree and no lead.
 type Host interface {
@@ -33,8 +29,6 @@ type Host interface {
 	OutOfRoom() bool
 	// Delay is how long the replica takes to get an answer from five seats. Two liars may have added doubt of that.
 	Delay() (delay, doubt time.Duration)
-	// UsualDelay is the same, on average over some seconds.
-	UsualDelay() (delay, doubt time.Duration)
 	// Logged returns the records that earlier releases left in shard 0's log, if the replica leads that shard.
 	Logged() (records [][]byte, leads bool)
 }
@@ -51,11 +45,9 @@ type Candidate struct {
 	defeats   int        // how often in a row it has stood in vain
 	restUntil [complaints]time.Duration
 
-	last     string // the sequencer that was last heard
-	lastAt   time.Duration
-	vacant   [proof.CommitteeSize]vacancy
-	quickest time.Duration // see Write
-	waiting  bool          // for its turn
+	last    string // the sequencer that was last heard
+	vacant  [proof.CommitteeSize]vacancy
+	waiting bool // for its turn
 
 	roster *roster.Roster
 	names  []string // of that roster's candidates
@@ -69,7 +61,7 @@ type vacancy struct {
 
 // NewCandidate returns one that waits to be asked.
 func NewCandidate(env loop.Env, host Host, cfg Config) *Candidate {
-	c := &Candidate{env: env, host: host, cfg: cfg, lastAt: env.Elapsed()}
+	c := &Candidate{env: env, host: host, cfg: cfg}
 	c.holder = holder{env: env, settled: func() uint64 { return host.Latest().Certificate.Term }}
 	if slices.Contains(c.all(), env.Name) {
 		c.holder.whenLoaded(func() {}) // so that the file is there before the disk can fill
@@ -118,7 +110,7 @@ func (c *Candidate) Handle(from roster.Node, m any) bool {
 }
 
 func (c *Candidate) onVacant(seat int, m *ballot.Vacant) {
-	c.vacant[seat] = vacancy{m.Term, c.env.Elapsed() + ballot.LeaseTime}
+	c.vacant[seat] = vacancy{m.Term, c.env.Elapsed() + 2*ballot.RenewEvery}
 	if c.waiting || !c.mayStand() {
 		return
 	}
@@ -137,9 +129,7 @@ func (c *Candidate) mayStand() bool {
 			seats.Add(seat)
 		}
 	}
-	// An outdated sequencer holds up only a split, so it is better than none.
-	needed := !c.host.Outdated() || c.env.Elapsed()-c.lastAt > rounds.PausedAfter(c.env.Network.RoundLength)
-	return c.sequencer == nil && seats.Quorum() && c.fit() && needed && slices.Contains(c.all(), c.env.Name)
+	return c.sequencer == nil && seats.Quorum() && c.fit() && slices.Contains(c.all(), c.env.Name)
 }
 
 // fit allows for a few missing rounds. Their certificates may have died with the last sequencer, and only a new one can make them again.
@@ -152,18 +142,9 @@ func (c *Candidate) fit() bool {
 func (c *Candidate) turn() time.Duration {
 	all := c.all()
 	place := (slices.Index(all, c.env.Name) - slices.Index(all, c.last) - 1 + len(all)) % len(all)
-	if c.lagsBehind(c.quickest) {
-		place += laggardsTurns
-	}
 	delay, doubt := c.host.Delay()
 	chance := c.env.Rand().Int64N(1 + int64(min(c.defeats, 16))*int64(2*turnTime))
 	return time.Duration(place)*turnTime + min(2*(delay-doubt), time.Second) + time.Duration(chance)
-}
-
-// lagsBehind reports whether the replica's usual delay is clearly above another's. Zero is unknown.
-func (c *Candidate) lagsBehind(other time.Duration) bool {
-	usual, doubt := c.host.UsualDelay()
-	return other > 0 && usual-doubt > other+max(other/4, usuallySlower)
 }
 
 func (c *Candidate) stand() {
@@ -192,12 +173,12 @@ func (c *Candidate) measure() {
 
 // heardFrom notes that a sequencer is at work, so what the seats said before is out of date.
 func (c *Candidate) heardFrom(sequencer string) {
-	c.last, c.lastAt, c.vacant = sequencer, c.env.Elapsed(), [proof.CommitteeSize]vacancy{}
+	c.last, c.vacant = sequencer, [proof.CommitteeSize]vacancy{}
 }
 
 // maySequence allows for a sequencer that a new roster has dropped, until another takes over.
 func (c *Candidate) maySequence(name string) bool {
-	return name == c.last || name == roster.OperatorName || slices.Contains(c.all(), name)
+	return name == c.last || slices.Contains(c.all(), name)
 }
 
 func (c *Candidate) onRead(from string, m *Read) {
@@ -242,11 +223,9 @@ func (c *Candidate) onWrite(from string, m *Write) {
 	if m.Record.Prepared == nil || outbidding || !c.maySequence(from) || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {
 		return
 	}
-	c.last, c.lastAt = from, c.env.Elapsed()
-	c.quickest = m.Quickest
+	c.last = from
 	c.holder.whenSynced(func() {
 		delay, _ := c.host.Delay()
-		usual, _ := c.host.UsualDelay()
-		c.env.Send(from, &Written{Bid: m.Bid, Serial: m.Record.Serial, Fit: c.fit() && !c.host.Outdated(), Delay: delay, UsualDelay: usual})
+		c.env.Send(from, &Written{Bid: m.Bid, Serial: m.Record.Serial, Fit: c.fit(), Delay: delay})
 	})
 }

@@ -58,12 +58,7 @@ func (s *Sequencer) spare(set []string, has func(name string) bool) int {
 }
 
 func (s *Sequencer) most(holders ballot.Holders, has func(name string) bool) bool {
-	return !slices.ContainsFunc(holders, func(set []string) bool {
-		if s.operator != nil {
-			return !s.someSurvivor(set, has)
-		}
-		return s.spare(set, has) < 0
-	})
+	return !slices.ContainsFunc(holders, func(set []string) bool { return s.spare(set, has) < 0 })
 }
 
 // candidates names the roster's.
@@ -74,11 +69,11 @@ func (s *Sequencer) candidates() []string {
 	return s.candidate.all()
 }
 
-// everyone names the holders and the candidates that are not lost, each once.
+// everyone names the holders and the candidates, each once.
 func (s *Sequencer) everyone(holders ballot.Holders) []string {
 	names := append(slices.Concat(holders...), s.candidates()...)
 	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), s.lost)
+	return slices.Compact(names)
 }
 
 // enough reports whether some seats' word can be relied on, given the holders of which has holds.
@@ -101,12 +96,12 @@ func (r *recording) follow(found Record) {
 // candidate that fails to take over does not shut the sequencer out of the holders.
 func (s *Sequencer) read() {
 	a := s.attempt
-	if a.reading {
+	if a.reading || s.candidate == nil {
 		return
 	}
 	a.reading = true
 	s.persist(func() bool { return a.canvass != nil }, func() {
-		m := &Read{Bid: a.bid, Logged: s.lacksLog()}
+		m := &Read{Bid: a.bid, Logged: a.guide.Prepared == nil && !a.readLog}
 		asked := s.unheard()
 		if m.Logged {
 			asked = append(asked, names(s.env.Roster().Replicas(0))...)
@@ -118,31 +113,19 @@ func (s *Sequencer) read() {
 	})
 }
 
-// lacksLog reports whether the record may still be in shard 0's log, where earlier releases kept it.
-func (s *Sequencer) lacksLog() bool {
-	a := s.attempt
-	return a.guide.Prepared == nil && !a.readLog && !s.lost(roster.AggregatorName(0, 0))
-}
-
-// unheard names the replicas whose records the ballot lacks.
+// unheard names the holders and candidates whose records the ballot lacks.
 func (s *Sequencer) unheard() []string {
-	a, holders := s.attempt, s.attempt.holders
-	if s.operator != nil { // all who knew where the record has moved may be lost
-		holders = ballot.Holders{s.possibleHolders()}
-	}
-	return slices.DeleteFunc(s.everyone(holders), func(name string) bool { return a.found[name] })
+	a := s.attempt
+	return slices.DeleteFunc(s.everyone(a.holders), func(name string) bool { return a.found[name] })
 }
 
 // hasRead reports whether enough holders have been heard for the ballot to build on base.
 func (s *Sequencer) hasRead(base *ballot.Prepared) bool {
 	a := s.attempt
-	sure := a.canvass.Backers(base) &^ a.unsure &^ s.ahead(a.guide.Prepared.CancelEdition())
-	read := s.enough(sure, a.holders, func(name string) bool { return a.found[name] })
-	if s.operator != nil {
-		passesOver := comparePrepared(base, s.best) < 0 && s.cannotRebuild(s.best)
-		return read && (sure.Quorum() || len(s.unheard()) == 0 && !s.lacksLog() && !passesOver)
+	if s.candidate == nil {
+		return true
 	}
-	return read && !s.lacksLog()
+	return (a.guide.Prepared != nil || a.readLog) && s.enough(a.canvass.Backers(base)&^a.unsure, a.holders, func(name string) bool { return a.found[name] })
 }
 
 func (s *Sequencer) onFound(from roster.Node, m *Found) {
@@ -166,12 +149,8 @@ func (s *Sequencer) take(from roster.Node, r Record) bool {
 	err := s.absorb(r, s.announce) // its writer may have told nobody of its rounds
 	if err != nil {
 		s.env.Log.Debug("cannot take up a record", "holder", from.Name, "error", err)
-		consider := s.host.Learn // a replica verifies the round, and fetches those between
-		if s.operator != nil {
-			consider = s.operator.Consider
-		}
 		for _, round := range r.Certified {
-			consider(round)
+			s.host.Learn(round) // which then fetches those between
 		}
 	}
 	return err == nil
@@ -188,7 +167,7 @@ func (s *Sequencer) moveRecord() {
 		}
 	}
 	if !slices.EqualFunc(a.holders, a.newest.Holders(), slices.Equal) {
-		a.newest = &s.endorse(a.newest).Prepared
+		a.newest = &ballot.SignCommit(s.epoch, a.open, *a.newest, s.env.Key, a.holders...).Prepared
 		s.record(func() bool { return true }, func() {})
 	}
 }
@@ -196,15 +175,13 @@ func (s *Sequencer) moveRecord() {
 // record writes the newest prepare certificate for as long as wanted, and calls then once most of its holders have it. It returns its serial.
 func (s *Sequencer) record(wanted func() bool, then func()) uint64 {
 	a := s.attempt
-	if s.operator != nil {
-		s.after(0, s.reviewRecords) // it may have no holder to wait for
+	if s.candidate == nil {
+		s.after(0, then)
+		return 0
 	}
 	a.serial++
 	p, serial := a.newest, a.serial
 	m := &Write{Bid: a.bid, Record: Record{Prepared: p, Certified: s.recent, Serial: serial}}
-	if quickest := s.quickestRival().usual; s.candidate != nil && s.candidate.lagsBehind(quickest) {
-		m.Quickest = quickest
-	}
 	a.unwritten = append(a.unwritten, unwritten{serial, p.Holders(), then})
 	awaitsNewcomers := func() bool { return !slices.Equal(a.holders[0], s.candidates()) }
 	s.persist(func() bool { return a.serial == serial && (wanted() || awaitsNewcomers()) }, func() {
@@ -228,12 +205,6 @@ func (s *Sequencer) onWritten(from roster.Node, m *Written) {
 	}
 	s.lease.noteRival(from.Name, m, s.env.Elapsed())
 	a.written[from.Name] = max(a.written[from.Name], m.Serial)
-	s.reviewRecords()
-}
-
-// reviewRecords goes on with whatever waited for a record that enough holders now have.
-func (s *Sequencer) reviewRecords() {
-	a := s.attempt
 	for s.attempt == a && len(a.unwritten) > 0 && s.most(a.unwritten[0].holders, a.hasSynced(a.unwritten[0].serial)) {
 		done := a.unwritten[0]
 		a.unwritten = a.unwritten[1:]

@@ -86,7 +86,6 @@ func (s *Sequencer) onOffer(from roster.Node, o *wire.Offer) {
 		return
 	}
 	a.offers.keep(from.Shard, o)
-	s.noteNewLeader(o)
 	if a.gather != nil && o.Round == open {
 		s.observe("build", a.gather.closed)
 		s.sealIfDone()

@@ -25,8 +25,6 @@ type sealedRound struct {
 	release  time.Duration        // no Commit before this
 	since    time.Duration        // when its present phase began
 
-	proposedAt   time.Duration
-	answered     ballot.Seats // its Prepare, in time or not
 	prepareVotes *ballot.Tally
 	prepared     *ballot.Prepared
 	commit       *ballot.Commit
@@ -99,7 +97,7 @@ func (s *Sequencer) propose(r *sealedRound) {
 		s.fail("fault")
 		return
 	}
-	r.since, r.proposedAt = s.env.Elapsed(), s.env.Elapsed()
+	r.since = s.env.Elapsed()
 	r.prepareVotes = ballot.NewTally(s.epoch, s.epoch.PrepareStatement(a.open.Ballot, r.block.Header))
 	s.lies.proposing(s, r)
 	s.persist(func() bool { return a.base.Rank().Compare(ballot.Rank{Ballot: a.open.Ballot, Round: r.round()}) < 0 }, func() {
@@ -120,10 +118,7 @@ func (s *Sequencer) prepareMessage(r *sealedRound) *ballot.Prepare {
 
 func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 	a, r := s.attempt, s.findSealed(m.Round)
-	if r == nil || r.prepareVotes == nil {
-		return
-	}
-	if r.answered.Add(from.Index); r.prepared != nil {
+	if r == nil || r.prepareVotes == nil || r.prepared != nil {
 		return
 	}
 	if err := r.prepareVotes.Add(from.Index, []proof.Signature{m.Signature}); err != nil {
@@ -140,7 +135,7 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 	s.remember(r.prepared)
 	a.base, a.statuses = s.best, nil
 	fault.Point("sequencer.kill.prepared")
-	r.commit = s.endorse(r.prepared)
+	r.commit = ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key, a.holders...)
 	if s.best == r.prepared { // or else a descendant got its votes first, and is recorded again in its place
 		a.newest = &r.commit.Prepared
 	}
@@ -214,7 +209,7 @@ func (s *Sequencer) askForCommitVotes(r *sealedRound) {
 	if !r.recorded || r.lockVotes == nil || !r.lockVotes.Voted.Quorum() || r.commitVotes != nil {
 		return
 	}
-	if !s.enough(r.sureLocks, r.commit.Prepared.Holders(), a.hasSynced(r.serial)) {
+	if s.candidate != nil && !s.enough(r.sureLocks, r.commit.Prepared.Holders(), a.hasSynced(r.serial)) {
 		return
 	}
 	r.lockedAt = s.env.Elapsed()
@@ -286,7 +281,7 @@ func (s *Sequencer) certify(round chain.Round) {
 		return
 	}
 	if s.candidate == nil {
-		s.host.Learn(round) // there may be no holder left but its own disk
+		s.host.Learn(round) // the operator has no holders, and its own disk is the record
 	}
 	s.attempt.unwritten = nil
 	s.attempt = &attempt{recording: s.attempt.recording} // with no ballot, so all else that was under way ends

@@ -22,7 +22,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/cluster/vitals"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -57,6 +56,9 @@ type Config struct {
 	Timeout time.Duration
 	// CertifyDelay holds back each certificate until this long after its round closed.
 	CertifyDelay time.Duration
+	// LeavesLost, if set, reports an uncertified round that must not be built on, because
+	// nobody could supply its leaves. Only a sequencer that has no record to go by needs it.
+	LeavesLost func(chain.Block) bool
 	// FailAttempt is asked before each Prepare, and ends the attempt if it says so. It lets
 	// a test make certification fail outright. The default is the fault control sequencer.fail.
 	FailAttempt func() bool
@@ -69,7 +71,6 @@ type Sequencer struct {
 	cfg  Config
 
 	candidate   *Candidate // nil in the operator's
-	operator    Operator   // nil in a replica's
 	nonce       uint64     // see Bid
 	lease       lease
 	began       time.Duration
@@ -84,12 +85,17 @@ type Sequencer struct {
 
 	due           bool // a tick has passed since the last close
 	nextTick      time.Duration
-	extra         extraRound
 	pulses        pulses
 	lastCensus    *census
 	handoverAfter time.Duration // a failed handover is not tried again before this
 	heldBackUntil time.Duration // until then, headers are dated to suit the slowest clock
 	lies          lies
+}
+
+// StartAlone starts the operator's sequencer, in a term above any that the seats have promised. It is for
+// when most candidates are lost, so it keeps no record. Its locks name the roster's candidates as their holders.
+func StartAlone(env loop.Env, host History, term uint64, cfg Config) *Sequencer {
+	return start(env, host, nil, term, cfg)
 }
 
 // start opens a ballot and closes the first round at once.
@@ -205,8 +211,5 @@ func (s *Sequencer) sendExcept(done ballot.Seats, m any) {
 
 func (s *Sequencer) badReply(from roster.Node, err error) {
 	badReplies.WithLabelValues(from.Name).Inc()
-	if from.Role == roster.Certifier {
-		vitals.NoteFalse(from.Name)
-	}
 	s.env.Log.Debug("ignored a bad reply", "from", from.Name, "error", err)
 }

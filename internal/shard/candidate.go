@@ -21,7 +21,7 @@ func (h candidateHost) HeardOf() uint64 { return max(h.r.rounds.HeardOf(), h.r.s
 func (h candidateHost) Fit() bool {
 	r, known := h.r, h.r.rounds
 	informed := known.Polled() && !known.HeldUp() && !known.Latest().Thin()
-	return informed && !r.leaving
+	return informed && !r.leaving && !h.Outdated()
 }
 
 func (h candidateHost) Outdated() bool { return h.r.cfg.Outdated != nil && h.r.cfg.Outdated() != "" }
@@ -31,8 +31,6 @@ func (h candidateHost) Delay() (delay, doubt time.Duration) {
 	reach, doubt := h.r.gauges.Reach(h.r.env.Elapsed())
 	return max(reach, 3*h.r.log.Lateness()), doubt
 }
-
-func (h candidateHost) UsualDelay() (delay, doubt time.Duration) { return h.r.gauges.UsualReach() }
 
 func (h candidateHost) Logged() (records [][]byte, leads bool) {
 	for _, e := range h.r.ledger.Tail() {

@@ -15,7 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-var readSeeds = flag.Uint64("read-seeds", 1, "how many seeds of failed reads to run. .ci/run has 6")
+var readSeeds = flag.Uint64("read-seeds", 6, "how many seeds of failed reads to run")
 
 // runSupervised lets time pass, and starts the nodes that stop, as a service manager would.
 func (n *network) runSupervised(nodes []*simloop.Node, d time.Duration) {

@@ -31,9 +31,7 @@ With the second fix the split ended in 90 s, and with the third in 72 s, where t
 
 **Cost.** While no rounds come, a certifier that has missed a question is asked again after up to 1.75 s, and not 0.25 s.
 
-## Under 1 Mbit/s
-
-Three replicas behind 2 Mbit/s still never ended. A replica also asked its peers for the missing rounds at each tick.
+**Still open.** Three replicas behind 2 Mbit/s: `copy-never-ends-under-a-megabit`. A replica also asks its peers for the missing rounds at each tick.
 
 **A failed attempt.** Those requests were spaced by how long the last answer had taken. The link still carried 68 MB in 270 s, and no subtree was completed, so the change
 was taken back. A count of the bytes that reached one replica showed why: three more parts ask again on a timer, for answers of about 9 KB a round.
@@ -44,17 +42,4 @@ was taken back. A count of the bytes that reached one replica showed why: three 
 | The restorer, which asks all seven for recent rounds each second | Up to 480 KB of `Recent` |
 | The wait before a node starts, which keeps asking the certifiers and shard 0 | Not counted. Two of three replicas were still in it after 45 s |
 
-**Fix.** All four are paced by their answers. A seat is asked less often the longer it takes. A request for rounds carries its time, so a late answer
-can be told from a dead peer: batches start at four rounds, and a repeat asks for one. First pages have 64 leaves.
-
-| With | Three copies of 14 MB in all, which need 54 s |
-|---|---|
-| Small first pages alone | No subtree in 270 s, and over 20 new starts each |
-| All paced but the wait before a node starts | At most two starts, and no end in 160 s. That wait asked every 100 ms, and a replica drew 4 MB in its first 8 s |
-| All four | 85 s |
-
-Only how often that wait asks has changed, and not what it needs.
-
-**Test.** `TestASplitEndsThoughItsThreeNewReplicasShareTwoMegabits`. Its link was first one queue with no bound, in which handshakes timed out. It now shares the rate among connections, as TCP does.
-
-**Cost.** A peer that comes back may be asked up to 1.75 s later. The rounds alone need about 100 kbit/s for each replica.
+A fix must pace all four by their answers. The last decides whether a node may start on an old disk, and was left alone.

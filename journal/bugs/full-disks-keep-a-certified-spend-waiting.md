@@ -11,5 +11,3 @@ The shard still has a leader, so the gateway [waits for it](slow-syncs-end-accep
 **No fix was tried.** The gateway could give up at the deadline, but the client would then get *unknown* and no proof, which was that earlier bug. A proof in time needs witnesses on the seats' disks, or replicas that prove from a round which they have not stored.
 
 **Tests.** `TestOpenSpendsAreProvedInTimeThoughAShardsDisksAreFullAndTheSeatsRestart` plays those two faults alone, and is expected to fail. `TestTheSeatsProveSpendsInTimeWhileAShardsDisksAreFull` leaves out the restart, and passes. The simulation's check is as it was, so a seed that meets both faults still fails.
-
-Of 3,000 new seeds from 9100000 at 46bc19b4, only 9102754 failed. It has the same faults and the same check: full disks, and then a restart of every seat. We did not trace it further.

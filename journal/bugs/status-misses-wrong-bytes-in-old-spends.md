@@ -10,4 +10,6 @@
 
 **Test.** `TestWrongBytesInOldSignedSpendsAreReportedUntilTheyArePutBack` fails without it.
 
-**Cost.** The replica that writes the shard's runs reads 4 MiB a second more. That is about 25,000 spends a second, so a pass over a billion takes 11 hours. A busier shard outran the lane: five seconds of 50,000 spends took 9.7 s to reread. So a run's rest is now at most two thirds of a round (`TestTheRereadingGainsOnFiftyThousandSpendsASecond`).
+**Cost.** Each replica reads up to 4 MiB a second more, with a rest of 30 s between passes. That is about 25,000 spends a second, so a pass over a billion
+takes 11 hours. A shard that adds spends faster than that, day and night, outruns the lane, and then only `archive check` reads them all.
+`TestOpenTheRereadingGainsOnFiftyThousandSpendsASecond` shows that, and is expected to fail: five seconds of spends take 9.7 s to reread.

@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -131,9 +129,8 @@ func TestACopiedNetworkIsRecoveredOnlyOnTheOperatorsWord(t *testing.T) {
 		n.must(os.CopyFS(n.Folder(), os.DirFS(n.Path("original"))))
 		startAll(n.Nodes(""))
 		n.Await("the certifiers to have heard every node", func() bool {
-			var status struct{ Nodes []struct{ Detail string } }
-			_ = json.Unmarshal([]byte(n.Run("status", "--network", n.File(), "--json").Stdout), &status) // if not, no node says it
-			return strings.Count(fmt.Sprint(status), "on intact data: it has 0. If") == len(n.Nodes("certifier"))
+			status := n.Run("status", "--network", n.File()).Stdout
+			return strings.Count(status, "on intact data: it has 0. If") == len(n.Nodes("certifier"))
 		})
 		n.destroy(0)
 

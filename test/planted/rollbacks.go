@@ -11,14 +11,6 @@ const (
 
 // rollbackBugs that lie in that package are caught by its own simulation, in which every node goes back to an old disk.
 var rollbackBugs = []bug{
-	plant("lasting-doubt-goes-only-to-candidates",
-		vouch+"/watch.go", ` && !d.asked {`, ` {`).
-		by(vouch, "TestADoubtGoesToEveryReplicaIfTheCandidatesDoNotSettleIt"),
-	plant("seat-asks-the-candidates-first", vouch+"/watch.go", `w.role == roster.Aggregator && !d.asked`, `!d.asked`).in(sim.Doubts),
-	plant("late-holder-is-not-asked", vouch+"/watch.go", `w.role == roster.Aggregator && !d.asked`, `!d.asked`).
-		by(vouch, "TestALateHolderThatIsNoCandidateShowsAForkAtOnce"),
-	plant("skipped-rounds-raise-no-doubt", vouch+"/watch.go", `w.doubt(w.newest)`, ``).in(sim.Doubts),
-	plant("unsigned-rival-stops-a-seat", vouch+"/fork.go", ` && judge.Sitting(m.Ours, m.Theirs) == nil`, ``).in(sim.Doubts),
 	plant("three-intact-seats-are-enough",
 		count, `IntactNeeded = proof.Quorum - 1`, `IntactNeeded = proof.Quorum - 2`).in(sim.OldCopies),
 	plant("doubtful-peer-is-counted",

@@ -11,16 +11,8 @@ const (
 )
 
 var sequencerBugs = []bug{
-	plant("step-is-offered-before-its-mark", "internal/shard/propose/slice.go", ` || st.offer.Cut.Index > p.ledger.End()`, ``).in(sim.UnmarkedSteps),
-	plant("unmarked-entry-serves-another-term", "internal/certifier/check/spends.go", `unmarked && of != term`, `unmarked && of == 0`).
-		by("internal/certifier/check", "TestANewLeaderInheritsOnlyTheEntriesThatWereMarked"),
-	plant("three-missing-locks-call-the-operator-in", "internal/ops/recovery/newlog/survey.go", `return k.Lock != nil })`, `return true })`).
-		by("internal/ops/recovery/newlog", "TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence"),
-	plant("recovery-passes-over-the-record", holdersFile, `comparePrepared(base, s.best) < 0 &&`, `false &&`).
-		by("internal/ops/recovery/newlog", "TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord"),
-	plant("recovery-leaves-no-record", sequencerFolder+"/operator.go", `return s.operator.Up(n.Shard)`, `return s.operator.Lost(n.Shard)`).
-		by("internal/ops/recovery/newlog", "TestARecoveryOnFiveSureSeatsNeedsOneHolderOfItsRecord"),
-	plant("recovery-gives-up-every-holder", sequencerFolder+"/operator.go", `s.operator.Lost(n.Shard))`, `true)`).in(sim.LostHolders),
+	plant("three-missing-locks-call-the-operator-in", "internal/ops/restart/survey.go", `return k.Lock != nil })`, `return true })`).
+		by("internal/ops/restart", "TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence"),
 	plant("sequencer-ignores-the-record", sequencerFolder+"/record.go", `		p.remember(r.Prepared)`, ``).in(sim.ForgottenRecords),
 	plant("most-holders-do-beside-an-unsure-seat", holdersFile, `if !sure.Quorum() {`, `if false {`).
 		by(sequencerFolder, "TestASuccessorThatNeedsAnUnsureSeatReadsEveryHolder"),
@@ -33,10 +25,10 @@ var sequencerBugs = []bug{
 		by(sequencerFolder, "TestASuccessorFollowsTheRecordToOtherHolders"),
 	plant("record-moves-to-dead-candidates", holdersFile, `s.spare(wanted, works) >= `, `9 >= `).
 		by(sequencerFolder, "TestTheRecordDoesNotMoveToCandidatesThatHaveNotStarted"),
-	plant("upgrade-ignores-the-log", holdersFile, `return read && !s.lacksLog()`, `return read`).
+	plant("upgrade-ignores-the-log", holdersFile, `(a.guide.Prepared != nil || a.readLog) && `, ``).
 		by(sequencerFolder, "TestARecordThatAnEarlierReleaseLoggedStopsTheSameFork"),
 	plant("operator-announces-an-unstored-handover", sequencerFolder+"/sealed.go", `s.host.Learn(round) //`, `//`).
-		by("internal/ops/recovery/newlog", "TestTheOperatorStoresAHandoverBeforeItAnnouncesIt"),
+		by("internal/ops/restart", "TestTheOperatorStoresAHandoverBeforeItAnnouncesIt"),
 	plant("seats-never-ask-the-new-replicas", "internal/certifier/learn.go", "\t\tc.askNewcomers()", ``).
 		by("internal/certifier", "TestASeatLearnsOfARestartFromTheNewReplicas"),
 	plant("a-split-ends-the-operators-turn", "internal/certifier/restart.go", `(shards, c.latestRound().Cut)`, `(shards, nil)`).
@@ -48,10 +40,7 @@ var sequencerBugs = []bug{
 	plant("seat-heeds-any-candidate", leaseFile, `c.lessee() == "" && c.env`, `c.env`).
 		by("internal/certifier", "TestARivalIsIgnoredWhileTheLeaseIsRenewedUnlessNoRoundComesOfIt"),
 	plant("one-seat-deposes-a-sequencer", renewFile, ` && !(heard &^ l.taken).Quorum()`, ``).by(sequencerFolder, "TestTwoLiarsDeposeNoSoundSequencer"),
-	plant("outdated-candidates-never-stand", sequencerFolder+"/candidate.go", `!c.host.Outdated() || `, `!c.host.Outdated() || false && `).
-		by(sequencerFolder, "TestRoundsGoOnThoughNoCandidateCanTakeTheRoster"),
-	plant("outdated-sequencer-keeps-its-lease", renewFile, `case c.host.Outdated():`, `case false:`).in(sim.OutdatedSequencers),
 	without("deaf-sequencer-yields", renewFile, `case !l.heard(now).Quorum():`, `case false:`).by(sequencerFolder, givesWay),
-	without("slow-sequencer-yields", renewFile, `case slow &&`, `case slow && false &&`).by(sequencerFolder, givesWay),
+	without("slow-sequencer-yields", renewFile, `case now-l.quickAt > slowFor &&`, `case false &&`).by(sequencerFolder, givesWay),
 	without("cut-off-sequencer-yields", renewFile, `l.marking.Add(seat)`, ``).in(sim.LastingCuts),
 }

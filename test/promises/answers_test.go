@@ -2,8 +2,6 @@ package promises
 
 import (
 	"bytes"
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -27,23 +25,6 @@ func refusal(sent, ended float64) exchange {
 	return exchange{sent: sent, ended: ended, outcome: refused, says: object{"refusal": "overloaded"}}
 }
 
-// overtaken has a spend's first send refused at 5.5 s, after round 5 has bound it. It was sent again, and that may have been logged.
-func overtaken(byPhone bool, repeats ...exchange) func(*story) {
-	return func(s *story) {
-		first := refusal(4.1, 5.5)
-		first.spend, first.phone = signSpend(10, 1), byPhone
-		s.requests["overtaken"] = &first
-		s.bind("overtaken", 5)
-		for i, x := range repeats {
-			if x.spend == nil {
-				x.spend = first.spend
-			}
-			x.retry, x.ended, x.outcome = true, x.sent+0.1, cmp.Or(x.outcome, unknown)
-			s.requests[fmt.Sprint("repeat ", i)] = &x
-		}
-	}
-}
-
 // Each must break its rule and no other, so that no rule can hide behind another. With no rule, it is a true answer that looks alike.
 var plantedAnswers = []struct {
 	name   string
@@ -58,13 +39,6 @@ var plantedAnswers = []struct {
 		s.requests["timed out"].deadline = 0
 		again("timed out", refusal(6, 6.1))(s)
 	}},
-	{"a phone is refused after another wallet's copy is certified", "", overtaken(true, exchange{sent: 4.2})},
-	{"refused after a phone's copy is certified", "", overtaken(false, exchange{sent: 4.2, phone: true})},
-	{"refused after its own copy is certified", Denied, overtaken(false, exchange{sent: 4.2})},
-	{"refused beside its own copy and a phone's", Denied, overtaken(false, exchange{sent: 4.2, phone: true}, exchange{sent: 5.2})},
-	{"a phone is refused, and the copy came after the round", Denied, overtaken(true, exchange{sent: 5.2})},
-	{"a phone is refused, and so was the copy", Denied, overtaken(true, refusal(4.2, 0), exchange{sent: 6})},
-	{"a phone is refused beside a rival", Denied, overtaken(true, exchange{sent: 4.2, spend: signSpend(10, 2)}, exchange{sent: 6})},
 	{"refused before the acceptance", "", again("last", refusal(4.0, 4.1))},
 	{"refused after the expiry", "", again("expired", refusal(14.2, 14.3))},
 	{"refused after the log was lost", "", func(s *story) {

@@ -70,7 +70,7 @@ func New(network *Network, options Options) *Checker {
 		report: Report{Broken: map[Rule]int{}, Known: map[Rule]int{}, Outcomes: map[string]int{}, Missed: map[uint64]int{}, Examples: []string{}},
 	}
 	for i := range c.parts {
-		c.parts[i] = part{states: map[Hash]state{}, offers: map[Hash][]offer{}, denials: map[Hash][]denial{}, repeats: map[Hash][]repeat{}}
+		c.parts[i] = part{states: map[Hash]state{}, offers: map[Hash][]offer{}, denials: map[Hash][]denial{}}
 	}
 	return c
 }

@@ -13,45 +13,12 @@ type denial struct {
 	sentAt, endedAt int64
 	payload         Hash   // of a spend
 	asOf            uint64 // the round of its proof, unless it was refused
-	fresh, phone    bool
-}
-
-// repeat is a later send of a spend, which may have been logged. Each of bench's phones is a wallet
-// of its own, with one request. All other clients count as one wallet.
-type repeat struct {
-	payload Hash
-	sentAt  int64
-	phone   bool
-}
-
-func (c *Checker) noteRepeat(q *request) {
-	id := q.sent.StateID
-	p := &c.parts[id[0]]
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.repeats[id] = append(p.repeats[id], repeat{q.spend().payload(), q.sent.At, q.sent.Phone})
-}
-
-// boundByAnotherWallet reports whether a first send's refusal is outside the promise, which covers a wallet's own sends.
-// Another wallet must have sent the spend before its round was seen, and this one not again before the refusal.
-func (d denial) boundByAnotherWallet(repeats []repeat, certifiedAt int64) bool {
-	byAnother := false
-	for _, r := range repeats {
-		switch {
-		case r.payload != d.payload:
-		case d.phone || r.phone:
-			byAnother = byAnother || r.sentAt < certifiedAt
-		case r.sentAt < d.endedAt:
-			return false
-		}
-	}
-	return d.fresh && byAnother
 }
 
 func (c *Checker) noteDenial(q *request) {
 	d, id := denial{outcome: q.result.Outcome, sentAt: q.sent.At, endedAt: q.result.At}, q.sent.StateID
 	if q.isSpend() {
-		d.payload, d.fresh, d.phone = q.spend().payload(), q.sent.Kind == "fresh", q.sent.Phone
+		d.payload = q.spend().payload()
 	}
 	if q.evidence != nil {
 		d.asOf = q.evidence.Round
@@ -130,7 +97,7 @@ func (c *Checker) checkCurrent(id Hash, d denial, seen sightings) {
 func (c *Checker) checkRefusal(id Hash, s state, d denial, certifiedAt int64) {
 	answered := c.since(certifiedAt, d.endedAt)
 	switch {
-	case answered > 0 && !d.boundByAnotherWallet(c.parts[id[0]].repeats[id], certifiedAt):
+	case answered > 0:
 		c.broke(Denied, "the spend of state %v is refused %v after round %d certified it", id, answered, s.round)
 	case s.acceptedAt != 0 && c.since(s.acceptedAt, d.sentAt) > 0:
 		c.broke(Denied, "the spend of state %v is refused after its acceptance, which round %d honoured", id, s.round)

@@ -24,7 +24,6 @@ type line struct {
 	Start   int64 `json:"unix_us"`
 
 	Kind     string   `json:"kind"`
-	Phone    bool     `json:"phone"`
 	StateID  Hash     `json:"state_id"`
 	Spend    hexBytes `json:"spend"`
 	MinRound uint64   `json:"min_round"`

@@ -118,9 +118,6 @@ func (c *Checker) judgeSpend(q *request) {
 	if valid && (turnedAway || r.Outcome == expired && !died) {
 		c.noteDenial(q)
 	}
-	if valid && !turnedAway && q.sent.Kind != "fresh" {
-		c.noteRepeat(q)
-	}
 	// A state that was bound later is another signature's doing, if anyone's.
 	itsOwn := r.Outcome == certified && r.Payload == s.payload() && r.Round <= s.lastRound()
 	c.noteSpend(q.sent.StateID, o, valid && !turnedAway, itsOwn)

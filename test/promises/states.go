@@ -25,7 +25,6 @@ type part struct {
 	// offers are the valid spends that may have been logged, but were not seen certified.
 	offers  map[Hash][]offer
 	denials map[Hash][]denial
-	repeats map[Hash][]repeat
 }
 
 // offer is what one signature allows.

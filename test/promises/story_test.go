@@ -40,7 +40,6 @@ type object = map[string]any
 type exchange struct {
 	spend                 spend // nil for a lookup
 	retry                 bool  // or else it is recorded as fresh
-	phone                 bool
 	id                    Hash
 	sent, ended           float64
 	shard                 uint16
@@ -214,7 +213,7 @@ func (s *story) history(names []string, proofs bool) []byte {
 }
 
 func (s *story) lines(x *exchange, proofs bool) []object {
-	send := object{"event": "send", "t_us": int64(x.sent * 1e6), "kind": "lookup", "phone": x.phone, "min_round": x.minRound}
+	send := object{"event": "send", "t_us": int64(x.sent * 1e6), "kind": "lookup", "min_round": x.minRound}
 	if x.spend != nil {
 		x.id, send["kind"], send["spend"] = x.spend.stateID(), "fresh", hex.EncodeToString(x.spend)
 		if x.retry {

@@ -50,8 +50,7 @@ func (r *run) castLiars() {
 		m.lie = oneOf(r.Rand(), choices...)
 		if r.inTheme(RetiredKeys) {
 			m.lie = forksThePast
-		} else if r.inTheme(HiddenRounds) || r.inTheme(LostHolders) || r.inTheme(RestoredSeats) || r.inTheme(MovedSeats) ||
-			r.inTheme(MissedRosters) || r.behindTheGuard() {
+		} else if r.inTheme(HiddenRounds) || r.inTheme(RestoredSeats) || r.inTheme(MovedSeats) || r.inTheme(ColdStarts) {
 			m.lie = oneOf(r.Rand(), signsAnything, signsAnything, fickle)
 		} else if r.plan.replayers.Has(m.id.Index) {
 			m.lie = replays

@@ -42,7 +42,6 @@ type machine struct {
 	face     face // a soloist's log
 	heldDown int  // faults that keep it from restarting
 	troubles int  // other faults that may keep it from working
-	outdated int  // faults under which it cannot take the roster
 	slowJobs int
 	slowLoad int          // faults under which a job on its leaves does not end
 	leafOps  atomic.Int64 // ever
@@ -103,7 +102,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	m.Disk.SetFull(m.full > 0)
 	m.run.noteStart(l)
 	var err error
-	if m.run.behindTheGuard() {
+	if m.run.inTheme(ColdStarts) {
 		l.node, err = m.openGate(env)
 	} else {
 		l.node, err = m.startLogic(env, m)
@@ -120,7 +119,6 @@ func (m *machine) startLogic(env loop.Env, standing certifier.Standing) (rollbac
 	replica, err := shard.Start(env, shard.Config{
 		Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, MinOutline: p.minOutline, Log: p.log, Flow: flow.Limits{MaxRate: p.maxRate, MinStep: p.minStep},
 		OpenBucket: m.run.openBucket,
-		Outdated:   func() string { return either(m.outdated > 0, "it cannot take the roster", "") },
 		Sequencer:  sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout, FailAttempt: m.run.attemptFails},
 	})
 	if err == nil {

@@ -132,33 +132,14 @@ func newPlan(seed uint64) plan {
 	if theme := seed / themeSeeds * themeSeeds; theme == LyingReplicas || theme == FalseEntries || theme == FalseLeaders {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
 	}
-	if seed/themeSeeds*themeSeeds == LostHolders {
-		p.planLostHolders()
-	}
-	if seed/themeSeeds*themeSeeds == OutdatedSequencers {
-		p.planOutdatedSequencer()
-	}
 	if seed/themeSeeds*themeSeeds == MovedSeats {
 		p.planMovedSeat()
 	}
 	if seed/themeSeeds*themeSeeds == PartedSeats {
 		p.planPartedSeats()
 	}
-	switch seed / themeSeeds * themeSeeds {
-	case UnmarkedSteps:
-		p.planUnmarkedSteps()
-	case MissedRosters:
-		p.planMissedRosters()
-	case ColdStarts:
+	if seed/themeSeeds*themeSeeds == ColdStarts {
 		p.planColdStart(seed)
-	case Switches:
-		p.planSwitches(seed)
-	case FalseSwitches:
-		p.planFalseSwitches(seed)
-	case LoneLocks:
-		p.planLoneLock(seed)
-	case Doubts:
-		p.planDoubts(seed)
 	}
 	if seed/themeSeeds*themeSeeds == DeadShards {
 		p.mode, p.shards, p.provesAll = pair, max(p.shards, 2), true
@@ -169,9 +150,6 @@ func newPlan(seed uint64) plan {
 	}
 	if theme := seed / themeSeeds * themeSeeds; theme == RestoredSeats || theme == ForgottenRecords || theme == ChangingCandidates {
 		p.mode, p.replicas, p.faultGap = third, 3, 3*time.Second
-	}
-	if seed/themeSeeds*themeSeeds == Doublings {
-		p.mode, p.stormTime = oneOf(rng, pair, pair, rolling), p.stormTime+10*time.Second
 	}
 	if seed/themeSeeds*themeSeeds == Duels {
 		p.mode = oneOf(rng, pair, rolling, third)

@@ -82,14 +82,13 @@ func (c *Config) NewTransport(gateway string) *Transport {
 			return nil, err
 		}
 		tcpopt.DelayAcks(conn)
-		socket := conn
 		t.pulse.Greeted(time.Now())
 		if !secure {
 			conn = &sniffedConn{Conn: conn, transport: t}
 		}
 		corked := cork.New(conn)
 		corked.Cork()
-		return dialledConn{heardConn{corked, t.pulse.Hear}, socket}, nil
+		return heardConn{corked, t.pulse.Hear}, nil
 	}
 	if ownHandshake {
 		t.http2.DialTLSContext = t.shakeHands
@@ -132,13 +131,9 @@ func (t *Transport) shakeHands(ctx context.Context, network, address string) (ne
 	config.NextProtos = []string{"h2", "http/1.1"}
 	ctx, cancel := context.WithTimeout(ctx, t.http2.TLSHandshakeTimeout)
 	defer cancel()
-	// The kernel would repeat an abandoned ClientHello for minutes, and a crowd of those keeps a link full.
-	socket := conn.(dialledConn).socket
-	tcpopt.ResetOnClose(socket, true)
 	secured := tls.Client(conn, config)
 	err = secured.HandshakeContext(ctx)
 	if err == nil {
-		tcpopt.ResetOnClose(socket, false)
 		return secured, nil
 	}
 	conn.Close()
@@ -203,12 +198,6 @@ func (c *sniffedConn) Read(b []byte) (int, error) {
 	}
 	c.transport.spokeHTTP2.Store(true)
 	return n, err
-}
-
-// dialledConn keeps its socket within reach.
-type dialledConn struct {
-	heardConn
-	socket net.Conn
 }
 
 // heardConn reports everything that arrives.

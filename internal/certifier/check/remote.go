@@ -63,7 +63,7 @@ func StartRemote(env loop.Env, cfg Config, key func() ed25519.PrivateKey) (*Remo
 func (r *Remote) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Probe:
-		r.env.Send(from.Name, &wire.ProbeAnswer{Sent: m.Sent})
+		r.env.Send(from.Name, &wire.ProbeAnswer{})
 	case *Brief:
 		if from.Name == r.voter {
 			r.briefedAt = r.env.Elapsed()

@@ -1,8 +1,6 @@
 package machine
 
 import (
-	"slices"
-
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 )
 
@@ -29,7 +27,7 @@ func (r *Request) openNext(now Time) {
 		}
 		// A gateway answers for a spend that it may hold even when it is busy.
 		if !r.isUrgent() && !r.unsettled {
-			if held, retryAfter := r.throttle(gateway).holds(now); held {
+			if held, retryAfter := c.throttles[gateway].holds(now, c.Random); held {
 				heldAt, r.retryAfter = gateway, retryAfter
 				continue
 			}
@@ -79,7 +77,6 @@ func (r *Request) isTrying(gateway int) bool {
 func (r *Request) open(now Time, gateway int, extra bool) {
 	i := r.freeTry()
 	r.tries[i] = try{stage: opening, carrier: r.carrier, extra: extra, gateway: gateway, openedAt: now, repeatAt: Never, limitAt: now + r.tryLimit()}
-	r.throttle(gateway).count(1)
 	r.actions = append(r.actions, Action{Kind: Open, Try: i, Gateway: gateway, Carrier: r.carrier})
 	r.paused, r.askedTwice = false, r.askedTwice || extra
 	if extra {
@@ -130,16 +127,9 @@ func (r *Request) dropsRequests() bool {
 	return r.mayFallBack() && r.silences >= enough
 }
 
-// fallBack opens HTTPS because datagrams do not get through. Their tries are still listened to, and the latest
-// Hello is repeated: if the link is only full, a reply spares it the handshake's many packets.
+// fallBack opens HTTPS because datagrams do not get through. Their tries are still listened to.
 func (r *Request) fallBack(now Time) {
 	r.fellBack = true
-	for i, t := range slices.Backward(r.tries) {
-		if t.stage == opening && t.carrier == Datagram {
-			r.repeatHello(now, i)
-			break
-		}
-	}
 	r.useHTTPS(now, r.seenAt)
 }
 
@@ -206,6 +196,12 @@ func (r *Request) isOverRate() bool {
 // isUrgent reports whether the spend is known to be accepted, or has lapsed. Its client must hear by a deadline, so nothing holds it back.
 func (r *Request) isUrgent() bool {
 	return r.deadline != 0 || r.confirming || r.MinRound != 0 && !r.ask.Lookup
+}
+
+// IsFirstSend is for the action Send. It reports whether this is a spend of a state for which no other
+// send may have been accepted. A busy gateway need not look for one, just as the client could have held it back.
+func (r *Request) IsFirstSend() bool {
+	return !r.looksUp() && !r.isUrgent() && !r.unsettled && !r.maybeLogged && len(r.tries) == 1
 }
 
 // askSilentAgain waits for each gateway that has the request and has not answered.

@@ -18,12 +18,12 @@ func (r *Roster) Candidates() []Node {
 		return slices.Clone(r.index.candidates)
 	}
 	var left [][]Node
-	shards := slices.DeleteFunc(r.CandidateShards(), r.CallsOff)
+	shards := r.Shards()
 	// Of two shards, one would have most candidates anyway. Any in the other would only make rounds depend on both.
 	if len(shards) == 2 {
 		shards = shards[:1]
 	}
-	for _, shard := range shards {
+	for _, shard := range shards[:min(len(shards), MaxCandidates)] {
 		left = append(left, r.Replicas(shard))
 	}
 	var chosen []Node
@@ -46,12 +46,6 @@ func (r *Roster) Candidates() []Node {
 		chosen = chosen[:len(chosen)-1]
 	}
 	return chosen
-}
-
-// CandidateShards lists the shards that may have candidates. New shards come last, so no other has ever had one.
-func (r *Roster) CandidateShards() []uint16 {
-	shards := r.Shards()
-	return shards[:min(len(shards), MaxCandidates)]
 }
 
 // IsCandidate reports whether the named node is among the Candidates.

@@ -68,11 +68,7 @@ func (t *Transport) exchange(ctx context.Context, peer roster.Node, request []by
 
 // answer is the other end of Exchange.
 func (t *Transport) answer(ctx context.Context, c *conn, in *peerReader) error {
-	exchange := t.receiver.Exchange
-	if t.acrossVersions(c) {
-		exchange = t.receiver.ExchangeAcross
-	}
-	if exchange == nil || t.cutOff("out", c.peer.Name) || t.cutOff("in", c.peer.Name) {
+	if t.receiver.Exchange == nil || t.cutOff("out", c.peer.Name) || t.cutOff("in", c.peer.Name) {
 		return nil
 	}
 	deadline := time.AfterFunc(timeFor(exchangeAllowance.maxHead), func() { in.watch.hangUp(errTooSlow) })
@@ -83,7 +79,7 @@ func (t *Transport) answer(ctx context.Context, c *conn, in *peerReader) error {
 	}
 	defer release()
 	deadline.Reset(timeFor(request.size()))
-	reply := exchange(c.peer, request.head)
+	reply := t.receiver.Exchange(c.peer, request.head)
 	if c.peer.Role == roster.Operator { // who alone fetches
 		deadline.Reset(timeFor(max(request.size(), len(reply))))
 	}

@@ -1,9 +1,6 @@
 package wire
 
-import (
-	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/sys/release"
-)
+import "keelstone.example/keelstone/internal/cluster/roster"
 
 // Version is that of the whole protocol between nodes. Two nodes compare theirs
 // when they connect, and do not talk unless they are equal. So no message needs
@@ -11,7 +8,7 @@ import (
 //
 // Raise it in any release that changes the form or the meaning of a message. A
 // new kind that its receiver may ignore needs no new version.
-const Version = 6 + release.Ahead
+const Version = 6
 
 // listing is one kind of message.
 type listing struct {
@@ -43,7 +40,6 @@ var messages = []listing{
 	{185, "wire.Inquiry", Control, from{gateway}},
 	{186, "wire.Recognized", Control, from{aggregator}},
 	{18, "wire.Status", Control, from{aggregator, certifier, checker, gateway}},
-	{210, "wire.Symptoms", Control, from{aggregator, certifier, checker, gateway}},
 
 	// Proving what became of a spend whose shard is down.
 	{200, "wire.Absences", Data, from{aggregator}},
@@ -95,9 +91,9 @@ var messages = []listing{
 	{130, "ballot.Renew", Control, from{aggregator}},
 	{131, "ballot.Renewed", Control, from{certifier}},
 	{132, "ballot.Vacant", Control, from{certifier}},
-	{133, "sequencer.Read", Control, from{aggregator, operator}},
+	{133, "sequencer.Read", Control, from{aggregator}},
 	{134, "sequencer.Found", Control, from{aggregator}},
-	{135, "sequencer.Write", Control, from{aggregator, operator}},
+	{135, "sequencer.Write", Control, from{aggregator}},
 	{136, "sequencer.Written", Control, from{aggregator}},
 	{137, "sequencer.Outbid", Control, from{aggregator}},
 

@@ -10,171 +10,132 @@ const (
 	// minTrips are judged together. The quickest of fewer says too little.
 	minTrips = 8
 	// The link has a queue if even the quickest trip takes minQueue longer than is usual.
-	minQueue = 10 * time.Millisecond
+	minQueue = 15 * time.Millisecond
 	// usualRounds is how far back the usual trip is looked for.
 	usualRounds = 30
 
-	// A link is first found full only by more trips in a round than three ordinary tokens may send,
-	// and by at least witnessShare of all requests.
-	minWitnesses, witnessShare = 300, 0.15
-	// Its queue must have stood for longQueue rounds, which several rounds' proofs at once do not
-	// explain, while fewMissing of the Keys draw no Request, which radio loss does not.
-	longQueue, fewMissing = 2, 0.1
-	// If Keys have grown by the factor surge in one round, half a round is enough with manyMissing.
-	// Any later, phones would turn to HTTPS, and their handshakes alone would keep the link full.
-	surge, manyMissing = 1.5, 0.28
-	// A link that has collapsed passes too few Requests in a round. It also holds up the shards' answers, which
-	// no caller can fake. So with stuckRounds of requests in flight, all trips since the queue formed count.
-	stuckRounds = 3
+	// A link is first found full only if phones repeat lossyShare of all requests, and at least
+	// minRepeats in a round, which is all that three ordinary tokens may send.
+	lossyShare, minRepeats = 0.15, 300
+	// That share, times the rounds for which the queue has stood, must also reach provenFull.
+	provenFull = 0.6
+	// It is found full sooner if its queue grows at floodSigns in a row, to floodQueue. A round's proofs
+	// make one grow for less long. As many phones must then show trips as would have to repeat.
+	floodSigns, floodQueue = samples / 2, 100 * time.Millisecond
+	// Once the link has a rate, deepQueue shows it full at once. Within a round, phones would turn to HTTPS.
+	deepQueue = 200 * time.Millisecond
 
-	// The rate moves towards that at which the link has a queue for busyShare of each round, by
-	// gain of the difference in a round. That is slow, as most of a spend's bytes come a round later.
-	busyShare, gain = 0.65, 0.3
-	// A queue that stands for a whole round cuts the rate to cutShare. Until it has gone, each
-	// sign also leaves drainShare of what is admitted, down to leastShare of the rate, or minLinkRate.
-	cutShare, drainShare, leastShare, minLinkRate = 0.9, 0.96, 0.05, 32
-	// A deepQueue has phones send each datagram again, so it leaves deepShare of the rate at once. That lasts
-	// only while the queue does, since a round's proofs can make one on a link that is merely well used.
-	deepQueue, deepShare = 230 * time.Millisecond, 0.6
-	// restSigns is how long the link then looks idler than the rate would make it.
-	restSigns = 3 * samples / 2
+	// While the link is full, its rate falls by fallInRound in each round. It stops at firstFall of
+	// the rate that first filled it, which may be several times too high, and later at laterFall,
+	// or at deepFall if a deep queue showed it full.
+	fallInRound, firstFall, laterFall, deepFall = 0.6, 0.3, 0.85, 0.7
 	// The rate goes when it has not been reached for unusedRounds. Clients hold back for less long.
 	unusedRounds = 4
-	// keysJudged are enough to tell few missing from many.
-	keysJudged = 100
+	// Until the queue has gone, each round also leaves only drainShare of that, down to minLinkRate.
+	drainShare, minLinkRate = 0.02, 64
+	// If trips are still late after drainRounds of that, and phones no longer repeat, they are only
+	// further away. Refusing everyone would not end that, so such trips become the usual ones.
+	drainRounds = 4
+	// riseInRound is the most by which the rate rises, on an empty link with few refused.
+	// It is scaled by the share that is served, to the power crowdPower.
+	riseInRound, crowdPower = 0.75, 1.3
 )
 
-// link limits requests to what the gateway's network link carries. Its queue is beyond the
+// link finds whether the gateway's network link is full. Its queue is beyond the
 // socket, so it shows only in phones' trips: the time from a Key to its Request.
 //
-// A round's proofs make a queue for part of each round on any link, and that part grows with the
-// load. So it shows how much room is left. Every trip is late too when the near phones leave, so
-// there is no limit until Keys also go unanswered. journal/full-link.md has the measurements.
+// A round's proofs fill the queue for part of each round on any link, and a far phone's trip
+// is always long. So the link is full only when every trip is late for a whole round, or ever
+// later for half of one. All are late too when the near phones leave, so a steady queue first counts
+// only if phones are repeating their requests. journal/full-link.md has the measurements.
 type link struct {
 	bucket
-	// steady is the rate while no queue has to be drained. It is infinite unless the link has been full.
-	steady float64
-	// carried is what was admitted in a round, shortly before the queue formed.
-	carried float64
-	// deep is whether the trips that were last judged showed a deepQueue.
-	deep bool
+	// steady is the rate once its queue has gone. It is infinite unless the link is known to have been full.
+	steady    float64
+	known     bool
+	unusedFor int // signs since requests last came as fast as the rate
+	// While it is full, the rate may fall by the share fall, to lowest.
+	fall, lowest float64
 
 	signs  int
 	now    moment
-	recent [2 * samples]moment // newest first
-	trips  []time.Duration     // that have yet to be judged
+	recent [samples]moment // newest first
+	trips  []time.Duration // that have yet to be judged
 	// usual holds the least lower quartile of the trips in each round, or zero.
 	usual [usualRounds]time.Duration
-	// These are what has happened since the queue formed, and since it should have gone.
-	stood, drained moment
+	queue time.Duration // by which the quickest of the trips last judged was late
 
-	// Counts of signs: since trips were judged, with a queue, with a full link,
-	// since it was full, and since requests last came as fast as the rate.
-	unjudged, queuedFor, fullFor, calmFor, unusedFor int
+	// Counts of signs: since trips were judged, with a queue, with a growing one, and with a full link.
+	unjudged, queuedFor, grownFor, fullFor int
 }
 
 // moment is what happened between two signs.
-type moment struct{ admitted, keys, trips, queued float64 }
-
-func together(moments ...moment) (all moment) {
-	for _, m := range moments {
-		all = moment{all.admitted + m.admitted, all.keys + m.keys, all.trips + m.trips, all.queued + m.queued}
-	}
-	return all
-}
-
-// missing is the share of Keys whose Requests were lost, or have joined a growing queue.
-func (m moment) missing() float64 { return 1 - m.trips/max(m.keys, 1) }
-
-// NoteKey counts a Key that has been sent. Its Request is charged now, and not a
-// trip later, or more phones would be greeted meanwhile than can be admitted.
-func (c *Controller) NoteKey() {
-	c.link.now.keys++
-	c.link.paidUntil += c.link.price()
-}
+type moment struct{ admitted, refused, trips, repeats, queued float64 }
 
 // NoteTrip takes the time from a Key's sending to the arrival of its Request, if that was admitted.
 func (c *Controller) NoteTrip(trip time.Duration) {
 	c.link.trips = append(c.link.trips, trip)
 	c.link.now.trips++
-	c.link.paidUntil -= c.link.price() // it has been charged twice
 }
 
-func (l *link) price() time.Duration { return time.Duration(float64(time.Second) / l.rate) }
+// NoteRepeat counts an admitted request that its phone has sent again, once for each request.
+func (c *Controller) NoteRepeat() { c.link.now.repeats++ }
 
 // observe ends a moment, and sets the rate.
-func (l *link) observe(now, window time.Duration, inFlight int) {
-	l.queuedFor = countWhile(l.hasQueue(), l.queuedFor)
+func (l *link) observe(now, window time.Duration) {
+	round := l.judge()
 	l.unusedFor = countWhile(l.backlog(now) <= 0.5, l.unusedFor)
-	l.paidUntil = max(l.paidUntil, now)
-	if l.queuedFor > 0 {
-		l.now.queued, l.stood = 1, together(l.stood, l.now)
-	} else {
-		l.stood = moment{}
-	}
-	copy(l.recent[1:], l.recent[:])
-	l.recent[0], l.now = l.now, moment{}
-	round, before := together(l.recent[:samples]...), together(l.recent[samples:]...)
-	if l.queuedFor == 0 {
-		l.carried = before.admitted
-	}
-	surging := round.keys > surge*before.keys
-	switch limited := !math.IsInf(l.steady, 1); {
-	case !limited && l.overflows(round, surging, inFlight):
-		// The more are missing, the further beyond the link's capacity is what was admitted.
-		l.steady = max(1-2*round.missing(), 1.0/3) * round.admitted / window.Seconds()
-		l.steady = max(l.steady, cutShare*l.carried/window.Seconds()) // that load will be there again afterwards
-		l.rate, l.fullFor, l.calmFor, l.unusedFor = l.leastRate(), 1, 0, 0
-	case !limited || l.unusedFor >= unusedRounds*samples:
-		l.steady, l.rate = math.Inf(1), math.Inf(1)
-	case l.queuedFor >= samples || l.queuedFor > 0 && l.fullFor > 0:
-		l.drain()
+	switch {
+	case l.fullFor > 0:
+		l.steady = l.cut(l.steady, round.admitted/window.Seconds())
+	case l.unusedFor >= unusedRounds*samples:
+		l.steady, l.known = math.Inf(1), false
 	default:
-		l.fullFor, l.calmFor, l.drained = 0, l.calmFor+1, moment{}
-		if l.calmFor > restSigns {
-			l.steady *= 1 + gain*(busyShare-round.queued/samples)/samples
-		}
-		l.steady = max(l.steady, minLinkRate)
-		l.rate = l.steady
-		if l.deep && l.queuedFor > 0 {
-			l.rate *= deepShare
-		}
+		l.steady *= 1 + l.room(round)/samples
 	}
+	l.rate = max(l.steady*l.drain(), minLinkRate)
 }
 
-// overflows reports whether a link that has no limit needs one.
-func (l *link) overflows(round moment, surging bool, inFlight int) bool {
+// judge finds whether the link is full, and returns the sums of the last round.
+func (l *link) judge() moment {
+	queued := l.hasQueue()
+	round := l.endMoment(queued)
+	l.queuedFor = countWhile(queued, l.queuedFor)
 	rounds := float64(l.queuedFor) / samples
-	stuck := float64(inFlight) > stuckRounds*round.admitted
-	if rounds >= longQueue && stuck && l.stood.lacks(manyMissing, 1) {
-		return true
-	}
-	return rounds >= longQueue && l.stood.lacks(fewMissing, rounds) || surging && rounds >= 0.5 && round.lacks(manyMissing, 1)
-}
-
-// lacks reports whether over a share of Keys went missing in so many rounds, with enough trips to be believed.
-func (m moment) lacks(share, rounds float64) bool {
-	return m.trips > max(minWitnesses*rounds, witnessShare*m.admitted) && m.missing() > share
-}
-
-// drain admits ever less. If trips stay late although their Keys are answered, the phones
-// are only further away. Refusing them would not end that, so such trips become the usual ones.
-func (l *link) drain() {
-	if l.fullFor == 0 {
-		l.steady *= cutShare
-	}
-	l.fullFor, l.calmFor = l.fullFor+1, 0
-	l.rate = max(min(l.rate, l.steady)*drainShare, l.leastRate())
-	if l.fullFor > longQueue*samples {
-		l.drained = together(l.drained, l.recent[0])
-	}
-	if l.drained.keys >= keysJudged && l.drained.missing() < fewMissing {
+	lossy := round.repeats > max(minRepeats, round.admitted*max(lossyShare, provenFull/rounds))
+	flooded := !l.known && l.grownFor >= floodSigns && l.queue >= floodQueue && round.trips > max(minRepeats, round.admitted*lossyShare)
+	deep := l.known && queued && l.queue > deepQueue
+	l.fullFor = countWhile(queued && (flooded || deep || l.fullFor > 0) || rounds >= 1 && (lossy || l.known), l.fullFor)
+	if l.fullFor >= drainRounds*samples && round.repeats < lossyShare*round.trips {
 		clear(l.usual[:])
 	}
+	l.fall = laterFall
+	if deep {
+		l.fall = deepFall
+	}
+	return round
 }
 
-// leastRate lets a busy gateway see enough trips to learn soon that refusing does not help.
-func (l *link) leastRate() float64 { return max(l.steady*leastShare, minLinkRate) }
+// cut returns the rate that follows this one while the link is full, given the rate that was lately admitted.
+func (l *link) cut(rate, admitted float64) float64 {
+	switch {
+	case !l.known:
+		l.known, l.lowest, rate = true, firstFall*admitted, admitted
+	case l.fullFor == 1:
+		l.lowest = l.fall * rate
+	}
+	return max(rate*(1-fallInRound/samples), l.lowest, minLinkRate)
+}
+
+// drain is the share of the rate to admit until the link's queue has gone.
+func (l *link) drain() float64 { return math.Pow(drainShare, float64(l.fullFor)/samples) }
+
+// room is the most by which the rate may rise in a round. Most of a spend's bytes leave
+// a round later, so it is little while the link is busy or the crowd large.
+func (l *link) room(round moment) float64 {
+	idle, served := 1-round.queued/samples, round.admitted/max(round.admitted+round.refused, 1)
+	return riseInRound * idle * idle * math.Pow(served, crowdPower)
+}
 
 func countWhile(holds bool, count int) int {
 	if holds {
@@ -183,32 +144,44 @@ func countWhile(holds bool, count int) int {
 	return 0
 }
 
-// hasQueue judges the newest trips. One quick trip shows that there is no queue, but only several late
-// ones show that there is. While they are too few, the last verdict stands for up to two rounds,
-// or for as long as many are lost.
+// endMoment returns the sums of the last round.
+func (l *link) endMoment(queued bool) (round moment) {
+	if queued {
+		l.now.queued = 1
+	}
+	copy(l.recent[1:], l.recent[:])
+	l.recent[0], l.now = l.now, moment{}
+	for _, m := range l.recent {
+		round = moment{round.admitted + m.admitted, round.refused + m.refused, round.trips + m.trips, round.repeats + m.repeats, round.queued + m.queued}
+	}
+	return round
+}
+
+// hasQueue judges the newest trips. While they are too few, the last verdict stands for up to a round.
 func (l *link) hasQueue() bool {
 	l.signs++
 	usual := &l.usual[l.signs/samples%usualRounds]
 	if l.signs%samples == 0 {
 		*usual = 0
 	}
-	trips := l.trips
-	slices.Sort(trips)
-	l.unjudged = countWhile(len(trips) < minTrips, l.unjudged)
+	l.unjudged = countWhile(len(l.trips) < minTrips, l.unjudged)
 	if l.unjudged > 0 {
-		recent := together(l.recent[:]...)
-		lost := recent.trips > 0 && recent.missing() > manyMissing
-		return l.queuedFor > 0 && (l.unjudged < len(l.recent) || lost) && (len(trips) == 0 || l.isLate(trips[0], minQueue))
+		return l.queuedFor > 0 && l.unjudged < samples
 	}
-	if quartile := trips[len(trips)/4]; *usual == 0 || quartile < *usual {
+	slices.Sort(l.trips)
+	quickest, quartile := l.trips[0], l.trips[len(l.trips)/4]
+	l.trips = l.trips[:0]
+	if *usual == 0 || quartile < *usual {
 		*usual = quartile
 	}
-	l.trips, l.deep = trips[:0], l.isLate(trips[0], deepQueue)
-	return l.isLate(trips[0], minQueue)
-}
-
-func (l *link) isLate(trip, by time.Duration) bool {
-	return slices.ContainsFunc(l.usual[:], func(usual time.Duration) bool { return usual > 0 && trip > usual+by })
+	var queue time.Duration
+	for _, usual := range l.usual {
+		if usual > 0 {
+			queue = max(queue, quickest-usual)
+		}
+	}
+	l.queue, l.grownFor = queue, countWhile(queue > max(l.queue, minQueue), l.grownFor)
+	return queue > minQueue
 }
 
 // take counts admitted requests. Those with passes come whatever the backlog, so each may bring it only to its bound.

@@ -34,7 +34,6 @@ type table struct {
 	unownedRoom int64
 	scheduler   *Scheduler
 	proxies     proxies
-	paced       paced.Group
 
 	mu      sync.Mutex
 	total   int
@@ -49,7 +48,8 @@ func newTable(room int, scheduler *Scheduler) *table {
 // Conn is one client's socket.
 type Conn struct {
 	*cork.Conn
-	paced    *paced.Conn
+	// Pace suits it to a long life of small messages.
+	Pace     func()
 	socket   net.Conn
 	all      *table
 	address  netip.Addr
@@ -72,16 +72,12 @@ type Conn struct {
 
 	// Both count from born: the last slot in which it found the gateway busy, and when its debt for those ends.
 	refusedIn, paidAt atomic.Int64
-	// refusedLead is by how many its recent calls that found the gateway busy outnumber the others.
-	refusedLead atomic.Int32
 
 	// These belong to the goroutine that reads.
 	turnBegan    clock.Instant
-	wokenAt      clock.Instant // zero unless it is paced and served
-	sinceWoken   int           // bytes
-	turnUsed     int           // bytes
-	idleBytes    int           // read outside any call, and not yet counted as a probe
-	offeredHTTP2 bool          // in its TLS hello, and the server always takes that offer
+	turnUsed     int  // bytes
+	idleBytes    int  // read outside any call, and not yet counted as a probe
+	offeredHTTP2 bool // in its TLS hello, and the server always takes that offer
 
 	// These are guarded by all.mu.
 	gone   bool
@@ -103,8 +99,8 @@ func (l clientListener) Accept() (net.Conn, error) {
 	}
 	// WebSockets and HTTP/2 have pings for this, but a stream over HTTP/1.1 has nothing else.
 	tcpopt.GiveUpAfter(socket, VanishedAfter)
-	beneath := l.all.paced.New(socket)
-	c := &Conn{Conn: cork.New(fault.Link(beneath)), paced: beneath, socket: socket, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now(), probes: NewProbeLimiter()}
+	beneath := paced.New(socket)
+	c := &Conn{Conn: cork.New(fault.Link(beneath)), Pace: beneath.Pace, socket: socket, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now(), probes: NewProbeLimiter()}
 	c.turnBegan, c.proxy = c.born, l.all.proxies.made(socket)
 	l.all.mu.Lock()
 	c.deadline = time.AfterFunc(firstCallTimeout, c.Drop)
@@ -190,9 +186,6 @@ func (c *Conn) ExpectAnswer(bytes int) {
 // admission sees them wait, and their caller pays for them. Call it before Pace.
 func (c *Conn) LimitUnsent() { tcpopt.LimitUnsent(c.socket, maxFrameBytes) }
 
-// Pace suits it to a long life of small messages.
-func (c *Conn) Pace() { c.paced.Pace() }
-
 // Probe has the kernel notice a client that has vanished while a stream has nothing to write.
 func (c *Conn) Probe() {
 	if tcp, ok := c.socket.(*net.TCPConn); ok {
@@ -205,7 +198,6 @@ func (c *Conn) Probe() {
 // returns the bytes that came with them, which the connection stops paying for.
 func (c *Conn) BeginCall(from *access.Caller) (arrived int64) {
 	c.calls.Add(1)
-	c.refusedLead.Store(max(c.refusedLead.Load()-1, 0))
 	if !c.used.Load() {
 		c.extendDeadline()
 	}

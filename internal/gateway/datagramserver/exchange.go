@@ -17,9 +17,6 @@ const (
 	maxNotices, maxFinals = 48, 5
 	// minExpect is the wait for a notice that has no better guess.
 	minExpect = 200 * time.Millisecond
-	// unfitExpect bounds the wait for an acceptance at a gateway that is cut off. The cure is often
-	// a restart, which tells no phone. So each must soon ask again, to find that its request is gone.
-	unfitExpect = 500 * time.Millisecond
 )
 
 // Exchange is one sealed request, from its first copy until no copy can be taken as new.
@@ -27,7 +24,8 @@ type Exchange struct {
 	server        *Server
 	key           datagram.AnswerKey
 	born, staleAt time.Time
-	trip          time.Duration // from its Key to its Request, or zero
+	// taken is set from when the Backend takes the request until its first repeat.
+	taken atomic.Bool
 	// reassured is set once the phone needs no notice to know that its Request has arrived.
 	reassured atomic.Bool
 
@@ -40,13 +38,12 @@ type Exchange struct {
 	heldHash []byte          // goes with its checkpoint
 	finalAt  time.Time       // zero until reply is final
 	queued   bool            // reply is a proof that waits for its turn
-	// missedAt is set from when a proof leaves at the pace until first asks for it again.
-	// A repeat that comes any sooner has crossed with the proof, and shows no loss.
-	missedAt  time.Time
-	quiet     bool      // its phone wants no notice unless it asks again
-	gathered  bool      // it is a spend that may wait for its shard's beat
-	guessed   bool      // the time in the last notice rested on no forecast
-	keptUntil time.Time // when the phone has had its chance to ask for a final answer again
+	// unquestioned is set from when a proof leaves at the pace until first asks for it again.
+	unquestioned bool
+	quiet        bool      // its phone wants no notice unless it asks again
+	gathered     bool      // it is a spend that may wait for its shard's beat
+	guessed      bool      // the time in the last notice rested on no forecast
+	keptUntil    time.Time // when the phone has had its chance to ask for a final answer again
 }
 
 // listener is an address, and what it has been sent.
@@ -66,6 +63,9 @@ func (x *Exchange) keepQuiet(asksAt time.Time, asked *pb.StreamRequest) {
 		x.reassured.Store(true)
 	}
 }
+
+// Taken notes that the request is within its caller's limits, and has been admitted.
+func (x *Exchange) Taken() { x.taken.Store(true) }
 
 // Deliver takes the acceptance or the final answer. It never blocks.
 func (x *Exchange) Deliver(r dispatch.Reply) { x.DeliverLinked(r, nil) }
@@ -128,9 +128,12 @@ func (x *Exchange) repeat(a arrival, out *batch, now time.Time) {
 	}
 	to.credit += datagram.Amplification * a.size
 	to.proven, x.quiet = to.proven || a.proven, false
-	if !x.missedAt.IsZero() && !now.Before(x.missedAt) && to == &x.first {
-		x.missedAt = time.Time{}
+	if x.unquestioned && to == &x.first {
+		x.unquestioned = false
 		x.server.outbox.noteLost()
+	}
+	if x.taken.Swap(false) {
+		x.server.backend.Repeated()
 	}
 	x.tell(to, out, now)
 }
@@ -145,9 +148,7 @@ func (x *Exchange) push(out *batch, now time.Time) {
 	paced := x.queued
 	x.queued = false
 	x.lingerAfter(now)
-	if x.tell(&x.first, out, now) && paced {
-		x.missedAt = now.Add(x.trip)
-	}
+	x.unquestioned = x.tell(&x.first, out, now) && paced
 	if x.quiet && !paced { // it waited for no round, and nor should a phone that misses it
 		out.message(x.first.path, datagram.Message{Kind: datagram.Reminder, ID: x.key.ID})
 	}
@@ -241,13 +242,9 @@ var sizing = sync.Pool{New: func() any { return new([]byte) }}
 // double: the proof will be sent unasked, and a late round makes every phone ask at once.
 func (x *Exchange) notice(now time.Time) datagram.Notice {
 	waited := now.Sub(x.born)
-	// A late reply from the shard is often stuck in a full link, which repeats would keep full.
-	n := datagram.Notice{Expect: max(minExpect, 3*waited)}
+	n := datagram.Notice{Expect: max(minExpect, waited)}
 	if x.gathered { // or the phone would ask again just before its acceptance came
-		n.Expect = max(minExpect+beat.LongestGap, 3*waited)
-	}
-	if x.server.backend.Unfit() {
-		n.Expect = min(n.Expect, unfitExpect)
+		n.Expect = max(minExpect+beat.LongestGap, waited)
 	}
 	if x.reply != nil {
 		n.Accepted = x.reply.Accepted.Encode(new(pb.Acceptance))

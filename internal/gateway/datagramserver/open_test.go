@@ -10,14 +10,28 @@ import (
 	"keelstone.example/keelstone/test/known"
 )
 
-func TestOpenALinkWithFiveTimesItsPacketsKeepsServing(t *testing.T) {
+func TestOpenALinkThatIsFullOfPacketsKeepsServing(t *testing.T) {
 	known.Skip(t)
-	crowd{3, packetCapacity, 5, packetCapacity / 8.0}.requireServed(t, fewPackets) // which asks for a tenth of its capacity
+	inTown(t, fewPackets, func(t *testing.T, w *town) {
+		const calm, crowded, judged = 3, 24, 10
+		w.offer(packetCapacity/2, calm)
+		w.offer(3*packetCapacity, crowded)
+		w.offer(packetCapacity/2, 20)
+		end := calm + crowded
+		during := w.between(end-judged, end)
+		t.Logf("during: %v\nafter: %v\nlater: %v", during, w.between(end+3, end+6), w.between(end+15, end+20))
+		if during.served < judged*packetCapacity/10 {
+			t.Error("it collapsed")
+		}
+	})
 }
 
-func TestOpenALostHelloIsRepeatedAsSoonAsAnyOtherDatagram(t *testing.T) {
+// In most runs of this seed, the link's queue grows for half a round, which the gateway takes for a flood.
+func TestOpenABurstOnALinkWithRoomRefusesNobody(t *testing.T) {
 	known.Skip(t)
-	requireCheapLosses(t, 125*time.Millisecond)
+	burst := longQueue
+	burst.seed = 80
+	requireAllServed(t, burst, 0.9*capacity)
 }
 
 func TestOpenATokenCannotPretendThatTheLinkIsFull(t *testing.T) {

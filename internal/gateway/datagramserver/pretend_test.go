@@ -15,7 +15,7 @@ import (
 )
 
 // pretendTheLinkIsFull sends 400 lookups a second from 20 addresses, within their rates. After
-// two seconds it holds each back for 100 ms, and draws a second Key. It returns the least rate that was admitted.
+// two seconds it holds each back for 100 ms, and sends it twice. It returns the least rate that was admitted.
 func (a *air) pretendTheLinkIsFull(withToken bool) (least float64) {
 	tokens := filepath.Join(a.t.TempDir(), "tokens.json")
 	token, err := access.AddToken(tokens, access.Token{Name: "pretender", Rate: 400})
@@ -41,12 +41,13 @@ func (a *air) pretendTheLinkIsFull(withToken bool) (least float64) {
 			contents := datagram.Contents{Stamp: key.Time + time.Since(began).Milliseconds(), Token: token, Asked: &pb.StreamRequest{StateId: state}}
 			request, _, _ := datagram.SealRequest(datagram.Seal, a.Public().ID, key.Key, m.ID, contents)
 			datagram.SetCookie(request, m.Cookie)
-			var wait time.Duration
+			sendAfter := []time.Duration{0}
 			if i >= 800 {
-				wait = 100 * time.Millisecond
-				go a.send(stranger, gateway0, datagram.NewHello(datagram.ID{1}))
+				sendAfter = []time.Duration{100 * time.Millisecond, 150 * time.Millisecond}
 			}
-			time.AfterFunc(wait, func() { a.send(from, gateway0, request) })
+			for _, wait := range sendAfter {
+				time.AfterFunc(wait, func() { a.send(from, gateway0, request) })
+			}
 		}
 		a.with(func() { a.phones[from] = answer })
 		a.send(from, gateway0, datagram.NewHello(datagram.ID{}))

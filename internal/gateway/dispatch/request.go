@@ -20,6 +20,7 @@ type Order struct {
 	Nonce     proof.Nonce // of a lookup that wants its confirmation
 	AtOnce    bool        // a lookup does not wait for the proof of a pending spend
 	Prompt    bool        // a spend's client waits only for its acceptance, so it waits for no beat
+	FirstSend bool        // a spend's client knows of no earlier send that may have been accepted
 	ClientTag uint64      // comes back with each reply
 	Born      Instant
 	// The intake sets the rest.
@@ -101,7 +102,6 @@ type request struct {
 	standing  standing
 	gathering gathering
 	try       uint8 // tells its present try from earlier ones; probeTry until the first
-	isFirst   bool  // Dispatcher.first names it
 	// A lookup is enrolled in polls, and its proof held, until one confirms that its MinRound, or any later round, will do.
 	enrolled, held, confirmed bool
 	// unanswered has a bit for each try until the shard says that it logged nothing of it.

@@ -99,7 +99,7 @@ func (rt *route) noteServed(r *request, try uint8, now Instant) {
 // findsQueueFull reports that a request has just arrived, at a pipe that is clogged.
 func (d *Dispatcher) findsQueueFull(r *request, p *pipe) bool {
 	if p.open && len(p.waiting) > 0 && d.now-p.waiting[0].since > overloadQueueWait {
-		d.noteShortage(r) // others are not refused yet, but should not wait behind waste
+		d.noteShortage() // others are not refused yet, but should not wait behind waste
 	}
 	return r.justArrived(p) && !r.Place.Light && p.clogged(d.now)
 }
@@ -220,7 +220,7 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	case (settled || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
 		d.claims.keep(r, false) // a cut that covers it is no proof: a restart passes entries that it has lost
 		if covered {
-			d.view.absences.MakeSpare(r.ID)
+			d.view.absences.makeSpare(r.ID)
 		}
 		d.remove(r)
 	case passed && (!covered || r.state.notified()) && !d.waitsForSeats(r) && !d.waitsForProof(r, rt), d.outlived(r),

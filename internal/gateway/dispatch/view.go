@@ -7,7 +7,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/gateway/absence"
 	"keelstone.example/keelstone/internal/gateway/fresh"
 	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
@@ -16,15 +15,11 @@ import (
 // View is all that a gateway's dispatchers share. It is safe for concurrent use.
 type View struct {
 	*netview.View
-	// Full is set by the host while it has no room for some spends.
-	Full atomic.Bool
-
 	polls    *fresh.Polls
-	absences *absence.Store
+	absences absences
 
-	refusedAt      [proof.Subtrees]atomic.Int64 // an Instant: see ShardsRefuse
-	swampedAt      atomic.Int64                 // likewise
-	answeringUntil atomic.Int64                 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
+	refusedAt      atomic.Int64 // an Instant: see ShardsRefuse
+	answeringUntil atomic.Int64 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
 
 	host  netview.Host
 	round time.Duration
@@ -36,7 +31,9 @@ func NewView(network *proof.Network, shape proof.Shape, host netview.Host, log *
 	if err != nil {
 		return nil, err
 	}
-	return &View{View: known, polls: fresh.New(network.ID, known, host), absences: absence.NewStore(), host: host, round: network.RoundLength}, nil
+	v := &View{View: known, polls: fresh.New(network.ID, known, host), host: host, round: network.RoundLength}
+	v.absences.awaited, v.absences.spare = newAbsenceSet(), newAbsenceSet()
+	return v, nil
 }
 
 // Handle takes the messages that announce a round, tell of a node, answer a poll or bring
@@ -49,9 +46,9 @@ func (v *View) Handle(from roster.Node, m any) (news bool) {
 			return v.polls.Take(from, m)
 		}
 	case *wire.Absences:
-		v.absences.TakeAbsences(m, v.Chain.Tip().Newest.Round())
+		v.takeAbsences(m)
 	case *wire.Carried:
-		v.absences.TakeCarried(m, v.Chain.Kept(m.Round))
+		v.takeCarried(m)
 	}
 	return news
 }
@@ -59,5 +56,5 @@ func (v *View) Handle(from roster.Node, m any) (news bool) {
 // CatchUp is [netview.View.CatchUp], and also drops old absence proofs.
 func (v *View) CatchUp(nodes *roster.Roster, turn int) {
 	v.View.CatchUp(nodes, turn)
-	v.absences.ForgetOld(v.Chain.Tip().CutRound())
+	v.absences.forgetOld(v.Chain.Tip().CutRound())
 }

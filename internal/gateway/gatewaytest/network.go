@@ -27,8 +27,6 @@ type Network struct {
 	Shards []*Shard // the last owns no range until Split
 	// Lose, if set, is asked about every message in either direction.
 	Lose func(from, to string, m any) bool
-	// Depth, if set, is how many siblings the proof of a spent state has.
-	Depth int
 
 	t         testing.TB
 	mu        sync.Mutex
@@ -140,9 +138,6 @@ func (n *Network) Start(index int, config gateway.Config) *Gateway {
 		g.inbox <- func() { close(heard) }
 		<-heard
 	}
-	// A simulated clock moves only when every goroutine waits. So the gateway's first periodic work
-	// is done after this, and its later ticks come just before a test's own sleeps end, and never race them.
-	time.Sleep(time.Nanosecond)
 	return g
 }
 

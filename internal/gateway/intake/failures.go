@@ -20,8 +20,8 @@ var (
 // Refusals has what is said for each verdict.
 var Refusals = [...]*pb.Failure{admission.Admitted: nil, admission.Busy: Busy, admission.Wasteful: wasteful}
 
-// LosesPasses reports that a shard had no room or no quorum for an admitted spend. With passes, its client's retries
+// LosesPasses reports that a shard had no room for an admitted spend. With passes, its client's retries
 // and polls would all skip admission, just when most of what a gateway is offered consists of them.
 func LosesPasses(final dispatch.Reply) bool {
-	return !final.Lookup && (final.Failure == dispatch.Overloaded || final.Failure.GetRefusal() == pb.Refusal_REFUSAL_NO_QUORUM)
+	return final.Failure == dispatch.Overloaded && !final.Lookup
 }

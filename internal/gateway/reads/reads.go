@@ -5,7 +5,6 @@ package reads
 
 import (
 	"context"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -31,9 +30,6 @@ type Config struct {
 	// Ready and Problem are what Status says of this gateway.
 	Ready   func() bool
 	Problem func() string
-	// Symptoms are this gateway's own. If it is nil, nothing is diagnosed.
-	Symptoms func() []wire.Symptom
-	Log      *slog.Logger
 	// Closing ends when the gateway begins to shut down.
 	Closing context.Context
 }
@@ -48,19 +44,13 @@ type Service struct {
 	witnesses *witnesses
 	audits    chan struct{} // holds a token for each running audit
 
-	lost       map[uint16]lostShard
-	outdone    atomic.Bool              // see ReviewReach
-	leaderless atomic.Pointer[[]uint16] // likewise
-
-	complaints complaints
-	diagnosed  diagnosed
+	lost    map[uint16]lostShard
+	outdone atomic.Bool // see ReviewReach
 }
 
 // New returns a service. Pass it the messages from other nodes with Handle.
 func New(config Config) *Service {
 	s := &Service{config: config, replies: newReplies(), witnesses: newWitnesses(), audits: make(chan struct{}, access.MaxAudits), lost: map[uint16]lostShard{}}
-	s.complaints.byNode = map[string]complaint{}
-	s.leaderless.Store(new([]uint16))
 	s.Ancestry = ancestry.New(config.View.Chain, s.ancestors)
 	return s
 }

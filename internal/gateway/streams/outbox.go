@@ -13,7 +13,6 @@ import (
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/fresh"
 	"keelstone.example/keelstone/internal/gateway/netview"
-	"keelstone.example/keelstone/internal/sys/runqueue"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -27,8 +26,9 @@ var chunkPool = sync.Pool{New: func() any { return new(make(pb.Batch, 0, chunkSi
 type outbox struct {
 	owed   atomic.Int32 // requests without a final answer
 	closed atomic.Bool  // written under mu
-	writer runqueue.Task
-	timer  *time.Timer // wakes it
+	// The writer wakes when timer fires, or urgent gets a token.
+	timer  *time.Timer
+	urgent chan struct{}
 	// allBacklog counts the bytes of every stream's chunks.
 	allBacklog *atomic.Int64
 	// caller pays for them.
@@ -49,8 +49,7 @@ type outbox struct {
 }
 
 func newOutbox(abort func(), allBacklog *atomic.Int64, from *access.Caller) *outbox {
-	o := &outbox{abort: abort, allBacklog: allBacklog, caller: from}
-	o.timer = time.AfterFunc(idleHeartbeatEvery, func() { o.writer.Wake() })
+	o := &outbox{abort: abort, allBacklog: allBacklog, caller: from, timer: time.NewTimer(idleHeartbeatEvery), urgent: make(chan struct{}, 1)}
 	o.wakeNow() // the first message is a heartbeat, which tells the client that the stream is open
 	return o
 }
@@ -163,10 +162,21 @@ func (o *outbox) wakeBy(now clock.Instant, wait time.Duration) {
 	}
 }
 
-// wakeNow spares the timer. The caller holds mu.
+// wakeNow spares the timer, which is dearer to move than a token is to send. The caller holds mu.
 func (o *outbox) wakeNow() {
 	o.due = clock.Already
-	o.writer.Wake()
+	select {
+	case o.urgent <- struct{}{}:
+	default:
+	}
+}
+
+// await returns when the writer is to run.
+func (o *outbox) await() {
+	select {
+	case <-o.timer.C:
+	case <-o.urgent:
+	}
 }
 
 // take moves the refusals and the oldest other chunk to an empty list, and schedules the next
@@ -186,6 +196,10 @@ func (o *outbox) take(empty []*pb.Batch) (chunks []*pb.Batch, settled bool) {
 		wait = idleHeartbeatEvery
 	}
 	if !o.closed.Load() {
+		select {
+		case <-o.urgent: // what it was for is in chunks
+		default:
+		}
 		o.due = clock.Never
 		o.wakeBy(clock.Now(), wait)
 	}
@@ -220,12 +234,8 @@ func (o *outbox) toSend() int {
 	return o.backlog + usualAnswer*int(o.owed.Load())
 }
 
-// isDue reports whether the time has come for a write.
-func (o *outbox) isDue() bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.due <= clock.Now()
-}
+// waiting reports whether the writer is to run again at once.
+func (o *outbox) waiting() bool { return len(o.urgent) > 0 }
 
 // flush wakes the writer now.
 func (o *outbox) flush() {
@@ -241,9 +251,11 @@ func (o *outbox) close() {
 	o.closeLocked()
 }
 
+// closeLocked aborts each time it is called, as a WebSocket write that had yet
+// to start outlives an earlier abort.
 func (o *outbox) closeLocked() {
+	o.abort()
 	if !o.closed.Swap(true) {
-		o.abort()
 		o.wakeNow()
 	}
 }

@@ -11,20 +11,18 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/access"
-	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/guard"
 	"keelstone.example/keelstone/internal/gateway/intake"
-	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
 // carrier moves a stream's messages: over a WebSocket, or gRPC.
 type carrier interface {
-	// receive calls take with each message, which lasts only for that call, until either fails.
-	// It returns io.EOF once the client has sent its last.
-	receive(take func(pb.Batch) error) error
+	// receive returns a message that is valid until the next call, or io.EOF once
+	// the client has sent its last.
+	receive() (pb.Batch, error)
 	send(pb.Batch) error
 	// abort makes receive and send fail. It never blocks.
 	abort()
@@ -35,22 +33,21 @@ type session struct {
 	*outbox
 	token        *access.StreamToken
 	carrier      carrier
-	socket       *conns.Conn
+	proxied      bool
 	intake       *intake.Intake
 	briefHold    time.Duration // how long a refusal waits for company
 	probes       *rate.Limiter // messages that hold no request
 	draining     atomic.Bool   // the client has sent its last request
 	writingSince atomic.Int64  // an instant; zero between writes
 	drain        drain
-	wroteLast    bool // belongs to the writer
 }
 
 var errFlooding = errors.New(access.Flooding.Message)
 
-func (all *Service) newSession(c carrier, socket *conns.Conn, token *access.StreamToken) *session {
+func (all *Service) newSession(c carrier, token *access.StreamToken) *session {
 	out := newOutbox(c.abort, &all.backlog, token.Caller)
 	out.ancestry = all.ancestry
-	return &session{outbox: out, token: token, carrier: c, socket: socket, intake: all.intake, briefHold: all.briefHold, probes: newProbeLimiter()}
+	return &session{outbox: out, token: token, carrier: c, intake: all.intake, briefHold: all.briefHold, probes: newProbeLimiter()}
 }
 
 // newProbeLimiter allows far more signs of life than a client has use for. They
@@ -60,7 +57,8 @@ func newProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
 // exchange serves a stream until it ends. If that is the client's fault, it
 // returns a *malformedError while the carrier can still report it.
 func (all *Service) exchange(c carrier, v *guard.Call) error {
-	s := all.newSession(c, v.Conn, v.Stream)
+	s := all.newSession(c, v.Stream)
+	s.proxied = v.Conn.Proxied()
 	defer s.retire()
 	added := all.add(s)
 	if !added {
@@ -68,7 +66,8 @@ func (all *Service) exchange(c carrier, v *guard.Call) error {
 	}
 	defer all.remove(s)
 
-	written := s.startWriter(&all.writers)
+	written := make(chan error, 1)
+	go func() { written <- s.write() }()
 	err := s.read()
 	var malformed *malformedError
 	if errors.Is(err, io.EOF) || errors.As(err, &malformed) {
@@ -90,20 +89,23 @@ func (all *Service) exchange(c carrier, v *guard.Call) error {
 // malformedError is a message that is not protobuf, so that its requests have no tags to refuse.
 type malformedError struct{ error }
 
-func (s *session) read() error { return s.carrier.receive(s.takeMessage) }
-
-func (s *session) takeMessage(message pb.Batch) error {
-	requests, err := s.admitAll(message)
-	if err != nil {
-		return err
+func (s *session) read() error {
+	for {
+		message, err := s.carrier.receive()
+		if err != nil {
+			return err
+		}
+		requests, err := s.admitAll(message)
+		if err != nil {
+			return err
+		}
+		if requests == 0 && !s.probes.Allow() {
+			return errFlooding
+		}
+		if len(message) == 0 {
+			s.flush() // the client asks for a sign of life
+		}
 	}
-	if requests == 0 && !s.probes.Allow() {
-		return errFlooding
-	}
-	if len(message) == 0 {
-		s.flush() // the client asks for a sign of life
-	}
-	return nil
 }
 
 // admitAll admits or refuses each request of a message, and counts them.
@@ -113,7 +115,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 		return 0, guard.ErrOutdated
 	}
 	now := clock.Now()
-	behind := admission.Connection{Unread: s.socket.Unread(now), Unsent: s.drain.wait(now, s.toSend())}
+	wait := s.drain.wait(now, s.toSend())
 	var r pb.StreamRequest
 	for ; len(message) > 0; requests++ {
 		var item []byte
@@ -128,7 +130,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 		if err != nil {
 			return requests, &malformedError{fmt.Errorf("not an ExchangeRequest: %w", err)}
 		}
-		why := s.admit(&r, lapsed, now, behind)
+		why := s.admit(&r, lapsed, now, wait)
 		if why != nil {
 			intake.CountRefusal(why, len(r.StateId) > 0)
 			s.Deliver(r.Tag, dispatch.Refused(why), now, s.briefHold)
@@ -141,7 +143,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 }
 
 // admit passes a request to the dispatcher, or says why not. lapsed is why the stream's token no longer counts, if so.
-func (s *session) admit(r *pb.StreamRequest, lapsed *pb.Failure, now clock.Instant, behind admission.Connection) *pb.Failure {
+func (s *session) admit(r *pb.StreamRequest, lapsed *pb.Failure, now clock.Instant, wait time.Duration) *pb.Failure {
 	owed := s.expect(now)
 	if lapsed != nil {
 		return s.caller.Refuse(lapsed)
@@ -157,48 +159,36 @@ func (s *session) admit(r *pb.StreamRequest, lapsed *pb.Failure, now clock.Insta
 	if owed > maxStreamPending {
 		return dispatch.Overloaded
 	}
-	_, why := s.intake.Offer(s.caller, behind, &o, s.outbox)
+	_, why := s.intake.Offer(s.caller, wait, &o, s.outbox)
 	return why
 }
 
-// startWriter returns where the writer reports its end.
-func (s *session) startWriter(writers *runqueue.Queue) <-chan error {
-	written := make(chan error, 1)
-	writers.Start(&s.writer, func() {
-		if s.wroteLast {
-			return
+func (s *session) write() error {
+	var chunks []*pb.Batch
+	for {
+		s.await()
+		if s.Gone() {
+			return guard.ErrCutOff
 		}
-		var err error
-		if s.wroteLast, err = s.write(); s.wroteLast {
-			written <- err
+		draining := s.draining.Load()
+		var settled bool
+		chunks, settled = s.take(chunks[:0])
+		err := s.send(chunks)
+		s.release(chunks)
+		if !s.waiting() {
+			s.drain.end()
 		}
-	})
-	return written
-}
-
-// write sends what is due, and reports whether that was the last.
-func (s *session) write() (last bool, err error) {
-	if s.Gone() {
-		return true, guard.ErrCutOff
+		if err != nil {
+			s.close()
+			return err
+		}
+		if draining && settled {
+			return nil
+		}
+		if settled && s.draining.Load() {
+			s.flush() // take may have put off the wake-up that announced it
+		}
 	}
-	if !s.isDue() { // the last write took what this one was woken for
-		return false, nil
-	}
-	draining := s.draining.Load()
-	chunks, settled := s.take(make([]*pb.Batch, 0, 2))
-	err = s.send(chunks)
-	s.release(chunks)
-	if !s.isDue() {
-		s.drain.end()
-	}
-	if err != nil {
-		s.close()
-		return true, err
-	}
-	if settled && !draining && s.draining.Load() {
-		s.flush() // take may have put off the wake-up that announced it
-	}
-	return draining && settled, nil
 }
 
 func (s *session) send(chunks []*pb.Batch) error {

@@ -14,7 +14,6 @@ import (
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/intake"
 	"keelstone.example/keelstone/internal/gateway/meters"
-	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
 // Bounds on streams. docs/api.md lists them for clients.
@@ -43,7 +42,6 @@ type Service struct {
 	ancestry  *ancestry.Table
 	briefHold time.Duration
 	backlog   atomic.Int64 // bytes waiting for their clients
-	writers   runqueue.Queue
 
 	mu          sync.Mutex
 	open        map[*session]struct{}
@@ -87,16 +85,15 @@ func (all *Service) remove(s *session) {
 // Sweep cuts off clients that have stopped reading, and ends outdated streams before they
 // are next used. One sweep a second is cheaper than a deadline on every write.
 // An unfit gateway also ends the streams that came by a proxy, whose clients have no other way to leave.
-// That is asked under the lock, so that no stream is ended for how things stood before it opened.
-func (all *Service) Sweep(isUnfit func() bool) {
+func (all *Service) Sweep(unfit bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	now, unfit := clock.Now(), isUnfit()
+	now := clock.Now()
 	for s := range all.open {
 		if since := clock.Instant(s.writingSince.Load()); since != 0 && now-since > conns.WriteTimeout {
 			cutOffTotal.Inc()
 			s.close()
-		} else if _, outdated := s.token.Check(); outdated || unfit && s.socket.Proxied() {
+		} else if _, outdated := s.token.Check(); outdated || unfit && s.proxied {
 			s.close()
 		}
 	}

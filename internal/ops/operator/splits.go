@@ -1,14 +1,18 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
 )
 
-// A split that has happened cannot be undone, and the same words ask for another. So one that was interrupted is
+// A split cannot be undone, and the same words ask for another. So one that was interrupted is
 // remembered until a repeat has reported it, whatever other changes replace its record meanwhile.
 
 const unreportedFile = "unreported-splits.json"
@@ -56,4 +60,24 @@ func (o *Operator) noteSplit(c *Change) error {
 		return nil
 	}
 	return o.EditUnreported(func(shards map[string]uint16) { shards[c.Request] = c.SplitsOff() })
+}
+
+// AwaitedSplits lists, one for each shard, the splits that have not happened and still
+// can. Ranges only shrink, so one that is outside its parent's range never will.
+func AwaitedSplits(splits []roster.Split, cut proof.Cut) (awaited []roster.Split) {
+	spans := slices.Clone(cut)
+	for _, s := range InOrder(splits) {
+		_, taken := spans.Of(s.Shard)
+		parent, _ := spans.Of(s.Parent)
+		if !taken && parent.First < s.First && s.First <= parent.Last {
+			awaited = append(awaited, s)
+			spans = append(spans, proof.ShardCut{Shard: s.Shard, First: s.First, Last: parent.Last})
+		}
+	}
+	return awaited
+}
+
+// InOrder sorts splits by their new shards, which puts each after the one that made its parent.
+func InOrder(splits []roster.Split) []roster.Split {
+	return slices.SortedStableFunc(slices.Values(splits), func(a, b roster.Split) int { return cmp.Compare(a.Shard, b.Shard) })
 }

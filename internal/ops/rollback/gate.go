@@ -10,7 +10,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -46,8 +45,8 @@ type Config struct {
 	// Stored reads the newest round in the node's data, before the logic has opened that. With an
 	// error that is certifier.ErrLost or a shortfall, it returns what is left.
 	Stored func() (wire.Latest, error)
-	// Lock is the lock in a certifier's data, if it has one.
-	Lock *ballot.Prepared
+	// Locked is the round that a certifier's data has locked.
+	Locked uint64
 	// Start starts the logic. Only a certifier needs the Standing.
 	Start func(certifier.Standing) (Logic, error)
 	// QuorumStart, if set, reports whether a certifier's operator has approved `--cold-start quorum`. Five such
@@ -60,8 +59,6 @@ type Config struct {
 	QuorumStart func() bool
 	// Wakings, if set, counts the times that the process has been suspended for long.
 	Wakings func() uint64
-	// Continuity, if set, is from the process that was this node until a moment ago.
-	Continuity *Continuity
 	// OpenBucket, if set, stands in for bucket.Open.
 	OpenBucket func(place string) (bucket.Bucket, error)
 }
@@ -95,9 +92,6 @@ type Gate struct {
 
 	// live is set once the node has seen the network certify a round since its start.
 	live bool
-	// inherited is set if its predecessor had: see Continuity.
-	inherited  bool
-	continuity atomic.Pointer[Continuity]
 	// readyAt is the round at which the logic was first seen ready.
 	readyAt     *uint64
 	askedToVote bool
@@ -135,9 +129,6 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 	if g.role == roster.Aggregator {
 		g.archive = &archiveReader{env: env, open: cfg.OpenBucket, found: g.takeArchived}
 	}
-	awakeAt := env.Now()
-	g.inherited = g.inherits(cfg.Continuity)
-	g.noteContinuity(awakeAt)
 	g.beginPoll()
 	return g, nil
 }
@@ -145,8 +136,7 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 // beginPoll forgets what the node has heard, and makes it wait.
 func (g *Gate) beginPoll() {
 	g.poll = newPoll(g.env, g.role, g.watch.newest)
-	g.poll.ownLock = g.cfg.Lock.Rank().Round
-	g.poll.level = g.inherited // its peers are starting too, so its first questions may be lost
+	g.poll.ownLock = g.cfg.Locked
 	if g.archive != nil {
 		g.archive.forget(g.watch.newest)
 	}
@@ -265,12 +255,11 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 		return
 	}
 	g.follow()
-	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.whole(), Live: g.keptRunning(), QuorumStart: g.ApprovesQuorumStart()}
+	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.whole(), Live: g.live, QuorumStart: g.ApprovesQuorumStart()}
 	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
 	answer.Emptied = g.awaitsOwnDisk()
 	answer.MayBeNew = answer.Emptied && g.cfg.MayBeNew
-	answer.Locked, answer.Running = g.cfg.Lock.Rank().Round, g.poll == nil
-	answer.Lock = g.lockFor(to, m)
+	answer.Locked, answer.Running = g.cfg.Locked, g.poll == nil
 	answer.InDoubt = g.doubt() != ""
 	if g.archive != nil {
 		found := g.archive.current()
@@ -279,7 +268,7 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 			answer.ArchiveEnd = &found.reach
 		}
 		// A replica that running peers let in has not read it, and they may have stopped before it saw a round.
-		g.archive.wanted = g.archive.wanted || !g.keptRunning() && to.Role == roster.Certifier
+		g.archive.wanted = g.archive.wanted || !g.live && to.Role == roster.Certifier
 	}
 	if memory, ok := g.logic.(*Memory); ok {
 		memory.describe(answer)
@@ -362,7 +351,6 @@ func (g *Gate) takeArchived(newest wire.Latest, early chain.Round) {
 }
 
 func (g *Gate) tick() {
-	awakeAt := g.env.Now()
 	g.noticeWaking()
 	if g.poll != nil {
 		g.keepWaiting()
@@ -381,7 +369,6 @@ func (g *Gate) tick() {
 	}
 	g.follow()
 	g.lately.Store(new(g.watch.newest))
-	g.noteContinuity(awakeAt)
 	g.watch.tick()
 	g.spreadFork()
 	g.keepWitnessed()

@@ -9,7 +9,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -23,8 +22,6 @@ func init() {
 type Request struct {
 	Nonce uint64 // differs at each start, so that an old answer does not count
 	Round uint64 // the asker's newest
-	// HasLock is the rank of the lock that this node has already sent it.
-	HasLock ballot.Rank `cbor:",omitzero"`
 }
 
 // Answer answers a Request. With no Nonce, it shows a certifier a round that it did not ask for.
@@ -33,7 +30,7 @@ type Answer struct {
 	Latest wire.Latest // thin, unless it is later than the asker's
 	// Proven says that the node's data has followed the network. A certifier's is then intact.
 	Proven bool
-	// Live says that it has seen the network certify a round since its process started, or has inherited a Continuity.
+	// Live says that it has seen the network certify a round since its process started.
 	Live bool
 	// ArchiveRead says that Latest is at least the archive's newest round.
 	ArchiveRead bool
@@ -47,8 +44,6 @@ type Answer struct {
 	MayBeNew bool `cbor:",omitempty"`
 	// Locked is the round that a certifier had locked when its process started.
 	Locked uint64 `cbor:",omitempty"`
-	// Lock is a certifier's present lock, for another certifier that may lack it.
-	Lock *ballot.Prepared `cbor:",omitempty"`
 	// Running says that it has come through its own wait.
 	Running bool `cbor:",omitempty"`
 	// InDoubt says that a certifier has too few intact seats, and asks for its operator's word in their place.
@@ -82,12 +77,6 @@ type poll struct {
 	answers map[string]answered
 	// shown holds the verified rounds of the answers, the archive's and a stranger's.
 	shown map[string]wire.Latest
-	// locks holds the last lock that each certifier has sent, unverified.
-	locks map[string]*ballot.Prepared
-
-	// An answer with a later round is large, so repeats are paced until a certifier's shows that this node is level.
-	repeats map[string]*loop.Repeats
-	level   bool
 
 	began     time.Duration
 	shortAt   time.Duration // when it last had too few approvals for a quorum start
@@ -104,8 +93,7 @@ type answered struct {
 func newPoll(env loop.Env, role roster.Role, own wire.Latest) *poll {
 	return &poll{
 		env: env, role: role, own: own, nonce: env.Rand().Uint64() | 1, began: env.Elapsed(), shortAt: env.Elapsed(),
-		repeats: map[string]*loop.Repeats{}, owing: map[string]bool{}, answers: map[string]answered{}, shown: map[string]wire.Latest{},
-		locks: map[string]*ballot.Prepared{},
+		owing: map[string]bool{}, answers: map[string]answered{}, shown: map[string]wire.Latest{},
 	}
 }
 
@@ -125,6 +113,7 @@ func (p *poll) answerOf(peer roster.Node) *Answer {
 // ask asks those whose answer it lacks. It keeps asking those whose state matters, and may change: the
 // certifiers, the candidates and, for a certifier whose network may be new, the replicas that read the archive.
 func (p *poll) ask() {
+	request := &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round}
 	unheard := map[string]bool{}
 	for _, u := range p.unheard() {
 		unheard[u.name] = true
@@ -134,12 +123,9 @@ func (p *poll) ask() {
 	for _, peer := range p.holders() {
 		mayChange := peer.Role == roster.Certifier || peer.Role == roster.Aggregator && mayBeNew ||
 			slices.ContainsFunc(candidates, func(n roster.Node) bool { return n.Name == peer.Name })
-		if p.repeats[peer.Name] == nil {
-			p.repeats[peer.Name] = new(loop.Repeats)
-		}
-		if (mayChange || unheard[peer.Name]) && (p.level || p.repeats[peer.Name].Ask(p.env.Elapsed())) {
+		if mayChange || unheard[peer.Name] {
 			p.owing[peer.Name] = true
-			p.env.Send(peer.Name, &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round, HasLock: p.locks[peer.Name].Rank()})
+			p.env.Send(peer.Name, request)
 		}
 	}
 }
@@ -150,13 +136,8 @@ func (p *poll) take(from roster.Node, m *Answer) {
 	}
 	delete(p.owing, from.Name)
 	p.answers[from.Name] = answered{m, from.Key}
-	if m.Lock != nil && from.Role == roster.Certifier {
-		p.locks[from.Name] = m.Lock
-	}
 	p.heardFive = p.heardFive || p.certifiersHeard() >= proof.Quorum
 	round := m.Latest.Round
-	p.repeats[from.Name].Answered(p.env.Elapsed())
-	p.level = p.level || from.Role == roster.Certifier && round.Thin()
 	if before, ok := p.shown[from.Name]; !ok || before.Round.Header != round.Header || before.Round.Thin() && !round.Thin() {
 		delete(p.shown, from.Name)
 		if shown, ok := verified(p.env, m.Latest); ok {

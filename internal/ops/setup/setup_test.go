@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -267,6 +268,7 @@ func TestFreePortsAreNotHandedOutTwice(t *testing.T) {
 		given[base] = true
 	}
 	for base := range given {
-		ReleasePorts(base)
+		lease, _ := leases.LoadAndDelete(base)
+		lease.(io.Closer).Close()
 	}
 }

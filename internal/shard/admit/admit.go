@@ -90,7 +90,6 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 		return
 	}
 	fault.Point("kill.after-propose")
-	a.cfg.Proposed(b.Entry)
 	meters.Admitted.Add(float64(len(b.Leaves)))
 	b.ahead = a.ledger.Weigh(a.ledger.Proposed())
 	a.batches = append(a.batches, b)
@@ -101,7 +100,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 // accept tells those who wait for a marked entry that their spend is safe.
 func (a *Admitter) accept(b *batch) {
 	fault.Point("kill.before-accepted")
-	a.cfg.Marked()
+	a.cfg.Marked(b.Entry)
 	took := a.env.Elapsed() - b.ProposedAt
 	meters.MarkSeconds.Observe(took.Seconds())
 	a.flow.NoteMarked(b.ahead, took)

@@ -45,7 +45,7 @@ type Log interface {
 
 // Config is what an Admitter stands on.
 type Config struct {
-	Ledger Ledger
+	Ledger *ledger.Ledger
 	Log    Log
 	Prover Prover
 	Outlet *answer.Outlet
@@ -62,16 +62,15 @@ type Config struct {
 	SeatsFull func() bool
 	// Strained reports whether the process is close to its memory cap just now.
 	Strained func() bool
-	// Proposed is given each entry of spends as it is logged. Marked follows, just before they are called accepted.
-	Proposed func(*ledger.Entry)
-	Marked   func()
+	// Marked is given each entry of spends, just before they are called accepted.
+	Marked func(*ledger.Entry)
 }
 
 // Admitter admits spends for one term. It lives on the loop.
 type Admitter struct {
 	env     loop.Env
 	cfg     Config
-	ledger  Ledger
+	ledger  *ledger.Ledger
 	flow    *flow.Controller
 	began   time.Duration
 	stopped bool
@@ -89,10 +88,12 @@ type Admitter struct {
 // Start returns the admitter of a new term. The ledger must have the whole log.
 func Start(env loop.Env, cfg Config) *Admitter {
 	l := cfg.Ledger
-	a := &Admitter{env: env, cfg: cfg, ledger: l, flow: cfg.Flow, began: env.Elapsed(), pending: newPending()}
+	a := &Admitter{env: env, cfg: cfg, ledger: l, flow: cfg.Flow, began: env.Elapsed(), last: l.Span().Last, pending: newPending()}
 	a.tempo.round = env.Network.RoundLength
-	a.findLast()
 	for _, e := range l.Tail() {
+		if e.Split != nil {
+			a.last = min(a.last, e.Split.First-1)
+		}
 		if l.Decided(e) {
 			continue
 		}
@@ -105,17 +106,6 @@ func Start(env loop.Env, cfg Config) *Admitter {
 		a.backlog += e.Weight()
 	}
 	return a
-}
-
-// findLast stops the range short of any split in the log that no round has passed. Only that
-// round shows whether the split happens: one that is called off may have been prepared already.
-func (a *Admitter) findLast() {
-	a.last = a.ledger.Span().Last
-	for _, e := range slices.Concat(a.ledger.Tail(), a.ledger.Proposed()) {
-		if e.Split != nil {
-			a.last = min(a.last, e.Split.First-1)
-		}
-	}
 }
 
 // Pending returns the number of states that have an undecided spend.
@@ -149,9 +139,8 @@ func (a *Admitter) sendBack(spends []spend) {
 // It returns the weight of the former.
 func (a *Admitter) Applied() (weight int) {
 	if slot, known := a.cfg.Planned(); known {
-		a.tempo.follow(a.flow.LastStepAt(slot), a.flow.RipeAfter(a.env.Elapsed()))
+		a.tempo.follow(a.flow.LastStepAt(slot))
 	}
-	a.findLast()
 	cut := a.ledger.Span().Index
 	for _, b := range a.batches {
 		if b.decided || !a.ledger.Decided(b.Entry) {

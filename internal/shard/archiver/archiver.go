@@ -5,12 +5,11 @@
 // shard's log, which it holds back from trimming until the archive has it. So
 // writing the newest round and catching up after an outage are the same work.
 //
-// The work is in lanes, each with at most one job running. Four write:
+// The work is in lanes, each with at most one job running. Three write:
 //
 //	leaves   the shard's leaves and their spends
-//	rounds   the certified rounds, on the candidates for sequencer
-//	bases    a new copy of each subtree, once it has grown
-//	packs    a copy of each thousand rounds' small runs of leaves, in one object
+//	rounds   the certified rounds, in shard 0, or on any candidate while that is away
+//	bases    a new copy of each subtree, now and then
 //
 // A store may lose or damage what it has acknowledged, so nothing counts until it
 // has been read back. The other lanes do that, and write again whatever is wrong:
@@ -18,12 +17,11 @@
 //	fresh          each run at once, and then its rounds count as archived
 //	settled        each run a minute later, and then the log may be trimmed
 //	tree sweep     the bases and the runs after them, over and over
-//	rounds sweep   every round, over and over, on the candidates
+//	rounds sweep   every round, over and over, in shard 0 only
 //
-// Two more list the signed spends of all runs, and read them. They can only report a loss,
-// so they run where the runs are written.
+// Two more list the signed spends of all runs, and read them. They can only report a loss.
 //
-// Every replica runs the others, since any may be the last whose log can mend a
+// Every replica runs them all, since any may be the last whose log can mend a
 // hole. The archive itself says how far it has come. See pen for who writes.
 package archiver
 
@@ -31,7 +29,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +41,7 @@ import (
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/leafstore"
 )
 
@@ -56,36 +54,34 @@ type Config struct {
 	Index  int // of this replica
 	Log    *shardlog.Log
 	Rounds *rounds.Keeper
-	Open   archive.Opener
+	// Open turns the roster's place into a bucket. The default is bucket.Open.
+	Open func(place string) (bucket.Bucket, error)
 }
 
 // Archiver lives on the loop, for as long as the process.
 type Archiver struct {
-	env                 loop.Env
-	cfg                 Config
-	ledger              Ledger
-	leading, sequencing bool
-	rank                int      // see view
-	session             *session // nil if the roster names no archive
+	env     loop.Env
+	cfg     Config
+	ledger  *ledger.Ledger
+	leading bool
+	session *session // nil if the roster names no archive
 
 	// newest is the last round to archive. It trails the applied one for a
 	// moment, so that a round's proofs go out before its archiving takes a core.
-	newest   chain.Round
-	newestAt time.Duration
+	newest chain.Round
 
 	nextReceipt time.Duration
 }
 
 // session is the writing of one place.
 type session struct {
-	place    string
-	archive  atomic.Pointer[archive.Archive] // once it has been opened
-	counts   counts
-	justRead atomic.Pointer[archive.Stored] // by a follower's pen, until the fresh check takes it
+	place   string
+	archive atomic.Pointer[archive.Archive] // once it has been opened
+	counts  counts
 
-	runs, rounds, bases, packs lane
-	spendsSweep, spendsRead    lane
-	unloaded                   lane
+	runs, rounds, bases     lane
+	spendsSweep, spendsRead lane
+	unloaded                lane
 	*checks
 	peers map[int]wire.Archived // what the other replicas know
 	told  uint64                // the wire.Archived.Settled that they were last told
@@ -117,8 +113,6 @@ type lane struct {
 	name     string
 	worker   worker // which only the lane's job touches
 	running  bool
-	began    time.Duration // the job that is running
-	failure  error         // of the last job
 	readyAt  time.Duration
 	workedAt time.Duration // when a job last succeeded
 	rest     time.Duration // after the last failure; zero after a success
@@ -139,11 +133,9 @@ type progress struct {
 	last, birth uint64        // of a writer: see written
 	needsBase   uint64        // see archive.Link
 	baseless    int           // subtrees that cannot be restored for want of a base
-	ofRounds    bool          // see wire.Archived
 	whole       bool          // a sweep has found nothing wrong that it has not mended
 	hole        string        // what is being mended
 	fewFiles    bool          // see wire.Archived
-	writing     bool          // this replica writes the chain
 	more        bool          // another job would have work
 	pause       time.Duration // or will, after so long
 }
@@ -158,16 +150,12 @@ type written struct {
 // view is what a job knows of its replica.
 type view struct {
 	Config
-	env                 loop.Env
-	archive             *archive.Archive
-	counts              *counts
-	justRead            *atomic.Pointer[archive.Stored]
-	now                 time.Duration
-	leading, sequencing bool
-	rank                int         // its place among the candidates for sequencer, from 1, or 0 if it is none
-	failing             bool        // its writing is
-	round               chain.Round // applied, and of a shard that is born
-	roundAt             time.Duration
+	env     loop.Env
+	archive *archive.Archive
+	counts  *counts
+	now     time.Duration
+	leading bool
+	round   chain.Round // applied, and of a shard that is born
 	// store is read outside the ledger's jobs, since a reload must not wait for an
 	// upload. Once a reload has closed it, reads fail and the job is tried again.
 	store          *leafstore.Store
@@ -178,13 +166,16 @@ type view struct {
 
 // New returns an archiver, which holds the log from now on if the roster names an archive.
 func New(env loop.Env, cfg Config) *Archiver {
+	if cfg.Open == nil {
+		cfg.Open = bucket.Open
+	}
 	a := &Archiver{env: env, cfg: cfg}
 	a.followRoster()
 	return a
 }
 
 // Follow gives the archiver the ledger that has replaced the last.
-func (a *Archiver) Follow(l Ledger) {
+func (a *Archiver) Follow(l *ledger.Ledger) {
 	a.ledger, a.newest = l, chain.Round{}
 	l.Subscribe(func(applied ledger.Applied) {
 		if a.session != nil {
@@ -195,7 +186,7 @@ func (a *Archiver) Follow(l Ledger) {
 		}
 		l.After(a.env.Network.RoundLength/8, func() {
 			if applied.Round.Header.Round > a.newest.Header.Round { // timers that are due together fire in any order
-				a.newest, a.newestAt = applied.Round, a.env.Elapsed()
+				a.newest = applied.Round
 			}
 			a.advance()
 		})
@@ -203,8 +194,8 @@ func (a *Archiver) Follow(l Ledger) {
 }
 
 // Tick starts whatever is due, and publishes the metrics.
-func (a *Archiver) Tick(leading, sequencing bool) {
-	a.leading, a.sequencing = leading, sequencing
+func (a *Archiver) Tick(leading bool) {
+	a.leading = leading
 	a.followRoster()
 	if a.ledger.Loaded() && a.newest.Cut == nil && !a.ledger.View().Unchecked {
 		a.newest = a.ledger.Applied()
@@ -217,7 +208,6 @@ func (a *Archiver) Tick(leading, sequencing bool) {
 }
 
 func (a *Archiver) followRoster() {
-	a.rank = 1 + slices.IndexFunc(a.env.Roster().Candidates(), func(n roster.Node) bool { return n.Name == a.env.Name })
 	place := a.env.Roster().Archive
 	switch {
 	case place == "":
@@ -229,8 +219,7 @@ func (a *Archiver) followRoster() {
 			runs:        lane{name: "leaves", worker: new(runWriter)},
 			rounds:      lane{name: "rounds", worker: new(roundWriter)},
 			bases:       lane{name: "bases", worker: new(baseWriter)},
-			packs:       lane{name: "packs", worker: new(packWriter)},
-			spendsSweep: lane{name: "spends sweep", worker: &spendsSweep{packed: map[uint64]bool{}}},
+			spendsSweep: lane{name: "spends sweep", worker: new(spendsSweep)},
 			spendsRead:  lane{name: "spends read", worker: new(spendsRead)},
 			unloaded:    lane{name: "before loading"},
 			checks:      newChecks(a.env.Elapsed(), ""),
@@ -286,30 +275,25 @@ func (a *Archiver) advance() {
 	if s.archive.Load() == nil { // one lane is enough to open it, and to say why it cannot
 		return
 	}
-	if a.rank > 0 {
+	if a.cfg.Shard == 0 || a.env.Roster().IsCandidate(a.env.Name) {
 		a.start(s, &s.rounds)
 	}
-	if !s.runs.known || a.rank > 0 && !s.rounds.known {
+	if !s.runs.known || a.cfg.Shard == 0 && !s.rounds.known {
 		return
 	}
 	for _, l := range a.checkLanes() {
 		a.start(s, l)
 	}
-	if s.runs.writing || s.spendsSweep.hole != "" || s.spendsSweep.fewFiles {
-		a.start(s, &s.spendsSweep)
-	}
+	a.start(s, &s.spendsSweep)
 	if s.treeSweep.whole {
-		if s.runs.writing || s.spendsRead.hole != "" {
-			a.start(s, &s.spendsRead)
-		}
+		a.start(s, &s.spendsRead)
 		a.start(s, &s.bases)
-		a.start(s, &s.packs)
 	}
 }
 
 func (a *Archiver) checkLanes() []*lane {
 	c := a.session.checks
-	if a.rank > 0 {
+	if a.cfg.Shard == 0 {
 		return []*lane{&c.fresh, &c.settled, &c.treeSweep, &c.roundsSweep}
 	}
 	return []*lane{&c.fresh, &c.settled, &c.treeSweep}
@@ -322,13 +306,12 @@ func (a *Archiver) start(s *session, l *lane) {
 		return
 	}
 	v := view{
-		Config: a.cfg, env: a.env, counts: &s.counts, justRead: &s.justRead, now: a.env.Elapsed(), leading: a.leading,
-		sequencing: a.sequencing, rank: a.rank, failing: s.runs.rest > 0 || s.rounds.rest > 0, roundAt: a.newestAt,
+		Config: a.cfg, env: a.env, counts: &s.counts, now: a.env.Elapsed(), leading: a.leading,
 		round: a.newest, store: a.ledger.Store(), needsBase: s.needsBase(), cost: new(cost),
 		leaves: written{s.runs.birth, s.runs.last, s.runs.round}, rounds: written{0, s.rounds.last, s.rounds.round},
 	}
 	checks, loaded := s.checks, a.ledger
-	l.running, l.began = true, v.now
+	l.running = true
 	var p progress
 	var err error
 	a.env.Go(func() {
@@ -338,7 +321,7 @@ func (a *Archiver) start(s *session, l *lane) {
 			p, err = l.worker.work(ctx, v)
 		}
 	}, func() {
-		l.running, l.failure = false, err
+		l.running = false
 		if s != a.session || checks != s.checks {
 			return
 		}
@@ -378,7 +361,11 @@ func (s *session) open(ctx context.Context, v view) (*archive.Archive, error) {
 	if opened := s.archive.Load(); opened != nil {
 		return opened, nil
 	}
-	_, opened, err := v.Open.At(ctx, s.place, v.env.Network.ID)
+	b, err := v.Open(s.place)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := archive.Open(ctx, b, v.env.Network.ID)
 	s.archive.Store(opened)
 	return opened, err
 }

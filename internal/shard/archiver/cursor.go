@@ -99,13 +99,8 @@ func (c *cursor) step(ctx context.Context, v view) (archive.Stored, error) {
 
 // read reads a run as a recovery would. If only its spends are bad, it returns it with the error.
 func (c *cursor) read(ctx context.Context, v view, first uint64) (archive.Stored, error) {
-	if !c.ofRounds && !c.withSpends { // the fresh check
-		if run := v.justRead.Swap(nil); run != nil && run.First == first {
-			return *run, nil
-		}
-	}
 	run, err := c.chain(v).Read(ctx, first)
-	v.cost.addRead(run.Size, run.Packed)
+	v.cost.add(run.Size)
 	if err != nil {
 		return archive.Stored{}, err
 	}
@@ -140,12 +135,6 @@ func (c *cursor) read(ctx context.Context, v view, first uint64) (archive.Stored
 func (c *cursor) mend(ctx context.Context, v view, first uint64, found archive.Stored, problem error) (passed bool, err error) {
 	if err := v.archive.CheckLabel(ctx); err != nil { // it is the wrong place, and no hole
 		return false, err
-	}
-	// If the archive has gone back and been written again in longer runs, no run need start here any more.
-	if c.anchor.First > 0 && c.anchor.Last+1 == first {
-		if err := confirmRun(ctx, c.chain(v), c.anchor); err != nil {
-			return false, err
-		}
 	}
 	last := found.Last
 	if last == 0 {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/store/archive"
-	"keelstone.example/keelstone/proof"
 )
 
 // maxSpoilt bounds the damaged objects that are remembered. A later pass finds any others.
@@ -19,7 +18,6 @@ type spendsRead struct {
 	runs   []uint64 // listed, and not yet read
 	next   uint64   // where the next listing starts; zero before the first
 	spoilt []spoilt
-	passes passes
 }
 
 type spoilt struct {
@@ -37,22 +35,21 @@ func (s *spendsRead) work(ctx context.Context, v view) (p progress, err error) {
 	if err := s.review(ctx, v); err != nil {
 		return p, err
 	}
-	*v.cost, p.pause = 0, v.cost.at(sweepRate) // each has a job's worth
-	read, err := s.readSome(ctx, v, from)
-	if err != nil {
+	*v.cost, p.pause = 0, v.cost.atSweepRate() // each has a job's worth
+	if err := s.readSome(ctx, v, from); err != nil {
 		return p, err
 	}
-	// It must read faster than a busy shard writes, or it would never come back to the oldest.
-	writing := time.Duration(max(read, 1)) * v.env.Network.RoundLength
-	p.known, p.pause = true, p.pause+min(v.cost.at(sweepRate), writing*2/3)
+	p.known, p.pause = true, p.pause+v.cost.atSweepRate()
 	if len(s.runs) == 0 && s.next == archive.Newest {
-		s.next, p.pause = from, p.pause+s.passes.rest(v, len(s.spoilt) > 0)
+		s.next, p.pause = from, p.pause+sweepEvery
 	}
 	if len(s.spoilt) > 0 {
 		p.hole = s.spoilt[0].problem
 	}
 	return p, nil
 }
+
+func (c *cost) atSweepRate() time.Duration { return time.Duration(*c) * time.Second / sweepRate }
 
 // review forgets the damaged objects that have been put back, up to the first that has not.
 func (s *spendsRead) review(ctx context.Context, v view) error {
@@ -65,7 +62,7 @@ func (s *spendsRead) review(ctx context.Context, v view) error {
 	return nil
 }
 
-func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) (runs int, err error) {
+func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) error {
 	if s.next == 0 { // from anywhere, or a replica that is restarted daily would never read the later years
 		s.next = 1 + uint64(v.round.Header.Time+int64(v.now))%(v.round.Header.Round+1)
 	}
@@ -73,16 +70,16 @@ func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) (runs in
 		v.cost.add(0)
 		stretch, err := v.archive.StretchFrom(ctx, v.Shard, max(s.next, from))
 		if err != nil {
-			return 0, err
+			return err
 		}
 		s.runs, s.next = stretch.Runs, stretch.Next
 	}
-	for ; len(s.runs) > 0 && !v.cost.spent(); runs++ {
+	for len(s.runs) > 0 && !v.cost.spent() {
 		run := s.runs[0]
 		s.runs = s.runs[1:] // even if it cannot be read, or one such object would hide all the later ones
 		problem, err := readSpends(ctx, v, run)
 		if err != nil {
-			return runs, err
+			return err
 		}
 		known := slices.ContainsFunc(s.spoilt, func(o spoilt) bool { return o.run == run })
 		if problem != "" && !known && len(s.spoilt) < maxSpoilt {
@@ -90,7 +87,7 @@ func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) (runs in
 			v.env.Log.Warn("the archive has wrong bytes in signed spends; if no log has them any more, put them back from a copy", "error", problem)
 		}
 	}
-	return runs, nil
+	return nil
 }
 
 // readSpends says what is wrong with a run's signed spends, if they are there.
@@ -98,9 +95,6 @@ func readSpends(ctx context.Context, v view, run uint64) (problem string, err er
 	size, err := v.archive.CheckSpends(ctx, v.Shard, run)
 	v.cost.add(0) // the run's header
 	v.cost.add(size)
-	if size < fewLeaves*proof.SpendSize { // it has gathered rounds, and may take as long as their own runs would
-		*v.cost += cost(v.stride()-1) * 2 * objectCost
-	}
 	switch {
 	case errors.Is(err, archive.ErrMissing):
 		return "", nil

@@ -4,12 +4,8 @@ import (
 	"context"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/store/archive"
 )
-
-// sweepers is how many of the candidates go on after their first skim. One of them is up whenever rounds are certified.
-const sweepers = roster.MaxCandidates/2 + 1
 
 // roundsSweep checks that the archive has every round, from the first. It skims
 // the listings, which shows a missing object within an hour even after years. In
@@ -17,14 +13,10 @@ const sweepers = roster.MaxCandidates/2 + 1
 type roundsSweep struct {
 	sweep
 	skim, deep    cursor
-	deepPasses    passes
 	deepRestUntil time.Duration
 }
 
 func (s *roundsSweep) work(ctx context.Context, v view) (p progress, err error) {
-	if s.whole && v.rank > sweepers {
-		return s.progress(v), nil
-	}
 	if !s.whole || v.now >= s.restUntil {
 		err = s.skimSome(ctx, v)
 	}
@@ -47,12 +39,8 @@ func (s *roundsSweep) skimSome(ctx context.Context, v view) (err error) {
 			return nil
 		}
 		v.cost.add(0)
-		var run archive.Stored
 		if c.next, err = c.chain(v).Skim(ctx, c.next, end); err == nil {
-			run, err = c.step(ctx, v)
-		}
-		if run.Packed {
-			v.cost.add(0) // its index
+			_, err = c.step(ctx, v)
 		}
 		s.found(c.hole)
 		if err != nil {
@@ -73,7 +61,7 @@ func (s *roundsSweep) readSome(ctx context.Context, v view) error {
 	s.found(c.hole)
 	c.hole = ""
 	if done {
-		c.next, c.atRun, s.deepRestUntil = 1, true, v.now+s.deepPasses.rest(v, false)
+		c.next, c.atRun, s.deepRestUntil = 1, true, v.now+sweepEvery
 	}
 	return err
 }

@@ -19,9 +19,6 @@ const listEvery = time.Second
 type spendsSweep struct {
 	from, next  uint64 // of this pass; next is zero between passes
 	lost, found string // the first loss of the last pass, and of this one
-	passes      passes
-	packed      map[uint64]bool // the stretches that were, by their first rounds
-	askAt       time.Duration   // for the operator's word
 	remindAt    time.Duration
 }
 
@@ -44,26 +41,20 @@ func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) 
 	}
 	s.next, p.pause = next, listEvery
 	if next == archive.Newest {
-		s.next, s.lost, s.found, p.pause = 0, s.found, "", s.passes.rest(v, s.found != "")
+		s.next, s.lost, s.found, p.pause = 0, s.found, "", sweepEvery
 	}
 	p.known, p.hole = true, s.lost
 	p.fewFiles, err = v.archive.ShortOfFiles(ctx)
 	if p.fewFiles && v.now >= s.remindAt {
 		s.remindAt = v.now + time.Hour
-		v.env.Log.Warn("the archive's file system is running out of inodes; run `keelstone archive prune`, or move the archive")
+		v.env.Log.Warn("the archive's file system is running out of inodes; move the archive, or delete old objects as its manual allows")
 	}
 	return p, err
 }
 
 // start returns the first round to look at. While the operator's word cannot be read, the later losses must still be seen.
 func (s *spendsSweep) start(ctx context.Context, v view) (uint64, error) {
-	if v.now < s.askAt {
-		return s.from, nil
-	}
 	from, err := v.archive.SpendsFrom(ctx)
-	if err == nil {
-		s.askAt = v.now + sweepEvery/2
-	}
 	switch {
 	case !archive.Unreachable(err):
 		return from, err
@@ -78,12 +69,7 @@ func (s *spendsSweep) start(ctx context.Context, v view) (uint64, error) {
 }
 
 func (s *spendsSweep) list(ctx context.Context, v view, from uint64) (next uint64, err error) {
-	find := v.archive.StretchFrom
-	if s.packed[from] {
-		find = v.archive.PackedStretchFrom
-	}
-	stretch, err := find(ctx, v.Shard, from)
-	s.packed[from] = stretch.Packed
+	stretch, err := v.archive.StretchFrom(ctx, v.Shard, from)
 	if err != nil || len(stretch.Lost) == 0 || s.found != "" {
 		return stretch.Next, err
 	}

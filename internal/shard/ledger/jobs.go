@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"sync/atomic"
 	"time"
 )
 
@@ -9,10 +8,9 @@ import (
 // closed, nor a range dropped, under it.
 type jobs struct {
 	running     int
-	splits      int         // applied since the tree was loaded
-	beforeSplit int         // running jobs that began before the last of those
-	whenIdle    func()      // set by Retire
-	unwanted    atomic.Bool // likewise, for long jobs to see
+	splits      int    // applied since the tree was loaded
+	beforeSplit int    // running jobs that began before the last of those
+	whenIdle    func() // set by Retire
 }
 
 // Run starts a job that uses the tree or the store. done is skipped if the
@@ -62,7 +60,6 @@ func (l *Ledger) After(d time.Duration, f func()) {
 func (l *Ledger) Retire(idle func()) {
 	l.state, l.view.Snapshot, l.caughtUpPoll = retired, nil, 0
 	l.jobs.whenIdle = idle
-	l.jobs.unwanted.Store(true)
 	if l.jobs.running == 0 {
 		idle()
 	}

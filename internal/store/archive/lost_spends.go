@@ -16,13 +16,11 @@ var errLostSpends = fmt.Errorf("%w, so no new mirror can check its rounds", ErrM
 
 // A Stretch is the runs of a shard that one listing shows.
 type Stretch struct {
-	// Runs are the first rounds of those that have leaves, and Next where to list from for more, or Newest.
+	// Runs are the first rounds of those that have leaves, and Next that of the run after them, or Newest.
 	Runs []uint64
 	Next uint64
 	// Lost has an error for each of Runs that has no object of spends.
 	Lost []error
-	// Packed says that all their spends are in one pack.
-	Packed bool
 }
 
 // StretchFrom lists a shard's runs from a round on, as far as they share a folder, and their spends.
@@ -44,19 +42,8 @@ func (a *Archive) StretchFrom(ctx context.Context, shard uint16, from uint64) (s
 			s.Lost = append(s.Lost, &ObjectError{spendsOf(shard).name(run.round) + "-*", errLostSpends})
 		}
 	}
-	s.Packed = len(s.Lost) == 0 && len(spends) > 0 && !slices.ContainsFunc(spends, func(l listed) bool { return !l.packed })
-	if s.Next = folderAfter(from); !s.Packed {
-		s.Next, err = a.above(ctx, leavesOf(shard), s.Next-1)
-	}
+	s.Next, err = a.above(ctx, leavesOf(shard), from-from%perFolder+perFolder-1)
 	return s, err
-}
-
-// PackedStretchFrom is StretchFrom for one that was Packed. It takes one request, and gives no Runs, if that pack is still there.
-func (a *Archive) PackedStretchFrom(ctx context.Context, shard uint16, from uint64) (Stretch, error) {
-	if start, err := a.read(ctx, spendsOf(shard).packOf(from), 1); err == nil && len(start) > 0 {
-		return Stretch{Next: folderAfter(from), Packed: true}, nil
-	}
-	return a.StretchFrom(ctx, shard, from)
 }
 
 // spendsFromName is the object in which an operator who deletes old spends writes the first round that is kept.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -28,7 +27,6 @@ const (
 	kindGap // in place of leaves that no replica could supply
 	kindBase
 	kindPart
-	kindPack
 )
 
 // header starts every object, big-endian, and is followed by its own CRC-32C.
@@ -125,13 +123,13 @@ func leavesObject(leaves []proof.Leaf) []byte {
 	return object
 }
 
-func appendLeaves(leaves []proof.Leaf, body []byte) ([]proof.Leaf, error) {
+func parseLeaves(body []byte) ([]proof.Leaf, error) {
 	if len(body)%proof.LeafSize != 0 {
 		return nil, fmt.Errorf("%w: it ends within a leaf", ErrDamaged)
 	}
-	leaves = slices.Grow(leaves, len(body)/proof.LeafSize)
-	for ; len(body) > 0; body = body[proof.LeafSize:] {
-		leaves = append(leaves, proof.DecodeLeaf(body))
+	leaves := make([]proof.Leaf, len(body)/proof.LeafSize)
+	for i := range leaves {
+		leaves[i] = proof.DecodeLeaf(body[i*proof.LeafSize:])
 	}
 	return leaves, nil
 }

@@ -94,14 +94,3 @@ func (b bounded) Read(ctx context.Context, name string, limit int) ([]byte, erro
 func (b bounded) List(ctx context.Context, folder string) ([]Entry, error) {
 	return call(ctx, &b.hung.reads, maxHungReads, func(ctx context.Context) ([]Entry, error) { return b.Bucket.List(ctx, folder) })
 }
-
-func (b bounded) ReadAt(ctx context.Context, name string, offset, limit int) ([]byte, error) {
-	return call(ctx, &b.hung.reads, maxHungReads, func(ctx context.Context) ([]byte, error) { return b.Bucket.ReadAt(ctx, name, offset, limit) })
-}
-
-type boundedDeleter struct{ bounded }
-
-func (b boundedDeleter) Delete(ctx context.Context, folder string, names []string) error {
-	_, err := call(ctx, &b.hung.writes, maxHungWrites, func(ctx context.Context) (any, error) { return nil, b.Bucket.(Deleter).Delete(ctx, folder, names) })
-	return err
-}

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -101,11 +99,7 @@ func (f folder) makeFolder(name string) error {
 	return disk.OS(string(f)).SyncDir(path.Dir(name))
 }
 
-func (f folder) Read(ctx context.Context, name string, limit int) ([]byte, error) {
-	return f.ReadAt(ctx, name, 0, limit)
-}
-
-func (f folder) ReadAt(_ context.Context, name string, offset, limit int) ([]byte, error) {
+func (f folder) Read(_ context.Context, name string, limit int) ([]byte, error) {
 	file, err := os.Open(f.path(name))
 	if err != nil {
 		return nil, f.explain(name, err)
@@ -115,57 +109,27 @@ func (f folder) ReadAt(_ context.Context, name string, offset, limit int) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, max(0, min(info.Size()-int64(offset), int64(limit))))
-	_, err = file.ReadAt(data, int64(offset))
+	data := make([]byte, min(info.Size(), int64(limit)))
+	_, err = io.ReadFull(file, data)
 	return data, err
 }
 
-// List reads the folder twice. A file system lists in any order, so one reading
-// could miss both a file that is deleted and the one that was made in its place.
 func (f folder) List(_ context.Context, name string) ([]Entry, error) {
-	entries := map[string]Entry{}
-	for range 2 {
-		if err := f.addEntries(name, entries); err != nil {
-			return nil, err
-		}
-	}
-	return slices.SortedFunc(maps.Values(entries), byName), nil
-}
-
-func (f folder) addEntries(name string, entries map[string]Entry) error {
 	found, err := os.ReadDir(f.path(name))
 	err = f.explain(name, err)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
+	var entries []Entry
 	for _, e := range found {
-		if _, known := entries[e.Name()]; known || strings.HasSuffix(e.Name(), disk.TempSuffix) {
+		if strings.HasSuffix(e.Name(), disk.TempSuffix) {
 			continue
 		}
-		switch info, err := e.Info(); {
-		case err == nil:
-			entries[e.Name()] = Entry{e.Name(), info.Size()}
-		case !errors.Is(err, fs.ErrNotExist):
-			return err
+		info, err := e.Info()
+		if err != nil {
+			return nil, err
 		}
+		entries = append(entries, Entry{e.Name(), info.Size()})
 	}
-	return nil
-}
-
-// Delete syncs the folder first: another process may just have put the files' replacement there.
-// It also removes the folders that it leaves empty, which S3 would no longer list.
-func (f folder) Delete(_ context.Context, dir string, names []string) error {
-	err := f.explain(dir, disk.OS(string(f)).SyncDir(dir))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, name := range names {
-		if err := sudo.Remove(f.path(path.Join(dir, name))); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	for dir != "." && sudo.Remove(f.path(dir)) == nil {
-		dir = path.Dir(dir)
-	}
-	return nil
+	return entries, nil
 }

@@ -30,8 +30,6 @@ const (
 	// throttledFor is how long a request is sent again while the server asks for a lower rate.
 	// It is less than the patience, so that the caller gets the server's own reason.
 	throttledFor = patience / 2
-	// idleConnections lets a reader that is far behind use its connections again.
-	idleConnections = 512
 	// conflictWait follows S3's answer that another write of the name is under way.
 	conflictWait = 200 * time.Millisecond
 )
@@ -88,14 +86,9 @@ func openS3(place string) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport, err := minio.DefaultTransport(p.endpoint.Scheme == "https")
-	if err != nil {
-		return nil, err
-	}
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = idleConnections, idleConnections
 	client, err := minio.NewCore(p.endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: p.endpoint.Scheme == "https", Region: p.region, MaxRetries: s3Tries, Transport: transport,
+		Secure: p.endpoint.Scheme == "https", Region: p.region, MaxRetries: s3Tries,
 	})
 	return &s3{p, client}, err
 }
@@ -149,14 +142,10 @@ func (s *s3) put(ctx context.Context, name string, data []byte, options minio.Pu
 	}
 }
 
-func (s *s3) Read(ctx context.Context, name string, limit int) ([]byte, error) {
-	return s.ReadAt(ctx, name, 0, limit)
-}
-
-// ReadAt asks again for an answer that was cut short, which the client does not.
-func (s *s3) ReadAt(ctx context.Context, name string, offset, limit int) (data []byte, err error) {
+// Read asks again for an answer that was cut short, which the client does not.
+func (s *s3) Read(ctx context.Context, name string, limit int) (data []byte, err error) {
 	for range s3Tries {
-		data, err = throughThrottling(func() ([]byte, error) { return s.read(ctx, name, offset, limit) })
+		data, err = throughThrottling(func() ([]byte, error) { return s.read(ctx, name, limit) })
 		if !errors.Is(err, errCutShort) {
 			break
 		}
@@ -166,16 +155,16 @@ func (s *s3) ReadAt(ctx context.Context, name string, offset, limit int) (data [
 
 var errCutShort = errors.New("the server's answer broke off")
 
-func (s *s3) read(ctx context.Context, name string, offset, limit int) (data []byte, err error) {
+func (s *s3) read(ctx context.Context, name string, limit int) (data []byte, err error) {
 	var options minio.GetObjectOptions
-	if err := options.SetRange(int64(offset), int64(offset+limit)-1); err != nil {
+	if err := options.SetRange(0, int64(limit)-1); err != nil {
 		return nil, err
 	}
 	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.key(name), options)
 	switch code := minio.ToErrorResponse(err).Code; {
 	case code == minio.NoSuchKey:
 		return nil, fs.ErrNotExist
-	case code == minio.InvalidRange: // the object ends before the offset
+	case code == minio.InvalidRange: // an empty object has no first byte
 		return nil, nil
 	case err != nil:
 		return nil, err
@@ -211,22 +200,6 @@ func (s *s3) list(ctx context.Context, folder string) ([]Entry, error) {
 		}
 	}
 	// Each page gives its folders after its objects, and some servers do not sort at all.
-	slices.SortFunc(entries, byName)
+	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
 	return entries, ctx.Err()
-}
-
-// Delete makes one request for each 1,000 names.
-func (s *s3) Delete(ctx context.Context, folder string, names []string) error {
-	_, err := throughThrottling(func() (_ any, err error) {
-		objects := make(chan minio.ObjectInfo, len(names))
-		for _, name := range names {
-			objects <- minio.ObjectInfo{Key: s.key(path.Join(folder, name))}
-		}
-		close(objects)
-		for failure := range s.client.RemoveObjects(ctx, s.bucket, objects, minio.RemoveObjectsOptions{}) {
-			err = cmp.Or(err, failure.Err)
-		}
-		return nil, cmp.Or(err, ctx.Err())
-	})
-	return err
 }

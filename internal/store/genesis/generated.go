@@ -124,7 +124,8 @@ func (g Generated) Leaf(i uint64) (leaf proof.Leaf) {
 
 const (
 	subtreeDepth = 8
-	batchLeaves  = 4096
+	prefixDepth  = 16
+	batchLeaves  = 4096 // exceeded only to finish a 16-bit prefix
 )
 
 // Scan implements Source.
@@ -145,7 +146,7 @@ func (g generator) scan(n node, batch *[]proof.Leaf, visit func([]proof.Leaf) er
 	if n.count == 0 {
 		return nil
 	}
-	if n.count > batchLeaves {
+	if n.count > batchLeaves && n.depth < prefixDepth {
 		left, right := g.split(n)
 		if err := g.scan(left, batch, visit); err != nil {
 			return err

@@ -33,7 +33,7 @@ func (s *Store) Fill(subtree uint8, round uint64) *Filler {
 	first, last := prefixRange(subtree)
 	return &Filler{
 		store: s, subtree: subtree, round: round, drops: s.subtrees[subtree].drops,
-		writer: runWriter{store: s, first: first, last: last},
+		writer: runWriter{store: s, first: first, last: last, target: max(1, s.options.PartitionLeaves*3/4)},
 	}
 }
 
@@ -48,7 +48,6 @@ func (f *Filler) Add(leaves []proof.Leaf) error {
 			return f.abort(fmt.Errorf("a leaf is of the later round %d", leaves[i].Round))
 		}
 	}
-	f.writer.target = max(1, f.store.partitionLeaves()*3/4)
 	if err := f.writer.add(leaves); err != nil {
 		return f.abort(err)
 	}
@@ -146,7 +145,7 @@ func (f *Filler) install(pieces []piece) error {
 
 // catchUp merges a fill into each partition that lacks some of its rounds.
 func (s *Store) catchUp(t *subtree, fill *staged) error {
-	s.abandonRewrites() // one may be of a partition that is replaced here
+	s.abandonMerge() // it may be of a partition that is replaced here
 	s.absorb(t)
 	for _, p := range slices.Clone(t.parts) {
 		if p.round >= fill.round {
@@ -173,7 +172,7 @@ func (s *Store) catchUp(t *subtree, fill *staged) error {
 // staged is the runs of a fill that is being merged into a held subtree.
 type staged struct {
 	pieces []piece
-	last   idPrefix
+	last   uint16
 	round  uint64
 }
 

@@ -2,7 +2,6 @@ package leafstore
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -77,34 +76,28 @@ func (s *Store) carryOut(tasks []task) error {
 		}
 		return errs[i]
 	})
-	s.merging, s.flushing = nil, nil
+	s.merging = nil
 	for i, t := range tasks {
 		s.allowance.spend(t.pages * pageSize)
 		if errors.Is(errs[i], disk.ErrCorrupt) {
 			s.subtrees[t.part.subtree()].damage = errs[i]
 		}
-		if t.started != nil && t.full {
+		if t.started != nil {
 			s.merging = t.started
-		} else if t.started != nil {
-			s.flushing = t.started
 		}
-	}
-	if err != nil { // a full disk needs the space back
-		s.abandonRewrites()
+		if err != nil { // a full disk needs the space back
+			s.abandonMerge()
+		}
 	}
 	return err
 }
 
-// unfinished lists the rewrites in progress.
-func (s *Store) unfinished() []*rewrite {
-	return slices.DeleteFunc([]*rewrite{s.merging, s.flushing}, func(r *rewrite) bool { return r == nil })
-}
-
-func (s *Store) abandonRewrites() {
-	for _, r := range s.unfinished() {
-		r.close()
+// abandonMerge gives up the merge in progress, if there is one.
+func (s *Store) abandonMerge() {
+	if s.merging != nil {
+		s.merging.close()
+		s.merging = nil
 	}
-	s.merging, s.flushing = nil, nil
 }
 
 // Flush makes every appended round and committed fill durable.

@@ -49,12 +49,12 @@ func (w *leafWriter) pack(atLeast int) error {
 }
 
 // runWriter turns a sorted stream into runs of about target leaves, cut
-// between prefixes.
+// between 16-bit prefixes.
 type runWriter struct {
 	store       *Store
 	scratch     scratch
 	out         leafWriter // set up by the first leaf
-	first, last idPrefix   // the prefixes allowed
+	first, last uint16     // the prefixes allowed
 	target      int
 	previous    proof.Leaf
 	pieces      []piece // the last is unfinished
@@ -62,7 +62,7 @@ type runWriter struct {
 
 // piece is a run and the lowest prefix that it answers for.
 type piece struct {
-	first idPrefix
+	first uint16
 	run   *run
 }
 
@@ -135,12 +135,11 @@ func (w *runWriter) finishRun() error {
 	}
 	r := w.current()
 	r.pages, r.fences = w.out.next, slices.Clone(w.out.fences[1:])
-	r.listed = r.pages / w.store.space.blockPages
-	for words := range slices.Chunk(slices.Concat(r.fences, r.blocks[:r.listed]), pageWords) {
+	for fences := range slices.Chunk(r.fences, pageFences) {
 		page := w.out.page()
 		clear(page)
-		for i, word := range words {
-			order.PutUint32(page[checksumSize+4*i:], word)
+		for i, fence := range fences {
+			order.PutUint32(page[checksumSize+4*i:], fence)
 		}
 		if err := w.out.advance(); err != nil {
 			return err

@@ -1,10 +1,11 @@
 package outline
 
 import (
+	"slices"
+
 	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/store/tree"
-	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -19,14 +20,17 @@ const (
 // read is left out.
 func (o *Outline) Restore(round uint64, first, last uint8, roots *proof.Roots, workers int) (restored []uint8) {
 	r := restoration{Outline: o, round: round, first: first, last: last, workers: workers}
-	if o.forgetUnusable(round); !o.files.empty() {
-		o.dropOutside(first, last) // a tree that was loaded early may have more
-	}
 	r.readFiles()
 	if o.files.empty() {
 		return nil
 	}
-	restored = o.tree.Seal(first, last, roots, workers)
+	var sealed [proof.Subtrees]bool
+	r.eachSubtree(func(subtree uint8) { sealed[subtree] = o.tree.Seal(subtree, roots[subtree]) })
+	for subtree, ok := range sealed {
+		if ok {
+			restored = append(restored, uint8(subtree))
+		}
+	}
 	whole := len(restored) == int(last-first)+1
 	if whole && o.files.cutOff() == nil {
 		o.state, o.swept = keeping, o.files.known[len(o.files.known)-1].swept
@@ -42,6 +46,18 @@ type restoration struct {
 	workers     int
 }
 
+func (r *restoration) eachSubtree(do func(subtree uint8)) {
+	var group errgroup.Group
+	group.SetLimit(r.workers)
+	for subtree := int(r.first); subtree <= int(r.last); subtree++ {
+		group.Go(func() error {
+			do(uint8(subtree))
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+}
+
 // readFiles applies each file while it reads the next. It stops at the first
 // batch that is unsound, or of too late a round.
 func (r *restoration) readFiles() {
@@ -49,35 +65,30 @@ func (r *restoration) readFiles() {
 	var applying errgroup.Group
 	var buffers [2][]byte
 	for i, number := range numbers {
-		begun := file{number: number}
-		if last := r.files.lastKnown(); !r.files.empty() && number < last.number {
-			continue
-		} else if !r.files.empty() && number == last.number {
-			begun, r.files.known = last, r.files.known[:len(r.files.known)-1]
-		}
-		stored := r.files.readFrom(begun, &buffers[i%2])
-		taken, patches := r.parse(begun, stored)
+		stored := r.files.read(number, buffers[i%2])
+		buffers[i%2] = stored
+		taken, patches := r.parse(number, stored)
 		if taken.size == 0 {
 			break
 		}
 		r.files.known = append(r.files.known, taken)
 		_ = applying.Wait() // none fails
 		applying.Go(func() error {
-			r.tree.Patch(patches, r.workers) // after a bad patch, a later lap may yet give all of its subtree
+			r.eachSubtree(func(subtree uint8) { r.apply(subtree, patches[subtree]) })
 			return nil
 		})
-		if taken.size < begun.size+int64(len(stored)) {
+		if taken.size < int64(len(stored)) {
 			break
 		}
 	}
 	_ = applying.Wait()
 }
 
-// parse sorts by subtree the patches that are to be applied, in the bytes that follow the begun part of a file.
-func (r *restoration) parse(begun file, stored []byte) (taken file, patches *tree.Patches) {
-	taken, patches = begun, new(tree.Patches)
+// parse sorts by subtree the patches at the front of a file that are to be applied.
+func (r *restoration) parse(number uint64, stored []byte) (taken file, patches *[proof.Subtrees][][]byte) {
+	taken, patches = file{number: number}, new([proof.Subtrees][][]byte)
 	for {
-		b, rest, ok := readBatch(stored[taken.size-begun.size:])
+		b, rest, ok := readBatch(stored[taken.size:])
 		if !ok || b.round > r.round {
 			return taken, patches
 		}
@@ -86,52 +97,44 @@ func (r *restoration) parse(begun file, stored []byte) (taken file, patches *tre
 			if err != nil {
 				return taken, patches
 			}
-			if r.first <= subtree && subtree <= r.last {
-				patches[subtree] = append(patches[subtree], places)
-			}
-			b.patches = others
+			patches[subtree], b.patches = append(patches[subtree], places), others
 		}
-		taken.size, taken.round, taken.swept = begun.size+int64(len(stored)-len(rest)), b.round, b.swept
+		taken.size, taken.round, taken.swept = int64(len(stored)-len(rest)), b.round, b.swept
 	}
 }
 
-// readFrom returns the bytes that follow the begun part of a file. It reuses buffer.
-func (f *files) readFrom(begun file, buffer *[]byte) []byte {
-	known := begun.size % disk.Align
-	*buffer = f.read(begun.number, begun.size-known, *buffer)
-	return (*buffer)[min(int(known), len(*buffer)):]
+// apply starts a subtree again after a bad patch, since a later lap may yet give all of it.
+func (r *restoration) apply(subtree uint8, patches [][]byte) {
+	for _, places := range patches {
+		if err := r.tree.Patch(subtree, places); err != nil {
+			r.tree.Drop(subtree)
+		}
+	}
 }
 
-// read returns a file's bytes from the start of a block on, in buffer if they fit, or none if it cannot.
-func (f *files) read(number uint64, from int64, buffer []byte) []byte {
-	stored, err := f.fs.OpenDirect(nameOf(number))
+// read returns a file's bytes, in buffer if they fit, or none if it cannot.
+func (f *files) read(number uint64, buffer []byte) []byte {
+	stored, err := f.fs.Open(nameOf(number))
 	if err != nil {
 		return nil
 	}
 	defer stored.Close()
+	defer stored.DropCache()
 	size, err := stored.Size()
-	if size -= from; err != nil || size < 0 {
+	if err != nil {
 		return nil
 	}
-	blocks := (size + disk.Align - 1) / disk.Align * disk.Align
-	if int64(cap(buffer)) < blocks {
-		buffer = disk.AlignedBuffer(int(blocks + blocks/disk.Align/4*disk.Align))
-	}
+	buffer = slices.Grow(buffer[:0], int(size))[:size]
 	var reads errgroup.Group
-	if reads.SetLimit(maxReads); f.shared {
-		reads.SetLimit(1)
-	}
+	reads.SetLimit(maxReads)
 	for offset := int64(0); offset < size; offset += readBytes {
 		reads.Go(func() error {
-			n, err := stored.ReadAt(buffer[offset:min(offset+readBytes, blocks)], from+offset)
-			if offset+int64(n) >= size { // the last block is short
-				return nil
-			}
+			_, err := stored.ReadAt(buffer[offset:min(offset+readBytes, size)], offset)
 			return err
 		})
 	}
 	if reads.Wait() != nil {
 		return nil
 	}
-	return buffer[:size]
+	return buffer
 }

@@ -100,17 +100,15 @@ func Sub(fs FS, dir string) (FS, error) {
 	if err := fs.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	return Renamed(fs, func(name string) string { return path.Join(dir, name) }), nil
+	return subFS{fs, dir}, nil
 }
-
-// Renamed returns a view of fs in which each name stands for the one that in gives.
-func Renamed(fs FS, in func(name string) string) FS { return subFS{fs, in} }
 
 type subFS struct {
-	fs FS
-	in func(name string) string
+	fs  FS
+	dir string
 }
 
+func (s subFS) in(name string) string                  { return path.Join(s.dir, name) }
 func (s subFS) Create(name string) (File, error)       { return s.fs.Create(s.in(name)) }
 func (s subFS) Open(name string) (File, error)         { return s.fs.Open(s.in(name)) }
 func (s subFS) CreateDirect(name string) (File, error) { return s.fs.CreateDirect(s.in(name)) }

@@ -5,14 +5,8 @@ package paced
 import (
 	"errors"
 	"net"
-
-	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
 type socket struct{ stream }
 
-type pollers struct{}
-
-func newSocket(*net.TCPConn, *Group) (*socket, error) { return nil, errors.ErrUnsupported }
-
-func (*socket) serve(*runqueue.Queue, func(bool) error) error { return errors.ErrUnsupported }
+func newSocket(*net.TCPConn) (*socket, error) { return nil, errors.ErrUnsupported }

@@ -151,23 +151,6 @@ describe("wallets", { concurrency: 3 }, () => {
     await assert.rejects(sign(193), { code: "too_large" });
   });
 
-  test("answers from before a deal make no voucher counterfeit", async (t) => {
-    const lagging = new Client(local.network, { maxAgeMs: 3_600_000 });
-    t.after(() => lagging.close());
-    const open = () => Wallet.open({ client: lagging, seed: newSeed(), store: new MemoryStore() });
-    const [issuer, alice, shop] = [await stranger(), await open(), await open()];
-    const five = amountOf({ ...euro, issuer: issuer.issuer }, 5);
-    await issuer.issue(five);
-    const old = await client.prove(issuer.vouchers().map((v) => v.id));
-    await pay(issuer, await alice.invoice(five));
-    lagging.prove = async (ids, options) => (options?.confirmed ? client.prove(ids, options) : old);
-    const exported = await alice.export(alice.vouchers()[0]?.id ?? "");
-    verifyVoucher(client.verifier, issuer.issuer, exported);
-    const sale = await shop.invoice(five);
-    await sale.collect(await alice.sign(sale.invoice));
-    assert.equal(shop.balance(five), 5);
-  });
-
   test("spent change does not come back with an old store", async () => {
     const [alice, shop] = [await person(10), await stranger()];
     const payment = await alice.wallet.sign((await shop.invoice(alice.of(3))).invoice);

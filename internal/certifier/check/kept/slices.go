@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -119,9 +118,8 @@ func (k *Slices) Takes(shard uint16) bool { return k.shard(shard).idle() && k.ro
 
 // Save syncs some steps of one slice, whose earlier steps it has saved. done hears false if the disk was full.
 func (k *Slices) Save(steps []Step, done func(saved bool)) {
-	fact, buffer := steps[0].Fact, buffers.Get().(*[]byte)
-	k.shard(fact.Shard).append(fact.Round, func() []byte {
-		records := (*buffer)[:0]
+	fact := steps[0].Fact
+	k.shard(fact.Shard).append(fact.Round, func() (records []byte) {
 		for _, step := range steps {
 			h := head{Fact: step.Fact, From: step.From}
 			for _, piece := range step.Spends {
@@ -130,21 +128,15 @@ func (k *Slices) Save(steps []Step, done func(saved bool)) {
 			records = disk.AppendRecord(records, wire.Pack(headVersion, h))
 			records = disk.AppendRecord(slices.Grow(records, disk.RecordHeader+h.Size), step.Spends...)
 		}
-		*buffer = records
 		return records
-	}, func(saved bool) {
-		buffers.Put(buffer)
-		done(saved)
-	})
+	}, done)
 }
-
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Handle takes a replica's word of how far its shard is archived, and the operator's requests.
 func (k *Slices) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Archived:
-		k.shard(from.Shard).release(k.receipts.take(k.env.Roster(), from, m, k.env.Roster().Replicas(from.Shard)))
+		k.shard(from.Shard).release(k.receipts.take(k.env.Roster(), from, m))
 	case *Request:
 		k.serve(from, m)
 	}

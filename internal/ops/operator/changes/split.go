@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
@@ -37,7 +38,7 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 			return err
 		}
 		for _, earlier := range o.Roster.Splits {
-			if earlier.Parent == parent && !o.Roster.CallsOff(earlier.Shard) && (earlier.First == first || earlier.Shard == unreported[request]) {
+			if earlier.Parent == parent && (earlier.First == first || earlier.Shard == unreported[request]) {
 				shard = earlier.Shard
 				o.Say(fmt.Sprintf("this is the split that made shard %d, and no new one", shard))
 				return errDone
@@ -51,11 +52,12 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 		return SplitResult{}, err
 	}
 	var result SplitResult
-	err = o.Await(ctx, fmt.Sprintf("shard %d to copy its leaves and take over", shard), func(s *operator.Survey) bool {
+	err = o.Await(ctx, fmt.Sprintf("shard %d to copy its leaves and take over", shard), func(s *operator.Survey) (born bool) {
 		result.Round = s.Latest.Header.Round
 		result.Parent, _ = s.Latest.Cut.Of(parent)
-		result.Shard, _ = s.Latest.Cut.Of(shard)
-		return serves(o.Roster, s, shard)
+		result.Shard, born = s.Latest.Cut.Of(shard)
+		newReplicas := o.Roster.Replicas(shard)
+		return born && 2*s.CountReady(newReplicas, "") > len(newReplicas)
 	})
 	if err != nil {
 		return result, err
@@ -72,12 +74,16 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 }
 
 func planSplit(d *operator.Draft, s *operator.Survey, parent uint16, first uint8, replicas int, hosts []setup.Host) error {
-	if err := checkNoSplitAwaited(d.Roster, s); err != nil {
-		return err
+	if !s.RoundIsKnown() {
+		return operator.ErrNoRound
+	}
+	if awaited := operator.AwaitedSplits(d.Roster.Splits, s.Latest.Cut); len(awaited) > 0 {
+		return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it with `keelstone split --shard %d --at %d`",
+			awaited[0].Parent, awaited[0].First)
 	}
 	span, ok := s.Latest.Cut.Of(parent)
 	if first == 0 {
-		first = middle(span)
+		first = span.First + uint8((int(span.Last)-int(span.First)+1)/2)
 	}
 	switch {
 	case !ok:
@@ -87,44 +93,13 @@ func planSplit(d *operator.Draft, s *operator.Survey, parent uint16, first uint8
 	case first <= span.First || first > span.Last:
 		return fmt.Errorf("shard %d holds subtrees %d to %d, so --at must be from %d to %d", parent, span.First, span.Last, span.First+1, span.Last)
 	}
-	addSplit(d, parent, first, replicas)
-	return d.Enlist(hosts)
-}
-
-// checkNoSplitAwaited reports why the certified cut may not be the one that a new split will meet.
-func checkNoSplitAwaited(r *roster.Roster, s *operator.Survey) error {
-	switch queue := r.SplitQueue(s.Latest.Cut); {
-	case !s.RoundIsKnown():
-		return operator.ErrNoRound
-	case len(r.Cancelling()) > 0:
-		return fmt.Errorf("a split is half called off: finish that with `keelstone split --cancel --shard %d`", parentOf(r, r.Cancelling()[0]))
-	case len(queue) > 0:
-		last := queue[len(queue)-1]
-		return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it with `keelstone split --shard %d --at %d`, or call it off with --cancel",
-			last.Parent, last.First)
+	split := roster.Split{Parent: parent, Shard: parent + 1, First: first}
+	for shards := d.Roster.Shards(); slices.Contains(shards, split.Shard); {
+		split.Shard++
 	}
-	return nil
-}
-
-func parentOf(r *roster.Roster, shard uint16) uint16 {
-	origin, _ := r.Origin(shard)
-	return origin.Parent
-}
-
-func width(span proof.ShardCut) int { return int(span.Last) - int(span.First) + 1 }
-
-func middle(span proof.ShardCut) uint8 { return span.First + uint8(width(span)/2) }
-
-// addSplit puts a split in the draft, with replicas that are still to be enlisted.
-func addSplit(d *operator.Draft, parent uint16, first uint8, replicas int) {
-	shard := d.Roster.AddSplit(parent, first)
-	d.Joining = append(d.Joining, roster.NewReplicas(shard, 0, cmp.Or(replicas, usualReplicas(d.Roster, parent)))...)
-}
-
-// serves reports whether a certified round names a shard, and most of its replicas are ready.
-func serves(r *roster.Roster, s *operator.Survey, shard uint16) bool {
-	_, born := s.Latest.Cut.Of(shard)
-	return born && 2*s.CountReady(r.Replicas(shard), "") > len(r.Replicas(shard))
+	d.Joining = roster.NewReplicas(split.Shard, 0, cmp.Or(replicas, usualReplicas(d.Roster, parent)))
+	d.Roster.Splits = append(d.Roster.Splits, split)
+	return d.Enlist(hosts)
 }
 
 // usualReplicas is the size of a shard that is split from parent. Shard 0 may be

@@ -203,27 +203,19 @@ func (f *findings) usurper(name string) (roster.Node, bool) {
 	return roster.Node{}, false
 }
 
-// isOusted reports whether a stranger's roster has stopped one of the operator's nodes, which the new key lets start again.
-// Calling off a split does so with no entry to show for it, as it drops the shard's replicas.
-func (f *findings) isOusted(n roster.Node) bool {
-	if usurper, usurped := f.usurper(n.Name); usurped {
-		return n.Role != roster.Certifier || usurper.Key.Equal(n.Key)
-	}
-	return n.Role == roster.Aggregator && f.certifiers.agree(func(held *roster.Roster) bool { return held.CallsOff(n.Shard) })
-}
-
 // awaited says what the new key's first roster must wait for, if anything. excused
 // picks the nodes that it can do without, though they run and still obey the old key. Those that a stranger
 // has stopped are awaited while it is patient. Their folders may be lost, and no stranger goes that is needed.
 func (f *findings) awaited(patient bool, excused func(roster.Node) bool) string {
 	var deaf, ousted []string
 	for _, n := range f.own.Servers() {
+		usurper, usurped := f.usurper(n.Name)
 		switch {
 		case f.answered[n.Name]:
 		case !f.down[n.Name] && excused(n):
 		case !f.down[n.Name]:
 			deaf = append(deaf, n.Name)
-		case patient && f.isOusted(n):
+		case usurped && (n.Role != roster.Certifier || usurper.Key.Equal(n.Key)) && patient:
 			ousted = append(ousted, n.Name)
 		}
 	}

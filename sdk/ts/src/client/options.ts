@@ -8,10 +8,7 @@ export interface CallOptions {
   readonly timeoutMs?: number;
 }
 
-export interface LookupOptions extends CallOptions, Freshness {
-  /** Takes no "unspent" that certifiers do not confirm, whatever a maxAgeMs allows. */
-  readonly confirmed?: boolean;
-}
+export type LookupOptions = CallOptions & Freshness;
 
 export interface Settings {
   readonly network: Hash;
@@ -26,8 +23,8 @@ export interface Settings {
   readonly patienceMs: number;
 }
 
-export function freshnessOf({ minRound = 0, maxAgeMs, confirmed }: LookupOptions, settings: Settings): Freshness {
-  return { minRound: checkRound(minRound), maxAgeMs: confirmed ? undefined : (maxAgeMs ?? settings.maxAgeMs) };
+export function freshnessOf({ minRound = 0, maxAgeMs }: Freshness, settings: Settings): Freshness {
+  return { minRound: checkRound(minRound), maxAgeMs: maxAgeMs ?? settings.maxAgeMs };
 }
 
 export function checkRound(round: number): number {

@@ -20,7 +20,6 @@ import type { Trust } from "./trust.js";
 const STATUS_TIMEOUT_MS = 3000;
 /** The most rounds of a finished epoch that a watch holds back, so that one history path serves for them all. */
 const ROUNDS_PER_PATH = 64;
-const MAX_CAUSE_LENGTH = 1200;
 
 export interface NodeStatus {
   readonly name: string;
@@ -36,20 +35,6 @@ export interface NodeStatus {
   readonly version: string;
 }
 
-/** One cause of trouble in the network, in a gateway's opinion. */
-export interface Problem {
-  /** Such as "disk_slow". The runbook lists them. */
-  readonly kind: string;
-  /** "critical" (spends are refused or late) or "warning". */
-  readonly severity: string;
-  /** Those at fault. */
-  readonly nodes: readonly string[];
-  /** Sentences for a person. The effect may be empty. */
-  readonly cause: string;
-  readonly effect: string;
-  readonly next: string;
-}
-
 /** One gateway's view of the network. Only `latest` is verified. */
 export interface Status {
   readonly latest: CertifiedRound;
@@ -59,8 +44,6 @@ export interface Status {
   readonly nodes: readonly NodeStatus[];
   /** The numbers of the shards that own states. */
   readonly shards: readonly number[];
-  /** Worst first. */
-  readonly problems: readonly Problem[];
 }
 
 /** The calls that read rounds, or many states at one. */
@@ -223,7 +206,7 @@ export class Rounds {
   }
 
   async #statusOf(gateway: Gateway, signal: AbortSignal): Promise<Status> {
-    const status = await gateway.rpc.status({ diagnose: true }, { signal });
+    const status = await gateway.rpc.status({}, { signal });
     check(status.latest, "the status has no round");
     const latest = await this.#trust.round(gateway, status.latest.checkpoint, signal);
     // A gateway that has heard of no round since its start shows the genesis, which nobody can forge.
@@ -233,14 +216,6 @@ export class Rounds {
       gateway: printable(status.gateway),
       paused: status.paused,
       shards: status.cut.map(({ shard }) => shard),
-      problems: status.problems.map(({ kind, severity, nodes, cause, effect, next }) => ({
-        kind: printable(kind),
-        severity: printable(severity),
-        nodes: nodes.map((name) => printable(name)),
-        cause: printable(cause, MAX_CAUSE_LENGTH),
-        effect: printable(effect, MAX_CAUSE_LENGTH),
-        next: printable(next, MAX_CAUSE_LENGTH),
-      })),
       nodes: status.nodes.map(({ name, role, up, ready, leader, round, detail, version }) => ({
         name: printable(name),
         role: printable(role),

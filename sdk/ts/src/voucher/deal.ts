@@ -69,11 +69,6 @@ export class Deal {
     return new Set(this.ids).size < this.ids.length;
   }
 
-  /** The legs that are not known to be spent. */
-  unspent(known: Facts): Hash[] {
-    return this.ids.filter((id) => !known.spent.has(id));
-  }
-
   /** What one side gets of an input, if anything. */
   output(input: VoucherState, id: Hash, side: Side): VoucherState | undefined {
     const { value } = input;

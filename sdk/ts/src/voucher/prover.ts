@@ -35,11 +35,7 @@ export class Prover {
     return known;
   }
 
-  /**
-   * It fetches a bundle only when it gets to a deal that needs it, so a long history that is made up costs two calls.
-   *
-   * A client with a maxAgeMs may get an "unspent" from before a true deal. So only a confirmed one makes a voucher counterfeit.
-   */
+  /** It fetches a bundle only when it gets to a deal that needs it, so a long history that is made up costs one call. */
   async checkHistories(histories: readonly History[], options: CallOptions): Promise<void> {
     const [known, ahead] = [new Facts(), restsOn(histories)];
     for (const history of histories) {
@@ -48,9 +44,6 @@ export class Prover {
         // A bundle holds more states than a deal has legs.
         if (step.deal.ids.some((id) => id === ahead[0])) {
           await this.prove(known, ahead.splice(0, MAX_BUNDLE_STATES), options);
-        }
-        if (!step.deal.yields(known, step.input, step.side)) {
-          await this.prove(known, step.deal.unspent(known), { ...options, confirmed: true });
         }
         checkStep(known, step);
       }
@@ -87,10 +80,10 @@ export class Prover {
    * Waits a round for news of an undecided deal. Each state costs one of a phone's two requests a second, so it asks about
    * one unspent leg, and about the rest only once that is spent or out of time. The deal cannot commit without that leg.
    */
-  async #watch(known: Facts, deal: Deal, options: CallOptions): Promise<void> {
-    const [first = "", ...rest] = deal.unspent(known);
+  async #watch(known: Facts, { ids, parties }: Deal, options: CallOptions): Promise<void> {
+    const [first = "", ...rest] = ids.filter((id) => !known.spent.has(id));
     await this.prove(known, [first], { ...options, minRound: known.unspentAt(first) + 1 });
-    if (known.isOpen(first, deal.parties.lastRound)) return;
+    if (known.isOpen(first, parties.lastRound)) return;
     await this.prove(known, rest, { ...options, minRound: known.unspentAt(first) });
   }
 

@@ -19,17 +19,9 @@ export async function exportVoucher(
 ): Promise<Uint8Array<ArrayBuffer>> {
   const history = holdings.held.get(parseHash(id, "the voucher's ID"));
   demand(history, "foreign", `this wallet holds no voucher ${id}`);
-  const gather = async (confirmed: boolean) => {
-    const [known, bundles] = [new Facts(), [] as Uint8Array[]];
-    for await (const bundle of prover.bundles(restsOn([history]), { ...options, confirmed })) {
-      known.add(...bundle.states);
-      bundles.push(encodeBundle(bundle));
-    }
-    return { bundles, proved: history.steps.every(({ deal, input, side }) => deal.yields(known, input, side)) };
-  };
-  // With answers that are older than a deal, verifyVoucher would call the voucher counterfeit.
-  const first = await gather(false);
-  return encodeVoucher(history, (first.proved ? first : await gather(true)).bundles);
+  const bundles = [];
+  for await (const bundle of prover.bundles(restsOn([history]), options)) bundles.push(encodeBundle(bundle));
+  return encodeVoucher(history, bundles);
 }
 
 export async function importVoucher({ keys, holdings, prover }: Core, data: Uint8Array, options: CallOptions) {

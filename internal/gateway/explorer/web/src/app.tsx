@@ -4,7 +4,6 @@ import { Checker } from "./checker.js";
 import { type Condition, conditionOf, LABELS, Trouble } from "./condition.js";
 import { count, secondsBetween } from "./format.js";
 import { type Live, useLive } from "./live.js";
-import { Problems } from "./problems.js";
 import { Nodes, Rounds } from "./tables.js";
 
 /** The headline rate is the mean over this long. */
@@ -19,11 +18,10 @@ export function App({ client }: { client: Client }) {
       <Masthead condition={condition} />
       <main>
         <Trouble condition={condition} live={live} />
-        <Problems problems={live.status?.problems} outdated={live.polling !== "working"} />
         <dl class={`figures ${outdated}`}>
           <Figures live={live} condition={condition} />
         </dl>
-        <Checker client={client} paused={condition === "paused"} />
+        <Checker client={client} />
         <div class={`pair ${outdated}`}>
           <RateChart live={live} />
           <WaitChart live={live} />

@@ -6,12 +6,10 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { answer, linkTo, NOTHING, type Question, readLink, readProofs, type Verdict } from "./question.js";
 import { Verdicts } from "./verdicts.js";
 
-export function Checker({ client, paused }: { client: Client; paused: boolean }) {
+export function Checker({ client }: { client: Client }) {
   const [fields, setFields] = useState(NOTHING);
   const [verdicts, setVerdicts] = useState<readonly Verdict[] | "waiting">([]);
   const newest = useRef(0);
-  const pausedNow = useRef(paused);
-  pausedNow.current = paused;
   const card = useRef<HTMLElement>(null);
 
   /** Sets the fields, and takes down any answer, also one that is still on its way. */
@@ -27,8 +25,7 @@ export function Checker({ client, paused }: { client: Client; paused: boolean })
     const got = await coming;
     if (asked === newest.current) setVerdicts(got);
   };
-  const ask = (question: Question) =>
-    void show(question, Promise.all([answer(client, question, () => pausedNow.current)]));
+  const ask = (question: Question) => void show(question, Promise.all([answer(client, question)]));
 
   const edit = (next: Partial<Question>) => {
     setLink("");

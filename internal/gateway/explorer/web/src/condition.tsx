@@ -1,10 +1,9 @@
 // What the badge says of the network, and the banner that explains it.
 
-import type { Status } from "@keelstone/sdk";
+import { COMMITTEE_SIZE, QUORUM, type Status } from "@keelstone/sdk";
 import { Banner } from "./banner.js";
 import { moment, sentence } from "./format.js";
 import type { Live } from "./live.js";
-import { isCritical } from "./problems.js";
 
 export const LABELS = {
   connecting: "Connecting",
@@ -29,13 +28,13 @@ export function conditionOf({ polling, feed, status, fork }: Live): Condition {
   if (polling === "starting" || !status) return "connecting";
   if (status.paused) return knowsOfPause(status) ? "paused" : "uninformed";
   if (feed === "failing") return "stalled";
-  if (closedShards(status).length > 0 || status.problems.some(isCritical)) return "degraded";
+  if (closedShards(status).length > 0) return "degraded";
   return feed === "starting" ? "connecting" : "live";
 }
 
-/** A gateway that has seen no round, or hears no other node or site, cannot tell a pause from being cut off. */
+/** A gateway that has seen no round, or hears few certifiers, cannot tell a pause from being cut off. */
 function knowsOfPause(status: Status): boolean {
-  return status.latest.header.round > 0 && !status.problems.some(({ kind }) => kind === "gateway_isolated");
+  return status.latest.header.round > 0 && certifiersUp(status) > COMMITTEE_SIZE - QUORUM;
 }
 
 const certifiersUp = ({ nodes }: Status) => nodes.filter((node) => node.role === "certifier" && node.up).length;
@@ -87,7 +86,7 @@ export function Trouble({ condition, live: { status, fork } }: { condition: Cond
       </Banner>
     );
   }
-  if (condition === "degraded" && status && closedShards(status).length > 0) {
+  if (condition === "degraded" && status) {
     return (
       <Banner tone="warn" title="Some spends cannot be certified through this gateway now">
         {closedShards(status).join(" ")}

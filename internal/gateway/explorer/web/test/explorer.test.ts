@@ -257,7 +257,6 @@ test("with a shard down it is not live", async () => {
   await shows("#condition", "Degraded");
   await shows(".banner", "This gateway hears from no leader of shard 1");
   const said = await page.locator("main > .banner").innerText();
-  await shows("#problems li", "Shard 1 has lost 3 of its 3 replicas");
   await look("degraded");
   for (const node of replicas) local.restart(node);
   await shows("#condition", "Live");
@@ -462,19 +461,6 @@ test("it shows paused rounds, and their return", async () => {
     samples.filter((sample) => sample.spends > 0),
     [],
   );
-});
-
-test("with five certifiers down it says that rounds are paused, and does not blame the gateway", async () => {
-  const down = ["certifier-0", "certifier-3", "certifier-4"]; // two are down already
-  for (const node of down) await local.signal(node, "SIGKILL");
-  await shows("#condition", "Paused");
-  await shows(".banner", "hears from 2 of 7");
-  await shows("#problems li", "The committee has 2 of 7 seats working");
-  await paste("7".repeat(64));
-  await shows("#verdict", "has no proof while rounds are paused");
-  await look("five-down");
-  for (const node of down) local.restart(node);
-  await shows("#condition", "Live");
 });
 
 test("without its gateway it says so, checks files still, and comes back", async () => {

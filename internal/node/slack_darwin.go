@@ -1,0 +1,4 @@
+package node
+
+// slackenTimers has nothing to do here, where the system joins timers by itself.
+func slackenTimers() {}

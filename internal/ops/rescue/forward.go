@@ -1,0 +1,33 @@
+package rescue
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+)
+
+// NewestArchived returns the last round that the archive has anything of, from any shard.
+func (r *Rescue) NewestArchived(ctx context.Context) (uint64, error) {
+	if r.Archive == nil {
+		return 0, nil
+	}
+	return r.Archive.NewestRound(ctx, r.Roster().Shards())
+}
+
+// CheckForward refuses a committee that is behind a witness, which had the newest
+// round before the committee was asked. A locked round that cannot be
+// passed over will do, since that is certified again.
+func CheckForward(witness string, newest uint64, latest chain.Round, locked []chain.Block) error {
+	reaches := func(b chain.Block) bool { return b.Header.Round >= newest }
+	if reaches(latest.Block) || slices.ContainsFunc(locked, reaches) {
+		return nil
+	}
+	return goingBack(witness, newest, latest)
+}
+
+func goingBack(what string, round uint64, latest chain.Round) error {
+	return fmt.Errorf("%s has round %d, but the certifiers know only round %d, and to go back would fork the record: start them on their newest data",
+		what, round, latest.Header.Round)
+}
