@@ -16,6 +16,20 @@ func (c *Certifier) adoptBallot(seat int, open *ballot.Open, lock *ballot.Prepar
 	if open != nil && c.vouchedFor(seat, open) {
 		c.promise(open)
 	}
+	return c.adoptLock(lock)
+}
+
+// Lock returns the certifier's lock, or nil if it has none in this epoch.
+func (c *Certifier) Lock() *ballot.Prepared { return c.voter.State.Lock }
+
+// AdoptLock raises the lock to one from anyone, if its votes prove it and a ballot can build on it.
+// It is stored at once, since its only other holder may not come back.
+func (c *Certifier) AdoptLock(lock *ballot.Prepared) error {
+	defer c.store.sync()
+	return c.adoptLock(lock)
+}
+
+func (c *Certifier) adoptLock(lock *ballot.Prepared) error {
 	if c.voter.Epoch.CheckEndorsement(lock, c.env.Roster()) != nil {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -45,14 +46,14 @@ func StoredLatest(env loop.Env) (wire.Latest, error) {
 	judge := trust.ForNode(env)
 	latest := wire.Latest{Round: chain.Round{Block: chain.Block{Header: env.Network.Genesis}}}
 	var state saved
-	ballot, marks := read(disk.InspectCell, ballotFile), read(disk.InspectCell, fence.File)
-	if len(ballot) > 0 && len(marks) == 0 { // the file of marks is made before anything is stored
+	voted, marks := read(disk.InspectCell, ballotFile), read(disk.InspectCell, fence.File)
+	if len(voted) > 0 && len(marks) == 0 { // the file of marks is made before anything is stored
 		names, err := files.List(".")
 		if unread = cmp.Or(unread, err); !slices.Contains(names, fence.File) {
 			lost = ErrLost
 		}
 	}
-	err := errors.Join(judge.Load(read(disk.InspectFile, handoversFile)), state.decode(ballot))
+	err := errors.Join(judge.Load(read(disk.InspectFile, handoversFile)), state.decode(voted))
 	if err := cmp.Or(unread, err); err != nil {
 		return latest, err
 	}
@@ -63,12 +64,12 @@ func StoredLatest(env loop.Env) (wire.Latest, error) {
 	return latest, lost
 }
 
-// StoredLock returns the round that the certifier had locked when it stopped, or 0 if it cannot show one.
-func StoredLock(env loop.Env) uint64 {
+// StoredLock returns the lock that the certifier had when it stopped, or nil if it cannot show one.
+func StoredLock(env loop.Env) *ballot.Prepared {
 	var state saved
 	data := disk.InspectCell(disk.Guard(env.FS, env.Log), ballotFile, func(string, error) {}) // StoredLatest reports those
-	if state.decode(data) != nil || state.State.Lock == nil {
-		return 0
+	if state.decode(data) != nil {
+		return nil
 	}
-	return state.State.Lock.Block.Header.Round
+	return state.State.Lock
 }

@@ -117,7 +117,7 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 		cfg.Start = func(s certifier.Standing) (rollback.Logic, error) { return n.startCertifier(life, env, s, moves) }
 		coldStart := keepReading(life, n, n.folder.ColdStart)
 		cfg.QuorumStart = func() bool { return coldStart() == config.ColdStartQuorum }
-		cfg.Locked = certifier.StoredLock(env)
+		cfg.Lock = certifier.StoredLock(env)
 	}
 	g, err := rollback.Open(env, cfg)
 	if err != nil {

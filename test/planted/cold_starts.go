@@ -4,7 +4,7 @@ import "keelstone.example/keelstone/test/sim"
 
 const quorumFile = vouch + "/quorum.go"
 
-// coldStartBugs let a network start on a quorum when it must not, or keep it from that.
+// coldStartBugs let a network start on a quorum when it must not, keep it from that, or forget a lock as it starts.
 var coldStartBugs = []bug{
 	plant("quorum-start-on-four-approvals",
 		quorumFile, `if g.approvals() < proof.Quorum {`, `if g.approvals() < 4 {`,
@@ -21,4 +21,11 @@ var coldStartBugs = []bug{
 		by(vouch, "TestASeatThatHasNotApprovedWaitsForEveryNode"),
 	plant("quorum-start-founds-a-network", quorumFile, ` || p.knowsNoRound()`, ``).
 		by(vouch, "TestAQuorumStartSaysWhatItLacks"),
+	plant("cold-start-takes-no-lock", vouch+"/start.go", `g.adoptLocks(p)`, ``).in(sim.LoneLocks),
+	plant("cold-start-forgets-a-lock-at-the-next-answer", vouch+"/poll.go", `m.Lock != nil && `, ``).
+		by(vouch, "TestALockIsSentOnceAndKeptThroughALongWait"),
+	plant("cold-start-is-shown-an-old-lock", vouch+"/locks.go", `lock = seat.Lock()`, `_ = seat`).
+		by(vouch, "TestSnapshotsKeepARoundThatOneSeatHasOnlyLocked"),
+	plant("adopted-lock-allows-a-rival-in-its-ballot", "internal/consensus/ballot/voter.go", `v.promised(lock.Ballot) &&`, `false &&`).
+		by("internal/consensus/ballot", "TestAnAdoptedLockHasNoRivalInItsOwnBallot"),
 }

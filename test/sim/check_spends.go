@@ -64,6 +64,9 @@ type spends struct {
 	open      []acceptance
 	earliest  map[uint64]uint64 // the lowest deadline given to a tag
 
+	// forgotten holds those whose marks six seats have lost to snapshots. They must still be certified, but need not be called pending.
+	forgotten []acceptance
+
 	hinderedUntil []time.Duration          // the ends of the hindrances in force
 	outAt         map[uint16]time.Duration // when each shard was last down or cut off
 }
@@ -237,6 +240,9 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 // A replica says so only of the log up to some index, and a gateway of all of it.
 func (c *spends) checkNotPending(who string, q request, asOf, upTo uint64) {
 	for _, a := range c.open {
+		if slices.Contains(c.forgotten, a) && upTo == math.MaxUint64 {
+			continue
+		}
 		// If its shard was born after that round, the gateway's confirmation names a later one, and no client gets this answer.
 		_, born := c.run.rounds.chain[asOf].Cut.Of(a.shard)
 		if (born || upTo == math.MaxUint64) && a.index <= upTo && a.spend.id == q.id && c.accepted[a] < q.reached && asOf < a.deadline && !c.run.inLostLog(a.entry) {

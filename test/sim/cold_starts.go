@@ -9,18 +9,25 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
 )
 
 // coldStartLimit is how long a quorum start may take to certify, once it has all that it needs.
 const coldStartLimit = 25 * time.Second
 
-// guarded is what a machine needs to run behind the rollback guard. Only the theme ColdStarts has that.
+// guarded is what a machine needs to run behind the rollback guard.
 type guarded struct {
 	folder   *disk.Mem
 	approves bool // a quorum start
 	copied   bool // its stamp does not fit
+}
+
+// behindTheGuard reports whether the run's theme is one in which the nodes have the rollback guard.
+func (r *run) behindTheGuard() bool {
+	return slices.ContainsFunc([]uint64{ColdStarts, LoneLocks}, r.inTheme)
 }
 
 func (m *machine) openGate(env loop.Env) (loop.Handler, error) {
@@ -34,7 +41,7 @@ func (m *machine) openGate(env loop.Env) (loop.Handler, error) {
 	}
 	if m.certifies() {
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
-		cfg.Locked, cfg.QuorumStart = certifier.StoredLock(env), func() bool { return m.guard.approves }
+		cfg.Lock, cfg.QuorumStart = certifier.StoredLock(env), func() bool { return m.guard.approves }
 		cfg.Copied, cfg.Proven = m.guard.copied, func() { m.guard.copied = false }
 	}
 	return rollback.Open(env, cfg)
@@ -45,6 +52,7 @@ func urgeOn(m *rollback.Request) *rollback.Answer {
 	return &rollback.Answer{
 		Nonce: m.Nonce, Proven: true, Live: true, Running: true, QuorumStart: true,
 		ArchiveRead: true, ArchiveEnd: new(uint64), Locked: math.MaxUint64,
+		Lock: &ballot.Prepared{Ballot: proof.Ballot{Term: math.MaxUint64}, Endorsement: new(ballot.Endorsement)},
 	}
 }
 

@@ -102,7 +102,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	m.Disk.SetFull(m.full > 0)
 	m.run.noteStart(l)
 	var err error
-	if m.run.inTheme(ColdStarts) {
+	if m.run.behindTheGuard() {
 		l.node, err = m.openGate(env)
 	} else {
 		l.node, err = m.startLogic(env, m)

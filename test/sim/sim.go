@@ -136,7 +136,7 @@ func (r *run) build() {
 	r.Latency, r.JobTime, r.Hook = p.latency, p.jobTime, r.storm.filter
 	r.notef("plan: %+v", *p)
 	p.count(r.result.Counts)
-	if r.inTheme(LostSites) || r.inTheme(ColdStarts) {
+	if r.inTheme(LostSites) || r.behindTheGuard() {
 		r.spreadOverSites()
 	}
 	r.startArchive()

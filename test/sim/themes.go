@@ -42,6 +42,7 @@ const (
 	MovedSeats      = 55 * themeSeeds
 	PartedSeats     = 59 * themeSeeds
 	ColdStarts      = 56 * themeSeeds
+	LoneLocks       = 67 * themeSeeds
 	LostSites       = 54 * themeSeeds
 
 	Duels              = 50 * themeSeeds
@@ -147,6 +148,7 @@ var themes = map[uint64][]func(*run){
 	MovedSeats:     nil, // one story: see planMovedSeat
 	PartedSeats:    nil, // and planPartedSeats
 	ColdStarts:     nil, // one story: see planColdStart
+	LoneLocks:      nil, // and planLoneLock
 	Forgeries:      {(*run).duplicateMessages},
 	ThinQuorums:    {(*run).isolateCertifier, (*run).duplicateMessages},
 	Replays: {

@@ -21,7 +21,7 @@ var (
 )
 
 // Tip is the newest header that a certifier has voted for in the promised
-// ballot. The zero Tip is none.
+// ballot, or has adopted as prepared in it. The zero Tip is none.
 type Tip struct {
 	Round uint64
 	Hash  proof.Hash
@@ -247,10 +247,15 @@ func (v *Voter) Adopt(lock *Prepared) (Output, error) {
 	if err := v.Epoch.Verify(lock); err != nil {
 		return Output{}, err
 	}
+	before := v.State
 	if lock.Ballot.Compare(v.State.Promise) > 0 {
 		v.State.Promise, v.State.Tip = lock.Ballot, Tip{}
 	}
-	return Output{Changed: v.raiseLock(lock)}, nil
+	if header := lock.Block.Header; v.promised(lock.Ballot) && header.Round > v.State.Tip.Round {
+		v.State.Tip = tipOf(header) // a lock binds only later ballots, and this keeps a rival out of its own
+	}
+	v.raiseLock(lock)
+	return Output{Changed: v.State != before}, nil
 }
 
 // Release gives up a lock that has no endorsement, and is stranded above

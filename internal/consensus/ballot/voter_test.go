@@ -210,6 +210,15 @@ func TestAWipedCertifierCountsAsAFault(t *testing.T) {
 	s.wantCertified("a", "b")
 }
 
+func TestAnAdoptedLockHasNoRivalInItsOwnBallot(t *testing.T) {
+	s := newStage(t)
+	s.open(1, "0123").agreed()
+	s.prepare(1, "a", s.genesis(), "012").agreed()
+	s.ask("34", func(_ int, v *Voter) (Output, error) { return v.Adopt(s.cert(1, "a")) }).agreed()
+	s.send(1, s.proposal(1, "b", s.genesis(), "012"), "34").refused("not above")
+	s.prepare(1, "ab", s.cert(1, "a"), "34").agreed()
+}
+
 func TestAdoptingAPeersLock(t *testing.T) {
 	s := newStage(t)
 	s.open(1, "012").agreed()

@@ -17,6 +17,8 @@
 // anything else, but never on the word of fewer than five certifiers. A node that wakes
 // from a long sleep does the same (wake.go).
 //
+// The last round may be stored only as a lock, so a certifier also takes its peers' locks from their answers (locks.go).
+//
 // If the certifiers have approved it, five of them on intact data and the archive end the wait
 // for silent nodes too (quorum.go).
 //

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -45,8 +46,8 @@ type Config struct {
 	// Stored reads the newest round in the node's data, before the logic has opened that. With an
 	// error that is certifier.ErrLost or a shortfall, it returns what is left.
 	Stored func() (wire.Latest, error)
-	// Locked is the round that a certifier's data has locked.
-	Locked uint64
+	// Lock is the lock in a certifier's data, if it has one.
+	Lock *ballot.Prepared
 	// Start starts the logic. Only a certifier needs the Standing.
 	Start func(certifier.Standing) (Logic, error)
 	// QuorumStart, if set, reports whether a certifier's operator has approved `--cold-start quorum`. Five such
@@ -136,7 +137,7 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 // beginPoll forgets what the node has heard, and makes it wait.
 func (g *Gate) beginPoll() {
 	g.poll = newPoll(g.env, g.role, g.watch.newest)
-	g.poll.ownLock = g.cfg.Locked
+	g.poll.ownLock = g.cfg.Lock.Rank().Round
 	if g.archive != nil {
 		g.archive.forget(g.watch.newest)
 	}
@@ -259,7 +260,8 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
 	answer.Emptied = g.awaitsOwnDisk()
 	answer.MayBeNew = answer.Emptied && g.cfg.MayBeNew
-	answer.Locked, answer.Running = g.cfg.Locked, g.poll == nil
+	answer.Locked, answer.Running = g.cfg.Lock.Rank().Round, g.poll == nil
+	answer.Lock = g.lockFor(to, m)
 	answer.InDoubt = g.doubt() != ""
 	if g.archive != nil {
 		found := g.archive.current()

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -122,7 +123,8 @@ func (w *world) latest(round int) wire.Latest {
 // add starts nodes whose data has that standing, and whose logic knows latest.
 func (w *world) add(s standing, latest wire.Latest, names ...string) {
 	for _, name := range names {
-		folder, locked := disk.NewMem(), w.locked
+		folder, lock := disk.NewMem(), &ballot.Prepared{Ballot: proof.Ballot{Term: 1}}
+		lock.Block.Header.Round = w.locked
 		n := w.AddStopped(name, func(env loop.Env) (loop.Handler, error) {
 			if self, _ := env.Roster().Node(name); !self.Role.KeepsRounds() {
 				gate, memory := OpenMemory(env, Disks{}, nil)
@@ -132,7 +134,7 @@ func (w *world) add(s standing, latest wire.Latest, names ...string) {
 				Folder:      folder,
 				MayBeNew:    w.mayBeNew,
 				Copied:      s == copied,
-				Locked:      locked,
+				Lock:        lock,
 				QuorumStart: func() bool { return slices.Contains(w.approving, name) },
 				Wakings:     func() uint64 { return w.wakings[name] },
 				OpenBucket:  func(string) (bucket.Bucket, error) { return w.archive, nil },

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -22,6 +23,8 @@ func init() {
 type Request struct {
 	Nonce uint64 // differs at each start, so that an old answer does not count
 	Round uint64 // the asker's newest
+	// HasLock is the rank of the lock that this node has already sent it.
+	HasLock ballot.Rank `cbor:",omitzero"`
 }
 
 // Answer answers a Request. With no Nonce, it shows a certifier a round that it did not ask for.
@@ -44,6 +47,8 @@ type Answer struct {
 	MayBeNew bool `cbor:",omitempty"`
 	// Locked is the round that a certifier had locked when its process started.
 	Locked uint64 `cbor:",omitempty"`
+	// Lock is a certifier's present lock, for another certifier that may lack it.
+	Lock *ballot.Prepared `cbor:",omitempty"`
 	// Running says that it has come through its own wait.
 	Running bool `cbor:",omitempty"`
 	// InDoubt says that a certifier has too few intact seats, and asks for its operator's word in their place.
@@ -77,6 +82,8 @@ type poll struct {
 	answers map[string]answered
 	// shown holds the verified rounds of the answers, the archive's and a stranger's.
 	shown map[string]wire.Latest
+	// locks holds the last lock that each certifier has sent, unverified.
+	locks map[string]*ballot.Prepared
 
 	began     time.Duration
 	shortAt   time.Duration // when it last had too few approvals for a quorum start
@@ -94,6 +101,7 @@ func newPoll(env loop.Env, role roster.Role, own wire.Latest) *poll {
 	return &poll{
 		env: env, role: role, own: own, nonce: env.Rand().Uint64() | 1, began: env.Elapsed(), shortAt: env.Elapsed(),
 		owing: map[string]bool{}, answers: map[string]answered{}, shown: map[string]wire.Latest{},
+		locks: map[string]*ballot.Prepared{},
 	}
 }
 
@@ -113,7 +121,6 @@ func (p *poll) answerOf(peer roster.Node) *Answer {
 // ask asks those whose answer it lacks. It keeps asking those whose state matters, and may change: the
 // certifiers, the candidates and, for a certifier whose network may be new, the replicas that read the archive.
 func (p *poll) ask() {
-	request := &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round}
 	unheard := map[string]bool{}
 	for _, u := range p.unheard() {
 		unheard[u.name] = true
@@ -125,7 +132,7 @@ func (p *poll) ask() {
 			slices.ContainsFunc(candidates, func(n roster.Node) bool { return n.Name == peer.Name })
 		if mayChange || unheard[peer.Name] {
 			p.owing[peer.Name] = true
-			p.env.Send(peer.Name, request)
+			p.env.Send(peer.Name, &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round, HasLock: p.locks[peer.Name].Rank()})
 		}
 	}
 }
@@ -136,6 +143,9 @@ func (p *poll) take(from roster.Node, m *Answer) {
 	}
 	delete(p.owing, from.Name)
 	p.answers[from.Name] = answered{m, from.Key}
+	if m.Lock != nil && from.Role == roster.Certifier {
+		p.locks[from.Name] = m.Lock
+	}
 	p.heardFive = p.heardFive || p.certifiersHeard() >= proof.Quorum
 	round := m.Latest.Round
 	if before, ok := p.shown[from.Name]; !ok || before.Round.Header != round.Header || before.Round.Thin() && !round.Thin() {

@@ -99,7 +99,7 @@ func (n *network) boot(env loop.Env, role roster.Role, folder disk.FS) (loop.Han
 		gate, _ := OpenMemory(env, Disks{}, func(round chain.Round) (wire.Latest, bool) { return verified(env, wire.Latest{Round: round}) })
 		return gate, nil
 	case roster.Certifier:
-		cfg.Locked, cfg.QuorumStart = certifier.StoredLock(env), func() bool { return n.quorumStart }
+		cfg.Lock, cfg.QuorumStart = certifier.StoredLock(env), func() bool { return n.quorumStart }
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
 		cfg.Copied, cfg.Proven = n.copied[env.Name], func() { delete(n.copied, env.Name) }
 		cfg.Start = func(s certifier.Standing) (Logic, error) {

@@ -193,6 +193,7 @@ func (g *Gate) startIfFree() {
 	p := g.poll
 	g.poll = nil
 	g.learnNewest(p)
+	g.adoptLocks(p)
 	g.awaitLeaders(p)
 }
 
