@@ -203,19 +203,24 @@ func (f *findings) usurper(name string) (roster.Node, bool) {
 	return roster.Node{}, false
 }
 
+// isOusted reports whether a roster that is in force has no place for one of the operator's nodes,
+// which has then stopped. A thief can drop a gateway or a checker with no entry to show for it.
+func (f *findings) isOusted(n roster.Node) bool {
+	return f.certifiers.agree(func(held *roster.Roster) bool { return !held.ListsInstance(n.Name, n.Key, n.Instance) })
+}
+
 // awaited says what the new key's first roster must wait for, if anything. excused
 // picks the nodes that it can do without, though they run and still obey the old key. Those that a stranger
 // has stopped are awaited while it is patient. Their folders may be lost, and no stranger goes that is needed.
 func (f *findings) awaited(patient bool, excused func(roster.Node) bool) string {
 	var deaf, ousted []string
 	for _, n := range f.own.Servers() {
-		usurper, usurped := f.usurper(n.Name)
 		switch {
 		case f.answered[n.Name]:
 		case !f.down[n.Name] && excused(n):
 		case !f.down[n.Name]:
 			deaf = append(deaf, n.Name)
-		case usurped && (n.Role != roster.Certifier || usurper.Key.Equal(n.Key)) && patient:
+		case patient && f.isOusted(n):
 			ousted = append(ousted, n.Name)
 		}
 	}
