@@ -39,10 +39,11 @@ func TestAShardIsRecoveredFromTheFurthestCutThatItsLeaderCanSign(t *testing.T) {
 			}
 			// The seats may prove the spend of that round. Then it is the next one that fails, unlogged.
 			var logged []int
-			for source := 100; ; source++ {
-				if source > 120 {
+			for n := 100; ; n++ {
+				if n > 120 {
 					t.Fatal("the shard goes on after a false cut")
 				}
+				source := u.spread(n)
 				spend := u.start("spend NET --key owner --source %s --payload %s --timeout 5s", hash(source), hash(1))
 				failed := spend.wait() != 0
 				if !strings.Contains(spend.Stdout.String(), "this request logged nothing") {

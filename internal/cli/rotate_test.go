@@ -166,10 +166,7 @@ func TestRotationTakesBackShardsThatOnlyAThiefHolds(t *testing.T) {
 		strangers = append(strangers, u.asThief("split --shard 0 --replicas 1", "aggregator-1-0"))
 		u.asThief("gateway add", "gateway-2")
 		u.run(0, "gateway remove --dir thief --node gateway-1")
-		rounds := map[int]any{}
-		for source := range 8 {
-			rounds[source] = u.spend(0, source, 1, "")["round"]
-		}
+		wantKept := u.spendSome(0)
 		// The operator's folder takes the thief's roster, but not for its own.
 		u.run(0, "roster publish --dir net")
 
@@ -181,9 +178,7 @@ func TestRotationTakesBackShardsThatOnlyAThiefHolds(t *testing.T) {
 		}
 		u.wantReclaimed("net")
 		u.wantListed(u.load("net/operator").Network.Gateways[:2]...)
-		for source, round := range rounds {
-			u.want(u.spend(3, source, 2, ""), "round", round, "payload", hash(1))
-		}
+		wantKept()
 		u.want(u.run(0, "gateway add --dir net"), "name", "gateway-3")
 		u.want(u.run(0, "bench NET --rate 50 --duration 1s"), "wrong", 0, "unknown", 0, "refused", 0)
 	})
@@ -195,10 +190,7 @@ func TestAShardThatAThiefWithholdsComesBackFromTheArchive(t *testing.T) {
 		u.up("--archive " + u.path("archive"))
 		u.steal()
 		stranger := u.asThief("split --shard 0 --replicas 1", "aggregator-1-0")
-		rounds := map[int]any{}
-		for source := range 8 {
-			rounds[source] = u.spend(0, source, 1, "")["round"]
-		}
+		wantKept := u.spendSome(0)
 		u.awaitArchive("current")
 		stranger.Signal(syscall.SIGKILL)
 
@@ -210,9 +202,7 @@ func TestAShardThatAThiefWithholdsComesBackFromTheArchive(t *testing.T) {
 		u.want(u.run(0, "operator rotate --dir net --force"), "missing", []string{})
 		u.run(0, "recover --dir net --shard 1")
 		u.wantReclaimed("net")
-		for source, round := range rounds {
-			u.want(u.spend(3, source, 2, ""), "round", round)
-		}
+		wantKept()
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
 )
 
 func (u *user) copyFile(from, to string) {
@@ -21,10 +22,25 @@ func (u *user) copyFile(from, to string) {
 	u.check(config.WriteFile(u.path(to), data, 0o644))
 }
 
-// spendSome binds eight states, and returns a check that they are still bound as they were.
+// spread returns a source whose state lies in the eighth of the tree that n%8 numbers, whatever
+// the owner's key is. Each n below 1000 gives another.
+func (u *user) spread(n int) (source int) {
+	key, err := config.ReadKey(u.path("owner"))
+	u.check(err)
+	for source = n; ; source += 1000 {
+		var h proof.Hash
+		u.check(h.UnmarshalText([]byte(hash(source))))
+		if int(proof.StateID(config.PublicKey(key), h)[0])/32 == n%8 {
+			return source
+		}
+	}
+}
+
+// spendSome binds a state in each eighth of the tree, and returns a check that they are still bound as they were.
 func (u *user) spendSome(first int) (wantKept func()) {
 	rounds := map[int]any{}
-	for source := first; source < first+8; source++ {
+	for n := range 8 {
+		source := u.spread(first + n)
 		rounds[source] = u.spend(0, source, 1, "")["round"]
 	}
 	return func() {
