@@ -102,9 +102,15 @@ func (u *user) leasePorts(line string) string {
 	if !makes || simhost.Active() || strings.Contains(line, "--base-port") || config.Exists(u.path("net/network.json")) {
 		return ""
 	}
+	return fmt.Sprint(" --base-port ", u.freePorts())
+}
+
+// freePorts claims a run of ports until the test ends.
+func (u *user) freePorts() int {
 	base, err := setup.FreePorts(60)
 	u.check(err)
-	return fmt.Sprint(" --base-port ", base)
+	u.Cleanup(func() { setup.ReleasePorts(base) })
+	return base
 }
 
 func (p *process) wait() int {

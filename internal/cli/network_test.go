@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
-	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/ops/supervisor"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/evidence"
@@ -112,8 +111,7 @@ func TestUpLooksAfterItsChildren(t *testing.T) {
 
 func TestUpFailsIfItsPortsAreTaken(t *testing.T) {
 	u := newUser(t)
-	base, err := setup.FreePorts(30)
-	u.check(err)
+	base := u.freePorts()
 	u.up(fmt.Sprint("--base-port ", base))
 	u.run(1, "up --dir other --base-port %d", base)
 }
@@ -122,8 +120,7 @@ func TestUpFailsIfItsPortsAreTaken(t *testing.T) {
 func TestHostsWithTLSTokensAndAnImport(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		u := newUser(t)
-		base, err := setup.FreePorts(50)
-		u.check(err)
+		base := u.freePorts()
 		u.check(os.WriteFile(u.path("hosts"), []byte("localhost\n127.0.0.1\n"), 0o644))
 		u.check(os.WriteFile(u.path("spent.csv"), fmt.Appendf(nil, "state_id,payload\n%s,%s\n", olderID(1), hash(2)), 0o644))
 		u.want(u.run(0, "init --dir net --hosts hosts --archive none --import spent.csv --trust-state-ids --expect-states 1 --expect-spend %s --shards 2 --gateways 2 --round 200ms --base-port %d", olderSpend(1), base), "leaves", 1)

@@ -48,6 +48,13 @@ func FreePorts(count int) (int, error) {
 	return 0, errors.New("found no run of free ports: choose one with --base-port")
 }
 
+// ReleasePorts gives up the claim on a run that FreePorts returned. There are only 200.
+func ReleasePorts(base int) {
+	if lease, held := leases.LoadAndDelete(base); held {
+		lease.(net.PacketConn).Close()
+	}
+}
+
 // LentPorts returns the range of ports that the system lends to outgoing connections.
 func LentPorts() (low, high int) {
 	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // only Linux has it

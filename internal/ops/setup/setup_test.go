@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -268,7 +267,6 @@ func TestFreePortsAreNotHandedOutTwice(t *testing.T) {
 		given[base] = true
 	}
 	for base := range given {
-		lease, _ := leases.LoadAndDelete(base)
-		lease.(io.Closer).Close()
+		ReleasePorts(base)
 	}
 }
