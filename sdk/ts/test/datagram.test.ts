@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { createSocket } from "node:dgram";
+import { createSocket, type Socket } from "node:dgram";
 import { EventEmitter, on, once } from "node:events";
 import { connect, createServer } from "node:net";
 import { after, before, type TestContext, test } from "node:test";
@@ -98,6 +98,7 @@ async function relay(
   const back = createSocket("udp4");
   const phones = new Map<string, number>();
   front.on("message", (datagram, from) => {
+    if (datagram.length === 0) return; // see opensWith
     phones.set(datagram.toString("hex", 2, 10), from.port);
     if (pass(datagram)) back.send(datagram, port, "127.0.0.1");
   });
@@ -108,6 +109,26 @@ async function relay(
     for (const socket of [tcp, front, back]) socket.close();
   });
   return Object.assign(seen, { url: `http://127.0.0.1:${own}`, front });
+}
+
+/** Stops the client's clock until the result is called, so that a busy machine does not pass for lost datagrams. */
+function holdClock(t: TestContext): () => void {
+  const began = performance.now();
+  const { mock } = t.mock.method(performance, "now", () => began);
+  return () => mock.restore();
+}
+
+/** The kind of a call's first datagram. An empty one goes ahead, as earlier calls' repeats may still be unread. */
+async function opensWith(t: TestContext, { front }: { front: Socket }, call: () => Promise<unknown>): Promise<number> {
+  const arrivals = on(front, "message");
+  const next = async (): Promise<Buffer> => (await arrivals.next()).value[0];
+  front.send("", front.address().port, "127.0.0.1");
+  while ((await next()).length > 0);
+  front.once("message", holdClock(t));
+  await call();
+  const first = await next();
+  await arrivals.return?.();
+  return first.readUInt8(1);
 }
 
 function clientOf(t: TestContext, relays: { url: string }[], options: ClientOptions = {}) {
@@ -124,9 +145,8 @@ test("single calls go by datagram, and a kept key needs no hello", async (t) => 
   assert.match(accepted.outcome, /accepted|certified/);
   assert(accepted.acceptance?.deadline);
   assert.equal((await client.spend(spend)).outcome, "certified");
-  seen.kinds.length = 0;
-  assert.equal((await client.lookup(accepted.stateId)).outcome, "spent");
-  assert.equal(seen.kinds[0], Kind.request);
+  const lookUp = async () => assert.equal((await client.lookup(accepted.stateId)).outcome, "spent");
+  assert.equal(await opensWith(t, seen, lookUp), Kind.request);
   assert.equal(seen.connections, 0);
 });
 
@@ -269,9 +289,8 @@ test("a prepared client's first datagram is its request", async (t) => {
   const client = clientOf(t, [seen]);
   await client.prepare();
   assert(seen.kinds.includes(Kind.key) && !seen.kinds.includes(Kind.request));
-  seen.kinds.length = 0;
-  assert.equal((await client.spend(local.fresh())).outcome, "certified");
-  assert.equal(seen.kinds[0], Kind.request);
+  const spend = async () => assert.equal((await client.spend(local.fresh())).outcome, "certified");
+  assert.equal(await opensWith(t, seen, spend), Kind.request);
 });
 
 test("a call that is cancelled while it looks up a name leaves the kept key", async (t) => {
@@ -286,17 +305,20 @@ test("a call that is cancelled while it looks up a name leaves the kept key", as
   const client = clientOf(t, [seen], { platform, calls: "datagram" });
   const stop = new AbortController();
   const cancelled = client.prepare({ signal: stop.signal });
+  while (!answerFirst) await sleep(0);
   stop.abort();
   await Promise.all([cancelled, client.prepare()]);
   answerFirst?.();
   await sleep(50);
-  seen.kinds.length = 0;
-  await client.lookup(hashOf("nobody's"));
-  assert.equal(seen.kinds[0], Kind.request);
+  assert.equal(await opensWith(t, seen, () => client.lookup(hashOf("nobody's"))), Kind.request);
 });
 
 test("calls made together all go by datagram", async (t) => {
-  const seen = await relay(t, 0);
+  const [release, answered] = [holdClock(t), new Set<string>()];
+  const seen = await relay(t, 0, (kind, _, datagram) => {
+    if (kind === Kind.answer && answered.add(datagram.toString("hex", 2, 10)).size === 20) release();
+    return true;
+  });
   const client = clientOf(t, [seen]);
   const results = await Promise.all(Array.from({ length: 20 }, () => client.spend(local.fresh())));
   assert(results.every(({ outcome }) => outcome === "certified") && seen.connections === 0);
