@@ -323,3 +323,60 @@ func TestAClientThatComesBackGetsACarriedProof(t *testing.T) {
 		})
 	}
 }
+
+// Another shard's answer has shown the gateway a round whose cut it lacks, so the seats cannot be asked to carry a proof that far.
+func TestACarriedProofIsNoOlderThanTheGatewaysNewestRound(t *testing.T) {
+	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+		spend := n.SpendIn(128, 255, "voucher")
+		id := spend.StateID()
+		term.send(spendRequest(1, spend))
+		term.after(moment, outcomes{1: accepted})
+		n.Certify()
+		term.after(time.Second/2, outcomes{1: certified})
+		sendAbsence(n, id)
+		loseShardOne(n, id, false)
+		time.Sleep(2 * time.Second)
+		n.Do(func() {
+			carry := n.Lose
+			n.Lose = func(from, to string, m any) bool {
+				carry(from, to, m)
+				_, announced := m.(*wire.Certified)
+				_, fetched := m.(*wire.Latest)
+				return announced || fetched
+			}
+		})
+		n.Certify()
+		term.send(lookupRequest(2, proof.Hash{1}))
+		term.after(soon, outcomes{2: proved})
+		term.send(lookupRequest(3, id))
+		term.after(soon, nil)
+		loseShardOne(n, id, false)
+		n.Certify()
+		term.after(soon, outcomes{3: proved})
+	})
+}
+
+// A replica reports round 0 until it has loaded its tree.
+func TestAReplicaThatRestartsAndStandsStillKeepsNoClientWaiting(t *testing.T) {
+	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+		term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
+		term.after(moment, outcomes{1: accepted})
+		n.Elect(0, -1)
+		var loaded uint64
+		n.Do(func() {
+			n.Shards[0].Stalled = true
+			n.Lose = func(from, to string, m any) bool {
+				if status, ok := m.(*wire.Status); ok && strings.HasPrefix(from, "aggregator-0-") {
+					status.Round = loaded
+				}
+				return tellToAskAgain(from, to, m)
+			}
+		})
+		for range 9 {
+			n.CertifyAfter(time.Second)
+		}
+		n.Do(func() { loaded = 1 })
+		n.CertifyAfter(moment)
+		term.after(time.Second/2, outcomes{1: expired})
+	})
+}

@@ -89,3 +89,16 @@ func TestNoUnspentWhileThreeSeatsCannotNameTheirMarks(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplicaThatLacksTheLogSaysUnspentOnceItsLastDeadlineHasPassed(t *testing.T) {
+	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+		log := &markedLog{marks: [...]uint64{7, 7, 7, 7, 7, 7, 7}, lastDue: 3, read: 6}
+		n.Do(func() { n.Lose = log.lose })
+		n.Certify()
+		term.send(lookupWith(1, proof.Hash{1}, proof.NewNonce()))
+		term.after(6*time.Second, outcomes{1: refused})
+		n.Certify()
+		term.send(lookupWith(2, proof.Hash{1}, proof.NewNonce()))
+		term.after(soon, outcomes{2: proved})
+	})
+}

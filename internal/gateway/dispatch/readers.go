@@ -70,7 +70,7 @@ func (d *Dispatcher) followReaders(rt *route, replicas []netview.Report) {
 		known := slices.IndexFunc(before, func(r *reader) bool { return r.Node.Name == report.Node.Name && r.Breaks == report.Breaks })
 		if known >= 0 {
 			rt.readers[i] = before[known]
-			if report.Round > before[known].Round {
+			if last := before[known].Round; last > 0 && report.Round > last { // it reports 0 until its tree is loaded
 				rt.advancedAt = d.now
 			}
 			before = slices.Delete(before, known, known+1)
