@@ -246,7 +246,7 @@ func (l *link) queue(p *slot, wireTag uint64) (nonce proof.Nonce) {
 	}
 	r := &l.request
 	r.Tag, r.Spend, r.StateId, r.MinRound, r.Nonce = wireTag, p.spend.Append(r.Spend[:0]), nil, 0, nil
-	r.HeldRound, r.FirstSend = 0, p.IsFirstSend()
+	r.HeldRound = 0
 	if held := l.stream.client.toName(); held != l.named {
 		r.HeldRound, l.named = held, held
 	}

@@ -8,7 +8,8 @@ import (
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 )
 
-func TestABusyGatewayAsksNoShardAboutAFirstSend(t *testing.T) {
+// A wallet that was restarted or restored takes its retry for a first send.
+func TestABusyGatewayFindsAnAcceptedSpendThatIsCalledAFirstSend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := gatewaytest.New(t, 1, 2)
 		g, spend := n.Start(0, gateway.Config{}), n.Spend("taken", "bob")
@@ -18,7 +19,7 @@ func TestABusyGatewayAsksNoShardAboutAFirstSend(t *testing.T) {
 
 		first := spendRequest(2, spend)
 		first.FirstSend = true
-		term.send(first, spendRequest(3, spend))
-		term.after(moment, outcomes{2: refused, 3: accepted})
+		term.send(first)
+		term.after(moment, outcomes{2: accepted})
 	})
 }

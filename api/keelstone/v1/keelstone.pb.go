@@ -977,8 +977,7 @@ type StreamRequest struct {
 	Nonce []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// As in SpendRequest. A stream remembers it, so only a later round need be named again.
 	HeldRound uint64 `protobuf:"varint,6,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
-	// The client knows of no earlier send that may have got this state's spend accepted. A gateway
-	// with no room then refuses it at once, without asking a shard.
+	// Has no effect.
 	FirstSend     bool `protobuf:"varint,7,opt,name=first_send,json=firstSend,proto3" json:"first_send,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -198,12 +198,6 @@ func (r *Request) isUrgent() bool {
 	return r.deadline != 0 || r.confirming || r.MinRound != 0 && !r.ask.Lookup
 }
 
-// IsFirstSend is for the action Send. It reports whether this is a spend of a state for which no other
-// send may have been accepted. A busy gateway need not look for one, just as the client could have held it back.
-func (r *Request) IsFirstSend() bool {
-	return !r.looksUp() && !r.isUrgent() && !r.unsettled && !r.maybeLogged && len(r.tries) == 1
-}
-
 // askSilentAgain waits for each gateway that has the request and has not answered.
 // One that was only slow then refuses too, and the spend need not be unknown.
 func (r *Request) askSilentAgain(now Time) {

@@ -16,7 +16,6 @@ import (
 // a follower is asked whether it knows the state. That takes 14 bytes, and no proof, signature
 // check or disk read. A replica says yes only a few times for each spend and caller (package passes), so
 // this is no way round admission. journal/accepted-questions.md has the alternatives.
-// None is made for a spend that its client calls a first send, which most in a surge are.
 
 // inquiryWait is how long a refusal waits for that answer. After half of it, a second replica is asked.
 // A flooded gateway is slow to hear its own answers, so while any are coming in, it waits up to resendAfter.
@@ -47,8 +46,7 @@ func (d *Dispatcher) shed(r *request, why *pb.Failure) {
 	if why == Overloaded {
 		d.noteShortage()
 	}
-	alone := r.after == r.slot // one that has joined it may be a retry
-	if r.standing != unasked || r.FirstSend && alone || len(rt.readers) == 0 {
+	if r.standing != unasked || len(rt.readers) == 0 {
 		d.finish(r, Refused(why), d.timing.BriefHold)
 		return
 	}

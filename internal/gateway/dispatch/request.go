@@ -20,7 +20,6 @@ type Order struct {
 	Nonce     proof.Nonce // of a lookup that wants its confirmation
 	AtOnce    bool        // a lookup does not wait for the proof of a pending spend
 	Prompt    bool        // a spend's client waits only for its acceptance, so it waits for no beat
-	FirstSend bool        // a spend's client knows of no earlier send that may have been accepted
 	ClientTag uint64      // comes back with each reply
 	Born      Instant
 	// The intake sets the rest.

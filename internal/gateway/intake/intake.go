@@ -117,7 +117,7 @@ func (in *Intake) Offer(from *access.Caller, unsent time.Duration, o *dispatch.O
 		in.passes.Grant(passes.KeyOf(&o.ID))
 	}
 	in.mu.Unlock()
-	if why != nil && (o.FirstSend || in.outOfMemory.Load() || from.Account.Hostile()) {
+	if why != nil && (in.outOfMemory.Load() || from.Account.Hostile()) {
 		return false, why
 	}
 	in.dispatchers.of(o, why == nil).submit(o, to, why)

@@ -18,7 +18,7 @@ func ParseOrder(r *pb.StreamRequest, o *dispatch.Order) *pb.Failure {
 	switch {
 	case !o.Lookup:
 		o.Spend, err = proof.ParseSignedSpend(r.Spend)
-		o.ID, o.FirstSend = o.Spend.StateID(), r.FirstSend
+		o.ID = o.Spend.StateID()
 	case len(r.StateId) != proof.HashSize || len(r.Spend) > 0:
 		err = errors.New("a lookup needs a state_id of 32 bytes, and no spend")
 	case len(r.Nonce) > 0 && len(r.Nonce) != proof.NonceSize:

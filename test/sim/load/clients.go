@@ -90,7 +90,6 @@ func (q *request) act() {
 			q.machine.Step(r.Elapsed(), &requests.Event{Kind: requests.Ready, Try: a.Try, RoundTrip: 2 * toGateway})
 		case requests.Send:
 			t, order := q.tries[a.Try], q.order
-			order.FirstSend = q.machine.IsFirstSend()
 			r.After(toGateway, func() { t.gateway.receive(order, t) })
 		case requests.Close:
 			delete(q.tries, a.Try)

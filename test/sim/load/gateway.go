@@ -121,7 +121,7 @@ func (g *gateway) receive(o dispatch.Order, from *try) {
 		o.Born = g.Elapsed()
 		verdict := g.admit(&o, from.client)
 		why := intake.Refusals[verdict]
-		if why != nil && (o.FirstSend || g.outOfMemory || from.client.account.Hostile()) {
+		if why != nil && (g.outOfMemory || from.client.account.Hostile()) {
 			g.write(dispatch.Refused(why), from, func() {})
 			return
 		}

@@ -525,8 +525,7 @@ export type StreamRequest = Message<"keelstone.v1.StreamRequest"> & {
   heldRound: bigint;
 
   /**
-   * The client knows of no earlier send that may have got this state's spend accepted. A gateway
-   * with no room then refuses it at once, without asking a shard.
+   * Has no effect.
    *
    * @generated from field: bool first_send = 7;
    */
