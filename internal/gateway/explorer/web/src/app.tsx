@@ -21,7 +21,7 @@ export function App({ client }: { client: Client }) {
         <dl class={`figures ${outdated}`}>
           <Figures live={live} condition={condition} />
         </dl>
-        <Checker client={client} />
+        <Checker client={client} paused={condition === "paused"} />
         <div class={`pair ${outdated}`}>
           <RateChart live={live} />
           <WaitChart live={live} />

@@ -2,14 +2,17 @@
 // address bar hold its question.
 
 import type { Client } from "@keelstone/sdk";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useDrop } from "./drops.js";
 import { answer, linkTo, NOTHING, type Question, readLink, readProofs, type Verdict } from "./question.js";
 import { Verdicts } from "./verdicts.js";
 
-export function Checker({ client }: { client: Client }) {
+export function Checker({ client, paused }: { client: Client; paused: boolean }) {
   const [fields, setFields] = useState(NOTHING);
   const [verdicts, setVerdicts] = useState<readonly Verdict[] | "waiting">([]);
   const newest = useRef(0);
+  const pausedNow = useRef(paused);
+  pausedNow.current = paused;
   const card = useRef<HTMLElement>(null);
 
   /** Sets the fields, and takes down any answer, also one that is still on its way. */
@@ -25,7 +28,8 @@ export function Checker({ client }: { client: Client }) {
     const got = await coming;
     if (asked === newest.current) setVerdicts(got);
   };
-  const ask = (question: Question) => void show(question, Promise.all([answer(client, question)]));
+  const ask = (question: Question) =>
+    void show(question, Promise.all([answer(client, question, () => pausedNow.current)]));
 
   const edit = (next: Partial<Question>) => {
     setLink("");
@@ -36,16 +40,17 @@ export function Checker({ client }: { client: Client }) {
     setLink(linkTo(part));
     ask({ ...NOTHING, ...part });
   };
-  const open = (list: FileList | null | undefined) => {
-    if (!list?.length) return;
+  const open = (files: File[]) => {
+    if (!files.length) return;
     setLink("");
-    void show({ ...NOTHING, state: fields.state }, readProofs(client, [...list]));
+    void show({ ...NOTHING, state: fields.state }, readProofs(client, files));
     card.current?.scrollIntoView({ block: "nearest" });
   };
   const follow = () => (location.hash ? ask(readLink(location.hash)) : clear(NOTHING));
 
+  // Before the form is painted and before any early drop is taken, as it clears both.
+  useLayoutEffect(follow, []);
   const dragging = useDrop(open);
-  useEffect(follow, []);
   useEffect(() => {
     card.current?.querySelector("#verdict .banner")?.scrollIntoView({ block: "nearest" });
   }, [verdicts]);
@@ -71,7 +76,7 @@ export function Checker({ client }: { client: Client }) {
             type="file"
             multiple
             onChange={({ currentTarget: input }) => {
-              open(input.files);
+              open([...(input.files ?? [])]);
               input.value = ""; // so that the same file can be chosen again
             }}
           />
@@ -117,26 +122,9 @@ function setLink(hash: string): void {
 function useWindowEvent<K extends keyof WindowEventMap>(type: K, handler: (event: WindowEventMap[K]) => void): void {
   const newest = useRef(handler);
   newest.current = handler;
-  useEffect(() => {
+  useLayoutEffect(() => {
     const listener = (event: WindowEventMap[K]) => newest.current(event);
     addEventListener(type, listener);
     return () => removeEventListener(type, listener);
   }, [type]);
-}
-
-/** Takes the files that are dropped anywhere on the page, and returns whether any is being dragged. */
-function useDrop(take: (files: FileList | undefined) => void): boolean {
-  const [dragging, setDragging] = useState(false);
-  const claim = (event: DragEvent) => {
-    const hasFile = event.dataTransfer?.types.includes("Files") ?? false;
-    if (hasFile) event.preventDefault();
-    return hasFile;
-  };
-  useWindowEvent("dragover", (event) => setDragging(claim(event)));
-  useWindowEvent("dragleave", () => setDragging(false));
-  useWindowEvent("drop", (event) => {
-    setDragging(false);
-    if (claim(event)) take(event.dataTransfer?.files);
-  });
-  return dragging;
 }

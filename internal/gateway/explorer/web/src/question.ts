@@ -59,17 +59,21 @@ function decode(text: string): string {
   }
 }
 
-export function answer(client: Client, { state, round, other }: Question): Promise<Verdict> {
-  return round || other ? openRounds(client, [round, other]) : lookUp(client, state);
+export function answer(client: Client, { state, round, other }: Question, paused: () => boolean): Promise<Verdict> {
+  return round || other ? openRounds(client, [round, other]) : lookUp(client, state, paused);
 }
 
-async function lookUp(client: Client, text: string): Promise<Verdict> {
+async function lookUp(client: Client, text: string, paused: () => boolean): Promise<Verdict> {
   try {
     // The page shows an answer's age, so it takes an old one while rounds are paused.
     const options = { timeoutMs: TIMEOUT_MS, maxAgeMs: Number.POSITIVE_INFINITY };
     return { kind: "found", finding: await client.lookup(parseHash(text.trim(), "a state ID"), options) };
   } catch (error) {
-    return failure(error instanceof InvalidError ? "That is not a state ID" : "The gateway gave no proof", error);
+    if (error instanceof InvalidError) return failure("That is not a state ID", error);
+    if (!paused() || error instanceof BadAnswerError || error instanceof ForkError)
+      return failure("The gateway gave no proof", error);
+    const detail = "That says nothing of whether it is spent. Ask again once rounds have resumed.";
+    return { kind: "failed", title: "This state has no proof while rounds are paused", detail };
   }
 }
 

@@ -196,6 +196,21 @@ test("every dropped file is checked", async () => {
   await shows("#verdict", "None of the 21 files was checked");
 });
 
+test("a file is checked though it is dropped while the page loads, or before the form is painted", async () => {
+  const dropping = `() => {
+    const dataTransfer = new DataTransfer();
+    dataTransfer.items.add(new File(["{}"], "early.json"));
+    document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
+  }`;
+  const whenShown = `void new MutationObserver((_, observer) => (observer.disconnect(), (${dropping})()))
+    .observe(document.getElementById("app"), { childList: true })`;
+  for (const script of [`(${dropping})()`, whenShown]) {
+    await page.route("**/network.json", (route) => page.evaluate(script).then(() => route.continue()), { times: 1 });
+    await page.goto(origin);
+    await shows("#verdict", "early.json");
+  }
+});
+
 test("a file about another state says so, and leaves the typed ID", async () => {
   await page.getByLabel("State ID").fill(hashOf("mine"));
   await drop("theirs.json", file);
@@ -461,6 +476,18 @@ test("it shows paused rounds, and their return", async () => {
     samples.filter((sample) => sample.spends > 0),
     [],
   );
+});
+
+test("with five certifiers down it says that rounds are paused, and does not blame the gateway", async () => {
+  const down = ["certifier-0", "certifier-3", "certifier-4"]; // two are down already
+  for (const node of down) await local.signal(node, "SIGKILL");
+  await shows("#condition", "Paused");
+  await shows(".banner", "hears from 2 of 7");
+  await paste("7".repeat(64));
+  await shows("#verdict", "has no proof while rounds are paused");
+  await look("five-down");
+  for (const node of down) local.restart(node);
+  await shows("#condition", "Live");
 });
 
 test("without its gateway it says so, checks files still, and comes back", async () => {
