@@ -285,6 +285,29 @@ func TestEachRequestForASpendGetsItsCarriedProof(t *testing.T) {
 	})
 }
 
+// A leader that is up and stuck answers each repeat of a spend with its old proof. The seats are asked only once.
+func TestALeadersRepeatedProofDoesNotDisplaceACarriedOne(t *testing.T) {
+	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+		spend := n.SpendIn(128, 255, "voucher")
+		id := spend.StateID()
+		old := wire.AppendStateProof(nil, id, n.Prove(id))
+		sendAbsence(n, id)
+		term.send(spendRequest(1, spend))
+		term.after(moment, outcomes{1: accepted})
+		loseShardOne(n, proof.Hash{}, false) // no seat answers for id by itself
+		for range 10 {
+			term.after(time.Second/2, nil)
+			n.Certify()
+		}
+		term.after(moment, nil)
+		var round uint64
+		n.Do(func() { round = n.Chain.Latest().Header.Round })
+		n.Arrive("certifier-1", "gateway-0", &wire.Carried{Round: round, Data: wire.AppendStateProof(nil, id, n.Prove(id))})
+		n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Bulk: wire.Bulk{Data: old}})
+		term.after(moment, outcomes{1: certified})
+	})
+}
+
 // Its first request has ended by the time that it comes back, before the deadline or after.
 func TestAClientThatComesBackGetsACarriedProof(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -30,13 +30,22 @@ type absences struct {
 }
 
 type absence struct {
-	proof   []byte
+	proof   []byte         // the leader's, until a seat has carried it
 	cameIn  uint64         // the newest round when the leader sent it
 	askedIn uint64         // the last round to which the seats were asked to carry it
-	carried *netview.Round // in which it has been verified, if a seat has carried it
+	carried *netview.Round // in which outcome has been verified, if a seat has sent one
+	outcome []byte
 }
 
-func (a absence) size() int { return len(a.proof) + 128 }
+func (a absence) size() int { return len(a.proof) + len(a.outcome) + 128 }
+
+// latest returns the proof that came last.
+func (a absence) latest() []byte {
+	if a.proof == nil {
+		return a.outcome
+	}
+	return a.proof
+}
 
 type absenceSet struct {
 	byID  map[proof.Hash]absence
@@ -66,11 +75,15 @@ func (as *absences) find(id proof.Hash) (a absence, found bool) {
 	return a, found
 }
 
+// put keeps what the seats have carried: a leader sends a proof for each repeat of a spend, and a request asks them only once.
 func (as *absences) put(id proof.Hash, a absence) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
-	as.awaited.remove(id)
-	as.spare.remove(id)
+	for _, s := range as.sets() {
+		if old, found := s.remove(id); found {
+			a.carried, a.outcome = old.carried, old.outcome
+		}
+	}
 	room := maxAbsenceBytes - as.awaited.bytes - a.size()
 	if room < 0 {
 		return
@@ -134,7 +147,7 @@ func (v *View) takeCarried(m *wire.Carried) {
 			continue
 		}
 		if _, err := evidence.State(id, stateProof, proof.Freshness{MaxAge: proof.AnyAge}); err == nil {
-			v.absences.update(id, func(a *absence) { a.proof, a.carried = slices.Clone(stateProof), evidence })
+			v.absences.update(id, func(a *absence) { a.proof, a.outcome, a.carried = nil, slices.Clone(stateProof), evidence })
 		}
 	}
 }
@@ -146,7 +159,7 @@ func (d *Dispatcher) carry(r *request, rt *route) (ended bool) {
 	switch {
 	case !found:
 	case a.carried != nil && a.carried.Round() >= r.decidedIn:
-		d.takeProbeAnswer(r, wire.Answer{Kind: wire.Proof, Body: a.proof}, a.carried)
+		d.takeProbeAnswer(r, wire.Answer{Kind: wire.Proof, Body: a.outcome}, a.carried)
 		if d.table.sinks[r.slot] == nil {
 			return true
 		}
@@ -174,7 +187,7 @@ func (d *Dispatcher) carryForLookup(r *request, rt *route) bool {
 		r.carriedAt, r.MinRound = d.now, max(r.MinRound, d.tip.Newest.Round())
 	}
 	if a.carried != nil && a.carried.Round() >= r.MinRound {
-		proved := Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: a.carried, Proof: a.proof}
+		proved := Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: a.carried, Proof: a.outcome}
 		proved.Pending = r.state == polling && !showsSpent(r.ID, proved)
 		d.finishLookup(r, proved)
 		return true
@@ -191,7 +204,7 @@ func (d *Dispatcher) askSeats(id proof.Hash, a absence, rt *route) {
 		return
 	}
 	d.view.absences.update(id, func(a *absence) { a.askedIn = round })
-	rt.toCarry = wire.AppendStateProof(rt.toCarry, id, a.proof)
+	rt.toCarry = wire.AppendStateProof(rt.toCarry, id, a.latest())
 	if len(rt.toCarry) >= wire.MaxCarryBytes {
 		d.flushCarry(rt)
 	}
