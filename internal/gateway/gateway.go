@@ -269,7 +269,7 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 		}
 		if tick%int(time.Second/reads.StatusEvery) == 0 {
 			g.reloadFiles()
-			g.streams.Sweep(g.wasUnfit.Load())
+			g.streams.Sweep(g.stillUnfit)
 			g.saveHandovers()
 		}
 	}

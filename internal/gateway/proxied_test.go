@@ -58,6 +58,28 @@ func TestACutOffGatewaySendsAProxyAway(t *testing.T) {
 	}
 }
 
+// The gateway's first tick finds that it has heard nobody, and is held up before it sweeps the streams.
+func TestAStreamIsNotEndedForHowThingsStoodBeforeItOpened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, opened := gatewaytest.New(t, 1, 2), make(chan struct{})
+		n.Sending = func(m any) {
+			if _, isStatus := m.(*wire.Status); isStatus {
+				<-opened
+			}
+		}
+		lose[wire.Status](n)
+		n.Start(0, gateway.Config{TrustedProxies: everyAddress})
+		heal(n)
+		synctest.Wait()
+		term := openTerminal(t, n, "")
+		synctest.Wait()
+		close(opened)
+		synctest.Wait()
+		term.send(lookupRequest(1, proof.Hash{1}))
+		term.after(moment, outcomes{1: proved})
+	})
+}
+
 // Each of its health checks is a handshake, and failing those would take a serving gateway out.
 func TestABusyGatewayStillShakesHandsWithAProxy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -80,13 +80,16 @@ var needShards = []string{
 // any reply to a POST for an answer, and favours the gateway that gives it soonest.
 func (g *Gateway) sendProxiesAway(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if g.wasUnfit.Load() && conns.FromContext(r.Context()).Proxied() && slices.Contains(needShards, r.URL.Path) && g.reads.Unfit() != "" {
+		if conns.FromContext(r.Context()).Proxied() && slices.Contains(needShards, r.URL.Path) && g.stillUnfit() {
 			conns.FromContext(r.Context()).Drop()
 			panic(http.ErrAbortHandler)
 		}
 		next.ServeHTTP(w, r)
 	})
 }
+
+// stillUnfit looks again if the last tick found the gateway unfit, as the first tick after a start does.
+func (g *Gateway) stillUnfit() bool { return g.wasUnfit.Load() && g.reads.Unfit() != "" }
 
 // ping is the sign of life for clients that cannot send HTTP/2's own, such as browsers.
 func ping(w http.ResponseWriter, _ *http.Request) {

@@ -27,6 +27,8 @@ type Network struct {
 	Shards []*Shard // the last owns no range until Split
 	// Lose, if set, is asked about every message in either direction.
 	Lose func(from, to string, m any) bool
+	// Sending, if set before any gateway starts, is told what each sends. It may block, to hold the sender there.
+	Sending func(m any)
 
 	t         testing.TB
 	mu        sync.Mutex
@@ -138,6 +140,9 @@ func (n *Network) Start(index int, config gateway.Config) *Gateway {
 		g.inbox <- func() { close(heard) }
 		<-heard
 	}
+	// A simulated clock moves only when every goroutine waits. So the gateway's first periodic work
+	// is done after this, and its later ticks come just before a test's own sleeps end, and never race them.
+	time.Sleep(time.Nanosecond)
 	return g
 }
 
@@ -201,6 +206,9 @@ type sender struct {
 
 func (s sender) Send(to string, m any) {
 	n := s.network
+	if n.Sending != nil {
+		n.Sending(m)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	node, known := n.roster.Node(to)

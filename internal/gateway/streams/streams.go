@@ -85,10 +85,11 @@ func (all *Service) remove(s *session) {
 // Sweep cuts off clients that have stopped reading, and ends outdated streams before they
 // are next used. One sweep a second is cheaper than a deadline on every write.
 // An unfit gateway also ends the streams that came by a proxy, whose clients have no other way to leave.
-func (all *Service) Sweep(unfit bool) {
+// That is asked under the lock, so that no stream is ended for how things stood before it opened.
+func (all *Service) Sweep(isUnfit func() bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	now := clock.Now()
+	now, unfit := clock.Now(), isUnfit()
 	for s := range all.open {
 		if since := clock.Instant(s.writingSince.Load()); since != 0 && now-since > conns.WriteTimeout {
 			cutOffTotal.Inc()
