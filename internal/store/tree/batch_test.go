@@ -25,7 +25,7 @@ func TestABatchServesNoOtherRoundsBucket(t *testing.T) {
 
 func TestFindingThatAStateNeedsAReadAllocatesNothing(t *testing.T) {
 	w := standardWorld(t, 5000)
-	if n := testing.AllocsPerRun(1, func() {
+	if n := allocations(func() {
 		for _, leaf := range w.tip.leaves[:100] {
 			if _, _, _, err := w.tip.snapshot.Prove(nil, leaf.ID, nil); !errors.Is(err, ErrNeedsRead) {
 				t.Errorf("proving an old state from memory: %v", err)

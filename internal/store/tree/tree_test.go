@@ -123,7 +123,7 @@ func TestProvingAllocatesNothing(t *testing.T) {
 	w.advance(ids[:50])
 	w.certify(w.fork(w.tip, ids[50:100]))
 	s, out := w.tip.snapshot, make([]byte, 0, proof.MaxStateProofSize)
-	if n := testing.AllocsPerRun(1, func() {
+	if n := allocations(func() {
 		for i := range ids {
 			s.Peek(ids[i].ID)
 			s.prefetch([]*proof.Hash{&ids[i].ID}, true)
