@@ -86,6 +86,10 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 		// rate is a peak, and fades slowly. It is believed by half, as a step that is about to land does not show yet.
 		// Until a spend has missed a round this may be a sick leader, which would refuse spends and so keep the lead.
 		capacity = max(c.window.attested.at(now), usual/2)
+		if !flooded && c.gauges.bareQuorum(now) {
+			// Any one seat's bad moment then looks just the same. So this guess alone only holds spends to the usual rate.
+			capacity = max(capacity, min(own/(stallWait*round), usual))
+		}
 	}
 	queued := own/capacity - marking.Seconds()
 	toMark := max(marking, c.window.overhead)

@@ -177,3 +177,17 @@ func TestALongQueueBehindLateStepsIsJudgedByWhatIsBeingAttested(t *testing.T) {
 		t.Fatalf("two rounds' work, and %+v", v)
 	}
 }
+
+func TestOnFiveSeatsALateRoundRefusesNothingUntilTwoRoundsOfWorkWait(t *testing.T) {
+	for queued, refuses := range map[int]bool{14_000: false, 20_000: false, 28_000: true} {
+		c := busy()
+		for seat := range 5 {
+			c.gauges.NoteEcho(seat, start, start)
+		}
+		c.Launch(10, start-300*ms)
+		c.Review(Load{Queued: queued, RoundsUsed: 2}, start)
+		if n, _ := c.Admit(0, 5000, 0, start); (n < 5000) != refuses || c.gauges.Flooded(start) != refuses {
+			t.Errorf("with %d queued, %d were let in", queued, n)
+		}
+	}
+}

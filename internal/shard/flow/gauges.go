@@ -104,6 +104,11 @@ func (g *Gauges) Unanswered(now time.Duration) time.Duration {
 	return g.unanswered(proof.Quorum, now)
 }
 
+// bareQuorum reports whether just five seats answer, so that every step waits for the slowest.
+func (g *Gauges) bareQuorum(now time.Duration) bool {
+	return g.unanswered(proof.Quorum+1, now)-g.Unanswered(now) > maxDoubt
+}
+
 func (g *Gauges) unanswered(seats int, now time.Duration) time.Duration {
 	return nth(seats, func(seat int) time.Duration { return max(now-g.seats[seat].answered-PulseEvery, 0) })
 }

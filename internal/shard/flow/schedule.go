@@ -63,10 +63,10 @@ func (c *Controller) NoteLastStep(took time.Duration) {
 // NoteCosigned takes a follower's signature of a step, even if that came too late for its round.
 func (c *Controller) NoteCosigned(asked, now time.Duration) { c.schedule.cosigning.note(asked, now) }
 
-// forgetOutage drops the times of the last steps while five seats cannot be reached. They
-// say nothing of how long the next will take, and would have rounds skipped once the seats are back.
+// forgetOutage drops the times of the last steps during an outage, and until those that it held up have landed.
+// They say nothing of how long the next will take, and would have rounds passed up once it is over.
 func (c *Controller) forgetOutage(now time.Duration) {
-	if c.gauges.Unanswered(now) > c.distance()+maxDoubt {
+	if c.gauges.Unanswered(now) > c.distance()+maxDoubt || c.CatchingUp(now) && now-c.gauges.catchUp.ended < 2*Tick {
 		clear(c.schedule.lastSteps[:])
 	}
 }

@@ -181,6 +181,22 @@ func TestStepsLostWhileTheCommitteeWasAwayCauseNoSkip(t *testing.T) {
 	}
 }
 
+func TestStepsThatAStalledRoundHeldUpFinishNoLaterRoundEarly(t *testing.T) {
+	for stall, want := range map[time.Duration]Move{0: LastStep, 2 * time.Second: Wait} {
+		c := busy()
+		for seat := range proof.Quorum {
+			c.gauges.NoteEcho(seat, start-ms, start)
+		}
+		c.gauges.NoteOutage(stall, time.Second, start-PulseEvery)
+		c.NoteLastStep(2 * time.Second)
+		c.NoteLastStep(2 * time.Second)
+		c.Review(Load{}, start)
+		if got, _ := c.Next(Slot{Close: start + 2*time.Second, Patience: 100 * ms}, Waiting{}, start); got != want {
+			t.Errorf("after a stall of %v: move %d, want %d", stall, got, want)
+		}
+	}
+}
+
 func TestASmallStepBehindALargeOneDoesNotInflateTheWindow(t *testing.T) {
 	c := busy()
 	large := c.Launch(16_000, start)
