@@ -26,20 +26,21 @@ func read(t *testing.T, pattern string) (text string) {
 }
 
 func TestTheListAndTheKnownIssuesAgree(t *testing.T) {
+	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
 	var documented []string
-	for _, lastCell := range regexp.MustCompile(`(?m)\|[^|\n]*\|$`).FindAllString(read(t, "docs/known-issues.md"), -1) {
+	for _, lastCell := range regexp.MustCompile(`(?m)\|[^|\n]*\|$`).FindAllString(issues, -1) {
 		for _, name := range regexp.MustCompile("`([^` ]+)`").FindAllStringSubmatch(lastCell, -1) { // a command has spaces
 			documented = append(documented, name[1])
 		}
 	}
 	for _, m := range list {
 		if !slices.Contains(documented, m.Name) {
-			t.Errorf("%s is expected to fail, but docs/known-issues.md gives it as the test of no issue", m.Name)
+			t.Errorf("%s is expected to fail, but the README gives it as the test of no issue", m.Name)
 		}
 	}
 	for _, name := range documented {
 		if !slices.ContainsFunc(list, func(m Miss) bool { return m.Name == name }) {
-			t.Errorf("docs/known-issues.md says that %s fails, but list.csv does not", name)
+			t.Errorf("the README says that %s fails, but list.csv does not", name)
 		}
 	}
 }

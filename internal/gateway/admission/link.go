@@ -22,6 +22,9 @@ const (
 	// It is found full sooner if its queue grows at floodSigns in a row, to floodQueue. A round's proofs
 	// make one grow for less long. As many phones must then show trips as would have to repeat.
 	floodSigns, floodQueue = samples / 2, 100 * time.Millisecond
+	// On a link that is nearly full, they can make one grow for that long. So it must also be
+	// floodFactor times as deep as any that has lately cleared with nobody refused.
+	floodFactor = 2
 	// Once the link has a rate, deepQueue shows it full at once. Within a round, phones would turn to HTTPS.
 	deepQueue = 200 * time.Millisecond
 
@@ -64,6 +67,9 @@ type link struct {
 	// usual holds the least lower quartile of the trips in each round, or zero.
 	usual [usualRounds]time.Duration
 	queue time.Duration // by which the quickest of the trips last judged was late
+	// deepest is that of the present queue, and cleared has the deepest that went by itself in each round.
+	deepest time.Duration
+	cleared [usualRounds]time.Duration
 
 	// Counts of signs: since trips were judged, with a queue, with a growing one, and with a full link.
 	unjudged, queuedFor, grownFor, fullFor int
@@ -99,11 +105,13 @@ func (l *link) observe(now, window time.Duration) {
 // judge finds whether the link is full, and returns the sums of the last round.
 func (l *link) judge() moment {
 	queued := l.hasQueue()
+	l.noteCleared(queued)
 	round := l.endMoment(queued)
 	l.queuedFor = countWhile(queued, l.queuedFor)
 	rounds := float64(l.queuedFor) / samples
 	lossy := round.repeats > max(minRepeats, round.admitted*max(lossyShare, provenFull/rounds))
-	flooded := !l.known && l.grownFor >= floodSigns && l.queue >= floodQueue && round.trips > max(minRepeats, round.admitted*lossyShare)
+	unusual := l.queue >= max(floodQueue, floodFactor*slices.Max(l.cleared[:]))
+	flooded := !l.known && l.grownFor >= floodSigns && unusual && round.trips > max(minRepeats, round.admitted*lossyShare)
 	deep := l.known && queued && l.queue > deepQueue
 	l.fullFor = countWhile(queued && (flooded || deep || l.fullFor > 0) || rounds >= 1 && (lossy || l.known), l.fullFor)
 	if l.fullFor >= drainRounds*samples && round.repeats < lossyShare*round.trips {
@@ -114,6 +122,21 @@ func (l *link) judge() moment {
 		l.fall = deepFall
 	}
 	return round
+}
+
+func (l *link) noteCleared(queued bool) {
+	cleared := &l.cleared[l.signs/samples%usualRounds]
+	if l.signs%samples == 0 {
+		*cleared = 0
+	}
+	switch {
+	case l.known:
+		l.deepest = 0
+	case queued:
+		l.deepest = max(l.deepest, l.queue)
+	default:
+		*cleared, l.deepest = max(*cleared, l.deepest), 0
+	}
 }
 
 // cut returns the rate that follows this one while the link is full, given the rate that was lately admitted.

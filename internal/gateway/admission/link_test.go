@@ -88,6 +88,20 @@ func TestAQueueThatKeepsGrowingIsActedOnInHalfARound(t *testing.T) {
 	}
 }
 
+func TestAQueueLikeThoseThatHaveClearedIsNoFlood(t *testing.T) {
+	const usual, step = 60 * time.Millisecond, 20 * time.Millisecond
+	o := observer{Controller: newController()}
+	for _, signs := range []int{7, 10, 11, 25} {
+		o.carry(2, traffic{2000, 0, usual})
+		for sign := range signs {
+			o.carryFor(o.Interval(), traffic{2000, 0, usual + time.Duration(sign+1)*step})
+		}
+		if math.IsInf(o.Rate(), 1) == (signs == 25) {
+			t.Fatalf("after a queue that grew for %d signs, the rate is %.0f", signs, o.Rate())
+		}
+	}
+}
+
 func TestADeepQueueCutsAKnownRateAtOnce(t *testing.T) {
 	const usual = 60 * time.Millisecond
 	o := observer{Controller: newController()}

@@ -1,6 +1,7 @@
 package datagramserver_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -72,6 +73,15 @@ func TestALinkWithRoomRefusesNobody(t *testing.T) {
 		"a slow committee":       {slow, 0.65 * capacity},
 	} {
 		t.Run(name, func(t *testing.T) { requireAllServed(t, c.conditions, c.perSecond) })
+	}
+}
+
+// On seed 80, a round's proofs make the link's queue grow for half a round, as a flood would.
+func TestABurstOnALinkWithRoomRefusesNobody(t *testing.T) {
+	for _, seed := range []uint64{2, 3, 80} {
+		burst := longQueue
+		burst.seed = seed
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { requireAllServed(t, burst, 0.9*capacity) })
 	}
 }
 

@@ -26,14 +26,6 @@ func TestOpenALinkThatIsFullOfPacketsKeepsServing(t *testing.T) {
 	})
 }
 
-// In most runs of this seed, the link's queue grows for half a round, which the gateway takes for a flood.
-func TestOpenABurstOnALinkWithRoomRefusesNobody(t *testing.T) {
-	known.Skip(t)
-	burst := longQueue
-	burst.seed = 80
-	requireAllServed(t, burst, 0.9*capacity)
-}
-
 func TestOpenATokenCannotPretendThatTheLinkIsFull(t *testing.T) {
 	known.Skip(t)
 	scenario(t, 1, func(t *testing.T, a *air) {
