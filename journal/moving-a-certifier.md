@@ -63,7 +63,7 @@ At first a certifier had to reach four peers itself, so with two seats down, a l
 ## Limits
 
 - A lease ends by the monotonic or the wall clock, whichever is first. An instance whose clocks both stand still, or run over a fifth slow, is like a snapshot that is put back: it counts as one of the two faults, for up to 20 s of its time.
-- An approver whose whole folder goes back to before the move forgets rule 2 until it gets a roster. It matters only beside two liars and a seat that never heard of the move. Backups therefore include the approvals, and the manual says to copy the present roster into a restored certifier.
+- An approver whose whole folder went back to before the move forgot rule 2. That was first left as a limit, and [is now fixed](bugs/restored-approver-revives-a-moved-certifier.md).
 - The network's operator writes N's folder. If it gave N the old number, N would be a plain second copy, which no rule can see. The page for certifiers' operators tells them to look.
 - Only admitted seats admit. If three moved seats all lose `admitted.json`, none can return, so `--only-instance` lets a seat's own operator state that the old machine is destroyed. Whoever holds a key could always run it anywhere, so this gives away nothing.
 

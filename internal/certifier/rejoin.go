@@ -43,12 +43,14 @@ func (r *rejoining) review() {
 }
 
 // Recovered reports whether doubtful data has made up for what it may have lost, and so may be called intact.
-func (c *Certifier) Recovered() bool { return c.rejoining.done && c.registry.Recovered() }
+func (c *Certifier) Recovered() bool {
+	return c.rejoining.done && c.registry.Recovered() && c.tenure.KnowsEveryMove()
+}
 
 // Awaited names the replicas that must be heard because this seat's data is doubtful: by the seat
-// before it serves their shard, or by the sequencer before it counts on the seat.
+// before it serves their shard or grants a lease, or by the sequencer before it counts on the seat.
 func (c *Certifier) Awaited() []string {
-	names := c.registry.Awaited()
+	names := append(c.registry.Awaited(), c.tenure.Awaited()...)
 	if !c.knowsItsLock() {
 		names = append(names, c.lease.awaited...)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -124,6 +125,26 @@ func TestAWipedSeatHasNotRecoveredWhileAMarkIsOnlyHearsay(t *testing.T) {
 	}
 	if reach(); !r.subject().Recovered() {
 		t.Fatal("it has not recovered, though three peers vouch for the mark")
+	}
+}
+
+// Were it intact, a restart would have it grant leases by a roster that may lack a move.
+func TestAWipedSeatHasNotRecoveredWhileItMayHaveForgottenAMove(t *testing.T) {
+	r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
+	edit, away := r.Hook, true
+	r.Hook = func(p *simloop.Packet) {
+		edit(p)
+		_, relayed := p.Message.(*wire.SeatRelay)
+		p.Drop = p.Drop || away && p.To.Name == subject && (relayed || slices.Contains([]string{"certifier-5", "certifier-6", follower}, p.From.Name))
+	}
+	r.restart()
+	r.subject().registry.EndDoubt()
+	if r.prepareAndLock(); !r.subject().knowsItsLock() || r.subject().Recovered() {
+		t.Fatalf("it knows its lock: %v, and has recovered: %v", r.subject().knowsItsLock(), r.subject().Recovered())
+	}
+	away = false
+	if r.Run(time.Second); !r.subject().Recovered() {
+		t.Fatal("it has not recovered, though every peer has granted")
 	}
 }
 

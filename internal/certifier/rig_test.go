@@ -51,7 +51,9 @@ func newRig(t testing.TB, cfg Config) *rig {
 	r.epoch, r.base = ballot.CurrentEpoch(r.Network, nil), ballot.Prepared{Block: r.Genesis}
 	for _, n := range r.Roster.Aggregators() {
 		r.AddStub(n.Name, func(from roster.Node, m any) {
-			switch m.(type) {
+			switch m := m.(type) {
+			case *wire.InstancesRequest:
+				r.Node(n.Name).Env.Send(from.Name, m.Answer(r.Roster))
 			case *ballot.Vacant, *wire.SeatRelay, *wire.Disconnected: // which answer nothing that a test asks
 			default:
 				if from.Name == subject {

@@ -5,6 +5,7 @@ import "keelstone.example/keelstone/test/sim"
 const (
 	tenureFile    = "internal/certifier/tenure/tenure.go"
 	seatRelayFile = "internal/certifier/tenure/relay.go"
+	forgottenFile = "internal/certifier/tenure/forgotten.go"
 )
 
 func (b bug) byTenure(test string) bug { return b.by("internal/certifier/tenure", test) }
@@ -18,8 +19,16 @@ var moveBugs = []bug{
 	plant("admitted-by-four", tenureFile, `t.admissions() >= proof.Quorum`, `t.admissions() >= grantsNeeded`).
 		byTenure("TestANewInstanceSignsOnlyWithFiveApprovalsAndOnceTheOldHasStopped"),
 	plant("new-instances-admit-each-other", tenureFile, `t.admitted && isApproved`, `isApproved`).byTenure("TestTwoNewInstancesDoNotAdmitEachOther"),
-	plant("grants-look-only-at-the-askers-seat", tenureFile, `n.Instance < approved[n.Index] && n.Index != from.Index`, `n.Index != from.Index`).
+	plant("grants-look-only-at-the-askers-seat", tenureFile, ` || lacksAMove(m.Instances, mine)`, ``).
 		byTenure("TestOldInstancesOfTwoMovesDoNotKeepEachOtherSigning"),
+	plant("restored-approver-grants-at-once", tenureFile, `if !t.KnowsEveryMove() || lacksAMove`, `if lacksAMove`).in(sim.RestoredApprovers),
+	plant("restored-approver-goes-by-its-lease", forgottenFile, ` && len(t.unagreed()) == 0`, ``).in(sim.RestoredApprovers),
+	plant("admitted-before-the-candidates-know", tenureFile, `t.askCandidates(); !t.mayAskSeats()`, `t.askCandidates(); false`).
+		byTenure("TestANewInstanceIsAdmittedOnlyOnceMostCandidatesKnowOfIt"),
+	plant("admissions-never-lapse", tenureFile, `g.Admits && g.Sent.within(Lease, now)`, `g.Admits && g.Sent.within(time.Hour, now)`).
+		byTenure("TestAnAdmissionThatItsGiverMayHaveForgottenLapses"),
+	plant("intact-with-a-move-forgotten", "internal/certifier/rejoin.go", ` && c.tenure.KnowsEveryMove()`, ``).
+		by("internal/certifier", "TestAWipedSeatHasNotRecoveredWhileItMayHaveForgottenAMove"),
 	plant("candidates-relay-no-grants", "internal/sequencer/candidate.go", `from.Name == m.From &&`, `false &&`).in(sim.PartedSeats),
 	plant("relayed-grant-serves-any-seat", seatRelayFile, `[]roster.Move{from, to}`, `[]roster.Move{from}`).
 		byTenure("TestARelayedGrantCountsOnlyWhereAConnectionWould"),

@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"math"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
@@ -50,7 +51,7 @@ func (r *run) castLiars() {
 		m.lie = oneOf(r.Rand(), choices...)
 		if r.inTheme(RetiredKeys) {
 			m.lie = forksThePast
-		} else if r.inTheme(HiddenRounds) || r.inTheme(RestoredSeats) || r.inTheme(MovedSeats) || r.inTheme(ColdStarts) {
+		} else if slices.ContainsFunc([]uint64{HiddenRounds, RestoredSeats, MovedSeats, RestoredApprovers, ColdStarts}, r.inTheme) {
 			m.lie = oneOf(r.Rand(), signsAnything, signsAnything, fickle)
 		} else if r.plan.replayers.Has(m.id.Index) {
 			m.lie = replays

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // moves is what a certifier's folder says of them. It outlasts the data.
@@ -42,11 +43,15 @@ type seatMove struct {
 	unaware   *machine
 	approvers []*machine
 	hasSigned bool // the new instance
+
+	before *roster.Roster
+	// restored is the approver whose folder has gone back to that roster, if one has.
+	restored *simloop.Node
 }
 
 func (r *run) moveSeat() {
 	seats, before := r.honestSeats(), r.Roster
-	s := &seatMove{run: r, old: r.certifiers()[r.plan.restored], unaware: seats[0], approvers: seats[1:]}
+	s := &seatMove{run: r, old: r.certifiers()[r.plan.restored], unaware: seats[0], approvers: seats[1:], before: before}
 	r.injected("certifier-moved", s.old)
 	id := s.old.id
 	id.Instance++
@@ -82,7 +87,7 @@ func (s *seatMove) keepOldSide(before *roster.Roster) {
 			face.Roster = before
 			face.Restart()
 			s.storm.filters = append(s.storm.filters, new(func(p *simloop.Packet) {
-				p.Drop = p.From == face.Node && p.To != s.old.Node || p.To == face.Node && p.From != s.old.Node
+				p.Drop = p.From == face.Node && !s.seesOldFaces(p.To) || p.To == face.Node && !s.seesOldFaces(p.From)
 			}))
 		}
 	}
@@ -109,7 +114,7 @@ func (s *seatMove) watch(p *simloop.Packet) {
 	case p.From == s.moved.Node && !s.hasSigned:
 		s.hasSigned = true
 		s.saw("moved-seats-that-sign")
-		s.later(s.between(2*time.Second, 4*time.Second), s.divide)
+		s.later(s.between(2*time.Second, 4*time.Second), either(s.inTheme(RestoredApprovers), s.restoreApprover, s.divide))
 	}
 }
 
@@ -135,4 +140,16 @@ func (s *seatMove) divide() {
 	s.injected("instances-divided", d)
 	s.disrupt(d, func(p *simloop.Packet) { p.Drop = apart[p.From] != apart[p.To] && !s.lies(p.From) && !s.lies(p.To) })
 	s.lookUpFor(d, s.gateway.randomHash)
+}
+
+func (s *seatMove) seesOldFaces(n *simloop.Node) bool { return n == s.old.Node || n == s.restored }
+
+// restoreApprover is the theme RestoredApprovers. One comes back with its folder as it was before the move, and no data.
+func (s *seatMove) restoreApprover() {
+	m := s.approvers[0]
+	s.injected("approver-restored", m)
+	s.swapDisk(m, disk.NewMem(), 0)
+	s.restored, m.doubt, m.moves, m.Roster = m.Node, new(doubt), moves{}, s.before
+	s.lasting(s.between(8*time.Second, 12*time.Second), func() { s.restored, m.Roster = nil, nil })
+	s.divide()
 }

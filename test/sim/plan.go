@@ -132,7 +132,7 @@ func newPlan(seed uint64) plan {
 	if theme := seed / themeSeeds * themeSeeds; theme == LyingReplicas || theme == FalseEntries || theme == FalseLeaders {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
 	}
-	if seed/themeSeeds*themeSeeds == MovedSeats {
+	if theme := seed / themeSeeds * themeSeeds; theme == MovedSeats || theme == RestoredApprovers {
 		p.planMovedSeat()
 	}
 	if seed/themeSeeds*themeSeeds == PartedSeats {

@@ -45,6 +45,8 @@ const (
 	LoneLocks       = 67 * themeSeeds
 	LostSites       = 54 * themeSeeds
 
+	RestoredApprovers = 68 * themeSeeds
+
 	Duels              = 50 * themeSeeds
 	DestroyedShards    = 51 * themeSeeds
 	ChangingCandidates = 52 * themeSeeds
@@ -134,6 +136,8 @@ var themes = map[uint64][]func(*run){
 	},
 	ForgottenRecords: {(*run).forgetRecord, (*run).forgetRecord, (*run).forgetRecord, (*run).forgetRounds, (*run).freezeSequencer},
 	DestroyedShards:  {(*run).destroyShard},
+
+	RestoredApprovers: nil, // one story: see planMovedSeat
 
 	ForgedLicences: {(*run).plantChecker},
 	CutLeaders:     {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},

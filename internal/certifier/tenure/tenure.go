@@ -2,13 +2,14 @@
 //
 // A certifier that moves to another machine keeps its key. Its old machine may only have been cut
 // off, and may run on with intact data and an old roster. Nobody can tell the two instances'
-// signatures apart, so together they would be a third liar. Four rules prevent that:
+// signatures apart, so together they would be a third liar. Five rules prevent that:
 //
 //  1. A certifier signs only under a lease: four other sitting seats have each granted
 //     a request that it sent within the last [Lease], directly or through a replica (relay.go).
-//  2. A seat whose operator has approved a move grants nothing to a certifier whose roster lacks that move.
-//  3. It admits the new instance once its last such grant has run out, if it is admitted itself.
-//  4. A new instance signs nothing until five other sitting seats have admitted it.
+//  2. A seat that knows of a move grants nothing to a certifier whose roster lacks that move.
+//  3. It admits the new instance once its last such grant has run out, if its operator has approved and it is admitted itself.
+//  4. A new instance signs nothing until five other sitting seats have admitted it, all within one [Lease].
+//  5. A seat that may have forgotten a move grants nothing until it has made sure that it has not (forgotten.go).
 //
 // Those five include three honest ones, which leaves an old instance at most three grants of
 // the four that it needs. So it has stopped before the new one starts, and the pair is one
@@ -42,7 +43,7 @@ const (
 
 	grantsNeeded = proof.Quorum - 1
 	renewEvery   = Lease / 8
-	retryEvery   = 200 * time.Millisecond // while it may not sign
+	retryEvery   = 200 * time.Millisecond // while it may not sign, or grant
 
 	noLease = "this certifier signs nothing until four other certifiers answer it: they are out of its reach, or its roster is out of date"
 )
@@ -79,6 +80,8 @@ type Config struct {
 	// Admit is set if this is a new instance that has yet to be admitted. It is called
 	// off the loop, to record the admission, so that later starts need no approvals.
 	Admit func() error
+	// Doubtful, if set, reports whether the folder may be older than what this seat has admitted. It is asked on the loop.
+	Doubtful func() bool
 }
 
 // Tenure is one certifier's lease, and its grants to the others. Its methods are called on the loop.
@@ -90,6 +93,7 @@ type Tenure struct {
 
 	self           roster.Move // as at the start, since a later roster may list its successor
 	nonce          uint64
+	startedAt      time.Duration
 	askedAt        time.Duration
 	relayedAt      time.Duration
 	relays         *loop.Spacer
@@ -97,6 +101,9 @@ type Tenure struct {
 	lapsed         bool // it had a lease, and has none now
 	grants         [roster.Seats]heldGrant
 	granted        [roster.Seats]lastGrants
+
+	knowsEveryMove bool
+	listed         map[proof.PublicKey][roster.Seats]uint64 // the instances in each candidate's roster
 }
 
 // heldGrant is a peer's newest grant. It counts only while the key that gave it sits, as a retired one may be in anyone's hands.
@@ -112,16 +119,12 @@ type lastGrants struct {
 	newestAt, earlierAt time.Duration
 }
 
-// note records a grant to a roster that lists the instance theirs, while the grantor's lists mine.
-func (l *lastGrants) note(mine, theirs uint64, now time.Duration) {
+// note records a grant made while the grantor's roster lists the instance mine.
+func (l *lastGrants) note(mine uint64, now time.Duration) {
 	if l.instance != mine {
-		l.instance, l.earlierAt = mine, max(l.earlierAt, l.newestAt)
+		l.instance, l.earlierAt = mine, l.newestAt
 	}
-	if theirs < mine {
-		l.earlierAt = now
-	} else {
-		l.newestAt = now
-	}
+	l.newestAt = now
 }
 
 // Start asks for a first lease. committee gives the one in office. changed is called when Held or Admitted has changed.
@@ -132,6 +135,7 @@ func Start(env loop.Env, cfg Config, committee func() proof.Committee, changed f
 	t := &Tenure{env: env, cfg: cfg, committee: committee, changed: changed, nonce: env.Rand().Uint64(), admitted: cfg.Admit == nil}
 	self, _ := env.Roster().Node(env.Name)
 	t.self, t.relayedAt, t.relays = self.Move(), env.Elapsed(), loop.NewSpacer(relayEvery/4)
+	t.startedAt, t.listed = env.Elapsed(), map[proof.PublicKey][roster.Seats]uint64{}
 	t.ask()
 	return t
 }
@@ -152,6 +156,8 @@ func (t *Tenure) Obstacle() string {
 		return noLease
 	case t.admitted:
 		return ""
+	case !t.mayAskSeats() && t.env.Elapsed()-t.startedAt >= staleAfter:
+		return "this certifier has moved, and asks to be admitted only once most of the sequencer's candidates have its roster and answer it"
 	}
 	self, _ := t.env.Roster().Node(t.env.Name)
 	return fmt.Sprintf("this certifier has moved, and %d of the five others that must admit it have: their operators run "+
@@ -161,7 +167,7 @@ func (t *Tenure) Obstacle() string {
 // Tick renews the lease. Call it many times a second.
 func (t *Tenure) Tick() {
 	t.review()
-	if waited := t.env.Elapsed() - t.askedAt; waited >= renewEvery || !t.held && waited >= retryEvery {
+	if waited := t.env.Elapsed() - t.askedAt; waited >= renewEvery || (!t.held || !t.KnowsEveryMove()) && waited >= retryEvery {
 		t.ask()
 	}
 }
@@ -177,6 +183,8 @@ func (t *Tenure) Handle(from roster.Node, m any) bool {
 		t.onRelay(from, m)
 	case *Grant:
 		t.onGrant(from, m)
+	case *wire.Instances:
+		t.onInstances(from, m)
 	default:
 		return false
 	}
@@ -187,35 +195,32 @@ func (t *Tenure) now() Moment { return Moment{t.env.Elapsed(), t.env.Now().UnixM
 
 func (t *Tenure) ask() {
 	t.askedAt = t.env.Elapsed()
-	m, seats := &Request{Nonce: t.nonce, Sent: t.now()}, t.env.Roster().Certifiers()
-	for _, n := range seats {
-		m.Instances[n.Index] = n.Instance
+	if t.askCandidates(); !t.mayAskSeats() {
+		return
 	}
-	loop.Broadcast(t.env, roster.Except(seats, t.env.Name), m)
+	m := &Request{Nonce: t.nonce, Sent: t.now(), Instances: t.env.Roster().Instances()}
+	loop.Broadcast(t.env, roster.Except(t.env.Roster().Certifiers(), t.env.Name), m)
 	t.askByRelay(m)
 }
 
 // grant returns the answer to a request, or nil if it is refused.
 func (t *Tenure) grant(from roster.Node, m *Request) *Grant {
-	seats, approved := t.env.Roster().Certifiers(), [roster.Seats]uint64{}
+	mine, theirs, approved := t.env.Roster().Instances(), m.Instances[from.Index], uint64(0)
 	for _, move := range t.cfg.Approved() {
-		if proof.PublicKey(seats[move.Seat].Key) == move.Key {
-			approved[move.Seat] = move.Instance
+		if move.Seat == from.Index && move.Key == proof.PublicKey(from.Key) {
+			approved = move.Instance
 		}
 	}
-	for _, n := range seats {
-		// A rotation of the operator's key can take a move out of every roster. That must stop no other seat.
-		undone := n.Instance < approved[n.Index] && n.Index != from.Index
-		if m.Instances[n.Index] < approved[n.Index] && !undone {
-			return nil
-		}
+	// A rotation of the operator's key can take a move out of every roster. An approval of it still binds for that seat.
+	if !t.KnowsEveryMove() || lacksAMove(m.Instances, mine) || theirs < approved {
+		return nil
 	}
 	now := t.env.Elapsed()
-	for _, n := range seats {
-		t.granted[n.Index].note(n.Instance, m.Instances[n.Index], now)
+	for seat, instance := range mine {
+		t.granted[seat].note(instance, now)
 	}
 	last := t.granted[from.Index]
-	isApproved := m.Instances[from.Index] == approved[from.Index] && last.instance == approved[from.Index]
+	isApproved := theirs == approved && last.instance == approved
 	return &Grant{m.Nonce, m.Sent, t.admitted && isApproved && now-last.earlierAt >= Lapse}
 }
 
@@ -254,7 +259,12 @@ func (t *Tenure) review() {
 	t.changed()
 }
 
-func (t *Tenure) admissions() int { return t.count(func(g Grant) bool { return g.Admits }) }
+// admissions counts only recent ones. A seat that has been restored since an older one may have got five grants
+// for its old roster, and grants to the old instance again. One of those five admits no sooner than a Lapse later.
+func (t *Tenure) admissions() int {
+	now := t.now()
+	return t.count(func(g Grant) bool { return g.Admits && g.Sent.within(Lease, now) })
+}
 
 func (t *Tenure) count(such func(Grant) bool) (count int) {
 	for seat, key := range t.committee() {

@@ -18,6 +18,7 @@ type instance struct {
 	*Tenure
 	approved []roster.Move
 	recorded bool
+	doubtful bool
 }
 
 type rig struct {
@@ -27,6 +28,8 @@ type rig struct {
 	first   []*instance // by seat
 	all     []*instance
 	relay   *simloop.Node
+
+	candidates []*simloop.Node // the others
 }
 
 func newRig(t *testing.T) *rig {
@@ -37,6 +40,7 @@ func newRig(t *testing.T) *rig {
 	}
 	r.addLiars()
 	r.addRelay()
+	r.addCandidates()
 	r.run(time.Minute)
 	return r
 }
@@ -57,7 +61,7 @@ func (r *rig) addLiars() {
 func (r *rig) start(seat int) *instance {
 	i := new(instance)
 	i.Node = r.AddStopped(roster.CertifierName(seat), func(env loop.Env) (loop.Handler, error) {
-		cfg := Config{Approved: func() []roster.Move { return i.approved }}
+		cfg := Config{Approved: func() []roster.Move { return i.approved }, Doubtful: func() bool { return i.doubtful }}
 		if i.Instance > 0 && !i.recorded {
 			cfg.Admit = func() error { i.recorded = true; return nil }
 		}

@@ -31,3 +31,11 @@ func (r *Roster) ListsInstance(name string, key ed25519.PublicKey, instance uint
 func (n Node) NextInstance(now time.Time) uint64 {
 	return max(n.Instance+1, uint64(max(now.Unix(), 0)))
 }
+
+// Instances lists the certifiers' instances by seat.
+func (r *Roster) Instances() (bySeat [Seats]uint64) {
+	for _, n := range r.Certifiers() {
+		bySeat[n.Index] = n.Instance
+	}
+	return bySeat
+}

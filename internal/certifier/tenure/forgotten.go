@@ -1,0 +1,78 @@
+package tenure
+
+import (
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// A seat on doubtful data may have admitted a move, and then lost both the approval and the roster. Its own lease does
+// not rule that out: the old instance, a seat that missed the move and two liars make four grants. Either of these does:
+//
+//   - A fifth grant. One of the five is then from an honest admitter, which grants to no roster that lacks the move.
+//   - Every candidate's word that it knows of no other move, since most of them had stored the roster before
+//     the new instance asked to be admitted. This keeps the rounds going while two seats are down.
+
+// KnowsEveryMove reports whether the certifier's roster has each move that its seat may have admitted.
+// Until then it grants nothing, and its data must not be called intact.
+func (t *Tenure) KnowsEveryMove() bool {
+	if !t.knowsEveryMove {
+		grants := t.grantsEver()
+		t.knowsEveryMove = t.cfg.Doubtful == nil || !t.cfg.Doubtful() ||
+			grants >= proof.Quorum || grants >= grantsNeeded && len(t.unagreed()) == 0
+	}
+	return t.knowsEveryMove
+}
+
+// Awaited names the candidates whose silence has kept the certifier from granting for some seconds.
+func (t *Tenure) Awaited() (names []string) {
+	if t.KnowsEveryMove() || t.grantsEver() < grantsNeeded || t.env.Elapsed()-t.startedAt < staleAfter {
+		return nil
+	}
+	for _, n := range t.unagreed() {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+// grantsEver counts the sitting seats that have granted since the start.
+func (t *Tenure) grantsEver() int { return t.count(func(g Grant) bool { return g.Nonce == t.nonce }) }
+
+// mayAskSeats is false for a new instance until most candidates have its roster. No other would answer it.
+func (t *Tenure) mayAskSeats() bool {
+	return t.admitted || 2*len(t.unagreed()) < len(t.env.Roster().Candidates())
+}
+
+// unagreed lists the candidates that have not answered, or know of a move that this certifier's roster lacks.
+func (t *Tenure) unagreed() []roster.Node {
+	mine := t.env.Roster().Instances()
+	return slices.DeleteFunc(t.env.Roster().Candidates(), func(n roster.Node) bool {
+		theirs, answered := t.listed[proof.PublicKey(n.Key)]
+		return answered && !lacksAMove(mine, theirs)
+	})
+}
+
+func (t *Tenure) askCandidates() {
+	if !t.KnowsEveryMove() || !t.mayAskSeats() {
+		loop.Broadcast(t.env, t.unagreed(), &wire.InstancesRequest{Nonce: t.nonce})
+	}
+}
+
+func (t *Tenure) onInstances(from roster.Node, m *wire.Instances) {
+	if m.Nonce == t.nonce {
+		t.listed[proof.PublicKey(from.Key)] = m.BySeat
+	}
+}
+
+// lacksAMove reports whether one roster lists an earlier instance of some seat than another does.
+func lacksAMove(one, another [roster.Seats]uint64) bool {
+	for seat, instance := range one {
+		if instance < another[seat] {
+			return true
+		}
+	}
+	return false
+}
