@@ -49,6 +49,8 @@ type Config struct {
 	// Standing says whether the data is intact. If it is nil, it is.
 	Standing Standing
 	Tenure   tenure.Config
+	// Synced, if set, is told what StoredRound would now return after a power cut.
+	Synced func(round uint64)
 }
 
 // Certifier is a running certifier. Its methods are called on the loop.

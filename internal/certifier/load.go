@@ -25,7 +25,7 @@ func (c *Certifier) load() error {
 	if err := state.decode(data); err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", ballotFile, err), cell.Close())
 	}
-	c.store = &store{env: c.env, trust: c.trust, cell: cell, snapshot: func() saved {
+	c.store = &store{env: c.env, trust: c.trust, cell: cell, onSynced: c.cfg.Synced, snapshot: func() saved {
 		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal()}
 	}}
 	if state.Epoch == c.voter.Epoch.Number {

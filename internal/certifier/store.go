@@ -49,6 +49,7 @@ type store struct {
 	env      loop.Env
 	cell     *disk.Cell
 	snapshot func() saved
+	onSynced func(round uint64) // may be nil
 	trust    *trust.Judge
 	// newEpoch has the handovers written first: the ballot file's epoch depends on them.
 	newEpoch bool
@@ -90,6 +91,9 @@ func (s *store) sync() {
 func (s *store) save(state saved, newEpoch bool, start time.Duration) {
 	var err error
 	s.env.Go(func() { err = s.write(state, newEpoch) }, func() {
+		if err == nil && s.onSynced != nil {
+			s.onSynced(state.round())
+		}
 		if !errors.Is(err, errNoRoom) || s.closed {
 			s.synced(err, s.env.Elapsed()-start)
 			return
@@ -139,6 +143,13 @@ func (s *store) close() error {
 		return nil
 	}
 	return s.cell.Close()
+}
+
+func (s saved) round() uint64 {
+	if s.Latest == nil {
+		return 0
+	}
+	return s.Latest.Header.Round
 }
 
 func (s saved) encode() []byte { return wire.Pack(ballotVersion, s) }

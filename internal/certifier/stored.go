@@ -66,10 +66,22 @@ func StoredLatest(env loop.Env) (wire.Latest, error) {
 
 // StoredLock returns the lock that the certifier had when it stopped, or nil if it cannot show one.
 func StoredLock(env loop.Env) *ballot.Prepared {
-	var state saved
-	data := disk.InspectCell(disk.Guard(env.FS, env.Log), ballotFile, func(string, error) {}) // StoredLatest reports those
-	if state.decode(data) != nil {
-		return nil
-	}
+	state, _ := inspectBallot(env)
 	return state.State.Lock
+}
+
+// StoredRound returns the number of the certified round in the ballot file, unverified. It is not known if that cannot be read.
+func StoredRound(env loop.Env) (round uint64, known bool) {
+	state, known := inspectBallot(env)
+	return state.round(), known
+}
+
+// inspectBallot leaves it to StoredLatest to report why the file cannot be read.
+func inspectBallot(env loop.Env) (state saved, readable bool) {
+	var problem error
+	data := disk.InspectCell(disk.Guard(env.FS, env.Log), ballotFile, func(_ string, err error) { problem = err })
+	if len(data) == 0 && problem != nil || state.decode(data) != nil {
+		return saved{}, false
+	}
+	return state, true
 }

@@ -14,6 +14,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
+	"keelstone.example/keelstone/test/testnet"
 )
 
 // outrun is a stopped network that ran on after "snapshot" was copied from its folder.
@@ -58,8 +59,8 @@ func (n outrun) goBack(trace bool, holders ...string) {
 		if slices.Contains(holders, name) {
 			continue
 		}
-		if !trace && config.Exists(n.path("snapshot/"+name+"/data/stamp")) { // a stamp fits for as long as it is the same file
-			n.check(os.Rename(n.path("net/"+name+"/data/stamp"), n.path("snapshot/"+name+"/data/stamp")))
+		if !trace && config.Exists(n.path("snapshot/"+name+"/data/stamp")) {
+			n.check(testnet.DisguiseAsSnapshot(n.path("snapshot/"+name+"/data"), n.path("net/"+name+"/data")))
 		}
 		n.check(os.RemoveAll(n.path("net/" + name)))
 		n.check(os.Rename(n.path("snapshot/"+name), n.path("net/"+name)))

@@ -35,7 +35,7 @@ func byChange(path string) string {
 	return fmt.Sprintf("3 %s %d %d\n", filepath.Base(path), stat.Ino, stat.Ctim.Nano())
 }
 
-// fits reports whether the text of a folder's stamp was written there. It goes by any
+// fits reports whether the first line of a folder's stamp was written there. It goes by any
 // identity, since a new kernel may give a better one than that which the stamp has.
 func fits(dir, text string) bool {
 	ofStamp := func(of identity) bool { return of(filepath.Join(dir, stampFile)) == text }
@@ -43,18 +43,18 @@ func fits(dir, text string) bool {
 	return text != "" && (slices.ContainsFunc(identities, ofStamp) || slices.ContainsFunc(anchors[:], ofAnchor))
 }
 
-// newStamp returns the text for a new file in dir, which is about to become the stamp.
+// newStamp returns the first line for a new file in dir, which is about to become the stamp.
 func newStamp(dir, name string) (string, error) {
 	for _, of := range identities {
 		if text := of(filepath.Join(dir, name)); text != "" {
 			return text, nil
 		}
 	}
-	last, err := os.ReadFile(filepath.Join(dir, stampFile))
+	last, _, err := readStamp(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	if err := removeAnchorsBut(dir, string(last)); err != nil {
+	if err := removeAnchorsBut(dir, last); err != nil {
 		return "", err
 	}
 	anchor := filepath.Join(dir, anchors[0])

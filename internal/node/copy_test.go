@@ -46,7 +46,7 @@ func onlyACopyIsTakenForOne(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, afterRun := range []string{"cp -a data old", script} {
-			if err := stamp(data); err != nil {
+			if err := stamp(data, 0); err != nil {
 				t.Fatal(err)
 			}
 			time.Sleep(20 * time.Millisecond) // a file system's clock is coarse
@@ -73,19 +73,18 @@ func anchored(data string) bool {
 func TestAnOldStampNeverFitsAgain(t *testing.T) {
 	onEachFileSystem(t, func(t *testing.T) {
 		data := t.TempDir()
-		path := filepath.Join(data, stampFile)
-		var old [][]byte
+		var old []string
 		for range 6 {
 			time.Sleep(20 * time.Millisecond) // a file system's clock is coarse
-			if err := stamp(data); err != nil {
+			if err := stamp(data, 0); err != nil {
 				t.Fatal(err)
 			}
-			own, err := os.ReadFile(path)
+			own, _, err := readStamp(data)
 			if err != nil || isCopy(data) {
 				t.Fatalf("the original is taken for a copy (%v)", err)
 			}
 			for _, text := range old {
-				if fits(data, string(text)) {
+				if fits(data, text) {
 					t.Fatalf("%q fits again", text)
 				}
 			}
@@ -99,7 +98,7 @@ func TestAStampThatIsNotFinishedLeavesTheLastOneFitting(t *testing.T) {
 	onEachFileSystem(t, func(t *testing.T) {
 		data := t.TempDir()
 		for range 3 {
-			if err := errors.Join(stamp(data), os.WriteFile(filepath.Join(data, "next"), nil, 0o600)); err != nil {
+			if err := errors.Join(stamp(data, 0), os.WriteFile(filepath.Join(data, "next"), nil, 0o600)); err != nil {
 				t.Fatal(err)
 			}
 			if _, err := newStamp(data, "next"); err != nil || isCopy(data) {
@@ -113,7 +112,7 @@ func TestAStampStillFitsOnceTheFileSystemSaysMore(t *testing.T) {
 	all := identities
 	onEachFileSystem(t, func(t *testing.T) {
 		data := t.TempDir()
-		err := stamp(data)
+		err := stamp(data, 0)
 		if identities = all; err != nil || isCopy(data) {
 			t.Errorf("the original is taken for a copy (%v)", err)
 		}
@@ -138,7 +137,7 @@ func TestACopyOfARunningNodesDataIsSoonOutOfDate(t *testing.T) {
 			if err != nil || isCopy(data) || os.WriteFile(filepath.Join(data, stampFile), copied, 0o600) != nil || !isCopy(data) {
 				t.Errorf("the copy of step %d passes for the original", when)
 			}
-			if err := stamp(data); err != nil { // the original again, for the next step
+			if err := stamp(data, 0); err != nil { // the original again, for the next step
 				t.Fatal(err)
 			}
 		}

@@ -106,6 +106,9 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 	if role == roster.Certifier { // a replica needs no stamp, as the certifiers' marks keep an old log from leading
 		data := n.folder.Path(config.DataDir)
 		moves, err := n.prepareTenure(life)
+		if err == nil {
+			err = unstampIfBehind(n.folder, env)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -150,6 +153,7 @@ func (n *node) startCertifier(life context.Context, env loop.Env, standing certi
 	return certifier.Start(env, certifier.Config{
 		Standing: standing,
 		Tenure:   moves,
+		Synced:   n.stamps.synced.Store,
 		Approved: startConsent(life, n).approves,
 		Checkers: keepReading(life, n, n.folder.ApprovedCheckers),
 	})

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -69,8 +68,8 @@ func TestNeitherARerunNorAStoppedArchiveLetsOldCertifiersGoOn(t *testing.T) {
 	n.crashRecovery("published")
 
 	testnet.Kill(site...)
-	for _, node := range n.Nodes("certifier") { // so that nothing shows it to be a copy, as with a snapshot
-		n.must(os.Rename(filepath.Join(node.Data(), "stamp"), filepath.Join(n.Path(node.Name), "stamp")))
+	for _, node := range n.Nodes("certifier") {
+		n.must(testnet.DisguiseAsSnapshot(n.Path(node.Name), node.Data()))
 	}
 	for _, node := range site {
 		n.must(os.RemoveAll(node.Data()))

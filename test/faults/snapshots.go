@@ -36,8 +36,8 @@ func (e *episode) snapshot() (goBack func(holders ...*node) (marked bool)) {
 		unmarked := e.coin()
 		e.logf("all go back, but for [%s]; unmarked: %v", names(holders), unmarked)
 		for _, n := range without(storing, holders...) {
-			if unmarked && slices.Contains(e.Nodes("certifier"), n) { // a stamp fits for as long as it is the same file
-				e.must(os.Rename(filepath.Join(n.Data(), "stamp"), filepath.Join(copyOf(n), "stamp")))
+			if unmarked && slices.Contains(e.Nodes("certifier"), n) {
+				e.must(testnet.DisguiseAsSnapshot(copyOf(n), n.Data()))
 			}
 			e.must(os.RemoveAll(n.Data()))
 			e.must(os.Rename(copyOf(n), n.Data()))
