@@ -62,6 +62,6 @@ On real processes, 27 nodes in four sites were approved while they ran, and all 
 
 ## Limits
 
-- A withdrawn approval comes back with an old copy of the seat's folder. `status` shows it.
+- A withdrawn approval came back with an old copy of the seat's folder, [until the peers were made to remember it](bugs/old-folder-revives-withdrawn-approvals.md).
 - With a site dead, all five seats that are left are needed, so one liar among them can hold the start, as it could stop the rounds.
 - A replica that claims a later round and then dies still holds the nodes that heard it, until `resume` or their restart.

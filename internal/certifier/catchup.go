@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -63,6 +64,8 @@ type Knowledge struct {
 	// Intact is the seat's Standing. It comes in the same message as the lock and the marks, or else a
 	// seat could be counted on one disk and merged from another.
 	Intact bool
+	// Floors are the asking seat's own, which its folder may have forgotten.
+	Floors floors.Set `cbor:",omitzero"`
 	// Marking, Silent and Suspended list shards, as the registry judges them. They prove
 	// nothing. They are for the operator, who is looking for lost ones, and for skipUnheardShards.
 	Marking, Silent []uint16         `cbor:",omitempty"`
@@ -128,6 +131,7 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 		Marking: c.shardsThat(c.registry.Marking), Silent: c.shardsThat(c.registry.Silent), Suspended: c.registry.Suspended(),
 	}
 	if from.Role != roster.Operator {
+		knowledge.Floors = c.cfg.Floors.Of(from)
 		c.env.Send(from.Name, knowledge)
 		return
 	}
@@ -191,6 +195,8 @@ func (c *Certifier) intact() bool  { return c.cfg.Standing == nil || c.cfg.Stand
 func (c *Certifier) excused() bool { return c.cfg.Standing != nil && c.cfg.Standing.Excused() }
 
 func (c *Certifier) merge(from roster.Node, m *Knowledge) error {
+	c.cfg.Floors.TakeOwn(m.Floors)
+	c.crew.Tick() // before this answer lets it license a checker that was withdrawn
 	c.trust.Hear(from, 0, m.Handovers)
 	c.followEpoch()
 	if err := c.trust.Knows(m.Handovers); err != nil {

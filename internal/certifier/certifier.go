@@ -22,6 +22,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/certifier/crew"
 	"keelstone.example/keelstone/internal/certifier/tenure"
+	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -45,7 +46,9 @@ type Config struct {
 	Approved func(epoch uint32, next proof.Committee) bool
 	// Checkers lists those that its operator has approved. If it is nil, there are none.
 	Checkers crew.Approved
-	Check    check.Config
+	// Floors tells those two which approvals were withdrawn. If it is nil, the certifier only keeps its peers'.
+	Floors *floors.Book
+	Check  check.Config
 	// Standing says whether the data is intact. If it is nil, it is.
 	Standing Standing
 	Tenure   tenure.Config
@@ -86,6 +89,9 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 		cfg.Approved = func(_ uint32, next proof.Committee) bool { return next == env.Roster().Committee() }
 	}
 	env.Loop, env.FS = withLies(env.Loop), disk.Guard(env.FS, env.Log)
+	if cfg.Floors == nil {
+		cfg.Floors = floors.Open(env)
+	}
 	c := &Certifier{env: env, cfg: cfg, trust: trust.ForNode(env)}
 	var err error
 	c.checker, err = check.Start(env, cfg.Check)
@@ -112,6 +118,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	c.askPeers()
 	loop.Every(env, tickEvery, func() {
 		c.tenure.Tick()
+		c.cfg.Floors.Tick()
 		c.crew.Tick()
 		c.callCandidates()
 		if c.catchUp.wantsMore() {
@@ -176,6 +183,8 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	case *wire.Archived:
 		c.recent.Hear(from, m)
 		c.checker.Handle(from, m)
+	case *floors.Note:
+		c.cfg.Floors.TakeNote(from, m)
 	case *Inquiry:
 		c.onInquiry(from, m)
 	case *Knowledge:

@@ -10,7 +10,9 @@ import (
 
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -23,27 +25,39 @@ const meetEvery = 250 * time.Millisecond
 // must have signed for that committee, and the newcomer must have proved its key
 // on a connection: a mistyped or lost key would get a seat that never votes.
 type consent struct {
-	node *node
+	node   *node
+	floors *floors.Book
 	// unmet takes a consent whose newcomer has yet to answer, and met is the last whose has.
 	unmet    chan config.Consent
 	met      atomic.Pointer[config.Consent]
 	complain rate.Sometimes
 }
 
-func startConsent(life context.Context, n *node) *consent {
-	c := &consent{node: n, unmet: make(chan config.Consent, 1), complain: rate.Sometimes{Interval: time.Minute}}
+func startConsent(life context.Context, n *node, env loop.Env, book *floors.Book) *consent {
+	c := &consent{node: n, floors: book, unmet: make(chan config.Consent, 1), complain: rate.Sometimes{Interval: time.Minute}}
 	c.met.Store(new(config.Consent))
 	go c.keepMeeting(life)
+	filed := keepReading(life, n, n.folder.ConsentApproval)
+	last := filed()
+	c.given()
+	loop.Every(env, rereadEvery, func() { // so that the peers hear of each change, though no handover is proposed
+		if now := filed(); now != last {
+			last = now
+			c.given()
+		}
+	})
 	return c
 }
 
 // given reads the file each time, so that approving and withdrawing need no restart.
 func (c *consent) given() config.Consent {
-	given, err := c.node.folder.Consent()
+	given, err := c.node.folder.ConsentApproval()
 	if err != nil {
 		c.complain.Do(func() { c.node.log.Error("cannot use the approved committee", "error", err) })
+	} else if !given.Filed {
+		c.floors.Withdraw(floors.Committee)
 	}
-	return given
+	return inForce(c.floors, floors.Committee, given)
 }
 
 // approves is certifier.Config.Approved. It runs on the loop, so it only asks

@@ -117,10 +117,11 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 		}
 		cfg.Proven = func() { n.stamps.start(life, data, n.log) }
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
-		cfg.Start = func(s certifier.Standing) (rollback.Logic, error) { return n.startCertifier(life, env, s, moves) }
-		coldStart := keepReading(life, n, n.folder.ColdStart)
-		cfg.QuorumStart = func() bool { return coldStart() == config.ColdStartQuorum }
-		cfg.Lock = certifier.StoredLock(env)
+		approved := n.followApprovals(life, env)
+		cfg.Start = func(s certifier.Standing) (rollback.Logic, error) {
+			return n.startCertifier(life, env, s, moves, approved)
+		}
+		cfg.Lock, cfg.QuorumStart = certifier.StoredLock(env), approved.quorumStart
 	}
 	g, err := rollback.Open(env, cfg)
 	if err != nil {
@@ -149,13 +150,14 @@ func (l *looped) completeStatus(m any, outdated string) any {
 	return &whole
 }
 
-func (n *node) startCertifier(life context.Context, env loop.Env, standing certifier.Standing, moves tenure.Config) (rollback.Logic, error) {
+func (n *node) startCertifier(life context.Context, env loop.Env, standing certifier.Standing, moves tenure.Config, approved *approvals) (rollback.Logic, error) {
 	return certifier.Start(env, certifier.Config{
 		Standing: standing,
 		Tenure:   moves,
 		Synced:   n.stamps.synced.Store,
-		Approved: startConsent(life, n).approves,
-		Checkers: keepReading(life, n, n.folder.ApprovedCheckers),
+		Approved: startConsent(life, n, env, approved.floors).approves,
+		Checkers: approved.checkers,
+		Floors:   approved.floors,
 	})
 }
 

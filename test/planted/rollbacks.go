@@ -11,6 +11,8 @@ const (
 
 // rollbackBugs that lie in that package are caught by its own simulation, in which every node goes back to an old disk.
 var rollbackBugs = []bug{
+	plant("old-folder-keeps-its-approvals", "internal/certifier/catchup.go", `c.cfg.Floors.TakeOwn(m.Floors)`, ``).
+		by("internal/certifier", "TestAnOldFolderNeverLicensesAWithdrawnChecker"),
 	plant("three-intact-seats-are-enough",
 		count, `IntactNeeded = proof.Quorum - 1`, `IntactNeeded = proof.Quorum - 2`).in(sim.OldCopies),
 	plant("doubtful-peer-is-counted",

@@ -9,8 +9,8 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"time"
 
+	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
 )
@@ -33,6 +33,10 @@ type checkersFile struct {
 	Signature proof.Signature `json:"signature"`
 }
 
+func (c checkersFile) approval() Approval[CheckerKeys] {
+	return Approval[CheckerKeys]{c.Checkers, true, c.Serial}
+}
+
 func (f *Folder) checkersMessage(file checkersFile) []byte {
 	keys := file.Checkers
 	fingerprint := f.Fingerprint()
@@ -41,10 +45,7 @@ func (f *Folder) checkersMessage(file checkersFile) []byte {
 		key := keys[name]
 		message = append(fmt.Appendf(message, "%d:%s", len(name), name), key[:]...)
 	}
-	if file.Serial != 0 {
-		message = fmt.Appendf(message, "#%d", file.Serial)
-	}
-	return message
+	return appendSerial(message, file.Serial)
 }
 
 // newestCheckersFile is a copy of the newest list that the folder has held, so that
@@ -73,21 +74,30 @@ func (f *Folder) newestCheckers() (checkersFile, error) {
 	return file, err
 }
 
-// ApprovedCheckers returns the newest list that this certifier's key has signed. With no checkers.json it is empty.
-// If it cannot keep a copy of a newer list, it returns the list with the error.
+// ApprovedCheckers returns the list to make the next one from. It is empty if the node has learned that the folder's is an old one.
 func (f *Folder) ApprovedCheckers() (CheckerKeys, error) {
+	list, err := f.CheckersApproval()
+	if !list.Filed || list.Serial < f.floor(floors.Checkers) {
+		return CheckerKeys{}, err
+	}
+	return list.Value, err
+}
+
+// CheckersApproval returns the newest list in the folder that this certifier's key has signed, unless there is no checkers.json.
+// If it cannot keep a copy of a newer list, it returns the list with the error.
+func (f *Folder) CheckersApproval() (none Approval[CheckerKeys], err error) {
 	file, err := f.readCheckers(f.Path(CheckersFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return CheckerKeys{}, nil
+		return none, nil
 	}
 	newest, newestErr := f.newestCheckers()
 	switch err = cmp.Or(err, newestErr); {
 	case err != nil:
-		return nil, fmt.Errorf("%w\nIt counts for nothing: delete it, and run `keelstone checker approve` again", err)
+		return none, fmt.Errorf("%w\nIt counts for nothing: delete it, and run `keelstone checker approve` again", err)
 	case newest.Version != 0 && file.Serial <= newest.Serial:
-		return newest.Checkers, nil
+		return newest.approval(), nil
 	}
-	return file.Checkers, WriteJSON(f.newestCheckersPath(), file)
+	return file.approval(), WriteJSON(f.newestCheckersPath(), file)
 }
 
 // ReadCheckerFiles reads what a folder has for its seat's checkers, changing nothing, and passes on each file's result.
@@ -127,8 +137,7 @@ func (f *Folder) ApproveCheckers(keys CheckerKeys) error {
 	if err != nil {
 		return err
 	}
-	// The time keeps the order when lists are signed in several copies of the folder.
-	file := checkersFile{Version: Version, Serial: max(newest.Serial+1, time.Now().UnixMilli()), Checkers: keys}
+	file := checkersFile{Version: Version, Serial: f.nextSerial(floors.Checkers, newest.Serial), Checkers: keys}
 	file.Signature = proof.Signature(ed25519.Sign(own, f.checkersMessage(file)))
 	return errors.Join(WriteJSON(f.Path(CheckersFile), file), WriteJSON(f.newestCheckersPath(), file))
 }

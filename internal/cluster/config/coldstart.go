@@ -1,12 +1,14 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
 
+	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -39,29 +41,36 @@ func (c *ColdStart) UnmarshalText(text []byte) error {
 // folder, so like any consent it counts only under the certifier's own signature.
 type coldStartFile struct {
 	Version   int             `json:"version"`
+	Serial    int64           `json:"serial,omitzero"`
 	ColdStart ColdStart       `json:"cold_start"`
 	Signature proof.Signature `json:"signature"`
 }
 
-func (f *Folder) coldStartMessage(kind ColdStart) []byte {
-	return fmt.Appendf(nil, "keelstone/coldstart1 %s %s", f.Fingerprint(), kind)
+func (f *Folder) coldStartMessage(file coldStartFile) []byte {
+	return appendSerial(fmt.Appendf(nil, "keelstone/coldstart1 %s %s", f.Fingerprint(), file.ColdStart), file.Serial)
 }
 
 // ColdStart returns what this certifier's key has approved. With no file, or an error, that is ColdStartAll.
 func (f *Folder) ColdStart() (ColdStart, error) {
+	approval, err := f.ColdStartApproval()
+	return cmp.Or(approval.Value, ColdStartAll), err
+}
+
+// ColdStartApproval reads ColdStartFile.
+func (f *Folder) ColdStartApproval() (none Approval[ColdStart], err error) {
 	path := f.writtenOrGiven(ColdStartFile)
 	var file coldStartFile
-	err := ReadJSON(path, &file)
+	err = ReadJSON(path, &file)
 	if errors.Is(err, fs.ErrNotExist) {
-		return ColdStartAll, nil
+		return none, nil
 	}
-	if err == nil && !f.PublicKey.Verify(f.coldStartMessage(file.ColdStart), file.Signature) {
+	if err == nil && !f.PublicKey.Verify(f.coldStartMessage(file), file.Signature) {
 		err = fmt.Errorf("%s: %w", path, errNotSigned)
 	}
 	if err != nil {
-		return ColdStartAll, fmt.Errorf("%w\nIt counts for nothing: run `keelstone certifier approve --cold-start` again", err)
+		return none, fmt.Errorf("%w\nIt counts for nothing: run `keelstone certifier approve --cold-start` again", err)
 	}
-	return file.ColdStart, nil
+	return Approval[ColdStart]{file.ColdStart, true, file.Serial}, nil
 }
 
 // ApproveColdStart signs this certifier's choice, in place of any earlier one. A running certifier sees it at once.
@@ -70,5 +79,8 @@ func (f *Folder) ApproveColdStart(kind ColdStart) error {
 	if err != nil {
 		return err
 	}
-	return WriteJSON(f.Path(ColdStartFile), coldStartFile{Version, kind, proof.Signature(ed25519.Sign(key, f.coldStartMessage(kind)))})
+	present, _ := f.ColdStartApproval() // this is also how a damaged one is replaced
+	file := coldStartFile{Version: Version, Serial: f.nextSerial(floors.ColdStart, present.Serial), ColdStart: kind}
+	file.Signature = proof.Signature(ed25519.Sign(key, f.coldStartMessage(file)))
+	return WriteJSON(f.Path(ColdStartFile), file)
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
@@ -24,7 +25,8 @@ const (
 
 // consentFile is approved.json.
 type consentFile struct {
-	Version int `json:"version"`
+	Version int   `json:"version"`
+	Serial  int64 `json:"serial,omitzero"`
 	// Epoch is the one that may end by handing over to Committee.
 	Epoch     uint32          `json:"epoch"`
 	Committee proof.Committee `json:"committee"`
@@ -46,11 +48,11 @@ func (f *Folder) Fingerprint() proof.Hash {
 	return sha256.Sum256(f.Network.Committee.Append(append([]byte("keelstone/fingerprint1"), genesis[:]...)))
 }
 
-func (f *Folder) consentMessage(c Consent) []byte {
+func (f *Folder) consentMessage(c Consent, serial int64) []byte {
 	fingerprint := f.Fingerprint()
 	message := append([]byte(consentDomain), fingerprint[:]...)
 	message = binary.BigEndian.AppendUint32(message, c.Epoch)
-	return c.Next.Append(message)
+	return appendSerial(c.Next.Append(message), serial)
 }
 
 // Approve signs consent that next may follow the newest committee in f.Network.
@@ -70,8 +72,10 @@ func (f *Folder) Approve(next proof.Committee) error {
 	if next == sitting {
 		return f.withdraw()
 	}
-	signature := ed25519.Sign(key, f.consentMessage(Consent{epoch, next}))
-	return WriteJSON(f.Path(ApprovedFile), consentFile{consentVersion, epoch, next, signature})
+	present, _ := f.ConsentApproval() // this is also how a damaged one is replaced
+	serial := f.nextSerial(floors.Committee, present.Serial)
+	signature := ed25519.Sign(key, f.consentMessage(Consent{epoch, next}, serial))
+	return WriteJSON(f.Path(ApprovedFile), consentFile{consentVersion, serial, epoch, next, signature})
 }
 
 func (f *Folder) withdraw() error {
@@ -81,37 +85,46 @@ func (f *Folder) withdraw() error {
 	return SyncDir(WritableDir(f.Dir))
 }
 
-// Consent returns what this certifier's key has agreed to. With no file, or an
-// unsigned one, that is nothing.
+// Consent returns what this certifier's key has agreed to. With no file, an
+// unsigned one, or one that the node has learned was withdrawn, that is nothing.
 func (f *Folder) Consent() (Consent, error) {
-	data, err := ReadText(f.Path(ApprovedFile))
-	if errors.Is(err, fs.ErrNotExist) {
+	approval, err := f.ConsentApproval()
+	if approval.Filed && approval.Serial < f.floor(floors.Committee) {
 		return Consent{}, nil
 	}
+	return approval.Value, err
+}
+
+// ConsentApproval reads ApprovedFile.
+func (f *Folder) ConsentApproval() (none Approval[Consent], err error) {
+	data, err := ReadText(f.Path(ApprovedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return none, nil
+	}
 	if err != nil {
-		return Consent{}, err
+		return none, err
 	}
 	consent, err := f.openConsent(data)
 	if err != nil {
-		return Consent{}, fmt.Errorf("%s counts for nothing, so delete it or run `keelstone certifier approve` again: %w", f.Path(ApprovedFile), err)
+		return none, fmt.Errorf("%s counts for nothing, so delete it or run `keelstone certifier approve` again: %w", f.Path(ApprovedFile), err)
 	}
 	return consent, nil
 }
 
-func (f *Folder) openConsent(data []byte) (Consent, error) {
+func (f *Folder) openConsent(data []byte) (none Approval[Consent], err error) {
 	var file consentFile
 	if err := json.Unmarshal(data, &file); err != nil {
-		return Consent{}, err
+		return none, err
 	}
 	if file.Version == unsignedVersion {
-		return Consent{}, nil
+		return none, nil
 	}
 	if file.Version != consentVersion {
-		return Consent{}, fmt.Errorf(`"version" is %d, and this release reads version %d`, file.Version, consentVersion)
+		return none, fmt.Errorf(`"version" is %d, and this release reads version %d`, file.Version, consentVersion)
 	}
 	consent := Consent{file.Epoch, file.Committee}
-	if len(file.Signature) != ed25519.SignatureSize || !f.PublicKey.Verify(f.consentMessage(consent), proof.Signature(file.Signature)) {
-		return Consent{}, errors.New("this certifier's key did not sign it for this network")
+	if len(file.Signature) != ed25519.SignatureSize || !f.PublicKey.Verify(f.consentMessage(consent, file.Serial), proof.Signature(file.Signature)) {
+		return none, errors.New("this certifier's key did not sign it for this network")
 	}
-	return consent, nil
+	return Approval[Consent]{consent, true, file.Serial}, nil
 }

@@ -138,6 +138,7 @@ var messages = []listing{
 	// A certifier that catches up.
 	{55, "certifier.Inquiry", Control, from{certifier, operator}},
 	{56, "certifier.Knowledge", Control, from{certifier}},
+	{195, "floors.Note", Control, from{certifier}},
 
 	// One instance of each certifier at a time.
 	{190, "tenure.Request", Control, from{certifier}},

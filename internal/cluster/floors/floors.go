@@ -1,0 +1,199 @@
+// Package floors keeps an old copy of a certifier's folder from bringing back an approval that was withdrawn.
+//
+// Each approval has a serial, and a seat's floor is the least serial that still counts. The seat signs its floors, and
+// its peers store them. They show them to it as it catches up, so no liar can raise one, and one honest peer is enough.
+package floors
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() { wire.Register[Note]() }
+
+const (
+	// file, in a certifier's data folder, holds every seat's Set. It is made only once some seat has approved something.
+	file        = "floors"
+	fileVersion = 1
+
+	tellEvery = time.Second
+)
+
+// Kind is one thing that a certifier's operator approves.
+type Kind int
+
+// The kinds of approval.
+const (
+	Checkers Kind = iota
+	ColdStart
+	Committee
+	kinds
+)
+
+func (k Kind) String() string { return [kinds]string{"checkers", "cold start", "committee"}[k] }
+
+// Floor is a seat's signed word that its approvals of one kind count only from this serial on.
+type Floor struct {
+	Serial    int64
+	Signature proof.Signature
+}
+
+// Set is one seat's floors, by kind.
+type Set [kinds]Floor
+
+// Note tells a peer the sender's floors, and what it has of the peer's own.
+type Note struct {
+	Mine, Yours Set `cbor:",omitzero"`
+}
+
+func statement(network proof.Hash, kind Kind, serial int64) []byte {
+	return fmt.Appendf(nil, "keelstone/floor1 %s %d %d", network, kind, serial)
+}
+
+// seatFloors lasts for as long as the seat has that key.
+type seatFloors struct {
+	Key proof.PublicKey
+	Set Set
+}
+
+type allFloors [roster.Seats]seatFloors
+
+func load(data disk.FS) (all allFloors, err error) {
+	stored, err := disk.ReadFile(data, file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return all, nil
+	}
+	if err == nil {
+		err = wire.Unpack(fileVersion, stored, &all)
+	}
+	return all, err
+}
+
+func (a *allFloors) of(key proof.PublicKey) Set {
+	for _, held := range a {
+		if held.Key == key {
+			return held.Set
+		}
+	}
+	return Set{}
+}
+
+// Stored returns a floor that a certifier has stored for the seat with this key.
+func Stored(data disk.FS, key proof.PublicKey, kind Kind) (int64, error) {
+	all, err := load(data)
+	return all.of(key)[kind].Serial, err
+}
+
+// SerialAfter numbers an approval that is to replace all up to last. It goes by the time, which keeps the order
+// among several copies of a folder. It is even, so that an odd floor can say that nothing is approved.
+func SerialAfter(last int64) int64 { return (max(last, time.Now().UnixMilli()) | 1) + 1 }
+
+// Book is the floors that one certifier knows. Its methods are called on the loop.
+type Book struct {
+	env  loop.Env
+	self roster.Node
+	all  allFloors
+
+	checks         *loop.Spacer
+	nextTell       time.Duration
+	dirty, storing bool
+	warned         [kinds]bool
+}
+
+// Open reads a certifier's floors. If they cannot be read, its peers have them too.
+func Open(env loop.Env) *Book {
+	all, err := load(env.FS)
+	if err != nil {
+		env.Log.Warn("cannot read which approvals were withdrawn, so that is taken from peers", "file", file, "error", err)
+	}
+	self, _ := env.Roster().Node(env.Name)
+	return &Book{env: env, self: self, all: all, checks: loop.NewSpacer(tellEvery / 4)}
+}
+
+// Counts takes the serial of an approval in the folder, and reports whether no later one is known to have replaced it.
+func (b *Book) Counts(kind Kind, serial int64) bool {
+	b.raiseOwn(kind, serial)
+	counts := serial == b.Of(b.self)[kind].Serial
+	if !counts && !b.warned[kind] {
+		b.env.Log.Error("an approval in this folder was withdrawn or replaced since, so it counts for nothing: approve again if it is wanted", "of", kind.String())
+	}
+	b.warned[kind] = !counts
+	return counts
+}
+
+// Withdraw ends the present approval, for a kind that is withdrawn by deleting its file.
+func (b *Book) Withdraw(kind Kind) {
+	if serial := b.Of(b.self)[kind].Serial; serial > 0 {
+		b.raiseOwn(kind, serial|1)
+	}
+}
+
+func (b *Book) raiseOwn(kind Kind, serial int64) {
+	if serial > b.Of(b.self)[kind].Serial {
+		b.put(b.self, kind, Floor{serial, proof.Signature(ed25519.Sign(b.env.Key, statement(b.env.Network.ID, kind, serial)))})
+		b.nextTell = 0
+	}
+}
+
+func (b *Book) put(seat roster.Node, kind Kind, floor Floor) {
+	set := b.Of(seat)
+	set[kind] = floor
+	b.all[seat.Index], b.dirty = seatFloors{proof.PublicKey(seat.Key), set}, true
+}
+
+// Of returns a seat's floors.
+func (b *Book) Of(seat roster.Node) Set { return b.all.of(proof.PublicKey(seat.Key)) }
+
+// TakeOwn takes this seat's floors back from a peer.
+func (b *Book) TakeOwn(set Set) { b.take(b.self, set) }
+
+// TakeNote takes a few a second from each peer, since a liar's could keep the loop busy with signatures.
+func (b *Book) TakeNote(from roster.Node, m *Note) {
+	if b.checks.Take(from.Name, b.env.Elapsed()) {
+		b.take(from, m.Mine)
+		b.TakeOwn(m.Yours)
+	}
+}
+
+func (b *Book) take(seat roster.Node, set Set) {
+	for kind := range kinds {
+		floor := set[kind]
+		if floor.Serial > b.Of(seat)[kind].Serial && proof.PublicKey(seat.Key).Verify(statement(b.env.Network.ID, kind, floor.Serial), floor.Signature) {
+			b.put(seat, kind, floor)
+		}
+	}
+}
+
+// Tick stores the floors, and keeps telling the peers, as one may have lost its disk. Call it many times a second.
+func (b *Book) Tick() {
+	if b.env.Elapsed() < b.nextTell {
+		return
+	}
+	b.nextTell = b.env.Elapsed() + tellEvery
+	for _, peer := range roster.Except(b.env.Roster().Certifiers(), b.env.Name) {
+		if note := (Note{Mine: b.Of(b.self), Yours: b.Of(peer)}); note != (Note{}) {
+			b.env.Send(peer.Name, &note)
+		}
+	}
+	if b.dirty && !b.storing {
+		b.store()
+	}
+}
+
+func (b *Book) store() {
+	b.dirty, b.storing = false, true
+	data := wire.Pack(fileVersion, b.all)
+	var err error
+	b.env.Go(func() { err = disk.WriteFile(b.env.FS, file, data) }, func() {
+		b.storing, b.dirty = false, b.dirty || err != nil // the disk's trouble is reported with the votes
+	})
+}
