@@ -14,7 +14,11 @@ func RoundsIn(m any) (rounds []chain.Round) {
 		return nil // word of a lost connection, for one
 	}
 	for _, index := range s.rounds {
-		switch field := reflect.ValueOf(m).Elem().FieldByIndex(index).Addr().Interface().(type) {
+		value, absent := reflect.ValueOf(m).Elem().FieldByIndexErr(index)
+		if absent != nil {
+			continue
+		}
+		switch field := value.Addr().Interface().(type) {
 		case *chain.Round:
 			rounds = append(rounds, *field)
 		case *[]chain.Round:
@@ -28,11 +32,14 @@ func RoundsIn(m any) (rounds []chain.Round) {
 	return rounds
 }
 
-// roundFields returns the index paths of the rounds in a struct, and in the structs that it holds.
+// roundFields returns the index paths of the rounds in a struct, and in the structs that it holds or points to.
 func roundFields(typ reflect.Type) (paths [][]int) {
 	switch typ {
 	case reflect.TypeFor[chain.Round](), reflect.TypeFor[*chain.Round](), reflect.TypeFor[[]chain.Round]():
 		return [][]int{nil}
+	}
+	if typ.Kind() == reflect.Pointer {
+		typ = typ.Elem()
 	}
 	if typ.Kind() != reflect.Struct {
 		return nil
