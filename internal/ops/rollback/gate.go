@@ -261,7 +261,7 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 	answer.Emptied = g.awaitsOwnDisk()
 	answer.MayBeNew = answer.Emptied && g.cfg.MayBeNew
 	answer.Locked, answer.Running = g.cfg.Lock.Rank().Round, g.poll == nil
-	answer.Lock = g.lockFor(to, m)
+	answer.LockedNow, answer.Lock = g.lock().Rank().Round, g.lockFor(to, m)
 	answer.InDoubt = g.doubt() != ""
 	if g.archive != nil {
 		found := g.archive.current()

@@ -24,6 +24,7 @@ import (
 // stub is logic that is always ready, at the round that a test gives it.
 type stub struct {
 	latest wire.Latest
+	lock   *ballot.Prepared
 	asked  []uint64 // the rounds on which it was asked to vote
 
 	polled         bool
@@ -38,6 +39,15 @@ func (s *stub) Latest() wire.Latest { return s.latest }
 
 func (s *stub) Learn(latest *wire.Latest) error {
 	s.latest = *latest
+	return nil
+}
+
+func (s *stub) Lock() *ballot.Prepared { return s.lock }
+
+func (s *stub) AdoptLock(lock *ballot.Prepared) error {
+	if lock.Rank().Compare(s.lock.Rank()) > 0 {
+		s.lock = lock
+	}
 	return nil
 }
 
@@ -139,7 +149,7 @@ func (w *world) add(s standing, latest wire.Latest, names ...string) {
 				Wakings:     func() uint64 { return w.wakings[name] },
 				OpenBucket:  func(string) (bucket.Bucket, error) { return w.archive, nil },
 				Stored:      func() (wire.Latest, error) { return latest, nil },
-				Start:       func(certifier.Standing) (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
+				Start:       func(certifier.Standing) (Logic, error) { return &stub{latest: latest, lock: lock}, writeState(env.FS) },
 			})
 		})
 		switch s {

@@ -15,12 +15,17 @@ type locker interface {
 	AdoptLock(*ballot.Prepared) error
 }
 
-// lockFor returns this node's lock if the asker may need it. A lock takes tens of kilobytes, and a request is repeated each tick.
-func (g *Gate) lockFor(asker roster.Node, m *Request) *ballot.Prepared {
+func (g *Gate) lock() *ballot.Prepared {
 	lock := g.cfg.Lock
 	if seat, ok := g.logic.(locker); ok {
 		lock = seat.Lock()
 	}
+	return lock
+}
+
+// lockFor returns this node's lock if the asker may need it. A lock takes tens of kilobytes, and a request is repeated each tick.
+func (g *Gate) lockFor(asker roster.Node, m *Request) *ballot.Prepared {
+	lock := g.lock()
 	if rank := lock.Rank(); asker.Role != roster.Certifier || rank.Round <= m.Round || rank.Compare(m.HasLock) <= 0 {
 		return nil
 	}

@@ -47,6 +47,8 @@ type Answer struct {
 	MayBeNew bool `cbor:",omitempty"`
 	// Locked is the round that a certifier had locked when its process started.
 	Locked uint64 `cbor:",omitempty"`
+	// LockedNow is the round that it has locked since, perhaps by adopting a peer's lock.
+	LockedNow uint64 `cbor:",omitempty"`
 	// Lock is a certifier's present lock, for another certifier that may lack it.
 	Lock *ballot.Prepared `cbor:",omitempty"`
 	// Running says that it has come through its own wait.
@@ -204,13 +206,21 @@ func (p *poll) mostOf(peers []roster.Node, says func(*Answer) bool) bool {
 	return 2*p.count(peers, says) > len(peers)
 }
 
-// locked reports whether three certifiers had locked a round, or a later one. No rival of it can then be prepared.
+// locked reports whether three certifiers had locked a round, or a later one. One of them is
+// honest, so a certifier that counts them has been sent that lock, and adopts it before it votes.
 func (p *poll) locked(round uint64) bool {
 	seats := p.count(p.env.Roster().Certifiers(), func(answer *Answer) bool { return answer.Locked >= round })
 	if p.role == roster.Certifier && p.ownLock >= round {
 		seats++
 	}
 	return seats >= someHonest
+}
+
+// lockBinds reports whether five certifiers have such a lock by now. Three of them are honest, so no rival can be prepared.
+// A replica needs that, since the certifiers may have started without hearing the one honest seat that it has heard.
+func (p *poll) lockBinds(round uint64) bool {
+	has := func(a *Answer) bool { return max(a.Locked, a.LockedNow) >= round }
+	return p.locked(round) && p.count(p.env.Roster().Certifiers(), has) >= proof.Quorum
 }
 
 // credible reports whether a round may be taken on one holder's word.

@@ -126,7 +126,7 @@ func (g *Gate) archiveObstacle(onQuorum bool) (wait string, mayWaive bool) {
 	case found.reach > known:
 		// Only lost nodes may have stored that round. If it is locked, it will be certified again unchanged.
 		return fmt.Sprintf("waits for round %d, which the archive has leaves or other traces of, while no node has a round after %d: "+
-			"start the nodes on their newest disks", found.reach, known), g.poll.locked(found.reach)
+			"start the nodes on their newest disks", found.reach, known), g.poll.lockBinds(found.reach)
 	case found.whole:
 		return "", false
 	case found.err == nil:
