@@ -34,7 +34,7 @@ Call a seat *hidden* if it lies, or is on old data that looks intact, as a disk 
 
 The default waits for that node. If there is none, the default spends twice too. When the node comes late, it shows its round, and the certifiers stop for good, as after an untrue `resume`. What was spent twice until then stays so.
 
-**Who can turn it on.** An approval is a file under the seat's own signature, and a seat says so only over a connection that proves its key. The network's operator writes certifiers' folders, but has no such key. Two liars add two to the five, so three honest seats must have approved. A roster with made-up seats can free only replicas, which their operator can do today with `resume`: an honest seat that has not approved still waits for every certifier, checker and gateway.
+**Who can turn it on.** An approval is a file under the seat's own signature, and a seat says so only over a connection that proves its key. The network's operator writes certifiers' folders, but has no such key. Two liars add two to the five, so three honest seats must have approved. [Made-up seats in a roster approve nothing](bugs/made-up-seats-approve-a-quorum-start.md), and an honest seat that has not approved still waits for every certifier, checker and gateway.
 
 ## Options
 

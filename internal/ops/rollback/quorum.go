@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -24,8 +25,12 @@ var onlyTime = fmt.Sprintf("only to give them %v", stragglersGet)
 func (g *Gate) ApprovesQuorumStart() bool { return g.cfg.QuorumStart != nil && g.cfg.QuorumStart() }
 
 // approvals counts the seats, this one included, that approve and have answered from intact data.
+// The network's operator can list any key as a certifier's, so only those that handovers have seated count.
 func (g *Gate) approvals() int {
-	count := g.poll.count(g.env.Roster().Certifiers(), func(a *Answer) bool { return a.QuorumStart && a.Proven })
+	_, highest := g.poll.highest()
+	committee := ballot.CurrentEpoch(g.env.Network, highest.Handovers).Committee
+	sitting := slices.DeleteFunc(g.env.Roster().Certifiers(), func(n roster.Node) bool { return committee[n.Index] != proof.PublicKey(n.Key) })
+	count := g.poll.count(sitting, func(a *Answer) bool { return a.QuorumStart && a.Proven })
 	if g.ApprovesQuorumStart() && g.whole() {
 		count++
 	}
