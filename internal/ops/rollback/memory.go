@@ -34,7 +34,7 @@ type Confirm func(chain.Round) (wire.Latest, bool)
 
 // Disks is what a Memory uses beside the data folder. Either may be nil.
 type Disks struct {
-	// Folder is the node's own, if that outlives its data.
+	// Folder is the node's own, if that outlives its data. Without it, empty data may be a new node's or a lost disk's.
 	Folder disk.FS
 	// Reader reads the data folder even when that has become read-only.
 	Reader disk.FS
@@ -49,7 +49,7 @@ type Memory struct {
 	latest  wire.Latest
 	// unread is why the stored round is unknown, if it is. The file is then kept, unless it is damaged.
 	unread error
-	// hadRound says that an earlier run has stored a round, and emptied that the data folder has none all the same.
+	// hadRound says that an earlier run has stored a round. emptied says that one may have, and the data folder has none.
 	hadRound, emptied bool
 
 	marked         bool       // hasRoundFile is there; only the job touches it
@@ -79,7 +79,7 @@ func OpenMemory(env loop.Env, disks Disks, confirm Confirm) (*Gate, *Memory) {
 // describe says in an answer why the node's disk may hold a later round.
 func (m *Memory) describe(a *Answer) {
 	a.Unreadable, a.Emptied = m.unread != nil, m.emptied
-	a.MayBeNew = errors.Is(m.unread, fs.ErrPermission) && !m.hadRound // a new volume may belong to another user
+	a.MayBeNew = !m.hadRound && (m.emptied || errors.Is(m.unread, fs.ErrPermission)) // a new volume may belong to another user
 }
 
 // read returns no round if none was ever stored.
@@ -107,7 +107,7 @@ func (m *Memory) takeStored(stored wire.Latest, err error) {
 		m.env.Log.Error("cannot read the newest round that this node has stored, so a network that starts cold waits for it; trying again", "error", err)
 	}
 	m.unread = err
-	m.emptied = m.hadRound && err == nil && max(stored.Round.Header.Round, m.latest.Round.Header.Round) == 0
+	m.emptied = (m.hadRound || m.disks.Folder == nil) && err == nil && max(stored.Round.Header.Round, m.latest.Round.Header.Round) == 0
 	if stored.Round.Header.Round > m.latest.Round.Header.Round {
 		m.latest = stored
 	}
