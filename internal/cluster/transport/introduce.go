@@ -27,10 +27,11 @@ const (
 	introduceLane wire.Lane = 254
 	// welcomeRetired answers a call on that lane with "listen", where zero means "go on".
 	welcomeRetired = 1
-	// maxIntroductions bounds the rosters that are read from strangers at one time. Each
-	// keeps its place for introduceEvery more, which bounds the work of checking them.
-	maxIntroductions = 8
-	introduceEvery   = 300 * time.Millisecond
+	// maxIntroductions bounds the rosters that are read from strangers at one time, and
+	// introductionsPerSecond the work of checking them. A lobby shares both among their hosts.
+	maxIntroductions       = 16
+	introductionsPerSecond = 25
+	introduceEvery         = 300 * time.Millisecond
 )
 
 // refusesKey reports whether a dial failed because the peer's roster lacks this node.
@@ -90,13 +91,14 @@ func (t *Transport) introduces(serverName string, key ed25519.PublicKey, leftBeh
 
 // hearIntroduction is the other end of introduce.
 func (t *Transport) hearIntroduction(c *conn) error {
-	if !t.introductions.TryAcquire(1) {
-		return errors.New("too many strangers are showing rosters")
-	}
-	defer time.AfterFunc(introduceEvery, func() { t.introductions.Release(1) })
+	guest := t.introductions.Enter(c.socket)
+	defer guest.Leave()
 	ctx, cancel := context.WithTimeout(t.ctx, timeFor(0))
 	defer cancel()
 	defer context.AfterFunc(ctx, c.close)()
+	if err := guest.AwaitTurn(ctx); err != nil {
+		return fmt.Errorf("too many strangers are showing rosters: %w", err)
+	}
 	if c.welcome == welcomeRetired {
 		return (&frameWriter{w: c.tls}).write(frame{head: t.config.Dismissal()})
 	}

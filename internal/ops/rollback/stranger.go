@@ -7,14 +7,22 @@ import (
 
 // TakeFromStranger takes a round that a caller has shown whom the roster does not list. That may be a node
 // which joined after this one's data was written, under an operator's key that this one lacks too. Anyone
-// can call, so only the round's own signatures count.
+// can call, so only the round's own signatures count. The transport shares out the calls, so none is dropped here.
 func (g *Gate) TakeFromStranger(m wire.Latest) {
-	known := g.watch.newest
-	if m.Round.Header == known.Round.Header || !g.checks.Take(aStranger, g.env.Elapsed()) {
+	if m.Round.Header == g.watch.newest.Round.Header {
 		return
 	}
-	shown, ok := verified(g.env, m)
-	if !ok || !inOffice(shown) || atOdds(shown, known) {
+	var ok bool
+	g.env.Go(func() { m, ok = verified(g.env, m) }, func() {
+		if ok {
+			g.takeVerified(m)
+		}
+	})
+}
+
+func (g *Gate) takeVerified(shown wire.Latest) {
+	known := g.watch.newest
+	if !inOffice(shown) || atOdds(shown, known) {
 		return
 	}
 	if g.poll != nil && shown.Round.Header.Round > known.Round.Header.Round {
