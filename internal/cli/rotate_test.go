@@ -228,7 +228,9 @@ func TestRotationUndoesARosterThatNothingCanFollow(t *testing.T) {
 		u.eventually("every node to be retired", func() bool { return thief.publish(last) == 0 && u.running() == 0 })
 		up.await("gateway-0 was moved")
 
-		u.run(0, "operator rotate --dir net --undo-archive")
+		// Only the operator can say that the silent replicas hold nothing.
+		u.wantRefusal("--force shuts out those that are silent", "operator rotate --dir net --undo-archive --timeout 10s")
+		u.run(0, "operator rotate --dir net --force")
 		u.wantReclaimed("net")
 		u.want(u.spend(3, 1, 2, ""), "round", bound["round"])
 		u.spend(0, 2, 1, "")

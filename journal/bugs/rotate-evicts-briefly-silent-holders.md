@@ -10,4 +10,4 @@
 
 **Tests.** `TestARotationKeepsSilentStrangersThatHaveServed` and `TestAStrangerGoesOnlyIfItsShardCanDoWithoutIt`. The first passed on the old code as I first wrote it, since it looked one second after the timer and an eviction takes longer.
 
-**Cost.** It takes `--force` to shut out silent strangers that have served, or that a thief has *added* until the operator's are a minority. A stranger that was elected, and fell silent before any of its cuts was certified, still counts as never having served. The shard then stops for want of its marks, until `recover`.
+**Cost.** It takes `--force` to shut out silent strangers that have served, or that a thief has *added* until the operator's are a minority. A stranger that was elected, and fell silent before any of its cuts was certified, still counted as never having served, until [the rule was deleted](rotate-guesses-that-strangers-never-served.md).

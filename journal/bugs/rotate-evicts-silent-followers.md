@@ -10,4 +10,4 @@
 
 **Test.** `TestStrangersThatOnlyFollowedHaveServedToo`, whose first two cases fail under the old rule.
 
-**Cost.** If a thief has replaced two of three with keys that nobody runs, and a round in flight moved the cut afterwards, the rotation needs `--force`. **Left:** a leader's folder that was put back to an earlier copy of the same term still counts.
+**Cost.** If a thief has replaced two of three with keys that nobody runs, and a round in flight moved the cut afterwards, the rotation needs `--force`. A leader's folder that was put back to an earlier copy of the same term still counted, until [the rule was deleted](rotate-guesses-that-strangers-never-served.md).

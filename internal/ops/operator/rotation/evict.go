@@ -15,7 +15,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
-	"keelstone.example/keelstone/proof"
 )
 
 // A stranger's replicas may hold spends that no others do. So they give up their names
@@ -144,7 +143,7 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 
 // choose returns which of a shard's strangers goes next, and whether it may go now.
 func (e *eviction) choose(ctx context.Context, s *operator.Survey, shard uint16, own *roster.Roster) (roster.Node, bool) {
-	state := shardState{replicas: e.Roster.Replicas(shard), standing: map[string]standing{}, neverServed: e.neverServed(ctx, s, shard, own)}
+	state := shardState{replicas: e.Roster.Replicas(shard), standing: map[string]standing{}}
 	state.strangers = operator.StrangersIn(state.replicas, own)
 	for _, n := range state.replicas {
 		if s.Current[n.Name] { // a stranger may have been given the new key too
@@ -175,22 +174,6 @@ func (e *eviction) givesUp(state shardState, stranger roster.Node, now time.Time
 }
 
 func (e *eviction) abandons(shard uint16) bool { return slices.Contains(e.how.Abandon, uint(shard)) }
-
-// neverServed asks the operator's replicas whose names strangers have how far the shard had come by then.
-func (e *eviction) neverServed(ctx context.Context, s *operator.Survey, shard uint16, own *roster.Roster) bool {
-	displaced := slices.DeleteFunc(own.Replicas(shard), func(n roster.Node) bool { return e.Roster.Lists(n.Name, n.Key) })
-	replies, _ := e.Show(ctx, displaced)
-	var seen []proof.Position
-	for _, reply := range replies {
-		if reply == nil || reply.Latest == nil {
-			return false
-		}
-		span, _ := reply.Latest.Round.Cut.Of(shard)
-		seen = append(seen, span.Position)
-	}
-	newest, _ := s.Latest.Cut.Of(shard)
-	return s.RoundIsKnown() && nothingSince(seen, len(own.Replicas(shard)), newest.Position)
-}
 
 // accompany adds two replicas to a shard that a stranger holds alone, so that it can be copied.
 func (e *eviction) accompany(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
