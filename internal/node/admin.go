@@ -57,8 +57,10 @@ func (n *node) ready(ctx context.Context) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	ready, err := n.service.ready(ctx)
-	return ready && !n.stopping.Load() && n.rosters.refused.outdated() == "", err
+	return ready && n.inService(), err
 }
+
+func (n *node) inService() bool { return !n.stopping.Load() && n.rosters.refused.outdated() == "" }
 
 // localOnly keeps other machines from taking profiles, which slow a node, when
 // the admin port is opened to them for its metrics.

@@ -44,10 +44,19 @@ func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
 		reply.Consents = n.consents()
 		if l, ok := n.service.(*looped); ok && n.folder.Self().Role.KeepsRounds() {
 			reply.Latest, reply.Held = l.latest(ctx, from)
-			reply.Log = l.logReach(ctx)
+			reply.Log, reply.HasData = l.logReach(ctx), l.hasData(ctx) && n.inService()
 		}
 	}
 	return reply.Encode()
+}
+
+// hasData is false for any node but a running replica.
+func (l *looped) hasData(ctx context.Context) bool {
+	has, _ := l.ask(ctx, func() bool {
+		replica, ok := l.gate.Logic().(*shard.Replica)
+		return ok && replica.HasData() && l.gate.Held() == ""
+	})
+	return has
 }
 
 // logReach is zero for any node but a running replica.

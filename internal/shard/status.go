@@ -10,10 +10,13 @@ import (
 	"keelstone.example/keelstone/internal/shard/meters"
 )
 
-// Ready reports whether the replica has caught up while rounds are being
-// certified, and so would keep its shard's data if the others lost their disks.
-func (r *Replica) Ready() bool {
-	if !r.caughtUp() || r.rounds.Paused() || r.paused() {
+// Ready reports whether the replica has its shard's data, and rounds are being certified.
+func (r *Replica) Ready() bool { return r.HasData() && !r.rounds.Paused() && !r.paused() }
+
+// HasData reports whether the replica has caught up, and so would keep its shard's
+// data if the others lost their disks. A pause in the rounds does not change that.
+func (r *Replica) HasData() bool {
+	if !r.caughtUp() || !r.rounds.Complete() {
 		return false
 	}
 	return !r.ledger.Born() || r.splitter.Settled()

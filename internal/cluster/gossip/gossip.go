@@ -30,6 +30,8 @@ type Reply struct {
 	Consents bool
 	// Log is set by a replica. It is zero if the replica cannot tell.
 	Log LogReach
+	// HasData is set by a replica that has caught up. Unlike Ready, it holds while rounds are paused.
+	HasData bool `cbor:",omitempty"`
 }
 
 // LogReach tells which signed spends a replica has that the archive may lack.
@@ -37,6 +39,9 @@ type LogReach struct {
 	First    uint64 // the first index whose spends it could archive
 	Archived uint64 // the last whose spends the replica has read back from the archive
 }
+
+// CaughtUp reports whether the node is ready, or is a replica that only a pause keeps from it.
+func (r *Reply) CaughtUp() bool { return r.Ready || r.HasData }
 
 // Encode returns the reply as it is sent.
 func (r *Reply) Encode() []byte {

@@ -43,7 +43,7 @@ func (o *Operator) CheckArchived(ctx context.Context, s *Survey, span proof.Shar
 	switch {
 	case s.archivedUpTo(replicas, span.Index):
 		return nil
-	case s.CountReady(replicas, "") > 0:
+	case s.CountCaughtUp(replicas, "") > 0:
 		return fmt.Errorf("no replica of shard %d says that the archive has reached round %d: %w", span.Shard, round, ErrUnarchived)
 	}
 	if err := o.findArchived(ctx, span.Shard, round); err != nil {
@@ -78,7 +78,7 @@ func (o *Operator) findArchived(ctx context.Context, shard uint16, round uint64)
 // cutOf asks the replicas for a round's cut. If none gives it, the newest will do, since cuts only move forward.
 func (o *Operator) cutOf(ctx context.Context, s *Survey, h proof.Header) proof.Cut {
 	for _, n := range o.Roster.Aggregators() {
-		if !s.Ready[n.Name] {
+		if !s.CaughtUp[n.Name] {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, 5*time.Second)
@@ -107,7 +107,7 @@ func (s *Survey) AloneHasUnarchived(replicas []roster.Node, name string) bool {
 	}
 	return !slices.ContainsFunc(replicas, func(n roster.Node) bool {
 		first := s.logs[n.Name].First
-		return n.Name != name && s.Ready[n.Name] && first != 0 && first <= needed
+		return n.Name != name && s.CaughtUp[n.Name] && first != 0 && first <= needed
 	})
 }
 

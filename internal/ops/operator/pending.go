@@ -110,11 +110,10 @@ func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(
 			err = fmt.Errorf("nodes take a roster only if five certifiers answer, and %d do: %w", survey.sitting, ErrTooFewReady)
 		}
 		complaint = err
-		catchingUp := slices.ContainsFunc(o.Roster.Servers(), func(n roster.Node) bool { return !survey.Ready[n.Name] && !survey.Down[n.Name] })
 		switch {
 		case time.Now().After(giveUp):
 			return d, err
-		case errors.Is(err, ErrTooFewReady) && catchingUp:
+		case errors.Is(err, ErrTooFewReady) && !survey.ReadyOrDown(o.Roster.Servers()):
 			o.Waiting("waiting for the running nodes to be ready")
 		case errors.Is(err, ErrUnarchived):
 			o.Waiting("waiting for the archive to catch up")

@@ -28,7 +28,7 @@ func TestNothingIsConcludedFromNodesThatDidNotAnswer(t *testing.T) {
 	if surveyAt(cast, 0, 4).Unborn(1) || !surveyAt(cast, 0, 5).Unborn(1) {
 		t.Fatal("it takes five running certifiers to show that a shard is not born")
 	}
-	if surveyAt(cast, 0, 7).CaughtUp(replicas) {
+	if surveyAt(cast, 0, 7).ReadyOrDown(replicas) {
 		t.Fatal("replicas that did not answer were taken to have caught up")
 	}
 }

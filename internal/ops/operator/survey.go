@@ -21,6 +21,9 @@ import (
 type Survey struct {
 	// Current holds the nodes that use the operator's roster, and Ready those that are also ready.
 	Current, Ready map[string]bool
+	// CaughtUp has those, and the replicas that only a pause keeps from being ready. A plan goes by
+	// this, since its change may be what ends the pause.
+	CaughtUp map[string]bool
 	// Consenting counts the certifiers that have approved that roster's committee.
 	Consenting int
 	// sitting counts the certifiers in office that answered. Nodes take a roster only if five do.
@@ -43,7 +46,10 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 	if ctx.Err() != nil {
 		return nil, stoppedWaitingFor(nodes, errs)
 	}
-	s := &Survey{version: o.Roster.Version, Current: map[string]bool{}, Ready: map[string]bool{}, Sighting: seen, Down: map[string]bool{}, logs: map[string]gossip.LogReach{}}
+	s := &Survey{
+		version: o.Roster.Version, Sighting: seen, logs: map[string]gossip.LogReach{},
+		Current: map[string]bool{}, Ready: map[string]bool{}, CaughtUp: map[string]bool{}, Down: map[string]bool{},
+	}
 	answered := false
 	for i, reply := range replies {
 		if reply == nil {
@@ -56,7 +62,7 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 		}
 		if bytes.Equal(reply.Roster, o.SignedRoster) {
 			s.Current[nodes[i].Name], s.Ready[nodes[i].Name] = true, reply.Ready
-			s.logs[nodes[i].Name] = reply.Log
+			s.CaughtUp[nodes[i].Name], s.logs[nodes[i].Name] = reply.CaughtUp(), reply.Log
 			if reply.Consents {
 				s.Consenting++
 			}
@@ -122,17 +128,26 @@ func (s *Survey) Missing(r *roster.Roster) []string {
 }
 
 // CountReady counts the ready nodes in a group, leaving one out.
-func (s *Survey) CountReady(group []roster.Node, without string) (ready int) {
-	for _, n := range group {
-		if n.Name != without && s.Ready[n.Name] {
-			ready++
-		}
-	}
-	return ready
+func (s *Survey) CountReady(group []roster.Node, without string) int {
+	return countIn(s.Ready, group, without)
 }
 
-// CaughtUp reports whether every node of a group is ready, or down.
-func (s *Survey) CaughtUp(group []roster.Node) bool {
+// CountCaughtUp is CountReady for those that have caught up.
+func (s *Survey) CountCaughtUp(group []roster.Node, without string) int {
+	return countIn(s.CaughtUp, group, without)
+}
+
+func countIn(set map[string]bool, group []roster.Node, without string) (count int) {
+	for _, n := range group {
+		if n.Name != without && set[n.Name] {
+			count++
+		}
+	}
+	return count
+}
+
+// ReadyOrDown reports whether every node of a group is one or the other.
+func (s *Survey) ReadyOrDown(group []roster.Node) bool {
 	return !slices.ContainsFunc(group, func(n roster.Node) bool { return !s.Ready[n.Name] && !s.Down[n.Name] })
 }
 

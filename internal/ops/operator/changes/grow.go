@@ -34,7 +34,7 @@ func Grow(ctx context.Context, o *operator.Operator, shard uint16, want int, hos
 // have caught up, the present replicas must make the larger majority by themselves.
 func planGrowth(d *operator.Draft, s *operator.Survey, shard uint16, want int, hosts []setup.Host) error {
 	present := d.Roster.Replicas(shard)
-	have, ready, majority := len(present), s.CountReady(present, ""), want/2+1
+	have, ready, majority := len(present), s.CountCaughtUp(present, ""), want/2+1
 	switch {
 	case have == 0:
 		return fmt.Errorf("there is no shard %d", shard)

@@ -14,8 +14,8 @@ import (
 // checkSurvivors reports why the network could not bring up successors to the lost nodes, or would lose data with them.
 func checkSurvivors(ctx context.Context, o *operator.Operator, s *operator.Survey, lost []roster.Node, kept *keptCopies) error {
 	for _, n := range lost {
-		if s.Ready[n.Name] {
-			return fmt.Errorf("%s on %s is ready, and so not lost: stop it first, or name only what is lost", n.Name, n.Machine())
+		if s.CaughtUp[n.Name] {
+			return fmt.Errorf("%s on %s runs and has caught up, so it is not lost: stop it first, or name only what is lost", n.Name, n.Machine())
 		}
 		if n.Role == roster.Certifier && o.Committee() != o.Roster.Committee() {
 			return fmt.Errorf("%s cannot move while a seat is passing to a new key: finish that `keelstone certifier replace` first, or call it off with --cancel", n.Name)
@@ -41,7 +41,7 @@ func checkSurvivors(ctx context.Context, o *operator.Operator, s *operator.Surve
 // checkShardWithout reports why a replica's name cannot go to an empty one.
 func checkShardWithout(r *roster.Roster, s *operator.Survey, old roster.Node) error {
 	replicas := r.Replicas(old.Shard)
-	need, ready := len(replicas)/2+1, s.CountReady(replicas, old.Name)
+	need, ready := len(replicas)/2+1, s.CountCaughtUp(replicas, old.Name)
 	born := !s.Unborn(old.Shard)
 	switch {
 	case len(replicas) < 3:

@@ -67,7 +67,7 @@ func evictStrangers(ctx context.Context, o *operator.Operator, how Options) (err
 	}
 	return o.Await(ctx, "the replicas that got their names back to catch up", func(s *operator.Survey) bool {
 		for shard := range e.reclaimedAny {
-			if !s.Unborn(shard) && !how.Force && !e.abandons(shard) && !s.CaughtUp(o.Roster.Replicas(shard)) {
+			if !s.Unborn(shard) && !how.Force && !e.abandons(shard) && !s.ReadyOrDown(o.Roster.Replicas(shard)) {
 				return false
 			}
 		}
@@ -147,7 +147,7 @@ func (e *eviction) choose(ctx context.Context, s *operator.Survey, shard uint16,
 	state.strangers = operator.StrangersIn(state.replicas, own)
 	for _, n := range state.replicas {
 		if s.Current[n.Name] { // a stranger may have been given the new key too
-			state.standing[n.Name] = standingOf(s.Ready[n.Name])
+			state.standing[n.Name] = standingOf(s.CaughtUp[n.Name])
 		}
 	}
 	for _, n := range state.strangers {
@@ -231,7 +231,7 @@ func (e *eviction) tell(ctx context.Context, stranger roster.Node) standing {
 		return unwilling
 	}
 	if theirs.Covers(e.Roster) {
-		return standingOf(reply.Ready)
+		return standingOf(reply.CaughtUp())
 	}
 	offer, self := e.Roster.Next(), roster.NewNode(roster.Operator, 0, 0)
 	self.Key = e.formerKey.Public().(ed25519.PublicKey)
@@ -244,7 +244,7 @@ func (e *eviction) tell(ctx context.Context, stranger roster.Node) standing {
 	if reply, err = gossip.Call(ctx, e.asFormer, stranger, signed); err != nil || !bytes.Equal(reply.Roster, signed) {
 		return unwilling
 	}
-	return standingOf(reply.Ready)
+	return standingOf(reply.CaughtUp())
 }
 
 // claim adds to own a node of held that another copy of the folder made.

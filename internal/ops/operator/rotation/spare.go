@@ -13,12 +13,12 @@ const (
 	silent    standing = iota
 	unwilling          // a stranger that does not take the roster, and so lets nobody copy
 	running
-	ready
+	ready // or kept from that only by a pause
 )
 
 // standingOf is that of a replica which has answered.
-func standingOf(isReady bool) standing {
-	if isReady {
+func standingOf(caughtUp bool) standing {
+	if caughtUp {
 		return ready
 	}
 	return running
