@@ -47,7 +47,7 @@ func (n *node) introduction() []byte {
 	return data
 }
 
-// dismissal has no round to be taken, since a rotation asks the replicas that a thief has shut out how far they had come by then.
+// dismissal is what a node shows a key that it has retired.
 func (n *node) dismissal() []byte {
 	shown := introduction{Roster: n.rosters.newest.Load().signed}
 	if latest := n.lately(); latest != nil && len(latest.Handovers) > 0 {
