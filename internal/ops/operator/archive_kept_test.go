@@ -23,9 +23,9 @@ func TestAReplicaIsKeptWhileItAloneHasUnarchivedSpends(t *testing.T) {
 		"a ready one did not answer in time":    {[3]gossip.LogReach{{First: 1, Archived: 9}, {Archived: 9}, {First: 20}}, true},
 	} {
 		replicas := roster.NewReplicas(0, 0, 3)
-		s := &Survey{Ready: map[string]bool{}, logs: map[string]gossip.LogReach{}}
+		s := &Survey{CaughtUp: map[string]bool{}, logs: map[string]gossip.LogReach{}}
 		for i, n := range replicas {
-			s.logs[n.Name], s.Ready[n.Name] = c.logs[i], c.logs[i] != gossip.LogReach{}
+			s.logs[n.Name], s.CaughtUp[n.Name] = c.logs[i], c.logs[i] != gossip.LogReach{}
 		}
 		if kept := s.AloneHasUnarchived(replicas, replicas[0].Name); kept != c.kept {
 			t.Errorf("when %s, kept is %t", what, kept)
