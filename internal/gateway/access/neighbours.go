@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,6 +35,30 @@ func (c *Caller) Withhold(id proof.Hash, stateProof []byte) *pb.Failure {
 	if !showsOnlyNeighbours(id, stateProof) {
 		return nil
 	}
+	return c.admitNeighbours([]proof.Hash{id})
+}
+
+// WithholdBundle is Withhold for all of a bundle's proofs or none, so a bundle that
+// is refused takes nothing from the ration. It is an error if no wait would make it fit.
+func (c *Caller) WithholdBundle(states []proof.ProvedState) (*pb.Failure, error) {
+	var ids []proof.Hash
+	for _, s := range states {
+		if showsOnlyNeighbours(s.ID, s.Proof) {
+			ids = append(ids, s.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	why := c.admitNeighbours(ids)
+	if own := c.limits.Load().own.neighbours; why == tooManyNeighbours && own != nil && len(ids) > own.Burst() {
+		return nil, fmt.Errorf("this caller may have %d proofs that show other states at once; ask for fewer states", own.Burst())
+	}
+	return why, nil
+}
+
+// admitNeighbours counts proofs that show other states, or says why c may not have them all.
+func (c *Caller) admitNeighbours(ids []proof.Hash) *pb.Failure {
 	l := c.limits.Load()
 	switch {
 	case l.revoked:
@@ -42,24 +67,23 @@ func (c *Caller) Withhold(id proof.Hash, stateProof []byte) *pb.Failure {
 		return nil
 	case c.anonymous && !l.maySpend():
 		return neighbourNeedsToken
-	case !c.admitNeighbour(l, id):
+	}
+	count, now := len(ids), time.Now()
+	if last := c.lastNeighboured.Load(); last != nil && slices.Contains(ids, *last) {
+		count-- // a wallet that polls one state learns nothing more
+	}
+	if count == 0 {
+		return nil
+	}
+	if !l.own.neighbours.AllowN(now, count) {
 		return tooManyNeighbours
 	}
+	if shared := l.shared.neighbours; shared != nil && !shared.AllowN(now, count) {
+		l.own.neighbours.AllowN(now, -count)
+		return tooManyNeighbours
+	}
+	c.lastNeighboured.Store(new(ids[len(ids)-1]))
 	return nil
-}
-
-// admitNeighbour counts a proof about id that shows another state, and reports
-// whether it is within c's ration.
-func (c *Caller) admitNeighbour(l *limits, id proof.Hash) bool {
-	if last := c.lastNeighboured.Load(); last != nil && *last == id {
-		return true // a wallet that polls one state learns nothing more
-	}
-	now := time.Now()
-	if !allows(l.own.neighbours, now) || !allows(l.shared.neighbours, now) {
-		return false
-	}
-	c.lastNeighboured.Store(new(id))
-	return true
 }
 
 // showsOnlyNeighbours reports whether a proof about id holds some leaf in full, and not id's own.

@@ -97,7 +97,7 @@ func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, id
 			calls[i] = s.newCall(ctx, from, false)
 			lookup.ID, lookup.Born = id, clock.Now()
 			lookup.AtOnce = answers[i] != nil // if it waited for a pending spend, it would leave the others behind in turn
-			s.intake.Enter(from, &lookup, calls[i])
+			s.intake.Enter(from, &lookup, bundled{calls[i]})
 		}
 	}
 	for i, c := range calls {
@@ -113,6 +113,11 @@ func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, id
 	return nil
 }
 
+// bundled is the sink of one of a bundle's lookups. Their proofs are rationed together, once they are all there.
+type bundled struct{ *call }
+
+func (bundled) Withhold(proof.Hash, []byte, clock.Instant) *pb.Failure { return nil }
+
 // bundle packs answers that are all from one round.
 func (s *Service) bundle(ctx context.Context, ids []proof.Hash, answers []*pb.Answer, r *pb.ProveRequest) (*pb.ProveResponse, error) {
 	checkpoint, err := proof.ParseCheckpoint(answers[0].Checkpoint)
@@ -127,6 +132,12 @@ func (s *Service) bundle(ctx context.Context, ids []proof.Hash, answers []*pb.An
 	}
 	for i, a := range answers {
 		b.States = append(b.States, proof.ProvedState{ID: ids[i], Proof: a.Proof})
+	}
+	if why, err := guard.CallOf(ctx).Caller.WithholdBundle(b.States); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	} else if why != nil {
+		intake.CountRefusal(why, true)
+		return &pb.ProveResponse{Failure: why}, nil
 	}
 	encoded, err := b.Encode()
 	if err != nil {
