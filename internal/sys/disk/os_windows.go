@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"os"
+	"syscall"
 )
 
 // No node runs on Windows. This is what a wallet's files need there.
@@ -11,8 +12,14 @@ func (osFS) Free() (int64, error) { return 0, errors.ErrUnsupported }
 
 func syncData(f *os.File) error { return f.Sync() }
 
-// syncDir does nothing: Windows does not flush a folder that is open for reading.
-func syncDir(string) error { return nil }
+// syncDir opens the folder for writing, as Windows flushes no other handle.
+func syncDir(dir string) error {
+	d, err := os.OpenFile(dir, os.O_RDWR|syscall.FILE_FLAG_BACKUP_SEMANTICS, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
 
 func keepOwner(*os.File, string)       {}
 func allocate(int, int64, int64) error { return errors.ErrUnsupported }
