@@ -19,13 +19,22 @@ var ErrRateLimited = errors.New(RateLimited.String())
 // Prove proves up to proof.MaxBundleStates states at one round, minRound or later.
 // It returns the verified bundle, whose Encode is the compact form to pass on, and
 // what that shows about each state, in order. Unspent is as fresh as in Lookup.
-func (c *Client) Prove(ctx context.Context, ids []proof.Hash, minRound uint64) (bundle *proof.Bundle, answers []proof.Answer, err error) {
+func (c *Client) Prove(ctx context.Context, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error) {
+	return c.prove(ctx, ids, minRound, c.options.MaxAge)
+}
+
+// ProveConfirmed is Prove, but takes no Unspent that certifiers do not confirm, whatever Options.MaxAge allows.
+func (c *Client) ProveConfirmed(ctx context.Context, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error) {
+	return c.prove(ctx, ids, minRound, 0)
+}
+
+func (c *Client) prove(ctx context.Context, ids []proof.Hash, minRound uint64, maxAge time.Duration) (bundle *proof.Bundle, answers []proof.Answer, err error) {
 	if len(ids) < 1 || len(ids) > proof.MaxBundleStates {
 		return nil, nil, fmt.Errorf("a bundle holds 1 to %d states, not %d", proof.MaxBundleStates, len(ids))
 	}
 	fresh := proof.Freshness{MinRound: max(minRound, c.rounds.newest.Load()), MaxAge: proof.AnyAge}
 	request := &pb.ProveRequest{MinRound: minRound, FromEpoch: c.rounds.verifier.Epoch()}
-	if c.options.MaxAge != 0 { // as in request.start
+	if maxAge != 0 { // as in request.start
 		request.MinRound = fresh.MinRound
 	}
 	at, refused := c.contactNow(), false
@@ -34,7 +43,7 @@ func (c *Client) Prove(ctx context.Context, ids []proof.Hash, minRound uint64) (
 	}
 	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
 		var nonce proof.Nonce
-		if c.options.MaxAge == 0 || !refused { // see needsNonce
+		if maxAge == 0 || !refused { // see needsNonce
 			nonce = proof.NewNonce()
 		}
 		request.Nonce, request.HeldRound = nonceText(nonce), c.toName()
@@ -46,7 +55,7 @@ func (c *Client) Prove(ctx context.Context, ids []proof.Hash, minRound uint64) (
 			refused = true
 			return waitOut(ctx, response.Failure)
 		}
-		bundle, answers, err = c.readBundle(ctx, g, at, response, nonce, ids, fresh)
+		bundle, answers, err = c.readBundle(ctx, g, at, response, nonce, ids, fresh, maxAge)
 		if err != nil {
 			return err
 		}
@@ -72,7 +81,7 @@ func waitOut(ctx context.Context, f *pb.Failure) error {
 }
 
 // readBundle verifies g's answer to Prove.
-func (c *Client) readBundle(ctx context.Context, g *gateway, at contact, response *pb.ProveResponse, nonce proof.Nonce, ids []proof.Hash, fresh proof.Freshness) (*proof.Bundle, []proof.Answer, error) {
+func (c *Client) readBundle(ctx context.Context, g *gateway, at contact, response *pb.ProveResponse, nonce proof.Nonce, ids []proof.Hash, fresh proof.Freshness, maxAge time.Duration) (*proof.Bundle, []proof.Answer, error) {
 	b, err := proof.ParseBundle(response.Bundle)
 	if err == nil {
 		err = c.rounds.verifier.Learn(b.Handovers...)
@@ -94,7 +103,7 @@ func (c *Client) readBundle(ctx context.Context, g *gateway, at contact, respons
 	for i, s := range b.States {
 		answers[i], err = evidence.State(s.ID, s.Proof, fresh)
 		if err == nil && !answers[i].Spent {
-			err = evidence.checkUnspent(response.NoncePath, c.options.MaxAge)
+			err = evidence.checkUnspent(response.NoncePath, maxAge)
 		}
 		if errors.Is(err, proof.ErrStale) {
 			return nil, nil, err

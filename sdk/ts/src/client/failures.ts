@@ -40,7 +40,7 @@ export class Failures {
       this.worst = error;
     } else if (!(this.worst instanceof BadAnswerError) && (this.refusing.size === 0 || this.refusing.has(gateway))) {
       const given = error instanceof UnavailableError ? error.refusal : undefined;
-      const refusal = denied ? "unauthorized" : given;
+      const refusal = denied ? "unauthorized" : refuses ? "invalid" : given;
       this.worst = new UnavailableError(`${gateway.url}: ${messageOf(rawMessage)}`, refusal);
     }
   }

@@ -8,7 +8,10 @@ export interface CallOptions {
   readonly timeoutMs?: number;
 }
 
-export type LookupOptions = CallOptions & Freshness;
+export interface LookupOptions extends CallOptions, Freshness {
+  /** Takes no "unspent" that certifiers do not confirm, whatever a maxAgeMs allows. */
+  readonly confirmed?: boolean;
+}
 
 export interface Settings {
   readonly network: Hash;
@@ -23,8 +26,8 @@ export interface Settings {
   readonly patienceMs: number;
 }
 
-export function freshnessOf({ minRound = 0, maxAgeMs }: Freshness, settings: Settings): Freshness {
-  return { minRound: checkRound(minRound), maxAgeMs: maxAgeMs ?? settings.maxAgeMs };
+export function freshnessOf({ minRound = 0, maxAgeMs, confirmed }: LookupOptions, settings: Settings): Freshness {
+  return { minRound: checkRound(minRound), maxAgeMs: confirmed ? undefined : (maxAgeMs ?? settings.maxAgeMs) };
 }
 
 export function checkRound(round: number): number {
