@@ -58,11 +58,7 @@ func (f Folder) make() error {
 	if err := sudo.MkdirAll(string(f), 0o700); err != nil {
 		return err
 	}
-	err := disk.OS(filepath.Join(string(f), "..")).SyncDir(".")
-	if errors.Is(err, fs.ErrPermission) { // a folder in a parent that we cannot read was made for us
-		return nil
-	}
-	return err
+	return disk.SyncName(string(f))
 }
 
 // Remove implements Sent.

@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { open, rename, rm } from "node:fs/promises";
-import { dirname } from "node:path";
+import { dirname, join } from "node:path";
 
 /**
  * Gives a file new contents, which only its owner can read. It resolves once they would survive a power cut, and never
@@ -31,6 +31,11 @@ async function writeSynced(path: string, contents: string | Uint8Array): Promise
 export async function syncFolder(folder: string): Promise<void> {
   const handle = await open(folder, process.platform === "win32" ? "r+" : "r"); // Windows syncs only what it may write
   await handle.sync().finally(() => handle.close());
+}
+
+/** Makes a folder's own name durable. One in a parent that the program may not read was made for it by someone else. */
+export function syncName(folder: string): Promise<void> {
+  return syncFolder(join(folder, "..")).catch(unless("EACCES", "EPERM"));
 }
 
 /** Throws any failure but those with these codes. */

@@ -4,7 +4,7 @@ import { type FileHandle, mkdir, open, readFile } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import type { RoundStore } from "./client/keeper.js";
 import type { Sent, SentEntry } from "./client/record.js";
-import { replaceFile, syncFolder, unless } from "./files.js";
+import { replaceFile, syncFolder, syncName, unless } from "./files.js";
 import type { Hash } from "./verify/bytes.js";
 
 /** A line starts with its newline and has a fixed length, so a torn write spoils neither the one before nor the next. */
@@ -21,8 +21,7 @@ export function sentInFolder(path: string): Sent & RoundStore {
   /** Syncs the folder's own name before any file goes in, as Go's client takes a file there to show that. */
   async function makeFolder(): Promise<void> {
     const made = await mkdir(folder, { recursive: true, mode: 0o700 });
-    // A folder in a parent that the wallet cannot read was made for it.
-    if (made || !named) await syncFolder(join(folder, "..")).catch(unless("EACCES", "EPERM"));
+    if (made || !named) await syncName(folder);
     named = true;
   }
 
