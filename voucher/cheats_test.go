@@ -34,7 +34,7 @@ func aTicketThatIsSoldCanBeUsed(n *town) {
 	n.pay(buyer, other, n.tickets.Of(1))
 
 	worn := must(other.Invoice(n.ctx, n.euro.Of(1))).invoice
-	worn.goods, worn.offered = 1, []*history{other.held[other.Vouchers()[0].ID]}
+	worn.goods, worn.offered = 1, []*history{firstVoucher(other)}
 	want(n, second(buyer.Sign(n.ctx, must(ParseInvoice(worn.encode())))), ErrTooLarge)
 	want(n, second(other.Offer(n.ctx, n.tickets.Of(1), n.euro.Of(1))), ErrTooLarge)
 }

@@ -77,6 +77,14 @@ func (f facts) add(answers ...proof.Answer) {
 
 func (f facts) bound(id, payload proof.Hash) bool { return f[id].Spent && f[id].Payload == payload }
 
+// unspent lists those of some states that are not known to be spent.
+func (f facts) unspent(ids []proof.Hash) []proof.Hash {
+	return slices.DeleteFunc(slices.Clone(ids), func(id proof.Hash) bool { return f[id].Spent })
+}
+
+// isOpen reports whether a signature with this last round could still bind a state, for all that is known.
+func (f facts) isOpen(id proof.Hash, last uint64) bool { return !f[id].Spent && f[id].AsOf < last }
+
 type decision uint8
 
 const (

@@ -18,7 +18,7 @@ package voucher
 
 import "errors"
 
-// Errors about what another party sent. Nothing was signed, stored or spent.
+// Errors about what another party sent. Nothing was signed or spent.
 var (
 	ErrMalformed   = errors.New("malformed")
 	ErrTooLarge    = errors.New("too large")
@@ -39,3 +39,6 @@ var (
 	// ErrClosed means that the sale takes no payment now, and that no goods are due.
 	ErrClosed = errors.New("the sale is paid, cancelled or busy with another payment")
 )
+
+// ErrDamaged means that a record in a store cannot be read. It is left there, unless a sound copy can replace it.
+var ErrDamaged = errors.New("damaged")

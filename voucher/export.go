@@ -11,14 +11,53 @@ import (
 // Export returns one of the wallet's vouchers with bundles that prove its history, for Verify or Restate. It holds no secret.
 func (w *Wallet) Export(ctx context.Context, id proof.Hash) ([]byte, error) {
 	w.mu.Lock()
-	h := w.held[id]
+	h, held := w.held[id]
 	w.mu.Unlock()
-	if h == nil {
+	if !held {
 		return nil, fmt.Errorf("%w: this wallet holds no voucher %s", ErrForeign, id)
 	}
-	var bundles [][]byte
-	for ids := range slices.Chunk(restsOn(h), proof.MaxBundleStates) {
-		bundle, _, err := w.bundle(ctx, ids, 0)
+	ids, err := w.inquire().restsOn(ctx, h.history)
+	if err != nil {
+		return nil, unsettled(err)
+	}
+	// Answers that are older than a deal would have Verify call the voucher counterfeit.
+	for _, prove := range []prover{w.client.Prove, w.client.ProveConfirmed} {
+		q := w.inquire()
+		bundles, err := q.bundles(ctx, prove, ids)
+		switch {
+		case err != nil:
+			return nil, unsettled(err)
+		case len(bundles) > h.maxBundles():
+			return nil, fmt.Errorf("%w: the token allows too few states in a bundle for this history", ErrTooLarge)
+		case h.checkSteps(q.known) == nil:
+			return h.encode(bundles...), nil
+		}
+	}
+	return nil, errUnproved
+}
+
+// restsOn lists the fewest states whose proofs bear a history out.
+func (q *inquiry) restsOn(ctx context.Context, h *history) (ids []proof.Hash, err error) {
+	for input, s := range h.path() {
+		if ids = append(ids, s.spends(input)...); s.side != refund {
+			continue
+		}
+		q.recall(s.deal)
+		if err := q.findAbort(ctx, s.deal); err != nil {
+			return nil, err
+		}
+		shows := func(l leg) bool { return s.decide(facts{l.id: q.known[l.id]}) == aborted }
+		if i := slices.IndexFunc(s.legs, shows); i >= 0 {
+			ids = append(ids, s.legs[i].id)
+		}
+	}
+	return distinct(ids), nil
+}
+
+// bundles proves some states, in as few encoded bundles as the token allows.
+func (q *inquiry) bundles(ctx context.Context, prove prover, ids []proof.Hash) (bundles [][]byte, err error) {
+	for len(ids) > 0 {
+		bundle, rest, err := q.next(ctx, prove, ids, 0)
 		if err != nil {
 			return nil, err
 		}
@@ -26,9 +65,9 @@ func (w *Wallet) Export(ctx context.Context, id proof.Hash) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		bundles = append(bundles, data)
+		bundles, ids = append(bundles, data), rest
 	}
-	return h.encode(bundles...), nil
+	return bundles, nil
 }
 
 // Import takes a voucher of this wallet's, such as one that its issuer has restated, or a payment that the wallet was
@@ -47,11 +86,10 @@ func (w *Wallet) Import(ctx context.Context, data []byte) error {
 	if err := w.checkHistories(ctx, h); err != nil {
 		return err
 	}
-	known := facts{}
-	if err := w.prove(ctx, known, []proof.Hash{h.id}, 0); err != nil || known[h.id].Spent {
-		return err
+	if err := w.admit(ctx, w.inquire(), []*history{h}); err != nil {
+		return unsettled(err)
 	}
-	return w.keep(ctx, []*history{h})
+	return nil
 }
 
 // importPayment only looks on. Anyone can make up a bill in this wallet's name, so it signs, sends and locks nothing.
@@ -63,8 +101,17 @@ func (w *Wallet) importPayment(ctx context.Context, data []byte) error {
 	if !w.hasStake(p) {
 		return fmt.Errorf("%w: the payment is between other wallets", ErrForeign)
 	}
+	if w.isRelabelled(&p.bill) {
+		return fmt.Errorf("%w: the payment's bill offers vouchers that are not this wallet's", ErrForeign)
+	}
 	if err := w.checkPayment(ctx, p, p.inputs()); err != nil {
 		return err
+	}
+	if err := w.readStore(ctx); err != nil {
+		return unsettled(err)
+	}
+	if own, _ := w.recall(p); own != nil { // which has the true bill
+		p = own
 	}
 	if over, err := w.catchUp(ctx, p); err != nil {
 		return unsettled(err)

@@ -1,6 +1,7 @@
 package voucher
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -39,6 +40,18 @@ func (b *bill) goodsValue() Value {
 		return Value{}
 	}
 	return b.offered[0].Of(b.goods)
+}
+
+// checkTrade is what both parties ask of a deal of so many legs before they enter it:
+// that nothing in it has lapsed, and that it leaves each of some inputs fit to be redeemed.
+func (b *bill) checkTrade(inputs []*history, legs int) error {
+	if err := cmp.Or(b.price.checkLapse(), b.goodsValue().checkLapse()); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(inputs, func(h *history) bool { return !h.outlasts(legs) }) {
+		return errLongHistory
+	}
+	return nil
 }
 
 // payment is a payer's answer to a bill. It names no outputs: both parties work the deal out from it.

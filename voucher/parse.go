@@ -3,12 +3,16 @@ package voucher
 import (
 	"bytes"
 	"fmt"
+	"math"
 
 	"keelstone.example/keelstone/proof"
 )
 
-// maxBundles is enough for the longest history. Each costs a reader a certificate's signatures.
-const maxBundles = MaxHistory / proof.MaxBundleStates
+// maxBundles bounds an export, as each bundle costs a reader a certificate's signatures. Four
+// full ones are enough for any history, but a token's limits can leave each with a single state.
+func (h *history) maxBundles() int {
+	return min(max(MaxHistory/proof.MaxBundleStates, h.cost), math.MaxUint8)
+}
 
 var messageNames = map[string]string{voucherMagic: "a voucher", invoiceMagic: "an invoice", paymentMagic: "a payment"}
 
@@ -16,6 +20,8 @@ var messageNames = map[string]string{voucherMagic: "a voucher", invoiceMagic: "a
 type reader struct {
 	rest []byte
 	err  error
+	// stored is set for the wallet's own records. Earlier releases signed for goods over MaxAmount, and those deals must settle.
+	stored bool
 }
 
 func read(data []byte, magic string) *reader {
@@ -130,7 +136,11 @@ func (r *reader) histories(limit int) (histories []*history) {
 }
 
 func (r *reader) bill() bill {
-	b := bill{r.nonce(), r.lastRound(), r.owner(), r.value(), r.uint64(), r.histories(MaxLegs / 2)}
+	b := bill{r.nonce(), r.lastRound(), r.owner(), r.value(), r.uint64(), nil}
+	if b.goods > MaxAmount && !r.stored {
+		r.fail(ErrMalformed, "its goods are over %d", uint64(MaxAmount))
+	}
+	b.offered = r.histories(MaxLegs / 2)
 	if b.goods > 0 && len(b.offered) == 0 {
 		r.fail(ErrMalformed, "it promises goods, and offers no voucher")
 	}
@@ -140,7 +150,7 @@ func (r *reader) bill() bill {
 func parseVoucher(data []byte) (h *history, bundles [][]byte, err error) {
 	r := read(data, voucherMagic)
 	h = r.history()
-	for range r.count("bundles", maxBundles) {
+	for range r.count("bundles", h.maxBundles()) {
 		bundles = append(bundles, r.take(int(min(bigEndian.Uint32(r.take(4)), MaxSize))))
 	}
 	return h, bundles, r.finish()
@@ -164,8 +174,20 @@ func ParseInvoice(data []byte) (*Invoice, error) {
 	return &Invoice{b, checkpoint}, nil
 }
 
-func parsePayment(data []byte) (*payment, error) {
+func parsePayment(data []byte) (*payment, error) { return read(data, paymentMagic).payment() }
+
+func parseStoredPayment(data []byte) (*payment, error) {
 	r := read(data, paymentMagic)
+	r.stored = true
+	return r.payment()
+}
+
+func parseStoredVoucher(data []byte) (*history, error) {
+	h, _, err := parseVoucher(data)
+	return h, err
+}
+
+func (r *reader) payment() (*payment, error) {
 	p := &payment{bill: r.bill(), payer: r.owner()}
 	p.paid = r.histories(MaxLegs - len(p.offered))
 	for range p.paid {

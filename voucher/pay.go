@@ -1,15 +1,19 @@
 package voucher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/proof"
 )
 
 // Sign returns the payment of an invoice, for the payee's Collect. Signing an invoice again returns the same
-// payment, even after a crash, unless that has aborted. Its vouchers are locked until Submit, Await or Sync sees the deal end.
+// payment, even after a crash or on another device with the same store. If that is known to have aborted, it returns
+// another or an error. Its vouchers are locked until Submit, Await or Sync sees that it can no longer spend them.
 //
 // It needs the store. It needs the network only to check goods, or to learn of a new committee.
 func (w *Wallet) Sign(ctx context.Context, invoice *Invoice) (payment []byte, err error) {
@@ -30,13 +34,8 @@ func (w *Wallet) checkInvoice(ctx context.Context, i *Invoice) error {
 	if w.owns(i.payee, i.nonce) {
 		return errors.New("a wallet cannot pay its own invoice")
 	}
-	if err := errors.Join(i.price.checkLapse(), i.Goods().checkLapse()); err != nil {
+	if err := i.checkTrade(i.offered, MaxLegs); err != nil {
 		return err
-	}
-	for _, h := range i.offered {
-		if !h.canBeSold() {
-			return errLongHistory
-		}
 	}
 	reached := i.checkpoint
 	if _, err := w.client.Verifier().Verify(reached); errors.Is(err, proof.ErrInvalid) {
@@ -54,6 +53,9 @@ func (w *Wallet) checkInvoice(ctx context.Context, i *Invoice) error {
 
 // answer returns the wallet's one live payment of a bill, which is in the store by then.
 func (w *Wallet) answer(ctx context.Context, b bill) (*payment, error) {
+	if err := w.readPayments(ctx, &b); err != nil {
+		return nil, err
+	}
 	select {
 	case w.signing <- struct{}{}:
 		defer func() { <-w.signing }()
@@ -64,13 +66,22 @@ func (w *Wallet) answer(ctx context.Context, b bill) (*payment, error) {
 	if p != nil || err != nil {
 		return p, err
 	}
-	p = &payment{bill: b, payer: w.receiver(b.nonce)}
-	if p.paid, err = w.reserve(&b, b.price, MaxLegs-len(b.offered), (*history).hasRoom); err != nil {
+	paid, err := w.reserve(&b, b.price, MaxLegs-len(b.offered), func(picked int) int { return picked + len(b.offered) })
+	if err != nil {
 		return nil, err
 	}
 	defer w.release(b.is)
+	return w.pay(ctx, b, paid)
+}
+
+// pay signs reserved vouchers over to a bill, and stores the payment.
+func (w *Wallet) pay(ctx context.Context, b bill, paid []*history) (*payment, error) {
+	p := &payment{bill: b, payer: w.receiver(b.nonce), paid: paid}
 	if err := p.plan(); err != nil {
 		return nil, err
+	}
+	if _, receipt := w.recall(p); strings.HasPrefix(receipt, abortedRecord) { // the same vouchers make the same deal
+		return nil, fmt.Errorf("%w; ask for a new invoice", ErrAborted)
 	}
 	spends, err := w.signLegs(p.deal, p.paid)
 	if err != nil {
@@ -82,28 +93,59 @@ func (w *Wallet) answer(ctx context.Context, b bill) (*payment, error) {
 	return p, w.enter(ctx, p)
 }
 
-// earlier returns the bill's payment that is open or has committed, if there is one.
+// readPayments asks the store for the wallet's payments of a bill, which another device may have made.
+func (w *Wallet) readPayments(ctx context.Context, b *bill) error {
+	own, err := w.look(ctx)
+	if err != nil {
+		return err
+	}
+	store := shelves{own}
+	names := slices.DeleteFunc(store.named(openRecord+w.records.billTag(b)), func(name string) bool { return part(name, 2) == payeeSuffix })
+	payments, err := load(ctx, store, names, parseStoredPayment)
+	if err == nil && len(own.unread) > 0 { // if one was settled just now, its receipt is there
+		_, err = w.look(ctx)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, p := range payments {
+		w.reopen(p)
+	}
+	for name, problem := range own.unread {
+		if w.ended[dealTagIn(name)] == "" {
+			return problem
+		}
+	}
+	return err
+}
+
+// earlier returns the bill's payment that has committed or may yet, if there is one.
 func (w *Wallet) earlier(ctx context.Context, b *bill) (*payment, error) {
 	tag := w.records.billTag(b)
-	open := w.outbox() // first, as a deal is marked paid when it leaves the outbox
+	open := w.outbox() // first, as a deal has ended by the time that it leaves the outbox
+	var paid string
 	w.mu.Lock()
-	name, paid := w.paid[tag]
-	w.mu.Unlock()
-	if !paid {
-		for _, p := range open {
-			if p.nonce == b.nonce && w.records.billTag(&p.bill) == tag {
-				return p, w.enter(ctx, p) // as the store may have failed last time
-			}
+	for _, receipt := range w.ended {
+		if receipt[:1] == paidRecord && tagIn(receipt) == tag {
+			paid = receipt
 		}
+	}
+	w.mu.Unlock()
+	for _, p := range open {
+		if p.nonce != b.nonce || w.records.billTag(&p.bill) != tag {
+			continue
+		}
+		if _, receipt := w.recall(p); receipt == paid || paid == "" && !strings.HasPrefix(receipt, abortedRecord) {
+			return p, w.enter(ctx, p) // as the store may have failed last time
+		}
+	}
+	if paid == "" {
 		return nil, nil
 	}
-	found, err := load(ctx, w.records, []string{name}, parsePayment)
-	if err != nil {
-		return nil, err
-	} else if len(found) == 0 { // its receipt was forgotten
-		return nil, ErrClosed
+	data, err := w.records.get(ctx, paid)
+	if data == nil { // its receipt was forgotten
+		return nil, cmp.Or(err, ErrClosed)
 	}
-	return found[0], nil
+	return parseStoredPayment(data)
 }
 
 // Submit sends a payment that Sign returned to the network, and waits for the deal's end: nil, ErrAborted or
@@ -118,42 +160,33 @@ func (w *Wallet) Await(ctx context.Context, payment []byte) error {
 }
 
 func (w *Wallet) follow(ctx context.Context, payment []byte, send bool) error {
-	given, err := parsePayment(payment)
+	given, err := parseStoredPayment(payment)
 	if err != nil {
 		return err
 	}
-	w.mu.Lock()
-	p := w.open[given.deal.payload()]
-	w.mu.Unlock()
-	if p == nil {
-		return w.recall(ctx, given)
+	p, receipt := w.recall(given)
+	if p == nil && receipt == "" {
+		if err := w.readPayments(ctx, &given.bill); err != nil {
+			return unsettled(err)
+		}
+		p, receipt = w.recall(given)
 	}
-	defer w.doubtProceeds(p)
-	if send {
+	switch {
+	case p != nil && send:
 		return w.drive(ctx, p, p.spends())
+	case p != nil:
+		return w.drive(ctx, p, nil)
+	case strings.HasPrefix(receipt, abortedRecord):
+		return ErrAborted
+	case receipt == "":
+		return fmt.Errorf("%w: this wallet has no record of the payment", ErrForeign)
 	}
-	return w.drive(ctx, p, nil)
+	return nil
 }
 
-// doubtProceeds has the next Sync look up what a deal gave. It may have ended long ago, and a copy of the wallet spent that since.
-func (w *Wallet) doubtProceeds(p *payment) {
+// recall returns a deal's payment if it is in the outbox, and the name of its receipt if it is decided.
+func (w *Wallet) recall(p *payment) (open *payment, receipt string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for id, h := range w.held {
-		if len(h.steps) > 0 && h.steps[len(h.steps)-1].deal == p.deal {
-			w.doubted[id] = true
-		}
-	}
-}
-
-// recall says how a payment that has left the outbox ended.
-func (w *Wallet) recall(ctx context.Context, p *payment) error {
-	for kind, result := range map[string]error{paidRecord: nil, abortedRecord: ErrAborted} {
-		if found, err := load(ctx, w.records, []string{w.records.paymentName(kind, p)}, parsePayment); err != nil {
-			return unsettled(err)
-		} else if len(found) > 0 {
-			return result
-		}
-	}
-	return fmt.Errorf("%w: this wallet has no record of the payment", ErrForeign)
+	return w.open[p.deal.payload()], w.ended[w.records.dealTag(p)]
 }

@@ -23,36 +23,72 @@ type Receipt struct {
 // id covers the whole bill, or a payer could pay a cheaper one of its own making, and get a receipt for the sale.
 func (b *bill) id() string { return hash("keelstone/voucher/sale1", b.append(nil)).String()[:32] }
 
-// Receipts reads the ended deals from the store, oldest first. After a crash they show
-// which sales were paid. Whether the goods were released is for your own records to say.
+// putReceipt stores a deal's one receipt. A deal's hash does not cover the
+// bill, so a party can make up a second bill for it, which gets no receipt.
+func (w *Wallet) putReceipt(ctx context.Context, name string, p *payment) error {
+	w.mu.Lock()
+	first := cmp.Or(w.ended[dealTagIn(name)], name)
+	w.ended[dealTagIn(name)] = first
+	w.mu.Unlock()
+	if first != name {
+		return nil
+	}
+	return w.records.put(ctx, name, p.encode())
+}
+
+// isRelabelled reports a bill in this wallet's name that offers another's vouchers. The wallet cannot have made it.
+func (w *Wallet) isRelabelled(b *bill) bool {
+	return slices.ContainsFunc(b.offered, func(h *history) bool { return !w.owns(h.owner, h.nonce) }) && w.owns(b.payee, b.nonce)
+}
+
+// Receipts reads the ended deals from the store, oldest first. After a crash they show which sales were paid.
+// Whether the goods were released is for your own records to say. It skips a damaged receipt, which Sync reports.
 func (w *Wallet) Receipts(ctx context.Context) (receipts []Receipt, err error) {
-	names, err := w.records.list(ctx)
+	own, err := w.look(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, kind := range []string{paidRecord, abortedRecord} {
-		payments, err := load(ctx, w.records, names[kind], parsePayment)
-		if err != nil {
-			return nil, err
-		}
-		for _, p := range payments {
-			receipts = append(receipts, Receipt{
-				Sale: p.id(), Price: p.price, Goods: p.goodsValue(), Incoming: w.owns(p.payee, p.nonce), Paid: kind == paidRecord,
-				RedeemedFor: accountIn(p.payee), LastRound: p.last, Payment: p.encode(), record: w.records.paymentName(kind, p),
-			})
-		}
+	store, omit := shelves{own}, map[string]bool{} // by the deal's tag
+	for _, name := range store.named(doneRecord+paidRecord, doneRecord+abortedRecord) {
+		omit[dealTagIn(name[1:])] = true
 	}
-	slices.SortFunc(receipts, func(a, b Receipt) int {
-		return cmp.Or(cmp.Compare(a.LastRound, b.LastRound), cmp.Compare(a.record, b.record))
-	})
+	names := slices.DeleteFunc(store.named(paidRecord, abortedRecord), func(name string) bool { return omit[dealTagIn(name)] })
+	payments, err := load(ctx, store, names, parseStoredPayment)
+	w.mu.Lock()
+	for name := range own.unread {
+		delete(w.finished, dealTagIn(name)) // so that Sync reads it again
+	}
+	w.mu.Unlock()
+	if err := cmp.Or(err, own.problems(ctx, ErrDamaged)); err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		p := payments[name]
+		if p == nil || omit[dealTagIn(name)] || w.isRelabelled(&p.bill) {
+			continue
+		}
+		omit[dealTagIn(name)] = true
+		receipts = append(receipts, Receipt{
+			Sale: p.id(), Price: p.price, Goods: p.goodsValue(), Incoming: w.owns(p.payee, p.nonce), Paid: name[:1] == paidRecord,
+			RedeemedFor: accountIn(p.payee), LastRound: p.last, Payment: p.encode(), record: name,
+		})
+	}
+	slices.SortStableFunc(receipts, func(a, b Receipt) int { return cmp.Compare(a.LastRound, b.LastRound) })
 	return receipts, nil
 }
 
-// Forget deletes receipts that Receipts returned. The wallet's vouchers do not depend on them.
+// Forget deletes receipts that Receipts returned. Each leaves a small marker, so that no backup brings it back and its
+// invoice is not paid again. One that the wallet's vouchers may depend on is only hidden, until Sync has made sure of them.
 func (w *Wallet) Forget(ctx context.Context, receipts ...Receipt) error {
 	return each(ctx, receipts, func(_ int, r Receipt) error {
 		if r.record == "" {
 			return ErrForeign
+		}
+		w.mu.Lock()
+		_, finished := w.finished[dealTagIn(r.record)]
+		w.mu.Unlock()
+		if err := w.records.markDone(ctx, r.record); err != nil || !finished {
+			return err
 		}
 		return w.records.delete(ctx, r.record)
 	})

@@ -6,11 +6,9 @@ import (
 	"crypto/cipher"
 	"encoding/hex"
 	"fmt"
-	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
-
-	"keelstone.example/keelstone/proof"
 )
 
 // The first letter of a record's name is its kind.
@@ -20,10 +18,12 @@ const (
 	paidRecord    = "p" // a payment whose deal committed
 	abortedRecord = "a" // a payment whose deal aborted
 	issuedRecord  = "i" // a value, and the serials that were issued with it
+	doneRecord    = "d" // before a receipt's name, that it is forgotten; before a batch's, that all its vouchers were made
 )
 
 const (
 	tagSize    = 16 // bytes of a keyed hash in a record's name
+	tagDigits  = 2 * tagSize
 	storeCalls = 16 // made at once, so that a payment with many vouchers waits for few round trips
 )
 
@@ -48,43 +48,95 @@ func (r records) tag(data []byte) string {
 	return hex.EncodeToString(r.keys.derive("name", data)[:tagSize])
 }
 
-func (r records) voucherName(id proof.Hash) string { return heldRecord + r.tag(id[:]) }
+// voucherName ends with the length of a history that starts at a restatement, as one state can have several of those.
+func (r records) voucherName(h *history) string {
+	name := heldRecord + r.tag(h.id[:])
+	if h.first.origin.IsZero() {
+		return name
+	}
+	return fmt.Sprintf("%s%03d", name, h.cost)
+}
+
+// isShorter compares two names of one voucher, by the histories that they stand for.
+func isShorter(name, than string) bool {
+	return len(name) > len(than) || len(name) == len(than) && name < than
+}
 
 func (r records) billTag(b *bill) string { return r.tag(b.append(nil)) }
 
 // paymentName starts with the bill's tag, so that the names alone say whether an invoice was paid.
 func (r records) paymentName(kind string, p *payment) string {
-	payload := p.deal.payload()
-	return kind + r.billTag(&p.bill) + r.tag(payload[:])
+	return kind + r.billTag(&p.bill) + r.dealTag(p)
 }
 
-// billTagIn returns the bill's tag from a payment's name.
-func billTagIn(name string) string { return name[1:min(len(name), 1+2*tagSize)] }
+func (r records) dealTag(p *payment) string {
+	payload := p.deal.payload()
+	return r.tag(payload[:])
+}
 
-func (r records) list(ctx context.Context) (byKind map[string][]string, err error) {
-	names, err := r.store.List(ctx, r.account)
+// part returns a name's tag at some place, or as much of it as is there.
+func part(name string, place int) string {
+	return name[min(len(name), 1+place*tagDigits):min(len(name), 1+(place+1)*tagDigits)]
+}
+
+// tagIn returns the state's tag from a voucher's name, or the bill's from a payment's.
+func tagIn(name string) string { return part(name, 0) }
+
+func dealTagIn(name string) string { return part(name, 1) }
+
+// receiptsOf returns the two names that the receipt of an open record can have.
+func receiptsOf(open string) []string {
+	tags := tagIn(open) + dealTagIn(open)
+	return []string{paidRecord + tags, abortedRecord + tags}
+}
+
+// receiptIn returns the name of the receipt that a record is, or marks as forgotten.
+func receiptIn(name string) (receipt string, ok bool) {
+	receipt = strings.TrimPrefix(name, doneRecord)
+	return receipt, strings.HasPrefix(receipt, paidRecord) || strings.HasPrefix(receipt, abortedRecord)
+}
+
+// roles are the parties to a deal whose keys a copy of the wallet has. Two copies with chips of their own can pay each
+// other through one account, and neither can keep the other's outputs. So each party has its own open record.
+type roles struct{ payer, payee bool }
+
+// The last letter of an open record's name. Earlier releases wrote one record for both, with no such letter.
+const payerSuffix, payeeSuffix = "r", "e"
+
+func (r roles) mayDelete(open string) bool {
+	suffix := part(open, 2)
+	return r.payer && suffix != payeeSuffix || r.payee && suffix != payerSuffix
+}
+
+func (r records) list(ctx context.Context) (map[string]bool, error) {
+	listed, err := r.store.List(ctx, r.account)
 	if err != nil {
 		return nil, fmt.Errorf("list the wallet's records: %w", err)
 	}
-	byKind = map[string][]string{}
-	for _, name := range names {
+	names := make(map[string]bool, len(listed))
+	for _, name := range listed {
 		if isName(name) {
-			byKind[name[:1]] = append(byKind[name[:1]], name)
+			names[name] = true
 		}
 	}
-	return byKind, nil
+	return names, nil
 }
 
 // get returns nil for a record that is not there.
 func (r records) get(ctx context.Context, name string) ([]byte, error) {
 	data, err := r.store.Get(ctx, r.account, name)
-	if err == nil && data != nil {
-		data, err = r.cipher.Open(nil, nil, data, []byte(name))
+	if err != nil || data == nil {
+		return nil, err
 	}
-	if err != nil {
-		return nil, fmt.Errorf("read the record %s: %w", name, err)
+	if data, err = r.cipher.Open(nil, nil, data, []byte(name)); err != nil {
+		return nil, ErrDamaged
 	}
 	return data, nil
+}
+
+// markDone writes the marker of a receipt or a batch.
+func (r records) markDone(ctx context.Context, name string) error {
+	return r.put(ctx, doneRecord+name, []byte{version})
 }
 
 func (r records) put(ctx context.Context, name string, data []byte) error {
@@ -94,24 +146,13 @@ func (r records) put(ctx context.Context, name string, data []byte) error {
 	return nil
 }
 
-func (r records) delete(ctx context.Context, name string) error {
-	if err := r.store.Delete(ctx, r.account, name); err != nil {
-		return fmt.Errorf("delete a record: %w", err)
-	}
-	return nil
-}
-
-// load reads and parses records. It leaves out those that are gone, as a copy of the wallet may just have deleted some.
-func load[T any](ctx context.Context, r records, names []string, parse func([]byte) (*T, error)) ([]*T, error) {
-	parsed := make([]*T, len(names))
-	err := each(ctx, names, func(i int, name string) error {
-		data, err := r.get(ctx, name)
-		if data != nil {
-			parsed[i], err = parse(data)
+func (r records) delete(ctx context.Context, names ...string) error {
+	return each(ctx, names, func(_ int, name string) error {
+		if err := r.store.Delete(ctx, r.account, name); err != nil {
+			return fmt.Errorf("delete a record: %w", err)
 		}
-		return err
+		return nil
 	})
-	return slices.DeleteFunc(parsed, func(p *T) bool { return p == nil }), err
 }
 
 // each does something for every item, several at once, until one fails.

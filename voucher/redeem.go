@@ -1,12 +1,14 @@
 package voucher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -19,123 +21,99 @@ func accountIn(payee proof.Owner) string {
 	return ""
 }
 
-// Redeem ends all of the wallet's free vouchers on some terms, lapsed or not, in favour of an account with their
+// Redeem ends the vouchers on some terms that are free when it is called, lapsed or not, in favour of an account with their
 // issuer: a name of up to 32 bytes. It returns reports for the issuer's Tally, one for each deal of up to
 // MaxLegs vouchers. With an error it returns those that committed; Sync and Receipts find any others.
+// If the token's rate or quota was the cause, the error is also client.ErrRateLimited: call again later.
 func (w *Wallet) Redeem(ctx context.Context, terms Terms, account string) (reports [][]byte, err error) {
 	var payee proof.Owner
 	if copy(payee[1:], account); account == "" || accountIn(payee) != account {
 		return nil, fmt.Errorf("%w: an account is 1 to 32 bytes of text", ErrMalformed)
 	}
-	for {
-		amount := w.mostInOneDeal(terms)
-		if amount == 0 {
-			return reports, nil
-		}
-		latest, err := w.latest(ctx)
-		if err != nil {
-			return reports, err
-		}
-		p, err := w.answer(ctx, bill{nonce: newNonce(), last: latest.Round + invoiceRounds, payee: payee, price: terms.Of(amount)})
-		if err == nil {
-			err = w.drive(ctx, p, p.spends())
-		}
-		if err != nil {
-			return reports, err
-		}
-		reports = append(reports, p.encode())
-	}
-}
-
-// Tally is an issuer's account of the vouchers on some terms.
-type Tally struct {
-	Redeemed   map[string]uint64 // by account
-	Unredeemed map[Serial]uint64 // what is left of each voucher, if anything, whoever holds it
-	Refused    map[int]error     // the reports that were not counted, by their place in the list
-}
-
-// Tally checks tills' reports against the network, and sets them against all that this wallet has issued on some terms.
-// It keeps nothing, so give it every report so far. One that is given twice counts once.
-func (w *Wallet) Tally(ctx context.Context, terms Terms, reports [][]byte) (*Tally, error) {
-	if err := terms.checkIssuer(w.Issuer()); err != nil {
-		return nil, err
-	}
-	names, err := w.records.list(ctx)
-	if err != nil {
-		return nil, err
-	}
-	batches, err := load(ctx, w.records, names[issuedRecord], parseBatch)
-	if err != nil {
-		return nil, err
-	}
-	t := &Tally{map[string]uint64{}, map[Serial]uint64{}, map[int]error{}}
-	for _, b := range batches {
-		if b.value.Terms == terms {
-			for _, serial := range b.serials {
-				t.Unredeemed[serial] = b.value.Amount
-			}
-		}
-	}
-	counted := map[proof.Hash]bool{}
-	for i, report := range reports { // in turn, as a gateway cuts off a caller that keeps asking far beyond its rate
-		p, refusal := parsePayment(report)
-		if refusal == nil {
-			if refusal, err = w.checkReport(ctx, terms, p); err != nil {
-				return nil, err
-			}
-		}
-		if refusal != nil {
-			t.Refused[i] = refusal
-		} else if payload := p.deal.payload(); !counted[payload] {
-			counted[payload] = true
-			t.count(p)
-		}
-	}
-	return t, nil
-}
-
-func (t *Tally) count(p *payment) {
-	t.Redeemed[accountIn(p.payee)] += p.price.Amount
-	for i, h := range p.paid {
-		if share := p.deal.legs[i].share; t.Unredeemed[h.serial] > share {
-			t.Unredeemed[h.serial] -= share
+	alone, together, tooLong := w.sortTakings(terms)
+	for width := 1; len(alone)+len(together) > 0; width = min(2*width, MaxLegs) {
+		var deals [][]*history
+		if count := min(width, len(alone)); count > 0 {
+			deals, alone = slices.Collect(slices.Chunk(alone[:count], 1)), alone[count:]
 		} else {
-			delete(t.Unredeemed, h.serial)
+			count = mostInOneDeal(together)
+			deals, together = [][]*history{together[:count]}, together[count:]
+		}
+		made, failures := atOnce(deals, func(vouchers []*history) ([]byte, error) { return w.redeem(ctx, payee, vouchers) })
+		reports = append(reports, slices.DeleteFunc(made, func(report []byte) bool { return report == nil })...)
+		if err := cmp.Or(failures...); err != nil {
+			w.overLimit.CompareAndSwap(false, errors.Is(err, client.ErrRateLimited))
+			return reports, err
 		}
 	}
+	if len(reports) > 0 {
+		w.overLimit.Store(false)
+	}
+	if tooLong {
+		return reports, errLongHistory
+	}
+	return reports, nil
 }
 
-// checkReport tells a report that is false from one that could not be checked.
-func (w *Wallet) checkReport(ctx context.Context, terms Terms, p *payment) (refusal, err error) {
-	if accountIn(p.payee) == "" || len(p.offered) > 0 || p.price.Terms != terms {
-		return fmt.Errorf("%w: it is not a redemption on these terms", ErrForeign), nil
-	}
-	if err := w.checkPayment(ctx, p, p.paid); errors.Is(err, ErrCounterfeit) {
-		return err, nil
-	} else if err != nil {
-		return nil, err
-	}
-	known := facts{}
-	if err := w.prove(ctx, known, p.deal.ids(), 0); err != nil {
-		return nil, err
-	}
-	return map[decision]error{undecided: ErrUnsettled, aborted: ErrAborted}[p.deal.decide(known)], nil
-}
-
-// mostInOneDeal returns the worth of the largest free vouchers that fit a deal.
-func (w *Wallet) mostInOneDeal(terms Terms) (total uint64) {
-	var amounts []uint64
-	for _, v := range w.Vouchers() {
-		if v.Terms == terms && !v.Locked && v.History+MaxLegs <= MaxHistory {
-			amounts = append(amounts, v.Amount)
+// sortTakings lists the free vouchers, shortest history first. A deal of several that the token's quota cuts short
+// aborts, having used the quota up and lengthened its vouchers' histories. A deal of one cannot be cut short.
+// So a voucher goes alone if it has come back from a redemption, and all do after a call that the token has failed.
+func (w *Wallet) sortTakings(terms Terms) (alone, together []*history, tooLong bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	locked := w.locked()
+	for id, h := range w.held {
+		switch {
+		case h.Terms != terms || locked[id]:
+		case !h.hasRoom():
+			tooLong = true
+		case w.overLimit.Load() || len(h.steps) > 0 && accountIn(h.steps[len(h.steps)-1].payee) != "":
+			alone = append(alone, h.history)
+		default:
+			together = append(together, h.history)
 		}
 	}
-	if len(amounts) == 0 {
-		return w.Balance(terms) // which only long histories are left in, and reserve says so
+	slices.SortFunc(together, func(a, b *history) int { return cmp.Or(cmp.Compare(a.cost, b.cost), a.id.Compare(b.id)) })
+	return alone, together, tooLong
+}
+
+// mostInOneDeal counts the first vouchers that fit a deal, and could still be redeemed if it aborted.
+func mostInOneDeal(vouchers []*history) (count int) {
+	var total uint64
+	for _, h := range vouchers[:min(len(vouchers), MaxLegs)] {
+		if total += h.Amount; total > MaxAmount || !h.outlasts(count+1) {
+			break
+		}
+		count++
 	}
-	slices.Sort(amounts)
-	for _, amount := range amounts[max(0, len(amounts)-MaxLegs):] {
-		total = min(total+amount, MaxAmount)
+	return max(count, 1)
+}
+
+// redeem makes one deal of those of some vouchers that are still free, if any is.
+func (w *Wallet) redeem(ctx context.Context, payee proof.Owner, vouchers []*history) (report []byte, err error) {
+	latest, err := w.latest(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return total
+	b := bill{nonce: newNonce(), last: latest.Round + invoiceRounds, payee: payee}
+	var paid []*history
+	w.mu.Lock()
+	locked := w.locked()
+	for _, h := range vouchers {
+		if _, held := w.held[h.id]; held && !locked[h.id] {
+			paid, b.price, w.reserved[h.id] = append(paid, h), h.Of(b.price.Amount+h.Amount), &b
+		}
+	}
+	w.mu.Unlock()
+	if len(paid) == 0 {
+		return nil, nil
+	}
+	p, err := w.pay(ctx, b, paid)
+	if w.release(b.is); err == nil {
+		err = w.drive(ctx, p, p.spends())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p.encode(), nil
 }

@@ -58,6 +58,20 @@ func (m *memory) backup() *memory {
 	return &memory{records: maps.Clone(m.records)}
 }
 
+func storeOf(w *Wallet) *memory { return w.records.store.(*memory) }
+
+// named lists the records of one kind.
+func (m *memory) named(kind string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.backup().records)), func(name string) bool { return name[:1] != kind })
+}
+
+// lose deletes the records of some kinds.
+func (m *memory) lose(kinds ...string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.records, func(name string, _ []byte) bool { return slices.Contains(kinds, name[:1]) })
+}
+
 // life is one run of a wallet's program. Once it has died, nothing that it does reaches the store or the network.
 type life struct {
 	Store
@@ -118,6 +132,20 @@ func inTown(t *testing.T, test func(*town), initFlags ...string) {
 	})
 }
 
+// sideBySide plays scenes at once, each with its own issuer, since the network's idle rounds are most of their cost.
+func sideBySide(scenes ...func(*town)) func(*town) {
+	return func(n *town) {
+		var playing sync.WaitGroup
+		for _, scene := range scenes {
+			own := *n
+			own.issuer = n.wallet()
+			own.euro.Issuer, own.tickets.Issuer = own.issuer.Issuer(), own.issuer.Issuer()
+			playing.Go(func() { scene(&own) })
+		}
+		playing.Wait()
+	}
+}
+
 // must is for calls that a test only builds on.
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -158,6 +186,20 @@ func (n *town) fund(w *Wallet, values ...Value) {
 // reopen returns a wallet that has only w's seed, and a store.
 func (n *town) reopen(w *Wallet, store Store) *Wallet {
 	return must(Open(n.ctx, Config{Client: w.client, Seed: w.seed, Store: store}))
+}
+
+// restart returns the wallet that w's seed and store give.
+func (n *town) restart(w *Wallet) *Wallet { return n.reopen(w, w.records.store) }
+
+// restore returns the wallet that w's seed and a backup give on a new phone.
+func (n *town) restore(w *Wallet, backup Store) *Wallet {
+	phone := n.reopen(w, newMemory())
+	must(phone.SyncWith(n.ctx, backup))
+	return phone
+}
+
+func (n *town) trySign(payer *Wallet, s *Sale) error {
+	return second(payer.Sign(n.ctx, must(ParseInvoice(s.Invoice()))))
 }
 
 func (n *town) sign(payer *Wallet, s *Sale) []byte {
@@ -216,6 +258,8 @@ func (n *town) bindLate(w *Wallet, p *payment) {
 		n.Error(err)
 	}
 }
+
+func firstVoucher(w *Wallet) *history { return w.held[w.Vouchers()[0].ID].history }
 
 func noSignal(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no signal") }
 

@@ -2,6 +2,7 @@ package voucher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ type Sale struct {
 	taken  proof.Hash // the payload of the deal that is under way, if any
 	paidBy proof.Hash // and of the one that paid
 	closed bool
+	unfit  map[proof.Hash]error // why it has refused some true payments, which may be refunded
 }
 
 // Invoice begins a sale, which can be paid for about 50 rounds.
@@ -33,7 +35,7 @@ func (w *Wallet) Invoice(ctx context.Context, price Value) (*Sale, error) {
 	}
 	latest.Votes = latest.Votes[:min(len(latest.Votes), proof.Quorum)] // it need not outlast a certifier
 	n := newNonce()
-	return &Sale{wallet: w, invoice: Invoice{bill{nonce: n, last: latest.Round + invoiceRounds, payee: w.receiver(n), price: price}, latest}}, nil
+	return &Sale{wallet: w, unfit: map[proof.Hash]error{}, invoice: Invoice{bill{nonce: n, last: latest.Round + invoiceRounds, payee: w.receiver(n), price: price}, latest}}, nil
 }
 
 // Offer begins a swap: a sale in which the payer gets goods from this wallet, in the deal that pays the price.
@@ -46,7 +48,7 @@ func (w *Wallet) Offer(ctx context.Context, goods, price Value) (*Sale, error) {
 		return nil, err
 	}
 	s.invoice.goods = goods.Amount
-	if s.invoice.offered, err = w.reserve(&s.invoice.bill, goods, MaxLegs/2, (*history).canBeSold); err != nil {
+	if s.invoice.offered, err = w.reserve(&s.invoice.bill, goods, MaxLegs/2, func(int) int { return MaxLegs }); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -79,15 +81,13 @@ func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 	if !bytes.Equal(p.append(nil), s.invoice.append(nil)) {
 		return fmt.Errorf("%w: the payment is for another invoice", ErrForeign)
 	}
-	// From here on a failure says nothing of the deal, which the payer or an earlier call may have submitted.
-	if err := w.checkPayment(ctx, p, p.paid); errors.Is(err, ErrCounterfeit) {
+	if err := w.checkPayment(ctx, p, p.paid); err != nil {
 		return err
-	} else if err != nil {
-		return unsettled(err)
 	}
+	// From here on a failure says nothing of the deal, which the payer or an earlier call may have submitted.
 	payload := p.deal.payload()
-	if !s.take(payload) {
-		return s.decline(ctx, p)
+	if why := s.take(p); why != nil {
+		return s.decline(ctx, p, why)
 	}
 	own, err := w.signLegs(p.deal, p.offered)
 	if err == nil {
@@ -100,20 +100,30 @@ func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 	return s.end(payload, w.drive(ctx, p, append(p.spends(), own...)))
 }
 
-func (s *Sale) take(payload proof.Hash) bool {
+// take makes a payment the one that is under way, or says why not. One that it has taken stays so, even past a lapse.
+func (s *Sale) take(p *payment) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.taken.IsZero() && !s.closed {
-		s.taken = payload
-	} else if s.taken != payload && len(s.invoice.offered) == 0 {
-		s.closed = true // a declined payment may be refunded, so it must not get the goods if the other aborts
+	payload := p.deal.payload()
+	if s.taken == payload {
+		return nil
 	}
-	return s.taken == payload
+	if !s.taken.IsZero() || s.closed {
+		// A declined payment may be refunded, so it must not get the goods if the other aborts.
+		s.closed = s.closed || len(p.offered) == 0
+		return ErrClosed
+	}
+	if why := cmp.Or(s.unfit[payload], p.checkTrade(p.inputs(), len(p.deal.legs))); why != nil {
+		s.unfit[payload] = why
+		return why
+	}
+	s.taken = payload
+	return nil
 }
 
 // decline refuses a true payment. Unless it is a swap, the payer can still commit it.
 // Only this wallet could spend the price, so it keeps watch.
-func (s *Sale) decline(ctx context.Context, p *payment) error {
+func (s *Sale) decline(ctx context.Context, p *payment, why error) error {
 	s.mu.Lock()
 	settled := s.paidBy == p.deal.payload()
 	s.mu.Unlock()
@@ -122,7 +132,7 @@ func (s *Sale) decline(ctx context.Context, p *payment) error {
 			return unsettled(err)
 		}
 	}
-	return ErrClosed
+	return why
 }
 
 // end lets one caller hear that the sale is paid.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
@@ -22,7 +21,24 @@ func (w *Wallet) enter(ctx context.Context, p *payment) error {
 	w.mu.Lock()
 	w.open[p.deal.payload()] = p
 	w.mu.Unlock()
-	return w.records.put(ctx, w.records.paymentName(openRecord, p), p.encode())
+	name, _ := w.openName(p)
+	return w.records.put(ctx, name, p.encode())
+}
+
+// openName names the wallet's open record of a payment. A copy with neither party's key has it from the payer.
+func (w *Wallet) openName(p *payment) (name string, isParty bool) {
+	name, r := w.records.paymentName(openRecord, p), w.rolesIn(p)
+	if r.payee {
+		return name + payeeSuffix, true
+	}
+	return name + payerSuffix, r.payer
+}
+
+// reopen puts a payment from a store in the outbox, unless it has been settled since it was read. The caller holds mu.
+func (w *Wallet) reopen(p *payment) {
+	if _, finished := w.finished[w.records.dealTag(p)]; !finished {
+		w.open[p.deal.payload()] = p
+	}
 }
 
 func (w *Wallet) outbox() []*payment {
@@ -32,75 +48,78 @@ func (w *Wallet) outbox() []*payment {
 }
 
 // drive sends spends, again each round if need be, until the deal is decided.
+// If it fails, and the token's rate or quota has held a spend up, the error is also client.ErrRateLimited.
 func (w *Wallet) drive(ctx context.Context, p *payment, spends []proof.SignedSpend) error {
-	known := facts{}
-	for p.deal.decide(known) == undecided {
-		spends = slices.DeleteFunc(spends, func(s proof.SignedSpend) bool { return known[s.StateID()].Spent })
-		err := w.send(ctx, known, spends)
-		if err == nil && p.deal.decide(known) == undecided {
-			err = w.watch(ctx, known, p.deal)
+	q := w.inquire()
+	var limited error
+	for p.deal.decide(q.known) == undecided {
+		spends = slices.DeleteFunc(spends, func(s proof.SignedSpend) bool { return q.known[s.StateID()].Spent })
+		err := w.send(ctx, q.known, spends)
+		if errors.Is(err, client.ErrRateLimited) { // the token may earn the rest in time
+			limited, err = err, nil
+		}
+		if err == nil && p.deal.decide(q.known) == undecided {
+			err = w.watch(ctx, q, p)
 		}
 		if err != nil {
-			return unsettled(err)
+			return unsettled(errors.Join(err, limited))
 		}
 	}
-	if err := w.settle(ctx, p, known); err != nil {
+	if err := w.settle(ctx, p, q.known, w.proceeds(p, q.known)); err != nil {
 		return unsettled(err)
 	}
-	if p.deal.decide(known) == aborted {
-		return ErrAborted
+	if p.deal.decide(q.known) == committed {
+		return nil
+	} else if limited != nil {
+		return fmt.Errorf("%w: %w", ErrAborted, limited)
 	}
-	return nil
+	return ErrAborted
 }
 
 // watch waits a round for news of an undecided deal. Each state costs one of a phone's two requests a second, so it asks about
 // one unspent leg, and about the rest only once that is spent or out of time. The deal cannot commit without that leg.
-func (w *Wallet) watch(ctx context.Context, known facts, d *deal) error {
-	unspent := slices.DeleteFunc(d.ids(), func(id proof.Hash) bool { return known[id].Spent })
-	first := unspent[0]
-	if err := w.prove(ctx, known, unspent[:1], known[first].AsOf+1); err != nil || !known[first].Spent && known[first].AsOf < d.last {
+func (w *Wallet) watch(ctx context.Context, q *inquiry, p *payment) error {
+	first := q.known.unspent(p.deal.ids())[0]
+	if err := q.all(ctx, w.client.Prove, []proof.Hash{first}, q.known[first].AsOf+1); err != nil || q.known.isOpen(first, p.last) {
 		return err
 	}
-	return w.prove(ctx, known, unspent[1:], known[first].AsOf)
+	return q.standing(ctx, p.deal, w.ownLegs(p), q.known[first].AsOf)
 }
 
 // send sends spends all at once, so that they share a round, and adds what it proves to the facts.
-func (w *Wallet) send(ctx context.Context, known facts, spends []proof.SignedSpend) error {
-	results, failures := make([]client.Result, len(spends)), make([]error, len(spends))
-	var sending sync.WaitGroup
-	for i, spend := range spends {
-		sending.Go(func() { results[i], failures[i] = w.client.SpendSigned(ctx, spend) })
-	}
-	sending.Wait()
+func (w *Wallet) send(ctx context.Context, known facts, spends []proof.SignedSpend) (err error) {
+	results, failures := atOnce(spends, func(s proof.SignedSpend) (client.Result, error) { return w.client.SpendSigned(ctx, s) })
 	for i, r := range results {
 		switch {
 		case failures[i] != nil:
 			return failures[i]
 		case r.Refusal == client.Unauthorized:
 			return fmt.Errorf("%v: %s", r.Refusal, r.Reason)
+		case r.Refusal == client.RateLimited:
+			err = fmt.Errorf("%w: %s", client.ErrRateLimited, r.Reason)
 		case r.Outcome == client.Certified || r.Outcome == client.Conflict:
-			known.add(proof.Answer{ID: r.StateID, Spent: true, Payload: r.Payload, Round: r.Round, AsOf: r.AsOfRound})
+			known.add(answerIn(r))
 		}
 	}
-	return nil
+	return err
 }
 
 // isOver reports whether nothing more can come of a deal for this wallet. One that aborts
 // early is not over while a signature of the wallet's could still bind a voucher to it.
 func (w *Wallet) isOver(p *payment, known facts) bool {
-	return p.deal.decide(known) != undecided && !slices.ContainsFunc(p.inputs(), func(h *history) bool {
-		return !known[h.id].Spent && known[h.id].AsOf < p.last && w.owns(h.owner, h.nonce)
+	return p.deal.decide(known) != undecided && !slices.ContainsFunc(w.ownLegs(p), func(id proof.Hash) bool {
+		return known.isOpen(id, p.last)
 	})
 }
 
-// proceeds returns the vouchers that a deal has given this wallet, but for those known to be spent since.
-func (w *Wallet) proceeds(p *payment, known facts) (vouchers []*history) {
+// outputs returns the wallet's own among those outputs of a deal that exist.
+func (w *Wallet) outputs(p *payment, exists func(input proof.Hash, to side) bool) (vouchers []*history) {
 	for _, h := range p.inputs() {
 		for to := range refund + 1 {
-			if !p.deal.yields(known, h.id, to) {
+			if !exists(h.id, to) {
 				continue
 			}
-			if next := h.after(p.deal, to); next != nil && !known[next.id].Spent && w.owns(next.owner, next.nonce) {
+			if next := h.after(p.deal, to); next != nil && w.owns(next.owner, next.nonce) {
 				vouchers = append(vouchers, next)
 			}
 		}
@@ -108,73 +127,57 @@ func (w *Wallet) proceeds(p *payment, known facts) (vouchers []*history) {
 	return vouchers
 }
 
-// settle takes a payment out of the outbox, if its deal is over. That comes last, so after a crash it is all done again.
-func (w *Wallet) settle(ctx context.Context, p *payment, known facts) error {
-	if !w.isOver(p, known) {
-		return nil
-	}
+// proceeds returns the vouchers that a deal has given this wallet.
+func (w *Wallet) proceeds(p *payment, known facts) []*history {
+	return w.outputs(p, func(input proof.Hash, to side) bool { return p.deal.yields(known, input, to) })
+}
+
+// settle stores a decided deal's receipt, and those of its proceeds that are not stored yet. Then, if the deal
+// is over, it takes the payment out of the outbox. That comes last, so after a crash it is all done again.
+func (w *Wallet) settle(ctx context.Context, p *payment, known facts, proceeds []*history) error {
 	kind := abortedRecord
 	if p.deal.decide(known) == committed {
 		kind = paidRecord
 	}
 	receipt := w.records.paymentName(kind, p)
 	err := each(ctx, []func() error{
-		func() error { return w.keep(ctx, w.proceeds(p, known)) },
-		func() error { return w.records.put(ctx, receipt, p.encode()) },
-		func() error { return w.dropSpent(ctx, known) },
+		func() error { return w.keep(ctx, proceeds, doubtful) },
+		func() error { return w.putReceipt(ctx, receipt, p) },
+		func() error { return w.dropSpent(ctx, known, p.deal.ids()) },
 	}, func(_ int, do func() error) error { return do() })
-	// A deal that names a chip which this copy lacks may have outputs for that chip, and the record is their only trace.
-	if err == nil && w.isParty(p) {
-		err = w.records.delete(ctx, w.records.paymentName(openRecord, p))
-	}
-	if err != nil {
+	if err != nil || !w.isOver(p, known) {
 		return err
 	}
+	if name, isParty := w.openName(p); isParty {
+		if err := w.records.delete(ctx, name); err != nil {
+			return err
+		}
+	}
+	w.finish(receipt, w.rolesIn(p))
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if kind == paidRecord {
-		w.paid[billTagIn(receipt)] = receipt
-	}
 	delete(w.open, p.deal.payload())
 	return nil
 }
 
-// catchUp settles a deal that may have ended long ago, so that its proceeds may be spent too. It reports whether it is over.
-func (w *Wallet) catchUp(ctx context.Context, p *payment) (over bool, err error) {
-	known := facts{}
-	if err := w.prove(ctx, known, p.deal.ids(), 0); err != nil || !w.isOver(p, known) {
-		return false, err
-	}
-	var ids []proof.Hash
-	for _, h := range w.proceeds(p, known) {
-		ids = append(ids, h.id)
-	}
-	if err := w.prove(ctx, known, ids, 0); err != nil {
-		return false, err
-	}
-	return true, w.settle(ctx, p, known)
+// finish notes that all that a receipt's deal can give the wallet is held or spent.
+func (w *Wallet) finish(receipt string, r roles) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.finished[dealTagIn(receipt)] = r
 }
 
-// Sync brings the wallet up to date with its store and the network. It settles the deals that have ended, drops
-// vouchers that a copy of the wallet has spent, and returns how many deals are still open. It sends no spend,
-// since a sale may have been abandoned. Call it after Open, and about once a minute while any deal is open.
-// The first call looks every voucher up, at its token's rate. The wallet can be used meanwhile.
-func (w *Wallet) Sync(ctx context.Context) (open int, err error) {
-	if err := w.read(ctx); err != nil {
-		return len(w.outbox()), err
-	}
-	if _, err := w.latest(ctx); err != nil {
-		return len(w.outbox()), err
-	}
-	var failures []error // a deal with a leg on a shard that is down holds up no other
+// settleOutbox settles the deals that are decided. One with a leg on a shard that is down holds up no other.
+func (w *Wallet) settleOutbox(ctx context.Context) error {
+	var failures []error
 	for _, p := range w.outbox() {
-		_, err := w.catchUp(ctx, p)
+		q := w.inquire()
+		q.recall(p.deal)
+		err := q.standing(ctx, p.deal, w.ownLegs(p), 0)
+		if err == nil && p.deal.decide(q.known) != undecided {
+			err = w.settle(ctx, p, q.known, w.proceeds(p, q.known))
+		}
 		failures = append(failures, err)
 	}
-	w.mu.Lock()
-	ids := slices.Collect(maps.Keys(w.doubted))
-	w.mu.Unlock()
-	known := facts{}
-	failures = append(failures, w.prove(ctx, known, ids, 0), w.dropSpent(ctx, known))
-	return len(w.outbox()), errors.Join(failures...)
+	return errors.Join(failures...)
 }

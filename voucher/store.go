@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"syscall"
 
 	"keelstone.example/keelstone/client/files"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -46,10 +47,8 @@ func (f Folder) Put(_ context.Context, account, name string, data []byte) error 
 		return err
 	}
 	// Each time, since whoever made the two folders may not have synced their names yet.
-	for _, above := range []string{".", ".."} {
-		if err := disk.OS(filepath.Join(string(f), above)).SyncDir("."); err != nil {
-			return err
-		}
+	if err := errors.Join(disk.OS(string(f)).SyncDir("."), disk.SyncName(string(f))); err != nil {
+		return err
 	}
 	return files.Replace(f.path(account, name), data)
 }
@@ -57,6 +56,9 @@ func (f Folder) Put(_ context.Context, account, name string, data []byte) error 
 // Get implements Store.
 func (f Folder) Get(_ context.Context, account, name string) ([]byte, error) {
 	data, err := os.ReadFile(f.path(account, name))
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
 	return data, unlessMissing(err)
 }
 

@@ -2,6 +2,10 @@ package voucher
 
 import (
 	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -30,4 +34,20 @@ func TestAStoreSyncsItsFolderAfterTheRename(t *testing.T) {
 	if last != unix.IN_OPEN|unix.IN_ISDIR {
 		t.Fatalf("the last event in the folder is %#x", last)
 	}
+}
+
+func TestAFolderNeedsNoRightToListItsParent(t *testing.T) {
+	parent := t.TempDir()
+	store := Folder(filepath.Join(parent, "wallet"))
+	want(t, os.Mkdir(string(store), 0o700), nil)
+	want(t, os.Chmod(parent, 0o111), nil)
+	defer func() { want(t, os.Chmod(parent, 0o700), nil) }()
+	stored := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, as this thread gives up root's rights
+		var none [2]unix.CapUserData
+		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0])
+		stored <- errors.Join(err, store.Put(t.Context(), "account", "record", []byte("data")))
+	}()
+	want(t, <-stored, nil)
 }

@@ -7,10 +7,10 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/proof"
 )
 
 // offline returns the configuration of a wallet that reaches no network, which an issuer does not need.
@@ -33,8 +33,8 @@ func TestASeedAndAStoreGiveTheBalanceBack(t *testing.T) {
 		w := must(Open(ctx, config))
 		terms := Terms{Issuer: w.Issuer(), Text: "a secret text"}
 		must(w.Issue(ctx, terms.Of(5), 40))
-		gone := w.Vouchers()[0].ID
-		want(t, w.dropSpent(ctx, facts{gone: {Spent: true}}), nil)
+		gone := firstVoucher(w)
+		want(t, w.dropSpent(ctx, facts{gone.id: {Spent: true}}, []proof.Hash{gone.id}), nil)
 		want(t, w.records.delete(ctx, w.records.voucherName(gone)), nil)
 		if data := must(store.Get(ctx, w.records.account, w.records.voucherName(gone))); data != nil {
 			t.Errorf("a deleted record is %q", data)
@@ -47,15 +47,16 @@ func TestASeedAndAStoreGiveTheBalanceBack(t *testing.T) {
 			t.Errorf("another seed sees %v", got)
 		}
 
-		one, other := w.records.voucherName(w.Vouchers()[0].ID), w.records.voucherName(w.Vouchers()[1].ID)
+		one, other := w.held[w.Vouchers()[0].ID].name, w.held[w.Vouchers()[1].ID].name
 		data := must(os.ReadFile(folder.path(w.records.account, one)))
 		if bytes.Contains(data, []byte(terms.Text)) {
 			t.Error("the store can read a record")
 		}
 		want(t, store.Put(ctx, w.records.account, other, data), nil)
-		if _, err := Open(ctx, config); err == nil || !strings.Contains(err.Error(), other) {
-			t.Errorf("with one record in place of another, Open says: %v", err)
+		if got := must(Open(ctx, config)).Balance(terms); got != 190 {
+			t.Errorf("with one record in place of another, the wallet has %d", got)
 		}
+		want(t, second(w.records.get(ctx, other)), ErrDamaged)
 	}
 }
 
@@ -118,7 +119,7 @@ func BenchmarkAnIssuerOfTenThousand(b *testing.B) {
 		})
 		b.Run(name+"/pick", func(b *testing.B) {
 			for sale, price := new(bill), (Terms{Issuer: w.Issuer()}).Of(4); b.Loop(); w.release(sale.is) {
-				must(w.reserve(sale, price, MaxLegs, (*history).hasRoom))
+				must(w.reserve(sale, price, MaxLegs, func(picked int) int { return picked }))
 			}
 		})
 	}

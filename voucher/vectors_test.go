@@ -241,7 +241,7 @@ func (s story) payments() (list []vector) {
 // wallet is what follows from Alice's seed. Her store has the twenty and the open swap, sealed with a nonce of zeros or ones.
 func (s story) wallet() map[string]any {
 	r, sealed := s.alice.records, map[string]proof.HexBytes{}
-	for i, name := range []string{r.voucherName(s.twenty.id), r.paymentName(openRecord, s.swap)} {
+	for i, name := range []string{r.voucherName(s.twenty), r.paymentName(openRecord, s.swap)} {
 		iv := bytes.Repeat([]byte{byte(i)}, 12)
 		contents := [][]byte{s.twenty.encode(), s.swap.encode()}[i]
 		sealed[name] = must(cipher.NewGCM(must(aes.NewCipher(s.alice.derive("records", nil))))).Seal(slices.Clone(iv), iv, contents, []byte(name))

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
-	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -43,7 +43,7 @@ func Verify(verifier *proof.Verifier, issuer proof.Owner, voucher []byte) (Vouch
 		}
 		known.add(answers...)
 	}
-	if err := h.checkSteps(known, func(*deal) error { return nil }); err != nil {
+	if err := h.checkSteps(known); err != nil {
 		return Voucher{}, err
 	}
 	return h.describe(), nil
@@ -63,81 +63,88 @@ func (h *history) checkStatement(network proof.Hash) error {
 	return nil
 }
 
-// checkSteps follows the history. It calls learn before each deal, which may add facts about it.
-func (h *history) checkSteps(known facts, learn func(*deal) error) error {
-	at := h.first
-	for i, s := range h.steps {
-		if err := learn(s.deal); err != nil {
-			return err
-		}
-		id := at.id()
-		if !s.yields(known, id, s.side) {
-			return fmt.Errorf("%w: the proofs do not bear out deal %d of a voucher's history", ErrCounterfeit, i+1)
-		}
-		at = s.output(at, id, s.side)
-	}
-	return nil
-}
-
-// restsOn lists the legs of the histories' deals in order, each once.
-func restsOn(histories ...*history) (ids []proof.Hash) {
-	listed := map[proof.Hash]bool{}
-	for _, h := range histories {
+// path yields each step of the history, with the leg by which it enters the deal.
+func (h *history) path() iter.Seq2[proof.Hash, step] {
+	return func(yield func(proof.Hash, step) bool) {
+		at := h.first
 		for _, s := range h.steps {
-			for _, l := range s.legs {
-				if !listed[l.id] {
-					listed[l.id], ids = true, append(ids, l.id)
-				}
+			input := at.id()
+			if !yield(input, s) {
+				return
 			}
-		}
-	}
-	return ids
-}
-
-// rateLimitTries is how many of the client's timeouts a bundle may wait. A phone's token earns a full one in 32 s, which is over two.
-const rateLimitTries = 4
-
-func (w *Wallet) bundle(ctx context.Context, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error) {
-	for try := 1; ; try++ {
-		bundle, answers, err := w.client.Prove(ctx, ids, minRound)
-		if err == nil {
-			return bundle, answers, nil
-		} else if !errors.Is(err, client.ErrRateLimited) || try == rateLimitTries {
-			return nil, nil, fmt.Errorf("look vouchers up: %w", err)
+			at = s.output(at, input, s.side)
 		}
 	}
 }
 
-// prove adds what the network says of some states to the facts.
-func (w *Wallet) prove(ctx context.Context, known facts, ids []proof.Hash, minRound uint64) error {
-	for some := range slices.Chunk(ids, proof.MaxBundleStates) {
-		_, answers, err := w.bundle(ctx, some, minRound)
-		if err != nil {
-			return err
+var errUnproved = fmt.Errorf("%w: the proofs do not bear out a deal in a voucher's history", ErrCounterfeit)
+
+func (h *history) checkSteps(known facts) error {
+	for input, s := range h.path() {
+		if !s.yields(known, input, s.side) {
+			return errUnproved
 		}
-		known.add(answers...)
 	}
 	return nil
 }
 
-// checkHistories checks vouchers against the network. It fetches a bundle only when it gets to
-// a deal that needs it, so a long history that is made up costs one call.
-func (w *Wallet) checkHistories(ctx context.Context, histories ...*history) error {
-	known, ahead := facts{}, restsOn(histories...)
-	learn := func(d *deal) error {
-		if len(ahead) == 0 || !slices.Contains(d.ids(), ahead[0]) {
-			return nil
-		}
-		next := ahead[:min(len(ahead), proof.MaxBundleStates)] // which is more than a deal has legs
-		ahead = ahead[len(next):]
-		return w.prove(ctx, known, next, 0)
+// spends lists the legs that are spent if the step is true. A refund also rests on one leg that shows the abort.
+func (s step) spends(input proof.Hash) []proof.Hash {
+	if s.side == refund {
+		return []proof.Hash{input}
 	}
+	return s.ids()
+}
+
+// distinct drops the repeats from a list, and keeps its order.
+func distinct(ids []proof.Hash) []proof.Hash {
+	listed := map[proof.Hash]bool{}
+	return slices.DeleteFunc(ids, func(id proof.Hash) (repeat bool) {
+		repeat, listed[id] = listed[id], true
+		return repeat
+	})
+}
+
+// findAbort looks for a leg that shows that a deal has aborted. It gives up only on confirmed answers.
+func (q *inquiry) findAbort(ctx context.Context, d *deal) error {
+	if err := q.search(ctx, d, 0, func() bool { return false }); err != nil || d.decide(q.known) != undecided {
+		return err
+	}
+	return q.all(ctx, q.client.ProveConfirmed, q.known.unspent(d.ids()), 0)
+}
+
+// checkHistories checks vouchers against the network, and is ErrUnsettled if that does not say. It fetches
+// a bundle only when it gets to a deal that needs it, so a long history that is made up costs two calls.
+func (w *Wallet) checkHistories(ctx context.Context, histories ...*history) (err error) {
+	q := w.inquire()
+	var ahead []proof.Hash
 	for _, h := range histories {
 		if err := h.checkStatement(w.network); err != nil {
 			return err
 		}
-		if err := h.checkSteps(known, learn); err != nil {
-			return err
+		for input, s := range h.path() {
+			q.recall(s.deal)
+			ahead = append(ahead, s.spends(input)...)
+		}
+	}
+	ahead = distinct(ahead)
+	for _, h := range histories {
+		for input, s := range h.path() {
+			if len(q.known.unspent(s.spends(input))) > 0 {
+				ahead = q.known.unspent(ahead)
+				if _, _, err = q.next(ctx, w.client.Prove, ahead, 0); err == nil {
+					err = q.allSpent(ctx, s.spends(input))
+				}
+			}
+			if err == nil && s.side == refund && q.known.bound(input, s.payload()) {
+				err = q.findAbort(ctx, s.deal)
+			}
+			if err != nil {
+				return unsettled(err)
+			}
+			if !s.yields(q.known, input, s.side) {
+				return errUnproved
+			}
 		}
 	}
 	return nil

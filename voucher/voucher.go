@@ -142,8 +142,15 @@ func (h *history) after(d *deal, to side) *history {
 // hasRoom reports whether the history could take any deal, and still be read.
 func (h *history) hasRoom() bool { return h.cost+MaxLegs <= MaxHistory }
 
-// canBeSold reports whether it has room for two deals. A ticket with room for one might be of no use to its buyer.
-func (h *history) canBeSold() bool { return h.cost+2*MaxLegs <= MaxHistory }
+// outlasts reports whether all that a deal of so many legs can make of the voucher could still be redeemed.
+func (h *history) outlasts(legs int) bool { return h.cost+legs+MaxLegs <= MaxHistory }
+
+func idsOf(vouchers []*history) (ids []proof.Hash) {
+	for _, h := range vouchers {
+		ids = append(ids, h.id)
+	}
+	return ids
+}
 
 // Voucher describes one voucher.
 type Voucher struct {
@@ -151,7 +158,7 @@ type Voucher struct {
 	Serial  Serial
 	ID      proof.Hash // of its state, which a lookup shows to be spent or not
 	Owner   proof.Owner
-	History int  // the spends that it rests on. Over MaxHistory - MaxLegs, it must be restated before it can pay
+	History int  // the spends that it rests on. No payment may take that over MaxHistory - MaxLegs: have it restated first
 	Locked  bool // in a wallet: it is in an offer, or a deal that is not settled
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
@@ -31,16 +32,22 @@ type Wallet struct {
 	records records
 	signing chan struct{} // held while a payment is made, so that two taps on one invoice make one
 
+	proved    factCache
+	overLimit atomic.Bool // the token has failed a redemption, and no Redeem has caught up since
+
 	mu       sync.Mutex
-	held     map[proof.Hash]*history
-	open     map[proof.Hash]*payment // by the deal's payload
-	paid     map[string]string       // the name of each paid bill's record, by the bill's tag
+	held     map[proof.Hash]holding
+	doubted  map[proof.Hash]bool     // held vouchers that Sync has yet to look up
 	reserved map[proof.Hash]*bill    // vouchers that are picked for a bill, and not signed away
-	doubted  map[proof.Hash]bool     // held vouchers that Sync has yet to look up: their records may be old, or are gone
-	spent    map[proof.Hash]bool     // dropped since Open, so that a call which read them earlier cannot bring them back
+	spent    map[string]bool         // the tags of states that are proved spent, so that no old record brings one back
+	open     map[proof.Hash]*payment // the outbox, by the deal's payload
+	ended    map[string]string       // the name of each decided deal's receipt, by the deal's tag
+	claims   map[string]*claim       // the receipts that are read and not yet accounted for, by name
+	finished map[string]roles        // the deals from which the wallet has had all, by tag
 }
 
 // Open reads a wallet from its store, or begins a new one. It does not use the network: call Sync when that is there.
+// It skips a damaged record, which Sync reports.
 func Open(ctx context.Context, c Config) (*Wallet, error) {
 	if c.Client == nil || c.Store == nil || c.Seed == (Seed{}) {
 		return nil, errors.New("a wallet needs a client, a store, and a seed from NewSeed")
@@ -55,120 +62,25 @@ func Open(ctx context.Context, c Config) (*Wallet, error) {
 	}
 	w := &Wallet{
 		keys: k, client: c.Client, records: newRecords(k, c.Store), signing: make(chan struct{}, 1),
-		held: map[proof.Hash]*history{}, open: map[proof.Hash]*payment{}, paid: map[string]string{},
-		reserved: map[proof.Hash]*bill{}, doubted: map[proof.Hash]bool{}, spent: map[proof.Hash]bool{},
+		held: map[proof.Hash]holding{}, doubted: map[proof.Hash]bool{}, reserved: map[proof.Hash]*bill{}, spent: map[string]bool{},
+		open: map[proof.Hash]*payment{}, ended: map[string]string{}, claims: map[string]*claim{}, finished: map[string]roles{},
 	}
-	if err := w.read(ctx); err != nil {
+	if err := w.readStore(ctx); err != nil {
 		return nil, err
 	}
 	return w, nil
 }
 
-// read adds the records that the wallet has not seen. Those of a chip that it lacks are left to the copy that has it.
-func (w *Wallet) read(ctx context.Context) error {
-	names, err := w.records.list(ctx)
-	if err != nil {
-		return err
-	}
-	unlisted := map[string]proof.Hash{}
-	for _, v := range w.Vouchers() {
-		unlisted[w.records.voucherName(v.ID)] = v.ID
-	}
-	var unseen []string
-	for _, name := range names[heldRecord] {
-		if _, seen := unlisted[name]; !seen {
-			unseen = append(unseen, name)
-		}
-		delete(unlisted, name)
-	}
-	vouchers, err := load(ctx, w.records, unseen, func(data []byte) (*history, error) {
-		h, _, err := parseVoucher(data)
-		if err != nil || !w.owns(h.owner, h.nonce) {
-			return nil, err
-		}
-		return h, nil
-	})
-	if err != nil {
-		return err
-	}
-	payments, err := load(ctx, w.records, names[openRecord], parsePayment)
-	if err != nil {
-		return err
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.hold(vouchers)
-	for _, h := range vouchers {
-		w.doubted[h.id] = true
-	}
-	for _, id := range unlisted {
-		w.doubted[id] = true
-	}
-	for _, p := range payments {
-		if w.hasStake(p) {
-			w.open[p.deal.payload()] = p
-		}
-	}
-	for _, name := range names[paidRecord] {
-		w.paid[billTagIn(name)] = name
-	}
-	return nil
-}
-
-func (w *Wallet) isParty(p *payment) bool {
-	return w.owns(p.payer, p.nonce) || w.owns(p.payee, p.nonce)
+// rolesIn returns the parties to a payment whose keys this copy of the wallet has.
+func (w *Wallet) rolesIn(p *payment) roles {
+	return roles{payer: w.owns(p.payer, p.nonce), payee: w.owns(p.payee, p.nonce)}
 }
 
 // hasStake reports whether a deal can give the wallet anything. A copy with a chip may have put in vouchers whose refunds are the seed's.
-func (w *Wallet) hasStake(p *payment) bool {
-	return w.isParty(p) || slices.ContainsFunc(p.inputs(), func(h *history) bool { return w.owns(h.owner, h.nonce) })
-}
+func (w *Wallet) hasStake(p *payment) bool { return w.rolesIn(p) != roles{} || len(w.ownLegs(p)) > 0 }
 
-// hold adds stored vouchers, and of two histories of one keeps the shorter. The caller holds mu.
-func (w *Wallet) hold(vouchers []*history) {
-	for _, h := range vouchers {
-		if w.lacks(h) {
-			w.held[h.id] = h
-		}
-	}
-}
-
-func (w *Wallet) lacks(h *history) bool {
-	old := w.held[h.id]
-	return !w.spent[h.id] && (old == nil || h.cost < old.cost)
-}
-
-// keep stores vouchers, and then holds them.
-func (w *Wallet) keep(ctx context.Context, vouchers []*history) error {
-	w.mu.Lock()
-	vouchers = slices.DeleteFunc(slices.Clone(vouchers), func(h *history) bool { return !w.lacks(h) })
-	w.mu.Unlock()
-	err := each(ctx, vouchers, func(_ int, h *history) error {
-		return w.records.put(ctx, w.records.voucherName(h.id), h.encode())
-	})
-	if err != nil {
-		return err
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.hold(vouchers)
-	return nil
-}
-
-// dropSpent deletes the wallet's vouchers that the facts show to be spent.
-// If one went to a deal of this wallet's, that deal's record has its history.
-func (w *Wallet) dropSpent(ctx context.Context, known facts) error {
-	var gone []proof.Hash
-	w.mu.Lock()
-	for id, a := range known {
-		if a.Spent && (w.held[id] != nil || w.doubted[id]) {
-			delete(w.held, id)
-			w.spent[id], gone = true, append(gone, id)
-		}
-		delete(w.doubted, id)
-	}
-	w.mu.Unlock()
-	return each(ctx, gone, func(_ int, id proof.Hash) error { return w.records.delete(ctx, w.records.voucherName(id)) })
+func (w *Wallet) ownLegs(p *payment) []proof.Hash {
+	return idsOf(slices.DeleteFunc(p.inputs(), func(h *history) bool { return !w.owns(h.owner, h.nonce) }))
 }
 
 // locked returns the vouchers that are in an offer or an open deal. The caller holds mu.
@@ -212,11 +124,25 @@ func (w *Wallet) Balance(terms Terms) (total uint64) {
 	return total
 }
 
-// reserve picks at most limit vouchers that cover a value, and sets them aside for a bill. Every later holder must
-// check every leg, so it takes as few as it can: the largest, until one covers the rest, and then the smallest that does.
-func (w *Wallet) reserve(b *bill, v Value, limit int, fits func(*history) bool) (picked []*history, err error) {
+// reserve sets aside for a bill at most limit vouchers that cover a value. Each has room for a deal of them all and of some other legs.
+func (w *Wallet) reserve(b *bill, v Value, limit int, legs func(picked int) int) (picked []*history, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	for count := 0; count == 0 || count < len(picked); {
+		count = max(1, len(picked))
+		if picked, err = w.pick(v, limit, legs(count)); err != nil {
+			return nil, err
+		}
+	}
+	for _, h := range picked {
+		w.reserved[h.id] = b
+	}
+	return picked, nil
+}
+
+// pick takes as few vouchers as it can, since every later holder must check every leg: the largest, until one covers the
+// rest, and then the smallest that does. Copies of a wallet that hold the same vouchers pick the same. The caller holds mu.
+func (w *Wallet) pick(v Value, limit, legs int) (picked []*history, err error) {
 	var free []*history
 	var tied, long uint64
 	locked := w.locked()
@@ -225,13 +151,13 @@ func (w *Wallet) reserve(b *bill, v Value, limit int, fits func(*history) bool) 
 		case h.Terms != v.Terms:
 		case locked[id]:
 			tied += h.Amount
-		case !fits(h):
+		case !h.outlasts(legs):
 			long += h.Amount
 		default:
-			free = append(free, h)
+			free = append(free, h.history)
 		}
 	}
-	slices.SortFunc(free, func(a, b *history) int { return cmp.Compare(a.Amount, b.Amount) })
+	slices.SortFunc(free, func(a, b *history) int { return cmp.Or(cmp.Compare(a.Amount, b.Amount), a.id.Compare(b.id)) })
 	owed := v.Amount
 	for owed > 0 && len(free) > 0 {
 		i, _ := slices.BinarySearchFunc(free[:len(free)-1], owed, func(h *history, owed uint64) int { return cmp.Compare(h.Amount, owed) })
@@ -244,9 +170,6 @@ func (w *Wallet) reserve(b *bill, v Value, limit int, fits func(*history) bool) 
 		return nil, errLongHistory
 	case len(picked) > limit:
 		return nil, fmt.Errorf("%w: it takes %d vouchers, and the limit is %d; swap some for one with their issuer", ErrTooLarge, len(picked), limit)
-	}
-	for _, h := range picked {
-		w.reserved[h.id] = b
 	}
 	return picked, nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,25 +14,15 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// The scenes share one network and wait side by side, since its idle rounds are most of their cost.
 func TestWallets(t *testing.T) {
-	inTown(t, func(n *town) {
-		var scenes sync.WaitGroup
-		for _, scene := range []func(*town){
-			tenVouchersPayInOneRound, aStaleVoucherSpoilsNoOther, aSwapMovesBothOrNeither, anAbandonedPaymentIsNeverMade,
-			aSaleIsPaidOnce, aPhoneSignsWithNoSignal, aRestatedTicketFitsACode, aWalletDiesAtEachWrite, aLostRecordComesBackFromTheOtherParty,
-			cheatsGetNoGoods, badInvoicesCostNothing, aChipSigns, anIssuerTallies, vouchersLapse, smallChangeIsMerged,
-			aFullHistoryIsRestated, aSecondStoreRestoresAPhone, aFailedWriteMakesNoSecondPayment, aLeafHasTheFirstRoundThatHoldsIt,
-			aDeclinedPaymentIsNotLost, aLostChipTakesNoRefundWithIt, aDealThatSettlesDuringABackupIsInIt,
-			aDeclinedPaymentNeverBuys, aTicketThatIsSoldCanBeUsed, spentChangeDoesNotComeBack,
-		} {
-			own := *n
-			own.issuer = n.reopen(&Wallet{keys: keys{seed: NewSeed()}, client: n.client}, newMemory())
-			own.euro.Issuer, own.tickets.Issuer = own.issuer.Issuer(), own.issuer.Issuer()
-			scenes.Go(func() { scene(&own) })
-		}
-		scenes.Wait()
-	})
+	inTown(t, sideBySide(
+		tenVouchersPayInOneRound, aStaleVoucherSpoilsNoOther, aSwapMovesBothOrNeither, anAbandonedPaymentIsNeverMade,
+		aSaleIsPaidOnce, aPhoneSignsWithNoSignal, aRestatedTicketFitsACode, aWalletDiesAtEachWrite, aLostRecordComesBackFromTheOtherParty,
+		cheatsGetNoGoods, badInvoicesCostNothing, aChipSigns, anIssuerTallies, vouchersLapse, smallChangeIsMerged,
+		aFullHistoryIsRestated, aSecondStoreRestoresAPhone, aFailedWriteMakesNoSecondPayment, aLeafHasTheFirstRoundThatHoldsIt,
+		aDeclinedPaymentIsNotLost, aLostChipTakesNoRefundWithIt, aDealThatSettlesDuringABackupIsInIt,
+		aDeclinedPaymentNeverBuys, aTicketThatIsSoldCanBeUsed, spentChangeDoesNotComeBack, aLaggingMirrorMakesNoVoucherCounterfeit,
+	))
 }
 
 // purse returns a wallet with count vouchers of one value.
@@ -288,7 +277,7 @@ func forge(w *Wallet, b bill, paid ...*history) *payment {
 
 func cheatsGetNoGoods(n *town) {
 	cheat, shop := n.wallet(n.euro.Of(5)), n.wallet(n.tickets.Of(1))
-	five, ticket := cheat.held[cheat.Vouchers()[0].ID], shop.held[shop.Vouchers()[0].ID]
+	five, ticket := firstVoucher(cheat), firstVoucher(shop)
 	sale := must(shop.Invoice(n.ctx, n.euro.Of(10)))
 	b := sale.invoice.bill
 	ten := five.state
@@ -307,7 +296,7 @@ func cheatsGetNoGoods(n *town) {
 		}
 	}
 	victim := n.wallet(n.euro.Of(10))
-	want(n, sale.Collect(n.ctx, forge(cheat, b, victim.held[victim.Vouchers()[0].ID]).encode()), ErrCounterfeit)
+	want(n, sale.Collect(n.ctx, forge(cheat, b, firstVoucher(victim)).encode()), ErrCounterfeit)
 
 	// A bill that the cheat made up in the shop's name gets no signature from it, and no receipt for the sale.
 	gift := cheaper
@@ -406,8 +395,14 @@ func smallChangeIsMerged(n *town) {
 
 func aFullHistoryIsRestated(n *town) {
 	from, to := n.purse(n.euro.Of(1), MaxLegs), n.wallet()
-	for from.Vouchers()[0].History < MaxHistory {
-		n.pay(from, to, n.euro.Of(MaxLegs))
+	for from.Vouchers()[0].History < MaxHistory { // behind the wallets' backs, as Sign and Collect refuse the last deal
+		var all []*history
+		for _, h := range from.held {
+			all = append(all, h.history)
+		}
+		p := forge(from, must(to.Invoice(n.ctx, n.euro.Of(MaxLegs))).invoice.bill, all...)
+		want(n, from.drive(n.ctx, p, p.spends()), nil)
+		want(n, to.Import(n.ctx, p.encode()), nil)
 		from, to = to, from
 	}
 	sale := must(to.Invoice(n.ctx, n.euro.Of(1)))

@@ -16,9 +16,9 @@ var dealBugs = []bug{
 	plant("deal-aborts-before-its-last-round", dealFile, `a.AsOf >= d.last:`, `a.AsOf+30 >= d.last && a.AsOf > 0:`).inTheMarket(),
 	plant("deal-refunds-a-leg-bound-elsewhere", dealFile, `f.bound(id, d.payload())`, `f[id].Spent`).inTheMarket(),
 	plant("deal-refunds-no-late-leg", dealFile, `f.bound(id, d.payload())`, `f.bound(id, d.payload()) && f[id].Round <= d.last`).inTheMarket(),
-	plant("deal-forgotten-while-its-signatures-live", settleFile, `known[h.id].AsOf < p.last`, `false`).inTheMarket(),
+	plant("deal-forgotten-while-its-signatures-live", settleFile, `return known.isOpen(id, p.last)`, `return false`).by("voucher", "TestOneBillHasOnePaymentAndOneReceipt"),
 	plant("deal-not-stored-before-it-is-signed-away", settleFile,
-		`return w.records.put(ctx, w.records.paymentName(openRecord, p), p.encode())`, `return nil`).inTheMarket(),
+		`return w.records.put(ctx, name, p.encode())`, `_ = name; return nil`).inTheMarket(),
 	plant("deal-aborts-a-round-early", dealFile, `a.AsOf >= d.last:`, `a.AsOf+1 >= d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
 	plant("deal-refuses-a-leg-in-its-last-round", dealFile, `a.Round <= d.last:`, `a.Round < d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
 }

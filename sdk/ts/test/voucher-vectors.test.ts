@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, encodeSpend, fromHex, parseNetwork, toHex, UnknownEpochError, Verifier } from "../src/index.js";
+import { Facts } from "../src/voucher/deal.js";
 import { encodePayment, saleId } from "../src/voucher/encode.js";
 import { parseInvoice, VoucherError, verifyVoucher } from "../src/voucher/index.js";
 import { Keys } from "../src/voucher/keys.js";
 import { parsePayment, parseVoucher } from "../src/voucher/parse.js";
-import { Prover } from "../src/voucher/prover.js";
+import { checkPayment } from "../src/voucher/prover.js";
 import { Kind, Records } from "../src/voucher/records.js";
 import { accountIn } from "../src/voucher/redeem.js";
 import { voucherVectors as file, MemoryStore } from "./vouchers.js";
@@ -23,7 +24,7 @@ const readers = {
   },
   async payments(data: Uint8Array) {
     const p = parsePayment(data);
-    await new Prover(new Client(network)).checkPayment(p, [], {});
+    await checkPayment({ client: new Client(network), proved: new Facts() }, p, [], {});
     assert.deepEqual(encodePayment(p), data);
     const spends = p.spends.map((spend) => toHex(encodeSpend(spend)));
     return { deal: toHex(p.deal.bytes), redeemed_for: accountIn(p.bill.payee) ?? "", sale: saleId(p.bill), spends };
@@ -55,10 +56,10 @@ test("a seed gives the same keys and records as in Go", async () => {
   const keys = new Keys(fromHex(seed), network.id);
   assert.deepEqual([keys.issuer, keys.receiver(nonce), toHex(keys.derive("account"))], [issuer, owner, account]);
   const records = new Records(keys, MemoryStore.ofVectors());
-  const [payment, voucher] = await records.load(Object.keys(sealed), {});
+  const [payment, voucher] = await Promise.all(Object.keys(sealed).map((name) => records.get(name, {})));
   assert(payment && voucher);
   assert.deepEqual(
-    [records.paymentName(Kind.open, parsePayment(payment)), records.voucherName(parseVoucher(voucher).history.id)],
+    [records.paymentName(Kind.open, parsePayment(payment)), records.voucherName(parseVoucher(voucher).history)],
     Object.keys(sealed),
   );
 });

@@ -22,14 +22,13 @@ import {
   type Value,
   verifyVoucher,
   Wallet,
-  type WalletConfig,
 } from "../src/voucher/index.js";
 import { Keys } from "../src/voucher/keys.js";
 import { folderStore, seedFile } from "../src/voucher/node.js";
 import { openInvoice, parsePayment } from "../src/voucher/parse.js";
 import { plan } from "../src/voucher/payment.js";
 import { LocalNetwork, repository, run, until } from "./network.js";
-import { MemoryStore } from "./vouchers.js";
+import { MemoryStore, pay, townOf } from "./vouchers.js";
 
 const local = await LocalNetwork.init("--round", "250ms", "--shards", "2", "--replicas", "1");
 const peerProgram = join(local.scratch, "voucherpeer");
@@ -46,30 +45,7 @@ const euro = { issuer: bank.issuer, text: "EUR", lapses: 0 };
 const euros = (amount: number) => amountOf(euro, amount);
 const ticket = { ...euro, text: "\ufeffOpéra", lapses: Math.floor(Date.now() / 1000) + 3600, amount: 1 };
 
-async function pay(payer: Wallet, sale: Sale): Promise<Uint8Array> {
-  const payment = await payer.sign(sale.invoice);
-  await sale.collect(payment);
-  await payer.wait(payment);
-  return payment;
-}
-
-/** A new wallet, with one voucher of each amount from an issuer of its own, so that scenes share no vouchers. */
-async function person(...amounts: number[]) {
-  const config = { client, seed: newSeed(), store: new MemoryStore() };
-  const [wallet, issuer] = [await Wallet.open(config), await stranger()];
-  const terms = { ...euro, issuer: issuer.issuer };
-  const of = (amount: number) => amountOf(terms, amount);
-  for (const amount of amounts) await issuer.issue(of(amount));
-  await pay(issuer, await wallet.invoice(of(amounts.reduce((a, b) => a + b))));
-  const reopen = (changes: Partial<WalletConfig> = {}) => Wallet.open({ ...config, ...changes });
-  const settled = async (...wallets: Wallet[]) => {
-    for (const w of wallets) assert.equal(await w.sync(), 0);
-    return wallets.map((w) => w.balance(terms));
-  };
-  return { ...config, wallet, issuer, terms, of, reopen, settled };
-}
-
-const stranger = () => Wallet.open({ client, seed: newSeed(), store: new MemoryStore() });
+const { person, stranger } = townOf(client);
 
 describe("wallets", { concurrency: 3 }, () => {
   test("an abandoned swap is never made, and the buyer's bound voucher comes back", async () => {
@@ -149,6 +125,23 @@ describe("wallets", { concurrency: 3 }, () => {
     };
     await assert.rejects(sign(192), { code: "counterfeit" }); // short enough to be looked up
     await assert.rejects(sign(193), { code: "too_large" });
+  });
+
+  test("answers from before a deal make no voucher counterfeit", async (t) => {
+    const lagging = new Client(local.network, { maxAgeMs: 3_600_000 });
+    t.after(() => lagging.close());
+    const open = () => Wallet.open({ client: lagging, seed: newSeed(), store: new MemoryStore() });
+    const [issuer, alice, shop] = [await stranger(), await open(), await open()];
+    const five = amountOf({ ...euro, issuer: issuer.issuer }, 5);
+    await issuer.issue(five);
+    const old = await client.prove(issuer.vouchers().map((v) => v.id));
+    await pay(issuer, await alice.invoice(five));
+    lagging.prove = async (ids, options) => (options?.confirmed ? client.prove(ids, options) : old);
+    const exported = await alice.export(alice.vouchers()[0]?.id ?? "");
+    verifyVoucher(client.verifier, issuer.issuer, exported);
+    const sale = await shop.invoice(five);
+    await sale.collect(await alice.sign(sale.invoice));
+    assert.equal(shop.balance(five), 5);
   });
 
   test("spent change does not come back with an old store", async () => {

@@ -1,5 +1,6 @@
-import { fromHex } from "../src/index.js";
-import type { Store } from "../src/voucher/index.js";
+import assert from "node:assert/strict";
+import { type Client, fromHex } from "../src/index.js";
+import { amountOf, newSeed, type Sale, type Store, Wallet, type WalletConfig } from "../src/voucher/index.js";
 import { read } from "./vectors.js";
 
 type Cases = { name: string; data: string; error?: string; shows?: object }[];
@@ -24,6 +25,15 @@ export class MemoryStore implements Store {
     return new MemoryStore(Object.entries(voucherVectors.wallet.records).map(([name, hex]) => [name, fromHex(hex)]));
   }
 
+  /** Its records of one kind. */
+  named(kind: string): string[] {
+    return [...this.records.keys()].filter((name) => name.startsWith(kind));
+  }
+
+  lose(...kinds: string[]): void {
+    for (const name of kinds.flatMap((kind) => this.named(kind))) this.records.delete(name);
+  }
+
   async put(_account: string, name: string, data: Uint8Array) {
     this.#write(() => this.records.set(name, data));
   }
@@ -44,4 +54,34 @@ export class MemoryStore implements Store {
     if (--this.fuse > 0) change();
     if (--this.fuse <= 0) throw new Error("the power is off");
   }
+}
+
+export async function pay(payer: Wallet, sale: Sale): Promise<Uint8Array> {
+  const payment = await payer.sign(sale.invoice);
+  await sale.collect(payment);
+  await payer.wait(payment);
+  return payment;
+}
+
+/** Makes wallets on one client. */
+export function townOf(client: Client) {
+  /** A new wallet, with one voucher of each amount from an issuer of its own, so that scenes share no vouchers. */
+  async function person(...amounts: number[]) {
+    const config = { client, seed: newSeed(), store: new MemoryStore() };
+    const [wallet, issuer] = [await Wallet.open(config), await stranger()];
+    const terms = { issuer: issuer.issuer, text: "EUR", lapses: 0 };
+    const of = (amount: number) => amountOf(terms, amount);
+    for (const amount of amounts) await issuer.issue(of(amount));
+    await pay(issuer, await wallet.invoice(of(amounts.reduce((a, b) => a + b))));
+    const reopen = (changes: Partial<WalletConfig> = {}) => Wallet.open({ ...config, ...changes });
+    const settled = async (...wallets: Wallet[]) => {
+      for (const w of wallets) assert.equal(await w.sync(), 0);
+      return wallets.map((w) => w.balance(terms));
+    };
+    return { ...config, wallet, issuer, terms, of, reopen, settled };
+  }
+
+  const stranger = () => Wallet.open({ client, seed: newSeed(), store: new MemoryStore() });
+
+  return { person, stranger };
 }

@@ -1,10 +1,13 @@
 import type { Client } from "../client/client.js";
 import type { CallOptions } from "../client/options.js";
 import type { CertifiedRound } from "../verify/verifier.js";
+import type { Facts } from "./deal.js";
+import type { History } from "./history.js";
 import type { Holdings } from "./holdings.js";
+import type { Inquiry } from "./inquiry.js";
 import type { Keys } from "./keys.js";
-import type { Prover } from "./prover.js";
 import type { Records } from "./records.js";
+import type { Shelf } from "./shelf.js";
 
 /** The parts of one wallet, which its users do not see. */
 export interface Core {
@@ -12,7 +15,22 @@ export interface Core {
   readonly keys: Keys;
   readonly records: Records;
   readonly holdings: Holdings;
-  readonly prover: Prover;
+  /** The cache of its inquiries. */
+  readonly proved: Facts;
+}
+
+/** A wallet during one `sync`. */
+export interface Reconciliation extends Core {
+  readonly options: CallOptions;
+  readonly own: Shelf;
+  /** The wallet's own store, and then its backup if the call has one. */
+  readonly stores: Shelf[];
+  /**
+   * The vouchers, by name, that are not in every store and that the wallet
+   * does not hold: those of the backup, and those of a chip that it lacks.
+   */
+  readonly strays: Map<string, History>;
+  readonly inquiry: Inquiry;
 }
 
 /** Fetches the newest round, and frees the vouchers of the offers that it ends. */

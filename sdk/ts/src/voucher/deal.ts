@@ -33,6 +33,19 @@ export class Facts {
     }
   }
 
+  /** Adds what other facts say of one state. */
+  copy(from: Facts, id: Hash): this {
+    const binding = from.spent.get(id);
+    if (binding) this.spent.set(id, binding);
+    else this.unspent.set(id, Math.max(this.unspentAt(id), from.unspentAt(id)));
+    return this;
+  }
+
+  /** Those of some states that are not known to be spent. */
+  notSpent(ids: readonly Hash[]): Hash[] {
+    return ids.filter((id) => !this.spent.has(id));
+  }
+
   /** The latest round in which a state is known to have been unspent. All were in round 0. */
   unspentAt(id: Hash): number {
     return this.unspent.get(id) ?? 0;

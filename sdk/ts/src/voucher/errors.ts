@@ -1,7 +1,7 @@
 import { messageOf } from "../client/result.js";
 
 export type VoucherErrorCode =
-  // About what another party sent. Nothing was signed, stored or spent.
+  // About what another party sent. Nothing was signed or spent.
   | "malformed"
   | "too_large"
   | "foreign" // of another issuer, terms, sale or wallet
@@ -11,7 +11,9 @@ export type VoucherErrorCode =
   | "funds" // the vouchers that are free do not cover the amount
   | "aborted" // final: nothing has changed hands, or ever will, by this payment
   | "unsettled" // it may yet go either way: call again
-  | "closed"; // the sale takes no payment now, and no goods are due
+  | "closed" // the sale takes no payment now, and no goods are due
+  // About a store.
+  | "damaged"; // a record cannot be read. It is left there, unless a sound copy can replace it
 
 export class VoucherError extends Error {
   override name = "VoucherError";

@@ -34,7 +34,7 @@ export interface Voucher extends Value {
   /** Of its state, which a lookup shows to be spent or not. */
   readonly id: Hash;
   readonly owner: string;
-  /** The spends that it rests on. Over MAX_HISTORY - MAX_LEGS, it must be restated before it can pay. */
+  /** The spends that it rests on. No payment may take that over MAX_HISTORY - MAX_LEGS: have it restated first. */
   readonly history: number;
 }
 
@@ -65,13 +65,11 @@ export function after(h: History, deal: Deal, side: Side): History | undefined {
 /** Whether the history could take any deal, and still be read. */
 export const hasRoom = (h: History) => h.cost + MAX_LEGS <= MAX_HISTORY;
 
-/** Whether it has room for two deals. A ticket with room for one might be of no use to its buyer. */
-export const canBeSold = (h: History) => h.cost + 2 * MAX_LEGS <= MAX_HISTORY;
+/** Whether all that a deal of so many legs can make of the voucher could still be redeemed. */
+export const outlasts = (h: History, legs: number) => h.cost + legs + MAX_LEGS <= MAX_HISTORY;
 
-/** The legs of the histories' deals in order, each once. */
-export function restsOn(histories: readonly History[]): Hash[] {
-  return [...new Set(histories.flatMap((h) => h.steps.flatMap(({ deal }) => deal.ids)))];
-}
+/** The legs that are spent if the step is true. A refund also rests on one leg that shows the abort. */
+export const spendsIn = ({ deal, input, side }: Step) => (side === "refund" ? [input] : deal.ids);
 
 export function describe({ value, serial, id, owner, cost }: History): Voucher {
   return { ...value, serial, id, owner, history: cost };

@@ -3,11 +3,12 @@ import type { Hash } from "../verify/bytes.js";
 import type { Facts } from "./deal.js";
 import { encodeVoucher } from "./encode.js";
 import { demand } from "./errors.js";
-import { type History, hasRoom, LONG_HISTORY } from "./history.js";
-import type { Keys } from "./keys.js";
-import { parsePayment, parseVoucher } from "./parse.js";
+import { type History, LONG_HISTORY, outlasts } from "./history.js";
+import type { Inquiry } from "./inquiry.js";
+import type { Keys, Roles } from "./keys.js";
 import type { Payment } from "./payment.js";
-import { billTagIn, each, Kind, ofKind, type Records } from "./records.js";
+import { dealTagIn, each, isShorter, type Records, receiptIn, tagIn } from "./records.js";
+import { Shelf } from "./shelf.js";
 import { MAX_AMOUNT, sameTerms, type Terms, type Value } from "./terms.js";
 
 /** Vouchers that are picked for a bill, and not signed away. */
@@ -20,18 +21,32 @@ export interface Reservation {
 export const worth = (vouchers: readonly History[]) =>
   vouchers.reduce((total, h) => Math.min(total + h.value.amount, MAX_AMOUNT), 0);
 
+export const byId = (a: { id: Hash }, b: { id: Hash }) => (a.id < b.id ? -1 : 1);
+
+/**
+ * Whether `sync` has to look a voucher up. Even a deal's output may be spent
+ * by the time that the wallet hears of the deal, by a copy that heard first.
+ */
+type Certainty = "doubtful" | "unspent";
+
 /** What a wallet has in memory of its records. */
 export class Holdings {
-  readonly held = new Map<Hash, History>();
+  readonly held = new Map<Hash, History & { readonly name: string }>();
+  /** Held vouchers that `sync` has yet to look up. */
+  readonly doubted = new Set<Hash>();
+  readonly reservations = new Set<Reservation>();
+  /** The tags of states that are proved spent, so that no old record brings one back. */
+  readonly spent = new Set<string>();
   /** The outbox, by each deal's payload. */
   readonly open = new Map<Hash, Payment>();
-  /** The name of each paid bill's record, by the bill's tag. */
-  readonly paid = new Map<string, string>();
-  readonly reservations = new Set<Reservation>();
-  /** Held vouchers that `sync` has yet to look up: their records may be old, or are gone. */
-  readonly doubted = new Set<Hash>();
-  /** Those dropped since the wallet was opened, so that a call which read them earlier cannot bring them back. */
-  readonly #spent = new Set<Hash>();
+  /** The name of each decided deal's receipt, by the deal's tag. */
+  readonly ended = new Map<string, string>();
+  /** What each receipt that is read, and not yet accounted for, may have given the wallet. */
+  readonly claims = new Map<string, { readonly outputs: readonly Hash[]; readonly roles: Roles }>();
+  /** The deals from which the wallet has had all, by tag. */
+  readonly finished = new Map<string, Roles>();
+  /** The token has failed a redemption, and no `redeem` has caught up since. */
+  overLimit = false;
   readonly #keys: Keys;
   readonly #records: Records;
 
@@ -40,36 +55,99 @@ export class Holdings {
     this.#records = records;
   }
 
-  /** Adds the records that it has not seen. Those of a chip that it lacks are left to the copy that has it. */
-  async read(options: CallOptions): Promise<void> {
-    const records = this.#records;
-    const names = await records.list(options);
-    const unseen = new Set(ofKind(names, Kind.held));
-    const unlisted = [...this.held.keys()].filter((id) => !unseen.delete(records.voucherName(id)));
-    const found = (await records.load([...unseen], options)).map((data) => parseVoucher(data).history);
-    const payments = (await records.load(ofKind(names, Kind.open), options)).map(parsePayment);
-    // Nothing waits from here on, so no call sees a voucher without the deal that locks it.
-    const vouchers = found.filter((h) => this.#keys.owns(h.owner, h.nonce));
-    this.#hold(vouchers);
-    for (const id of [...unlisted, ...vouchers.map((h) => h.id)]) this.doubted.add(id);
-    for (const p of payments) if (this.#keys.hasStake(p)) this.open.set(p.deal.payload, p);
-    for (const name of ofKind(names, Kind.committed)) this.paid.set(billTagIn(name), name);
+  /** Lists the wallet's own store, and notes the deals that it shows to have ended. */
+  async look(options: CallOptions): Promise<Shelf> {
+    const own = await new Shelf(this.#records, options).list();
+    for (const receipt of [...own.names].map(receiptIn)) if (receipt) this.noteEnd(receipt);
+    return own;
   }
 
-  /** Stores vouchers, and then holds them. */
-  async keep(vouchers: readonly History[], options: CallOptions): Promise<void> {
-    const added = vouchers.filter((h) => this.#lacks(h));
-    await each(added, options, (h) => this.#records.put(this.#records.voucherName(h.id), encodeVoucher(h), options));
-    this.#hold(added);
+  /** Returns the name of the deal's one receipt, which is the first that it was given. */
+  noteEnd(receipt: string): string {
+    const first = this.ended.get(dealTagIn(receipt)) ?? receipt;
+    this.ended.set(dealTagIn(receipt), first);
+    return first;
   }
 
-  /** Deletes the vouchers that the facts show to be spent. If one went to a deal of ours, that deal's record has it. */
-  async dropSpent(known: Facts, options: CallOptions): Promise<void> {
-    const gone = [...known.spent.keys()].filter((id) => this.held.delete(id) || this.doubted.has(id));
-    for (const id of gone) this.#spent.add(id);
-    for (const id of [...gone, ...known.unspent.keys()]) this.doubted.delete(id);
-    const names = gone.map((id) => this.#records.voucherName(id));
-    await this.#records.delete(names, options);
+  /** The name of a deal's receipt, if it is decided. */
+  receiptOf({ deal }: Payment): string | undefined {
+    return this.ended.get(this.#records.tag(deal.payload));
+  }
+
+  /** Puts a payment from a store in the outbox, unless it has been settled since it was read. */
+  reopen(p: Payment): void {
+    if (!this.finished.has(this.#records.tag(p.deal.payload))) this.open.set(p.deal.payload, p);
+  }
+
+  /** Adds a stored voucher, and of two histories of one keeps the shorter. */
+  hold(h: History, certainty: Certainty): void {
+    const name = this.#records.voucherName(h);
+    if (this.spent.has(tagIn(name))) return;
+    if (h.cost < (this.held.get(h.id)?.cost ?? Infinity)) this.held.set(h.id, { ...h, name });
+    if (certainty === "doubtful") this.doubted.add(h.id);
+  }
+
+  /** Stores vouchers, and then holds them. It stores those that it already holds too, as the store may have lost them. */
+  async keep(vouchers: readonly History[], certainty: Certainty, options: CallOptions): Promise<void> {
+    await each(vouchers, options, async (given) => {
+      const old = this.held.get(given.id);
+      const h = old && old.cost <= given.cost ? old : given;
+      const name = this.#records.voucherName(h);
+      if (this.spent.has(tagIn(name))) return;
+      await this.#records.put(name, encodeVoucher(h), options);
+      this.hold(h, certainty);
+      if (old && isShorter(name, old.name)) await this.#records.delete([old.name], options);
+    });
+  }
+
+  /** Keeps those of some vouchers that are the wallet's and unspent. */
+  async admit(inquiry: Inquiry, vouchers: readonly History[], options: CallOptions): Promise<void> {
+    const [held, unknown] = [[] as History[], new Map<Hash, History>()];
+    for (const h of vouchers) {
+      if (this.accountsFor(h.id)) held.push(h);
+      else if (h.cost < (unknown.get(h.id)?.cost ?? Infinity)) unknown.set(h.id, h);
+    }
+    await this.keep(held, "doubtful", options);
+    await this.sift(inquiry, [...unknown.keys()], options, (unspent) => {
+      const own = unspent.flatMap((id) => unknown.get(id) ?? []).filter((h) => this.#keys.owns(h.owner, h.nonce));
+      return this.keep(own, "unspent", options);
+    });
+  }
+
+  /** Looks up the held vouchers that may be spent. */
+  checkDoubted(inquiry: Inquiry, options: CallOptions): Promise<void> {
+    return this.sift(inquiry, [...this.doubted], options, async (unspent) => {
+      for (const id of unspent) this.doubted.delete(id);
+    });
+  }
+
+  /** Looks states up, drops the spent ones, and hands on the others. It goes bundle by bundle, so a failure undoes nothing. */
+  async sift(inquiry: Inquiry, ids: readonly Hash[], options: CallOptions, take?: (unspent: Hash[]) => Promise<void>) {
+    for await (const { states } of inquiry.bundles(ids)) {
+      const proved = states.map((s) => s.stateId);
+      await Promise.all([take?.(inquiry.known.notSpent(proved)), this.dropSpent(inquiry.known, proved, options)]);
+    }
+  }
+
+  /** Deletes those of some vouchers that the facts show to be spent. If one went to a deal of ours, its record has it. */
+  dropSpent(known: Facts, ids: readonly Hash[], options: CallOptions): Promise<void> {
+    return this.#records.delete(this.noteSpent(ids.filter((id) => known.spent.has(id))), options);
+  }
+
+  /** Stops holding states that are proved spent, and returns the names of those that it held. */
+  noteSpent(ids: readonly Hash[]): string[] {
+    const names = ids.flatMap((id) => this.held.get(id)?.name ?? []);
+    for (const id of ids) {
+      this.spent.add(this.#records.tag(id));
+      this.held.delete(id);
+      this.doubted.delete(id);
+    }
+    return names;
+  }
+
+  /** Whether a voucher is held or spent, and so not mislaid. */
+  accountsFor(id: Hash): boolean {
+    return this.held.has(id) || this.spent.has(this.#records.tag(id));
   }
 
   /** The vouchers that are in an offer or an open deal. */
@@ -82,18 +160,30 @@ export class Holdings {
   free(terms: Terms): History[] {
     const locked = this.locked();
     const free = [...this.held.values()].filter((h) => sameTerms(h.value, terms) && !locked.has(h.id));
-    return free.sort((a, b) => a.value.amount - b.value.amount);
+    return free.sort((a, b) => a.value.amount - b.value.amount || byId(a, b));
+  }
+
+  /** Sets aside at most `limit` vouchers that cover a value. Each has room for a deal of them all and of some other legs. */
+  reserve(value: Value, limit: number, lastRound: number, legs: (picked: number) => number): Reservation {
+    let vouchers: History[] = [];
+    for (let count = 0; count === 0 || count < vouchers.length; ) {
+      count = Math.max(1, vouchers.length);
+      vouchers = this.#pick(value, limit, legs(count));
+    }
+    const reservation = { vouchers, lastRound };
+    this.reservations.add(reservation);
+    return reservation;
   }
 
   /**
-   * Sets aside at most `limit` vouchers that cover a value. Every later holder must check every leg, so it
-   * takes as few as it can: the largest, until one covers the rest, and then the smallest that does.
+   * Takes as few vouchers as it can, since every later holder must check every leg: the largest, until one covers
+   * the rest, and then the smallest that does. Copies of a wallet that hold the same vouchers pick the same.
    */
-  reserve(value: Value, limit: number, lastRound: number, fits = hasRoom): Reservation {
+  #pick(value: Value, limit: number, legs: number): History[] {
     const free = this.free(value);
     const short = `${value.amount} of "${value.text}" are needed, and ${worth(free)} are free`;
     demand(worth(free) >= value.amount, "funds", short);
-    const [usable, vouchers] = [free.filter(fits), [] as History[]];
+    const [usable, vouchers] = [free.filter((h) => outlasts(h, legs)), [] as History[]];
     for (let owed = value.amount; owed > 0; ) {
       const next = usable.find((h) => h.value.amount >= owed) ?? usable.pop();
       demand(next, "too_large", LONG_HISTORY);
@@ -105,17 +195,6 @@ export class Holdings {
       vouchers.push(next);
       owed -= next.value.amount;
     }
-    const reservation = { vouchers, lastRound };
-    this.reservations.add(reservation);
-    return reservation;
-  }
-
-  /** Of two histories of one voucher, it keeps the shorter. */
-  #hold(vouchers: readonly History[]): void {
-    for (const h of vouchers) if (this.#lacks(h)) this.held.set(h.id, h);
-  }
-
-  #lacks({ id, cost }: History): boolean {
-    return !this.#spent.has(id) && cost < (this.held.get(id)?.cost ?? Infinity);
+    return vouchers;
   }
 }

@@ -15,9 +15,9 @@ export { MAX_ISSUE } from "./issuer.js";
 export { type Chip, newSeed } from "./keys.js";
 export { type Invoice, parseInvoice } from "./parse.js";
 export type { Receipt } from "./receipts.js";
-export type { Tally } from "./redeem.js";
 export type { Sale } from "./sale.js";
 export { type HttpStoreOptions, httpStore, type Store } from "./store.js";
+export type { Tally } from "./tally.js";
 export {
   amountOf,
   MAX_AMOUNT,

@@ -26,6 +26,15 @@ export interface Chip {
   sign(network: Hash, source: Hash, payload: Hash, options: SignOptions): Spend | Promise<Spend>;
 }
 
+/**
+ * The parties to a deal whose keys a copy of the wallet has. Two copies with chips of their own can pay each
+ * other through one account, and neither can keep the other's outputs. So each party has its own open record.
+ */
+export interface Roles {
+  readonly payer: boolean;
+  readonly payee: boolean;
+}
+
 /** One wallet's keys, on one network. */
 export class Keys {
   readonly issuer: string;
@@ -59,14 +68,26 @@ export class Keys {
     return this.#find(owner, nonce) !== undefined;
   }
 
-  /** Whether it has the payer's key or the payee's. */
-  isParty({ deal: { parties } }: Payment): boolean {
-    return this.owns(parties.payer, parties.nonce) || this.owns(parties.payee, parties.nonce);
+  rolesIn({ deal: { parties } }: Payment): Roles {
+    return { payer: this.owns(parties.payer, parties.nonce), payee: this.owns(parties.payee, parties.nonce) };
+  }
+
+  isParty(payment: Payment): boolean {
+    return Object.values(this.rolesIn(payment)).includes(true);
+  }
+
+  ownLegs(payment: Payment): Hash[] {
+    return inputsOf(payment).flatMap((h) => (this.owns(h.owner, h.nonce) ? h.id : []));
+  }
+
+  /** These keys, and the seed's alone if those are others. */
+  withAndWithoutChip(): Keys[] {
+    return this.#chip ? [this, new Keys(this.#seed, this.#network)] : [this];
   }
 
   /** Whether a deal can give it anything. A copy with a chip may have put in vouchers whose refunds are the seed's. */
   hasStake(payment: Payment): boolean {
-    return this.isParty(payment) || inputsOf(payment).some((h) => this.owns(h.owner, h.nonce));
+    return this.isParty(payment) || this.ownLegs(payment).length > 0;
   }
 
   /** Spends vouchers to a deal, in turn, as a chip may ask its user. The signatures die with the deal's last round. */

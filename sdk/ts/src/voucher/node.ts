@@ -3,8 +3,9 @@
 import { randomUUID } from "node:crypto";
 import { link, mkdir, readdir, readFile, rm } from "node:fs/promises";
 import { dirname, join } from "node:path";
-import { replaceFile, syncFolder, unless } from "../files.js";
+import { replaceFile, syncFolder, syncName, unless } from "../files.js";
 import { fromHex, hashOf, toHex } from "../verify/bytes.js";
+import { causedBy } from "./errors.js";
 import { newSeed } from "./keys.js";
 import type { Store } from "./store.js";
 
@@ -16,9 +17,13 @@ export function folderStore(folder: string): Store {
     async put(account, name, data) {
       await mkdir(path(account), { recursive: true, mode: 0o700 });
       // Each time, since whoever made the two folders may not have synced their names yet.
-      await Promise.all([syncFolder(folder), syncFolder(join(folder, "..")), replaceFile(path(account, name), data)]);
+      await Promise.all([syncFolder(folder), syncName(folder), replaceFile(path(account, name), data)]);
     },
-    get: (account, name) => readFile(path(account, name)).catch(unless("ENOENT")),
+    get: (account, name) =>
+      readFile(path(account, name)).catch((error) => {
+        if (error.code === "EIO") throw causedBy("damaged", error);
+        return unless("ENOENT")(error);
+      }),
     list: async (account) => (await readdir(path(account)).catch(unless("ENOENT"))) ?? [],
     delete: (account, name) => rm(path(account, name), { force: true }),
   };

@@ -9,11 +9,12 @@ import { Deal, SIDES } from "./deal.js";
 import { type Magic, MESSAGES, saleId } from "./encode.js";
 import { causedBy, demand } from "./errors.js";
 import { after, type History, hasRoom, LONG_HISTORY, newHistory, sourceOf } from "./history.js";
-import { type Bill, cover, goodsOf, type Payment, plan } from "./payment.js";
+import { type Bill, coverGoods, goodsOf, type Payment, plan } from "./payment.js";
 import {
   checkValue,
   decodeOwner,
   decodeText,
+  MAX_AMOUNT,
   MAX_HISTORY,
   MAX_LEGS,
   MAX_SIZE,
@@ -21,8 +22,11 @@ import {
   type Value,
 } from "./terms.js";
 
-/** Enough for the longest history. Each costs a reader a certificate's signatures. */
-const MAX_BUNDLES = MAX_HISTORY / MAX_BUNDLE_STATES;
+/**
+ * Bounds an export, as each bundle costs a reader a certificate's signatures. Four full
+ * ones are enough for any history, but a token's limits can leave each with a single state.
+ */
+export const maxBundles = ({ cost }: History) => Math.min(Math.max(MAX_HISTORY / MAX_BUNDLE_STATES, cost), 255);
 
 /** What an invoice asks for. Show its price and goods before you sign it. */
 export interface Invoice {
@@ -104,18 +108,20 @@ function readHistory(r: Reader): History {
   return history;
 }
 
-function readBill(r: Reader): Bill {
+function readBill(r: Reader, stored = false): Bill {
   const asked = { nonce: readNonce(r), lastRound: readLastRound(r), payee: readOwner(r), price: readValue(r) };
-  const [goods, offered] = [r.number(8), readList(r, "vouchers", MAX_LEGS / 2, readHistory)];
-  demand(goods === 0 || offered.length > 0, "malformed", "it promises goods, and offers no voucher");
+  const goods = r.uint64();
+  demand(stored || goods <= MAX_AMOUNT, "malformed", `its goods are over ${MAX_AMOUNT}`);
+  const offered = readList(r, "vouchers", MAX_LEGS / 2, readHistory);
+  demand(goods === 0n || offered.length > 0, "malformed", "it promises goods, and offers no voucher");
   return { ...asked, goods, offered };
 }
 
 export function parseVoucher(data: Uint8Array): { history: History; bundles: Uint8Array[] } {
-  return message(data, "KSV", (r) => ({
-    history: readHistory(r),
-    bundles: readList(r, "bundles", MAX_BUNDLES, () => r.bytes(r.number(4))),
-  }));
+  return message(data, "KSV", (r) => {
+    const history = readHistory(r);
+    return { history, bundles: readList(r, "bundles", maxBundles(history), () => r.bytes(r.number(4))) };
+  });
 }
 
 /** The checkpoint shows a payer with no signal that the last round is near. An old one only brings that nearer. */
@@ -123,7 +129,7 @@ export function openInvoice(data: Uint8Array): { bill: Bill; checkpoint: Checkpo
   return message(data, "KSI", (r) => {
     const bill = readBill(r);
     demand(isUsableOwner(bill.payee), "malformed", "the payee is not a real key, so a payment would be lost");
-    cover(goodsOf(bill), bill.offered);
+    coverGoods(bill);
     return { bill, checkpoint: readCheckpoint(r) };
   });
 }
@@ -137,9 +143,14 @@ export function summarize(bill: Bill): Invoice {
   return { sale: saleId(bill), price: bill.price, goods: goodsOf(bill), lastRound: bill.lastRound };
 }
 
-export function parsePayment(data: Uint8Array): Payment {
+export const parsePayment = (data: Uint8Array) => readPayment(data, false);
+
+/** For the wallet's own records. Earlier releases, in Go, signed for goods over MAX_AMOUNT, and those deals must settle. */
+export const parseStoredPayment = (data: Uint8Array) => readPayment(data, true);
+
+function readPayment(data: Uint8Array, stored: boolean): Payment {
   const { bill, payer, paid, signed } = message(data, "KSP", (r) => {
-    const [bill, payer] = [readBill(r), readOwner(r)];
+    const [bill, payer] = [readBill(r, stored), readOwner(r)];
     const paid = readList(r, "vouchers", MAX_LEGS - bill.offered.length, readHistory);
     const signed = paid.map((h) => ({ owner: h.owner, source: sourceOf(h), signature: readSignature(r) }));
     return { bill, payer, paid, signed };
@@ -149,7 +160,12 @@ export function parsePayment(data: Uint8Array): Payment {
 }
 
 /** The record of one call of `issue`. */
-export function parseBatch(data: Uint8Array): { value: Value; serials: string[] } {
+export interface Batch {
+  readonly value: Value;
+  readonly serials: readonly string[];
+}
+
+export function parseBatch(data: Uint8Array): Batch {
   return Reader.whole(data, "record", (r) => ({
     value: readValue(r),
     serials: r.list(r.left / NONCE_BYTES, () => readNonce(r)),

@@ -2,13 +2,15 @@ import type { CallOptions } from "../client/options.js";
 import { throwIfAborted } from "../stop.js";
 import { type Checkpoint, encodeCheckpoint } from "../verify/checkpoint.js";
 import { type Core, latest } from "./core.js";
-import { ABORTED, CLOSED, causedBy, demand, unsettled, VoucherError } from "./errors.js";
-import { canBeSold, LONG_HISTORY } from "./history.js";
-import { openInvoice, parsePayment } from "./parse.js";
-import { type Bill, INVOICE_ROUNDS, type Payment, plan } from "./payment.js";
-import { Kind } from "./records.js";
+import { ABORTED, CLOSED, causedBy, demand, unsettled } from "./errors.js";
+import type { Reservation } from "./holdings.js";
+import { openInvoice, parseStoredPayment } from "./parse.js";
+import { type Bill, checkTrade, INVOICE_ROUNDS, type Payment, plan } from "./payment.js";
+import { checkHistories } from "./prover.js";
+import { dealTagIn, isPayees, Kind } from "./records.js";
 import { drive, enter } from "./settle.js";
-import { checkLapse, MAX_LEGS } from "./terms.js";
+import { load, named } from "./shelf.js";
+import { MAX_LEGS } from "./terms.js";
 import { isForgery } from "./verify.js";
 
 /** A wallet's side of the deals in which it pays. */
@@ -22,20 +24,20 @@ export class Payer {
   }
 
   async sign(invoice: Uint8Array, options: CallOptions): Promise<Payment> {
-    const { client, keys, prover } = this.#core;
+    const { client, keys } = this.#core;
     const { bill, checkpoint } = openInvoice(invoice);
     demand(checkpoint.header.network === client.network.id, "foreign", "the invoice is for another network");
     if (keys.owns(bill.payee, bill.nonce)) throw new Error("a wallet cannot pay its own invoice");
-    for (const terms of [bill.price, ...bill.offered.map((h) => h.value)]) checkLapse(terms);
-    demand(bill.offered.every(canBeSold), "too_large", LONG_HISTORY);
+    checkTrade(bill, bill.offered, MAX_LEGS);
     const near = bill.lastRound <= (await this.#reached(checkpoint, options)) + INVOICE_ROUNDS;
     demand(near, "malformed", `the invoice could lock vouchers for over ${INVOICE_ROUNDS} rounds`);
-    await prover.checkHistories(bill.offered, options);
-    return this.answer(bill, options);
+    await checkHistories(this.#core, bill.offered, options);
+    await this.#readPayments(bill, options);
+    return this.#answer(bill, options);
   }
 
   /** Returns the wallet's one live payment of a bill, which is in the store by then. */
-  answer(bill: Bill, options: CallOptions): Promise<Payment> {
+  #answer(bill: Bill, options: CallOptions): Promise<Payment> {
     const answered = this.#signing.then(async () => {
       throwIfAborted(options.signal);
       return (await this.#earlier(bill, options)) ?? this.#make(bill, options);
@@ -46,20 +48,26 @@ export class Payer {
 
   /** Waits for a deal's end, and sends its spends if it is asked to. */
   async follow(payment: Uint8Array, send: boolean, options: CallOptions): Promise<void> {
-    const { holdings, records } = this.#core;
-    const given = parsePayment(payment);
+    const { holdings } = this.#core;
+    const given = parseStoredPayment(payment);
+    if (!holdings.open.has(given.deal.payload) && !holdings.receiptOf(given)) {
+      await this.#readPayments(given.bill, options).catch(unsettled);
+    }
     const open = holdings.open.get(given.deal.payload);
-    if (open) return drive(this.#core, open, send ? open.spends : [], options).finally(() => this.#doubtProceeds(open));
-    const receipt = (kind: Kind) => records.get(records.paymentName(kind, given), options).catch(unsettled);
-    if (await receipt(Kind.committed)) return;
-    demand(await receipt(Kind.aborted), "foreign", "this wallet has no record of the payment");
-    throw new VoucherError("aborted", ABORTED);
+    if (open) return drive(this.#core, open, send ? open.spends : [], options);
+    const receipt = holdings.receiptOf(given);
+    demand(receipt, "foreign", "this wallet has no record of the payment");
+    demand(receipt[0] === Kind.committed, "aborted", ABORTED);
   }
 
-  /** Has the next `sync` look up what a deal gave. It may have ended long ago, and a copy of the wallet spent that since. */
-  #doubtProceeds({ deal }: Payment): void {
-    const { held, doubted } = this.#core.holdings;
-    for (const { id, steps } of held.values()) if (steps.at(-1)?.deal === deal) doubted.add(id);
+  /** Asks the store for the wallet's payments of a bill, which another device may have made. */
+  async #readPayments(bill: Bill, options: CallOptions): Promise<void> {
+    const { holdings, records } = this.#core;
+    const own = await holdings.look(options);
+    const names = named([own], Kind.open + records.billTag(bill)).filter((name) => !isPayees(name));
+    for (const p of (await load([own], names, parseStoredPayment, options)).values()) holdings.reopen(p);
+    if (own.unread.size > 0) await holdings.look(options); // if one was settled just now, its receipt is there
+    for (const [name, problem] of own.unread) if (!holdings.ended.has(dealTagIn(name))) throw problem;
   }
 
   /** A round that the network is known to have reached. */
@@ -72,34 +80,41 @@ export class Payer {
     }
   }
 
-  /** The bill's payment that has committed or is open, if there is one. */
+  /** The bill's payment that has committed or may yet, if there is one. */
   async #earlier(bill: Bill, options: CallOptions): Promise<Payment | undefined> {
     const { holdings, records } = this.#core;
     const tag = records.billTag(bill);
-    const name = holdings.paid.get(tag);
-    if (name) {
-      const receipt = await records.get(name, options);
-      demand(receipt, "closed", CLOSED); // it was forgotten
-      return parsePayment(receipt);
-    }
+    const paid = [...holdings.ended.values()].find((name) => name.startsWith(Kind.committed + tag));
     const open = [...holdings.open.values()].find(
-      (p) => p.bill.nonce === bill.nonce && records.billTag(p.bill) === tag,
+      (p) => p.bill.nonce === bill.nonce && records.billTag(p.bill) === tag && holdings.receiptOf(p) === paid,
     );
     if (open) await enter(this.#core, open, options); // as the store may have failed last time
-    return open;
+    if (open || !paid) return open;
+    const receipt = await records.get(paid, options);
+    demand(receipt, "closed", CLOSED); // it was forgotten
+    return parseStoredPayment(receipt);
   }
 
-  async #make(bill: Bill, options: CallOptions): Promise<Payment> {
-    const { holdings, keys } = this.#core;
-    const reservation = holdings.reserve(bill.price, MAX_LEGS - bill.offered.length, bill.lastRound);
-    try {
-      const paid = reservation.vouchers;
-      const deal = plan(bill, keys.receiver(bill.nonce), paid);
-      const payment = { bill, paid, deal, spends: await keys.signLegs(deal, paid) };
-      await enter(this.#core, payment, options);
-      return payment;
-    } finally {
-      holdings.reservations.delete(reservation);
-    }
+  #make(bill: Bill, options: CallOptions): Promise<Payment> {
+    const { price, offered, lastRound } = bill;
+    const legs = (picked: number) => picked + offered.length;
+    const reservation = this.#core.holdings.reserve(price, MAX_LEGS - offered.length, lastRound, legs);
+    return pay(this.#core, bill, reservation, options);
+  }
+}
+
+/** Signs reserved vouchers over to a bill, and stores the payment. */
+export async function pay(core: Core, bill: Bill, reservation: Reservation, options: CallOptions): Promise<Payment> {
+  const { holdings, keys } = core;
+  try {
+    const paid = reservation.vouchers;
+    const unsigned = { bill, paid, deal: plan(bill, keys.receiver(bill.nonce), paid), spends: [] };
+    // The same vouchers make the same deal.
+    demand(holdings.receiptOf(unsigned)?.[0] !== Kind.aborted, "aborted", `${ABORTED}; ask for a new invoice`);
+    const payment = { ...unsigned, spends: await keys.signLegs(unsigned.deal, paid) };
+    await enter(core, payment, options);
+    return payment;
+  } finally {
+    holdings.reservations.delete(reservation);
   }
 }

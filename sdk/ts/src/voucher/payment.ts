@@ -1,8 +1,8 @@
 import type { Spend } from "../verify/spend.js";
 import { Deal } from "./deal.js";
 import { demand } from "./errors.js";
-import { type History, hasRoom, LONG_HISTORY } from "./history.js";
-import { amountOf, sameTerms, type Value } from "./terms.js";
+import { type History, hasRoom, LONG_HISTORY, outlasts } from "./history.js";
+import { amountOf, checkLapse, sameTerms, type Value } from "./terms.js";
 
 /** How long an invoice can be paid, and so how long an abandoned payment locks its vouchers. */
 export const INVOICE_ROUNDS = 60;
@@ -14,8 +14,8 @@ export interface Bill {
   readonly lastRound: number;
   readonly payee: string;
   readonly price: Value;
-  /** How much of the offered vouchers the payer gets. */
-  readonly goods: number;
+  /** How much of the offered vouchers the payer gets. In an earlier release's record it may be over MAX_AMOUNT. */
+  readonly goods: bigint;
   readonly offered: readonly History[];
 }
 
@@ -29,7 +29,17 @@ export interface Payment {
 }
 
 export function goodsOf({ offered: [first], goods }: Bill): Value | undefined {
-  return first && amountOf(first.value, goods);
+  return first && amountOf(first.value, Number(goods));
+}
+
+/**
+ * What both parties ask of a deal of so many legs before they enter it: that
+ * nothing in it has lapsed, and that it leaves each of some inputs fit to be redeemed.
+ */
+export function checkTrade({ price, offered }: Bill, inputs: readonly History[], legs: number): void {
+  for (const terms of [price, ...offered.map((h) => h.value)]) checkLapse(terms);
+  const fit = inputs.every((h) => outlasts(h, legs));
+  demand(fit, "too_large", LONG_HISTORY);
 }
 
 /** The vouchers in the order of the deal's legs. */
@@ -39,24 +49,26 @@ export const inputsOf = ({ paid, bill }: Payment) => [...paid, ...bill.offered];
 export function plan(bill: Bill, payer: string, paid: readonly History[]): Deal {
   const deal = new Deal({ ...bill, payer }, [
     ...cover(bill.price, paid).map(([h, part]) => ({ id: h.id, share: BigInt(part) })),
-    ...cover(goodsOf(bill), bill.offered).map(([h, part]) => ({ id: h.id, share: BigInt(h.value.amount - part) })),
+    ...coverGoods(bill).map(([h, part]) => ({ id: h.id, share: BigInt(h.value.amount - part) })),
   ]);
   demand(!deal.repeats, "malformed", "a voucher is listed twice");
   return deal;
 }
 
 /** What each voucher gives towards a value: all that it is worth, but for the last. */
-export function cover(value: Value | undefined, vouchers: readonly History[]): [History, number][] {
-  let owed = value?.amount ?? 0;
+export function cover(value: Value | undefined, vouchers: readonly History[], amount?: bigint): [History, number][] {
+  let owed = amount ?? BigInt(value?.amount ?? 0);
   const parts = vouchers.map((h): [History, number] => {
     const other = `a voucher for "${h.value.text}" has another issuer, text or date than was asked for`;
     demand(value && sameTerms(h.value, value), "foreign", other);
     demand(hasRoom(h), "too_large", LONG_HISTORY);
     demand(owed > 0, "malformed", "it has more vouchers than the amount takes");
-    const part = Math.min(owed, h.value.amount);
-    owed -= part;
+    const part = Math.min(Number(owed), h.value.amount);
+    owed -= BigInt(part);
     return [h, part];
   });
-  demand(owed === 0, "malformed", `its vouchers are ${owed} short of ${value?.amount}`);
+  demand(owed === 0n, "malformed", `its vouchers are ${owed} short of ${value?.amount}`);
   return parts;
 }
+
+export const coverGoods = (bill: Bill) => cover(goodsOf(bill), bill.offered, bill.goods);

@@ -1,8 +1,11 @@
 import type { CallOptions } from "../client/options.js";
 import type { Core } from "./core.js";
-import { type Invoice, parsePayment, summarize } from "./parse.js";
-import { Kind, ofKind } from "./records.js";
+import { encodePayment } from "./encode.js";
+import { type Invoice, parseStoredPayment, summarize } from "./parse.js";
+import type { Bill } from "./payment.js";
+import { dealTagIn, each, Kind } from "./records.js";
 import { accountIn } from "./redeem.js";
+import { isDamage, load, named, throwAny } from "./shelf.js";
 
 /** A wallet's record of a deal that has ended. */
 export interface Receipt extends Invoice {
@@ -16,22 +19,36 @@ export interface Receipt extends Invoice {
   readonly payment: Uint8Array;
 }
 
-const kindOf = (paid: boolean) => (paid ? Kind.committed : Kind.aborted);
+/** Whether a bill in this wallet's name offers another's vouchers. The wallet cannot have made it. */
+export function isRelabelled({ keys }: Core, { offered, payee, nonce }: Bill): boolean {
+  return offered.some((h) => !keys.owns(h.owner, h.nonce)) && keys.owns(payee, nonce);
+}
 
-export async function receipts({ keys, records }: Core, options: CallOptions): Promise<Receipt[]> {
-  const names = (await records.list(options)).sort();
+export async function receipts(core: Core, options: CallOptions): Promise<Receipt[]> {
+  const { keys, holdings } = core;
+  const own = await holdings.look(options);
+  const markers = named([own], Kind.done + Kind.committed, Kind.done + Kind.aborted);
+  const omit = new Set(markers.map((name) => dealTagIn(name.slice(1))));
+  const names = named([own], Kind.committed, Kind.aborted).filter((name) => !omit.has(dealTagIn(name)));
+  const payments = await load([own], names, parseStoredPayment, options);
+  for (const name of own.unread.keys()) holdings.finished.delete(dealTagIn(name)); // so that `sync` reads it again
+  throwAny(await own.problems(isDamage));
   const found: Receipt[] = [];
-  for (const paid of [false, true]) {
-    for (const payment of await records.load(ofKind(names, kindOf(paid)), options)) {
-      const { bill } = parsePayment(payment);
-      const incoming = keys.owns(bill.payee, bill.nonce);
-      found.push({ ...summarize(bill), incoming, paid, redeemedFor: accountIn(bill.payee), payment });
-    }
+  for (const [name, p] of payments) {
+    const { bill } = p;
+    if (omit.has(dealTagIn(name)) || isRelabelled(core, bill)) continue;
+    omit.add(dealTagIn(name));
+    const [incoming, paid] = [keys.owns(bill.payee, bill.nonce), name[0] === Kind.committed];
+    found.push({ ...summarize(bill), incoming, paid, redeemedFor: accountIn(bill.payee), payment: encodePayment(p) });
   }
   return found.sort((a, b) => a.lastRound - b.lastRound);
 }
 
-export async function forget({ records }: Core, old: readonly Receipt[], options: CallOptions): Promise<void> {
-  const names = old.map(({ paid, payment }) => records.paymentName(kindOf(paid), parsePayment(payment)));
-  await records.delete(names, options);
+export async function forget({ records, holdings }: Core, old: readonly Receipt[], options: CallOptions) {
+  await each(old, options, async ({ paid, payment }) => {
+    const name = records.paymentName(paid ? Kind.committed : Kind.aborted, parseStoredPayment(payment));
+    const finished = holdings.finished.has(dealTagIn(name));
+    await records.markDone(name, options);
+    if (finished) await records.delete([name], options);
+  });
 }

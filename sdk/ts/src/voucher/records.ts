@@ -3,9 +3,11 @@ import { managedNonce } from "@noble/ciphers/utils.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import type { CallOptions } from "../client/options.js";
 import { mapPooled } from "../pool.js";
-import { type Hash, toHex } from "../verify/bytes.js";
+import { type Hash, toHex, ZERO_HASH } from "../verify/bytes.js";
 import { encodeBill } from "./encode.js";
-import type { Keys } from "./keys.js";
+import { VoucherError } from "./errors.js";
+import type { History } from "./history.js";
+import type { Keys, Roles } from "./keys.js";
 import type { Bill, Payment } from "./payment.js";
 import type { Store } from "./store.js";
 
@@ -16,21 +18,41 @@ export const Kind = {
   committed: "p", // a payment whose deal committed
   aborted: "a",
   issued: "i", // a value, and the serials that were issued with it
+  done: "d", // before a receipt's name, that it is forgotten; before a batch's, that all its vouchers were made
 } as const;
 export type Kind = (typeof Kind)[keyof typeof Kind];
 
 const TAG_DIGITS = 32;
 /** Made at once, so that a payment with many vouchers waits for few round trips. */
-const STORE_CALLS = 16;
+export const STORE_CALLS = 16;
 
 export function each<T, R>(items: readonly T[], { signal }: CallOptions, work: (item: T) => Promise<R>): Promise<R[]> {
   return mapPooled(items, STORE_CALLS, work, signal);
 }
 
-export const billTagIn = (paymentName: string) => paymentName.slice(1, 1 + TAG_DIGITS);
+/** The last letter of an open record's name. Earlier releases wrote one record for both, with no such letter. */
+const [PAYER, PAYEE] = ["r", "e"];
 
-export const ofKind = (names: readonly string[], ...kinds: Kind[]) =>
-  names.filter((name) => kinds.some((kind) => name.startsWith(kind)));
+const part = (name: string, place: number) => name.slice(1 + place * TAG_DIGITS, 1 + (place + 1) * TAG_DIGITS);
+
+/** The state's tag in a voucher's name, or the bill's in a payment's. */
+export const tagIn = (name: string) => part(name, 0);
+export const dealTagIn = (name: string) => part(name, 1);
+export const isPayees = (open: string) => part(open, 2) === PAYEE;
+
+export const mayDelete = ({ payer, payee }: Roles, open: string) =>
+  (payer && !isPayees(open)) || (payee && part(open, 2) !== PAYER);
+
+/** The two names that the receipt of an open record can have. */
+export const receiptsOf = (open: string) =>
+  [Kind.committed, Kind.aborted].map((kind) => kind + tagIn(open) + dealTagIn(open));
+
+/** The name of the receipt that a record is, or marks as forgotten. */
+export const receiptIn = (name: string) => /^d?([pa].*)/.exec(name)?.[1];
+
+/** Compares two names of one voucher, by the histories that they stand for. */
+export const isShorter = (name: string, than: string) =>
+  name.length > than.length || (name.length === than.length && name < than);
 
 /**
  * A wallet's account in a Store, which sees neither the records' contents nor any state ID.
@@ -55,8 +77,9 @@ export class Records {
     return toHex(this.#keys.derive("name", data)).slice(0, TAG_DIGITS);
   }
 
-  voucherName(id: Hash): string {
-    return Kind.held + this.tag(id);
+  /** It ends with the length of a history that starts at a restatement, as one state can have several of those. */
+  voucherName({ id, first, cost }: History): string {
+    return Kind.held + this.tag(id) + (first.origin === ZERO_HASH ? "" : String(cost).padStart(3, "0"));
   }
 
   billTag(bill: Bill): string {
@@ -68,6 +91,11 @@ export class Records {
     return kind + this.billTag(bill) + this.tag(deal.payload);
   }
 
+  /** The wallet's open record of a payment. A copy with neither party's key has it from the payer. */
+  openName(p: Payment): string {
+    return this.paymentName(Kind.open, p) + (this.#keys.owns(p.bill.payee, p.bill.nonce) ? PAYEE : PAYER);
+  }
+
   async list({ signal }: CallOptions): Promise<string[]> {
     return (await this.#store.list(this.#account, signal)).filter((name) => /^[a-z0-9]{1,80}$/.test(name));
   }
@@ -77,13 +105,13 @@ export class Records {
     try {
       return sealed ? this.#cipher(name).decrypt(sealed) : undefined;
     } catch (cause) {
-      throw new Error(`the record ${name} is damaged`, { cause });
+      throw new VoucherError("damaged", "it does not decrypt", { cause });
     }
   }
 
-  /** It leaves out the records that are gone, as a copy of the wallet may just have deleted some. */
-  async load(names: readonly string[], options: CallOptions): Promise<Uint8Array[]> {
-    return (await each(names, options, (name) => this.get(name, options))).filter((data) => data !== undefined);
+  /** Writes the marker of a receipt or a batch. */
+  markDone(name: string, options: CallOptions): Promise<void> {
+    return this.put(Kind.done + name, Uint8Array.of(1), options);
   }
 
   put(name: string, data: Uint8Array, { signal }: CallOptions): Promise<void> {
@@ -92,18 +120,6 @@ export class Records {
 
   async delete(names: readonly string[], options: CallOptions): Promise<void> {
     await each(names, options, (name) => this.#store.delete(this.#account, name, options.signal));
-  }
-
-  /** Gives another store the records of some kinds that it lacks. It returns their names, and those that were gone. */
-  async copyTo(other: Records, kinds: Kind[], options: CallOptions): Promise<{ names: string[]; gone: string[] }> {
-    const [here, there] = [await this.list(options), new Set(await other.list(options))];
-    const names = ofKind(here, ...kinds).filter((name) => !there.has(name));
-    const gone = await each(names, options, async (name) => {
-      const data = await this.get(name, options);
-      if (data) await other.put(name, data, options);
-      return data ? [] : [name];
-    });
-    return { names, gone: gone.flat() };
   }
 
   #cipher(name: string) {

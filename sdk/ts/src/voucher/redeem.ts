@@ -3,89 +3,77 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import type { CallOptions } from "../client/options.js";
-import { type Hash, join, toHex } from "../verify/bytes.js";
+import { mapPooled } from "../pool.js";
+import { join, toHex } from "../verify/bytes.js";
 import { type Core, latest } from "./core.js";
-import { Facts } from "./deal.js";
 import { encodePayment } from "./encode.js";
-import { ABORTED, demand, UNDECIDED, VoucherError } from "./errors.js";
-import { hasRoom } from "./history.js";
-import { worth } from "./holdings.js";
+import { demand } from "./errors.js";
+import { type History, hasRoom, LONG_HISTORY, outlasts } from "./history.js";
+import { byId, worth } from "./holdings.js";
+import { isRateLimit } from "./inquiry.js";
 import { newNonce } from "./keys.js";
-import { parseBatch, parsePayment } from "./parse.js";
-import type { Payer } from "./pay.js";
-import { cover, INVOICE_ROUNDS } from "./payment.js";
-import { Kind, ofKind } from "./records.js";
+import { pay } from "./pay.js";
+import { INVOICE_ROUNDS } from "./payment.js";
 import { drive } from "./settle.js";
-import { amountOf, checkIssuer, checkValue, decodeText, isPlain, MAX_LEGS, sameTerms, type Terms } from "./terms.js";
-
-/** An issuer's account of the vouchers on some terms. */
-export interface Tally {
-  /** By account. A sum of amounts may be more than a number can hold. */
-  readonly redeemed: Map<string, bigint>;
-  /** What is left of each voucher, if anything, by serial, whoever holds it. */
-  readonly unredeemed: Map<string, number>;
-  /** The reports that were not counted, by their place in the list. */
-  readonly refused: Map<number, VoucherError>;
-}
+import { amountOf, decodeText, isPlain, MAX_AMOUNT, MAX_LEGS, type Terms } from "./terms.js";
 
 export function accountIn(payee: string): string | undefined {
   const name = /^00.{64}$/.test(payee) && decodeText(join(payee.slice(2)))?.replace(/\0+$/, "");
   return name && isPlain(name) ? name : undefined;
 }
 
-export async function redeem(core: Core, payer: Payer, terms: Terms, account: string, options: CallOptions) {
+export async function redeem(core: Core, terms: Terms, account: string, options: CallOptions) {
   const payee = `00${toHex(utf8ToBytes(account)).padEnd(64, "0")}`;
   demand(accountIn(payee) === account, "malformed", "an account is 1 to 32 bytes of text");
   const reports: Uint8Array<ArrayBuffer>[] = [];
-  for (;;) {
-    const free = core.holdings.free(terms);
-    // If only long histories are left, paying them fails, and says why.
-    const amount = worth(free.filter(hasRoom).slice(-MAX_LEGS)) || worth(free);
-    if (amount === 0) return reports;
-    const price = checkValue(amountOf(terms, amount));
-    const lastRound = (await latest(core, options)).header.round + INVOICE_ROUNDS;
-    const p = await payer.answer({ nonce: newNonce(), lastRound, payee, price, goods: 0, offered: [] }, options);
-    await drive(core, p, p.spends, options);
-    reports.push(encodePayment(p));
+  const { holdings } = core;
+  const free = holdings.free(terms).sort((a, b) => a.cost - b.cost || byId(a, b));
+  // A deal of several vouchers that the token's quota cuts short aborts, having used the quota up and lengthened their
+  // histories. A deal of one cannot be cut short. So a voucher goes alone if it has come back from a redemption, and
+  // all do after a call that the token has failed.
+  const goesAlone = ({ steps }: History) => holdings.overLimit || accountIn(steps.at(-1)?.deal.parties.payee ?? "");
+  const alone = free.filter((h) => hasRoom(h) && goesAlone(h));
+  const together = free.filter((h) => hasRoom(h) && !goesAlone(h));
+  for (let width = 1; alone.length + together.length > 0; width = Math.min(2 * width, MAX_LEGS)) {
+    const deals =
+      alone.length > 0 ? alone.splice(0, width).map((h) => [h]) : [together.splice(0, mostInOneDeal(together))];
+    const made = await mapPooled(deals, width, (some) => redeemOnce(core, payee, some, options)).catch((error) => {
+      holdings.overLimit ||= isRateLimit(error?.cause);
+      throw error;
+    });
+    reports.push(...made.filter((report) => report !== undefined));
   }
+  if (reports.length > 0) holdings.overLimit = false;
+  demand(free.every(hasRoom), "too_large", LONG_HISTORY);
+  return reports;
 }
 
-export async function tally(core: Core, terms: Terms, reports: readonly Uint8Array[], options: CallOptions) {
-  const { keys, records } = core;
-  checkIssuer(terms, keys.issuer);
-  const { redeemed, unredeemed, refused }: Tally = { redeemed: new Map(), unredeemed: new Map(), refused: new Map() };
-  const batches = await records.load(ofKind(await records.list(options), Kind.issued), options);
-  for (const { value, serials } of batches.map(parseBatch)) {
-    if (sameTerms(value, terms)) for (const serial of serials) unredeemed.set(serial, value.amount);
+/** Counts the first vouchers that fit a deal, and could still be redeemed if it aborted. */
+function mostInOneDeal(vouchers: readonly History[]): number {
+  let [count, total] = [0, 0];
+  for (const h of vouchers.slice(0, MAX_LEGS)) {
+    total += h.value.amount;
+    if (total > MAX_AMOUNT || !outlasts(h, count + 1)) break;
+    count++;
   }
-  const counted = new Set<Hash>();
-  for (const [i, report] of reports.entries()) {
-    try {
-      const { account, bill, deal, paid } = await checkReport(core, terms, report, options);
-      if (counted.has(deal.payload)) continue;
-      counted.add(deal.payload);
-      redeemed.set(account, (redeemed.get(account) ?? 0n) + BigInt(bill.price.amount));
-      for (const [{ serial }, part] of cover(bill.price, paid)) {
-        const left = (unredeemed.get(serial) ?? 0) - part;
-        if (left > 0) unredeemed.set(serial, left);
-        else unredeemed.delete(serial);
-      }
-    } catch (error) {
-      if (!(error instanceof VoucherError)) throw error; // the report could not be checked, and may be true
-      refused.set(i, error);
-    }
-  }
-  return { redeemed, unredeemed, refused };
+  return Math.max(count, 1);
 }
 
-async function checkReport({ prover }: Core, terms: Terms, report: Uint8Array, options: CallOptions) {
-  const p = parsePayment(report);
-  const account = accountIn(p.bill.payee);
-  const plain = p.bill.offered.length === 0 && sameTerms(p.bill.price, terms);
-  demand(account && plain, "foreign", "it is not a redemption on these terms");
-  await prover.checkPayment(p, p.paid, options);
-  const decision = p.deal.decide(await prover.prove(new Facts(), p.deal.ids, options));
-  demand(decision, "unsettled", UNDECIDED);
-  demand(decision === "committed", "aborted", ABORTED);
-  return { ...p, account };
+/** Makes one deal of those of some vouchers that are still free, if any is. */
+async function redeemOnce(core: Core, payee: string, some: readonly History[], options: CallOptions) {
+  const { holdings } = core;
+  const lastRound = (await latest(core, options)).header.round + INVOICE_ROUNDS;
+  const locked = holdings.locked();
+  const vouchers = some.filter(({ id }) => holdings.held.has(id) && !locked.has(id));
+  if (!vouchers[0]) return undefined;
+  const [reservation, price] = [{ vouchers, lastRound }, amountOf(vouchers[0].value, worth(vouchers))];
+  holdings.reservations.add(reservation);
+  const p = await pay(
+    core,
+    { nonce: newNonce(), lastRound, payee, price, goods: 0n, offered: [] },
+    reservation,
+    options,
+  );
+  await drive(core, p, p.spends, options);
+  return encodePayment(p);
 }

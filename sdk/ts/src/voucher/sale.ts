@@ -6,11 +6,11 @@ import type { CertifiedRound } from "../verify/verifier.js";
 import type { Core } from "./core.js";
 import { encodeBill, encodeInvoice, saleId } from "./encode.js";
 import { CLOSED, demand, hasCode, unsettled, VoucherError } from "./errors.js";
-import { canBeSold } from "./history.js";
 import type { Reservation } from "./holdings.js";
 import { newNonce } from "./keys.js";
 import { parsePayment } from "./parse.js";
-import { type Bill, INVOICE_ROUNDS, type Payment } from "./payment.js";
+import { type Bill, checkTrade, INVOICE_ROUNDS, inputsOf, type Payment } from "./payment.js";
+import { checkPayment } from "./prover.js";
 import { drive, enter } from "./settle.js";
 import { MAX_LEGS, type Value } from "./terms.js";
 
@@ -30,13 +30,22 @@ export class Sale {
   #taken: Hash | undefined;
   #paidBy: Hash | undefined;
   #cancelled = false;
+  /** Why it has refused some true payments, which may be refunded. */
+  readonly #unfit = new Map<Hash, unknown>();
 
   constructor(core: Core, latest: CertifiedRound, price: Value, goods?: Value) {
     const [nonce, lastRound] = [newNonce(), latest.header.round + INVOICE_ROUNDS];
     this.#core = core;
-    this.#offer = goods && core.holdings.reserve(goods, MAX_LEGS / 2, lastRound, canBeSold);
+    this.#offer = goods && core.holdings.reserve(goods, MAX_LEGS / 2, lastRound, () => MAX_LEGS);
     const offered = this.#offer?.vouchers ?? [];
-    this.#bill = { nonce, lastRound, payee: core.keys.receiver(nonce), price, goods: goods?.amount ?? 0, offered };
+    this.#bill = {
+      nonce,
+      lastRound,
+      payee: core.keys.receiver(nonce),
+      price,
+      goods: BigInt(goods?.amount ?? 0),
+      offered,
+    };
     this.id = saleId(this.#bill);
     const checkpoint = Reader.whole(latest.checkpoint, "checkpoint", readCheckpoint);
     // It need not outlast a certifier.
@@ -54,14 +63,11 @@ export class Sale {
     const core = this.#core;
     const p = parsePayment(payment);
     demand(equalBytes(encodeBill(p.bill), encodeBill(this.#bill)), "foreign", "the payment is for another invoice");
+    await checkPayment(core, p, p.paid, options);
     // From here on a failure says nothing of the deal, which the payer or an earlier call may have submitted.
-    await core.prover.checkPayment(p, p.paid, options).catch((error) => {
-      if (hasCode(error, "counterfeit")) throw error;
-      unsettled(error);
-    });
     const { payload } = p.deal;
-    if (!this.#cancelled && !this.#paidBy) this.#taken ??= payload;
-    if (this.#taken !== payload) return this.#decline(p, options);
+    const why = this.#take(p);
+    if (why) return this.#decline(p, why, options);
     const own = await core.keys.signLegs(p.deal, p.bill.offered).catch(unsettled);
     await enter(core, p, options).catch(unsettled);
     this.#release();
@@ -82,13 +88,28 @@ export class Sale {
     this.#release();
   }
 
-  /** Unless it is a swap, the payer can still commit it. Only this wallet could spend the price, so it keeps watch. */
-  async #decline(p: Payment, options: CallOptions): Promise<never> {
-    if (!this.#offer && p.deal.payload !== this.#paidBy) {
-      this.#cancelled = true; // it may be refunded, so it must not get the goods if the other payment aborts
-      await enter(this.#core, p, options).catch(unsettled);
+  /** Makes a payment the one that is under way, or returns why not. One that it has taken stays so, even past a lapse. */
+  #take(p: Payment): unknown {
+    const { payload, legs } = p.deal;
+    if (this.#taken === payload) return undefined;
+    if (this.#taken || this.#paidBy || this.#cancelled) {
+      // A declined payment may be refunded, so it must not get the goods if the other aborts.
+      this.#cancelled ||= !this.#offer;
+      return new VoucherError("closed", CLOSED);
     }
-    throw new VoucherError("closed", CLOSED);
+    try {
+      checkTrade(p.bill, inputsOf(p), legs.length);
+    } catch (why) {
+      this.#unfit.set(payload, this.#unfit.get(payload) ?? why);
+    }
+    if (!this.#unfit.has(payload)) this.#taken = payload;
+    return this.#unfit.get(payload);
+  }
+
+  /** Unless it is a swap, the payer can still commit it. Only this wallet could spend the price, so it keeps watch. */
+  async #decline(p: Payment, why: unknown, options: CallOptions): Promise<never> {
+    if (!this.#offer && p.deal.payload !== this.#paidBy) await enter(this.#core, p, options).catch(unsettled);
+    throw why;
   }
 
   #release(): void {

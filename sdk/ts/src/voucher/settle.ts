@@ -1,14 +1,18 @@
 // The outbox: how a payment enters it, and how it leaves once its deal is over.
 
 import type { CallOptions } from "../client/options.js";
-import type { Spend } from "../verify/spend.js";
+import { messageOf, UnavailableError } from "../client/result.js";
+import type { Hash } from "../verify/bytes.js";
+import { type Spend, stateId } from "../verify/spend.js";
 import type { Core } from "./core.js";
-import { Facts, SIDES } from "./deal.js";
+import { type Facts, SIDES, type Side } from "./deal.js";
 import { encodePayment } from "./encode.js";
-import { ABORTED, demand, unsettled } from "./errors.js";
+import { ABORTED, unsettled, VoucherError } from "./errors.js";
 import { after, type History } from "./history.js";
+import { Inquiry } from "./inquiry.js";
 import { inputsOf, type Payment } from "./payment.js";
-import { billTagIn, Kind } from "./records.js";
+import { dealTagIn, Kind } from "./records.js";
+import { throwAny } from "./shelf.js";
 
 /**
  * Puts a payment in the outbox. No signature for it may leave before: the tree holds only the deal's
@@ -18,50 +22,101 @@ import { billTagIn, Kind } from "./records.js";
  */
 export async function enter({ holdings, records }: Core, p: Payment, options: CallOptions): Promise<void> {
   holdings.open.set(p.deal.payload, p);
-  await records.put(records.paymentName(Kind.open, p), encodePayment(p), options);
+  await records.put(records.openName(p), encodePayment(p), options);
 }
 
-/** Sends spends until the deal is decided, and settles it. It throws "aborted" or "unsettled" unless the deal commits. */
+/**
+ * Sends spends, again each round if need be, until the deal is decided, and settles it. It throws "aborted" or
+ * "unsettled" unless the deal commits. If the token's rate or quota has held a spend up, that is the error's cause.
+ */
 export async function drive(core: Core, p: Payment, spends: readonly Spend[], options: CallOptions): Promise<void> {
-  const known = await core.prover.decide(p.deal, spends, options).catch(unsettled);
-  if (isOver(core, p, known)) await settle(core, p, known, options).catch(unsettled);
-  demand(p.deal.decide(known) === "committed", "aborted", ABORTED);
+  const inquiry = new Inquiry(core, options);
+  const { known } = inquiry;
+  let limited: UnavailableError | undefined;
+  const send = async (spend: Spend) => {
+    const result = await core.client.spend(spend, options);
+    if (result.outcome === "certified" || result.outcome === "conflict") known.add({ ...result, outcome: "spent" });
+    else if (result.outcome !== "expired") {
+      const refusal = new UnavailableError(result.reason, result.refusal);
+      if (result.refusal === "unauthorized") throw refusal;
+      if (result.refusal === "rate limited") limited = refusal; // the token may earn the rest in time
+    }
+  };
+  const failure = (code: "aborted" | "unsettled", problem: string, cause?: unknown) =>
+    new VoucherError(code, limited ? `${problem}: ${limited.message}` : problem, { cause: limited ?? cause });
+  try {
+    while (!p.deal.decide(known)) {
+      const unsent = spends.filter(({ owner, source }) => !known.spent.has(stateId(owner, source)));
+      await Promise.all(unsent.map(send)); // at once, to share a round
+      if (!p.deal.decide(known)) await watch(core, inquiry, p);
+    }
+  } catch (error) {
+    throw failure("unsettled", messageOf(error), error);
+  }
+  await settle(core, p, known, proceeds(core, p, known), options).catch(unsettled);
+  if (p.deal.decide(known) === "aborted") throw failure("aborted", ABORTED);
 }
 
-/** Settles a deal that may have ended long ago, so that its proceeds may be spent too. It returns whether it is over. */
-export async function catchUp(core: Core, p: Payment, options: CallOptions): Promise<boolean> {
-  const known = await core.prover.prove(new Facts(), p.deal.ids, options);
-  if (!isOver(core, p, known)) return false;
-  const ids = proceeds(core, p, known).map((h) => h.id);
-  await settle(core, p, await core.prover.prove(known, ids, options), options);
-  return true;
+/**
+ * Waits a round for news of an undecided deal. Each state costs one of a phone's two requests a second, so it asks about
+ * one unspent leg, and about the rest only once that is spent or out of time. The deal cannot commit without that leg.
+ */
+async function watch({ keys }: Core, inquiry: Inquiry, p: Payment): Promise<void> {
+  const { known } = inquiry;
+  const [first = ""] = known.notSpent(p.deal.ids);
+  await inquiry.all([first], { minRound: known.unspentAt(first) + 1 });
+  if (!known.isOpen(first, p.bill.lastRound)) await inquiry.standing(p.deal, keys.ownLegs(p), known.unspentAt(first));
 }
 
 /** A deal that aborts early is not over while a signature of the wallet's could still bind a voucher to it. */
-function isOver({ keys }: Core, p: Payment, known: Facts): boolean {
+export function isOver({ keys }: Core, p: Payment, known: Facts): boolean {
   const atRisk = (h: History) => known.isOpen(h.id, p.bill.lastRound) && keys.owns(h.owner, h.nonce);
   return p.deal.decide(known) !== undefined && !inputsOf(p).some(atRisk);
 }
 
-/** The vouchers that a deal has given this wallet, but for those known to be spent since. */
-function proceeds({ keys }: Core, p: Payment, known: Facts): History[] {
+/** The wallet's own among those outputs of a deal that exist. */
+export function outputs({ keys }: Core, p: Payment, exists: (input: Hash, side: Side) => boolean): History[] {
   return inputsOf(p)
-    .flatMap((h) => SIDES.flatMap((side) => (p.deal.yields(known, h.id, side) && after(h, p.deal, side)) || []))
-    .filter((h) => !known.spent.has(h.id) && keys.owns(h.owner, h.nonce));
+    .flatMap((h) => SIDES.flatMap((side) => (exists(h.id, side) && after(h, p.deal, side)) || []))
+    .filter((h) => keys.owns(h.owner, h.nonce));
 }
 
-/** The payment leaves the outbox last, so after a crash it is all done again. */
-async function settle(core: Core, p: Payment, known: Facts, options: CallOptions): Promise<void> {
+/** The vouchers that a deal has given this wallet. */
+export function proceeds(core: Core, p: Payment, known: Facts): History[] {
+  return outputs(core, p, (input, side) => p.deal.yields(known, input, side));
+}
+
+/**
+ * Stores a decided deal's receipt, and those of its proceeds that are not stored yet. Then, if the deal is
+ * over, it takes the payment out of the outbox. That comes last, so after a crash it is all done again.
+ */
+export async function settle(core: Core, p: Payment, known: Facts, gained: readonly History[], options: CallOptions) {
   const { holdings, records, keys } = core;
-  const paid = p.deal.decide(known) === "committed";
-  const receipt = records.paymentName(paid ? Kind.committed : Kind.aborted, p);
+  const receipt = records.paymentName(p.deal.decide(known) === "committed" ? Kind.committed : Kind.aborted, p);
   await Promise.all([
-    holdings.keep(proceeds(core, p, known), options),
-    records.put(receipt, encodePayment(p), options),
-    holdings.dropSpent(known, options),
+    holdings.keep(gained, "doubtful", options),
+    // A deal's hash does not cover the bill, so a party can make up a second bill for it, which gets no receipt.
+    holdings.noteEnd(receipt) === receipt && records.put(receipt, encodePayment(p), options),
+    holdings.dropSpent(known, p.deal.ids, options),
   ]);
-  // A deal that names a chip which this copy lacks may have outputs for that chip, and the record is their only trace.
-  if (keys.isParty(p)) await records.delete([records.paymentName(Kind.open, p)], options);
-  if (paid) holdings.paid.set(billTagIn(receipt), receipt);
+  if (!isOver(core, p, known)) return;
+  if (keys.isParty(p)) await records.delete([records.openName(p)], options);
+  holdings.finished.set(dealTagIn(receipt), keys.rolesIn(p));
   holdings.open.delete(p.deal.payload);
+}
+
+/** Settles the deals that are decided. One with a leg on a shard that is down holds up no other. */
+export async function settleOutbox(core: Core, options: CallOptions): Promise<void> {
+  const failures: unknown[] = [];
+  for (const p of [...core.holdings.open.values()]) {
+    const inquiry = new Inquiry(core, options).recall(p.deal);
+    const { known } = inquiry;
+    try {
+      await inquiry.standing(p.deal, core.keys.ownLegs(p));
+      if (p.deal.decide(known)) await settle(core, p, known, proceeds(core, p, known), options);
+    } catch (error) {
+      failures.push(error);
+    }
+  }
+  throwAny(failures);
 }

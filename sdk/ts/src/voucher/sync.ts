@@ -1,45 +1,76 @@
+// Makes a wallet's memory, store and backup agree. Any of them may be old or have
+// gaps, so that a record is in one, or is not, proves nothing:
+//
+// - A voucher that is new, or missing from any of them, is looked up. If it is spent it is deleted everywhere, and if
+//   not it is written everywhere. With no answer it is backed up, but neither restored nor deleted.
+// - All other records merge by union. One is deleted only from a store that has all that follows from it.
+
 import type { CallOptions } from "../client/options.js";
-import { type Core, latest } from "./core.js";
-import { Facts } from "./deal.js";
-import { Kind, Records } from "./records.js";
-import { catchUp } from "./settle.js";
+import { type Core, latest, type Reconciliation } from "./core.js";
+import { Inquiry } from "./inquiry.js";
+import { finishBatches } from "./issuer.js";
+import { parseStoredPayment, parseVoucher } from "./parse.js";
+import { dealTagIn, Kind, Records, tagIn } from "./records.js";
+import { readReceipts, replayReceipts } from "./replay.js";
+import { settleOutbox } from "./settle.js";
+import { isDamage, load, named, Shelf, throwAny, WithheldError } from "./shelf.js";
+import { spread } from "./spread.js";
 import type { Store } from "./store.js";
 
-export async function sync(core: Core, options: CallOptions): Promise<number> {
-  const { holdings, prover } = core;
-  await holdings.read(options);
-  await latest(core, options);
-  const failures: unknown[] = []; // a deal with a leg on a shard that is down holds up no other
-  const note = (error: unknown) => failures.push(error);
-  for (const p of [...holdings.open.values()]) await catchUp(core, p, options).catch(note);
-  const known = new Facts();
-  await prover.prove(known, [...holdings.doubted], options).catch(note);
-  await holdings.dropSpent(known, options);
-  if (failures.length > 0) throw failures[0];
+async function begin(core: Core, options: CallOptions): Promise<Reconciliation> {
+  const own = await core.holdings.look(options);
+  return { ...core, options, own, stores: [own], strays: new Map(), inquiry: new Inquiry(core, options) };
+}
+
+/** Takes in what the wallet's own store has, and changes nothing there. */
+export async function readStore(core: Core, options: CallOptions): Promise<void> {
+  const r = await begin(core, options);
+  await read(r);
+  throwAny(await r.own.problems((problem) => isDamage(problem) || problem instanceof WithheldError));
+}
+
+/** After a failure it still does all that it can. It returns how many deals are open. */
+export async function reconcile(core: Core, backup: Store | undefined, options: CallOptions): Promise<number> {
+  const r = await begin(core, options);
+  const { holdings, stores, strays, inquiry } = r;
+  const failures: unknown[] = [];
+  const note = (error: unknown) => void failures.push(error);
+  if (backup) await new Shelf(new Records(core.keys, backup), options).list().then((s) => stores.push(s), note);
+  // The stores come first, as a gateway that does not answer may use up the call's time.
+  for (const step of [read, readReceipts, spread]) await step(r).catch(note);
+  if (await latest(core, options).catch(note)) {
+    await settleOutbox(core, options).catch(note);
+    await holdings.admit(inquiry, [...strays.values()], options).catch(note);
+    await replayReceipts(r).catch(note);
+    await holdings.checkDoubted(inquiry, options).catch(note);
+    await finishBatches(r).catch(note);
+  }
+  // New listings show what came of the deals that were settled meanwhile, by this call or another.
+  if (await Promise.all(stores.map((s) => s.list())).catch(note)) await spread(r).catch(note);
+  for (const s of stores) await s.problems().then((problems) => problems.forEach(note), note);
+  throwAny(failures);
   return holdings.open.size;
 }
 
-export async function syncWith(core: Core, backup: Store, options: CallOptions): Promise<number> {
-  const [own, other] = [core.records, new Records(core.keys, backup)];
-  // It fetches no receipt, which may have been forgotten.
-  const fetched = await other.copyTo(own, [Kind.held, Kind.open, Kind.issued], options);
-  try {
-    return await sync(core, options);
-  } finally {
-    // The backup matters most when the sync fails.
-    // Being absent here would not make a record outdated. Having just been dropped on a proof does.
-    const kept = new Set(await own.list(options));
-    await backUp(own, other, options);
-    const outdated = fetched.names.filter((name) => !kept.has(name));
-    await other.delete(outdated, options);
+/** Takes in the vouchers of the wallet's own store, and the open deals of every store. */
+async function read({ holdings, keys, own, stores, strays, options }: Reconciliation): Promise<void> {
+  const everywhere = (name: string) => stores.every((s) => s.has(name));
+  const seen = new Set<string>();
+  for (const { id, name } of holdings.held.values()) {
+    seen.add(name);
+    if (!everywhere(name)) holdings.doubted.add(id);
   }
-}
-
-/** A record that goes during the copy was settled meanwhile, and the listing lacks what came of it. So it lists again. */
-async function backUp(own: Records, other: Records, options: CallOptions): Promise<void> {
-  const missed = new Set<string>();
-  for (let before = -1; missed.size > before; ) {
-    before = missed.size;
-    for (const name of (await own.copyTo(other, Object.values(Kind), options)).gone) missed.add(name);
+  const unseen = named(stores, Kind.held).filter((name) => !seen.has(name) && !holdings.spent.has(tagIn(name)));
+  // An open record that only the backup still has must lock no vouchers. The deal's receipt stands for it.
+  const open = named(stores, Kind.open).filter(
+    (name) => !holdings.finished.has(dealTagIn(name)) && (own.has(name) || !own.hasReceipt(name)),
+  );
+  const payments = await load(stores, open, parseStoredPayment, options);
+  const vouchers = await load(stores, unseen, (data) => parseVoucher(data).history, options);
+  // Nothing waits from here on, so no call sees a voucher without the deal that locks it.
+  for (const [name, h] of vouchers) {
+    if (own.has(name) && keys.owns(h.owner, h.nonce)) holdings.hold(h, "doubtful");
+    else if (!everywhere(name)) strays.set(name, h);
   }
+  for (const p of payments.values()) if (keys.hasStake(p)) holdings.reopen(p);
 }

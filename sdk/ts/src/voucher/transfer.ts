@@ -6,36 +6,63 @@ import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Core } from "./core.js";
 import { Facts } from "./deal.js";
 import { encodeVoucher } from "./encode.js";
-import { demand, UNDECIDED, unsettled } from "./errors.js";
-import { restsOn } from "./history.js";
-import { parsePayment, parseVoucher } from "./parse.js";
+import { demand, UNDECIDED, unsettled, VoucherError } from "./errors.js";
+import { type History, spendsIn } from "./history.js";
+import { Inquiry } from "./inquiry.js";
+import { maxBundles, parsePayment, parseVoucher } from "./parse.js";
 import { inputsOf } from "./payment.js";
-import { catchUp } from "./settle.js";
+import { checkHistories, checkPayment } from "./prover.js";
+import { isRelabelled } from "./receipts.js";
+import { catchUp } from "./replay.js";
+import { readStore } from "./sync.js";
+import { UNPROVED } from "./verify.js";
 
-export async function exportVoucher(
-  { holdings, prover }: Core,
-  id: Hash,
-  options: CallOptions,
-): Promise<Uint8Array<ArrayBuffer>> {
-  const history = holdings.held.get(parseHash(id, "the voucher's ID"));
+export async function exportVoucher(core: Core, id: Hash, options: CallOptions): Promise<Uint8Array<ArrayBuffer>> {
+  const history = core.holdings.held.get(parseHash(id, "the voucher's ID"));
   demand(history, "foreign", `this wallet holds no voucher ${id}`);
-  const bundles = [];
-  for await (const bundle of prover.bundles(restsOn([history]), options)) bundles.push(encodeBundle(bundle));
-  return encodeVoucher(history, bundles);
+  const ids = await restsOn(new Inquiry(core, options), history).catch(unsettled);
+  // Answers that are older than a deal would have verifyVoucher call the voucher counterfeit.
+  for (const confirmed of [false, true]) {
+    const [inquiry, bundles] = [new Inquiry(core, options), [] as Uint8Array[]];
+    try {
+      for await (const bundle of inquiry.bundles(ids, { confirmed })) bundles.push(encodeBundle(bundle));
+    } catch (error) {
+      unsettled(error);
+    }
+    const fits = bundles.length <= maxBundles(history);
+    demand(fits, "too_large", "the token allows too few states in a bundle for this history");
+    const proved = history.steps.every(({ deal, input, side }) => deal.yields(inquiry.known, input, side));
+    if (proved) return encodeVoucher(history, bundles);
+  }
+  throw new VoucherError("counterfeit", UNPROVED);
 }
 
-export async function importVoucher({ keys, holdings, prover }: Core, data: Uint8Array, options: CallOptions) {
+/** The fewest states whose proofs bear a history out. */
+async function restsOn(inquiry: Inquiry, { steps }: History): Promise<Hash[]> {
+  const ids = new Set(steps.flatMap(spendsIn));
+  for (const { deal } of steps.filter(({ side }) => side === "refund")) {
+    await inquiry.recall(deal).findAbort(deal);
+    const shows = deal.ids.find((id) => deal.decide(new Facts().copy(inquiry.known, id)) === "aborted");
+    if (shows) ids.add(shows);
+  }
+  return [...ids];
+}
+
+export async function importVoucher(core: Core, data: Uint8Array, options: CallOptions): Promise<void> {
   const { history } = parseVoucher(data);
-  demand(keys.owns(history.owner, history.nonce), "foreign", "the voucher is another wallet's; have it pay an invoice");
-  await prover.checkHistories([history], options);
-  const known = await prover.prove(new Facts(), [history.id], options);
-  if (!known.spent.has(history.id)) await holdings.keep([history], options);
+  const own = core.keys.owns(history.owner, history.nonce);
+  demand(own, "foreign", "the voucher is another wallet's; have it pay an invoice");
+  await checkHistories(core, [history], options);
+  await core.holdings.admit(new Inquiry(core, options), [history], options).catch(unsettled);
 }
 
 /** It only looks on. Anyone can make up a bill in this wallet's name, so it signs, sends and locks nothing. */
 export async function importPayment(core: Core, data: Uint8Array, options: CallOptions): Promise<void> {
   const p = parsePayment(data);
   demand(core.keys.hasStake(p), "foreign", "the payment is between other wallets");
-  await core.prover.checkPayment(p, inputsOf(p), options);
-  demand(await catchUp(core, p, options).catch(unsettled), "unsettled", UNDECIDED);
+  demand(!isRelabelled(core, p.bill), "foreign", "the payment's bill offers vouchers that are not this wallet's");
+  await checkPayment(core, p, inputsOf(p), options);
+  await readStore(core, options).catch(unsettled);
+  const own = core.holdings.open.get(p.deal.payload); // which has the true bill
+  demand(await catchUp(core, own ?? p, options).catch(unsettled), "unsettled", UNDECIDED);
 }

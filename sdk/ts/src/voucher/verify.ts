@@ -42,6 +42,8 @@ export function checkStatement(network: Hash, { first, signature }: History): vo
   demand(signed, "counterfeit", "the issuer did not sign this voucher, or signed it for another network");
 }
 
+export const UNPROVED = "the proofs do not bear out a deal in a voucher's history";
+
 export function checkStep(known: Facts, { deal, input, side }: Step): void {
-  demand(deal.yields(known, input, side), "counterfeit", "the proofs do not bear out a deal in a voucher's history");
+  demand(deal.yields(known, input, side), "counterfeit", UNPROVED);
 }

@@ -2,20 +2,21 @@ import type { Client } from "../client/client.js";
 import type { CallOptions } from "../client/options.js";
 import type { Hash } from "../verify/bytes.js";
 import { type Core, latest } from "./core.js";
+import { Facts } from "./deal.js";
 import { encodePayment } from "./encode.js";
 import { describe, type Voucher } from "./history.js";
-import { Holdings, worth } from "./holdings.js";
+import { byId, Holdings, worth } from "./holdings.js";
 import { issue, restate } from "./issuer.js";
 import { type Chip, Keys } from "./keys.js";
 import { magicOf } from "./parse.js";
 import { Payer } from "./pay.js";
-import { Prover } from "./prover.js";
 import { forget, type Receipt, receipts } from "./receipts.js";
 import { Records } from "./records.js";
-import { redeem, type Tally, tally } from "./redeem.js";
+import { redeem } from "./redeem.js";
 import { Sale } from "./sale.js";
 import type { Store } from "./store.js";
-import { sync, syncWith } from "./sync.js";
+import { readStore, reconcile } from "./sync.js";
+import { type Tally, tally } from "./tally.js";
 import { checkTradable, type Terms, type Value } from "./terms.js";
 import { exportVoucher, importPayment, importVoucher } from "./transfer.js";
 
@@ -42,14 +43,14 @@ export class Wallet {
   private constructor({ client, seed, store, chip }: WalletConfig) {
     const keys = new Keys(seed, client.network.id, chip);
     const records = new Records(keys, store);
-    this.#core = { client, keys, records, holdings: new Holdings(keys, records), prover: new Prover(client) };
+    this.#core = { client, keys, records, holdings: new Holdings(keys, records), proved: new Facts() };
     this.#payer = new Payer(this.#core);
   }
 
   /** Reads a wallet from its store, or begins a new one. It does not use the network: call `sync` when that is there. */
   static async open(config: WalletConfig, options: CallOptions = {}): Promise<Wallet> {
     const wallet = new Wallet(config);
-    await wallet.#core.holdings.read(options);
+    await readStore(wallet.#core, options);
     return wallet;
   }
 
@@ -58,7 +59,7 @@ export class Wallet {
     const { holdings } = this.#core;
     const locked = holdings.locked();
     const all = [...holdings.held.values()].map((h) => ({ ...describe(h), locked: locked.has(h.id) }));
-    return all.sort((a, b) => (a.id < b.id ? -1 : 1));
+    return all.sort(byId);
   }
 
   /** The worth of the vouchers on these terms that are not locked, or MAX_AMOUNT if that is less. */
@@ -68,20 +69,23 @@ export class Wallet {
 
   /**
    * Brings the wallet up to date with its store and the network. It settles the deals that have ended, drops
-   * vouchers that a copy of the wallet has spent, and returns how many deals are still open. It sends no spend,
-   * since a sale may have been abandoned. Call it after `open`, and about once a minute while any deal is open.
-   * The first call looks every voucher up, at its token's rate. The wallet can be used meanwhile.
+   * vouchers that a copy of the wallet has spent, stores again what the store has lost, and returns how many deals are
+   * still open. It sends no spend, since a sale may have been abandoned. Call it after `open`, and about once a minute.
+   *
+   * The first call reads every receipt, and looks every voucher up at its token's rate. The wallet can be used meanwhile.
+   * After a failure it still does all that it can. So with "damaged", only the records that it names were left out.
    */
   sync(options: CallOptions = {}): Promise<number> {
-    return sync(this.#core, options);
+    return reconcile(this.#core, undefined, options);
   }
 
   /**
    * As `sync`, for a wallet with a second store, as when a phone must pay with no signal: its own store is on the phone,
-   * and the backup on a server. Each gets the vouchers and deals that it lacks, so this also restores a new phone.
+   * and the backup on a server. Each gets the vouchers, deals and receipts that it lacks, so this also restores a new
+   * phone. Backing up needs no gateway, but a voucher is restored only once it is proved unspent.
    */
   syncWith(backup: Store, options: CallOptions = {}): Promise<number> {
-    return syncWith(this.#core, backup, options);
+    return reconcile(this.#core, backup, options);
   }
 
   /** Begins a sale, which can be paid for about 50 rounds. */
@@ -98,8 +102,9 @@ export class Wallet {
 
   /**
    * Returns the payment of an invoice, for the payee's `collect`. First have the user agree to what `parseInvoice`
-   * shows. Signing an invoice again returns the same payment, even after a crash, unless that has aborted. Its vouchers
-   * are locked until `submit`, `wait` or `sync` sees the deal end.
+   * shows. Signing an invoice again returns the same payment, even after a crash or on another device with the same
+   * store. If that is known to have aborted, it returns another or throws. Its vouchers are locked until `submit`, `wait`
+   * or `sync` sees that it can no longer spend them.
    *
    * It needs the store. It needs the network only to check goods, or to learn of a new committee.
    */
@@ -125,7 +130,10 @@ export class Wallet {
     return receipts(this.#core, options);
   }
 
-  /** Deletes receipts. The wallet's vouchers do not depend on them. */
+  /**
+   * Deletes receipts. Each leaves a small marker, so that no backup brings it back and its invoice is not paid
+   * again. One that the wallet's vouchers may depend on is only hidden, until `sync` has made sure of them.
+   */
   forget(old: readonly Receipt[], options: CallOptions = {}): Promise<void> {
     return forget(this.#core, old, options);
   }
@@ -144,12 +152,13 @@ export class Wallet {
   }
 
   /**
-   * Ends all of the wallet's free vouchers on some terms, lapsed or not, in favour of an account with their issuer: a
+   * Ends the vouchers on some terms that are free now, lapsed or not, in favour of an account with their issuer: a
    * name of up to 32 bytes. It returns reports for the issuer's `tally`, one for each deal of up to MAX_LEGS vouchers.
-   * If it throws, some deals may have committed: `sync`, and `receipts` has their reports.
+   * If it throws, some deals may have committed: `sync`, and `receipts` has their reports. If the token's rate or
+   * quota was the reason, the error's `cause` is an UnavailableError with the refusal "rate limited": call again later.
    */
   redeem(terms: Terms, account: string, options: CallOptions = {}): Promise<Uint8Array<ArrayBuffer>[]> {
-    return redeem(this.#core, this.#payer, terms, account, options);
+    return redeem(this.#core, terms, account, options);
   }
 
   /** The key that names this wallet in the terms of what it issues. It follows from the seed. */
@@ -159,7 +168,7 @@ export class Wallet {
 
   /**
    * Puts new vouchers, each of one value, into the issuer's own wallet, which then pays or offers them as any other
-   * does. It returns their serials, and does not use the network. If the store fails, `sync` shows how many were made.
+   * does. It returns their serials, and does not use the network. If it throws, the next `sync` leaves all made, or none.
    */
   issue(value: Value, count = 1, options: CallOptions = {}): Promise<string[]> {
     return issue(this.#core, value, count, options);

@@ -1,0 +1,104 @@
+import type { CallOptions } from "../client/options.js";
+import { messageOf } from "../client/result.js";
+import { hasCode, VoucherError } from "./errors.js";
+import { each, type Records, receiptsOf, STORE_CALLS } from "./records.js";
+
+/** Tells a store that is down from one that cannot read a few records. */
+export const MAX_FAILED_READS = 2 * STORE_CALLS;
+
+/** No failure if the record has left the listing too: a copy of the wallet has just deleted it. */
+export class WithheldError extends Error {}
+
+export const isDamage = (problem: unknown) => hasCode(problem, "damaged");
+
+/** What one call has seen of one store. */
+export class Shelf {
+  readonly records: Records;
+  names = new Set<string>();
+  /** The listed records that could not be read, and why. */
+  readonly unread = new Map<string, unknown>();
+  readonly #options: CallOptions;
+  #failedReads = 0;
+
+  constructor(records: Records, options: CallOptions) {
+    this.records = records;
+    this.#options = options;
+  }
+
+  async list(): Promise<this> {
+    this.names = new Set(await this.records.list(this.#options));
+    return this;
+  }
+
+  /** Whether a record is there and sound, for all that is known. */
+  has(name: string): boolean {
+    return this.names.has(name) && !this.unread.has(name);
+  }
+
+  /** Whether it has the receipt of an open record's deal. */
+  hasReceipt(open: string): boolean {
+    return receiptsOf(open).some((name) => this.has(name));
+  }
+
+  /** Returns a record, or notes why it could not. It throws only if the store seems to be down. */
+  async read<T>(name: string, parse: (data: Uint8Array) => T): Promise<T | undefined> {
+    let data: Uint8Array | undefined;
+    try {
+      data = await this.records.get(name, this.#options);
+      if (data) return parse(data);
+      this.unread.set(name, new WithheldError(`the store lists the record ${name}, and does not return it`));
+    } catch (cause) {
+      const damaged = data || isDamage(cause);
+      const problem = `the record ${name}: ${messageOf(cause)}`;
+      this.unread.set(name, damaged ? new VoucherError("damaged", problem, { cause }) : cause);
+      if (!damaged && ++this.#failedReads > MAX_FAILED_READS) throw cause;
+    }
+    return undefined;
+  }
+
+  async put(name: string, data: Uint8Array): Promise<void> {
+    await this.records.put(name, data, this.#options);
+    this.names.add(name);
+    this.unread.delete(name);
+  }
+
+  /** Why the records that are still there could not be read, but for some excuses. */
+  async problems(excused = (_: unknown) => false): Promise<unknown[]> {
+    const unread = [...this.unread].filter(([, problem]) => !excused(problem));
+    if (unread.length > 0) await this.list();
+    return unread.filter(([name]) => this.names.has(name)).map(([, problem]) => problem);
+  }
+}
+
+/** The records of some kinds in any of the stores, in order. */
+export function named(stores: readonly Shelf[], ...kinds: string[]): string[] {
+  const names = new Set(stores.flatMap((s) => [...s.names]));
+  return [...names].filter((name) => kinds.some((kind) => name.startsWith(kind))).sort();
+}
+
+/** Returns a record from the first store that has it sound. */
+export async function read<T>(stores: readonly Shelf[], name: string, parse: (data: Uint8Array) => T) {
+  for (const s of stores) {
+    const found = s.has(name) ? await s.read(name, parse) : undefined;
+    if (found) return found;
+  }
+  return undefined;
+}
+
+/** Reads and parses records, by name. It leaves out those that the shelves note as unread. */
+export async function load<T>(
+  stores: readonly Shelf[],
+  names: readonly string[],
+  parse: (data: Uint8Array) => T,
+  options: CallOptions,
+): Promise<Map<string, T>> {
+  const found = await each(names, options, (name) => read(stores, name, parse));
+  return new Map(names.flatMap((name, i) => (found[i] ? [[name, found[i]] as const] : [])));
+}
+
+/** Throws the first of some failures. It is "damaged" only if nothing else went wrong, and then names every record. */
+export function throwAny(failures: readonly unknown[]): void {
+  for (const failure of failures) if (!isDamage(failure)) throw failure;
+  if (failures.length > 1) throw new VoucherError("damaged", failures.map(messageOf).join("; "));
+  if (failures.length > 0) throw failures[0];
+}

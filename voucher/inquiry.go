@@ -1,0 +1,171 @@
+package voucher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// rationWait is how long a call waits for its token's limits with no progress.
+	// The slowest is a phone's ration of proofs that show another state: one in 128 s.
+	rationWait = 3 * time.Minute
+	// maxCached is eight times the facts that the largest payment rests on.
+	maxCached = 8 * MaxLegs * MaxHistory
+)
+
+// factCache keeps what a wallet has proved, so that a call which ran out of time gets further when it is repeated.
+type factCache struct {
+	mu    sync.Mutex
+	known facts
+}
+
+func (c *factCache) add(answers ...proof.Answer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.known == nil || len(c.known) > maxCached {
+		c.known = facts{}
+	}
+	c.known.add(answers...)
+}
+
+// inquiry gathers the facts for one call, within the limits of the wallet's token.
+//
+// Other parties choose the states in a deal, and can make each proof of "unspent" one that gateways
+// ration. A proof of "spent" never is. So an inquiry asks for no more "unspent" than decides the matter.
+type inquiry struct {
+	client *client.Client
+	cache  *factCache
+	known  facts
+	size   int // of the next bundle
+}
+
+func (w *Wallet) inquire() *inquiry {
+	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates}
+}
+
+func (q *inquiry) add(answers ...proof.Answer) {
+	q.known.add(answers...)
+	q.cache.add(answers...)
+}
+
+// recall adds the cached answers about a deal's legs that bear on it as they always will.
+func (q *inquiry) recall(d *deal) {
+	q.cache.mu.Lock()
+	defer q.cache.mu.Unlock()
+	for _, l := range d.legs {
+		if !q.cache.known.isOpen(l.id, d.last) {
+			q.known.add(q.cache.known[l.id])
+		}
+	}
+}
+
+// prover is a client's Prove or ProveConfirmed.
+type prover func(ctx context.Context, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error)
+
+// next proves the first states of a list, and returns the rest. No gateway says how
+// many its token allows at once, so it asks for half as many after each refusal.
+func (q *inquiry) next(ctx context.Context, prove prover, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Hash, error) {
+	for began := time.Now(); ; {
+		count := min(q.size, len(ids))
+		bundle, answers, err := prove(ctx, ids[:count], minRound)
+		switch limited := errors.Is(err, client.ErrRateLimited) && ctx.Err() == nil; {
+		case err == nil:
+			q.add(answers...)
+			return bundle, ids[count:], nil
+		case count > 1 && (limited || connect.CodeOf(err) == connect.CodeInvalidArgument):
+			q.size = (count + 1) / 2
+		case !limited || time.Since(began) > rationWait:
+			return nil, ids, fmt.Errorf("look vouchers up: %w", err)
+		}
+	}
+}
+
+// all proves every state of a list.
+func (q *inquiry) all(ctx context.Context, prove prover, ids []proof.Hash, minRound uint64) (err error) {
+	for len(ids) > 0 && err == nil {
+		_, ids, err = q.next(ctx, prove, ids, minRound)
+	}
+	return err
+}
+
+// allSpent proves that some states are spent, or that one of them is not. A client with a
+// MaxAge may be given an "unspent" from before the spend, so it takes only a confirmed one.
+func (q *inquiry) allSpent(ctx context.Context, ids []proof.Hash) (err error) {
+	for left := q.known.unspent(ids); err == nil && len(left) > 0 && len(left) == len(q.known.unspent(ids)); {
+		_, left, err = q.next(ctx, q.client.ProveConfirmed, left, 0)
+	}
+	return err
+}
+
+// search looks a deal's legs up, a few at a time, until it is decided or enough is known. It
+// passes over a leg whose proof is refused, since another may do, and waits only if none does.
+func (q *inquiry) search(ctx context.Context, d *deal, minRound uint64, enough func() bool) error {
+	done := func() bool { return d.decide(q.known) != undecided || enough() }
+	for left, progressed := q.known.unspent(d.ids()), time.Now(); ; {
+		var refused []proof.Hash
+		var failure error
+		var wait time.Duration
+		for width := 1; len(left) > 0 && !done(); width *= 2 {
+			some := left[:min(width, len(left))]
+			left = left[len(some):]
+			results, failures := atOnce(some, func(id proof.Hash) (client.Result, error) { return q.client.Lookup(ctx, id, minRound) })
+			for i, r := range results {
+				if failures[i] == nil {
+					q.add(answerIn(r))
+					progressed = time.Now()
+				} else if refused, failure = append(refused, some[i]), failures[i]; r.Refusal == client.RateLimited {
+					wait = max(wait, min(r.RetryAfter, rationWait), time.Second)
+				}
+			}
+		}
+		if done() || failure == nil {
+			return nil
+		}
+		if wait == 0 || time.Since(progressed) > rationWait {
+			return fmt.Errorf("look vouchers up: %w", failure)
+		}
+		select {
+		case <-time.After(wait):
+			left = refused
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), failure)
+		}
+	}
+}
+
+// standing learns how a deal stands, and what has become of the wallet's own legs. One leg that is still unspent
+// shows that it has not committed, and from its last round on that it has aborted, so the search ends there.
+func (q *inquiry) standing(ctx context.Context, d *deal, own []proof.Hash, minRound uint64) error {
+	own = slices.DeleteFunc(own, func(id proof.Hash) bool { return !q.known.isOpen(id, d.last) })
+	if err := q.all(ctx, q.client.Prove, own, minRound); err != nil {
+		return err
+	}
+	return q.search(ctx, d, minRound, func() bool {
+		return slices.ContainsFunc(q.known.unspent(d.ids()), func(id proof.Hash) bool { return q.known[id].AsOf >= max(minRound, 1) })
+	})
+}
+
+// answerIn returns the fact in a result that has a proof.
+func answerIn(r client.Result) proof.Answer {
+	return proof.Answer{ID: r.StateID, Spent: r.Outcome != client.Unspent, Payload: r.Payload, Round: r.Round, AsOf: r.AsOfRound}
+}
+
+// atOnce makes a request for every item, and waits for them all.
+func atOnce[T, R any](items []T, request func(T) (R, error)) ([]R, []error) {
+	results, failures := make([]R, len(items)), make([]error, len(items))
+	var running sync.WaitGroup
+	for i, item := range items {
+		running.Go(func() { results[i], failures[i] = request(item) })
+	}
+	running.Wait()
+	return results, failures
+}

@@ -1,0 +1,117 @@
+package voucher
+
+import (
+	"bytes"
+	"testing"
+)
+
+func TestOneBillHasOnePaymentAndOneReceipt(t *testing.T) {
+	inTown(t, sideBySide(
+		aSecondDeviceFindsThePayment, aRestoredWalletFindsThePayment, aForgottenBillIsNotPaidAgain, aDamagedPaymentIsNotMadeAgain,
+		copiesPickTheSameVouchers, aRelabelledPaymentGetsNoReceipt, aRestatedOfferGetsNoSecondReceipt, anAbortedPaymentIsNotSignedAgain,
+	))
+}
+
+func (n *town) signsTheSame(w *Wallet, sale *Sale, payment []byte) {
+	n.Helper()
+	if !bytes.Equal(n.sign(w, sale), payment) {
+		n.Fatal("an invoice got a second payment")
+	}
+}
+
+func aSecondDeviceFindsThePayment(n *town) {
+	phone := n.wallet(n.euro.Of(9))
+	early, late := n.restart(phone), n.restart(phone)
+	n.fund(phone, n.euro.Of(5))
+	sale := must(n.wallet().Invoice(n.ctx, n.euro.Of(5)))
+	payment := n.sign(phone, sale)
+	n.signsTheSame(early, sale, payment)
+	want(n, early.Submit(n.ctx, payment), nil)
+	n.signsTheSame(late, sale, payment)
+	n.settled(late, n.euro.Of(9))
+}
+
+func aRestoredWalletFindsThePayment(n *town) {
+	alice, server := n.backedUp(n.euro.Of(9))
+	sale := must(n.wallet().Invoice(n.ctx, n.euro.Of(3)))
+	payment := n.sign(alice, sale)
+	want(n, sale.Collect(n.ctx, payment), nil)
+	must(alice.SyncWith(n.ctx, server))
+	phone := n.restore(alice, server)
+	n.signsTheSame(phone, sale, payment)
+	want(n, phone.Await(n.ctx, payment), nil)
+}
+
+func aForgottenBillIsNotPaidAgain(n *town) {
+	alice := n.wallet(n.euro.Of(9))
+	sale := must(n.wallet().Invoice(n.ctx, n.euro.Of(3)))
+	want(n, alice.Submit(n.ctx, n.sign(alice, sale)), nil)
+	want(n, alice.Forget(n.ctx, must(alice.Receipts(n.ctx))...), nil)
+	want(n, n.trySign(n.restart(alice), sale), ErrClosed)
+}
+
+func aDamagedPaymentIsNotMadeAgain(n *town) {
+	alice := n.wallet(n.euro.Of(9))
+	twin, sale := n.restart(alice), must(n.wallet().Invoice(n.ctx, n.euro.Of(3)))
+	n.sign(alice, sale)
+	storeOf(alice).records[storeOf(alice).named(openRecord)[0]] = []byte("damaged")
+	want(n, n.trySign(twin, sale), ErrDamaged)
+}
+
+func copiesPickTheSameVouchers(n *town) {
+	alice := n.purse(n.euro.Of(1), 20)
+	twin, sale := n.reopen(alice, storeOf(alice).backup()), must(n.wallet().Invoice(n.ctx, n.euro.Of(10)))
+	n.signsTheSame(twin, sale, n.sign(alice, sale))
+}
+
+func (n *town) hasReceipts(w *Wallet, count int) {
+	n.Helper()
+	if got := len(must(w.Receipts(n.ctx))); got != count || len(storeOf(w).named(paidRecord)) != count {
+		n.Errorf("the wallet shows %d receipts and stores %d, want %d", got, len(storeOf(w).named(paidRecord)), count)
+	}
+}
+
+// relabel moves a payment's last voucher to its bill. The deal, and so each signature, stays the same.
+func relabel(payment []byte) []byte {
+	p := must(parsePayment(payment))
+	last := len(p.paid) - 1
+	share := p.deal.legs[last].share
+	p.price.Amount, p.goods = p.price.Amount-share, p.paid[last].Amount-share
+	p.paid, p.offered, p.signatures = p.paid[:last], p.paid[last:], p.signatures[:last]
+	return p.encode()
+}
+
+func aRelabelledPaymentGetsNoReceipt(n *town) {
+	alice, till := n.purse(n.euro.Of(5), 2), n.wallet()
+	want(n, till.Import(n.ctx, relabel(n.pay(alice, till, n.euro.Of(9)))), ErrForeign)
+	n.hasReceipts(till, 1)
+}
+
+func aRestatedOfferGetsNoSecondReceipt(n *town) {
+	buyer, seller := n.wallet(n.euro.Of(5)), n.wallet(n.tickets.Of(1))
+	office, offer := n.restart(seller), must(seller.Offer(n.ctx, n.tickets.Of(1), n.euro.Of(5)))
+	p := must(parsePayment(n.sign(buyer, offer)))
+	want(n, offer.Collect(n.ctx, p.encode()), nil)
+	p.offered[0], _, _ = parseVoucher(must(n.issuer.Restate(n.ctx, p.offered[0].encode())))
+	want(n, office.Import(n.ctx, p.encode()), nil)
+	n.hasReceipts(seller, 2) // of the ticket, and of its sale
+}
+
+func anAbortedPaymentIsNotSignedAgain(n *town) {
+	alice, till := n.wallet(n.euro.Of(5), n.euro.Of(3)), n.wallet()
+	n.pay(n.restart(alice), till, n.euro.Of(5))
+	sale := must(till.Invoice(n.ctx, n.euro.Of(7)))
+	payment := n.sign(alice, sale)
+	want(n, alice.Await(n.ctx, payment), ErrAborted)
+	want(n, n.trySign(alice, sale), ErrFunds)
+	want(n, n.trySign(n.restart(alice), sale), ErrFunds)
+	want(n, alice.Forget(n.ctx, must(alice.Receipts(n.ctx))...), nil)
+	want(n, sale.Collect(n.ctx, payment), ErrAborted) // which binds the 3, so the wallet must still be watching
+	n.settled(n.restart(alice), n.euro.Of(3))
+
+	alice = n.restart(alice)
+	sale = must(till.Invoice(n.ctx, n.euro.Of(3)))
+	sale.invoice.last -= invoiceRounds - 1
+	want(n, alice.Await(n.ctx, n.sign(alice, sale)), ErrAborted)
+	want(n, n.trySign(alice, sale), ErrAborted)
+}

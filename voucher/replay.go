@@ -1,0 +1,87 @@
+package voucher
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// A receipt has all that it takes to rebuild its deal's outputs. So a wallet reads each one once, and makes sure that
+// every output of its own is held or spent. That seldom takes a lookup, since later receipts show what was spent.
+
+// claim is what a receipt may have given the wallet.
+type claim struct {
+	outputs []proof.Hash
+	roles   roles
+}
+
+// readReceipts reads the receipts that are new to the wallet. A paid one was written on a proof that its inputs are spent.
+func (r *reconciliation) readReceipts(ctx context.Context) error {
+	names := r.stores.named(paidRecord, abortedRecord)
+	r.mu.Lock()
+	names = slices.DeleteFunc(names, func(name string) bool {
+		_, finished := r.finished[dealTagIn(name)]
+		return finished || r.claims[name] != nil
+	})
+	r.mu.Unlock()
+	return each(ctx, names, func(_ int, name string) error {
+		return r.stores.read(ctx, name, func(data []byte) error {
+			p, err := parseStoredPayment(data)
+			if err != nil {
+				return err
+			}
+			paid := name[:1] == paidRecord
+			if paid {
+				r.noteSpent(p.deal.ids())
+			}
+			c := &claim{idsOf(r.outputs(p, func(_ proof.Hash, to side) bool { return paid != (to == refund) })), r.rolesIn(p)}
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.claims[name] = c
+			return nil
+		})
+	})
+}
+
+// replayReceipts settles each deal again that has an output which is neither held nor spent.
+func (r *reconciliation) replayReceipts(ctx context.Context) error {
+	r.mu.Lock()
+	claims := maps.Clone(r.claims)
+	r.mu.Unlock()
+	var failures []error
+	for name, c := range claims {
+		if len(r.mislaid(c.outputs)) == 0 {
+			r.finish(name, c.roles)
+		} else {
+			found, err := load(ctx, r.stores, []string{name}, parseStoredPayment)
+			if p := found[name]; p != nil {
+				_, err = r.catchUp(ctx, p)
+			}
+			if err != nil {
+				if failures = append(failures, err); len(failures) > maxFailedReads {
+					break
+				}
+				continue
+			}
+		}
+		r.mu.Lock()
+		delete(r.claims, name)
+		r.mu.Unlock()
+	}
+	return errors.Join(failures...)
+}
+
+// catchUp settles a deal that may have ended long ago, so that its proceeds may be spent too. It reports whether it is over.
+func (w *Wallet) catchUp(ctx context.Context, p *payment) (over bool, err error) {
+	q := w.inquire()
+	if err := q.standing(ctx, p.deal, w.ownLegs(p), 0); err != nil || !w.isOver(p, q.known) {
+		return false, err
+	}
+	if err := w.admit(ctx, q, w.proceeds(p, q.known)); err != nil {
+		return false, err
+	}
+	return true, w.settle(ctx, p, q.known, nil)
+}

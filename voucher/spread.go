@@ -1,0 +1,134 @@
+package voucher
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+)
+
+// spread gives each store what it lacks, and then deletes from it what is no longer needed.
+func (r *reconciliation) spread(ctx context.Context) error {
+	var failures []error
+	for _, s := range r.stores {
+		// What is superseded is decided first, so that whatever supersedes it is among what fill stores.
+		superseded := r.superseded(s)
+		err := r.fill(ctx, s, superseded)
+		if err != nil {
+			superseded = nil
+		}
+		failures = append(failures, err, r.prune(ctx, s, superseded))
+	}
+	return errors.Join(failures...)
+}
+
+// superseded lists a store's longer histories of held vouchers, and its records of deals from which the wallet has had all.
+func (r *reconciliation) superseded(s *shelf) (names []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	best := map[string]string{}
+	for _, h := range r.held {
+		best[tagIn(h.name)] = h.name
+	}
+	for name := range s.names {
+		var old bool
+		switch roles, finished := r.finished[dealTagIn(name)]; name[:1] {
+		case heldRecord:
+			old = isShorter(best[tagIn(name)], name)
+		case openRecord:
+			old = roles.mayDelete(name)
+		case paidRecord, abortedRecord:
+			old = finished
+		}
+		if old {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// fill writes to a store what the wallet's memory and the other store have.
+func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string) error {
+	replacing := map[string]bool{} // a listing is too little to delete another history by
+	for _, name := range superseded {
+		replacing[tagIn(name)] = true
+	}
+	missing := map[string]func() []byte{}
+	for _, p := range r.outbox() { // before the vouchers, which have a deal's outputs by the time that it leaves
+		if name, isParty := r.openName(p); isParty && !s.has(name) && !s.hasReceipt(name) {
+			missing[name] = p.encode
+		}
+	}
+	r.mu.Lock()
+	for id, h := range r.held {
+		if !s.has(h.name) || replacing[tagIn(h.name)] {
+			missing[h.name] = func() []byte { return h.encode() }
+			r.doubted[id] = true
+		}
+	}
+	r.mu.Unlock()
+	err := each(ctx, slices.Sorted(maps.Keys(missing)), func(_ int, name string) error { return s.put(ctx, name, missing[name]()) })
+	if err != nil {
+		return err
+	}
+	names := r.stores.named(heldRecord, openRecord, paidRecord, abortedRecord, issuedRecord, doneRecord)
+	return each(ctx, slices.DeleteFunc(names, func(name string) bool { return !r.lacks(s, name) }), func(_ int, name string) error {
+		var found []byte
+		err := r.stores.read(ctx, name, func(data []byte) error {
+			found = data
+			return nil
+		})
+		if found == nil {
+			return err
+		}
+		return s.put(ctx, name, found)
+	})
+}
+
+// lacks reports whether a store should get a copy of another's record.
+func (r *reconciliation) lacks(s *shelf, name string) bool {
+	if s.has(name) {
+		return false
+	}
+	switch name[:1] {
+	case heldRecord: // of a chip that this copy lacks
+		h := r.strays[name]
+		if h == nil || r.owns(h.owner, h.nonce) {
+			return false
+		}
+		answer, answered := r.q.known[h.id]
+		return !answer.Spent && (answered || s != r.stores[0])
+	case openRecord:
+		return !s.hasReceipt(name)
+	case paidRecord, abortedRecord:
+		return !s.has(doneRecord + name)
+	}
+	return true
+}
+
+// prune deletes spent vouchers, and each superseded record whose successor the store has.
+func (r *reconciliation) prune(ctx context.Context, s *shelf, superseded []string) error {
+	names := slices.DeleteFunc(superseded, func(name string) bool {
+		switch name[:1] {
+		case openRecord:
+			return !slices.ContainsFunc(receiptsOf(name), func(receipt string) bool { return s.has(receipt) || s.has(doneRecord+receipt) })
+		case paidRecord, abortedRecord:
+			return !s.has(doneRecord + name)
+		}
+		return false
+	})
+	r.mu.Lock()
+	for name := range s.names {
+		if name[:1] == heldRecord && r.spent[tagIn(name)] {
+			names = append(names, name)
+		}
+	}
+	r.mu.Unlock()
+	for _, name := range names {
+		delete(s.names, name)
+	}
+	return s.records.delete(ctx, names...)
+}
+
+// hasReceipt reports whether the store has the receipt of an open record's deal.
+func (s *shelf) hasReceipt(open string) bool { return slices.ContainsFunc(receiptsOf(open), s.has) }

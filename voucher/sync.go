@@ -1,0 +1,163 @@
+package voucher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Sync brings the wallet up to date with its store and the network. It settles the deals that have ended, drops
+// vouchers that a copy of the wallet has spent, stores again what the store has lost, and returns how many deals are
+// still open. It sends no spend, since a sale may have been abandoned. Call it after Open, and about once a minute.
+//
+// The first call reads every receipt, and looks every voucher up at its token's rate. The wallet can be used meanwhile.
+// After a failure it still does all that it can. ErrDamaged means that only the records which it names were left out.
+func (w *Wallet) Sync(ctx context.Context) (open int, err error) {
+	err = w.reconcile(ctx)
+	return len(w.outbox()), err
+}
+
+// SyncWith is Sync for a wallet with a second store, as when a phone must pay with no signal: its own store is a Folder,
+// and the backup is on a server. Each gets the vouchers, deals and receipts that it lacks, so this also restores a new
+// phone. Backing up needs no gateway, but a voucher is restored only once it is proved unspent.
+//
+// A phone that is lost before the call needs its last payments from their other parties: see Import.
+func (w *Wallet) SyncWith(ctx context.Context, backup Store) (open int, err error) {
+	err = w.reconcile(ctx, backup)
+	return len(w.outbox()), err
+}
+
+// reconciliation makes a wallet's memory, store and backup agree. Any of them may be old or have gaps, so that a record
+// is in one, or is not, proves nothing:
+//
+//   - A voucher that is new, or missing from any of them, is looked up. If it is spent it is deleted everywhere, and if
+//     not it is written everywhere. With no answer it is backed up, but neither restored nor deleted.
+//   - All other records merge by union. One is deleted only from a store that has all that follows from it.
+type reconciliation struct {
+	*Wallet
+	stores shelves
+	// strays are the vouchers, by name, that are not in every store and that the wallet does not hold:
+	// those of the backup, and those of a chip that it lacks.
+	strays map[string]*history
+	q      *inquiry
+}
+
+func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
+	own, err := w.look(ctx)
+	if err != nil {
+		return err
+	}
+	r := reconciliation{Wallet: w, stores: shelves{own}, q: w.inquire()}
+	var failures []error
+	for _, store := range backups {
+		backup, err := openShelf(ctx, newRecords(w.keys, store))
+		if failures = append(failures, err); err == nil {
+			r.stores = append(r.stores, backup)
+		}
+	}
+	// The stores come first, as a gateway that does not answer may use up the call's time.
+	failures = append(failures, r.read(ctx), r.readReceipts(ctx), r.spread(ctx))
+	_, err = w.latest(ctx)
+	if failures = append(failures, err); err == nil {
+		failures = append(failures, w.settleOutbox(ctx), r.checkStrays(ctx), r.replayReceipts(ctx), r.checkDoubted(ctx), r.finishBatches(ctx))
+	}
+	// New listings show what came of the deals that were settled meanwhile, by this call or another.
+	if err = each(ctx, r.stores, func(_ int, s *shelf) error { return s.list(ctx) }); err == nil {
+		err = r.spread(ctx)
+	}
+	var unread []error
+	for _, s := range r.stores {
+		unread, failures = append(unread, s.problems(ctx)), append(failures, s.problems(ctx, ErrDamaged))
+	}
+	return cmp.Or(errors.Join(append(failures, err)...), errors.Join(unread...))
+}
+
+// look lists the wallet's own store, and notes the deals that it shows to have ended.
+func (w *Wallet) look(ctx context.Context) (*shelf, error) {
+	own, err := openShelf(ctx, w.records)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for name := range own.names {
+		if receipt, ok := receiptIn(name); ok && w.ended[dealTagIn(receipt)] == "" {
+			w.ended[dealTagIn(receipt)] = receipt
+		}
+	}
+	return own, err
+}
+
+// readStore takes in what the wallet's own store has, and changes nothing there.
+func (w *Wallet) readStore(ctx context.Context) error {
+	own, err := w.look(ctx)
+	if err != nil {
+		return err
+	}
+	r := reconciliation{Wallet: w, stores: shelves{own}}
+	return cmp.Or(r.read(ctx), own.problems(ctx, ErrDamaged, errWithheld))
+}
+
+// read takes in the vouchers of the wallet's own store, and the open deals of every store.
+func (r *reconciliation) read(ctx context.Context) error {
+	everywhere := func(name string) bool {
+		return !slices.ContainsFunc(r.stores, func(s *shelf) bool { return !s.has(name) })
+	}
+	seen := map[string]bool{}
+	r.mu.Lock()
+	for id, h := range r.held {
+		if seen[h.name] = true; !everywhere(h.name) {
+			r.doubted[id] = true
+		}
+	}
+	unseen := slices.DeleteFunc(r.stores.named(heldRecord), func(name string) bool { return seen[name] || r.spent[tagIn(name)] })
+	// An open record that only the backup still has must lock no vouchers. The deal's receipt stands for it.
+	open := slices.DeleteFunc(r.stores.named(openRecord), func(name string) bool {
+		_, finished := r.finished[dealTagIn(name)]
+		return finished || !r.stores[0].has(name) && r.stores[0].hasReceipt(name)
+	})
+	r.mu.Unlock()
+	payments, paymentsErr := load(ctx, r.stores, open, parseStoredPayment)
+	vouchers, vouchersErr := load(ctx, r.stores, unseen, parseStoredVoucher)
+
+	var own []*history
+	r.strays = map[string]*history{}
+	for name, h := range vouchers {
+		if r.stores[0].has(name) && r.owns(h.owner, h.nonce) {
+			own = append(own, h)
+		} else if !everywhere(name) {
+			r.strays[name] = h
+		}
+	}
+	maps.DeleteFunc(payments, func(_ string, p *payment) bool { return !r.hasStake(p) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, h := range own {
+		r.hold(h, doubtful)
+	}
+	for _, p := range payments {
+		r.reopen(p)
+	}
+	return errors.Join(paymentsErr, vouchersErr)
+}
+
+// checkStrays looks the strays up, and keeps those that are the wallet's and unspent.
+func (r *reconciliation) checkStrays(ctx context.Context) error {
+	return r.admit(ctx, r.q, slices.Collect(maps.Values(r.strays)))
+}
+
+// checkDoubted looks up the held vouchers that may be spent.
+func (r *reconciliation) checkDoubted(ctx context.Context) error {
+	r.mu.Lock()
+	ids := slices.Collect(maps.Keys(r.doubted))
+	r.mu.Unlock()
+	return r.sift(ctx, r.q, ids, func(unspent []proof.Hash) error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, id := range unspent {
+			delete(r.doubted, id)
+		}
+		return nil
+	})
+}
