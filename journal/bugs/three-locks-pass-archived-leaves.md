@@ -13,6 +13,6 @@
 
 **Tests.** `TestNoWordPassesArchivedLeavesUntilFiveSeatsHaveTheirLock`, and the case "on a quorum" of `TestSnapshotsKeepARoundThatOneSeatHasOnlyLocked`.
 
-**Cost.** One optional field. If a seat with the lock comes after the others have started, they must be restarted to take it before `resume` is offered.
+**Cost.** One optional field. If a seat with the lock comes after the others have started, they must be restarted to take it before `resume` takes effect. A first draft did not offer the word until then, so one `resume` on every node was not always enough.
 
 **What remains,** with five or more seats lying or on snapshots: the lock that survives may be of an abandoned attempt at that round. Its number is compared with the archive's, and not its leaves.

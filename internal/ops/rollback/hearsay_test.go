@@ -3,7 +3,6 @@ package rollback
 import (
 	"crypto/ed25519"
 	"testing"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -24,15 +23,13 @@ func TestNoWordPassesArchivedLeavesUntilFiveSeatsHaveTheirLock(t *testing.T) {
 	_, err := w.useArchive().PutRun(t.Context(), archive.Run{Link: archive.Link{First: 1, Last: 10}}, nil)
 	w.check(err)
 	w.wantHeld(replica, "waits for round 10")
-	w.resume(replica)
-	w.wantHeld(replica, "waits for round 10")
+	w.resume(replica, theArchive)
+	w.wantHeld(replica, "five certifiers to have the lock on round 10")
 
 	w.Hook = nil
 	for _, seat := range certifiers(3, 4) {
 		w.Node(seat).Restart()
 	}
-	w.Run(3 * time.Second)
-	w.resume(replica, theArchive)
 	w.wantRunning(replica, 9)
 }
 

@@ -220,7 +220,7 @@ func (p *poll) locked(round uint64) bool {
 // A replica needs that, since the certifiers may have started without hearing the one honest seat that it has heard.
 func (p *poll) lockBinds(round uint64) bool {
 	has := func(a *Answer) bool { return max(a.Locked, a.LockedNow) >= round }
-	return p.locked(round) && p.count(p.env.Roster().Certifiers(), has) >= proof.Quorum
+	return p.count(p.env.Roster().Certifiers(), has) >= proof.Quorum
 }
 
 // credible reports whether a round may be taken on one holder's word.

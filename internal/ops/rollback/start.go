@@ -123,10 +123,12 @@ func (g *Gate) archiveObstacle(onQuorum bool) (wait string, mayWaive bool) {
 	_, highest := g.poll.highest()
 	known, found := highest.Round.Header.Round, g.archive.current()
 	switch {
+	case found.reach > known && g.waived(theArchive) && g.poll.locked(found.reach) && !g.poll.lockBinds(found.reach):
+		return fmt.Sprintf("waits for five certifiers to have the lock on round %d, which each takes from its peers as it starts", found.reach), false
 	case found.reach > known:
 		// Only lost nodes may have stored that round. If it is locked, it will be certified again unchanged.
 		return fmt.Sprintf("waits for round %d, which the archive has leaves or other traces of, while no node has a round after %d: "+
-			"start the nodes on their newest disks", found.reach, known), g.poll.lockBinds(found.reach)
+			"start the nodes on their newest disks", found.reach, known), g.poll.locked(found.reach)
 	case found.whole:
 		return "", false
 	case found.err == nil:
