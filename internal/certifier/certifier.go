@@ -72,6 +72,7 @@ type Certifier struct {
 	lease    lease
 
 	rejoining rejoining
+	instances [roster.Seats]uint64 // of the last roster that it knew to have every move
 
 	latest    *chain.Round  // nil until a round after the genesis is known
 	learnedAt time.Duration // when that came
@@ -118,6 +119,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	c.askPeers()
 	loop.Every(env, tickEvery, func() {
 		c.tenure.Tick()
+		c.storeMoves()
 		c.cfg.Floors.Tick()
 		c.crew.Tick()
 		c.callCandidates()

@@ -26,8 +26,9 @@ func (c *Certifier) load() error {
 		return errors.Join(fmt.Errorf("%s: %w", ballotFile, err), cell.Close())
 	}
 	c.store = &store{env: c.env, trust: c.trust, cell: cell, onSynced: c.cfg.Synced, snapshot: func() saved {
-		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal()}
+		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal(), c.instances}
 	}}
+	c.instances = state.Instances
 	if state.Epoch == c.voter.Epoch.Number {
 		c.voter.State, c.open = state.State, state.Open
 		c.checkSeal(state.Seal)

@@ -7,7 +7,7 @@ import (
 
 func (c *Certifier) startTenure() {
 	admitted := c.cfg.Tenure.Admit == nil
-	c.cfg.Tenure.Doubtful = func() bool { return !c.intact() && !c.excused() }
+	c.cfg.Tenure.Doubtful = c.mayHaveForgottenAMove
 	c.tenure = tenure.Start(c.env, c.cfg.Tenure, func() proof.Committee { return c.voter.Epoch.Committee }, func() {
 		if !admitted && c.tenure.Admitted() {
 			admitted = true
@@ -16,6 +16,23 @@ func (c *Certifier) startTenure() {
 		c.briefChecker()
 		c.sendStatus()
 	})
+}
+
+// mayHaveForgottenAMove also holds beside intact data, if the rest of the folder has gone back without it.
+func (c *Certifier) mayHaveForgottenAMove() bool {
+	if c.store == nil { // which is yet to be read
+		return true
+	}
+	return !c.excused() && (!c.intact() || tenure.LacksAMove(c.env.Roster().Instances(), c.instances))
+}
+
+// storeMoves has the data remember the roster's moves. That takes far less than the wait before one is admitted.
+func (c *Certifier) storeMoves() {
+	if listed := c.env.Roster().Instances(); listed != c.instances && c.tenure.KnowsEveryMove() {
+		c.instances = listed
+		c.store.changed()
+		c.store.sync()
+	}
 }
 
 // catchUpAgain counts no answer from before a new instance was admitted. The old one may have

@@ -42,9 +42,9 @@ func (r *rejoining) review() {
 	r.done = r.done || r.recorded != nil && r.locked.Compare(*r.recorded) >= 0
 }
 
-// Recovered reports whether doubtful data has made up for what it may have lost, and so may be called intact.
+// Recovered reports whether the folder has made up for what it may have lost, so that its data may be called intact.
 func (c *Certifier) Recovered() bool {
-	return c.rejoining.done && c.registry.Recovered() && c.tenure.KnowsEveryMove()
+	return (c.intact() || c.rejoining.done && c.registry.Recovered()) && c.tenure.KnowsEveryMove()
 }
 
 // Awaited names the replicas that must be heard because this seat's data is doubtful: by the seat

@@ -41,6 +41,8 @@ type saved struct {
 	Open   *ballot.Open
 	Latest *chain.Round // rides along: no signature waits for it
 	Seal   proof.Hash   // of the tip
+
+	Instances [proof.CommitteeSize]uint64 `cbor:",omitzero"`
 }
 
 // store keeps a certifier's state durable, with one sync at a time. Changes

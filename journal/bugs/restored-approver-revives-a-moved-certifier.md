@@ -12,6 +12,7 @@
 - A new instance asks to be admitted only once most candidates have its roster. So the candidates' word covers every move that anyone has admitted.
 - An admission counts for 20 s. Its giver may since have been restored, and have had its fifth grant from a seat that approves only later.
 - A seat refuses a roster that lacks a move which its own roster has, approved or not. A restored seat gets the roster back, but never its approvals.
+- The ballot file lists the roster's instances. A roster that lacks one of those is doubted in the same way, since `data/` may be a volume that outlasts its folder.
 
 **Wrong guesses.**
 
@@ -19,10 +20,11 @@
 - That a fifth peer could always be required. Two dead seats and a wiped one would then stop the rounds. To the wiped seat, those four peers look just like the four above, so only a node outside the committee can tell them apart.
 - The first draft counted grants before the committee was loaded, when seven empty keys matched seven empty grants. The package's tests passed, and the simulation's did not.
 
-**Tests.** `TestRestoredApproversDoNotReviveAnOldInstance`, with up to all three honest approvers restored, and one test beside it for each other rule. `TestAWipedSeatHasNotRecoveredWhileItMayHaveForgottenAMove`. The simulation's theme 68 plays the tester's story, and fails on the old rule.
+**Tests.** `TestRestoredApproversDoNotReviveAnOldInstance`, with up to all three honest approvers restored, and one test beside it for each other rule. `TestAWipedSeatHasNotRecoveredWhileItMayHaveForgottenAMove` and `TestAnOldRosterBesideIntactDataGrantsNothingOnFourPeersWord`. The simulation's theme 68 plays the tester's story, and fails on the old rule.
 
 **Cost.**
 
+- One optional field in the ballot file.
 - Two new messages between a certifier and the candidates. The sixth release skips them, so a move waits until most candidates are upgraded.
 - With two seats down, a third on doubtful data and a candidate silent, the other four lose their leases after 20 s. `status` names the candidate. That candidate's shard already stood still.
 - All five admitters must be up at one time.

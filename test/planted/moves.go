@@ -19,9 +19,9 @@ var moveBugs = []bug{
 	plant("admitted-by-four", tenureFile, `t.admissions() >= proof.Quorum`, `t.admissions() >= grantsNeeded`).
 		byTenure("TestANewInstanceSignsOnlyWithFiveApprovalsAndOnceTheOldHasStopped"),
 	plant("new-instances-admit-each-other", tenureFile, `t.admitted && isApproved`, `isApproved`).byTenure("TestTwoNewInstancesDoNotAdmitEachOther"),
-	plant("grants-look-only-at-the-askers-seat", tenureFile, ` || lacksAMove(m.Instances, mine)`, ``).
+	plant("grants-look-only-at-the-askers-seat", tenureFile, ` || LacksAMove(m.Instances, mine)`, ``).
 		byTenure("TestOldInstancesOfTwoMovesDoNotKeepEachOtherSigning"),
-	plant("restored-approver-grants-at-once", tenureFile, `if !t.KnowsEveryMove() || lacksAMove`, `if lacksAMove`).in(sim.RestoredApprovers),
+	plant("restored-approver-grants-at-once", tenureFile, `if !t.KnowsEveryMove() || LacksAMove`, `if LacksAMove`).in(sim.RestoredApprovers),
 	plant("restored-approver-goes-by-its-lease", forgottenFile, ` && len(t.unagreed()) == 0`, ``).in(sim.RestoredApprovers),
 	plant("admitted-before-the-candidates-know", tenureFile, `t.askCandidates(); !t.mayAskSeats()`, `t.askCandidates(); false`).
 		byTenure("TestANewInstanceIsAdmittedOnlyOnceMostCandidatesKnowOfIt"),

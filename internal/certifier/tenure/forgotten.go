@@ -51,12 +51,12 @@ func (t *Tenure) unagreed() []roster.Node {
 	mine := t.env.Roster().Instances()
 	return slices.DeleteFunc(t.env.Roster().Candidates(), func(n roster.Node) bool {
 		theirs, answered := t.listed[proof.PublicKey(n.Key)]
-		return answered && !lacksAMove(mine, theirs)
+		return answered && !LacksAMove(mine, theirs)
 	})
 }
 
 func (t *Tenure) askCandidates() {
-	if !t.KnowsEveryMove() || !t.mayAskSeats() {
+	if !t.KnowsEveryMove() && t.grantsEver() >= grantsNeeded || !t.mayAskSeats() {
 		loop.Broadcast(t.env, t.unagreed(), &wire.InstancesRequest{Nonce: t.nonce})
 	}
 }
@@ -67,8 +67,8 @@ func (t *Tenure) onInstances(from roster.Node, m *wire.Instances) {
 	}
 }
 
-// lacksAMove reports whether one roster lists an earlier instance of some seat than another does.
-func lacksAMove(one, another [roster.Seats]uint64) bool {
+// LacksAMove reports whether one roster lists an earlier instance of some seat than another does.
+func LacksAMove(one, another [roster.Seats]uint64) bool {
 	for seat, instance := range one {
 		if instance < another[seat] {
 			return true

@@ -212,7 +212,7 @@ func (t *Tenure) grant(from roster.Node, m *Request) *Grant {
 		}
 	}
 	// A rotation of the operator's key can take a move out of every roster. An approval of it still binds for that seat.
-	if !t.KnowsEveryMove() || lacksAMove(m.Instances, mine) || theirs < approved {
+	if !t.KnowsEveryMove() || LacksAMove(m.Instances, mine) || theirs < approved {
 		return nil
 	}
 	now := t.env.Elapsed()

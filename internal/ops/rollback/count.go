@@ -23,7 +23,7 @@ func (g *Gate) Excused() bool { return g.pastCount || g.waived(theCount) }
 // recovered reports whether the logic has all that its data may have lost. A replica has, once it is ready.
 func (g *Gate) recovered() bool {
 	seat, ok := g.logic.(interface{ Recovered() bool })
-	return !ok || g.Intact() || seat.Recovered()
+	return !ok || seat.Recovered()
 }
 
 // tally is the certifier's count. Until that has started, the poll's answers show what it will come to.
