@@ -30,14 +30,19 @@ func watchSleep(life context.Context) *sleepWatch {
 	return w
 }
 
-// count is rollback.Config.Wakings. A machine that was suspended may show that on either clock.
+// count is rollback.Config.Wakings.
 func (w *sleepWatch) count() uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
-	if max(now.Sub(w.looked), now.Round(0).Sub(w.looked.Round(0))) >= longSleep {
+	if mayHaveSlept(now.Sub(w.looked), now.Round(0).Sub(w.looked.Round(0))) {
 		w.wakings++
 	}
 	w.looked = now
 	return w.wakings
 }
+
+// mayHaveSlept takes what has passed on each clock. A step of the wall clock alone counts, though time synchronisation
+// makes one too, as it is all that a virtual machine may see of its return to a snapshot.
+// See journal/bugs/clock-step-stops-a-running-network.md.
+func mayHaveSlept(monotonic, wall time.Duration) bool { return max(monotonic, wall) >= longSleep }

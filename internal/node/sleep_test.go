@@ -13,3 +13,9 @@ func TestOnlyALongSleepCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestASleepMayShowOnEitherClockAlone(t *testing.T) {
+	if !mayHaveSlept(0, longSleep) || !mayHaveSlept(longSleep, 0) || mayHaveSlept(0, -time.Hour) {
+		t.Error("a long step forwards must count on either clock, and none backwards")
+	}
+}
