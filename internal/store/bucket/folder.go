@@ -116,7 +116,6 @@ func (f folder) Read(_ context.Context, name string, limit int) ([]byte, error) 
 
 func (f folder) List(_ context.Context, name string) ([]Entry, error) {
 	found, err := os.ReadDir(f.path(name))
-	err = f.explain(name, err)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -130,6 +129,9 @@ func (f folder) List(_ context.Context, name string) ([]Entry, error) {
 			return nil, err
 		}
 		entries = append(entries, Entry{e.Name(), info.Size()})
+	}
+	if len(entries) == 0 {
+		return nil, f.checkLabel()
 	}
 	return entries, nil
 }

@@ -30,6 +30,8 @@ const (
 	// throttledFor is how long a request is sent again while the server asks for a lower rate.
 	// It is less than the patience, so that the caller gets the server's own reason.
 	throttledFor = patience / 2
+	// downAfter is how long a server that answers with a plain 503 must have served nothing to count as down.
+	downAfter = 10 * time.Second
 	// conflictWait follows S3's answer that another write of the name is under way.
 	conflictWait = 200 * time.Millisecond
 )
@@ -76,7 +78,8 @@ func isServer(u *url.URL) bool {
 // s3 is a bucket on a server that speaks S3's API.
 type s3 struct {
 	s3Place
-	client *minio.Core
+	client  *minio.Core
+	answers *s3Answers
 }
 
 // openS3 takes credentials from the environment or AWS's shared files. It asks
@@ -86,11 +89,17 @@ func openS3(place string) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	secure := p.endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	answers := &s3Answers{RoundTripper: transport}
 	client, err := minio.NewCore(p.endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: p.endpoint.Scheme == "https", Region: p.region, MaxRetries: s3Tries,
+		Secure: secure, Region: p.region, MaxRetries: s3Tries, Transport: answers,
 	})
-	return &s3{p, client}, err
+	return &s3{p, client, answers}, err
 }
 
 func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
@@ -98,11 +107,13 @@ func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
 // throughThrottling repeats a request for as long as the server only asks for a lower rate. Such a
 // server is up, and serves some requests. A job of hundreds, which starts again if one fails, would
 // never end if each had only s3Tries. The client's waits between those are what lowers the rate.
-func throughThrottling[T any](request func() (T, error)) (T, error) {
+// A proxy gives a plain 503 both over its limit and when its server is down. Other requests show which.
+func throughThrottling[T any](answers *s3Answers, request func() (T, error)) (T, error) {
 	for began := time.Now(); ; {
 		result, err := request()
 		answer := minio.ToErrorResponse(err)
-		throttled := answer.Code == "SlowDown" || answer.StatusCode == http.StatusTooManyRequests
+		throttled := answer.Code == "SlowDown" || answer.StatusCode == http.StatusTooManyRequests ||
+			answer.StatusCode == http.StatusServiceUnavailable && answers.servedWithin(downAfter)
 		if !throttled || time.Since(began) > throttledFor {
 			return result, err
 		}
@@ -129,7 +140,7 @@ func (s *s3) put(ctx context.Context, name string, data []byte, options minio.Pu
 	sum := md5.Sum(data)
 	options.ContentType, options.DisableContentSha256 = "application/octet-stream", true
 	for try := 1; ; try++ {
-		_, err := throughThrottling(func() (minio.UploadInfo, error) {
+		_, err := throughThrottling(s.answers, func() (minio.UploadInfo, error) {
 			return s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(data), int64(len(data)), base64.StdEncoding.EncodeToString(sum[:]), "", options)
 		})
 		switch status := minio.ToErrorResponse(err).StatusCode; {
@@ -145,7 +156,7 @@ func (s *s3) put(ctx context.Context, name string, data []byte, options minio.Pu
 // Read asks again for an answer that was cut short, which the client does not.
 func (s *s3) Read(ctx context.Context, name string, limit int) (data []byte, err error) {
 	for range s3Tries {
-		data, err = throughThrottling(func() ([]byte, error) { return s.read(ctx, name, limit) })
+		data, err = throughThrottling(s.answers, func() ([]byte, error) { return s.read(ctx, name, limit) })
 		if !errors.Is(err, errCutShort) {
 			break
 		}
@@ -183,7 +194,7 @@ func (s *s3) read(ctx context.Context, name string, limit int) (data []byte, err
 }
 
 func (s *s3) List(ctx context.Context, folder string) ([]Entry, error) {
-	return throughThrottling(func() ([]Entry, error) { return s.list(ctx, folder) })
+	return throughThrottling(s.answers, func() ([]Entry, error) { return s.list(ctx, folder) })
 }
 
 // list follows S3's continuation tokens, since a page holds at most 1,000 names.

@@ -30,6 +30,7 @@ func TestS3WaitsOutThrottlingButNotAnOutage(t *testing.T) {
 				return
 			}
 			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			w.Header().Set("ETag", `"0"`)
 			fmt.Fprint(w, "<ListBucketResult></ListBucketResult>")
 		}))
 		b := open(t, "s3://bucket?region=here&endpoint="+server.URL)
