@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -67,6 +68,7 @@ func takeBackup(cmd *cobra.Command, f *config.Folder, out string, o backup.Optio
 		cmd.SetOut(cmd.ErrOrStderr())
 	} else {
 		sudo.Exempt(out)
+		o.Beside = filepath.Dir(out)
 		err = backup.CreateFile(out, write)
 	}
 	bar.clear()

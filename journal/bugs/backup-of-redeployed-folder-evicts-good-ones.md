@@ -16,6 +16,6 @@ round in its `last-backup` stamp is refused too, which covers a `data/` put back
 **Cost.** The timer fails on a replica that has never run. After a whole network has gone back, the operator removes the stamp, as the
 message says.
 
-**What remains.** A whole folder that goes back, stamp and all, is backed up at its old round until its node runs. `backup` prints that round.
+**What remained.** A whole folder that goes back, stamp and all: [fixed since](backup-of-a-folder-that-went-back.md).
 
 **Not taken.** Refusing round 0 for every role: a certifier is rightly backed up once, before it starts.

@@ -97,3 +97,17 @@ func CreateFile(name string, write func(io.Writer) error) error {
 	}
 	return err
 }
+
+// manifestOf reads only the start of a backup.
+func manifestOf(name string) (Manifest, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return Manifest{}, err
+	}
+	defer file.Close()
+	r, err := newReader(file)
+	if err != nil {
+		return Manifest{}, err
+	}
+	return r.Manifest, nil
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -24,7 +25,9 @@ type Options struct {
 	// Keys puts the folder's private keys in the backup.
 	Keys bool
 	// Rate bounds the bytes a second that are taken from a running node. Zero is no bound.
-	Rate     int64
+	Rate int64
+	// Beside is the folder that the backup will be stored in, if that is known.
+	Beside   string
 	Progress inspect.Progress
 }
 
@@ -107,6 +110,7 @@ func (t *taker) checkNotBehind() error {
 	role, stamp := t.folder.Self().Role, t.folder.Path(config.StampFile)
 	switch last := stampedRound(stamp); {
 	case !role.KeepsRounds():
+		return nil
 	case t.Round == 0 && rollback.HasRun(t.folder):
 		return fmt.Errorf("%s has run, but its data/ holds no round, as when a disk is lost or not mounted, %w", t.Node, errNoGoodCopy)
 	case t.Round == 0 && role == roster.Aggregator && !t.Manifest.Keys:
@@ -114,6 +118,26 @@ func (t *taker) checkNotBehind() error {
 	case t.Round < last:
 		return fmt.Errorf("%s has gone back: it is at round %d, and its last backup was of round %d, %w (if the whole network has gone back, remove %s)",
 			t.Node, t.Round, last, errNoGoodCopy, stamp)
+	}
+	return t.checkNoLaterBeside()
+}
+
+// checkNoLaterBeside goes by the earlier backups themselves, since a folder that goes back takes its stamp along.
+// A file that cannot be read as a backup could not be restored either, and must not stop all later ones.
+func (t *taker) checkNoLaterBeside() error {
+	entries, _ := os.ReadDir(t.Beside)
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() {
+			continue
+		}
+		name := filepath.Join(t.Beside, entry.Name())
+		other, err := manifestOf(name)
+		// A replica's successor stands for the same data. A certifier's has a new key to save.
+		same := other.Node == t.Node && (other.PublicKey == t.PublicKey || t.folder.Self().Role == roster.Aggregator)
+		if err == nil && same && other.Network == t.Network && other.Round > t.Round {
+			return fmt.Errorf("%s has gone back: it is at round %d, and its backup %s is of round %d, %w (if the whole network has gone back, move that file away)",
+				t.Node, t.Round, name, other.Round, errNoGoodCopy)
+		}
 	}
 	return nil
 }

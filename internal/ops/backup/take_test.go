@@ -3,6 +3,7 @@ package backup
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -27,6 +28,25 @@ func TestADiskThatHasGoneBackIsNotBackedUp(t *testing.T) {
 	check(t, Stamp(f, taken))
 	_, err = Take(t.Context(), f, io.Discard, Options{Progress: quiet})
 	wantError(t, err, "has gone back")
+}
+
+func TestAFolderThatHasGoneBackWithItsStampIsNotBackedUpBesideALaterBackup(t *testing.T) {
+	f := stoppedReplica(t)
+	own, err := Take(t.Context(), f, io.Discard, Options{Progress: quiet})
+	check(t, err)
+	takeBeside := func(change func(*Manifest)) error {
+		dir, other := t.TempDir(), own.Manifest
+		change(&other)
+		check(t, os.WriteFile(filepath.Join(dir, "a note"), []byte("no backup"), 0o600))
+		check(t, CreateFile(filepath.Join(dir, "kept"), func(w io.Writer) error { return newWriter(w, other).finish() }))
+		_, err := Take(t.Context(), f, io.Discard, Options{Progress: quiet, Beside: dir})
+		return err
+	}
+	wantError(t, takeBeside(func(m *Manifest) { m.Round++ }), "has gone back")
+	wantError(t, takeBeside(func(m *Manifest) { m.Round++; m.PublicKey[0]++ }), "has gone back")
+	check(t, takeBeside(func(*Manifest) {}))
+	check(t, takeBeside(func(m *Manifest) { m.Round++; m.Node += "0" }))
+	check(t, takeBeside(func(m *Manifest) { m.Round++; m.Network[0]++ }))
 }
 
 func TestAStoppedNodeOnAFullDiskIsBackedUp(t *testing.T) {
