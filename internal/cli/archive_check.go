@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -9,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -35,9 +39,9 @@ compares it with its certified root. Then it reads every run's signed spends, wh
 new mirror needs. It exits with 0 only if every shard could be recovered from the
 archive alone, and it met no damage. It changes nothing.
 
-An archive that has lost its end looks whole, so it also asks the gateways for the
-newest round, and waits up to --timeout for the archive to have that. If none
-answers, it cannot tell, and fails: give --to the newest round that you know of.
+An archive that has lost its end looks whole, so it also has the certifiers confirm
+the newest round, and waits up to --timeout for the archive to have that. If they
+do not, it cannot tell, and fails: give --to the newest round that you know of.
 
 It sorts the leaves since the bases in $TMPDIR, at 72 bytes each. It does not check
 owners' signatures: "keelstone mirror" does.`,
@@ -72,13 +76,7 @@ func (f *checkArchiveFlags) run(cmd *cobra.Command) error {
 	}
 	var noEnd error
 	if f.to == 0 {
-		ctx, cancel := context.WithTimeout(cmd.Context(), askNetworkFor)
-		defer cancel()
-		if latest, err := c.Latest(ctx); err == nil {
-			drill.Running = &latest.Header
-		} else {
-			noEnd = err
-		}
+		drill.Running, noEnd = newestRound(cmd.Context(), c)
 	}
 	scratch, err := os.MkdirTemp("", "keelstone-check-")
 	if err != nil {
@@ -93,10 +91,33 @@ func (f *checkArchiveFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	if noEnd != nil && len(verdict.Problems) == 0 {
-		return fmt.Errorf("the archive is sound up to round %d, but the network gave no newest round, so this cannot tell whether it has lost its end: "+
-			"start a gateway, or give --to the newest round that you know of (%s)", verdict.Round.Round, noEnd.Error())
+		return fmt.Errorf("the archive is sound up to round %d, but the certifiers confirmed no newest round, so this cannot tell whether it has lost its end: "+
+			"try again while the network serves lookups, or give --to the newest round that you know of (%s)", verdict.Round.Round, noEnd.Error())
 	}
 	return reportVerdict(cmd, verdict, drill.Running)
+}
+
+// newestRound returns the network's newest round. With an error it is only one that a gateway gave, which may be old, or nil.
+// The certifiers confirm it with a lookup of any state that is unspent. Of two, one will do if the other's shard is down.
+func newestRound(ctx context.Context, c *client.Client) (*proof.Header, error) {
+	asking, cancel := context.WithTimeout(ctx, askNetworkFor)
+	defer cancel()
+	latest, err := c.Latest(asking)
+	if err != nil {
+		return nil, err
+	}
+	states := []proof.Hash{{0}, {proof.Subtrees - 1}}
+	for i := range states {
+		rand.Read(states[i][1:])
+	}
+	results, err := c.LookupAll(ctx, states, latest.Round)
+	for _, result := range results {
+		if result.Outcome == client.Unspent {
+			return &result.Checkpoint.Header, nil
+		}
+		err = cmp.Or(err, errors.New(result.Reason))
+	}
+	return &latest.Header, err
 }
 
 func reportVerdict(cmd *cobra.Command, v rescue.Verdict, running *proof.Header) error {
