@@ -54,6 +54,27 @@ func TestSignedSpendsThatAreLostForGoodAreReportedUntilTheyArePutBack(t *testing
 	}
 }
 
+func TestSignedSpendsThatAreLostWithTheirRunAreReportedUntilTheyArePutBack(t *testing.T) {
+	t.Parallel()
+	n, b, _ := archivedWithoutParts(t, 1)
+	n.outlastTheLogs()
+	spends := b.Names("spends/")[1]
+	start, _, _ := strings.Cut(spends, "-")
+	data, err := b.Read(t.Context(), spends, 1<<20)
+	n.must(err)
+	b.Tamper(spends, harms["deleted"])
+	b.Tamper(strings.Replace(start, "spends/", "leaves/", 1), harms["deleted"])
+	n.Run(time.Minute)
+	if known := n.archivedAtLeader(); !strings.Contains(known.Hole, start) || !known.Based {
+		t.Fatalf("without %s and its run, the leader says %+v", spends, known)
+	}
+	n.must(b.Create(t.Context(), spends, data))
+	n.Run(time.Minute)
+	if known := n.archivedAtLeader(); known.Hole != "" {
+		t.Fatalf("with the spends back, the leader says %+v", known)
+	}
+}
+
 func TestWrongBytesInOldSignedSpendsAreReportedUntilTheyArePutBack(t *testing.T) {
 	t.Parallel()
 	n, b, _ := archivedWithoutParts(t, 1)

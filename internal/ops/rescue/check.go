@@ -67,6 +67,9 @@ func (d Drill) Run(ctx context.Context) (Verdict, error) {
 		err = run.readLeaves(ctx, latest)
 	}
 	for _, span := range latest.Cut {
+		if err == nil && run.Recoverable {
+			err = run.checkEnd(ctx, span.Shard)
+		}
 		if err == nil {
 			err = run.readSpends(ctx, span.Shard)
 		}
@@ -237,6 +240,20 @@ func (d *drill) readLeaves(ctx context.Context, round chain.Block) error {
 	}
 }
 
+// checkEnd names a shard's last runs if they are missing, though bases or signed spends have stood in for them.
+func (d *drill) checkEnd(ctx context.Context, shard uint16) error {
+	for d.deadline = (time.Time{}); ; {
+		err := d.Archive.CheckEnd(ctx, d.Network, shard, d.Round.Round)
+		if err == nil || archive.Unreachable(err) {
+			return err
+		}
+		if !errors.Is(err, archive.ErrMissing) || !d.await(ctx) {
+			d.add(err)
+			return ctx.Err()
+		}
+	}
+}
+
 // spendsReaders is how many objects of spends are read at once, and maxNamed how many bad ones of a shard are named.
 const spendsReaders, maxNamed = 8, 20
 
@@ -252,7 +269,7 @@ func (d *drill) firstSpends(ctx context.Context) (uint64, error) {
 	return from, err
 }
 
-// readSpends checks the signed spends of each of a shard's runs.
+// readSpends checks the signed spends of each round in which a shard added leaves.
 func (d *drill) readSpends(ctx context.Context, shard uint16) error {
 	from, err := d.firstSpends(ctx)
 	if err != nil {
@@ -262,6 +279,10 @@ func (d *drill) readSpends(ctx context.Context, shard uint16) error {
 	for from <= d.Round.Round {
 		d.Waiting(fmt.Sprintf("reading the signed spends of shard %d: round %d of %d", shard, from, d.Round.Round))
 		stretch, err := d.Archive.StretchFrom(ctx, shard, from)
+		if err != nil {
+			return err
+		}
+		vanished, err := d.Archive.Vanished(ctx, d.Network, stretch, d.Round.Round)
 		if err != nil {
 			return err
 		}
@@ -276,7 +297,7 @@ func (d *drill) readSpends(ctx context.Context, shard uint16) error {
 		if err != nil {
 			return err
 		}
-		for _, fault := range slices.DeleteFunc(faults, func(err error) bool { return err == nil }) {
+		for _, fault := range slices.DeleteFunc(append(vanished, faults...), func(err error) bool { return err == nil }) {
 			if bad++; bad <= maxNamed {
 				d.add(fault)
 			}

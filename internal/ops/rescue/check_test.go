@@ -108,10 +108,19 @@ func TestARecoveryARestoreAndACheckAgreeOnWhatAnArchiveCanGive(t *testing.T) {
 			w.putBase(w.spends[2][0].StateID()[0], 4, w.leavesUpTo(1))
 			return []string{w.busyBase(4)}
 		}},
-		"runs that the bases cover": {spoil: func(w *world) []string { w.remove(run(2), spends(2)); return nil }},
-		"a damaged run":             {spoil: func(w *world) []string { return w.flip(run(4), run(6)) }},
-		"missing runs":              {spoil: func(w *world) []string { return w.remove(run(4), run(5))[:1] }},
-		"the last run":              {spoil: func(w *world) []string { w.remove(run(6)); return nil }},
+		"runs that the bases cover": {spoil: func(w *world) []string { w.remove(run(1), run(2)); return nil }},
+		"such a run and its spends": {spoil: func(w *world) []string {
+			w.remove(run(2), spends(2))
+			return []string{objectOf("spends/000", 2) + "-*"}
+		}},
+		"such a run, and a bit of its spends": {spoil: func(w *world) []string { w.remove(run(2)); return w.flip(spends(2)) }},
+		"the last run and its spends, which bases cover": {spoil: func(w *world) []string {
+			w.putBases(6)
+			return w.remove(run(6), spends(6))[:1]
+		}},
+		"a damaged run": {spoil: func(w *world) []string { return w.flip(run(4), run(6)) }},
+		"missing runs":  {spoil: func(w *world) []string { return w.remove(run(4), run(5))[:1] }},
+		"the last run":  {spoil: func(w *world) []string { return w.remove(run(6)) }},
 		"the last run's header": {spoil: func(w *world) []string {
 			w.bucket.Tamper(run(6), func(data []byte) []byte { return data[:10] })
 			return []string{run(6)}

@@ -2,7 +2,6 @@ package archiver
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -84,21 +83,18 @@ func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) error {
 		known := slices.ContainsFunc(s.spoilt, func(o spoilt) bool { return o.run == run })
 		if problem != "" && !known && len(s.spoilt) < maxSpoilt {
 			s.spoilt = append(s.spoilt, spoilt{run, problem})
-			v.env.Log.Warn("the archive has wrong bytes in signed spends; if no log has them any more, put them back from a copy", "error", problem)
+			v.env.Log.Warn("the archive has missing or wrong bytes in signed spends; if no log has them any more, put them back from a copy", "error", problem)
 		}
 	}
 	return nil
 }
 
-// readSpends says what is wrong with a run's signed spends, if they are there.
+// readSpends says what is wrong with a run's signed spends. They may be missing though a listing shows some: those of a writer that lost its race.
 func readSpends(ctx context.Context, v view, run uint64) (problem string, err error) {
 	size, err := v.archive.CheckSpends(ctx, v.Shard, run)
 	v.cost.add(0) // the run's header
 	v.cost.add(size)
-	switch {
-	case errors.Is(err, archive.ErrMissing):
-		return "", nil
-	case archive.IsHole(err):
+	if archive.IsHole(err) {
 		v.cost.add(jobCost) // its size is not known
 		return err.Error(), nil
 	}

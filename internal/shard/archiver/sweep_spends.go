@@ -33,7 +33,7 @@ func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) 
 	if from != s.from { // a loss before it is none any more, and the pass finds any other again
 		s.from, s.next, s.lost, s.found = from, 0, "", ""
 	}
-	next := max(from, s.next)
+	next := max(from, s.next, v.leaves.birth+1)
 	if next != archive.Newest {
 		if next, err = s.list(ctx, v, next); err != nil {
 			return p, err
@@ -70,10 +70,14 @@ func (s *spendsSweep) start(ctx context.Context, v view) (uint64, error) {
 
 func (s *spendsSweep) list(ctx context.Context, v view, from uint64) (next uint64, err error) {
 	stretch, err := v.archive.StretchFrom(ctx, v.Shard, from)
-	if err != nil || len(stretch.Lost) == 0 || s.found != "" {
+	if err != nil || s.found != "" {
 		return stretch.Next, err
 	}
-	s.found = stretch.Lost[0].Error()
+	lost, err := v.archive.Vanished(ctx, v.env.Network, stretch, v.round.Header.Round)
+	if lost = append(lost, stretch.Lost...); err != nil || len(lost) == 0 {
+		return stretch.Next, err
+	}
+	s.found = lost[0].Error()
 	if s.found != s.lost {
 		s.lost = s.found
 		v.env.Log.Warn("the archive has lost signed spends; if no log has them any more, put them back from a copy, or if you have deleted them, write the first round that is kept to its spends-from.txt", "error", s.lost)

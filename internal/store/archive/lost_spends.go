@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,17 +15,29 @@ import (
 
 var errLostSpends = fmt.Errorf("%w, so no new mirror can check its rounds", ErrMissing)
 
+func lostSpends(shard uint16, first uint64, why error) error {
+	return &ObjectError{spendsOf(shard).name(first) + "-*", why}
+}
+
 // A Stretch is the runs of a shard that one listing shows.
 type Stretch struct {
-	// Runs are the first rounds of those that have leaves, and Next that of the run after them, or Newest.
+	// Runs are the first rounds of those that have leaves or spends, and Next that of the run after them, or Newest.
 	Runs []uint64
 	Next uint64
-	// Lost has an error for each of Runs that has no object of spends.
+	// Lost has an error for each of Runs that has no object of spends. See also Vanished.
 	Lost []error
+
+	shard uint16
+	bare  []Link // the rounds before and between Runs
 }
 
 // StretchFrom lists a shard's runs from a round on, as far as they share a folder, and their spends.
 func (a *Archive) StretchFrom(ctx context.Context, shard uint16, from uint64) (s Stretch, err error) {
+	s.shard = shard
+	// Each listing is of what was written before the last one's objects.
+	if s.Next, err = a.nextRunOrSpends(ctx, shard, from-from%perFolder+perFolder-1); err != nil {
+		return s, err
+	}
 	runs, err := a.siblings(ctx, leavesOf(shard), from, 0)
 	if err != nil {
 		return s, err
@@ -33,17 +46,44 @@ func (a *Archive) StretchFrom(ctx context.Context, shard uint16, from uint64) (s
 	if err != nil {
 		return s, err
 	}
+	hasLeaves, spendsEnd := map[uint64]bool{}, map[uint64]uint64{}
 	for _, run := range runs {
-		if run.round < from || run.size <= headerSize {
-			continue
-		}
-		s.Runs = append(s.Runs, run.round)
-		if !slices.ContainsFunc(spends, func(other listed) bool { return other.round == run.round }) {
-			s.Lost = append(s.Lost, &ObjectError{spendsOf(shard).name(run.round) + "-*", errLostSpends})
+		if run.size > headerSize {
+			hasLeaves[run.round], spendsEnd[run.round] = true, 0
 		}
 	}
-	s.Next, err = a.above(ctx, leavesOf(shard), from-from%perFolder+perFolder-1)
-	return s, err
+	for _, name := range spends {
+		spendsEnd[name.round] = max(spendsEnd[name.round], name.last)
+	}
+	starts, due := append(slices.Sorted(maps.Keys(spendsEnd)), s.Next), from
+	for i, first := range starts {
+		if due < first && first != Newest {
+			s.bare = append(s.bare, Link{First: due, Last: first - 1})
+		}
+		if first == s.Next {
+			break
+		}
+		if first >= due || first >= from && hasLeaves[first] { // other spends are left from a run that was never finished
+			s.Runs = append(s.Runs, first)
+		}
+		if due = max(due, spendsEnd[first]+1); first >= from && spendsEnd[first] == 0 {
+			s.Lost, due = append(s.Lost, lostSpends(shard, first, errLostSpends)), max(due, starts[i+1])
+		}
+	}
+	if last := len(runs) - 1; s.Next == Newest && last >= 0 && due < runs[last].round { // the chain ends with an idle run
+		s.bare = append(s.bare, Link{First: due, Last: runs[last].round - 1})
+	}
+	return s, nil
+}
+
+// nextRunOrSpends returns the lowest round over another that names a shard's run or its spends, or Newest.
+func (a *Archive) nextRunOrSpends(ctx context.Context, shard uint16, round uint64) (uint64, error) {
+	run, err := a.above(ctx, leavesOf(shard), round)
+	if err != nil {
+		return 0, err
+	}
+	spends, err := a.above(ctx, spendsOf(shard), round)
+	return min(run, spends), err
 }
 
 // spendsFromName is the object in which an operator who deletes old spends writes the first round that is kept.
@@ -81,12 +121,20 @@ func (a *Archive) OldestSpends(ctx context.Context, shard uint16) (uint64, error
 
 // CheckSpends reads the signed spends of the run that starts at a round, and checks that they are whole.
 func (a *Archive) CheckSpends(ctx context.Context, shard uint16, first uint64) (size int, err error) {
-	link, err := a.LeavesChain(shard).Link(ctx, first)
-	if err != nil {
-		if Unreachable(err) {
-			return 0, err
-		}
-		return 0, nil // the run itself is lost, which matters only if the bases are not past it
+	run, unread := a.getStart(ctx, a.LeavesChain(shard).address(first), headerSize)
+	link := Link{First: first, Last: run.Last}
+	if IsHole(unread) { // which matters only if the bases are not past the run
+		link, err = a.spendsAt(ctx, shard, first)
+	} else if run.BodySize == 0 {
+		return 0, unread
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case link.First != first && errors.Is(unread, ErrMissing): // another run may hold its rounds by now: see Vanished
+		return 0, nil
+	case link.First != first:
+		return 0, lostSpends(shard, first, errLostSpends)
 	}
 	o, err := a.get(ctx, address{spendsName(shard, first, link.Last), kindSpends, shard, first})
 	if object, named := errors.AsType[*ObjectError](err); named && errors.Is(err, ErrMissing) {

@@ -113,12 +113,7 @@ func (s *Source) bridge(shard uint16, round uint64, gap Run, fault error) (next 
 		note(&s.lacks, &ObjectError{gap.Name(), fmt.Errorf("it marks a gap, so rounds %d to %d need a later base, and %w", gap.First, gap.Last, ErrNotYet)})
 		return gap.Last + 1, nil
 	}
-	nextRun, err := s.archive.above(s.ctx, leavesOf(shard), round)
-	if err != nil {
-		return 0, err
-	}
-	nextSpends, err := s.archive.above(s.ctx, spendsOf(shard), round)
-	return min(nextRun, nextSpends), err
+	return s.archive.nextRunOrSpends(s.ctx, shard, round)
 }
 
 // mayOwn reports whether a shard may have had a subtree at any time after a round. A split only ever

@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+// No listing shows what is lost from every folder at once, or from a chain's end.
+// This file works out from the certified rounds what must be there.
+
+// gain is what the archived rounds show of whether a shard added leaves in some of them.
+type gain int
+
+const (
+	gainedNone gain = iota
+	// mayHaveGained is for rounds that cannot be read, or that lack the roots to show which shard added their leaves.
+	mayHaveGained
+	gainedSome
+)
+
+// gainIn halves the rounds until it finds one that is not known to have been idle. So it follows a split among them.
+func (a *Archive) gainIn(ctx context.Context, network *proof.Network, shard uint16, first, last uint64) (gain, error) {
+	block := func(number uint64) (chain.Block, error) {
+		if number == 0 {
+			return chain.ThinGenesis(network)
+		}
+		round, _, err := a.storedRound(ctx, number)
+		return round.Block, err
+	}
+	var blocks [3]chain.Block
+	for i, number := range []uint64{last - 1, first - 1, last} {
+		var err error
+		if blocks[i], err = block(number); IsHole(err) {
+			return mayHaveGained, nil
+		}
+		if _, born := blocks[0].Cut.Of(shard); !born || err != nil {
+			return gainedNone, err
+		}
+	}
+	before, after := blocks[1], blocks[2]
+	switch span, born := before.Cut.Of(shard); {
+	case born && after.AddsNothing(before, span.First, span.Last):
+		return gainedNone, nil
+	case first < last:
+	case len(before.Cut) > 1 && (before.Thin() || after.Thin()):
+		return mayHaveGained, nil
+	default:
+		return gainedSome, nil
+	}
+	middle := first + (last-first)/2 // the later half is likelier to have its roots
+	if found, err := a.gainIn(ctx, network, shard, middle+1, last); found != gainedNone || err != nil {
+		return found, err
+	}
+	return a.gainIn(ctx, network, shard, first, middle)
+}
+
+// Vanished has an error for each part of a stretch, up to a round, that has lost its signed spends along with its runs.
+func (a *Archive) Vanished(ctx context.Context, network *proof.Network, s Stretch, to uint64) (lost []error, err error) {
+	for _, bare := range s.bare {
+		for first, end := bare.First, min(bare.Last, to); first <= end; {
+			last, held, err := a.extentAt(ctx, s.shard, first)
+			found, last := gainedNone, min(last, end)
+			if err == nil && !held {
+				found, err = a.gainIn(ctx, network, s.shard, first, last)
+			}
+			if err != nil {
+				return nil, err
+			}
+			if found != gainedNone {
+				lost = append(lost, lostSpends(s.shard, first, fmt.Errorf("%w, which are %d to %d", errLostSpends, first, last)))
+			}
+			first = last + 1
+		}
+	}
+	return lost, nil
+}
+
+// extentAt reports whether a run, a gap marker or signed spends hold a round, and up to which round the same is so.
+func (a *Archive) extentAt(ctx context.Context, shard uint16, round uint64) (last uint64, held bool, err error) {
+	link, err := a.LeavesChain(shard).Find(ctx, round)
+	if link.Last < round && (err == nil || IsHole(err)) {
+		link, err = a.spendsAt(ctx, shard, round)
+	}
+	if link.Last >= round || err != nil {
+		return link.Last, true, err
+	}
+	next, err := a.above(ctx, leavesOf(shard), round)
+	return next - 1, false, err
+}
+
+// CheckEnd requires a shard's runs to reach the last round, up to the given one, in which it added leaves.
+func (a *Archive) CheckEnd(ctx context.Context, network *proof.Network, shard uint16, round uint64) error {
+	end, err := a.LeavesChain(shard).Find(ctx, round)
+	if err != nil || end.Last >= round {
+		return err
+	}
+	found, err := a.gainIn(ctx, network, shard, end.Last+1, round)
+	if found == gainedNone || err != nil {
+		return err
+	}
+	if found == mayHaveGained { // an idle shard writes no run, so only its spends can show that one is due
+		if spends, err := a.spendsAt(ctx, shard, round); spends.First <= end.Last || err != nil {
+			return err
+		}
+	}
+	return &ObjectError{leavesOf(shard).name(end.Last + 1), fmt.Errorf("%w, though shard %d added leaves in rounds %d to %d", ErrMissing, shard, end.Last+1, round)}
+}
