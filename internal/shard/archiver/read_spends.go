@@ -35,10 +35,13 @@ func (s *spendsRead) work(ctx context.Context, v view) (p progress, err error) {
 		return p, err
 	}
 	*v.cost, p.pause = 0, v.cost.atSweepRate() // each has a job's worth
-	if err := s.readSome(ctx, v, from); err != nil {
+	read, err := s.readSome(ctx, v, from)
+	if err != nil {
 		return p, err
 	}
-	p.known, p.pause = true, p.pause+v.cost.atSweepRate()
+	// It must read faster than a busy shard writes, or it would never come back to the oldest.
+	writing := time.Duration(max(read, 1)) * v.env.Network.RoundLength
+	p.known, p.pause = true, p.pause+min(v.cost.atSweepRate(), writing*2/3)
 	if len(s.runs) == 0 && s.next == archive.Newest {
 		s.next, p.pause = from, p.pause+sweepEvery
 	}
@@ -61,7 +64,7 @@ func (s *spendsRead) review(ctx context.Context, v view) error {
 	return nil
 }
 
-func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) error {
+func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) (runs int, err error) {
 	if s.next == 0 { // from anywhere, or a replica that is restarted daily would never read the later years
 		s.next = 1 + uint64(v.round.Header.Time+int64(v.now))%(v.round.Header.Round+1)
 	}
@@ -69,16 +72,16 @@ func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) error {
 		v.cost.add(0)
 		stretch, err := v.archive.StretchFrom(ctx, v.Shard, max(s.next, from))
 		if err != nil {
-			return err
+			return 0, err
 		}
 		s.runs, s.next = stretch.Runs, stretch.Next
 	}
-	for len(s.runs) > 0 && !v.cost.spent() {
+	for ; len(s.runs) > 0 && !v.cost.spent(); runs++ {
 		run := s.runs[0]
 		s.runs = s.runs[1:] // even if it cannot be read, or one such object would hide all the later ones
 		problem, err := readSpends(ctx, v, run)
 		if err != nil {
-			return err
+			return runs, err
 		}
 		known := slices.ContainsFunc(s.spoilt, func(o spoilt) bool { return o.run == run })
 		if problem != "" && !known && len(s.spoilt) < maxSpoilt {
@@ -86,7 +89,7 @@ func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) error {
 			v.env.Log.Warn("the archive has missing or wrong bytes in signed spends; if no log has them any more, put them back from a copy", "error", problem)
 		}
 	}
-	return nil
+	return runs, nil
 }
 
 // readSpends says what is wrong with a run's signed spends. They may be missing though a listing shows some: those of a writer that lost its race.
