@@ -136,6 +136,12 @@ func (c *cursor) mend(ctx context.Context, v view, first uint64, found archive.S
 	if err := v.archive.CheckLabel(ctx); err != nil { // it is the wrong place, and no hole
 		return false, err
 	}
+	// If the archive has gone back and been written again in longer runs, no run need start here any more.
+	if c.anchor.First > 0 && c.anchor.Last+1 == first && found.Last == 0 {
+		if err := c.confirmAnchor(ctx, v); err != nil {
+			return false, err
+		}
+	}
 	last := found.Last
 	if last == 0 {
 		next, err := c.chain(v).After(ctx, first)

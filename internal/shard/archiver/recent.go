@@ -18,6 +18,18 @@ const settleAfter = time.Minute
 // archive may be an older copy of itself, so nothing that is known of it counts.
 var errWentBack = errors.New("the archive has lost its end")
 
+// confirmAnchor fails with errWentBack unless the chain still has the last run that the cursor read.
+func (c *cursor) confirmAnchor(ctx context.Context, v view) error {
+	link, err := c.chain(v).Link(ctx, c.anchor.First)
+	switch {
+	case archive.IsHole(err):
+		return fmt.Errorf("%w: %w", errWentBack, err)
+	case err == nil && link.Last != c.anchor.Last:
+		return fmt.Errorf("%w: the run from round %d has been written again", errWentBack, link.First)
+	}
+	return err
+}
+
 // freshCheck reads each run back as soon as it is written. Only then does a
 // round count as archived.
 type freshCheck struct{ leaves, rounds cursor }
@@ -62,19 +74,16 @@ func (f *freshCheck) confirm(ctx context.Context, v view, cursors []*cursor) err
 		if c.anchor.First == 0 {
 			continue
 		}
-		link, err := c.chain(v).Link(ctx, c.anchor.First)
-		if err != nil && !archive.IsHole(err) {
+		err := c.confirmAnchor(ctx, v)
+		if err != nil && !errors.Is(err, errWentBack) {
 			return err
-		}
-		if err == nil && link.Last != c.anchor.Last {
-			err = fmt.Errorf("the run from round %d has been written again", link.First)
 		}
 		anchored, lost = true, cmp.Or(lost, err)
 	}
 	err := v.archive.CheckLabel(ctx)
 	switch {
 	case err == nil && lost != nil:
-		return fmt.Errorf("%w: %w", errWentBack, lost)
+		return lost
 	case archive.IsHole(err) && !errors.Is(err, archive.ErrLaterFormat) && anchored && lost == nil:
 		v.report(err)
 		return v.archive.Replacing().PutLabel(ctx)
