@@ -10,4 +10,16 @@
 
 **Tests.** `TestAMissingRunIsWrittenAgainFromTheSeats` and `TestSignedSpendsThatAloneAreTornAreWrittenAgainFromTheSeats` failed before.
 
-**Cost and limits.** Up to 64 more runs are read for each lost shard, which is about 2 GB at the peak rate. Torn signed spends that are further back, and still with the seats, are left for `archive check` to name.
+**Cost and limits.** Up to 64 more runs are read for each lost shard, which is about 2 GB at the peak rate.
+
+## Torn spends that were further back
+
+**Found by** the author of that fix, a model, by reasoning. `TestTornSignedSpendsAreWrittenAgainAsFarBackAsTheSeatsHaveThem` showed it: with torn spends 67 runs back, the recovery succeeded and left them so. Seats hold that many after any start of a large shard.
+
+**Cause.** The search passed 64 whole runs only if the roots had failed.
+
+**Fix.** After each 64 whole runs it asks whether the seats still have the next, and goes on if they do. That replaces the second search.
+
+**Cost.** A recovery reads back all that the seats still keep, and up to 64 runs more.
+
+**What remains.** Only `recover` reads the seats' copies. Running replicas mend from their logs, which they hold for a minute longer than the seats usually hold theirs.

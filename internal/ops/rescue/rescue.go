@@ -89,14 +89,9 @@ func (r *Rescue) prepare(ctx context.Context, latest chain.Round) error {
 	}
 	var errs []error
 	for _, shard := range r.parentsFirst(latest.Cut) {
-		_, err := r.mendRecent(ctx, shard, latest, false)
+		err := r.mendRecent(ctx, shard, latest)
 		if err == nil {
 			err = r.prepareShard(ctx, shard, latest)
-		}
-		if err != nil {
-			if mended, _ := r.mendRecent(ctx, shard, latest, true); mended { // or else the first error says what is wrong
-				err = r.prepareShard(ctx, shard, latest)
-			}
 		}
 		errs = append(errs, err)
 	}

@@ -10,31 +10,31 @@ import (
 // A store may damage what it has acknowledged, and a shard may be lost before it has read
 // its last runs back. The seats keep their spends until then.
 
-// recentRuns is how many of a shard's last runs are always read back. No rehearsal would miss their signed spends.
+// recentRuns is how many whole runs are read back before the seats are asked whether they still have the next.
 const recentRuns = 64
 
 // mendRecent writes a shard's damaged and missing runs again, from the last, for as long as three seats agree on all
-// of each. It passes more than recentRuns whole ones only if told to, as that fetches all that the seats keep. What it cannot
-// read or mend is left as it is, and is named by the rehearsal if it matters.
-func (r *Rescue) mendRecent(ctx context.Context, shard uint16, latest chain.Round, pastWhole bool) (mended bool, err error) {
+// of each. No rehearsal would miss their signed spends. What it cannot read or mend is left as it is,
+// and is named by the rehearsal if it matters.
+func (r *Rescue) mendRecent(ctx context.Context, shard uint16, latest chain.Round) error {
 	after := archive.Link{First: latest.Header.Round + 1} // stands for the chain's end
-	for passed := 0; after.First > 1 && r.Archive != nil; passed++ {
-		run, damaged, found := r.runBefore(ctx, shard, after, latest, passed > 0)
-		old := passed >= recentRuns
-		if !found || !damaged && old && !pastWhole {
+	for unasked := 0; after.First > 1 && r.Archive != nil; unasked++ {
+		run, damaged, found := r.runBefore(ctx, shard, after, latest, after.Last > 0)
+		asks := damaged || unasked >= recentRuns && len(run.Leaves) > 0
+		if !found || asks && !r.seatsHaveAll(ctx, run, latest, damaged) {
 			break
 		}
-		if (damaged || old && len(run.Leaves) > 0) && !r.seatsHaveAll(ctx, run, latest, damaged) {
-			break
+		if asks {
+			unasked = 0
 		}
 		if damaged {
 			if err := r.fillGap(ctx, run, latest); err != nil {
-				return mended, err
+				return err
 			}
 		}
-		mended, after = mended || damaged, run.Link
+		after = run.Link
 	}
-	return mended, ctx.Err()
+	return ctx.Err()
 }
 
 // runBefore returns the shard's last run before another. One with no header is taken to reach that one.

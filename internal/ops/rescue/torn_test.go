@@ -93,6 +93,17 @@ func TestSignedSpendsThatAloneAreTornAreWrittenAgainFromTheSeats(t *testing.T) {
 	}
 }
 
+// Seats keep minutes of spends after a start, or while the archive is not current.
+func TestTornSignedSpendsAreWrittenAgainAsFarBackAsTheSeatsHaveThem(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, recentRuns+3, [roster.Seats]seat{honest, honest, honest})
+	w.must(w.rescue.Complete(t.Context(), w.Rounds[len(w.Rounds)-1:]))
+	w.putBases(1)
+	w.flip(objectOf("spends/000", 1) + "-1")
+	w.must(w.rescue.Prepare(t.Context(), w.Latest()))
+	w.wantArchived()
+}
+
 // An idle round before the sixteenth is archived without its roots, and one shard's leaves cannot be checked against that.
 func TestARoundWithoutItsRootsCountsAsArchivedIfALaterOneCanBeReadBack(t *testing.T) {
 	w := newWorld(t, 0, [roster.Seats]seat{})
@@ -139,8 +150,7 @@ func TestANewShardsEmptiedFirstRunsAreWrittenAgainFromTheSeats(t *testing.T) {
 				w.bucket.Tamper(name, func(data []byte) []byte { return data[:0] })
 			}
 		}
-		_, err := w.rescue.mendRecent(t.Context(), 1, w.Latest(), false)
-		w.must(err)
+		w.must(w.rescue.mendRecent(t.Context(), 1, w.Latest()))
 		run, err := w.rescue.Archive.RunsFrom(1, 2).Next(t.Context())
 		if err != nil || len(run.Leaves) != 1 || run.NeedsBase != 1 {
 			t.Errorf("with %v emptied, its first run is %+v: %v", emptied, run, err)
