@@ -12,4 +12,10 @@
 
 **Cost.** Such a replica copies the imported leaves from a peer too, and not from its own file.
 
-**Left.** The first subtree that a peer sends frees the whole file. To keep it until the last would need twice the disk, and a replica over half full could then never mend.
+## The first subtree from a peer still freed them all
+
+**Found by** the same fixer, by reasoning. `TestLeavesOutliveALostManifestAndACopyThatBreaksOff` showed it: after one subtree had come, the others were gone, though the manifest read well again.
+
+**Fix.** The store keeps the lost manifest, under a name that has the data file's size, and uses no block below that size. Each opening tries that manifest again, and goes back to it if it reads well. The replica frees both once it has loaded a whole tree.
+
+**Cost.** Such a replica needs room for both copies. One that lacks it no longer mends by itself: its operator must empty `data/`, once the shard's other replicas are seen to be sound.

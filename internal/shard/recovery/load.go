@@ -215,6 +215,10 @@ func (r *Loader) load(round chain.Round, origin ledger.Origin) {
 // begin puts a loaded tree into service, once that costs the log nothing.
 func (r *Loader) begin(snapshot *tree.Snapshot, round chain.Round, start time.Duration) {
 	l := r.target.Ledger
+	if l.Store().ManifestLost() {
+		l.Run(l.Store().DropFormer, r.then(func() { r.begin(snapshot, round, start) }))
+		return
+	}
 	if !r.canResume(round) {
 		r.Reload("the log moved on while the tree was loading")
 		return

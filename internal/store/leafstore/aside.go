@@ -161,11 +161,3 @@ func (f *Filler) checkAddition(pieces []piece) error {
 		})
 	})
 }
-
-// ManifestLost reports whether Open found no sound manifest, and none has been stored since.
-// The bytes may only have read wrongly for a while, and the first fill writes over the leaves.
-func (s *Store) ManifestLost() bool {
-	s.work.Lock()
-	defer s.work.Unlock()
-	return s.discardOld
-}

@@ -86,7 +86,7 @@ func (s *Store) reopenManifest(capacity int) (err error) {
 		return err
 	}
 	if s.discardOld {
-		if err := disk.SetAside(s.fs, manifestName); err != nil && !errors.Is(err, iofs.ErrNotExist) {
+		if err := s.setManifestAside(); err != nil && !errors.Is(err, iofs.ErrNotExist) {
 			return err
 		}
 		s.discardOld = false

@@ -43,6 +43,9 @@ func Open(fs disk.FS, options Options) (*Store, error) {
 func (s *Store) Damaged() []error { return s.damaged }
 
 func (s *Store) load() error {
+	if err := s.findFormer(); err != nil {
+		return err
+	}
 	m, err := s.readManifest()
 	if errors.Is(err, disk.ErrCorrupt) {
 		damageFound.Inc()
@@ -58,6 +61,13 @@ func (s *Store) load() error {
 	}
 	s.space.blockPages, s.journal = m.blockPages, m.journal
 	s.space.used = make([]bool, size/s.space.blockBytes())
+	s.former.bytes = min(s.former.bytes, size)
+	if s.discardOld && s.former.name == "" {
+		s.former = former{fmt.Sprintf(formerName, size), size}
+	}
+	if err := s.space.claim(s.formerBlocks()); err != nil {
+		return err
+	}
 	s.lastRun.Store(m.lastRun)
 	if err := s.loadSubtrees(m); err != nil {
 		return err

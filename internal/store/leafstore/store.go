@@ -27,6 +27,7 @@ type Store struct {
 	mu       sync.RWMutex
 	subtrees [256]subtree
 	retired  []*run // replaced, but still named by the stored manifest
+	former   former // changed under work too
 
 	// work admits one writer at a time. It is taken before mu.
 	work       sync.Mutex
