@@ -12,4 +12,12 @@
 
 **Cost.** In that case only, the other shards' runs of those rounds are read once more.
 
-**Still open.** If two shards have lost their runs of the same such rounds, neither gives the other's counts. That needs a search of both at once, which was not tried. `TestOpenTwoShardsLostRunsAreRebuiltThoughTheirRoundsHaveNoRoots` shows it.
+## Two shards' lost runs
+
+If two shards have lost their runs of the same such rounds, neither gives the other's counts.
+
+**Fix.** The counts are now stored. A run whose leaves are not all of its last round gets an object in `tallies/`, with the number in each round. `TestTwoShardsLostRunsAreRebuiltFromTheirSpendsAndTallies` failed before.
+
+**Cost.** One small object for each run that is written while a shard catches up. Earlier releases ignore the folder. Nothing reads a tally back or mends it, as it matters only once its run is lost.
+
+**Still open** for runs that an earlier release wrote, until bases are past them, and if a tally is lost too. A search was weighed and not built. Only the last round's subtree roots can check a guess, and a sparse run of a thousand rounds leaves hundreds of choices for each leaf. `TestOpenTwoShardsLostRunsAreRebuiltThoughTheirRoundsHaveNoRoots` shows that case.

@@ -7,6 +7,7 @@
 //	rounds/FIRST               a run of certified rounds
 //	leaves/SHARD/FIRST         the leaves that a shard added in a run of rounds
 //	spends/SHARD/FIRST-LAST    their signed spends, in the same order
+//	tallies/SHARD/FIRST-LAST   how many of those each round has, unless the last has all
 //	spends-from.txt            the first round whose spends are kept, if an operator has written it
 //	bases/SUBTREE/ROUND        the end of a base: all of a subtree's leaves up to a round
 //	parts/SUBTREE/ROUND-N      what comes before that end, if the base is large

@@ -27,6 +27,7 @@ const (
 	kindGap // in place of leaves that no replica could supply
 	kindBase
 	kindPart
+	kindTally
 )
 
 // header starts every object, big-endian, and is followed by its own CRC-32C.

@@ -28,6 +28,9 @@ func (r Run) SpendsName() string { return spendsName(r.Shard, r.First, r.Last) }
 func (a *Archive) PutRun(ctx context.Context, r Run, spends []spendbatch.Spend) (size int, err error) {
 	h := header{Kind: kindSpends, Owner: r.Shard, First: r.First, Last: r.Last}
 	if len(spends) > 0 {
+		if err := a.putTally(ctx, r); err != nil {
+			return 0, err
+		}
 		for _, spend := range spends {
 			size += len(spend)
 		}

@@ -46,6 +46,9 @@ func (a *Archive) RunFromSpends(ctx context.Context, shard uint16, round uint64)
 	if link.First == link.Last {
 		return run, spends, nil
 	}
+	if dated, err := a.dateByTally(ctx, run); dated || err != nil {
+		return run, spends, err
+	}
 	steps, err := a.stepsOf(ctx, shard, link)
 	if err != nil {
 		return Run{}, nil, err

@@ -24,6 +24,8 @@ type record struct {
 	leaves  []proof.Leaf // by round, then by ID
 	spends  map[proof.Hash]spendbatch.Spend
 	sources int
+	// tallies keeps the runs' tallies. Without them, as in an earlier release's archive, spends must be dated by the rounds.
+	tallies bool
 }
 
 func newRecord(t *testing.T) *record {
@@ -83,6 +85,11 @@ func (r *record) putRun(shard uint16, first, last uint64) (Run, error) {
 		}
 	}
 	_, err := r.PutRun(r.Context(), run, spends)
+	for _, name := range r.memory.Names("tallies/") {
+		if !r.tallies {
+			r.lose(name)
+		}
+	}
 	return run, err
 }
 
@@ -187,6 +194,23 @@ func TestALostRunIsRebuiltThoughItsRoundsHaveNoRoots(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// Neither shard's run is left to show how the totals divide.
+func TestTwoShardsLostRunsAreRebuiltFromTheirSpendsAndTallies(t *testing.T) {
+	r := newRecord(t)
+	r.tallies = true
+	r.certify(1)
+	r.run(0, 1, 2)
+	r.run(1, 1, 2)
+	r.certifyThin([]uint8{3, 200}, []uint8{4, 200}, nil, []uint8{5, 6, 200}, []uint8{200})
+	r.lose(r.run(0, 3, 7).Name())
+	r.lose(r.run(1, 3, 7).Name())
+	r.certifyThin([]uint8{200}, []uint8{3, 4, 201}) // a run whose leaves are all of its last round needs none
+	r.lose(r.run(0, 8, 9).Name())
+	r.lose(r.run(1, 8, 9).Name())
+	_, err := r.read()
+	must(t, err)
 }
 
 func TestAShardsLostRunIsNoDamageOnceItsOwnBasesArePastIt(t *testing.T) {
