@@ -52,7 +52,8 @@ func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report
 }
 
 // InspectMissing reports the files that every certifier makes at its first start, if it has run and lacks them.
-func InspectMissing(files disk.FS, report disk.Report) {
+// caughtUp says that its folder shows it to have followed the network on this data, whatever is left of that.
+func InspectMissing(files disk.FS, caughtUp bool, report disk.Report) {
 	names, err := files.List(".")
 	if err != nil {
 		report(".", err)
@@ -60,8 +61,14 @@ func InspectMissing(files disk.FS, report disk.Report) {
 	has := func(name string) bool { return slices.Contains(names, name) }
 	// A first start makes an empty ballot file and then the fence, and may be killed between them.
 	stored := disk.InspectCell(files, ballotFile, func(string, error) {}) // Inspect reports those
-	hasRun := len(stored) > 0 || has(fence.File) || has(kept.Dir)
-	for _, name := range []string{ballotFile, fence.File} {
+	hasRun := caughtUp || len(stored) > 0 || has(fence.File) || has(kept.Dir)
+	needed := []string{ballotFile, fence.File}
+	// It keeps a round before it votes on the next. Ballots of version 2 may be from before it kept any.
+	var state saved
+	if caughtUp && state.decode(stored) == nil && state.Latest != nil && state.Latest.Header.Round > 1 && stored[0] > 2 {
+		needed = append(needed, kept.Dir)
+	}
+	for _, name := range needed {
 		if hasRun && !has(name) {
 			report(name, fmt.Errorf("it is missing: %w", disk.ErrCorrupt))
 		}

@@ -17,6 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -109,7 +110,7 @@ func (r *Result) in(dir ...string) disk.Report {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		found := Damage{path.Join(path.Join(dir...), file), strings.ReplaceAll(problem.Error(), "\n", "; ")}
-		r.damagedElsewhere = r.damagedElsewhere || !strings.HasPrefix(found.File, path.Join(config.DataDir, kept.Dir)+"/")
+		r.damagedElsewhere = r.damagedElsewhere || !strings.HasPrefix(found.File+"/", path.Join(config.DataDir, kept.Dir)+"/")
 		switch {
 		case disk.CannotTell(problem):
 			r.Unreadable = append(r.Unreadable, found)[:min(len(r.Unreadable)+1, maxListed)]
@@ -142,7 +143,7 @@ func folder(ctx context.Context, f *config.Folder, progress Progress, everything
 	case roster.Certifier:
 		r.Latest = certifier.Inspect(disk.Frozen(f.Path(config.DataDir)), f.Network, f.Roster, r.in(config.DataDir))
 		if everything {
-			certifier.InspectMissing(disk.Frozen(f.Path(config.DataDir)), r.in(config.DataDir))
+			certifier.InspectMissing(disk.Frozen(f.Path(config.DataDir)), rollback.HasRun(f) && !rollback.Unproven(f), r.in(config.DataDir))
 		}
 	case roster.Aggregator:
 		err = (&replica{r, f, progress, everything}).check(ctx)
