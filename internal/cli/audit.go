@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -128,6 +129,9 @@ func (f *auditFlags) runFollow(cmd *cobra.Command, network *proof.Network, c *cl
 		return f.reportFork(cmd, fork)
 	} else if err != nil {
 		return err
+	}
+	if cmd.Flags().Changed("to") && last.Round < o.To {
+		return context.Canceled
 	}
 	result := newSpanResult(o.From.Header, last)
 	if !f.headersOnly {

@@ -126,16 +126,20 @@ func newExportCommand() *cobra.Command {
 		Short: "List the leaves that some rounds certified, from a mirror",
 		Long: `Prints the leaves with A < round <= B as JSON Lines, in order of state ID. With no
 --from, or --from 0, it prints every leaf up to round B, also those that the network
-began with. Their number, for init --expect-states, goes to standard error. The
-mirror may be running.
+began with. A period from a date has those if it has round 1. The number of leaves,
+for init --expect-states, goes to standard error. The mirror may be running.
 
 ` + datesHelp,
 		Example: `  keelstone export --dir copy --to 1000 > leaves.jsonl`,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			fromDate := span.from.date != nil
 			if err := span.resolve(cmd, func(at time.Time) (uint64, error) { return mirror.RoundAt(dir, at) }); err != nil {
 				return err
 			}
-			leaves, err := mirror.Export(cmd.Context(), dir, span.from.round, span.to.round, cmd.OutOrStdout())
+			var leaves uint64
+			if !fromDate || span.to.round > 0 { // or else the period ended before the network began
+				leaves, err = mirror.Export(cmd.Context(), dir, span.from.round, span.to.round, cmd.OutOrStdout())
+			}
 			if err == nil {
 				cmd.PrintErrf("exported %d states\n", leaves)
 			}
