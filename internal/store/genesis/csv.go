@@ -167,7 +167,11 @@ func (t *table) read(line uint64, cells []string) error {
 	last := len(cells) - 1
 	// A P-256 key that is cut two digits short may read as an Ed25519 key.
 	t.openEnded = !slices.Contains(t.shifts.read, last) || slices.Contains(t.columns[ownerField], last)
-	return t.shifts.check(line, cells)
+	err := t.shifts.check(line, cells)
+	if t.shifts.mayHide() {
+		t.rows.lastMovable = line
+	}
+	return err
 }
 
 func (t *table) readHeader(line uint64, cells []string) error {

@@ -70,3 +70,13 @@ func (e *Expectation) check(produce func(add func(*proof.Leaf) error) error, add
 	}
 	return nil
 }
+
+// checkIsLast requires the expected spend to be the last row that could have moved sideways unseen.
+// Columns that shift part-way down spoil that row, but none above the shift.
+func checkIsLast(line, lastMovable uint64) error {
+	if line >= lastMovable {
+		return nil
+	}
+	return lineError(lastMovable, "an extra column has hashes, so the rows after that of --expect-spend, on line %d, may have moved sideways unseen; "+
+		"look up this row's spend in the older system, and give that", line)
+}

@@ -74,8 +74,15 @@ func Import(listPath, sharePath string, options ImportOptions) (leaves uint64, e
 	if filepath.Ext(listPath) == ".gz" { // through a pipe, a cut at the end of a row would go unseen
 		text, err = gzip.NewReader(text)
 	}
+	var expectedAt uint64 // the expected spend's line
+	parser := &rowParser{trustStateIDs: options.TrustStateIDs, add: func(r row) error {
+		if options.Expect != nil && r.id == options.Expect.Spend.ID {
+			expectedAt = r.line
+		}
+		return rows.add(r)
+	}}
 	if err == nil {
-		err = readList(text, options.TrustStateIDs, rows.add)
+		err = readList(text, parser)
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		err = errors.New("the file is cut short")
@@ -84,7 +91,9 @@ func Import(listPath, sharePath string, options ImportOptions) (leaves uint64, e
 		distinct := func(add func(*proof.Leaf) error) error { return rows.distinct(ctx, add) }
 		produce := distinct
 		if options.Expect != nil {
-			produce = func(add func(*proof.Leaf) error) error { return options.Expect.check(distinct, add) }
+			produce = func(add func(*proof.Leaf) error) error {
+				return cmp.Or(options.Expect.check(distinct, add), checkIsLast(expectedAt, parser.lastMovable))
+			}
 		}
 		leaves, err = writeShare(sharePath, 0, 255, produce)
 	}

@@ -27,8 +27,8 @@ var (
 	jsonStart = regexp.MustCompile(`^\s*(\{|\[\s*[{\[\]])|\n\{\s*"\w`)
 )
 
-// readList gives each row of a list to add.
-func readList(r io.Reader, trustStateIDs bool, add func(row) error) error {
+// readList has a parser take each row of a list.
+func readList(r io.Reader, rows *rowParser) error {
 	decoded := transform.NewReader(bufio.NewReaderSize(r, sampleBytes), unicode.BOMOverride(transform.Nop))
 	text := bufio.NewReaderSize(&newlines{from: decoded}, sampleBytes)
 	sample, err := text.Peek(sampleBytes)
@@ -39,7 +39,6 @@ func readList(r io.Reader, trustStateIDs bool, add func(row) error) error {
 	if jsonStart.Match(sample) {
 		read = readJSON
 	}
-	rows := &rowParser{add: add, trustStateIDs: trustStateIDs}
 	if err := read(text, rows); err != nil {
 		return err
 	}

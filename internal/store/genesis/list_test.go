@@ -209,10 +209,10 @@ func carelessList(rng *rand.Rand, notes []string) (list string, want []row, doub
 func checkEveryRow(t *testing.T, list string, want []row, doubtful bool) (whole bool) {
 	t.Helper()
 	var got []row
-	err := readList(strings.NewReader(list), true, func(r row) error {
+	err := readList(strings.NewReader(list), &rowParser{trustStateIDs: true, add: func(r row) error {
 		got = append(got, r)
 		return nil
-	})
+	}})
 	if len(got) > len(want) || !slices.Equal(got, want[:len(got)]) {
 		t.Fatalf("a row was dropped or misread, with the error %v, in\n%s", err, list)
 	}
@@ -263,13 +263,13 @@ func FuzzList(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, list string) {
 		plain := strings.ToLower(strings.ReplaceAll(list, "\x00", ""))
-		_ = readList(strings.NewReader(list), true, func(r row) error {
+		_ = readList(strings.NewReader(list), &rowParser{trustStateIDs: true, add: func(r row) error {
 			// JSON may spell a digit as an escape, and an ID may be derived from an owner and a source.
 			listed := strings.Contains(plain, r.payload.String()) && (strings.Contains(plain, r.id.String()) || strings.Contains(plain, "source"))
 			if !strings.Contains(plain, `\u`) && !listed || r.line == 0 {
 				t.Fatalf("invented the row %v", r)
 			}
 			return nil
-		})
+		}})
 	})
 }

@@ -90,6 +90,8 @@ type rowParser struct {
 	add           func(row) error
 	count         uint64
 	trustStateIDs bool
+	// lastMovable is the last line whose cells could have moved sideways unseen, or zero.
+	lastMovable uint64
 }
 
 // parse reads one row, whose columns have passed check.

@@ -91,6 +91,13 @@ func (s *shifts) checkAll() error {
 	return nil
 }
 
+// mayHide reports whether a shift could leave no trace: an extra column has hashes, with no key between it and one of the state's.
+func (s *shifts) mayHide() bool {
+	return slices.ContainsFunc(s.extra, func(c extraColumn) bool {
+		return c.hash != 0 && slices.ContainsFunc(s.read, func(at int) bool { return !slices.Contains(s.owner, at) && !anyBetween(s.owner, at, c.at) })
+	})
+}
+
 func anyBetween(columns []int, a, b int) bool {
 	return slices.ContainsFunc(columns, func(at int) bool { return min(a, b) < at && at < max(a, b) })
 }

@@ -13,7 +13,7 @@ import (
 // refusal returns the line at which a list is refused, or 0 if it is taken.
 func refusal(t *testing.T, list string) (line uint64, problem string) {
 	t.Helper()
-	err := readList(strings.NewReader(expand(list)), false, func(row) error { return nil })
+	err := readList(strings.NewReader(expand(list)), &rowParser{add: func(row) error { return nil }})
 	if at, ok := errors.AsType[*LineError](err); ok {
 		return at.Line, at.Problem
 	}
