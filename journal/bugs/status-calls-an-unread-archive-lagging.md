@@ -9,3 +9,15 @@
 **Test.** `TestAnArchiveThatNobodyHasReadYetDoesNotLag`.
 
 **Cost.** An archive that cannot be reached since its replicas started is now *unknown*, not *lagging*.
+
+## For a second after a crash
+
+**Found by** the tester of the fixes for losses, a model: in three crashes of eight, `status` still said *lagging* by nearly every round.
+
+**Cause.** A replica that replays its log reads the archive only up to its own old round, and reported that as the archive's.
+
+**Fix.** It says that it has not read the archive until it has reached the newest round that it had at its start, or for 6 s after its replay.
+
+**Wrong guess.** To end that as soon as a round seems to be lacking. A follower looks for the chain's end only once a second, so every round after its last look seems to be.
+
+**Test.** `TestAReplicaThatReplaysItsLogDoesNotSayThatTheArchiveLacksThoseRounds`. **Cost.** An archive that does lag is *unknown* for those 6 s.

@@ -79,6 +79,9 @@ type session struct {
 	archive atomic.Pointer[archive.Archive] // once it has been opened
 	counts  counts
 
+	began       uint64        // the newest round that the replica knew of then
+	replayingAt time.Duration // when it had last not applied that round
+
 	runs, rounds, bases     lane
 	spendsSweep, spendsRead lane
 	unloaded                lane
@@ -216,6 +219,8 @@ func (a *Archiver) followRoster() {
 		a.env.Log.Info("archiving", "place", place)
 		a.session = &session{
 			place:       place,
+			began:       a.cfg.Rounds.Number(),
+			replayingAt: a.env.Elapsed(),
 			runs:        lane{name: "leaves", worker: new(runWriter)},
 			rounds:      lane{name: "rounds", worker: new(roundWriter)},
 			bases:       lane{name: "bases", worker: new(baseWriter)},
@@ -270,6 +275,9 @@ func (a *Archiver) advance() {
 	s := a.session
 	if s == nil {
 		return
+	}
+	if a.newest.Header.Round < s.began {
+		s.replayingAt = a.env.Elapsed()
 	}
 	a.start(s, &s.runs)
 	if s.archive.Load() == nil { // one lane is enough to open it, and to say why it cannot

@@ -39,7 +39,9 @@ func (a *Archiver) Status() wire.Archived {
 	if s == nil {
 		return wire.Archived{}
 	}
-	status := wire.Archived{Place: s.place, Unread: !s.fresh.known, Round: s.fresh.round, Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd, FewFiles: s.spendsSweep.fewFiles}
+	// A replica that replays its log reads only up to its own old round, and needs a few looks to get further.
+	unread := !s.fresh.known || s.fresh.round < s.began && a.env.Elapsed()-s.replayingAt < 3*watchEvery
+	status := wire.Archived{Place: s.place, Unread: unread, Round: s.fresh.round, Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd, FewFiles: s.spendsSweep.fewFiles}
 	if a.outOfTouch(&s.fresh) { // others may long have mended what it saw
 		return status
 	}
