@@ -272,6 +272,9 @@ func (d *drill) firstSpends(ctx context.Context) (uint64, error) {
 // readSpends checks the signed spends of each round in which a shard added leaves.
 func (d *drill) readSpends(ctx context.Context, shard uint16) error {
 	from, err := d.firstSpends(ctx)
+	if err == nil {
+		from, err = d.Archive.StartOfRun(ctx, shard, from)
+	}
 	if err != nil {
 		return err
 	}

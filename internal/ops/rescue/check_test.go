@@ -189,3 +189,17 @@ func TestACheckNamesSignedSpendsThatAreLostOrDamagedUnlessTheyWereDeletedOnPurpo
 		}
 	}
 }
+
+func TestACheckReadsTheSpendsOfARunThatStartsBeforeTheFirstRoundThatIsKept(t *testing.T) {
+	w := archivedWorld(t)
+	w.remove(objectOf("leaves/000", 2), objectOf("spends/000", 1)+"-1", objectOf("spends/000", 2)+"-2")
+	run := archive.Run{Link: archive.Link{First: 1, Last: 2}, Leaves: slices.SortedFunc(slices.Values(w.leavesUpTo(2)), proof.ChainOrder)}
+	_, err := w.rescue.Archive.Replacing().PutRun(t.Context(), run, nil)
+	w.must(err)
+	for from, problems := range map[uint64]int{2: 1, 3: 0} {
+		w.must(w.bucket.Replace(t.Context(), "spends-from.txt", fmt.Appendln(nil, from)))
+		if v := w.drill(nil); len(v.Problems) != problems {
+			t.Errorf("from round %d it finds %+v", from, v.Problems)
+		}
+	}
+}

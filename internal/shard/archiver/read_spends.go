@@ -26,7 +26,10 @@ type spoilt struct {
 
 func (s *spendsRead) work(ctx context.Context, v view) (p progress, err error) {
 	from, err := v.archive.SpendsFrom(ctx)
-	if archive.Unreachable(err) {
+	if !archive.Unreachable(err) {
+		from, err = v.archive.StartOfRun(ctx, v.Shard, from)
+	}
+	if err != nil {
 		return p, err
 	}
 	s.runs = slices.DeleteFunc(s.runs, func(run uint64) bool { return run < from })

@@ -33,7 +33,14 @@ func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) 
 	if from != s.from { // a loss before it is none any more, and the pass finds any other again
 		s.from, s.next, s.lost, s.found = from, 0, "", ""
 	}
-	next := max(from, s.next, v.leaves.birth+1)
+	if s.next == 0 {
+		first, err := v.archive.StartOfRun(ctx, v.Shard, from)
+		if err != nil {
+			return p, err
+		}
+		s.next = max(first, v.leaves.birth+1)
+	}
+	next := s.next
 	if next != archive.Newest {
 		if next, err = s.list(ctx, v, next); err != nil {
 			return p, err

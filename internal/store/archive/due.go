@@ -80,15 +80,21 @@ func (a *Archive) Vanished(ctx context.Context, network *proof.Network, s Stretc
 
 // extentAt reports whether a run, a gap marker or signed spends hold a round, and up to which round the same is so.
 func (a *Archive) extentAt(ctx context.Context, shard uint16, round uint64) (last uint64, held bool, err error) {
-	link, err := a.LeavesChain(shard).Find(ctx, round)
-	if link.Last < round && (err == nil || IsHole(err)) {
-		link, err = a.spendsAt(ctx, shard, round)
-	}
+	link, err := a.holderOf(ctx, shard, round)
 	if link.Last >= round || err != nil {
 		return link.Last, true, err
 	}
 	next, err := a.above(ctx, leavesOf(shard), round)
 	return next - 1, false, err
+}
+
+// holderOf returns the rounds of the run, gap marker or signed spends that hold a round. If none does, they end before it.
+func (a *Archive) holderOf(ctx context.Context, shard uint16, round uint64) (Link, error) {
+	link, err := a.LeavesChain(shard).Find(ctx, round)
+	if link.Last < round && (err == nil || IsHole(err)) {
+		return a.spendsAt(ctx, shard, round)
+	}
+	return link, err
 }
 
 // CheckEnd requires a shard's runs to reach the last round, up to the given one, in which it added leaves.

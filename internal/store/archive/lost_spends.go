@@ -114,6 +114,19 @@ func (a *Archive) SpendsFrom(ctx context.Context) (uint64, error) {
 	return max(1, round), nil
 }
 
+// StartOfRun returns the first round of a shard's run that holds a round, or that round if none does.
+// Spends are deleted a run at a time, so those from a round on include all of its run's.
+func (a *Archive) StartOfRun(ctx context.Context, shard uint16, round uint64) (uint64, error) {
+	if round == 1 {
+		return round, nil
+	}
+	link, err := a.holderOf(ctx, shard, round)
+	if link.Last < round {
+		return round, err
+	}
+	return link.First, err
+}
+
 // OldestSpends returns the first round of a shard's oldest object of spends, or Newest if it has none.
 func (a *Archive) OldestSpends(ctx context.Context, shard uint16) (uint64, error) {
 	return a.above(ctx, spendsOf(shard), 0)
