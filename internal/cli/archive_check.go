@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -106,16 +104,12 @@ func newestRound(ctx context.Context, c *client.Client) (*proof.Header, error) {
 	if err != nil {
 		return nil, err
 	}
-	states := []proof.Hash{{0}, {proof.Subtrees - 1}}
-	for i := range states {
-		rand.Read(states[i][1:])
-	}
-	results, err := c.LookupAll(ctx, states, latest.Round)
-	for _, result := range results {
-		if result.Outcome == client.Unspent {
+	for _, state := range []proof.Hash{{0}, {proof.Subtrees - 1}} {
+		rand.Read(state[1:])
+		var result client.Result
+		if result, err = c.Lookup(ctx, state, latest.Round); err == nil {
 			return &result.Checkpoint.Header, nil
 		}
-		err = cmp.Or(err, errors.New(result.Reason))
 	}
 	return &latest.Header, err
 }
