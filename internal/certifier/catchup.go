@@ -31,7 +31,7 @@ const (
 	inquireEvery = 200 * time.Millisecond
 )
 
-// Standing is what a certifier's node knows of its data. Both are asked on the loop.
+// Standing is what a certifier's node knows of its data. It is asked on the loop.
 type Standing interface {
 	// Intact reports whether the data has locked a round, and is still in the files that it was
 	// written to. Empty, new, restored, copied and unstamped data is doubtful.
@@ -39,6 +39,8 @@ type Standing interface {
 	// Excused reports whether the certifier may go on with too few intact seats: the
 	// network is new, or its operator has said that no later round was certified.
 	Excused() bool
+	// Waived names all that its operator has told it to go on without.
+	Waived() []string
 }
 
 // Tally counts the seats whose locks and marks a certifier has merged since its start, its own included.

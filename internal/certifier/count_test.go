@@ -49,10 +49,14 @@ func (m mix) list() (kinds []seatKind) {
 	return kinds
 }
 
-type standing struct{ intact, excused bool }
+type standing struct {
+	intact, excused bool
+	waived          []string
+}
 
-func (s *standing) Intact() bool  { return s.intact }
-func (s *standing) Excused() bool { return s.excused }
+func (s *standing) Intact() bool     { return s.intact }
+func (s *standing) Excused() bool    { return s.excused }
+func (s *standing) Waived() []string { return s.waived }
 
 // The seats that hold the lock answer last, so the certifier goes on without them if it ever would.
 func TestEveryMixOfSeatsWaitsOrKeepsTheLock(t *testing.T) {

@@ -59,10 +59,16 @@ func (c *Certifier) Awaited() []string {
 }
 
 // reviewDoubt ends the registry's doubt once five intact peers have answered. They include an honest one of any five that signed something.
+// A new network has none. The operator's word is about rounds, and gives up only the accepted spends of the replicas that it names.
 func (c *Certifier) reviewDoubt() {
-	if c.catchUp.intact.Len() >= proof.Quorum || c.excused() {
+	var waived []string
+	if c.cfg.Standing != nil {
+		waived = c.cfg.Standing.Waived()
+	}
+	if c.catchUp.intact.Len() >= proof.Quorum || c.intact() || c.excused() && len(waived) == 0 {
 		c.registry.EndDoubt()
 	}
+	c.registry.GoWithout(waived)
 }
 
 // knowsItsLock reports whether the certifier's lock is at least as high as any that its seat has voted for.

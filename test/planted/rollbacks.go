@@ -13,6 +13,7 @@ const (
 var rollbackBugs = []bug{
 	plant("old-folder-keeps-its-approvals", "internal/certifier/catchup.go", `c.cfg.Floors.TakeOwn(m.Floors)`, ``).
 		by("internal/certifier", "TestAnOldFolderNeverLicensesAWithdrawnChecker"),
+	plant("resume-gives-up-every-replica", "internal/certifier/rejoin.go", ` && len(waived) == 0`, ``).in(sim.ResumedSeats),
 	plant("three-intact-seats-are-enough",
 		count, `IntactNeeded = proof.Quorum - 1`, `IntactNeeded = proof.Quorum - 2`).in(sim.OldCopies),
 	plant("doubtful-peer-is-counted",

@@ -26,6 +26,9 @@ func (m *machine) Intact() bool { return m.doubt == nil }
 // Excused implements certifier.Standing. No operator comes, so at most three seats are in doubt at once.
 func (m *machine) Excused() bool { return false }
 
+// Waived implements certifier.Standing.
+func (m *machine) Waived() []string { return nil }
+
 // putBackCopies lets two seats miss some locks and marks. Three of the five that have them then go back: two
 // or three to copies, and perhaps one to a snapshot, which looks intact. The other two are cut off, and the
 // leaders stop. So five seats are in reach, none has those locks and marks, and at most three look intact.

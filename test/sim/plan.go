@@ -144,6 +144,9 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == LoneLocks {
 		p.planLoneLock(seed)
 	}
+	if seed/themeSeeds*themeSeeds == ResumedSeats {
+		p.planResumedSeats(seed)
+	}
 	if seed/themeSeeds*themeSeeds == DeadShards {
 		p.mode, p.shards, p.provesAll = pair, max(p.shards, 2), true
 		p.stormTime += 10 * time.Second

@@ -46,6 +46,7 @@ const (
 	LostSites       = 54 * themeSeeds
 
 	RestoredApprovers = 68 * themeSeeds
+	ResumedSeats      = 69 * themeSeeds
 
 	Duels              = 50 * themeSeeds
 	DestroyedShards    = 51 * themeSeeds
@@ -138,6 +139,7 @@ var themes = map[uint64][]func(*run){
 	DestroyedShards:  {(*run).destroyShard},
 
 	RestoredApprovers: nil, // one story: see planMovedSeat
+	ResumedSeats:      nil, // and planResumedSeats
 
 	ForgedLicences: {(*run).plantChecker},
 	CutLeaders:     {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},

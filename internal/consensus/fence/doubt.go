@@ -22,13 +22,41 @@ const awaitedFor = 5 * time.Second
 type doubt struct {
 	nonce      uint64
 	tails      map[string]Tail          // each replica's latest answer
+	heardAt    map[string]time.Duration // when that came
+	waivedAt   map[string]time.Duration
 	noted      map[uint16]Record        // the first of each shard that is no longer in doubt
 	turnedAway map[uint16]time.Duration // when each shard last was
 }
 
 // Doubt says that the stored records may be older than what this seat has signed.
 func (r *Registry) Doubt(nonce uint64) {
-	r.doubt = &doubt{nonce: nonce, tails: map[string]Tail{}, noted: map[uint16]Record{}, turnedAway: map[uint16]time.Duration{}}
+	r.doubt = &doubt{
+		nonce: nonce, tails: map[string]Tail{}, heardAt: map[string]time.Duration{}, waivedAt: map[string]time.Duration{},
+		noted: map[uint16]Record{}, turnedAway: map[uint16]time.Duration{},
+	}
+}
+
+// GoWithout names the nodes that the seat's operator has given up. A replica among them counts only while it answers.
+func (r *Registry) GoWithout(names []string) {
+	if r.doubt == nil {
+		return
+	}
+	for _, name := range names {
+		if _, known := r.doubt.waivedAt[name]; !known {
+			r.doubt.waivedAt[name] = r.env.Elapsed()
+		}
+	}
+}
+
+// givenUp leaves a replica some seconds after the word, since the same command may have let it start.
+func (r *Registry) givenUp(replica string) bool {
+	at, waived := r.doubt.waivedAt[replica]
+	return waived && r.env.Elapsed()-at >= awaitedFor && r.givesNoTail(replica)
+}
+
+func (r *Registry) givesNoTail(replica string) bool {
+	at, heard := r.doubt.heardAt[replica]
+	return !heard || r.env.Elapsed()-at >= awaitedFor
 }
 
 // EndDoubt says that the records that have been merged cover all that this seat has signed.
@@ -54,7 +82,7 @@ func (r *Registry) AskTails() {
 
 func (r *Registry) takeTail(from roster.Node, m *Tail) {
 	if r.doubt != nil && m.Nonce == r.doubt.nonce {
-		r.doubt.tails[from.Name] = *m
+		r.doubt.tails[from.Name], r.doubt.heardAt[from.Name] = *m, r.env.Elapsed()
 	}
 }
 
@@ -65,6 +93,9 @@ func (r *Registry) allTails(c Claim, fits func(own, other Tail) bool) bool {
 	}
 	tails := r.doubt.tails
 	for _, replica := range r.env.Roster().Replicas(c.Shard) {
+		if r.givenUp(replica.Name) {
+			continue
+		}
 		if tail, heard := tails[replica.Name]; !heard || replica.Name != c.Owner() && !fits(tails[c.Owner()], tail) {
 			r.doubt.turnedAway[c.Shard] = r.env.Elapsed()
 			return false
@@ -88,7 +119,8 @@ func (r *Registry) Awaited() (names []string) {
 	}
 	for _, replica := range r.env.Roster().Aggregators() {
 		at, asks := r.doubt.turnedAway[replica.Shard]
-		if _, heard := r.doubt.tails[replica.Name]; !heard && asks && r.doubts(replica.Shard) && r.env.Elapsed()-at < awaitedFor {
+		_, waived := r.doubt.waivedAt[replica.Name]
+		if r.givesNoTail(replica.Name) && !waived && asks && r.doubts(replica.Shard) && r.env.Elapsed()-at < awaitedFor {
 			names = append(names, replica.Name)
 		}
 	}

@@ -20,6 +20,9 @@ func (g *Gate) Intact() bool { return g.standing == proven }
 // Excused implements certifier.Standing.
 func (g *Gate) Excused() bool { return g.pastCount || g.waived(theCount) }
 
+// Waived implements certifier.Standing.
+func (g *Gate) Waived() []string { return g.word.waived }
+
 // recovered reports whether the logic has all that its data may have lost. A replica has, once it is ready.
 func (g *Gate) recovered() bool {
 	seat, ok := g.logic.(interface{ Recovered() bool })
@@ -74,12 +77,8 @@ func (g *Gate) doubt() string {
 
 // awaitedReplicas explains why a certifier that has the count, but no fifth intact peer, does not serve some shard.
 func (g *Gate) awaitedReplicas() string {
-	seat, ok := g.logic.(interface{ Awaited() []string })
-	if !ok || g.Excused() {
-		return ""
-	}
 	var silent []unheardNode
-	for _, name := range seat.Awaited() {
+	for _, name := range g.awaitedByLogic() {
 		silent = append(silent, unheardNode{name, "did not answer yet"})
 	}
 	if silent == nil {
@@ -87,4 +86,11 @@ func (g *Gate) awaitedReplicas() string {
 	}
 	return "this node's data is new, restored or copied, so it serves a shard only once five other certifiers on intact data " +
 		"have answered, or every replica of that shard: " + describe(silent)
+}
+
+func (g *Gate) awaitedByLogic() []string {
+	if seat, ok := g.logic.(interface{ Awaited() []string }); ok {
+		return seat.Awaited()
+	}
+	return nil
 }

@@ -28,6 +28,8 @@ func (g *Gate) question() (reason string, waivable []string) {
 	}
 	if doubt := g.doubt(); doubt != "" {
 		reason, waivable = strings.TrimSuffix(doubt+". Also, "+reason, ". Also, "), append(waivable, theCount)
+		named := func(name string) bool { return slices.Contains(waivable, name) }
+		waivable = append(waivable, slices.DeleteFunc(g.awaitedByLogic(), named)...)
 	}
 	if !g.aboutToStart() && slices.ContainsFunc(waivable, func(name string) bool { return !g.waived(name) }) {
 		round := g.lastKnown()

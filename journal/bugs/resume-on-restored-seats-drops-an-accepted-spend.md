@@ -1,0 +1,19 @@
+# `resume` on restored seats dropped an accepted spend whose only copy was running
+
+**Found by** the tester of the operator's tools (a model).
+
+**How it showed.** After a power cut only the old leader had an accepted spend, and every certifier was restored from a backup. The operators ran `resume --last-state`, truthfully, while that leader stalled for 3 s. The other two replicas elected one of themselves, which overwrote the spend, and a rival was certified.
+
+**Cause.** A seat that may have forgotten marks grants a term only to the longest of all its shard's logs. Any word from its operator turned that rule off, though the word is about rounds, and had not named that replica.
+
+**Fix.** The rule stays on. It passes over a replica only if the word named it, and it is still silent 5 s later. A seat that waits for another names it, and asks again. A replica that answered once, and has then been silent for 5 s, is now named too. Before, only a restart of the seat forgot it.
+
+**A first fix that failed** took the word at once. The tester's script repeats `resume` until rounds go on, and the second word named the holder just as that was starting.
+
+**Tests.** `TestTheWordOnCopiedSeatsGivesUpNoReplicaThatItDoesNotName` and `TestARegistryInDoubtGoesWithoutAReplicaOnlyIfThatIsNamedAndSilent`. The simulation's theme 69 plays the story, and loses a spend on the old rule.
+
+**Cost.** A shard with a dead replica resumes 5 s later beside such seats. A replica that dies after the word, or still awaits its own, holds its shard until it runs or the seats get a second word.
+
+## The runbook's table was wrong too
+
+The same tester gave the word to most candidates of four shards, as the table offered, and rounds stayed paused. No round is certified until some shard has a leader, which takes most of that shard's replicas. The table now says every replica, as the command's help did. Letting replicas start on the candidates' word was not built: each has its own reading of the archive to answer for.
