@@ -68,7 +68,7 @@ func (c *Certifier) reviewDoubt() {
 	if c.catchUp.intact.Len() >= proof.Quorum || c.intact() || c.excused() && len(waived) == 0 {
 		c.registry.EndDoubt()
 	}
-	c.registry.GoWithout(waived)
+	c.registry.GoWithout(waived, c.Tally().Intact < IntactNeeded)
 }
 
 // knowsItsLock reports whether the certifier's lock is at least as high as any that its seat has voted for.

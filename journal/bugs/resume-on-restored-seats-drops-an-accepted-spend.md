@@ -6,9 +6,9 @@
 
 **Cause.** A seat that may have forgotten marks grants a term only to the longest of all its shard's logs. Any word from its operator turned that rule off, though the word is about rounds, and had not named that replica.
 
-**Fix.** The rule stays on. It passes over a replica only if the word named it, and it is still silent 5 s later. A seat that waits for another names it, and asks again. A replica that answered once, and has then been silent for 5 s, is now named too. Before, only a restart of the seat forgot it.
+**Fix.** The rule stays on. It passes over a replica only if the word named it, and it is silent. Where the word also stands in for four intact seats, it gets 5 s more. A seat that waits for another names it, and asks again. A replica that answered once, and has then been silent for 5 s, is now named too. Before, only a restart of the seat forgot it.
 
-**A first fix that failed** took the word at once. The tester's script repeats `resume` until rounds go on, and the second word named the holder just as that was starting.
+**A first fix that failed** took the word at once. The tester's script repeats `resume` until rounds go on, and the second word named the holder just as that was starting. Giving every word those 5 s then kept a wiped seat beside two dead ones doubtful for too long, as `TestAWipedSeatBesideTwoDeadOnesNeedsEveryReplicaOrTheWord` showed.
 
 **Tests.** `TestTheWordOnCopiedSeatsGivesUpNoReplicaThatItDoesNotName` and `TestARegistryInDoubtGoesWithoutAReplicaOnlyIfThatIsNamedAndSilent`. The simulation's theme 69 plays the story, and loses a spend on the old rule.
 

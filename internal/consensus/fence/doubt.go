@@ -23,7 +23,7 @@ type doubt struct {
 	nonce      uint64
 	tails      map[string]Tail          // each replica's latest answer
 	heardAt    map[string]time.Duration // when that came
-	waivedAt   map[string]time.Duration
+	waivedFrom map[string]time.Duration
 	noted      map[uint16]Record        // the first of each shard that is no longer in doubt
 	turnedAway map[uint16]time.Duration // when each shard last was
 }
@@ -31,27 +31,31 @@ type doubt struct {
 // Doubt says that the stored records may be older than what this seat has signed.
 func (r *Registry) Doubt(nonce uint64) {
 	r.doubt = &doubt{
-		nonce: nonce, tails: map[string]Tail{}, heardAt: map[string]time.Duration{}, waivedAt: map[string]time.Duration{},
+		nonce: nonce, tails: map[string]Tail{}, heardAt: map[string]time.Duration{}, waivedFrom: map[string]time.Duration{},
 		noted: map[uint16]Record{}, turnedAway: map[uint16]time.Duration{},
 	}
 }
 
 // GoWithout names the nodes that the seat's operator has given up. A replica among them counts only while it answers.
-func (r *Registry) GoWithout(names []string) {
+// After a full stop it gets some seconds more, since the same command may have let it start.
+func (r *Registry) GoWithout(names []string, afterFullStop bool) {
 	if r.doubt == nil {
 		return
 	}
+	from := r.env.Elapsed()
+	if afterFullStop {
+		from += awaitedFor
+	}
 	for _, name := range names {
-		if _, known := r.doubt.waivedAt[name]; !known {
-			r.doubt.waivedAt[name] = r.env.Elapsed()
+		if _, known := r.doubt.waivedFrom[name]; !known {
+			r.doubt.waivedFrom[name] = from
 		}
 	}
 }
 
-// givenUp leaves a replica some seconds after the word, since the same command may have let it start.
 func (r *Registry) givenUp(replica string) bool {
-	at, waived := r.doubt.waivedAt[replica]
-	return waived && r.env.Elapsed()-at >= awaitedFor && r.givesNoTail(replica)
+	from, waived := r.doubt.waivedFrom[replica]
+	return waived && r.env.Elapsed() >= from && r.givesNoTail(replica)
 }
 
 func (r *Registry) givesNoTail(replica string) bool {
@@ -119,7 +123,7 @@ func (r *Registry) Awaited() (names []string) {
 	}
 	for _, replica := range r.env.Roster().Aggregators() {
 		at, asks := r.doubt.turnedAway[replica.Shard]
-		_, waived := r.doubt.waivedAt[replica.Name]
+		_, waived := r.doubt.waivedFrom[replica.Name]
 		if r.givesNoTail(replica.Name) && !waived && asks && r.doubts(replica.Shard) && r.env.Elapsed()-at < awaitedFor {
 			names = append(names, replica.Name)
 		}

@@ -60,14 +60,14 @@ func TestARegistryInDoubtGoesWithoutAReplicaOnlyIfThatIsNamedAndSilent(t *testin
 	c := newCommittee(t, 1)
 	seat, short, holder := c.registries[0], c.claim(4, 1, 1), Signer(0, 0)
 	seat.Doubt(doubtNonce)
-	seat.GoWithout([]string{Signer(0, 2)})
+	seat.GoWithout([]string{Signer(0, 2)}, true)
 	c.Run(awaitedFor)
 	c.tell(1, 3, proof.Position{Term: 3, Index: 7})
 	c.want(short, &Ask{short}, nil)
 	if got := seat.Awaited(); !slices.Equal(got, []string{holder}) {
 		t.Fatalf("it waits for %v", got)
 	}
-	seat.GoWithout([]string{holder, Signer(0, 2)})
+	seat.GoWithout([]string{holder, Signer(0, 2)}, true)
 	c.want(short, &Ask{short}, nil) // it may be starting
 	c.Run(awaitedFor)
 	c.tell(0, 3, proof.Position{Term: 3, Index: 9})
