@@ -63,6 +63,7 @@ no node that it would replace is, and the new layout is as sturdy as the old.` +
 	cmd.Flags().StringSliceVar(&loss.Sites, "site", nil, "a lost site's `name`")
 	cmd.Flags().StringSliceVar(&loss.Machines, "machine", nil, "a lost machine's `host` name; may be repeated")
 	cmd.Flags().StringSliceVar(&loss.Nodes, "node", nil, "a lost node's `name`; may be repeated")
+	cmd.Flags().Uint64Var(&loss.After, "after", 0, "the roster `version` of an interrupted replacement whose new nodes are lost too, as a repeat of it prints")
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `file` of the machines that take over, as for init (not on a local network)")
 	return cmd
 }

@@ -12,4 +12,4 @@
 
 **Test.** `TestAMoveThatPublishHasFinishedDoesNotStandForTheNext`.
 
-**Cost.** After `roster publish`, running the interrupted `move` again moves the replica a second time. **Left:** with no `publish` and no other change between, an interrupted `move` still stands for the next one, once. Nothing tells the two apart.
+**Cost.** After `roster publish`, running the interrupted `move` again moves the replica a second time. **Left:** with no `publish` and no other change between, an interrupted `move` still stands for the next one, once. Nothing tells the two apart, so [the command now says which it does](a-change-is-known-only-by-its-words.md).

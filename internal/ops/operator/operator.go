@@ -56,7 +56,7 @@ type Operator struct {
 	// Judge decides which rounds are believed, and Verifier has the committees that it has learned.
 	Judge    *trust.Judge
 	Verifier *proof.Verifier
-	// Request is this command's, as in Change, so that Progress knows its pending change. A rotation owns any.
+	// Request is this command's, as in Change, so that Await and Progress know its change. To Progress, a rotation owns any.
 	Request  string
 	Rotating bool
 	// AllowFragile accepts a change after which the loss of one site stops something.
@@ -68,13 +68,13 @@ type Operator struct {
 	turns     sync.Map // of a *semaphore.Weighted by node name, since a node takes one call at a time
 	// readBack has the round up to which this command has read each shard that is down from the archive.
 	readBack map[uint16]uint64
-	// othersPending says that the pending change is another command's, as this one had nothing to change.
-	othersPending bool
 	// working is the newest epoch in which the nodes have shown a certified round.
 	working uint32
 
 	// The rest is for Progress.
 	lastSurvey *Survey
+	// repeated is the change that an earlier run of this command began, if any.
+	repeated *Change
 	// These say whether the command has signed a roster, and has carried a pending change on.
 	signed, resumed bool
 }

@@ -67,16 +67,23 @@ func (c *Change) predecessor(i int) *roster.Node {
 	return c.Leaving
 }
 
-// Begin plans and publishes a change, or resumes it if it was begun before.
-// Any other change that was left half done is first carried through.
+// Begin plans and publishes a change, or returns the one that an earlier run began.
+// Any change that was left half done is first carried through.
 func (o *Operator) Begin(ctx context.Context, request string, plan func(*Draft, *Survey) error) (*Change, error) {
 	o.Request = request
 	pending, err := o.Resume(ctx)
-	if err != nil || pending != nil && pending.Request == request {
-		return pending, err
+	if err != nil {
+		return nil, err
+	}
+	if earlier, err := o.repeats(ctx); earlier != nil || err != nil {
+		return earlier, err
+	}
+	if pending != nil && pending.Request == request && len(pending.Joining) > 0 { // it is over, so Progress must not take it for this one
+		if err := o.Forget(); err != nil {
+			return nil, err
+		}
 	}
 	d, err := o.planWhenReady(ctx, request, plan)
-	o.othersPending = pending != nil && err != nil
 	if err != nil {
 		return nil, err
 	}
@@ -208,10 +215,13 @@ func (o *Operator) Resume(wait context.Context) (*Change, error) {
 	}
 	CrashPoint("committed")
 	o.resumed = true
-	if err := errors.Join(o.noteDisplaced(c.Leaving), o.noteSplit(c)); err != nil {
+	if err := o.noteDisplaced(c.Leaving); err != nil {
 		return nil, err
 	}
 	if err := o.AdoptPending(); err != nil {
+		return nil, err
+	}
+	if err := o.noteUnreported(c); err != nil {
 		return nil, err
 	}
 	if c.Leaving != nil {
@@ -255,8 +265,7 @@ func (o *Operator) Resume(wait context.Context) (*Change, error) {
 // Publish carries any pending change through, and surveys the network. One that only had to
 // add nodes is then over, so that the same command, given later, makes a new one.
 func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
-	c, err := o.Resume(ctx)
-	if err != nil {
+	if _, err := o.Resume(ctx); err != nil {
 		return nil, err
 	}
 	if o.MayBeSuspended() { // by a recovery that was killed
@@ -268,16 +277,19 @@ func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 	if err == nil && len(s.Current) == 0 {
 		err = ErrUntaken
 	}
-	if err != nil || c == nil || len(c.Joining) == 0 {
+	if err == nil {
+		_, err = o.noteFinished(s)
+	}
+	if err != nil {
 		return s, err
 	}
-	if first := c.Joining[0]; c.Lost != nil || first.Role == roster.Certifier && !s.Ready[first.Name] {
-		return s, nil // a recovery or a handover has steps left
-	}
-	if slices.ContainsFunc(c.Replaced, func(n roster.Node) bool { return !s.Current[n.Name] }) {
-		return s, nil // the same command must still list the steps, and not replace the site again
-	}
-	return s, o.Forget()
+	return s, o.ForgetWhere(func(c *Change) bool {
+		// A recovery or a handover has steps left. A second replacement or split would do harm.
+		if len(c.Joining) == 0 || c.Lost != nil || c.Replaced != nil || c.SplitsOff() != 0 {
+			return false
+		}
+		return c.Joining[0].Role != roster.Certifier || s.Ready[c.Joining[0].Name]
+	})
 }
 
 // AdoptPending makes the pending change's roster the folder's, so that the next survey publishes it.
@@ -307,7 +319,7 @@ func (o *Operator) AdoptPending() error {
 	return o.Adopt(next, signed)
 }
 
-// Await surveys the network until it shows the change, then forgets the change.
+// Await surveys the network until it shows this command's change, then forgets the change.
 func (o *Operator) Await(ctx context.Context, what string, shown func(*Survey) bool) error {
 	for {
 		switch survey, err := o.Survey(ctx); {
@@ -318,10 +330,7 @@ func (o *Operator) Await(ctx context.Context, what string, shown func(*Survey) b
 			return err
 		case shown(survey):
 			CrashPoint("shown")
-			if o.othersPending {
-				return nil
-			}
-			return o.Forget()
+			return o.ForgetOwn()
 		}
 		o.Waiting("waiting for " + what)
 		time.Sleep(PollEvery)
@@ -330,7 +339,8 @@ func (o *Operator) Await(ctx context.Context, what string, shown func(*Survey) b
 
 // CrashPoint ends a binary that has fault controls, if the environment names
 // this step. A command has no admin port through which to set a fault.
-func CrashPoint(step string) {
+// A test whose commands are goroutines replaces it.
+var CrashPoint = func(step string) {
 	if fault.Enabled && os.Getenv("KEELSTONE_CRASH_AT") == step {
 		os.Exit(137)
 	}

@@ -37,6 +37,8 @@ func (o *Operator) Progress() (p Progress) {
 	switch c, _ := o.Pending(); {
 	case c != nil && (c.Request == o.Request || o.Rotating):
 		p.Done, p.Resumable = append(p.Done, o.changeProgress(c)...), true
+	case o.repeated != nil:
+		p.Done, p.Resumable = append(p.Done, o.stepsOf(o.repeated, o.Roster)...), true
 	case c != nil && o.resumed:
 		for _, step := range o.changeProgress(c) {
 			p.Done = append(p.Done, "for an earlier change, "+step)
@@ -77,6 +79,11 @@ func (o *Operator) changeProgress(c *Change) []string {
 	if err := errors.Join(errRead, errOpen); err != nil {
 		return []string{fmt.Sprintf("a roster is signed, and cannot be read (%v)", err)}
 	}
+	return o.stepsOf(c, next)
+}
+
+// stepsOf describes a change that the roster next has made.
+func (o *Operator) stepsOf(c *Change, next *roster.Roster) []string {
 	done := []string{o.rosterProgress(next)}
 	if shard := c.SplitsOff(); shard != 0 {
 		done = append(done, fmt.Sprintf("it splits off shard %d, which cannot be undone", shard))

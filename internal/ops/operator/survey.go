@@ -127,6 +127,16 @@ func (s *Survey) Missing(r *roster.Roster) []string {
 	return missing
 }
 
+func (s *Survey) answered(name string) bool {
+	_, silent := s.Down[name]
+	return !silent
+}
+
+// Works reports whether a new node needs nothing more. Whether a checker gets work is for its seat to decide.
+func (s *Survey) Works(n roster.Node) bool {
+	return s.Ready[n.Name] || n.Role == roster.Checker && s.Current[n.Name]
+}
+
 // CountReady counts the ready nodes in a group, leaving one out.
 func (s *Survey) CountReady(group []roster.Node, without string) int {
 	return countIn(s.Ready, group, without)

@@ -46,7 +46,7 @@ func CancelReplacement(ctx context.Context, o *operator.Operator, seat int) (Rep
 		return Replacement{}, err
 	}
 	err = fmt.Errorf("too late: the committee had already voted to hand over, so the new %s keeps its seat, from epoch %d", name, o.Epoch())
-	return Replacement{}, errors.Join(err, o.Forget())
+	return Replacement{}, errors.Join(err, o.ForgetOwn())
 }
 
 // followOffice publishes a roster in which a seat has the key that is in office. It
@@ -58,7 +58,7 @@ func followOffice(ctx context.Context, o *operator.Operator, seat int, request s
 			for _, n := range earlier.Joining {
 				o.Say(fmt.Sprintf("%s gets no folder, as no node has taken its roster: afterwards, `keelstone move` it", n.Name))
 			}
-			if err := o.Forget(); err != nil {
+			if err := o.ForgetWhere(func(c *operator.Change) bool { return c.Request == earlier.Request }); err != nil {
 				return err
 			}
 		}

@@ -12,14 +12,22 @@ import (
 )
 
 // Loss names what is gone for good.
-type Loss struct{ Sites, Machines, Nodes []string }
+type Loss struct {
+	Sites, Machines, Nodes []string
+	// After, if set, is a roster version that the loss came after. It tells this loss from an earlier one of the same names.
+	After uint64
+}
 
 // request is the same however the names are ordered or capitalised, so that the command is known when it is run again.
 func (l Loss) request(hosts []setup.Host) string {
 	tidy := func(names []string) []string {
 		return slices.Compact(slices.Sorted(strings.FieldsSeq(strings.ToLower(strings.Join(names, " ")))))
 	}
-	return fmt.Sprintf("rebuild the sites %v, machines %v and nodes %v on %v", tidy(l.Sites), tidy(l.Machines), tidy(l.Nodes), hosts)
+	request := fmt.Sprintf("rebuild the sites %v, machines %v and nodes %v on %v", tidy(l.Sites), tidy(l.Machines), tidy(l.Nodes), hosts)
+	if l.After != 0 {
+		request += fmt.Sprint(" after ", l.After)
+	}
+	return request
 }
 
 // find lists the lost servers. Every name must match one, since a typo would leave part of a site unreplaced.
@@ -73,8 +81,7 @@ func ReplaceLost(ctx context.Context, o *operator.Operator, loss Loss, hosts []s
 	working := map[string]bool{}
 	return change.Joining, o.Await(ctx, "the new nodes to start and catch up", func(s *operator.Survey) bool {
 		for _, n := range change.Joining {
-			// Whether a checker gets work is for its seat to decide.
-			if !working[n.Name] && (s.Ready[n.Name] || n.Role == roster.Checker && s.Current[n.Name]) {
+			if !working[n.Name] && s.Works(n) {
 				working[n.Name] = true
 				o.Say(fmt.Sprintf("%s runs at %s (%d of %d)", n.Name, n.Address, len(working), len(change.Joining)))
 			}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -33,12 +32,8 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 	var shard uint16
 	request := fmt.Sprintf(operator.SplitRequest+"%d at %d", parent, first)
 	change, err := o.Begin(ctx, request, func(d *operator.Draft, s *operator.Survey) error {
-		unreported, err := o.Unreported()
-		if err != nil {
-			return err
-		}
 		for _, earlier := range o.Roster.Splits {
-			if earlier.Parent == parent && (earlier.First == first || earlier.Shard == unreported[request]) {
+			if earlier.Parent == parent && earlier.First == first {
 				shard = earlier.Shard
 				o.Say(fmt.Sprintf("this is the split that made shard %d, and no new one", shard))
 				return errDone
@@ -62,15 +57,8 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 	if err != nil {
 		return result, err
 	}
-	// The pending change may be this split under other words.
-	if pending, _ := o.Pending(); pending != nil && pending.SplitsOff() == shard {
-		if err := o.Forget(); err != nil {
-			return result, err
-		}
-	}
-	return result, o.EditUnreported(func(shards map[string]uint16) {
-		maps.DeleteFunc(shards, func(_ string, made uint16) bool { return made == shard })
-	})
+	// It may have been begun in other words.
+	return result, o.ForgetWhere(func(c *operator.Change) bool { return c.SplitsOff() == shard })
 }
 
 func planSplit(d *operator.Draft, s *operator.Survey, parent uint16, first uint8, replicas int, hosts []setup.Host) error {

@@ -108,7 +108,8 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 	if err != nil {
 		return err
 	}
-	d := e.NewDraft("evict " + stranger.Name)
+	e.Request = "evict " + stranger.Name
+	d := e.NewDraft(e.Request)
 	mine, listed := own.Node(stranger.Name)
 	returns := listed && mayReturn(ctx, e.Operator, mine)
 	if returns {
@@ -177,7 +178,8 @@ func (e *eviction) abandons(shard uint16) bool { return slices.Contains(e.how.Ab
 
 // accompany adds two replicas to a shard that a stranger holds alone, so that it can be copied.
 func (e *eviction) accompany(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
-	d := e.NewDraft("accompany " + stranger.Name)
+	e.Request = "accompany " + stranger.Name
+	d := e.NewDraft(e.Request)
 	d.Joining = roster.NewReplicas(stranger.Shard, 1, 3)
 	if err := d.Enlist(hostsOf(own.Aggregators())); err != nil {
 		return err

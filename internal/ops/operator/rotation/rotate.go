@@ -51,10 +51,10 @@ type Options struct {
 // Each step can be repeated.
 func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []string, err error) {
 	o.Rotating = true
-	if !config.Exists(o.Path(operator.RotationDir)) {
-		if err := stageKeys(o); err != nil {
-			return nil, err
-		}
+	if config.Exists(o.Path(operator.RotationDir)) {
+		o.Say("an earlier rotation was interrupted, so this run finishes it, and makes no new keys: if those may be stolen too, rotate again afterwards")
+	} else if err := stageKeys(o); err != nil {
+		return nil, err
 	}
 	operator.CrashPoint("keys-committed")
 	if err := switchKeys(o); err != nil {
@@ -75,6 +75,9 @@ func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []s
 		return nil, err
 	}
 	if _, err := o.Resume(ctx); err != nil {
+		return nil, err
+	}
+	if err := o.Forget(); err != nil { // its folders are written, and its roster may be the old key's
 		return nil, err
 	}
 	if err := evictStrangers(ctx, o, how); err != nil {

@@ -1,0 +1,111 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+)
+
+// The same words may ask to finish an unreported change, or for another like it. They ask for
+// another only if the network shows that nothing can come of the first. A wrong guess the other
+// way would shut out successors, and void their approvals. So in doubt the command says what it does.
+
+// repeats returns the unreported change that this command only has to finish, or nil.
+func (o *Operator) repeats(ctx context.Context) (*Change, error) {
+	changes, err := o.readUnreported()
+	if err != nil || len(changes) == 0 {
+		return nil, err
+	}
+	mine := func(u unreported) bool { return u.Request == o.Request }
+	if at := slices.IndexFunc(changes, mine); at >= 0 {
+		o.repeated = &changes[at].Change // for Progress, should the survey fail
+	}
+	s, err := o.Survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	o.repeated = nil
+	if changes, err = o.noteFinished(s); err != nil {
+		return nil, err
+	}
+	at := slices.IndexFunc(changes, mine)
+	if at < 0 || o.isLost(changes[at], s) {
+		return nil, nil
+	}
+	o.explainRepeat(changes[at], s)
+	o.repeated = changes[at].asListedIn(o.Roster)
+	return o.repeated, nil
+}
+
+// noteFinished marks the unreported changes that a survey shows to be finished, and returns all of them.
+func (o *Operator) noteFinished(s *Survey) ([]unreported, error) {
+	changes, err := o.readUnreported()
+	if err != nil || len(changes) == 0 {
+		return nil, err
+	}
+	for i, u := range changes {
+		changes[i].Finished = u.Finished || !slices.ContainsFunc(u.newcomersIn(o.Roster), func(n roster.Node) bool { return !s.Works(n) })
+	}
+	return changes, o.writeUnreported(changes)
+}
+
+// isLost reports whether all of a change's newcomers are silent, and none is only still to be started.
+// A split cannot be undone, so it is never taken for lost.
+func (o *Operator) isLost(u unreported, s *Survey) bool {
+	mayYetWork := func(n roster.Node) bool { return s.answered(n.Name) || !u.Finished && !o.cannotStart(n) }
+	return u.Returning == nil && u.SplitsOff() == 0 && !slices.ContainsFunc(u.newcomersIn(o.Roster), mayYetWork)
+}
+
+// cannotStart reports whether a node's folder or key is known to be gone. On many machines, it may have been moved to its own.
+func (o *Operator) cannotStart(n roster.Node) bool {
+	needed := config.KeyFile
+	if n.Role == roster.Certifier { // whose operator may still bring the key
+		needed = config.ConfigFile
+	}
+	_, err := os.Stat(filepath.Join(o.FolderOf(n), needed))
+	return !o.Spread() && errors.Is(err, fs.ErrNotExist)
+}
+
+func (o *Operator) explainRepeat(u unreported, s *Survey) {
+	o.Say("an earlier run of this command was interrupted, so this one finishes that change, and makes no new one")
+	var silent []string
+	for _, n := range u.newcomersIn(o.Roster) {
+		if !s.answered(n.Name) && (n.Role != roster.Certifier || u.Replaced != nil) {
+			silent = append(silent, n.Name)
+		}
+	}
+	switch {
+	case len(silent) > 0:
+		o.Say(fmt.Sprintf("some of its new nodes do not answer: start them, or if they are lost too, run `keelstone replace --node %s --after %d`",
+			strings.Join(silent, ","), u.RosterVersion))
+	case u.Finished:
+		o.Say("it has already ended: if you meant another, run the command once more")
+	}
+}
+
+// asListedIn returns the change with the nodes that have its newcomers' names in r.
+func (c *Change) asListedIn(r *roster.Roster) *Change {
+	now := *c
+	now.Joining = nil
+	for _, joined := range c.Joining {
+		if n, listed := r.Node(joined.Name); listed && !n.Removed() {
+			now.Joining = append(now.Joining, n)
+		}
+	}
+	return &now
+}
+
+// IsJoining reports whether a node runs, and belongs to a change that has yet to finish.
+func (o *Operator) IsJoining(name string, s *Survey) (bool, error) {
+	changes, err := o.readUnreported()
+	joins := func(u unreported) bool { return !u.Finished && u.brought(name, o.Roster) }
+	return s.answered(name) && slices.ContainsFunc(changes, joins), err
+}
