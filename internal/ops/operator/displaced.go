@@ -22,6 +22,16 @@ func (o *Operator) displaced() ([]roster.Node, error) {
 	return file.Nodes, err
 }
 
+// mayReturn lists the nodes that a later roster may give their old addresses: displaced
+// certifiers, and those that a thief has shut out. A record that cannot be read brings none back.
+func (o *Operator) mayReturn() []roster.Node {
+	nodes, _ := o.displaced()
+	if own, err := o.Own(); err == nil {
+		nodes = append(nodes, own.Nodes...)
+	}
+	return nodes
+}
+
 // noteDisplaced keeps the entry of a certifier that is about to lose its name. The roster keeps only its key.
 func (o *Operator) noteDisplaced(leaving *roster.Node) error {
 	if leaving == nil || leaving.Role != roster.Certifier {

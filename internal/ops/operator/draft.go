@@ -27,9 +27,11 @@ type Draft struct {
 func (o *Operator) NewDraft(request string) *Draft {
 	folder, network := *o.Folder, *o.Network
 	folder.Network = &network
+	provisioner := setup.NewProvisioner(&folder)
+	provisioner.Reserve(o.mayReturn())
 	return &Draft{
 		Change: Change{Version: config.Version, Request: request}, Roster: o.Roster.Next(), Network: &network,
-		Provisioner: setup.NewProvisioner(&folder), ClientNames: map[string][]string{},
+		Provisioner: provisioner, ClientNames: map[string][]string{},
 	}
 }
 

@@ -50,15 +50,17 @@ func (d *Draft) relocateGateway(n roster.Node, host setup.Host) {
 	d.Network.Gateways[n.Index], d.ClientNames[n.Name] = next, names
 }
 
-// ownClientPort returns the port in a gateway's URL, and whether the gateway can listen there. A proxy's may be privileged, or shared.
+// ClientPort returns the port in a gateway's URL.
+func (d *Draft) ClientPort(gateway roster.Node) int {
+	_, address, _ := strings.Cut(d.Network.Gateways[gateway.Index], "://")
+	return setup.PortOf(address)
+}
+
+// ownClientPort returns that, and whether the gateway can listen there. A proxy's may be privileged, or shared.
 func (d *Draft) ownClientPort(gateway roster.Node) (port int, own bool) {
-	portOf := func(n roster.Node) int {
-		_, address, _ := strings.Cut(d.Network.Gateways[n.Index], "://")
-		return setup.PortOf(address)
-	}
-	port = portOf(gateway)
+	port = d.ClientPort(gateway)
 	taken := slices.ContainsFunc(d.Roster.Servers(), func(n roster.Node) bool {
-		return port == setup.PortOf(n.Address) || port == setup.PortOf(n.Admin) || n.Role == roster.Gateway && n.Name != gateway.Name && port == portOf(n)
+		return port == setup.PortOf(n.Address) || port == setup.PortOf(n.Admin) || n.Role == roster.Gateway && n.Name != gateway.Name && port == d.ClientPort(n)
 	})
 	return port, !taken && port >= firstUserPort && port < setup.PortOf(gateway.Address) // higher ones are still to be given out
 }

@@ -30,10 +30,15 @@ type Provisioner struct {
 // NewProvisioner returns a provisioner that hands out the ports after those in the operator's roster.
 func NewProvisioner(operator *config.Folder) *Provisioner {
 	p := &Provisioner{Operator: operator, keys: map[string]ed25519.PrivateKey{}}
-	for _, n := range operator.Roster.Nodes {
+	p.Reserve(operator.Roster.Nodes)
+	return p
+}
+
+// Reserve keeps the ports of some nodes from being handed out.
+func (p *Provisioner) Reserve(nodes []roster.Node) {
+	for _, n := range nodes {
 		p.nextPort = max(p.nextPort, PortOf(n.Admin)+1)
 	}
-	return p
 }
 
 // Spread reports whether the network runs on many machines. Only then do its

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -84,11 +86,7 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 			return err
 		}
 		if returns && !o.EverSat(seat, key) { // a newcomer whose first try was called off
-			err := o.PlanReturn(d, name, public)
-			if err == nil && host.Name != "" && host.Name != setup.HostOf(*d.Returning) {
-				return fmt.Errorf("that key has a folder for %s already: leave out --host, or use a new key", setup.HostOf(*d.Returning))
-			}
-			return err
+			return planRetry(o, d, name, public, host)
 		}
 		if key == (proof.PublicKey{}) {
 			public = d.Provisioner.NewKey(name)
@@ -125,6 +123,28 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 	}
 	o.AwaitFirstRound(ctx)
 	return Replacement{Node: n, Epoch: o.Epoch(), Seated: true}, nil
+}
+
+// planRetry gives a name back to a newcomer, whose folder already has its address.
+func planRetry(o *operator.Operator, d *operator.Draft, name string, key ed25519.PublicKey, host setup.Host) error {
+	if err := o.PlanReturn(d, name, key); err != nil {
+		return err
+	}
+	n := *d.Returning
+	if host.Name != "" && host.Name != setup.HostOf(n) {
+		return fmt.Errorf("that key has a folder for %s already: leave out --host, or use a new key", setup.HostOf(n))
+	}
+	for _, other := range roster.Except(d.Roster.Servers(), name) { // another copy of the folder may have given its ports away
+		ports := []int{setup.PortOf(other.Address), setup.PortOf(other.Admin)}
+		if other.Role == roster.Gateway {
+			ports = append(ports, d.ClientPort(other))
+		}
+		shares := slices.Contains(ports, setup.PortOf(n.Address)) || slices.Contains(ports, setup.PortOf(n.Admin))
+		if shares && strings.EqualFold(other.Machine(), n.Machine()) {
+			return fmt.Errorf("that key has a folder for %s already, and %s now has one of its ports: use a new key", n.Address, other.Name)
+		}
+	}
+	return nil
 }
 
 // checkVacancy reports why rounds might stop if seat were empty. A replaced key
