@@ -39,12 +39,21 @@ func (o *Operator) RetiredFolderOf(n roster.Node) string {
 	return filepath.Join(o.Root, setup.RetiredDir, name)
 }
 
-// Install moves a new node's folder into place, and the one that it replaces aside.
-func (o *Operator) Install(ctx context.Context, n roster.Node, leaving *roster.Node) error {
-	return o.install(ctx, n, leaving, true)
+// Install puts a node's folder in place, if the pending change has yet to.
+func (o *Operator) Install(ctx context.Context, n roster.Node) error {
+	c, err := o.Pending()
+	if c == nil {
+		return err
+	}
+	i := slices.IndexFunc(c.Joining, func(joining roster.Node) bool { return joining.Name == n.Name })
+	if i < 0 {
+		return nil
+	}
+	return o.install(ctx, n, c.predecessor(i), true)
 }
 
-// install is Install, for a command that may list the next steps itself.
+// install moves a new node's folder into place, and the one that it replaces aside. A command
+// that lists the next steps itself does not have it explain them.
 func (o *Operator) install(ctx context.Context, n roster.Node, leaving *roster.Node, explain bool) error {
 	staged := o.stagedFolderOf(n)
 	if !config.Exists(staged) {

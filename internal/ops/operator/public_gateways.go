@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/sudo"
@@ -52,6 +53,9 @@ func (o *Operator) RenewGateway(name string, aliases []string) (roster.Node, []s
 
 // Certify is RenewGateway without its checks.
 func (o *Operator) Certify(n roster.Node, aliases []string) ([]string, error) {
+	if config.Exists(o.stagedFolderOf(n)) { // the certificate would go to its predecessor, or stand in its folder's way
+		return nil, fmt.Errorf("an interrupted change has yet to write the folder of %s: run `keelstone roster publish` first", n.Name)
+	}
 	public, err := url.Parse(o.Network.Gateways[n.Index])
 	if err != nil {
 		return nil, err

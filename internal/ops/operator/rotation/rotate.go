@@ -209,7 +209,7 @@ func handOut(ctx context.Context, o *operator.Operator) error {
 		return err
 	}
 	for _, n := range own.ServingGateways() {
-		if err := o.Install(ctx, n, nil); err != nil { // if its addition was interrupted
+		if err := o.Install(ctx, n); err != nil { // if its addition or replacement was interrupted
 			return err
 		}
 		if !setup.NeedsCertificate(o.FolderOf(n), o.Network.CA) {
