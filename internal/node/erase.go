@@ -4,27 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
-	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
-
-// erasePatience is short, as a successor may be waiting for this process to leave its folder.
-const erasePatience = 2 * time.Second
 
 // retirement is the error with which a node ends that the roster has shut out. A certifier first sees to its key.
 func (n *node) retirement() error {
 	if n.folder.Self().Role != roster.Certifier {
 		return config.ErrRetired
 	}
-	if now, err := config.Load(n.folder.Dir); err == nil && now.Roster.Lists(n.folder.Name, n.folder.PublicKey[:]) {
+	if now, err := config.Load(n.folder.Dir); err == nil && !now.ListedIn(now.Roster) && now.Roster.Lists(n.folder.Name, n.folder.PublicKey[:]) {
 		return fmt.Errorf("%w; its key now serves at %s, so destroy this copy once that one runs", config.ErrRetired, now.Self().Address)
 	}
 	return fmt.Errorf("%w; %s", config.ErrRetired, n.eraseRetiredKey())
@@ -72,18 +66,8 @@ func (n *node) askWhoSits() (committees *proof.Verifier, working uint32, err err
 		return nil, 0, err
 	}
 	defer t.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), erasePatience)
-	defer cancel()
-	peers := roster.Except(f.Roster.Certifiers(), f.Name)
-	replies := make([][]byte, len(peers))
-	var calls sync.WaitGroup
-	for i, peer := range peers {
-		calls.Go(func() { replies[i], _ = t.AskDismissal(ctx, peer) }) // one that fails proves nothing
-	}
-	calls.Wait()
-	for _, reply := range replies {
-		var shown introduction
-		if wire.Unmarshal(roster.Certifier, reply, &shown) != nil || shown.Newest == nil || committees.Learn(shown.Handovers...) != nil {
+	for _, shown := range askDismissals(context.Background(), t, roster.Except(f.Roster.Certifiers(), f.Name)) {
+		if shown.Newest == nil || committees.Learn(shown.Handovers...) != nil {
 			continue
 		}
 		if _, err := committees.VerifyVotes(*shown.Newest); err == nil {

@@ -45,6 +45,8 @@ type rosters struct {
 	// disowned is the key that the certifiers said was replaced, if any.
 	disowned atomic.Pointer[proof.PublicKey]
 	refused  refusedRosters
+	// doubted says that someone has shown a roster of a later key that has no place for this node.
+	doubted atomic.Bool
 }
 
 func newRosters(n *node) (*rosters, error) {
@@ -91,6 +93,9 @@ func (r *rosters) offer(from roster.Node, signed []byte) {
 	}
 	if err != nil {
 		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from.Name, "error", err) })
+		if r.dismisses(signed) {
+			r.doubted.Store(true)
+		}
 	}
 	r.refused.note(from, signed, err, r.current())
 }
@@ -184,6 +189,10 @@ func (n *node) retire() {
 func (r *rosters) gossip(ctx context.Context) {
 	_ = r.canvass(ctx, r.obeyed(), r.newest.Load()) // so that the log says at once if the key is gone
 	for turn := range loop.Ticks(ctx, gossipEvery) {
+		if r.doubted.Swap(false) && r.askIfDismissed(ctx) {
+			r.node.retire()
+			return
+		}
 		mine := r.newest.Load()
 		var peers []roster.Node
 		if r.refused.any() {

@@ -14,4 +14,4 @@ The answer has no certified round, though an introduction does. A rotation asks 
 
 **Test.** `TestANodeThatMissedBeingShutOutStops`, for each role. It failed before.
 
-**Cost.** Whoever holds a retired node's key can read the present roster: names, addresses, public keys and the archive's place. Such calls share the strangers' limit. A node that has missed a rotation as well cannot verify the answer, and runs on as before.
+**Cost.** Whoever holds a retired node's key can read the present roster: names, addresses, public keys and the archive's place. Such calls share the strangers' limit. A node that has missed a rotation as well cannot verify the answer, and [now takes three seats' word](replaced-nodes-run-on-after-a-rotation.md).

@@ -180,7 +180,8 @@ func (c *child) reprieved() bool {
 	case now.Superseded:
 		return now.OperatorKey != c.folder.OperatorKey
 	}
-	return now.ListedIn(now.Roster)
+	// One that stopped on the certifiers' word has stored no roster, so its old one still lists it.
+	return now.ListedIn(now.Roster) && !bytes.Equal(now.SignedRoster, c.folder.SignedRoster)
 }
 
 func (c *child) done() bool {
