@@ -167,3 +167,24 @@ func TestAKilledRotationIsMadeOnceWhateverComesBetween(t *testing.T) {
 		u.spend(0, 1, 1, "")
 	})
 }
+
+func TestAKilledRecoveryIsMadeOnceWhateverComesBetween(t *testing.T) {
+	simulateKills(t, func(t *testing.T) {
+		const name = "aggregator-1-0"
+		u := newUser(t)
+		u.up("--round 1s --shards 2 --replicas 1 --archive " + u.path("archive"))
+		source := u.spread(7)
+		bound := u.spend(0, source, 1, "")
+		for i, step := range strings.Fields("prepared staged committed suspended adopted published retired installed restarted archived shown") {
+			u.awaitArchive("current")
+			u.halt(name, syscall.SIGKILL)
+			u.killAt(step, "recover --shard 1")
+			u.run(0, "checker add --dir net --seat %d", i%7)
+			u.run(0, "recover --dir net --shard 1")
+			if n, _ := u.load("net/operator").Roster.Node(name); len(n.FormerKeys) != i+1 {
+				t.Errorf("killed at %q, recovery %d leaves %d former keys", step, i+1, len(n.FormerKeys))
+			}
+			u.want(u.spend(3, source, 2, ""), "round", bound["round"])
+		}
+	})
+}

@@ -15,6 +15,7 @@ func TestTheSameWordsReplaceASuccessorThatIsLostInTurn(t *testing.T) {
 		u.up("--round 1s")
 		for _, line := range []string{"move --node " + name, "replace --node " + name} {
 			for _, seenToWork := range []bool{false, true} {
+				u.halt(name, syscall.SIGKILL)
 				u.killAt("shown", line)
 				if seenToWork {
 					u.otherChange()
@@ -41,7 +42,7 @@ func TestARepeatSaysThatItIsOneAndNamesTheCommandForASecondLoss(t *testing.T) {
 
 		repeat := u.start("replace --dir net --node %s --timeout 2s", name)
 		repeat.wait()
-		advice := regexp.MustCompile("(?s)makes no new one.*`keelstone (.*?)`").FindStringSubmatch(repeat.Stdout.String())
+		advice := regexp.MustCompile("(?s)makes no new one.*?`keelstone (.*?)`").FindStringSubmatch(repeat.Stdout.String())
 		if advice == nil || u.rosterVersion() != 2 {
 			t.Fatalf("at roster version %d, it says: %s", u.rosterVersion(), &repeat.Stdout)
 		}

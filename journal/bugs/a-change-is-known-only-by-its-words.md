@@ -9,7 +9,7 @@
 - `move` did the same.
 - A later `move` or `split` in the same words exited with 0, changed nothing, and did not say so.
 
-The new test then showed the first also for `move`, `gateway add`, `checker add` and `certifier replace`. A repeated `--cancel` failed without waiting for its result.
+The new test then showed the first also for `move`, `gateway add`, `checker add` and `certifier replace`. A repeated `--cancel` or `recover` failed without waiting for its result.
 
 **Cause.** One record held both the steps that were left and the memory of the command. Any other change erased it, and nothing else did. Equal words were the only test.
 
@@ -24,6 +24,6 @@ The new test then showed the first also for `move`, `gateway add`, `checker add`
 
 **Not chosen.** Asking peers whether they have ever met the successor. They forget that when they restart, and a successor that is rebooting would lose its approvals.
 
-**Tests.** `TestAKilledChangeIsMadeOnceWhateverComesBetween` kills eleven changes at their steps, and seven failed before. So did three tests in `internal/cli/second_loss_test.go`. The fourth there finishes an earlier release's changes.
+**Tests.** `TestAKilledChangeIsMadeOnceWhateverComesBetween` kills eleven changes at their steps, and seven failed before. So did its like for `recover`, and three tests in `internal/cli/second_loss_test.go`. The fourth there finishes an earlier release's changes.
 
-**Cost.** One flag, and one more survey while a change is unreported. After another change, the same words used to make a new one at once, and now first report the old. Backups do not carry the file. An earlier release's `unreported-splits.json` is read, and then removed.
+**Cost.** One flag, and one more survey while a change is unreported. After another change, the same words used to make a new one at once, and now first report the old. A repeated `rotate` says that it makes no new keys. Backups do not carry the file. An earlier release's `unreported-splits.json` is read, and then removed.

@@ -45,6 +45,19 @@ func (o *Operator) repeats(ctx context.Context) (*Change, error) {
 	return o.repeated, nil
 }
 
+// UnreportedRecovery is repeats for a recovery, which goes on to ask the certifiers how far it has come.
+// It returns nil if any of the new replicas has been replaced, or has worked and is now silent.
+func (o *Operator) UnreportedRecovery(s *Survey) (*Change, error) {
+	changes, err := o.readUnreported()
+	for _, u := range changes {
+		lostAgain := func(n roster.Node) bool { return u.Finished && !s.answered(n.Name) }
+		if u.Request == o.Request && len(u.newcomersIn(o.Roster)) == len(u.Joining) && !slices.ContainsFunc(u.Joining, lostAgain) {
+			o.repeated = &u.Change
+		}
+	}
+	return o.repeated, err
+}
+
 // noteFinished marks the unreported changes that a survey shows to be finished, and returns all of them.
 func (o *Operator) noteFinished(s *Survey) ([]unreported, error) {
 	changes, err := o.readUnreported()

@@ -82,7 +82,7 @@ func (o *Operator) writeUnreported(changes []unreported) error {
 // noteUnreported remembers the pending change, whose roster has been adopted.
 func (o *Operator) noteUnreported(c *Change) error {
 	newcomers := c.newcomersIn(o.Roster)
-	if len(newcomers) == 0 || c.Lost != nil { // a recovery asks the certifiers how far it has come
+	if len(newcomers) == 0 {
 		return nil
 	}
 	changes, err := o.readUnreported()
@@ -118,5 +118,6 @@ func (o *Operator) ForgetWhere(over func(*Change) bool) error {
 
 // ForgetOwn drops the records of this command's change.
 func (o *Operator) ForgetOwn() error {
+	o.repeated = nil
 	return o.ForgetWhere(func(c *Change) bool { return c.Request == o.Request })
 }

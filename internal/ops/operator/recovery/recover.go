@@ -93,6 +93,13 @@ func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result R
 	if err != nil {
 		return result, err
 	}
+	if !r.resumes(pending) { // another change may have taken its place
+		earlier, err := o.UnreportedRecovery(survey)
+		if err != nil {
+			return result, err
+		}
+		pending = cmp.Or(earlier, pending)
+	}
 	r.suspended = o.MayBeSuspended()
 	err = r.chooseShards(survey, pending)
 	if err == nil {
@@ -181,7 +188,7 @@ func (r *recovery) enact(ctx context.Context) error {
 	r.client.Check = r.checkForward
 	rounds, err := r.client.Enact(ctx, disk.OS(r.journalDir()), func(block chain.Block) error { return r.secure(ctx, block) })
 	if errors.Is(err, restart.ErrSuperseded) {
-		return errors.Join(fmt.Errorf("%w: run this command again", err), r.Forget())
+		return errors.Join(fmt.Errorf("%w: run this command again", err), r.ForgetOwn())
 	}
 	if err != nil {
 		return err
