@@ -26,7 +26,7 @@ func TestARotationInstallsAPendingGatewayBeforeItRenewsItsCertificate(t *testing
 	check(t, stageKeys(o))
 	check(t, switchKeys(o))
 	check(t, handOut(t.Context(), o))
-	check(t, o.Install(t.Context(), d.Joining[0], nil))
+	check(t, o.Install(t.Context(), d.Joining[0]))
 	folder, err := config.Load(o.FolderOf(d.Joining[0]))
 	check(t, err)
 	if folder.OperatorKey != o.OperatorKey || setup.NeedsCertificate(folder.Dir, o.Network.CA) {
