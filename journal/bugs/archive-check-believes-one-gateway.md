@@ -14,3 +14,5 @@ under the client's own nonce. An unconfirmed round can still show that the archi
 
 **Cost.** Two lookups. With three certifiers down, with both of those shards down, or with only a mirror to ask, the check says how far
 the archive is sound and exits with 1. `--to` gives a verdict then.
+
+**Wrong guess.** The first version made both lookups on one stream, which does not pass a proxy that speaks only HTTP/1.1. The tester's script showed that.

@@ -2,10 +2,12 @@ package rescue
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
 )
 
 // NewestArchived returns the last round that the archive has anything of, from any shard.
@@ -14,6 +16,18 @@ func (r *Rescue) NewestArchived(ctx context.Context) (uint64, error) {
 		return 0, nil
 	}
 	return r.Archive.NewestRound(ctx, r.Roster().Shards())
+}
+
+// LastArchivedRound returns the last certified round that the archive has. The verifier must know its committee.
+func (r *Rescue) LastArchivedRound(ctx context.Context, verifier *proof.Verifier) (chain.Round, error) {
+	if r.Archive == nil {
+		return chain.Round{}, errors.New("the network has no archive")
+	}
+	end, err := r.Archive.RoundsChain().Tip(ctx)
+	if err != nil {
+		return chain.Round{}, err
+	}
+	return r.Archive.Round(ctx, end.Last, verifier)
 }
 
 // CheckForward refuses a committee that is behind a witness, which had the newest
@@ -28,6 +42,7 @@ func CheckForward(witness string, newest uint64, latest chain.Round, locked []ch
 }
 
 func goingBack(what string, round uint64, latest chain.Round) error {
-	return fmt.Errorf("%s has round %d, but the certifiers know only round %d, and to go back would fork the record: start them on their newest data",
+	return fmt.Errorf("%s has round %d, but the certifiers know only round %d, and to go back would fork the record: start them on their newest data; "+
+		"or, if only backups are left, start them again on those, and run `resume` only when this command asks",
 		what, round, latest.Header.Round)
 }

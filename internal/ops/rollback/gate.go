@@ -177,6 +177,9 @@ func (g *Gate) Held() string {
 // Handle implements loop.Handler.
 func (g *Gate) Handle(from roster.Node, m any) {
 	g.noticeWaking()
+	if shown, is := m.(*wire.Certified); is && g.poll != nil && from.Role == roster.Operator { // the archive's newest, if no replica is left
+		g.TakeFromStranger(wire.Latest{Round: shown.Round, Handovers: g.watch.newest.Handovers})
+	}
 	switch m := m.(type) {
 	case *Request:
 		g.answer(from, m)

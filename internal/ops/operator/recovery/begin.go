@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/restart"
@@ -188,13 +187,7 @@ func (r *recovery) addBackups(ctx context.Context, look *restart.Outlook) (*rest
 	if len(ahead) == 0 {
 		return look, nil
 	}
-	var calls sync.WaitGroup
-	for _, n := range r.Roster.Certifiers() {
-		for _, round := range ahead {
-			calls.Go(func() { _, _ = r.Consult(ctx, n, &wire.Certified{Round: round}) }) // the look shows who has taken it
-		}
-	}
-	calls.Wait()
+	r.show(ctx, r.Roster.Certifiers(), ahead...)
 	return r.look(ctx, r.client.Look)
 }
 

@@ -13,12 +13,15 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/ops/rollback"
+	"keelstone.example/keelstone/proof"
 )
 
 // After a full stop, the certifiers may be on old disks. They start without hearing the replicas or
@@ -79,6 +82,7 @@ func (r *recovery) survivors() []roster.Node {
 type heard struct {
 	seats    [roster.Seats]*rollback.Answer
 	replicas map[string]*rollback.Answer
+	shown    chain.Round // see showArchived
 }
 
 func (h *heard) saying(so func(*rollback.Answer) bool) (seats ballot.Seats) {
@@ -127,11 +131,13 @@ func (r *recovery) askHolders(ctx context.Context) (*heard, error) {
 			})
 		})
 	}
-	for {
+	for now := new(heard); ; {
 		time.Sleep(operator.PollEvery)
 		mu.Lock()
-		awaited := r.awaitedHolders(h)
+		now.seats, now.replicas = h.seats, maps.Clone(h.replicas)
 		mu.Unlock()
+		r.showArchived(ctx, now)
+		awaited := r.awaitedHolders(now)
 		switch {
 		case awaited == "":
 			return h, nil
@@ -179,13 +185,52 @@ func (r *recovery) awaitedHolders(h *heard) string {
 		"Start them; or, if they are lost and the network has not run since the certifiers' data was written, add --without %s", strings.Join(names, ","))
 }
 
+// showArchived shows the archive's last round to certifiers that are back from backups, as a replica would.
+// The archive may lack the network's last rounds. So it is shown only to those that will still ask whether there were any.
+func (r *recovery) showArchived(ctx context.Context, h *heard) {
+	asking := h.saying(func(a *rollback.Answer) bool { return a.InDoubt && !a.Proven })
+	if !asking.Blocking() || h.warm() {
+		return
+	}
+	if h.shown.Header.Round == 0 {
+		round, err := r.rescue.LastArchivedRound(ctx, h.verifier(r.Network))
+		if err != nil { // and checkForward then refuses certifiers that are behind it
+			return
+		}
+		h.shown = round
+	}
+	r.show(ctx, slices.DeleteFunc(r.Roster.Certifiers(), func(n roster.Node) bool { return !asking.Has(n.Index) }), h.shown)
+}
+
+// verifier knows the committees that the certifiers name. No quorum has vouched for them, so each certifier must judge a round for itself.
+func (h *heard) verifier(network *proof.Network) *proof.Verifier {
+	verifier := proof.NewVerifier(network)
+	for _, a := range h.seats {
+		if a != nil {
+			_ = verifier.Learn(a.Latest.Handovers...)
+		}
+	}
+	return verifier
+}
+
+// show sends certified rounds to some certifiers. The next look shows who has taken them.
+func (r *recovery) show(ctx context.Context, seats []roster.Node, rounds ...chain.Round) {
+	var calls sync.WaitGroup
+	for _, n := range seats {
+		for _, round := range rounds {
+			calls.Go(func() { _, _ = r.Consult(ctx, n, &wire.Certified{Round: round}) })
+		}
+	}
+	calls.Wait()
+}
+
 // awaitedWord says what to do if too few certifiers would vote for the recovery.
 func (h *heard) awaitedWord() string {
 	if h.saying(func(a *rollback.Answer) bool { return !a.InDoubt }).Quorum() {
 		return ""
 	}
 	return fmt.Sprintf("five certifiers to trust their data, which may be an old copy, as fewer than four of them have intact data. "+
-		"If no round after %d was ever certified, run `keelstone resume --last-state` on their folders", h.round())
+		"If no round after %d was ever certified, run `keelstone resume --last-state` on their folders", max(h.round(), h.shown.Header.Round))
 }
 
 // hearFormerArchives reads the end of each place that was left, unless rounds have been certified since. So
