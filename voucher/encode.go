@@ -7,10 +7,11 @@ import (
 
 // Each message starts with three letters and the version.
 const (
-	voucherMagic = "KSV"
-	invoiceMagic = "KSI"
-	paymentMagic = "KSP"
-	version      = 1
+	voucherMagic   = "KSV"
+	invoiceMagic   = "KSI"
+	paymentMagic   = "KSP"
+	version        = 1
+	guardedVersion = 2 // of a payment that has a guard
 )
 
 var bigEndian = binary.BigEndian
@@ -70,6 +71,10 @@ func (i *Invoice) encode() []byte { return i.checkpoint.Append(i.append(begin(in
 
 func (p *payment) encode() []byte {
 	data := appendHistories(append(p.append(begin(paymentMagic)), p.payer[:]...), p.paid)
+	if p.guard != nil {
+		data[len(paymentMagic)] = guardedVersion
+		data = slices.Concat(data, p.guard.owner[:], p.guard.signature[:])
+	}
 	for _, s := range p.signatures {
 		data = append(data, s[:]...)
 	}

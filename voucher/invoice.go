@@ -60,6 +60,7 @@ type payment struct {
 	payer      proof.Owner
 	paid       []*history
 	signatures []proof.Signature // of the spends of paid
+	guard      *guard            // nil in a redemption, whose bill no other device has, and in an earlier release's payment
 
 	deal *deal
 }
@@ -83,6 +84,9 @@ func (p *payment) plan() error {
 	}
 	for i, h := range p.offered {
 		p.deal.legs = append(p.deal.legs, leg{h.id, h.Amount - goods[i]})
+	}
+	if p.guard != nil {
+		p.deal.legs = append(p.deal.legs, leg{p.guard.owner.StateID(p.guardSource()), guardShare})
 	}
 	if p.deal.repeats() {
 		return fmt.Errorf("%w: a voucher is listed twice", ErrMalformed)
@@ -118,6 +122,9 @@ func (p *payment) spends() (spends []proof.SignedSpend) {
 	payload := p.deal.payload()
 	for i, h := range p.paid {
 		spends = append(spends, proof.SignedSpend{Owner: h.owner, Source: h.source(), Payload: payload, Signature: p.signatures[i], LastRound: p.last})
+	}
+	if g := p.guard; g != nil {
+		spends = append(spends, proof.SignedSpend{Owner: g.owner, Source: p.guardSource(), Payload: payload, Signature: g.signature, LastRound: p.last})
 	}
 	return spends
 }

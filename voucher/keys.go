@@ -110,3 +110,21 @@ func (k keys) signLegs(d *deal, vouchers []*history) (spends []proof.SignedSpend
 	}
 	return spends, nil
 }
+
+// signPayment works out the deal of a payment that has its bill and its vouchers, and signs the payer's legs.
+func (k keys) signPayment(p *payment) error {
+	p.payer = k.receiver(p.nonce)
+	if err := p.plan(); err != nil {
+		return err
+	}
+	spends, err := k.signLegs(p.deal, p.paid)
+	for _, spend := range spends {
+		p.signatures = append(p.signatures, spend.Signature)
+	}
+	if err != nil || p.guard == nil {
+		return err
+	}
+	spend, err := proof.Sign(k.network, k.guardKey(&p.bill).Signer, p.guardSource(), p.deal.payload(), p.last)
+	p.guard.signature = spend.Signature
+	return err
+}

@@ -32,8 +32,9 @@ func (n *town) mirror(ids []proof.Hash) *client.Client {
 func aLaggingMirrorMakesNoVoucherCounterfeit(n *town) {
 	bob, shop := n.wallet(), n.wallet()
 	must(n.issuer.Issue(n.ctx, n.euro.Of(5), 1))
-	lagging := n.mirror([]proof.Hash{n.issuer.Vouchers()[0].ID})
-	n.pay(n.issuer, bob, n.euro.Of(5))
+	gift := must(bob.Invoice(n.ctx, n.euro.Of(5)))
+	lagging := n.mirror(must(parsePayment(n.sign(n.issuer, gift))).deal.ids())
+	want(n, gift.Collect(n.ctx, n.sign(n.issuer, gift)), nil)
 	sale := must(shop.Invoice(n.ctx, n.euro.Of(5)))
 	payment := n.sign(bob, sale)
 	shop.client, bob.client = lagging, lagging

@@ -3,12 +3,15 @@ package voucher
 import (
 	"bytes"
 	"testing"
+
+	"keelstone.example/keelstone/proof"
 )
 
 func TestOneBillHasOnePaymentAndOneReceipt(t *testing.T) {
 	inTown(t, sideBySide(
 		aSecondDeviceFindsThePayment, aRestoredWalletFindsThePayment, aForgottenBillIsNotPaidAgain, aDamagedPaymentIsNotMadeAgain,
 		copiesPickTheSameVouchers, aRelabelledPaymentGetsNoReceipt, aRestatedOfferGetsNoSecondReceipt, anAbortedPaymentIsNotSignedAgain,
+		devicesThatSignAtOncePayOnce, aGuardCannotBeTakenOff,
 	))
 }
 
@@ -71,7 +74,7 @@ func (n *town) hasReceipts(w *Wallet, count int) {
 	}
 }
 
-// relabel moves a payment's last voucher to its bill. The deal, and so each signature, stays the same.
+// relabel moves a payment's last voucher to its bill. With no guard, the deal and so each signature stay the same.
 func relabel(payment []byte) []byte {
 	p := must(parsePayment(payment))
 	last := len(p.paid) - 1
@@ -83,14 +86,17 @@ func relabel(payment []byte) []byte {
 
 func aRelabelledPaymentGetsNoReceipt(n *town) {
 	alice, till := n.purse(n.euro.Of(5), 2), n.wallet()
-	want(n, till.Import(n.ctx, relabel(n.pay(alice, till, n.euro.Of(9)))), ErrForeign)
+	sale := must(till.Invoice(n.ctx, n.euro.Of(9)))
+	payment := forge(alice, sale.invoice.bill, firstVoucher(alice), alice.held[alice.Vouchers()[1].ID].history).encode()
+	want(n, sale.Collect(n.ctx, payment), nil)
+	want(n, till.Import(n.ctx, relabel(payment)), ErrForeign)
 	n.hasReceipts(till, 1)
 }
 
 func aRestatedOfferGetsNoSecondReceipt(n *town) {
 	buyer, seller := n.wallet(n.euro.Of(5)), n.wallet(n.tickets.Of(1))
 	office, offer := n.restart(seller), must(seller.Offer(n.ctx, n.tickets.Of(1), n.euro.Of(5)))
-	p := must(parsePayment(n.sign(buyer, offer)))
+	p := must(parsePayment(forge(buyer, offer.invoice.bill, firstVoucher(buyer)).encode())) // with no guard, which would cover the bill
 	want(n, offer.Collect(n.ctx, p.encode()), nil)
 	p.offered[0], _, _ = parseVoucher(must(n.issuer.Restate(n.ctx, p.offered[0].encode())))
 	want(n, office.Import(n.ctx, p.encode()), nil)
@@ -103,8 +109,8 @@ func anAbortedPaymentIsNotSignedAgain(n *town) {
 	sale := must(till.Invoice(n.ctx, n.euro.Of(7)))
 	payment := n.sign(alice, sale)
 	want(n, alice.Await(n.ctx, payment), ErrAborted)
-	want(n, n.trySign(alice, sale), ErrFunds)
-	want(n, n.trySign(n.restart(alice), sale), ErrFunds)
+	want(n, n.trySign(alice, sale), ErrAborted)
+	want(n, n.trySign(n.restart(alice), sale), ErrAborted)
 	want(n, alice.Forget(n.ctx, must(alice.Receipts(n.ctx))...), nil)
 	want(n, sale.Collect(n.ctx, payment), ErrAborted) // which binds the 3, so the wallet must still be watching
 	n.settled(n.restart(alice), n.euro.Of(3))
@@ -114,4 +120,33 @@ func anAbortedPaymentIsNotSignedAgain(n *town) {
 	sale.invoice.last -= invoiceRounds - 1
 	want(n, alice.Await(n.ctx, n.sign(alice, sale)), ErrAborted)
 	want(n, n.trySign(alice, sale), ErrAborted)
+}
+
+// Each has a store, a chip and a voucher of its own, and the till sends whatever it is given.
+func devicesThatSignAtOncePayOnce(n *town) {
+	alice, till := n.wallet(), n.wallet()
+	devices := []*Wallet{n.withChip(alice, "phone"), n.withChip(n.reopen(alice, newMemory()), "tablet")}
+	sale := must(till.Invoice(n.ctx, n.euro.Of(3)))
+	var spends []proof.SignedSpend
+	for _, w := range devices {
+		n.fund(w, n.euro.Of(5))
+		spends = append(spends, must(parsePayment(n.sign(w, sale))).spends()...)
+	}
+	want(n, till.send(n.ctx, facts{}, spends), nil)
+	var left uint64
+	for _, w := range devices {
+		n.settled(w)
+		left += w.Balance(n.euro)
+		n.pay(w, till, n.euro.Of(w.Balance(n.euro)))
+	}
+	if left != 7 {
+		n.Errorf("an invoice of 3 has left %d of 10", left)
+	}
+}
+
+func aGuardCannotBeTakenOff(n *town) {
+	sale := must(n.wallet().Invoice(n.ctx, n.euro.Of(3)))
+	p := must(parsePayment(n.sign(n.wallet(n.euro.Of(5)), sale)))
+	p.guard = nil
+	want(n, sale.Collect(n.ctx, p.encode()), ErrCounterfeit)
 }

@@ -18,8 +18,9 @@ var messageNames = map[string]string{voucherMagic: "a voucher", invoiceMagic: "a
 
 // reader takes fields from untrusted bytes. After its first error it gives zeros, so a parser checks once, in finish.
 type reader struct {
-	rest []byte
-	err  error
+	rest    []byte
+	err     error
+	version byte
 	// stored is set for the wallet's own records. Earlier releases signed for goods over MaxAmount, and those deals must settle.
 	stored bool
 }
@@ -34,8 +35,12 @@ func read(data []byte, magic string) *reader {
 	} else if got != magic {
 		r.fail(ErrMalformed, "%s is binary, and starts with %q", messageNames[magic], magic)
 	}
-	if got := r.byte(); got != version {
-		r.fail(ErrMalformed, "format version %d, and this program reads version %d", got, version)
+	newest := byte(version)
+	if magic == paymentMagic {
+		newest = guardedVersion
+	}
+	if r.version = r.byte(); r.version < version || r.version > newest {
+		r.fail(ErrMalformed, "format version %d, and this program reads up to version %d", r.version, newest)
 	}
 	return r
 }
@@ -102,8 +107,11 @@ func (r *reader) value() Value {
 
 func (r *reader) deal() *deal {
 	d := &deal{nonce: r.nonce(), last: r.lastRound(), payee: r.owner(), payer: r.owner()}
-	for range r.count("legs", MaxLegs) {
+	for range r.count("legs", MaxLegs+1) {
 		d.legs = append(d.legs, leg{r.hash(), r.uint64()})
+	}
+	if d.vouchers() > MaxLegs {
+		r.fail(ErrTooLarge, "a deal has over %d vouchers", MaxLegs)
 	}
 	if d.repeats() {
 		r.fail(ErrMalformed, "a deal lists a voucher twice")
@@ -190,6 +198,9 @@ func parseStoredVoucher(data []byte) (*history, error) {
 func (r *reader) payment() (*payment, error) {
 	p := &payment{bill: r.bill(), payer: r.owner()}
 	p.paid = r.histories(MaxLegs - len(p.offered))
+	if r.version == guardedVersion {
+		p.guard = &guard{r.owner(), r.signature()}
+	}
 	for range p.paid {
 		p.signatures = append(p.signatures, r.signature())
 	}

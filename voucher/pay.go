@@ -11,9 +11,10 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// Sign returns the payment of an invoice, for the payee's Collect. Signing an invoice again returns the same
-// payment, even after a crash or on another device with the same store. If that is known to have aborted, it returns
-// another or an error. Its vouchers are locked until Submit, Await or Sync sees that it can no longer spend them.
+// Sign returns the payment of an invoice, for the payee's Collect. Signing an invoice again returns the same payment, even
+// after a crash or on another device with the same store, or ErrAborted once that is known to have aborted. Devices that
+// cannot see each other's records may make different payments, of which the network lets at most one commit.
+// The vouchers are locked until Submit, Await or Sync sees that the payment can no longer spend them.
 //
 // It needs the store. It needs the network only to check goods, or to learn of a new committee.
 func (w *Wallet) Sign(ctx context.Context, invoice *Invoice) (payment []byte, err error) {
@@ -71,24 +72,13 @@ func (w *Wallet) answer(ctx context.Context, b bill) (*payment, error) {
 		return nil, err
 	}
 	defer w.release(b.is)
-	return w.pay(ctx, b, paid)
+	return w.pay(ctx, &payment{bill: b, paid: paid, guard: &guard{owner: w.guardKey(&b).owner}})
 }
 
-// pay signs reserved vouchers over to a bill, and stores the payment.
-func (w *Wallet) pay(ctx context.Context, b bill, paid []*history) (*payment, error) {
-	p := &payment{bill: b, payer: w.receiver(b.nonce), paid: paid}
-	if err := p.plan(); err != nil {
+// pay signs a payment of reserved vouchers, and stores it.
+func (w *Wallet) pay(ctx context.Context, p *payment) (*payment, error) {
+	if err := w.signPayment(p); err != nil {
 		return nil, err
-	}
-	if _, receipt := w.recall(p); strings.HasPrefix(receipt, abortedRecord) { // the same vouchers make the same deal
-		return nil, fmt.Errorf("%w; ask for a new invoice", ErrAborted)
-	}
-	spends, err := w.signLegs(p.deal, p.paid)
-	if err != nil {
-		return nil, err
-	}
-	for _, spend := range spends {
-		p.signatures = append(p.signatures, spend.Signature)
 	}
 	return p, w.enter(ctx, p)
 }
@@ -119,14 +109,20 @@ func (w *Wallet) readPayments(ctx context.Context, b *bill) error {
 }
 
 // earlier returns the bill's payment that has committed or may yet, if there is one.
+// One that has aborted may have used the bill's guard up, so no other is made.
 func (w *Wallet) earlier(ctx context.Context, b *bill) (*payment, error) {
 	tag := w.records.billTag(b)
 	open := w.outbox() // first, as a deal has ended by the time that it leaves the outbox
 	var paid string
+	var refusal error
 	w.mu.Lock()
 	for _, receipt := range w.ended {
-		if receipt[:1] == paidRecord && tagIn(receipt) == tag {
+		switch {
+		case tagIn(receipt) != tag:
+		case receipt[:1] == paidRecord:
 			paid = receipt
+		default:
+			refusal = fmt.Errorf("%w; ask for a new invoice", ErrAborted)
 		}
 	}
 	w.mu.Unlock()
@@ -139,7 +135,7 @@ func (w *Wallet) earlier(ctx context.Context, b *bill) (*payment, error) {
 		}
 	}
 	if paid == "" {
-		return nil, nil
+		return nil, refusal
 	}
 	data, err := w.records.get(ctx, paid)
 	if data == nil { // its receipt was forgotten

@@ -23,7 +23,7 @@ type Receipt struct {
 // id covers the whole bill, or a payer could pay a cheaper one of its own making, and get a receipt for the sale.
 func (b *bill) id() string { return hash("keelstone/voucher/sale1", b.append(nil)).String()[:32] }
 
-// putReceipt stores a deal's one receipt. A deal's hash does not cover the
+// putReceipt stores a deal's one receipt. With no guard, a deal's hash does not cover the
 // bill, so a party can make up a second bill for it, which gets no receipt.
 func (w *Wallet) putReceipt(ctx context.Context, name string, p *payment) error {
 	w.mu.Lock()

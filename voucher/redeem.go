@@ -108,7 +108,7 @@ func (w *Wallet) redeem(ctx context.Context, payee proof.Owner, vouchers []*hist
 	if len(paid) == 0 {
 		return nil, nil
 	}
-	p, err := w.pay(ctx, b, paid)
+	p, err := w.pay(ctx, &payment{bill: b, paid: paid})
 	if w.release(b.is); err == nil {
 		err = w.drive(ctx, p, p.spends())
 	}

@@ -70,8 +70,7 @@ func (s *Sale) Invoice() []byte { return s.invoice.encode() }
 // Collect checks a payment, submits it, and waits for the deal's end. Release the goods if it returns nil,
 // which it does once for a sale. It makes no difference if the payer has submitted the payment too.
 //
-// After ErrUnsettled, call it again with the same payment. After ErrAborted, the payer may try another,
-// unless one was declined meanwhile.
+// After ErrUnsettled, call it again with the same payment. After ErrAborted, that payer needs a new invoice.
 func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 	w := s.wallet
 	p, err := parsePayment(payment)
@@ -113,7 +112,7 @@ func (s *Sale) take(p *payment) error {
 		s.closed = s.closed || len(p.offered) == 0
 		return ErrClosed
 	}
-	if why := cmp.Or(s.unfit[payload], p.checkTrade(p.inputs(), len(p.deal.legs))); why != nil {
+	if why := cmp.Or(s.unfit[payload], p.checkTrade(p.inputs(), p.deal.vouchers())); why != nil {
 		s.unfit[payload] = why
 		return why
 	}

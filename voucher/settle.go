@@ -68,9 +68,12 @@ func (w *Wallet) drive(ctx context.Context, p *payment, spends []proof.SignedSpe
 	if err := w.settle(ctx, p, q.known, w.proceeds(p, q.known)); err != nil {
 		return unsettled(err)
 	}
-	if p.deal.decide(q.known) == committed {
+	switch last := q.known[p.deal.legs[len(p.deal.legs)-1].id]; {
+	case p.deal.decide(q.known) == committed:
 		return nil
-	} else if limited != nil {
+	case p.guard != nil && last.Spent && last.Payload != p.deal.payload():
+		return fmt.Errorf("%w; but another of the payer's devices may have paid this invoice", ErrAborted)
+	case limited != nil:
 		return fmt.Errorf("%w: %w", ErrAborted, limited)
 	}
 	return ErrAborted

@@ -129,6 +129,10 @@ func (s story) vouchers() (list []vector) {
 	next := forge(s.bob, bill{nonce: nonce{4}, last: 9, payee: must(proof.NewOwner(chaintest.P256Key("chip").Public())), price: paid.Of(6)}, paid).deal
 	then := bundleAt(9, next.ids(), proof.Leaf{ID: paid.id, Payload: next.payload(), Round: 8})
 	add("as issued", "", s.twenty)
+	guarded := s.guarded().deal
+	leaves := []proof.Leaf{{ID: s.twenty.id, Payload: guarded.payload(), Round: 4}, {ID: guarded.legs[1].id, Payload: guarded.payload(), Round: 4}}
+	add("paid with a guard", "", s.twenty.after(guarded, toPayee), bundleAt(7, guarded.ids(), leaves...))
+	add("paid with a guard that is unspent", "counterfeit", s.twenty.after(guarded, toPayee), bundleAt(7, guarded.ids(), leaves[0]))
 	add("the goods of a swap", "", s.ticket.after(d, toPayer), commit)
 	add("two deals in two bundles, to a P-256 key", "", paid.after(next, toPayee), commit, then)
 	add("restated", "", s.bank.vouchFor(s.bank.fromSeed("issuer", nil), paid.state))
@@ -183,7 +187,7 @@ func spoilt(good, other []byte) []vector {
 		{"empty", "malformed", nil, nil},
 		{"cut short", "malformed", nil, good[:len(good)-1]},
 		{"a byte left over", "malformed", nil, slices.Concat(good, []byte{0})},
-		{"a later version", "malformed", nil, slices.Concat(good[:3], []byte{2}, good[4:])},
+		{"a later version", "malformed", nil, slices.Concat(good[:3], []byte{good[3] + 1}, good[4:])},
 		{"another kind of message", "malformed", nil, other},
 	}
 }
@@ -206,6 +210,9 @@ func (s story) invoices() (list []vector) {
 	add("more goods than it offers", "malformed", func(i *Invoice) { i.goods = 2 })
 	add("goods with no voucher", "malformed", func(i *Invoice) { i.offered = nil })
 	add("a voucher with no goods", "malformed", func(i *Invoice) { i.goods = 0 })
+	add("goods over the largest amount", "malformed", func(i *Invoice) {
+		i.goods, i.offered = MaxAmount+1, []*history{s.issue(s.bob, s.ticket.Of(MaxAmount), 6), s.ticket}
+	})
 	add("goods on two terms", "foreign", func(i *Invoice) { i.goods, i.offered = 2, []*history{s.ticket, s.twenty} })
 	return append(list, spoilt(list[1].Data, s.twenty.encode())...)
 }
@@ -235,7 +242,19 @@ func (s story) payments() (list []vector) {
 	add("a history with no room", "too_large", forge(s.alice, plain(20), full))
 	add("signed by another", "counterfeit", forge(s.bob, plain(20), s.twenty))
 	add("its change diverted", "counterfeit", &diverted)
-	return append(list, spoilt(s.swap.encode(), s.twenty.encode())...)
+	guarded := s.guarded()
+	unguarded, missigned := *guarded, *guarded
+	unguarded.guard, missigned.guard = nil, &guard{guarded.guard.owner, guarded.signatures[0]}
+	add("with a guard", "", guarded)
+	add("its guard taken off", "counterfeit", &unguarded)
+	add("its guard not signed", "counterfeit", &missigned)
+	return append(list, spoilt(guarded.encode(), s.twenty.encode())...)
+}
+
+func (s story) guarded() *payment {
+	b := bill{nonce: nonce{3}, last: 5, payee: s.swap.payee, price: s.twenty.Of(20)}
+	p := &payment{bill: b, paid: []*history{s.twenty}, guard: &guard{owner: s.alice.guardKey(&b).owner}}
+	return must(p, s.alice.signPayment(p))
 }
 
 // wallet is what follows from Alice's seed. Her store has the twenty and the open swap, sealed with a nonce of zeros or ones.
@@ -248,7 +267,7 @@ func (s story) wallet() map[string]any {
 	}
 	return map[string]any{
 		"seed": proof.Hash(s.alice.seed), "issuer": s.alice.Issuer(), "account": r.account,
-		"nonce": proof.HexBytes(s.swap.nonce[:]), "owner": s.swap.payer, "records": sealed,
+		"nonce": proof.HexBytes(s.swap.nonce[:]), "owner": s.swap.payer, "guard": s.guarded().guard.owner, "records": sealed,
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	MaxText    = 80        // bytes of a voucher's text, so that a restated voucher fits 300
 	MaxAmount  = 1<<53 - 1 // so that every language can hold an amount in a number
 	MaxLegs    = 32        // vouchers in one deal, of which an offer may take half
-	MaxHistory = 256       // spends that one history rests on, which is what checking it costs
+	MaxHistory = 256       // spends of vouchers that one history rests on, which bounds the cost of checking it
 	MaxSize    = 2 << 20   // bytes of any message
 )
 
@@ -116,7 +116,7 @@ type history struct {
 
 	state            // that the steps lead to
 	id    proof.Hash // of that state
-	cost  int        // the legs of all steps
+	cost  int        // the vouchers in all its deals
 }
 
 // step is a deal, and the output of it that a history follows.
@@ -135,7 +135,7 @@ func (h *history) after(d *deal, to side) *history {
 	if next.state = d.output(h.state, h.id, to); next.Amount == 0 {
 		return nil
 	}
-	next.steps, next.id, next.cost = append(slices.Clip(h.steps), step{d, to}), next.state.id(), h.cost+len(d.legs)
+	next.steps, next.id, next.cost = append(slices.Clip(h.steps), step{d, to}), next.state.id(), h.cost+d.vouchers()
 	return &next
 }
 

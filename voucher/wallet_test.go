@@ -43,7 +43,7 @@ func tenVouchersPayInOneRound(n *town) {
 	_, answers, err := n.client.Prove(n.ctx, must(parsePayment(payment)).deal.ids(), 0)
 	want(n, err, nil)
 	for _, a := range answers {
-		if len(answers) != 10 || a.Round != answers[0].Round {
+		if len(answers) != 10+1 || a.Round != answers[0].Round { // with the guard
 			n.Errorf("of %d legs, one is in round %d and one in %d", len(answers), answers[0].Round, a.Round)
 		}
 	}
@@ -62,7 +62,8 @@ func aStaleVoucherSpoilsNoOther(n *town) {
 	n.settled(shop, n.euro.Of(0))
 	n.settled(stale, n.euro.Of(29))
 	n.fund(stale, n.euro.Of(1))
-	want(n, sale.Collect(n.ctx, n.sign(stale, sale)), nil) // which spends the refund
+	want(n, n.trySign(stale, sale), ErrAborted)
+	n.pay(stale, shop, n.euro.Of(30)) // which spends the refund
 }
 
 func aSwapMovesBothOrNeither(n *town) {

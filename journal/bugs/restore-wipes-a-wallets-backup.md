@@ -15,3 +15,5 @@
 **Not chosen.** A marker saying that a store's receipts have been replayed would save the reading. But one short listing would set it wrongly, it would need a copy for each chip, and it would not mend a record that is lost later.
 
 **A wrong guess.** I expected 40 in the old issuer's store, and both languages found 41. They were right: it had also sold goods for 1.
+
+**The seeded test.** `TestDevicesLoseDoubleAndFreezeNothing` catches five of six planted faults. It misses "missing means spent", as the same call's second pass writes the voucher back. The direct test catches that one.

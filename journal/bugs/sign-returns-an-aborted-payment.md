@@ -6,8 +6,8 @@
 
 **Cause.** Such a deal stays in the outbox for its refunds, and all that was there passed for live.
 
-**Fix.** The receipt is written as soon as the deal is decided, so the verdict outlasts a restart. `Sign` passes over such a payment, and refuses to make the same deal again.
+**Fix.** The receipt is written as soon as the deal is decided, so the verdict outlasts a restart. `Sign` then gives `ErrAborted`.
 
 **Test.** `anAbortedPaymentIsNotSignedAgain` in `voucher/once_test.go`, and the like in `voucher-devices.test.ts`. All failed before.
 
-**Cost.** None. The deal's other vouchers stay locked while its signatures can still bind them.
+**Cost.** The payer needs a new invoice. The deal's other vouchers stay locked while its signatures can still bind them.

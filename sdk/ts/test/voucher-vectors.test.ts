@@ -55,6 +55,7 @@ test("a seed gives the same keys and records as in Go", async () => {
   const { seed, issuer, nonce, owner, account, records: sealed } = file.wallet;
   const keys = new Keys(fromHex(seed), network.id);
   assert.deepEqual([keys.issuer, keys.receiver(nonce), toHex(keys.derive("account"))], [issuer, owner, account]);
+  assert.equal(keys.guard(nonce).publicKey, file.wallet.guard);
   const records = new Records(keys, MemoryStore.ofVectors());
   const [payment, voucher] = await Promise.all(Object.keys(sealed).map((name) => records.get(name, {})));
   assert(payment && voucher);

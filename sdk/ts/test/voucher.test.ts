@@ -62,7 +62,7 @@ describe("wallets", { concurrency: 3 }, () => {
 
   test("ten vouchers pay in one deal, and the seed and the store restore the change", async () => {
     const [alice, shop] = [await person(...Array(10).fill(10)), await stranger()];
-    assert.equal(parsePayment(await pay(alice.wallet, await shop.invoice(alice.of(97)))).deal.legs.length, 10);
+    assert.equal(parsePayment(await pay(alice.wallet, await shop.invoice(alice.of(97)))).deal.vouchers, 10);
     assert.deepEqual(await alice.settled(await alice.reopen(), shop), [3, 97]);
     await assert.rejects(alice.wallet.sign((await shop.invoice(alice.of(4))).invoice), { code: "funds" });
   });
@@ -134,8 +134,9 @@ describe("wallets", { concurrency: 3 }, () => {
     const [issuer, alice, shop] = [await stranger(), await open(), await open()];
     const five = amountOf({ ...euro, issuer: issuer.issuer }, 5);
     await issuer.issue(five);
-    const old = await client.prove(issuer.vouchers().map((v) => v.id));
-    await pay(issuer, await alice.invoice(five));
+    const gift = await alice.invoice(five);
+    const old = await client.prove(parsePayment(await issuer.sign(gift.invoice)).deal.ids);
+    await pay(issuer, gift);
     lagging.prove = async (ids, options) => (options?.confirmed ? client.prove(ids, options) : old);
     const exported = await alice.export(alice.vouchers()[0]?.id ?? "");
     verifyVoucher(client.verifier, issuer.issuer, exported);

@@ -1,6 +1,11 @@
 import assert from "node:assert/strict";
-import { type Client, fromHex } from "../src/index.js";
+import { Client, fromHex } from "../src/node.js";
+import { encodePayment } from "../src/voucher/encode.js";
+import type { History } from "../src/voucher/history.js";
 import { amountOf, newSeed, type Sale, type Store, Wallet, type WalletConfig } from "../src/voucher/index.js";
+import type { Keys } from "../src/voucher/keys.js";
+import { type Bill, plan } from "../src/voucher/payment.js";
+import type { LocalNetwork } from "./network.js";
 import { read } from "./vectors.js";
 
 type Cases = { name: string; data: string; error?: string; shows?: object }[];
@@ -8,7 +13,9 @@ type Cases = { name: string; data: string; error?: string; shows?: object }[];
 export const voucherVectors: Record<"vouchers" | "invoices" | "payments", Cases> & {
   network: object;
   issuer: string;
-  wallet: Record<"seed" | "issuer" | "nonce" | "owner" | "account", string> & { records: Record<string, string> };
+  wallet: Record<"seed" | "issuer" | "nonce" | "owner" | "guard" | "account", string> & {
+    records: Record<string, string>;
+  };
 } = JSON.parse(read("vouchers"));
 
 /** One wallet's store. */
@@ -63,6 +70,12 @@ export async function pay(payer: Wallet, sale: Sale): Promise<Uint8Array> {
   return payment;
 }
 
+/** A payment of any bill with any vouchers, which is signed and not checked, and has no guard. */
+export async function forge(keys: Keys, bill: Bill, paid: readonly History[]): Promise<Uint8Array> {
+  const deal = plan(bill, keys.receiver(bill.nonce), paid);
+  return encodePayment({ bill, deal, paid, spends: await keys.signLegs(deal, paid) });
+}
+
 /** Makes wallets on one client. */
 export function townOf(client: Client) {
   /** A new wallet, with one voucher of each amount from an issuer of its own, so that scenes share no vouchers. */
@@ -84,4 +97,10 @@ export function townOf(client: Client) {
   const stranger = () => Wallet.open({ client, seed: newSeed(), store: new MemoryStore() });
 
   return { person, stranger };
+}
+
+/** A client with a new token. */
+export async function connect(local: LocalNetwork, name: string, ...limits: string[]): Promise<Client> {
+  const { token } = await local.command("token", "add", name, "--dir", local.dir, ...limits);
+  return new Client(local.network, { token: String(token) });
 }

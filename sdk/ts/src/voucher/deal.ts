@@ -13,6 +13,15 @@ export interface Leg {
   readonly share: bigint;
 }
 
+/**
+ * Marks a guard's leg. It is above any amount, so the leg has no outputs.
+ *
+ * A guard is a worthless state that follows from a payer's seed and a bill, and is the last leg of the bill's deal.
+ * Devices that cannot see each other's records may each pay a bill, with different vouchers. But they all spend the same
+ * guard, which the network binds once, so at most one of their deals commits.
+ */
+export const GUARD_SHARE = 2n ** 64n - 1n;
+
 export interface Parties {
   readonly nonce: string;
   /** The last round in which a leg counts. */
@@ -75,6 +84,11 @@ export class Deal {
     const listed = encodeList(legs, ({ id, share }) => join(id, integer(share, 8)));
     this.bytes = join(nonce, integer(lastRound, 8), encodeOwner(payee), encodeOwner(payer), listed);
     this.payload = hashFor("deal", this.bytes);
+  }
+
+  /** Counts the legs but for a guard. The limits on deals and histories go by that. */
+  get vouchers(): number {
+    return this.legs.length - Number(this.legs.at(-1)?.share === GUARD_SHARE);
   }
 
   /** Whether a state is listed twice. One spend would bind both legs, and count twice towards a price. */

@@ -9,9 +9,11 @@ import { encodeList, encodeOwner, encodeState, encodeValue, hashFor } from "./te
 /** Each message starts with three letters and the version. */
 export const MESSAGES = { KSV: "a voucher", KSI: "an invoice", KSP: "a payment" } as const;
 export type Magic = keyof typeof MESSAGES;
-const VERSION = 1;
+export const VERSION = 1;
+/** Of a payment that has a guard. */
+export const GUARDED_VERSION = 2;
 
-const begin = (magic: Magic) => join(utf8ToBytes(magic), integer(VERSION, 1));
+const begin = (magic: Magic, version = VERSION) => join(utf8ToBytes(magic), integer(version, 1));
 
 function encodeHistory({ first, signature, steps }: History): Uint8Array {
   const deals = encodeList(steps, ({ deal, side }) => join(deal.bytes, integer(SIDES.indexOf(side), 1)));
@@ -26,6 +28,8 @@ export function encodeBill({ nonce, lastRound, payee, price, goods, offered }: B
 /** It covers the whole bill, or a payer could pay a cheaper one of its own making, and get a receipt for the sale. */
 export const saleId = (bill: Bill) => hashFor("sale", encodeBill(bill)).slice(0, 32);
 
+export const guardSource = (bill: Bill) => hashFor("guard", encodeBill(bill));
+
 export function encodeVoucher(h: History, bundles: readonly Uint8Array[] = []): Uint8Array<ArrayBuffer> {
   const proofs = encodeList(bundles, (bundle) => join(integer(bundle.length, 4), bundle));
   return join(begin("KSV"), encodeHistory(h), proofs);
@@ -36,6 +40,8 @@ export function encodeInvoice(bill: Bill, checkpoint: Checkpoint): Uint8Array<Ar
 }
 
 export function encodePayment({ bill, deal, paid, spends }: Payment): Uint8Array<ArrayBuffer> {
-  const [vouchers, signatures] = [encodeList(paid, encodeHistory), spends.map((spend) => spend.signature)];
-  return join(begin("KSP"), encodeBill(bill), encodeOwner(deal.parties.payer), vouchers, ...signatures);
+  const body = join(encodeBill(bill), encodeOwner(deal.parties.payer), encodeList(paid, encodeHistory));
+  const [guard, signatures] = [spends[paid.length], spends.slice(0, paid.length).map((spend) => spend.signature)];
+  if (!guard) return join(begin("KSP"), body, ...signatures);
+  return join(begin("KSP", GUARDED_VERSION), body, encodeOwner(guard.owner), guard.signature, ...signatures);
 }

@@ -24,7 +24,7 @@ export interface History extends VoucherState {
   readonly signature: string;
   readonly steps: readonly Step[];
   readonly id: Hash;
-  /** The legs of all steps. */
+  /** The vouchers in all its deals. */
   readonly cost: number;
 }
 
@@ -59,7 +59,7 @@ export function newHistory(first: VoucherState, signature: string): History {
 export function after(h: History, deal: Deal, side: Side): History | undefined {
   const state = deal.output(h, h.id, side);
   const steps = [...h.steps, { deal, input: h.id, side }];
-  return state && { ...h, ...state, steps, id: idOf(state), cost: h.cost + deal.legs.length };
+  return state && { ...h, ...state, steps, id: idOf(state), cost: h.cost + deal.vouchers };
 }
 
 /** Whether the history could take any deal, and still be read. */

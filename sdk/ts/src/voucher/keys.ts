@@ -64,6 +64,11 @@ export class Keys {
     return (this.#chip ?? new OwnerKey(this.derive("owner", nonce))).publicKey;
   }
 
+  /** It is never a chip's, as each device has its own chip. */
+  guard(nonce: string): OwnerKey {
+    return new OwnerKey(this.derive("guard", nonce));
+  }
+
   owns(owner: string, nonce: string): boolean {
     return this.#find(owner, nonce) !== undefined;
   }

@@ -6,7 +6,7 @@ import { type Checkpoint, readCheckpoint } from "../verify/checkpoint.js";
 import { InvalidError } from "../verify/errors.js";
 import { isUsableOwner } from "../verify/owner.js";
 import { Deal, SIDES } from "./deal.js";
-import { type Magic, MESSAGES, saleId } from "./encode.js";
+import { GUARDED_VERSION, guardSource, type Magic, MESSAGES, saleId, VERSION } from "./encode.js";
 import { causedBy, demand } from "./errors.js";
 import { after, type History, hasRoom, LONG_HISTORY, newHistory, sourceOf } from "./history.js";
 import { type Bill, coverGoods, goodsOf, type Payment, plan } from "./payment.js";
@@ -50,7 +50,7 @@ export function parsing<T>(parse: () => T): T {
 
 export const magicOf = (data: Uint8Array) => String.fromCharCode(...data.subarray(0, 3));
 
-function message<T>(data: Uint8Array, magic: Magic, read: (r: Reader) => T): T {
+function message<T>(data: Uint8Array, magic: Magic, read: (r: Reader, version: number) => T): T {
   const notOne = `${MESSAGES[magic]} is binary, in a Uint8Array, and starts with "${magic}"`;
   demand(ArrayBuffer.isView(data), "malformed", notOne);
   demand(data.length <= MAX_SIZE, "too_large", `${data.length} bytes, and the limit is ${MAX_SIZE}`);
@@ -58,8 +58,10 @@ function message<T>(data: Uint8Array, magic: Magic, read: (r: Reader) => T): T {
   demand(found === magic, "malformed", found ? `this is ${name}, not ${MESSAGES[magic]}` : notOne);
   return parsing(() =>
     Reader.whole(data.subarray(magic.length), "message", (r) => {
-      r.version();
-      return read(r);
+      const [version, newest] = [r.number(1), magic === "KSP" ? GUARDED_VERSION : VERSION];
+      const known = version >= VERSION && version <= newest;
+      demand(known, "malformed", `format version ${version}, and this program reads up to version ${newest}`);
+      return read(r, version);
     }),
   );
 }
@@ -88,8 +90,9 @@ function readValue(r: Reader): Value {
 
 function readDeal(r: Reader): Deal {
   const parties = { nonce: readNonce(r), lastRound: readLastRound(r), payee: readOwner(r), payer: readOwner(r) };
-  const legs = readList(r, "legs", MAX_LEGS, () => ({ id: r.hash(), share: r.uint64() }));
+  const legs = readList(r, "legs", MAX_LEGS + 1, () => ({ id: r.hash(), share: r.uint64() }));
   const deal = new Deal(parties, legs);
+  demand(deal.vouchers <= MAX_LEGS, "too_large", `a deal has over ${MAX_LEGS} vouchers`);
   demand(!deal.repeats, "malformed", "a deal lists a voucher twice");
   return deal;
 }
@@ -149,13 +152,17 @@ export const parsePayment = (data: Uint8Array) => readPayment(data, false);
 export const parseStoredPayment = (data: Uint8Array) => readPayment(data, true);
 
 function readPayment(data: Uint8Array, stored: boolean): Payment {
-  const { bill, payer, paid, signed } = message(data, "KSP", (r) => {
+  const { bill, payer, paid, guard, signed } = message(data, "KSP", (r, version) => {
     const [bill, payer] = [readBill(r, stored), readOwner(r)];
     const paid = readList(r, "vouchers", MAX_LEGS - bill.offered.length, readHistory);
+    const guard =
+      version === GUARDED_VERSION
+        ? { owner: readOwner(r), source: guardSource(bill), signature: readSignature(r) }
+        : undefined;
     const signed = paid.map((h) => ({ owner: h.owner, source: sourceOf(h), signature: readSignature(r) }));
-    return { bill, payer, paid, signed };
+    return { bill, payer, paid, guard, signed: signed.concat(guard ?? []) };
   });
-  const deal = plan(bill, payer, paid);
+  const deal = plan(bill, payer, paid, guard);
   return { bill, paid, deal, spends: signed.map((s) => ({ ...s, payload: deal.payload, lastRound: bill.lastRound })) };
 }
 

@@ -1,13 +1,15 @@
 import type { CallOptions } from "../client/options.js";
 import { throwIfAborted } from "../stop.js";
 import { type Checkpoint, encodeCheckpoint } from "../verify/checkpoint.js";
+import type { OwnerKey } from "../verify/keys.js";
 import { type Core, latest } from "./core.js";
+import { guardSource } from "./encode.js";
 import { ABORTED, CLOSED, causedBy, demand, unsettled } from "./errors.js";
 import type { Reservation } from "./holdings.js";
 import { openInvoice, parseStoredPayment } from "./parse.js";
 import { type Bill, checkTrade, INVOICE_ROUNDS, type Payment, plan } from "./payment.js";
 import { checkHistories } from "./prover.js";
-import { dealTagIn, isPayees, Kind } from "./records.js";
+import { dealTagIn, isPayees, Kind, tagIn } from "./records.js";
 import { drive, enter } from "./settle.js";
 import { load, named } from "./shelf.js";
 import { MAX_LEGS } from "./terms.js";
@@ -80,16 +82,21 @@ export class Payer {
     }
   }
 
-  /** The bill's payment that has committed or may yet, if there is one. */
+  /**
+   * The bill's payment that has committed or may yet, if there is one.
+   * One that has aborted may have used the bill's guard up, so no other is made.
+   */
   async #earlier(bill: Bill, options: CallOptions): Promise<Payment | undefined> {
     const { holdings, records } = this.#core;
     const tag = records.billTag(bill);
-    const paid = [...holdings.ended.values()].find((name) => name.startsWith(Kind.committed + tag));
+    const ended = [...holdings.ended.values()].filter((name) => tagIn(name) === tag);
+    const paid = ended.find((name) => name[0] === Kind.committed);
     const open = [...holdings.open.values()].find(
       (p) => p.bill.nonce === bill.nonce && records.billTag(p.bill) === tag && holdings.receiptOf(p) === paid,
     );
     if (open) await enter(this.#core, open, options); // as the store may have failed last time
-    if (open || !paid) return open;
+    if (open || ended.length === 0) return open;
+    demand(paid, "aborted", `${ABORTED}; ask for a new invoice`);
     const receipt = await records.get(paid, options);
     demand(receipt, "closed", CLOSED); // it was forgotten
     return parseStoredPayment(receipt);
@@ -99,19 +106,20 @@ export class Payer {
     const { price, offered, lastRound } = bill;
     const legs = (picked: number) => picked + offered.length;
     const reservation = this.#core.holdings.reserve(price, MAX_LEGS - offered.length, lastRound, legs);
-    return pay(this.#core, bill, reservation, options);
+    return pay(this.#core, bill, reservation, options, this.#core.keys.guard(bill.nonce));
   }
 }
 
 /** Signs reserved vouchers over to a bill, and stores the payment. */
-export async function pay(core: Core, bill: Bill, reservation: Reservation, options: CallOptions): Promise<Payment> {
+export async function pay(core: Core, bill: Bill, reservation: Reservation, options: CallOptions, guard?: OwnerKey) {
   const { holdings, keys } = core;
   try {
-    const paid = reservation.vouchers;
-    const unsigned = { bill, paid, deal: plan(bill, keys.receiver(bill.nonce), paid), spends: [] };
-    // The same vouchers make the same deal.
-    demand(holdings.receiptOf(unsigned)?.[0] !== Kind.aborted, "aborted", `${ABORTED}; ask for a new invoice`);
-    const payment = { ...unsigned, spends: await keys.signLegs(unsigned.deal, paid) };
+    const [paid, source] = [reservation.vouchers, guardSource(bill)];
+    const deal = plan(bill, keys.receiver(bill.nonce), paid, guard && { owner: guard.publicKey, source });
+    const spends = await keys.signLegs(deal, paid);
+    const { lastRound } = bill;
+    if (guard) spends.push(guard.sign(core.client.network.id, source, deal.payload, { lastRound }));
+    const payment: Payment = { bill, paid, deal, spends };
     await enter(core, payment, options);
     return payment;
   } finally {

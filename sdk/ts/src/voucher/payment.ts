@@ -1,8 +1,9 @@
+import { Domain, hashIn } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
-import { Deal } from "./deal.js";
+import { Deal, GUARD_SHARE } from "./deal.js";
 import { demand } from "./errors.js";
 import { type History, hasRoom, LONG_HISTORY, outlasts } from "./history.js";
-import { amountOf, checkLapse, sameTerms, type Value } from "./terms.js";
+import { amountOf, checkLapse, encodeOwner, sameTerms, type Value } from "./terms.js";
 
 /** How long an invoice can be paid, and so how long an abandoned payment locks its vouchers. */
 export const INVOICE_ROUNDS = 60;
@@ -23,7 +24,7 @@ export interface Bill {
 export interface Payment {
   readonly bill: Bill;
   readonly paid: readonly History[];
-  /** Of `paid`. */
+  /** Of `paid`, and then of the guard. A redemption has none, as no other device has its bill, nor an earlier release's payment. */
   readonly spends: readonly Spend[];
   readonly deal: Deal;
 }
@@ -46,10 +47,16 @@ export function checkTrade({ price, offered }: Bill, inputs: readonly History[],
 export const inputsOf = ({ paid, bill }: Payment) => [...paid, ...bill.offered];
 
 /** Works out the deal. */
-export function plan(bill: Bill, payer: string, paid: readonly History[]): Deal {
+export function plan(
+  bill: Bill,
+  payer: string,
+  paid: readonly History[],
+  guard?: Pick<Spend, "owner" | "source">,
+): Deal {
   const deal = new Deal({ ...bill, payer }, [
     ...cover(bill.price, paid).map(([h, part]) => ({ id: h.id, share: BigInt(part) })),
     ...coverGoods(bill).map(([h, part]) => ({ id: h.id, share: BigInt(h.value.amount - part) })),
+    ...(guard ? [{ id: hashIn(Domain.stateId, encodeOwner(guard.owner), guard.source), share: GUARD_SHARE }] : []),
   ]);
   demand(!deal.repeats, "malformed", "a voucher is listed twice");
   return deal;

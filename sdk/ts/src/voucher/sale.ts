@@ -56,8 +56,7 @@ export class Sale {
    * Checks a payment, submits it, and waits for the deal's end. Release the goods if it resolves, which
    * it does once for a sale. It makes no difference if the payer has submitted the payment too.
    *
-   * After "unsettled", call it again with the same payment. After "aborted", the payer may try another,
-   * unless one was declined meanwhile.
+   * After "unsettled", call it again with the same payment. After "aborted", that payer needs a new invoice.
    */
   async collect(payment: Uint8Array, options: CallOptions = {}): Promise<void> {
     const core = this.#core;
@@ -90,7 +89,7 @@ export class Sale {
 
   /** Makes a payment the one that is under way, or returns why not. One that it has taken stays so, even past a lapse. */
   #take(p: Payment): unknown {
-    const { payload, legs } = p.deal;
+    const { payload, vouchers } = p.deal;
     if (this.#taken === payload) return undefined;
     if (this.#taken || this.#paidBy || this.#cancelled) {
       // A declined payment may be refunded, so it must not get the goods if the other aborts.
@@ -98,7 +97,7 @@ export class Sale {
       return new VoucherError("closed", CLOSED);
     }
     try {
-      checkTrade(p.bill, inputsOf(p), legs.length);
+      checkTrade(p.bill, inputsOf(p), vouchers);
     } catch (why) {
       this.#unfit.set(payload, this.#unfit.get(payload) ?? why);
     }

@@ -54,7 +54,13 @@ export async function drive(core: Core, p: Payment, spends: readonly Spend[], op
     throw failure("unsettled", messageOf(error), error);
   }
   await settle(core, p, known, proceeds(core, p, known), options).catch(unsettled);
-  if (p.deal.decide(known) === "aborted") throw failure("aborted", ABORTED);
+  if (p.deal.decide(known) === "committed") return;
+  const guard = known.spent.get(p.deal.ids[p.deal.vouchers] ?? "");
+  const rival = guard && guard.payload !== p.deal.payload;
+  throw failure(
+    "aborted",
+    rival ? `${ABORTED}; but another of the payer's devices may have paid this invoice` : ABORTED,
+  );
 }
 
 /**
@@ -95,7 +101,7 @@ export async function settle(core: Core, p: Payment, known: Facts, gained: reado
   const receipt = records.paymentName(p.deal.decide(known) === "committed" ? Kind.committed : Kind.aborted, p);
   await Promise.all([
     holdings.keep(gained, "doubtful", options),
-    // A deal's hash does not cover the bill, so a party can make up a second bill for it, which gets no receipt.
+    // With no guard, a deal's hash does not cover the bill. A second bill that a party makes up for it gets no receipt.
     holdings.noteEnd(receipt) === receipt && records.put(receipt, encodePayment(p), options),
     holdings.dropSpent(known, p.deal.ids, options),
   ]);

@@ -8,7 +8,7 @@ export const MAX_TEXT = 80;
 export const MAX_AMOUNT = Number.MAX_SAFE_INTEGER;
 /** Vouchers in one deal, of which an offer may take half. */
 export const MAX_LEGS = 32;
-/** Spends that one history rests on, which is what checking it costs. */
+/** Spends of vouchers that one history rests on, which bounds the cost of checking it. */
 export const MAX_HISTORY = 256;
 /** Bytes of any message. */
 export const MAX_SIZE = 2 << 20;

@@ -103,8 +103,9 @@ export class Wallet {
   /**
    * Returns the payment of an invoice, for the payee's `collect`. First have the user agree to what `parseInvoice`
    * shows. Signing an invoice again returns the same payment, even after a crash or on another device with the same
-   * store. If that is known to have aborted, it returns another or throws. Its vouchers are locked until `submit`, `wait`
-   * or `sync` sees that it can no longer spend them.
+   * store, or throws "aborted" once that is known to have aborted. Devices that cannot see each other's records may make
+   * different payments, of which the network lets at most one commit. The vouchers are locked until `submit`, `wait` or
+   * `sync` sees that the payment can no longer spend them.
    *
    * It needs the store. It needs the network only to check goods, or to learn of a new committee.
    */
