@@ -7,6 +7,8 @@ const (
 
 func (b bug) inTheMarket() bug { return b.by("voucher", "TestValueIsNeverMadeLostOrFrozen") }
 
+func (b bug) inTheVillages() bug { return b.by("voucher", "TestDevicesLoseDoubleAndFreezeNothing") }
+
 var dealBugs = []bug{
 	plant("deal-counts-a-late-leg", dealFile, ` && a.Round <= d.last:`, `:`).inTheMarket(),
 	plant("deal-counts-a-leg-bound-elsewhere", dealFile, `a.Spent && a.Payload == payload &&`, `a.Spent && !payload.IsZero() &&`).inTheMarket(),
@@ -21,4 +23,15 @@ var dealBugs = []bug{
 		`return w.records.put(ctx, name, p.encode())`, `_ = name; return nil`).inTheMarket(),
 	plant("deal-aborts-a-round-early", dealFile, `a.AsOf >= d.last:`, `a.AsOf+1 >= d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
 	plant("deal-refuses-a-leg-in-its-last-round", dealFile, `a.Round <= d.last:`, `a.Round < d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
+	plant("wallet-pays-with-no-guard", "voucher/pay.go", `, guard: &guard{owner: w.guardKey(&b).owner}`, ``).inTheVillages(),
+	plant("wallet-takes-missing-for-spent", "voucher/spread.go", `r.spent[tagIn(name)] {`, `(r.spent[tagIn(name)] || !r.stores[0].has(name)) {`).
+		by("voucher", "TestMemoryStoreAndBackupComeToAgree"),
+	plant("wallet-takes-listed-for-unspent", "voucher/sync.go", `r.checkDoubted(ctx), `, ``).inTheVillages(),
+	plant("wallet-takes-held-for-stored", "voucher/spread.go", `!s.has(h.name) || replacing`, `replacing`).inTheVillages(),
+	plant("wallet-never-asks-for-fewer", "voucher/inquiry.go", `case count > 1 &&`, `case count < 1 &&`).inTheVillages(),
+	plant("wallet-fetches-no-receipt", "voucher/spread.go", `return !s.has(doneRecord + name)
+	}
+	return true`, `return s != r.stores[0] && !s.has(doneRecord+name)
+	}
+	return true`).inTheVillages(),
 }
