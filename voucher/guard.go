@@ -1,7 +1,11 @@
 package voucher
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"math"
+	"strings"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -29,4 +33,23 @@ func (d *deal) vouchers() int {
 		count--
 	}
 	return count
+}
+
+// unlessRival passes a result on. But ErrAborted tells a payer to pay a new invoice,
+// so it stands only if the bill's guard has gone to no deal that may have committed.
+func (w *Wallet) unlessRival(ctx context.Context, b *bill, result error) error {
+	if !errors.Is(result, ErrAborted) {
+		return result
+	}
+	q, id := w.inquire(), w.guardKey(b).owner.StateID(b.guardSource())
+	if err := q.all(ctx, w.client.Prove, []proof.Hash{id}, 0); err != nil {
+		return unsettled(err)
+	}
+	payload := q.known[id].Payload
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if q.known[id].Spent && !strings.HasPrefix(w.ended[w.records.tag(payload[:])], abortedRecord) {
+		return fmt.Errorf("%w: another of this wallet's devices has sent its own payment of the invoice", ErrClosed)
+	}
+	return result
 }

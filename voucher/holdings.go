@@ -81,31 +81,34 @@ func (w *Wallet) admit(ctx context.Context, q *inquiry, vouchers []*history) err
 	if err := w.keep(ctx, held, doubtful); err != nil {
 		return err
 	}
-	return w.sift(ctx, q, slices.Collect(maps.Keys(unknown)), func(unspent []proof.Hash) error {
+	return w.sift(ctx, q, slices.Collect(maps.Keys(unknown)), func(unspent []proof.Hash, sure certainty) error {
 		var own []*history
 		for _, id := range unspent {
 			if h := unknown[id]; w.owns(h.owner, h.nonce) {
 				own = append(own, h)
 			}
 		}
-		return w.keep(ctx, own, knownUnspent)
+		return w.keep(ctx, own, sure)
 	})
 }
 
 // sift looks states up, drops the spent ones, and hands on the others. It does so bundle by bundle, so a failure undoes nothing.
-func (w *Wallet) sift(ctx context.Context, q *inquiry, ids []proof.Hash, take func(unspent []proof.Hash) error) error {
+// One whose proof is withheld is unspent only by the gateway's word. So it is handed on as doubtful, and is an error at the end.
+func (w *Wallet) sift(ctx context.Context, q *inquiry, ids []proof.Hash, take func(unspent []proof.Hash, sure certainty) error) (withheld error) {
 	for len(ids) > 0 {
 		_, rest, err := q.next(ctx, w.client.Prove, ids, 0)
-		if err != nil {
+		if q.isWithheld(ctx, err) {
+			withheld, rest = err, ids[1:]
+		} else if err != nil {
 			return err
 		}
-		proved := ids[:len(ids)-len(rest)]
-		if err := errors.Join(take(q.known.unspent(proved)), w.dropSpent(ctx, q.known, proved)); err != nil {
+		asked := ids[:len(ids)-len(rest)]
+		if err := errors.Join(take(q.known.unspent(asked), err == nil), w.dropSpent(ctx, q.known, asked)); err != nil {
 			return err
 		}
 		ids = rest
 	}
-	return nil
+	return withheld
 }
 
 // dropSpent deletes those of some vouchers that the facts show to be spent.

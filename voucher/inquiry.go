@@ -81,12 +81,26 @@ func (q *inquiry) next(ctx context.Context, prove prover, ids []proof.Hash, minR
 		case err == nil:
 			q.add(answers...)
 			return bundle, ids[count:], nil
-		case count > 1 && (limited || connect.CodeOf(err) == connect.CodeInvalidArgument):
+		case count > 1 && (limited || needsToken(err) || connect.CodeOf(err) == connect.CodeInvalidArgument):
 			q.size = (count + 1) / 2
 		case !limited || time.Since(began) > rationWait:
 			return nil, ids, fmt.Errorf("look vouchers up: %w", err)
 		}
 	}
+}
+
+func needsToken(err error) bool { return connect.CodeOf(err) == connect.CodeUnauthenticated }
+
+// isWithheld reports whether next has failed over that one state, as a made-up one is still proved. A
+// caller with no token is refused a proof of "unspent" that shows another state, and never a proof of "spent".
+func (q *inquiry) isWithheld(ctx context.Context, failure error) bool {
+	if !needsToken(failure) {
+		return false
+	}
+	q.size = proof.MaxBundleStates
+	n := newNonce()
+	_, _, err := q.client.Prove(ctx, []proof.Hash{hash("keelstone/voucher/probe1", n[:])}, 0)
+	return err == nil
 }
 
 // all proves every state of a list.

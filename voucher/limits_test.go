@@ -119,6 +119,7 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 		sideBySide(
 			with("shop", aSmallBurstStopsNothing), with("buyer", aSellerCannotLockABuyer), with("holder", aFormerHolderCannotStopAnExport),
 			with("entrance", aFormerHolderCannotStopASale), with("patient", aRepeatedCallGetsFurther), with("quota", aQuotaWearsNoVoucherTwice),
+			with("none", aWithheldProofHoldsUpNoRestore),
 		)(n)
 	}, "--replicas", "1")
 }
@@ -215,6 +216,30 @@ func aRepeatedCallGetsFurther(n *town, limited *client.Client) {
 	}
 	want(n, err, nil)
 	must(Verify(n.client.Verifier(), n.euro.Issuer, must(holder.Export(n.ctx, h.id))))
+}
+
+func aWithheldProofHoldsUpNoRestore(n *town, tokenless *client.Client) {
+	// Among this many vouchers and spends, some pair has one bucket and one tag.
+	place := func(id proof.Hash) [3]byte { return [3]byte{id[0], id[30], id[31]} }
+	bank, stranger, places := n.issuer, chaintest.Key("stranger"), map[[3]byte]state{}
+	first := state{Value: n.euro.Of(1), owner: bank.receiver(nonce{})}
+	for range 4096 {
+		first.serial = Serial(newNonce())
+		places[place(first.id())] = first
+	}
+	owner, source := chaintest.Sign(bank.network, stranger, proof.Hash{}, proof.Hash{}, 0).Owner, proof.Hash{1}
+	for places[place(owner.StateID(source))].Amount == 0 {
+		source = madeUpIDs(1)[0]
+	}
+	want(n, bank.Import(n.ctx, bank.vouchFor(bank.fromSeed("issuer", nil), places[place(owner.StateID(source))]).encode()), nil)
+	must(bank.Issue(n.ctx, n.euro.Of(1), 9))
+	server := newMemory()
+	must(bank.SyncWith(n.ctx, server))
+	must(n.client.SpendSigned(n.ctx, chaintest.Sign(bank.network, stranger, source, source, 0)))
+	phone := n.reopen(bank, newMemory())
+	phone.client = tokenless
+	want(n, second(phone.SyncWith(n.ctx, server)), client.ErrRefused)
+	n.has(n.restart(phone), n.euro.Of(10))
 }
 
 func aQuotaWearsNoVoucherTwice(n *town, limited *client.Client) {

@@ -11,7 +11,7 @@ func TestOneBillHasOnePaymentAndOneReceipt(t *testing.T) {
 	inTown(t, sideBySide(
 		aSecondDeviceFindsThePayment, aRestoredWalletFindsThePayment, aForgottenBillIsNotPaidAgain, aDamagedPaymentIsNotMadeAgain,
 		copiesPickTheSameVouchers, aRelabelledPaymentGetsNoReceipt, aRestatedOfferGetsNoSecondReceipt, anAbortedPaymentIsNotSignedAgain,
-		devicesThatSignAtOncePayOnce, aGuardCannotBeTakenOff,
+		devicesThatSignAtOncePayOnce, aGuardCannotBeTakenOff, theDeviceThatLosesAsksForNoNewInvoice, otherInvoicesPickOtherVouchers,
 	))
 }
 
@@ -149,4 +149,29 @@ func aGuardCannotBeTakenOff(n *town) {
 	p := must(parsePayment(n.sign(n.wallet(n.euro.Of(5)), sale)))
 	p.guard = nil
 	want(n, sale.Collect(n.ctx, p.encode()), ErrCounterfeit)
+}
+
+func theDeviceThatLosesAsksForNoNewInvoice(n *town) {
+	phone := n.wallet(n.euro.Of(5))
+	tablet := n.withChip(n.reopen(phone, storeOf(phone).backup()), "tablet")
+	sale := must(n.wallet().Invoice(n.ctx, n.euro.Of(3)))
+	loser := n.sign(tablet, sale)
+	want(n, sale.Collect(n.ctx, n.sign(phone, sale)), nil)
+	want(n, tablet.Await(n.ctx, loser), ErrClosed)
+	want(n, n.restart(tablet).Await(n.ctx, loser), ErrClosed)
+	want(n, n.trySign(tablet, sale), ErrClosed)
+}
+
+// Otherwise a device that is one payment behind another always picks what that has just spent.
+func otherInvoicesPickOtherVouchers(n *town) {
+	must(n.issuer.Issue(n.ctx, n.euro.Of(1), 20))
+	picked := map[proof.Hash]bool{}
+	for i, w := range []*Wallet{n.issuer, n.restart(n.issuer)} {
+		sale := must(n.wallet().Invoice(n.ctx, n.euro.Of(1)))
+		sale.invoice.nonce = nonce(bytes.Repeat([]byte{byte(-i)}, len(nonce{})))
+		picked[must(parsePayment(n.sign(w, sale))).paid[0].id] = true
+	}
+	if len(picked) != 2 {
+		n.Error("two invoices got the same voucher")
+	}
 }

@@ -11,7 +11,7 @@ import (
 // maxBundles bounds an export, as each bundle costs a reader a certificate's signatures. Four
 // full ones are enough for any history, but a token's limits can leave each with a single state.
 func (h *history) maxBundles() int {
-	return min(max(MaxHistory/proof.MaxBundleStates, h.cost), math.MaxUint8)
+	return min(max(MaxHistory/proof.MaxBundleStates, h.cost+len(h.steps)), math.MaxUint8)
 }
 
 var messageNames = map[string]string{voucherMagic: "a voucher", invoiceMagic: "an invoice", paymentMagic: "a payment"}

@@ -23,7 +23,7 @@ func (w *Wallet) Sign(ctx context.Context, invoice *Invoice) (payment []byte, er
 	}
 	p, err := w.answer(ctx, invoice.bill)
 	if err != nil {
-		return nil, err
+		return nil, w.unlessRival(ctx, &invoice.bill, err)
 	}
 	return p.encode(), nil
 }
@@ -146,6 +146,8 @@ func (w *Wallet) earlier(ctx context.Context, b *bill) (*payment, error) {
 
 // Submit sends a payment that Sign returned to the network, and waits for the deal's end: nil, ErrAborted or
 // ErrUnsettled. The payee needs the payment all the same, to know what it was paid, and in a swap to sign its part.
+//
+// ErrClosed means that this payment has aborted, and that another device's may have paid the invoice.
 func (w *Wallet) Submit(ctx context.Context, payment []byte) error {
 	return w.follow(ctx, payment, true)
 }
@@ -169,15 +171,15 @@ func (w *Wallet) follow(ctx context.Context, payment []byte, send bool) error {
 	}
 	switch {
 	case p != nil && send:
-		return w.drive(ctx, p, p.spends())
+		err = w.drive(ctx, p, p.spends())
 	case p != nil:
-		return w.drive(ctx, p, nil)
+		err = w.drive(ctx, p, nil)
 	case strings.HasPrefix(receipt, abortedRecord):
-		return ErrAborted
+		err = ErrAborted
 	case receipt == "":
 		return fmt.Errorf("%w: this wallet has no record of the payment", ErrForeign)
 	}
-	return nil
+	return w.unlessRival(ctx, &given.bill, err)
 }
 
 // recall returns a deal's payment if it is in the outbox, and the name of its receipt if it is decided.

@@ -68,12 +68,9 @@ func (w *Wallet) drive(ctx context.Context, p *payment, spends []proof.SignedSpe
 	if err := w.settle(ctx, p, q.known, w.proceeds(p, q.known)); err != nil {
 		return unsettled(err)
 	}
-	switch last := q.known[p.deal.legs[len(p.deal.legs)-1].id]; {
-	case p.deal.decide(q.known) == committed:
+	if p.deal.decide(q.known) == committed {
 		return nil
-	case p.guard != nil && last.Spent && last.Payload != p.deal.payload():
-		return fmt.Errorf("%w; but another of the payer's devices may have paid this invoice", ErrAborted)
-	case limited != nil:
+	} else if limited != nil {
 		return fmt.Errorf("%w: %w", ErrAborted, limited)
 	}
 	return ErrAborted

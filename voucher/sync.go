@@ -152,7 +152,10 @@ func (r *reconciliation) checkDoubted(ctx context.Context) error {
 	r.mu.Lock()
 	ids := slices.Collect(maps.Keys(r.doubted))
 	r.mu.Unlock()
-	return r.sift(ctx, r.q, ids, func(unspent []proof.Hash) error {
+	return r.sift(ctx, r.q, ids, func(unspent []proof.Hash, sure certainty) error {
+		if !sure {
+			return nil
+		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		for _, id := range unspent {

@@ -130,7 +130,7 @@ func (w *Wallet) reserve(b *bill, v Value, limit int, legs func(picked int) int)
 	defer w.mu.Unlock()
 	for count := 0; count == 0 || count < len(picked); {
 		count = max(1, len(picked))
-		if picked, err = w.pick(v, limit, legs(count)); err != nil {
+		if picked, err = w.pick(b.nonce, v, limit, legs(count)); err != nil {
 			return nil, err
 		}
 	}
@@ -141,8 +141,9 @@ func (w *Wallet) reserve(b *bill, v Value, limit int, legs func(picked int) int)
 }
 
 // pick takes as few vouchers as it can, since every later holder must check every leg: the largest, until one covers the
-// rest, and then the smallest that does. Copies of a wallet that hold the same vouchers pick the same. The caller holds mu.
-func (w *Wallet) pick(v Value, limit, legs int) (picked []*history, err error) {
+// rest, and then the smallest that does. The bill's nonce orders equal ones, so that copies of a wallet pick
+// the same for one bill, and seldom for two. The caller holds mu.
+func (w *Wallet) pick(n nonce, v Value, limit, legs int) (picked []*history, err error) {
 	var free []*history
 	var tied, long uint64
 	locked := w.locked()
@@ -157,7 +158,10 @@ func (w *Wallet) pick(v Value, limit, legs int) (picked []*history, err error) {
 			free = append(free, h.history)
 		}
 	}
-	slices.SortFunc(free, func(a, b *history) int { return cmp.Or(cmp.Compare(a.Amount, b.Amount), a.id.Compare(b.id)) })
+	rank := func(h *history) uint32 { return bigEndian.Uint32(h.id[:]) ^ bigEndian.Uint32(n[:]) }
+	slices.SortFunc(free, func(a, b *history) int {
+		return cmp.Or(cmp.Compare(a.Amount, b.Amount), cmp.Compare(rank(a), rank(b)), a.id.Compare(b.id))
+	})
 	owed := v.Amount
 	for owed > 0 && len(free) > 0 {
 		i, _ := slices.BinarySearchFunc(free[:len(free)-1], owed, func(h *history, owed uint64) int { return cmp.Compare(h.Amount, owed) })

@@ -18,3 +18,8 @@
 - After an abort the payer needs a new invoice, as the guard may be used up.
 
 **Not chosen.** If the guard counted as a leg, a deal would hold 31 vouchers and histories would fill twice as fast. A marker spent by `Submit` alone needs no new message, but does not stop a payment that the till sends.
+
+**What the first version got wrong.** A tester of the fix (a model) showed these on real processes.
+
+- The device that lost heard `ErrAborted`, on which the manual says to pay a replacement. It now looks the guard up, and says `ErrClosed` (`theDeviceThatLosesAsksForNoNewInvoice`). So that verdict needs a gateway. A payment that aborts early, while another device's is signed and not yet sent, still gives `ErrAborted`, as nothing on the network shows the other.
+- The limit on an export's bundles left the guards out.

@@ -174,7 +174,8 @@ describe("one bill, one payment, one receipt", { concurrency: 3 }, () => {
     await alice.issuer.issue(alice.of(5));
     await pay(alice.issuer, await devices[1].invoice(alice.of(5)));
     const { invoice } = await (await stranger()).invoice(alice.of(3));
-    await Promise.allSettled(devices.map(async (device) => device.submit(await device.sign(invoice))));
+    const ends = devices.map(async (device) => device.submit(await device.sign(invoice)).catch((error) => error.code));
+    assert.deepEqual((await Promise.all(ends)).sort(), ["closed", undefined]);
     assert.deepEqual((await alice.settled(...devices)).sort(), [2, 5]);
   });
 

@@ -6,9 +6,9 @@ import { demand } from "./errors.js";
 import { type History, LONG_HISTORY, outlasts } from "./history.js";
 import type { Inquiry } from "./inquiry.js";
 import type { Keys, Roles } from "./keys.js";
-import type { Payment } from "./payment.js";
+import type { Bill, Payment } from "./payment.js";
 import { dealTagIn, each, isShorter, type Records, receiptIn, tagIn } from "./records.js";
-import { Shelf } from "./shelf.js";
+import { Shelf, throwAny } from "./shelf.js";
 import { MAX_AMOUNT, sameTerms, type Terms, type Value } from "./terms.js";
 
 /** Vouchers that are picked for a bill, and not signed away. */
@@ -108,25 +108,40 @@ export class Holdings {
       else if (h.cost < (unknown.get(h.id)?.cost ?? Infinity)) unknown.set(h.id, h);
     }
     await this.keep(held, "doubtful", options);
-    await this.sift(inquiry, [...unknown.keys()], options, (unspent) => {
+    await this.sift(inquiry, [...unknown.keys()], options, (unspent, certainty) => {
       const own = unspent.flatMap((id) => unknown.get(id) ?? []).filter((h) => this.#keys.owns(h.owner, h.nonce));
-      return this.keep(own, "unspent", options);
+      return this.keep(own, certainty, options);
     });
   }
 
   /** Looks up the held vouchers that may be spent. */
   checkDoubted(inquiry: Inquiry, options: CallOptions): Promise<void> {
-    return this.sift(inquiry, [...this.doubted], options, async (unspent) => {
-      for (const id of unspent) this.doubted.delete(id);
+    return this.sift(inquiry, [...this.doubted], options, async (unspent, certainty) => {
+      if (certainty === "unspent") for (const id of unspent) this.doubted.delete(id);
     });
   }
 
-  /** Looks states up, drops the spent ones, and hands on the others. It goes bundle by bundle, so a failure undoes nothing. */
-  async sift(inquiry: Inquiry, ids: readonly Hash[], options: CallOptions, take?: (unspent: Hash[]) => Promise<void>) {
-    for await (const { states } of inquiry.bundles(ids)) {
-      const proved = states.map((s) => s.stateId);
-      await Promise.all([take?.(inquiry.known.notSpent(proved)), this.dropSpent(inquiry.known, proved, options)]);
+  /**
+   * Looks states up, drops the spent ones, and hands on the others. It goes bundle by bundle, so a failure undoes nothing.
+   * One whose proof is withheld is unspent only by the gateway's word. So it is handed on as doubtful, and throws at the end.
+   */
+  async sift(
+    inquiry: Inquiry,
+    ids: readonly Hash[],
+    options: CallOptions,
+    take?: (unspent: Hash[], certainty: Certainty) => Promise<void>,
+  ) {
+    const withheld: unknown[] = [];
+    for (const left = [...ids]; left.length > 0; ) {
+      const bundle = await inquiry.next(left).catch(async (error) => {
+        if (!(await inquiry.isWithheld(error))) throw error;
+        withheld.push(error);
+      });
+      const asked = left.splice(0, bundle?.states.length ?? 1);
+      const taken = take?.(inquiry.known.notSpent(asked), bundle ? "unspent" : "doubtful");
+      await Promise.all([taken, this.dropSpent(inquiry.known, asked, options)]);
     }
+    throwAny(withheld);
   }
 
   /** Deletes those of some vouchers that the facts show to be spent. If one went to a deal of ours, its record has it. */
@@ -156,19 +171,23 @@ export class Holdings {
     return new Set([...offered, ...[...this.open.values()].flatMap(({ deal }) => deal.ids)]);
   }
 
-  /** The vouchers on some terms that are not locked, smallest first. */
+  /** The vouchers on some terms that are not locked. */
   free(terms: Terms): History[] {
     const locked = this.locked();
-    const free = [...this.held.values()].filter((h) => sameTerms(h.value, terms) && !locked.has(h.id));
-    return free.sort((a, b) => a.value.amount - b.value.amount || byId(a, b));
+    return [...this.held.values()].filter((h) => sameTerms(h.value, terms) && !locked.has(h.id));
   }
 
   /** Sets aside at most `limit` vouchers that cover a value. Each has room for a deal of them all and of some other legs. */
-  reserve(value: Value, limit: number, lastRound: number, legs: (picked: number) => number): Reservation {
+  reserve(
+    value: Value,
+    limit: number,
+    { nonce, lastRound }: Pick<Bill, "nonce" | "lastRound">,
+    legs: (picked: number) => number,
+  ): Reservation {
     let vouchers: History[] = [];
     for (let count = 0; count === 0 || count < vouchers.length; ) {
       count = Math.max(1, vouchers.length);
-      vouchers = this.#pick(value, limit, legs(count));
+      vouchers = this.#pick(nonce, value, limit, legs(count));
     }
     const reservation = { vouchers, lastRound };
     this.reservations.add(reservation);
@@ -177,10 +196,13 @@ export class Holdings {
 
   /**
    * Takes as few vouchers as it can, since every later holder must check every leg: the largest, until one covers
-   * the rest, and then the smallest that does. Copies of a wallet that hold the same vouchers pick the same.
+   * the rest, and then the smallest that does. The bill's nonce orders equal ones, so that copies of a wallet pick
+   * the same for one bill, and seldom for two.
    */
-  #pick(value: Value, limit: number, legs: number): History[] {
-    const free = this.free(value);
+  #pick(nonce: string, value: Value, limit: number, legs: number): History[] {
+    const start = (hex: string) => Number.parseInt(hex.slice(0, 8), 16);
+    const rank = ({ id }: History) => (start(id) ^ start(nonce)) >>> 0;
+    const free = this.free(value).sort((a, b) => a.value.amount - b.value.amount || rank(a) - rank(b) || byId(a, b));
     const short = `${value.amount} of "${value.text}" are needed, and ${worth(free)} are free`;
     demand(worth(free) >= value.amount, "funds", short);
     const [usable, vouchers] = [free.filter((h) => outlasts(h, legs)), [] as History[]];

@@ -7,7 +7,8 @@ import { type Bundle, MAX_BUNDLE_STATES } from "../verify/bundle.js";
 import type { Hash } from "../verify/bytes.js";
 import type { State } from "../verify/verifier.js";
 import { type Deal, Facts } from "./deal.js";
-import { MAX_HISTORY, MAX_LEGS } from "./terms.js";
+import { newNonce } from "./keys.js";
+import { hashFor, MAX_HISTORY, MAX_LEGS } from "./terms.js";
 
 /**
  * How long a call waits for its token's limits with no progress.
@@ -61,10 +62,21 @@ export class Inquiry {
         return bundle;
       } catch (error) {
         const limited = isRateLimit(error);
-        if (some.length > 1 && (limited || isRefusal(error, "invalid"))) this.#size = Math.ceil(some.length / 2);
+        const tooMany = limited || isRefusal(error, "invalid") || isRefusal(error, "unauthorized");
+        if (some.length > 1 && tooMany) this.#size = Math.ceil(some.length / 2);
         else if (!limited || performance.now() - began > RATION_WAIT_MS) throw error;
       }
     }
+  }
+
+  /**
+   * Whether `next` has failed over that one state, as a made-up one is still proved. A caller with
+   * no token is refused a proof of "unspent" that shows another state, and never a proof of "spent".
+   */
+  async isWithheld(failure: unknown): Promise<boolean> {
+    if (!isRefusal(failure, "unauthorized")) return false;
+    this.#size = MAX_BUNDLE_STATES;
+    return this.#client.prove([hashFor("probe", newNonce())], this.#options).then(Boolean, () => false);
   }
 
   /** In turn, as a gateway cuts off a caller that keeps asking far beyond its rate. */

@@ -26,7 +26,8 @@ import {
  * Bounds an export, as each bundle costs a reader a certificate's signatures. Four full
  * ones are enough for any history, but a token's limits can leave each with a single state.
  */
-export const maxBundles = ({ cost }: History) => Math.min(Math.max(MAX_HISTORY / MAX_BUNDLE_STATES, cost), 255);
+export const maxBundles = ({ cost, steps }: History) =>
+  Math.min(Math.max(MAX_HISTORY / MAX_BUNDLE_STATES, cost + steps.length), 255);
 
 /** What an invoice asks for. Show its price and goods before you sign it. */
 export interface Invoice {

@@ -2,10 +2,12 @@ import type { CallOptions } from "../client/options.js";
 import { throwIfAborted } from "../stop.js";
 import { type Checkpoint, encodeCheckpoint } from "../verify/checkpoint.js";
 import type { OwnerKey } from "../verify/keys.js";
+import { stateId } from "../verify/spend.js";
 import { type Core, latest } from "./core.js";
 import { guardSource } from "./encode.js";
-import { ABORTED, CLOSED, causedBy, demand, unsettled } from "./errors.js";
+import { ABORTED, CLOSED, causedBy, demand, hasCode, unsettled } from "./errors.js";
 import type { Reservation } from "./holdings.js";
+import { Inquiry } from "./inquiry.js";
 import { openInvoice, parseStoredPayment } from "./parse.js";
 import { type Bill, checkTrade, INVOICE_ROUNDS, type Payment, plan } from "./payment.js";
 import { checkHistories } from "./prover.js";
@@ -35,7 +37,7 @@ export class Payer {
     demand(near, "malformed", `the invoice could lock vouchers for over ${INVOICE_ROUNDS} rounds`);
     await checkHistories(this.#core, bill.offered, options);
     await this.#readPayments(bill, options);
-    return this.#answer(bill, options);
+    return this.#answer(bill, options).catch((error) => this.#unlessRival(bill, error, options));
   }
 
   /** Returns the wallet's one live payment of a bill, which is in the store by then. */
@@ -50,8 +52,30 @@ export class Payer {
 
   /** Waits for a deal's end, and sends its spends if it is asked to. */
   async follow(payment: Uint8Array, send: boolean, options: CallOptions): Promise<void> {
-    const { holdings } = this.#core;
     const given = parseStoredPayment(payment);
+    await this.#end(given, send, options).catch((error) => this.#unlessRival(given.bill, error, options));
+  }
+
+  /**
+   * Throws an error on. But "aborted" tells a payer to pay a new invoice, so it
+   * stands only if the bill's guard has gone to no deal that may have committed.
+   */
+  async #unlessRival(bill: Bill, error: unknown, options: CallOptions): Promise<never> {
+    if (!hasCode(error, "aborted")) throw error;
+    const { keys, holdings, records } = this.#core;
+    const [inquiry, id] = [
+      new Inquiry(this.#core, options),
+      stateId(keys.guard(bill.nonce).publicKey, guardSource(bill)),
+    ];
+    await inquiry.all([id]).catch(unsettled);
+    const bound = inquiry.known.spent.get(id);
+    const dead = !bound || holdings.ended.get(records.tag(bound.payload))?.[0] === Kind.aborted;
+    demand(dead, "closed", "another of this wallet's devices has sent its own payment of the invoice");
+    throw error;
+  }
+
+  async #end(given: Payment, send: boolean, options: CallOptions): Promise<void> {
+    const { holdings } = this.#core;
     if (!holdings.open.has(given.deal.payload) && !holdings.receiptOf(given)) {
       await this.#readPayments(given.bill, options).catch(unsettled);
     }
@@ -103,9 +127,9 @@ export class Payer {
   }
 
   #make(bill: Bill, options: CallOptions): Promise<Payment> {
-    const { price, offered, lastRound } = bill;
+    const { price, offered } = bill;
     const legs = (picked: number) => picked + offered.length;
-    const reservation = this.#core.holdings.reserve(price, MAX_LEGS - offered.length, lastRound, legs);
+    const reservation = this.#core.holdings.reserve(price, MAX_LEGS - offered.length, bill, legs);
     return pay(this.#core, bill, reservation, options, this.#core.keys.guard(bill.nonce));
   }
 }

@@ -36,7 +36,7 @@ export class Sale {
   constructor(core: Core, latest: CertifiedRound, price: Value, goods?: Value) {
     const [nonce, lastRound] = [newNonce(), latest.header.round + INVOICE_ROUNDS];
     this.#core = core;
-    this.#offer = goods && core.holdings.reserve(goods, MAX_LEGS / 2, lastRound, () => MAX_LEGS);
+    this.#offer = goods && core.holdings.reserve(goods, MAX_LEGS / 2, { nonce, lastRound }, () => MAX_LEGS);
     const offered = this.#offer?.vouchers ?? [];
     this.#bill = {
       nonce,

@@ -54,13 +54,7 @@ export async function drive(core: Core, p: Payment, spends: readonly Spend[], op
     throw failure("unsettled", messageOf(error), error);
   }
   await settle(core, p, known, proceeds(core, p, known), options).catch(unsettled);
-  if (p.deal.decide(known) === "committed") return;
-  const guard = known.spent.get(p.deal.ids[p.deal.vouchers] ?? "");
-  const rival = guard && guard.payload !== p.deal.payload;
-  throw failure(
-    "aborted",
-    rival ? `${ABORTED}; but another of the payer's devices may have paid this invoice` : ABORTED,
-  );
+  if (p.deal.decide(known) === "aborted") throw failure("aborted", ABORTED);
 }
 
 /**

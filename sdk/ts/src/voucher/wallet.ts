@@ -116,6 +116,8 @@ export class Wallet {
   /**
    * Sends a payment that `sign` returned to the network, and resolves if the deal commits. The payee
    * needs the payment all the same, to know what it was paid, and in a swap to sign its part.
+   *
+   * "closed" means that this payment has aborted, and that another device's may have paid the invoice.
    */
   submit(payment: Uint8Array, options: CallOptions = {}): Promise<void> {
     return this.#payer.follow(payment, true, options);
