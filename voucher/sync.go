@@ -14,7 +14,7 @@ import (
 // vouchers that a copy of the wallet has spent, stores again what the store has lost, and returns how many deals are
 // still open. It sends no spend, since a sale may have been abandoned. Call it after Open, and about once a minute.
 //
-// The first call reads every receipt, and looks every voucher up at its token's rate. The wallet can be used meanwhile.
+// The first call reads every record, and looks every voucher up at its token's rate. The wallet can be used meanwhile.
 // After a failure it still does all that it can. ErrDamaged means that only the records which it names were left out.
 func (w *Wallet) Sync(ctx context.Context) (open int, err error) {
 	err = w.reconcile(ctx)
@@ -65,6 +65,7 @@ func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
 	if failures = append(failures, err); err == nil {
 		failures = append(failures, w.settleOutbox(ctx), r.checkStrays(ctx), r.replayReceipts(ctx), r.checkDoubted(ctx), r.finishBatches(ctx))
 	}
+	failures = append(failures, r.scrub(ctx))
 	// New listings show what came of the deals that were settled meanwhile, by this call or another.
 	if err = each(ctx, r.stores, func(_ int, s *shelf) error { return s.list(ctx) }); err == nil {
 		err = r.spread(ctx)
@@ -162,5 +163,32 @@ func (r *reconciliation) checkDoubted(ctx context.Context) error {
 			delete(r.doubted, id)
 		}
 		return nil
+	})
+}
+
+// storedAt names a record in the wallet's own store, or in its backup.
+type storedAt struct {
+	backup bool
+	name   string
+}
+
+// scrub reads, once, the records that nothing else has read: the batches, and all of
+// the backup's. So damage is found while there is still a sound copy to replace it.
+func (r *reconciliation) scrub(ctx context.Context) error {
+	return each(ctx, r.stores, func(i int, s *shelf) error {
+		kind := issuedRecord
+		if i > 0 {
+			kind = ""
+		}
+		names := slices.DeleteFunc(shelves{s}.named(kind), func(name string) bool {
+			_, sound := r.scrubbed.Load(storedAt{i > 0, name})
+			return sound
+		})
+		return each(ctx, names, func(_ int, name string) error {
+			return shelves{s}.read(ctx, name, func([]byte) error {
+				r.scrubbed.Store(storedAt{i > 0, name}, nil)
+				return nil
+			})
+		})
 	})
 }

@@ -17,6 +17,7 @@ func TestMemoryStoreAndBackupComeToAgree(t *testing.T) {
 		aRestoredTillHasItsReports, aRestatementReachesEveryCopy, anOldPhoneLeavesTheNewOneItsMoney,
 		aDamagedRecordCostsOnlyItself, aSoundCopyReplacesADamagedRecord, anUnreadableRecordHoldsUpNoOther,
 		aForgottenReceiptStaysForgotten, forgettingLosesNoMoney, anInterruptedIssueIsFinished, anotherChipsVouchersAreBackedUp,
+		damageIsFoundBeforeTheRecordIsNeeded,
 	))
 }
 
@@ -188,6 +189,17 @@ func aSoundCopyReplacesADamagedRecord(n *town) {
 	}
 	must(n.restart(alice).SyncWith(n.ctx, server))
 	n.has(n.restart(alice), n.euro.Of(7))
+}
+
+func damageIsFoundBeforeTheRecordIsNeeded(n *town) {
+	bank, server := n.issuer, newMemory()
+	must(bank.Issue(n.ctx, n.euro.Of(5), 1))
+	must(bank.SyncWith(n.ctx, server))
+	server.records[server.named(heldRecord)[0]] = []byte("damaged")
+	storeOf(bank).records[server.named(issuedRecord)[0]] = []byte("damaged")
+	must(n.restart(bank).SyncWith(n.ctx, server))
+	n.has(n.reopen(bank, server), n.euro.Of(5))
+	want(n, second(bank.Tally(n.ctx, n.euro, nil)), nil)
 }
 
 func anUnreadableRecordHoldsUpNoOther(n *town) {

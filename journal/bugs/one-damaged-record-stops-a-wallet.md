@@ -10,4 +10,4 @@
 
 **Test.** `aDamagedRecordCostsOnlyItself`, `aSoundCopyReplacesADamagedRecord` and `anUnreadableRecordHoldsUpNoOther` in `voucher/sync_test.go`, and the like in `voucher-devices.test.ts`. All failed before.
 
-**Cost.** A new error. Damage to a backup's copy of a record that the wallet has is not seen until a restore reads it.
+**Cost.** A new error. Each process reads every record of the backup once. At first it did not, and a tester of the fix (a model) showed that damage there stayed hidden until a restore (`damageIsFoundBeforeTheRecordIsNeeded`).

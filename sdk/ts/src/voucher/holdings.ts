@@ -45,6 +45,8 @@ export class Holdings {
   readonly claims = new Map<string, { readonly outputs: readonly Hash[]; readonly roles: Roles }>();
   /** The deals from which the wallet has had all, by tag. */
   readonly finished = new Map<string, Roles>();
+  /** The records that `sync` has found sound. */
+  readonly scrubbed = { own: new Set<string>(), backup: new Set<string>() };
   /** The token has failed a redemption, and no `redeem` has caught up since. */
   overLimit = false;
   readonly #keys: Keys;

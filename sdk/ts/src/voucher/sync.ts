@@ -10,7 +10,7 @@ import { type Core, latest, type Reconciliation } from "./core.js";
 import { Inquiry } from "./inquiry.js";
 import { finishBatches } from "./issuer.js";
 import { parseStoredPayment, parseVoucher } from "./parse.js";
-import { dealTagIn, Kind, Records, tagIn } from "./records.js";
+import { dealTagIn, each, Kind, Records, tagIn } from "./records.js";
 import { readReceipts, replayReceipts } from "./replay.js";
 import { settleOutbox } from "./settle.js";
 import { isDamage, load, named, Shelf, throwAny, WithheldError } from "./shelf.js";
@@ -45,6 +45,7 @@ export async function reconcile(core: Core, backup: Store | undefined, options: 
     await holdings.checkDoubted(inquiry, options).catch(note);
     await finishBatches(r).catch(note);
   }
+  await scrub(r).catch(note);
   // New listings show what came of the deals that were settled meanwhile, by this call or another.
   if (await Promise.all(stores.map((s) => s.list())).catch(note)) await spread(r).catch(note);
   for (const s of stores) await s.problems().then((problems) => problems.forEach(note), note);
@@ -73,4 +74,16 @@ async function read({ holdings, keys, own, stores, strays, options }: Reconcilia
     else if (!everywhere(name)) strays.set(name, h);
   }
   for (const p of payments.values()) if (keys.hasStake(p)) holdings.reopen(p);
+}
+
+/**
+ * Reads, once, the records that nothing else has read: the batches, and all of the
+ * backup's. So damage is found while there is still a sound copy to replace it.
+ */
+async function scrub({ holdings: { scrubbed }, own, stores, options }: Reconciliation): Promise<void> {
+  for (const s of stores) {
+    const [sound, kind] = s === own ? [scrubbed.own, Kind.issued] : [scrubbed.backup, ""];
+    const names = named([s], kind).filter((name) => s.has(name) && !sound.has(name));
+    await each(names, options, (name) => s.read(name, () => sound.add(name)));
+  }
 }
