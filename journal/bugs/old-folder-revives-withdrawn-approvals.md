@@ -8,6 +8,8 @@
 
 **Fix** (`cluster/floors`). Each approval has a signed serial. A seat signs the least that still counts, and tells its peers, which store it. They return it with their locks and marks, so the seat has it before it votes, licenses or becomes intact. An older approval then counts for nothing, and the log says so. The next `checker approve` starts from an empty list, or it would sign the withdrawn key again.
 
+**A hole in the first fix,** found by its tester (a model). Consent from an earlier release has no serial, so deleting it raised no floor, and old copies got the withdrawn key seated. It now counts as the first serial: `TestADeletedApprovalStaysWithdrawnThoughItHasNoSerial`.
+
 **Not taken.** Voiding every approval on copied data. A network that is moved to new machines would lose all its checkers.
 
 **What else the folder remembers.**

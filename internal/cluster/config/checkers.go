@@ -77,7 +77,7 @@ func (f *Folder) newestCheckers() (checkersFile, error) {
 // ApprovedCheckers returns the list to make the next one from. It is empty if the node has learned that the folder's is an old one.
 func (f *Folder) ApprovedCheckers() (CheckerKeys, error) {
 	list, err := f.CheckersApproval()
-	if !list.Filed || list.Serial < f.floor(floors.Checkers) {
+	if !list.Filed || !floors.Reaches(list.Serial, f.floor(floors.Checkers)) {
 		return CheckerKeys{}, err
 	}
 	return list.Value, err

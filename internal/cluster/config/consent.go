@@ -89,7 +89,7 @@ func (f *Folder) withdraw() error {
 // unsigned one, or one that the node has learned was withdrawn, that is nothing.
 func (f *Folder) Consent() (Consent, error) {
 	approval, err := f.ConsentApproval()
-	if approval.Filed && approval.Serial < f.floor(floors.Committee) {
+	if approval.Filed && !floors.Reaches(approval.Serial, f.floor(floors.Committee)) {
 		return Consent{}, nil
 	}
 	return approval.Value, err

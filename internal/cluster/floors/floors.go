@@ -26,6 +26,9 @@ const (
 	fileVersion = 1
 
 	tellEvery = time.Second
+
+	// firstSerial stands for that of an approval which an earlier release signed with none.
+	firstSerial = 2
 )
 
 // Kind is one thing that a certifier's operator approves.
@@ -93,6 +96,9 @@ func Stored(data disk.FS, key proof.PublicKey, kind Kind) (int64, error) {
 	return all.of(key)[kind].Serial, err
 }
 
+// Reaches reports whether an approval with this serial counts under a floor.
+func Reaches(serial, floor int64) bool { return max(serial, firstSerial) >= floor }
+
 // SerialAfter numbers an approval that is to replace all up to last. It goes by the time, which keeps the order
 // among several copies of a folder. It is even, so that an odd floor can say that nothing is approved.
 func SerialAfter(last int64) int64 { return (max(last, time.Now().UnixMilli()) | 1) + 1 }
@@ -121,8 +127,8 @@ func Open(env loop.Env) *Book {
 
 // Counts takes the serial of an approval in the folder, and reports whether no later one is known to have replaced it.
 func (b *Book) Counts(kind Kind, serial int64) bool {
-	b.raiseOwn(kind, serial)
-	counts := serial == b.Of(b.self)[kind].Serial
+	b.raiseOwn(kind, max(serial, firstSerial))
+	counts := Reaches(serial, b.Of(b.self)[kind].Serial)
 	if !counts && !b.warned[kind] {
 		b.env.Log.Error("an approval in this folder was withdrawn or replaced since, so it counts for nothing: approve again if it is wanted", "of", kind.String())
 	}
