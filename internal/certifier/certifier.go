@@ -15,6 +15,7 @@
 package certifier
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -71,8 +72,9 @@ type Certifier struct {
 	rations  rations
 	lease    lease
 
-	rejoining rejoining
-	instances [roster.Seats]uint64 // of the last roster that it knew to have every move
+	rejoining      rejoining
+	doubtedAtStart []uint16             // see saved
+	instances      [roster.Seats]uint64 // of the last roster that it knew to have every move
 
 	latest    *chain.Round  // nil until a round after the genesis is known
 	learnedAt time.Duration // when that came
@@ -113,8 +115,11 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	}
 	c.squarePromise()
 	c.catchUp.nonce, c.catchUp.answers = env.Rand().Uint64(), loop.NewSpacer(inquireEvery/2)
-	if c.catchUp.doubtful = !c.intact(); c.catchUp.doubtful {
+	if c.catchUp.doubtful = !c.intact(); c.catchUp.doubtful || len(c.doubtedAtStart) > 0 {
 		c.registry.Doubt(c.catchUp.nonce)
+	}
+	if !c.catchUp.doubtful {
+		c.registry.Confine(c.doubtedAtStart)
 	}
 	c.askPeers()
 	loop.Every(env, tickEvery, func() {
@@ -204,7 +209,7 @@ func (c *Certifier) Ready() bool { return c.mayVote() && c.inTouch() && !c.recen
 
 // Status is what the certifier tells the gateways.
 func (c *Certifier) Status() wire.Status {
-	return wire.Status{Ready: c.Ready(), Round: c.latestRound().Header.Round, Held: c.tenure.Obstacle()}
+	return wire.Status{Ready: c.Ready(), Round: c.latestRound().Header.Round, Held: cmp.Or(c.tenure.Obstacle(), c.blocked())}
 }
 
 // Close stops answering and releases the files. All that was signed is already synced.

@@ -26,9 +26,9 @@ func (c *Certifier) load() error {
 		return errors.Join(fmt.Errorf("%s: %w", ballotFile, err), cell.Close())
 	}
 	c.store = &store{env: c.env, trust: c.trust, cell: cell, onSynced: c.cfg.Synced, snapshot: func() saved {
-		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal(), c.instances}
+		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal(), c.doubtedShards(), c.instances}
 	}}
-	c.instances = state.Instances
+	c.instances, c.doubtedAtStart = state.Instances, state.Doubted
 	if state.Epoch == c.voter.Epoch.Number {
 		c.voter.State, c.open = state.State, state.Open
 		c.checkSeal(state.Seal)
@@ -60,4 +60,11 @@ func (c *Certifier) lost(err error) {
 	lostState.Inc()
 	c.env.Log.Error("stored state is damaged and will be taken from peers; a certifier that "+
 		"has lost state counts as one of the two faults", "error", err)
+}
+
+func (c *Certifier) doubtedShards() []uint16 {
+	if c.registry == nil { // which opens after the store
+		return c.doubtedAtStart
+	}
+	return c.registry.Confined()
 }

@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
@@ -58,6 +59,19 @@ func (c *Certifier) Awaited() []string {
 	return slices.Compact(names)
 }
 
+// blocked explains a wait that no word ends, as its replicas are running.
+func (c *Certifier) blocked() string {
+	if !c.catchUp.done {
+		return ""
+	}
+	names := c.registry.Blocking()
+	if names == nil {
+		return ""
+	}
+	return "this certifier's data was restored or copied, so it waits for " + strings.Join(names, ", ") + ", which runs and may have " +
+		"the only copy of an accepted spend: let it start, and reach the other replicas. To give up such spends, stop it"
+}
+
 // reviewDoubt ends the registry's doubt once five intact peers have answered. They include an honest one of any five that signed something.
 // A new network has none. The operator's word is about rounds, and gives up only the accepted spends of the replicas that it names.
 func (c *Certifier) reviewDoubt() {
@@ -65,8 +79,12 @@ func (c *Certifier) reviewDoubt() {
 	if c.cfg.Standing != nil {
 		waived = c.cfg.Standing.Waived()
 	}
-	if c.catchUp.intact.Len() >= proof.Quorum || c.intact() || c.excused() && len(waived) == 0 {
+	switch {
+	case len(c.registry.Confined()) > 0: // its peers may have become intact on the same word
+	case c.catchUp.intact.Len() >= proof.Quorum || c.intact() || c.excused() && len(waived) == 0:
 		c.registry.EndDoubt()
+	case c.excused():
+		c.registry.Confine(c.env.Roster().Shards())
 	}
 	c.registry.GoWithout(waived, c.Tally().Intact < IntactNeeded)
 }

@@ -42,6 +42,8 @@ type saved struct {
 	Latest *chain.Round // rides along: no signature waits for it
 	Seal   proof.Hash   // of the tip
 
+	// Doubted lists the shards whose marks the seat may lack, though its operator has let it go on.
+	Doubted   []uint16                    `cbor:",omitempty"`
 	Instances [proof.CommitteeSize]uint64 `cbor:",omitzero"`
 }
 

@@ -42,6 +42,7 @@ it forgets it when it stops, so that no snapshot of its disk can bring it back.
 
 A node then goes on without what it was waiting for, which the command prints, and
 without nothing else. So it may ask again, for a node or an archive that is gone.
+A certifier that goes on without a replica gives up the accepted spends that only it had.
 Five certifiers and the replicas that ask are enough, and the rest follow. A node
 that is shown a later round stops all the same.
 

@@ -10,9 +10,17 @@
 
 **A first fix that failed** took the word at once. The tester's script repeats `resume` until rounds go on, and the second word named the holder just as that was starting. Giving every word those 5 s then kept a wiped seat beside two dead ones doubtful for too long, as `TestAWipedSeatBesideTwoDeadOnesNeedsEveryReplicaOrTheWord` showed.
 
-**Tests.** `TestTheWordOnCopiedSeatsGivesUpNoReplicaThatItDoesNotName` and `TestARegistryInDoubtGoesWithoutAReplicaOnlyIfThatIsNamedAndSilent`. The simulation's theme 69 plays the story, and loses a spend on the old rule.
+**The fix's own tester** (a model) found two regressions, and a loss that was left.
 
-**Cost.** A shard with a dead replica resumes 5 s later beside such seats. A replica that dies after the word, or still awaits its own, holds its shard until it runs or the seats get a second word.
+| Find | Fix |
+|---|---|
+| With one shard down, no resumed seat became intact, so the other two never followed, and one restart stopped every shard | The seat becomes intact, and stores the shards that it still doubts. It keeps that doubt through restarts, whatever its peers say |
+| The longest log answered, but was cut off from its fellows. Rounds stood, and nothing said why | After 5 s the seat names it. No word gives up a replica that runs: its operator mends the link, or stops it |
+| A holder that ran, and awaited its own word, was called silent. A second word on the seats then lost its spend | A replica that waits at its start says so, and is treated in the same way |
+
+**Tests.** `TestResumedSeatsBecomeIntactBesideADeadShardAndGoOnDoubtingIt`, `TestNoWordOnTheSeatsGivesUpAReplicaThatAwaitsItsOwn`, `TestTheWordOnCopiedSeatsGivesUpNoReplicaThatItDoesNotName` and `TestARegistryInDoubtGoesWithoutAReplicaOnlyIfThatIsNamedAndSilent`. The simulation's theme 69 plays the story, and loses a spend on the old rule.
+
+**Cost.** A shard with a dead replica resumes 5 s later beside such seats. A replica that dies after the word holds its shard until the seats get a second, and one that awaits its own until it has that. One optional field in the ballot file, and one in a message.
 
 ## The runbook's table was wrong too
 

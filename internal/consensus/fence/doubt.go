@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,19 +21,21 @@ import (
 const awaitedFor = 5 * time.Second
 
 type doubt struct {
-	nonce      uint64
-	tails      map[string]Tail          // each replica's latest answer
-	heardAt    map[string]time.Duration // when that came
-	waivedFrom map[string]time.Duration
-	noted      map[uint16]Record        // the first of each shard that is no longer in doubt
-	turnedAway map[uint16]time.Duration // when each shard last was
+	nonce         uint64
+	tails         map[string]Tail          // each replica's latest answer
+	heardAt       map[string]time.Duration // when that came
+	waivedFrom    map[string]time.Duration
+	blockingSince map[string]time.Duration // when each replica first kept a claim from being served
+	only          []uint16                 // if set, the shards to which the doubt is confined
+	noted         map[uint16]Record        // the first of each shard that is no longer in doubt
+	turnedAway    map[uint16]time.Duration // when each shard last was
 }
 
 // Doubt says that the stored records may be older than what this seat has signed.
 func (r *Registry) Doubt(nonce uint64) {
 	r.doubt = &doubt{
 		nonce: nonce, tails: map[string]Tail{}, heardAt: map[string]time.Duration{}, waivedFrom: map[string]time.Duration{},
-		noted: map[uint16]Record{}, turnedAway: map[uint16]time.Duration{},
+		blockingSince: map[string]time.Duration{}, noted: map[uint16]Record{}, turnedAway: map[uint16]time.Duration{},
 	}
 }
 
@@ -71,7 +74,23 @@ func (r *Registry) doubts(shard uint16) bool {
 		return false
 	}
 	_, noted := r.doubt.noted[shard]
-	return !noted
+	return !noted && (r.doubt.only == nil || slices.Contains(r.doubt.only, shard))
+}
+
+// Confine limits the doubt to some shards. The caller stores Confined, and so keeps the doubt through a
+// restart. Those shards then no longer hold up Recovered, which would take as long as one of them is down.
+func (r *Registry) Confine(shards []uint16) {
+	if r.doubt != nil && r.doubt.only == nil {
+		r.doubt.only = shards
+	}
+}
+
+// Confined lists those of them that are still in doubt.
+func (r *Registry) Confined() []uint16 {
+	if r.doubt == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.doubt.only), func(shard uint16) bool { return !r.doubts(shard) })
 }
 
 // AskTails asks the replicas of the shards in doubt. Call it a few times a second.
@@ -85,8 +104,12 @@ func (r *Registry) AskTails() {
 }
 
 func (r *Registry) takeTail(from roster.Node, m *Tail) {
-	if r.doubt != nil && m.Nonce == r.doubt.nonce {
+	switch {
+	case r.doubt == nil:
+	case m.Nonce == r.doubt.nonce:
 		r.doubt.tails[from.Name], r.doubt.heardAt[from.Name] = *m, r.env.Elapsed()
+	case m.Unopened:
+		r.doubt.heardAt[from.Name] = r.env.Elapsed()
 	}
 }
 
@@ -102,6 +125,7 @@ func (r *Registry) allTails(c Claim, fits func(own, other Tail) bool) bool {
 		}
 		if tail, heard := tails[replica.Name]; !heard || replica.Name != c.Owner() && !fits(tails[c.Owner()], tail) {
 			r.doubt.turnedAway[c.Shard] = r.env.Elapsed()
+			r.doubt.blockingSince[replica.Name] = cmp.Or(r.doubt.blockingSince[replica.Name], r.env.Elapsed())
 			return false
 		}
 	}
@@ -117,14 +141,28 @@ func (r *Registry) mayNote(c Claim) bool {
 }
 
 // Awaited names the replicas whose silence keeps this certifier from serving a shard that asks it to.
-func (r *Registry) Awaited() (names []string) {
+func (r *Registry) Awaited() []string {
+	return r.ofUnservedShards(func(replica string) bool {
+		_, waived := r.doubt.waivedFrom[replica]
+		return r.givesNoTail(replica) && !waived
+	})
+}
+
+// Blocking names the replicas that run, and have done the same for some seconds: by a longer log, or one that they have yet to open.
+func (r *Registry) Blocking() []string {
+	return r.ofUnservedShards(func(replica string) bool {
+		since, blocks := r.doubt.blockingSince[replica]
+		return blocks && r.env.Elapsed()-since >= awaitedFor && !r.givesNoTail(replica)
+	})
+}
+
+func (r *Registry) ofUnservedShards(such func(replica string) bool) (names []string) {
 	if r.doubt == nil {
 		return nil
 	}
 	for _, replica := range r.env.Roster().Aggregators() {
 		at, asks := r.doubt.turnedAway[replica.Shard]
-		_, waived := r.doubt.waivedFrom[replica.Name]
-		if r.givesNoTail(replica.Name) && !waived && asks && r.doubts(replica.Shard) && r.env.Elapsed()-at < awaitedFor {
+		if asks && r.doubts(replica.Shard) && r.env.Elapsed()-at < awaitedFor && such(replica.Name) {
 			names = append(names, replica.Name)
 		}
 	}
@@ -141,6 +179,6 @@ func (r *Registry) Recovered() bool {
 		if r.doubt != nil {
 			needed = needed.raisedTo(r.doubt.noted[shard])
 		}
-		return r.doubts(shard) || needed != stored
+		return r.doubts(shard) && r.doubt.only == nil || needed != stored
 	})
 }

@@ -56,6 +56,8 @@ type Tail struct {
 	Nonce uint64
 	Term  uint64 // the highest that the replica has entered, or is claiming
 	Last  proof.Position
+	// Unopened, with nothing else, says that the replica runs, and waits at its start.
+	Unopened bool `cbor:",omitempty"`
 }
 
 func init() {

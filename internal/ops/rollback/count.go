@@ -85,7 +85,7 @@ func (g *Gate) awaitedReplicas() string {
 		return ""
 	}
 	return "this node's data is new, restored or copied, so it serves a shard only once five other certifiers on intact data " +
-		"have answered, or every replica of that shard: " + describe(silent)
+		"have answered, or every replica of that shard, any of which may have the only copy of an accepted spend: " + describe(silent)
 }
 
 func (g *Gate) awaitedByLogic() []string {

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -196,6 +197,8 @@ func (g *Gate) Handle(from roster.Node, m any) {
 	default:
 		if _, hungUp := m.(*wire.Disconnected); g.logic != nil && (hungUp || g.hears(from)) {
 			g.pass(from, m)
+		} else if _, asked := m.(*fence.TailRequest); asked && g.role == roster.Aggregator && !g.emptied {
+			g.env.Send(from.Name, &fence.Tail{Unopened: true}) // or a certifier's operator would give its log up
 		}
 	}
 }
