@@ -20,7 +20,9 @@
 
 **Tests.** `TestResumedSeatsBecomeIntactBesideADeadShardAndGoOnDoubtingIt`, `TestNoWordOnTheSeatsGivesUpAReplicaThatAwaitsItsOwn`, `TestTheWordOnCopiedSeatsGivesUpNoReplicaThatItDoesNotName` and `TestARegistryInDoubtGoesWithoutAReplicaOnlyIfThatIsNamedAndSilent`. The simulation's theme 69 plays the story, and loses a spend on the old rule.
 
-**Cost.** A shard with a dead replica resumes 5 s later beside such seats. A replica that dies after the word holds its shard until the seats get a second, and one that awaits its own until it has that. One optional field in the ballot file, and one in a message.
+**Cost.** A shard with a dead replica resumes 5 s later beside such seats. A replica that dies after the word holds its shard until the seats get a second, and one that awaits its own until it has that. One optional field in the ballot file, and one new message. That was first a field of the log's tail, which is encoded as an array, so an upgraded seat could not read an older replica's.
+
+**What remains,** from reading. Seats that still doubt a dead shard count as intact, so a seat that is wiped later ends its own doubt on their word. Once five have none, that shard's longest log is no longer protected.
 
 ## The runbook's table was wrong too
 

@@ -127,6 +127,7 @@ var messages = []listing{
 	{76, "fence.Pong", Control, from{certifier}},
 	{68, "fence.TailRequest", Control, from{certifier}},
 	{69, "fence.Tail", Control, from{aggregator}},
+	{196, "fence.Unopened", Control, from{aggregator}},
 
 	// Copying leaves, splitting, and reaching a replica by way of another.
 	{20, "wire.LeavesRequest", Control, from{aggregator}},

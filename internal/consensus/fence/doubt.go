@@ -104,11 +104,13 @@ func (r *Registry) AskTails() {
 }
 
 func (r *Registry) takeTail(from roster.Node, m *Tail) {
-	switch {
-	case r.doubt == nil:
-	case m.Nonce == r.doubt.nonce:
+	if r.doubt != nil && m.Nonce == r.doubt.nonce {
 		r.doubt.tails[from.Name], r.doubt.heardAt[from.Name] = *m, r.env.Elapsed()
-	case m.Unopened:
+	}
+}
+
+func (r *Registry) takeUnopened(from roster.Node) {
+	if r.doubt != nil {
 		r.doubt.heardAt[from.Name] = r.env.Elapsed()
 	}
 }

@@ -56,13 +56,15 @@ type Tail struct {
 	Nonce uint64
 	Term  uint64 // the highest that the replica has entered, or is claiming
 	Last  proof.Position
-	// Unopened, with nothing else, says that the replica runs, and waits at its start.
-	Unopened bool `cbor:",omitempty"`
 }
+
+// Unopened answers a TailRequest for a replica that runs, and waits at its start.
+type Unopened struct{}
 
 func init() {
 	wire.Register[TailRequest]()
 	wire.Register[Tail]()
+	wire.Register[Unopened]()
 	wire.Register[Ask]()
 	wire.Register[Granted]()
 	wire.Register[Note]()

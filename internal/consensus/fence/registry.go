@@ -136,6 +136,8 @@ func (r *Registry) Handle(from roster.Node, m any) bool {
 		}
 	case *Tail:
 		r.takeTail(from, m)
+	case *Unopened:
+		r.takeUnopened(from)
 	default:
 		return false
 	}

@@ -198,7 +198,7 @@ func (g *Gate) Handle(from roster.Node, m any) {
 		if _, hungUp := m.(*wire.Disconnected); g.logic != nil && (hungUp || g.hears(from)) {
 			g.pass(from, m)
 		} else if _, asked := m.(*fence.TailRequest); asked && g.role == roster.Aggregator && !g.emptied {
-			g.env.Send(from.Name, &fence.Tail{Unopened: true}) // or a certifier's operator would give its log up
+			g.env.Send(from.Name, &fence.Unopened{}) // or a certifier's operator would give its log up
 		}
 	}
 }
