@@ -36,14 +36,19 @@ func (d *deal) vouchers() int {
 }
 
 // unlessRival passes a result on. But ErrAborted tells a payer to pay a new invoice,
-// so it stands only if the bill's guard has gone to no deal that may have committed.
-func (w *Wallet) unlessRival(ctx context.Context, b *bill, result error) error {
+// so it stands only once the bill's guard shows that no other device's payment can commit. It may wait for that.
+func (w *Wallet) unlessRival(ctx context.Context, b *bill, result error, wait bool) error {
 	if !errors.Is(result, ErrAborted) {
 		return result
 	}
 	q, id := w.inquire(), w.guardKey(b).owner.StateID(b.guardSource())
-	if err := q.all(ctx, w.client.Prove, []proof.Hash{id}, 0); err != nil {
-		return unsettled(err)
+	for q.known.isOpen(id, b.last) {
+		if q.known[id].AsOf > 0 && !wait {
+			return fmt.Errorf("%w: the payment has failed, but another device could still pay the invoice", ErrUnsettled)
+		}
+		if err := q.all(ctx, w.client.Prove, []proof.Hash{id}, q.known[id].AsOf+1); err != nil {
+			return unsettled(err)
+		}
 	}
 	payload := q.known[id].Payload
 	w.mu.Lock()

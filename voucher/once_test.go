@@ -2,7 +2,9 @@ package voucher
 
 import (
 	"bytes"
+	"context"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -108,11 +110,15 @@ func anAbortedPaymentIsNotSignedAgain(n *town) {
 	n.pay(n.restart(alice), till, n.euro.Of(5))
 	sale := must(till.Invoice(n.ctx, n.euro.Of(7)))
 	payment := n.sign(alice, sale)
-	want(n, alice.Await(n.ctx, payment), ErrAborted)
-	want(n, n.trySign(alice, sale), ErrAborted)
-	want(n, n.trySign(n.restart(alice), sale), ErrAborted)
+	must(alice.Sync(n.ctx)) // which sees the abort. But the guard is unspent, so another device's payment could still commit
+	brief, cancel := context.WithTimeout(n.ctx, 3*time.Second)
+	defer cancel()
+	want(n, alice.Await(brief, payment), ErrUnsettled)
+	want(n, n.trySign(alice, sale), ErrUnsettled)
+	want(n, n.trySign(n.restart(alice), sale), ErrUnsettled)
 	want(n, alice.Forget(n.ctx, must(alice.Receipts(n.ctx))...), nil)
 	want(n, sale.Collect(n.ctx, payment), ErrAborted) // which binds the 3, so the wallet must still be watching
+	want(n, n.trySign(alice, sale), ErrAborted)
 	n.settled(n.restart(alice), n.euro.Of(3))
 
 	alice = n.restart(alice)

@@ -12,7 +12,7 @@ import (
 )
 
 // Sign returns the payment of an invoice, for the payee's Collect. Signing an invoice again returns the same payment, even
-// after a crash or on another device with the same store, or ErrAborted once that is known to have aborted. Devices that
+// after a crash or on another device with the same store, or an error once that is known to have aborted. Devices that
 // cannot see each other's records may make different payments, of which the network lets at most one commit.
 // The vouchers are locked until Submit, Await or Sync sees that the payment can no longer spend them.
 //
@@ -23,7 +23,7 @@ func (w *Wallet) Sign(ctx context.Context, invoice *Invoice) (payment []byte, er
 	}
 	p, err := w.answer(ctx, invoice.bill)
 	if err != nil {
-		return nil, w.unlessRival(ctx, &invoice.bill, err)
+		return nil, w.unlessRival(ctx, &invoice.bill, err, false)
 	}
 	return p.encode(), nil
 }
@@ -179,7 +179,7 @@ func (w *Wallet) follow(ctx context.Context, payment []byte, send bool) error {
 	case receipt == "":
 		return fmt.Errorf("%w: this wallet has no record of the payment", ErrForeign)
 	}
-	return w.unlessRival(ctx, &given.bill, err)
+	return w.unlessRival(ctx, &given.bill, err, true)
 }
 
 // recall returns a deal's payment if it is in the outbox, and the name of its receipt if it is decided.

@@ -182,7 +182,7 @@ func (r *reconciliation) scrub(ctx context.Context) error {
 		}
 		names := slices.DeleteFunc(shelves{s}.named(kind), func(name string) bool {
 			_, sound := r.scrubbed.Load(storedAt{i > 0, name})
-			return sound
+			return sound || name[:1] == doneRecord // whose name says it all
 		})
 		return each(ctx, names, func(_ int, name string) error {
 			return shelves{s}.read(ctx, name, func([]byte) error {

@@ -21,5 +21,6 @@
 
 **What the first version got wrong.** A tester of the fix (a model) showed these on real processes.
 
-- The device that lost heard `ErrAborted`, on which the manual says to pay a replacement. It now looks the guard up, and says `ErrClosed` (`theDeviceThatLosesAsksForNoNewInvoice`). So that verdict needs a gateway. A payment that aborts early, while another device's is signed and not yet sent, still gives `ErrAborted`, as nothing on the network shows the other.
+- The device that lost heard `ErrAborted`, on which the manual says to pay a replacement. It now looks the guard up, and says `ErrClosed` (`theDeviceThatLosesAsksForNoNewInvoice`). So that verdict needs a gateway.
+- I then took an unspent guard for final. A payment that aborted early gave `ErrAborted` while another device's was signed and not yet sent. `Await` now waits until the guard is spent or out of time, and `Sign` says `ErrUnsettled` meanwhile (`anAbortedPaymentIsNotSignedAgain`). If the rival has aborted too, this device says `ErrClosed` until it has the rival's receipt.
 - The limit on an export's bundles left the guards out.

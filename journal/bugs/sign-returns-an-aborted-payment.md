@@ -6,7 +6,7 @@
 
 **Cause.** Such a deal stays in the outbox for its refunds, and all that was there passed for live.
 
-**Fix.** The receipt is written as soon as the deal is decided, so the verdict outlasts a restart. `Sign` then gives `ErrAborted`.
+**Fix.** The receipt is written as soon as the deal is decided, so the verdict outlasts a restart. `Sign` then gives an error.
 
 **Test.** `anAbortedPaymentIsNotSignedAgain` in `voucher/once_test.go`, and the like in `voucher-devices.test.ts`. All failed before.
 

@@ -217,11 +217,12 @@ describe("one bill, one payment, one receipt", { concurrency: 3 }, () => {
     await pay(await alice.reopen(), await till.invoice(alice.of(5)));
     const sale = await till.invoice(alice.of(7));
     const payment = await alice.wallet.sign(sale.invoice);
-    await assert.rejects(alice.wallet.wait(payment), { code: "aborted" });
+    await alice.wallet.sync(); // which sees the abort. But the guard is unspent, so another payment could still commit
     for (const w of [alice.wallet, await alice.reopen()])
-      await assert.rejects(w.sign(sale.invoice), { code: "aborted" });
+      await assert.rejects(w.sign(sale.invoice), { code: "unsettled" });
     await forgetAll(alice.wallet);
     await assert.rejects(sale.collect(payment), { code: "aborted" }); // which binds the 3
+    await assert.rejects(alice.wallet.sign(sale.invoice), { code: "aborted" });
     assert.deepEqual(await alice.settled(await alice.reopen()), [3]);
   });
 });

@@ -37,7 +37,7 @@ export class Payer {
     demand(near, "malformed", `the invoice could lock vouchers for over ${INVOICE_ROUNDS} rounds`);
     await checkHistories(this.#core, bill.offered, options);
     await this.#readPayments(bill, options);
-    return this.#answer(bill, options).catch((error) => this.#unlessRival(bill, error, options));
+    return this.#answer(bill, options).catch((error) => this.#unlessRival(bill, error, false, options));
   }
 
   /** Returns the wallet's one live payment of a bill, which is in the store by then. */
@@ -53,22 +53,27 @@ export class Payer {
   /** Waits for a deal's end, and sends its spends if it is asked to. */
   async follow(payment: Uint8Array, send: boolean, options: CallOptions): Promise<void> {
     const given = parseStoredPayment(payment);
-    await this.#end(given, send, options).catch((error) => this.#unlessRival(given.bill, error, options));
+    await this.#end(given, send, options).catch((error) => this.#unlessRival(given.bill, error, true, options));
   }
 
   /**
    * Throws an error on. But "aborted" tells a payer to pay a new invoice, so it
-   * stands only if the bill's guard has gone to no deal that may have committed.
+   * stands only once the bill's guard shows that no other device's payment can commit. It may wait for that.
    */
-  async #unlessRival(bill: Bill, error: unknown, options: CallOptions): Promise<never> {
+  async #unlessRival(bill: Bill, error: unknown, wait: boolean, options: CallOptions): Promise<never> {
     if (!hasCode(error, "aborted")) throw error;
     const { keys, holdings, records } = this.#core;
     const [inquiry, id] = [
       new Inquiry(this.#core, options),
       stateId(keys.guard(bill.nonce).publicKey, guardSource(bill)),
     ];
-    await inquiry.all([id]).catch(unsettled);
-    const bound = inquiry.known.spent.get(id);
+    const { known } = inquiry;
+    while (known.isOpen(id, bill.lastRound)) {
+      const seen = known.unspentAt(id);
+      demand(wait || seen === 0, "unsettled", "the payment has failed, but another device could still pay the invoice");
+      await inquiry.all([id], { minRound: seen + 1 }).catch(unsettled);
+    }
+    const bound = known.spent.get(id);
     const dead = !bound || holdings.ended.get(records.tag(bound.payload))?.[0] === Kind.aborted;
     demand(dead, "closed", "another of this wallet's devices has sent its own payment of the invoice");
     throw error;

@@ -83,7 +83,7 @@ async function read({ holdings, keys, own, stores, strays, options }: Reconcilia
 async function scrub({ holdings: { scrubbed }, own, stores, options }: Reconciliation): Promise<void> {
   for (const s of stores) {
     const [sound, kind] = s === own ? [scrubbed.own, Kind.issued] : [scrubbed.backup, ""];
-    const names = named([s], kind).filter((name) => s.has(name) && !sound.has(name));
+    const names = named([s], kind).filter((name) => s.has(name) && !sound.has(name) && name[0] !== Kind.done);
     await each(names, options, (name) => s.read(name, () => sound.add(name)));
   }
 }

@@ -103,7 +103,7 @@ export class Wallet {
   /**
    * Returns the payment of an invoice, for the payee's `collect`. First have the user agree to what `parseInvoice`
    * shows. Signing an invoice again returns the same payment, even after a crash or on another device with the same
-   * store, or throws "aborted" once that is known to have aborted. Devices that cannot see each other's records may make
+   * store, or throws once that is known to have aborted. Devices that cannot see each other's records may make
    * different payments, of which the network lets at most one commit. The vouchers are locked until `submit`, `wait` or
    * `sync` sees that the payment can no longer spend them.
    *
