@@ -23,7 +23,7 @@ const (
 // before it is synced was never voted for.
 func (c *Certifier) answerPoll(from roster.Node, m *wire.Poll) {
 	answer := &wire.PollAnswer{Poll: wire.Poll{Asked: m.Asked, Root: m.Root}, Round: c.latestRound().Header.Round, Unsure: wire.AnyRound}
-	if c.mayVote() && c.knowsItsLock() { // otherwise it may have lost its seat's lock, or never had it
+	if c.mayVote() && c.knowsItsLock() && !c.restsOnTheWord() { // otherwise it may have lost its seat's lock, or never had it
 		answer.Unsure = max(c.voter.Epoch.Base.Round, c.voter.State.Rank().Round)
 		if !m.Root.IsZero() && c.rations.take(from.Name, c.env.Elapsed()) {
 			answer.Epoch = c.voter.Epoch.Number

@@ -91,3 +91,9 @@ func (c *Certifier) reviewDoubt() {
 
 // knowsItsLock reports whether the certifier's lock is at least as high as any that its seat has voted for.
 func (c *Certifier) knowsItsLock() bool { return c.intact() || c.excused() || c.rejoining.done }
+
+// restsOnTheWord reports whether it knows that only from its operator, who cannot see a last round that survives
+// only in the sequencer's record. A ballot finds that round, but a confirmation would deny it.
+func (c *Certifier) restsOnTheWord() bool {
+	return !c.intact() && !c.rejoining.done && len(c.cfg.Standing.Waived()) > 0
+}

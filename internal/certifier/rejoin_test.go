@@ -191,3 +191,15 @@ func TestRequestsFromBeforeItsStartDoNotEndASeatsDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOperatorsWordLetsAWipedSeatConfirmNothing(t *testing.T) {
+	r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
+	*r.subject().cfg.Standing.(*standing) = standing{excused: true, waived: []string{"the count"}}
+	poll := r.poller(roster.GatewayName(0))
+	if got := poll(1); got != nil {
+		t.Fatalf("it signs %v", got)
+	}
+	if r.prepareAndLock(); poll(1) == nil {
+		t.Fatal("it has locked a new round, and signs nothing")
+	}
+}

@@ -18,6 +18,8 @@
 | The longest log answered, but was cut off from its fellows. Rounds stood, and nothing said why | After 5 s the seat names it. No word gives up a replica that runs: its operator mends the link, or stops it |
 | A holder that ran, and awaited its own word, was called silent. A second word on the seats then lost its spend | A replica that waits at its start says so, and is treated in the same way |
 
+**A stale *unspent*** showed in 2 of 24 further seeds of theme 69, 21 and 32. The power went just as a round was certified, so no node showed it to the operators. The resumed seats confirmed the round before it, until the sequencer's record brought it back. Such a seat now confirms nothing until it has locked a recorded round: `TestTheOperatorsWordLetsAWipedSeatConfirmNothing`.
+
 **Tests.** `TestResumedSeatsBecomeIntactBesideADeadShardAndGoOnDoubtingIt`, `TestNoWordOnTheSeatsGivesUpAReplicaThatAwaitsItsOwn`, `TestTheWordOnCopiedSeatsGivesUpNoReplicaThatItDoesNotName` and `TestARegistryInDoubtGoesWithoutAReplicaOnlyIfThatIsNamedAndSilent`. The simulation's theme 69 plays the story, and loses a spend on the old rule.
 
 **Cost.** A shard with a dead replica resumes 5 s later beside such seats. A replica that dies after the word holds its shard until the seats get a second, and one that awaits its own until it has that. One optional field in the ballot file, and one new message. That was first a field of the log's tail, which is encoded as an array, so an upgraded seat could not read an older replica's.
