@@ -24,7 +24,6 @@ type lease struct {
 	holder       string
 	since, until time.Duration
 	nextCall     time.Duration // when the candidates are next told that it is vacant
-	awaited      []string      // see ballot.Renew
 }
 
 // lessee names the sequencer that has the lease, if one does.
@@ -67,7 +66,10 @@ func (c *Certifier) onRenew(from roster.Node, m *ballot.Renew) {
 	now := c.env.Elapsed()
 	justLapsed := c.lease.until > 0 && now >= c.lease.until && now < c.lease.until+ballot.VacantFor
 	if from.Name == c.lease.holder && !justLapsed {
-		c.lease.until, c.lease.awaited = now+ballot.LeaseTime, m.Awaited
+		c.lease.until = max(c.lease.until, now+ballot.LeaseTime)
+	}
+	if len(m.Awaited) > 0 {
+		c.rejoining.awaited, c.rejoining.awaitedUntil = m.Awaited, now+awaitedFor
 	}
 	if m.Yields {
 		c.endLease(from)

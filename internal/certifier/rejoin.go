@@ -3,6 +3,7 @@ package certifier
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
@@ -16,12 +17,18 @@ import (
 // So the seat's replies carry a nonce, and a request for a commit vote repeats the one that the sequencer had before it
 // recorded that round. If that is this process's, the sequencer has led since it began, and had every round that was certified before.
 
+// awaitedFor is how long a seat remembers whom a sequencer awaits. It outlasts a change of ballot or of sequencer.
+const awaitedFor = 5 * time.Second
+
 // rejoining follows a certifier from its start to such a lock.
 type rejoining struct {
 	// locked is the highest header that it has locked since, and recorded the first that came with its nonce.
 	locked   ballot.Rank
 	recorded *ballot.Rank
 	done     bool
+
+	awaited      []string // see ballot.Renew
+	awaitedUntil time.Duration
 }
 
 func (r *rejoining) noteLock(rank ballot.Rank) {
@@ -52,8 +59,8 @@ func (c *Certifier) Recovered() bool {
 // before it serves their shard or grants a lease, or by the sequencer before it counts on the seat.
 func (c *Certifier) Awaited() []string {
 	names := append(c.registry.Awaited(), c.tenure.Awaited()...)
-	if !c.knowsItsLock() {
-		names = append(names, c.lease.awaited...)
+	if !c.knowsItsLock() && c.paused() && c.env.Elapsed() < c.rejoining.awaitedUntil {
+		names = append(names, c.rejoining.awaited...)
 	}
 	slices.Sort(names)
 	return slices.Compact(names)

@@ -21,7 +21,7 @@ func (c *Certifier) honours(s roster.Restart) bool {
 	return fence.LeavesRoom(span.Position, s.At, fence.MaxRestartLeap, c.env.Now()) && c.registry.Honours(s)
 }
 
-// candidatesGivenUp reports whether most candidates are in shards that are suspended, or await a restart. The operator
+// candidatesGivenUp reports whether the candidates have no quorum without shards that are suspended, or await a restart. The operator
 // has then settled which locked rounds can be rebuilt, and no replica may certify another behind its back.
 func (c *Certifier) candidatesGivenUp() bool {
 	nodes := c.env.Roster()
@@ -35,8 +35,8 @@ func (c *Certifier) candidatesGivenUp() bool {
 	if len(shards) == 0 {
 		return false
 	}
-	// A split or a growth may have changed the roster's candidates since. The lock and the cut still show what they were.
-	return nodes.MostCandidatesIn(shards, c.latestRound().Cut) || c.voter.State.Lock.Holders().MostIn(nodes, shards)
+	// The record may not have followed the last split yet. The lock shows where it was.
+	return nodes.NoQuorumWithout(shards, c.latestRound().Cut) || c.voter.State.Lock.Holders().NoQuorumWithout(shards)
 }
 
 // needsOperator reports whether the operator may sequence: this seat honours a restart, and the replicas cannot have it certified.
@@ -46,8 +46,12 @@ func (c *Certifier) needsOperator() bool {
 		s, restarted := nodes.RestartOf(shard)
 		return restarted && c.honours(s)
 	})
-	paused := c.env.Elapsed()-c.learnedAt >= rounds.PausedAfter(c.env.Network.RoundLength)
-	return len(lost) > 0 && (paused || c.lessee() == roster.OperatorName || roster.MostIn(nodes.Candidates(), lost))
+	return len(lost) > 0 && (c.paused() || c.lessee() == roster.OperatorName || nodes.NoQuorumWithout(lost, c.latestRound().Cut))
+}
+
+// paused reports whether the seat has long seen no new round.
+func (c *Certifier) paused() bool {
+	return c.env.Elapsed()-c.learnedAt >= rounds.PausedAfter(c.env.Network.RoundLength)
 }
 
 // shardsThat lists the roster's shards of which is holds.

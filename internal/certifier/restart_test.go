@@ -82,3 +82,20 @@ func TestARestartThatLeavesNoRoomIsNotHonoured(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOperatorDoesNotSequenceForOneLostShardWhileRoundsGoOn(t *testing.T) {
+	r := newRig(t, Config{})
+	r.AddStub(roster.OperatorName, func(_ roster.Node, m any) { r.heard = append(r.heard, m) })
+	open := ballot.SignOpen(r.epoch, proof.Ballot{Term: 9, Attempt: 1}, roster.OperatorName, r.Keys[roster.OperatorName])
+	r.advance()
+	r.Roster = r.Roster.Next()
+	r.Roster.SetRestart(roster.Restart{Shard: 1, Replaces: 1, At: proof.Position{Term: 9, Index: 99}})
+	r.Run(fence.Silence(r.Network.RoundLength))
+	r.send(sequencer, r.certified())
+	r.send(roster.OperatorName, &open)
+	wantNo[ballot.Promised](r)
+
+	r.Run(rounds.PausedAfter(r.Network.RoundLength))
+	r.send(roster.OperatorName, &open)
+	want[ballot.Promised](r)
+}

@@ -85,11 +85,8 @@ func (s *Sequencer) open() {
 		offers:  offers{},
 		halves:  map[uint16]halves{},
 	}
-	a.recording = recording{
-		bid: Bid{s.ballot, s.nonce}, holders: ballot.Holders{s.candidates()},
-		found: map[string]bool{}, refusing: map[string]bool{}, written: map[string]uint64{},
-	}
-	s.attempt, s.due = a, true
+	a.recording = s.newRecording()
+	s.attempt, s.due, s.awaited = a, true, awaited{}
 	s.persist(func() bool { return a.canvass != nil }, func() {
 		if s.latest.Next != nil {
 			// A certifier that missed the handover cannot answer in the new epoch.
@@ -102,7 +99,7 @@ func (s *Sequencer) open() {
 		switch {
 		case a.canvass == nil:
 		case a.canvass.Answered.Quorum() && a.unread:
-			s.env.Log.Error("too few candidates show the sequencer's record: see no_record in the runbook", "silent", s.unheard())
+			s.env.Log.Error("too few candidates show the sequencer's record: see no_record in the runbook", "silent", s.awaited.silent)
 			s.fail("no_record")
 		case a.canvass.Answered.Quorum():
 			s.env.Log.Error("the certifiers' locks do not continue this replica's history: see no_base in the runbook",
@@ -183,12 +180,20 @@ func (s *Sequencer) chooseBase() {
 	}
 	s.read()
 	a.canvass.PassOver(s.cannotRebuild)
-	base, statuses, ok := a.canvass.Choose(s.best, s.latest.Header)
+	known := s.best
+	if s.cannotRebuild(known) {
+		known = s.origin()
+	}
+	base, statuses, ok := a.canvass.Choose(known, s.latest.Header)
 	if !ok && s.latest.Header != s.epoch.Base {
 		base, statuses, ok = a.canvass.Choose(ballot.AsBase(s.latest), s.latest.Header)
 	}
 	ok = ok && (s.candidate == nil || base.Block.Header.Round >= s.candidate.host.HeardOf())
 	if a.unread = ok && !s.hasRead(base); !ok || a.unread {
+		return
+	}
+	if s.readIsStale() {
+		s.open()
 		return
 	}
 	s.establish()

@@ -62,7 +62,7 @@ type vacancy struct {
 // NewCandidate returns one that waits to be asked.
 func NewCandidate(env loop.Env, host Host, cfg Config) *Candidate {
 	c := &Candidate{env: env, host: host, cfg: cfg}
-	c.holder = holder{env: env, settled: func() uint64 { return host.Latest().Certificate.Term }}
+	c.holder = holder{env: env, process: Process{Life: env.Rand().Uint64() | 1}, settled: func() uint64 { return host.Latest().Certificate.Term }}
 	if slices.Contains(c.all(), env.Name) {
 		c.holder.whenLoaded(func() {}) // so that the file is there before the disk can fill
 	}
@@ -178,7 +178,7 @@ func (c *Candidate) heardFrom(sequencer string) {
 
 // maySequence allows for a sequencer that a new roster has dropped, until another takes over.
 func (c *Candidate) maySequence(name string) bool {
-	return name == c.last || slices.Contains(c.all(), name)
+	return name == c.last || name == roster.OperatorName || slices.Contains(c.all(), name)
 }
 
 func (c *Candidate) onRead(from string, m *Read) {
@@ -186,7 +186,7 @@ func (c *Candidate) onRead(from string, m *Read) {
 		return
 	}
 	c.heardFrom(from)
-	found := &Found{Bid: m.Bid, Record: c.holder.Record}
+	found := &Found{Bid: m.Bid, Process: c.holder.process, Record: c.holder.Record}
 	if latest := c.host.Latest(); !latest.Thin() {
 		known := progress{network: c.env.Network}
 		if known.catchUp(c.host); latest.Header.Round > m.Round {
@@ -215,7 +215,7 @@ func (c *Candidate) readLog(p progress) *Record {
 }
 
 func (c *Candidate) onWrite(from string, m *Write) {
-	if c.host.OutOfRoom() { // rounds that most candidates cannot store would only use up deadlines
+	if c.host.OutOfRoom() { // rounds that the holders cannot store would only use up deadlines
 		return
 	}
 	// A seat may have promised this replica's own ballot and then lost its data. No holder has heard of that ballot yet.
@@ -224,8 +224,11 @@ func (c *Candidate) onWrite(from string, m *Write) {
 		return
 	}
 	c.last = from
+	if m.Vouches == c.holder.process.Life {
+		c.holder.process.Sure = true
+	}
 	c.holder.whenSynced(func() {
 		delay, _ := c.host.Delay()
-		c.env.Send(from, &Written{Bid: m.Bid, Serial: m.Record.Serial, Fit: c.fit(), Delay: delay})
+		c.env.Send(from, &Written{Bid: m.Bid, Process: c.holder.process, Serial: m.Record.Serial, Fit: c.fit(), Delay: delay})
 	})
 }

@@ -34,7 +34,8 @@ type holder struct {
 	env     loop.Env
 	settled func() uint64 // the term of the newest certified round
 	held
-	loaded bool
+	process Process
+	loaded  bool
 
 	cell        *disk.Cell // which only the job touches; nil until it is open, and after a failure
 	dirty, busy bool

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"maps"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -9,30 +10,42 @@ import (
 )
 
 // Two liars and a seat that has lost its data can be three of the five that locked a round. So the sequencer
-// also keeps its newest prepare certificate on some replicas, the holders, which are usually the candidates.
+// also keeps its newest prepare certificate on the replicas of the first shards, the holders.
 //
-//   - A ballot builds on nothing lower than the highest record that most holders show.
-//   - No commit vote is asked for until most holders have synced the round's record.
-//   - Holders can lose their data too. So where an Unsure seat is needed to make five, it takes all of them.
+//   - A ballot builds on nothing lower than the highest record that a quorum of them shows.
+//   - No commit vote is asked for until a quorum has synced the round's record.
 //
-// The journal's a-sequencer-on-a-lease.md has the argument.
+// Holders can lose their data too: quorums.go says whose answers are enough.
 
 // recording is one ballot's dealings with the holders.
 type recording struct {
 	bid      Bid
 	refusing map[string]bool // the holders that have promised another
+	// synced has the holders whose answers count, and syncedSure the answers that they gave as Sure.
+	synced, syncedSure serials
 
-	found   map[string]bool // the holders whose records have been absorbed
-	guide   Record          // the highest record or lock that names its holders
-	readLog bool            // the leader of shard 0 has shown what an earlier release logged
+	knew    *ballot.Prepared  // the highest that the sequencer or its own holder had, when the ballot opened
+	met     map[string]uint64 // the holders' lives that it knew then
+	steady  map[string]bool   // the holders that were read in those lives, or are sure
+	guide   Record            // the highest record or lock that names its holders
+	readLog bool              // the leader of shard 0 has shown what an earlier release logged
 	reading bool
 	unread  bool // the ballot would have a base, if more holders had answered
 
-	holders   ballot.Holders    // for the next record
-	newest    *ballot.Prepared  // the highest that the ballot has endorsed
-	serial    uint64            // of the last record
-	written   map[string]uint64 // the last serial that each has synced
-	unwritten []unwritten       // oldest first
+	holders   ballot.Holders   // for the next record
+	newest    *ballot.Prepared // the highest that the ballot has endorsed
+	serial    uint64           // of the last record
+	unwritten []unwritten      // oldest first
+}
+
+// serials has the last record that each holder has synced, or 0 if it has only been read.
+type serials map[string]uint64
+
+func (s serials) upTo(serial uint64) func(name string) bool {
+	return func(name string) bool {
+		last, answered := s[name]
+		return answered && last >= serial
+	}
 }
 
 // unwritten is a record that too few holders have as yet.
@@ -42,47 +55,43 @@ type unwritten struct {
 	then    func()
 }
 
-// spare is how many more of a set there are, of which has holds, than its majority. A name that this roster lacks cannot
-// be asked, and a replica that lies could make up any number, so all the others are enough.
-func (s *Sequencer) spare(set []string, has func(name string) bool) int {
-	having, listed := 0, 0
-	for _, name := range set {
-		if n, _ := s.env.Roster().Node(name); n.Role == roster.Aggregator {
-			listed++
-		}
-		if has(name) {
-			having++
-		}
+func (s *Sequencer) newRecording() recording {
+	r := recording{
+		bid: Bid{s.ballot, s.nonce}, holders: ballot.Holders{s.wantedHolders()}, knew: s.best, met: maps.Clone(s.met),
+		refusing: map[string]bool{}, steady: map[string]bool{}, synced: serials{}, syncedSure: serials{},
 	}
-	return having - min(len(set)/2+1, listed)
-}
-
-func (s *Sequencer) most(holders ballot.Holders, has func(name string) bool) bool {
-	return !slices.ContainsFunc(holders, func(set []string) bool { return s.spare(set, has) < 0 })
-}
-
-// candidates names the roster's.
-func (s *Sequencer) candidates() []string {
-	if s.candidate == nil {
-		return names(s.env.Roster().Candidates())
+	if c := s.candidate; c != nil && comparePrepared(c.holder.Record.Prepared, r.knew) > 0 {
+		r.knew = c.holder.Record.Prepared
 	}
-	return s.candidate.all()
+	return r
 }
 
-// everyone names the holders and the candidates, each once.
+func (s *Sequencer) noteSynced(name string, p Process, serial uint64) {
+	a := s.attempt
+	s.met[name], a.synced[name] = p.Life, max(a.synced[name], serial)
+	if p.Sure {
+		a.syncedSure[name] = max(a.syncedSure[name], serial)
+	}
+}
+
+// spare is how many more of some replicas there are, of which has holds, than their majority.
+func spare(replicas []string, has func(name string) bool) int {
+	return (len(replicas)+1)/2 - 1 - len(slices.DeleteFunc(slices.Clone(replicas), has))
+}
+
+// wantedHolders leaves out the shards of splits that have not happened, whose replicas may not even have started.
+func (s *Sequencer) wantedHolders() ballot.HolderSet {
+	return ballot.NewHolderSet(s.env.Roster().SequencingShards(s.latest.Cut))
+}
+
+// everyone names the holders and the wanted ones that are not gone, each once.
 func (s *Sequencer) everyone(holders ballot.Holders) []string {
-	names := append(slices.Concat(holders...), s.candidates()...)
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// enough reports whether some seats' word can be relied on, given the holders of which has holds.
-func (s *Sequencer) enough(sure ballot.Seats, holders ballot.Holders, has func(name string) bool) bool {
-	s.lease.awaited = nil
-	if !sure.Quorum() {
-		s.lease.awaited = slices.DeleteFunc(s.everyone(holders), has)
+	names := s.wantedHolders().Names()
+	for _, set := range holders {
+		names = append(names, set.Names()...)
 	}
-	return len(s.lease.awaited) == 0 && s.most(holders, has)
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), s.gone)
 }
 
 // follow takes the holders that a record or a lock names, if it is the highest to name any.
@@ -96,13 +105,13 @@ func (r *recording) follow(found Record) {
 // candidate that fails to take over does not shut the sequencer out of the holders.
 func (s *Sequencer) read() {
 	a := s.attempt
-	if a.reading || s.candidate == nil {
+	if a.reading {
 		return
 	}
 	a.reading = true
 	s.persist(func() bool { return a.canvass != nil }, func() {
-		m := &Read{Bid: a.bid, Logged: a.guide.Prepared == nil && !a.readLog}
-		asked := s.unheard()
+		m := &Read{Bid: a.bid, Logged: s.lacksLog()}
+		asked := slices.DeleteFunc(s.everyone(a.holders), a.synced.upTo(0))
 		if m.Logged {
 			asked = append(asked, names(s.env.Roster().Replicas(0))...)
 			slices.Sort(asked)
@@ -113,19 +122,9 @@ func (s *Sequencer) read() {
 	})
 }
 
-// unheard names the holders and candidates whose records the ballot lacks.
-func (s *Sequencer) unheard() []string {
-	a := s.attempt
-	return slices.DeleteFunc(s.everyone(a.holders), func(name string) bool { return a.found[name] })
-}
-
-// hasRead reports whether enough holders have been heard for the ballot to build on base.
-func (s *Sequencer) hasRead(base *ballot.Prepared) bool {
-	a := s.attempt
-	if s.candidate == nil {
-		return true
-	}
-	return (a.guide.Prepared != nil || a.readLog) && s.enough(a.canvass.Backers(base)&^a.unsure, a.holders, func(name string) bool { return a.found[name] })
+// lacksLog reports whether the record may still be in shard 0's log, where earlier releases kept it. The operator may have no such log to read.
+func (s *Sequencer) lacksLog() bool {
+	return s.attempt.guide.Prepared == nil && !s.attempt.readLog && s.operator == nil
 }
 
 func (s *Sequencer) onFound(from roster.Node, m *Found) {
@@ -138,7 +137,8 @@ func (s *Sequencer) onFound(from roster.Node, m *Found) {
 		a.readLog = true
 	}
 	if s.take(from, m.Record) {
-		a.found[from.Name] = true
+		s.noteSynced(from.Name, m.Process, 0)
+		a.steady[from.Name] = m.Sure || m.Life == a.met[from.Name]
 		a.follow(m.Record)
 	}
 	s.chooseBase()
@@ -149,22 +149,23 @@ func (s *Sequencer) take(from roster.Node, r Record) bool {
 	err := s.absorb(r, s.announce) // its writer may have told nobody of its rounds
 	if err != nil {
 		s.env.Log.Debug("cannot take up a record", "holder", from.Name, "error", err)
+		consider := s.host.Learn // a replica verifies the round, and fetches those between
+		if s.operator != nil {
+			consider = s.operator.Consider
+		}
 		for _, round := range r.Certified {
-			s.host.Learn(round) // which then fetches those between
+			consider(round)
 		}
 	}
 	return err == nil
 }
 
-// moveRecord takes the record's next step towards the roster's candidates, if it has one to take. As in Raft's joint
-// consensus, it first names both sets. It starts once the new set could spare as many as the old, and waits for no round.
+// moveRecord takes the record's next step towards the wanted holders, if it has one to take. As in
+// Raft's joint consensus, it first names both sets. It waits for no round.
 func (s *Sequencer) moveRecord() {
-	a, wanted := s.attempt, s.candidates()
-	if len(a.holders) == 1 && !slices.Equal(wanted, a.holders[0]) {
-		works := func(name string) bool { return a.written[name] > 0 && a.written[name]+1 >= a.serial }
-		if s.spare(wanted, works) >= max(min(s.spare(a.holders[0], works), len(wanted)/2), 0) && a.serial > 1 {
-			a.holders = ballot.Holders{a.holders[0], wanted}
-		}
+	a, wanted := s.attempt, s.wantedHolders()
+	if len(a.holders) == 1 && !slices.Equal(wanted, a.holders[0]) && a.serial > 1 && s.mayMoveTo(wanted) {
+		a.holders = ballot.Holders{a.holders[0], wanted}
 	}
 	if !slices.EqualFunc(a.holders, a.newest.Holders(), slices.Equal) {
 		a.newest = &ballot.SignCommit(s.epoch, a.open, *a.newest, s.env.Key, a.holders...).Prepared
@@ -172,43 +173,55 @@ func (s *Sequencer) moveRecord() {
 	}
 }
 
-// record writes the newest prepare certificate for as long as wanted, and calls then once most of its holders have it. It returns its serial.
+// mayMoveTo reports whether a quorum of the wanted holders works, and each shard could spare as many of them as of the present ones.
+func (s *Sequencer) mayMoveTo(wanted ballot.HolderSet) bool {
+	a := s.attempt
+	works, present := a.synced.upTo(a.serial-1), a.holders[0].Names()
+	return wanted.Quorum(works) && !slices.ContainsFunc(s.env.Roster().SequencingShards(s.latest.Cut), func(replicas []roster.Node) bool {
+		holding := slices.DeleteFunc(names(replicas), func(name string) bool { return !slices.Contains(present, name) })
+		return max(spare(names(replicas), works), -1) < spare(holding, works)
+	})
+}
+
+// record writes the newest prepare certificate for as long as wanted, and calls then once a quorum of its holders has it. It returns its serial.
 func (s *Sequencer) record(wanted func() bool, then func()) uint64 {
 	a := s.attempt
-	if s.candidate == nil {
-		s.after(0, then)
-		return 0
+	if s.operator != nil {
+		s.after(0, s.reviewRecords) // it may have no holder to wait for
 	}
 	a.serial++
 	p, serial := a.newest, a.serial
-	m := &Write{Bid: a.bid, Record: Record{Prepared: p, Certified: s.recent, Serial: serial}}
+	record := Record{Prepared: p, Certified: s.recent, Serial: serial}
 	a.unwritten = append(a.unwritten, unwritten{serial, p.Holders(), then})
-	awaitsNewcomers := func() bool { return !slices.Equal(a.holders[0], s.candidates()) }
+	awaitsNewcomers := func() bool { return !slices.Equal(a.holders[0], s.wantedHolders()) }
 	s.persist(func() bool { return a.serial == serial && (wanted() || awaitsNewcomers()) }, func() {
 		for _, name := range s.everyone(p.Holders()) {
-			if a.written[name] < serial {
-				s.env.Send(name, m)
+			if a.synced[name] < serial {
+				s.env.Send(name, &Write{Bid: a.bid, Record: record, Vouches: s.vouched[name]})
 			}
 		}
 	})
 	return serial
 }
 
-func (r *recording) hasSynced(serial uint64) func(name string) bool {
-	return func(name string) bool { return r.written[name] >= serial }
-}
-
 func (s *Sequencer) onWritten(from roster.Node, m *Written) {
 	a := s.attempt
-	if a == nil || m.Bid != a.bid || m.Serial > a.serial {
+	if a == nil || m.Bid != a.bid || m.Serial == 0 || m.Serial > a.serial {
 		return
 	}
 	s.lease.noteRival(from.Name, m, s.env.Elapsed())
-	a.written[from.Name] = max(a.written[from.Name], m.Serial)
-	for s.attempt == a && len(a.unwritten) > 0 && s.most(a.unwritten[0].holders, a.hasSynced(a.unwritten[0].serial)) {
+	s.noteSynced(from.Name, m.Process, m.Serial)
+	s.reviewRecords()
+}
+
+// reviewRecords goes on with whatever waited for a record that enough holders now have.
+// The operator moves no record, as that takes a quorum.
+func (s *Sequencer) reviewRecords() {
+	a, moves := s.attempt, s.operator == nil
+	for s.attempt == a && len(a.unwritten) > 0 && s.reaches(a.unwritten[0].holders, a.synced.upTo(a.unwritten[0].serial)) {
 		done := a.unwritten[0]
 		a.unwritten = a.unwritten[1:]
-		if slices.EqualFunc(done.holders, a.holders, slices.Equal) {
+		if moves && slices.EqualFunc(done.holders, a.holders, slices.Equal) {
 			a.holders = a.holders[len(a.holders)-1:]
 		}
 		done.then()
@@ -216,7 +229,7 @@ func (s *Sequencer) onWritten(from roster.Node, m *Written) {
 	for i := 0; s.attempt == a && i < len(a.sealed); i++ {
 		s.askForCommitVotes(a.sealed[i])
 	}
-	if s.attempt == a && a.base != nil && a.newest != nil {
+	if moves && s.attempt == a && a.base != nil && a.newest != nil {
 		s.moveRecord()
 	}
 }
@@ -228,7 +241,7 @@ func (s *Sequencer) onOutbid(from roster.Node, m *Outbid) {
 		return
 	}
 	a.refusing[from.Name], a.rumour = true, max(a.rumour, m.By.Term)
-	if !s.most(a.holders, func(name string) bool { return !a.refusing[name] }) {
+	if !s.reaches(a.holders, func(name string) bool { return !a.refusing[name] }) {
 		s.outbid(a.rumour)
 		s.fail("outbid")
 	}

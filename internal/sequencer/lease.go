@@ -36,7 +36,6 @@ type lease struct {
 	rivals     map[string]rival
 	unanswered map[string]time.Duration // since when each replica has been probed in vain
 	probes     int                      // how many turns of probes there have been
-	awaited    []string                 // see ballot.Renew
 }
 
 // rival is how another candidate would do.
@@ -81,8 +80,8 @@ func (s *Sequencer) renew() {
 	if why := s.unfitness(reachesHolders); why != "" {
 		s.yield(why)
 	}
-	if m.Yields = s.env.Elapsed() < s.lease.yieldUntil; s.failures > 0 {
-		m.Awaited = s.lease.awaited
+	if m.Yields = s.env.Elapsed() < s.lease.yieldUntil; s.awaited.unsure != 0 {
+		m.Awaited = s.awaited.silent
 	}
 	s.sendExcept(0, m)
 	s.candidate.measure()
@@ -106,7 +105,7 @@ func (s *Sequencer) unfitness(reachesHolders bool) string {
 	case now-l.quickAt > slowFor && settled && s.rested(slowness):
 		return "it is slow"
 	case !reachesHolders && s.rested(cutLink):
-		return "it does not reach most candidates"
+		return "it does not reach a quorum of the candidates"
 	case !slices.Contains(c.all(), s.env.Name):
 		return "it is no longer a candidate"
 	case c.host.Outdated():
@@ -123,7 +122,7 @@ func (s *Sequencer) yield(why string) {
 }
 
 // probe tries the links to the shards whose leaders send no pulses or whose turn it is, and to the holders while a record waits for them. It lists
-// the shards of which most replicas do not answer, and says whether most holders do. Most of a shard is enough, since followers relay.
+// the shards of which most replicas do not answer, and says whether a quorum of the holders does. Most of a shard is enough, since followers relay.
 func (s *Sequencer) probe() (unreached []uint16, reachesHolders bool) {
 	now, before := s.env.Elapsed(), s.lease.unanswered
 	s.lease.unanswered = map[string]time.Duration{}
@@ -139,14 +138,14 @@ func (s *Sequencer) probe() (unreached []uint16, reachesHolders bool) {
 	s.lease.probes++
 	for _, span := range s.latest.Cut {
 		replicas := names(s.env.Roster().Replicas(span.Shard))
-		awaited := s.spare(replicas, func(name string) bool { return before[name] == 0 }) < 0
+		awaited := spare(replicas, func(name string) bool { return before[name] == 0 }) < 0
 		due := awaited || !s.pulses.showsLink(span.Shard, now) || (s.lease.probes+int(span.Shard))%probeTurns == 0
-		if due && now > s.began+silence && s.spare(replicas, answers) < 0 {
+		if due && now > s.began+silence && spare(replicas, answers) < 0 {
 			unreached = append(unreached, span.Shard)
 		}
 	}
 	a := s.attempt
-	return unreached, a == nil || len(a.unwritten) == 0 && !a.unread || s.most(a.holders, answers)
+	return unreached, a == nil || len(a.unwritten) == 0 && !a.unread || s.reaches(a.holders, answers)
 }
 
 func (s *Sequencer) onRenewed(seat int, m *ballot.Renewed) {

@@ -77,10 +77,16 @@ func (p *progress) advance(round chain.Round) {
 }
 
 func (p *progress) enter(epoch ballot.Epoch) {
-	p.epoch, p.best = epoch, nil
-	if p.latest.Header == epoch.Base {
-		p.best = &ballot.Prepared{Block: p.latest.Block}
+	p.epoch = epoch
+	p.best = p.origin()
+}
+
+// origin is the base of the epoch's first round, or nil once that is certified.
+func (p *progress) origin() *ballot.Prepared {
+	if p.latest.Header != p.epoch.Base {
+		return nil
 	}
+	return &ballot.Prepared{Block: p.latest.Block}
 }
 
 func (p *progress) remember(prepared *ballot.Prepared) {

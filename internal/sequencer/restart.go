@@ -31,12 +31,3 @@ func (s *Sequencer) offerOn(parent chain.Block, span proof.ShardCut) *wire.Offer
 	}
 	return &wire.Offer{First: span.First, Last: span.Last, Parent: span.Position, Cut: restart.At, Final: true}
 }
-
-// cannotRebuild reports whether a lock holds an uncertified round whose leaves are lost.
-func (s *Sequencer) cannotRebuild(lock *ballot.Prepared) bool {
-	if s.cfg.LeavesLost == nil {
-		return false
-	}
-	blocks, _ := lock.Above(s.latest.Header)
-	return slices.ContainsFunc(blocks, s.cfg.LeavesLost)
-}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -30,7 +31,8 @@ type sealedRound struct {
 	commit       *ballot.Commit
 	serial       uint64                      // of the first record that covers it
 	nonces       [proof.CommitteeSize]uint64 // the seats', as they were before that was sent
-	recorded     bool                        // most holders have the record
+	met          map[string]uint64           // and the holders' lives
+	recorded     bool                        // a quorum of the holders has the record
 	lockVotes    *ballot.Tally
 	sureLocks    ballot.Seats
 	commitVotes  *ballot.Tally // nil until five have locked it, and it is recorded
@@ -39,6 +41,11 @@ type sealedRound struct {
 }
 
 func (r *sealedRound) round() uint64 { return r.block.Header.Round }
+
+// startedLate reports whether a seat is unsure, and may have lost its data after the holders answered. Their answers then say nothing of what it forgot.
+func (r *sealedRound) startedLate(seat int, reply ballot.Reply) bool {
+	return reply.Unsure && reply.Nonce != r.nonces[seat]
+}
 
 func (s *Sequencer) findSealed(round uint64) *sealedRound {
 	for _, r := range s.attempt.sealed {
@@ -140,7 +147,7 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 		a.newest = &r.commit.Prepared
 	}
 	began := s.env.Elapsed()
-	r.nonces = a.nonces
+	r.nonces, r.met = a.nonces, maps.Clone(s.met)
 	r.serial = s.record(func() bool { return s.findSealed(a.newest.Block.Header.Round) != nil }, func() {
 		s.observe("mark", began)
 		fault.Point("sequencer.kill.marked")
@@ -190,7 +197,7 @@ func above(rounds []chain.Round, number uint64) []chain.Round {
 
 func (s *Sequencer) onLockVote(from roster.Node, m *ballot.LockVote) {
 	r := s.findSealed(m.Round)
-	if r == nil || r.lockVotes == nil || r.commitVotes != nil || r.sureLocks.Quorum() || r.lockVotes.Voted.Has(from.Index) {
+	if r == nil || r.lockVotes == nil || r.commitVotes != nil || r.sureLocks.Quorum() || r.lockVotes.Voted.Has(from.Index) || r.startedLate(from.Index, m.Reply) {
 		return
 	}
 	if err := r.lockVotes.AddSpare(from.Index, []proof.Signature{m.Signature}); err != nil {
@@ -205,15 +212,14 @@ func (s *Sequencer) onLockVote(from roster.Node, m *ballot.LockVote) {
 
 // askForCommitVotes does so once five have locked a round, and its record is on enough holders.
 func (s *Sequencer) askForCommitVotes(r *sealedRound) {
-	a := s.attempt
 	if !r.recorded || r.lockVotes == nil || !r.lockVotes.Voted.Quorum() || r.commitVotes != nil {
 		return
 	}
-	if s.candidate != nil && !s.enough(r.sureLocks, r.commit.Prepared.Holders(), a.hasSynced(r.serial)) {
+	if !s.enough(r.lockVotes.Voted, r.sureLocks, r.commit.Prepared.Holders(), r.serial) {
 		return
 	}
 	r.lockedAt = s.env.Elapsed()
-	r.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(a.open.Ballot, r.prepared)...)
+	r.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(s.attempt.open.Ballot, r.prepared)...)
 	s.sendCommit(r)
 }
 
@@ -232,6 +238,9 @@ func (s *Sequencer) keepers() (seats ballot.Seats) {
 func (s *Sequencer) onCommitVote(from roster.Node, m *ballot.CommitVote) {
 	a, r := s.attempt, s.findSealed(m.Round)
 	if r == nil || r.commitVotes == nil {
+		return
+	}
+	if r.startedLate(from.Index, m.Reply) || m.Unsure && !s.makesUpForUnsure(r.lockVotes.Voted, r.commit.Prepared.Holders(), r.serial) {
 		return
 	}
 	a.kept[from.Index] = max(a.kept[from.Index], m.Kept)
@@ -253,7 +262,7 @@ func (s *Sequencer) certifyIfVoted(r *sealedRound) {
 		s.fail("fault")
 		return
 	}
-	s.failures, a.refused = 0, 0
+	s.failures, a.refused, s.vouched = 0, 0, r.met
 	for s.attempt == a && s.latest.Header.Round < r.round() && s.keepers().Quorum() {
 		oldest := a.sealed[0]
 		a.sealed = a.sealed[1:]
@@ -280,8 +289,8 @@ func (s *Sequencer) certify(round chain.Round) {
 		fault.Point("sequencer.kill.announced")
 		return
 	}
-	if s.candidate == nil {
-		s.host.Learn(round) // the operator has no holders, and its own disk is the record
+	if s.operator != nil {
+		s.host.Learn(round) // it may have no holders, so its own disk is the record
 	}
 	s.attempt.unwritten = nil
 	s.attempt = &attempt{recording: s.attempt.recording} // with no ballot, so all else that was under way ends

@@ -1,4 +1,4 @@
-// Package sequencer closes rounds and gets them certified. Up to seven replicas are candidates
+// Package sequencer closes rounds and gets them certified. The first shards' replicas are candidates
 // for that (candidate.go), and the one that has the committee's lease does it (lease.go).
 //
 // A round is gathered (the shards offer slices that five seats have attested),
@@ -7,7 +7,7 @@
 // When an attempt fails, a new ballot drops all that lies past its base.
 //
 // Two rules let a successor finish what a sequencer started, even if certifiers have lost state:
-//   - Commit votes are asked for only once the prepare certificate is on most candidates' disks (holders.go).
+//   - Commit votes are asked for only once the prepare certificate is on a quorum of the holders' disks (holders.go).
 //   - Each record and each Commit carries the certificates of the rounds that it leaves out of its
 //     ancestors, and holders and seats sync those first. So history never has a hole.
 //
@@ -56,9 +56,6 @@ type Config struct {
 	Timeout time.Duration
 	// CertifyDelay holds back each certificate until this long after its round closed.
 	CertifyDelay time.Duration
-	// LeavesLost, if set, reports an uncertified round that must not be built on, because
-	// nobody could supply its leaves. Only a sequencer that has no record to go by needs it.
-	LeavesLost func(chain.Block) bool
 	// FailAttempt is asked before each Prepare, and ends the attempt if it says so. It lets
 	// a test make certification fail outright. The default is the fault control sequencer.fail.
 	FailAttempt func() bool
@@ -70,11 +67,15 @@ type Sequencer struct {
 	host History
 	cfg  Config
 
-	candidate   *Candidate // nil in the operator's
-	nonce       uint64     // see Bid
-	lease       lease
-	began       time.Duration
-	established bool // a ballot of its own has found a base
+	candidate *Candidate // nil in the operator's
+	operator  Operator   // nil in a candidate's
+	nonce     uint64     // see Bid
+	// met has each holder's newest Life, and vouched those that came before a round that has since been recorded and certified.
+	met, vouched map[string]uint64
+	awaited      awaited
+	lease        lease
+	began        time.Duration
+	established  bool // a ballot of its own has found a base
 
 	progress
 	fullest  proof.Checkpoint // latest with its late votes, once any have come
@@ -92,12 +93,6 @@ type Sequencer struct {
 	lies          lies
 }
 
-// StartAlone starts the operator's sequencer, in a term above any that the seats have promised. It is for
-// when most candidates are lost, so it keeps no record. Its locks name the roster's candidates as their holders.
-func StartAlone(env loop.Env, host History, term uint64, cfg Config) *Sequencer {
-	return start(env, host, nil, term, cfg)
-}
-
 // start opens a ballot and closes the first round at once.
 func start(env loop.Env, host History, c *Candidate, term uint64, cfg Config) *Sequencer {
 	cfg.RoundLength = cmp.Or(cfg.RoundLength, env.Network.RoundLength)
@@ -107,6 +102,7 @@ func start(env loop.Env, host History, c *Candidate, term uint64, cfg Config) *S
 	}
 	s := &Sequencer{env: env, host: host, cfg: cfg, candidate: c, nonce: env.Rand().Uint64(), began: env.Elapsed(), pulses: pulses{}}
 	s.ballot.Term, s.network, s.lease = term, env.Network, newLease(s.began, cfg.Timeout)
+	s.met = map[string]uint64{}
 	s.catchUp(host)
 	// The host is not called back before start has returned.
 	env.After(0, func() {

@@ -92,11 +92,7 @@ func killAllAndReturnAQuorum(e *episode) {
 	five := e.pick(5, e.Nodes("certifier"))
 	quorum := slices.Concat(five, e.checkersOf(five...), e.pick(1, e.Nodes("gateway")))
 	for shard := range e.Shards() {
-		replicas, majority := e.Replicas(shard), e.minority(shard)+1
-		if e.Shards() > 3 || e.Shards() > 2 && len(replicas) > 3 { // or they might include too few candidates
-			replicas = replicas[:majority]
-		}
-		quorum = append(quorum, e.pick(majority, replicas)...)
+		quorum = append(quorum, e.pick(e.minority(shard)+1, e.Replicas(shard))...)
 	}
 	for _, n := range quorum {
 		n.Start()

@@ -4,7 +4,6 @@ import (
 	"reflect"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/shard"
 )
 
@@ -61,7 +60,7 @@ func (r *run) stopThreeCertifiers() {
 // stopShard takes a shard away for over ten rounds, if those go on without it.
 func (r *run) stopShard() {
 	shard, d := r.anyShard(), 11*max(r.plan.roundLength, r.plan.certifyDelay/3)+r.spell()
-	if roster.MostIn(r.Roster.Candidates(), []uint16{shard}) || r.Elapsed()+d > r.plan.stormTime {
+	if r.Roster.NoQuorumWithout([]uint16{shard}, nil) || r.Elapsed()+d > r.plan.stormTime {
 		return
 	}
 	r.injected("shard-down-past-deadlines", shard, d)

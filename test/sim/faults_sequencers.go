@@ -84,12 +84,20 @@ func (r *run) renameSites() {
 	}
 }
 
-// forgetRecord has rounds committed that nobody hears of, with their record on a bare majority of the candidates. The restored
+// bareQuorum picks a majority of the replicas in each of a majority of the sequencing shards.
+func (r *run) bareQuorum() (holders []*machine) {
+	shards := r.Roster.SequencingShards(r.rounds.latest().Cut)
+	for _, i := range r.Rand().Perm(len(shards))[:len(shards)/2+1] {
+		holders = append(holders, r.some(len(shards[i])/2+1, r.replicas(shards[i][0].Shard))...)
+	}
+	return holders
+}
+
+// forgetRecord has rounds committed that nobody hears of, with their record on a bare quorum of the candidates. The restored
 // seat and one of those holders then lose their disks, and the other seats and holders that know are not heard for a while.
 func (r *run) forgetRecord() {
 	seats, restored := r.honestSeats(), r.certifiers()[r.plan.restored]
-	candidates := r.some(len(r.machines), r.candidates())
-	holders, d := candidates[:len(candidates)/2+1], r.plan.certifyDelay+r.between(r.plan.roundLength, 2*r.plan.roundLength)
+	holders, d := r.bareQuorum(), r.plan.certifyDelay+r.between(r.plan.roundLength, 2*r.plan.roundLength)
 	r.disrupt(d, func(p *simloop.Packet) {
 		switch p.Message.(type) {
 		case *ballot.Commit:

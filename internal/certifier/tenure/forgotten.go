@@ -13,7 +13,7 @@ import (
 // not rule that out: the old instance, a seat that missed the move and two liars make four grants. Either of these does:
 //
 //   - A fifth grant. One of the five is then from an honest admitter, which grants to no roster that lacks the move.
-//   - Every candidate's word that it knows of no other move, since most of them had stored the roster before
+//   - Every candidate's word that it knows of no other move, since a quorum of them had stored the roster before
 //     the new instance asked to be admitted. This keeps the rounds going while two seats are down.
 
 // KnowsEveryMove reports whether the certifier's roster has each move that its seat may have admitted.
@@ -41,18 +41,19 @@ func (t *Tenure) Awaited() (names []string) {
 // grantsEver counts the sitting seats that have granted since the start.
 func (t *Tenure) grantsEver() int { return t.count(func(g Grant) bool { return g.Nonce == t.nonce }) }
 
-// mayAskSeats is false for a new instance until most candidates have its roster. No other would answer it.
+// mayAskSeats is false for a new instance until a quorum of the candidates has its roster. No other would answer it.
 func (t *Tenure) mayAskSeats() bool {
-	return t.admitted || 2*len(t.unagreed()) < len(t.env.Roster().Candidates())
+	return t.admitted || t.env.Roster().CandidateQuorum(t.agrees)
 }
 
 // unagreed lists the candidates that have not answered, or know of a move that this certifier's roster lacks.
 func (t *Tenure) unagreed() []roster.Node {
-	mine := t.env.Roster().Instances()
-	return slices.DeleteFunc(t.env.Roster().Candidates(), func(n roster.Node) bool {
-		theirs, answered := t.listed[proof.PublicKey(n.Key)]
-		return answered && !LacksAMove(mine, theirs)
-	})
+	return slices.DeleteFunc(t.env.Roster().Candidates(), t.agrees)
+}
+
+func (t *Tenure) agrees(candidate roster.Node) bool {
+	theirs, answered := t.listed[proof.PublicKey(candidate.Key)]
+	return answered && !LacksAMove(t.env.Roster().Instances(), theirs)
 }
 
 func (t *Tenure) askCandidates() {

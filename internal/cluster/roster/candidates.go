@@ -7,28 +7,51 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// MaxCandidates bounds the replicas that may sequence.
-const MaxCandidates = 7
+// maxSequencingShards bounds the shards whose replicas may sequence, and keep the sequencer's record.
+const maxSequencingShards = 5
 
-// Candidates lists the replicas that may sequence, in the order in which they take over. Rounds need
-// most of them, so they are an odd number, taken from the shards in turn, and each is the replica of
-// its shard whose site, and then machine, has the fewest so far.
+// SequencingShards returns the replicas of the first one, three or five shards of a cut, or of the roster if the cut is empty.
+// Rounds need a Quorum of them. They are an odd number, as one more would outlast no more dead shards.
+func (r *Roster) SequencingShards(cut proof.Cut) (replicas [][]Node) {
+	for _, shard := range r.Shards() {
+		if _, born := cut.Of(shard); born || len(cut) == 0 {
+			replicas = append(replicas, r.Replicas(shard))
+		}
+		if len(replicas) == maxSequencingShards {
+			break
+		}
+	}
+	if len(replicas) > 0 && len(replicas)%2 == 0 {
+		replicas = replicas[:len(replicas)-1]
+	}
+	return replicas
+}
+
+// Quorum reports whether has holds of a majority in each of most of the groups.
+// Any two quorums share a member, and a majority of every group is always one.
+func Quorum[T any](groups [][]T, has func(T) bool) bool {
+	return majority(groups, func(group []T) bool { return majority(group, has) })
+}
+
+func majority[T any](all []T, has func(T) bool) bool {
+	having := 0
+	for _, one := range all {
+		if has(one) {
+			having++
+		}
+	}
+	return 2*having > len(all)
+}
+
+// Candidates lists the replicas that may sequence, in the order in which they take over. So that no one loss costs many turns in
+// a row, they are taken from the shards in turn, and each is the replica of its shard whose site, and then machine, has the fewest so far.
 func (r *Roster) Candidates() []Node {
 	if r.index != nil && r.index.candidates != nil {
 		return slices.Clone(r.index.candidates)
 	}
-	var left [][]Node
-	shards := r.Shards()
-	// Of two shards, one would have most candidates anyway. Any in the other would only make rounds depend on both.
-	if len(shards) == 2 {
-		shards = shards[:1]
-	}
-	for _, shard := range shards[:min(len(shards), MaxCandidates)] {
-		left = append(left, r.Replicas(shard))
-	}
 	var chosen []Node
-	inSite, onMachine := map[string]int{}, map[string]int{}
-	for turn := 0; turn < MaxReplicas*len(left) && len(chosen) < MaxCandidates; turn++ {
+	left, inSite, onMachine := r.SequencingShards(nil), map[string]int{}, map[string]int{}
+	for turn := range MaxReplicas * len(left) {
 		replicas := &left[turn%len(left)]
 		if len(*replicas) == 0 {
 			continue
@@ -40,11 +63,6 @@ func (r *Roster) Candidates() []Node {
 		onMachine[n.Machine()]++
 		chosen, *replicas = append(chosen, n), Except(*replicas, n.Name)
 	}
-	// A large shard beside small ones must not have most of them.
-	hasMost := func(shard uint16) bool { return len(shards) > 1 && MostIn(chosen, []uint16{shard}) }
-	for len(chosen) > 1 && (len(chosen)%2 == 0 || slices.ContainsFunc(shards, hasMost)) {
-		chosen = chosen[:len(chosen)-1]
-	}
 	return chosen
 }
 
@@ -53,18 +71,12 @@ func (r *Roster) IsCandidate(name string) bool {
 	return slices.ContainsFunc(r.Candidates(), func(n Node) bool { return n.Name == name })
 }
 
-// MostCandidatesIn reports whether some shards have most candidates, or had before a split that a cut does not show yet.
-func (r *Roster) MostCandidatesIn(shards []uint16, cut proof.Cut) bool {
-	return MostIn(r.Candidates(), shards) || len(cut) > 0 && len(cut) < 3 && slices.Contains(shards, 0)
+// CandidateQuorum reports whether has holds of a Quorum of the candidates.
+func (r *Roster) CandidateQuorum(has func(Node) bool) bool {
+	return Quorum(r.SequencingShards(nil), has)
 }
 
-// MostIn reports whether some replicas would have no majority without these shards.
-func MostIn(replicas []Node, shards []uint16) bool {
-	inside := 0
-	for _, n := range replicas {
-		if slices.Contains(shards, n.Shard) {
-			inside++
-		}
-	}
-	return 2*inside >= len(replicas)
+// NoQuorumWithout reports whether the rounds after a cut need some of these shards.
+func (r *Roster) NoQuorumWithout(shards []uint16, cut proof.Cut) bool {
+	return !Quorum(r.SequencingShards(cut), func(n Node) bool { return !slices.Contains(shards, n.Shard) })
 }

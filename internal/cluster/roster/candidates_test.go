@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestMostCandidatesOutliveAnyShardOrSite(t *testing.T) {
+func TestAQuorumOfCandidatesOutlivesAnySiteOrAShardAndAMinorityOfTheRest(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
 		r, sizes := new(Roster), make([]int, 1+rng.IntN(9))
@@ -19,21 +19,34 @@ func TestMostCandidatesOutliveAnyShardOrSite(t *testing.T) {
 				r.Nodes = append(r.Nodes, n)
 			}
 		}
-		candidates := r.Candidates()
-		if len(candidates)%2 == 0 || len(sizes) > 2 && slices.Min(sizes) > 1 && len(candidates) != MaxCandidates {
-			t.Fatalf("shards of %v have %d candidates", sizes, len(candidates))
+		candidates, minority := map[string]bool{}, map[string]bool{}
+		for _, n := range r.Candidates() {
+			candidates[n.Name] = true
 		}
-		inSite := map[string]int{}
-		for _, n := range candidates {
-			if inSite[n.Site]++; 2*inSite[n.Site] > len(candidates) && slices.Min(sizes) > 1 {
-				t.Fatalf("site %s has most of %v", n.Site, candidates)
+		for shard, size := range sizes {
+			for _, i := range rng.Perm(size)[:size/2] {
+				minority[AggregatorName(uint16(shard), i)] = true
 			}
-			if len(sizes) == 2 && n.Shard > 0 {
-				t.Fatalf("of shards of %v, a majority of the first is not enough for rounds", sizes)
+		}
+		for dead := range len(sizes) + 1 {
+			left := func(n Node) bool { return candidates[n.Name] && !minority[n.Name] && int(n.Shard) != dead }
+			if r.CandidateQuorum(left) != (len(sizes) > 2 || dead > 0) {
+				t.Fatalf("of shards of %v, without shard %d and %v, there is a quorum: %v", sizes, dead, minority, r.CandidateQuorum(left))
 			}
-			if MostIn(candidates, []uint16{n.Shard}) && (len(sizes) > 2 || n.Shard > 0) {
-				t.Fatalf("of shards of %v, shard %d has most candidates", sizes, n.Shard)
+		}
+		for site := range 4 {
+			if slices.Min(sizes) > 1 && !r.CandidateQuorum(func(n Node) bool { return n.Site != fmt.Sprint(site) }) {
+				t.Fatalf("shards of %v have no quorum without site %d", sizes, site)
 			}
+		}
+	}
+}
+
+func TestAnyTwoQuorumsMeet(t *testing.T) {
+	groups := [][]int{{0, 1, 2}, {3}, {4, 5, 6, 7, 8}, {9, 10}, {11, 12, 13}}
+	for side := range 1 << 14 {
+		if Quorum(groups, func(i int) bool { return side>>i&1 == 0 }) && Quorum(groups, func(i int) bool { return side>>i&1 == 1 }) {
+			t.Fatalf("%b and the rest are both quorums", side)
 		}
 	}
 }

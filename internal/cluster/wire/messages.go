@@ -88,12 +88,12 @@ var messages = []listing{
 	{141, "ballot.Waited", Control, from{certifier}},
 
 	// The sequencer's lease from the seats, and its record on the candidates.
-	{130, "ballot.Renew", Control, from{aggregator}},
+	{130, "ballot.Renew", Control, from{aggregator, operator}},
 	{131, "ballot.Renewed", Control, from{certifier}},
 	{132, "ballot.Vacant", Control, from{certifier}},
-	{133, "sequencer.Read", Control, from{aggregator}},
+	{133, "sequencer.Read", Control, from{aggregator, operator}},
 	{134, "sequencer.Found", Control, from{aggregator}},
-	{135, "sequencer.Write", Control, from{aggregator}},
+	{135, "sequencer.Write", Control, from{aggregator, operator}},
 	{136, "sequencer.Written", Control, from{aggregator}},
 	{137, "sequencer.Outbid", Control, from{aggregator}},
 

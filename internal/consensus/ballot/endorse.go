@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
@@ -23,30 +22,6 @@ type Endorsement struct {
 	// replica of shard 0, whose log has the record, or else 255 for the operator.
 	Replica   uint8 `cbor:",omitempty"`
 	Signature proof.Signature
-}
-
-// Holders is one set of replicas' names, or two while the record moves from the first to the second. Most of each must have it.
-type Holders [][]string
-
-// Valid reports whether there are one or two sets, each of a possible size.
-func (h Holders) Valid() bool {
-	impossible := func(set []string) bool { return len(set) == 0 || len(set) > roster.MaxCandidates }
-	return (len(h) == 1 || len(h) == 2) && !slices.ContainsFunc(h, impossible)
-}
-
-// MostIn reports whether either set would have no majority without some shards.
-func (h Holders) MostIn(r *roster.Roster, shards []uint16) bool {
-	return h.Valid() && slices.ContainsFunc(h, func(set []string) bool {
-		return roster.MostIn(slices.DeleteFunc(r.Aggregators(), func(n roster.Node) bool { return !slices.Contains(set, n.Name) }), shards)
-	})
-}
-
-// Holders returns those that p's endorsement names, if it has one.
-func (p *Prepared) Holders() Holders {
-	if p == nil || p.Endorsement == nil {
-		return nil
-	}
-	return p.Endorsement.Holders
 }
 
 func (n *Endorsement) signer() string {
@@ -72,7 +47,7 @@ func (e Epoch) endorsement(p *Prepared) []byte {
 }
 
 // SignCommit returns the Commit of p in open's ballot. key is the ballot's owner's.
-func SignCommit(e Epoch, open Open, p Prepared, key ed25519.PrivateKey, holders ...[]string) *Commit {
+func SignCommit(e Epoch, open Open, p Prepared, key ed25519.PrivateKey, holders ...HolderSet) *Commit {
 	p.Endorsement = &Endorsement{By: open.Owner, Holders: holders}
 	p.Endorsement.Signature = proof.Signature(ed25519.Sign(key, e.endorsement(&p)))
 	return &Commit{Open: open, Prepared: p}

@@ -30,7 +30,7 @@ type Renew struct {
 	Yields bool `cbor:",omitempty"`
 	// Unreached lists the shards of which most replicas do not answer the sender.
 	Unreached []uint16 `cbor:",omitempty"`
-	// Awaited names the holders that the sender waits for because a seat is Unsure, for that seat to tell its operator.
+	// Awaited names the nodes that the sender waits for because a seat is Unsure, for that seat to tell its operator.
 	Awaited []string `cbor:",omitempty"`
 }
 

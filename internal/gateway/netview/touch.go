@@ -77,23 +77,23 @@ func (v *View) LikelyInTouch() bool {
 }
 
 // CutOff reports whether rounds may have gone on without the gateway, for as long as it takes to call them paused.
-// They cannot without three certifiers, or most of the candidates to sequence. Doubt of the one that was under way
+// They cannot without three certifiers, or a quorum of the candidates to sequence. Doubt of the one that was under way
 // does not count: in a pause every gateway may have it, and a balancer would leave them all.
 func (v *View) CutOff() bool {
 	tip, since := v.Chain.Tip(), v.host.Elapsed()-v.Chain.pausedAfter
 	nodes := v.roster.Load()
-	var certifiers, candidates int
+	certifiers, heard := 0, map[string]bool{}
 	for _, r := range v.Nodes.level(tip.Newest.Round(), since) {
 		switch {
 		case r.Node.Role == roster.Certifier:
 			certifiers++
 		case r.Sequencer && tip.cameSince(since):
 			return false
-		case nodes.IsCandidate(r.Node.Name):
-			candidates++
+		default:
+			heard[r.Node.Name] = true
 		}
 	}
-	return certifiers <= proof.CommitteeSize-proof.Quorum && 2*candidates <= len(nodes.Candidates())
+	return certifiers <= proof.CommitteeSize-proof.Quorum && !nodes.CandidateQuorum(func(n roster.Node) bool { return heard[n.Name] })
 }
 
 func (t *Tip) cameSince(since Instant) bool { return t.Cut != nil && t.since > since }

@@ -79,6 +79,9 @@ func (e *enactor) review() {
 			return
 		}
 	}
+	if e.explainWait() {
+		return
+	}
 	if e.obstacle != nil {
 		e.waitFor("five certifiers that have not locked a round whose leaves are missing, or for those leaves: %v", e.obstacle)
 		return

@@ -26,7 +26,7 @@ const (
 var (
 	ErrAlive       = errors.New("it has a leader, so it is not lost")
 	ErrUnborn      = errors.New("the newest certified round does not name it: recover any other lost shard first, and if it still does not, move its replicas")
-	ErrNoSequencer = errors.New("no round is being certified, as most of the replicas that may sequence are away: bring their shards back first, " +
+	ErrNoSequencer = errors.New("no round is being certified, as too many of the replicas that may sequence are away: bring their shards back first, " +
 		"or recover those too if their disks are lost. If `keelstone status` says that replicas wait for the lost ones, run `keelstone resume --last-state` on them")
 )
 

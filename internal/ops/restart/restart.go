@@ -5,7 +5,7 @@
 //  2. A last look has five certifiers suspend the shard, so that it can accept nothing more.
 //     The caller then publishes the restart in a roster, with new keys for the shard's replicas.
 //  3. An enactment waits for the round in which the sequencer restarts the shard. If
-//     most candidates are lost there is no sequencer, so it runs one itself.
+//     the candidates have no quorum there is no sequencer, so it runs one itself.
 //  4. The new replicas load their tree at that round or a later one, and no earlier.
 //
 // Every round is certified by the usual ballots, so no restart can fork the chain or

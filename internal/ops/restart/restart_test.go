@@ -29,8 +29,10 @@ type rig struct {
 	waiting  string
 }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{World: simloop.New(1, simloop.Options{}), t: t}
+func newRig(t *testing.T) *rig { return newRigOf(t, 1) }
+
+func newRigOf(t *testing.T, shards int) *rig {
+	r := &rig{World: simloop.New(1, simloop.Options{Shards: shards}), t: t}
 	for _, c := range r.Roster.Certifiers() {
 		r.Add(c.Name, func(env loop.Env) (loop.Handler, error) {
 			return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 1}})
@@ -65,13 +67,17 @@ func (r *rig) look() (outlook *Outlook, err error) {
 	return outlook, err
 }
 
-// enact publishes a restart, and waits for a certified round that makes it.
-func (r *rig) enact(s roster.Restart) error {
-	r.t.Helper()
+func (r *rig) publish(s roster.Restart) {
 	for _, n := range r.Roster.Replicas(s.Shard) {
 		r.Rekey(n.Name)
 	}
 	r.Roster.SetRestart(s)
+}
+
+// enact publishes a restart, and waits for a certified round that makes it.
+func (r *rig) enact(s roster.Restart) error {
+	r.t.Helper()
+	r.publish(s)
 	var rounds []chain.Round
 	err := r.await(func(env loop.Env) (loop.Handler, error) {
 		return StartEnact(env, r.config(), func(chain.Block) error { return nil }, func(certified []chain.Round) { rounds = certified })

@@ -149,20 +149,18 @@ func (s *survey) paused() bool {
 	return s.env.Elapsed()-s.roseAt > rounds.PausedAfter(s.env.Network.RoundLength)
 }
 
-// stoppedWithout reports whether no replica can sequence without some shards. They have most of the candidates, or else
-// the rounds have stopped, and they have most of the holders that three seats' locks name. An earlier release's name shard 0.
-//
-// So does having no lock, but that takes five intact seats, which include an honest one of any five that locked. A handover drops every
-// lock, so any five could be two liars, one on an empty disk and two that missed the next round, which is when the record matters.
+// stoppedWithout reports whether no replica can sequence without some shards. The holders that the newest cut calls for need them,
+// or else the rounds have stopped, and so do the holders that three seats' locks name. An earlier release's name shard 0, and so
+// does having no lock, if five intact seats say so. Liars can sway this, but it only settles who sequences.
 func (s *survey) stoppedWithout(shards []uint16) bool {
 	nodes := s.env.Roster()
 	lost := s.saying(func(k *certifier.Knowledge) bool {
 		holders := k.Lock.Holders()
-		return holders == nil && slices.Contains(shards, 0) || holders.MostIn(nodes, shards)
+		return holders == nil && slices.Contains(shards, 0) || holders.NoQuorumWithout(shards)
 	})
 	locked := s.saying(func(k *certifier.Knowledge) bool { return k.Lock != nil })
 	intact := s.saying(func(k *certifier.Knowledge) bool { return k.Intact })
-	return nodes.MostCandidatesIn(shards, s.latest.Cut) || s.paused() && ((lost&intact).Quorum() || (lost&locked).Blocking())
+	return nodes.NoQuorumWithout(shards, s.latest.Cut) || s.paused() && ((lost&intact).Quorum() || (lost&locked).Blocking())
 }
 
 // promised returns a term that an honest seat has promised, and that at most two seats have passed.

@@ -10,7 +10,6 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
-// The operator's sequencer reads no record, so beside two liars and a wiped seat it could fork the chain.
 func TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence(t *testing.T) {
 	w := simloop.New(1, simloop.Options{Shards: 3})
 	s := newSurvey(w.AddStub(roster.OperatorName, func(roster.Node, any) {}).Env, w.Genesis)

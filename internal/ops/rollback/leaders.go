@@ -4,7 +4,7 @@ import "keelstone.example/keelstone/internal/cluster/roster"
 
 // A certifier on its own proven data does not wait at its start for a silent replica, so that a dead one
 // needs no word from the committee's operators. The candidates wait for it instead. One of
-// those may lie, so the certifier votes for none until most of them have come through their wait.
+// those may lie, so the certifier votes for none until a quorum of them has come through their wait.
 
 // awaitLeaders goes on with the poll that let a certifier start, if that had left replicas out.
 func (g *Gate) awaitLeaders(p *poll) {
@@ -17,7 +17,7 @@ func (g *Gate) awaitLeaders(p *poll) {
 func (g *Gate) trustLeadersIfFree() {
 	p := g.leaders
 	heardAll := len(p.unheard()) == len(p.awaited(g.standing))
-	if heardAll || p.warm() || p.mostOf(p.env.Roster().Candidates(), func(a *Answer) bool { return a.Running }) {
+	if heardAll || p.warm() || p.candidatesSay(func(a *Answer) bool { return a.Running }) {
 		g.leaders = nil
 		g.learnNewest(p)
 	}

@@ -193,12 +193,17 @@ func (p *poll) certifiersHeard() int {
 // came through a cold start themselves, and have missed nothing since.
 func (p *poll) warm() bool {
 	nodes, live := p.env.Roster(), func(a *Answer) bool { return a.Live }
-	return p.count(nodes.Certifiers(), live) >= someHonest || p.mostOf(nodes.Candidates(), live)
+	return p.count(nodes.Certifiers(), live) >= someHonest || p.candidatesSay(live)
 }
 
 // knowsNoRound reports whether neither the node, nor the archive, nor any answer so far has a certified round.
 func (p *poll) knowsNoRound() bool {
 	return p.own.Round.Header.Round == 0 && len(p.shown) == 0
+}
+
+// candidatesSay reports whether the answers of a quorum of the candidates say so.
+func (p *poll) candidatesSay(says func(*Answer) bool) bool {
+	return p.env.Roster().CandidateQuorum(func(n roster.Node) bool { return p.count([]roster.Node{n}, says) > 0 })
 }
 
 // mostOf reports whether the answers of a majority of the peers say so.

@@ -85,7 +85,7 @@ func (g *Gate) archiveAccountedFor() bool {
 		found := g.archive.current()
 		return found.whole && p.accountsFor(found.reach)
 	}
-	return p.mostOf(g.env.Roster().Candidates(), func(a *Answer) bool {
+	return p.candidatesSay(func(a *Answer) bool {
 		return a.Live || a.ArchiveEnd != nil && p.accountsFor(*a.ArchiveEnd)
 	})
 }

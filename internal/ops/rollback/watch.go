@@ -139,7 +139,7 @@ func (w *watch) tick() {
 	nodes := w.env.Roster()
 	w.doubted = slices.DeleteFunc(w.doubted, func(d *doubted) bool {
 		// Once its committee has left office, a round is no evidence of anything.
-		return 2*len(d.foundBy) > len(nodes.Candidates()) || w.outOfOffice(d.Round.Header)
+		return nodes.CandidateQuorum(func(n roster.Node) bool { return d.foundBy[n.Name] }) || w.outOfOffice(d.Round.Header)
 	})
 	shown := w.newest
 	for _, d := range w.doubted {

@@ -14,6 +14,8 @@ type part struct {
 	members []roster.Node
 	// checkers has each seat's, in the committee. A seat that has any needs one of them.
 	checkers [][]roster.Node
+	// shards has the members by shard, in the sequencer.
+	shards [][]roster.Node
 	// vital says that every spend needs it.
 	vital bool
 }
@@ -26,7 +28,7 @@ func partsOf(r *roster.Roster) []part {
 	parts := []part{committee, {name: "every gateway", members: r.ServingGateways(), vital: true}}
 	shards := r.Shards()
 	if len(shards) > 1 { // an only shard's replicas are the candidates
-		parts = append(parts, part{name: "the sequencer", members: r.Candidates(), vital: true})
+		parts = append(parts, part{name: "the sequencer", members: r.Candidates(), shards: r.SequencingShards(nil), vital: true})
 	}
 	for _, shard := range shards {
 		parts = append(parts, part{name: fmt.Sprint("shard ", shard), members: r.Replicas(shard), vital: len(shards) == 1})
@@ -47,6 +49,9 @@ func spare(role roster.Role, size int) int {
 
 func (p part) stopsWithout(lost func(roster.Node) bool) bool {
 	survives, missing := func(n roster.Node) bool { return !lost(n) }, 0
+	if p.shards != nil {
+		return !roster.Quorum(p.shards, survives)
+	}
 	for i, n := range p.members {
 		unchecked := p.checkers != nil && len(p.checkers[i]) > 0 && !slices.ContainsFunc(p.checkers[i], survives)
 		if lost(n) || unchecked {

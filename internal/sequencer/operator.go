@@ -1,0 +1,46 @@
+package sequencer
+
+import (
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/crypto/chain"
+)
+
+// Operator is the host of a recovery's sequencer, which runs when the lost shards seem to leave the holders no quorum.
+// Safety does not rest on that verdict: it keeps the record with those that are left, by the rules in quorums.go.
+type Operator interface {
+	History
+	// Consider is shown a round that a holder has, and that nobody has verified.
+	Consider(chain.Round)
+	// Lost reports whether a shard's replicas have been given up.
+	Lost(shard uint16) bool
+	// LeavesLost reports an uncertified round that must not be built on, because nobody could supply its leaves.
+	LeavesLost(chain.Block) bool
+}
+
+// StartForOperator starts a sequencer that needs no lease, in a term above any that the seats have promised.
+func StartForOperator(env loop.Env, o Operator, term uint64) *Sequencer {
+	s := start(env, o, nil, term, Config{})
+	s.operator = o
+	return s
+}
+
+// Awaited says what holds the ballot up, if it has five seats. Silent are the nodes whose answers might do.
+// If some seats are unsure, so would their operators' word.
+func (s *Sequencer) Awaited() (silent, unsure []string) {
+	if a := s.attempt; a != nil && len(a.unwritten) > 0 {
+		return slices.DeleteFunc(s.everyone(a.holders), a.synced.upTo(a.serial)), nil
+	}
+	return s.awaited.silent, seatNames(s.awaited.unsure)
+}
+
+// cannotRebuild reports whether a lock or a record holds an uncertified round whose leaves are lost.
+func (s *Sequencer) cannotRebuild(p *ballot.Prepared) bool {
+	if s.operator == nil || p == nil {
+		return false
+	}
+	blocks, _ := p.Above(s.latest.Header)
+	return slices.ContainsFunc(blocks, s.operator.LeavesLost)
+}
