@@ -15,6 +15,8 @@ import (
 const (
 	// maxBackoff bounds the pause before a ballot, after failures in a row.
 	maxBackoff = time.Second
+	// maxSlack doubles the timeout.
+	maxSlack = 2
 	// handoverBackoff keeps a handover that fails from holding up ordinary rounds.
 	handoverBackoff = 30 * time.Second
 )
@@ -271,8 +273,10 @@ func (s *Sequencer) outbid(term uint64) {
 }
 
 // timeout is how long a round that closes now may take.
-func (s *Sequencer) timeout() time.Duration {
-	timeout := s.cfg.Timeout + s.cfg.Timeout*time.Duration(min(s.failures, 2))/2
+func (s *Sequencer) timeout() time.Duration { return s.timeoutWith(s.slack) }
+
+func (s *Sequencer) timeoutWith(slack int) time.Duration {
+	timeout := s.cfg.Timeout + s.cfg.Timeout*time.Duration(slack)/2
 	return max(timeout, s.cfg.CertifyDelay+timeout/2)
 }
 
@@ -307,6 +311,6 @@ func (s *Sequencer) fail(reason string) {
 		s.stepDown() // its offer has been taken up
 	}
 	s.attempt = nil
-	s.failures++
+	s.failures, s.slack = s.failures+1, min(s.slack+1, maxSlack)
 	s.env.After(pause, s.open)
 }

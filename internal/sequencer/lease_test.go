@@ -141,3 +141,18 @@ func TestASequencerThatCannotTakeTheRosterGivesWay(t *testing.T) {
 	}
 	n.wantRounds(2, 3*time.Second)
 }
+
+func TestACommitteeThatIsSlowerThanTheTimeoutKeepsCertifying(t *testing.T) {
+	n := newLeasedNet(t)
+	n.hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *ballot.PrepareVote, *ballot.LockVote:
+			p.Delay = DefaultTimeout * 55 / 100
+		}
+	}
+	n.wantRounds(2, 6*DefaultTimeout)
+	settled := n.latest().Certificate.Ballot
+	if n.wantRounds(9, 5*DefaultTimeout); n.latest().Certificate.Ballot != settled {
+		t.Fatal("the timeout has become too short again")
+	}
+}

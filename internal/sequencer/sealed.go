@@ -263,6 +263,9 @@ func (s *Sequencer) certifyIfVoted(r *sealedRound) {
 		return
 	}
 	s.failures, a.refused, s.vouched = 0, 0, r.met
+	if s.env.Elapsed()-r.closed < s.timeoutWith(0) {
+		s.slack = 0
+	}
 	for s.attempt == a && s.latest.Header.Round < r.round() && s.keepers().Quorum() {
 		oldest := a.sealed[0]
 		a.sealed = a.sealed[1:]

@@ -52,7 +52,7 @@ type History interface {
 type Config struct {
 	RoundLength time.Duration // the network's, if zero
 	// Timeout is how long a round may take from its close to its certificate.
-	// Repeated failures lengthen it, to at most double.
+	// Failures lengthen it, to at most double, also those of earlier sequencers.
 	Timeout time.Duration
 	// CertifyDelay holds back each certificate until this long after its round closed.
 	CertifyDelay time.Duration
@@ -82,6 +82,7 @@ type Sequencer struct {
 	ballot   proof.Ballot     // the last one opened
 	attempt  *attempt         // nil between ballots
 	failures int              // since the last certificate
+	slack    int              // how many halves of cfg.Timeout are added to it
 	stopped  bool
 
 	due           bool // a tick has passed since the last close
@@ -104,6 +105,7 @@ func start(env loop.Env, host History, c *Candidate, term uint64, cfg Config) *S
 	s.ballot.Term, s.network, s.lease = term, env.Network, newLease(s.began, cfg.Timeout)
 	s.met = map[string]uint64{}
 	s.catchUp(host)
+	s.slack = int(min(term-min(term, s.latest.Certificate.Term+1), maxSlack)) // each term in between has certified nothing
 	// The host is not called back before start has returned.
 	env.After(0, func() {
 		// After a change of sequencer, the first round takes what the last left in the logs. Spends that
