@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -20,7 +21,8 @@ func (h candidateHost) HeardOf() uint64 { return max(h.r.rounds.HeardOf(), h.r.s
 
 func (h candidateHost) Fit() bool {
 	r, known := h.r, h.r.rounds
-	informed := known.Polled() && !known.HeldUp() && !known.Latest().Thin()
+	hung := known.StoringFor() > rounds.MaxLag*r.env.Network.RoundLength // it then hears of no round either
+	informed := known.Polled() && !known.HeldUp() && !hung && !known.Latest().Thin()
 	return informed && !r.leaving && !h.Outdated()
 }
 
