@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -46,6 +47,7 @@ type Candidate struct {
 	restUntil [complaints]time.Duration
 
 	last    string // the sequencer that was last heard
+	lastAt  time.Duration
 	vacant  [proof.CommitteeSize]vacancy
 	waiting bool // for its turn
 
@@ -61,7 +63,7 @@ type vacancy struct {
 
 // NewCandidate returns one that waits to be asked.
 func NewCandidate(env loop.Env, host Host, cfg Config) *Candidate {
-	c := &Candidate{env: env, host: host, cfg: cfg}
+	c := &Candidate{env: env, host: host, cfg: cfg, lastAt: env.Elapsed()}
 	c.holder = holder{env: env, process: Process{Life: env.Rand().Uint64() | 1}, settled: func() uint64 { return host.Latest().Certificate.Term }}
 	if slices.Contains(c.all(), env.Name) {
 		c.holder.whenLoaded(func() {}) // so that the file is there before the disk can fill
@@ -129,7 +131,9 @@ func (c *Candidate) mayStand() bool {
 			seats.Add(seat)
 		}
 	}
-	return c.sequencer == nil && seats.Quorum() && c.fit() && slices.Contains(c.all(), c.env.Name)
+	// An outdated sequencer holds up only a split, so it is better than none.
+	needed := !c.host.Outdated() || c.env.Elapsed()-c.lastAt > rounds.PausedAfter(c.env.Network.RoundLength)
+	return c.sequencer == nil && seats.Quorum() && c.fit() && needed && slices.Contains(c.all(), c.env.Name)
 }
 
 // fit allows for a few missing rounds. Their certificates may have died with the last sequencer, and only a new one can make them again.
@@ -173,7 +177,7 @@ func (c *Candidate) measure() {
 
 // heardFrom notes that a sequencer is at work, so what the seats said before is out of date.
 func (c *Candidate) heardFrom(sequencer string) {
-	c.last, c.vacant = sequencer, [proof.CommitteeSize]vacancy{}
+	c.last, c.lastAt, c.vacant = sequencer, c.env.Elapsed(), [proof.CommitteeSize]vacancy{}
 }
 
 // maySequence allows for a sequencer that a new roster has dropped, until another takes over.
@@ -223,12 +227,12 @@ func (c *Candidate) onWrite(from string, m *Write) {
 	if m.Record.Prepared == nil || outbidding || !c.maySequence(from) || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {
 		return
 	}
-	c.last = from
+	c.last, c.lastAt = from, c.env.Elapsed()
 	if m.Vouches == c.holder.process.Life {
 		c.holder.process.Sure = true
 	}
 	c.holder.whenSynced(func() {
 		delay, _ := c.host.Delay()
-		c.env.Send(from, &Written{Bid: m.Bid, Process: c.holder.process, Serial: m.Record.Serial, Fit: c.fit(), Delay: delay})
+		c.env.Send(from, &Written{Bid: m.Bid, Process: c.holder.process, Serial: m.Record.Serial, Fit: c.fit() && !c.host.Outdated(), Delay: delay})
 	})
 }

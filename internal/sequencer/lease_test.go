@@ -156,3 +156,17 @@ func TestACommitteeThatIsSlowerThanTheTimeoutKeepsCertifying(t *testing.T) {
 		t.Fatal("the timeout has become too short again")
 	}
 }
+
+// As when one full disk holds all their folders. Only a split needs the new roster.
+func TestRoundsGoOnThoughNoCandidateCanTakeTheRoster(t *testing.T) {
+	n := newLeasedNet(t)
+	for _, c := range n.candidates {
+		c.host.(*fakeHost).outdated = true
+	}
+	n.leader.Crash()
+	n.wantRounds(2, 10*time.Second)
+	term := n.latest().Certificate.Term
+	if n.wantRounds(20, 30*time.Second); n.latest().Certificate.Term != term {
+		t.Fatal("the lease moves round")
+	}
+}

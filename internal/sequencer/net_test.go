@@ -147,7 +147,7 @@ func (h *fakeHost) Learn(round chain.Round) {
 }
 func (h *fakeHost) HeardOf() uint64                     { return h.known.Header.Round }
 func (h *fakeHost) OutOfRoom() bool                     { return false }
-func (h *fakeHost) Fit() bool                           { return h.n.fit && !h.outdated }
+func (h *fakeHost) Fit() bool                           { return h.n.fit }
 func (h *fakeHost) Outdated() bool                      { return h.outdated }
 func (h *fakeHost) Delay() (delay, doubt time.Duration) { return h.n.delays[h.env.Name], 0 }
 func (h *fakeHost) Logged() ([][]byte, bool)            { return h.n.logged, h.env.Name == h.n.shards[0].env.Name }

@@ -23,7 +23,7 @@ func (h candidateHost) Fit() bool {
 	r, known := h.r, h.r.rounds
 	hung := known.StoringFor() > rounds.MaxLag*r.env.Network.RoundLength // it then hears of no round either
 	informed := known.Polled() && !known.HeldUp() && !hung && !known.Latest().Thin()
-	return informed && !r.leaving && !h.Outdated()
+	return informed && !r.leaving
 }
 
 func (h candidateHost) Outdated() bool { return h.r.cfg.Outdated != nil && h.r.cfg.Outdated() != "" }
