@@ -154,7 +154,13 @@ func TestABallotWhoseReadBringsNewsGivesWayToAnother(t *testing.T) {
 		attempt uint64
 		before  func(n *net)
 	}{
-		"none": {1, func(n *net) { n.Isolate(n.leader.Name) }},
+		"none": {1, func(n *net) {
+			n.hook = func(p *simloop.Packet) {
+				if p.From.Name == "aggregator-0-1" { // which is about to restart
+					drop[Found](p)
+				}
+			}
+		}},
 		"a restarted holder": {2, func(n *net) {
 			n.Node("aggregator-1-1").Restart()
 			n.crash("aggregator-1-2", "aggregator-2-1", "aggregator-2-2")

@@ -5,8 +5,11 @@ import "keelstone.example/keelstone/test/sim"
 const (
 	sequencerFolder = "internal/sequencer"
 	holdersFile     = sequencerFolder + "/holders.go"
+	quorumsFile     = sequencerFolder + "/quorums.go"
+	sealedFile      = sequencerFolder + "/sealed.go"
 	renewFile       = sequencerFolder + "/lease.go"
 	leaseFile       = "internal/certifier/lease.go"
+	uncounted       = "TestAVoteThatTheHoldersDoNotMakeUpForIsNotCounted"
 	givesWay        = "TestASequencerThatFailsGivesWayThoughTwoSeatsWouldKeepIt"
 )
 
@@ -14,32 +17,52 @@ var sequencerBugs = []bug{
 	plant("three-missing-locks-call-the-operator-in", "internal/ops/restart/survey.go", `return k.Lock != nil })`, `return true })`).
 		by("internal/ops/restart", "TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence"),
 	plant("sequencer-ignores-the-record", sequencerFolder+"/record.go", `		p.remember(r.Prepared)`, ``).in(sim.ForgottenRecords),
-	plant("most-holders-do-beside-an-unsure-seat", holdersFile, `if !sure.Quorum() {`, `if false {`).
-		by(sequencerFolder, "TestASuccessorThatNeedsAnUnsureSeatReadsEveryHolder"),
+	plant("most-holders-do-beside-an-unsure-seat", quorumsFile, `a.syncedSure.upTo`, `a.synced.upTo`).
+		by(sequencerFolder, "TestASuccessorThatNeedsAnUnsureSeatCountsNoWipedHolder"),
+	plant("recovery-counts-an-unsure-seat", quorumsFile, `(sure.Quorum() || `, `(sure.Quorum() || s.operator != nil || `).in(sim.LostHolders),
+	plant("recovery-keeps-no-record", quorumsFile, `return set.Quorum(missed)`, `return false`).
+		by("internal/ops/restart", "TestARecoveryLeavesNoQuorumOfSurvivorsWithoutItsRecord"),
+	plant("recovery-passes-over-the-record", quorumsFile, `&& s.cannotRebuild(s.best)`, `&& false`).
+		by("internal/ops/restart", "TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord"),
+	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `seats.Len() == proof.CommitteeSize && `, ``).in(sim.LostRecords),
+	plant("seven-seats-need-no-holder", quorumsFile, `a.synced.upTo(serial))) == 0`, `a.synced.upTo(serial))) >= 0`).
+		by(sequencerFolder, "TestThreeUnsureSeatsCountOnceEverySeatAndHolderHasAnswered"),
+	plant("no-holder-is-ever-sure", holdersFile, `if p.Sure {`, `if false {`).in(sim.WipedBesideDead),
+	plant("holder-is-sure-of-its-last-life", sequencerFolder+"/candidate.go", `m.Vouches == c.holder.process.Life`, `m.Vouches != 0`).
+		by(sequencerFolder, "TestAHolderIsNotSureOnAWordForItsLastLife"),
+	plant("seat-wiped-in-mid-round-counts", sealedFile, `return reply.Unsure && `, `return false && `).by(sequencerFolder, uncounted),
+	plant("unsure-commit-vote-counts", sealedFile, `m.Unsure && !s.makesUp`, `false && !s.makesUp`).by(sequencerFolder, uncounted),
+	plant("ballot-builds-on-a-stale-read", sequencerFolder+"/attempt.go", `if s.readIsStale() {`, `if false {`).
+		by(sequencerFolder, "TestABallotWhoseReadBringsNewsGivesWayToAnother"),
+	plant("one-replica-stands-for-its-shard", "internal/consensus/ballot/holders.go", `strings.Join(names, ",")`, `names[0]`).in(sim.LostMinorities),
+	plant("record-moves-before-the-split", holdersFile, `NewHolderSet(s.env.Roster().SequencingShards(s.latest.Cut))`, `NewHolderSet(s.env.Roster().SequencingShards(nil))`).
+		by(sequencerFolder, "TestTheRecordWaitsForASplitToHappen"),
 	plant("restored-seat-says-it-is-sure", "internal/certifier/vote.go", `!c.knowsItsLock()`, `false`).in(sim.ChangingCandidates),
-	plant("an-unsure-lock-counts-as-sure", sequencerFolder+"/sealed.go", `if !m.Unsure {`, `{`).
-		by(sequencerFolder, "TestASequencerThatNeedsAnUnsureSeatWritesToEveryHolder"),
-	plant("one-holder-is-enough", holdersFile, `min(len(set)/2+1, listed)`, `min(1, listed)`).
+	plant("an-unsure-lock-counts-as-sure", sealedFile, `if !m.Unsure {`, `{`).
+		by(sequencerFolder, "TestASequencerThatNeedsAnUnsureSeatWritesToAQuorumOfSureHolders"),
+	plant("one-holder-is-enough", quorumsFile, `!set.Quorum(has)`, `!slices.ContainsFunc(set.Names(), has)`).
 		by(sequencerFolder, "TestLocksAreAskedForAtOnceAndCommitVotesAfterTheRecord"),
 	plant("successor-reads-its-own-candidates", holdersFile, `r.guide, r.holders = found, holders`, `r.guide = found`).
 		by(sequencerFolder, "TestASuccessorFollowsTheRecordToOtherHolders"),
-	plant("record-moves-to-dead-candidates", holdersFile, `s.spare(wanted, works) >= `, `9 >= `).
+	plant("record-moves-to-dead-candidates", holdersFile, ` && s.mayMoveTo(wanted)`, ``).
 		by(sequencerFolder, "TestTheRecordDoesNotMoveToCandidatesThatHaveNotStarted"),
-	plant("upgrade-ignores-the-log", holdersFile, `(a.guide.Prepared != nil || a.readLog) && `, ``).
+	plant("upgrade-ignores-the-log", quorumsFile, ` && !s.lacksLog()`, ``).
 		by(sequencerFolder, "TestARecordThatAnEarlierReleaseLoggedStopsTheSameFork"),
-	plant("operator-announces-an-unstored-handover", sequencerFolder+"/sealed.go", `s.host.Learn(round) //`, `//`).
+	plant("operator-announces-an-unstored-handover", sealedFile, `s.host.Learn(round) //`, `//`).
 		by("internal/ops/restart", "TestTheOperatorStoresAHandoverBeforeItAnnouncesIt"),
 	plant("seats-never-ask-the-new-replicas", "internal/certifier/learn.go", "\t\tc.askNewcomers()", ``).
 		by("internal/certifier", "TestASeatLearnsOfARestartFromTheNewReplicas"),
 	plant("a-split-ends-the-operators-turn", "internal/certifier/restart.go", `(shards, c.latestRound().Cut)`, `(shards, nil)`).
 		by("internal/certifier", "TestASplitLetsNoReplicaSequenceInTheOperatorsPlace"),
 
-	plant("candidates-all-of-one-shard", "internal/cluster/roster/candidates.go", `min(len(shards), MaxCandidates)`, `1`).in(sim.DestroyedShards),
+	plant("candidates-all-of-one-shard", "internal/cluster/roster/candidates.go", `maxSequencingShards = 5`, `maxSequencingShards = 1`).in(sim.DestroyedShards),
 	plant("lease-outlasts-its-holder", leaseFile, `now >= l.until || `, ``).in(sim.DestroyedShards),
 	plant("seats-settle-no-duel", leaseFile, "if m.Yields {\n\t\tc.endLease(from)\n\t}\n\tlessee := c.lessee()", `lessee := ""`).in(sim.Duels),
 	plant("seat-heeds-any-candidate", leaseFile, `c.lessee() == "" && c.env`, `c.env`).
 		by("internal/certifier", "TestARivalIsIgnoredWhileTheLeaseIsRenewedUnlessNoRoundComesOfIt"),
 	plant("one-seat-deposes-a-sequencer", renewFile, ` && !(heard &^ l.taken).Quorum()`, ``).by(sequencerFolder, "TestTwoLiarsDeposeNoSoundSequencer"),
+	plant("timeout-dies-with-the-lease", sequencerFolder+"/sequencer.go", `s.slack = int(`, `_ = int(`).in(sim.SlowCommittees),
+	plant("hung-candidate-stands", "internal/shard/candidate.go", `&& !hung`, `&& (hung || true)`).in(sim.HungCandidates),
 	without("deaf-sequencer-yields", renewFile, `case !l.heard(now).Quorum():`, `case false:`).by(sequencerFolder, givesWay),
 	without("slow-sequencer-yields", renewFile, `case now-l.quickAt > slowFor &&`, `case false &&`).by(sequencerFolder, givesWay),
 	without("cut-off-sequencer-yields", renewFile, `l.marking.Add(seat)`, ``).in(sim.LastingCuts),

@@ -98,6 +98,9 @@ func (f *fuse) burn(counts bool) {
 func (r *run) stopMidStep() { r.arm(r.victim()) }
 
 func (r *run) arm(m *machine) {
+	if r.inTheme(RecoveriesBesideDead) { // whose survivors must stay sound
+		return
+	}
 	f := &fuse{left: 1 + r.Rand().IntN(oneOf(r.Rand(), 4, 12, 60))}
 	if r.Chance(0.5) {
 		f.kind, f.left = reflect.TypeOf(oneOf(r.Rand(), steps...)), 1+r.Rand().IntN(9)

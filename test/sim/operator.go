@@ -53,14 +53,16 @@ type operator struct {
 }
 
 func (r *run) startOperator() {
-	if !r.inTheme(Restarts) && !r.inTheme(PowerCuts) {
+	if !slices.ContainsFunc([]uint64{Restarts, PowerCuts, LostHolders, RecoveriesBesideDead}, r.inTheme) {
 		return
 	}
 	r.Network.Generated = proof.Generated{Leaves: r.plan.genesis.Leaves, Seed: r.plan.genesis.Seed} // for subtrees that have no base yet
 	o := &operator{machine: &machine{run: r, id: roster.NewNode(roster.Operator, 0, 0)}, checks: newRestartChecks()}
 	o.Node, r.operator = r.AddStopped(roster.OperatorName, o.boot), o
 	r.every(superviseEvery, o.supervise)
-	r.later(r.between(2*time.Second, 8*time.Second), r.loseShards)
+	if r.plan.story == nil {
+		r.later(r.between(2*time.Second, 8*time.Second), r.loseShards)
+	}
 }
 
 func (o *operator) begin(what fate) {

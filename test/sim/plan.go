@@ -167,6 +167,7 @@ func newPlan(seed uint64) plan {
 		p.mode, p.replicas, p.maxRate = oneOf(rng, sickly, sickly, sickly, pair), max(p.replicas, 3), 0
 		p.shards, p.stormTime = 1+rng.IntN(4), p.stormTime+5*time.Second
 	}
+	p.planQuorumTheme(seed)
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {
 		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)

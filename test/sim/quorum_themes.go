@@ -1,0 +1,49 @@
+package sim
+
+import "time"
+
+// The themes of the sequencer's quorums and lease. Each is one story.
+const (
+	LostHolders = (72 + iota) * themeSeeds
+	LostRecords
+	LostMinorities
+	UnstartedSplits
+	WipedBesideDead
+	RecoveriesBesideDead
+	SlowCommittees
+	HungCandidates
+)
+
+func init() {
+	for theme := uint64(LostHolders); theme <= HungCandidates; theme += themeSeeds {
+		themes[theme] = nil
+	}
+}
+
+// planQuorumTheme does nothing for a seed of another theme.
+func (p *plan) planQuorumTheme(seed uint64) {
+	switch seed / themeSeeds * themeSeeds {
+	case LostHolders:
+		p.planLostHolders()
+	case LostRecords:
+		p.planLostRecords()
+	case LostMinorities:
+		p.planSound(7*time.Second, (*run).loseMinorities)
+		p.shards = 3 + int(seed%4)
+	case UnstartedSplits:
+		p.planSound(11*time.Second, (*run).loseMinoritiesInASplit)
+		p.shards = []int{2, 2, 3, 4}[seed%4]
+	case WipedBesideDead:
+		p.planSound(10*time.Second, (*run).wipeSeatBesideTheDead)
+		p.shards = max(p.shards, 2)
+	case RecoveriesBesideDead:
+		p.planSound(20*time.Second, (*run).recoverBesideTheDead)
+		p.shards, p.roundLength = 3, 500*time.Millisecond
+	case SlowCommittees:
+		p.planSound(20*time.Second, (*run).slowThreeSeats)
+		p.certifyTimeout = time.Second
+	case HungCandidates:
+		p.planSound(12*time.Second, (*run).hangSuccessors)
+		p.shards = 3
+	}
+}
