@@ -13,6 +13,8 @@ The log gave the sequencer four things. Each needed a replacement with the same 
 
 ## Why it is safe
 
+The quorums, and the rules for holders that forget and for a recovery, [have since changed](the-records-quorums.md).
+
 With at most two faulty seats, the argument of package `ballot` needs nothing of the sequencer, so duels cost only time. The rest is about a third seat D, which has lost its data and knows it, beside two liars. Replicas only crash, but any may be back on an old disk without knowing.
 
 **The record is one Paxos register.** For each ballot the sequencer has most holders promise it, and builds on nothing lower than the highest record that they return. It asks for no commit vote until most holders have synced that round's record under that promise. Two majorities meet, so a round with even one commit vote is known to every later ballot, and a deposed sequencer gets no commit vote for anything new. A round that five have locked but most holders lack can now be abandoned, if D forgets it. No client can tell: only a ballot's owner can ask for commit votes, and it has not.
