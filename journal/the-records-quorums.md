@@ -18,7 +18,7 @@ Two quorums share a shard, and so a replica of it. A majority of every shard is 
 
 A *sure* seat has its lock and promise. A *sure* holder has the record and its promise. A holder starts unsure, and draws a number for its life. The sequencer repeats that number once it has recorded and certified a round, all after it first heard it. The holder then has that record or a later one, which covers all that it may have lost. Nothing of this is stored, so no copy of a disk can pass for sure.
 
-Each step (the statuses, the locks, the commit votes) needs five seats, a quorum of holders, and one of: **(S)** five sure seats; **(H)** a quorum of sure holders; **(A)** every seat and every holder.
+Each step (the statuses, the locks, the commit votes) needs five seats, a quorum of holders, and one of: **(S)** five sure seats; **(H)** a quorum of sure holders, and every holder in most of their shards; **(A)** every seat and every holder.
 
 ## Why it is safe
 
@@ -41,13 +41,18 @@ The table assumes that a node which is sure again has not forgotten a promise th
 
 ## The wait that safety needs
 
+There are two, and both take an unsure seat that is needed to make five.
+
+Most of the holders' shards have a silent replica. With two shards, that is one replica of shard 0, and shard 1 waits too. Holders are names, and `move` keeps the name. So of replicas a, b and c, the new b and c may have recorded a round, while a and the old b run on behind a cut, both sure. To them that is only a dead c. Counting the new b only once a quorum of the old has agreed would end this wait, but `move` could then never mend a shard that has lost its majority.
+
 Two seats are silent, a third is wiped, and no quorum of holders has kept running. That is byte for byte what theme 73 shows, where the holders have lost a round that only the silent seats have. So rounds wait for a seat, or for `resume --last-state`. The sixth release went on once every candidate answered. Stamps on replicas would end the wait after a plain restart, but a snapshot would defeat them, and they were not built.
 
 ## Limits
 
-These are from reasoning, and none has been played.
+The tester of this change (a model) played the first on real processes: it forks here, as in the sixth release. The others are from reasoning.
 
 - **Replicas that `recover` gave up may still run** behind a cut, with two liars, two seats that missed the new roster, and a seat whose whole folder is restored from before it. That side looks exactly like a network with two dead seats. Only a recovery that needed all seven seats would rule it out.
+- **A moved replica's old machine** can do the same beside those five seats, if the replicas that did not move all missed the round or lost it.
 - **A snapshot of a replica's memory** keeps its word that it is sure.
 - **Before the first round,** a ballot does not reopen for holders that it has not met.
 - **The argument is informal.** `TestExplore` does not model the holders. Its weakest step is b under A, if every holder that c read is restored between c's read and b's write.
@@ -57,4 +62,4 @@ These are from reasoning, and none has been played.
 ## Wrong guesses
 
 - **Reading the survivors cures the recovery.** That was the first, unreleased fix. On one shard there are none, and it still forked.
-- **A sure quorum is all that H needs.** Writing the table showed three orders of restarts in which both ballots pass. Hence the rules about lives and stale reads, which have unit tests but no simulated fork.
+- **A sure quorum is all that H needs.** Writing the table showed three orders of restarts in which both ballots pass. Hence the rules about lives and stale reads, which have unit tests but no simulated fork. The tester of this change (a model) then saw that a moved replica's old machine makes a second sure quorum. It forked on real processes, and again when a first cure took one shard's three names for three whole shards. Hence the whole shards, and no H for a sequencer that cannot take the roster.

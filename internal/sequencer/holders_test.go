@@ -79,7 +79,7 @@ func TestTheRecordStopsTwoLiarsAndARestoredCertifierFromForking(t *testing.T) {
 	n.wantRounds(2, 2*time.Second)
 }
 
-func TestASuccessorThatNeedsAnUnsureSeatCountsNoWipedHolder(t *testing.T) {
+func TestASuccessorThatNeedsAnUnsureSeatReadsEveryHolder(t *testing.T) {
 	n := newNet(t, 40, 1, Config{})
 	n.wantRounds(2, 2*time.Second)
 	n.hideRound(func(to string) bool { return to != "aggregator-0-2" })
@@ -95,16 +95,15 @@ func TestASuccessorThatNeedsAnUnsureSeatCountsNoWipedHolder(t *testing.T) {
 }
 
 // It may have been deposed, for all that the seats and the holders that it hears can remember.
-func TestASequencerThatNeedsAnUnsureSeatWritesToAQuorumOfSureHolders(t *testing.T) {
+func TestASequencerThatNeedsAnUnsureSeatWritesToEveryHolder(t *testing.T) {
 	n := newNet(t, 40, 1, Config{})
 	n.wantRounds(2, 2*time.Second)
 	n.hook = n.unsure
-	n.Isolate("aggregator-0-0")
+	n.Node("aggregator-0-0").Crash()
 	n.wantRounds(2, 3*time.Second)
-	n.crash("certifier-0", "certifier-1")
-	n.wipe("aggregator-0-2")
+	n.Isolate(n.certifier(0).Name, n.certifier(1).Name)
 	n.wantPause(3 * time.Second)
-	n.Heal()
+	n.Node("aggregator-0-0").Restart()
 	n.wantRounds(2, 2*time.Second)
 }
 

@@ -13,7 +13,8 @@ import (
 // a round's locks, and its commit votes) takes five seats and a quorum of the holders, and also one of these:
 //
 //   - Five of those seats are sure. They include an honest one of any five that locked or promised.
-//   - A quorum of those holders is sure. It includes one of any quorum that recorded or promised.
+//   - A quorum of those holders is sure. It includes one of any quorum that recorded or promised. That one may
+//     have moved, and its old machine may still answer to its name, so most of the shards must also answer in full.
 //   - Every seat and every holder has answered, so one surviving lock or record is enough.
 //
 // The journal's the-records-quorums.md has the argument.
@@ -41,7 +42,8 @@ func (s *Sequencer) enough(seats, sure ballot.Seats, holders ballot.Holders, ser
 // makesUpForUnsure reports whether the unsure ones among some seats may be counted.
 func (s *Sequencer) makesUpForUnsure(seats ballot.Seats, holders ballot.Holders, serial uint64) bool {
 	a := s.attempt
-	return holders.Quorum(a.syncedSure.upTo(serial)) ||
+	outdated := s.candidate != nil && s.candidate.host.Outdated() // so any of its holders may have moved
+	return !outdated && holders.Quorum(a.syncedSure.upTo(serial)) && holders.WholeQuorum(a.synced.upTo(serial)) ||
 		seats.Len() == proof.CommitteeSize && len(slices.DeleteFunc(s.everyone(holders), a.synced.upTo(serial))) == 0
 }
 

@@ -68,6 +68,8 @@ func TestAnUnsureSeatCountsBesideAQuorumThatHasKeptRunning(t *testing.T) {
 	n.wantRounds(2, 3*time.Second)
 	n.elect()
 	n.wantRounds(2, 3*time.Second)
+	n.candidates[n.leader.Name].host.(*fakeHost).outdated = true
+	n.wantPause(3 * time.Second)
 }
 
 func TestAnUnsureSeatDoesNotCountIfEveryCopyOfTheRecordIsLost(t *testing.T) {
@@ -83,6 +85,28 @@ func TestAnUnsureSeatDoesNotCountIfEveryCopyOfTheRecordIsLost(t *testing.T) {
 		t.Fatalf("before any attempt has failed, it awaits %v", awaited)
 	}
 	n.Heal()
+	n.wantRounds(2, 2*time.Second)
+}
+
+// The test answers for the new machine, which has the old one's name.
+func TestAMovedHoldersOldMachineHidesNoRound(t *testing.T) {
+	n := newNet(t, 40, 1, Config{})
+	n.wantRounds(3, 3*time.Second)
+	moved, _ := n.Roster.Node("aggregator-0-0")
+	n.hideRound(func(to string) bool {
+		if s := n.sequencer; to == moved.Name {
+			written := &Written{Bid: s.attempt.bid, Serial: s.attempt.serial}
+			s.after(ms, func() { s.Handle(moved, written) })
+		}
+		return to == n.leader.Name
+	})
+	n.hook = func(p *simloop.Packet) {
+		n.unsure(p)
+		p.Drop = p.From.Name == "aggregator-0-1"
+	}
+	n.elect()
+	n.wantPause(3 * time.Second)
+	n.hook = n.unsure
 	n.wantRounds(2, 2*time.Second)
 }
 
@@ -162,8 +186,7 @@ func TestABallotWhoseReadBringsNewsGivesWayToAnother(t *testing.T) {
 			}
 		}},
 		"a restarted holder": {2, func(n *net) {
-			n.Node("aggregator-1-1").Restart()
-			n.crash("aggregator-1-2", "aggregator-2-1", "aggregator-2-2")
+			n.crash("aggregator-0-0", "aggregator-2-1", "aggregator-2-2") // so the last sequencer is needed
 		}},
 		"a later record": {2, func(n *net) {
 			n.Isolate("aggregator-0-2")

@@ -22,7 +22,7 @@ var moveBugs = []bug{
 	plant("grants-look-only-at-the-askers-seat", tenureFile, ` || LacksAMove(m.Instances, mine)`, ``).
 		byTenure("TestOldInstancesOfTwoMovesDoNotKeepEachOtherSigning"),
 	plant("restored-approver-grants-at-once", tenureFile, `if !t.KnowsEveryMove() || LacksAMove`, `if LacksAMove`).in(sim.RestoredApprovers),
-	plant("restored-approver-goes-by-its-lease", forgottenFile, ` && len(t.unagreed()) == 0`, ``).in(sim.RestoredApprovers),
+	plant("restored-approver-goes-by-its-lease", forgottenFile, ` && roster.WholeQuorum(t.env.Roster().SequencingShards(nil), t.agrees)`, ``).in(sim.RestoredApprovers),
 	plant("admitted-before-the-candidates-know", tenureFile, `t.askCandidates(); !t.mayAskSeats()`, `t.askCandidates(); false`).
 		byTenure("TestANewInstanceIsAdmittedOnlyOnceMostCandidatesKnowOfIt"),
 	plant("admissions-never-lapse", tenureFile, `g.Admits && g.Sent.within(Lease, now)`, `g.Admits && g.Sent.within(time.Hour, now)`).

@@ -17,8 +17,11 @@ var sequencerBugs = []bug{
 	plant("three-missing-locks-call-the-operator-in", "internal/ops/restart/survey.go", `return k.Lock != nil })`, `return true })`).
 		by("internal/ops/restart", "TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence"),
 	plant("sequencer-ignores-the-record", sequencerFolder+"/record.go", `		p.remember(r.Prepared)`, ``).in(sim.ForgottenRecords),
-	plant("most-holders-do-beside-an-unsure-seat", quorumsFile, `a.syncedSure.upTo`, `a.synced.upTo`).
-		by(sequencerFolder, "TestASuccessorThatNeedsAnUnsureSeatCountsNoWipedHolder"),
+	plant("most-holders-do-beside-an-unsure-seat", quorumsFile, `(sure.Quorum() || `, `(true || `).
+		by(sequencerFolder, "TestASuccessorThatNeedsAnUnsureSeatReadsEveryHolder"),
+	plant("restarted-holders-count-as-sure", quorumsFile, `a.syncedSure.upTo`, `a.synced.upTo`).in(sim.LostRecords),
+	plant("a-bare-sure-quorum-does", quorumsFile, ` && holders.WholeQuorum(a.synced.upTo(serial))`, ``).
+		by(sequencerFolder, "TestAMovedHoldersOldMachineHidesNoRound"),
 	plant("recovery-counts-an-unsure-seat", quorumsFile, `(sure.Quorum() || `, `(sure.Quorum() || s.operator != nil || `).in(sim.LostHolders),
 	plant("recovery-keeps-no-record", quorumsFile, `return set.Quorum(missed)`, `return false`).
 		by("internal/ops/restart", "TestARecoveryLeavesNoQuorumOfSurvivorsWithoutItsRecord"),
@@ -39,7 +42,7 @@ var sequencerBugs = []bug{
 		by(sequencerFolder, "TestTheRecordWaitsForASplitToHappen"),
 	plant("restored-seat-says-it-is-sure", "internal/certifier/vote.go", `!c.knowsItsLock()`, `false`).in(sim.ChangingCandidates),
 	plant("an-unsure-lock-counts-as-sure", sealedFile, `if !m.Unsure {`, `{`).
-		by(sequencerFolder, "TestASequencerThatNeedsAnUnsureSeatWritesToAQuorumOfSureHolders"),
+		by(sequencerFolder, "TestASequencerThatNeedsAnUnsureSeatWritesToEveryHolder"),
 	plant("one-holder-is-enough", quorumsFile, `!set.Quorum(has)`, `!slices.ContainsFunc(set.Names(), has)`).
 		by(sequencerFolder, "TestLocksAreAskedForAtOnceAndCommitVotesAfterTheRecord"),
 	plant("successor-reads-its-own-candidates", holdersFile, `r.guide, r.holders = found, holders`, `r.guide = found`).

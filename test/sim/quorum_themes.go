@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier/tenure"
+)
 
 // The themes of the sequencer's quorums and lease. Each is one story.
 const (
@@ -34,8 +38,8 @@ func (p *plan) planQuorumTheme(seed uint64) {
 		p.planSound(11*time.Second, (*run).loseMinoritiesInASplit)
 		p.shards = []int{2, 2, 3, 4}[seed%4]
 	case WipedBesideDead:
-		p.planSound(10*time.Second, (*run).wipeSeatBesideTheDead)
-		p.shards = max(p.shards, 2)
+		p.planSound(2*tenure.Lease, (*run).wipeSeatBesideTheDead)
+		p.shards = 3
 	case RecoveriesBesideDead:
 		p.planSound(20*time.Second, (*run).recoverBesideTheDead)
 		p.shards, p.roundLength = 3, 500*time.Millisecond

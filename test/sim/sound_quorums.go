@@ -18,8 +18,12 @@ func (p *plan) planSound(length time.Duration, story func(*run)) {
 
 // requireRounds fails the run if any stretch of this length, from now to the end of the storm, has no round.
 func (r *run) requireRounds(limit time.Duration) {
-	before := r.rounds.issued
 	r.later(pollEvery, func() { r.requireRounds(limit) })
+	r.requireARound(limit)
+}
+
+func (r *run) requireARound(limit time.Duration) {
+	before := r.rounds.issued
 	r.later(limit, func() {
 		if r.rounds.issued == before {
 			r.failf("stopped-though-sound", "no round after %d for %v, with five seats and a majority of each shard", before, limit)
@@ -72,7 +76,9 @@ func (r *run) wipeSeatBesideTheDead() {
 	r.later(oneOf(r.Rand(), 0, r.between(0, 2*time.Second)), func() {
 		r.swapDisk(seats[0], disk.NewMem(), 0)
 		seats[0].doubt = new(doubt)
-		r.requireRounds(7 * time.Second)
+		r.requireARound(7 * time.Second)
+		// The shard that it does not serve holds the last round of its spends for 20 s. Leases from before the wipe have ended by then too.
+		r.later(32*time.Second, func() { r.requireRounds(5 * time.Second) })
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 // not rule that out: the old instance, a seat that missed the move and two liars make four grants. Either of these does:
 //
 //   - A fifth grant. One of the five is then from an honest admitter, which grants to no roster that lacks the move.
-//   - Every candidate's word that it knows of no other move, since a quorum of them had stored the roster before
+//   - The word of every candidate in most of their shards that it knows of no other move, since a quorum had stored the roster before
 //     the new instance asked to be admitted. This keeps the rounds going while two seats are down.
 
 // KnowsEveryMove reports whether the certifier's roster has each move that its seat may have admitted.
@@ -22,7 +22,7 @@ func (t *Tenure) KnowsEveryMove() bool {
 	if !t.knowsEveryMove {
 		grants := t.grantsEver()
 		t.knowsEveryMove = t.cfg.Doubtful == nil || !t.cfg.Doubtful() ||
-			grants >= proof.Quorum || grants >= grantsNeeded && len(t.unagreed()) == 0
+			grants >= proof.Quorum || grants >= grantsNeeded && roster.WholeQuorum(t.env.Roster().SequencingShards(nil), t.agrees)
 	}
 	return t.knowsEveryMove
 }

@@ -45,6 +45,9 @@ type hiding struct {
 	done      bool
 }
 
+// wipedHolder is the last of the quorum that had the record.
+const wipedHolder = "aggregator-1-1"
+
 func newHiding(t *testing.T) *hiding {
 	h := &hiding{rig: newRigOf(t, 3), restored: true, certified: map[uint64]proof.Header{}}
 	for _, n := range h.Roster.Aggregators()[len(h.Roster.Replicas(0)):] {
@@ -61,7 +64,6 @@ func newHiding(t *testing.T) *hiding {
 	lost.Env.Send(h.keeper.Name, &sequencer.Write{Bid: sequencer.Bid{Ballot: first}, Record: sequencer.Record{Prepared: &commit.Prepared, Serial: 1}})
 	h.Run(time.Second)
 	lost.Crash()
-	h.Node("aggregator-1-1").Crash() // the last of the quorum that had it
 	h.onlyFive()
 	h.Hook = h.tamper
 	return h
@@ -79,9 +81,9 @@ func (h *hiding) tamper(p *simloop.Packet) {
 	case *ballot.LockVote:
 		p.Message, m.Unsure = m, unsure
 	case *sequencer.Found:
-		p.Message, m.Sure = m, h.running
+		p.Message, m.Sure = m, h.running && p.From.Name != wipedHolder
 	case *sequencer.Written:
-		p.Message, m.Sure = m, h.running
+		p.Message, m.Sure = m, h.running && p.From.Name != wipedHolder
 	case *wire.Certified:
 		h.certified[m.Round.Header.Round] = m.Round.Header
 	}
@@ -168,7 +170,7 @@ func TestARecoveryLeavesNoQuorumOfSurvivorsWithoutItsRecord(t *testing.T) {
 		_, writes := p.Message.(*sequencer.Write)
 		return writes && p.To != h.keeper
 	}
-	h.Isolate("aggregator-2-0", "aggregator-2-1", "aggregator-2-2")
+	h.Isolate(wipedHolder, "aggregator-2-0", "aggregator-2-1", "aggregator-2-2")
 	h.recover()
 	h.wantWaitFor("aggregator-1-2")
 	h.drops = nil
