@@ -33,8 +33,11 @@ func (s *Sequencer) enough(seats, sure ballot.Seats, holders ballot.Holders, ser
 		return true
 	}
 	s.awaited.silent = slices.DeleteFunc(s.everyone(holders), has)
+	if len(s.awaited.silent) == 0 {
+		s.awaited.silent = seatNames(^seats)
+	}
 	if !sure.Quorum() {
-		s.awaited = awaited{append(s.awaited.silent, seatNames(^seats)...), seats &^ sure}
+		s.awaited.unsure = seats &^ sure
 	}
 	return false
 }
