@@ -16,6 +16,7 @@ import (
 
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+	"keelstone.example/keelstone/test/known"
 )
 
 // pingers each return a function that pings over a connection, and reports whether that was answered.
@@ -28,26 +29,29 @@ var pingers = map[string]func(net.Conn) func() bool{
 			return err == nil && reply.Body.Close() == nil
 		}
 	},
-	"HTTP/2's own": func(conn net.Conn) func() bool {
-		frames, acks := http2.NewFramer(conn, conn), make(chan bool, 1)
-		go func() {
-			defer close(acks)
-			for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
-				if ping, ok := frame.(*http2.PingFrame); ok && ping.IsAck() {
-					acks <- true
-				}
+	"HTTP/2's own": func(conn net.Conn) func() bool { return pingAfterCall(conn, "GET", "/ping") },
+}
+
+// pingAfterCall makes one call over HTTP/2, which stays open unless it is a GET.
+func pingAfterCall(conn net.Conn, method, path string) func() bool {
+	frames, acks := http2.NewFramer(conn, conn), make(chan bool, 1)
+	go func() {
+		defer close(acks)
+		for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
+			if ping, ok := frame.(*http2.PingFrame); ok && ping.IsAck() {
+				acks <- true
 			}
-		}()
-		_, _ = io.WriteString(conn, http2.ClientPreface) // as above
-		_ = frames.WriteSettings()
-		var block bytes.Buffer
-		encoder := hpack.NewEncoder(&block)
-		for _, field := range [][2]string{{":method", "GET"}, {":scheme", "http"}, {":path", "/ping"}} {
-			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 		}
-		_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true})
-		return func() bool { return frames.WritePing(false, [8]byte{}) == nil && <-acks }
-	},
+	}()
+	_, _ = io.WriteString(conn, http2.ClientPreface) // as above
+	_ = frames.WriteSettings()
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for _, field := range [][2]string{{":method", method}, {":scheme", "http"}, {":path", path}, {"content-type", "application/connect+proto"}} {
+		_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndStream: method == "GET", EndHeaders: true})
+	return func() bool { return frames.WritePing(false, [8]byte{}) == nil && <-acks }
 }
 
 func TestOnlyAFloodOfPingsIsHungUpOn(t *testing.T) {
@@ -77,4 +81,24 @@ func TestOnlyAFloodOfPingsIsHungUpOn(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOpenAFloodOfPingsBesideAnOpenCallIsHungUpOn(t *testing.T) {
+	known.Skip(t)
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		n.Start(0, gateway.Config{})
+		conn, err := n.Dial(t.Context(), "tcp", "127.0.0.1:7400")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		ping := pingAfterCall(conn, "POST", "/keelstone.v1.Gateway/Exchange")
+		for range 5000 {
+			if !ping() {
+				return
+			}
+		}
+		t.Error("all were answered")
+	})
 }
