@@ -13,7 +13,7 @@ import {
   type TicketKey,
   VALID_NAME,
 } from "./ticket.js";
-import { pause, timedOut, Watchdog } from "./time.js";
+import { later, pause, timedOut, Watchdog } from "./time.js";
 import { type Hash, parseHash, toHex } from "./verify/bytes.js";
 import { type Spend, stateId } from "./verify/spend.js";
 
@@ -314,7 +314,7 @@ class Scan {
       await this.#ensure(this.#gaveUp(this.#payload));
       if (this.#held) await this.#ensure(this.#shut);
     } catch {
-      recordLater(() => this.#giveUp());
+      later(RECORD_AGAIN_MS, () => this.#giveUp());
     }
   }
 
@@ -394,16 +394,11 @@ async function putBack(scans: Scans, name: string): Promise<void> {
       return await scans.add(name);
     } catch (error) {
       if (tries === PUT_BACK_TRIES) {
-        recordLater(() => putBack(scans, name).catch(() => {}));
+        later(RECORD_AGAIN_MS, () => putBack(scans, name).catch(() => {}));
         throw error;
       }
     }
     await pause(LOOK_EVERY_MS);
     await scans.take(name).catch(() => {}); // an add that failed may have added it
   }
-}
-
-function recordLater(record: () => Promise<void>): void {
-  const timer: number | { unref?(): void } = setTimeout(record, RECORD_AGAIN_MS);
-  if (typeof timer === "object") timer.unref?.();
 }

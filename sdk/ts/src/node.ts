@@ -66,6 +66,7 @@ function nodePlatform(ca: string | undefined, proxy: ProxySettings | undefined):
     fetch: send as unknown as Platform["fetch"],
     openSocket: (url, protocols) => openSocket(url, protocols, dispatcher),
     neverSent: (error) => error instanceof Error && error.cause instanceof Error && unconnected.has(error.cause),
+    sendsOnce: true,
     close() {
       void dispatcher.destroy();
       closing.abort();

@@ -69,3 +69,10 @@ export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal): Promise
 export function pause(ms: number, signal?: AbortSignal): Promise<void> {
   return within(ms, signal, (timer) => unlessAborted(new Promise<void>(() => {}), timer)).catch(() => {});
 }
+
+/** Sets a timer that does not keep Node running, and returns what cancels it. */
+export function later(ms: number, run: () => unknown): () => void {
+  const timer = setTimeout(run, ms);
+  (timer as { unref?(): void }).unref?.();
+  return () => clearTimeout(timer);
+}

@@ -172,7 +172,12 @@ const failure = (code: string) => Response.json({ code }, { status: code === "no
 export const CARRIERS = ["https", "datagram", "stream"] as const;
 
 /** A client of these gateways, and what sends its spends and lookups by this carrier. It starts at the first gateway. */
-export function connect(carrier: (typeof CARRIERS)[number], gateways: FakeGateway[], options: sdk.ClientOptions = {}) {
+export function connect(
+  carrier: (typeof CARRIERS)[number],
+  gateways: FakeGateway[],
+  options: sdk.ClientOptions = {},
+  sendsOnce = true,
+) {
   const at = (url: unknown) => gateways[Number(new URL(String(url)).port) - 1] as FakeGateway;
   const platform: sdk.Platform = {
     fetch: (url, init) =>
@@ -197,6 +202,7 @@ export function connect(carrier: (typeof CARRIERS)[number], gateways: FakeGatewa
       return { send, repeat: () => report({ kind: "notice", expectMs: 1000, acceptance: undefined }) };
     },
     neverSent: () => false,
+    sendsOnce,
     close() {},
   };
   const urls = gateways.map((_, i) => `http://127.0.0.1:${i + 1}`);

@@ -98,6 +98,7 @@ function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
       );
     },
     neverSent: () => false,
+    sendsOnce: true,
     close() {},
   };
   const gateways = ["http://127.0.0.1:1", "http://127.0.0.1:2"];
@@ -677,7 +678,7 @@ test("a refresh takes nothing from a gateway that has the spend but is behind th
     await assert.rejects(client.refreshBundle(sdk.encodeBundle({ states: [later] })), sdk.UnavailableError);
   }));
 
-test("in a browser, only the shard's word makes a spend refused", (t) =>
+test("in a browser, a promise of new spends makes no spend refused", (t) =>
   simulated(async () => {
     t.mock.method(globalThis, "fetch", async () => respond(pb.AnswerSchema, refused(pb.Refusal.RATE_LIMITED)));
     const client = new sdk.Client(network, { gateways: ["http://127.0.0.1:1"], newSpends: true });

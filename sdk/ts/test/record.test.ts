@@ -65,6 +65,17 @@ for (const carrier of CARRIERS) {
       for (let i = 0; i < 2; i++) assert.equal(await wallet(notLogged, { sent }), "refused: full");
     });
 
+    scenario("where a fetch may be sent twice unseen, its refusal settles nothing", async (sent) => {
+      const gateway = new FakeGateway(new Chain());
+      gateway.onSpend = async () => notLogged;
+      for (const newSpends of [false, true]) {
+        const { client, via } = connect(carrier, [gateway], { timeoutMs: 1500, sent, newSpends }, false);
+        const { outcome } = await via.spend(spend).finally(() => client.close());
+        assert.equal(outcome, carrier === "https" ? "unknown" : "refused");
+      }
+      assert.equal(await wallet(notLogged, { sent }), carrier === "https" ? "unknown: full" : "refused: full");
+    });
+
     const unsettled = { "left unknown": { outcome: pb.Outcome.UNKNOWN }, certified: certify };
     for (const [name, first] of Object.entries(unsettled)) {
       scenario(`a restarted wallet does not hear refused of a spend that was ${name}`, async (sent) => {

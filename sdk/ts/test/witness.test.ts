@@ -353,6 +353,17 @@ scenario("the round is saved now and then, at the close, and never over a later 
   assert.equal(await savedRound(), sdk.toHex(gateway.chain.checkpoint(20)));
 });
 
+scenario("a round that came just after a save is saved too, with no close", async () => {
+  const [rounds, gateway] = [roundStore(), new FakeGateway(original())];
+  const { client } = connect("https", [gateway], { rounds });
+  await client.lookup(id);
+  await sleep(1000);
+  gateway.chain.idleUntil(11);
+  await client.lookup(id);
+  await sleep(5000);
+  assert.deepEqual([JSON.parse(rounds.text ?? "").checkpoint, rounds.saves], [joined(gateway.chain.checkpoint(11)), 2]);
+});
+
 scenario("a store that is false, fails or hangs stops nothing", async () => {
   const forged = sdk.toHex(restored(40).checkpoint().with(100, 0));
   const stores: sdk.RoundStore[] = [

@@ -15,6 +15,8 @@ export interface Platform {
   openSocket(url: string, protocols: string[]): Socket;
   /** Whether an error from fetch shows that no byte of the request left this machine. */
   neverSent(error: unknown): boolean;
+  /** Whether fetch never sends a request again by itself. A browser's does, unseen, when a connection fails. */
+  readonly sendsOnce?: boolean;
   /** Absent where there is no UDP, as in a browser. */
   readonly datagrams?: Carrier<Destination>;
   close(): void;

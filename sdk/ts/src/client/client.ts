@@ -110,7 +110,8 @@ export class Client {
       maxAgeMs: options.maxAgeMs,
       retryOverloaded: options.retryOverloaded ?? false,
       patient: options.timeoutMs === undefined,
-      newSpends: options.newSpends === true && platform !== webPlatform,
+      newSpends: options.newSpends === true && platform.sendsOnce === true,
+      fetchSendsOnce: platform.sendsOnce === true,
     };
     this.#trust = new Trust(new Verifier(network), options.rounds ?? (keepsRounds(sent) ? sent : undefined));
     const recorder = sent && new Recorder(sent);

@@ -1,3 +1,4 @@
+import { later } from "../time.js";
 import { fromHex, type Hash, toHex } from "../verify/bytes.js";
 import { list, object } from "../verify/json.js";
 import type { CertifiedRound, Verifier } from "../verify/verifier.js";
@@ -17,7 +18,9 @@ export class Keeper {
   readonly #store: RoundStore;
   readonly #verifier: Verifier;
   #unsaved: CertifiedRound | undefined;
+  /** When a round was last saved as it came. */
   #savedAt = -Infinity;
+  #cancelTimer: (() => void) | undefined;
   /** As this client last loaded or saved it, which spares verifying it again. */
   #text: string | undefined;
   #saving: Promise<unknown> = Promise.resolve();
@@ -35,11 +38,18 @@ export class Keeper {
 
   note(held: CertifiedRound): void {
     this.#unsaved = held;
-    if (performance.now() - this.#savedAt >= SAVE_EVERY_MS) this.flush();
+    const dueInMs = this.#savedAt + SAVE_EVERY_MS - performance.now();
+    if (dueInMs > 0) {
+      this.#cancelTimer ??= later(dueInMs, () => this.flush());
+      return;
+    }
+    this.#savedAt = performance.now();
+    this.flush();
   }
 
   flush(): void {
-    this.#savedAt = performance.now();
+    this.#cancelTimer?.();
+    this.#cancelTimer = undefined;
     this.#saving = this.#saving.then(() => this.#save()).catch(() => {});
   }
 

@@ -24,6 +24,8 @@ const DOUBTS = {
 
 export interface SpendTerms extends Pick<Settings, "network" | "roundMs" | "newSpends"> {
   readonly untilAccepted: boolean;
+  /** Whether each try is one send. If not, a copy that drew no answer may still be on its way. */
+  readonly sentOnce: boolean;
   readonly nonces: Nonces;
   readonly onAccepted?: (accepted: Accepted) => void;
 }
@@ -78,9 +80,10 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
 
   /** Brings the wallet's record up to date, and reads it if that decides between "refused" and "unknown". Then call `end`. */
   async settle({ outcome, refusal, clean }: Ending, recorded: Recorded | undefined): Promise<void> {
-    const { newSpends } = this.#terms;
+    const { newSpends, sentOnce } = this.#terms;
     const hasWord = newSpends || performance.now() < this.#notLoggedUntil;
-    if (!clean) return recorded?.keep();
+    const copyMayRemain = !sentOnce && refusal && refusal !== "invalid";
+    if (!clean || copyMayRemain) return recorded?.keep();
     if (outcome !== "refused" || refusal === "invalid" || !hasWord) return recorded?.withdraw();
     const shown = (await recorded?.withdrawAndLook()) ?? "unsure";
     this.#otherSends = newSpends && shown === "unsure" ? "none" : shown;

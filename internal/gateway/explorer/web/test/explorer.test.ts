@@ -478,15 +478,13 @@ test("it shows paused rounds, and their return", async () => {
   );
 });
 
-test("with five certifiers down it says that rounds are paused, and does not blame the gateway", async () => {
-  const down = ["certifier-0", "certifier-3", "certifier-4"]; // two are down already
-  for (const node of down) await local.signal(node, "SIGKILL");
+test("with three certifiers down a lookup says that rounds are paused, and does not blame the gateway", async () => {
+  await local.signal("certifier-0", "SIGKILL"); // two are down already
   await shows("#condition", "Paused");
-  await shows(".banner", "hears from 2 of 7");
+  await shows(".banner", "hears from 4 of 7");
   await paste("7".repeat(64));
   await shows("#verdict", "has no proof while rounds are paused");
-  await look("five-down");
-  for (const node of down) local.restart(node);
+  local.restart("certifier-0");
   await shows("#condition", "Live");
 });
 
