@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 )
 
 const (
@@ -132,7 +133,7 @@ func (c *Checker) checkTooLate() {
 }
 
 // checkAccepted runs once the read-back has added what it can.
-func (c *Checker) checkAccepted() {
+func (c *Checker) checkAccepted(seen sightings) {
 	for deadline, at := range c.log.promisedAt {
 		if deadline <= deadlineRounds {
 			continue
@@ -167,7 +168,7 @@ func (c *Checker) checkAccepted() {
 	}
 	covered := c.checkLogOrder()
 	for _, d := range missed {
-		c.checkMissed(d, covered[d.position])
+		c.checkMissed(d, covered[d.position], seen)
 	}
 }
 
@@ -201,9 +202,12 @@ func (c *Checker) checkLogOrder() map[position]uint64 {
 }
 
 // checkMissed judges an accepted spend that is not in any round up to its deadline.
-func (c *Checker) checkMissed(d doubt, coveredBy uint64) {
+func (c *Checker) checkMissed(d doubt, coveredBy uint64, seen sightings) {
 	notice, known := c.headers[d.deadline+noticeRounds]
 	late := known && d.endedAt > notice.Time*1000+c.options.ClockSkew.Microseconds()
+	if late && d.outcome == expired { // rounds at their usual pace leave this long, but those that catch up can leave no time at all
+		late = c.since(c.deadlineCame(seen, d.deadline), d.endedAt) > (noticeRounds-1)*time.Duration(c.network.RoundLength)
+	}
 	readmitted := d.outcome == certified || d.outcome == conflict
 	if !c.lostBefore(d.position, d.deadline) {
 		c.report.Missed[d.deadline]++

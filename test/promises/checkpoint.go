@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 )
 
 const (
@@ -77,6 +78,16 @@ type Network struct {
 	Committee []Hash   `json:"committee"`
 	Gateways  []string `json:"gateways"`
 	CA        string   `json:"ca"`
+
+	RoundLength duration `json:"round_length"`
+}
+
+type duration time.Duration
+
+func (d *duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = duration(parsed)
+	return err
 }
 
 // LoadNetwork reads network.json.

@@ -144,7 +144,7 @@ func (s *story) certify() {
 		}
 		s.headers, f, previous = append(s.headers, h), f.with(&h), h.hash()
 	}
-	s.network = &Network{ID: networkID, Genesis: s.headers[0]}
+	s.network = &Network{ID: networkID, Genesis: s.headers[0], RoundLength: duration(time.Second)}
 	for seat := range byte(seats) {
 		s.network.Committee = append(s.network.Committee, Hash(testKey(seat)[32:]))
 	}
