@@ -12,11 +12,15 @@ import (
 	"keelstone.example/keelstone/internal/ops/inspect/inspecttest"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/simhost"
 )
 
 // halt ends a node with a signal, and waits until its folder is free.
 func (u *user) halt(name string, signal syscall.Signal) {
 	u.Helper()
+	if simhost.Active() {
+		defer u.simulatedNode(name).Wait() // which still writes to its folder once its lock has gone
+	}
 	u.signal(name, signal)
 	u.eventually(name+" to end", func() bool { return !pidfile.Held(u.path("net/" + name + "/pid")) })
 }

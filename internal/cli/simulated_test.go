@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	sysprocess "keelstone.example/keelstone/internal/sys/process"
 	"keelstone.example/keelstone/test/simhost"
 )
 
@@ -22,9 +23,14 @@ func (u *user) signal(name string, s syscall.Signal) {
 		u.check(syscall.Kill(u.pid(name), s))
 		return
 	}
+	u.simulatedNode(name).Signal(s)
+}
+
+func (u *user) simulatedNode(name string) sysprocess.Process {
+	u.Helper()
 	node := simhost.Find(func(args []string) bool { return args[0] == "node" && strings.HasSuffix("/"+args[1], "/net/"+name) })
 	if node == nil {
 		u.Fatalf("%s is not running", name)
 	}
-	node.Signal(s)
+	return node
 }
