@@ -200,6 +200,7 @@ func (s *Sequencer) chooseBase() {
 	}
 	s.establish()
 	s.observe("open", a.opened)
+	a.sureBase = (a.canvass.Backers(base) &^ a.unsure).Quorum()
 	a.canvass, a.base, a.statuses = nil, base, statuses
 	s.remember(base)
 	s.resume(base)

@@ -21,7 +21,7 @@ import (
 type recording struct {
 	bid      Bid
 	refusing map[string]bool // the holders that have promised another
-	// synced has the holders whose answers count, and syncedSure the answers that they gave as Sure.
+	// synced has the holders whose answers count, and syncedSure the answers that they gave as Sure, or as good as: see keptEveryPromise.
 	synced, syncedSure serials
 
 	knew    *ballot.Prepared  // the highest that the sequencer or its own holder had, when the ballot opened
@@ -31,6 +31,8 @@ type recording struct {
 	readLog bool              // the leader of shard 0 has shown what an earlier release logged
 	reading bool
 	unread  bool // the ballot would have a base, if more holders had answered
+
+	sureBase bool // five sure seats backed its base
 
 	holders   ballot.Holders   // for the next record
 	newest    *ballot.Prepared // the highest that the ballot has endorsed
@@ -69,7 +71,7 @@ func (s *Sequencer) newRecording() recording {
 func (s *Sequencer) noteSynced(name string, p Process, serial uint64) {
 	a := s.attempt
 	s.met[name], a.synced[name] = p.Life, max(a.synced[name], serial)
-	if p.Sure {
+	if p.Sure || a.keptEveryPromise(name, p) {
 		a.syncedSure[name] = max(a.syncedSure[name], serial)
 	}
 }

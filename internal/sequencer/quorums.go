@@ -50,6 +50,12 @@ func (s *Sequencer) makesUpForUnsure(seats ballot.Seats, holders ballot.Holders,
 		seats.Len() == proof.CommitteeSize && len(slices.DeleteFunc(s.everyone(holders), a.synced.upTo(serial))) == 0
 }
 
+// keptEveryPromise reports whether a holder would refuse this ballot's record if a higher ballot had read it. Five sure seats
+// promised this one, so no higher one had the five promises that it needs to read before this one opened. The holder has run since.
+func (r *recording) keptEveryPromise(name string, p Process) bool {
+	return r.sureBase && p.Life != 0 && p.Life == r.met[name]
+}
+
 // reaches reports whether has holds of a quorum of each set, or of all that are not gone. The
 // operator may have no quorum left, so it needs only enough that the other survivors are none.
 func (s *Sequencer) reaches(holders ballot.Holders, has func(name string) bool) bool {

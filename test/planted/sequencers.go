@@ -30,7 +30,7 @@ var sequencerBugs = []bug{
 	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `seats.Len() == proof.CommitteeSize && `, ``).in(sim.LostRecords),
 	plant("seven-seats-need-no-holder", quorumsFile, `a.synced.upTo(serial))) == 0`, `a.synced.upTo(serial))) >= 0`).
 		by(sequencerFolder, "TestThreeUnsureSeatsCountOnceEverySeatAndHolderHasAnswered"),
-	plant("no-holder-is-ever-sure", holdersFile, `if p.Sure {`, `if false {`).in(sim.WipedBesideDead),
+	plant("no-holder-is-ever-sure", holdersFile, `if p.Sure || a.keptEveryPromise(name, p) {`, `if false {`).in(sim.WipedBesideDead),
 	plant("holder-is-sure-of-its-last-life", sequencerFolder+"/candidate.go", `m.Vouches == c.holder.process.Life`, `m.Vouches != 0`).
 		by(sequencerFolder, "TestAHolderIsNotSureOnAWordForItsLastLife"),
 	plant("seat-wiped-in-mid-round-counts", sealedFile, `return reply.Unsure && `, `return false && `).by(sequencerFolder, uncounted),
