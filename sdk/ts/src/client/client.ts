@@ -173,7 +173,7 @@ export class Client {
 
   /** A state's proof, once it is spent. Check the payload, which may be anyone's. It costs a lookup each round. */
   waitSpent(stateId: Hash, options: CallOptions = {}): Promise<LookupResult & { readonly outcome: "spent" }> {
-    return this.#pending.run(options, async (o) => {
+    return this.#inSteps(options, async (o) => {
       for (let minRound = 0; ; ) {
         const found = await this.#courier.lookup(stateId, { ...o, minRound });
         if (found.outcome === "spent") return found;
@@ -210,12 +210,12 @@ export class Client {
 
   /** Proves a file's answer again under the newest committee, or throws AnswerDiffersError if the network's is another. */
   refresh(file: Json, options: RefreshOptions = {}): Promise<ProofFile> {
-    return this.#pending.run(options, (o) => refresh(this.#rounds, this.verifier, file, o));
+    return this.#inSteps(options, (o) => refresh(this.#rounds, this.verifier, file, o));
   }
 
   /** As refresh, for a bundle. */
   refreshBundle(bundle: Uint8Array, options: RefreshOptions = {}): Promise<Bundle> {
-    return this.#pending.run(options, (o) => refreshBundle(this.#rounds, this.verifier, bundle, o));
+    return this.#inSteps(options, (o) => refreshBundle(this.#rounds, this.verifier, bundle, o));
   }
 
   /** Opens a stream, for a terminal or server with many requests. */
@@ -241,7 +241,7 @@ export class Client {
 
   /** The last round that is dated at or before a time, or round 0 if none is. It throws until a later round exists. */
   roundAt(date: Date, options: CallOptions = {}): Promise<CertifiedRound> {
-    return this.#pending.run(options, (o) => this.#rounds.at(date, o));
+    return this.#inSteps(options, (o) => this.#rounds.at(date, o));
   }
 
   /** The short proof that round `to` descends from round `from`. */
@@ -276,6 +276,13 @@ export class Client {
     const hangUp = () => this.#platform.close();
     if (telling) within(LAST_WORD_MS, undefined, (signal) => unlessAborted(telling, signal)).then(hangUp, hangUp);
     else hangUp();
+  }
+
+  /** Runs a call of several requests, one after another. Its own timeoutMs is for them all. */
+  #inSteps<T, O extends CallOptions>(options: O, work: (options: O) => Promise<T>): Promise<T> {
+    const { timeoutMs } = options;
+    if (timeoutMs === undefined) return this.#pending.run(options, work);
+    return this.#pending.run(options, (o) => within(timeoutMs, o.signal, (signal) => work({ ...o, signal })));
   }
 
   #streamAll<T, R>(

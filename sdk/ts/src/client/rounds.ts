@@ -60,14 +60,15 @@ export class Rounds {
     this.#rotation = rotation;
   }
 
-  async status({ signal, timeoutMs = STATUS_TIMEOUT_MS }: CallOptions): Promise<Status> {
+  async status({ signal, timeoutMs }: CallOptions): Promise<Status> {
     await this.#trust.floor();
     let best: Status | undefined;
     const failures = new Failures(this.#trust);
     let gateway = this.#rotation.start();
-    for (const _ of this.#rotation.gateways) {
+    for (let left = this.#rotation.gateways.length; left > 0; left--) {
+      const shareMs = timeoutMs === undefined ? STATUS_TIMEOUT_MS : (timeoutMs - failures.ms) / left;
       try {
-        const status = await within(timeoutMs, signal, (s) => this.#statusOf(gateway, s));
+        const status = await within(shareMs, signal, (s) => this.#statusOf(gateway, s));
         if (!status.paused) return status;
         if (!best || status.latest.header.round > best.latest.header.round) best = status;
       } catch (error) {
