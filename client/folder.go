@@ -37,6 +37,14 @@ func (f Folder) path(file int) string { return filepath.Join(string(f), fmt.Spri
 
 // Add implements Sent.
 func (f Folder) Add(sends []Send) error {
+	err := f.addLines(sends)
+	if err != nil {
+		f.mark(sends)
+	}
+	return err
+}
+
+func (f Folder) addLines(sends []Send) error {
 	if err := f.make(); err != nil {
 		return err
 	}
@@ -112,6 +120,12 @@ func (f Folder) Has(states []proof.Hash) ([]bool, error) {
 		}
 		for _, open := range calls[state.String()] {
 			found[i] = found[i] || open
+		}
+		if !found[i] {
+			var err error
+			if found[i], err = f.isMarked(state); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return found, nil

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -98,5 +100,23 @@ func BenchmarkFolderHasInAMillion(b *testing.B) {
 		if found, err := f.Has(states[:1]); err != nil || !found[0] {
 			b.Fatal(found, err)
 		}
+	}
+}
+
+// A link to nowhere stands for a full disk: in place of a file, and of the whole folder.
+func TestAFolderRemembersAnEntryThatItHadNoRoomFor(t *testing.T) {
+	for _, blocked := range []string{"sent/sent-a", "sent"} {
+		dir, states := t.TempDir(), []proof.Hash{{0xa1}, {0xa2}}
+		f, link := Folder(dir+"/sent"), filepath.Join(dir, blocked)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.Symlink("no/where", link)); err != nil {
+			t.Fatal(err)
+		}
+		if f.Add([]Send{{states[0], 1}}) == nil {
+			t.Fatal("the entry was written")
+		}
+		if err := os.Remove(link); err != nil {
+			t.Fatal(err)
+		}
+		wantInFolder(t, f, states, true, false)
 	}
 }

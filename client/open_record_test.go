@@ -6,12 +6,11 @@ import (
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/test/known"
 )
 
 // The first run's request waits in a gateway that is cut off. The disk has room again for the second run.
-func TestOpenASpendSentOnAFullDiskIsNotLaterCalledRefused(t *testing.T) {
+func TestOpenASendThatLeftNoTraceIsNotLaterCalledRefused(t *testing.T) {
 	known.Skip(t)
 	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
 		spend, full := w.SpendIn(0, 127, "voucher"), &slowRecord{Folder: client.Folder(t.TempDir())}
@@ -31,25 +30,5 @@ func TestOpenASpendSentOnAFullDiskIsNotLaterCalledRefused(t *testing.T) {
 		if (<-late).Outcome == client.Certified && second.Outcome == client.Refused {
 			t.Error("the second run heard refused, and the first run's request was then certified")
 		}
-	})
-}
-
-type hungRounds struct{ client.Folder }
-
-func (h hungRounds) LoadRound(network proof.Hash) ([]byte, error) {
-	time.Sleep(time.Minute)
-	return h.Folder.LoadRound(network)
-}
-
-func TestOpenASavedRoundThatHangsHoldsNoClientUp(t *testing.T) {
-	known.Skip(t)
-	everyWallet(t, func(t *testing.T, _ *world, start func(client.Options) wallet) {
-		began := time.Now()
-		c := start(client.Options{Rounds: hungRounds{client.Folder(t.TempDir())}})
-		if took := time.Since(began); took > 5*time.Second {
-			t.Errorf("the client could send nothing for %v", took)
-		}
-		c.Close()
-		time.Sleep(3 * time.Minute) // until the reads have ended
 	})
 }

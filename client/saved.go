@@ -48,7 +48,7 @@ func (c *checkpoints) restore(store Rounds, network proof.Hash) {
 		return
 	}
 	c.saver.network, c.saver.verifier = network, c.verifier
-	if checkpoint, ok := load(store, network, c.verifier); ok {
+	if checkpoint, ok := parseSaved(readInTime(store, network), c.verifier); ok {
 		if r, err := c.verify(checkpoint.Append(nil)); err == nil && c.checkCurrent(r) == nil {
 			_, _ = c.compare(r, contact{}, nil) // nothing is held yet
 		}
@@ -56,11 +56,28 @@ func (c *checkpoints) restore(store Rounds, network proof.Hash) {
 	c.saver.store = store
 }
 
-// load teaches v the saved handovers, and returns the saved checkpoint if its votes verify.
-func load(store Rounds, network proof.Hash, v *proof.Verifier) (proof.Checkpoint, bool) {
-	var saved savedRound
+// readSaved returns nothing if the store fails.
+func readSaved(store Rounds, network proof.Hash) []byte {
 	text, err := store.LoadRound(network)
-	if err != nil || json.Unmarshal(text, &saved) != nil {
+	if err != nil {
+		return nil
+	}
+	return text
+}
+
+// readInTime also returns nothing if the store hangs.
+func readInTime(store Rounds, network proof.Hash) []byte {
+	var text []byte
+	if !await(context.Background(), begin(func() { text = readSaved(store, network) }), recordWait) {
+		return nil
+	}
+	return text
+}
+
+// parseSaved teaches v the saved handovers, and returns the saved checkpoint if its votes verify.
+func parseSaved(text []byte, v *proof.Verifier) (proof.Checkpoint, bool) {
+	var saved savedRound
+	if json.Unmarshal(text, &saved) != nil {
 		return proof.Checkpoint{}, false
 	}
 	for _, digits := range saved.Handovers[min(int(v.Epoch()), len(saved.Handovers)):] {
@@ -103,7 +120,7 @@ func (s *saver) save() {
 		return
 	}
 	// Another process may share the store. A later epoch outranks any round number.
-	if old, ok := load(s.store, s.network, s.verifier); ok && cmp.Or(cmp.Compare(old.Epoch, r.checkpoint.Epoch), cmp.Compare(old.Round, r.Round())) >= 0 {
+	if old, ok := parseSaved(readSaved(s.store, s.network), s.verifier); ok && cmp.Or(cmp.Compare(old.Epoch, r.checkpoint.Epoch), cmp.Compare(old.Round, r.Round())) >= 0 {
 		return
 	}
 	saved := savedRound{Checkpoint: hex.EncodeToString(r.checkpoint.Append(nil)), Handovers: []string{}}
@@ -119,10 +136,5 @@ func (s *saver) flush() {
 	if s.store == nil {
 		return
 	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		s.save()
-	}()
-	await(context.Background(), done, recordWait)
+	await(context.Background(), begin(s.save), recordWait)
 }

@@ -124,11 +124,7 @@ func (l *lane) writeInTime(b *batch) ([]bool, error) {
 	}
 	var found []bool
 	var err error
-	returned := make(chan struct{})
-	go func() {
-		defer close(returned)
-		found, err = l.write(b)
-	}()
+	returned := begin(func() { found, err = l.write(b) })
 	if !await(context.Background(), returned, recordWait) {
 		l.hung = returned
 		return nil, errRecordHangs
@@ -158,10 +154,12 @@ func (s *shared) settle(r *request, result *Result) {
 	vouched := clean && (s.options.NewSpends || r.notLogged)
 	earlier, err := s.record.leave(r, vouched)
 	switch {
+	case !clean && err != nil && result.Outcome == Unknown:
+		result.Reason += fmt.Sprintf(" (%s, so take a later refusal of this spend as unknown)", printable(err.Error()))
 	case !clean:
 	case Refusal(r.Ending.Refusal) == Invalid, vouched && !earlier && (s.options.NewSpends || err == nil):
 		result.Outcome = Refused // judge has checked that an Invalid one is forged
-	case earlier:
+	case earlier && err == nil: // or else it may have found its own mark
 		result.Reason += " (this request logged nothing, but the wallet's record has an earlier one for this state)"
 	case vouched:
 		result.Reason += fmt.Sprintf(" (this request logged nothing, but an earlier one may have: %s)", printable(err.Error()))
@@ -171,6 +169,8 @@ func (s *shared) settle(r *request, result *Result) {
 }
 
 var errNoRecord = errors.New("the wallet keeps no record of what it has sent")
+
+func cannotKeep(err error) error { return fmt.Errorf("the record of sends cannot be kept: %w", err) }
 
 // leave removes the entry of a request that ended clean. If asked, it then reports whether the state has
 // another. With an error, the record cannot show that there was none.
@@ -183,16 +183,28 @@ func (rec *record) leave(r *request, ask bool) (earlier bool, err error) {
 	if !r.Ending.Clean {
 		if r.entered.err != nil { // or a later process would find no trace of it
 			again, _ := rec.adds.join(send, false)
-			<-again.done
+			if <-again.done; again.err != nil {
+				return false, cannotKeep(again.err)
+			}
 		}
 		return false, nil
 	}
 	b, place := rec.removes.join(send, ask)
 	<-b.done
 	if err := cmp.Or(r.entered.err, b.err); err != nil {
-		return ask && b.err == nil && b.found[place], fmt.Errorf("the record of sends cannot be kept: %w", err)
+		return ask && b.err == nil && b.found[place], cannotKeep(err)
 	}
 	return ask && b.found[place], nil
+}
+
+// begin starts work that may hang, and returns a channel that is closed when it ends.
+func begin(work func()) chan struct{} {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	return done
 }
 
 func isClosed(c <-chan struct{}) bool {

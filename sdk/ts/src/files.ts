@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import { open, rename, rm } from "node:fs/promises";
+import { type FileHandle, open, rename, rm } from "node:fs/promises";
 import { dirname, join } from "node:path";
 
 /**
@@ -18,11 +18,25 @@ export async function replaceFile(path: string, contents: string | Uint8Array): 
   await syncFolder(dirname(path));
 }
 
+/** Node's pool has four threads. Name lookups and WebCrypto need one, however slow the disk is. */
+let freeThreads = 3;
+const waitingToSync: (() => void)[] = [];
+
+export async function sync(handle: FileHandle): Promise<void> {
+  if (--freeThreads < 0) await new Promise<void>((resolve) => waitingToSync.push(resolve));
+  try {
+    await handle.sync();
+  } finally {
+    freeThreads++;
+    waitingToSync.shift()?.();
+  }
+}
+
 async function writeSynced(path: string, contents: string | Uint8Array): Promise<void> {
   const handle = await open(path, "w", 0o600);
   try {
     await handle.writeFile(contents);
-    await handle.sync();
+    await sync(handle);
   } finally {
     await handle.close();
   }
@@ -30,7 +44,7 @@ async function writeSynced(path: string, contents: string | Uint8Array): Promise
 
 export async function syncFolder(folder: string): Promise<void> {
   const handle = await open(folder, process.platform === "win32" ? "r+" : "r"); // Windows syncs only what it may write
-  await handle.sync().finally(() => handle.close());
+  await sync(handle).finally(() => handle.close());
 }
 
 /** Makes a folder's own name durable. One in a parent that the program may not read was made for it by someone else. */

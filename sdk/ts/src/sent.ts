@@ -1,10 +1,10 @@
 // The folder that Go's client keeps too: see docs/requests.md. This file needs Node.
 
-import { type FileHandle, mkdir, open, readFile } from "node:fs/promises";
+import { type FileHandle, lstat, mkdir, open, readFile, writeFile } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import type { RoundStore } from "./client/keeper.js";
 import type { Sent, SentEntry } from "./client/record.js";
-import { replaceFile, syncFolder, syncName, unless } from "./files.js";
+import { replaceFile, sync, syncFolder, syncName, unless } from "./files.js";
 import type { Hash } from "./verify/bytes.js";
 
 /** A line starts with its newline and has a fixed length, so a torn write spoils neither the one before nor the next. */
@@ -34,7 +34,7 @@ export function sentInFolder(path: string): Sent & RoundStore {
         // One call, since the system keeps only each single append apart from other processes'.
         const { bytesWritten } = await handle.write(lines);
         if (bytesWritten < lines.length) throw new Error(`${join(folder, name)} took only a part of a write`);
-        if (sign === "+") await handle.sync();
+        if (sign === "+") await sync(handle);
       } finally {
         await handle.close();
       }
@@ -46,7 +46,11 @@ export function sentInFolder(path: string): Sent & RoundStore {
   }
 
   return {
-    add: (entries) => append("+", entries),
+    add: (entries) =>
+      append("+", entries).catch(async (error: unknown) => {
+        await mark(folder, entries);
+        throw error;
+      }),
     remove: (entries) => append("-", entries),
     async has(stateIds) {
       const remaining = new Set<Hash>();
@@ -55,7 +59,7 @@ export function sentInFolder(path: string): Sent & RoundStore {
         const found = await (handle && remainingIn(handle, new Set(wanted)).finally(() => handle.close()));
         for (const stateId of found ?? []) remaining.add(stateId);
       }
-      return stateIds.map((stateId) => remaining.has(stateId));
+      return Promise.all(stateIds.map((stateId) => remaining.has(stateId) || isMarked(folder, stateId)));
     },
     loadRound: (network) => readFile(roundFile(network), "utf8").catch(unless("ENOENT")),
     async saveRound(network, text) {
@@ -63,6 +67,25 @@ export function sentInFolder(path: string): Sent & RoundStore {
       await replaceFile(roundFile(network), text);
     },
   };
+}
+
+/** One place is beside the folder, as a full disk takes no new folder. */
+function markPaths(folder: string, stateId: Hash): [string, string] {
+  const name = `mark-${stateId.slice(0, 8)}`;
+  return [join(folder, name), `${folder}.${name}`];
+}
+
+/** A spend is sent even if its entry cannot be written. A full disk still takes an empty file, which marks it as sent. */
+async function mark(folder: string, entries: readonly SentEntry[]): Promise<void> {
+  const make = (path: string) => writeFile(path, "", { flag: "a", mode: 0o600 });
+  const places = entries.map(({ stateId }) => markPaths(folder, stateId));
+  for (const [inside, beside] of places) await Promise.allSettled([make(inside).catch(() => make(beside))]);
+  await Promise.allSettled([syncFolder(folder), syncName(folder)]);
+}
+
+async function isMarked(folder: string, stateId: Hash): Promise<boolean> {
+  const marks = await Promise.all(markPaths(folder, stateId).map((path) => lstat(path).catch(unless("ENOENT"))));
+  return marks.some(Boolean);
 }
 
 function byFile<T>(items: readonly T[], stateOf: (item: T) => Hash): Map<string, T[]> {

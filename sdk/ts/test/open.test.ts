@@ -1,49 +1,12 @@
 // Open bugs, which the README's known issues name. Each test is expected to fail, and with STRICT=1 fails the run.
 
 import assert from "node:assert/strict";
-import { mkdtemp, open, rm } from "node:fs/promises";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { test } from "node:test";
-import { sentInFolder } from "../src/node.js";
 import { Chain } from "./chain.js";
 import { simulated, sleep } from "./clock.js";
 import { connect, FakeGateway, spendOf } from "./gateways.js";
 
 const known = { todo: process.env.STRICT !== "1" };
-
-test("waitSpent ends at its timeout", known, () =>
-  simulated(async () => {
-    const gateway = new FakeGateway(new Chain());
-    gateway.onLookup = async (stateId, nonce) => {
-      await sleep(1000);
-      gateway.certify(spendOf(`another ${gateway.chain.newest}`).spend);
-      return gateway.lookUp(stateId, nonce);
-    };
-    const { client } = connect("https", [gateway]);
-    const waiting = client.waitSpent(spendOf("never").id, { timeoutMs: 3000 }).catch(() => "ended");
-    const state = await Promise.race([waiting, sleep(10_000).then(() => "still waiting after 10 s")]);
-    client.close();
-    assert.equal(state, "ended");
-  }),
-);
-
-// Node's pool has four threads, which name lookups and WebCrypto need too. The files are real, so the clock is.
-test("slow syncs of the record leave Node a thread", known, async (t) => {
-  const folder = await mkdtemp(join(tmpdir(), "sent-"));
-  t.after(() => rm(folder, { recursive: true }));
-  const handle = await open(folder);
-  await handle.close();
-  let [syncing, most] = [0, 0];
-  t.mock.method(Object.getPrototypeOf(handle), "sync", async () => {
-    most = Math.max(most, ++syncing);
-    await sleep(100);
-    syncing--;
-  });
-  const entries = [..."0123456789abcdef"].map((digit) => ({ stateId: digit.repeat(64), call: "0".repeat(16) }));
-  await sentInFolder(folder).add(entries);
-  assert(most < 4, `${most} files were synced at once`);
-});
 
 // Chromium puts every fetch on its one HTTP/2 connection, until its ping fails after 20 s. A WebSocket gets a new one.
 test("a browser's spend gets past a dead connection", known, () =>

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
-import { appendFile, mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { appendFile, mkdir, mkdtemp, open, readFile, rm, stat, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { hashOf, sentInFolder } from "../src/node.js";
+import { sleep } from "./clock.js";
 import { run } from "./network.js";
 
 async function scratch(t: TestContext): Promise<string> {
@@ -84,4 +85,34 @@ test("a folder keeps one round for each network", async (t) => {
   await sent.saveRound(hashOf("one"), "first");
   await sent.saveRound(hashOf("one"), "second");
   assert.deepEqual([await sent.loadRound(hashOf("one")), await sent.loadRound(hashOf("two"))], ["second", undefined]);
+});
+
+// A link to nowhere stands for a full disk: in place of a file, and of the whole folder.
+test("a folder remembers an entry that it had no room for", async (t) => {
+  for (const blocked of ["sent-a", "."]) {
+    const folder = await scratch(t);
+    const link = join(folder, blocked);
+    await mkdir(dirname(link), { recursive: true });
+    await symlink("no/where", link);
+    await assert.rejects(sentInFolder(folder).add([entry(1)]));
+    await rm(link);
+    assert.deepEqual(await has(folder, 1, 2), [true, false]);
+  }
+});
+
+// Node's pool has four threads, which name lookups and WebCrypto need too. The files are real, so the clock is.
+test("slow syncs of the record leave Node a thread", async (t) => {
+  const folder = await mkdtemp(join(tmpdir(), "sent-"));
+  t.after(() => rm(folder, { recursive: true }));
+  const handle = await open(folder);
+  await handle.close();
+  let [syncing, most] = [0, 0];
+  t.mock.method(Object.getPrototypeOf(handle), "sync", async () => {
+    most = Math.max(most, ++syncing);
+    await sleep(100);
+    syncing--;
+  });
+  const entries = [..."0123456789abcdef"].map((digit) => ({ stateId: digit.repeat(64), call: "0".repeat(16) }));
+  await sentInFolder(folder).add(entries);
+  assert(most < 4, `${most} files were synced at once`);
 });
