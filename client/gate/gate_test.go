@@ -106,13 +106,11 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 		"after an earlier release's scan":             earlierRelease,
 		"after its record could not be read or taken": failingDisk,
 		"when its receipt times out":                  receiptTimeouts,
-		"with scans that cannot be read":              noFinder,
 		"when a scan waits long for its receipt":      lostLinks,
 		"when each rescan runs out of time":           lateRescans,
 		"next door, after its last read failed":       failedLastRead,
 		"when its client's timeout is too short":      impatientClients,
 		"when a rescan meets its rate limit":          rateLimits,
-		"when a record cannot be put back at once":    failedPutBack,
 	} {
 		t.Run(name, func(t *testing.T) {
 			simhost.Test(t, cli.Run, func(t *testing.T) { test(venue{t, startNetwork(t), t.TempDir()}) })
@@ -290,18 +288,4 @@ func receiptTimeouts(v venue) {
 		}
 	})
 	v.scanAll(north, gate.Admit, "north")
-}
-
-func noFinder(v venue) {
-	backup := v.TempDir()
-	v.crashAll(v.start("north", "north"))
-	if err := os.CopyFS(backup, os.DirFS(filepath.Join(v.dir, "north"))); err != nil {
-		v.Fatal(err)
-	}
-	north := v.start("north", "north")
-	north.Scans = struct{ gate.Scans }{north.Scans}
-	v.scanAll(north, gate.Admit, "north")
-	v.scanAll(north, gate.Used, "north")
-	north.Scans = struct{ gate.Scans }{gate.Folder(backup)}
-	v.scanAll(north, gate.Doubtful, "north")
 }

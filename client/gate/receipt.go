@@ -76,7 +76,7 @@ func (s *scan) sendAgain(ctx context.Context, receipt proof.SignedSpend, late bo
 // countSigns returns how many signs of life a scan has given, of which some are known already.
 func (s *scan) countSigns(payload proof.Hash, known int) (int, error) {
 	for ; ; known++ {
-		if found, err := has(s.Scans, s.signOfLife(payload, known+1)); !found || err != nil {
+		if found, err := s.Scans.Has(s.signOfLife(payload, known+1)); !found || err != nil {
 			return known, err
 		}
 	}

@@ -127,28 +127,6 @@ func lateRescans(v venue) {
 	}
 }
 
-// locked has no Has, and fails its second Add.
-type locked struct {
-	gate.Scans
-	adds *atomic.Int32
-}
-
-func (l locked) Add(name string) error {
-	if l.adds.Add(1) == 2 {
-		return errors.New("the database is locked")
-	}
-	return l.Scans.Add(name)
-}
-
-func failedPutBack(v venue) {
-	v.crashAll(v.start("north", "shared"))
-	source, south := chaintest.Hash(v.Name(), 0), v.start("south", "shared")
-	south.Scans = locked{south.Scans, new(atomic.Int32)}
-	if d, err := south.Admit(v.Context(), holder, source); d.Verdict != gate.Admit {
-		v.Errorf("south says %v: %v", d.Verdict, err)
-	}
-}
-
 // lastReadFails is a folder that cannot be read for a doubt once a record has been taken from it.
 type lastReadFails struct {
 	gate.Folder

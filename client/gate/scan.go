@@ -115,13 +115,8 @@ func (s *scan) finish() (Verdict, error) {
 }
 
 func (s *scan) end() error {
-	for range looks {
-		if taken, err := s.Scans.Take(s.record(s.payload, begun)); taken || err != nil {
-			return err
-		}
-		time.Sleep(lookEvery) // another scan may have the record out, to read it
-	}
-	return nil
+	_, err := s.Scans.Take(s.record(s.payload, begun))
+	return err
 }
 
 // open ends the scan only once the gate has opened. From that call on it cannot give up, whatever fails.
@@ -139,10 +134,10 @@ func (s *scan) open() (Verdict, error) {
 
 // ended reports whether the records show that a scan saw its receipt, and then removed its record.
 func (s *scan) ended(payload proof.Hash) (bool, error) {
-	if unfinished, err := has(s.Scans, s.record(payload, begun)); unfinished || err != nil {
+	if unfinished, err := s.Scans.Has(s.record(payload, begun)); unfinished || err != nil {
 		return false, err
 	}
-	return has(s.Scans, s.record(payload, held))
+	return s.Scans.Has(s.record(payload, held))
 }
 
 // awaitOther finds how the scan that holds a receipt ended. It is Undecided, with no error,
@@ -162,7 +157,7 @@ func (s *scan) awaitOther(ctx context.Context, receipt client.Result) (Verdict, 
 		if verdict, err := s.either(s.id.String()+doubted, Doubtful, Undecided); verdict != Undecided || err != nil {
 			return verdict, err
 		}
-		if gone, err := has(s.Scans, s.record(receipt.Payload, gaveUp)); gone || err != nil {
+		if gone, err := s.Scans.Has(s.record(receipt.Payload, gaveUp)); gone || err != nil {
 			return Undecided, err
 		}
 		switch {
@@ -194,7 +189,7 @@ func (s *scan) giveUp() {
 
 // ensure adds a name, which may be there already.
 func (s *scan) ensure(name string) error {
-	if found, err := has(s.Scans, name); found && err == nil {
+	if found, err := s.Scans.Has(name); found && err == nil {
 		return nil
 	}
 	return s.Scans.Add(name)
@@ -202,7 +197,7 @@ func (s *scan) ensure(name string) error {
 
 // either chooses a verdict by whether a name is there.
 func (s *scan) either(name string, there, absent Verdict) (Verdict, error) {
-	switch found, err := has(s.Scans, name); {
+	switch found, err := s.Scans.Has(name); {
 	case err != nil:
 		return Undecided, err
 	case found:

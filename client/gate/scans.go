@@ -5,14 +5,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // Scans is a durable set of names, which are a gate's records of its scans. In a database it is a
-// table with one column: Add is an INSERT, and Take a DELETE that counts its rows. Implement [Finder] too.
+// table with one column: Add is an INSERT, Take a DELETE that counts its rows, and Has a SELECT.
 type Scans interface {
+	Finder
 	// Add returns once the name would survive a power cut.
 	Add(name string) error
 	// Take durably removes a name, and reports whether it was there. Of several
@@ -20,39 +20,11 @@ type Scans interface {
 	Take(name string) (bool, error)
 }
 
-// Finder is Scans that can be read: a SELECT. Other Scans are read by taking a name and adding it
-// again. That admits nobody twice, but a crash between the two, or a Take that removes the name and fails, can use up a ticket.
+// Finder is the part of Scans that changes nothing.
 type Finder interface {
 	// Has reports whether a name is there.
 	Has(name string) (bool, error)
 }
-
-func has(scans Scans, name string) (bool, error) {
-	if finder, ok := scans.(Finder); ok {
-		return finder.Has(name)
-	}
-	found, err := scans.Take(name)
-	if !found {
-		return false, err
-	}
-	return true, putBack(scans, name)
-}
-
-// putBack adds a name that was taken only to be read. After an error it goes on trying, as the name may be a ticket's only record.
-func putBack(scans Scans, name string) error {
-	err := scans.Add(name)
-	for try := 1; err != nil && try < putBackTries; try++ {
-		time.Sleep(lookEvery)
-		_, _ = scans.Take(name) // an Add that failed may have added it
-		err = scans.Add(name)
-	}
-	if err != nil {
-		time.AfterFunc(recordAgain, func() { _ = putBack(scans, name) })
-	}
-	return err
-}
-
-const putBackTries = 20
 
 // Folder keeps scans as empty files in a folder, which it makes if its parent exists.
 // The processes of one machine may share it.

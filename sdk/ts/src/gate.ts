@@ -26,11 +26,8 @@ export interface Scans {
   add(name: string): Promise<void>;
   /** Durably removes a name, and says whether it was there. Of several calls at once, only one may say true. */
   take(name: string): Promise<boolean>;
-  /**
-   * Says whether a name is there. Without this, a gate takes the name and adds it again. That admits nobody twice, but
-   * a crash between the two, or a `take` that removes the name and fails, can use up a ticket.
-   */
-  has?(name: string): Promise<boolean>;
+  /** Says whether a name is there. */
+  has(name: string): Promise<boolean>;
 }
 
 /**
@@ -54,7 +51,6 @@ export type Decision =
 const LOOK_EVERY_MS = 50;
 const LOOKS = 100;
 const RECORD_AGAIN_MS = 500;
-const PUT_BACK_TRIES = 20;
 const ALIVE_EVERY_MS = 2000;
 const OVERTIME_MS = 15_000;
 
@@ -80,6 +76,7 @@ export class Gate {
    */
   constructor(client: Client, name: string, scans: Scans, open?: () => unknown) {
     if (!VALID_NAME.test(name)) throw new TypeError("a gate's name must be 1 to 16 printable ASCII characters");
+    if (!scans.has) throw new TypeError("a gate's store of scans needs has(name)");
     this.#entrance = { client, name, scans, open };
   }
 
@@ -205,10 +202,7 @@ class Scan {
   }
 
   async #end(): Promise<void> {
-    // Another scan may have the record out, to read it.
-    for (let look = 0; !(await this.#gate.scans.take(this.#begun(this.#payload))) && look < LOOKS; look++) {
-      await pause(LOOK_EVERY_MS);
-    }
+    await this.#gate.scans.take(this.#begun(this.#payload));
   }
 
   /** Ends the scan only once the gate has opened. From that call on it cannot give up, whatever fails. */
@@ -341,11 +335,7 @@ class Scan {
   }
 
   async #has(name: string): Promise<boolean> {
-    const { scans } = this.#gate;
-    if (scans.has) return scans.has(name);
-    const found = await scans.take(name);
-    if (found) await putBack(scans, name);
-    return found;
+    return this.#gate.scans.has(name);
   }
 
   // Each record has the state ID, or a holder could bind a second ticket to the payload of another's scan.
@@ -384,21 +374,5 @@ async function outwaitLimit(send: () => ReturnType<Client["spend"]>, until: numb
     if (!limited || performance.now() + result.retryAfterMs >= until) return result;
     await pause(Math.max(LOOK_EVERY_MS, result.retryAfterMs), signal);
     if (signal?.aborted) return result;
-  }
-}
-
-/** Adds a name that was taken only to be read. After an error it goes on trying, as it may be a ticket's only record. */
-async function putBack(scans: Scans, name: string): Promise<void> {
-  for (let tries = 1; ; tries++) {
-    try {
-      return await scans.add(name);
-    } catch (error) {
-      if (tries === PUT_BACK_TRIES) {
-        later(RECORD_AGAIN_MS, () => putBack(scans, name).catch(() => {}));
-        throw error;
-      }
-    }
-    await pause(LOOK_EVERY_MS);
-    await scans.take(name).catch(() => {}); // an add that failed may have added it
   }
 }

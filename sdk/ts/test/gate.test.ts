@@ -136,14 +136,8 @@ test("a scan whose record could not be taken is admitted at the next", async () 
   await scanAll(start("north"), "used", "north");
 });
 
-test("scans that cannot be read admit a ticket once, also from a copy", async () => {
-  const { path, start, scanAll, crashAll } = venue();
-  await crashAll("north");
-  await cp(path("north"), path("backup"), { recursive: true });
-  const north = start("north", "north", { has: undefined });
-  await scanAll(north, "admit", "north");
-  await scanAll(north, "used", "north");
-  await scanAll(start("north", "backup", { has: undefined }), "doubtful", "north");
+test("scans that cannot be read are refused, as taking a name to read it can use up a ticket", () => {
+  assert.throws(() => venue().start("north", "north", { has: undefined }), /needs has/);
 });
 
 /** Scans in memory, which call `step` before and after each call. */
@@ -353,24 +347,12 @@ test("a ticket whose last read failed is admitted next door", async () => {
     let reads = 0;
     const has = async (name: string) => {
       if (name.endsWith(".doubted") && ++reads === 2) throw new Error("the database is locked");
-      return (await scansInFolder(path("shared")).has?.(name)) === true;
+      return scansInFolder(path("shared")).has(name);
     };
     return assert.rejects(start("north", "shared", { has }).admit(holder, source), /is locked/);
   });
   await scanAll(start("south", "shared"), "admit", "north");
   for (const name of ["south", "north"]) await scanAll(start(name, "shared"), "used", "north");
-});
-
-test("a record that could not be put back at once is not lost", async () => {
-  const { path, start, crashAll, each } = venue();
-  await crashAll("north", "shared");
-  await each(async (source, i) => {
-    if (i > 0) return;
-    let adds = 0;
-    const add = (name: string) =>
-      ++adds === 2 ? Promise.reject(new Error("the database is locked")) : scansInFolder(path("shared")).add(name);
-    assert.equal((await start("south", "shared", { add, has: undefined }).admit(holder, source)).verdict, "admit");
-  });
 });
 
 test("an earlier release's record may be a copy, so it is doubtful", async () => {
