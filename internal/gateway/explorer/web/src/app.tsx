@@ -2,6 +2,7 @@ import type { Client } from "@keelstone/sdk";
 import { RateChart, rates, WaitChart } from "./charts.js";
 import { Checker } from "./checker.js";
 import { type Condition, conditionOf, LABELS, Trouble } from "./condition.js";
+import { NetworkTime } from "./finding.js";
 import { count, secondsBetween } from "./format.js";
 import { type Live, useLive } from "./live.js";
 import { Nodes, Rounds } from "./tables.js";
@@ -21,7 +22,9 @@ export function App({ client }: { client: Client }) {
         <dl class={`figures ${outdated}`}>
           <Figures live={live} condition={condition} />
         </dl>
-        <Checker client={client} paused={condition === "paused"} />
+        <NetworkTime value={live.status?.latest.header.time ?? 0}>
+          <Checker client={client} paused={condition === "paused"} />
+        </NetworkTime>
         <div class={`pair ${outdated}`}>
           <RateChart live={live} />
           <WaitChart live={live} />

@@ -7,7 +7,8 @@ import {
   type State,
   toProofFile,
 } from "@keelstone/sdk";
-import type { ComponentChildren } from "preact";
+import { type ComponentChildren, createContext } from "preact";
+import { useContext } from "preact/hooks";
 import { Banner } from "./banner.js";
 import { count, moment } from "./format.js";
 import { BucketView, HistoryPath, StatePath } from "./path.js";
@@ -17,6 +18,9 @@ import { outcomeOf, tally } from "./tally.js";
 
 /** An "unspent" older than this gets a warning. */
 const OLD_MS = 30_000;
+
+/** The date of the newest verified round. The visitor's clock may be wrong. */
+export const NetworkTime = createContext(0);
 
 export function FindingView(props: { finding: Finding | Bundle; fileName: string | undefined; typed: string }) {
   const { finding, fileName, typed } = props;
@@ -100,6 +104,7 @@ function SpendFacts({ spend }: { spend: Spend }) {
 }
 
 function StateVerdict({ state, spend }: { state: State; spend: Spend | undefined }) {
+  const now = useContext(NetworkTime);
   const outcome = outcomeOf(state, spend);
   if (outcome === "expired") {
     return (
@@ -111,7 +116,7 @@ function StateVerdict({ state, spend }: { state: State; spend: Spend | undefined
   }
   if (state.outcome === "unspent") {
     const { round, time } = state.asOf.header;
-    const old = Date.now() - time > OLD_MS;
+    const old = now - time > OLD_MS;
     const unconfirmed = "confirmed" in state && !state.confirmed; // of a lookup, and never of a file
     return (
       <Banner tone="unspent" title={`Unspent as of round ${count(round)}`}>

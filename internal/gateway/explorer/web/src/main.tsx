@@ -5,11 +5,13 @@ import { Banner } from "./banner.js";
 import { sentence } from "./format.js";
 
 const RETRY_MS = 2000;
+const LOAD_TIMEOUT_MS = 8000;
 const root = document.getElementById("app") as HTMLElement;
 
 async function start(): Promise<void> {
   try {
-    const network = parseNetwork(await (await fetch("explorer/network.json")).text());
+    const response = await fetch("explorer/network.json", { signal: AbortSignal.timeout(LOAD_TIMEOUT_MS) });
+    const network = parseNetwork(await response.text());
     const gateways = [new URL(".", location.href).href];
     render(<App client={new Client(network, { gateways })} />, root);
   } catch (error) {

@@ -211,6 +211,22 @@ test("a file is checked though it is dropped while the page loads, or before the
   }
 });
 
+test("it says so if network.json hangs, and then starts", async () => {
+  await page.route("**/network.json", () => {});
+  await page.goto(origin);
+  await shows(".banner", "The explorer cannot start").finally(() => page.unroute("**/network.json"));
+  await page.getByLabel("State ID").waitFor();
+});
+
+test("an answer's age does not depend on the visitor's clock", async (t) => {
+  const fast = await browser.newPage();
+  t.after(() => fast.close());
+  fast.setDefaultTimeout(60_000);
+  await fast.addInitScript("{ const now = Date.now; Date.now = () => now() + 3600_000; }");
+  await fast.goto(`${origin}#${hashOf("nobody's")}`);
+  assert.doesNotMatch(await fast.locator("#verdict .banner", { hasText: /^Unspent/ }).innerText(), /a while ago/);
+});
+
 test("a file about another state says so, and leaves the typed ID", async () => {
   await page.getByLabel("State ID").fill(hashOf("mine"));
   await drop("theirs.json", file);
