@@ -89,6 +89,7 @@ func TestTokensChangeWhileRunning(t *testing.T) {
 		want := func(when, call, token, body, want string) {
 			t.Helper()
 			time.Sleep(2 * time.Second)
+			synctest.Wait()
 			if _, got := post(t, transport, base+call, token, body); !strings.Contains(got, want) || strings.Contains(got, "kst_") {
 				t.Fatalf("%s: got %s, want %s and no secret", when, got, want)
 			}
@@ -107,7 +108,7 @@ func TestTokensChangeWhileRunning(t *testing.T) {
 			t.Fatal("the file holds the secret")
 		}
 		os.WriteFile(path, stored[:20], 0o600) //nolint:errcheck // the checks below need no more
-		want("with a damaged file", "Spend", secret, body, "OUTCOME_ACCEPTED")
+		want("with a damaged file", "Spend", secret, body, "REFUSAL_UNAUTHORIZED")
 		os.Remove(path)
 		want("with the file gone", "Spend", "", body, "REFUSAL_UNAUTHORIZED")
 		want("with the file gone, and a token", "Spend", secret, body, "REFUSAL_UNAUTHORIZED")

@@ -20,6 +20,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -200,14 +201,14 @@ func (g *Gateway) StrangersBytes() int64 { return g.server.StrangersBytes() }
 
 // problem says what its operator must put right, if anything.
 func (g *Gateway) problem() string {
-	if why := g.keyPair.OutOfDate(); why != "" || g.config.Outdated == nil {
+	if why := cmp.Or(g.keyPair.OutOfDate(), g.access.Problem()); why != "" || g.config.Outdated == nil {
 		return why
 	}
 	return g.config.Outdated()
 }
 
 // Ready reports whether rounds are being certified, some shard takes spends, and
-// the TLS certificate is in date.
+// the TLS certificate and the tokens file are in order.
 func (g *Gateway) Ready() bool {
 	tip := g.view.Chain.Tip()
 	if g.closing.Err() != nil || g.view.Chain.Paused() || g.problem() != "" {
@@ -277,7 +278,7 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 
 func (g *Gateway) reloadFiles() {
 	if err := g.access.Reload(); err != nil {
-		g.config.Log.Error("taking no spends without a token, and none at all if the tokens file has gone", "error", err)
+		g.config.Log.Error("honouring no token, and taking no spends, until the tokens file is put right", "error", err)
 	}
 	if g.keyPair != nil {
 		if err := g.keyPair.Reload(time.Now()); err != nil {

@@ -7,8 +7,10 @@
 package access
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
+	"io/fs"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -48,6 +50,7 @@ type Gate struct {
 	anonymousMemory                          Budget
 	anonymousGroup                           admission.Group
 	file                                     watchedFile // belongs to Reload
+	reprieved                                bool        // so does this: the file was broken at the last call, and sound before
 	devices                                  deviceTable
 	checker                                  checker
 	version                                  atomic.Uint64 // counts the policies that have been applied
@@ -59,6 +62,7 @@ type Gate struct {
 	policy *policy
 	// unauthorized is needsToken, or noTokens while the file is missing or broken.
 	unauthorized *pb.Failure
+	closedBy     error // why the tokens were dropped, if they were
 	tokens       map[proof.Hash]*Caller
 	makers       map[string]*maker
 	makerKeys    map[string]makerKey // by KeyID
@@ -104,32 +108,43 @@ func (g *Gate) HasFile() bool {
 // isOpen reports whether anyone may do anything. The caller holds mu.
 func (g *Gate) isOpen() bool { return g.policy.Open && !g.public }
 
-// Reload is called from one goroutine at a time. If the file has gone or cannot be read, nobody can
-// spend. If it is broken, the tokens and makers already read stay, or a file caught
-// in the middle of a copy would stop every shop.
+// Problem is empty unless the tokens file is there, and has closed the gateway. Anyone may be told it.
+func (g *Gate) Problem() string {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if g.closedBy == nil || errors.Is(g.closedBy, fs.ErrNotExist) {
+		return ""
+	}
+	return "it cannot use its tokens.json, so it honours no token; its log says what to mend"
+}
+
+// Reload is called from one goroutine at a time. If the file has gone, cannot be read or is broken,
+// nobody can spend: the edit that broke it may have been a revocation. A broken file
+// may also have been caught in the middle of a copy, so the tokens last until the next call.
 func (g *Gate) Reload() error {
 	changed, err := g.file.refresh()
-	if !changed && err == nil {
+	if !changed && err == nil && !g.reprieved {
 		return nil
 	}
 	var p *policy
-	unread := err != nil
-	if !unread {
+	read := err == nil
+	if read {
 		p, err = parsePolicy(g.file.data)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err != nil {
-		g.policy.Open, g.policy.Anonymous.Quota, g.unauthorized = false, 0, noTokens
-		if unread {
-			g.policy.Tokens, g.policy.Makers = nil, nil
-		}
-		g.apply()
-		return fmt.Errorf("%s: %w", g.file.path, err)
+	defer g.apply()
+	g.reprieved = read && err != nil && g.unauthorized != noTokens
+	if err == nil {
+		g.policy, g.unauthorized, g.closedBy = p, needsToken, nil
+		return nil
 	}
-	g.policy, g.unauthorized = p, needsToken
-	g.apply()
-	return nil
+	g.policy.Open, g.policy.Anonymous.Quota, g.unauthorized = false, 0, noTokens
+	if g.reprieved {
+		return nil
+	}
+	g.policy.Tokens, g.policy.Makers, g.closedBy = nil, nil, err
+	return fmt.Errorf("%s: %w", g.file.path, err)
 }
 
 // apply gives every caller its limits under the present policy. The caller holds mu.

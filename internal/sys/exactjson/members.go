@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // Decode reads a file that a person may have edited. It refuses a member that is
@@ -167,11 +168,20 @@ func checkMembers(path string, given any, written map[string]any, optional []str
 	return nil
 }
 
+// withLine also names what editors put in unseen, of which package json shows only the first byte.
 func withLine(data []byte, err error) error {
-	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("line %d: %w", lineAt(data, syntax.Offset), err)
+	syntax, ok := errors.AsType[*json.SyntaxError](err)
+	if !ok {
+		return err
 	}
-	return err
+	line := lineAt(data, syntax.Offset)
+	switch found, size := utf8.DecodeRune(data[max(syntax.Offset-1, 0):]); {
+	case size > 1:
+		return fmt.Errorf("line %d: %#U is not JSON; use plain quotes and spaces", line, found)
+	case found == 0:
+		return fmt.Errorf("line %d: a zero byte is not JSON; save the file as UTF-8", line)
+	}
+	return fmt.Errorf("line %d: %w", line, err)
 }
 
 func lineAt(data []byte, offset int64) int { return 1 + bytes.Count(data[:offset], []byte("\n")) }
