@@ -3,10 +3,13 @@ package gateway_test
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +19,6 @@ import (
 
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
-	"keelstone.example/keelstone/test/known"
 )
 
 // pingers each return a function that pings over a connection, and reports whether that was answered.
@@ -83,16 +85,8 @@ func TestOnlyAFloodOfPingsIsHungUpOn(t *testing.T) {
 	}
 }
 
-func TestOpenAFloodOfPingsBesideAnOpenCallIsHungUpOn(t *testing.T) {
-	known.Skip(t)
-	synctest.Test(t, func(t *testing.T) {
-		n := gatewaytest.New(t, 1, 1)
-		n.Start(0, gateway.Config{})
-		conn, err := n.Dial(t.Context(), "tcp", "127.0.0.1:7400")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer conn.Close()
+func TestAFloodOfPingsBesideAnOpenCallIsHungUpOn(t *testing.T) {
+	overEitherHTTP2(t, func(t *testing.T, conn net.Conn) {
 		ping := pingAfterCall(conn, "POST", "/keelstone.v1.Gateway/Exchange")
 		for range 5000 {
 			if !ping() {
@@ -101,4 +95,67 @@ func TestOpenAFloodOfPingsBesideAnOpenCallIsHungUpOn(t *testing.T) {
 		}
 		t.Error("all were answered")
 	})
+}
+
+func TestAFloodOfOtherFramesIsHungUpOn(t *testing.T) {
+	for name, write := range map[string]func(*http2.Framer) error{
+		"settings":        func(f *http2.Framer) error { return f.WriteSettings() },
+		"window updates":  func(f *http2.Framer) error { return f.WriteWindowUpdate(0, 1) },
+		"empty data":      func(f *http2.Framer) error { return f.WriteData(1, false, nil) },
+		"padding":         func(f *http2.Framer) error { return f.WriteDataPadded(1, false, nil, []byte{0}) },
+		"an unknown type": func(f *http2.Framer) error { return f.WriteRawFrame(0xf0, 0, 0, []byte("junk")) },
+	} {
+		overEitherHTTP2(t, func(t *testing.T, conn net.Conn) {
+			ping, frames := pingAfterCall(conn, "POST", "/keelstone.v1.Gateway/Exchange"), http2.NewFramer(conn, nil)
+			for _, count := range []int{1000, 4000} {
+				for i := 0; i < count && write(frames) == nil; {
+					i++
+				}
+				if answered := ping(); answered != (count == 1000) {
+					t.Errorf("%s: after %d more, a ping is answered: %v", name, count, answered)
+				}
+			}
+		})
+	}
+}
+
+// gRPC clients send these to size their windows.
+func TestPingsThatFollowAnswersAreNoFlood(t *testing.T) {
+	overEitherHTTP2(t, func(t *testing.T, conn net.Conn) {
+		client, err := new(http2.Transport).NewClientConn(conn) //nolint:staticcheck // net/http cannot ping
+		for i := 0; i < 3500 && err == nil; i++ {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, base+"GetHandovers", strings.NewReader("{}"))
+			request.Header.Set("Content-Type", "application/json")
+			var answer *http.Response
+			if answer, err = client.RoundTrip(request); err == nil {
+				err = errors.Join(answer.Body.Close(), client.Ping(t.Context()))
+			}
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// overEitherHTTP2 runs a test on a new connection to an open gateway, without TLS and then with it.
+func overEitherHTTP2(t *testing.T, test func(*testing.T, net.Conn)) {
+	for _, secure := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			n := gatewaytest.New(t, 1, 1)
+			config, roots := secured(t)
+			if !secure {
+				config = gateway.Config{}
+			}
+			n.Start(0, config)
+			conn, err := n.Dial(t.Context(), "tcp", "127.0.0.1:7400")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			if secure {
+				conn = tls.Client(conn, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1", NextProtos: []string{"h2"}})
+			}
+			test(t, conn)
+		})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
@@ -59,6 +60,7 @@ type Conn struct {
 	used     atomic.Bool // it has made a call
 	http2    atomic.Bool
 	probes   *rate.Limiter
+	flooded  atomic.Bool // it has been dropped for its probes
 
 	// owner is the token that it counts against, or nil while it is unowned.
 	owner atomic.Pointer[access.Caller]
@@ -73,10 +75,15 @@ type Conn struct {
 	// Both count from born: the last slot in which it found the gateway busy, and when its debt for those ends.
 	refusedIn, paidAt atomic.Int64
 
+	// paidFrames is how many HTTP/2 frames it may send before they count as probes.
+	paidFrames     atomic.Int64
+	plainHTTP2     atomic.Bool
+	received, sent frameScanner
+
 	// These belong to the goroutine that reads.
 	turnBegan    clock.Instant
 	turnUsed     int  // bytes
-	idleBytes    int  // read outside any call, and not yet counted as a probe
+	prefaceDue   int  // the bytes that HTTP/2's preface still lacks, while all so far have matched it
 	offeredHTTP2 bool // in its TLS hello, and the server always takes that offer
 
 	// These are guarded by all.mu.
@@ -102,6 +109,8 @@ func (l clientListener) Accept() (net.Conn, error) {
 	beneath := paced.New(socket)
 	c := &Conn{Conn: cork.New(fault.Link(beneath)), Pace: beneath.Pace, socket: socket, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now(), probes: NewProbeLimiter()}
 	c.turnBegan, c.proxy = c.born, l.all.proxies.made(socket)
+	c.prefaceDue, c.received.skip = len(http2.ClientPreface), len(http2.ClientPreface)
+	c.paidFrames.Store(firstFrames)
 	l.all.mu.Lock()
 	c.deadline = time.AfterFunc(firstCallTimeout, c.Drop)
 	l.all.total++
@@ -155,9 +164,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(p)
 	c.takeTurn(n)
-	if c.calls.Load() == 0 && (c.offeredHTTP2 || c.http2.Load()) {
-		c.noteIdleBytes(n)
-	}
+	c.readPlain(p[:n])
 	if c.calls.Load() == 0 && !c.http2.Load() {
 		unfinished := c.unfinished.Add(int64(n))
 		if unfinished > FreeBytes {

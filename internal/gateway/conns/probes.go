@@ -14,42 +14,25 @@ import (
 // count against no caller's rate, but each costs the gateway a read and a write.
 func NewProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
 
-// probeBytes is about the size of an HTTP/2 ping in its TLS record.
-const probeBytes = 40
-
 // NoteProbe counts a request for a sign of life. Past the limit it hangs up, and panics as HangUpOn does.
 func (c *Conn) NoteProbe() {
 	if !c.allowProbes(1) {
 		panic(http.ErrAbortHandler)
 	}
+	c.paidFrames.Add(1 + framesPerAnswer) // its headers, and the answer's
 }
 
-// noteIdleBytes counts what an HTTP/2 connection sends outside any call. The library
-// answers its pings unseen, so that is all that shows them. A token answers for its own connections.
-func (c *Conn) noteIdleBytes(bytes int) {
-	if c.owner.Load() != nil {
-		return
-	}
-	c.idleBytes += min(bytes, FreeBytes) // a new connection may bring hundreds of calls before the first has begun
-	if probes := c.idleBytes / probeBytes; probes > 0 {
-		c.idleBytes %= probeBytes
-		c.allowProbes(probes)
-	}
-}
-
-// NoteCall gives back what the headers of a call were counted as, since they came before it began.
-func (c *Conn) NoteCall() {
-	if c.http2.Load() && c.owner.Load() == nil {
-		c.probes.AllowN(time.Now(), -FreeBytes/probeBytes)
-	}
-}
+// NoteCall pays for the HTTP/2 frames of a request that its caller answers for.
+func (c *Conn) NoteCall() { c.paidFrames.Add(framesPerCall) }
 
 // allowProbes drops the connection if it has sent too many.
 func (c *Conn) allowProbes(n int) bool {
 	if c.proxy || c.probes.AllowN(time.Now(), n) {
 		return true
 	}
-	HungUpTotal.Inc()
-	c.Drop()
+	if !c.flooded.Swap(true) { // more of its frames may have been read already
+		HungUpTotal.Inc()
+		c.Drop()
+	}
 	return false
 }

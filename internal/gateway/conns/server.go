@@ -77,6 +77,7 @@ func NewServer(config Config, handler http.Handler) *Server {
 	if config.KeyPair != nil {
 		s.http.TLSConfig = s.tlsConfig()
 	}
+	countSecureFrames(s.http)
 	return s
 }
 
