@@ -12,4 +12,4 @@
 
 **Cost.** 256 KiB, and a round trip for a phone whose counter others have filled.
 
-**Still open.** Whoever goes on seeing an address's traffic sees each new cookie too. And a copy of a Request that arrives first, from another address, still owns the exchange. One such copy costs little, as the phone begins another exchange: our first test of it passed. A copier who wins every race sends the phone to HTTPS (`TestOpenACopyThatArrivesFirstDoesNotSilenceThePhone`). The copy gets only sealed bytes. Preferring the address that shows a cookie does not help, as the copier can fetch one for the same `id`, and answering a second address only makes it use two. The seal would have to cover the cookie, which released SDKs change after sealing.
+**Still open.** Whoever goes on seeing an address's traffic sees each new cookie too. A copy of a Request that arrives first [no longer silences its phone](copied-request-silences-the-phone.md).

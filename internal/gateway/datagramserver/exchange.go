@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// How often one request is answered at one address, however often it is repeated.
+	// How often one request is answered at its first address, however often it is repeated.
 	maxNotices, maxFinals = 48, 5
 	// minExpect is the wait for a notice that has no better guess.
 	minExpect = 200 * time.Millisecond
@@ -24,16 +24,16 @@ type Exchange struct {
 	server        *Server
 	key           datagram.AnswerKey
 	born, staleAt time.Time
+	tokenless     bool
 	// taken is set from when the Backend takes the request until its first repeat.
 	taken atomic.Bool
 	// reassured is set once the phone needs no notice to know that its Request has arrived.
 	reassured atomic.Bool
 
 	mu sync.Mutex
-	// first sent the first copy, and is told all news. other stands for any other port of its address,
-	// as after a NAT's rebinding, and is told only when it asks. So a replayer can use up none of first's answers.
+	// first sent the first copy, and is told all news. others are told only when they ask, so a replayer can use up none of first's answers.
 	first    listener
-	other    listener
+	others   *others         // nil until one has asked
 	reply    *dispatch.Reply // the latest, if any
 	heldHash []byte          // goes with its checkpoint
 	finalAt  time.Time       // zero until reply is final
@@ -113,22 +113,18 @@ func (x *Exchange) over(now time.Time) bool {
 	if x.finalAt.IsZero() || x.queued || now.Before(x.keptUntil) {
 		return false
 	}
-	x.reply, x.first.finals, x.other.finals = nil, maxFinals, maxFinals
+	x.reply, x.first.finals, x.others = nil, maxFinals, nil
 	return true
 }
 
-// repeat answers a further copy of the request. One from another port must have shown a cookie.
+// repeat answers a further copy of the request from its first sender.
 func (x *Exchange) repeat(a arrival, out *batch, now time.Time) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	to := &x.first
-	if a.path.Remote != to.path.Remote {
-		to = &x.other
-		to.path = a.path
-	}
 	to.credit += datagram.Amplification * a.size
 	to.proven, x.quiet = to.proven || a.proven, false
-	if x.unquestioned && to == &x.first {
+	if x.unquestioned {
 		x.unquestioned = false
 		x.server.outbox.noteLost()
 	}
@@ -184,9 +180,11 @@ func (l *listener) pay(size int) bool {
 	return true
 }
 
-// parts gives only a notice for a proof that waits, or asking again would pass the pace and double the proof.
+// hasFinal is false of a proof that waits, or asking again would pass the pace and double the proof.
+func (x *Exchange) hasFinal() bool { return !x.finalAt.IsZero() && !x.queued }
+
 func (x *Exchange) parts(to *listener, out *batch, now time.Time) []datagram.Part {
-	final := !x.finalAt.IsZero() && !x.queued
+	final := x.hasFinal()
 	switch {
 	case !final && to.notices < maxNotices:
 		to.notices++

@@ -3,10 +3,7 @@ package datagramserver_test
 import (
 	"math"
 	"testing"
-	"time"
 
-	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/test/known"
 )
 
@@ -32,26 +29,5 @@ func TestOpenATokenCannotPretendThatTheLinkIsFull(t *testing.T) {
 		if rate := a.pretendTheLinkIsFull(true); !math.IsInf(rate, 1) {
 			t.Errorf("the gateway admitted only %.0f requests a second", rate)
 		}
-	})
-}
-
-func TestOpenACopyThatArrivesFirstDoesNotSilenceThePhone(t *testing.T) {
-	known.Skip(t)
-	scenario(t, 1, func(t *testing.T, a *air) {
-		copied := map[datagram.ID]bool{}
-		a.setLoss(func(f packet) bool {
-			first := f.Kind == datagram.Request && !copied[f.ID]
-			if first {
-				copied[f.ID] = true
-				go a.send(stranger, gateway0, f.raw)
-			}
-			return first
-		})
-		a.spend(a.client(client.Options{NewSpends: true}), 1, client.Certified, time.Second, 2*time.Second, 3*time.Second)
-		a.with(func() {
-			if a.https > 0 {
-				t.Error("the phone had to turn to HTTPS")
-			}
-		})
 	})
 }

@@ -162,19 +162,17 @@ func (r *reader) greet(a arrival) fate {
 }
 
 func (r *reader) repeat(x *Exchange, a arrival) fate {
-	moved := a.path.Remote != x.first.path.Remote
 	switch {
-	case a.ID != x.key.ID || a.path.Remote.Addr() != x.first.path.Remote.Addr():
-		return replayed
-	case moved && !a.proven:
-		r.challenge(a)
-	default:
+	case a.ID != x.key.ID:
+	case a.path.Remote == x.first.path.Remote:
 		x.repeat(a, r.out, r.now)
+		return repeated
+	case a.proven:
+		x.repeatFromOther(a, r.out, r.now)
+	default:
+		r.challenge(a)
 	}
-	if moved {
-		return replayed
-	}
-	return repeated
+	return replayed
 }
 
 func (r *reader) challenge(a arrival) fate {
@@ -227,7 +225,7 @@ func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
 	// From the key's birth, so that every copy of a request gets the same time.
 	stamped := k.born.Add(time.Duration(opened.Stamp-k.born.UnixMilli()) * time.Millisecond)
 	x := &Exchange{
-		server: r.Server, key: opened.Key, born: r.now, staleAt: stamped.Add(maxAge),
+		server: r.Server, key: opened.Key, born: r.now, staleAt: stamped.Add(maxAge), tokenless: opened.Token == "",
 		first: listener{path: a.path, proven: a.proven, credit: datagram.Amplification * a.size},
 	}
 	if a.proven {
