@@ -70,6 +70,10 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 	if !admitted || from.Anonymous() && !from.MaySpend() {
 		return
 	}
+	// One who could fill the link in earnest gains nothing by pretending, and may be a load test from one machine.
+	if !from.MayFlood() && !b.intake.Believes(r.From) {
+		return
+	}
 	r.To.Taken()
 	if r.Trip > 0 {
 		b.intake.NoteTrip(r.Trip)

@@ -12,4 +12,4 @@
 
 **Cost.** A link that only such callers fill is seen later, by the shards' answers.
 
-**Still open.** Holders of tokens for 300 requests a second can do the same, while they make a sixth of all requests and no honest phone shows a quick trip (`TestOpenATokenCannotPretendThatTheLinkIsFull`). Nothing that they send can be told from a crowd behind one slow link. Asking for many callers would not do, as one token may serve a whole town. It needs a sign that callers cannot make, and the queue is beyond the socket.
+**Later.** Holders of tokens [could do the same](tokens-pretend-that-the-link-is-full.md).

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -61,6 +62,16 @@ func (c *Caller) Anonymous() bool { return c.anonymous }
 
 // MaySpend reports whether the caller has that right.
 func (c *Caller) MaySpend() bool { return c.limits.Load().maySpend() }
+
+// floodRate is the requests a second that take over 2 Gbit/s.
+const floodRate = 100_000
+
+// MayFlood reports whether its operator lets the caller's token or maker send all that a gateway can take.
+func (c *Caller) MayFlood() bool {
+	l := c.limits.Load()
+	holders := cmp.Or(l.shared.rate, l.own.rate)
+	return !l.revoked && !c.anonymous && (holders == nil || holders.Limit() >= floodRate)
+}
 
 // Device reports whether the caller is one of a maker's devices.
 func (c *Caller) Device() bool { return c.device != nil }

@@ -90,7 +90,7 @@ type Controller struct {
 func New(round time.Duration, random func() float64) *Controller {
 	c := &Controller{window: max(round, time.Second), random: random}
 	c.cores.bucket, c.link.bucket, c.waste.bucket = newBucket(c.window/4), newBucket(maxBurst), newBucket(maxBurst/4)
-	c.link.steady = math.Inf(1)
+	c.link.steady, c.link.senders = math.Inf(1), newSenders(0)
 	return c
 }
 

@@ -60,6 +60,8 @@ type link struct {
 	// While it is full, the rate may fall by the share fall, to lowest.
 	fall, lowest float64
 
+	senders senders
+
 	signs  int
 	now    moment
 	recent [samples]moment // newest first
@@ -90,6 +92,9 @@ func (c *Controller) NoteRepeat() { c.link.now.repeats++ }
 // observe ends a moment, and sets the rate.
 func (l *link) observe(now, window time.Duration) {
 	round := l.judge()
+	if l.signs%(samples/sayParts) == 0 {
+		l.senders = newSenders(round.admitted)
+	}
 	l.unusedFor = countWhile(l.backlog(now) <= 0.5, l.unusedFor)
 	switch {
 	case l.fullFor > 0:

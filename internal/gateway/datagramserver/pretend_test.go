@@ -14,9 +14,9 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access"
 )
 
-// pretendTheLinkIsFull sends 400 lookups a second from 20 addresses, within their rates. After
+// pretendTheLinkIsFull sends 400 lookups a second from some addresses, within their rates. After
 // two seconds it holds each back for 100 ms, and sends it twice. It returns the least rate that was admitted.
-func (a *air) pretendTheLinkIsFull(withToken bool) (least float64) {
+func (a *air) pretendTheLinkIsFull(withToken bool, addresses int) (least float64) {
 	tokens := filepath.Join(a.t.TempDir(), "tokens.json")
 	token, err := access.AddToken(tokens, access.Token{Name: "pretender", Rate: 400})
 	if err != nil {
@@ -30,7 +30,7 @@ func (a *air) pretendTheLinkIsFull(withToken bool) (least float64) {
 	key, _ := a.greet(stranger, datagram.ID{})
 	began, least := time.Now(), math.Inf(1)
 	for i := range 2000 {
-		from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(i % 20)}), uint16(1000+i))
+		from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(i % addresses)}), uint16(1000+i))
 		answer := func(raw []byte) {
 			m, _ := datagram.Parse(raw)
 			if m.Kind != datagram.Key {
@@ -65,7 +65,15 @@ func (a *air) pretendTheLinkIsFull(withToken bool) (least float64) {
 
 func TestCallersWithNoTokenCannotPretendThatTheLinkIsFull(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
-		if rate := a.pretendTheLinkIsFull(false); !math.IsInf(rate, 1) {
+		if rate := a.pretendTheLinkIsFull(false, 20); !math.IsInf(rate, 1) {
+			t.Errorf("the gateway admitted only %.0f requests a second", rate)
+		}
+	})
+}
+
+func TestATokenCannotPretendThatTheLinkIsFull(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		if rate := a.pretendTheLinkIsFull(true, 20); !math.IsInf(rate, 1) {
 			t.Errorf("the gateway admitted only %.0f requests a second", rate)
 		}
 	})

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"keelstone.example/keelstone/internal/gateway/admission"
@@ -55,6 +56,13 @@ func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 		Backlog:      backlog,
 		Finished:     in.finished.Load() - int64(carriers.Unsent),
 	}
+}
+
+// Believes reports whether to note the trip and the repeat of a request that was admitted from this address.
+func (in *Intake) Believes(address netip.Addr) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.controller.Believes(address)
 }
 
 // NoteTrip takes the time from a Key's sending to the arrival of a Request that was admitted.
