@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -11,6 +10,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/backup"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 func init() { register(groupKeep, newRestoreCommand) }
@@ -81,7 +81,7 @@ func readBackup(cmd *cobra.Command, name string, bar *progress, read func(io.Rea
 	defer bar.clear()
 	in := &watchedReader{cmd: cmd, in: cmd.InOrStdin(), bar: bar}
 	if name != pipe {
-		file, err := os.Open(name)
+		file, err := sudo.Open(name)
 		if err != nil {
 			return err
 		}

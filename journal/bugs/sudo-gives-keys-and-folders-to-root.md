@@ -17,6 +17,6 @@ Reading every write showed a second bug. A folder's owner could put a link in pl
 **Cost and limits.**
 - Root's commands make a few more system calls for each name in a path. Nodes do not, but for root's writes to an archive's folder.
 - A user's link to a folder of root's or of another user is refused, even an innocent one.
-- Settings and keys are still read through any link. Only `tokens.json`, which is copied unparsed, is read by the rule.
+- Settings and keys were still read through any link, [until later](sudo-reads-through-a-users-link.md).
 - A kill just after a file or folder is made leaves it empty and root's. A kill between the two renames leaves a gateway's new key with its old certificate, until the command is run again.
 - A new write must use that package, or `disk`, and not `os`.

@@ -70,7 +70,7 @@ func PlainText(data []byte) ([]byte, error) {
 
 // ReadText reads a file that people may have saved, as UTF-8.
 func ReadText(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
+	data, err := sudo.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

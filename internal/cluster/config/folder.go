@@ -120,7 +120,7 @@ func Load(dir string) (*Folder, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	f.Network, err = proof.LoadNetwork(f.Path(NetworkFile))
+	f.Network, err = LoadNetwork(f.Path(NetworkFile))
 	if err != nil {
 		return nil, err
 	}
@@ -136,6 +136,19 @@ func Load(dir string) (*Folder, error) {
 		return nil, fmt.Errorf("%w\nAny other node of this network has a copy of that file", err)
 	}
 	return f, nil
+}
+
+// LoadNetwork is proof.LoadNetwork for a file that may be another user's.
+func LoadNetwork(path string) (*proof.Network, error) {
+	data, err := sudo.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	network, err := proof.ParseNetwork(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return network, nil
 }
 
 func (f *Folder) loadGenesis() error {
@@ -189,7 +202,7 @@ func (s storedRoster) newerThan(other storedRoster) bool {
 }
 
 func (f *Folder) readRoster(path string) (s storedRoster, err error) {
-	s.signed, err = os.ReadFile(path)
+	s.signed, err = sudo.ReadFile(path)
 	if err != nil {
 		return s, err
 	}

@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"regexp"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/exactjson"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -183,7 +183,7 @@ func closedPolicy() *policy {
 }
 
 func loadPolicy(path string) (*policy, error) {
-	data, err := os.ReadFile(path)
+	data, err := sudo.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return closedPolicy(), nil
 	}

@@ -17,6 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // A backup takes only names that it knows, so no stray secret gets in.
@@ -100,7 +101,7 @@ func CreateFile(name string, write func(io.Writer) error) error {
 
 // manifestOf reads only the start of a backup.
 func manifestOf(name string) (Manifest, error) {
-	file, err := os.Open(name)
+	file, err := sudo.Open(name)
 	if err != nil {
 		return Manifest{}, err
 	}

@@ -238,7 +238,7 @@ func (p *place) checkLeftovers() error {
 }
 
 func digest(name string) ([]byte, error) {
-	in, err := os.Open(name)
+	in, err := sudo.Open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -311,7 +311,7 @@ func moveFile(from, to string) error {
 	if config.Rename(from, to) == nil {
 		return nil
 	}
-	in, err := os.Open(from)
+	in, err := sudo.Open(from)
 	if err != nil {
 		return err
 	}

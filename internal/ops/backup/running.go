@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/inspect"
 	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -148,7 +148,7 @@ func (t *taker) glimpse() (names []string, contents [][]byte, err error) {
 	})
 	copied := disk.NewMem()
 	for _, name := range names {
-		data, err := os.ReadFile(t.folder.Path(name))
+		data, err := sudo.ReadFile(t.folder.Path(name))
 		if err == nil {
 			err = disk.Replace(copied, strings.TrimPrefix(name, config.DataDir+"/"), func(f disk.File) error {
 				_, err := f.WriteAt(data, 0)

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/inspect"
 	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sys/pidfile"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // Options say how to take a backup.
@@ -144,7 +145,7 @@ func (t *taker) checkNoLaterBeside() error {
 
 // copyFile adds the first size bytes of a file, or all of it if size is negative.
 func (t *taker) copyFile(name string, size int64) error {
-	file, err := os.Open(t.folder.Path(name))
+	file, err := sudo.Open(t.folder.Path(name))
 	if err != nil {
 		return err
 	}
@@ -235,7 +236,7 @@ func Stamp(f *config.Folder, t Taken) error {
 
 // stampedRound is that of the folder's last backup. Without a stamp to show one, no round counts as behind.
 func stampedRound(path string) (round uint64) {
-	stamp, _ := os.ReadFile(path)
+	stamp, _ := sudo.ReadFile(path)
 	_, _ = fmt.Sscanf(string(stamp), stampFormat, new(string), &round)
 	return round
 }

@@ -170,7 +170,7 @@ func (o *Operator) LocalNodes() []config.Folder {
 	var nodes []config.Folder
 	for _, dir := range slices.Concat(nodeFolders(o.Root), nodeFolders(o.Path(filepath.Join(pendingDir, foldersDir)))) {
 		f := config.Folder{Dir: dir}
-		network, err := proof.LoadNetwork(f.Path(config.NetworkFile))
+		network, err := config.LoadNetwork(f.Path(config.NetworkFile))
 		if err != nil || network.ID != o.Network.ID || config.ReadJSON(f.Path(config.ConfigFile), &f.Config) != nil {
 			continue
 		}

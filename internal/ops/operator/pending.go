@@ -294,7 +294,7 @@ func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 
 // AdoptPending makes the pending change's roster the folder's, so that the next survey publishes it.
 func (o *Operator) AdoptPending() error {
-	signed, err := os.ReadFile(o.Path(filepath.Join(pendingDir, config.RosterFile)))
+	signed, err := sudo.ReadFile(o.Path(filepath.Join(pendingDir, config.RosterFile)))
 	if err != nil {
 		return err
 	}
@@ -302,7 +302,7 @@ func (o *Operator) AdoptPending() error {
 	if err != nil || age > 0 || next.Version <= o.Roster.Version { // a rotation has taken in one that is aged
 		return err
 	}
-	network, err := proof.LoadNetwork(o.Path(filepath.Join(pendingDir, config.NetworkFile)))
+	network, err := config.LoadNetwork(o.Path(filepath.Join(pendingDir, config.NetworkFile)))
 	if err != nil {
 		return err
 	}

@@ -3,13 +3,13 @@ package operator
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // Progress is how far a change had come when its command failed.
@@ -74,7 +74,7 @@ func (o *Operator) rosterProgress(r *roster.Roster) string {
 }
 
 func (o *Operator) changeProgress(c *Change) []string {
-	signed, errRead := os.ReadFile(o.Path(filepath.Join(pendingDir, config.RosterFile)))
+	signed, errRead := sudo.ReadFile(o.Path(filepath.Join(pendingDir, config.RosterFile)))
 	next, _, errOpen := o.OpenAnyRoster(signed)
 	if err := errors.Join(errRead, errOpen); err != nil {
 		return []string{fmt.Sprintf("a roster is signed, and cannot be read (%v)", err)}

@@ -25,7 +25,7 @@ func (o *Operator) PublicPath() string { return filepath.Join(o.Root, config.Net
 
 // LoadPublic reads the public network file. A missing one is made anew.
 func (o *Operator) LoadPublic() (*proof.Network, error) {
-	public, err := proof.LoadNetwork(o.PublicPath())
+	public, err := config.LoadNetwork(o.PublicPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return setup.NewProvisioner(o.Folder).Public(), nil
@@ -80,7 +80,7 @@ func (o *Operator) keepNetwork(own *proof.Network) error {
 func (o *Operator) listHandovers() error {
 	handovers := o.Verifier.Handovers()
 	for _, path := range []string{o.PublicPath(), o.Path(config.NetworkFile)} {
-		network, err := proof.LoadNetwork(path)
+		network, err := config.LoadNetwork(path)
 		if err != nil || network.ID != o.Network.ID || len(network.Handovers) >= len(handovers) {
 			continue // LoadPublic replaces a missing file, and reports a damaged one
 		}
@@ -104,7 +104,7 @@ func (o *Operator) EditCopies(edit func(*proof.Network)) error {
 	}
 	for _, dir := range slices.Concat(machineFolders(o.Root), nodeFolders(o.Root)) {
 		path := filepath.Join(dir, config.NetworkFile)
-		network, err := proof.LoadNetwork(path)
+		network, err := config.LoadNetwork(path)
 		if err != nil || network.ID != o.Network.ID {
 			continue // not one of the copies, or damaged, which its node reports
 		}

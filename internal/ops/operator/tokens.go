@@ -61,7 +61,7 @@ func gatewayFolders(operator *config.Folder) (folders []string) {
 	}
 	for _, folder := range nodeFolders(root) {
 		n, _ := operator.Roster.Node(filepath.Base(folder))
-		network, err := proof.LoadNetwork(filepath.Join(folder, config.NetworkFile))
+		network, err := config.LoadNetwork(filepath.Join(folder, config.NetworkFile))
 		if n.Role == roster.Gateway && n.Removed() && err == nil && network.ID == operator.Network.ID {
 			folders = append(folders, folder)
 		}

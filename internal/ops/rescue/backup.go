@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -55,7 +54,7 @@ func (r *Rescue) AddBackup(ctx context.Context, file string) error {
 }
 
 func (r *Rescue) addBackup(ctx context.Context, file string) error {
-	in, err := os.Open(file)
+	in, err := sudo.Open(file)
 	if err != nil {
 		return err
 	}

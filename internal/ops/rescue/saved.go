@@ -40,7 +40,7 @@ func (r *Rescue) save(t *tail) error {
 func (r *Rescue) load(name kept.Request) *variant { return loadFile(r.savedPath(name), name.Round) }
 
 func loadFile(path string, round uint64) *variant {
-	data, err := os.ReadFile(path)
+	data, err := sudo.ReadFile(path)
 	if err == nil {
 		data, _, err = disk.ReadRecord(data)
 	}

@@ -11,13 +11,13 @@ import (
 	"encoding/pem"
 	"io"
 	"net"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 const (
@@ -53,7 +53,7 @@ func NewAuthority(dir string) (string, error) {
 // IssueCertificate writes a certificate for names, and its key, into a
 // gateway's folder. operator is the folder that holds the authority's key.
 func IssueCertificate(operator *config.Folder, gatewayDir string, names []string) error {
-	authorityKey, err := os.ReadFile(operator.Path(AuthorityKeyFile))
+	authorityKey, err := sudo.ReadFile(operator.Path(AuthorityKeyFile))
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func ReplaceAuthority(roots, ca string) string {
 }
 
 func readCertificate(gatewayDir string) *x509.Certificate {
-	data, _ := os.ReadFile(filepath.Join(gatewayDir, config.TLSCertFile)) // no file gives no certificate
+	data, _ := sudo.ReadFile(filepath.Join(gatewayDir, config.TLSCertFile)) // no file gives no certificate
 	return parseCertificate(data)
 }
 

@@ -100,7 +100,7 @@ func (f folder) makeFolder(name string) error {
 }
 
 func (f folder) Read(_ context.Context, name string, limit int) ([]byte, error) {
-	file, err := os.Open(f.path(name))
+	file, err := sudo.Open(f.path(name))
 	if err != nil {
 		return nil, f.explain(name, err)
 	}

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"sort"
 
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -45,7 +45,7 @@ type Share struct {
 
 // OpenShare opens a share file. Damage, here or in Scan, matches disk.ErrCorrupt.
 func OpenShare(path string) (*Share, error) {
-	f, err := os.Open(path)
+	f, err := sudo.Open(path)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 var errFrozen = errors.New("the file is open only for reading")
@@ -29,7 +31,7 @@ func (f *frozenFS) Open(name string) (File, error) {
 	if _, gone := f.removed.Load(name); gone || !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
-	opened, err := os.Open(filepath.Join(f.root, filepath.FromSlash(name)))
+	opened, err := sudo.Open(filepath.Join(f.root, filepath.FromSlash(name)))
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,6 @@
 package disk
 
-import "os"
+import "keelstone.example/keelstone/internal/sys/sudo"
 
 // ReadOnlyOS is OS for reading a disk that may refuse every write. It opens files
 // only to read them, and its syncs do nothing.
@@ -9,7 +9,7 @@ func ReadOnlyOS(root string) FS { return withFaults(readOnlyFS{osFS(root)}) }
 type readOnlyFS struct{ osFS }
 
 func (r readOnlyFS) Open(name string) (File, error) {
-	f, err := os.Open(r.in(name))
+	f, err := sudo.Open(r.in(name))
 	if err != nil {
 		return nil, err
 	}

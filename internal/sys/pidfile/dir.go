@@ -4,15 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"syscall"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // LockDir keeps other processes out of a folder itself, by whatever path they come to it.
 // It writes nothing, so it works on a full or read-only disk.
 func LockDir(path string) (io.Closer, error) {
-	dir, err := os.Open(path)
+	dir, err := sudo.Open(path)
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func Acquire(path string) (*File, error) {
 			return nil, err
 		}
 		if time.Now().After(deadline) {
-			pid, _ := os.ReadFile(path)
+			pid, _ := sudo.ReadFile(path)
 			return nil, fmt.Errorf("%w as process %s", ErrHeld, strings.TrimSpace(string(pid)))
 		}
 		time.Sleep(retry)
@@ -90,7 +90,7 @@ func (p *File) Release() error {
 
 // Held reports whether a process holds the file at path.
 func Held(path string) bool {
-	f, err := os.Open(path)
+	f, err := sudo.Open(path)
 	if err != nil {
 		return false
 	}
@@ -100,7 +100,7 @@ func Held(path string) bool {
 
 // Sweep removes the file at path if its holder has died.
 func Sweep(path string) {
-	f, err := os.Open(path)
+	f, err := sudo.Open(path)
 	if err != nil {
 		return
 	}

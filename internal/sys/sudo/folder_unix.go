@@ -101,11 +101,22 @@ func (f folder) follow(name string, user uint32, flag, links int) (int, error) {
 	if err := check(unix.Fstatat(int(f), name, &end, 0)); err != nil { // just to open a device has effects
 		return -1, err
 	}
-	fd, err := f.walk(string(target[:n]), flag, links-1)
+	var fd int
+	if isKernels(&link) {
+		fd, err = unix.Openat(int(f), name, flag|unix.O_CLOEXEC, 0)
+	} else {
+		fd, err = f.walk(string(target[:n]), flag, links-1)
+	}
 	if err != nil {
 		return -1, err
 	}
 	return keepUnless(fd, check(unix.Fstat(fd, &end)))
+}
+
+// isKernels reports whether a link is in /proc, as /dev/stdin's is. Those may lead to what has no path, such as a pipe.
+func isKernels(link *unix.Stat_t) bool {
+	var self unix.Stat_t
+	return unix.Lstat("/proc/self", &self) == nil && self.Dev == link.Dev
 }
 
 func keepUnless(fd int, err error) (int, error) {

@@ -1,4 +1,4 @@
-// Package sudo is how root writes in folders that are another user's. The rule:
+// Package sudo is how root reads and writes in folders that are another user's. The rule:
 //
 //   - What root makes in a folder belongs to that folder's user, who could not open it otherwise.
 //   - Root follows a user's link only to what is that user's. A link must not lend anyone root's rights.
@@ -51,9 +51,12 @@ func OpenFile(path string, flag int, mode fs.FileMode) (*os.File, error) {
 	return f, explain("open", path, err)
 }
 
-// ReadFile is os.ReadFile, for contents that will be copied to where a user can read them.
+// Open is os.Open.
+func Open(path string) (*os.File, error) { return OpenFile(path, os.O_RDONLY, 0) }
+
+// ReadFile is os.ReadFile.
 func ReadFile(path string) ([]byte, error) {
-	f, err := OpenFile(path, os.O_RDONLY, 0)
+	f, err := Open(path)
 	if err != nil {
 		return nil, err
 	}
