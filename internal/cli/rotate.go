@@ -39,6 +39,11 @@ use the "ca" in network.json need the new file.` + rerunHelp,
 					return usagef("--keep takes a node's name or %q, not %q", rotation.KeepArchive, name)
 				}
 			}
+			for _, name := range how.BringBack {
+				if _, ok := roster.ParseName(name); !ok || slices.Contains(how.Keep, name) {
+					return usagef("--bring-back takes the name of a node that --keep does not name, not %q", name)
+				}
+			}
 			if how.UndoArchive && slices.Contains(how.Keep, rotation.KeepArchive) {
 				return usagef("give --keep archive or --undo-archive, not both")
 			}
@@ -54,6 +59,7 @@ use the "ca" in network.json need the new file.` + rerunHelp,
 	}
 	f.add(cmd)
 	cmd.Flags().StringSliceVar(&how.Keep, "keep", nil, "keep another copy's change to these `names` of nodes, or to \"archive\", because it was yours")
+	cmd.Flags().StringSliceVar(&how.BringBack, "bring-back", nil, "from a restored folder, give these `names` back to their old nodes, because it was not you who retired them")
 	cmd.Flags().BoolVar(&how.UndoArchive, "undo-archive", false, "undo another copy's change to the archive's place, because it was not yours")
 	cmd.Flags().BoolVar(&how.Force, "force", false, "shut out a stranger's replicas that stay silent or refuse to be copied, and do without nodes that keep the old key")
 	cmd.Flags().UintSliceVar(&how.Abandon, "abandon", nil, "shut out all of a stranger's replicas of these `shards` at once, even if they hold the only copy")

@@ -14,6 +14,6 @@
 
 **Still open.** If half or more of a shard's replicas are unseen, their old keys still come back. After a theft those folders may hold the only honest copy, and a late start is the only way to take the shard back, so shutting them out could lose spends. I also weighed stopping to ask, as for the archive. That would leave a thief's roster in force meanwhile, and [a lost folder must need no flag](force-for-a-lost-folder.md). `rotate-from-an-old-folder-revives-most-of-a-shard` shows it.
 
-**Limits.** Whoever holds a retired node can still answer, if given the new `operator.json` during the rotation. A certifier whose replacement was not yet approved gets its name back, as its key still holds the seat.
+**Limits.** Whoever holds a retired node can still answer, if given the new `operator.json` during the rotation, so a restored folder [now asks](retired-node-answers-its-way-back-in.md). A certifier whose replacement was not yet approved gets its name back, as its key still holds the seat.
 
 **The last case is closed.** The cause was that an eviction gave a name back without looking. It now asks the old replica at that moment, and gives the name to a new one if there is no answer. A key that nobody holds would not do here, as the next stranger goes only once a majority is ready without it. The fear of losing spends was misplaced: a stranger still goes only when its shard can spare it. Only `--force` or `--abandon` can now shut out an old folder that had the only copy, and `recover` can then be given a backup of that folder. The new replica avoids the machines of replicas that were moved away. `TestARotationListsNoRetiredKeyEvenIfMostOfAShardWasMoved` replaces the script.

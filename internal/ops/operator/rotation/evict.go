@@ -113,6 +113,9 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 	mine, listed := own.Node(stranger.Name)
 	returns := listed && mayReturn(ctx, e.Operator, mine)
 	if returns {
+		if err := checkWanted(e.Operator, e.how, mine); err != nil {
+			return err
+		}
 		d.Roster.Reinstate(mine)
 	} else if err := e.planSuccessor(d, stranger, own); err != nil {
 		return err

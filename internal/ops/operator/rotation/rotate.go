@@ -32,6 +32,8 @@ type Options struct {
 	Keep []string
 	// UndoArchive says that a change of the archive's place was not.
 	UndoArchive bool
+	// BringBack names the nodes that someone else retired. Only a restored folder needs it.
+	BringBack []string
 	// Force shuts out a stranger's replicas that stay silent or unwilling, even if they may hold
 	// a shard's only copy, and does without nodes that will not take the new key.
 	Force bool
@@ -87,7 +89,7 @@ func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []s
 	if err != nil {
 		return nil, err
 	}
-	if err := sudo.RemoveAll(o.Path(setup.OwnFile)); err != nil {
+	if err := errors.Join(sudo.RemoveAll(o.Path(setup.OwnFile)), sudo.RemoveAll(o.Path(setup.RestoredFile))); err != nil {
 		return nil, err
 	}
 	operator.CrashPoint("evicted")
@@ -248,6 +250,9 @@ func takeOver(ctx context.Context, o *operator.Operator, how Options) error {
 	var present []config.Folder
 	if !o.Spread() { // or else the folders here are copies, which may be as old as the operator's
 		present = o.LocalNodes()
+	}
+	if err := checkWanted(o, how, found.returning()...); err != nil {
+		return err
 	}
 	lines := found.undone()
 	lines = append(lines, found.leaveOutUnseen(present)...)

@@ -5,10 +5,12 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/setup"
 )
 
 // A key that another copy of the folder shut out may have been shut out by the operator, because its
@@ -45,13 +47,44 @@ func (f *findings) leaveOutUnseen(present []config.Folder) (advice []string) {
 }
 
 // mayReturn reports whether a replica whose name a stranger gives up has shown by now that it is the operator's.
-// One that leaveOutUnseen has put nowhere has a key that nobody holds.
 func mayReturn(ctx context.Context, o *operator.Operator, n roster.Node) bool {
-	if n.Address == nowhere || !o.Spread() && hasFolder(o.LocalNodes(), n) {
+	if needsNoAnswer(o, n) {
 		return true
 	}
 	replies, _ := o.Show(context.WithoutCancel(ctx), []roster.Node{n}) // a call that is cut short would cost it its name
 	return replies[0] != nil
+}
+
+// returning lists the nodes that have answered with a key which another copy of the folder shut out.
+func (f *findings) returning() []roster.Node {
+	return slices.DeleteFunc(f.own.Servers(), func(n roster.Node) bool {
+		_, usurped := f.usurper(n.Name)
+		return !usurped || !f.answered[n.Name] || n.Role == roster.Certifier
+	})
+}
+
+// checkWanted asks before a restored folder lets retired keys back in. It has forgotten whom the operator
+// retired since its backup, and an answer shows only that someone runs the node, as the new key is no secret.
+func checkWanted(o *operator.Operator, how Options, returning ...roster.Node) error {
+	if !config.Exists(o.Path(setup.RestoredFile)) {
+		return nil
+	}
+	var names []string
+	for _, n := range returning {
+		if !needsNoAnswer(o, n) && !slices.Contains(how.BringBack, n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return operator.ChoiceError(fmt.Sprintf("these were moved or removed after this folder's backup, and someone runs them with their old keys: %s. "+
+		"Run this command again: with --keep NAME for each that you retired, and --bring-back NAME for each that a thief did and you have started", strings.Join(names, ", ")))
+}
+
+// needsNoAnswer reports whether n's folder is here, or leaveOutUnseen has given it a key that nobody holds.
+func needsNoAnswer(o *operator.Operator, n roster.Node) bool {
+	return n.Address == nowhere || !o.Spread() && hasFolder(o.LocalNodes(), n)
 }
 
 func hasFolder(folders []config.Folder, n roster.Node) bool {
