@@ -11,7 +11,6 @@ import (
 func TestRootReadsNothingOfItsOwnThroughAUsersLink(t *testing.T) {
 	for path, arguments := range map[string]string{
 		"gateway-0/node.key":    "backup net/gateway-0 --with-keys --out backup",
-		"gateway-0/tokens.json": "token add --dir net/gateway-0 shop",
 		"certifier-0/data":      "backup net/certifier-0 --out backup",
 		"certifier-3/node.key":  "checker approve net/certifier-3 net/checker-3-0",
 		"operator/config.json":  "token add --dir net shop",

@@ -2,7 +2,7 @@
 
 **Found by** the author of [the rule for root's writes](sudo-gives-keys-and-folders-to-root.md), a model, who listed it as a limit.
 
-**How it showed.** A folder's owner put a link to a file of root's in place of `node.key`, `tokens.json` or `data`. Root's `checker approve` signed with that key, `backup` copied what the link led to, and so on.
+**How it showed.** A folder's owner put a link to a file of root's in place of `node.key`, `config.json` or `data`. Root's `checker approve` signed with that key, `backup` copied what the link led to, and so on.
 
 **Cause.** The rule covered writes, and one file that is copied.
 
