@@ -10,7 +10,7 @@
 
 **Wrong guess.** That the seal had to cover the cookie, and that answering a second address only made the copier use two. That holds only while answers are counted.
 
-**Tests.** `TestACopyThatArrivesFirstDoesNotSilenceThePhone`, which was an expected failure, and `TestCopiersCannotUseUpThePhonesAnswers` failed before.
+**Tests.** `TestACopyThatArrivesFirstDoesNotSilenceThePhone`, which was an expected failure, and `TestCopiersCannotUseUpThePhonesAnswers` failed before. `TestNobodyCanProveAnothersAddress` required that a second proven address hear nothing, which was the bug. It now requires that its copies draw nothing to the first, and a bounded amount to itself.
 
 **Cost.** A late replayer now sees the answer's size, as anyone on the path does. A proven address can draw six times the bytes that it sends, for the few seconds of an exchange.
 

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,8 +119,16 @@ func TestNobodyCanProveAnothersAddress(t *testing.T) {
 	r.sendFrom(victim, request)
 	own, _ := r.sendFrom(flooder, datagram.NewHello(datagram.ID{}))
 	datagram.SetCookie(request, own[0].Cookie)
-	if _, size := r.sendFrom(flooder, request); size != 0 {
-		t.Errorf("a copy from another address drew %d bytes", size)
+	total := 0
+	for range 100 {
+		_, size := r.sendFrom(flooder, request)
+		total += size
+		if slices.ContainsFunc(r.out.datagrams, func(d udp.Datagram) bool { return d.Remote.String() != flooder }) {
+			t.Fatal("a copy from one address drew bytes to another")
+		}
+	}
+	if total > maxFinals*datagram.MaxParts*datagram.MaxSize {
+		t.Errorf("copies drew %d bytes to their own address", total)
 	}
 	if _, size := r.sendFrom(victim, request); size > 3*len(request) {
 		t.Errorf("another address's cookie drew %d bytes", size)
