@@ -3,6 +3,7 @@ package datagramserver_test
 import (
 	"bytes"
 	"net/netip"
+	"os"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/gateway"
-	"keelstone.example/keelstone/internal/gateway/access"
 )
 
 // copyRequests loses the first sending of each Request, and gives it to a copier.
@@ -89,17 +89,21 @@ func TestCopiersCannotUseUpThePhonesAnswers(t *testing.T) {
 
 func TestACopiersRefusalIsNotThePhones(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
+		const onceAMinute = `{"version": 2, "tokens": [], "anonymous": {"rate": 0.016, "burst": 1, "streams": 0, "total_rate": 100, "quota": 0}}`
+		tokens := t.TempDir() + "/tokens.json"
+		if err := os.WriteFile(tokens, []byte(onceAMinute), 0o600); err != nil {
+			t.Fatal(err)
+		}
 		a.Stop(0)
-		a.start(0, gateway.Config{TokensFile: t.TempDir() + "/none"})
+		a.start(0, gateway.Config{TokensFile: tokens})
 		key, _ := a.greet(stranger, datagram.ID{})
 		var request []byte
-		for port := range uint16(2 * access.DefaultAnonymous.Burst) { // the last are over the copier's rate
+		for port := range uint16(2) { // the second is over the copier's rate
 			contents := datagram.Contents{Stamp: key.Time, Asked: &pb.StreamRequest{StateId: new(chaintest.Hash(port))[:]}}
 			request, _, _ = datagram.SealRequest(datagram.Seal, a.Public().ID, key.Key, datagram.ID{}, contents)
 			a.sendProven(netip.AddrPortFrom(stranger.Addr(), 1000+port), request, 1)
-			time.Sleep(time.Microsecond)
+			time.Sleep(3 * roundTrip)
 		}
-		time.Sleep(3 * roundTrip)
 		phone := netip.MustParseAddrPort("192.0.2.1:9")
 		a.sendProven(phone, request, 1)
 		time.Sleep(3 * roundTrip)
