@@ -34,8 +34,8 @@ func (a *air) sendProven(from netip.AddrPort, request []byte, times int) {
 			if m, _ := datagram.Parse(raw); m.Kind == datagram.Retry {
 				proven := bytes.Clone(request)
 				datagram.SetCookie(proven, m.Cookie)
-				for i := range time.Duration(times) {
-					time.AfterFunc(i*50*time.Millisecond, func() { a.send(from, gateway0, proven) })
+				for i := range times {
+					time.AfterFunc(time.Duration(i)*50*time.Millisecond, func() { a.send(from, gateway0, proven) })
 				}
 			}
 		}
