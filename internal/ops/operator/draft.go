@@ -21,6 +21,8 @@ type Draft struct {
 	Provisioner *setup.Provisioner
 	ClientNames map[string][]string // of joining gateways, by name
 	Data        map[string]string   // folders that become joining nodes' data, by name
+
+	grounds *grounds
 }
 
 // NewDraft starts a change from a copy of the roster. request is as in Change.

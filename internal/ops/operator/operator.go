@@ -70,6 +70,8 @@ type Operator struct {
 	readBack map[uint16]uint64
 	// working is the newest epoch in which the nodes have shown a certified round.
 	working uint32
+	// planned says that the pending change is from this run.
+	planned bool
 
 	// The rest is for Progress.
 	lastSurvey *Survey

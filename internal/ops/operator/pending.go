@@ -90,6 +90,7 @@ func (o *Operator) Begin(ctx context.Context, request string, plan func(*Draft, 
 	if err := o.Commit(d); err != nil {
 		return nil, err
 	}
+	o.planned = true
 	return o.Resume(ctx)
 }
 
@@ -115,6 +116,9 @@ func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(
 		err = plan(d, survey)
 		if err == nil && survey.sitting < proof.Quorum && d.Returning == nil { // one that returns may be the fifth
 			err = fmt.Errorf("nodes take a roster only if five certifiers answer, and %d do: %w", survey.sitting, ErrTooFewReady)
+		}
+		if err == nil {
+			d.grounds, err = o.groundsOf(&d.Change, survey)
 		}
 		complaint = err
 		switch {
@@ -163,6 +167,9 @@ func (o *Operator) Commit(d *Draft) (err error) {
 		config.WriteFile(filepath.Join(scratch, config.NetworkFile), d.Network.Encode(), 0o644),
 		config.WriteJSON(filepath.Join(scratch, recordFile), d.Change),
 	)
+	if err == nil && d.grounds != nil {
+		err = config.WriteJSON(filepath.Join(scratch, groundsFile), d.grounds)
+	}
 	if err != nil {
 		return err
 	}
@@ -209,6 +216,9 @@ func (o *Operator) Resume(wait context.Context) (*Change, error) {
 	if err := o.DropUnpublishedRecovery(); err != nil {
 		return nil, err
 	}
+	if err := o.DropOutdatedChange(ctx); err != nil {
+		return nil, err
+	}
 	c, err := o.Pending()
 	if c == nil {
 		return nil, err
@@ -242,6 +252,9 @@ func (o *Operator) Resume(wait context.Context) (*Change, error) {
 		o.Say(fmt.Sprintf("showed roster version %d to the nodes, which take it once five certifiers answer", o.Roster.Version))
 	} else {
 		o.Say(fmt.Sprintf("published roster version %d to %d nodes, which pass it on", o.Roster.Version, len(survey.Current)))
+		if err := o.notePublished(); err != nil {
+			return nil, err
+		}
 	}
 	CrashPoint("published")
 	if c.Returning != nil {
@@ -306,17 +319,22 @@ func (o *Operator) AdoptPending() error {
 	if err != nil {
 		return err
 	}
-	network = o.withNewGateways(network, next)
-	if !reflect.DeepEqual(next.ServingGateways(), o.Roster.ServingGateways()) {
-		if err := o.publishNetwork(network, next); err != nil {
-			return err
-		}
+	if err := o.listGateways(network, next); err != nil {
+		return err
 	}
 	if err := o.noteOwn(next); err != nil {
 		return err
 	}
 	o.signed = true
 	return o.Adopt(next, signed)
+}
+
+// listGateways brings the network files into line with next.
+func (o *Operator) listGateways(planned *proof.Network, next *roster.Roster) error {
+	if reflect.DeepEqual(next.ServingGateways(), o.Roster.ServingGateways()) {
+		return nil
+	}
+	return o.publishNetwork(o.withNewGateways(planned, next), next)
 }
 
 // Await surveys the network until it shows this command's change, then forgets the change.

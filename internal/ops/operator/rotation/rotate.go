@@ -55,7 +55,7 @@ func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []s
 	o.Rotating = true
 	if config.Exists(o.Path(operator.RotationDir)) {
 		o.Say("an earlier rotation was interrupted, so this run finishes it, and makes no new keys: if those may be stolen too, rotate again afterwards")
-	} else if err := stageKeys(o); err != nil {
+	} else if err := stageKeys(ctx, o); err != nil {
 		return nil, err
 	}
 	operator.CrashPoint("keys-committed")
@@ -120,7 +120,7 @@ func awaitNewKey(ctx context.Context, o *operator.Operator, force bool) (missing
 }
 
 // stageKeys makes the new keys, and commits to them with one rename.
-func stageKeys(o *operator.Operator) error {
+func stageKeys(ctx context.Context, o *operator.Operator) error {
 	if !o.Spread() && !o.HoldsNodes() {
 		return fmt.Errorf("%s holds no node folders, and nodes take a new key only from their folders", o.Root)
 	}
@@ -128,6 +128,10 @@ func stageKeys(o *operator.Operator) error {
 		return err
 	}
 	if err := o.DropUnpublishedRecovery(); err != nil {
+		return err
+	}
+	// With a key that is lost or shut out no node answers, and the rotation must still go on.
+	if err := o.DropOutdatedChange(ctx); err != nil && !errors.Is(err, operator.ErrTooFewReady) {
 		return err
 	}
 	if pending, err := o.Pending(); err != nil {

@@ -23,7 +23,7 @@ func TestARotationInstallsAPendingGatewayBeforeItRenewsItsCertificate(t *testing
 	check(t, d.Enlist([]setup.Host{host}))
 	check(t, o.Commit(d))
 
-	check(t, stageKeys(o))
+	check(t, stageKeys(t.Context(), o))
 	check(t, switchKeys(o))
 	check(t, handOut(t.Context(), o))
 	check(t, o.Install(t.Context(), d.Joining[0]))

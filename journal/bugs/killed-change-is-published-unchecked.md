@@ -1,0 +1,17 @@
+# A killed change was published later, unchecked, and lost accepted spends
+
+**Found by** the tester of the operator's tools (a model), on real processes.
+
+**How it showed.** `move` of a silent replica is killed before any node has its roster, and the replica comes back. Later a second replica is rebooting when the third is lost. `replace` first publishes the old move, which shuts out the only copy of the last accepted spends. In the same way, `replace` of a lost site first retired a healthy one, and rounds stopped for good.
+
+**Cause.** A change was checked when it was planned. Every later command carried it through, however old it was.
+
+**Fix.** A change that shuts a node out keeps the survey that allowed it, until a node has its roster. A later command first shows the nodes only the roster from before. It carries the change on if one has taken it, or if all that were caught up still are, and none that it shuts out is back. Otherwise, once five certifiers show the earlier roster, it signs that again under a later version. A change that was never shown is just forgotten.
+
+**Tests.** `TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsBack` and `…ThatIsNowNeeded`. Both failed without it.
+
+**Cost.** One more round of calls after such a kill, and a skipped version. A leaving node that alone took the roster stays stopped, until its command is run again. A silent node that took it must be replaced.
+
+**Rejected.** Publishing before the wait for silent nodes only narrows the gap. Refusing until the old change is safe again would block the repair of the second loss.
+
+**Left.** A rotation whose key no node answers still takes the pending change in, as does any command for a change that an earlier release left.
