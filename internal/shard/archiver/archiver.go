@@ -98,7 +98,7 @@ type checks struct {
 
 func newChecks(now time.Duration, cause string) *checks {
 	return &checks{
-		fresh:       lane{name: "fresh", workedAt: now, worker: &freshCheck{rounds: cursor{ofRounds: true}}},
+		fresh:       lane{name: "fresh", workedAt: now, worker: &freshCheck{cursor{durable: true}, cursor{ofRounds: true, durable: true}}},
 		settled:     lane{name: "settled", workedAt: now, worker: &settledCheck{cursor{withSpends: true}}},
 		treeSweep:   lane{name: "tree sweep", worker: new(treeSweep)},
 		roundsSweep: lane{name: "rounds sweep", worker: new(roundsSweep)},

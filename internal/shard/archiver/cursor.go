@@ -19,6 +19,7 @@ import (
 type cursor struct {
 	ofRounds   bool // the chain of rounds, and not the shard's leaves
 	withSpends bool // it reads the signed spends too, where the log could mend them
+	durable    bool // it counts a run only once that would survive a power cut
 
 	next   uint64       // the first round that has not been read; zero until the cursor is placed
 	atRun  bool         // next is known to be where a run must start
@@ -99,6 +100,9 @@ func (c *cursor) step(ctx context.Context, v view) (archive.Stored, error) {
 
 // read reads a run as a recovery would. If only its spends are bad, it returns it with the error.
 func (c *cursor) read(ctx context.Context, v view, first uint64) (archive.Stored, error) {
+	if c.durable {
+		v.archive = v.archive.Durable()
+	}
 	run, err := c.chain(v).Read(ctx, first)
 	v.cost.add(run.Size)
 	if err != nil {

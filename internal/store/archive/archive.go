@@ -86,6 +86,13 @@ func (a *Archive) Replacing() *Archive {
 	return &Archive{bucket: a.bucket, network: a.network, replace: true, patient: a.patient, failed: a.failed}
 }
 
+// Durable returns the same archive, whose reads find only what would survive a power cut.
+func (a *Archive) Durable() *Archive {
+	durable := *a
+	durable.bucket = bucket.Durable(a.bucket)
+	return &durable
+}
+
 // Patient returns the same archive, for a recovery. It waits out a passing read error, and takes an
 // object on a bad sector for a damaged one. A nil Archive gives nil.
 func (a *Archive) Patient() *Archive {
