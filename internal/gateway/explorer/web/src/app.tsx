@@ -23,7 +23,7 @@ export function App({ client }: { client: Client }) {
           <Figures live={live} condition={condition} />
         </dl>
         <NetworkTime value={live.status?.latest.header.time ?? 0}>
-          <Checker client={client} paused={condition === "paused"} />
+          <Checker client={client} condition={condition} />
         </NetworkTime>
         <div class={`pair ${outdated}`}>
           <RateChart live={live} />

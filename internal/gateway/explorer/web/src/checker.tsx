@@ -3,16 +3,17 @@
 
 import type { Client } from "@keelstone/sdk";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Condition } from "./condition.js";
 import { useDrop } from "./drops.js";
 import { answer, linkTo, NOTHING, type Question, readLink, readProofs, type Verdict } from "./question.js";
 import { Verdicts } from "./verdicts.js";
 
-export function Checker({ client, paused }: { client: Client; paused: boolean }) {
+export function Checker({ client, condition }: { client: Client; condition: Condition }) {
   const [fields, setFields] = useState(NOTHING);
   const [verdicts, setVerdicts] = useState<readonly Verdict[] | "waiting">([]);
   const newest = useRef(0);
-  const pausedNow = useRef(paused);
-  pausedNow.current = paused;
+  const conditionNow = useRef(condition);
+  conditionNow.current = condition;
   const card = useRef<HTMLElement>(null);
 
   /** Sets the fields, and takes down any answer, also one that is still on its way. */
@@ -29,7 +30,7 @@ export function Checker({ client, paused }: { client: Client; paused: boolean })
     if (asked === newest.current) setVerdicts(got);
   };
   const ask = (question: Question) =>
-    void show(question, Promise.all([answer(client, question, () => pausedNow.current)]));
+    void show(question, Promise.all([answer(client, question, () => conditionNow.current)]));
 
   const edit = (next: Partial<Question>) => {
     setLink("");

@@ -67,7 +67,8 @@ export function Trouble({ condition, live: { status, fork } }: { condition: Cond
     return (
       <Banner tone="warn" title="The gateway has no news of the network">
         It answers, but does not give the newest round. It may have just started, be cut off from the other nodes, or be
-        limiting this address. The page keeps trying, and proof files can still be checked.
+        limiting this address. Or most certifiers may be down, so that rounds are paused. The page keeps trying, and
+        proof files can still be checked.
       </Banner>
     );
   }

@@ -16,6 +16,7 @@ import {
   verifyBundle,
   verifyProofFile,
 } from "@keelstone/sdk";
+import type { Condition } from "./condition.js";
 import { count, sentence } from "./format.js";
 
 const TIMEOUT_MS = 6000;
@@ -59,21 +60,31 @@ function decode(text: string): string {
   }
 }
 
-export function answer(client: Client, { state, round, other }: Question, paused: () => boolean): Promise<Verdict> {
-  return round || other ? openRounds(client, [round, other]) : lookUp(client, state, paused);
+export function answer(
+  client: Client,
+  { state, round, other }: Question,
+  condition: () => Condition,
+): Promise<Verdict> {
+  return round || other ? openRounds(client, [round, other]) : lookUp(client, state, condition);
 }
 
-async function lookUp(client: Client, text: string, paused: () => boolean): Promise<Verdict> {
+const EXCUSES: Partial<Record<Condition, string>> = {
+  paused: "rounds are paused",
+  uninformed: "there is no news of rounds",
+};
+
+async function lookUp(client: Client, text: string, condition: () => Condition): Promise<Verdict> {
   try {
     // The page shows an answer's age, so it takes an old one while rounds are paused.
     const options = { timeoutMs: TIMEOUT_MS, maxAgeMs: Number.POSITIVE_INFINITY };
     return { kind: "found", finding: await client.lookup(parseHash(text.trim(), "a state ID"), options) };
   } catch (error) {
     if (error instanceof InvalidError) return failure("That is not a state ID", error);
-    if (!paused() || error instanceof BadAnswerError || error instanceof ForkError)
+    const excuse = EXCUSES[condition()];
+    if (!excuse || error instanceof BadAnswerError || error instanceof ForkError)
       return failure("The gateway gave no proof", error);
     const detail = "That says nothing of whether it is spent. Ask again once rounds have resumed.";
-    return { kind: "failed", title: "This state has no proof while rounds are paused", detail };
+    return { kind: "failed", title: `This state has no proof while ${excuse}`, detail };
   }
 }
 

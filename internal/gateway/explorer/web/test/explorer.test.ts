@@ -504,6 +504,16 @@ test("with three certifiers down a lookup says that rounds are paused, and does 
   await shows("#condition", "Live");
 });
 
+test("with five certifiers down, which looks like a cut, it names both causes and blames neither", async () => {
+  const down = ["certifier-0", "certifier-3", "certifier-4"]; // two are down already
+  for (const node of down) await local.signal(node, "SIGKILL");
+  await shows(".banner", /cut off.*most certifiers may be down/);
+  await paste("8".repeat(64));
+  await shows("#verdict", "has no proof while there is no news of rounds");
+  for (const node of down) local.restart(node);
+  await shows("#condition", "Live");
+});
+
 test("without its gateway it says so, checks files still, and comes back", async () => {
   await local.signal("gateway-0", "SIGKILL");
   await shows(".banner", "The gateway cannot be reached");
