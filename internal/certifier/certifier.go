@@ -137,6 +137,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 		c.askSeats()
 		c.reviewDoubt()
 		c.registry.AskTails()
+		c.boundDeadlines()
 	})
 	return c, nil
 }

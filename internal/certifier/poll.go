@@ -22,19 +22,30 @@ const (
 // Unlike a vote, the signature waits for no sync. It promises nothing, and a lock that is lost
 // before it is synced was never voted for.
 func (c *Certifier) answerPoll(from roster.Node, m *wire.Poll) {
-	answer := &wire.PollAnswer{Poll: wire.Poll{Asked: m.Asked, Root: m.Root}, Round: c.latestRound().Header.Round, Unsure: wire.AnyRound}
-	if c.mayVote() && c.knowsItsLock() && !c.restsOnTheWord() { // otherwise it may have lost its seat's lock, or never had it
-		answer.Unsure = max(c.voter.Epoch.Base.Round, c.voter.State.Rank().Round)
-		if !m.Root.IsZero() && c.rations.take(from.Name, c.env.Elapsed()) {
-			answer.Epoch = c.voter.Epoch.Number
-			answer.Sign(c.env.Network.ID, c.env.Key)
-			confirmations.Inc()
-			for _, shard := range m.Shards[:min(len(m.Shards), roster.MaxShards)] {
-				answer.Extents = append(answer.Extents, c.registry.Extent(shard))
-			}
+	answer := &wire.PollAnswer{Poll: wire.Poll{Asked: m.Asked, Root: m.Root}, Round: c.latestRound().Header.Round, Unsure: c.lockedRound()}
+	if answer.Unsure != wire.AnyRound && !m.Root.IsZero() && c.rations.take(from.Name, c.env.Elapsed()) {
+		answer.Epoch = c.voter.Epoch.Number
+		answer.Sign(c.env.Network.ID, c.env.Key)
+		confirmations.Inc()
+		for _, shard := range m.Shards[:min(len(m.Shards), roster.MaxShards)] {
+			answer.Extents = append(answer.Extents, c.registry.Extent(shard))
 		}
 	}
 	c.env.Send(from.Name, answer)
+}
+
+// lockedRound returns the newest round that may have been certified with this seat's vote.
+func (c *Certifier) lockedRound() uint64 {
+	if c.mayVote() && c.knowsItsLock() && !c.restsOnTheWord() {
+		return max(c.voter.Epoch.Base.Round, c.voter.State.Rank().Round)
+	}
+	return wire.AnyRound // it may have lost its seat's lock, or never had it
+}
+
+func (c *Certifier) boundDeadlines() {
+	if locked := c.lockedRound(); locked != wire.AnyRound {
+		c.registry.BoundDeadlines(max(locked, c.latestRound().Header.Round))
+	}
 }
 
 // rations gives each gateway its own share of signatures, so that one cannot use up another's. The roster bounds it.

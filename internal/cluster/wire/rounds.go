@@ -59,6 +59,9 @@ type Poll struct {
 	Shards []uint16 `cbor:",omitempty"`
 }
 
+// DeadlineRounds is the promise: certified or expired within ten rounds. A leader counts them from its newest certified round.
+const DeadlineRounds = 10
+
 // Extent is how far a certifier knows a shard to have accepted spends. Five seats note a spend's mark and its
 // deadline before it is accepted. So among any five answers, one covers every spend that was accepted before the poll.
 type Extent struct {

@@ -33,6 +33,9 @@ type doubt struct {
 
 // Doubt says that the stored records may be older than what this seat has signed.
 func (r *Registry) Doubt(nonce uint64) {
+	for _, h := range r.holders {
+		h.bounded = false
+	}
 	r.doubt = &doubt{
 		nonce: nonce, tails: map[string]Tail{}, heardAt: map[string]time.Duration{}, waivedFrom: map[string]time.Duration{},
 		blockingSince: map[string]time.Duration{}, noted: map[uint16]Record{}, turnedAway: map[uint16]time.Duration{},

@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -78,7 +77,9 @@ type holder struct {
 	upUntil time.Duration
 	// presumed is the index that was marked when this certifier started, until it has been sent dues.
 	presumed uint64
-	lastDue  uint64 // the latest round of any due that it has been sent
+	// lastDue is the latest deadline of any entry that this seat has noted, but only if bounded: see BoundDeadlines.
+	lastDue uint64
+	bounded bool
 
 	// spent is on the scale of all that rounds have given back since the genesis. It is
 	// ahead of that by the part of the allowance which is in use.
@@ -87,12 +88,16 @@ type holder struct {
 	askedAt time.Duration // when it last held that
 }
 
-// noteUp takes a sign that a shard has a leader, or is electing one.
-func (r *Registry) noteUp(shard uint16) *holder {
+func (r *Registry) holder(shard uint16) *holder {
 	if r.holders[shard] == nil {
 		r.holders[shard] = &holder{}
 	}
-	h := r.holders[shard]
+	return r.holders[shard]
+}
+
+// noteUp takes a sign that a shard has a leader, or is electing one.
+func (r *Registry) noteUp(shard uint16) *holder {
+	h := r.holder(shard)
 	h.upUntil = r.env.Elapsed() + DownAfter
 	return h
 }
@@ -122,6 +127,9 @@ func (r *Registry) noteContact() {
 // noteDues keeps the newest dues. The last leader's stand until the next knows its own.
 func (r *Registry) noteDues(n *Note) {
 	h := r.noteUp(n.Claim.Shard)
+	if !n.KnowsDues {
+		h.bounded = false
+	}
 	if n.KnowsDues && (n.Mark.Term > h.term || n.Sent >= h.sent) {
 		h.dues, h.term, h.sent = slices.Clone(n.Dues[:min(len(n.Dues), MaxDues)]), n.Mark.Term, n.Sent
 		h.presumed = 0
@@ -129,14 +137,6 @@ func (r *Registry) noteDues(n *Note) {
 			h.lastDue = max(h.lastDue, due.Round)
 		}
 	}
-}
-
-// lastDue returns the latest deadline of a shard's marked entries, which is unknown after a start until the next dues come.
-func (r *Registry) lastDue(shard uint16) uint64 {
-	if h := r.holders[shard]; h != nil && h.presumed == 0 {
-		return h.lastDue
-	}
-	return math.MaxUint64
 }
 
 // duesOf returns the shard's dues, or those presumed of the rounds from first to last.

@@ -14,7 +14,11 @@
 // The rules are pure. They read no clock and send nothing.
 package flow
 
-import "time"
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
 
 // Limits are the settings of the rules. Zero values are the defaults.
 type Limits struct {
@@ -32,7 +36,7 @@ const (
 	Tick = 250 * time.Millisecond
 
 	// DeadlineRounds is the promise: certified or expired within ten rounds.
-	DeadlineRounds = 10
+	DeadlineRounds = wire.DeadlineRounds
 
 	// NoticeRounds is how many rounds may be sealed before the certifiers hear of a new entry's deadline.
 	NoticeRounds = 3

@@ -25,8 +25,11 @@ func (p *Proposer) Dues(marking uint64) fence.Dues {
 // duesOf works back from the end of the log, which is given in parts, to the applied round's cut.
 // A slice ends at a split and at a limit of weight, so what lies before either is due a round
 // earlier. Nothing is asked of a round that no slice could bring it.
+//
+// The last due always names the latest deadline, by which gateways judge what may be pending. If that
+// round has nothing to reach, its index is zero.
 func duesOf(applied uint64, limit int, log ...[]*ledger.Entry) (dues fence.Dues) {
-	round, weight := uint64(math.MaxUint64), 0
+	round, weight, latest := uint64(math.MaxUint64), 0, uint64(0)
 	for _, part := range slices.Backward(log) {
 		for _, e := range slices.Backward(part) {
 			if !e.Offers(applied+1) && e.Split == nil {
@@ -40,7 +43,7 @@ func duesOf(applied uint64, limit int, log ...[]*ledger.Entry) (dues fence.Dues)
 				dues, by, round = nil, math.MaxUint64, math.MaxUint64
 			}
 			if e.Split == nil {
-				by = min(by, e.Deadline)
+				by, latest = min(by, e.Deadline), max(latest, e.Deadline)
 			}
 			if by < round {
 				dues, round, weight = append(dues, fence.Due{Round: by, Index: e.At.Index}), by, 0
@@ -49,7 +52,11 @@ func duesOf(applied uint64, limit int, log ...[]*ledger.Entry) (dues fence.Dues)
 		}
 	}
 	slices.Reverse(dues)
-	return dues[:min(len(dues), fence.MaxDues)]
+	dues = dues[:min(len(dues), fence.MaxDues-1)]
+	if latest > 0 && (len(dues) == 0 || dues[len(dues)-1].Round < latest) {
+		dues = append(dues, fence.Due{Round: latest})
+	}
+	return dues
 }
 
 // redoShortSlice drops the slice of the oldest unsealed round, if it was finished before

@@ -23,12 +23,13 @@ func TestDuesAskOfEachRoundOnlyWhatOneSliceCanBringIt(t *testing.T) {
 	}{
 		"the last of each deadline":       {log: []ledger.Entry{spends(12, 1), spends(12, 1), {}, spends(14, 1), {}}, want: fence.Dues{due(12, 2), due(14, 4)}},
 		"expired":                         {log: []ledger.Entry{spends(10, 1)}},
-		"a new leader's earlier deadline": {log: []ledger.Entry{spends(15, 1), spends(14, 1)}, want: fence.Dues{due(14, 2)}},
+		"a new leader's earlier deadline": {log: []ledger.Entry{spends(15, 1), spends(14, 1)}, want: fence.Dues{due(14, 2), due(15, 0)}},
 		"more than a slice":               {log: []ledger.Entry{spends(15, 60), spends(15, 60), spends(15, 40)}, want: fence.Dues{due(14, 1), due(15, 3)}},
 		"behind a split":                  {log: []ledger.Entry{spends(15, 1), split, spends(15, 1)}, want: fence.Dues{due(14, 2), due(15, 3)}},
 		"a split with nothing behind it":  {log: []ledger.Entry{spends(15, 1), split}, want: fence.Dues{due(15, 1)}},
 		"too late behind a split":         {log: []ledger.Entry{spends(11, 1), split, spends(11, 1)}, want: fence.Dues{due(11, 1)}},
 		"too much for the last round":     {log: []ledger.Entry{spends(11, 60), spends(11, 60)}, want: fence.Dues{due(11, 1)}},
+		"a later deadline behind that":    {log: []ledger.Entry{spends(11, 60), spends(11, 60), spends(18, 1)}, want: fence.Dues{due(11, 1), due(18, 0)}},
 	} {
 		var log []*ledger.Entry
 		for i, e := range c.log {
