@@ -44,7 +44,7 @@ type wallets struct {
 	history *bufio.Writer // keeps its first error for stop
 	written map[uint64]proof.Header
 
-	omissions []omission
+	omissions []string // answers to tills that should have said pending
 }
 
 type event = map[string]any

@@ -21,7 +21,7 @@ var confirmationBugs = []bug{
 		`if p == nil || !sigcheck.One`, `if p == nil || false && !sigcheck.One`).by("internal/gateway", "TestTwoBadSeatsDelayNoLookup"),
 	plant("gateway-keeps-a-proof-from-before-the-confirmed-round", "internal/gateway/dispatch/held.go",
 		`max(r.MinRound, p.Confirmation().Round)`, `r.MinRound`).in(sim.HiddenRounds),
-	plant("gateway-goes-by-a-replicas-log-for-pending", marksFile, `proved.Pending || !proved.read.byReplica`, `true`).in(sim.HiddenRounds),
+	plant("gateway-goes-by-a-replicas-log-for-pending", marksFile, `if proved.Pending {`, `if true {`).in(sim.HiddenRounds),
 	plant("gateway-goes-by-two-seats-for-pending", "internal/gateway/fresh/marks.go", `high[proof.Quorum-1]`, `high[1]`).in(sim.HiddenRounds),
 	plant("replica-claims-more-log-than-it-has-read", "internal/shard/prove/lookup.go", `LogEnd: end}`, `LogEnd: end + 1000}`).in(sim.HiddenRounds),
 }

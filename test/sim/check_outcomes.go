@@ -28,8 +28,6 @@ type call struct {
 	newest    uint64 // the round that the gateway knew when it came
 	certified uint64 // and the round that the network had
 
-	fromReplicas []*byte // where the proofs are that replicas sent it, as opposed to those that seats carried
-
 	mayBeLogged []uint64 // its sendings, but for those that the gateway has heard logged nothing
 	accepted    dispatch.Acceptance
 	acceptedAt  time.Duration

@@ -244,8 +244,9 @@ func (c *spends) checkNotPending(who string, q request, asOf, upTo uint64) {
 			continue
 		}
 		// If its shard was born after that round, the gateway's confirmation names a later one, and no client gets this answer.
-		_, born := c.run.rounds.chain[asOf].Cut.Of(a.shard)
-		if (born || upTo == math.MaxUint64) && a.index <= upTo && a.spend.id == q.id && c.accepted[a] < q.reached && asOf < a.deadline && !c.run.inLostLog(a.entry) {
+		span, born := c.run.rounds.chain[asOf].Cut.Of(a.shard)
+		awaits := asOf < a.deadline && span.Index < a.index // a restart moves the cut past the log that it ends
+		if (born || upTo == math.MaxUint64) && a.index <= upTo && a.spend.id == q.id && c.accepted[a] < q.reached && awaits {
 			c.run.failf("not-pending", "%s calls %v unspent as of round %d, and not pending, though entry %d has it", who, q.id, asOf, a.index)
 			return
 		}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -19,7 +18,7 @@ func (c *call) checkCurrent(reply dispatch.Reply) {
 	if asOf < c.certified {
 		c.failf("stale-unspent", "gets unspent as of round %d, though round %d was certified before it asked", asOf, c.certified)
 	}
-	if !reply.Pending && slices.Contains(c.fromReplicas, &reply.Proof[0]) {
+	if !reply.Pending {
 		r.saw("not-pending")
 		r.spends.checkNotPending("the gateway", request{id: c.order.ID, reached: c.order.Born - 1}, asOf, math.MaxUint64)
 	}

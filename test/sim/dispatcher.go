@@ -125,11 +125,6 @@ func (h *dispatchHost) takeAnswers(from roster.Node, m *wire.Answers) {
 			own = wire.AppendAnswer(own, realTag, a.Kind, a.Body)
 		}
 	}
-	for a, rest, err := wire.NextAnswer(own); err == nil; a, rest, err = wire.NextAnswer(rest) {
-		if c := h.callOf(a.Tag); a.Kind == wire.Proof && len(a.Body) > 0 {
-			c.fromReplicas = append(c.fromReplicas, &a.Body[0])
-		}
-	}
 	if own != nil {
 		h.logic.TakeAnswers(h.view.Check(from, &wire.Answers{Checkpoint: m.Checkpoint, LogEnd: m.LogEnd, Bulk: wire.Bulk{Data: own}}))
 		h.setTimer()

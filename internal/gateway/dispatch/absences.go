@@ -177,7 +177,8 @@ func (d *Dispatcher) carry(r *request, rt *route) (ended bool) {
 	return false
 }
 
-// carryForLookup is for a lookup whose shard is down. It reports whether the seats have answered it, or may yet.
+// carryForLookup is for a lookup whose shard is stranded. It reports whether the seats have answered it,
+// or may yet and there is no replica to ask meanwhile.
 func (d *Dispatcher) carryForLookup(r *request, rt *route) bool {
 	a, found := d.view.absences.find(r.ID)
 	if !found {
@@ -186,15 +187,13 @@ func (d *Dispatcher) carryForLookup(r *request, rt *route) bool {
 	if r.carriedAt == 0 {
 		r.carriedAt, r.MinRound = d.now, max(r.MinRound, d.tip.Newest.Round())
 	}
-	if a.carried != nil && a.carried.Round() >= r.MinRound {
-		proved := Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: a.carried, Proof: a.outcome}
-		proved.Pending = r.state == polling && !showsSpent(r.ID, proved)
-		d.finishLookup(r, proved)
+	if a.carried != nil && a.carried.Round() >= max(r.MinRound, r.minCarried) {
+		d.finishLookup(r, Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: a.carried, Proof: a.outcome})
 		return true
 	}
 	d.askSeats(r.ID, a, rt)
 	d.table.due[r.slot] = d.now + sweepEvery
-	return d.waitsForSeats(r)
+	return !rt.lookups.open && d.waitsForSeats(r)
 }
 
 // askSeats has a proof carried to the newest round, unless that has been asked.

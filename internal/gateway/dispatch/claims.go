@@ -3,20 +3,30 @@ package dispatch
 import (
 	"hash/maphash"
 
+	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
 )
 
 // maxClaims bounds each of the two generations of claims.
 const maxClaims = 1 << 16
 
-// claim is what is kept of an accepted spend whose client has left without the
-// proof. If the client comes back, that is fetched by a lookup, which an overloaded
-// leader cannot refuse as it could the spend.
+// claim is what is kept of an accepted spend whose client has no proof that its state
+// is spent. If the client comes back, the outcome is fetched by a lookup, which an
+// overloaded leader cannot refuse as it could the spend.
 type claim struct {
-	print     uint64 // a keyed hash of the spend
-	accepted  Acceptance
-	certified bool // or else its outcome was not known
+	print    uint64 // a keyed hash of the spend
+	accepted Acceptance
+	ending   ending
 }
+
+// ending is what was known of a spend when its request ended.
+type ending uint8
+
+const (
+	unproved ending = iota
+	provedCertified
+	provedExpired
+)
 
 // claims keeps the newest claims, by state.
 type claims struct {
@@ -28,23 +38,52 @@ func newClaims() claims {
 	return claims{maphash.MakeSeed(), map[proof.Hash]claim{}, map[proof.Hash]claim{}}
 }
 
-func (cs *claims) keep(r *request, certified bool) {
+func (cs *claims) keep(r *request, e ending) {
 	if len(cs.newer) >= maxClaims {
 		clear(cs.older)
 		cs.newer, cs.older = cs.older, cs.newer
 	}
-	cs.newer[r.ID] = claim{maphash.Comparable(cs.seed, r.Spend), r.place, certified}
+	cs.newer[r.ID] = claim{maphash.Comparable(cs.seed, r.Spend), r.place, e}
 }
 
-// find returns the claim that an order is a retry of, or a poll for. One that may
-// have expired by round does not count, as its spend must then be logged afresh.
-func (cs *claims) find(o *Order, round uint64) (c claim, found bool) {
-	c, found = cs.newer[o.ID]
-	if !found {
-		c, found = cs.older[o.ID]
+func (cs *claims) find(id proof.Hash) (c claim, found bool) {
+	if c, found = cs.newer[id]; !found {
+		c, found = cs.older[id]
 	}
-	if !found || !c.certified && c.accepted.Deadline <= round {
-		return c, false
+	return c, found
+}
+
+// keepClaim is for a logged spend that gets its final answer.
+func (d *Dispatcher) keepClaim(r *request, final *Reply) {
+	switch {
+	case final.Proof == nil:
+		d.claims.keep(r, unproved)
+	case final.Outcome == pb.Outcome_OUTCOME_EXPIRED:
+		d.claims.keep(r, provedExpired)
+	case final.Outcome == pb.Outcome_OUTCOME_CERTIFIED && !d.listening(r):
+		d.claims.keep(r, provedCertified)
 	}
-	return c, o.Lookup || c.print == maphash.Comparable(cs.seed, o.Spend)
+}
+
+// claimFor returns the acceptance that a request is a retry of, or a poll for. Past its deadline, a spend that
+// may have expired is to be logged afresh. Its claim then counts only if nobody can do that, and the seats may yet prove its outcome.
+func (d *Dispatcher) claimFor(r *request) (Acceptance, bool) {
+	c, found := d.claims.find(r.ID)
+	switch {
+	case !found || !r.Lookup && c.print != maphash.Comparable(d.claims.seed, r.Spend):
+		return Acceptance{}, false
+	case c.ending == provedCertified || c.accepted.Deadline > d.tip.CutRound():
+		return c.accepted, true
+	}
+	_, mayBeCarried := d.view.absences.find(r.ID)
+	return c.accepted, c.ending == unproved && mayBeCarried && d.leaderless(d.owners[r.ID[0]])
+}
+
+// acceptanceOf returns the place of a state's latest accepted spend, if this gateway knows of one.
+func (d *Dispatcher) acceptanceOf(id proof.Hash) (Acceptance, bool) {
+	if slot, taken := d.first[id]; taken && d.table.at(slot).state.logged() {
+		return d.table.at(slot).place, true
+	}
+	c, found := d.claims.find(id)
+	return c.accepted, found
 }

@@ -162,8 +162,8 @@ func (d *Dispatcher) Pending() int { return len(d.table.sinks) - len(d.table.fre
 
 // finish gives a request its final answer, and so too those that have joined it.
 func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
-	if final.Outcome == pb.Outcome_OUTCOME_CERTIFIED && r.state.logged() && !d.listening(r) {
-		d.claims.keep(r, true)
+	if r.state.logged() {
+		d.keepClaim(r, &final)
 	}
 	if !r.Lookup && final.Outcome == pb.Outcome_OUTCOME_CERTIFIED {
 		d.view.absences.makeSpare(r.ID)

@@ -22,13 +22,13 @@ func (d *Dispatcher) begin(r *request) {
 	if !taken && !r.Lookup {
 		d.first[r.ID] = r.slot
 	}
-	c, claimed := d.claims.find(&r.Order, d.tip.CutRound())
+	place, claimed := d.claimFor(r)
 	switch {
 	case !claimed:
 	case r.Lookup:
 		r.apply(onPoll)
 	default:
-		d.shareAcceptance(r, c.accepted)
+		d.shareAcceptance(r, place)
 	}
 	d.attend(r)
 }
@@ -63,6 +63,9 @@ func (d *Dispatcher) shareAcceptance(r *request, a Acceptance) {
 		r.apply(onLateRetry)
 		r.place = a
 		d.noteDecided(r)
+		if passed && d.leaderless(d.owners[r.ID[0]]) { // it may have been sent again elsewhere, so no old carried proof will do
+			r.decidedIn = d.tip.CutRound()
+		}
 	} else {
 		d.notify(r, a)
 	}

@@ -110,13 +110,14 @@ type request struct {
 	table  uint32 // the dispatcher's number
 	serial uint32 // tells it from the slot's earlier requests
 
-	place     Acceptance    // if its state is logged
-	decidedAt Instant       // when it became decided, or a lateRetry
-	decidedIn uint64        // the round that has its outcome, if it is decided
-	probedAt  Instant       // when a replica that had that round was first asked, or zero
-	carriedAt Instant       // when the seats were asked for its proof, or zero
-	minIndex  uint64        // how far a replica must have read the log to answer a lookup, if one has fallen short
-	early     time.Duration // how long a lookup has waited for its MinRound, or been held
+	place      Acceptance    // if its state is logged
+	decidedAt  Instant       // when it became decided, or a lateRetry
+	decidedIn  uint64        // the round that has its outcome, if it is decided
+	probedAt   Instant       // when a replica that had that round was first asked, or zero
+	carriedAt  Instant       // when the seats were asked for its proof, or zero
+	minIndex   uint64        // how far a replica must have read the log to answer a lookup, if one has fallen short
+	minCarried uint64        // and the round that a carried proof must have reached
+	early      time.Duration // how long a lookup has waited for its MinRound, or been held
 
 	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted
 	// spend may have both open: the leader that accepted it still owes the proof.

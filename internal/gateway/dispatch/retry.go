@@ -124,7 +124,7 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 		d.table.due[r.slot], r.early = d.now, d.now-r.Born
 	case late && p.open && r.waitingOn == p.path:
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
-	case !late && !p.open && d.carryForLookup(r, rt):
+	case !late && rt.isStranded(d.tip.CutRound()) && d.carryForLookup(r, rt):
 	case late || (!p.open && d.leaderless(rt)):
 		d.finish(r, Refused(shardDown), d.timing.BriefHold)
 	case r.state == lookingUp && (d.withholds(r, rt, p) || d.findsQueueFull(r, p)):
@@ -194,6 +194,9 @@ func (rt *route) hasApplied(round uint64) bool {
 	return slices.ContainsFunc(rt.readers, func(r *reader) bool { return r.Round >= round })
 }
 
+// isStranded reports that no replica which is up has applied a round, and that there is no leader to bring one that far.
+func (rt *route) isStranded(round uint64) bool { return !rt.spends.open && !rt.hasApplied(round) }
+
 // attendAccepted sees that an accepted spend gets its outcome. It is never sent
 // again: it is in the shard's log, whoever leads, so a change of leader costs it
 // nothing. The leader that accepted it sends the proof unasked. If that one has
@@ -213,12 +216,12 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	// The seats are asked before a replica's time is up, or the client would wait for the two in turn.
 	unanswered := r.probedAt != 0 && d.now-r.probedAt >= recheckEvery
 	overdue := passed && (!rt.catchingUp || !applying || !covered || unanswered || !d.waitsForProof(r, rt))
-	if (overdue || r.state == lateRetry && !rt.probes.open) && d.listening(r) && d.carry(r, rt) {
+	if (overdue || r.state == lateRetry && rt.isStranded(r.decidedIn)) && d.listening(r) && d.carry(r, rt) {
 		return
 	}
 	switch {
 	case (settled || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
-		d.claims.keep(r, false) // a cut that covers it is no proof: a restart passes entries that it has lost
+		d.claims.keep(r, unproved) // a cut that covers it is no proof: a restart passes entries that it has lost
 		if covered {
 			d.view.absences.makeSpare(r.ID)
 		}

@@ -40,6 +40,14 @@ type Entry struct {
 	Deadline uint64
 }
 
+// extent is what an honest seat says of the shard's marks.
+func (s *Shard) extent() wire.Extent {
+	if len(s.Log) == 0 {
+		return wire.Extent{}
+	}
+	return wire.Extent{Index: uint64(len(s.Log)), LastDue: s.Log[len(s.Log)-1].Deadline}
+}
+
 type waiter struct {
 	gateway string
 	tag     uint64
@@ -111,7 +119,7 @@ func (n *Network) answerPoll(at roster.Node, m *wire.Poll) *wire.PollAnswer {
 		answer.Epoch = n.Chain.Latest().Header.NextEpoch()
 		answer.Sign(n.Public().ID, n.Chain.Keys[at.Index])
 		for _, shard := range m.Shards {
-			answer.Extents = append(answer.Extents, wire.Extent{Index: uint64(len(n.Shards[shard].Log)), LastDue: wire.AnyRound})
+			answer.Extents = append(answer.Extents, n.Shards[shard].extent())
 		}
 	}
 	return answer

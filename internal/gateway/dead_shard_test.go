@@ -1,0 +1,161 @@
+package gateway_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+	"keelstone.example/keelstone/proof"
+)
+
+// acceptInShardOne returns a spend that shard 1 has accepted, as request 1.
+func acceptInShardOne(n *gatewaytest.Network, term *terminal) proof.Spend {
+	spend := n.SpendIn(128, 255, "voucher")
+	sendAbsence(n, spend.StateID())
+	term.send(spendRequest(1, spend))
+	term.after(moment, outcomes{1: accepted})
+	return spend
+}
+
+// logElsewhere has shard 1 accept some spend by way of another gateway.
+func logElsewhere(n *gatewaytest.Network) {
+	n.Do(func() {
+		s := n.Shards[1]
+		at := proof.Position{Term: s.Term, Index: uint64(len(s.Log) + 1)}
+		s.Log = append(s.Log, &gatewaytest.Entry{Position: at, Deadline: n.Chain.Latest().Header.Round + 10})
+	})
+}
+
+func passRounds(n *gatewaytest.Network, rounds int) {
+	for range rounds {
+		n.CertifyAfter(time.Second)
+	}
+}
+
+// alsoLose adds to what the network loses.
+func alsoLose(n *gatewaytest.Network, more func(from, to string, m any) bool) {
+	n.Do(func() {
+		before := n.Lose
+		n.Lose = func(from, to string, m any) bool { return before(from, to, m) || more(from, to, m) }
+	})
+}
+
+// The gateway has the state's proof because it took a rival of the accepted spend.
+func TestACarriedProofIsNotCalledNotPendingBeforeTheShardsLastDeadline(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		id := proof.Hash{200}
+		logElsewhere(n)
+		sendAbsence(n, id)
+		loseShardOne(n, id, true)
+		passRounds(n, 9)
+		term.send(lookupRequest(1, id))
+		term.after(time.Second, outcomes{1: refused})
+		term.send(lookupRequest(2, id))
+		term.after(time.Second/4, nil)
+		n.Certify()
+		if term.after(time.Second/4, outcomes{2: proved})[2].Pending {
+			t.Fatal("the state is pending after the last deadline")
+		}
+	})
+}
+
+// A state has a second entry only once its first has expired, so that one's deadline is ten rounds later.
+func TestAnExpiryIsConfirmedAtOnceUnlessTheStateMayHaveBeenLoggedAgain(t *testing.T) {
+	for want, loggedIn := range map[pb.Outcome]int{proved: 9, refused: 10} {
+		scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+			spend := acceptInShardOne(n, term)
+			id := spend.StateID()
+			loseShardOne(n, id, true)
+			passRounds(n, loggedIn)
+			logElsewhere(n)
+			passRounds(n, 10-loggedIn)
+			term.after(time.Second/4, outcomes{1: expired})
+			term.send(lookupRequest(2, id))
+			if term.after(time.Second, outcomes{2: want})[2].Pending {
+				t.Fatal("the state is pending")
+			}
+		})
+	}
+}
+
+func TestAPollThatWaitsForAnExpiryGoesByTheSeatsMarksToo(t *testing.T) {
+	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+		spend := acceptInShardOne(n, term)
+		id := spend.StateID()
+		loseShardOne(n, id, true)
+		passRounds(n, 9)
+		term.send(lookupRequest(2, id))
+		term.after(moment, nil)
+		logElsewhere(n)
+		n.Do(func() { n.Shards[1].Log[1].Deadline++ }) // as if a leader had applied the next round before the gateway
+		n.Certify()
+		term.after(time.Second, outcomes{1: expired, 2: refused})
+	})
+}
+
+// The gateway loses touch while the shard is down, and so ends the spend's first request.
+func TestAGatewayRemembersAnAcceptedSpendThatItEndedWithNoProof(t *testing.T) {
+	for name, rounds := range map[string]int{"a retry before the deadline": 4, "a retry after it": 12} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+				spend := acceptInShardOne(n, term)
+				id := spend.StateID()
+				loseShardOne(n, id, true)
+				lose[wire.PollAnswer](n)
+				term.after(6*time.Second, outcomes{1: unknown})
+				loseShardOne(n, id, true)
+				passRounds(n, rounds)
+
+				term.send(lookupRequest(2, id))
+				if a := term.after(time.Second/4, outcomes{2: proved})[2]; a.Pending != (rounds < 10) {
+					t.Fatalf("pending is %v as of round %d", a.Pending, a.AsOfRound)
+				}
+				term.send(spendRequest(3, spend))
+				if rounds < 10 {
+					term.after(time.Second/4, outcomes{3: accepted})
+					passRounds(n, 10-rounds)
+				}
+				if a := term.after(time.Second/4, outcomes{3: expired})[3]; !bytes.Equal(a.Proof, n.Prove(id)) {
+					t.Fatalf("it expires with the proof %x", a.Proof)
+				}
+				term.send(spendRequest(4, spend)) // its client now means it to be logged again
+				term.after(time.Second/4, outcomes{4: refused})
+			})
+		})
+	}
+}
+
+// The replica has no leader, and lacks the entries for the next round.
+func TestAReplicaThatIsBehindHidesNoCarriedProof(t *testing.T) {
+	for name, lookup := range map[string]bool{"a lookup": true, "a retry": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+				first := openTerminal(t, n, "")
+				spend := acceptInShardOne(n, first)
+				first.conn.Close()
+				loseShardOne(n, spend.StateID(), false)
+				n.Elect(1, gatewaytest.NoLeader)
+				n.Do(func() { n.Shards[1].Down[2] = false })
+				alsoLose(n, func(from, _ string, m any) bool {
+					if status, ok := m.(*wire.Status); ok && strings.HasPrefix(from, "aggregator-1-") {
+						status.Round = 0
+					}
+					return false
+				})
+				passRounds(n, 5)
+				request, want := spendRequest(2, spend), certified
+				if lookup {
+					request, want = lookupRequest(2, spend.StateID()), proved
+				}
+				term.send(request)
+				if a := term.after(time.Second/2, outcomes{2: want})[2]; !bytes.Equal(a.Proof, n.Prove(spend.StateID())) {
+					t.Fatalf("the answer is %v", a)
+				}
+			})
+		})
+	}
+}
