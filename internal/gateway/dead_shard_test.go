@@ -159,3 +159,54 @@ func TestAReplicaThatIsBehindHidesNoCarriedProof(t *testing.T) {
 		})
 	}
 }
+
+// The replica lacks an entry, so it stays at the round in which the spend was certified.
+func TestALoneReplicaThatIsBehindIsAskedForSpentStates(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		spend := n.SpendIn(128, 255, "voucher")
+		term.send(spendRequest(1, spend))
+		term.after(moment, outcomes{1: accepted})
+		n.Certify()
+		term.after(time.Second/2, outcomes{1: certified})
+		n.Elect(1, gatewaytest.NoLeader)
+		old := map[proof.Hash][]byte{spend.StateID(): n.Prove(spend.StateID()), {200}: n.Prove(proof.Hash{200})}
+		var stuck proof.Checkpoint
+		n.Do(func() {
+			stuck, n.Shards[1].Down = n.Chain.Latest().Checkpoint(), [3]bool{true, true, false}
+			n.Lose = func(from, to string, message any) bool {
+				if m, ok := message.(*wire.Status); ok && from == "aggregator-1-2" {
+					m.Round = stuck.Round
+				}
+				m, lookup := message.(*wire.Lookup)
+				if lookup && m.MinRound <= stuck.Round {
+					answers := &wire.Answers{Checkpoint: &stuck, LogEnd: 1}
+					for i, tag := range m.Tags {
+						answers.Data = wire.AppendAnswer(answers.Data, tag, wire.Proof, old[proof.Hash(m.Data[i*proof.HashSize:])])
+					}
+					time.AfterFunc(time.Millisecond, func() { n.Arrive(to, from, answers) })
+				}
+				return lookup
+			}
+		})
+		passRounds(n, 6)
+		newer := lookupRequest(3, spend.StateID())
+		newer.MinRound = stuck.Round + 1
+		term.send(lookupRequest(2, spend.StateID()), newer, lookupRequest(4, proof.Hash{200}))
+		term.after(moment, outcomes{2: proved})
+		term.after(6*time.Second, outcomes{3: refused, 4: refused})
+	})
+}
+
+// A proxy has given the lookup that confirms an expiry to a gateway that never saw the spend.
+func TestAnyGatewayConfirmsAnExpiryThatTheSeatsHaveProved(t *testing.T) {
+	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+		id := proof.Hash{200}
+		logElsewhere(n)
+		loseShardOne(n, id, true)
+		passRounds(n, 10)
+		confirming := lookupRequest(1, id)
+		n.Do(func() { confirming.MinRound = n.Shards[1].Log[0].Deadline })
+		term.send(confirming)
+		term.after(time.Second/4, outcomes{1: proved})
+	})
+}

@@ -177,7 +177,7 @@ func (c *call) checkProof(reply dispatch.Reply) {
 		c.failf("bad-proof", "gets %v with a proof that fails: %v", reply.Outcome, err)
 		return
 	}
-	if s == nil && got.AsOf < c.newest {
+	if s == nil && got.AsOf < c.newest && (!got.Spent || c.shardIsLed()) {
 		c.failf("stale-answer", "gets a proof as of round %d, though the gateway knew round %d", got.AsOf, c.newest)
 	}
 	if s == nil && !got.Spent {
@@ -197,6 +197,12 @@ func (c *call) checkProof(reply dispatch.Reply) {
 	if reply.Pending && got.Spent || reply.Outcome != want || got != r.rounds.model.answer(c.order.ID, got.AsOf) || s != nil && s.forged {
 		c.failf("wrong-outcome", "gets %v with a proof of %+v", reply.Outcome, got)
 	}
+}
+
+// shardIsLed reports whether the gateway has just heard a leader of the state's shard. With none, its replicas may be stuck at an old round.
+func (c *call) shardIsLed() bool {
+	h := c.host
+	return h.run.Elapsed()-h.ledAt[h.view.Chain.Tip().Cut.Owner(c.order.ID[0]).Shard] < 4*time.Second
 }
 
 // checkOverdue is called now and then while the client waits.

@@ -212,7 +212,7 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 		if a.Kind == wire.Proof && !got.Spent && !q.outcome {
 			c.checkNotPending(from.m.Name, q, got.AsOf, logEnd)
 		}
-		if need := max(q.minRound, from.floor); got.AsOf < need {
+		if need := max(q.minRound, either(got.Spent, 0, from.floor)); got.AsOf < need {
 			r.failf("stale-answer", "%s answers a lookup as of round %d, before round %d", from.m, got.AsOf, need)
 		}
 	case !got.Spent:

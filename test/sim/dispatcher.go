@@ -29,15 +29,17 @@ type dispatchHost struct {
 	logic    *dispatch.Dispatcher
 	timerDue dispatch.Instant
 
-	calls    []*call           // in the order submitted
-	open     []*call           // those that may lack a final answer
-	realTags map[uint64]uint64 // by the checks' tags
-	cutSince []time.Duration   // by round: when the gateway learnt of it, or of a later one
-	applied  map[string]uint64 // the round in each replica's last status
+	calls    []*call                  // in the order submitted
+	open     []*call                  // those that may lack a final answer
+	realTags map[uint64]uint64        // by the checks' tags
+	cutSince []time.Duration          // by round: when the gateway learnt of it, or of a later one
+	applied  map[string]uint64        // the round in each replica's last status
+	ledAt    map[uint16]time.Duration // when a leader of each shard last sent one
 }
 
 func startDispatcher(r *run, env loop.Env) *dispatchHost {
 	h := &dispatchHost{run: r, env: env, timing: dispatch.TimingFor(r.plan.roundLength), realTags: map[uint64]uint64{}, applied: map[string]uint64{}}
+	h.ledAt = map[uint16]time.Duration{}
 	var err error
 	h.view, err = dispatch.NewView(r.Network, r.Shape, h, env.Log)
 	if err != nil {
@@ -140,6 +142,9 @@ func (h *dispatchHost) handle(from roster.Node, message any) {
 			}
 		}
 		h.applied[from.Name] = status.Round
+		if status.Leader {
+			h.ledAt[from.Shard] = h.run.Elapsed()
+		}
 	}
 	for uint64(len(h.cutSince)) <= h.view.Chain.Tip().CutRound() {
 		h.cutSince = append(h.cutSince, h.run.Elapsed())

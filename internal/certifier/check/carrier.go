@@ -75,7 +75,7 @@ func (c *Checker) onCarry(from roster.Node, m *wire.Carry) {
 			waiting += len(q.Data) + rootsSize
 		}
 	}
-	if m.Roots != nil && waiting+len(m.Data) <= maxWaitingCarries {
+	if m = c.carried.complete(m); m.Roots != nil && len(m.Data) > 0 && waiting+len(m.Data) <= maxWaitingCarries {
 		c.carries = append(c.carries, carryRequest{Carry: m, gateway: from.Name})
 		c.startCarrying()
 	}
@@ -113,6 +113,7 @@ func (c *Checker) startCarrying() {
 	}, func() {
 		for _, q := range requests {
 			for _, m := range q.answers {
+				c.carried.keep(m)
 				c.env.Send(q.gateway, m)
 			}
 		}

@@ -74,6 +74,7 @@ type Checker struct {
 
 	carries  []carryRequest // that wait for a job
 	carrying bool
+	carried  carriedProofs
 }
 
 // shard is all that is kept for one shard.

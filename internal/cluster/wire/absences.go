@@ -20,7 +20,8 @@ func init() {
 // It proves their states unspent in the leader's newest round.
 type Absences struct{ Bulk }
 
-// Carry asks a seat to bring such proofs up to a later certified round.
+// Carry asks a seat to bring such proofs up to a later certified round. An empty
+// proof stands for the last that the seat has carried of that state, for any gateway.
 type Carry struct {
 	Round uint64
 	Roots *proof.Roots

@@ -15,7 +15,8 @@ import (
 // A shard that is down proves nothing. But before it accepts a spend, its leader sends a proof
 // that the state is unspent, and the seats have the witnesses of the rounds since. At the deadline
 // they carry that proof through them. It then shows the spend certified or expired, as any other would.
-// They also do so for a client that comes back to poll, or with the same spend.
+// They also do so for a client that comes back to poll, or with the same spend. If it comes to another
+// gateway to confirm its expiry, they start from the proof that they gave the first.
 
 const (
 	maxAbsenceBytes = 64 << 20
@@ -93,6 +94,19 @@ func (as *absences) put(id proof.Hash, a absence) {
 	}
 	a.proof = slices.Clone(a.proof)
 	as.awaited.add(id, a)
+}
+
+// expect makes a record with no proof, in the hope that a seat has one. It reports false if room is short, and displaces nothing.
+func (as *absences) expect(id proof.Hash, round uint64) bool {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	_, awaited := as.awaited.byID[id]
+	_, spare := as.spare.byID[id]
+	if awaited || spare || as.awaited.bytes+as.spare.bytes > maxAbsenceBytes/2 {
+		return false
+	}
+	as.spare.add(id, absence{cameIn: round})
+	return true
 }
 
 // update changes a proof's record, if there is one.
@@ -181,7 +195,14 @@ func (d *Dispatcher) carry(r *request, rt *route) (ended bool) {
 // or may yet and there is no replica to ask meanwhile.
 func (d *Dispatcher) carryForLookup(r *request, rt *route) bool {
 	a, found := d.view.absences.find(r.ID)
-	if !found {
+	switch {
+	case found:
+	case r.askedRound == 0 || !d.leaderless(rt) || d.now-rt.leaderSeen > d.timing.AcceptedLife:
+		return false // it does not confirm the expiry of another gateway's spend
+	case !rt.lookups.open && d.now-r.Born < sweepEvery: // so that such lookups share their messages to the seats
+		d.table.due[r.slot] = r.Born + sweepEvery
+		return true
+	case d.now-r.Born < sweepEvery || !d.view.absences.expect(r.ID, d.tip.CutRound()):
 		return false
 	}
 	if r.carriedAt == 0 {

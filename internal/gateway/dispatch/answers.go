@@ -147,7 +147,7 @@ func isProof(a wire.Answer, evidence *netview.Round) bool {
 // takeLookupAnswer takes a proof from any try, and the rest only from the present one.
 func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, b Batch, present bool) {
 	switch {
-	case isProof(a, b.evidence):
+	case isProof(a, b.evidence) && b.evidence.Round() >= r.askedRound:
 		read := logRead{byReplica: true, shard: b.shard, end: b.logEnd}
 		d.finishLookup(r, Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: b.evidence, Proof: a.Body, Pending: a.Kind == wire.Pending, read: read})
 	case !present:

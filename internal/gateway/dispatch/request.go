@@ -117,6 +117,7 @@ type request struct {
 	carriedAt  Instant       // when the seats were asked for its proof, or zero
 	minIndex   uint64        // how far a replica must have read the log to answer a lookup, if one has fallen short
 	minCarried uint64        // and the round that a carried proof must have reached
+	askedRound uint64        // the MinRound that its caller gave
 	early      time.Duration // how long a lookup has waited for its MinRound, or been held
 
 	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted

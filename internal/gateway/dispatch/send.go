@@ -69,6 +69,10 @@ func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
 		return
 	}
 	// Asking for the newest round makes a lookup reflect every proof that was given before it.
-	newest := d.view.Chain.Tip().Newest.Round()
-	d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: newest, MinIndex: p.minIndex, Owed: p == &rt.owed})
+	// A replica that cannot get there still proves its spent states. No confirmation would pass its unspent ones.
+	round := d.view.Chain.Tip().Newest.Round()
+	if d.leaderless(rt) && rt.isStranded(round) && !d.view.Mirror {
+		round = p.reader.Round
+	}
+	d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: round, MinIndex: p.minIndex, Owed: p == &rt.owed})
 }

@@ -30,7 +30,7 @@ func (t *table) add(o *Order, to Sink) *request {
 	t.free = t.free[:len(t.free)-1]
 	t.serial++
 	r := t.at(slot)
-	*r = request{Order: *o, state: firstState(o), slot: slot, table: t.number, serial: t.serial, awaited: noRound, before: slot, after: slot}
+	*r = request{Order: *o, state: firstState(o), askedRound: o.MinRound, slot: slot, table: t.number, serial: t.serial, awaited: noRound, before: slot, after: slot}
 	t.sinks[slot] = to
 	return r
 }

@@ -41,6 +41,8 @@ type Ask struct {
 	Origin
 	ID, Payload proof.Hash
 	Purpose     Purpose
+	// OnlySpent sends a lookup round again if its state is unspent.
+	OnlySpent bool
 	// Of a lookup: that it is about an accepted spend, and that its state had an undecided one when it came.
 	Owed, Pending bool
 	// LogEnd is how far the log was searched for that.
@@ -86,6 +88,9 @@ func (p *Replies) Prove(v ledger.View, a Ask, batch *tree.Batch) (spent bool, er
 	}
 	var kind wire.Kind
 	switch {
+	case !spent && (a.OnlySpent || a.Purpose == Rival):
+		p.Add(a.Origin, wire.Again, nil)
+		return false, nil
 	case a.Purpose == Lookup && a.Pending && !spent:
 		kind = wire.Pending
 	case a.Purpose == Lookup:
@@ -99,9 +104,6 @@ func (p *Replies) Prove(v ledger.View, a Ask, batch *tree.Batch) (spent bool, er
 		kind = wire.Conflict
 	case a.Purpose == Logged || a.Purpose == Dead:
 		kind = wire.Expired
-	case a.Purpose == Rival:
-		p.Add(a.Origin, wire.Again, nil)
-		return false, nil
 	default:
 		return false, nil
 	}

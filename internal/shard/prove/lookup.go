@@ -32,7 +32,8 @@ func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
 		p.cfg.Outlet.RefuseAll(from, m.Tags, wire.Invalid)
 		return
 	}
-	if !p.ledger.Loaded() || p.ledger.Standing() != ledger.CaughtUp {
+	onlySpent := p.ledger.Loaded() && p.provesOnlySpent(m)
+	if !p.ledger.Loaded() || p.ledger.Standing() != ledger.CaughtUp && !onlySpent {
 		p.cfg.Outlet.AgainAll(from, m.Tags)
 		return
 	}
@@ -43,7 +44,7 @@ func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
 	}
 	p.lookups += n
 	p.inDemand = true
-	if !p.canAnswer(m) {
+	if !p.canAnswer(m) && !onlySpent {
 		p.parked = append(p.parked, parkedLookup{from, m, p.env.Elapsed()})
 		return
 	}
@@ -51,9 +52,15 @@ func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
 	view, end, asks := p.ledger.View(), p.ledger.End(), make([]answer.Ask, n)
 	for i, tag := range m.Tags {
 		id := proof.Hash(m.Data[i*proof.HashSize:])
-		asks[i] = answer.Ask{Origin: answer.OriginOf(from, tag), ID: id, Purpose: answer.Lookup, Owed: m.Owed, Pending: p.pending.has(id, view), LogEnd: end}
+		asks[i] = answer.Ask{Origin: answer.OriginOf(from, tag), ID: id, Purpose: answer.Lookup, Owed: m.Owed, OnlySpent: onlySpent, Pending: p.pending.has(id, view), LogEnd: end}
 	}
 	p.prove(asks, func() { p.lookups -= n })
+}
+
+// provesOnlySpent reports that the replica has the round that is asked for, but may be far behind the network, and stay so.
+// It cannot say unspent then. A spent state stays spent.
+func (p *Prover) provesOnlySpent(m *wire.Lookup) bool {
+	return m.MinRound <= p.ledger.Round() && p.ledger.Born() && (p.ledger.Standing() == ledger.Behind || p.ledger.Lagging() && !m.Outcomes)
 }
 
 func (p *Prover) canAnswer(m *wire.Lookup) bool {
