@@ -166,6 +166,10 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	case *wire.Disconnected:
 		c.crew.Handle(from, m)
 		c.endLease(from)
+	case *fence.Note:
+		if c.tenure.InMajority() {
+			c.registry.Hear(from, m)
+		}
 	case *ballot.Renew:
 		c.onRenew(from, m)
 	case *ballot.Open:

@@ -122,6 +122,7 @@ var messages = []listing{
 	{71, "fence.Granted", Control, from{certifier}},
 	{72, "fence.Note", Control, from{aggregator}},
 	{73, "fence.Noted", Control, from{certifier}},
+	{213, "fence.Heard", Control, from{certifier}},
 	{74, "fence.Refused", Control, from{certifier}},
 	{75, "fence.Ping", Control, from{aggregator}},
 	{76, "fence.Pong", Control, from{certifier}},

@@ -45,6 +45,7 @@ type Marker struct {
 
 	noted   [roster.Seats]uint64        // the highest index that each seat has noted
 	vouched [roster.Seats]time.Duration // until when each seat's last answer counts
+	heard   [roster.Seats]time.Duration // until when each seat will agree to no restart
 }
 
 // NewMarker returns the marker of the leader that was granted claim.
@@ -133,6 +134,7 @@ func (m *Marker) Add(from roster.Node, n *Noted) {
 	}
 	m.noted[from.Index] = max(m.noted[from.Index], n.Index)
 	m.vouched[from.Index] = max(m.vouched[from.Index], n.Sent+WitnessWindow)
+	m.AddHeard(from, &Heard{Term: n.Term, Sent: n.Sent})
 }
 
 // Marked is the highest index that five certifiers have noted in this term, or zero.

@@ -18,7 +18,7 @@ type Granted struct {
 }
 
 // Note asks a certifier to note a mark. It carries the leader's claim for a
-// certifier that missed the election. The answer is Noted or Refused.
+// certifier that missed the election. The answer is Noted, Heard or Refused.
 type Note struct {
 	_     struct{} `cbor:",toarray"`
 	Claim Claim
@@ -36,6 +36,14 @@ type Noted struct {
 	Term  uint64
 	Index uint64
 	Sent  time.Duration
+}
+
+// Heard answers a Note that a certifier may not note yet. It says only that the
+// certifier will agree to no restart of the shard for the Silence.
+type Heard struct {
+	_    struct{} `cbor:",toarray"`
+	Term uint64
+	Sent time.Duration
 }
 
 // Refused answers an Ask or a Note with the claim that beat it.
@@ -69,6 +77,7 @@ func init() {
 	wire.Register[Granted]()
 	wire.Register[Note]()
 	wire.Register[Noted]()
+	wire.Register[Heard]()
 	wire.Register[Refused]()
 	wire.Register[Ping]()
 	wire.Register[Pong]()

@@ -36,12 +36,32 @@ func LeavesRoom(from, to proof.Position, leap uint64, now time.Time) bool {
 func Silence(roundLength time.Duration) time.Duration { return max(20*roundLength, 10*time.Second) }
 
 // Irreplaceable reports whether the shard cannot have been restarted without this leader's knowing, if at most that many
-// certifiers lie. A restart takes five who have heard no mark for the Silence. So three honest ones must have noted a later mark.
+// certifiers lie. A restart takes five who have heard no mark for the Silence. So three honest ones must have heard a later mark.
 func (m *Marker) Irreplaceable(liars int) bool {
-	vouched := m.vouched
-	slices.Sort(vouched[:])
-	until := vouched[proof.Quorum-1-liars]
-	return until > 0 && m.env.Elapsed() < until-WitnessWindow+Silence(m.env.Network.RoundLength)
+	heard := m.heard
+	slices.Sort(heard[:])
+	return m.env.Elapsed() < heard[proof.Quorum-1-liars]
+}
+
+// AddHeard counts a certifier's answer towards Irreplaceable, and nothing else.
+func (m *Marker) AddHeard(from roster.Node, h *Heard) {
+	if h.Term == m.claim.Term && h.Sent <= m.sent {
+		m.heard[from.Index] = max(m.heard[from.Index], h.Sent+Silence(m.env.Network.RoundLength))
+	}
+}
+
+// Hear is for a certifier that notes nothing, as it has no lease. With three certifiers
+// down, that is soon true of all the rest, and leaders must still know that nobody has taken their place.
+func (r *Registry) Hear(from roster.Node, n *Note) {
+	c := n.Claim
+	givenUp := r.restarted(c) || r.suspension.obeyed.Covers(r.env.Roster().Version, c.Shard)
+	if r.state == closed || from.Name != c.Owner() || givenUp || r.doubts(c.Shard) || c.Term < r.known(c.Shard).Claim.Term {
+		return
+	}
+	if r.state == active { // one that is starting counts the Silence from when it becomes active
+		r.heardAt[c.Shard] = r.env.Elapsed()
+	}
+	r.env.Send(from.Name, &Heard{Term: c.Term, Sent: n.Sent})
 }
 
 // Marking reports whether a leader of the shard has just been heard.

@@ -49,3 +49,27 @@ func TestTheOperatorsStoredClaimVerifiesAndGivesNoAuthority(t *testing.T) {
 		t.Errorf("it is current, or does not verify: %v", err)
 	}
 }
+
+func TestAMarkThatIsOnlyHeardPutsOffARestartUnlessTheShardIsGivenUp(t *testing.T) {
+	c := newCommittee(t, 1)
+	claim, r := c.claim(3, 0, 1), c.registries[0]
+	heard := func() (answered bool) {
+		c.hear = func(_ roster.Node, m any) { _, answered = m.(*Heard) }
+		r.Hear(c.Roster.Replicas(0)[0], c.note(claim, 1))
+		c.Run(time.Second)
+		return answered
+	}
+	c.Run(Silence(c.Network.RoundLength))
+	if !heard() || r.Silent(0) || r.Extent(0).Index != 0 {
+		t.Fatal("the mark is unanswered, has left the shard silent, or is noted")
+	}
+	if r.Doubt(1); heard() {
+		t.Fatal("a certifier answers that may have forgotten a restart")
+	}
+	r.EndDoubt()
+	c.Roster = c.Roster.Next()
+	c.Roster.SetRestart(roster.Restart{Replaces: 3, At: proof.Position{Term: 9, Index: 99}})
+	if heard() {
+		t.Fatal("the leader of a restarted log is answered")
+	}
+}

@@ -201,7 +201,7 @@ func (l *Log) Handle(from roster.Node, m any) bool {
 		if peer && !l.closed && !l.banned(from.Index) {
 			l.fromPeer(from.Index, m)
 		}
-	case *fence.Granted, *fence.Noted, *fence.Refused, *fence.Pong, *fence.TailRequest:
+	case *fence.Granted, *fence.Noted, *fence.Heard, *fence.Refused, *fence.Pong, *fence.TailRequest:
 		if from.Role == roster.Certifier && !l.closed {
 			l.fromCertifier(from, m)
 		}
@@ -239,6 +239,10 @@ func (l *Log) fromCertifier(from roster.Node, m any) {
 		l.onGranted(from, m)
 	case *fence.Noted:
 		l.onNoted(from, m)
+	case *fence.Heard:
+		if l.leading != nil {
+			l.leading.marker.AddHeard(from, m)
+		}
 	case *fence.Refused:
 		l.onRefused(from.Index, m.By)
 	case *fence.Pong:
