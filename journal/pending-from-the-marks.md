@@ -17,7 +17,7 @@ Spent and pending states do not wait. The tags in memory tell most unspent state
 | Read unmarked entries too | It narrows the gap and does not close it |
 
 **A lone survivor.** If it missed the last entries, nobody will send them. The seats also name the last deadline that they have noted, and once rounds pass that, nothing
-there is pending. So it refuses *unspent* for at most ten rounds. A seat that has restarted since knows no deadline, so if three have, the refusals last until a second replica is back.
+there is pending. So it refuses *unspent* for at most ten rounds. A seat that has restarted since [takes ten rounds from then](bugs/restarted-seats-leave-a-survivor-no-unspent.md).
 
 **Cost.** A replica sends at most 50 surveys a second, and only while it has such lookups. They are not signed, and wait for no sync. On the simulated clock, with a lookup
 every 7 ms at one follower, from a gateway's sending to its having the proof:
@@ -31,4 +31,4 @@ every 7 ms at one follower, from a gateway's sending to its having the proof:
 
 The gateway's own poll runs meanwhile, and takes up to 20 ms and a round trip. So in one building a client waits little longer, and across sites about 45 ms.
 
-**What remains.** While a whole shard is down, a gateway answers from proofs that the seats carry, and knows only of the spends that it took itself. A mirror knows of none.
+**What remains.** A mirror knows of no pending spend. Proofs that the seats carry were left out too, which was [a bug](bugs/rivals-gateway-says-not-pending.md).

@@ -1,11 +1,15 @@
 # A replica that may be behind proves no spent state
 
-**Found by** the tester of the core (a model). **It is open.** The lookups are refused, and none is answered wrongly.
+**Found by** the tester of the core (a model).
 
 **How it showed.** With three certifiers down, each replica stalled or restarted once. Or a replica missed its shard's last entry, and then alone survived. Lookups of states that those replicas had as spent were refused, though the guarantees say that they are still proved.
 
 **Cause.** `Prover.Lookup` sends a whole batch back unless five seats have shown that the replica is caught up, and it has the gateway's newest round. Only *unspent* needs either.
 
-**What was tried.** No fix was built, as too little time was left to test one. From reading: such a replica should prove the spent states of a batch, and send back the rest. The gateway already takes a proof of a spent state from any round. It remains to check that clients with a minimum round do too.
+**Fix.** A replica that is behind, and has the round that is asked for, proves a batch's spent states and sends back the rest. Once a shard has had no leader for 4 s, and no replica has the newest round, the gateway asks for the replica's own. It passes on no proof from before the caller's minimum round, and no confirmation lets an old *unspent* through.
 
-**Tests,** both expected to fail: `restarted-replicas-prove-nothing-in-a-pause` and `replica-that-missed-an-entry-proves-nothing-alone`.
+**Tests.** `TestAReplicaThatRestartsInAPauseProvesSpentStates`, `TestALoneReplicaThatMissedAnEntryProvesSpentStates` and `TestALoneReplicaThatIsBehindIsAskedForSpentStates` failed before.
+
+The simulation's check `stale-answer` forbade any proof from an old round. It now allows one of a spent state: from a replica that has the round asked for, and from a gateway that has heard no leader of the shard for 4 s.
+
+**Cost.** Such a proof is as of an old round. A bundle needs one round for all its states, so one that spans this shard and another is still refused.
