@@ -176,11 +176,6 @@ func (r *run) restartIn(span proof.ShardCut) (roster.Restart, bool) {
 	return roster.Restart{}, false
 }
 
-// inLostLog reports whether a published restart passes over an entry.
-func (r *run) inLostLog(e entry) bool {
-	return r.operator != nil && slices.ContainsFunc(r.operator.checks.published, func(s roster.Restart) bool { return s.Shard == e.shard && s.At.Index >= e.index })
-}
-
 // checkLogNotLost judges an acceptance. A log that a restart had ended before the spend came must give none.
 func (r *run) checkLogNotLost(from *life, e entry, came time.Duration) {
 	if r.operator == nil {
