@@ -29,7 +29,7 @@ Let ballot b certify a round, and a higher ballot c choose its base. Holders are
 | S | S | They share an honest sure seat. It locked before it promised, and shows the lock |
 | Any | H | They share a holder that is sure when c reads it. If b wrote first, it shows the record. If not, b's commit votes came after five promised c, so b is not S. Then b has a sure quorum, or every holder, and one that c read refuses it |
 | H | S | They share a holder that is sure when b writes. If c read first, it refuses b. If b wrote first, it shows the record, unless it has restarted since. c counts a restarted holder only if it had met that life before it opened. b counts an unsure seat only if it had met that life before it wrote. So the seat that they share locked and promised in one life |
-| Any | A | One surviving lock or record is enough. If none is left, the round is only on nodes that the guard against going back asks |
+| Any | A | One surviving lock or record is enough. If none is left, the round is only on nodes that [the unsure seats must have heard](bugs/seven-seats-and-empty-holders-fork.md) |
 
 The table assumes that a node which is sure again has not forgotten a promise that c still counts. It became sure through a round that was recorded after c opened. c's read then shows a record that it did not have at its opening, and c gives way to a new ballot, which asks everyone afresh (`readIsStale`).
 
@@ -49,10 +49,8 @@ Two seats are silent, a third is wiped, and no quorum of holders has kept runnin
 
 ## Limits
 
-The tester of this change (a model) played the first on real processes: it forks here, as in the sixth release. The others are from reasoning.
+These are from reasoning. Replicas that were replaced and run on have [an entry of their own](bugs/given-up-replicas-certify-a-rival.md), which adds a third wait.
 
-- **Replicas that `recover` gave up may still run** behind a cut, with two liars, two seats that missed the new roster, and a seat whose whole folder is restored from before it. That side looks exactly like a network with two dead seats. Only a recovery that needed all seven seats would rule it out.
-- **A moved replica's old machine** can do the same beside those five seats, if the replicas that did not move all missed the round or lost it.
 - **A snapshot of a replica's memory** keeps its word that it is sure.
 - **Before the first round,** a ballot does not reopen for holders that it has not met.
 - **The argument is informal.** `TestExplore` does not model the holders. Its weakest step is b under A, if every holder that c read is restored between c's read and b's write.

@@ -41,6 +41,8 @@ type Standing interface {
 	Excused() bool
 	// Waived names all that its operator has told it to go on without.
 	Waived() []string
+	// Unheard names the nodes, and perhaps the archive, that have yet to show a seat on doubtful data their newest round.
+	Unheard() []string
 }
 
 // Tally counts the seats whose locks and marks a certifier has merged since its start, its own included.
@@ -176,6 +178,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		c.catchUp.done = true
 		c.releaseStrandedLock()
 		c.registry.Activate()
+		c.askRecent()
 		c.skipUnheardShards(slices.Collect(maps.Values(c.catchUp.marking)))
 		c.catchUp.marking = nil
 		c.briefChecker()

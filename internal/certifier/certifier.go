@@ -73,6 +73,7 @@ type Certifier struct {
 	lease    lease
 
 	rejoining      rejoining
+	replacements   replacements
 	doubtedAtStart []uint16             // see saved
 	instances      [roster.Seats]uint64 // of the last roster that it knew to have every move
 
@@ -127,6 +128,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 		c.storeMoves()
 		c.cfg.Floors.Tick()
 		c.crew.Tick()
+		c.askRecent()
 		c.callCandidates()
 		if c.catchUp.wantsMore() {
 			c.askAllBut(c.catchUp.intact)
@@ -147,7 +149,7 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	if c.store.closed {
 		return
 	}
-	taken := c.tenure.Handle(from, m) || c.tenure.Held() && c.registry.Handle(from, m) || c.lie(from, m)
+	taken := c.tenure.Handle(from, m) || c.tenure.Held() && c.knowsTheReplicas() && c.registry.Handle(from, m) || c.lie(from, m)
 	if taken {
 		return
 	}
@@ -172,6 +174,8 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		}
 	case *ballot.Renew:
 		c.onRenew(from, m)
+	case *ballot.Recent:
+		c.onRecent(m)
 	case *ballot.Open:
 		c.onOpen(from, m)
 	case *ballot.Prepare:

@@ -54,9 +54,10 @@ type standing struct {
 	waived          []string
 }
 
-func (s *standing) Intact() bool     { return s.intact }
-func (s *standing) Excused() bool    { return s.excused }
-func (s *standing) Waived() []string { return s.waived }
+func (s *standing) Intact() bool      { return s.intact }
+func (s *standing) Excused() bool     { return s.excused }
+func (s *standing) Unheard() []string { return nil }
+func (s *standing) Waived() []string  { return s.waived }
 
 // The seats that hold the lock answer last, so the certifier goes on without them if it ever would.
 func TestEveryMixOfSeatsWaitsOrKeepsTheLock(t *testing.T) {

@@ -42,7 +42,7 @@ func (c *Certifier) mayOpen(from roster.Node) bool {
 	switch {
 	case from.Role == roster.Operator:
 		return c.needsOperator()
-	case c.candidatesGivenUp():
+	case c.candidatesGivenUp() || !c.knowsTheReplicas():
 		return false
 	}
 	return from.Name == c.lease.holder || c.lessee() == "" && c.env.Roster().IsCandidate(from.Name)

@@ -7,7 +7,7 @@ import (
 
 func (c *Certifier) startTenure() {
 	admitted := c.cfg.Tenure.Admit == nil
-	c.cfg.Tenure.Doubtful = c.mayHaveForgottenAMove
+	c.cfg.Tenure.Doubtful, c.cfg.Tenure.HeardEveryone = c.mayHaveForgottenAMove, c.heardEveryone
 	c.tenure = tenure.Start(c.env, c.cfg.Tenure, func() proof.Committee { return c.voter.Epoch.Committee }, func() {
 		if !admitted && c.tenure.Admitted() {
 			admitted = true

@@ -59,8 +59,11 @@ func (c *Certifier) Recovered() bool {
 // before it serves their shard or grants a lease, or by the sequencer before it counts on the seat.
 func (c *Certifier) Awaited() []string {
 	names := append(c.registry.Awaited(), c.tenure.Awaited()...)
-	if !c.knowsItsLock() && c.paused() && c.env.Elapsed() < c.rejoining.awaitedUntil {
-		names = append(names, c.rejoining.awaited...)
+	if !c.knowsItsLock() && c.paused() {
+		names = append(names, c.unheard()...)
+		if c.env.Elapsed() < c.rejoining.awaitedUntil {
+			names = append(names, c.rejoining.awaited...)
+		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names)

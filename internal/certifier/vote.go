@@ -20,7 +20,7 @@ const maxHeld = ballot.MaxAncestors + 1
 func (c *Certifier) reply(open *ballot.Open) ballot.Reply {
 	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli(), Honours: c.honoured(), Holds: c.holds()}
 	r.Unable, r.Unsure = c.unable(r.Holds), !c.knowsItsLock()
-	r.Keeps = c.keeps()
+	r.Keeps, r.Asking = c.keeps(), r.Unsure && len(c.cfg.Standing.Unheard()) > 0
 	if !c.rejoining.done {
 		r.Nonce = c.catchUp.nonce
 	}
@@ -217,6 +217,9 @@ func (c *Certifier) commitVote(m *ballot.Commit, kept uint64) error {
 	}
 	if m.Nonce == c.catchUp.nonce {
 		c.rejoining.noteRecord(m.Prepared.Rank())
+	}
+	if m.Open.Owner != roster.OperatorName {
+		c.replacements.committedAt = c.env.Elapsed()
 	}
 	vote := &ballot.CommitVote{Reply: c.reply(c.open), Round: m.Prepared.Block.Header.Round, Signatures: c.signatures(statements), Kept: kept}
 	c.env.Send(c.open.Owner, vote)

@@ -42,6 +42,9 @@ type Candidate struct {
 	cfg    Config
 	holder holder
 
+	knownTo    knownTo
+	roundAfter loop.Moment // a round has got its commit votes since
+
 	sequencer *Sequencer // nil unless it runs one
 	defeats   int        // how often in a row it has stood in vain
 	restUntil [complaints]time.Duration
@@ -94,7 +97,14 @@ func (c *Candidate) Leave() {
 
 // Handle takes a message, and reports whether it was only for the candidate.
 func (c *Candidate) Handle(from roster.Node, m any) bool {
+	if _, hungUp := m.(*wire.Disconnected); !hungUp {
+		c.knownTo.note(from, c.env.Elapsed())
+	}
 	switch m := m.(type) {
+	case *ballot.AskRecent:
+		c.onAskRecent(from.Name, m)
+	case *wire.InstancesRequest:
+		c.env.Send(from.Name, m.Answer(c.env.Roster(), c.holder.process.Sure && !c.host.Outdated()))
 	case *ballot.Vacant:
 		c.onVacant(from.Index, m)
 	case *Read:
@@ -186,11 +196,11 @@ func (c *Candidate) maySequence(name string) bool {
 }
 
 func (c *Candidate) onRead(from string, m *Read) {
-	if !c.maySequence(from) || !c.holder.promise(from, m.Bid) {
+	if !c.maySequence(from) || !c.mayHold() || !c.holder.promise(from, m.Bid) {
 		return
 	}
 	c.heardFrom(from)
-	found := &Found{Bid: m.Bid, Process: c.holder.process, Record: c.holder.Record}
+	found := &Found{Bid: m.Bid, Process: c.holder.present(), Record: c.holder.Record}
 	if latest := c.host.Latest(); !latest.Thin() {
 		known := progress{network: c.env.Network}
 		if known.catchUp(c.host); latest.Header.Round > m.Round {
@@ -224,15 +234,18 @@ func (c *Candidate) onWrite(from string, m *Write) {
 	}
 	// A seat may have promised this replica's own ballot and then lost its data. No holder has heard of that ballot yet.
 	outbidding := c.sequencer != nil && c.sequencer.ballot.Compare(m.Ballot) > 0
-	if m.Record.Prepared == nil || outbidding || !c.maySequence(from) || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {
+	if m.Record.Prepared == nil || outbidding || !c.maySequence(from) || !c.mayHold() || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {
 		return
 	}
 	c.last, c.lastAt = from, c.env.Elapsed()
 	if m.Vouches == c.holder.process.Life {
 		c.holder.process.Sure = true
+		if m.After.Elapsed > c.roundAfter.Elapsed {
+			c.roundAfter = m.After
+		}
 	}
 	c.holder.whenSynced(func() {
 		delay, _ := c.host.Delay()
-		c.env.Send(from, &Written{Bid: m.Bid, Process: c.holder.process, Serial: m.Record.Serial, Fit: c.fit() && !c.host.Outdated(), Delay: delay})
+		c.env.Send(from, &Written{Bid: m.Bid, Process: c.holder.present(), Serial: m.Record.Serial, Fit: c.fit() && !c.host.Outdated(), Delay: delay})
 	})
 }

@@ -24,11 +24,11 @@ type recording struct {
 	// synced has the holders whose answers count, and syncedSure the answers that they gave as Sure, or as good as: see keptEveryPromise.
 	synced, syncedSure serials
 
-	knew    *ballot.Prepared  // the highest that the sequencer or its own holder had, when the ballot opened
-	met     map[string]uint64 // the holders' lives that it knew then
-	steady  map[string]bool   // the holders that were read in those lives, or are sure
-	guide   Record            // the highest record or lock that names its holders
-	readLog bool              // the leader of shard 0 has shown what an earlier release logged
+	knew    *ballot.Prepared   // the highest that the sequencer or its own holder had, when the ballot opened
+	met     map[string]Process // the holders' lives that it knew then
+	steady  map[string]bool    // the holders that were read in those lives, or are sure
+	guide   Record             // the highest record or lock that names its holders
+	readLog bool               // the leader of shard 0 has shown what an earlier release logged
 	reading bool
 	unread  bool // the ballot would have a base, if more holders had answered
 
@@ -70,7 +70,7 @@ func (s *Sequencer) newRecording() recording {
 
 func (s *Sequencer) noteSynced(name string, p Process, serial uint64) {
 	a := s.attempt
-	s.met[name], a.synced[name] = p.Life, max(a.synced[name], serial)
+	s.met[name], a.synced[name] = p, max(a.synced[name], serial)
 	if p.Sure || a.keptEveryPromise(name, p) {
 		a.syncedSure[name] = max(a.syncedSure[name], serial)
 	}
@@ -140,7 +140,7 @@ func (s *Sequencer) onFound(from roster.Node, m *Found) {
 	}
 	if s.take(from, m.Record) {
 		s.noteSynced(from.Name, m.Process, 0)
-		a.steady[from.Name] = m.Sure || m.Life == a.met[from.Name]
+		a.steady[from.Name] = m.Sure || m.Life == a.met[from.Name].Life
 		a.follow(m.Record)
 	}
 	s.chooseBase()
@@ -199,11 +199,19 @@ func (s *Sequencer) record(wanted func() bool, then func()) uint64 {
 	s.persist(func() bool { return a.serial == serial && (wanted() || awaitsNewcomers()) }, func() {
 		for _, name := range s.everyone(p.Holders()) {
 			if a.synced[name] < serial {
-				s.env.Send(name, &Write{Bid: a.bid, Record: record, Vouches: s.vouched[name]})
+				s.env.Send(name, s.writeFor(name, record))
 			}
 		}
 	})
 	return serial
+}
+
+func (s *Sequencer) writeFor(holder string, r Record) *Write {
+	m := &Write{Bid: s.attempt.bid, Record: r, Vouches: s.vouched[holder].Life}
+	if s.candidate != nil && !s.candidate.host.Outdated() {
+		m.After = s.vouched[holder].At
+	}
+	return m
 }
 
 func (s *Sequencer) onWritten(from roster.Node, m *Written) {

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
@@ -29,6 +30,8 @@ type Process struct {
 	Life uint64 `cbor:",omitempty"`
 	// Sure says that a Write has vouched for it, so it has all that it may have forgotten before.
 	Sure bool `cbor:",omitempty"`
+	// At is when it answered, by its own clocks.
+	At loop.Moment `cbor:",omitzero"`
 }
 
 // Read asks a holder for its record, and to take none of a lower ballot from now on. The answer is Found or Outbid.
@@ -54,6 +57,8 @@ type Write struct {
 	Record Record
 	// Vouches repeats the holder's Life, if the sequencer had it before it recorded a round that it then certified.
 	Vouches uint64 `cbor:",omitempty"`
+	// After repeats the At that came with that Life, unless the sequencer's roster is out of date.
+	After loop.Moment `cbor:",omitzero"`
 }
 
 // Written answers a Write, once that record or a later one is synced.

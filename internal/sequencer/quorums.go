@@ -15,7 +15,8 @@ import (
 //   - Five of those seats are sure. They include an honest one of any five that locked or promised.
 //   - A quorum of those holders is sure. It includes one of any quorum that recorded or promised. That one may
 //     have moved, and its old machine may still answer to its name, so most of the shards must also answer in full.
-//   - Every seat and every holder has answered, so one surviving lock or record is enough.
+//   - Every seat and every holder has answered, and the unsure seats have heard every other node and the archive.
+//     One surviving lock, record or certificate is then enough.
 //
 // The journal's the-records-quorums.md has the argument.
 
@@ -47,13 +48,13 @@ func (s *Sequencer) makesUpForUnsure(seats ballot.Seats, holders ballot.Holders,
 	a := s.attempt
 	outdated := s.candidate != nil && s.candidate.host.Outdated() // so any of its holders may have moved
 	return !outdated && holders.Quorum(a.syncedSure.upTo(serial)) && holders.WholeQuorum(a.synced.upTo(serial)) ||
-		seats.Len() == proof.CommitteeSize && len(slices.DeleteFunc(s.everyone(holders), a.synced.upTo(serial))) == 0
+		seats.Len() == proof.CommitteeSize && a.asking == 0 && len(slices.DeleteFunc(s.everyone(holders), a.synced.upTo(serial))) == 0
 }
 
 // keptEveryPromise reports whether a holder would refuse this ballot's record if a higher ballot had read it. Five sure seats
 // promised this one, so no higher one had the five promises that it needs to read before this one opened. The holder has run since.
 func (r *recording) keptEveryPromise(name string, p Process) bool {
-	return r.sureBase && p.Life != 0 && p.Life == r.met[name]
+	return r.sureBase && p.Life != 0 && p.Life == r.met[name].Life
 }
 
 // reaches reports whether has holds of a quorum of each set, or of all that are not gone. The

@@ -124,6 +124,19 @@ func TestThreeUnsureSeatsCountOnceEverySeatAndHolderHasAnswered(t *testing.T) {
 	n.wantRounds(1, time.Second)
 }
 
+func TestThreeUnsureSeatsDoNotCountUntilTheyHaveHeardEveryNode(t *testing.T) {
+	n, asking := newCommittee(t, 40, 1, Config{}), true
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Clone().(*ballot.Promised); ok && p.From.Name < "certifier-3" {
+			p.Message, m.Unsure, m.Asking = m, true, asking
+		}
+	}
+	n.elect()
+	n.wantPause(2 * time.Second)
+	asking = false
+	n.wantRounds(1, time.Second)
+}
+
 func TestAVoteThatTheHoldersDoNotMakeUpForIsNotCounted(t *testing.T) {
 	for name, c := range map[string]struct {
 		rounds uint64 // after two, the holders are sure

@@ -31,7 +31,7 @@ type sealedRound struct {
 	commit       *ballot.Commit
 	serial       uint64                      // of the first record that covers it
 	nonces       [proof.CommitteeSize]uint64 // the seats', as they were before that was sent
-	met          map[string]uint64           // and the holders' lives
+	met          map[string]Process          // and the holders' lives
 	recorded     bool                        // a quorum of the holders has the record
 	lockVotes    *ballot.Tally
 	sureLocks    ballot.Seats

@@ -70,8 +70,8 @@ type Sequencer struct {
 	candidate *Candidate // nil in the operator's
 	operator  Operator   // nil in a candidate's
 	nonce     uint64     // see Bid
-	// met has each holder's newest Life, and vouched those that came before a round that has since been recorded and certified.
-	met, vouched map[string]uint64
+	// met has each holder's newest answer, and vouched those that came before a round that has since been recorded and certified.
+	met, vouched map[string]Process
 	awaited      awaited
 	lease        lease
 	began        time.Duration
@@ -103,7 +103,7 @@ func start(env loop.Env, host History, c *Candidate, term uint64, cfg Config) *S
 	}
 	s := &Sequencer{env: env, host: host, cfg: cfg, candidate: c, nonce: env.Rand().Uint64(), began: env.Elapsed(), pulses: pulses{}}
 	s.ballot.Term, s.network, s.lease = term, env.Network, newLease(s.began, cfg.Timeout)
-	s.met = map[string]uint64{}
+	s.met = map[string]Process{}
 	s.catchUp(host)
 	s.slack = int(min(term-min(term, s.latest.Certificate.Term+1), maxSlack)) // each term in between has certified nothing
 	// The host is not called back before start has returned.

@@ -174,8 +174,6 @@ func (r *Replica) route(from roster.Node, m any) {
 			answer.ToCutOff = r.term.admitter.ToCutOff()
 		}
 		r.env.Send(from.Name, answer)
-	case *wire.InstancesRequest:
-		r.env.Send(from.Name, m.Answer(r.env.Roster()))
 	case *wire.Inquiry:
 		r.answerInquiry(from, m)
 	case *wire.LeavesRequest:

@@ -30,6 +30,15 @@ var sequencerBugs = []bug{
 	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `seats.Len() == proof.CommitteeSize && `, ``).in(sim.LostRecords),
 	plant("seven-seats-need-no-holder", quorumsFile, `a.synced.upTo(serial))) == 0`, `a.synced.upTo(serial))) >= 0`).
 		by(sequencerFolder, "TestThreeUnsureSeatsCountOnceEverySeatAndHolderHasAnswered"),
+	plant("seven-seats-ask-no-other-node", quorumsFile, `a.asking == 0 && `, ``).
+		by(sequencerFolder, "TestThreeUnsureSeatsDoNotCountUntilTheyHaveHeardEveryNode"),
+	plant("every-round-is-recent", sequencerFolder+"/replaced.go", `if recent && `, `if (recent || true) && `).in(sim.GivenUpReplicas),
+	plant("moved-holder-counts-at-once", sequencerFolder+"/replaced.go", `len(self.FormerKeys) == 0`, `true`).in(sim.MovedHolders),
+	plant("operator-follows-a-recent-round", "internal/certifier/restart.go", `c.leftTheReplicas() && `, ``).
+		by("internal/certifier", "TestASeatHeedsTheOperatorOnlyLongAfterItsLastCommitVoteForAReplica"),
+	plant("restored-replicas-vouch-for-moves", forgottenFile, `theirs.Sure && `, ``).byTenure("TestRestoredReplicasDoNotVouchThatNobodyMoved"),
+	plant("later-rosters-vouch-for-moves", forgottenFile, ` && theirs.Roster <= t.env.Roster().Version`, ``).
+		byTenure("TestCandidatesOfBeforeASplitDoNotVouchThatNobodyMoved"),
 	plant("no-holder-is-ever-sure", holdersFile, `if p.Sure || a.keptEveryPromise(name, p) {`, `if false {`).in(sim.WipedBesideDead),
 	plant("holder-is-sure-of-its-last-life", sequencerFolder+"/candidate.go", `m.Vouches == c.holder.process.Life`, `m.Vouches != 0`).
 		by(sequencerFolder, "TestAHolderIsNotSureOnAWordForItsLastLife"),

@@ -29,6 +29,9 @@ func (m *machine) Excused() bool { return false }
 // Waived implements certifier.Standing.
 func (m *machine) Waived() []string { return nil }
 
+// Unheard implements certifier.Standing.
+func (m *machine) Unheard() []string { return nil }
+
 // putBackCopies lets two seats miss some locks and marks. Three of the five that have them then go back: two
 // or three to copies, and perhaps one to a snapshot, which looks intact. The other two are cut off, and the
 // leaders stop. So five seats are in reach, none has those locks and marks, and at most three look intact.

@@ -112,14 +112,7 @@ func (r *run) replaceReplicas(shards []uint16) {
 	r.spreadDuringStorm(old)
 	for _, shard := range shards {
 		for _, former := range r.replicas(shard) {
-			r.loot.retired = append(r.loot.retired, retiredKey{former.id, former.Key})
-			r.machines = slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return m == former })
-			r.former = append(r.former, former)
-			former.outcast = old
-			r.Rekey(former.Name)
-
-			m := r.addMachine(former.id)
-			m.leaves, m.loss = former.leaves, &loss{entry: r.logOf(shard).last, round: r.rounds.number() + 2}
+			m := r.succeed(former, old)
 			if r.Chance(0.2) {
 				r.injected("new-replica-on-the-old-disk", m)
 				m.Disk, m.rotten = former.Disk.Clone(), former.rotten
@@ -131,6 +124,19 @@ func (r *run) replaceReplicas(shards []uint16) {
 		}
 	}
 	r.keepOutcasts()
+}
+
+// succeed gives a replica's name to a new machine. The former one keeps its last roster.
+func (r *run) succeed(former *machine, old *roster.Roster) *machine {
+	r.loot.retired = append(r.loot.retired, retiredKey{former.id, former.Key})
+	r.machines = slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return m == former })
+	r.former = append(r.former, former)
+	former.outcast = old
+	r.Rekey(former.Name)
+
+	m := r.addMachine(former.id)
+	m.leaves, m.loss = former.leaves, &loss{entry: r.logOf(former.id.Shard).last, round: r.rounds.number() + 2}
+	return m
 }
 
 func (r *run) spreadDuringStorm(old *roster.Roster) {

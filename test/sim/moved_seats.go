@@ -82,9 +82,7 @@ func (s *seatMove) keepOldSide(before *roster.Roster) {
 	s.old.Roster = before
 	for _, m := range s.certifiers() {
 		if m.lie != honest {
-			face := &machine{run: s.run, id: m.id, lie: signsAnything}
-			face.Node = s.AddStopped(m.Name, face.boot)
-			face.Roster = before
+			face := s.addFace(m, signsAnything, before)
 			face.Restart()
 			s.storm.filters = append(s.storm.filters, new(func(p *simloop.Packet) {
 				p.Drop = p.From == face.Node && !s.seesOldFaces(p.To) || p.To == face.Node && !s.seesOldFaces(p.From)
@@ -101,6 +99,14 @@ func (s *seatMove) keepOldSide(before *roster.Roster) {
 		n.Roster = before
 		s.lasting(s.plan.stormTime, func() { n.Roster = nil })
 	}
+}
+
+// addFace returns a second machine of a liar, not yet started, which keeps to an old roster.
+func (r *run) addFace(liar *machine, how lie, before *roster.Roster) *machine {
+	face := &machine{run: r, id: liar.id, lie: how}
+	face.Node = r.AddStopped(liar.Name, face.boot)
+	face.Roster = before
+	return face
 }
 
 // watch requires that the old instance signs nothing once the new one has.

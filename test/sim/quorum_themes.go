@@ -16,10 +16,12 @@ const (
 	RecoveriesBesideDead
 	SlowCommittees
 	HungCandidates
+	GivenUpReplicas
+	MovedHolders
 )
 
 func init() {
-	for theme := uint64(LostHolders); theme <= HungCandidates; theme += themeSeeds {
+	for theme := uint64(LostHolders); theme <= MovedHolders; theme += themeSeeds {
 		themes[theme] = nil
 	}
 }
@@ -49,5 +51,10 @@ func (p *plan) planQuorumTheme(seed uint64) {
 	case HungCandidates:
 		p.planSound(12*time.Second, (*run).hangSuccessors)
 		p.shards = 3
+	case GivenUpReplicas:
+		p.planOldSide((*oldSide).giveUpReplicas)
+	case MovedHolders:
+		p.planOldSide((*oldSide).moveHolder)
+		p.shards = 1
 	}
 }

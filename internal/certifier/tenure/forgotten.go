@@ -14,7 +14,8 @@ import (
 //
 //   - A fifth grant. One of the five is then from an honest admitter, which grants to no roster that lacks the move.
 //   - The word of every candidate in most of their shards that it knows of no other move, since a quorum had stored the roster before
-//     the new instance asked to be admitted. This keeps the rounds going while two seats are down.
+//     the new instance asked to be admitted. A replica's roster can go back too, so a quorum of them must be sure, or else
+//     every node must have answered. This keeps the rounds going while two seats are down.
 
 // KnowsEveryMove reports whether the certifier's roster has each move that its seat may have admitted.
 // Until then it grants nothing, and its data must not be called intact.
@@ -22,17 +23,32 @@ func (t *Tenure) KnowsEveryMove() bool {
 	if !t.knowsEveryMove {
 		grants := t.grantsEver()
 		t.knowsEveryMove = t.cfg.Doubtful == nil || !t.cfg.Doubtful() ||
-			grants >= proof.Quorum || grants >= grantsNeeded && roster.WholeQuorum(t.env.Roster().SequencingShards(nil), t.agrees)
+			grants >= proof.Quorum || grants >= grantsNeeded && t.candidatesAgree()
 	}
 	return t.knowsEveryMove
 }
 
-// Awaited names the candidates whose silence has kept the certifier from granting for some seconds.
+func (t *Tenure) candidatesAgree() bool {
+	nodes := t.env.Roster()
+	return roster.WholeQuorum(nodes.SequencingShards(nil), t.agrees) && (nodes.CandidateQuorum(t.vouches) || t.cfg.HeardEveryone())
+}
+
+// vouches leaves out a candidate with a later roster, in which others may be a quorum.
+func (t *Tenure) vouches(candidate roster.Node) bool {
+	theirs := t.listed[proof.PublicKey(candidate.Key)]
+	return t.agrees(candidate) && theirs.Sure && theirs.Roster <= t.env.Roster().Version
+}
+
+// Awaited names the candidates, or else the seats, whose silence has kept the certifier from granting for some seconds.
 func (t *Tenure) Awaited() (names []string) {
 	if t.KnowsEveryMove() || t.grantsEver() < grantsNeeded || t.env.Elapsed()-t.startedAt < staleAfter {
 		return nil
 	}
-	for _, n := range t.unagreed() {
+	silent := slices.DeleteFunc(t.env.Roster().Candidates(), t.agrees)
+	if len(silent) == 0 {
+		silent = slices.DeleteFunc(roster.Except(t.env.Roster().Certifiers(), t.env.Name), func(n roster.Node) bool { return t.grants[n.Index].Nonce == t.nonce })
+	}
+	for _, n := range silent {
 		names = append(names, n.Name)
 	}
 	return names
@@ -46,25 +62,20 @@ func (t *Tenure) mayAskSeats() bool {
 	return t.admitted || t.env.Roster().CandidateQuorum(t.agrees)
 }
 
-// unagreed lists the candidates that have not answered, or know of a move that this certifier's roster lacks.
-func (t *Tenure) unagreed() []roster.Node {
-	return slices.DeleteFunc(t.env.Roster().Candidates(), t.agrees)
-}
-
 func (t *Tenure) agrees(candidate roster.Node) bool {
 	theirs, answered := t.listed[proof.PublicKey(candidate.Key)]
-	return answered && !LacksAMove(t.env.Roster().Instances(), theirs)
+	return answered && !LacksAMove(t.env.Roster().Instances(), theirs.BySeat)
 }
 
 func (t *Tenure) askCandidates() {
 	if !t.KnowsEveryMove() && t.grantsEver() >= grantsNeeded || !t.mayAskSeats() {
-		loop.Broadcast(t.env, t.unagreed(), &wire.InstancesRequest{Nonce: t.nonce})
+		loop.Broadcast(t.env, slices.DeleteFunc(t.env.Roster().Candidates(), t.vouches), &wire.InstancesRequest{Nonce: t.nonce})
 	}
 }
 
 func (t *Tenure) onInstances(from roster.Node, m *wire.Instances) {
 	if m.Nonce == t.nonce {
-		t.listed[proof.PublicKey(from.Key)] = m.BySeat
+		t.listed[proof.PublicKey(from.Key)] = *m
 	}
 }
 

@@ -11,14 +11,18 @@ import (
 
 // addCandidates starts those other than the relay. They follow the roster.
 func (r *rig) addCandidates() {
-	for i, n := range r.Roster.Candidates()[1:] {
-		r.candidates = append(r.candidates, r.AddStub(n.Name, func(from roster.Node, m any) {
-			if m, asks := m.(*wire.InstancesRequest); asks {
-				env := r.candidates[i].Env
-				env.Send(from.Name, m.Answer(env.Roster()))
-			}
-		}))
+	for _, n := range r.Roster.Candidates()[1:] {
+		r.addCandidate(n.Name)
 	}
+}
+
+func (r *rig) addCandidate(name string) {
+	r.candidates = append(r.candidates, r.AddStub(name, func(from roster.Node, m any) {
+		if m, asks := m.(*wire.InstancesRequest); asks {
+			env := r.Node(name).Env
+			env.Send(from.Name, m.Answer(env.Roster(), !slices.Contains(r.restarted, name)))
+		}
+	}))
 }
 
 // restore puts a seat's whole folder back to a time before any approval.

@@ -5,5 +5,5 @@ package tenure
 // that has been replaced, so only two liars could keep that one in a majority.
 func (t *Tenure) InMajority() bool {
 	now := t.now()
-	return t.admitted && t.count(func(g Grant) bool { return g.Sent.within(Lease, now) }) >= grantsNeeded-1
+	return t.admitted && t.count(func(g Grant) bool { return g.Sent.Within(Lease, now) }) >= grantsNeeded-1
 }

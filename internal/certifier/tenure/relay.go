@@ -26,7 +26,7 @@ const (
 
 // askByRelay sends a request to the peers whose grants are stale, if the others are too few.
 func (t *Tenure) askByRelay(m *Request) {
-	fresh := func(g Grant) bool { return g.Sent.within(staleAfter, m.Sent) }
+	fresh := func(g Grant) bool { return g.Sent.Within(staleAfter, m.Sent) }
 	if !t.admitted || m.Sent.Elapsed < t.relayedAt+relayEvery || t.count(fresh) >= grantsNeeded && t.KnowsEveryMove() {
 		return
 	}

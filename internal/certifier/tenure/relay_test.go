@@ -14,7 +14,7 @@ func (r *rig) addRelay() {
 		case *wire.SeatRelay:
 			r.relay.Env.Send(m.To, m)
 		case *wire.InstancesRequest:
-			r.relay.Env.Send(from.Name, m.Answer(r.relay.Env.Roster()))
+			r.relay.Env.Send(from.Name, m.Answer(r.relay.Env.Roster(), true))
 		}
 	})
 	r.relay.Roster = r.Roster

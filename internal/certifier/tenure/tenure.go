@@ -48,28 +48,17 @@ const (
 	noLease = "this certifier signs nothing until four other certifiers answer it: they are out of its reach, or its roster is out of date"
 )
 
-// Moment is a reading of both of a node's clocks. The monotonic one stands still while
-// a machine is suspended, and the wall clock can be set back, so a lease ends by either.
-type Moment struct {
-	Elapsed   time.Duration
-	UnixMilli int64
-}
-
-func (m Moment) within(d time.Duration, of Moment) bool {
-	return of.Elapsed-m.Elapsed < d && of.UnixMilli-m.UnixMilli < d.Milliseconds()
-}
-
 // Request asks a peer to renew the sender's lease.
 type Request struct {
 	Nonce     uint64 // differs at each start
-	Sent      Moment
+	Sent      loop.Moment
 	Instances [roster.Seats]uint64 // by seat, in the sender's roster
 }
 
 // Grant repeats a Request's nonce and time. A liar gains nothing by changing them, as it can grant for ever anyway.
 type Grant struct {
 	Nonce  uint64
-	Sent   Moment
+	Sent   loop.Moment
 	Admits bool
 }
 
@@ -82,6 +71,8 @@ type Config struct {
 	Admit func() error
 	// Doubtful, if set, reports whether the folder may be older than what this seat has admitted. It is asked on the loop.
 	Doubtful func() bool
+	// HeardEveryone reports whether every other node has answered since the start. It is asked only while Doubtful.
+	HeardEveryone func() bool
 }
 
 // Tenure is one certifier's lease, and its grants to the others. Its methods are called on the loop.
@@ -103,7 +94,7 @@ type Tenure struct {
 	granted        [roster.Seats]lastGrants
 
 	knowsEveryMove bool
-	listed         map[proof.PublicKey][roster.Seats]uint64 // the instances in each candidate's roster
+	listed         map[proof.PublicKey]wire.Instances // by each candidate
 }
 
 // heldGrant is a peer's newest grant. It counts only while the key that gave it sits, as a retired one may be in anyone's hands.
@@ -135,7 +126,7 @@ func Start(env loop.Env, cfg Config, committee func() proof.Committee, changed f
 	t := &Tenure{env: env, cfg: cfg, committee: committee, changed: changed, nonce: env.Rand().Uint64(), admitted: cfg.Admit == nil}
 	self, _ := env.Roster().Node(env.Name)
 	t.self, t.relayedAt, t.relays = self.Move(), env.Elapsed(), loop.NewSpacer(relayEvery/4)
-	t.startedAt, t.listed = env.Elapsed(), map[proof.PublicKey][roster.Seats]uint64{}
+	t.startedAt, t.listed = env.Elapsed(), map[proof.PublicKey]wire.Instances{}
 	t.ask()
 	return t
 }
@@ -146,7 +137,7 @@ func (t *Tenure) Admitted() bool { return t.admitted }
 // Held reports whether the certifier may sign now.
 func (t *Tenure) Held() bool {
 	now := t.now()
-	return t.admitted && t.count(func(g Grant) bool { return g.Sent.within(Lease, now) }) >= grantsNeeded
+	return t.admitted && t.count(func(g Grant) bool { return g.Sent.Within(Lease, now) }) >= grantsNeeded
 }
 
 // Obstacle says why the certifier does not sign, if it has yet to be admitted or has lost its lease.
@@ -191,7 +182,7 @@ func (t *Tenure) Handle(from roster.Node, m any) bool {
 	return true
 }
 
-func (t *Tenure) now() Moment { return Moment{t.env.Elapsed(), t.env.Now().UnixMilli()} }
+func (t *Tenure) now() loop.Moment { return loop.MomentOf(t.env) }
 
 func (t *Tenure) ask() {
 	t.askedAt = t.env.Elapsed()
@@ -263,7 +254,7 @@ func (t *Tenure) review() {
 // for its old roster, and grants to the old instance again. One of those five admits no sooner than a Lapse later.
 func (t *Tenure) admissions() int {
 	now := t.now()
-	return t.count(func(g Grant) bool { return g.Admits && g.Sent.within(Lease, now) })
+	return t.count(func(g Grant) bool { return g.Admits && g.Sent.Within(Lease, now) })
 }
 
 func (t *Tenure) count(such func(Grant) bool) (count int) {

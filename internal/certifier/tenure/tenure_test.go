@@ -30,10 +30,13 @@ type rig struct {
 	relay   *simloop.Node
 
 	candidates []*simloop.Node // the others
+	restarted  []string        // those of them that are not sure
 }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{World: simloop.New(1, simloop.Options{}), t: t}
+func newRig(t *testing.T) *rig { return newRigOf(t, 1) }
+
+func newRigOf(t *testing.T, shards int) *rig {
+	r := &rig{World: simloop.New(1, simloop.Options{Shards: shards}), t: t}
 	r.sitting = r.Roster.Committee()
 	for seat := range honestSeats {
 		r.first = append(r.first, r.start(seat))
@@ -62,6 +65,7 @@ func (r *rig) start(seat int) *instance {
 	i := new(instance)
 	i.Node = r.AddStopped(roster.CertifierName(seat), func(env loop.Env) (loop.Handler, error) {
 		cfg := Config{Approved: func() []roster.Move { return i.approved }, Doubtful: func() bool { return i.doubtful }}
+		cfg.HeardEveryone = func() bool { return false }
 		if i.Instance > 0 && !i.recorded {
 			cfg.Admit = func() error { i.recorded = true; return nil }
 		}

@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -83,6 +84,9 @@ func (g *Gate) awaitedReplicas() string {
 	}
 	if silent == nil {
 		return ""
+	}
+	if !slices.ContainsFunc(silent, func(u unheardNode) bool { n, _ := g.env.Roster().Node(u.name); return n.Role == roster.Aggregator }) {
+		return "this node's data is new, restored or copied, so it waits for those who may know of a round or a roster that it has lost: " + describe(silent)
 	}
 	return "this node's data is new, restored or copied, so it serves a shard only once five other certifiers on intact data " +
 		"have answered, or every replica of that shard, any of which may have the only copy of an accepted spend: " + describe(silent)

@@ -78,6 +78,8 @@ type Gate struct {
 	poll      *poll // set while the node waits
 	logic     Logic // set once it has started
 	leaders   *poll // set while a certifier that has started waits for the candidates
+	rest      *poll // set while one on doubtful data has yet to hear everyone
+	unheard   []string
 	wakings   uint64
 	lately    atomic.Pointer[wire.Latest]
 
@@ -137,7 +139,7 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 
 // beginPoll forgets what the node has heard, and makes it wait.
 func (g *Gate) beginPoll() {
-	g.poll = newPoll(g.env, g.role, g.watch.newest)
+	g.poll, g.rest = newPoll(g.env, g.role, g.watch.newest), nil
 	g.poll.ownLock = g.cfg.Lock.Rank().Round
 	if g.archive != nil {
 		g.archive.forget(g.watch.newest)
@@ -297,6 +299,9 @@ func (g *Gate) takeAnswer(from roster.Node, m *Answer) {
 		g.leaders.take(from, m)
 		g.trustLeadersIfFree()
 	}
+	if g.rest != nil {
+		g.rest.take(from, m)
+	}
 	if g.role == roster.Checker {
 		g.pass(from, &m.Latest)
 		return
@@ -369,6 +374,10 @@ func (g *Gate) tick() {
 	if g.leaders != nil {
 		g.leaders.ask()
 	}
+	if g.rest != nil {
+		g.rest.ask()
+		g.reviewTheRest()
+	}
 	if g.archive != nil {
 		g.archive.tick(g.poll != nil, g.standing == restored && g.mayBeFirstStart())
 		if g.live && g.env.Roster().IsCandidate(g.env.Name) {
@@ -419,7 +428,7 @@ func (g *Gate) prove() bool {
 		g.env.Log.Error("cannot record that this node has caught up; trying again", "error", err)
 		return false
 	}
-	g.standing, g.emptied, g.shortfall = proven, false, shortfall{}
+	g.standing, g.emptied, g.shortfall, g.rest = proven, false, shortfall{}, nil
 	if g.cfg.Proven != nil {
 		g.cfg.Proven()
 	}

@@ -1,0 +1,98 @@
+package rollback
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+// forgetRounds leaves some rounds on no seat and no holder of the record. Two seats and a holder are cut off and miss them.
+// Two liars then deny them, and say that they have kept running. The other seats and holders return on empty disks.
+func (n *network) forgetRounds(alsoWiped ...string) {
+	liars, snapshots := certifiers(0, 1), map[string]*disk.Mem{}
+	n.Isolate("certifier-2", "certifier-3", "aggregator-0-2", "gateway-0")
+	for _, name := range slices.Concat(certifiers(4, 5, 6), []string{"aggregator-0-0", "aggregator-0-1"}, alsoWiped) {
+		snapshots[name] = disk.NewMem()
+	}
+	for _, name := range liars {
+		snapshots[name] = n.Node(name).Disk.Clone()
+	}
+	n.wantRounds(8)
+	for _, node := range n.nodes {
+		if snapshots[node.Name] != nil || strings.HasPrefix(node.Name, "aggregator-1") {
+			node.Crash()
+		}
+	}
+	n.Run(time.Second) // for the messages in flight
+	n.Heal()
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*Answer); ok && slices.Contains(liars, p.From.Name) {
+			lie := *m
+			p.Message, lie.Live = &lie, true
+		}
+		n.observe(p)
+	}
+	for _, node := range n.nodes {
+		if snapshots[node.Name] != nil {
+			node.Disk = snapshots[node.Name]
+			node.Restart()
+		}
+	}
+}
+
+func (n *network) wantNoForkUntil(awaited string) {
+	n.t.Helper()
+	if n.Run(20 * time.Second); n.forked || n.Err() != nil {
+		n.t.Fatalf("rounds %v were certified twice (%v)", n.rivals, n.Err())
+	}
+	if held := n.gate("certifier-4").Held(); !strings.Contains(held, awaited) || !strings.Contains(held, lastResort) {
+		n.t.Fatalf("a wiped seat says %q", held)
+	}
+}
+
+func TestWipedSeatsAndHoldersWaitForAShardThatMayRememberARound(t *testing.T) {
+	n := newNetwork(t, 1, false)
+	n.forgetRounds()
+	n.wantNoForkUntil("aggregator-1-0")
+}
+
+func TestWipedSeatsAndReplicasWaitForTheArchive(t *testing.T) {
+	n := newNetwork(t, 1, true)
+	n.forgetRounds("aggregator-1-0", "aggregator-1-1", "aggregator-1-2")
+	n.archive.SetDown(true)
+	n.wantNoForkUntil(theArchive)
+}
+
+func (n *network) wipeAfterAMinute(names ...string) {
+	for _, name := range names {
+		n.Node(name).Crash()
+	}
+	n.Run(time.Minute)
+	for _, name := range names {
+		n.Node(name).Disk = disk.NewMem()
+		n.Node(name).Restart()
+	}
+}
+
+func TestThreeWipedSeatsGoOnAfterALongPauseIfEveryNodeAnswers(t *testing.T) {
+	n := newNetwork(t, 1, true)
+	n.wipeAfterAMinute(certifiers(4, 5, 6)...)
+	n.wantRounds(3)
+}
+
+func TestAWipedSeatBesideTwoDeadOnesNeedsTheWordAfterALongPause(t *testing.T) {
+	n := newNetwork(t, 1, false)
+	n.Node("certifier-0").Crash()
+	n.Node("certifier-1").Crash()
+	n.wipeAfterAMinute("certifier-4")
+	before := n.announced
+	if n.wantNoForkUntil("certifier-0"); n.announced > before {
+		t.Fatal("the seat counts, though it may have taken part in a recovery")
+	}
+	n.resume("certifier-4")
+	n.wantRounds(3)
+}

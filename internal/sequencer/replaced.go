@@ -1,0 +1,52 @@
+package sequencer
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/proof"
+)
+
+// This is a candidate's part in shutting out replicas that were replaced: see ballot/recent.go.
+
+// knownTo is the seats that have spoken to this replica's key, which their rosters must therefore list.
+type knownTo struct {
+	seats  ballot.Seats
+	fiveAt time.Duration
+}
+
+func (k *knownTo) note(from roster.Node, now time.Duration) {
+	if !k.seats.Quorum() {
+		k.fiveAt = now
+	}
+	if from.Role == roster.Certifier {
+		k.seats.Add(from.Index)
+	}
+}
+
+// mayHold reports whether the replica may answer for its name as a holder. One that has made a promise has waited before.
+func (c *Candidate) mayHold() bool {
+	self, _ := c.env.Roster().Node(c.env.Name)
+	if len(self.FormerKeys) == 0 || c.holder.Promise != (Bid{}) || c.justRestarted(self.Shard) {
+		return true
+	}
+	k := c.knownTo
+	return k.seats.Len() > proof.Quorum || k.seats.Quorum() && c.env.Elapsed()-k.fiveAt >= fence.Silence(c.env.Network.RoundLength)
+}
+
+// justRestarted reports whether a certified round has shut out a shard's old replicas, and its new ones have yet to work.
+func (c *Candidate) justRestarted(shard uint16) bool {
+	restart, restarted := c.env.Roster().RestartOf(shard)
+	span, _ := c.host.Latest().Cut.Of(shard)
+	return restarted && span.Position == restart.At
+}
+
+func (c *Candidate) onAskRecent(from string, m *ballot.AskRecent) {
+	recent := c.roundAfter.Within(fence.Silence(c.env.Network.RoundLength)*4/5, loop.MomentOf(c.env))
+	if recent && !c.host.Outdated() {
+		c.env.Send(from, &ballot.Recent{Nonce: m.Nonce, Roster: c.env.Roster().Version})
+	}
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+// In these stories, replicas are replaced while they run on behind a cut, with two honest seats and a second face of each liar. Once
+// the other side has certified a round, the restored seat comes back among them, with its old roster. They must certify nothing.
+
+// oldSide is the nodes behind that cut.
+type oldSide struct {
+	*run
+	before *roster.Roster
+	nodes  map[*simloop.Node]bool
+}
+
+func (p *plan) planOldSide(story func(*oldSide)) {
+	p.mode, p.replicas, p.roundLength, p.certifyDelay = third, 3, 500*time.Millisecond, 0
+	p.stormTime = fence.Silence(p.roundLength) + 22*time.Second
+	p.story = func(r *run) { r.later(r.between(4*time.Second, 5*time.Second), func() { story(r.cutOldSide()) }) }
+}
+
+func (r *run) cutOldSide() *oldSide {
+	s := &oldSide{run: r, before: r.Roster, nodes: map[*simloop.Node]bool{}}
+	s.add(r.honestSeats()[:2]...)
+	for _, liar := range r.machinesWhere(func(m *machine) bool { return r.lies(m.Node) }) {
+		face := r.addFace(liar, twin, s.before)
+		s.nodes[face.Node], face.Disk = true, liar.Disk.Clone()
+		face.Restart()
+		r.lasting(r.plan.stormTime, face.Crash)
+	}
+	r.disrupt(r.plan.stormTime, func(p *simloop.Packet) { p.Drop = s.nodes[p.From] != s.nodes[p.To] })
+	return s
+}
+
+func (s *oldSide) add(group ...*machine) {
+	for _, m := range group {
+		s.nodes[m.Node], m.Roster = true, s.before
+		s.lasting(s.plan.stormTime, func() { m.Roster = nil })
+	}
+}
+
+// restoreOnce backs some machines up now, and brings them back on the old side once the other has got so far.
+func (s *oldSide) restoreOnce(far func() bool, group ...*machine) {
+	var backups []*disk.Mem
+	for _, m := range group {
+		backups = append(backups, m.Disk.Clone())
+	}
+	var watch func()
+	watch = func() {
+		if !far() {
+			s.later(superviseEvery, watch)
+			return
+		}
+		s.injected("restored-behind-the-cut", group)
+		for i, m := range group {
+			s.swapDisk(m, backups[i], 0)
+		}
+		s.add(group...)
+	}
+	watch()
+}
+
+// giveUpReplicas is the theme GivenUpReplicas. Every shard is recovered.
+func (s *oldSide) giveUpReplicas() {
+	o := s.operator
+	o.shards, o.crashes = s.Roster.Shards(), maxOperatorCrashes
+	s.add(s.machinesWhere(func(m *machine) bool { return !m.certifies() })...)
+	o.begin(destroyed)
+	s.restoreOnce(func() bool { return o.stage == idle }, s.certifiers()[s.plan.restored])
+}
+
+// moveHolder is the theme MovedHolders. One holder misses the move of another, and the third is restored with the seat.
+func (s *oldSide) moveHolder() {
+	replicas := s.some(s.plan.replicas, s.replicas(0))
+	s.add(replicas[0], replicas[1])
+	s.succeed(replicas[1], s.before)
+	inFlight := s.rounds.number() + 1
+	s.restoreOnce(func() bool { return s.rounds.issued > inFlight }, s.certifiers()[s.plan.restored], replicas[2])
+}
