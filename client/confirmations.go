@@ -98,7 +98,7 @@ func (e evidence) checkUnspent(noncePath []byte, maxAge time.Duration) error {
 		if maxAge == 0 {
 			return errUnconfirmed
 		}
-		return proof.Freshness{MaxAge: maxAge}.Check(e.checkpoint.Header)
+		return e.CheckFresh(proof.Freshness{MaxAge: maxAge})
 	}
 	root, err := e.nonce.Root(noncePath)
 	if err != nil {

@@ -229,7 +229,7 @@ func (v *Verifier) VerifyBundle(b *Bundle, fresh Freshness) ([]Answer, error) {
 		return nil, err
 	}
 	if slices.ContainsFunc(answers, func(a Answer) bool { return !a.Spent }) {
-		if err := fresh.check(b.Checkpoint.Header, v.maxAge); err != nil {
+		if err := fresh.check(b.Checkpoint.Header, v.dating); err != nil {
 			return nil, err
 		}
 	}

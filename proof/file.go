@@ -126,7 +126,7 @@ func (v *Verifier) VerifyFile(f *File, fresh Freshness) (*Finding, error) {
 		return nil, err
 	}
 	if found.Kind == KindState && !found.Answer.Spent {
-		if err := fresh.check(found.Checkpoint.Header, v.maxAge); err != nil {
+		if err := fresh.check(found.Checkpoint.Header, v.dating); err != nil {
 			return nil, err
 		}
 	}

@@ -1,11 +1,6 @@
 package proof
 
-import (
-	"cmp"
-	"fmt"
-	"math"
-	"time"
-)
+import "math"
 
 // MaxStateProofSize bounds a state proof: the deepest path, and the largest
 // bucket with every leaf shown.
@@ -70,49 +65,13 @@ type Answer struct {
 	AsOf    uint64 // the round whose root the proof reaches
 }
 
-// Freshness says how old an "unspent" answer may be. A "spent" answer is true
-// for ever. The zero value takes only a recent one.
-type Freshness struct {
-	MinRound uint64        // such as the highest round seen so far
-	MaxAge   time.Duration // by the header's time; zero is Network.MaxAge, and AnyAge no limit
-	Now      time.Time     // zero is time.Now()
-}
-
-// AnyAge is the MaxAge for a look at the past. The state may have been spent since.
-const AnyAge = time.Duration(math.MaxInt64)
-
-const leastMaxAge = 30 * time.Second
-
-// MaxAge is how old an "unspent" may be by default: 30 s, or ten rounds if that is longer.
-func (n *Network) MaxAge() time.Duration { return max(leastMaxAge, 10*n.RoundLength) }
-
-// Check returns an ErrStale if the header is too old. It knows no network, so a zero MaxAge is 30 s.
-func (f Freshness) Check(h Header) error { return f.check(h, leastMaxAge) }
-
-func (f Freshness) check(h Header, defaultMaxAge time.Duration) error {
-	f.MaxAge = cmp.Or(f.MaxAge, defaultMaxAge)
-	if h.Round < f.MinRound {
-		return fmt.Errorf("%w: it is as of round %d, want round %d or later", ErrStale, h.Round, f.MinRound)
-	}
-	if f.MaxAge == AnyAge {
-		return nil
-	}
-	if f.Now.IsZero() {
-		f.Now = time.Now()
-	}
-	if age := f.Now.Sub(time.UnixMilli(h.Time)); age > f.MaxAge {
-		return fmt.Errorf("%w: round %d is %v old, want at most %v", ErrStale, h.Round, age.Round(time.Millisecond), f.MaxAge)
-	}
-	return nil
-}
-
 // State verifies a state proof against this round, and returns what it shows
 // about id. It allocates nothing for each proof, unless it fails.
 func (c *Certified) State(id Hash, stateProof []byte, fresh Freshness) (Answer, error) {
 	header := &c.checkpoint.Header
 	answer, err := verifyState(c.shape, header.Root, header.Round, &id, stateProof, &c.memo)
 	if err == nil && !answer.Spent {
-		err = fresh.check(*header, c.maxAge)
+		err = c.CheckFresh(fresh)
 	}
 	if err != nil {
 		return Answer{}, err

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // Verifier checks checkpoints against one network's committees. It is safe for
@@ -15,7 +14,7 @@ type Verifier struct {
 	shape   Shape
 	genesis Header
 	first   Committee
-	maxAge  time.Duration
+	dating  dating
 
 	// Entry e ends epoch e. The list is only appended to, under mu. Readers take
 	// no lock, as a client consults it for every answer.
@@ -28,7 +27,7 @@ func NewVerifier(network *Network) *Verifier { return NewShapedVerifier(network,
 
 // NewShapedVerifier is NewVerifier for tests that use a tiny tree.
 func NewShapedVerifier(network *Network, shape Shape) *Verifier {
-	v := &Verifier{shape: shape, genesis: network.Genesis, first: network.Committee, maxAge: network.MaxAge()}
+	v := &Verifier{shape: shape, genesis: network.Genesis, first: network.Committee, dating: dating{network.MaxAge(), network.Genesis.Time}}
 	v.handovers.Store(new([]Handover))
 	// Network.Check reports a bad handover. Here it only leaves its epoch unknown.
 	_ = v.Learn(network.Handovers...)
@@ -110,7 +109,7 @@ func (v *Verifier) VerifyVotes(c Checkpoint) (*Certified, error) {
 		return nil, err
 	}
 	c.Votes = slices.Clone(c.Votes)
-	return &Certified{shape: v.shape, maxAge: v.maxAge, checkpoint: c}, nil
+	return &Certified{shape: v.shape, dating: v.dating, checkpoint: c}, nil
 }
 
 func (v *Verifier) check(handovers []Handover, c Checkpoint) error {
@@ -150,7 +149,7 @@ func withinEpoch(handovers []Handover, h Header) bool {
 // makes one. It is safe for concurrent use.
 type Certified struct {
 	shape      Shape
-	maxAge     time.Duration
+	dating     dating
 	checkpoint Checkpoint
 	memo       pathMemo
 }

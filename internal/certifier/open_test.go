@@ -5,23 +5,8 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/test/known"
 )
-
-// Every seat's clock is right, and the one that dated the genesis was an hour fast.
-func TestOpenAGenesisFromTheFutureDatesNoRoundAhead(t *testing.T) {
-	known.Skip(t)
-	r := newRig(t, Config{})
-	for _, n := range r.Nodes() {
-		n.ClockOffset = -time.Hour
-	}
-	genesis := r.Genesis
-	r.prepare(genesis.Child(genesis.Header.Time, genesis.Cut, genesis.Roots, genesis.Header.Leaves, nil))
-	if len(take[ballot.PrepareVote](r)) > 0 {
-		t.Error("it voted for a round that is dated an hour ahead of its clock")
-	}
-}
 
 func TestOpenACertifierThatNoReplicaReachesIsNotReady(t *testing.T) {
 	known.Skip(t)

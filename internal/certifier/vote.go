@@ -137,8 +137,8 @@ func (c *Certifier) voteOnHeld() {
 // for every changed subtree and every new leaf, each shard has asked for its cut, and none holds the round.
 func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 	h := p.Block.Header
-	if h.Time > max(c.env.Now().Add(ballot.MaxClockLead).UnixMilli(), parent.Header.Time) {
-		return fmt.Errorf("round %d is dated over %v ahead of this certifier's clock: check the clocks", h.Round, ballot.MaxClockLead)
+	if err := c.checkDate(h, parent.Header); err != nil {
+		return err
 	}
 	if p.Next != nil {
 		if err := p.Next.CheckSeating(c.voter.Epoch.Committee); err != nil {
@@ -162,6 +162,18 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 		return err
 	}
 	return attest.CheckChild(c.voter.Epoch.Committee, parent, p.Block, p.Evidence)
+}
+
+// checkDate refuses a date that lies ahead, unless five seats have already taken it for the parent.
+func (c *Certifier) checkDate(h, parent proof.Header) error {
+	latest := c.env.Now().Add(ballot.MaxClockLead).UnixMilli()
+	if parent.Round == 0 && parent.Time > latest {
+		return errors.New("the genesis is dated ahead of this certifier's clock: check the clocks, and if they are right, run `keelstone init` again")
+	}
+	if h.Time > max(latest, parent.Time) {
+		return fmt.Errorf("round %d is dated over %v ahead of this certifier's clock: check the clocks", h.Round, ballot.MaxClockLead)
+	}
+	return nil
 }
 
 func (c *Certifier) onCommit(from roster.Node, m *ballot.Commit) {

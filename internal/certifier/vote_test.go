@@ -56,6 +56,19 @@ func TestAHeaderFromTheFutureIsRefused(t *testing.T) {
 	r.wantRefusal("check the clocks")
 }
 
+// Every seat's clock is right, and the one that dated the genesis was an hour fast.
+func TestAGenesisFromTheFutureDatesNoRoundAhead(t *testing.T) {
+	r := newRig(t, Config{})
+	for _, n := range r.Nodes() {
+		n.ClockOffset = -time.Hour
+	}
+	genesis := r.Genesis
+	r.prepare(genesis.Child(genesis.Header.Time, genesis.Cut, genesis.Roots, genesis.Header.Leaves, nil))
+	if len(take[ballot.PrepareVote](r)) > 0 {
+		t.Error("it voted for a round that is dated an hour ahead of its clock")
+	}
+}
+
 func TestASequencerCannotEndAnEpochWithNoChangeOfCommittee(t *testing.T) {
 	r := newRig(t, Config{Approved: func(uint32, proof.Committee) bool { return true }})
 	propose := func() {

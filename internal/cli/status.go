@@ -132,7 +132,10 @@ func newStatusResult(s client.Status) statusResult {
 
 func (r statusResult) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "round   %d, closed %v ago", r.Round, time.Since(r.Time).Round(100*time.Millisecond))
+	fmt.Fprintf(&text, "round   %d", r.Round)
+	if r.Round > 0 { // the genesis has no date
+		fmt.Fprintf(&text, ", closed %v ago", time.Since(r.Time).Round(100*time.Millisecond))
+	}
 	if r.Paused {
 		text.WriteString("; ROUNDS ARE PAUSED")
 	}

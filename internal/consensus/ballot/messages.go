@@ -116,7 +116,7 @@ type Waited struct{ Reply }
 
 // MaxClockLead is how far ahead of a certifier's clock a header may be dated,
 // unless it is dated no later than its parent.
-const MaxClockLead = 5 * time.Second
+const MaxClockLead = proof.MaxClockLead
 
 // Reply starts each answer in a ballot.
 type Reply struct {

@@ -57,7 +57,7 @@ func New(t testing.TB, shards, gateways int) *Network {
 		Chain: chaintest.New("gatewaytest", proof.EmptyRoots(), 0),
 	}
 	network := n.Chain.Network
-	genesis := chain.Genesis(network.ID, time.Now().UnixMilli(), proof.EvenCut(shards), proof.EmptyRoots(), 0)
+	genesis := chain.Genesis(network.ID, 0, proof.EvenCut(shards), proof.EmptyRoots(), 0)
 	n.Chain.Rounds[0].Block, network.Genesis, network.Gateways = genesis, genesis.Header, nil
 	add := func(node roster.Node) { n.roster.Nodes = append(n.roster.Nodes, node) }
 	for i := range roster.Seats {

@@ -131,7 +131,7 @@ func (f *Front) announce() {
 	}
 	f.gateway.Handle(replicas[0], &wire.Certified{Round: v.Round})
 	follows := v.follows(f.mirror.Network)
-	for _, q := range f.waiting.release(func(q question) bool { return !follows || !v.mayLackRoundsBefore(q.came) }) {
+	for _, q := range f.waiting.release(func(q question) bool { return !follows || !v.mayLackRoundsBefore(f.mirror.Network, q.came) }) {
 		f.put(q)
 	}
 }
@@ -196,13 +196,13 @@ func (f *Front) answer(q question) any {
 // recent reports whether the mirror may still pass for being in touch. It has no nodes to ask, and an archive
 // that has stopped looks like rounds that have paused. So only a new round shows that it is not far behind.
 func (v *view) recent(network *proof.Network) bool {
-	return max(time.Since(v.since), time.Since(time.UnixMilli(v.Header.Time))) < rounds.PausedAfter(network.RoundLength)
+	return v.dated(network) && max(time.Since(v.since), time.Since(time.UnixMilli(v.Header.Time))) < rounds.PausedAfter(network.RoundLength)
 }
 
 // lookUp answers for the spent states at once, and leaves the others to wait for a round that is newer than the question.
 func (f *Front) lookUp(q question, m *wire.Lookup) *wire.Answers {
 	v, unspent := f.mirror.view.Load(), &wire.Lookup{MinRound: m.MinRound}
-	mustWait := v.mayLackRoundsBefore(q.came)
+	mustWait := v.mayLackRoundsBefore(f.mirror.Network, q.came)
 	reply := &wire.Answers{Checkpoint: new(v.Checkpoint())}
 	for i, tag := range m.Tags {
 		id := proof.Hash(m.Data[i*proof.HashSize:])

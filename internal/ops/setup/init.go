@@ -88,7 +88,8 @@ func (b *builder) build(ctx context.Context) error {
 		return err
 	}
 	operator := b.provisioner.Operator
-	operator.Genesis = chain.Genesis(operator.Network.ID, time.Now().UnixMilli(), proof.EvenCut(b.Shards), roots, leaves.count)
+	// No round is dated before its parent, so this machine's clock, if fast, would date them all ahead.
+	operator.Genesis = chain.Genesis(operator.Network.ID, 0, proof.EvenCut(b.Shards), roots, leaves.count)
 	operator.Network.Genesis = operator.Genesis.Header
 	if err := b.writeFolders(); err != nil {
 		return err

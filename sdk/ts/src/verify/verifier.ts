@@ -31,6 +31,9 @@ export interface Freshness {
 
 export const ANY_AGE: Freshness = { maxAgeMs: Number.POSITIVE_INFINITY };
 
+/** How far ahead of a certifier's clock a header may be dated. */
+const MAX_CLOCK_LEAD_MS = 5000;
+
 function defaultMaxAgeMs({ roundMs }: Network): number {
   return Math.max(30_000, 10 * roundMs);
 }
@@ -121,11 +124,20 @@ class CertifiedRound {
     if (!(round >= minRound)) throw new StaleError(`the answer is as of round ${round}, before round ${minRound}`);
   }
 
-  /** Throws StaleError if this round is too old. A limit that is NaN is never met. */
+  /** Throws StaleError if this round is too old, or its date does not tell its age. A limit that is NaN is never met. */
   requireFresh({ minRound = 0, maxAgeMs = defaultMaxAgeMs(this.#network) }: Freshness): void {
     this.requireRound(minRound);
     const { round, time } = this.header;
+    if (maxAgeMs === Number.POSITIVE_INFINITY) return;
+    // No certifier chose the genesis's date. If it lay ahead, every round until then has it too.
+    if (time <= this.#network.genesis.time) {
+      throw new StaleError(`round ${round} has the genesis's date, which does not tell its age`);
+    }
     const age = Date.now() - time;
+    if (-age > maxAgeMs + MAX_CLOCK_LEAD_MS) {
+      const seconds = Math.round(-age / 1000);
+      throw new StaleError(`round ${round} is dated ${seconds} s ahead of this device's clock, so its age is unknown`);
+    }
     if (!(age <= maxAgeMs)) {
       const seconds = Math.round(age / 1000);
       throw new StaleError(
