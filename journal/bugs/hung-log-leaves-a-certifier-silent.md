@@ -1,9 +1,13 @@
-# A hung log file leaves a certifier ready and silent
+# A hung log file left a certifier ready and silent
 
-**Found by** a tester (a model), on real processes. It is still open, and no fix has been tried yet.
+**Found by** a tester (a model), on real processes.
 
-**How it shows.** Writes to one certifier's log hang, while its data is on a sound disk. The replicas restart one at a time, and two other certifiers stop. Five are called ready, and no round is certified.
+**How it showed.** Writes to one certifier's log hung, while its data was on a sound disk. The replicas restarted one at a time, and two other certifiers stopped. Five were called ready, and no round was certified.
 
-**Cause.** `openLog` in `internal/node` bounds the wait for the console, but not for the file. A link logs that its peer is unreachable on the goroutine that would dial again, while the loop that the probes ask logs nothing.
+**Cause.** `openLog` bounded the wait for the console, but not for the file. A link logs that its peer is unreachable on the goroutine that would dial again, while the loop that the probes ask logs nothing.
 
-**Test.** `TestOpenALogFileThatHangsHoldsNothingUp`, in `internal/node`, is expected to fail. It shows that logging waits for the file.
+**Fix.** The file gets the console's writer, which waits 250 ms for a line and then no more until that line is written. It now queues up to 1 MiB meanwhile, so that a disk that is only slow loses no line. The node goes on voting.
+
+**Tests.** `TestALogFileThatHangsHoldsNothingUp` and `TestLinesOutlastAStallOfTheirWriter`.
+
+**Cost.** A goroutine for each line. Lines past the 1 MiB are dropped, and so are those still queued when the process ends.
