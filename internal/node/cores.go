@@ -3,24 +3,29 @@ package node
 import (
 	"net"
 	"os"
-	"runtime"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/sys/parallel"
 )
 
 // minGatewayThreads keeps a gateway's reads, routing and writes from queueing behind each other.
 const minGatewayThreads = 4
 
-// shareCores limits the threads of a gateway whose whole network is on this
-// machine. With a thread for every core, each small message wakes an idle one,
+// shareCores counts the node's cores. It takes only a share for a gateway whose whole network
+// is on this machine. With a thread for every core, each small message wakes an idle one,
 // which costs as much as the message and takes that core from the certifiers.
 // GOMAXPROCS in the environment turns this off.
-func shareCores(self roster.Node, r *roster.Roster) {
-	if self.Role != roster.Gateway || os.Getenv("GOMAXPROCS") != "" || !onOneHost(r) {
+func (n *node) shareCores() {
+	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	cores := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(cores, max(minGatewayThreads, cores/(2*len(r.ServingGateways())+2))))
+	r := n.rosters.current()
+	parallel.CountCores(func(cores int) int {
+		if n.folder.Self().Role != roster.Gateway || !onOneHost(r) {
+			return cores
+		}
+		return min(cores, max(minGatewayThreads, cores/(2*len(r.ServingGateways())+2)))
+	})
 }
 
 func onOneHost(r *roster.Roster) bool {

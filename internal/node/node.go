@@ -146,7 +146,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	shareCores(n.folder.Self(), n.rosters.current())
+	n.shareCores()
 	if n.folder.Self().Role == roster.Gateway {
 		slackenTimers()
 	}
@@ -158,7 +158,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	go n.serveAdmin(admin)
-	go fitThreads(life)
+	go fitThreads(life, n.shareCores)
 	go n.rosters.gossip(life)
 	go n.rosters.followTrust(life)
 	select {

@@ -22,6 +22,8 @@ const (
 	// keepThreads spans several rounds, since most work comes as one closes.
 	keepThreads = 5 * time.Second
 	allThreads  = math.MaxInt
+	// countCoresEvery is long because a count may stop the world twice.
+	countCoresEvery = 3 * time.Second
 	// A change waits for the collector to finish, which on one thread and a large heap would take seconds.
 	maxScanned = 32 << 20
 )
@@ -51,7 +53,8 @@ func (b *gearbox) shift(needed time.Duration) (threads int) {
 }
 
 // fitThreads follows the load until ctx ends. GOMAXPROCS in the environment turns it off.
-func fitThreads(ctx context.Context) {
+// While it needs more than one thread, it has the cores counted again, as they can change.
+func fitThreads(ctx context.Context, countCores func()) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
@@ -59,6 +62,7 @@ func fitThreads(ctx context.Context) {
 	var box gearbox
 	box.shift(math.MaxInt64)
 	used, at := processorTime(), time.Now()
+	countedAt := at
 	scanned := []metrics.Sample{{Name: "/gc/scan/total:bytes"}}
 	for tick := range loop.Ticks(ctx, threadsEvery) {
 		usedBefore, before := used, at
@@ -71,7 +75,12 @@ func fitThreads(ctx context.Context) {
 		if scanned[0].Value.Uint64() > maxScanned {
 			needed = math.MaxInt64
 		}
-		parallel.UseThreads(box.shift(needed))
+		threads := box.shift(needed)
+		if threads > 1 && at.Sub(countedAt) >= countCoresEvery {
+			countedAt = at
+			countCores()
+		}
+		parallel.UseThreads(threads)
 	}
 }
 

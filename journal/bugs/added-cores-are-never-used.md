@@ -1,9 +1,13 @@
-# A node never uses cores that are added while it runs
+# A node never used cores that were added while it ran
 
-**Found by** a tester (a model), on real processes. It is still open, and no fix has been tried yet.
+**Found by** a tester (a model), on real processes.
 
-**How it shows.** Nodes start on one core, and are then given four. They stay at one thread under 8,000 spends a second.
+**How it showed.** Nodes started on one core, and were then given four. They stayed at one thread under 8,000 spends a second.
 
-**Cause.** `UseThreads` in `internal/sys/parallel` keeps the first `GOMAXPROCS` as its ceiling, and setting that turns off the runtime's own updates.
+**Cause.** `UseThreads` kept the first `GOMAXPROCS` as its ceiling, and setting that turns off the runtime's own updates.
 
-**Test.** `added-cores-are-never-used`, in `test/known`, is expected to fail.
+**Fix.** A node that needs more than one thread has the runtime count its cores again every 3 s. A checker's workers follow that count.
+
+**Test.** `TestABusyNodeUsesCoresThatItIsGivenWhileItRuns` replaces the script.
+
+**Cost.** A busy node that runs fewer threads than it has cores stops the world twice for each count. That was not measured. A gateway keeps the number of dispatchers and datagram readers that it started with.

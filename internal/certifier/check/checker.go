@@ -96,7 +96,6 @@ type shard struct {
 // Start returns a checker that attests nothing until it is briefed.
 func Start(env loop.Env, cfg Config) (*Checker, error) {
 	// One processor is left for the loop, so that votes never queue behind checks.
-	cfg.Workers = cmp.Or(cfg.Workers, min(max(parallel.Cores()-1, 1), maxWorkers))
 	cfg.SpendBytes = cmp.Or(cfg.SpendBytes, DefaultSpendBytes)
 	cfg.WitnessBytes = cmp.Or(cfg.WitnessBytes, DefaultWitnessBytes)
 	store, err := kept.OpenSlices(env)
@@ -182,7 +181,8 @@ func (c *Checker) tick() {
 // pump starts jobs while there are workers, giving the shards turns. Parts go
 // before signatures, since a closed round is waiting for them.
 func (c *Checker) pump() {
-	for idle := 0; idle < len(c.shards) && c.running < c.cfg.Workers; {
+	workers := cmp.Or(c.cfg.Workers, min(max(parallel.Cores()-1, 1), maxWorkers))
+	for idle := 0; idle < len(c.shards) && c.running < workers; {
 		c.turn = (c.turn + 1) % len(c.shards)
 		s := c.shards[c.turn]
 		started := c.startPart(s) || c.startBatch(s)
