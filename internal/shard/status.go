@@ -11,15 +11,18 @@ import (
 )
 
 // Ready reports whether the replica has its shard's data, and rounds are being certified.
-func (r *Replica) Ready() bool { return r.HasData() && !r.rounds.Paused() && !r.paused() }
+// A planned change of leader does not interrupt that.
+func (r *Replica) Ready() bool {
+	return (r.HasData() || r.hasTree() && r.log.ChangingLeader()) && !r.rounds.Paused() && !r.paused()
+}
 
 // HasData reports whether the replica has caught up, and so would keep its shard's
 // data if the others lost their disks. A pause in the rounds does not change that.
-func (r *Replica) HasData() bool {
-	if !r.caughtUp() || !r.rounds.Complete() {
-		return false
-	}
-	return !r.ledger.Born() || r.splitter.Settled()
+func (r *Replica) HasData() bool { return r.hasTree() && r.caughtUp() }
+
+// hasTree is HasData but for the log.
+func (r *Replica) hasTree() bool {
+	return r.treeCaughtUp() && r.rounds.Complete() && (!r.ledger.Born() || r.splitter.Settled())
 }
 
 // paused reports whether no spend of this shard could be certified: rounds have
@@ -33,12 +36,13 @@ func (r *Replica) committeeUntil() time.Duration {
 	return r.routes.Answered(r.rounds.Judge().Committee(), r.gauges.RoundTrip) + 2*flow.PulseEvery
 }
 
-// caughtUp reports whether the tree is at the committee's newest round, or close
-// behind it, and the log at the leader's. There is no log until the shard is born.
-func (r *Replica) caughtUp() bool {
+// caughtUp reports whether the tree has, and the log is at the leader's. There is no log until the shard is born.
+func (r *Replica) caughtUp() bool { return r.treeCaughtUp() && (!r.ledger.Born() || r.log.CaughtUp()) }
+
+// treeCaughtUp reports whether the tree is at the committee's newest round, or close behind it.
+func (r *Replica) treeCaughtUp() bool {
 	l := r.ledger
-	treeCaughtUp := l.Loaded() && l.Standing() == ledger.CaughtUp && !l.Lagging()
-	return treeCaughtUp && (!l.Born() || r.log.CaughtUp())
+	return l.Loaded() && l.Standing() == ledger.CaughtUp && !l.Lagging()
 }
 
 // Status is what the replica tells the gateways.

@@ -29,6 +29,7 @@ const (
 	doubtTime    = 200 * time.Millisecond  // for which a dead leader's last messages may still arrive
 	reluctance   = 500 * time.Millisecond  // that a poor candidate leaves to better ones
 	standInAfter = 2 * time.Second         // with no leader, before a replica that cannot serve stands
+	changeTime   = time.Second             // for a live leader's successor to mark its first entry
 	restTime     = time.Second             // after failing in a way that a peer might not
 )
 
@@ -45,6 +46,7 @@ type election struct {
 	notBefore   time.Duration // of the next campaign
 	doubtUntil  time.Duration // words from this term's leader are not believed before then
 	doubtTerm   uint64
+	changeUntil time.Duration // see ChangingLeader
 	rivals      rivals
 	campaign    *campaign
 }
@@ -244,6 +246,7 @@ func (l *Log) tryMandate(c *campaign) {
 		return
 	}
 	l.repair.short = proof.Position{}
+	l.noteLaterTerm()
 	// Told to take over, a follower enters the next term at once.
 	l.wal.RaiseTerm(term - 1)
 	l.rebuild()

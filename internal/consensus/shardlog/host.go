@@ -191,6 +191,17 @@ func (l *Log) CaughtUp() bool {
 	return l.leader != nobody && marked.Term == l.wal.Term() && marked.Index+maxLag >= l.election.leaderMark
 }
 
+// ChangingLeader reports whether a new term began just now, while this replica had caught up with a live leader.
+// It has lost nothing by that, though it has not caught up again until the new leader's first mark.
+func (l *Log) ChangingLeader() bool { return l.env.Elapsed() < l.election.changeUntil }
+
+// noteLaterTerm comes before the replica leaves its leader, or the lead, for a later term.
+func (l *Log) noteLaterTerm() {
+	if l.CaughtUp() {
+		l.election.changeUntil = l.env.Elapsed() + changeTime
+	}
+}
+
 // maxLag is how far a follower may trail the mark in a heartbeat, which overtakes appends.
 const maxLag = 64
 

@@ -52,8 +52,11 @@ func (l *Log) step(m *pb.Message) {
 
 // deliver gives Raft a peer's message. A leader that it would depose steps down first.
 func (l *Log) deliver(m *pb.Message) {
-	if l.leading != nil && m.GetTerm() > l.wal.Term() && m.GetType() != pb.MsgPreVote {
-		l.stepDown("a peer is in a later term")
+	if m.GetTerm() > l.wal.Term() && m.GetType() != pb.MsgPreVote {
+		l.noteLaterTerm()
+		if l.leading != nil {
+			l.stepDown("a peer is in a later term")
+		}
 	}
 	l.step(m)
 	l.drain()

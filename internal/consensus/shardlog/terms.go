@@ -74,6 +74,7 @@ func (l *Log) onRefused(seat int, by fence.Claim) {
 	r.taken = max(r.taken, taken)
 	switch c := l.election.campaign; {
 	case taken > own.Term && l.leading != nil:
+		l.noteLaterTerm()
 		l.stepDown("a later term has been claimed")
 	case taken > own.Term:
 		l.campaignAfter(l.jittered(tick))
@@ -95,6 +96,7 @@ func (l *Log) heedRumour() {
 	s.unwitnessed++
 	if s.unwitnessed >= rumourTicks && r.rumoured > l.Claim().Term {
 		r.giveWay()
+		l.noteLaterTerm()
 		l.stepDown("marks are being refused for a later term")
 	}
 }
