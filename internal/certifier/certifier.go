@@ -15,7 +15,6 @@
 package certifier
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -71,6 +70,7 @@ type Certifier struct {
 	recent   *kept.Rounds
 	rations  rations
 	lease    lease
+	reach    reach
 
 	rejoining      rejoining
 	replacements   replacements
@@ -96,7 +96,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	if cfg.Floors == nil {
 		cfg.Floors = floors.Open(env)
 	}
-	c := &Certifier{env: env, cfg: cfg, trust: trust.ForNode(env)}
+	c := &Certifier{env: env, cfg: cfg, trust: trust.ForNode(env), reach: reach{shardAt: map[uint16]time.Duration{}}}
 	var err error
 	c.checker, err = check.Start(env, cfg.Check)
 	if err == nil {
@@ -156,6 +156,7 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Echo:
 		if from.Role == roster.Aggregator {
+			c.reach.shardAt[from.Shard] = c.env.Elapsed()
 			answer := c.crew.Answer(from, m)
 			answer.MarkSync = c.registry.SyncTime()
 			if answer.Checker == c.env.Name {
@@ -213,26 +214,8 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 // mayVote reports whether the certifier has caught up, has a seat, and is that seat's only instance.
 func (c *Certifier) mayVote() bool { return c.catchUp.done && c.seated && c.tenure.Held() }
 
-// Ready reports whether the certifier votes: it may, is not cut off, and has room for the rounds.
-func (c *Certifier) Ready() bool { return c.mayVote() && c.inTouch() && !c.recent.Stuck() }
-
-// Status is what the certifier tells the gateways.
-func (c *Certifier) Status() wire.Status {
-	return wire.Status{Ready: c.Ready(), Round: c.latestRound().Header.Round, Held: cmp.Or(c.tenure.Obstacle(), c.blocked())}
-}
-
 // Close stops answering and releases the files. All that was signed is already synced.
 func (c *Certifier) Close() error { return errors.Join(c.registry.Close(), c.store.close()) }
-
-func (c *Certifier) sendStatus() {
-	if !c.store.closed {
-		status := c.Status()
-		if c.crew.Empty() {
-			c.checker.NoteShortage(&status)
-		}
-		loop.Broadcast(c.env, c.env.Roster().Gateways(), &status)
-	}
-}
 
 // latestRound returns the newest certified round. Of the genesis, a certifier
 // knows only the header.

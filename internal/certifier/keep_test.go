@@ -74,7 +74,7 @@ func TestNoLockPassesARoundThatCannotBeKept(t *testing.T) {
 	if !want[wire.Echo](r).Full {
 		t.Error("the shards are not told to refuse spends")
 	}
-	if r.subject().Ready() {
+	if r.subject().Status().Ready {
 		t.Error("it is ready, though it casts no vote")
 	}
 

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -108,24 +107,6 @@ func (c *Certifier) askNewcomers() {
 	}
 }
 
-// answerGrace is how long peers may take over askSeats' question.
-const answerGrace = 2 * time.Second
-
-// inTouch reports whether the certifier has lately heard of a round, or else from two peers.
-// With no round and no answer it cannot tell a pause from being cut off.
-func (c *Certifier) inTouch() bool {
-	lately := func(at time.Duration) bool {
-		return at > 0 && c.env.Elapsed()-at < rounds.PausedAfter(c.env.Network.RoundLength)+answerGrace
-	}
-	peers := 0
-	for _, seat := range roster.Except(c.env.Roster().Certifiers(), c.env.Name) {
-		if lately(c.catchUp.heardAt[seat.Index]) {
-			peers++
-		}
-	}
-	return lately(c.learnedAt) || peers >= roster.Seats-proof.Quorum
-}
-
 // onLatest takes one answer for each question, as onKnowledge does.
 func (c *Certifier) onLatest(from roster.Node, m *wire.Latest) {
 	if i := slices.Index(c.catchUp.newcomers, from.Name); i >= 0 {
@@ -139,7 +120,11 @@ func (c *Certifier) onLatest(from roster.Node, m *wire.Latest) {
 	c.catchUp.heardAt[from.Index] = c.env.Elapsed()
 	c.trust.Hear(from, m.ID, m.Handovers)
 	c.sift(c.undecided)
+	known := c.latest
 	_ = c.learnRound(&m.Round) // one that is not believed is not needed
+	if c.latest != known && c.mayVote() && !c.counted() {
+		c.reach.bypassed = true
+	}
 }
 
 // followEpoch moves on to the newest known epoch, if that is a new one. The old

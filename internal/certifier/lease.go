@@ -56,6 +56,7 @@ func (c *Certifier) leaseTo(name string) {
 	}
 	if name == roster.OperatorName {
 		c.lease.until = now + operatorLease
+		c.reach.noteCounted(now)
 	}
 }
 
@@ -63,6 +64,7 @@ func (c *Certifier) onRenew(from roster.Node, m *ballot.Renew) {
 	if !c.mayVote() {
 		return
 	}
+	c.noteRenewal(m)
 	now := c.env.Elapsed()
 	justLapsed := c.lease.until > 0 && now >= c.lease.until && now < c.lease.until+ballot.VacantFor
 	if from.Name == c.lease.holder && !justLapsed {

@@ -31,7 +31,7 @@ func (r *rig) restartHearing(edit func(*Knowledge)) {
 	}
 	r.restart()
 	r.Run(time.Second)
-	if !r.subject().Ready() {
+	if !r.subject().CaughtUp() {
 		r.t.Fatal("it did not count its peers' answers")
 	}
 }

@@ -59,6 +59,7 @@ type store struct {
 	newEpoch bool
 
 	dirty, syncing, closed bool
+	syncingSince           time.Duration
 	covered                []func() // wait for the sync in progress
 	waiting                []func() // wait for the one after it
 }
@@ -87,7 +88,7 @@ func (s *store) sync() {
 	}
 	state, newEpoch, start := s.snapshot(), s.newEpoch, s.env.Elapsed()
 	s.covered, s.waiting, s.newEpoch = s.waiting, nil, false
-	s.dirty, s.syncing = false, true
+	s.dirty, s.syncing, s.syncingSince = false, true, start
 	s.save(state, newEpoch, start)
 }
 

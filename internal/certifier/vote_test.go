@@ -204,7 +204,7 @@ func TestItVotesOnlyAfterFourPeersHaveAnswered(t *testing.T) {
 
 	idle := r.child(0)
 	r.send(sequencer, r.prepareOf(idle), &fence.Ping{}, &wire.LatestRequest{ID: 7})
-	if want[wire.Latest](r).ID != 7 || len(r.heard) > 0 || r.subject().Ready() {
+	if want[wire.Latest](r).ID != 7 || len(r.heard) > 0 || r.subject().Status().Ready {
 		t.Fatalf("with three answers it is ready, or sent %+v", r.heard)
 	}
 	r.Heal()
@@ -252,7 +252,7 @@ func TestLostStateIsTakenFromPeers(t *testing.T) {
 			if state := c.voter.State; state.Promise != r.open.Ballot || state.Lock.Rank() != r.base.Rank() || term != 9 {
 				t.Fatalf("promise %v, lock %v, term %d", state.Promise, state.Lock.Rank(), term)
 			}
-			if status := c.Status(); !status.Ready || status.Round != 1 {
+			if status := c.Status(); !r.subject().CaughtUp() || status.Round != 1 {
 				t.Fatalf("status %+v", status)
 			}
 		})

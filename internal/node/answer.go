@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -50,11 +51,16 @@ func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
 	return reply.Encode()
 }
 
-// hasData is false for any node but a running replica.
+// hasData is false for any node but a running replica or certifier.
 func (l *looped) hasData(ctx context.Context) bool {
 	has, _ := l.ask(ctx, func() bool {
-		replica, ok := l.gate.Logic().(*shard.Replica)
-		return ok && replica.HasData() && l.gate.Held() == ""
+		switch running := l.gate.Logic().(type) {
+		case *shard.Replica:
+			return running.HasData() && l.gate.Held() == ""
+		case *certifier.Certifier:
+			return running.CaughtUp() && l.gate.Held() == ""
+		}
+		return false
 	})
 	return has
 }

@@ -29,7 +29,7 @@ import (
 
 // logic is a certifier, a checker or an aggregator. Its methods run on the loop.
 type logic interface {
-	Ready() bool
+	Status() wire.Status
 }
 
 // leader is logic that has a lead to yield.
@@ -209,7 +209,7 @@ func (l *looped) ask(ctx context.Context, question func() bool) (bool, error) {
 func (l *looped) ready(ctx context.Context) (bool, error) {
 	return l.ask(ctx, func() bool {
 		running, ok := l.gate.Logic().(logic)
-		return ok && running.Ready() && l.gate.Held() == ""
+		return ok && running.Status().Ready && l.gate.Held() == ""
 	})
 }
 

@@ -76,7 +76,7 @@ func (s *Sequencer) renew() {
 	}
 	s.env.After(ballot.RenewEvery, s.renew)
 	unreached, reachesHolders := s.probe()
-	m := &ballot.Renew{Unreached: unreached}
+	m := &ballot.Renew{Unreached: unreached, Unheard: (1<<proof.CommitteeSize - 1) &^ s.lease.heard(s.env.Elapsed())}
 	if why := s.unfitness(reachesHolders); why != "" {
 		s.yield(why)
 	}

@@ -25,7 +25,7 @@ func (n *network) works(node *simloop.Node, round uint64) bool {
 	case *Replica:
 		return node.Up() && h.Ready() && h.ledger.Round() >= round
 	case *certifier.Certifier:
-		return node.Up() && h.Ready() && h.Status().Round >= round
+		return node.Up() && h.Status().Ready && h.Status().Round >= round
 	}
 	return false
 }

@@ -56,7 +56,10 @@ func TestSpendsAreRefusedAsFullOnlyOnceThreeSeatsHaveNoRoom(t *testing.T) {
 	}
 
 	seats[2].Clear("disk.short")
-	n.AwaitReady(n.Nodes("")...)
+	for _, node := range n.Nodes("") {
+		hasRoom := node != seats[0] && node != seats[1]
+		n.Await(node.Name+" to be ready only if it has room", func() bool { return node.Ready() == hasRoom })
+	}
 	n.Await("the leader to take spends", func() bool { return n.Leader(0).Metric("keelstone_aggregator_refusing") == 0 })
 	n.spend(exitDone, "with five again", "bob")
 }

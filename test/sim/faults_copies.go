@@ -103,15 +103,19 @@ func (r *run) checkDoubt(m *machine, message any) {
 	}
 }
 
-// noteRounds ends a certifier's doubt as its gate would: once it has recovered, and its round has risen while it was ready.
+// noteRounds ends a certifier's doubt as its gate would: once it has recovered, and its round has risen since it caught up.
 func (m *machine) noteRounds() {
+	var seat *certifier.Certifier
+	if m.Up() {
+		seat, _ = m.life.node.(*certifier.Certifier) // only certifiers are in doubt
+	}
 	switch d := m.doubt; {
 	case d == nil:
-	case !m.ready():
+	case seat == nil || !seat.CaughtUp():
 		d.readyAt = nil
 	case d.readyAt == nil:
 		d.readyAt = new(m.life.status.Round)
-	case m.life.status.Round > *d.readyAt && m.life.node.(*certifier.Certifier).Recovered(): //nolint:forcetypeassert // only certifiers are in doubt
+	case m.life.status.Round > *d.readyAt && seat.Recovered():
 		m.run.notef("%s has intact data again", m)
 		m.doubt = nil
 	}

@@ -64,12 +64,21 @@ func (c *Checker) shortShards() []uint16 {
 	return slices.DeleteFunc(c.env.Roster().Shards(), func(shard uint16) bool { return !c.Short(shard) })
 }
 
-// NoteShortage makes a status for the gateways unready if the checker is short of room for any shard.
-// Leaders count its seat out, so an operator must not count it in. The node goes on with all its other work.
-func (c *Checker) NoteShortage(status *wire.Status) {
-	if len(c.shortShards()) > 0 {
-		status.Ready, status.Held = false, "its disk has too little room to keep spends for the archive"
+// HungAfter is how long a write may take before its node is no longer ready.
+const HungAfter = 5 * time.Second
+
+// DiskTrouble says why the checker cannot keep some shard's spends, if it cannot. Leaders count
+// its seat out, so an operator must not count it in. The node goes on with all its other work.
+func (c *Checker) DiskTrouble() string {
+	for _, shard := range c.env.Roster().Shards() {
+		if c.Short(shard) {
+			return "its disk has too little room to keep spends for the archive"
+		}
+		if c.kept.WritingFor(shard) >= HungAfter {
+			return "its disk does not finish writing the spends that it keeps for the archive"
+		}
 	}
+	return ""
 }
 
 // Stalled reports whether a shard's attestations wait for a disk that is full, or a sync that has taken too long.

@@ -119,9 +119,6 @@ func (r *Remote) report() {
 	}
 }
 
-// Ready reports whether the checker is licensed and hears its voter. It may have no shards just now.
-func (r *Remote) Ready() bool { return r.duty() == wire.Checking }
-
 func (r *Remote) duty() wire.Duty {
 	switch {
 	case r.briefedAt == 0 || r.env.Elapsed()-r.briefedAt > voterSilence:
@@ -132,13 +129,11 @@ func (r *Remote) duty() wire.Duty {
 	return wire.Checking
 }
 
-// Status is what the checker tells the gateways.
+// Status is what the checker tells the gateways and its node's probes. It is ready if it
+// is licensed, hears its voter and has a sound disk. It may have no shards just now.
 func (r *Remote) Status() wire.Status {
-	return wire.Status{Ready: r.Ready(), Round: r.brief.Certified, Duty: r.duty(), Shards: r.brief.Shards}
+	duty, held := r.duty(), r.DiskTrouble()
+	return wire.Status{Ready: duty == wire.Checking && held == "", Held: held, Round: r.brief.Certified, Duty: duty, Shards: r.brief.Shards}
 }
 
-func (r *Remote) sendStatus() {
-	status := r.Status()
-	r.NoteShortage(&status)
-	loop.Broadcast(r.env, r.env.Roster().Gateways(), &status)
-}
+func (r *Remote) sendStatus() { loop.Broadcast(r.env, r.env.Roster().Gateways(), new(r.Status())) }

@@ -30,7 +30,7 @@ type Reply struct {
 	Consents bool
 	// Log is set by a replica. It is zero if the replica cannot tell.
 	Log LogReach
-	// HasData is set by a replica that has caught up. Unlike Ready, it holds while rounds are paused.
+	// HasData is set by a replica or certifier that has caught up. Unlike Ready, it does not depend on the rounds.
 	HasData bool `cbor:",omitempty"`
 }
 
@@ -40,7 +40,7 @@ type LogReach struct {
 	Archived uint64 // the last whose spends the replica has read back from the archive
 }
 
-// CaughtUp reports whether the node is ready, or is a replica that only a pause keeps from it.
+// CaughtUp reports whether the node is ready, or has caught up though it takes part in no rounds.
 func (r *Reply) CaughtUp() bool { return r.Ready || r.HasData }
 
 // Encode returns the reply as it is sent.

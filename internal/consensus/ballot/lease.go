@@ -30,6 +30,8 @@ type Renew struct {
 	Yields bool `cbor:",omitempty"`
 	// Unreached lists the shards of which most replicas do not answer the sender.
 	Unreached []uint16 `cbor:",omitempty"`
+	// Unheard are the seats that do not answer the sender. They are not ready.
+	Unheard Seats `cbor:",omitempty"`
 	// Awaited names the nodes that the sender waits for because a seat is Unsure, for that seat to tell its operator.
 	Awaited []string `cbor:",omitempty"`
 }

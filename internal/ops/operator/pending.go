@@ -301,7 +301,7 @@ func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 		if len(c.Joining) == 0 || c.Lost != nil || c.Replaced != nil || c.SplitsOff() != 0 {
 			return false
 		}
-		return c.Joining[0].Role != roster.Certifier || s.Ready[c.Joining[0].Name]
+		return c.Joining[0].Role != roster.Certifier || s.CaughtUp[c.Joining[0].Name]
 	})
 }
 

@@ -21,7 +21,7 @@ import (
 type Survey struct {
 	// Current holds the nodes that use the operator's roster, and Ready those that are also ready.
 	Current, Ready map[string]bool
-	// CaughtUp has those, and the replicas that only a pause keeps from being ready. A plan goes by
+	// CaughtUp has those, and the nodes that have caught up but take part in no rounds. A plan goes by
 	// this, since its change may be what ends the pause.
 	CaughtUp map[string]bool
 	// Consenting counts the certifiers that have approved that roster's committee.

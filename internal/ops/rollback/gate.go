@@ -324,7 +324,7 @@ func (g *Gate) takeAnswer(from roster.Node, m *Answer) {
 // judgeFor returns a judge of what one peer shows, or nil if that must wait. Only a certifier
 // that has caught up with four others knows which committee is in office.
 func (g *Gate) judgeFor(from roster.Node) *trust.Judge {
-	if g.logic == nil || !g.logic.Status().Ready || !g.checks.Take(from.Name, g.env.Elapsed()) {
+	if g.logic == nil || !g.caughtUp() || !g.checks.Take(from.Name, g.env.Elapsed()) {
 		return nil
 	}
 	judge := trust.ForNode(g.env)
@@ -411,7 +411,7 @@ func (g *Gate) follow() {
 	}
 	status := g.logic.Status()
 	g.watch.applied = status.Round
-	if !status.Ready || g.poll != nil || g.short() {
+	if !g.caughtUp() || g.poll != nil || g.short() {
 		return
 	}
 	if g.readyAt == nil {
@@ -420,6 +420,14 @@ func (g *Gate) follow() {
 	if status.Round > *g.readyAt && g.recovered() && g.prove() {
 		g.live, g.pastCount, g.leaders = true, true, nil
 	}
+}
+
+// caughtUp is the logic's readiness, but a certifier's does not wait for the replicas, which may be waiting for it.
+func (g *Gate) caughtUp() bool {
+	if seat, ok := g.logic.(interface{ CaughtUp() bool }); ok {
+		return seat.CaughtUp()
+	}
+	return g.logic.Status().Ready
 }
 
 // prove records that the data is the network's present state, and reports whether it could.

@@ -107,10 +107,18 @@ func (k *Slices) Short(shard uint16) bool {
 // enough for the others does not count, as a leader that lies could then hold the rounds for ever.
 func (k *Slices) Stalled(shard uint16) bool {
 	s, now := k.shard(shard), k.env.Elapsed()
-	hung := s.writing != nil && now-s.writingSince >= stallAfter
+	hung := k.WritingFor(shard) >= stallAfter
 	failed := s.fullTill > 0 && now < s.fullTill+stallAfter // which covers the next try
 	cramped := k.env.Roster().Archive != "" && k.room(shard) < leastRoom && k.free < shortRoom
 	return hung || failed || cramped
+}
+
+// WritingFor is how long a shard's write has been under way, if one is.
+func (k *Slices) WritingFor(shard uint16) time.Duration {
+	if s := k.shard(shard); s.writing != nil {
+		return k.env.Elapsed() - s.writingSince
+	}
+	return 0
 }
 
 // Takes reports whether Save may be called for a shard: it has room, and no write is under way.

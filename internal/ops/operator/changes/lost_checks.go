@@ -26,7 +26,7 @@ func checkSurvivors(ctx context.Context, o *operator.Operator, s *operator.Surve
 			return fmt.Errorf("%s cannot move while a seat is passing to a new key: finish that `keelstone certifier replace` first, or call it off with --cancel", n.Name)
 		}
 	}
-	if ready := s.CountReady(o.Roster.Certifiers(), ""); ready < proof.Quorum {
+	if ready := s.CountCaughtUp(o.Roster.Certifiers(), ""); ready < proof.Quorum {
 		return fmt.Errorf("%d certifiers must be ready, and %d are: %w", proof.Quorum, ready, operator.ErrTooFewReady)
 	}
 	for _, n := range lost {

@@ -176,7 +176,7 @@ func keepKnown(ctx context.Context, o *operator.Operator, f *findings, keep []st
 // isAdmitted reports whether a moved certifier votes, which it does only once five others have approved. Its own key says so.
 func isAdmitted(ctx context.Context, o *operator.Operator, moved roster.Node) bool {
 	replies, _ := o.Show(ctx, []roster.Node{moved})
-	return replies[0] != nil && replies[0].Ready
+	return replies[0] != nil && replies[0].CaughtUp()
 }
 
 // isStranger reports whether an entry has a key or an instance, or lacks a key, that the operator knows nothing of.
