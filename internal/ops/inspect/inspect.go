@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -139,14 +140,22 @@ func folder(ctx context.Context, f *config.Folder, progress Progress, everything
 	}
 	r.checkSettings(f, everything)
 	var err error
+	hasFollowed := rollback.HasRun(f) && !rollback.Unproven(f)
 	switch f.Self().Role {
 	case roster.Certifier:
 		r.Latest = certifier.Inspect(disk.Frozen(f.Path(config.DataDir)), f.Network, f.Roster, r.in(config.DataDir))
 		if everything {
-			certifier.InspectMissing(disk.Frozen(f.Path(config.DataDir)), rollback.HasRun(f) && !rollback.Unproven(f), r.in(config.DataDir))
+			certifier.InspectMissing(disk.Frozen(f.Path(config.DataDir)), hasFollowed, r.in(config.DataDir))
 		}
 	case roster.Aggregator:
 		err = (&replica{r, f, progress, everything}).check(ctx)
+		if everything && hasFollowed && r.Latest.Round == 0 && r.Err() == nil {
+			r.in(config.DataDir)(rounds.Dir, fmt.Errorf("it has no round, though the node has followed the network: %w", disk.ErrCorrupt))
+		}
+	default:
+		if everything {
+			rollback.InspectMemory(f, r.in(config.DataDir))
+		}
 	}
 	if everything {
 		kept.Inspect(disk.Frozen(f.Path(config.DataDir)), r.in(config.DataDir))

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -100,6 +101,18 @@ func (m *Memory) read() (wire.Latest, error) {
 		return stored, nil
 	}
 	return wire.Latest{}, fmt.Errorf("%s holds no round of this network: %w", memoryFile, disk.ErrCorrupt)
+}
+
+// InspectMemory reports damage to a stopped gateway's or checker's stored round, or its loss.
+func InspectMemory(f *config.Folder, report disk.Report) {
+	sound := true
+	stored := disk.InspectCell(disk.Frozen(f.Path(config.DataDir)), memoryFile, func(name string, err error) {
+		sound = false
+		report(name, err)
+	})
+	if sound && len(stored) == 0 && config.Exists(f.Path(hasRoundFile)) {
+		report(memoryFile, fmt.Errorf("the round that it held is missing: %w", disk.ErrCorrupt))
+	}
 }
 
 func (m *Memory) takeStored(stored wire.Latest, err error) {

@@ -119,8 +119,10 @@ func (rec record) follows(parent record) error {
 	return errors.Join(rec.CheckThin(), rec.Follows(parent.Block))
 }
 
-// InspectEnd reports a history whose latest good round is before one that it is known to have stored.
+// InspectEnd reports a history whose latest good round is before one that it is known to have stored,
+// and damage to the rounds that wait to be written there.
 func InspectEnd(files disk.FS, latest uint64, report disk.Report) error {
+	disk.InspectFile(files, waitingFile, report)
 	file, err := files.Open(syncedFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"testing"
 
@@ -128,4 +129,21 @@ func TestAppendsMendALastBlockThatStaysUnreadable(t *testing.T) {
 	}
 	files.Crash(nil)
 	holds(t, open(t, files), stored+10)
+}
+
+func TestAnInspectionReadsTheRoundsThatWait(t *testing.T) {
+	files, s, _ := openWithoutLastBlock(t)
+	must(t, s.Append(sample().Rounds[s.Latest().Header.Round+1]))
+	files.FailReads(nil)
+	named := func() (names []string) {
+		must(t, InspectEnd(files, math.MaxUint64, func(name string, _ error) { names = append(names, name) }))
+		return names
+	}
+	if names := named(); names != nil {
+		t.Fatalf("before any damage it names %v", names)
+	}
+	must(t, files.SpoilSector(waitingFile, 0))
+	if names := named(); !slices.Contains(names, waitingFile) {
+		t.Errorf("it names %v", names)
+	}
 }
