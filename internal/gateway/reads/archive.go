@@ -22,7 +22,11 @@ func (s *Service) archiveStatus(t *netview.Tip) *pb.Archive {
 		return &pb.Archive{State: "none", Detail: "a shard that loses all its disks leaves no copy of its leaves; see `keelstone archive set`"}
 	}
 	replicas := s.config.View.Nodes.Live(func(r *netview.Report) bool { return r.Node.Role == roster.Aggregator })
-	return sumUpArchive(place, t.Newest.Round(), t.Cut, replicas, s.config.Network.RoundLength)
+	status := sumUpArchive(place, t.Newest.Round(), t.Cut, replicas, s.config.Network.RoundLength)
+	if s.config.View.Chain.Paused() && status.State == "current" && status.Round < t.Newest.Round() { // its lag will not grow
+		status.State, status.Detail = "lagging", fmt.Sprintf("rounds are paused, and those after round %d have not been read back", status.Round)
+	}
+	return status
 }
 
 // sumUpArchive takes each shard as its best-informed replica has it, which is any
