@@ -74,6 +74,9 @@ func (f *mirrorFlags) run(cmd *cobra.Command) (err error) {
 	f.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	sometimes := rate.Sometimes{Interval: 5 * time.Second}
 	f.Checked = func(h proof.Header) {
+		if h.Round == 0 { // the genesis has no date
+			return
+		}
 		sometimes.Do(func() {
 			warn(cmd, "checked up to round %d, which closed %v ago", h.Round, time.Since(time.UnixMilli(h.Time)).Round(10*time.Millisecond))
 		})

@@ -120,9 +120,10 @@ func (f *Front) roster() *roster.Roster {
 }
 
 // announce tells the gateway the newest round, and that every replica has it.
+// None is called ready, since a mirror knows nothing of the nodes that have those names.
 func (f *Front) announce() {
 	v, replicas := f.mirror.view.Load(), f.roster().Nodes
-	status := &wire.Status{Ready: true, Round: v.Header.Round, Release: release.Version(), Leader: true, Term: 1, Refusing: dispatch.ReadOnly}
+	status := &wire.Status{Round: v.Header.Round, Release: release.Version(), Leader: true, Term: 1, Refusing: dispatch.ReadOnly}
 	for _, n := range replicas {
 		f.gateway.Handle(n, status)
 	}

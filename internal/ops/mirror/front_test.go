@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -128,4 +129,17 @@ func TestALateMirrorAnswersEveryLookupThatCanWaitForItsRound(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMirrorCallsNoNodeReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := serve(t, 2*time.Second)
+		w.certify(w.fresh(1)...)
+		time.Sleep(10 * time.Second)
+		status, err := c.Status(t.Context())
+		w.must(err)
+		if len(status.Nodes) == 0 || slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Ready }) {
+			t.Errorf("`status --require all` would pass, by %+v", status.Nodes)
+		}
+	})
 }
