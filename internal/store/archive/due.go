@@ -16,7 +16,7 @@ type gain int
 
 const (
 	gainedNone gain = iota
-	// mayHaveGained is for rounds that cannot be read, or that lack the roots to show which shard added their leaves.
+	// mayHaveGained is for rounds that cannot be read, or whose leaves neither their roots nor other shards' spends account for.
 	mayHaveGained
 	gainedSome
 )
@@ -46,7 +46,7 @@ func (a *Archive) gainIn(ctx context.Context, network *proof.Network, shard uint
 		return gainedNone, nil
 	case first < last:
 	case len(before.Cut) > 1 && (before.Thin() || after.Thin()):
-		return mayHaveGained, nil
+		return a.gainBesideOthers(ctx, shard, before, after)
 	default:
 		return gainedSome, nil
 	}
@@ -55,6 +55,29 @@ func (a *Archive) gainIn(ctx context.Context, network *proof.Network, shard uint
 		return found, err
 	}
 	return a.gainIn(ctx, network, shard, first, middle)
+}
+
+// gainBesideOthers judges a round that lacks its roots. The shard was idle if the others' spends are all that the round added.
+func (a *Archive) gainBesideOthers(ctx context.Context, shard uint16, parent, block chain.Block) (gain, error) {
+	round, leaves := block.Header.Round, parent.Header.Leaves
+	for _, span := range parent.Cut {
+		if span.Shard == shard {
+			continue
+		}
+		run, _, err := a.RunFromSpends(ctx, span.Shard, round)
+		if err != nil && !IsHole(err) {
+			return gainedNone, err
+		}
+		for _, leaf := range run.Leaves {
+			if leaf.Round == round {
+				leaves++
+			}
+		}
+	}
+	if leaves == block.Header.Leaves {
+		return gainedNone, nil
+	}
+	return mayHaveGained, nil
 }
 
 // Vanished has an error for each part of a stretch, up to a round, that has lost its signed spends along with its runs.
@@ -69,8 +92,12 @@ func (a *Archive) Vanished(ctx context.Context, network *proof.Network, s Stretc
 			if err != nil {
 				return nil, err
 			}
+			why := fmt.Errorf("%w, which are %d to %d", errLostSpends, first, last)
+			if found == mayHaveGained {
+				why = fmt.Errorf("unless the shard was idle, which the archive does not show, %w", why)
+			}
 			if found != gainedNone {
-				lost = append(lost, lostSpends(s.shard, first, fmt.Errorf("%w, which are %d to %d", errLostSpends, first, last)))
+				lost = append(lost, lostSpends(s.shard, first, why))
 			}
 			first = last + 1
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -84,5 +85,27 @@ func TestAChainMayEndEarlyOnlyIfItsShardHasBeenIdleSince(t *testing.T) {
 	r.lose(r.run(1, 1, 2).Name()) // round 1 has no roots, so only the spends show this
 	if err := r.CheckEnd(t.Context(), r.twoShards(), 1, 2); !errors.Is(err, ErrMissing) {
 		t.Errorf("without the other shard's only run: %v", err)
+	}
+}
+
+func TestADeletedIdleRunIsNoLossThoughItsRoundsLackTheirRoots(t *testing.T) {
+	r := newRecord(t)
+	parent := r.Latest()
+	r.certify(200, 201)
+	thin := r.Latest()
+	thin.Roots = nil
+	r.lose(r.RoundsChain().address(2).name)
+	_, err := r.PutRounds(t.Context(), parent.Header, []chain.Round{thin})
+	must(t, err)
+	r.certify(5)
+	idle, _, other := r.run(0, 1, 2), r.run(0, 3, 3), r.run(1, 1, 2)
+	r.lose(idle.Name())
+	r.lose(other.Name())
+	if lost := r.vanished(0, 1); len(lost) > 0 {
+		t.Errorf("the other shard's spends account for the round, yet: %v", lost)
+	}
+	r.lose(other.SpendsName())
+	if lost := r.vanished(0, 1); len(lost) != 1 {
+		t.Errorf("nothing accounts for the round, yet it misses %v", lost)
 	}
 }
