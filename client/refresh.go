@@ -82,7 +82,7 @@ func (c *Client) proveAgain(ctx context.Context, old *proof.Bundle, claims []pro
 		ids[i] = claim.ID
 	}
 	// An earlier round cannot contradict the claims, and may be an earlier committee's.
-	bundle, answers, err := c.Prove(ctx, ids, old.Checkpoint.Round)
+	bundle, answers, err := c.proveToLast(ctx, ids, old.Checkpoint.Round)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func (c *Client) proveAgain(ctx context.Context, old *proof.Bundle, claims []pro
 			return nil, fmt.Errorf("state %v: %w", claim.ID, err)
 		}
 	}
-	// A mirror has only five votes of each round, and a gateway none of a certifier that is down.
+	// A mirror has no late votes, and a gateway none of a certifier that is down.
 	v, anyUnspent := c.Verifier(), slices.ContainsFunc(claims, func(a proof.Answer) bool { return !a.Spent })
 	if anyUnspent || v.CountSitting(old.Checkpoint) <= max(v.CountSitting(bundle.Checkpoint), proof.SittingSigners) {
 		return bundle, nil
@@ -100,6 +100,21 @@ func (c *Client) proveAgain(ctx context.Context, old *proof.Bundle, claims []pro
 		return bundle, nil //nolint:nilerr // the new one stands
 	}
 	return v.Bundle(old.Checkpoint, old.States), nil
+}
+
+// proveToLast is Prove, but asks the other gateways for a sixth vote, which one alone could withhold.
+func (c *Client) proveToLast(ctx context.Context, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error) {
+	bundle, answers, err := c.Prove(ctx, ids, minRound)
+	for asked := 1; err == nil && asked < len(c.gateways) && len(bundle.Checkpoint.Votes) == proof.SittingSigners; asked++ {
+		turn := c.route.Current()
+		c.route.Move(turn, turn+1)
+		other, otherAnswers, err := c.Prove(ctx, ids, minRound)
+		if err != nil {
+			break // the one that it has stands
+		}
+		bundle, answers = other, otherAnswers
+	}
+	return bundle, answers, err
 }
 
 // sameAnswer returns ErrAnswerDiffers unless now shows all that was did.

@@ -12,7 +12,7 @@ So the proof gets more votes. At the fifth commit vote the sequencer waits up to
 Those votes wait for no disk, so they come close together. A seat that misses the wait is left out of it until it has been in time
 again. The votes are in the stored round, so mirrors have them too, and every released verifier reads seven.
 
-A datagram's answer drops to five votes if seven would cost a lookup another datagram, or a spend a third.
+A datagram's answer [no longer drops them](gateway-keeps-a-proof-at-five-votes.md).
 
 **Test.** `TestARoundHasSevenVotesUnlessASeatIsOverATenthOfASecondLate`. The test of late votes now delays two seats, as a prompt sixth
 is no longer late.
@@ -38,3 +38,7 @@ A second reader, a model, checked this. Take a proof with five votes, of which o
   about 16 bytes a round at the least: 500 MB a year.
 
 A refresh fetches what is missing, and needs a connection.
+
+A later fixer, a model, played the forgery against two real certifiers: `TestOneRetiredKeyCanForgeFourSittingSigners`. Each of them sees what it would if seats 2 and 3 were down, when it must vote.
+
+That fixer also weighed a rule that reads the handover's votes: take four sitting signers if no honest seat can have missed the handover. It fails twice. Two liars who withhold their votes from a round withhold them from the handover too. And a commit vote waits for no disk, so a seat that signed the handover may have forgotten it after a crash.

@@ -218,17 +218,14 @@ func (l *listener) datagramsFor(r *dispatch.Reply, heldHash []byte) int {
 	return len(datagram.Split(parts[:0], *whole, l.room()))
 }
 
-// withVotesThatFit gives an answer all its votes, unless they cost a datagram. A spend's proof is
-// one that its owner stores, so it may take a second: a new address is sent that many unasked.
+// withVotesThatFit gives an answer all its votes. Only a confirmed "unspent", which is
+// of no use later, leaves out those past the fifth if they would cost a datagram.
 func (l *listener) withVotesThatFit(r dispatch.Reply, heldHash []byte) dispatch.Reply {
-	if r.Outcome == pb.Outcome_OUTCOME_CERTIFIED && len(r.Proof) <= datagram.MaxSize {
-		return r // any checkpoint fills under two thirds of a second datagram, so this need not be encoded to tell
+	if r.Confirmation == nil {
+		return r.WithLateVotes()
 	}
 	full, lean := r.WithLateVotes(), r.WithFiveVotes()
-	if full.Evidence == lean.Evidence {
-		return r
-	}
-	if n := l.datagramsFor(&full, heldHash); n <= 2 && r.Outcome != pb.Outcome_OUTCOME_PROOF || n == l.datagramsFor(&lean, heldHash) {
+	if full.Evidence == lean.Evidence || l.datagramsFor(&full, heldHash) == l.datagramsFor(&lean, heldHash) {
 		return full
 	}
 	return lean
