@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/node"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -110,10 +111,16 @@ func editCheckers(cmd *cobra.Command, dir string, edit func(*config.Folder, conf
 	if err != nil {
 		return err
 	}
+	old := maps.Clone(keys)
 	if err := edit(certifier, keys); err != nil {
 		return err
 	}
-	if err := certifier.ApproveCheckers(keys); err != nil {
+	sign := certifier.ApproveCheckers
+	keepsAny := slices.ContainsFunc(slices.Collect(maps.Keys(old)), func(name string) bool { return keys[name] == old[name] })
+	if withdraws := len(keys) < len(old); keepsAny && !withdraws && !node.KnowsWithdrawals(certifier) {
+		sign = certifier.AmendCheckers
+	}
+	if err := sign(keys); err != nil {
 		return err
 	}
 	var text strings.Builder

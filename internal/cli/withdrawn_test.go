@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"maps"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +56,43 @@ func TestAnOldFolderBringsBackNoWithdrawnApproval(t *testing.T) {
 
 		approve()
 		wantApproved(true)
+	})
+}
+
+func TestApprovingACheckerOnAnOldFolderBringsBackNoOther(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const dir = "net/certifier-3"
+		u := newUser(t)
+		up := u.up("--replicas 1 --round 1s --archive " + u.path("archive"))
+		approve := func(checker string) {
+			u.run(0, "checker approve %s --node %s --public-key %s", dir, checker, config.PublicKey(config.NewKey()))
+		}
+		runWith := func(want ...string) {
+			t.Helper()
+			up = u.start("up --dir net").await("ready")
+			time.Sleep(3 * time.Second) // of the simulated clock
+			up.interrupt()
+			keys, err := u.load(dir).ApprovedCheckers()
+			if got := slices.Sorted(maps.Keys(keys)); err != nil || !slices.Equal(got, want) {
+				t.Fatalf("it approves %v, want %v (%v)", got, want, err)
+			}
+		}
+		up.interrupt()
+		approve("checker-3-0")
+		u.check(exec.Command("cp", "-a", u.path(dir), u.path("old")).Run())
+		time.Sleep(time.Second)
+		u.run(0, "checker withdraw %s --node checker-3-0", dir)
+		runWith()
+
+		u.check(os.RemoveAll(u.path(dir)))
+		u.check(os.Rename(u.path("old"), u.path(dir)))
+		approve("checker-3-1")
+		runWith()
+
+		approve("checker-3-1")
+		runWith("checker-3-1")
+		u.check(os.Remove(u.path(dir + "/data/stamp"))) // so it looks like a copy, but its list is the present one
+		approve("checker-3-2")
+		runWith("checker-3-1", "checker-3-2")
 	})
 }

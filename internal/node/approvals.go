@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/ops/rollback"
 )
 
 // approvals is what a certifier's folder approves, less what was withdrawn after the folder was copied. Its methods are called on the loop.
@@ -38,4 +40,10 @@ func inForce[T any](book *floors.Book, kind floors.Kind, approval config.Approva
 		return approval.Value
 	}
 	return value
+}
+
+// KnowsWithdrawals reports whether a certifier has caught up on the data in its folder, which then shows every withdrawal.
+func KnowsWithdrawals(f *config.Folder) bool {
+	data := f.Path(config.DataDir)
+	return config.Exists(filepath.Join(data, stampFile)) && !isCopy(data) && !rollback.Unproven(f)
 }

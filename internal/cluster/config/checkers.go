@@ -121,6 +121,16 @@ func (f *Folder) CheckOwnChecker(name string) error {
 
 // ApproveCheckers signs a list in place of the present one. A running certifier sees it at once.
 func (f *Folder) ApproveCheckers(keys CheckerKeys) error {
+	return f.signCheckers(keys, func(present int64) int64 { return f.nextSerial(floors.Checkers, present) })
+}
+
+// AmendCheckers is ApproveCheckers for a folder that may be out of date. The new list
+// does not outrank one that has replaced the present list since, so it undoes no withdrawal.
+func (f *Folder) AmendCheckers(keys CheckerKeys) error {
+	return f.signCheckers(keys, floors.SerialJustAfter)
+}
+
+func (f *Folder) signCheckers(keys CheckerKeys, serialAfter func(present int64) int64) error {
 	for name, key := range keys {
 		if err := f.CheckOwnChecker(name); err != nil {
 			return err
@@ -137,7 +147,7 @@ func (f *Folder) ApproveCheckers(keys CheckerKeys) error {
 	if err != nil {
 		return err
 	}
-	file := checkersFile{Version: Version, Serial: f.nextSerial(floors.Checkers, newest.Serial), Checkers: keys}
+	file := checkersFile{Version: Version, Serial: serialAfter(newest.Serial), Checkers: keys}
 	file.Signature = proof.Signature(ed25519.Sign(own, f.checkersMessage(file)))
 	return errors.Join(WriteJSON(f.Path(CheckersFile), file), WriteJSON(f.newestCheckersPath(), file))
 }

@@ -103,6 +103,9 @@ func Reaches(serial, floor int64) bool { return max(serial, firstSerial) >= floo
 // among several copies of a folder. It is even, so that an odd floor can say that nothing is approved.
 func SerialAfter(last int64) int64 { return (max(last, time.Now().UnixMilli()) | 1) + 1 }
 
+// SerialJustAfter numbers an approval that is to count only if last still does.
+func SerialJustAfter(last int64) int64 { return max(last, firstSerial) + 2 }
+
 // Book is the floors that one certifier knows. Its methods are called on the loop.
 type Book struct {
 	env  loop.Env

@@ -1,0 +1,17 @@
+# Approving a checker on an old folder revived another's key
+
+**Found by** the author of [the fix for old folders](old-folder-revives-withdrawn-approvals.md), and pressed by its tester. Both are models.
+
+**How it showed.** A key was withdrawn, and the certifier's folder went back to before that. Its operator approved another checker, and then started it. The withdrawn key was approved again.
+
+**Cause.** The command signed the folder's whole list with a serial from the clock, which outranks the withdrawal. It took a floor that it had not seen for none.
+
+**Fix.** If the data is empty, restored or a copy, an approval that keeps old entries takes the serial just after the old list's. So it counts if that list was the present one, and otherwise falls under the peers' floor with it.
+
+**Not chosen.** Refusing, or starting from an empty list. A folder for a container is edited where there is no data at all.
+
+**Test.** `TestApprovingACheckerOnAnOldFolderBringsBackNoOther`.
+
+**Cost.** No format changes. After an old copy, the approval must be given again.
+
+**What remains.** `checker withdraw` must outrank every copy, so on an old one it still signs the other entries anew, and prints them. A key that was replaced, and not withdrawn, in a folder with no data can come back by an approval on an older copy. Closing both needs the peers to keep each withdrawn key, in place of one serial.
