@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/test/known"
 )
 
 func TestAnOldFolderBringsBackNoWithdrawnApproval(t *testing.T) {
@@ -94,5 +95,30 @@ func TestApprovingACheckerOnAnOldFolderBringsBackNoOther(t *testing.T) {
 		u.check(os.Remove(u.path(dir + "/data/stamp"))) // so it looks like a copy, but its list is the present one
 		approve("checker-3-2")
 		runWith("checker-3-1", "checker-3-2")
+	})
+}
+
+func TestOpenWithdrawingACheckerOnAnOldFolderBringsBackNoOther(t *testing.T) {
+	known.Skip(t)
+	simulate(t, func(t *testing.T) {
+		const dir = "net/certifier-3"
+		u := newUser(t)
+		u.up("--replicas 1 --round 1s --archive " + u.path("archive")).interrupt()
+		withdraw := func(checker string) {
+			time.Sleep(time.Second)
+			u.run(0, "checker withdraw %s --node %s", dir, checker)
+			up := u.start("up --dir net").await("ready")
+			time.Sleep(3 * time.Second) // of the simulated clock
+			up.interrupt()
+		}
+		u.check(u.load(dir).ApproveCheckers(config.CheckerKeys{"checker-3-0": config.PublicKey(config.NewKey()), "checker-3-1": config.PublicKey(config.NewKey())}))
+		u.check(exec.Command("cp", "-a", u.path(dir), u.path("old")).Run())
+		withdraw("checker-3-0")
+		u.check(os.RemoveAll(u.path(dir)))
+		u.check(os.Rename(u.path("old"), u.path(dir)))
+		withdraw("checker-3-1")
+		if keys, err := u.load(dir).ApprovedCheckers(); err != nil || len(keys) > 0 {
+			t.Errorf("it approves %v (%v)", keys, err)
+		}
 	})
 }

@@ -50,7 +50,7 @@ func TestWrongClocksAmongTheLastFiveDoNotStopRounds(t *testing.T) {
 func TestASlowClockAndTwoLiarsDoNotStopRounds(t *testing.T) {
 	for _, refuse := range []bool{false, true} {
 		t.Run(fmt.Sprint("refuse=", refuse), func(t *testing.T) {
-			n := newNet(t, 71, 1, Config{})
+			n := newNet(t, 71, 1, Config{}, func(o *simloop.Options) { o.Undated = true })
 			n.certifier(0).ClockOffset = -time.Hour
 			n.hook = func(p *simloop.Packet) {
 				m, ok := p.Message.(*ballot.PrepareVote)

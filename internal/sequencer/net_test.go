@@ -44,15 +44,18 @@ type net struct {
 	hook      func(*simloop.Packet)
 }
 
-func newNet(t *testing.T, seed uint64, shards int, cfg Config) *net {
-	n := newCommittee(t, seed, shards, cfg)
+func newNet(t *testing.T, seed uint64, shards int, cfg Config, shape ...func(*simloop.Options)) *net {
+	n := newCommittee(t, seed, shards, cfg, shape...)
 	n.elect()
 	return n
 }
 
 // newCommittee returns a net in which nobody sequences yet.
-func newCommittee(t *testing.T, seed uint64, shards int, cfg Config) *net {
+func newCommittee(t *testing.T, seed uint64, shards int, cfg Config, shape ...func(*simloop.Options)) *net {
 	options := simloop.Options{Shards: shards}
+	for _, f := range shape {
+		f(&options)
+	}
 	if *logFlag {
 		options.Log = os.Stderr
 	}

@@ -19,4 +19,4 @@
 
 **Tests.** `TestNoClockDatesTheGenesis`, `TestAGenesisFromTheFutureDatesNoRoundAhead`, `TestADateThatTellsNoAgeShowsNoStateUnspent`, `TestAMirrorGoesByNoDateThatTellsNoAge` and `freshness.test.ts`.
 
-**Cost.** No format changes. Round 0 reads as 1970. Until its genesis's date, an affected network has only confirmed *unspent*, and verifiers that are not upgraded are still deceived. A device whose clock is over 35 s slow refuses fresh files of *unspent*, as one that is 30 s fast always did.
+**Cost.** No format changes. Round 0 reads as 1970. A network that an earlier release made, and never started, waits if its first round needs a certifier whose clock is behind the genesis. So the sequencer's tests now date theirs as `init` does. Until its genesis's date, an affected network has only confirmed *unspent*, and verifiers that are not upgraded are still deceived. A device whose clock is over 35 s slow refuses fresh files of *unspent*, as one that is 30 s fast always did.

@@ -15,5 +15,6 @@ network has confirmed its answer. An *unspent* always takes the new proof, whose
 
 **Cost.** A refreshed file may have its old round.
 
-**Not fixed.** `prove` at a mirror still gives five votes, and so does a refresh there of a proof that had five. That needs the late
-votes in the archive.
+**What remains.** A mirror now has the votes that came [within 100 ms of the fifth](stored-proof-fails-after-one-replacement.md), which is usually all seven. While two seats are later than that, it gives five where a gateway's `prove` gives seven. `TestOpenAStoredRoundHasALateSixthVote` is expected to fail.
+
+**Tried,** by a fixer (a model). The sequencer waited up to 500 ms for a sixth vote, if the last round's had come in that time. That test then passed. But every round took as long as the late seats, 238 ms in `TestLateVotesFollowARoundThatDidNotWaitForThem`, which forbids it, and two liars could add half a second to every spend. The other way is to add the late votes to the archive, whose rounds are written once, before they come. That needs a new kind of object, and was not built.

@@ -32,7 +32,11 @@ func NewCast(seed uint64, o Options) Cast {
 	}
 	c.addReplicas(0, o.SequencerReplicas)
 	id := proof.Hash(sha256.Sum256(fmt.Append(nil, "simulated network ", seed)))
-	c.Genesis = chain.Genesis(id, Start.UnixMilli(), proof.EvenCut(shards), cmp.Or(o.Roots, proof.EmptyRoots()), o.Leaves)
+	date := Start.UnixMilli()
+	if o.Undated {
+		date = 0
+	}
+	c.Genesis = chain.Genesis(id, date, proof.EvenCut(shards), cmp.Or(o.Roots, proof.EmptyRoots()), o.Leaves)
 	c.Network = &proof.Network{
 		ID: id, Genesis: c.Genesis.Header, Committee: c.Roster.Committee(),
 		RoundLength: cmp.Or(o.RoundLength, time.Second),

@@ -40,6 +40,8 @@ type Options struct {
 	Leaves uint64
 	// Log receives the nodes' logs, dated by the simulated clock.
 	Log io.Writer
+	// Undated dates the genesis 0, as init does. Otherwise it is dated Start, as earlier releases did.
+	Undated bool
 }
 
 // Span is a range of durations, drawn from uniformly.
