@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/test/known"
+)
+
+func TestOpenARosterThatTheNetworkNeverTakesRetiresNoReplica(t *testing.T) {
+	known.Skip(t)
+	simulateKills(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--round 1s")
+		u.killAt("adopted", "move --node aggregator-0-2") // as when another copy's roster of that version wins
+		if u.load("net/aggregator-0-2").Retired() {
+			t.Error("the replica has retired for good, and every certifier still lists it")
+		}
+	})
+}
+
+func TestOpenARotationFromAnOutdatedFolderKeepsNoNodeFromStarting(t *testing.T) {
+	known.Skip(t)
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.machines("")
+		u.check(os.CopyFS(u.path("backup"), os.DirFS(u.path("net"))))
+		rotate := func() {
+			rotation := u.start("operator rotate --dir net --timeout 30s")
+			time.Sleep(time.Second) // of the simulated clock, which lets it write every file
+			u.send("*/" + config.TrustFile)
+			rotation.wait()
+		}
+		rotate()
+		u.check(os.RemoveAll(u.path("net")))
+		u.check(os.Rename(u.path("backup"), u.path("net")))
+		rotate()
+		if _, err := config.Load(u.path("far/localhost/certifier-0")); err != nil {
+			t.Error(err)
+		}
+	})
+}
