@@ -25,6 +25,9 @@ const (
 	// On a link that is nearly full, they can make one grow for that long. So it must also be
 	// floodFactor times as deep as any that has lately cleared with nobody refused.
 	floodFactor = 2
+	// A short queue cannot grow. Standing for as long shows a flood if it came as the phones doubled, from
+	// a steady calmTrips a round or more, and surgeLoss of them repeat.
+	calmTrips, surgeLoss = 80, 1.0 / 16
 	// Once the link has a rate, deepQueue shows it full at once. Within a round, phones would turn to HTTPS.
 	deepQueue = 200 * time.Millisecond
 
@@ -66,6 +69,8 @@ type link struct {
 	now    moment
 	recent [samples]moment // newest first
 	trips  []time.Duration // that have yet to be judged
+	// phones has the trips of the round that ended at each sign, newest first.
+	phones [2 * samples]float64
 	// usual holds the least lower quartile of the trips in each round, or zero.
 	usual [usualRounds]time.Duration
 	queue time.Duration // by which the quickest of the trips last judged was late
@@ -116,7 +121,7 @@ func (l *link) judge() moment {
 	rounds := float64(l.queuedFor) / samples
 	lossy := round.repeats > max(minRepeats, round.admitted*max(lossyShare, provenFull/rounds))
 	unusual := l.queue >= max(floodQueue, floodFactor*slices.Max(l.cleared[:]))
-	flooded := !l.known && l.grownFor >= floodSigns && unusual && round.trips > max(minRepeats, round.admitted*lossyShare)
+	flooded := !l.known && (l.grownFor >= floodSigns && unusual || l.surged()) && round.trips > max(minRepeats, round.admitted*lossyShare)
 	deep := l.known && queued && l.queue > deepQueue
 	l.fullFor = countWhile(queued && (flooded || deep || l.fullFor > 0) || rounds >= 1 && (lossy || l.known), l.fullFor)
 	if l.fullFor >= drainRounds*samples && round.repeats < lossyShare*round.trips {
@@ -127,6 +132,15 @@ func (l *link) judge() moment {
 		l.fall = deepFall
 	}
 	return round
+}
+
+// surged reports whether the present queue came with a crowd. If that were only far away, the earlier phones would still be quick.
+func (l *link) surged() bool {
+	if l.queuedFor < floodSigns || l.queuedFor > samples {
+		return false
+	}
+	half, before := sum(l.recent[:samples/2]), l.phones[l.queuedFor:][:samples]
+	return slices.Min(before) >= calmTrips && half.trips > slices.Max(before) && half.repeats > surgeLoss*half.trips
 }
 
 func (l *link) noteCleared(queued bool) {
@@ -173,16 +187,23 @@ func countWhile(holds bool, count int) int {
 }
 
 // endMoment returns the sums of the last round.
-func (l *link) endMoment(queued bool) (round moment) {
+func (l *link) endMoment(queued bool) moment {
 	if queued {
 		l.now.queued = 1
 	}
 	copy(l.recent[1:], l.recent[:])
 	l.recent[0], l.now = l.now, moment{}
-	for _, m := range l.recent {
-		round = moment{round.admitted + m.admitted, round.refused + m.refused, round.trips + m.trips, round.repeats + m.repeats, round.queued + m.queued}
-	}
+	round := sum(l.recent[:])
+	copy(l.phones[1:], l.phones[:])
+	l.phones[0] = round.trips
 	return round
+}
+
+func sum(moments []moment) (all moment) {
+	for _, m := range moments {
+		all = moment{all.admitted + m.admitted, all.refused + m.refused, all.trips + m.trips, all.repeats + m.repeats, all.queued + m.queued}
+	}
+	return all
 }
 
 // hasQueue judges the newest trips. While they are too few, the last verdict stands for up to a round.
