@@ -103,10 +103,11 @@ type Gateway struct {
 	reads      *reads.Service
 	datagrams  atomic.Pointer[datagramserver.Server] // nil until ServeDatagrams
 
-	closing    context.Context // ends when Shutdown begins
-	beginClose context.CancelFunc
-	stop       context.CancelFunc
-	background sync.WaitGroup
+	closing           context.Context // ends when Shutdown begins
+	beginClose        context.CancelFunc
+	stop              context.CancelFunc
+	background        sync.WaitGroup
+	reloading, saving errand // belong to runPeriodic
 	// wasUnfit is whether it failed /health at the last tick, which is cheaper to ask for each call.
 	wasUnfit atomic.Bool
 }
@@ -269,20 +270,8 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 			}
 		}
 		if tick%int(time.Second/reads.StatusEvery) == 0 {
-			g.reloadFiles()
+			g.tendFiles()
 			g.streams.Sweep(g.stillUnfit)
-			g.saveHandovers()
-		}
-	}
-}
-
-func (g *Gateway) reloadFiles() {
-	if err := g.access.Reload(); err != nil {
-		g.config.Log.Error("honouring no token, and taking no spends, until the tokens file is put right", "error", err)
-	}
-	if g.keyPair != nil {
-		if err := g.keyPair.Reload(time.Now()); err != nil {
-			g.config.Log.Error("keeping the previous TLS certificate", "error", err)
 		}
 	}
 }

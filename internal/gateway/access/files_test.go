@@ -70,3 +70,13 @@ func TestARevocationHoldsHoweverTheFileIsSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGateOpensAgainAfterAReadThatHung(t *testing.T) {
+	g := gateWith(t, Maker{})
+	if g.Lapse(); g.spend(mint("phone")) == nil || g.Problem() == "" {
+		t.Error("it did not close")
+	}
+	if g.Reload() != nil || g.spend(mint("phone")) != nil || g.Problem() != "" {
+		t.Error("the same file did not open it")
+	}
+}

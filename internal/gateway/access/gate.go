@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,7 +51,7 @@ type Gate struct {
 	anonymousMemory                          Budget
 	anonymousGroup                           admission.Group
 	file                                     watchedFile // belongs to Reload
-	reprieved                                bool        // so does this: the file was broken at the last call, and sound before
+	unsettled                                atomic.Bool // the next Reload must judge the file, even if that is the same
 	devices                                  deviceTable
 	checker                                  checker
 	version                                  atomic.Uint64 // counts the policies that have been applied
@@ -118,12 +119,21 @@ func (g *Gate) Problem() string {
 	return "it cannot use its tokens.json, so it honours no token; its log says what to mend"
 }
 
+// Lapse closes the gate while a Reload hangs. The next that ends opens it again.
+func (g *Gate) Lapse() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.policy, g.unauthorized, g.closedBy = closedPolicy(), noTokens, os.ErrDeadlineExceeded
+	g.apply()
+	g.unsettled.Store(true)
+}
+
 // Reload is called from one goroutine at a time. If the file has gone, cannot be read or is broken,
 // nobody can spend: the edit that broke it may have been a revocation. A broken file
 // may also have been caught in the middle of a copy, so the tokens last until the next call.
 func (g *Gate) Reload() error {
 	changed, err := g.file.refresh()
-	if !changed && err == nil && !g.reprieved {
+	if !changed && err == nil && !g.unsettled.Load() {
 		return nil
 	}
 	var p *policy
@@ -134,13 +144,14 @@ func (g *Gate) Reload() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	defer g.apply()
-	g.reprieved = read && err != nil && g.unauthorized != noTokens
+	reprieved := read && err != nil && g.unauthorized != noTokens
+	g.unsettled.Store(reprieved)
 	if err == nil {
 		g.policy, g.unauthorized, g.closedBy = p, needsToken, nil
 		return nil
 	}
 	g.policy.Open, g.policy.Anonymous.Quota, g.unauthorized = false, 0, noTokens
-	if g.reprieved {
+	if reprieved {
 		return nil
 	}
 	g.policy.Tokens, g.policy.Makers, g.closedBy = nil, nil, err
