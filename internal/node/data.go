@@ -27,7 +27,9 @@ func (n *node) holdData() (io.Closer, error) {
 		return nil, err
 	}
 	owns, err := f.Owner().Owns(data) // another node may have come and gone since checkData
-	if err != nil {
+	if disk.CannotTell(err) && f.Self().Role == roster.Gateway {
+		return lock, nil
+	} else if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	if !owns {

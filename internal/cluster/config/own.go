@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 // SpareDir is the folder inside data/ that takes the files a node would write
@@ -22,11 +24,22 @@ var writtenFiles = []string{PIDFile, LogFile, RosterFile, ApprovedFile, ColdStar
 // WritableDir returns where the node in dir keeps the files that it writes.
 func WritableDir(dir string) string {
 	spare := filepath.Join(dir, DataDir, SpareDir)
+	if !Exists(spare) {
+		return dir
+	}
 	// A data folder that may not be opened is of no use to a node whose own folder can be written.
-	if _, err := os.Lstat(spare); errors.Is(err, fs.ErrPermission) && unix.Access(dir, unix.W_OK) == nil || !Exists(spare) {
+	// One that fails may hide a seat's newer approvals and moves, so only a gateway does without that.
+	if _, err := os.Lstat(spare); err != nil && (errors.Is(err, fs.ErrPermission) || isGateways(dir)) && unix.Access(dir, unix.W_OK) == nil {
 		return dir
 	}
 	return spare
+}
+
+func isGateways(dir string) bool {
+	var c Config
+	err := ReadJSON(filepath.Join(dir, ConfigFile), &c)
+	n, _ := roster.ParseName(c.Name)
+	return err == nil && n.Role == roster.Gateway
 }
 
 // writtenOrGiven finds the file that came with a read-only folder, if none was written since. That one outlasts the data.
