@@ -37,7 +37,7 @@ func TestOpenARotationFromAnOutdatedFolderKeepsNoNodeFromStarting(t *testing.T) 
 		u.check(os.RemoveAll(u.path("net")))
 		u.check(os.Rename(u.path("backup"), u.path("net")))
 		rotate()
-		if _, err := config.Load(u.path("far/localhost/certifier-0")); err != nil {
+		if _, err := config.Load(u.path("far/127.0.0.1/certifier-0")); err != nil {
 			t.Error(err)
 		}
 	})
