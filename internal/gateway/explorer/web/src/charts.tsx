@@ -7,7 +7,7 @@ import { type Live, type WaitSample, WINDOW_MS } from "./live.js";
 export function rates(rounds: readonly CertifiedRound[]) {
   return rounds.flatMap(({ header }, i) => {
     const parent = rounds[i - 1]?.header;
-    if (!parent) return [];
+    if (!parent?.time) return []; // the genesis has no date
     const [from, to, added] = [Math.min(parent.time, header.time - 1), header.time, header.leaves - parent.leaves];
     return { round: header.round, from, to, added, rate: (1000 * added) / (to - from) };
   });
