@@ -13,8 +13,9 @@ import (
 // split changes it, so it suits reports and not decisions.
 func (c *Client) Shards(ctx context.Context) (proof.Cut, error) {
 	var failures []error
+	first := c.route.Current() // once, as other calls move it
 	for turn := range c.gateways {
-		g := c.gateway(c.route.Current() + turn)
+		g := c.gateway(first + turn)
 		cut, err := g.shards(ctx)
 		if err == nil {
 			return cut, nil
