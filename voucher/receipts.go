@@ -10,7 +10,7 @@ import (
 type Receipt struct {
 	Sale         string // the sale's ID
 	Price, Goods Value
-	Incoming     bool   // this wallet made the invoice
+	Incoming     bool   // this wallet made the invoice, on any of its devices
 	Paid         bool   // the deal committed
 	RedeemedFor  string // the account, if this is a redemption
 	LastRound    uint64
@@ -41,6 +41,21 @@ func (w *Wallet) isRelabelled(b *bill) bool {
 	return slices.ContainsFunc(b.offered, func(h *history) bool { return !w.owns(h.owner, h.nonce) }) && w.owns(b.payee, b.nonce)
 }
 
+// isIncoming reports whether the wallet was the payee in one of its receipts. Either party's key may be
+// in a chip that this device lacks, but a guard always follows from the payer's seed.
+func (w *Wallet) isIncoming(p *payment) bool {
+	if r := w.rolesIn(p); r.payee || r.payer {
+		return r.payee
+	}
+	if p.guard != nil {
+		return p.guard.owner != w.guardKey(&p.bill).owner
+	}
+	// A redemption has no guard, nor has an earlier release's payment. Only chips have P-256 keys.
+	_, toChip := p.payee.P256()
+	_, fromChip := p.payer.P256()
+	return toChip && !fromChip
+}
+
 // Receipts reads the ended deals from the store, oldest first. After a crash they show which sales were paid.
 // Whether the goods were released is for your own records to say. It skips a damaged receipt, which Sync reports.
 func (w *Wallet) Receipts(ctx context.Context) (receipts []Receipt, err error) {
@@ -69,7 +84,7 @@ func (w *Wallet) Receipts(ctx context.Context) (receipts []Receipt, err error) {
 		}
 		omit[dealTagIn(name)] = true
 		receipts = append(receipts, Receipt{
-			Sale: p.id(), Price: p.price, Goods: p.goodsValue(), Incoming: w.owns(p.payee, p.nonce), Paid: name[:1] == paidRecord,
+			Sale: p.id(), Price: p.price, Goods: p.goodsValue(), Incoming: w.isIncoming(p), Paid: name[:1] == paidRecord,
 			RedeemedFor: accountIn(p.payee), LastRound: p.last, Payment: p.encode(), record: name,
 		})
 	}

@@ -2,7 +2,7 @@ import type { CallOptions } from "../client/options.js";
 import type { Core } from "./core.js";
 import { encodePayment } from "./encode.js";
 import { type Invoice, parseStoredPayment, summarize } from "./parse.js";
-import type { Bill } from "./payment.js";
+import type { Bill, Payment } from "./payment.js";
 import { dealTagIn, each, Kind } from "./records.js";
 import { accountIn } from "./redeem.js";
 import { isDamage, load, named, throwAny } from "./shelf.js";
@@ -24,8 +24,22 @@ export function isRelabelled({ keys }: Core, { offered, payee, nonce }: Bill): b
   return offered.some((h) => !keys.owns(h.owner, h.nonce)) && keys.owns(payee, nonce);
 }
 
+/**
+ * Whether the wallet was the payee in one of its receipts. Either party's key may be
+ * in a chip that this device lacks, but a guard always follows from the payer's seed.
+ */
+function isIncoming({ keys }: Core, p: Payment): boolean {
+  const { payer, payee } = keys.rolesIn(p);
+  if (payer || payee) return payee;
+  const guard = p.spends[p.paid.length];
+  if (guard) return guard.owner !== keys.guard(p.bill.nonce).publicKey;
+  // A redemption has no guard, nor has an earlier release's payment. Only chips have P-256 keys.
+  const isP256 = (owner: string) => /^0[23].{64}$/.test(owner);
+  return isP256(p.bill.payee) && !isP256(p.deal.parties.payer);
+}
+
 export async function receipts(core: Core, options: CallOptions): Promise<Receipt[]> {
-  const { keys, holdings } = core;
+  const { holdings } = core;
   const own = await holdings.look(options);
   const markers = named([own], Kind.done + Kind.committed, Kind.done + Kind.aborted);
   const omit = new Set(markers.map((name) => dealTagIn(name.slice(1))));
@@ -38,7 +52,7 @@ export async function receipts(core: Core, options: CallOptions): Promise<Receip
     const { bill } = p;
     if (omit.has(dealTagIn(name)) || isRelabelled(core, bill)) continue;
     omit.add(dealTagIn(name));
-    const [incoming, paid] = [keys.owns(bill.payee, bill.nonce), name[0] === Kind.committed];
+    const [incoming, paid] = [isIncoming(core, p), name[0] === Kind.committed];
     found.push({ ...summarize(bill), incoming, paid, redeemedFor: accountIn(bill.payee), payment: encodePayment(p) });
   }
   return found.sort((a, b) => a.lastRound - b.lastRound);
