@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,15 +21,25 @@ var ErrRateLimited = errors.New(RateLimited.String())
 // It returns the verified bundle, whose Encode is the compact form to pass on, and
 // what that shows about each state, in order. Unspent is as fresh as in Lookup.
 func (c *Client) Prove(ctx context.Context, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error) {
-	return c.prove(ctx, ids, minRound, c.options.MaxAge)
+	return c.ProveWith(ctx, ids, ProveOptions{MinRound: minRound})
 }
 
-// ProveConfirmed is Prove, but takes no Unspent that certifiers do not confirm, whatever Options.MaxAge allows.
-func (c *Client) ProveConfirmed(ctx context.Context, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error) {
-	return c.prove(ctx, ids, minRound, 0)
+// ProveOptions are the terms of one ProveWith.
+type ProveOptions struct {
+	MinRound uint64
+	// Confirmed takes no Unspent that certifiers do not confirm, whatever Options.MaxAge allows.
+	Confirmed bool
+	// GiveUp, if set, hears of each refusal and the wait that it asks for, and may end the call with it at once.
+	// It is for a caller that can ask for other states instead. One gateway's refusal may be false.
+	GiveUp func(why Refusal, reason string, wait time.Duration) bool
 }
 
-func (c *Client) prove(ctx context.Context, ids []proof.Hash, minRound uint64, maxAge time.Duration) (bundle *proof.Bundle, answers []proof.Answer, err error) {
+// ProveWith is Prove with more options.
+func (c *Client) ProveWith(ctx context.Context, ids []proof.Hash, o ProveOptions) (bundle *proof.Bundle, answers []proof.Answer, err error) {
+	minRound, maxAge := o.MinRound, c.options.MaxAge
+	if o.Confirmed {
+		maxAge = 0
+	}
 	if len(ids) < 1 || len(ids) > proof.MaxBundleStates {
 		return nil, nil, fmt.Errorf("a bundle holds 1 to %d states, not %d", proof.MaxBundleStates, len(ids))
 	}
@@ -41,6 +52,15 @@ func (c *Client) prove(ctx context.Context, ids []proof.Hash, minRound uint64, m
 	for _, id := range ids {
 		request.StateIds = append(request.StateIds, id.String())
 	}
+	var givenUp error
+	onRefusal := func(ctx context.Context, why Refusal, wait time.Duration, err error) error {
+		if o.GiveUp != nil && o.GiveUp(why, err.Error(), wait) {
+			givenUp = err
+			return nil
+		}
+		pause(ctx, wait)
+		return err
+	}
 	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
 		var nonce proof.Nonce
 		if maxAge == 0 || !refused { // see needsNonce
@@ -48,12 +68,15 @@ func (c *Client) prove(ctx context.Context, ids []proof.Hash, minRound uint64, m
 		}
 		request.Nonce, request.HeldRound = nonceText(nonce), c.toName()
 		response, err := g.rpc.Prove(ctx, request)
-		if err != nil {
+		switch {
+		case connect.CodeOf(err) == connect.CodeInvalidArgument:
+			return onRefusal(ctx, Invalid, 0, err)
+		case err != nil:
 			return err
-		}
-		if response.Failure != nil {
+		case response.Failure != nil:
 			refused = true
-			return waitOut(ctx, response.Failure)
+			f := response.Failure
+			return onRefusal(ctx, Refusal(f.Refusal), min(time.Duration(f.RetryAfterMs)*time.Millisecond, maxRetryWait), refusalError(f))
 		}
 		bundle, answers, err = c.readBundle(ctx, g, at, response, nonce, ids, fresh, maxAge)
 		if err != nil {
@@ -61,14 +84,13 @@ func (c *Client) prove(ctx context.Context, ids []proof.Hash, minRound uint64, m
 		}
 		return proof.Freshness{MinRound: minRound, MaxAge: proof.AnyAge}.Check(bundle.Checkpoint.Header) // of spent states too
 	})
-	if err != nil {
+	if err := cmp.Or(err, givenUp); err != nil {
 		return nil, nil, err
 	}
 	return bundle, answers, nil
 }
 
-// waitOut returns a refusal as an error, once it is time for the next try.
-func waitOut(ctx context.Context, f *pb.Failure) error {
+func refusalError(f *pb.Failure) error {
 	err := fmt.Errorf("%v: %s", Refusal(f.Refusal), printable(f.Message))
 	if Refusal(f.Refusal) == Unauthorized {
 		return connect.NewError(connect.CodeUnauthenticated, err)
@@ -76,7 +98,6 @@ func waitOut(ctx context.Context, f *pb.Failure) error {
 	if Refusal(f.Refusal) == RateLimited {
 		err = fmt.Errorf("%w: %s", ErrRateLimited, printable(f.Message))
 	}
-	pause(ctx, min(time.Duration(f.RetryAfterMs)*time.Millisecond, maxRetryWait))
 	return err
 }
 

@@ -113,14 +113,16 @@ func (f *failures) add(g *gateway, err error) {
 	}
 }
 
-// gravity ranks a fork over a false answer, that over a refusal, and that over no answer.
+// gravity ranks a fork over a false answer, that over a refusal, that over a rate limit, and that over no answer.
 func gravity(err error) int {
 	switch {
 	case isFork(err):
-		return 3
+		return 4
 	case errors.Is(err, ErrBadAnswer):
-		return 2
+		return 3
 	case hopeless(err):
+		return 2
+	case errors.Is(err, ErrRateLimited):
 		return 1
 	}
 	return 0

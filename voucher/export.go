@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -21,9 +22,9 @@ func (w *Wallet) Export(ctx context.Context, id proof.Hash) ([]byte, error) {
 		return nil, unsettled(err)
 	}
 	// Answers that are older than a deal would have Verify call the voucher counterfeit.
-	for _, prove := range []prover{w.client.Prove, w.client.ProveConfirmed} {
+	for _, o := range []client.ProveOptions{asOf(0), confirmed()} {
 		q := w.inquire()
-		bundles, err := q.bundles(ctx, prove, ids)
+		bundles, err := q.bundles(ctx, ids, o)
 		switch {
 		case err != nil:
 			return nil, unsettled(err)
@@ -55,9 +56,9 @@ func (q *inquiry) restsOn(ctx context.Context, h *history) (ids []proof.Hash, er
 }
 
 // bundles proves some states, in as few encoded bundles as the token allows.
-func (q *inquiry) bundles(ctx context.Context, prove prover, ids []proof.Hash) (bundles [][]byte, err error) {
+func (q *inquiry) bundles(ctx context.Context, ids []proof.Hash, o client.ProveOptions) (bundles [][]byte, err error) {
 	for len(ids) > 0 {
-		bundle, rest, err := q.next(ctx, prove, ids, 0)
+		bundle, rest, err := q.next(ctx, ids, o)
 		if err != nil {
 			return nil, err
 		}
@@ -98,7 +99,7 @@ func (w *Wallet) importPayment(ctx context.Context, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if !w.hasStake(p) {
+	if !w.rolesIn(p).payee && len(w.ownLegs(p)) == 0 { // anyone can name this wallet as the payer
 		return fmt.Errorf("%w: the payment is between other wallets", ErrForeign)
 	}
 	if w.isRelabelled(&p.bill) {
@@ -113,7 +114,7 @@ func (w *Wallet) importPayment(ctx context.Context, data []byte) error {
 	if own, _ := w.recall(p); own != nil { // which has the true bill
 		p = own
 	}
-	if over, err := w.catchUp(ctx, p); err != nil {
+	if over, err := w.catchUp(ctx, w.inquire(), p); err != nil {
 		return unsettled(err)
 	} else if !over {
 		return ErrUnsettled

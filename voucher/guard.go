@@ -46,7 +46,7 @@ func (w *Wallet) unlessRival(ctx context.Context, b *bill, result error, wait bo
 		if q.known[id].AsOf > 0 && !wait {
 			return fmt.Errorf("%w: the payment has failed, but another device could still pay the invoice", ErrUnsettled)
 		}
-		if err := q.all(ctx, w.client.Prove, []proof.Hash{id}, q.known[id].AsOf+1); err != nil {
+		if err := q.all(ctx, []proof.Hash{id}, asOf(q.known[id].AsOf+1)); err != nil {
 			return unsettled(err)
 		}
 	}

@@ -1,6 +1,7 @@
 package voucher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -12,34 +13,25 @@ import (
 // holding is a voucher that the wallet has, and the name of its record.
 type holding struct {
 	*history
-	name string
+	name      string
+	unspentAt uint64 // the round as of which a lookup last found it so, or 0
+	backedUp  bool   // a backup has had it
 }
 
-// certainty says whether Sync has to look a voucher up. Even a deal's output may
-// be spent by the time that the wallet hears of the deal, by a copy that heard first.
-type certainty bool
-
-const (
-	doubtful     certainty = false
-	knownUnspent certainty = true
-)
-
 // hold adds a stored voucher, and of two histories of one keeps the shorter. The caller holds mu.
-func (w *Wallet) hold(h *history, sure certainty) {
+func (w *Wallet) hold(h *history) {
 	name := w.records.voucherName(h)
 	if w.spent[tagIn(name)] {
 		return
 	}
 	if old, held := w.held[h.id]; !held || h.cost < old.cost {
-		w.held[h.id] = holding{h, name}
-	}
-	if !sure {
-		w.doubted[h.id] = true
+		old.history, old.name = h, name
+		w.held[h.id] = old
 	}
 }
 
 // keep stores vouchers, and then holds them. It stores those that it already holds too, as the store may have lost them.
-func (w *Wallet) keep(ctx context.Context, vouchers []*history, sure certainty) error {
+func (w *Wallet) keep(ctx context.Context, vouchers []*history) error {
 	return each(ctx, vouchers, func(_ int, h *history) error {
 		w.mu.Lock()
 		old, held := w.held[h.id]
@@ -56,7 +48,7 @@ func (w *Wallet) keep(ctx context.Context, vouchers []*history, sure certainty) 
 			return err
 		}
 		w.mu.Lock()
-		w.hold(h, sure)
+		w.hold(h)
 		w.mu.Unlock()
 		if held && isShorter(name, old.name) {
 			return w.records.delete(ctx, old.name)
@@ -78,37 +70,38 @@ func (w *Wallet) admit(ctx context.Context, q *inquiry, vouchers []*history) err
 		}
 	}
 	w.mu.Unlock()
-	if err := w.keep(ctx, held, doubtful); err != nil {
+	if err := w.keep(ctx, held); err != nil {
 		return err
 	}
-	return w.sift(ctx, q, slices.Collect(maps.Keys(unknown)), func(unspent []proof.Hash, sure certainty) error {
+	return w.sift(ctx, q, slices.Collect(maps.Keys(unknown)), func(unspent []proof.Hash) error {
 		var own []*history
 		for _, id := range unspent {
 			if h := unknown[id]; w.owns(h.owner, h.nonce) {
 				own = append(own, h)
 			}
 		}
-		return w.keep(ctx, own, sure)
+		return w.keep(ctx, own)
 	})
 }
 
 // sift looks states up, drops the spent ones, and hands on the others. It does so bundle by bundle, so a failure undoes nothing.
-// One whose proof is withheld is unspent only by the gateway's word. So it is handed on as doubtful, and is an error at the end.
-func (w *Wallet) sift(ctx context.Context, q *inquiry, ids []proof.Hash, take func(unspent []proof.Hash, sure certainty) error) (withheld error) {
-	for len(ids) > 0 {
-		_, rest, err := q.next(ctx, w.client.Prove, ids, 0)
-		if q.isWithheld(ctx, err) {
-			withheld, rest = err, ids[1:]
-		} else if err != nil {
-			return err
+// One whose proof is withheld is unspent only by the gateway's word. So it is handed on, and is an error at the end.
+func (w *Wallet) sift(ctx context.Context, q *inquiry, ids []proof.Hash, take func(unspent []proof.Hash) error) error {
+	var withheld error
+	err := q.survey(ctx, ids, 0, func(asked []proof.Hash, refusal error) error {
+		withheld = cmp.Or(withheld, refusal)
+		err := errors.Join(take(q.known.unspent(asked)), w.dropSpent(ctx, q.known, asked))
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for _, id := range asked {
+			if h, held := w.held[id]; held {
+				h.unspentAt = max(h.unspentAt, q.heardAt(id))
+				w.held[id] = h
+			}
 		}
-		asked := ids[:len(ids)-len(rest)]
-		if err := errors.Join(take(q.known.unspent(asked), err == nil), w.dropSpent(ctx, q.known, asked)); err != nil {
-			return err
-		}
-		ids = rest
-	}
-	return withheld
+		return err
+	})
+	return errors.Join(err, withheld)
 }
 
 // dropSpent deletes those of some vouchers that the facts show to be spent.
@@ -128,7 +121,6 @@ func (w *Wallet) noteSpent(ids []proof.Hash) (names []string) {
 		}
 		w.spent[w.records.tag(id[:])] = true
 		delete(w.held, id)
-		delete(w.doubted, id)
 	}
 	return names
 }

@@ -18,6 +18,9 @@ const (
 	// rationWait is how long a call waits for its token's limits with no progress.
 	// The slowest is a phone's ration of proofs that show another state: one in 128 s.
 	rationWait = 3 * time.Minute
+	// rateWait is how long a bundle waits for the token's rate at one gateway, before it tries others that may be silent.
+	rateWait  = 2 * time.Second
+	leastWait = 100 * time.Millisecond
 	// maxCached is eight times the facts that the largest payment rests on.
 	maxCached = 8 * MaxLegs * MaxHistory
 )
@@ -26,6 +29,15 @@ const (
 type factCache struct {
 	mu    sync.Mutex
 	known facts
+	round uint64 // the newest that the network is known to have reached
+}
+
+// reach notes a certified round, and returns the newest.
+func (c *factCache) reach(round uint64) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.round = max(c.round, round)
+	return c.round
 }
 
 func (c *factCache) add(answers ...proof.Answer) {
@@ -35,6 +47,9 @@ func (c *factCache) add(answers ...proof.Answer) {
 		c.known = facts{}
 	}
 	c.known.add(answers...)
+	for _, a := range answers {
+		c.round = max(c.round, a.AsOf)
+	}
 }
 
 // inquiry gathers the facts for one call, within the limits of the wallet's token.
@@ -46,10 +61,15 @@ type inquiry struct {
 	cache  *factCache
 	known  facts
 	size   int // of the next bundle
+	// withheld has the states whose proofs a gateway has refused, and the round as of which that implies that each is unspent.
+	withheld map[proof.Hash]uint64
+	detour   *detour // if set, it passes over what it would otherwise wait for
 }
 
-func (w *Wallet) inquire() *inquiry {
-	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates}
+func (w *Wallet) inquire() *inquiry { return w.inquireBy(nil) }
+
+func (w *Wallet) inquireBy(d *detour) *inquiry {
+	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates, map[proof.Hash]uint64{}, d}
 }
 
 func (q *inquiry) add(answers ...proof.Answer) {
@@ -68,22 +88,38 @@ func (q *inquiry) recall(d *deal) {
 	}
 }
 
-// prover is a client's Prove or ProveConfirmed.
-type prover func(ctx context.Context, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Answer, error)
+// asOf and confirmed say how fresh an "unspent" must be.
+func asOf(minRound uint64) client.ProveOptions { return client.ProveOptions{MinRound: minRound} }
 
-// next proves the first states of a list, and returns the rest. No gateway says how
-// many its token allows at once, so it asks for half as many after each refusal.
-func (q *inquiry) next(ctx context.Context, prove prover, ids []proof.Hash, minRound uint64) (*proof.Bundle, []proof.Hash, error) {
+func confirmed() client.ProveOptions { return client.ProveOptions{Confirmed: true} }
+
+// next proves the first states of a list, and returns the rest. No gateway says how many its token allows at once,
+// so it asks for half as many after each refusal. One gateway's is enough for that, as the others may be down.
+func (q *inquiry) next(ctx context.Context, ids []proof.Hash, o client.ProveOptions) (*proof.Bundle, []proof.Hash, error) {
+	prove := q.client.ProveWith
+	if q.detour != nil {
+		prove = q.detour.prove
+	}
 	for began := time.Now(); ; {
-		count := min(q.size, len(ids))
-		bundle, answers, err := prove(ctx, ids[:count], minRound)
+		count, again := min(q.size, len(ids)), time.Duration(0)
+		o.GiveUp = func(why client.Refusal, _ string, wait time.Duration) bool {
+			if why == client.RateLimited && time.Since(began) < rateWait {
+				again = max(wait, leastWait)
+			}
+			return again > 0 || count > 1 && (why == client.Invalid || why == client.Unauthorized)
+		}
+		bundle, answers, err := prove(ctx, ids[:count], o)
 		switch limited := errors.Is(err, client.ErrRateLimited) && ctx.Err() == nil; {
 		case err == nil:
 			q.add(answers...)
 			return bundle, ids[count:], nil
+		case limited && again > 0:
+			if !pause(ctx, again) {
+				return nil, ids, errors.Join(ctx.Err(), err)
+			}
 		case count > 1 && (limited || needsToken(err) || connect.CodeOf(err) == connect.CodeInvalidArgument):
 			q.size = (count + 1) / 2
-		case !limited || time.Since(began) > rationWait:
+		case !limited || time.Since(began) > rationWait || errors.Is(err, errRationed):
 			return nil, ids, fmt.Errorf("look vouchers up: %w", err)
 		}
 	}
@@ -91,22 +127,10 @@ func (q *inquiry) next(ctx context.Context, prove prover, ids []proof.Hash, minR
 
 func needsToken(err error) bool { return connect.CodeOf(err) == connect.CodeUnauthenticated }
 
-// isWithheld reports whether next has failed over that one state, as a made-up one is still proved. A
-// caller with no token is refused a proof of "unspent" that shows another state, and never a proof of "spent".
-func (q *inquiry) isWithheld(ctx context.Context, failure error) bool {
-	if !needsToken(failure) {
-		return false
-	}
-	q.size = proof.MaxBundleStates
-	n := newNonce()
-	_, _, err := q.client.Prove(ctx, []proof.Hash{hash("keelstone/voucher/probe1", n[:])}, 0)
-	return err == nil
-}
-
 // all proves every state of a list.
-func (q *inquiry) all(ctx context.Context, prove prover, ids []proof.Hash, minRound uint64) (err error) {
+func (q *inquiry) all(ctx context.Context, ids []proof.Hash, o client.ProveOptions) (err error) {
 	for len(ids) > 0 && err == nil {
-		_, ids, err = q.next(ctx, prove, ids, minRound)
+		_, ids, err = q.next(ctx, ids, o)
 	}
 	return err
 }
@@ -115,7 +139,7 @@ func (q *inquiry) all(ctx context.Context, prove prover, ids []proof.Hash, minRo
 // MaxAge may be given an "unspent" from before the spend, so it takes only a confirmed one.
 func (q *inquiry) allSpent(ctx context.Context, ids []proof.Hash) (err error) {
 	for left := q.known.unspent(ids); err == nil && len(left) > 0 && len(left) == len(q.known.unspent(ids)); {
-		_, left, err = q.next(ctx, q.client.ProveConfirmed, left, 0)
+		_, left, err = q.next(ctx, left, confirmed())
 	}
 	return err
 }
@@ -123,15 +147,19 @@ func (q *inquiry) allSpent(ctx context.Context, ids []proof.Hash) (err error) {
 // search looks a deal's legs up, a few at a time, until it is decided or enough is known. It
 // passes over a leg whose proof is refused, since another may do, and waits only if none does.
 func (q *inquiry) search(ctx context.Context, d *deal, minRound uint64, enough func() bool) error {
+	lookUp := q.client.Lookup
+	if q.detour != nil {
+		lookUp = q.detour.lookUp
+	}
 	done := func() bool { return d.decide(q.known) != undecided || enough() }
-	for left, progressed := q.known.unspent(d.ids()), time.Now(); ; {
+	for left, progressed := q.provable(d.ids()), time.Now(); ; {
 		var refused []proof.Hash
 		var failure error
 		var wait time.Duration
 		for width := 1; len(left) > 0 && !done(); width *= 2 {
 			some := left[:min(width, len(left))]
 			left = left[len(some):]
-			results, failures := atOnce(some, func(id proof.Hash) (client.Result, error) { return q.client.Lookup(ctx, id, minRound) })
+			results, failures := atOnce(some, func(id proof.Hash) (client.Result, error) { return lookUp(ctx, id, minRound) })
 			for i, r := range results {
 				if failures[i] == nil {
 					q.add(answerIn(r))
@@ -147,25 +175,31 @@ func (q *inquiry) search(ctx context.Context, d *deal, minRound uint64, enough f
 		if wait == 0 || time.Since(progressed) > rationWait {
 			return fmt.Errorf("look vouchers up: %w", failure)
 		}
-		select {
-		case <-time.After(wait):
-			left = refused
-		case <-ctx.Done():
+		if left = refused; !pause(ctx, wait) {
 			return errors.Join(ctx.Err(), failure)
 		}
 	}
+}
+
+// pause reports whether the context has outlasted a wait.
+func pause(ctx context.Context, wait time.Duration) bool {
+	timer, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	<-timer.Done()
+	return ctx.Err() == nil
 }
 
 // standing learns how a deal stands, and what has become of the wallet's own legs. One leg that is still unspent
 // shows that it has not committed, and from its last round on that it has aborted, so the search ends there.
 func (q *inquiry) standing(ctx context.Context, d *deal, own []proof.Hash, minRound uint64) error {
 	own = slices.DeleteFunc(own, func(id proof.Hash) bool { return !q.known.isOpen(id, d.last) })
-	if err := q.all(ctx, q.client.Prove, own, minRound); err != nil {
+	err := q.survey(ctx, own, minRound, func([]proof.Hash, error) error { return nil })
+	if err != nil && !errors.Is(err, errOutOfReach) {
 		return err
 	}
-	return q.search(ctx, d, minRound, func() bool {
+	return errors.Join(err, q.search(ctx, d, minRound, func() bool {
 		return slices.ContainsFunc(q.known.unspent(d.ids()), func(id proof.Hash) bool { return q.known[id].AsOf >= max(minRound, 1) })
-	})
+	}))
 }
 
 // answerIn returns the fact in a result that has a proof.

@@ -66,7 +66,7 @@ func (w *Wallet) Issue(ctx context.Context, value Value, count int) ([]Serial, e
 		err = w.records.put(ctx, name, b.encode())
 	}
 	if err == nil {
-		err = w.keep(ctx, vouchers, knownUnspent)
+		err = w.keep(ctx, vouchers)
 	}
 	if err == nil {
 		err = w.records.markDone(ctx, name)
@@ -111,7 +111,7 @@ func (r *reconciliation) finishBatch(ctx context.Context, name string, b *batch,
 	if name != r.batchName(b, owner) {
 		first, err := owner.mint(ctx, b.value, b.serials[:min(len(b.serials), storeCalls)])
 		if err == nil {
-			err = r.sift(ctx, r.q, r.mislaid(idsOf(first)), func([]proof.Hash, certainty) error { return nil })
+			err = r.sift(ctx, r.q, r.mislaid(idsOf(first)), func([]proof.Hash) error { return nil })
 		}
 		if err != nil || len(r.mislaid(idsOf(first))) == len(first) {
 			return err

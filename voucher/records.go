@@ -14,6 +14,7 @@ import (
 // The first letter of a record's name is its kind.
 const (
 	heldRecord    = "v" // a voucher
+	unsureRecord  = "u" // before a voucher's name: it has left the store, and may be spent
 	openRecord    = "o" // a payment whose deal is not settled: the outbox
 	paidRecord    = "p" // a payment whose deal committed
 	abortedRecord = "a" // a payment whose deal aborted
@@ -56,6 +57,9 @@ func (r records) voucherName(h *history) string {
 	}
 	return fmt.Sprintf("%s%03d", name, h.cost)
 }
+
+// voucherIn returns the voucher's name in that of a held or an unsure record.
+func voucherIn(name string) string { return strings.TrimPrefix(name, unsureRecord) }
 
 // isShorter compares two names of one voucher, by the histories that they stand for.
 func isShorter(name, than string) bool {

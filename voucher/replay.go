@@ -33,11 +33,10 @@ func (r *reconciliation) readReceipts(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			paid := name[:1] == paidRecord
-			if paid {
+			if name[:1] == paidRecord {
 				r.noteSpent(p.deal.ids())
 			}
-			c := &claim{idsOf(r.outputs(p, func(_ proof.Hash, to side) bool { return paid != (to == refund) })), r.rolesIn(p)}
+			c := &claim{idsOf(r.claimed(name, p)), r.rolesIn(p)}
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			r.claims[name] = c
@@ -46,19 +45,29 @@ func (r *reconciliation) readReceipts(ctx context.Context) error {
 	})
 }
 
+// claimed returns the wallet's outputs of a paid deal, or the refunds that an aborted one may have given it.
+func (w *Wallet) claimed(receipt string, p *payment) []*history {
+	return w.outputs(p, func(_ proof.Hash, to side) bool { return (receipt[:1] == paidRecord) != (to == refund) })
+}
+
 // replayReceipts settles each deal again that has an output which is neither held nor spent.
 func (r *reconciliation) replayReceipts(ctx context.Context) error {
 	r.mu.Lock()
 	claims := maps.Clone(r.claims)
 	r.mu.Unlock()
 	var failures []error
+	var passedOver error
 	for name, c := range claims {
-		if len(r.mislaid(c.outputs)) == 0 {
-			r.finish(name, c.roles)
-		} else {
+		if len(r.mislaid(c.outputs)) > 0 {
 			found, err := load(ctx, r.stores, []string{name}, parseStoredPayment)
-			if p := found[name]; p != nil {
-				_, err = r.catchUp(ctx, p)
+			if p := found[name]; p != nil && name[:1] == paidRecord {
+				err = r.admit(ctx, r.q, r.claimed(name, p))
+			} else if p != nil {
+				_, err = r.catchUp(ctx, r.inquireBy(r.q.detour), p)
+			}
+			if errors.Is(err, errOutOfReach) || errors.Is(err, errRationed) { // which says nothing of the other receipts
+				passedOver = err
+				continue
 			}
 			if err != nil {
 				if failures = append(failures, err); len(failures) > maxFailedReads {
@@ -67,21 +76,24 @@ func (r *reconciliation) replayReceipts(ctx context.Context) error {
 				continue
 			}
 		}
+		if len(r.mislaid(c.outputs)) == 0 {
+			r.finish(name, c.roles)
+		}
 		r.mu.Lock()
 		delete(r.claims, name)
 		r.mu.Unlock()
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, passedOver)...)
 }
 
 // catchUp settles a deal that may have ended long ago, so that its proceeds may be spent too. It reports whether it is over.
-func (w *Wallet) catchUp(ctx context.Context, p *payment) (over bool, err error) {
-	q := w.inquire()
-	if err := q.standing(ctx, p.deal, w.ownLegs(p), 0); err != nil || !w.isOver(p, q.known) {
-		return false, err
+func (w *Wallet) catchUp(ctx context.Context, q *inquiry, p *payment) (over bool, err error) {
+	unanswered := q.standing(ctx, p.deal, w.ownLegs(p), 0)
+	if !w.hasEnded(p, q.known) {
+		return false, unanswered
 	}
-	if err := w.admit(ctx, q, w.proceeds(p, q.known)); err != nil {
-		return false, err
+	if err = w.admit(ctx, q, w.proceeds(p, q.known)); err == nil {
+		err = w.settle(ctx, p, q.known, nil)
 	}
-	return true, w.settle(ctx, p, q.known, nil)
+	return w.isOver(p, q.known), errors.Join(unanswered, err)
 }

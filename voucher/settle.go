@@ -61,7 +61,7 @@ func (w *Wallet) drive(ctx context.Context, p *payment, spends []proof.SignedSpe
 		if err == nil && p.deal.decide(q.known) == undecided {
 			err = w.watch(ctx, q, p)
 		}
-		if err != nil {
+		if err != nil && p.deal.decide(q.known) == undecided {
 			return unsettled(errors.Join(err, limited))
 		}
 	}
@@ -79,8 +79,17 @@ func (w *Wallet) drive(ctx context.Context, p *payment, spends []proof.SignedSpe
 // watch waits a round for news of an undecided deal. Each state costs one of a phone's two requests a second, so it asks about
 // one unspent leg, and about the rest only once that is spent or out of time. The deal cannot commit without that leg.
 func (w *Wallet) watch(ctx context.Context, q *inquiry, p *payment) error {
-	first := q.known.unspent(p.deal.ids())[0]
-	if err := q.all(ctx, w.client.Prove, []proof.Hash{first}, q.known[first].AsOf+1); err != nil || q.known.isOpen(first, p.last) {
+	legs := q.provable(p.deal.ids())
+	if len(legs) == 0 { // but a withheld leg is proved once it is spent
+		legs = q.known.unspent(p.deal.ids())
+		legs = slices.DeleteFunc(legs, func(id proof.Hash) bool { return q.heardAt(id) >= p.last })
+	}
+	if len(legs) == 0 {
+		return fmt.Errorf("%w: the proof that the deal has aborted needs an access token", client.ErrRefused)
+	}
+	first := legs[0]
+	err := q.survey(ctx, legs[:1], q.heardAt(first)+1, func([]proof.Hash, error) error { return nil })
+	if err != nil || q.known.isOpen(first, p.last) {
 		return err
 	}
 	return q.standing(ctx, p.deal, w.ownLegs(p), q.known[first].AsOf)
@@ -112,6 +121,12 @@ func (w *Wallet) isOver(p *payment, known facts) bool {
 	})
 }
 
+// hasEnded reports whether a deal is decided, and can bind no more of the wallet's vouchers.
+// Unless it is over too, a leg that could not be looked up may still have a refund.
+func (w *Wallet) hasEnded(p *payment, known facts) bool {
+	return w.isOver(p, known) || p.deal.decide(known) == aborted && w.proved.reach(0) >= p.last
+}
+
 // outputs returns the wallet's own among those outputs of a deal that exist.
 func (w *Wallet) outputs(p *payment, exists func(input proof.Hash, to side) bool) (vouchers []*history) {
 	for _, h := range p.inputs() {
@@ -133,7 +148,8 @@ func (w *Wallet) proceeds(p *payment, known facts) []*history {
 }
 
 // settle stores a decided deal's receipt, and those of its proceeds that are not stored yet. Then, if the deal
-// is over, it takes the payment out of the outbox. That comes last, so after a crash it is all done again.
+// has ended, it takes the payment out of the outbox. That comes last, so after a crash it is all done again.
+// Until the deal is over, its receipt is kept, and each Sync replays it.
 func (w *Wallet) settle(ctx context.Context, p *payment, known facts, proceeds []*history) error {
 	kind := abortedRecord
 	if p.deal.decide(known) == committed {
@@ -141,11 +157,11 @@ func (w *Wallet) settle(ctx context.Context, p *payment, known facts, proceeds [
 	}
 	receipt := w.records.paymentName(kind, p)
 	err := each(ctx, []func() error{
-		func() error { return w.keep(ctx, proceeds, doubtful) },
+		func() error { return w.keep(ctx, proceeds) },
 		func() error { return w.putReceipt(ctx, receipt, p) },
 		func() error { return w.dropSpent(ctx, known, p.deal.ids()) },
 	}, func(_ int, do func() error) error { return do() })
-	if err != nil || !w.isOver(p, known) {
+	if err != nil || !w.hasEnded(p, known) {
 		return err
 	}
 	if name, isParty := w.openName(p); isParty {
@@ -153,7 +169,9 @@ func (w *Wallet) settle(ctx context.Context, p *payment, known facts, proceeds [
 			return err
 		}
 	}
-	w.finish(receipt, w.rolesIn(p))
+	if w.isOver(p, known) {
+		w.finish(receipt, w.rolesIn(p))
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.open, p.deal.payload())
@@ -168,16 +186,15 @@ func (w *Wallet) finish(receipt string, r roles) {
 }
 
 // settleOutbox settles the deals that are decided. One with a leg on a shard that is down holds up no other.
-func (w *Wallet) settleOutbox(ctx context.Context) error {
+func (w *Wallet) settleOutbox(ctx context.Context, d *detour) error {
 	var failures []error
 	for _, p := range w.outbox() {
-		q := w.inquire()
+		q := w.inquireBy(d)
 		q.recall(p.deal)
-		err := q.standing(ctx, p.deal, w.ownLegs(p), 0)
-		if err == nil && p.deal.decide(q.known) != undecided {
-			err = w.settle(ctx, p, q.known, w.proceeds(p, q.known))
+		failures = append(failures, q.standing(ctx, p.deal, w.ownLegs(p), 0))
+		if p.deal.decide(q.known) != undecided {
+			failures = append(failures, w.settle(ctx, p, q.known, w.proceeds(p, q.known)))
 		}
-		failures = append(failures, err)
 	}
 	return errors.Join(failures...)
 }

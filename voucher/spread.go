@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // spread gives each store what it lacks, and then deletes from it what is no longer needed.
@@ -18,11 +19,14 @@ func (r *reconciliation) spread(ctx context.Context) error {
 			superseded = nil
 		}
 		failures = append(failures, err, r.prune(ctx, s, superseded))
+		if s != r.stores[0] {
+			r.noteBackedUp(s)
+		}
 	}
 	return errors.Join(failures...)
 }
 
-// superseded lists a store's longer histories of held vouchers, and its records of deals from which the wallet has had all.
+// superseded lists a store's longer histories and unsure records of held vouchers, and its records of deals from which the wallet has had all.
 func (r *reconciliation) superseded(s *shelf) (names []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -35,6 +39,8 @@ func (r *reconciliation) superseded(s *shelf) (names []string) {
 		switch roles, finished := r.finished[dealTagIn(name)]; name[:1] {
 		case heldRecord:
 			old = isShorter(best[tagIn(name)], name)
+		case unsureRecord:
+			old = s.has(best[tagIn(voucherIn(name))]) && !isShorter(voucherIn(name), best[tagIn(voucherIn(name))])
 		case openRecord:
 			old = roles.mayDelete(name)
 		case paidRecord, abortedRecord:
@@ -51,7 +57,7 @@ func (r *reconciliation) superseded(s *shelf) (names []string) {
 func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string) error {
 	replacing := map[string]bool{} // a listing is too little to delete another history by
 	for _, name := range superseded {
-		replacing[tagIn(name)] = true
+		replacing[tagIn(voucherIn(name))] = true
 	}
 	missing := map[string]func() []byte{}
 	for _, p := range r.outbox() { // before the vouchers, which have a deal's outputs by the time that it leaves
@@ -60,10 +66,13 @@ func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string
 		}
 	}
 	r.mu.Lock()
-	for id, h := range r.held {
-		if !s.has(h.name) || replacing[tagIn(h.name)] {
-			missing[h.name] = func() []byte { return h.encode() }
-			r.doubted[id] = true
+	for _, h := range r.held {
+		name := h.name
+		if !replacing[tagIn(name)] && r.hasLeft(s, h) && r.q.heardAt(h.id) == 0 {
+			name = unsureRecord + name
+		}
+		if !s.has(name) || replacing[tagIn(h.name)] {
+			missing[name] = func() []byte { return h.encode() }
 		}
 	}
 	r.mu.Unlock()
@@ -71,7 +80,7 @@ func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string
 	if err != nil {
 		return err
 	}
-	names := r.stores.named(heldRecord, openRecord, paidRecord, abortedRecord, issuedRecord, doneRecord)
+	names := r.stores.named(heldRecord, unsureRecord, openRecord, paidRecord, abortedRecord, issuedRecord, doneRecord)
 	return each(ctx, slices.DeleteFunc(names, func(name string) bool { return !r.lacks(s, name) }), func(_ int, name string) error {
 		var found []byte
 		err := r.stores.read(ctx, name, func(data []byte) error {
@@ -83,6 +92,21 @@ func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string
 		}
 		return s.put(ctx, name, found)
 	})
+}
+
+// hasLeft reports whether a held voucher is known to have been in a store that no longer lists it.
+// Either the store has lost it, and this may be the last copy, or another device has spent it.
+func (r *reconciliation) hasLeft(s *shelf, h holding) bool {
+	return !s.names[h.name] && (s == r.stores[0] || h.backedUp)
+}
+
+func (w *Wallet) noteBackedUp(backup *shelf) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for id, h := range w.held {
+		h.backedUp = h.backedUp || backup.has(h.name)
+		w.held[id] = h
+	}
 }
 
 // lacks reports whether a store should get a copy of another's record.
@@ -98,6 +122,9 @@ func (r *reconciliation) lacks(s *shelf, name string) bool {
 		}
 		answer, answered := r.q.known[h.id]
 		return !answer.Spent && (answered || s != r.stores[0])
+	case unsureRecord:
+		h := r.strays[name]
+		return h != nil && s != r.stores[0] && !s.has(voucherIn(name)) && r.q.heardAt(h.id) == 0
 	case openRecord:
 		return !s.hasReceipt(name)
 	case paidRecord, abortedRecord:
@@ -119,7 +146,7 @@ func (r *reconciliation) prune(ctx context.Context, s *shelf, superseded []strin
 	})
 	r.mu.Lock()
 	for name := range s.names {
-		if name[:1] == heldRecord && r.spent[tagIn(name)] {
+		if voucher := voucherIn(name); strings.HasPrefix(voucher, heldRecord) && r.spent[tagIn(voucher)] {
 			names = append(names, name)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // vouchers that a copy of the wallet has spent, stores again what the store has lost, and returns how many deals are
 // still open. It sends no spend, since a sale may have been abandoned. Call it after Open, and about once a minute.
 //
-// The first call reads every record, and looks every voucher up at its token's rate. The wallet can be used meanwhile.
+// The first call reads every record, and each looks every voucher up at its token's rate. The wallet can be used meanwhile.
 // After a failure it still does all that it can. ErrDamaged means that only the records which it names were left out.
 func (w *Wallet) Sync(ctx context.Context) (open int, err error) {
 	err = w.reconcile(ctx)
@@ -34,14 +34,14 @@ func (w *Wallet) SyncWith(ctx context.Context, backup Store) (open int, err erro
 // reconciliation makes a wallet's memory, store and backup agree. Any of them may be old or have gaps, so that a record
 // is in one, or is not, proves nothing:
 //
-//   - A voucher that is new, or missing from any of them, is looked up. If it is spent it is deleted everywhere, and if
-//     not it is written everywhere. With no answer it is backed up, but neither restored nor deleted.
+//   - Every voucher is looked up. If it is spent it is deleted everywhere, and if not it is written everywhere. With no
+//     answer it is backed up, but neither restored nor deleted. A store that it has left gets it as an unsure record.
 //   - All other records merge by union. One is deleted only from a store that has all that follows from it.
 type reconciliation struct {
 	*Wallet
 	stores shelves
 	// strays are the vouchers, by name, that are not in every store and that the wallet does not hold:
-	// those of the backup, and those of a chip that it lacks.
+	// those of the backup, those of a chip that it lacks, and the unsure ones.
 	strays map[string]*history
 	q      *inquiry
 }
@@ -63,7 +63,7 @@ func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
 	failures = append(failures, r.read(ctx), r.readReceipts(ctx), r.spread(ctx))
 	_, err = w.latest(ctx)
 	if failures = append(failures, err); err == nil {
-		failures = append(failures, w.settleOutbox(ctx), r.checkStrays(ctx), r.replayReceipts(ctx), r.checkDoubted(ctx), r.finishBatches(ctx))
+		failures = append(failures, r.consult(ctx))
 	}
 	failures = append(failures, r.scrub(ctx))
 	// New listings show what came of the deals that were settled meanwhile, by this call or another.
@@ -75,6 +75,39 @@ func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
 		unread, failures = append(unread, s.problems(ctx)), append(failures, s.problems(ctx, ErrDamaged))
 	}
 	return cmp.Or(errors.Join(append(failures, err)...), errors.Join(unread...))
+}
+
+// detours is how many of a Sync's passes may leave states out, so that a brief refusal beside a dead shard holds up nothing.
+const detours = 3
+
+// consult does all that needs the network. It does what it can without waiting for a shard
+// or a ration. Then it waits for the states that it passed over, and goes round again if one comes.
+func (r *reconciliation) consult(ctx context.Context) error {
+	pass := func(d *detour) error {
+		r.q.detour = d
+		return errors.Join(r.settleOutbox(ctx, d), r.checkStrays(ctx), r.replayReceipts(ctx), r.finishBatches(ctx), r.checkHeld(ctx))
+	}
+	for range detours {
+		d := newDetour(r.client)
+		if err := pass(d); err == nil || !r.provesAny(ctx, slices.Collect(maps.Values(d.missed))) {
+			return err
+		}
+	}
+	return pass(nil)
+}
+
+// provesAny waits until one of some states is proved, or all have failed.
+func (w *Wallet) provesAny(ctx context.Context, ids []proof.Hash) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	proved, _ := atOnce(ids, func(id proof.Hash) (bool, error) {
+		if err := w.inquire().all(ctx, []proof.Hash{id}, asOf(0)); err != nil {
+			return false, err
+		}
+		cancel()
+		return true, nil
+	})
+	return slices.Contains(proved, true)
 }
 
 // look lists the wallet's own store, and notes the deals that it shows to have ended.
@@ -107,12 +140,12 @@ func (r *reconciliation) read(ctx context.Context) error {
 	}
 	seen := map[string]bool{}
 	r.mu.Lock()
-	for id, h := range r.held {
-		if seen[h.name] = true; !everywhere(h.name) {
-			r.doubted[id] = true
-		}
+	for _, h := range r.held {
+		seen[h.name], seen[unsureRecord+h.name] = true, true
 	}
-	unseen := slices.DeleteFunc(r.stores.named(heldRecord), func(name string) bool { return seen[name] || r.spent[tagIn(name)] })
+	unseen := slices.DeleteFunc(r.stores.named(heldRecord, unsureRecord), func(name string) bool {
+		return seen[name] || r.spent[tagIn(voucherIn(name))]
+	})
 	// An open record that only the backup still has must lock no vouchers. The deal's receipt stands for it.
 	open := slices.DeleteFunc(r.stores.named(openRecord), func(name string) bool {
 		_, finished := r.finished[dealTagIn(name)]
@@ -125,9 +158,9 @@ func (r *reconciliation) read(ctx context.Context) error {
 	var own []*history
 	r.strays = map[string]*history{}
 	for name, h := range vouchers {
-		if r.stores[0].has(name) && r.owns(h.owner, h.nonce) {
+		if unsure := name[:1] == unsureRecord; !unsure && r.stores[0].has(name) && r.owns(h.owner, h.nonce) {
 			own = append(own, h)
-		} else if !everywhere(name) {
+		} else if unsure || !everywhere(name) {
 			r.strays[name] = h
 		}
 	}
@@ -135,7 +168,7 @@ func (r *reconciliation) read(ctx context.Context) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, h := range own {
-		r.hold(h, doubtful)
+		r.hold(h)
 	}
 	for _, p := range payments {
 		r.reopen(p)
@@ -148,22 +181,14 @@ func (r *reconciliation) checkStrays(ctx context.Context) error {
 	return r.admit(ctx, r.q, slices.Collect(maps.Values(r.strays)))
 }
 
-// checkDoubted looks up the held vouchers that may be spent.
-func (r *reconciliation) checkDoubted(ctx context.Context) error {
+// checkHeld looks up the vouchers that this call has yet to: a copy of the wallet may have spent any, and left no
+// record. Those that have waited longest go first, so that calls which run out of time get round to them all.
+func (r *reconciliation) checkHeld(ctx context.Context) error {
 	r.mu.Lock()
-	ids := slices.Collect(maps.Keys(r.doubted))
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), func(id proof.Hash) bool { return r.q.known[id].AsOf > 0 })
+	slices.SortFunc(ids, func(a, b proof.Hash) int { return cmp.Compare(r.held[a].unspentAt, r.held[b].unspentAt) })
 	r.mu.Unlock()
-	return r.sift(ctx, r.q, ids, func(unspent []proof.Hash, sure certainty) error {
-		if !sure {
-			return nil
-		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		for _, id := range unspent {
-			delete(r.doubted, id)
-		}
-		return nil
-	})
+	return r.sift(ctx, r.q, ids, func([]proof.Hash) error { return nil })
 }
 
 // storedAt names a record in the wallet's own store, or in its backup.

@@ -110,7 +110,7 @@ func (q *inquiry) findAbort(ctx context.Context, d *deal) error {
 	if err := q.search(ctx, d, 0, func() bool { return false }); err != nil || d.decide(q.known) != undecided {
 		return err
 	}
-	return q.all(ctx, q.client.ProveConfirmed, q.known.unspent(d.ids()), 0)
+	return q.all(ctx, q.known.unspent(d.ids()), confirmed())
 }
 
 // checkHistories checks vouchers against the network, and is ErrUnsettled if that does not say. It fetches
@@ -132,7 +132,7 @@ func (w *Wallet) checkHistories(ctx context.Context, histories ...*history) (err
 		for input, s := range h.path() {
 			if len(q.known.unspent(s.spends(input))) > 0 {
 				ahead = q.known.unspent(ahead)
-				if _, _, err = q.next(ctx, w.client.Prove, ahead, 0); err == nil {
+				if _, _, err = q.next(ctx, ahead, asOf(0)); err == nil {
 					err = q.allSpent(ctx, s.spends(input))
 				}
 			}

@@ -38,7 +38,6 @@ type Wallet struct {
 
 	mu       sync.Mutex
 	held     map[proof.Hash]holding
-	doubted  map[proof.Hash]bool     // held vouchers that Sync has yet to look up
 	reserved map[proof.Hash]*bill    // vouchers that are picked for a bill, and not signed away
 	spent    map[string]bool         // the tags of states that are proved spent, so that no old record brings one back
 	open     map[proof.Hash]*payment // the outbox, by the deal's payload
@@ -63,7 +62,7 @@ func Open(ctx context.Context, c Config) (*Wallet, error) {
 	}
 	w := &Wallet{
 		keys: k, client: c.Client, records: newRecords(k, c.Store), signing: make(chan struct{}, 1),
-		held: map[proof.Hash]holding{}, doubted: map[proof.Hash]bool{}, reserved: map[proof.Hash]*bill{}, spent: map[string]bool{},
+		held: map[proof.Hash]holding{}, reserved: map[proof.Hash]*bill{}, spent: map[string]bool{},
 		open: map[proof.Hash]*payment{}, ended: map[string]string{}, claims: map[string]*claim{}, finished: map[string]roles{},
 	}
 	if err := w.readStore(ctx); err != nil {
@@ -84,7 +83,7 @@ func (w *Wallet) ownLegs(p *payment) []proof.Hash {
 	return idsOf(slices.DeleteFunc(p.inputs(), func(h *history) bool { return !w.owns(h.owner, h.nonce) }))
 }
 
-// locked returns the vouchers that are in an offer or an open deal. The caller holds mu.
+// locked returns the vouchers that are in an offer, or that an open deal may have bound or may yet. The caller holds mu.
 func (w *Wallet) locked() map[proof.Hash]bool {
 	locked := map[proof.Hash]bool{}
 	for id := range w.reserved {
@@ -92,7 +91,9 @@ func (w *Wallet) locked() map[proof.Hash]bool {
 	}
 	for _, p := range w.open {
 		for _, l := range p.deal.legs {
-			locked[l.id] = true
+			if w.held[l.id].unspentAt < p.last {
+				locked[l.id] = true
+			}
 		}
 	}
 	return locked
@@ -198,6 +199,7 @@ func (w *Wallet) latest(ctx context.Context) (proof.Checkpoint, error) {
 	if err != nil {
 		return latest, fmt.Errorf("fetch the newest round: %w", err)
 	}
+	w.proved.reach(latest.Round)
 	w.release(func(b *bill) bool { return b.last <= latest.Round })
 	return latest, nil
 }

@@ -6,7 +6,7 @@
 
 **Cause.** An undecided deal was called counterfeit.
 
-**Fix.** Before that verdict the library asks again, for an answer that certifiers confirm (`ProveConfirmed`). If it gets none, the error is `ErrUnsettled`.
+**Fix.** Before that verdict the library asks again, for an answer that certifiers confirm (`ProveOptions.Confirmed`). If it gets none, the error is `ErrUnsettled`.
 
 **Test.** `aLaggingMirrorMakesNoVoucherCounterfeit`, which failed before, and its TypeScript twin.
 

@@ -24,10 +24,10 @@ var dealBugs = []bug{
 	plant("deal-aborts-a-round-early", dealFile, `a.AsOf >= d.last:`, `a.AsOf+1 >= d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
 	plant("deal-refuses-a-leg-in-its-last-round", dealFile, `a.Round <= d.last:`, `a.Round < d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
 	plant("wallet-pays-with-no-guard", "voucher/pay.go", `, guard: &guard{owner: w.guardKey(&b).owner}`, ``).inTheVillages(),
-	plant("wallet-takes-missing-for-spent", "voucher/spread.go", `r.spent[tagIn(name)] {`, `(r.spent[tagIn(name)] || !r.stores[0].has(name)) {`).
+	plant("wallet-takes-missing-for-spent", "voucher/spread.go", `r.spent[tagIn(voucher)] {`, `(r.spent[tagIn(voucher)] || !r.stores[0].has(name)) {`).
 		by("voucher", "TestMemoryStoreAndBackupComeToAgree"),
-	plant("wallet-takes-listed-for-unspent", "voucher/sync.go", `r.checkDoubted(ctx), `, ``).inTheVillages(),
-	plant("wallet-takes-held-for-stored", "voucher/spread.go", `!s.has(h.name) || replacing`, `replacing`).inTheVillages(),
+	plant("wallet-takes-listed-for-unspent", "voucher/sync.go", `, r.checkHeld(ctx)`, ``).inTheVillages(),
+	plant("wallet-takes-held-for-stored", "voucher/spread.go", `!s.has(name) || replacing`, `replacing`).inTheVillages(),
 	plant("wallet-never-asks-for-fewer", "voucher/inquiry.go", `case count > 1 &&`, `case count < 1 &&`).inTheVillages(),
 	plant("wallet-fetches-no-receipt", "voucher/spread.go", `return !s.has(doneRecord + name)
 	}

@@ -13,7 +13,7 @@ import { type CertifiedRound, type Consistency, Verifier } from "../verify/verif
 import { Courier, type Shared } from "./courier.js";
 import type { RoundStore } from "./keeper.js";
 import { Nonces } from "./nonce.js";
-import type { CallOptions, LookupOptions } from "./options.js";
+import type { CallOptions, LookupOptions, ProveOptions } from "./options.js";
 import { Pending } from "./pending.js";
 import { Recorder, type Sent } from "./record.js";
 import { type RefreshOptions, refresh, refreshBundle } from "./refresh.js";
@@ -196,7 +196,7 @@ export class Client {
   }
 
   /** Proves up to 64 states at one round, or throws. `encodeBundle` gives the compact form to pass on. */
-  prove(stateIds: readonly Hash[], options: LookupOptions = {}): Promise<Bundle> {
+  prove(stateIds: readonly Hash[], options: ProveOptions = {}): Promise<Bundle> {
     return this.#pending.run(options, (o) => this.#rounds.prove(stateIds, o));
   }
 

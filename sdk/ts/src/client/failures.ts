@@ -1,10 +1,19 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
+import type { Refusal } from "../machine/events.js";
 import { NO_ANSWER } from "../time.js";
 import { BadAnswerError, ForkError, messageOf, UnavailableError } from "./result.js";
 import type { Trust } from "./trust.js";
 
-/** A run of failed tries. The worst is a fork, then a false answer, then a refusal, and then a missing answer. */
+/** Why a gateway has refused a try, if it has. */
+export function refusalIn(failure: unknown): Refusal | undefined {
+  if (failure instanceof UnavailableError) return failure.refusal;
+  const { code } = ConnectError.from(failure);
+  if (code === Code.InvalidArgument) return "invalid";
+  return code === Code.Unauthenticated || code === Code.PermissionDenied ? "unauthorized" : undefined;
+}
+
+/** A run of failed tries. The worst is a fork, then a false answer, then a refusal, then a rate limit, and then a missing answer. */
 export class Failures {
   worst: Error = new UnavailableError("no gateway answers");
   /** The gateways that blame the request or its token or are on another chain, and those that lack the round. One alone may be lying. */
@@ -27,8 +36,8 @@ export class Failures {
   add(gateway: Gateway, failure: unknown): void {
     const error = this.#trust.blame(gateway, failure);
     const { code, rawMessage } = ConnectError.from(error);
-    const denied = code === Code.Unauthenticated || code === Code.PermissionDenied;
-    const refuses = denied || code === Code.InvalidArgument || error instanceof ForkError;
+    const refusal = refusalIn(error);
+    const refuses = refusal === "unauthorized" || refusal === "invalid" || error instanceof ForkError;
     if (refuses) this.refusing.add(gateway);
     if (refuses || error instanceof BadAnswerError) this.failing.add(gateway);
     else this.failing.delete(gateway);
@@ -39,8 +48,7 @@ export class Failures {
     if (error instanceof ForkError || error instanceof BadAnswerError) {
       this.worst = error;
     } else if (!(this.worst instanceof BadAnswerError) && (this.refusing.size === 0 || this.refusing.has(gateway))) {
-      const given = error instanceof UnavailableError ? error.refusal : undefined;
-      const refusal = denied ? "unauthorized" : refuses ? "invalid" : given;
+      if (!refusal && refusalIn(this.worst) === "rate limited") return;
       this.worst = new UnavailableError(`${gateway.url}: ${messageOf(rawMessage)}`, refusal);
     }
   }

@@ -1,3 +1,4 @@
+import type { Refusal } from "../machine/events.js";
 import type { Hash } from "../verify/bytes.js";
 import type { Freshness } from "../verify/verifier.js";
 
@@ -11,6 +12,14 @@ export interface CallOptions {
 export interface LookupOptions extends CallOptions, Freshness {
   /** Takes no "unspent" that certifiers do not confirm, whatever a maxAgeMs allows. */
   readonly confirmed?: boolean;
+}
+
+export interface ProveOptions extends LookupOptions {
+  /**
+   * Hears of each refusal and the wait that it asks for, and may end the call with it at once.
+   * It is for a caller that can ask for other states instead. One gateway's refusal may be false.
+   */
+  readonly giveUp?: (why: Refusal, reason: string, waitMs: number) => boolean;
 }
 
 export interface Settings {

@@ -1,5 +1,6 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
+import type { Refusal } from "../machine/events.js";
 import { MAX_RETRY_MS, MIN_RETRY_MS } from "../machine/waits.js";
 import { throwIfAborted } from "../stop.js";
 import { pause, timedOut, Watchdog, within } from "../time.js";
@@ -9,11 +10,11 @@ import { check } from "../verify/errors.js";
 import { ANY_AGE, type CertifiedRound, type Consistency } from "../verify/verifier.js";
 import type { Shared } from "./courier.js";
 import { Currency } from "./currency.js";
-import { Failures } from "./failures.js";
+import { Failures, refusalIn } from "./failures.js";
 import type { Nonces } from "./nonce.js";
-import { type CallOptions, checkRound, freshnessOf, type LookupOptions, type Settings } from "./options.js";
+import { type CallOptions, checkRound, freshnessOf, type ProveOptions, type Settings } from "./options.js";
 import { refusalOf } from "./request.js";
-import { printable, UnavailableError } from "./result.js";
+import { messageOf, printable, UnavailableError } from "./result.js";
 import type { Rotation } from "./rotation.js";
 import type { Trust } from "./trust.js";
 
@@ -44,7 +45,12 @@ export interface Status {
   readonly nodes: readonly NodeStatus[];
   /** The numbers of the shards that own states. */
   readonly shards: readonly number[];
+  /** Each of those owns the state IDs whose first byte is from `first` to `last`. */
+  readonly ranges: readonly { readonly shard: number; readonly first: number; readonly last: number }[];
 }
+
+/** A refusal that the caller has chosen to take from one gateway. */
+class GivenUp extends UnavailableError {}
 
 /** The calls that read rounds, or many states at one. */
 export class Rounds {
@@ -128,7 +134,7 @@ export class Rounds {
     });
   }
 
-  async prove(ids: readonly Hash[], options: LookupOptions): Promise<Bundle> {
+  async prove(ids: readonly Hash[], options: ProveOptions): Promise<Bundle> {
     checkBundleSize(ids.length);
     const stateIds = ids.map((id) => parseHash(id, "a state ID"));
     const currency = new Currency(this.#nonces.next(), freshnessOf(options, this.#settings));
@@ -138,11 +144,20 @@ export class Rounds {
       const { minRound, nonce } = currency.terms(floor);
       const request = { stateIds, minRound, nonce: nonce && toHex(nonce()), fromEpoch: verifier.epoch };
       const asked = { ...request, heldRound: this.#trust.heldRound() };
-      const { bundle, confirmation, noncePath, heldHash, failure } = await gateway.rpc.prove(asked, { signal });
+      const tell = (why: Refusal | undefined, reason: string, waitMs = 0) => {
+        if (why && options.giveUp?.(why, reason, waitMs)) throw new GivenUp(`${gateway.url}: ${reason}`, why);
+      };
+      const answer = await gateway.rpc.prove(asked, { signal }).catch((error) => {
+        tell(refusalIn(error), messageOf(error));
+        throw error;
+      });
+      const { bundle, confirmation, noncePath, heldHash, failure } = answer;
       if (failure) {
         currency.noteFailure();
+        const waitMs = Math.min(failure.retryAfterMs, MAX_RETRY_MS);
+        tell(refusalOf(failure), printable(failure.message), waitMs);
         if (refusalOf(failure) === "unauthorized") throw new ConnectError(failure.message, Code.Unauthenticated);
-        await pause(Math.min(failure.retryAfterMs, MAX_RETRY_MS), signal);
+        await pause(waitMs, signal);
         throw new UnavailableError(`${refusalOf(failure)}: ${failure.message}`, refusalOf(failure));
       }
       const unpacked = unpackBundle(bundle);
@@ -217,6 +232,7 @@ export class Rounds {
       gateway: printable(status.gateway),
       paused: status.paused,
       shards: status.cut.map(({ shard }) => shard),
+      ranges: status.cut.map(({ shard, first, last }) => ({ shard, first, last })),
       nodes: status.nodes.map(({ name, role, up, ready, leader, round, detail, version }) => ({
         name: printable(name),
         role: printable(role),
@@ -257,6 +273,7 @@ export class Rounds {
           ask(gateway, s),
         );
       } catch (error) {
+        if (error instanceof GivenUp) throw error;
         this.#leave(gateway, signal);
         failures.add(gateway, error);
       }

@@ -27,7 +27,7 @@ export interface Reconciliation extends Core {
   readonly stores: Shelf[];
   /**
    * The vouchers, by name, that are not in every store and that the wallet
-   * does not hold: those of the backup, and those of a chip that it lacks.
+   * does not hold: those of the backup, those of a chip that it lacks, and the unsure ones.
    */
   readonly strays: Map<string, History>;
   readonly inquiry: Inquiry;
@@ -35,10 +35,11 @@ export interface Reconciliation extends Core {
 
 /** Fetches the newest round, and frees the vouchers of the offers that it ends. */
 export async function latest(
-  { client, holdings: { reservations } }: Core,
+  { client, proved, holdings: { reservations } }: Core,
   options: CallOptions,
 ): Promise<CertifiedRound> {
   const round = await client.latest(options);
+  proved.reach(round.header.round);
   for (const offer of reservations) if (offer.lastRound <= round.header.round) reservations.delete(offer);
   return round;
 }

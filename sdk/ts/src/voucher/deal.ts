@@ -34,12 +34,19 @@ export interface Parties {
 export class Facts {
   readonly spent = new Map<Hash, Binding>();
   readonly unspent = new Map<Hash, number>();
+  /** The newest round that the network is known to have reached. */
+  round = 0;
 
   add(...states: readonly State[]): void {
     for (const s of states) {
+      this.reach(s.asOf.header.round);
       if (s.outcome === "spent") this.spent.set(s.stateId, { payload: s.payload, round: s.round });
       else this.unspent.set(s.stateId, Math.max(this.unspentAt(s.stateId), s.asOf.header.round));
     }
+  }
+
+  reach(round: number): void {
+    this.round = Math.max(this.round, round);
   }
 
   /** Adds what other facts say of one state. */

@@ -23,17 +23,13 @@ export const worth = (vouchers: readonly History[]) =>
 
 export const byId = (a: { id: Hash }, b: { id: Hash }) => (a.id < b.id ? -1 : 1);
 
-/**
- * Whether `sync` has to look a voucher up. Even a deal's output may be spent
- * by the time that the wallet hears of the deal, by a copy that heard first.
- */
-type Certainty = "doubtful" | "unspent";
-
 /** What a wallet has in memory of its records. */
 export class Holdings {
   readonly held = new Map<Hash, History & { readonly name: string }>();
-  /** Held vouchers that `sync` has yet to look up. */
-  readonly doubted = new Set<Hash>();
+  /** The round as of which a lookup last found each held voucher unspent. */
+  readonly #unspentAt = new Map<Hash, number>();
+  /** The held vouchers that a backup has had. */
+  readonly backedUp = new Set<Hash>();
   readonly reservations = new Set<Reservation>();
   /** The tags of states that are proved spent, so that no old record brings one back. */
   readonly spent = new Set<string>();
@@ -82,22 +78,21 @@ export class Holdings {
   }
 
   /** Adds a stored voucher, and of two histories of one keeps the shorter. */
-  hold(h: History, certainty: Certainty): void {
+  hold(h: History): void {
     const name = this.#records.voucherName(h);
     if (this.spent.has(tagIn(name))) return;
     if (h.cost < (this.held.get(h.id)?.cost ?? Infinity)) this.held.set(h.id, { ...h, name });
-    if (certainty === "doubtful") this.doubted.add(h.id);
   }
 
   /** Stores vouchers, and then holds them. It stores those that it already holds too, as the store may have lost them. */
-  async keep(vouchers: readonly History[], certainty: Certainty, options: CallOptions): Promise<void> {
+  async keep(vouchers: readonly History[], options: CallOptions): Promise<void> {
     await each(vouchers, options, async (given) => {
       const old = this.held.get(given.id);
       const h = old && old.cost <= given.cost ? old : given;
       const name = this.#records.voucherName(h);
       if (this.spent.has(tagIn(name))) return;
       await this.#records.put(name, encodeVoucher(h), options);
-      this.hold(h, certainty);
+      this.hold(h);
       if (old && isShorter(name, old.name)) await this.#records.delete([old.name], options);
     });
   }
@@ -109,40 +104,37 @@ export class Holdings {
       if (this.accountsFor(h.id)) held.push(h);
       else if (h.cost < (unknown.get(h.id)?.cost ?? Infinity)) unknown.set(h.id, h);
     }
-    await this.keep(held, "doubtful", options);
-    await this.sift(inquiry, [...unknown.keys()], options, (unspent, certainty) => {
+    await this.keep(held, options);
+    await this.sift(inquiry, [...unknown.keys()], options, (unspent) => {
       const own = unspent.flatMap((id) => unknown.get(id) ?? []).filter((h) => this.#keys.owns(h.owner, h.nonce));
-      return this.keep(own, certainty, options);
-    });
-  }
-
-  /** Looks up the held vouchers that may be spent. */
-  checkDoubted(inquiry: Inquiry, options: CallOptions): Promise<void> {
-    return this.sift(inquiry, [...this.doubted], options, async (unspent, certainty) => {
-      if (certainty === "unspent") for (const id of unspent) this.doubted.delete(id);
+      return this.keep(own, options);
     });
   }
 
   /**
-   * Looks states up, drops the spent ones, and hands on the others. It goes bundle by bundle, so a failure undoes nothing.
-   * One whose proof is withheld is unspent only by the gateway's word. So it is handed on as doubtful, and throws at the end.
+   * Looks up the vouchers that an inquiry has yet to: a copy of the wallet may have spent any, and left no record.
+   * Those that have waited longest go first, so that calls which run out of time get round to them all.
    */
-  async sift(
-    inquiry: Inquiry,
-    ids: readonly Hash[],
-    options: CallOptions,
-    take?: (unspent: Hash[], certainty: Certainty) => Promise<void>,
-  ) {
+  checkHeld(inquiry: Inquiry, options: CallOptions): Promise<void> {
+    const ids = [...this.held.keys()].filter((id) => !inquiry.known.unspent.has(id));
+    const round = (id: Hash) => this.#unspentAt.get(id) ?? 0;
+    ids.sort((a, b) => round(a) - round(b));
+    return this.sift(inquiry, ids, options);
+  }
+
+  /**
+   * Looks states up, drops the spent ones, and hands on the others. It goes bundle by bundle, so a failure undoes nothing.
+   * One whose proof is withheld is unspent only by the gateway's word. So it is handed on, and throws at the end.
+   */
+  async sift(inquiry: Inquiry, ids: readonly Hash[], options: CallOptions, take?: (unspent: Hash[]) => Promise<void>) {
     const withheld: unknown[] = [];
-    for (const left = [...ids]; left.length > 0; ) {
-      const bundle = await inquiry.next(left).catch(async (error) => {
-        if (!(await inquiry.isWithheld(error))) throw error;
-        withheld.push(error);
-      });
-      const asked = left.splice(0, bundle?.states.length ?? 1);
-      const taken = take?.(inquiry.known.notSpent(asked), bundle ? "unspent" : "doubtful");
-      await Promise.all([taken, this.dropSpent(inquiry.known, asked, options)]);
-    }
+    await inquiry.survey(ids, 0, async (asked, refusal) => {
+      if (refusal) withheld.push(refusal);
+      await Promise.all([take?.(inquiry.known.notSpent(asked)), this.dropSpent(inquiry.known, asked, options)]);
+      for (const id of asked.filter((id) => this.held.has(id))) {
+        this.#unspentAt.set(id, Math.max(this.#unspentAt.get(id) ?? 0, inquiry.heardAt(id)));
+      }
+    });
     throwAny(withheld);
   }
 
@@ -157,7 +149,8 @@ export class Holdings {
     for (const id of ids) {
       this.spent.add(this.#records.tag(id));
       this.held.delete(id);
-      this.doubted.delete(id);
+      this.#unspentAt.delete(id);
+      this.backedUp.delete(id);
     }
     return names;
   }
@@ -167,10 +160,13 @@ export class Holdings {
     return this.held.has(id) || this.spent.has(this.#records.tag(id));
   }
 
-  /** The vouchers that are in an offer or an open deal. */
+  /** The vouchers that are in an offer, or that an open deal may have bound or may yet. */
   locked(): Set<Hash> {
     const offered = [...this.reservations].flatMap(({ vouchers }) => vouchers.map((h) => h.id));
-    return new Set([...offered, ...[...this.open.values()].flatMap(({ deal }) => deal.ids)]);
+    const dealt = [...this.open.values()].flatMap(({ deal, bill }) =>
+      deal.ids.filter((id) => (this.#unspentAt.get(id) ?? 0) < bill.lastRound),
+    );
+    return new Set([...offered, ...dealt]);
   }
 
   /** The vouchers on some terms that are not locked. */

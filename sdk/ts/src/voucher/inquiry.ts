@@ -1,13 +1,17 @@
 import type { Client } from "../client/client.js";
 import type { CallOptions, LookupOptions } from "../client/options.js";
 import { UnavailableError } from "../client/result.js";
+import type { Refusal } from "../machine/events.js";
+import { MIN_RETRY_MS } from "../machine/waits.js";
 import { throwIfAborted } from "../stop.js";
 import { pause } from "../time.js";
 import { type Bundle, MAX_BUNDLE_STATES } from "../verify/bundle.js";
 import type { Hash } from "../verify/bytes.js";
 import type { State } from "../verify/verifier.js";
 import { type Deal, Facts } from "./deal.js";
+import { type Detour, OutOfReachError, RationedError } from "./detour.js";
 import { newNonce } from "./keys.js";
+import { throwAny } from "./shelf.js";
 import { hashFor, MAX_HISTORY, MAX_LEGS } from "./terms.js";
 
 /**
@@ -15,6 +19,8 @@ import { hashFor, MAX_HISTORY, MAX_LEGS } from "./terms.js";
  * The slowest is a phone's ration of proofs that show another state: one in 128 s.
  */
 const RATION_WAIT_MS = 180_000;
+/** How long a bundle waits for the token's rate at one gateway, before it tries others that may be silent. */
+const RATE_WAIT_MS = 2000;
 const RETRY_MS = 1000;
 /** Eight times the facts that the largest payment rests on. */
 const MAX_CACHED = 8 * MAX_LEGS * MAX_HISTORY;
@@ -36,8 +42,13 @@ export class Inquiry {
   readonly #options: CallOptions;
   /** Of the next bundle. */
   #size = MAX_BUNDLE_STATES;
+  /** The states whose proofs a gateway has refused, and the round as of which that implies that each is unspent. */
+  readonly #withheld = new Map<Hash, number>();
+  /** If set, it passes over what it would otherwise wait for. */
+  detour: Detour | undefined;
 
-  constructor({ client, proved }: { client: Client; proved: Facts }, options: CallOptions) {
+  constructor({ client, proved }: { client: Client; proved: Facts }, options: CallOptions, detour?: Detour) {
+    this.detour = detour;
     this.#client = client;
     this.#cache = proved;
     this.#options = options;
@@ -50,33 +61,81 @@ export class Inquiry {
   }
 
   /**
-   * Proves the first states of a list. No gateway says how many its
-   * token allows at once, so it asks for half as many after each refusal.
+   * Proves the first states of a list. No gateway says how many its token allows at once, so it
+   * asks for half as many after each refusal. One gateway's is enough for that, as the others may be down.
    */
   async next(ids: readonly Hash[], terms: LookupOptions = {}): Promise<Bundle> {
     for (const began = performance.now(); ; ) {
       const some = ids.slice(0, this.#size);
+      let againMs = 0;
+      const giveUp = (why: Refusal, _: string, waitMs: number) => {
+        if (why === "rate limited" && performance.now() - began < RATE_WAIT_MS)
+          againMs = Math.max(waitMs, MIN_RETRY_MS);
+        return againMs > 0 || (some.length > 1 && (why === "invalid" || why === "unauthorized"));
+      };
       try {
-        const bundle = await this.#client.prove(some, { ...this.#options, ...terms });
+        const bundle = await (this.detour ?? this.#client).prove(some, { ...this.#options, ...terms, giveUp });
         this.#add(...bundle.states);
         return bundle;
       } catch (error) {
         const limited = isRateLimit(error);
+        if (limited && againMs > 0) {
+          await pause(againMs, this.#options.signal);
+          continue;
+        }
         const tooMany = limited || isRefusal(error, "invalid") || isRefusal(error, "unauthorized");
         if (some.length > 1 && tooMany) this.#size = Math.ceil(some.length / 2);
-        else if (!limited || performance.now() - began > RATION_WAIT_MS) throw error;
+        else if (!limited || performance.now() - began > RATION_WAIT_MS || error instanceof RationedError) throw error;
       }
     }
   }
 
   /**
-   * Whether `next` has failed over that one state, as a made-up one is still proved. A caller with
-   * no token is refused a proof of "unspent" that shows another state, and never a proof of "spent".
+   * Asks about every state of a list, and passes over those that it cannot have proved. It reports
+   * each bundle's states as they are answered, and each state whose proof is withheld with that refusal.
    */
-  async isWithheld(failure: unknown): Promise<boolean> {
-    if (!isRefusal(failure, "unauthorized")) return false;
+  async survey(ids: readonly Hash[], minRound: number, report?: (asked: Hash[], refusal?: unknown) => Promise<void>) {
+    for (const left = [...ids]; left[0]; ) {
+      const reached = Math.max(this.#cache.round, minRound, 1);
+      let [count, refusal] = [1, undefined as unknown];
+      try {
+        count = (await this.next(left, { minRound })).states.length;
+      } catch (error) {
+        const shards = error instanceof OutOfReachError && this.detour?.byShard(left);
+        if (shards && shards.size > 1) {
+          const failures: unknown[] = [];
+          for (const some of shards.values()) await this.survey(some, minRound, report).catch((e) => failures.push(e));
+          return throwAny(failures);
+        }
+        if (!(await this.#isWithheld(error))) throw error;
+        this.#withheld.set(left[0], reached);
+        refusal = error;
+      }
+      const asked = left.splice(0, count);
+      await report?.(asked, refusal);
+    }
+  }
+
+  /** Those of some states that are neither known to be spent, nor withheld. */
+  provable(ids: readonly Hash[]): Hash[] {
+    return this.known.notSpent(ids).filter((id) => !this.#withheld.has(id));
+  }
+
+  /** The newest round in which a state was unspent, by a proof or only by a gateway's word, or 0. */
+  heardAt(id: Hash): number {
+    return Math.max(this.known.unspentAt(id), this.#withheld.get(id) ?? 0);
+  }
+
+  /**
+   * Whether `next` has failed over that one state. Gateways ration the proofs of "unspent" that show another
+   * state, and never a proof of "spent". A caller with no token gets none, though a made-up state is still proved.
+   */
+  async #isWithheld(failure: unknown): Promise<boolean> {
+    if (!isRefusal(failure, "unauthorized")) return failure instanceof RationedError;
     this.#size = MAX_BUNDLE_STATES;
-    return this.#client.prove([hashFor("probe", newNonce())], this.#options).then(Boolean, () => false);
+    const probe = await this.#client.prove([hashFor("probe", newNonce())], this.#options).catch(() => undefined);
+    this.#cache.add(...(probe?.states ?? []));
+    return probe !== undefined;
   }
 
   /** In turn, as a gateway cuts off a caller that keeps asking far beyond its rate. */
@@ -110,9 +169,14 @@ export class Inquiry {
   async standing(deal: Deal, own: readonly Hash[], minRound = 0): Promise<void> {
     const { known } = this;
     const open = own.filter((id) => known.isOpen(id, deal.parties.lastRound));
-    await this.all(open, { minRound });
+    const failures: unknown[] = [];
+    await this.survey(open, minRound).catch((error) => {
+      if (!(error instanceof OutOfReachError)) throw error;
+      failures.push(error);
+    });
     const isUnspent = (id: Hash) => known.unspentAt(id) >= Math.max(minRound, 1);
     await this.#search(deal, minRound, () => known.notSpent(deal.ids).some(isUnspent));
+    throwAny(failures);
   }
 
   /** Looks for a leg that shows that a deal has aborted. It gives up only on confirmed answers. */
@@ -127,10 +191,10 @@ export class Inquiry {
    */
   async #search(deal: Deal, minRound: number, enough: () => boolean): Promise<void> {
     const done = () => deal.decide(this.known) !== undefined || enough();
-    for (let left = this.known.notSpent(deal.ids), progressed = performance.now(); ; ) {
+    for (let left = this.provable(deal.ids), progressed = performance.now(); ; ) {
       const refused = new Map<Hash, unknown>();
       const lookUp = async (id: Hash) => {
-        this.#add(await this.#client.lookup(id, { ...this.#options, minRound }));
+        this.#add(await (this.detour ?? this.#client).lookup(id, { ...this.#options, minRound }));
         progressed = performance.now();
       };
       for (let width = 1; left.length > 0 && !done(); width *= 2) {

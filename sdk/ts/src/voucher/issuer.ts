@@ -23,7 +23,7 @@ export async function issue(core: Core, given: Value, count: number, options: Ca
   // The serials go first, so that a tally knows of every voucher that exists.
   const name = batchName(core, { value, serials }, keys);
   await records.put(name, encodeBatch({ value, serials }), options);
-  await each(serials, options, (serial) => holdings.keep([mint(keys, value, serial)], "unspent", options));
+  await each(serials, options, (serial) => holdings.keep([mint(keys, value, serial)], options));
   await records.markDone(name, options);
   return serials;
 }

@@ -14,6 +14,7 @@ import type { Store } from "./store.js";
 /** The first letter of a record's name. */
 export const Kind = {
   held: "v", // a voucher
+  unsure: "u", // before a voucher's name: it has left the store, and may be spent
   open: "o", // a payment whose deal is not settled: the outbox
   committed: "p", // a payment whose deal committed
   aborted: "a",
@@ -49,6 +50,9 @@ export const receiptsOf = (open: string) =>
 
 /** The name of the receipt that a record is, or marks as forgotten. */
 export const receiptIn = (name: string) => /^d?([pa].*)/.exec(name)?.[1];
+
+/** The voucher's name in that of a held or an unsure record. */
+export const voucherIn = (name: string) => name.replace(/^u/, "");
 
 /** Compares two names of one voucher, by the histories that they stand for. */
 export const isShorter = (name: string, than: string) =>

@@ -6,6 +6,7 @@ import type { Hash } from "../verify/bytes.js";
 import { type Spend, stateId } from "../verify/spend.js";
 import type { Core } from "./core.js";
 import { type Facts, SIDES, type Side } from "./deal.js";
+import type { Detour } from "./detour.js";
 import { encodePayment } from "./encode.js";
 import { ABORTED, unsettled, VoucherError } from "./errors.js";
 import { after, type History } from "./history.js";
@@ -51,7 +52,7 @@ export async function drive(core: Core, p: Payment, spends: readonly Spend[], op
       if (!p.deal.decide(known)) await watch(core, inquiry, p);
     }
   } catch (error) {
-    throw failure("unsettled", messageOf(error), error);
+    if (!p.deal.decide(known)) throw failure("unsettled", messageOf(error), error);
   }
   await settle(core, p, known, proceeds(core, p, known), options).catch(unsettled);
   if (p.deal.decide(known) === "aborted") throw failure("aborted", ABORTED);
@@ -63,8 +64,11 @@ export async function drive(core: Core, p: Payment, spends: readonly Spend[], op
  */
 async function watch({ keys }: Core, inquiry: Inquiry, p: Payment): Promise<void> {
   const { known } = inquiry;
-  const [first = ""] = known.notSpent(p.deal.ids);
-  await inquiry.all([first], { minRound: known.unspentAt(first) + 1 });
+  // A withheld leg is proved once it is spent.
+  const first =
+    inquiry.provable(p.deal.ids)[0] ?? known.notSpent(p.deal.ids).find((id) => inquiry.heardAt(id) < p.bill.lastRound);
+  if (!first) throw new UnavailableError("the proof that the deal has aborted needs an access token", "unauthorized");
+  await inquiry.survey([first], inquiry.heardAt(first) + 1);
   if (!known.isOpen(first, p.bill.lastRound)) await inquiry.standing(p.deal, keys.ownLegs(p), known.unspentAt(first));
 }
 
@@ -72,6 +76,14 @@ async function watch({ keys }: Core, inquiry: Inquiry, p: Payment): Promise<void
 export function isOver({ keys }: Core, p: Payment, known: Facts): boolean {
   const atRisk = (h: History) => known.isOpen(h.id, p.bill.lastRound) && keys.owns(h.owner, h.nonce);
   return p.deal.decide(known) !== undefined && !inputsOf(p).some(atRisk);
+}
+
+/**
+ * Whether a deal is decided, and can bind no more of the wallet's vouchers.
+ * Unless it is over too, a leg that could not be looked up may still have a refund.
+ */
+export function hasEnded(core: Core, p: Payment, known: Facts): boolean {
+  return isOver(core, p, known) || (p.deal.decide(known) === "aborted" && core.proved.round >= p.bill.lastRound);
 }
 
 /** The wallet's own among those outputs of a deal that exist. */
@@ -87,36 +99,34 @@ export function proceeds(core: Core, p: Payment, known: Facts): History[] {
 }
 
 /**
- * Stores a decided deal's receipt, and those of its proceeds that are not stored yet. Then, if the deal is
- * over, it takes the payment out of the outbox. That comes last, so after a crash it is all done again.
+ * Stores a decided deal's receipt, and those of its proceeds that are not stored yet. Then, if the deal has
+ * ended, it takes the payment out of the outbox. That comes last, so after a crash it is all done again.
+ * Until the deal is over, its receipt is kept, and each `sync` replays it.
  */
 export async function settle(core: Core, p: Payment, known: Facts, gained: readonly History[], options: CallOptions) {
   const { holdings, records, keys } = core;
   const receipt = records.paymentName(p.deal.decide(known) === "committed" ? Kind.committed : Kind.aborted, p);
   await Promise.all([
-    holdings.keep(gained, "doubtful", options),
+    holdings.keep(gained, options),
     // With no guard, a deal's hash does not cover the bill. A second bill that a party makes up for it gets no receipt.
     holdings.noteEnd(receipt) === receipt && records.put(receipt, encodePayment(p), options),
     holdings.dropSpent(known, p.deal.ids, options),
   ]);
-  if (!isOver(core, p, known)) return;
+  if (!hasEnded(core, p, known)) return;
   if (keys.isParty(p)) await records.delete([records.openName(p)], options);
-  holdings.finished.set(dealTagIn(receipt), keys.rolesIn(p));
+  if (isOver(core, p, known)) holdings.finished.set(dealTagIn(receipt), keys.rolesIn(p));
   holdings.open.delete(p.deal.payload);
 }
 
 /** Settles the deals that are decided. One with a leg on a shard that is down holds up no other. */
-export async function settleOutbox(core: Core, options: CallOptions): Promise<void> {
+export async function settleOutbox(core: Core, options: CallOptions, detour?: Detour): Promise<void> {
   const failures: unknown[] = [];
+  const note = (error: unknown) => failures.push(error);
   for (const p of [...core.holdings.open.values()]) {
-    const inquiry = new Inquiry(core, options).recall(p.deal);
+    const inquiry = new Inquiry(core, options, detour).recall(p.deal);
     const { known } = inquiry;
-    try {
-      await inquiry.standing(p.deal, core.keys.ownLegs(p));
-      if (p.deal.decide(known)) await settle(core, p, known, proceeds(core, p, known), options);
-    } catch (error) {
-      failures.push(error);
-    }
+    await inquiry.standing(p.deal, core.keys.ownLegs(p)).catch(note);
+    if (p.deal.decide(known)) await settle(core, p, known, proceeds(core, p, known), options).catch(note);
   }
   throwAny(failures);
 }

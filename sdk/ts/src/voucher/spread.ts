@@ -1,6 +1,6 @@
 import type { Reconciliation } from "./core.js";
 import { encodePayment, encodeVoucher } from "./encode.js";
-import { dealTagIn, each, isShorter, Kind, mayDelete, receiptsOf, tagIn } from "./records.js";
+import { dealTagIn, each, isShorter, Kind, mayDelete, receiptsOf, tagIn, voucherIn } from "./records.js";
 import { named, read, type Shelf, throwAny } from "./shelf.js";
 
 const isReceipt = (name: string) => name[0] === Kind.committed || name[0] === Kind.aborted;
@@ -16,15 +16,18 @@ export async function spread(r: Reconciliation): Promise<void> {
       old = [];
     });
     await prune(r, s, old).catch((error) => failures.push(error));
+    for (const { id, name } of r.holdings.held.values()) if (s !== r.own && s.has(name)) r.holdings.backedUp.add(id);
   }
   throwAny(failures);
 }
 
-/** A store's longer histories of held vouchers, and its records of deals from which the wallet has had all. */
+/** A store's longer histories and unsure records of held vouchers, and its records of deals from which the wallet has had all. */
 function superseded({ holdings }: Reconciliation, s: Shelf): string[] {
   const best = new Map([...holdings.held.values()].map(({ name }) => [tagIn(name), name]));
   return [...s.names].filter((name) => {
-    if (name[0] === Kind.held) return isShorter(best.get(tagIn(name)) ?? "", name);
+    const held = best.get(tagIn(voucherIn(name))) ?? "";
+    if (name[0] === Kind.held) return isShorter(held, name);
+    if (name[0] === Kind.unsure) return s.has(held) && !isShorter(voucherIn(name), held);
     const roles = holdings.finished.get(dealTagIn(name));
     return roles && (name[0] === Kind.open ? mayDelete(roles, name) : isReceipt(name));
   });
@@ -33,16 +36,17 @@ function superseded({ holdings }: Reconciliation, s: Shelf): string[] {
 /** Writes to a store what the wallet's memory and the other store have. */
 async function fill(r: Reconciliation, s: Shelf, old: readonly string[]): Promise<void> {
   const { holdings, keys, records, stores, options } = r;
-  const replacing = new Set(old.map(tagIn)); // a listing is too little to delete another history by
+  const replacing = new Set(old.map(voucherIn).map(tagIn)); // a listing is too little to delete another history by
   const missing = new Map<string, () => Uint8Array>();
   for (const p of holdings.open.values()) {
     const name = records.openName(p);
     if (keys.isParty(p) && !s.has(name) && !s.hasReceipt(name)) missing.set(name, () => encodePayment(p));
   }
   for (const h of holdings.held.values()) {
-    if (s.has(h.name) && !replacing.has(tagIn(h.name))) continue;
-    missing.set(h.name, () => encodeVoucher(h));
-    holdings.doubted.add(h.id);
+    const replaces = replacing.has(tagIn(h.name));
+    const unsure = !replaces && hasLeft(r, s, h) && r.inquiry.heardAt(h.id) === 0;
+    const name = unsure ? Kind.unsure + h.name : h.name;
+    if (!s.has(name) || replaces) missing.set(name, () => encodeVoucher(h));
   }
   await each([...missing], options, ([name, encode]) => s.put(name, encode()));
   const lacking = named(stores, ...Object.values(Kind)).filter((name) => lacks(r, s, name));
@@ -52,13 +56,24 @@ async function fill(r: Reconciliation, s: Shelf, old: readonly string[]): Promis
   });
 }
 
+/**
+ * Whether a held voucher is known to have been in a store that no longer lists it.
+ * Either the store has lost it, and this may be the last copy, or another device has spent it.
+ */
+function hasLeft({ own, holdings }: Reconciliation, s: Shelf, { id, name }: { id: string; name: string }): boolean {
+  return !s.names.has(name) && (s === own || holdings.backedUp.has(id));
+}
+
 /** Whether a store should get a copy of another's record. */
-function lacks({ keys, own, strays, inquiry: { known } }: Reconciliation, s: Shelf, name: string): boolean {
+function lacks({ keys, own, strays, inquiry }: Reconciliation, s: Shelf, name: string): boolean {
   if (s.has(name)) return false;
   if (name[0] === Kind.open) return !s.hasReceipt(name);
   if (isReceipt(name)) return !s.has(Kind.done + name);
+  const [h, { known }] = [strays.get(name), inquiry];
+  if (name[0] === Kind.unsure)
+    return !!h && s !== own && !s.has(voucherIn(name)) && !known.spent.has(h.id) && inquiry.heardAt(h.id) === 0;
   if (name[0] !== Kind.held) return true;
-  const h = strays.get(name); // of a chip that this copy lacks
+  // It is of a chip that this copy lacks.
   return !!h && !keys.owns(h.owner, h.nonce) && !known.spent.has(h.id) && (known.unspent.has(h.id) || s !== own);
 }
 
@@ -70,7 +85,8 @@ async function prune({ holdings, options }: Reconciliation, s: Shelf, old: reado
       ? s.hasReceipt(name) || receiptsOf(name).some(isForgotten)
       : !isReceipt(name) || isForgotten(name),
   );
-  const names = [...succeeded, ...named([s], Kind.held).filter((name) => holdings.spent.has(tagIn(name)))];
+  const spent = named([s], Kind.held, Kind.unsure).filter((name) => holdings.spent.has(tagIn(voucherIn(name))));
+  const names = [...succeeded, ...spent];
   for (const name of names) s.names.delete(name);
   await s.records.delete(names, options);
 }

@@ -1,16 +1,18 @@
 // Makes a wallet's memory, store and backup agree. Any of them may be old or have
 // gaps, so that a record is in one, or is not, proves nothing:
 //
-// - A voucher that is new, or missing from any of them, is looked up. If it is spent it is deleted everywhere, and if
-//   not it is written everywhere. With no answer it is backed up, but neither restored nor deleted.
+// - Every voucher is looked up. If it is spent it is deleted everywhere, and if not it is written everywhere. With no
+//   answer it is backed up, but neither restored nor deleted. A store that it has left gets it as an unsure record.
 // - All other records merge by union. One is deleted only from a store that has all that follows from it.
 
 import type { CallOptions } from "../client/options.js";
+import { Stop } from "../stop.js";
 import { type Core, latest, type Reconciliation } from "./core.js";
+import { Detour } from "./detour.js";
 import { Inquiry } from "./inquiry.js";
 import { finishBatches } from "./issuer.js";
 import { parseStoredPayment, parseVoucher } from "./parse.js";
-import { dealTagIn, each, Kind, Records, tagIn } from "./records.js";
+import { dealTagIn, each, Kind, Records, tagIn, voucherIn } from "./records.js";
 import { readReceipts, replayReceipts } from "./replay.js";
 import { settleOutbox } from "./settle.js";
 import { isDamage, load, named, Shelf, throwAny, WithheldError } from "./shelf.js";
@@ -32,19 +34,13 @@ export async function readStore(core: Core, options: CallOptions): Promise<void>
 /** After a failure it still does all that it can. It returns how many deals are open. */
 export async function reconcile(core: Core, backup: Store | undefined, options: CallOptions): Promise<number> {
   const r = await begin(core, options);
-  const { holdings, stores, strays, inquiry } = r;
+  const { holdings, stores } = r;
   const failures: unknown[] = [];
   const note = (error: unknown) => void failures.push(error);
   if (backup) await new Shelf(new Records(core.keys, backup), options).list().then((s) => stores.push(s), note);
   // The stores come first, as a gateway that does not answer may use up the call's time.
   for (const step of [read, readReceipts, spread]) await step(r).catch(note);
-  if (await latest(core, options).catch(note)) {
-    await settleOutbox(core, options).catch(note);
-    await holdings.admit(inquiry, [...strays.values()], options).catch(note);
-    await replayReceipts(r).catch(note);
-    await holdings.checkDoubted(inquiry, options).catch(note);
-    await finishBatches(r).catch(note);
-  }
+  if (await latest(core, options).catch(note)) await consult(r).catch(note);
   await scrub(r).catch(note);
   // New listings show what came of the deals that were settled meanwhile, by this call or another.
   if (await Promise.all(stores.map((s) => s.list())).catch(note)) await spread(r).catch(note);
@@ -53,15 +49,49 @@ export async function reconcile(core: Core, backup: Store | undefined, options: 
   return holdings.open.size;
 }
 
+/** How many of a call's passes may leave states out, so that a brief refusal beside a dead shard holds up nothing. */
+const DETOURS = 3;
+
+/**
+ * Does all that needs the network. It does what it can without waiting for a shard or a
+ * ration. Then it waits for the states that it passed over, and goes round again if one comes.
+ */
+async function consult(r: Reconciliation): Promise<void> {
+  const { holdings, strays, inquiry, options } = r;
+  const pass = async (detour?: Detour) => {
+    const failures: unknown[] = [];
+    const note = (error: unknown) => failures.push(error);
+    inquiry.detour = detour;
+    await settleOutbox(r, options, detour).catch(note);
+    await holdings.admit(inquiry, [...strays.values()], options).catch(note);
+    await replayReceipts(r).catch(note);
+    await finishBatches(r).catch(note);
+    await holdings.checkHeld(inquiry, options).catch(note);
+    return failures;
+  };
+  for (let left = DETOURS; left > 0; left--) {
+    const detour = new Detour(r.client);
+    const failures = await pass(detour);
+    if (failures.length === 0 || !(await provesAny(r, [...detour.missed.values()]))) return throwAny(failures);
+  }
+  throwAny(await pass());
+}
+
+/** Waits until one of some states is proved, or all have failed. */
+function provesAny(r: Reconciliation, ids: readonly string[]): Promise<boolean> {
+  const race = new Stop(r.options.signal);
+  const options = { ...r.options, signal: race.signal };
+  return Promise.any(ids.map((id) => new Inquiry(r, options).next([id])))
+    .then(Boolean, () => false)
+    .finally(() => race.abort("ended"));
+}
+
 /** Takes in the vouchers of the wallet's own store, and the open deals of every store. */
 async function read({ holdings, keys, own, stores, strays, options }: Reconciliation): Promise<void> {
   const everywhere = (name: string) => stores.every((s) => s.has(name));
-  const seen = new Set<string>();
-  for (const { id, name } of holdings.held.values()) {
-    seen.add(name);
-    if (!everywhere(name)) holdings.doubted.add(id);
-  }
-  const unseen = named(stores, Kind.held).filter((name) => !seen.has(name) && !holdings.spent.has(tagIn(name)));
+  const seen = new Set([...holdings.held.values()].map(({ name }) => name));
+  const isNew = (name: string) => !seen.has(name) && !holdings.spent.has(tagIn(name));
+  const unseen = named(stores, Kind.held, Kind.unsure).filter((name) => isNew(voucherIn(name)));
   // An open record that only the backup still has must lock no vouchers. The deal's receipt stands for it.
   const open = named(stores, Kind.open).filter(
     (name) => !holdings.finished.has(dealTagIn(name)) && (own.has(name) || !own.hasReceipt(name)),
@@ -70,8 +100,9 @@ async function read({ holdings, keys, own, stores, strays, options }: Reconcilia
   const vouchers = await load(stores, unseen, (data) => parseVoucher(data).history, options);
   // Nothing waits from here on, so no call sees a voucher without the deal that locks it.
   for (const [name, h] of vouchers) {
-    if (own.has(name) && keys.owns(h.owner, h.nonce)) holdings.hold(h, "doubtful");
-    else if (!everywhere(name)) strays.set(name, h);
+    const unsure = name[0] === Kind.unsure;
+    if (!unsure && own.has(name) && keys.owns(h.owner, h.nonce)) holdings.hold(h);
+    else if (unsure || !everywhere(name)) strays.set(name, h);
   }
   for (const p of payments.values()) if (keys.hasStake(p)) holdings.reopen(p);
 }

@@ -59,10 +59,11 @@ export async function importVoucher(core: Core, data: Uint8Array, options: CallO
 /** It only looks on. Anyone can make up a bill in this wallet's name, so it signs, sends and locks nothing. */
 export async function importPayment(core: Core, data: Uint8Array, options: CallOptions): Promise<void> {
   const p = parsePayment(data);
-  demand(core.keys.hasStake(p), "foreign", "the payment is between other wallets");
+  const isParty = core.keys.rolesIn(p).payee || core.keys.ownLegs(p).length > 0; // anyone can name it as the payer
+  demand(isParty, "foreign", "the payment is between other wallets");
   demand(!isRelabelled(core, p.bill), "foreign", "the payment's bill offers vouchers that are not this wallet's");
   await checkPayment(core, p, inputsOf(p), options);
   await readStore(core, options).catch(unsettled);
   const own = core.holdings.open.get(p.deal.payload); // which has the true bill
-  demand(await catchUp(core, own ?? p, options).catch(unsettled), "unsettled", UNDECIDED);
+  demand(await catchUp(core, new Inquiry(core, options), own ?? p, options).catch(unsettled), "unsettled", UNDECIDED);
 }

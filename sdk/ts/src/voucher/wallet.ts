@@ -72,7 +72,7 @@ export class Wallet {
    * vouchers that a copy of the wallet has spent, stores again what the store has lost, and returns how many deals are
    * still open. It sends no spend, since a sale may have been abandoned. Call it after `open`, and about once a minute.
    *
-   * The first call reads every record, and looks every voucher up at its token's rate. The wallet can be used meanwhile.
+   * The first call reads every record, and each looks every voucher up at its token's rate. The wallet can be used meanwhile.
    * After a failure it still does all that it can. So with "damaged", only the records that it names were left out.
    */
   sync(options: CallOptions = {}): Promise<number> {
