@@ -63,9 +63,9 @@ async function proveAgain(rounds: Rounds, verifier: Verifier, old: Bundle, optio
   // An earlier round cannot contradict the claims, and may be an earlier committee's.
   const minRound = old.asOf.header.round;
   const ids = claims.map((claim) => claim.stateId);
-  const bundle = await rounds.prove(ids, { ...options, minRound });
+  const bundle = await rounds.proveToLast(ids, { ...options, minRound });
   for (const [i, now] of bundle.states.entries()) requireSameAnswer(claims[i], now);
-  // A mirror has only five votes of each round, and a gateway none of a certifier that is down.
+  // A mirror has no late votes, and a gateway none of a certifier that is down.
   const toBeat = Math.max(verifier.countSitting(bundle.asOf), SITTING_SIGNERS);
   return claims.every((claim) => claim.outcome === "spent") && sitting(verifier, old.asOf) > toBeat ? old : bundle;
 }

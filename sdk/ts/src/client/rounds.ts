@@ -6,6 +6,7 @@ import { throwIfAborted } from "../stop.js";
 import { pause, timedOut, Watchdog, within } from "../time.js";
 import { type Bundle, checkBundleSize, openBundle, unpackBundle } from "../verify/bundle.js";
 import { type Hash, parseHash, toHex } from "../verify/bytes.js";
+import { SITTING_SIGNERS } from "../verify/checkpoint.js";
 import { check } from "../verify/errors.js";
 import { ANY_AGE, type CertifiedRound, type Consistency } from "../verify/verifier.js";
 import type { Shared } from "./courier.js";
@@ -171,6 +172,22 @@ export class Rounds {
         currency.require(evidence, noncePath, this.#trust.lowered(floor));
       return proved;
     });
+  }
+
+  /** As prove, but asks the other gateways for a sixth vote, which one alone could withhold. */
+  async proveToLast(ids: readonly Hash[], options: ProveOptions): Promise<Bundle> {
+    const rotation = this.#rotation;
+    let bundle = await this.prove(ids, options);
+    try {
+      for (let asked = 1; asked < rotation.count && bundle.asOf.signers.length === SITTING_SIGNERS; asked++) {
+        rotation.after(rotation.at(rotation.current));
+        bundle = await this.prove(ids, options);
+      }
+    } catch {
+      // The one that it has stands, unless the caller has cancelled.
+      if (options.signal?.aborted && !timedOut(options.signal)) throwIfAborted(options.signal);
+    }
+    return bundle;
   }
 
   async *watch(from: number, { signal, timeoutMs = this.#settings.timeoutMs }: CallOptions) {
