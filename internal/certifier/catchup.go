@@ -90,6 +90,8 @@ type catchUp struct {
 	done       bool
 	nextAsk    time.Duration
 	answers    *loop.Spacer // to peers' inquiries
+
+	heardOperator bool
 }
 
 // wantsMore reports whether some peer's answer is still worth having. A seat on doubtful data goes on asking once it votes,
@@ -139,6 +141,7 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 		c.env.Send(from.Name, knowledge)
 		return
 	}
+	c.catchUp.heardOperator = true
 	if m.Suspend != nil {
 		c.registry.Suspend(*m.Suspend)
 	}

@@ -7,7 +7,7 @@ import (
 
 func (c *Certifier) startTenure() {
 	admitted := c.cfg.Tenure.Admit == nil
-	c.cfg.Tenure.Doubtful, c.cfg.Tenure.HeardEveryone = c.mayHaveForgottenAMove, c.heardEveryone
+	c.cfg.Tenure.Doubtful, c.cfg.Tenure.HeardEveryone, c.cfg.Tenure.Resumed = c.mayHaveForgottenAMove, c.heardEveryone, c.excused
 	c.tenure = tenure.Start(c.env, c.cfg.Tenure, func() proof.Committee { return c.voter.Epoch.Committee }, func() {
 		if !admitted && c.tenure.Admitted() {
 			admitted = true
@@ -23,7 +23,9 @@ func (c *Certifier) mayHaveForgottenAMove() bool {
 	if c.store == nil { // which is yet to be read
 		return true
 	}
-	return !c.excused() && (!c.intact() || tenure.LacksAMove(c.env.Roster().Instances(), c.instances))
+	// A new network has had no move, and the operator shows its roster before it asks anything.
+	settled := c.excused() && (len(c.cfg.Standing.Waived()) == 0 || c.catchUp.heardOperator)
+	return !settled && (!c.intact() || tenure.LacksAMove(c.env.Roster().Instances(), c.instances))
 }
 
 // storeMoves has the data remember the roster's moves. That takes far less than the wait before one is admitted.

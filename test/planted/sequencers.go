@@ -36,9 +36,11 @@ var sequencerBugs = []bug{
 	plant("moved-holder-counts-at-once", sequencerFolder+"/replaced.go", `len(self.FormerKeys) == 0`, `true`).in(sim.MovedHolders),
 	plant("operator-follows-a-recent-round", "internal/certifier/restart.go", `c.leftTheReplicas() && `, ``).
 		by("internal/certifier", "TestASeatHeedsTheOperatorOnlyLongAfterItsLastCommitVoteForAReplica"),
-	plant("restored-replicas-vouch-for-moves", forgottenFile, `theirs.Sure && `, ``).byTenure("TestRestoredReplicasDoNotVouchThatNobodyMoved"),
-	plant("later-rosters-vouch-for-moves", forgottenFile, ` && theirs.Roster <= t.env.Roster().Version`, ``).
+	plant("restored-replicas-vouch-for-moves", forgottenFile, `t.listed[proof.PublicKey(candidate.Key)].Sure && `, ``).byTenure("TestRestoredReplicasDoNotVouchThatNobodyMoved"),
+	plant("later-rosters-vouch-for-moves", forgottenFile, `theirs.Roster <= t.env.Roster().Version`, `theirs.Roster > 0`).
 		byTenure("TestCandidatesOfBeforeASplitDoNotVouchThatNobodyMoved"),
+	plant("resume-ends-the-doubt-of-moves", forgottenFile, `(t.fivePeersAgree() || `, `(true || `).
+		byTenure("TestTheOperatorsWordOnRoundsRevivesNoOldInstance"),
 	plant("no-holder-is-ever-sure", holdersFile, `if p.Sure || a.keptEveryPromise(name, p) {`, `if false {`).in(sim.WipedBesideDead),
 	plant("holder-is-sure-of-its-last-life", sequencerFolder+"/candidate.go", `m.Vouches == c.holder.process.Life`, `m.Vouches != 0`).
 		by(sequencerFolder, "TestAHolderIsNotSureOnAWordForItsLastLife"),

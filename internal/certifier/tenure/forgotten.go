@@ -16,6 +16,9 @@ import (
 //   - The word of every candidate in most of their shards that it knows of no other move, since a quorum had stored the roster before
 //     the new instance asked to be admitted. A replica's roster can go back too, so a quorum of them must be sure, or else
 //     every node must have answered. This keeps the rounds going while two seats are down.
+//
+// Its operator's word is about rounds, and says nothing of moves. So a seat that has it still needs the rosters of
+// five peers, which may be in doubt too, or of a quorum of the candidates, as no round can do without one.
 
 // KnowsEveryMove reports whether the certifier's roster has each move that its seat may have admitted.
 // Until then it grants nothing, and its data must not be called intact.
@@ -23,7 +26,8 @@ func (t *Tenure) KnowsEveryMove() bool {
 	if !t.knowsEveryMove {
 		grants := t.grantsEver()
 		t.knowsEveryMove = t.cfg.Doubtful == nil || !t.cfg.Doubtful() ||
-			grants >= proof.Quorum || grants >= grantsNeeded && t.candidatesAgree()
+			grants >= proof.Quorum || grants >= grantsNeeded && t.candidatesAgree() ||
+			t.cfg.Resumed() && (t.fivePeersAgree() || t.env.Roster().CandidateQuorum(t.knowsNoMore))
 	}
 	return t.knowsEveryMove
 }
@@ -33,15 +37,30 @@ func (t *Tenure) candidatesAgree() bool {
 	return roster.WholeQuorum(nodes.SequencingShards(nil), t.agrees) && (nodes.CandidateQuorum(t.vouches) || t.cfg.HeardEveryone())
 }
 
-// vouches leaves out a candidate with a later roster, in which others may be a quorum.
-func (t *Tenure) vouches(candidate roster.Node) bool {
+// fivePeersAgree reports whether five sitting seats have asked for a lease since the start, with no move that this certifier's roster lacks.
+func (t *Tenure) fivePeersAgree() bool {
+	agreeing := 0
+	for _, key := range t.committee() {
+		if theirs, asked := t.listed[key]; asked && !LacksAMove(t.env.Roster().Instances(), theirs.BySeat) {
+			agreeing++
+		}
+	}
+	return agreeing >= proof.Quorum
+}
+
+// knowsNoMore leaves out a candidate with a later roster, in which others may be a quorum.
+func (t *Tenure) knowsNoMore(candidate roster.Node) bool {
 	theirs := t.listed[proof.PublicKey(candidate.Key)]
-	return t.agrees(candidate) && theirs.Sure && theirs.Roster <= t.env.Roster().Version
+	return t.agrees(candidate) && theirs.Roster <= t.env.Roster().Version
+}
+
+func (t *Tenure) vouches(candidate roster.Node) bool {
+	return t.listed[proof.PublicKey(candidate.Key)].Sure && t.knowsNoMore(candidate)
 }
 
 // Awaited names the candidates, or else the seats, whose silence has kept the certifier from granting for some seconds.
 func (t *Tenure) Awaited() (names []string) {
-	if t.KnowsEveryMove() || t.grantsEver() < grantsNeeded || t.env.Elapsed()-t.startedAt < staleAfter {
+	if t.KnowsEveryMove() || t.cfg.Resumed() || t.grantsEver() < grantsNeeded || t.env.Elapsed()-t.startedAt < staleAfter {
 		return nil
 	}
 	silent := slices.DeleteFunc(t.env.Roster().Candidates(), t.agrees)
@@ -68,7 +87,7 @@ func (t *Tenure) agrees(candidate roster.Node) bool {
 }
 
 func (t *Tenure) askCandidates() {
-	if !t.KnowsEveryMove() && t.grantsEver() >= grantsNeeded || !t.mayAskSeats() {
+	if !t.KnowsEveryMove() && (t.grantsEver() >= grantsNeeded || t.cfg.Resumed()) || !t.mayAskSeats() {
 		loop.Broadcast(t.env, slices.DeleteFunc(t.env.Roster().Candidates(), t.vouches), &wire.InstancesRequest{Nonce: t.nonce})
 	}
 }

@@ -117,3 +117,23 @@ func TestARestoredSeatGrantsOnAFifthGrantOrEveryCandidatesWord(t *testing.T) {
 		r.want(true, "once "+returns+" is back", r.first[2:]...)
 	}
 }
+
+func TestTheOperatorsWordOnRoundsRevivesNoOldInstance(t *testing.T) {
+	r, before := moveUnknownToShardZero(t)
+	r.first[1].resumed = true
+	r.first[1].restore(before)
+	r.run(time.Minute)
+	r.want(false, "beside a resumed approver", r.first[0])
+}
+
+func TestResumedSeatsGrantOnceAQuorumOfCandidatesAnswers(t *testing.T) {
+	r := newRig(t)
+	r.candidates[0].Crash()
+	r.restarted = []string{r.candidates[1].Name}
+	for _, i := range r.first {
+		i.resumed = true
+		i.restore(r.Roster)
+	}
+	r.run(time.Second)
+	r.want(true, "on their operators' word", r.first...)
+}

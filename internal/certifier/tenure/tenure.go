@@ -73,6 +73,8 @@ type Config struct {
 	Doubtful func() bool
 	// HeardEveryone reports whether every other node has answered since the start. It is asked only while Doubtful.
 	HeardEveryone func() bool
+	// Resumed reports whether its operator has said that no later round was certified. It too is asked only while Doubtful.
+	Resumed func() bool
 }
 
 // Tenure is one certifier's lease, and its grants to the others. Its methods are called on the loop.
@@ -94,7 +96,7 @@ type Tenure struct {
 	granted        [roster.Seats]lastGrants
 
 	knowsEveryMove bool
-	listed         map[proof.PublicKey]wire.Instances // by each candidate
+	listed         map[proof.PublicKey]wire.Instances // by each candidate and peer
 }
 
 // heldGrant is a peer's newest grant. It counts only while the key that gave it sits, as a retired one may be in anyone's hands.
@@ -143,6 +145,9 @@ func (t *Tenure) Held() bool {
 // Obstacle says why the certifier does not sign, if it has yet to be admitted or has lost its lease.
 func (t *Tenure) Obstacle() string {
 	switch {
+	case !t.KnowsEveryMove() && t.cfg.Resumed():
+		return "this certifier may have forgotten that another has moved, so it waits for a quorum of the sequencer's candidates: " +
+			"start them, or run `keelstone recover`"
 	case t.lapsed:
 		return noLease
 	case t.admitted:
@@ -196,6 +201,7 @@ func (t *Tenure) ask() {
 
 // grant returns the answer to a request, or nil if it is refused.
 func (t *Tenure) grant(from roster.Node, m *Request) *Grant {
+	t.listed[proof.PublicKey(from.Key)] = wire.Instances{BySeat: m.Instances}
 	mine, theirs, approved := t.env.Roster().Instances(), m.Instances[from.Index], uint64(0)
 	for _, move := range t.cfg.Approved() {
 		if move.Seat == from.Index && move.Key == proof.PublicKey(from.Key) {

@@ -19,6 +19,7 @@ type instance struct {
 	approved []roster.Move
 	recorded bool
 	doubtful bool
+	resumed  bool
 }
 
 type rig struct {
@@ -65,7 +66,7 @@ func (r *rig) start(seat int) *instance {
 	i := new(instance)
 	i.Node = r.AddStopped(roster.CertifierName(seat), func(env loop.Env) (loop.Handler, error) {
 		cfg := Config{Approved: func() []roster.Move { return i.approved }, Doubtful: func() bool { return i.doubtful }}
-		cfg.HeardEveryone = func() bool { return false }
+		cfg.HeardEveryone, cfg.Resumed = func() bool { return false }, func() bool { return i.resumed }
 		if i.Instance > 0 && !i.recorded {
 			cfg.Admit = func() error { i.recorded = true; return nil }
 		}
