@@ -8,6 +8,7 @@ import (
 func (c *Certifier) startTenure() {
 	admitted := c.cfg.Tenure.Admit == nil
 	c.cfg.Tenure.Doubtful, c.cfg.Tenure.HeardEveryone, c.cfg.Tenure.Resumed = c.mayHaveForgottenAMove, c.heardEveryone, c.excused
+	c.cfg.Tenure.KnowsTheReplicas = c.knowsTheReplicas
 	c.tenure = tenure.Start(c.env, c.cfg.Tenure, func() proof.Committee { return c.voter.Epoch.Committee }, func() {
 		if !admitted && c.tenure.Admitted() {
 			admitted = true

@@ -37,6 +37,8 @@ var sequencerBugs = []bug{
 	plant("operator-follows-a-recent-round", "internal/certifier/restart.go", `c.leftTheReplicas() && `, ``).
 		by("internal/certifier", "TestASeatHeedsTheOperatorOnlyLongAfterItsLastCommitVoteForAReplica"),
 	plant("restored-replicas-vouch-for-moves", forgottenFile, `t.listed[proof.PublicKey(candidate.Key)].Sure && `, ``).byTenure("TestRestoredReplicasDoNotVouchThatNobodyMoved"),
+	plant("replaced-replicas-vouch-for-moves", forgottenFile, ` && t.cfg.KnowsTheReplicas()`, ``).
+		byTenure("TestReplacedReplicasDoNotVouchThatNobodyMoved"),
 	plant("later-rosters-vouch-for-moves", forgottenFile, `theirs.Roster <= t.env.Roster().Version`, `theirs.Roster > 0`).
 		byTenure("TestCandidatesOfBeforeASplitDoNotVouchThatNobodyMoved"),
 	plant("resume-ends-the-doubt-of-moves", forgottenFile, `(t.fivePeersAgree() || `, `(true || `).

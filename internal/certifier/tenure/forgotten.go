@@ -34,7 +34,8 @@ func (t *Tenure) KnowsEveryMove() bool {
 
 func (t *Tenure) candidatesAgree() bool {
 	nodes := t.env.Roster()
-	return roster.WholeQuorum(nodes.SequencingShards(nil), t.agrees) && (nodes.CandidateQuorum(t.vouches) || t.cfg.HeardEveryone())
+	return roster.WholeQuorum(nodes.SequencingShards(nil), t.agrees) &&
+		(nodes.CandidateQuorum(t.vouches) && t.cfg.KnowsTheReplicas() || t.cfg.HeardEveryone())
 }
 
 // fivePeersAgree reports whether five sitting seats have asked for a lease since the start, with no move that this certifier's roster lacks.

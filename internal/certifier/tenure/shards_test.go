@@ -59,3 +59,13 @@ func TestCandidatesOfBeforeASplitDoNotVouchThatNobodyMoved(t *testing.T) {
 	r.run(time.Minute)
 	r.want(false, "beside an approver from before the split", r.first[0])
 }
+
+// A site is replaced with its replicas, whose old machines run on, as sure as ever.
+func TestReplacedReplicasDoNotVouchThatNobodyMoved(t *testing.T) {
+	r, before := moveUnknownToShardZero(t)
+	r.restarted, r.longPaused = []string{"aggregator-1-2"}, true
+	r.Node("aggregator-1-1").Roster, r.Node("aggregator-1-2").Roster = before, before
+	r.first[1].restore(before)
+	r.run(time.Minute)
+	r.want(false, "beside a restored approver and replaced replicas", r.first[0])
+}

@@ -73,6 +73,8 @@ type Config struct {
 	Doubtful func() bool
 	// HeardEveryone reports whether every other node has answered since the start. It is asked only while Doubtful.
 	HeardEveryone func() bool
+	// KnowsTheReplicas reports whether the candidates that answer cannot be old machines of replaced ones. The same holds of it.
+	KnowsTheReplicas func() bool
 	// Resumed reports whether its operator has said that no later round was certified. It too is asked only while Doubtful.
 	Resumed func() bool
 }
