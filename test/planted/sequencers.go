@@ -16,7 +16,7 @@ const (
 var sequencerBugs = []bug{
 	plant("three-missing-locks-call-the-operator-in", "internal/ops/restart/survey.go", `return k.Lock != nil })`, `return true })`).
 		by("internal/ops/restart", "TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence"),
-	plant("sequencer-ignores-the-record", sequencerFolder+"/record.go", `		p.remember(r.Prepared)`, ``).in(sim.ForgottenRecords),
+	plant("sequencer-ignores-the-record", sequencerFolder+"/record.go", `		p.remember(r.Prepared)`, ``).in(sim.KeptRecords),
 	plant("most-holders-do-beside-an-unsure-seat", quorumsFile, `(sure.Quorum() || `, `(true || `).
 		by(sequencerFolder, "TestASuccessorThatNeedsAnUnsureSeatReadsEveryHolder"),
 	plant("restarted-holders-count-as-sure", quorumsFile, `a.syncedSure.upTo`, `a.synced.upTo`).in(sim.LostRecords),

@@ -42,6 +42,12 @@ func (r *run) loseRecords() {
 	}
 }
 
+// planKeptRecords is the theme KeptRecords. No holder loses anything, so rounds go on, and only the record keeps them on the chain.
+func (p *plan) planKeptRecords() {
+	p.planLostRecords()
+	p.story = func(r *run) { r.afterHiddenRounds(func() { r.injected("round-only-in-the-record") }) }
+}
+
 func (r *run) afterHiddenRounds(strike func()) {
 	r.later(r.between(4*time.Second, 5*time.Second), func() {
 		seats, lead := r.honestSeats(), r.between(r.plan.roundLength, 3*r.plan.roundLength)

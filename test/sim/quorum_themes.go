@@ -18,10 +18,11 @@ const (
 	HungCandidates
 	GivenUpReplicas
 	MovedHolders
+	KeptRecords
 )
 
 func init() {
-	for theme := uint64(LostHolders); theme <= MovedHolders; theme += themeSeeds {
+	for theme := uint64(LostHolders); theme <= KeptRecords; theme += themeSeeds {
 		themes[theme] = nil
 	}
 }
@@ -33,6 +34,8 @@ func (p *plan) planQuorumTheme(seed uint64) {
 		p.planLostHolders()
 	case LostRecords:
 		p.planLostRecords()
+	case KeptRecords:
+		p.planKeptRecords()
 	case LostMinorities:
 		p.planSound(7*time.Second, (*run).loseMinorities)
 		p.shards = 3 + int(seed%4)
