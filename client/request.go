@@ -192,8 +192,12 @@ func (r *request) conclude(result *Result) {
 		*result = r.result(Accepted)
 		return
 	}
-	if r.Confirming() && r.wrong == nil {
-		*result = r.unprovenExpiry(r.lapsedIn, "no lookup could confirm it")
+	if r.Lapsed() && r.wrong == nil {
+		why := "another try of it is still unanswered"
+		if r.Confirming() {
+			why = "no lookup could confirm it"
+		}
+		*result = r.unprovenExpiry(r.lapsedIn, why)
 		return
 	}
 	*result = r.result(Unknown)

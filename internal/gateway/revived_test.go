@@ -9,11 +9,10 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
-	"keelstone.example/keelstone/test/known"
 )
 
 // The outcome is overdue, so the client tries a second gateway too. That one reaches the shard only after the expiry.
-func TestOpenAClientsOtherTryDoesNotReviveItsExpiredSpend(t *testing.T) {
+func TestAClientsOtherTryDoesNotReviveItsExpiredSpend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := gatewaytest.New(t, 1, 2)
 		n.Start(0, gateway.Config{})
@@ -61,6 +60,8 @@ func TestOpenAClientsOtherTryDoesNotReviveItsExpiredSpend(t *testing.T) {
 				}
 			}
 		})
-		known.Check(t, outcome != client.Expired || entries == 1, "the spend is %v, and has been logged %d times", outcome, entries)
+		if outcome == client.Expired && entries != 1 {
+			t.Errorf("the spend is %v, and has been logged %d times", outcome, entries)
+		}
 	})
 }

@@ -63,6 +63,8 @@ type Request struct {
 	// MinRound is the deadline that an earlier request was promised. No round before it can show an expiry.
 	MinRound uint64
 
+	lapsed        bool
+	told          int // the try that it lapsed by
 	confirming    bool
 	client        *Client
 	ask           Ask
@@ -158,6 +160,8 @@ func (r *Request) Step(now Time, e *Event) {
 	case r.Ending.Outcome != Unfinished:
 	case e.Kind == Cancel:
 		r.stop()
+	case r.lapsed && !r.confirming:
+		r.awaitOthers(now, e)
 	case e.Kind == Tick && now >= r.giveUp:
 		if r.has(active) && !r.confirming { // or a gateway that never answers would hold every request with a short timeout
 			r.moveTo(r.seenAt + 1)
@@ -478,7 +482,7 @@ func (r *Request) refused(now Time, i int, e *Event) {
 
 func (r *Request) answered(now Time, t *try, e *Event) {
 	if e.Finding == Lapsed {
-		r.confirm(now, *t)
+		r.lapse(now, e.Try)
 		return
 	}
 	// It may have had to connect first. A pending state shows nothing, as the first gateway may be waiting for its proof.

@@ -38,6 +38,8 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
   /** How long the shard's word holds that it has not logged the spend, if the latest refusal had it. */
   #notLoggedUntil = 0;
   /** Set once the spend has lapsed, for the lookup that confirms that. */
+  #lapsed: Currency | undefined;
+  /** The same, from when that lookup is first asked. Until then, answers are to the spend's other tries. */
   #confirming: Currency | undefined;
   /** Whether the wallet has sent the state by other requests. */
   #otherSends: OtherSends = "unsure";
@@ -49,6 +51,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
   }
 
   get question(): Question {
+    this.#confirming = this.#lapsed;
     if (this.#confirming) return { stateId: this.stateId, ...this.#confirming.terms(this.floor) };
     return { spend: this.spend, untilAccepted: this.#terms.untilAccepted };
   }
@@ -93,7 +96,8 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     const { outcome, refusal, retryAfterMs } = ending;
     if (outcome === "answer" && this.result) return this.result;
     if (outcome === "accepted") return this.#accepted();
-    if (this.#confirming && !(this.wrong instanceof ForkError)) {
+    if (this.#lapsed && !(this.wrong instanceof ForkError)) {
+      if (!this.#confirming) return this.#unproven("another try of it is still unanswered");
       return this.#unproven(`no certifiers confirmed it (${this.reasonFor(ending)})`);
     }
     const setback = { ...this.#about(), reason: this.reasonFor(ending), retryAfterMs };
@@ -147,7 +151,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     if (performance.now() - this.#beganAt < MIN_ROUNDS_TO_DEADLINE * this.#terms.roundMs) {
       return this.#endUnproven("it came before any deadline that this request could have been given");
     }
-    this.#confirming = new Currency(this.#terms.nonces.next(), { minRound });
+    this.#lapsed = new Currency(this.#terms.nonces.next(), { minRound });
     return { kind: "answered", finding: "lapsed" };
   }
 

@@ -14,6 +14,7 @@ const MAX_SILENCES = 2;
 const MAX_SILENCES_IF_LOSSY = 5;
 /** How many busy gateways a request asks before it takes their refusal. */
 const MAX_BUSY = 2;
+const ENDINGS: readonly Event["kind"][] = ["stale", "lost", "inconclusive", "overdue", "refused", "answered"];
 
 /** One spend or lookup, across all its tries. After each step, take its `actions`, and wait for an event or `wakeAt`. */
 export class Machine extends Course {
@@ -22,11 +23,14 @@ export class Machine extends Course {
   #busyCount = 0;
   /** When the answer would be overdue if none had been late. */
   #dueAt = 0;
+  /** The try that the spend lapsed by. */
+  #told: Try | undefined;
 
   step(now: number, event: Event): void {
     if (this.finished) return;
     this.now = now;
-    if ("try" in event) this.#stepTry(event);
+    if (this.#told && !this.confirming && event.kind !== "cancel") this.#awaitOthers(this.#told, event);
+    else if ("try" in event) this.#stepTry(event);
     else if (event.kind === "missed") this.#missed();
     else if (event.kind === "cancel") this.stop();
     else if (now >= this.giveUpAt) this.#timeOut();
@@ -120,7 +124,7 @@ export class Machine extends Course {
         this.#refused(t, event);
         break;
       case "answered":
-        if (event.finding === "lapsed") this.#confirm(t);
+        if (event.finding === "lapsed") this.#lapse(t);
         else this.#answered(t, event);
     }
   }
@@ -317,13 +321,35 @@ export class Machine extends Course {
    * certified. So the request starts again as a lookup, with a new nonce. It asks the gateway that told of the expiry,
    * as only that may hold a proof for a shard that is down.
    */
-  #confirm({ carrier, gateway }: Try): void {
-    this.closeAll();
-    this.doubt(0);
+  #confirmIfAlone({ carrier, gateway }: Try): void {
+    if (this.has("active") || this.has("silent")) return;
     this.confirming = true;
     this.giveUpAt = Math.min(this.giveUpAt, this.now + waits.CONFIRM_MS + this.memory.policy.roundMs);
     [this.carrier, this.cursor, this.left, this.fellBack] = [carrier, gateway + 1, this.gateways - 1, false];
     this.opens = this.silences = this.pauses = this.#busyCount = this.passedOver = 0;
     this.openAt(gateway, false);
+  }
+
+  /** Gives the other tries a moment to end. A gateway that still holds one could have the spend logged after its expiry. */
+  #lapse(told: Try): void {
+    [this.#told, this.nextAt] = [told, this.now + waits.LATE_BY_MS + this.memory.policy.roundMs];
+    this.doubt(0);
+    for (const t of this.tries) {
+      t.repeatAt = t.limitAt = Infinity;
+      if (t === told || t.stage === "opening") this.close(t);
+    }
+    this.#confirmIfAlone(told);
+  }
+
+  #awaitOthers(told: Try, event: Event): void {
+    if (event.kind === "tick" && this.now >= this.wakeAt) this.stop();
+    const t = "try" in event && ENDINGS.includes(event.kind) && this.tries[event.try];
+    if (!t || t.stage === "closed") return;
+    if (event.kind === "answered" && (event.finding === "bound" || event.finding === "absent")) {
+      this.#answered(t, event);
+    } else {
+      this.close(t);
+      this.#confirmIfAlone(told);
+    }
   }
 }
