@@ -19,7 +19,7 @@ var sequencerBugs = []bug{
 	plant("sequencer-ignores-the-record", sequencerFolder+"/record.go", `		p.remember(r.Prepared)`, ``).in(sim.KeptRecords),
 	plant("most-holders-do-beside-an-unsure-seat", quorumsFile, `(sure.Quorum() || `, `(true || `).
 		by(sequencerFolder, "TestASuccessorThatNeedsAnUnsureSeatReadsEveryHolder"),
-	plant("restarted-holders-count-as-sure", quorumsFile, `a.syncedSure.upTo`, `a.synced.upTo`).in(sim.LostRecords),
+	plant("restarted-holders-count-as-sure", quorumsFile, `a.syncedSure.upTo`, `a.synced.upTo`).in(sim.MissedRecords),
 	plant("a-bare-sure-quorum-does", quorumsFile, ` && holders.WholeQuorum(a.synced.upTo(serial))`, ``).
 		by(sequencerFolder, "TestAMovedHoldersOldMachineHidesNoRound"),
 	plant("recovery-counts-an-unsure-seat", quorumsFile, `(sure.Quorum() || `, `(sure.Quorum() || s.operator != nil || `).in(sim.LostHolders),
@@ -27,7 +27,7 @@ var sequencerBugs = []bug{
 		by("internal/ops/restart", "TestARecoveryLeavesNoQuorumOfSurvivorsWithoutItsRecord"),
 	plant("recovery-passes-over-the-record", quorumsFile, `&& s.cannotRebuild(s.best)`, `&& false`).
 		by("internal/ops/restart", "TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord"),
-	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `seats.Len() == proof.CommitteeSize && `, ``).in(sim.LostRecords),
+	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `seats.Len() == proof.CommitteeSize && `, ``).in(sim.MissedRecords),
 	plant("seven-seats-need-no-holder", quorumsFile, `a.synced.upTo(serial))) == 0`, `a.synced.upTo(serial))) >= 0`).
 		by(sequencerFolder, "TestThreeUnsureSeatsCountOnceEverySeatAndHolderHasAnswered"),
 	plant("seven-seats-ask-no-other-node", quorumsFile, `a.asking == 0 && `, ``).
@@ -53,7 +53,7 @@ var sequencerBugs = []bug{
 	plant("one-replica-stands-for-its-shard", "internal/consensus/ballot/holders.go", `strings.Join(names, ",")`, `names[0]`).in(sim.LostMinorities),
 	plant("record-moves-before-the-split", holdersFile, `NewHolderSet(s.env.Roster().SequencingShards(s.latest.Cut))`, `NewHolderSet(s.env.Roster().SequencingShards(nil))`).
 		by(sequencerFolder, "TestTheRecordWaitsForASplitToHappen"),
-	plant("restored-seat-says-it-is-sure", "internal/certifier/vote.go", `!c.knowsItsLock()`, `false`).in(sim.ChangingCandidates),
+	plant("restored-seat-says-it-is-sure", "internal/certifier/vote.go", `!c.knowsItsLock()`, `false`).in(sim.MissedRecords),
 	plant("an-unsure-lock-counts-as-sure", sealedFile, `if !m.Unsure {`, `{`).
 		by(sequencerFolder, "TestASequencerThatNeedsAnUnsureSeatWritesToEveryHolder"),
 	plant("one-holder-is-enough", quorumsFile, `!set.Quorum(has)`, `!slices.ContainsFunc(set.Names(), has)`).

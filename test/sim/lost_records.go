@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/tenure"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/sequencer"
@@ -33,7 +35,11 @@ func (p *plan) planLostRecords() {
 
 func (r *run) loseRecords() {
 	r.injected("every-record-lost")
-	for _, m := range r.candidates() {
+	r.removeRecords(r.candidates())
+}
+
+func (r *run) removeRecords(holders []*machine) {
+	for _, m := range holders {
 		r.stop(m, false, 0)
 		m.Disk = m.Disk.Clone()
 		if err := m.Disk.Remove(sequencer.RecordFile); err != nil {
@@ -48,8 +54,41 @@ func (p *plan) planKeptRecords() {
 	p.story = func(r *run) { r.afterHiddenRounds(func() { r.injected("round-only-in-the-record") }) }
 }
 
+// planMissedRecords is the theme MissedRecords. One holder runs on, so the restored seat
+// hears of a recent round and votes. But that holder has missed the record, and the others lose it.
+func (p *plan) planMissedRecords() {
+	p.planLostRecords()
+	p.story = func(r *run) {
+		holders := r.candidates()
+		runsOn := holders[len(holders)-1]
+		hearAgain := r.meddle(p.stormTime, func(p *simloop.Packet) {
+			_, write := p.Message.(*sequencer.Write)
+			p.Drop = write && p.To == runsOn.Node && r.Elapsed() > hiddenFrom
+		})
+		r.afterHiddenRounds(func() {
+			r.injected("record-missed-or-lost", runsOn)
+			hearAgain()
+			r.removeRecords(slices.DeleteFunc(holders, func(m *machine) bool { return m == runsOn }))
+		})
+	}
+}
+
+// cutOffButForLeases lets some seats go on granting, so that the others' tenure is not what stops a fork.
+func (r *run) cutOffButForLeases(d time.Duration, seats ...*machine) {
+	r.disrupt(d, func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *tenure.Request, *tenure.Grant:
+		default:
+			p.Drop = has(seats, p.From) || has(seats, p.To)
+		}
+	})
+}
+
+// hiddenFrom is the soonest that rounds are hidden.
+const hiddenFrom = 4 * time.Second
+
 func (r *run) afterHiddenRounds(strike func()) {
-	r.later(r.between(4*time.Second, 5*time.Second), func() {
+	r.later(r.between(hiddenFrom, hiddenFrom+time.Second), func() {
 		seats, lead := r.honestSeats(), r.between(r.plan.roundLength, 3*r.plan.roundLength)
 		for _, liar := range r.machinesWhere(func(m *machine) bool { return r.lies(m.Node) }) {
 			snapshot := liar.Disk.Clone()
@@ -67,7 +106,11 @@ func (r *run) afterHiddenRounds(strike func()) {
 			if s := r.sequencer(); s != nil {
 				r.stop(s, false, 0)
 			}
-			r.cutOff(r.plan.stormTime, seats[:2]...)
+			if r.inTheme(MissedRecords) {
+				r.cutOffButForLeases(r.plan.stormTime, seats[:2]...)
+			} else {
+				r.cutOff(r.plan.stormTime, seats[:2]...)
+			}
 			r.raise(r.plan.stormTime, &r.storm.widespread)
 			r.loseDisk(r.certifiers()[r.plan.restored], 0)
 			strike()

@@ -19,10 +19,11 @@ const (
 	GivenUpReplicas
 	MovedHolders
 	KeptRecords
+	MissedRecords
 )
 
 func init() {
-	for theme := uint64(LostHolders); theme <= KeptRecords; theme += themeSeeds {
+	for theme := uint64(LostHolders); theme <= MissedRecords; theme += themeSeeds {
 		themes[theme] = nil
 	}
 }
@@ -36,6 +37,8 @@ func (p *plan) planQuorumTheme(seed uint64) {
 		p.planLostRecords()
 	case KeptRecords:
 		p.planKeptRecords()
+	case MissedRecords:
+		p.planMissedRecords()
 	case LostMinorities:
 		p.planSound(7*time.Second, (*run).loseMinorities)
 		p.shards = 3 + int(seed%4)
