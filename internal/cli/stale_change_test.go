@@ -47,3 +47,34 @@ func TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsNowNeeded(t *testing.
 		u.spend(0, 1, 1, "")
 	})
 }
+
+func TestAKilledChangeThatNoNodeTookShutsOutNoCertifierThatIsBack(t *testing.T) {
+	simulateKills(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--round 1s")
+		key := u.load("net/certifier-3").PublicKey
+		u.halt("certifier-3", syscall.SIGKILL)
+		u.killAt("adopted", "certifier replace --seat 3")
+		u.start("node %s", u.path("net/certifier-3"))
+		u.awaitReady("certifier-3")
+		u.otherChange()
+		if !u.load("net/certifier-0").Roster.Lists("certifier-3", key[:]) {
+			t.Fatal("it has been shut out")
+		}
+	})
+}
+
+func TestAKilledChangeThatNoNodeTookLetsAReplacementBeCalledOff(t *testing.T) {
+	simulateKills(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--round 1s")
+		u.beginReplacement()
+		u.halt("aggregator-0-2", syscall.SIGKILL)
+		u.killAt("adopted", "move --node aggregator-0-2")
+		u.halt("certifier-0", syscall.SIGKILL)
+		u.halt("certifier-1", syscall.SIGKILL)
+		u.halt("certifier-3", syscall.SIGKILL) // the newcomer
+		u.run(0, cancelSeat3)
+		u.spend(0, 1, 1, "")
+	})
+}

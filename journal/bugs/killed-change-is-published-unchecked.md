@@ -6,11 +6,13 @@
 
 **Cause.** A change was checked when it was planned. Every later command carried it through, however old it was.
 
-**Fix.** A change that shuts a node out keeps the survey that allowed it, until a node has its roster. A later command first shows the nodes only the roster from before. It carries the change on if one has taken it, or if all that were caught up still are, and none that it shuts out is back. Otherwise, once five certifiers show the earlier roster, it signs that again under a later version. A change that was never shown is just forgotten.
+**Fix.** A change that shuts a node out keeps the survey that allowed it, until a node has its roster. A later command first shows the nodes only the roster from before. It carries the change on if one has taken it, or if all that were caught up still are, and none that it shuts out is back. Otherwise, once four certifiers show the earlier roster, it signs that again under a later version. A change that was never shown is just forgotten.
 
 **Tests.** `TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsBack` and `…ThatIsNowNeeded`. Both failed without it.
 
 **Cost.** One more round of calls after such a kill, and a skipped version. A leaving node that alone took the roster stays stopped, until its command is run again. A silent node that took it must be replaced.
+
+**What failed.** The fix's tester (a model) found two faults. Asking for five certifiers blocked `--cancel`, which brings the fifth back. And `certifier replace` was left out, so a killed one later stopped the rounds. Each now has a test that failed.
 
 **Rejected.** Publishing before the wait for silent nodes only narrows the gap. Refusing until the old change is safe again would block the repair of the second loss.
 

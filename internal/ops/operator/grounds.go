@@ -31,13 +31,17 @@ type grounds struct {
 	Own          *roster.Roster `json:"own"`
 }
 
-// groundsOf returns nil for a change that needs none. A certifier that gives its seat to a new key can be brought back.
+// groundsOf returns nil for a change that needs none.
 func (o *Operator) groundsOf(c *Change, s *Survey) (*grounds, error) {
-	if c.Replaced == nil && (c.Leaving == nil || c.Leaving.Role == roster.Certifier) {
+	if c.Replaced == nil && c.Leaving == nil || c.Returning != nil {
 		return nil, nil
 	}
+	needed := s.CaughtUp
+	if c.Leaving != nil && c.Leaving.Role == roster.Certifier {
+		needed = nil // unless it is back, it may have retired. The change must then stand, so that --cancel can bring it back
+	}
 	own, err := o.Own()
-	return &grounds{config.Version, s.CaughtUp, o.SignedRoster, o.Network.Gateways, own}, err
+	return &grounds{config.Version, needed, o.SignedRoster, o.Network.Gateways, own}, err
 }
 
 func (o *Operator) groundsPath() string { return o.Path(filepath.Join(pendingDir, groundsFile)) }
@@ -101,8 +105,8 @@ func (o *Operator) stands(ctx context.Context, c *Change, g *grounds, before *ro
 			hold = hold && caughtUp
 		}
 	}
-	if !hold && unaware < proof.Quorum {
-		return false, fmt.Errorf("five certifiers must say whether the network took an interrupted change (%s), and %d do: %w", c.Request, unaware, ErrTooFewReady)
+	if !hold && 2*unaware < roster.Seats { // not five, as the fifth may be one that only --cancel brings back
+		return false, fmt.Errorf("four certifiers must say whether the network took an interrupted change (%s), and %d do: %w", c.Request, unaware, ErrTooFewReady)
 	}
 	return hold, nil
 }

@@ -47,3 +47,11 @@ test("status ends at its timeout, however many gateways are silent", () =>
     client.close();
     assert(performance.now() - began < 3100, `it took ${performance.now() - began} ms`);
   }));
+
+test("status takes an answer that comes within its timeout, however many gateways there are", () =>
+  simulated(async () => {
+    const chain = new Chain();
+    const gateways = [600, 600, 600, 600].map((ms) => slowGateway(chain, ms));
+    const { client } = connect("https", gateways);
+    await assert.doesNotReject(client.status({ timeoutMs: 2000 }).finally(() => client.close()));
+  }));

@@ -73,7 +73,9 @@ export class Rounds {
     const failures = new Failures(this.#trust);
     let gateway = this.#rotation.start();
     for (let left = this.#rotation.gateways.length; left > 0; left--) {
-      const shareMs = timeoutMs === undefined ? STATUS_TIMEOUT_MS : (timeoutMs - failures.ms) / left;
+      const leftMs = timeoutMs === undefined ? left * STATUS_TIMEOUT_MS : timeoutMs - failures.ms;
+      if (leftMs <= 0 && left < this.#rotation.gateways.length) break;
+      const shareMs = Math.max(leftMs / left, Math.min(leftMs, STATUS_TIMEOUT_MS));
       try {
         const status = await within(shareMs, signal, (s) => this.#statusOf(gateway, s));
         if (!status.paused) return status;
