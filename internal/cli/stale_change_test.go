@@ -69,6 +69,7 @@ func TestAKilledChangeThatNoNodeTookLetsAReplacementBeCalledOff(t *testing.T) {
 		u := newUser(t)
 		u.up("--round 1s")
 		u.beginReplacement()
+		u.otherChange() // so that the next command finds none to carry on
 		u.halt("aggregator-0-2", syscall.SIGKILL)
 		u.killAt("adopted", "move --node aggregator-0-2")
 		u.halt("certifier-0", syscall.SIGKILL)
