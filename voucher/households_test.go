@@ -97,9 +97,11 @@ type device struct {
 
 type village struct {
 	*town
-	random *rand.Rand
-	homes  []*household
-	deals  map[proof.Hash]homeDeal
+	random  *rand.Rand
+	mishaps *rand.Rand
+	offline *client.Client
+	homes   []*household
+	deals   map[proof.Hash]homeDeal
 }
 
 type homeDeal struct {
@@ -114,20 +116,37 @@ func TestDevicesLoseDoubleAndFreezeNothing(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		n.client = n.connect(client.Options{Token: large})
 		clients := []*client.Client{n.client, n.client, n.connect(client.Options{Token: tight})}
+		offline := n.connect(client.Options{Dial: noSignal, Timeout: time.Second})
+		n.nodes.Nodes("gateway")[1].Kill()
+		all := make([]*village, villages)
 		var scenes []func(*town)
 		for i := range uint64(villages) {
 			scenes = append(scenes, func(n *town) {
 				v := &village{town: n, random: rand.New(rand.NewPCG(*marketSeed, i)), deals: map[proof.Hash]homeDeal{}}
+				all[i], v.offline, v.mishaps = v, offline, rand.New(rand.NewPCG(*marketSeed, villages+i))
 				v.settleIn(clients)
 				for range turns {
 					v.trade()
 					v.tidy(pickOne(v, pickOne(v, v.homes).devices))
+					v.mishap()
 				}
 				v.judge()
 			})
 		}
 		sideBySide(scenes...)(n)
-	}, "--replicas", "1")
+		inEach := func(act func(*village)) {
+			if !n.Failed() {
+				atOnce(all, func(v *village) (*village, error) { act(v); return v, nil })
+			}
+		}
+		shard := n.nodes.Replicas(1)[0]
+		shard.Kill()
+		time.Sleep(5 * time.Second)
+		inEach((*village).restoreWithAShardDown)
+		shard.Start()
+		n.nodes.AwaitReady(shard)
+		inEach((*village).cashIn)
+	}, "--replicas", "1", "--shards", "2", "--gateways", "2")
 }
 
 func pickOne[T any](v *village, items []T) T { return items[v.random.IntN(len(items))] }
@@ -236,6 +255,52 @@ func (v *village) tidy(d *device) {
 	_, _ = v.sync(d, true)
 }
 
+// mishap has one of a household's devices spend behind the others' backs. Then one of those syncs.
+func (v *village) mishap() {
+	if v.mishaps.IntN(5) > 0 {
+		return
+	}
+	from, to := v.homes[1], v.homes[2] // whose servers never go back
+	if v.mishaps.IntN(2) == 0 {
+		from, to = to, from
+	}
+	d := from.devices[v.mishaps.IntN(len(from.devices))]
+	v.syncExactly(d)
+	_, till := v.start(to.devices[0], false)
+	store := from.server
+	if v.mishaps.IntN(2) == 0 { // the phone will be lost with its store, but it gets no change
+		store = store.backup()
+	}
+	phone := v.reopen(d.wallet, store)
+	free := slices.DeleteFunc(phone.Vouchers(), func(held Voucher) bool { return held.Locked })
+	if len(free) == 0 {
+		return
+	}
+	p := must(parsePayment(v.pay(phone, till, free[0].Value)))
+	v.deals[p.deal.payload()] = homeDeal{p, from, to}
+	want(v, phone.Forget(v.ctx, must(phone.Receipts(v.ctx))...), nil)
+	d.wallet.client = v.offline
+	_, _ = v.sync(d, false)
+	d.wallet.client = d.client
+	if _, counted := v.restart(phone).held[p.paid[0].id]; counted {
+		v.Error("a Sync with no gateway has written a spent voucher back")
+	}
+	v.syncExactly(d)
+}
+
+// syncExactly requires a Sync with no faults to be quick beside the dead gateway, and to leave no spent voucher free.
+func (v *village) syncExactly(d *device) {
+	began := time.Now()
+	if must(v.sync(d, false)); time.Since(began) > 14*time.Second {
+		v.Errorf("a Sync took %v", time.Since(began))
+	}
+	for _, held := range d.wallet.Vouchers() {
+		if !held.Locked && must(v.client.Lookup(v.ctx, held.ID, 0)).Outcome != client.Unspent {
+			v.Error("a device counts a spent voucher after a Sync")
+		}
+	}
+}
+
 // judge works out from the network's leaves what each household should have.
 func (v *village) judge() {
 	v.outlastInvoices()
@@ -256,8 +321,8 @@ func (v *village) judge() {
 	if v.Logf("%d of %d deals committed", len(paid), len(v.deals)); len(paid) < turns/8 {
 		v.Error("too few deals committed to show anything")
 	}
-	var reports [][]byte
 	for _, home := range v.homes {
+		v.fund(v.withChip(v.atServer(home), "till"), v.tickets.Of(1))
 		for _, d := range home.devices {
 			must(v.sync(d, false))
 		}
@@ -272,6 +337,28 @@ func (v *village) judge() {
 		if got, all := must(restored.wallet.Receipts(v.ctx)), must(home.devices[0].wallet.Receipts(v.ctx)); len(got) != len(all) {
 			v.Errorf("a restored device has %d of %d receipts", len(got), len(all))
 		}
+		for _, r := range must(restored.wallet.Receipts(v.ctx)) {
+			if payer := v.deals[must(parsePayment(r.Payment)).deal.payload()]; r.Paid && r.Incoming == (payer.from == home) {
+				v.Error("a receipt goes the wrong way")
+			}
+		}
+		home.devices = append(home.devices, restored)
+	}
+}
+
+func (v *village) atServer(home *household) *Wallet {
+	return must(Open(v.ctx, Config{Client: v.client, Seed: home.seed, Store: home.server}))
+}
+
+func (v *village) restoreWithAShardDown() {
+	v.restoresWhatShardZeroHas(v.atServer(v.homes[0]), v.homes[0].server)
+}
+
+// cashIn has each household's restored device redeem all.
+func (v *village) cashIn() {
+	var reports [][]byte
+	for _, home := range v.homes {
+		restored := home.devices[len(home.devices)-1]
 		reports = append(reports, must(restored.wallet.Redeem(v.ctx, v.euro, "all"))...)
 	}
 	tally := must(v.issuer.Tally(v.ctx, v.euro, reports))

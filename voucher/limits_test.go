@@ -107,6 +107,7 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 			"shop":     n.addToken("shop", "--rate", "5"),
 			"buyer":    n.addToken("buyer", "--rate", "2", "--burst", "100"),
 			"holder":   n.addToken("holder", "--rate", "2", "--burst", "100"),
+			"saver":    n.addToken("saver", "--rate", "10", "--burst", "1000"),
 			"entrance": n.addToken("entrance"),
 			"patient":  n.addToken("patient"),
 			"quota":    n.addToken("quota", "--quota", "4"),
@@ -119,7 +120,9 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 		sideBySide(
 			with("shop", aSmallBurstStopsNothing), with("buyer", aSellerCannotLockABuyer), with("holder", aFormerHolderCannotStopAnExport),
 			with("entrance", aFormerHolderCannotStopASale), with("patient", aRepeatedCallGetsFurther), with("quota", aQuotaWearsNoVoucherTwice),
-			with("none", aWithheldProofHoldsUpNoRestore),
+			with("none", aWithheldProofHoldsUpNoRestore), with("none", aWithheldProofLocksNoVoucher),
+			with("none", aDealThatOnlyAWithheldProofDecidesStaysOpen), with("none", aWithheldProofEndsNoAwait),
+			with("saver", aRationedProofHoldsUpNoOtherVoucher),
 		)(n)
 	}, "--replicas", "1")
 }
@@ -218,7 +221,8 @@ func aRepeatedCallGetsFurther(n *town, limited *client.Client) {
 	must(Verify(n.client.Verifier(), n.euro.Issuer, must(holder.Export(n.ctx, h.id))))
 }
 
-func aWithheldProofHoldsUpNoRestore(n *town, tokenless *client.Client) {
+// withNeighbour gives the issuer a voucher of 1, and returns the way to make its proof show another state.
+func (n *town) withNeighbour() (spoil func()) {
 	// Among this many vouchers and spends, some pair has one bucket and one tag.
 	place := func(id proof.Hash) [3]byte { return [3]byte{id[0], id[30], id[31]} }
 	bank, stranger, places := n.issuer, chaintest.Key("stranger"), map[[3]byte]state{}
@@ -232,10 +236,15 @@ func aWithheldProofHoldsUpNoRestore(n *town, tokenless *client.Client) {
 		source = madeUpIDs(1)[0]
 	}
 	want(n, bank.Import(n.ctx, bank.vouchFor(bank.fromSeed("issuer", nil), places[place(owner.StateID(source))]).encode()), nil)
+	return func() { must(n.client.SpendSigned(n.ctx, chaintest.Sign(bank.network, stranger, source, source, 0))) }
+}
+
+func aWithheldProofHoldsUpNoRestore(n *town, tokenless *client.Client) {
+	bank, spoil := n.issuer, n.withNeighbour()
 	must(bank.Issue(n.ctx, n.euro.Of(1), 9))
 	server := newMemory()
 	must(bank.SyncWith(n.ctx, server))
-	must(n.client.SpendSigned(n.ctx, chaintest.Sign(bank.network, stranger, source, source, 0)))
+	spoil()
 	phone := n.reopen(bank, newMemory())
 	phone.client = tokenless
 	want(n, second(phone.SyncWith(n.ctx, server)), client.ErrRefused)

@@ -3,8 +3,10 @@ package voucher
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
@@ -17,7 +19,8 @@ func TestMemoryStoreAndBackupComeToAgree(t *testing.T) {
 		aRestoredTillHasItsReports, aRestatementReachesEveryCopy, anOldPhoneLeavesTheNewOneItsMoney,
 		aDamagedRecordCostsOnlyItself, aSoundCopyReplacesADamagedRecord, anUnreadableRecordHoldsUpNoOther,
 		aForgottenReceiptStaysForgotten, forgettingLosesNoMoney, anInterruptedIssueIsFinished, anotherChipsVouchersAreBackedUp,
-		damageIsFoundBeforeTheRecordIsNeeded,
+		damageIsFoundBeforeTheRecordIsNeeded, whatALostPhoneSpentIsDropped, noSpentVoucherIsWrittenBack,
+		whatAStoreLostIsKeptWithNoGateway, aBackOfficeTellsAChipsSalesFromItsPurchases,
 	))
 }
 
@@ -84,6 +87,67 @@ func aBackupBringsNoSpentVoucherBack(n *town) {
 	_, _ = offline.SyncWith(n.ctx, server)
 	n.has(n.restart(alice), n.euro.Of(2))
 	n.has(n.restore(alice, server), n.euro.Of(2)) // the change was backed up with no gateway
+}
+
+func whatALostPhoneSpentIsDropped(n *town) {
+	phone, server := n.backedUp(n.euro.Of(5), n.euro.Of(5))
+	tablet := n.restore(phone, server)
+	must(tablet.SyncWith(n.ctx, server))
+	n.pay(phone, n.wallet(), n.euro.Of(5))
+	must(tablet.SyncWith(n.ctx, server))
+	n.has(tablet, n.euro.Of(5))
+}
+
+func noSpentVoucherIsWrittenBack(n *town) {
+	tablet, server := n.backedUp(n.euro.Of(10))
+	phone, laptop := n.reopen(tablet, server), n.reopen(tablet, server)
+	n.pay(phone, n.wallet(), n.euro.Of(3))
+	want(n, phone.Forget(n.ctx, must(phone.Receipts(n.ctx))...), nil)
+	laptop.client = n.connect(client.Options{Dial: noSignal})
+	tablet.client = laptop.client
+	_, _ = laptop.Sync(n.within(time.Second))
+	_, _ = tablet.SyncWith(n.within(time.Second), server)
+	n.has(n.restart(phone), n.euro.Of(7))
+	if n.settled(n.restart(phone), n.euro.Of(7)); len(server.named("u")) > 0 {
+		n.Error("a spent voucher's unsure record is still there")
+	}
+}
+
+func whatAStoreLostIsKeptWithNoGateway(n *town) {
+	alice, server := n.wallet(n.euro.Of(5)), newMemory()
+	storeOf(alice).lose(heldRecord, paidRecord)
+	alice.client = n.connect(client.Options{Dial: noSignal})
+	_, _ = alice.Sync(n.within(time.Second))
+	_, _ = n.restart(alice).SyncWith(n.within(time.Second), server)
+	alice.client = n.client
+	n.settled(n.restart(alice), n.euro.Of(5))
+	n.has(n.restore(alice, server), n.euro.Of(5))
+	if must(alice.SyncWith(n.ctx, server)); len(storeOf(alice).named("u"))+len(server.named("u")) > 0 {
+		n.Error("a restored voucher's unsure record is still there")
+	}
+}
+
+func aBackOfficeTellsAChipsSalesFromItsPurchases(n *town) {
+	office, stranger := n.wallet(), n.withChip(n.wallet(n.euro.Of(30), n.euro.Of(20)), "stranger")
+	till := n.withChip(office, "till")
+	n.pay(stranger, till, n.euro.Of(30))
+	n.pay(till, stranger, n.euro.Of(1))
+	earlier, sale := n.wallet(n.euro.Of(30)), must(till.Invoice(n.ctx, n.euro.Of(30)))
+	want(n, sale.Collect(n.ctx, forge(earlier, sale.invoice.bill, firstVoucher(earlier)).encode()), nil)
+	must(till.Redeem(n.ctx, n.euro, "shop"))
+
+	// A stranger pays another, and names the till as the payer.
+	b := must(n.wallet().Invoice(n.ctx, n.euro.Of(1))).invoice.bill
+	stranger = n.restart(stranger)
+	stranger.chip = till.chip
+	framed := forge(stranger, b, firstVoucher(stranger))
+	want(n, stranger.send(n.ctx, facts{}, framed.spends()), nil)
+	want(n, till.Import(n.ctx, framed.encode()), ErrForeign)
+
+	receipts := must(office.Receipts(n.ctx))
+	if len(receipts) != 4 || slices.ContainsFunc(receipts, func(r Receipt) bool { return r.Incoming != (r.Price.Amount == 30) }) {
+		n.Errorf("the office has %d receipts, or one goes the wrong way", len(receipts))
+	}
 }
 
 func redeemedTakingsAreNotCountedAgain(n *town) {

@@ -28,6 +28,10 @@ var dealBugs = []bug{
 		by("voucher", "TestMemoryStoreAndBackupComeToAgree"),
 	plant("wallet-takes-listed-for-unspent", "voucher/sync.go", `, r.checkHeld(ctx)`, ``).inTheVillages(),
 	plant("wallet-takes-held-for-stored", "voucher/spread.go", `!s.has(name) || replacing`, `replacing`).inTheVillages(),
+	plant("wallet-writes-a-spent-voucher-back", "voucher/spread.go", `name = unsureRecord + name`, `name = h.name`).
+		by("voucher", "TestMemoryStoreAndBackupComeToAgree"),
+	plant("wallet-waits-for-a-dead-shard", "voucher/sync.go", `r.q.detour = d`, `r.q.detour = nil`).
+		by("voucher", "TestADeadShardHoldsUpOnlyItsOwnVouchers"),
 	plant("wallet-never-asks-for-fewer", "voucher/inquiry.go", `case count > 1 &&`, `case count < 1 &&`).inTheVillages(),
 	plant("wallet-fetches-no-receipt", "voucher/spread.go", `return !s.has(doneRecord + name)
 	}

@@ -3,17 +3,17 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { type Client, hashOf } from "../src/node.js";
+import { type Client, hashOf, P256OwnerKey } from "../src/node.js";
 import { hasCode } from "../src/voucher/errors.js";
 import { amountOf, newSeed, type Store, Wallet } from "../src/voucher/index.js";
 import { parsePayment } from "../src/voucher/parse.js";
 import type { Payment } from "../src/voucher/payment.js";
 import { LocalNetwork, until } from "./network.js";
-import { connect, MemoryStore, pay, townOf } from "./vouchers.js";
+import { connect, hampered, MemoryStore, pay, townOf } from "./vouchers.js";
 
 const [VILLAGES, TURNS, STAKE] = [3, 16, 8];
 
-const local = await LocalNetwork.init("--round", "250ms", "--replicas", "1");
+const local = await LocalNetwork.init("--round", "250ms", "--replicas", "1", "--shards", "2");
 const client = await connect(local, "large", "--rate", "10000");
 const tight = await connect(local, "tight", "--burst", "7");
 await local.up();
@@ -61,20 +61,20 @@ class Run {
 class Device {
   readonly home: Household;
   store: MemoryStore;
-  readonly #client: Client;
+  readonly line: ReturnType<typeof hampered>;
   #running: { run: Run; wallet: Wallet } | undefined;
 
   constructor(home: Household, store: MemoryStore, through: Client) {
     this.home = home;
     this.store = store;
-    this.#client = through;
+    this.line = hampered(through);
   }
 
   /** Runs its program if that is dead, with faults if it is given their source. */
   async start(faults?: Random) {
     if (!this.#running || this.#running.run.life.signal.aborted) {
       const run = new Run();
-      const wallet = await Wallet.open({ client: this.#client, seed: this.home.seed, store: run.view(this.store) });
+      const wallet = await Wallet.open({ client: this.line.client, seed: this.home.seed, store: run.view(this.store) });
       this.#running = { run, wallet };
     }
     this.#running.run.random = faults;
@@ -101,7 +101,7 @@ interface Household {
   due: number;
 }
 
-async function village(random: Random, faults: Random): Promise<void> {
+async function village(random: Random, faults: Random, mishaps: Random): Promise<void> {
   const pick = <T>(items: readonly T[]) => items[random(items.length)] as T;
   const trader = (home: Household) => pick(home.devices.slice(home.old ? 1 : 0));
   const issuer = await townOf(client).stranger();
@@ -160,10 +160,52 @@ async function village(random: Random, faults: Random): Promise<void> {
     await device.sync(faults).catch(ignore);
   }
 
+  /** Has one of a household's devices spend behind the others' backs. Then one of those syncs. */
+  async function mishap() {
+    const [one, other] = homes.slice(1) as [Household, Household]; // whose servers never go back
+    const [from, to] = mishaps(2) ? [one, other] : [other, one];
+    const device = from.devices[mishaps(from.devices.length)] as Device;
+    await device.sync();
+    // The phone may be lost with its store, but it gets no change.
+    const config = { client, seed: from.seed, store: mishaps(2) ? from.server : new MemoryStore(from.server.records) };
+    const [phone, till] = [await Wallet.open(config), await Wallet.open({ client, seed: to.seed, store: to.server })];
+    const free = phone.vouchers().find((held) => !held.locked);
+    if (!free) return;
+    const p = parsePayment(await pay(phone, await till.invoice(amountOf(euro, free.amount))));
+    const countsIt = (w: Wallet) => w.vouchers().some(({ id }) => p.deal.ids.includes(id));
+    deals.set(p.deal.payload, { p, from, to });
+    await phone.forget(await phone.receipts());
+    device.line.offline = true;
+    await assert.rejects(device.sync());
+    device.line.offline = false;
+    assert(!countsIt(await Wallet.open(config)), "a sync with no gateway has written a spent voucher back");
+    await device.sync();
+    assert(!countsIt((await device.start()).wallet), "a device counts a spent voucher after a sync");
+  }
+
+  async function restoreWithAShardDown({ seed, server }: Household, whole: Wallet) {
+    const line = hampered(client, (id) => id >= "8" && "no quorum");
+    const phone = await Wallet.open({ client: line.client, seed, store: new MemoryStore() });
+    await phone.syncWith(server).catch(ignore);
+    const ids = (w: Wallet) => w.vouchers().map(({ id }) => id);
+    assert.deepEqual(
+      ids(phone),
+      ids(whole).filter((id) => id < "8"),
+    );
+  }
+
+  async function sellAtATillWithAChip({ seed, server }: Household) {
+    const till = await Wallet.open({ client, seed, store: server, chip: await P256OwnerKey.generate() });
+    const ticket = amountOf({ ...euro, text: "The final" }, 1);
+    await issuer.issue(ticket);
+    await pay(issuer, await till.invoice(ticket));
+  }
+
   for (const old of [new MemoryStore(), undefined, undefined]) await settleIn(old);
   for (let turn = 0; turn < TURNS; turn++) {
     await trade();
     await tidy(pick(pick(homes).devices));
+    if (turn % 4 === 0) await mishap();
   }
 
   // The judge works out from the network's leaves what each household should have.
@@ -182,6 +224,7 @@ async function village(random: Random, faults: Random): Promise<void> {
   for (const [payee, data] of uncollected) await (await payee.start()).wallet.import(data);
   const reports = [];
   for (const home of homes) {
+    await sellAtATillWithAChip(home);
     for (const device of home.devices) await device.sync();
     const restored = new Device(home, new MemoryStore(), client);
     for (const device of [...home.devices, restored]) {
@@ -190,7 +233,16 @@ async function village(random: Random, faults: Random): Promise<void> {
       for (const w of [(await device.start()).wallet, restarted]) assert.equal(w.balance(euro), home.due);
     }
     assert.deepEqual(restored.store.named("p").sort(), home.server.named("p").sort());
-    reports.push(...(await (await restored.start()).wallet.redeem(euro, "all")));
+    const { wallet } = await restored.start();
+    for (const { payment, incoming } of (await wallet.receipts()).filter((r) => r.paid)) {
+      assert.equal(
+        incoming,
+        deals.get(parsePayment(payment).deal.payload)?.from !== home,
+        "a receipt goes the wrong way",
+      );
+    }
+    await restoreWithAShardDown(home, wallet);
+    reports.push(...(await wallet.redeem(euro, "all")));
   }
   const { redeemed, unredeemed } = await issuer.tally(euro, reports);
   assert.deepEqual([redeemed.get("all"), unredeemed.size], [BigInt(10 * STAKE * homes.length), 0]);
@@ -198,5 +250,5 @@ async function village(random: Random, faults: Random): Promise<void> {
 
 test("devices lose, double and freeze nothing", async () => {
   const seeds = Array.from({ length: VILLAGES }, (_, i) => `${process.env.SEED ?? 1} ${i}`);
-  await Promise.all(seeds.map((seed) => village(seeded(seed), seeded(`${seed} faults`))));
+  await Promise.all(seeds.map((seed) => village(seeded(seed), seeded(`${seed} faults`), seeded(`${seed} mishaps`))));
 });

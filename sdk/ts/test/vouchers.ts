@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { Client, fromHex } from "../src/node.js";
+import { Client, fromHex, type Hash, type ProveOptions, type Refusal, UnavailableError } from "../src/node.js";
 import { encodePayment } from "../src/voucher/encode.js";
 import type { History } from "../src/voucher/history.js";
 import { amountOf, newSeed, type Sale, type Store, Wallet, type WalletConfig } from "../src/voucher/index.js";
@@ -103,4 +103,29 @@ export function townOf(client: Client) {
 export async function connect(local: LocalNetwork, name: string, ...limits: string[]): Promise<Client> {
   const { token } = await local.command("token", "add", name, "--dir", local.dir, ...limits);
   return new Client(local.network, { token: String(token) });
+}
+
+/** A client whose gateways seem to refuse some states, or with `offline` not to answer. It waits for nothing. */
+export function hampered(client: Client, refuses: (id: Hash) => Refusal | false = () => false, reason = "refused") {
+  const line = { offline: false, client, onWait() {} };
+  const admit = (ids: readonly Hash[], { giveUp }: ProveOptions = {}): undefined => {
+    if (line.offline) throw new UnavailableError("no gateway answers");
+    const why = ids.map(refuses).find(Boolean);
+    if (!why) return;
+    if (giveUp?.(why, reason, 0) || why === "unauthorized") throw new UnavailableError(reason, why);
+    line.onWait(); // a real client would now try until its time is up
+    if (ids.some(refuses)) throw new UnavailableError("out of time");
+  };
+  const calls: Pick<Client, "prove" | "lookup" | "latest"> = {
+    prove: async (ids, options) => admit(ids, options) ?? client.prove(ids, options),
+    lookup: async (id, options) => admit([id]) ?? client.lookup(id, options),
+    latest: async (options) => admit([]) ?? client.latest(options),
+  };
+  line.client = new Proxy(client, {
+    get(_, name) {
+      const member = Reflect.get(calls, name) ?? Reflect.get(client, name);
+      return typeof member === "function" ? member.bind(client) : member;
+    },
+  });
+  return line;
 }

@@ -1,0 +1,104 @@
+// One lookup that fails, or that is skipped, must not decide the fate of other vouchers.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { after, describe, test } from "node:test";
+import { Client, type Hash } from "../src/node.js";
+import { parsePayment } from "../src/voucher/parse.js";
+import { LocalNetwork, until } from "./network.js";
+import { connect, hampered, MemoryStore, pay, townOf } from "./vouchers.js";
+
+const local = await LocalNetwork.init("--round", "250ms", "--replicas", "1", "--shards", "2");
+const client = await connect(local, "all", "--rate", "10000");
+const small = await local.command("token", "add", "small", "--dir", local.dir, "--rate", "10000", "--burst", "4");
+await local.up();
+after(() => {
+  client.close();
+  return local.stop();
+});
+const { person, stranger } = townOf(client);
+
+const reaches = (round: number) => until("the last round", async () => (await client.latest()).header.round >= round);
+
+/** A person who has signed all of so many vouchers of 1 away, to a payee that never collects them. */
+async function abandoned(count: number) {
+  const alice = await person(...Array(count).fill(1));
+  const sale = await (await stranger()).invoice(alice.of(count));
+  const data = await alice.wallet.sign(sale.invoice);
+  return { ...alice, ...parsePayment(data), sale, data };
+}
+
+describe("unanswered", { concurrency: true }, () => {
+  test("a withheld proof locks no voucher", async () => {
+    const { reopen, terms, deal, data, store } = await abandoned(3);
+    const tokenless = hampered(client, (id) => id === deal.ids[0] && "unauthorized").client;
+    const phone = await reopen({ client: tokenless });
+    const synced = await reopen({ client: tokenless, store: new MemoryStore(store.records) });
+    await assert.rejects(phone.wait(data), { code: "aborted" });
+    await assert.rejects(synced.sync(), { refusal: "unauthorized" });
+    for (const w of [phone, synced, await reopen()]) assert.equal(w.balance(terms), 3);
+    await phone.forget(await phone.receipts());
+    assert.equal(store.named("a").length, 1, "nothing has proved that the deal owes no refund");
+  });
+
+  test("a deal that only a withheld proof decides stays open", async () => {
+    const { reopen, terms, deal, data, bill } = await abandoned(1);
+    await reaches(bill.lastRound);
+    const phone = await reopen({ client: hampered(client, (id) => deal.ids.includes(id) && "unauthorized").client });
+    await assert.rejects(phone.wait(data), { code: "unsettled" });
+    await assert.rejects(phone.sync(), { refusal: "unauthorized" });
+    assert.deepEqual([phone.balance(terms), (await phone.receipts()).length], [1, 1]);
+  });
+
+  test("a dead shard holds up only its own vouchers", async () => {
+    const { reopen, terms, bill, paid, store } = await abandoned(32);
+    let isDown = (id: Hash) => id >= "8";
+    const live = paid.filter(({ id }) => !isDown(id)).length;
+    const line = hampered(client, (id) => isDown(id) && "no quorum");
+    const [phone, balances] = [await reopen({ client: line.client, store: new MemoryStore() }), [] as number[]];
+    line.onWait = () => {
+      balances.push(phone.balance(terms));
+      isDown = () => false;
+    };
+    await reaches(bill.lastRound);
+    await phone.syncWith(store);
+    assert.deepEqual([...balances, phone.balance(terms)], [live, 32]);
+  });
+
+  test("a rationed proof holds up no other voucher", async () => {
+    const { wallet, reopen, terms, of, store } = await person(1, 10, 10, 10);
+    const rationed = wallet.vouchers().find((v) => v.amount === 1)?.id;
+    const line = hampered(client, (id) => id === rationed && "rate limited", "proofs show other states");
+    const tablet = await reopen({ client: line.client, store: new MemoryStore(store.records) });
+    await pay(wallet, await (await stranger()).invoice(of(30)));
+    await assert.rejects(tablet.sync(), { refusal: "rate limited" });
+    assert.equal(tablet.balance(terms), 1);
+  });
+
+  test("with no gateway, what has left a store is kept and not counted", async () => {
+    const [{ wallet, reopen, terms, of, store, settled }, line] = [await person(10, 5), hampered(client)];
+    const laptop = await reopen({ client: line.client });
+    await pay(wallet, await (await stranger()).invoice(of(10)));
+    store.lose("v", "p");
+    line.offline = true;
+    await assert.rejects(laptop.sync());
+    const tablet = await reopen();
+    assert.deepEqual([tablet.balance(terms), await settled(tablet), store.named("u")], [0, [5], []]);
+  });
+
+  test("a small burst is found without waiting for a dead gateway", async (t) => {
+    let proofs = 0;
+    const dead = createServer((request) => {
+      if (request.url?.endsWith("/Prove")) proofs++;
+      request.destroy();
+    });
+    await once(dead.listen(0, "127.0.0.1"), "listening");
+    const gateways = [local.network.gateways[0] ?? "", `http://127.0.0.1:${(dead.address() as AddressInfo).port}`];
+    const limited = new Client(local.network, { token: String(small.token), gateways });
+    t.after(() => [limited.close(), dead.close()]);
+    const alice = await person(...Array(9).fill(1));
+    assert.deepEqual([await alice.settled(await alice.reopen({ client: limited })), proofs], [[9], 0]);
+  });
+});
