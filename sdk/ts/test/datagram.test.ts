@@ -102,13 +102,14 @@ async function relay(
     phones.set(datagram.toString("hex", 2, 10), from.port);
     if (pass(datagram)) back.send(datagram, port, "127.0.0.1");
   });
+  const deliver = (datagram: Buffer) => front.send(datagram, phones.get(datagram.toString("hex", 2, 10)), "127.0.0.1");
   back.on("message", (datagram) => {
-    if (pass(datagram)) front.send(datagram, phones.get(datagram.toString("hex", 2, 10)), "127.0.0.1");
+    if (pass(datagram)) deliver(datagram);
   });
   t.after(() => {
     for (const socket of [tcp, front, back]) socket.close();
   });
-  return Object.assign(seen, { url: `http://127.0.0.1:${own}`, front });
+  return Object.assign(seen, { url: `http://127.0.0.1:${own}`, tcp, front, deliver });
 }
 
 /** Stops the client's clock until the result is called, so that a busy machine does not pass for lost datagrams. */
@@ -245,15 +246,29 @@ test("another gateway answers for one that falls silent", async (t) => {
   assert(relays.every(({ kinds, connections }) => kinds.includes(Kind.answer) && connections === 0));
 });
 
-test("a spend is refused once both its requests are", async (t) => {
+test("a spend is refused once both its requests are", { timeout: 300_000 }, async (t) => {
   // A missing token, since "invalid" shows by itself that no shard logs the spend.
   const guarded = await LocalNetwork.init("--round", "250ms", "--replicas", "1", "--gateways", "2");
   t.after(() => guarded.stop());
   await guarded.command("token", "add", "--dir", guarded.dir, "wallet");
   await guarded.up();
-  // The first gateway is mute until the second has answered.
+  // The first request goes unanswered until another is refused, and only its copies move the client's clock.
+  // Its relay keeps the refusal meanwhile, as the gateway would forget that after 2 s on the wall clock.
+  let now = performance.now();
+  t.mock.method(performance, "now", () => now);
   const answering = new Set<number>();
-  const passes = (gateway: number) => (kind: number) => kind !== Kind.answer || answering.add(gateway).size === 2;
+  let withheld: Buffer | undefined;
+  const passes = (gateway: number) => (kind: number, _: number, datagram: Buffer) => {
+    if (kind === Kind.answer) {
+      answering.add(gateway);
+      withheld ??= datagram;
+    }
+    if (kind === Kind.reminder || !withheld?.subarray(2, 10).equals(datagram.subarray(2, 10))) return true;
+    const overSecondWaitMs = 121;
+    if (answering.size < 2) now += overSecondWaitMs;
+    else if (kind === Kind.request) relays[gateway]?.deliver(withheld);
+    return false;
+  };
   const relays = [await relay(t, 0, passes(0), guarded), await relay(t, 1, passes(1), guarded)];
   const gateways = relays.map(({ url }) => url);
   const client = new Client(guarded.network, { gateways, calls: "datagram", newSpends: true });
@@ -338,8 +353,18 @@ test("datagrams get past a silent address", async (t) => {
 
 test("a first call by HTTPS uses the connection of its ping", async (t) => {
   const seen = await relay(t, 0);
+  // They are counted as the call arrives, since a slow answer rightly draws a probe on a second connection.
+  const release = holdClock(t);
+  let connections: number | undefined;
+  seen.tcp.on("connection", (socket) =>
+    socket.on("data", (sent) => {
+      if (!sent.includes("/Lookup ")) return;
+      connections ??= seen.connections;
+      release();
+    }),
+  );
   assert.equal((await clientOf(t, [seen], { calls: "https" }).lookup(hashOf("nobody's"))).outcome, "unspent");
-  assert.equal(seen.connections, 1);
+  assert.equal(connections, 1);
 });
 
 test("a token too long for a datagram goes by HTTPS", async (t) => {
