@@ -21,13 +21,19 @@ import {
 import { nextReceipt } from "../src/ticket.js";
 import { LocalNetwork } from "./network.js";
 
-const local = await LocalNetwork.start("--round", "250ms", "--replicas", "1");
+// Rounds of the default length. A shard refuses spends while one has waited five rounds, and these scans overlap.
+const local = await LocalNetwork.start("--replicas", "1");
 const clients: Client[] = [];
 after(async () => {
   for (const client of clients) client.close();
   await local.stop();
 });
 const holder = OwnerKey.generate();
+
+/** The verdict, with its cause if it is undecided. */
+function told({ verdict, result }: Decision): string {
+  return verdict === "undecided" ? `undecided, ${result.outcome}: ${"reason" in result && result.reason}` : verdict;
+}
 
 /** A hundred new tickets, and gates for them. */
 function venue() {
@@ -44,7 +50,7 @@ function venue() {
   const scanAll = (gate: Gate, verdict: string, boundAt: string) =>
     each(async (source) => {
       const decision = await gate.admit(holder, source);
-      assert.deepEqual([decision.verdict, "gate" in decision && decision.gate], [verdict, boundAt]);
+      assert.deepEqual([told(decision), "gate" in decision && decision.gate], [verdict, boundAt]);
     });
   /** Gets every ticket certified at a gate that dies before it acts on the proof. */
   function crashAll(name: string, folder = name) {
@@ -81,7 +87,7 @@ test("of copies that are scanned together, one is admitted", async () => {
   const gates = [north, north, start("north-2", "north"), start("south")];
   await each(async (source) => {
     const decisions = await Promise.all(gates.map((gate) => gate.admit(holder, source)));
-    assert.deepEqual(decisions.map(({ verdict }) => verdict).toSorted(), ["admit", "used", "used", "used"]);
+    assert.deepEqual(decisions.map(told).toSorted(), ["admit", "used", "used", "used"]);
   });
 });
 
@@ -90,7 +96,7 @@ test("a scan that timed out is admitted at the next", async (t) => {
   const north = start("north");
   let finishedLater = 0;
   await each(async (source, i) => {
-    const first = await north.admit(holder, source, { timeoutMs: 5 * i });
+    const first = await north.admit(holder, source, { timeoutMs: (2 * local.network.roundMs * i) / 100 });
     const again = await north.admit(holder, source);
     assert.match(`${first.verdict}, ${again.verdict}`, /^(undecided, admit|admit, used)$/);
     if (again.verdict === "admit" && again.result.outcome === "conflict") finishedLater++;
