@@ -232,6 +232,10 @@ func (n *Network) deliver(from roster.Node, to string, m any) {
 
 func (n *Network) broadcast(from roster.Node, m any) {
 	for name := range n.gateways {
-		n.deliver(from, name, m)
+		own := m
+		if status, ok := m.(*wire.Status); ok { // Lose may change it for one gateway
+			own = new(*status)
+		}
+		n.deliver(from, name, own)
 	}
 }
