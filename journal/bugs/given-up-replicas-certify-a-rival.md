@@ -45,6 +45,9 @@ These are from reasoning.
 - The old replicas' clocks must run, and at most a fifth slow. Both the monotonic and the wall clock would have to fail.
 - The second rule is skipped by a replica that finds a promise in its record file, as after a move that brought the data along. The fork then needs the move, a round and both restores within 16 s.
 - A moved replica can help to accept a spend before it may keep the record. If the seat and the other replica are restored behind the cut within those 16 s, that spend expires.
-- If all three honest seats of a recovery are restored behind the cut, with every gateway and checker, nobody in reach knows of it. Only the archive can then stop them.
 
 **Wrong guess.** That shutting out the old side's ballots was enough. The restored seat also granted its claims, so one term had two leaders.
+
+## What remains
+
+**Open.** All three honest seats of a recovery can be restored behind the cut, with every other node that their roster names. Only the archive then stops them. If the network has none, or the recovery went on in another, they certify a rival beside the two liars: `TestOpenThreeRestoredSeatsDoNotReviveReplacedReplicas`. They see just what three restored seats see in a sound network. The only cure left is to ask for the operator's word whenever three seats return after a pause, though every node answers. It was not built.

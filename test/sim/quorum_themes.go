@@ -20,6 +20,7 @@ const (
 	MovedHolders
 	KeptRecords
 	MissedRecords
+	forgottenRecoveries // which fails, so only its own test plays it
 )
 
 func init() {
@@ -57,7 +58,7 @@ func (p *plan) planQuorumTheme(seed uint64) {
 	case HungCandidates:
 		p.planSound(12*time.Second, (*run).hangSuccessors)
 		p.shards = 3
-	case GivenUpReplicas:
+	case GivenUpReplicas, forgottenRecoveries:
 		p.planOldSide((*oldSide).giveUpReplicas)
 	case MovedHolders:
 		p.planOldSide((*oldSide).moveHolder)

@@ -59,7 +59,9 @@ func (s *oldSide) restoreOnce(far func() bool, group ...*machine) {
 		}
 		s.injected("restored-behind-the-cut", group)
 		for i, m := range group {
-			s.swapDisk(m, backups[i], 0)
+			if s.swapDisk(m, backups[i], 0); m.certifies() {
+				m.doubt = new(doubt)
+			}
 		}
 		s.add(group...)
 	}
@@ -72,7 +74,11 @@ func (s *oldSide) giveUpReplicas() {
 	o.shards, o.crashes = s.Roster.Shards(), maxOperatorCrashes
 	s.add(s.machinesWhere(func(m *machine) bool { return !m.certifies() })...)
 	o.begin(destroyed)
-	s.restoreOnce(func() bool { return o.stage == idle }, s.certifiers()[s.plan.restored])
+	restored := s.certifiers()[s.plan.restored:][:1]
+	if s.inTheme(forgottenRecoveries) {
+		restored = s.machinesWhere(func(m *machine) bool { return m.certifies() && !s.lies(m.Node) && !s.nodes[m.Node] })
+	}
+	s.restoreOnce(func() bool { return o.stage == idle }, restored...)
 }
 
 // moveHolder is the theme MovedHolders. One holder misses the move of another, and the third is restored with the seat.

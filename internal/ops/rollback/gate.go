@@ -277,6 +277,9 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 		if found.whole {
 			answer.ArchiveEnd = &found.reach
 		}
+		if m.Reread && to.Role == roster.Certifier {
+			answer.RereadEnd = g.archive.rereads.endFor(to.Index, m.Nonce)
+		}
 		// A replica that running peers let in has not read it, and they may have stopped before it saw a round.
 		g.archive.wanted = g.archive.wanted || !g.live && to.Role == roster.Certifier
 	}
@@ -382,6 +385,9 @@ func (g *Gate) tick() {
 		g.archive.tick(g.poll != nil, g.standing == restored && g.mayBeFirstStart())
 		if g.live && g.env.Roster().IsCandidate(g.env.Name) {
 			g.archive.lookAgain(g.watch.newest)
+		}
+		if g.poll == nil && g.watch.quiet() && g.env.Roster().IsCandidate(g.env.Name) {
+			g.archive.reread(g.watch.newest)
 		}
 	}
 	g.follow()

@@ -25,6 +25,8 @@ type Request struct {
 	Round uint64 // the asker's newest
 	// HasLock is the rank of the lock that this node has already sent it.
 	HasLock ballot.Rank `cbor:",omitzero"`
+	// Reread asks a candidate to read the archive afresh, if rounds have stopped.
+	Reread bool `cbor:",omitempty"`
 }
 
 // Answer answers a Request. With no Nonce, it shows a certifier a round that it did not ask for.
@@ -59,6 +61,8 @@ type Answer struct {
 	QuorumStart bool `cbor:",omitempty"`
 	// ArchiveEnd is the last round of which the archive has a trace, once a replica has read it to its end.
 	ArchiveEnd *uint64 `cbor:",omitempty"`
+	// RereadEnd is the same, of a read that began after this poll asked for it.
+	RereadEnd *uint64 `cbor:",omitempty"`
 }
 
 const (
@@ -90,6 +94,7 @@ type poll struct {
 	began     time.Duration
 	shortAt   time.Duration // when it last had too few approvals for a quorum start
 	listened  bool          // for listenFor
+	rereads   bool          // see Request
 	heardFive bool          // certifiers, this one included
 }
 
@@ -134,7 +139,7 @@ func (p *poll) ask() {
 			slices.ContainsFunc(candidates, func(n roster.Node) bool { return n.Name == peer.Name })
 		if mayChange || unheard[peer.Name] {
 			p.owing[peer.Name] = true
-			p.env.Send(peer.Name, &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round, HasLock: p.locks[peer.Name].Rank()})
+			p.env.Send(peer.Name, &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round, HasLock: p.locks[peer.Name].Rank(), Reread: p.rereads})
 		}
 	}
 }

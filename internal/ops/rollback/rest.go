@@ -9,7 +9,7 @@ import "keelstone.example/keelstone/internal/cluster/roster"
 // askTheRest keeps the poll that let such a certifier start.
 func (g *Gate) askTheRest(p *poll) {
 	if g.role == roster.Certifier && !g.Intact() {
-		g.rest = p
+		g.rest, p.rereads = p, true
 		g.reviewTheRest()
 	}
 }
@@ -26,13 +26,10 @@ func (g *Gate) reviewTheRest() {
 			g.unheard = append(g.unheard, u.name)
 		}
 	}
-	// If every replica has kept running, they have all that the archive has. The others read it when they are asked.
+	// Replicas that have kept running may have been replaced since they last read the archive.
 	_, highest := p.highest()
-	restarted := p.count(nodes.Aggregators(), func(a *Answer) bool { return !a.Live })
-	read := p.count(nodes.Aggregators(), func(a *Answer) bool {
-		return !a.Live && a.ArchiveEnd != nil && *a.ArchiveEnd <= highest.Round.Header.Round
-	})
-	if nodes.Archive != "" && restarted > 0 && read == 0 {
+	read := p.count(nodes.Candidates(), func(a *Answer) bool { return a.RereadEnd != nil && *a.RereadEnd <= highest.Round.Header.Round })
+	if nodes.Archive != "" && read == 0 {
 		g.unheard = append(g.unheard, theArchive)
 	}
 	if g.unheard == nil {

@@ -84,6 +84,25 @@ func TestThreeWipedSeatsGoOnAfterALongPauseIfEveryNodeAnswers(t *testing.T) {
 	n.wantRounds(3)
 }
 
+func TestThreeWipedSeatsGoOnThoughAReplicaThatIsNoCandidateHasRestarted(t *testing.T) {
+	n := newNetwork(t, 1, true)
+	n.After(10*time.Second, n.Node("aggregator-1-0").Restart)
+	n.wipeAfterAMinute(certifiers(4, 5, 6)...)
+	n.archive.SetDown(true) // so that its first answers are from before any read
+	n.After(2*time.Second, func() { n.archive.SetDown(false) })
+	n.wantRounds(3)
+}
+
+// The replicas may have been replaced behind a cut, and then only the archive shows that.
+func TestThreeWipedSeatsWaitForTheArchiveThoughEveryReplicaHasKeptRunning(t *testing.T) {
+	n := newNetwork(t, 1, true)
+	n.wipeAfterAMinute(certifiers(4, 5, 6)...)
+	n.archive.SetDown(true)
+	n.wantNoForkUntil(theArchive)
+	n.archive.SetDown(false)
+	n.wantRounds(3)
+}
+
 func TestAWipedSeatBesideTwoDeadOnesNeedsTheWordAfterALongPause(t *testing.T) {
 	n := newNetwork(t, 1, false)
 	n.Node("certifier-0").Crash()

@@ -146,10 +146,14 @@ func (w *watch) tick() {
 		shown = later(shown, d.Latest)
 		loop.Broadcast(w.env, nodes.Aggregators(), &Recall{Round: d.Round.Header.Round})
 	}
-	quiet := w.roseAt == nil || now-*w.roseAt > 2*max(w.env.Network.RoundLength, showEvery)
-	if number := shown.Round.Header.Round; quiet && number > 0 || number > w.newest.Round.Header.Round {
+	if number := shown.Round.Header.Round; w.quiet() && number > 0 || number > w.newest.Round.Header.Round {
 		loop.Broadcast(w.env, roster.Except(nodes.Certifiers(), w.env.Name), &Answer{Latest: shown})
 	}
+}
+
+// quiet reports whether the node has lately seen no new round.
+func (w *watch) quiet() bool {
+	return w.roseAt == nil || w.env.Elapsed()-*w.roseAt > 2*max(w.env.Network.RoundLength, showEvery)
 }
 
 // noteCommittee notes the round that a certifier says is the newest.
