@@ -116,8 +116,9 @@ func editCheckers(cmd *cobra.Command, dir string, edit func(*config.Folder, conf
 		return err
 	}
 	sign := certifier.ApproveCheckers
-	keepsAny := slices.ContainsFunc(slices.Collect(maps.Keys(old)), func(name string) bool { return keys[name] == old[name] })
-	if withdraws := len(keys) < len(old); keepsAny && !withdraws && !node.KnowsWithdrawals(certifier) {
+	// Replacing a key withdraws it too, and a withdrawal must outrank every copy of the list.
+	withdraws := slices.ContainsFunc(slices.Collect(maps.Keys(old)), func(name string) bool { return keys[name] != old[name] })
+	if len(old) > 0 && !withdraws && !node.KnowsWithdrawals(certifier) {
 		sign = certifier.AmendCheckers
 	}
 	if err := sign(keys); err != nil {

@@ -6,7 +6,7 @@
 
 **Cause.** The command signed the folder's whole list with a serial from the clock, which outranks the withdrawal. It took a floor that it had not seen for none.
 
-**Fix.** If the data is empty, restored or a copy, an approval that keeps old entries takes the serial just after the old list's. So it counts if that list was the present one, and otherwise falls under the peers' floor with it.
+**Fix.** If the data is empty, restored or a copy, an approval that only adds to old entries takes the serial just after the old list's. So it counts if that list was the present one, and otherwise falls under the peers' floor with it.
 
 **Not chosen.** Refusing, or starting from an empty list. A folder for a container is edited where there is no data at all.
 
@@ -14,4 +14,4 @@
 
 **Cost.** No format changes. After an old copy, the approval must be given again.
 
-**What remains.** `checker withdraw` must outrank every copy, so on an old one it still signs the other entries anew, and prints them. A key that was replaced, and not withdrawn, in a folder with no data can come back by an approval on an older copy. Closing both needs the peers to keep each withdrawn key, in place of one serial.
+**What remains.** [Replacing](new-key-from-a-spare-folder-revokes-nothing.md) or withdrawing a key must outrank every copy, so on an old one it still signs the other entries anew, and prints them. Closing that needs the peers to keep each withdrawn key, in place of one serial.
