@@ -78,7 +78,7 @@ func (c *Certifier) onRenew(from roster.Node, m *ballot.Renew) {
 	}
 	lessee := c.lessee()
 	marking := slices.DeleteFunc(slices.Clone(m.Unreached), func(shard uint16) bool { return !c.registry.Marking(shard) })
-	c.env.Send(from.Name, &ballot.Renewed{Taken: lessee != "" && lessee != from.Name, Marking: marking})
+	c.env.Send(from.Name, &ballot.Renewed{Taken: lessee != "" && lessee != from.Name, Marking: marking, Missed: c.missedShards()})
 }
 
 // endLease ends a node's lease, if it has it. It can renew it for as long as no other has taken it.

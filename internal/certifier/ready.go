@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ const answerGrace = 2 * time.Second
 type reach struct {
 	shardAt   map[uint16]time.Duration // when a replica of each was last heard
 	countedAt time.Duration            // when a sequencer could last count on the seat
+	missed    []uint16                 // the shards that were up, but unheard, at the last heartbeat
 	// bypassed says that its peers have had rounds since then. It lasts into a pause, which the seat's absence may cause.
 	bypassed bool
 }
@@ -31,15 +33,25 @@ type reach struct {
 func (r *reach) noteCounted(now time.Duration) { r.countedAt, r.bypassed = now, false }
 
 // noteRenewal counts a heartbeat that shows working links: its sender hears five seats, this one
-// among them, and this one hears every shard that the sender does.
+// among them, and this one hears every shard that is up.
 func (c *Certifier) noteRenewal(m *ballot.Renew) {
 	self, _ := c.env.Roster().Node(c.env.Name)
-	missesShard := slices.ContainsFunc(c.latestRound().Cut, func(span proof.ShardCut) bool {
-		return !c.within(answerGrace, c.reach.shardAt[span.Shard]) && !slices.Contains(m.Unreached, span.Shard)
+	c.reach.missed = slices.DeleteFunc(c.missedShards(), func(shard uint16) bool {
+		return slices.Contains(m.Unreached, shard) || slices.Contains(m.Isolated, shard)
 	})
-	if !m.Unheard.Has(self.Index) && !m.Unheard.Blocking() && !missesShard {
+	if !m.Unheard.Has(self.Index) && !m.Unheard.Blocking() && len(c.reach.missed) == 0 {
 		c.reach.noteCounted(c.env.Elapsed())
 	}
+}
+
+// missedShards lists the shards of which the seat hears no replica.
+func (c *Certifier) missedShards() (shards []uint16) {
+	for _, span := range c.latestRound().Cut {
+		if !c.within(answerGrace, c.reach.shardAt[span.Shard]) {
+			shards = append(shards, span.Shard)
+		}
+	}
+	return shards
 }
 
 func (c *Certifier) within(span, at time.Duration) bool { return at > 0 && c.env.Elapsed()-at < span }
@@ -89,6 +101,8 @@ func (c *Certifier) trouble() string {
 		return "its disk does not finish writing its votes"
 	case c.reach.bypassed:
 		return "rounds have gone on without it: check its links to and from the replicas"
+	case len(c.reach.missed) > 0 && c.reach.countedAt > 0 && !c.missesNothing():
+		return fmt.Sprintf("it hears no replica of shard %d: check its links", c.reach.missed[0])
 	case c.crew.Empty():
 		return c.checker.DiskTrouble()
 	}

@@ -30,6 +30,8 @@ type lease struct {
 	taken      ballot.Seats // by another sequencer
 	marking    ballot.Seats // they hear a shard that this one does not reach
 
+	missed [proof.CommitteeSize][]uint16 // the shards that each seat does not hear
+
 	yieldUntil time.Duration
 	offered    [complaints]bool
 	quickAt    time.Duration // when no other candidate was last seen to be much quicker
@@ -76,7 +78,7 @@ func (s *Sequencer) renew() {
 	}
 	s.env.After(ballot.RenewEvery, s.renew)
 	unreached, reachesHolders := s.probe()
-	m := &ballot.Renew{Unreached: unreached, Unheard: (1<<proof.CommitteeSize - 1) &^ s.lease.heard(s.env.Elapsed())}
+	m := &ballot.Renew{Unreached: unreached, Isolated: s.isolated(), Unheard: (1<<proof.CommitteeSize - 1) &^ s.lease.heard(s.env.Elapsed())}
 	if why := s.unfitness(reachesHolders); why != "" {
 		s.yield(why)
 	}
@@ -85,6 +87,23 @@ func (s *Sequencer) renew() {
 	}
 	s.sendExcept(0, m)
 	s.candidate.measure()
+}
+
+// isolated lists the shards that so many seats do not hear that five cannot attest them.
+func (s *Sequencer) isolated() (shards []uint16) {
+	heard := s.lease.heard(s.env.Elapsed())
+	for _, span := range s.latest.Cut {
+		var missing ballot.Seats
+		for seat, missed := range s.lease.missed {
+			if slices.Contains(missed, span.Shard) {
+				missing.Add(seat)
+			}
+		}
+		if (missing & heard).Blocking() {
+			shards = append(shards, span.Shard)
+		}
+	}
+	return shards
 }
 
 // unfitness says why another candidate may do better, if one may. Two lying seats cannot bring about any of it.
@@ -151,6 +170,7 @@ func (s *Sequencer) probe() (unreached []uint16, reachesHolders bool) {
 func (s *Sequencer) onRenewed(seat int, m *ballot.Renewed) {
 	l, now := &s.lease, s.env.Elapsed()
 	l.heardUntil[seat] = now + silence
+	l.missed[seat] = m.Missed[:min(len(m.Missed), proof.Subtrees)]
 	l.taken, l.marking = l.taken&^(1<<seat), l.marking&^(1<<seat)
 	if len(m.Marking) > 0 {
 		l.marking.Add(seat)

@@ -30,6 +30,8 @@ type Renew struct {
 	Yields bool `cbor:",omitempty"`
 	// Unreached lists the shards of which most replicas do not answer the sender.
 	Unreached []uint16 `cbor:",omitempty"`
+	// Isolated lists the shards that three seats have Missed. They are down, so no seat is unready on their account.
+	Isolated []uint16 `cbor:",omitempty"`
 	// Unheard are the seats that do not answer the sender. They are not ready.
 	Unheard Seats `cbor:",omitempty"`
 	// Awaited names the nodes that the sender waits for because a seat is Unsure, for that seat to tell its operator.
@@ -42,6 +44,8 @@ type Renewed struct {
 	Taken bool `cbor:",omitempty"`
 	// Marking lists those of the Unreached shards whose leaders the seat hears.
 	Marking []uint16 `cbor:",omitempty"`
+	// Missed lists the shards of which the seat hears no replica.
+	Missed []uint16 `cbor:",omitempty"`
 }
 
 // Vacant tells the candidates that nobody has the seat's lease. It is a pre-vote that nobody has to ask
