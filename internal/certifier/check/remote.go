@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,6 +26,8 @@ const (
 	// voterSilence is how long a checker counts as ready with no brief. It goes on
 	// attesting for as long as its licence lasts, so a voter's restart costs nothing.
 	voterSilence = 2 * time.Second
+	// ReplicaSilence is how long a checker counts as ready with no probe from a shard that its voter hears.
+	ReplicaSilence = 4 * time.Second
 )
 
 // Report tells a voter that one of its checkers is alive, and which key it attests with.
@@ -39,7 +43,8 @@ type Remote struct {
 	*Checker
 	voter     string
 	key       func() ed25519.PrivateKey
-	briefedAt time.Duration // zero until the first
+	briefedAt time.Duration            // zero until the first
+	probedAt  map[uint16]time.Duration // when each shard last probed, or the briefs began to say that it would
 }
 
 // StartRemote starts a checker that is briefed over the network. key returns the key
@@ -52,7 +57,7 @@ func StartRemote(env loop.Env, cfg Config, key func() ed25519.PrivateKey) (*Remo
 	if err != nil {
 		return nil, err
 	}
-	r := &Remote{Checker: checker, voter: roster.CertifierName(self.Seat()), key: key}
+	r := &Remote{Checker: checker, voter: roster.CertifierName(self.Seat()), key: key, probedAt: map[uint16]time.Duration{}}
 	r.report()
 	loop.Every(env, ReportEvery, r.report)
 	loop.Every(env, statusEvery, r.sendStatus)
@@ -63,6 +68,7 @@ func StartRemote(env loop.Env, cfg Config, key func() ed25519.PrivateKey) (*Remo
 func (r *Remote) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Probe:
+		r.probedAt[from.Shard] = r.env.Elapsed()
 		r.env.Send(from.Name, &wire.ProbeAnswer{})
 	case *Brief:
 		if from.Name == r.voter {
@@ -104,6 +110,11 @@ func (r *Remote) expects(shard uint16) bool {
 func (r *Remote) follow(b Brief) {
 	r.env.Key = r.key()
 	b.Attesting = b.Attesting && r.env.Key != nil && b.Licence != nil && b.Licence.Key == publicOf(r.env.Key)
+	for _, shard := range b.Probing {
+		if !slices.Contains(r.brief.Probing, shard) {
+			r.probedAt[shard] = r.env.Elapsed()
+		}
+	}
 	r.Brief(b)
 	shardsGiven.Set(float64(len(b.Shards)))
 }
@@ -129,10 +140,20 @@ func (r *Remote) duty() wire.Duty {
 	return wire.Checking
 }
 
+// linkTrouble names a shard of its share that reaches its voter but not itself, if there is one.
+func (r *Remote) linkTrouble() string {
+	for _, shard := range r.brief.Probing {
+		if r.briefedAt-r.probedAt[shard] > ReplicaSilence {
+			return fmt.Sprintf("it hears no replica of shard %d: check its links", shard)
+		}
+	}
+	return ""
+}
+
 // Status is what the checker tells the gateways and its node's probes. It is ready if it
-// is licensed, hears its voter and has a sound disk. It may have no shards just now.
+// is licensed, hears its voter and its shards, and has a sound disk. It may have no shards just now.
 func (r *Remote) Status() wire.Status {
-	duty, held := r.duty(), r.DiskTrouble()
+	duty, held := r.duty(), cmp.Or(r.DiskTrouble(), r.linkTrouble())
 	return wire.Status{Ready: duty == wire.Checking && held == "", Held: held, Round: r.brief.Certified, Duty: duty, Shards: r.brief.Shards}
 }
 

@@ -42,6 +42,7 @@ func (s spell) again(now, shortest, longest time.Duration) spell {
 type post struct {
 	checker *member          // nil if none is fit
 	shuns   map[string]spell // how long the shard keeps away from each checker, by name
+	askedAt time.Duration    // when a replica last asked for its checker
 	// pause follows each verdict. If every checker seems slow, the shard then seldom moves.
 	pause                         spell
 	firstComplaint, complaintsEnd time.Duration // of a run of them

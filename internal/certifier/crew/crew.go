@@ -87,6 +87,7 @@ func (c *Crew) Handle(from roster.Node, message any) {
 // Answer takes a replica's Echo, and returns it with the name of the node that checks its shard.
 func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
 	answer, p := &wire.Echo{Sent: m.Sent}, c.postOf(replica.Shard)
+	p.askedAt = c.env.Elapsed()
 	if c.Empty() {
 		answer.Checker = c.env.Name
 		return answer
@@ -167,9 +168,12 @@ func (c *Crew) briefFor(m *member) *check.Brief {
 	rounds := check.Horizon(c.env.Network.RoundLength)
 	terms := wire.Licence{Seat: uint8(c.seat), Key: m.key, Until: brief.Certified + rounds}
 	for _, span := range c.Cut() {
-		if c.postOf(span.Shard).checker == m {
+		if p := c.postOf(span.Shard); p.checker == m {
 			terms.Subtrees.Add(span.First, span.Last)
 			brief.Shards = append(brief.Shards, span.Shard)
+			if p.askedAt > 0 && c.env.Elapsed()-p.askedAt < check.ReplicaSilence/4 { // so a shard that dies is left out in time
+				brief.Probing = append(brief.Probing, span.Shard)
+			}
 		}
 	}
 	brief.Licence = attest.License(c.env.Network.ID, brief.Epoch, terms, c.env.Key)
