@@ -210,3 +210,27 @@ func TestAnyGatewayConfirmsAnExpiryThatTheSeatsHaveProved(t *testing.T) {
 		term.after(time.Second/4, outcomes{1: proved})
 	})
 }
+
+// The shard has come back in between, and may have taken the spend again from another gateway.
+func TestALateRetryIsNotToldExpiredIfItsSpendMayBeLoggedAgain(t *testing.T) {
+	for name, seatsCarry := range map[string]bool{"with a proof": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+				spend := acceptInShardOne(n, term)
+				loseShardOne(n, spend.StateID(), true)
+				lose[wire.PollAnswer](n)
+				term.after(6*time.Second, outcomes{1: unknown})
+				loseShardOne(n, spend.StateID(), true)
+				alsoLose(n, func(_, _ string, m any) bool {
+					_, carried := m.(*wire.Carried)
+					return carried && !seatsCarry
+				})
+				passRounds(n, 11)
+				logElsewhere(n)
+				passRounds(n, 1)
+				term.send(spendRequest(2, spend))
+				term.after(2*time.Second, outcomes{2: refused})
+			})
+		})
+	}
+}

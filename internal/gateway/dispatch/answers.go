@@ -210,6 +210,9 @@ func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *netvie
 			r.decidedIn, r.probedAt = r.place.Deadline, 0
 		}
 		return
+	case !state.Spent && d.mayBeLoggedAgain(r, evidence):
+		d.askAgainSoon(r)
+		return
 	case !state.Spent:
 		proved.Outcome = pb.Outcome_OUTCOME_EXPIRED
 	case state.Payload == r.Spend.Payload:

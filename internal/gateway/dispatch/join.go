@@ -29,6 +29,9 @@ func (d *Dispatcher) begin(r *request) {
 		r.apply(onPoll)
 	default:
 		d.shareAcceptance(r, place)
+		if _, passed := d.progress(place); passed && d.leaderless(d.owners[r.ID[0]]) {
+			d.enrol(r) // for mayBeLoggedAgain
+		}
 	}
 	d.attend(r)
 }

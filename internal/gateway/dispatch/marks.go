@@ -5,6 +5,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/fresh"
+	"keelstone.example/keelstone/internal/gateway/netview"
 )
 
 // Package fresh says why a replica's "not pending" must be checked against the seats' marks.
@@ -48,6 +49,18 @@ func (d *Dispatcher) mayBePending(r *request, proved *Reply) bool {
 		d.awaitingMarks, d.table.due[r.slot] = append(d.awaitingMarks, r.tag(probeTry)), h.marksBy
 	}
 	return true
+}
+
+// mayBeLoggedAgain reports whether a retry that came after its spend's deadline must not be told that it expired as of a round.
+// Another gateway may have had it accepted again in between, unless the seats' marks rule that out.
+func (d *Dispatcher) mayBeLoggedAgain(r *request, asOf *netview.Round) bool {
+	if !r.enrolled {
+		return false
+	}
+	_, noneDueBy := d.recall(r, asOf.Round())
+	read := d.logReadFor(r, &Reply{Evidence: asOf})
+	covered, _ := d.view.polls.Covers(d.polled[r.slot].polls, read.shard, read.end, noneDueBy)
+	return !covered
 }
 
 // recall is for a state that is unspent as of a round. It reports whether a spend that this gateway took still

@@ -252,6 +252,8 @@ func (d *Dispatcher) waitsForProof(r *request, rt *route) bool {
 // endUnproven tells the client of a logged spend as much as the newest cut shows.
 func (d *Dispatcher) endUnproven(r *request) {
 	switch covered, passed := d.progress(r.place); {
+	case passed && !covered && d.mayBeLoggedAgain(r, d.tip.CutOf):
+		d.finish(r, Refused(shardDown), d.timing.BriefHold)
 	case passed && !covered:
 		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}
 		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
