@@ -13,7 +13,7 @@ import (
 // applied the newest round, so that it need not wait, and of those to the one
 // with the fewest unanswered. A slow disk or link thus sheds its share with no
 // rule to find it out. Whichever is asked, the answer is as of the gateway's
-// newest round or later: the choice is only about speed.
+// newest round or later, unless the shard is stranded and the state is spent: the choice is only about speed.
 
 // leaderHandicap spares the leader until each follower has this many more lookups unanswered.
 const leaderHandicap = 128
