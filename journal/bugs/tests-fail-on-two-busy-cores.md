@@ -9,3 +9,7 @@
 **Fix and cost.** None was aimed at it. [The hold](rounds-use-up-deadlines.md) and [a fix to the client](client-is-deaf-when-its-spend-expires.md) bear on both symptoms. [A later run on two cores](tests-fail-on-a-small-machine.md) records other failures, and not these.
 
 **Test.** None can be deterministic, as it depends on what else the machine runs.
+
+## TypeScript at a load of 340 on 32 cores
+
+One run of CI beside other work failed four TypeScript tests on real time. Node was starved: 320 spends on a stream took 636 s, far past their timeout. Two of the gate's tests failed too. And "Node exits" ran out its 1.5 s with only its standard streams open, as that time includes its own work. None was changed for this.
