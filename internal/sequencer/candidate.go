@@ -97,9 +97,7 @@ func (c *Candidate) Leave() {
 
 // Handle takes a message, and reports whether it was only for the candidate.
 func (c *Candidate) Handle(from roster.Node, m any) bool {
-	if _, hungUp := m.(*wire.Disconnected); !hungUp {
-		c.knownTo.note(from, c.env.Elapsed())
-	}
+	c.knownTo.note(from, m, c.env.Elapsed())
 	switch m := m.(type) {
 	case *ballot.AskRecent:
 		c.onAskRecent(from.Name, m)

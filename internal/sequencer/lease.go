@@ -52,8 +52,11 @@ func newLease(now, patience time.Duration) lease {
 	return l
 }
 
-func (l *lease) heard(now time.Duration) (seats ballot.Seats) {
-	for seat, until := range l.heardUntil {
+func (l *lease) heard(now time.Duration) ballot.Seats { return seatsUntil(l.heardUntil, now) }
+
+// seatsUntil returns the seats whose time has not run out.
+func seatsUntil(times [proof.CommitteeSize]time.Duration, now time.Duration) (seats ballot.Seats) {
+	for seat, until := range times {
 		if now < until {
 			seats.Add(seat)
 		}

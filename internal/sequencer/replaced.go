@@ -5,6 +5,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
@@ -12,18 +13,28 @@ import (
 
 // This is a candidate's part in shutting out replicas that were replaced: see ballot/recent.go.
 
+// awayAfter is how long a seat may be silent before it counts as away. A replica has each answer it several times a second.
+const awayAfter = 3 * time.Second
+
 // knownTo is the seats that have spoken to this replica's key, which their rosters must therefore list.
 type knownTo struct {
-	seats  ballot.Seats
-	fiveAt time.Duration
+	seats ballot.Seats
+	// fiveAt is since when five have been present. One that was away may have forgotten the key, and voted for the old replicas.
+	fiveAt       time.Duration
+	presentUntil [proof.CommitteeSize]time.Duration
 }
 
-func (k *knownTo) note(from roster.Node, now time.Duration) {
-	if !k.seats.Quorum() {
+func (k *knownTo) note(from roster.Node, m any, now time.Duration) {
+	if !seatsUntil(k.presentUntil, now).Quorum() {
 		k.fiveAt = now
 	}
-	if from.Role == roster.Certifier {
+	switch _, hungUp := m.(*wire.Disconnected); {
+	case from.Role != roster.Certifier:
+	case hungUp:
+		k.presentUntil[from.Index] = 0
+	default:
 		k.seats.Add(from.Index)
+		k.presentUntil[from.Index] = now + awayAfter
 	}
 }
 
@@ -34,7 +45,7 @@ func (c *Candidate) mayHold() bool {
 		return true
 	}
 	k := c.knownTo
-	return k.seats.Len() > proof.Quorum || k.seats.Quorum() && c.env.Elapsed()-k.fiveAt >= fence.Silence(c.env.Network.RoundLength)
+	return k.seats.Len() > proof.Quorum || c.env.Elapsed()-k.fiveAt >= fence.Silence(c.env.Network.RoundLength)
 }
 
 // justRestarted reports whether a certified round has shut out a shard's old replicas, and its new ones have yet to work.

@@ -48,6 +48,8 @@ These are from reasoning.
 
 **Wrong guess.** That shutting out the old side's ballots was enough. The restored seat also granted its claims, so one term had two leaders.
 
+**What failed.** At first a seat counted for the second rule once it had spoken. The tester of this change (a model) saw that it could be restored, vote on the old side, and come back. The 20 s now start again whenever fewer than five are present (`TestAMovedHolderWaitsAfreshOnceItsFifthSeatHasBeenAway`). A seat that does so after the new replica's first promise is not noticed. It needs `resume` to vote there, and a second restore within 16 s.
+
 ## What remains
 
 **Open.** All three honest seats of a recovery can be restored behind the cut, with every other node that their roster names. Only the archive then stops them. If the network has none, or the recovery went on in another, they certify a rival beside the two liars: `TestOpenThreeRestoredSeatsDoNotReviveReplacedReplicas`. They see just what three restored seats see in a sound network. The only cure left is to ask for the operator's word whenever three seats return after a pause, though every node answers. It was not built.

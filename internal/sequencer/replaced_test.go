@@ -1,0 +1,34 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
+)
+
+// Meanwhile that seat may have been restored, and have voted among the old replicas.
+func TestAMovedHolderWaitsAfreshOnceItsFifthSeatHasBeenAway(t *testing.T) {
+	n := newNet(t, 40, 1, Config{})
+	const moved = "aggregator-0-2"
+	n.Node(moved).Key = n.Rekey(moved)
+	n.wipe(moved)
+	c, silence := n.candidates[moved], fence.Silence(n.Network.RoundLength)
+	hear := func(seats int, d time.Duration) {
+		for range d / time.Second {
+			for _, seat := range n.Roster.Certifiers()[:seats] {
+				c.Handle(seat, new(wire.Echo))
+			}
+			n.Run(time.Second)
+		}
+	}
+	hear(5, time.Second)
+	hear(4, silence)
+	if hear(5, silence/2); c.mayHold() {
+		t.Fatal("it holds the record, though the old replicas' last round may be recent")
+	}
+	if hear(5, silence/2); !c.mayHold() {
+		t.Fatal("it still waits")
+	}
+}
