@@ -64,12 +64,14 @@ type inquiry struct {
 	// withheld has the states whose proofs a gateway has refused, and the round as of which that implies that each is unspent.
 	withheld map[proof.Hash]uint64
 	detour   *detour // if set, it passes over what it would otherwise wait for
+	priority *priority
+	routine  bool // it is Sync's, and gives way
 }
 
 func (w *Wallet) inquire() *inquiry { return w.inquireBy(nil) }
 
 func (w *Wallet) inquireBy(d *detour) *inquiry {
-	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates, map[proof.Hash]uint64{}, d}
+	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates, map[proof.Hash]uint64{}, d, &w.priority, false}
 }
 
 func (q *inquiry) add(answers ...proof.Answer) {
@@ -100,10 +102,16 @@ func (q *inquiry) next(ctx context.Context, ids []proof.Hash, o client.ProveOpti
 	if q.detour != nil {
 		prove = q.detour.prove
 	}
-	for began := time.Now(); ; {
+	for wanted, began := time.Now(), time.Now(); ; {
+		if q.yield(ctx, wanted) {
+			began = time.Now()
+		}
 		count, again := min(q.size, len(ids)), time.Duration(0)
 		o.GiveUp = func(why client.Refusal, _ string, wait time.Duration) bool {
-			if why == client.RateLimited && time.Since(began) < rateWait {
+			if why == client.RateLimited && !q.routine {
+				q.priority.press()
+			}
+			if why == client.RateLimited && (time.Since(began) < rateWait || q.mustYield(wanted)) {
 				again = max(wait, leastWait)
 			}
 			return again > 0 || count > 1 && (why == client.Invalid || why == client.Unauthorized)

@@ -108,6 +108,7 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 			"buyer":    n.addToken("buyer", "--rate", "2", "--burst", "100"),
 			"holder":   n.addToken("holder", "--rate", "2", "--burst", "100"),
 			"saver":    n.addToken("saver", "--rate", "10", "--burst", "1000"),
+			"phone":    n.addToken("phone", "--rate", "2", "--burst", "100"),
 			"entrance": n.addToken("entrance"),
 			"patient":  n.addToken("patient"),
 			"quota":    n.addToken("quota", "--quota", "4"),
@@ -122,7 +123,7 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 			with("entrance", aFormerHolderCannotStopASale), with("patient", aRepeatedCallGetsFurther), with("quota", aQuotaWearsNoVoucherTwice),
 			with("none", aWithheldProofHoldsUpNoRestore), with("none", aWithheldProofLocksNoVoucher),
 			with("none", aDealThatOnlyAWithheldProofDecidesStaysOpen), with("none", aWithheldProofEndsNoAwait),
-			with("saver", aRationedProofHoldsUpNoOtherVoucher),
+			with("saver", aRationedProofHoldsUpNoOtherVoucher), with("phone", syncGivesWayToASale),
 		)(n)
 	}, "--replicas", "1")
 }

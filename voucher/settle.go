@@ -105,6 +105,7 @@ func (w *Wallet) send(ctx context.Context, known facts, spends []proof.SignedSpe
 		case r.Refusal == client.Unauthorized:
 			return fmt.Errorf("%v: %s", r.Refusal, r.Reason)
 		case r.Refusal == client.RateLimited:
+			w.priority.press()
 			err = fmt.Errorf("%w: %s", client.ErrRateLimited, r.Reason)
 		case r.Outcome == client.Certified || r.Outcome == client.Conflict:
 			known.add(answerIn(r))

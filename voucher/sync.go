@@ -52,6 +52,7 @@ func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
 		return err
 	}
 	r := reconciliation{Wallet: w, stores: shelves{own}, q: w.inquire()}
+	r.q.routine = true
 	var failures []error
 	for _, store := range backups {
 		backup, err := openShelf(ctx, newRecords(w.keys, store))

@@ -83,6 +83,18 @@ func aRationedProofHoldsUpNoOtherVoucher(n *town, limited *client.Client) {
 	n.has(tablet, n.euro.Of(16), n.tickets.Of(0))
 }
 
+func syncGivesWayToASale(n *town, limited *client.Client) {
+	payer, till := n.purse(n.euro.Of(1), 3*MaxLegs), n.wallet()
+	must(till.Issue(n.ctx, Terms{Issuer: till.Issuer()}.Of(1), 400))
+	till.client = limited
+	ctx, stop := context.WithCancel(n.ctx)
+	defer stop()
+	go func() { _, _ = till.Sync(ctx) }()
+	time.Sleep(time.Second)
+	sale := must(till.Invoice(n.ctx, n.euro.Of(12)))
+	want(n, sale.Collect(n.ctx, n.sign(payer, sale)), nil)
+}
+
 func TestADeadShardHoldsUpOnlyItsOwnVouchers(t *testing.T) {
 	inTown(t, func(n *town) {
 		old, server := n.issuer, newMemory()

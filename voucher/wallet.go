@@ -33,6 +33,7 @@ type Wallet struct {
 	signing chan struct{} // held while a payment is made, so that two taps on one invoice make one
 
 	proved    factCache
+	priority  priority
 	scrubbed  sync.Map    // the set of each storedAt that Sync has found sound
 	overLimit atomic.Bool // the token has failed a redemption, and no Redeem has caught up since
 

@@ -88,6 +88,22 @@ describe("unanswered", { concurrency: true }, () => {
     assert.deepEqual([tablet.balance(terms), await settled(tablet), store.named("u")], [0, [5], []]);
   });
 
+  test("sync gives way to a sale that the token's rate holds up", async () => {
+    const [alice, shop] = [await person(1), await person(1)];
+    const [held, asked] = [shop.wallet.vouchers()[0]?.id, { sale: 0, sync: 0 }];
+    let syncing: Promise<number> | undefined;
+    const line = hampered(client, (id) => {
+      asked[id === held ? "sync" : "sale"] ||= performance.now();
+      if (syncing) return false;
+      syncing = till.sync();
+      return "rate limited";
+    });
+    const till = await shop.reopen({ client: line.client });
+    await pay(alice.wallet, await till.invoice(alice.of(1)));
+    await syncing;
+    assert(asked.sync - asked.sale >= 5000); // which a slow machine only lengthens
+  });
+
   test("a small burst is found without waiting for a dead gateway", async (t) => {
     let proofs = 0;
     const dead = createServer((request) => {

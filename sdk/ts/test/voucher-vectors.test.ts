@@ -6,6 +6,7 @@ import { encodePayment, saleId } from "../src/voucher/encode.js";
 import { parseInvoice, VoucherError, verifyVoucher } from "../src/voucher/index.js";
 import { Keys } from "../src/voucher/keys.js";
 import { parsePayment, parseVoucher } from "../src/voucher/parse.js";
+import { Priority } from "../src/voucher/priority.js";
 import { checkPayment } from "../src/voucher/prover.js";
 import { Kind, Records } from "../src/voucher/records.js";
 import { accountIn } from "../src/voucher/redeem.js";
@@ -24,7 +25,7 @@ const readers = {
   },
   async payments(data: Uint8Array) {
     const p = parsePayment(data);
-    await checkPayment({ client: new Client(network), proved: new Facts() }, p, [], {});
+    await checkPayment({ client: new Client(network), proved: new Facts(), priority: new Priority() }, p, [], {});
     assert.deepEqual(encodePayment(p), data);
     const spends = p.spends.map((spend) => toHex(encodeSpend(spend)));
     return { deal: toHex(p.deal.bytes), redeemed_for: accountIn(p.bill.payee) ?? "", sale: saleId(p.bill), spends };

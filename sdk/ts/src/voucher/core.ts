@@ -6,6 +6,7 @@ import type { History } from "./history.js";
 import type { Holdings } from "./holdings.js";
 import type { Inquiry } from "./inquiry.js";
 import type { Keys } from "./keys.js";
+import type { Priority } from "./priority.js";
 import type { Records } from "./records.js";
 import type { Shelf } from "./shelf.js";
 
@@ -17,6 +18,7 @@ export interface Core {
   readonly holdings: Holdings;
   /** The cache of its inquiries. */
   readonly proved: Facts;
+  readonly priority: Priority;
 }
 
 /** A wallet during one `sync`. */

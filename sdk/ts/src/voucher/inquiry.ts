@@ -11,6 +11,7 @@ import type { State } from "../verify/verifier.js";
 import { type Deal, Facts } from "./deal.js";
 import { type Detour, OutOfReachError, RationedError } from "./detour.js";
 import { newNonce } from "./keys.js";
+import type { Priority } from "./priority.js";
 import { throwAny } from "./shelf.js";
 import { hashFor, MAX_HISTORY, MAX_LEGS } from "./terms.js";
 
@@ -46,9 +47,17 @@ export class Inquiry {
   readonly #withheld = new Map<Hash, number>();
   /** If set, it passes over what it would otherwise wait for. */
   detour: Detour | undefined;
+  /** It is `sync`'s, and gives way. */
+  routine = false;
+  readonly #priority: Priority;
 
-  constructor({ client, proved }: { client: Client; proved: Facts }, options: CallOptions, detour?: Detour) {
+  constructor(
+    { client, proved, priority }: { client: Client; proved: Facts; priority: Priority },
+    options: CallOptions,
+    detour?: Detour,
+  ) {
     this.detour = detour;
+    this.#priority = priority;
     this.#client = client;
     this.#cache = proved;
     this.#options = options;
@@ -65,11 +74,15 @@ export class Inquiry {
    * asks for half as many after each refusal. One gateway's is enough for that, as the others may be down.
    */
   async next(ids: readonly Hash[], terms: LookupOptions = {}): Promise<Bundle> {
-    for (const began = performance.now(); ; ) {
+    const [wanted, { signal }] = [performance.now(), this.#options];
+    const mustYield = () => this.routine && this.#priority.holdsBack(wanted);
+    for (let began = wanted; ; ) {
+      for (; mustYield() && !signal?.aborted; began = performance.now()) await pause(MIN_RETRY_MS, signal);
       const some = ids.slice(0, this.#size);
       let againMs = 0;
       const giveUp = (why: Refusal, _: string, waitMs: number) => {
-        if (why === "rate limited" && performance.now() - began < RATE_WAIT_MS)
+        if (why === "rate limited" && !this.routine) this.#priority.press();
+        if (why === "rate limited" && (performance.now() - began < RATE_WAIT_MS || mustYield()))
           againMs = Math.max(waitMs, MIN_RETRY_MS);
         return againMs > 0 || (some.length > 1 && (why === "invalid" || why === "unauthorized"));
       };

@@ -10,7 +10,7 @@ import { Inquiry } from "./inquiry.js";
 import type { Payment } from "./payment.js";
 import { checkStatement, checkStep } from "./verify.js";
 
-type Network = Pick<Core, "client" | "proved">;
+type Network = Pick<Core, "client" | "proved" | "priority">;
 
 /**
  * It throws "unsettled" if the network does not say. It fetches a bundle only when

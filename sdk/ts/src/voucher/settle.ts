@@ -40,7 +40,9 @@ export async function drive(core: Core, p: Payment, spends: readonly Spend[], op
     else if (result.outcome !== "expired") {
       const refusal = new UnavailableError(result.reason, result.refusal);
       if (result.refusal === "unauthorized") throw refusal;
-      if (result.refusal === "rate limited") limited = refusal; // the token may earn the rest in time
+      if (result.refusal !== "rate limited") return;
+      core.priority.press();
+      limited = refusal; // the token may earn the rest in time
     }
   };
   const failure = (code: "aborted" | "unsettled", problem: string, cause?: unknown) =>

@@ -10,6 +10,7 @@ import { issue, restate } from "./issuer.js";
 import { type Chip, Keys } from "./keys.js";
 import { magicOf } from "./parse.js";
 import { Payer } from "./pay.js";
+import { Priority } from "./priority.js";
 import { forget, type Receipt, receipts } from "./receipts.js";
 import { Records } from "./records.js";
 import { redeem } from "./redeem.js";
@@ -43,7 +44,14 @@ export class Wallet {
   private constructor({ client, seed, store, chip }: WalletConfig) {
     const keys = new Keys(seed, client.network.id, chip);
     const records = new Records(keys, store);
-    this.#core = { client, keys, records, holdings: new Holdings(keys, records), proved: new Facts() };
+    this.#core = {
+      client,
+      keys,
+      records,
+      holdings: new Holdings(keys, records),
+      proved: new Facts(),
+      priority: new Priority(),
+    };
     this.#payer = new Payer(this.#core);
   }
 
