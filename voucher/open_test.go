@@ -2,7 +2,9 @@ package voucher
 
 import (
 	"testing"
+	"time"
 
+	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/test/known"
 )
 
@@ -20,4 +22,19 @@ func TestOpenOneSpentVoucherCannotFillATillsStore(t *testing.T) {
 			n.Errorf("one sale has left %d records, at no cost to the payer", count)
 		}
 	})
+}
+
+func TestOpenSyncLeavesAPhoneItsBurst(t *testing.T) {
+	known.Skip(t)
+	inTown(t, func(n *town) {
+		all, small := n.addToken("all", "--rate", "10000"), n.addToken("phone", "--rate", "2", "--burst", "100")
+		time.Sleep(3 * time.Second)
+		n.client = n.connect(client.Options{Token: all})
+		n.issuer.client = n.client
+		payer, phone := n.purse(n.euro.Of(1), 3*MaxLegs), n.wallet()
+		must(phone.Issue(n.ctx, Terms{Issuer: phone.Issuer()}.Of(1), 100))
+		phone.client = n.connect(client.Options{Token: small})
+		must(phone.Sync(n.ctx))
+		n.pay(payer, phone, n.euro.Of(MaxLegs))
+	}, "--replicas", "1")
 }

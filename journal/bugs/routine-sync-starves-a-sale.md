@@ -11,3 +11,5 @@
 **Test.** `syncGivesWayToASale`, and its TypeScript twin.
 
 **Cost.** `Sync` is slower at a till that is at its limit. A sale gets the whole rate, but `Sync` may have used the burst: a phone then takes half a second for each spend that it checks or sends, and a payment of about 100 can still abort. Wallets that share a token do not give way to each other.
+
+**Still open.** That use of the burst: `TestOpenSyncLeavesAPhoneItsBurst` is expected to fail. To spare it, `Sync` would have to pace itself, but it learns a token's rate only once the burst is gone. Going back to trusting the stores would bring back a wrong balance, where this is an abort that loses nothing.
