@@ -17,8 +17,9 @@ type replacements struct {
 }
 
 // knowsTheReplicas reports whether the seat can have had no part in a round that was certified without the replicas that it knows.
+// Every node's answer does not show that: three restored seats can be all the honest ones that knew of their successors.
 func (c *Certifier) knowsTheReplicas() bool {
-	return c.replacements.ruledOut || c.knowsItsLock() || c.catchUp.intact.Quorum() || c.heardEveryone()
+	return c.replacements.ruledOut || c.knowsItsLock() || c.catchUp.intact.Quorum()
 }
 
 // heardEveryone reports whether all that is known to remember rounds has shown its newest.
@@ -46,17 +47,17 @@ func (c *Certifier) onRecent(m *ballot.Recent) {
 	}
 }
 
-// unheard names those whose silence keeps an unsure seat from counting, whatever the holders of the record say.
+// unheard names those who keep an unsure seat from counting, whatever the holders of the record say.
 func (c *Certifier) unheard() (names []string) {
-	switch {
-	case !c.catchUp.done || c.catchUp.intact.Quorum():
-	case c.heardEveryPeer():
-		return c.cfg.Standing.Unheard()
-	case !c.knowsTheReplicas():
-		for _, peer := range c.env.Roster().Certifiers() {
-			if peer.Name != c.env.Name && !c.catchUp.answered.Has(peer.Index) {
-				names = append(names, peer.Name)
-			}
+	if !c.catchUp.done || c.catchUp.intact.Quorum() {
+		return nil
+	}
+	if c.heardEveryPeer() {
+		names = append(names, c.cfg.Standing.Unheard()...)
+	}
+	for _, peer := range c.env.Roster().Certifiers() {
+		if peer.Name != c.env.Name && !c.catchUp.intact.Has(peer.Index) && !c.knowsTheReplicas() {
+			names = append(names, peer.Name)
 		}
 	}
 	return names

@@ -33,9 +33,11 @@ new, wiped, restored or copied. "keelstone status" says what each waits for, and
 newest round that it knows. If that cannot be had, only you can know whether the
 network ran on.
 
-With --last-state you state that it did not: no later round was ever certified. If that
-is untrue, the later rounds are certified a second time, and the vouchers spent in them
-can be spent again. The command prints the round and its date.
+With --last-state you state that it did not: no later round was ever certified, and no node
+has been moved or replaced since the folder's roster.json. So copy the operator's into a
+restored folder before you start it. If the statement is untrue, rounds are certified a
+second time, and the vouchers spent in them can be spent again. The command prints the
+round, its date and the roster's version.
 
 Start the nodes first. Only a node that is running and waiting takes the statement, and
 it forgets it when it stops, so that no snapshot of its disk can bring it back.
@@ -129,8 +131,8 @@ func declareLastState(f *config.Folder) (bool, string, error) {
 	if err = awaitTaken(data); errors.Is(err, rollback.ErrNotAsking) { // it has gone on by itself, or the question was its last process's
 		return false, notWaiting, rollback.Withdraw(data)
 	}
-	return true, fmt.Sprintf("takes round %d, of %s, as the network's last state, and goes on without %s",
-		declared.Round, declared.Time.Format(time.RFC3339), strings.Join(declared.Without, ", ")), err
+	return true, fmt.Sprintf("takes round %d, of %s, as the network's last state, with roster %d, and goes on without %s",
+		declared.Round, declared.Time.Format(time.RFC3339), declared.Roster, strings.Join(declared.Without, ", ")), err
 }
 
 // awaitTaken waits for a node to take the word. One that has been paused, or has just restarted, does not.

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -43,7 +44,8 @@ type Candidate struct {
 	holder holder
 
 	knownTo    knownTo
-	roundAfter loop.Moment // a round has got its commit votes since
+	newKey     ed25519.PublicKey // its own, if it has taken another's name and may have yet to wait
+	roundAfter loop.Moment       // a round has got its commit votes since
 
 	sequencer *Sequencer // nil unless it runs one
 	defeats   int        // how often in a row it has stood in vain
@@ -68,7 +70,10 @@ type vacancy struct {
 func NewCandidate(env loop.Env, host Host, cfg Config) *Candidate {
 	c := &Candidate{env: env, host: host, cfg: cfg, lastAt: env.Elapsed()}
 	c.holder = holder{env: env, process: Process{Life: env.Rand().Uint64() | 1}, settled: func() uint64 { return host.Latest().Certificate.Term }}
-	if slices.Contains(c.all(), env.Name) {
+	if self, _ := env.Roster().Node(env.Name); len(self.FormerKeys) > 0 {
+		c.newKey = self.Key
+	}
+	if c.newKey != nil || slices.Contains(c.all(), env.Name) {
 		c.holder.whenLoaded(func() {}) // so that the file is there before the disk can fill
 	}
 	return c
@@ -98,6 +103,7 @@ func (c *Candidate) Leave() {
 // Handle takes a message, and reports whether it was only for the candidate.
 func (c *Candidate) Handle(from roster.Node, m any) bool {
 	c.knownTo.note(from, m, c.env.Elapsed())
+	c.reviewWait()
 	switch m := m.(type) {
 	case *ballot.AskRecent:
 		c.onAskRecent(from.Name, m)
@@ -194,7 +200,7 @@ func (c *Candidate) maySequence(name string) bool {
 }
 
 func (c *Candidate) onRead(from string, m *Read) {
-	if !c.maySequence(from) || !c.mayHold() || !c.holder.promise(from, m.Bid) {
+	if !c.maySequence(from) || !c.MayHold() || !c.holder.promise(from, m.Bid) {
 		return
 	}
 	c.heardFrom(from)
@@ -232,7 +238,7 @@ func (c *Candidate) onWrite(from string, m *Write) {
 	}
 	// A seat may have promised this replica's own ballot and then lost its data. No holder has heard of that ballot yet.
 	outbidding := c.sequencer != nil && c.sequencer.ballot.Compare(m.Ballot) > 0
-	if m.Record.Prepared == nil || outbidding || !c.maySequence(from) || !c.mayHold() || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {
+	if m.Record.Prepared == nil || outbidding || !c.maySequence(from) || !c.MayHold() || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {
 		return
 	}
 	c.last, c.lastAt = from, c.env.Elapsed()

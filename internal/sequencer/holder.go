@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"time"
@@ -26,6 +27,8 @@ const (
 type held struct {
 	Promise Bid
 	Record  Record
+	// Waited is the last key that was found to be free to hold: see Candidate.MayHold. A move may bring the file along.
+	Waited ed25519.PublicKey `cbor:",omitempty"`
 }
 
 // holder keeps one copy of the sequencers' record: it is an acceptor, as in Paxos. A disk that is full or
@@ -64,6 +67,13 @@ func (h *holder) whenLoaded(f func()) {
 	} else {
 		h.whenSynced(f)
 	}
+}
+
+func (h *holder) noteWaited(key ed25519.PublicKey) {
+	h.whenLoaded(func() {
+		h.Waited, h.dirty = key, true
+		h.whenSynced(func() {})
+	})
 }
 
 // promise reports whether the holder has now promised a bid. If not, it tells the bidder what it must outbid.

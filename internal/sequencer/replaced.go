@@ -38,14 +38,20 @@ func (k *knownTo) note(from roster.Node, m any, now time.Duration) {
 	}
 }
 
-// mayHold reports whether the replica may answer for its name as a holder. One that has made a promise has waited before.
-func (c *Candidate) mayHold() bool {
-	self, _ := c.env.Roster().Node(c.env.Name)
-	if len(self.FormerKeys) == 0 || c.holder.Promise != (Bid{}) || c.justRestarted(self.Shard) {
-		return true
+// MayHold reports whether the replica may answer for its name, as a holder of the record and of its shard's log.
+func (c *Candidate) MayHold() bool { return c.newKey == nil || c.newKey.Equal(c.holder.Waited) }
+
+// reviewWait ends for good the wait of a replica that has taken another's name.
+func (c *Candidate) reviewWait() {
+	if c.MayHold() {
+		return
 	}
+	self, _ := c.env.Roster().Node(c.env.Name)
 	k := c.knownTo
-	return k.seats.Len() > proof.Quorum || c.env.Elapsed()-k.fiveAt >= fence.Silence(c.env.Network.RoundLength)
+	if c.justRestarted(self.Shard) || k.seats.Len() > proof.Quorum || c.env.Elapsed()-k.fiveAt >= fence.Silence(c.env.Network.RoundLength) {
+		c.holder.noteWaited(c.newKey)
+		c.newKey = nil
+	}
 }
 
 // justRestarted reports whether a certified round has shut out a shard's old replicas, and its new ones have yet to work.

@@ -21,14 +21,36 @@ func TestAMovedHolderWaitsAfreshOnceItsFifthSeatHasBeenAway(t *testing.T) {
 				c.Handle(seat, new(wire.Echo))
 			}
 			n.Run(time.Second)
+			c.reviewWait()
 		}
 	}
 	hear(5, time.Second)
 	hear(4, silence)
-	if hear(5, silence/2); c.mayHold() {
+	if hear(5, silence/2); c.MayHold() {
 		t.Fatal("it holds the record, though the old replicas' last round may be recent")
 	}
-	if hear(5, silence/2); !c.mayHold() {
+	if hear(5, silence/2); !c.MayHold() {
 		t.Fatal("it still waits")
+	}
+}
+
+func TestAHolderThatMovedWithItsDataWaitsOnceLikeAnyOther(t *testing.T) {
+	n := newNet(t, 40, 1, Config{})
+	const moved = "aggregator-0-2"
+	n.wantRounds(2, 2*time.Second)
+	n.certifier(5).Crash()
+	n.certifier(6).Crash()
+	n.Node(moved).Key = n.Rekey(moved)
+	n.Node(moved).Restart()
+	if n.Run(time.Second); n.candidates[moved].MayHold() {
+		t.Fatal("it holds the record at once, on a promise that its old machine made")
+	}
+	for _, seat := range n.Roster.Certifiers() {
+		n.candidates[moved].Handle(seat, new(wire.Echo))
+	}
+	n.wantRounds(2, 5*time.Second)
+	n.Node(moved).Restart()
+	if n.Run(time.Second); !n.candidates[moved].MayHold() {
+		t.Fatal("it waits again after a restart")
 	}
 }

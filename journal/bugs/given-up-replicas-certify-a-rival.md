@@ -23,8 +23,8 @@ Behind the cut are four seats that call themselves intact, a restored one, and e
 A replacement takes time, and the old side can certify nothing in that time. `ballot/recent.go` has the three rules. With rounds of a second:
 
 1. A seat heeds the operator only 20 s after its last commit vote for a replica. A recovery waited that long for the shard's silence already.
-2. A replica with another's name keeps no record until five seats have known its key for 20 s, or six know it. Six leave the old side at most four.
-3. An unsure seat with no fifth intact peer heeds no replica, for ballots, claims or marks, until a candidate says that a round got its commit votes in the last 16 s. Every node's answer does instead, and so does the operator's word.
+2. A replica with another's name keeps no record and no log until five seats have known its key for 20 s, or six know it. Six leave the old side at most four.
+3. An unsure seat with no fifth intact peer heeds no replica, for ballots, claims or marks, until a candidate says that a round got its commit votes in the last 16 s. The operator's word does instead.
 
 Any round of the old side has the vote of an honest seat among the five that the new side needs. So the new side certifies nothing for 20 s after it. A seat that starts within 16 s of it has therefore forgotten no round of the new side.
 
@@ -40,16 +40,28 @@ The candidate times those 16 s from an answer of its own, which the sequencer ha
 
 ## Limits
 
-These are from reasoning.
-
-- The old replicas' clocks must run, and at most a fifth slow. Both the monotonic and the wall clock would have to fail.
-- The second rule is skipped by a replica that finds a promise in its record file, as after a move that brought the data along. The fork then needs the move, a round and both restores within 16 s.
-- A moved replica can help to accept a spend before it may keep the record. If the seat and the other replica are restored behind the cut within those 16 s, that spend expires.
+The old replicas' clocks must run, and at most a fifth slow. Both the monotonic and the wall clock would have to fail.
 
 **Wrong guess.** That shutting out the old side's ballots was enough. The restored seat also granted its claims, so one term had two leaders.
 
-**What failed.** At first a seat counted for the second rule once it had spoken. The tester of this change (a model) saw that it could be restored, vote on the old side, and come back. The 20 s now start again whenever fewer than five are present (`TestAMovedHolderWaitsAfreshOnceItsFifthSeatHasBeenAway`). A seat that does so after the new replica's first promise is not noticed. It needs `resume` to vote there, and a second restore within 16 s.
+**What failed.** At first a seat counted for the second rule once it had spoken. The tester of this change (a model) saw that it could be restored, vote on the old side, and come back. The 20 s now start again whenever fewer than five are present (`TestAMovedHolderWaitsAfreshOnceItsFifthSeatHasBeenAway`). A seat that does so once the wait is over needs `resume` to vote there, which is [then untrue](true-resume-revives-a-moved-certifier.md#when-every-node-has-forgotten).
 
-## What remains
+## The first fix left three ways open
 
-**Open.** All three honest seats of a recovery can be restored behind the cut, with every other node that their roster names. Only the archive then stops them. If the network has none, or the recovery went on in another, they certify a rival beside the two liars: `TestOpenThreeRestoredSeatsDoNotReviveReplacedReplicas`. They see just what three restored seats see in a sound network. The only cure left is to ask for the operator's word whenever three seats return after a pause, though every node answers. It was not built.
+Each was an exception that had been kept for availability. All three need two liars and the cut.
+
+| Exception | What it allowed | Now | Test, which failed before |
+|---|---|---|---|
+| Every node's answer stood in for a recent round | All three honest seats of a recovery are restored behind the cut, with every other node that their roster names. They certified a rival unless the archive showed the recovery. Three restored approvers revived a moved certifier in the same way | Deleted | Theme 84, `TestReplacedReplicasDoNotVouchThatNobodyMovedThoughEveryOneAnswers` |
+| A promise in the record file showed that its replica had waited | A move that brought the data along brought the old machine's promise | The file names the key that has waited | `TestAHolderThatMovedWithItsDataWaitsOnceLikeAnyOther` |
+| Only the record waited | The moved replica helped to accept a spend, and the old side then passed its entry. This had been listed as an expiry, from reasoning. The simulation lost the spend on 5 seeds of 10 | The replica ignores its peers' log messages while it waits | `TestASpendThatAMovedReplicaHasJustAcceptedOutlastsTwoRestores` |
+
+**Cost.**
+
+- **Three certifiers that lose their data need one `resume --last-state`,** if they return over 13 s after the last round or after a full stop. The sixth release promised that they need no operator. That promise cannot stand beside the one on forks: in theme 84 the three see exactly what they see in a sound network.
+- While two seats are silent, as after the loss of a site, a moved replica joins its shard only after 20 s.
+- The record file gains an optional field. A replica that an earlier release moved waits once more, if only five seats answer it.
+
+**Tests that changed.** Two required three wiped seats to go on unasked after a long pause. They now require the wait, and then rounds on one word. Two others, of the wait for the archive, now have a short pause and restarted holders, as only that still reaches the wait. The simulation gives the word only when the storm is over, exactly three seats are in doubt, and one has heard all seven and waits for nothing but the other two.
+
+**Not chosen.** Trusting the archive wherever the roster has one: a `move` writes nothing there, and a recovery may leave it. A stamp on `roster.json`: it would spare a seat whose `data/` alone was emptied, but no lost disk or restore.

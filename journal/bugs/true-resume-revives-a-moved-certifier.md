@@ -12,6 +12,12 @@
 
 **Cost.** If only five certifiers run, and they are resumed, they become ready only once a quorum of the candidates has started.
 
-**Limit.** These nodes need not be sure, or a network that was restored whole could never start. So the old instance still revives if each of them has missed the move or been restored from before it. Copy the operator's `roster.json` into a restored folder first.
-
 **What failed.** Asking only the candidates. In a network that is copied with its archive, those wait for `archive set`, and the certifiers never became ready.
+
+## When every node has forgotten
+
+Those peers and candidates need not be sure, or a network that was restored whole could never start. So the old instance still revived if each had missed the move or been restored from before it.
+
+No node can close that. A network that was restored whole, and one that was restored from just before a move, hold the same bytes and hear the same messages. Only the operator can tell them apart, and was asked only about rounds. The question now names the roster's version too, and the word states that no node has been moved or replaced since. `resume` prints that version, and the runbook has the operator compare it first. An operator who says so untruly still revives the old instance, as one who is wrong about rounds forks them.
+
+**Test.** `TestThreeWipedSeatsNeedOneWordAfterALongPauseThoughEveryNodeAnswers` checks that the word names the roster.

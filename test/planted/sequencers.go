@@ -33,7 +33,9 @@ var sequencerBugs = []bug{
 	plant("seven-seats-ask-no-other-node", quorumsFile, `a.asking == 0 && `, ``).
 		by(sequencerFolder, "TestThreeUnsureSeatsDoNotCountUntilTheyHaveHeardEveryNode"),
 	plant("every-round-is-recent", sequencerFolder+"/replaced.go", `if recent && `, `if (recent || true) && `).in(sim.GivenUpReplicas),
-	plant("moved-holder-counts-at-once", sequencerFolder+"/replaced.go", `len(self.FormerKeys) == 0`, `true`).in(sim.MovedHolders),
+	plant("moved-holder-counts-at-once", sequencerFolder+"/replaced.go", `c.newKey == nil ||`, `true ||`).in(sim.MovedHolders),
+	plant("every-nodes-answer-rules-out-a-recovery", "internal/certifier/replaced.go", `c.replacements.ruledOut ||`, `c.replacements.ruledOut || c.heardEveryone() ||`).
+		in(sim.ForgottenRecoveries),
 	plant("operator-follows-a-recent-round", "internal/certifier/restart.go", `c.leftTheReplicas() && `, ``).
 		by("internal/certifier", "TestASeatHeedsTheOperatorOnlyLongAfterItsLastCommitVoteForAReplica"),
 	plant("restored-replicas-vouch-for-moves", forgottenFile, `t.listed[proof.PublicKey(candidate.Key)].Sure && `, ``).byTenure("TestRestoredReplicasDoNotVouchThatNobodyMoved"),

@@ -17,20 +17,42 @@ import (
 type doubt struct {
 	lock    ballot.Rank
 	marks   map[uint16]proof.Position
-	readyAt *uint64 // the round at which it was first seen ready
+	readyAt *uint64  // the round at which it was first seen ready
+	word    []string // what its operator has told it to go on without
 }
 
 // Intact implements certifier.Standing.
 func (m *machine) Intact() bool { return m.doubt == nil }
 
-// Excused implements certifier.Standing. No operator comes, so at most three seats are in doubt at once.
-func (m *machine) Excused() bool { return false }
+// Excused implements certifier.Standing. At most three seats are in doubt at once: see resumeThreeSeats.
+func (m *machine) Excused() bool { return m.Waived() != nil }
 
 // Waived implements certifier.Standing.
-func (m *machine) Waived() []string { return nil }
+func (m *machine) Waived() []string {
+	if m.doubt == nil {
+		return nil
+	}
+	return m.doubt.word
+}
 
 // Unheard implements certifier.Standing.
 func (m *machine) Unheard() []string { return nil }
+
+// resumeThreeSeats gives the operator's word to one of three seats in doubt, once it has heard
+// every seat and waits only for the other two. Nothing else can end that wait: see ballot/recent.go.
+func (r *run) resumeThreeSeats() {
+	doubtful := r.machinesWhere(func(m *machine) bool { return m.doubt != nil })
+	if len(doubtful) != 3 || !doubtful[0].Up() {
+		return
+	}
+	others := []string{doubtful[1].Name, doubtful[2].Name}
+	slices.Sort(others)
+	seat, started := doubtful[0].life.node.(*certifier.Certifier)
+	if started && seat.Tally().Merged == proof.CommitteeSize && slices.Equal(seat.Awaited(), others) {
+		r.notef("%s is resumed", doubtful[0])
+		doubtful[0].doubt.word = others
+	}
+}
 
 // putBackCopies lets two seats miss some locks and marks. Three of the five that have them then go back: two
 // or three to copies, and perhaps one to a snapshot, which looks intact. The other two are cut off, and the

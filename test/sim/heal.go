@@ -22,13 +22,14 @@ const (
 )
 
 // heal ends every fault but the lies of two certifiers, and requires the
-// network to recover by itself.
+// network to recover by itself, unless three seats have lost their data.
 func (r *run) heal() {
 	r.endStorm()
 	r.awaitRecovery()
 	healed, round := r.Elapsed(), r.rounds.number()
 	r.require("stalled", resumeLimit, func() string {
 		if r.rounds.issued <= round {
+			r.resumeThreeSeats()
 			return fmt.Sprintf("no round after %d is certified", round)
 		}
 		return ""

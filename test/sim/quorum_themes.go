@@ -20,11 +20,11 @@ const (
 	MovedHolders
 	KeptRecords
 	MissedRecords
-	forgottenRecoveries // which fails, so only its own test plays it
+	ForgottenRecoveries
 )
 
 func init() {
-	for theme := uint64(LostHolders); theme <= MissedRecords; theme += themeSeeds {
+	for theme := uint64(LostHolders); theme <= ForgottenRecoveries; theme += themeSeeds {
 		themes[theme] = nil
 	}
 }
@@ -58,7 +58,7 @@ func (p *plan) planQuorumTheme(seed uint64) {
 	case HungCandidates:
 		p.planSound(12*time.Second, (*run).hangSuccessors)
 		p.shards = 3
-	case GivenUpReplicas, forgottenRecoveries:
+	case GivenUpReplicas, ForgottenRecoveries:
 		p.planOldSide((*oldSide).giveUpReplicas)
 	case MovedHolders:
 		p.planOldSide((*oldSide).moveHolder)

@@ -75,7 +75,7 @@ func (s *oldSide) giveUpReplicas() {
 	s.add(s.machinesWhere(func(m *machine) bool { return !m.certifies() })...)
 	o.begin(destroyed)
 	restored := s.certifiers()[s.plan.restored:][:1]
-	if s.inTheme(forgottenRecoveries) {
+	if s.inTheme(ForgottenRecoveries) {
 		restored = s.machinesWhere(func(m *machine) bool { return m.certifies() && !s.lies(m.Node) && !s.nodes[m.Node] })
 	}
 	s.restoreOnce(func() bool { return o.stage == idle }, restored...)
@@ -83,9 +83,13 @@ func (s *oldSide) giveUpReplicas() {
 
 // moveHolder is the theme MovedHolders. One holder misses the move of another, and the third is restored with the seat.
 func (s *oldSide) moveHolder() {
+	inFlight := s.rounds.number() + 1
+	s.moveHolderUntil(func() bool { return s.rounds.issued > inFlight })
+}
+
+func (s *oldSide) moveHolderUntil(far func() bool) {
 	replicas := s.some(s.plan.replicas, s.replicas(0))
 	s.add(replicas[0], replicas[1])
 	s.succeed(replicas[1], s.before)
-	inFlight := s.rounds.number() + 1
-	s.restoreOnce(func() bool { return s.rounds.issued > inFlight }, s.certifiers()[s.plan.restored], replicas[2])
+	s.restoreOnce(far, s.certifiers()[s.plan.restored], replicas[2])
 }

@@ -17,7 +17,7 @@ import (
 //     the new instance asked to be admitted. A replica's roster can go back too, so a quorum of them must be sure, or else
 //     every node must have answered. This keeps the rounds going while two seats are down.
 //
-// Its operator's word is about rounds, and says nothing of moves. So a seat that has it still needs the rosters of
+// Its operator's word covers moves, but one is easily overlooked. So a seat that has it still needs the rosters of
 // five peers, which may be in doubt too, or of a quorum of the candidates, as no round can do without one.
 
 // KnowsEveryMove reports whether the certifier's roster has each move that its seat may have admitted.
@@ -34,8 +34,8 @@ func (t *Tenure) KnowsEveryMove() bool {
 
 func (t *Tenure) candidatesAgree() bool {
 	nodes := t.env.Roster()
-	return roster.WholeQuorum(nodes.SequencingShards(nil), t.agrees) &&
-		(nodes.CandidateQuorum(t.vouches) && t.cfg.KnowsTheReplicas() || t.cfg.HeardEveryone())
+	return roster.WholeQuorum(nodes.SequencingShards(nil), t.agrees) && t.cfg.KnowsTheReplicas() &&
+		(nodes.CandidateQuorum(t.vouches) || t.cfg.HeardEveryone())
 }
 
 // fivePeersAgree reports whether five sitting seats have asked for a lease since the start, with no move that this certifier's roster lacks.

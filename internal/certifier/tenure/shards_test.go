@@ -69,3 +69,16 @@ func TestReplacedReplicasDoNotVouchThatNobodyMoved(t *testing.T) {
 	r.run(time.Minute)
 	r.want(false, "beside a restored approver and replaced replicas", r.first[0])
 }
+
+func TestReplacedReplicasDoNotVouchThatNobodyMovedThoughEveryOneAnswers(t *testing.T) {
+	r, before := moveUnknownToShardZero(t)
+	r.longPaused, r.allHeard = true, true
+	for _, candidate := range before.Candidates() {
+		r.Node(candidate.Name).Roster = before
+	}
+	for _, approver := range r.first[1:4] {
+		approver.restore(before)
+	}
+	r.run(time.Minute)
+	r.want(false, "beside restored approvers and replaced replicas", r.first[0])
+}

@@ -33,6 +33,7 @@ type rig struct {
 	candidates []*simloop.Node // the others
 	restarted  []string        // those of them that are not sure
 	longPaused bool            // none has seen a round lately
+	allHeard   bool            // every node in a seat's roster has answered it
 }
 
 func newRig(t *testing.T) *rig { return newRigOf(t, 1) }
@@ -67,7 +68,7 @@ func (r *rig) start(seat int) *instance {
 	i := new(instance)
 	i.Node = r.AddStopped(roster.CertifierName(seat), func(env loop.Env) (loop.Handler, error) {
 		cfg := Config{Approved: func() []roster.Move { return i.approved }, Doubtful: func() bool { return i.doubtful }}
-		cfg.HeardEveryone, cfg.Resumed = func() bool { return false }, func() bool { return i.resumed }
+		cfg.HeardEveryone, cfg.Resumed = func() bool { return r.allHeard }, func() bool { return i.resumed }
 		cfg.KnowsTheReplicas = func() bool { return !r.longPaused }
 		if i.Instance > 0 && !i.recorded {
 			cfg.Admit = func() error { i.recorded = true; return nil }

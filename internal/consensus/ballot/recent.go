@@ -12,11 +12,11 @@ func init() {
 // Only time tells the two apart. Three rules use it, where the Silence is fence.Silence:
 //
 //  1. A seat heeds the operator's ballots only once it has cast no commit vote in a replica's for the Silence.
-//  2. A replica that has taken another's name keeps no record until five seats have known of it for the Silence, or six know of it.
+//  2. A replica that has taken another's name keeps no record and no log until five seats have known of it for the Silence, or six know of it.
 //  3. An Unsure seat that lacks a fifth intact peer heeds no replica until a candidate says, after the seat's
 //     start, that a round got its commit votes within four fifths of the Silence.
 //
-// By the first two, no successor of those replicas can have certified a round before the seat lost its data. This needs clocks
+// By the first two, no successor of those replicas can have certified a round, or accepted a spend, before the seat lost its data. This needs clocks
 // that run at nearly one rate, though they need not agree. The journal's entry is bugs/given-up-replicas-certify-a-rival.md.
 
 // AskRecent is a seat's question under the third rule. A candidate answers only if it can say so.

@@ -80,7 +80,11 @@ func (g *Gate) doubt() string {
 func (g *Gate) awaitedReplicas() string {
 	var silent []unheardNode
 	for _, name := range g.awaitedByLogic() {
-		silent = append(silent, unheardNode{name, "did not answer yet"})
+		why := "did not answer yet"
+		if n, _ := g.env.Roster().Node(name); n.Role == roster.Certifier {
+			why = "did not answer from intact data"
+		}
+		silent = append(silent, unheardNode{name, why})
 	}
 	if silent == nil {
 		return ""

@@ -113,7 +113,7 @@ func TestOldCopiesDoNotGoByABucketThatWasLeft(t *testing.T) {
 }
 
 // Every replica and the archive are on their own disks, and have the newest round, which counts for nothing.
-func TestOldCertifiersGoOnUnaskedOnlyBesideFourIntactOnes(t *testing.T) {
+func TestOldCertifiersGoOnUnaskedAfterAFullStopOnlyBesideFiveIntactOnes(t *testing.T) {
 	t.Parallel()
 	for intact := range roster.Seats {
 		t.Run(fmt.Sprint(intact, " intact"), func(t *testing.T) {
@@ -129,6 +129,9 @@ func TestOldCertifiersGoOnUnaskedOnlyBesideFourIntactOnes(t *testing.T) {
 				n.wantWaiting(committee...)
 				n.resume(committee[:4]...)
 				n.wantWaiting(committee[4:]...) // a word is for its own node, and makes no data intact
+				n.resume(committee[4])
+			} else if intact == 4 { // and the three may have forgotten a recovery
+				n.wantNoForkUntil(committee[5])
 				n.resume(committee[4])
 			}
 			n.wantRounds(8)

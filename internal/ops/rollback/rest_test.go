@@ -67,36 +67,62 @@ func TestWipedSeatsAndReplicasWaitForTheArchive(t *testing.T) {
 	n.wantNoForkUntil(theArchive)
 }
 
-func (n *network) wipeAfterAMinute(names ...string) {
+func (n *network) restartAfterASecond(names ...string) {
+	for _, name := range names {
+		n.After(time.Second, n.Node(name).Restart)
+	}
+}
+
+func (n *network) wipeAfter(pause time.Duration, names ...string) {
 	for _, name := range names {
 		n.Node(name).Crash()
 	}
-	n.Run(time.Minute)
+	n.Run(pause)
 	for _, name := range names {
 		n.Node(name).Disk = disk.NewMem()
 		n.Node(name).Restart()
 	}
 }
 
-func TestThreeWipedSeatsGoOnAfterALongPauseIfEveryNodeAnswers(t *testing.T) {
+// They may be the only honest seats that knew of a recovery, and every other node may have missed it.
+func TestThreeWipedSeatsNeedOneWordAfterALongPauseThoughEveryNodeAnswers(t *testing.T) {
 	n := newNetwork(t, 1, true)
-	n.wipeAfterAMinute(certifiers(4, 5, 6)...)
+	n.wipeAfter(time.Minute, certifiers(4, 5, 6)...)
+	before := n.announced
+	if n.wantNoForkUntil("certifier-5, certifier-6 did not answer from intact data"); n.announced > before {
+		t.Fatal("the seats count, though they may have taken part in a recovery")
+	}
+	if declared := n.resume("certifier-4"); declared.Roster != n.Roster.Version {
+		t.Fatalf("the word is about roster %d", declared.Roster)
+	}
+	n.wantRounds(8)
+	for _, name := range committee {
+		if !n.gate(name).Intact() {
+			t.Fatalf("%s has not caught up: %s", name, n.reasons())
+		}
+	}
+}
+
+func TestThreeWipedSeatsGoOnAfterAShortPause(t *testing.T) {
+	n := newNetwork(t, 1, true)
+	n.wipeAfter(10*time.Second, certifiers(4, 5, 6)...)
 	n.wantRounds(3)
 }
 
 func TestThreeWipedSeatsGoOnThoughAReplicaThatIsNoCandidateHasRestarted(t *testing.T) {
 	n := newNetwork(t, 1, true)
-	n.After(10*time.Second, n.Node("aggregator-1-0").Restart)
-	n.wipeAfterAMinute(certifiers(4, 5, 6)...)
+	n.restartAfterASecond("aggregator-0-1", "aggregator-0-2", "aggregator-1-0")
+	n.wipeAfter(5*time.Second, certifiers(4, 5, 6)...)
 	n.archive.SetDown(true) // so that its first answers are from before any read
 	n.After(2*time.Second, func() { n.archive.SetDown(false) })
 	n.wantRounds(3)
 }
 
-// The replicas may have been replaced behind a cut, and then only the archive shows that.
-func TestThreeWipedSeatsWaitForTheArchiveThoughEveryReplicaHasKeptRunning(t *testing.T) {
+// Two holders are unsure too, so a round may be only in the archive.
+func TestThreeWipedSeatsWaitForTheArchiveThoughAHolderHasKeptRunning(t *testing.T) {
 	n := newNetwork(t, 1, true)
-	n.wipeAfterAMinute(certifiers(4, 5, 6)...)
+	n.restartAfterASecond("aggregator-0-1", "aggregator-0-2")
+	n.wipeAfter(5*time.Second, certifiers(4, 5, 6)...)
 	n.archive.SetDown(true)
 	n.wantNoForkUntil(theArchive)
 	n.archive.SetDown(false)
@@ -107,7 +133,7 @@ func TestAWipedSeatBesideTwoDeadOnesNeedsTheWordAfterALongPause(t *testing.T) {
 	n := newNetwork(t, 1, false)
 	n.Node("certifier-0").Crash()
 	n.Node("certifier-1").Crash()
-	n.wipeAfterAMinute("certifier-4")
+	n.wipeAfter(time.Minute, "certifier-4")
 	before := n.announced
 	if n.wantNoForkUntil("certifier-0"); n.announced > before {
 		t.Fatal("the seat counts, though it may have taken part in a recovery")

@@ -33,7 +33,8 @@ func (g *Gate) question() (reason string, waivable []string) {
 	}
 	if !g.aboutToStart() && slices.ContainsFunc(waivable, func(name string) bool { return !g.waived(name) }) {
 		round := g.lastKnown()
-		reason += fmt.Sprintf(". If that cannot be mended, and no round after %d was ever certified, use %s", round.Round, lastResort)
+		reason += fmt.Sprintf(". If that cannot be mended, no node has been moved or replaced since roster %d, and no round after %d was ever certified, use %s",
+			g.env.Roster().Version, round.Round, lastResort)
 	}
 	return reason, waivable
 }

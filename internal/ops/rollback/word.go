@@ -28,13 +28,16 @@ type Declared struct {
 	// Round is the newest that the node knows, which the word declares the last. Time is its date.
 	Round uint64
 	Time  time.Time
+	// Roster is the version of the node's. The word declares that no node has been moved or replaced since.
+	Roster uint64
 }
 
-// heading is the first line of a question: its nonce, and the number and date of the round that it is about.
-const heading = "%x %d %d"
+// heading is the first line of a question: its nonce, the number and date of the round that it is about, and the roster's version.
+const heading = "%x %d %d %d"
 
 // DeclareLast offers a waiting node its operator's word that no round was certified after the newest that it
-// knows. A later round that the node is shown still stops it. If the node asks for nothing, Without is empty.
+// knows, and that its roster lacks no move or replacement. A node that was restored with all its peers cannot find that out.
+// A later round that the node is shown still stops it. If the node asks for nothing, Without is empty.
 func DeclareLast(data disk.FS) (Declared, error) {
 	question, err := readLines(data, heldFile)
 	if err != nil || len(question) < 2 {
@@ -43,7 +46,7 @@ func DeclareLast(data disk.FS) (Declared, error) {
 	declared := Declared{Without: question[1:]}
 	var nonce uint64
 	var millis int64
-	if _, err := fmt.Sscanf(question[0], heading, &nonce, &declared.Round, &millis); err != nil {
+	if _, err := fmt.Sscanf(question[0], heading, &nonce, &declared.Round, &millis, &declared.Roster); err != nil {
 		return Declared{}, fmt.Errorf("it asks as another release does, so use that release's program: %w", err)
 	}
 	declared.Time = time.UnixMilli(millis).UTC()
@@ -120,7 +123,7 @@ func (w *word) asking() bool { return len(w.held) > 0 }
 func (w *word) ask(names []string, last proof.Header) {
 	var question []string
 	if len(names) > 0 {
-		question = append([]string{fmt.Sprintf(heading, w.nonce, last.Round, last.Time)}, names...)
+		question = append([]string{fmt.Sprintf(heading, w.nonce, last.Round, last.Time, w.env.Roster().Version)}, names...)
 	}
 	if slices.Equal(question, w.held) {
 		return
