@@ -1,15 +1,22 @@
-# With three certifiers down, a fourth's restart turns *refused* into *unknown*
+# With three certifiers down, a fourth's restart turned *refused* into *unknown*
 
-**Open. Found by** a tester of the fixes, a model. It is a cost of [asking four certifiers](recovered-shards-old-leader-refuses-a-certified-spend.md) to vouch for a refusal.
+**Found by** a tester of the fixes, a model. It is a cost of [asking four certifiers](recovered-shards-old-leader-refuses-a-certified-spend.md) to vouch for a refusal.
 
 **How it showed.** Three certifiers were killed, and a fourth was restarted or left down. From 20 rounds later until the pause ended, `keelstone spend` said
 *unknown* of each new spend. None was logged, and with `--new` it still says *refused*.
 
 **Cause.** A certifier that starts notes no mark until four peers have answered it, and only three can. That leaves three to vouch.
 
-**Not fixed.** Going back to three would let one liar have a certified spend called *refused*, which is worse. With four down, the leader cannot tell the two apart.
+**What failed.** A certifier that notes nothing was made to [say that it has heard a mark](long-pause-ends-refusals.md). With the restart, that passed in a test of a shard, and the script on real processes still failed. A real node did not start its certifier until five had said which round is the newest.
 
-**Tried.** A certifier that notes nothing now [says that it has heard a mark](long-pause-ends-refusals.md). With the restart, that passed in a test of a shard, and the script on real processes still failed.
-A real node does not start its certifier, or open its marks, until five certifiers have said which round is the newest. Starting it on four would weaken the guard against old disks, and only to change the name of a refusal.
+**Wrong guess.** That starting it on four must weaken the guard against old disks. The guard is about votes, and there was already a way to hold those back after the start.
 
-**Test.** `restart-in-a-pause-ends-refusals`, expected to fail.
+**Fix.** A certifier on intact data starts as soon as its peers show that the network has kept running. It votes and confirms nothing until five seats have answered, and is then told the newest round and locks as before.
+
+**Test.** `TestASeatThatRestartsInAPauseHearsMarksAndVotesOnlyWithAFifth`. The script that showed the bug then passed.
+
+**Cost.** None known.
+
+## With four down
+
+**Open.** A leader that hears three seats cannot tell this from a cut, behind which the other four and one liar have recovered its shard and certified the spend. Its word would then have a restored wallet told *refused* of a certified spend, which is worse. The gateway still refuses each request, none is logged, and a wallet that says that its spends are new hears *refused*. The same holds after a full stop from which only four return. `four-certifiers-down-end-refusals` is expected to fail.

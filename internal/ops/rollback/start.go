@@ -60,6 +60,8 @@ func (g *Gate) obstacle() (reason string, waivable []string) {
 		return "", nil
 	case warm && g.role == roster.Aggregator && g.standing != restored:
 		return "", nil // it can serve reads with few certifiers, and is told of no round
+	case warm && g.role == roster.Certifier && g.whole():
+		return "", nil // in a pause it is the fourth that a refusal needs. It votes only once it has heard five: see leaders.go
 	case !p.heardFive:
 		return "this node waits for five certifiers to say which round is the newest: " + describe(p.awaited(g.standing)), nil
 	case !p.listened:

@@ -1,10 +1,9 @@
-"""With three certifiers down, new spends end *unknown*, and not *refused*, once a fourth has been restarted.
+"""With four certifiers down, new spends end *unknown*, and not *refused*, after 20 rounds.
 
-The fourth is up again at once, but notes no mark until four peers have answered it. 20 rounds later the leader stops vouching.
-Right: `keelstone spend` says refused. CONTROL=1 leaves the restart out. FOURTH=down leaves that certifier down.
+The leader then stops vouching, as it may have been replaced behind a cut.
+Right: `keelstone spend` says refused. CONTROL=1 leaves the fourth up.
 """
 
-import os
 import time
 
 from harness.core import CONTROL, CannotRun, main
@@ -19,8 +18,6 @@ def test(net):
         raise CannotRun("a spend was not refused with three certifiers down")
     if not CONTROL:
         net.stop(certifiers[3])
-        if os.environ.get("FOURTH") != "down":
-            net.start(certifiers[3])
     time.sleep(12)
     down = sum(not net.alive(n) for n in certifiers)
     outcome = net.pay(2, 1, "3s")[0]
