@@ -12,7 +12,8 @@
 //     older round is read only with a history path to its epoch's handover.
 //   - Unspent and Expired are current, by no clock: five certifiers have signed a nonce that was drawn
 //     after the request began. Only a Dead expiry needs none, or an Unspent within an explicit Options.MaxAge.
-//   - An answer's round is on one chain with every round that the client took before. See [ForkError].
+//   - An answer's round is on one chain with every round that the client took before. Unless the two are
+//     neighbours, that link is the gateway's word, which matters only if the network has gone back. See [ForkError].
 //   - A request is retried, across gateways, until Options.Timeout. A spend is never
 //     reported Refused if one of its tries may have been logged, or an earlier request
 //     of the wallet's may be: see Options.Sent. docs/requests.md has the rules.

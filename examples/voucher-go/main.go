@@ -1,5 +1,5 @@
 // Command voucher-go issues vouchers, pays at a till, resells a ticket, restores a wallet
-// from its seed, and redeems. docs/vouchers.md explains each call.
+// from its seed and store, and redeems. docs/vouchers.md explains each call.
 //
 //	go run ./examples/voucher-go net/network.json
 package main
@@ -54,7 +54,7 @@ func run(ctx context.Context, network *proof.Network, out *log.Logger) {
 
 	alice = open(alicesSeed)
 	must(alice.Sync(ctx))
-	out.Printf("A new phone with only her seed finds %d", alice.Balance(euro))
+	out.Printf("A new phone with her seed and her store finds %d", alice.Balance(euro))
 
 	check(pay(ctx, alice, must(bob.Offer(ctx, ticket, euro.Of(13)))))
 	out.Printf("She buys Bob's ticket for %d, in one deal", bob.Balance(euro))

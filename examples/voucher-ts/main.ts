@@ -1,4 +1,4 @@
-// Issues vouchers, pays at a till, resells a ticket, restores a wallet from its seed, and redeems.
+// Issues vouchers, pays at a till, resells a ticket, restores a wallet from its seed and store, and redeems.
 // docs/vouchers.md explains each call.
 //
 //     npx tsx examples/voucher-ts/main.ts net/network.json
@@ -47,7 +47,7 @@ try {
 
   const newPhone = await open(alicesSeed);
   await newPhone.sync();
-  console.log(`A new phone with only her seed finds ${newPhone.balance(euro)}`);
+  console.log(`A new phone with her seed and her store finds ${newPhone.balance(euro)}`);
 
   await pay(newPhone, await bob.offer(ticket, amountOf(euro, 13)));
   console.log(`She buys Bob's ticket for ${bob.balance(euro)}, in one deal`);
