@@ -12,7 +12,7 @@ func TestAnUnsureSeatNamesWhatRoundsWaitForThroughAChangeOfSequencer(t *testing.
 	r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
 	silent := []string{"aggregator-0-2"}
 	r.Run(rounds.PausedAfter(r.Network.RoundLength))
-	r.send(sequencer, &r.open, &ballot.Renew{Awaited: silent, Yields: true})
+	r.send(sequencer, &r.open, &ballot.Renew{Awaited: []string{silent[0], subject}, Yields: true})
 	r.send(follower, new(r.signOpen(1, 2, 1)), new(ballot.Renew))
 	if got := r.subject().Awaited(); !slices.Equal(got, silent) {
 		t.Fatalf("it names %v", got)

@@ -66,7 +66,7 @@ func (c *Certifier) Awaited() []string {
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == c.env.Name })
 }
 
 // blocked explains a wait that no word ends, as its replicas are running.

@@ -38,19 +38,25 @@ func (m *machine) Waived() []string {
 // Unheard implements certifier.Standing.
 func (m *machine) Unheard() []string { return nil }
 
-// resumeThreeSeats gives the operator's word to one of three seats in doubt, once it has heard
-// every seat and waits only for the other two. Nothing else can end that wait: see ballot/recent.go.
+// resumeThreeSeats gives the operator's word to one seat in doubt, once it has heard every seat and waits only for
+// two others, which are in doubt too or lie that they are. Nothing else can end that wait: see ballot/recent.go.
 func (r *run) resumeThreeSeats() {
-	doubtful := r.machinesWhere(func(m *machine) bool { return m.doubt != nil })
-	if len(doubtful) != 3 || !doubtful[0].Up() {
+	if slices.ContainsFunc(r.machines, (*machine).Excused) {
 		return
 	}
-	others := []string{doubtful[1].Name, doubtful[2].Name}
-	slices.Sort(others)
-	seat, started := doubtful[0].life.node.(*certifier.Certifier)
-	if started && seat.Tally().Merged == proof.CommitteeSize && slices.Equal(seat.Awaited(), others) {
-		r.notef("%s is resumed", doubtful[0])
-		doubtful[0].doubt.word = others
+	isSound := func(name string) bool {
+		return !slices.ContainsFunc(r.certifiers(), func(m *machine) bool { return m.Name == name && (m.doubt != nil || m.lie != honest) })
+	}
+	for _, m := range r.machinesWhere(func(m *machine) bool { return m.doubt != nil && m.Up() }) {
+		seat, started := m.life.node.(*certifier.Certifier)
+		if !started || seat.Tally().Merged < proof.CommitteeSize {
+			continue
+		}
+		if awaited := seat.Awaited(); len(awaited) == 2 && !slices.ContainsFunc(awaited, isSound) {
+			r.notef("%s is resumed", m)
+			m.doubt.word = awaited
+			return
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 )
 
 // heal ends every fault but the lies of two certifiers, and requires the
-// network to recover by itself, unless three seats have lost their data.
+// network to recover by itself, unless three seats say that they have lost their data.
 func (r *run) heal() {
 	r.endStorm()
 	r.awaitRecovery()
