@@ -1,11 +1,26 @@
-# The default archive could use up a disk's inodes unannounced
+# The default archive could use up a disk's inodes
 
 **Found by** reading, by a model, after an archive had become the default.
 
 **How it would show.** An archive gets one to three files a round, and nothing deletes them. By calculation, an ext4 disk of 100 GB has 6.5 million inodes, and runs out in 25 to 75 days with most of its bytes free. Every node on it then sees a full disk, and the only alert counted bytes.
 
-**Fix.** Replicas count the free inodes of a folder archive. Under a fifth, and under two million, `status` says so, they log it hourly, and `KeelstoneArchiveFewFiles` fires. On that disk it is at least five days' notice.
+**At first only a warning.** Replicas count the free inodes of a folder archive. Under a fifth, and under two million, `status` says so, they log it hourly, and `KeelstoneArchiveFewFiles` fires. On that disk it is at least five days' notice.
 
-**Tests.** `TestAFolderIsShortOfFilesDaysBeforeItRunsOut` and `TestAnArchiveThatIsShortOfFilesIsReported`.
+**Its tests.** `TestAFolderIsShortOfFilesDaysBeforeItRunsOut` and `TestAnArchiveThatIsShortOfFilesIsReported`.
 
-**Not done.** The files are as many as before. To pack old rounds into larger objects would have replicas delete from the archive, which they have no right to do on S3.
+## Packs
+
+**Fix.** In a folder, replicas move each thousand rounds' small objects into one zip file. That is inside the folder's bucket, so no reader of the archive changed, and S3 needs no right to delete. Files over 64 KiB stay loose, as ext4 has an inode for every 16 to 64 KiB.
+
+| Danger | What prevents it |
+|---|---|
+| A file is deleted and its copy lost | The pack and its name are synced, and each member compared, by whoever deletes |
+| A writer that hung for long takes a freed name, and forks the chain of runs | It looks into the pack after making its temporary file, and the packer deletes those first |
+| A packer deletes an object that was mended after the comparison | What replaces a member has another name |
+| One bad sector in the index loses a thousand objects | The index has a checksum, and the members' own headers are a second one |
+
+**Tests.** `TestOldRoundsOfAnArchiveInAFolderTakeFewFiles` fails without the packing. `internal/store/bucket/pack_test.go` has one for each danger.
+
+**Cost.** Small objects are written twice. Earlier releases take packed objects for missing until they are unzipped, and so does a bucket that the folder is copied into. A pack that is deleted takes a thousand rounds with it, and one that cannot be read at all fails its folder's listing until it is removed or put back. Bases still take about 500 files a day.
+
+**Not taken.** Packs as objects of the archive's own format, which would serve S3 too: every reader would have had to know of them.

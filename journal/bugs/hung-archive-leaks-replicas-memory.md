@@ -10,4 +10,12 @@
 
 **Test.** `TestOnlyAFewWritesThatHangAreLeftBehind`.
 
-**Cost.** If those calls never end, as after a dead share was detached and another mounted there, the replica must be restarted. Its log says so.
+## The replica then archived nothing until it was restarted
+
+**Found by** reading, by the model that made that fix. If the calls never end, as after a dead share is detached and another mounted there, the count never falls.
+
+**Fix.** While calls are refused, a probe of the same kind goes out that holds no data. Once one ends, the earlier calls no longer count. Probes can hang too, so they are spaced by an eighth of the outage: about 120 in a year.
+
+**Test.** `TestAShareThatIsMountedAnewIsUsedThoughOldCallsNeverEnd` failed before. No real share was tried.
+
+**Cost.** An empty `probe.tmp` in the archive. A process that has left 32 writes or 1,024 reads behind for good, which takes 16 such outages, must still be restarted.

@@ -20,6 +20,7 @@
 //	rounds sweep   every round, over and over, in shard 0 only
 //
 // Two more list the signed spends of all runs, and read them. They can only report a loss.
+// The last packs old runs into fewer files.
 //
 // Every replica runs them all, since any may be the last whose log can mend a
 // hole. The archive itself says how far it has come. See pen for who writes.
@@ -84,7 +85,7 @@ type session struct {
 
 	runs, rounds, bases     lane
 	spendsSweep, spendsRead lane
-	unloaded                lane
+	packs, unloaded         lane
 	*checks
 	peers map[int]wire.Archived // what the other replicas know
 	told  uint64                // the wire.Archived.Settled that they were last told
@@ -226,6 +227,7 @@ func (a *Archiver) followRoster() {
 			bases:       lane{name: "bases", worker: new(baseWriter)},
 			spendsSweep: lane{name: "spends sweep", worker: new(spendsSweep)},
 			spendsRead:  lane{name: "spends read", worker: new(spendsRead)},
+			packs:       lane{name: "packs", worker: new(packer)},
 			unloaded:    lane{name: "before loading"},
 			checks:      newChecks(a.env.Elapsed(), ""),
 			peers:       map[int]wire.Archived{},
@@ -293,6 +295,7 @@ func (a *Archiver) advance() {
 		a.start(s, l)
 	}
 	a.start(s, &s.spendsSweep)
+	a.start(s, &s.packs)
 	if s.treeSweep.whole {
 		a.start(s, &s.spendsRead)
 		a.start(s, &s.bases)

@@ -16,9 +16,10 @@ type series string
 
 const roundsSeries series = "rounds"
 
-func leavesOf(shard uint16) series { return series(fmt.Sprintf("leaves/%03d", shard)) }
-func spendsOf(shard uint16) series { return series(fmt.Sprintf("spends/%03d", shard)) }
-func basesOf(subtree uint8) series { return series(fmt.Sprintf("bases/%03d", subtree)) }
+func leavesOf(shard uint16) series  { return series(fmt.Sprintf("leaves/%03d", shard)) }
+func spendsOf(shard uint16) series  { return series(fmt.Sprintf("spends/%03d", shard)) }
+func talliesOf(shard uint16) series { return series(fmt.Sprintf("tallies/%03d", shard)) }
+func basesOf(subtree uint8) series  { return series(fmt.Sprintf("bases/%03d", subtree)) }
 
 func spendsName(shard uint16, first, last uint64) string {
 	return fmt.Sprintf("%s-%d", spendsOf(shard).name(first), last)

@@ -12,7 +12,7 @@ import (
 // Its body is the number of leaves in each of the run's rounds, as varints.
 
 func (r Run) tally() address {
-	name := series(fmt.Sprintf("tallies/%03d", r.Shard)).name(r.First)
+	name := talliesOf(r.Shard).name(r.First)
 	return address{fmt.Sprintf("%s-%d", name, r.Last), kindTally, r.Shard, r.First}
 }
 

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 	"unicode/utf8"
+
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // patience bounds one call, so that a server or a share that has stopped answering is noticed.
@@ -21,23 +21,7 @@ type bounded struct {
 	hung *hung
 }
 
-// Each call that is left behind holds a thread, and a write its data too. So past these, new ones fail at once.
-const maxHungReads, maxHungWrites = 64, 2
-
-// hung counts the calls to one place that have outlasted the patience, and have not ended.
-type hung struct{ reads, writes atomic.Int32 }
-
-var hungByPlace sync.Map // since a place may be opened again and again
-
-func hungAt(place string) *hung {
-	counts, _ := hungByPlace.LoadOrStore(place, new(hung))
-	return counts.(*hung)
-}
-
-var (
-	errNoAnswer = errors.New("no answer in time")
-	errHung     = errors.New("earlier calls to it still hang; if it has been mounted anew, restart this process")
-)
+var errNoAnswer = errors.New("no answer in time")
 
 // garbled is an error that quotes a server's page in another encoding, or cut within a character.
 // Nodes pass these errors on as text, and a peer hangs up on text that is not UTF-8.
@@ -46,10 +30,10 @@ type garbled struct{ error }
 func (g garbled) Error() string { return strings.ToValidUTF8(g.error.Error(), "?") }
 func (g garbled) Unwrap() error { return g.error }
 
-func call[T any](ctx context.Context, hanging *atomic.Int32, limit int32, f func(context.Context) (T, error)) (T, error) {
+func call[T any](ctx context.Context, hanging *leftBehind, probe func(), f func(context.Context) (T, error)) (T, error) {
 	var result, none T
-	if hanging.Load() >= limit {
-		return none, errHung
+	if err := hanging.admit(probe); err != nil {
+		return none, err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errNoAnswer)
 	defer cancel()
@@ -67,30 +51,40 @@ func call[T any](ctx context.Context, hanging *atomic.Int32, limit int32, f func
 		return result, err
 	case <-ctx.Done():
 		if errors.Is(context.Cause(ctx), errNoAnswer) {
-			hanging.Add(1)
-			go func() {
-				<-done //nolint:errcheck // its caller has had its answer
-				hanging.Add(-1)
-			}()
+			hanging.leave(done)
 		}
 		return none, fmt.Errorf("it has not answered: %w", ctx.Err())
 	}
 }
 
-func (b bounded) Create(ctx context.Context, name string, data []byte) error {
-	_, err := call(ctx, &b.hung.writes, maxHungWrites, func(ctx context.Context) (any, error) { return nil, b.Bucket.Create(ctx, name, data) })
+// probeName is an empty object that no listing of a folder shows.
+const probeName = "probe" + disk.TempSuffix
+
+// A probe's error does not matter, only that it ends.
+func (b bounded) probeRead()  { _, _ = b.Bucket.Read(context.Background(), Label, 1) }
+func (b bounded) probeWrite() { _ = b.Bucket.Replace(context.Background(), probeName, nil) }
+
+func read[T any](ctx context.Context, b bounded, f func(context.Context) (T, error)) (T, error) {
+	return call(ctx, &b.hung.reads, b.probeRead, f)
+}
+
+func (b bounded) write(ctx context.Context, f func(context.Context) error) error {
+	_, err := call(ctx, &b.hung.writes, b.probeWrite, func(ctx context.Context) (any, error) { return nil, f(ctx) })
 	return err
+}
+
+func (b bounded) Create(ctx context.Context, name string, data []byte) error {
+	return b.write(ctx, func(ctx context.Context) error { return b.Bucket.Create(ctx, name, data) })
 }
 
 func (b bounded) Replace(ctx context.Context, name string, data []byte) error {
-	_, err := call(ctx, &b.hung.writes, maxHungWrites, func(ctx context.Context) (any, error) { return nil, b.Bucket.Replace(ctx, name, data) })
-	return err
+	return b.write(ctx, func(ctx context.Context) error { return b.Bucket.Replace(ctx, name, data) })
 }
 
 func (b bounded) Read(ctx context.Context, name string, limit int) ([]byte, error) {
-	return call(ctx, &b.hung.reads, maxHungReads, func(ctx context.Context) ([]byte, error) { return b.Bucket.Read(ctx, name, limit) })
+	return read(ctx, b, func(ctx context.Context) ([]byte, error) { return b.Bucket.Read(ctx, name, limit) })
 }
 
 func (b bounded) List(ctx context.Context, folder string) ([]Entry, error) {
-	return call(ctx, &b.hung.reads, maxHungReads, func(ctx context.Context) ([]Entry, error) { return b.Bucket.List(ctx, folder) })
+	return read(ctx, b, func(ctx context.Context) ([]Entry, error) { return b.Bucket.List(ctx, folder) })
 }

@@ -16,7 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
-// folder is a bucket whose objects are the files under a root.
+// folder is a bucket whose objects are the files under a root, and the members of their packs.
 //
 // A root that is missing or has no Label is most likely a network share that is
 // not mounted, and objects written there would be lost with the machine. So it
@@ -52,7 +52,14 @@ func (f folder) Create(_ context.Context, name string, data []byte) error {
 }
 
 func (f folder) Replace(_ context.Context, name string, data []byte) error {
-	return f.put(name, data, disk.ReplacePath)
+	err := f.put(name, data, disk.ReplacePath)
+	if !errors.Is(err, errPacked) {
+		return err
+	}
+	if err := f.put(name+mendedSuffix, data, disk.ReplacePath); err != nil {
+		return err
+	}
+	return cmp.Or(f.remove(name), disk.OS(string(f)).SyncDir(path.Dir(name)))
 }
 
 func (f folder) put(name string, data []byte, write func(string, fs.FileMode, func(io.Writer) error) error) error {
@@ -63,6 +70,9 @@ func (f folder) put(name string, data []byte, write func(string, fs.FileMode, fu
 		return f.explain(name, err)
 	}
 	err := write(f.path(name), fileMode, func(w io.Writer) error {
+		if err := f.requireUnpacked(name); err != nil { // only now that the temporary file exists: see Pack
+			return err
+		}
 		_, err := w.Write(data)
 		return err
 	})
@@ -100,21 +110,46 @@ func (f folder) makeFolder(name string) error {
 }
 
 func (f folder) Read(_ context.Context, name string, limit int) ([]byte, error) {
+	data, err := f.readLoose(name, limit)
+	if errors.Is(err, fs.ErrNotExist) {
+		if data, err := f.readPacked(name, limit); !errors.Is(err, fs.ErrNotExist) {
+			return data, err
+		}
+	}
+	return data, f.explain(name, err)
+}
+
+func (f folder) readLoose(name string, limit int) ([]byte, error) {
 	file, err := sudo.Open(f.path(name))
 	if err != nil {
-		return nil, f.explain(name, err)
+		return nil, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, min(info.Size(), int64(limit)))
-	_, err = io.ReadFull(file, data)
+	return readStart(file, info.Size(), limit)
+}
+
+func readStart(r io.Reader, size int64, limit int) ([]byte, error) {
+	data := make([]byte, min(size, int64(limit)))
+	_, err := io.ReadFull(r, data)
 	return data, err
 }
 
 func (f folder) List(_ context.Context, name string) ([]Entry, error) {
+	entries, err := f.listLoose(name)
+	if err == nil {
+		entries, err = f.withPacked(name, entries)
+	}
+	if err == nil && len(entries) == 0 {
+		return nil, f.checkLabel()
+	}
+	return entries, err
+}
+
+func (f folder) listLoose(name string) ([]Entry, error) {
 	found, err := os.ReadDir(f.path(name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -125,13 +160,13 @@ func (f folder) List(_ context.Context, name string) ([]Entry, error) {
 			continue
 		}
 		info, err := e.Info()
+		if errors.Is(err, fs.ErrNotExist) && f.hasPack(name) { // it has just been packed
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
 		entries = append(entries, Entry{e.Name(), info.Size()})
-	}
-	if len(entries) == 0 {
-		return nil, f.checkLabel()
 	}
 	return entries, nil
 }

@@ -2,8 +2,8 @@ package bucket
 
 import "context"
 
-// A file system can run out of files (inodes) with most of its bytes free, and an archive adds up
-// to three each round. It is short of them once under a fifth are free, and fewer than a week's worth.
+// A file system can run out of files (inodes) with most of its bytes free, and an archive that cannot be packed
+// adds up to three each round. It is short of them once under a fifth are free, and fewer than a week's worth.
 const weekOfFiles = 2 << 20
 
 // Counter is a bucket that has room for only so many objects.
@@ -19,7 +19,7 @@ func (b bounded) ShortOfFiles(ctx context.Context) (bool, error) {
 	if !is {
 		return false, nil
 	}
-	return call(ctx, &b.hung.reads, maxHungReads, func(context.Context) (bool, error) {
+	return read(ctx, b, func(context.Context) (bool, error) {
 		free, total, err := counted.inodes()
 		return err == nil && free < min(total/5, weekOfFiles), err // a total of zero means no limit
 	})

@@ -1,0 +1,30 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"keelstone.example/keelstone/internal/store/bucket"
+)
+
+// NextFolder returns the first round of the folder after the one that holds a round.
+func NextFolder(round uint64) uint64 { return round - round%perFolder + perFolder }
+
+// Pack has the bucket pack the runs that share a folder with a round's, and their spends. No reader can tell.
+func (c Chain) Pack(ctx context.Context, round uint64) (err error) {
+	packer, is := c.archive.bucket.(bucket.Packer)
+	if !is {
+		return nil
+	}
+	all := []series{c.series}
+	if c.kind == kindLeaves {
+		all = append(all, spendsOf(c.shard), talliesOf(c.shard))
+	}
+	for _, s := range all {
+		if failure := packer.Pack(ctx, s.path(round, 1)); failure != nil {
+			err = errors.Join(err, outage{fmt.Errorf("pack %s in the archive: %w", s.path(round, 1), failure)})
+		}
+	}
+	return err
+}
