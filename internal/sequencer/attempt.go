@@ -311,6 +311,7 @@ func (s *Sequencer) fail(reason string) {
 	}
 	if slices.Contains([]string{"no_base", "no_quorum", "no_record", "no_slices", "timeout"}, reason) {
 		s.yield(reason) // something did not come, and the fault may be in this replica's links
+		s.allowOperatorLonger()
 	}
 	if reason == "outbid" && s.established && s.env.Elapsed() < s.lease.yieldUntil {
 		s.stepDown() // its offer has been taken up

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -25,6 +26,17 @@ func StartForOperator(env loop.Env, o Operator, term uint64) *Sequencer {
 	s := start(env, o, nil, term, Config{})
 	s.operator = o
 	return s
+}
+
+// maxOperatorTimeout is ample for a ballot whose every call takes as long as the transport allows.
+const maxOperatorTimeout = time.Minute
+
+// allowOperatorLonger doubles the timeout of an operator's sequencer. Its messages go one call at a
+// time, perhaps from far away, and unlike a candidate's it has no nearer node to yield to.
+func (s *Sequencer) allowOperatorLonger() {
+	if s.operator != nil {
+		s.cfg.Timeout = min(2*s.cfg.Timeout, maxOperatorTimeout)
+	}
 }
 
 // Awaited says what holds the ballot up, if it has five seats. Silent are the nodes whose answers might do.

@@ -19,8 +19,9 @@ import (
 
 const (
 	askEvery = 250 * time.Millisecond
-	// reportLife is how long a certifier's answer counts.
-	reportLife = 3 * time.Second
+	// reportLife is how long a certifier's answer counts after the next is due. That is judged by
+	// the time between its last two, up to maxReportGap, as on a slow link other calls come between them.
+	reportLife, maxReportGap = 3 * time.Second, 30 * time.Second
 )
 
 // survey keeps asking the certifiers what they know.
@@ -36,7 +37,7 @@ type survey struct {
 
 type report struct {
 	*certifier.Knowledge
-	until time.Duration
+	at, until time.Duration
 }
 
 func newSurvey(env loop.Env, genesis chain.Block) *survey {
@@ -89,9 +90,14 @@ func (s *survey) take(from roster.Node, m *certifier.Knowledge) {
 	if err == nil && m.Latest != nil {
 		err = s.learn(*m.Latest)
 	}
-	if err == nil {
-		s.reports[from.Index] = report{m, s.env.Elapsed() + reportLife}
+	if err != nil {
+		return
 	}
+	now, life := s.env.Elapsed(), reportLife
+	if last := s.reports[from.Index]; last.Knowledge != nil {
+		life += min(now-last.at, maxReportGap)
+	}
+	s.reports[from.Index] = report{m, now, now + life}
 }
 
 func (s *survey) learn(round chain.Round) error {

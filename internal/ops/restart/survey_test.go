@@ -32,7 +32,7 @@ func TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence(t *testing.T) {
 		"five show no lock, and one is wiped": {[]*ballot.Prepared{nil, nil, nil, nil, nil}, 1, false},
 	} {
 		for seat, lock := range c.locks {
-			s.reports[seat] = report{&certifier.Knowledge{Lock: lock, Intact: !c.wiped.Has(seat)}, time.Hour}
+			s.reports[seat] = report{Knowledge: &certifier.Knowledge{Lock: lock, Intact: !c.wiped.Has(seat)}, until: time.Hour}
 		}
 		if got := s.stoppedWithout([]uint16{0}); got != c.stopped {
 			t.Errorf("%s: the record counts as lost with shard 0: %v", name, got)
