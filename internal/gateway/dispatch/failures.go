@@ -15,6 +15,7 @@ var (
 	notYet     = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "min_round has not been certified yet; try again later")
 	tooLate    = Refusal(pb.Refusal_REFUSAL_TOO_LATE, 1000, "the spend's last round is under ten rounds away; sign it again with a later one")
 	readOnly   = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this is a mirror, which takes no spends; send it to a gateway")
+	mirrorLate = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this mirror gets its rounds too late to show that a state is still unspent; ask a gateway")
 	outOfTouch = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this gateway has lost touch with the network, or under five certifiers can confirm its newest round, so the state may have been spent since; try another")
 	noAnswer   = &pb.Failure{RetryAfterMs: 250, Message: "the spend may have been logged, but has no outcome yet; send the same spend again"}
 	overdue    = &pb.Failure{RetryAfterMs: 250, Message: "the deadline round is certified, but the spend's shard has sent no proof of its outcome; send the same spend again"}

@@ -125,6 +125,8 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 	case late && p.open && r.waitingOn == p.path:
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
 	case !late && rt.isStranded(d.tip.CutRound()) && d.carryForLookup(r, rt):
+	case late && d.view.Mirror:
+		d.finish(r, Refused(mirrorLate), d.timing.BriefHold)
 	case late || (!p.open && d.leaderless(rt)):
 		d.finish(r, Refused(shardDown), d.timing.BriefHold)
 	case r.state == lookingUp && (d.withholds(r, rt, p) || d.findsQueueFull(r, p)):

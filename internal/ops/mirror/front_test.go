@@ -131,6 +131,19 @@ func TestALateMirrorAnswersEveryLookupThatCanWaitForItsRound(t *testing.T) {
 	}
 }
 
+func TestAMirrorThatIsTooLateSaysSoAndBlamesNoShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := serve(t, 6*time.Second)
+		var running sync.WaitGroup
+		running.Go(func() { w.archiveLate(12, 4700*time.Millisecond) })
+		time.Sleep(7100 * time.Millisecond)
+		if r, err := c.Lookup(t.Context(), proof.Hash{}, 0); err == nil || !strings.Contains(err.Error(), "mirror gets its rounds too late") {
+			t.Errorf("it says %v: %v", r.Outcome, err)
+		}
+		running.Wait()
+	})
+}
+
 func TestAMirrorCallsNoNodeReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, c := serve(t, 2*time.Second)
