@@ -12,4 +12,18 @@
 
 **Test.** `TestRepeatedQuestionsDoNotCrowdOutOtherMessagesOnALongLink`.
 
-**Cost.** None. A ballot still has at most 8 s, so I expect a limit at some hundreds of milliseconds, and have not measured it.
+**Cost.** None.
+
+## With calls of two seconds
+
+**Found by** reading, by the model that made that fix, and then shown on real processes. A call takes four round trips, so that is a link of 500 ms.
+
+**Causes.** A ballot had at most 8 s. And a certifier's report counted for 3 s, which is less than the time between two when other calls come between, so five seldom counted at once.
+
+**Fix.** The operator's sequencer doubles its timeout, up to a minute, whenever something does not come. A report counts until 3 s after the next is due. With calls of 2 s, `recover` now took 85 s on real processes. With 3.2 s, no handshake ends in time, and it refuses before it changes anything.
+
+**Test.** `TestARestartIsMadeOverAnyLinkThatCarriesACall` failed before at 2, 3 and 5 s.
+
+**Cost.** A certifier that has died counts as answering for a quarter of a second longer, or up to 30 s if it had been away just before. Only the wait depends on that, since the ballots decide.
+
+**Not cured.** With syncs of 3 s on three certifiers the restart is certified, but the new replicas did not get ready in 280 s. That was not traced.

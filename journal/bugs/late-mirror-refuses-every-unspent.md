@@ -13,7 +13,7 @@ and 35 with certification of 3.5 s and a prompt archive.
 
 **Cost.** When an archive stops, a lookup can wait for up to 5 s after the last round came, rather than after it closed.
 
-**Left.** A lookup that needs over 4 s and a round is still refused, with a message that blames the shard. That was 16 of those 18 refusals.
+**Left.** A lookup that needs over 4 s and a round is still refused. Its message blamed the shard, and now says that the mirror is late (`TestAMirrorThatIsTooLateSaysSoAndBlamesNoShard`). That was 16 of those 18 refusals.
 The other two came at once, as *lost touch*, and were not looked into. With rounds of 20 s, the wait can outlast the 15 s that `keelstone lookup` allows by default.
 
 **Why that stays.** A mirror that is 5 s late has nothing that shows a state unspent as of the lookup until 5 s after it, and the API promises

@@ -10,4 +10,4 @@
 
 **Cost.** One stop, which is needless if nothing followed the cut and no leader has written since.
 
-**Left.** If the block never reads again and no leader sends the rest, it still takes a second start by hand. Stopping at once would cure that, but would also stop a replica whose peers are well, for one bad sector.
+**Left.** If the block never reads again and no leader sends the rest, it still takes a second start by hand. Stopping at once would cure that, but would also stop a replica whose peers are well, for one bad sector. A replica with no leader has since been made to stop by itself: see `TestALoneReplicaGoesOnWithoutAnUnreadableEntryOnlyIfItIsArchived`.

@@ -6,4 +6,4 @@
 
 **Cause, fix and test.** Each call to those seats lasted as long as a sync, so repeated questions crowded out the ballots, [as over a long link](distant-operator-never-restarts-shard-0.md).
 
-**Cost.** None. The operator's sequencer still gives a ballot at most 8 s, whatever `certify_timeout` is.
+**Cost.** None.

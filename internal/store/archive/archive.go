@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/store/bucket"
-	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -156,7 +155,7 @@ func (a *Archive) putFixed(ctx context.Context, name string, h header, object []
 func (a *Archive) read(ctx context.Context, name string, limit int) ([]byte, error) {
 	data, err := a.bucket.Read(ctx, name, limit)
 	err = a.judgeRead(ctx, name, err)
-	for try := 1; a.patient && try < badSectorAfter && disk.IsMediaError(err) && !errors.Is(err, errBadSector); try++ {
+	for try := 1; a.patient && try < badSectorAfter && bucket.IsUnreadable(err) && !errors.Is(err, errBadSector); try++ {
 		time.Sleep(rereadAfter)
 		data, err = a.bucket.Read(ctx, name, limit)
 		err = a.judgeRead(ctx, name, err)

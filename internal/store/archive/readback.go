@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -24,7 +24,7 @@ func IsHole(err error) bool {
 	return named || errors.Is(err, errBadSector)
 }
 
-// A folder shows a bad sector, and a share a passing fault, by the same error. So an object counts as
+// A bucket shows a bad sector and a passing fault by the same error. So an object counts as
 // lost only after it has failed this often in a row, while the label could be read. That takes
 // some seconds, of a writer's pauses or a patient reader's.
 const badSectorAfter, rereadAfter = 6, 700 * time.Millisecond
@@ -42,7 +42,7 @@ func (a *Archive) judgeRead(ctx context.Context, name string, err error) error {
 	if a.failed == nil {
 		return err
 	}
-	alone := disk.IsMediaError(err)
+	alone := bucket.IsUnreadable(err)
 	if alone && name != labelName {
 		_, labelErr := a.bucket.Read(ctx, labelName, maxLabel)
 		alone = labelErr == nil

@@ -8,7 +8,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
@@ -113,7 +112,7 @@ func throughThrottling[T any](answers *s3Answers, request func() (T, error)) (T,
 		result, err := request()
 		answer := minio.ToErrorResponse(err)
 		throttled := answer.Code == "SlowDown" || answer.StatusCode == http.StatusTooManyRequests ||
-			answer.StatusCode == http.StatusServiceUnavailable && answers.servedWithin(downAfter)
+			answer.StatusCode == http.StatusServiceUnavailable && answer.Code != tooFewDrives && answers.servedWithin(downAfter)
 		if !throttled || time.Since(began) > throttledFor {
 			return result, err
 		}
@@ -151,46 +150,6 @@ func (s *s3) put(ctx context.Context, name string, data []byte, options minio.Pu
 		}
 		time.Sleep(conflictWait)
 	}
-}
-
-// Read asks again for an answer that was cut short, which the client does not.
-func (s *s3) Read(ctx context.Context, name string, limit int) (data []byte, err error) {
-	for range s3Tries {
-		data, err = throughThrottling(s.answers, func() ([]byte, error) { return s.read(ctx, name, limit) })
-		if !errors.Is(err, errCutShort) {
-			break
-		}
-	}
-	return data, err
-}
-
-var errCutShort = errors.New("the server's answer broke off")
-
-func (s *s3) read(ctx context.Context, name string, limit int) (data []byte, err error) {
-	var options minio.GetObjectOptions
-	if err := options.SetRange(0, int64(limit)-1); err != nil {
-		return nil, err
-	}
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.key(name), options)
-	switch code := minio.ToErrorResponse(err).Code; {
-	case code == minio.NoSuchKey:
-		return nil, fs.ErrNotExist
-	case code == minio.InvalidRange: // an empty object has no first byte
-		return nil, nil
-	case err != nil:
-		return nil, err
-	}
-	defer body.Close()
-	if info.Size < 0 { // a proxy has left out the length
-		data, err = io.ReadAll(io.LimitReader(body, int64(limit)))
-	} else {
-		data = make([]byte, min(info.Size, int64(limit)))
-		_, err = io.ReadFull(body, data)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errCutShort, err)
-	}
-	return data, nil
 }
 
 func (s *s3) List(ctx context.Context, folder string) ([]Entry, error) {
