@@ -229,7 +229,7 @@ func TestALateRetryIsNotToldExpiredIfItsSpendMayBeLoggedAgain(t *testing.T) {
 				logElsewhere(n)
 				passRounds(n, 1)
 				term.send(spendRequest(2, spend))
-				term.after(2*time.Second, outcomes{2: refused})
+				term.after(2*time.Second, outcomes{2: unknown})
 			})
 		})
 	}

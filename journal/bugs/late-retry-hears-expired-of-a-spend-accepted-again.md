@@ -6,8 +6,10 @@
 
 **Cause.** The retry went by the first acceptance. Only lookups were checked against the seats' marks.
 
-**Fix.** Such a retry polls the seats as a lookup does. It hears *expired* only if five seats' marks rule out a later entry for its state. Otherwise it is refused, as in the last release. If the cut has passed its first entry, it waits out its time instead, and ends *unknown*.
+**Fix.** Such a retry polls the seats as a lookup does. It hears *expired* only if five seats' marks rule out a later entry for its state. Otherwise it ends *unknown*. If the cut has passed its first entry, it waits out its time first.
 
 **Test.** `TestALateRetryIsNotToldExpiredIfItsSpendMayBeLoggedAgain` failed before, with a proof and without.
 
 **Cost.** A share in one poll for each such retry. If the shard logged anything after the deadline, the retry gets no proof of expiry until that is decided too.
+
+**At first it was refused,** though the gateway knew of its acceptance and could not rule out a second. The simulation's rule `refused-but-maybe-logged` caught that, once an unrelated job had shifted a seed's timing. The test had required the refusal, and now requires *unknown*.

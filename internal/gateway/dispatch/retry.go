@@ -255,7 +255,7 @@ func (d *Dispatcher) waitsForProof(r *request, rt *route) bool {
 func (d *Dispatcher) endUnproven(r *request) {
 	switch covered, passed := d.progress(r.place); {
 	case passed && !covered && d.mayBeLoggedAgain(r, d.tip.CutOf):
-		d.finish(r, Refused(shardDown), d.timing.BriefHold)
+		d.giveUp(r, shardDown)
 	case passed && !covered:
 		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}
 		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
