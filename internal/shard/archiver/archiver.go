@@ -295,7 +295,9 @@ func (a *Archiver) advance() {
 		a.start(s, l)
 	}
 	a.start(s, &s.spendsSweep)
-	a.start(s, &s.packs)
+	if a.newest.Header.Round > packAfter {
+		a.start(s, &s.packs)
+	}
 	if s.treeSweep.whole {
 		a.start(s, &s.spendsRead)
 		a.start(s, &s.bases)
