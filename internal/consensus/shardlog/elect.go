@@ -33,6 +33,9 @@ const (
 	restTime     = time.Second             // after failing in a way that a peer might not
 )
 
+// maxClashes bounds the wait of backOff, at about a claimTime for each rank.
+const maxClashes = int(claimTime / asideTime)
+
 // election is a replica's state while it does not lead.
 type election struct {
 	eligible    bool
@@ -48,6 +51,7 @@ type election struct {
 	doubtTerm   uint64
 	changeUntil time.Duration // see ChangingLeader
 	rivals      rivals
+	clashes     int // of its claims with others, since a leader was last known
 	campaign    *campaign
 }
 
@@ -197,7 +201,19 @@ func (l *Log) giveUp(c *campaign) {
 			l.fellShort(need)
 		}
 	}
+	if c.contested && c.mandate == nil {
+		l.backOff()
+		return
+	}
 	l.campaignAfter(l.jittered(wait))
+}
+
+// backOff ends a campaign whose claim has clashed with another. A second try is quick, as that one may be old. Each further
+// one waits longer, and longer by rank, until one rival's claim has had time to cross the links before the next is made.
+func (l *Log) backOff() {
+	e := &l.election
+	l.campaignAfter(l.jittered(tick) + time.Duration(e.clashes*l.rank(l.self))*asideTime)
+	e.clashes = min(e.clashes+1, maxClashes)
 }
 
 // support counts a peer or a seat for the first stage, and claims a term once there are enough.

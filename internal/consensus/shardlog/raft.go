@@ -102,7 +102,9 @@ func (l *Log) store(p proof.Position) {
 
 // changeRole follows a change in Raft's role, and reports whether the node was kept.
 func (l *Log) changeRole(state *raft.SoftState) bool {
-	l.leader = replicaOf(state.Lead)
+	if l.leader = replicaOf(state.Lead); l.leader != nobody {
+		l.election.clashes = 0
+	}
 	switch leads := state.RaftState == raft.StateLeader; {
 	case leads && l.leading == nil:
 		l.startLeading()

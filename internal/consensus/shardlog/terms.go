@@ -77,7 +77,7 @@ func (l *Log) onRefused(seat int, by fence.Claim) {
 		l.noteLaterTerm()
 		l.stepDown("a later term has been claimed")
 	case taken > own.Term:
-		l.campaignAfter(l.jittered(tick))
+		l.backOff()
 	case c != nil && c.mandate == nil:
 		c.contested, c.deadline = true, min(c.deadline, l.env.Elapsed()+graceTime)
 	}

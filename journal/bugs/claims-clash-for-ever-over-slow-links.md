@@ -1,0 +1,15 @@
+# Over slow links, a shard's followers never elected a leader
+
+**Found by** new seeds of the simulation. In 54000100059 a site crashed while another was 75 ms away, and a shard with a sound majority went through 18 terms in 8 s with no leader. The sixth release has the same rule.
+
+**How it showed.** With two certifiers down and the leader killed, a test of the log alone elected nobody in a minute on at least 10 seeds of 40, where half the nodes were 150 ms from the rest. At 75 ms it took up to 11 s.
+
+**Cause.** With two seats down a claim needs all five others, so two claims that cross both fail. Each follower then tried again after 50 to 100 ms, which is less than a claim takes to arrive. So they crossed again.
+
+**Fix.** From the second clash, a follower also waits 300 ms for each earlier clash and each place in its rank, up to five clashes. The count ends when a leader is known. Candidates for the sequencer's lease already back off, and took over within 5.3 s on the same links.
+
+**Test.** `TestFollowersThatStandTogetherElectOneOverSlowLinks`. The worst of 200 seeds is now 2.2 s at 75 ms, 3.7 s at 150 ms and 11 s at 250 ms.
+
+**Cost.** None for an election with one clash or none. If the better-ranked rival dies after many, the other may wait up to 1.5 s for each place in its rank.
+
+**Wrong guess.** An earlier reading blamed the 300 ms that a campaign has for pre-votes. A late pre-vote counts for the next campaign, so that stops nothing.
