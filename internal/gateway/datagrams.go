@@ -8,6 +8,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/datagramserver"
@@ -34,15 +35,20 @@ func (g *Gateway) ServeDatagrams(conn udp.Conn) error {
 type datagramBackend struct{ *Gateway }
 
 func (b datagramBackend) Certificate() *tls.Certificate { return b.keyPair.Certificate() }
-func (b datagramBackend) Greets() bool                  { return b.intake.AdmitsHandshake() }
+func (b datagramBackend) Greets() bool                  { return b.intake.AdmitsHello() }
 func (b datagramBackend) Repeated()                     { b.intake.NoteRepeat() }
 func (b datagramBackend) Strained() bool                { return b.intake.Strained() }
 
 func (b datagramBackend) Submit(requests []datagramserver.Request) {
 	visitors := make([]access.Visitor, len(requests))
+	greeted := 0
 	for i, r := range requests {
 		visitors[i] = access.Visitor{Token: r.Token, Address: r.From}
+		if r.Trip > 0 {
+			greeted++
+		}
 	}
+	b.intake.NoteThrough(greeted)
 	b.access.IdentifyAll(visitors)
 	for i, r := range requests {
 		b.submit(visitors[i].Caller, visitors[i].Refusal, r)
@@ -70,8 +76,11 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 	if !admitted || from.Anonymous() && !from.MaySpend() {
 		return
 	}
-	// One who could fill the link in earnest gains nothing by pretending, and may be a load test from one machine.
-	if !from.MayFlood() && !b.intake.Believes(r.From) {
+	sender := admission.Sender{Caller: &from.Account, Worth: from.Worth()}
+	if !from.MayFlood() { // or it may be a load test from one machine
+		sender.Address = r.From
+	}
+	if !b.intake.Believes(sender) {
 		return
 	}
 	r.To.Taken()

@@ -10,6 +10,6 @@
 
 **Not chosen.** Asking that requests have also risen. A link that narrows under a steady load is as full, and a test rightly requires that case.
 
-**Tests.** `TestAQueueLikeThoseThatHaveClearedIsNoFlood` failed before. `TestABurstOnALinkWithRoomRefusesNobody` plays seeds 2, 3 and 80. Seed 80 failed 6 runs of 6 before. Afterwards seeds 1 to 112 served every request, in one run each.
+**Tests.** `TestAQueueLikeThoseThatHaveClearedIsNoFlood` failed before. `TestALinkWithRoomRefusesNobody` plays seeds 2, 3 and 80. Seed 80 failed 6 runs of 6 before. Afterwards seeds 1 to 112 served every request, in one run each.
 
 **Cost.** A flood that meets a nearly full link is found later: at twice the usual queue, or after a round by the phones' repeats. That delay was not measured.

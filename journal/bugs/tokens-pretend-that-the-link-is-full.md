@@ -12,6 +12,8 @@
 
 **Cost.** A lock and a map entry for each admitted datagram, not measured. A link that callers at under 75 addresses fill, with smaller rates, is not found full.
 
-**Still open.** Whoever has about 75 addresses and tokens for 300 requests a second can still do it, while making a sixth of all requests (`TestOpenATokenAtManyAddressesCannotPretendThatTheLinkIsFull`). So can the devices of a maker that is believed in full. Such callers can send, byte for byte and at the same instants, what a crowd behind a full link would. No rule on their packets tells the two apart.
+**Narrowed again.** One token at 200 addresses could still do it, and so could a few devices of a maker that is believed at any address. Each caller now has a 75th of the say too, and a token one for each 100 requests a second of its rate. `TestATokenAtManyAddressesCannotPretendThatTheLinkIsFull` failed before. The cost is that phones which all share one token of under 7,500 a second no longer show a full link.
+
+**Still open.** Whoever has about 75 addresses and as many tokens or devices can still do it, while making a sixth of all requests (`TestOpenManyTokensAtManyAddressesCannotPretendThatTheLinkIsFull`). So can phones that are [all slow themselves](../overload-on-two-cores.md#links), as on one starved machine. Such callers can send, byte for byte and at the same instants, what a crowd behind a full link would. No rule on their packets tells the two apart.
 
 **Weighed, and not built.** To refuse only the tokens that show the signs. Most of a flood is shed at its Hellos and handshakes, before any token is known, and without that the link collapses. A flood by streams would also then go free, and only its victims be refused.

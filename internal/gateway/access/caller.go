@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +72,18 @@ func (c *Caller) MayFlood() bool {
 	l := c.limits.Load()
 	holders := cmp.Or(l.shared.rate, l.own.rate)
 	return !l.revoked && !c.anonymous && (holders == nil || holders.Limit() >= floodRate)
+}
+
+// Worth is how many ordinary tokens it would take to send what the caller may, and at least one.
+func (c *Caller) Worth() float64 {
+	l := c.limits.Load()
+	switch {
+	case l.own.rate != nil:
+		return max(1, float64(l.own.rate.Limit())/DefaultTokenRate)
+	case l.revoked:
+		return 1
+	}
+	return math.Inf(1)
 }
 
 // Device reports whether the caller is one of a maker's devices.

@@ -5,8 +5,8 @@
 //
 //   - Cores, while answers queue for them: the pace at which it passes answers on (cores.go).
 //   - Cores, while requests queue for them, and memory: a share that grows with the queue.
-//   - The network link, while phones' trips show it full (link.go). A connection that
-//     cannot send what it is owed is refused alone.
+//   - The network link, while phones' trips show it full (link.go, jam.go). A connection
+//     that cannot send what it is owed is refused alone.
 //   - Wasteful requests, while anything else is refused here or by a shard (waste.go).
 //
 // A slow shard is none of these. Refusals fall on the callers who cost most (account.go), and
@@ -90,7 +90,7 @@ type Controller struct {
 func New(round time.Duration, random func() float64) *Controller {
 	c := &Controller{window: max(round, time.Second), random: random}
 	c.cores.bucket, c.link.bucket, c.waste.bucket = newBucket(c.window/4), newBucket(maxBurst), newBucket(maxBurst/4)
-	c.link.steady, c.link.senders = math.Inf(1), newSenders(0)
+	c.link.steady, c.link.senders, c.link.jam.witnesses = math.Inf(1), newSenders(sayAfter(0)), newSenders(1)
 	return c
 }
 
@@ -188,7 +188,7 @@ func chance(fullness float64) float64 {
 // Greets judges a newcomer's hello. Those are refused sooner than requests, and
 // for far less, so that few requests are refused whose key exchange has been paid for.
 func (c *Controller) Greets(now time.Duration) bool {
-	room := c.random() >= max(c.rateFullness(now), c.readingFullness())-0.5
+	room := !c.link.jam.on && c.random() >= max(c.rateFullness(now), c.readingFullness())-0.5
 	if !room {
 		c.link.now.refused++
 		c.cores.offered++

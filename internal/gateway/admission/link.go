@@ -64,6 +64,7 @@ type link struct {
 	fall, lowest float64
 
 	senders senders
+	jam     jam
 
 	signs  int
 	now    moment
@@ -83,7 +84,7 @@ type link struct {
 }
 
 // moment is what happened between two signs.
-type moment struct{ admitted, refused, trips, repeats, queued float64 }
+type moment struct{ admitted, refused, trips, repeats, queued, greeted, through float64 }
 
 // NoteTrip takes the time from a Key's sending to the arrival of its Request, if that was admitted.
 func (c *Controller) NoteTrip(trip time.Duration) {
@@ -98,7 +99,7 @@ func (c *Controller) NoteRepeat() { c.link.now.repeats++ }
 func (l *link) observe(now, window time.Duration) {
 	round := l.judge()
 	if l.signs%(samples/sayParts) == 0 {
-		l.senders = newSenders(round.admitted)
+		l.senders = newSenders(sayAfter(round.admitted))
 	}
 	l.unusedFor = countWhile(l.backlog(now) <= 0.5, l.unusedFor)
 	switch {
@@ -122,9 +123,10 @@ func (l *link) judge() moment {
 	lossy := round.repeats > max(minRepeats, round.admitted*max(lossyShare, provenFull/rounds))
 	unusual := l.queue >= max(floodQueue, floodFactor*slices.Max(l.cleared[:]))
 	flooded := !l.known && (l.grownFor >= floodSigns && unusual || l.surged()) && round.trips > max(minRepeats, round.admitted*lossyShare)
+	l.judgeJam(round)
 	deep := l.known && queued && l.queue > deepQueue
-	l.fullFor = countWhile(queued && (flooded || deep || l.fullFor > 0) || rounds >= 1 && (lossy || l.known), l.fullFor)
-	if l.fullFor >= drainRounds*samples && round.repeats < lossyShare*round.trips {
+	l.fullFor = countWhile(queued && (flooded || deep || l.jam.on || l.fullFor > 0) || rounds >= 1 && (lossy || l.known), l.fullFor)
+	if l.fullFor >= drainRounds*samples && round.repeats < lossyShare*round.trips && !l.jam.on {
 		clear(l.usual[:])
 	}
 	l.fall = laterFall
@@ -201,21 +203,25 @@ func (l *link) endMoment(queued bool) moment {
 
 func sum(moments []moment) (all moment) {
 	for _, m := range moments {
-		all = moment{all.admitted + m.admitted, all.refused + m.refused, all.trips + m.trips, all.repeats + m.repeats, all.queued + m.queued}
+		all = moment{
+			all.admitted + m.admitted, all.refused + m.refused, all.trips + m.trips, all.repeats + m.repeats,
+			all.queued + m.queued, all.greeted + m.greeted, all.through + m.through,
+		}
 	}
 	return all
 }
 
-// hasQueue judges the newest trips. While they are too few, the last verdict stands for up to a round.
+// hasQueue judges the newest trips. While they are too few, the last verdict stands for up to a round,
+// or for as long as a jam does. No trip is usual in a jam, so it forgets none from before.
 func (l *link) hasQueue() bool {
 	l.signs++
 	usual := &l.usual[l.signs/samples%usualRounds]
-	if l.signs%samples == 0 {
+	if l.signs%samples == 0 && !l.jam.on {
 		*usual = 0
 	}
 	l.unjudged = countWhile(len(l.trips) < minTrips, l.unjudged)
 	if l.unjudged > 0 {
-		return l.queuedFor > 0 && l.unjudged < samples
+		return l.queuedFor > 0 && (l.unjudged < samples || l.jam.on)
 	}
 	slices.Sort(l.trips)
 	quickest, quartile := l.trips[0], l.trips[len(l.trips)/4]

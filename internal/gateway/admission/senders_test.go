@@ -30,7 +30,7 @@ func TestOnlyManySendersShowAFullLink(t *testing.T) {
 		for range 4 * time.Second / o.Interval() {
 			for range c.perSign {
 				o.Admit(o.now, admission.Request{From: &o.caller, States: 1}, hasPass)
-				if sent++; o.Believes(c.address(sent % c.senders)) {
+				if sent++; o.Believes(admission.Sender{Address: c.address(sent % c.senders), Caller: new(admission.Account), Worth: 1}) {
 					o.NoteTrip(100 * time.Millisecond)
 					o.NoteRepeat()
 				}

@@ -53,6 +53,21 @@ func TestAFullLinkKeepsServingAndRecovers(t *testing.T) {
 	}
 }
 
+// The crowd's requests last 8 s, and the link takes about as long again to clear. The rate then has to rise.
+func TestALinkThatWasFullOfPacketsServesAllOnceTheCrowdHasGone(t *testing.T) {
+	inTown(t, fewPackets, func(t *testing.T, w *town) {
+		const calm, crowded, clearing, judged = 3, 24, 30, 4
+		w.offer(packetCapacity/2, calm)
+		w.offer(3*packetCapacity, crowded)
+		w.offer(packetCapacity/2, clearing+judged)
+		after := w.between(calm+crowded+clearing, calm+crowded+clearing+judged)
+		t.Log(after)
+		if after.served < after.offered*99/100 {
+			t.Error("it has not recovered")
+		}
+	})
+}
+
 func TestALinkWithRoomRefusesNobody(t *testing.T) {
 	far, stalled, slow := shortQueue, longQueue, longQueue
 	far.farthest, stalled.stalls = 400*time.Millisecond, true
@@ -72,16 +87,12 @@ func TestALinkWithRoomRefusesNobody(t *testing.T) {
 		"a host that stalls":     {stalled, 0.65 * capacity},
 		"a slow committee":       {slow, 0.65 * capacity},
 	} {
-		t.Run(name, func(t *testing.T) { requireAllServed(t, c.conditions, c.perSecond) })
-	}
-}
-
-// On seed 80, a round's proofs make the link's queue grow for half a round, as a flood would.
-func TestABurstOnALinkWithRoomRefusesNobody(t *testing.T) {
-	for _, seed := range []uint64{2, 3, 80} {
-		burst := longQueue
-		burst.seed = seed
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { requireAllServed(t, burst, 0.9*capacity) })
+		// On seed 80, a round's proofs make a long queue grow for half a round, as a flood would.
+		for _, seed := range []uint64{*townSeed, 2, 3, 80} {
+			seeded := c.conditions
+			seeded.seed = seed
+			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) { requireAllServed(t, seeded, c.perSecond) })
+		}
 	}
 }
 

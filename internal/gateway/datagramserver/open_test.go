@@ -23,10 +23,11 @@ func TestOpenALinkThatIsFullOfPacketsKeepsServing(t *testing.T) {
 	})
 }
 
-func TestOpenATokenAtManyAddressesCannotPretendThatTheLinkIsFull(t *testing.T) {
+// A crowd of phones that are all slow sends the same.
+func TestOpenManyTokensAtManyAddressesCannotPretendThatTheLinkIsFull(t *testing.T) {
 	known.Skip(t)
 	scenario(t, 1, func(t *testing.T, a *air) {
-		if rate := a.pretendTheLinkIsFull(true, 200); !math.IsInf(rate, 1) {
+		if rate := a.pretendTheLinkIsFull(200, 200); !math.IsInf(rate, 1) {
 			t.Errorf("the gateway admitted only %.0f requests a second", rate)
 		}
 	})

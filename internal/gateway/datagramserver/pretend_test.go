@@ -2,6 +2,7 @@ package datagramserver_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"math"
 	"net/netip"
 	"path/filepath"
@@ -14,19 +15,21 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access"
 )
 
-// pretendTheLinkIsFull sends 400 lookups a second from some addresses, within their rates. After
+// pretendTheLinkIsFull sends 400 lookups a second by some tokens and addresses, within their rates. After
 // two seconds it holds each back for 100 ms, and sends it twice. It returns the least rate that was admitted.
-func (a *air) pretendTheLinkIsFull(withToken bool, addresses int) (least float64) {
-	tokens := filepath.Join(a.t.TempDir(), "tokens.json")
-	token, err := access.AddToken(tokens, access.Token{Name: "pretender", Rate: 400})
-	if err != nil {
-		a.t.Fatal(err)
-	}
-	if !withToken {
-		token = ""
+func (a *air) pretendTheLinkIsFull(tokens, addresses int) (least float64) {
+	file, secrets := filepath.Join(a.t.TempDir(), "tokens.json"), make([]string, max(tokens, 1))
+	for i := range secrets {
+		secret, err := access.AddToken(file, access.Token{Name: fmt.Sprint("pretender-", i), Rate: max(400/float64(len(secrets)), access.DefaultTokenRate)})
+		if err != nil {
+			a.t.Fatal(err)
+		}
+		if i < tokens {
+			secrets[i] = secret
+		}
 	}
 	a.Stop(0)
-	a.start(0, gateway.Config{TokensFile: tokens})
+	a.start(0, gateway.Config{TokensFile: file})
 	key, _ := a.greet(stranger, datagram.ID{})
 	began, least := time.Now(), math.Inf(1)
 	for i := range 2000 {
@@ -38,7 +41,7 @@ func (a *air) pretendTheLinkIsFull(withToken bool, addresses int) (least float64
 			}
 			state := make([]byte, 32)
 			_, _ = rand.Read(state) // never fails
-			contents := datagram.Contents{Stamp: key.Time + time.Since(began).Milliseconds(), Token: token, Asked: &pb.StreamRequest{StateId: state}}
+			contents := datagram.Contents{Stamp: key.Time + time.Since(began).Milliseconds(), Token: secrets[i%len(secrets)], Asked: &pb.StreamRequest{StateId: state}}
 			request, _, _ := datagram.SealRequest(datagram.Seal, a.Public().ID, key.Key, m.ID, contents)
 			datagram.SetCookie(request, m.Cookie)
 			sendAfter := []time.Duration{0}
@@ -65,7 +68,7 @@ func (a *air) pretendTheLinkIsFull(withToken bool, addresses int) (least float64
 
 func TestCallersWithNoTokenCannotPretendThatTheLinkIsFull(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
-		if rate := a.pretendTheLinkIsFull(false, 20); !math.IsInf(rate, 1) {
+		if rate := a.pretendTheLinkIsFull(0, 20); !math.IsInf(rate, 1) {
 			t.Errorf("the gateway admitted only %.0f requests a second", rate)
 		}
 	})
@@ -73,7 +76,23 @@ func TestCallersWithNoTokenCannotPretendThatTheLinkIsFull(t *testing.T) {
 
 func TestATokenCannotPretendThatTheLinkIsFull(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
-		if rate := a.pretendTheLinkIsFull(true, 20); !math.IsInf(rate, 1) {
+		if rate := a.pretendTheLinkIsFull(1, 20); !math.IsInf(rate, 1) {
+			t.Errorf("the gateway admitted only %.0f requests a second", rate)
+		}
+	})
+}
+
+func TestATokenAtManyAddressesCannotPretendThatTheLinkIsFull(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		if rate := a.pretendTheLinkIsFull(1, 200); !math.IsInf(rate, 1) {
+			t.Errorf("the gateway admitted only %.0f requests a second", rate)
+		}
+	})
+}
+
+func TestManyTokensAtFewAddressesCannotPretendThatTheLinkIsFull(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		if rate := a.pretendTheLinkIsFull(200, 20); !math.IsInf(rate, 1) {
 			t.Errorf("the gateway admitted only %.0f requests a second", rate)
 		}
 	})

@@ -165,3 +165,14 @@ func (in *Intake) AdmitsHandshake() bool {
 	defer in.mu.Unlock()
 	return in.controller.Greets(clock.Now()) || in.trickle.Allow()
 }
+
+// AdmitsHello is AdmitsHandshake for a phone's datagram.
+func (in *Intake) AdmitsHello() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	room := in.controller.WantsScout() || in.controller.Greets(clock.Now()) || in.trickle.Allow()
+	if room {
+		in.controller.NoteGreeted()
+	}
+	return room
+}

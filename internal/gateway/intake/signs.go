@@ -2,7 +2,6 @@ package intake
 
 import (
 	"context"
-	"net/netip"
 	"time"
 
 	"keelstone.example/keelstone/internal/gateway/admission"
@@ -58,11 +57,18 @@ func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 	}
 }
 
-// Believes reports whether to note the trip and the repeat of a request that was admitted from this address.
-func (in *Intake) Believes(address netip.Addr) bool {
+// Believes reports whether to note the trip and the repeat of a request that was admitted.
+func (in *Intake) Believes(from admission.Sender) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.controller.Believes(address)
+	return in.controller.Believes(from)
+}
+
+// NoteThrough counts Requests that have followed their Keys.
+func (in *Intake) NoteThrough(requests int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.controller.NoteThrough(requests)
 }
 
 // NoteTrip takes the time from a Key's sending to the arrival of a Request that was admitted.
