@@ -49,7 +49,7 @@ func (c *Client) Audit(ctx context.Context, from, to uint64, progress func(done 
 		own: map[*gateway]*auditPass{}, lies: map[*gateway]error{},
 	}
 	run.joint = run.newPass()
-	err = c.persistAt(ctx, len(c.gateways), pageTimeout, run.try)
+	err = c.persist(ctx, len(c.gateways), pageTimeout, run.try)
 	switch {
 	case denied(err):
 		return Audit{}, fmt.Errorf("an audit needs an access token with the right to audit, from `keelstone token add --audit`: %w", err)

@@ -61,7 +61,7 @@ func (c *Client) ProveWith(ctx context.Context, ids []proof.Hash, o ProveOptions
 		pause(ctx, wait)
 		return err
 	}
-	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
+	err = c.read(ctx, func(ctx context.Context, g *gateway, _ func()) error {
 		var nonce proof.Nonce
 		if maxAge == 0 || !refused { // see needsNonce
 			nonce = proof.NewNonce()

@@ -78,6 +78,7 @@ type Options struct {
 	// Timeout is how long one request is retried: by default 15 s, or three
 	// rounds if that is longer. A context's deadline may shorten it. If it is not set, a request
 	// on a Stream also waits for its token's rate limit for as long as others are being answered.
+	// If it is set, it also bounds the whole of a Status or a refresh.
 	Timeout time.Duration
 	// MaxAge, if set, also takes an Unspent that no certifiers confirm, from a round that is at most
 	// this old by the device's clock. A mirror gives no other. It lets any gateway be that far out of date.
@@ -138,6 +139,11 @@ type shared struct {
 	datagramGateways []datagramGateway
 }
 
+// DefaultTimeout is 15 s, or three rounds if that is longer.
+func DefaultTimeout(network *proof.Network) time.Duration {
+	return max(15*time.Second, 3*network.RoundLength)
+}
+
 // New returns a client. It connects when first used.
 func New(network *proof.Network, o Options) (*Client, error) {
 	if len(o.Gateways) == 0 {
@@ -161,7 +167,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 		}
 	}
 	patient := o.Timeout == 0
-	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
+	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout(network))
 	if both, ok := o.Sent.(Rounds); ok && o.Rounds == nil {
 		o.Rounds = both
 	}

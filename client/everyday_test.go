@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +13,9 @@ import (
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cli"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/bubble"
 	"keelstone.example/keelstone/test/simhost"
 	"keelstone.example/keelstone/test/testnet"
 )
@@ -79,6 +83,28 @@ func TestEverydayCalls(t *testing.T) {
 		}
 		if _, err := c.RoundAt(ctx, time.Now().Add(time.Hour)); err == nil {
 			t.Error("a time to come has a round")
+		}
+	})
+}
+
+// A whole window has left before the first refusal can come back.
+func TestALongListFromAfarIsNotHungUpOn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		_, secret := w.requireTokens(access.Token{Name: "shop"})
+		var dials atomic.Int32
+		c := w.startWallet(client.Options{Token: secret, Gateways: w.Public().Gateways[:1], Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dials.Add(1)
+			return w.dial(ctx, network, address)
+		}}, false)
+		w.wires[0].delay.Store(int64(20 * time.Millisecond))
+		ids := make([]proof.Hash, 9000)
+		w.Every(time.Second, w.Certify)
+		for _, r := range surely(c.LookupAll(t.Context(), ids, 0)) {
+			w.want(r, client.Unspent, 0)
+		}
+		if dials.Load() != 1 {
+			t.Errorf("the list took %d connections", dials.Load())
 		}
 	})
 }

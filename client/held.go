@@ -65,11 +65,45 @@ func (c *checkpoints) heldRound() *round {
 func (c *checkpoints) currentTip() *round {
 	h := &c.held
 	if h.tip != nil && c.checkCurrent(h.tip) != nil {
-		h.tip, h.linked, h.forked = nil, [linkedRounds]linkedRound{}, false
-		clear(h.heard[:])
+		h.forget()
 		c.heldNumber.Store(0)
 	}
 	return h.tip
+}
+
+// holdSaved begins the chain again from a round of an earlier run. Any that were taken while
+// it was being read may be of a network that has gone back, so the next must be linked to this one.
+func (c *checkpoints) holdSaved(r *round) {
+	h := &c.held
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r.Round() == 0 || c.currentTip() != nil && h.forked { // it already knows of two chains, and must not be led to the other
+		return
+	}
+	h.forget()
+	c.mu.Lock()
+	for _, earlier := range c.known {
+		earlier.linked.Store(false)
+	}
+	c.mu.Unlock()
+	h.link(r)
+	h.tip = r
+	c.heldNumber.Store(r.Round())
+}
+
+// The caller of forget and of link holds mu.
+func (h *held) forget() {
+	h.tip, h.linked, h.forked = nil, [linkedRounds]linkedRound{}, false
+	clear(h.heard[:])
+}
+
+func (h *held) link(r *round) {
+	r.linked.Store(true)
+	for _, l := range [...]linkedRound{{r.Round() - 1, r.checkpoint.Previous}, {r.Round(), r.hash}} {
+		if place := &h.linked[l.number%linkedRounds]; place.number < l.number {
+			*place = l
+		}
+	}
 }
 
 // compare links a current round to the held one, or finds that they conflict, if that takes no proof.
@@ -97,15 +131,10 @@ func (c *checkpoints) compare(r *round, at contact, onto *round) (unlinked *roun
 	default:
 		return tip, nil
 	}
-	r.linked.Store(true)
+	h.link(r)
 	for i, hash := range splitHashes(at.heldHash) {
 		if i > 0 { // the first is that of the named round, which may be after r, and so be no ancestor
 			h.heard[h.heardAt], h.heardAt = hash, (h.heardAt+1)%len(h.heard)
-		}
-	}
-	for _, l := range [...]linkedRound{{number - 1, r.checkpoint.Previous}, {number, r.hash}} {
-		if place := &h.linked[l.number%linkedRounds]; place.number < l.number {
-			*place = l
 		}
 	}
 	if tip == nil || number > tip.Round() {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -61,23 +62,62 @@ func (t *httpsTry) connected(err error) {
 func (t *httpsTry) send(ctx context.Context) {
 	c, g := t.call, t.gateway
 	nonce := c.client.newNonce(&c.request)
-	ask := t.question(nonce)
+	ask, check := t.question(nonce), t.check()
 	t.await(ctx, func(ctx context.Context, report func(func())) {
 		if len(c.client.options.Gateways) > 1 {
 			defer g.transport.Watch(func() { report(func() { c.step(t, machine.Event{Kind: machine.Silent}) }) })()
 		}
-		a, err := ask(ctx)
-		if err != nil {
-			report(func() { t.failed(err) })
-			return
+		take := func(a *pb.Answer, err error) {
+			if err != nil {
+				report(func() { t.failed(err) })
+				return
+			}
+			evidence, err := c.client.readEvidence(ctx, g, c.at.told(a.HeldHash), a.Checkpoint, a.Confirmation, nonce)
+			report(func() {
+				c.takeFinal(t, g, &pb.StreamAnswer{
+					Outcome: a.Outcome, Proof: a.Proof, Acceptance: a.Acceptance, Failure: a.Failure, Pending: a.Pending, NoncePath: a.NoncePath,
+				}, evidence, err)
+			})
 		}
-		evidence, err := c.client.readEvidence(ctx, g, c.at.told(a.HeldHash), a.Checkpoint, a.Confirmation, nonce)
-		report(func() {
-			c.takeFinal(t, g, &pb.StreamAnswer{
-				Outcome: a.Outcome, Proof: a.Proof, Acceptance: a.Acceptance, Failure: a.Failure, Pending: a.Pending, NoncePath: a.NoncePath,
-			}, evidence, err)
-		})
+		if check != nil {
+			defer time.AfterFunc(c.client.checkEvery(), func() { take(check(ctx)) }).Stop()
+		}
+		take(ask(ctx))
 	})
+}
+
+// checkEvery is longer than a spend takes with a slow committee.
+func (s *shared) checkEvery() time.Duration { return 3*s.network.RoundLength + 1500*time.Millisecond }
+
+// overtakenBy is how long a spend's own answer may come after a lookup that shows it to have ended.
+const overtakenBy = 500 * time.Millisecond
+
+var errNotWaiting = errors.New("the spend has not reached its shard")
+
+// check returns what to do about a spend whose answer is long overdue, or nil for a lookup. A proxy answers pings
+// even while its gateway is frozen. So the state is looked up, until that gives a proof or shows that no spend is waiting.
+func (t *httpsTry) check() func(context.Context) (*pb.Answer, error) {
+	if t.call.looksUp() {
+		return nil
+	}
+	client, rpc, id := t.call.client, t.gateway.rpc, t.call.id
+	return func(ctx context.Context) (*pb.Answer, error) {
+		for {
+			next := time.Now().Add(client.checkEvery())
+			asking, cancel := context.WithDeadline(ctx, next)
+			a, err := rpc.Lookup(asking, &pb.LookupRequest{StateId: id.String(), HeldRound: client.toName()})
+			cancel()
+			switch {
+			case err == nil && a.Outcome == pb.Outcome_OUTCOME_SPENT:
+				return a, nil
+			case err == nil && a.Outcome == pb.Outcome_OUTCOME_UNSPENT && !a.Pending:
+				pause(ctx, overtakenBy)
+				return nil, errNotWaiting
+			case !pause(ctx, time.Until(next)):
+				return nil, ctx.Err()
+			}
+		}
+	}
 }
 
 // question returns the try's RPC, which reads nothing of the call: that goes on changing.

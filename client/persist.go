@@ -19,18 +19,32 @@ const minRetryWait, maxRetryWait = 100 * time.Millisecond, 2 * time.Second
 // tryTimeout is how long a read waits for one gateway before it tries the next.
 func (s *shared) tryTimeout() time.Duration { return 4*time.Second + 2*s.network.RoundLength }
 
-// persist runs try on one gateway after another until it succeeds. It gives up
-// on a gateway after patience without progress, and altogether after
-// Options.Timeout without progress. No one gateway can end it, by what it says
-// or by using up the time.
-func (c *Client) persist(ctx context.Context, patience time.Duration, try attempt) error {
-	return c.persistAt(ctx, min(2, len(c.gateways)), patience, try)
+// read is persist for one answer, and ends at Options.Timeout. No one gateway can use up that time.
+func (c *Client) read(ctx context.Context, try attempt) error {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	return c.persist(ctx, 1, min(c.tryTimeout(), c.timeoutShare()), try)
+}
+
+// timeoutShare is the most of Options.Timeout that one gateway may have.
+func (c *Client) timeoutShare() time.Duration {
+	return c.options.Timeout / time.Duration(min(2, len(c.gateways)))
+}
+
+// wholeCall holds a call of several reads to Options.Timeout, if the caller has set that.
+func (c *Client) wholeCall(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.patient {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, c.options.Timeout)
 }
 
 type attempt = func(ctx context.Context, g *gateway, progress func()) error
 
-// persistAt is persist, and runs out of time only once so many gateways have each failed to make any progress.
-func (c *Client) persistAt(ctx context.Context, gateways int, patience time.Duration, try attempt) error {
+// persist runs try on one gateway after another until it succeeds. It gives up on a gateway after patience without
+// progress. It gives up altogether after Options.Timeout without progress, once so many gateways have each made none.
+// No one gateway can end it by what it says.
+func (c *Client) persist(ctx context.Context, gateways int, patience time.Duration, try attempt) error {
 	run := newFailures(time.Now())
 	c.route.askAfterHome()
 	for turn := c.route.Current(); ; turn = (turn + 1) % len(c.gateways) {
@@ -46,6 +60,9 @@ func (c *Client) persistAt(ctx context.Context, gateways int, patience time.Dura
 		cancel()
 		if err == nil {
 			return nil
+		}
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil && progressed.IsZero() && run.worst != nil {
+			return fmt.Errorf("%w (%w)", run.worst, ctx.Err()) // a try that was cut short says less than the one before
 		}
 		if progressed.IsZero() {
 			run.fruitless[g] = true

@@ -20,6 +20,8 @@ var ErrAnswerDiffers = errors.New("the network does not give this file's answer"
 // A spent state keeps its old proof if that would outlast the new one.
 // A consistency proof keeps its rounds, and gains a history path.
 func (c *Client) Refresh(ctx context.Context, file *proof.File) (*proof.File, error) {
+	ctx, cancel := c.wholeCall(ctx)
+	defer cancel()
 	// A verifier of its own, so that a stranger's file teaches the client nothing.
 	own := proof.NewVerifier(c.network)
 	claim, err := own.Claim(file)
@@ -63,6 +65,8 @@ func (c *Client) refreshState(ctx context.Context, claim *proof.Finding, statePr
 
 // RefreshBundle is Refresh for a bundle. Every state must have the same answer as before.
 func (c *Client) RefreshBundle(ctx context.Context, old *proof.Bundle) (*proof.Bundle, error) {
+	ctx, cancel := c.wholeCall(ctx)
+	defer cancel()
 	if _, err := c.Latest(ctx); err != nil { // which learns every handover
 		return nil, err
 	}

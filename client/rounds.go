@@ -46,6 +46,8 @@ type NodeStatus struct {
 // Status answers even while rounds are paused. It asks each gateway at most
 // once, and reports a pause only if no gateway that answers sees fresh rounds.
 func (c *Client) Status(ctx context.Context) (Status, error) {
+	ctx, cancel := c.wholeCall(ctx)
+	defer cancel()
 	var best *Status
 	var failures []error
 	for turn := range c.gateways {
@@ -69,7 +71,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 }
 
 func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, min(dialTimeout, c.timeoutShare()))
 	defer cancel()
 	at := c.contactNow()
 	response, err := g.rpc.Status(ctx, &pb.StatusRequest{})
@@ -125,7 +127,7 @@ func (c *Client) Round(ctx context.Context, number uint64) (proof.Checkpoint, er
 }
 
 func (c *Client) getRound(ctx context.Context, number *uint64, check func(context.Context, *gateway, *round, *pb.Round) error) (checkpoint proof.Checkpoint, err error) {
-	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
+	err = c.read(ctx, func(ctx context.Context, g *gateway, _ func()) error {
 		response, err := g.rpc.GetRound(ctx, &pb.GetRoundRequest{Round: number, HeldRound: c.toName()})
 		if err != nil && number != nil {
 			return c.unlessBehind(err, *number)
@@ -156,7 +158,7 @@ func (c *Client) unlessBehind(err error, round uint64) error {
 
 // Consistency returns the verified short proof that round to descends from round from.
 func (c *Client) Consistency(ctx context.Context, from, to uint64) (verified proof.Consistency, err error) {
-	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
+	err = c.read(ctx, func(ctx context.Context, g *gateway, _ func()) error {
 		response, err := g.rpc.Consistency(ctx, &pb.ConsistencyRequest{From: from, To: to})
 		if err != nil {
 			return c.unlessBehind(err, to)
@@ -202,7 +204,7 @@ func (c *Client) Consistency(ctx context.Context, from, to uint64) (verified pro
 func (c *Client) WatchRounds(ctx context.Context, from uint64, visit func(proof.Checkpoint) error) error {
 	w := &roundWatch{client: c, visit: visit, next: from, failing: map[*gateway]bool{}}
 	for {
-		switch err := c.persist(ctx, c.tryTimeout(), w.try); {
+		switch err := c.persist(ctx, min(2, len(c.gateways)), c.tryTimeout(), w.try); {
 		case err == nil:
 			return w.stopped
 		case ctx.Err() != nil:

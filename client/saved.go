@@ -34,6 +34,7 @@ type saver struct {
 	store    Rounds // nil if there is none
 	network  proof.Hash
 	verifier *proof.Verifier
+	loaded   chan struct{} // no save may replace the earlier run's round before it has been read
 
 	writing sync.Mutex
 	mu      sync.Mutex
@@ -43,32 +44,27 @@ type saver struct {
 }
 
 // restore holds the saved round, if there is one that verifies, and saves later ones from now on.
+// If the store is slow, the client starts without that round, and takes it when it comes.
 func (c *checkpoints) restore(store Rounds, network proof.Hash) {
 	if store == nil {
 		return
 	}
 	c.saver.network, c.saver.verifier = network, c.verifier
-	if checkpoint, ok := parseSaved(readInTime(store, network), c.verifier); ok {
-		if r, err := c.verify(checkpoint.Append(nil)); err == nil && c.checkCurrent(r) == nil {
-			_, _ = c.compare(r, contact{}, nil) // nothing is held yet
-		}
-	}
 	c.saver.store = store
+	c.saver.loaded = begin(func() {
+		if checkpoint, ok := parseSaved(readSaved(store, network), c.verifier); ok {
+			if r, err := c.verify(checkpoint.Append(nil)); err == nil && c.checkCurrent(r) == nil {
+				c.holdSaved(r)
+			}
+		}
+	})
+	await(context.Background(), c.saver.loaded, recordWait)
 }
 
 // readSaved returns nothing if the store fails.
 func readSaved(store Rounds, network proof.Hash) []byte {
 	text, err := store.LoadRound(network)
 	if err != nil {
-		return nil
-	}
-	return text
-}
-
-// readInTime also returns nothing if the store hangs.
-func readInTime(store Rounds, network proof.Hash) []byte {
-	var text []byte
-	if !await(context.Background(), begin(func() { text = readSaved(store, network) }), recordWait) {
 		return nil
 	}
 	return text
@@ -107,6 +103,7 @@ func (s *saver) note(r *round) {
 }
 
 func (s *saver) save() {
+	<-s.loaded
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.mu.Lock()

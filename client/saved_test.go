@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,4 +26,35 @@ func TestASavedRoundThatHangsHoldsNoClientUp(t *testing.T) {
 		c.Close()
 		time.Sleep(3 * time.Minute) // until the reads have ended
 	})
+}
+
+// The network that went back has not reached the saved round when the client starts, or is past it.
+func TestASavedRoundThatIsReadLateStillShowsANetworkThatWentBack(t *testing.T) {
+	for _, upTo := range []uint64{3, 20} {
+		everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+			folder := client.Folder(t.TempDir())
+			first := start(client.Options{Rounds: folder})
+			held := w.holdRound(first)
+			first.Close()
+			w.goBack(upTo)
+			c := start(client.Options{Rounds: &slowOnce{Folder: folder}})
+			w.Every(time.Second, w.Certify)
+			c.spend(w.Spend("another", "bob")) // which it cannot yet tell from a true answer
+			time.Sleep(10 * time.Second)
+			wantFork(t, c.spend(w.Spend("voucher", "eve")).Err, held)
+		})
+	}
+}
+
+// slowOnce takes 8 s to return its first read.
+type slowOnce struct {
+	client.Folder
+	read atomic.Bool
+}
+
+func (s *slowOnce) LoadRound(network proof.Hash) ([]byte, error) {
+	if !s.read.Swap(true) {
+		time.Sleep(8 * time.Second)
+	}
+	return s.Folder.LoadRound(network)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -89,6 +89,7 @@ func readDecimal(cmd *cobra.Command) {
 type networkFlags struct {
 	path    string
 	options client.Options
+	timeout *pflag.Flag
 }
 
 // addFile adds --network alone, for a command that works offline.
@@ -102,7 +103,8 @@ func (f *networkFlags) add(cmd *cobra.Command) {
 	f.addFile(cmd)
 	cmd.Flags().StringArrayVar(&f.options.Gateways, "gateway", nil, "use this `URL` instead of the network file's gateways (may be repeated)")
 	cmd.Flags().StringVar(&f.options.Token, "token", "", "access `token`, if the gateways ask for one (default $"+tokenVariable+")")
-	cmd.Flags().DurationVar(&f.options.Timeout, "timeout", 15*time.Second, "how long to keep trying, across gateways")
+	cmd.Flags().DurationVar(&f.options.Timeout, "timeout", 0, "how long to keep trying, across gateways (default 15s, or three rounds if longer)")
+	f.timeout = cmd.Flags().Lookup("timeout")
 }
 
 func (f *networkFlags) load() (*proof.Network, error) {
@@ -119,13 +121,14 @@ func (f *networkFlags) load() (*proof.Network, error) {
 
 // connect loads the network file and returns a client for it.
 func (f *networkFlags) connect() (*proof.Network, *client.Client, error) {
-	if f.options.Timeout <= 0 {
+	if f.timeout.Changed && f.options.Timeout <= 0 {
 		return nil, nil, usagef("--timeout must be more than zero")
 	}
 	network, err := f.load()
 	if err != nil {
 		return nil, nil, err
 	}
+	f.options.Timeout = cmp.Or(f.options.Timeout, client.DefaultTimeout(network))
 	if f.options.Token == "" {
 		f.options.Token = os.Getenv(tokenVariable)
 	}

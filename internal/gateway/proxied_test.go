@@ -1,18 +1,28 @@
 package gateway_test
 
 import (
+	"context"
+	"errors"
+	"io"
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/bubble"
 )
 
 var everyAddress = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}
@@ -151,4 +161,74 @@ func TestAGatewayThatLacksAShardFailsItsHealthOnlyIfAnotherCanDoBetter(t *testin
 			})
 		})
 	}
+}
+
+// A proxy takes rounds and answers pings for a client that has vanished, so its streams look alive.
+func TestANewStreamDisplacesOneThatAProxyMayBeKeepingForNobody(t *testing.T) {
+	type opener = func(context.Context, keelstonev1connect.GatewayClient) (receive func() error)
+	for name, open := range map[string]opener{
+		"a watch": func(ctx context.Context, rpc keelstonev1connect.GatewayClient) func() error {
+			stream, err := rpc.WatchRounds(ctx, &pb.WatchRoundsRequest{})
+			return func() error {
+				if err == nil && !stream.Receive() {
+					return errors.Join(io.EOF, stream.Err(), stream.Close())
+				}
+				return err
+			}
+		},
+		"an idle exchange": func(ctx context.Context, rpc keelstonev1connect.GatewayClient) func() error {
+			stream, _ := rpc.Exchange(ctx) // Receive reports a refusal
+			context.AfterFunc(ctx, func() { _ = stream.CloseRequest() })
+			return func() error { _, err := stream.Receive(); return err }
+		},
+	} {
+		for _, trusted := range [][]netip.Prefix{everyAddress, nil} {
+			bubble.Run(t, name, func(t *testing.T) {
+				n, file := gatewaytest.New(t, 1, 1), t.TempDir()+"/tokens.json"
+				token, _ := access.AddToken(file, access.Token{Name: "phone", Streams: 2}) // without it, no stream is refused
+				n.Start(0, gateway.Config{TrustedProxies: trusted, TokensFile: file})
+				n.Every(time.Second, n.Certify)
+				transport := &http.Transport{DialContext: n.Dial, Protocols: new(http.Protocols)}
+				transport.Protocols.SetUnencryptedHTTP2(true)
+				rpc := keelstonev1connect.NewGatewayClient(tokenHolder{transport, token}, n.Public().Gateways[0], connect.WithGRPC())
+				var ended atomic.Int32
+				opens := func() bool {
+					receive := open(t.Context(), rpc)
+					if receive() != nil {
+						return false
+					}
+					go func() {
+						for err := receive(); err == nil; {
+							err = receive()
+						}
+						ended.Add(1)
+					}()
+					return true
+				}
+				for i, want := range []bool{true, true, false} {
+					if opens() != want {
+						t.Fatalf("stream %d opened: %v", i, !want)
+					}
+				}
+				if time.Sleep(time.Minute); ended.Load() != 0 {
+					t.Fatal("a stream was ended, though nobody has lately wanted its place")
+				}
+				opens()
+				time.Sleep(2 * time.Second)
+				if opened := opens(); opened != (trusted != nil) || int(ended.Load()) != len(trusted) {
+					t.Errorf("with the proxies %v, %d streams ended, and a new one opened: %v", trusted, ended.Load(), opened)
+				}
+			})
+		}
+	}
+}
+
+type tokenHolder struct {
+	http.RoundTripper
+	token string
+}
+
+func (h tokenHolder) Do(r *http.Request) (*http.Response, error) {
+	r.Header.Set("Authorization", "Bearer "+h.token)
+	return h.RoundTrip(r)
 }

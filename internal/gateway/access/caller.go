@@ -31,7 +31,10 @@ type Caller struct {
 	// lastNeighboured is the state of its last proof that showed another.
 	lastNeighboured              atomic.Pointer[proof.Hash]
 	refunds                      atomic.Pointer[rate.Limiter] // nil until it has had one
+	overshoot                    atomic.Pointer[rate.Limiter] // nil until a stream of its has been far over its rate
 	connections, streams, audits atomic.Int32
+	// streamWantedAt is when it was last refused a stream for its own limit, unless one has ended since.
+	streamWantedAt atomic.Pointer[time.Time]
 }
 
 // limits is immutable, though its limiters count. Without a rate, no request is counted.

@@ -252,7 +252,8 @@ func (g *Gate) addressee(address netip.Addr) *Caller {
 // also leave a quarter of the memory that they share, so that there is always room for calls.
 func (g *Gate) OpenStream(c *Caller) bool {
 	all := g.streams.Add(1)
-	room := int(c.streams.Add(1)) <= c.limits.Load().streams && all <= maxStreams
+	ownRoom := int(c.streams.Add(1)) <= c.limits.Load().streams
+	room := ownRoom && all <= maxStreams
 	if c.device != nil {
 		g.sizeMaker(c.device.maker, 1)
 	}
@@ -263,6 +264,9 @@ func (g *Gate) OpenStream(c *Caller) bool {
 	if !room {
 		g.CloseStream(c)
 	}
+	if !ownRoom {
+		c.streamWantedAt.Store(new(time.Now()))
+	}
 	return room
 }
 
@@ -270,6 +274,7 @@ func (g *Gate) OpenStream(c *Caller) bool {
 func (g *Gate) CloseStream(c *Caller) {
 	g.streams.Add(-1)
 	c.streams.Add(-1)
+	c.streamWantedAt.Store(nil)
 	if c.device != nil {
 		g.sizeMaker(c.device.maker, -1)
 	}

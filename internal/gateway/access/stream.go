@@ -80,3 +80,27 @@ func (t *StreamToken) reviewDevice(now time.Time) {
 	t.expires, t.outdated = c.shown.expires.Add(clockSkew), c.shown.key != t.key || c.name != t.Caller.device.deviceName
 	t.gate.limitDevice(t.Caller, c.terms)
 }
+
+// GivesWay reports whether the caller has been refused a stream since a time, and none has yet ended for that.
+// It is asked by a stream whose client may have vanished by then, which must end if so.
+func (c *Caller) GivesWay(since time.Time) bool {
+	wanted := c.streamWantedAt.Load()
+	return wanted != nil && wanted.After(since) && c.streamWantedAt.CompareAndSwap(wanted, nil)
+}
+
+// maxOvershoot is twice what an SDK's list sends before the first refusal can reach it.
+const maxOvershoot = 1 << 14
+
+// AdmitOnStream is Admit, but does not take a list's first burst for a flood. No client is told its rate beforehand.
+func (c *Caller) AdmitOnStream(spend bool) *pb.Failure {
+	why, l := c.Admit(spend), c.limits.Load()
+	if why != Flooding || l.own.rate == nil || spend && !l.maySpend() {
+		return why
+	}
+	overshoot := retune(c.overshoot.Load(), float64(l.own.rate.Limit()), maxOvershoot)
+	c.overshoot.Store(overshoot)
+	if overshoot.Allow() {
+		return OverRate
+	}
+	return Flooding
+}

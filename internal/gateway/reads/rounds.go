@@ -92,7 +92,7 @@ func (s *Service) rounds(ctx context.Context, from uint64, count int) (rounds []
 func (s *Service) WatchRounds(ctx context.Context, r *pb.WatchRoundsRequest, stream *connect.ServerStream[pb.Round]) error {
 	ctx, cancel := s.untilShutdown(ctx)
 	defer cancel()
-	next := r.GetFrom()
+	call, opened, next := guard.CallOf(ctx), time.Now(), r.GetFrom()
 	if r.From == nil {
 		next = s.freshTip(ctx).Newest.Round()
 	}
@@ -101,7 +101,11 @@ func (s *Service) WatchRounds(ctx context.Context, r *pb.WatchRoundsRequest, str
 		if ctx.Err() != nil {
 			return connect.NewError(connect.CodeUnavailable, guard.ErrCutOff)
 		}
-		if err := guard.CallOf(ctx).CheckStream(); err != nil {
+		// A proxy goes on taking rounds for a client that has vanished.
+		if call.Conn.Proxied() && call.Caller.GivesWay(opened.Add(conns.VanishedAfter)) {
+			return connect.NewError(connect.CodeUnavailable, errors.New("the caller has too many open streams, and this watch has given way to a new one"))
+		}
+		if err := call.CheckStream(); err != nil {
 			// The client may have a newer token, or need none. Its next call settles that.
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("watch again, as this watch's access has ended: %w", err))
 		}

@@ -39,6 +39,7 @@ type session struct {
 	probes       *rate.Limiter // messages that hold no request
 	draining     atomic.Bool   // the client has sent its last request
 	writingSince atomic.Int64  // an instant; zero between writes
+	askedAt      atomic.Int64  // an instant: the client's latest message
 	drain        drain
 }
 
@@ -59,6 +60,7 @@ func newProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
 func (all *Service) exchange(c carrier, v *guard.Call) error {
 	s := all.newSession(c, v.Stream)
 	s.proxied = v.Conn.Proxied()
+	s.askedAt.Store(int64(clock.Now()))
 	defer s.retire()
 	added := all.add(s)
 	if !added {
@@ -86,11 +88,20 @@ func (all *Service) exchange(c carrier, v *guard.Call) error {
 	return err
 }
 
+// givesWay reports whether an idle stream must end for its caller's new one. A proxy passes a
+// WebSocket's pings on. It answers those of HTTP/2 itself, even once the client has vanished.
+func (s *session) givesWay(now clock.Instant) bool {
+	_, pinged := s.carrier.(*socketCarrier)
+	quiet := now - clock.Instant(s.askedAt.Load())
+	return s.proxied && !pinged && s.owed.Load() == 0 && s.caller.GivesWay(time.Now().Add(conns.VanishedAfter-quiet))
+}
+
 // malformedError is a message that is not protobuf, so that its requests have no tags to refuse.
 type malformedError struct{ error }
 
 func (s *session) read() error {
 	for {
+		s.askedAt.Store(int64(clock.Now()))
 		message, err := s.carrier.receive()
 		if err != nil {
 			return err
@@ -149,7 +160,7 @@ func (s *session) admit(r *pb.StreamRequest, lapsed *pb.Failure, now clock.Insta
 		return s.caller.Refuse(lapsed)
 	}
 	o := dispatch.Order{Lookup: len(r.StateId) > 0, ClientTag: r.Tag, Born: now}
-	if why := s.caller.Admit(!o.Lookup); why != nil {
+	if why := s.caller.AdmitOnStream(!o.Lookup); why != nil {
 		return why
 	}
 	s.noteHeld(r.HeldRound, o.Lookup)

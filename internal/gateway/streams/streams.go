@@ -94,7 +94,7 @@ func (all *Service) Sweep(isUnfit func() bool) {
 		if since := clock.Instant(s.writingSince.Load()); since != 0 && now-since > conns.WriteTimeout {
 			cutOffTotal.Inc()
 			s.close()
-		} else if _, outdated := s.token.Check(); outdated || unfit && s.proxied {
+		} else if _, outdated := s.token.Check(); outdated || unfit && s.proxied || s.givesWay(now) {
 			s.close()
 		}
 	}

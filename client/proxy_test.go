@@ -14,12 +14,10 @@ import (
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/test/bubble"
-	"keelstone.example/keelstone/test/known"
 )
 
 // The proxy gives the first spend to a frozen gateway, and every other request to a sound one.
-func TestOpenACallBehindAProxyLeavesAFrozenGateway(t *testing.T) {
-	known.Skip(t)
+func TestACallBehindAProxyLeavesAFrozenGateway(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		w.Every(time.Second, w.Certify)

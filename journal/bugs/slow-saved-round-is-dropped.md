@@ -1,0 +1,13 @@
+# A saved round that was slow to read was dropped
+
+**Found by** a tester (a model), as a lead. The tests below first showed it.
+
+**How it showed.** A wallet's store took 8 s over its first read. For the whole of that run, the wallet took answers from a network that had gone back, and then saved one of its rounds over the true one.
+
+**Cause.** Both SDKs wait 2 s, so that a hung store stops no payment, and threw a later result away.
+
+**Fix.** The round is held whenever it comes, and the next answer must be linked to it. Nothing is saved before then. A first fix lacked that, and the save overtook the read.
+
+**Tests.** `TestASavedRoundThatIsReadLateStillShowsANetworkThatWentBack`, and "a stored round that is read late still shows a network that went back".
+
+**Cost.** One `Consistency` call. Answers that come before the read has ended are still taken unchecked, and a first read that never ends stops all saves in that run.
