@@ -177,6 +177,7 @@ export function connect(
   gateways: FakeGateway[],
   options: sdk.ClientOptions = {},
   sendsOnce = true,
+  otherwise: Partial<sdk.Platform> = {},
 ) {
   const at = (url: unknown) => gateways[Number(new URL(String(url)).port) - 1] as FakeGateway;
   const platform: sdk.Platform = {
@@ -204,6 +205,7 @@ export function connect(
     neverSent: () => false,
     sendsOnce,
     close() {},
+    ...otherwise,
   };
   const urls = gateways.map((_, i) => `http://127.0.0.1:${i + 1}`);
   const calls = carrier === "datagram" ? carrier : "https";

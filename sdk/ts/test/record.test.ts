@@ -7,6 +7,7 @@ import * as sdk from "../src/index.js";
 import { Chain } from "./chain.js";
 import { simulated, sleep } from "./clock.js";
 import { type Answer, CARRIERS, connect, FakeGateway, spendOf } from "./gateways.js";
+import { SentInMemory } from "./memory.js";
 
 const { spend, id } = spendOf("voucher");
 const refusal = (refusal: pb.Refusal, notLogged = false): Answer => ({
@@ -14,28 +15,6 @@ const refusal = (refusal: pb.Refusal, notLogged = false): Answer => ({
   failure: { refusal, notLogged },
 });
 const notLogged = refusal(pb.Refusal.FULL, true);
-
-/** Each of its calls takes 10 ms. */
-class SentInMemory implements sdk.Sent {
-  readonly entries = new Map<string, sdk.Hash>();
-  adds = 0;
-
-  async add(entries: readonly sdk.SentEntry[]): Promise<void> {
-    this.adds++;
-    await sleep(10);
-    for (const { call, stateId } of entries) this.entries.set(call, stateId);
-  }
-
-  async remove(entries: readonly sdk.SentEntry[]): Promise<void> {
-    await sleep(10);
-    for (const { call } of entries) this.entries.delete(call);
-  }
-
-  async has(stateIds: readonly sdk.Hash[]): Promise<boolean[]> {
-    await sleep(10);
-    return stateIds.map((stateId) => [...this.entries.values()].includes(stateId));
-  }
-}
 
 for (const carrier of CARRIERS) {
   describe(carrier, () => {

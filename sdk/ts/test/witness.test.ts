@@ -377,3 +377,21 @@ scenario("a store that is false, fails or hangs stops nothing", async () => {
     client.close();
   }
 });
+
+scenario("a stored round that is read late still shows a network that went back", async () => {
+  for (const reached of [6, 40]) {
+    const rounds = roundStore(JSON.stringify({ checkpoint: joined(original().checkpoint()), handovers: [] }));
+    const { loadRound } = rounds;
+    rounds.loadRound = () => {
+      rounds.loadRound = loadRound;
+      return sleep(8000).then(() => rounds.text);
+    };
+    const { client } = connect("https", [new FakeGateway(restored(reached))], { rounds });
+    await client.lookup(other.id); // which it cannot yet tell from a true answer
+    await sleep(10_000);
+    await assert.rejects(
+      client.lookup(id).finally(() => client.close()),
+      sdk.ForkError,
+    );
+  }
+});

@@ -6,11 +6,15 @@ import { stateId } from "../verify/spend.js";
 import { type Carrier, type Errand, type News, unauthorized } from "./carrier.js";
 import type { Gateway } from "./gateway.js";
 
+/** How long a spend's own answer may come after a lookup that shows it to have ended. */
+const OVERTAKEN_BY_MS = 500;
+
 /** Carries each try as an HTTP request of its own. */
 export function calls(roundMs: number): Carrier<Gateway> {
   return (gateway, errand) => {
     void gateway.greet().then(errand.report);
     return {
+      maySendTwice: gateway.platform.sendsOnce !== true,
       send() {
         gateway.pulse.watch(errand);
         void call(gateway, errand).then(errand.report);
@@ -33,6 +37,7 @@ async function checkOn(gateway: Gateway, errand: Errand, everyMs: number): Promi
     if (news.kind !== "reply" || news.reply.failure) continue;
     if (lookup === question || news.reply.outcome === Outcome.SPENT) return report(news);
     if (news.reply.pending) continue;
+    await pause(OVERTAKEN_BY_MS, signal);
     return report({ kind: "lost", unsent: false, error: new Error(`no answer from ${gateway.url}`) });
   }
 }

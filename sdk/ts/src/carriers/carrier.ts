@@ -69,6 +69,8 @@ export interface Errand {
 export interface Channel {
   /** It has sent a Hello, and has no key yet. */
   readonly awaitsKey?: boolean;
+  /** Its send may be repeated unseen, so a refusal of one copy says nothing of the other. */
+  readonly maySendTwice?: boolean;
   send(): void;
   /** Only datagrams are repeated. */
   repeat?(): void;

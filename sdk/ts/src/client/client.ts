@@ -1,5 +1,6 @@
 import { calls as https } from "../carriers/call.js";
 import { Gateway, type Platform, webPlatform } from "../carriers/gateway.js";
+import { pageCalls } from "../carriers/page.js";
 import { SentSpends } from "../machine/sent.js";
 import { mapPooled } from "../pool.js";
 import { unlessAborted, within } from "../time.js";
@@ -25,7 +26,7 @@ import { Trust } from "./trust.js";
 
 /**
  * What carries a single spend or lookup. "auto" sends a sealed datagram where the platform can, and uses HTTPS only if
- * datagrams are blocked or a gateway says so.
+ * datagrams are blocked or a gateway says so. In a browser, it sends a spend by WebSocket if one opens.
  */
 export type CallCarrier = "auto" | "datagram" | "https";
 
@@ -111,7 +112,6 @@ export class Client {
       retryOverloaded: options.retryOverloaded ?? false,
       patient: options.timeoutMs === undefined,
       newSpends: options.newSpends === true && platform.sendsOnce === true,
-      fetchSendsOnce: platform.sendsOnce === true,
     };
     this.#trust = new Trust(new Verifier(network), options.rounds ?? (keepsRounds(sent) ? sent : undefined));
     const recorder = sent && new Recorder(sent);
@@ -120,9 +120,11 @@ export class Client {
     this.#gateways = gateways.map((url) => new Gateway(url, token, platform));
     const rotation = new Rotation(this.#gateways);
     if (calls === "datagram" && !platform.datagrams) throw new TypeError("this platform cannot send datagrams");
+    const fetches = https(roundMs);
+    const overTcp = calls === "https" || platform.sendsOnce ? fetches : pageCalls(fetches);
     const carriers = {
       datagram: calls === "https" ? undefined : platform.datagrams,
-      https: calls === "datagram" ? undefined : https(roundMs),
+      https: calls === "datagram" ? undefined : overTcp,
     };
     this.#courier = new Courier(this.#shared, rotation, carriers);
     this.#rounds = new Rounds(this.#shared, rotation);

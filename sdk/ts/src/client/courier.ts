@@ -70,8 +70,7 @@ export class Courier {
   async #spend(spend: Spend, options: CallOptions, terms: Pick<SpendTerms, "untilAccepted" | "onAccepted">) {
     const { settings, nonces, recorder } = this.#shared;
     const began = performance.now();
-    const sentOnce = settings.fetchSendsOnce || !this.#depot.carriers.https;
-    const request = new SpendRequest(spend, { ...settings, ...terms, nonces, sentOnce });
+    const request = new SpendRequest(spend, { ...settings, ...terms, nonces });
     const recorded = await recorder?.begin(request.stateId, options.signal);
     const ending = await this.#pursue(request, options, began);
     await request.settle(ending, recorded);

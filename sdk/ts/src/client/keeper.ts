@@ -30,10 +30,15 @@ export class Keeper {
     this.#verifier = verifier;
   }
 
-  /** A text that does not verify is as good as none. */
-  async load(): Promise<CertifiedRound | undefined> {
-    this.#text = await ifPrompt(this.#read());
-    return parse(this.#verifier, this.#text);
+  /** Passes the stored round on whenever it comes, but waits only briefly. A text that does not verify is as good as none. */
+  async load(take: (stored: CertifiedRound) => void): Promise<void> {
+    const loading = this.#read().then((text) => {
+      this.#text = text;
+      const stored = parse(this.#verifier, text);
+      if (stored) take(stored);
+    });
+    this.#saving = loading.catch(() => {}); // no save may replace that round before it has been read
+    await ifPrompt(loading);
   }
 
   note(held: CertifiedRound): void {

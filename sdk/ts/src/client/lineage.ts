@@ -40,13 +40,25 @@ export class Lineage {
    * knowingly go on from a backup free their clients by replacing a certifier.
    */
   get held(): CertifiedRound | undefined {
-    if (this.#held && !this.#verifier.isCurrent(this.#held)) {
-      this.#held = undefined;
-      this.#hashes.clear();
-      this.#strays.clear();
-      this.#heard = [];
-    }
+    if (this.#held && !this.#verifier.isCurrent(this.#held)) this.#forget();
     return this.#held;
+  }
+
+  /**
+   * Begins the chain again from a round of an earlier run. Any that were taken while it was
+   * being read may be of a network that has gone back, so the next must be linked to this one.
+   */
+  beginAt(stored: CertifiedRound): void {
+    if (this.held && this.#strays.size > 0) return; // it already knows of two chains, and must not be led to the other
+    this.#forget();
+    this.link(stored);
+  }
+
+  #forget(): void {
+    this.#held = undefined;
+    this.#hashes.clear();
+    this.#strays.clear();
+    this.#heard = [];
   }
 
   /** Whether a round lies on the held chain, or undefined if that takes a proof. */

@@ -31,7 +31,6 @@ export interface Settings {
   /** The caller set no timeout. */
   readonly patient: boolean;
   readonly newSpends: boolean;
-  readonly fetchSendsOnce: boolean;
   /** How long a read of rounds waits for one gateway before it tries the next. */
   readonly patienceMs: number;
 }

@@ -41,6 +41,8 @@ export abstract class Request<T> {
   abstract readonly question: Question;
   /** The newest round that the client had verified when the request began. No earlier one can show the state unspent. */
   floor = 0;
+  /** Whether each try has been one send. If not, a copy that drew no answer may still be on its way. */
+  sentOnce = true;
   /** From the answer that settles the request. */
   protected result: T | undefined;
   protected acceptance: Acceptance | undefined;

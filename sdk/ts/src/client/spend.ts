@@ -24,8 +24,6 @@ const DOUBTS = {
 
 export interface SpendTerms extends Pick<Settings, "network" | "roundMs" | "newSpends"> {
   readonly untilAccepted: boolean;
-  /** Whether each try is one send. If not, a copy that drew no answer may still be on its way. */
-  readonly sentOnce: boolean;
   readonly nonces: Nonces;
   readonly onAccepted?: (accepted: Accepted) => void;
 }
@@ -83,9 +81,9 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
 
   /** Brings the wallet's record up to date, and reads it if that decides between "refused" and "unknown". Then call `end`. */
   async settle({ outcome, refusal, clean }: Ending, recorded: Recorded | undefined): Promise<void> {
-    const { newSpends, sentOnce } = this.#terms;
+    const { newSpends } = this.#terms;
     const hasWord = newSpends || performance.now() < this.#notLoggedUntil;
-    const copyMayRemain = !sentOnce && refusal && refusal !== "invalid";
+    const copyMayRemain = !this.sentOnce && refusal && refusal !== "invalid";
     if (!clean || copyMayRemain) return recorded?.keep();
     if (outcome !== "refused" || refusal === "invalid" || !hasWord) return recorded?.withdraw();
     const shown = (await recorded?.withdrawAndLook()) ?? "unsure";

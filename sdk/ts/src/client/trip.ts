@@ -101,7 +101,9 @@ export class Trip {
     } else if (action.kind === "send" && this.#openOnly) {
       this.#cancel();
     } else {
-      this.#tries[action.try]?.channel?.[action.kind]?.();
+      const channel = this.#tries[action.try]?.channel;
+      if (channel?.maySendTwice) this.#request.sentOnce = false;
+      channel?.[action.kind]?.();
     }
   }
 

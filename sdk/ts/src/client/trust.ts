@@ -48,8 +48,8 @@ export class Trust {
 
   /** Every call begins with this. It waits for the stored round, the first time, and returns `newest`. */
   async floor(): Promise<number> {
-    this.#loading ??= this.#keeper?.load().then((stored) => {
-      if (stored && this.verifier.isCurrent(stored)) this.witness.lineage.link(stored);
+    this.#loading ??= this.#keeper?.load((stored) => {
+      if (this.verifier.isCurrent(stored)) this.witness.lineage.beginAt(stored);
     });
     await this.#loading;
     return this.newest;

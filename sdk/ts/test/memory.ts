@@ -1,0 +1,24 @@
+import type * as sdk from "../src/index.js";
+import { sleep } from "./clock.js";
+
+/** Each of its calls takes 10 ms. */
+export class SentInMemory implements sdk.Sent {
+  readonly entries = new Map<string, sdk.Hash>();
+  adds = 0;
+
+  async add(entries: readonly sdk.SentEntry[]): Promise<void> {
+    this.adds++;
+    await sleep(10);
+    for (const { call, stateId } of entries) this.entries.set(call, stateId);
+  }
+
+  async remove(entries: readonly sdk.SentEntry[]): Promise<void> {
+    await sleep(10);
+    for (const { call } of entries) this.entries.delete(call);
+  }
+
+  async has(stateIds: readonly sdk.Hash[]): Promise<boolean[]> {
+    await sleep(10);
+    return stateIds.map((stateId) => [...this.entries.values()].includes(stateId));
+  }
+}
