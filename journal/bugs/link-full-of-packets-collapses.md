@@ -22,11 +22,11 @@ So a gateway would have to refuse nearly everyone before it had any sign, and on
 
 A count of packets showed three quarters of the jam to be TCP. Twenty seconds after the crowd, 230 requests a second still made 6,500 packets. The gateway refused nobody: it wanted 300 repeats in a round, and heard about ten phones.
 
-**Fix.** `admission/jam.go` finds the link jammed when a queue that enough senders have shown stands for a round, and under a quarter of the greeted Hellos lead to a Request. It then refuses all newcomers but 40 Hellos a second and the usual trickle. It keeps that verdict, and the usual trip, until those phones show otherwise or none comes.
+**Fix.** `admission/jam.go` finds the link jammed when a queue that enough senders have shown stands for two rounds, and under a quarter of the greeted Hellos lead to a Request. It then refuses all newcomers but 40 Hellos a second and the usual trickle. It keeps that verdict, and the usual trip, until those phones show otherwise or none comes.
 
 **Tests.** In `TestALinkThatWasFullOfPacketsServesAllOnceTheCrowdHasGone`, none was served after the crowd. Refusals now end about 20 s after it, and the test judges from 30 s. `TestAJamLastsOnlyWhileLateRequestsAreLost` has each way out. Nothing was run on real processes.
 
-**Wrong guesses.** Refusing every newcomer within a second did not keep the link serving. Holding the verdict for 8 s without a trip was too short, and the rule for far phones forgot the usual trip in mid-jam. Beginning at three quarters refused requests on a link with room, as a long queue draws extra Hellos. Asking for 300 trips in one round missed the jam in 4 runs of 24, so senders are counted for as long as the queue stands. The false alarm showed only once `TestALinkWithRoomRefusesNobody` played each case on four seeds. It now includes the three runs of `TestABurstOnALinkWithRoomRefusesNobody`.
+**Wrong guesses.** Refusing every newcomer within a second did not keep the link serving. Holding the verdict for 8 s without a trip was too short, and the rule for far phones forgot the usual trip in mid-jam. Beginning at three quarters refused requests on a link with room, as a long queue draws extra Hellos. So did beginning after one round, in 4 runs of 10 with a slow committee. Asking for 300 trips in one round missed the jam in 4 runs of 24, so senders are counted for as long as the queue stands. The first false alarm showed only once `TestALinkWithRoomRefusesNobody` played each case on four seeds. It now includes the three runs of `TestABurstOnALinkWithRoomRefusesNobody`.
 
 **Cost.** One more rule, and a lock for each batch of datagrams.
 

@@ -4,6 +4,8 @@ const (
 	// A jam begins when under jammedShare of the Hellos that are greeted lead to a Request, or under clearedShare
 	// on a link that is known to be full. Behind a long queue that loses nothing, a phone sends up to three Hellos.
 	jammedShare, clearedShare = 0.25, 0.75
+	// The queue must have stood for jammedRounds. While one is growing, Requests are only late.
+	jammedRounds = 2
 	// A jammed link still greets this many phones at each sign. They show when it has cleared.
 	scoutsInSign = 2
 )
@@ -28,7 +30,7 @@ func (l *link) judgeJam(round moment) {
 	}
 	j.unseenFor = countWhile(l.recent[0].trips == 0, j.unseenFor)
 	shown := j.witnesses.heard >= minSenders && round.trips > lossyShare*round.admitted && round.repeats > lossyShare*round.trips
-	begins := l.fullFor >= samples || shown && l.queuedFor >= samples && round.through < jammedShare*round.greeted
+	begins := l.fullFor >= samples || shown && l.queuedFor >= jammedRounds*samples && round.through < jammedShare*round.greeted
 	j.on = (j.on || begins) && round.through < clearedShare*round.greeted && j.unseenFor < usualRounds*samples
 }
 
