@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+	"keelstone.example/keelstone/proof"
 )
 
 // spendAtOnce wants many spends, made together, certified by the same round.
@@ -103,5 +104,36 @@ func TestCallsPassAPlainProxyThatSpeaksOnlyHTTP1(t *testing.T) {
 		w.want(w.spend(w.Spend("first", "bob")), client.Refused, client.Overloaded)
 		w.refuse(0)
 		w.spendAtOnce("rest", 20)
+	})
+}
+
+// trickle delivers 2,000 bytes a second.
+type trickle struct{ net.Conn }
+
+func (c trickle) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b[:min(len(b), 100)])
+	time.Sleep(time.Duration(n) * time.Millisecond / 2)
+	return n, err
+}
+
+func TestAnAnswerThatIsStillArrivingIsNotHungUpOn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		w.Every(time.Second, w.Certify)
+		c := w.startWallet(client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := w.dial(ctx, network, address)
+			return trickle{conn}, err
+		}}, false)
+		ids := make([]proof.Hash, proof.MaxBundleStates)
+		for i := range ids {
+			ids[i][0] = byte(4 * i)
+		}
+		time.Sleep(2 * time.Second)
+		began := time.Now()
+		if _, _, err := c.Prove(t.Context(), ids, 0); err != nil || time.Since(began) < 3*time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		c.Close()
+		time.Sleep(time.Second) // until the last read has ended
 	})
 }

@@ -160,7 +160,7 @@ func (g *Gateway) assemble(timing dispatch.Timing) {
 	g.intake = intake.New(intake.Config{View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
 	g.reads = reads.New(reads.Config{
 		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,
-		Send: g.sender.Send, Ready: g.Ready, Problem: g.problem, Closing: g.closing,
+		Send: g.sender.Send, Ready: g.Ready, Problem: g.problem, HonoursNoToken: g.access.Closed, Closing: g.closing,
 	})
 	g.streams = streams.New(g.intake, g.reads.Ancestry, timing)
 	g.server = conns.NewServer(conns.Config{

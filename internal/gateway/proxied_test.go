@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -142,22 +143,9 @@ func TestAGatewayThatLacksAShardFailsItsHealthOnlyIfAnotherCanDoBetter(t *testin
 					})
 					n.Certify()
 				})
-				check := func(want [2]int) {
-					t.Helper()
-					time.Sleep(10 * time.Second)
-					for i, url := range n.Public().Gateways {
-						response, err := (&http.Client{Transport: &http.Transport{DialContext: n.Dial, DisableKeepAlives: true}}).Get(url + "/health")
-						if err != nil {
-							t.Fatal(err)
-						}
-						if response.Body.Close(); response.StatusCode != want[i] {
-							t.Fatalf("gateway %d says %d, want %d", i, response.StatusCode, want[i])
-						}
-					}
-				}
-				check(test.want)
+				wantHealth(t, n, test.want)
 				heal(n)
-				check([2]int{200, 200})
+				wantHealth(t, n, [2]int{200, 200})
 			})
 		})
 	}
@@ -231,4 +219,40 @@ type tokenHolder struct {
 func (h tokenHolder) Do(r *http.Request) (*http.Response, error) {
 	r.Header.Set("Authorization", "Bearer "+h.token)
 	return h.RoundTrip(r)
+}
+
+func TestAClosedGatewayFailsItsHealthOnlyIfAnotherIsOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, files := gatewaytest.New(t, 1, 2), [2]string{t.TempDir() + "/tokens.json", t.TempDir() + "/tokens.json"}
+		for i, file := range files {
+			addToken(t, file, access.Token{Name: "shop"})
+			n.Start(i, gateway.Config{TokensFile: file})
+		}
+		sound, _ := os.ReadFile(files[0]) // it has just been written
+		after := func(err error, want ...int) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+			wantHealth(t, n, [2]int(want))
+		}
+		after(os.WriteFile(files[0], []byte("{"), 0o600), 503, 200)
+		after(os.Remove(files[1]), 200, 200)
+		after(os.WriteFile(files[0], sound, 0o600), 200, 503)
+		after(os.WriteFile(files[1], sound, 0o600), 200, 200)
+	})
+}
+
+func wantHealth(t *testing.T, n *gatewaytest.Network, want [2]int) {
+	t.Helper()
+	time.Sleep(10 * time.Second)
+	for i, url := range n.Public().Gateways {
+		response, err := (&http.Client{Transport: &http.Transport{DialContext: n.Dial, DisableKeepAlives: true}}).Get(url + "/health")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != want[i] {
+			t.Fatalf("gateway %d says %d, want %d", i, response.StatusCode, want[i])
+		}
+	}
 }

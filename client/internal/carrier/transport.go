@@ -20,6 +20,8 @@ const (
 	// A connection that has said nothing for probeAfter is pinged, and dropped if
 	// it then says nothing for pingTimeout.
 	pingTimeout = 2*time.Second - probeAfter
+	// frameTimeout is how long a ping's reply may wait behind a frame that is still arriving.
+	frameTimeout = 30 * time.Second
 	// maxIdleHTTP1 is how many connections are kept where each call needs its own.
 	maxIdleHTTP1 = 64
 )
@@ -38,6 +40,8 @@ type Transport struct {
 	http2 *http.Transport
 	// pulse's probes are the pings that http2 sends by itself.
 	pulse *Pulse
+	// dialled is its newest connection.
+	dialled atomic.Pointer[watchedConn]
 	// http1 takes over behind a proxy that speaks nothing else. It has no pings,
 	// so its silence shows nothing.
 	http1     *http.Transport
@@ -57,12 +61,13 @@ func (c *Config) NewTransport(gateway string) *Transport {
 	t.http2.Protocols.SetHTTP2(secure)
 	t.http2.Protocols.SetUnencryptedHTTP2(!secure)
 	t.http2.MaxConnsPerHost = 1
-	t.http2.HTTP2 = &http.HTTP2Config{SendPingTimeout: probeAfter, PingTimeout: pingTimeout}
+	t.http2.HTTP2 = &http.HTTP2Config{SendPingTimeout: probeAfter, PingTimeout: frameTimeout}
 	t.http2.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		if state.NegotiatedProtocol != "h2" {
 			t.onlyHTTP1.Store(true)
 			return errOnlyHTTP1
 		}
+		t.dialled.Load().watch()
 		return nil
 	}
 	dial, ownHandshake := c.Dial, c.Proxy == nil || !BehindProxy(gateway)
@@ -83,7 +88,11 @@ func (c *Config) NewTransport(gateway string) *Transport {
 		}
 		tcpopt.DelayAcks(conn)
 		t.pulse.Greeted(time.Now())
+		watched := &watchedConn{Conn: conn}
+		t.dialled.Store(watched)
+		conn = watched
 		if !secure {
+			watched.watch()
 			conn = &sniffedConn{Conn: conn, transport: t}
 		}
 		corked := cork.New(conn)

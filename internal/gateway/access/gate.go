@@ -106,6 +106,13 @@ func (g *Gate) HasFile() bool {
 	return g.unauthorized != noTokens
 }
 
+// Closed reports whether it honours no token, as the tokens file is missing or cannot be used.
+func (g *Gate) Closed() bool {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.closedBy != nil
+}
+
 // isOpen reports whether anyone may do anything. The caller holds mu.
 func (g *Gate) isOpen() bool { return g.policy.Open && !g.public }
 

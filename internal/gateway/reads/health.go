@@ -37,6 +37,8 @@ func (s *Service) Unfit() string {
 		return "its site is cut off from the others"
 	case s.config.View.CutOff():
 		return errOutOfTouch.Error()
+	case s.outdone.Load() && s.config.HonoursNoToken():
+		return "it cannot use its tokens.json, and another gateway can"
 	case s.outdone.Load():
 		return "it is cut off from a shard that another gateway reaches"
 	}

@@ -24,7 +24,7 @@ type lostShard struct {
 	cut   proof.Position // at the end of settleTime
 }
 
-// ReviewReach returns the shards whose leaders the gateway hears, for its peers, and notes
+// ReviewReach returns the shards whose spends the gateway can pass on, for its peers, and notes
 // whether one of those would serve its callers better. One goroutine calls it, every StatusEvery.
 func (s *Service) ReviewReach() (reached []uint16) {
 	view, now := s.config.View, clock.Now()
@@ -43,11 +43,16 @@ func (s *Service) ReviewReach() (reached []uint16) {
 			serving = append(serving, span.Shard)
 		}
 	}
+	closed := s.config.HonoursNoToken()
 	better := view.Nodes.Live(func(peer *netview.Report) bool {
 		has := func(shard uint16) bool { return slices.Contains(peer.Shards, shard) }
 		lacks := func(shard uint16) bool { return !has(shard) }
-		return peer.Node.Role == roster.Gateway && peer.Ready && slices.ContainsFunc(serving, has) && !slices.ContainsFunc(reached, lacks)
+		servesMore := peer.Ready && slices.ContainsFunc(serving, has) || closed && len(peer.Shards) > 0
+		return peer.Node.Role == roster.Gateway && servesMore && !slices.ContainsFunc(reached, lacks)
 	})
 	s.outdone.Store(len(better) > 0)
+	if closed {
+		return nil
+	}
 	return reached
 }

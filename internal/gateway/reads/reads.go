@@ -30,6 +30,8 @@ type Config struct {
 	// Ready and Problem are what Status says of this gateway.
 	Ready   func() bool
 	Problem func() string
+	// HonoursNoToken reports whether the tokens file is missing or broken.
+	HonoursNoToken func() bool
 	// Closing ends when the gateway begins to shut down.
 	Closing context.Context
 }
