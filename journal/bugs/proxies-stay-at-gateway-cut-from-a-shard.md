@@ -11,3 +11,9 @@
 **Test.** `TestAGatewayThatLacksAShardFailsItsHealthOnlyIfAnotherCanDoBetter`.
 
 **Cost.** Such a gateway serves no proxy's calls for its other shards either, so a proxy must list every gateway. It takes 5 s, and one certified spend of that shard. If each gateway lacks a different shard, the proxies stay with them all.
+
+## Still open
+
+`TestOpenSpendsPassAProxyWhoseGatewaysEachLackAShard` shows that last case, and is expected to fail. Single calls get through a proxy that takes turns, as each retry goes to another gateway. A stream stays with one, and its spends for the shard which that lacks end *unknown*.
+
+Nothing was built. A stream could connect again after 3 s of such refusals, but would then do so all through any dead shard's outage, which is far more common. The gateway could end the stream, but both shipped proxies would send it back to the gateway with the fewest connections. The cure is for a gateway to pass requests on through a peer, which is a new protocol between parties that do not trust each other.

@@ -8,7 +8,7 @@
 
 **Fix.** A replica that is behind, and has the round that is asked for, proves a batch's spent states and sends back the rest. Once a shard has had no leader for 4 s, and no replica has the newest round, the gateway asks for the replica's own. It passes on no proof from before the caller's minimum round, and no confirmation lets an old *unspent* through.
 
-**Tests.** `TestAReplicaThatRestartsInAPauseProvesSpentStates`, `TestALoneReplicaThatMissedAnEntryProvesSpentStates` and `TestALoneReplicaThatIsBehindIsAskedForSpentStates` failed before.
+**Tests.** `TestAReplicaThatRestartsInAPauseProvesSpentStates`, `TestALoneReplicaThatMissedAnEntryProvesSpentStates` and `TestALoneReplicaThatIsBehindIsAskedForSpentStates` failed before. They restart one replica, so `TestASpentStateIsProvedInAPauseAfterEveryReplicaHasRestarted` was later added to play the tester's whole script.
 
 The simulation's check `stale-answer` forbade any proof from an old round. It now allows one of a spent state: from a replica that has the round asked for, and from a gateway that has heard no leader of the shard for 4 s.
 
