@@ -1,0 +1,81 @@
+package changes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/store/archive"
+)
+
+const (
+	// oldPlacePatience bounds the opening of the place that is left, which may be left because it hangs.
+	oldPlacePatience = 10 * time.Second
+	// maxCopyLag is how far a copy may be behind when replicas take it over. Their logs have a minute.
+	maxCopyLag = 10 * time.Second
+)
+
+var errCopyBehind = errors.New("the copy of the archive has fallen behind again")
+
+// archiveCopy is a copy of the archive that is about to take its place. Replicas can make rounds and bases
+// again, but the signed spends that came while it was being copied may be only in the original.
+type archiveCopy struct {
+	*operator.Operator
+	target   *archive.Archive
+	original *archive.Archive  // nil if nothing is to be carried over
+	next     map[uint16]uint64 // the round to go on from, by shard; nil until it has looked for the original
+}
+
+// prepare is called before the roster changes. After errCopyBehind it must be called again, with a later round.
+func (c *archiveCopy) prepare(ctx context.Context, round uint64) error {
+	began := time.Now()
+	if err := c.findOriginal(ctx); err != nil {
+		return err
+	}
+	if err := c.catchUp(ctx, round); err != nil {
+		return fmt.Errorf("%w; to go on without them, first run `keelstone archive stop`", err)
+	}
+	if time.Since(began) > maxCopyLag {
+		return errCopyBehind
+	}
+	return nil
+}
+
+func (c *archiveCopy) findOriginal(ctx context.Context) error {
+	if c.next != nil || c.target == nil || c.Roster.Archive == "" {
+		return nil
+	}
+	c.next = map[uint16]uint64{}
+	end, err := c.target.RoundsChain().Tip(ctx)
+	if err != nil {
+		return err
+	}
+	if end.Last == 0 {
+		c.Say("the new place is no copy, so the signed spends that have left the logs stay only in " + c.Roster.Archive)
+		return nil
+	}
+	opening, cancel := context.WithTimeout(ctx, oldPlacePatience)
+	defer cancel()
+	if c.original, err = c.OpenArchive(opening, c.Roster.Archive); err != nil {
+		c.Say(fmt.Sprintf("the new place gets only those later signed spends that the logs still have: %v", err))
+	}
+	return ctx.Err()
+}
+
+func (c *archiveCopy) catchUp(ctx context.Context, round uint64) error {
+	if c.original == nil {
+		return nil
+	}
+	for _, shard := range c.Roster.Shards() {
+		err := c.target.CarryOver(ctx, c.original.Patient(), shard, c.next[shard], round, func(last uint64) {
+			c.next[shard] = last + 1
+			c.Waiting(fmt.Sprintf("copying the newer signed spends of shard %d: round %d of %d", shard, last, round))
+		})
+		if err != nil {
+			return fmt.Errorf("cannot copy the old archive's newer signed spends: %w", err)
+		}
+	}
+	return nil
+}

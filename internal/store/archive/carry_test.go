@@ -1,0 +1,47 @@
+package archive
+
+import (
+	"slices"
+	"testing"
+
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestACopyGetsTheRunsAndSpendsThatItLacks(t *testing.T) {
+	for name, copied := range map[string]func(*record){
+		"none":                     func(*record) {},
+		"the first runs":           func(c *record) { c.run(0, 1, 2) },
+		"a run without its spends": func(c *record) { c.run(0, 1, 2); c.lose(c.run(0, 3, 5).SpendsName()) },
+		"a run that ends earlier":  func(c *record) { c.run(0, 1, 4) },
+		"an idle run of its own":   func(c *record) { c.run(0, 1, 2); c.run(0, 3, 3) },
+	} {
+		r := newRecord(t)
+		for _, subtrees := range [][]uint8{{1}, {}, {2, 3}, {4, 5}, {6}, {7}} {
+			r.certify(subtrees...)
+		}
+		for _, run := range [][2]uint64{{1, 2}, {3, 5}, {6, 6}, {7, 7}} {
+			r.run(0, run[0], run[1])
+		}
+		c := *r
+		c.memory = new(buckettest.Memory)
+		var err error
+		c.Archive, err = Claim(t.Context(), c.memory, r.Network.ID)
+		must(t, err)
+		copied(&c)
+		must(t, c.CarryOver(t.Context(), r.Archive, 0, 0, 6, func(uint64) {}))
+
+		var signed []proof.Leaf
+		runs := c.RunsFrom(0, 1)
+		for run, err := runs.Next(t.Context()); err == nil; run, err = runs.Next(t.Context()) {
+			spends, err := c.Spends(t.Context(), run)
+			must(t, err)
+			for i, spend := range spends.All() {
+				signed = append(signed, proof.Leaf{ID: spend.StateID(), Payload: spend.Payload(), Round: run.Leaves[i].Round})
+			}
+		}
+		if want := r.leaves[:len(r.leaves)-1]; !slices.Equal(signed, want) {
+			t.Errorf("a copy with %s has %d spends, and needs %d", name, len(signed), len(want))
+		}
+	}
+}
