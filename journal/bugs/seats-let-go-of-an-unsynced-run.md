@@ -14,4 +14,4 @@
 
 **Rejected.** A sync in every read. On ext4 each would commit the journal, and the sweeps read all the time.
 
-**Left, by reading.** A replica that restarts takes runs over a minute old as read. If the drive has hung that long, and most replicas restart, the same could happen.
+**The same after a restart,** by reading. A replica took runs over a minute old as read, though the drive may have hung that long. It now first syncs the last one's folder. `TestAReplicaThatRestartsSyncsTheLastRunBeforeItCountsIt` failed without that.

@@ -79,7 +79,7 @@ func (m *Mirror) read(ctx context.Context, parent chain.Round, out chan<- signed
 // feed gives one shard's leaves, a round at a time.
 type feed struct {
 	mirror *Mirror
-	from   uint64 // the first round that is wanted
+	from   uint64 // the first round that is wanted of the next run
 	runs   archive.Runs
 	run    archive.Run
 	// What is left of run.
@@ -126,6 +126,7 @@ func (f *feed) nextRun(life, ctx context.Context) error {
 	}
 	f.leaves = f.run.Leaves
 	f.cut(f.from - 1)
+	f.from = f.run.Last + 1
 	return nil
 }
 

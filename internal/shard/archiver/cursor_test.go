@@ -2,8 +2,10 @@ package archiver
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -33,5 +35,29 @@ func TestARunWhoseNameIsNotSyncedIsNotYetArchived(t *testing.T) {
 	disk.SyncFolder = usual
 	if _, err := c.read(t.Context(), v, 1); err != nil {
 		t.Error(err)
+	}
+}
+
+// The drive has hung for over a minute, so the run is older than any that the check reads.
+func TestAReplicaThatRestartsSyncsTheLastRunBeforeItCountsIt(t *testing.T) {
+	place, errOpen := bucket.Open(t.TempDir())
+	a, err := archive.Claim(t.Context(), place, proof.Hash{})
+	if err := errors.Join(errOpen, err); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := a.PutRun(t.Context(), archive.Run{Link: archive.Link{First: 1, Last: 2}}, nil); err != nil {
+		t.Fatal(err)
+	}
+	defer func(usual func(string) error) { disk.SyncFolder = usual }(disk.SyncFolder)
+	synced := false
+	disk.SyncFolder = func(folder string) error {
+		synced = synced || strings.Contains(folder, "leaves")
+		return nil
+	}
+	v := view{archive: a, leaves: written{last: 2}}
+	v.env.Network, v.round.Header.Round = &proof.Network{RoundLength: time.Second}, 100
+	c := newChecks(0, "").fresh.worker.(*freshCheck).leaves
+	if err := c.skipSettled(t.Context(), v); err != nil || c.next != 3 || !synced {
+		t.Errorf("it starts at round %d, with the run synced %v: %v", c.next, synced, err)
 	}
 }

@@ -44,8 +44,8 @@ func (f *freshCheck) work(ctx context.Context, v view) (progress, error) {
 	}
 	p := progress{known: true, round: v.round.Header.Round}
 	for _, c := range cursors {
-		if c.next == 0 { // the sweeps read what comes before
-			c.next = max(min(v.settled(), c.written(v).last), c.written(v).birth) + 1
+		if err := c.skipSettled(ctx, v); err != nil {
+			return p, err
 		}
 		done, err := c.readTo(ctx, v, v.round.Header.Round, nil)
 		p.hole = cmp.Or(p.hole, c.hole)
@@ -63,6 +63,21 @@ func (f *freshCheck) work(ctx context.Context, v view) (progress, error) {
 		p.pause = v.env.Network.RoundLength / 2
 	}
 	return p, nil
+}
+
+// skipSettled places a new cursor after the runs that are left to the sweeps. Their
+// writer may still hang in the last one's sync, so it reads that one's header durably.
+func (c *cursor) skipSettled(ctx context.Context, v view) error {
+	if c.next != 0 {
+		return nil
+	}
+	last := max(min(v.settled(), c.written(v).last), c.written(v).birth)
+	v.archive = v.archive.Durable()
+	if _, _, err := c.chain(v).End(ctx, last); err != nil {
+		return err
+	}
+	c.next = last + 1
+	return nil
 }
 
 // confirm requires that the place is still the archive that was read last time.

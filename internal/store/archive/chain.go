@@ -164,6 +164,14 @@ func (w *walker) explainAbsence(ctx context.Context, first uint64) (object, erro
 	if err != nil {
 		return object{}, err
 	}
+	// An archive that has gone back is filled again with longer runs.
+	holder, err := w.Find(ctx, w.next)
+	if err != nil && !IsHole(err) {
+		return object{}, err
+	}
+	if holder.Last >= w.next {
+		return w.archive.get(ctx, w.address(holder.First))
+	}
 	if !found || newest < first {
 		w.holeCheckAt = time.Now().Add(holeCheckEvery)
 		return object{}, notYet
