@@ -43,10 +43,10 @@ func (c *Client) ProveWith(ctx context.Context, ids []proof.Hash, o ProveOptions
 	if len(ids) < 1 || len(ids) > proof.MaxBundleStates {
 		return nil, nil, fmt.Errorf("a bundle holds 1 to %d states, not %d", proof.MaxBundleStates, len(ids))
 	}
-	fresh := proof.Freshness{MinRound: max(minRound, c.rounds.newest.Load()), MaxAge: proof.AnyAge}
+	floor := c.rounds.newest.Load()
 	request := &pb.ProveRequest{MinRound: minRound, FromEpoch: c.rounds.verifier.Epoch()}
 	if maxAge != 0 { // as in request.start
-		request.MinRound = fresh.MinRound
+		request.MinRound = max(minRound, floor)
 	}
 	at, refused := c.contactNow(), false
 	for _, id := range ids {
@@ -78,7 +78,7 @@ func (c *Client) ProveWith(ctx context.Context, ids []proof.Hash, o ProveOptions
 			f := response.Failure
 			return onRefusal(ctx, Refusal(f.Refusal), min(time.Duration(f.RetryAfterMs)*time.Millisecond, maxRetryWait), refusalError(f))
 		}
-		bundle, answers, err = c.readBundle(ctx, g, at, response, nonce, ids, fresh, maxAge)
+		bundle, answers, err = c.readBundle(ctx, g, at, response, nonce, ids, floor, maxAge)
 		if err != nil {
 			return err
 		}
@@ -102,7 +102,7 @@ func refusalError(f *pb.Failure) error {
 }
 
 // readBundle verifies g's answer to Prove.
-func (c *Client) readBundle(ctx context.Context, g *gateway, at contact, response *pb.ProveResponse, nonce proof.Nonce, ids []proof.Hash, fresh proof.Freshness, maxAge time.Duration) (*proof.Bundle, []proof.Answer, error) {
+func (c *Client) readBundle(ctx context.Context, g *gateway, at contact, response *pb.ProveResponse, nonce proof.Nonce, ids []proof.Hash, floor uint64, maxAge time.Duration) (*proof.Bundle, []proof.Answer, error) {
 	b, err := proof.ParseBundle(response.Bundle)
 	if err == nil {
 		err = c.rounds.verifier.Learn(b.Handovers...)
@@ -120,6 +120,7 @@ func (c *Client) readBundle(ctx context.Context, g *gateway, at contact, respons
 	if err := c.rounds.checkCurrent(evidence.round); err != nil {
 		return nil, nil, err
 	}
+	fresh := proof.Freshness{MinRound: c.rounds.lowered(floor), MaxAge: proof.AnyAge}
 	answers := make([]proof.Answer, len(ids))
 	for i, s := range b.States {
 		answers[i], err = evidence.State(s.ID, s.Proof, fresh)

@@ -82,6 +82,10 @@ func (c *checkpoints) verify(encoded []byte) (*round, error) {
 	return r, nil
 }
 
+// lowered returns what is left of a floor, the newest round that was verified when a call began.
+// That round falls only when a later epoch or a fork shows that it was another chain's.
+func (c *checkpoints) lowered(floor uint64) uint64 { return min(floor, c.newest.Load()) }
+
 // checkCurrent returns proof.ErrStale for a round of a finished epoch. That is
 // no lie: an honest answer may be on its way when the committee changes.
 func (c *checkpoints) checkCurrent(r *round) error {

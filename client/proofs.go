@@ -37,7 +37,7 @@ func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence evidence, re
 	}
 	// An expiry is as of the deadline that this answer names: the spend may have
 	// been accepted twice, by way of two gateways.
-	fresh := proof.Freshness{MinRound: max(r.minRound, r.floor, r.deadline, a.Acceptance.GetDeadline()), MaxAge: proof.AnyAge}
+	fresh := proof.Freshness{MinRound: max(r.minRound, s.rounds.lowered(r.floor), r.deadline, a.Acceptance.GetDeadline()), MaxAge: proof.AnyAge}
 	answer, err := evidence.State(r.id, a.Proof, fresh)
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (s *shared) readCut(r *request, shards []*pb.ShardCut, evidence *round, res
 	if err := s.rounds.checkCurrent(evidence); err != nil {
 		return err
 	}
-	fresh := proof.Freshness{MinRound: max(r.deadline, r.minRound, r.floor), MaxAge: cmp.Or(s.options.MaxAge, proof.AnyAge)}
+	fresh := proof.Freshness{MinRound: max(r.deadline, r.minRound, s.rounds.lowered(r.floor)), MaxAge: cmp.Or(s.options.MaxAge, proof.AnyAge)}
 	if err := fresh.Check(evidence.checkpoint.Header); err != nil {
 		return err
 	}

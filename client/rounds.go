@@ -100,8 +100,7 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 
 // Latest returns the newest certified round. It is no older than any that this client has verified.
 func (c *Client) Latest(ctx context.Context) (proof.Checkpoint, error) {
-	fresh := proof.Freshness{MinRound: c.rounds.newest.Load(), MaxAge: proof.AnyAge}
-	at := c.contactNow()
+	floor, at := c.rounds.newest.Load(), c.contactNow()
 	return c.getRound(ctx, nil, func(ctx context.Context, g *gateway, got *round, sent *pb.Round) error {
 		if _, err := c.takeRound(ctx, g, at.told(sent.HeldHash), sent.Checkpoint); err != nil {
 			return err
@@ -109,7 +108,7 @@ func (c *Client) Latest(ctx context.Context) (proof.Checkpoint, error) {
 		if err := c.rounds.checkCurrent(got); err != nil {
 			return err
 		}
-		return fresh.Check(got.Header())
+		return proof.Freshness{MinRound: c.rounds.lowered(floor), MaxAge: proof.AnyAge}.Check(got.Header())
 	})
 }
 

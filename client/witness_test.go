@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -243,4 +244,33 @@ func TestADamagedSavedRoundIsIgnoredAndReplaced(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAFirstReadAfterOperatorsGoOnFromABackupIsAnswered(t *testing.T) {
+	for name, read := range map[string]func(context.Context, wallet) error{
+		"Lookup": func(ctx context.Context, c wallet) error { _, err := c.Lookup(ctx, proof.Hash{}, 0); return err },
+		"Latest": func(ctx context.Context, c wallet) error { _, err := c.Latest(ctx); return err },
+		"Prove": func(ctx context.Context, c wallet) error {
+			_, _, err := c.Prove(ctx, []proof.Hash{{}}, 0)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, client.Options{})
+				w.Skip(1000)
+				w.restartGateways()
+				c := w.startWallet(client.Options{}, false)
+				w.holdRound(c)
+				w.Network = w.PutBack(1)
+				w.HandOver()
+				w.restartGateways()
+				w.Every(time.Second, w.Certify)
+				time.Sleep(2 * time.Second)
+				if err := read(t.Context(), c); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
 }
