@@ -35,7 +35,7 @@ func (s *Service) archiveStatus(t *netview.Tip) *pb.Archive {
 func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []netview.Report, roundLength time.Duration) *pb.Archive {
 	status := &pb.Archive{State: "current", Round: newest}
 	if len(cut) == 0 {
-		status.State, status.Detail = "copying", "no shard has reported yet"
+		status.State, status.Detail = "unknown", "no shard has reported yet"
 	}
 	allowed := max(maxArchiveRounds, uint64(maxArchiveLag/roundLength))
 	var slowest uint16

@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheArchiveIsNotCurrentBeforeAnyShardHasReported(t *testing.T) {
-	if status := sumUpArchive("", 0, nil, nil, time.Second); status.State != "copying" {
+	if status := sumUpArchive("", 0, nil, nil, time.Second); status.State != "unknown" {
 		t.Errorf("the archive is called %q", status.State)
 	}
 }
