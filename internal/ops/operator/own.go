@@ -28,8 +28,14 @@ func (o *Operator) noteOwn(next *roster.Roster) error {
 		return err
 	}
 	for _, n := range next.Nodes {
-		if !o.Roster.ListsInstance(n.Name, n.Key, n.Instance) {
+		before, _ := o.Roster.Node(n.Name)
+		mine, listed := own.Node(n.Name)
+		switch {
+		case !o.Roster.ListsInstance(n.Name, n.Key, n.Instance):
 			own.Put(n)
+		case listed && n.Site != before.Site && n.Machine() == mine.Machine(): // the rest of n may be a thief's
+			mine.Site = n.Site
+			own.Put(mine)
 		}
 	}
 	for _, restart := range next.Restarts {

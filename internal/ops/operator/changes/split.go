@@ -39,6 +39,11 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 				return errDone
 			}
 		}
+		if first == 0 {
+			if err := checkLastSplitIsOwn(o, s, parent); err != nil {
+				return err
+			}
+		}
 		return planSplit(d, s, parent, first, replicas, hosts)
 	})
 	if err == nil {
@@ -61,6 +66,27 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 	return result, o.ForgetWhere(func(c *operator.Change) bool { return c.SplitsOff() == shard })
 }
 
+// checkLastSplitIsOwn asks where to split if another copy of the operator's folder began the shard's last split.
+// Only that copy knows whether its command was interrupted, so this one may be a repeat, and no split can be undone.
+func checkLastSplitIsOwn(o *operator.Operator, s *operator.Survey, parent uint16) error {
+	own, err := o.Own()
+	if err != nil {
+		return err
+	}
+	span, _ := s.Latest.Cut.Of(parent)
+	for _, last := range o.Roster.Splits {
+		if last.Parent == parent && int(last.First) == int(span.Last)+1 && span.First < span.Last && len(own.Replicas(last.Shard)) == 0 {
+			return operator.ChoiceError(fmt.Sprintf("another copy of %s has already split shard %d from shard %d. Run this command again: "+
+				"with --at %d if you meant that split, or with --at %d for another", o.Dir, last.Shard, parent, last.First, middle(span)))
+		}
+	}
+	return nil
+}
+
+func middle(span proof.ShardCut) uint8 {
+	return span.First + uint8((int(span.Last)-int(span.First)+1)/2)
+}
+
 func planSplit(d *operator.Draft, s *operator.Survey, parent uint16, first uint8, replicas int, hosts []setup.Host) error {
 	if !s.RoundIsKnown() {
 		return operator.ErrNoRound
@@ -71,7 +97,7 @@ func planSplit(d *operator.Draft, s *operator.Survey, parent uint16, first uint8
 	}
 	span, ok := s.Latest.Cut.Of(parent)
 	if first == 0 {
-		first = span.First + uint8((int(span.Last)-int(span.First)+1)/2)
+		first = middle(span)
 	}
 	switch {
 	case !ok:
