@@ -87,6 +87,15 @@ func (c *Candidate) all() []string {
 	return c.names
 }
 
+// born reports whether the replica's shard is known to exist. Until its split is certified, it must help to make
+// no quorum about a certifier's move: that quorum could leave out every shard that a seat from before the split asks.
+func (c *Candidate) born() bool {
+	self, _ := c.env.Roster().Node(c.env.Name)
+	_, split := c.env.Roster().Origin(self.Shard)
+	_, certified := c.host.Latest().Cut.Of(self.Shard)
+	return !split || certified
+}
+
 // Sequencing reports whether the replica has taken over, and three seats have lately said that no other has.
 func (c *Candidate) Sequencing() bool {
 	s := c.sequencer
@@ -108,7 +117,9 @@ func (c *Candidate) Handle(from roster.Node, m any) bool {
 	case *ballot.AskRecent:
 		c.onAskRecent(from.Name, m)
 	case *wire.InstancesRequest:
-		c.env.Send(from.Name, m.Answer(c.env.Roster(), c.holder.process.Sure && !c.host.Outdated()))
+		if c.born() {
+			c.env.Send(from.Name, m.Answer(c.env.Roster(), c.holder.process.Sure && !c.host.Outdated()))
+		}
 	case *ballot.Vacant:
 		c.onVacant(from.Index, m)
 	case *Read:
