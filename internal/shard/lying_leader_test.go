@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/known"
 )
 
 // A leader that lies is outside the fault model. It can stop its shard, and lose spends that were
@@ -52,17 +53,32 @@ func TestALeaderThatInventsAnEntryRebindsNothing(t *testing.T) {
 	})
 }
 
-// Each entry has its true position, and so agrees with every mark and grant. But its spends are left out.
+// emptiedEntries have their true positions, and so agree with every mark and grant. But their spends are left out.
+func emptiedEntries(n *network, liar *Replica, marked proof.Position) []any {
+	term, end := marked.Term+2, liar.log.Marked().Index
+	forged := []any{n.grantTerm(liar, term)}
+	for after := marked.Index; after < end; after++ {
+		forged = append(forged, &shardlog.Append{Term: term, AfterTerm: marked.Term, After: after, EntryTerm: marked.Term, Mark: end})
+	}
+	return append(forged, &shardlog.Append{Term: term, AfterTerm: marked.Term, After: end, EntryTerm: term, Mark: end})
+}
+
 func TestALeaderThatEmptiesAFollowersEntriesRebindsNothing(t *testing.T) {
 	t.Parallel()
-	recoverFromForgery(t, func(n *network, liar *Replica, marked proof.Position) []any {
-		term, end := marked.Term+2, liar.log.Marked().Index
-		forged := []any{n.grantTerm(liar, term)}
-		for after := marked.Index; after < end; after++ {
-			forged = append(forged, &shardlog.Append{Term: term, AfterTerm: marked.Term, After: after, EntryTerm: marked.Term, Mark: end})
-		}
-		return append(forged, &shardlog.Append{Term: term, AfterTerm: marked.Term, After: end, EntryTerm: term, Mark: end})
-	})
+	recoverFromForgery(t, emptiedEntries)
+}
+
+func TestOpenALeaderThatLiesLosesNoAcceptedSpend(t *testing.T) {
+	known.Skip(t)
+	n := newArchivedNetwork(t)
+	n.forgeAndDie(emptiedEntries)
+	n.Hook = nil
+	n.Run(30 * time.Second)
+	first := n.requests[len(n.requests)-1].spend
+	rival := n.submit(proof.SignSpend(n.Network.ID, n.owner, first.Source(), hashOf("rival")))
+	if n.await("a rival is answered", rival, answered); rival[0].answer.Payload == hashOf("rival") {
+		t.Error("a rival of an accepted spend is certified")
+	}
 }
 
 // The liar is elected in the usual way, and its forgery agrees with every grant: it only makes the last term longer.

@@ -11,3 +11,5 @@
 **Test.** `TestASpendThatWasCertifiedIsRememberedWhileARequestForItWaits`, and the same case in `sent.test.ts`.
 
 **Left.** A client with `NewSpends` that is given a spend again, after over 16,384 others were certified, can still call it *refused*. That bound is documented.
+
+It is open: `TestOpenASpendThatWasCertifiedLongAgoIsNotCalledRefused`. A filter of the forgotten spends would err towards *unknown*, but once it is full a busy client would hear no *refused*, which is all that the option is for. It was not built. A client that also has a record of sends is safe.

@@ -45,3 +45,5 @@ A whole fix needs a running hash in the log's records and in the certifiers' mar
 Even then, a liar can say *accepted* of what it never logged. The promises assume that aggregators do not lie for durability and progress, and never for safety.
 
 **Closed as a limit.** The fault model lets only certifiers and gateways lie, so no defence was built. The three tests are now `TestALeaderThatInventsAnEntryRebindsNothing`, `TestALeaderThatEmptiesAFollowersEntriesRebindsNothing` and `TestALeaderThatStartsItsTermAtTwoPlacesRebindsNothing`. Each plays its forgery, restarts the shard's log with the code of `recover`, loads new replicas from the archive, and sends a rival of every earlier spend. Whatever had been proved must be proved the same.
+
+**Listed again.** Only a false *accepted* has been shown to have no fix. The rest is a known issue until the running hash is built: `TestOpenALeaderThatLiesLosesNoAcceptedSpend`.

@@ -24,3 +24,5 @@ up. A vote still needs all five, and so does a mark, so no election or commitmen
 **Test.** `TestAFollowerTakesTheKeysThatItsRosterLacksFromTheRounds` fails without it. The script shows no pause, also with two old certifiers down.
 
 **What remains.** It learns a handover only while three seats that it knows are up. And it votes for no candidate that has a newcomer's grant, as before. It says that it is not ready, until it is given the operator's new key.
+
+That is open: `TestOpenAFollowerWhoseRosterLacksThreeCertifiersStillVotes`. The newest committee's keys could count for a vote too, but during a replacement that committee has a key which the roster has shut out. It was not tried.

@@ -15,3 +15,5 @@ The answer has no certified round, though an introduction does. A rotation asks 
 **Test.** `TestANodeThatMissedBeingShutOutStops`, for each role. It failed before.
 
 **Cost.** Whoever holds a retired node's key can read the present roster: names, addresses, public keys and the archive's place. Such calls share the strangers' limit. A node that has missed a rotation as well cannot verify the answer, and [now takes three seats' word](replaced-nodes-run-on-after-a-rotation.md).
+
+**Open.** `TestOpenARetiredKeyLearnsOfNoLaterChange` shows the first of those costs. Nodes would have to keep, for each retired key, the roster that retired it. That was not tried.

@@ -16,3 +16,5 @@ Those peers were running first, so they hold the rounds themselves if the shard 
 **What remains.** A peer that lies, or is itself starting, can still make the certifier wait its 5 s.
 
 **Not taken.** A stored mark has no deadline, and to store one changes a format. The peers' list of *silent* shards is firmer, but names a shard only after 20 s.
+
+`TestOpenTwoPeersCannotMakeAStartingCertifierWaitForADeadShard` shows what remains.

@@ -11,3 +11,5 @@
 **Test.** `TestARestartedCertifierBoundsTheDeadlinesOfAShardWithNoLeader` failed before, as did the tester's script.
 
 **Cost.** Three restarts within ten rounds begin the survivor's wait again, until ten rounds after the first of them. Storing the deadline with the mark would avoid that, but changes the format of the file that fences the logs. Taking it from four peers is unsafe, as the only two of them that noted it may lie.
+
+That cost is an open bug, as the promise was ten rounds: `TestOpenARestartDoesNotPutOffADeadShardsLastDeadline`.

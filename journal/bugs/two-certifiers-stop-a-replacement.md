@@ -11,3 +11,5 @@
 **Test.** `TestOpenTwoSilentCertifiersDoNotStopTheRoundsInAReplacement` (aac17cea) is expected to fail.
 
 **Beside it, and never tested.** Liars may [keep a replica's judge busy](../reviews/whom-nodes-believe.md#left-as-it-is) during a replacement if the archive lags, and can [put off the error](../reading-a-damaged-archive.md) of a recovery that cannot succeed.
+
+The first of those is now shown at the judge, by `TestOpenLaterTrueRoundsDoNotKeepTheJudgeFromAnEarlierOne`. It keeps one doubt, and a later round displaces it. No fix was tried.
