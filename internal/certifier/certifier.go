@@ -71,6 +71,7 @@ type Certifier struct {
 	rations  rations
 	lease    lease
 	reach    reach
+	offers   heldOffers
 
 	rejoining      rejoining
 	replacements   replacements
@@ -96,7 +97,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	if cfg.Floors == nil {
 		cfg.Floors = floors.Open(env)
 	}
-	c := &Certifier{env: env, cfg: cfg, trust: trust.ForNode(env), reach: reach{shardAt: map[uint16]time.Duration{}}}
+	c := &Certifier{env: env, cfg: cfg, trust: trust.ForNode(env), offers: heldOffers{}, reach: reach{shardAt: map[uint16]time.Duration{}}}
 	var err error
 	c.checker, err = check.Start(env, cfg.Check)
 	if err == nil {
@@ -183,6 +184,8 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		c.onPrepare(from, m)
 	case *ballot.Wait:
 		c.onWait(from, m)
+	case *wire.Offer:
+		c.onOffer(from, m)
 	case *ballot.Commit:
 		c.onCommit(from, m)
 	case *wire.Certified:

@@ -58,7 +58,7 @@ func (s *Sequencer) onCosigned(from roster.Node, m *attest.Cosigned) {
 	a.halves[from.Shard] = h
 	for _, o := range h.offers {
 		if passageOf(from.Shard, o) == m.Passage {
-			s.onOffer(from, withCosignature(*o, m.Cosignature))
+			s.onOffer(from, from.Shard, withCosignature(*o, m.Cosignature))
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"errors"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -69,39 +68,26 @@ func (all offers) forget(round uint64) {
 	}
 }
 
-func (s *Sequencer) onOffer(from roster.Node, o *wire.Offer) {
+// onOffer takes a shard's offer, from one of its replicas or from a certifier.
+func (s *Sequencer) onOffer(from roster.Node, shard uint16, o *wire.Offer) {
 	a := s.attempt
 	if a == nil || a.base == nil || o.Ballot != a.open.Ballot {
 		return
 	}
 	open := s.top().Header.Round + 1
-	if o.Round < open || o.Round > open+wire.MaxAhead || !a.offers.improves(from.Shard, o) {
+	if o.Round < open || o.Round > open+wire.MaxAhead || !a.offers.improves(shard, o) {
 		return
 	}
-	if o = s.whole(from.Shard, o); o == nil {
+	if o = s.whole(shard, o); o == nil {
 		return
 	}
-	if err := s.checkOffer(from.Shard, o); err != nil {
+	if err := s.epoch.Panel().CheckOffer(s.env.Roster(), shard, o, s.date()); err != nil {
 		s.badReply(from, err)
 		return
 	}
-	a.offers.keep(from.Shard, o)
+	a.offers.keep(shard, o)
 	if a.gather != nil && o.Round == open {
 		s.observe("build", a.gather.closed)
 		s.sealIfDone()
 	}
-}
-
-// checkOffer keeps one shard's bad offer from spoiling everyone's header.
-func (s *Sequencer) checkOffer(shard uint16, o *wire.Offer) error {
-	switch {
-	case o.Split != nil && *o.Split == wire.Split{}:
-		return errors.New("the split is blank")
-	case o.Added == 0 && len(o.Roots)+len(o.Votes)+len(o.Licences) > 0:
-		return errors.New("the slice has new roots or attestations, and no leaves")
-	}
-	if err := attest.OfferedMove(shard, o).Check(s.env.Roster(), s.date()); err != nil {
-		return err
-	}
-	return s.epoch.Panel().VerifyOffer(s.env.Roster(), shard, o)
 }

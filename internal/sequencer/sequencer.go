@@ -145,7 +145,7 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 	case *ballot.Refusal:
 		s.onReply(from, m.Reply, func() { s.onRefusal(from, m) })
 	case *ballot.Waited:
-		s.onReply(from, m.Reply, s.sealIfDone)
+		s.onReply(from, m.Reply, func() { s.onWaited(from, m) })
 	case *ballot.Renewed:
 		if s.candidate != nil {
 			s.onRenewed(from.Index, m)
@@ -162,7 +162,7 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 	case *attest.Cosigned:
 		s.onCosigned(from, m)
 	case *wire.Offer:
-		s.onOffer(from, m)
+		s.onOffer(from, from.Shard, m)
 	case *wire.Pulse:
 		s.onPulse(from, m)
 	default:

@@ -12,4 +12,6 @@
 
 **Cost.** Three such seats pause every shard's rounds until one has room. All shards were refusing new spends as *full* by then.
 
-**Left as it is.** A shard may keep no more on a disk than is free there. One that has reached that bound with over 256 MiB free is still charged, or a leader that lies could fill its room and stop the network for good. An honest leader refuses spends 240 MiB before the bound, so it gets there only if something else fills the disk during a long outage of the archive.
+**A shard at its own bound.** A shard may keep no more on a disk than is free there. One that has reached that bound with over 256 MiB free is still charged, or a leader that lies could fill its room and stop the network for good. An honest leader refuses spends 240 MiB before the bound. But another program that filled the disk moved the bound, and so took the room of spends that were accepted. A review found that by reasoning.
+
+A shard now keeps those 240 MiB, counted from when it was last not short, for as long as the disk has 256 MiB free. `TestAcceptedSpendsKeepTheirRoomWhileTheDiskHasPlenty` fails without it. The cost is that each restart of a checker grants them again.

@@ -25,4 +25,26 @@ A leader on a slow disk also applies rounds late, so it could mark an entry whos
 - Every proposed entry counted at first. A shard whose disks hung then paused the network for spends that it had never accepted. Now an entry that has waited 5 s to be marked holds nothing.
 - A hold with no limit would let one lying leader stop the network for good.
 
-**Not fixed.** A shard that is kept out for longer than its allowance still loses its accepted spends, unless three seats know that they cannot attest. So a lying sequencer that says for 20 s that it waits can still expire them: `TestALyingSequencerCannotOutwaitAHold`. To a certifier, a sequencer that withholds agendas or drops offers looks like a shard that makes none. Telling them apart needs both to pass through the certifiers, which was not tried.
+## A sequencer that lies, or is cut off
+
+That fix charged a shard on the sequencer's word. So one that withheld agendas or dropped offers, and said for 20 s that it waited, still expired the spends. So did an honest one that no replica of the shard could reach, and it paused every other shard for those 20 s.
+
+**Fix.** A certifier now charges only for time in which it knows that the shard owes an offer.
+
+- It charges only for the round after its newest certified one, as it then knows what a slice must stand on.
+- With each charge it tells the shard's replicas. The leader builds on the applied round, whatever the agenda says, and sends the certifiers its offer.
+- It checks that offer as the sequencer would, passes it on, and charges no more. An honest sequencer then seals the round. A liar can only stop the rounds, as it always could.
+
+Only a round's first offer counts, or a lying shard could hold it for good by raising its due after each.
+
+**Tests.** `TestALyingSequencerCannotOutwaitAHold` plays six lies, and `TestAShardThatIsCutFromTheSequencerLosesNoSpend` the cut. All seven failed before. `TestAFalseOfferToTheCertifiersProlongsNoHold` guards the other side.
+The first replaces a test of the same name in which the shard only sent marks. No fix could pass that: `TestOnlyTimeInWhichARoundWaitsForAShardUsesUpItsAllowance` requires that the same messages end the hold.
+The rule `needless-expiry` now fails the fault harness and the end-to-end tests.
+
+**Cost.** One new message, and a field in another. While a round is held, each certifier checks an offer's signatures five times a second. A stuck shard's third of a second now begins only when the round before is certified, so with a slow committee it delays the others by that time too. A shard that is cut from the sequencer gets a slice in only when a deadline comes.
+
+## What remains
+
+A shard that gets fewer than five attestations for 20 s still loses its accepted spends, unless three seats know that they cannot attest. That takes three faulty seats of which at least one still votes, or links that carry its marks and lose all its witnesses: `TestOpenTwoLiarsBesideADeadSeatExpireNoSpend`.
+
+The four that attested see the same messages as when the shard keeps its witnesses from the other three. If they held the round, one stuck shard would stop the network for good. To tell the two apart they would have to pass on whole witnesses, of up to 256 MiB, to each other. That was not built. No scenario of the fault harness has three such seats, so the rule excuses nothing.

@@ -278,8 +278,7 @@ func (e *episode) round() (round uint64) {
 	return round
 }
 
-// mayExpire starts an outage, which lasts until the network has healed. With --strict, only the shards
-// that are named may let spends expire. The others are known to at times, and are only counted without it.
+// mayExpire starts an outage, which lasts until the network has healed. Only the shards that are named may let spends expire.
 func (e *episode) mayExpire(must bool, shards ...int) {
 	e.outages = append(e.outages, outage{first: e.round(), long: must})
 	e.noteDown(shards...)

@@ -12,10 +12,9 @@
 //     gateway gets no spend certified;
 //   - a node dies that was not meant to, or a restarted replica is ready before it has
 //     caught up;
-//   - a spend expires though no shard was down or lying.
+//   - a spend expires though its shard was neither down nor lying.
 //
-// With --strict it also fails by the checker's rules that are known to be broken, so by an
-// expiry on any shard but the one that was down, or an accepted spend that ends with no proof.
+// With --strict it also fails by the checker's rules that are known to be broken.
 // And it fails if over 0.1% of its spends stay unknown though no quorum was lost,
 // or if copies beside a holder need the operator's word.
 //

@@ -65,6 +65,7 @@ var messages = []listing{
 	// The sequencer makes rounds of them.
 	{102, "wire.Agenda", Control, from{aggregator}},
 	{103, "wire.Offer", Control, from{aggregator}},
+	{210, "wire.Awaited", Control, from{certifier}},
 
 	// Replicas measure their health, and compare it.
 	{36, "wire.Echo", Control, from{aggregator, certifier}},

@@ -12,6 +12,7 @@ import (
 func init() {
 	Register[Agenda]()
 	Register[Offer]()
+	Register[Awaited]()
 	Register[Pulse]()
 	Register[PulseAnswer]()
 	Register[Echo]()
@@ -96,6 +97,10 @@ type Offer struct {
 	// Move covers the round, what the slice stands on, and the cut and roots that it leads to.
 	Move MoveSignature
 }
+
+// Awaited is a certifier's word to a shard that the round after the newest certified one is
+// being held for it. The leader answers with an Offer, which the certifier passes to the sequencer.
+type Awaited struct{ Round uint64 }
 
 // MoveSignature is a shard's word that a round may take it to a cut. See attest.Move.
 type MoveSignature struct {

@@ -92,9 +92,24 @@ func (m Move) Sign(network proof.Hash, replica int, key ed25519.PrivateKey) wire
 	return wire.MoveSignature{Replica: uint8(replica), Signature: signing.Sign(key, m.statement(network))}
 }
 
-// VerifyOffer checks that the shard's replicas signed an offer's move with their present keys,
+// CheckOffer returns an error unless a header of this date may take a shard's offer. So one
+// shard's bad offer cannot spoil everyone's header. What the offer stands on is left to the caller.
+func (p Panel) CheckOffer(nodes *roster.Roster, shard uint16, o *wire.Offer, date int64) error {
+	switch {
+	case o.Split != nil && *o.Split == wire.Split{}:
+		return errors.New("the split is blank")
+	case o.Added == 0 && len(o.Roots)+len(o.Votes)+len(o.Licences) > 0:
+		return errors.New("the slice has new roots or attestations, and no leaves")
+	}
+	if err := OfferedMove(shard, o).Check(nodes, date); err != nil {
+		return err
+	}
+	return p.verifyOffer(nodes, shard, o)
+}
+
+// verifyOffer checks that the shard's replicas signed an offer's move with their present keys,
 // and that five seats have attested any leaves. One batch takes them all: a round waits for this.
-func (p Panel) VerifyOffer(nodes *roster.Roster, shard uint16, o *wire.Offer) error {
+func (p Panel) verifyOffer(nodes *roster.Roster, shard uint16, o *wire.Offer) error {
 	m, b := OfferedMove(shard, o), batch{Panel: p}
 	signed, enough := m.signedBy(p.Network, nodes, o.Move, EvidenceOf(o))
 	if m.stays() { // no follower is asked about that

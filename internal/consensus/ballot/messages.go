@@ -112,7 +112,17 @@ type Wait struct {
 }
 
 // Waited answers a Wait. Its Holds say whether the round is still held.
-type Waited struct{ Reply }
+type Waited struct {
+	Reply
+	// Offers are those that shards have sent this certifier, and that would end its holds.
+	Offers []ShardOffer `cbor:",omitempty"`
+}
+
+// ShardOffer is an offer that comes by way of a certifier.
+type ShardOffer struct {
+	Shard uint16
+	Offer wire.Offer
+}
 
 // MaxClockLead is how far ahead of a certifier's clock a header may be dated,
 // unless it is dated no later than its parent.

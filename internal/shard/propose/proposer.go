@@ -60,6 +60,9 @@ type Proposer struct {
 	build  uint64       // of the newest slice
 	wakeAt time.Duration
 
+	enteredAt time.Duration // when it entered that ballot
+	awaited   awaited
+
 	questions []question // the latest that were put to the followers, oldest first
 
 	sealedCut uint64    // the log index of the newest sealed round
@@ -76,7 +79,8 @@ type Proposer struct {
 
 // Start returns the proposer of a new term.
 func Start(env loop.Env, cfg Config) *Proposer {
-	return &Proposer{env: env, cfg: cfg, ledger: cfg.Ledger, flow: cfg.Flow, build: env.Rand().Uint64() >> 1}
+	epoch := ballot.CurrentEpoch(env.Network, cfg.Rounds.Handovers())
+	return &Proposer{env: env, cfg: cfg, ledger: cfg.Ledger, flow: cfg.Flow, epoch: epoch, build: env.Rand().Uint64() >> 1}
 }
 
 // Stop ends the term. Its overlays stay, since their rounds may yet be certified.
@@ -96,6 +100,8 @@ func (p *Proposer) Handle(from roster.Node, m any) bool {
 		}
 	case *cosign.Answer:
 		p.takeCosignature(from, m)
+	case *wire.Awaited:
+		p.takeAwaited(from, m.Round)
 	case *wire.SliceNeed:
 		if p.cfg.Routes.leadsTo(from) {
 			p.resend(from.Seat(), m)
@@ -143,16 +149,23 @@ func (p *Proposer) AgendaCame() {
 // Speculate builds the rounds that the agenda says are sealed, and then works on
 // this shard's slices of the rounds after them. The ledger must be idle.
 func (p *Proposer) Speculate() {
-	l, a := p.ledger, p.cfg.Calendar.agenda
+	l, current, awaited := p.ledger, p.ballot, p.isAwaited()
 	p.certifiedCut.Store(l.Span().Index)
 	sealed, known := p.cfg.Calendar.cutsAfter(l.Round())
+	if awaited {
+		sealed, known = nil, true
+	}
 	if !l.Born() || !known {
 		return
 	}
+	// Ballots in quick succession would have an awaited slice built again before it could be attested.
+	if a := p.cfg.Calendar.agenda; a != nil && (!awaited || p.env.Elapsed()-p.enteredAt >= agendaLife) {
+		current = a.Ballot
+	}
 	// A round that is not on disk yet may turn out to have ended the epoch.
 	epoch := ballot.CurrentEpoch(p.env.Network, p.cfg.Rounds.Handovers())
-	if a.Ballot != p.ballot || epoch.Number != p.epoch.Number {
-		p.enterBallot(a.Ballot, epoch, len(sealed))
+	if current != p.ballot || epoch.Number != p.epoch.Number {
+		p.enterBallot(current, epoch, len(sealed))
 	}
 	standing := p.standOn(sealed)
 	if _, cut := p.cfg.Calendar.Sealed(); max(cut, l.Span().Index) != p.sealedCut {
@@ -184,7 +197,7 @@ func (p *Proposer) enterBallot(b proof.Ballot, epoch ballot.Epoch, sealed int) {
 		}
 	}
 	l.KeepOverlays(keep)
-	p.ballot, p.epoch, p.missed = b, epoch, 0
+	p.ballot, p.epoch, p.missed, p.enteredAt = b, epoch, 0, p.env.Elapsed()
 	for _, s := range p.slices { // its round may have closed already, and offers of the old ballot are gone
 		s.offer()
 	}

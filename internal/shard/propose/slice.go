@@ -194,6 +194,9 @@ func (s *slice) offerStep(st *step) {
 	offer.Move = attest.OfferedMove(self.Shard, &offer).Sign(env.Network.ID, self.Index, env.Key)
 	offer.Move.Cosignature = st.cosigned.Cosignature()
 	env.Send(s.p.cfg.Calendar.sequencer, &offer)
+	if st.cosigned.Settled() {
+		s.p.showCertifiers(&offer)
+	}
 	if offer.Final {
 		fault.Point("kill.after-slice")
 	}

@@ -33,6 +33,12 @@ func (p *Proposer) work(unsealed uint64) {
 			return
 		}
 	}
+	if p.isAwaited() { // that round has closed, and later ones have no timetable
+		if round == unsealed {
+			p.finish(s, round)
+		}
+		return
+	}
 	next := p.nextStretch(s, round, p.flow.StepLimit())
 	laterWillDo := round+p.splitWait() < next.deadline || next.splits && next.weight == 0
 	maySkip := s == nil && !next.due && round < unsealed+wire.MaxAhead && laterWillDo

@@ -34,6 +34,8 @@ type series struct {
 	bytes int64
 	made  uint64 // the highest number of a file
 
+	promised int64 // the bytes that a shard may reach with the spends that it accepted before it was short of room
+
 	rooted       bool // Dir is known to be durable
 	writing      *file
 	writingSince time.Duration

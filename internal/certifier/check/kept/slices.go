@@ -90,7 +90,11 @@ func (k *Slices) Tick() {
 		k.free = free
 	}
 	for _, id := range slices.Sorted(maps.Keys(k.shards)) {
-		k.shards[id].measure()
+		s := k.shards[id]
+		s.measure()
+		if s.promised == 0 || k.room(id) >= shortRoom {
+			s.promised = s.bytes + shortRoom - leastRoom
+		}
 	}
 	k.measure()
 }
@@ -122,7 +126,11 @@ func (k *Slices) WritingFor(shard uint16) time.Duration {
 }
 
 // Takes reports whether Save may be called for a shard: it has room, and no write is under way.
-func (k *Slices) Takes(shard uint16) bool { return k.shard(shard).idle() && k.room(shard) >= leastRoom }
+// If something else has taken the room that its leader counted on, it keeps that while the disk has enough for the others.
+func (k *Slices) Takes(shard uint16) bool {
+	s := k.shard(shard)
+	return s.idle() && (k.room(shard) >= leastRoom || k.free >= shortRoom && s.bytes < s.promised)
+}
 
 // Save syncs some steps of one slice, whose earlier steps it has saved. done hears false if the disk was full.
 func (k *Slices) Save(steps []Step, done func(saved bool)) {
