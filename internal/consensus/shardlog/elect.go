@@ -33,15 +33,13 @@ const (
 	restTime     = time.Second             // after failing in a way that a peer might not
 )
 
-// maxClashes bounds the wait of backOff, at about a claimTime for each rank.
-const maxClashes = int(claimTime / asideTime)
-
 // election is a replica's state while it does not lead.
 type election struct {
 	eligible    bool
 	reluctant   bool
 	standIn     bool
 	longerUntil time.Duration // a peer waits for entries that it has
+	betterUntil time.Duration // a peer stands that has a longer log, or as long a one and a better rank
 	leaderless  time.Duration // when the last leader was lost
 	heardAt     time.Duration // when a leader last was, until TakeVacancy
 	silence     int           // ticks since the leader was heard
@@ -208,12 +206,15 @@ func (l *Log) giveUp(c *campaign) {
 	l.campaignAfter(l.jittered(wait))
 }
 
-// backOff ends a campaign whose claim has clashed with another. A second try is quick, as that one may be old. Each further
-// one waits longer, and longer by rank, until one rival's claim has had time to cross the links before the next is made.
+// backOff ends a campaign whose claim has clashed with another. A second try is quick, as that one may be old. While a better
+// peer stands, each further one waits longer, and longer by rank, until that peer's claim has time to cross the links.
 func (l *Log) backOff() {
-	e := &l.election
-	l.campaignAfter(l.jittered(tick) + time.Duration(e.clashes*l.rank(l.self))*asideTime)
-	e.clashes = min(e.clashes+1, maxClashes)
+	e, wait := &l.election, l.jittered(tick)
+	if l.env.Elapsed() < e.betterUntil {
+		wait += time.Duration(l.rank(l.self)) * min(time.Duration(e.clashes)*asideTime, claimTime)
+	}
+	e.clashes++
+	l.campaignAfter(wait)
 }
 
 // support counts a peer or a seat for the first stage, and claims a term once there are enough.

@@ -63,9 +63,12 @@ func (l *Log) forgetLeader() {
 	l.drain()
 }
 
-func (l *Log) onPreVote(s *Signal, m *pb.Message) {
-	if s.position().Compare(l.wal.Last()) < 0 {
+func (l *Log) onPreVote(peer int, s *Signal, m *pb.Message) {
+	switch longer := s.position().Compare(l.wal.Last()); {
+	case longer < 0:
 		l.noteShorterPeer()
+	case longer > 0 || l.rank(peer) < l.rank(l.self):
+		l.election.betterUntil = l.env.Elapsed() + claimTime
 	}
 	// A replica that is claiming is ahead of its rival. But one that has asked
 	// for votes will not get that of a rival with a longer log.

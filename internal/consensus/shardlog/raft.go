@@ -180,7 +180,7 @@ func (l *Log) onSignal(peer int, s *Signal) {
 	case pb.MsgSnap:
 		l.onSnapshot(s, m)
 	case pb.MsgPreVote:
-		l.onPreVote(s, m)
+		l.onPreVote(peer, s, m)
 	case pb.MsgPreVoteResp:
 		l.onPreVoteAnswer(peer, s, m)
 	case pb.MsgVote:
