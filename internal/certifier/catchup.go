@@ -68,6 +68,8 @@ type Knowledge struct {
 	// Intact is the seat's Standing. It comes in the same message as the lock and the marks, or else a
 	// seat could be counted on one disk and merged from another.
 	Intact bool
+	// Doubted lists the shards whose marks an intact seat may still have lost: see fence.Registry.Confine.
+	Doubted []uint16 `cbor:",omitempty"`
 	// Floors are the asking seat's own, which its folder may have forgotten.
 	Floors floors.Set `cbor:",omitzero"`
 	// Marking, Silent and Suspended list shards, as the registry judges them. They prove
@@ -83,6 +85,7 @@ type catchUp struct {
 	newcomers  []string                  // the same, for the replicas of restarted shards
 	answered   ballot.Seats
 	intact     ballot.Seats                       // those that answered from intact data
+	doubted    []uint16                           // the shards that any of those still doubts
 	heardAt    [proof.CommitteeSize]time.Duration // when each last answered anything
 	marking    map[int][]uint16                   // by seat, as each peer last listed them, until it is done
 	promised   [proof.CommitteeSize]*ballot.Open  // as each last showed it
@@ -133,7 +136,7 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 	handovers := c.trust.Handovers()
 	knowledge := &Knowledge{
 		Nonce: m.Nonce, Handovers: handovers[min(uint64(m.Epoch), uint64(len(handovers))):],
-		Latest: c.latest, Open: c.open, Lock: c.voter.State.Lock, Fence: c.registry.Export(), Intact: c.intact(),
+		Latest: c.latest, Open: c.open, Lock: c.voter.State.Lock, Fence: c.registry.Export(), Intact: c.intact(), Doubted: c.doubtedShards(),
 		Marking: c.shardsThat(c.registry.Marking), Silent: c.shardsThat(c.registry.Silent), Suspended: c.registry.Suspended(),
 	}
 	if from.Role != roster.Operator {
@@ -168,6 +171,9 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 	c.catchUp.answered.Add(from.Index)
 	if m.Intact {
 		c.catchUp.intact.Add(from.Index)
+		c.catchUp.doubted = c.shardsThat(func(shard uint16) bool {
+			return slices.Contains(c.catchUp.doubted, shard) || slices.Contains(m.Doubted, shard)
+		})
 	}
 	c.reviewDoubt()
 	if c.catchUp.done || !c.tenure.Admitted() {

@@ -91,6 +91,8 @@ func (c *Certifier) reviewDoubt() {
 	}
 	switch {
 	case len(c.registry.Confined()) > 0: // its peers may have become intact on the same word
+	case c.catchUp.intact.Quorum() && !c.intact() && len(c.catchUp.doubted) > 0:
+		c.registry.Confine(c.catchUp.doubted)
 	case c.catchUp.intact.Len() >= proof.Quorum || c.intact() || c.excused() && len(waived) == 0:
 		c.registry.EndDoubt()
 	case c.excused():

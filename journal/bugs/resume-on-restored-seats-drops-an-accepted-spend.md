@@ -24,7 +24,7 @@
 
 **Cost.** A shard with a dead replica resumes 5 s later beside such seats. A replica that dies after the word holds its shard until the seats get a second, and one that awaits its own until it has that. One optional field in the ballot file, and one new message. That was first a field of the log's tail, which is encoded as an array, so an upgraded seat could not read an older replica's.
 
-**What remains,** from reading. Seats that still doubt a dead shard count as intact, so a seat that is wiped later ends its own doubt on their word. Once five have none, that shard's longest log is no longer protected.
+**One more way,** found by reading. Seats that still doubt a dead shard count as intact, so a seat that was wiped later ended its own doubt on their word. Once five had none, that shard's longest log was no longer protected. Each seat now tells its peers which shards it doubts, in an optional field, and a wiped one takes that on. `TestSeatsThatAreWipedInTurnTakeOnTheirPeersDoubtOfADeadShard` failed before. A liar can thus keep a wiped seat from a shard that has a silent replica, until that replica or the operator answers.
 
 ## The runbook's table was wrong too
 

@@ -85,3 +85,25 @@ func TestNoWordOnTheSeatsGivesUpAReplicaThatAwaitsItsOwn(t *testing.T) {
 		t.Fatalf("its shard has a leader: %v, and a seat says %q", n.othersLeadShardOne(), held)
 	}
 }
+
+func TestSeatsThatAreWipedInTurnTakeOnTheirPeersDoubtOfADeadShard(t *testing.T) {
+	n := newCopiedNetwork(t)
+	for _, replica := range n.Roster.Replicas(1) {
+		n.Node(replica.Name).Crash()
+	}
+	n.giveWord()
+	n.wantRounds(6)
+	for _, seat := range committee[:5] {
+		n.wipeAfter(0, seat)
+		n.wantRounds(5)
+	}
+	n.Node("aggregator-1-1").Restart()
+	n.Node("aggregator-1-2").Restart()
+	if n.Run(8 * time.Second); n.othersLeadShardOne() || !strings.Contains(n.reasons(), "aggregator-1-0 did not answer") {
+		t.Fatalf("the shard has a leader: %v. %s", n.othersLeadShardOne(), n.reasons())
+	}
+	n.Node("aggregator-1-0").Restart()
+	if n.Run(10 * time.Second); !n.othersLeadShardOne() && !n.replicas["aggregator-1-0"].Leader() {
+		t.Fatalf("the shard has no leader though it is whole: %s", n.reasons())
+	}
+}
