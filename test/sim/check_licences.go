@@ -37,7 +37,7 @@ func (r *run) checkCrew(from *machine, to string, message any) {
 func (r *run) checkLicence(voter *machine, to string, l *wire.Licence) {
 	r.saw("licences")
 	c := r.checkerNamed(to)
-	justWithdrawn := c.withdrawnAt > 0 && r.Elapsed()-c.withdrawnAt <= noticeTime && l.Key == publicOf(c.attests)
+	justWithdrawn := c.withdrawnAt > 0 && r.Elapsed()-c.withdrawnAt <= noticeTime && l.Key == c.withdrawnKey
 	if key, listed := r.crews.approved[voter.id.Index][to]; (!listed || key != l.Key) && !justWithdrawn && voter.troubles == 0 {
 		r.failf("unapproved-checker", "%s licenses a key for %s that its operator has not approved", voter, to)
 	}

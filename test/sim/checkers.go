@@ -29,15 +29,16 @@ type crews struct {
 // checker is one checker process, with the faults that it suffers.
 type checker struct {
 	*simloop.Node
-	run         *run
-	seat        int
-	attests     ed25519.PrivateKey // the key in its folder
-	status      wire.Status
-	licence     *wire.Licence
-	heldDown    int
-	starting    int // it has been listed, and has yet to run
-	removed     bool
-	withdrawnAt time.Duration
+	run          *run
+	seat         int
+	attests      ed25519.PrivateKey // the key in its folder
+	status       wire.Status
+	licence      *wire.Licence
+	heldDown     int
+	starting     int // it has been listed, and has yet to run
+	removed      bool
+	withdrawnAt  time.Duration
+	withdrawnKey proof.PublicKey
 
 	failing failing
 	lag     time.Duration // of a slow one

@@ -124,8 +124,10 @@ func (r *run) dismissChecker() {
 	}
 	if r.Chance(0.5) {
 		r.injected("checker-withdrawn", c)
+		if key, listed := r.crews.approved[c.seat][c.Name]; listed {
+			c.withdrawnKey, c.withdrawnAt = key, r.Elapsed()
+		}
 		delete(r.crews.approved[c.seat], c.Name)
-		c.withdrawnAt = r.Elapsed()
 	} else {
 		r.injected("checker-removed", c)
 		r.Roster = r.Roster.Next()
