@@ -16,4 +16,4 @@
 
 **Rejected.** Publishing before the wait for silent nodes only narrows the gap. Refusing until the old change is safe again would block the repair of the second loss.
 
-**Left.** A rotation whose key no node answers still takes the pending change in, as does any command for a change that an earlier release left.
+**Left.** A rotation whose key no node answers still takes the pending change in, as does any command for a change that an earlier release left. The first has nobody to ask, and the second has no record of the roster from before. There was no time for either. `TestOpenAKilledChangeOfAnEarlierReleaseShutsOutNoReplicaThatIsBack` is expected to fail.

@@ -25,4 +25,4 @@
 
 **Cost.** One small file, and 42 small messages a second in the committee, both only once something is approved. Two files gain an optional serial, and an earlier release takes such a file for no approval. A seat whose list is void checks for itself until its operator approves again.
 
-**What remains.** A withdrawal that no peer heard of, because the seat never ran after it, or ran an earlier release. If only some heard, and the seat first catches up from others, the old approval holds until one of them is in reach. And [`checker withdraw` on an old copy](approving-on-an-old-folder-revives-a-key.md) that has not yet run signs the rest of its old list anew.
+**What remains.** A withdrawal that no peer heard of, because the seat never ran after it, or ran an earlier release. If only some heard, and the seat first catches up from others, the old approval holds until one of them is in reach. Neither can be fixed: every byte in the seat's reach is then as if nothing had been withdrawn, and to wait for all six peers would let one stop it. And [`checker withdraw` on an old copy](approving-on-an-old-folder-revives-a-key.md) that has not yet run signs the rest of its old list anew.

@@ -30,4 +30,4 @@
 - All five admitters must be up at one time.
 - If a thief of the operator's key has listed a move, seats that have taken the rotation which undoes it get no grants from those that have not. Rounds then pause until five have.
 
-**What remains.** Some candidate of the restored roster must still know of the move. None does if all of them have gone back too, or were all replaced and run on unaware. And `resume --last-state` on the restored seat turns this guard off.
+**Three gaps in that fix** were closed later. Candidates that have gone back no longer vouch (`TestRestoredReplicasDoNotVouchThatNobodyMoved`), nor do [replaced ones](given-up-replicas-certify-a-rival.md#the-first-fix-left-three-ways-open). And `resume --last-state` [leaves the guard on](true-resume-revives-a-moved-certifier.md).
