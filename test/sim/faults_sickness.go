@@ -98,7 +98,7 @@ func (r *run) slowPacket(p *simloop.Packet) {
 	}
 }
 
-// goSick runs a job on a sick machine: it starts late, and ends later for each sync in it.
+// goSick runs a job on a sick machine: it starts late, and ends later for each sync in it, until the storm is over.
 func (l *life) goSick(s *sickness, work, done func()) {
 	var syncs int
 	counted := func() {
@@ -109,7 +109,7 @@ func (l *life) goSick(s *sickness, work, done func()) {
 	l.After(s.job, func() {
 		l.Loop.Go(counted, func() {
 			if done != nil {
-				l.After(time.Duration(syncs)*s.sync, done)
+				l.After(min(time.Duration(syncs)*s.sync, max(l.m.run.plan.stormTime-l.m.run.Elapsed(), 0)), done)
 			}
 		})
 	})
