@@ -234,3 +234,85 @@ func TestALateRetryIsNotToldExpiredIfItsSpendMayBeLoggedAgain(t *testing.T) {
 		})
 	}
 }
+
+// acceptAndDie has shard 1 accept a spend by way of a gateway that is then lost, and die. It returns the deadline.
+func acceptAndDie(n *gatewaytest.Network, spend proof.Spend, stalled bool) (deadline uint64) {
+	logElsewhere(n)
+	n.Do(func() {
+		entry := n.Shards[1].Log[0]
+		entry.Spend, _ = proof.ParseSignedSpend(spend[:])
+		deadline = entry.Deadline
+	})
+	loseShardOne(n, spend.StateID(), stalled)
+	return deadline
+}
+
+func TestASpendWhoseShardAndGatewayAreLostGetsItsOutcomeAtAnother(t *testing.T) {
+	for _, want := range []pb.Outcome{certified, expired} {
+		scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+			spend := n.SpendIn(128, 255, "voucher")
+			deadline, forged := acceptAndDie(n, spend, want == expired), spend
+			forged[len(forged)-1]++
+			passRounds(n, 6)
+			answering := false
+			alsoLose(n, func(_, _ string, m any) bool {
+				_, carried := m.(*wire.Carried)
+				return carried && !answering
+			})
+			term.send(spendRequest(1, forged), spendRequest(2, spend))
+			if a := term.after(moment, outcomes{1: refused, 2: accepted})[2]; a.Acceptance.Deadline != deadline {
+				t.Fatalf("it is accepted as %v", a.Acceptance)
+			}
+			n.Do(func() { answering = true })
+			passRounds(n, 4)
+			if a := term.after(moment, outcomes{2: want})[2]; !bytes.Equal(a.Proof, n.Prove(spend.StateID())) {
+				t.Fatalf("it is %v with the proof %x", want, a.Proof)
+			}
+		})
+	}
+}
+
+func TestTwoSeatsCannotHaveASpendCalledAccepted(t *testing.T) {
+	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+		spend := n.SpendIn(128, 255, "voucher")
+		acceptAndDie(n, spend, true)
+		passRounds(n, 6)
+		alsoLose(n, func(from, _ string, m any) bool {
+			if traced, ok := m.(*wire.Traced); ok && from > "certifier-1" {
+				traced.Data = nil
+			} else if ok {
+				traced.Data = bytes.Repeat(traced.Data, 3)
+			}
+			return false
+		})
+		term.send(spendRequest(1, spend))
+		term.after(moment, outcomes{1: refused})
+	})
+}
+
+// The seat that has the absence proof has missed a step, and the one that has every step lacks that proof.
+func TestAnAbsenceProofIsPassedFromSeatToSeat(t *testing.T) {
+	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+		spend := n.SpendIn(128, 255, "voucher")
+		id := spend.StateID()
+		acceptAndDie(n, spend, true)
+		old, carried := wire.AppendBranch(nil, id, []byte("old")), recordOf(n, id)
+		n.Do(func() {
+			n.Lose = func(from, to string, m any) bool {
+				if carry, ok := m.(*wire.Carry); ok && to == "certifier-0" {
+					go n.Arrive(to, from, &wire.Carried{Round: carry.Round, Data: old, Behind: true})
+				} else if ok && bytes.Equal(carry.Data, old) {
+					go n.Arrive(to, from, &wire.Carried{Round: carry.Round, Data: carried})
+				}
+				return false
+			}
+		})
+		passRounds(n, 6)
+		term.send(spendRequest(1, spend))
+		term.after(moment, outcomes{1: accepted})
+		passRounds(n, 4)
+		if len(term.after(moment, outcomes{1: expired})[1].Proof) == 0 {
+			t.Fatal("the expiry is unproven")
+		}
+	})
+}

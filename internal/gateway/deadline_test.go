@@ -10,6 +10,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/branch"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
@@ -169,19 +170,24 @@ func TestAReplicaThatIsStuckDoesNotKeepAMissedDeadlineFromTheClient(t *testing.T
 	}
 }
 
-// The shard dies after its acceptance, before or after a round has taken the spend. Two seats lie.
+// The shard dies after one more round, which has the spend or only a neighbour. Two seats lie.
+// All are silent from the third round on, as if they had restarted.
 func TestTheSeatsProveTheOutcomeOfASpendWhoseShardIsDown(t *testing.T) {
-	for want, stalled := range map[pb.Outcome]bool{certified: false, expired: true} {
+	for _, want := range []pb.Outcome{certified, expired} {
 		scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 			spend := n.SpendIn(128, 255, "voucher")
 			id := spend.StateID()
-			old := wire.AppendStateProof(nil, id, n.Prove(id))
-			n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Bulk: wire.Bulk{Data: old}})
+			old := recordOf(n, id)
+			term.send(spendRequest(2, n.SpendIn(id[0], id[0], "neighbour")))
+			term.after(moment, outcomes{2: accepted})
+			n.Certify()
+			term.after(time.Second/2, outcomes{2: certified})
+			n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Index: 2, Deadline: 12, Bulk: wire.Bulk{Data: old}})
 			term.send(spendRequest(1, spend))
 			term.after(moment, outcomes{1: accepted})
 			var asked []*wire.Carry
 			n.Do(func() {
-				n.Shards[1].Stalled, n.Shards[1].Down = stalled, [3]bool{true, true, true}
+				n.Shards[1].Stalled, n.Shards[1].Down = want == expired, [3]bool{true, true, true}
 				n.Lose = func(_, _ string, m any) bool {
 					if carry, ok := m.(*wire.Carry); ok {
 						asked = append(asked, carry)
@@ -190,23 +196,24 @@ func TestTheSeatsProveTheOutcomeOfASpendWhoseShardIsDown(t *testing.T) {
 					return answers
 				}
 			})
-			for range 10 {
-				term.after(time.Second/2, nil)
-				n.Certify()
-			}
-			time.Sleep(time.Second / 4)
+			n.Certify()
+			term.after(2*time.Second, nil)
 			var round uint64
 			n.Do(func() {
-				if len(asked) != proof.CommitteeSize || !bytes.Equal(asked[0].Data, old) {
+				if len(asked) != proof.CommitteeSize || want == expired && !bytes.Equal(asked[0].Data, old) {
 					t.Fatalf("the seats were asked %v", asked)
 				}
 				round = asked[0].Round
 			})
-			lie := &wire.Carried{Round: round, Data: wire.AppendStateProof(nil, id, append(n.Prove(id), 0))}
-			n.Arrive("certifier-0", "gateway-0", lie)
-			n.Arrive("certifier-1", "gateway-0", &wire.Carried{Round: round, Data: wire.AppendStateProof(nil, id, n.Prove(id))})
-			n.Arrive("certifier-2", "gateway-0", lie)
-			if a := term.after(time.Second/4, outcomes{1: want})[1]; !bytes.Equal(a.Proof, n.Prove(id)) {
+			n.Arrive("certifier-0", "gateway-0", &wire.Carried{Round: round, Data: old})
+			n.Arrive("certifier-1", "gateway-0", &wire.Carried{Round: round, Data: recordOf(n, id)})
+			n.Arrive("certifier-2", "gateway-0", &wire.Carried{Round: round, Data: wire.AppendBranch(nil, id, branch.Of(append(n.Prove(id), 0)))})
+			if want == expired {
+				passRounds(n, 8)
+				term.after(moment, nil)
+				n.Certify()
+			}
+			if a := term.after(time.Second/2, outcomes{1: want})[1]; !bytes.Equal(a.Proof, n.Prove(id)) {
 				t.Fatalf("it is %v with the proof %x", want, a.Proof)
 			}
 		})
@@ -246,9 +253,13 @@ func TestAnAcceptedSpendsProofIsFetchedFromReplicasThatLag(t *testing.T) {
 	})
 }
 
+func recordOf(n *gatewaytest.Network, id proof.Hash) []byte {
+	return wire.AppendBranch(nil, id, branch.Of(n.Prove(id)))
+}
+
 // sendAbsence sends what the leader of shard 1 does ahead of an acceptance.
 func sendAbsence(n *gatewaytest.Network, id proof.Hash) {
-	n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Bulk: wire.Bulk{Data: wire.AppendStateProof(nil, id, n.Prove(id))}})
+	n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Index: 1, Deadline: 11, Bulk: wire.Bulk{Data: recordOf(n, id)}})
 }
 
 // loseShardOne has it answer nothing more. One seat carries a state's proof when it is asked to.
@@ -258,7 +269,7 @@ func loseShardOne(n *gatewaytest.Network, id proof.Hash, stalled bool) {
 		n.Lose = func(_, to string, m any) bool {
 			if carry, ok := m.(*wire.Carry); ok && to == "certifier-0" {
 				go func() {
-					n.Arrive(to, "gateway-0", &wire.Carried{Round: carry.Round, Data: wire.AppendStateProof(nil, id, n.Prove(id))})
+					n.Arrive(to, "gateway-0", &wire.Carried{Round: carry.Round, Data: recordOf(n, id)})
 				}()
 			}
 			_, answers := m.(*wire.Answers)
@@ -277,10 +288,7 @@ func TestEachRequestForASpendGetsItsCarriedProof(t *testing.T) {
 		term.send(spendRequest(1, forged), spendRequest(2, spend), spendRequest(3, spend))
 		term.after(moment, outcomes{1: refused, 2: accepted, 3: accepted})
 		loseShardOne(n, spend.StateID(), false)
-		for range 10 {
-			term.after(time.Second/2, nil)
-			n.Certify()
-		}
+		n.Certify()
 		term.after(2*time.Second, outcomes{2: certified, 3: certified})
 	})
 }
@@ -290,7 +298,7 @@ func TestALeadersRepeatedProofDoesNotDisplaceACarriedOne(t *testing.T) {
 	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
 		spend := n.SpendIn(128, 255, "voucher")
 		id := spend.StateID()
-		old := wire.AppendStateProof(nil, id, n.Prove(id))
+		old := recordOf(n, id)
 		sendAbsence(n, id)
 		term.send(spendRequest(1, spend))
 		term.after(moment, outcomes{1: accepted})
@@ -302,8 +310,8 @@ func TestALeadersRepeatedProofDoesNotDisplaceACarriedOne(t *testing.T) {
 		term.after(moment, nil)
 		var round uint64
 		n.Do(func() { round = n.Chain.Latest().Header.Round })
-		n.Arrive("certifier-1", "gateway-0", &wire.Carried{Round: round, Data: wire.AppendStateProof(nil, id, n.Prove(id))})
-		n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Bulk: wire.Bulk{Data: old}})
+		n.Arrive("certifier-1", "gateway-0", &wire.Carried{Round: round, Data: recordOf(n, id)})
+		n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Index: 1, Deadline: 11, Bulk: wire.Bulk{Data: old}})
 		term.after(moment, outcomes{1: certified})
 	})
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -9,24 +10,29 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// absencesFor has some spends accepted in quick waves, and counts the absence proofs that were sent by then.
-func absencesFor(t *testing.T, spends int) int {
-	n, states := newNetwork(t, 1), map[proof.Hash]bool{}
+// Without them, nobody can give a spend its outcome if the shard dies.
+func TestABusyLeaderSendsEvidenceForEverySpendThatItAccepts(t *testing.T) {
+	const spends = 20_000
+	n := newNetwork(t, 1)
+	var toGateways, toSeats, receipts int
 	n.Hook = func(p *simloop.Packet) {
-		if m, ok := p.Message.(*wire.Absences); ok {
-			for id := range wire.StateProofs(m.Data) {
-				states[id] = true
+		switch m := p.Message.(type) {
+		case *wire.Receipts:
+			receipts += len(m.Data) / proof.HashSize
+		case *wire.Absences:
+			for range wire.Branches(m.Data) {
+				if strings.HasPrefix(p.To.Name, "gateway") {
+					toGateways++
+				} else {
+					toSeats++
+				}
 			}
 		}
 	}
 	for wave := range slices.Chunk(n.fresh(spends), wire.MaxEntrySpends) {
 		n.await("they are accepted", n.submit(wave...), accepted)
 	}
-	return len(states)
-}
-
-func TestAnAbsenceProofGoesAheadOfEachAcceptance(t *testing.T) {
-	if got := absencesFor(t, 100); got != 100 {
-		t.Fatalf("100 spends were accepted with %d", got)
+	if toGateways != spends || toSeats != 3*spends || receipts != proof.CommitteeSize*spends {
+		t.Fatalf("gateways got %d absence proofs, and seats %d, with %d receipts", toGateways, toSeats, receipts)
 	}
 }

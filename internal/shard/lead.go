@@ -100,7 +100,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		otherCause := r.term.othersLate || !r.calendar.Current(now) || sameLog
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
 		work.Stalled, work.Light = r.stalled(now), r.term.flow.Light(now)
-		work.Excuse = r.gauges.Excuse(now)
+		work.Excuse, work.FallsShort = r.gauges.Excuse(now), r.term.flow.FallsShort(now)
 		meters.AdmitLimit.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {

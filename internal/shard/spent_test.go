@@ -19,8 +19,8 @@ func (n *network) provesOnlySpent(name string, bound []*request) {
 	n.t.Helper()
 	unspent, round := &request{id: bound[0].id}, n.replica(name).ledger.Round()
 	unspent.id[1]++
-	n.expect(wire.Proof, n.sendLookup(name, &wire.Lookup{MinRound: round}, bound))
-	n.expect(wire.Again, n.sendLookup(name, &wire.Lookup{MinRound: round}, []*request{unspent}))
+	n.expect(wire.Proof, n.sendLookup(name, &wire.Lookup{MinRound: round, Stranded: true}, bound))
+	n.expect(wire.Again, n.sendLookup(name, &wire.Lookup{MinRound: round, Stranded: true}, []*request{unspent}))
 }
 
 func TestAReplicaThatRestartsInAPauseProvesSpentStates(t *testing.T) {
@@ -51,4 +51,15 @@ func TestALoneReplicaThatMissedAnEntryProvesSpentStates(t *testing.T) {
 	n.Node(survivor).Restart()
 	n.Run(10 * time.Second)
 	n.provesOnlySpent(survivor, bound)
+}
+
+// A gateway that has just started asks for no round. It would pass on a proof from long ago.
+func TestAReplicaThatMayBeBehindProvesNothingUnlessItsShardIsStranded(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound, follower := n.certify(1, 5), n.follower(0)
+	n.Run(time.Second)
+	n.killThreeCertifiers()
+	n.Node(follower).Restart()
+	n.Run(3 * time.Second)
+	n.expect(wire.Again, n.sendLookup(follower, &wire.Lookup{}, bound))
 }

@@ -32,13 +32,37 @@ missed on these many of 24 seeds. The scenarios run far above 5,000 spends a sec
 The first is now missed on seed 1, the only one that every run played. So that it stays required, a scenario now goes on to the first seed that no
 known miss excuses. The lists of seeds were brought up to date, which is no fix.
 
+## The second fix
+
+The first left the outcome *unknown* if the shard was overloaded or offered over 5,000 spends a second, if the gateway was lost too, or if the seats had restarted. One cause lay behind all three: the evidence was made only when it was cheap, kept in one place, and first used at the deadline.
+
+- Every spend now gets its absence proof. It is kept as it came, with no index, and dropped once a round has the spend: a witness shows a new leaf's whole path, so it proves a certified spend by itself.
+- Three seats get that proof too, and all get a receipt. So any gateway can take over an accepted spend. Three equal receipts include an honest one, and a receipt is the hash of the signed spend, so no forgery has one. No client changes.
+- Proofs are fetched when the shard stops, shared out among the seats, and kept without their top eight levels. The deadline then needs no message. Replays go back only as far as they must, 16 subtrees at a time.
+- Seats write what they hold of a shard once it has stopped.
+
+**Tests.** These failed before: `TestABusyLeaderSendsEvidenceForEverySpendThatItAccepts` and `TestSpendsAreProvedInTimeThoughAShardsDisksAreFullAndTheSeatsRestart`, as known issues, and the script that restarted the gateways. New ones are `TestASpendWhoseShardAndGatewayAreLostGetsItsOutcomeAtAnother`, `TestTwoSeatsCannotHaveASpendCalledAccepted` and `TestAnAbsenceProofIsPassedFromSeatToSeat`.
+
+**Cost.** Four new messages, and version 7 of the protocol between nodes. A leader sends about 3 KB more a spend, by calculation. At 12,000 spends a second from 8M leaves, on four Zen 5 cores of a busy machine, in alternating runs:
+
+| | Before | After |
+|---|---|---|
+| Servers' µs a spend | 193, 179, 190 | 199, 211, 191 |
+| p99, ms | 1,142, 1,103, 1,119 | 1,137, 1,188, 1,111 |
+
+**What failed.**
+
+- Fetching early was meant to make the disk needless. But a client that has hung up is not fetched for, and may come back after the seats have restarted.
+- Sending the proofs from the leader's loop missed the simulated `bursts` on seven seeds of eight. They now leave from one job, while the log syncs, and the acceptance waits for that.
+- The simulated load charged 7 µs for any proof, which stood for answering a request. In a real leader's profile, of 27.7 µs a spend, all of the look-up and the absence proof took 2.95. The model now charges 3 µs for a proof and 4 for its answer.
+- The dearer spend made [an old fault of the lead](slow-sequencer-excuses-itself-as-leader.md) common.
+
 ## What remains
 
 | The outcome is still *unknown* if | Why |
 |---|---|
-| The shard was overloaded, or offered over 5,000 spends a second | A choice of cost. At 150,000 spends a second, the proofs would double the leaders' traffic to the gateways, and ten rounds of witnesses would take about 1 GB of each seat. That is by calculation, and was not tried |
-| The gateway that took the spend is lost too | No other has its absence proof. The client could hold that, which needs a change to the API |
-| No one seat has every step since the acceptance | Witnesses are in memory, and each round needs only five seats. Passing a proof from seat to seat was not built |
+| Every seat restarts within about 3 s of the shard's death, or each has missed a step since the acceptance | Writing all witnesses would take each seat about 70 MB a second at the peak. A spend whose subtree has not changed since is still proved expired |
+| A gateway that was sent the spend stays silent | [It could yet have it logged](other-try-revives-an-expired-spend.md) |
 
 These were weighed on paper, and rejected:
 

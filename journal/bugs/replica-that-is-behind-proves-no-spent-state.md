@@ -10,6 +10,6 @@
 
 **Tests.** `TestAReplicaThatRestartsInAPauseProvesSpentStates`, `TestALoneReplicaThatMissedAnEntryProvesSpentStates` and `TestALoneReplicaThatIsBehindIsAskedForSpentStates` failed before. They restart one replica, so `TestASpentStateIsProvedInAPauseAfterEveryReplicaHasRestarted` was later added to play the tester's whole script.
 
-The simulation's check `stale-answer` forbade any proof from an old round. It now allows one of a spent state: from a replica that has the round asked for, and from a gateway that has heard no leader of the shard for 4 s.
+The simulation's check `stale-answer` forbade any proof from an old round. It was first eased to allow any replica one of a spent state, and two reviews (models) objected: a replica that was only starting then gave a gateway that knew no round yet an old proof, beside a sound leader. A replica now does so only if the gateway marks the lookup *stranded*, as it does in a pause or after 4 s with no leader. The check is as strict as before for every other lookup. `TestAReplicaThatMayBeBehindProvesNothingUnlessItsShardIsStranded` shows that.
 
 **Cost.** Such a proof is as of an old round. A bundle needs one round for all its states, so one that spans this shard and another is still refused.

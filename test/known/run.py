@@ -92,7 +92,7 @@ def main() -> None:
         for name, detail in LISTED.items()
         if any(word in name for word in args.words or [""]) and (detail == "quick" or not args.quick)
     ]
-    if not scripts:
+    if not scripts and args.words:
         parser.error("no script matches")
     within = namespace()
     if not within:

@@ -22,9 +22,7 @@ var catchUpRules = []bug{
 	without("catching-up-puts-off", bucketFile, ` || c.gauges.CatchingUp(now) && !c.gauges.Flooded(now)`, ``).under("slower-split"),
 	without("catching-up-takes-the-usual", admissionFile, `overUsual*c.demand.served.amount`, `0`).
 		by(flowFolder, "TestAFloodAfterAnOutageIsCutToTheUsualTrafficAndNoFurther"),
-	without("catching-up-makes-no-absences", bucketFile, ` && !wasBusy`, ` && (!wasBusy || wasBusy)`).
-		by(flowFolder, "TestOnlyAQuietShardMakesAbsenceProofsAsItCatchesUp"),
-	without("catching-up-keeps-the-lead", policyFile, `if w.Excuse > 0 && !w.Light {`, `if false {`).by(policyFolder, "TestWhenALeaderYields"),
+	without("catching-up-keeps-the-lead", policyFile, `if w.Excuse > 0 && !w.Light && !w.FallsShort {`, `if false {`).by(policyFolder, "TestWhenALeaderYields"),
 	without("catching-up-is-not-taken-over", policyFile, ` || excused ||`, ` || excused && false ||`).under("slower-split"),
 	without("catching-up-needs-no-rescue", "internal/gateway/dispatch/route.go", `rt.catchingUp = leader.CatchingUp`, ``).
 		by("internal/gateway", "TestTheSeatsAreNotAskedForTheProofsOfAShardThatIsCatchingUp"),

@@ -41,8 +41,8 @@ type acceptedLog struct {
 	promisedAt map[uint64]int64 // when each deadline was first named
 	tooLateAt  map[uint64]int64 // when each last round was first refused
 	doubts     []doubt
-	// longestWait stands, by deadline, for the spends that are in no doubt.
-	longestWait map[uint64]wait
+	// longestWait stands for the spends that are in no doubt.
+	longestWait map[cohort]wait
 }
 
 // doubt is an accepted spend whose result did not show it certified in time.
@@ -75,8 +75,8 @@ func (c *Checker) noteAcceptance(q *request) {
 	keepEarliest(c.log.promisedAt, a.Deadline, a.At)
 	if r.Outcome == certified && r.Round <= a.Deadline {
 		e.noteCertified(r.Round)
-		if r.At > c.log.longestWait[a.Deadline].endedAt {
-			c.log.longestWait[a.Deadline] = wait{q.sent.StateID, r.At}
+		if k := (cohort{a.Deadline, q.sent.At / cohortTime.Microseconds()}); r.At > c.log.longestWait[k].endedAt {
+			c.log.longestWait[k] = wait{q.sent.StateID, q.sent.At, r.At}
 		}
 	} else {
 		outcome := r.Outcome

@@ -65,7 +65,7 @@ func New(network *Network, options Options) *Checker {
 		network: network, options: options,
 		headers: map[uint64]header{}, checkpoints: map[string]checkpoint{}, seenAt: map[uint64]int64{},
 		log: acceptedLog{
-			entries: map[position]*entry{}, promisedAt: map[uint64]int64{}, tooLateAt: map[uint64]int64{}, longestWait: map[uint64]wait{},
+			entries: map[position]*entry{}, promisedAt: map[uint64]int64{}, tooLateAt: map[uint64]int64{}, longestWait: map[cohort]wait{},
 		},
 		report: Report{Broken: map[Rule]int{}, Known: map[Rule]int{}, Outcomes: map[string]int{}, Missed: map[uint64]int{}, Examples: []string{}},
 	}

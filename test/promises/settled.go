@@ -15,10 +15,18 @@ type Outage struct {
 	Window
 }
 
-// wait is the one that ended last, of the accepted spends with one deadline that were certified in time.
+// cohort is the accepted spends with one deadline that were sent within one cohortTime.
+type cohort struct {
+	deadline uint64
+	sentIn   int64
+}
+
+const cohortTime = 100 * time.Millisecond
+
+// wait is the one that ended last, of a cohort's spends that were certified in time.
 type wait struct {
-	id      Hash
-	endedAt int64
+	id              Hash
+	sentAt, endedAt int64
 }
 
 // deadlineCame returns by when a round was certified, or the end of time.
@@ -31,15 +39,18 @@ func (c *Checker) deadlineCame(seen sightings, deadline uint64) int64 {
 }
 
 // checkSettled requires that each client which waited for the deadline of its accepted spend got a proof then.
+// A retry that was sent after that deadline waited for none.
 func (c *Checker) checkSettled(seen sightings) {
-	for deadline, w := range c.log.longestWait {
-		if late := c.since(c.deadlineCame(seen, deadline), w.endedAt); late > noticeTime {
-			c.broke(Unsettled, "state %v got its proof %v after its deadline, round %d", w.id, late, deadline)
+	for k, w := range c.log.longestWait {
+		came := c.deadlineCame(seen, k.deadline)
+		if late := c.since(came, w.endedAt); late > noticeTime && w.sentAt <= came {
+			c.broke(Unsettled, "state %v got its proof %v after its deadline, round %d", w.id, late, k.deadline)
 		}
 	}
 	for _, d := range c.log.doubts {
 		came := c.deadlineCame(seen, d.deadline)
 		switch late := c.since(came, d.waitedUntil); {
+		case d.sentAt > came:
 		case !d.proven && (d.outcome == expired || d.waitedUntil >= came):
 			c.broke(Unsettled, "state %v was accepted, and has no proven outcome at its deadline, round %d", d.id, d.deadline)
 		case late > noticeTime:

@@ -34,6 +34,7 @@ type request struct {
 	spend    *spend // nil for a lookup
 	id       proof.Hash
 	minRound uint64
+	stranded bool // see wire.Lookup
 	errand   *errand
 
 	outcome bool          // the gateway asks what became of a spend, and tells no client whether one is pending
@@ -212,7 +213,7 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 		if a.Kind == wire.Proof && !got.Spent && !q.outcome {
 			c.checkNotPending(from.m.Name, q, got.AsOf, logEnd)
 		}
-		if need := max(q.minRound, either(got.Spent, 0, from.floor)); got.AsOf < need {
+		if need := max(q.minRound, either(got.Spent && q.stranded, 0, from.floor)); got.AsOf < need {
 			r.failf("stale-answer", "%s answers a lookup as of round %d, before round %d", from.m, got.AsOf, need)
 		}
 	case !got.Spent:

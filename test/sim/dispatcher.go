@@ -86,7 +86,7 @@ func (h *dispatchHost) Send(to string, message any) {
 		}
 	case *wire.Lookup:
 		for i, realTag := range m.Tags {
-			m.Tags[i] = spends.tag(request{id: proof.Hash(m.Data[i*proof.HashSize:]), minRound: m.MinRound, outcome: m.Outcomes})
+			m.Tags[i] = spends.tag(request{id: proof.Hash(m.Data[i*proof.HashSize:]), minRound: m.MinRound, outcome: m.Outcomes, stranded: m.Stranded})
 			h.realTags[m.Tags[i]] = realTag
 		}
 	}

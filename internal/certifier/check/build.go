@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/certifier/check/carry"
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
@@ -33,7 +32,6 @@ type build struct {
 	tree      *witness.Round
 	added     int
 	sources   sources
-	checked   *checked
 
 	// With an archive, a step is attested only once its spends are on the disk.
 	keeps   bool
@@ -50,7 +48,7 @@ type arrivals struct {
 
 func newBuild(id wire.StepID, leader string, shape proof.Shape) *build {
 	b := &build{id: id, leader: leader, steps: map[int]*arrivals{}, sources: sources{}, tree: witness.NewRound(shape, id.Round)}
-	b.unchecked, b.checked = b.subtrees(), &checked{Slice: carry.Slice{Round: id.Round}}
+	b.unchecked = b.subtrees()
 	return b
 }
 

@@ -1,123 +1,86 @@
 package check
 
 import (
-	"slices"
-
 	"keelstone.example/keelstone/internal/certifier/check/carry"
+	"keelstone.example/keelstone/internal/cluster/absent"
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/shelf"
 	"keelstone.example/keelstone/proof"
 )
 
 const (
-	// A shard's checked parts are kept for carriedRounds, which is a deadline and a late gateway, up to carriedBytes.
-	carriedRounds = 16
-	carriedBytes  = 32 << 20
-	partOverhead  = 128
+	carriedRounds = wire.DeadlineRounds + absent.LateRounds
 	rootsSize     = proof.Subtrees * proof.HashSize
-	// maxWaitingCarries bounds the requests of one gateway that wait for a job.
-	maxWaitingCarries = 16 << 20
 )
 
-// checked is the parts of a slice that have passed their checks. It outlasts the build.
-type checked struct {
-	carry.Slice
-	bytes   int
-	dropped bool
+// carrier proves what became of the spends that a shard accepted, for the gateways, while that shard is down.
+type carrier struct {
+	parts    shelf.Shelf[carry.Part] // that have passed their checks
+	absences *absent.Proofs
+	requests errands[*wire.Carry]
+	settled  Brief // the next whose cut drops absences
 }
 
-// carryRequest is a gateway's, and its answers.
-type carryRequest struct {
-	*wire.Carry
-	gateway string
-	answers []*wire.Carried
+func newCarrier(env loop.Env, limit int) *carrier {
+	c := &carrier{parts: shelf.Shelf[carry.Part]{Limit: limit}, absences: absent.New(limit / 2)}
+	c.requests = errands[*wire.Carry]{loop: env, prepare: func(requests []errand[*wire.Carry]) func() {
+		parts := c.parts.Items()
+		return func() { answerCarries(env.Shape, parts, c.absences, requests) }
+	}}
+	return c
 }
 
-func (q *carryRequest) answer(id proof.Hash, stateProof []byte) {
-	if n := len(q.answers); n == 0 || len(q.answers[n-1].Data) >= wire.MaxCarryBytes {
-		q.answers = append(q.answers, &wire.Carried{Round: q.Round})
+func (c *carrier) forget(b Brief) {
+	c.parts.Drop(func(_ uint16, p carry.Part) bool { return p.Slice.Round+carriedRounds < b.Certified })
+	// A brief has only the cut of its settled round, which may yet be built again.
+	if b.Settled <= b.Certified {
+		c.settled = b
 	}
-	m := q.answers[len(q.answers)-1]
-	m.Data = wire.AppendStateProof(m.Data, id, stateProof)
-}
-
-// remember keeps a checked part, if need be at the cost of the oldest slices.
-func (s *shard) remember(slice *checked, part carry.Part) {
-	if slice.dropped {
-		return
-	}
-	if len(slice.Parts) == 0 {
-		s.checked = append(s.checked, slice)
-	}
-	slice.Parts, slice.bytes = append(slice.Parts, part), slice.bytes+part.Size()+partOverhead
-	s.checkedBytes += part.Size() + partOverhead
-	for s.checkedBytes > carriedBytes {
-		s.forgetOldestChecked()
+	if c.settled.Settled <= b.Certified {
+		c.absences.Forget(c.settled.Settled, c.settled.Cut)
+		c.settled = b
 	}
 }
 
-func (s *shard) forgetOldestChecked() {
-	s.checkedBytes -= s.checked[0].bytes
-	*s.checked[0] = checked{dropped: true}
-	s.checked = slices.Delete(s.checked, 0, 1)
-}
-
-func (s *shard) forgetCheckedBefore(certified uint64) {
-	for len(s.checked) > 0 && s.checked[0].Round+carriedRounds < certified {
-		s.forgetOldestChecked()
+func (c *carrier) onCarry(from roster.Node, m *wire.Carry) {
+	if m.Roots != nil {
+		c.requests.add(from.Name, m, len(m.Data)+rootsSize)
 	}
 }
 
-func (c *Checker) onCarry(from roster.Node, m *wire.Carry) {
-	waiting := 0
-	for _, q := range c.carries {
-		if q.gateway == from.Name {
-			waiting += len(q.Data) + rootsSize
-		}
-	}
-	if m = c.carried.complete(m); m.Roots != nil && len(m.Data) > 0 && waiting+len(m.Data) <= maxWaitingCarries {
-		c.carries = append(c.carries, carryRequest{Carry: m, gateway: from.Name})
-		c.startCarrying()
-	}
-}
-
-// startCarrying answers all the waiting requests in one job, which replays the witnesses once.
-func (c *Checker) startCarrying() {
-	if c.carrying || len(c.carries) == 0 {
-		return
-	}
-	var kept []carry.Slice
-	for _, s := range c.shards {
-		for _, slice := range s.checked {
-			kept = append(kept, slice.Slice)
-		}
-	}
-	requests, shape := c.carries, c.env.Shape
-	c.carries, c.carrying = nil, true
-	c.env.Go(func() {
-		var wanted [proof.Subtrees]bool
-		for _, q := range requests {
-			for id := range wire.StateProofs(q.Data) {
-				wanted[id[0]] = true
+// answerCarries is a job.
+func answerCarries(shape proof.Shape, parts []carry.Part, absences *absent.Proofs, requests []errand[*wire.Carry]) {
+	var asks []carry.Ask
+	for _, q := range requests {
+		for id, from := range wire.Branches(q.message.Data) {
+			if len(from) == 0 {
+				from = absences.Find(id)
 			}
+			asks = append(asks, carry.Ask{ID: id, From: from, To: q.message.Roots[id[0]]})
 		}
-		changes := carry.Replay(shape, kept, &wanted)
-		for i := range requests {
-			q, to := &requests[i], carry.NewTarget(requests[i].Roots)
-			for id, old := range wire.StateProofs(q.Data) {
-				if carried := changes.Carry(id, old, to); carried != nil {
-					q.answer(id, carried)
+	}
+	carried := carry.Carry(shape, parts, asks)
+	for i, q := range requests {
+		done, behind := wire.Carried{Round: q.message.Round}, wire.Carried{Round: q.message.Round, Behind: true}
+		cutAt := func(size int) {
+			for _, m := range [...]*wire.Carried{&done, &behind} {
+				if len(m.Data) >= size {
+					requests[i].answers = append(requests[i].answers, new(*m))
+					m.Data = nil
 				}
 			}
 		}
-	}, func() {
-		for _, q := range requests {
-			for _, m := range q.answers {
-				c.carried.keep(m)
-				c.env.Send(q.gateway, m)
+		for id, given := range wire.Branches(q.message.Data) {
+			if carried[0] != nil {
+				done.Data = wire.AppendBranch(done.Data, id, carried[0])
+			} else if own := asks[0].From; len(given) == 0 && own != nil {
+				behind.Data = wire.AppendBranch(behind.Data, id, own)
 			}
+			asks, carried = asks[1:], carried[1:]
+			cutAt(wire.MaxCarryBytes)
 		}
-		c.carrying = false
-		c.startCarrying()
-	})
+		cutAt(1)
+	}
 }

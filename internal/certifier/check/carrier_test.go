@@ -1,26 +1,59 @@
 package check
 
 import (
+	"reflect"
 	"testing"
 
-	"keelstone.example/keelstone/internal/certifier/check/carry"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/branch"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/proof"
 )
 
-func TestCheckedPartsAreKeptWithinTheirBytesAndRounds(t *testing.T) {
-	s, part := new(shard), carry.Part{Witness: make([]byte, carriedBytes/4)}
-	var rounds []*checked
-	for round := range uint64(5) {
-		rounds = append(rounds, &checked{Slice: carry.Slice{Round: round}})
-		s.remember(rounds[round], part)
+// asGateway returns a function that sends the checker a gateway's request, and returns its answers.
+func asGateway(r *rig) func(request any) []any {
+	var got []any
+	r.AddStub(roster.GatewayName(0), func(_ roster.Node, m any) { got = append(got, m) })
+	return func(request any) []any {
+		got = nil
+		r.send(roster.GatewayName(0), request)
+		return got
 	}
-	s.remember(rounds[0], part) // a slice with a part missing is of no use
-	if len(s.checked) != 3 || s.checked[0].Round != 2 || s.checkedBytes > carriedBytes {
-		t.Fatalf("%d slices are kept, in %d bytes", len(s.checked), s.checkedBytes)
+}
+
+func TestAGatewayWithNoProofGetsTheOneThatTheLeaderLeftWithTheSeat(t *testing.T) {
+	r, id := newRig(t, Config{}), proof.Hash{200}
+	ask, request := asGateway(r), &wire.Carry{Roots: r.Genesis.Roots, Bulk: wire.Bulk{Data: wire.AppendBranch(nil, id, nil)}}
+	if got := ask(request); got != nil {
+		t.Fatalf("of a state that it has never heard of, it says %v", got)
 	}
-	if s.forgetCheckedBefore(4 + carriedRounds); len(s.checked) != 1 {
-		t.Fatalf("%d slices are kept, and only the last is recent", len(s.checked))
+	absence := wire.AppendBranch(nil, id, branch.Of(chaintest.NewTree(r.Shape, nil).Prove(id)))
+	r.send("aggregator-0-0", &wire.Absences{Index: 1, Deadline: 10, Bulk: wire.Bulk{Data: absence}})
+	if got := ask(request); !reflect.DeepEqual(got, []any{&wire.Carried{Data: absence}}) {
+		t.Fatalf("it says %v", got)
 	}
-	if s.forgetCheckedBefore(5 + carriedRounds); s.checkedBytes != 0 {
-		t.Fatalf("%d bytes are kept for good", s.checkedBytes)
+	request.Roots = new(proof.Roots)
+	if got := ask(request); !reflect.DeepEqual(got, []any{&wire.Carried{Data: absence, Behind: true}}) {
+		t.Fatalf("of a round whose steps it has missed, it says %v", got)
+	}
+}
+
+func TestASeatNamesASpendsAcceptanceUntilItsDeadline(t *testing.T) {
+	r, at, digests := newRig(t, Config{}), proof.Position{Term: 2, Index: 7}, make([]byte, 2*proof.HashSize)
+	digests[0] = 1
+	ask, request := asGateway(r), &wire.Trace{Tag: 5, Bulk: wire.Bulk{Data: digests}}
+	r.send("aggregator-0-0", &wire.Receipts{Position: at, Deadline: 10, Bulk: wire.Bulk{Data: digests[proof.HashSize:]}})
+	found, nothing := &wire.Traced{Tag: 5, Data: wire.AppendAnswer(nil, 1, wire.Accepted, wire.AcceptedBody(at, 10))}, &wire.Traced{Tag: 5}
+	for _, c := range []struct {
+		shard uint16
+		round uint64
+		want  *wire.Traced
+	}{{0, 9, found}, {1, 9, nothing}, {0, 11, nothing}} {
+		r.subject().Brief(Brief{Certified: c.round})
+		request.Shard = c.shard
+		if got := ask(request); !reflect.DeepEqual(got, []any{c.want}) {
+			t.Fatalf("of shard %d in round %d it says %v", c.shard, c.round, got)
+		}
 	}
 }

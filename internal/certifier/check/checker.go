@@ -27,6 +27,9 @@ const (
 	DefaultWitnessBytes = 256 << 20
 )
 
+// DefaultCarriedBytes holds the witnesses of about a million spends.
+const DefaultCarriedBytes = 512 << 20
+
 const (
 	tickEvery  = 50 * time.Millisecond
 	maxWorkers = 16
@@ -39,6 +42,9 @@ type Config struct {
 	Workers int
 	// SpendBytes and WitnessBytes bound the memory that one shard can take.
 	SpendBytes, WitnessBytes int
+	// CarriedBytes bounds the checked witnesses of all shards, which are kept in case one goes down.
+	// Their absence proofs may take half as much again, and their receipts a quarter.
+	CarriedBytes int
 }
 
 // Brief is all that a checker knows of the rounds.
@@ -74,9 +80,9 @@ type Checker struct {
 	turn    int      // which of them is offered the next job
 	running int
 
-	carries  []carryRequest // that wait for a job
-	carrying bool
-	carried  carriedProofs
+	carrier *carrier
+	tracer  *tracer
+	stash   stash
 }
 
 // shard is all that is kept for one shard.
@@ -86,9 +92,6 @@ type shard struct {
 
 	builds       []*build // the oldest is first
 	witnessBytes int
-
-	checked      []*checked // the oldest is first
-	checkedBytes int
 
 	wanted     uint64        // the oldest round whose parts are missing, of those that its leader asks about
 	wantedAt   time.Duration // when it last did
@@ -100,11 +103,13 @@ func Start(env loop.Env, cfg Config) (*Checker, error) {
 	// One processor is left for the loop, so that votes never queue behind checks.
 	cfg.SpendBytes = cmp.Or(cfg.SpendBytes, DefaultSpendBytes)
 	cfg.WitnessBytes = cmp.Or(cfg.WitnessBytes, DefaultWitnessBytes)
+	cfg.CarriedBytes = cmp.Or(cfg.CarriedBytes, DefaultCarriedBytes)
 	store, err := kept.OpenSlices(env)
 	if err != nil {
 		return nil, err
 	}
-	c := &Checker{env: env, cfg: cfg, kept: store}
+	c := &Checker{env: env, cfg: cfg, kept: store, carrier: newCarrier(env, cfg.CarriedBytes), tracer: newTracer(env, cfg.CarriedBytes/4)}
+	c.loadStash()
 	loop.Every(env, tickEvery, c.tick)
 	return c, nil
 }
@@ -119,7 +124,15 @@ func (c *Checker) Handle(from roster.Node, m any) {
 	case *wire.StepQuery:
 		c.onQuery(from, m.StepID)
 	case *wire.Carry:
-		c.onCarry(from, m)
+		c.carrier.onCarry(from, m)
+	case *wire.Absences:
+		c.carrier.absences.Add(from.Shard, m)
+	case *wire.Receipts:
+		c.tracer.keep(from.Shard, m)
+	case *wire.Stopped:
+		c.onStopped(m.Shard)
+	case *wire.Trace:
+		c.tracer.onTrace(from, m)
 	default:
 		c.kept.Handle(from, m)
 	}
@@ -127,6 +140,11 @@ func (c *Checker) Handle(from roster.Node, m any) {
 
 // Brief takes the voter's word, and drops the work that it settles.
 func (c *Checker) Brief(b Brief) {
+	if b.Certified != c.brief.Certified {
+		c.carrier.forget(b)
+		c.tracer.forget(b.Certified)
+		c.forgetStash(b.Certified)
+	}
 	c.brief = b
 	for _, s := range c.shards {
 		c.forgetSettled(s)
@@ -165,7 +183,6 @@ func (c *Checker) forgetSettled(s *shard) {
 		}
 		s.drop(b)
 	}
-	s.forgetCheckedBefore(c.brief.Certified)
 	cut, _ := c.brief.Cut.Of(s.id)
 	s.setFloor(cut.Index)
 }

@@ -195,7 +195,11 @@ func (c *Checker) startPart(s *shard) bool {
 					c.reject(s, b, p, err)
 				default:
 					b.sources.add(entries, used)
-					s.remember(b.checked, carry.Part{First: p.PartFirst, Last: p.PartLast, Leaves: leaves, Witness: p.Data})
+					checked := carry.Part{
+						Slice: carry.Slice{Round: p.Round, Build: p.Build, Leader: b.leader}, Step: p.Step, CameIn: c.brief.Certified,
+						First: p.PartFirst, Last: p.PartLast, Leaves: leaves, Witness: p.Data,
+					}
+					c.carrier.parts.Add(s.id, checked, checked.Size())
 					c.accept(s, b, p, spends)
 				}
 			})

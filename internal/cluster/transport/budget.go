@@ -40,6 +40,9 @@ var allowances = map[roster.Role]allowance{
 	roster.Operator:   {maxHead: 64 << 10, backlogBytes: 1 << 20, backlogMessages: 16, bytesPerSecond: 1 << 20},
 }
 
+// leastDataRate lets a seat send a gateway the proofs of a dead shard's whole backlog before their deadline.
+const leastDataRate = 64 << 20
+
 // gatewaysBacklog bounds the waiting messages of all gateways together. However many
 // they are, a loop then has room for its own timers and jobs, and for the other peers.
 const gatewaysBacklog = 4096
@@ -87,6 +90,9 @@ func newBudget(role roster.Role, lane wire.Lane) *budget {
 	a := allowances[role]
 	if lane == exchangeLane {
 		a = exchangeAllowance
+	}
+	if lane == wire.Data {
+		a.bytesPerSecond = max(a.bytesPerSecond, leastDataRate)
 	}
 	return &budget{
 		allowance:    a,

@@ -43,6 +43,9 @@ type Lookup struct {
 	Owed bool
 	// Outcomes marks owed lookups that need only MinRound, however old that is. A replica that lags answers them too.
 	Outcomes bool `cbor:",omitempty"`
+	// Stranded says that rounds are paused, or that the shard has long had no leader. A replica
+	// that is behind may then be unable to catch up, so it proves the states that it has as spent.
+	Stranded bool `cbor:",omitempty"`
 	Bulk
 }
 

@@ -8,7 +8,7 @@ import "keelstone.example/keelstone/internal/cluster/roster"
 //
 // Raise it in any release that changes the form or the meaning of a message. A
 // new kind that its receiver may ignore needs no new version.
-const Version = 6
+const Version = 7
 
 // listing is one kind of message.
 type listing struct {
@@ -45,6 +45,10 @@ var messages = []listing{
 	{200, "wire.Absences", Data, from{aggregator}},
 	{201, "wire.Carry", Data, from{gateway}},
 	{202, "wire.Carried", Data, from{certifier, checker}},
+	{203, "wire.Receipts", Data, from{aggregator}},
+	{204, "wire.Trace", Data, from{gateway}},
+	{205, "wire.Traced", Control, from{certifier, checker}},
+	{206, "wire.Stopped", Control, from{gateway}},
 
 	// A leader shows its slices to the certifiers.
 	{1, "wire.Ahead", Data, from{aggregator}},

@@ -26,7 +26,7 @@ type Ref = hashbatch.Ref
 // Recorder hears of the new tree in post-order.
 type Recorder interface {
 	// Kept is a subtree with no new leaf.
-	Kept()
+	Kept(hash Ref)
 	// Link is a leaf chained onto previous, in the bucket that comes next.
 	Link(leaf *proof.Leaf, previous Ref)
 	// Bucket is a new or changed bucket. If kept is not zero, it is the old bucket
@@ -124,7 +124,7 @@ func (w *Walker) walk(depth int, leaves []proof.Leaf) (before, after Ref) {
 	if len(leaves) == 0 {
 		kept := w.readHash()
 		if w.Recorder != nil {
-			w.Recorder.Kept()
+			w.Recorder.Kept(kept)
 		}
 		return kept, kept
 	}

@@ -97,15 +97,20 @@ func (d *Dispatcher) accept(r *request, rt *route, shard uint16, body []byte) {
 		d.endTry(r, 2*recheckEvery)
 		return
 	}
-	d.first[r.ID] = r.slot // ahead of any rival or forgery
-	d.notify(r, place)
-	for joined := range d.table.joined(r) {
-		d.notify(joined, place)
-	}
+	d.notifyAll(r, place)
 	if rt.withLeader(r) && deadline > d.tip.CutRound() {
 		d.awaitRound(r, deadline)
 	} else {
 		d.attend(r)
+	}
+}
+
+// notifyAll is notify for a spend and those that have joined it.
+func (d *Dispatcher) notifyAll(r *request, place Acceptance) {
+	d.first[r.ID] = r.slot // ahead of any rival or forgery
+	d.notify(r, place)
+	for joined := range d.table.joined(r) {
+		d.notify(joined, place)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/absent"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -75,7 +76,7 @@ func (d *Dispatcher) claimFor(r *request) (Acceptance, bool) {
 	case c.ending == provedCertified || c.accepted.Deadline > d.tip.CutRound():
 		return c.accepted, true
 	}
-	_, mayBeCarried := d.view.absences.find(r.ID)
+	mayBeCarried := d.tip.CutRound() <= c.accepted.Deadline+absent.LateRounds
 	return c.accepted, c.ending == unproved && mayBeCarried && d.leaderless(d.owners[r.ID[0]])
 }
 

@@ -6,7 +6,7 @@
 // to a [Sink]. What it does depends on the request's state, and state.go has them all.
 // Lookups go to any replica (readers.go), and a request about a spend in flight goes
 // nowhere (join.go). None about an accepted spend is refused for overload (inquiry.go).
-// If a shard is down, the seats complete its accepted spends' proofs (absences.go).
+// If a shard is down, the seats complete its accepted spends' proofs (carry.go), and say which those are (trace.go).
 // A proof that a state is unspent waits until five seats confirm that it is current (held.go, marks.go, package fresh).
 // It routes by a [View] of the rounds and the nodes.
 // Neither starts a goroutine or a timer: their [netview.Host] gives them time and carries
@@ -69,6 +69,7 @@ type Dispatcher struct {
 	owners    [proof.Subtrees]*route // by the first byte of an ID
 	readers   map[uint32]*reader     // those of every route, by path
 	paths     uint32                 // how many paths the pipes and readers have had
+	traced    []trace                // that await their answers
 	inquiries []inquiry              // that await their answers, oldest first
 
 	polled map[uint32]*polled // by slot: see held.go
@@ -164,9 +165,6 @@ func (d *Dispatcher) Pending() int { return len(d.table.sinks) - len(d.table.fre
 func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
 	if r.state.logged() {
 		d.keepClaim(r, &final)
-	}
-	if !r.Lookup && final.Outcome == pb.Outcome_OUTCOME_CERTIFIED {
-		d.view.absences.makeSpare(r.ID)
 	}
 	final.ID, final.Lookup, final.Accepted = r.ID, r.Lookup, r.place
 	d.table.sinks[r.slot].Deliver(r.ClientTag, final, d.now, hold)

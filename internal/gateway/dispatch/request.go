@@ -100,6 +100,7 @@ type request struct {
 	state     state
 	standing  standing
 	gathering gathering
+	tracing   tracing
 	try       uint8 // tells its present try from earlier ones; probeTry until the first
 	// A lookup is enrolled in polls, and its proof held, until one confirms that its MinRound, or any later round, will do.
 	enrolled, held, confirmed bool
@@ -110,15 +111,20 @@ type request struct {
 	table  uint32 // the dispatcher's number
 	serial uint32 // tells it from the slot's earlier requests
 
-	place      Acceptance    // if its state is logged
-	decidedAt  Instant       // when it became decided, or a lateRetry
-	decidedIn  uint64        // the round that has its outcome, if it is decided
-	probedAt   Instant       // when a replica that had that round was first asked, or zero
-	carriedAt  Instant       // when the seats were asked for its proof, or zero
-	minIndex   uint64        // how far a replica must have read the log to answer a lookup, if one has fallen short
-	minCarried uint64        // and the round that a carried proof must have reached
-	askedRound uint64        // the MinRound that its caller gave
-	early      time.Duration // how long a lookup has waited for its MinRound, or been held
+	place        Acceptance    // if its state is logged
+	decidedAt    Instant       // when it became decided, or a lateRetry
+	decidedIn    uint64        // the round that has its outcome, if it is decided
+	probedAt     Instant       // when a replica that had that round was first asked, or zero
+	carriedAt    Instant       // since when its proof has been due from the seats, or zero
+	askSeatsAt   Instant       // when they may next be asked for it
+	askedSeatsIn uint64        // the round in which they last were
+	seatsAsked   uint8         // and how often
+	askedRoot    [8]byte       // the start of the subtree root that it has been due for
+	overdue      bool          // its shard is no longer waited for
+	minIndex     uint64        // how far a replica must have read the log to answer a lookup, if one has fallen short
+	minCarried   uint64        // and the round that a carried proof must have reached
+	askedRound   uint64        // the MinRound that its caller gave
+	early        time.Duration // how long a lookup has waited for its MinRound, or been held
 
 	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted
 	// spend may have both open: the leader that accepted it still owes the proof.

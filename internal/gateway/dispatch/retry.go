@@ -149,6 +149,7 @@ func (rt *route) withLeader(r *request) bool {
 func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	p, end := &rt.spends, r.Born+d.timing.UnacceptedLife
 	switch {
+	case d.now <= end && d.traces(r, rt):
 	case d.now > end || d.leaderless(rt), d.now > end-lastTryBefore && r.tried() && !r.maybeLogged():
 		d.giveUp(r, shardDown)
 	case d.waitsOutShare(r, rt):
@@ -217,16 +218,15 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	applying := rt.hasApplied(r.decidedIn) || d.now-rt.advancedAt <= electionWait
 	// The seats are asked before a replica's time is up, or the client would wait for the two in turn.
 	unanswered := r.probedAt != 0 && d.now-r.probedAt >= recheckEvery
-	overdue := passed && (!rt.catchingUp || !applying || !covered || unanswered || !d.waitsForProof(r, rt))
-	if (overdue || r.state == lateRetry && rt.isStranded(r.decidedIn)) && d.listening(r) && d.carry(r, rt) {
+	doubted := !rt.catchingUp || !applying || !covered || unanswered || !d.waitsForProof(r, rt)
+	lastRound := unanswered && d.tip.CutRound()+1 == r.place.Deadline
+	overdue := passed && doubted || r.state == lateRetry && rt.isStranded(r.decidedIn)
+	if (overdue || lastRound || d.stopped(rt)) && d.listening(r) && d.carry(r, rt, overdue) {
 		return
 	}
 	switch {
 	case (settled || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
 		d.claims.keep(r, unproved) // a cut that covers it is no proof: a restart passes entries that it has lost
-		if covered {
-			d.view.absences.makeSpare(r.ID)
-		}
 		d.remove(r)
 	case passed && (!covered || r.state.notified()) && !d.waitsForSeats(r) && !d.waitsForProof(r, rt), d.outlived(r),
 		r.state.notified() && !d.inTouch && !rt.probes.open: // another gateway may hear of its outcome

@@ -23,16 +23,20 @@ type route struct {
 	// carries the gateway's own, which need only the round that decided the spend.
 	spends, lookups, owed, probes pipe
 	inquiry                       inquiry // the batch that has yet to be sent
-	toCarry                       []byte  // and the proofs that have yet to go to the seats
+	trace                         trace   // the same, with the time of the last
+	carries                       carries
 
 	leader     target  // the last that it had
 	leaderSeen Instant // when it last had one
+	ledIn      uint64  // and the newest round then, or when the route was made
 	followed   bool    // see stillLeads
 	countedAt  Instant // when that was worked out
 	catchingUp bool    // its leader says so
 	share      share
 	readers    []*reader
 	advancedAt Instant // when one of those last reported a later round than before
+	currentAt  Instant // when one was last seen to have the newest round
+	warnedIn   uint64  // see warnSeats
 	moved      bool    // its requests are to be revisited
 
 	// When the shard last served a request, and when the newest try that it has served was sent.
@@ -82,6 +86,7 @@ func (d *Dispatcher) reroute() {
 		d.revisit()
 	}
 	d.releaseHeld()
+	d.attendTraces()
 }
 
 func (d *Dispatcher) followShard(rt *route, isolated bool) {
@@ -94,6 +99,10 @@ func (d *Dispatcher) followShard(rt *route, isolated bool) {
 	rt.catchingUp = leader.CatchingUp
 	rt.share.follow(leader, d.now)
 	d.followReaders(rt, replicas)
+	if rt.hasApplied(d.tip.CutRound()) {
+		rt.currentAt = d.now
+	}
+	d.warnSeats(rt)
 	if isolated && !d.leaderless(rt) { // no election will bring it a leader
 		rt.leaderSeen, rt.moved = d.now-electionWait-1, true
 	}
@@ -106,7 +115,8 @@ func (d *Dispatcher) routeTo(shard uint16) *route {
 		}
 	}
 	rt := &route{
-		shard: shard, reports: d.view.Nodes.Shard(shard), leaderSeen: d.now, advancedAt: d.now, servedAt: d.now, servedUpTo: d.now, copiedAt: d.now,
+		shard: shard, reports: d.view.Nodes.Shard(shard), leaderSeen: d.now, ledIn: d.tip.CutRound(),
+		advancedAt: d.now, currentAt: d.now, servedAt: d.now, servedUpTo: d.now, copiedAt: d.now,
 		spends:  pipe{window: spendWindow, maxBatch: wire.MaxEntrySpends},
 		lookups: pipe{window: lookupWindow, maxBatch: maxLookupBatch, path: d.newPath()},
 		owed:    pipe{window: owedWindow, maxBatch: maxLookupBatch, path: d.newPath()},
@@ -129,7 +139,7 @@ func (d *Dispatcher) followLeader(rt *route, leader target) {
 	if !p.open {
 		return
 	}
-	rt.leaderSeen = d.now
+	rt.leaderSeen, rt.ledIn = d.now, d.tip.CutRound()
 	// A leader that was only slow to report keeps its path, and is sent nothing twice.
 	if leader != rt.leader {
 		rt.leader, rt.moved = leader, true

@@ -50,7 +50,8 @@ func (d *Dispatcher) flush() {
 			d.flushPipe(rt, p)
 		}
 		d.flushInquiry(rt)
-		d.flushCarry(rt)
+		d.flushTrace(rt)
+		d.flushCarries(rt)
 	}
 }
 
@@ -71,8 +72,9 @@ func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
 	// Asking for the newest round makes a lookup reflect every proof that was given before it.
 	// A replica that cannot get there still proves its spent states. No confirmation would pass its unspent ones.
 	round := d.view.Chain.Tip().Newest.Round()
+	stranded := d.leaderless(rt) || d.view.Chain.Paused()
 	if d.leaderless(rt) && rt.isStranded(round) && !d.view.Mirror {
 		round = p.reader.Round
 	}
-	d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: round, MinIndex: p.minIndex, Owed: p == &rt.owed})
+	d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: round, MinIndex: p.minIndex, Owed: p == &rt.owed, Stranded: stranded})
 }

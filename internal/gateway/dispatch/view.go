@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/absent"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/fresh"
@@ -16,12 +17,16 @@ import (
 type View struct {
 	*netview.View
 	polls    *fresh.Polls
-	absences absences
+	absences *absent.Proofs
+	carried  carriedProofs
+	tallies  tallies
 
 	refusedAt      atomic.Int64 // an Instant: see ShardsRefuse
 	answeringUntil atomic.Int64 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
+	carryingUntil  atomic.Int64 // an Instant, expiryWait after a seat last sent many proofs that were wanted
 
 	host  netview.Host
+	shape proof.Shape
 	round time.Duration
 }
 
@@ -31,12 +36,14 @@ func NewView(network *proof.Network, shape proof.Shape, host netview.Host, log *
 	if err != nil {
 		return nil, err
 	}
-	v := &View{View: known, polls: fresh.New(network.ID, known, host), host: host, round: network.RoundLength}
-	v.absences.awaited, v.absences.spare = newAbsenceSet(), newAbsenceSet()
+	v := &View{View: known, polls: fresh.New(network.ID, known, host), host: host, shape: shape, round: network.RoundLength}
+	v.absences, v.carried.summits, v.tallies.byTag = absent.New(maxAbsenceBytes), map[uint64]*summit{}, map[uint64]*tally{}
+	v.carried.age()
+	v.carryingUntil.Store(int64(host.Elapsed()))
 	return v, nil
 }
 
-// Handle takes the messages that announce a round, tell of a node, answer a poll or bring
+// Handle takes the messages that announce a round, tell of a node, answer a poll or a trace, or bring
 // absence proofs, and ignores others. It returns whether the dispatchers should Reroute.
 func (v *View) Handle(from roster.Node, m any) (news bool) {
 	news = v.View.Handle(from, m)
@@ -46,9 +53,11 @@ func (v *View) Handle(from roster.Node, m any) (news bool) {
 			return v.polls.Take(from, m)
 		}
 	case *wire.Absences:
-		v.takeAbsences(m)
+		v.absences.Add(from.Shard, m)
 	case *wire.Carried:
-		v.takeCarried(m)
+		v.takeCarried(from, m)
+	case *wire.Traced:
+		return v.tallies.take(from, m)
 	}
 	return news
 }
@@ -56,5 +65,7 @@ func (v *View) Handle(from roster.Node, m any) (news bool) {
 // CatchUp is [netview.View.CatchUp], and also drops old absence proofs.
 func (v *View) CatchUp(nodes *roster.Roster, turn int) {
 	v.View.CatchUp(nodes, turn)
-	v.absences.forgetOld(v.Chain.Tip().CutRound())
+	tip := v.Chain.Tip()
+	v.absences.Forget(tip.CutRound(), tip.Cut)
+	v.carried.forgetOld(tip.CutRound())
 }

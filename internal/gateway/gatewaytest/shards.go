@@ -85,6 +85,8 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 		reply(m.Answer(n.passes.Use))
 	case *wire.LatestRequest:
 		reply(&wire.Latest{ID: m.ID, Round: n.Chain.Latest(), Handovers: n.handovers})
+	case *wire.Trace:
+		reply(n.answerTrace(m))
 	case *wire.Poll:
 		reply(n.answerPoll(to, m))
 	case *wire.RoundsRequest:
@@ -166,6 +168,20 @@ func (n *Network) admit(data []byte, at roster.Node, w waiter) []byte {
 		return data
 	}
 	return wire.AppendAnswer(data, w.tag, wire.Accepted, wire.AcceptedBody(w.entry.Position, w.entry.Deadline))
+}
+
+// answerTrace plays an honest seat.
+func (n *Network) answerTrace(m *wire.Trace) *wire.Traced {
+	answer := &wire.Traced{Tag: m.Tag}
+	for _, e := range n.Shards[m.Shard].Log {
+		logged := wire.SpendDigest(e.Spend.Append(nil))
+		for place, digest := range wire.Digests(m.Data) {
+			if digest == logged {
+				answer.Data = wire.AppendAnswer(answer.Data, uint64(place), wire.Accepted, wire.AcceptedBody(e.Position, e.Deadline))
+			}
+		}
+	}
+	return answer
 }
 
 // undecided returns the entry of an unspent state that a later round may take, or nil.

@@ -22,7 +22,7 @@ func (a *Admitter) admit(spends []spend) {
 	committeeUntil := a.cfg.CommitteeUntil()
 	var stale, doubted []spend
 	var refused refusals
-	var absent absences
+	var repeated []*batch
 	for i := range spends {
 		s := &spends[i]
 		first, pending := a.pending.find(s.id)
@@ -33,8 +33,10 @@ func (a *Admitter) admit(spends []spend) {
 			s.unspent = nil
 			stale = append(stale, *s)
 		case pending && !first.batch.decided:
-			absent.add(s)
 			a.join(first, s, out, &refused)
+			if first.batch.acceptable() {
+				repeated = append(repeated, first.batch)
+			}
 		case s.id[0] > a.last || !born:
 			out.Add(s.Origin, wire.Again, nil)
 		// So every spend in an entry lives as long as the entry, and replay need not look at last rounds.
@@ -50,11 +52,12 @@ func (a *Admitter) admit(spends []spend) {
 		case s.first > committeeUntil:
 			refused.add(s, wire.NoQuorum)
 		default:
-			b.absences.add(s)
 			a.add(b, s)
 		}
 	}
-	a.sendAbsences(absent)
+	for _, marked := range repeated {
+		a.sendEvidence(marked)
+	}
 	if len(b.Leaves) > 0 {
 		a.log(b, out)
 	}
@@ -75,6 +78,7 @@ func (a *Admitter) add(b *batch, s *spend) {
 	b.wait(s.Origin, len(b.Leaves))
 	b.Add(s.id, s.raw, s.costly)
 	b.SetXs(s.xs)
+	b.evidence.add(s)
 	a.pending.add(b, len(b.Leaves)-1)
 	a.waiters++
 }
@@ -90,6 +94,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 		return
 	}
 	fault.Point("kill.after-propose")
+	a.depositAbsences(b)
 	meters.Admitted.Add(float64(len(b.Leaves)))
 	b.ahead = a.ledger.Weigh(a.ledger.Proposed())
 	a.batches = append(a.batches, b)
@@ -97,7 +102,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 	a.flow.Settle(0, b.Weight(), a.env.Elapsed())
 }
 
-// accept tells those who wait for a marked entry that their spend is safe.
+// accept takes the mark of an entry.
 func (a *Admitter) accept(b *batch) {
 	fault.Point("kill.before-accepted")
 	a.cfg.Marked(b.Entry)
@@ -105,8 +110,14 @@ func (a *Admitter) accept(b *batch) {
 	meters.MarkSeconds.Observe(took.Seconds())
 	a.flow.NoteMarked(b.ahead, took)
 	a.tempo.marking.note(took)
-	a.sendAbsences(b.absences) // only now, so that they share a write with the acceptances
-	b.absences = nil
+	if !b.depositing {
+		a.announce(b)
+	}
+}
+
+// announce tells those who wait for an acceptable batch that their spend is safe.
+func (a *Admitter) announce(b *batch) {
+	a.sendEvidence(b)
 	if !a.inTime(b) {
 		return
 	}
@@ -144,7 +155,10 @@ func (a *Admitter) join(first slot, s *spend, out *answer.Replies, refused *refu
 		return
 	}
 	duplicate := samePayload && !late
-	if duplicate && b.Marked() && a.inTime(b) {
+	if duplicate {
+		b.evidence.add(s)
+	}
+	if duplicate && b.acceptable() && a.inTime(b) {
 		out.Add(s.Origin, wire.Accepted, wire.AcceptedBody(b.At, b.Deadline))
 	}
 	switch {

@@ -48,6 +48,7 @@ type Config struct {
 	Ledger *ledger.Ledger
 	Log    Log
 	Prover Prover
+	Seats  Seats
 	Outlet *answer.Outlet
 	Flow   *flow.Controller
 	// Sealed returns the newest sealed round, and the log index of its cut.
@@ -78,6 +79,7 @@ type Admitter struct {
 	tempo    tempo
 	arrivals arrivals
 	doubted  [][]spend // see doubts.go
+	deposits []deposit // that are in a job or wait for one
 	batches  []*batch  // the entries of spends that no applied round has passed, in log order
 	pending  pending   // the spend that is first for each state in those
 	backlog  int       // weight that is logged and not yet answered

@@ -24,14 +24,14 @@ type spend struct {
 	first   time.Duration // when it came from the gateway
 	came    time.Duration // when it last joined the arrivals
 	id      proof.Hash
-	paid    bool           // it was charged at the door
-	suspect bool           // its caller has lately sent a forgery
-	glanced bool           // id is set, and it has had its one chance to be refused unchecked
-	signed  bool           // its signature is good, and id is set
-	unspent *tree.Snapshot // the snapshot in which its state was last seen unspent
-	costly  bool           // its bucket must be read and shown
-	carried bool           // its gateway is to get absence: see absences.go
-	absence []byte
+	paid    bool                   // it was charged at the door
+	suspect bool                   // its caller has lately sent a forgery
+	glanced bool                   // id is set, and it has had its one chance to be refused unchecked
+	signed  bool                   // its signature is good, and id is set
+	unspent *tree.Snapshot         // the snapshot in which its state was last seen unspent
+	costly  bool                   // its bucket must be read and shown
+	absence []byte                 // the proof from when it first was
+	digest  proof.Hash             // its receipt: see absences.go
 	xs      *[sigcheck.XsSize]byte // what checking its signature found, if anything
 }
 

@@ -18,10 +18,6 @@ import (
 func (a *Admitter) screen(spends []spend) {
 	q, n, paid := &a.arrivals, len(spends), paidFor(spends)
 	view, start := a.ledger.View(), a.env.Elapsed()
-	carries := a.flow.Carries(start)
-	for i := range spends {
-		spends[i].carried = carries
-	}
 	a.tempo.cutAt = start
 	q.jobs++
 	q.inJobs += n
@@ -140,7 +136,7 @@ func (s *spend) settle(v ledger.View, out *answer.Replies, batch *tree.Batch) (s
 // shows to be unspent, or that the view is too old for, and those that need a read.
 func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []spend) {
 	rest = spends[:0]
-	for _, s := range tree.Peeking(v.Snapshot, spends, func(s *spend) *proof.Hash { return &s.id }) {
+	for batch, s := range tree.Proving(v.Snapshot, spends, func(s *spend) *proof.Hash { return &s.id }) {
 		if !v.Span.Has(s.id[0]) {
 			out.Add(s.Origin, wire.Again, nil)
 			continue
@@ -158,8 +154,9 @@ func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []sp
 			unread = append(unread, s)
 		case err != nil: // admit has it screened again
 			rest = append(rest, s)
+		case !s.noteUnspent(v, batch):
+			unread = append(unread, s)
 		default:
-			s.noteUnspent(v, nil)
 			rest = append(rest, s)
 		}
 	}
@@ -171,7 +168,7 @@ func (a *Admitter) readBucket(s spend) {
 	var settled bool
 	queued := a.cfg.Prover.Read(s.id, func(v ledger.View, batch *tree.Batch, out *answer.Replies) (err error) {
 		settled, err = s.settle(v, out, batch)
-		if err == nil {
+		if err == nil && !settled {
 			s.noteUnspent(v, batch)
 		}
 		return err

@@ -58,15 +58,15 @@ func (o *Outlet) Congested(gateways int) bool {
 	return behind > keepingUp
 }
 
-// SendAbsences sends the data of a wire.Absences, unless the gateway's link has no room even for what is owed.
-func (o *Outlet) SendAbsences(gateway int, data []byte) {
-	link := &o.links[gateway]
-	if link.unsent() > maxUnsent {
+// SendAbsences sends absence proofs, unless the gateway's link has no room even for what is owed. The seats have them too.
+func (o *Outlet) SendAbsences(gateway int, m *wire.Absences) {
+	link, size := &o.links[gateway], int64(len(m.Data))
+	if link.unsent() > maxQueued {
 		return
 	}
-	link.queued.Add(int64(len(data)))
-	sent := func() { link.written.Add(int64(len(data))) }
-	o.loop.Send(roster.GatewayName(gateway), &wire.Absences{Bulk: wire.Bulk{Data: data, Sent: sent}})
+	link.queued.Add(size)
+	m.Sent = func() { link.written.Add(size) }
+	o.loop.Send(roster.GatewayName(gateway), m)
 }
 
 // AgainAll tells a gateway to send all of a message's requests again.

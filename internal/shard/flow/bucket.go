@@ -92,18 +92,6 @@ func (c *Controller) untried(now time.Duration) bool {
 	return c.little(c.gauges.throughput, now) && !tooMuch
 }
 
-// CarriedRate is the most spends a second for which the seats can keep several rounds' witnesses.
-const CarriedRate = 5000
-
-// Carries reports whether the load is such that spends get absence proofs with their acceptances.
-// What is offered around an outage says little, as gateways hold spends back then, so the rounds before it count too.
-func (c *Controller) Carries(now time.Duration) bool {
-	wasBusy := c.gauges.CatchingUp(now) && c.gauges.throughput > CarriedRate
-	// One that refuses spends only for its operator's limit has time to spare.
-	onlyLimited := c.limits.MaxRate <= CarriedRate && c.bucket.verdict.Bottleneck == NoBottleneck
-	return c.demand.offered.at(now) <= CarriedRate && !wasBusy && (!c.gauges.Flooded(now) || onlyLimited)
-}
-
 // Settle gives back what screened spends paid, and charges the weight of those that were
 // logged. So forgeries and replays use up nothing, and costly spends use up more.
 func (c *Controller) Settle(paid, weight int, now time.Duration) {

@@ -10,7 +10,6 @@ import "time"
 //   - Admission does not count a wait that the outage explains, and cuts a flood only to the usual traffic.
 //     Short of a flood, a spend that may not come in is sent round again, and not refused. Neither holds for a crowd that is too big.
 //   - The leader keeps the lead although it is slower than an idle follower (package lead).
-//   - A busy shard makes no absence proofs, although few spends come just then.
 //   - Gateways wait for its proofs, and do not have the seats make them (wire.Status).
 
 const (
@@ -47,6 +46,12 @@ func (c *Controller) NoteSilence(now time.Duration) {
 // Excuse is the wait that an outage still explains. It fades, so that no backlog becomes an overload all at once.
 func (g *Gauges) Excuse(now time.Duration) time.Duration {
 	return max(g.catchUp.excuse-(now-g.catchUp.ended)/workOff, 0)
+}
+
+// FallsShort reports that a leader gets less through than before an outage, though that is over.
+// So it is not working off the backlog. It may be sick, and have caused the outage as the sequencer.
+func (c *Controller) FallsShort(now time.Duration) bool {
+	return now-c.gauges.catchUp.ended > keptUpFor && overUsual*c.window.attested.at(now) < c.demand.served.amount
 }
 
 // CatchingUp reports whether the shard is in an outage, or has its backlog still.

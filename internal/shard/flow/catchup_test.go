@@ -92,19 +92,6 @@ func TestSpendsThatAreLoggedAsAPauseEndsDoNotInflateTheDemand(t *testing.T) {
 	}
 }
 
-func TestOnlyAQuietShardMakesAbsenceProofsAsItCatchesUp(t *testing.T) {
-	for weight, carries := range map[int]bool{CarriedRate / 2: true, 2 * CarriedRate: false} {
-		g := afterRounds(weight, weight, weight)
-		g.NoteOutage(time.Second, time.Second, start)
-		for range 10 { // the rounds that an outage leaves empty
-			g.NoteRound(0, time.Second, start)
-		}
-		if NewController(Limits{}, time.Second, g, start).Carries(start) != carries {
-			t.Errorf("after rounds of %d, want %v", weight, carries)
-		}
-	}
-}
-
 func TestOnlyTheCrowdOfALongPauseLosesTheExcuse(t *testing.T) {
 	for name, c := range map[string]struct {
 		refused int

@@ -166,6 +166,8 @@ type Work struct {
 	Light   bool // it is offered too little for that to be why it is slow, unless another leader was slow too
 	// Excuse is the wait that an outage explains, while the shard is catching up.
 	Excuse time.Duration
+	// FallsShort says that it is not working off that backlog, so the outage is not why it is slow.
+	FallsShort bool
 }
 
 // Review is called by the leader at each pulse, with its own number and that of the preferred
@@ -181,7 +183,7 @@ func (p *Policy) Review(w Work, self, preferred int, now time.Duration) (why Rea
 	if justMoved || now < p.surgeUntil {
 		by, certain = excusedMargin, cost.lack
 	}
-	if w.Excuse > 0 && !w.Light {
+	if w.Excuse > 0 && !w.Light && !w.FallsShort {
 		by, certain = max(by, min(margin+w.Excuse, excusedMargin)), cost.lack
 	}
 	better := p.able(now, func(f follower) bool {

@@ -129,10 +129,13 @@ func (p *Proposer) SendAhead(e *ledger.Entry) {
 	}
 }
 
-// ahead returns an entry's message. A seat that is too slow to get it before it is certified is spared it.
 func (p *Proposer) ahead(index uint64, spends []byte) *wire.Ahead {
-	stale := func() bool { return index <= p.certifiedCut.Load() }
-	return &wire.Ahead{Index: index, Bulk: wire.Bulk{Data: tamperSpends(spends), Stale: stale}}
+	return &wire.Ahead{Index: index, Bulk: p.untilCertified(index, tamperSpends(spends))}
+}
+
+// untilCertified wraps an entry's data. A seat that is too slow to get it before it is certified is spared it.
+func (p *Proposer) untilCertified(index uint64, data []byte) wire.Bulk {
+	return wire.Bulk{Data: data, Stale: func() bool { return index <= p.certifiedCut.Load() }}
 }
 
 // sendEntries runs in a job. The checker asks again for any that cannot be read.

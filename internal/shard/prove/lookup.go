@@ -60,7 +60,7 @@ func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
 // provesOnlySpent reports that the replica has the round that is asked for, but may be far behind the network, and stay so.
 // It cannot say unspent then. A spent state stays spent.
 func (p *Prover) provesOnlySpent(m *wire.Lookup) bool {
-	return m.MinRound <= p.ledger.Round() && p.ledger.Born() && (p.ledger.Standing() == ledger.Behind || p.ledger.Lagging() && !m.Outcomes)
+	return m.Stranded && m.MinRound <= p.ledger.Round() && p.ledger.Born() && (p.ledger.Standing() == ledger.Behind || p.ledger.Lagging() && !m.Outcomes)
 }
 
 func (p *Prover) canAnswer(m *wire.Lookup) bool {

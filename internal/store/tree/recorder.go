@@ -33,7 +33,7 @@ func (r *recorder) reset(origin int) {
 	r.previous, r.linked, r.moved, r.movedTo = r.previous[:0], r.linked[:0], nil, r.movedTo[:0]
 }
 
-func (r *recorder) Kept() { r.open = append(r.open, absent) }
+func (r *recorder) Kept(insert.Ref) { r.open = append(r.open, absent) }
 
 func (r *recorder) Link(leaf *proof.Leaf, previous insert.Ref) {
 	switch {

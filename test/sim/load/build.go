@@ -17,7 +17,7 @@ import (
 var counts = map[string][]string{
 	"internal/shard/flow": {
 		"minRoom", "maxRoom", "GatherSpends", "minBatch", "MaxArrivals", "minWindow", "firstRate",
-		"defaultMaxRate", "defaultMinStep", "defaultMaxSlice", "MaxWaiters", "CarriedRate",
+		"defaultMaxRate", "defaultMinStep", "defaultMaxSlice", "MaxWaiters",
 	},
 	"internal/shard/prove":       {"sharedProofs", "maxLookups", "maxQueuedReads"},
 	"internal/shard":             {"rememberedSpends"},
@@ -45,12 +45,13 @@ var costs = []struct{ folder, function, statement string }{
 	}`},
 	{"internal/store/tree", "func (b *builder) apply(", "charge(len(leaves), costOfInsert)"},
 	{"internal/store/tree", "func (s *Snapshot) Prove(", "charge(1, costOfProof)"},
+	{"internal/shard/answer", "func (p *Replies) Prove(", "charge(1, costOfAnswer)"},
 	{"proof/witness", "func (r *Round) Step(", "charge(len(leaves), costOfCheck)"},
 }
 
 const chargeFile = `package %s
 import "keelstone.example/keelstone/test/sim/load/work"
-const costOfSignature, costOfInsert, costOfProof, costOfCheck = work.Signature, work.Insert, work.Proof, work.Check
+const costOfSignature, costOfInsert, costOfProof, costOfAnswer, costOfCheck = work.Signature, work.Insert, work.Proof, work.Answer, work.Check
 var charge = work.Add
 `
 

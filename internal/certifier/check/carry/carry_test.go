@@ -6,12 +6,11 @@ import (
 	"sync"
 	"testing"
 
+	"keelstone.example/keelstone/internal/crypto/branch"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/proof"
 )
-
-var both = [proof.Subtrees]bool{true, true}
 
 // candidates crowd into two subtrees, so that buckets clash and split.
 func candidates(rng *rand.Rand, known []proof.Leaf, n int) []proof.Leaf {
@@ -23,7 +22,7 @@ func candidates(rng *rand.Rand, known []proof.Leaf, n int) []proof.Leaf {
 }
 
 // build makes a round's slice in three steps with the real tree, and returns all the leaves after it.
-func build(t *testing.T, shape proof.Shape, round uint64, old, added []proof.Leaf) (Slice, []proof.Leaf) {
+func build(t *testing.T, shape proof.Shape, round uint64, old, added []proof.Leaf) ([]Part, []proof.Leaf) {
 	store := new(treetest.Store)
 	store.Add(old...)
 	built, roots := tree.New(shape, store), *proof.EmptyRoots()
@@ -37,20 +36,21 @@ func build(t *testing.T, shape proof.Shape, round uint64, old, added []proof.Lea
 	built.Start(round-1, 0, 1, &roots)
 	var mu sync.Mutex
 	var overlay *tree.Overlay
-	slice := Slice{Round: round}
-	for step := range slices.Chunk(added, len(added)/3+1) {
+	var parts []Part
+	slice := Slice{Round: round, Build: uint64(len(added))}
+	for number, step := range slices.Collect(slices.Chunk(added, len(added)/3+1)) {
 		step = slices.Clone(step)
 		for i := range step {
 			step[i].Round = round
 		}
 		emit := func(p tree.Part) {
-			part := Part{First: p.First, Last: p.Last, Witness: slices.Clone(p.Witness)}
+			part := Part{Slice: slice, Step: uint8(number), First: p.First, Last: p.Last, Witness: slices.Clone(p.Witness)}
 			for _, pick := range p.Picks {
 				part.Leaves = append(part.Leaves, step[pick])
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			slice.Parts = append(slice.Parts, part)
+			parts = append(parts, part)
 		}
 		var err error
 		if overlay == nil {
@@ -62,12 +62,12 @@ func build(t *testing.T, shape proof.Shape, round uint64, old, added []proof.Lea
 			t.Fatal(err)
 		}
 	}
-	return slice, slices.Concat(old, overlay.Leaves())
+	return parts, slices.Concat(old, overlay.Leaves())
 }
 
-// prove writes a state proof straight from the leaves.
-func prove(shape proof.Shape, leaves []proof.Leaf, id proof.Hash) []byte {
-	siblings, capacity := NewTarget(treetest.Roots(shape, leaves)).siblings(id[0]), shape.Capacity(id[0])
+// prove writes a branch straight from the leaves.
+func prove(shape proof.Shape, leaves []proof.Leaf, id proof.Hash) branch.Branch {
+	siblings, capacity := make([]proof.Hash, proof.TopDepth), shape.Capacity(id[0])
 	leaves = slices.DeleteFunc(slices.Clone(leaves), func(leaf proof.Leaf) bool { return leaf.ID[0] != id[0] })
 	for depth := proof.TopDepth; len(leaves) > capacity; depth++ {
 		var sides [2][]proof.Leaf
@@ -78,7 +78,11 @@ func prove(shape proof.Shape, leaves []proof.Leaf, id proof.Hash) []byte {
 	}
 	slices.SortFunc(leaves, proof.ChainOrder)
 	tags, _ := treetest.Bucket(shape, leaves)
-	return proof.AppendStateProof(nil, shape, id, siblings, tags, proof.Hash{}, leaves)
+	return branch.Of(proof.AppendStateProof(nil, shape, id, siblings, tags, proof.Hash{}, leaves))
+}
+
+func carryOne(shape proof.Shape, parts []Part, id proof.Hash, from branch.Branch, to *proof.Roots) []byte {
+	return branch.NewTop(to).Complete(id, Carry(shape, parts, []Ask{{id, from, to[id[0]]}})[0])
 }
 
 func TestACarriedProofShowsWhatTheLaterRoundHas(t *testing.T) {
@@ -87,18 +91,21 @@ func TestACarriedProofShowsWhatTheLaterRoundHas(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			first := treetest.Winners(nil, candidates(rng, nil, 30*int(seed)), 1)
 			leaves, asked := first, candidates(rng, first, 40)
-			var kept []Slice
+			var kept []Part
 			for round := uint64(2); round <= 4; round++ {
 				added := candidates(rng, slices.Concat(leaves, asked), 30)
 				abandoned, _ := build(t, shape, round, leaves, slices.Concat(added[:15], asked[:10]))
-				var certified Slice
+				var certified []Part
 				certified, leaves = build(t, shape, round, leaves, added)
-				kept, asked = append(kept, certified, abandoned), append(asked, added[:5]...)
+				kept, asked = slices.Concat(kept, certified, abandoned), append(asked, added[:5]...)
 			}
-			changes, roots := Replay(shape, kept, &both), treetest.Roots(shape, leaves)
+			roots := treetest.Roots(shape, leaves)
 			for _, a := range asked {
-				old := prove(shape, first, a.ID)
-				got, err := proof.VerifyState(shape, roots.Root(), 4, a.ID, changes.Carry(a.ID, old, NewTarget(roots)))
+				carried := carryOne(shape, kept, a.ID, prove(shape, first, a.ID), roots)
+				got, err := proof.VerifyState(shape, roots.Root(), 4, a.ID, carried)
+				if alone := carryOne(shape, kept, a.ID, nil, roots); got.Round > 1 && !slices.Equal(alone, carried) || got.Round <= 1 && alone != nil {
+					t.Fatalf("seed %d, shape %v: with no proof to start from, %+v is proved by %x", seed, shape, got, alone)
+				}
 				if spent := slices.ContainsFunc(leaves, func(leaf proof.Leaf) bool { return leaf.ID == a.ID }); err != nil || got.Spent != spent {
 					t.Fatalf("seed %d, shape %v: a state that is spent (%v) is proved as %+v, %v", seed, shape, spent, got, err)
 				}
@@ -116,17 +123,16 @@ func join(t *testing.T, step []Part) []Part {
 	if a.Last != 0 || b.First != 1 {
 		t.Fatal("the step has not one part for each subtree")
 	}
-	return []Part{{0, 1, slices.Concat(a.Leaves, b.Leaves), slices.Concat(a.Witness, b.Witness[1:])}}
+	return []Part{{a.Slice, a.Step, 0, 0, 1, slices.Concat(a.Leaves, b.Leaves), slices.Concat(a.Witness, b.Witness[1:])}}
 }
 
 func TestAProofIsCarriedPastTheStepsOfASubtreeThatNobodyWants(t *testing.T) {
 	rng, shape := rand.New(rand.NewPCG(1, 0)), proof.Standard
 	first, id := treetest.Winners(nil, candidates(rng, nil, 200), 1), proof.Hash{1, 1}
 	built, leaves := build(t, shape, 2, first, candidates(rng, nil, 90))
-	later, roots := slices.Concat(join(t, built.Parts[2:4]), join(t, built.Parts[4:])), treetest.Roots(shape, leaves)
-	for name, parts := range map[string][]Part{"one part": join(t, built.Parts[:2]), "two parts": built.Parts[:2]} {
-		slice := Slice{2, slices.Concat(parts, later)}
-		carried := Replay(shape, []Slice{slice}, &[proof.Subtrees]bool{1: true}).Carry(id, prove(shape, first, id), NewTarget(roots))
+	later, roots := slices.Concat(join(t, built[2:4]), join(t, built[4:])), treetest.Roots(shape, leaves)
+	for name, parts := range map[string][]Part{"one part": join(t, built[:2]), "two parts": built[:2]} {
+		carried := carryOne(shape, slices.Concat(parts, later), id, prove(shape, first, id), roots)
 		if _, err := proof.VerifyState(shape, roots.Root(), 2, id, carried); err != nil {
 			t.Errorf("a first step in %s: %v", name, err)
 		}
@@ -138,15 +144,14 @@ func TestNoProofIsCarriedOverAGapOrFromFalseBytes(t *testing.T) {
 	first, id := treetest.Winners(nil, candidates(rng, nil, 200), 1), proof.Hash{0, 1}
 	second, leaves := build(t, shape, 2, first, candidates(rng, nil, 30))
 	third, leaves := build(t, shape, 3, leaves, candidates(rng, nil, 30))
-	old, roots, changes := prove(shape, first, id), NewTarget(treetest.Roots(shape, leaves)), Replay(shape, []Slice{second, third}, &both)
-	if changes.Carry(id, old, roots) == nil || Replay(shape, []Slice{third}, &both).Carry(id, old, roots) != nil {
+	old, roots, kept := prove(shape, first, id), treetest.Roots(shape, leaves), slices.Concat(second, third)
+	if carryOne(shape, kept, id, old, roots) == nil || carryOne(shape, third, id, old, roots) != nil {
 		t.Fatal("it is not carried exactly when every round is kept")
 	}
 	for i := range old {
 		altered := slices.Clone(old)
 		altered[i] ^= 1
-		inTop := i >= 2 && i < 2+proof.TopDepth*proof.HashSize // which is replaced
-		if changes.Carry(id, old[:i], roots) != nil || !inTop && changes.Carry(id, altered, roots) != nil {
+		if carryOne(shape, kept, id, old[:i], roots) != nil || carryOne(shape, kept, id, altered, roots) != nil {
 			t.Fatalf("a proof that is false at byte %d is carried", i)
 		}
 	}

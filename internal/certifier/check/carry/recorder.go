@@ -7,7 +7,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// node is a position that a step changed. One that it left alone is nil.
+// node is a position that a step changed. One that it left alone has only its hash.
 type node struct {
 	hash     proof.Hash
 	children [2]*node
@@ -30,7 +30,7 @@ type recorder struct {
 	next  bucket
 }
 
-func (r *recorder) Kept() { r.stack = append(r.stack, nil) }
+func (r *recorder) Kept(hash insert.Ref) { r.stack = append(r.stack, &node{ref: hash}) }
 
 func (r *recorder) Link(leaf *proof.Leaf, previous insert.Ref) {
 	if len(r.next.shown) == 0 {

@@ -16,7 +16,8 @@ const (
 	Signature = 3000 * time.Nanosecond
 	Insert    = 7500 * time.Nanosecond // a leaf into a replica's tree
 	Check     = 1200 * time.Nanosecond // a leaf against a witness
-	Proof     = 7000 * time.Nanosecond
+	Proof     = 3000 * time.Nanosecond
+	Answer    = 4000 * time.Nanosecond // the rest of a request that is answered with one
 )
 
 var spent atomic.Int64

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"keelstone.example/keelstone/test/known"
 )
 
 // fillAShard fills one shard's disks for longer than a deadline. Its leader stays, and no replica applies another round.
@@ -30,7 +28,7 @@ func TestTheSeatsProveSpendsInTimeWhileAShardsDisksAreFull(t *testing.T) {
 	fillAShard(t, false)
 }
 
-func TestOpenSpendsAreProvedInTimeThoughAShardsDisksAreFullAndTheSeatsRestart(t *testing.T) {
-	known.Skip(t)
+func TestSpendsAreProvedInTimeThoughAShardsDisksAreFullAndTheSeatsRestart(t *testing.T) {
+	t.Parallel()
 	fillAShard(t, true)
 }
