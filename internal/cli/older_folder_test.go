@@ -36,10 +36,7 @@ func TestARotationKeepsTheSitesThatARestoredFolderSet(t *testing.T) {
 		u := newUser(t)
 		u.writeText("hosts", "127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n")
 		u.run(0, "init --dir net --hosts hosts --archive none --round 200ms")
-		for i := 2; i <= 5; i++ {
-			u.start("node net/127.0.0.%d", i)
-		}
-		u.awaitReady("gateway-0")
+		u.startFourMachines()
 		u.run(0, "backup net/operator --with-keys --out early")
 		u.restoreOperator("early")
 		u.writeText("hosts", "127.0.0.2 site=a\n127.0.0.3 site=b\n127.0.0.4 site=c\n127.0.0.5 site=d\n")

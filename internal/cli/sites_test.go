@@ -50,16 +50,24 @@ func TestChangesKeepANetworkSafeFromAnyOneSite(t *testing.T) {
 	})
 }
 
+func (u *user) startFourMachines() {
+	var machines []*process
+	for i := 2; i <= 5; i++ {
+		machines = append(machines, u.start("node net/127.0.0.%d", i))
+	}
+	for _, machine := range machines {
+		machine.await("ready")
+	}
+	u.awaitReady("gateway-0")
+}
+
 func TestARunningNetworkIsGivenItsSites(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		u := newUser(t)
 		write := func(text string) { u.check(os.WriteFile(u.path("hosts"), []byte(text), 0o644)) }
 		write("127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n")
 		u.run(0, "init --dir net --hosts hosts --archive none --round 200ms")
-		for i := 2; i <= 5; i++ {
-			u.start("node net/127.0.0.%d", i)
-		}
-		u.awaitReady("gateway-0")
+		u.startFourMachines()
 		u.refusedWhole("has no sites yet", "gateway add --dir net --host 127.0.0.6 --site east")
 		write("127.0.0.2 site=north\n")
 		u.refusedWhole("has no site for 127.0.0.3", "sites set --dir net --hosts hosts")
