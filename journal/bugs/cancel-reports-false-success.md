@@ -13,3 +13,5 @@
 **Cost.** None measured: the command waited for rounds before too.
 
 **Not fixed.** A lying sequencer can have headers prepared further ahead than three rounds past any certified one, as a voter takes a prepared base on its certificate alone. A handover that it holds back there outlives the wait. Asking the five for the highest round that they have *prepared* would close that, if two liars can be kept from inflating it.
+
+That has since been fixed: `TestAHandoverGetsNoVoteBeyondTheRoundsInFlight`.

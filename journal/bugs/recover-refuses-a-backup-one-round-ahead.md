@@ -13,3 +13,5 @@
 **Cost.** One more look, of a quarter of a second.
 
 **Not fixed.** On a network with no archive, a round with leaves that is locked and that *no* replica saw certified makes the command refuse, though a backup's log has its spends. Start that replica instead.
+
+That has since been fixed: `TestABackupsLogGivesTheLeavesOfALockedRound`.

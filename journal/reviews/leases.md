@@ -59,7 +59,7 @@ These are from reading, and none has been played.
 
 - **A frozen machine.** If both its clocks stand still, an old instance wakes with up to 20 s of lease. A poll carries no time that could tell it so. It counts as one of the two faults, as its entry says.
 - **A candidate that lies about the holders** can name only itself, and then be silent. Stopping it does not end that stall; something must answer under its name. An endorsement would not help, as any replica can make one.
-- **A recovery just as the record moves.** If two of five seats have locks that name lost holders, and three do not, they shut the replicas out and the operator does not step in, until another seat is back.
+- **A recovery just as the record moves.** If two of five seats have locks that name lost holders, and three do not, they shut the replicas out and the operator does not step in, until another seat is back. `TestOpenTheOperatorSequencesIfAShardIsLostAsTheRecordMoves` shows the operator's part.
 - **A quorum start** lets an archive's trace pass if three seats say that they locked it. Two may lie, and one lock does not bind. So beyond two hidden seats, the archive protects only rounds whose certificates it has.
 
 ## Read, with nothing found

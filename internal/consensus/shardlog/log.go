@@ -57,7 +57,7 @@ const tick = 50 * time.Millisecond
 // Errors of Read and Trouble.
 var (
 	ErrCompacted   = wal.ErrCompacted
-	ErrLost        = errors.New("the shard has lost every copy of a marked log entry: restore a replica from a backup that holds it")
+	ErrLost        = errors.New("the shard has lost every copy of a marked log entry: start each replica on its newest disk, or else run `keelstone recover`")
 	ErrDiskShort   = errors.New("the disk is full or nearly so: free some space")
 	ErrHeldTooLong = errors.New("the log has been held for the archive for as long as memory allows")
 )
