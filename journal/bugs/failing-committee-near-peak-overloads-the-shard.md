@@ -43,3 +43,28 @@ The scenario passed on its first five seeds by luck. On 24 it missed on 11, in t
   excuse. So the rate falls to zero for 0.6 s, and about 5% of the next 17 s is refused. Counting those proofs' wait by half changed nothing, and was dropped.
 
 **Since then** one state, [catching up](../catching-up.md), has replaced these excuses, and a flood no longer cancels it. The scenario passed on the six seeds that were tried.
+
+## A later attempt
+
+The script was scaled to four cores of a crowded machine, with `bench` on the same cores. Each figure is one run.
+
+| Spends a second | Result |
+|---|---|
+| 10,000 | Two spells, and all 450,000 certified |
+| 12,000 and 13,000 | 27% and 17% refused. Both were behind before the first spell, so they were past the capacity |
+
+The scenarios `nearly-full-stands-still` and `nearly-full-slow-certification` run at 95% of the capacity, and the shard refuses nothing on five seeds. So the bug did not show below the capacity, and nothing in the shard's rules was changed.
+
+After 10 s of failure at 95%, it does show: `nearly-full-outage-of-10-s` has 4 to 12% refused from 5 s after, on three seeds of five. The crowd that waited starts a flood. A flood's queue must be short, so the shard goes on cutting the usual load after the crowd has gone. Two changes were tried, and neither was kept:
+
+| Once no more is offered than was served before | That scenario | `surge-with-faults`, worst seed |
+|---|---|---|
+| No change | Three seeds miss | 0.11% *unknown* |
+| Give the outage's excuse back | The shard refuses nothing. One seed still misses | 1.15%, on the one seed played |
+| Only keep the rate at the usual load or above | Three seeds miss | 0.59% |
+
+Clients that are refused hold back, so a surge that goes on looks for a moment like a crowd that has gone. Both changes turn refusals into *unknown*, which is worse.
+
+One lead is left. Past the capacity, the traces show the rate swinging between zero and its most while the shard is catching up. One quick step makes the window's estimate large, a queue of 5 s then seems short, and the bucket fills.
+
+All of these figures are from before every accepted spend got an absence proof. Since then, `nearly-full-stands-still` leaves 0.02% uncertified on seed 5. `nearly-full-outage-of-10-s` refuses 4 to 6% on two seeds, and moves the lead on two others.

@@ -19,3 +19,4 @@ The script now has refusals for under 10 s, and none from then on. Its control h
 
 **What is left.** The limit of two rounds still counts the whole wait, since it guards the deadline. I first wrote the scenario with syncs of 600 ms, where marking
 touches two rounds. It refused 30% of all spends before and up to 4% after, so I set it to the script's 500 ms. A shard that slow may refuse early.
+The 600 ms are now required again, as `surge-on-slower-disks`, which refuses none from 5 s after the surge on five seeds. It needed no further change.

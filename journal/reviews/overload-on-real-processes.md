@@ -57,7 +57,7 @@ Three certifiers were killed for 10 s, at 1,000 spends a second on two shards, a
 
 ### Accepted spends with no outcome in time
 
-At 45,000 a second, with a leader killed and three certifiers frozen, 1 to 9% of accepted spends broke `unsettled`. Most of their clients gave up with *unknown*. The checker found none that had missed its deadline: it was the proof that was late or missing. The fifth release had 8% in the same case. The rule is a known issue, but its row speaks only of a shard that is down, and here the processors were starved. Recovery varied too much between runs to compare the two releases.
+At 45,000 a second, with a leader killed and three certifiers frozen, 1 to 9% of accepted spends broke `unsettled`. Most of their clients gave up with *unknown*. The checker found none that had missed its deadline: it was the proof that was late or missing. The fifth release had 8% in the same case. The rule is a known issue, but its row speaks only of a shard that is down, and here the processors were starved. Recovery varied too much between runs to compare the two releases. A cause has since been [found and fixed](../bugs/spends-refused-in-a-pause-skip-admission.md).
 
 ### The checker's false alarm
 

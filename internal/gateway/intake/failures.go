@@ -20,8 +20,10 @@ var (
 // Refusals has what is said for each verdict.
 var Refusals = [...]*pb.Failure{admission.Admitted: nil, admission.Busy: Busy, admission.Wasteful: wasteful}
 
-// LosesPasses reports that a shard had no room for an admitted spend. With passes, its client's retries
-// and polls would all skip admission, just when most of what a gateway is offered consists of them.
+// LosesPasses reports that a shard could not take an admitted spend. With passes, its client's retries and polls would
+// all skip admission, just when most of what a gateway is offered consists of them, as it does after a pause.
+// A refusal of the spend itself revokes nothing, since a forger could then take an owner's passes.
 func LosesPasses(final dispatch.Reply) bool {
-	return final.Failure == dispatch.Overloaded && !final.Lookup
+	why := final.Failure.GetRefusal()
+	return !final.Lookup && (final.Failure == dispatch.Overloaded || why == pb.Refusal_REFUSAL_NO_QUORUM || why == pb.Refusal_REFUSAL_FULL)
 }

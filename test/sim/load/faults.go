@@ -35,11 +35,8 @@ func slowCommittee(r *run) {
 func committeeStandsStill(r *run) {
 	r.warmUp(traffic{spends: 120_000})
 	r.wait("before", 4*second+r.between(0, second)).allCertified()
-	three := r.Roster.Certifiers()[:3]
 	spell := r.phase("spell", func() {
-		r.each(three, func(m *machine) { m.freeze(true) })
-		r.Run(2 * second)
-		r.each(three, func(m *machine) { m.freeze(false) })
+		freezeThree(2 * second)(r)
 		r.Run(15 * second)
 	}).nothingLost().noOverload().moves(0)
 	spell.name = "3 s later"

@@ -13,18 +13,18 @@ import (
 // littleToSpare is the machine that they run on. A backlog there competes with new spends for the same cores.
 var littleToSpare = Layout{SharedCores: 8, CertifyDelay: 1500 * ms, Impatient: 0.2}
 
-// fourFifths brings the load to that share of the capacity.
-func (r *run) fourFifths() {
+// loadTo brings the load to a share of the capacity.
+func (r *run) loadTo(share float64) {
 	r.warmUp(traffic{spends: 55_000})
 	r.Run(2 * second)
-	r.offered.spends = 0.8 * r.capacity()
+	r.offered.spends = share * r.capacity()
 	r.wait("before", 4*second+r.between(0, second)).allCertified()
 }
 
 // shortOutage must cost nothing but time.
 func shortOutage(moves int, outage func(*run)) func(*run) {
 	return func(r *run) {
-		r.fourFifths()
+		r.loadTo(0.8)
 		r.phase("outage and after", func() {
 			outage(r)
 			r.Run(14 * second)
@@ -33,11 +33,38 @@ func shortOutage(moves int, outage func(*run)) func(*run) {
 }
 
 // longOutage has new spends refused, as rounds pause. Its backlog must not keep others out for long.
-func longOutage(r *run) {
-	r.fourFifths()
-	r.phase("outage", func() { failFor(10 * second)(r) }).moves(0)
-	r.wait("first 5 s", 5*second).moves(0)
-	r.wait("from 5 s after", 10*second).eachSecondCertifies(99).noOverload().nothingLost().moves(0)
+func longOutage(share float64) func(*run) {
+	return func(r *run) {
+		r.loadTo(share)
+		r.phase("outage", func() { failFor(10 * second)(r) }).moves(0)
+		r.wait("first 5 s", 5*second).moves(0)
+		r.wait("from 5 s after", 10*second).eachSecondCertifies(99).noOverload().nothingLost().moves(0)
+	}
+}
+
+// nearlyFull leaves so little to spare that a backlog cannot go unless some spends are refused.
+const nearlyFull = 0.95
+
+// outageWhenNearlyFull may cost spends for a while, but the load that was carried before must be carried again.
+func outageWhenNearlyFull(outage func(*run)) func(*run) {
+	return func(r *run) {
+		r.loadTo(nearlyFull)
+		r.phase("outage and after", func() {
+			outage(r)
+			r.Run(10 * second)
+		}).nothingLost().noOverload()
+		r.wait("from 10 s after", 10*second).allCertified()
+	}
+}
+
+// freezeThree stops three certifiers for a while.
+func freezeThree(d time.Duration) func(*run) {
+	return func(r *run) {
+		three := r.Roster.Certifiers()[:3]
+		r.each(three, func(m *machine) { m.freeze(true) })
+		r.Run(d)
+		r.each(three, func(m *machine) { m.freeze(false) })
+	}
 }
 
 func failFor(d time.Duration) func(*run) {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"slices"
+	"time"
 )
 
 // bursts doubles the peak for moments, beside reads of old states.
@@ -42,14 +43,28 @@ func surge(usual, times float64) func(*run) {
 }
 
 // surgeOnSlowDisks floods a shard whose log takes a round however little is logged.
-func surgeOnSlowDisks(r *run) {
-	r.warmUp(traffic{spends: 20_000})
-	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 500 * ms })
-	r.Run(8 * second)
-	r.offered.spends *= 6
-	r.wait("surge", 4*second).nothingLost()
-	r.offered.spends /= 6
-	r.wait("5 s later", 20*second).nothingLost().after(5 * second).allCertified()
+func surgeOnSlowDisks(syncTime time.Duration) func(*run) {
+	return func(r *run) {
+		r.warmUp(traffic{spends: 20_000})
+		r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = syncTime })
+		r.Run(8 * second)
+		r.offered.spends *= 6
+		r.wait("surge", 4*second).nothingLost()
+		r.offered.spends /= 6
+		r.wait("5 s later", 20*second).nothingLost().after(5 * second).allCertified()
+	}
+}
+
+// surgeWithFaults kills the leader and freezes three certifiers, at two and a half times the capacity.
+func surgeWithFaults(r *run) {
+	r.warmUp(traffic{spends: 15_000})
+	r.offered.spends = 2.5 * r.capacity()
+	r.phase("surge", func() {
+		r.Run(3*second + r.between(0, second))
+		killLeader(r)
+		freezeThree(r.between(2*second, 10*second))(r)
+		r.Run(8 * second)
+	}).losesNoMoreThan(0)
 }
 
 // capacity is the rate at which the busiest processor or link would be full, going by its use in the next few seconds.
@@ -96,6 +111,16 @@ func flood(r *run) {
 	capacity := r.capacity()
 	r.offered.spends = 10 * capacity
 	r.wait("flood", 8*second).goodput(80, capacity).certifiedWithin(5 * second).nothingLost().moves(1)
+}
+
+// floodOnNarrowLinks floods a quiet shard whose links carry little, which no step has yet been large enough to show.
+func floodOnNarrowLinks(r *run) {
+	r.each(r.Roster.Replicas(1), func(m *machine) { m.setLink(50) })
+	r.warmUp(traffic{spends: 500})
+	r.Run(r.between(0, second))
+	r.offered.spends = peak
+	flood := r.wait("flood", 3*second)
+	flood.atMost("% expired", 0, flood.percent(newSpend, expired)).losesNoMoreThan(0)
 }
 
 // surgeWithReads brings lookups with its spends, as real traffic does.

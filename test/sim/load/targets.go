@@ -142,7 +142,7 @@ func (p phase) nothingLost() phase {
 	return p.atMost("% of questions unanswered", 0, p.percent(question, refused, unknown))
 }
 
-// losesNoMoreThan keeps a known miss of nothingLost from growing. It goes when that is met.
+// losesNoMoreThan is the first half of nothingLost, with a bound. That also keeps a known miss from growing.
 func (p phase) losesNoMoreThan(percent float64) phase {
 	return p.atMost("% lost", percent, p.percent(newSpend, expired, unknown))
 }
