@@ -10,20 +10,19 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// listWindow is how many of a list's requests are under way at once, and so how many of its spends
-// fit a round. A request's timeout runs while it queues, so a wider window ends more as Unknown.
-const listWindow = 1 << 13
+// listQueue is how long a list lets its answers queue.
+const listQueue = time.Second
 
 // SpendAll sends any number of spends on a stream of its own, at the pace of its token and of the network, and
 // returns their results in order. Read each outcome: a list is not all or nothing, and is safe to send again.
 // If ctx ends, the error comes with the results so far, and the rest are Unknown.
 func (c *Client) SpendAll(ctx context.Context, spends []proof.SignedSpend) ([]Result, error) {
-	return c.streamAll(ctx, len(spends), func(s *Stream, i uint64) error { return s.SpendSigned(i, &spends[i]) })
+	return c.streamAll(ctx, len(spends), c.network.RoundLength+listQueue, func(s *Stream, i uint64) error { return s.SpendSigned(i, &spends[i]) })
 }
 
 // LookupAll is SpendAll for lookups. One that fails is Refused or Unknown, and the answers may be from different rounds.
 func (c *Client) LookupAll(ctx context.Context, ids []proof.Hash, minRound uint64) ([]Result, error) {
-	return c.streamAll(ctx, len(ids), func(s *Stream, i uint64) error { return s.Lookup(i, ids[i], minRound) })
+	return c.streamAll(ctx, len(ids), listQueue, func(s *Stream, i uint64) error { return s.Lookup(i, ids[i], minRound) })
 }
 
 // ProveAll proves any number of states, in bundles by round and then by ID. It packs the answers of LookupAll, since each
@@ -50,22 +49,20 @@ func (c *Client) ProveAll(ctx context.Context, ids []proof.Hash, minRound uint64
 	return bundles, nil
 }
 
-func (c *Client) streamAll(ctx context.Context, count int, send func(*Stream, uint64) error) ([]Result, error) {
-	results, window := make([]Result, count), make(chan struct{}, listWindow)
+func (c *Client) streamAll(ctx context.Context, count int, slack time.Duration, send func(*Stream, uint64) error) ([]Result, error) {
+	results, window := make([]Result, count), newWindow(slack)
 	s, err := c.OpenStream(ctx, StreamOptions{retryOverloaded: true, OnResult: func(r *Result) {
 		results[r.Tag] = *r
 		results[r.Tag].Proof = slices.Clone(r.Proof)
-		<-window
+		window.end(r.Tag)
 	}})
 	if err != nil {
 		return results, err
 	}
 	defer s.Close()
 	for i := range uint64(count) {
-		select {
-		case window <- struct{}{}:
-		case <-ctx.Done():
-			return results, ctx.Err()
+		if err := window.begin(ctx, i); err != nil {
+			return results, err
 		}
 		if err := send(s, i); err != nil {
 			return results, err

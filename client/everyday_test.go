@@ -87,8 +87,8 @@ func TestEverydayCalls(t *testing.T) {
 	})
 }
 
-// A whole window has left before the first refusal can come back.
-func TestALongListFromAfarIsNotHungUpOn(t *testing.T) {
+// All have left before the first refusal can come back, as in an earlier release's list.
+func TestABurstFromAfarIsNotHungUpOn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		_, secret := w.requireTokens(access.Token{Name: "shop"})
@@ -98,13 +98,27 @@ func TestALongListFromAfarIsNotHungUpOn(t *testing.T) {
 			return w.dial(ctx, network, address)
 		}}, false)
 		w.wires[0].delay.Store(int64(20 * time.Millisecond))
-		ids := make([]proof.Hash, 9000)
 		w.Every(time.Second, w.Certify)
-		for _, r := range surely(c.LookupAll(t.Context(), ids, 0)) {
-			w.want(r, client.Unspent, 0)
+		const count = 9000
+		stream, results := (&world{t: t, client: c.Client}).openStream(client.StreamOptions{})
+		for i := range uint64(count) {
+			w.must(stream.Lookup(i, proof.Hash{}, 0))
+		}
+		for range count {
+			w.want(<-results, client.Unspent, 0)
 		}
 		if dials.Load() != 1 {
-			t.Errorf("the list took %d connections", dials.Load())
+			t.Errorf("the burst took %d connections", dials.Load())
+		}
+	})
+}
+
+func TestAListKeepsToANarrowLink(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		w.Every(time.Second, w.Certify)
+		for _, r := range surely(w.overSlowLink(15_000).LookupAll(t.Context(), make([]proof.Hash, 5000), 0)) {
+			w.want(r, client.Unspent, 0)
 		}
 	})
 }

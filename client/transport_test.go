@@ -107,12 +107,23 @@ func TestCallsPassAPlainProxyThatSpeaksOnlyHTTP1(t *testing.T) {
 	})
 }
 
-// trickle delivers 2,000 bytes a second.
-type trickle struct{ net.Conn }
+// overSlowLink returns a wallet that receives so many bytes a second.
+func (w *world) overSlowLink(bytes int) wallet {
+	w.t.Cleanup(func() { time.Sleep(time.Second) }) // until the last read has ended
+	return w.startWallet(client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := w.dial(ctx, network, address)
+		return trickle{conn, time.Second / time.Duration(bytes)}, err
+	}}, false)
+}
+
+type trickle struct {
+	net.Conn
+	perByte time.Duration
+}
 
 func (c trickle) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b[:min(len(b), 100)])
-	time.Sleep(time.Duration(n) * time.Millisecond / 2)
+	time.Sleep(time.Duration(n) * c.perByte)
 	return n, err
 }
 
@@ -120,10 +131,7 @@ func TestAnAnswerThatIsStillArrivingIsNotHungUpOn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		w.Every(time.Second, w.Certify)
-		c := w.startWallet(client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := w.dial(ctx, network, address)
-			return trickle{conn}, err
-		}}, false)
+		c := w.overSlowLink(2000)
 		ids := make([]proof.Hash, proof.MaxBundleStates)
 		for i := range ids {
 			ids[i][0] = byte(4 * i)
@@ -133,7 +141,5 @@ func TestAnAnswerThatIsStillArrivingIsNotHungUpOn(t *testing.T) {
 		if _, _, err := c.Prove(t.Context(), ids, 0); err != nil || time.Since(began) < 3*time.Second {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
-		c.Close()
-		time.Sleep(time.Second) // until the last read has ended
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -30,6 +31,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/bubble"
 )
 
 var bidirectional = &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
@@ -195,6 +197,22 @@ func TestGzipIsTakenUpToALimit(t *testing.T) {
 			if !strings.Contains(string(text), want) || strings.Contains(string(text), "EOF") || reply.Uncompressed {
 				t.Errorf("got %s, want %q", text, want)
 			}
+		}
+	})
+}
+
+func TestAStoppingGatewayEndsAnExchangeAsUnavailable(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		g := n.Start(0, gateway.Config{})
+		stream, _ := grpcClient(n, "").Exchange(t.Context()) // Receive reports a refusal
+		defer stream.CloseRequest()                          //nolint:errcheck // it has ended
+		if _, err := stream.Receive(); err != nil {
+			t.Fatal(err)
+		}
+		go g.Shutdown(t.Context()) //nolint:errcheck // only the stream's end matters
+		if _, err := stream.Receive(); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Error(err)
 		}
 	})
 }

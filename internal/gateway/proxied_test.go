@@ -176,9 +176,7 @@ func TestANewStreamDisplacesOneThatAProxyMayBeKeepingForNobody(t *testing.T) {
 				token, _ := access.AddToken(file, access.Token{Name: "phone", Streams: 2}) // without it, no stream is refused
 				n.Start(0, gateway.Config{TrustedProxies: trusted, TokensFile: file})
 				n.Every(time.Second, n.Certify)
-				transport := &http.Transport{DialContext: n.Dial, Protocols: new(http.Protocols)}
-				transport.Protocols.SetUnencryptedHTTP2(true)
-				rpc := keelstonev1connect.NewGatewayClient(tokenHolder{transport, token}, n.Public().Gateways[0], connect.WithGRPC())
+				rpc := grpcClient(n, token)
 				var ended atomic.Int32
 				opens := func() bool {
 					receive := open(t.Context(), rpc)
@@ -211,13 +209,21 @@ func TestANewStreamDisplacesOneThatAProxyMayBeKeepingForNobody(t *testing.T) {
 	}
 }
 
+func grpcClient(n *gatewaytest.Network, token string) keelstonev1connect.GatewayClient {
+	transport := &http.Transport{DialContext: n.Dial, Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	return keelstonev1connect.NewGatewayClient(tokenHolder{transport, token}, n.Public().Gateways[0], connect.WithGRPC())
+}
+
 type tokenHolder struct {
 	http.RoundTripper
 	token string
 }
 
 func (h tokenHolder) Do(r *http.Request) (*http.Response, error) {
-	r.Header.Set("Authorization", "Bearer "+h.token)
+	if h.token != "" {
+		r.Header.Set("Authorization", "Bearer "+h.token)
+	}
 	return h.RoundTrip(r)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -141,8 +142,8 @@ func (all *Service) ServeGRPC(ctx context.Context, stream *connect.BidiStream[pb
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, errFlooding):
 		v.Conn.HangUpOn(v.Caller)
-	case errors.Is(err, guard.ErrCutOff):
-		return connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, guard.ErrCutOff), errors.Is(err, os.ErrDeadlineExceeded): // only abort sets a deadline
+		return connect.NewError(connect.CodeUnavailable, guard.ErrCutOff)
 	}
 	return err
 }
@@ -164,8 +165,11 @@ func (c *grpcCarrier) receive() (pb.Batch, error) {
 
 func (c *grpcCarrier) send(b pb.Batch) error { return c.conn.Send(&b) }
 
+// statusWait is how long an aborted stream has to send its status. It is then reset, which gRPC clients do not retry.
+const statusWait = 500 * time.Millisecond
+
 func (c *grpcCarrier) abort() {
 	// These fail only if the stream has already ended.
 	_ = c.control.SetReadDeadline(conns.LongAgo)
-	_ = c.control.SetWriteDeadline(conns.LongAgo)
+	_ = c.control.SetWriteDeadline(time.Now().Add(statusWait))
 }

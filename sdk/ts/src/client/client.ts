@@ -23,6 +23,7 @@ import { Rotation } from "./rotation.js";
 import { Rounds, type Status } from "./rounds.js";
 import { Stream, type StreamOptions } from "./stream.js";
 import { Trust } from "./trust.js";
+import { ListWindow, MAX_WINDOW } from "./window.js";
 
 /**
  * What carries a single spend or lookup. "auto" sends a sealed datagram where the platform can, and uses HTTPS only if
@@ -33,8 +34,8 @@ export type CallCarrier = "auto" | "datagram" | "https";
 /** How long a closed client's connections stay open, if it is telling a gateway of a round. */
 const LAST_WORD_MS = 1000;
 
-/** How many of a list's requests are under way at once: about as many as one thread can check in a round. */
-const LIST_WINDOW = 2048;
+/** How long a list lets its answers queue. */
+const LIST_QUEUE_MS = 1000;
 
 export interface ClientOptions {
   /** Replaces the URLs in the network file. */
@@ -189,12 +190,14 @@ export class Client {
    * results in order. Read each outcome: a list is not all or nothing. If it throws, it is safe to send again.
    */
   spendAll(spends: readonly Spend[], options: CallOptions = {}): Promise<SpendResult[]> {
-    return this.#streamAll(spends, options, (stream, spend, o) => stream.spend(spend, o));
+    return this.#streamAll(spends, this.network.roundMs + LIST_QUEUE_MS, options, (stream, spend, o) =>
+      stream.spend(spend, o),
+    );
   }
 
   /** As spendAll, for lookups. It throws if one fails, and the answers may be from different rounds. */
   lookupAll(stateIds: readonly Hash[], options: LookupOptions = {}): Promise<LookupResult[]> {
-    return this.#streamAll(stateIds, options, (stream, id, o) => stream.lookup(id, o));
+    return this.#streamAll(stateIds, LIST_QUEUE_MS, options, (stream, id, o) => stream.lookup(id, o));
   }
 
   /** Proves up to 64 states at one round, or throws. `encodeBundle` gives the compact form to pass on. */
@@ -289,12 +292,15 @@ export class Client {
 
   #streamAll<T, R>(
     items: readonly T[],
+    slackMs: number,
     options: LookupOptions,
     send: (stream: Stream, item: T, options: LookupOptions) => Promise<R>,
   ): Promise<R[]> {
     const settings = { ...this.#shared.settings, retryOverloaded: true };
     const stream = new Stream({ ...this.#shared, settings }, this.#gateways, {});
-    const sendAll = (o: LookupOptions) => mapPooled(items, LIST_WINDOW, (item) => send(stream, item, o), o.signal);
+    const room = new ListWindow(slackMs);
+    const sendAll = (o: LookupOptions) =>
+      mapPooled(items, MAX_WINDOW, (item) => room.run(() => send(stream, item, o)), o.signal);
     return this.#pending.run(options, sendAll).finally(() => stream.close());
   }
 }

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// How many of a list's requests are under way at once, and so how many of its spends fit a round.
+const minWindow, maxWindow = 32, 8192
+
+// firstPace is the answers a second that a link is taken to carry until it shows otherwise.
+const firstPace = 128
+
+// window keeps a list to the pace of its link. A request's timeout runs while its answer queues, so the
+// window doubles while answers are about as quick as the quickest, and halves while they are not.
+type window struct {
+	slack time.Duration // by which an answer may be slower than the quickest
+	ended chan struct{}
+
+	mu       sync.Mutex
+	size     float64
+	sentAt   map[uint64]time.Time // of those under way
+	quickest time.Duration        // zero until it is known
+}
+
+func newWindow(slack time.Duration) *window {
+	return &window{slack: slack, ended: make(chan struct{}, 1), size: min(firstPace*slack.Seconds(), maxWindow), sentAt: map[uint64]time.Time{}}
+}
+
+// begin waits for room for a request. One goroutine calls it.
+func (w *window) begin(ctx context.Context, tag uint64) error {
+	for ctx.Err() == nil && !w.take(tag) {
+		select {
+		case <-w.ended:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (w *window) take(tag uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	room := len(w.sentAt) < int(w.size)
+	if room {
+		w.sentAt[tag] = time.Now()
+	}
+	return room
+}
+
+func (w *window) end(tag uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	took := max(time.Since(w.sentAt[tag]), 1)
+	delete(w.sentAt, tag)
+	if w.quickest == 0 || took < w.quickest || w.size == minWindow { // so small a window makes no queue
+		w.quickest = took
+	}
+	if took <= w.quickest+w.slack {
+		w.size = min(w.size+1, maxWindow)
+	} else {
+		w.size = max(w.size-0.5, minWindow)
+	}
+	select {
+	case w.ended <- struct{}{}:
+	default:
+	}
+}

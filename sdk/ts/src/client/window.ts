@@ -1,0 +1,55 @@
+/** The answers a second that a link is taken to carry until it shows otherwise. */
+const FIRST_PACE = 128;
+const MIN_WINDOW = 32;
+/** About as many requests as one thread can check in a round. */
+export const MAX_WINDOW = 2048;
+
+/**
+ * Keeps a list to the pace of its link. A request's timeout runs while its answer queues, so the
+ * window doubles while answers are about as quick as the quickest, and halves while they are not.
+ */
+export class ListWindow {
+  readonly #slackMs: number;
+  readonly #waiting: (() => void)[] = [];
+  readonly #failures: unknown[] = [];
+  #size: number;
+  #underWay = 0;
+  #quickestMs = Infinity;
+
+  /** An answer may be `slackMs` slower than the quickest. */
+  constructor(slackMs: number) {
+    this.#slackMs = slackMs;
+    this.#size = Math.min((FIRST_PACE * slackMs) / 1000, MAX_WINDOW);
+  }
+
+  /** Makes a request once there is room. After a failure it makes no more. */
+  async run<T>(request: () => Promise<T>): Promise<T> {
+    await new Promise<void>((begin) => {
+      this.#waiting.push(begin);
+      this.#admit();
+    });
+    const began = performance.now();
+    try {
+      if (this.#failures.length > 0) throw this.#failures[0];
+      return await request();
+    } catch (error) {
+      this.#failures.push(error);
+      throw error;
+    } finally {
+      this.#end(performance.now() - began);
+    }
+  }
+
+  #admit(): void {
+    for (; this.#waiting.length > 0 && this.#underWay < this.#size; this.#underWay++) this.#waiting.shift()?.();
+  }
+
+  #end(tookMs: number): void {
+    // So small a window makes no queue.
+    if (tookMs < this.#quickestMs || this.#size === MIN_WINDOW) this.#quickestMs = tookMs;
+    const prompt = tookMs <= this.#quickestMs + this.#slackMs;
+    this.#size = prompt ? Math.min(this.#size + 1, MAX_WINDOW) : Math.max(this.#size - 0.5, MIN_WINDOW);
+    this.#underWay--;
+    this.#admit();
+  }
+}
