@@ -269,6 +269,9 @@ func (r *Request) noteServed(now Time, t *try) {
 	if r.pauses > 0 {
 		r.client.budget.noteRetryServed()
 	}
+	if !r.looksUp() {
+		r.client.budget.noteSpendServed(r.part())
+	}
 	if t.carrier == Stream {
 		r.client.pace.noteServed(now)
 	}

@@ -1,8 +1,12 @@
+import type { Hash } from "../verify/bytes.js";
 import { MIN_RETRY_MS } from "./waits.js";
 
 /** Each answer earns 1, so one request in this many can have an extra try, or fail. */
 export const EXTRA_TRY_COST = 32;
 const MAX_CREDIT = 16 * EXTRA_TRY_COST;
+
+/** A 32nd of all states, as one bit. A shard has a range of states, so nearly every part lies in one shard. */
+const partOf = (id: Hash) => 1 << (Number.parseInt(id.slice(0, 2), 16) >> 3);
 
 /**
  * Bounds all that a client sends beyond each request's first try, so that it cannot feed an overload.
@@ -14,14 +18,26 @@ export class Budget {
   #recovered = false;
   /** When a retry may next go with no credit. It finds out that the trouble is over. */
   #probeAt = 0;
+  /** The parts in which a spend has been served since their own latest failure. */
+  #serving = 0;
 
   earn(amount: number): void {
     this.#credit = Math.min(this.#credit + amount, MAX_CREDIT);
   }
 
   /** Pays for a try that is to be retried, as far as it can. */
-  noteFailure(): void {
+  noteFailure(id: Hash): void {
     [this.#credit, this.#recovered] = [Math.max(this.#credit - EXTRA_TRY_COST, 0), false];
+    this.#serving &= ~partOf(id);
+  }
+
+  noteSpendServed(id: Hash): void {
+    this.#serving |= partOf(id);
+  }
+
+  /** Whether the outage of a state's part is over. Another shard's may go on, and use up all credit. */
+  isServing(id: Hash): boolean {
+    return (this.#serving & partOf(id)) !== 0;
   }
 
   noteRetryServed(): void {

@@ -274,7 +274,7 @@ export abstract class Course {
   #pause(): void {
     const { budget, place, answeredAt } = this.memory;
     const noQuorum = this.refusal === "no quorum";
-    budget.noteFailure();
+    budget.noteFailure(this.ask.id);
     this.pauses++;
     [this.nextAt, this.paused] = [this.now + this.#pauseMs(), true];
     [this.opens, this.left, this.busy, this.passedOver] = [0, this.gateways, false, 0];
@@ -304,7 +304,8 @@ export abstract class Course {
    */
   protected resume(): void {
     const next = this.now + this.#pauseMs();
-    if (this.#isUrgent || this.#isTooLate(next) || this.memory.budget.allowsRetry(this.now)) {
+    const shardIsBack = this.refusal === "no quorum" && this.memory.budget.isServing(this.ask.id);
+    if (this.#isUrgent || this.#isTooLate(next) || shardIsBack || this.memory.budget.allowsRetry(this.now)) {
       this.paused = false;
       this.openNext();
     } else {

@@ -146,6 +146,7 @@ export class Machine extends Course {
   /** Takes a try's first sign that its request was let in. */
   #noteServed(t: Try): void {
     if (this.pauses > 0) this.memory.budget.noteRetryServed();
+    if (this.ask.spend && !this.confirming) this.memory.budget.noteSpendServed(this.ask.id);
     if (t.carrier === "stream") this.memory.pace.noteServed(this.now);
   }
 
