@@ -21,6 +21,8 @@ const (
 	// rateWait is how long a bundle waits for the token's rate at one gateway, before it tries others that may be silent.
 	rateWait  = 2 * time.Second
 	leastWait = 100 * time.Millisecond
+	// Bundles double again after growAfter with no refusal, which is more than it takes to single out one state.
+	growAfter = 8
 	// maxCached is eight times the facts that the largest payment rests on.
 	maxCached = 8 * MaxLegs * MaxHistory
 )
@@ -61,6 +63,7 @@ type inquiry struct {
 	cache  *factCache
 	known  facts
 	size   int // of the next bundle
+	served int // bundles since the last refusal
 	// withheld has the states whose proofs a gateway has refused, and the round as of which that implies that each is unspent.
 	withheld map[proof.Hash]uint64
 	detour   *detour // if set, it passes over what it would otherwise wait for
@@ -71,7 +74,7 @@ type inquiry struct {
 func (w *Wallet) inquire() *inquiry { return w.inquireBy(nil) }
 
 func (w *Wallet) inquireBy(d *detour) *inquiry {
-	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates, map[proof.Hash]uint64{}, d, &w.priority, false}
+	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates, 0, map[proof.Hash]uint64{}, d, &w.priority, false}
 }
 
 func (q *inquiry) add(answers ...proof.Answer) {
@@ -108,6 +111,7 @@ func (q *inquiry) next(ctx context.Context, ids []proof.Hash, o client.ProveOpti
 		}
 		count, again := min(q.size, len(ids)), time.Duration(0)
 		o.GiveUp = func(why client.Refusal, _ string, wait time.Duration) bool {
+			q.served = 0
 			if why == client.RateLimited && !q.routine {
 				q.priority.press()
 			}
@@ -120,6 +124,9 @@ func (q *inquiry) next(ctx context.Context, ids []proof.Hash, o client.ProveOpti
 		switch limited := errors.Is(err, client.ErrRateLimited) && ctx.Err() == nil; {
 		case err == nil:
 			q.add(answers...)
+			if q.served++; q.served >= growAfter {
+				q.size = min(2*q.size, proof.MaxBundleStates)
+			}
 			return bundle, ids[count:], nil
 		case limited && again > 0:
 			if !pause(ctx, again) {

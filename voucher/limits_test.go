@@ -108,6 +108,7 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 			"buyer":    n.addToken("buyer", "--rate", "2", "--burst", "100"),
 			"holder":   n.addToken("holder", "--rate", "2", "--burst", "100"),
 			"saver":    n.addToken("saver", "--rate", "10", "--burst", "1000"),
+			"hoarder":  n.addToken("hoarder", "--rate", "10", "--burst", "1000"),
 			"phone":    n.addToken("phone", "--rate", "2", "--burst", "100"),
 			"entrance": n.addToken("entrance"),
 			"patient":  n.addToken("patient"),
@@ -123,7 +124,7 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 			with("entrance", aFormerHolderCannotStopASale), with("patient", aRepeatedCallGetsFurther), with("quota", aQuotaWearsNoVoucherTwice),
 			with("none", aWithheldProofHoldsUpNoRestore), with("none", aWithheldProofLocksNoVoucher),
 			with("none", aDealThatOnlyAWithheldProofDecidesStaysOpen), with("none", aWithheldProofEndsNoAwait),
-			with("saver", aRationedProofHoldsUpNoOtherVoucher), with("phone", syncGivesWayToASale),
+			with("saver", aRationedProofHoldsUpNoOtherVoucher), with("phone", syncGivesWayToASale), with("hoarder", bundlesGrowAgainAfterARationedProof),
 		)(n)
 	}, "--replicas", "1")
 }
@@ -150,6 +151,18 @@ func (n *town) rationed(count int) (ids []proof.Hash, spoil func()) {
 		ids, spends = append(ids, id), append(spends, spend)
 	}
 	return ids, func() { want(n, n.issuer.send(n.ctx, facts{}, spends), nil) }
+}
+
+func bundlesGrowAgainAfterARationedProof(n *town, limited *client.Client) {
+	ids, spoil := n.rationed(12) // more than the ration holds
+	spoil()
+	w, bundles := n.wallet(), 0
+	w.client = limited
+	count := func([]proof.Hash, error) error { bundles++; return nil }
+	want(n, w.inquireBy(newDetour(limited)).survey(n.ctx, append(ids, madeUpIDs(400)...), 0, count), nil)
+	if bundles > 100 {
+		n.Errorf("412 states took %d bundles", bundles)
+	}
 }
 
 func aSellerCannotLockABuyer(n *town, limited *client.Client) {

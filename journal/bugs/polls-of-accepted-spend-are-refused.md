@@ -22,3 +22,6 @@ They now share that note, and the test sets the number of cores.
 
 **What remains.** In a crowd of new clients, a poll is turned away like the rest: `TestOpenAPollPassesInACrowdOfNewcomers`. Before the key
 exchange it could be told from them only by naming its state in the clear, and that exchange is what the gateway has no room for.
+
+**Weighed later, and not built.** A gateway could let in one newcomer from each address whose spend it has lately taken. That would pass the test, whose clients have one address.
+But most phones share theirs with thousands, who would use the pass up, and a poll that goes to another gateway has none. A client that knows of its acceptance already tries again until its timeout.

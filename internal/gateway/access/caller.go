@@ -226,11 +226,20 @@ func retune(old *rate.Limiter, perSecond float64, burst int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(perSecond), burst)
 }
 
+// retuneQuota carries over what has been used, or lowering a quota would let its holder spend more.
+func retuneQuota(old *rate.Limiter, quota int) *rate.Limiter {
+	renewed := retune(old, float64(quota)/secondsADay, quota)
+	if old != nil && renewed != old {
+		renewed.AllowN(time.Now(), min(old.Burst()-int(old.Tokens()), quota))
+	}
+	return renewed
+}
+
 // retuned returns the allowance for these settings, with as much of a as fits them.
 func (a allowance) retuned(perSecond float64, burst, quota int) allowance {
 	return allowance{
 		rate:       retune(a.rate, perSecond, burst),
-		quota:      retune(a.quota, float64(quota)/secondsADay, quota),
+		quota:      retuneQuota(a.quota, quota),
 		neighbours: retune(a.neighbours, perSecond/neighbourShare, spareNeighbours+burst/neighbourShare),
 	}
 }

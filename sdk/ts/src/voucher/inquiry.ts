@@ -27,6 +27,9 @@ const RETRY_MS = 1000;
 const MAX_CACHED = 8 * MAX_LEGS * MAX_HISTORY;
 
 const isRefusal = (error: unknown, refusal: string) => error instanceof UnavailableError && error.refusal === refusal;
+/** Bundles double again after this many with no refusal, which is more than it takes to single out one state. */
+const GROW_AFTER = 8;
+
 export const isRateLimit = (error: unknown) => isRefusal(error, "rate limited");
 
 /**
@@ -43,6 +46,8 @@ export class Inquiry {
   readonly #options: CallOptions;
   /** Of the next bundle. */
   #size = MAX_BUNDLE_STATES;
+  /** Bundles since the last refusal. */
+  #served = 0;
   /** The states whose proofs a gateway has refused, and the round as of which that implies that each is unspent. */
   readonly #withheld = new Map<Hash, number>();
   /** If set, it passes over what it would otherwise wait for. */
@@ -81,6 +86,7 @@ export class Inquiry {
       const some = ids.slice(0, this.#size);
       let againMs = 0;
       const giveUp = (why: Refusal, _: string, waitMs: number) => {
+        this.#served = 0;
         if (why === "rate limited" && !this.routine) this.#priority.press();
         if (why === "rate limited" && (performance.now() - began < RATE_WAIT_MS || mustYield()))
           againMs = Math.max(waitMs, MIN_RETRY_MS);
@@ -89,6 +95,7 @@ export class Inquiry {
       try {
         const bundle = await (this.detour ?? this.#client).prove(some, { ...this.#options, ...terms, giveUp });
         this.#add(...bundle.states);
+        if (++this.#served >= GROW_AFTER) this.#size = Math.min(2 * this.#size, MAX_BUNDLE_STATES);
         return bundle;
       } catch (error) {
         const limited = isRateLimit(error);
