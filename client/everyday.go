@@ -16,6 +16,7 @@ const listQueue = time.Second
 // SpendAll sends any number of spends on a stream of its own, at the pace of its token and of the network, and
 // returns their results in order. Read each outcome: a list is not all or nothing, and is safe to send again.
 // If ctx ends, the error comes with the results so far, and the rest are Unknown.
+// Unless Options.Timeout is set, a minority that has run out of time behind the rest is sent again.
 func (c *Client) SpendAll(ctx context.Context, spends []proof.SignedSpend) ([]Result, error) {
 	return c.streamAll(ctx, len(spends), c.network.RoundLength+listQueue, func(s *Stream, i uint64) error { return s.SpendSigned(i, &spends[i]) })
 }
@@ -60,15 +61,33 @@ func (c *Client) streamAll(ctx context.Context, count int, slack time.Duration, 
 		return results, err
 	}
 	defer s.Close()
-	for i := range uint64(count) {
-		if err := window.begin(ctx, i); err != nil {
+	left := make([]uint64, count)
+	for i := range left {
+		left[i] = uint64(i)
+	}
+	for {
+		for _, i := range left {
+			if err := window.begin(ctx, i); err != nil {
+				return results, err
+			}
+			if err := send(s, i); err != nil {
+				return results, err
+			}
+		}
+		if err := s.Drain(ctx); err != nil || !c.patient {
 			return results, err
 		}
-		if err := send(s, i); err != nil {
-			return results, err
+		sent := len(left)
+		left = slices.DeleteFunc(left, func(i uint64) bool { return !results[i].wasCrowdedOut() })
+		if len(left) == 0 || len(left) > sent/2 { // or it is not the list that holds them up
+			return results, nil
 		}
 	}
-	return results, s.Drain(ctx)
+}
+
+// wasCrowdedOut reports whether a request may only have run out of time behind the rest of its list.
+func (r *Result) wasCrowdedOut() bool {
+	return r.Err == nil && !r.Unproven && (r.Refusal == Overloaded || r.Outcome == Unknown && r.Refusal == 0)
 }
 
 // WaitSpent returns a state's proof once it is Spent. Check the Payload, which may be anyone's.

@@ -12,6 +12,7 @@ import (
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cli"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/proof"
@@ -119,6 +120,22 @@ func TestAListKeepsToANarrowLink(t *testing.T) {
 		w.Every(time.Second, w.Certify)
 		for _, r := range surely(w.overSlowLink(15_000).LookupAll(t.Context(), make([]proof.Hash, 5000), 0)) {
 			w.want(r, client.Unspent, 0)
+		}
+	})
+}
+
+func TestAListSendsAgainTheFewSpendsThatRanOutOfTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		w.Every(time.Second, w.Certify)
+		w.Do(func() { w.Shards[1].Refusing = wire.Overloaded })
+		time.AfterFunc(20*time.Second, func() { w.refuse(0) })
+		var spends []proof.SignedSpend
+		for _, first := range []byte{0, 128, 64} {
+			spends = append(spends, new(w.SpendIn(first, first+63, "bob")).Signed())
+		}
+		for _, r := range surely(w.client.SpendAll(t.Context(), spends)) {
+			w.want(r, client.Certified, 0)
 		}
 	})
 }

@@ -6,7 +6,7 @@
 
 **Cause.** All retries share one budget. The dead shard's refusals kept it empty, so the others were sent again only just before their timeout.
 
-**Fix.** A client does not know the shards' ranges, so it keeps one bit for each 32nd of the states. A spend that is served sets it, and a failure clears it. A request that was refused for want of a quorum needs no credit while its bit is set. Both SDKs have the rule.
+**Fix.** A client does not know the shards' ranges, so it keeps one bit for each 32nd of the states, and one for each 256th. A spend that is served sets it, and a failure clears it. A request that was refused for want of a quorum needs no credit while either of its bits is set. With only the first, the part that straddled two shards still waited 14 s. Both SDKs have the rule.
 
 **Test.** The trace "a dead shard holds up no retry at one that is back" failed before.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The window starts at 128 lookups, or 256 spends; 512 was still too many. It grows by one for each answer that is within a second of the quickest, and for a spend a round more. It shrinks by a half for each other. Longer timeouts would not have done, as a try that waits too long is sent again into the same link.
 
-**Tests.** `TestAListKeepsToANarrowLink` and "a list keeps to a link that carries 100 answers a second" failed before.
+That left 701 and 42 *unknown* on real processes: the last doubling overshoots, and the gateway refuses a stream that is owed too much. So, with no timeout set, a list then sends again those that ran out of time, while they are at most half.
+
+**Tests.** `TestAListSendsAgainTheFewSpendsThatRanOutOfTime`, its twin in TypeScript, `TestAListKeepsToANarrowLink` and "a list keeps to a link that carries 100 answers a second" failed before.
 
 **Cost.** A long list takes up to five rounds more to reach its full pace. A link that carries under about 25 answers a second can still lose part of the first window.

@@ -14,14 +14,11 @@ type budget struct {
 	recovered bool
 	// probeAt is when a retry may next go with no credit. It finds out that the trouble is over.
 	probeAt Time
-	// serving has the parts in which a spend has been served since their own latest failure.
-	serving part
+	// These are set if a spend has been served since the latest failure, among states with the same first byte, or
+	// the same first five bits. The first always share a shard. The second nearly always do, and come more often.
+	byteServes [256]bool
+	partServes [32]bool
 }
-
-// part is a 32nd of all states, as one bit. A shard has a range of states, so nearly every part lies in one shard.
-type part uint32
-
-func (r *Request) part() part { return 1 << (r.ask.ID[0] >> 3) }
 
 const (
 	// Each answer earns 1, so one request in extraTryCost can have an extra try, or fail.
@@ -36,24 +33,24 @@ func (b *budget) earn(amount int32) {
 }
 
 // noteFailure pays for a try that is to be retried, as far as it can.
-func (b *budget) noteFailure(in part) {
+func (b *budget) noteFailure(first byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.credit, b.recovered = max(b.credit-extraTryCost, 0), false
-	b.serving &^= in
+	b.byteServes[first], b.partServes[first>>3] = false, false
 }
 
-func (b *budget) noteSpendServed(in part) {
+func (b *budget) noteSpendServed(first byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.serving |= in
+	b.byteServes[first], b.partServes[first>>3] = true, true
 }
 
-// isServing reports whether a part's outage is over. Another shard's may go on, and use up all credit.
-func (b *budget) isServing(in part) bool {
+// isServing reports whether the outage is over for states with this first byte. Another shard's may go on, and use up all credit.
+func (b *budget) isServing(first byte) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.serving&in != 0
+	return b.byteServes[first] || b.partServes[first>>3]
 }
 
 func (b *budget) noteRetryServed() {

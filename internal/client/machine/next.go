@@ -213,7 +213,7 @@ func (r *Request) askSilentAgain(now Time) {
 // pause waits before the next try. It makes none that the timeout would cut off, which would turn a refusal into unknown.
 func (r *Request) pause(now Time) {
 	c := r.client
-	c.budget.noteFailure(r.part())
+	c.budget.noteFailure(r.ask.ID[0])
 	r.pauses, r.opens, r.left, r.busy = r.pauses+1, 0, c.Gateways, false
 	r.nextAt, r.passedOver, r.paused = now+r.pauseFor(), 0, true
 	if r.fellBack { // HTTPS has failed too, so datagrams were not the trouble
@@ -238,7 +238,7 @@ func (r *Request) pause(now Time) {
 // try always goes, as only a fresh refusal can tell the caller that nothing was logged.
 func (r *Request) resume(now Time) {
 	next := now + r.pauseFor()
-	shardIsBack := r.refusal == pb.Refusal_REFUSAL_NO_QUORUM && r.client.budget.isServing(r.part())
+	shardIsBack := r.refusal == pb.Refusal_REFUSAL_NO_QUORUM && r.client.budget.isServing(r.ask.ID[0])
 	if r.isUrgent() || r.isTooLate(next) || shardIsBack || r.client.budget.allowsRetry(now) {
 		r.paused = false
 		r.openNext(now)

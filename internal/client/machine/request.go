@@ -270,7 +270,7 @@ func (r *Request) noteServed(now Time, t *try) {
 		r.client.budget.noteRetryServed()
 	}
 	if !r.looksUp() {
-		r.client.budget.noteSpendServed(r.part())
+		r.client.budget.noteSpendServed(r.ask.ID[0])
 	}
 	if t.carrier == Stream {
 		r.client.pace.noteServed(now)

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import { Chain } from "./chain.js";
 import { simulated, sleep } from "./clock.js";
 import { connect, FakeGateway, spendOf } from "./gateways.js";
@@ -17,4 +18,19 @@ test("a list keeps to a link that carries 100 answers a second", () =>
     const { client } = connect("https", [gateway]);
     const results = await client.lookupAll(Array(4000).fill(id)).finally(() => client.close());
     assert.deepEqual([results.length, gateway.count("Lookup")], [4000, 4000]);
+  }));
+
+test("a list sends again the few spends that ran out of time", () =>
+  simulated(async () => {
+    const spends = ["a", "b", "c"].map((name) => spendOf(name).spend);
+    const [gateway, until] = [new FakeGateway(new Chain()), performance.now() + 20_000];
+    const busy = { outcome: pb.Outcome.REFUSED, failure: { refusal: pb.Refusal.OVERLOADED } };
+    gateway.onSpend = async (spend) =>
+      spend.source === spends[1]?.source && performance.now() < until ? busy : gateway.certify(spend);
+    const { client } = connect("https", [gateway]);
+    const results = await client.spendAll(spends).finally(() => client.close());
+    assert.deepEqual(
+      results.map((r) => r.outcome === "certified" && r.spend.source),
+      spends.map((s) => s.source),
+    );
   }));

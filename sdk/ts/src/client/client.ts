@@ -190,9 +190,16 @@ export class Client {
    * results in order. Read each outcome: a list is not all or nothing. If it throws, it is safe to send again.
    */
   spendAll(spends: readonly Spend[], options: CallOptions = {}): Promise<SpendResult[]> {
-    return this.#streamAll(spends, this.network.roundMs + LIST_QUEUE_MS, options, (stream, spend, o) =>
-      stream.spend(spend, o),
-    );
+    return this.#pending.run(options, async (o) => {
+      const slackMs = this.network.roundMs + LIST_QUEUE_MS;
+      const results = await this.#streamAll(spends, slackMs, o, (stream, spend, each) => stream.spend(spend, each));
+      const left = results.filter(wasCrowdedOut).map(({ spend }) => spend);
+      const patient = o.timeoutMs === undefined && this.#shared.settings.patient && !o.signal?.aborted;
+      // If most are left, it is not the list that holds them up.
+      if (!patient || left.length === 0 || left.length > results.length / 2) return results;
+      const again = (await this.spendAll(left, o)).values();
+      return results.map((result) => (wasCrowdedOut(result) && again.next().value) || result);
+    });
   }
 
   /** As spendAll, for lookups. It throws if one fails, and the answers may be from different rounds. */
@@ -303,6 +310,12 @@ export class Client {
       mapPooled(items, MAX_WINDOW, (item) => room.run(() => send(stream, item, o)), o.signal);
     return this.#pending.run(options, sendAll).finally(() => stream.close());
   }
+}
+
+/** Whether a spend may only have run out of time behind the rest of its list. */
+function wasCrowdedOut(result: SpendResult): boolean {
+  if (result.outcome === "refused") return result.refusal === "overloaded";
+  return result.outcome === "unknown" && !result.unproven && (result.refusal ?? "overloaded") === "overloaded";
 }
 
 function keepsRounds(store: Partial<RoundStore> | undefined): store is RoundStore {

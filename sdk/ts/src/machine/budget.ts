@@ -5,8 +5,8 @@ import { MIN_RETRY_MS } from "./waits.js";
 export const EXTRA_TRY_COST = 32;
 const MAX_CREDIT = 16 * EXTRA_TRY_COST;
 
-/** A 32nd of all states, as one bit. A shard has a range of states, so nearly every part lies in one shard. */
-const partOf = (id: Hash) => 1 << (Number.parseInt(id.slice(0, 2), 16) >> 3);
+/** A state's first byte always lies in one shard. Its first five bits nearly always do, and come more often. */
+const partsOf = (id: Hash) => [id.slice(0, 2), Number.parseInt(id.slice(0, 2), 16) >> 3];
 
 /**
  * Bounds all that a client sends beyond each request's first try, so that it cannot feed an overload.
@@ -19,7 +19,7 @@ export class Budget {
   /** When a retry may next go with no credit. It finds out that the trouble is over. */
   #probeAt = 0;
   /** The parts in which a spend has been served since their own latest failure. */
-  #serving = 0;
+  readonly #serving = new Set<string | number>();
 
   earn(amount: number): void {
     this.#credit = Math.min(this.#credit + amount, MAX_CREDIT);
@@ -28,16 +28,16 @@ export class Budget {
   /** Pays for a try that is to be retried, as far as it can. */
   noteFailure(id: Hash): void {
     [this.#credit, this.#recovered] = [Math.max(this.#credit - EXTRA_TRY_COST, 0), false];
-    this.#serving &= ~partOf(id);
+    for (const part of partsOf(id)) this.#serving.delete(part);
   }
 
   noteSpendServed(id: Hash): void {
-    this.#serving |= partOf(id);
+    for (const part of partsOf(id)) this.#serving.add(part);
   }
 
   /** Whether the outage of a state's part is over. Another shard's may go on, and use up all credit. */
   isServing(id: Hash): boolean {
-    return (this.#serving & partOf(id)) !== 0;
+    return partsOf(id).some((part) => this.#serving.has(part));
   }
 
   noteRetryServed(): void {
