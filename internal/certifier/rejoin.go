@@ -59,7 +59,7 @@ func (c *Certifier) Recovered() bool {
 // before it serves their shard or grants a lease, or by the sequencer before it counts on the seat.
 func (c *Certifier) Awaited() []string {
 	names := append(c.registry.Awaited(), c.tenure.Awaited()...)
-	if !c.knowsItsLock() && c.paused() {
+	if !c.knowsTheReplicas() || !c.knowsItsLock() && c.paused() {
 		names = append(names, c.unheard()...)
 		if c.env.Elapsed() < c.rejoining.awaitedUntil {
 			names = append(names, c.rejoining.awaited...)

@@ -16,7 +16,8 @@ import (
 //   - A quorum of those holders is sure. It includes one of any quorum that recorded or promised. That one may
 //     have moved, and its old machine may still answer to its name, so most of the shards must also answer in full.
 //   - Every seat and every holder has answered, and the unsure seats have heard every other node and the archive.
-//     One surviving lock, record or certificate is then enough.
+//     One surviving lock, record or certificate is then enough. Only the operator may go by this, as any other
+//     roster may lack replicas that have just joined, and that alone have a round.
 //
 // The journal's the-records-quorums.md has the argument.
 
@@ -37,6 +38,9 @@ func (s *Sequencer) enough(seats, sure ballot.Seats, holders ballot.Holders, ser
 	if len(s.awaited.silent) == 0 {
 		s.awaited.silent = seatNames(^seats)
 	}
+	if len(s.awaited.silent) == 0 && s.operator == nil {
+		s.awaited.silent = seatNames(^sure)
+	}
 	if !sure.Quorum() {
 		s.awaited.unsure = seats &^ sure
 	}
@@ -48,7 +52,7 @@ func (s *Sequencer) makesUpForUnsure(seats ballot.Seats, holders ballot.Holders,
 	a := s.attempt
 	outdated := s.candidate != nil && s.candidate.host.Outdated() // so any of its holders may have moved
 	return !outdated && holders.Quorum(a.syncedSure.upTo(serial)) && holders.WholeQuorum(a.synced.upTo(serial)) ||
-		seats.Len() == proof.CommitteeSize && a.asking == 0 && len(slices.DeleteFunc(s.everyone(holders), a.synced.upTo(serial))) == 0
+		s.operator != nil && seats.Len() == proof.CommitteeSize && a.asking == 0 && len(slices.DeleteFunc(s.everyone(holders), a.synced.upTo(serial))) == 0
 }
 
 // keptEveryPromise reports whether a holder would refuse this ballot's record if a higher ballot had read it. Five sure seats

@@ -110,30 +110,24 @@ func TestAMovedHoldersOldMachineHidesNoRound(t *testing.T) {
 	n.wantRounds(2, 2*time.Second)
 }
 
-func TestThreeUnsureSeatsCountOnceEverySeatAndHolderHasAnswered(t *testing.T) {
-	n := newCommittee(t, 40, 1, Config{})
+// Replicas that have just joined may be the only nodes with a round, and none of these knows of them.
+func TestThreeUnsureSeatsDoNotCountBesideUnsureHoldersThoughAllHaveAnswered(t *testing.T) {
+	n, firstSure := newCommittee(t, 40, 1, Config{}), "certifier-3"
+	var awaited []string
 	n.hook = func(p *simloop.Packet) {
-		if m, ok := p.Clone().(*ballot.Promised); ok && p.From.Name < "certifier-3" {
+		if m, ok := p.Clone().(*ballot.Promised); ok && p.From.Name < firstSure {
 			p.Message, m.Unsure = m, true
 		}
-	}
-	n.crash("aggregator-0-0")
-	n.elect()
-	n.wantPause(2 * time.Second)
-	n.Node("aggregator-0-0").Restart()
-	n.wantRounds(1, time.Second)
-}
-
-func TestThreeUnsureSeatsDoNotCountUntilTheyHaveHeardEveryNode(t *testing.T) {
-	n, asking := newCommittee(t, 40, 1, Config{}), true
-	n.hook = func(p *simloop.Packet) {
-		if m, ok := p.Clone().(*ballot.Promised); ok && p.From.Name < "certifier-3" {
-			p.Message, m.Unsure, m.Asking = m, true, asking
+		if m, ok := p.Message.(*ballot.Renew); ok && p.To == n.certifier(0) {
+			awaited = m.Awaited
 		}
 	}
 	n.elect()
-	n.wantPause(2 * time.Second)
-	asking = false
+	if n.wantPause(2 * time.Second); len(awaited) != 3 {
+		t.Fatalf("an unsure seat is told that rounds wait for %v", awaited)
+	}
+	firstSure = "certifier-2" // as on its operator's word
+	n.elect()
 	n.wantRounds(1, time.Second)
 }
 

@@ -64,6 +64,6 @@ Each was an exception that had been kept for availability. All three need two li
 
 **Tests that changed.** Two required three wiped seats to go on unasked after a long pause. They now require the wait, and then rounds on one word. Two others, of the wait for the archive, now have a short pause and restarted holders, as only that still reaches the wait. The simulation gives the word only when the storm is over, and a seat has heard all seven and waits for nothing but two that are in doubt too, or lie that they are. So two liars can make one wiped seat need the word, as they already could by silence.
 
-**What failed.** New seeds showed a waiting seat that named itself, as the sequencer took it for silent (39000100003).
+**What failed.** New seeds showed a waiting seat that named itself, as the sequencer took it for silent (39000100003). Two testers (models) who followed the runbook found that such a seat was *ready* for its first 5 s, and turned `resume` away. It now asks at once. One also thought the simulation's word a little loose, as it does not check that the pause was long. `TestThreeWipedSeatsGoOnAfterAShortPause` covers that.
 
 **Not chosen.** Trusting the archive wherever the roster has one: a `move` writes nothing there, and a recovery may leave it. A stamp on `roster.json`: it would spare a seat whose `data/` alone was emptied, but no lost disk or restore.

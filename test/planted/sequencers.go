@@ -27,11 +27,11 @@ var sequencerBugs = []bug{
 		by("internal/ops/restart", "TestARecoveryLeavesNoQuorumOfSurvivorsWithoutItsRecord"),
 	plant("recovery-passes-over-the-record", quorumsFile, `&& s.cannotRebuild(s.best)`, `&& false`).
 		by("internal/ops/restart", "TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord"),
-	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `seats.Len() == proof.CommitteeSize && `, ``).in(sim.MissedRecords),
+	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `s.operator != nil && seats.Len() == proof.CommitteeSize && `, ``).in(sim.MissedRecords),
 	plant("seven-seats-need-no-holder", quorumsFile, `a.synced.upTo(serial))) == 0`, `a.synced.upTo(serial))) >= 0`).
-		by(sequencerFolder, "TestThreeUnsureSeatsCountOnceEverySeatAndHolderHasAnswered"),
+		by("internal/ops/restart", "TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered"),
 	plant("seven-seats-ask-no-other-node", quorumsFile, `a.asking == 0 && `, ``).
-		by(sequencerFolder, "TestThreeUnsureSeatsDoNotCountUntilTheyHaveHeardEveryNode"),
+		by("internal/ops/restart", "TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered"),
 	plant("every-round-is-recent", sequencerFolder+"/replaced.go", `if recent && `, `if (recent || true) && `).in(sim.GivenUpReplicas),
 	plant("moved-holder-counts-at-once", sequencerFolder+"/replaced.go", `c.newKey == nil ||`, `true ||`).in(sim.MovedHolders),
 	plant("every-nodes-answer-rules-out-a-recovery", "internal/certifier/replaced.go", `c.replacements.ruledOut ||`, `c.replacements.ruledOut || c.heardEveryone() ||`).

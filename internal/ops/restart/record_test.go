@@ -153,6 +153,30 @@ func TestARecoveryWithNoHolderLeftNeedsFiveSureSeats(t *testing.T) {
 	h.wantEnd(false)
 }
 
+func TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered(t *testing.T) {
+	for _, asking := range []bool{true, false} {
+		h := newHiding(t)
+		h.Node(roster.CertifierName(5)).Restart()
+		h.Node(roster.CertifierName(6)).Restart()
+		h.Hook = func(p *simloop.Packet) {
+			if m, ok := p.Clone().(*ballot.Promised); ok && p.From.Name < roster.CertifierName(3) {
+				p.Message, m.Unsure, m.Asking = m, true, asking
+			}
+		}
+		if !asking {
+			h.Isolate(h.keeper.Name)
+		}
+		if h.recover(); h.done {
+			t.Fatalf("it has not waited (the seats are still asking: %v)", asking)
+		}
+		asking = false
+		h.Heal()
+		if !h.RunUntil(time.Minute, func() bool { return h.done }) {
+			t.Fatalf("it is still %s", h.waiting)
+		}
+	}
+}
+
 func TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord(t *testing.T) {
 	h := newHiding(t)
 	h.running, h.leaves = true, errors.New("no slice")

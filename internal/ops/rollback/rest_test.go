@@ -88,6 +88,9 @@ func (n *network) wipeAfter(pause time.Duration, names ...string) {
 func TestThreeWipedSeatsNeedOneWordAfterALongPauseThoughEveryNodeAnswers(t *testing.T) {
 	n := newNetwork(t, 1, true)
 	n.wipeAfter(time.Minute, certifiers(4, 5, 6)...)
+	if n.Run(2 * time.Second); !n.gate("certifier-4").word.asking() {
+		t.Fatal("a seat that can do nothing has yet to ask for the word")
+	}
 	before := n.announced
 	if n.wantNoForkUntil("certifier-5, certifier-6 did not answer from intact data"); n.announced > before {
 		t.Fatal("the seats count, though they may have taken part in a recovery")
@@ -111,21 +114,24 @@ func TestThreeWipedSeatsGoOnAfterAShortPause(t *testing.T) {
 
 func TestThreeWipedSeatsGoOnThoughAReplicaThatIsNoCandidateHasRestarted(t *testing.T) {
 	n := newNetwork(t, 1, true)
-	n.restartAfterASecond("aggregator-0-1", "aggregator-0-2", "aggregator-1-0")
+	n.restartAfterASecond("aggregator-1-0")
 	n.wipeAfter(5*time.Second, certifiers(4, 5, 6)...)
-	n.archive.SetDown(true) // so that its first answers are from before any read
-	n.After(2*time.Second, func() { n.archive.SetDown(false) })
 	n.wantRounds(3)
 }
 
-// Two holders are unsure too, so a round may be only in the archive.
-func TestThreeWipedSeatsWaitForTheArchiveThoughAHolderHasKeptRunning(t *testing.T) {
+// The shard may have grown just before, and certified a round that only its new replicas still have.
+func TestThreeWipedSeatsNeedOneWordBesideTwoRestartedHolders(t *testing.T) {
 	n := newNetwork(t, 1, true)
 	n.restartAfterASecond("aggregator-0-1", "aggregator-0-2")
 	n.wipeAfter(5*time.Second, certifiers(4, 5, 6)...)
+	before := n.announced
 	n.archive.SetDown(true)
 	n.wantNoForkUntil(theArchive)
 	n.archive.SetDown(false)
+	if n.wantNoForkUntil("certifier-5"); n.announced > before || strings.Contains(n.reasons(), theArchive) {
+		t.Fatalf("%d more rounds were certified: %s", n.announced-before, n.reasons())
+	}
+	n.resume("certifier-4")
 	n.wantRounds(3)
 }
 
