@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/proof"
@@ -158,10 +159,12 @@ func TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered(t *tes
 		h := newHiding(t)
 		h.Node(roster.CertifierName(5)).Restart()
 		h.Node(roster.CertifierName(6)).Restart()
-		h.Hook = func(p *simloop.Packet) {
+		h.Run(fence.Silence(h.Network.RoundLength))
+		h.drops = func(p *simloop.Packet) bool {
 			if m, ok := p.Clone().(*ballot.Promised); ok && p.From.Name < roster.CertifierName(3) {
 				p.Message, m.Unsure, m.Asking = m, true, asking
 			}
+			return false
 		}
 		if !asking {
 			h.Isolate(h.keeper.Name)
