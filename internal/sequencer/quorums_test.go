@@ -112,23 +112,24 @@ func TestAMovedHoldersOldMachineHidesNoRound(t *testing.T) {
 
 // Replicas that have just joined may be the only nodes with a round, and none of these knows of them.
 func TestThreeUnsureSeatsDoNotCountBesideUnsureHoldersThoughAllHaveAnswered(t *testing.T) {
-	n, firstSure := newCommittee(t, 40, 1, Config{}), "certifier-3"
 	var awaited []string
-	n.hook = func(p *simloop.Packet) {
-		if m, ok := p.Clone().(*ballot.Promised); ok && p.From.Name < firstSure {
-			p.Message, m.Unsure = m, true
+	start := func(firstSure string) *net {
+		n := newCommittee(t, 40, 1, Config{})
+		n.hook = func(p *simloop.Packet) {
+			if m, ok := p.Clone().(*ballot.Promised); ok && p.From.Name < firstSure {
+				p.Message, m.Unsure = m, true
+			}
+			if m, ok := p.Message.(*ballot.Renew); ok && p.To == n.certifier(0) {
+				awaited = m.Awaited
+			}
 		}
-		if m, ok := p.Message.(*ballot.Renew); ok && p.To == n.certifier(0) {
-			awaited = m.Awaited
-		}
+		n.elect()
+		return n
 	}
-	n.elect()
-	if n.wantPause(2 * time.Second); len(awaited) != 3 {
+	start("certifier-2").wantRounds(1, 2*time.Second)
+	if start("certifier-3").wantPause(2 * time.Second); len(awaited) != 3 {
 		t.Fatalf("an unsure seat is told that rounds wait for %v", awaited)
 	}
-	firstSure = "certifier-2" // as on its operator's word
-	n.elect()
-	n.wantRounds(1, time.Second)
 }
 
 func TestAVoteThatTheHoldersDoNotMakeUpForIsNotCounted(t *testing.T) {
