@@ -69,7 +69,14 @@ func TestARestartedWalletIsNotToldRefusedOfASpendThatIsLogged(t *testing.T) {
 				}
 				trouble(w)
 				time.Sleep(5 * time.Second)
-				w.want(w.spendAfterRestart(spend, ""), client.Unknown, refusal)
+				switch r := w.spendAfterRestart(spend, ""); {
+				case refusal == client.NoQuorum && certified: // a follower proves it
+					w.want(r, client.Certified, 0)
+				case refusal == client.NoQuorum: // the seats say that it was accepted
+					w.want(r, client.Unknown, 0)
+				default:
+					w.want(r, client.Unknown, refusal)
+				}
 			})
 		}
 	}

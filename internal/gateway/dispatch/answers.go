@@ -196,7 +196,8 @@ func (d *Dispatcher) askAgainSoon(r *request) {
 // takeProbeAnswer reads the proof of what became of an accepted spend.
 func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *netview.Round) {
 	if !r.state.logged() {
-		return // it has sent no probe
+		d.takeFollowersAnswer(r, a, evidence)
+		return
 	}
 	if !isProof(a, evidence) {
 		d.askAgainSoon(r)
@@ -220,10 +221,8 @@ func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *netvie
 		return
 	case !state.Spent:
 		proved.Outcome = pb.Outcome_OUTCOME_EXPIRED
-	case state.Payload == r.Spend.Payload:
-		proved.Outcome = pb.Outcome_OUTCOME_CERTIFIED
 	default:
-		proved.Outcome = pb.Outcome_OUTCOME_CONFLICT
+		proved.Outcome = r.outcomeIn(state.Payload)
 	}
 	d.finish(r, proved, d.timing.BriefHold/4)
 }

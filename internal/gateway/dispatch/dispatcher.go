@@ -80,6 +80,7 @@ type Dispatcher struct {
 	soonestRound uint64 // no request awaits an earlier one
 	sweepFrom    int    // the slot at which the sweep goes on
 	sweepDue     Instant
+	listensUntil Instant // see justWoke
 
 	// See gather.go.
 	flushDue  Instant // when gathered spends, or a poll, are next to be sent
@@ -106,6 +107,7 @@ func New(c Config) *Dispatcher {
 		polled: map[uint32]*polled{},
 	}
 	d.sweepDue, d.flushDue, d.nextBeat, d.busyUntil = d.now+sweepEvery, never, never, d.now
+	d.listensUntil = d.now
 	// Until a cut is known, everything waits on a shard that has no replicas.
 	nowhere := &route{leaderSeen: d.now}
 	for i := range d.owners {

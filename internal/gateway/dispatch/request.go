@@ -104,6 +104,7 @@ type request struct {
 	try       uint8 // tells its present try from earlier ones; probeTry until the first
 	// A lookup is enrolled in polls, and its proof held, until one confirms that its MinRound, or any later round, will do.
 	enrolled, held, confirmed bool
+	askedFollower             bool // see leaderless.go
 	// unanswered has a bit for each try until the shard says that it logged nothing of it.
 	unanswered uint32
 

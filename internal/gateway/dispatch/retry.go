@@ -17,10 +17,15 @@ const (
 	// lastTryBefore its time is up, a spend whose tries have all come back is refused. A stalled
 	// leader holds each try for half of that, and one that was still out would leave the spend unknown.
 	lastTryBefore = time.Second
+	// A dispatcher whose sweep is stalledAfter late has not been running. It leaves the network as long again to be heard.
+	stalledAfter = time.Second
 )
 
 // sweep attends to the requests that are due. When all is well it finds none.
 func (d *Dispatcher) sweep() {
+	if d.now-d.sweepDue > stalledAfter {
+		d.listensUntil = d.now + stalledAfter
+	}
 	if d.sweepFrom == 0 {
 		d.reroute() // nodes also go down by falling silent
 	}
@@ -52,6 +57,7 @@ func (d *Dispatcher) attend(r *request) {
 	case r.standing == inquiring:
 	case r.state.joined():
 		d.attendJoined(r)
+	case r.state.logged() && !rt.probes.open && !d.inTouch && d.justWoke():
 	case r.state.logged():
 		d.attendAccepted(r, rt)
 	case !d.listening(r):
@@ -63,6 +69,11 @@ func (d *Dispatcher) attend(r *request) {
 	default:
 		d.attendUnaccepted(r, rt)
 	}
+}
+
+// justWoke reports that the nodes' silence shows nothing, as what they sent during a stall may be unread.
+func (d *Dispatcher) justWoke() bool {
+	return d.now-d.sweepDue > stalledAfter || d.now < d.listensUntil
 }
 
 // lost reports whether what was asked of a shard at some time will not be answered. A shard that
@@ -151,7 +162,9 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	switch {
 	case d.now <= end && d.traces(r, rt):
 	case d.now > end || d.leaderless(rt), d.now > end-lastTryBefore && r.tried() && !r.maybeLogged():
-		d.giveUp(r, shardDown)
+		if !d.asksFollower(r, rt) {
+			d.giveUp(r, shardDown)
+		}
 	case d.waitsOutShare(r, rt):
 	case d.withholds(r, rt, p), d.findsQueueFull(r, p):
 		d.shed(r, Overloaded)

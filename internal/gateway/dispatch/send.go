@@ -66,7 +66,7 @@ func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
 		return
 	}
 	if p == &rt.probes {
-		d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: p.minRound, Owed: true, Outcomes: true})
+		d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: p.minRound, Owed: true, Outcomes: true, Stranded: d.leaderless(rt)})
 		return
 	}
 	// Asking for the newest round makes a lookup reflect every proof that was given before it.

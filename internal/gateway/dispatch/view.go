@@ -25,9 +25,10 @@ type View struct {
 	answeringUntil atomic.Int64 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
 	carryingUntil  atomic.Int64 // an Instant, expiryWait after a seat last sent many proofs that were wanted
 
-	host  netview.Host
-	shape proof.Shape
-	round time.Duration
+	network proof.Hash
+	host    netview.Host
+	shape   proof.Shape
+	round   time.Duration
 }
 
 // NewView returns a view that knows only the network's genesis.
@@ -36,7 +37,7 @@ func NewView(network *proof.Network, shape proof.Shape, host netview.Host, log *
 	if err != nil {
 		return nil, err
 	}
-	v := &View{View: known, polls: fresh.New(network.ID, known, host), host: host, shape: shape, round: network.RoundLength}
+	v := &View{View: known, polls: fresh.New(network.ID, known, host), network: network.ID, host: host, shape: shape, round: network.RoundLength}
 	v.absences, v.carried.summits, v.tallies.byTag = absent.New(maxAbsenceBytes), map[uint64]*summit{}, map[uint64]*tally{}
 	v.carried.age()
 	v.carryingUntil.Store(int64(host.Elapsed()))
