@@ -121,3 +121,31 @@ func TestAReplicaWhoseRoundsComeLateAsksLittleMore(t *testing.T) {
 		t.Errorf("it asked %d times in %d ticks", asked, ticks)
 	}
 }
+
+// Each answer may have a hundred rounds, so those that are asked for meanwhile would keep the link full.
+func TestAReplicaOnAFullLinkWaitsForRoundsBeforeItAsksAgain(t *testing.T) {
+	t.Parallel()
+	const delay, spell = 3 * time.Second, 30 * time.Second
+	n := newNetwork(t, 1)
+	n.certify(1, 1)
+	name, asked := n.follower(0), 0
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *wire.RoundsRequest:
+			if p.From.Name == name {
+				asked++
+			}
+		case *wire.Certified:
+			p.Drop = p.To.Name == name
+		case *wire.Latest, *wire.Rounds, *wire.Recent:
+			if p.To.Name == name {
+				p.Delay = delay
+			}
+		}
+	}
+	n.Run(4 * delay)
+	asked = 0
+	if n.Run(spell); asked == 0 || asked > 4*int(spell/delay) {
+		t.Errorf("it asked %d times", asked)
+	}
+}

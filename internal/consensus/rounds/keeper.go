@@ -58,6 +58,8 @@ type Keeper struct {
 	everPolled bool
 	awaited    [proof.CommitteeSize]bool // the seat has not answered since it was last asked
 	tickedAt   time.Duration
+	askedAt    time.Duration // by a tick
+	delay      delay
 
 	inbox
 	undecided    []chain.Round // have valid votes, and wait for something to vouch for them
@@ -189,7 +191,16 @@ func (k *Keeper) Tick() {
 	if k.OutOfRoom() {
 		k.Learn(k.unsaved[0].Round)
 	}
-	quiet := k.learnedAt == 0 || k.Age() > k.env.Network.RoundLength*3/2
+	if k.env.Elapsed()-k.askedAt >= k.Delay() {
+		k.askedAt = k.env.Elapsed()
+		k.askForMissing()
+	}
+	k.reviewDamage()
+	k.fetchDamaged()
+}
+
+func (k *Keeper) askForMissing() {
+	quiet := k.learnedAt == 0 || k.Age() > k.env.Network.RoundLength*3/2+k.Delay()
 	if quiet || !k.Polled() {
 		k.askCertifiers()
 	}
@@ -198,8 +209,6 @@ func (k *Keeper) Tick() {
 	if quiet || k.heardOf > k.Number() {
 		k.fetchNext()
 	}
-	k.reviewDamage()
-	k.fetchDamaged()
 }
 
 func (k *Keeper) fetchNext() { k.fetch(k.Number()+1, wire.MaxRounds) }
@@ -207,7 +216,7 @@ func (k *Keeper) fetchNext() { k.fetch(k.Number()+1, wire.MaxRounds) }
 func (k *Keeper) fetch(from uint64, count int) {
 	peers := roster.Except(k.env.Roster().Aggregators(), k.env.Name)
 	if len(peers) > 0 {
-		k.env.Send(peers[k.turn%len(peers)].Name, &wire.RoundsRequest{From: from, Count: count})
+		k.env.Send(peers[k.turn%len(peers)].Name, &wire.RoundsRequest{ID: uint64(k.env.Elapsed()), From: from, Count: count})
 	}
 }
 
@@ -219,6 +228,7 @@ func (k *Keeper) Handle(from roster.Node, m any) {
 			k.take(candidate{Round: m.Round, seat: noSeat})
 		}
 	case *wire.Rounds:
+		k.noteAnswer(m.ID)
 		k.takeRounds(m)
 	case *wire.Latest:
 		k.takeLatest(from, m)

@@ -52,7 +52,7 @@ func (r *Restorer) Advance() {
 	if known.Number() >= f.goal {
 		f.goal, f.due = min(known.HeardOf(), known.Number()+wire.MaxRounds), now+peersFirst
 	}
-	if known.Age() < peersFirst && now < f.due || now < f.nextTry {
+	if late := 3 * known.Delay(); known.Age() < peersFirst+late && now < f.due+late || now < f.nextTry+late {
 		return
 	}
 	f.reader, f.nextTry = nil, now+peersFirst
