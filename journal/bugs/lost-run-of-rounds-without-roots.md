@@ -20,4 +20,6 @@ If two shards have lost their runs of the same such rounds, neither gives the ot
 
 **Cost.** One small object for each run that is written while a shard catches up. Earlier releases ignore the folder. Nothing reads a tally back or mends it, as it matters only once its run is lost.
 
-**Still open** for runs that an earlier release wrote, until bases are past them, and if a tally is lost too. A search was weighed and not built. Only the last round's subtree roots can check a guess, and a sparse run of a thousand rounds leaves hundreds of choices for each leaf. `TestOpenTwoShardsLostRunsAreRebuiltThoughTheirRoundsHaveNoRoots` shows that case.
+**With no tally,** each leaf's round is limited only by how often the IDs fall before and after it. A recovery now tries every choice against its subtree's root, if that has at most 512. `TestTwoShardsLostRunsAreRebuiltThoughTheirRoundsHaveNoRoots` failed before. Each try reads the subtree again.
+
+**Still open** for longer runs that an earlier release wrote, until bases are past them, or whose tally is lost too. Only the last round's subtree roots can check a guess, and a sparse run of a thousand rounds leaves hundreds of choices for each leaf. `TestOpenTwoShardsLongLostRunsAreRebuiltThoughTheirRoundsHaveNoRoots` shows that case.

@@ -42,7 +42,7 @@ func (s *Source) datings(subtree uint8) [][]proof.Leaf {
 			return len(all) < maxDatings
 		})
 	}
-	return all
+	return append(all, s.undated[subtree].datings()...)
 }
 
 // divide visits each way to give every round some of the leaves from a place on, in order, until visit returns false.

@@ -93,7 +93,7 @@ func (s *Source) bridge(shard uint16, round uint64, gap Run, fault error) (next 
 	if fault != nil && !ended {
 		note(&s.damage, fault)
 	}
-	run, _, err := s.archive.RunFromSpends(s.ctx, shard, round)
+	run, _, open, err := s.archive.rebuild(s.ctx, shard, round)
 	switch {
 	case Unreachable(err):
 		return 0, err
@@ -102,6 +102,7 @@ func (s *Source) bridge(shard uint16, round uint64, gap Run, fault error) (next 
 	case run.Last >= round:
 		s.add(run.Leaves, round)
 		s.noteDoubts(run.Leaves)
+		s.noteChoices(run.Leaves, open)
 		return run.Last + 1, nil
 	}
 	switch {

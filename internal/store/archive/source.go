@@ -88,8 +88,9 @@ type Source struct {
 	held     [proof.Subtrees]bool   // it starts from want.Held
 	accounts [proof.Subtrees]int    // its place in want.Unarchived
 
-	// doubts are rebuilt leaves that may be of other rounds, and redated those that stand in for them.
+	// doubts and undated are rebuilt leaves that may be of other rounds, and redated those that stand in for them.
 	doubts  [proof.Subtrees][][]proof.Leaf
+	undated [proof.Subtrees]undated
 	redated [proof.Subtrees][]proof.Leaf
 
 	spill spill

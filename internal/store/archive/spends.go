@@ -29,14 +29,20 @@ func (a *Archive) spendsAt(ctx context.Context, shard uint16, round uint64) (lin
 // RunFromSpends rebuilds the run that holds a round from its signed spends, and returns one of
 // those for each leaf. If there are none, the run ends before that round. Nothing is verified.
 func (a *Archive) RunFromSpends(ctx context.Context, shard uint16, round uint64) (Run, []spendbatch.Spend, error) {
+	run, spends, _, err := a.rebuild(ctx, shard, round)
+	return run, spends, err
+}
+
+// rebuild is RunFromSpends. If it had to guess the leaves' rounds, it also returns the choices.
+func (a *Archive) rebuild(ctx context.Context, shard uint16, round uint64) (Run, []spendbatch.Spend, choices, error) {
 	link, err := a.spendsAt(ctx, shard, round)
 	if err != nil || link.Last < round {
-		return Run{}, nil, err
+		return Run{}, nil, nil, err
 	}
 	run := Run{Link: link, Shard: shard}
 	o, err := a.get(ctx, address{run.SpendsName(), kindSpends, shard, link.First})
 	if err != nil {
-		return Run{}, nil, err
+		return Run{}, nil, nil, err
 	}
 	var spends []spendbatch.Spend
 	for _, spend := range spendbatch.Batch(o.body).All() {
@@ -44,22 +50,29 @@ func (a *Archive) RunFromSpends(ctx context.Context, shard uint16, round uint64)
 		run.Leaves = append(run.Leaves, proof.Leaf{ID: spend.StateID(), Payload: spend.Payload(), Round: link.Last})
 	}
 	if link.First == link.Last {
-		return run, spends, nil
+		return run, spends, nil, nil
 	}
 	if dated, err := a.dateByTally(ctx, run); dated || err != nil {
-		return run, spends, err
+		return run, spends, nil, err
 	}
 	steps, err := a.stepsOf(ctx, shard, link)
 	if err != nil {
-		return Run{}, nil, err
+		return Run{}, nil, nil, err
 	}
 	// A round that the archive does not show to have added any, for want of its roots, added none if the others can have added it all.
 	shown := slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return s.subtrees == nil && s.least == 0 })
 	fits := func(steps []step) bool { return date(run.Leaves, steps, map[[2]int]bool{}) }
-	if !slices.ContainsFunc([][]step{a.lessOthers(ctx, shard, steps), shown, steps}, fits) {
-		return Run{}, nil, o.blame(errMisfit)
+	if fits(a.lessOthers(ctx, shard, steps)) {
+		return run, spends, nil, nil
 	}
-	return run, spends, nil
+	var open choices
+	if slices.ContainsFunc(steps, step.vague) {
+		open = choicesOf(run.Leaves, steps)
+	}
+	if !fits(shown) && !fits(steps) {
+		return Run{}, nil, nil, o.blame(errMisfit)
+	}
+	return run, spends, open, nil
 }
 
 var errMisfit = fmt.Errorf("%w: its spends do not fit what its rounds added", ErrDamaged)
@@ -74,6 +87,8 @@ type step struct {
 }
 
 const unbounded = -1
+
+func (s step) vague() bool { return s.subtrees == nil && s.most > s.least }
 
 // stepsOf leaves out the rounds that are known to have added nothing.
 func (a *Archive) stepsOf(ctx context.Context, shard uint16, link Link) (steps []step, err error) {
@@ -116,8 +131,7 @@ func (s *step) narrow(span proof.ShardCut, parent, block chain.Block) {
 // lessOthers gives each round that lacks its roots all that it added, less what the other shards' runs have of it. Where
 // those cannot be read that is too many, and the steps then fit no leaves. It returns nil if no round needs it.
 func (a *Archive) lessOthers(ctx context.Context, shard uint16, steps []step) []step {
-	vague := func(s step) bool { return s.subtrees == nil && s.most > s.least }
-	if !slices.ContainsFunc(steps, vague) {
+	if !slices.ContainsFunc(steps, step.vague) {
 		return nil
 	}
 	others, seen, last := map[uint64]int{}, map[uint16]bool{shard: true}, steps[len(steps)-1].round
