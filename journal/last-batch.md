@@ -43,7 +43,7 @@ Two other scenarios then missed on seeds that they had met, as one more job for 
 - **A start syncs the note.** It may keep a batch that is whole in its segment and torn in its copy, or that an earlier release wrote, and then acknowledges it.
 - **The state goes first.** A copy that was ahead of a new base would bring back records that link to nothing, which `check` reports.
 - **Two jobs, timed as one.** A replica's health ignores one slow sync. Timed apart, one stall would count twice.
-- **What the note covers is still mended from a peer,** and named by `check`, though the last two batches have copies. That keeps one rule for known damage. A lone replica could gain from using them.
+- **What the note covers is still mended from a peer,** and named by `check`, though the last two batches have copies. That keeps one rule for known damage. A lone replica could gain from using them. That is open, and there was no time to try it: `TestOpenADamagedLastBatchIsMendedFromItsCopyAfterAPlainStop`.
 - On a full disk, a write that failed was at first reported only after its twin had been tried, by when there might be room. `TestAFullDiskAtEveryWrite` showed it.
 
 **Tests.** `TestDamageToTheLastBatchAfterAPowerCutIsNotTakenForATear` cuts the power, and then zeroes, flips or truncates each record. Theme 46 of the simulation does so under load, and requires every acknowledged entry: 60 seeds made 345 such faults, and passed. Four planted bugs are caught, two of them by its second seed.

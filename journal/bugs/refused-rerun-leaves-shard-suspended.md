@@ -10,4 +10,10 @@
 
 **Test.** `TestARerunThatIsRefusedAtOnceLetsASuspendedShardGoOn`. With the old command the shard never became ready.
 
-**Cost.** One sync. Between the kill and the next command the shard is still suspended, and only the certifiers' logs say so.
+**Cost.** One sync.
+
+## Still open
+
+Between the kill and the next command the shard is still suspended, and only the certifiers' logs say so: `TestOpenAShardThatReturnsAfterAKilledRecoveryTakesSpends`.
+
+A timer would cure it, and was not built. To a certifier, a killed command looks like one that is paused or cut off with its roster signed. If the suspension lapsed, the shard could accept spends, which that roster would drop when it came. A safe fix needs the committee to refuse such a roster before any node takes it.

@@ -16,4 +16,8 @@ The seats now keep unarchived spends on disk, so there may be more than fit in m
 
 **Cost.** Room on the operator's disk for what the archive lacks. If fewer than three seats agree on some round's spends, the leaves are read twice: once to choose, and once to rehearse. If three agree on wrong spends, which takes three liars, it now refuses where it may have made do with a gap.
 
-**Not covered.** The rehearsal runs on the operator's machine. It cannot show that the new machines can reach the archive.
+## Still open
+
+The rehearsal runs on the operator's machine. It cannot show that the new machines can reach the archive: `recover-though-new-machines-cannot-read-the-archive`. The archive is whole by then, and the replicas keep trying.
+
+No fix was tried. Nothing runs on those machines until the roster that shuts the old replicas out has given them keys, so it takes a new step in which they start first.

@@ -6,6 +6,6 @@
 
 **Cause.** The memtable stops growing with the tree there, so writes grow with the square root of the size.
 
-**Fix and cost.** The history shows no attempt. [The manual](../../docs/scaling.md) says to split a shard before then.
+**Fix and cost.** Unreleased work (853c29ef) has a cure, which was not taken: it changes 32 files and the leaf store's format. [The manual](../../docs/scaling.md) says to split a shard before then.
 
 **Test.** `TestOpenWritesStayLevelOnceTheMemtableStopsGrowing` (aac17cea) is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelstone.example/keelstone/test/known"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -97,6 +98,17 @@ func TestARerunThatIsRefusedAtOnceLetsASuspendedShardGoOn(t *testing.T) {
 	startAll(n.Replicas(0))
 	n.wantRefusal("cannot read the archive", "recover", "--dir", n.Folder(), "--shard", "0")
 	n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 2)
+	n.AwaitReady(n.Replicas(0)...)
+	n.spend(exitDone, "after", "bob")
+}
+
+func TestOpenAShardThatReturnsAfterAKilledRecoveryTakesSpends(t *testing.T) {
+	known.Skip(t)
+	n := startArchived(t)
+	n.spend(exitDone, "before", "bob")
+	testnet.Kill(n.Replicas(0)...)
+	n.crashRecovery("suspended")
+	startAll(n.Replicas(0))
 	n.AwaitReady(n.Replicas(0)...)
 	n.spend(exitDone, "after", "bob")
 }
