@@ -31,7 +31,9 @@ With the second fix the split ended in 90 s, and with the third in 72 s, where t
 
 **Cost.** While no rounds come, a certifier that has missed a question is asked again after up to 1.75 s, and not 0.25 s.
 
-**Still open.** Three replicas behind 2 Mbit/s: `copy-never-ends-under-a-megabit`. A replica also asks its peers for the missing rounds at each tick.
+## Three replicas behind 2 Mbit/s
+
+They still never ended. A replica also asked its peers for the missing rounds at each tick.
 
 **A failed attempt.** Those requests were spaced by how long the last answer had taken. The link still carried 68 MB in 270 s, and no subtree was completed, so the change
 was taken back. A count of the bytes that reached one replica showed why: three more parts ask again on a timer, for answers of about 9 KB a round.
@@ -42,4 +44,10 @@ was taken back. A count of the bytes that reached one replica showed why: three 
 | The restorer, which asks all seven for recent rounds each second | Up to 480 KB of `Recent` |
 | The wait before a node starts, which keeps asking the certifiers and shard 0 | Not counted. Two of three replicas were still in it after 45 s |
 
-A fix must pace all four by their answers. The last decides whether a node may start on an old disk, and was left alone.
+**Fix.** A request for rounds carries the time at which it was sent, so its answer shows how late the link is, up to 4 s. The poll and the requests to peers wait that long, and the restorer three times as long. The split then ended in 153 and 150 s, where the link needs 54.
+
+**Test.** `TestAReplicaOnAFullLinkWaitsForRoundsBeforeItAsksAgain` failed before.
+
+**Cost.** After a peer has answered late, by fault or by lying, a replica may ask up to 4 s later for a round that it missed, and turn to the archive up to 12 s later.
+
+**Still open** at 1 Mbit/s, which `copy-never-ends-under-a-megabit` now plays, with 2 Mbit/s as its control. By calculation the first pages alone take 42 s there. The wait before a node starts is not paced either, as it decides whether a node may start on an old disk.

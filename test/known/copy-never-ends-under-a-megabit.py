@@ -1,10 +1,10 @@
-"""A split never ends if its three new replicas share a link of 2 Mbit/s.
+"""A split never ends if its three new replicas share a link of 1 Mbit/s.
 
 An idle network has 2 million leaves. Eight subtrees are split off, and the new replicas' incoming bytes pass
-a proxy that only paces them. The three copies are 14 MB, which takes 54 s. The script waits five times as long.
+a proxy that only paces them. The three copies are 14 MB, which takes 108 s. The script waits five times as long.
 No page comes within 8 s, after which the loader starts again.
 
-CONTROL=1 gives the link 4 Mbit/s. MBITS and REPLICAS set others.
+CONTROL=1 gives the link 2 Mbit/s. MBITS and REPLICAS set others.
 """
 
 import json
@@ -16,7 +16,7 @@ import time
 from harness.core import BASE, CONTROL, CannotRun, main, say, wait
 
 LEAVES, REPLICAS = 2_000_000, int(os.environ.get("REPLICAS", 3))
-MBITS = float(os.environ.get("MBITS", 4 if CONTROL else 2))
+MBITS = float(os.environ.get("MBITS", 2 if CONTROL else 1))
 
 
 class PacedLink:
