@@ -23,4 +23,6 @@
 
 **Cost.** Small objects are written twice. Earlier releases take packed objects for missing until they are unzipped, and so does a bucket that the folder is copied into. A pack that is deleted takes a thousand rounds with it, and one that cannot be read at all fails its folder's listing until it is removed or put back. Bases still take about 500 files a day.
 
+**A mistake in it.** Its tester, a model, stopped `recover` with one bad sector, where the index begins: the walk over the headers ended only by reading that. A last member of 8 KiB now ends them. `TestNoOneBadSectorHidesAPacksMembers` failed before. The same tester saw that a damaged index is neither reported nor rewritten. No reader of ours needs it, but `unzip` then fails.
+
 **Not taken.** Packs as objects of the archive's own format, which would serve S3 too: every reader would have had to know of them.

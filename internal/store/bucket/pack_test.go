@@ -167,3 +167,28 @@ func TestAPackThatCannotBeReadCallsNothingMissing(t *testing.T) {
 		t.Errorf("a read gives %v", err)
 	}
 }
+
+// badSector fails every read that touches one sector.
+type badSector struct {
+	io.ReaderAt
+	start int64
+}
+
+func (b badSector) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < b.start+disk.Align && offset+int64(len(p)) > b.start {
+		return 0, syscall.EIO
+	}
+	return b.ReaderAt.ReadAt(p, offset)
+}
+
+func TestNoOneBadSectorHidesAPacksMembers(t *testing.T) {
+	s := newShelf(t, 200)
+	s.must(s.pack())
+	whole, err := os.ReadFile(s.path("runs/" + packName))
+	s.must(err)
+	for start := int64(0); start < int64(len(whole)); start += disk.Align {
+		if got, err := readIndex(badSector{bytes.NewReader(whole), start}, int64(len(whole))); err != nil || len(got) != len(s.want) {
+			t.Errorf("with a bad sector at %d, it has %d members: %v", start, len(got), err)
+		}
+	}
+}

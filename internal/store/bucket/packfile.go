@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
@@ -27,6 +28,9 @@ const (
 	localSizeAt, localNameLengthAt = 18, 26
 	// The oldest version and date that zip has.
 	zipVersion, zipDate = 10, 1<<5 | 1
+
+	// The last member is no object. It ends the local headers far enough from the index that no sector has both.
+	endName, endSize = "end" + disk.TempSuffix, 2 * disk.Align
 )
 
 // writePack packs the named objects that read gives.
@@ -38,20 +42,24 @@ func writePack(w io.Writer, names []string, read func(name string) (data []byte,
 		if !ok {
 			continue
 		}
-		size := uint64(len(data))
-		member, err := packer.CreateRaw(&zip.FileHeader{
-			Name: name, CRC32: crc32.ChecksumIEEE(data), CompressedSize64: size, UncompressedSize64: size,
-			ReaderVersion: zipVersion, ModifiedDate: zipDate, //nolint:staticcheck // CreateRaw ignores Modified
-		})
-		if err != nil {
+		if err := addMember(packer, name, data); err != nil {
 			return err
 		}
-		if _, err := member.Write(data); err != nil {
-			return err
-		}
-		members = append(members, Entry{name, int64(size)})
+		members = append(members, Entry{name, int64(len(data))})
 	}
-	return errors.Join(packer.SetComment(indexSum(members)), packer.Close())
+	return errors.Join(addMember(packer, endName, make([]byte, endSize)), packer.SetComment(indexSum(members)), packer.Close())
+}
+
+func addMember(packer *zip.Writer, name string, data []byte) error {
+	size := uint64(len(data))
+	member, err := packer.CreateRaw(&zip.FileHeader{
+		Name: name, CRC32: crc32.ChecksumIEEE(data), CompressedSize64: size, UncompressedSize64: size,
+		ReaderVersion: zipVersion, ModifiedDate: zipDate, //nolint:staticcheck // CreateRaw ignores Modified
+	})
+	if err == nil {
+		_, err = member.Write(data)
+	}
+	return err
 }
 
 func indexSum(members []Entry) string {
@@ -67,7 +75,9 @@ func indexSum(members []Entry) string {
 func readIndex(pack io.ReaderAt, size int64) (members []Entry, err error) {
 	if central, err := zip.NewReader(pack, size); err == nil {
 		for _, member := range central.File {
-			members = append(members, Entry{member.Name, int64(member.CompressedSize64)})
+			if member.Name != endName {
+				members = append(members, Entry{member.Name, int64(member.CompressedSize64)})
+			}
 		}
 		if central.Comment == indexSum(members) {
 			return members, nil
@@ -85,7 +95,7 @@ func walkLocalHeaders(pack io.ReaderAt, size int64) (members []Entry, err error)
 		if n < nameEnd && err != nil && !errors.Is(err, io.EOF) {
 			return members, err
 		}
-		if n < nameEnd || string(header[:len(localSignature)]) != localSignature {
+		if n < nameEnd || string(header[:len(localSignature)]) != localSignature || string(header[localHeaderSize:nameEnd]) == endName {
 			return members, nil
 		}
 		offset += int64(nameEnd)
