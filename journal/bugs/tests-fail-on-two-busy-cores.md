@@ -15,3 +15,7 @@
 One run of CI beside other work failed four TypeScript tests on real time. Node was starved: 320 spends on a stream took 636 s, far past their timeout. Two of the gate's tests failed too. And "Node exits" ran out its 1.5 s with only its standard streams open, as that time includes its own work. None was changed for this.
 
 "Of copies that are scanned together" failed in three such runs of three. Its 400 scans share one thread, and each spend has 15 s. We suspected the SDK's new limit on syncs. But on two cores beside three busy loops it passed four times of four with that limit, in 45 to 51 s, and once of four without, in 25 s. CI now runs TypeScript's tests after Go's.
+
+## Under the race detector
+
+With Go 1.26.8, `-race` crashes inside the detector in many tests of the commands and of the datagram server. The crash that was read came from a timer of no length on the simulated clock. No data race was reported before those crashes, and the voucher library passed.
