@@ -14,6 +14,6 @@
 
 **Fix.** `carriers/page.ts` sends a page's single spends by a WebSocket that they share, and closes it soon after the last. If none opens within 2 s, the try goes by `fetch`. Whether a copy may remain is now noted for each try as it is sent, so one such try is enough to make a refusal *unknown*.
 
-**Tests.** "a browser's spend is refused in a pause" failed before. Three more block the WebSocket, each in another way. The two tests that were expected to fail had a platform like Node's, and now have a browser's.
+**Tests.** "a browser's spend is refused in a pause" failed before. Three more block the WebSocket, each in another way. The two tests that were expected to fail had a platform like Node's, and now have a browser's. In Chromium, on real processes, 150 spends at once were all certified, and three in a pause were *refused*.
 
 **Cost.** A spend from a page takes a handshake of its own, which `prepare` does not save, one of its token's streams, and one more request of its rate. A token with a burst of 1 needs `calls: "https"`.
