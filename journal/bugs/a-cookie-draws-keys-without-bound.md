@@ -12,4 +12,4 @@
 
 **Cost.** 256 KiB, and a round trip for a phone whose counter others have filled.
 
-**Still open.** Whoever goes on seeing an address's traffic sees each new cookie too. A copy of a Request that arrives first [no longer silences its phone](copied-request-silences-the-phone.md).
+**What cannot be fixed.** Whoever goes on seeing an address's traffic sees each new cookie too. Before any token is shown, that is all that a true phone there can prove. A copy of a Request that arrives first [no longer silences its phone](copied-request-silences-the-phone.md).

@@ -12,4 +12,4 @@
 
 **Cost.** No message changes its form.
 
-**Limit.** A seat that notes such a mark, gets no later one, and has missed the last few rounds, names a deadline that is too early by those few. That matters only beside two liars and two seats that missed the mark.
+**Limit.** A seat that notes such a mark, gets no later one, and has missed the last few rounds, names a deadline that is too early by those few. That matters only beside two liars and two seats that missed the mark. It is open, and there was no time for a fix. `TestOpenASeatThatHasMissedRoundsNamesNoDeadlineTooEarly` shows the seat's part.
