@@ -8,7 +8,7 @@
 
 **Fix.** Both SDKs give the other tries a round and 250 ms to end, before the lookup that confirms the expiry. If one has not, the outcome is *unknown*, marked unproven.
 
-**Cost.** That wait, and no *expired* beside a silent gateway that was sent the spend.
+**Cost.** That wait, and no *expired* beside a silent gateway that was sent the spend. At first that included the gateway that had accepted it, so a frozen one turned *expired* into *unknown*. A gateway never sends an accepted spend again, so the connection that brought the acceptance is no longer waited for. A datagram's try still is, as its repeats may wait in that gateway's socket.
 
 **Left.** A try that was lost with its connection, or given up at its time limit, may still be on its way. Counting those would leave no *expired* after any broken connection.
 
@@ -16,4 +16,4 @@ A leader could turn away a spend that came to its gateway before the shard's lat
 
 The fault harness and the end-to-end tests used only to count `revived`. They now fail on every one. None of their scenarios brings a shard back just at a deadline.
 
-**Tests.** `TestAClientsOtherTryDoesNotReviveItsExpiredSpend`, which failed without it, and two traces for both SDKs.
+**Tests.** `TestAClientsOtherTryDoesNotReviveItsExpiredSpend`, which failed without it, and three traces for both SDKs.

@@ -52,4 +52,4 @@ About 2,500 new seeds were played, over every theme but the new one, which had 2
 | Seed | Check | Cause |
 |---|---|---|
 | 13007900021 | `stale-answer` | The shard was down, and the gateway knew round 10 but had only round 9's cut. The seats carried a proof to round 9. It showed the state *spent*, so it was true. That code is unchanged since the fifth release |
-| 7900039 | `left-waiting` | 1.7 s after a deadline, while all of one shard's disks were full. Not traced further |
+| 7900039 | `left-waiting` | 1.7 s after a deadline, while all of one shard's disks were full. [Traced later](../last-seeds.md) |

@@ -52,6 +52,7 @@ type doubt struct {
 	deadline    uint64
 	outcome     string
 	proven      bool
+	fresh       bool
 	// Its client waited until endedAt or, if that is zero, until its history ended.
 	sentAt, acceptedAt, endedAt, waitedUntil int64
 }
@@ -85,7 +86,7 @@ func (c *Checker) noteAcceptance(q *request) {
 		}
 		_, proven := q.claim()
 		c.log.doubts = append(c.log.doubts, doubt{
-			position: at, id: q.sent.StateID, payload: q.spend().payload(), deadline: a.Deadline, outcome: outcome, proven: proven,
+			position: at, id: q.sent.StateID, payload: q.spend().payload(), deadline: a.Deadline, outcome: outcome, proven: proven, fresh: q.sent.Kind == "fresh",
 			sentAt: q.sent.At, acceptedAt: a.At, endedAt: r.At, waitedUntil: max(r.At, q.abandonedAt),
 		})
 	}

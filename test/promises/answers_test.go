@@ -25,6 +25,11 @@ func refusal(sent, ended float64) exchange {
 	return exchange{sent: sent, ended: ended, outcome: refused, says: object{"refusal": "overloaded"}}
 }
 
+func unprovenExpiry(sent, ended float64) exchange {
+	says := object{"outcome": unknown, "unproven": true}
+	return exchange{sent: sent, ended: ended, shard: 1, term: 1, index: 1, deadline: 14, outcome: expired, asOf: 14, says: says}
+}
+
 // Each must break its rule and no other, so that no rule can hide behind another. With no rule, it is a true answer that looks alike.
 var plantedAnswers = []struct {
 	name   string
@@ -69,6 +74,9 @@ var plantedAnswers = []struct {
 	{"unspent, asked before the certificate and answered after", "", func(s *story) { s.requests["before"].ended = 2.3 }},
 
 	{"an expiry with no proof", Unsettled, says("expired", object{"outcome": unknown, "unproven": true})},
+	{"a repeat hears of an expiry too soon to believe it", Repeated, again("expired", unprovenExpiry(9, 14.1))},
+	{"an early repeat hears of an expiry with no proof", Unsettled, again("expired", unprovenExpiry(7, 14.1))},
+	{"a retry after the deadline hears of an expiry with no proof", "", again("expired", unprovenExpiry(15, 15.1))},
 	{"unknown at the deadline, though certified", Unsettled, func(s *story) {
 		s.held(12, 12.1)
 		s.requests["timed out"].ended = 12.2

@@ -268,9 +268,10 @@ func TestALossExcusesOnlyWhatItsLogHadNotGivenToARound(t *testing.T) {
 	} {
 		s := honestStory()
 		s.options.Losses = []Loss{{c.shard, time.UnixMilli(startMs + c.at)}}
-		s.options.AllowKnown = true // some of these calls end with no proof
 		c.doctor(s)
-		if r := s.judge(t, true); r.Clean() != c.clean {
+		r := s.judge(t, true)
+		delete(r.Broken, Unsettled) // some of these calls end with no proof
+		if r.Clean() != c.clean {
 			t.Errorf("%s: %v", c.name, r)
 		}
 	}

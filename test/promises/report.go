@@ -20,6 +20,7 @@ const (
 	FalseExpiry Rule = "false-expiry"    // a spend was called expired too early or by an old proof, or was in fact certified
 	Revived     Rule = "revived"         // a spend was called expired, and a later round certifies it though nobody sent it again
 	Unsettled   Rule = "unsettled"       // an accepted spend's client waited for its deadline, and got no proof then
+	Repeated    Rule = "repeat-unproven" // a repeat of a spend heard of its expiry within six rounds, which a client cannot believe
 	Needless    Rule = "needless-expiry" // an accepted spend missed its deadline, and its shard was up
 )
 

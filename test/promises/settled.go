@@ -9,6 +9,9 @@ import (
 // noticeTime is how long an outcome may take to reach its client, once the deadline round is certified.
 const noticeTime = 1500 * time.Millisecond
 
+// believedAfter is how many rounds a client must have waited to believe an expiry.
+const believedAfter = 6
+
 // Outage is a time in which a shard was down: it lied, or had no majority that could store and reach the committee.
 type Outage struct {
 	Shard uint16
@@ -51,6 +54,8 @@ func (c *Checker) checkSettled(seen sightings) {
 		came := c.deadlineCame(seen, d.deadline)
 		switch late := c.since(came, d.waitedUntil); {
 		case d.sentAt > came:
+		case !d.proven && !d.fresh && d.outcome == expired && time.Duration(d.endedAt-d.sentAt)*time.Microsecond < believedAfter*time.Duration(c.network.RoundLength):
+			c.broke(Repeated, "a repeat of state %v's spend has no proven outcome at its deadline, round %d", d.id, d.deadline)
 		case !d.proven && (d.outcome == expired || d.waitedUntil >= came):
 			c.broke(Unsettled, "state %v was accepted, and has no proven outcome at its deadline, round %d", d.id, d.deadline)
 		case late > noticeTime:
@@ -60,6 +65,7 @@ func (c *Checker) checkSettled(seen sightings) {
 }
 
 // checkShardWasDown judges an accepted spend that missed its deadline, and whose log was not lost.
+// A retry that was sent after that round shows nothing of when the spend waited.
 func (c *Checker) checkShardWasDown(d doubt) {
 	end := int64(math.MaxInt64)
 	if h, closed := c.headers[d.deadline]; closed {
@@ -68,7 +74,7 @@ func (c *Checker) checkShardWasDown(d doubt) {
 	excuses := func(o Outage) bool {
 		return o.Shard == d.shard && c.since(o.To.UnixMicro(), d.sentAt) == 0 && c.since(end, o.From.UnixMicro()) == 0
 	}
-	if !slices.ContainsFunc(c.options.Outages, excuses) {
+	if d.sentAt <= end && !slices.ContainsFunc(c.options.Outages, excuses) {
 		c.broke(Needless, "state %v missed its deadline, round %d, and shard %d was up", d.id, d.deadline, d.shard)
 	}
 }

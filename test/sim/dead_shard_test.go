@@ -3,10 +3,12 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"keelstone.example/keelstone/test/known"
 )
 
 // fillAShard fills one shard's disks for longer than a deadline. Its leader stays, and no replica applies another round.
-func fillAShard(t *testing.T, seatsRestart bool) {
+func fillAShard(t *testing.T, seatsRestartAt time.Duration) {
 	const seed = 1
 	p := newPlan(seed)
 	p.mode, p.shards, p.replicas, p.sequencerReplicas, p.maxRate = pair, 2, 3, 3, 0
@@ -14,8 +16,8 @@ func fillAShard(t *testing.T, seatsRestart bool) {
 	p.stormTime, p.provesAll = 20*time.Second, true
 	p.story = func(r *run) {
 		r.later(5*time.Second, func() { r.fillDisksOf(r.replicas(1), 15*time.Second) })
-		if seatsRestart {
-			r.later(9*time.Second, func() { r.blackoutOf(r.certifiers()) })
+		if seatsRestartAt != 0 {
+			r.later(seatsRestartAt, func() { r.blackoutOf(r.certifiers()) })
 		}
 	}
 	if result := play(seed, p, nil, false); result.Check != "" {
@@ -25,10 +27,16 @@ func fillAShard(t *testing.T, seatsRestart bool) {
 
 func TestTheSeatsProveSpendsInTimeWhileAShardsDisksAreFull(t *testing.T) {
 	t.Parallel()
-	fillAShard(t, false)
+	fillAShard(t, 0)
 }
 
 func TestSpendsAreProvedInTimeThoughAShardsDisksAreFullAndTheSeatsRestart(t *testing.T) {
 	t.Parallel()
-	fillAShard(t, true)
+	fillAShard(t, 9*time.Second)
+}
+
+// They have not yet been told that the shard has stopped, so they have saved no witness.
+func TestOpenSpendsAreProvedThoughTheSeatsRestartJustAsTheirShardStops(t *testing.T) {
+	known.Skip(t)
+	fillAShard(t, 6*time.Second)
 }

@@ -15,12 +15,13 @@ func (r *Request) Confirming() bool { return r.confirming }
 func (r *Request) looksUp() bool { return r.ask.Lookup || r.confirming }
 
 // lapse gives the other tries a moment to end. A gateway that still holds one could have the spend logged after its expiry.
+// The one that accepted it never sends it again, but may have repeated datagrams still to read.
 func (r *Request) lapse(now Time, told int) {
 	r.lapsed, r.told, r.nextAt = true, told, now+lateBy+r.client.Round
 	r.doubt(0)
 	for i := range r.tries {
 		t := &r.tries[i]
-		if t.repeatAt, t.limitAt = Never, Never; i == told || t.stage == opening {
+		if t.repeatAt, t.limitAt = Never, Never; i == told || t.stage == opening || t.accepting && t.stage != closed && t.carrier != Datagram {
 			r.close(i)
 		}
 	}

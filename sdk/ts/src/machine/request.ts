@@ -337,7 +337,9 @@ export class Machine extends Course {
     this.doubt(0);
     for (const t of this.tries) {
       t.repeatAt = t.limitAt = Infinity;
-      if (t === told || t.stage === "opening") this.close(t);
+      // The gateway that accepted the spend never sends it again, but may have repeated datagrams still to read.
+      const harmless = t.accepting && t.stage !== "closed" && t.carrier !== "datagram";
+      if (t === told || t.stage === "opening" || harmless) this.close(t);
     }
     this.#confirmIfAlone(told);
   }
