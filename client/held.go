@@ -71,13 +71,14 @@ func (c *checkpoints) currentTip() *round {
 	return h.tip
 }
 
-// holdSaved begins the chain again from a round of an earlier run. Any that were taken while
-// it was being read may be of a network that has gone back, so the next must be linked to this one.
+// holdSaved begins the chain again from a round of an earlier run, unless a later one has been taken
+// while it was being read. Only that would show a network that goes back to between the two.
 func (c *checkpoints) holdSaved(r *round) {
 	h := &c.held
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if r.Round() == 0 || c.currentTip() != nil && h.forked { // it already knows of two chains, and must not be led to the other
+	// A client that knows of two chains must not be led to the other.
+	if tip := c.currentTip(); r.Round() == 0 || tip != nil && (h.forked || tip.Round() > r.Round()) {
 		return
 	}
 	h.forget()

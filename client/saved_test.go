@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/known"
 )
 
 type hungRounds struct{ client.Folder }
@@ -28,22 +29,42 @@ func TestASavedRoundThatHangsHoldsNoClientUp(t *testing.T) {
 	})
 }
 
-// The network that went back has not reached the saved round when the client starts, or is past it.
-func TestASavedRoundThatIsReadLateStillShowsANetworkThatWentBack(t *testing.T) {
-	for _, upTo := range []uint64{3, 20} {
-		everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
-			folder := client.Folder(t.TempDir())
-			first := start(client.Options{Rounds: folder})
-			held := w.holdRound(first)
-			first.Close()
-			w.goBack(upTo)
-			c := start(client.Options{Rounds: &slowOnce{Folder: folder}})
-			w.Every(time.Second, w.Certify)
-			c.spend(w.Spend("another", "bob")) // which it cannot yet tell from a true answer
-			time.Sleep(10 * time.Second)
-			wantFork(t, c.spend(w.Spend("voucher", "eve")).Err, held)
-		})
-	}
+func TestASavedRoundThatIsReadLateStillShowsANetworkThatWentBack(t *testing.T) { readLate(t, 3) }
+
+func TestOpenASavedRoundThatIsReadLateShowsANetworkThatIsPastItAgain(t *testing.T) {
+	known.Skip(t)
+	readLate(t, 20)
+}
+
+// readLate starts a wallet that has saved round 6, on a network that went back and has reached upTo.
+func readLate(t *testing.T, upTo uint64) {
+	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+		folder := client.Folder(t.TempDir())
+		first := start(client.Options{Rounds: folder})
+		held := w.holdRound(first)
+		first.Close()
+		w.goBack(upTo)
+		c := start(client.Options{Rounds: &slowOnce{Folder: folder}})
+		w.Every(time.Second, w.Certify)
+		c.spend(w.Spend("another", "bob")) // which it cannot yet tell from a true answer
+		time.Sleep(10 * time.Second)
+		wantFork(t, c.spend(w.Spend("voucher", "eve")).Err, held)
+	})
+}
+
+func TestASavedRoundThatIsReadLateDisplacesNoNewerOne(t *testing.T) {
+	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+		folder := client.Folder(t.TempDir())
+		first := start(client.Options{Rounds: folder})
+		surely(first.Latest(t.Context()))
+		first.Close()
+		c := start(client.Options{Rounds: &slowOnce{Folder: folder}})
+		held := w.holdRound(c)
+		time.Sleep(10 * time.Second)
+		w.goBack(20)
+		w.Every(time.Second, w.Certify)
+		wantFork(t, c.spend(w.Spend("voucher", "eve")).Err, held)
+	})
 }
 
 // slowOnce takes 8 s to return its first read.

@@ -49,12 +49,13 @@ func (w *window) take(tag uint64) bool {
 	return room
 }
 
-func (w *window) end(tag uint64) {
+// end notes an answer. One that is not typical, as it waited for no round, says nothing of how quick the others can be.
+func (w *window) end(tag uint64, typical bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	took := max(time.Since(w.sentAt[tag]), 1)
 	delete(w.sentAt, tag)
-	if w.quickest == 0 || took < w.quickest || w.size == minWindow { // so small a window makes no queue
+	if typical && (w.quickest == 0 || took < w.quickest || w.size == minWindow) { // so small a window makes no queue
 		w.quickest = took
 	}
 	if took <= w.quickest+w.slack {

@@ -28,7 +28,7 @@ A count of packets showed three quarters of the jam to be TCP. Twenty seconds af
 
 **Wrong guesses.** Refusing every newcomer within a second did not keep the link serving. Holding the verdict for 8 s without a trip was too short, and the rule for far phones forgot the usual trip in mid-jam. Beginning at three quarters refused requests on a link with room, as a long queue draws extra Hellos. So did beginning after one round, in 4 runs of 10 with a slow committee. Asking for 300 trips in one round missed the jam in 4 runs of 24, so senders are counted for as long as the queue stands. The first false alarm showed only once `TestALinkWithRoomRefusesNobody` played each case on four seeds. It now includes the three runs of `TestABurstOnALinkWithRoomRefusesNobody`.
 
-**Cost.** One more rule, and a lock for each batch of datagrams.
+**Cost.** One more rule, and a lock for each batch of datagrams. A link that would have cleared by itself can take longer: on real processes, a tester (a model) saw refusals go on for 22 s after 6 s of a narrow link, against 9 s before.
 
 ## What remains
 

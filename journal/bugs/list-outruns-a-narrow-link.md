@@ -13,3 +13,5 @@ That left 701 and 42 *unknown* on real processes: the last doubling overshoots, 
 **Tests.** `TestAListSendsAgainTheFewSpendsThatRanOutOfTime`, its twin in TypeScript, `TestAListKeepsToANarrowLink` and "a list keeps to a link that carries 100 answers a second" failed before.
 
 **Cost.** A long list takes up to five rounds more to reach its full pace. A link that carries under about 25 answers a second can still lose part of the first window.
+
+**A fault of the fix.** A tester (a model) found that a list crawled beside a slow committee if some of its states were already spent, as their instant answers counted as the quickest. Only accepted spends now do: `TestAnAnswerThatWaitedForNoRoundMakesNoOtherLookLate`.

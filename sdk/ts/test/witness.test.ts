@@ -378,20 +378,30 @@ scenario("a store that is false, fails or hangs stops nothing", async () => {
   }
 });
 
-scenario("a stored round that is read late still shows a network that went back", async () => {
-  for (const reached of [6, 40]) {
-    const rounds = roundStore(JSON.stringify({ checkpoint: joined(original().checkpoint()), handovers: [] }));
-    const { loadRound } = rounds;
-    rounds.loadRound = () => {
-      rounds.loadRound = loadRound;
-      return sleep(8000).then(() => rounds.text);
-    };
-    const { client } = connect("https", [new FakeGateway(restored(reached))], { rounds });
-    await client.lookup(other.id); // which it cannot yet tell from a true answer
+/** A store whose first read takes 8 s. */
+function slowStore(checkpoint: Uint8Array): sdk.RoundStore {
+  const rounds = roundStore(JSON.stringify({ checkpoint: joined(checkpoint), handovers: [] }));
+  const { loadRound } = rounds;
+  rounds.loadRound = () => {
+    rounds.loadRound = loadRound;
+    return sleep(8000).then(() => rounds.text);
+  };
+  return rounds;
+}
+
+for (const [name, stored, meanwhile] of [
+  ["still shows a network that went back", 10, () => restored(6)],
+  ["displaces no newer one", 3, original],
+] as const) {
+  scenario(`a stored round that is read late ${name}`, async () => {
+    const gateway = new FakeGateway(meanwhile());
+    const { client } = connect("https", [gateway], { rounds: slowStore(original().checkpoint(stored)) });
+    await client.lookup(other.id);
     await sleep(10_000);
+    gateway.chain = restored(40);
     await assert.rejects(
       client.lookup(id).finally(() => client.close()),
       sdk.ForkError,
     );
-  }
-});
+  });
+}

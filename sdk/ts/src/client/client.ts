@@ -297,7 +297,7 @@ export class Client {
     return this.#pending.run(options, (o) => within(timeoutMs, o.signal, (signal) => work({ ...o, signal })));
   }
 
-  #streamAll<T, R>(
+  #streamAll<T, R extends object>(
     items: readonly T[],
     slackMs: number,
     options: LookupOptions,

@@ -45,11 +45,12 @@ export class Lineage {
   }
 
   /**
-   * Begins the chain again from a round of an earlier run. Any that were taken while it was
-   * being read may be of a network that has gone back, so the next must be linked to this one.
+   * Begins the chain again from a round of an earlier run, unless a later one has been taken
+   * while it was being read. Only that would show a network that goes back to between the two.
    */
   beginAt(stored: CertifiedRound): void {
     if (this.held && this.#strays.size > 0) return; // it already knows of two chains, and must not be led to the other
+    if (this.held && this.held.header.round > stored.header.round) return;
     this.#forget();
     this.link(stored);
   }

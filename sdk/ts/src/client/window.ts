@@ -23,20 +23,24 @@ export class ListWindow {
   }
 
   /** Makes a request once there is room. After a failure it makes no more. */
-  async run<T>(request: () => Promise<T>): Promise<T> {
+  async run<T extends object>(request: () => Promise<T>): Promise<T> {
     await new Promise<void>((begin) => {
       this.#waiting.push(begin);
       this.#admit();
     });
     const began = performance.now();
+    let typical = false;
     try {
       if (this.#failures.length > 0) throw this.#failures[0];
-      return await request();
+      const result = await request();
+      // A spend that was not accepted waited for no round, so it says nothing of how quick the others can be.
+      typical = !("acceptance" in result) || result.acceptance !== undefined;
+      return result;
     } catch (error) {
       this.#failures.push(error);
       throw error;
     } finally {
-      this.#end(performance.now() - began);
+      this.#end(performance.now() - began, typical);
     }
   }
 
@@ -44,9 +48,9 @@ export class ListWindow {
     for (; this.#waiting.length > 0 && this.#underWay < this.#size; this.#underWay++) this.#waiting.shift()?.();
   }
 
-  #end(tookMs: number): void {
+  #end(tookMs: number, typical: boolean): void {
     // So small a window makes no queue.
-    if (tookMs < this.#quickestMs || this.#size === MIN_WINDOW) this.#quickestMs = tookMs;
+    if (typical && (tookMs < this.#quickestMs || this.#size === MIN_WINDOW)) this.#quickestMs = tookMs;
     const prompt = tookMs <= this.#quickestMs + this.#slackMs;
     this.#size = prompt ? Math.min(this.#size + 1, MAX_WINDOW) : Math.max(this.#size - 0.5, MIN_WINDOW);
     this.#underWay--;
