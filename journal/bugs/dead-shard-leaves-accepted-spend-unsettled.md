@@ -55,6 +55,7 @@ The first left the outcome *unknown* if the shard was overloaded or offered over
 - Fetching early was meant to make the disk needless. But a client that has hung up is not fetched for, and may come back after the seats have restarted.
 - Sending the proofs from the leader's loop missed the simulated `bursts` on seven seeds of eight. They now leave from one job, while the log syncs, and the acceptance waits for that.
 - The simulated load charged 7 µs for any proof, which stood for answering a request. In a real leader's profile, of 27.7 µs a spend, all of the look-up and the absence proof took 2.95. The model now charges 3 µs for a proof and 4 for its answer.
+- On seed 3, `shard-surge-4x` now takes 0.3 s for refusals' p99, against 0.2, as the leader's loop lags in the surge's first second. Smaller jobs and fewer screeners did not help. It is listed as open.
 - The dearer spend made [an old fault of the lead](slow-sequencer-excuses-itself-as-leader.md) common.
 
 ## What remains
