@@ -17,3 +17,5 @@
 **Tests.** "a browser's spend is refused in a pause" failed before. Three more block the WebSocket, each in another way. The two tests that were expected to fail had a platform like Node's, and now have a browser's. In Chromium, on real processes, 150 spends at once were all certified, and three in a pause were *refused*.
 
 **Cost.** A spend from a page takes a handshake of its own, which `prepare` does not save, one of its token's streams, and one more request of its rate. A token with a burst of 1 needs `calls: "https"`.
+
+**Faults of the fix.** A tester (a model) found two in Chromium. Where a WebSocket opened and then passed nothing, every spend ended *unknown*. And it took the last of a device's two streams from the page's own list. So spends go by `fetch` for 30 s after a WebSocket fails, and while a list or a stream is open. They then have all of `fetch`'s limits again. `browser.test.ts` has each case.

@@ -6,7 +6,7 @@ import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import type * as sdk from "../src/index.js";
 import { Chain } from "./chain.js";
 import { simulated, sleep } from "./clock.js";
-import { connect, FakeGateway, spendOf } from "./gateways.js";
+import { connect, FakeGateway, fakeSocket, spendOf } from "./gateways.js";
 import { SentInMemory } from "./memory.js";
 
 const page = (gateway: FakeGateway, options: sdk.ClientOptions = {}, platform: Partial<sdk.Platform> = {}) =>
@@ -58,6 +58,8 @@ test("a browser's lookup gets past a dead connection", () =>
 const blocked: Record<string, sdk.Platform["openSocket"]> = {
   "may not be opened": () => assert.fail("the page's policy forbids it"),
   "never opens": () => ({ close() {} }) as sdk.Socket,
+  "opens and stays mute": () => fakeSocket(() => {}),
+  "opens and is closed": () => fakeSocket((_requests, _reply, hangUp) => hangUp()),
   "is turned away"() {
     const socket = { close() {} } as sdk.Socket;
     setTimeout(() => (socket.onerror as () => void)());
@@ -85,3 +87,17 @@ for (const [how, openSocket] of Object.entries(blocked)) {
   test(`if a WebSocket ${how}, a browser's spend goes by fetch, and is never refused`, () =>
     simulated(async () => assert.deepEqual(await throughAPause({ openSocket }), ["unknown", "certified"])));
 }
+
+test("a browser's single spends leave the token's streams to its own", () =>
+  simulated(async () => {
+    let sockets = 0;
+    const openSocket = () => {
+      sockets++;
+      return fakeSocket(() => {});
+    };
+    const { client } = page(new FakeGateway(new Chain()), {}, { openSocket });
+    const list = client.spendAll([spendOf("listed").spend]);
+    const { outcome } = await client.spend(spendOf("single").spend).finally(() => client.close());
+    await list;
+    assert.deepEqual([outcome, sockets], ["certified", 1]);
+  }));

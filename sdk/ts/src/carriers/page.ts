@@ -12,10 +12,31 @@ const HEAD_START_MS = 2000;
 /** An idle WebSocket outlasts the usual pause before a retry, as opening one counts against the caller's rate. */
 const LINGER_MS = 1300;
 
-/** Carries a page's spends by a WebSocket where one opens, and its lookups by one too if `fetches` fall silent. */
-export function pageCalls(fetches: Carrier<Gateway>): Carrier<Gateway> {
+/** How long spends go by fetch after a WebSocket has failed one. Some networks let it open, and pass nothing on it. */
+const AVOID_MS = 30_000;
+
+/**
+ * Carries a page's spends by a WebSocket where one works, and its lookups by one too if `fetches` fall silent.
+ * Spends take none while the client is `streaming`, as its token may have no stream to spare.
+ */
+export function pageCalls(fetches: Carrier<Gateway>, streaming: () => boolean): Carrier<Gateway> {
   const sockets = briefSockets();
-  return (gateway, errand) => ("spend" in errand.question ? spend : lookUp)(gateway, errand, sockets, fetches);
+  let avoidUntil = 0;
+  const watched: Carrier<Gateway> = (gateway, errand) => {
+    let opened = false;
+    const report = (news: News) => {
+      opened ||= news.kind === "ready";
+      if (opened && (news.kind === "silent" || news.kind === "lost")) avoidUntil = performance.now() + AVOID_MS;
+      if (news.kind === "reply") avoidUntil = 0;
+      errand.report(news);
+    };
+    return sockets(gateway, { ...errand, report });
+  };
+  return (gateway, errand) => {
+    if (!("spend" in errand.question)) return lookUp(gateway, errand, sockets, fetches);
+    if (streaming() || performance.now() < avoidUntil) return fetches(gateway, errand);
+    return spend(gateway, errand, watched, fetches);
+  };
 }
 
 /** The tries at one gateway share a WebSocket, which closes soon after the last. */

@@ -122,7 +122,8 @@ export class Client {
     const rotation = new Rotation(this.#gateways);
     if (calls === "datagram" && !platform.datagrams) throw new TypeError("this platform cannot send datagrams");
     const fetches = https(roundMs);
-    const overTcp = calls === "https" || platform.sendsOnce ? fetches : pageCalls(fetches);
+    const streaming = () => this.#streams.some((stream) => !stream.closed);
+    const overTcp = calls === "https" || platform.sendsOnce ? fetches : pageCalls(fetches, streaming);
     const carriers = {
       datagram: calls === "https" ? undefined : platform.datagrams,
       https: calls === "datagram" ? undefined : overTcp,
@@ -232,7 +233,11 @@ export class Client {
 
   /** Opens a stream, for a terminal or server with many requests. */
   stream(options: StreamOptions = {}): Stream {
-    const stream = new Stream(this.#shared, this.#gateways, options);
+    return this.#openStream(this.#shared, options);
+  }
+
+  #openStream(shared: Shared, options: StreamOptions): Stream {
+    const stream = new Stream(shared, this.#gateways, options);
     this.#streams = [...this.#streams.filter((other) => !other.closed), stream];
     return stream;
   }
@@ -304,7 +309,7 @@ export class Client {
     send: (stream: Stream, item: T, options: LookupOptions) => Promise<R>,
   ): Promise<R[]> {
     const settings = { ...this.#shared.settings, retryOverloaded: true };
-    const stream = new Stream({ ...this.#shared, settings }, this.#gateways, {});
+    const stream = this.#openStream({ ...this.#shared, settings }, {});
     const room = new ListWindow(slackMs);
     const sendAll = (o: LookupOptions) =>
       mapPooled(items, MAX_WINDOW, (item) => room.run(() => send(stream, item, o)), o.signal);
