@@ -40,6 +40,7 @@ Only a round's first offer counts, or a lying shard could hold it for good by ra
 **Tests.** `TestALyingSequencerCannotOutwaitAHold` plays six lies, and `TestAShardThatIsCutFromTheSequencerLosesNoSpend` the cut. All seven failed before. `TestAFalseOfferToTheCertifiersProlongsNoHold` guards the other side.
 The first replaces a test of the same name in which the shard only sent marks. No fix could pass that: `TestOnlyTimeInWhichARoundWaitsForAShardUsesUpItsAllowance` requires that the same messages end the hold.
 The rule `needless-expiry` now fails the fault harness and the end-to-end tests.
+`TestASpendExpiresWhileItsShardIsDown` got its expiry from this very bug, so the fix made it loop for ever. Its shard now spoils its witnesses, its loop is bounded, and it requires the same answers.
 
 **Cost.** One new message, and a field in another. While a round is held, each certifier checks an offer's signatures five times a second. A stuck shard's third of a second now begins only when the round before is certified, so with a slow committee it delays the others by that time too. A shard that is cut from the sequencer gets a slice in only when a deadline comes.
 

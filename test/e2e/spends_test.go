@@ -67,14 +67,12 @@ func TestATimeoutIsUnknownAndItsRetryGetsTheProof(t *testing.T) {
 func TestASpendExpiresWhileItsShardIsDown(t *testing.T) {
 	n := start(t, "--shards", "2", "--round", "500ms")
 	source := 0
-	// Shard 1 takes spends, but the sequencer cannot hear it.
+	// Shard 1 takes spends, but no seat attests its slices.
 	for _, replica := range n.Replicas(1) {
-		for _, sequencer := range n.Replicas(0) {
-			replica.Set("link.out."+sequencer.Name, testnet.Fault{})
-		}
+		replica.Set("slice.rewrite", testnet.Fault{})
 	}
 	var out testnet.Output
-	for out.Code == exitDone { // until one falls in shard 1
+	for out.Code == exitDone && source < 40 { // until one falls in shard 1
 		source++
 		out = n.startSpend(source, "bob").Wait()
 	}
