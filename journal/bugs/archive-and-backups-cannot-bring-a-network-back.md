@@ -17,3 +17,7 @@ the archive may lack the last rounds, and nobody would be asked.
 
 **What remains.** Certifiers that were given the word before `recover` ran must be started again, as the refusal says. Backups from before a certifier's replacement
 cannot verify a later round. And if the archive has a round's leaves and not its certificate, or the reverse, nothing that is left can complete it, and `recover` refuses.
+
+`TestOpenANetworkComesBackThoughTheWordCameBeforeRecover` and `TestOpenANetworkComesBackFromBackupsOlderThanAReplacement` show the first two, and are expected to fail.
+There was no time to try a fix. In the first, `recover` did not refuse: it waited for five certifiers to answer. In the second, its refusal advises what had just been done.
+The third has no safe fix. Either half shows that the round was certified, so going on without it would certify that round twice.

@@ -25,4 +25,6 @@
 
 **A mistake in it.** Its tester, a model, stopped `recover` with one bad sector, where the index begins: the walk over the headers ended only by reading that. A last member of 8 KiB now ends them. `TestNoOneBadSectorHidesAPacksMembers` failed before. The same tester saw that a damaged index is neither reported nor rewritten. No reader of ours needs it, but `unzip` then fails.
 
+**Still open.** `TestOpenAPacksDamagedIndexIsReportedOrRewritten` and `TestOpenAnUnreadablePacksObjectsCanBeMended` are expected to fail. No fix was tried. Packers and writers rely on a pack that never changes, and there was no time to make its replacement safe.
+
 **Not taken.** Packs as objects of the archive's own format, which would serve S3 too: every reader would have had to know of them.

@@ -25,4 +25,6 @@ waits up to `--timeout` for missing last runs. An operator who has deleted runs 
 
 **What remains.** With several shards, rounds without their roots do not show which shard added their leaves. Between two runs they count
 as a loss. At a chain's end they do not, unless spends are there, since an idle shard writes nothing. And if replicas find that the
-chain's very end is lost, and no log has it, they mark a gap, which is not reported as damage.
+chain's very end is lost, and no log has it, they mark a gap, which is not reported as damage. `TestOpenALostLastRunIsNoticedThoughItsRoundLacksItsRoots` and
+`TestOpenSignedSpendsThatAreLostWithTheChainsEndAreReported` show the two, and are expected to fail. There was no time to try a fix. The second needs a
+marker that says whether its gap was asked for.

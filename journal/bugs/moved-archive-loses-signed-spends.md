@@ -12,4 +12,4 @@
 
 **Cost.** Those spends pass through the operator's machine, a run at a time. If that is slower than the network, the command waits: copy again by a faster way, or give `archive stop` first. An old place that hangs costs 10 s.
 
-**Limits.** An empty place gets no history, and neither does one whose original cannot be opened. The command says so. A shard that is cut off from the command, and archives to the old place for over a minute after it, can still leave a gap.
+**Limits.** An empty place gets no history, and neither does one whose original cannot be opened. The command says so. A shard that is cut off from the command, and archives to the old place for over a minute after it, can still leave a gap. `TestOpenAShardThatHearsLateOfAMoveLeavesNoGap` shows the replicas' part of that, without the command, and is expected to fail. A fix would have them read the old place before they mark a gap. There was no time to try it.

@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/known"
 )
 
 // vanished goes through a shard's stretches, as a sweep does.
@@ -107,5 +108,23 @@ func TestADeletedIdleRunIsNoLossThoughItsRoundsLackTheirRoots(t *testing.T) {
 	r.lose(other.SpendsName())
 	if lost := r.vanished(0, 1); len(lost) != 1 {
 		t.Errorf("nothing accounts for the round, yet it misses %v", lost)
+	}
+}
+
+func TestOpenALostLastRunIsNoticedThoughItsRoundLacksItsRoots(t *testing.T) {
+	known.Skip(t)
+	r := newRecord(t)
+	parent := r.Latest()
+	r.certify(5, 200)
+	thin := r.Latest()
+	thin.Roots = nil
+	r.lose(r.RoundsChain().address(2).name)
+	_, err := r.PutRounds(t.Context(), parent.Header, []chain.Round{thin})
+	must(t, err)
+	last, _ := r.run(0, 1, 2), r.run(1, 1, 2)
+	must(t, r.CheckEnd(t.Context(), r.twoShards(), 0, 2))
+	r.loseWithSpends(last)
+	if err := r.CheckEnd(t.Context(), r.twoShards(), 0, 2); !errors.Is(err, ErrMissing) {
+		t.Errorf("without %s and its spends: %v", last.Name(), err)
 	}
 }
