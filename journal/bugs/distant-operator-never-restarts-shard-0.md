@@ -26,4 +26,4 @@
 
 **Cost.** A certifier that has died counts as answering for a quarter of a second longer, or up to 30 s if it had been away just before. Only the wait depends on that, since the ballots decide.
 
-**Not cured.** With syncs of 3 s on three certifiers the restart is certified, but the new replicas did not get ready in 280 s. That was not traced.
+**Not cured.** With syncs of 3 s on three certifiers the restart is certified, but the new replicas did not get ready in 280 s. In a second run they did, about 160 s after the restart, and `recover` ended in four minutes. Neither was traced. `TestOpenARecoveredShardIsSoonReadyThoughThreeCertifiersSyncSlowly` allows them a minute, which is twenty syncs, and is expected to fail.

@@ -50,7 +50,7 @@ Another model traced each to its outcome. It read each fix's entry, and checked 
 | [A forger makes checks dearer, and a crowd of devices is forgiven its quotas](../holes-that-stay.md) | No fix without locking honest callers out |
 | **Hangs and outages** | |
 | [Rounds stood for 5 s, and calls outlasted their timeouts, on crowded cores](the-lease-and-sites-on-real-processes.md#what-was-found) | Open, **with no test** |
-| [`recover` waits for ever over a slow link](../bugs/distant-operator-never-restarts-shard-0.md) | Fixed: `TestARestartIsMadeOverAnyLinkThatCarriesACall` |
+| [`recover` waits for ever over a slow link](../bugs/distant-operator-never-restarts-shard-0.md) | Fixed: `TestARestartIsMadeOverAnyLinkThatCarriesACall`. Open with slow disks: `TestOpenARecoveredShardIsSoonReadyThoughThreeCertifiersSyncSlowly` |
 | [A hung log file silences a node](../bugs/hung-log-leaves-a-certifier-silent.md) | Fixed: `TestALogFileThatHangsHoldsNothingUp` |
 | [A lone survivor gives no *unspent* once three seats restart](../bugs/restarted-seats-leave-a-survivor-no-unspent.md) | Fixed: `TestARestartedCertifierBoundsTheDeadlinesOfAShardWithNoLeader`. Its ten rounds still begin again: `TestOpenARestartDoesNotPutOffADeadShardsLastDeadline` |
 | [Two hung writes end a replica's archiving](../bugs/hung-archive-leaks-replicas-memory.md) | Fixed: `TestAShareThatIsMountedAnewIsUsedThoughOldCallsNeverEnd` |
@@ -61,7 +61,7 @@ Another model traced each to its outcome. It read each fix's entry, and checked 
 | [Liars keep a replica from catching up during a replacement](../bugs/two-certifiers-stop-a-replacement.md) | Open: `TestOpenLaterTrueRoundsDoNotKeepTheJudgeFromAnEarlierOne`. That they can put off a hopeless recovery's error has no test |
 | [A killed `recover` leaves its shard suspended](../bugs/refused-rerun-leaves-shard-suspended.md) | Open: `TestOpenAShardThatReturnsAfterAKilledRecoveryTakesSpends` |
 | [`recover` goes on though the new machines cannot read the archive](../bugs/stray-spends-object-hangs-recovery.md) | Open: `recover-though-new-machines-cannot-read-the-archive` |
-| [The default archive uses up its disk's inodes](../bugs/archive-uses-up-inodes.md) | Fixed: `TestOldRoundsOfAnArchiveInAFolderTakeFewFiles` |
+| [The default archive uses up its disk's inodes](../bugs/archive-uses-up-inodes.md) | Fixed: `TestOldRoundsOfAnArchiveInAFolderTakeFewFiles`. The packs brought two open faults: `TestOpenAnUnreadablePacksObjectsCanBeMended`, `TestOpenAPacksDamagedIndexIsReportedOrRewritten` |
 | [A sequencer keeps the lease through a second cut](../bugs/sequencer-sits-on-a-second-cut.md) | Open: `TestOpenASequencerThatIsCutFromAShardAgainYieldsAgain` |
 | [A gateway whose link is full both ways serves next to nothing](../bugs/link-full-of-packets-collapses.md) | It now recovers: `TestALinkThatWasFullOfPacketsServesAllOnceTheCrowdHasGone`. Open: `TestOpenALinkThatIsFullOfPacketsKeepsServing` |
 | \* [Aborted payments fill a store, pings have no limit, and one damaged record stops a wallet](../bugs/aborted-payments-fill-a-tills-store.md) | The last two are fixed: `TestAFloodOfPingsBesideAnOpenCallIsHungUpOn`, `aDamagedRecordCostsOnlyItself`. Open: `TestOpenOneSpentVoucherCannotFillATillsStore` |

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"keelstone.example/keelstone/test/testnet"
 )
 
-func TestOpenARecoveryEndsThoughThreeCertifiersSyncSlowly(t *testing.T) {
+func TestOpenARecoveredShardIsSoonReadyThoughThreeCertifiersSyncSlowly(t *testing.T) {
 	known.Skip(t)
 	n := startArchived(t)
 	n.Patience = 280 * time.Second
@@ -20,7 +21,12 @@ func TestOpenARecoveryEndsThoughThreeCertifiersSyncSlowly(t *testing.T) {
 	}
 	command := n.Go("recover", "--dir", n.Folder(), "--shard", "0", "--json")
 	defer func() { t.Log(command.Stderr.String()) }()
-	n.Await("the command to end", func() bool {
+	n.Await("the restart", func() bool {
+		n.Adopt()
+		return strings.Contains(command.Stderr.String(), "the restart is certified")
+	})
+	n.Patience = time.Minute // twenty syncs
+	n.Await("the new replicas to be ready", func() bool {
 		n.Adopt()
 		return command.Done()
 	})
