@@ -11,7 +11,8 @@ import (
 )
 
 // CarryOver gives a copy of an archive the runs of a shard that the original has gained since, with their signed
-// spends, between two rounds. What the original has lost stays a hole. carried is told each run's last round.
+// spends, between two rounds. What the original lacks stays a hole, but what it cannot give is an error, as that may pass.
+// carried is told each run's last round.
 func (a *Archive) CarryOver(ctx context.Context, original *Archive, shard uint16, from, to uint64, carried func(round uint64)) error {
 	end, err := a.LeavesChain(shard).Tip(ctx)
 	if err != nil {
@@ -23,7 +24,7 @@ func (a *Archive) CarryOver(ctx context.Context, original *Archive, shard uint16
 	}
 	for next := max(from, min(end.Last, spends.Last)+1); next <= to; {
 		run, signed, err := original.restOfRun(ctx, shard, next)
-		if IsHole(err) {
+		if isAbsent(err) {
 			if next, err = original.above(ctx, leavesOf(shard), next); err == nil {
 				continue
 			}
@@ -44,6 +45,8 @@ func (a *Archive) CarryOver(ctx context.Context, original *Archive, shard uint16
 	return nil
 }
 
+func isAbsent(err error) bool { return IsHole(err) && !errors.Is(err, ErrDamaged) }
+
 // restOfRun returns the run that holds a round, from that round on. It has no spends if they are lost.
 func (a *Archive) restOfRun(ctx context.Context, shard uint16, round uint64) (run Run, spends []spendbatch.Spend, err error) {
 	stored, err := a.LeavesChain(shard).Read(ctx, round)
@@ -54,7 +57,7 @@ func (a *Archive) restOfRun(ctx context.Context, shard uint16, round uint64) (ru
 		return Run{}, nil, err
 	}
 	batch, err := a.Spends(ctx, run)
-	if err != nil && !IsHole(err) {
+	if err != nil && !isAbsent(err) {
 		return Run{}, nil, err
 	}
 	for _, spend := range batch.All() {

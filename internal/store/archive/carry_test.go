@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"context"
 	"slices"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 	"keelstone.example/keelstone/proof"
@@ -44,4 +47,32 @@ func TestACopyGetsTheRunsAndSpendsThatItLacks(t *testing.T) {
 			t.Errorf("a copy with %s has %d spends, and needs %d", name, len(signed), len(want))
 		}
 	}
+}
+
+// unreadable fails each read of one object.
+type unreadable struct {
+	*buckettest.Memory
+	name string
+}
+
+func (u unreadable) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	if name == u.name {
+		return nil, syscall.EIO
+	}
+	return u.Memory.Read(ctx, name, limit)
+}
+
+// The fault may pass, and the original is about to be deleted.
+func TestACopyDoesNotGoOnWithoutSpendsThatCannotBeRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t)
+		r.certify(1)
+		original, err := Open(t.Context(), unreadable{r.memory, r.run(0, 1, 2).SpendsName()}, r.Network.ID)
+		must(t, err)
+		target, err := Claim(t.Context(), new(buckettest.Memory), r.Network.ID)
+		must(t, err)
+		if target.CarryOver(t.Context(), original.Patient(), 0, 0, 2, func(uint64) {}) == nil {
+			t.Fatal("the copy is called complete")
+		}
+	})
 }

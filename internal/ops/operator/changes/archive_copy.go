@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/store/archive"
@@ -26,6 +30,7 @@ type archiveCopy struct {
 	target   *archive.Archive
 	original *archive.Archive  // nil if nothing is to be carried over
 	next     map[uint16]uint64 // the round to go on from, by shard; nil until it has looked for the original
+	lastPass time.Duration
 }
 
 // prepare is called before the roster changes. After errCopyBehind it must be called again, with a later round.
@@ -37,10 +42,19 @@ func (c *archiveCopy) prepare(ctx context.Context, round uint64) error {
 	if err := c.catchUp(ctx, round); err != nil {
 		return fmt.Errorf("%w; to go on without them, first run `keelstone archive stop`", err)
 	}
-	if time.Since(began) > maxCopyLag {
+	return c.judgePass(time.Since(began))
+}
+
+// judgePass takes how long it took to catch up, which is how far the copy has fallen behind again.
+func (c *archiveCopy) judgePass(took time.Duration) error {
+	gains := c.lastPass == 0 || took < c.lastPass
+	switch c.lastPass = took; {
+	case took <= maxCopyLag:
+		return nil
+	case gains:
 		return errCopyBehind
 	}
-	return nil
+	return errors.New("the old archive grows faster than this machine can copy it, so it stays in use: run this again nearer to both places")
 }
 
 func (c *archiveCopy) findOriginal(ctx context.Context) error {
@@ -68,14 +82,21 @@ func (c *archiveCopy) catchUp(ctx context.Context, round uint64) error {
 	if c.original == nil {
 		return nil
 	}
+	var mu sync.Mutex
+	copies, ctx := errgroup.WithContext(ctx)
+	from := maps.Clone(c.next)
 	for _, shard := range c.Roster.Shards() {
-		err := c.target.CarryOver(ctx, c.original.Patient(), shard, c.next[shard], round, func(last uint64) {
-			c.next[shard] = last + 1
-			c.Waiting(fmt.Sprintf("copying the newer signed spends of shard %d: round %d of %d", shard, last, round))
+		copies.Go(func() error {
+			return c.target.CarryOver(ctx, c.original.Patient(), shard, from[shard], round, func(last uint64) {
+				mu.Lock()
+				defer mu.Unlock()
+				c.next[shard] = last + 1
+				c.Waiting(fmt.Sprintf("copying the newer signed spends of shard %d: round %d of %d", shard, last, round))
+			})
 		})
-		if err != nil {
-			return fmt.Errorf("cannot copy the old archive's newer signed spends: %w", err)
-		}
+	}
+	if err := copies.Wait(); err != nil {
+		return fmt.Errorf("cannot copy the old archive's newer signed spends: %w", err)
 	}
 	return nil
 }
