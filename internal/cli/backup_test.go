@@ -55,7 +55,11 @@ func TestRestoredNodesCatchUpBeforeTheyServe(t *testing.T) {
 	if got := u.node("certifier-0")["round"].(float64); got < later["round"].(float64) {
 		t.Fatalf("the certifier is ready at round %v, before %v", got, later["round"])
 	}
-	u.run(1, "lookup NET --state-id %s --timeout 3s", later["state_id"])
+	lookup := u.start("lookup NET --state-id %s --timeout 3s --json", later["state_id"])
+	u.run(1, "lookup NET --state-id %s --timeout 3s", hash(99))
+	if lookup.wait() != 1 && !strings.Contains(lookup.Stdout.String(), `"outcome":"spent"`) { // which the seats can prove for some rounds
+		t.Fatalf("a lookup of the later spend says %s", lookup.Stdout.String())
+	}
 	for _, name := range []string{"aggregator-0-0", "aggregator-0-1"} {
 		u.eventually(name+" to report", func() bool { return u.node(name)["up"] == true })
 		u.want(u.node(name), "ready", false, "leader", false)

@@ -75,3 +75,7 @@ These were weighed on paper, and rejected:
 - Signatures on the acceptance, with the cut. They show that an entry missed its round, but not that the state is unspent. A lying leader could accept a certified spend again, and have it called expired.
 - The seats' word that no round added the state. Without an archive they keep no spends, and with one only until it has them. They know nothing of earlier rounds.
 - Holding the rounds until the shard is back. One dead shard would stop all the others.
+
+## Tests that expected no answer
+
+Two tests required that a shard with no leader gives no outcome, and now got true ones from the seats. `TestARestartedWalletIsNotToldRefusedOfASpendThatIsLogged` now requires those. `TestRestoredNodesCatchUpBeforeTheyServe` takes a proof that the later state is spent, and still requires that the lookup of any other state fails.
