@@ -79,3 +79,7 @@ These were weighed on paper, and rejected:
 ## Tests that expected no answer
 
 Two tests required that a shard with no leader gives no outcome, and now got true ones from the seats. `TestARestartedWalletIsNotToldRefusedOfASpendThatIsLogged` now requires those. `TestRestoredNodesCatchUpBeforeTheyServe` takes a proof that the later state is spent, and still requires that the lookup of any other state fails.
+
+## At 50,000 a second
+
+**Open.** One run on 32 cores, at 4f76f2c8, killed one of two shards at 100,000 spends a second. It failed. Of 693,052 accepted spends, 6,522 had no proof at their deadline. One round also had a leaf that the record did not explain. Neither is traced. The load was stopped with 409,837 requests unfinished, so the run may have been past the machine's capacity.
