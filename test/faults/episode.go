@@ -177,11 +177,15 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	early := bench.Done()
 	load := bench.Interrupt()
 	e.logf("bench:\n%s", load.Stdout)
+	e.must(os.WriteFile(e.Path("bench.log"), []byte(load.Stderr), 0o600))
+	if early {
+		e.Fatalf("bench ended by itself with %d, so its record is not whole: see bench.log", load.Code)
+	}
 	e.must(wallets.stop())
 	options := promises.Options{Complete: true, Pauses: e.pauses, Losses: e.losses, Outages: e.down, TrustFresh: e.light, AllowKnown: !e.strict}
 	e.report = e.Check(options, history, e.probes.history.Name(), wallets.file.Name())
 	e.logf("%v", e.report)
-	if early || load.Code != 0 {
+	if load.Code != 0 {
 		e.Fatalf("bench ended with %d:\n%s%s", load.Code, load.Stdout, load.Stderr[max(0, len(load.Stderr)-1000):])
 	}
 	if e.archive {
