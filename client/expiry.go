@@ -30,7 +30,7 @@ func (s *shared) newestCut(ctx context.Context, g *gateway) (*round, []*pb.Shard
 
 // missedDeadline reports whether a round shows that a request which waits for a retry has expired. It then fills in the result.
 func (s *shared) missedDeadline(r *request, evidence *round, cut []*pb.ShardCut, result *Result) bool {
-	return r.suspected && !r.Confirming() && evidence != nil && r.deadline <= evidence.Round() && s.readCut(r, cut, evidence, result) == nil
+	return r.suspected && !r.Lapsed() && evidence != nil && r.deadline <= evidence.Round() && s.readCut(r, cut, evidence, result) == nil
 }
 
 // findExpiries asks gateways for their newest round until ctx ends. One question serves all the stream's requests, so a few a second do.

@@ -170,7 +170,7 @@ func (s *Stream) take(l *link, a *pb.StreamAnswer, evidence evidence) error {
 	s.mu.Lock()
 	s.now = s.client.clock()
 	s.step(p, try, &e)
-	if e.Kind == machine.Answered && e.Finding != machine.Lapsed { // s.result is its, so it goes first
+	if p.Ending.Outcome == machine.WithAnswer { // s.result is its, so it goes first
 		last := len(s.finished) - 1
 		s.finished[0], s.finished[last] = p, s.finished[0]
 	}

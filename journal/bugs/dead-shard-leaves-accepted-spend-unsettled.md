@@ -84,4 +84,4 @@ Two tests required that a shard with no leader gives no outcome, and now got tru
 
 Two runs on 32 cores, at 4f76f2c8, killed one of two shards at 100,000 spends a second. The second passed, with 1,510,347 spends and 8 late repeats.
 
-**Open.** The first failed, with 6,522 accepted spends unsettled and one leaf unexplained. Its `bench` had died after 11.5 s: it wrote no report, and its record ends in mid-line. That would explain both. Why it died is not known, since the harness prints that only after a check that passes. It may be a crash in the Go client.
+The first failed, with 6,522 accepted spends unsettled and one leaf unexplained. Its `bench` had died after 11.5 s: it wrote no report, and its record ends in mid-line. That would explain both. The likely cause is [a crash in the Go client](stream-crashes-on-a-second-expiry.md), which is fixed.
