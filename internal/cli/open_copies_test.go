@@ -3,7 +3,6 @@ package cli
 import (
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -68,24 +67,6 @@ func TestOpenARotationFromAPlainOldCopyLetsNoRetiredKeyBackIn(t *testing.T) {
 		u.check(err)
 		if certifier.Roster.Lists(old.Name, old.Key) {
 			t.Error("the retired key is listed again")
-		}
-	})
-}
-
-func TestOpenAKilledChangeOfAnEarlierReleaseShutsOutNoReplicaThatIsBack(t *testing.T) {
-	known.Skip(t)
-	simulateKills(t, func(t *testing.T) {
-		const back = "aggregator-0-2"
-		u := newUser(t)
-		u.up("--round 1s")
-		key := u.load("net/" + back).PublicKey
-		u.halt(back, syscall.SIGKILL)
-		u.killAt("committed", "replace --node "+back)
-		u.check(os.Remove(u.path("net/operator/pending/grounds.json"))) // which that release did not write
-		u.start("node %s", u.path("net/"+back))
-		u.awaitReady(back)
-		if u.otherChange(); !u.load("net/certifier-0").Roster.Lists(back, key[:]) {
-			t.Error("the old change has shut out a replica that is back")
 		}
 	})
 }

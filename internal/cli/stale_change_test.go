@@ -1,16 +1,27 @@
 package cli
 
 import (
+	"os"
 	"syscall"
 	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 // The replica comes back, and may then hold the only copy of a spend.
 func TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsBack(t *testing.T) {
 	const back = "aggregator-0-2"
-	for name, next := range map[string]func(*user){
-		"another change": (*user).otherChange,
-		"a rotation":     func(u *user) { u.run(0, "operator rotate --dir net") },
+	rotate := func(u *user) { u.run(0, "operator rotate --dir net") }
+	asEarlierRelease := func(u *user) { u.check(os.Remove(u.path("net/operator/pending/grounds.json"))) }
+	loseKey := func(u *user) { u.check(os.Remove(u.path("net/operator/" + config.KeyFile))) } // so no node answers at first
+	for name, next := range map[string][]func(*user){
+		"another change":                      {(*user).otherChange},
+		"a rotation":                          {rotate},
+		"a rotation with no key":              {loseKey, rotate},
+		"an upgrade and another change":       {asEarlierRelease, (*user).otherChange},
+		"an upgrade and a rotation":           {asEarlierRelease, rotate},
+		"an upgrade and a rotation of no key": {asEarlierRelease, loseKey, rotate},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateKills(t, func(t *testing.T) {
@@ -22,7 +33,9 @@ func TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsBack(t *testing.T) {
 					u.killAt(step, "replace --node "+back)
 					u.start("node %s", u.path("net/"+back))
 					u.awaitReady(back)
-					next(u)
+					for _, do := range next {
+						do(u)
+					}
 					if !u.load("net/certifier-0").Roster.Lists(back, key[:]) {
 						t.Fatalf("a change that was killed at %q has shut out %s", step, back)
 					}
@@ -77,5 +90,46 @@ func TestAKilledChangeThatNoNodeTookLetsAReplacementBeCalledOff(t *testing.T) {
 		u.halt("certifier-3", syscall.SIGKILL) // the newcomer
 		u.run(0, cancelSeat3)
 		u.spend(0, 1, 1, "")
+	})
+}
+
+func TestAKilledChangeOfAnEarlierReleaseIsFinishedIfItIsSafeOrWasTaken(t *testing.T) {
+	simulateKills(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--round 1s")
+		for i, step := range []string{"adopted", "published"} {
+			name := roster.AggregatorName(0, i)
+			key := u.load("net/" + name).PublicKey
+			u.halt(name, syscall.SIGKILL)
+			u.killAt(step, "replace --node "+name)
+			u.check(os.RemoveAll(u.path("net/operator/pending/grounds.json")))
+			u.run(0, "gateway add --dir net")
+			if u.load("net/certifier-0").Roster.Lists(name, key[:]) {
+				t.Fatalf("a change that was killed at %q was called off", step)
+			}
+			u.run(0, "replace --dir net --node %s", name)
+		}
+	})
+}
+
+// The change replaces a gateway too, whose folder and URL must stay as they were.
+func TestARotationOnManyMachinesCallsOffAKilledChangeThatNoNodeTook(t *testing.T) {
+	simulateKills(t, func(t *testing.T) {
+		u := newUser(t)
+		u.writeText("hosts", "localhost\n")
+		u.writeText("new-hosts", "127.0.0.1\n")
+		u.run(0, "init --dir net --hosts hosts --archive none --gateways 2")
+		u.start("node net/localhost").await("ready")
+		before, urls := u.load("net/operator").Roster, u.publicFile().Gateways
+		u.halt("localhost/aggregator-0-2", syscall.SIGKILL)
+		u.halt("localhost/gateway-1", syscall.SIGKILL)
+		u.killAt("adopted", "replace --node aggregator-0-2,gateway-1 --hosts new-hosts")
+		u.check(os.Remove(u.path("net/operator/" + config.KeyFile)))
+		u.run(0, "operator rotate --dir net")
+		if !u.load("net/operator").Roster.Covers(before) {
+			t.Error("it has shut nodes out unchecked")
+		}
+		u.wantListed(urls...)
+		u.run(0, "gateway renew --dir net --node gateway-1")
 	})
 }

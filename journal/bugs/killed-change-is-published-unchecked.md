@@ -16,4 +16,14 @@
 
 **Rejected.** Publishing before the wait for silent nodes only narrows the gap. Refusing until the old change is safe again would block the repair of the second loss.
 
-**Left.** A rotation whose key no node answers still takes the pending change in, as does any command for a change that an earlier release left. The first has nobody to ask, and the second has no record of the roster from before. There was no time for either. `TestOpenAKilledChangeOfAnEarlierReleaseShutsOutNoReplicaThatIsBack` is expected to fail.
+## With no record, or nobody to ask
+
+The fix left two cases, which its author (a model) listed. An earlier release's change has no survey. And no node answers a rotation whose old key is lost.
+
+**Fix.** With no survey, the roster from before is inferred from the change's record, and every node counts as needed. A rotation asks again once five certifiers have the new key. If three still list a replica or seat that the change shuts out, it is called off.
+
+**Tests.** Four more cases of `…ShutsOutNoReplicaThatIsBack`, and `TestARotationOnManyMachinesCallsOffAKilledChangeThatNoNodeTook`. All failed before.
+
+**Cost.** Such a change is called off more readily, and must then be run again. An earlier release kept no replaced gateway's URL, so the command says to check it. Nodes log one warning when they are asked with no roster.
+
+**What failed.** Asking with an empty request, which the transport takes for a heartbeat.

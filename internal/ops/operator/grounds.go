@@ -1,12 +1,12 @@
 package operator
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -29,11 +29,13 @@ type grounds struct {
 	SignedRoster []byte         `json:"signed_roster"`
 	Gateways     []string       `json:"gateways"`
 	Own          *roster.Roster `json:"own"`
+
+	before *roster.Roster // which SignedRoster holds, unless the grounds were inferred
 }
 
 // groundsOf returns nil for a change that needs none.
 func (o *Operator) groundsOf(c *Change, s *Survey) (*grounds, error) {
-	if c.Replaced == nil && c.Leaving == nil || c.Returning != nil {
+	if !c.needsGrounds() {
 		return nil, nil
 	}
 	needed := s.CaughtUp
@@ -41,7 +43,63 @@ func (o *Operator) groundsOf(c *Change, s *Survey) (*grounds, error) {
 		needed = nil // unless it is back, it may have retired. The change must then stand, so that --cancel can bring it back
 	}
 	own, err := o.Own()
-	return &grounds{config.Version, needed, o.SignedRoster, o.Network.Gateways, own}, err
+	return &grounds{config.Version, needed, o.SignedRoster, o.Network.Gateways, own, o.Roster}, err
+}
+
+func (c *Change) needsGrounds() bool { return c.ShutOut() != nil && c.Returning == nil }
+
+// readGrounds returns nil if the pending change can no longer be taken back.
+func (o *Operator) readGrounds(c *Change) (*grounds, error) {
+	g := new(grounds)
+	err := config.ReadJSON(o.groundsPath(), g)
+	if errors.Is(err, fs.ErrNotExist) {
+		return o.inferGrounds(c)
+	}
+	if err == nil {
+		g.before, _, err = o.OpenAnyRoster(g.SignedRoster)
+	}
+	return g, err
+}
+
+// inferGrounds serves a move or replacement that has none, as one from an earlier release. It
+// takes every node to have been needed. A change whose folders are being written was published.
+func (o *Operator) inferGrounds(c *Change) (*grounds, error) {
+	if !c.needsGrounds() || !o.allStaged(c) || c.Evicts() {
+		return nil, nil
+	}
+	next, _, _, err := o.pendingRoster()
+	if err != nil {
+		return nil, err
+	}
+	if gone := c.ShutOut()[0]; o.Roster.Version > next.Version && !o.Roster.ListsInstance(gone.Name, gone.Key, gone.Instance) {
+		return nil, nil // a later roster builds on it
+	}
+	needed := map[string]bool{}
+	for _, n := range next.Servers() {
+		needed[n.Name] = true
+	}
+	g, err := o.groundsOf(c, &Survey{CaughtUp: needed})
+	if err != nil {
+		return nil, err
+	}
+	own := g.Own
+	g.SignedRoster, g.before = nil, next.Next()
+	g.before.Version = next.Version - 1
+	for _, old := range c.ShutOut() {
+		g.before.Put(old)
+		if mine, listed := own.Node(old.Name); old.Role == roster.Certifier {
+			own.Put(old)
+		} else if listed && !mine.Key.Equal(old.Key) {
+			mine.FormerKeys = nil // it may have been a thief's, so a rotation takes it for a stranger
+			own.Put(mine)
+		}
+	}
+	return g, nil
+}
+
+// allStaged reports whether a change brings in nodes, and none can have run.
+func (o *Operator) allStaged(c *Change) bool {
+	return len(c.Joining) > 0 && !slices.ContainsFunc(c.Joining, func(n roster.Node) bool { return !config.Exists(o.stagedFolderOf(n)) })
 }
 
 func (o *Operator) groundsPath() string { return o.Path(filepath.Join(pendingDir, groundsFile)) }
@@ -53,33 +111,67 @@ func (o *Operator) DropOutdatedChange(ctx context.Context) error {
 	if c == nil || o.planned {
 		return err
 	}
-	var g grounds
-	if err := config.ReadJSON(o.groundsPath(), &g); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if _, _, age, err := o.pendingRoster(); err != nil || age > 0 { // a rotation has taken it in
 		return err
 	}
-	before, age, err := o.OpenAnyRoster(g.SignedRoster)
-	if err != nil || age > 0 { // a rotation has taken it in
+	g, err := o.readGrounds(c)
+	if g == nil || err != nil {
 		return err
 	}
 	// At any other version the folder never showed it, or has taken it back already.
-	if o.Roster.Version == before.Version+1 {
-		if stands, err := o.stands(ctx, c, &g, before); stands || err != nil {
+	if o.Roster.Version == g.before.Version+1 {
+		if stands, err := o.stands(ctx, c, g); stands || err != nil {
 			return err
 		}
-		if err := o.takeBack(&g, before); err != nil {
+		if err := o.takeBack(g); err != nil {
 			return err
 		}
 	}
+	return o.callOff(c, g)
+}
+
+func (o *Operator) callOff(c *Change, g *grounds) error {
 	o.Say(fmt.Sprintf("called off an interrupted change that the network never took (%s): if it is still wanted, its command plans it afresh", c.Request))
+	for _, n := range c.ShutOut() {
+		if n.Role == roster.Gateway && g.SignedRoster == nil {
+			o.Say(fmt.Sprintf("if it is not, check the URL of %s in %s, and set it with `keelstone gateway url`", n.Name, o.PublicPath()))
+		}
+	}
 	return o.Forget()
 }
 
-// stands reports whether the change is under way, or its grounds still hold. It shows the nodes only the roster from before it.
-func (o *Operator) stands(ctx context.Context, c *Change, g *grounds, before *roster.Roster) (bool, error) {
+// Unsettled returns a change that a rotation has taken in, if it would shut out a node that keeps spends, and may not be published.
+func (o *Operator) Unsettled() (*Change, error) {
+	c, err := o.Pending()
+	if c == nil || !o.Superseded || !o.allStaged(c) || !slices.ContainsFunc(c.ShutOut(), func(n roster.Node) bool { return n.Role != roster.Gateway }) {
+		return nil, err
+	}
+	if g, err := o.readGrounds(c); g == nil || err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// CallOffUnsettled takes that change back. It signs nothing, as the new key's first roster is made from Own.
+func (o *Operator) CallOffUnsettled(c *Change) error {
+	g, err := o.readGrounds(c)
+	if err != nil {
+		return err
+	}
+	if err := o.restoreFolder(g); err != nil {
+		return err
+	}
+	return o.callOff(c, g)
+}
+
+// stands reports whether the change is under way, or its grounds still hold. It shows the nodes only the roster from before it, if that.
+func (o *Operator) stands(ctx context.Context, c *Change, g *grounds) (bool, error) {
+	before := g.before
 	adopted, signed := o.Roster, o.SignedRoster
 	o.Roster, o.SignedRoster = before, g.SignedRoster
+	if g.SignedRoster == nil {
+		o.SignedRoster = []byte("{}") // which each node refuses, and answers with its own
+	}
 	nodes := before.Servers()
 	replies, _ := o.Show(ctx, nodes)
 	o.Roster, o.SignedRoster = adopted, signed
@@ -87,15 +179,13 @@ func (o *Operator) stands(ctx context.Context, c *Change, g *grounds, before *ro
 	hold, unaware := true, 0
 	for i, n := range nodes {
 		reply := replies[i]
-		switch {
-		case reply == nil:
-		case bytes.Equal(reply.Roster, signed):
-			return true, nil
-		case n.Role == roster.Certifier && bytes.Equal(reply.Roster, g.SignedRoster):
-			unaware++
-		default:
-			if theirs, err := o.OpenRoster(reply.Roster); err == nil && theirs.Version > before.Version {
-				return true, nil // another copy of the folder has gone on, which a survey sorts out
+		if reply != nil {
+			switch theirs, err := o.OpenRoster(reply.Roster); {
+			case err != nil:
+			case theirs.Version > before.Version:
+				return true, nil // it is this change's, or another copy of the folder has gone on, which a survey sorts out
+			case n.Role == roster.Certifier:
+				unaware++
 			}
 		}
 		caughtUp := reply != nil && reply.CaughtUp()
@@ -112,21 +202,24 @@ func (o *Operator) stands(ctx context.Context, c *Change, g *grounds, before *ro
 }
 
 // takeBack gives the folder the roster from before the change. It skips the change's version, which a silent node may have.
-func (o *Operator) takeBack(g *grounds, before *roster.Roster) error {
-	restored := before.Next().Next()
+func (o *Operator) takeBack(g *grounds) error {
+	restored := g.before.Next().Next()
 	signed, err := restored.Sign(o.Network.ID, o.Signer)
 	if err != nil {
 		return err
 	}
-	if err := o.listGateways(&proof.Network{Gateways: g.Gateways}, restored); err != nil {
+	if err := o.restoreFolder(g); err != nil {
 		return err
 	}
-	if config.Exists(o.Path(setup.OwnFile)) {
-		if err := o.KeepOwn(g.Own); err != nil {
-			return err
-		}
-	}
 	return o.Adopt(restored, signed)
+}
+
+// restoreFolder undoes what AdoptPending did, but for the roster.
+func (o *Operator) restoreFolder(g *grounds) error {
+	if err := o.listGateways(&proof.Network{Gateways: g.Gateways}, g.before); err != nil || !config.Exists(o.Path(setup.OwnFile)) {
+		return err
+	}
+	return o.KeepOwn(g.Own)
 }
 
 // notePublished records that the pending change can no longer be taken back.

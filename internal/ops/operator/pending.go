@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -66,6 +67,20 @@ func (c *Change) predecessor(i int) *roster.Node {
 	}
 	return c.Leaving
 }
+
+// ShutOut lists the nodes that lose their names, unless that is to a recovery.
+func (c *Change) ShutOut() []roster.Node {
+	if c.Leaving != nil {
+		return []roster.Node{*c.Leaving}
+	}
+	return c.Replaced
+}
+
+// EvictRequest begins the request of a change by which a rotation takes a name from a stranger.
+const EvictRequest = "evict "
+
+// Evicts reports whether c is such a change.
+func (c *Change) Evicts() bool { return strings.HasPrefix(c.Request, EvictRequest) }
 
 // Begin plans and publishes a change, or returns the one that an earlier run began.
 // Any change that was left half done is first carried through.
@@ -305,13 +320,18 @@ func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 	})
 }
 
+// pendingRoster returns the roster of the pending change. age is as in OpenAnyRoster.
+func (o *Operator) pendingRoster() (next *roster.Roster, signed []byte, age int, err error) {
+	signed, err = sudo.ReadFile(o.Path(filepath.Join(pendingDir, config.RosterFile)))
+	if err == nil {
+		next, age, err = o.OpenAnyRoster(signed)
+	}
+	return next, signed, age, err
+}
+
 // AdoptPending makes the pending change's roster the folder's, so that the next survey publishes it.
 func (o *Operator) AdoptPending() error {
-	signed, err := sudo.ReadFile(o.Path(filepath.Join(pendingDir, config.RosterFile)))
-	if err != nil {
-		return err
-	}
-	next, age, err := o.OpenAnyRoster(signed)
+	next, signed, age, err := o.pendingRoster()
 	if err != nil || age > 0 || next.Version <= o.Roster.Version { // a rotation has taken in one that is aged
 		return err
 	}

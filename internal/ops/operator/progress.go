@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
-	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // Progress is how far a change had come when its command failed.
@@ -74,9 +72,8 @@ func (o *Operator) rosterProgress(r *roster.Roster) string {
 }
 
 func (o *Operator) changeProgress(c *Change) []string {
-	signed, errRead := sudo.ReadFile(o.Path(filepath.Join(pendingDir, config.RosterFile)))
-	next, _, errOpen := o.OpenAnyRoster(signed)
-	if err := errors.Join(errRead, errOpen); err != nil {
+	next, _, _, err := o.pendingRoster()
+	if err != nil {
 		return []string{fmt.Sprintf("a roster is signed, and cannot be read (%v)", err)}
 	}
 	return o.stepsOf(c, next)

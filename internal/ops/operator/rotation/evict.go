@@ -108,7 +108,7 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 	if err != nil {
 		return err
 	}
-	e.Request = "evict " + stranger.Name
+	e.Request = operator.EvictRequest + stranger.Name
 	d := e.NewDraft(e.Request)
 	mine, listed := own.Node(stranger.Name)
 	returns := listed && mayReturn(ctx, e.Operator, mine)

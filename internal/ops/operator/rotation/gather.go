@@ -57,6 +57,11 @@ func gather(ctx context.Context, o *operator.Operator, how Options) (*findings, 
 	p := patience{force: how.Force}
 	for began := time.Now(); ; time.Sleep(operator.PollEvery) {
 		f := ask(ctx, o, own)
+		if calledOff, err := settle(ctx, o, f); err != nil {
+			return nil, err
+		} else if calledOff {
+			return gather(ctx, o, how)
+		}
 		if keepKnown(ctx, o, f, how.Keep) {
 			continue // those must be asked too
 		}
@@ -71,6 +76,19 @@ func gather(ctx context.Context, o *operator.Operator, how Options) (*findings, 
 		}
 		o.Waiting("waiting for " + awaited)
 	}
+}
+
+// settle calls off an interrupted change that the certifiers have not taken. The nodes
+// that it would shut out may be needed by now, and under the old key none may have been able to say.
+func settle(ctx context.Context, o *operator.Operator, f *findings) (calledOff bool, err error) {
+	c, err := o.Unsettled()
+	if c == nil || len(f.certifiers) < proof.Quorum || !slices.ContainsFunc(c.ShutOut(), f.inForce) {
+		return false, err
+	}
+	if err := o.CallOffUnsettled(c); err != nil {
+		return false, err
+	}
+	return true, handOut(ctx, o)
 }
 
 // patience times the waits of gather.

@@ -130,7 +130,7 @@ func stageKeys(ctx context.Context, o *operator.Operator) error {
 	if err := o.DropUnpublishedRecovery(); err != nil {
 		return err
 	}
-	// With a key that is lost or shut out no node answers, and the rotation must still go on.
+	// With a key that is lost or shut out no node answers, and the rotation must still go on. See settle.
 	if err := o.DropOutdatedChange(ctx); err != nil && !errors.Is(err, operator.ErrTooFewReady) {
 		return err
 	}
@@ -214,7 +214,14 @@ func handOut(ctx context.Context, o *operator.Operator) error {
 	if err := o.ListAllGateways(own); err != nil {
 		return err
 	}
+	unsettled, err := o.Unsettled()
+	if err != nil {
+		return err
+	}
 	for _, n := range own.ServingGateways() {
+		if unsettled != nil && slices.ContainsFunc(unsettled.Joining, func(joining roster.Node) bool { return joining.Name == n.Name }) {
+			continue // its predecessor may stay
+		}
 		if err := o.Install(ctx, n); err != nil { // if its addition or replacement was interrupted
 			return err
 		}
