@@ -12,4 +12,14 @@
 
 **Cost.** No message changes its form.
 
-**Limit.** A seat that notes such a mark, gets no later one, and has missed the last few rounds, names a deadline that is too early by those few. That matters only beside two liars and two seats that missed the mark. It is open, and there was no time for a fix. `TestOpenASeatThatHasMissedRoundsNamesNoDeadlineTooEarly` shows the seat's part.
+## A seat that has missed rounds
+
+That fix still guessed. A seat that notes a mark with no dues, gets no later one, and has missed the last few rounds, names a deadline that is too early by those few. That matters beside two liars and two seats that missed the mark.
+
+**Fix.** A new leader calls an inherited spend *accepted* only once five seats have noted a mark that came with dues. Any five that a gateway polls then include an honest one that was told the deadline. The leader sends that mark as soon as it has read its log, and a seat's answer already says which mark it is for.
+
+**Test.** `TestAnInheritedSpendIsAcceptedOnlyOnceFiveSeatsKnowItsDeadline` failed before. It replaces `TestOpenASeatThatHasMissedRoundsNamesNoDeadlineTooEarly`, which asked the seat for a round that it had no way to know. No run of real processes has shown the bug.
+
+**Cost.** After a change of leader, a retry of a logged spend hears *accepted* up to a round trip and a tick later. New spends wait for nothing.
+
+**Wrong guess.** That the seat had to be fixed, by waiting for a round that is newer than the mark. It cannot tell a new round from one that was held up on its way.

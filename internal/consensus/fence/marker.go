@@ -40,11 +40,12 @@ type Marker struct {
 
 	dues     func(marking uint64) Dues // nil while they are not known
 	sentDues Dues
+	blindAt  time.Duration // when a mark last went with no dues
 
 	acks [roster.MaxReplicas]Ack // the highest of each follower
 
 	noted   [roster.Seats]uint64        // the highest index that each seat has noted
-	vouched [roster.Seats]time.Duration // until when each seat's last answer counts
+	vouched [roster.Seats]time.Duration // until when each seat's last answer counts: WitnessWindow after its mark was sent
 	heard   [roster.Seats]time.Duration // until when each seat will agree to no restart
 }
 
@@ -59,7 +60,11 @@ func spacingAmong(shards int) time.Duration {
 }
 
 // SetDues gives the source of the dues that go with each mark. It is told the index of that.
-func (m *Marker) SetDues(dues func(marking uint64) Dues) { m.dues = dues }
+func (m *Marker) SetDues(dues func(marking uint64) Dues) {
+	if m.dues = dues; m.mark.Index > 0 && m.duesChanged() {
+		m.send()
+	}
+}
 
 // duesChanged reports whether the certifiers have yet to be sent the dues as they are now.
 func (m *Marker) duesChanged() bool {
@@ -122,6 +127,8 @@ func (m *Marker) send() {
 	if m.dues != nil {
 		m.sentDues = m.dues(m.mark.Index)
 		note.Dues, note.KnowsDues = m.sentDues, true
+	} else {
+		m.blindAt = m.sent
 	}
 	loop.Broadcast(m.env, m.env.Roster().Certifiers(), note)
 }
@@ -142,6 +149,9 @@ func (m *Marker) Marked() uint64 { return fifthHighest(m.noted) }
 
 // Witnessed reports whether five certifiers noted a mark sent within WitnessWindow.
 func (m *Marker) Witnessed() bool { return m.env.Elapsed() < fifthHighest(m.vouched) }
+
+// DuesNoted reports whether five certifiers have noted a mark that came with dues.
+func (m *Marker) DuesNoted() bool { return fifthHighest(m.vouched) > m.blindAt+WitnessWindow }
 
 // Stop sends no more marks.
 func (m *Marker) Stop() { m.stopped = true }

@@ -122,6 +122,9 @@ func (l *Log) SetDues(dues func(marking uint64) fence.Dues) {
 	}
 }
 
+// DuesNoted reports whether it leads, and five certifiers know the deadlines of the entries that it inherited.
+func (l *Log) DuesNoted() bool { return l.leading != nil && l.leading.marker.DuesNoted() }
+
 func (l *Log) onNoted(from roster.Node, m *fence.Noted) {
 	s := l.leading
 	if s == nil {

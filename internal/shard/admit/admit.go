@@ -17,6 +17,7 @@ func (a *Admitter) admit(spends []spend) {
 		a.sendBack(spends)
 		return
 	}
+	a.acceptInherited()
 	refusal, snapshot, born := a.ReviewHealth(), a.ledger.View().Snapshot, a.ledger.Born()
 	b, out := newBatch(a.ledger.Round()+flow.DeadlineRounds, len(spends)), a.cfg.Outlet.Replies()
 	committeeUntil := a.cfg.CommitteeUntil()
@@ -112,6 +113,18 @@ func (a *Admitter) accept(b *batch) {
 	a.tempo.marking.note(took)
 	if !b.depositing {
 		a.announce(b)
+	}
+}
+
+// acceptInherited waits for the dues, since a term's first mark has none, and gateways judge by them what may be pending.
+func (a *Admitter) acceptInherited() {
+	for _, b := range a.batches {
+		if !b.inherited || !a.cfg.Log.DuesNoted() {
+			return
+		}
+		if b.inherited = false; !b.decided {
+			a.announce(b)
+		}
 	}
 }
 

@@ -37,6 +37,7 @@ type Prover interface {
 // Log is what admission must know of the replicated log's health.
 type Log interface {
 	Witnessed() bool
+	DuesNoted() bool
 	Trouble() error
 	Yielding() bool
 	Confirm(done func(leads bool))
@@ -100,7 +101,7 @@ func Start(env loop.Env, cfg Config) *Admitter {
 			continue
 		}
 		// A state is logged again only once its earlier entry has expired.
-		b := &batch{Entry: e}
+		b := &batch{Entry: e, inherited: true}
 		for i := range e.Leaves {
 			a.pending.add(b, i)
 		}
@@ -163,9 +164,10 @@ func (a *Admitter) Applied() (weight int) {
 	return weight
 }
 
-// Tick gives back the memory that a backlog took, and refuses the spends that have been doubted for too long.
+// Tick gives back the memory that a backlog took, accepts what it has inherited, and refuses the spends that have been doubted for too long.
 func (a *Admitter) Tick() {
 	a.pending.shrink()
+	a.acceptInherited()
 	a.ReviewDoubts()
 }
 

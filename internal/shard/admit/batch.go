@@ -12,12 +12,13 @@ type batch struct {
 	rivals     []answer.Ask
 	evidence   evidence // until it is acceptable
 	depositing bool     // its absence proofs are not sent yet
+	inherited  bool     // it is an earlier leader's, and five seats may not know its deadline yet
 	serial     uint32   // its name in pending
 	ahead      int      // the weight that was unmarked once it had been proposed
 	decided    bool     // certified or expired
 }
 
-func (b *batch) acceptable() bool { return b.Marked() && !b.depositing }
+func (b *batch) acceptable() bool { return b.Marked() && !b.depositing && !b.inherited }
 
 // slot is one spend in a batch.
 type slot struct {
