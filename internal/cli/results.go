@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
@@ -60,7 +61,8 @@ func newStateResult(r client.Result) stateResult {
 func reason(r client.Result) string {
 	switch {
 	case r.Refusal != 0 && r.Reason != "":
-		return r.Refusal.String() + ": " + r.Reason
+		kind := r.Refusal.String() + ": "
+		return kind + strings.TrimPrefix(r.Reason, kind)
 	case r.Outcome == client.Refused:
 		return r.Refusal.String()
 	case r.Outcome == client.Conflict:

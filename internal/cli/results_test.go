@@ -16,3 +16,11 @@ func TestAScriptCanTellAnUnprovenExpiryFromATimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestAReasonNamesItsKindOnce(t *testing.T) {
+	for _, said := range []string{"no quorum: rounds are paused", "rounds are paused"} {
+		if got := reason(client.Result{Refusal: client.NoQuorum, Reason: said}); got != "no quorum: rounds are paused" {
+			t.Errorf("%q becomes %q", said, got)
+		}
+	}
+}
