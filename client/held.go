@@ -71,16 +71,41 @@ func (c *checkpoints) currentTip() *round {
 	return h.tip
 }
 
-// holdSaved begins the chain again from a round of an earlier run, unless a later one has been taken
-// while it was being read. Only that would show a network that goes back to between the two.
+// holdSaved begins the chain again from a round of an earlier run. If a later one has been taken while it
+// was being read, that stays, as only it would show a network that goes back to between the two. The next answer is then linked to both.
 func (c *checkpoints) holdSaved(r *round) {
 	h := &c.held
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	// A client that knows of two chains must not be led to the other.
-	if tip := c.currentTip(); r.Round() == 0 || tip != nil && (h.forked || tip.Round() > r.Round()) {
-		return
+	switch tip := c.currentTip(); {
+	case r.Round() == 0, tip != nil && h.forked: // a client that knows of two chains must not be led to the other
+	case tip != nil && tip.Round() > r.Round():
+		c.saver.unlinked.Store(r)
+	default:
+		c.beginAt(r)
 	}
+}
+
+// settleSaved ends the wait for a link to the saved round. With a round that is not on its chain, the client goes back to it.
+func (c *checkpoints) settleSaved(saved, stray *round) error {
+	c.held.mu.Lock()
+	defer c.held.mu.Unlock()
+	if c.saver.unlinked.Load() == saved {
+		if stray != nil {
+			c.beginAt(saved)
+		}
+		c.saver.resume(c.held.tip)
+	}
+	if stray == nil {
+		return nil
+	}
+	stray.linked.Store(false)
+	return c.forkOf(saved, stray)
+}
+
+// beginAt drops the held chain for one round. The caller holds held.mu.
+func (c *checkpoints) beginAt(r *round) {
+	h := &c.held
 	h.forget()
 	c.mu.Lock()
 	for _, earlier := range c.known {

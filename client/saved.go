@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/proof"
@@ -35,6 +36,8 @@ type saver struct {
 	network  proof.Hash
 	verifier *proof.Verifier
 	loaded   chan struct{} // no save may replace the earlier run's round before it has been read
+	// unlinked is that round, if it came after a later one, until an answer has shown whether they share a chain. Nor is it replaced meanwhile.
+	unlinked atomic.Pointer[round]
 
 	writing sync.Mutex
 	mu      sync.Mutex
@@ -96,6 +99,19 @@ func (s *saver) note(r *round) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.schedule(r)
+}
+
+// resume ends the wait for a link. tip takes the place of any round that was noted meanwhile.
+func (s *saver) resume(tip *round) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unlinked.Store(nil)
+	s.schedule(tip)
+}
+
+// The caller of schedule holds mu.
+func (s *saver) schedule(r *round) {
 	s.unsaved = r
 	if s.timer == nil {
 		s.timer = time.AfterFunc(saveEvery-min(time.Since(s.savedAt), saveEvery), s.save)
@@ -107,13 +123,13 @@ func (s *saver) save() {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.mu.Lock()
-	r := s.unsaved
+	r, awaitsLink := s.unsaved, s.unlinked.Load() != nil
 	if s.timer != nil {
 		s.timer.Stop()
 	}
 	s.unsaved, s.timer, s.savedAt = nil, nil, time.Now()
 	s.mu.Unlock()
-	if r == nil {
+	if r == nil || awaitsLink {
 		return
 	}
 	// Another process may share the store. A later epoch outranks any round number.

@@ -7,7 +7,6 @@ import (
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
-	"keelstone.example/keelstone/test/known"
 )
 
 type hungRounds struct{ client.Folder }
@@ -31,10 +30,7 @@ func TestASavedRoundThatHangsHoldsNoClientUp(t *testing.T) {
 
 func TestASavedRoundThatIsReadLateStillShowsANetworkThatWentBack(t *testing.T) { readLate(t, 3) }
 
-func TestOpenASavedRoundThatIsReadLateShowsANetworkThatIsPastItAgain(t *testing.T) {
-	known.Skip(t)
-	readLate(t, 20)
-}
+func TestASavedRoundThatIsReadLateShowsANetworkThatIsPastItAgain(t *testing.T) { readLate(t, 20) }
 
 // readLate starts a wallet that has saved round 6, on a network that went back and has reached upTo.
 func readLate(t *testing.T, upTo uint64) {
@@ -49,6 +45,31 @@ func readLate(t *testing.T, upTo uint64) {
 		c.spend(w.Spend("another", "bob")) // which it cannot yet tell from a true answer
 		time.Sleep(10 * time.Second)
 		wantFork(t, c.spend(w.Spend("voucher", "eve")).Err, held)
+		wantFork(t, c.spend(w.Spend("a third", "eve")).Err, held)
+		c.Close()
+		_, err := start(client.Options{Rounds: folder}).Latest(t.Context())
+		wantFork(t, err, held)
+	})
+}
+
+func TestASavedRoundThatIsReadLateIsReplacedOnceItIsLinked(t *testing.T) {
+	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+		folder := client.Folder(t.TempDir())
+		first := start(client.Options{Rounds: folder})
+		w.holdRound(first)
+		first.Close()
+		saved := func() string { return string(surely(folder.LoadRound(w.Public().ID))) }
+		before := saved()
+		c := start(client.Options{Rounds: &slowOnce{Folder: folder}})
+		w.Every(time.Second, w.Certify)
+		w.want(c.spend(w.Spend("another", "bob")), client.Certified, 0)
+		if time.Sleep(10 * time.Second); saved() != before {
+			t.Error("it was replaced unchecked")
+		}
+		w.want(c.spend(w.Spend("a third", "bob")), client.Certified, 0)
+		if c.Close(); saved() == before {
+			t.Error("no later round was saved")
+		}
 	})
 }
 

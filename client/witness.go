@@ -34,14 +34,46 @@ func (s *shared) toName() uint64 { return s.rounds.heldNumber.Load() }
 // round of a finished epoch for the caller to turn down.
 func (s *shared) takeRound(ctx context.Context, g *gateway, at contact, encoded []byte) (*round, error) {
 	r, err := s.verifyNewest(ctx, g, at, encoded)
-	if err != nil || r.linked.Load() || s.rounds.checkCurrent(r) != nil {
+	saved := s.rounds.saver.unlinked.Load()
+	if err != nil || saved == nil && r.linked.Load() || s.rounds.checkCurrent(r) != nil {
 		return r, err
 	}
-	if err := s.link(ctx, g, at, r); err != nil {
+	if err = s.link(ctx, g, at, r); err == nil && saved != nil {
+		err = s.linkSaved(ctx, g, at, saved, r)
+	}
+	if err != nil {
 		s.reportFork(g, err)
 		return nil, err
 	}
 	return r, nil
+}
+
+// linkSaved returns nil once r, which is on the held chain, is shown to descend from a saved round that was read late.
+func (s *shared) linkSaved(ctx context.Context, g *gateway, at contact, saved, r *round) error {
+	err := g.inTurnToLink(ctx, saved, r, func(ctx context.Context) (err error) {
+		switch {
+		case s.rounds.saver.unlinked.Load() == nil: // another call has settled it
+			return nil
+		case s.rounds.checkCurrent(saved) != nil:
+		case r.Round() < saved.Round():
+			return fmt.Errorf("%w: its round %d is before the saved round %d", proof.ErrStale, r.Round(), saved.Round())
+		case contradict(saved, r):
+			return s.rounds.settleSaved(saved, r)
+		case r.Round() > saved.Round()+1:
+			err = s.proveLink(ctx, g, saved, r)
+		}
+		if isFork(err) {
+			return s.rounds.settleSaved(saved, r)
+		}
+		if err != nil {
+			return err
+		}
+		return s.rounds.settleSaved(saved, nil)
+	})
+	if err != nil {
+		return err
+	}
+	return s.link(ctx, g, at, r) // the held chain may have changed meanwhile
 }
 
 // verifyNewest verifies what should be a recent round, and reports a gateway that is behind.
@@ -76,21 +108,28 @@ func (s *shared) link(ctx context.Context, g *gateway, at contact, r *round) err
 	if tip == nil {
 		return err
 	}
+	return g.inTurnToLink(ctx, tip, r, func(ctx context.Context) error {
+		for proved := (*round)(nil); ; proved = tip { // the held round may move on meanwhile
+			if tip, err = s.rounds.compare(r, at, proved); tip == nil {
+				return err
+			}
+			if err := s.proveLink(ctx, g, tip, r); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// inTurnToLink runs link for one call at a time, so that one proof serves all that wait for it.
+func (g *gateway) inTurnToLink(ctx context.Context, tip, r *round, link func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
-	select { // one proof serves all the calls that wait for it
+	select {
 	case g.linking <- struct{}{}:
 		defer func() { <-g.linking }()
+		return link(ctx)
 	case <-ctx.Done():
 		return fmt.Errorf("link round %d to round %d: %w", r.Round(), tip.Round(), ctx.Err())
-	}
-	for proved := (*round)(nil); ; proved = tip { // the held round may move on meanwhile
-		if tip, err = s.rounds.compare(r, at, proved); tip == nil {
-			return err
-		}
-		if err := s.proveLink(ctx, g, tip, r); err != nil {
-			return err
-		}
 	}
 }
 

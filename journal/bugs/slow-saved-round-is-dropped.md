@@ -14,6 +14,10 @@
 
 **A fault of the fix.** At first the saved round replaced even a newer one. A tester (a model) put a real network back to between the two, and one client called a state certified twice. `TestASavedRoundThatIsReadLateDisplacesNoNewerOne` and its twin in TypeScript cover that.
 
-## What remains
+## A saved round that is older than the held one
 
-A saved round that is older than the held one is still dropped unchecked: `TestOpenASavedRoundThatIsReadLateShowsANetworkThatIsPastItAgain` is expected to fail. It should be linked by a `Consistency` call. There was no time for that.
+That was still dropped unchecked, so a wallet missed a network that had gone back and then passed it. The known issues listed this.
+
+Both rounds now stand, and the next answer must be linked to each. If it is not on the saved round's chain, the client goes back to that round and reports the fork. Nothing is saved until then, or the next run would lose the evidence. It costs one more `Consistency` call.
+
+`TestASavedRoundThatIsReadLateShowsANetworkThatIsPastItAgain`, `TestASavedRoundThatIsReadLateIsReplacedOnceItIsLinked` and "a stored round that is read late is checked against later ones" failed without it.

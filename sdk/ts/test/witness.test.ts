@@ -379,7 +379,7 @@ scenario("a store that is false, fails or hangs stops nothing", async () => {
 });
 
 /** A store whose first read takes 8 s. */
-function slowStore(checkpoint: Uint8Array): sdk.RoundStore {
+function slowStore(checkpoint: Uint8Array) {
   const rounds = roundStore(JSON.stringify({ checkpoint: joined(checkpoint), handovers: [] }));
   const { loadRound } = rounds;
   rounds.loadRound = () => {
@@ -403,5 +403,25 @@ for (const [name, stored, meanwhile] of [
       client.lookup(id).finally(() => client.close()),
       sdk.ForkError,
     );
+  });
+}
+
+for (const wentBack of [true, false]) {
+  scenario(`a stored round that is read late is checked against later ones (went back: ${wentBack})`, async () => {
+    const rounds = slowStore(original().checkpoint());
+    const { text } = rounds;
+    const { client } = connect("https", [new FakeGateway(wentBack ? restored(40) : original().idleUntil(40))], {
+      rounds,
+    });
+    await client.lookup(other.id);
+    await sleep(10_000);
+    assert.equal(rounds.text, text, "it was replaced unchecked");
+    for (let i = 0; i < 2; i++) {
+      const lookups = [client.lookup(id), client.lookup(other.id)];
+      await Promise.all(lookups.map((lookup) => (wentBack ? assert.rejects(lookup, sdk.ForkError) : lookup)));
+    }
+    client.close();
+    await sleep(10_000);
+    assert.equal(rounds.text === text, wentBack);
   });
 }

@@ -17,6 +17,7 @@ const SAVE_EVERY_MS = 5000;
 export class Keeper {
   readonly #store: RoundStore;
   readonly #verifier: Verifier;
+  readonly #awaitsLink: () => boolean;
   #unsaved: CertifiedRound | undefined;
   /** When a round was last saved as it came. */
   #savedAt = -Infinity;
@@ -25,7 +26,9 @@ export class Keeper {
   #text: string | undefined;
   #saving: Promise<unknown> = Promise.resolve();
 
-  constructor(store: RoundStore, verifier: Verifier) {
+  /** While `awaitsLink` holds, the stored round is still needed, and nothing is saved. */
+  constructor(store: RoundStore, verifier: Verifier, awaitsLink: () => boolean) {
+    this.#awaitsLink = awaitsLink;
     this.#store = store;
     this.#verifier = verifier;
   }
@@ -61,7 +64,7 @@ export class Keeper {
   async #save(): Promise<void> {
     const held = this.#unsaved;
     this.#unsaved = undefined;
-    if (!held) return;
+    if (!held || this.#awaitsLink()) return;
     // Another process may have seen a later round.
     const text = await this.#read().catch(() => undefined);
     const stored = text === this.#text ? undefined : parse(this.#verifier.copy(), text)?.header;

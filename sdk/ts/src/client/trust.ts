@@ -35,7 +35,7 @@ export class Trust {
   constructor(verifier: Verifier, store: RoundStore | undefined) {
     this.verifier = verifier;
     this.witness = new Witness(verifier, (held) => this.#keeper?.note(held));
-    this.#keeper = store && new Keeper(store, verifier);
+    this.#keeper = store && new Keeper(store, verifier, () => this.witness.lineage.unlinked !== undefined);
   }
 
   /** The highest round verified. "Unspent" is never accepted from before it. */

@@ -1,7 +1,7 @@
 import { Code } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
 import { unlessAborted, within } from "../time.js";
-import { check } from "../verify/errors.js";
+import { check, StaleError } from "../verify/errors.js";
 import type { CertifiedRound, Verifier } from "../verify/verifier.js";
 import { followUp } from "./followup.js";
 import { Lineage } from "./lineage.js";
@@ -58,6 +58,19 @@ export class Witness {
     }
     this.#verifier.requireCurrent(round);
     this.#take(round, heldHash);
+    const stored = this.lineage.unlinked;
+    if (stored) await unlessAborted(this.#linkStored(gateway, round, stored), signal);
+  }
+
+  /** Returns once a round of the held chain is shown to descend from a stored one that was read late. */
+  async #linkStored(gateway: Gateway, round: CertifiedRound, stored: CertifiedRound): Promise<void> {
+    const gap = round.header.round - stored.header.round;
+    if (gap < 0) throw new StaleError(`round ${round.header.round} is before the stored round ${stored.header.round}`);
+    if (gap > 1) await this.#shareProof(gateway, round, stored);
+    else if ((gap ? round.header.previous : round.hash) !== stored.hash)
+      await this.#fork(gateway, round, stored, round);
+    this.lineage.settleStored(true);
+    this.#advanced(this.lineage.held ?? round);
   }
 
   /** For a round that was only read: it makes the checks that need no proof. */
@@ -90,7 +103,7 @@ export class Witness {
   }
 
   #shareProof(gateway: Gateway, round: CertifiedRound, held: CertifiedRound): Promise<void> {
-    const key = `${gateway.url} ${round.hash}`;
+    const key = `${gateway.url} ${round.hash} ${held === this.lineage.unlinked}`;
     const proving =
       this.#proving.get(key) ??
       within(PROOF_TIMEOUT_MS, undefined, (signal) => this.#prove(gateway, round, held, signal)).finally(() =>
@@ -121,6 +134,10 @@ export class Witness {
 
   /** `held` and `other` are the evidence against the round. */
   async #fork(gateway: Gateway, round: CertifiedRound, held: CertifiedRound, other: CertifiedRound): Promise<never> {
+    if (held === this.lineage.unlinked) {
+      this.lineage.settleStored(false);
+      this.#advanced(held); // in place of any round that waits to be saved
+    }
     this.lineage.disown(round);
     // Rounds that are further apart contradict each other only by way of the history, which the gateway has.
     const adjoins = Math.abs(held.header.round - other.header.round) <= 1;
