@@ -95,6 +95,9 @@ type Options struct {
 	// is given. Any refusal of all its tries is then Refused, with no need of Sent.
 	// Leave it unset in a wallet that sends saved spends again after a restart.
 	NewSpends bool
+	// NoRepeats is the caller's word that it gives this client no spend that it has long since had certified. Without it, a client
+	// with NewSpends and no Sent keeps those in a filter of 8 MiB, which turns more and more refusals into Unknown after some millions.
+	NoRepeats bool
 	// Carrier is the protocol under streams.
 	Carrier Carrier
 	// Dial opens connections, for a program that needs a tunnel. The default is TCP,
@@ -182,6 +185,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 		record:  newRecord(o.Sent),
 		trust:   &datagram.Trust{Network: network.ID, Roots: o.RootCAs},
 	}
+	s.sent.ForgetsCertified = !o.NewSpends || o.Sent != nil || o.NoRepeats
 	for _, address := range o.Gateways {
 		s.datagramGateways = append(s.datagramGateways, newDatagramGateway(address))
 	}

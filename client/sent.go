@@ -157,7 +157,7 @@ func (s *shared) settle(r *request, result *Result) {
 	case !clean && err != nil && result.Outcome == Unknown:
 		result.Reason += fmt.Sprintf(" (%s, so take a later refusal of this spend as unknown)", printable(err.Error()))
 	case !clean:
-	case Refusal(r.Ending.Refusal) == Invalid, vouched && !earlier && (s.options.NewSpends || err == nil):
+	case Refusal(r.Ending.Refusal) == Invalid, vouched && !earlier && (err == nil || s.options.NewSpends && s.record == nil):
 		result.Outcome = Refused // judge has checked that an Invalid one is forged
 	case earlier && err == nil: // or else it may have found its own mark
 		result.Reason += " (this request logged nothing, but the wallet's record has an earlier one for this state)"

@@ -219,3 +219,16 @@ func TestASpendThatNeverLeftOrWasForgedLeavesNoEntry(t *testing.T) {
 		w.want(start(o).spend(spend), client.Refused, client.Full)
 	})
 }
+
+// Only the record knows of all that this client has had certified.
+func TestNewSpendsAreNotRefusedBesideARecordThatCannotBeRead(t *testing.T) {
+	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+		w.refuse(wire.Full)
+		c := start(client.Options{NewSpends: true, Sent: unreadable{client.Folder(t.TempDir())}})
+		w.want(c.spend(w.Spend("voucher", "bob")), client.Unknown, client.Full)
+	})
+}
+
+type unreadable struct{ client.Folder }
+
+func (unreadable) Has([]proof.Hash) ([]bool, error) { return nil, errors.New("a bad sector") }

@@ -177,8 +177,8 @@ func (f *benchFlags) settle(cmd *cobra.Command) error {
 			return usagef("--start must be Unix seconds or a time such as 2030-01-31T12:00:00Z")
 		}
 	}
-	f.network.options.NewSpends = true
-	f.network.options.Calls = client.HTTPS // on standing connections; phones choose for themselves
+	f.network.options.NewSpends, f.network.options.NoRepeats = true, true // bench knows its repeats, and records their refusals as unknown
+	f.network.options.Calls = client.HTTPS                                // on standing connections; phones choose for themselves
 	if f.grpc {
 		f.network.options.Carrier = client.GRPC
 	}

@@ -10,6 +10,12 @@
 
 **Test.** `TestASpendThatWasCertifiedIsRememberedWhileARequestForItWaits`, and the same case in `sent.test.ts`.
 
-**Left.** A client with `NewSpends` that is given a spend again, after over 16,384 others were certified, can still call it *refused*. That bound is documented.
+## A spend that is given again much later
 
-It is open: `TestOpenASpendThatWasCertifiedLongAgoIsNotCalledRefused`. A filter of the forgotten spends would err towards *unknown*, but once it is full a busy client would hear no *refused*, which is all that the option is for. It was not built. A client that also has a record of sends is safe.
+A client with `NewSpends` that was given a spend again, after over 16,384 others were certified, could still call it *refused*. The known issues listed this.
+
+**Fix.** A spend that leaves the ring goes into a Bloom filter, which errs only towards *unknown*. In TypeScript that replaces the first fix. A client with a record needs no filter, but `NewSpends` no longer overrides a record that cannot be read.
+
+**Tests.** `TestASpendThatWasCertifiedLongAgoIsNotCalledRefused` and its twin in `sent.test.ts`, and `TestNewSpendsAreNotRefusedBesideARecordThatCannotBeRead`.
+
+**Cost.** 8 MiB, from a client's 16,384th spend. By calculation, one true refusal in 2,000 becomes *unknown* after 4 million spends, one in 20 after 10 million, and half after 20 million. An exact memory would grow without bound. `bench` passes those counts in minutes, and already records a repeat's refusal as *unknown*, so it says `NoRepeats` and has no filter.

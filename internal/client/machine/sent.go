@@ -14,7 +14,11 @@ import (
 //
 // Its size is bounded, apart from entries for each request under way.
 // Past the bound it errs towards Unknown. It is safe for concurrent use.
-type Sent [sentParts]sentPart
+type Sent struct {
+	// ForgetsCertified keeps only the latest certified spends. It is for a caller that knows of the others itself.
+	ForgetsCertified bool
+	parts            [sentParts]sentPart
+}
 
 const (
 	// The states are spread over parts, so that many streams do not wait for one lock.
@@ -38,6 +42,8 @@ type sentPart struct {
 	next      int
 	// overstayed has those that left the ring while a request for them was under way, until the last has ended.
 	overstayed map[uint64]bool
+	// older has all that left the ring.
+	older filter
 }
 
 type unsettledState struct {
@@ -47,7 +53,7 @@ type unsettledState struct {
 }
 
 func (s *Sent) lock(id proof.Hash) *sentPart {
-	part := &s[id[len(id)-1]%sentParts]
+	part := &s.parts[id[len(id)-1]%sentParts]
 	part.mu.Lock()
 	return part
 }
@@ -93,14 +99,14 @@ func (s *Sent) end(ask *Ask, left legacy) (sentBefore bool) {
 	defer part.mu.Unlock()
 	if ask.Lookup {
 		if _, unsettled := part.unsettled[ask.ID]; unsettled {
-			part.settle(ask.ID, *left.boundTo)
+			part.settle(ask.ID, *left.boundTo, s.ForgetsCertified)
 		}
 		return false
 	}
 	part.count(ask, -1)
 	switch {
 	case left.boundTo != nil:
-		part.settle(ask.ID, *left.boundTo)
+		part.settle(ask.ID, *left.boundTo, s.ForgetsCertified)
 	case left.maybeLogged:
 		part.keepUnsettled(ask, left.deadline)
 	}
@@ -127,7 +133,7 @@ func (p *sentPart) mayBeLogged(ask *Ask) bool {
 	unsettled = unsettled && (state.several || state.spend == spend)
 	index, bit := spilledBit(ask.ID)
 	spilled := p.spilled != nil && p.spilled[index]&bit != 0
-	return unsettled || spilled || p.underWay[spend] > 0 || p.overstayed[spend] || slices.Contains(p.certified, spend)
+	return unsettled || spilled || p.underWay[spend] > 0 || p.overstayed[spend] || p.older.mayHave(spend) || slices.Contains(p.certified, spend)
 }
 
 func (p *sentPart) keepUnsettled(ask *Ask, deadline uint64) {
@@ -152,14 +158,16 @@ func (p *sentPart) keepUnsettled(ask *Ask, deadline uint64) {
 }
 
 // settle notes the payload that a state is bound to. After a Conflict, that may be an earlier request's.
-func (p *sentPart) settle(id, payload proof.Hash) {
+func (p *sentPart) settle(id, payload proof.Hash, forgets bool) {
 	delete(p.unsettled, id)
 	spend := fingerprint(id, payload)
 	if len(p.certified) < keptInPart {
 		p.certified = append(p.certified, spend)
 		return
 	}
-	if oldest := p.certified[p.next]; p.underWay[oldest] > 0 {
+	if oldest := p.certified[p.next]; !forgets {
+		p.older.add(oldest)
+	} else if p.underWay[oldest] > 0 {
 		p.overstayed[oldest] = true
 	}
 	p.certified[p.next] = spend

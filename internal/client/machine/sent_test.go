@@ -33,8 +33,8 @@ func TestNoUnsettledSpendIsRefusedHoweverManyThereAre(t *testing.T) {
 	if refused < 900 {
 		t.Errorf("only %d of 1,000 new spends were reported refused", refused)
 	}
-	for i := range sent {
-		if part := &sent[i]; len(part.underWay) > 0 || len(part.unsettled) > keptInPart || len(part.certified) > keptInPart {
+	for i := range sent.parts {
+		if part := &sent.parts[i]; len(part.underWay) > 0 || len(part.unsettled) > keptInPart || len(part.certified) > keptInPart {
 			t.Fatalf("part %d holds %d, %d and %d spends", i, len(part.underWay), len(part.unsettled), len(part.certified))
 		}
 	}
@@ -97,7 +97,7 @@ func TestARivalDoesNotMakeARefusedSpendUnknown(t *testing.T) {
 
 // In an overload a request can wait while its copy is certified, and after that many other spends.
 func TestASpendThatWasCertifiedIsRememberedWhileARequestForItWaits(t *testing.T) {
-	var sent Sent
+	sent := Sent{ForgetsCertified: true}
 	certify := func(ask *Ask) {
 		sent.begin(ask)
 		sent.end(ask, legacy{boundTo: &ask.Payload})
@@ -114,9 +114,30 @@ func TestASpendThatWasCertifiedIsRememberedWhileARequestForItWaits(t *testing.T)
 			t.Errorf("request %d is refused, though its spend is certified", request)
 		}
 	}
-	for i := range sent {
-		if kept := len(sent[i].overstayed); kept > 0 {
+	for i := range sent.parts {
+		if kept := len(sent.parts[i].overstayed); kept > 0 {
 			t.Errorf("part %d keeps %d spends that no request waits for", i, kept)
+		}
+	}
+}
+
+func TestASpendThatWasCertifiedLongAgoIsNotCalledRefused(t *testing.T) {
+	var sent Sent
+	end := func(i int, left legacy) (sentBefore bool) {
+		ask := &Ask{ID: chaintest.Hash(i)}
+		sent.begin(ask)
+		return sent.end(ask, left)
+	}
+	const many = 3 * sentParts * keptInPart
+	for i := range many {
+		end(i, legacy{boundTo: new(proof.Hash)})
+	}
+	for i := range many {
+		if !end(i, legacy{refused: true}) {
+			t.Fatalf("spend %d was certified, and then refused", i)
+		}
+		if end(many+i, legacy{refused: true}) {
+			t.Fatalf("the new spend %d is not called refused", i)
 		}
 	}
 }

@@ -70,5 +70,14 @@ test("a spend that was certified is remembered while a request for it waits", ()
   for (let i = 1; i <= KEPT; i++) run(sent, i, { boundTo: payload });
   assert(sent.end(about(0), { refused: true }, 0));
   assert(sent.end(about(0), { refused: true }, 0));
-  assert(!run(sent, 0, { refused: true }), "it is kept for no request");
+});
+
+test("a spend that was certified long ago is not called refused", () => {
+  const sent = new SentSpends();
+  const many = 2 * KEPT;
+  for (let i = 0; i < many; i++) run(sent, i, { boundTo: payload });
+  for (let i = 0; i < many; i++) {
+    assert(run(sent, i, { refused: true }), `spend ${i} was certified, and then refused`);
+    assert(!run(sent, many + i, { refused: true }), `the new spend ${i} is not called refused`);
+  }
 });

@@ -116,7 +116,8 @@ export class Client {
     };
     this.#trust = new Trust(new Verifier(network), options.rounds ?? (keepsRounds(sent) ? sent : undefined));
     const recorder = sent && new Recorder(sent);
-    this.#shared = { settings, trust: this.#trust, sent: new SentSpends(), recorder, nonces: new Nonces() };
+    const remembered = new SentSpends(settings.newSpends && !recorder);
+    this.#shared = { settings, trust: this.#trust, sent: remembered, recorder, nonces: new Nonces() };
     this.#platform = platform;
     this.#gateways = gateways.map((url) => new Gateway(url, token, platform));
     const rotation = new Rotation(this.#gateways);

@@ -86,8 +86,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     const copyMayRemain = !this.sentOnce && refusal && refusal !== "invalid";
     if (!clean || copyMayRemain) return recorded?.keep();
     if (outcome !== "refused" || refusal === "invalid" || !hasWord) return recorded?.withdraw();
-    const shown = (await recorded?.withdrawAndLook()) ?? "unsure";
-    this.#otherSends = newSpends && shown === "unsure" ? "none" : shown;
+    this.#otherSends = (await recorded?.withdrawAndLook()) ?? (newSpends ? "none" : "unsure");
   }
 
   end(ending: Ending): SpendResult | Accepted {

@@ -1,5 +1,6 @@
 import type { Hash } from "../verify/bytes.js";
 import type { Ask } from "./events.js";
+import { Filter } from "./filter.js";
 
 /** How many unsettled states are kept, and how many of the latest certified spends. */
 export const KEPT = 1 << 14;
@@ -30,8 +31,14 @@ export class SentSpends {
   #spilled: Uint8Array | undefined;
   /** The state ID and payload of each, oldest first. */
   readonly #certified = new Set<string>();
-  /** Those that were pushed out while a request for them was under way, until the last has ended. */
-  readonly #overstayed = new Set<string>();
+  /** Those that were pushed out. */
+  readonly #older = new Filter();
+  readonly #keepsOlder: boolean;
+
+  /** Only a client that relies on nothing else for "refused" needs all its certified spends. */
+  constructor(keepsOlder = true) {
+    this.#keepsOlder = keepsOlder;
+  }
 
   /** Notes a new request. If a spend of the state is under way or unsettled, returns its deadline or 0. */
   begin({ id, spend }: About): number | undefined {
@@ -47,9 +54,7 @@ export class SentSpends {
     if (!spend) return false;
     this.#count(id, spend.payload, -1);
     if (maybeLogged) this.#keepUnsettled(id, spend.payload, deadline);
-    const sentBefore = refused === true && this.#mayBeLogged(id, spend.payload);
-    if (!this.#underWay.has(id + spend.payload)) this.#overstayed.delete(id + spend.payload);
-    return sentBefore;
+    return refused === true && this.#mayBeLogged(id, spend.payload);
   }
 
   #count(id: Hash, payload: Hash, change: number): void {
@@ -67,7 +72,7 @@ export class SentSpends {
     const [oldest = ""] = this.#certified;
     if (this.#certified.size <= KEPT) return;
     this.#certified.delete(oldest);
-    if (this.#underWay.has(oldest)) this.#overstayed.add(oldest);
+    if (this.#keepsOlder) this.#older.add(oldest);
   }
 
   #keepUnsettled(id: Hash, payload: Hash, latest: number): void {
@@ -91,7 +96,7 @@ export class SentSpends {
     const spilled = ((this.#spilled?.[index] ?? 0) & bit) !== 0;
     const state = this.#unsettled.get(id);
     const unsettled = state !== undefined && (state.only ?? payload) === payload;
-    const known = [this.#underWay, this.#certified, this.#overstayed].some((spends) => spends.has(id + payload));
+    const known = [this.#underWay, this.#certified, this.#older].some((spends) => spends.has(id + payload));
     return spilled || unsettled || known;
   }
 }
