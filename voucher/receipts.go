@@ -100,9 +100,9 @@ func (w *Wallet) Forget(ctx context.Context, receipts ...Receipt) error {
 			return ErrForeign
 		}
 		w.mu.Lock()
-		_, finished := w.finished[dealTagIn(r.record)]
+		part, finished := w.finished[dealTagIn(r.record)]
 		w.mu.Unlock()
-		if err := w.records.markDone(ctx, r.record); err != nil || !finished {
+		if err := w.records.markDone(ctx, r.record); err != nil || !finished || part.leavesRefunds {
 			return err
 		}
 		return w.records.delete(ctx, r.record)

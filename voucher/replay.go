@@ -15,7 +15,25 @@ import (
 // claim is what a receipt may have given the wallet.
 type claim struct {
 	outputs []proof.Hash
-	roles   roles
+	part    interest
+}
+
+// interest is this copy's part in a deal that has ended.
+type interest struct {
+	roles
+	// leavesRefunds is set if the receipt may be the only record of another copy's refunds. Only that copy can tell when it may go.
+	leavesRefunds bool
+}
+
+func (w *Wallet) interestIn(receipt string, p *payment) interest {
+	legs := p.inputs()
+	if p.guard != nil && p.guard.owner != w.guardKey(&p.bill).owner { // the payer has another seed
+		legs = p.offered
+	}
+	return interest{w.rolesIn(p), receipt[:1] == abortedRecord && slices.ContainsFunc(legs, func(h *history) bool {
+		_, inChip := h.owner.P256()
+		return inChip && !w.owns(h.owner, h.nonce)
+	})}
 }
 
 // readReceipts reads the receipts that are new to the wallet. A paid one was written on a proof that its inputs are spent.
@@ -36,7 +54,7 @@ func (r *reconciliation) readReceipts(ctx context.Context) error {
 			if name[:1] == paidRecord {
 				r.noteSpent(p.deal.ids())
 			}
-			c := &claim{idsOf(r.claimed(name, p)), r.rolesIn(p)}
+			c := &claim{idsOf(r.claimed(name, p)), r.interestIn(name, p)}
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			r.claims[name] = c
@@ -77,7 +95,7 @@ func (r *reconciliation) replayReceipts(ctx context.Context) error {
 			}
 		}
 		if len(r.mislaid(c.outputs)) == 0 {
-			r.finish(name, c.roles)
+			r.finish(name, c.part)
 		}
 		r.mu.Lock()
 		delete(r.claims, name)

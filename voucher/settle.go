@@ -171,7 +171,7 @@ func (w *Wallet) settle(ctx context.Context, p *payment, known facts, proceeds [
 		}
 	}
 	if w.isOver(p, known) {
-		w.finish(receipt, w.rolesIn(p))
+		w.finish(receipt, w.interestIn(receipt, p))
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -180,10 +180,10 @@ func (w *Wallet) settle(ctx context.Context, p *payment, known facts, proceeds [
 }
 
 // finish notes that all that a receipt's deal can give the wallet is held or spent.
-func (w *Wallet) finish(receipt string, r roles) {
+func (w *Wallet) finish(receipt string, part interest) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.finished[dealTagIn(receipt)] = r
+	w.finished[dealTagIn(receipt)] = part
 }
 
 // settleOutbox settles the deals that are decided. One with a leg on a shard that is down holds up no other.

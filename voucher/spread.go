@@ -36,15 +36,15 @@ func (r *reconciliation) superseded(s *shelf) (names []string) {
 	}
 	for name := range s.names {
 		var old bool
-		switch roles, finished := r.finished[dealTagIn(name)]; name[:1] {
+		switch part, finished := r.finished[dealTagIn(name)]; name[:1] {
 		case heldRecord:
 			old = isShorter(best[tagIn(name)], name)
 		case unsureRecord:
 			old = s.has(best[tagIn(voucherIn(name))]) && !isShorter(voucherIn(name), best[tagIn(voucherIn(name))])
 		case openRecord:
-			old = roles.mayDelete(name)
+			old = part.mayDelete(name)
 		case paidRecord, abortedRecord:
-			old = finished
+			old = finished && !part.leavesRefunds
 		}
 		if old {
 			names = append(names, name)

@@ -120,6 +120,40 @@ func TestADeadShardHoldsUpOnlyItsOwnVouchers(t *testing.T) {
 	})
 }
 
+// The phone's legs are bound to a swap that aborts, and it cannot look them all up before the tablet syncs.
+func TestAnotherDeviceForgetsNoRefundThatAChipHasYetToCollect(t *testing.T) {
+	inTown(t, func(n *town) {
+		tablet, seller := n.wallet(), n.wallet(n.tickets.Of(1))
+		for i := 0; i < 64 && firstVoucher(seller).id[0]>>7 == 1; i++ { // the goods must be on the shard that stays up
+			seller = n.wallet(n.tickets.Of(1))
+		}
+		phone := n.withChip(tablet, "phone")
+		must(n.issuer.Issue(n.ctx, n.euro.Of(1), 24))
+		n.pay(n.issuer, phone, n.euro.Of(24))
+		sale := must(seller.Offer(n.ctx, n.tickets.Of(1), n.euro.Of(24)))
+		sale.invoice.last -= invoiceRounds - 15
+		p := must(parsePayment(n.sign(phone, sale)))
+		want(n, phone.send(n.ctx, facts{}, p.spends()), nil)
+		n.awaitRound(p.last)
+
+		down := n.nodes.Replicas(1)[0]
+		testnet.Kill(down)
+		time.Sleep(5 * time.Second)
+		if open, err := phone.Sync(n.within(10 * time.Second)); open != 0 || err == nil {
+			n.Fatalf("the deal should have ended with legs unproved: %d are open, %v", open, err)
+		}
+		must(tablet.Sync(n.ctx))
+		want(n, tablet.Forget(n.ctx, must(tablet.Receipts(n.ctx))...), nil)
+		must(tablet.Sync(n.ctx))
+		down.Start()
+
+		phone = n.withChip(tablet, "phone")
+		if n.settled(phone, n.euro.Of(24)); len(storeOf(phone).named(abortedRecord)) > 0 {
+			n.Error("the phone has its refunds, and keeps the forgotten receipt")
+		}
+	})
+}
+
 // restoresWhatShardZeroHas restores a wallet while the second of two shards is down.
 func (n *town) restoresWhatShardZeroHas(w *Wallet, backup Store) {
 	phone := n.reopen(w, newMemory())

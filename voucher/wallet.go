@@ -44,7 +44,7 @@ type Wallet struct {
 	open     map[proof.Hash]*payment // the outbox, by the deal's payload
 	ended    map[string]string       // the name of each decided deal's receipt, by the deal's tag
 	claims   map[string]*claim       // the receipts that are read and not yet accounted for, by name
-	finished map[string]roles        // the deals from which the wallet has had all, by tag
+	finished map[string]interest     // the deals from which the wallet has had all, by tag
 }
 
 // Open reads a wallet from its store, or begins a new one. It does not use the network: call Sync when that is there.
@@ -64,7 +64,7 @@ func Open(ctx context.Context, c Config) (*Wallet, error) {
 	w := &Wallet{
 		keys: k, client: c.Client, records: newRecords(k, c.Store), signing: make(chan struct{}, 1),
 		held: map[proof.Hash]holding{}, reserved: map[proof.Hash]*bill{}, spent: map[string]bool{},
-		open: map[proof.Hash]*payment{}, ended: map[string]string{}, claims: map[string]*claim{}, finished: map[string]roles{},
+		open: map[proof.Hash]*payment{}, ended: map[string]string{}, claims: map[string]*claim{}, finished: map[string]interest{},
 	}
 	if err := w.readStore(ctx); err != nil {
 		return nil, err

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, describe, test } from "node:test";
-import { Client, type Hash } from "../src/node.js";
+import { Client, type Hash, P256OwnerKey } from "../src/node.js";
 import { parsePayment } from "../src/voucher/parse.js";
 import { LocalNetwork, until } from "./network.js";
 import { connect, hampered, MemoryStore, pay, townOf } from "./vouchers.js";
@@ -65,6 +65,22 @@ describe("unanswered", { concurrency: true }, () => {
     await reaches(bill.lastRound);
     await phone.syncWith(store);
     assert.deepEqual([...balances, phone.balance(terms)], [live, 32]);
+  });
+
+  test("another device forgets no refund that a chip has yet to collect", async () => {
+    const [alice, seller, chip] = [await person(1), await person(1), await P256OwnerKey.generate()];
+    const [tablet, phone] = [alice.wallet, await alice.reopen({ chip })];
+    await pay(tablet, await phone.invoice(alice.of(1)));
+    const sale = await seller.wallet.offer(seller.of(1), alice.of(1));
+    const { bill, paid, spends } = parsePayment(await phone.sign(sale.invoice));
+    for (const spend of spends) assert.equal((await client.spend(spend)).outcome, "certified");
+    await reaches(bill.lastRound);
+    const cutOff = hampered(client, (id) => id === paid[0]?.id && "unauthorized").client;
+    await assert.rejects((await alice.reopen({ chip, client: cutOff })).sync());
+    await tablet.sync();
+    await tablet.forget(await tablet.receipts());
+    await tablet.sync();
+    assert.deepEqual([await alice.settled(await alice.reopen({ chip })), alice.store.named("a")], [[1], []]);
   });
 
   test("a rationed proof holds up no other voucher", async () => {

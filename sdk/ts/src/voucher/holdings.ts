@@ -5,7 +5,7 @@ import { encodeVoucher } from "./encode.js";
 import { demand } from "./errors.js";
 import { type History, LONG_HISTORY, outlasts } from "./history.js";
 import type { Inquiry } from "./inquiry.js";
-import type { Keys, Roles } from "./keys.js";
+import type { Interest, Keys } from "./keys.js";
 import type { Bill, Payment } from "./payment.js";
 import { dealTagIn, each, isShorter, type Records, receiptIn, tagIn } from "./records.js";
 import { Shelf, throwAny } from "./shelf.js";
@@ -38,9 +38,9 @@ export class Holdings {
   /** The name of each decided deal's receipt, by the deal's tag. */
   readonly ended = new Map<string, string>();
   /** What each receipt that is read, and not yet accounted for, may have given the wallet. */
-  readonly claims = new Map<string, { readonly outputs: readonly Hash[]; readonly roles: Roles }>();
+  readonly claims = new Map<string, { readonly outputs: readonly Hash[]; readonly part: Interest }>();
   /** The deals from which the wallet has had all, by tag. */
-  readonly finished = new Map<string, Roles>();
+  readonly finished = new Map<string, Interest>();
   /** The records that `sync` has found sound. */
   readonly scrubbed = { own: new Set<string>(), backup: new Set<string>() };
   /** The token has failed a redemption, and no `redeem` has caught up since. */

@@ -35,6 +35,15 @@ export interface Roles {
   readonly payee: boolean;
 }
 
+/** A copy's part in a deal that has ended. */
+export interface Interest extends Roles {
+  /** The receipt may be the only record of another copy's refunds. Only that copy can tell when it may go. */
+  readonly leavesRefunds: boolean;
+}
+
+/** Only chips have such keys. */
+export const isP256 = (owner: string) => /^0[23].{64}$/.test(owner);
+
 /** One wallet's keys, on one network. */
 export class Keys {
   readonly issuer: string;
@@ -75,6 +84,14 @@ export class Keys {
 
   rolesIn({ deal: { parties } }: Payment): Roles {
     return { payer: this.owns(parties.payer, parties.nonce), payee: this.owns(parties.payee, parties.nonce) };
+  }
+
+  interestIn(p: Payment, aborted: boolean): Interest {
+    const guard = p.spends[p.paid.length];
+    const isStranger = guard && guard.owner !== this.guard(p.bill.nonce).publicKey;
+    const isOtherChips = (h: History) => isP256(h.owner) && !this.owns(h.owner, h.nonce);
+    const legs = isStranger ? p.bill.offered : inputsOf(p);
+    return { ...this.rolesIn(p), leavesRefunds: aborted && legs.some(isOtherChips) };
   }
 
   isParty(payment: Payment): boolean {

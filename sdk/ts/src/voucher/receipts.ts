@@ -1,6 +1,7 @@
 import type { CallOptions } from "../client/options.js";
 import type { Core } from "./core.js";
 import { encodePayment } from "./encode.js";
+import { isP256 } from "./keys.js";
 import { type Invoice, parseStoredPayment, summarize } from "./parse.js";
 import type { Bill, Payment } from "./payment.js";
 import { dealTagIn, each, Kind } from "./records.js";
@@ -33,8 +34,7 @@ function isIncoming({ keys }: Core, p: Payment): boolean {
   if (payer || payee) return payee;
   const guard = p.spends[p.paid.length];
   if (guard) return guard.owner !== keys.guard(p.bill.nonce).publicKey;
-  // A redemption has no guard, nor has an earlier release's payment. Only chips have P-256 keys.
-  const isP256 = (owner: string) => /^0[23].{64}$/.test(owner);
+  // A redemption has no guard, nor has an earlier release's payment.
   return isP256(p.bill.payee) && !isP256(p.deal.parties.payer);
 }
 
@@ -61,8 +61,8 @@ export async function receipts(core: Core, options: CallOptions): Promise<Receip
 export async function forget({ records, holdings }: Core, old: readonly Receipt[], options: CallOptions) {
   await each(old, options, async ({ paid, payment }) => {
     const name = records.paymentName(paid ? Kind.committed : Kind.aborted, parseStoredPayment(payment));
-    const finished = holdings.finished.has(dealTagIn(name));
+    const part = holdings.finished.get(dealTagIn(name));
     await records.markDone(name, options);
-    if (finished) await records.delete([name], options);
+    if (part && !part.leavesRefunds) await records.delete([name], options);
   });
 }

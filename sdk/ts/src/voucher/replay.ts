@@ -24,7 +24,7 @@ export async function readReceipts(r: Reconciliation): Promise<void> {
     if (!p) return;
     if (name[0] === Kind.committed) holdings.noteSpent(p.deal.ids);
     const ids = claimed(r, name, p).map((h) => h.id);
-    holdings.claims.set(name, { outputs: ids, roles: keys.rolesIn(p) });
+    holdings.claims.set(name, { outputs: ids, part: keys.interestIn(p, name[0] === Kind.aborted) });
   });
 }
 
@@ -38,7 +38,7 @@ export async function replayReceipts(r: Reconciliation): Promise<void> {
       const p = !isMet() && (await read(stores, name, parseStoredPayment));
       if (p && name[0] === Kind.committed) await holdings.admit(inquiry, claimed(r, name, p), options);
       else if (p) await catchUp(r, new Inquiry(r, options, inquiry.detour), p, options);
-      if (isMet()) holdings.finished.set(dealTagIn(name), claim.roles);
+      if (isMet()) holdings.finished.set(dealTagIn(name), claim.part);
       holdings.claims.delete(name);
     } catch (error) {
       // Those two say nothing of the other receipts.

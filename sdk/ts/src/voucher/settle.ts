@@ -116,7 +116,8 @@ export async function settle(core: Core, p: Payment, known: Facts, gained: reado
   ]);
   if (!hasEnded(core, p, known)) return;
   if (keys.isParty(p)) await records.delete([records.openName(p)], options);
-  if (isOver(core, p, known)) holdings.finished.set(dealTagIn(receipt), keys.rolesIn(p));
+  if (isOver(core, p, known))
+    holdings.finished.set(dealTagIn(receipt), keys.interestIn(p, receipt[0] === Kind.aborted));
   holdings.open.delete(p.deal.payload);
 }
 

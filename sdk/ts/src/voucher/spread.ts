@@ -28,8 +28,8 @@ function superseded({ holdings }: Reconciliation, s: Shelf): string[] {
     const held = best.get(tagIn(voucherIn(name))) ?? "";
     if (name[0] === Kind.held) return isShorter(held, name);
     if (name[0] === Kind.unsure) return s.has(held) && !isShorter(voucherIn(name), held);
-    const roles = holdings.finished.get(dealTagIn(name));
-    return roles && (name[0] === Kind.open ? mayDelete(roles, name) : isReceipt(name));
+    const part = holdings.finished.get(dealTagIn(name));
+    return part && (name[0] === Kind.open ? mayDelete(part, name) : isReceipt(name) && !part.leavesRefunds);
   });
 }
 
