@@ -58,7 +58,8 @@ func newSetArchiveCommand() *cobra.Command {
 		Long: `Checks that PLACE can be written, and tells the replicas. They write every round, a
 base of every leaf, and the signed spends that their logs still have. "keelstone
 status" shows when the archive is current. To move an archive, copy it first. This
-command then adds the signed spends that the old place has gained since.
+command then adds the signed spends that the old place has gained since. Run again,
+it fills any gap from the places that were left.
 
 On S3, this command and each replica need AWS_ACCESS_KEY_ID and
 AWS_SECRET_ACCESS_KEY, or AWS's shared credentials file.` + rerunHelp,

@@ -23,8 +23,20 @@ without the last run, and none without an old run and its spends. `due_test.go` 
 waits up to `--timeout` for missing last runs. An operator who has deleted runs with their spends, or a gap marker, now sees *damaged* until
 `spends-from.txt` says so.
 
-**What remains.** With several shards, rounds without their roots do not show which shard added their leaves. Between two runs they count
-as a loss. At a chain's end they do not, unless spends are there, since an idle shard writes nothing. And if replicas find that the
-chain's very end is lost, and no log has it, they mark a gap, which is not reported as damage. `TestOpenALostLastRunIsNoticedThoughItsRoundLacksItsRoots` and
-`TestOpenSignedSpendsThatAreLostWithTheChainsEndAreReported` show the two, and are expected to fail. There was no time to try a fix. The second needs a
-marker that says whether its gap was asked for.
+## Gaps, and the chain's end
+
+**Found by** reasoning about that fix, which left two losses unreported. Replicas that find a chain's end lost, with no log that has it, mark a
+gap, and every gap was excused. And with several shards, rounds without their roots counted as a loss between two runs, but not at a chain's end.
+
+**Fix.** A gap is a loss if the archive had signed spends or a base of that shard before the gap's end. Replicas judge the newest gaps
+before they call the archive current, since their pass over a year takes nine hours. At a chain's end, a round without roots must be accounted
+for by the other shards' runs or spends, unless one of those has a gap there.
+
+**Tests.** `TestSignedSpendsThatAreLostWithTheChainsEndAreReported` and `TestALostLastRunIsNoticedThoughItsRoundLacksItsRoots` failed before.
+Two cases of `due_test.go` required the old verdicts, and were changed: a gap between runs, and a leaf that no shard's run has.
+
+**Cost.** The gap that `archive stop` leaves is damage too, until `spends-from.txt` is past it, which also ends the checks of older spends.
+
+**Not taken.** A marker that says whether its gap was asked for. It would avoid that cost, but changes the format.
+
+**What cannot be seen.** An archive that has lost all of a shard's spends and all its bases has the same objects as one that was begun late.

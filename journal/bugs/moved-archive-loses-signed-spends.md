@@ -12,4 +12,16 @@
 
 **Cost.** Those spends pass through the operator's machine, a run at a time. If that is slower than the network, the command waits: copy again by a faster way, or give `archive stop` first. An old place that hangs costs 10 s.
 
-**Limits.** An empty place gets no history, and neither does one whose original cannot be opened. The command says so. A shard that is cut off from the command, and archives to the old place for over a minute after it, can still leave a gap. `TestOpenAShardThatHearsLateOfAMoveLeavesNoGap` shows the replicas' part of that, without the command, and is expected to fail. A fix would have them read the old place before they mark a gap. There was no time to try it.
+**Limits.** An empty place gets no history, and neither does one whose original cannot be opened. The command says so.
+
+## A shard that hears late
+
+**Found by** reasoning about that fix. A shard that is cut off from the command goes on archiving to the old place, and trims its logs. A minute after the command's last pass, only the old place has those spends. Its replicas then marked a gap in the new one, which every check excused. `recover` filled such a gap only from the seats, which had let go.
+
+**Fix.** A replica remembers the places that it has left. Where its log does not reach the chain's end, it continues the chain from those, at once and again before it marks a gap. If it has restarted, or cannot read them, the gap [is reported](checks-miss-what-no-listing-shows.md#gaps-and-the-chains-end), and `archive set` and `recover` fill it from `former-archives.json`. All three first compare the old place's rounds with the network's.
+
+**Tests.** `TestAShardThatHearsLateOfAMoveLeavesNoGap`, `TestAGapThatAMoveLeftIsFilledFromTheFormerPlace` and `TestAGapInAMovedArchiveIsReportedAndFilledFromTheOldPlace` failed before.
+
+**Cost.** If a copy is behind the logs and the old place hangs, the gap is marked up to four minutes later, and the logs are held meanwhile.
+
+**A wrong guess.** The first draft copied whenever the new place had a base. An empty place has bases within seconds, so it would have fetched the whole history with the logs held. `TestAnArchiveThatBeginsEmptyGetsNoHistoryAndHasLostNothing` guards against that.

@@ -12,6 +12,7 @@ import (
 
 // Replicas that no longer have some rounds' spends mark a gap, and then write new
 // bases. The seats keep those spends until the bases are there, so a recovery can fill the gap.
+// If the archive was moved, the place that it left may have them.
 
 // fillGaps does that for each gap that some base is not past. What it cannot read or fill is named by the rehearsal, if it matters.
 func (r *Rescue) fillGaps(ctx context.Context, shard uint16, latest chain.Round) error {
@@ -40,6 +41,7 @@ func (r *Rescue) fillGaps(ctx context.Context, shard uint16, latest chain.Round)
 			if err := r.fillGap(ctx, run, latest); err != nil {
 				return err
 			}
+			r.fillFromFormers(ctx, run)
 		}
 		based = run.Last
 	}
@@ -84,4 +86,29 @@ func (r *Rescue) fillGap(ctx context.Context, gap archive.Run, latest chain.Roun
 	}
 	_, err := target.PutRun(ctx, left, nil)
 	return err
+}
+
+// fillFromFormers is for what the seats have left of a gap. They let go of whatever a former place has.
+func (r *Rescue) fillFromFormers(ctx context.Context, gap archive.Run) {
+	left := func() (gaps []archive.Run) {
+		gaps, _ = r.Archive.LostGaps(ctx, gap.Shard, gap.First) // the rehearsal names what cannot be read
+		return slices.DeleteFunc(gaps, func(g archive.Run) bool { return g.First > gap.Last })
+	}
+	if len(left()) == 0 {
+		return
+	}
+	for former := range r.formers {
+		runs := 0
+		for _, g := range left() {
+			if err := r.Archive.FillGap(ctx, former, g.Shard, g.First, func(archive.Link) { runs++ }); err != nil {
+				r.Say(fmt.Sprintf("shard %d: a former archive does not fill the gap in rounds %d to %d: %v", g.Shard, g.First, g.Last, err))
+			}
+		}
+		if runs > 0 {
+			r.written = append(r.written, fmt.Sprintf("shard %d: put %d runs from a former archive into the gap in rounds %d to %d", gap.Shard, runs, gap.First, gap.Last))
+		}
+		if len(left()) == 0 {
+			return
+		}
+	}
 }

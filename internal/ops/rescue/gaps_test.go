@@ -3,6 +3,7 @@ package rescue
 import (
 	"testing"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/store/archive"
 )
 
@@ -16,4 +17,18 @@ func TestAGapThatNoBaseIsPastIsFilledFromTheSeats(t *testing.T) {
 		w.must(w.rescue.Prepare(t.Context(), w.Latest()))
 		w.wantArchived()
 	}
+}
+
+func TestAGapThatAMoveLeftIsFilledFromTheFormerPlace(t *testing.T) {
+	former := archivedWorld(t)
+	w := newWorld(t, 6, allHonest)
+	w.must(w.rescue.Prepare(t.Context(), w.Rounds[1]))
+	w.putBases(1)
+	_, err := w.rescue.Archive.PutRun(t.Context(), archive.Run{Link: archive.Link{First: 2, Last: 5, NeedsBase: 5}, Gap: true}, nil)
+	w.must(err)
+	w.seats = [roster.Seats]seat{onlyOf(6), onlyOf(6), onlyOf(6), restarted, restarted}
+	cfg := w.rescue.Config
+	cfg.Formers = []func() (*archive.Archive, error){func() (*archive.Archive, error) { return former.rescue.Archive, nil }}
+	w.must(New(cfg).Prepare(t.Context(), w.Latest()))
+	w.wantArchived()
 }

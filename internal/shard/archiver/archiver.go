@@ -19,7 +19,7 @@
 //	tree sweep     the bases and the runs after them, over and over
 //	rounds sweep   every round, over and over, in shard 0 only
 //
-// Two more list the signed spends of all runs, and read them. They can only report a loss.
+// Three more list the signed spends of all runs, read them, and look for gaps. They can only report a loss.
 // The last packs old runs into fewer files.
 //
 // Every replica runs them all, since any may be the last whose log can mend a
@@ -30,6 +30,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -66,6 +67,7 @@ type Archiver struct {
 	ledger  *ledger.Ledger
 	leading bool
 	session *session // nil if the roster names no archive
+	formers []*site  // that it has been moved from since this process began, the latest last
 
 	// newest is the last round to archive. It trails the applied one for a
 	// moment, so that a round's proofs go out before its archiving takes a core.
@@ -74,18 +76,23 @@ type Archiver struct {
 	nextReceipt time.Duration
 }
 
-// session is the writing of one place.
-type session struct {
+// site is a place that a roster has named.
+type site struct {
 	place   string
 	archive atomic.Pointer[archive.Archive] // once it has been opened
-	counts  counts
+}
+
+// session is the writing of one place.
+type session struct {
+	*site
+	counts counts
 
 	began       uint64        // the newest round that the replica knew of then
 	replayingAt time.Duration // when it had last not applied that round
 
 	runs, rounds, bases     lane
 	spendsSweep, spendsRead lane
-	packs, unloaded         lane
+	gaps, packs, unloaded   lane
 	*checks
 	peers map[int]wire.Archived // what the other replicas know
 	told  uint64                // the wire.Archived.Settled that they were last told
@@ -111,6 +118,9 @@ func newChecks(now time.Duration, cause string) *checks {
 func (s *session) needsBase() uint64 {
 	return max(s.runs.needsBase, s.fresh.needsBase, s.settled.needsBase)
 }
+
+// mayHaveGaps reports whether the chain lacks any round since the shard's birth.
+func (s *session) mayHaveGaps() bool { return s.needsBase() > s.runs.birth }
 
 // lane is one kind of work, and how it has gone lately.
 type lane struct {
@@ -156,6 +166,7 @@ type view struct {
 	Config
 	env     loop.Env
 	archive *archive.Archive
+	formers []*site
 	counts  *counts
 	now     time.Duration
 	leading bool
@@ -215,11 +226,15 @@ func (a *Archiver) followRoster() {
 	place := a.env.Roster().Archive
 	switch {
 	case place == "":
-		a.session = nil
+		a.session, a.formers = nil, nil
 	case a.session == nil || a.session.place != place:
 		a.env.Log.Info("archiving", "place", place)
+		if a.session != nil {
+			others := slices.DeleteFunc(slices.Clone(a.formers), func(s *site) bool { return s.place == place })
+			a.formers = append(others, a.session.site)
+		}
 		a.session = &session{
-			place:       place,
+			site:        &site{place: place},
 			began:       a.cfg.Rounds.Number(),
 			replayingAt: a.env.Elapsed(),
 			runs:        lane{name: "leaves", worker: new(runWriter)},
@@ -227,6 +242,7 @@ func (a *Archiver) followRoster() {
 			bases:       lane{name: "bases", worker: new(baseWriter)},
 			spendsSweep: lane{name: "spends sweep", worker: new(spendsSweep)},
 			spendsRead:  lane{name: "spends read", worker: new(spendsRead)},
+			gaps:        lane{name: "gaps", worker: new(gapCheck)},
 			packs:       lane{name: "packs", worker: new(packer)},
 			unloaded:    lane{name: "before loading"},
 			checks:      newChecks(a.env.Elapsed(), ""),
@@ -295,6 +311,9 @@ func (a *Archiver) advance() {
 		a.start(s, l)
 	}
 	a.start(s, &s.spendsSweep)
+	if s.mayHaveGaps() {
+		a.start(s, &s.gaps)
+	}
 	if a.newest.Header.Round > packAfter {
 		a.start(s, &s.packs)
 	}
@@ -319,7 +338,7 @@ func (a *Archiver) start(s *session, l *lane) {
 		return
 	}
 	v := view{
-		Config: a.cfg, env: a.env, counts: &s.counts, now: a.env.Elapsed(), leading: a.leading,
+		Config: a.cfg, env: a.env, formers: a.formers, counts: &s.counts, now: a.env.Elapsed(), leading: a.leading,
 		round: a.newest, store: a.ledger.Store(), needsBase: s.needsBase(), cost: new(cost),
 		leaves: written{s.runs.birth, s.runs.last, s.runs.round}, rounds: written{0, s.rounds.last, s.rounds.round},
 	}
@@ -370,7 +389,7 @@ func (a *Archiver) start(s *session, l *lane) {
 
 // open runs in a job. Only the operator starts an archive, so a replica that sees
 // another folder at the same path fails, and does not keep an archive of its own.
-func (s *session) open(ctx context.Context, v view) (*archive.Archive, error) {
+func (s *site) open(ctx context.Context, v view) (*archive.Archive, error) {
 	if opened := s.archive.Load(); opened != nil {
 		return opened, nil
 	}

@@ -31,6 +31,8 @@ type runWriter struct {
 	birth *chain.Round // the first round that names the shard, once found
 	// done is the last round that lacks nothing: the chain's last, or an idle one after it.
 	done chain.Round
+	// asked is the round that former places were last found to lack. They are asked for it once more, before it is given up.
+	asked uint64
 }
 
 func (w *runWriter) work(ctx context.Context, v view) (progress, error) {
@@ -41,7 +43,7 @@ func (w *runWriter) work(ctx context.Context, v view) (progress, error) {
 	}
 	stuck := errors.Is(err, errBeyondReach)
 	if stuck {
-		err = w.giveUp(ctx, v)
+		stuck, err = w.bridge(ctx, v)
 	}
 	if err != nil {
 		return progress{}, err
@@ -180,6 +182,17 @@ func (w *runWriter) put(ctx context.Context, v view, run archive.Run, spends []s
 	return err
 }
 
+// bridge is for a round that this replica's log does not reach.
+func (w *runWriter) bridge(ctx context.Context, v view) (stuck bool, err error) {
+	if next := w.end().Last + 1; w.asked != next || w.stillFor() >= gapAfter {
+		if carried, err := w.carry(ctx, v); carried || err != nil {
+			return false, err
+		}
+		w.asked = next
+	}
+	return true, w.giveUp(ctx, v)
+}
+
 // giveUp marks the rounds that this replica cannot reach as a gap, once no other
 // has written them for a good while. Their leaves go into the next bases, but
 // their spends are lost to the archive, unless a replica that was away has them.
@@ -188,7 +201,7 @@ func (w *runWriter) giveUp(ctx context.Context, v view) error {
 		w.sure = w.sure && v.now-w.lookedAt < watchEvery
 		return nil
 	}
-	last, err := v.Rounds.First(w.done.Header.Round+1, v.round, v.reaches)
+	last, err := w.gapEnd(v)
 	if err != nil {
 		return err
 	}
@@ -199,6 +212,11 @@ func (w *runWriter) giveUp(ctx context.Context, v view) error {
 		v.env.Log.Warn("no log has the spends of these rounds any more, so the archive gets only their leaves", "from", run.First, "to", run.Last)
 	}
 	return err
+}
+
+// gapEnd returns the round after which this replica's log can continue the chain.
+func (w *runWriter) gapEnd(v view) (chain.Round, error) {
+	return v.Rounds.First(w.done.Header.Round+1, v.round, v.reaches)
 }
 
 // span returns the shard's span in a round, which has no subtree if the shard was not born.

@@ -16,8 +16,10 @@ type gain int
 
 const (
 	gainedNone gain = iota
-	// mayHaveGained is for rounds that cannot be read, or whose leaves neither their roots nor other shards' spends account for.
+	// mayHaveGained is for rounds that cannot be read, or whose leaves neither their roots nor other shards' runs account for.
 	mayHaveGained
+	// besideAGap is the same, where another shard's gap may have them.
+	besideAGap
 	gainedSome
 )
 
@@ -57,16 +59,22 @@ func (a *Archive) gainIn(ctx context.Context, network *proof.Network, shard uint
 	return a.gainIn(ctx, network, shard, first, middle)
 }
 
-// gainBesideOthers judges a round that lacks its roots. The shard was idle if the others' spends are all that the round added.
+// gainBesideOthers judges a round that lacks its roots. The shard was idle if the others' leaves are all that the round added.
 func (a *Archive) gainBesideOthers(ctx context.Context, shard uint16, parent, block chain.Block) (gain, error) {
-	round, leaves := block.Header.Round, parent.Header.Leaves
+	round, leaves, otherwise := block.Header.Round, parent.Header.Leaves, mayHaveGained
 	for _, span := range parent.Cut {
 		if span.Shard == shard {
 			continue
 		}
-		run, _, err := a.RunFromSpends(ctx, span.Shard, round)
+		run, err := a.RunsFrom(span.Shard, round).Next(ctx)
+		if IsHole(err) {
+			run, _, err = a.RunFromSpends(ctx, span.Shard, round)
+		}
 		if err != nil && !IsHole(err) {
 			return gainedNone, err
+		}
+		if run.Gap {
+			otherwise = besideAGap
 		}
 		for _, leaf := range run.Leaves {
 			if leaf.Round == round {
@@ -77,11 +85,21 @@ func (a *Archive) gainBesideOthers(ctx context.Context, shard uint16, parent, bl
 	if leaves == block.Header.Leaves {
 		return gainedNone, nil
 	}
-	return mayHaveGained, nil
+	return otherwise, nil
 }
 
-// Vanished has an error for each part of a stretch, up to a round, that has lost its signed spends along with its runs.
+// Vanished has an error for each part of a stretch, up to a round, that has lost its signed spends along with its runs,
+// whether or not a gap marker stands in their place.
 func (a *Archive) Vanished(ctx context.Context, network *proof.Network, s Stretch, to uint64) (lost []error, err error) {
+	gaps, err := a.lostGapsAmong(ctx, s.shard, s.empty)
+	if err != nil {
+		return nil, err
+	}
+	for _, gap := range gaps {
+		if gap.First <= to {
+			lost = append(lost, gap.Loss())
+		}
+	}
 	for _, bare := range s.bare {
 		for first, end := bare.First, min(bare.Last, to); first <= end; {
 			last, held, err := a.extentAt(ctx, s.shard, first)
@@ -93,7 +111,7 @@ func (a *Archive) Vanished(ctx context.Context, network *proof.Network, s Stretc
 				return nil, err
 			}
 			why := fmt.Errorf("%w, which are %d to %d", errLostSpends, first, last)
-			if found == mayHaveGained {
+			if found != gainedSome {
 				why = fmt.Errorf("unless the shard was idle, which the archive does not show, %w", why)
 			}
 			if found != gainedNone {
@@ -134,10 +152,14 @@ func (a *Archive) CheckEnd(ctx context.Context, network *proof.Network, shard ui
 	if found == gainedNone || err != nil {
 		return err
 	}
-	if found == mayHaveGained { // an idle shard writes no run, so only its spends can show that one is due
+	if found == besideAGap { // an idle shard writes no run, so only its spends can show that one is due
 		if spends, err := a.spendsAt(ctx, shard, round); spends.First <= end.Last || err != nil {
 			return err
 		}
 	}
-	return &ObjectError{leavesOf(shard).name(end.Last + 1), fmt.Errorf("%w, though shard %d added leaves in rounds %d to %d", ErrMissing, shard, end.Last+1, round)}
+	why := fmt.Errorf("%w, though shard %d added leaves in rounds %d to %d", ErrMissing, shard, end.Last+1, round)
+	if found == mayHaveGained {
+		why = fmt.Errorf("%w, and the archive does not show that shard %d was idle in rounds %d to %d", ErrMissing, shard, end.Last+1, round)
+	}
+	return &ObjectError{leavesOf(shard).name(end.Last + 1), why}
 }

@@ -8,7 +8,6 @@ import (
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
-	"keelstone.example/keelstone/test/known"
 )
 
 // vanished goes through a shard's stretches, as a sweep does.
@@ -40,8 +39,7 @@ func TestOnlyRoundsThatAddedToAShardCanHaveLostItsSpends(t *testing.T) {
 		r.certify(subtree)
 	}
 	first, idle, busy, _ := r.run(0, 1, 2), r.run(0, 3, 3), r.run(0, 4, 4), r.run(0, 8, 8)
-	_, err := r.PutRun(t.Context(), Run{Link: Link{5, 6, 6}, Gap: true}, nil)
-	must(t, err)
+	r.run(0, 5, 6)
 	last := r.run(0, 7, 7)
 	want := func(from uint64, rounds ...string) {
 		t.Helper()
@@ -71,6 +69,7 @@ func TestOnlyRoundsThatAddedToAShardCanHaveLostItsSpends(t *testing.T) {
 func TestAChainMayEndEarlyOnlyIfItsShardHasBeenIdleSince(t *testing.T) {
 	r := newRecord(t)
 	r.certify(200)
+	other := r.run(1, 1, 2) // round 1 has no roots, so only this shows whose round 2's leaf is
 	must(t, r.CheckEnd(t.Context(), r.twoShards(), 0, 2))
 	r.certify(5)
 	r.certify(6)
@@ -83,7 +82,7 @@ func TestAChainMayEndEarlyOnlyIfItsShardHasBeenIdleSince(t *testing.T) {
 			t.Errorf("without %s: %v", run.Name(), err)
 		}
 	}
-	r.lose(r.run(1, 1, 2).Name()) // round 1 has no roots, so only the spends show this
+	r.lose(other.Name())
 	if err := r.CheckEnd(t.Context(), r.twoShards(), 1, 2); !errors.Is(err, ErrMissing) {
 		t.Errorf("without the other shard's only run: %v", err)
 	}
@@ -111,8 +110,7 @@ func TestADeletedIdleRunIsNoLossThoughItsRoundsLackTheirRoots(t *testing.T) {
 	}
 }
 
-func TestOpenALostLastRunIsNoticedThoughItsRoundLacksItsRoots(t *testing.T) {
-	known.Skip(t)
+func TestALostLastRunIsNoticedThoughItsRoundLacksItsRoots(t *testing.T) {
 	r := newRecord(t)
 	parent := r.Latest()
 	r.certify(5, 200)

@@ -28,7 +28,8 @@ type Stretch struct {
 	Lost []error
 
 	shard uint16
-	bare  []Link // the rounds before and between Runs
+	bare  []Link   // the rounds before and between Runs
+	empty []uint64 // the first rounds of idle runs and gap markers
 }
 
 // StretchFrom lists a shard's runs from a round on, as far as they share a folder, and their spends.
@@ -50,6 +51,8 @@ func (a *Archive) StretchFrom(ctx context.Context, shard uint16, from uint64) (s
 	for _, run := range runs {
 		if run.size > headerSize {
 			hasLeaves[run.round], spendsEnd[run.round] = true, 0
+		} else if run.round >= from {
+			s.empty = append(s.empty, run.round)
 		}
 	}
 	for _, name := range spends {

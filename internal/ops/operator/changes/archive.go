@@ -38,7 +38,10 @@ func SetArchive(ctx context.Context, o *operator.Operator, place string) (err er
 	if err != nil {
 		return err
 	}
-	return copied.catchUp(ctx, round) // a shard may have been slow to change places
+	if err := copied.catchUp(ctx, round); err != nil { // a shard may have been slow to change places
+		return err
+	}
+	return copied.fillGaps(ctx)
 }
 
 // awaitMostReplicas returns the newest round by then.

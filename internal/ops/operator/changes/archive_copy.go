@@ -100,3 +100,53 @@ func (c *archiveCopy) catchUp(ctx context.Context, round uint64) error {
 	}
 	return nil
 }
+
+// fillGaps is for a shard that wrote to a former place after the last pass, and whose replicas could not copy that themselves.
+// A gap that is left is no error, as the move itself is done: `status` reports it.
+func (c *archiveCopy) fillGaps(ctx context.Context) error {
+	formers, err := c.FormerArchives()
+	if err != nil || c.target == nil || len(formers) == 0 {
+		return err
+	}
+	for _, former := range formers {
+		gaps, err := c.lostGaps(ctx)
+		if err != nil || len(gaps) == 0 {
+			return err
+		}
+		if err := c.fillFrom(ctx, former.Place, gaps); err != nil {
+			c.Say(fmt.Sprintf("cannot fill the archive's gaps from %s: %v", former.Place, err))
+		}
+	}
+	gaps, err := c.lostGaps(ctx)
+	for _, gap := range gaps {
+		c.Say(fmt.Sprintf("the archive still lacks the signed spends of shard %d in rounds %d to %d", gap.Shard, gap.First, gap.Last))
+	}
+	return err
+}
+
+func (c *archiveCopy) lostGaps(ctx context.Context) (all []archive.Run, err error) {
+	from, _ := c.target.SpendsFrom(ctx) // or else round 1
+	for _, shard := range c.Roster.Shards() {
+		gaps, err := c.target.LostGaps(ctx, shard, from)
+		if err != nil {
+			return nil, fmt.Errorf("cannot look for gaps in the archive: %w", err)
+		}
+		all = append(all, gaps...)
+	}
+	return all, nil
+}
+
+func (c *archiveCopy) fillFrom(ctx context.Context, place string, gaps []archive.Run) error {
+	opening, cancel := context.WithTimeout(ctx, oldPlacePatience)
+	defer cancel()
+	former, err := c.OpenArchive(opening, place)
+	if err != nil {
+		return err
+	}
+	for _, gap := range gaps {
+		err = errors.Join(err, c.target.FillGap(ctx, former.Patient(), gap.Shard, gap.First, func(run archive.Link) {
+			c.Waiting(fmt.Sprintf("filling a gap of shard %d: round %d of %d", gap.Shard, run.Last, gap.Last))
+		}))
+	}
+	return err
+}

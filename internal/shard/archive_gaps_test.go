@@ -2,18 +2,18 @@ package shard
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
-	"keelstone.example/keelstone/test/known"
 )
 
 // The copy stands for the last pass of `archive set`.
-func TestOpenAShardThatHearsLateOfAMoveLeavesNoGap(t *testing.T) {
-	known.Skip(t)
+func TestAShardThatHearsLateOfAMoveLeavesNoGap(t *testing.T) {
+	t.Parallel()
 	n, old, _ := archivedWithoutParts(t, 1)
 	moved := new(buckettest.Memory)
 	for _, name := range old.Names("") {
@@ -35,8 +35,8 @@ func TestOpenAShardThatHearsLateOfAMoveLeavesNoGap(t *testing.T) {
 	}
 }
 
-func TestOpenSignedSpendsThatAreLostWithTheChainsEndAreReported(t *testing.T) {
-	known.Skip(t)
+func TestSignedSpendsThatAreLostWithTheChainsEndAreReported(t *testing.T) {
+	t.Parallel()
 	n, b, _ := archivedWithoutParts(t, 1)
 	runs, spends := len(b.Names("leaves/")), len(b.Names("spends/"))
 	n.outlastTheLogs()
@@ -45,8 +45,28 @@ func TestOpenSignedSpendsThatAreLostWithTheChainsEndAreReported(t *testing.T) {
 		b.Tamper(name, harms["deleted"])
 	}
 	n.restartReplicas()
-	n.Run(3 * time.Minute)
-	if said := n.archivedAtLeader(); said.Hole == "" {
-		t.Errorf("the leader knows of no loss: %+v", said)
+	n.until("a gap is marked", func() bool { return len(b.Names("leaves/")) > runs })
+	n.untilArchived()
+	said := n.archivedAtLeader()
+	_, advice, found := strings.Cut(said.Hole, "write ")
+	if !found {
+		t.Fatalf("the leader knows of no loss: %+v", said)
+	}
+	n.must(b.Replace(t.Context(), "spends-from.txt", []byte(strings.Fields(advice)[0])))
+	n.until("the loss is given up", func() bool { return n.archivedAtLeader().Hole == "" })
+}
+
+func TestAnArchiveThatBeginsEmptyGetsNoHistoryAndHasLostNothing(t *testing.T) {
+	t.Parallel()
+	n, _, _ := archivedWithoutParts(t, 1)
+	n.outlastTheLogs()
+	b := n.startArchive()
+	n.Roster.Archive = "empty"
+	n.until("the leader uses the new place", func() bool { return n.archivedAtLeader().Place == "empty" })
+	if gaps := n.checkArchive(b, n.certify(3, 40)); gaps != 1 {
+		t.Errorf("it has %d gaps", gaps)
+	}
+	if n.Run(time.Minute); n.archivedAtLeader().Hole != "" {
+		t.Errorf("the leader says %+v", n.archivedAtLeader())
 	}
 }

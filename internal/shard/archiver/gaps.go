@@ -1,0 +1,87 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
+	"keelstone.example/keelstone/internal/store/archive"
+)
+
+// carry continues a copy of the archive with a run from a place that was left, and reports whether it did. A shard that hears
+// late of a move has written there after the copy was made, and has trimmed its logs. A place that began empty gets no history.
+func (w *runWriter) carry(ctx context.Context, v view) (carried bool, err error) {
+	if len(v.formers) == 0 {
+		return false, nil
+	}
+	end := w.end()
+	gapEnd, err := w.gapEnd(v)
+	if err != nil {
+		return false, err
+	}
+	if isCopy, err := v.archive.InUseBy(ctx, v.Shard, gapEnd.Header.Round); err != nil || !isCopy {
+		return false, err
+	}
+	for _, former := range slices.Backward(v.formers) {
+		run, spends, err := former.signedRun(ctx, v, end.Last+1)
+		if err != nil { // it may have been left because it is gone. A gap is reported, and `archive set` can fill it.
+			v.env.Log.Warn("cannot read the signed spends that the archive lacks from a place that it has left", "place", former.place, "error", err)
+		}
+		if run.Last == 0 {
+			continue
+		}
+		last, err := v.Rounds.Get(run.Last)
+		if err != nil {
+			return false, err
+		}
+		run.NeedsBase = end.NeedsBase
+		return true, w.put(ctx, v, run, spends, last)
+	}
+	return false, nil
+}
+
+func (s *site) signedRun(ctx context.Context, v view, first uint64) (archive.Run, []spendbatch.Spend, error) {
+	a, err := s.open(ctx, v)
+	if err != nil {
+		return archive.Run{}, nil, err
+	}
+	run, spends, err := a.SignedRun(ctx, v.Shard, first, v.round.Header.Round)
+	if run.Last == 0 {
+		return run, nil, err
+	}
+	theirs, err := a.HeaderBy(ctx, run.Last)
+	if err != nil {
+		return archive.Run{}, nil, err
+	}
+	if own, err := v.Rounds.Get(theirs.Round); err != nil || theirs.Round > 0 && own.Header != theirs {
+		return archive.Run{}, nil, cmp.Or(err, archive.ErrOtherHistory)
+	}
+	return run, spends, nil
+}
+
+// gapCheck reports the chain's gaps before the archive is called current, as spendsSweep may be hours away from the newest.
+type gapCheck struct {
+	from      uint64 // as the operator's word was last read
+	last      progress
+	restUntil time.Duration
+}
+
+func (g *gapCheck) work(ctx context.Context, v view) (progress, error) {
+	if v.needsBase == g.last.round && v.now < g.restUntil {
+		return g.last, nil
+	}
+	if from, err := v.archive.SpendsFrom(ctx); !archive.Unreachable(err) { // spendsSweep says what is wrong with it
+		g.from = from
+	}
+	gaps, err := v.archive.LostGaps(ctx, v.Shard, g.from)
+	if err != nil {
+		return progress{}, err
+	}
+	g.last, g.restUntil = progress{known: true, round: v.needsBase}, v.now+sweepEvery
+	if len(gaps) > 0 {
+		g.last.hole = gaps[0].Loss().Error()
+	}
+	return g.last, nil
+}

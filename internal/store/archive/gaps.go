@@ -1,0 +1,208 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
+	"keelstone.example/keelstone/proof"
+)
+
+// A gap marker lets a chain go on past rounds whose signed spends no log has. It does not say why. So any gap
+// counts as a loss, unless it is of rounds from before the archive was begun.
+
+// InUseBy reports whether the archive held anything of a shard before a round: its signed spends, or a base.
+func (a *Archive) InUseBy(ctx context.Context, shard uint16, round uint64) (bool, error) {
+	if spends, err := a.OldestSpends(ctx, shard); spends < round || err != nil {
+		return err == nil, err
+	}
+	stored, _, err := a.storedRound(ctx, round)
+	span, born := stored.Cut.Of(shard)
+	if Unreachable(err) && !IsHole(err) {
+		return false, err
+	}
+	if err != nil || !born { // the rounds are still being written, and their own checks report any that is lost
+		return false, nil
+	}
+	_, based, err := a.floor(ctx, basesOf(span.First), round-1)
+	return based, err
+}
+
+// LostGaps follows a shard's chain back from its end to a round, and returns the gaps that are losses, the oldest first.
+// Each run names the last gap before it, unless it has been mended. So only Vanished is sure to find them all.
+func (a *Archive) LostGaps(ctx context.Context, shard uint16, from uint64) (gaps []Run, err error) {
+	for round := uint64(Newest); round >= max(1, from); {
+		link, damaged, err := a.LeavesChain(shard).End(ctx, round)
+		if err != nil {
+			return nil, err
+		}
+		if link.Last < max(1, from) {
+			break
+		}
+		if link.NeedsBase >= link.First {
+			found, err := a.lostGapsAmong(ctx, shard, []uint64{link.First})
+			if err != nil {
+				return nil, err
+			}
+			gaps = append(gaps, found...)
+		}
+		if round = link.First - 1; !damaged {
+			round = min(round, link.NeedsBase)
+		}
+	}
+	slices.Reverse(gaps)
+	return gaps, nil
+}
+
+// lostGapsAmong takes the first rounds of some runs.
+func (a *Archive) lostGapsAmong(ctx context.Context, shard uint16, runs []uint64) (gaps []Run, err error) {
+	for _, first := range runs {
+		gap, lost, err := a.gapAt(ctx, shard, first)
+		if lost {
+			lost, err = a.InUseBy(ctx, shard, gap.Last)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if lost {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps, nil
+}
+
+// gapAt reports whether a gap marker starts at a round.
+func (a *Archive) gapAt(ctx context.Context, shard uint16, first uint64) (gap Run, is bool, err error) {
+	o, err := a.getStart(ctx, a.LeavesChain(shard).address(first), headerSize)
+	if IsHole(err) {
+		return Run{}, false, nil
+	}
+	return Run{Link: Link{o.First, o.Last, o.Extra}, Shard: shard, Gap: true}, err == nil && o.Kind == kindGap, err
+}
+
+// Loss describes a gap.
+func (r Run) Loss() error {
+	const what = "it marks a gap, so no new mirror can check rounds %d to %d. If the archive was moved, keep the old place and run " +
+		"`keelstone archive set` again. To give those signed spends up, write %d to %s"
+	return &ObjectError{r.Name(), fmt.Errorf(what, r.First, r.Last, r.Last+1, spendsFromName)}
+}
+
+// HeaderBy returns the header of a round, unverified, or that of the last if the rounds end before it. With no rounds, it is zero.
+func (a *Archive) HeaderBy(ctx context.Context, number uint64) (proof.Header, error) {
+	link, err := a.RoundsChain().Find(ctx, number)
+	if link.Last == 0 {
+		return proof.Header{}, err
+	}
+	number = min(number, link.Last)
+	round, _, err := a.readUpTo(ctx, number, number)
+	return round.Header, err
+}
+
+// ErrOtherHistory is about a place that was left, which may have been because the network dropped its last rounds.
+var ErrOtherHistory = errors.New("its rounds are not the network's")
+
+// checkSameHistory requires that another archive's rounds are among this one's, up to a round.
+func (a *Archive) checkSameHistory(ctx context.Context, other *Archive, round uint64) error {
+	theirs, err := other.HeaderBy(ctx, round)
+	if err != nil {
+		return err
+	}
+	own, err := a.HeaderBy(ctx, theirs.Round)
+	switch {
+	case err != nil || own == theirs:
+		return err
+	case own.Round < theirs.Round:
+		return fmt.Errorf("the archive does not have round %d yet, to compare with", theirs.Round)
+	}
+	return ErrOtherHistory
+}
+
+// FillGap replaces as much of a gap as another archive has, with signed spends. The chain is whole after each write.
+// filled is told the rounds of each run.
+func (a *Archive) FillGap(ctx context.Context, original *Archive, shard uint16, first uint64, filled func(Link)) error {
+	gap, is, err := a.gapAt(ctx, shard, first)
+	if !is {
+		return err
+	}
+	if err := a.checkSameHistory(ctx, original, gap.Last); err != nil {
+		return err
+	}
+	before, _, err := a.LeavesChain(shard).End(ctx, first-1)
+	if err != nil {
+		return err
+	}
+	needsBase := before.NeedsBase
+	if before.First == 0 {
+		needsBase = first - 1 // the shard's birth
+	}
+	for {
+		run, spends, err := original.firstSignedRun(ctx, shard, gap.Link)
+		if run.Last == 0 {
+			return err
+		}
+		if run.First > gap.First {
+			needsBase = run.First - 1
+		}
+		run.NeedsBase = needsBase
+		if err := a.putInGap(ctx, gap, run, spends); err != nil {
+			return err
+		}
+		if filled(run.Link); run.Last == gap.Last {
+			return nil
+		}
+		if gap, is, err = a.gapAt(ctx, shard, run.Last+1); !is {
+			return err
+		}
+	}
+}
+
+// putInGap leaves markers on either side of the run. The gap's own name is written last.
+func (a *Archive) putInGap(ctx context.Context, gap, run Run, spends []spendbatch.Spend) error {
+	mark := func(target *Archive, first, last uint64) error {
+		if first > last {
+			return nil
+		}
+		_, err := target.PutRun(ctx, Run{Link: Link{first, last, last}, Shard: gap.Shard, Gap: true}, nil)
+		return err
+	}
+	if err := mark(a, run.Last+1, gap.Last); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if _, err := a.Replacing().PutRun(ctx, run, spends); err != nil {
+		return err
+	}
+	return mark(a.Replacing(), gap.First, run.First-1)
+}
+
+// firstSignedRun returns the first run among some rounds that has its signed spends, cut down to those rounds, or else the zero Run.
+func (a *Archive) firstSignedRun(ctx context.Context, shard uint16, among Link) (Run, []spendbatch.Spend, error) {
+	for next := among.First; next <= among.Last; {
+		run, spends, err := a.SignedRun(ctx, shard, next, among.Last)
+		if run.Last > 0 || err != nil {
+			return run, spends, err
+		}
+		if next, err = a.above(ctx, leavesOf(shard), next); err != nil {
+			return Run{}, nil, err
+		}
+	}
+	return Run{}, nil, nil
+}
+
+// SignedRun returns the run that holds a round, from there up to a limit. It returns the zero Run unless that has its signed spends.
+func (a *Archive) SignedRun(ctx context.Context, shard uint16, round, limit uint64) (Run, []spendbatch.Spend, error) {
+	run, spends, err := a.restOfRun(ctx, shard, round)
+	if isAbsent(err) {
+		err = nil
+	}
+	if err != nil || run.Last < round || run.Gap || len(spends) != len(run.Leaves) {
+		return Run{}, nil, err
+	}
+	run.Last = min(run.Last, limit)
+	for len(run.Leaves) > 0 && run.Leaves[len(run.Leaves)-1].Round > run.Last {
+		run.Leaves = run.Leaves[:len(run.Leaves)-1]
+	}
+	return run, spends[:len(run.Leaves)], nil
+}

@@ -1,0 +1,120 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
+)
+
+// withGap returns a whole archive, and a copy of its rounds in which shard 0 has a gap in rounds 3 to 7.
+func withGap(t *testing.T) (whole, holed *record) {
+	r := newRecord(t)
+	for subtree := range uint8(7) {
+		r.certify(subtree)
+	}
+	for _, run := range [][2]uint64{{1, 3}, {4, 4}, {5, 5}, {6, 8}} {
+		r.run(0, run[0], run[1])
+	}
+	c := *r
+	c.memory = new(buckettest.Memory)
+	var err error
+	c.Archive, err = Claim(t.Context(), c.memory, r.Network.ID)
+	must(t, err)
+	_, err = c.PutRounds(t.Context(), r.Rounds[0].Header, r.Rounds[1:])
+	must(t, err)
+	c.run(0, 1, 2)
+	c.mark(3, 7)
+	_, err = c.PutRun(t.Context(), Run{Link: Link{8, 8, 7}}, nil)
+	must(t, err)
+	return r, &c
+}
+
+func (r *record) mark(first, last uint64) {
+	_, err := r.PutRun(r.Context(), Run{Link: Link{first, last, last}, Gap: true}, nil)
+	must(r.T, err)
+}
+
+// wantGaps requires that both the quick search and the full one find those.
+func (r *record) wantGaps(from uint64, want ...Link) {
+	r.Helper()
+	gaps, err := r.LostGaps(r.Context(), 0, from)
+	must(r.T, err)
+	var links []Link
+	var losses []error
+	for _, gap := range gaps {
+		links, losses = append(links, gap.Link), append(losses, gap.Loss())
+	}
+	if all := r.vanished(0, from); fmt.Sprint(links) != fmt.Sprint(want) || fmt.Sprint(all) != fmt.Sprint(losses) {
+		r.Errorf("from round %d it finds the gaps %v and the losses %v, and should find %v", from, links, all, want)
+	}
+}
+
+func TestAGapIsALossUnlessTheArchiveWasBegunAfterIt(t *testing.T) {
+	_, c := withGap(t)
+	c.wantGaps(1, Link{3, 7, 7})
+	c.wantGaps(8)
+
+	c.loseWithSpends(Run{Link: Link{First: 1, Last: 2}})
+	c.lose(Run{Link: Link{First: 3}}.Name())
+	c.mark(1, 7)
+	c.putBases(0, 0)
+	c.wantGaps(1)
+	must(t, c.memory.Create(t.Context(), basesOf(0).name(1), nil))
+	c.wantGaps(1, Link{1, 7, 7})
+}
+
+func TestAGapIsFilledWithWhatAFormerPlaceHas(t *testing.T) {
+	r, c := withGap(t)
+	lacking := Run{Link: Link{First: 4, Last: 4}}
+	r.lose(lacking.SpendsName())
+	must(t, c.FillGap(t.Context(), r.Archive, 0, 3, func(Link) {}))
+	c.wantGaps(1, Link{4, 4, 4})
+
+	r.lose(lacking.Name())
+	r.run(0, 4, 4)
+	must(t, c.FillGap(t.Context(), r.Archive, 0, 4, func(Link) {}))
+	c.wantGaps(1)
+	runs, signed := c.RunsFrom(0, 1), 0
+	for run, err := runs.Next(t.Context()); !errors.Is(err, ErrNotYet); run, err = runs.Next(t.Context()) {
+		must(t, err)
+		spends, err := c.Spends(t.Context(), run)
+		must(t, err)
+		for i, spend := range spends.All() {
+			if leaf := r.leaves[signed]; run.Leaves[i] != leaf || spend.StateID() != leaf.ID {
+				t.Errorf("%s has a wrong leaf or spend for round %d", run.Name(), leaf.Round)
+			}
+			signed++
+		}
+	}
+	if signed != 6 {
+		t.Errorf("rounds 1 to 7 have %d signed spends", signed)
+	}
+}
+
+func TestAGapIsNotFilledFromADroppedHistory(t *testing.T) {
+	_, c := withGap(t)
+	dropped := newRecord(t)
+	for range 4 {
+		dropped.certify(9)
+	}
+	dropped.run(0, 1, 5)
+	if err := c.FillGap(t.Context(), dropped.Archive, 0, 3, func(Link) {}); !errors.Is(err, ErrOtherHistory) {
+		t.Errorf("got %v", err)
+	}
+	c.wantGaps(1, Link{3, 7, 7})
+}
+
+func TestAnIdleShardNeedsNoRunBesideAnothersGap(t *testing.T) {
+	r := newRecord(t)
+	parent := r.Latest()
+	r.certify(5)
+	thin := r.Latest()
+	thin.Roots = nil
+	_, err := r.Replacing().PutRounds(t.Context(), parent.Header, []chain.Round{thin})
+	must(t, err)
+	r.mark(1, 2)
+	must(t, r.CheckEnd(t.Context(), r.twoShards(), 1, 2))
+}
