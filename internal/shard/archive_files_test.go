@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -35,4 +37,11 @@ func TestOldRoundsOfAnArchiveInAFolderTakeFewFiles(t *testing.T) {
 	if hole := n.archivedAtLeader().Hole; hole != "" {
 		t.Error(hole)
 	}
+
+	for _, folder := range []string{"rounds", "leaves/000"} { // a folder in a pack's place fails every read
+		pack := filepath.Join(root, folder, "000000/000/pack.zip")
+		n.must(errors.Join(os.Remove(pack), os.Mkdir(pack, 0o700)))
+	}
+	n.restartReplicas()
+	n.checkRestores(b)
 }

@@ -21,10 +21,12 @@
 
 **Tests.** `TestOldRoundsOfAnArchiveInAFolderTakeFewFiles` fails without the packing. `internal/store/bucket/pack_test.go` has one for each danger.
 
-**Cost.** Small objects are written twice. Earlier releases take packed objects for missing until they are unzipped, and so does a bucket that the folder is copied into. A pack that is deleted takes a thousand rounds with it, and one that cannot be read at all fails its folder's listing until it is removed or put back. Bases still take about 500 files a day.
+**Cost.** Small objects are written twice. Earlier releases take packed objects for missing until they are unzipped, and so does a bucket that the folder is copied into. A pack that is deleted or cannot be read takes a thousand rounds with it. Bases still take about 500 files a day.
 
 **A mistake in it.** Its tester, a model, stopped `recover` with one bad sector, where the index begins: the walk over the headers ended only by reading that. A last member of 8 KiB now ends them. `TestNoOneBadSectorHidesAPacksMembers` failed before. The same tester saw that a damaged index is neither reported nor rewritten. No reader of ours needs it, but `unzip` then fails.
 
-**Still open.** `TestOpenAPacksDamagedIndexIsReportedOrRewritten` and `TestOpenAnUnreadablePacksObjectsCanBeMended` are expected to fail. No fix was tried. Packers and writers rely on a pack that never changes, and there was no time to make its replacement safe.
+**A damaged index.** Each hourly pass of the packer compares the index with the one that its entries would be written with. If they differ, it packs the members again in memory, and replaces the file only if every byte before the index is the same. So no packer or writer can tell. Otherwise it reports the pack. A wrong bit in a member's checksum in the index is not seen, as that would mean reading every pack each hour; `unzip` then warns, and gives the member. `TestAPacksDamagedIndexIsRewritten` replaces a test that failed before.
+
+**A pack that cannot be read at all** failed its folder's listing, so nothing there was mended, the archive never became current, and `recover` stopped. After six failed reads beside a readable `archive.json`, the listing now goes on without it. Its objects count as damaged and never as missing, so their names cannot be created again, and mended ones go beside it. `TestAnUnreadablePacksObjectsCanBeMended` failed before. It costs each process one wait of 3.5 s. Moving the pack away was not taken: a fault that passes would then need an operator.
 
 **Not taken.** Packs as objects of the archive's own format, which would serve S3 too: every reader would have had to know of them.

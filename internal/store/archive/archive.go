@@ -155,8 +155,8 @@ func (a *Archive) putFixed(ctx context.Context, name string, h header, object []
 func (a *Archive) read(ctx context.Context, name string, limit int) ([]byte, error) {
 	data, err := a.bucket.Read(ctx, name, limit)
 	err = a.judgeRead(ctx, name, err)
-	for try := 1; a.patient && try < badSectorAfter && bucket.IsUnreadable(err) && !errors.Is(err, errBadSector); try++ {
-		time.Sleep(rereadAfter)
+	for try := 1; a.patient && try < bucket.BadSectorAfter && bucket.IsUnreadable(err) && !errors.Is(err, errBadSector); try++ {
+		time.Sleep(bucket.RereadAfter)
 		data, err = a.bucket.Read(ctx, name, limit)
 		err = a.judgeRead(ctx, name, err)
 	}

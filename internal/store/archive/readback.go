@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
-	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -24,11 +23,7 @@ func IsHole(err error) bool {
 	return named || errors.Is(err, errBadSector)
 }
 
-// A bucket shows a bad sector and a passing fault by the same error. So an object counts as
-// lost only after it has failed this often in a row, while the label could be read. That takes
-// some seconds, of a writer's pauses or a patient reader's.
-const badSectorAfter, rereadAfter = 6, 700 * time.Millisecond
-
+// errBadSector is about an object that has failed bucket.BadSectorAfter reads. That takes some seconds, of a writer's pauses or a patient reader's.
 var errBadSector = errors.New("it keeps failing to be read")
 
 // failures counts those reads, by object.
@@ -39,6 +34,9 @@ type failures struct {
 
 // judgeRead returns the error of a read, with errBadSector if it has lasted.
 func (a *Archive) judgeRead(ctx context.Context, name string, err error) error {
+	if errors.Is(err, bucket.ErrLostPack) {
+		return fmt.Errorf("%w: %w", errBadSector, err)
+	}
 	if a.failed == nil {
 		return err
 	}
@@ -53,7 +51,7 @@ func (a *Archive) judgeRead(ctx context.Context, name string, err error) error {
 		delete(a.failed.counts, name)
 		return err
 	}
-	if a.failed.counts[name]++; a.failed.counts[name] < badSectorAfter {
+	if a.failed.counts[name]++; a.failed.counts[name] < bucket.BadSectorAfter {
 		return err
 	}
 	return fmt.Errorf("%w: %w", errBadSector, err)

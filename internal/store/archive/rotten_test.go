@@ -75,7 +75,7 @@ func TestAnObjectThatItsServerCannotReadIsAHole(t *testing.T) {
 			a, err := Open(t.Context(), b, proof.Hash{})
 			must(t, err)
 			var data []byte
-			for range badSectorAfter {
+			for range bucket.BadSectorAfter {
 				if IsHole(err) {
 					t.Fatalf("it is a hole too soon: %v", err)
 				}

@@ -53,7 +53,7 @@ func (f folder) Create(_ context.Context, name string, data []byte) error {
 
 func (f folder) Replace(_ context.Context, name string, data []byte) error {
 	err := f.put(name, data, disk.ReplacePath)
-	if !errors.Is(err, errPacked) {
+	if !errors.Is(err, errPacked) && !errors.Is(err, ErrLostPack) {
 		return err
 	}
 	if err := f.put(name+mendedSuffix, data, disk.ReplacePath); err != nil {
@@ -156,7 +156,7 @@ func (f folder) listLoose(name string) ([]Entry, error) {
 	}
 	var entries []Entry
 	for _, e := range found {
-		if strings.HasSuffix(e.Name(), disk.TempSuffix) {
+		if strings.HasSuffix(e.Name(), disk.TempSuffix) || e.Name() == packName {
 			continue
 		}
 		info, err := e.Info()

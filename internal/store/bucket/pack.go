@@ -18,7 +18,7 @@ import (
 )
 
 // A file system has only so many files, so a folder's small objects can be moved into one, its pack. That is
-// created once and never changed. An object is its loose file, or else its mended one, or else the pack's member.
+// created once, and its members never change. An object is its loose file, or else its mended one, or else the pack's member.
 const (
 	packName = "pack.zip"
 	// mendedSuffix ends the name of what replaces a member. Under the member's own, a packer might delete it.
@@ -32,7 +32,7 @@ var errPacked = fmt.Errorf("%w in its folder's pack", fs.ErrExist)
 // Packer is a bucket in which many small objects cost more than their bytes.
 type Packer interface {
 	// Pack makes the objects in a folder take less room. Nothing changes for readers or writers, and any number
-	// may pack at once. Objects that come after a folder's first packing gain nothing.
+	// may pack at once. Objects that come after a folder's first packing gain nothing. It also mends the pack's index.
 	Pack(ctx context.Context, folder string) error
 }
 
@@ -50,6 +50,10 @@ func (b bounded) Pack(ctx context.Context, folder string) error {
 // temporary file, and a packer deletes those after it has made the pack. So a writer that saw no pack, however
 // long ago, has either finished before the comparison or lost its file.
 func (f folder) Pack(_ context.Context, dir string) error {
+	return errors.Join(f.mendIndex(dir), f.packLoose(dir))
+}
+
+func (f folder) packLoose(dir string) error {
 	loose, err := f.listLoose(dir)
 	if err != nil {
 		return err
@@ -135,9 +139,10 @@ func (f folder) hasPack(dir string) bool {
 	return err == nil
 }
 
-func (f folder) openPack(dir string) pack { return openPack(f.path(path.Join(dir, packName))) }
-
 func (f folder) requireUnpacked(name string) error {
+	if strings.HasSuffix(name, mendedSuffix) {
+		return nil
+	}
 	p := f.openPack(path.Dir(name))
 	defer p.close()
 	_, err := p.find(path.Base(name))
@@ -162,13 +167,13 @@ func (f folder) readPacked(name string, limit int) ([]byte, error) {
 }
 
 // withPacked turns a listing of files into one of objects. It must come second, as files are deleted after they are packed.
-func (f folder) withPacked(dir string, files []Entry) ([]Entry, error) {
+// Of a lost pack it lists only the members that were found, or nothing in its folder could be mended.
+func (f folder) withPacked(dir string, entries []Entry) ([]Entry, error) {
 	p := f.openPack(dir)
 	defer p.close()
-	if p.unread != nil {
+	if p.unread != nil && !errors.Is(p.unread, ErrLostPack) {
 		return nil, p.unread
 	}
-	entries := slices.DeleteFunc(files, func(e Entry) bool { return e.Name == packName })
 	for i := range entries {
 		entries[i].Name = strings.TrimSuffix(entries[i].Name, mendedSuffix)
 	}

@@ -42,18 +42,19 @@ func writePack(w io.Writer, names []string, read func(name string) (data []byte,
 		if !ok {
 			continue
 		}
-		if err := addMember(packer, name, data); err != nil {
+		if err := addMember(packer, name, data, crc32.ChecksumIEEE(data)); err != nil {
 			return err
 		}
 		members = append(members, Entry{name, int64(len(data))})
 	}
-	return errors.Join(addMember(packer, endName, make([]byte, endSize)), packer.SetComment(indexSum(members)), packer.Close())
+	end := make([]byte, endSize)
+	return errors.Join(addMember(packer, endName, end, crc32.ChecksumIEEE(end)), packer.SetComment(indexSum(members)), packer.Close())
 }
 
-func addMember(packer *zip.Writer, name string, data []byte) error {
+func addMember(packer *zip.Writer, name string, data []byte, sum uint32) error {
 	size := uint64(len(data))
 	member, err := packer.CreateRaw(&zip.FileHeader{
-		Name: name, CRC32: crc32.ChecksumIEEE(data), CompressedSize64: size, UncompressedSize64: size,
+		Name: name, CRC32: sum, CompressedSize64: size, UncompressedSize64: size,
 		ReaderVersion: zipVersion, ModifiedDate: zipDate, //nolint:staticcheck // CreateRaw ignores Modified
 	})
 	if err == nil {
