@@ -62,7 +62,7 @@ func TestAGapInAMovedArchiveIsReportedAndFilledFromTheOldPlace(t *testing.T) {
 		n.must(err)
 
 		check := []string{"archive", "check", "--network", n.File(), "--archive", copied, "--to", fmt.Sprint(gap.Last)}
-		if problems := fmt.Sprint(n.ask(exitError, check...).keys["problems"]); !strings.Contains(problems, "no new mirror") {
+		if problems := fmt.Sprint(n.ask(exitError, check...).keys["problems"]); !strings.Contains(problems, "marks a gap") {
 			t.Errorf("the check finds %s", problems)
 		}
 		n.change("archive", "set", "--archive", copied)

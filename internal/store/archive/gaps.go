@@ -85,8 +85,8 @@ func (a *Archive) gapAt(ctx context.Context, shard uint16, first uint64) (gap Ru
 
 // Loss describes a gap.
 func (r Run) Loss() error {
-	const what = "it marks a gap, so no new mirror can check rounds %d to %d. If the archive was moved, keep the old place and run " +
-		"`keelstone archive set` again. To give those signed spends up, write %d to %s"
+	const what = "it marks a gap in rounds %d to %d, which stops new mirrors. After a move, run `keelstone archive set` again; " +
+		"to give their spends up, write %d to %s" // short enough for a replica's report
 	return &ObjectError{r.Name(), fmt.Errorf(what, r.First, r.Last, r.Last+1, spendsFromName)}
 }
 
