@@ -52,7 +52,12 @@ func (r *rejoining) review() {
 
 // Recovered reports whether the folder has made up for what it may have lost, so that its data may be called intact.
 func (c *Certifier) Recovered() bool {
-	return (c.intact() || c.rejoining.done && c.registry.Recovered()) && c.tenure.KnowsEveryMove()
+	return (c.intact() || c.rejoining.done && c.registry.Recovered() && c.storedItsDoubt()) && c.tenure.KnowsEveryMove()
+}
+
+// storedItsDoubt reports whether a restart on intact data would still doubt the same shards. The next vote stores them.
+func (c *Certifier) storedItsDoubt() bool {
+	return !slices.ContainsFunc(c.registry.Confined(), func(shard uint16) bool { return !slices.Contains(c.store.doubted, shard) })
 }
 
 // Awaited names the replicas that must be heard because this seat's data is doubtful: by the seat

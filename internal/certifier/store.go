@@ -57,6 +57,7 @@ type store struct {
 	trust    *trust.Judge
 	// newEpoch has the handovers written first: the ballot file's epoch depends on them.
 	newEpoch bool
+	doubted  []uint16 // as the last sync of this run stored them
 
 	dirty, syncing, closed bool
 	syncingSince           time.Duration
@@ -96,6 +97,9 @@ func (s *store) sync() {
 func (s *store) save(state saved, newEpoch bool, start time.Duration) {
 	var err error
 	s.env.Go(func() { err = s.write(state, newEpoch) }, func() {
+		if err == nil {
+			s.doubted = state.Doubted
+		}
 		if err == nil && s.onSynced != nil {
 			s.onSynced(state.round())
 		}

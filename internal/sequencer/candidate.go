@@ -44,7 +44,7 @@ type Candidate struct {
 	holder holder
 
 	knownTo    knownTo
-	newKey     ed25519.PublicKey // its own, if it has taken another's name and may have yet to wait
+	newKey     ed25519.PublicKey // its own, if it has taken another's name or may have joined its shard, and may have yet to wait
 	roundAfter loop.Moment       // a round has got its commit votes since
 
 	sequencer *Sequencer // nil unless it runs one
@@ -70,7 +70,7 @@ type vacancy struct {
 func NewCandidate(env loop.Env, host Host, cfg Config) *Candidate {
 	c := &Candidate{env: env, host: host, cfg: cfg, lastAt: env.Elapsed()}
 	c.holder = holder{env: env, process: Process{Life: env.Rand().Uint64() | 1}, settled: func() uint64 { return host.Latest().Certificate.Term }}
-	if self, _ := env.Roster().Node(env.Name); len(self.FormerKeys) > 0 {
+	if self, _ := env.Roster().Node(env.Name); len(self.FormerKeys) > 0 || self.Index >= firstToJoin {
 		c.newKey = self.Key
 	}
 	if c.newKey != nil || slices.Contains(c.all(), env.Name) {

@@ -23,7 +23,10 @@ func (n *net) hideRound(writes func(to string) bool) {
 		backups[seat] = n.certifier(seat).Disk.Clone()
 	}
 	n.Isolate(n.certifier(3).Name, n.certifier(4).Name)
-	for !slices.Equal(n.sequencer.attempt.holders[0], n.sequencer.candidate.all()) {
+	for end := n.Elapsed() + time.Minute; !slices.Equal(n.sequencer.attempt.holders[0], n.sequencer.candidate.all()); {
+		if n.Elapsed() > end {
+			n.t.Fatal("the record does not move")
+		}
 		n.hook = drop[ballot.CommitVote] // and their record moves meanwhile
 		untilSent[ballot.CommitVote](n)
 	}
@@ -113,6 +116,9 @@ func TestASuccessorFollowsTheRecordToOtherHolders(t *testing.T) {
 	n.wantRounds(2, 2*time.Second)
 	for _, newcomer := range append(n.Grow(0), n.Grow(0)...) {
 		n.Add(newcomer.Name, n.boot(n.shards[0]))
+		for _, seat := range n.Roster.Certifiers() { // as they answer every replica
+			n.candidates[newcomer.Name].Handle(seat, new(wire.Echo))
+		}
 	}
 	isNew := func(name string) bool { return name > "aggregator-0-2" }
 	n.hideRound(isNew)

@@ -16,6 +16,9 @@ import (
 // awayAfter is how long a seat may be silent before it counts as away. A replica has each answer it several times a second.
 const awayAfter = 3 * time.Second
 
+// firstToJoin is the lowest number that a growth gives a replica. The roster does not say which shards have grown.
+const firstToJoin = 3
+
 // knownTo is the seats that have spoken to this replica's key, which their rosters must therefore list.
 type knownTo struct {
 	seats ballot.Seats
@@ -41,14 +44,15 @@ func (k *knownTo) note(from roster.Node, m any, now time.Duration) {
 // MayHold reports whether the replica may answer for its name, as a holder of the record and of its shard's log.
 func (c *Candidate) MayHold() bool { return c.newKey == nil || c.newKey.Equal(c.holder.Waited) }
 
-// reviewWait ends for good the wait of a replica that has taken another's name.
+// reviewWait ends for good the wait of a replica that has taken another's name, or may have joined its shard.
 func (c *Candidate) reviewWait() {
 	if c.MayHold() {
 		return
 	}
 	self, _ := c.env.Roster().Node(c.env.Name)
-	k := c.knownTo
-	if c.justRestarted(self.Shard) || k.seats.Len() > proof.Quorum || c.env.Elapsed()-k.fiveAt >= fence.Silence(c.env.Network.RoundLength) {
+	k, silence := c.knownTo, fence.Silence(c.env.Network.RoundLength)
+	wait := max(silence, silence*4/5+awayAfter+time.Second) // so that all five have spoken since the old side's last round was recent
+	if c.justRestarted(self.Shard) || k.seats.Len() > proof.Quorum || c.env.Elapsed()-k.fiveAt >= wait {
 		c.holder.noteWaited(c.newKey)
 		c.newKey = nil
 	}

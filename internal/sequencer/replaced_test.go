@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/fence"
 )
@@ -52,5 +53,29 @@ func TestAHolderThatMovedWithItsDataWaitsOnceLikeAnyOther(t *testing.T) {
 	n.Node(moved).Restart()
 	if n.Run(time.Second); !n.candidates[moved].MayHold() {
 		t.Fatal("it waits again after a restart")
+	}
+}
+
+// A seat that fell silent before then may have been restored, and been told that the old replicas' last round is recent.
+func TestAMovedHolderHearsItsFifthSeatOnceNoOldRoundIsRecent(t *testing.T) {
+	for _, roundLength := range []time.Duration{time.Second, 250 * time.Millisecond} {
+		n := newNet(t, 40, 1, Config{}, func(o *simloop.Options) { o.RoundLength = roundLength })
+		const moved, step = "aggregator-0-2", 100 * time.Millisecond
+		n.Node(moved).Key = n.Rekey(moved)
+		n.wipe(moved)
+		c, silence := n.candidates[moved], fence.Silence(roundLength)
+		for waited := time.Duration(0); waited < 2*silence; waited += step {
+			seats := n.Roster.Certifiers()[:5]
+			if waited >= silence*4/5 {
+				seats = seats[:4]
+			}
+			for _, seat := range seats {
+				c.Handle(seat, new(wire.Echo))
+			}
+			n.Run(step)
+		}
+		if c.MayHold() {
+			t.Errorf("in rounds of %v, it holds the record", roundLength)
+		}
 	}
 }

@@ -12,4 +12,4 @@
 
 **Cost.** Three certifiers that lose their data while most candidates restart need one `resume --last-state`, however short the pause.
 
-**Not chosen.** Having new replicas wait like moved ones. A split's would have had to wait too, which refuses their range for 20 s while two seats are down.
+**Not chosen.** Having new replicas wait like moved ones. A split's would have had to wait too, which refuses their range for 20 s while two seats are down. The shard's log [needed that wait all the same](restored-seats-lose-spends-just-after-a-grow.md), and theme 85 now plays both.

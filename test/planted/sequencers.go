@@ -28,12 +28,14 @@ var sequencerBugs = []bug{
 	plant("recovery-passes-over-the-record", quorumsFile, `&& s.cannotRebuild(s.best)`, `&& false`).
 		by("internal/ops/restart", "TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord"),
 	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `s.operator != nil && seats.Len() == proof.CommitteeSize && `, ``).in(sim.MissedRecords),
+	plant("seven-seats-go-by-a-roster-that-has-grown", quorumsFile, `s.operator != nil && seats.Len()`, `seats.Len()`).in(sim.ForgottenGrowths),
 	plant("seven-seats-need-no-holder", quorumsFile, `a.synced.upTo(serial))) == 0`, `a.synced.upTo(serial))) >= 0`).
 		by("internal/ops/restart", "TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered"),
 	plant("seven-seats-ask-no-other-node", quorumsFile, `a.asking == 0 && `, ``).
 		by("internal/ops/restart", "TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered"),
 	plant("every-round-is-recent", sequencerFolder+"/replaced.go", `if recent && `, `if (recent || true) && `).in(sim.GivenUpReplicas),
 	plant("moved-holder-counts-at-once", sequencerFolder+"/replaced.go", `c.newKey == nil ||`, `true ||`).in(sim.MovedHolders),
+	plant("added-replica-counts-at-once", sequencerFolder+"/candidate.go", ` || self.Index >= firstToJoin`, ``).in(sim.ForgottenGrowths),
 	plant("every-nodes-answer-rules-out-a-recovery", "internal/certifier/replaced.go", `c.replacements.ruledOut ||`, `c.replacements.ruledOut || c.heardEveryone() ||`).
 		in(sim.ForgottenRecoveries),
 	plant("operator-follows-a-recent-round", "internal/certifier/restart.go", `c.leftTheReplicas() && `, ``).

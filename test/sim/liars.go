@@ -53,7 +53,7 @@ func (r *run) castLiars() {
 			m.lie = forksThePast
 		} else if slices.ContainsFunc([]uint64{HiddenRounds, RestoredSeats, MovedSeats, RestoredApprovers, ColdStarts}, r.inTheme) {
 			m.lie = oneOf(r.Rand(), signsAnything, signsAnything, fickle)
-		} else if slices.ContainsFunc([]uint64{LostHolders, LostRecords, KeptRecords, MissedRecords, GivenUpReplicas, ForgottenRecoveries, MovedHolders}, r.inTheme) {
+		} else if slices.ContainsFunc([]uint64{LostHolders, LostRecords, KeptRecords, MissedRecords, GivenUpReplicas, ForgottenRecoveries, ForgottenGrowths, MovedHolders}, r.inTheme) {
 			m.lie = honest // until the story has it forget
 		} else if r.plan.replayers.Has(m.id.Index) {
 			m.lie = replays

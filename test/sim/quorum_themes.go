@@ -21,10 +21,11 @@ const (
 	KeptRecords
 	MissedRecords
 	ForgottenRecoveries
+	ForgottenGrowths
 )
 
 func init() {
-	for theme := uint64(LostHolders); theme <= ForgottenRecoveries; theme += themeSeeds {
+	for theme := uint64(LostHolders); theme <= ForgottenGrowths; theme += themeSeeds {
 		themes[theme] = nil
 	}
 }
@@ -60,6 +61,9 @@ func (p *plan) planQuorumTheme(seed uint64) {
 		p.shards = 3
 	case GivenUpReplicas, ForgottenRecoveries:
 		p.planOldSide((*oldSide).giveUpReplicas)
+	case ForgottenGrowths:
+		p.planOldSide((*oldSide).forgetGrowth)
+		p.shards = 1
 	case MovedHolders:
 		p.planOldSide((*oldSide).moveHolder)
 		p.shards = 1

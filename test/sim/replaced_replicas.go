@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -92,4 +93,23 @@ func (s *oldSide) moveHolderUntil(far func() bool) {
 	s.add(replicas[0], replicas[1])
 	s.succeed(replicas[1], s.before)
 	s.restoreOnce(far, s.certifiers()[s.plan.restored], replicas[2])
+}
+
+// forgetGrowth is the theme ForgottenGrowths. One replica misses its shard's growth. The other two are restored with
+// all three honest seats, a few rounds later. So every node of the old roster answers.
+func (s *oldSide) forgetGrowth() {
+	replicas := s.some(s.plan.replicas, s.replicas(0))
+	if replicas[0] == s.sequencer() { // its open ballot would get five locks, which the checks take for a fork
+		slices.Reverse(replicas)
+	}
+	s.add(replicas[0])
+	seats := s.machinesWhere(func(m *machine) bool { return m.certifies() && !s.lies(m.Node) && !s.nodes[m.Node] })
+	s.injected("shard-grown", 0)
+	newcomers, last := s.Grow(0), s.rounds.number()+oneOf[uint64](s.Rand(), 1, 5)
+	for _, id := range newcomers {
+		m := s.addMachine(id)
+		m.leaves = s.plan.genesis
+		s.holdDown(m, 0)
+	}
+	s.restoreOnce(func() bool { return s.rounds.issued > last }, append(seats, replicas[1:]...)...)
 }

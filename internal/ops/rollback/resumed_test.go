@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
 )
 
 // newCopiedNetwork waits for the word on every seat.
@@ -105,5 +107,37 @@ func TestSeatsThatAreWipedInTurnTakeOnTheirPeersDoubtOfADeadShard(t *testing.T) 
 	n.Node("aggregator-1-0").Restart()
 	if n.Run(10 * time.Second); !n.othersLeadShardOne() && !n.replicas["aggregator-1-0"].Leader() {
 		t.Fatalf("the shard has no leader though it is whole: %s", n.reasons())
+	}
+}
+
+// The fifth peer answers only when the seat lacks nothing else, and the seat dies as soon as it is called intact.
+func TestAWipedSeatStoresItsPeersDoubtBeforeItIsCalledIntact(t *testing.T) {
+	n := newCopiedNetwork(t)
+	for _, replica := range n.Roster.Replicas(1) {
+		n.Node(replica.Name).Crash()
+	}
+	n.giveWord()
+	n.wantRounds(6)
+	for _, seat := range committee[:5] {
+		n.Hook = func(p *simloop.Packet) {
+			n.observe(p)
+			if _, answers := p.Message.(*certifier.Knowledge); answers && p.To.Name == seat {
+				p.Drop = slices.Contains(committee[5:], p.From.Name)
+			}
+		}
+		n.wipeAfter(0, seat)
+		n.wantRounds(5)
+		n.Hook = n.observe
+		if !n.RunUntil(time.Minute, n.gate(seat).Intact) {
+			t.Fatalf("%s is not intact: %s", seat, n.reasons())
+		}
+		n.Node(seat).Crash()
+		n.Node(seat).Restart()
+		n.wantRounds(3)
+	}
+	n.Node("aggregator-1-1").Restart()
+	n.Node("aggregator-1-2").Restart()
+	if n.Run(8 * time.Second); n.othersLeadShardOne() || !strings.Contains(n.reasons(), "aggregator-1-0 did not answer") {
+		t.Fatalf("the shard has a leader: %v. %s", n.othersLeadShardOne(), n.reasons())
 	}
 }
