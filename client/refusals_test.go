@@ -82,6 +82,34 @@ func TestARestartedWalletIsNotToldRefusedOfASpendThatIsLogged(t *testing.T) {
 	}
 }
 
+// The followers do not answer, and the seats have lost their receipts.
+func TestARestartedWalletIsNotToldRefusedThoughNobodyShowsThatItsSpendIsLogged(t *testing.T) {
+	for _, certified := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, client.Options{})
+			spend := w.SpendIn(0, 127, "voucher")
+			r, _ := w.client.Submit(t.Context(), spend)
+			w.want(r, client.Accepted, 0)
+			if certified {
+				w.Certify()
+			}
+			w.Elect(0, gatewaytest.NoLeader)
+			w.restartGateways()
+			w.Do(func() {
+				w.Lose = func(_, _ string, m any) bool {
+					if traced, ok := m.(*wire.Traced); ok {
+						traced.Data = nil
+					}
+					_, answers := m.(*wire.Answers)
+					return answers
+				}
+			})
+			time.Sleep(5 * time.Second)
+			w.want(w.spendAfterRestart(spend, ""), client.Unknown, client.NoQuorum)
+		})
+	}
+}
+
 func TestAWalletWithARecordIsToldRefusedOfASpendThatItsShardHasNotLogged(t *testing.T) {
 	for reason, refusal := range map[wire.Reason]client.Refusal{wire.NoQuorum: client.NoQuorum, wire.Full: client.Full} {
 		bubble.Test(t, func(t *testing.T) {

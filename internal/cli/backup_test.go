@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"bytes"
 	"os"
 	"path/filepath"
@@ -57,8 +58,10 @@ func TestRestoredNodesCatchUpBeforeTheyServe(t *testing.T) {
 	}
 	lookup := u.start("lookup NET --state-id %s --timeout 3s --json", later["state_id"])
 	u.run(1, "lookup NET --state-id %s --timeout 3s", hash(99))
-	if lookup.wait() != 1 && !strings.Contains(lookup.Stdout.String(), `"outcome":"spent"`) { // which the seats can prove for some rounds
-		t.Fatalf("a lookup of the later spend says %s", lookup.Stdout.String())
+	if lookup.wait() != 1 { // the seats can prove it for some rounds
+		var proved object
+		u.check(json.Unmarshal([]byte(lookup.Stdout.String()), &proved))
+		u.want(proved, "outcome", "spent", "payload", hash(1), "round", later["round"])
 	}
 	for _, name := range []string{"aggregator-0-0", "aggregator-0-1"} {
 		u.eventually(name+" to report", func() bool { return u.node(name)["up"] == true })

@@ -14,25 +14,30 @@ import (
 func TestABusyLeaderSendsEvidenceForEverySpendThatItAccepts(t *testing.T) {
 	const spends = 20_000
 	n := newNetwork(t, 1)
-	var toGateways, toSeats, receipts int
+	toGateways, toSeats, receipts := map[proof.Hash]int{}, map[proof.Hash]int{}, 0
 	n.Hook = func(p *simloop.Packet) {
 		switch m := p.Message.(type) {
 		case *wire.Receipts:
 			receipts += len(m.Data) / proof.HashSize
 		case *wire.Absences:
-			for range wire.Branches(m.Data) {
+			for id := range wire.Branches(m.Data) {
 				if strings.HasPrefix(p.To.Name, "gateway") {
-					toGateways++
+					toGateways[id]++
 				} else {
-					toSeats++
+					toSeats[id]++
 				}
 			}
 		}
 	}
 	for wave := range slices.Chunk(n.fresh(spends), wire.MaxEntrySpends) {
 		n.await("they are accepted", n.submit(wave...), accepted)
+		for _, spend := range wave {
+			if id := spend.StateID(); toGateways[id] != 1 || toSeats[id] != 3 {
+				t.Fatalf("a spend is accepted with %d absence proofs at gateways, and %d at seats", toGateways[id], toSeats[id])
+			}
+		}
 	}
-	if toGateways != spends || toSeats != 3*spends || receipts != proof.CommitteeSize*spends {
-		t.Fatalf("gateways got %d absence proofs, and seats %d, with %d receipts", toGateways, toSeats, receipts)
+	if len(toGateways) != spends || len(toSeats) != spends || receipts != proof.CommitteeSize*spends {
+		t.Fatalf("gateways got the absence proofs of %d states, and seats of %d, with %d receipts", len(toGateways), len(toSeats), receipts)
 	}
 }

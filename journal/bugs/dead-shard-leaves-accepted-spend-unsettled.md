@@ -12,7 +12,7 @@ through the witnesses of the later rounds. What comes out is an ordinary state p
 same checks as before: a certified spend has no such proof. `keelstone spend` now says *expired* in the first case.
 
 **Tests.** `TestTheSeatsProveTheOutcomeOfASpendWhoseShardIsDown`, `TestACarriedProofShowsWhatTheLaterRoundHas`,
-`TestAnAbsenceProofGoesAheadOfEachAcceptance`, and the simulation's theme 38. A TypeScript test on real nodes demanded
+what is now `TestABusyLeaderSendsEvidenceForEverySpendThatItAccepts`, and the simulation's theme 38. A TypeScript test on real nodes demanded
 the old *unknown*, and now demands a proved *expired*. The test of a false cut took the first spend with no proof to be that cut's, and now checks each one that was logged.
 
 **Cost.** Three new messages. Up to 5,000 spends a second, a leader makes and sends two proofs for each spend, where it made one. A seat holds

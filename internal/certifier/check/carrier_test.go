@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"keelstone.example/keelstone/internal/certifier/check/carry"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/branch"
@@ -55,5 +56,24 @@ func TestASeatNamesASpendsAcceptanceUntilItsDeadline(t *testing.T) {
 		if got := ask(request); !reflect.DeepEqual(got, []any{c.want}) {
 			t.Fatalf("of shard %d in round %d it says %v", c.shard, c.round, got)
 		}
+	}
+}
+
+func TestCheckedPartsAreKeptWithinTheirBytesAndRounds(t *testing.T) {
+	const limit = 1 << 20
+	checker := newRig(t, Config{CarriedBytes: limit}).subject()
+	parts := &checker.carrier.parts
+	for round := range uint64(5) {
+		part := carry.Part{Slice: carry.Slice{Round: round}, Witness: make([]byte, limit/4)}
+		parts.Add(0, part, part.Size())
+	}
+	if kept := parts.Items(); len(kept) != 3 || kept[0].Slice.Round != 2 {
+		t.Fatalf("%d parts are kept, and the last three fit", len(kept))
+	}
+	if checker.Brief(Brief{Certified: 4 + carriedRounds}); len(parts.Items()) != 1 {
+		t.Fatalf("%d parts are kept, and only the last is recent", len(parts.Items()))
+	}
+	if checker.Brief(Brief{Certified: 5 + carriedRounds}); len(parts.Items()) != 0 {
+		t.Fatal("a part is kept for good")
 	}
 }

@@ -42,3 +42,25 @@ func TestAStateThatIsLoggedAgainKeepsItsNewerProof(t *testing.T) {
 		t.Fatalf("it finds %v", p.Find(id))
 	}
 }
+
+// The index holds on to a proof's whole message, so it must let go too.
+func TestProofsStayWithinTheirBytesAndSpareAStoppedShard(t *testing.T) {
+	const limit, stopped, busy = 1 << 20, 0, 1
+	p := New(limit)
+	for i := range byte(8) {
+		m := &wire.Absences{Deadline: 10}
+		for len(m.Data) < limit/4 {
+			m.Data = wire.AppendBranch(m.Data, proof.Hash{i}, make([]byte, 1000))
+		}
+		p.Add(uint16(min(i, busy)), m)
+		p.Find(proof.Hash{i})
+	}
+	for i, want := range []bool{true, false, false, false, false, false, true, true} {
+		if found := p.Find(proof.Hash{byte(i)}) != nil; found != want {
+			t.Errorf("proof %d is kept: %v", i, found)
+		}
+	}
+	if p.Forget(11+LateRounds, nil); p.index != nil || len(p.Of(stopped))+len(p.Of(busy)) > 0 {
+		t.Fatal("something is kept for good")
+	}
+}

@@ -169,14 +169,12 @@ func TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered(t *tes
 		if !asking {
 			h.Isolate(h.keeper.Name)
 		}
-		if h.recover(); h.done {
+		if h.recover(); h.done || len(h.certified) > 0 {
 			t.Fatalf("it has not waited (the seats are still asking: %v)", asking)
 		}
 		asking = false
 		h.Heal()
-		if !h.RunUntil(time.Minute, func() bool { return h.done }) {
-			t.Fatalf("it is still %s", h.waiting)
-		}
+		h.wantEnd(true)
 	}
 }
 

@@ -116,13 +116,15 @@ func TestThreeWipedSeatsGoOnThoughAReplicaThatIsNoCandidateHasRestarted(t *testi
 	n := newNetwork(t, 1, true)
 	n.restartAfterASecond("aggregator-1-0")
 	n.wipeAfter(5*time.Second, certifiers(4, 5, 6)...)
+	n.archive.SetDown(true) // so that its first answers are from before any read
+	n.After(2*time.Second, func() { n.archive.SetDown(false) })
 	n.wantRounds(3)
 }
 
 // The shard may have grown just before, and certified a round that only its new replicas still have.
 func TestThreeWipedSeatsNeedOneWordBesideTwoRestartedHolders(t *testing.T) {
 	n := newNetwork(t, 1, true)
-	n.restartAfterASecond("aggregator-0-1", "aggregator-0-2")
+	n.restartAfterASecond("aggregator-0-1", "aggregator-0-2", "aggregator-1-0") // the last is no candidate, and must not prolong the wait for the archive
 	n.wipeAfter(5*time.Second, certifiers(4, 5, 6)...)
 	before := n.announced
 	n.archive.SetDown(true)
