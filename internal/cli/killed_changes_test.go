@@ -86,6 +86,11 @@ var killedChanges = map[string]killedChange{
 	"gateway remove": {steps: signingSteps + "retired shown", begin: func(u *user, _ int) string {
 		return fmt.Sprint("gateway remove --node ", u.run(0, "gateway add --dir net")["name"])
 	}},
+	"checker remove": {steps: signingSteps + "retired shown", begin: func(u *user, _ int) string {
+		u.run(0, "checker add --dir net --seat 1")
+		checkers := u.load("net/operator").Roster.Checkers(1)
+		return "checker remove --node " + checkers[len(checkers)-1].Name
+	}},
 	"archive set": {steps: signingSteps + "shown", begin: func(u *user, i int) string {
 		return "archive set --archive " + u.path(fmt.Sprint("archive-", i))
 	}},

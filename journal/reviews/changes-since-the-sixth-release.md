@@ -60,7 +60,7 @@ The tree plays that story in `TestARecoveryBesideARestoredSeatReadsTheRecord` an
 |---|---|---|
 | Each fork has a theme that fails on the old rule | 67, 68, 69, 72, 80, 81 and 83 to 85, each with a planted bug. The journal has 73's failure | A spoiled listing and a copy that leaves the stamp have only direct tests, as this simulation has no rollback guard |
 | Each stop has one, and rounds must go on beside sound quorums | 74, 76, 78 and 79, each with a planted bug, and 75 and 77 | Nothing shows that 75 or 77 fails on the old rule. Only 74 to 76, 78 and 79 require rounds during the storm. The step of all clocks has a direct test, and is open |
-| Each change is killed at each step, and run again after another | `TestAKilledChangeIsMadeOnceWhateverComesBetween` and its twins for `rotate` and `recover` reach every crash point | `checker remove` and `sites set` are not killed. The change between is always a checker's |
+| Each change is killed at each step, and run again after another | `TestAKilledChangeIsMadeOnceWhateverComesBetween` and its twins for `rotate` and `recover` reach every crash point | `sites set` is not killed, and `checker remove` is only now. The change between is always a checker's |
 | Seeded wallets lose, double and freeze nothing | `TestDevicesLoseDoubleAndFreezeNothing`, and its twin in TypeScript | They die at random store calls, and not at each. Of eight planted faults of the wallet, five name this test and three a direct one. TypeScript has none. A seed does not fix the timing |
 | The sixth release's wallets open and settle | `TestTheSixthReleasesWalletsOpenWholeAndSettle` and its twin in `voucher-devices.test.ts`: ten stores, some with mislaid money | They are in memory, so no folder of that release is opened |
 | Each flaky test has its cause, and a test that forces it | [The explorer's](../bugs/explorer-ignores-an-early-drop.md), [the rotation's](../bugs/rotate-ends-before-ousted-nodes-start.md), [the proxy's](../bugs/a-sweep-ends-a-stream-that-opened-since.md), [the allocation](../bugs/allocation-tests-count-other-goroutines.md), [the burst](../bugs/a-burst-is-taken-for-a-flood.md) and [the unready replica](../bugs/replica-unready-in-a-planned-change-of-leader.md). [The random key](../bugs/a-random-key-leaves-a-shard-empty.md) was the test's own fault | [Two failures on busy cores](../bugs/tests-fail-on-two-busy-cores.md) are untraced |
