@@ -15,6 +15,7 @@ Most of those changes had had a tester, but no recorded reader. So their whole d
 | e47d0ad3, offers by way of the seats | Safe. The sequencer checks them as any other, and no vote rests on a hold's end |
 | 1f9e588b, passes | Safe. In a pause, a forged spend can now take a state's passes at one gateway, as it could in an overload. The replicas' passes remain |
 | ec9a862d, the gateway that accepted a spend | Safe. A gateway only probes for an accepted spend, and a datagram's try is still waited for |
+| 2915266b, inherited spends, which came later | Safe. Every acceptance of such a spend waits for five seats to note a mark with dues, and a new entry never has a mark without them |
 | 4f76f2c8 | It changes only a test |
 | The rest | Nothing found |
 
@@ -31,6 +32,7 @@ Most of those changes had had a tester, but no recorded reader. So their whole d
 | `TestRestoredNodesCatchUpBeforeTheyServe` | **Made strict.** It took any *spent*, and now only the true payload and round. *Unspent* always failed it |
 | `TestASpendExpiresWhileItsShardIsDown` | As strict. Only its fault changed, and its loop is bounded |
 | `TestALyingSequencerCannotOutwaitAHold` | Stricter: whole nodes, and no longer excused. All six lies fail it if the seats ignore offers |
+| `TestAnInheritedSpendIsAcceptedOnlyOnceFiveSeatsKnowItsDeadline` | Right. The test that it replaced asked a seat for what it could not know. This one requires both the wait at four seats and its end at five. Neither plays a lookup |
 | `TestTheArchiveIsNotCurrentBeforeAnyShardHasReported` | As strict, with the true word |
 | `copy-never-ends-under-a-megabit` | As strict. It waits five times the copy's length at either rate, and the old trigger is its control |
 | The simulation's `stale-answer` and `unapproved-checker` | The first excuses less. The second names the key that was withdrawn, where it had guessed |
@@ -48,11 +50,13 @@ Most of those changes had had a tester, but no recorded reader. So their whole d
 
 The three tests of bounds each fail with their bound taken out.
 
-## The script of three old locks
+## Two scripts that were ported
 
 A tester's script of [this fork](../bugs/recover-counts-a-wiped-seat.md) can no longer certify its first spend, as the record now needs majorities in two shards. Its port leaves one more replica on that spend's side, which then loses power. Nothing else differs. The port forks c3b7a17e. On d9ccdd46, `recover` waits and no rival is certified. Its control passes on both. Each ran once.
 
 The tree plays that story in `TestARecoveryBesideARestoredSeatReadsTheRecord` and `TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord`, with the same three locks. Theme 72 has the fork without them. No test in the tree plays it on real processes.
+
+The script of [a stray object](../bugs/stray-spends-object-hangs-recovery.md) delays each write by 20 s, and a tally's now comes first. Its port waits 90 s for that object, where it waited 38. Its verdict and the 75 s for `recover` are unchanged. It shows the bug on 87f357c, and passes with its control on 080d86cd. Each ran once.
 
 ## What the tests cover
 
