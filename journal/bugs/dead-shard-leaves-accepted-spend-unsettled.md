@@ -68,7 +68,7 @@ The first left the outcome *unknown* if the shard was overloaded or offered over
 | A gateway that was sent the spend stays silent, and has not accepted it on a connection | [It could yet have it logged](other-try-revives-an-expired-spend.md) |
 | A repeat of the spend began under six rounds before its deadline | Its client cannot tell that deadline from one that a gateway invented. At 12,000 spends a second this was all that remained: three requests of 207,467. The checker counts it apart, as `repeat-unproven`. The receipts would have to be signed and reach the client |
 
-The fault harness and the end-to-end tests now fail on `unsettled`. That rule no longer counts a retry that was sent after its deadline, nor does `needless-expiry`. Such retries may be the single spends that it once counted for no known cause, but those records were not kept. `TestOpenSpendsAreProvedThoughTheSeatsRestartJustAsTheirShardStops` shows the first case.
+The fault harness and the end-to-end tests now fail on `unsettled`. That rule no longer counts a retry that was sent after its deadline, nor does `needless-expiry`. Such retries may be the single spends that it once counted for no known cause, but those records were not kept. `TestOpenSpendsAreProvedThoughTheSeatsRestartJustAsTheirShardStops` shows the first case. So did the simulation's seed 4100767, in which every node lost power and the shard's one replica was then cut off.
 
 These were weighed on paper, and rejected:
 

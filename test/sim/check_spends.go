@@ -58,6 +58,7 @@ type acceptance struct {
 type spends struct {
 	run       *run
 	byBytes   map[string]*spend
+	byDigest  map[proof.Hash]*spend
 	byState   map[proof.Hash][]*spend
 	requests  []request // by tag
 	deadlines map[entry]uint64
@@ -74,8 +75,8 @@ type spends struct {
 
 func newSpends(r *run) *spends {
 	return &spends{
-		run: r, byBytes: map[string]*spend{}, byState: map[proof.Hash][]*spend{}, deadlines: map[entry]uint64{},
-		accepted: map[acceptance]time.Duration{}, earliest: map[uint64]uint64{}, outAt: map[uint16]time.Duration{},
+		run: r, byBytes: map[string]*spend{}, byDigest: map[proof.Hash]*spend{}, byState: map[proof.Hash][]*spend{},
+		deadlines: map[entry]uint64{}, accepted: map[acceptance]time.Duration{}, earliest: map[uint64]uint64{}, outAt: map[uint16]time.Duration{},
 	}
 }
 
@@ -84,6 +85,7 @@ func (c *spends) add(signed proof.SignedSpend, forged bool) *spend {
 	if c.byBytes[raw] == nil {
 		s := &spend{SignedSpend: signed, id: signed.StateID(), forged: forged}
 		c.byBytes[raw], c.byState[s.id] = s, append(c.byState[s.id], s)
+		c.byDigest[wire.SpendDigest([]byte(raw))] = s
 	}
 	return c.byBytes[raw]
 }
@@ -275,12 +277,29 @@ func (c *spends) accept(from *life, a wire.Answer) {
 	word := acceptance{entry{from.m.id.Shard, at.Index}, s, deadline}
 	r.checkLogNotLost(from, word.entry, c.requests[a.Tag].reached)
 	from.owed[a.Tag] = cmp.Or(from.owed[a.Tag], r.Elapsed())
+	c.follow(word)
+}
+
+// receipts are a leader's word too. They go just ahead of its answers, and a gateway may hear only them.
+func (c *spends) receipts(from *life, m *wire.Receipts) {
+	for _, digest := range wire.Digests(m.Data) {
+		s := c.byDigest[digest]
+		if s == nil || s.forged || !s.allows(m.Deadline) {
+			c.run.failf("wrong-answer", "%s gives a receipt for %v, which it may not accept with deadline %d", from.m, digest, m.Deadline)
+			return
+		}
+		c.follow(acceptance{entry{from.m.id.Shard, m.Position.Index}, s, m.Deadline})
+	}
+}
+
+func (c *spends) follow(word acceptance) {
+	r := c.run
 	if c.accepted[word] != 0 || r.plan.mode == twoFaced {
 		return
 	}
 	r.saw("accepted")
-	r.noteAccepted(word.shard, s.id)
-	c.accepted[word], c.deadlines[word.entry] = r.Elapsed(), deadline
+	r.noteAccepted(word.shard, word.spend.id)
+	c.accepted[word], c.deadlines[word.entry] = r.Elapsed(), word.deadline
 	if !c.ended(word) {
 		c.open = append(c.open, word)
 	}

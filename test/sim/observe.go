@@ -59,6 +59,8 @@ func (r *run) observe(from *life, to string, message any) {
 		}
 	case *wire.Answers:
 		r.spends.answered(from, message)
+	case *wire.Receipts:
+		r.spends.receipts(from, message)
 	case *wire.Ahead:
 		r.logOf(m.id.Shard).streamed(m, message)
 	case *shardlog.Append:

@@ -74,6 +74,8 @@ var regressions = map[uint64]string{
 	54000000392:        "a leader that had just restarted took the rounds for paused",
 	38008100076:        "the first of two requests for a state took the carried proof away from the second",
 	38008100085:        "a second request for a state ended unknown, though the seats had carried its proof",
+
+	4101947: "the checker did not count receipts from a leader that died before its answers",
 }
 
 func pass(t *testing.T, seed uint64) Result {
