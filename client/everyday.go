@@ -55,7 +55,7 @@ func (c *Client) streamAll(ctx context.Context, count int, slack time.Duration, 
 	s, err := c.OpenStream(ctx, StreamOptions{retryOverloaded: true, OnResult: func(r *Result) {
 		results[r.Tag] = *r
 		results[r.Tag].Proof = slices.Clone(r.Proof)
-		window.end(r.Tag, r.Deadline != 0 || r.Outcome == Spent || r.Outcome == Unspent)
+		window.note(r)
 	}})
 	if err != nil {
 		return results, err

@@ -139,3 +139,25 @@ func TestAListSendsAgainTheFewSpendsThatRanOutOfTime(t *testing.T) {
 		}
 	})
 }
+
+// The list is 20 times its first window.
+func TestAListEndsSoonInAnOutage(t *testing.T) {
+	for name, fail := range map[string]func(*world){
+		"rounds are paused": func(w *world) { w.refuse(wire.NoQuorum) },
+		"no gateway is up":  func(w *world) { time.AfterFunc(moment, func() { w.Stop(0); w.Stop(1) }) },
+	} {
+		bubble.Run(t, name, func(t *testing.T) {
+			w := newWorld(t, client.Options{})
+			var spends []proof.SignedSpend
+			for i := range 5000 {
+				spends = append(spends, new(w.Spend(i, "bob")).Signed())
+			}
+			fail(w)
+			ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+			defer cancel()
+			if _, err := w.client.SpendAll(ctx, spends); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -22,6 +22,7 @@ type window struct {
 	size     float64
 	sentAt   map[uint64]time.Time // of those under way
 	quickest time.Duration        // zero until it is known
+	provedAt time.Time            // of the latest answer with a proof
 }
 
 func newWindow(slack time.Duration) *window {
@@ -47,6 +48,22 @@ func (w *window) take(tag uint64) bool {
 		w.sentAt[tag] = time.Now()
 	}
 	return room
+}
+
+// note takes a result. A request that fails in an outage has waited out its timeout, and not for the link.
+func (w *window) note(r *Result) {
+	w.mu.Lock()
+	failed, sentAt := r.Outcome == Unknown || r.Outcome == Refused, w.sentAt[r.Tag]
+	switch {
+	case !failed:
+		w.provedAt = time.Now()
+	case w.provedAt.Before(sentAt) && time.Since(sentAt) > w.slack: // nothing was served, so the rest need not fail in turns
+		w.size, w.sentAt[r.Tag] = maxWindow, time.Now()
+	case r.Refusal != 0 && r.Refusal != Overloaded && r.Refusal != RateLimited:
+		w.sentAt[r.Tag] = time.Now()
+	}
+	w.mu.Unlock()
+	w.end(r.Tag, !failed && (r.Deadline != 0 || r.Outcome == Spent || r.Outcome == Unspent))
 }
 
 // end notes an answer. One that is not typical, as it waited for no round, says nothing of how quick the others can be.

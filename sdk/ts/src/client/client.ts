@@ -23,7 +23,7 @@ import { Rotation } from "./rotation.js";
 import { Rounds, type Status } from "./rounds.js";
 import { Stream, type StreamOptions } from "./stream.js";
 import { Trust } from "./trust.js";
-import { ListWindow, MAX_WINDOW } from "./window.js";
+import { type Ended, ListWindow, MAX_WINDOW } from "./window.js";
 
 /**
  * What carries a single spend or lookup. "auto" sends a sealed datagram where the platform can, and uses HTTPS only if
@@ -303,7 +303,7 @@ export class Client {
     return this.#pending.run(options, (o) => within(timeoutMs, o.signal, (signal) => work({ ...o, signal })));
   }
 
-  #streamAll<T, R extends object>(
+  #streamAll<T, R extends Ended>(
     items: readonly T[],
     slackMs: number,
     options: LookupOptions,
