@@ -40,16 +40,20 @@ type arrival struct {
 }
 
 func (c *call) run(ctx context.Context) {
+	var err error
 	if ctx.Err() == nil {
 		c.client.enter(&c.request)
 	}
 	if c.entered != nil {
-		await(ctx, c.entered.done, c.timeout(ctx)/2)
+		err = c.client.record.awaitEntries(ctx, c.entered)
 	}
-	if ctx.Err() == nil {
+	if err == nil && ctx.Err() != nil {
+		err = context.Canceled
+	}
+	if err == nil {
 		c.exchange(ctx)
 	} else {
-		c.result, c.Ending.Clean = Result{StateID: c.id, Reason: "cancelled before it was sent"}, true
+		c.result = c.withhold(err)
 	}
 	c.client.settle(&c.request, &c.result)
 }

@@ -88,6 +88,7 @@ type Options struct {
 	// Sent is the wallet's record of what it has sent, such as Folder("wallet/sent"). A spend is Refused only
 	// if that shows no earlier send of its state, and its shard says that it is not logged. Without
 	// Sent or NewSpends, only a forgery is Refused, and any other refusal comes as Unknown.
+	// A spend that the record fails to take, or does not within Timeout, is not sent, and is Unknown.
 	Sent Sent
 	// Rounds keeps the client's newest round across restarts. The default is Sent, if that can.
 	Rounds Rounds
@@ -182,7 +183,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 		paths:   paths,
 		born:    time.Now(),
 		rounds:  newCheckpoints(network),
-		record:  newRecord(o.Sent),
+		record:  newRecord(o.Sent, o.Timeout),
 		trust:   &datagram.Trust{Network: network.ID, Roots: o.RootCAs},
 	}
 	s.sent.ForgetsCertified = !o.NewSpends || o.Sent != nil || o.NoRepeats

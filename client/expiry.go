@@ -49,7 +49,7 @@ func (s *Stream) findExpiries(ctx context.Context) {
 func (s *Stream) endExpired(evidence *round, cut []*pb.ShardCut) {
 	s.forEach(func(p *slot) {
 		if s.client.missedDeadline(&p.request, evidence, cut, &s.result) {
-			p.expiry = new(s.result)
+			p.found = new(s.result)
 			s.step(p, 0, &machine.Event{Kind: machine.Missed})
 		}
 	})

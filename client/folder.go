@@ -37,11 +37,10 @@ func (f Folder) path(file int) string { return filepath.Join(string(f), fmt.Spri
 
 // Add implements Sent.
 func (f Folder) Add(sends []Send) error {
-	err := f.addLines(sends)
-	if err != nil {
-		f.mark(sends)
+	if err := f.addLines(sends); err != nil && f.mark(sends) != nil {
+		return err
 	}
-	return err
+	return nil
 }
 
 func (f Folder) addLines(sends []Send) error {

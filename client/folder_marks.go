@@ -12,8 +12,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// A spend is sent even if its entry cannot be written, so a later process must learn of it some other way.
-// A full disk still takes an empty file. That marks the state as sent, for good.
+// A spend is sent only once a later process could learn of it. A full disk still takes an empty file, and so does
+// a folder with a file that hangs or syncs slowly. That marks the state as sent, for good.
 
 // markPaths has a place beside the folder too, as a full disk takes no new folder.
 func (f Folder) markPaths(state proof.Hash) []string {
@@ -21,17 +21,42 @@ func (f Folder) markPaths(state proof.Hash) []string {
 	return []string{filepath.Join(string(f), name), filepath.Clean(string(f)) + "." + name}
 }
 
-// mark does what the disk allows. Its caller has a failure to report already.
-func (f Folder) mark(sends []Send) {
+// mark returns nil once the marks would survive a power cut.
+func (f Folder) mark(sends []Send) error {
+	inside := false
 	for _, s := range sends {
-		for _, path := range f.markPaths(s.State) {
-			if file, err := sudo.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil && file.Close() == nil {
-				break
-			}
+		paths := f.markPaths(s.State)
+		if touch(paths[0]) == nil {
+			inside = true
+		} else if err := touch(paths[1]); err != nil {
+			return err
 		}
 	}
-	_ = disk.OS(string(f)).SyncDir(".")
-	_ = disk.SyncName(string(f))
+	if inside {
+		if err := disk.OS(string(f)).SyncDir("."); err != nil {
+			return err
+		}
+	}
+	return disk.SyncName(string(f))
+}
+
+func touch(path string) error {
+	file, err := sudo.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// markingIfSlow returns an add that makes marks if this one takes too long, and for as long as that call has not returned.
+func (f Folder) markingIfSlow(add func([]Send) error) func([]Send) error {
+	calls := newCalls(1, recordWait)
+	return func(sends []Send) error {
+		if err := calls.make(func() error { return add(sends) }); !errors.Is(err, errRecordHangs) {
+			return err
+		}
+		return f.mark(sends)
+	}
 }
 
 func (f Folder) isMarked(state proof.Hash) (bool, error) {

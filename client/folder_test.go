@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
@@ -111,12 +113,32 @@ func TestAFolderRemembersAnEntryThatItHadNoRoomFor(t *testing.T) {
 		if err := errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.Symlink("no/where", link)); err != nil {
 			t.Fatal(err)
 		}
-		if f.Add([]Send{{states[0], 1}}) == nil {
-			t.Fatal("the entry was written")
+		if err := f.Add([]Send{{states[0], 1}}); err != nil {
+			t.Fatal(err)
 		}
 		if err := os.Remove(link); err != nil {
 			t.Fatal(err)
 		}
 		wantInFolder(t, f, states, true, false)
 	}
+}
+
+func TestAFolderThatTakesNoMarkEitherFails(t *testing.T) {
+	if f := Folder(os.DevNull + "/wallet/sent"); f.Add([]Send{{}}) == nil {
+		t.Error("an entry that is nowhere counts as written")
+	}
+}
+
+func TestAFolderWhoseFilesHangMarksItsSpends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, states, began := Folder(t.TempDir()), []proof.Hash{{1}, {2}, {3}}, time.Now()
+		add := f.markingIfSlow(func([]Send) error {
+			<-t.Context().Done()
+			return nil
+		})
+		if err := errors.Join(add([]Send{{states[0], 1}}), add([]Send{{states[1], 1}})); err != nil || time.Since(began) != recordWait {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		wantInFolder(t, f, states, true, true, false)
+	})
 }

@@ -59,9 +59,7 @@ type link struct {
 	request pb.StreamRequest
 	named   uint64 // the held round, as the gateway was last told it
 	// nonce serves the lookups in unsent. Nobody has seen it yet, so it is as new for the last of them as for the first.
-	nonce proof.Nonce
-	// entered is the latest write to the record that a spend in unsent must wait for.
-	entered *batch
+	nonce   proof.Nonce
 	probing bool // the writer is to send an empty message, which a gateway answers at once
 	wake    chan struct{}
 
@@ -259,9 +257,6 @@ func (l *link) queue(p *slot, wireTag uint64) (nonce proof.Nonce) {
 		}
 		nonce, r.Nonce = l.nonce, l.nonce[:]
 	}
-	if p.entered != nil && (l.entered == nil || p.entered.number > l.entered.number) {
-		l.entered = p.entered
-	}
 	last := &l.unsent[len(l.unsent)-1]
 	*last = last.Append(r)
 	l.mu.Unlock()
@@ -301,18 +296,15 @@ func (l *link) write(ctx context.Context) error {
 	return nil
 }
 
-// takeUnsent returns the queued messages once their spends are in the record. spare takes the next ones.
+// takeUnsent returns the queued messages. spare takes the next ones.
 func (l *link) takeUnsent(spare []pb.Batch) []pb.Batch {
 	l.mu.Lock()
-	messages, entered := l.unsent, l.entered
+	defer l.mu.Unlock()
+	messages := l.unsent
 	if l.probing {
 		messages = append(messages, nil)
 	}
-	l.unsent, l.probing, l.nonce, l.entered = spare, false, proof.Nonce{}, nil
-	l.mu.Unlock()
-	if entered != nil {
-		<-entered.done
-	}
+	l.unsent, l.probing, l.nonce = spare, false, proof.Nonce{}
 	return messages
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +13,8 @@ import (
 )
 
 // No node can rule out that an earlier request for a spend is still on its way, or lies in a log
-// that it cannot see. The wallet can: it knows what it has sent. So each request writes an entry
-// before it sends, and removes that entry only if nothing that it sent can be certified. No request
+// that it cannot see. The wallet can: it knows what it has sent. So no request is sent until its entry is
+// written, and it removes that entry only if nothing that it sent can be certified. No request
 // touches another's entry, so processes that share a record need no lock.
 
 // Send is one request's entry in a Sent record.
@@ -27,7 +26,7 @@ type Send struct {
 // Sent is a wallet's durable record of the spends that may get certified. [Folder] is one.
 // In a database it is a table of Sends, indexed by state. Its methods may be called at the same time.
 type Sent interface {
-	// Add returns once the entries would survive a power cut. An entry may be added twice.
+	// Add returns once the entries would survive a power cut. A spend is not sent unless it succeeds.
 	Add([]Send) error
 	// Remove deletes the entries. That need not be durable.
 	Remove([]Send) error
@@ -35,20 +34,31 @@ type Sent interface {
 	Has([]proof.Hash) ([]bool, error)
 }
 
-// recordWait is how long a request waits for its record, which must never hold up a spend.
+// recordWait is how long a request waits for a store, unless it cannot be sent without.
 const recordWait = 2 * time.Second
 
-var errRecordHangs = fmt.Errorf("it took over %v", recordWait)
+// maxHungAdds lets a wallet outlast a few writes that never return.
+const maxHungAdds = 16
+
+var errRecordHangs = errors.New("it does not answer")
 
 // record writes to a Sent in batches: whatever comes during one write goes in the next.
-type record struct{ adds, removes lane }
+type record struct {
+	adds, removes lane
+	patience      time.Duration // how long a spend waits for its entry
+}
 
-func newRecord(store Sent) *record {
+func newRecord(store Sent, timeout time.Duration) *record {
 	if store == nil {
 		return nil
 	}
-	r := new(record)
-	r.adds.write = func(b *batch) ([]bool, error) { return nil, store.Add(b.sends) }
+	r := &record{patience: max(timeout, 2*recordWait)}
+	add := store.Add
+	if folder, ok := store.(Folder); ok {
+		add = folder.markingIfSlow(folder.Add)
+	}
+	r.adds.calls, r.removes.calls = newCalls(maxHungAdds, r.patience), newCalls(1, recordWait)
+	r.adds.write = func(b *batch) ([]bool, error) { return nil, add(b.sends) }
 	r.removes.write = func(b *batch) ([]bool, error) {
 		if err := store.Remove(b.sends); err != nil || len(b.asked) == 0 {
 			return nil, err
@@ -62,26 +72,51 @@ func newRecord(store Sent) *record {
 	return r
 }
 
+// storeCalls gives up on a store's calls that take too long, and makes no more while too many of those have yet to return.
+type storeCalls struct {
+	underWay chan struct{}
+	limit    time.Duration
+}
+
+func newCalls(most int, limit time.Duration) storeCalls {
+	return storeCalls{make(chan struct{}, most), limit}
+}
+
+// make returns errRecordHangs if the call has not returned.
+func (c storeCalls) make(call func() error) error {
+	select {
+	case c.underWay <- struct{}{}:
+	default:
+		return errRecordHangs
+	}
+	var err error
+	returned := begin(func() {
+		err = call()
+		<-c.underWay
+	})
+	if !await(context.Background(), returned, c.limit) {
+		return errRecordHangs
+	}
+	return err
+}
+
 // batch is the entries of one write. found and err may be read once done is closed.
 type batch struct {
-	number uint64 // a lane's batches end in this order
-	sends  []Send
-	asked  []proof.Hash
-	done   chan struct{}
-	found  []bool // for each of asked
-	err    error
+	sends []Send
+	asked []proof.Hash
+	done  chan struct{}
+	found []bool // for each of asked
+	err   error
 }
 
 // lane makes one kind of write, one batch at a time. It has a goroutine only while it has work.
 type lane struct {
 	write func(*batch) ([]bool, error)
+	calls storeCalls
 
 	mu      sync.Mutex
 	next    *batch
-	count   uint64
 	running bool
-	// hung is open while a write that ran out of time has not returned. Only run uses it.
-	hung chan struct{}
 }
 
 // join puts an entry in the next batch. If ask is set, it also returns its place in that batch's found.
@@ -89,8 +124,7 @@ func (l *lane) join(send Send, ask bool) (b *batch, place int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.next == nil {
-		l.count++
-		l.next = &batch{number: l.count, done: make(chan struct{})}
+		l.next = &batch{done: make(chan struct{})}
 	}
 	b = l.next
 	b.sends = append(b.sends, send)
@@ -119,20 +153,18 @@ func (l *lane) run() {
 }
 
 func (l *lane) writeInTime(b *batch) ([]bool, error) {
-	if l.hung != nil && !isClosed(l.hung) {
-		return nil, errRecordHangs
-	}
 	var found []bool
-	var err error
-	returned := begin(func() { found, err = l.write(b) })
-	if !await(context.Background(), returned, recordWait) {
-		l.hung = returned
-		return nil, errRecordHangs
+	err := l.calls.make(func() (err error) {
+		found, err = l.write(b)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return found, err
+	return found, nil
 }
 
-// enter adds a spend's entry, if the client has a record. The caller waits for r.entered before it sends.
+// enter adds a spend's entry, if the client has a record. The caller sends only if awaitEntries then succeeds.
 func (s *shared) enter(r *request) {
 	if s.record != nil && !r.lookup {
 		r.call = rand.Uint64()
@@ -140,10 +172,29 @@ func (s *shared) enter(r *request) {
 	}
 }
 
-// owesRecord reports whether a request that has ended has anything to write, so that settle may block.
-func (r *request) owesRecord() bool {
-	return r.entered != nil && (r.Ending.Clean || !isClosed(r.entered.done) || r.entered.err != nil)
+// awaitEntries returns nil once a batch of entries is durable.
+func (rec *record) awaitEntries(ctx context.Context, b *batch) error {
+	if await(ctx, b.done, rec.patience) {
+		return b.err
+	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return ctx.Err()
+	}
+	return errRecordHangs
 }
+
+// withhold ends a request that has not begun, as it was cancelled or its entry could not be written.
+func (r *request) withhold(why error) Result {
+	r.Ending = machine.Ending{Outcome: machine.WithAnswer, Clean: true}
+	if errors.Is(why, context.Canceled) {
+		return Result{StateID: r.id, Reason: "cancelled before it was sent"}
+	}
+	r.entered = nil // whatever was written stays, which errs towards Unknown
+	return Result{StateID: r.id, Reason: "it was not sent, as " + printable(cannotKeep(why).Error())}
+}
+
+// owesRecord reports whether a request that has ended has anything to write, so that settle may block.
+func (r *request) owesRecord() bool { return r.entered != nil && r.Ending.Clean }
 
 // settle brings the record up to date with a request that has ended, and decides whether its refusal is Refused.
 func (s *shared) settle(r *request, result *Result) {
@@ -154,12 +205,10 @@ func (s *shared) settle(r *request, result *Result) {
 	vouched := clean && (s.options.NewSpends || r.notLogged)
 	earlier, err := s.record.leave(r, vouched)
 	switch {
-	case !clean && err != nil && result.Outcome == Unknown:
-		result.Reason += fmt.Sprintf(" (%s, so take a later refusal of this spend as unknown)", printable(err.Error()))
 	case !clean:
 	case Refusal(r.Ending.Refusal) == Invalid, vouched && !earlier && (err == nil || s.options.NewSpends && s.record == nil):
 		result.Outcome = Refused // judge has checked that an Invalid one is forged
-	case earlier && err == nil: // or else it may have found its own mark
+	case earlier:
 		result.Reason += " (this request logged nothing, but the wallet's record has an earlier one for this state)"
 	case vouched:
 		result.Reason += fmt.Sprintf(" (this request logged nothing, but an earlier one may have: %s)", printable(err.Error()))
@@ -178,21 +227,12 @@ func (rec *record) leave(r *request, ask bool) (earlier bool, err error) {
 	if r.entered == nil {
 		return false, errNoRecord
 	}
-	<-r.entered.done
-	send := Send{r.id, r.call}
-	if !r.Ending.Clean {
-		if r.entered.err != nil { // or a later process would find no trace of it
-			again, _ := rec.adds.join(send, false)
-			if <-again.done; again.err != nil {
-				return false, cannotKeep(again.err)
-			}
-		}
-		return false, nil
+	if !await(context.Background(), r.entered.done, recordWait) { // it was cancelled meanwhile
+		return false, cannotKeep(errRecordHangs)
 	}
-	b, place := rec.removes.join(send, ask)
-	<-b.done
-	if err := cmp.Or(r.entered.err, b.err); err != nil {
-		return ask && b.err == nil && b.found[place], cannotKeep(err)
+	b, place := rec.removes.join(Send{r.id, r.call}, ask)
+	if <-b.done; b.err != nil {
+		return false, cannotKeep(b.err)
 	}
 	return ask && b.found[place], nil
 }
@@ -205,15 +245,6 @@ func begin(work func()) chan struct{} {
 		work()
 	}()
 	return done
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }
 
 // await reports whether done is closed within the limit, and before ctx ends.

@@ -171,35 +171,63 @@ func TestNoSpendLeavesBeforeItsEntryIsDurableAndAStreamSharesWrites(t *testing.T
 	})
 }
 
-func TestARecordThatFailsOrHangsStopsNoSpendAndGetsNoneCalledRefused(t *testing.T) {
-	for _, hangs := range []bool{false, true} {
+// The first run's request would wait in a gateway that is cut off. The record works again for the second run.
+func TestASendThatLeftNoTraceIsNotLaterCalledRefused(t *testing.T) {
+	for _, takes := range []time.Duration{0, time.Minute} {
 		everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
-			record := &slowRecord{Folder: client.Folder(t.TempDir())}
-			if record.fails.Store(1000); hangs {
-				record.takes = time.Minute
-			}
-			c := start(client.Options{Sent: record})
+			spend, full := w.SpendIn(0, 127, "voucher"), &slowRecord{Folder: client.Folder(t.TempDir()), takes: takes}
+			full.fails.Store(1000)
+			w.Do(func() { w.Lose = func(from, _ string, _ any) bool { return from == "gateway-0" } })
+			first, late := start(client.Options{Gateways: w.Public().Gateways[:1], Sent: full}), make(chan client.Result)
+			go func() { late <- first.spend(spend) }()
+			time.Sleep(moment + min(takes, 3*time.Second))
+
+			w.refuse(wire.NoQuorum)
+			second := start(client.Options{Gateways: w.Public().Gateways[1:], Sent: full.Folder, Timeout: 300 * time.Millisecond}).spend(spend)
+
+			w.refuse(0)
+			w.Do(func() { w.Lose = nil })
+			w.Elect(0, 1)
 			w.Every(time.Second, w.Certify)
-			w.want(c.spend(w.Spend("voucher", "bob")), client.Certified, 0)
-			w.refuse(wire.Full)
-			if r := w.want(c.spend(w.Spend("another", "bob")), client.Unknown, client.Full); !strings.Contains(r.Reason, "record of sends cannot be kept") {
-				t.Errorf("the reason is %q", r.Reason)
+			r := <-late
+			if r.Outcome == client.Certified && second.Outcome == client.Refused {
+				t.Error("the second run heard refused, and the first run's request was then certified")
 			}
-			time.Sleep(record.takes)
+			if time.Sleep(takes); r.Outcome != client.Unknown || !strings.Contains(r.Reason, "not sent, as the record of sends cannot be kept") {
+				t.Errorf("the first run heard %v: %s", r.Outcome, r.Reason)
+			}
+			if found := surely(first.Lookup(t.Context(), r.StateID, 0)); found.Outcome != client.Unspent {
+				t.Errorf("the state is %v", found.Outcome)
+			}
 		})
 	}
 }
 
-func TestAnEntryThatCouldNotBeWrittenIsWrittenAtTheEnd(t *testing.T) {
+func TestASpendWaitsForASlowRecordAndGoesOnceAFailedOneIsMended(t *testing.T) {
 	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
-		record, spend := &slowRecord{Folder: client.Folder(t.TempDir())}, w.SpendIn(0, 127, "voucher")
+		record, spend := &slowRecord{Folder: client.Folder(t.TempDir()), takes: 10 * time.Second}, w.SpendIn(0, 127, "voucher")
 		record.fails.Store(1)
-		time.AfterFunc(moment, w.Certify)
-		if r := w.want(start(client.Options{Sent: record}).spend(spend), client.Certified, 0); r.Payload != spend.Payload() || len(r.Proof) == 0 {
-			t.Errorf("got %+v", r)
-		}
+		c := start(client.Options{Sent: record})
+		w.Every(time.Second, w.Certify)
+		w.want(c.spend(spend), client.Unknown, 0)
+		w.want(c.spend(spend), client.Certified, 0)
 		w.sayNotLogged()
-		w.want(start(client.Options{Sent: record}).spend(spend), client.Unknown, client.NoQuorum)
+		w.want(start(client.Options{Sent: record.Folder}).spend(spend), client.Unknown, client.NoQuorum)
+	})
+}
+
+func TestClosingAStreamEndsTheSpendsThatWaitForTheRecord(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		record := &slowRecord{Folder: client.Folder(t.TempDir()), takes: time.Second}
+		w := newWorld(t, client.Options{Sent: record})
+		stream, results := w.openStream(client.StreamOptions{})
+		spend := w.Spend("voucher", "bob")
+		w.must(stream.Spend(0, &spend))
+		stream.Close()
+		w.want(<-results, client.Unknown, 0)
+		if surely(record.Has([]proof.Hash{spend.StateID()}))[0] {
+			t.Error("a spend that never left has an entry")
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -24,8 +25,10 @@ type slot struct {
 	tries []streamTry // by the machine's numbers
 	// firstTries holds tries while there is only one, which saves a cache miss for each answer.
 	firstTries [1]streamTry
-	// expiry is the result, if it was found in the rounds.
-	expiry *Result
+	// held is set while it waits for its entry in the record. Its machine has not started.
+	held bool
+	// found is the result, if no answer brought it.
+	found *Result
 }
 
 // streamTry is a try on a link, unless that is nil.
@@ -54,15 +57,48 @@ func (s *Stream) add(tag uint64, r *request) error {
 	p := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
 	r.Request = p.Request // for its memory
-	p.request, p.tag, p.expiry = *r, tag, nil
-	s.client.enter(&p.request)
-	p.start(s.route, &machine.Ask{Carrier: machine.Stream, Timeout: s.client.options.Timeout, Patient: s.client.patient})
-	s.now = p.began.Sub(s.client.born)
-	s.act(p)
+	p.request, p.tag, p.found = *r, tag, nil
+	if s.client.enter(&p.request); p.entered != nil {
+		s.hold(p)
+		return nil
+	}
+	s.begin(p)
 	if p.Ending.Outcome != machine.Unfinished { // this may be within OnResult, so the timer's goroutine reports it
 		s.wakeBy(s.now)
 	}
 	return nil
+}
+
+// begin starts a slot's machine. The caller holds mu.
+func (s *Stream) begin(p *slot) {
+	p.start(s.route, &machine.Ask{Carrier: machine.Stream, Timeout: s.client.options.Timeout, Patient: s.client.patient})
+	s.now = p.began.Sub(s.client.born)
+	s.act(p)
+}
+
+// hold keeps a spend back until its entry is in the record. Those of one write share a goroutine. The caller holds mu.
+func (s *Stream) hold(p *slot) {
+	entries := p.entered
+	p.held, s.held[entries] = true, append(s.held[entries], p)
+	if len(s.held[entries]) > 1 {
+		return
+	}
+	s.workers.Go(func() {
+		err := s.client.record.awaitEntries(s.life, entries)
+		s.locked(func() {
+			if s.closed && err == nil {
+				err = context.Canceled
+			}
+			for _, p := range s.held[entries] {
+				if p.held = false; err == nil {
+					s.begin(p)
+				} else {
+					p.found, s.finished = new(p.withhold(err)), append(s.finished, p)
+				}
+			}
+			delete(s.held, entries)
+		})
+	})
 }
 
 // step gives a slot's machine an event about a try, and does what it says. The caller holds mu.
@@ -197,7 +233,7 @@ func (s *Stream) locked(f func()) {
 func (s *Stream) forEach(f func(*slot)) {
 	s.locked(func() {
 		for _, p := range s.slots {
-			if p.Ending.Outcome == machine.Unfinished {
+			if p.Ending.Outcome == machine.Unfinished && !p.held {
 				f(p)
 			}
 		}
@@ -209,8 +245,8 @@ func (s *Stream) unlockAndReport() {
 	s.reporting, s.finished = s.finished, s.reporting[:0]
 	s.mu.Unlock()
 	for _, p := range s.reporting {
-		if p.expiry != nil {
-			s.result = *p.expiry
+		if p.found != nil {
+			s.result = *p.found
 		}
 		p.conclude(&s.result)
 		s.result.Tag = p.tag

@@ -64,8 +64,9 @@ type Stream struct {
 	now      machine.Time // when mu was taken
 	slots    []*slot
 	free     []*slot
-	finished []*slot // their results are yet to be reported
-	links    []*link // by turn; nil until one is needed
+	finished []*slot            // their results are yet to be reported
+	held     map[*batch][]*slot // those that wait for a write to the record
+	links    []*link            // by turn; nil until one is needed
 	closed   bool
 	drained  chan struct{} // closed when nothing is pending; nil if nobody waits
 	// One timer serves all requests. wakes has each slot's time, apart from it so that a scan is quick.
@@ -101,7 +102,7 @@ func (c *Client) newStream(o StreamOptions) *Stream {
 	o.MaxPending = cmp.Or(o.MaxPending, DefaultMaxPending)
 	s := &Stream{
 		client: c, route: c.newRoute(), options: o, opened: make(chan error, 1), suspicions: make(chan *gateway, 1),
-		links: make([]*link, len(c.gateways)), timer: time.NewTimer(machine.Never), tickAt: machine.Never,
+		links: make([]*link, len(c.gateways)), timer: time.NewTimer(machine.Never), tickAt: machine.Never, held: map[*batch][]*slot{},
 	}
 	s.route.RetryOverloaded = s.route.RetryOverloaded || o.retryOverloaded
 	s.life, s.stop = context.WithCancel(context.Background())

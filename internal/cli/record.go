@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +28,7 @@ func (f recordFlag) Set(path string) error {
 	return nil
 }
 
-// recordBeside returns a key's own record, or nil if the key is no file, as when it comes through a pipe.
+// recordBeside returns a key's own record, or nil if it can have none, as when it comes through a pipe or from a read-only folder.
 // A key has no second place for it: one that was empty would hide what the first has.
 func recordBeside(keyFile string) client.Sent {
 	path, err := filepath.EvalSymlinks(keyFile)
@@ -33,6 +36,10 @@ func recordBeside(keyFile string) client.Sent {
 		return nil
 	}
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	const writable = 2
+	if _, err := os.Lstat(path + recordSuffix); errors.Is(err, fs.ErrNotExist) && syscall.Access(filepath.Dir(path), writable) != nil {
 		return nil
 	}
 	return client.Folder(path + recordSuffix)

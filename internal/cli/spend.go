@@ -40,6 +40,7 @@ was not certified, --out then gets the proof that it is dead for good.
 word, and a record that shows no earlier send of the state from here. The record is the
 folder KEY.sent: keep it with the key. If KEY is a pipe, or in a read-only folder, name
 a lasting folder with --record. Any other refusal is "unknown", unless you say --new.
+A spend that its record cannot take is not sent.
 
 The record also has the newest round seen. A network that has gone back since is
 reported to its certifiers, and gives an error in place of an outcome.

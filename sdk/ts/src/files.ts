@@ -42,14 +42,14 @@ async function writeSynced(path: string, contents: string | Uint8Array): Promise
   }
 }
 
-export async function syncFolder(folder: string): Promise<void> {
+export async function syncFolder(folder: string, by = sync): Promise<void> {
   const handle = await open(folder, process.platform === "win32" ? "r+" : "r"); // Windows syncs only what it may write
-  await sync(handle).finally(() => handle.close());
+  await by(handle).finally(() => handle.close());
 }
 
 /** Makes a folder's own name durable. One in a parent that the program may not read was made for it by someone else. */
-export function syncName(folder: string): Promise<void> {
-  return syncFolder(join(folder, "..")).catch(unless("EACCES", "EPERM"));
+export function syncName(folder: string, by = sync): Promise<void> {
+  return syncFolder(join(folder, ".."), by).catch(unless("EACCES", "EPERM"));
 }
 
 /** Throws any failure but those with these codes. */

@@ -3,7 +3,7 @@
 import { type FileHandle, lstat, mkdir, open, readFile, writeFile } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import type { RoundStore } from "./client/keeper.js";
-import type { Sent, SentEntry } from "./client/record.js";
+import { markers, type Sent, type SentEntry } from "./client/record.js";
 import { replaceFile, sync, syncFolder, syncName, unless } from "./files.js";
 import type { Hash } from "./verify/bytes.js";
 
@@ -45,12 +45,8 @@ export function sentInFolder(path: string): Sent & RoundStore {
     if (sign === "+") await syncFolder(folder);
   }
 
-  return {
-    add: (entries) =>
-      append("+", entries).catch(async (error: unknown) => {
-        await mark(folder, entries);
-        throw error;
-      }),
+  const sent: Sent & RoundStore = {
+    add: (entries) => append("+", entries).catch((error) => mark(folder, entries).catch(() => Promise.reject(error))),
     remove: (entries) => append("-", entries),
     async has(stateIds) {
       const remaining = new Set<Hash>();
@@ -67,6 +63,8 @@ export function sentInFolder(path: string): Sent & RoundStore {
       await replaceFile(roundFile(network), text);
     },
   };
+  markers.set(sent, (entries) => mark(folder, entries));
+  return sent;
 }
 
 /** One place is beside the folder, as a full disk takes no new folder. */
@@ -75,12 +73,25 @@ function markPaths(folder: string, stateId: Hash): [string, string] {
   return [join(folder, name), `${folder}.${name}`];
 }
 
-/** A spend is sent even if its entry cannot be written. A full disk still takes an empty file, which marks it as sent. */
+/**
+ * A spend is sent only once a later process could learn of it. A full disk still takes an empty file, and so does a
+ * folder with a file that hangs or syncs slowly. That marks the state as sent, for good.
+ */
 async function mark(folder: string, entries: readonly SentEntry[]): Promise<void> {
   const make = (path: string) => writeFile(path, "", { flag: "a", mode: 0o600 });
-  const places = entries.map(({ stateId }) => markPaths(folder, stateId));
-  for (const [inside, beside] of places) await Promise.allSettled([make(inside).catch(() => make(beside))]);
-  await Promise.allSettled([syncFolder(folder), syncName(folder)]);
+  let anyInside = false;
+  for (const [inside, beside] of entries.map(({ stateId }) => markPaths(folder, stateId))) {
+    try {
+      await make(inside);
+      anyInside = true;
+    } catch {
+      await make(beside);
+    }
+  }
+  // The slow syncs may have every turn.
+  const atOnce = (handle: FileHandle) => handle.sync();
+  if (anyInside) await syncFolder(folder, atOnce);
+  await syncName(folder, atOnce);
 }
 
 async function isMarked(folder: string, stateId: Hash): Promise<boolean> {

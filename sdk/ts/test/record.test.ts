@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { markers } from "../src/client/record.js";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
 import { Chain } from "./chain.js";
@@ -94,8 +95,18 @@ for (const carrier of CARRIERS) {
 
     const faults = { fails: () => Promise.reject(new Error("no disk")), hangs: () => new Promise<never>(() => {}) };
     for (const [name, fault] of Object.entries(faults)) {
-      scenario(`a record that ${name} gives unknown in place of refused, and blocks no spend`, async () => {
-        for (const call of ["add", "remove", "has"]) {
+      scenario(`a spend is not sent if adding its entry ${name}, and is once the record is mended`, async (sent) => {
+        const gateway = new FakeGateway(new Chain());
+        const { client, via } = connect(carrier, [gateway], { sent: Object.assign(sent, { add: fault }) });
+        const first = await via.spend(spend);
+        assert.match("reason" in first ? first.reason : first.outcome, /not sent, as the record of sends/);
+        assert.deepEqual([first.outcome, (await via.lookup(id)).outcome], ["unknown", "unspent"]);
+        Object.assign(sent, { add: SentInMemory.prototype.add });
+        assert.equal((await via.spend(spend).finally(() => client.close())).outcome, "certified");
+      });
+
+      scenario(`a record that otherwise ${name} gives unknown in place of refused, and blocks no spend`, async () => {
+        for (const call of ["remove", "has"]) {
           const sent = () => Object.assign(new SentInMemory(), { [call]: fault });
           assert.equal(await wallet(notLogged, { sent: sent() }), "unknown: full");
           assert.equal(await wallet(certify, { sent: sent() }), "certified");
@@ -103,13 +114,22 @@ for (const carrier of CARRIERS) {
       });
     }
 
-    scenario("an entry that could not be added is added once the spend is unsettled", async (sent) => {
-      sent.add = () => {
-        sent.add = SentInMemory.prototype.add;
-        throw new Error("no disk");
-      };
-      await wallet({ outcome: pb.Outcome.UNKNOWN }, { sent });
-      assert.equal(await wallet(notLogged, { sent }), "unknown: full");
+    scenario("a removal that hangs holds up no later spend", async (sent) => {
+      const gateway = new FakeGateway(new Chain());
+      const { client, via } = connect(carrier, [gateway], { sent: Object.assign(sent, { remove: faults.hangs }) });
+      gateway.onSpend = async () => notLogged;
+      await via.spend(spend);
+      gateway.onSpend = certify;
+      assert.equal((await via.spend(spend).finally(() => client.close())).outcome, "certified");
+    });
+
+    scenario("a folder whose files hang marks its spends", async (sent) => {
+      const marked: string[] = [];
+      markers.set(
+        Object.assign(sent, { add: faults.hangs }),
+        async (all) => void marked.push(...all.map((e) => e.stateId)),
+      );
+      assert.deepEqual([await wallet(certify, { sent }), marked], ["certified", [id]]);
     });
 
     scenario("a spend that is cancelled while it is recorded leaves no entry, and a lookup none", async (sent) => {

@@ -76,7 +76,7 @@ test("processes that share a folder lose none of each other's entries", async (t
 test("a folder that cannot be used fails, and does not say that it is empty", async (t) => {
   const file = join(await scratch(t), "../../file");
   await writeFile(file, "");
-  await assert.rejects(sentInFolder(file).add([entry(1)]));
+  await assert.rejects(sentInFolder(join(file, "sent")).add([entry(1)]));
   await assert.rejects(has(file, 1), { code: "ENOTDIR" });
 });
 
@@ -94,7 +94,7 @@ test("a folder remembers an entry that it had no room for", async (t) => {
     const link = join(folder, blocked);
     await mkdir(dirname(link), { recursive: true });
     await symlink("no/where", link);
-    await assert.rejects(sentInFolder(folder).add([entry(1)]));
+    await sentInFolder(folder).add([entry(1)]);
     await rm(link);
     assert.deepEqual(await has(folder, 1, 2), [true, false]);
   }

@@ -115,7 +115,7 @@ export class Client {
       newSpends: options.newSpends === true && platform.sendsOnce === true,
     };
     this.#trust = new Trust(new Verifier(network), options.rounds ?? (keepsRounds(sent) ? sent : undefined));
-    const recorder = sent && new Recorder(sent);
+    const recorder = sent && new Recorder(sent, settings.timeoutMs);
     const remembered = new SentSpends(settings.newSpends && !recorder);
     this.#shared = { settings, trust: this.#trust, sent: remembered, recorder, nonces: new Nonces() };
     this.#platform = platform;

@@ -9,9 +9,9 @@ import { Expiries } from "./expiry.js";
 import { LookupRequest } from "./lookup.js";
 import type { Nonces } from "./nonce.js";
 import { type CallOptions, freshnessOf, type LookupOptions, type Settings } from "./options.js";
-import type { Recorder } from "./record.js";
+import type { Recorded, Recorder } from "./record.js";
 import type { Request } from "./request.js";
-import type { Accepted, LookupResult, SpendResult } from "./result.js";
+import { type Accepted, type LookupResult, messageOf, type SpendResult } from "./result.js";
 import type { Rotation } from "./rotation.js";
 import { SpendRequest, type SpendTerms } from "./spend.js";
 import { type Carriers, type Depot, Trip } from "./trip.js";
@@ -71,7 +71,14 @@ export class Courier {
     const { settings, nonces, recorder } = this.#shared;
     const began = performance.now();
     const request = new SpendRequest(spend, { ...settings, ...terms, nonces });
-    const recorded = await recorder?.begin(request.stateId, options.signal);
+    let recorded: Recorded | undefined;
+    try {
+      recorded = await recorder?.begin(request.stateId, options.timeoutMs ?? settings.timeoutMs, options.signal);
+    } catch (error) {
+      return request.withheld(
+        options.signal?.aborted ? "it was cancelled" : `the record of sends cannot be kept: ${messageOf(error)}`,
+      );
+    }
     const ending = await this.#pursue(request, options, began);
     await request.settle(ending, recorded);
     return request.end(ending);

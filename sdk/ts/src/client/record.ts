@@ -1,5 +1,5 @@
 // A refusal speaks for one send. An earlier one, by this wallet before a restart or by another of its processes, may
-// still be on its way, and only the wallet can know of it. So each request records its state before it sends.
+// still be on its way, and only the wallet can know of it. So no request is sent until it has recorded its state.
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { unlessAborted, within } from "../time.js";
@@ -14,7 +14,7 @@ export interface SentEntry {
 
 /** A wallet's durable record of the spends that it has sent. Every program that spends with its keys must share it. */
 export interface Sent {
-  /** Resolves once the entries would survive a power cut. */
+  /** Resolves once the entries would survive a power cut. A spend is not sent unless it does. */
   add(entries: readonly SentEntry[]): Promise<void>;
   /** This need not be durable. */
   remove(entries: readonly SentEntry[]): Promise<void>;
@@ -25,7 +25,7 @@ export interface Sent {
 /** What the record shows of other sends of a state. */
 export type OtherSends = "none" | "some" | "unsure";
 
-/** A store that hangs delays a request by this much, and never blocks it. */
+/** How long a request waits for a store, unless it cannot be sent without. */
 export const STORE_WAIT_MS = 2000;
 
 /** Settles as `work` does, or with undefined if that fails or takes too long. */
@@ -66,59 +66,99 @@ class Batch<Item, Result> {
   }
 }
 
-/** A client's one writer. Whatever queues up during a sync shares the next, so a stream does not sync for each spend. */
-export class Recorder {
-  readonly #adds: Batch<SentEntry, void>;
-  readonly #removals: Batch<SentEntry, void>;
-  readonly #questions: Batch<Hash, readonly boolean[]>;
+/** Makes the calls of some batches, one at a time, for as long as any has items. */
+class Lane {
+  readonly #batches: readonly Pick<Batch<never, unknown>, "empty" | "take">[];
   #writing = false;
 
-  constructor(sent: Sent) {
-    this.#adds = new Batch((entries) => sent.add(entries));
-    this.#removals = new Batch((entries) => sent.remove(entries));
-    this.#questions = new Batch((stateIds) => sent.has(stateIds));
+  constructor(...batches: Pick<Batch<never, unknown>, "empty" | "take">[]) {
+    this.#batches = batches;
   }
 
-  /** Records a request that is about to be sent. */
-  async begin(stateId: Hash, signal: AbortSignal | undefined): Promise<Recorded> {
-    const entry = { stateId, call: toHex(randomBytes(8)) };
-    const added = (await ifPrompt(this.#ask(this.#adds, entry), signal)) !== undefined;
-    return {
-      keep: async () => {
-        if (!added) await ifPrompt(this.#ask(this.#adds, entry));
-      },
-      withdraw: async () => {
-        await ifPrompt(this.#ask(this.#removals, entry));
-      },
-      withdrawAndLook: async () => {
-        const both = Promise.all([this.#ask(this.#removals, entry), this.#ask(this.#questions, stateId)]);
-        const [, [remain, at] = [[], 0]] = (await ifPrompt(both)) ?? [];
-        if (remain[at]) return "some";
-        return added && remain[at] === false ? "none" : "unsure";
-      },
-    };
-  }
-
-  #ask<Item, Result>(batch: Batch<Item, Result>, item: Item): Promise<[Result, number]> {
+  ask<Item, Result>(batch: Batch<Item, Result>, item: Item): Promise<[Result, number]> {
     if (!this.#writing) queueMicrotask(() => void this.#write());
     this.#writing = true;
     return batch.join(item);
   }
 
-  /** All three are taken at once, so that no removal passes its addition, and no question its removal. */
+  /** All are taken at once, so that no question passes its removal. */
   async #write(): Promise<void> {
-    const batches = [this.#adds, this.#removals, this.#questions];
-    while (batches.some((batch) => !batch.empty)) {
-      for (const call of batches.map((batch) => batch.take())) await call();
+    while (this.#batches.some((batch) => !batch.empty)) {
+      for (const call of this.#batches.map((batch) => batch.take())) await call();
     }
     this.#writing = false;
   }
 }
 
-/** The three ways in which a recorded request ends. None of them fails. */
+type Add = (entries: readonly SentEntry[]) => Promise<void>;
+
+/** Each folder's other way to record entries, which is for good. */
+export const markers = new WeakMap<Sent, Add>();
+
+/** Makes marks if a folder's `add` takes too long, and for as long as that call has not ended. */
+function markingIfSlow(add: Add, mark: Add): Add {
+  let busy = false;
+  return async (entries) => {
+    if (busy) return mark(entries);
+    busy = true;
+    const adding = add(entries).finally(() => {
+      busy = false;
+    });
+    await ifPrompt(adding);
+    return busy ? mark(entries) : adding;
+  };
+}
+
+/** A client's writer. Whatever queues up during a sync shares the next, so a stream does not sync for each spend. */
+export class Recorder {
+  readonly #adds: Batch<SentEntry, void>;
+  readonly #removals: Batch<SentEntry, void>;
+  readonly #questions: Batch<Hash, readonly boolean[]>;
+  /** Additions have their own, so that nothing else holds a spend up. */
+  readonly #adding: Lane;
+  readonly #removing: Lane;
+
+  /** After `timeoutMs` it gives an addition up, and goes on to the next. */
+  constructor(sent: Sent, timeoutMs: number) {
+    const [plain, mark] = [async (entries: readonly SentEntry[]) => sent.add(entries), markers.get(sent)];
+    const add = mark ? markingIfSlow(plain, mark) : plain;
+    this.#adds = new Batch((entries) => patiently(add(entries), timeoutMs));
+    this.#removals = new Batch((entries) => sent.remove(entries));
+    this.#questions = new Batch((stateIds) => sent.has(stateIds));
+    this.#adding = new Lane(this.#adds);
+    this.#removing = new Lane(this.#removals, this.#questions);
+  }
+
+  /** Records a request that is about to be sent. If this throws, the request must not be. */
+  async begin(stateId: Hash, timeoutMs: number, signal: AbortSignal | undefined): Promise<Recorded> {
+    const entry = { stateId, call: toHex(randomBytes(8)) };
+    const added = this.#adding.ask(this.#adds, entry);
+    const remove = () => this.#removing.ask(this.#removals, entry);
+    await patiently(added, timeoutMs, signal).catch(async (error) => {
+      if (signal?.aborted) await ifPrompt(added.then(remove));
+      throw error;
+    });
+    return {
+      withdraw: async () => {
+        await ifPrompt(remove());
+      },
+      withdrawAndLook: async () => {
+        const both = Promise.all([remove(), this.#removing.ask(this.#questions, stateId)]);
+        const [, [remain, at] = [[], 0]] = (await ifPrompt(both)) ?? [];
+        if (remain[at]) return "some";
+        return remain[at] === false ? "none" : "unsure";
+      },
+    };
+  }
+}
+
+/** However short the timeout, it leaves a folder the time to make marks. */
+function patiently<T>(work: Promise<T>, timeoutMs: number, signal?: AbortSignal): Promise<T> {
+  return within(Math.max(timeoutMs || 0, 2 * STORE_WAIT_MS), signal, (limit) => unlessAborted(work, limit));
+}
+
+/** A request's entry. It stays for ever if something that the request sent may be certified. Neither call fails. */
 export interface Recorded {
-  /** Something that it sent may be certified, so its entry stays for ever. One that could not be added is tried again. */
-  keep(): Promise<void>;
   /** Nothing that it sent can be certified. */
   withdraw(): Promise<void>;
   withdrawAndLook(): Promise<OtherSends>;

@@ -84,9 +84,14 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     const { newSpends } = this.#terms;
     const hasWord = newSpends || performance.now() < this.#notLoggedUntil;
     const copyMayRemain = !this.sentOnce && refusal && refusal !== "invalid";
-    if (!clean || copyMayRemain) return recorded?.keep();
+    if (!clean || copyMayRemain) return;
     if (outcome !== "refused" || refusal === "invalid" || !hasWord) return recorded?.withdraw();
     this.#otherSends = (await recorded?.withdrawAndLook()) ?? (newSpends ? "none" : "unsure");
+  }
+
+  /** The result of a request that never began. An earlier one for the spend may have. */
+  withheld(why: string): SpendResult {
+    return { ...this.#about(), outcome: "unknown", reason: `it was not sent, as ${why}`, retryAfterMs: 0 };
   }
 
   end(ending: Ending): SpendResult | Accepted {
