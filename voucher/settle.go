@@ -194,7 +194,10 @@ func (w *Wallet) settleOutbox(ctx context.Context, d *detour) error {
 		q.recall(p.deal)
 		failures = append(failures, q.standing(ctx, p.deal, w.ownLegs(p), 0))
 		if p.deal.decide(q.known) != undecided {
-			failures = append(failures, w.settle(ctx, p, q.known, w.proceeds(p, q.known)))
+			// The record may be old, and its proceeds spent. One that cannot be looked up is kept, and checkHeld reports that.
+			proceeds := w.proceeds(p, q.known)
+			_ = w.sift(ctx, q, w.mislaid(idsOf(proceeds)), func([]proof.Hash) error { return nil })
+			failures = append(failures, w.settle(ctx, p, q.known, proceeds))
 		}
 	}
 	return errors.Join(failures...)

@@ -2,6 +2,7 @@ package voucher
 
 import (
 	"context"
+	"testing"
 
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 )
@@ -49,4 +50,37 @@ func aDealThatSettlesDuringABackupIsInIt(n *town) {
 	backup := &interrupted{newMemory(), []func(){func() {}, func() { want(n, alice.Submit(n.ctx, payment), nil) }}}
 	must(alice.SyncWith(n.ctx, backup))
 	n.settled(n.reopen(alice, backup), n.euro.Of(7))
+}
+
+// watched is a store that shows each write to a test.
+type watched struct {
+	Store
+	sees func(name string)
+}
+
+func (s watched) Put(ctx context.Context, account, name string, data []byte) error {
+	s.sees(name)
+	return s.Store.Put(ctx, account, name, data)
+}
+
+// A device with no key to a deal never deletes its open record, and gives it back to the backup.
+func TestAnOldOpenRecordBringsNoSpentChangeBack(t *testing.T) {
+	inTown(t, func(n *town) {
+		alice, shop, backup := n.wallet(n.euro.Of(1000)), n.wallet(), newMemory()
+		sale := must(shop.Invoice(n.ctx, n.euro.Of(100)))
+		payment := n.sign(alice, sale)
+		must(alice.SyncWith(n.ctx, backup))
+		backup.lose(heldRecord, paidRecord)
+		want(n, sale.Collect(n.ctx, payment), nil)
+		want(n, alice.Await(n.ctx, payment), nil)
+		n.pay(alice, shop, n.euro.Of(900))
+		must(alice.Sync(n.ctx))
+		want(n, alice.Forget(n.ctx, must(alice.Receipts(n.ctx))...), nil)
+		restarted := n.reopen(alice, watched{storeOf(alice), func(name string) {
+			if name[:1] == heldRecord {
+				n.Error("a spent voucher is stored again")
+			}
+		}})
+		must(restarted.SyncWith(n.ctx, backup))
+	})
 }

@@ -83,6 +83,26 @@ describe("unanswered", { concurrency: true }, () => {
     assert.deepEqual([await alice.settled(await alice.reopen({ chip })), alice.store.named("a")], [[1], []]);
   });
 
+  test("an old open record brings no spent change back", async () => {
+    const [{ wallet, reopen, of, store }, shop, backup] = [await person(1000), await stranger(), new MemoryStore()];
+    const sale = await shop.invoice(of(100));
+    const payment = await wallet.sign(sale.invoice);
+    await wallet.syncWith(backup);
+    backup.lose("v", "p");
+    await sale.collect(payment);
+    await wallet.wait(payment);
+    await pay(wallet, await shop.invoice(of(900)));
+    await wallet.sync();
+    await wallet.forget(await wallet.receipts());
+    const written: string[] = [];
+    store.put = (account, name, data) => {
+      written.push(name.charAt(0));
+      return MemoryStore.prototype.put.call(store, account, name, data);
+    };
+    await (await reopen()).syncWith(backup);
+    assert(!written.includes("v"), "a spent voucher is stored again");
+  });
+
   test("a rationed proof holds up no other voucher", async () => {
     const { wallet, reopen, terms, of, store } = await person(1, 10, 10, 10);
     const rationed = wallet.vouchers().find((v) => v.amount === 1)?.id;

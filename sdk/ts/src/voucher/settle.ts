@@ -129,7 +129,12 @@ export async function settleOutbox(core: Core, options: CallOptions, detour?: De
     const inquiry = new Inquiry(core, options, detour).recall(p.deal);
     const { known } = inquiry;
     await inquiry.standing(p.deal, core.keys.ownLegs(p)).catch(note);
-    if (p.deal.decide(known)) await settle(core, p, known, proceeds(core, p, known), options).catch(note);
+    if (!p.deal.decide(known)) continue;
+    // The record may be old, and its proceeds spent. One that cannot be looked up is kept, and `checkHeld` reports that.
+    const gained = proceeds(core, p, known);
+    const unseen = gained.map((h) => h.id).filter((id) => !core.holdings.accountsFor(id));
+    await core.holdings.sift(inquiry, unseen, options).catch(() => {});
+    await settle(core, p, known, gained, options).catch(note);
   }
   throwAny(failures);
 }
