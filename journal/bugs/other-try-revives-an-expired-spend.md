@@ -17,3 +17,11 @@ A leader could turn away a spend that came to its gateway before the shard's lat
 The fault harness and the end-to-end tests used only to count `revived`. They now fail on every one. None of their scenarios brings a shard back just at a deadline.
 
 **Tests.** `TestAClientsOtherTryDoesNotReviveItsExpiredSpend`, which failed without it, and three traces for both SDKs.
+
+## A try that was lost
+
+**Open.** `TestOpenATryThatWasLostWithItsConnectionRevivesNoExpiredSpend` shows it, and is expected to fail. The first connection breaks, a second try expires, and the first one's bytes then reach the gateway.
+
+**Tried, in Go.** A request that had lost a try, other than the one that was accepted, ended *unknown* in place of *expired*. That passed the test's first case. It failed the second, in which the lost try is an earlier call's, so it was undone.
+
+**Why it was not taken further.** A client cannot tell a try that is gone from one that is late, and waiting does not help, as no delay is too long. It would have to give up *expired* for every spend that it sends again, for every repeated datagram, and for every call whose gateway dies. That breaks the promise that an accepted spend is certified or explicitly expired. A shard cannot tell either: the late try has the same bytes as the new send that *expired* asks for. Only the signature can tell them apart, and a spend with a last round does.
