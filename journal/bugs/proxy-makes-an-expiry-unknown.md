@@ -10,7 +10,7 @@
 
 Sending each absence proof to every gateway would also have done, but costs every spend, on a sound network too.
 
-**Tests.** `TestAnyGatewayConfirmsAnExpiryThatTheSeatsHaveProved` and `TestAGatewayWithNoProofGetsTheOneThatTheSeatLastCarried` failed before. The second has since become `TestAGatewayWithNoProofGetsTheOneThatTheLeaderLeftWithTheSeat`. Through HAProxy, 14 of the tester's 60 calls had ended *unknown*. Neither test has an SDK in it, so `TestADeadShardsSpendsExpireWithAProofBehindAProxy` was later added to play that script.
+**Tests.** `TestAnyGatewayConfirmsAnExpiryThatTheSeatsHaveProved` and `TestAGatewayWithNoProofGetsTheOneThatTheSeatLastCarried` failed before. The second has since become `TestAGatewayWithNoProofGetsTheOneThatTheLeaderLeftWithTheSeat`. Through HAProxy, 14 of the tester's 60 calls had ended *unknown*. Neither test has an SDK in it, so `TestADeadShardsSpendsExpireWithAProofBehindAProxy` was later added to play that script. With the fix undone, all 60 of its spends failed.
 
 **Cost.** About 16 MiB at a seat. Such a lookup that no seat can answer is refused 0.8 s later. An earlier release's seat ignores the request.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A replica that is behind, and has the round that is asked for, proves a batch's spent states and sends back the rest. Once a shard has had no leader for 4 s, and no replica has the newest round, the gateway asks for the replica's own. It passes on no proof from before the caller's minimum round, and no confirmation lets an old *unspent* through.
 
-**Tests.** `TestAReplicaThatRestartsInAPauseProvesSpentStates`, `TestALoneReplicaThatMissedAnEntryProvesSpentStates` and `TestALoneReplicaThatIsBehindIsAskedForSpentStates` failed before. They restart one replica, so `TestASpentStateIsProvedInAPauseAfterEveryReplicaHasRestarted` was later added to play the tester's whole script.
+**Tests.** `TestAReplicaThatRestartsInAPauseProvesSpentStates`, `TestALoneReplicaThatMissedAnEntryProvesSpentStates` and `TestALoneReplicaThatIsBehindIsAskedForSpentStates` failed before. They restart one replica, so `TestASpentStateIsProvedInAPauseAfterEveryReplicaHasRestarted` was later added to play the tester's whole script. It fails with the replica's part of the fix undone.
 
 The simulation's check `stale-answer` forbade any proof from an old round. It was first eased to allow any replica one of a spent state, and two reviews (models) objected: a replica that was only starting then gave a gateway that knew no round yet an old proof, beside a sound leader. A replica now does so only if the gateway marks the lookup *stranded*, as it does in a pause or after 4 s with no leader. The check is as strict as before for every other lookup. `TestAReplicaThatMayBeBehindProvesNothingUnlessItsShardIsStranded` shows that.
 
