@@ -25,3 +25,11 @@
 **Cost.** If a copy is behind the logs and the old place hangs, the gap is marked up to four minutes later, and the logs are held meanwhile.
 
 **A wrong guess.** The first draft copied whenever the new place had a base. An empty place has bases within seconds, so it would have fetched the whole history with the logs held. `TestAnArchiveThatBeginsEmptyGetsNoHistoryAndHasLostNothing` guards against that.
+
+## An old place that is away for a moment
+
+**Found by** the tester of the operator's tools, a model. The old place's S3 server restarted for 2.5 s as the command began. It went on without that place, and a second run added nothing.
+
+**Cause.** It tried once to open the old place. The 10 s bounded only a hang.
+
+**Fix.** It tries again until they are over. `TestAMovedArchiveGetsTheSpendsThatCameAfterItWasCopied` now has the old place away for 3 s, and failed before. An old place that is gone costs those 10 s.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/store/archive"
@@ -14,7 +15,7 @@ import (
 	"keelstone.example/keelstone/test/testnet"
 )
 
-// The replicas stay down, so that no log can supply those spends.
+// The replicas stay down, so that no log can supply those spends. The old place is away for a moment.
 func TestAMovedArchiveGetsTheSpendsThatCameAfterItWasCopied(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		n, copied := startArchived(t), filepath.Join(t.TempDir(), "copy")
@@ -28,7 +29,11 @@ func TestAMovedArchiveGetsTheSpendsThatCameAfterItWasCopied(t *testing.T) {
 		n.awaitArchive("current")
 		testnet.Kill(n.Replicas(0)...)
 		want := n.objects("spends")
-		n.change("archive", "set", "--archive", copied)
+		n.must(os.Rename(n.place, n.place+".away"))
+		command := n.Go("archive", "set", "--dir", n.Folder(), "--archive", copied, "--json")
+		time.Sleep(3 * time.Second) // of simulated time
+		n.must(os.Rename(n.place+".away", n.place))
+		n.parse(exitDone, command.Wait())
 		if n.place = copied; !slices.Equal(n.objects("spends"), want) {
 			t.Errorf("the new place has %v, and the old %v", n.objects("spends"), want)
 		}

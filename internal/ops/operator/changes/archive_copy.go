@@ -70,12 +70,27 @@ func (c *archiveCopy) findOriginal(ctx context.Context) error {
 		c.Say("the new place is no copy, so the signed spends that have left the logs stay only in " + c.Roster.Archive)
 		return nil
 	}
-	opening, cancel := context.WithTimeout(ctx, oldPlacePatience)
-	defer cancel()
-	if c.original, err = c.OpenArchive(opening, c.Roster.Archive); err != nil {
+	if c.original, err = c.openOld(ctx, c.Roster.Archive); err != nil {
 		c.Say(fmt.Sprintf("the new place gets only those later signed spends that the logs still have: %v", err))
 	}
 	return ctx.Err()
+}
+
+// openOld waits out a server that restarts, or a share that is being mounted again.
+func (c *archiveCopy) openOld(ctx context.Context, place string) (*archive.Archive, error) {
+	ctx, cancel := context.WithTimeout(ctx, oldPlacePatience)
+	defer cancel()
+	for {
+		a, err := c.OpenArchive(ctx, place)
+		if !archive.Unreachable(err) && !errors.Is(err, archive.ErrMissing) {
+			return a, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(operator.PollEvery):
+		}
+	}
 }
 
 func (c *archiveCopy) catchUp(ctx context.Context, round uint64) error {
@@ -137,9 +152,7 @@ func (c *archiveCopy) lostGaps(ctx context.Context) (all []archive.Run, err erro
 }
 
 func (c *archiveCopy) fillFrom(ctx context.Context, place string, gaps []archive.Run) error {
-	opening, cancel := context.WithTimeout(ctx, oldPlacePatience)
-	defer cancel()
-	former, err := c.OpenArchive(opening, place)
+	former, err := c.openOld(ctx, place)
 	if err != nil {
 		return err
 	}
