@@ -15,9 +15,26 @@ the archive may lack the last rounds, and nobody would be asked.
 
 **Cost.** None.
 
-**What remains.** Certifiers that were given the word before `recover` ran must be started again, as the refusal says. Backups from before a certifier's replacement
-cannot verify a later round. And if the archive has a round's leaves and not its certificate, or the reverse, nothing that is left can complete it, and `recover` refuses.
+## Backups from before a replacement
 
-`TestOpenANetworkComesBackThoughTheWordCameBeforeRecover` and `TestOpenANetworkComesBackFromBackupsOlderThanAReplacement` show the first two, and are expected to fail.
-There was no time to try a fix. In the first, `recover` did not refuse: it waited for five certifiers to answer. In the second, its refusal advises what had just been done.
-The third has no safe fix. Either half shows that the round was certified, so going on without it would certify that round twice.
+**Cause.** A restored certifier judged the archive's round by its own handovers, so it could not verify a later committee's. `recover` then refused, and advised what had just been done.
+
+**Fix.** `recover` first shows the round of each handover since, and a waiting certifier judges the next round by those. It could already be shown as much by any stranger.
+
+**Test.** `TestANetworkComesBackFromBackupsOlderThanAReplacement` failed before.
+
+## A word that came too early
+
+**How it showed.** `resume` was run before `recover`, which then waited for ever for "five certifiers to answer".
+
+**Cause.** Those certifiers no longer asked for intact seats, so they were not shown the archive's round, and still waited for the lost replicas, so they answered no inquiry.
+
+**Fix.** `recover` names that state, and says to restart them. It then goes on as above.
+
+**Why it takes the operator.** The word said that no round came after the backups, and the archive shows that to be untrue. Nobody has said that the archive's last round is the network's, and it may not be. So going on without a new word could certify a round twice.
+
+**Test.** `TestANetworkComesBackThoughTheWordCameBeforeRecover`. Its first form required a comeback with no second word, which is that unsafe step. It now requires the advice, an unchanged roster, and a comeback once the advice is followed. It hung before.
+
+## What has no safe fix
+
+If the archive has a round's leaves and not its certificate, or the reverse, nothing that is left can complete it, and `recover` refuses. Either half shows that the round was certified, so going on without it would certify that round twice.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/test/known"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -23,20 +22,29 @@ func TestANetworkComesBackFromItsArchiveAndOldBackupsOfItsCertifiers(t *testing.
 	})
 }
 
-func TestOpenANetworkComesBackThoughTheWordCameBeforeRecover(t *testing.T) {
-	known.Skip(t)
+// That word was that no round came after the backups, which the archive shows to be untrue. So it takes another.
+func TestANetworkComesBackThoughTheWordCameBeforeRecover(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		n := startArchived(t)
 		n.loseAllButBackups(func() {})
 		n.declareCopyLast()
 		time.Sleep(10 * time.Second) // of simulated time
 		n.Patience = 90 * time.Second
-		n.awaitComeback(n.Go("recover", "--dir", n.Folder(), "--shard", "all", "--json"))
+		recovery := []string{"recover", "--dir", n.Folder(), "--shard", "all", "--json"}
+		command := n.Go(recovery...)
+		n.Await("the command to say what to do", func() bool { return strings.Contains(command.Stderr.String(), "start them again") })
+		n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 1)
+		command.Interrupt()
+		testnet.Kill(n.Nodes("certifier")...)
+		startAll(n.Nodes("certifier"))
+		command = n.Go(recovery...)
+		n.Await("the command to ask for the operator's word", func() bool { return strings.Contains(command.Stderr.String(), "resume --last-state") })
+		n.declareCopyLast()
+		n.awaitComeback(command)
 	})
 }
 
-func TestOpenANetworkComesBackFromBackupsOlderThanAReplacement(t *testing.T) {
-	known.Skip(t)
+func TestANetworkComesBackFromBackupsOlderThanAReplacement(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		n := startArchived(t)
 		n.loseAllButBackups(func() {

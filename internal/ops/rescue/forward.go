@@ -18,16 +18,30 @@ func (r *Rescue) NewestArchived(ctx context.Context) (uint64, error) {
 	return r.Archive.NewestRound(ctx, r.Roster().Shards())
 }
 
-// LastArchivedRound returns the last certified round that the archive has. The verifier must know its committee.
-func (r *Rescue) LastArchivedRound(ctx context.Context, verifier *proof.Verifier) (chain.Round, error) {
+// WayToLastArchived returns the last certified round that the archive has, after the rounds in which
+// the committees from an epoch on handed over. The verifier must know those.
+func (r *Rescue) WayToLastArchived(ctx context.Context, verifier *proof.Verifier, epoch int) (way []chain.Round, err error) {
 	if r.Archive == nil {
-		return chain.Round{}, errors.New("the network has no archive")
+		return nil, errors.New("the network has no archive")
 	}
 	end, err := r.Archive.RoundsChain().Tip(ctx)
 	if err != nil {
-		return chain.Round{}, err
+		return nil, err
 	}
-	return r.Archive.Round(ctx, end.Last, verifier)
+	var numbers []uint64
+	for _, handover := range verifier.Handovers() {
+		if int(handover.Epoch) >= epoch && handover.Round < end.Last {
+			numbers = append(numbers, handover.Round)
+		}
+	}
+	for _, number := range append(numbers, end.Last) {
+		round, err := r.Archive.Round(ctx, number, verifier)
+		if err != nil {
+			return nil, err
+		}
+		way = append(way, round)
+	}
+	return way, nil
 }
 
 // CheckForward refuses a committee that is behind a witness, which had the newest

@@ -181,7 +181,8 @@ func (g *Gate) Held() string {
 func (g *Gate) Handle(from roster.Node, m any) {
 	g.noticeWaking()
 	if shown, is := m.(*wire.Certified); is && g.poll != nil && from.Role == roster.Operator { // the archive's newest, if no replica is left
-		g.TakeFromStranger(wire.Latest{Round: shown.Round, Handovers: g.watch.newest.Handovers})
+		known := later(g.watch.newest, g.poll.shown[aStranger]) // it shows each handover's round first
+		g.TakeFromStranger(wire.Latest{Round: shown.Round, Handovers: known.Handovers})
 	}
 	switch m := m.(type) {
 	case *Request:

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -36,7 +38,7 @@ func (r *recovery) hearHolders(ctx context.Context) error {
 		return err
 	}
 	r.noteHolder("the archive", archived)
-	answers, err := r.askHolders(ctx)
+	answers, err := r.askHolders(ctx, archived)
 	if err != nil || answers.warm() {
 		return err
 	}
@@ -82,7 +84,8 @@ func (r *recovery) survivors() []roster.Node {
 type heard struct {
 	seats    [roster.Seats]*rollback.Answer
 	replicas map[string]*rollback.Answer
-	shown    chain.Round // see showArchived
+	archived uint64        // the last round that the archive has anything of
+	shown    []chain.Round // see showArchived
 }
 
 func (h *heard) saying(so func(*rollback.Answer) bool) (seats ballot.Seats) {
@@ -111,7 +114,7 @@ func (h *heard) round() uint64 {
 }
 
 // askHolders waits until the certifiers are known to have kept running, or else until every survivor has answered.
-func (r *recovery) askHolders(ctx context.Context) (*heard, error) {
+func (r *recovery) askHolders(ctx context.Context, archived uint64) (*heard, error) {
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -131,7 +134,7 @@ func (r *recovery) askHolders(ctx context.Context) (*heard, error) {
 			})
 		})
 	}
-	for now := new(heard); ; {
+	for now := (&heard{archived: archived}); ; {
 		time.Sleep(operator.PollEvery)
 		mu.Lock()
 		now.seats, now.replicas = h.seats, maps.Clone(h.replicas)
@@ -192,14 +195,30 @@ func (r *recovery) showArchived(ctx context.Context, h *heard) {
 	if !asking.Blocking() || h.warm() {
 		return
 	}
-	if h.shown.Header.Round == 0 {
-		round, err := r.rescue.LastArchivedRound(ctx, h.verifier(r.Network))
+	if h.shown == nil {
+		way, err := r.rescue.WayToLastArchived(ctx, h.verifier(r.Network), h.oldestEpoch())
 		if err != nil { // and checkForward then refuses certifiers that are behind it
 			return
 		}
-		h.shown = round
+		h.shown = way
 	}
-	r.show(ctx, slices.DeleteFunc(r.Roster.Certifiers(), func(n roster.Node) bool { return !asking.Has(n.Index) }), h.shown)
+	for i, round := range h.shown {
+		if i > 0 {
+			time.Sleep(operator.PollEvery) // for them to verify the handover before it
+		}
+		r.show(ctx, slices.DeleteFunc(r.Roster.Certifiers(), func(n roster.Node) bool { return !asking.Has(n.Index) }), round)
+	}
+}
+
+// oldestEpoch is that of the certifier whose data is furthest back.
+func (h *heard) oldestEpoch() int {
+	oldest := math.MaxInt
+	for _, a := range h.seats {
+		if a != nil {
+			oldest = min(oldest, len(a.Latest.Handovers))
+		}
+	}
+	return oldest
 }
 
 // verifier knows the committees that the certifiers name. No quorum has vouched for them, so each certifier must judge a round for itself.
@@ -226,11 +245,21 @@ func (r *recovery) show(ctx context.Context, seats []roster.Node, rounds ...chai
 
 // awaitedWord says what to do if too few certifiers would vote for the recovery.
 func (h *heard) awaitedWord() string {
+	last := h.round()
+	// Such a seat is not shown the archive's round, as its word has been shown to be untrue and it would not ask for another.
+	excused := h.saying(func(a *rollback.Answer) bool { return !a.Proven && !a.InDoubt && !a.Running })
+	if excused.Len() >= certifier.IntactNeeded && h.archived > last+ballot.MaxAncestors+1 {
+		return fmt.Sprintf("certifiers that wait on doubtful data of round %d, while the archive has round %d. "+
+			"If they were given `resume` before this command asked, stop them and start them again", last, h.archived)
+	}
 	if h.saying(func(a *rollback.Answer) bool { return !a.InDoubt }).Quorum() {
 		return ""
 	}
+	if len(h.shown) > 0 {
+		last = max(last, h.shown[len(h.shown)-1].Header.Round)
+	}
 	return fmt.Sprintf("five certifiers to trust their data, which may be an old copy, as fewer than four of them have intact data. "+
-		"If no round after %d was ever certified, run `keelstone resume --last-state` on their folders", max(h.round(), h.shown.Header.Round))
+		"If no round after %d was ever certified, run `keelstone resume --last-state` on their folders", last)
 }
 
 // hearFormerArchives reads the end of each place that was left, unless rounds have been certified since. So
