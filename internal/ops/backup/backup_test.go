@@ -28,11 +28,16 @@ func quiet(string, float64) {}
 type running struct {
 	*inspecttest.Replica
 	asked int
+	early int // answers that it gives before it has a round
 	alter func([]proof.Leaf) []proof.Leaf
 	lock  *pidfile.File
 }
 
 func (r *running) Head(context.Context) (feed.Head, error) {
+	if r.early > 0 {
+		r.early--
+		return feed.Head{Last: 255}, nil
+	}
 	return feed.Head{Round: 250, Last: 255}, nil
 }
 
@@ -97,6 +102,14 @@ func TestKeysStayOutUnlessAsked(t *testing.T) {
 		if bytes.Contains(b, []byte("PRIVATE KEY")) != keys || (len(got.MissingKeys) == 0) != keys || got.Round != 250 || got.Leaves != inspecttest.Leaves {
 			t.Fatalf("with keys %v: %+v", keys, got)
 		}
+	}
+}
+
+func TestANodeThatIsReadyJustBeforeItsFirstRoundIsBackedUp(t *testing.T) {
+	r := start(t)
+	r.early = 2
+	if got, err := restore(t, take(t, r.Folder, false), t.TempDir(), false); err != nil || got.Round != 250 {
+		t.Fatalf("got %+v, %v", got, err)
 	}
 }
 

@@ -28,7 +28,19 @@ const (
 	feedPatience = 2 * time.Minute
 	// maxGlimpses bounds the tries to read a certifier's files between two writes.
 	maxGlimpses = 200
+	// firstRoundPatience outlasts a new network's first round, which does not wait a round's length.
+	firstRoundPatience = 10 * time.Second
 )
+
+// onceItHasARound repeats a backup that was refused before it wrote anything. A new network's nodes
+// are ready just before its first round, and until they have stored that they look as if they had lost their disks.
+func (t *taker) onceItHasARound(take func() error) error {
+	for deadline := time.Now().Add(firstRoundPatience); ; time.Sleep(100 * time.Millisecond) {
+		if err := take(); !errors.Is(err, errNoRound) || t.ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
 
 func (t *taker) runningReplica() error {
 	key, err := t.folder.Key()

@@ -39,7 +39,10 @@ type Taken struct {
 	Bytes  int64  `json:"bytes"`
 }
 
-var errNoGoodCopy = errors.New("so no backup was made; keep the ones that you have")
+var (
+	errNoGoodCopy = errors.New("so no backup was made; keep the ones that you have")
+	errNoRound    = errors.New("holds no round")
+)
 
 // taker is a backup in progress.
 type taker struct {
@@ -65,9 +68,9 @@ func Take(ctx context.Context, f *config.Folder, out io.Writer, o Options) (Take
 	case !t.Running:
 		err = t.stopped()
 	case role == roster.Aggregator:
-		err = t.runningReplica()
+		err = t.onceItHasARound(t.runningReplica)
 	case role == roster.Certifier:
-		err = t.runningCertifier()
+		err = t.onceItHasARound(t.runningCertifier)
 	case role == roster.Gateway, role == roster.Checker:
 		err = t.begin()
 	default:
@@ -113,9 +116,9 @@ func (t *taker) checkNotBehind() error {
 	case !role.KeepsRounds():
 		return nil
 	case t.Round == 0 && rollback.HasRun(t.folder):
-		return fmt.Errorf("%s has run, but its data/ holds no round, as when a disk is lost or not mounted, %w", t.Node, errNoGoodCopy)
+		return fmt.Errorf("%s has run, but its data/ %w, as when a disk is lost or not mounted, %w", t.Node, errNoRound, errNoGoodCopy)
 	case t.Round == 0 && role == roster.Aggregator && !t.Manifest.Keys:
-		return fmt.Errorf("%s holds no round, as when its folder is deployed afresh, %w (--with-keys saves a new replica's keys)", t.Node, errNoGoodCopy)
+		return fmt.Errorf("%s %w, as when its folder is deployed afresh, %w (--with-keys saves a new replica's keys)", t.Node, errNoRound, errNoGoodCopy)
 	case t.Round < last:
 		return fmt.Errorf("%s has gone back: it is at round %d, and its last backup was of round %d, %w (if the whole network has gone back, remove %s)",
 			t.Node, t.Round, last, errNoGoodCopy, stamp)
