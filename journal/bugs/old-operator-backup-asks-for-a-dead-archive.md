@@ -15,4 +15,4 @@ But these steps then certified one state to two payloads, on real processes:
 
 Without the change `recover` refuses. So it was dropped.
 
-**What a fix needs.** The two cases differ only in whether rounds were certified after the place was left. The lost folder recorded that, and the roster does not. To put it there would change a signed format.
+**What a fix needs.** The two cases differ only in whether rounds were certified after the place was left. The lost folder recorded that, and the roster does not. To put it there would change a signed format. A second look found no other witness: no round, mark or lock names the roster that it was made under, and a node's own `roster.json` is the new one in both cases.
