@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"context"
 	"errors"
+	"io/fs"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +69,33 @@ func TestAnArchiveThatBeginsEmptyGetsNoHistoryAndHasLostNothing(t *testing.T) {
 		t.Errorf("it has %d gaps", gaps)
 	}
 	if n.Run(time.Minute); n.archivedAtLeader().Hole != "" {
+		t.Errorf("the leader says %+v", n.archivedAtLeader())
+	}
+}
+
+// denied refuses to read one object.
+type denied struct {
+	bucket.Bucket
+	name string
+}
+
+func (d denied) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	if name == d.name {
+		return nil, fs.ErrPermission
+	}
+	return d.Bucket.Read(ctx, name, limit)
+}
+
+func TestAGapThatCannotBeJudgedIsReportedAndHoldsUpNoSeat(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1)
+	n.certify(30, 40)
+	b := n.startArchive()
+	n.untilArchived()
+	n.outlastTheLogs()
+	n.buckets = func(string) bucket.Bucket { return denied{b, b.Names("leaves/")[0]} }
+	n.restartReplicas()
+	if n.untilArchived(); !strings.Contains(n.archivedAtLeader().Hole, "gap") {
 		t.Errorf("the leader says %+v", n.archivedAtLeader())
 	}
 }

@@ -37,6 +37,9 @@ Two cases of `due_test.go` required the old verdicts, and were changed: a gap be
 
 **Cost.** The gap that `archive stop` leaves is damage too, until `spends-from.txt` is past it, which also ends the checks of older spends.
 
+**A mistake in it,** found by its author on a second reading. A marker that could not be read kept the seats from letting go, though no recovery
+needs it. That is now only reported: `TestAGapThatCannotBeJudgedIsReportedAndHoldsUpNoSeat`.
+
 **Not taken.** A marker that says whether its gap was asked for. It would avoid that cost, but changes the format.
 
 **What cannot be seen.** An archive that has lost all of a shard's spends and all its bases has the same objects as one that was begun late.

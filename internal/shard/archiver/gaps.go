@@ -3,6 +3,7 @@ package archiver
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -84,4 +85,15 @@ func (g *gapCheck) work(ctx context.Context, v view) (progress, error) {
 		g.last.hole = gaps[0].Loss().Error()
 	}
 	return g.last, nil
+}
+
+// gapVerdict is what gapCheck has found. If that keeps failing, the seats must still let go, as no recovery needs what it reads.
+func (s *session) gapVerdict() (hole string, judged bool) {
+	switch {
+	case !s.mayHaveGaps():
+		return "", true
+	case s.gaps.round >= s.needsBase():
+		return s.gaps.hole, true
+	}
+	return fmt.Sprintf("the archive has a gap or a hole up to round %d, and cannot be read there", s.needsBase()), s.gaps.rest == maxRest
 }

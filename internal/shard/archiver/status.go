@@ -45,16 +45,13 @@ func (a *Archiver) Status() wire.Archived {
 	if a.outOfTouch(&s.fresh) { // others may long have mended what it saw
 		return status
 	}
-	gapsAreKnown := !s.mayHaveGaps() || s.gaps.round >= s.needsBase()
-	status.Based, status.Baseless, status.Hole = a.sound() && gapsAreKnown, uint16(s.treeSweep.baseless), s.cause
+	gap, judged := s.gapVerdict()
+	status.Based, status.Baseless, status.Hole = a.sound() && judged, uint16(s.treeSweep.baseless), s.cause
 	for _, l := range a.checkLanes() {
 		status.Hole = cmp.Or(status.Hole, l.hole)
 	}
-	if status.Based && s.mayHaveGaps() {
-		status.Hole = cmp.Or(status.Hole, s.gaps.hole)
-	}
 	if status.Based {
-		status.Hole = cmp.Or(status.Hole, s.spendsSweep.hole, s.spendsRead.hole)
+		status.Hole = cmp.Or(status.Hole, gap, s.spendsSweep.hole, s.spendsRead.hole)
 	}
 	return status
 }
