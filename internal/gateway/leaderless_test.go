@@ -14,6 +14,13 @@ import (
 
 // No leader can be elected while rounds are paused.
 func TestFollowersProveRepeatsAndRivalsWhileTheirShardHasNoLeader(t *testing.T) {
+	followersProveRepeats(t, 0)
+}
+
+// With no leader, nobody sends them the entries that they lack.
+func TestFollowersThatAreBehindProveRepeatsAndRivals(t *testing.T) { followersProveRepeats(t, 3) }
+
+func followersProveRepeats(t *testing.T, behind uint64) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		spend := n.Spend("voucher", "first")
 		term.send(spendRequest(1, spend))
@@ -23,7 +30,7 @@ func TestFollowersProveRepeatsAndRivalsWhileTheirShardHasNoLeader(t *testing.T) 
 		passRounds(n, 10) // so that the seats have no receipt of it
 		n.Do(func() {
 			for _, s := range n.Shards {
-				s.Leader = gatewaytest.NoLeader
+				s.Leader, s.Behind = gatewaytest.NoLeader, [3]uint64{behind, behind, behind}
 			}
 			n.Lose = func(_, _ string, m any) bool { // as a replica that has fallen behind its log answers no other
 				lookup, is := m.(*wire.Lookup)

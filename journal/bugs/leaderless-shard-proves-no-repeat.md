@@ -14,4 +14,6 @@
 
 **Cost.** One lookup for each spend that a leaderless shard is offered, while the followers have room for it.
 
+**A survivor that is behind.** A later tester of the core (a model) killed two replicas as the third restarted, a few entries short. It would never have the newest round, so it was never asked. The gateway now asks as of the follower's own round. `TestFollowersThatAreBehindProveRepeatsAndRivals` failed before.
+
 **Not fixed.** A new spend is then turned away as *unknown*, and not as *refused*. Only a leader can say that nothing is logged, and to elect one takes five seats. `FOURTH=leader` plays that in `four-certifiers-down-end-refusals`.

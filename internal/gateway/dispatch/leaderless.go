@@ -12,8 +12,8 @@ import (
 
 // asksFollower reports whether an unaccepted spend waits for that answer, and asks for it once.
 func (d *Dispatcher) asksFollower(r *request, rt *route) bool {
-	if !r.askedFollower && !rt.spends.open && rt.hasApplied(d.tip.CutRound()) && rt.probes.open && rt.probes.hasRoom() && len(rt.probes.waiting) == 0 {
-		r.askedFollower, r.decidedIn = true, d.tip.CutRound()
+	if !r.askedFollower && !rt.spends.open && rt.probes.open && rt.probes.hasRoom() && len(rt.probes.waiting) == 0 {
+		r.askedFollower, r.decidedIn = true, d.bestReader(rt, true).Round // a state that is spent in any round stays so
 		d.ask(r, rt, &rt.probes, probeTry)
 		r.decidedIn, r.probedAt = 0, 0 // it may yet be accepted
 	}
