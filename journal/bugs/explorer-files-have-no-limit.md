@@ -15,3 +15,5 @@
 **Still open.** `/ping`, HTTP/2's pings and TLS handshakes come before any token, from honest clients too. Counting them by address would let a flood cut off every token behind the same NAT or proxy, which `TestUnfinishedCallsUseUpOnlyTheirCallersBudget` and its neighbours forbid. They take their turns on the cores like any other bytes (`tokenless-pings-have-no-limit`).
 
 **Closed.** Pings are limited for each connection, in `conns/probes.go`, and handshakes were already bounded by `admitHandshake`. HTTP/2's own pings are seen only as bytes outside any call, so those of a connection that keeps a call open, or that a token owns, are still not counted.
+
+Those were [counted later](pings-beside-an-open-call.md).

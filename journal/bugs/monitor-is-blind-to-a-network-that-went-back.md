@@ -17,4 +17,4 @@ opposite. The poll now warns once for each outage (`TestAGatewayThatIsNotBeingCo
 
 **Cost.** One `Status` call for each gateway every 5 s.
 
-**Not fixed.** The monitor stores nothing, so one that starts after the network has gone back knows no other history.
+**Limit.** The monitor stores nothing, so one that starts after the network has gone back knows no other history. The manual says so.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**What stays open.** The log still ends at a zeroed header in its very last batch, which [one sync cannot tell from a tear](../failed-reads.md#a-cost-that-was-not-paid). A second sync was not tried for the log; for votes it [missed a target](damaged-last-vote-goes-back.md). [A term's first entry](zeroed-first-header-of-a-term-cuts-the-log.md) was fixed later. The leader sends the rest again, so spends are lost only if every replica's log is cut so.
+**What stayed open,** until [the last batches got a copy](../last-batch.md). The log still ended at a zeroed header in its very last batch, which [one sync cannot tell from a tear](../failed-reads.md#a-cost-that-was-not-paid). A second sync was not tried for the log; for votes it [missed a target](damaged-last-vote-goes-back.md). [A term's first entry](zeroed-first-header-of-a-term-cuts-the-log.md) was fixed later. The leader sends the rest again, so spends are lost only if every replica's log is cut so.
