@@ -33,3 +33,5 @@
 **Cause.** It tried once to open the old place. The 10 s bounded only a hang.
 
 **Fix.** It tries again until they are over. `TestAMovedArchiveGetsTheSpendsThatCameAfterItWasCopied` now has the old place away for 3 s, and failed before. An old place that is gone costs those 10 s.
+
+The same tester killed the command once it had stored its roster, and ran it again 80 s later. The second run published the roster and copied nothing. The replicas now do that, as for a shard that hears late.

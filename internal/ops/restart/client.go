@@ -30,6 +30,7 @@ type Client struct {
 	Suspending func()
 	Check      func(*Outlook) error
 	Stored     func(round uint64) []chain.Round
+	Down       []string
 }
 
 // Look waits until the shards can be restarted. It changes nothing.
@@ -98,7 +99,7 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 		Network: c.Network, Roster: c.Roster, Shape: proof.Standard, Log: slog.New(slog.DiscardHandler),
 	}
 	waiting := "waiting for the certifiers"
-	handler, err := start(env, Config{Genesis: c.Genesis, Suspending: c.Suspending, Check: c.Check, Stored: c.Stored, Waiting: func(what string) {
+	handler, err := start(env, Config{Genesis: c.Genesis, Suspending: c.Suspending, Check: c.Check, Stored: c.Stored, Down: c.Down, Waiting: func(what string) {
 		waiting = what
 		if c.Waiting != nil {
 			c.Waiting(what)

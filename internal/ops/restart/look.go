@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -112,7 +113,7 @@ func (l *looker) review() {
 	}
 	flushed := l.stoppedBy != nil && round >= *l.stoppedBy+flushRounds
 	if !flushed && !l.survey.stoppedWithout(l.shards) {
-		l.waitFor("the rounds in flight to be certified")
+		l.waitFor("%s", l.awaitedRounds())
 		return
 	}
 	outlook, err := l.outlook()
@@ -125,6 +126,16 @@ func (l *looker) review() {
 	}
 	l.ended = true
 	l.done(outlook)
+}
+
+// awaitedRounds explains a wait for rounds that should not need the lost shards. They can still need
+// a minority of another, while their record is on the holders that an earlier release chose.
+func (l *looker) awaitedRounds() string {
+	if !l.survey.paused() || len(l.cfg.Down) == 0 {
+		return "the rounds in flight to be certified"
+	}
+	return fmt.Sprintf("rounds, which have stopped and may need these replicas too: %s. Start them; or, if they are lost, "+
+		"interrupt this command and `keelstone move` them first", strings.Join(l.cfg.Down, ", "))
 }
 
 // suspend asks the certifiers to suspend the shards, and reports whether five have. Each

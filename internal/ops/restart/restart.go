@@ -31,6 +31,8 @@ type Config struct {
 	Check func(*Outlook) error
 	// Stored, if set, returns what the archive and the backups have of a round that no node shows. It may be slow.
 	Stored func(round uint64) []chain.Round
+	// Down names the replicas of other shards that did not answer, in case rounds wait for them.
+	Down []string
 }
 
 // task is what a look and an enactment share.

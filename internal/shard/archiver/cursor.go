@@ -160,6 +160,7 @@ func (c *cursor) mend(ctx context.Context, v view, first uint64, found archive.S
 	if last > v.round.Header.Round {
 		return false, fmt.Errorf("round %d of the archive cannot be mended until this replica has round %d", first, last)
 	}
+	creating := v
 	if found.Last > 0 || !errors.Is(problem, archive.ErrMissing) { // the name is taken
 		v.archive = v.archive.Replacing()
 	}
@@ -171,6 +172,11 @@ func (c *cursor) mend(ctx context.Context, v view, first uint64, found archive.S
 		size, err = v.rewriteRun(ctx, first, last)
 	}
 	if errors.Is(err, errBeyondReach) {
+		if found.Gap {
+			if last, err = creating.shorten(ctx, found.Link); err != nil {
+				return false, err
+			}
+		}
 		return true, c.pass(v, first, last, found)
 	}
 	if problem != nil {

@@ -3,7 +3,9 @@ package archiver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -22,7 +24,7 @@ func (w *runWriter) carry(ctx context.Context, v view) (carried bool, err error)
 	if err != nil {
 		return false, err
 	}
-	if isCopy, err := v.archive.InUseBy(ctx, v.Shard, gapEnd.Header.Round); err != nil || !isCopy {
+	if isCopy, err := v.archive.InUseBy(ctx, v.Shard, archive.Link{First: end.Last + 1, Last: gapEnd.Header.Round}); err != nil || !isCopy {
 		return false, err
 	}
 	for _, former := range slices.Backward(v.formers) {
@@ -60,6 +62,38 @@ func (s *site) signedRun(ctx context.Context, v view, first uint64) (archive.Run
 		return archive.Run{}, nil, cmp.Or(err, archive.ErrOtherHistory)
 	}
 	return run, spends, nil
+}
+
+// shorten writes the later rounds of a gap, if this replica's log reaches further back than that of the one which marked it.
+// It returns the gap's last round then. The marker is replaced last, so the chain stays whole, and any replica can carry on.
+func (v view) shorten(ctx context.Context, gap archive.Link) (last uint64, err error) {
+	end, err := v.Rounds.Get(gap.Last)
+	if err == nil {
+		end, err = v.Rounds.First(gap.First, end, v.reaches)
+	}
+	if last = end.Header.Round; err != nil || last == gap.Last {
+		return gap.Last, err
+	}
+	v.needsBase = last
+	for next := last + 1; next <= gap.Last; {
+		run, err := v.archive.LeavesChain(v.Shard).Link(ctx, next)
+		if errors.Is(err, archive.ErrMissing) {
+			if _, err = v.rewriteRun(ctx, next, gap.Last); err == nil || errors.Is(err, fs.ErrExist) {
+				run, err = v.archive.LeavesChain(v.Shard).Link(ctx, next)
+			}
+		}
+		switch {
+		case errors.Is(err, errBeyondReach): // the log has been trimmed meanwhile
+			return gap.Last, nil
+		case archive.IsHole(err): // which the cursor mends, once the chain leads there
+			next = archive.Newest
+		case err != nil:
+			return 0, err
+		default:
+			next = run.Last + 1
+		}
+	}
+	return last, v.archive.ShortenGap(ctx, v.Shard, gap.First, last)
 }
 
 // gapCheck reports the chain's gaps before the archive is called current, as spendsSweep may be hours away from the newest.

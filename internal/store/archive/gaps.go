@@ -14,12 +14,12 @@ import (
 // A gap marker lets a chain go on past rounds whose signed spends no log has. It does not say why. So any gap
 // counts as a loss, unless it is of rounds from before the archive was begun.
 
-// InUseBy reports whether the archive held anything of a shard before a round: its signed spends, or a base.
-func (a *Archive) InUseBy(ctx context.Context, shard uint16, round uint64) (bool, error) {
-	if spends, err := a.OldestSpends(ctx, shard); spends < round || err != nil {
+// InUseBy reports whether the archive has a shard's signed spends from before a gap, or a base from before its end.
+func (a *Archive) InUseBy(ctx context.Context, shard uint16, gap Link) (bool, error) {
+	if spends, err := a.OldestSpends(ctx, shard); spends < gap.First || err != nil {
 		return err == nil, err
 	}
-	stored, _, err := a.storedRound(ctx, round)
+	stored, _, err := a.storedRound(ctx, gap.Last)
 	span, born := stored.Cut.Of(shard)
 	if Unreachable(err) && !IsHole(err) {
 		return false, err
@@ -27,7 +27,7 @@ func (a *Archive) InUseBy(ctx context.Context, shard uint16, round uint64) (bool
 	if err != nil || !born { // the rounds are still being written, and their own checks report any that is lost
 		return false, nil
 	}
-	_, based, err := a.floor(ctx, basesOf(span.First), round-1)
+	_, based, err := a.floor(ctx, basesOf(span.First), gap.Last-1)
 	return based, err
 }
 
@@ -62,7 +62,7 @@ func (a *Archive) lostGapsAmong(ctx context.Context, shard uint16, runs []uint64
 	for _, first := range runs {
 		gap, lost, err := a.gapAt(ctx, shard, first)
 		if lost {
-			lost, err = a.InUseBy(ctx, shard, gap.Last)
+			lost, err = a.InUseBy(ctx, shard, gap.Link)
 		}
 		if err != nil {
 			return nil, err
@@ -81,6 +81,24 @@ func (a *Archive) gapAt(ctx context.Context, shard uint16, first uint64) (gap Ru
 		return Run{}, false, nil
 	}
 	return Run{Link: Link{o.First, o.Last, o.Extra}, Shard: shard, Gap: true}, err == nil && o.Kind == kindGap, err
+}
+
+// ShortenGap ends a gap at a round, once runs hold its later ones. It leaves alone what another writer has made of it meanwhile.
+func (a *Archive) ShortenGap(ctx context.Context, shard uint16, first, last uint64) error {
+	gap, is, err := a.gapAt(ctx, shard, first)
+	if !is || gap.Last <= last {
+		return err
+	}
+	return a.Replacing().markGap(ctx, shard, first, last)
+}
+
+// markGap writes nothing if there are no such rounds.
+func (a *Archive) markGap(ctx context.Context, shard uint16, first, last uint64) error {
+	if first > last {
+		return nil
+	}
+	_, err := a.PutRun(ctx, Run{Link: Link{first, last, last}, Shard: shard, Gap: true}, nil)
+	return err
 }
 
 // Loss describes a gap.
@@ -161,20 +179,13 @@ func (a *Archive) FillGap(ctx context.Context, original *Archive, shard uint16, 
 
 // putInGap leaves markers on either side of the run. The gap's own name is written last.
 func (a *Archive) putInGap(ctx context.Context, gap, run Run, spends []spendbatch.Spend) error {
-	mark := func(target *Archive, first, last uint64) error {
-		if first > last {
-			return nil
-		}
-		_, err := target.PutRun(ctx, Run{Link: Link{first, last, last}, Shard: gap.Shard, Gap: true}, nil)
-		return err
-	}
-	if err := mark(a, run.Last+1, gap.Last); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := a.markGap(ctx, gap.Shard, run.Last+1, gap.Last); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	if _, err := a.Replacing().PutRun(ctx, run, spends); err != nil {
 		return err
 	}
-	return mark(a.Replacing(), gap.First, run.First-1)
+	return a.Replacing().markGap(ctx, gap.Shard, gap.First, run.First-1)
 }
 
 // firstSignedRun returns the first run among some rounds that has its signed spends, cut down to those rounds, or else the zero Run.

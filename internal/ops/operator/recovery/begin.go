@@ -18,6 +18,11 @@ import (
 // begin takes the first three steps, unless an earlier run has.
 func (r *recovery) begin(ctx context.Context, s *operator.Survey, pending *operator.Change) error {
 	r.noteHolder("a node", s.Latest.Header.Round)
+	for _, n := range r.survivors() {
+		if s.Down[n.Name] {
+			r.client.Down = append(r.client.Down, n.Name)
+		}
+	}
 	resumes := r.resumes(pending)
 	if resumes && !r.allHaveWorked(s.Latest.Cut) {
 		return r.hearHolders(ctx) // the certifiers may have gone back since
