@@ -35,3 +35,11 @@
 **Fix.** It tries again until they are over. `TestAMovedArchiveGetsTheSpendsThatCameAfterItWasCopied` now has the old place away for 3 s, and failed before. An old place that is gone costs those 10 s.
 
 The same tester killed the command once it had stored its roster, and ran it again 80 s later. The second run published the roster and copied nothing. The replicas now do that, as for a shard that hears late.
+
+## Two mistakes in the filling of gaps
+
+**Found by** the tester of the archive's fixes, a model.
+
+A gap that ended in idle rounds kept a marker, since an idle shard writes no run to the old place. So an archive with every signed spend was called damaged. `archive set` now replaces a marker whose rounds added nothing to its shard: `TestAGapOfIdleRoundsIsClosed`. Judging that at each of the replicas' passes was not taken, as rounds without their roots need the other shards' runs read.
+
+One damaged object in the old place ended the filling at every run. It is now passed over, and its rounds stay a gap. `TestAGapIsFilledPastADamagedRun` failed before.

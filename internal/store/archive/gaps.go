@@ -148,13 +148,9 @@ func (a *Archive) FillGap(ctx context.Context, original *Archive, shard uint16, 
 	if err := a.checkSameHistory(ctx, original, gap.Last); err != nil {
 		return err
 	}
-	before, _, err := a.LeavesChain(shard).End(ctx, first-1)
+	needsBase, err := a.needsBaseBefore(ctx, gap)
 	if err != nil {
 		return err
-	}
-	needsBase := before.NeedsBase
-	if before.First == 0 {
-		needsBase = first - 1 // the shard's birth
 	}
 	for {
 		run, spends, err := original.firstSignedRun(ctx, shard, gap.Link)
@@ -175,6 +171,26 @@ func (a *Archive) FillGap(ctx context.Context, original *Archive, shard uint16, 
 			return err
 		}
 	}
+}
+
+// CloseIdleGap replaces a gap if its shard added nothing there. No former place need have a run for such rounds.
+func (a *Archive) CloseIdleGap(ctx context.Context, network *proof.Network, gap Run) error {
+	if found, err := a.gainIn(ctx, network, gap.Shard, gap.First, gap.Last); found != gainedNone || err != nil {
+		return err
+	}
+	needsBase, err := a.needsBaseBefore(ctx, gap)
+	if err != nil {
+		return err
+	}
+	return a.putInGap(ctx, gap, Run{Link: Link{gap.First, gap.Last, needsBase}, Shard: gap.Shard}, nil)
+}
+
+func (a *Archive) needsBaseBefore(ctx context.Context, gap Run) (uint64, error) {
+	before, _, err := a.LeavesChain(gap.Shard).End(ctx, gap.First-1)
+	if before.First == 0 {
+		return gap.First - 1, err // the shard's birth
+	}
+	return before.NeedsBase, err
 }
 
 // putInGap leaves markers on either side of the run. The gap's own name is written last.
@@ -202,10 +218,10 @@ func (a *Archive) firstSignedRun(ctx context.Context, shard uint16, among Link) 
 	return Run{}, nil, nil
 }
 
-// SignedRun returns the run that holds a round, from there up to a limit. It returns the zero Run unless that has its signed spends.
+// SignedRun returns the run that holds a round, from there up to a limit. It returns the zero Run unless that and its signed spends are whole.
 func (a *Archive) SignedRun(ctx context.Context, shard uint16, round, limit uint64) (Run, []spendbatch.Spend, error) {
 	run, spends, err := a.restOfRun(ctx, shard, round)
-	if isAbsent(err) {
+	if IsHole(err) {
 		err = nil
 	}
 	if err != nil || run.Last < round || run.Gap || len(spends) != len(run.Leaves) {

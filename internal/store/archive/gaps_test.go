@@ -94,6 +94,32 @@ func TestAGapIsFilledWithWhatAFormerPlaceHas(t *testing.T) {
 	}
 }
 
+func TestAGapIsFilledPastADamagedRun(t *testing.T) {
+	r, c := withGap(t)
+	r.memory.Tamper(Run{Link: Link{First: 4, Last: 4}}.SpendsName(), func(data []byte) []byte {
+		data[len(data)-1] ^= 1
+		return data
+	})
+	must(t, c.FillGap(t.Context(), r.Archive, 0, 3, func(Link) {}))
+	c.wantGaps(1, Link{4, 4, 4})
+}
+
+func TestAGapOfIdleRoundsIsClosed(t *testing.T) {
+	r := newRecord(t)
+	for _, subtree := range []uint8{5, 6, 200, 201} {
+		r.certify(subtree)
+	}
+	r.run(0, 1, 2)
+	r.mark(3, 3)
+	r.mark(4, 5)
+	gaps, err := r.LostGaps(t.Context(), 0, 1)
+	must(t, err)
+	for _, gap := range gaps {
+		must(t, r.CloseIdleGap(t.Context(), r.twoShards(), gap))
+	}
+	r.wantGaps(1, Link{3, 3, 3})
+}
+
 func TestAGapIsNotFilledFromADroppedHistory(t *testing.T) {
 	_, c := withGap(t)
 	dropped := newRecord(t)

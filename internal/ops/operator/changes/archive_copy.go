@@ -120,7 +120,7 @@ func (c *archiveCopy) catchUp(ctx context.Context, round uint64) error {
 // A gap that is left is no error, as the move itself is done: `status` reports it.
 func (c *archiveCopy) fillGaps(ctx context.Context) error {
 	formers, err := c.FormerArchives()
-	if err != nil || c.target == nil || len(formers) == 0 {
+	if err != nil || c.target == nil {
 		return err
 	}
 	for _, former := range formers {
@@ -133,6 +133,13 @@ func (c *archiveCopy) fillGaps(ctx context.Context) error {
 		}
 	}
 	gaps, err := c.lostGaps(ctx)
+	for _, gap := range gaps {
+		err = errors.Join(err, c.target.CloseIdleGap(ctx, c.Network, gap))
+	}
+	if err != nil {
+		return err
+	}
+	gaps, err = c.lostGaps(ctx)
 	for _, gap := range gaps {
 		c.Say(fmt.Sprintf("the archive still lacks the signed spends of shard %d in rounds %d to %d", gap.Shard, gap.First, gap.Last))
 	}
