@@ -34,17 +34,32 @@ func StartS3(t testing.TB) (endpoint string) {
 	if err != nil && os.Getenv("KEELSTONE_NEEDS_S3") == "" {
 		t.Skip("needs minio, which `.ci/run s3` installs")
 	}
-	address := freeAddress(t)
+	SetCredentials(t)
+	for range 3 { // another socket may take the port before MinIO does
+		if address := freeAddress(t); serve(t, program, address) {
+			return "http://" + address
+		}
+	}
+	t.Fatal("minio ends as it starts")
+	return ""
+}
+
+// serve starts MinIO and makes the bucket. It reports false if MinIO ends first.
+func serve(t testing.TB, program, address string) bool {
 	server := exec.Command(program, "server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), t.TempDir())
 	server.Env = []string{"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + user, "MINIO_ROOT_PASSWORD=" + password, "MINIO_BROWSER=off", "MINIO_UPDATE=off"}
 	if err := server.Start(); err != nil {
 		t.Fatalf("start minio: %v", err)
 	}
+	ended := make(chan struct{})
+	go func() {
+		_ = server.Wait()
+		close(ended)
+	}()
 	t.Cleanup(func() {
 		_ = server.Process.Kill()
-		_ = server.Wait()
+		<-ended
 	})
-	SetCredentials(t)
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(user, password, ""), MaxRetries: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -52,7 +67,13 @@ func StartS3(t testing.TB) (endpoint string) {
 	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		err := client.MakeBucket(t.Context(), Name, minio.MakeBucketOptions{})
 		if err == nil {
-			return "http://" + address
+			return true
+		}
+		select {
+		case <-ended:
+			t.Logf("minio has ended at %s: %v", address, server.ProcessState)
+			return false
+		default:
 		}
 		if time.Since(start) > time.Minute {
 			t.Fatalf("minio does not answer: %v", err)
