@@ -61,6 +61,9 @@ func (r *Replica) noteOutage(now time.Duration) {
 func (r *Replica) needs() lead.Needs {
 	nodes := r.env.Roster()
 	n := lead.Needs{Gateways: nodes.ServingGateways(), Peers: roster.Except(nodes.Replicas(r.shard), r.env.Name), Checkers: r.routes.BySeat()}
+	for seat := range roster.Seats {
+		n.Spares = append(n.Spares, nodes.ServingCheckers(seat)...)
+	}
 	for _, split := range nodes.Splits {
 		if _, born := r.ledger.Applied().Cut.Of(split.Shard); split.Parent == r.shard && !born {
 			n.Children = append(n.Children, nodes.Replicas(split.Shard))

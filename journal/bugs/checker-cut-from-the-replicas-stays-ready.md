@@ -12,4 +12,12 @@
 
 **Cost.** One optional field in the brief.
 
-**Open.** Nothing probes a checker that has no shard, which includes one whose shards have left it because of the cut. `TestOpenACheckerThatStandsByIsNotReadyWhileItIsCutFromTheReplicas` is expected to fail. Replicas would have to keep connections to checkers that they do not use. That was not tried.
+## A checker that stands by
+
+Nothing probed a checker that had no shard, which includes one whose shards had left it because of the cut.
+
+**Fix.** Replicas probe every other checker at half that rate, and the brief lists every shard that the voter hears.
+
+**Test.** `TestACheckerThatStandsByIsNotReadyWhileItIsCutFromTheReplicas` failed before. Its replica now probes by the real rule.
+
+**Cost.** Each replica keeps a connection to every checker, and not only to seven.

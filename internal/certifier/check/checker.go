@@ -61,7 +61,7 @@ type Brief struct {
 	// The rest is for a checker outside the voter's process. It has no Licence until it is approved.
 	Licence *wire.Licence
 	Shards  []uint16 // those that the licence is for
-	// Probing lists those of them whose replicas the voter hears, so that the checker should hear them too.
+	// Probing lists the shards, its own or not, whose replicas the voter hears, so that the checker should hear them too.
 	Probing []uint16 `cbor:",omitempty"`
 }
 

@@ -140,7 +140,7 @@ func (r *Remote) duty() wire.Duty {
 	return wire.Checking
 }
 
-// linkTrouble names a shard of its share that reaches its voter but not itself, if there is one.
+// linkTrouble names a shard that reaches its voter but not itself, if there is one.
 func (r *Remote) linkTrouble() string {
 	for _, shard := range r.brief.Probing {
 		if r.briefedAt-r.probedAt[shard] > ReplicaSilence {
@@ -151,7 +151,7 @@ func (r *Remote) linkTrouble() string {
 }
 
 // Status is what the checker tells the gateways and its node's probes. It is ready if it
-// is licensed, hears its voter and its shards, and has a sound disk. It may have no shards just now.
+// is licensed, hears its voter and the replicas, and has a sound disk. It may have no shards just now.
 func (r *Remote) Status() wire.Status {
 	duty, held := r.duty(), cmp.Or(r.DiskTrouble(), r.linkTrouble())
 	return wire.Status{Ready: duty == wire.Checking && held == "", Held: held, Round: r.brief.Certified, Duty: duty, Shards: r.brief.Shards}

@@ -168,12 +168,13 @@ func (c *Crew) briefFor(m *member) *check.Brief {
 	rounds := check.Horizon(c.env.Network.RoundLength)
 	terms := wire.Licence{Seat: uint8(c.seat), Key: m.key, Until: brief.Certified + rounds}
 	for _, span := range c.Cut() {
-		if p := c.postOf(span.Shard); p.checker == m {
+		p := c.postOf(span.Shard)
+		if p.checker == m {
 			terms.Subtrees.Add(span.First, span.Last)
 			brief.Shards = append(brief.Shards, span.Shard)
-			if p.askedAt > 0 && c.env.Elapsed()-p.askedAt < check.ReplicaSilence/4 { // so a shard that dies is left out in time
-				brief.Probing = append(brief.Probing, span.Shard)
-			}
+		}
+		if p.askedAt > 0 && c.env.Elapsed()-p.askedAt < check.ReplicaSilence/4 { // so a shard that dies is left out in time
+			brief.Probing = append(brief.Probing, span.Shard)
 		}
 	}
 	brief.Licence = attest.License(c.env.Network.ID, brief.Epoch, terms, c.env.Key)

@@ -11,11 +11,11 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/shard/lead"
 	"keelstone.example/keelstone/proof"
-	"keelstone.example/keelstone/test/known"
 )
 
-// liveSeat is a crew of two real checkers, and a replica that probes the one that has its shard.
+// liveSeat is a crew of two real checkers, and a replica that probes them.
 type liveSeat struct {
 	*simloop.World
 	working string
@@ -44,9 +44,11 @@ func newLiveSeat() *liveSeat {
 	crew.Follow(check.Brief{Attesting: true}, chain.Block{Header: s.Genesis.Header})
 	loop.Every(env, check.ReportEvery, crew.Tick)
 	asker := s.AddStub(replica, func(roster.Node, any) {}).Env
-	loop.Every(asker, 500*time.Millisecond, func() {
-		if asker.Send(voter, &wire.Echo{}); s.working != "" {
-			asker.Send(s.working, &wire.Probe{})
+	var reach lead.Reach
+	loop.Every(asker, lead.PulseEvery, func() {
+		asker.Send(voter, &wire.Echo{})
+		for _, name := range reach.Pulse(lead.Needs{Checkers: [proof.CommitteeSize]string{s.working}, Spares: s.Roster.ServingCheckers(0)}) {
+			asker.Send(name, &wire.Probe{})
 		}
 	})
 	s.Run(5 * time.Second)
@@ -73,10 +75,12 @@ func TestACheckerIsNotReadyWhileItIsCutFromAShardThatIsUp(t *testing.T) {
 	}
 }
 
-func TestOpenACheckerThatStandsByIsNotReadyWhileItIsCutFromTheReplicas(t *testing.T) {
-	known.Skip(t)
+func TestACheckerThatStandsByIsNotReadyWhileItIsCutFromTheReplicas(t *testing.T) {
 	s := newLiveSeat()
 	spare := roster.Except(s.Roster.Checkers(0), s.working)[0].Name
+	if s.RunUntil(10*time.Second, func() bool { return !s.ready(spare) }) {
+		t.Error("it is not ready, though its links work")
+	}
 	s.Cut(replica, spare)
 	s.Cut(spare, replica)
 	if s.Run(20 * time.Second); s.ready(spare) {

@@ -10,7 +10,8 @@ import (
 
 // Silence is counted in pulses and not in time, so a replica that was itself stalled blames nobody.
 const (
-	probePulses = 4  // between probes
+	probePulses = 4 // between probes
+	sparePulses = 2 * probePulses
 	quietPulses = 6  // with no answer, after which a node is quiet
 	lostPulses  = 12 // and lost
 )
@@ -23,6 +24,8 @@ type Needs struct {
 	Gateways, Peers []roster.Node
 	Checkers        [proof.CommitteeSize]string // who checks the shard for each seat: its voter, a checker or nobody
 	Children        [][]roster.Node             // the replicas of each shard that is being split from this one
+	// Spares are the checkers that a seat may give the shard to. They are probed only so that they know whether it reaches them.
+	Spares []roster.Node
 }
 
 // Gaps is what a replica does not reach, of what it needs. A shard is reached if most of its replicas are.
@@ -63,6 +66,11 @@ func (r *Reach) Pulse(needs Needs) (probe []string) {
 	r.pulses++
 	if r.pulses%probePulses != 1 {
 		return nil
+	}
+	for _, n := range needs.Spares {
+		if r.pulses%sparePulses == 1 && !slices.Contains(probe, n.Name) {
+			probe = append(probe, n.Name)
+		}
 	}
 	return probe
 }
