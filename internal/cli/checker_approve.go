@@ -82,7 +82,10 @@ func newWithdrawCheckerCommand() *cobra.Command {
 		Use:   "withdraw CERTIFIER-FOLDER --node NAME",
 		Short: "Stop a checker from attesting for your seat (run by a certifier's operator)",
 		Long: `Takes the checker's key out of checkers.json. It loses its shards at once, and a
-stolen copy of the key is worthless once a minute of rounds has been certified.`,
+stolen copy of the key is worthless once a minute of rounds has been certified.
+
+Unless the certifier runs in that folder and has caught up, its list may be an old one.
+The other checkers are then withdrawn too, and the command says how to approve each again.`,
 		Example: `  keelstone checker withdraw net/certifier-3 --node checker-3-1`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
@@ -118,11 +121,21 @@ func editCheckers(cmd *cobra.Command, dir string, edit func(*config.Folder, conf
 	sign := certifier.ApproveCheckers
 	// Replacing a key withdraws it too, and a withdrawal must outrank every copy of the list.
 	withdraws := slices.ContainsFunc(slices.Collect(maps.Keys(old)), func(name string) bool { return keys[name] != old[name] })
-	if len(old) > 0 && !withdraws && !node.KnowsWithdrawals(certifier) {
+	var doubtful []string
+	switch {
+	case len(old) == 0 || node.KnowsWithdrawals(certifier):
+	case withdraws: // so it cannot sign anew a key that may have been withdrawn since the folder was copied
+		doubtful = slices.DeleteFunc(slices.Sorted(maps.Keys(old)), func(name string) bool { return keys[name] != old[name] })
+		maps.DeleteFunc(keys, func(name string, key proof.PublicKey) bool { return key == old[name] })
+	default:
 		sign = certifier.AmendCheckers
 	}
 	if err := sign(keys); err != nil {
 		return err
+	}
+	for _, name := range doubtful {
+		warn(cmd, "%s is not approved either, as no certifier that has caught up runs in this folder, whose list may be old. If its key is still good, run:\n"+
+			"  keelstone checker approve %s --node %[1]s --public-key %[3]s", name, shellWord(dir), old[name])
 	}
 	var text strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(keys)) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/test/known"
 )
 
 func TestAnOldFolderBringsBackNoWithdrawnApproval(t *testing.T) {
@@ -98,8 +97,7 @@ func TestApprovingACheckerOnAnOldFolderBringsBackNoOther(t *testing.T) {
 	})
 }
 
-func TestOpenWithdrawingACheckerOnAnOldFolderBringsBackNoOther(t *testing.T) {
-	known.Skip(t)
+func TestWithdrawingACheckerOnAnOldFolderBringsBackNoOther(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const dir = "net/certifier-3"
 		u := newUser(t)
@@ -119,6 +117,18 @@ func TestOpenWithdrawingACheckerOnAnOldFolderBringsBackNoOther(t *testing.T) {
 		withdraw("checker-3-1")
 		if keys, err := u.load(dir).ApprovedCheckers(); err != nil || len(keys) > 0 {
 			t.Errorf("it approves %v (%v)", keys, err)
+		}
+	})
+}
+
+func TestWithdrawingACheckerOfARunningCertifierKeepsTheOthers(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const dir = "net/certifier-3"
+		u := newUser(t)
+		u.up("--replicas 1 --round 1s --checkers 2")
+		u.awaitReady("certifier-3")
+		if kept := u.run(0, "checker withdraw %s --node checker-3-0", dir)["approved"].(object); len(kept) != 1 {
+			t.Errorf("it approves %v", kept)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/ops/rollback"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 // approvals is what a certifier's folder approves, less what was withdrawn after the folder was copied. Its methods are called on the loop.
@@ -42,8 +43,9 @@ func inForce[T any](book *floors.Book, kind floors.Kind, approval config.Approva
 	return value
 }
 
-// KnowsWithdrawals reports whether a certifier has caught up on the data in its folder, which then shows every withdrawal.
+// KnowsWithdrawals reports whether a certifier runs, and has caught up on the data in its folder, which
+// then shows every withdrawal. A folder at rest may be a snapshot, which looks just like the original.
 func KnowsWithdrawals(f *config.Folder) bool {
 	data := f.Path(config.DataDir)
-	return config.Exists(filepath.Join(data, stampFile)) && !isCopy(data) && !rollback.Unproven(f)
+	return pidfile.Held(f.Path(config.PIDFile)) && config.Exists(filepath.Join(data, stampFile)) && !isCopy(data) && !rollback.Unproven(f)
 }

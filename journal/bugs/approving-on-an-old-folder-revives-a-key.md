@@ -14,4 +14,14 @@
 
 **Cost.** No format changes. After an old copy, the approval must be given again.
 
-**What remains.** [Replacing](new-key-from-a-spare-folder-revokes-nothing.md) or withdrawing a key must outrank every copy, so on an old one it still signs the other entries anew, and prints them. Closing that needs the peers to keep each withdrawn key, in place of one serial.
+## Withdrawing or replacing
+
+[That](new-key-from-a-spare-folder-revokes-nothing.md) must outrank every copy, so on an old one it still signed the other entries anew.
+
+**Fix.** Unless a certifier that has caught up runs in the folder, such a list has only the keys that the command was given. It prints the command that approves each other one again. A folder at rest does not count as current, since a snapshot keeps its stamp.
+
+**Rejected, on paper.** Numbering a withdrawal just after the old list, as an addition is. A later addition in another copy would then outrank it. Having the peers keep each withdrawn key would cost nothing in use, but changes the protocol.
+
+**Test.** `TestWithdrawingACheckerOnAnOldFolderBringsBackNoOther` failed before. `TestANewKeyFromASpareFolderRevokesTheOld` used to require that the other keys stay, which is this bug.
+
+**Cost.** One more command for each other checker, in a stopped certifier's folder or a container's.

@@ -10,6 +10,14 @@
 
 **Test.** `TestANewKeyFromASpareFolderRevokesTheOld` failed before.
 
-**Cost.** Like `checker withdraw`, a replacement on an old copy signs that copy's other keys anew, and prints them. The last release did so too.
+**Cost.** Like `checker withdraw`, a replacement on an old copy [drops that copy's other keys](approving-on-an-old-folder-revives-a-key.md).
 
-**Open.** If the copy lists other checkers but never listed this one, the new key looks like an addition, and the node still ignores the list, in silence. `TestOpenANewKeyFromAFolderThatNeverListedTheCheckerRevokesTheOld` is expected to fail. Undoing the first fix would close this, but then every addition on an old folder would revive its withdrawn keys. One serial for the whole list cannot do both. A serial for each key could, if the peers kept them too. That was not tried.
+## If the copy never listed the checker
+
+The new key then looks like an addition, so the node's list still outranked it, in silence.
+
+**Fix.** If an outranked `checkers.json` gives a checker another key than the newest list does, the node signs that list again without the checker, and logs an error. The other key may be an old one, so neither counts.
+
+**Test.** `TestANewKeyFromAFolderThatNeverListedTheCheckerRevokesTheOld` failed before. It used to ask that the new key count too. That needs a serial for each key, which is a change of format.
+
+**Cost.** The checker must be approved again in the certifier's own folder. So it must after a `checkers.json` from before its last new key is put back.

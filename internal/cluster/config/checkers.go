@@ -9,6 +9,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -86,18 +87,41 @@ func (f *Folder) ApprovedCheckers() (CheckerKeys, error) {
 // CheckersApproval returns the newest list in the folder that this certifier's key has signed, unless there is no checkers.json.
 // If it cannot keep a copy of a newer list, it returns the list with the error.
 func (f *Folder) CheckersApproval() (none Approval[CheckerKeys], err error) {
+	newest, newestErr := f.newestCheckers() // first, as it is written last, so that a change under way shows no conflict
 	file, err := f.readCheckers(f.Path(CheckersFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return none, nil
 	}
-	newest, newestErr := f.newestCheckers()
 	switch err = cmp.Or(err, newestErr); {
 	case err != nil:
 		return none, fmt.Errorf("%w\nIt counts for nothing: delete it, and run `keelstone checker approve` again", err)
 	case newest.Version != 0 && file.Serial <= newest.Serial:
-		return newest.approval(), nil
+		return f.withoutDisputed(newest, file)
 	}
 	return file.approval(), WriteJSON(f.newestCheckersPath(), file)
+}
+
+// withoutDisputed withdraws from the newest list each checker to which an outranked one gives another key. That
+// may be an old key, or a new one for a robbed checker that was approved in an outdated copy of the folder.
+func (f *Folder) withoutDisputed(newest, outranked checkersFile) (Approval[CheckerKeys], error) {
+	var disputed []string
+	for name, key := range outranked.Checkers {
+		if present, listed := newest.Checkers[name]; listed && present != key {
+			disputed = append(disputed, name)
+			delete(newest.Checkers, name)
+		}
+	}
+	if disputed == nil {
+		return newest.approval(), nil
+	}
+	slices.Sort(disputed)
+	complaint := fmt.Errorf("%s is from an outdated copy of this folder, and gives another key to %s, so neither key counts: approve the right one in this folder",
+		f.Path(CheckersFile), strings.Join(disputed, ", "))
+	file, err := f.signedCheckers(newest.Checkers, floors.SerialJustAfter(newest.Serial))
+	if err != nil {
+		return newest.approval(), errors.Join(complaint, err)
+	}
+	return file.approval(), errors.Join(complaint, WriteJSON(f.newestCheckersPath(), file))
 }
 
 // ReadCheckerFiles reads what a folder has for its seat's checkers, changing nothing, and passes on each file's result.
@@ -139,17 +163,24 @@ func (f *Folder) signCheckers(keys CheckerKeys, serialAfter func(present int64) 
 			return fmt.Errorf("nobody can sign for the key of %s: copy it again from what keygen printed", name)
 		}
 	}
-	own, err := f.Key()
-	if err != nil {
-		return err
-	}
 	newest, err := f.newestCheckers()
 	if err != nil {
 		return err
 	}
-	file := checkersFile{Version: Version, Serial: serialAfter(newest.Serial), Checkers: keys}
-	file.Signature = proof.Signature(ed25519.Sign(own, f.checkersMessage(file)))
+	file, err := f.signedCheckers(keys, serialAfter(newest.Serial))
+	if err != nil {
+		return err
+	}
 	return errors.Join(WriteJSON(f.Path(CheckersFile), file), WriteJSON(f.newestCheckersPath(), file))
+}
+
+func (f *Folder) signedCheckers(keys CheckerKeys, serial int64) (checkersFile, error) {
+	file := checkersFile{Version: Version, Serial: serial, Checkers: keys}
+	own, err := f.Key()
+	if err == nil {
+		file.Signature = proof.Signature(ed25519.Sign(own, f.checkersMessage(file)))
+	}
+	return file, err
 }
 
 // NewAttestKey gives a checker a new key to attest with. One that is there already
