@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"os"
 	"strings"
 	"syscall"
@@ -12,29 +13,52 @@ import (
 
 // The operator tells a node once, and one that is down or still starting does not hear that.
 func TestANodeThatMissedBeingShutOutStops(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		u := newUser(t)
-		u.up("--gateways 2 --checkers 1")
-		names := []string{"gateway-1", "aggregator-0-1", "checker-2-0", "certifier-6"}
-		operator := u.newForger("net/operator")
-		next := operator.Roster.Next()
-		for _, name := range names {
-			u.halt(name, syscall.SIGTERM)
-			u.check(os.Rename(u.path("net/"+name), u.path("late-"+name)))
-			if n, _ := roster.ParseName(name); n.Role.KeepsRounds() {
-				next.Rekey(name, newPublicKey())
-			} else {
-				next.Remove(name)
-			}
+	simulate(t, func(t *testing.T) { shutOutWhileDown(t, 1) })
+}
+
+// It is then shown no roster that it could verify.
+func TestANodeThatMissedBeingShutOutAndALaterChangeStops(t *testing.T) {
+	simulate(t, func(t *testing.T) { shutOutWhileDown(t, 2) })
+}
+
+func shutOutWhileDown(t *testing.T, rosters int) {
+	u := newUser(t)
+	u.up("--gateways 2 --checkers 1")
+	names := []string{"gateway-1", "aggregator-0-1", "checker-2-0", "certifier-6"}
+	operator := u.newForger("net/operator")
+	next := operator.Roster.Next()
+	for _, name := range names {
+		u.halt(name, syscall.SIGTERM)
+		u.check(os.Rename(u.path("net/"+name), u.path("late-"+name)))
+		if n, _ := roster.ParseName(name); n.Role.KeepsRounds() {
+			next.Rekey(name, newPublicKey())
+		} else {
+			next.Remove(name)
 		}
+	}
+	for range rosters {
 		u.eventually("the roster to spread", func() bool {
 			operator.publish(next)
 			return u.load("net/certifier-0").Roster.Version == next.Version
 		})
-		for _, name := range names {
-			if late := u.start("node late-%s", name); late.wait() != exitError || !strings.Contains(late.Stderr.String(), config.ErrRetired.Error()) {
-				t.Fatalf("%s has not stopped as retired", name)
-			}
+		next = next.Next()
+	}
+	for _, name := range names {
+		if late := u.start("node late-%s", name); late.wait() != exitError || !strings.Contains(late.Stderr.String(), config.ErrRetired.Error()) {
+			t.Fatalf("%s has not stopped as retired", name)
+		}
+	}
+}
+
+func TestARetiredKeyLearnsOfNoLaterChange(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--gateways 2")
+		thief := u.newForger("net/gateway-1")
+		u.run(0, "gateway remove --dir net --node gateway-1")
+		u.run(0, "archive set --dir net --archive hidden-place")
+		if shown, _ := thief.transport.AskDismissal(t.Context(), thief.Roster.Certifiers()[0]); bytes.Contains(shown, []byte("hidden-place")) {
+			t.Error("it is shown the archive's new place")
 		}
 	})
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"crypto/ed25519"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -48,8 +50,8 @@ func (n *node) introduction() []byte {
 }
 
 // dismissal is what a node shows a key that it has retired.
-func (n *node) dismissal() []byte {
-	shown := introduction{Roster: n.rosters.newest.Load().signed}
+func (n *node) dismissal(key ed25519.PublicKey) []byte {
+	shown := introduction{Roster: n.rosters.shownTo(key)}
 	if latest := n.lately(); latest != nil && len(latest.Handovers) > 0 {
 		shown.Handovers, shown.Newest = latest.Handovers, new(latest.Round.Checkpoint())
 	}

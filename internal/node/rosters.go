@@ -31,12 +31,19 @@ type signedRoster struct {
 	signed []byte
 }
 
+// rosterChange is a roster and the one just before it.
+type rosterChange struct {
+	before *roster.Roster
+	after  signedRoster
+}
+
 // rosters holds a node's newest roster. A roster is stored before it is used,
 // so a restart never brings back a key that the node had stopped trusting.
 type rosters struct {
 	node     *node
 	newest   atomic.Pointer[signedRoster]
-	hash     atomic.Pointer[proof.Hash] // of the newest, as it was signed
+	change   atomic.Pointer[rosterChange] // the last, if the node saw it whole
+	hash     atomic.Pointer[proof.Hash]   // of the newest, as it was signed
 	adopting sync.Mutex
 	// folder says whom the node obeys, and whether it has had a roster from them. adopting guards it.
 	folder   *config.Folder
@@ -45,7 +52,7 @@ type rosters struct {
 	// disowned is the key that the certifiers said was replaced, if any.
 	disowned atomic.Pointer[proof.PublicKey]
 	refused  refusedRosters
-	// doubted says that someone has shown a roster of a later key that has no place for this node.
+	// doubted says that someone has shown a roster of a later key or version that has no place for this node.
 	doubted atomic.Bool
 }
 
@@ -74,6 +81,9 @@ func (r *rosters) obeyed() *config.Folder {
 func (r *rosters) use(next *roster.Roster, signed []byte) bool {
 	if !r.hasPlaceIn(next) {
 		return false
+	}
+	if last := r.newest.Load(); last != nil && last.roster.Version+1 == next.Version {
+		r.change.Store(&rosterChange{last.roster, signedRoster{next, signed}})
 	}
 	r.newest.Store(&signedRoster{next, signed})
 	r.hash.Store(new(proof.Hash(sha256.Sum256(signed))))

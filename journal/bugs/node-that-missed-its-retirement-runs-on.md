@@ -14,6 +14,14 @@ The answer has no certified round, though an introduction does. A rotation asks 
 
 **Test.** `TestANodeThatMissedBeingShutOutStops`, for each role. It failed before.
 
-**Cost.** Whoever holds a retired node's key can read the present roster: names, addresses, public keys and the archive's place. Such calls share the strangers' limit. A node that has missed a rotation as well cannot verify the answer, and [now takes three seats' word](replaced-nodes-run-on-after-a-rotation.md).
+**Cost.** Such calls share the strangers' limit. A node that has missed a rotation as well cannot verify the answer, and [takes three seats' word](replaced-nodes-run-on-after-a-rotation.md).
 
-**Open.** `TestOpenARetiredKeyLearnsOfNoLaterChange` shows the first of those costs. Nodes would have to keep, for each retired key, the roster that retired it. That was not tried.
+## The fix showed every later roster
+
+Whoever held a retired key could go on reading names, addresses and the archive's place. The fix's author listed that as its cost.
+
+**Fix.** A peer shows its roster only while that is the very one which retired the key, and it saw the change. Otherwise it shows the version and the operator's public keys, and the node stops once three sitting certifiers do so.
+
+**Tests.** `TestARetiredKeyLearnsOfNoLaterChange` failed before. `TestANodeThatMissedBeingShutOutAndALaterChangeStops` holds the first fix.
+
+**Cost.** Such a node stops a second or two later, and stores nothing, so it asks at each start. If it can reach fewer than three of the certifiers that it knows, it runs on, and no peer takes anything from it.

@@ -84,7 +84,9 @@ type conn struct {
 	lane   wire.Lane
 	// welcome is the byte with which the call was accepted.
 	welcome byte
-	watch   *watch // nil until the patrol visits it
+	// key is the caller's, on a connection that was accepted. A stranger has no peer.
+	key   ed25519.PublicKey
+	watch *watch // nil until the patrol visits it
 }
 
 // close hangs up without a TLS alert, which could block. Frames carry their
@@ -161,6 +163,7 @@ func (t *Transport) greet(s *socket, guest *lobby.Guest) (*conn, error) {
 	var introducing bool
 	config := t.tlsConfig(func(key ed25519.PublicKey, instance uint64) error {
 		var known bool
+		c.key = key
 		c.peer, known = t.config.Roster().ByKey(key)
 		c.socket.near.Store(t.isNear(c.peer))
 		c.welcome, introducing = t.introduces(serverName, key, instance < c.peer.Instance)

@@ -19,7 +19,7 @@ import (
 // roster and its newest round. It gives that roster's version as the TLS server name, and any key may call if it is higher.
 //
 // Or it is this node's roster that is old, because the node was down or starting when it was shut
-// out. So a retired key may call too, and is then shown the roster that retires it.
+// out. So a retired key may call too, and is then told so.
 
 const (
 	introduction = "roster-"
@@ -100,7 +100,7 @@ func (t *Transport) hearIntroduction(c *conn) error {
 		return fmt.Errorf("too many strangers are showing rosters: %w", err)
 	}
 	if c.welcome == welcomeRetired {
-		return (&frameWriter{w: c.tls}).write(frame{head: t.config.Dismissal()})
+		return (&frameWriter{w: c.tls}).write(frame{head: t.config.Dismissal(c.key)})
 	}
 	return t.takeShown(c)
 }
