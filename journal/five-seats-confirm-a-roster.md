@@ -52,4 +52,4 @@ and a leaving leader would tell the certifiers before it had yielded.
 
 - A thief can still make a cut-off node stop: the certifiers no longer answer a node that is shut out, so it cannot ask.
 - Two liars can show a thief's split to a replica, and hide it from the rotation. If one of the three honest seats that list it is down as well, the
-  rotation drops a split that may be logged. By reading, that shard then waits until the same split is asked for again. This was not tried.
+  rotation drops a split that may be logged. By reading, that shard then waits until the same split is asked for again. [That is now fixed](bugs/rotation-drops-a-logged-split-or-a-restart.md).

@@ -30,8 +30,9 @@ the new key only from the file operator.json in its folder, so a thief of the ol
 cannot do the same. On many machines, copy that file to each node while this waits.
 
 Nodes that another copy of the keys moved or removed get their names back if they start
-with that file, and those that it added are shut out or replaced by yours. Clients that
-use the "ca" in network.json need the new file.` + rerunHelp,
+with that file, and on many machines if --bring-back names them. Those that it added
+are shut out or replaced by yours. Clients that use the "ca" in network.json need
+the new file.` + rerunHelp,
 		Example: `  keelstone operator rotate --dir net`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for _, name := range how.Keep {
@@ -59,7 +60,7 @@ use the "ca" in network.json need the new file.` + rerunHelp,
 	}
 	f.add(cmd)
 	cmd.Flags().StringSliceVar(&how.Keep, "keep", nil, "keep another copy's change to these `names` of nodes, or to \"archive\", because it was yours")
-	cmd.Flags().StringSliceVar(&how.BringBack, "bring-back", nil, "from a restored folder, give these `names` back to their old nodes, because it was not you who retired them")
+	cmd.Flags().StringSliceVar(&how.BringBack, "bring-back", nil, "on many machines, give these `names` back to their old nodes, because it was not you who retired them")
 	cmd.Flags().BoolVar(&how.UndoArchive, "undo-archive", false, "undo another copy's change to the archive's place, because it was not yours")
 	cmd.Flags().BoolVar(&how.Force, "force", false, "shut out a stranger's replicas that stay silent or refuse to be copied, and do without nodes that keep the old key")
 	cmd.Flags().UintSliceVar(&how.Abandon, "abandon", nil, "shut out all of a stranger's replicas of these `shards` at once, even if they hold the only copy")

@@ -346,7 +346,7 @@ func TestRotationOnManyMachines(t *testing.T) {
 		u.run(exitError, "roster publish --dir net")
 		u.run(0, "roster publish --dir thief")
 
-		rotate := u.start("operator rotate --dir net")
+		rotate := u.start("operator rotate --dir net --bring-back aggregator-0-1")
 		u.send("*/" + config.TrustFile)
 		if code := rotate.wait(); code != 0 {
 			t.Fatalf("rotate exited with %d", code)

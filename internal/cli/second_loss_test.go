@@ -47,7 +47,7 @@ func TestARepeatSaysThatItIsOneAndNamesTheCommandForASecondLoss(t *testing.T) {
 			t.Fatalf("at roster version %d, it says: %s", u.rosterVersion(), &repeat.Stdout)
 		}
 		u.killAt("shown", advice[1])
-		last := u.start("%s --dir net", advice[1])
+		last := u.start("%s", advice[1])
 		if last.wait() != 0 || u.rosterVersion() != 3 || !strings.Contains(last.Stdout.String(), "already ended") {
 			t.Fatalf("at roster version %d, it says: %s", u.rosterVersion(), &last.Stdout)
 		}

@@ -28,7 +28,7 @@ func TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsBack(t *testing.T) {
 				u := newUser(t)
 				u.up("--round 1s")
 				key := u.load("net/" + back).PublicKey
-				for _, step := range []string{"committed", "adopted"} {
+				for _, step := range []string{"committed", "unshown"} {
 					u.halt(back, syscall.SIGKILL)
 					u.killAt(step, "replace --node "+back)
 					u.start("node %s", u.path("net/"+back))
@@ -52,7 +52,7 @@ func TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsNowNeeded(t *testing.
 		u := newUser(t)
 		u.up("--round 1s")
 		u.halt(away, syscall.SIGKILL)
-		u.killAt("adopted", "move --node "+away)
+		u.killAt("unshown", "move --node "+away)
 		u.halt(lost, syscall.SIGKILL)
 		u.wantRefusal("other replicas to be ready", "replace --dir net --node %s", lost)
 		u.start("node %s", u.path("net/"+away))
@@ -67,7 +67,7 @@ func TestAKilledChangeThatNoNodeTookShutsOutNoCertifierThatIsBack(t *testing.T) 
 		u.up("--round 1s")
 		key := u.load("net/certifier-3").PublicKey
 		u.halt("certifier-3", syscall.SIGKILL)
-		u.killAt("adopted", "certifier replace --seat 3")
+		u.killAt("unshown", "certifier replace --seat 3")
 		u.start("node %s", u.path("net/certifier-3"))
 		u.awaitReady("certifier-3")
 		u.otherChange()
@@ -84,7 +84,7 @@ func TestAKilledChangeThatNoNodeTookLetsAReplacementBeCalledOff(t *testing.T) {
 		u.beginReplacement()
 		u.otherChange() // so that the next command finds none to carry on
 		u.halt("aggregator-0-2", syscall.SIGKILL)
-		u.killAt("adopted", "move --node aggregator-0-2")
+		u.killAt("unshown", "move --node aggregator-0-2")
 		u.halt("certifier-0", syscall.SIGKILL)
 		u.halt("certifier-1", syscall.SIGKILL)
 		u.halt("certifier-3", syscall.SIGKILL) // the newcomer
@@ -97,7 +97,7 @@ func TestAKilledChangeOfAnEarlierReleaseIsFinishedIfItIsSafeOrWasTaken(t *testin
 	simulateKills(t, func(t *testing.T) {
 		u := newUser(t)
 		u.up("--round 1s")
-		for i, step := range []string{"adopted", "published"} {
+		for i, step := range []string{"unshown", "published"} {
 			name := roster.AggregatorName(0, i)
 			key := u.load("net/" + name).PublicKey
 			u.halt(name, syscall.SIGKILL)
@@ -123,7 +123,7 @@ func TestARotationOnManyMachinesCallsOffAKilledChangeThatNoNodeTook(t *testing.T
 		before, urls := u.load("net/operator").Roster, u.publicFile().Gateways
 		u.halt("localhost/aggregator-0-2", syscall.SIGKILL)
 		u.halt("localhost/gateway-1", syscall.SIGKILL)
-		u.killAt("adopted", "replace --node aggregator-0-2,gateway-1 --hosts new-hosts")
+		u.killAt("unshown", "replace --node aggregator-0-2,gateway-1 --hosts new-hosts")
 		u.check(os.Remove(u.path("net/operator/" + config.KeyFile)))
 		u.run(0, "operator rotate --dir net")
 		if !u.load("net/operator").Roster.Covers(before) {
@@ -131,5 +131,25 @@ func TestARotationOnManyMachinesCallsOffAKilledChangeThatNoNodeTook(t *testing.T
 		}
 		u.wantListed(urls...)
 		u.run(0, "gateway renew --dir net --node gateway-1")
+	})
+}
+
+func TestAKilledRotationShutsOutNoStrangerThatIsNowNeeded(t *testing.T) {
+	simulateKills(t, func(t *testing.T) {
+		const name, away = "aggregator-0-1", "aggregator-0-0"
+		u := newUser(t)
+		u.up("--round 1s")
+		u.steal()
+		u.asThief("move --node "+name, name)
+		key := u.load("thief/" + name).PublicKey
+		u.killAt("evicting", "operator rotate")
+		u.halt(away, syscall.SIGKILL)
+		u.run(exitError, "operator rotate --dir net --timeout 10s")
+		if !u.load("net/certifier-0").Roster.Lists(name, key[:]) {
+			t.Fatal("it has shut out a replica that its shard needs")
+		}
+		u.start("node %s", u.path("net/"+away))
+		u.run(0, "operator rotate --dir net")
+		u.wantReclaimed("net")
 	})
 }

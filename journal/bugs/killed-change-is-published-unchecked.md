@@ -22,7 +22,9 @@ The fix left two cases, which its author (a model) listed. An earlier release's 
 
 **Fix.** With no survey, the roster from before is inferred from the change's record, and every node counts as needed. A rotation asks again once five certifiers have the new key. If three still list a replica or seat that the change shuts out, it is called off.
 
-**Tests.** Four more cases of `…ShutsOutNoReplicaThatIsBack`, and `TestARotationOnManyMachinesCallsOffAKilledChangeThatNoNodeTook`. All failed before.
+A rotation's own step that takes a name from a thief's replica had the same fault, and now keeps its survey too.
+
+**Tests.** `TestAKilledRotationShutsOutNoStrangerThatIsNowNeeded`, four more cases of `…ShutsOutNoReplicaThatIsBack`, and `TestARotationOnManyMachinesCallsOffAKilledChangeThatNoNodeTook`. All failed before.
 
 **Cost.** Such a change is called off more readily, and must then be run again. An earlier release kept no replaced gateway's URL, so the command says to check it. Nodes log one warning when they are asked with no roster.
 

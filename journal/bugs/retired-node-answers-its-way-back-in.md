@@ -12,6 +12,6 @@
 
 **Cost.** One empty file, and one more run of the command after both a theft and a restore. The nodes already refuse the old key meanwhile.
 
-**Limits.** A plain old copy of the folder has no mark, and nor has one that an earlier release restored. Each looks just like a folder whose keys were stolen. The manual says to compare it with a node's roster first.
+**Limits.** A plain old copy of the folder has no mark, and nor has one that an earlier release restored. Each looks just like a folder whose keys were stolen. So [every folder now asks](rotation-from-a-plain-copy-revives-a-key.md), and the mark is gone.
 
-**A retired key can still read the roster,** [as a dismissal](node-that-missed-its-retirement-runs-on.md). That gives away no secret. Two lying certifiers have the roster within the fault model, so nothing may rest on hiding it. Peers' ports want a listed key, and an archive's URL that holds credentials is refused.
+**A retired key could still read the roster,** [until that was fixed](node-that-missed-its-retirement-runs-on.md). That gave away no secret. Two lying certifiers have the roster within the fault model, so nothing may rest on hiding it. Peers' ports want a listed key, and an archive's URL that holds credentials is refused.

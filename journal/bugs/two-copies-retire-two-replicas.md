@@ -1,11 +1,15 @@
 # Two copies of the operator's folder retire two replicas at once
 
-**Open. Found by** the tester of the operator's tools (a model), on real processes, in five runs of seven.
+**Found by** the tester of the operator's tools (a model), on real processes, in five runs of seven.
 
 **How it shows.** Two `move`s of different replicas begin within a quarter of a second, from two copies of the folder. Both sign one version. Both old replicas stop for good, and rounds stop until a new one runs.
 
 **Cause.** A leaving node is shown the roster first, so that it can yield the lead, and stores it on no certifier's word. Nothing settles two rosters of one version.
 
-**Not tried.** A leaving node could yield at once, and retire only when the certifiers have the roster. They could still split between the two, so a whole fix needs them to agree on each roster.
+**Fix.** A new roster goes first to one certifier, the first that answers. If that has another of the same version, the command takes its change back, and says to run it again.
 
-**Test.** `TestOpenARosterThatTheNetworkNeverTakesRetiresNoReplica` is expected to fail.
+**Tests.** `TestOfTwoCopiesThatSignOneVersionOnlyOneRetiresAReplica` failed before. So did `TestARosterThatTheNetworkNeverTakesRetiresNoReplica`, which now allows the replica to retire once that certifier has the roster. Tests of changes that no node took now kill the command one step earlier.
+
+**Cost.** One more call for each change.
+
+**Limit.** This is no agreement. The race is as before if that certifier lies, or the two copies do not reach the same one first. Closing that needs the certifiers to vote on each roster, which changes the protocol.

@@ -41,8 +41,8 @@ Another model traced each to its outcome. It read each fix's entry, and checked 
 | [Another party lengthens a history until it is frozen](../bugs/till-takes-what-it-cannot-use.md) | Fixed: `aWornVoucherCanStillBeRedeemed` |
 | [Strangers crowd out the caller that would stop a fork](../bugs/strangers-crowd-out-a-node-that-joined-since.md) | Fixed: `TestAFloodOfStrangersDoesNotCrowdOutANodeThatJoinedSince`. A flood from 16 hosts still acts as a cut link |
 | [Retired keys fool whoever has missed the handovers](../holes-that-stay.md) | No fix: it looks like two seats down |
-| [A retired key reads the roster, or gets back in](../bugs/node-that-missed-its-retirement-runs-on.md) | Fixed for a restored folder: `TestARestoredFolderAsksBeforeItLetsARetiredKeyBackIn`. Open: `TestOpenARetiredKeyLearnsOfNoLaterChange`, `TestOpenARotationFromAPlainOldCopyLetsNoRetiredKeyBackIn` |
-| [An old folder revives withdrawn approvals](../bugs/old-folder-revives-withdrawn-approvals.md) | Fixed: `TestAnOldFolderBringsBackNoWithdrawnApproval`. Open if a key is withdrawn there: `TestOpenWithdrawingACheckerOnAnOldFolderBringsBackNoOther` |
+| [A retired key reads the roster, or gets back in](../bugs/node-that-missed-its-retirement-runs-on.md) | Fixed for a restored folder: `TestARestoredFolderAsksBeforeItLetsARetiredKeyBackIn`. Fixed later: `TestARetiredKeyLearnsOfNoLaterChange`, `TestARotationFromAPlainOldCopyLetsNoRetiredKeyBackIn` |
+| [An old folder revives withdrawn approvals](../bugs/old-folder-revives-withdrawn-approvals.md) | Fixed: `TestAnOldFolderBringsBackNoWithdrawnApproval`. Fixed later, if a key is withdrawn there: `TestWithdrawingACheckerOnAnOldFolderBringsBackNoOther` |
 | [Made-up seats approve a quorum start](../bugs/made-up-seats-approve-a-quorum-start.md) | Fixed: `TestMadeUpSeatsApproveNoQuorumStart` |
 | [A typo in `tokens.json` undoes a revocation](../bugs/typo-in-tokens-file-undoes-a-revocation.md) | Fixed: `TestARevocationWithATypoStillRevokes` |
 | [Root reads through a user's links](../bugs/sudo-reads-through-a-users-link.md) | Fixed: `TestRootReadsNothingOfItsOwnThroughAUsersLink`. A node that root restores into a user's folder is meant to be that user's |
@@ -56,7 +56,7 @@ Another model traced each to its outcome. It read each fix's entry, and checked 
 | [Two hung writes end a replica's archiving](../bugs/hung-archive-leaks-replicas-memory.md) | Fixed: `TestAShareThatIsMountedAnewIsUsedThoughOldCallsNeverEnd` |
 | [An entry, or both copies of a vote, that nobody can read holds a log or stops a seat](../failed-reads.md) | No safe fix: a read that fails for good looks like one that will work later, and going on would give up the only copy |
 | [An unreadable log header needs a second start, and a lone replica ignores its own copy](../bugs/passing-read-error-on-old-log-header-stops-the-shard.md) | The first is fixed: `TestALoneReplicaGoesOnWithoutAnUnreadableEntryOnlyIfItIsArchived`. Open: `TestOpenADamagedLastBatchIsMendedFromItsCopyAfterAPlainStop` |
-| [A rotation drops a logged split, or a restart](../bugs/rotation-drops-a-logged-split-or-a-restart.md) | Open: `TestOpenARotationKeepsASplitThatItsShardMayHaveLogged`, `TestOpenARotationDropsNoRecoveryOnTheWordOfStoredRounds` |
+| [A rotation drops a logged split, or a restart](../bugs/rotation-drops-a-logged-split-or-a-restart.md) | Fixed later: `TestARotationKeepsASplitThatItsShardMayHaveLogged`, `TestARotationDropsNoRecoveryOnTheWordOfStoredRounds` |
 | [Three certifiers that lack a split's roster refuse its round](../bugs/missed-rotation-stops-a-split-shard.md) | Fixed earlier, unrecorded: `TestAReplicaTakesASplitOnlyOnceFiveSeatsShowIt` |
 | [Liars keep a replica from catching up during a replacement](../bugs/two-certifiers-stop-a-replacement.md) | Open: `TestOpenLaterTrueRoundsDoNotKeepTheJudgeFromAnEarlierOne`. That they can put off a hopeless recovery's error has no test |
 | [A killed `recover` leaves its shard suspended](../bugs/refused-rerun-leaves-shard-suspended.md) | Open: `TestOpenAShardThatReturnsAfterAKilledRecoveryTakesSpends` |

@@ -42,8 +42,11 @@ func (f *Folder) ReadTrust() (Trust, error) {
 	return t, err
 }
 
-// OpenAnyRoster is OpenRoster for one that a former key may have signed. age counts
-// the rotations since.
+// OpenAnyRoster is OpenRoster for one that a former key may have signed. age is then above zero, and higher for an older key.
+//
+// A rotation from a folder that missed the last one does not name that one's key. So a roster
+// may also be signed by a key that it says has replaced a former one. Anyone can make such a
+// roster, as a thief can with a former key, so neither shows more than that it is intact.
 func (f *Folder) OpenAnyRoster(signed []byte) (r *roster.Roster, age int, err error) {
 	r, err = f.OpenRoster(signed)
 	if err == nil {
@@ -51,7 +54,14 @@ func (f *Folder) OpenAnyRoster(signed []byte) (r *roster.Roster, age int, err er
 	}
 	for i, key := range f.Trust.FormerKeys {
 		if r, err := roster.Open(signed, f.Network.ID, key[:]); err == nil {
-			return r, i + 1, nil
+			return r, 2*i + 2, nil
+		}
+	}
+	signer, _ := roster.Unverified(signed).Node(roster.OperatorName)
+	replaced := slices.IndexFunc(f.Trust.FormerKeys, func(key proof.PublicKey) bool { return signer.Had(key[:]) })
+	if replaced >= 0 && !signer.Had(f.OperatorKey[:]) { // or else it is the trust that is out of date
+		if r, err := roster.Open(signed, f.Network.ID, signer.Key); err == nil {
+			return r, 2*replaced + 1, nil
 		}
 	}
 	return nil, 0, err

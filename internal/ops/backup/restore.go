@@ -106,7 +106,7 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 	}
 	result.MissingKeys = missingKeys(f)
 	if f.Self().Role == roster.Operator { // a node's roster is copied in next, and may be a thief's
-		return result, errors.Join(config.WriteFile(f.Path(setup.RestoredFile), nil, 0o644), setup.StartOwn(f))
+		return result, setup.StartOwn(f)
 	}
 	return result, nil
 }

@@ -23,6 +23,7 @@ type Draft struct {
 	Data        map[string]string   // folders that become joining nodes' data, by name
 
 	grounds *grounds
+	survey  *Survey // that it was planned on
 }
 
 // NewDraft starts a change from a copy of the roster. request is as in Change.

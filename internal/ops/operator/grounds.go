@@ -33,11 +33,7 @@ type grounds struct {
 	before *roster.Roster // which SignedRoster holds, unless the grounds were inferred
 }
 
-// groundsOf returns nil for a change that needs none.
 func (o *Operator) groundsOf(c *Change, s *Survey) (*grounds, error) {
-	if !c.needsGrounds() {
-		return nil, nil
-	}
 	needed := s.CaughtUp
 	if c.Leaving != nil && c.Leaving.Role == roster.Certifier {
 		needed = nil // unless it is back, it may have retired. The change must then stand, so that --cancel can bring it back
@@ -46,7 +42,7 @@ func (o *Operator) groundsOf(c *Change, s *Survey) (*grounds, error) {
 	return &grounds{config.Version, needed, o.SignedRoster, o.Network.Gateways, own, o.Roster}, err
 }
 
-func (c *Change) needsGrounds() bool { return c.ShutOut() != nil && c.Returning == nil }
+func (c *Change) needsGrounds() bool { return c.ShutOut() != nil && c.Returning == nil || c.Evicts() }
 
 // readGrounds returns nil if the pending change can no longer be taken back.
 func (o *Operator) readGrounds(c *Change) (*grounds, error) {
@@ -108,7 +104,7 @@ func (o *Operator) groundsPath() string { return o.Path(filepath.Join(pendingDir
 // taken its roster, and the network is no longer as that command found it.
 func (o *Operator) DropOutdatedChange(ctx context.Context) error {
 	c, err := o.Pending()
-	if c == nil || o.planned {
+	if c == nil || o.planned != nil {
 		return err
 	}
 	if _, _, age, err := o.pendingRoster(); err != nil || age > 0 { // a rotation has taken it in

@@ -39,7 +39,7 @@ var (
 
 // Passing reports whether an error says that nodes are away or behind, so that the same command can succeed later.
 func Passing(err error) bool {
-	return slices.ContainsFunc([]error{ErrUnreachable, ErrUntaken, ErrTooFewReady, ErrUnarchived, restart.ErrSuperseded}, func(passing error) bool { return errors.Is(err, passing) })
+	return slices.ContainsFunc([]error{ErrUnreachable, ErrUntaken, ErrOvertaken, ErrTooFewReady, ErrUnarchived, restart.ErrSuperseded}, func(passing error) bool { return errors.Is(err, passing) })
 }
 
 // RotationDir holds a rotation until it is finished: the files that it replaces in the operator's folder, and the old roster key.
@@ -70,8 +70,8 @@ type Operator struct {
 	readBack map[uint16]uint64
 	// working is the newest epoch in which the nodes have shown a certified round.
 	working uint32
-	// planned says that the pending change is from this run.
-	planned bool
+	// planned is the draft of the pending change, if that is from this run.
+	planned *Draft
 
 	// The rest is for Progress.
 	lastSurvey *Survey

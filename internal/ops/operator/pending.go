@@ -102,10 +102,9 @@ func (o *Operator) Begin(ctx context.Context, request string, plan func(*Draft, 
 	if err != nil {
 		return nil, err
 	}
-	if err := o.Commit(d); err != nil {
+	if err := o.CommitChecked(d, d.survey); err != nil {
 		return nil, err
 	}
-	o.planned = true
 	return o.Resume(ctx)
 }
 
@@ -132,10 +131,7 @@ func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(
 		if err == nil && survey.sitting < proof.Quorum && d.Returning == nil { // one that returns may be the fifth
 			err = fmt.Errorf("nodes take a roster only if five certifiers answer, and %d do: %w", survey.sitting, ErrTooFewReady)
 		}
-		if err == nil {
-			d.grounds, err = o.groundsOf(&d.Change, survey)
-		}
-		complaint = err
+		d.survey, complaint = survey, err
 		switch {
 		case time.Now().After(giveUp):
 			return d, err
@@ -147,6 +143,19 @@ func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(
 			return d, err
 		}
 	}
+}
+
+// CommitChecked is Commit for a change that a survey has allowed. A later command checks it again before it publishes it.
+func (o *Operator) CommitChecked(d *Draft, s *Survey) (err error) {
+	d.survey = s
+	if d.grounds, err = o.groundsOf(&d.Change, s); err != nil {
+		return err
+	}
+	if err := o.Commit(d); err != nil {
+		return err
+	}
+	o.planned = d
+	return nil
 }
 
 // Commit signs the draft and makes it the pending change.
@@ -182,7 +191,7 @@ func (o *Operator) Commit(d *Draft) (err error) {
 		config.WriteFile(filepath.Join(scratch, config.NetworkFile), d.Network.Encode(), 0o644),
 		config.WriteJSON(filepath.Join(scratch, recordFile), d.Change),
 	)
-	if err == nil && d.grounds != nil {
+	if err == nil && d.grounds != nil && d.needsGrounds() {
 		err = config.WriteJSON(filepath.Join(scratch, groundsFile), d.grounds)
 	}
 	if err != nil {
@@ -247,6 +256,10 @@ func (o *Operator) Resume(wait context.Context) (*Change, error) {
 		return nil, err
 	}
 	if err := o.noteUnreported(c); err != nil {
+		return nil, err
+	}
+	CrashPoint("unshown")
+	if err := o.claimVersion(ctx); err != nil {
 		return nil, err
 	}
 	if c.Leaving != nil {

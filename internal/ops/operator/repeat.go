@@ -97,8 +97,12 @@ func (o *Operator) explainRepeat(u unreported, s *Survey) {
 	}
 	switch {
 	case len(silent) > 0:
-		o.Say(fmt.Sprintf("some of its new nodes do not answer: start them, or if they are lost too, run `keelstone replace --node %s --after %d`",
-			strings.Join(silent, ","), u.RosterVersion))
+		where := ""
+		if o.Spread() {
+			where = " with `--hosts FILE` for their next machines"
+		}
+		o.Say(fmt.Sprintf("some of its new nodes do not answer: start them, or if they are lost too, run `keelstone replace --dir %s --node %s --after %d`%s",
+			o.Root, strings.Join(silent, ","), u.RosterVersion, where))
 	case u.Finished:
 		o.Say("it has already ended: if you meant another, run the command once more")
 	}

@@ -12,9 +12,6 @@ import (
 // its roster may have others too.
 const OwnFile = "own.json"
 
-// RestoredFile, which is empty, marks an operator's folder that came from a backup, until its next rotation.
-const RestoredFile = "restored"
-
 // FormerArchivesFile, in the operator's folder, lists the places that the archive has left.
 const FormerArchivesFile = "former-archives.json"
 

@@ -28,7 +28,7 @@ func (t testimony) agree(says func(*roster.Roster) bool) bool {
 }
 
 // corroborated returns what the certifiers bear out of a roster that a former key
-// signed. It need not be well formed. own is the operator's roster.
+// signed, but for its splits. It need not be well formed. own is the operator's roster.
 func (t testimony) corroborated(held, own *roster.Roster) *roster.Roster {
 	kept := &roster.Roster{Version: held.Version, Archive: own.Archive}
 	for _, n := range held.Nodes {
@@ -46,11 +46,6 @@ func (t testimony) corroborated(held, own *roster.Roster) *roster.Roster {
 		})
 		kept.Nodes = append(kept.Nodes, n)
 	}
-	for _, s := range held.Splits {
-		if t.agree(func(r *roster.Roster) bool { return slices.Contains(r.Splits, s) }) {
-			kept.Splits = append(kept.Splits, s)
-		}
-	}
 	for _, s := range held.Restarts {
 		if t.agree(func(r *roster.Roster) bool { return slices.Contains(r.Restarts, s) }) {
 			kept.Restarts = append(kept.Restarts, s)
@@ -62,6 +57,18 @@ func (t testimony) corroborated(held, own *roster.Roster) *roster.Roster {
 		}
 	}
 	return kept
+}
+
+// splitsOf returns the splits that the certifiers bear out of an answer. A replica takes a split of its shard only
+// from five seats, and may have logged it. So on its word, a seat that has not answered counts as listing it.
+func (t testimony) splitsOf(a heldRoster) []roster.Split {
+	return slices.DeleteFunc(slices.Clone(a.Splits), func(s roster.Split) bool {
+		seats := t
+		if a.holder.Role == roster.Aggregator && a.holder.Shard == s.Parent {
+			seats = slices.Concat(t, slices.Repeat(testimony{a.Roster}, max(roster.Seats-len(t), 0)))
+		}
+		return !seats.agree(func(r *roster.Roster) bool { return slices.Contains(r.Splits, s) })
+	})
 }
 
 func sameEntry(r *roster.Roster, n roster.Node) bool {

@@ -101,7 +101,9 @@ func holdsOnlyCopy(stranger roster.Node, now, own *roster.Roster) bool {
 func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
 	what := fmt.Sprintf("your replicas of shard %d to copy what a stranger's hold "+
 		"(--force shuts out those that are silent or refuse, and --abandon %[1]d all)", stranger.Shard)
+	var allowed *operator.Survey
 	err := e.Await(ctx, what, func(s *operator.Survey) (mayGo bool) {
+		allowed = s
 		stranger, mayGo = e.choose(ctx, s, stranger.Shard, own)
 		return mayGo
 	})
@@ -123,12 +125,13 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 		d.Leaving = &mine // a copy of its folder may lie where the successor's goes
 		e.Say(fmt.Sprintf("%s did not start in its old folder, so that key stays shut out, and a new replica takes the name", mine.Name))
 	}
-	if err := e.Commit(d); err != nil {
+	if err := e.CommitChecked(d, allowed); err != nil {
 		return err
 	}
 	if err := e.AdoptPending(); err != nil {
 		return err
 	}
+	operator.CrashPoint("evicting")
 	e.reclaimedAny[stranger.Shard] = true
 	// If the stranger leads, it may yield. If it does not, the certifiers must stop marking
 	// its log before the operator's replicas stop taking it.

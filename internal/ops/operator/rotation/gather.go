@@ -146,6 +146,7 @@ func (f *findings) weigh(answers []heldRoster) {
 		held := a.Roster
 		if a.formerKey {
 			held = said.corroborated(held, f.own)
+			held.Splits = said.splitsOf(a)
 		}
 		f.rosters, f.claimed = append(f.rosters, held), append(f.claimed, a.Roster)
 		if a.holder.Role == roster.Certifier {
@@ -227,6 +228,21 @@ func (f *findings) isOusted(n roster.Node) bool {
 	return f.certifiers.agree(func(held *roster.Roster) bool { return !held.ListsInstance(n.Name, n.Key, n.Instance) })
 }
 
+// doubtfulRestarts lists the shards whose restart, by another copy of the keys, may be certified in a round that no node has shown.
+func (f *findings) doubtfulRestarts() (shards []uint16) {
+	if f.seen.RoundIsKnown() {
+		return nil
+	}
+	for _, held := range f.certifiers {
+		for _, s := range held.Restarts {
+			if mine, _ := f.own.RestartOf(s.Shard); s.Awaits(f.latest.Cut) && s.At.Term > mine.At.Term {
+				shards = append(shards, s.Shard)
+			}
+		}
+	}
+	return shards
+}
+
 // awaited says what the new key's first roster must wait for, if anything. excused
 // picks the nodes that it can do without, though they run and still obey the old key. Those that a stranger
 // has stopped are awaited while it is patient. Their folders may be lost, and no stranger goes that is needed.
@@ -242,6 +258,7 @@ func (f *findings) awaited(patient bool, excused func(roster.Node) bool) string 
 			ousted = append(ousted, n.Name)
 		}
 	}
+	doubtful := slices.DeleteFunc(f.doubtfulRestarts(), func(shard uint16) bool { return excused(roster.NewNode(roster.Aggregator, shard, 0)) })
 	switch {
 	case len(deaf) > 0:
 		return fmt.Sprintf("%s to be given %s", strings.Join(deaf, ", "), config.TrustFile) + orForce
@@ -249,6 +266,9 @@ func (f *findings) awaited(patient bool, excused func(roster.Node) bool) string 
 		return fmt.Sprintf("five certifiers to run with %s", config.TrustFile)
 	case f.bearers < proof.Quorum:
 		return "five certifiers to give their newest round"
+	case len(doubtful) > 0:
+		return fmt.Sprintf("five certifiers to start, and so say whether another copy of the keys recovered shard %d "+
+			"(--keep its replicas if that was you, or else --force takes it that it did not)", doubtful[0])
 	case len(ousted) > 0:
 		return fmt.Sprintf("%s, which another copy of the keys moved or removed, to start in the old folder with %s (or --keep, if that was you)",
 			strings.Join(ousted, ", "), config.TrustFile)

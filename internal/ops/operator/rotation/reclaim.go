@@ -63,6 +63,7 @@ func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 	for _, held := range slices.Concat(f.rosters, f.claimed) { // a liar's keys must not use up the room
 		m.addFormerKeys(held)
 	}
+	m.addOperatorKeys(f.certifiers)
 	return m.next
 }
 
@@ -213,6 +214,20 @@ func (m *merger) addFormerKeys(held *roster.Roster) {
 		}
 		m.next.Put(n)
 	}
+}
+
+// addOperatorKeys keeps those of rotations that this folder has missed, so that a node which still obeys one learns that it is gone.
+func (m *merger) addOperatorKeys(certifiers testimony) {
+	self, _ := m.next.Node(roster.OperatorName)
+	for _, held := range certifiers {
+		theirs, listed := held.Node(roster.OperatorName)
+		for _, key := range theirs.Keys() {
+			if listed && len(self.FormerKeys) < maxKeptKeys && m.take(key) {
+				self.FormerKeys = append(self.FormerKeys, key)
+			}
+		}
+	}
+	m.next.Put(self)
 }
 
 func unheldKey() ed25519.PublicKey { return config.NewKey().Public().(ed25519.PublicKey) }

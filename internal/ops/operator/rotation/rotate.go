@@ -32,7 +32,7 @@ type Options struct {
 	Keep []string
 	// UndoArchive says that a change of the archive's place was not.
 	UndoArchive bool
-	// BringBack names the nodes that someone else retired. Only a restored folder needs it.
+	// BringBack names the nodes that someone else retired. Only those that run on other machines need it.
 	BringBack []string
 	// Force shuts out a stranger's replicas that stay silent or unwilling, even if they may hold
 	// a shard's only copy, and does without nodes that will not take the new key.
@@ -89,7 +89,7 @@ func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []s
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(sudo.RemoveAll(o.Path(setup.OwnFile)), sudo.RemoveAll(o.Path(setup.RestoredFile))); err != nil {
+	if err := sudo.RemoveAll(o.Path(setup.OwnFile)); err != nil {
 		return nil, err
 	}
 	operator.CrashPoint("evicted")

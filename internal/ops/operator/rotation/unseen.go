@@ -10,7 +10,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
-	"keelstone.example/keelstone/internal/ops/setup"
 )
 
 // A key that another copy of the folder shut out may have been shut out by the operator, because its
@@ -63,12 +62,9 @@ func (f *findings) returning() []roster.Node {
 	})
 }
 
-// checkWanted asks before a restored folder lets retired keys back in. It has forgotten whom the operator
-// retired since its backup, and an answer shows only that someone runs the node, as the new key is no secret.
+// checkWanted asks before retired keys are let back in. Nothing tells a thief's change from one that
+// the operator made after this folder was copied, and an answer shows only that someone runs the node, as the new key is no secret.
 func checkWanted(o *operator.Operator, how Options, returning ...roster.Node) error {
-	if !config.Exists(o.Path(setup.RestoredFile)) {
-		return nil
-	}
 	var names []string
 	for _, n := range returning {
 		if !needsNoAnswer(o, n) && !slices.Contains(how.BringBack, n.Name) {
@@ -78,7 +74,7 @@ func checkWanted(o *operator.Operator, how Options, returning ...roster.Node) er
 	if len(names) == 0 {
 		return nil
 	}
-	return operator.ChoiceError(fmt.Sprintf("these were moved or removed after this folder's backup, and someone runs them with their old keys: %s. "+
+	return operator.ChoiceError(fmt.Sprintf("another copy of this folder moved or removed these, and someone runs them with their old keys: %s. "+
 		"Run this command again: with --keep NAME for each that you retired, and --bring-back NAME for each that a thief did and you have started", strings.Join(names, ", ")))
 }
 

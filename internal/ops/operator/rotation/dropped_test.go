@@ -6,11 +6,10 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
-	"keelstone.example/keelstone/test/known"
 )
 
 // Five seats showed the split to its shard. Two now deny it, and one is down.
-func TestOpenARotationKeepsASplitThatItsShardMayHaveLogged(t *testing.T) {
+func TestARotationKeepsASplitThatItsShardMayHaveLogged(t *testing.T) {
 	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(2, 3, 2))}
 	split := own.Next()
 	split.Splits = []roster.Split{{Parent: 1, Shard: 2, First: 200}}
@@ -23,11 +22,13 @@ func TestOpenARotationKeepsASplitThatItsShardMayHaveLogged(t *testing.T) {
 	}
 	f := &findings{own: own}
 	f.weigh(answers)
-	known.Check(t, slices.ContainsFunc(f.rosters, func(r *roster.Roster) bool { return len(r.Splits) > 0 }), "the split is dropped")
+	if !slices.ContainsFunc(f.rosters, func(r *roster.Roster) bool { return len(r.Splits) > 0 }) {
+		t.Error("the split is dropped")
+	}
 }
 
 // Five certifiers wait at their start, so their rounds may be from before the restart was certified.
-func TestOpenARotationDropsNoRecoveryOnTheWordOfStoredRounds(t *testing.T) {
+func TestARotationDropsNoRecoveryOnTheWordOfStoredRounds(t *testing.T) {
 	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(2, 3, 2))}
 	recovered := own.Next()
 	recovered.SetRestart(roster.Restart{Shard: 1, At: proof.Position{Term: 100, Index: 1}})
@@ -40,5 +41,15 @@ func TestOpenARotationDropsNoRecoveryOnTheWordOfStoredRounds(t *testing.T) {
 		f.down[n.Name] = !f.answered[n.Name]
 	}
 	waits := f.awaited(false, func(roster.Node) bool { return false }) != ""
-	known.Check(t, waits || len(first.Restarts) > 0, "the rotation goes ahead without the restart")
+	if !waits && len(first.Restarts) == 0 {
+		t.Error("the rotation goes ahead without the restart")
+	}
+	forced := patience{force: true, giveUp: 1}
+	if awaited := forced.awaited(f, 2*laggardPatience); awaited != "" {
+		t.Error("in spite of --force, it waits for", awaited)
+	}
+	f.seen.Running, f.seen.Held = f.seen.Held, nil
+	if awaited := f.awaited(false, func(roster.Node) bool { return false }); awaited != "" {
+		t.Error("though the newest round is known, it waits for", awaited)
+	}
 }
