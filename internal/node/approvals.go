@@ -32,7 +32,11 @@ func (a *approvals) checkers() config.CheckerKeys {
 }
 
 func (a *approvals) quorumStart() bool {
-	return inForce(a.floors, floors.ColdStart, a.readStart()) == config.ColdStartQuorum
+	approval := a.readStart()
+	if approval.Serial == 0 && approval.Value == config.ColdStartAll {
+		approval.Serial = floors.FirstWithdrawal
+	}
+	return inForce(a.floors, floors.ColdStart, approval) == config.ColdStartQuorum
 }
 
 // inForce returns what is approved, or nothing if that has been withdrawn.

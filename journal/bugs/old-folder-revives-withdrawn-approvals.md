@@ -10,6 +10,8 @@
 
 **A hole in the first fix,** found by its tester (a model). Consent from an earlier release has no serial, so deleting it raised no floor, and old copies got the withdrawn key seated. It now counts as the first serial: `TestADeletedApprovalStaysWithdrawnThoughItHasNoSerial`.
 
+**A second hole,** found by the tester of the operator's tools (a model). A quorum start that was withdrawn before the upgrade came back, as neither file had a serial. Such a withdrawal now outranks such an approval: `TestAQuorumStartThatWasWithdrawnBeforeAnUpgradeStaysWithdrawn`. Nothing orders two such consents, or two lists of checkers from before the sixth release, so the changelog says to destroy older copies.
+
 **Not taken.** Voiding every approval on copied data. A network that is moved to new machines would lose all its checkers.
 
 **What else the folder remembers.**
@@ -25,4 +27,4 @@
 
 **Cost.** One small file, and 42 small messages a second in the committee, both only once something is approved. Two files gain an optional serial, and an earlier release takes such a file for no approval. A seat whose list is void checks for itself until its operator approves again.
 
-**What remains.** A withdrawal that no peer heard of, because the seat never ran after it, or ran an earlier release. If only some heard, and the seat first catches up from others, the old approval holds until one of them is in reach. Neither can be fixed: every byte in the seat's reach is then as if nothing had been withdrawn, and to wait for all six peers would let one stop it. And [`checker withdraw` on an old copy](approving-on-an-old-folder-revives-a-key.md) that has not yet run signs the rest of its old list anew.
+**What remains.** A withdrawal that no peer heard of, because the seat never ran after it, or ran an earlier release. If only some heard, and the seat first catches up from others, the old approval holds until one of them is in reach. Neither can be fixed: every byte in the seat's reach is then as if nothing had been withdrawn, and to wait for all six peers would let one stop it.

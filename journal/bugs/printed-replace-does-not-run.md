@@ -6,6 +6,6 @@
 
 **Cause.** It was written by hand, and its test added the flag.
 
-**Fix.** It has `--dir`. On many machines it says to add `--hosts`, as only the operator knows the next machines.
+**Fix.** It has `--dir`. On many machines it says to add `--hosts`, as only the operator knows the next machines. The `certifier replace --cancel` that a replacement prints had the same fault.
 
 **Test.** `TestARepeatSaysThatItIsOneAndNamesTheCommandForASecondLoss` now runs the line as it is printed.

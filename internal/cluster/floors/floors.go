@@ -29,6 +29,8 @@ const (
 
 	// firstSerial stands for that of an approval which an earlier release signed with none.
 	firstSerial = 2
+	// FirstWithdrawal stands for that of such a release's file which withdraws one.
+	FirstWithdrawal = firstSerial | 1
 )
 
 // Kind is one thing that a certifier's operator approves.

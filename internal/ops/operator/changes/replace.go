@@ -77,7 +77,7 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 		}
 		returns := old.Had(public) && !old.Key.Equal(public)
 		if returns && key == o.Committee()[seat] {
-			return fmt.Errorf("that key is still in office: `keelstone certifier replace --cancel --seat %d` gives it its name back", seat)
+			return fmt.Errorf("that key is still in office: `keelstone certifier replace --dir %s --cancel --seat %d` gives it its name back", o.Root, seat)
 		}
 		if err := checkVacancy(o, s, seat); err != nil {
 			return err
@@ -105,7 +105,7 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 	}
 	o.Say(fmt.Sprintf("five of the other certifiers' operators must run, if they have not yet:\n"+
 		"  keelstone certifier approve --seat %d --public-key %x THEIR-FOLDER", seat, []byte(n.Key)))
-	o.Say(fmt.Sprintf("if rounds stop before the handover, `keelstone certifier replace --cancel --seat %d` resumes them", seat))
+	o.Say(fmt.Sprintf("if rounds stop before the handover, `keelstone certifier replace --dir %s --cancel --seat %d` resumes them", o.Root, seat))
 	seated := func() bool { return o.Committee() == o.Roster.Committee() }
 	giveUp := time.Now().Add(newcomerPatience)
 	err = o.Await(ctx, "five certifiers to approve the new committee, and the new "+name+" to start", func(s *operator.Survey) bool {

@@ -92,7 +92,7 @@ func planSplit(d *operator.Draft, s *operator.Survey, parent uint16, first uint8
 		return operator.ErrNoRound
 	}
 	if awaited := operator.AwaitedSplits(d.Roster.Splits, s.Latest.Cut); len(awaited) > 0 {
-		return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it with `keelstone split --shard %d --at %d`",
+		return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it by running this command with --shard %d --at %d",
 			awaited[0].Parent, awaited[0].First)
 	}
 	span, ok := s.Latest.Cut.Of(parent)
