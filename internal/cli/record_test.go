@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -84,4 +85,17 @@ func TestOneWalletStopsANetworkThatWasPutBackWhole(t *testing.T) {
 		n.eventually("the rounds to stop", func() bool { return n.run(0, "status NET")["paused"] == true })
 		n.wantNotSpentAgain()
 	})
+}
+
+// With a record that cannot be made, such a key could spend nothing.
+func TestAKeyInAReadOnlyFolderHasNoRecordUnlessOneIsThere(t *testing.T) {
+	if os.Getuid() == 0 {
+		t.Skip("root can write anywhere")
+	}
+	dir := t.TempDir()
+	err := errors.Join(os.WriteFile(dir+"/new", nil, 0o600), os.WriteFile(dir+"/used", nil, 0o600), os.Mkdir(dir+"/used.sent", 0o700), os.Chmod(dir, 0o500))
+	defer os.Chmod(dir, 0o700) //nolint:errcheck // the cleanup then fails
+	if fresh, used := recordBeside(dir+"/new"), recordBeside(dir+"/used"); err != nil || fresh != nil || used == nil {
+		t.Errorf("the records are %v and %v: %v", fresh, used, err)
+	}
 }
