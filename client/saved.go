@@ -38,6 +38,7 @@ type saver struct {
 	loaded   chan struct{} // no save may replace the earlier run's round before it has been read
 	// unlinked is that round, if it came after a later one, until an answer has shown whether they share a chain. Nor is it replaced meanwhile.
 	unlinked atomic.Pointer[round]
+	linkAt   atomic.Int64 // when that is next tried, on the client's clock
 
 	writing sync.Mutex
 	mu      sync.Mutex

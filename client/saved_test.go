@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -70,6 +71,35 @@ func TestASavedRoundThatIsReadLateIsReplacedOnceItIsLinked(t *testing.T) {
 		if c.Close(); saved() == before {
 			t.Error("no later round was saved")
 		}
+	})
+}
+
+// A phone that has only datagrams gets no such proof either.
+func TestASavedRoundThatCannotBeLinkedStopsNoSpend(t *testing.T) {
+	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+		folder := client.Folder(t.TempDir())
+		first := start(client.Options{Rounds: folder})
+		held := w.holdRound(first)
+		first.Close()
+		w.goBack(20)
+		c := start(client.Options{Rounds: &slowOnce{Folder: folder}})
+		w.Every(time.Second, w.Certify)
+		c.spend(w.Spend("another", "bob"))
+		time.Sleep(10 * time.Second)
+		w.Do(func() {
+			w.Lose = func(_, _ string, m any) bool {
+				_, isProof := m.(*wire.Consistency)
+				return isProof
+			}
+		})
+		w.want(c.spend(w.Spend("a third", "bob")), client.Certified, 0)
+		began := time.Now()
+		if w.want(c.spend(w.Spend("a fourth", "bob")), client.Certified, 0); time.Since(began) > 2*time.Second {
+			t.Error("each answer waits for the proof")
+		}
+		w.Do(func() { w.Lose = nil })
+		time.Sleep(time.Minute)
+		wantFork(t, c.spend(w.Spend("voucher", "eve")).Err, held)
 	})
 }
 

@@ -18,6 +18,8 @@ import (
 const (
 	// linkTimeout is how long a gateway has to show that its round is on the held chain.
 	linkTimeout = 3 * time.Second
+	// linkSavedEvery is how long a client goes on without a link to its saved round, after a gateway has given none.
+	linkSavedEvery = time.Minute
 	// A report is repeated for up to reportTimeout, and a gateway gets one of each kind in reportEvery.
 	reportTimeout, reportEvery = 2 * time.Second, 5 * time.Second
 	// closeWait is how long Close waits for the reports that are on their way.
@@ -48,29 +50,33 @@ func (s *shared) takeRound(ctx context.Context, g *gateway, at contact, encoded 
 	return r, nil
 }
 
-// linkSaved returns nil once r, which is on the held chain, is shown to descend from a saved round that was read late.
+// linkSaved checks that r, which is on the held chain, descends from a saved round that was read late. That takes a call
+// over HTTPS, which a phone may lack. So if the call fails, answers pass, and one tries again later.
 func (s *shared) linkSaved(ctx context.Context, g *gateway, at contact, saved, r *round) error {
-	err := g.inTurnToLink(ctx, saved, r, func(ctx context.Context) (err error) {
+	saver := &s.rounds.saver
+	err := g.inTurnToLink(ctx, saved, r, func(linking context.Context) (err error) {
 		switch {
-		case s.rounds.saver.unlinked.Load() == nil: // another call has settled it
+		case saver.unlinked.Load() == nil: // another call has settled it
 			return nil
 		case s.rounds.checkCurrent(saved) != nil:
-		case r.Round() < saved.Round():
-			return fmt.Errorf("%w: its round %d is before the saved round %d", proof.ErrStale, r.Round(), saved.Round())
-		case contradict(saved, r):
+		case contradict(saved, r) && r.Round() >= saved.Round():
 			return s.rounds.settleSaved(saved, r)
+		case r.Round() < saved.Round(), s.clock() < time.Duration(saver.linkAt.Load()):
+			return nil
 		case r.Round() > saved.Round()+1:
-			err = s.proveLink(ctx, g, saved, r)
+			err = s.proveLink(linking, g, saved, r)
 		}
-		if isFork(err) {
+		switch {
+		case err == nil:
+			return s.rounds.settleSaved(saved, nil)
+		case isFork(err):
 			return s.rounds.settleSaved(saved, r)
+		case errors.Is(err, proof.ErrStale) && ctx.Err() == nil:
+			saver.linkAt.Store(int64(s.clock() + linkSavedEvery))
 		}
-		if err != nil {
-			return err
-		}
-		return s.rounds.settleSaved(saved, nil)
+		return err
 	})
-	if err != nil {
+	if err != nil && (isFork(err) || errors.Is(err, ErrBadAnswer) || ctx.Err() != nil) {
 		return err
 	}
 	return s.link(ctx, g, at, r) // the held chain may have changed meanwhile

@@ -21,3 +21,5 @@ That was still dropped unchecked, so a wallet missed a network that had gone bac
 Both rounds now stand, and the next answer must be linked to each. If it is not on the saved round's chain, the client goes back to that round and reports the fork. Nothing is saved until then, or the next run would lose the evidence. It costs one more `Consistency` call.
 
 `TestASavedRoundThatIsReadLateShowsANetworkThatIsPastItAgain`, `TestASavedRoundThatIsReadLateIsReplacedOnceItIsLinked` and "a stored round that is read late is checked against later ones" failed without it.
+
+**A fault of that fix.** A tester (a model) found that a phone with only datagrams, which cannot make that call, then heard *unknown* of every spend until its app restarted. Answers now pass if the call fails, and one tries again a minute later. That answer waits up to 3 s. Such a phone is unguarded for that run, but keeps its saved round for the next. `TestASavedRoundThatCannotBeLinkedStopsNoSpend` and its twin in TypeScript failed without it.

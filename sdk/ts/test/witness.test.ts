@@ -425,3 +425,19 @@ for (const wentBack of [true, false]) {
     assert.equal(rounds.text === text, wentBack);
   });
 }
+
+scenario("a stored round that cannot be linked stops no answer", async () => {
+  const gateway = new FakeGateway(restored(40));
+  const { client } = connect("datagram", [gateway], { rounds: slowStore(original().checkpoint()) });
+  await client.lookup(other.id);
+  await sleep(10_000);
+  gateway.failing.set("Consistency", "unavailable");
+  for (let i = 0; i < 2; i++) await client.lookup(other.id);
+  assert.equal(gateway.count("Consistency"), 1);
+  gateway.failing.clear();
+  await sleep(60_000);
+  await assert.rejects(
+    client.lookup(id).finally(() => client.close()),
+    sdk.ForkError,
+  );
+});

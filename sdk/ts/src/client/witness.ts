@@ -1,13 +1,15 @@
 import { Code } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
 import { unlessAborted, within } from "../time.js";
-import { check, StaleError } from "../verify/errors.js";
+import { check, InvalidError } from "../verify/errors.js";
 import type { CertifiedRound, Verifier } from "../verify/verifier.js";
 import { followUp } from "./followup.js";
 import { Lineage } from "./lineage.js";
 import { ForkError, messageOf } from "./result.js";
 
 const PROOF_TIMEOUT_MS = 3000;
+/** How long a client goes on without a link to its stored round, after a gateway has given none. */
+const LINK_STORED_EVERY_MS = 60_000;
 const TELL_TIMEOUT_MS = 2000;
 /** How often one gateway is told that it is behind, and how often of a fork. */
 const TELL_EVERY_MS = 5000;
@@ -32,6 +34,7 @@ export class Witness {
   readonly #proving = new Map<string, Promise<void>>();
   readonly #told = new Map<string, { at: number; done: Promise<unknown> }>();
   readonly #telling = new Set<Promise<unknown>>();
+  #linkStoredAt = 0;
 
   constructor(verifier: Verifier, advanced: (held: CertifiedRound) => void) {
     this.lineage = new Lineage(verifier);
@@ -62,13 +65,22 @@ export class Witness {
     if (stored) await unlessAborted(this.#linkStored(gateway, round, stored), signal);
   }
 
-  /** Returns once a round of the held chain is shown to descend from a stored one that was read late. */
+  /**
+   * Checks that a round of the held chain descends from a stored one that was read late. That takes a call
+   * over HTTPS, which a phone may lack. So if the call fails, answers pass, and one tries again later.
+   */
   async #linkStored(gateway: Gateway, round: CertifiedRound, stored: CertifiedRound): Promise<void> {
     const gap = round.header.round - stored.header.round;
-    if (gap < 0) throw new StaleError(`round ${round.header.round} is before the stored round ${stored.header.round}`);
-    if (gap > 1) await this.#shareProof(gateway, round, stored);
-    else if ((gap ? round.header.previous : round.hash) !== stored.hash)
-      await this.#fork(gateway, round, stored, round);
+    if (gap < 0 || performance.now() < this.#linkStoredAt) return;
+    try {
+      if (gap > 1) await this.#shareProof(gateway, round, stored);
+      else if ((gap ? round.header.previous : round.hash) !== stored.hash)
+        await this.#fork(gateway, round, stored, round);
+    } catch (error) {
+      if (error instanceof ForkError || error instanceof InvalidError || !this.lineage.unlinked) throw error;
+      this.#linkStoredAt = performance.now() + LINK_STORED_EVERY_MS;
+      return;
+    }
     this.lineage.settleStored(true);
     this.#advanced(this.lineage.held ?? round);
   }
