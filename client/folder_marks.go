@@ -1,11 +1,15 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/sudo"
@@ -32,12 +36,12 @@ func (f Folder) mark(sends []Send) error {
 			return err
 		}
 	}
+	var syncs errgroup.Group // at once, as the disk may be slow
 	if inside {
-		if err := disk.OS(string(f)).SyncDir("."); err != nil {
-			return err
-		}
+		syncs.Go(func() error { return disk.OS(string(f)).SyncDir(".") })
 	}
-	return disk.SyncName(string(f))
+	syncs.Go(func() error { return disk.SyncName(string(f)) })
+	return syncs.Wait()
 }
 
 func touch(path string) error {
@@ -48,14 +52,27 @@ func touch(path string) error {
 	return file.Close()
 }
 
-// markingIfSlow returns an add that makes marks if this one takes too long, and for as long as that call has not returned.
+// markingIfSlow returns an add that also makes marks if this one takes too long, and succeeds with
+// whichever does first. For as long as that call has not returned, later ones make only marks.
 func (f Folder) markingIfSlow(add func([]Send) error) func([]Send) error {
-	calls := newCalls(1, recordWait)
+	var busy atomic.Bool
 	return func(sends []Send) error {
-		if err := calls.make(func() error { return add(sends) }); !errors.Is(err, errRecordHangs) {
-			return err
+		if busy.Swap(true) {
+			return f.mark(sends)
 		}
-		return f.mark(sends)
+		results := make(chan error, 2)
+		added := begin(func() {
+			err := add(sends)
+			busy.Store(false)
+			results <- err
+		})
+		if !await(context.Background(), added, recordWait) {
+			go func() { results <- f.mark(sends) }()
+			if <-results == nil {
+				return nil
+			}
+		}
+		return <-results
 	}
 }
 

@@ -142,3 +142,17 @@ func TestAFolderWhoseFilesHangMarksItsSpends(t *testing.T) {
 		wantInFolder(t, f, states, true, true, false)
 	})
 }
+
+// The marks fail here. On a slow disk they may only end later.
+func TestASlowFoldersLinesStillCountOnceItHasBegunItsMarks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		add := Folder(os.DevNull + "/wallet/sent").markingIfSlow(func([]Send) error {
+			time.Sleep(recordWait + time.Second)
+			return nil
+		})
+		if err := add([]Send{{}}); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Second)
+	})
+}

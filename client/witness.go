@@ -71,7 +71,7 @@ func (s *shared) linkSaved(ctx context.Context, g *gateway, at contact, saved, r
 			return s.rounds.settleSaved(saved, nil)
 		case isFork(err):
 			return s.rounds.settleSaved(saved, r)
-		case errors.Is(err, proof.ErrStale) && ctx.Err() == nil:
+		case errors.Is(err, proof.ErrStale):
 			saver.linkAt.Store(int64(s.clock() + linkSavedEvery))
 		}
 		return err

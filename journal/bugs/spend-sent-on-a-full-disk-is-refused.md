@@ -22,4 +22,6 @@ That left no trace: a wallet's own database that fails, or a disk that is read-o
 
 **Cost.** A promise is gone. While its record takes nothing, as on a share that hangs whole, a wallet cannot spend: each spend is *unknown* and says why, at once or at its timeout. A slow store adds its time to each spend, where it added at most 2 s. A slow folder gets a file for each spend, for good. A stream's spend opens its connection after its write, not during it.
 
+**A fault of the fix.** At 2 s a folder gave its lines up, and waited for marks that took two more syncs. A tester (a model) found spends withheld on a disk whose syncs took 1.2 s. The first of the two to be durable now counts, and the marks' syncs run together. `TestASlowFoldersLinesStillCountOnceItHasBegunItsMarks` and its twin in TypeScript failed before.
+
 **Not covered.** A key in a read-only folder that has no record still spends with none, as a piped key does, and its refusals are *unknown*. A record that is made later knows nothing of those sends.

@@ -90,8 +90,7 @@ async function mark(folder: string, entries: readonly SentEntry[]): Promise<void
   }
   // The slow syncs may have every turn.
   const atOnce = (handle: FileHandle) => handle.sync();
-  if (anyInside) await syncFolder(folder, atOnce);
-  await syncName(folder, atOnce);
+  await Promise.all([anyInside && syncFolder(folder, atOnce), syncName(folder, atOnce)]);
 }
 
 async function isMarked(folder: string, stateId: Hash): Promise<boolean> {

@@ -132,6 +132,11 @@ for (const carrier of CARRIERS) {
       assert.deepEqual([await wallet(certify, { sent }), marked], ["certified", [id]]);
     });
 
+    scenario("a slow folder's spend goes with its line, if its mark takes longer", async (sent) => {
+      markers.set(Object.assign(sent, { add: () => sleep(3000) }), faults.hangs);
+      assert.equal(await wallet(certify, { sent }), "certified");
+    });
+
     scenario("a spend that is cancelled while it is recorded leaves no entry, and a lookup none", async (sent) => {
       const gateway = new FakeGateway(new Chain());
       const { via } = connect(carrier, [gateway], { sent });

@@ -95,7 +95,10 @@ type Add = (entries: readonly SentEntry[]) => Promise<void>;
 /** Each folder's other way to record entries, which is for good. */
 export const markers = new WeakMap<Sent, Add>();
 
-/** Makes marks if a folder's `add` takes too long, and for as long as that call has not ended. */
+/**
+ * Also makes marks if a folder's `add` takes too long, and succeeds with whichever does first.
+ * For as long as that call has not ended, later ones make only marks.
+ */
 function markingIfSlow(add: Add, mark: Add): Add {
   let busy = false;
   return async (entries) => {
@@ -105,7 +108,7 @@ function markingIfSlow(add: Add, mark: Add): Add {
       busy = false;
     });
     await ifPrompt(adding);
-    return busy ? mark(entries) : adding;
+    return busy ? Promise.any([adding, mark(entries)]).catch(() => adding) : adding;
   };
 }
 
