@@ -12,4 +12,4 @@ The tablet still gives the record back. A marker does not show that the chip's d
 
 **Tests.** `TestAnOldOpenRecordBringsNoSpentChangeBack` and its twin in `voucher-unanswered.test.ts`. Both failed without it.
 
-**Cost.** One more lookup for each output of a deal that `Sync` settles.
+**Cost.** One more lookup for each output of a deal that `Sync` settles. A tester (a model) found that calls of 8 s with a device token then settle a deal of 30 vouchers at the fourth, not the second. Beside 1.8 other requests a second, twelve did not, where five had in Go. One call of a minute does, and nothing is lost.
