@@ -44,7 +44,7 @@ func TestRotationSurvivesACrashAtEveryStep(t *testing.T) {
 		"trusted", "handed-out", "taken-over", "staged", "committed", "adopted", "published", "evicted",
 	} {
 		u.env = append(u.env[:1], "KEELSTONE_CRASH_AT="+step)
-		if code := u.start("operator rotate --dir net").wait(); code != 137 {
+		if code := u.start("operator rotate --dir net --bring-back aggregator-0-1").wait(); code != 137 {
 			t.Fatalf("rotate exited with %d, before the step %q", code, step)
 		}
 		if step == "handed-out" {

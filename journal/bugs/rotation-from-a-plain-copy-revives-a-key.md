@@ -10,6 +10,6 @@
 
 **Not chosen.** Telling a copy by a stamp, as certifiers do. A snapshot keeps that, and the original is just as outdated once a copy has made a change.
 
-**Test.** `TestARotationFromAPlainOldCopyLetsNoRetiredKeyBackIn` failed before. `TestRotationOnManyMachines` now gives the flag.
+**Test.** `TestARotationFromAPlainOldCopyLetsNoRetiredKeyBackIn` failed before. `TestRotationOnManyMachines` and `TestRotationSurvivesACrashAtEveryStep` now give the flag.
 
 **Cost.** After a theft on many machines, the command stops once for that flag. The nodes already refuse the old key by then.
