@@ -50,12 +50,17 @@ func (c *Candidate) reviewWait() {
 		return
 	}
 	self, _ := c.env.Roster().Node(c.env.Name)
-	k, silence := c.knownTo, fence.Silence(c.env.Network.RoundLength)
-	wait := max(silence, silence*4/5+awayAfter+time.Second) // so that all five have spoken since the old side's last round was recent
-	if c.justRestarted(self.Shard) || k.seats.Len() > proof.Quorum || c.env.Elapsed()-k.fiveAt >= wait {
+	if c.justRestarted(self.Shard) || c.Known() {
 		c.holder.noteWaited(c.newKey)
 		c.newKey = nil
 	}
+}
+
+// Known reports whether six seats know of this replica, or five have for so long that no round without it is recent.
+func (c *Candidate) Known() bool {
+	k, now, silence := c.knownTo, c.env.Elapsed(), fence.Silence(c.env.Network.RoundLength)
+	wait := max(silence, silence*4/5+awayAfter+time.Second) // so that all five have spoken since the old side's last round was recent
+	return k.seats.Len() > proof.Quorum || seatsUntil(k.presentUntil, now).Quorum() && now-k.fiveAt >= wait
 }
 
 // justRestarted reports whether a certified round has shut out a shard's old replicas, and its new ones have yet to work.

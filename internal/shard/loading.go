@@ -37,7 +37,7 @@ func (h loadHost) NewTarget() recovery.Target {
 	r.fetcher = fetch.New(r.env, r.shard, r.ledger, r.fetcher)
 	r.splitter = split.New(r.env, split.Config{
 		Shard: r.shard, Genesis: r.cfg.Genesis, Rounds: r.rounds, Ledger: r.ledger, Fetcher: r.fetcher, Children: r.children, Due: h.splitDue,
-		SkipTo: r.loader.SkipTo, Unarchived: r.archiver.Lacks,
+		SkipTo: r.loader.SkipTo, Unarchived: r.archiver.Lacks, Known: r.candidate.Known,
 	})
 	return recovery.Target{Ledger: r.ledger, Source: r.restorer.Source(r.ledger, r.fetcher), Ceded: r.splitter.WantCeded}
 }

@@ -14,6 +14,7 @@ func init() {
 //  1. A seat heeds the operator's ballots only once it has cast no commit vote in a replica's for the Silence.
 //  2. A replica that has taken another's name, or may have joined its shard, keeps no record and no log until six seats know
 //     of it, or five have for the Silence. Those five must all have spoken to it after four fifths of that time.
+//     A split waits in the same way for most of its new replicas.
 //  3. An Unsure seat that lacks a fifth intact peer heeds no replica until a candidate says, after the seat's
 //     start, that a round got its commit votes within four fifths of the Silence.
 //

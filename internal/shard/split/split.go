@@ -3,8 +3,8 @@
 //
 //  1. The roster names the new shard. Its replicas copy their range, and then
 //     follow the rounds by fetching their leaves.
-//  2. Once most of them keep up, the old shard logs a split entry, and admits
-//     nothing more for that range.
+//  2. Once most of them keep up and are known to the seats, the old shard logs
+//     a split entry, and admits nothing more for that range.
 //  3. The round whose cut passes that entry holds all that was accepted before
 //     it, and names the new shard, whose own log takes over from there.
 //  4. Once most new replicas have that round on disk, the old shard releases the
@@ -31,6 +31,8 @@ type Config struct {
 	Children *Children
 	// Due says that it is time for the shard's leader to log a split.
 	Due func(wire.Split)
+	// Known reports whether enough seats know of this replica that none can soon serve the old shard without it.
+	Known func() bool
 	// SkipTo replaces the ledger with a copy at a later round, if that is
 	// quicker than applying the rounds between, and reports whether it does.
 	SkipTo func(round uint64) bool
@@ -78,7 +80,7 @@ func (s *Splitter) inheritanceIsDurable() bool { return s.ledger.Placement().In(
 // report tells the old shard how far this new replica is. The rounds that it
 // inherited are in no log of its own, so it flushes them as soon as it is born.
 func (s *Splitter) report(split roster.Split) {
-	if !s.ledger.Loaded() {
+	if !s.ledger.Loaded() || !s.ledger.Born() && !s.cfg.Known() {
 		return
 	}
 	if s.ledger.Born() && !s.inheritanceIsDurable() {
