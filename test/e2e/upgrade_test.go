@@ -22,6 +22,7 @@ var releases = []storedRelease{
 	{"release-3.tar.bz2", 9800, "89"},
 	{"release-4.tar.bz2", 9900, "198"},
 	{"release-5.tar.bz2", 9500, "90"},
+	{"release-6.tar.bz2", 9400, "95"},
 }
 
 type storedRelease struct {

@@ -20,16 +20,17 @@ spend() {
 	done
 }
 
-keelstone keygen --out owner.key
-printf 'state_id,payload\n%s,%s\n' "$(hash imported)" "$(hash 'payload imported')" >list.csv
-keelstone init --dir net --base-port "$port" --round 250ms --import list.csv --trust-state-ids --archive archive
+owner=$(keelstone keygen --out owner.key --json | jq -r .public_key)
+imported=$owner,$(hash imported),$(hash 'payload imported')
+printf 'owner,source,payload\n%s\n' "$imported" >list.csv
+keelstone init --dir net --base-port "$port" --round 250ms --import list.csv --expect-states 1 --expect-spend "$imported" --archive archive
 "$program" up --dir net >up.log &
 up=$!
 trap 'kill $up 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 until grep -q ^ready up.log; do kill -0 $up && sleep 0.2; done
 
 spend first
-keelstone lookup --network net/network.json --state-id "$(hash imported)" --out proofs/spent-imported.json
+keelstone spend --network net/network.json --key owner.key --source "$(hash imported)" --payload "$(hash 'payload imported')" --out proofs/spent-imported.json
 keelstone lookup --network net/network.json --state-id "$(hash nothing)" --out proofs/unspent.json
 keelstone token add --dir net shop --json | jq -r .token >token
 KEELSTONE_TOKEN=$(cat token)
