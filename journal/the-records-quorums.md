@@ -18,7 +18,7 @@ Two quorums share a shard, and so a replica of it. A majority of every shard is 
 
 A *sure* seat has its lock and promise. A *sure* holder has the record and its promise. A holder starts unsure, and draws a number for its life. The sequencer repeats that number once it has recorded and certified a round, all after it first heard it. The holder then has that record or a later one, which covers all that it may have lost. Nothing of this is stored, so no copy of a disk can pass for sure.
 
-Each step (the statuses, the locks, the commit votes) needs five seats, a quorum of holders, and one of: **(S)** five sure seats; **(H)** a quorum of sure holders, and every holder in most of their shards; **(A)** every seat and every holder, which is [now only for a recovery](bugs/restored-seats-fork-just-after-a-grow.md). Once a ballot's statuses are S, its later steps also count as sure [a holder that has run since it opened](bugs/liars-that-never-lock-stop-restarted-holders.md).
+Each step (the statuses, the locks, the commit votes) needs five seats, a quorum of holders, and one of: **(S)** five sure seats; **(H)** a quorum of sure holders, and every holder in most of their shards; **(A)** every seat and every holder, which is now deleted, [for replicas](bugs/restored-seats-fork-just-after-a-grow.md) and [for a recovery](bugs/recover-from-before-a-grow-forks.md). Once a ballot's statuses are S, its later steps also count as sure [a holder that has run since it opened](bugs/liars-that-never-lock-stop-restarted-holders.md).
 
 ## Why it is safe
 

@@ -33,8 +33,10 @@ const maxOperatorTimeout = time.Minute
 
 // allowOperatorLonger doubles the timeout of an operator's sequencer. Its messages go one call at a
 // time, perhaps from far away, and unlike a candidate's it has no nearer node to yield to.
+// If all have answered, it waits for a seat's word, and only the next ballot can hear that.
 func (s *Sequencer) allowOperatorLonger() {
-	if s.operator != nil {
+	allAnswered := s.awaited.unsure != 0 && slices.Equal(s.awaited.silent, seatNames(s.awaited.unsure))
+	if s.operator != nil && !allAnswered {
 		s.cfg.Timeout = min(2*s.cfg.Timeout, maxOperatorTimeout)
 	}
 }

@@ -15,11 +15,9 @@ import (
 //   - Five of those seats are sure. They include an honest one of any five that locked or promised.
 //   - A quorum of those holders is sure. It includes one of any quorum that recorded or promised. That one may
 //     have moved, and its old machine may still answer to its name, so most of the shards must also answer in full.
-//   - Every seat and every holder has answered, and the unsure seats have heard every other node and the archive.
-//     One surviving lock, record or certificate is then enough. Only the operator may go by this, as any other
-//     roster may lack replicas that have just joined, and that alone have a round.
 //
-// The journal's the-records-quorums.md has the argument.
+// An answer from every seat and holder is not enough. Any roster, even the operator's, may have gone back,
+// and lack replicas that have just joined and alone have a round. The journal's the-records-quorums.md has the argument.
 
 // awaited is what the last step that five seats allowed still lacks.
 type awaited struct {
@@ -31,14 +29,14 @@ type awaited struct {
 func (s *Sequencer) enough(seats, sure ballot.Seats, holders ballot.Holders, serial uint64) bool {
 	has := s.attempt.synced.upTo(serial)
 	s.awaited = awaited{}
-	if s.reaches(holders, has) && (sure.Quorum() || s.makesUpForUnsure(seats, holders, serial)) {
+	if s.reaches(holders, has) && (sure.Quorum() || s.makesUpForUnsure(holders, serial)) {
 		return true
 	}
 	s.awaited.silent = slices.DeleteFunc(s.everyone(holders), has)
 	if len(s.awaited.silent) == 0 {
 		s.awaited.silent = seatNames(^seats)
 	}
-	if len(s.awaited.silent) == 0 && s.operator == nil {
+	if len(s.awaited.silent) == 0 {
 		s.awaited.silent = seatNames(^sure)
 	}
 	if !sure.Quorum() {
@@ -47,12 +45,11 @@ func (s *Sequencer) enough(seats, sure ballot.Seats, holders ballot.Holders, ser
 	return false
 }
 
-// makesUpForUnsure reports whether the unsure ones among some seats may be counted.
-func (s *Sequencer) makesUpForUnsure(seats ballot.Seats, holders ballot.Holders, serial uint64) bool {
+// makesUpForUnsure reports whether unsure seats may be counted.
+func (s *Sequencer) makesUpForUnsure(holders ballot.Holders, serial uint64) bool {
 	a := s.attempt
 	outdated := s.candidate != nil && s.candidate.host.Outdated() // so any of its holders may have moved
-	return !outdated && holders.Quorum(a.syncedSure.upTo(serial)) && holders.WholeQuorum(a.synced.upTo(serial)) ||
-		s.operator != nil && seats.Len() == proof.CommitteeSize && a.asking == 0 && len(slices.DeleteFunc(s.everyone(holders), a.synced.upTo(serial))) == 0
+	return !outdated && holders.Quorum(a.syncedSure.upTo(serial)) && holders.WholeQuorum(a.synced.upTo(serial))
 }
 
 // keptEveryPromise reports whether a holder would refuse this ballot's record if a higher ballot had read it. Five sure seats

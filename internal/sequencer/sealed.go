@@ -240,7 +240,7 @@ func (s *Sequencer) onCommitVote(from roster.Node, m *ballot.CommitVote) {
 	if r == nil || r.commitVotes == nil {
 		return
 	}
-	if r.startedLate(from.Index, m.Reply) || m.Unsure && !s.makesUpForUnsure(r.lockVotes.Voted, r.commit.Prepared.Holders(), r.serial) {
+	if r.startedLate(from.Index, m.Reply) || m.Unsure && !s.makesUpForUnsure(r.commit.Prepared.Holders(), r.serial) {
 		return
 	}
 	a.kept[from.Index] = max(a.kept[from.Index], m.Kept)

@@ -6,9 +6,9 @@
 
 **Cause.** Unsure seats counted beside unsure holders once every seat, holder and node had answered. But "every" came from a roster that had gone back. A recent round shows that no replica has been replaced, and not that none has been added.
 
-**Fix.** That rule is deleted for replicas. Only `recover` keeps it, as the operator has the newest roster. Three unsure seats now need a quorum of sure holders, which includes one that knew of the growth, or the word.
+**Fix.** That rule is deleted for replicas. `recover` kept it, [and forked too](recover-from-before-a-grow-forks.md). Three unsure seats now need a quorum of sure holders, which includes one that knew of the growth, or the word.
 
-**Tests.** `TestThreeUnsureSeatsDoNotCountBesideUnsureHoldersThoughAllHaveAnswered` and `TestThreeWipedSeatsNeedOneWordBesideTwoRestartedHolders`. They replace three that required rounds there. `TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered` has what is left of the rule.
+**Tests.** `TestThreeUnsureSeatsDoNotCountBesideUnsureHoldersThoughAllHaveAnswered` and `TestThreeWipedSeatsNeedOneWordBesideTwoRestartedHolders`. They replace three that required rounds there.
 
 **Cost.** Three certifiers that lose their data while most candidates restart need one `resume --last-state`, however short the pause.
 

@@ -14,4 +14,4 @@
 
 **Not chosen.** Treating a start as cold if two other seats are doubtful. The first two to return see no such thing, and the third may start before they answer it.
 
-**What failed.** The first fix asked for the archive only if a replica had restarted. Its tester (a model) showed two faults on real processes. Replaced replicas keep running, so they forked beside three restored seats. And a restarted replica that was no candidate was never asked again, so the seats waited for an archive that was up. `TestThreeWipedSeatsNeedOneWordBesideTwoRestartedHolders` covers the wait for the archive and its end. The rule is [now only for a recovery](restored-seats-fork-just-after-a-grow.md).
+**What failed.** The first fix asked for the archive only if a replica had restarted. Its tester (a model) showed two faults on real processes. Replaced replicas keep running, so they forked beside three restored seats. And a restarted replica that was no candidate was never asked again, so the seats waited for an archive that was up. `TestThreeWipedSeatsNeedOneWordBesideTwoRestartedHolders` covers the wait for the archive and its end. The rule is now deleted, [for replicas](restored-seats-fork-just-after-a-grow.md) and [for a recovery](recover-from-before-a-grow-forks.md).

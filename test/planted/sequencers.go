@@ -11,6 +11,10 @@ const (
 	leaseFile       = "internal/certifier/lease.go"
 	uncounted       = "TestAVoteThatTheHoldersDoNotMakeUpForIsNotCounted"
 	givesWay        = "TestASequencerThatFailsGivesWayThoughTwoSeatsWouldKeepIt"
+
+	// These are conditions for Sequencer.enough.
+	everySeat   = `seats.Len() == proof.CommitteeSize && `
+	everyHolder = `len(slices.DeleteFunc(s.everyone(holders), has)) == 0`
 )
 
 var sequencerBugs = []bug{
@@ -27,12 +31,11 @@ var sequencerBugs = []bug{
 		by("internal/ops/restart", "TestARecoveryLeavesNoQuorumOfSurvivorsWithoutItsRecord"),
 	plant("recovery-passes-over-the-record", quorumsFile, `&& s.cannotRebuild(s.best)`, `&& false`).
 		by("internal/ops/restart", "TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord"),
-	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `s.operator != nil && seats.Len() == proof.CommitteeSize && `, ``).in(sim.MissedRecords),
-	plant("seven-seats-go-by-a-roster-that-has-grown", quorumsFile, `s.operator != nil && seats.Len()`, `seats.Len()`).in(sim.ForgottenGrowths),
-	plant("seven-seats-need-no-holder", quorumsFile, `a.synced.upTo(serial))) == 0`, `a.synced.upTo(serial))) >= 0`).
-		by("internal/ops/restart", "TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered"),
-	plant("seven-seats-ask-no-other-node", quorumsFile, `a.asking == 0 && `, ``).
-		by("internal/ops/restart", "TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered"),
+	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `(sure.Quorum() || `, `(sure.Quorum() || `+everyHolder+` || `).in(sim.MissedRecords),
+	plant("seven-seats-go-by-a-roster-that-has-grown", quorumsFile, `(sure.Quorum() || `, `(sure.Quorum() || `+everySeat+everyHolder+` || `,
+		sealedFile, `m.Unsure && !s.makesUp`, `false && !s.makesUp`).in(sim.ForgottenGrowths),
+	plant("recovery-goes-by-a-roster-that-has-grown", quorumsFile, `(sure.Quorum() || `, `(sure.Quorum() || s.operator != nil && `+everySeat+everyHolder+` || `,
+		sealedFile, `m.Unsure && !s.makesUp`, `s.operator == nil && m.Unsure && !s.makesUp`).in(sim.OutdatedOperators),
 	plant("every-round-is-recent", sequencerFolder+"/replaced.go", `if recent && `, `if (recent || true) && `).in(sim.GivenUpReplicas),
 	plant("moved-holder-counts-at-once", sequencerFolder+"/replaced.go", `c.newKey == nil ||`, `true ||`).in(sim.MovedHolders),
 	plant("added-replica-counts-at-once", sequencerFolder+"/candidate.go", ` || self.Index >= firstToJoin`, ``).in(sim.ForgottenGrowths),

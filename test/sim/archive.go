@@ -28,7 +28,7 @@ type archived struct {
 }
 
 func (r *run) startArchive() {
-	if !slices.ContainsFunc([]uint64{Archives, Restarts, LossyArchives, FailedReads, PowerCuts, LostHolders, RecoveriesBesideDead, GivenUpReplicas, ForgottenRecoveries, ColdStarts}, r.inTheme) {
+	if !slices.ContainsFunc([]uint64{Archives, Restarts, LossyArchives, FailedReads, PowerCuts, LostHolders, RecoveriesBesideDead, GivenUpReplicas, ForgottenRecoveries, OutdatedOperators, ColdStarts}, r.inTheme) {
 		return
 	}
 	r.archive, r.Roster.Archive = &archived{store: store{now: r.Elapsed, writtenAt: map[string]time.Duration{}}}, "memory"

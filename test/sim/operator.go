@@ -53,7 +53,7 @@ type operator struct {
 }
 
 func (r *run) startOperator() {
-	if !slices.ContainsFunc([]uint64{Restarts, PowerCuts, LostHolders, RecoveriesBesideDead, GivenUpReplicas, ForgottenRecoveries}, r.inTheme) {
+	if !slices.ContainsFunc([]uint64{Restarts, PowerCuts, LostHolders, RecoveriesBesideDead, GivenUpReplicas, ForgottenRecoveries, OutdatedOperators}, r.inTheme) {
 		return
 	}
 	r.Network.Generated = proof.Generated{Leaves: r.plan.genesis.Leaves, Seed: r.plan.genesis.Seed} // for subtrees that have no base yet

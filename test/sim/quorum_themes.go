@@ -22,10 +22,11 @@ const (
 	MissedRecords
 	ForgottenRecoveries
 	ForgottenGrowths
+	OutdatedOperators
 )
 
 func init() {
-	for theme := uint64(LostHolders); theme <= ForgottenGrowths; theme += themeSeeds {
+	for theme := uint64(LostHolders); theme <= OutdatedOperators; theme += themeSeeds {
 		themes[theme] = nil
 	}
 }
@@ -64,6 +65,8 @@ func (p *plan) planQuorumTheme(seed uint64) {
 	case ForgottenGrowths:
 		p.planOldSide((*oldSide).forgetGrowth)
 		p.shards = 1
+	case OutdatedOperators:
+		p.planOutdatedOperator()
 	case MovedHolders:
 		p.planOldSide((*oldSide).moveHolder)
 		p.shards = 1

@@ -118,7 +118,7 @@ func play(seed uint64, p plan, log io.Writer, messages bool) (result Result) {
 	r.startOperator()
 	r.dice = nil
 	r.wait(r.plan.stormTime, func() bool { return false })
-	if r.plan.mode != twoFaced {
+	if r.plan.mode != twoFaced && !r.inTheme(OutdatedOperators) {
 		r.heal()
 		r.checkArchive()
 	}

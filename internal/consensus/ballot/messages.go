@@ -146,7 +146,7 @@ type Reply struct {
 	Keeps uint64 `cbor:",omitempty"`
 	// Unsure says that its data is empty, restored or copied, so it may have forgotten a promise or a lock.
 	Unsure bool `cbor:",omitempty"`
-	// Asking says that it is Unsure, and that some node or the archive has yet to show it its newest round.
+	// Asking says that it is Unsure, and that some node or the archive has yet to show it its newest round. No rule rests on it.
 	Asking bool `cbor:",omitempty"`
 	// Nonce differs at each start. It is sent until the seat has locked a round whose Commit repeats it.
 	Nonce uint64 `cbor:",omitempty"`

@@ -2,6 +2,7 @@ package restart
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -154,28 +155,28 @@ func TestARecoveryWithNoHolderLeftNeedsFiveSureSeats(t *testing.T) {
 	h.wantEnd(false)
 }
 
-func TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered(t *testing.T) {
-	for _, asking := range []bool{true, false} {
-		h := newHiding(t)
-		h.Node(roster.CertifierName(5)).Restart()
-		h.Node(roster.CertifierName(6)).Restart()
-		h.Run(fence.Silence(h.Network.RoundLength))
-		h.drops = func(p *simloop.Packet) bool {
-			if m, ok := p.Clone().(*ballot.Promised); ok && p.From.Name < roster.CertifierName(3) {
-				p.Message, m.Unsure, m.Asking = m, true, asking
-			}
-			return false
+// The operator's roster may have gone back with theirs, and lack the only replicas that have a round.
+func TestARecoveryNeedsTheWordBesideThreeUnsureSeatsThoughAllHaveAnswered(t *testing.T) {
+	h := newHiding(t)
+	h.Node(roster.CertifierName(5)).Restart()
+	h.Node(roster.CertifierName(6)).Restart()
+	h.Run(fence.Silence(h.Network.RoundLength))
+	resumed, told := "", map[string]bool{}
+	h.drops = func(p *simloop.Packet) bool {
+		switch m := p.Clone().(type) {
+		case *ballot.Promised:
+			p.Message, m.Unsure = m, p.From.Name < roster.CertifierName(3) && p.From.Name != resumed
+		case *ballot.Renew:
+			told[p.To.Name] = told[p.To.Name] || slices.ContainsFunc(m.Awaited, func(name string) bool { return name != p.To.Name })
 		}
-		if !asking {
-			h.Isolate(h.keeper.Name)
-		}
-		if h.recover(); h.done || len(h.certified) > 0 {
-			t.Fatalf("it has not waited (the seats are still asking: %v)", asking)
-		}
-		asking = false
-		h.Heal()
-		h.wantEnd(true)
+		return false
 	}
+	h.recover()
+	h.wantWaitFor("this roster lacks. If no round after 0 was ever certified, run `keelstone resume --last-state` on certifier-0, certifier-1, certifier-2")
+	if resumed = roster.CertifierName(0); !told[resumed] {
+		t.Fatal("that seat does not know that it should ask for its operator's word")
+	}
+	h.wantEnd(true)
 }
 
 func TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord(t *testing.T) {

@@ -64,6 +64,9 @@ func (e *enactor) explainWait() bool {
 		return false
 	case len(unsure) == 0:
 		e.waitFor("replicas that keep the sequencer's record: %s", strings.Join(silent, ", "))
+	case slices.Equal(silent, unsure):
+		e.waitFor("five certifiers on intact data, as %s may have forgotten a certified round, and replicas that this roster lacks. "+
+			"If no round after %d was ever certified, run `keelstone resume --last-state` on %[1]s", strings.Join(unsure, ", "), e.survey.latest.Header.Round)
 	default:
 		e.waitFor("five certifiers on intact data, as %s may have forgotten a certified round: start %s. If that cannot be done, "+
 			"and no round after %d was ever certified, run `keelstone resume --last-state` on %[1]s",
