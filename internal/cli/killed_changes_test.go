@@ -152,6 +152,32 @@ func TestAKilledChangeIsMadeOnceWhateverComesBetween(t *testing.T) {
 	}
 }
 
+// Only a network on many machines takes this command. The change between is one that needs no new machine.
+func TestKilledSitesAreSetOnceWhateverComesBetween(t *testing.T) {
+	simulateKills(t, func(t *testing.T) {
+		u := newUser(t)
+		u.writeText("hosts", "127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n")
+		u.run(0, "init --dir net --hosts hosts --archive none --round 1s")
+		u.env = []string{fmt.Sprint("KEELSTONE_TOKEN=", u.run(0, "token add --dir net shop")["token"])}
+		u.startFourMachines()
+		u.run(0, "keygen --out owner")
+		bound := u.spend(0, 1, 1, "")
+		for i, step := range strings.Fields(signingSteps + "shown") {
+			u.writeText("hosts", fmt.Sprintf("127.0.0.2 site=a%d\n127.0.0.3 site=b%[1]d\n127.0.0.4 site=c%[1]d\n127.0.0.5 site=d%[1]d\n", i))
+			before, archive := u.rosterVersion(), u.path(fmt.Sprint("archive-", i))
+			u.killAt(step, "sites set --hosts hosts")
+			u.run(0, "archive set --dir net --archive %s", archive)
+			u.run(0, "sites set --dir net --hosts hosts")
+			r := u.rosterIn("net/127.0.0.2/aggregator-0-0")
+			if r.Version != before+2 || r.Archive != archive || fmt.Sprint(r.Sites()) != fmt.Sprintf("[a%d b%[1]d c%[1]d d%[1]d]", i) {
+				t.Fatalf("killed at %q and run again, the two changes have made %d rosters, with the sites %v and the archive %s", step, r.Version-before, r.Sites(), r.Archive)
+			}
+		}
+		u.want(u.spend(3, 1, 2, ""), "round", bound["round"])
+		u.spend(0, 2, 1, "")
+	})
+}
+
 func TestAKilledRotationIsMadeOnceWhateverComesBetween(t *testing.T) {
 	simulateKills(t, func(t *testing.T) {
 		u := newUser(t)
