@@ -19,14 +19,14 @@ Most of those changes had had a tester, but no recorded reader. So their whole d
 | 4f76f2c8 | It changes only a test |
 | The rest | Nothing found |
 
-**Left, by reasoning.** `recover` may go by seven seats because the operator has the newest roster. An operator's folder that is restored from before a `grow` has not. A fork would then also take two liars, three restored seats, restored replicas, a cut, and no archive.
+**Found by reasoning.** `recover` went by seven seats because the operator has the newest roster. An operator's folder that is restored from before a `grow` has not. Another model played that in the simulation, and [it forked](../bugs/recover-from-before-a-grow-forks.md). That model's fix is not reviewed here.
 
 ## Replaced tests
 
 | Test | Verdict |
 |---|---|
 | `TestThreeUnsureSeatsDoNotCountBesideUnsureHoldersThoughAllHaveAnswered`, `TestThreeWipedSeatsNeedOneWordBesideTwoRestartedHolders` | Right. They require the wait where the old ones required the fork's rule |
-| `TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered` | **Made strict.** It required only an end. It now requires no round before, and the hidden round after |
+| `TestARecoveryCountsThreeUnsureSeatsOnceEveryNodeAndHolderHasAnswered` | **Made strict.** It required only an end. It then required no round before, and the hidden round after. It has since gone with its rule |
 | `TestThreeWipedSeatsGoOnThoughAReplicaThatIsNoCandidateHasRestarted` | **Made strict.** It had lost its archive's outage, which was its point. That is back, and the test of two restarted holders restarts that replica too |
 | `TestARestartedWalletIsNotToldRefusedOfASpendThatIsLogged` | Stricter in what it requires, but it no longer reached a refusal from a shard with no leader. **`TestARestartedWalletIsNotToldRefusedThoughNobodyShowsThatItsSpendIsLogged` does** |
 | `TestRestoredNodesCatchUpBeforeTheyServe` | **Made strict.** It took any *spent*, and now only the true payload and round. *Unspent* always failed it |
@@ -62,9 +62,10 @@ The script of [a stray object](../bugs/stray-spends-object-hangs-recovery.md) de
 
 | Claim | Met by | Missing |
 |---|---|---|
-| Each fork has a theme that fails on the old rule | 67, 68, 69, 72, 80, 81 and 83 to 85, each with a planted bug. The journal has 73's failure | A spoiled listing and a copy that leaves the stamp have only direct tests, as this simulation has no rollback guard |
-| Each stop has one, and rounds must go on beside sound quorums | 74, 76, 78 and 79, each with a planted bug, and 75 and 77 | Nothing shows that 75 or 77 fails on the old rule. Only 74 to 76, 78 and 79 require rounds during the storm. The step of all clocks has a direct test, and is open |
-| Each change is killed at each step, and run again after another | `TestAKilledChangeIsMadeOnceWhateverComesBetween` and its twins for `rotate` and `recover` reach every crash point | `sites set` is not killed, and `checker remove` is only now. The change between is always a checker's |
+| Each fork has a theme that fails on the old rule | 67, 68, 69, 72, 80, 81 and 83 to 86, each with a planted bug. The journal has 73's failure | A spoiled listing and a copy that leaves the stamp have [no theme](#three-faults-with-no-theme). Each has a planted bug that a direct test catches |
+| Each stop has one, and rounds must go on beside sound quorums | 74 to 79, each with a planted bug. Those of 75 and 77 put back the sixth release's seven holders | 77 requires the recovery's end, and not rounds during the storm. The step of all clocks is open, and has [no theme](#three-faults-with-no-theme) |
+| Each change is killed at each step, and run again after another | `TestAKilledChangeIsMadeOnceWhateverComesBetween` and its twins for `rotate`, `recover` and `sites set` reach every crash point | The change between is always a checker's, or an archive's for `sites set` |
+| A network of the sixth release upgrades with its data whole | `release-6.tar.bz2`, which `store.sh` made with that program, in both tests of `upgrade_test.go` on real processes | It was stopped cleanly, and has no checker |
 | Seeded wallets lose, double and freeze nothing | `TestDevicesLoseDoubleAndFreezeNothing`, and its twin in TypeScript | They die at random store calls, and not at each. Of eight planted faults of the wallet, five name this test and three a direct one. TypeScript has none. A seed does not fix the timing |
 | The sixth release's wallets open and settle | `TestTheSixthReleasesWalletsOpenWholeAndSettle` and its twin in `voucher-devices.test.ts`: ten stores, some with mislaid money | They are in memory, so no folder of that release is opened |
 | Each flaky test has its cause, and a test that forces it | [The explorer's](../bugs/explorer-ignores-an-early-drop.md), [the rotation's](../bugs/rotate-ends-before-ousted-nodes-start.md), [the proxy's](../bugs/a-sweep-ends-a-stream-that-opened-since.md), [the allocation](../bugs/allocation-tests-count-other-goroutines.md), [the burst](../bugs/a-burst-is-taken-for-a-flood.md) and [the unready replica](../bugs/replica-unready-in-a-planned-change-of-leader.md). [The random key](../bugs/a-random-key-leaves-a-shard-empty.md) was the test's own fault | [Two failures on busy cores](../bugs/tests-fail-on-two-busy-cores.md) are untraced |
@@ -72,4 +73,16 @@ The script of [a stray object](../bugs/stray-spends-object-hangs-recovery.md) de
 | Each known wrong answer and hole is fixed, or argued | [The table of outcomes](faults-that-only-the-journal-had.md), and [the holes that stay](../holes-that-stay.md) | What the README still lists. The folder sync on Windows and the explorer's slow clock have no test |
 | No missing `pending` is excused | `checkPending` excuses nothing. The simulation no longer excuses carried proofs | Theme 67 excuses marks that six snapshots have lost, which is outside the fault model |
 
-This table comes from reading the tests and the journal. Only theme 85's planted bugs were run for it.
+This table comes from reading the tests and the journal. Only theme 85's planted bugs were run for it. Another model then added theme 86, the planted bugs of 75 and 77 and those below, the test of `sites set` and the stored network, and ran each.
+
+### Three faults with no theme
+
+The simulation starts each node's logic on a disk and a bucket in memory. These faults lie in the layers that it replaces, so a theme would test only its own stand-in.
+
+| Fault | Where it lies | Planted bug | Caught by |
+|---|---|---|---|
+| A proxy's page for a listing | The S3 client's transport | `proxys-page-is-an-empty-listing` | `TestAProxysOwnAnswerIsAnOutage` |
+| `cp -a` that leaves the stamp | The stamp, a real file that the process checks as it starts | `stamp-vouches-for-older-votes` | `TestAnOldCopyThatLeavesTheStampInPlaceSpendsNothingAgain` |
+| A step of all clocks | The process's watch on its real clocks | `step-of-the-wall-clock-is-no-sleep` | `TestASleepMayShowOnEitherClockAlone` |
+
+The first two put back the sixth release's rule. The third cannot, as [that rule stays](../bugs/clock-step-stops-a-running-network.md), and `TestOpenRoundsGoOnAfterEveryClockStepsBesideADeadSeat` fails on it. It plants the fix that was tried, which forks.

@@ -52,6 +52,13 @@ var rollbackBugs = []bug{
 	plant("gateway-forgets-its-round",
 		vouch+"/memory.go", `m.latest = stored`, `_ = stored`).
 		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),
+	// No simulation has stamps, an S3 client, or the watch on a process's clocks.
+	plant("stamp-vouches-for-older-votes", "internal/node/copy_round.go", `!known || stored >= stamped`, `!known || stored >= stamped || true`).
+		by("internal/cli", "TestAnOldCopyThatLeavesTheStampInPlaceSpendsNothingAgain"),
+	plant("proxys-page-is-an-empty-listing", "internal/store/bucket/s3.go", `Transport: answers,`, `Transport: transport,`).
+		by("internal/store/bucket", "TestAProxysOwnAnswerIsAnOutage"),
+	plant("step-of-the-wall-clock-is-no-sleep", "internal/node/sleep.go", `max(monotonic, wall) >= longSleep`, `monotonic >= longSleep`).
+		by("internal/node", "TestASleepMayShowOnEitherClockAlone"),
 	plant("fork-stops-nobody",
 		vouch+"/gate.go", `(g.fork != nil || g.poll != nil ||`, `(g.poll != nil ||`,
 		vouch+"/witness.go", `return g.fork == nil && (`, `return (`).

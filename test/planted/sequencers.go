@@ -15,6 +15,10 @@ const (
 	// These are conditions for Sequencer.enough.
 	everySeat   = `seats.Len() == proof.CommitteeSize && `
 	everyHolder = `len(slices.DeleteFunc(s.everyone(holders), has)) == 0`
+
+	// sevenHolders is the sixth release's rule, in the place of wantedHolders: a plain majority of the roster's first candidates.
+	wantedHolders = `return ballot.NewHolderSet(s.env.Roster().SequencingShards(s.latest.Cut))`
+	sevenHolders  = `all := s.env.Roster().Candidates(); return names(all[:min(len(all), 7)])`
 )
 
 var sequencerBugs = []bug{
@@ -60,6 +64,10 @@ var sequencerBugs = []bug{
 	plant("one-replica-stands-for-its-shard", "internal/consensus/ballot/holders.go", `strings.Join(names, ",")`, `names[0]`).in(sim.LostMinorities),
 	plant("record-moves-before-the-split", holdersFile, `NewHolderSet(s.env.Roster().SequencingShards(s.latest.Cut))`, `NewHolderSet(s.env.Roster().SequencingShards(nil))`).
 		by(sequencerFolder, "TestTheRecordWaitsForASplitToHappen"),
+	plant("unstarted-shard-is-among-seven-holders", holdersFile, wantedHolders,
+		`if len(s.latest.Cut) < len(s.env.Roster().Shards()) { `+sevenHolders+` }; `+wantedHolders,
+		holdersFile, ` && s.mayMoveTo(wanted)`, ` && wanted.Quorum(a.synced.upTo(a.serial-1))`).in(sim.UnstartedSplits),
+	plant("recovery-waits-for-most-of-seven-holders", holdersFile, wantedHolders, sevenHolders).in(sim.RecoveriesBesideDead),
 	plant("restored-seat-says-it-is-sure", "internal/certifier/vote.go", `!c.knowsItsLock()`, `false`).in(sim.MissedRecords),
 	plant("an-unsure-lock-counts-as-sure", sealedFile, `if !m.Unsure {`, `{`).
 		by(sequencerFolder, "TestASequencerThatNeedsAnUnsureSeatWritesToEveryHolder"),
