@@ -27,6 +27,7 @@ type attempt struct {
 	opened  time.Duration
 	canvass *ballot.Canvass // nil once the base is chosen
 	unsure  ballot.Seats    // so their statuses said
+	asking  ballot.Seats    // see ballot.Reply
 	rumour  uint64          // a higher term that only a few seats or holders are known to have promised
 	recording
 
@@ -94,7 +95,7 @@ func (s *Sequencer) open() {
 			// A certifier that missed the handover cannot answer in the new epoch.
 			s.sendExcept(a.canvass.Answered, &wire.Certified{Round: s.latest})
 		}
-		s.sendExcept(a.canvass.Answered, &a.open)
+		s.sendExcept(a.canvass.Answered&^a.asking, &a.open)
 		s.chooseBase() // the host may have fetched the rounds that it lacked
 	})
 	s.after(s.timeout(), func() {
@@ -124,6 +125,9 @@ func (s *Sequencer) onReply(from roster.Node, r ballot.Reply, handle func()) {
 	}
 	const farFuture = 1 << 60 // so that no lie can overflow
 	a.heard.Add(from.Index)
+	if a.asking &^= 1 << from.Index; r.Asking {
+		a.asking.Add(from.Index)
+	}
 	a.clocks[from.Index] = min(max(r.Clock, 0), farFuture) - s.env.Elapsed().Milliseconds()
 	a.approve[from.Index], a.honours[from.Index] = r.Approves, r.Honours
 	a.keeps[from.Index], a.nonces[from.Index] = r.Keeps, r.Nonce

@@ -10,7 +10,7 @@
 
 **Test.** Theme 86, with the planted bug `recovery-goes-by-a-roster-that-has-grown`. `TestARecoveryNeedsTheWordBesideThreeUnsureSeatsThoughAllHaveAnswered` replaces the test that required rounds there. It requires the wait, and then the hidden round after one word. The two planted bugs that took parts out of the rule went with it.
 
-**Cost.** A recovery beside three unsure seats needs `resume --last-state` on one, unless a quorum of the holders is sure. Two liars that call themselves unsure can make one restored seat need it, as they already could by silence. No format or message changes, so replies keep `Asking`, which nothing now reads.
+**Cost.** A recovery beside three unsure seats needs `resume --last-state` on one, unless a quorum of the holders is sure. Two liars that call themselves unsure can make one restored seat need it, as they already could by silence. No server, format or message changes. So replies keep `Asking`, though it now only has a seat asked again.
 
 **Not chosen.** Keeping the rule for a folder that `restore` did not make. A plain copy looks the same.
 
