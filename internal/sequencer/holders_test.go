@@ -123,10 +123,12 @@ func TestASuccessorFollowsTheRecordToOtherHolders(t *testing.T) {
 	isNew := func(name string) bool { return name > "aggregator-0-2" }
 	n.hideRound(isNew)
 	successor := n.candidates["aggregator-0-2"]
-	successor.roster, successor.names = n.Roster, successor.all()[:3]
 	n.hook = func(p *simloop.Packet) {
 		if _, found := p.Message.(*Found); found && isNew(p.From.Name) {
 			p.Delay = 500 * ms
+		}
+		if s := successor.sequencer; s != nil && s.attempt != nil && s.attempt.guide.Prepared == nil {
+			s.attempt.holders = ballot.Holders{successor.all()[:3]}
 		}
 	}
 	n.elect()
