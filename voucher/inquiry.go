@@ -71,10 +71,15 @@ type inquiry struct {
 	routine  bool // it is Sync's, and gives way
 }
 
-func (w *Wallet) inquire() *inquiry { return w.inquireBy(nil) }
+func (w *Wallet) inquire() *inquiry {
+	q := w.inquireBy(nil)
+	q.priority = &w.priority
+	return q
+}
 
+// inquireBy is for a step of Sync, so Sync does not give way to it.
 func (w *Wallet) inquireBy(d *detour) *inquiry {
-	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates, 0, map[proof.Hash]uint64{}, d, &w.priority, false}
+	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates, 0, map[proof.Hash]uint64{}, d, new(priority), false}
 }
 
 func (q *inquiry) add(answers ...proof.Answer) {

@@ -102,7 +102,7 @@ func (w *Wallet) provesAny(ctx context.Context, ids []proof.Hash) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	proved, _ := atOnce(ids, func(id proof.Hash) (bool, error) {
-		if err := w.inquire().all(ctx, []proof.Hash{id}, asOf(0)); err != nil {
+		if err := w.inquireBy(nil).all(ctx, []proof.Hash{id}, asOf(0)); err != nil {
 			return false, err
 		}
 		cancel()

@@ -7,6 +7,7 @@ import type { AddressInfo } from "node:net";
 import { after, describe, test } from "node:test";
 import { Client, type Hash, P256OwnerKey } from "../src/node.js";
 import { parsePayment } from "../src/voucher/parse.js";
+import { Priority } from "../src/voucher/priority.js";
 import { LocalNetwork, until } from "./network.js";
 import { connect, hampered, MemoryStore, pay, townOf } from "./vouchers.js";
 
@@ -153,4 +154,14 @@ describe("unanswered", { concurrency: true }, () => {
     const alice = await person(...Array(9).fill(1));
     assert.deepEqual([await alice.settled(await alice.reopen({ client: limited })), proofs], [[9], 0]);
   });
+});
+
+test("sync does not give way to its own lookups", async (t) => {
+  const { reopen, bill } = await abandoned(1);
+  await reaches(bill.lastRound);
+  let refusals = 1;
+  const phone = await reopen({ client: hampered(client, () => refusals-- > 0 && "rate limited").client });
+  const { mock } = t.mock.method(Priority.prototype, "holdsBack");
+  assert.equal(await phone.sync(), 0);
+  assert(refusals < 0 && mock.calls.length > 0 && mock.calls.every((call) => !call.result));
 });

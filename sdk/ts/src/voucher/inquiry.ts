@@ -11,7 +11,7 @@ import type { State } from "../verify/verifier.js";
 import { type Deal, Facts } from "./deal.js";
 import { type Detour, OutOfReachError, RationedError } from "./detour.js";
 import { newNonce } from "./keys.js";
-import type { Priority } from "./priority.js";
+import { Priority } from "./priority.js";
 import { throwAny } from "./shelf.js";
 import { hashFor, MAX_HISTORY, MAX_LEGS } from "./terms.js";
 
@@ -66,6 +66,11 @@ export class Inquiry {
     this.#client = client;
     this.#cache = proved;
     this.#options = options;
+  }
+
+  /** For a step of `sync`, which therefore does not give way to it. */
+  static forSync({ client, proved }: { client: Client; proved: Facts }, options: CallOptions, detour?: Detour) {
+    return new Inquiry({ client, proved, priority: new Priority() }, options, detour);
   }
 
   /** Adds the cached answers about a deal's legs that bear on it as they always will. */

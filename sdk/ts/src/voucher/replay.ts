@@ -37,7 +37,7 @@ export async function replayReceipts(r: Reconciliation): Promise<void> {
     try {
       const p = !isMet() && (await read(stores, name, parseStoredPayment));
       if (p && name[0] === Kind.committed) await holdings.admit(inquiry, claimed(r, name, p), options);
-      else if (p) await catchUp(r, new Inquiry(r, options, inquiry.detour), p, options);
+      else if (p) await catchUp(r, Inquiry.forSync(r, options, inquiry.detour), p, options);
       if (isMet()) holdings.finished.set(dealTagIn(name), claim.part);
       holdings.claims.delete(name);
     } catch (error) {

@@ -126,7 +126,7 @@ export async function settleOutbox(core: Core, options: CallOptions, detour?: De
   const failures: unknown[] = [];
   const note = (error: unknown) => failures.push(error);
   for (const p of [...core.holdings.open.values()]) {
-    const inquiry = new Inquiry(core, options, detour).recall(p.deal);
+    const inquiry = Inquiry.forSync(core, options, detour).recall(p.deal);
     const { known } = inquiry;
     await inquiry.standing(p.deal, core.keys.ownLegs(p)).catch(note);
     if (!p.deal.decide(known)) continue;

@@ -82,7 +82,7 @@ async function consult(r: Reconciliation): Promise<void> {
 function provesAny(r: Reconciliation, ids: readonly string[]): Promise<boolean> {
   const race = new Stop(r.options.signal);
   const options = { ...r.options, signal: race.signal };
-  return Promise.any(ids.map((id) => new Inquiry(r, options).next([id])))
+  return Promise.any(ids.map((id) => Inquiry.forSync(r, options).next([id])))
     .then(Boolean, () => false)
     .finally(() => race.abort("ended"));
 }
