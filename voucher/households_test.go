@@ -21,8 +21,9 @@ const (
 
 // flaky is one run of a device's program, and its view of its stores.
 type flaky struct {
-	ctx context.Context
-	die context.CancelFunc
+	ctx  context.Context
+	die  context.CancelFunc
+	dies func() bool // if set, it is asked before each store call and after each write
 
 	mu     sync.Mutex
 	random *rand.Rand // nil while there are no faults
@@ -32,6 +33,9 @@ type flaky struct {
 func (f *flaky) fault() (empty bool, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.dies != nil && f.dies() {
+		f.die()
+	}
 	if f.random != nil {
 		switch f.random.IntN(120) {
 		case 0:

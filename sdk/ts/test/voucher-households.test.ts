@@ -3,13 +3,13 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { type Client, hashOf, P256OwnerKey } from "../src/node.js";
+import { type Client, P256OwnerKey } from "../src/node.js";
 import { hasCode } from "../src/voucher/errors.js";
 import { amountOf, newSeed, type Store, Wallet } from "../src/voucher/index.js";
 import { parsePayment } from "../src/voucher/parse.js";
 import type { Payment } from "../src/voucher/payment.js";
 import { LocalNetwork, until } from "./network.js";
-import { connect, hampered, MemoryStore, pay, townOf } from "./vouchers.js";
+import { connect, hampered, MemoryStore, pay, type Random, seeded, townOf } from "./vouchers.js";
 
 const [VILLAGES, TURNS, STAKE] = [3, 16, 8];
 
@@ -21,13 +21,6 @@ after(() => {
   for (const each of [client, tight]) each.close();
   return local.stop();
 });
-
-type Random = (below: number) => number;
-
-function seeded(seed: string): Random {
-  let drawn = 0;
-  return (below) => Number.parseInt(hashOf(`${seed} ${drawn++}`).slice(0, 8), 16) % below;
-}
 
 const ignore = () => undefined;
 

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { Client, fromHex, type Hash, type ProveOptions, type Refusal, UnavailableError } from "../src/node.js";
+import { Client, fromHex, type Hash, hashOf, type ProveOptions, type Refusal, UnavailableError } from "../src/node.js";
 import { encodePayment } from "../src/voucher/encode.js";
 import type { History } from "../src/voucher/history.js";
 import { amountOf, newSeed, type Sale, type Store, Wallet, type WalletConfig } from "../src/voucher/index.js";
@@ -17,6 +17,13 @@ export const voucherVectors: Record<"vouchers" | "invoices" | "payments", Cases>
     records: Record<string, string>;
   };
 } = JSON.parse(read("vouchers"));
+
+export type Random = (below: number) => number;
+
+export function seeded(seed: string): Random {
+  let drawn = 0;
+  return (below) => Number.parseInt(hashOf(`${seed} ${drawn++}`).slice(0, 8), 16) % below;
+}
 
 /** One wallet's store. */
 export class MemoryStore implements Store {
