@@ -15,6 +15,7 @@ type bug struct {
 
 	scenario     string // if set, the one of package load that must miss a target
 	folder, test string // if set, the direct test that catches it in the simulation's place
+	script       string // if set, the TypeScript file that has that test
 }
 
 func (b bug) by(folder, test string) bug {

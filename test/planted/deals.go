@@ -3,11 +3,18 @@ package main
 const (
 	dealFile   = "voucher/deal.go"
 	settleFile = "voucher/settle.go"
+	tsVoucher  = typeScript + "/src/voucher/"
 )
 
 func (b bug) inTheMarket() bug { return b.by("voucher", "TestValueIsNeverMadeLostOrFrozen") }
 
 func (b bug) inTheVillages() bug { return b.by("voucher", "TestDevicesLoseDoubleAndFreezeNothing") }
+
+func (b bug) inTheStories() bug {
+	return b.by("voucher", "TestADeviceKilledAtAnyStoreCallLosesNothing")
+}
+
+func (b bug) inTheStory(title string) bug { return b.inTypeScript("voucher-kills.test.ts", title) }
 
 var dealBugs = []bug{
 	plant("deal-counts-a-late-leg", dealFile, ` && a.Round <= d.last:`, `:`).inTheMarket(),
@@ -23,19 +30,47 @@ var dealBugs = []bug{
 		`return w.records.put(ctx, name, p.encode())`, `_ = name; return nil`).inTheMarket(),
 	plant("deal-aborts-a-round-early", dealFile, `a.AsOf >= d.last:`, `a.AsOf+1 >= d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
 	plant("deal-refuses-a-leg-in-its-last-round", dealFile, `a.Round <= d.last:`, `a.Round < d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
-	plant("wallet-pays-with-no-guard", "voucher/pay.go", `, guard: &guard{owner: w.guardKey(&b).owner}`, ``).inTheVillages(),
-	plant("wallet-takes-missing-for-spent", "voucher/spread.go", `r.spent[tagIn(voucher)] {`, `(r.spent[tagIn(voucher)] || !r.stores[0].has(name)) {`).
-		by("voucher", "TestMemoryStoreAndBackupComeToAgree"),
-	plant("wallet-takes-listed-for-unspent", "voucher/sync.go", `, r.checkHeld(ctx)`, ``).inTheVillages(),
-	plant("wallet-takes-held-for-stored", "voucher/spread.go", `!s.has(name) || replacing`, `replacing`).inTheVillages(),
-	plant("wallet-writes-a-spent-voucher-back", "voucher/spread.go", `name = unsureRecord + name`, `name = h.name`).
-		by("voucher", "TestMemoryStoreAndBackupComeToAgree"),
-	plant("wallet-waits-for-a-dead-shard", "voucher/sync.go", `r.q.detour = d`, `r.q.detour = nil`).
-		by("voucher", "TestADeadShardHoldsUpOnlyItsOwnVouchers"),
+	plant("wallet-pays-with-no-guard", "voucher/pay.go", `, guard: &guard{owner: w.guardKey(&b).owner}`, ``).inTheStories(),
+	plant("wallet-takes-missing-for-spent", "voucher/spread.go", `r.spent[tagIn(voucher)] {`, `(r.spent[tagIn(voucher)] || !r.stores[0].has(name)) {`).inTheStories(),
+	plant("wallet-takes-listed-for-unspent", "voucher/sync.go", `, r.checkHeld(ctx)`, ``).inTheStories(),
+	plant("wallet-takes-held-for-stored", "voucher/spread.go", `!s.has(name) || replacing`, `replacing`).inTheStories(),
+	plant("wallet-writes-a-spent-voucher-back", "voucher/spread.go", `name = unsureRecord + name`, `name = h.name`).inTheStories(),
+	plant("wallet-waits-for-a-dead-shard", "voucher/sync.go", `r.q.detour = d`, `r.q.detour = nil`).inTheStories(),
 	plant("wallet-never-asks-for-fewer", "voucher/inquiry.go", `case count > 1 &&`, `case count < 1 &&`).inTheVillages(),
 	plant("wallet-fetches-no-receipt", "voucher/spread.go", `return !s.has(doneRecord + name)
 	}
 	return true`, `return s != r.stores[0] && !s.has(doneRecord+name)
 	}
-	return true`).inTheVillages(),
+	return true`).inTheStories(),
+	plant("wallet-forgets-a-chips-refund", "voucher/replay.go", `return inChip && `, `return false && inChip && `).inTheStories(),
+	plant("wallet-keeps-an-old-deals-proceeds", settleFile, `w.mislaid(idsOf(proceeds))`, `nil`).inTheStories(),
+	plant("wallet-ends-a-deal-before-it-stores-the-proceeds", settleFile, `	err := each(ctx, []func() error{`, `	if name, _ := w.openName(p); w.hasEnded(p, known) {
+		_ = w.records.delete(ctx, name)
+	}
+	err := each(ctx, []func() error{`).inTheStories(),
+
+	plant("ts-deal-not-stored-before-it-is-signed-away", tsVoucher+"settle.ts",
+		`await records.put(records.openName(p), encodePayment(p), options);`, ``).inTheStory("swap"),
+	plant("ts-wallet-pays-with-no-guard", tsVoucher+"pay.ts", `, options, this.#core.keys.guard(bill.nonce))`, `, options)`).
+		inTheStory("two devices pay one invoice"),
+	plant("ts-wallet-takes-missing-for-spent", tsVoucher+"spread.ts", `prune({ holdings, options }`, `prune({ holdings, options, own }`,
+		tsVoucher+"spread.ts", `holdings.spent.has(tagIn(voucherIn(name)))`, `holdings.spent.has(tagIn(voucherIn(name))) || !own.has(name)`).
+		inTheStory("restore"),
+	plant("ts-wallet-takes-listed-for-unspent", tsVoucher+"sync.ts", `await holdings.checkHeld(inquiry, options).catch(note);`, ``).
+		inTheStory("a lost phone has spent a voucher"),
+	plant("ts-wallet-takes-held-for-stored", tsVoucher+"spread.ts", `!s.has(name) || replaces`, `replaces`).inTheStory("sync settles and backs up"),
+	plant("ts-wallet-writes-a-spent-voucher-back", tsVoucher+"spread.ts", `unsure ? Kind.unsure + h.name : h.name`, `h.name`).
+		inTheStory("sync with no gateway after another device has paid"),
+	plant("ts-wallet-waits-for-a-dead-shard", tsVoucher+"sync.ts", `inquiry.detour = detour;`, ``).inTheStory("restore with a shard down"),
+	plant("ts-wallet-never-asks-for-fewer", tsVoucher+"inquiry.ts", `some.length > 1 && tooMany`, `false`).inTheStory("pay and collect"),
+	plant("ts-wallet-fetches-no-receipt", tsVoucher+"spread.ts", `return !s.has(Kind.done + name);`, `return s !== own && !s.has(Kind.done + name);`).
+		inTheStory("restore"),
+	plant("ts-wallet-forgets-a-chips-refund", tsVoucher+"keys.ts", `aborted && legs.some(isOtherChips)`, `false`).
+		inTheStory("a tablet forgets a chip's aborted swap"),
+	plant("ts-wallet-keeps-an-old-deals-proceeds", tsVoucher+"settle.ts", `sift(inquiry, unseen,`, `sift(inquiry, [],`).
+		inTheStory("a tablet brings a chip's forgotten deal back"),
+	plant("ts-wallet-ends-a-deal-before-it-stores-the-proceeds", tsVoucher+"settle.ts", `  await Promise.all([
+`, `  if (hasEnded(core, p, known)) await records.delete([records.openName(p)], options);
+  await Promise.all([
+`).inTheStory("pay and collect"),
 }

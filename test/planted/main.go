@@ -85,6 +85,9 @@ func catchSomehow(b bug, clean, buggy string) (by string, err error) {
 	if *search || b.scenario != "" {
 		return catchUnderLoad(b, buggy)
 	}
+	if b.script != "" {
+		return b.test, catchInTypeScript(b)
+	}
 	if b.test != "" {
 		return b.test, catchDirectly(b, buggy)
 	}
