@@ -16,6 +16,6 @@
 
 **A wrong guess.** I expected 40 in the old issuer's store, and both languages found 41. They were right: it had also sold goods for 1.
 
-**The seeded test.** `TestDevicesLoseDoubleAndFreezeNothing` catches five of six planted faults. It misses "missing means spent", as the same call's second pass writes the voucher back. The direct test catches that one.
+**The seeded test.** `TestDevicesLoseDoubleAndFreezeNothing` catches five of six planted faults. It misses "missing means spent", as the same call's second pass writes the voucher back. The direct test catches that one, and now so do [the stories that kill a device at every store call](../killing-wallets-at-every-store-call.md).
 
 **A regression.** A tester of the fix (a model) showed that a phone with no token restored nothing if one voucher's proof showed another state, which gateways refuse it. The library now narrows the refusal down to that state, keeps the voucher as doubtful, goes on, and returns the refusal at the end (`aWithheldProofHoldsUpNoRestore`).

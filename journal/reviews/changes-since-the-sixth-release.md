@@ -66,14 +66,14 @@ The script of [a stray object](../bugs/stray-spends-object-hangs-recovery.md) de
 | Each stop has one, and rounds must go on beside sound quorums | 74 to 79, each with a planted bug. Those of 75 and 77 put back the sixth release's seven holders | 77 requires the recovery's end, and not rounds during the storm. The step of all clocks is open, and has [no theme](#three-faults-with-no-theme) |
 | Each change is killed at each step, and run again after another | `TestAKilledChangeIsMadeOnceWhateverComesBetween` and its twins for `rotate`, `recover` and `sites set` reach every crash point | The change between is always a checker's, or an archive's for `sites set` |
 | A network of the sixth release upgrades with its data whole | `release-6.tar.bz2`, which `store.sh` made with that program, in both tests of `upgrade_test.go` on real processes | It was stopped cleanly, and has no checker |
-| Seeded wallets lose, double and freeze nothing | `TestDevicesLoseDoubleAndFreezeNothing`, and its twin in TypeScript | They die at random store calls, and not at each. Of eight planted faults of the wallet, five name this test and three a direct one. TypeScript has none. A seed does not fix the timing |
+| Seeded wallets lose, double and freeze nothing | `TestDevicesLoseDoubleAndFreezeNothing`, and its twin in TypeScript. This reading found that they die at random store calls, and miss three of eight planted faults. [Stories were added since](../killing-wallets-at-every-store-call.md), by another model, that die at each call. A seeded test now catches all 11 planted faults of the wallet in Go, and all 12 in TypeScript | Three planted faults of a deal name a direct test, and some fixes have no planted fault. TypeScript's stories have no real nodes. A seed does not fix the timing |
 | The sixth release's wallets open and settle | `TestTheSixthReleasesWalletsOpenWholeAndSettle` and its twin in `voucher-devices.test.ts`: ten stores, some with mislaid money | They are in memory, so no folder of that release is opened |
 | Each flaky test has its cause, and a test that forces it | [The explorer's](../bugs/explorer-ignores-an-early-drop.md), [the rotation's](../bugs/rotate-ends-before-ousted-nodes-start.md), [the proxy's](../bugs/a-sweep-ends-a-stream-that-opened-since.md), [the allocation](../bugs/allocation-tests-count-other-goroutines.md), [the burst](../bugs/a-burst-is-taken-for-a-flood.md) and [the unready replica](../bugs/replica-unready-in-a-planned-change-of-leader.md). [The random key](../bugs/a-random-key-leaves-a-shard-empty.md) was the test's own fault | [Two failures on busy cores](../bugs/tests-fail-on-two-busy-cores.md) are untraced |
 | Each fix of the work that was set aside is here | [Fifteen are](../work-set-aside.md), the fork among them | That entry names eight that were not brought over |
 | Each known wrong answer and hole is fixed, or argued | [The table of outcomes](faults-that-only-the-journal-had.md), and [the holes that stay](../holes-that-stay.md) | What the README still lists. The folder sync on Windows and the explorer's slow clock have no test |
 | No missing `pending` is excused | `checkPending` excuses nothing. The simulation no longer excuses carried proofs | Theme 67 excuses marks that six snapshots have lost, which is outside the fault model |
 
-This table comes from reading the tests and the journal. Only theme 85's planted bugs were run for it. Another model then added theme 86, the planted bugs of 75 and 77 and those below, the test of `sites set` and the stored network, and ran each.
+This table comes from reading the tests and the journal. Only theme 85's planted bugs were run for it, and later the wallets'. Another model then added theme 86, the planted bugs of 75 and 77 and those below, the test of `sites set` and the stored network, and ran each.
 
 ### Three faults with no theme
 

@@ -5,7 +5,8 @@
 //	go run ./test/planted [-only REGEXP] [-seeds 5000] [-workers N]
 //
 // A seed counts only if it fails twice with the bug, and passes without it. A bug that
-// no run can show names the direct test that must fail instead.
+// no run can show names the direct test that must fail instead. Those whose names start with "ts-" are
+// planted in a copy of the TypeScript SDK, and need `npm ci` first.
 //
 // The bugs whose names start with "without-" each take away one rule of flow or of the lead: see rules.go.
 // With -search, each chosen bug meets every scenario of package load, and the command prints what they miss.
