@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/known"
 )
 
 type hungRounds struct{ client.Folder }
@@ -100,6 +101,28 @@ func TestASavedRoundThatCannotBeLinkedStopsNoSpend(t *testing.T) {
 		w.Do(func() { w.Lose = nil })
 		time.Sleep(time.Minute)
 		wantFork(t, c.spend(w.Spend("voucher", "eve")).Err, held)
+	})
+}
+
+func TestOpenASavedRoundThatCannotBeLinkedStillShowsANetworkThatWentBack(t *testing.T) {
+	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+		folder := client.Folder(t.TempDir())
+		first := start(client.Options{Rounds: folder})
+		held := w.holdRound(first)
+		first.Close()
+		w.goBack(20)
+		w.Do(func() {
+			w.Lose = func(_, _ string, m any) bool {
+				_, isProof := m.(*wire.Consistency)
+				return isProof
+			}
+		})
+		c := start(client.Options{Rounds: &slowOnce{Folder: folder}})
+		w.Every(time.Second, w.Certify)
+		c.spend(w.Spend("another", "bob"))
+		time.Sleep(10 * time.Second) // until the saved round has been read
+		r := c.spend(w.Spend("voucher", "eve"))
+		known.Check(t, r.Outcome != client.Certified, "a voucher that was spent by the saved round %d is certified again", held.Round)
 	})
 }
 

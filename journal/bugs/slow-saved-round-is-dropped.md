@@ -23,3 +23,7 @@ Both rounds now stand, and the next answer must be linked to each. If it is not 
 `TestASavedRoundThatIsReadLateShowsANetworkThatIsPastItAgain`, `TestASavedRoundThatIsReadLateIsReplacedOnceItIsLinked` and "a stored round that is read late is checked against later ones" failed without it.
 
 **A fault of that fix.** A tester (a model) found that a phone with only datagrams, which cannot make that call, then heard *unknown* of every spend until its app restarted. Answers now pass if the call fails, and one tries again a minute later. That answer waits up to 3 s. Such a phone is unguarded for that run, but keeps its saved round for the next. `TestASavedRoundThatCannotBeLinkedStopsNoSpend` and its twin in TypeScript failed without it.
+
+## Still open
+
+While the `Consistency` call fails, a client whose saved round came late takes answers that are not on that round's chain. `TestOpenASavedRoundThatCannotBeLinkedStillShowsANetworkThatWentBack` is expected to fail: it loses every such proof, and the wallet hears *certified* of a second spend of its voucher. Refusing those answers was tried, and stopped such phones on a sound network, as above. There was no time for another cure.
