@@ -16,7 +16,7 @@ A leader on a slow disk also applies rounds late, so it could mark an entry whos
 
 **Tests.** `TestTheLastRoundWaitsForAShardThatIsUp`, `TestASequencerCannotLeaveOutAShardWhoseSpendsAreDue`, `TestASeatThatCannotAttestHoldsARoundForAsLongAsThatLasts`, `TestASlowShardIsNotStarvedByShortRounds`, the simulation's theme 31, and the scenario `very-slow-disks`. `TestAStuckShardHoldsTheOthersOnlyForItsAllowance` bounds the cost. `go run ./test/planted -only 'hold-|held-'` takes each part away. The stand-in shard in the sequencer's test had no marks, so it now sends them.
 
-**Cost.** A new version of the protocol between nodes. One shard that is stuck or lies can pause all rounds for 20 s, in the last 15 of which all shards refuse spends. It earns that back in 60 rounds, so over time it delays the others by a third of a round each. Several such shards can add up. Three seats that cannot attest pause the rounds until one can. With rounds under half a second, a shard that dies with accepted spends pauses the others for up to 5 s, once. A client may time out in a hold, and hear *unknown* where it heard *expired*.
+**Cost.** A new version of the protocol between nodes. One shard that is stuck or lies can pause all rounds for 20 s, in the last 15 of which all shards refuse spends. It earns that back in 60 rounds, so over time it delays the others by a third of a round each. Several such shards can add up: two held the rounds for 40 s in `TestOpenTwoStuckShardsHoldTheOthersNoLongerThanOne`, and no fix was tried. Three seats that cannot attest pause the rounds until one can. With rounds under half a second, a shard that dies with accepted spends pauses the others for up to 5 s, once. A client may time out in a hold, and hear *unknown* where it heard *expired*.
 
 **What failed.**
 

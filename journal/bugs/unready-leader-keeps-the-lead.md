@@ -12,4 +12,4 @@
 
 **Cost.** If leading makes every replica unready for that long, the lead moves once in ten seconds.
 
-**Still open.** A network's only gateway can move the lead by falling silent to each leader in turn (`TestOpenALoneGatewayCannotMoveTheLeadAtWill`). A leader cannot tell that from a cut link, and doubting it would leave a shard that is really cut off serving nobody for minutes. That gateway could refuse every client anyway. A leader whose work is only late keeps the lead from resting followers until a spend has used seven rounds.
+**Still open.** A network's only gateway can move the lead by falling silent to each leader in turn (`TestOpenALoneGatewayCannotMoveTheLeadAtWill`). A leader cannot tell that from a cut link, and doubting it would leave a shard that is really cut off serving nobody for minutes. That gateway could refuse every client anyway. A leader whose work is only late keeps the lead from resting followers until a spend has used seven rounds (`TestOpenALeaderWhoseWorkIsOnlyLateYieldsToFollowersThatRest`). No fix was tried for that.

@@ -21,3 +21,11 @@ func TestOpenALoneGatewayCannotMoveTheLeadAtWill(t *testing.T) {
 		t.Errorf("it was ready to yield %d times in a minute, to followers that had fared no better", moves)
 	}
 }
+
+// Spends are refused while its work is late, and both followers could lead.
+func TestOpenALeaderWhoseWorkIsOnlyLateYieldsToFollowersThatRest(t *testing.T) {
+	l := newLeading()
+	bothRest(l)
+	why, _, _ := l.run(Work{Late: true}, 5*time.Second)
+	known.Check(t, why != Stay, "it still leads after five rounds of late work")
+}
