@@ -10,7 +10,7 @@ After each play, every device syncs, and so does a new one. Each balance must be
 
 The older test stays. It alone has long runs, several deaths in a row, reads that fail or come back empty, and real rate limits.
 
-The new tests found no bug in the library. Each passed 50 times on busy cores. On two cores of a shared machine, Go's takes about 20 s. TypeScript's uses one core, and took 54 s and 65 s.
+The new tests found no bug in the library. Each passed 50 times on busy cores. On two cores of a shared machine, Go's takes about 20 s. TypeScript's uses one core, and took 54, 65 and 73 s, so it misses its aim of a minute. Deriving keys in JavaScript is over a third of that.
 
 ## Planted bugs
 
