@@ -1,6 +1,8 @@
 package voucher
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,4 +57,75 @@ func TestOpenForgottenDealsLeaveAStoreNoLarger(t *testing.T) {
 			n.Errorf("the store has grown from %d records to %d", first, second)
 		}
 	})
+}
+
+// Each call has time for fewer lookups than the deal has outputs. Those of its legs are remembered, so a few calls decide it.
+func TestOpenShortSyncsStoreALargeCommittedDeal(t *testing.T) {
+	known.Skip(t)
+	inTown(t, func(n *town) {
+		const legs, calls = 30, 8
+		token := n.addToken("phone", "--rate", "2", "--burst", "7")
+		must(n.issuer.Issue(n.ctx, n.euro.Of(1), legs))
+		till := n.wallet()
+		payment := n.sign(n.issuer, must(till.Invoice(n.ctx, n.euro.Of(legs))))
+		want(n, till.enter(n.ctx, must(parsePayment(payment))), nil) // as a Collect does before it runs out of time
+		want(n, n.issuer.Submit(n.ctx, payment), nil)
+		till.client = n.connect(client.Options{Token: token})
+		for range calls {
+			_, _ = till.Sync(n.within(8 * time.Second)) // which may run out of time
+		}
+		if balance := till.Balance(n.euro); balance != legs {
+			n.Errorf("after %d calls the till has %d of %d", calls, balance, legs)
+		}
+		n.settled(till, n.euro.Of(legs))
+	}, "--shards", "1", "--replicas", "1")
+}
+
+// raced is a store in which something happens just before the first read of an open record, and something else just after it.
+type raced struct {
+	Store
+	once          sync.Once
+	before, after func()
+}
+
+func (s *raced) Get(ctx context.Context, account, name string) ([]byte, error) {
+	first := false
+	if name[:1] == openRecord {
+		s.once.Do(func() { first = true })
+	}
+	if first {
+		s.before()
+		defer s.after()
+	}
+	return s.Store.Get(ctx, account, name)
+}
+
+// The phone deletes a forgotten deal's open record from the backup, and the tablet, which has no key to the deal, gives it back.
+func TestOpenSyncWithPassesWhileOtherDevicesDeleteAndRestoreARecord(t *testing.T) {
+	known.Skip(t)
+	inTown(t, func(n *town) {
+		phone, backup := n.withChip(n.wallet(), "phone"), newMemory()
+		backUp := func(w *Wallet) func() {
+			return func() {
+				if _, err := w.SyncWith(n.ctx, backup); err != nil {
+					n.Error(err)
+				}
+			}
+		}
+		n.fund(phone, n.euro.Of(10))
+		payment := n.sign(phone, must(n.wallet().Invoice(n.ctx, n.euro.Of(3))))
+		backUp(phone)()
+		tablet := n.restore(phone, backup)
+		want(n, phone.Submit(n.ctx, payment), nil)
+		backUp(phone)()
+		want(n, phone.Forget(n.ctx, must(phone.Receipts(n.ctx))...), nil)
+		backUp(phone)()
+		backUp(tablet)()
+
+		laptop := n.reopen(phone, newMemory())
+		if _, err := laptop.SyncWith(n.ctx, &raced{Store: backup, before: backUp(phone), after: backUp(tablet)}); err != nil {
+			n.Errorf("with sound stores, SyncWith failed: %v", err)
+		}
+		backUp(laptop)()
+	}, "--shards", "1", "--replicas", "1")
 }
