@@ -12,4 +12,4 @@
 
 **Cost.** One more call for each change.
 
-**Limit.** This is no agreement. The race is as before if that certifier lies, or the two copies do not reach the same one first. Closing that needs the certifiers to vote on each roster, which changes the protocol.
+**Still open.** This is no agreement. The race is as before if that certifier lies, or the two copies do not reach the same one first. Closing that needs the certifiers to vote on each roster, which changes the protocol. `TestOpenNoReplicaRetiresOnTheWordOfOneCertifier` is expected to fail.
