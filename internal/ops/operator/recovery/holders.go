@@ -169,12 +169,10 @@ func (r *recovery) keepAsking(ctx context.Context, n roster.Node, request *rollb
 
 // awaitedHolders says whose answers are still needed, if any.
 func (r *recovery) awaitedHolders(h *heard) string {
-	switch answering := h.saying(func(*rollback.Answer) bool { return true }); {
-	case h.warm() && answering.Quorum():
-		return h.awaitedWord()
-	case h.warm():
+	if h.warm() {
 		return ""
-	case !answering.Quorum():
+	}
+	if answering := h.saying(func(*rollback.Answer) bool { return true }); !answering.Quorum() {
 		return fmt.Sprintf("five certifiers to answer: %d do", answering.Len())
 	}
 	var names []string

@@ -113,6 +113,7 @@ func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result R
 		o.ForgetSuspension()
 	}()
 
+	r.client.Waiting = advising(r.Waiting, survey.Held)
 	if err := r.begin(ctx, survey, pending); err != nil {
 		return result, err
 	}
