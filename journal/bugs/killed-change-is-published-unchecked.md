@@ -29,3 +29,9 @@ A rotation's own step that takes a name from a thief's replica had the same faul
 **Cost.** Such a change is called off more readily, and must then be run again. An earlier release kept no replaced gateway's URL, so the command says to check it. Nodes log one warning when they are asked with no roster.
 
 **What failed.** Asking with an empty request, which the transport takes for a heartbeat.
+
+## A replica that has already retired
+
+**Open. Found by** the tester of the rotation's check (a model), on real processes. A `move` was killed once the old replica had its roster, and `operator rotate` followed before gossip had brought that to five certifiers. The rotation asks only the certifiers, so it called the move off, and ended well with that replica stopped. Starting its old folder mends it.
+
+There was no time for a fix. Two tries at a test on the simulated clock did not show it. The tests of changes that no node took now kill the command a step earlier, so they do not cover this moment.

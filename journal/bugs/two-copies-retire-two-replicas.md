@@ -12,4 +12,6 @@
 
 **Cost.** One more call for each change.
 
-**Still open.** This is no agreement. The race is as before if that certifier lies, or the two copies do not reach the same one first. Closing that needs the certifiers to vote on each roster, which changes the protocol. `TestOpenNoReplicaRetiresOnTheWordOfOneCertifier` is expected to fail.
+**Overtaken twice.** The tester of that fix (a model) stalled a `move` while another copy made two changes. It was not called off, as the versions differed, and its folder kept a roster that no node takes. A later roster that cannot follow this one now calls it off too. `TestAChangeThatAnotherCopyOvertakesTwiceIsCalledOff` failed before.
+
+**Still open.** This is no agreement. The race is as before if that certifier lies, or the two copies do not reach the same one first. That tester showed the second case with no fault, as a command that replaces the first certifier asks the next. Closing it needs the certifiers to vote on each roster, which changes the protocol. `TestOpenNoReplicaRetiresOnTheWordOfOneCertifier` is expected to fail.

@@ -31,7 +31,11 @@ func (o *Operator) claimVersion(ctx context.Context) error {
 		if err != nil {
 			continue
 		}
-		if theirs, err := o.OpenRoster(reply.Roster); err != nil || theirs.Version != d.Roster.Version || bytes.Equal(reply.Roster, o.SignedRoster) {
+		theirs, err := o.OpenRoster(reply.Roster)
+		if err != nil || theirs.Version < d.Roster.Version || bytes.Equal(reply.Roster, o.SignedRoster) {
+			return nil
+		}
+		if theirs.Version > d.Roster.Version && o.Roster.CheckSuccessor(theirs) == nil { // it may be built on this one
 			return nil
 		}
 		if err := o.restoreFolder(d.grounds); err != nil {
