@@ -17,3 +17,5 @@
 **What failed.** After a minute's wait, the word took another minute to count, as the operator's timeout had doubled at each ballot. It no longer grows once all have answered.
 
 **Wrong guess.** The story's first draft lost the old replicas at the moment of the restores, and showed nothing. The restored seats then grant no leases, so seven seats never answer. They must first have heard those replicas.
+
+**Open.** On real processes the timeout still grows, as the intact seats stop answering once their tenure has lapsed. Its tester (a model) gave the word after 75 s, and it took 62 s to count. There was no time for a fix or a test.
