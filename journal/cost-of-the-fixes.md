@@ -6,9 +6,9 @@ Nothing that this measurement can show. It is far below the peak, and uses strea
 
 | Commit | Processor time a spend, µs | p99, ms |
 |---|---|---|
-| c3b7a17e | 329, 294, 310\* | 1,065, 1,050, 1,060\* |
-| 4f76f2c8 | 305, 300, 338\* | 1,050, 1,050, 1,060\* |
+| c3b7a17e | 351\*, 303, 292 | 1,062\*, 1,050, 1,050 |
+| 23bfe263 | 319\*, 303, 308 | 1,057\*, 1,050, 1,052 |
 
-\* The machine waited 6 and 16 s in all for its host's cores, against under 1 s in the other runs.
+\* The machine waited 12 and 2 s in all for its host's cores, against under 1 s in the other runs.
 
 The runs differ by more than the 7% that [proofs for a dead shard](bugs/dead-shard-leaves-accepted-spend-unsettled.md) cost by themselves on four cores.

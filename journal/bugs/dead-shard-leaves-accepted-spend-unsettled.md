@@ -85,3 +85,5 @@ Two tests required that a shard with no leader gives no outcome, and now got tru
 Two runs on 32 cores, at 4f76f2c8, killed one of two shards at 100,000 spends a second. The second passed, with 1,510,347 spends and 8 late repeats.
 
 The first failed, with 6,522 accepted spends unsettled and one leaf unexplained. Its `bench` had died after 11.5 s: it wrote no report, and its record ends in mid-line. That would explain both. The likely cause is [a crash in the Go client](stream-crashes-on-a-second-expiry.md), which is fixed.
+
+Eight runs at 40,000 a second in all shared the machine with other work, at a load of about 60 on 32 cores. Seven passed. In the other, one accepted spend of 381,700 was `unsettled`. Its record was deleted by the next run, so that is not traced.
