@@ -94,7 +94,7 @@ func (t *datagramTry) open(ctx context.Context) {
 	case slices.ContainsFunc(c.tries, awaitsKey):
 		// That Key may only be late. A bare Hello draws a Retry, so it adds next to nothing to a full link.
 		hello = hello[:datagram.HeaderSize]
-	case c.client.trust.Roots == nil: // a public authority's chain is long
+	case c.client.trust.Roots == nil && c.client.datagramGateways[t.index].name != "": // a public authority's chain is long
 		hello = append(hello, make([]byte, datagram.LongAskSize-len(hello))...)
 	}
 	t.datagram = hello

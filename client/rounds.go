@@ -4,99 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"connectrpc.com/connect"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
 )
-
-// Status is one gateway's view of the network. Only Checkpoint is verified.
-type Status struct {
-	Checkpoint proof.Checkpoint // the newest certified round
-	Gateway    string           // the name of the gateway that answered
-	Paused     bool             // no round has been certified lately
-	Nodes      []NodeStatus
-	Archive    ArchiveStatus
-}
-
-// ArchiveStatus is the health of the network's archive.
-type ArchiveStatus struct {
-	State  string // none, copying, lagging, damaged, unknown or current
-	Round  uint64 // the archive has every shard up to here
-	Detail string // what is wrong, if anything
-}
-
-// maxDetailBytes fits all that a node waits for after a full stop, and what to do about it.
-const maxDetailBytes = 600
-
-// NodeStatus is one node's health.
-type NodeStatus struct {
-	Name, Role        string
-	Up, Ready, Leader bool
-	Round             uint64 // the newest that it has applied
-	Detail            string // why a leader takes no new spends
-	Version           string // the build that it runs; empty while it is down
-	Site              string // the data centre that it runs in; empty if the network names none
-	Sequencer         bool   // it is the replica that closes rounds
-	QuorumStart       bool   // it is a certifier that approves starting on a quorum after a full stop
-}
-
-// Status answers even while rounds are paused. It asks each gateway at most
-// once, and reports a pause only if no gateway that answers sees fresh rounds.
-func (c *Client) Status(ctx context.Context) (Status, error) {
-	ctx, cancel := c.wholeCall(ctx)
-	defer cancel()
-	var best *Status
-	var failures []error
-	for turn := range c.gateways {
-		status, err := c.statusOf(ctx, c.gateway(c.route.Current()+turn))
-		switch {
-		case err != nil:
-			failures = append(failures, err)
-		case !status.Paused:
-			return status, nil
-		case best == nil || status.Checkpoint.Round > best.Checkpoint.Round:
-			best = &status
-		}
-	}
-	if (slices.ContainsFunc(failures, hopeless) || slices.ContainsFunc(failures, isFork)) && best == nil {
-		return Status{}, errors.Join(failures...)
-	}
-	if best == nil {
-		return Status{}, fmt.Errorf("no gateway answers; is the network running?\n%w", errors.Join(failures...))
-	}
-	return *best, nil
-}
-
-func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, min(dialTimeout, c.timeoutShare()))
-	defer cancel()
-	at := c.contactNow()
-	response, err := g.rpc.Status(ctx, &pb.StatusRequest{})
-	if err != nil {
-		return Status{}, fmt.Errorf("%s: %w", g.url, err)
-	}
-	r, err := c.verifyNewest(ctx, g, at, response.Latest.GetCheckpoint())
-	if err == nil {
-		err = c.noteRound(g, r)
-	}
-	if err != nil {
-		return Status{}, err
-	}
-	// A gateway that has heard of no round since its start shows the genesis, which nobody can forge.
-	if err := c.rounds.checkCurrent(r); err != nil && (!response.Paused || r.Round() != 0) {
-		return Status{}, fmt.Errorf("%s: %w", g.url, &FinishedEpochError{r.checkpoint, err})
-	}
-	status := Status{Checkpoint: r.checkpoint, Gateway: printable(response.Gateway), Paused: response.Paused}
-	archive := response.GetArchive()
-	status.Archive = ArchiveStatus{printable(archive.GetState()), archive.GetRound(), printable(archive.GetDetail())}
-	for _, n := range response.Nodes {
-		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printableUpTo(n.Detail, maxDetailBytes), printable(n.Version), printable(n.Site), n.Sequencer, n.QuorumStart})
-	}
-	return status, nil
-}
 
 // Latest returns the newest certified round. It is no older than any that this client has verified.
 func (c *Client) Latest(ctx context.Context) (proof.Checkpoint, error) {

@@ -45,3 +45,10 @@ The guess was that tables would win at every size. But a batch by one key multip
 - **Fewer hand-offs:** a reader that empties the socket keeps its turn, and no writer wakes for a phone that needs no notice (commit "Wake fewer threads for a batch of datagrams"). Three pairs gave 144, 123 and 122 µs with it, and 139, 122 and 119 without. It was taken out after the first table was measured.
 - **Timer slack for all nodes and threads,** inherited from the parent. Go's monitor thread is 4% of a one-shard network's profile. One pair at 5,000 a second gave 214 µs against 220, which is noise on crowded cores. Idle cores may show more.
 - **Chasing page faults.** Clearing huge pages was 8% of that network's profile, but most of it ends about 14 s into a load of 20,000 a second, once the heaps have grown.
+- **Gathering datagrams for 8 ms, not 4.** One pair at 2,000 a second gave 147 µs against 159, on crowded cores. But a read is already full in 4 ms at 8,000 spends a second, and there a longer wait could overflow a socket with Linux's default buffer.
+
+On machines of their own, at 6,250 spends a second each with four in five from phones, gateways spent 20% on HTTPS and streams' connections, 15% in the scheduler, 11% sending datagrams, 11% in dispatch, 9% reading from shards, 6% on tokens and 5% opening requests. One phone in twenty came by HTTPS, and their handshakes alone took 12%.
+
+A later pair of each step, at 2,000 a second on three crowded cores, gave 0.90 of 90694c0 by datagram, 1.07 with four in five from phones, and 0.96 by HTTPS.
+
+Two still later pairs by datagram, at 4,000 a second for 5 s, gave 131 and 134 µs against 90694c0's 111 and 113. **That is 1.18 of its time,** and we did not find why. Each build ran its own `bench`, and only the new one's lookups ask for confirmations. The new profile is flat: the scheduler 18%, sending 15, tokens 13, opening 12, the shards' link 11 and dispatch 10. Setting up AES-GCM is 2%. Nothing was changed for it.

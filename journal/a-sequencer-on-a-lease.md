@@ -29,7 +29,7 @@ A candidate that has opened a ballot holds D's promise before any holder has hea
 
 **Earlier releases** named no holders. A sequencer that finds none named waits for the leader of shard 0, which reads its log as the sequencer used to. That also happens before a network's first round.
 
-**Recovery.** If the lost shards have most candidates, the record is lost, as shard 0's log could be. The operator then sequences, as before. Seats that have suspended those shards heed no replica, so none can certify a round whose leaves the operator found to be lost.
+**Recovery.** If the lost shards have most candidates, the operator sequences, [with the holders that are left](a-recovery-keeps-the-record.md). Seats that have suspended those shards heed no replica, so none can certify a round whose leaves the operator found to be lost.
 
 ## Who takes over
 
@@ -53,7 +53,7 @@ In simulated time. Hops and bytes are exact.
 | Sent to a seat for its lock and commit vote | 74,715 bytes | 10,361: the second request has only headers, and neither repeats a certificate that the seat has |
 | A pulse, with 8 and 256 shards (processor time, one run each) | 1.0 and 39 µs | 0.8 and 1.2 µs |
 | A successor sequences, after a crash | | Under 0.3 s |
-| The same, after its site goes silent, with sites 30 ms apart | | 0.74 s |
+| The same, after its site goes silent, with sites 30 ms apart | | 0.74 s, and [less since](the-wait-across-sites.md) |
 
 Two more hops could go if seats sent their prepare and lock votes to each other. Then anyone could have a locked round committed, and seats would have to judge the holders themselves. That is 30 ms across sites for a second safety argument, and was not built.
 

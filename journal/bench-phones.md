@@ -50,6 +50,23 @@ The heap matters most: the p99 of the send lag was 204 to 339 ms before it, in t
 ## What is left
 
 - Handshakes take 17% for a twentieth of the phones. A third to a half of that is ML-KEM, which real phones send too.
-- System calls for datagrams take 12%, on loopback mostly the delivery itself. Batching them was not tried.
-- Device tokens are still signed by the library, on the phone's goroutine, and were not profiled. Stepping the nonce as `signer.go` does would give away the maker's key to whoever saw a few tokens.
+- System calls for datagrams take 12%, on loopback mostly the delivery itself.
+- Stepping a device token's nonce as `signer.go` does would give away the maker's key to whoever saw a few tokens.
 - The wait of a burst of proofs inside bench was not measured by itself. Opening and verifying answers takes 8%, about 19 µs a request, so 10,000 need 24 ms of 8 cores.
+
+## For an on-sale
+
+Sixteen generators must offer 500,000 spends a second, which is 3,900 for each core before their tunnels take any. With device tokens, one core offered about 4,400. A phone's request took 170 µs: the twentieth that use HTTPS about 58, the datagram's call 53 and the token 27.
+
+| Change | Gain by itself, in one profile |
+|---|---|
+| Tokens are signed by the nodes' library, and their JSON is not built from maps | 27 µs became 16 |
+| With `--start`, they are signed beforehand, as a real phone's is | Those 16 |
+| The heap is sized for a burst's rate, and with `--start` twice as much is touched | Not measured alone |
+
+Asked for 8,000 a second for 7 s, one core then fell 1.5 s behind, against 5.9. That is about 6,500 a second, in one run each on a crowded machine. Gateways see the same requests as before.
+
+Two changes were taken out, after one such run each:
+
+- **Phones yielded, to share a system call.** Sending fell from 13% to 9%. But once bench was short of time, datagrams waited behind the whole run queue. Phones repeated 1.2 each, not 0.14, and two thirds of the spends were refused.
+- **A bound on phones that had yet to get a core** was to keep lateness out of their trips. Bench fell 4.9 s behind, and repeats rose to 0.24.

@@ -102,6 +102,8 @@ The traces also showed spends that came unpaid in the pause and were logged as i
 | `lookup-flood` | A quarter of its flood is replays of certified spends, from every caller. Each costs the leader a signature, a read and a proof, and those alone need more than its one core. They are refunded at the door, and share the screening queue with new spends. A queue of their own, shed first, is the next thing to try |
 | `surge-on-slow-disks` | It passes on five seeds, with little margin, and missed one on the way. The replicas' own syncs make marks take up to 1.8 s, close to the two rounds at which spends are refused. Counting them as distance, as the seats' are, was not tried |
 | `shard-heavy-caller` | Every gateway is told the same share. A share for each, by what it offers, was not tried |
-| `leader-starved`, `weak-certifiers`, and the three of hung disks and lost witnesses | Not looked at |
+| `hung-disks`, `quiet-shard-hangs` | A spend whose write has begun may be in the log, so it cannot be refused. Its sync takes 12 s, which is past its deadline. Those that are lost are about the first second's, before the wait shows. This is from the figures, and was not traced |
+| `silent-certifiers` | Witnesses are lost for 14 s, and clients wait for 15. About 1% give up before the backlog is proved. Likewise not traced |
+| `leader-starved` | A p99 over 20 s allows 0.2 s of slow spends, and the lead moves only after three to five pulses of 125 ms. Likewise not traced |
 
 A retry of a spend in flight that reaches the leader still has its signature checked, which is 3 µs of the 45 that a new spend costs the network. Skipping that would need the signed bytes, which an entry drops once it is marked.

@@ -4,7 +4,11 @@
 
 **Method.** The load simulation, and `benchmarks/run overload` with a surge of 16 s on streams. The servers had two cores and `bench` two, on a machine with a load of 40 to 150. The capacity was taken as 18,000, and not measured. One build gave 129% of it and then 62%, so **the real runs rank nothing**. A model did the work.
 
-## Decision
+## Decision: withdrawn
+
+The mark described below was built, and then taken out again. A wallet that is restored from a backup calls its retry a first send. A busy gateway then told it *refused* for a spend that another gateway had accepted, where the fifth release would have asked the shard. That is a weaker promise, and we saw so only while writing it into the manual. The gain was 3 to 10 points in simulation, and real processes showed none.
+
+## What was built
 
 A client marks a spend as a first send if it could have held it back itself: no other send of the state is under way or unsettled. A gateway with no room refuses that in the stream's reader. Retries, lookups and unmarked spends are asked about as before. Dropping the inquiry altogether was not built, as polls of accepted spends would then fail in every surge.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Offered three times what its link carries, a gateway certified next to nothing. Nothing admitted less, and every late answer drew more traffic. The aim was to certify as much as at capacity, and to be normal 3 s after. **We reach a half to three quarters, after a bad start of 5 to 15 s.**
+Offered three times what its link carries, a gateway certified next to nothing. Nothing admitted less, and every late answer drew more traffic. The aim was to certify as much as at capacity, and to be normal 3 s after. The first controller reached a half to three quarters. **[The second](#the-second-controller) reaches nine tenths in simulation, after a bad start of 5 to 10 s.**
 
 We worked in a simulation with the real gateway and client, a model of TCP, and a link of 10 Mbit/s that carries about 550 requests a second (`datagramserver/town_test.go`). We checked with real processes in network namespaces: `tbf` at 40 Mbit/s, which carries about 1,500 spends a second, and a TUN device for 60 ms and 1% loss. The machine was shared and busy, and most figures are of one run.
 
@@ -70,13 +70,59 @@ So we pay about a tenth on two links to stop the collapses on the third. None of
 - That a relay could stand in for a slow link. `mobilelink` accepts a connection at once, so each phone's ClientHello left before a late Key could stop it, and every run collapsed.
 - That a long queue is the easy case. It is the hard one, since delay alone makes clients and the gateway repeat.
 
+## The second controller
+
+The first had three ways to find a link full and three sizes of cut, and it took any queue of 200 ms for a flood. But a round's proofs make such a queue on a link that is merely well used. What grows with the load is **the share of each round that has a queue**: about 0.3 at 340 requests a second, 0.5 at 450 and 0.75 at 530. So the rate now moves slowly towards a share of 0.65, and only a queue that stands for a whole round is drained. A phone is charged when it is greeted. It used to be charged a trip later, so a long queue let in more Hellos than could be admitted.
+
+Percent of capacity served in the last 10 s of a crowd of three times capacity, in the simulation. Each figure is one run, and each row includes those above it. The share and the early charge were not measured apart.
+
+| Change | Long queue | Short queue | Clients' side | Packets |
+|---|---|---|---|---|
+| The first controller | 48 | 71 | 64 | 0 |
+| Aim at a share of 0.85, and charge at the greeting | 71 | 77 | | 0 |
+| Aim at 0.7, rest after a drain, and triple the waits of a request that the shard has not answered | 86, 72 | 90, 88 | 96, 98 | 0 |
+| As landed, with [the phones' changes](bugs/link-full-of-packets-collapses.md) | 89, 89 | 89, 89 | 107 | 38 to 39 |
+
+The refused phones' Hellos and handshakes leave the last link room for 40%. At 1.3 times capacity the four served 93 to 101%. All were calm 3 s after. Streams are refused far less than phones, since they bring no Hello.
+
+- **Without the rest, the rate climbed from drain to drain,** from 530 to 810, as a link looks idle for a round after each.
+- **A gentle drain is better.** Leaving 0.8 at each sign served 73 to 87% on the long queue, 0.93 served 69 to 89%, and 0.97 served 84 to 88%.
+
+### Deep queues, and the last tenth
+
+A queue of 230 ms now leaves 0.6 of the rate for as long as it lasts. We hoped that this would also allow a fuller link, and it did not. Percent of capacity on the long queue, for each run:
+
+| A deep queue | Share aimed at | Served |
+|---|---|---|
+| Is ignored | 0.65 | 89, 87 |
+| Is ignored, and a drain cuts only 3% | 0.75 | 92, 94, 80 |
+| From 200 ms | 0.65 | 85, 87, 87 |
+| From 200 ms | 0.75 | 86, 83, 90 |
+| From 200 ms, and a drain cuts only 3% | 0.85 | 75, 75, 76 |
+| **From 230 ms. Chosen** | 0.65 | 87, 90, 87, 90, 88 |
+
+At 0.75 the short queue served 94 to 97%, not 88 to 91, but the long one swings. So 90% is still missed. By calculation, Hellos and handshakes take 44% of that link.
+
+### Finding it full
+
+Keys that draw no Request replace repeats as the sign. They show both a growing queue and a dropping one, and need nothing to get through. We recorded the largest share of a round's Keys that was missing once a queue had stood for half a round, on six seeds:
+
+| Link | Missing |
+|---|---|
+| 85 to 90% full | Up to 0.25 |
+| A host that stalls | 0.20 to 0.36 |
+| A committee that certifies several rounds at once | 0.35 to 0.47 |
+| A crowd, at its first half round; one seed | 0.32 to 0.42 |
+
+So no threshold tells a crowd from late rounds, as we had hoped. A rise in Keys does, and with it half a round is enough. Without one, the queue must stand for two rounds. With three, a link at 1.5 times its packets had too few Requests left to be believed, and collapsed.
+
+Judging a fifth of a round found crowds sooner, and limited all six links that had room. Matching each Request to the moment of its Key was no better: far phones looked like loss.
+
 ## What is still wrong
 
-- **A cap in packets still collapses at three times.** The Hellos and their repeats fill it with nothing admitted.
-- The first 1.5 s admit several seconds' work, and the shard's TCP then competes with the flood for the link.
-- With round trips from 15 to 400 ms, the simulation served only 35 to 40% of capacity.
-- If the near phones leave while the link is limited, the rest look like a queue. The rate stays at 64 a second until the usual trip is forgotten, in up to 30 s.
+- **Hellos alone can fill a link,** and then [nobody is served](bugs/link-full-of-packets-collapses.md). With a public authority's certificate a Hello has 800 bytes, so by calculation that happens at under twice the capacity of a link that only phones use.
+- The first half round admits several rounds' work, and draining that takes up to 5 s.
+- If the near phones leave while the link is limited, the rest look like a queue for up to 8 s.
 - An empty Hello with a good cookie draws a whole Key. Whoever has seen a cookie can aim Keys at its address for 12 s, for 68 bytes each.
-- A link that drops without a queue is not seen. Callers who together repeat 300 requests a second, and a sixth of all, can pretend that a link is full if they first lower the usual time.
-- Heavy loss can still turn a phone to HTTPS: three lost Hellos do.
+- A link that drops without a queue is not seen. Callers who together send 300 requests a second, and a sixth of all, can pretend that a link is full. Asking for many addresses would blind a gateway to a crowd behind one.
 - With `--certify-delay 1.5s`, a run of 25 s had 0.23 repeats a request. The forecast knows nothing in the first seconds, or when certification slows.

@@ -1,5 +1,7 @@
 # A gateway's limit lasts only while its cause does
 
+This rate was later [replaced by a window](windows.md).
+
 **The problem.** After 10 s of failed certification at three quarters of capacity, a gateway went on refusing half of all spends for over 35 s, partly with cores to spare. [Its controller](gateway-admission.md) had one rate with a memory. Any late answer cut that to 95% of recent traffic, which clients were already holding back. The quickest lookup's time counted as a full link, so a slow shard cut it too. And it lifted only after 4 s unused, which one bunch of polls in each second prevented.
 
 The load simulation had never shown this, as its gateway lacked the sign of the link. With that added, and a fifth of the clients impatient, it did.

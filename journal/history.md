@@ -41,3 +41,5 @@ The first plan sent a replica that meets a thin round to copy a later tree from 
 The simulation passed 200 seeds with a ring of 12.
 
 A generated year with 12 shards took 34.4 GB. What is left is time: a rebuild, a restore and every backup verify 31 million certificates, 1.9 core-hours. A rebuild now spreads that over eight cores. A backup still uses one, to spare the running replica, and could instead trust the hash chain.
+
+[Old cuts](old-cuts.md) has what came next: cuts as differences, and a quicker rebuild.

@@ -111,7 +111,7 @@ Not built: a throttle in the gateway that learns each shard's share of refusals.
 
 ## On real machines
 
-Twelve machines with 64 cores were all that could be had, so the runs were at 60,000 a second on four shards: 15,000 a shard, against 18,750 in the plan. [The manual](../docs/performance.md#sick-machines) has the new figures.
+Twelve machines with 64 cores were all that could be had, so the runs were at 60,000 a second on four shards: 15,000 a shard, against 18,750 in the plan. [The manual](earlier-figures.md#sick-machines) has the new figures.
 Those runs came before the fixes in the next section, but for the second with a delayed sequencer. c481835 ran once on the same machines, under the newer client.
 
 | For 25 s | c481835: expired, refused, p99 | Now: nothing lost, p99 in ms |

@@ -1,6 +1,6 @@
 # Timing every other path
 
-The main job had all the attention, so every other path was timed through the command line or the Go client, small and large, with `benchmarks/run`. [The figures](../docs/performance.md#other-paths) are in the manual. Three things were changed. All runs were on a quiet 32-core AMD EPYC (Zen 3), one run each unless stated.
+The main job had all the attention, so every other path was timed through the command line or the Go client, small and large, with `benchmarks/run`. [The figures](earlier-figures.md#other-paths) are in the manual. Three things were changed. All runs were on a quiet 32-core AMD EPYC (Zen 3), one run each unless stated.
 
 ## The worst gap: audits
 

@@ -82,6 +82,17 @@ On streams, on one 32-core machine without IFMA, at 60,000 a second with an arch
 
 Some early runs counted wrong answers. Our script had wiped the network and started it again under the same keys while a late `bench` was still asking, and `bench` rightly saw a state bound in a round from before its run.
 
+## The pace passed for busy cores
+
+On eight gateways of their own machines, a sudden 50,000 spends a second had 1,790 refused in its second second, though each gateway used only 1.4 cores. Every gateway's metrics showed the same: a pace of 500, an admitted rate of about 5,000 for that one second, and 1,100 to 1,600 Busy replies. The pace starts low, so the first round's proofs are held for the full 0.6 s. The outbox reported that wait to admission, which took half a round of waiting answers, under a rising load, for a shortage of cores. The test that guarded this still allowed 0.6 s. The outbox now reports only how far its writers are behind the pace. That has not been run on many machines.
+
+The same run showed a slow pace long after any loss. Three gateways lost their quick start at once, and two fell from over 55,000 to 8,000 and then gained 7% a second. In the simulated town, at 2,500 requests a second with 1% loss, p99 was 100 to 180 ms above its floor while the pace was slow, and 10 to 70 ms once it was quick.
+
+- **A repeat that comes within a round trip of its proof has crossed with it,** and no longer counts as a loss. After a round that was 150 ms late, the pace went on to 37,000, where it had fallen to 20,000. p99 did not differ at that load.
+- **Below half the pace that last failed, it rises as at the start.** After three bad seconds it is back to half in 4 s, where it took 24, by calculation.
+
+**Proofs in two parts need nothing more.** With 32 siblings, as at 100 billion leaves, a proof is two datagrams of about 860 bytes. Either shows the other's loss, so with 1% loss p99 was 1,233 ms against a floor of 1,210 (`TestLossAddsLittleToTheWaitForAProofInTwoParts`).
+
 ## What is still wrong
 
 **A link that is too full still collapses** ([a later entry](full-link.md) takes this up). The pace orders what is admitted, and nothing admits less. At 18,750 spends a second, late Keys drew more Hellos, unanswered phones turned to HTTPS, and `bench` fell 10 s behind in its own calls of `connect`. Old and new did the same.

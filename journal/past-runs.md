@@ -258,7 +258,7 @@ Two runs on one network, built with the [fault controls](../docs/testing.md#faul
 | Each gateway | 1.6 | 400 MiB |
 | `bench` | 5.5 | |
 
-A round's certificate came 19 ms after its close, on average. Lookups had p50 3 ms and p99 23 ms. [Storage](../docs/performance.md#writes-in-each-round) has the writes in each round.
+A round's certificate came 19 ms after its close, on average. Lookups had p50 3 ms and p99 23 ms. [Storage](#writes-in-each-round) has the writes in each round.
 
 Between those runs, 20 s with `--hostile 0.1` left ordinary spends at p99 1,068 ms, and refused none.
 
@@ -503,3 +503,17 @@ At 200M leaves the machine has too little to spare for a fault. These runs were 
 | It starts again at once | 6.6% refused; ready in 18.8 s | 2.6% and 20% refused; ready in 6.9 and 9.8 s |
 
 In the bad runs proofs fell a second behind, and the lead then moved for that, which helps nobody on one machine. Before the outline's last changes, at a load average of 50 to 225, all replicas killed took 9.6 and 13.2 s, and one 14.5 and 11.0 s.
+
+## Writes in each round
+
+The kernel's counts of bytes written, without the outline, on 6 AMD EPYC cores with ext4. Each run is 1,200 rounds, or 600 for the last, and a minute is 60 of them. The first two rows are one of twelve shards. `-uneven` varies the load by half, and triples one round in 50.
+
+    cd benchmarks/storage
+    go run . -dir /var/tmp -log -idle 40 -window 60 -rounds 1200 -leaves 2000000000 -subtrees 21 -batch 150000
+
+| Leaves | Inserts a round | B an insert, in any minute | With the log | Largest round over the median | With the log |
+|---|---|---|---|---|---|
+| 164M, 21 subtrees | 12,300 | 747 to 760 | 947 to 960 | 1.25 | 1.19 |
+| | 12,300, uneven | 740 to 777 | 933 to 975 | 1.49 | 1.63 |
+| 200M, all subtrees | 150,000 | 727 to 751 | 891 to 915 | 1.20 | 1.17 |
+| | 150,000, uneven | 726 to 745 | 890 to 910 | 1.42 | 1.62 |

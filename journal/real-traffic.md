@@ -1,6 +1,6 @@
 # Real traffic at the peak: where it stands
 
-The parts have their own entries: [the load generator](uneven-traffic.md), [old states](old-states.md), [the lead](one-policy-for-the-lead.md), [a shard's floods](shard-floods.md), [questions about accepted spends](accepted-questions.md), [a slow committee](slow-committee.md), [failover](failover.md) and [the rules](rules-under-load.md). This one has the runs of the whole, and what they found. [The manual](../docs/performance.md#uneven-traffic-and-faults) has the figures of the 32-core machine.
+The parts have their own entries: [the load generator](uneven-traffic.md), [old states](old-states.md), [the lead](one-policy-for-the-lead.md), [a shard's floods](shard-floods.md), [questions about accepted spends](accepted-questions.md), [a slow committee](slow-committee.md), [failover](failover.md) and [the rules](rules-under-load.md). This one has the runs of the whole, and what they found. [The manual](earlier-figures.md#uneven-traffic-and-faults) has the figures of the 32-core machine.
 
 ## The processor binds
 

@@ -60,7 +60,7 @@ One phone in twenty thus costs over a third of the whole. Its cost is spread thr
 
 ## The wait
 
-A new phone waits 60 ms for the key, 60 in transit, up to 990 for the close at the 99th percentile, and about 90 for certification: 1.2 s. [The measured p99](../docs/performance.md#phones) is within 40 ms of that while the link has room.
+A new phone waits 60 ms for the key, 60 in transit, up to 990 for the close at the 99th percentile, and about 90 for certification: 1.2 s. [The measured p99](earlier-figures.md#phones) is within 40 ms of that while the link has room.
 
 ## How near we came
 

@@ -101,7 +101,7 @@ That device at first got half of the honest phones refused: silence made its SDK
 
 ## On real machines
 
-[The figures](../docs/performance.md#phones) missed the aim of 1.25 s, and did not show the lead over HTTPS that the simulated link had. At 20,000 a second, phones had p50 870 ms and p99 1,439. On HTTPS alone, at an eighth of that load,
+[The figures](earlier-figures.md#phones) missed the aim of 1.25 s, and did not show the lead over HTTPS that the simulated link had. At 20,000 a second, phones had p50 870 ms and p99 1,439. On HTTPS alone, at an eighth of that load,
 they had 789 and 1,434. Their lookups took 140 ms against 200 (p99 339 against 603). My guess is that a round's proofs queue in the tunnels between the machines, which pass each packet through a process; it was not tested.
 The datagram stays the default, for a seventh of the gateways' time a spend in those runs.
 

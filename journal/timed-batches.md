@@ -6,7 +6,7 @@ mostly for that. Yet a spend that is logged early in a round gets its proof no s
 
 **Design.** A leader that is offered over 16 spends a second makes its entries 800, 600, 400, 200, 100, 50, 25, 12.5 and 0 ms before its *cut-off*: the time of its last step, less
 what its quickest entry of the last round took to be marked. Gateways send to arrive just before those beats. Full batches do not wait: 128 spends at a gateway, and 512 at a
-leader. So at the peak there are no bursts, and batches are about as large as they were.
+leader. So at the peak there are no bursts, and batches are about as large as they were. A leader [now waits for 2,048](the-cost-of-one-more-spend.md).
 
 ## Choices
 

@@ -33,3 +33,15 @@ Four cores at 20,000 a second had shown 0.79 for one shard, and we expected as m
 | Encryption | 3% |
 
 Signatures are no longer the lever: free ones would save a ninth. The kernel and the runtime take four times as much. The largest single symbol is the kernel's `_raw_spin_unlock_irqrestore`, which probably stands for waking threads. Gateways take 39 µs a spend, against about 5 for their clients' sockets in the roofline, and their path for streams has not been changed. That is the place to start, with a measurement at this rate.
+
+## After the work on gateways and trees
+
+The same runs with 9f212ad, which has [shared readers of streams](the-cost-of-one-more-spend.md) and [quicker builds](replica-cycles.md):
+
+| Servers' time | Ratios to 90694c0 | Aim |
+|---|---|---|
+| One shard at 90,000 a second | 0.81, 0.85, 0.74 | 0.65: **missed** |
+| 24 shards at 30,000 | 0.51, 0.50, 0.53 | 0.35: **missed** |
+| The same, idle | 0.204, 0.196, 0.204 | 0.2: **on the line**, where it was met |
+
+On one shard, gateways fell from 39 µs to 29 and replicas from 55 to 47, and certifiers stayed near 39. About 22 µs must still go. Signatures and the seats' witness checks are now some 31 of the 115, and the rest of the profile is flat. The idle network rose from 2.7 cores to 3.2, and [is back at 2.8](threads-for-the-close.md).

@@ -21,7 +21,7 @@ Spends cost about 2% more processor time, which is within the spread, and wait n
 
 ## At the peak, with the first work on overload
 
-2c02724 adds [catching up](catching-up.md), the gateway's new limit and [the clients' budget](client-load.md). [The manual](../docs/performance.md#against-the-fifth-release) has its runs on Zen 5. The servers took 18.0 and 18.2 cores at 150,000 a second, against 17.8 and 17.8, in the two pairs that kept up. In those pairs 90694c0 refused nothing, and 2c02724 refused 3 and 1,969 spends. The cause is not traced. The first suspect is the gateway's new limit, which acts when its cores are short.
+2c02724 adds [catching up](catching-up.md), the gateway's new limit and [the clients' budget](client-load.md). [The manual](earlier-figures.md#against-the-fifth-release) has its runs on Zen 5. The servers took 18.0 and 18.2 cores at 150,000 a second, against 17.8 and 17.8, in the two pairs that kept up. In those pairs 90694c0 refused nothing, and 2c02724 refused 3 and 1,969 spends. The cause is not traced. The first suspect is the gateway's new limit, which acts when its cores are short.
 
 On 32 Zen 3 cores, the host took so many cores from the first runs that only the last pair can be compared. The others are here to show that:
 

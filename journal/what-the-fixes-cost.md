@@ -1,6 +1,6 @@
 # What the fixes to correctness cost
 
-[Performance](../docs/performance.md#against-the-fourth-release) has the comparison with the fourth release at 60,000 spends a second. No run here or there had a wrong answer.
+[Performance](earlier-figures.md#against-the-fourth-release) has the comparison with the fourth release at 60,000 spends a second. No run here or there had a wrong answer.
 
 ## Past the machine's limit
 

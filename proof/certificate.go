@@ -71,6 +71,10 @@ func (c Committee) CheckSeating(sitting Committee) error {
 // VerifyVotes checks that votes are a quorum's signatures over message. Seats
 // must strictly increase, and one bad vote fails the whole, spare or not.
 func (c Committee) VerifyVotes(message []byte, votes []Vote) error {
+	return c.verifyVotes(message, votes, PublicKey.Verify)
+}
+
+func (c Committee) verifyVotes(message []byte, votes []Vote, verify func(PublicKey, []byte, Signature) bool) error {
 	if len(votes) < Quorum {
 		return invalid("certificate: %d votes, want at least %d", len(votes), Quorum)
 	}
@@ -81,7 +85,7 @@ func (c Committee) VerifyVotes(message []byte, votes []Vote) error {
 		if i > 0 && vote.Signer <= votes[i-1].Signer {
 			return invalid("certificate: certifier %d is repeated or out of order", vote.Signer)
 		}
-		if !c[vote.Signer].Verify(message, vote.Signature) {
+		if !verify(c[vote.Signer], message, vote.Signature) {
 			return invalid("certificate: certifier %d did not sign this", vote.Signer)
 		}
 	}

@@ -29,7 +29,11 @@ func (c Checkpoint) Append(dst []byte) []byte {
 // SignedBy checks the certificate against one committee. Clients use a
 // Verifier, which also checks the network and picks the epoch's committee.
 func (c Checkpoint) SignedBy(committee Committee) error {
-	return committee.VerifyVotes(CommitMessage(c.Network, c.Epoch, c.Ballot, c.Hash()), c.Votes)
+	return committee.VerifyVotes(c.commitMessage(), c.Votes)
+}
+
+func (c Checkpoint) commitMessage() []byte {
+	return CommitMessage(c.Network, c.Epoch, c.Ballot, c.Hash())
 }
 
 // ParseCheckpoint reads the binary form. It verifies nothing.

@@ -42,15 +42,16 @@ func EvenCut(shards int) Cut {
 
 // Check reports a gap, an overlap or a shard that is named twice.
 func (c Cut) Check() error {
-	next, seen := 0, make(map[uint16]bool)
+	next, seen := 0, [1 << 16 / 64]uint64{} // a bit for each shard
 	for _, s := range c {
+		word, bit := &seen[s.Shard/64], uint64(1)<<(s.Shard%64)
 		if int(s.First) != next || s.Last < s.First {
 			return invalid("cut: shard %d owns subtrees %d to %d, want a range from %d", s.Shard, s.First, s.Last, next)
 		}
-		if seen[s.Shard] {
+		if *word&bit != 0 {
 			return invalid("cut: shard %d is named twice", s.Shard)
 		}
-		next, seen[s.Shard] = int(s.Last)+1, true
+		next, *word = int(s.Last)+1, *word|bit
 	}
 	if next != Subtrees {
 		return invalid("cut: no shard owns subtree %d", next)

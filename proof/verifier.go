@@ -89,7 +89,7 @@ func (v *Verifier) Learn(handovers ...Handover) error {
 		if err := h.Next.Check(); err != nil {
 			return err
 		}
-		if err := v.check(known, h.Checkpoint); err != nil {
+		if err := v.check(known, h.Checkpoint, PublicKey.Verify); err != nil {
 			return err
 		}
 		if int(h.Epoch) == len(known) {
@@ -105,14 +105,20 @@ func (v *Verifier) Learn(handovers ...Handover) error {
 // it, even if all of those keys have since retired. It is for a caller that
 // ties old rounds to newer ones itself, or only passes them on. Others use Verify.
 func (v *Verifier) VerifyVotes(c Checkpoint) (*Certified, error) {
-	if err := v.check(v.Handovers(), c); err != nil {
+	if err := v.VerifyVotesWith(c, PublicKey.Verify); err != nil {
 		return nil, err
 	}
 	c.Votes = slices.Clone(c.Votes)
 	return &Certified{shape: v.shape, dating: v.dating, checkpoint: c}, nil
 }
 
-func (v *Verifier) check(handovers []Handover, c Checkpoint) error {
+// VerifyVotesWith is VerifyVotes with verify in place of PublicKey.Verify, for a
+// caller that checks many rounds' signatures together.
+func (v *Verifier) VerifyVotesWith(c Checkpoint, verify func(PublicKey, []byte, Signature) bool) error {
+	return v.check(v.Handovers(), c, verify)
+}
+
+func (v *Verifier) check(handovers []Handover, c Checkpoint, verify func(PublicKey, []byte, Signature) bool) error {
 	if c.Network != v.genesis.Network {
 		return invalid("checkpoint: it is from network %s, not %s", c.Network, v.genesis.Network)
 	}
@@ -129,7 +135,7 @@ func (v *Verifier) check(handovers []Handover, c Checkpoint) error {
 	if !withinEpoch(handovers, c.Header) {
 		return invalid("checkpoint: round %d is not one that the committee of epoch %d may sign", c.Round, c.Epoch)
 	}
-	return c.SignedBy(committee)
+	return committee.verifyVotes(c.commitMessage(), c.Votes, verify)
 }
 
 // withinEpoch keeps a committee to its own rounds, so that retired keys can

@@ -38,7 +38,7 @@ import (
 
 type options struct {
 	binary, parent, up, rates string
-	rate, rows                int
+	rate, rows, crowded       int
 	duration                  time.Duration
 	benchBinary               string
 	capacity                  int
@@ -65,6 +65,10 @@ var steps = map[string]step{
 	"audit":       {"audits of one spend's round, and of all rounds so far", audit},
 	"follow":      {"load, while audit --follow runs", follow},
 	"rebuild":     {"load, while a wiped follower rebuilds itself", rebuild},
+	"move":        {"move a follower, which copies the leaves of -crowded", move},
+	"far-move":    {"the same, across a round trip of 30 ms; needs --sites, and -tags faults", farMove},
+	"loaded-move": {"load, while a follower moves", loadedMove},
+	"double":      {"load, while one command doubles the shards", double},
 	"restart":     {"stop every node, and start them again", restart},
 	"fill":        {"load until spends are refused as full; needs --memory-cap", fill},
 	"import":      {"init --import of -rows rows, beside the network", importList},
@@ -77,6 +81,7 @@ var steps = map[string]step{
 	"bursts":          {"short bursts of twice -rate, with reads and replays of old states", bursts},
 	"mix":             {"bursts, uploads and reads as -seed draws them; another mix each time it is named", drawnMix},
 	"old-states":      {"two thirds of -rate, beside two fifths of it in lookups of old states", oldStates},
+	"large-replica":   {"-rate beside lookups of old states, and then three kills; for one shard of many --leaves", largeReplica},
 	"slow-committee":  {"slow certification, with spells of worse; needs -tags faults", slowCommittee},
 	"leader-killed":   {"load, while one leader after another is killed and returns", leaderKilled},
 	"leader-starved":  {"the same, but each runs a quarter of the time for a while", leaderStarved},
@@ -99,6 +104,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 20*time.Second, "the length of a load")
 	flag.StringVar(&o.rates, "rates", "20000,40000,60000", "the ladder's `rates`, rising")
 	flag.IntVar(&o.rows, "rows", 10_000_000, "the `length` of the imported list")
+	flag.IntVar(&o.crowded, "crowded", 0, "start with this many `leaves` in one subtree; -up then has flags for init")
 	flag.StringVar(&o.cases, "cases", "", "play only the cases of overload whose names match this `pattern`")
 	flag.StringVar(&o.serverCores, "server-cores", "", "keep the nodes to these `cores`, such as 0-7, with taskset")
 	flag.StringVar(&o.loadCores, "load-cores", "", "keep bench to these `cores`")
@@ -136,8 +142,15 @@ func run(o options, names []string) (err error) {
 	}()
 
 	fmt.Printf("%s; seed %d\n", machine(), o.seed)
+	flags := strings.Fields(o.up)
+	if o.crowded > 0 {
+		if err := n.crowdedGenesis(ctx, flags); err != nil {
+			return err
+		}
+		flags = nil
+	}
 	start := time.Now()
-	if err := n.start(ctx, strings.Fields(o.up)...); err != nil {
+	if err := n.start(ctx, flags...); err != nil {
 		return err
 	}
 	fmt.Printf("up %s: %s\n", o.up, n.started(start))

@@ -159,16 +159,18 @@ func surge(times, percent float64) func(context.Context, *stage) error {
 func flood(flags func(capacity float64) []string) func(context.Context, *stage) error {
 	const length = 10
 	return func(ctx context.Context, s *stage) error {
-		var sound, flooder struct{ Token string }
-		for name, into := range map[string]any{"sound": &sound, "flooder": &flooder} {
-			if _, err := s.command(ctx, into, "token", "add", "--dir", s.path(), name, "--rate", "1000000"); err != nil {
-				return err
-			}
+		sound, err := s.addToken(ctx, "sound")
+		if err != nil {
+			return err
+		}
+		flooder, err := s.addToken(ctx, "flooder")
+		if err != nil {
+			return err
 		}
 		return s.losesNone(s.trouble(ctx, halfUsed, length, func(from, _ time.Time) error {
-			_, err := s.bench(ctx, 1, append(flags(s.capacity), "--token", flooder.Token, "--connections", "100",
+			_, err := s.bench(ctx, 1, append(flags(s.capacity), "--token", flooder, "--connections", "100",
 				"--start", from.Format(time.RFC3339Nano), "--duration", seconds(length).String())...)
 			return err
-		}, "--token", sound.Token))
+		}, "--token", sound))
 	}
 }

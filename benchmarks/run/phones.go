@@ -43,12 +43,10 @@ func (n *network) phoneCost(ctx context.Context, carrier, share string, rate int
 // admitMaker adds a wallet maker, and a token for the streams, and returns bench's flags for them.
 // The network then serves no one who lacks a token.
 func (n *network) admitMaker(ctx context.Context) (flags []string, err error) {
-	const unlimited = "1000000"
 	name := fmt.Sprint("run-", n.random.Uint32())
 	key := filepath.Join(n.scratch, name+".key")
 	var made struct {
 		PublicKey string `json:"public_key"`
-		Token     string
 	}
 	if _, err := n.command(ctx, &made, "keygen", "--out", key); err != nil {
 		return nil, err
@@ -56,6 +54,6 @@ func (n *network) admitMaker(ctx context.Context) (flags []string, err error) {
 	if _, err := n.command(ctx, &made, "maker", "add", "--dir", n.path(), name, made.PublicKey, "--rate", unlimited); err != nil {
 		return nil, err
 	}
-	_, err = n.command(ctx, &made, "token", "add", "--dir", n.path(), name+"-streams", "--rate", unlimited)
-	return []string{"--phone-maker-key", key, "--token", made.Token}, err
+	token, err := n.addToken(ctx, name+"-streams") // in the same file as the maker
+	return []string{"--phone-maker-key", key, "--token", token}, err
 }

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -33,21 +32,11 @@ func restart(ctx context.Context, n *network) error {
 
 // rebuild wipes a follower a tenth of the way into a load.
 func rebuild(ctx context.Context, n *network) error {
-	replicas := n.nodes("aggregator-0-")
-	i := slices.IndexFunc(replicas, func(name string) bool { return !n.leads(name) })
-	if i < 0 {
-		return errors.New("shard 0 has no follower; use --replicas 3")
+	name, err := n.follower()
+	if err != nil {
+		return err
 	}
-	loaded := make(chan error, 1)
-	go func() { loaded <- n.load(ctx, "load with a rebuild") }()
-	err := sleep(ctx, n.duration/10)
-	if err == nil {
-		err = n.wipe(ctx, replicas[i])
-	}
-	if err == nil && len(loaded) > 0 {
-		fmt.Println("  the load ended first: raise -duration")
-	}
-	return errors.Join(err, <-loaded)
+	return n.duringLoad(ctx, "load with a rebuild", func() error { return n.wipe(ctx, name) })
 }
 
 func (n *network) wipe(ctx context.Context, name string) error {
@@ -68,7 +57,7 @@ func importList(ctx context.Context, n *network) error {
 	list, dir := filepath.Join(n.scratch, "spent.csv"), filepath.Join(n.scratch, "imported")
 	defer os.Remove(list)
 	defer os.RemoveAll(dir)
-	sample, err := writeList(list, n.rows)
+	sample, err := writeList(list, n.rows, 0)
 	if err != nil {
 		return err
 	}
@@ -86,8 +75,8 @@ func importList(ctx context.Context, n *network) error {
 	return nil
 }
 
-// writeList returns its first row, as --expect-spend takes it.
-func writeList(path string, rows int) (sample string, err error) {
+// writeList returns its first row, as --expect-spend takes it. The others' IDs have these bits set in their first byte.
+func writeList(path string, rows int, bits byte) (sample string, err error) {
 	owner, err := proof.NewOwner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public())
 	if err != nil {
 		return "", err
@@ -102,6 +91,7 @@ func writeList(path string, rows int) (sample string, err error) {
 	var row [2 * proof.HashSize]byte
 	for range rows - 1 {
 		_, _ = random.Read(row[:]) // it cannot fail
+		row[0] |= bits
 		fmt.Fprintf(out, "%x,%x\n", row[:proof.HashSize], row[proof.HashSize:])
 	}
 	return fmt.Sprintf("%s,%s,%s", owner, source, payload), errors.Join(out.Flush(), file.Sync(), file.Close())

@@ -4,6 +4,10 @@
 //
 //	go run . -engine store -leaves 20000000 -rounds 60 -dir /var/tmp
 //
+// A replica with two subtrees of a 100-billion-leaf tree, which takes 57 GB of disk:
+//
+//	go run . -engine replica -leaves 100000000000 -subtrees 2 -batch 1280000 -rounds 1600 -window 200 -dir /var/tmp
+//
 // Every engine starts from the same generated leaves and gets the same rounds.
 // The classic engine stays under a 2 GiB cap only with MALLOC_ARENA_MAX=2.
 // A run that is killed leaves its storage-* folder behind in -dir.
@@ -16,6 +20,7 @@ import (
 	"log"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/store/genesis"
@@ -32,6 +37,7 @@ type config struct {
 	capMiB                int64
 	subtrees, idle        int
 	probe, log, uneven    bool
+	unstored              bool
 	store                 leafstore.Options
 }
 
@@ -56,19 +62,21 @@ type leafReader interface {
 var engines = map[string]func(config) (engine, error){
 	"store":          openStore,
 	"pebble":         openPebbleLeaves,
-	"tree":           openTree,
+	"tree":           func(c config) (engine, error) { return openTree(c) },
+	"replica":        openReplica,
 	"classic":        func(c config) (engine, error) { return openClassic(c, true) },
 	"classic-leaves": func(c config) (engine, error) { return openClassic(c, false) },
 }
 
 func main() {
 	var c config
-	flag.StringVar(&c.engine, "engine", "store", "store or pebble (leaves only); tree, classic or classic-leaves (Merkle trees)")
+	flag.StringVar(&c.engine, "engine", "store", "store or pebble (leaves only); tree, classic or classic-leaves (Merkle trees); replica (the tree with its outline, and a restart)")
 	flag.StringVar(&c.dir, "dir", os.TempDir(), "where to make, and afterwards remove, a folder of data")
 	flag.Uint64Var(&c.leaves, "leaves", 20_000_000, "leaves to start with")
 	flag.IntVar(&c.rounds, "rounds", 60, "rounds to insert")
 	flag.IntVar(&c.batch, "batch", 150_000, "inserts a round")
-	flag.IntVar(&c.subtrees, "subtrees", 256, "be the shard that has this many subtrees' share of -leaves and -batch (store only)")
+	flag.IntVar(&c.subtrees, "subtrees", 256, "be the shard that has this many subtrees' share of -leaves and -batch (store, tree and replica)")
+	flag.BoolVar(&c.unstored, "unstored", false, "compute the first -leaves whenever they are read, so that only memory limits the size (tree and replica)")
 	flag.IntVar(&c.idle, "idle", 0, "empty rounds before those that are measured")
 	flag.BoolVar(&c.uneven, "uneven", false, "draw each round from half to one and a half times -batch, and one in 50 at three times")
 	flag.BoolVar(&c.log, "log", false, "also write each round's spends to a replica's log")
@@ -77,6 +85,7 @@ func main() {
 	flag.DurationVar(&c.limit, "limit", time.Hour, "start no round after this long")
 	flag.Int64Var(&c.capMiB, "cap", 0, "cap on memory and page cache, in MiB, set by a control group")
 	flag.IntVar(&c.store.MemtableShare, "share", 0, "the leaf store's MemtableShare")
+	flag.IntVar(&c.store.MinMemtable, "memtable", 0, "the leaf store's MinMemtable")
 	flag.IntVar(&c.store.PartitionLeaves, "partition", 0, "the leaf store's PartitionLeaves")
 	flag.IntVar(&c.store.LagRounds, "lag", 0, "the leaf store's LagRounds")
 	flag.BoolVar(&c.probe, "probe", false, "meanwhile, time small synced writes to another file, as a log or a certifier makes")
@@ -91,9 +100,9 @@ func run(c config) (err error) {
 	if !ok {
 		return fmt.Errorf("there is no engine %q; see -help", c.engine)
 	}
-	unsupported := c.subtrees < 256 && c.engine != "store"
+	unsupported := c.subtrees < 256 && !slices.Contains([]string{"store", "tree", "replica"}, c.engine)
 	if c.subtrees < 1 || c.subtrees > 256 || unsupported {
-		return errors.New("-subtrees is from 1 to 256, and only the store engine takes fewer than 256")
+		return errors.New("-subtrees is from 1 to 256, and only the store, tree and replica engines take fewer than 256")
 	}
 	if c.capMiB > 0 {
 		parent, ownErr := cgroup.Own()

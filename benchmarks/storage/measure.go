@@ -34,12 +34,16 @@ func used() usage {
 		err = syscall.Getrusage(syscall.RUSAGE_SELF, &r)
 	}
 	u := usage{wall: time.Since(started), cpu: time.Duration(r.Utime.Nano() + r.Stime.Nano())}
-	if skip := int64(0); err == nil {
+	var skip, passed int64
+	if err == nil {
 		_, err = fmt.Sscanf(string(text), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d\nread_bytes: %d\nwrite_bytes: %d\n",
-			&skip, &skip, &u.readCalls, &skip, &u.readBytes, &u.writes)
+			&skip, &passed, &u.readCalls, &skip, &u.readBytes, &u.writes)
 	}
 	if err != nil {
 		panic(fmt.Errorf("reading this process's usage, which needs Linux: %w", err))
+	}
+	if u.writes == 0 { // the folder is in memory
+		u.writes = passed
 	}
 	return u
 }
@@ -87,6 +91,9 @@ func measure(c config, e engine) error {
 		return err
 	}
 	fmt.Println(summarize(samples, 0), "whole run")
+	if r, ok := e.(*replicaEngine); ok {
+		return r.measureRestart()
+	}
 	if r, ok := e.(leafReader); ok {
 		return measureReads(c, r, samples)
 	}

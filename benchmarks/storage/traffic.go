@@ -22,7 +22,7 @@ func (c config) roundSize(round uint64) int {
 // roundLeaves returns those of a round's n inserts that fall in the first
 // subtrees, in ID order. They cost about 40 ns each.
 func roundLeaves(round uint64, n, subtrees int) []proof.Leaf {
-	leaves := make([]proof.Leaf, 0, n)
+	leaves := make([]proof.Leaf, 0, min(n, n*subtrees/250+64))
 	for subtree := range subtrees {
 		_ = genesis.Generated{Leaves: uint64(n), Seed: 1 + round}.Scan(uint8(subtree), func(batch []proof.Leaf) error {
 			leaves = append(leaves, batch...)

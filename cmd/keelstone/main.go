@@ -1,6 +1,16 @@
 // Command keelstone makes, runs, uses and audits a Keelstone network.
 package main
 
-import "keelstone.example/keelstone/internal/cli"
+import (
+	"os"
 
-func main() { cli.Main() }
+	"keelstone.example/keelstone/internal/cli"
+	"keelstone.example/keelstone/internal/sys/slack"
+)
+
+func main() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		slack.Timers()
+	}
+	cli.Main()
+}

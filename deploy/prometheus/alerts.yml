@@ -38,6 +38,21 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader."
           runbook: docs/runbook.md#keelstoneshardwithoutleader
+      - alert: KeelstoneShardAtRisk
+        # The best-informed gateway counts, since one that is cut off hears no replica.
+        expr: max by (network, shard) (last_over_time(keelstone_gateway_spare_replicas[30s])) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no replica to spare."
+          runbook: docs/runbook.md#keelstoneshardatrisk
+      - alert: KeelstoneSlowSeat
+        expr: quantile by (network, seat) (0.5, last_over_time(keelstone_aggregator_seat_reply_seconds[30s])) > 0.25 < 10
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.seat }} takes {{ $value | humanizeDuration }} to reply to most replicas."
+          runbook: docs/runbook.md#keelstoneslowseat
       - alert: KeelstoneNoGatewayReady
         expr: |
           sum by (network) (
@@ -192,6 +207,17 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has under 2 GiB of disk (a gateway 256 MiB), or will fill it within six hours."
           runbook: docs/runbook.md#keelstonediskfilling
+      - alert: KeelstoneShardFilling
+        expr: |
+          min by (network, shard, resource) (
+            label_replace(min_over_time(keelstone_aggregator_memory_days_left[15m]), "resource", "memory", "", "")
+            or label_replace(min_over_time(keelstone_aggregator_disk_days_left[15m]), "resource", "disk", "", "")
+          ) < 60
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: 'Shard {{ $labels.shard }} will fill its {{ $labels.resource }} in {{ $value | printf "%.0f" }} days.'
+          runbook: docs/runbook.md#keelstoneshardfilling
       - alert: KeelstoneMemoryNearCap
         expr: keelstone_aggregator_memory_bytes / (keelstone_node_memory_cap_bytes > 0) > 0.6
         for: 10m

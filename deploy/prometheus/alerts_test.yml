@@ -25,6 +25,37 @@ tests:
           - {labels: '{alertname="KeelstoneShardWithoutLeader"}', value: 1}
           - {labels: '{alertname="KeelstoneNoGatewayReady"}', value: 1}
 
+  - name: a shard with no replica to spare pages, but not for a restart or for one gateway's broken link
+    interval: 15s
+    input_series:
+      - {series: 'up{job="keelstone",network="n",node="gateway-0"}', values: 1x20}
+      - {series: 'keelstone_gateway_spare_replicas{network="n",node="gateway-0",shard="0"}', values: 0x20}
+      - {series: 'keelstone_gateway_spare_replicas{network="n",node="gateway-1",shard="0"}', values: 1x20}
+      - {series: 'keelstone_gateway_spare_replicas{network="n",node="gateway-0",shard="1"}', values: 1 0x19}
+      - {series: 'keelstone_gateway_spare_replicas{network="n",node="gateway-2",shard="1"}', values: "1"}
+      - {series: 'keelstone_gateway_spare_replicas{network="n",node="gateway-0",shard="2"}', values: 1x8 0x4 1x6}
+    promql_expr_test:
+      - expr: count by (alertname, shard, severity) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneShardAtRisk",shard="1",severity="page"}', value: 1}
+
+  - name: a seat is slow only if most replicas find it so
+    interval: 15s
+    input_series:
+      - {series: 'up{job="keelstone",network="n",node="aggregator-0-0"}', values: 1x20}
+      - {series: 'keelstone_aggregator_seat_reply_seconds{network="n",node="aggregator-0-0",seat="certifier-1"}', values: 0.7x20}
+      - {series: 'keelstone_aggregator_seat_reply_seconds{network="n",node="aggregator-0-1",seat="certifier-1"}', values: 0.03x20}
+      - {series: 'keelstone_aggregator_seat_reply_seconds{network="n",node="aggregator-0-2",seat="certifier-1"}', values: 0.03x20}
+      - {series: 'keelstone_aggregator_seat_reply_seconds{network="n",node="aggregator-0-0",seat="certifier-2"}', values: 0.7x20}
+      - {series: 'keelstone_aggregator_seat_reply_seconds{network="n",node="aggregator-0-1",seat="certifier-2"}', values: 0.7x20}
+      - {series: 'keelstone_aggregator_seat_reply_seconds{network="n",node="aggregator-0-2",seat="certifier-2"}', values: 0.7x20}
+    promql_expr_test:
+      - expr: count by (alertname, seat) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneSlowSeat",seat="certifier-2"}', value: 1}
+
   - name: a seat with no working checker does not count
     interval: 15s
     input_series:
@@ -79,6 +110,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelstoneMemoryNearCap",node="b"}', value: 1}
           - {labels: '{alertname="KeelstoneCertificateExpiring",node="d"}', value: 1}
+
+  - name: a shard is filling if any replica is, through a restart, and not for an hour's dip or before it knows
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelstone"}', values: 1x130}
+      - {series: 'keelstone_aggregator_memory_days_left{node="a",shard="0"}', values: 400x130}
+      - {series: 'keelstone_aggregator_memory_days_left{node="b",shard="0"}', values: 50x130}
+      - {series: 'keelstone_aggregator_disk_days_left{node="b",shard="0"}', values: 900x130}
+      - {series: 'keelstone_aggregator_disk_days_left{node="c",shard="1"}', values: 30x60 stale _x5 NaN NaN 30x62}
+      - {series: 'keelstone_aggregator_disk_days_left{node="d",shard="2"}', values: 70x60 55x70}
+      - {series: 'keelstone_aggregator_disk_days_left{node="e",shard="3"}', values: NaN+0x130}
+    promql_expr_test:
+      - expr: count by (alertname, shard, resource) (ALERTS{alertstate="firing"})
+        eval_time: 125m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneShardFilling",shard="0",resource="memory"}', value: 1}
+          - {labels: '{alertname="KeelstoneShardFilling",shard="1",resource="disk"}', value: 1}
 
   - name: a gateway is closed only if it certifies nothing, and flooded only if that lasts
     interval: 1m

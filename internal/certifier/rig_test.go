@@ -42,6 +42,8 @@ type rig struct {
 	base     ballot.Prepared
 	statuses []ballot.Status
 	leaves   [2][]proof.Leaf // of each shard, as of base
+
+	edition roster.Edition // that its endorsements name
 }
 
 // newRig returns a rig in which certifier 0 has promised ballot (1, 1).
@@ -183,7 +185,7 @@ func (r *rig) advance(slices ...slice) {
 }
 
 func (r *rig) commitOf(p ballot.Prepared) *ballot.Commit {
-	return ballot.SignCommit(r.epoch, r.open, p, r.Keys[sequencer])
+	return (&ballot.Endorsement{CancelEdition: r.edition}).Sign(r.epoch, r.open, p, r.Keys[sequencer])
 }
 
 func (r *rig) commit() { r.send(sequencer, r.commitOf(r.base)) }

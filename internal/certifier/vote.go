@@ -80,7 +80,7 @@ func (c *Certifier) onOpen(from roster.Node, m *ballot.Open) {
 	}
 	state := c.voter.State
 	c.sign(out, func(r ballot.Reply, s []proof.Signature) any {
-		return &ballot.Promised{Reply: r, Lock: state.Lock, Floor: state.Floor, Signature: s[0]}
+		return &ballot.Promised{Reply: r, Lock: state.Lock, Floor: state.Floor, CancelEdition: c.env.Roster().CancelEdition(), Signature: s[0]}
 	})
 }
 
@@ -150,10 +150,11 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 		if *p.Next != c.env.Roster().Committee() { // consent outlasts a replacement that is called off
 			return fmt.Errorf("round %d hands over to a committee that the roster does not ask for", h.Round)
 		}
-		// Calling off a replacement waits out the rounds in flight, so none may be prepared beyond them.
-		if h.Round > c.latestRound().Header.Round+ballot.MaxAncestors+1 {
-			return ballot.ErrEarly
-		}
+	}
+	// Calling off a replacement or a split waits out the rounds in flight, so none may be prepared beyond them.
+	splits := len(p.Block.Cut) > len(parent.Cut)
+	if (p.Next != nil || splits) && h.Round > c.latestRound().Header.Round+ballot.MaxAncestors+1 {
+		return ballot.ErrEarly
 	}
 	if err := attest.CheckMoves(c.env.Roster(), parent, p.Block, p.Moves, p.Evidence); err != nil {
 		return fmt.Errorf("round %d has a wrong cut: %w", h.Round, err)
@@ -215,7 +216,9 @@ func (c *Certifier) lockVote(m *ballot.Commit) error {
 		return err
 	}
 	c.sign(out, func(r ballot.Reply, s []proof.Signature) any {
-		c.rejoining.noteLock(m.Prepared.Rank()) // only now is the lock on the disk
+		if c.env.Roster().Reaches(m.Prepared.CancelEdition()) { // it may also have forgotten that a split is called off
+			c.rejoining.noteLock(m.Prepared.Rank()) // only now is the lock on the disk
+		}
 		return &ballot.LockVote{Reply: r, Round: m.Prepared.Block.Header.Round, Signature: s[0]}
 	})
 	c.settle(m.Prepared.Block)

@@ -13,7 +13,7 @@ import (
 
 func init() {
 	register(groupOperate, func() *cobra.Command {
-		return newGroupCommand("archive", "Choose where the network is archived, or check its archive", newSetArchiveCommand(), newCheckArchiveCommand(), newStopArchiveCommand())
+		return newGroupCommand("archive", "Choose where the network is archived, or check or prune its archive", newSetArchiveCommand(), newCheckArchiveCommand(), newPruneArchiveCommand(), newStopArchiveCommand())
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/ops/rescue"
+	"keelstone.example/keelstone/internal/ops/recovery/lostdata"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -64,7 +64,7 @@ func (f *checkArchiveFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	defer c.Close()
-	drill := rescue.Drill{Network: network, Patience: f.network.options.Timeout, To: f.to, SpendsFrom: f.spendsFrom}
+	drill := lostdata.Drill{Network: network, Patience: f.network.options.Timeout, To: f.to, SpendsFrom: f.spendsFrom}
 	b, err := bucket.Open(string(f.archive))
 	if err == nil {
 		drill.Archive, err = archive.Open(cmd.Context(), b, network.ID)
@@ -114,11 +114,11 @@ func newestRound(ctx context.Context, c *client.Client) (*proof.Header, error) {
 	return &latest.Header, err
 }
 
-func reportVerdict(cmd *cobra.Command, v rescue.Verdict, running *proof.Header) error {
+func reportVerdict(cmd *cobra.Command, v lostdata.Verdict, running *proof.Header) error {
 	intact := len(v.Problems) == 0
 	result := map[string]any{
 		"intact": intact, "recoverable": v.Recoverable, "round": v.Round.Round, "root": v.Round.Root, "leaves": v.Round.Leaves,
-		"network_round": nil, "problems": append([]rescue.Problem{}, v.Problems...),
+		"network_round": nil, "problems": append([]lostdata.Problem{}, v.Problems...),
 	}
 	if running != nil {
 		result["network_round"] = running.Round

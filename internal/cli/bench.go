@@ -86,6 +86,7 @@ with a limit of 20,000 open files.`,
 	flags.StringVar(&f.ca, "ca", "", "check the gateways' certificates against this PEM `file` (default the network file's, or the system's)")
 	flags.StringVar(&f.history, "history", "", "write all that is sent and received to this `file`, as JSON Lines")
 	flags.BoolVar(&c.HistoryProofs, "history-proofs", true, "include each proof in the history")
+	flags.IntVar(&c.HistorySubtrees, "history-subtrees", 0, "keep the history to the states in the first `n` of the 256 subtrees (default all)")
 	flags.Float64Var(&c.Hostile, "hostile", 0, "add hostile spends until they are this `share` of all, such as 0.1")
 	flags.StringSliceVar(&c.HostileKinds, "hostile-kinds", nil, "some of forged,replayed,clash,full,prefix (default all that the network allows)")
 	flags.IntVar(&c.PrefixBits, "hostile-prefix-bits", 12, "leading `bits` that the kind prefix shares; each one doubles the grinding")

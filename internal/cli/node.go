@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/node"
 	"keelstone.example/keelstone/internal/ops/supervisor"
+	"keelstone.example/keelstone/internal/ops/upgrade/keeper"
 )
 
 const lastWordsPatience = 3 * time.Second
@@ -40,6 +41,13 @@ Given a machine's folder from "init --hosts", it runs every node in it, as up do
 			// A node outlives its terminal, and whoever was reading its output. It
 			// follows its certificate and tokens unasked, so SIGHUP has nothing to reload.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+			if keeper.Due() {
+				code, err := keeper.Run(cmd.Context())
+				if err != nil {
+					return err
+				}
+				return exitCode(code)
+			}
 			if dirs, _ := config.NodeDirs(args[0]); len(dirs) > 0 {
 				return supervise(cmd, args[0], o.Settings)
 			}

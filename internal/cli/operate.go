@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/ops/upgrade"
 )
 
 // rerunHelp ends the help of every command that publishes a roster.
@@ -40,11 +41,28 @@ func (f *operatorFlags) addPlacing(cmd *cobra.Command) {
 	allowFragileFlag(cmd, &f.allowFragile)
 }
 
+// checkProgram reports why this program must not give a command. A rotation heeds
+// only a release that this folder signed, since any other may be a thief's.
+func checkProgram(cmd *cobra.Command, o *operator.Operator) error {
+	err := upgrade.CheckCommand(o.Roster.Release, cmd.Parent().Name() == "upgrade")
+	if err == nil || cmd.Name() != "rotate" {
+		return err
+	}
+	own, err := o.Own()
+	if err != nil {
+		return err
+	}
+	return upgrade.CheckCommand(own.Release, false)
+}
+
 // run makes a change to the network, and prints its result and text. If that fails, it says how far it came.
 func (f *operatorFlags) run(cmd *cobra.Command, work func(context.Context, *operator.Operator) (any, string, error)) error {
 	o, err := operator.Open(f.dir)
 	if err != nil {
 		return err
+	}
+	if err := checkProgram(cmd, o); err != nil {
+		return errors.Join(err, o.Close())
 	}
 	ctx := cmd.Context()
 	if f.timeout > 0 {

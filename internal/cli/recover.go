@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/ops/operator"
-	"keelstone.example/keelstone/internal/ops/operator/recovery"
+	"keelstone.example/keelstone/internal/ops/recovery"
 )
 
 func init() { register(groupKeep, newRecoverCommand) }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,18 +12,23 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/diagnosis"
 	"keelstone.example/keelstone/proof"
 )
 
 func init() { register(groupUse, newStatusCommand) }
 
-// exitNotReady is the exit code of status when a node that --require names is not ready.
+// exitNotReady is the exit code of status when a node that --require names is not ready, or --can-stop says no.
 const exitNotReady = 8
 
 // everyNode stands for all the names in --require.
 const everyNode = "all"
 
 type statusResult struct {
+	Problems []client.Problem `json:"problems"`
+	Margins  []client.Margin  `json:"margins"`
+	CanStop  *client.Stop     `json:"can_stop,omitzero"`
+
 	Round   uint64        `json:"round"`
 	Root    proof.Hash    `json:"root"`
 	Leaves  uint64        `json:"leaves"`
@@ -31,6 +37,9 @@ type statusResult struct {
 	Paused  bool          `json:"paused"`
 	Nodes   []nodeResult  `json:"nodes"`
 	Archive archiveResult `json:"archive"`
+	// Queued are the shards that splits have yet to make, in their turn.
+	Queued    []uint16         `json:"queued_shards,omitzero"`
+	Forecasts []forecastResult `json:"forecasts"`
 }
 
 type archiveResult struct {
@@ -66,21 +75,25 @@ type nodeResult struct {
 
 func newStatusCommand() *cobra.Command {
 	var f networkFlags
-	var required []string
+	var required, stopping []string
 	cmd := &cobra.Command{
 		Use:   "status --network F",
-		Short: "Show the newest certified round and each node's health",
-		Long: `Shows the newest certified round, which is verified, and each node's health, which
-is a gateway's word. It answers even while rounds are paused.`,
+		Short: "Show what is wrong, the newest certified round and each node's health",
+		Long: `Shows the network's problems, worst first, each with its cause and the next step. Then come
+the faults that it can still take, the newest certified round, and each node's health. The
+round is verified, and the rest is a gateway's word. It answers even while rounds are paused.`,
 		Example: `  keelstone status --network net/network.json
-  keelstone status --network net/network.json --require all && echo "safe to restart a node"`,
+  keelstone status --network net/network.json --can-stop certifier-3 && echo "safe to restart it"`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("can-stop") && len(stopping) == 0 {
+				return usagef("--can-stop needs the name of a node, machine or site")
+			}
 			_, c, err := f.connect()
 			if err != nil {
 				return err
 			}
 			defer c.Close()
-			status, err := c.Status(cmd.Context())
+			status, err := askStatus(cmd.Context(), c, stopping)
 			if err != nil {
 				return err
 			}
@@ -89,15 +102,21 @@ is a gateway's word. It answers even while rounds are paused.`,
 			if err != nil {
 				return err
 			}
-			if err := emit(cmd, result, result.String()); err != nil || len(unready) == 0 {
+			if err := emit(cmd, result, result.String()); err != nil {
 				return err
 			}
-			warn(cmd, "not ready: %s", strings.Join(unready, ", "))
-			return exitCode(exitNotReady)
+			if len(unready) > 0 {
+				warn(cmd, "not ready: %s", strings.Join(unready, ", "))
+			}
+			if len(unready) > 0 || status.Stop != nil && !status.Stop.Safe {
+				return exitCode(exitNotReady)
+			}
+			return nil
 		},
 	}
 	f.add(cmd)
 	cmd.Flags().StringSliceVar(&required, "require", nil, "exit with 8 unless these `nodes` are ready: names with commas between, or all")
+	cmd.Flags().StringSliceVar(&stopping, "can-stop", nil, "exit with 8 unless the nodes, machines or sites with these `names` can be stopped together now")
 	return cmd
 }
 
@@ -119,7 +138,13 @@ func (r statusResult) unready(required []string) (names []string, err error) {
 
 func newStatusResult(s client.Status) statusResult {
 	h := s.Checkpoint.Header
-	result := statusResult{h.Round, h.Root, h.Leaves, h.Epoch, time.UnixMilli(h.Time).UTC(), s.Paused, []nodeResult{}, archiveResult(s.Archive)}
+	result := statusResult{
+		append([]client.Problem{}, s.Problems...), append([]client.Margin{}, s.Margins...), s.Stop,
+		h.Round, h.Root, h.Leaves, h.Epoch, time.UnixMilli(h.Time).UTC(), s.Paused, []nodeResult{}, archiveResult(s.Archive), queuedShards(s), []forecastResult{},
+	}
+	for _, f := range s.Forecasts {
+		result.Forecasts = append(result.Forecasts, forecastResult(f))
+	}
 	for _, n := range s.Nodes {
 		node := nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail, nil, n.Site, n.Sequencer, n.QuorumStart}
 		if n.Version != "" {
@@ -130,8 +155,15 @@ func newStatusResult(s client.Status) statusResult {
 	return result
 }
 
+// unheardStates replace "down" for a node that the gateway does not hear, and that runs.
+var unheardStates = map[diagnosis.Kind]string{diagnosis.MissedSwitch: "on another program", diagnosis.LinkCut: "not heard by this gateway"}
+
 func (r statusResult) String() string {
+	if r.CanStop != nil {
+		return describeStop(*r.CanStop) + describeProblems(r.Problems)
+	}
 	var text strings.Builder
+	text.WriteString(r.describeDiagnosis())
 	fmt.Fprintf(&text, "round   %d", r.Round)
 	if r.Round > 0 { // the genesis has no date
 		fmt.Fprintf(&text, ", closed %v ago", time.Since(r.Time).Round(100*time.Millisecond))
@@ -143,7 +175,10 @@ func (r statusResult) String() string {
 		text.WriteString("\n        that is the genesis: the gateway has heard of no round since it started, and the nodes may hold later ones")
 	}
 	fmt.Fprintf(&text, "\nroot    %s\nleaves  %s\n%s", r.Root, count(r.Leaves), r.Archive)
-	text.WriteString(r.describeColdStart() + summariseSites(r.Nodes))
+	text.WriteString(describeQueue(r.Queued) + r.describeColdStart() + summariseSites(r.Nodes))
+	for _, f := range r.Forecasts {
+		fmt.Fprintln(&text, f)
+	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, n := range r.Nodes {
 		state := "down"
@@ -151,6 +186,8 @@ func (r statusResult) String() string {
 			state = "ready"
 		} else if n.Up {
 			state = "up, not ready"
+		} else if i := slices.IndexFunc(r.Problems, func(p client.Problem) bool { return p.Node == n.Name }); i >= 0 {
+			state = cmp.Or(unheardStates[diagnosis.Kind(r.Problems[i].Kind)], state)
 		}
 		if n.Leader {
 			state += ", leader"
@@ -161,8 +198,8 @@ func (r statusResult) String() string {
 		if n.Detail != "" {
 			state += " (" + n.Detail + ")"
 		}
-		if n.Version != nil {
-			state += "\t" + *n.Version
+		if n.Version != nil { // in no column, or one long detail would widen every line
+			state = fmt.Sprintf("%-24s  %s", state, *n.Version)
 		}
 		if n.Site != "" {
 			state = n.Site + "\t" + state

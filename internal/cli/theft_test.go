@@ -22,6 +22,12 @@ func (u *user) copyFile(from, to string) {
 	u.check(config.WriteFile(u.path(to), data, 0o644))
 }
 
+// newThief steals the operator's keys, to sign rosters that no command would.
+func (u *user) newThief() *forger {
+	u.steal()
+	return u.newForger("thief/operator")
+}
+
 // spread returns a source whose state lies in the eighth of the tree that n%8 numbers, whatever
 // the owner's key is. Each n below 1000 gives another.
 func (u *user) spread(n int) (source int) {
@@ -128,8 +134,7 @@ func TestForgedSplitsDoNotBlockLaterOnes(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		u := newUser(t)
 		u.up("--shards 2 --replicas 1")
-		u.steal()
-		thief := u.newForger("thief/operator")
+		thief := u.newThief()
 		forged := thief.Roster.Next()
 		// Shard 0 ends at subtree 127, and shard 1 is as old as the network.
 		forged.Splits = []roster.Split{{Parent: 0, Shard: 1, First: 64}, {Parent: 0, Shard: 2, First: 200}}
@@ -249,5 +254,57 @@ func TestARotationThatIsRunAgainKeepsAReplicaThatItIsToldTo(t *testing.T) {
 		if !u.load("net/operator").Roster.Lists(moved.Name, moved.Key) {
 			t.Error("it was shut out")
 		}
+	})
+}
+
+func TestAThiefsReleaseDoesNotLockTheOperatorOut(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("")
+		thief := u.newThief()
+		forged := thief.Roster.Next()
+		forged.Release = roster.Release{Program: roster.Program{Name: "v99", Protocol: 99, OldestFormat: 99, NewestFormat: 99}, Format: 99}
+		thief.publish(forged)
+		u.run(0, "roster publish --dir net") // by which the operator's folder takes it too
+		u.want(u.run(0, "operator rotate --dir net"), "missing", []string{})
+		u.wantReclaimed("net")
+	})
+}
+
+func TestARotationDoesNotBringBackASplitThatWasCalledOff(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("")
+		thief := u.newThief()
+		thief.publish(thief.Roster.Next())
+		u.run(0, "roster publish --dir net")
+		u.check(os.Mkdir(u.path("aside"), 0o700)) // where nothing starts the new replicas
+		u.check(os.Rename(u.path("net/operator"), u.path("aside/operator")))
+		u.run(0, "split --dir aside --to 2 --no-wait")
+		u.want(u.run(0, "split --dir aside --cancel"), "cancelled_shards", []int{1})
+		u.check(os.Rename(u.path("aside/operator"), u.path("net/operator")))
+		u.want(u.run(0, "operator rotate --dir net --timeout 1m"), "missing", []string{})
+		if r := u.load("net/operator").Roster; len(r.Shards()) != 1 || !r.CallsOff(1) {
+			t.Fatalf("the roster has shards %v, and calls off %v", r.Shards(), r.Cancelled)
+		}
+	})
+}
+
+// A roster cannot show that a split has happened, so nodes take one that calls it off all the same.
+func TestARotationListsAgainAShardThatHasARangeAndWasDropped(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("")
+		u.run(0, "split --dir net --shard 0")
+		wantKept := u.spendSome(0)
+		thief := u.newThief()
+		forged := thief.Roster.Next()
+		forged.Cancelled = []uint16{1}
+		forged.SettleCancellations(nil)
+		thief.publish(forged)
+		time.Sleep(5 * time.Second)
+		u.want(u.run(0, "operator rotate --dir net --timeout 1m"), "missing", []string{})
+		u.wantReclaimed("net")
+		wantKept()
 	})
 }

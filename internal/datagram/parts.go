@@ -55,6 +55,10 @@ func (have *Pieces) Add(p Part) (whole []byte) {
 	if p.Count == 0 {
 		return nil
 	}
+	if p.Count == 1 {
+		*have = nil
+		return p.Piece
+	}
 	if len(*have) != int(p.Count) {
 		*have = make(Pieces, p.Count)
 	}

@@ -38,6 +38,7 @@ func (b datagramBackend) Certificate() *tls.Certificate { return b.keyPair.Certi
 func (b datagramBackend) Greets() bool                  { return b.intake.AdmitsHello() }
 func (b datagramBackend) Repeated()                     { b.intake.NoteRepeat() }
 func (b datagramBackend) Strained() bool                { return b.intake.Strained() }
+func (b datagramBackend) Unfit() bool                   { return b.wasUnfit.Load() }
 
 func (b datagramBackend) Submit(requests []datagramserver.Request) {
 	visitors := make([]access.Visitor, len(requests))

@@ -33,13 +33,11 @@ func (g *Gateway) Admitted() float64 { return g.intake.Rate() }
 // Load returns what the carriers report to admission.
 func (g *Gateway) Load() intake.Load { return g.load(clock.Now()) }
 
-// UseUpRate sets a rate, and admits all that it has room for.
+// UseUpRate has the gateway set a window, and fills that.
 func (g *Gateway) UseUpRate() {
-	for range 20 {
-		g.intake.Observe(admission.Signs{Answers: time.Hour})
-	}
-	for range 1000 {
-		g.intake.Offer(new(access.Caller), 0, &dispatch.Order{Lookup: true, Born: clock.Now()}, goneSink{})
+	g.intake.Offer(new(access.Caller), admission.Connection{}, &dispatch.Order{Lookup: true, Born: clock.Now()}, goneSink{})
+	for i := range 20 {
+		g.intake.Observe(admission.Signs{Answers: time.Hour, InFlight: 1 << i})
 	}
 }
 

@@ -58,6 +58,8 @@ type Config struct {
 	Roster func() *roster.Roster
 	// Outdated, if set, says why it cannot take the roster that the network uses, if that is so.
 	Outdated func() string
+	// Symptoms, if set, returns those of the gateway's own node. Without it the gateway diagnoses nothing.
+	Symptoms func() []wire.Symptom
 	Log      *slog.Logger
 	// CertFile and KeyFile hold the PEM certificate chain and key for clients'
 	// TLS, which is required off loopback. They are reloaded when they change.
@@ -151,6 +153,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 	g.background.Go(func() { g.intake.Run(life) })
 	g.background.Go(func() { g.intake.Watch(life, g.load) })
 	g.background.Go(func() { g.runPeriodic(life) })
+	g.background.Go(func() { g.reads.ReviewProblems(life) })
 	return g, nil
 }
 
@@ -161,11 +164,12 @@ func (g *Gateway) assemble(timing dispatch.Timing) {
 	g.reads = reads.New(reads.Config{
 		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,
 		Send: g.sender.Send, Ready: g.Ready, Problem: g.problem, HonoursNoToken: g.access.Closed, Closing: g.closing,
+		Symptoms: config.Symptoms, Log: config.Log,
 	})
 	g.streams = streams.New(g.intake, g.reads.Ancestry, timing)
 	g.server = conns.NewServer(conns.Config{
 		KeyPair: g.keyPair, TrustedProxies: config.TrustedProxies, LongestCall: timing.AcceptedLife,
-		AdmitsHandshake: g.intake.AdmitsHandshake, Scheduler: g.scheduler, Log: config.Log,
+		AdmitsHandshake: g.intake.AdmitsHandshake, Unwanted: g.intake.Unwanted, Scheduler: g.scheduler, Log: config.Log,
 	}, g.routes())
 }
 
@@ -173,6 +177,7 @@ func (g *Gateway) assemble(timing dispatch.Timing) {
 func (g *Gateway) load(now clock.Instant) intake.Load {
 	load := intake.Load{Memory: g.access.Memory.Used()}
 	load.Reading, load.Answering, load.Unsent = g.scheduler.Waits(now)
+	load.Reading = max(load.Reading, g.server.ReadWait())
 	if server := g.datagrams.Load(); server != nil {
 		waited, proofs := server.Unsent()
 		load.Answering, load.Unsent = max(load.Answering, waited), load.Unsent+proofs
@@ -185,6 +190,8 @@ func (g *Gateway) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Answers:
 		g.intake.Post(g.view.Check(from, m))
+	case *wire.Symptoms:
+		g.reads.HearSymptoms(from, m)
 	case *wire.Recognized:
 		g.intake.PostRecognized(m)
 	default:

@@ -21,6 +21,7 @@ const probePatience = 2 * time.Second
 // reach it may read the first two, so it listens on loopback unless the
 // configuration says otherwise.
 func (n *node) serveAdmin(listener net.Listener) {
+	n.keeper.FreeAtLeave(listener, n.peers)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", n.metrics())
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, r *http.Request) {
@@ -47,7 +48,9 @@ func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	ready, _ := n.ready(ctx)
 	w.Header().Set(config.KeyHeader, n.folder.PublicKey.String())
 	verdict(w, ready, "ready")
-	if l, ok := n.service.(*looped); ok && !ready {
+	if need := n.follower.Need(); need != "" && !ready {
+		fmt.Fprint(w, need)
+	} else if l, ok := n.service.(*looped); ok && !ready {
 		fmt.Fprint(w, l.waiting(ctx))
 	}
 	fmt.Fprint(w, n.rosters.refused.outdated())

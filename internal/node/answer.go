@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/ops/rollback"
+	"keelstone.example/keelstone/internal/ops/upgrade"
 	"keelstone.example/keelstone/internal/shard"
 )
 
@@ -17,6 +18,9 @@ const answerPatience = time.Second
 
 // answer is the other end of gossip.Call and gossip.Consult.
 func (n *node) answer(from roster.Node, request []byte) []byte {
+	if q, ok := upgrade.QuestionIn(from, request); ok {
+		return n.answerUpgrade(q)
+	}
 	question, consulted := gossip.Question(from, request)
 	if !consulted {
 		return n.compareRosters(from, request)
@@ -30,14 +34,27 @@ func (n *node) answer(from roster.Node, request []byte) []byte {
 	return gossip.EncodeAnswers(l.consult(ctx, from, question))
 }
 
-// compareRosters takes a peer's roster if it is newer, and replies with this node's.
-// The operator is also told how the node stands.
-func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
+// answerAnyVersion answers a program of another release, with only what every release reads alike.
+func (n *node) answerAnyVersion(from roster.Node, request []byte) []byte {
+	if q, ok := upgrade.QuestionIn(from, request); ok {
+		return n.answerUpgrade(q)
+	}
+	return n.swapRosters(from, request).Encode()
+}
+
+// swapRosters takes a peer's roster if it is newer, and replies with this node's.
+func (n *node) swapRosters(from roster.Node, signed []byte) *gossip.Reply {
 	n.rosters.offer(from, signed)
-	reply := gossip.Reply{Roster: n.rosters.newest.Load().signed}
+	reply := &gossip.Reply{Roster: n.rosters.newest.Load().signed}
 	if n.folder.Self().Role == roster.Certifier {
 		reply.Handovers = n.handovers()
 	}
+	return reply
+}
+
+// compareRosters is swapRosters, and also tells the operator how the node stands.
+func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
+	reply := n.swapRosters(from, signed)
 	if from.Role == roster.Operator {
 		ctx, cancel := context.WithTimeout(context.Background(), answerPatience)
 		defer cancel()

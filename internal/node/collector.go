@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/store/tree"
 )
 
@@ -45,7 +46,8 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 	var percent, limit int64
 	var garbage garbageGauge
 	for range loop.Ticks(ctx, paceEvery) {
-		live := liveHeap()
+		// The leaf stores' memory grows with the tree, and is cheap to collect. So it earns no room for garbage.
+		live, stored := liveHeap(), leafstore.HeapBytes()
 		if role == roster.Aggregator && memoryCap > 0 {
 			// Near the cap, the runtime collects sooner and gives pages back.
 			if want := max(memoryCap-min(outsideGo, memoryCap/4)-tree.MappedBytes(), minHeap); want < limit || want > limit+limitStep {
@@ -54,14 +56,15 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 			}
 			// The last collection counted all that was allocated while it ran, and an idle heap
 			// is never collected. So a heap that looks full is measured again.
-			if live > limit*7/8 {
+			tight := limit - (limit-min(stored, limit)/2)/8 // the runtime itself keeps back a share of all the heap
+			if live > tight {
 				runtime.GC()
 				live = liveHeap()
 			}
-			strained.Store(live > limit*7/8)
+			strained.Store(live > tight)
 		}
 		// Setting it stops the world, so small changes are not worth it.
-		if want := garbagePercent(role, live, strangersBytes(), garbage.room(allocated())); paced && (4*want < 3*percent || 3*want > 4*percent) {
+		if want := garbagePercent(role, live, strangersBytes()+stored, garbage.room(allocated())); paced && (4*want < 3*percent || 3*want > 4*percent) {
 			percent = want
 			debug.SetGCPercent(int(percent))
 		}
@@ -96,13 +99,13 @@ func (g *garbageGauge) room(allocated int64) int64 {
 // garbagePercent is the room for garbage, in percent of the live heap. A gateway's
 // heap is the calls that wait for a round, and they all turn to garbage with it: at 100
 // it would scan their stacks in every round, just as they wake. What strangers hold
-// earns no room, or a flood with no token would take five times what it is allowed.
-func garbagePercent(role roster.Role, live, strangers, least int64) int64 {
-	room := live
+// is inert, and earns no room, or a flood with no token would take five times what it is allowed.
+func garbagePercent(role roster.Role, live, inert, least int64) int64 {
+	room := live - inert
 	if role == roster.Gateway {
-		room = 4 * (live - strangers)
+		room *= 4
 	}
-	return 100 * max(room, least) / live
+	return max(1, 100*max(room, least)/live)
 }
 
 // servingGateway is this process's gateway, if it has started one.

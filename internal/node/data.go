@@ -1,13 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/formats"
 	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/ops/upgrade"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
@@ -47,4 +51,20 @@ func checkData(f *config.Folder) error {
 		return nil
 	}
 	return err
+}
+
+// raiseFormat migrates the data, if it is from an earlier release or an upgrade has been finished.
+func (n *node) raiseFormat() error {
+	data, release := disk.OS(n.folder.Path(config.DataDir)), n.folder.Roster.Release
+	stored, _ := formats.Of(data) // Raise reports it
+	n.format = max(stored, upgrade.FormatFor(release))
+	switch err := formats.Raise(data, n.format); {
+	case errors.Is(err, formats.ErrLater):
+		return fmt.Errorf("%w. Install or stage %s", err, cmp.Or(release.Program.Name, "that release"))
+	case errors.Is(err, formats.ErrUnmarked), err != nil && n.folder.Self().Role == roster.Gateway:
+		n.log.Warn("cannot raise the data's format, and will try again at the next start", "error", err)
+		return nil // a node must start on a full disk, and a gateway on none
+	default:
+		return err
+	}
 }

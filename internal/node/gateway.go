@@ -29,7 +29,7 @@ type gatewayService struct {
 func (n *node) startGateway(life context.Context) (service, transport.Receiver, error) {
 	f := n.folder
 	c := gateway.Config{Name: f.Name, Network: f.Network, Roster: n.rosters.current, Log: n.log, TokensFile: f.Path(config.TokensFile)}
-	c.Outdated = n.rosters.refused.outdated
+	c.Outdated, c.Symptoms = n.rosters.refused.outdated, n.vitals.Symptoms
 	c.TrustedProxies, c.Memory = f.TrustedProxies, usableMemory()
 	if c.Memory > 0 {
 		debug.SetMemoryLimit(min(c.Memory*3/4, debug.SetMemoryLimit(-1))) // near it, garbage gets less room
@@ -45,7 +45,7 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	// Both would cost each phone system calls, and the gateway has deadlines of its own.
 	options := net.ListenConfig{KeepAlive: -1}
 	options.SetMultipathTCP(false)
-	clients, err := listen(life, options, f.ClientListen)
+	clients, err := takeOver(n, "tcp "+f.ClientListen, net.FileListener, func() (net.Listener, error) { return listen(life, options, f.ClientListen) })
 	if err != nil {
 		return nil, transport.Receiver{}, err
 	}
@@ -84,7 +84,8 @@ const leastReadBuffer = 2 << 20
 
 // serveDatagrams takes the UDP port of the clients' address. Without it the gateway still serves everyone.
 func (n *node) serveDatagrams(life context.Context, g *gateway.Gateway, address string) {
-	socket, err := udp.Serve(life, address)
+	inherit := func(file *os.File) (udp.Server, error) { return udp.FromFile(file) }
+	socket, err := takeOver(n, "udp "+address, inherit, func() (udp.Server, error) { return udp.Serve(life, address) })
 	if err != nil {
 		n.log.Error("taking no datagrams, so phones will use HTTPS", "error", err)
 		return

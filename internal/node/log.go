@@ -18,16 +18,19 @@ const (
 	maxOldLogs      = 3
 )
 
-// openLog makes the process log JSON lines to the folder's log file.
-func openLog(f *config.Folder, level slog.Level, console io.Writer) *slog.Logger {
-	path := f.Path(config.LogFile)
-	// A panic goes to the log too. A full disk must not stop a node from starting.
-	if crashes, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+// logCrashes has a panic go to the log too. A full disk must not stop a node from starting.
+func logCrashes(f *config.Folder) {
+	if crashes, err := os.OpenFile(f.Path(config.LogFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
 		_ = debug.SetCrashOutput(crashes, debug.CrashOptions{})
 		crashes.Close()
 	}
+}
+
+// openLog makes the process log JSON lines to the folder's log file.
+func openLog(f *config.Folder, level slog.Level, console io.Writer) *slog.Logger {
+	logCrashes(f)
 	options := &slog.HandlerOptions{Level: level}
-	file := &lumberjack.Logger{Filename: path, MaxSize: maxLogMegabytes, MaxBackups: maxOldLogs}
+	file := &lumberjack.Logger{Filename: f.Path(config.LogFile), MaxSize: maxLogMegabytes, MaxBackups: maxOldLogs}
 	handlers := []slog.Handler{slog.NewJSONHandler(Impatient(file, logPatience), options)}
 	if console != nil {
 		handlers = append(handlers, slog.NewTextHandler(Impatient(console, logPatience), options))

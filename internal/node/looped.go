@@ -69,9 +69,10 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 		}
 	})
 	env := loop.Env{
-		Loop: l.runner, Name: n.folder.Name, Key: key, FS: disk.OS(n.folder.Path(config.DataDir)),
+		Loop: l.runner, Name: n.folder.Name, Key: key, FS: n.diskTimes.Time(disk.OS(n.folder.Path(config.DataDir))), Format: n.format,
 		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
 	}
+	n.asNextRelease(&env)
 	var err error
 	l.gate, err = n.openGate(life, env, l.runner)
 	if err != nil {
@@ -102,6 +103,8 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 		Stored:   func() (wire.Latest, error) { return rollback.StoredByReplica(env, n.folder.Genesis) },
 		Start:    func(certifier.Standing) (rollback.Logic, error) { return n.startReplica(env) },
 		Wakings:  watchSleep(life).count,
+
+		Continuity: n.inheritedNote().Continuity,
 	}
 	if role == roster.Certifier { // a replica needs no stamp, as the certifiers' marks keep an old log from leading
 		data := n.folder.Path(config.DataDir)
@@ -139,7 +142,7 @@ func (l *looped) completeStatus(m any, outdated string) any {
 		return m
 	}
 	whole := *status
-	whole.Release = release.Version()
+	whole.Release, whole.Clock = release.Version(), l.runner.Now().UnixMilli()
 	if l.gate != nil {
 		whole.Held = cmp.Or(l.gate.Held(), outdated, whole.Held)
 		whole.Ready = whole.Ready && whole.Held == ""
@@ -172,9 +175,13 @@ func (n *node) startReplica(env loop.Env) (rollback.Logic, error) {
 		Leaves:    leaves,
 		Sequencer: sequencer.Config{CertifyDelay: time.Duration(n.settings.CertifyDelay), Timeout: time.Duration(n.settings.CertifyTimeout)},
 		MemoryCap: int64(n.settings.MemoryCap),
-		Log:       logConfig(n.settings.MemoryCap),
+		Log:       n.logConfig(),
 		Strained:  strained.Load,
 		Outdated:  n.rosters.refused.outdated,
+		Switching: n.follower.HasSpare,
+		Early:     n.early,
+
+		MachineMemory: usableMemory(),
 	})
 }
 
@@ -245,6 +252,6 @@ func (l *looped) stop(ctx context.Context) {
 
 // logConfig gives the log a 64th of a memory cap for its recent entries. With
 // no cap it has its default.
-func logConfig(memoryCap config.Size) shardlog.Config {
-	return shardlog.Config{CacheBytes: min(int64(memoryCap)/64, 64<<20)}
+func (n *node) logConfig() shardlog.Config {
+	return shardlog.Config{CacheBytes: min(int64(n.settings.MemoryCap)/64, 64<<20), Early: &n.earlyLog}
 }

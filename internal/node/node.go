@@ -18,7 +18,13 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
+	"keelstone.example/keelstone/internal/cluster/vitals"
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/ops/upgrade"
+	"keelstone.example/keelstone/internal/ops/upgrade/keeper"
+	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/sys/cgroup"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/hugeheap"
 	"keelstone.example/keelstone/internal/sys/release"
 	"keelstone.example/keelstone/internal/sys/sockets"
@@ -60,6 +66,15 @@ type node struct {
 	service   service
 	stopping  atomic.Bool
 	stamps    stamper
+	vitals    *vitals.Watch
+	diskTimes disk.Stopwatch
+	// These are for upgrades.
+	format        int
+	keeper        *keeper.Node
+	follower      *upgrade.Follower
+	clientSockets map[string]syscall.Conn
+	early         *outline.Early
+	earlyLog      wal.Early
 	// holder is set once the node knows its newest round.
 	holder atomic.Pointer[holder]
 	// fail ends Run with an error.
@@ -68,8 +83,25 @@ type node struct {
 
 // Run runs the node in dir until ctx ends, when it stops cleanly and returns
 // nil, or until it fails. The process must then exit, as jobs may still be running.
+// If the network switches to another program, the process goes on as that, and Run does not return.
 func Run(ctx context.Context, dir string, o Options) (err error) {
-	n := new(node)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	n := &node{clientSockets: map[string]syscall.Conn{}}
+	n.keeper, err = keeper.Join(ctx, stop, func(ctx context.Context, ready func()) error { return n.standBy(ctx, dir, o, ready) })
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	if err == nil {
+		err = n.runFolder(ctx, dir, o)
+	}
+	if path, ok := errors.AsType[leaving](err); ok {
+		return n.keeper.Leave(string(path), n.note())
+	}
+	return err
+}
+
+func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error) {
 	n.folder, err = config.Load(dir)
 	if err != nil {
 		return err
@@ -95,8 +127,22 @@ func Run(ctx context.Context, dir string, o Options) (err error) {
 		return fmt.Errorf("%s: %w", n.folder.Name, err)
 	}
 	defer data.Close()
-	n.log.Info("starting", "version", release.Version(), "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
+	next, err := upgrade.AtStart(n.folder, n.keeper)
+	if next != "" {
+		return leaving(next)
+	}
+	if err == nil {
+		err = n.raiseFormat()
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", n.folder.Name, err)
+	}
+	n.log.Info("starting", "version", release.Version(), "format", n.format, "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
 	err = n.runCapped(ctx)
+	if path, ok := errors.AsType[leaving](err); ok {
+		n.log.Info("switching", "program", string(path))
+		return err
+	}
 	if err != nil {
 		n.log.Error("stopped", "error", err)
 		return fmt.Errorf("%s: %w", n.folder.Name, err)
@@ -137,19 +183,14 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.fail = fail
 	defer n.stamps.finish()
 	defer fail(nil)
-	// A capped aggregator counts on the pages that it gives back staying given.
-	if n.folder.Self().Role != roster.Aggregator || n.settings.MemoryCap == 0 {
-		hugeheap.Reserve()
-	}
+	reserveHeap(n.folder.Self().Role, n.settings)
 	go paceCollector(life, n.folder.Self().Role, int64(n.settings.MemoryCap))
 	n.rosters, err = newRosters(n)
 	if err != nil {
 		return err
 	}
+	n.follower = n.newFollower()
 	n.shareCores()
-	if n.folder.Self().Role == roster.Gateway {
-		slackenTimers()
-	}
 	admin, err := listen(life, net.ListenConfig{}, n.folder.AdminListen)
 	if err != nil {
 		return err
@@ -157,8 +198,13 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err := n.start(life); err != nil {
 		return err
 	}
+	n.holdSockets()
 	go n.serveAdmin(admin)
-	go fitThreads(life, n.shareCores)
+	go n.followReleases(life)
+	go n.keepDepositing(life)
+	go fitThreads(life, n.folder.Network.RoundLength, n.shareCores)
+	go n.watchVitals(life)
+	go n.warmMemory(life)
 	go n.rosters.gossip(life)
 	go n.rosters.followTrust(life)
 	select {
@@ -167,6 +213,13 @@ func (n *node) run(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		n.stop()
 		return nil
+	}
+}
+
+// reserveHeap leaves out a capped aggregator, which counts on the pages that it gives back staying given.
+func reserveHeap(role roster.Role, s config.Settings) {
+	if role != roster.Aggregator || s.MemoryCap == 0 {
+		hugeheap.Reserve()
 	}
 }
 
@@ -179,9 +232,10 @@ func (n *node) start(life context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.vitals = vitals.New(n.folder.Self())
 	n.transport, err = transport.New(transport.Config{
 		Name: n.folder.Name, Key: key, Instance: n.folder.Instance, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
-		Introduction: n.introduction, Dismissal: n.dismissal, RosterDigest: n.rosters.digest, Life: life,
+		Introduction: n.introduction, Dismissal: n.dismissal, RosterDigest: n.rosters.digest, Life: life, Observer: n.vitals,
 	})
 	if err != nil {
 		return err
@@ -196,7 +250,7 @@ func (n *node) start(life context.Context) error {
 	if err != nil {
 		return err
 	}
-	receiver.Exchange = n.answer
+	receiver.Exchange, receiver.ExchangeAcross = n.answer, n.answerAnyVersion
 	receiver.Introduce = n.hearIntroduction
 	n.transport.Listen(n.peers, receiver)
 	return nil
@@ -205,6 +259,7 @@ func (n *node) start(life context.Context) error {
 func (n *node) stop() {
 	n.log.Info("stopping")
 	n.stopping.Store(true)
+	n.keeper.Hold(nil)
 	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()
 	n.service.stop(ctx)

@@ -194,7 +194,7 @@ func (n *node) retire() {
 }
 
 // gossip compares rosters with one peer after another until ctx ends, so that
-// a node that was down when one was published still gets it. While it cannot take
+// a node that was down when one was published still gets it. At its start, and while it cannot take
 // some certifier's, it asks them all, to learn at once of a change that it misses.
 func (r *rosters) gossip(ctx context.Context) {
 	_ = r.canvass(ctx, r.obeyed(), r.newest.Load()) // so that the log says at once if the key is gone
@@ -205,7 +205,7 @@ func (r *rosters) gossip(ctx context.Context) {
 		}
 		mine := r.newest.Load()
 		var peers []roster.Node
-		if r.refused.any() {
+		if turn == 0 || r.refused.any() {
 			peers = mine.roster.Certifiers()
 		}
 		if peer, ok := gossip.Whom(r.node.transport, mine.roster, turn); ok {

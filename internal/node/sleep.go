@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/ops/rollback"
 )
 
-// longSleep is the least suspension that may have been a return to a snapshot of memory. To take
-// shorter ones for that would make a network with one dead node stop whenever its machines stall together.
-const longSleep = 10 * time.Second
+const longSleep = rollback.LongSleep
 
 // sleepWatch counts the times that the whole process has stood still, or its clock has jumped, for
 // longSleep. It looks from a goroutine of its own too, so a loop that waits for its disk does not count.

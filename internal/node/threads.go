@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"runtime/metrics"
+	"slices"
 	"syscall"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 
 // While Go has an idle thread, it wakes that whenever one goroutine hands work to another, and a
 // message passes through three. On a lightly loaded node that is a fifth of the processor time.
-// So a node runs few threads until it needs more. journal/a-quiet-network.md has the figures.
+// So a node runs few threads until it needs more. journal/a-quiet-network.md and journal/threads-for-the-close.md have the figures.
 
 const (
 	// threadsEvery is a period at which replicas wake anyway.
@@ -35,31 +36,43 @@ var gears = [...]struct {
 	upTo    time.Duration
 }{{1, 25 * time.Millisecond}, {4, 100 * time.Millisecond}}
 
-// gearbox holds the number of periods for which each gear is still too low.
-type gearbox [len(gears)]int
+// gearbox holds what each recent period needed, the newest first.
+type gearbox struct {
+	round time.Duration
+	needs [keepThreads / threadsEvery]time.Duration
+}
 
-// shift takes one period's need, and returns the threads for the next.
+// shift takes one period's need, and returns the threads for the next. A busy node keeps them all.
 func (b *gearbox) shift(needed time.Duration) (threads int) {
-	threads = allThreads
-	for i, gear := range gears {
-		if b[i] = max(b[i]-1, 0); needed > gear.upTo {
-			b[i] = int(keepThreads / threadsEvery)
-		}
-		if b[i] == 0 {
-			threads = min(threads, gear.threads)
+	copy(b.needs[1:], b.needs[:])
+	b.needs[0] = needed
+	if threadsFor(slices.Max(b.needs[:])) == allThreads {
+		return allThreads
+	}
+	// The next may need as much as this one, or as the same part of any recent round, which may straddle two periods.
+	for ago := max(b.round, threadsEvery); ago <= keepThreads; ago += b.round {
+		needed = max(needed, b.needs[ago/threadsEvery-1], b.needs[(ago-1)/threadsEvery])
+	}
+	return threadsFor(needed)
+}
+
+func threadsFor(needed time.Duration) int {
+	for _, gear := range gears {
+		if needed <= gear.upTo {
+			return gear.threads
 		}
 	}
-	return threads
+	return allThreads
 }
 
 // fitThreads follows the load until ctx ends. GOMAXPROCS in the environment turns it off.
 // While it needs more than one thread, it has the cores counted again, as they can change.
-func fitThreads(ctx context.Context, countCores func()) {
+func fitThreads(ctx context.Context, round time.Duration, countCores func()) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
 	defer parallel.UseThreads(allThreads)
-	var box gearbox
+	box := gearbox{round: round}
 	box.shift(math.MaxInt64)
 	used, at := processorTime(), time.Now()
 	countedAt := at

@@ -41,7 +41,7 @@ func TestABusyNodeUsesCoresThatItIsGivenWhileItRuns(t *testing.T) {
 		give(&all)
 		ctx, stop := context.WithTimeout(t.Context(), keepThreads-time.Second) // it starts as if busy
 		defer stop()
-		fitThreads(ctx, count)
+		fitThreads(ctx, time.Second, count)
 		if got := runtime.GOMAXPROCS(0); got != want {
 			t.Errorf("it runs %d threads on %d cores", got, want)
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 func TestThreadsComeAtOnceAndGoOnlyAfterSeveralRounds(t *testing.T) {
-	var box gearbox
+	box := gearbox{round: time.Second}
 	for _, step := range []struct {
 		what     string
 		periods  int
@@ -26,6 +26,27 @@ func TestThreadsComeAtOnceAndGoOnlyAfterSeveralRounds(t *testing.T) {
 		}
 		if threads != step.want {
 			t.Errorf("%s: %d threads, want %d", step.what, threads, step.want)
+		}
+	}
+}
+
+func TestALightNodeHasThreadsForEachCloseAndFewBetween(t *testing.T) {
+	const periods, learnt = 200, 40
+	for round, most := range map[time.Duration]int{time.Second: 40, 2 * time.Second: 20, 1300 * time.Millisecond: 64, 500 * time.Millisecond: 80} {
+		box, threads, several := gearbox{round: round}, 1, 0
+		for period := range periods {
+			needed, began := 5*time.Millisecond, time.Duration(period)*threadsEvery
+			if closes := (began+threadsEvery)/round > began/round; closes {
+				if needed = 40 * time.Millisecond; threads == 1 && period >= learnt {
+					t.Errorf("a round of %v closed on one thread, in period %d", round, period)
+				}
+			}
+			if threads = box.shift(needed); threads > 1 && period >= learnt {
+				several++
+			}
+		}
+		if several > most {
+			t.Errorf("rounds of %v had several threads in %d periods, want at most %d", round, several, most)
 		}
 	}
 }

@@ -31,6 +31,9 @@ type attempt struct {
 	rumour  uint64          // a higher term that only a few seats or holders are known to have promised
 	recording
 
+	editions  [proof.CommitteeSize]roster.Edition // see ballot.Promised
+	inherited roster.Edition                      // the roster that a split needs
+
 	base      *ballot.Prepared // the highest prepared, first from a lower ballot and then from this one
 	statuses  []ballot.Status  // justify a base from a lower ballot
 	sealed    []*sealedRound   // the uncertified rounds, oldest first
@@ -165,6 +168,7 @@ func (s *Sequencer) onPromised(from roster.Node, m *ballot.Promised) {
 		s.badReply(from, err)
 		return
 	}
+	a.editions[from.Index] = m.CancelEdition
 	if m.Unsure {
 		a.unsure.Add(from.Index)
 	}
@@ -202,6 +206,7 @@ func (s *Sequencer) chooseBase() {
 		s.open()
 		return
 	}
+	s.inheritEdition()
 	s.establish()
 	s.observe("open", a.opened)
 	a.sureBase = (a.canvass.Backers(base) &^ a.unsure).Quorum()
@@ -214,7 +219,7 @@ func (s *Sequencer) chooseBase() {
 
 // establish follows the choice of a base. The last sequencer may have died while it announced the newest round.
 func (s *Sequencer) establish() {
-	if s.candidate == nil {
+	if s.operator != nil {
 		return
 	}
 	if number := s.latest.Header.Round; number > 0 && !s.established || number > s.host.Latest().Header.Round {

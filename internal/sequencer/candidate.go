@@ -18,6 +18,9 @@ import (
 // turnTime is how long each candidate has to take over before the next tries. It takes one and a half round trips and a sync.
 const turnTime = 120 * time.Millisecond
 
+// laggardsTurns is how many turns a candidate that is usually slow leaves to others.
+const laggardsTurns = 3
+
 // Host is the replica in which a Candidate runs. It needs no tree and no lead.
 type Host interface {
 	History
@@ -31,6 +34,8 @@ type Host interface {
 	OutOfRoom() bool
 	// Delay is how long the replica takes to get an answer from five seats. Two liars may have added doubt of that.
 	Delay() (delay, doubt time.Duration)
+	// UsualDelay is the same, on average over some seconds.
+	UsualDelay() (delay, doubt time.Duration)
 	// Logged returns the records that earlier releases left in shard 0's log, if the replica leads that shard.
 	Logged() (records [][]byte, leads bool)
 }
@@ -51,10 +56,11 @@ type Candidate struct {
 	defeats   int        // how often in a row it has stood in vain
 	restUntil [complaints]time.Duration
 
-	last    string // the sequencer that was last heard
-	lastAt  time.Duration
-	vacant  [proof.CommitteeSize]vacancy
-	waiting bool // for its turn
+	last     string // the sequencer that was last heard
+	lastAt   time.Duration
+	vacant   [proof.CommitteeSize]vacancy
+	quickest time.Duration // see Write
+	waiting  bool          // for its turn
 
 	roster *roster.Roster
 	names  []string // of that roster's candidates
@@ -137,7 +143,7 @@ func (c *Candidate) Handle(from roster.Node, m any) bool {
 }
 
 func (c *Candidate) onVacant(seat int, m *ballot.Vacant) {
-	c.vacant[seat] = vacancy{m.Term, c.env.Elapsed() + 2*ballot.RenewEvery}
+	c.vacant[seat] = vacancy{m.Term, c.env.Elapsed() + ballot.LeaseTime}
 	if c.waiting || !c.mayStand() {
 		return
 	}
@@ -171,9 +177,18 @@ func (c *Candidate) fit() bool {
 func (c *Candidate) turn() time.Duration {
 	all := c.all()
 	place := (slices.Index(all, c.env.Name) - slices.Index(all, c.last) - 1 + len(all)) % len(all)
+	if c.lagsBehind(c.quickest) {
+		place += laggardsTurns
+	}
 	delay, doubt := c.host.Delay()
 	chance := c.env.Rand().Int64N(1 + int64(min(c.defeats, 16))*int64(2*turnTime))
 	return time.Duration(place)*turnTime + min(2*(delay-doubt), time.Second) + time.Duration(chance)
+}
+
+// lagsBehind reports whether the replica's usual delay is clearly above another's. Zero is unknown.
+func (c *Candidate) lagsBehind(other time.Duration) bool {
+	usual, doubt := c.host.UsualDelay()
+	return other > 0 && usual-doubt > other+max(other/4, usuallySlower)
 }
 
 func (c *Candidate) stand() {
@@ -253,6 +268,7 @@ func (c *Candidate) onWrite(from string, m *Write) {
 		return
 	}
 	c.last, c.lastAt = from, c.env.Elapsed()
+	c.quickest = m.Quickest
 	if m.Vouches == c.holder.process.Life {
 		c.holder.process.Sure = true
 		if m.After.Elapsed > c.roundAfter.Elapsed {
@@ -261,6 +277,7 @@ func (c *Candidate) onWrite(from string, m *Write) {
 	}
 	c.holder.whenSynced(func() {
 		delay, _ := c.host.Delay()
-		c.env.Send(from, &Written{Bid: m.Bid, Process: c.holder.present(), Serial: m.Record.Serial, Fit: c.fit() && !c.host.Outdated(), Delay: delay})
+		usual, _ := c.host.UsualDelay()
+		c.env.Send(from, &Written{Bid: m.Bid, Process: c.holder.present(), Serial: m.Record.Serial, Fit: c.fit() && !c.host.Outdated(), Delay: delay, UsualDelay: usual})
 	})
 }

@@ -52,18 +52,23 @@ func (s *Sequencer) top() chain.Block {
 
 // closeIfDue closes a round, if one is due and there is room in the pipeline.
 func (s *Sequencer) closeIfDue() {
+	if s.due && s.mayClose() {
+		s.close()
+	}
+}
+
+func (s *Sequencer) mayClose() bool {
 	a := s.attempt
-	if !s.due || a == nil || a.base == nil {
-		return
+	if a == nil || a.base == nil {
+		return false
 	}
 	pipelineFull := a.gather != nil || len(a.sealed) > ballot.MaxAncestors
-	if pipelineFull {
-		return
-	}
-	if slices.ContainsFunc(a.sealed, func(r *sealedRound) bool { return r.next != nil }) {
-		return // nothing stands on a handover until it is certified
-	}
-	g := &gather{closed: s.env.Elapsed()}
+	// Nothing stands on a handover until it is certified.
+	return !pipelineFull && !slices.ContainsFunc(a.sealed, func(r *sealedRound) bool { return r.next != nil })
+}
+
+func (s *Sequencer) close() {
+	a, g := s.attempt, &gather{closed: s.env.Elapsed()}
 	s.due, a.gather = false, g
 	s.sendAgendas()
 	s.after(max(s.timeout(), 2*maxPatience), func() { // waiting for a missing shard is no failure
@@ -97,6 +102,8 @@ func (s *Sequencer) sendAgendas() {
 	closesAt := s.nextTick
 	if s.due {
 		closesAt -= s.cfg.RoundLength
+	} else if s.extra.closesAt != 0 {
+		closesAt = s.extra.closesAt
 	}
 	cut := s.top().Cut
 	agendas := make([]*wire.Agenda, len(cut))
@@ -208,13 +215,14 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 	if s.attempt == a {
 		s.sendAgendas()
 		s.closeIfDue()
+		s.planExtraRound()
 	}
 }
 
 // allowed reports whether the voters would take an offer's cut in a header of this date.
 // An offer was checked when it came, but the date can fall, and a restart comes as none.
 func (s *Sequencer) allowed(shard uint16, o *wire.Offer, date int64) bool {
-	return attest.OfferedMove(shard, o).Check(s.env.Roster(), date) == nil
+	return attest.OfferedMove(shard, o).Check(s.env.Roster(), date) == nil && (o.Split == nil || s.maySplit())
 }
 
 // splitsInto reports whether an offer would make a shard that a cut has already.

@@ -170,7 +170,7 @@ func (s *Sequencer) moveRecord() {
 		a.holders = ballot.Holders{a.holders[0], wanted}
 	}
 	if !slices.EqualFunc(a.holders, a.newest.Holders(), slices.Equal) {
-		a.newest = &ballot.SignCommit(s.epoch, a.open, *a.newest, s.env.Key, a.holders...).Prepared
+		a.newest = &s.endorse(a.newest).Prepared
 		s.record(func() bool { return true }, func() {})
 	}
 }
@@ -210,6 +210,9 @@ func (s *Sequencer) writeFor(holder string, r Record) *Write {
 	m := &Write{Bid: s.attempt.bid, Record: r, Vouches: s.vouched[holder].Life}
 	if s.candidate != nil && !s.candidate.host.Outdated() {
 		m.After = s.vouched[holder].At
+	}
+	if quickest := s.quickestRival().usual; s.candidate != nil && s.candidate.lagsBehind(quickest) {
+		m.Quickest = quickest
 	}
 	return m
 }

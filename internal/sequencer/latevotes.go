@@ -21,19 +21,27 @@ const maxSpareWait = 100 * time.Millisecond
 
 // awaitsSpareVotes reports whether a round with five commit votes is still to wait for more. A seat that
 // misses the wait is not waited for again until it has been in time, so a dead or slow one costs it once.
+// For a seat that has not even answered the Prepare, the wait counts from that. Across sites, a lost seat then costs next to nothing.
 func (s *Sequencer) awaitsSpareVotes(r *sealedRound) bool {
 	a, now, wait := s.attempt, s.env.Elapsed(), min(maxSpareWait, s.cfg.RoundLength/10)
 	if r.quorumAt == 0 {
 		r.quorumAt, a.spareBy = now, now+wait
-		s.after(wait, func() {
-			if s.findSealed(r.round()) == r {
-				a.tardy = ^r.commitVotes.Voted
-				s.certifyIfVoted(r)
-			}
-		})
+		for _, end := range []time.Duration{r.proposedAt + wait, now + wait} {
+			s.after(max(end-now, 0), func() {
+				if s.findSealed(r.round()) == r {
+					s.certifyIfVoted(r)
+				}
+			})
+		}
+	}
+	switch {
+	case now >= r.quorumAt+wait:
+		a.tardy = ^r.commitVotes.Voted
+	case now >= r.proposedAt+wait:
+		a.tardy |= ^r.answered
 	}
 	a.tardy &^= r.commitVotes.Voted
-	return now < r.quorumAt+wait && a.heard&^a.tardy&^r.commitVotes.Voted != 0
+	return a.heard&^a.tardy&^r.commitVotes.Voted != 0
 }
 
 // onLateVote passes the gateways a vote for the newest round that came after it was announced.

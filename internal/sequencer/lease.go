@@ -17,11 +17,17 @@ const (
 	silence = time.Second
 	// muchSlower is by how much a sequencer must be slower than another candidate, for slowFor, to yield.
 	muchSlower, slowFor = 100 * time.Millisecond, time.Second
+	// One that is farSlower yields at the second renewal that finds it so. A round waits for five of its messages in turn, so that is a second.
+	farSlower = 200 * time.Millisecond
+	// An average is surer, so there usuallySlower is enough. Every spend pays about four times that.
+	usuallySlower = 10 * time.Millisecond
 	// restTime keeps a shard that no candidate reaches, or a load that slows them all by turns, from moving
 	// the lease round and round. For the same reason, one that has taken over is not judged slow for settleTime.
 	restTime, settleTime = 30 * time.Second, 10 * time.Second
 	// A pulse shows the link to a shard's leader, but not to those who would succeed it. So each shard is also probed at one renewal in probeTurns.
-	probeTurns = 5
+	probeTurns = int(time.Second / ballot.RenewEvery)
+	// probeTime is how long a replica may leave probes unanswered.
+	probeTime = 700 * time.Millisecond
 )
 
 // lease is what a sequencer knows of its standing with the seats.
@@ -35,13 +41,14 @@ type lease struct {
 	yieldUntil time.Duration
 	offered    [complaints]bool
 	quickAt    time.Duration // when no other candidate was last seen to be much quicker
+	slowerBy   time.Duration // than the quickest of them, at the last renewal
 	rivals     map[string]rival
 	unanswered map[string]time.Duration // since when each replica has been probed in vain
 	probes     int                      // how many turns of probes there have been
 }
 
 // rival is how another candidate would do.
-type rival struct{ delay, at time.Duration }
+type rival struct{ delay, usual, at time.Duration }
 
 // newLease gives the seats until some time for their first answers, which a slow link delays more than it parts the later ones.
 func newLease(now, patience time.Duration) lease {
@@ -66,7 +73,7 @@ func seatsUntil(times [proof.CommitteeSize]time.Duration, now time.Duration) (se
 
 func (l *lease) noteRival(name string, m *Written, now time.Duration) {
 	if delete(l.rivals, name); m.Fit {
-		l.rivals[name] = rival{m.Delay, now}
+		l.rivals[name] = rival{m.Delay, m.UsualDelay, now}
 	}
 }
 
@@ -113,18 +120,21 @@ func (s *Sequencer) isolated() (shards []uint16) {
 func (s *Sequencer) unfitness(reachesHolders bool) string {
 	c, l, now := s.candidate, &s.lease, s.env.Elapsed()
 	delay, doubt := c.host.Delay()
-	quicker := func(name string) bool {
-		r, known := l.rivals[name]
-		return known && name != s.env.Name && now-r.at < 3*s.cfg.RoundLength && r.delay+muchSlower < delay-doubt
+	var slowerBy time.Duration
+	quickest := s.quickestRival()
+	if quickest.at != 0 {
+		slowerBy = delay - doubt - quickest.delay
 	}
-	if !slices.ContainsFunc(c.all(), quicker) {
+	if slowerBy <= muchSlower && !c.lagsBehind(quickest.usual) {
 		l.quickAt = now
 	}
+	slow := now-l.quickAt > slowFor || min(slowerBy, l.slowerBy) > farSlower
+	l.slowerBy = slowerBy
 	settled := s.ballot.Term == 1 || now-s.began > settleTime
 	switch {
 	case !l.heard(now).Quorum():
 		return "it hears fewer than five seats"
-	case now-l.quickAt > slowFor && settled && s.rested(slowness):
+	case slow && settled && s.rested(slowness):
 		return "it is slow"
 	case !reachesHolders && s.rested(cutLink):
 		return "it does not reach a quorum of the candidates"
@@ -134,6 +144,24 @@ func (s *Sequencer) unfitness(reachesHolders bool) string {
 		return "it cannot take the network's roster"
 	}
 	return ""
+}
+
+// quickestRival has the least delays of the other candidates that were lately fit. It is zero if none was.
+func (s *Sequencer) quickestRival() (best rival) {
+	if s.candidate == nil {
+		return best
+	}
+	for _, name := range s.candidate.all() {
+		r, known := s.lease.rivals[name]
+		switch {
+		case !known || name == s.env.Name || s.env.Elapsed()-r.at >= 3*s.cfg.RoundLength:
+		case best.at == 0:
+			best = r
+		default:
+			best.delay, best.usual = min(best.delay, r.delay), min(best.usual, r.usual)
+		}
+	}
+	return best
 }
 
 func (s *Sequencer) yield(why string) {
@@ -155,7 +183,7 @@ func (s *Sequencer) probe() (unreached []uint16, reachesHolders bool) {
 			s.lease.unanswered[name] = since
 			s.env.Send(name, &wire.Probe{})
 		}
-		return now-since < ballot.LeaseTime
+		return now-since < probeTime
 	}
 	s.lease.probes++
 	for _, span := range s.latest.Cut {

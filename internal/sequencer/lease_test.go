@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,9 +36,10 @@ func TestASequencerThatFailsGivesWayThoughTwoSeatsWouldKeepIt(t *testing.T) {
 		within time.Duration
 		fail   func(n *net)
 	}{
-		"crashed": {300 * ms, func(n *net) { n.leader.Kill() }},
-		"silent":  {1200 * ms, func(n *net) { n.Isolate(n.leader.Name) }},
-		"slow":    {1600 * ms, func(n *net) { n.delays = map[string]time.Duration{n.leader.Name: 200 * ms} }},
+		"crashed":    {300 * ms, func(n *net) { n.leader.Kill() }},
+		"silent":     {1200 * ms, func(n *net) { n.Isolate(n.leader.Name) }},
+		"slow":       {1600 * ms, func(n *net) { n.delays = map[string]time.Duration{n.leader.Name: 200 * ms} }},
+		"far slower": {300 * ms, func(n *net) { n.delays = map[string]time.Duration{n.leader.Name: 250 * ms} }},
 		"deaf": {1600 * ms, func(n *net) {
 			n.hook = func(p *simloop.Packet) { p.Drop = p.To == n.leader }
 		}},
@@ -168,5 +170,22 @@ func TestRoundsGoOnThoughNoCandidateCanTakeTheRoster(t *testing.T) {
 	term := n.latest().Certificate.Term
 	if n.wantRounds(20, 30*time.Second); n.latest().Certificate.Term != term {
 		t.Fatal("the lease moves round")
+	}
+}
+
+func TestTheLeaseLeavesAReplicaThatIsUsuallySlowForOneThatIsNot(t *testing.T) {
+	for usual, moves := range map[time.Duration]bool{38 * ms: false, 45 * ms: true} {
+		n := newLeasedNet(t)
+		all := names(n.Roster.Candidates())
+		next := all[(slices.Index(all, n.leader.Name)+1)%len(all)]
+		n.usual = map[string]time.Duration{}
+		for _, name := range all {
+			n.usual[name] = 30 * ms
+		}
+		n.usual[n.leader.Name], n.usual[next] = usual, usual
+		n.wantRounds(5, 6*time.Second)
+		if now := n.sequencers(); len(now) != 1 || now[0] == next || (now[0] != n.leader.Name) != moves {
+			t.Errorf("with %s and %s usually taking %v, %v are sequencing", n.leader.Name, next, usual, now)
+		}
 	}
 }

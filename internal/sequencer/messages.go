@@ -59,6 +59,9 @@ type Write struct {
 	Vouches uint64 `cbor:",omitempty"`
 	// After repeats the At that came with that Life, unless the sequencer's roster is out of date.
 	After loop.Moment `cbor:",omitzero"`
+	// Quickest is the least usual delay of the other candidates, if the sender is likely to yield for lagging behind that.
+	// Otherwise it is zero: when a sequencer fails, a successor that comes soon is worth more than a quick one.
+	Quickest time.Duration
 }
 
 // Written answers a Write, once that record or a later one is synced.
@@ -66,9 +69,9 @@ type Written struct {
 	Bid
 	Process
 	Serial uint64
-	// Fit says that the holder could take over, and Delay how slow it would be: see Host.
-	Fit   bool
-	Delay time.Duration
+	// Fit says that the holder could take over, and the rest how slow it would be: see Host.
+	Fit               bool
+	Delay, UsualDelay time.Duration
 }
 
 // Outbid says that a holder has promised another sequencer a ballot that is at least as high.

@@ -35,6 +35,7 @@ type net struct {
 	candidates map[string]*Candidate
 	fit        bool                     // candidates stand by themselves
 	delays     map[string]time.Duration // of their hosts
+	usual      map[string]time.Duration // the same, on average
 	logged     [][]byte                 // in shard 0, by an earlier release
 	lag        func() int               // how many of the newest rounds a new sequencer has not heard of
 
@@ -154,6 +155,8 @@ func (h *fakeHost) Fit() bool                           { return h.n.fit }
 func (h *fakeHost) Outdated() bool                      { return h.outdated }
 func (h *fakeHost) Delay() (delay, doubt time.Duration) { return h.n.delays[h.env.Name], 0 }
 func (h *fakeHost) Logged() ([][]byte, bool)            { return h.n.logged, h.env.Name == h.n.shards[0].env.Name }
+
+func (h *fakeHost) UsualDelay() (delay, doubt time.Duration) { return h.n.usual[h.env.Name], 0 }
 
 func (h *fakeHost) learn(round chain.Round) {
 	if number := round.Header.Round; number > h.known.Header.Round && number <= h.n.round() {

@@ -86,6 +86,7 @@ func (s *Sequencer) onOffer(from roster.Node, shard uint16, o *wire.Offer) {
 		return
 	}
 	a.offers.keep(shard, o)
+	s.noteNewLeader(o)
 	if a.gather != nil && o.Round == open {
 		s.observe("build", a.gather.closed)
 		s.sealIfDone()

@@ -81,7 +81,7 @@ func (s *Sequencer) gone(name string) bool {
 func (s *Sequencer) hasRead(base *ballot.Prepared) bool {
 	a := s.attempt
 	backers := a.canvass.Backers(base)
-	sure := backers &^ a.unsure
+	sure := backers &^ a.unsure &^ s.ahead(a.guide.Prepared.CancelEdition())
 	if !sure.Quorum() && comparePrepared(base, s.best) < 0 && s.cannotRebuild(s.best) { // a recorded round may be certified
 		s.awaited = awaited{seatNames(^sure), backers &^ sure}
 		return false

@@ -26,6 +26,8 @@ type sealedRound struct {
 	release  time.Duration        // no Commit before this
 	since    time.Duration        // when its present phase began
 
+	proposedAt   time.Duration
+	answered     ballot.Seats // its Prepare, in time or not
 	prepareVotes *ballot.Tally
 	prepared     *ballot.Prepared
 	commit       *ballot.Commit
@@ -104,7 +106,7 @@ func (s *Sequencer) propose(r *sealedRound) {
 		s.fail("fault")
 		return
 	}
-	r.since = s.env.Elapsed()
+	r.since, r.proposedAt = s.env.Elapsed(), s.env.Elapsed()
 	r.prepareVotes = ballot.NewTally(s.epoch, s.epoch.PrepareStatement(a.open.Ballot, r.block.Header))
 	s.lies.proposing(s, r)
 	s.persist(func() bool { return a.base.Rank().Compare(ballot.Rank{Ballot: a.open.Ballot, Round: r.round()}) < 0 }, func() {
@@ -125,7 +127,10 @@ func (s *Sequencer) prepareMessage(r *sealedRound) *ballot.Prepare {
 
 func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 	a, r := s.attempt, s.findSealed(m.Round)
-	if r == nil || r.prepareVotes == nil || r.prepared != nil {
+	if r == nil || r.prepareVotes == nil {
+		return
+	}
+	if r.answered.Add(from.Index); r.prepared != nil {
 		return
 	}
 	if err := r.prepareVotes.Add(from.Index, []proof.Signature{m.Signature}); err != nil {
@@ -142,7 +147,7 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 	s.remember(r.prepared)
 	a.base, a.statuses = s.best, nil
 	fault.Point("sequencer.kill.prepared")
-	r.commit = ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key, a.holders...)
+	r.commit = s.endorse(r.prepared)
 	if s.best == r.prepared { // or else a descendant got its votes first, and is recorded again in its place
 		a.newest = &r.commit.Prepared
 	}

@@ -22,6 +22,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/vitals"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -87,6 +88,7 @@ type Sequencer struct {
 
 	due           bool // a tick has passed since the last close
 	nextTick      time.Duration
+	extra         extraRound
 	pulses        pulses
 	lastCensus    *census
 	handoverAfter time.Duration // a failed handover is not tried again before this
@@ -209,5 +211,8 @@ func (s *Sequencer) sendExcept(done ballot.Seats, m any) {
 
 func (s *Sequencer) badReply(from roster.Node, err error) {
 	badReplies.WithLabelValues(from.Name).Inc()
+	if from.Role == roster.Certifier {
+		vitals.NoteFalse(from.Name)
+	}
 	s.env.Log.Debug("ignored a bad reply", "from", from.Name, "error", err)
 }

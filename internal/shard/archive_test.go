@@ -350,3 +350,31 @@ func TestAnIdleShardsLogIsNotHeldTooLong(t *testing.T) {
 	n.Run(6 * time.Minute)
 	n.checkWholeArchive(b, append(signed, n.certify(2, 10)...))
 }
+
+func TestReplicasPackTheirRunsAndCheckAndMendAPrunedArchive(t *testing.T) {
+	t.Parallel()
+	n, b, signed := archivedWithoutParts(t, 1)
+	for n.round < 1300 {
+		n.Run(100 * time.Second)
+		signed = append(signed, n.certify(2, 5)...)
+	}
+	if len(b.Names("leaves/000/000000/000/pack")) == 0 {
+		t.Fatal("the leader has packed nothing")
+	}
+	pruned, err := archive.Prune{Bucket: b, Network: n.Network, Shape: n.Shape, Waiting: func(string) {}}.Run(t.Context())
+	n.must(errors.Join(append(pruned.Problems, err)...))
+	n.Run(time.Minute)
+	n.restartReplicas()
+	n.checkWholeArchive(b, signed)
+	for _, folder := range []string{"rounds", "leaves/000", "spends/000"} {
+		if names := b.Names(folder + "/000000/000/"); len(names) != 1 {
+			t.Fatalf("the first thousand rounds have %d objects in %s", len(names), folder)
+		}
+	}
+	for _, how := range []string{"flipped body", "deleted"} {
+		b.Tamper("rounds/000000/000/pack", harms[how])
+		b.Tamper("leaves/000/000000/000/pack", harms[how])
+		n.Run(90 * time.Second)
+		n.checkRestores(b)
+	}
+}

@@ -34,6 +34,8 @@ func (h candidateHost) Delay() (delay, doubt time.Duration) {
 	return max(reach, 3*h.r.log.Lateness()), doubt
 }
 
+func (h candidateHost) UsualDelay() (delay, doubt time.Duration) { return h.r.gauges.UsualReach() }
+
 func (h candidateHost) Logged() (records [][]byte, leads bool) {
 	for _, e := range h.r.ledger.Tail() {
 		if e.Record != nil {

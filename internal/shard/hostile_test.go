@@ -10,7 +10,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/flow"
-	"keelstone.example/keelstone/internal/shard/prove"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
@@ -33,8 +32,8 @@ func TestSpendsThatArriveJustAfterDamageAreSentBack(t *testing.T) {
 }
 
 func TestACopyTakesEachLeafOnceInPagesOfBoundedSize(t *testing.T) {
-	defer func(usual int) { prove.CopyLeaves = usual }(prove.CopyLeaves)
-	prove.CopyLeaves = 3
+	defer func(usual int) { wire.PageLeaves = usual }(wire.PageLeaves)
+	wire.PageLeaves = 3
 	n := newNetwork(t, 1)
 	bound := n.certify(60, 40)
 	sent, largest := 0, 0
@@ -47,7 +46,7 @@ func TestACopyTakesEachLeafOnceInPagesOfBoundedSize(t *testing.T) {
 	name := n.follower(0)
 	n.rebuild(name)
 	n.proves(name, bound)
-	if sent != len(bound) || largest != prove.CopyLeaves {
+	if sent != len(bound) || largest != wire.PageLeaves {
 		t.Fatalf("%d leaves of %d were sent, in pages of up to %d", sent, len(bound), largest)
 	}
 }

@@ -27,7 +27,7 @@ func (r *Replica) pulse() {
 	}
 	r.routes.Ask()
 	for _, name := range r.reach.Pulse(r.needs()) {
-		r.env.Send(name, &wire.Probe{})
+		r.env.Send(name, &wire.Probe{Sent: now})
 	}
 	r.noteOutage(now)
 	condition := r.condition(now)
@@ -65,7 +65,7 @@ func (r *Replica) needs() lead.Needs {
 		n.Spares = append(n.Spares, nodes.ServingCheckers(seat)...)
 	}
 	for _, split := range nodes.Splits {
-		if _, born := r.ledger.Applied().Cut.Of(split.Shard); split.Parent == r.shard && !born {
+		if split.Parent == r.shard && r.splitter.UnderWay(split.Shard) {
 			n.Children = append(n.Children, nodes.Replicas(split.Shard))
 		}
 	}
@@ -81,6 +81,9 @@ func (r *Replica) condition(now time.Duration) lead.Condition {
 	if unseen := 3*r.log.Lateness() - c.Delay; unseen > 0 {
 		c.Delay, c.Doubt = c.Delay+unseen, c.Doubt+unseen
 	}
+	// A machine that is often held up for a moment looks well at its best. But a spend passes through its leader eight times.
+	c.Pauses = 8 * r.gauges.Jitter()
+	c.Delay, c.Doubt = c.Delay+c.Pauses, c.Doubt+c.Pauses
 	c.Lost, c.Quiet = r.reach.Gaps()
 	c.Full = r.ledger.Loaded() && r.ledger.Room() == 0 || r.term != nil && r.term.admitter.ReviewHealth() == wire.Full && !r.routes.Full() // a new leader would give the seats no room
 	switch trouble := r.log.Trouble(); {
@@ -165,7 +168,7 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 			r.takeEcho(from.Index, m)
 		}
 	case *wire.Probe:
-		r.env.Send(from.Name, &wire.ProbeAnswer{})
+		r.env.Send(from.Name, &wire.ProbeAnswer{Sent: m.Sent})
 	case *wire.ProbeAnswer:
 		r.reach.NoteAnswer(from.Name)
 	case *wire.Poll:

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/shard/cosign"
 )
 
 // A sickness starts on a replica, and lasts to the end of the test.
@@ -333,6 +334,8 @@ func TestAReplicaThatIsElectedAndCannotReadItsLogYields(t *testing.T) {
 		if m, ok := p.Message.(*shardlog.Append); ok && p.To.Name == stuck && m.Mark > marked && !held {
 			n.slowJobs[stuck].next, held = time.Minute, true // the job that reads the entry
 		}
+		_, asks := p.Message.(*cosign.Request)
+		p.Drop = asks && p.To.Name == stuck // or the job that answers it could be held instead
 	}
 	n.await("it is accepted", n.submit(n.freshIn(1, 1)...), accepted)
 	n.Run(10 * time.Millisecond)

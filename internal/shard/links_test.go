@@ -8,15 +8,15 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/flow"
-	"keelstone.example/keelstone/internal/shard/prove"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
 func TestACopyEndsOnALinkTooSlowForFullPages(t *testing.T) {
-	defer func(usual int) { prove.CopyLeaves = usual }(prove.CopyLeaves)
-	prove.CopyLeaves = 16
+	defer func(usual int) { wire.PageLeaves = usual }(wire.PageLeaves)
+	wire.PageLeaves = 16
 	const leafTakes = 50 * time.Millisecond
 	n := newNetwork(t, 1)
 	bound, name := n.certify(10, 400), n.follower(0)
@@ -65,8 +65,8 @@ func TestABusyShardSplitsOverALongLink(t *testing.T) {
 
 // The first pages alone take longer than the loader waits for one.
 func TestACopyEndsOnALinkTooSlowForItsFirstPages(t *testing.T) {
-	defer func(usual int) { prove.CopyLeaves = usual }(prove.CopyLeaves)
-	prove.CopyLeaves = 128
+	defer func(usual int) { wire.PageLeaves = usual }(wire.PageLeaves)
+	wire.PageLeaves = 128
 	const leafTakes = 250 * time.Millisecond
 	n := newNetwork(t, 1)
 	var spends []proof.Spend
@@ -148,4 +148,73 @@ func TestAReplicaOnAFullLinkWaitsForRoundsBeforeItAsksAgain(t *testing.T) {
 	if n.Run(spell); asked == 0 || asked > 4*int(spell/delay) {
 		t.Errorf("it asked %d times", asked)
 	}
+}
+
+// crowd certifies spends whose states all lie in one subtree, and enough rounds for the log to forget them.
+func (n *network) crowd(count int) (bound []*request) {
+	owner, _ := proof.NewOwner(n.owner.Public())
+	var spends []proof.Spend
+	for source := 0; len(spends) < count; source++ {
+		if owner.StateID(hashOf(source))[0] == 7 {
+			spends = append(spends, n.sign(source, "payload"))
+		}
+	}
+	for some := range slices.Chunk(spends, count/30) {
+		bound = append(bound, n.expect(wire.Bound, n.submit(some...))...)
+	}
+	return bound
+}
+
+func TestOneLargeSubtreeIsCopiedManyPagesAtATimeFromAFollower(t *testing.T) {
+	defer func(usual int) { wire.PageLeaves = usual }(wire.PageLeaves)
+	wire.PageLeaves = 32
+	n := newNetwork(t, 1)
+	bound, name := n.crowd(3000), n.follower(0)
+	inFlight, most, fromLeader := 0, 0, 0
+	n.Hook = func(p *simloop.Packet) {
+		switch m := p.Message.(type) {
+		case *wire.LeavesRequest:
+			inFlight++
+			most, p.Delay = max(most, inFlight), 30*time.Millisecond
+		case *wire.Leaves:
+			inFlight--
+			if m.Leads {
+				fromLeader += len(m.Data) / proof.LeafSize
+			}
+		}
+	}
+	n.rebuild(name)
+	if most < 10 || most > 20 || fromLeader > len(bound)/20 {
+		t.Errorf("up to %d pages were asked for at once, and the leader sent %d leaves", most, fromLeader)
+	}
+	n.proves(name, bound)
+}
+
+// The copy takes so long that many times the log's usual tail is written meanwhile, and that then takes a while to send.
+func TestAReplicaCopiesOnceThoughTheLogMovesOnFarMeanwhile(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1)
+	bound, name := n.certify(30, 40), n.follower(0)
+	copied := map[uint64]bool{}
+	n.Hook = func(p *simloop.Packet) {
+		switch m := p.Message.(type) {
+		case *wire.LeavesRequest:
+			copied[m.To], p.Delay = true, 500*time.Millisecond
+		case *shardlog.Append:
+			if p.To.Name == name {
+				p.Delay = 4 * time.Second
+			}
+		}
+	}
+	n.Node(name).Kill()
+	n.Node(name).Disk = disk.NewMem()
+	n.Node(name).Restart()
+	for round := 0; !n.replica(name).ledger.Loaded() || n.replica(name).ledger.Round()+10 < n.round; round++ {
+		if round == 100 || len(copied) > 1 {
+			t.Fatalf("after %d rounds it has copied these: %v", round, copied)
+		}
+		bound = append(bound, n.certify(1, 100)...)
+	}
+	n.Hook = nil
+	n.proves(name, bound[len(bound)-1000:])
 }

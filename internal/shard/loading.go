@@ -5,10 +5,10 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/load"
+	"keelstone.example/keelstone/internal/shard/load/fetch"
 	"keelstone.example/keelstone/internal/shard/prove"
-	"keelstone.example/keelstone/internal/shard/recovery"
 	"keelstone.example/keelstone/internal/shard/split"
 	"keelstone.example/keelstone/proof"
 )
@@ -22,24 +22,25 @@ type loading struct {
 }
 
 // loadHost is the replica as its ledger and its loader see it. They hold it as a
-// ledger.Host and a recovery.Host, and so can reach no other part.
+// ledger.Host and a load.Host, and so can reach no other part.
 type loadHost struct{ r *Replica }
 
-func (h loadHost) NewTarget() recovery.Target {
+func (h loadHost) NewTarget() load.Target {
 	r := h.r
 	r.ledger = ledger.New(r.env, ledger.Config{
-		Shard: r.shard, Log: r.log, Rounds: r.rounds, MemoryCap: r.cfg.MemoryCap, MinOutline: r.cfg.MinOutline, Host: h, Repairer: r.loader,
+		Shard: r.shard, Log: r.log, Rounds: r.rounds, MemoryCap: r.cfg.MemoryCap, MinOutline: r.cfg.MinOutline, Early: r.cfg.Early,
+		Host: h, Repairer: r.loader,
 	})
 	r.ledger.Subscribe(h.applied) // first, since spends' proofs go before lookups'
-	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, Announce: r.announce})
-	r.ledger.Subscribe(func(a ledger.Applied) { r.accepted.grant(a.Leaves) })
+	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, Announce: r.announce, Distance: r.gauges.Distance})
+	r.ledger.Subscribe(func(a ledger.Applied) { r.accepted.GrantAll(a.Leaves) })
 	r.archiver.Follow(r.ledger)
 	r.fetcher = fetch.New(r.env, r.shard, r.ledger, r.fetcher)
 	r.splitter = split.New(r.env, split.Config{
 		Shard: r.shard, Genesis: r.cfg.Genesis, Rounds: r.rounds, Ledger: r.ledger, Fetcher: r.fetcher, Children: r.children, Due: h.splitDue,
 		SkipTo: r.loader.SkipTo, Unarchived: r.archiver.Lacks, Known: r.candidate.Known,
 	})
-	return recovery.Target{Ledger: r.ledger, Source: r.restorer.Source(r.ledger, r.fetcher), Ceded: r.splitter.WantCeded}
+	return load.Target{Ledger: r.ledger, Peers: r.fetcher, Ceded: r.splitter.WantCeded}
 }
 
 func (h loadHost) Unloading() {

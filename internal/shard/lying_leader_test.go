@@ -15,7 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/ops/restart"
+	"keelstone.example/keelstone/internal/ops/recovery/newlog"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/test/known"
@@ -171,10 +171,10 @@ func (n *network) recoverShard(shard uint16) {
 		n.Node(node.Name).Kill()
 		n.Node(node.Name).Err = nil // the forgery may have stopped it
 	}
-	cfg := restart.Config{Genesis: n.Genesis, Waiting: func(string) {}, Suspending: func() {}}
-	var outlook *restart.Outlook
+	cfg := newlog.Config{Genesis: n.Genesis, Waiting: func(string) {}, Suspending: func() {}}
+	var outlook *newlog.Outlook
 	operator := n.Add(roster.OperatorName, func(env loop.Env) (loop.Handler, error) {
-		return restart.StartLastLook(env, cfg, []uint16{shard}, func(o *restart.Outlook) { outlook = o }), nil
+		return newlog.StartLastLook(env, cfg, []uint16{shard}, func(o *newlog.Outlook) { outlook = o }), nil
 	})
 	n.until("the shard is suspended", func() bool { return outlook != nil })
 	for _, node := range n.Roster.Replicas(shard) {
@@ -183,7 +183,7 @@ func (n *network) recoverShard(shard uint16) {
 	n.Roster.SetRestart(outlook.Restarts[0])
 	enacted := false
 	operator.Boot = func(env loop.Env) (loop.Handler, error) {
-		return restart.StartEnact(env, cfg, func(chain.Block) error { return nil }, func([]chain.Round) { enacted = true })
+		return newlog.StartEnact(env, cfg, func(chain.Block) error { return nil }, func([]chain.Round) { enacted = true })
 	}
 	operator.Restart()
 	n.until("the restart is certified", func() bool { return enacted })

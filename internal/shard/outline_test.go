@@ -102,6 +102,23 @@ func TestCopiedLeavesAreCheckedBeforeTheTreeIsLoaded(t *testing.T) {
 	n.proves(node.Name, bound)
 }
 
+func TestARepairReadsEveryLeafOnlyIfTheSameSubtreeFailsAgain(t *testing.T) {
+	n, node, bound := outlined(t)
+	node.Restart()
+	repair := func() int64 {
+		n.proves(node.Name, bound[:1])
+		n.Run(20 * time.Second) // so that the outline has the newest roots
+		r, reads := n.replica(node.Name), readsOfLeaves(node)
+		r.ledger.NoteDamage(&tree.DamageError{Subtree: bound[0].id[0]})
+		n.until("it has a tree again", func() bool { return r.ledger.Loaded() })
+		return reads.Load()
+	}
+	if first, second := repair(), repair(); second-first < 100 { // a read for most subtrees
+		t.Errorf("the first repair made %d reads, and the second %d", first, second)
+	}
+	n.proves(node.Name, bound)
+}
+
 // spoilALeaf changes a payload in the store, whose checksums all stay right.
 func spoilALeaf(t *testing.T, data disk.FS) {
 	must := func(err error) {

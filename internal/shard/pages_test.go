@@ -33,12 +33,12 @@ func (n *network) askForLeaves(count int, subtree uint8, round uint64) (served i
 	return served
 }
 
-func TestAReplicaRunsOnlyAFewScansAtOnce(t *testing.T) {
+func TestAReplicaRunsOnlyAFewScansAtOnceAndQueuesABoundedNumber(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.certify(2, 60)
 	for range 2 {
-		if served := n.askForLeaves(50, 7, 1); served != 8 {
-			t.Fatalf("%d of 50 scans ran", served)
+		if served := n.askForLeaves(200, 7, 1); served != 3+128 {
+			t.Fatalf("%d of 200 scans ran", served)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/proof"
 )
 
 // rememberedSpends takes 20 MiB, and loses under 1% of those of ten rounds ago at 150,000 a second.
@@ -17,17 +16,11 @@ type acceptedSpends struct {
 	upTo uint64 // the last entry of the log that it has taken
 }
 
-func (a *acceptedSpends) grant(leaves []proof.Leaf) {
-	for i := range leaves {
-		a.Grant(passes.KeyOf(&leaves[i].ID))
-	}
-}
-
 // usePass reports whether a question about a state may skip admission.
 func (r *Replica) usePass(q passes.Question) bool {
 	a, tail := &r.accepted, r.ledger.Tail()
 	for i := len(tail) - 1; i >= 0 && tail[i].At.Index > a.upTo; i-- {
-		a.grant(tail[i].Leaves)
+		a.GrantAll(tail[i].Leaves)
 	}
 	if len(tail) > 0 {
 		a.upTo = tail[len(tail)-1].At.Index

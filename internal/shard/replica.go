@@ -1,7 +1,7 @@
 // Package shard is one replica of a shard. It only wires the parts together and
 // routes messages to them. The parts have three lifetimes:
 //
-//	the process    the log, cosign, the certified rounds, recovery, the calendar, routes, health, the candidate to sequence
+//	the process    the log, cosign, the certified rounds, load, backfill, the calendar, routes, health, the candidate to sequence
 //	one loading    ledger, and with it prove, fetch and split
 //	one term       admit, propose and flow
 //
@@ -21,18 +21,19 @@ import (
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/archiver"
+	"keelstone.example/keelstone/internal/shard/backfill"
 	"keelstone.example/keelstone/internal/shard/cosign"
 	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/forecast"
 	"keelstone.example/keelstone/internal/shard/lead"
-	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/load"
 	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/shard/propose"
-	"keelstone.example/keelstone/internal/shard/recovery"
-	"keelstone.example/keelstone/internal/shard/restore"
 	"keelstone.example/keelstone/internal/shard/split"
 	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -49,11 +50,16 @@ type Config struct {
 	OpenBucket func(place string) (bucket.Bucket, error)
 
 	MemoryCap int64 // bytes for the whole process; 0 for none
+	// MachineMemory is the bytes of its machine or container, or 0 if unknown.
+	MachineMemory int64
 	// Strained, if set, reports that the process is close to its cap just now,
 	// whatever the replica's own estimate says.
 	Strained func() bool
 	// Outdated, if set, says why the node cannot take the roster that the network uses, if that is so.
 	Outdated func() string
+	// Switching, if set, reports that another program is about to take over, and Early is the tree that this one loaded meanwhile.
+	Switching func() bool
+	Early     *outline.Early
 
 	Flow       flow.Limits
 	Store      leafstore.Options
@@ -67,25 +73,28 @@ type Replica struct {
 	cfg   Config
 	shard uint16
 
-	log       *shardlog.Log
-	rounds    *rounds.Keeper
-	loader    *recovery.Loader
-	restorer  *restore.Restorer
-	children  *split.Children
-	archiver  *archiver.Archiver
-	cosigner  *cosign.Signer
-	outlet    *answer.Outlet
-	relay     *relay
-	candidate *sequencer.Candidate
-	accepted  acceptedSpends
-	calendar  propose.Calendar
-	routes    *propose.Routes
-	gauges    flow.Gauges
-	reach     lead.Reach
-	lead      lead.Policy
+	log        *shardlog.Log
+	rounds     *rounds.Keeper
+	loader     *load.Loader
+	backfill   *backfill.Reader
+	forecaster *forecast.Forecaster
+	children   *split.Children
+	archiver   *archiver.Archiver
+	cosigner   *cosign.Signer
+	outlet     *answer.Outlet
+	relay      *relay
+	candidate  *sequencer.Candidate
+	accepted   acceptedSpends
+	calendar   propose.Calendar
+	routes     *propose.Routes
+	gauges     flow.Gauges
+	reach      lead.Reach
+	lead       lead.Policy
 
 	hindrance string // why it could not serve as leader, at the last pulse
 	announced announcement
+
+	roundsCaughtUp bool // it has stored the committee's newest round at some time since its start
 
 	loading
 
@@ -116,20 +125,27 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the certified rounds: %w", err)
 	}
+	if cfg.Early != nil {
+		r.inheritTraffic()
+	}
 	r.children, err = split.OpenChildren(env)
 	if err != nil {
 		return nil, err
 	}
 	cfg.Log.Vetter, cfg.Log.Committee = logHost{r}, r.rounds.Judge().Committee
+	env.Log.Info("opening the log")
 	r.log, err = shardlog.Open(env, cfg.Log, logHost{r})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
-	r.cosigner = cosign.NewSigner(env, r.log, func() *ledger.Ledger { return r.ledger })
+	r.cosigner = cosign.NewSigner(env, r.log, func() cosign.Ledger { return r.ledger })
 	r.archiver = archiver.New(env, archiver.Config{Shard: r.shard, Index: self.Index, Log: r.log, Rounds: r.rounds, Open: cfg.OpenBucket})
-	r.restorer = restore.New(env, restore.Config{Shard: r.shard, Rounds: r.rounds, Open: cfg.OpenBucket})
-	r.loader = recovery.New(env, recovery.Config{Log: r.log, Rounds: r.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Host: loadHost{r}})
+	r.backfill = backfill.New(env, backfill.Config{Shard: r.shard, Rounds: r.rounds, Open: cfg.OpenBucket})
+	r.loader = load.New(env, load.Config{
+		Shard: r.shard, Log: r.log, Rounds: r.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Open: cfg.OpenBucket, Host: loadHost{r},
+	})
 	r.candidate = sequencer.NewCandidate(env, candidateHost{r}, cfg.Sequencer)
+	r.forecaster = r.newForecaster()
 	r.loader.Start()
 	loop.Every(env, flow.Tick, r.tick)
 	loop.Every(env, lead.PulseEvery, r.pulse)
@@ -155,8 +171,11 @@ func (r *Replica) route(from roster.Node, m any) {
 	}
 	switch m := m.(type) {
 	case *wire.Agenda:
-		mayLead := from.Name == r.calendar.Sequencer() || r.env.Roster().IsCandidate(from.Name)
-		taken := mayLead && r.calendar.Take(from, m, r.env.Elapsed())
+		known := from.Name == r.calendar.Sequencer()
+		taken := (known || r.env.Roster().IsCandidate(from.Name)) && r.calendar.Take(from, m, r.env.Elapsed())
+		if taken && !known {
+			r.gauges.ForgetSequencer()
+		}
 		if taken && r.term != nil {
 			r.term.proposer.AgendaCame()
 		}
@@ -187,7 +206,7 @@ func (r *Replica) route(from roster.Node, m any) {
 		r.children.Release(m.Released...)
 		r.fetcher.TakePage(m)
 	case *wire.Recent:
-		r.restorer.TakeRecent(from, m)
+		r.backfill.TakeRecent(from, m)
 	case *wire.SplitProgress:
 		r.children.Report(from, m)
 	case *wire.Archived:
@@ -203,26 +222,29 @@ func (r *Replica) route(from roster.Node, m any) {
 func (r *Replica) advance() { r.ledger.Advance() }
 
 func (r *Replica) roundsCame() {
-	r.restorer.Advance()
+	r.backfill.Advance()
 	r.advance()
 }
 
 func (r *Replica) tick() {
 	r.rounds.Tick()
-	r.restorer.Advance()
+	r.roundsCaughtUp = r.roundsCaughtUp || r.rounds.Polled() && r.rounds.Number() >= r.rounds.HeardOf()
+	r.backfill.Advance()
 	if r.ledger.Loaded() {
 		r.log.SetEligible(r.eligible())
 		r.seekCertified()
 	}
 	r.ledger.MeasureRoom()
+	r.forecaster.Tick()
 	r.loader.Tick()
 	r.fetcher.Tick()
 	r.prover.Tick()
 	r.splitter.Tick()
-	r.archiver.Tick(r.term != nil)
+	r.archiver.Tick(r.term != nil, r.candidate.Sequencing())
 	if r.term != nil {
 		r.term.tick()
 	}
+	r.ledger.KeepFlushed(r.cfg.Switching != nil && r.cfg.Switching())
 	r.ledger.Maintain()
 	r.advance()
 	r.announce()

@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"fmt"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
@@ -12,7 +14,11 @@ import (
 
 // Ready reports whether the replica has its shard's data, and rounds are being certified.
 // A planned change of leader does not interrupt that.
+// One whose split awaits its turn has only the rounds to keep.
 func (r *Replica) Ready() bool {
+	if r.queued() {
+		return r.roundsCaughtUp && !r.rounds.Paused()
+	}
 	return (r.HasData() || r.hasTree() && r.log.ChangingLeader()) && !r.rounds.Paused() && !r.paused()
 }
 
@@ -23,6 +29,11 @@ func (r *Replica) HasData() bool { return r.hasTree() && r.caughtUp() }
 // hasTree is HasData but for the log.
 func (r *Replica) hasTree() bool {
 	return r.treeCaughtUp() && r.rounds.Complete() && (!r.ledger.Born() || r.splitter.Settled())
+}
+
+func (r *Replica) queued() bool {
+	_, waits := r.loader.AwaitsTurn()
+	return waits && !r.ledger.Loaded()
 }
 
 // paused reports whether no spend of this shard could be certified: rounds have
@@ -48,12 +59,35 @@ func (r *Replica) treeCaughtUp() bool {
 // Status is what the replica tells the gateways.
 func (r *Replica) Status() wire.Status {
 	s := wire.Status{Ready: r.Ready(), Round: r.ledger.Round(), Leader: r.term != nil, Term: r.elected, Hindrance: r.hindrance, Archived: r.archiver.Status()}
-	s.Sequencer = r.candidate.Sequencing()
+	s.Sequencer, s.Doing, s.Forecast = r.candidate.Sequencing(), r.doing(), r.forecaster.Forecast()
+	if r.queued() {
+		s.Round = r.rounds.Number()
+	}
 	if r.term != nil {
 		s.Refusing = r.term.admitter.ReviewHealth()
 		s.CatchingUp = r.gauges.CatchingUp(r.env.Elapsed())
 	}
 	return s
+}
+
+// doing says how far the replica is on its way into service, if it is on one.
+func (r *Replica) doing() string {
+	earlier, waits := r.loader.AwaitsTurn()
+	switch l, copying := r.ledger, r.fetcher.Progress(); {
+	case r.env.Roster().CallsOff(r.shard):
+		return "its split is being called off"
+	case waits:
+		return fmt.Sprintf("waits for its turn, while shard %d splits", earlier.Parent)
+	case !l.Loaded() && r.rounds.Number()+wire.MaxRounds < r.rounds.HeardOf():
+		return fmt.Sprintf("copying rounds: %d%%", 100*r.rounds.Number()/r.rounds.HeardOf())
+	case !l.Loaded() && copying != nil:
+		return fmt.Sprintf("copying leaves: %d%%", int(100*copying.Done))
+	case !l.Loaded():
+		return "loading its tree"
+	case l.Round()+rounds.MaxLag < r.rounds.HeardOf():
+		return fmt.Sprintf("%d rounds behind", r.rounds.HeardOf()-l.Round())
+	}
+	return ""
 }
 
 // LogReach returns the first index whose spends this replica could archive, or zero if it

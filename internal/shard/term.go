@@ -43,8 +43,8 @@ func (r *Replica) beginTerm() {
 	})
 	t.admitter = admit.Start(r.env, admit.Config{
 		Ledger: r.ledger, Log: r.log, Prover: r.prover, Outlet: r.outlet, Flow: t.flow,
-		Sealed: r.calendar.Sealed, Paused: r.paused, SeatsFull: r.routes.Full, Strained: r.strained, Marked: t.proposer.SendAhead,
-		CommitteeUntil: r.committeeUntil, Planned: r.calendar.Planned, Seats: t.proposer,
+		Sealed: r.calendar.Sealed, Paused: r.paused, SeatsFull: r.routes.Full, Strained: r.strained,
+		CommitteeUntil: r.committeeUntil, Planned: r.calendar.Planned, Proposed: t.proposer.SendAhead, Marked: t.proposer.Marked, Seats: t.proposer,
 	})
 	r.term = t
 	r.log.SetDues(t.proposer.Dues)

@@ -55,6 +55,6 @@ These come from reading, and were not run.
 
 - A customer can pay with a history so long that the till needs a restatement to redeem. A dishonest payee can likewise lengthen a payer's by aborts. Exempting redemptions from the limit looked easy, but an aborted one would give a refund that no reader accepts.
 - `Collect` does not check the lapse again, so an invoice made just before it can be paid just after.
-- A gateway that is behind the newest deal in a history can make a true voucher seem counterfeit, until it catches up.
+- A gateway that is behind the newest deal in a history can make a true voucher seem counterfeit. That is [fixed since](wrong-answers.md#a-true-voucher-seemed-counterfeit).
 - Each true payment that aborts or is declined leaves a receipt, so a customer with one spent voucher can fill a till's store.
 - One damaged record stops `Open` until someone deletes it. The error names it.

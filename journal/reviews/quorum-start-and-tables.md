@@ -13,7 +13,7 @@ This reads [the quorum start](../starting-on-a-quorum.md), the fixes from [the r
 
 The five must now be intact, so they include an honest seat that locked. The new case in `TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence` failed before. It tests the verdict, and plays no fork. The price is that such a recovery waits for a fifth intact seat.
 
-**What remains**, from reading: three locks that name lost holders still call the operator in. They could be two liars' and that of one honest seat which has locked nothing since the record moved, or since the upgrade. A fork then also needs a restored seat, and the silence of every node that has the round or its lock. The cure is for the operator to read the surviving holders, which was not built.
+**What remains**, from reading: three locks that name lost holders still call the operator in. They could be two liars' and that of one honest seat which has locked nothing since the record moved, or since the upgrade. A fork then also needs a restored seat, and the silence of every node that has the round or its lock. The cure is for the operator to read the surviving holders, which was [built later](../a-recovery-keeps-the-record.md).
 
 ## Read, with nothing found
 

@@ -32,8 +32,36 @@
 //   - a bucket whose count and earlier leaves together exceed the capacity;
 //   - a step after the one that was called the last, whose leaves it has not kept.
 //
-// docs/witness.md has the audit's pages, and argues in five points that one witness is
-// sound. For steps, let E be the earlier leaves, and assume that the previous after is
+// docs/witness.md has the audit's pages.
+//
+// # Why a witness cannot lie
+//
+// Assume that nobody finds a SHA-256 collision, and that before equals the root of a set of
+// leaves S. That holds for the genesis, which anyone can recompute, and each checked step
+// carries it forward. Then after is the root of S plus the new leaves, and none of their
+// IDs is in S.
+//
+//  1. Every byte is the old tree's. Each hash, marker, count, tag and shown leaf goes into
+//     before. Leaves, chains, buckets and nodes have different first bytes and fixed
+//     layouts, so the walk's nodes and buckets are the old tree's, at the same positions.
+//  2. Each new leaf reaches its own bucket. The verifier sends it left or right by its ID,
+//     and no level is skipped. A bare hash is read only where there is no new leaf, so
+//     nothing is inserted under one, and the old tree cannot be hung somewhere else.
+//  3. No ID is bound twice. A leaf of S with the same ID would be in that bucket with the
+//     same tag. The bucket is then opened in full, and the equal ID is an error. New leaves
+//     differ from each other because their IDs rise strictly.
+//  4. Nothing is lost or changed. After is made of the same hashes, chains and shown leaves
+//     as before.
+//  5. The result is the one tree of that set. A node stays a node, as its leaves only grow.
+//     A bucket splits exactly when it overflows. New leaves are later than all old ones, so
+//     appending them in (round, ID) order keeps the chain's order.
+//
+// In an audit, a piece of kind 0 can match the older root only at a real position of that
+// tree, where the argument above applies. A piece of kind 1 shows both sets in full.
+//
+// A witness says nothing about owners' signatures, which certifiers check apart.
+//
+// For steps, let E be the earlier leaves, and assume that the previous after is
 // the root of S plus E. That holds for the first step, where E is empty.
 //
 //  1. The walk is of that tree. Before must equal that root, so point 1 applies to it.

@@ -29,3 +29,17 @@ func TestAnyOneOfThreeShardsIsDestroyedAndRecoveredWhileTheOthersCertify(t *test
 		n.mirror()
 	})
 }
+
+// The recovery has to sequence, and the third shard's replica keeps its record.
+func TestTwoOfThreeShardsAreRecoveredTogether(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t, "--shards", "3", "--replicas", "1")
+		n.spend(exitDone, "voucher", "bob")
+		n.awaitArchive("current")
+		n.destroy(0)
+		n.destroy(1)
+		n.change("recover", "--shard", "0,1")
+		n.AwaitReady(n.Nodes("")...)
+		n.spend(exitConflict, "voucher", "carol").is("payload", hash("bob"))
+	})
+}

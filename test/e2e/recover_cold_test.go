@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -140,8 +142,9 @@ func TestACopiedNetworkIsRecoveredOnlyOnTheOperatorsWord(t *testing.T) {
 		n.must(os.CopyFS(n.Folder(), os.DirFS(n.Path("original"))))
 		startAll(n.Nodes(""))
 		n.Await("the certifiers to have heard every node", func() bool {
-			status := n.Run("status", "--network", n.File()).Stdout
-			return strings.Count(status, "on intact data: it has 0. If") == len(n.Nodes("certifier"))
+			var status struct{ Nodes []struct{ Detail string } }
+			_ = json.Unmarshal([]byte(n.Run("status", "--network", n.File(), "--json").Stdout), &status) // if not, no node says it
+			return strings.Count(fmt.Sprint(status), "on intact data: it has 0. If") == len(n.Nodes("certifier"))
 		})
 		n.destroy(0)
 

@@ -15,7 +15,7 @@ var archiveBugs = []bug{
 	}`).in(sim.LossyArchives),
 	plant("archived-before-read-back", "internal/shard/archiver/status.go", `Round: s.fresh.round`, `Round: min(s.runs.round, max(s.rounds.round, s.fresh.round))`).in(sim.LossyArchives),
 	plant("spends-not-read-back", cursorFile, `!c.withSpends || `, `true || `).in(sim.LossyArchives),
-	plant("bases-not-read-back", sweepFile, `size, err := v.archive.CheckBase(ctx, subtree, round, based)`, `size := 0`).in(sim.LossyArchives),
+	plant("bases-not-read-back", sweepFile, `size, err := v.archive.Paced(pace.wait).CheckBase(ctx, subtree, round, based)`, `size := 0`).in(sim.LossyArchives),
 	plant("log-not-held-for-mending", "internal/shard/archiver/archiver.go", `index := max(s.settled.logIndex, s.unloaded.logIndex)`, `index := max(s.settled.logIndex, a.ledger.Span().Index)`,
 		"internal/shard/archiver/archiver.go", `	a.holdLog()
 }
@@ -26,7 +26,10 @@ var archiveBugs = []bug{
 }
 
 // holdLog`).in(sim.LossyArchives),
-	plant("runs-written-without-a-label", "internal/shard/archiver/pen.go", `0, v.archive.CheckLabel(ctx)`, `0, error(nil)`).
+	plant("loose-runs-deleted-though-no-pack-has-them", "internal/store/archive/prune.go", `return p.delete(ctx, s, copied)`, `return p.delete(ctx, s, append(copied, small...))`).in(sim.Prunes),
+	plant("run-mended-inside-another", cursorFile, `c.anchor.First > 0 && `, `false && `).
+		by("internal/shard", "TestAnArchiveThatGoesBackALittleGetsNoRunBesideItsChain"),
+	plant("runs-written-without-a-label", "internal/shard/archiver/pen.go", `0, p.checkPlace(ctx, v)`, `0, error(nil)`).
 		by("internal/shard/archiver", "TestNoRunIsWrittenToAPlaceThatHasNoLabel"),
 
 	// These need a wrong leaf under a good checksum, an archive that outlives the logs, or a large tree.
@@ -37,6 +40,10 @@ var archiveBugs = []bug{
 	plant("old-rounds-not-swept", "internal/shard/archiver/sweep_rounds.go", `	if !s.whole || v.now >= s.restUntil {`, `	if s.whole = true; s.whole {
 		return s.progress(v), nil
 	} else {`).by("internal/shard", "TestAnIncompleteCopyIsNotCurrentUntilItIsWhole"),
+	plant("pack-not-read-back", "internal/store/archive/prune.go", `(hasPack || !p.DryRun)`, `hasPack`).
+		by("internal/store/archive", "TestNothingIsDeletedThatWasNotReadBackFromItsPack"),
+	plant("kept-bases-not-verified", "internal/store/archive/prune_bases.go", `if sound {`, `if sound || true {`).
+		by("internal/store/archive", "TestABaseThatCannotBeVerifiedIsNotOneOfTheTwo"),
 	plant("lowest-stale-base-first", basesFile, `b.round < oldest.round`, `!oldest.exists`).
 		by("internal/shard/archiver", "TestEverySubtreeHasItsTurnForANewBase"),
 }

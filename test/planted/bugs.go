@@ -49,7 +49,7 @@ var bugs = append([]bug{
 	plant("failed-log-sync-ignored",
 		"internal/consensus/shardlog/wal/write.go", `return file.Sync()`, `_ = file.Sync(); return nil`),
 	plant("entry-acknowledged-before-sync",
-		"internal/consensus/shardlog/disk.go", `case len(d.held) == 0 && l.wal.Synced() == l.wal.Changes():`, `case true:`),
+		"internal/consensus/shardlog/disk.go", `case len(d.held) == 0 && l.wal.Synced() == l.wal.Changes():`, `case true:`).in(sim.LastBatches),
 	plant("certifier-sync-skipped",
 		"internal/sys/disk/cell.go", `c.failed = c.file.Sync()`, ``),
 	plant("certifier-signs-before-sync",
@@ -57,7 +57,7 @@ var bugs = append([]bug{
 	plant("log-trimmed-past-the-stored-tree",
 		"internal/shard/ledger/upkeep.go", `Compact(l.SpanIn(durable).Position)`, `Compact(l.Span().Position)`),
 	plant("log-checksums-not-checked",
-		"internal/consensus/shardlog/wal/read.go", `n < end || disk.Checksum(0, buf[start:end]) != r.sum`, `n < end`),
+		"internal/consensus/shardlog/wal/read.go", `n < end || disk.Checksum(0, buf[start:end]) != r.sum`, `n < end`).in(sim.LastBatches),
 
 	// Certification.
 	plant("timer-outlives-its-attempt",
@@ -65,14 +65,14 @@ var bugs = append([]bug{
 	plant("quorum-of-four",
 		"proof/certificate.go", `Quorum        = 5`, `Quorum        = 4`),
 	plant("locks-ignored",
-		"internal/consensus/ballot/voter.go", `if s.Lock.Compare(base) > 0 {`, `if false {`),
+		"internal/consensus/ballot/voter.go", `if s.Lock.Compare(base) > 0 {`, `if false {`).in(sim.Forgeries),
 	plant("tip-not-kept",
 		"internal/consensus/ballot/voter.go", `v.State.Tip, vote.Changed = tipOf(header), true`, `vote.Changed = true`,
 		"internal/consensus/ballot/voter.go", `if p.Parent != nil {
 		return ErrEarly
 	}`, `if p.Parent != nil {
 		return v.checkChild(*p.Parent, p, judge)
-	}`),
+	}`).in(sim.Forgeries),
 	plant("votes-not-verified",
 		"internal/consensus/ballot/proposer.go", `if !t.epoch.signed(proof.Vote{Signer: uint8(seat), Signature: signature}, t.statements[i]) {`, `if _, _ = i, signature; false {`),
 	plant("attestations-not-checked",
@@ -126,10 +126,11 @@ var bugs = append([]bug{
 	plant("any-peers-lock-adopted",
 		"internal/certifier/lock.go", `c.voter.Epoch.CheckEndorsement(lock, c.env.Roster()) != nil`, `lock == nil`,
 		"internal/certifier/lock.go", `c.voter.Epoch.Stranded(lock, c.latestRound().Header)`, `false`,
-		"internal/certifier/catchup.go", `c.releaseStrandedLock()`, ``).in(sim.Replays),
+		"internal/certifier/catchup.go", `c.releaseStrandedLock()`, ``).
+		by("internal/certifier", "TestAPeersLockIsAdoptedOnlyAsItWasEndorsed"),
 	plant("former-keys-claim-any-term",
 		"internal/cluster/roster/roster.go", `{ return verifies(n.Key, message, sig) }`, `{ return n.Signed(message, sig) }`,
-		"internal/consensus/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`),
+		"internal/consensus/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`).in(sim.Replays),
 	plant("former-keys-count",
 		"internal/cluster/roster/roster.go", `{ return verifies(n.Key, message, sig) }`, `{ return n.Signed(message, sig) }`).in(sim.Replays),
 	plant("terms-have-no-ceiling",
@@ -162,7 +163,7 @@ var bugs = append([]bug{
 	plant("overlay-known-by-round-alone",
 		"internal/shard/ledger/apply.go", ` && l.overlays[0].Cut == span.Position`, ``),
 	plant("expired-spend-certified",
-		"internal/shard/ledger/overlay.go", `if e.Deadline < round {`, `if false {`),
+		"internal/shard/ledger/overlay.go", `if e.Deadline < round {`, `if false {`).in(sim.DeadShards),
 	plant("expires-a-round-early",
 		"internal/shard/ledger/tail.go", `e.Deadline <= l.Round()`, `e.Deadline <= l.Round()+1`),
 
@@ -186,22 +187,23 @@ var bugs = append([]bug{
 		"internal/consensus/rounds/store.go", `		k.keep(candidates)
 `, ``).by("internal/consensus/rounds", "TestRoundsThatMeetAFullDiskAreStoredOnceThereIsRoom"),
 	plant("copy-stuck-across-a-split",
-		"internal/shard/fetch/fetch.go", `t.Gone || m.Gone`, `false`,
-		"internal/shard/recovery/recovery.go", `!l.Loaded() && p.Misses > 0`, `false`),
+		"internal/shard/load/fetch/fetch.go", `t.Gone || m.Gone`, `false`,
+		"internal/shard/load/loader.go", `!l.Loaded() && p.Misses > 0`, `false`).in(sim.Splits),
 	plant("log-trimmed-past-a-copying-follower",
-		"internal/consensus/shardlog/disk.go", `keep += copyingSegments * l.config.SegmentBytes`, ``),
+		"internal/consensus/shardlog/disk.go", `min(upTo, l.awaitedAfter())`, `upTo`).
+		by("internal/shard", "TestAReplicaCopiesOnceThoughTheLogMovesOnFarMeanwhile"),
 	plant("certifier-stops-on-a-full-disk",
 		"internal/certifier/store.go", `return errNoRoom`, `return err`),
 	plant("leader-stays-when-left-out",
 		"internal/shard/lead.go", `if why != lead.Stay {`, `if false {`,
-		"internal/shard/lead.go", `challenge := r.lead.TakeOver(`, `challenge := false && r.lead.TakeOver(`).in(sim.LostSlices),
+		"internal/shard/lead.go", `challenge := r.lead.TakeOver(`, `challenge := false && r.lead.TakeOver(`).in(sim.LastingCuts),
 	plant("rebuilt-without-the-range-it-gave-away",
 		"internal/shard/split/ceded.go", `if c.roots == nil || s.cfg.Children.isReleased(c.Shard) {`, `if true {`).in(sim.Splits),
 	plant("nothing-relayed",
 		"internal/shard/relay.go", `		return true
 	}
 	return false`, `	}
-	return false`).in(sim.CutLeaders),
+	return false`).in(sim.LastingCuts),
 	plant("last-audit-page-never-served",
 		"internal/shard/prove/pages.go", `if !p.owns(m.Start[0]) || m.To >`, `if m.Start[0] == 255 || !p.owns(m.Start[0]) || m.To >`),
 	plant("debt-without-bound",
@@ -209,4 +211,4 @@ var bugs = append([]bug{
 		by("internal/shard/flow", "TestABurstOfCostlySpendsShutsTheDoorOnlyBriefly"),
 	plant("flipped-bits-not-corrected",
 		"internal/sys/disk/protected.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
-}, slices.Concat(rollbackBugs, witnessBugs, confirmationBugs, sequencerBugs, attestationBugs, cutBugs, holdBugs, checkerBugs, restartBugs, diskBugs, archiveBugs, retiredKeyBugs, moveBugs, coldStartBugs, dealBugs, rules)...)
+}, slices.Concat(rollbackBugs, witnessBugs, confirmationBugs, sequencerBugs, splitBugs, attestationBugs, cutBugs, holdBugs, checkerBugs, restartBugs, diskBugs, archiveBugs, retiredKeyBugs, moveBugs, coldStartBugs, switchBugs, dealBugs, rules)...)

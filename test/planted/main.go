@@ -96,13 +96,23 @@ func catchSomehow(b bug, clean, buggy string) (by string, err error) {
 	return fmt.Sprintf("seed %-5d %s", failure.Seed, failure.Check), err
 }
 
+// passes remembers the direct tests that pass with no bug.
+var passes = map[string]bool{}
+
 // catchDirectly requires a bug's test to pass without it, and to fail with it.
 func catchDirectly(b bug, binary string) error {
+	args := []string{"-test.v", "-test.run", "^" + b.test + "$"}
+	if b.folder == vouch {
+		args = append(args, "-seeds", "10") // as in .ci/run
+	}
 	for _, edits := range [][]overlay.Edit{nil, b.edits} {
+		if edits == nil && passes[b.folder+b.test] {
+			continue
+		}
 		if err := overlay.BuildTest(binary, b.folder, edits); err != nil {
 			return err
 		}
-		out, _ := exec.Command(binary, "-test.v", "-test.run", "^"+b.test+"$").Output() // the verdict is in the output
+		out, _ := exec.Command(binary, args...).Output() // the verdict is in the output
 		want := "--- PASS: "
 		if edits != nil {
 			want = "--- FAIL: "
@@ -110,6 +120,7 @@ func catchDirectly(b bug, binary string) error {
 		if !strings.Contains(string(out), want+b.test+" ") {
 			return fmt.Errorf("with %d edits, %s does not print %q", len(edits), b.test, want)
 		}
+		passes[b.folder+b.test] = true
 	}
 	return nil
 }

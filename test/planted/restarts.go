@@ -5,7 +5,7 @@ import "keelstone.example/keelstone/test/sim"
 const (
 	fenceFile   = "internal/consensus/fence/restart.go"
 	restartFile = "internal/sequencer/restart.go"
-	lookFile    = "internal/ops/restart/look.go"
+	lookFile    = "internal/ops/recovery/newlog/look.go"
 )
 
 var restartBugs = []bug{
@@ -14,12 +14,12 @@ var restartBugs = []bug{
 	plant("restart-on-the-word-of-two", restartFile, `!honouring.Quorum()`, `honouring.Len() < 2`).
 		by("internal/sequencer", "TestARestartWaitsUntilFiveHonourIt"),
 	plant("restart-used-again", restartFile, `span.Term >= restart.At.Term`, `restart.At.Term == 0 || span.Position == restart.At`).in(sim.Restarts),
-	plant("restart-below-the-marks", "internal/ops/restart/plan.go", `1 << 11, 1 << 32`, `1 << 11, 1`).in(sim.Restarts),
+	plant("restart-below-the-marks", "internal/ops/recovery/newlog/plan.go", `1 << 11, 1 << 32`, `1 << 11, 1`).in(sim.Restarts),
 	plant("lost-leaves-built-on", sequencerFolder+"/operator.go", `slices.ContainsFunc(blocks, s.operator.LeavesLost)`, `len(blocks) < 0`).in(sim.Restarts),
 	plant("rounds-in-flight-not-awaited", lookFile, `round >= *l.stoppedBy+flushRounds`, `true`).in(sim.Restarts),
 	plant("suspended-shard-marked", "internal/consensus/fence/registry.go", `if suspended {`, `if false {`).in(sim.Restarts),
 	plant("commit-without-certificates", "internal/sequencer/sealed.go", `m.Certified = above(s.recent, s.attempt.keeps[n.Index])`, ``).in(sim.Restarts),
-	plant("tree-loaded-before-its-restart", "internal/shard/recovery/load.go", `restart.Awaits(round.Cut)`, `restart.Awaits(round.Cut) && false`).in(sim.Restarts),
+	plant("tree-loaded-before-its-restart", "internal/shard/load/stages.go", `restart.Awaits(round.Cut)`, `restart.Awaits(round.Cut) && false`).in(sim.Restarts),
 
 	plant("attested-and-not-kept", "internal/certifier/check/slices.go", `b.keeps = c.env.Roster().Archive != ""`, ``).in(sim.PowerCuts),
 	plant("kept-and-not-synced", "internal/certifier/check/kept/series.go", `err = f.Sync()`, ``).in(sim.PowerCuts),
@@ -39,9 +39,9 @@ var restartBugs = []bug{
 	plant("restart-keeps-a-key", "internal/cluster/roster/restart.go", `n.Key.Equal(replica.Key)`, `n.Key == nil`).
 		by("internal/cluster/roster", "TestARestartChangesEveryKeyAndOnlyMovesOn"),
 	plant("restart-below-a-ballot", sequencerFolder+"/attempt.go", `if blocked ||`, `if blocked && false ||`).
-		by("internal/ops/restart", "TestARestartOutbidsTheLastBallotOfTheLostLog"),
+		by("internal/ops/recovery/newlog", "TestARestartOutbidsTheLastBallotOfTheLostLog"),
 	plant("restart-not-stored", "internal/certifier/catchup.go", `from.Role != roster.Operator`, `true`).
-		by("internal/ops/restart", "TestARestartOutlastsAPowerLossOfTheWholeCommittee"),
+		by("internal/ops/recovery/newlog", "TestARestartOutlastsAPowerLossOfTheWholeCommittee"),
 	plant("operator-opens-at-once", leaseFile, `return c.needsOperator()`, `return true`).
 		by("internal/certifier", "TestTheOperatorSequencesOnlyARestartThatIsHonoured"),
 }

@@ -28,8 +28,8 @@ var retiredKeyBugs = []bug{
 		by("internal/consensus/trust", "TestADepartingSeatsLastRoundNeedsFiveLaterAnswers"),
 	plant("history-path-not-served", "internal/consensus/rounds/serve.go", `c.Round >= r.Latest || `, `true || `).
 		by("internal/consensus/rounds", "TestANewReplicaCrossesALongFinishedEpochAndStoresNoForgery"),
-	plant("archive-gives-no-path", "internal/shard/restore/rounds.go", `if !r.cfg.Rounds.Judge().NeedsTie(from.Checkpoint()) {`, `if true {`).
-		by("internal/shard/restore", "TestTheArchiveAloneGivesALongFinishedEpoch"),
+	plant("archive-gives-no-path", "internal/shard/backfill/rounds.go", `if !r.cfg.Rounds.Judge().NeedsTie(from.Checkpoint()) {`, `if true {`).
+		by("internal/shard/backfill", "TestTheArchiveAloneGivesALongFinishedEpoch"),
 
 	// The simulation hands its nodes their rosters, so it does not run the rule by which they take one.
 	plant("four-seats-confirm-the-operators-key", disownedFile, `!a.disowns }) < proof.Quorum`, `!a.disowns }) < proof.Quorum-1`).
@@ -39,9 +39,9 @@ var retiredKeyBugs = []bug{
 	plant("replica-takes-an-unseen-split", disownedFile, `t.seats(hasSplits) < proof.Quorum`, `t.seats(hasSplits) < enoughToDisown`).
 		by("internal/node", "TestAReplicaTakesASplitOnlyOnceFiveSeatsShowIt"),
 	plant("certifier-gives-no-path", "internal/certifier/check/kept/serve_rounds.go", `n > 0 && reply.Rounds[n-1].Header.Round < r.newest.Header.Round`, `false`).
-		by("internal/shard/restore", "TestTheCertifiersAloneGiveALongFinishedEpoch"),
-	plant("rescue-takes-untied-batch", "internal/ops/rescue/rounds.go", `round.Header == last.Header || `, `true || `).
-		by("internal/ops/rescue", "TestNoBatchIsTakenFromAnArchiveThatRetiredKeysForged"),
+		by("internal/shard/backfill", "TestTheCertifiersAloneGiveALongFinishedEpoch"),
+	plant("rescue-takes-untied-batch", "internal/ops/recovery/lostdata/rounds.go", `round.Header == last.Header || `, `true || `).
+		by("internal/ops/recovery/lostdata", "TestNoBatchIsTakenFromAnArchiveThatRetiredKeysForged"),
 	plant("former-operator-key-believed", "internal/ops/operator/rotation/gather.go", `if a.formerKey {`, `if false {`).
 		by("internal/ops/operator/rotation", "TestAFormerKeyAndTwoLiarsAddNothingToARotation"),
 }

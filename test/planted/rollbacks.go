@@ -14,6 +14,14 @@ var rollbackBugs = []bug{
 	plant("old-folder-keeps-its-approvals", "internal/certifier/catchup.go", `c.cfg.Floors.TakeOwn(m.Floors)`, ``).
 		by("internal/certifier", "TestAnOldFolderNeverLicensesAWithdrawnChecker"),
 	plant("resume-gives-up-every-replica", "internal/certifier/rejoin.go", ` && len(waived) == 0`, ``).in(sim.ResumedSeats),
+	plant("lasting-doubt-goes-only-to-candidates",
+		vouch+"/watch.go", ` && !d.asked {`, ` {`).
+		by(vouch, "TestADoubtGoesToEveryReplicaIfTheCandidatesDoNotSettleIt"),
+	plant("seat-asks-the-candidates-first", vouch+"/watch.go", `w.role == roster.Aggregator && !d.asked`, `!d.asked`).in(sim.Doubts),
+	plant("late-holder-is-not-asked", vouch+"/watch.go", `w.role == roster.Aggregator && !d.asked`, `!d.asked`).
+		by(vouch, "TestALateHolderThatIsNoCandidateShowsAForkAtOnce"),
+	plant("skipped-rounds-raise-no-doubt", vouch+"/watch.go", `w.doubt(w.newest)`, ``).in(sim.Doubts),
+	plant("unsigned-rival-stops-a-seat", vouch+"/fork.go", ` && judge.Sitting(m.Ours, m.Theirs) == nil`, ``).in(sim.Doubts),
 	plant("three-intact-seats-are-enough",
 		count, `IntactNeeded = proof.Quorum - 1`, `IntactNeeded = proof.Quorum - 2`).in(sim.OldCopies),
 	plant("doubtful-peer-is-counted",

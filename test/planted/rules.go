@@ -31,8 +31,10 @@ var windowRules = []bug{
 }
 
 var scheduleRules = []bug{
-	without("early-steps", scheduleFile, `wanted := due ||`, `wanted := due && false ||`).under("narrow-links"),
-	without("hurry", scheduleFile, ` || c.schedule.hurry`, ``).under("far-quiet-shard"),
+	without("early-steps", scheduleFile, `wanted := due ||`, `wanted := due && false ||`).
+		by(flowFolder, "TestTheSchedule"),
+	without("hurry", scheduleFile, ` || c.schedule.hurry`, ``).
+		by(flowFolder, "TestAStepFollowsASkippedRoundAtOnce"),
 	without("skip", scheduleFile, `case w.MaySkip &&`, `case false &&`).under("far-follower"),
 	without("early-last-step", scheduleFile, `s.Patience/2 - reach`, `s.Patience/2`).under("far-shard"),
 	without("last-round-ignores-window", "internal/shard/propose/steps.go", ` && !first && e.At.Index > due`, ` && !first`).
@@ -52,16 +54,17 @@ const (
 	shareFile     = "internal/gateway/dispatch/share.go"
 	gatewayFolder = "internal/gateway/admission"
 	gatewayFile   = gatewayFolder + "/admission.go"
-	paceFile      = gatewayFolder + "/cores.go"
+	inFlightFile  = gatewayFolder + "/window.go"
 )
 
 var admissionRules = []bug{
 	without("light-load", flowFolder+"/bucket.go", `return rate < float64(`, `return false && rate < float64(`).
-		by(shardFolder, "TestAStalledShardWithLittleToDoIsNotOverloaded"),
+		by(flowFolder, "TestAStalledShardPutsOffALightLoadAndRefusesAHeavyOne"),
 	without("shard-wait-for-screening", admissionFile, `usual, most := `, `load.Screening = 0; usual, most := `).
 		by(flowFolder, "TestEachStageSlowsAdmissionAndThenStopsIt"),
 	without("shard-wait-for-marks", loadFile, `load.Log = a.tempo.logWait(now - unmarked[0].ProposedAt)`, ``).under("quiet-shard-hangs"),
-	without("shard-last-mark-counts", admissionFile, `c.marking.wait(load.Log, c.round)`, `load.Log`).under("very-slow-disks"),
+	without("shard-last-mark-counts", admissionFile, `c.marking.wait(load.Log, c.round)`, `load.Log`).
+		by(flowFolder, "TestAVerySlowMarkCountsAgainstTheNextEntry"),
 	without("shard-wait-for-steps", admissionFile, `min(c.window.age(now), answering)`, `0`).
 		by(shardFolder, "TestALeaderWhoseSlicesGetNowhereYields"),
 	without("shard-wait-in-the-queue", admissionFile, `float64(load.Queued)`, `float64(0)`).under("shard-surge-4x"),
@@ -71,9 +74,12 @@ var admissionRules = []bug{
 		by(shardFolder, "TestAdmissionStopsBeforeABacklogCanExpire"),
 	without("shard-memory-left", admissionFile, `(1 - load.Memory)`, `1`).
 		by(shardFolder, "TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare"),
-	without("shard-rate-climbs", admissionFile, `float64(now-c.behindAt)/`, `0/`).under("cores-come-back"),
-	without("shard-window-as-capacity", admissionFile, `if !flooded ||`, `if`).under("stalls"),
-	without("shard-one-step-is-no-queue", admissionFile, ` || load.Queued <= c.StepLimit()`, ``).under("cores-come-back"),
+	without("shard-rate-climbs", admissionFile, `float64(now-c.behindAt)/`, `0/`).
+		by(flowFolder, "TestTheRateClimbsBackOnceNoStageIsBehind"),
+	without("shard-window-as-capacity", admissionFile, `if !flooded ||`, `if`).
+		by(flowFolder, "TestEachStageSlowsAdmissionAndThenStopsIt"),
+	without("shard-one-step-is-no-queue", admissionFile, ` || load.Queued <= c.StepLimit()`, ``).
+		by(flowFolder, "TestWhatOneStepTakesIsNoQueueEvenInAFlood"),
 	without("shard-pace-of-steps", admissionFile, `cmp.Or(c.window.pace, most)`, `most`).
 		by(flowFolder, "TestALargeStepThatWasBarelyInTimeShowsHowLongAQueueWillTake"),
 	without("shard-aims-lower-in-a-flood", admissionFile, `excuse), floodWait)`, `excuse), stallWait)`).
@@ -93,26 +99,44 @@ var admissionRules = []bug{
 	without("shard-proofs-wait-for-links", "internal/shard/answer/outlet.go", `return behind > keepingUp`, `return false`).
 		by("internal/shard/answer", "TestProofsWaitForMostGatewaysButNotForASlowFew"),
 	without("dispatch-clogged", "internal/gateway/dispatch/pipe.go", `	p.cloggedAt = now
-	return true`, `return false`).under("forgeries"),
+	return true`, `return false`).
+		by("internal/gateway/dispatch", "TestStallIsRiddenOutButAnOverloadKeepsTheQueueShort"),
 	without("dispatch-window", "internal/gateway/dispatch/pipe.go", `p.sent-p.heard < p.window`, `true`).
 		by("internal/gateway", "TestSlowShardGetsNoMoreThanItAnswers"),
 }
 
 var gatewayRules = []bug{
-	without("gateway-wait-for-a-core", gatewayFile, `min(c.signs.Requests, s.Requests)`, `0`).under("gateway-forgeries"),
-	without("gateway-steady-load-waits", gatewayFile, `c.reading -= stallSigns * c.Interval()`, ``).
-		by(gatewayFolder, "TestAWaitToBeReadRefusesARisingLoadAndNotASteadyOne"),
-	without("gateway-unsent-bytes", gatewayFile, `unsent.Seconds()/`, `0/`).under("gateway-link-surge"),
-	without("gateway-rate", gatewayFile, `c.cores.charge(now, states)`, ``).under("gateway-surge-2x"),
+	without("gateway-wait-for-a-core", gatewayFile, `min(c.signs.Requests, s.Requests)`, `0`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
+	without("gateway-steady-load-waits", gatewayFile, `c.reading-c.round/2`, `c.reading`).by(gatewayFolder, "TestRequestsMayWaitHalfARoundToBeRead"),
+	without("gateway-a-crowds-hellos", gatewayFile, `if c.window.timesUsual() > 1 {`, `if false {`).
+		by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
+	without("gateway-unsent-bytes", gatewayFile, `r.Unsent.Seconds()/`, `0/`).under("gateway-link-surge"),
+	without("gateway-window", inFlightFile, `w.size == 0 && both`, `false && both`).under("gateway-surge-2x"),
 	without("gateway-memory", gatewayFile, `1 + (c.signs.Memory-0.75)/0.2`, `0`).
 		by("internal/gateway", "TestABusyGatewayAnswersOnlyForAcceptedSpends"),
 	without("gateway-waste", gatewayFile, `wasteful && c.waste.backlog(now) > 1`, `false`).under("forgeries"),
-	without("gateway-fairness", gatewayFile, `c.callers.byCount.Cut(place.Level, chance(fullness))`, `chance(fullness)`).under("gateway-heavy-caller"),
-	without("gateway-polls-are-free", gatewayFile, `(verdict != Admitted || c.cores.limited())`, `verdict != Admitted`).
-		by(gatewayFolder, "TestABacklogAndItsPollsGetNoNewSpendRefused"),
-	without("gateway-stall-is-no-load", paceFile, `queued < stallSigns`, `queued < 1`).by(gatewayFolder, "TestTheRateIsThePaceAtWhichQueuedAnswersLeave"),
-	without("gateway-backlog-is-no-load", paceFile, `max(excess, 1)`, `math.Inf(1)+excess`).under("gateway-after-outage"),
-	without("gateway-shard-catches-up", paceFile, `if s.Backlog {`, `if false {`).under("outage-of-10-s"),
-	without("gateway-works-off-its-queue", paceFile, `max(excess, 1)`, `1+0*excess`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
-	without("client-throttle", "internal/client/machine/throttle.go", `halvings > 0 && random()`, `false && random()`).under("gateway-surge-2x"),
+	without("gateway-spends-before-lookups", gatewayFile, `max(fullness, c.lookups.backlog(now))`, `max(fullness, 0)`).
+		by(gatewayFolder, "TestLookupsGetTheRoomThatSpendsLeave"),
+	without("gateway-fairness", gatewayFile, `c.callers.byCount.Cut(place.Level, chance(fullness))`, `chance(fullness)`).
+		by(gatewayFolder, "TestTheRoomIsSharedFairly"),
+	without("gateway-spares-the-light", gatewayFile, `c.window.fullness(now)-1`, `c.window.fullness(now)`).
+		by(gatewayFolder, "TestALightCallerIsSparedWhenAFloodOverfillsTheWindow"),
+	without("gateway-polls-are-free", gatewayFile, `(verdict != Admitted || c.window.size > 0)`, `verdict != Admitted`).
+		by(gatewayFolder, "TestSpendsAreAdmittedAsFastAsAnswersLeave"),
+	without("gateway-stall-is-no-load", inFlightFile, `both.queued >= stallSigns`, `both.queued >= 1`).
+		by(gatewayFolder, "TestSpendsAreAdmittedAsFastAsAnswersLeave"),
+	without("gateway-full-shards", inFlightFile, `if s.Flooded {`, `if false {`).
+		by(gatewayFolder, "TestSpendsAreAdmittedAsFastAsAnswersLeave"),
+	without("gateway-usual-load-passes", inFlightFile, `max(w.timesUsual(), used/2)`, `used`).
+		by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
+	without("gateway-room-for-a-backlog", inFlightFile, `2*before.mostInFlight`, `before.mostInFlight`).
+		by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
+	without("gateway-shard-catches-up", inFlightFile, `w.afterOutage || last`, `last`).
+		by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
+	without("gateway-works-off-its-queue", inFlightFile, `, -fall)`, `, 0)`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
+	without("gateway-unread-stream", gatewayFile, `r.Unread-c.round/2`, `0`).by(gatewayFolder, "TestOnlyAConnectionThatIsFarBehindIsRefused"),
+	without("gateway-surge-is-no-outage", inFlightFile, ` && !w.surgedFirst`, ``).by(gatewayFolder, "TestASurgeThatMakesARoundLateGetsNoRoomForABacklog"),
+	without("gateway-idle-window-stays", inFlightFile, `both.mostInFlight*(1+windowSpan) < w.size`, `false`).
+		by(gatewayFolder, "TestAWindowGrowsOnlyWhileItIsFull"),
+	without("client-throttle", "internal/client/machine/throttle.go", `held = t.paid > 0 &&`, `held = false &&`).under("gateway-surge-4x"),
 }

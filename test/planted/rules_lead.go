@@ -73,6 +73,8 @@ var electionRules = []bug{
 		by(logFolder, "TestFailover"),
 	without("election-head-start", electFile, `headStart + l.stagger()`, `l.stagger()`).
 		by(logFolder, "TestThePreferredReplicaLeadsANewLogThoughItStartsLast"),
+	without("election-parts-crossed-pre-votes", followFile, `return justAsked &&`, `return false && justAsked &&`).
+		by(logFolder, "TestFollowersThatStandTogetherMakeOneClaim"),
 	without("election-backs-longer-log", followFile, `outdone := `, `outdone := false && `).
 		by(logFolder, "TestASuccessorThatCannotWinDoesNotHoldUpThePeerThatCan"),
 	without("election-lost-claim-ends-early", electFile, `c.deadline = min(c.deadline, l.env.Elapsed()+graceTime)`, ``).

@@ -22,8 +22,11 @@ const (
 )
 
 var sequencerBugs = []bug{
-	plant("three-missing-locks-call-the-operator-in", "internal/ops/restart/survey.go", `return k.Lock != nil })`, `return true })`).
-		by("internal/ops/restart", "TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence"),
+	plant("step-is-offered-before-its-mark", "internal/shard/propose/slice.go", ` || st.offer.Cut.Index > p.ledger.End()`, ``).in(sim.UnmarkedSteps),
+	plant("unmarked-entry-serves-another-term", "internal/certifier/check/spends.go", `unmarked && of != term`, `unmarked && of == 0`).
+		by("internal/certifier/check", "TestANewLeaderInheritsOnlyTheEntriesThatWereMarked"),
+	plant("three-missing-locks-call-the-operator-in", "internal/ops/recovery/newlog/survey.go", `return k.Lock != nil })`, `return true })`).
+		by("internal/ops/recovery/newlog", "TestTwoLiarsAndAWipedSeatCannotMakeTheOperatorSequence"),
 	plant("sequencer-ignores-the-record", sequencerFolder+"/record.go", `		p.remember(r.Prepared)`, ``).in(sim.KeptRecords),
 	plant("most-holders-do-beside-an-unsure-seat", quorumsFile, `(sure.Quorum() || `, `(true || `).
 		by(sequencerFolder, "TestASuccessorThatNeedsAnUnsureSeatReadsEveryHolder"),
@@ -32,9 +35,9 @@ var sequencerBugs = []bug{
 		by(sequencerFolder, "TestAMovedHoldersOldMachineHidesNoRound"),
 	plant("recovery-counts-an-unsure-seat", quorumsFile, `(sure.Quorum() || `, `(sure.Quorum() || s.operator != nil || `).in(sim.LostHolders),
 	plant("recovery-keeps-no-record", quorumsFile, `return set.Quorum(missed)`, `return false`).
-		by("internal/ops/restart", "TestARecoveryLeavesNoQuorumOfSurvivorsWithoutItsRecord"),
+		by("internal/ops/recovery/newlog", "TestARecoveryLeavesNoQuorumOfSurvivorsWithoutItsRecord"),
 	plant("recovery-passes-over-the-record", quorumsFile, `&& s.cannotRebuild(s.best)`, `&& false`).
-		by("internal/ops/restart", "TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord"),
+		by("internal/ops/recovery/newlog", "TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord"),
 	plant("empty-holders-do-beside-an-unsure-seat", quorumsFile, `(sure.Quorum() || `, `(sure.Quorum() || `+everyHolder+` || `).in(sim.MissedRecords),
 	plant("seven-seats-go-by-a-roster-that-has-grown", quorumsFile, `(sure.Quorum() || `, `(sure.Quorum() || `+everySeat+everyHolder+` || `,
 		sealedFile, `m.Unsure && !s.makesUp`, `false && !s.makesUp`).in(sim.ForgottenGrowths),
@@ -80,7 +83,7 @@ var sequencerBugs = []bug{
 	plant("upgrade-ignores-the-log", quorumsFile, ` && !s.lacksLog()`, ``).
 		by(sequencerFolder, "TestARecordThatAnEarlierReleaseLoggedStopsTheSameFork"),
 	plant("operator-announces-an-unstored-handover", sealedFile, `s.host.Learn(round) //`, `//`).
-		by("internal/ops/restart", "TestTheOperatorStoresAHandoverBeforeItAnnouncesIt"),
+		by("internal/ops/recovery/newlog", "TestTheOperatorStoresAHandoverBeforeItAnnouncesIt"),
 	plant("seats-never-ask-the-new-replicas", "internal/certifier/learn.go", "\t\tc.askNewcomers()", ``).
 		by("internal/certifier", "TestASeatLearnsOfARestartFromTheNewReplicas"),
 	plant("a-split-ends-the-operators-turn", "internal/certifier/restart.go", `(shards, c.latestRound().Cut)`, `(shards, nil)`).
@@ -94,7 +97,10 @@ var sequencerBugs = []bug{
 	plant("one-seat-deposes-a-sequencer", renewFile, ` && !(heard &^ l.taken).Quorum()`, ``).by(sequencerFolder, "TestTwoLiarsDeposeNoSoundSequencer"),
 	plant("timeout-dies-with-the-lease", sequencerFolder+"/sequencer.go", `s.slack = int(`, `_ = int(`).in(sim.SlowCommittees),
 	plant("hung-candidate-stands", "internal/shard/candidate.go", `&& !hung`, `&& (hung || true)`).in(sim.HungCandidates),
+	plant("outdated-candidates-never-stand", sequencerFolder+"/candidate.go", `!c.host.Outdated() || `, `!c.host.Outdated() || false && `).
+		by(sequencerFolder, "TestRoundsGoOnThoughNoCandidateCanTakeTheRoster"),
+	plant("outdated-sequencer-keeps-its-lease", renewFile, `case c.host.Outdated():`, `case false:`).in(sim.OutdatedSequencers),
 	without("deaf-sequencer-yields", renewFile, `case !l.heard(now).Quorum():`, `case false:`).by(sequencerFolder, givesWay),
-	without("slow-sequencer-yields", renewFile, `case now-l.quickAt > slowFor &&`, `case false &&`).by(sequencerFolder, givesWay),
+	without("slow-sequencer-yields", renewFile, `case slow &&`, `case slow && false &&`).by(sequencerFolder, givesWay),
 	without("cut-off-sequencer-yields", renewFile, `l.marking.Add(seat)`, ``).in(sim.LastingCuts),
 }

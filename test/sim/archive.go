@@ -28,7 +28,7 @@ type archived struct {
 }
 
 func (r *run) startArchive() {
-	if !slices.ContainsFunc([]uint64{Archives, Restarts, LossyArchives, FailedReads, PowerCuts, LostHolders, RecoveriesBesideDead, GivenUpReplicas, ForgottenRecoveries, OutdatedOperators, ColdStarts}, r.inTheme) {
+	if !slices.ContainsFunc([]uint64{Archives, Restarts, LossyArchives, FailedReads, PowerCuts, LostHolders, RecoveriesBesideDead, GivenUpReplicas, ForgottenRecoveries, OutdatedOperators, ColdStarts, Prunes, OldRounds, Switches, FalseSwitches}, r.inTheme) {
 		return
 	}
 	r.archive, r.Roster.Archive = &archived{store: store{now: r.Elapsed, writtenAt: map[string]time.Duration{}}}, "memory"
@@ -46,6 +46,12 @@ func (r *run) checkMended() {
 	if r.failed() {
 		return
 	}
+	if err := r.checkWhole(number); err != nil {
+		r.failf("archive-wrong", "it is called current, but: %v", err)
+	}
+}
+
+func (r *run) checkWhole(number uint64) error {
 	certified, err := r.readArchive(number)
 	if err == nil {
 		err = r.checkBases()
@@ -53,9 +59,7 @@ func (r *run) checkMended() {
 	if err == nil && !r.archive.lostOldRun {
 		err = r.checkRuns(certified)
 	}
-	if err != nil {
-		r.failf("archive-wrong", "it is called current, but: %v", err)
-	}
+	return err
 }
 
 // notCurrent says why a gateway would not call the archive current up to a round.
@@ -72,6 +76,9 @@ func (r *run) notCurrent(number uint64) string {
 		if !current {
 			return fmt.Sprintf("no replica of shard %d vouches for round %d", shard, number)
 		}
+	}
+	if !slices.ContainsFunc(r.candidates(), func(m *machine) bool { return m.life.status.Archived.Based && m.life.status.Archived.Round >= number }) {
+		return fmt.Sprint("no candidate vouches for round ", number)
 	}
 	return ""
 }
@@ -96,6 +103,10 @@ func (r *run) checkBases() error {
 // its runs must hold the model's leaves and no others, but for the gaps that it marks.
 func (r *run) checkArchive() {
 	if r.archive == nil || r.failed() {
+		return
+	}
+	if r.inTheme(Prunes) {
+		r.checkPruned()
 		return
 	}
 	if r.inTheme(LossyArchives) {
@@ -180,7 +191,7 @@ func (r *run) checkRuns(certified []chain.Block) error {
 			}
 		}
 	}
-	if gaps > 0 && r.inTheme(LossyArchives) {
+	if gaps > 0 && (r.inTheme(LossyArchives) || r.inTheme(Prunes)) {
 		return fmt.Errorf("it has %d gaps, and no replica lost its disk", gaps)
 	}
 	r.result.Counts["seen/archive-gaps"] += gaps

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
@@ -13,17 +16,57 @@ import (
 type firstMark struct {
 	at    proof.Position
 	noted ballot.Seats
+
+	// The term's later marks too: the last that was sent, how far each seat has noted them, and the entries beyond the fifth.
+	last     uint64
+	reached  [proof.CommitteeSize]uint64
+	unmarked []*wire.Ahead
 }
 
 func (f *firstMark) sent(m *fence.Note) {
 	if m.Mark.Term != f.at.Term {
 		*f = firstMark{at: m.Mark.Position()}
 	}
+	f.last = m.Mark.Index
 }
 
 func (f *firstMark) heard(seat int, m *fence.Noted) {
 	if m.Term == f.at.Term && m.Index >= f.at.Index {
 		f.noted.Add(seat)
+		if m.Index <= f.last {
+			f.reached[seat] = max(f.reached[seat], m.Index)
+		}
+	}
+}
+
+// noteMarked moves the entries that a leader has streamed to its shard's marked ones, once five seats have told it so.
+func (r *run) noteMarked(l *life) {
+	f := &l.firstMark
+	for len(f.unmarked) > 0 && f.unmarked[0].Index <= slices.Sorted(slices.Values(f.reached[:]))[proof.CommitteeSize-quorum] {
+		r.logOf(l.m.id.Shard).streamed(l.m, f.unmarked[0])
+		f.unmarked = f.unmarked[1:]
+	}
+}
+
+// isUnmarked reports whether an index is of such an entry that has not been moved yet.
+func (f *firstMark) isUnmarked(at proof.Position) bool {
+	return slices.ContainsFunc(f.unmarked, func(a *wire.Ahead) bool { return at == proof.Position{Term: a.Term, Index: a.Index} })
+}
+
+// checkCut takes a cut that a leader offers, or asks a follower to sign.
+func (r *run) checkCut(l *life, cut proof.Position) {
+	if l.firstMark.isUnmarked(cut) {
+		r.logOf(l.m.id.Shard).failf("offers-unmarked", "%s puts forward the cut %v, which is not marked", l.m, cut)
+	}
+}
+
+// notePartsEntries counts the steps that reach past the mark.
+func (r *run) notePartsEntries(l *life, part *wire.SlicePart) {
+	for i := range len(part.Refs) / wire.RefSize {
+		if index, _ := part.Ref(i); l.firstMark.isUnmarked(proof.Position{Term: part.Term, Index: index}) {
+			r.saw("steps-past-the-mark")
+			return
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/ops/restart"
+	"keelstone.example/keelstone/internal/ops/recovery/newlog"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -116,7 +116,7 @@ func (c *restartChecks) isMarking(r *run, shard uint16) bool {
 }
 
 // looked takes the operator's word on which leaves a recovery needs.
-func (c *restartChecks) looked(r *run, outlook *restart.Outlook, what fate) {
+func (c *restartChecks) looked(r *run, outlook *newlog.Outlook, what fate) {
 	if slices.ContainsFunc(outlook.Restarts, func(s roster.Restart) bool { return s.Shard == 0 }) || what != destroyed {
 		return
 	}

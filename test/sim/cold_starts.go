@@ -23,11 +23,14 @@ type guarded struct {
 	folder   *disk.Mem
 	approves bool // a quorum start
 	copied   bool // its stamp does not fit
+
+	program    int                  // how many it has left
+	continuity *rollback.Continuity // from the last of those
 }
 
 // behindTheGuard reports whether the run's theme is one in which the nodes have the rollback guard.
 func (r *run) behindTheGuard() bool {
-	return slices.ContainsFunc([]uint64{ColdStarts, LoneLocks, ResumedSeats}, r.inTheme)
+	return slices.ContainsFunc([]uint64{ColdStarts, LoneLocks, ResumedSeats, Switches, FalseSwitches, Doubts}, r.inTheme)
 }
 
 func (m *machine) openGate(env loop.Env) (loop.Handler, error) {
@@ -35,10 +38,11 @@ func (m *machine) openGate(env loop.Env) (loop.Handler, error) {
 		m.guard.folder = disk.NewMem()
 	}
 	cfg := rollback.Config{
-		Folder: m.guard.folder, OpenBucket: m.run.openBucket,
+		Folder: m.guard.folder, OpenBucket: m.run.openBucket, Continuity: m.guard.continuity,
 		Stored: func() (wire.Latest, error) { return rollback.StoredByReplica(env, m.run.Genesis) },
 		Start:  func(s certifier.Standing) (rollback.Logic, error) { return m.startLogic(env, s) },
 	}
+	m.guard.continuity = nil
 	if m.certifies() {
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
 		cfg.Lock, cfg.QuorumStart = certifier.StoredLock(env), func() bool { return m.guard.approves }

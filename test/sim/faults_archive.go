@@ -2,8 +2,10 @@ package sim
 
 import (
 	"context"
+	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -17,6 +19,7 @@ const mendableFor = 40 * time.Second
 type store struct {
 	buckettest.Memory
 	now       func() time.Duration
+	mu        sync.Mutex // for a prune's workers
 	writtenAt map[string]time.Duration
 
 	outages, unmounts, drops int
@@ -46,6 +49,8 @@ func (s *store) write(name string, put func() error) error {
 	if err := put(); err != nil {
 		return err
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if _, before := s.writtenAt[name]; !before {
 		s.writtenAt[name] = s.now()
 	}
@@ -55,8 +60,22 @@ func (s *store) write(name string, put func() error) error {
 	return nil
 }
 
+// ageOf takes a pack to be as old as the first run that was written in its folder.
+func (s *store) ageOf(name string) (age time.Duration) {
+	for other, at := range s.writtenAt {
+		if other == name || path.Base(name) == "pack" && path.Dir(other) == path.Dir(name) {
+			age = max(age, s.now()-at)
+		}
+	}
+	return age
+}
+
 func (s *store) Read(ctx context.Context, name string, limit int) ([]byte, error) {
 	return s.seen().Read(ctx, name, limit)
+}
+
+func (s *store) ReadAt(ctx context.Context, name string, offset, limit int) ([]byte, error) {
+	return s.seen().ReadAt(ctx, name, offset, limit)
 }
 
 func (s *store) List(ctx context.Context, folder string) ([]bucket.Entry, error) {
@@ -93,7 +112,7 @@ func (r *run) keepNothing(fault string, count *int) {
 	*count++
 	r.lasting(d, func() {
 		*count--
-		for _, m := range r.replicas(0) {
+		for _, m := range r.candidates() {
 			if m.Up() && m.life.status.Archived.Round > before {
 				r.failf("archive-overstated", "%s says that round %d is archived, and nothing was kept after round %d", m, m.life.status.Archived.Round, before)
 			}
@@ -121,7 +140,7 @@ func (r *run) harmArchive() {
 	for _, name := range names[from:min(from+1+r.Rand().IntN(3), len(names))] {
 		r.injected("archive-object-harmed", name)
 		ofRun := strings.HasPrefix(name, "leaves/") || strings.HasPrefix(name, "spends/")
-		r.archive.lostOldRun = r.archive.lostOldRun || ofRun && r.Elapsed()-r.archive.writtenAt[name] > mendableFor
+		r.archive.lostOldRun = r.archive.lostOldRun || ofRun && r.archive.ageOf(name) > mendableFor
 		r.archive.Tamper(name, func(object []byte) []byte {
 			if len(object) == 0 {
 				return nil

@@ -208,7 +208,7 @@ func (r *run) tamperWithSlices() {
 		switch m := unwrap(p.Message).(type) {
 		case *wire.Ahead:
 			if how == 0 {
-				p.Message = &wire.Ahead{Index: m.Index, Bulk: wire.Bulk{Data: flip(m.Data)}}
+				p.Message = &wire.Ahead{Index: m.Index, Term: m.Term, Marked: m.Marked, Bulk: wire.Bulk{Data: flip(m.Data)}}
 			}
 		case *wire.SlicePart:
 			if lie := *m; how == 1 && len(m.Refs) > 0 {

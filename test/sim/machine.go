@@ -42,6 +42,7 @@ type machine struct {
 	face     face // a soloist's log
 	heldDown int  // faults that keep it from restarting
 	troubles int  // other faults that may keep it from working
+	outdated int  // faults under which it cannot take the roster
 	slowJobs int
 	slowLoad int          // faults under which a job on its leaves does not end
 	leafOps  atomic.Int64 // ever
@@ -119,6 +120,7 @@ func (m *machine) startLogic(env loop.Env, standing certifier.Standing) (rollbac
 	replica, err := shard.Start(env, shard.Config{
 		Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, MinOutline: p.minOutline, Log: p.log, Flow: flow.Limits{MaxRate: p.maxRate, MinStep: p.minStep},
 		OpenBucket: m.run.openBucket,
+		Outdated:   func() string { return either(m.outdated > 0, "it cannot take the roster", "") },
 		Sequencer:  sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout, FailAttempt: m.run.attemptFails},
 	})
 	if err == nil {

@@ -8,6 +8,8 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/shard/cosign"
+	"keelstone.example/keelstone/proof"
 )
 
 // observe shows the checks one message as it leaves a node.
@@ -21,12 +23,14 @@ func (r *run) observe(from *life, to string, message any) {
 		r.checkConduct(m, to, message)
 	}
 	r.checkCrew(m, to, message)
+	r.noteMarked(from)
 	switch message := message.(type) {
 	case *wire.Status:
 		r.onStatus(from, *message)
 	case *ballot.Prepare:
 		r.rounds.proposed(message.Open.Ballot, message.Proposal.Block)
 	case *wire.Offer:
+		r.checkCut(from, message.Cut)
 		r.offers.offer(m.id.Shard, message)
 	case *wire.Agenda:
 		r.offers.agenda(message)
@@ -41,6 +45,7 @@ func (r *run) observe(from *life, to string, message any) {
 		r.rounds.committed(m, message)
 	case *wire.SlicePart:
 		r.rounds.notePart(m, message)
+		r.notePartsEntries(from, message)
 		r.checkStep(m, to, message)
 	case *wire.Certified:
 		r.rounds.shown(m, message.Round.Checkpoint())
@@ -62,7 +67,13 @@ func (r *run) observe(from *life, to string, message any) {
 	case *wire.Receipts:
 		r.spends.receipts(from, message)
 	case *wire.Ahead:
-		r.logOf(m.id.Shard).streamed(m, message)
+		if f := &from.firstMark; message.Term == 0 || m.soloist { // a twin's marks are faked, and pass unseen
+			r.logOf(m.id.Shard).streamed(m, message)
+		} else if !f.isUnmarked(proof.Position{Term: message.Term, Index: message.Index}) {
+			f.unmarked = append(f.unmarked, message)
+		}
+	case *cosign.Request:
+		r.checkCut(from, message.Passage.To)
 	case *shardlog.Append:
 		if !r.storm.falseAppends[message] {
 			r.logOf(m.id.Shard).appended(m, message)

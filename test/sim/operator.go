@@ -15,7 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
-	"keelstone.example/keelstone/internal/ops/restart"
+	"keelstone.example/keelstone/internal/ops/recovery/newlog"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -85,21 +85,21 @@ func (o *operator) supervise() {
 	o.Err = nil
 	switch {
 	case err == nil:
-	case errors.Is(err, restart.ErrSuperseded):
+	case errors.Is(err, newlog.ErrSuperseded):
 		r.saw("restarts-superseded")
 		o.stage = looking
-	case errors.Is(err, restart.ErrAlive):
+	case errors.Is(err, newlog.ErrAlive):
 		r.saw("live-shards-not-restarted")
 		o.callOff()
 		o.shards = slices.DeleteFunc(o.shards, func(shard uint16) bool { return r.leader(shard) != nil && o.checks.isMarking(r, shard) })
 		o.next()
-	case errors.Is(err, restart.ErrUnborn): // the newest shard's split is only locked, for all that the certifiers know
+	case errors.Is(err, newlog.ErrUnborn): // the newest shard's split is only locked, for all that the certifiers know
 		o.callOff()
 		r.saw("shards-lost-at-their-birth")
 		if newest := slices.Max(o.shards); len(o.shards) > 1 {
 			o.shards, o.later = slices.DeleteFunc(o.shards, func(shard uint16) bool { return shard == newest }), append(o.later, newest)
 		}
-	case errors.Is(err, restart.ErrNoSequencer): // the storm has stopped most candidates
+	case errors.Is(err, newlog.ErrNoSequencer): // the storm has stopped most candidates
 		o.callOff()
 	default:
 		r.failf("node-stopped", "the operator: %v", err)
@@ -123,19 +123,19 @@ func (o *operator) boot(env loop.Env) (loop.Handler, error) {
 	l := &life{Loop: env.Loop, m: o.machine, node: simloop.HandlerFunc(func(roster.Node, any) {})}
 	o.life, env.Loop = l, l
 	o.Disk.SetHook(o.onDisk)
-	cfg := restart.Config{Genesis: r.Genesis, Waiting: func(what string) { env.Log.Debug(what) }, Suspending: func() { o.suspended = true }}
+	cfg := newlog.Config{Genesis: r.Genesis, Waiting: func(what string) { env.Log.Debug(what) }, Suspending: func() { o.suspended = true }}
 	var err error
 	switch o.stage {
 	case looking:
-		l.node = restart.StartLook(env, cfg, o.shards, o.looked)
+		l.node = newlog.StartLook(env, cfg, o.shards, o.looked)
 		if o.fate == unharmed && r.rounds.issued > 0 && r.Chance(0.5) {
 			l.After(0, o.signBlindly)
 		}
 	case suspending:
-		l.node = restart.StartLastLook(env, cfg, o.shards, o.gaveUp)
+		l.node = newlog.StartLastLook(env, cfg, o.shards, o.gaveUp)
 	case enacting:
 		o.mayCrashMidStep()
-		l.node, err = restart.StartEnact(env, cfg, o.rebuildable, o.enacted)
+		l.node, err = newlog.StartEnact(env, cfg, o.rebuildable, o.enacted)
 	}
 	return l, err
 }
@@ -159,7 +159,7 @@ func (o *operator) mayCrashMidStep() {
 }
 
 // looked goes on to the last look, at times only after so long that the shards may have come back.
-func (o *operator) looked(outlook *restart.Outlook) {
+func (o *operator) looked(outlook *newlog.Outlook) {
 	r := o.run
 	o.checks.looked(r, outlook, o.fate)
 	if o.mayCrash(0.1) {
@@ -175,7 +175,7 @@ func (o *operator) looked(outlook *restart.Outlook) {
 }
 
 // gaveUp publishes the restart, at times only after so long that the suspended shards may have come back.
-func (o *operator) gaveUp(outlook *restart.Outlook) {
+func (o *operator) gaveUp(outlook *newlog.Outlook) {
 	r, version := o.run, o.run.Roster.Version
 	o.checks.gaveUp(r, o.shards)
 	if o.mayCrash(0.1) {

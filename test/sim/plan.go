@@ -132,14 +132,28 @@ func newPlan(seed uint64) plan {
 	if theme := seed / themeSeeds * themeSeeds; theme == LyingReplicas || theme == FalseEntries || theme == FalseLeaders {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
 	}
+	if seed/themeSeeds*themeSeeds == OutdatedSequencers {
+		p.planOutdatedSequencer()
+	}
 	if theme := seed / themeSeeds * themeSeeds; theme == MovedSeats || theme == RestoredApprovers {
 		p.planMovedSeat()
 	}
 	if seed/themeSeeds*themeSeeds == PartedSeats {
 		p.planPartedSeats()
 	}
-	if seed/themeSeeds*themeSeeds == ColdStarts {
+	switch seed / themeSeeds * themeSeeds {
+	case UnmarkedSteps:
+		p.planUnmarkedSteps()
+	case MissedRosters:
+		p.planMissedRosters()
+	case ColdStarts:
 		p.planColdStart(seed)
+	case Switches:
+		p.planSwitches(seed)
+	case FalseSwitches:
+		p.planFalseSwitches(seed)
+	case Doubts:
+		p.planDoubts(seed)
 	}
 	if seed/themeSeeds*themeSeeds == LoneLocks {
 		p.planLoneLock(seed)
@@ -156,6 +170,9 @@ func newPlan(seed uint64) plan {
 	}
 	if theme := seed / themeSeeds * themeSeeds; theme == RestoredSeats || theme == ForgottenRecords || theme == ChangingCandidates {
 		p.mode, p.replicas, p.faultGap = third, 3, 3*time.Second
+	}
+	if seed/themeSeeds*themeSeeds == Doublings {
+		p.mode, p.stormTime = oneOf(rng, pair, pair, rolling), p.stormTime+10*time.Second
 	}
 	if seed/themeSeeds*themeSeeds == Duels {
 		p.mode = oneOf(rng, pair, rolling, third)

@@ -102,6 +102,7 @@ func play(seed uint64, p plan, log io.Writer, messages bool) (result Result) {
 	r.loot = loot{seen: hearsay{}, forged: hearsay{}}
 	r.plan.messages = messages && log != nil
 	r.result = Result{Seed: seed, Counts: map[string]int{}}
+	defer r.shrink()()
 	defer func() {
 		if p := recover(); p != nil {
 			r.failf("panic", "%v\n%s", p, debug.Stack())
@@ -136,7 +137,7 @@ func (r *run) build() {
 	r.Latency, r.JobTime, r.Hook = p.latency, p.jobTime, r.storm.filter
 	r.notef("plan: %+v", *p)
 	p.count(r.result.Counts)
-	if r.inTheme(LostSites) || r.behindTheGuard() {
+	if r.inTheme(LostSites) || r.inTheme(UnmarkedSteps) || r.behindTheGuard() {
 		r.spreadOverSites()
 	}
 	r.startArchive()

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-var seeds = flag.Uint64("seeds", 40, "how many seeds to run")
+var seeds = flag.Uint64("seeds", 40, "how many seeds to run, and a quarter as many of each theme")
 
 // regressions are seeds that once failed. A change to the product can take a
 // seed elsewhere, so test/planted also puts the commoner bugs back.
@@ -74,6 +74,8 @@ var regressions = map[uint64]string{
 	54000000392:        "a leader that had just restarted took the rounds for paused",
 	38008100076:        "the first of two requests for a state took the carried proof away from the second",
 	38008100085:        "a second request for a state ended unknown, though the seats had carried its proof",
+	63000000123:        "a leader went on offering a split that was called off, and accepted spends expired",
+	63000000695:        "the same offer stopped all rounds for 20 s",
 
 	4101947: "the checker did not count receipts from a leader that died before its answers",
 }

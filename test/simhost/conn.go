@@ -130,12 +130,12 @@ func newEnd(local, remote net.Addr, in, out *inbox) *conn {
 	return &conn{
 		local: local, remote: remote, in: in,
 		send: func(p parcel) error {
-			if !out.put(p, distance(in.owner, out.owner)) {
+			if !out.carry(p, in.owner) {
 				return syscall.EPIPE
 			}
 			return nil
 		},
-		hangUp: sync.OnceFunc(func() { out.put(parcel{err: io.EOF}, distance(in.owner, out.owner)) }),
+		hangUp: sync.OnceFunc(func() { out.carry(parcel{err: io.EOF}, in.owner) }),
 	}
 }
 

@@ -33,10 +33,10 @@ const (
 	pollEvery       = 50 * time.Millisecond
 )
 
-// Build compiles keelstone, with its fault controls, into dir. It must run inside the module.
-func Build(dir string) (string, error) {
-	binary := filepath.Join(dir, "keelstone")
-	out, err := exec.Command("go", "build", "-tags", "faults", "-o", binary, "keelstone.example/keelstone/cmd/keelstone").CombinedOutput()
+// Build compiles keelstone, with its fault controls and any more build tags, into dir. It must run inside the module.
+func Build(dir string, tags ...string) (string, error) {
+	binary := filepath.Join(dir, "keelstone"+strings.Join(tags, ""))
+	out, err := exec.Command("go", "build", "-tags", strings.Join(append(tags, "faults"), ","), "-o", binary, "keelstone.example/keelstone/cmd/keelstone").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build keelstone: %w\n%s", err, out)
 	}

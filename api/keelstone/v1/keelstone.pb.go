@@ -1245,7 +1245,11 @@ func (x *StreamAnswer) GetHeldHash() []byte {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in SpendRequest.
-	HeldRound     uint64 `protobuf:"varint,1,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
+	HeldRound uint64 `protobuf:"varint,1,opt,name=held_round,json=heldRound,proto3" json:"held_round,omitempty"`
+	// Asks for problems and margins.
+	Diagnose bool `protobuf:"varint,2,opt,name=diagnose,proto3" json:"diagnose,omitempty"`
+	// Asks for those, and whether these nodes, machines and sites can be stopped together. At most 100.
+	CanStop       []string `protobuf:"bytes,3,rep,name=can_stop,json=canStop,proto3" json:"can_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1287,6 +1291,20 @@ func (x *StatusRequest) GetHeldRound() uint64 {
 	return 0
 }
 
+func (x *StatusRequest) GetDiagnose() bool {
+	if x != nil {
+		return x.Diagnose
+	}
+	return false
+}
+
+func (x *StatusRequest) GetCanStop() []string {
+	if x != nil {
+		return x.CanStop
+	}
+	return nil
+}
+
 type StatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The network ID.
@@ -1299,8 +1317,14 @@ type StatusResponse struct {
 	Paused bool    `protobuf:"varint,4,opt,name=paused,proto3" json:"paused,omitempty"`
 	Nodes  []*Node `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The newest cut that the gateway knows.
-	Cut           []*ShardCut `protobuf:"bytes,6,rep,name=cut,proto3" json:"cut,omitempty"`
-	Archive       *Archive    `protobuf:"bytes,15,opt,name=archive,proto3" json:"archive,omitempty"`
+	Cut     []*ShardCut `protobuf:"bytes,6,rep,name=cut,proto3" json:"cut,omitempty"`
+	Archive *Archive    `protobuf:"bytes,15,opt,name=archive,proto3" json:"archive,omitempty"`
+	// In order of shard. One is left out until a replica that is up has made its forecast.
+	Forecasts []*Forecast `protobuf:"bytes,17,rep,name=forecasts,proto3" json:"forecasts,omitempty"`
+	// Worst first. These three come only if they are asked for, and never from a mirror.
+	Problems      []*Problem `protobuf:"bytes,18,rep,name=problems,proto3" json:"problems,omitempty"`
+	Margins       []*Margin  `protobuf:"bytes,19,rep,name=margins,proto3" json:"margins,omitempty"`
+	Stop          *Stop      `protobuf:"bytes,20,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1384,6 +1408,359 @@ func (x *StatusResponse) GetArchive() *Archive {
 	return nil
 }
 
+func (x *StatusResponse) GetForecasts() []*Forecast {
+	if x != nil {
+		return x.Forecasts
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetMargins() []*Margin {
+	if x != nil {
+		return x.Margins
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetStop() *Stop {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+// Problem is one cause of trouble.
+type Problem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as disk_slow. The runbook lists them.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// critical (spends are refused or late) or warning.
+	Severity string `protobuf:"bytes,2,opt,name=severity,proto3" json:"severity,omitempty"`
+	// The node at fault, if there is just one.
+	Node  string   `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Nodes []string `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Shard *uint32  `protobuf:"varint,5,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Site  string   `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
+	// Sentences for a person. The effect may be empty.
+	Cause         string `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
+	Effect        string `protobuf:"bytes,8,opt,name=effect,proto3" json:"effect,omitempty"`
+	Next          string `protobuf:"bytes,9,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Problem) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Problem) GetSeverity() string {
+	if x != nil {
+		return x.Severity
+	}
+	return ""
+}
+
+func (x *Problem) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Problem) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Problem) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
+func (x *Problem) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Problem) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Problem) GetEffect() string {
+	if x != nil {
+		return x.Effect
+	}
+	return ""
+}
+
+func (x *Problem) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+// Margin is how many more faults a group of nodes can take.
+type Margin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// committee, candidates (for sequencer), gateways or shard.
+	Group   string  `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Shard   *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Members uint32  `protobuf:"varint,3,opt,name=members,proto3" json:"members,omitempty"`
+	Working uint32  `protobuf:"varint,4,opt,name=working,proto3" json:"working,omitempty"`
+	// Of those that work.
+	Slow uint32 `protobuf:"varint,5,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Negative if too few work.
+	Spare         int32 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Margin) Reset() {
+	*x = Margin{}
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Margin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Margin) ProtoMessage() {}
+
+func (x *Margin) ProtoReflect() protoreflect.Message {
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Margin.ProtoReflect.Descriptor instead.
+func (*Margin) Descriptor() ([]byte, []int) {
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Margin) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Margin) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
+func (x *Margin) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *Margin) GetWorking() uint32 {
+	if x != nil {
+		return x.Working
+	}
+	return 0
+}
+
+func (x *Margin) GetSlow() uint32 {
+	if x != nil {
+		return x.Slow
+	}
+	return 0
+}
+
+func (x *Margin) GetSpare() int32 {
+	if x != nil {
+		return x.Spare
+	}
+	return 0
+}
+
+// Stop says whether some nodes can be stopped now.
+type Stop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Safe  bool                   `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
+	Nodes []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Why not, for a person.
+	Obstacles     []string `protobuf:"bytes,3,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Stop) GetSafe() bool {
+	if x != nil {
+		return x.Safe
+	}
+	return false
+}
+
+func (x *Stop) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Stop) GetObstacles() []string {
+	if x != nil {
+		return x.Obstacles
+	}
+	return nil
+}
+
+// Forecast is how many whole days a shard has until the first of its replicas is full, if
+// it grows as in the last weeks. 36,500 stands for any longer time.
+type Forecast struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	MemoryDays    uint32                 `protobuf:"varint,2,opt,name=memory_days,json=memoryDays,proto3" json:"memory_days,omitempty"`
+	DiskDays      uint32                 `protobuf:"varint,3,opt,name=disk_days,json=diskDays,proto3" json:"disk_days,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forecast) Reset() {
+	*x = Forecast{}
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forecast) ProtoMessage() {}
+
+func (x *Forecast) ProtoReflect() protoreflect.Message {
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
+func (*Forecast) Descriptor() ([]byte, []int) {
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Forecast) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Forecast) GetMemoryDays() uint32 {
+	if x != nil {
+		return x.MemoryDays
+	}
+	return 0
+}
+
+func (x *Forecast) GetDiskDays() uint32 {
+	if x != nil {
+		return x.DiskDays
+	}
+	return 0
+}
+
 // Archive is the health of the network's archive, as the replicas last reported it.
 type Archive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1392,14 +1769,16 @@ type Archive struct {
 	// The archive has every shard up to this round.
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// What is wrong, for a person. Empty if nothing is.
-	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The one that is furthest behind, if it is lagging.
+	Shard         *uint32 `protobuf:"varint,4,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1790,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1803,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{14}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Archive) GetState() string {
@@ -1446,6 +1825,13 @@ func (x *Archive) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Archive) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
 }
 
 // Node is one node's health, as it last reported it.
@@ -1477,7 +1863,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1875,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1888,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{15}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Node) GetName() string {
@@ -1594,7 +1980,7 @@ type GetRoundRequest struct {
 
 func (x *GetRoundRequest) Reset() {
 	*x = GetRoundRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1992,7 @@ func (x *GetRoundRequest) String() string {
 func (*GetRoundRequest) ProtoMessage() {}
 
 func (x *GetRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +2005,7 @@ func (x *GetRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoundRequest.ProtoReflect.Descriptor instead.
 func (*GetRoundRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{16}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRoundRequest) GetRound() uint64 {
@@ -1646,7 +2032,7 @@ type WatchRoundsRequest struct {
 
 func (x *WatchRoundsRequest) Reset() {
 	*x = WatchRoundsRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +2044,7 @@ func (x *WatchRoundsRequest) String() string {
 func (*WatchRoundsRequest) ProtoMessage() {}
 
 func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +2057,7 @@ func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{17}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchRoundsRequest) GetFrom() uint64 {
@@ -1705,7 +2091,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +2103,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +2116,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{18}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Round) GetRound() uint64 {
@@ -1813,7 +2199,7 @@ type GetHandoversRequest struct {
 
 func (x *GetHandoversRequest) Reset() {
 	*x = GetHandoversRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2211,7 @@ func (x *GetHandoversRequest) String() string {
 func (*GetHandoversRequest) ProtoMessage() {}
 
 func (x *GetHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2224,7 @@ func (x *GetHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoversRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{19}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetHandoversRequest) GetFromEpoch() uint32 {
@@ -1858,7 +2244,7 @@ type GetHandoversResponse struct {
 
 func (x *GetHandoversResponse) Reset() {
 	*x = GetHandoversResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2256,7 @@ func (x *GetHandoversResponse) String() string {
 func (*GetHandoversResponse) ProtoMessage() {}
 
 func (x *GetHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2269,7 @@ func (x *GetHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoversResponse.ProtoReflect.Descriptor instead.
 func (*GetHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{20}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetHandoversResponse) GetHandovers() [][]byte {
@@ -1903,7 +2289,7 @@ type ConsistencyRequest struct {
 
 func (x *ConsistencyRequest) Reset() {
 	*x = ConsistencyRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2301,7 @@ func (x *ConsistencyRequest) String() string {
 func (*ConsistencyRequest) ProtoMessage() {}
 
 func (x *ConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2314,7 @@ func (x *ConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*ConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{21}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConsistencyRequest) GetFrom() uint64 {
@@ -1959,7 +2345,7 @@ type ConsistencyResponse struct {
 
 func (x *ConsistencyResponse) Reset() {
 	*x = ConsistencyResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[22]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2357,7 @@ func (x *ConsistencyResponse) String() string {
 func (*ConsistencyResponse) ProtoMessage() {}
 
 func (x *ConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[22]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2370,7 @@ func (x *ConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*ConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{22}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConsistencyResponse) GetFrom() uint64 {
@@ -2034,7 +2420,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[23]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2432,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[23]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2445,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{23}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditRequest) GetFrom() uint64 {
@@ -2093,7 +2479,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[24]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2491,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[24]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2504,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{24}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditResponse) GetPage() []byte {
@@ -2140,7 +2526,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[25]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2538,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[25]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2551,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{25}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WitnessRequest) GetCheckpoint() []byte {
@@ -2190,7 +2576,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[26]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2588,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[26]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2601,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{26}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{30}
 }
 
 var File_keelstone_v1_keelstone_proto protoreflect.FileDescriptor
@@ -2329,10 +2715,12 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\n" +
 	"nonce_path\x18\n" +
 	" \x01(\fR\tnoncePath\x12\x1b\n" +
-	"\theld_hash\x18\v \x01(\fR\bheldHash\".\n" +
+	"\theld_hash\x18\v \x01(\fR\bheldHash\"e\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
-	"held_round\x18\x01 \x01(\x04R\theldRound\"\x8e\x02\n" +
+	"held_round\x18\x01 \x01(\x04R\theldRound\x12\x1a\n" +
+	"\bdiagnose\x18\x02 \x01(\bR\bdiagnose\x12\x19\n" +
+	"\bcan_stop\x18\x03 \x03(\tR\acanStop\"\xcf\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12+\n" +
@@ -2340,11 +2728,45 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x06paused\x18\x04 \x01(\bR\x06paused\x12(\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x12.keelstone.v1.NodeR\x05nodes\x12(\n" +
 	"\x03cut\x18\x06 \x03(\v2\x16.keelstone.v1.ShardCutR\x03cut\x12/\n" +
-	"\aarchive\x18\x0f \x01(\v2\x15.keelstone.v1.ArchiveR\aarchive\"M\n" +
+	"\aarchive\x18\x0f \x01(\v2\x15.keelstone.v1.ArchiveR\aarchive\x124\n" +
+	"\tforecasts\x18\x11 \x03(\v2\x16.keelstone.v1.ForecastR\tforecasts\x121\n" +
+	"\bproblems\x18\x12 \x03(\v2\x15.keelstone.v1.ProblemR\bproblems\x12.\n" +
+	"\amargins\x18\x13 \x03(\v2\x14.keelstone.v1.MarginR\amargins\x12&\n" +
+	"\x04stop\x18\x14 \x01(\v2\x12.keelstone.v1.StopR\x04stop\"\xde\x01\n" +
+	"\aProblem\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
+	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
+	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x12\x19\n" +
+	"\x05shard\x18\x05 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x12\n" +
+	"\x04site\x18\x06 \x01(\tR\x04site\x12\x14\n" +
+	"\x05cause\x18\a \x01(\tR\x05cause\x12\x16\n" +
+	"\x06effect\x18\b \x01(\tR\x06effect\x12\x12\n" +
+	"\x04next\x18\t \x01(\tR\x04nextB\b\n" +
+	"\x06_shard\"\xa1\x01\n" +
+	"\x06Margin\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
+	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x18\n" +
+	"\amembers\x18\x03 \x01(\rR\amembers\x12\x18\n" +
+	"\aworking\x18\x04 \x01(\rR\aworking\x12\x12\n" +
+	"\x04slow\x18\x05 \x01(\rR\x04slow\x12\x14\n" +
+	"\x05spare\x18\x06 \x01(\x05R\x05spareB\b\n" +
+	"\x06_shard\"N\n" +
+	"\x04Stop\x12\x12\n" +
+	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x1c\n" +
+	"\tobstacles\x18\x03 \x03(\tR\tobstacles\"^\n" +
+	"\bForecast\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vmemory_days\x18\x02 \x01(\rR\n" +
+	"memoryDays\x12\x1b\n" +
+	"\tdisk_days\x18\x03 \x01(\rR\bdiskDays\"r\n" +
 	"\aArchive\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x89\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x19\n" +
+	"\x05shard\x18\x04 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\"\x89\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x0e\n" +
@@ -2452,7 +2874,7 @@ func file_keelstone_v1_keelstone_proto_rawDescGZIP() []byte {
 }
 
 var file_keelstone_v1_keelstone_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelstone_v1_keelstone_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_keelstone_v1_keelstone_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_keelstone_v1_keelstone_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: keelstone.v1.Outcome
 	(Refusal)(0),                 // 1: keelstone.v1.Refusal
@@ -2470,19 +2892,23 @@ var file_keelstone_v1_keelstone_proto_goTypes = []any{
 	(*StreamAnswer)(nil),         // 13: keelstone.v1.StreamAnswer
 	(*StatusRequest)(nil),        // 14: keelstone.v1.StatusRequest
 	(*StatusResponse)(nil),       // 15: keelstone.v1.StatusResponse
-	(*Archive)(nil),              // 16: keelstone.v1.Archive
-	(*Node)(nil),                 // 17: keelstone.v1.Node
-	(*GetRoundRequest)(nil),      // 18: keelstone.v1.GetRoundRequest
-	(*WatchRoundsRequest)(nil),   // 19: keelstone.v1.WatchRoundsRequest
-	(*Round)(nil),                // 20: keelstone.v1.Round
-	(*GetHandoversRequest)(nil),  // 21: keelstone.v1.GetHandoversRequest
-	(*GetHandoversResponse)(nil), // 22: keelstone.v1.GetHandoversResponse
-	(*ConsistencyRequest)(nil),   // 23: keelstone.v1.ConsistencyRequest
-	(*ConsistencyResponse)(nil),  // 24: keelstone.v1.ConsistencyResponse
-	(*AuditRequest)(nil),         // 25: keelstone.v1.AuditRequest
-	(*AuditResponse)(nil),        // 26: keelstone.v1.AuditResponse
-	(*WitnessRequest)(nil),       // 27: keelstone.v1.WitnessRequest
-	(*WitnessResponse)(nil),      // 28: keelstone.v1.WitnessResponse
+	(*Problem)(nil),              // 16: keelstone.v1.Problem
+	(*Margin)(nil),               // 17: keelstone.v1.Margin
+	(*Stop)(nil),                 // 18: keelstone.v1.Stop
+	(*Forecast)(nil),             // 19: keelstone.v1.Forecast
+	(*Archive)(nil),              // 20: keelstone.v1.Archive
+	(*Node)(nil),                 // 21: keelstone.v1.Node
+	(*GetRoundRequest)(nil),      // 22: keelstone.v1.GetRoundRequest
+	(*WatchRoundsRequest)(nil),   // 23: keelstone.v1.WatchRoundsRequest
+	(*Round)(nil),                // 24: keelstone.v1.Round
+	(*GetHandoversRequest)(nil),  // 25: keelstone.v1.GetHandoversRequest
+	(*GetHandoversResponse)(nil), // 26: keelstone.v1.GetHandoversResponse
+	(*ConsistencyRequest)(nil),   // 27: keelstone.v1.ConsistencyRequest
+	(*ConsistencyResponse)(nil),  // 28: keelstone.v1.ConsistencyResponse
+	(*AuditRequest)(nil),         // 29: keelstone.v1.AuditRequest
+	(*AuditResponse)(nil),        // 30: keelstone.v1.AuditResponse
+	(*WitnessRequest)(nil),       // 31: keelstone.v1.WitnessRequest
+	(*WitnessResponse)(nil),      // 32: keelstone.v1.WitnessResponse
 }
 var file_keelstone_v1_keelstone_proto_depIdxs = []int32{
 	8,  // 0: keelstone.v1.ProveResponse.failure:type_name -> keelstone.v1.Failure
@@ -2496,37 +2922,41 @@ var file_keelstone_v1_keelstone_proto_depIdxs = []int32{
 	0,  // 8: keelstone.v1.StreamAnswer.outcome:type_name -> keelstone.v1.Outcome
 	7,  // 9: keelstone.v1.StreamAnswer.acceptance:type_name -> keelstone.v1.Acceptance
 	8,  // 10: keelstone.v1.StreamAnswer.failure:type_name -> keelstone.v1.Failure
-	20, // 11: keelstone.v1.StatusResponse.latest:type_name -> keelstone.v1.Round
-	17, // 12: keelstone.v1.StatusResponse.nodes:type_name -> keelstone.v1.Node
+	24, // 11: keelstone.v1.StatusResponse.latest:type_name -> keelstone.v1.Round
+	21, // 12: keelstone.v1.StatusResponse.nodes:type_name -> keelstone.v1.Node
 	9,  // 13: keelstone.v1.StatusResponse.cut:type_name -> keelstone.v1.ShardCut
-	16, // 14: keelstone.v1.StatusResponse.archive:type_name -> keelstone.v1.Archive
-	2,  // 15: keelstone.v1.Gateway.Spend:input_type -> keelstone.v1.SpendRequest
-	3,  // 16: keelstone.v1.Gateway.Lookup:input_type -> keelstone.v1.LookupRequest
-	4,  // 17: keelstone.v1.Gateway.Prove:input_type -> keelstone.v1.ProveRequest
-	10, // 18: keelstone.v1.Gateway.Exchange:input_type -> keelstone.v1.ExchangeRequest
-	14, // 19: keelstone.v1.Gateway.Status:input_type -> keelstone.v1.StatusRequest
-	18, // 20: keelstone.v1.Gateway.GetRound:input_type -> keelstone.v1.GetRoundRequest
-	19, // 21: keelstone.v1.Gateway.WatchRounds:input_type -> keelstone.v1.WatchRoundsRequest
-	21, // 22: keelstone.v1.Gateway.GetHandovers:input_type -> keelstone.v1.GetHandoversRequest
-	23, // 23: keelstone.v1.Gateway.Consistency:input_type -> keelstone.v1.ConsistencyRequest
-	25, // 24: keelstone.v1.Gateway.Audit:input_type -> keelstone.v1.AuditRequest
-	27, // 25: keelstone.v1.Gateway.Witness:input_type -> keelstone.v1.WitnessRequest
-	6,  // 26: keelstone.v1.Gateway.Spend:output_type -> keelstone.v1.Answer
-	6,  // 27: keelstone.v1.Gateway.Lookup:output_type -> keelstone.v1.Answer
-	5,  // 28: keelstone.v1.Gateway.Prove:output_type -> keelstone.v1.ProveResponse
-	12, // 29: keelstone.v1.Gateway.Exchange:output_type -> keelstone.v1.ExchangeResponse
-	15, // 30: keelstone.v1.Gateway.Status:output_type -> keelstone.v1.StatusResponse
-	20, // 31: keelstone.v1.Gateway.GetRound:output_type -> keelstone.v1.Round
-	20, // 32: keelstone.v1.Gateway.WatchRounds:output_type -> keelstone.v1.Round
-	22, // 33: keelstone.v1.Gateway.GetHandovers:output_type -> keelstone.v1.GetHandoversResponse
-	24, // 34: keelstone.v1.Gateway.Consistency:output_type -> keelstone.v1.ConsistencyResponse
-	26, // 35: keelstone.v1.Gateway.Audit:output_type -> keelstone.v1.AuditResponse
-	28, // 36: keelstone.v1.Gateway.Witness:output_type -> keelstone.v1.WitnessResponse
-	26, // [26:37] is the sub-list for method output_type
-	15, // [15:26] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 14: keelstone.v1.StatusResponse.archive:type_name -> keelstone.v1.Archive
+	19, // 15: keelstone.v1.StatusResponse.forecasts:type_name -> keelstone.v1.Forecast
+	16, // 16: keelstone.v1.StatusResponse.problems:type_name -> keelstone.v1.Problem
+	17, // 17: keelstone.v1.StatusResponse.margins:type_name -> keelstone.v1.Margin
+	18, // 18: keelstone.v1.StatusResponse.stop:type_name -> keelstone.v1.Stop
+	2,  // 19: keelstone.v1.Gateway.Spend:input_type -> keelstone.v1.SpendRequest
+	3,  // 20: keelstone.v1.Gateway.Lookup:input_type -> keelstone.v1.LookupRequest
+	4,  // 21: keelstone.v1.Gateway.Prove:input_type -> keelstone.v1.ProveRequest
+	10, // 22: keelstone.v1.Gateway.Exchange:input_type -> keelstone.v1.ExchangeRequest
+	14, // 23: keelstone.v1.Gateway.Status:input_type -> keelstone.v1.StatusRequest
+	22, // 24: keelstone.v1.Gateway.GetRound:input_type -> keelstone.v1.GetRoundRequest
+	23, // 25: keelstone.v1.Gateway.WatchRounds:input_type -> keelstone.v1.WatchRoundsRequest
+	25, // 26: keelstone.v1.Gateway.GetHandovers:input_type -> keelstone.v1.GetHandoversRequest
+	27, // 27: keelstone.v1.Gateway.Consistency:input_type -> keelstone.v1.ConsistencyRequest
+	29, // 28: keelstone.v1.Gateway.Audit:input_type -> keelstone.v1.AuditRequest
+	31, // 29: keelstone.v1.Gateway.Witness:input_type -> keelstone.v1.WitnessRequest
+	6,  // 30: keelstone.v1.Gateway.Spend:output_type -> keelstone.v1.Answer
+	6,  // 31: keelstone.v1.Gateway.Lookup:output_type -> keelstone.v1.Answer
+	5,  // 32: keelstone.v1.Gateway.Prove:output_type -> keelstone.v1.ProveResponse
+	12, // 33: keelstone.v1.Gateway.Exchange:output_type -> keelstone.v1.ExchangeResponse
+	15, // 34: keelstone.v1.Gateway.Status:output_type -> keelstone.v1.StatusResponse
+	24, // 35: keelstone.v1.Gateway.GetRound:output_type -> keelstone.v1.Round
+	24, // 36: keelstone.v1.Gateway.WatchRounds:output_type -> keelstone.v1.Round
+	26, // 37: keelstone.v1.Gateway.GetHandovers:output_type -> keelstone.v1.GetHandoversResponse
+	28, // 38: keelstone.v1.Gateway.Consistency:output_type -> keelstone.v1.ConsistencyResponse
+	30, // 39: keelstone.v1.Gateway.Audit:output_type -> keelstone.v1.AuditResponse
+	32, // 40: keelstone.v1.Gateway.Witness:output_type -> keelstone.v1.WitnessResponse
+	30, // [30:41] is the sub-list for method output_type
+	19, // [19:30] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keelstone_v1_keelstone_proto_init() }
@@ -2536,15 +2966,18 @@ func file_keelstone_v1_keelstone_proto_init() {
 	}
 	file_keelstone_v1_keelstone_proto_msgTypes[3].OneofWrappers = []any{}
 	file_keelstone_v1_keelstone_proto_msgTypes[4].OneofWrappers = []any{}
-	file_keelstone_v1_keelstone_proto_msgTypes[16].OneofWrappers = []any{}
-	file_keelstone_v1_keelstone_proto_msgTypes[17].OneofWrappers = []any{}
+	file_keelstone_v1_keelstone_proto_msgTypes[14].OneofWrappers = []any{}
+	file_keelstone_v1_keelstone_proto_msgTypes[15].OneofWrappers = []any{}
+	file_keelstone_v1_keelstone_proto_msgTypes[18].OneofWrappers = []any{}
+	file_keelstone_v1_keelstone_proto_msgTypes[20].OneofWrappers = []any{}
+	file_keelstone_v1_keelstone_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelstone_v1_keelstone_proto_rawDesc), len(file_keelstone_v1_keelstone_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -87,6 +87,7 @@ func (c *Config) NewTransport(gateway string) *Transport {
 			return nil, err
 		}
 		tcpopt.DelayAcks(conn)
+		socket := conn
 		t.pulse.Greeted(time.Now())
 		watched := &watchedConn{Conn: conn}
 		t.dialled.Store(watched)
@@ -97,7 +98,7 @@ func (c *Config) NewTransport(gateway string) *Transport {
 		}
 		corked := cork.New(conn)
 		corked.Cork()
-		return heardConn{corked, t.pulse.Hear}, nil
+		return dialledConn{heardConn{corked, t.pulse.Hear}, socket}, nil
 	}
 	if ownHandshake {
 		t.http2.DialTLSContext = t.shakeHands
@@ -140,9 +141,13 @@ func (t *Transport) shakeHands(ctx context.Context, network, address string) (ne
 	config.NextProtos = []string{"h2", "http/1.1"}
 	ctx, cancel := context.WithTimeout(ctx, t.http2.TLSHandshakeTimeout)
 	defer cancel()
+	// The kernel would repeat an abandoned ClientHello for minutes, and a crowd of those keeps a link full.
+	socket := conn.(dialledConn).socket
+	tcpopt.ResetOnClose(socket, true)
 	secured := tls.Client(conn, config)
 	err = secured.HandshakeContext(ctx)
 	if err == nil {
+		tcpopt.ResetOnClose(socket, false)
 		return secured, nil
 	}
 	conn.Close()
@@ -207,6 +212,12 @@ func (c *sniffedConn) Read(b []byte) (int, error) {
 	}
 	c.transport.spokeHTTP2.Store(true)
 	return n, err
+}
+
+// dialledConn keeps its socket within reach.
+type dialledConn struct {
+	heardConn
+	socket net.Conn
 }
 
 // heardConn reports everything that arrives.

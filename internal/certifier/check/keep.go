@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // Horizon is how far past the newest certified round a seat attests: about a minute, and
@@ -15,12 +16,13 @@ func Horizon(roundLength time.Duration) uint64 { return max(uint64(time.Minute/r
 
 // signedSpends is for a job. It copies out the spends of a part that has passed its check.
 func signedSpends(m *wire.SlicePart, entries []*entry) []byte {
-	spends := make([][]byte, len(m.Refs)/wire.RefSize)
-	for i := range spends {
+	count := len(m.Refs) / wire.RefSize
+	spends := make([]byte, 0, count*proof.MaxSpendSize)
+	for i := range count {
 		index, slot := m.Ref(i)
-		spends[i] = entries[index-m.Base].signed[slot]
+		spends = append(spends, entries[index-m.Base].spend(slot)...)
 	}
-	return slices.Concat(spends...)
+	return spends
 }
 
 // keep has a shard's checked steps synced, one write at a time, and attests each once it is.

@@ -69,7 +69,7 @@ func (r *Remote) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Probe:
 		r.probedAt[from.Shard] = r.env.Elapsed()
-		r.env.Send(from.Name, &wire.ProbeAnswer{})
+		r.env.Send(from.Name, &wire.ProbeAnswer{Sent: m.Sent})
 	case *Brief:
 		if from.Name == r.voter {
 			r.briefedAt = r.env.Elapsed()

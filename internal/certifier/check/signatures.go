@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"sync"
 
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
@@ -52,7 +51,6 @@ func (b *batch) fill(s *shard) {
 type scratch struct {
 	spends []byte
 	xs     []byte
-	ids    []proof.Hash
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -70,22 +68,20 @@ func checkSignatures(network proof.Hash, entries []entry, count int) {
 		}
 		spends, xs = tmp.spends, tmp.xs
 	}
-	tmp.ids = slices.Grow(tmp.ids[:0], count)[:count]
-	valid := make([]bool, count)
-	sigcheck.SpendsGivenXs(network, spends, xs, tmp.ids, valid)
+	ids, valid := make([]proof.Hash, count), make([]bool, count)
+	sigcheck.SpendsGivenXs(network, spends, xs, ids, valid)
 	spendsChecked.Add(float64(count))
 
-	ids := tmp.ids
 	for i := range entries {
 		e := &entries[i]
 		n := e.count
-		e.bindings, e.signed, e.lastRound = make([]binding, n), make([]spendbatch.Spend, n), spendbatch.Forever
+		e.ids, e.valid, e.xs = ids[:n], valid[:n], nil
+		e.starts, e.lastRound = make([]uint32, n+1), spendbatch.Forever
 		for slot, spend := range e.raw.All() {
-			e.bindings[slot], e.signed[slot] = binding{ids[slot], spend.Payload()}, spend
+			e.starts[slot+1] = e.starts[slot] + uint32(len(spend))
 			e.lastRound = min(e.lastRound, spend.LastRound())
 		}
 		e.digest = e.digestOf(func(int) bool { return true })
-		e.raw, e.valid = nil, valid[:n]
 		ids, valid = ids[n:], valid[n:]
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/keelstone/internal/certifier/check/carry"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/vitals"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
@@ -136,7 +137,7 @@ func (s *shard) fits(p *part, limit int) bool {
 // tickOff shortens p.waits to begin at the first entry that is not checked yet.
 func (s *shard) tickOff(p *part) {
 	for ; len(p.waits) > 0; p.waits = p.waits[1:] {
-		if e := s.entries[p.index(p.waits[0])]; e == nil || !e.checked() {
+		if e := s.entryIn(p.Term, p.index(p.waits[0])); e == nil || !e.checked() {
 			return
 		}
 	}
@@ -153,7 +154,7 @@ func (s *shard) entriesOf(p *part) ([]*entry, bool) {
 	}
 	entries := make([]*entry, int(p.uses[len(p.uses)-1])+1)
 	for i, offset := range p.uses {
-		e := s.entries[p.index(offset)]
+		e := s.entryIn(p.Term, p.index(offset))
 		if e == nil || !e.checked() {
 			p.waits = p.uses[i:]
 			return nil, false
@@ -221,7 +222,7 @@ func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) ([]pro
 		if m.Round > e.lastRound {
 			return nil, fmt.Errorf("entry %d has a spend whose last round is %d", index, e.lastRound)
 		}
-		leaves[i] = proof.Leaf{ID: e.bindings[slot].id, Payload: e.bindings[slot].payload, Round: m.Round}
+		leaves[i] = proof.Leaf{ID: e.ids[slot], Payload: e.spend(slot).Payload(), Round: m.Round}
 	}
 	return leaves, round.Step(m.PartFirst, m.PartLast, leaves, m.Data, true) // any step may have another after it
 }
@@ -231,6 +232,7 @@ func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) ([]pro
 // entries go too, or each would cost that leader another try.
 func (c *Checker) reject(s *shard, b *build, p *part, err error) {
 	badSlices.Inc()
+	vitals.NoteFalse(b.leader)
 	c.env.Log.Warn("refused a slice", "from", b.leader, "round", b.id.Round, "error", err)
 	s.drop(b)
 	s.discard(func(index uint64) bool {

@@ -287,3 +287,23 @@ func TestAFormerLeadersLatePartsDivertNoAsk(t *testing.T) {
 		t.Fatalf("it asked only %v", asked)
 	}
 }
+
+func TestANewLeaderInheritsOnlyTheEntriesThatWereMarked(t *testing.T) {
+	r := newRig(t, Config{})
+	marked, lost := r.entry(0, 1, 3), r.entry(0, 7, 3)
+	marked.Term, lost.Term, lost.Index, lost.Marked = 1, 1, 2, 1
+	r.send(follower, marked, lost)
+
+	s := r.slice(0, marked, r.entry(0, 2, 3))
+	for _, part := range s.Parts {
+		part.Term = 2
+	}
+	r.send(s.leader(), messages(s.Parts)...)
+	r.Run(2 * entryQuiet)
+	if need := want[wire.SliceNeed](r); !slices.Equal(need.Entries, []uint64{2}) {
+		t.Fatalf("it asks for entries %v", need.Entries)
+	}
+	wantNo[wire.Attestation](r)
+	r.send(s.leader(), s.entries[1])
+	r.wantAttested(s)
+}

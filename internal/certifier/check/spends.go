@@ -16,7 +16,7 @@ import (
 const (
 	// entryOverhead is charged for each entry, so that tiny ones are bounded too.
 	entryOverhead = 256
-	// checkedSize is the memory that a spend takes once it is checked.
+	// checkedSize is charged for a spend once it is checked.
 	checkedSize = 2*proof.HashSize + 1
 
 	// entryQuiet is how long the stream of entries must have paused before one
@@ -30,35 +30,42 @@ const (
 	askSpacing = 60 * time.Millisecond
 )
 
-// binding is what a leaf takes from a spend.
-type binding struct{ id, payload proof.Hash }
-
 // entry is the spends of one log entry. Once checked it never changes, so jobs
 // may read it.
 type entry struct {
-	index    uint64
-	count    int                // of spends
-	raw      spendbatch.Batch   // nil once checked
-	xs       []byte             // the same
-	signed   []spendbatch.Spend // once checked
-	digest   proof.Hash         // once checked
-	bindings []binding
-	valid    []bool
+	index uint64
+	count int // of spends
+	raw   spendbatch.Batch
+	xs    []byte // nil once checked
+
+	// Once checked.
+	starts []uint32 // of each spend in raw, and then its end
+	ids    []proof.Hash
+	valid  []bool
+	digest proof.Hash
 	// lastRound is the earliest that any of its spends has signed. It can stand for
 	// them all, as an honest leader gives no entry a deadline after it.
 	lastRound uint64
 }
 
-func (e *entry) checked() bool { return e.raw == nil }
+func (e *entry) checked() bool { return e.ids != nil }
+
 func (e *entry) size() int {
-	return entryOverhead + len(e.raw) + len(e.xs) + len(e.bindings)*checkedSize
+	if e.checked() {
+		return entryOverhead + e.count*checkedSize
+	}
+	return entryOverhead + len(e.raw) + len(e.xs)
+}
+
+func (e *entry) spend(slot int) spendbatch.Spend {
+	return spendbatch.Spend(e.raw[e.starts[slot]:e.starts[slot+1]])
 }
 
 // digestOf stands for the spends in the slots that are used.
 func (e *entry) digestOf(used func(slot int) bool) proof.Hash {
 	return attest.EntryDigest(func(yield func(proof.Leaf) bool) {
-		for slot, b := range e.bindings {
-			if used(slot) && !yield(proof.Leaf{ID: b.id, Payload: b.payload}) {
+		for slot := range e.ids {
+			if used(slot) && !yield(proof.Leaf{ID: e.ids[slot], Payload: e.spend(slot).Payload()}) {
 				return
 			}
 		}
@@ -68,6 +75,7 @@ func (e *entry) digestOf(used func(slot int) bool) proof.Hash {
 // spendBuffer holds one shard's entries above the settled cut.
 type spendBuffer struct {
 	entries    map[uint64]*entry
+	unmarked   map[uint64]uint64 // the term of each entry that is not known to be marked
 	spendBytes int
 	floor      uint64 // entries up to it are of no use
 	overflowed bool   // an entry has been turned away for lack of room
@@ -90,7 +98,22 @@ type ask struct {
 }
 
 func newSpendBuffer() spendBuffer {
-	return spendBuffer{entries: map[uint64]*entry{}, asked: map[ask]bool{}, askedAt: map[string]time.Duration{}}
+	return spendBuffer{entries: map[uint64]*entry{}, unmarked: map[uint64]uint64{}, asked: map[ask]bool{}, askedAt: map[string]time.Duration{}}
+}
+
+// entryIn returns the entry at an index of a term's log, or nil. One that is marked is in every term's.
+func (b *spendBuffer) entryIn(term, index uint64) *entry {
+	if of, unmarked := b.unmarked[index]; unmarked && of != term {
+		return nil
+	}
+	return b.entries[index]
+}
+
+// noteMarked takes a leader's word of how far its entries are marked. The next leader need not send those again.
+func (b *spendBuffer) noteMarked(term, index uint64) {
+	for ; term != 0 && b.unmarked[index] == term; index-- {
+		delete(b.unmarked, index)
+	}
 }
 
 func (b *spendBuffer) flush() { b.flushed = b.queued }
@@ -108,8 +131,13 @@ func (b *spendBuffer) discard(unwanted func(index uint64) bool) {
 			return false
 		}
 		b.spendBytes -= e.size()
+		delete(b.unmarked, index)
 		return true
 	})
+	b.dequeue(unwanted)
+}
+
+func (b *spendBuffer) dequeue(unwanted func(index uint64) bool) {
 	b.queue = slices.DeleteFunc(b.queue, func(e *entry) bool {
 		if !unwanted(e.index) {
 			return false
@@ -132,8 +160,16 @@ func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
 	if s == nil || count == 0 || count > wire.MaxEntrySpends || !whole {
 		return
 	}
-	if m.Index <= s.floor || s.entries[m.Index] != nil {
+	s.noteMarked(m.Term, m.Marked)
+	deposed := m.Term != 0 && m.Term < s.unmarked[m.Index]
+	if m.Index <= s.floor || deposed || s.entryIn(m.Term, m.Index) != nil {
 		return
+	}
+	if other := s.entries[m.Index]; other != nil {
+		s.spendBytes -= other.size()
+		delete(s.entries, m.Index)
+		delete(s.unmarked, m.Index)
+		s.dequeue(func(index uint64) bool { return index == m.Index })
 	}
 	e := &entry{index: m.Index, count: count, raw: m.Data}
 	if s.spendBytes+e.size() > c.cfg.SpendBytes {
@@ -145,6 +181,9 @@ func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
 		e.xs = m.Xs
 	}
 	s.entries[e.index], s.queue = e, append(s.queue, e)
+	if m.Term != 0 {
+		s.unmarked[e.index] = m.Term
+	}
 	s.spendBytes += e.size()
 	s.queued += count
 	s.highest, s.lastEntry = max(s.highest, e.index), c.env.Elapsed()
@@ -198,8 +237,8 @@ func (s *shard) appendLost(lost []uint64, b *build, now time.Duration) []uint64 
 	for _, p := range b.waiting {
 		for _, offset := range p.waits {
 			index := p.index(offset)
-			missing := s.entries[index] == nil && index > s.floor
-			seemsLost := missing && (quiet || index < s.highest)
+			missing := s.entryIn(p.Term, index) == nil && index > s.floor
+			seemsLost := missing && (quiet || index <= s.highest)
 			if seemsLost && !s.asked[ask{b.leader, index}] && len(lost) < maxAsk {
 				lost, s.asked[ask{b.leader, index}] = append(lost, index), true
 			}

@@ -97,6 +97,7 @@ func load(shape proof.Shape, label wire.StepID, old []proof.Leaf) (*tree.Tree, [
 	store := new(treetest.Store)
 	store.Add(old...)
 	t, roots := tree.New(shape, store), *proof.EmptyRoots()
+	t.UseSmallParts()
 	for i := int(label.First); i <= int(label.Last); i++ {
 		root, err := t.Load(uint8(i), label.Round-1, store.Scan(uint8(i), label.Round-1, 1024))
 		must(err)

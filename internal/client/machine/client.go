@@ -21,7 +21,7 @@ type Settings struct {
 // other. It is safe for concurrent use.
 type Client struct {
 	Settings
-	throttles []throttle // one for each gateway
+	throttles []throttles // by gateway
 	current   atomic.Int32
 	budget    budget
 	pace      pace
@@ -35,7 +35,7 @@ type Client struct {
 
 // NewClient returns a client that starts at gateway 0, its home.
 func NewClient(s Settings) *Client {
-	return &Client{Settings: s, throttles: make([]throttle, s.Gateways)}
+	return &Client{Settings: s, throttles: make([]throttles, s.Gateways)}
 }
 
 // Current returns the gateway at which requests start.

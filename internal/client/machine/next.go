@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"slices"
+
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 )
 
@@ -27,7 +29,7 @@ func (r *Request) openNext(now Time) {
 		}
 		// A gateway answers for a spend that it may hold even when it is busy.
 		if !r.isUrgent() && !r.unsettled {
-			if held, retryAfter := c.throttles[gateway].holds(now, c.Random); held {
+			if held, retryAfter := r.throttle(gateway).holds(now); held {
 				heldAt, r.retryAfter = gateway, retryAfter
 				continue
 			}
@@ -77,6 +79,7 @@ func (r *Request) isTrying(gateway int) bool {
 func (r *Request) open(now Time, gateway int, extra bool) {
 	i := r.freeTry()
 	r.tries[i] = try{stage: opening, carrier: r.carrier, extra: extra, gateway: gateway, openedAt: now, repeatAt: Never, limitAt: now + r.tryLimit()}
+	r.throttle(gateway).count(1)
 	r.actions = append(r.actions, Action{Kind: Open, Try: i, Gateway: gateway, Carrier: r.carrier})
 	r.paused, r.askedTwice = false, r.askedTwice || extra
 	if extra {
@@ -127,9 +130,16 @@ func (r *Request) dropsRequests() bool {
 	return r.mayFallBack() && r.silences >= enough
 }
 
-// fallBack opens HTTPS because datagrams do not get through. Their tries are still listened to.
+// fallBack opens HTTPS because datagrams do not get through. Their tries are still listened to, and the latest
+// Hello is repeated: if the link is only full, a reply spares it the handshake's many packets.
 func (r *Request) fallBack(now Time) {
 	r.fellBack = true
+	for i, t := range slices.Backward(r.tries) {
+		if t.stage == opening && t.carrier == Datagram {
+			r.repeatHello(now, i)
+			break
+		}
+	}
 	r.useHTTPS(now, r.seenAt)
 }
 

@@ -10,6 +10,8 @@ import (
 const (
 	// maxUnanswered datagrams in a row that draw nothing show that a gateway is silent.
 	maxUnanswered = 2
+	// maxRacingHellos are sent while HTTPS is being opened.
+	maxRacingHellos = 4
 	// maxCookies bounds the Retries that one try obeys, as anyone on the path can send one.
 	maxCookies = 3
 	// After maxSilences tries whose Hellos drew keys and whose requests drew nothing, the path is taken to drop requests.
@@ -189,6 +191,8 @@ func (r *Request) tick(now Time) {
 		case now >= t.limitAt:
 			r.lose(now, i, t.stage == opening)
 		case now < t.repeatAt:
+		case t.stage == opening:
+			r.repeatHello(now, i)
 		case t.unanswered < maxUnanswered:
 			r.transmit(now, i, Repeat)
 		case t.lastCall:
@@ -203,6 +207,17 @@ func (r *Request) tick(now Time) {
 		r.resume(now)
 	default:
 		r.openNext(now)
+	}
+}
+
+// repeatHello races a handshake, until either carrier gets through.
+func (r *Request) repeatHello(now Time, i int) {
+	t := &r.tries[i]
+	t.repeatAt = Never
+	if r.fellBack && t.unanswered < maxRacingHellos {
+		r.transmit(now, i, Repeat)
+		t.repeatAt = now + r.client.backOff(helloWait, t.unanswered)
+		t.unanswered++
 	}
 }
 
@@ -458,7 +473,7 @@ func (r *Request) refused(now Time, i int, e *Event) {
 	case e.Busy && e.HTTPSRoom && r.mayFallBack():
 		r.roomAt = t.gateway
 	case e.Busy:
-		r.client.throttles[t.gateway].noteBusy(now, &t, e.RetryAfter)
+		r.throttle(t.gateway).noteBusy(now, e.RetryAfter)
 	case t.carrier == Stream && r.isOverRate():
 		r.client.pace.noteRefused(now)
 	}
@@ -534,6 +549,7 @@ func (r *Request) isOpening() bool {
 
 func (r *Request) close(i int) {
 	r.tries[i].stage = closed
+	r.throttle(r.tries[i].gateway).count(-1)
 	r.actions = append(r.actions, Action{Kind: Close, Try: i})
 }
 

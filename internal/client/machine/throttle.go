@@ -6,65 +6,69 @@ import (
 	"time"
 )
 
-// throttle holds back a share of the requests for a gateway that has said it is busy. Refusing a single call costs
-// a gateway over half of what serving it does, so it gets through a flood only if most are refused before they are sent.
+// throttle holds back requests from a gateway that has said it is busy. Refusing a single call costs a gateway
+// over half of what serving it does, so it gets through a flood only if most are refused before they are sent.
+//
+// A refusal shows that the gateway has no room for more than the tries that are still open there. So that
+// many become a window, and each answer makes room for one more request. A share or a rate would be cut to
+// nothing while the gateway worked off its queue, and then leave it idle. journal/windows.md has the figures.
 //
 // Refusals must pay for each request that is held back, so that a gateway which is busy for a moment loses
-// at most as many again. One that keeps refusing would refuse those too, so the price doubles each sameNews.
+// at most half as many again. One that keeps refusing would refuse those too, so the price doubles each priceEvery.
 type throttle struct {
-	mu sync.Mutex
-	// The share that was sent at cutAt had been halved this many times.
-	halvings float64
-	// Refusals have come since busyFrom, with no gap of throttleFor.
-	busyFrom, cutAt Time
-	// paid is how many more requests may be held back.
-	paid       float64
+	mu           sync.Mutex
+	open, window int
+	// Refusals have come since busyFrom, with no gap of busyFor. busyUntil is that long after the latest.
+	busyFrom, busyUntil Time
+	// paid is how many more requests may be held back, in halves.
+	paid       int
 	retryAfter time.Duration
-	restUntil  Time // nothing is sent before
 }
 
 const (
-	halvingsPerCut, maxHalvings = 0.5, 6
-	// Refusals this close cut the share once: they were sent before it was cut.
-	sameNews = 150 * time.Millisecond
-	// throttleFor is how long after the last cut everything is sent again. A gateway
-	// in a surge may refuse only once a round, as its proofs come.
-	throttleFor = 2000 * time.Millisecond
+	priceEvery, maxDoublings = 150 * time.Millisecond, 7
+	// busyFor is longer than a round, as a gateway in a surge may refuse only once in each. In that time
+	// without a refusal the window doubles. It grows by one in each second too, so that an empty one opens.
+	busyFor = 2 * time.Second
 )
 
-// halvingsAt falls slowly at first, as the gateway was busy a moment ago. The caller holds mu.
-func (t *throttle) halvingsAt(now Time) float64 {
-	passed := min(float64(now-t.cutAt)/float64(throttleFor), 1)
-	return t.halvings * (1 - passed*passed)
-}
-
-// noteBusy takes the refusal of a try.
-func (t *throttle) noteBusy(now Time, refused *try, retryAfter time.Duration) {
+// count takes a try that has opened, or closed.
+func (t *throttle) count(change int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if refused.carrier == HTTPS && refused.stage != opening {
-		// A late refusal shows a queue of unread calls, which would grow for a second or
-		// more while the share was being cut. So all stop for as long as it took.
-		t.restUntil = max(t.restUntil, now+min(now-refused.sentAt, 2*sameNews))
-	}
-	halvings := t.halvingsAt(now)
-	if halvings == 0 {
+	t.open += change
+}
+
+// noteBusy takes the refusal of a try, once that has closed.
+func (t *throttle) noteBusy(now Time, retryAfter time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now >= t.busyUntil {
 		t.busyFrom, t.paid = now, 0
 	}
-	t.paid += math.Exp2(float64(min((now-t.busyFrom)/sameNews, maxHalvings)))
-	if halvings == 0 || now-t.cutAt >= sameNews {
-		t.halvings, t.cutAt, t.retryAfter = min(halvings+halvingsPerCut, maxHalvings), now, retryAfter
-	}
+	t.paid += 1 << min(max(now-t.busyFrom, 0)/priceEvery, maxDoublings)
+	t.window, t.busyUntil, t.retryAfter = t.open, now+busyFor, retryAfter
 }
 
 // holds reports whether a request is to be held back, and the wait that the gateway last asked for.
-func (t *throttle) holds(now Time, random func() float64) (held bool, retryAfter time.Duration) {
+func (t *throttle) holds(now Time) (held bool, retryAfter time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	halvings := t.halvingsAt(now)
-	held = t.paid > 0 && (now < t.restUntil || halvings > 0 && random() >= math.Exp2(-halvings))
+	calm := (now - t.busyUntil + busyFor).Seconds()
+	spells := calm / busyFor.Seconds()
+	held = t.paid > 0 && float64(t.open+1) > float64(t.window)*math.Exp2(spells*spells)+calm
 	if held {
-		t.paid--
+		t.paid -= 2
 	}
 	return held, t.retryAfter
+}
+
+// throttles are one gateway's. It refuses lookups long before spends, so each kind has its own.
+type throttles struct{ spends, lookups throttle }
+
+func (r *Request) throttle(gateway int) *throttle {
+	if r.ask.Lookup {
+		return &r.client.throttles[gateway].lookups
+	}
+	return &r.client.throttles[gateway].spends
 }

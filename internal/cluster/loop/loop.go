@@ -45,6 +45,7 @@ type Env struct {
 	Name    string
 	Key     ed25519.PrivateKey
 	FS      disk.FS // rooted at the node's data folder
+	Format  int     // the stored format to write: see package formats
 	Network *proof.Network
 	Roster  func() *roster.Roster // the newest one; it changes while the node runs
 	Shape   proof.Shape

@@ -5,6 +5,8 @@ package passes
 
 import (
 	"encoding/binary"
+	"runtime"
+	"slices"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -40,6 +42,23 @@ func New(spends int) Table {
 
 // Grant remembers a spend.
 func (t Table) Grant(key Key) { t.spends.add(key) }
+
+// GrantAll remembers some leaves' spends. It first reads several rows, so that their cache misses overlap.
+func (t Table) GrantAll(leaves []proof.Leaf) {
+	const together = 32
+	for group := range slices.Chunk(leaves, together) {
+		var read uint32
+		for i := range group {
+			if page, inPage, _ := t.spends.place(KeyOf(&group[i].ID)); t.spends.pages[page] != nil {
+				read |= t.spends.pages[page][inPage][0]
+			}
+		}
+		runtime.KeepAlive(read)
+		for i := range group {
+			t.Grant(KeyOf(&group[i].ID))
+		}
+	}
+}
 
 // Revoke forgets a spend.
 func (t Table) Revoke(key Key) {

@@ -12,9 +12,10 @@ const maxSequencingShards = 5
 
 // SequencingShards returns the replicas of the first one, three or five shards of a cut, or of the roster if the cut is empty.
 // Rounds need a Quorum of them. They are an odd number, as one more would outlast no more dead shards.
+// A shard that is called off is left out even if that came too late, since the calling off waits until rounds do not need it.
 func (r *Roster) SequencingShards(cut proof.Cut) (replicas [][]Node) {
 	for _, shard := range r.Shards() {
-		if _, born := cut.Of(shard); born || len(cut) == 0 {
+		if _, born := cut.Of(shard); (born || len(cut) == 0) && !r.CallsOff(shard) {
 			replicas = append(replicas, r.Replicas(shard))
 		}
 		if len(replicas) == maxSequencingShards {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 )
 
 // Bounds on a roster.
@@ -111,32 +110,19 @@ func (r *Roster) checkGroups() error {
 	return nil
 }
 
-func (r *Roster) checkSplits() error {
-	shards := r.Shards()
-	for i, s := range r.Splits {
-		again := slices.ContainsFunc(r.Splits[:i], func(o Split) bool { return o.Shard == s.Shard })
-		listed := slices.Contains(shards, s.Parent) && slices.Contains(shards, s.Shard)
-		possible := s.First > 0 && s.Shard > s.Parent
-		if again || !listed || !possible {
-			return fmt.Errorf("roster has an impossible split of shard %d into shard %d at subtree %d", s.Parent, s.Shard, s.First)
-		}
-	}
-	return nil
-}
-
 // CheckSuccessor reports whether next may replace r. Old signatures must keep
 // their meaning, so no certifier's or replica's key is forgotten, a shard only
-// gains replicas, in pairs, and splits are only added.
+// gains replicas, in pairs, and splits are only added. A shard whose split is called off has signed nothing that lasts.
 func (r *Roster) CheckSuccessor(next *Roster) error {
 	if next.Version <= r.Version {
 		return fmt.Errorf("roster version %d is not newer than %d", next.Version, r.Version)
 	}
-	if len(next.Splits) < len(r.Splits) || !slices.Equal(next.Splits[:len(r.Splits)], r.Splits) {
-		return errors.New("a new roster cannot change or drop a split")
+	if err := r.checkNewSplits(next); err != nil {
+		return err
 	}
 	for _, shard := range r.Shards() {
 		gained := len(next.Replicas(shard)) - len(r.Replicas(shard))
-		if gained < 0 || gained%2 != 0 {
+		if (gained < 0 || gained%2 != 0) && !next.drops(shard) {
 			return fmt.Errorf("a new roster can change the replicas of shard %d only by adding pairs", shard)
 		}
 	}
@@ -144,6 +130,9 @@ func (r *Roster) CheckSuccessor(next *Roster) error {
 		return err
 	}
 	for _, old := range append(r.Certifiers(), r.Aggregators()...) {
+		if old.Role == Aggregator && next.drops(old.Shard) {
+			continue
+		}
 		n, _ := next.Node(old.Name)
 		if n.Key.Equal(old.Key) && n.Instance < old.Instance {
 			return fmt.Errorf("a new roster cannot take back a move of %s", old.Name)

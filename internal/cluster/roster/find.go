@@ -27,16 +27,6 @@ func Except(nodes []Node, name string) []Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Name == name })
 }
 
-// Origin returns the split that made a shard, if one did.
-func (r *Roster) Origin(shard uint16) (Split, bool) {
-	for _, split := range r.Splits {
-		if split.Shard == shard {
-			return split, true
-		}
-	}
-	return Split{}, false
-}
-
 // Machine is the host in a node's address. Nodes with the same one are taken to share a machine.
 func (n Node) Machine() string {
 	host, _, _ := net.SplitHostPort(n.Address) // only a removed node's does not parse

@@ -36,6 +36,14 @@ func (r *Roster) RestartOf(shard uint16) (Restart, bool) {
 	return r.Restarts[i], true
 }
 
+// NeedsArchive reports whether a shard has a restart, and its new log has not passed it in a cut.
+// Once it has, a majority of the new replicas have everything, and are the better source.
+func (r *Roster) NeedsArchive(shard uint16, cut proof.Cut) bool {
+	restart, restarted := r.RestartOf(shard)
+	span, _ := cut.Of(shard)
+	return restarted && span.Index <= restart.At.Index
+}
+
 // Awaited lists the restarts that have yet to happen, as of a cut.
 func (r *Roster) Awaited(cut proof.Cut) (restarts []Restart) {
 	for _, s := range r.Restarts {

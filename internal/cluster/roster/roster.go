@@ -170,23 +170,19 @@ func (n Node) Signed(message, sig []byte) bool {
 	return made(n.Key) || slices.ContainsFunc(n.FormerKeys, made)
 }
 
-// Split asks shard Parent to give the subtrees from First to the end of its
-// range to the new shard Shard. It has happened once a certified cut shows it.
-type Split struct {
-	Parent uint16 `json:"parent"`
-	Shard  uint16 `json:"shard"`
-	First  uint8  `json:"first"`
-}
-
 // Roster is one version of the list of nodes.
 type Roster struct {
 	Version uint64  `json:"version"`
 	Nodes   []Node  `json:"nodes"`
 	Splits  []Split `json:"splits,omitempty"`
+	// Cancelled has the shards whose splits are called off: see SettleCancellations.
+	Cancelled []uint16 `json:"cancelled_splits,omitempty"`
 	// Restarts holds the latest one of each shard that has had any.
 	Restarts []Restart `json:"restarts,omitempty"`
 	// Archive is where the replicas archive: a folder or an s3:// URL. It holds no secret.
 	Archive string `json:"archive,omitempty"`
+	// Release is the program that the nodes run.
+	Release Release `json:"release,omitzero"`
 
 	index *index
 }
@@ -207,8 +203,9 @@ func (r *Roster) Covers(other *Roster) bool {
 
 // SaysSameAs reports whether two rosters differ in nothing but their versions and the operator's key.
 func (r *Roster) SaysSameAs(other *Roster) bool {
-	sameServers := reflect.DeepEqual(r.Servers(), other.Servers())
-	return sameServers && r.Archive == other.Archive && slices.Equal(r.Splits, other.Splits) && slices.Equal(r.Restarts, other.Restarts)
+	sameServers := reflect.DeepEqual(r.Servers(), other.Servers()) && reflect.DeepEqual(r.Release, other.Release)
+	sameSplits := slices.Equal(r.Splits, other.Splits) && slices.Equal(r.Cancelled, other.Cancelled)
+	return sameServers && sameSplits && r.Archive == other.Archive && slices.Equal(r.Restarts, other.Restarts)
 }
 
 // ByKey finds the node whose present key this is.
@@ -307,7 +304,8 @@ func (r *Roster) Remove(name string) {
 // Next returns a copy with the next version, for the caller to change.
 func (r *Roster) Next() *Roster {
 	next := &Roster{Version: r.Version + 1, Nodes: slices.Clone(r.Nodes), Splits: slices.Clone(r.Splits), Archive: r.Archive}
-	next.Restarts = slices.Clone(r.Restarts)
+	next.Restarts, next.Cancelled = slices.Clone(r.Restarts), slices.Clone(r.Cancelled)
+	next.Release = r.Release
 	for i := range next.Nodes {
 		next.Nodes[i].FormerKeys = slices.Clone(next.Nodes[i].FormerKeys)
 	}

@@ -55,9 +55,8 @@ func (c *Cast) Rekey(name string) ed25519.PrivateKey {
 // Split publishes a roster that asks parent to give the subtrees from first on
 // to a new shard, and returns that shard's replicas, for the caller to Add.
 func (c *Cast) Split(parent uint16, first uint8) []roster.Node {
-	shard := uint16(len(c.Roster.Shards()))
 	c.Roster = c.Roster.Next()
-	c.Roster.Splits = append(c.Roster.Splits, roster.Split{Parent: parent, Shard: shard, First: first})
+	shard := c.Roster.AddSplit(parent, first)
 	return c.addReplicas(shard, len(c.Roster.Replicas(parent)))
 }
 

@@ -87,6 +87,9 @@ type conn struct {
 	// key is the caller's, on a connection that was accepted. A stranger has no peer.
 	key   ed25519.PublicKey
 	watch *watch // nil until the patrol visits it
+
+	accepted bool        // the peer dialled it
+	used     atomic.Bool // a message has been sent since standBy last looked
 }
 
 // close hangs up without a TLS alert, which could block. Frames carry their
@@ -130,6 +133,9 @@ func (t *Transport) dialAs(ctx context.Context, peer roster.Node, lane wire.Lane
 		return nil
 	})
 	config.ServerName = serverName
+	if lane == exchangeLane {
+		config.NextProtos = append(config.NextProtos, t.anyVersion())
+	}
 	c.tls = tls.Client(c.socket, config)
 	err = c.writeByte(byte(lane))
 	if err == nil {
@@ -157,7 +163,7 @@ func (t *Transport) greet(s *socket, guest *lobby.Guest) (*conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, silenceLimit)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { s.Close() })()
-	c := &conn{socket: s}
+	c := &conn{socket: s, accepted: true}
 	c.socket.near.Store(true) // until it has shown its key
 	var serverName string
 	var introducing bool
@@ -175,6 +181,7 @@ func (t *Transport) greet(s *socket, guest *lobby.Guest) (*conn, error) {
 		}
 		return nil
 	})
+	config.NextProtos = append(config.NextProtos, t.anyVersion())
 	var mismatch error
 	// This runs once the caller's first message is whole, and before any cryptography.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -187,6 +194,9 @@ func (t *Transport) greet(s *socket, guest *lobby.Guest) (*conn, error) {
 		return nil, cmp.Or(mismatch, err) // TLS has told the caller that no protocol is shared
 	}
 	c.lane = wire.Lane(lane)
+	if t.acrossVersions(c) && c.lane != exchangeLane {
+		return nil, cmp.Or(mismatch, errOtherVersion)
+	}
 	if introducing != (c.lane == introduceLane) || !introducing && !t.mayUse(c.peer.Role, c.lane) {
 		return nil, fmt.Errorf("%s has nothing to send on lane %d", c.peer.Name, lane)
 	}
@@ -209,17 +219,16 @@ func (t *Transport) mayUse(role roster.Role, lane wire.Lane) bool {
 // tlsConfig trusts keys, not certificates. The handshake proves that the peer
 // holds the key in its certificate, and check decides whether that key may talk.
 func (t *Transport) tlsConfig(check func(key ed25519.PublicKey, instance uint64) error) *tls.Config {
-	protocol := t.protocol(wire.Version)
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{t.cert},
-		NextProtos:                  []string{protocol},
+		NextProtos:                  []string{t.protocol(wire.Version)},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection takes the place of the chain and name checks
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != protocol || len(state.PeerCertificates) == 0 {
+			if state.NegotiatedProtocol == "" || len(state.PeerCertificates) == 0 {
 				return errors.New("it is not a node of this network")
 			}
 			key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)

@@ -68,7 +68,11 @@ func (t *Transport) exchange(ctx context.Context, peer roster.Node, request []by
 
 // answer is the other end of Exchange.
 func (t *Transport) answer(ctx context.Context, c *conn, in *peerReader) error {
-	if t.receiver.Exchange == nil || t.cutOff("out", c.peer.Name) || t.cutOff("in", c.peer.Name) {
+	exchange := t.receiver.Exchange
+	if t.acrossVersions(c) {
+		exchange = t.receiver.ExchangeAcross
+	}
+	if exchange == nil || t.cutOff("out", c.peer.Name) || t.cutOff("in", c.peer.Name) {
 		return nil
 	}
 	deadline := time.AfterFunc(timeFor(exchangeAllowance.maxHead), func() { in.watch.hangUp(errTooSlow) })
@@ -79,7 +83,7 @@ func (t *Transport) answer(ctx context.Context, c *conn, in *peerReader) error {
 	}
 	defer release()
 	deadline.Reset(timeFor(request.size()))
-	reply := t.receiver.Exchange(c.peer, request.head)
+	reply := exchange(c.peer, request.head)
 	if c.peer.Role == roster.Operator { // who alone fetches
 		deadline.Reset(timeFor(max(request.size(), len(reply))))
 	}

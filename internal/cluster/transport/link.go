@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
@@ -20,14 +20,20 @@ var (
 	errIdle     = errors.New("the connection is no longer needed")
 )
 
-// idleLimit is how long a link keeps or seeks a connection with nothing to send. Nodes that work together
-// talk on the control lane several times a second, and the rest only at a start. The other lanes
-// fall silent whenever spends do, and a handshake would delay the next spend by two round trips.
-func idleLimit(lane wire.Lane) time.Duration {
-	if lane == wire.Control {
-		return 3 * time.Second
+// A link keeps or seeks a connection for one of these times, with nothing to send.
+const shortIdle, longIdle = 3 * time.Second, 5 * time.Minute
+
+// idleLimit returns that time. Nodes that work together talk on the control lane several times a second, and
+// the rest only at a start. The other lanes fall silent whenever clients do, and a handshake would delay the next
+// request by two round trips. But no client waits for the rounds that a replica asks of all others in turn, in any pause.
+func idleLimit(from string, to linkKey) time.Duration {
+	self, _ := roster.ParseName(from)
+	peer, _ := roster.ParseName(to.peer)
+	otherShard := peer.Role == roster.Aggregator && peer.Shard != self.Shard
+	if to.lane == wire.Control || to.lane == wire.Background && otherShard {
+		return shortIdle
 	}
-	return 5 * time.Minute
+	return longIdle
 }
 
 // link sends to one peer on one lane, and keeps a connection open while it is in use.
@@ -40,11 +46,16 @@ type link struct {
 	// hangUp ends its connection. It is nil if there is none.
 	hangUp atomic.Pointer[context.CancelCauseFunc]
 	// usedAt is when run last took a message from the queue.
-	usedAt time.Time
+	usedAt    time.Time
+	idleLimit time.Duration
+	standby   deadline // until then it is not idle
 }
 
 func newLink(t *Transport, key linkKey) *link {
-	return &link{t: t, linkKey: key, queue: newQueue(maxQueued[key.lane]), redial: make(chan struct{}, 1), usedAt: time.Now()}
+	return &link{
+		t: t, linkKey: key, queue: newQueue(maxQueued[key.lane]), redial: make(chan struct{}, 1),
+		idleLimit: idleLimit(t.config.Name, key), standby: deadline{origin: time.Now()},
+	}
 }
 
 func (l *link) dropStale() {
@@ -95,7 +106,9 @@ func (l *link) run() {
 	}
 }
 
-func (l *link) idle() bool { return time.Since(l.usedAt) > idleLimit(l.lane) && l.queue.size() == 0 }
+func (l *link) idle() bool {
+	return time.Since(l.usedAt) > l.idleLimit && l.queue.size() == 0 && !l.standby.ahead()
+}
 
 // awaitUse waits for as long as the link is idle, and reports whether the transport is still open.
 func (l *link) awaitUse() bool {
@@ -154,7 +167,7 @@ func (l *link) feed(c *conn) (err error) {
 	defer l.hangUp.Store(nil)
 	context.AfterFunc(ctx, c.close)
 	l.t.watch(ctx, c, hangUp)
-	out := bufio.NewWriterSize(c.patrolled(), bufferSize(l.lane))
+	out := &gatherer{to: c.patrolled()}
 	c.socket.out = out
 	l.t.tasks.Go(func() { hangUp(hearBeats(ctx, c)) })
 	writer, sent := frameWriter{w: c.tls}, sentBytes.WithLabelValues(laneNames[l.lane])
@@ -182,6 +195,7 @@ func (l *link) feed(c *conn) (err error) {
 		case <-l.queue.ready:
 			l.queue.drain(func(f frame, last bool) {
 				write(f, last)
+				c.used.Store(true)
 				l.usedAt = time.Now()
 			})
 		case <-c.watch.visited:
@@ -201,7 +215,7 @@ func (l *link) feed(c *conn) (err error) {
 
 // sayGoodbye returns errIdle once the peer has hung up in reply, having read all that came before.
 // To hang up first could fail the peer's next heartbeat, which it would take for a break.
-func sayGoodbye(ctx context.Context, c *conn, out *bufio.Writer) error {
+func sayGoodbye(ctx context.Context, c *conn, out *gatherer) error {
 	_, err := c.tls.Write(goodbye.append(nil))
 	if err = cmp.Or(err, out.Flush()); err != nil {
 		return err

@@ -39,6 +39,7 @@ type deadline struct {
 
 func (d *deadline) set(limit time.Duration) { d.due.Store(int64(time.Since(d.origin) + limit)) }
 func (d *deadline) clear()                  { d.due.Store(0) }
+func (d *deadline) ahead() bool             { return time.Since(d.origin) < time.Duration(d.due.Load()) }
 
 // enforce hangs up at the very moment that d passes, if the next visit could be too late for that.
 func (w *watch) enforce(d *deadline, why error) {
@@ -83,6 +84,7 @@ func (t *Transport) patrol() {
 			w.enforce(&w.frame, errTooSlow)
 			signal(w.visited)
 		}
+		t.standBy(conns)
 	}
 }
 

@@ -37,7 +37,7 @@ func inMemory(t *testing.T, test func(*testing.T, *cluster, *wires)) {
 	dial := sockets.Dial
 	defer func() { sockets.Dial = dial }()
 	synctest.Test(t, func(t *testing.T) {
-		c, w := &cluster{Cast: simloop.NewCast(1, simloop.Options{}), tb: t, listeners: map[string]net.Listener{}}, new(wires)
+		c, w := &cluster{Cast: simloop.NewCast(1, simloop.Options{Shards: 2}), tb: t, listeners: map[string]net.Listener{}}, new(wires)
 		byAddress := map[string]*bufconn.Listener{}
 		for i, n := range c.Roster.Nodes {
 			address, l := (&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1 + i}).String(), bufconn.Listen(1<<16)
@@ -140,6 +140,21 @@ func TestAnUnusedLinkClosesQuietlyAndOpensAgain(t *testing.T) {
 	})
 }
 
+func TestOldRoundsKeepALinkOpenOnlyWithinAShardOrToAGateway(t *testing.T) {
+	for peer, want := range map[string]int{"aggregator-1-0": 0, "aggregator-0-1": 1, "gateway-0": 1} {
+		inMemory(t, func(t *testing.T, c *cluster, _ *wires) {
+			from, own := c.start(leader)
+			_, inbox := c.start(peer)
+			from.Send(peer, &wire.Rounds{})
+			next[wire.Rounds](t, inbox, leader)
+			time.Sleep(5 * time.Second)
+			if got := connections(from); got != want || len(own)+len(inbox) > 0 {
+				t.Errorf("%d connections to %s, want %d; %d broke", got, peer, want, len(own)+len(inbox))
+			}
+		})
+	}
+}
+
 func TestNoMessageIsLostAsALinkCloses(t *testing.T) {
 	inMemory(t, func(t *testing.T, c *cluster, w *wires) {
 		from, own := c.start(leader)
@@ -147,7 +162,7 @@ func TestNoMessageIsLostAsALinkCloses(t *testing.T) {
 		for range 40 {
 			from.Send(certifier, &wire.Status{})
 			next[wire.Status](t, inbox, leader)
-			time.Sleep(time.Until(time.Now().Truncate(heartbeatEvery).Add(idleLimit(wire.Control) + heartbeatEvery))) // the visit that closes it
+			time.Sleep(time.Until(time.Now().Truncate(heartbeatEvery).Add(shortIdle + heartbeatEvery))) // the visit that closes it
 		}
 		if len(own) > 0 {
 			t.Errorf("a connection broke, of %d", w.dials.Load())

@@ -23,6 +23,8 @@ type queue struct {
 	mu     sync.Mutex
 	frames []frame
 	bytes  int // of frames, and of those taken but not yet released
+	// old is how many of those bytes were there when lingers was last called.
+	old int
 }
 
 func newQueue(limit int) *queue { return &queue{limit: limit, ready: make(chan struct{}, 1)} }
@@ -88,6 +90,16 @@ func (q *queue) release(f frame) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.bytes -= f.size() + frameOverhead
+	q.old -= f.size() + frameOverhead
+}
+
+// lingers reports whether a frame is still here that was at the last call.
+func (q *queue) lingers() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	some := q.old > 0
+	q.old = q.bytes
+	return some
 }
 
 // size counts the frames that are waiting or being used, in bytes.

@@ -18,6 +18,15 @@ func (t *Transport) protocol(version int) string {
 	return fmt.Sprintf("keelstone/%d/%x", version, t.config.Network[:])
 }
 
+// anyVersion is a second name, which only an exchange offers. By it nodes of any two versions can
+// pass rosters, so that one which has missed an upgrade learns of it. Its framing must never change.
+func (t *Transport) anyVersion() string { return fmt.Sprintf("keelstone/any/%x", t.config.Network[:]) }
+
+// acrossVersions reports whether the two ends of a connection speak different versions.
+func (t *Transport) acrossVersions(c *conn) bool {
+	return c.tls.ConnectionState().NegotiatedProtocol == t.anyVersion()
+}
+
 // compareVersions returns errOtherVersion if a caller names this network, but not this version.
 func (t *Transport) compareVersions(offered []string) error {
 	if slices.Contains(offered, t.protocol(wire.Version)) {

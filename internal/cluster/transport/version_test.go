@@ -88,6 +88,37 @@ func TestADiallerSaysThatItsVersionWasRefused(t *testing.T) {
 	}
 }
 
+func TestACallerOfAnotherVersionMayOnlyExchange(t *testing.T) {
+	c := newCluster(t)
+	answer := func(reply string) func(roster.Node, []byte) []byte {
+		return func(roster.Node, []byte) []byte { return []byte(reply) }
+	}
+	node := c.open(c.config(certifier))
+	node.Listen(c.listeners[certifier], Receiver{Exchange: answer("same"), ExchangeAcross: answer("across")})
+	config := c.firstVersion(leader)
+	config.NextProtos = append(config.NextProtos, node.anyVersion())
+	call := func(lane wire.Lane) (*tls.Conn, error) {
+		caller, err := tls.Dial("tcp", c.node(certifier).Address, config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { caller.Close() })
+		_, _ = caller.Write([]byte{byte(lane)})
+		_, err = caller.Read(make([]byte, 1))
+		return caller, err
+	}
+	if _, err := call(wire.Control); err == nil {
+		t.Error("it was let in to send messages")
+	}
+	caller, err := call(exchangeLane)
+	if err := errors.Join(err, (&frameWriter{w: caller}).write(frame{head: []byte("hi")})); err != nil {
+		t.Fatal(err)
+	}
+	if reply, err := readShown(&conn{tls: caller}); string(reply) != "across" {
+		t.Fatalf("the reply is %q (%v)", reply, err)
+	}
+}
+
 func TestAMessageOfAnUnknownKindIsSkippedAndCounted(t *testing.T) {
 	c, before := newCluster(t), countOf(unknownKinds)
 	_, inbox := c.start(certifier)

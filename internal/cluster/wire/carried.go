@@ -23,6 +23,8 @@ func RoundsIn(m any) (rounds []chain.Round) {
 			rounds = append(rounds, *field)
 		case *[]chain.Round:
 			rounds = append(rounds, *field...)
+		case *RoundList:
+			rounds = append(rounds, *field...)
 		case **chain.Round:
 			if *field != nil {
 				rounds = append(rounds, **field)
@@ -35,7 +37,7 @@ func RoundsIn(m any) (rounds []chain.Round) {
 // roundFields returns the index paths of the rounds in a struct, and in the structs that it holds or points to.
 func roundFields(typ reflect.Type) (paths [][]int) {
 	switch typ {
-	case reflect.TypeFor[chain.Round](), reflect.TypeFor[*chain.Round](), reflect.TypeFor[[]chain.Round]():
+	case reflect.TypeFor[chain.Round](), reflect.TypeFor[*chain.Round](), reflect.TypeFor[[]chain.Round](), reflect.TypeFor[RoundList]():
 		return [][]int{nil}
 	}
 	if typ.Kind() == reflect.Pointer {

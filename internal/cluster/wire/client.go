@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -23,6 +24,8 @@ type Submit struct {
 	Tags []uint64
 	// Withheld is how many spends the gateway has refused for the leader since its last Submit. See Flooded.
 	Withheld uint32
+	// Full says that the gateway is refusing spends itself, so that the leader sees only a part of a surge.
+	Full bool `cbor:",omitempty"`
 	// Suspects marks the spends whose callers have lately sent a forgery. It may be shorter than Tags.
 	Suspects []bool `cbor:",omitempty"`
 	// Prompt asks the leader not to wait for its beat, as a client waits for an acceptance.
@@ -57,6 +60,25 @@ type Answers struct {
 	// LogEnd is how far the replica had read its log. A state that gets Proof, not Pending, has no undecided spend up to there.
 	LogEnd uint64 `cbor:",omitempty"`
 	Bulk
+}
+
+// MarshalBinary takes the place of CBOR, which would spend longer on the checkpoint's fields than a gateway does on ten answers.
+func (m *Answers) MarshalBinary() ([]byte, error) {
+	head := binary.BigEndian.AppendUint64(nil, m.LogEnd)
+	if m.Checkpoint != nil {
+		head = m.Checkpoint.Append(slices.Grow(head, proof.MaxCheckpointSize))
+	}
+	return head, nil
+}
+
+// UnmarshalBinary undoes MarshalBinary.
+func (m *Answers) UnmarshalBinary(head []byte) error {
+	n, err := binary.Decode(head, binary.BigEndian, &m.LogEnd)
+	if err == nil && n < len(head) {
+		m.Checkpoint = new(proof.Checkpoint)
+		*m.Checkpoint, err = proof.ParseCheckpoint(head[n:])
+	}
+	return err
 }
 
 // Kind says what an answer means, and what its body holds.
@@ -137,6 +159,8 @@ type Status struct {
 	Held string `cbor:",omitempty"`
 	// Release names the build that the node runs.
 	Release string
+	// Clock is the node's wall clock, in Unix milliseconds.
+	Clock int64 `cbor:",omitempty"`
 	// QuorumStart says that a certifier's operator has approved starting on a quorum after a full stop.
 	QuorumStart bool `cbor:",omitempty"`
 	// The rest is about replicas. Of two that claim to lead, the higher Term does.
@@ -149,7 +173,10 @@ type Status struct {
 	CatchingUp bool `cbor:",omitempty"`
 	// Hindrance says why the replica could serve nobody as leader, if that is so.
 	Hindrance string `cbor:",omitempty"`
-	Archived  Archived
+	// Doing says how far a replica that cannot serve yet has come.
+	Doing    string `cbor:",omitempty"`
+	Archived Archived
+	Forecast Forecast `cbor:",omitzero"`
 	// And this about checkers. A gateway's Shards are those whose leaders it hears.
 	Duty   Duty
 	Shards []uint16
@@ -170,10 +197,13 @@ type Archived struct {
 	Place    string // the archive that the rest is about
 	Unread   bool   // the replica has not read it yet, so Round says nothing
 	Round    uint64 // the archive lacks nothing of the shard up to here
+	OfRounds bool   // nor any of those rounds, which only a replica that knows itself a candidate reads back
 	Settled  uint64 // the index up to which the archive needs the log no more
 	GapEnd   uint64 // but it lacks some of the log up to this index, which this replica could not give it
 	Based    bool   // the replica has read back all else that a recovery needs
 	Baseless uint16 // subtrees that it knows to need a new base
 	Hole     string // what it found missing or damaged, until all is mended. With Based, no recovery needs that.
 	FewFiles bool   // the archive's file system will soon have room for no more files
+	// Trouble says why the replica cannot write or read it just now.
+	Trouble string `cbor:",omitempty"`
 }

@@ -1,6 +1,9 @@
 package wire
 
-import "keelstone.example/keelstone/internal/cluster/roster"
+import (
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/sys/release"
+)
 
 // Version is that of the whole protocol between nodes. Two nodes compare theirs
 // when they connect, and do not talk unless they are equal. So no message needs
@@ -8,7 +11,7 @@ import "keelstone.example/keelstone/internal/cluster/roster"
 //
 // Raise it in any release that changes the form or the meaning of a message. A
 // new kind that its receiver may ignore needs no new version.
-const Version = 7
+const Version = 8 + release.Ahead
 
 // listing is one kind of message.
 type listing struct {
@@ -40,6 +43,7 @@ var messages = []listing{
 	{185, "wire.Inquiry", Control, from{gateway}},
 	{186, "wire.Recognized", Control, from{aggregator}},
 	{18, "wire.Status", Control, from{aggregator, certifier, checker, gateway}},
+	{215, "wire.Symptoms", Control, from{aggregator, certifier, checker, gateway}},
 
 	// Proving what became of a spend whose shard is down.
 	{200, "wire.Absences", Data, from{aggregator}},

@@ -20,8 +20,10 @@ func init() {
 // LeavesRequest asks a replica for one page of a subtree's leaves of rounds
 // From to To, starting at the ID Start.
 type LeavesRequest struct {
-	ID       uint64
-	Start    proof.Hash
+	ID    uint64
+	Start proof.Hash
+	// End, unless it is zero, is an ID at which the page stops.
+	End      proof.Hash
 	From, To uint64
 	// Through lets the page go on into later subtrees, up to this one.
 	Through uint8
@@ -29,12 +31,20 @@ type LeavesRequest struct {
 	Halvings uint8
 }
 
+// PageLeaves is the size of a full page of a copy. Tests make it small.
+var PageLeaves = 1 << 15
+
+// PageSize returns the most leaves that a page may have.
+func PageSize(halvings uint8) int { return max(PageLeaves>>halvings, 1) }
+
 // Leaves answers a LeavesRequest. Data is read with ParseLeaves. The subtree
 // goes on at the ID Next, unless that lies in another subtree.
 type Leaves struct {
 	ID     uint64
 	Next   proof.Hash
 	Cannot bool // ask another replica
+	// Leads says that a follower would be a better source.
+	Leads bool
 	// Gone tells a replica of the same shard that a split took the subtree, and
 	// that this one no longer holds it.
 	Gone bool

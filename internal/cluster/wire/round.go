@@ -94,6 +94,8 @@ type Offer struct {
 	Licences []Licence
 	// Final says that no further step will come, so the round need not wait for one.
 	Final bool
+	// NewLeader says that no round has reached the sender's term yet.
+	NewLeader bool `cbor:",omitempty"`
 	// Move covers the round, what the slice stands on, and the cut and roots that it leads to.
 	Move MoveSignature
 }
@@ -151,10 +153,12 @@ type Echo struct {
 }
 
 // Probe asks a gateway, a checker or a replica for a ProbeAnswer, which shows that the link works both ways.
-type Probe struct{}
+type Probe struct {
+	Sent time.Duration `cbor:",omitempty"` // by the asker's clock
+}
 
 // ProbeAnswer answers a Probe.
-type ProbeAnswer struct{}
+type ProbeAnswer Probe
 
 // Health tells a leader how a follower would do in its place.
 type Health struct {
@@ -162,6 +166,10 @@ type Health struct {
 	Resting bool          // it failed as leader not long ago
 	Cost    time.Duration // how badly it would serve, at its recent worst: see package lead
 	Seats   uint8         // a bit for each seat that it reaches
+	// Pauses is how much of the Cost is for its jitter.
+	Pauses time.Duration `cbor:",omitempty"`
+	// QuietGateways is how much of the Cost is for gateways that have been silent only briefly.
+	QuietGateways time.Duration `cbor:",omitempty"`
 }
 
 // Flooded says that a leader is offered more than it can take. Its followers hear it so that

@@ -117,7 +117,7 @@ type RoundsRequest struct {
 // Rounds answers a RoundsRequest with consecutive rounds, as many as the replica has.
 type Rounds struct {
 	ID     uint64
-	Rounds []chain.Round
+	Rounds RoundList
 	Latest uint64
 	// Tie leads from the last of Rounds to round Latest, if its own votes would not be believed.
 	Tie *proof.Consistency `cbor:",omitempty"`

@@ -20,12 +20,16 @@ const (
 	MaxSliceEntries = 1 << 16 // log entries between two cuts
 )
 
-// Ahead streams the spends of one marked log entry to the certifiers, so that
+// Ahead streams the spends of one log entry to the certifiers, so that
 // their signatures are checked before a step needs them. It binds nothing. The
 // shard is the sender's. Data holds whole spends.
 type Ahead struct {
 	Index uint64
-	Xs    []byte `cbor:",omitempty"` // see sigcheck.SpendsGivenXs
+	// Term is the sender's, if the entry is not marked yet, and else zero. Another term's log may have another entry there.
+	Term uint64 `cbor:",omitempty"`
+	// Marked is how far the entries of that term have been marked since they were sent.
+	Marked uint64 `cbor:",omitempty"`
+	Xs     []byte `cbor:",omitempty"` // see sigcheck.SpendsGivenXs
 	Bulk
 }
 
@@ -41,6 +45,7 @@ type StepID struct {
 // Data is the step's witness for PartFirst..PartLast.
 type SlicePart struct {
 	StepID
+	Term                uint64 `cbor:",omitempty"` // the leader's: see Ahead
 	PartFirst, PartLast uint8
 	// Refs names the part's new leaves, in ID order. See AppendRef.
 	Base uint64

@@ -14,6 +14,8 @@ const (
 	maxGrowth  = 16
 	freeGrowth = 64 << 10
 	maxDepth   = 32 // as the decoder's
+	// packedGrowth bounds a list that comes as a string of bytes, such as a RoundList.
+	packedGrowth = 4
 )
 
 // shape is what decoding a value of some type allocates. A nil one allocates nothing.
@@ -109,7 +111,11 @@ func (w *scale) weigh(s *shape, depth int) bool {
 	if major < byteString || major > pairs {
 		return true
 	}
-	if count > uint64(len(rest)) || !w.take(count*s.itemSize) {
+	each := s.itemSize
+	if major < array {
+		each = min(each, packedGrowth)
+	}
+	if count > uint64(len(rest)) || !w.take(count*each) {
 		return false
 	}
 	if major < array {

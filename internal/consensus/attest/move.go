@@ -172,6 +172,8 @@ func (m Move) Check(nodes *roster.Roster, date int64) error {
 		return errors.New("the split is outside the shard's range")
 	case m.splits() && !slices.Contains(nodes.Splits, roster.Split{Parent: m.From.Shard, Shard: m.Split.Shard, First: m.Split.First}):
 		return errors.New("the roster has no such split")
+	case m.splits() && nodes.CallsOff(m.Split.Shard):
+		return errors.New("the split is called off")
 	}
 	return nil
 }

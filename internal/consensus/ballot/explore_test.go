@@ -47,7 +47,8 @@ func TestExplore(t *testing.T) {
 //   - A voter's ballots never go down and none depends on a later one. So any
 //     execution can be reordered to run ballot by ballot, with all five opening
 //     each. The sequencer keeps the three lowest statuses, which justify the most.
-//   - Prepare does not touch the lock, nor Commit the tip. So within a ballot,
+//   - Prepare does not touch the lock, nor Commit the tip. Adopting a lock moves the
+//     tip only as a Prepare on that base would. So within a ballot,
 //     every Prepare can come first. Interleaved bounds do without this step.
 
 // local is one honest certifier, with its votes that lack a quorum so far.

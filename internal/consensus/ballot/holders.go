@@ -42,6 +42,14 @@ func (s HolderSet) Quorum(has func(name string) bool) bool { return roster.Quoru
 // Holders is one set, or two while the record moves from the first to the second. A quorum of each must have it.
 type Holders []HolderSet
 
+// Names lists the replicas of each set.
+func (h Holders) Names() (names []string) {
+	for _, set := range h {
+		names = append(names, set.Names()...)
+	}
+	return names
+}
+
 // Valid reports whether there are one or two sets, each of a possible size.
 func (h Holders) Valid() bool {
 	impossible := func(set HolderSet) bool { return len(set) == 0 || len(set) > roster.MaxReplicas }

@@ -16,9 +16,9 @@ func init() {
 // the lease. Safety does not rest on this. It only keeps candidates from outbidding each other for ever.
 const (
 	// RenewEvery is how often a sequencer renews, and a seat with no sequencer says so.
-	RenewEvery = 200 * time.Millisecond
+	RenewEvery = 100 * time.Millisecond
 	// LeaseTime is how long a renewal lasts. Two in a row may be lost.
-	LeaseTime = 700 * time.Millisecond
+	LeaseTime = 400 * time.Millisecond
 	// VacantFor is how long a lease that has run out, or been yielded, stays vacant. Every candidate has its turn
 	// in that time, which the late renewals of a sequencer that has turned slow would otherwise cut short.
 	VacantFor = 2 * time.Second

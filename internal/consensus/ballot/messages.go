@@ -155,9 +155,11 @@ type Reply struct {
 // Promised carries a status, and the lock and floor whose higher rank it signs.
 type Promised struct {
 	Reply
-	Lock      *Prepared
-	Floor     Rank `cbor:",omitzero"`
-	Signature proof.Signature
+	Lock  *Prepared
+	Floor Rank `cbor:",omitzero"`
+	// CancelEdition is that of the seat's roster.
+	CancelEdition roster.Edition `cbor:",omitzero"`
+	Signature     proof.Signature
 }
 
 // PrepareVote answers the Prepare of a round.

@@ -56,7 +56,6 @@ type Keeper struct {
 
 	poll       poll
 	everPolled bool
-	awaited    [proof.CommitteeSize]bool // the seat has not answered since it was last asked
 	tickedAt   time.Duration
 	askedAt    time.Duration // by a tick
 	delay      delay
@@ -69,7 +68,8 @@ type Keeper struct {
 	damaged      []uint64 // stored rounds to fetch again, in order
 	rootless     []uint64 // see SeekRoots
 	turn         int      // which peer to ask next
-	serving      int      // reads for others that are running
+	window       window
+	serving      int // reads for others that are running
 }
 
 // Open reads the stored rounds, and asks the committee how many there are.
@@ -89,7 +89,7 @@ func Open(env loop.Env, cfg Config) (*Keeper, error) {
 	if err := k.judge.Adopt(stored.Handovers()); err != nil {
 		return nil, errors.Join(err, stored.Close())
 	}
-	k.heardOf, k.heardCut = k.Number(), k.latest.Cut
+	k.heardOf, k.heardCut, k.window.had = k.Number(), k.latest.Cut, k.Number()
 	// Only the wall clock spans a restart. If it is wrong, some spends are refused or wait, and none is lost.
 	// A round is dated at its close, which a change of sequencer can put seconds before its certificate.
 	if pause := PausedAfter(env.Network.RoundLength); k.Number() > 0 && env.Now().Sub(time.UnixMilli(k.latest.Header.Time)).Abs() < 2*pause {
@@ -132,6 +132,11 @@ func (k *Keeper) StoringFor() time.Duration {
 
 // Get reads a stored round, which is thin if it is old. Call it from a job.
 func (k *Keeper) Get(number uint64) (chain.Round, error) { return k.history.Get(number) }
+
+// Checkpoint is Get for a caller that needs only the header and certificate.
+func (k *Keeper) Checkpoint(number uint64) (proof.Checkpoint, error) {
+	return k.history.Checkpoint(number)
+}
 
 // First returns the first round from low to high of which reached is true, or else
 // high. Once true, reached must stay so for later rounds. Call it from a job.
@@ -206,17 +211,9 @@ func (k *Keeper) askForMissing() {
 	}
 	k.judge.AskSeats(k.env)
 	k.turn++
+	k.resizeWindow()
 	if quiet || k.heardOf > k.Number() {
 		k.fetchNext()
-	}
-}
-
-func (k *Keeper) fetchNext() { k.fetch(k.Number()+1, wire.MaxRounds) }
-
-func (k *Keeper) fetch(from uint64, count int) {
-	peers := roster.Except(k.env.Roster().Aggregators(), k.env.Name)
-	if len(peers) > 0 {
-		k.env.Send(peers[k.turn%len(peers)].Name, &wire.RoundsRequest{ID: uint64(k.env.Elapsed()), From: from, Count: count})
 	}
 }
 

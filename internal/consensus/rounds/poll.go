@@ -3,8 +3,10 @@ package rounds
 import (
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/proof"
 )
 
 // poll is one asking of the certifiers for their newest rounds. A replica polls
@@ -14,19 +16,18 @@ type poll struct {
 	nonce    uint64 // ties the answers to this one
 	began    time.Duration
 	answered ballot.Seats
+	repeats  [proof.CommitteeSize]loop.Repeats
 }
 
-// startPoll forgets what the certifiers have answered, so that each tick asks them again.
+// startPoll forgets what the certifiers have answered, so that they are asked again.
 func (k *Keeper) startPoll() {
 	k.poll = poll{number: k.poll.number + 1, nonce: k.env.Rand().Uint64(), began: k.env.Elapsed()}
 }
 
-// askCertifiers asks for their newest rounds. Once a poll is over, a seat that owes an answer is asked
-// only in its turn. Each answer is a whole round, and the rounds may be late because the link is full.
+// askCertifiers asks for their newest rounds.
 func (k *Keeper) askCertifiers() {
-	for _, n := range k.env.Roster().Certifiers() {
-		if !k.Polled() || !k.awaited[n.Index] || k.turn%len(k.awaited) == n.Index {
-			k.awaited[n.Index] = true
+	for seat, n := range k.env.Roster().Certifiers() {
+		if k.poll.repeats[seat].Ask(k.env.Elapsed()) {
 			k.env.Send(n.Name, &wire.LatestRequest{ID: k.poll.nonce})
 		}
 	}

@@ -15,8 +15,11 @@ import (
 )
 
 // startKeeper runs a keeper alone, as a replica whose network file lists no handover.
-func startKeeper(w *simloop.World, name string, c *chaintest.Chain) (k *Keeper) {
-	const tick = 100 * time.Millisecond
+func startKeeper(w *simloop.World, name string, c *chaintest.Chain) *Keeper {
+	return startTicking(w, name, c, 100*time.Millisecond)
+}
+
+func startTicking(w *simloop.World, name string, c *chaintest.Chain, tick time.Duration) (k *Keeper) {
 	w.Add(name, func(env loop.Env) (_ loop.Handler, err error) {
 		env.Network, env.Shape = c.Network, proof.Standard
 		k, err = Open(env, Config{Genesis: c.Rounds[0].Block, TickEvery: tick, Changed: func() {}, Damaged: func() {}})

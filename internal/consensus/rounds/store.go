@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	maxUnverified = 4 * wire.MaxRounds
-	maxReports    = 2 // from one node: it may answer the poll and the judge
+	maxUnverified = 4 * wire.MaxRounds // beside those that were asked for
+	maxReports    = 2                  // from one node: it may answer the poll and the judge
 	noSeat        = -1
 )
 
@@ -59,7 +59,7 @@ func byRoundThenFullest(a, b candidate) int {
 func (k *Keeper) takeLatest(from roster.Node, m *wire.Latest) {
 	k.takeReport(from, m)
 	if from.Role == roster.Certifier {
-		k.awaited[from.Index] = false
+		k.poll.repeats[from.Index].Answered(k.env.Elapsed())
 	}
 	// Only a replica that is catching up has no better. But a certifier that knows
 	// of no round gives round 0 without its roots, and that answers a poll.
@@ -100,6 +100,7 @@ func (k *Keeper) takeReport(from roster.Node, m *wire.Latest) {
 }
 
 func (k *Keeper) takeRounds(m *wire.Rounds) {
+	k.timeAnswer(m)
 	before := len(k.unverified)
 	for _, round := range m.Rounds {
 		k.take(candidate{Round: round, seat: noSeat})
@@ -115,7 +116,7 @@ func (k *Keeper) take(c candidate) {
 	switch {
 	case !wanted:
 		k.count(c)
-	case len(k.unverified) < maxUnverified:
+	case len(k.unverified) < maxUnverified+k.awaitedRounds():
 		k.unverified = append(k.unverified, c)
 	}
 }
@@ -163,7 +164,7 @@ func (k *Keeper) store() {
 		if k.Number() > before {
 			k.learnedAt = k.env.Elapsed()
 			if k.heardOf > k.Number() {
-				k.fetchNext()
+				k.fetchAhead()
 			}
 		}
 		k.cfg.Changed()
@@ -215,7 +216,7 @@ func (k *Keeper) sift(arrived inbox, vouchedFor []proof.Hash) (believed []candid
 func (k *Keeper) keep(verified []candidate) {
 	verified = slices.DeleteFunc(verified, func(c candidate) bool { return c.Header.Round <= k.Number() })
 	verified = slices.CompactFunc(verified, func(a, b candidate) bool { return byRound(a, b) == 0 })
-	k.unsaved = slices.Clone(verified[:min(len(verified), wire.MaxRounds)])
+	k.unsaved = slices.Clone(verified[:min(len(verified), max(wire.MaxRounds, k.awaitedRounds()))])
 }
 
 // write runs in a job. verified is sorted by round.

@@ -2,6 +2,9 @@ package shardlog
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 // confirmation is a call of Confirm that waits. A heartbeat carries the serial of the latest, and its answer echoes that.
@@ -20,8 +23,7 @@ func (l *Log) Confirm(done func(leads bool)) {
 		l.env.After(0, func() { done(false) })
 		return
 	}
-	s.serial++
-	s.unconfirmed = append(s.unconfirmed, confirmation{s.serial, s.ticks, done})
+	s.confirmations.add(s.ticks, done)
 	for _, peer := range l.peers() {
 		l.signal(&pb.Message{Type: pb.MsgHeartbeat.Enum(), To: new(raftID(peer)), Term: new(l.wal.Term())})
 	}
@@ -34,32 +36,49 @@ func (l *Log) Irreplaceable(liars int) bool {
 	return l.leading != nil && l.leading.marker.Irreplaceable(liars)
 }
 
-// reviewConfirmations ends those that a majority has answered, or has left waiting for too long.
-func (l *Log) reviewConfirmations() {
-	for s := l.leading; len(s.unconfirmed) > 0; s.unconfirmed = s.unconfirmed[1:] {
-		c, answers := s.unconfirmed[0], 1
-		for _, echoed := range s.echoed {
+func (l *Log) reviewConfirmations() { l.leading.confirmations.review(len(l.names), l.leading.ticks) }
+
+// confirmations is one term's calls of Confirm.
+type confirmations struct {
+	env     loop.Env
+	serial  uint64                     // of the latest
+	echoed  [roster.MaxReplicas]uint64 // the highest serial, by follower
+	waiting []confirmation
+}
+
+func (cs *confirmations) add(tick int, done func(leads bool)) {
+	cs.serial++
+	cs.waiting = append(cs.waiting, confirmation{cs.serial, tick, done})
+}
+
+// takeEcho reports whether the serial is one that has been sent, and so counts.
+func (cs *confirmations) takeEcho(peer int, serial uint64) bool {
+	if serial > cs.serial {
+		return false
+	}
+	cs.echoed[peer] = max(cs.echoed[peer], serial)
+	return true
+}
+
+// review ends those that a majority of the replicas has answered, or has left waiting for too long.
+func (cs *confirmations) review(replicas, tick int) {
+	for ; len(cs.waiting) > 0; cs.waiting = cs.waiting[1:] {
+		c, answers := cs.waiting[0], 1
+		for _, echoed := range cs.echoed {
 			if echoed >= c.serial {
 				answers++
 			}
 		}
-		leads := answers > len(l.names)/2
-		if !leads && s.ticks-c.tick < 2*quorumTicks {
+		leads := answers > replicas/2
+		if !leads && tick-c.tick < 2*quorumTicks {
 			return
 		}
-		l.env.After(0, func() { c.done(leads) })
+		cs.env.After(0, func() { c.done(leads) })
 	}
 }
 
-func (l *Log) takeEcho(peer int, serial uint64) {
-	if s := l.leading; serial <= s.serial {
-		s.echoed[peer] = max(s.echoed[peer], serial)
-		l.reviewConfirmations()
-	}
-}
-
-func (l *Log) failConfirmations() {
-	for _, c := range l.leading.unconfirmed {
-		l.env.After(0, func() { c.done(false) })
+func (cs *confirmations) fail() {
+	for _, c := range cs.waiting {
+		cs.env.After(0, func() { c.done(false) })
 	}
 }

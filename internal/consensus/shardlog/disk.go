@@ -2,6 +2,7 @@ package shardlog
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -18,10 +19,10 @@ const (
 	leastBytes = 256 << 20 // with less free, new spends should be refused
 	maxHeld    = 1 << 14   // acknowledgements that wait for a sync
 
-	// While a follower is being told to copy a tree, the leader keeps this many
-	// more segments. Otherwise each copy could be too old by the time it is done.
-	copyingSegments = 64
-	copyingTime     = 2 * time.Second
+	// While a follower copies a tree, and until it has the log after that, the leader keeps far
+	// more: up to half as much as is free. Otherwise each copy could be too old by the time it is done.
+	copyingEntries = 1 << 20
+	copyingTime    = time.Minute // of silence, after which it is given up
 )
 
 // space is how much of the disk was free when it was last measured.
@@ -57,6 +58,7 @@ type diskState struct {
 	rereading            bool
 	full                 bool // a write failed for lack of space, and none has worked since
 	space                space
+	free                 int64
 	lastSyncs            uint64
 }
 
@@ -181,7 +183,7 @@ func (l *Log) tickDisk() {
 	l.env.Go(func() { free, err = l.env.FS.Free() }, func() {
 		d.checking = false
 		if err == nil && !l.closed {
-			d.space = spaceOf(free)
+			d.space, d.free = spaceOf(free), free
 			l.trim()
 		}
 	})
@@ -189,12 +191,29 @@ func (l *Log) tickDisk() {
 
 // trim drops what neither the host, nor Raft, nor a peer that lags a little needs.
 func (l *Log) trim() {
-	keep := l.config.TailBytes
-	if l.leading != nil && l.env.Elapsed() < l.leading.copyingUntil {
-		keep += copyingSegments * l.config.SegmentBytes
-	}
+	upTo, keep := min(l.hostCut.Index, l.commit, l.hold), l.config.TailBytes
 	if l.disk.space != ample {
-		keep = 0
+		l.wal.Trim(upTo, 0, maxTail)
+		return
 	}
-	l.wal.Trim(min(l.hostCut.Index, l.commit, l.hold), keep, maxTail)
+	l.wal.Trim(min(upTo, l.awaitedAfter()), keep, maxTail)
+	l.wal.Trim(upTo, keep+l.disk.free/2, copyingEntries)
+}
+
+// awaitedAfter returns the lowest index after which a follower that has had to copy a tree still needs the log.
+func (l *Log) awaitedAfter() uint64 {
+	lowest := uint64(math.MaxUint64)
+	for peer := range l.names {
+		if l.leading != nil && l.env.Elapsed() < l.leading.copyingUntil[peer] {
+			lowest = min(lowest, l.progress(peer).Match)
+		}
+	}
+	return lowest
+}
+
+// extendCopying follows each answer of a follower. One that was sent for a tree counts as copying until it has caught up.
+func (l *Log) extendCopying(peer int) {
+	if until, now := &l.leading.copyingUntil[peer], l.env.Elapsed(); now < *until && l.progress(peer).Match < l.hostCut.Index {
+		*until = now + copyingTime
+	}
 }

@@ -228,6 +228,9 @@ func (l *Log) support(who, enough int) {
 	claim := fence.SignClaim(l.env.Network.ID, l.env.Key, l.config.Shard, term, uint8(l.self), l.nonce)
 	c.candidacy, c.deadline = fence.NewCandidacy(l.env, claim), l.env.Elapsed()+claimTime
 	l.election.rivals.rumoured = 0
+	if e := &l.election; l.env.Elapsed() < e.doubtUntil { // even a claim that fails deposes that leader
+		e.doubtUntil = l.env.Elapsed() + restTime
+	}
 	c.candidacy.Ask()
 	claims.Inc()
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/fence"
 )
 
 // Durations in these tests are simulated, so they do not depend on the machine.
@@ -44,6 +45,31 @@ func TestFailover(t *testing.T) {
 			slices.Sort(took)
 			t.Logf("median %v, worst %v", took[len(took)/2], took[len(took)-1])
 		})
+	}
+}
+
+// With a site lost a claim needs every seat that is left, so two claims at once would both fail.
+func TestFollowersThatStandTogetherMakeOneClaim(t *testing.T) {
+	for seed := range uint64(8) {
+		s := newShard(t, seed, 3)
+		s.Latency = links["far"]
+		s.commit(2)
+		old, claimed := s.leader(), map[string]bool{}
+		late := s.replicas[(slices.Index(s.replicas, old)+1+int(seed%2))%3]
+		s.Hook = func(p *simloop.Packet) {
+			if p.From == old.Node && p.To == late.Node { // which undoes the stagger between the followers
+				p.Delay = tick
+			}
+			if _, claims := p.Message.(*fence.Ask); claims && p.From != old.Node {
+				claimed[p.From.Name] = true
+			}
+		}
+		s.Run(time.Second)
+		old.Crash()
+		s.awaitLeader()
+		if len(claimed) != 1 {
+			t.Errorf("seed %d: claims came from %v", seed, claimed)
+		}
 	}
 }
 

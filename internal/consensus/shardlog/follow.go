@@ -19,14 +19,19 @@ func (l *Log) peers() []int {
 
 // fromLeader delivers a heartbeat or an append. That ends a pre-vote, but not a
 // claim of a later term, which will depose that leader in any case. Just after
-// a connection broke it proves nothing: it may have been on its way down another.
+// the leader was lost it proves nothing: it may have been on its way down another connection, or be that late.
 func (l *Log) fromLeader(m *pb.Message, mark uint64) {
 	e, term := &l.election, m.GetTerm()
+	doubted := term == e.doubtTerm && l.env.Elapsed() < e.doubtUntil
+	if doubted && e.silence > silenceTicks { // late entries would make this log longer than the candidate's
+		l.drain()
+		return
+	}
 	l.deliver(m)
 	if term < l.wal.Term() || l.leading != nil {
 		return
 	}
-	if term == e.doubtTerm && l.env.Elapsed() < e.doubtUntil {
+	if doubted {
 		l.forgetLeader()
 		return
 	}
@@ -42,16 +47,16 @@ func (l *Log) disconnected(peer int) {
 	case l.leading != nil:
 		l.node.ReportUnreachable(raftID(peer))
 	case peer == l.leader:
-		l.election.doubtTerm, l.election.doubtUntil = l.wal.Term(), l.env.Elapsed()+doubtTime
 		l.loseLeader("disconnected")
 	}
 }
 
 // loseLeader frees this replica to grant pre-votes and to campaign. If it alone
-// lost the leader, the others ignore it, and the next heartbeat brings it back.
+// lost the leader, the others ignore it, and a later heartbeat brings it back.
 func (l *Log) loseLeader(why string) {
 	l.env.Log.Info("lost the shard's leader", "leader", l.Leader(), "why", why)
 	l.forgetLeader()
+	l.election.doubtTerm, l.election.doubtUntil = l.wal.Term(), l.env.Elapsed()+doubtTime
 	l.election.leaderless = l.env.Elapsed()
 	if e := &l.election; e.campaign == nil {
 		l.campaignAfter(max(l.stagger(), e.notBefore-l.env.Elapsed()))
@@ -78,7 +83,18 @@ func (l *Log) onPreVote(peer int, s *Signal, m *pb.Message) {
 			return
 		}
 	}
-	l.deliver(m)
+	if !l.goesBefore(replicaOf(m.GetFrom()), s) {
+		l.deliver(m)
+	}
+}
+
+// goesBefore reports whether a peer's pre-vote has crossed with this replica's, which has the same log and a better rank.
+// If each granted the other's, both would claim the term and split the seats. It does not hold for
+// long, so a replica that cannot win keeps no other from it.
+func (l *Log) goesBefore(peer int, s *Signal) bool {
+	c := l.election.campaign
+	justAsked := c != nil && c.candidacy == nil && c.ping == 0 && c.deadline-l.env.Elapsed() > pollTime/2
+	return justAsked && s.Term == l.wal.Term()+1 && s.position() == l.wal.Last() && l.rank(l.self) < l.rank(peer)
 }
 
 // onPreVoteAnswer keeps grants from Raft, which would enter the next term unclaimed.

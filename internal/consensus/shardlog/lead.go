@@ -26,11 +26,9 @@ type leadState struct {
 	ticks     int
 	checking  bool // see checkUnmarked
 
-	copyingUntil time.Duration // a follower is copying a tree, and will need the log after it
+	copyingUntil [roster.MaxReplicas]time.Duration // that follower is copying a tree, and will need the log after it
 
-	serial      uint64                     // of the latest Confirm
-	echoed      [roster.MaxReplicas]uint64 // the highest serial, by follower
-	unconfirmed []confirmation
+	confirmations confirmations
 
 	unwitnessed int // ticks
 	yieldEnd    time.Duration
@@ -51,6 +49,8 @@ func (l *Log) startLeading() {
 		mandate:   l.election.campaign.mandate,
 		candidacy: l.election.campaign.candidacy,
 		marker:    fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
+
+		confirmations: confirmations{env: l.env},
 	}
 	l.election.campaign, l.election.leaderMark = nil, 0
 	l.checkUnmarked()
@@ -59,7 +59,7 @@ func (l *Log) startLeading() {
 func (l *Log) stopLeading() {
 	if l.leading != nil {
 		l.leading.marker.Stop()
-		l.failConfirmations()
+		l.leading.confirmations.fail()
 		l.leading = nil
 	}
 }
@@ -154,9 +154,13 @@ func (l *Log) progress(peer int) (progress tracker.Progress) {
 
 // heardFollower looks at an answer in the leader's own term, and reports whether Raft should have it.
 func (l *Log) heardFollower(peer int, s *Signal) bool {
+	l.extendCopying(peer)
 	switch {
 	case s.Type == pb.MsgHeartbeatResp: // it says nothing of the follower's log
-		l.takeEcho(peer, s.Hint)
+		counts := l.leading.confirmations.takeEcho(peer, s.Hint)
+		if counts {
+			l.reviewConfirmations()
+		}
 	case s.Index > l.wal.Last().Index:
 		return false // it has restored a later leader's cut
 	case s.Reject && s.Index > 0 && s.Index == l.progress(peer).Match:

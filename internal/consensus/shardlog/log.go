@@ -16,6 +16,14 @@
 // Raft sees terms and indexes only. Data goes straight between messages and
 // package wal, so Raft never copies it or waits for the disk.
 //
+// Its jobs, by file:
+//
+//	the host's side  host.go (calls in), tell.go (calls out), confirm.go
+//	election         elect.go, terms.go, mandates.go, members.go
+//	replication      lead.go, outbox.go, follow.go, vet.go, acks.go
+//	disk and repair  disk.go, repair.go, unmarked.go
+//	driving Raft     raft.go, storage.go
+//
 // A Log lives on its node's loop. Read and First may also be called from jobs.
 package shardlog
 
@@ -65,12 +73,13 @@ var (
 // Config is a log's settings. Zero sizes mean the defaults.
 type Config struct {
 	Shard        uint16
-	Awaited      bool   // clients wait for its first leader, so the preferred replica gets no head start
-	Vetter       Vetter // nil takes peers' entries on trust
-	SegmentBytes int64  // of one file; 64 MiB
-	TailBytes    int64  // kept behind the host's synced cut, for lagging peers; 1 GiB
-	HoldEntries  uint64 // kept for a Hold before new spends should be refused; 4 million, in 400 MB of memory
-	CacheBytes   int64  // of recent entries kept in memory; 64 MiB
+	Awaited      bool       // clients wait for its first leader, so the preferred replica gets no head start
+	Vetter       Vetter     // nil takes peers' entries on trust
+	SegmentBytes int64      // of one file; 64 MiB
+	TailBytes    int64      // kept behind the host's synced cut, for lagging peers; 1 GiB
+	HoldEntries  uint64     // kept for a Hold before new spends should be refused; 4 million, in 400 MB of memory
+	CacheBytes   int64      // of recent entries kept in memory; 64 MiB
+	Early        *wal.Early // what was read ahead of a switch of programs, if any
 
 	// Committee returns the newest that the certified rounds name. If it is nil, only the roster has certifiers' keys.
 	Committee func() proof.Committee
@@ -139,6 +148,7 @@ type Log struct {
 // Open recovers the replica's log and joins its shard. It does not campaign until SetEligible.
 func Open(env loop.Env, config Config, host Host) (*Log, error) {
 	l := &Log{env: env, config: config.withDefaults(), host: host, self: nobody, nonce: env.Rand().Uint64(), hold: math.MaxUint64}
+	l.vetting = vetting{env: env, vetter: config.Vetter, accuse: l.accuse, jobEnded: l.vetJobEnded}
 	l.roster = env.Roster()
 	if l.roster.Archive != "" { // until the host says how much the archive has
 		l.hold = 0
@@ -182,7 +192,7 @@ func (l *Log) openFiles() error {
 	if err != nil {
 		return err
 	}
-	options := wal.Options{SegmentBytes: l.config.SegmentBytes, CacheBytes: l.config.CacheBytes}
+	options := wal.Options{SegmentBytes: l.config.SegmentBytes, CacheBytes: l.config.CacheBytes, Early: l.config.Early}
 	for i := 0; i < len(options.Seed); i += 8 {
 		binary.BigEndian.PutUint64(options.Seed[i:], l.env.Rand().Uint64())
 	}
@@ -198,7 +208,7 @@ func (l *Log) Handle(from roster.Node, m any) bool {
 	peer := ownShard && from.Index != l.self && from.Index < len(l.names)
 	switch m.(type) {
 	case *Signal, *Append, *Fetch, *Fetched:
-		if peer && !l.closed && !l.banned(from.Index) {
+		if peer && !l.closed && !l.vetting.banned(from.Index) {
 			l.fromPeer(from.Index, m)
 		}
 	case *fence.Granted, *fence.Noted, *fence.Heard, *fence.Refused, *fence.Pong, *fence.TailRequest:
@@ -229,7 +239,31 @@ func (l *Log) fromPeer(peer int, m any) {
 	case *Fetch:
 		l.onFetch(peer, m)
 	case *Fetched:
-		l.afterVetting(peer, m.Data, nil, func() { l.onFetched(peer, m) })
+		l.vetting.add(peer, m.Data, nil, func() { l.onFetched(peer, m) })
+	}
+}
+
+// vetAppend drops an entry that was damaged on its way, for which its leader is not to blame.
+func (l *Log) vetAppend(peer int, a *Append) {
+	if len(a.Data) <= MaxEntry && disk.Checksum(0, a.Data) == a.Sum {
+		l.vetting.add(peer, a.Data, a.Aid, func() { l.onAppend(peer, a) })
+	}
+}
+
+func (l *Log) vetJobEnded() {
+	if l.closed {
+		return
+	}
+	for _, peer := range l.peers() {
+		l.vetting.advance(peer)
+	}
+	l.settle()
+}
+
+func (l *Log) accuse(peer int, why error) {
+	l.env.Log.Error("a peer sent a false log entry: it lies, or its memory is bad", "peer", l.names[peer], "error", why)
+	if peer == l.leader {
+		l.loseLeader("it sent a false entry")
 	}
 }
 

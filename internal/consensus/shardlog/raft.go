@@ -147,7 +147,7 @@ func (l *Log) signal(m *pb.Message) {
 	}
 	switch s.Type {
 	case pb.MsgHeartbeat:
-		s.Mark, s.Hint, s.Mandate = l.Marked().Index, l.leading.serial, l.leading.mandate
+		s.Mark, s.Hint, s.Mandate = l.Marked().Index, l.leading.confirmations.serial, l.leading.mandate
 	case pb.MsgHeartbeatResp:
 		s.Hint = l.echo
 	case pb.MsgAppResp:
@@ -158,7 +158,7 @@ func (l *Log) signal(m *pb.Message) {
 	case pb.MsgSnap:
 		base := m.GetSnapshot().GetMetadata()
 		s.LogTerm, s.Index = base.GetTerm(), base.GetIndex()
-		l.leading.copyingUntil = l.env.Elapsed() + copyingTime
+		l.leading.copyingUntil[to] = l.env.Elapsed() + copyingTime
 		l.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure) // so that it is offered again at the next heartbeat
 	}
 	l.env.Send(l.names[to], s)

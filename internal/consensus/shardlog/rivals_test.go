@@ -39,12 +39,12 @@ func TestRivalsDelayAnElectionLittle(t *testing.T) {
 			for seed := range uint64(seeds) {
 				s := newShard(t, seed, 3+2*int(seed%2))
 				for _, r := range s.replicas {
-					r.log.config.Vetter = nil // so that the warm-up draws on the seed as it did when the limits were set
+					r.log.vetting.vetter = nil // so that the warm-up draws on the seed as it did when the limits were set
 				}
 				s.commit(2)
 				s.Run(time.Second)
 				for _, r := range s.replicas {
-					r.log.config.Vetter = r
+					r.log.vetting.vetter = r
 				}
 				old := s.leader()
 				c.setUp(s, s.replicas[1])

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // A marked entry is never dropped, so one that no round can take would stop the shard. A replica
@@ -30,6 +30,12 @@ type Vetter interface {
 
 // vetting is the messages that wait for a verdict on their own data, or on an earlier one's.
 type vetting struct {
+	env    loop.Env
+	vetter Vetter // nil takes everything on trust
+	// accuse is told of a peer that has just been banned. jobEnded must call advance for each peer.
+	accuse   func(peer int, why error)
+	jobEnded func()
+
 	peers [roster.MaxReplicas]vetQueue
 	jobs  int
 }
@@ -49,35 +55,28 @@ type arrival struct {
 	verdict error
 }
 
-func (l *Log) banned(peer int) bool { return l.env.Elapsed() < l.vetting.peers[peer].bannedUntil }
+func (v *vetting) banned(peer int) bool { return v.env.Elapsed() < v.peers[peer].bannedUntil }
 
-// afterVetting calls take if the host approves of the data, in the order in which the peer's messages came.
-func (l *Log) afterVetting(peer int, data, aid []byte, take func()) {
-	if l.config.Vetter == nil {
+// add calls take if the host approves of the data, in the order in which the peer's messages came.
+func (v *vetting) add(peer int, data, aid []byte, take func()) {
+	if v.vetter == nil {
 		take()
 		return
 	}
-	q := &l.vetting.peers[peer]
+	q := &v.peers[peer]
 	if len(q.waiting) >= maxQueued || q.bytes >= maxBacklog {
 		return
 	}
 	q.waiting = append(q.waiting, &arrival{data: data, aid: aid, take: take, vetted: len(data) == 0})
 	q.bytes += len(data) + len(aid)
-	l.advanceVetting(peer)
+	v.advance(peer)
 }
 
-// vetAppend drops an entry that was damaged on its way, for which its leader is not to blame.
-func (l *Log) vetAppend(peer int, a *Append) {
-	if len(a.Data) <= MaxEntry && disk.Checksum(0, a.Data) == a.Sum {
-		l.afterVetting(peer, a.Data, a.Aid, func() { l.onAppend(peer, a) })
-	}
-}
-
-func (l *Log) advanceVetting(peer int) {
-	q := &l.vetting.peers[peer]
-	for ; q.started < len(q.waiting) && (q.waiting[q.started].vetted || l.vetting.jobs < maxVetJobs); q.started++ {
+func (v *vetting) advance(peer int) {
+	q := &v.peers[peer]
+	for ; q.started < len(q.waiting) && (q.waiting[q.started].vetted || v.jobs < maxVetJobs); q.started++ {
 		if a := q.waiting[q.started]; !a.vetted {
-			l.startVetting(a)
+			v.start(a)
 		}
 	}
 	ready := 0
@@ -89,34 +88,21 @@ func (l *Log) advanceVetting(peer int) {
 	for _, a := range taken {
 		q.bytes -= len(a.data) + len(a.aid)
 		switch {
-		case l.banned(peer):
+		case v.banned(peer):
 		case a.verdict != nil:
-			l.ban(peer, a.verdict)
-		case len(a.data) == 0 || !l.config.Vetter.Premature(a.data):
+			q.bannedUntil = v.env.Elapsed() + banTime
+			v.accuse(peer, a.verdict)
+		case len(a.data) == 0 || !v.vetter.Premature(a.data):
 			a.take()
 		}
 	}
 }
 
-func (l *Log) startVetting(a *arrival) {
-	l.vetting.jobs++
-	l.env.Go(func() { a.verdict = l.config.Vetter.Vet(a.data, a.aid) }, func() {
-		l.vetting.jobs--
+func (v *vetting) start(a *arrival) {
+	v.jobs++
+	v.env.Go(func() { a.verdict = v.vetter.Vet(a.data, a.aid) }, func() {
+		v.jobs--
 		a.vetted = true
-		if l.closed {
-			return
-		}
-		for _, peer := range l.peers() {
-			l.advanceVetting(peer)
-		}
-		l.settle()
+		v.jobEnded()
 	})
-}
-
-func (l *Log) ban(peer int, why error) {
-	l.env.Log.Error("a peer sent a false log entry: it lies, or its memory is bad", "peer", l.names[peer], "error", why)
-	l.vetting.peers[peer].bannedUntil = l.env.Elapsed() + banTime
-	if peer == l.leader {
-		l.loseLeader("it sent a false entry")
-	}
 }

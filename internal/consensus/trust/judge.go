@@ -138,12 +138,16 @@ func (j *Judge) Checkpoint(c proof.Checkpoint) (*proof.Certified, error) {
 // on other grounds.
 func (j *Judge) Votes(c proof.Checkpoint) (*proof.Certified, error) {
 	certified, err := j.verifier.VerifyVotes(c)
+	j.noteUnknownEpoch(err)
+	return certified, err
+}
+
+func (j *Judge) noteUnknownEpoch(err error) {
 	if errors.Is(err, proof.ErrUnknownEpoch) {
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.lagging = true
 	}
-	return certified, err
 }
 
 // Sitting reports why checkpoints that anyone may have brought are not signed by five of the committee

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/votes"
 	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
@@ -77,9 +78,12 @@ func (j *Judge) checkVotes(rounds []chain.Round) []error {
 		}
 	}
 	errs := make([]error, len(rounds))
-	_ = parallel.Run(len(rounds), min(runtime.GOMAXPROCS(0), maxVerifiers), func(i int) error {
-		_, err := j.Votes(rounds[i].Checkpoint())
-		errs[i] = errors.Join(err, rounds[i].CheckThin())
+	batches := slices.Collect(slices.Chunk(rounds, votes.Batch))
+	_ = parallel.Run(len(batches), min(runtime.GOMAXPROCS(0), maxVerifiers), func(n int) error {
+		for i, err := range votes.Verify(j.verifier, batches[n]) {
+			j.noteUnknownEpoch(err)
+			errs[n*votes.Batch+i] = errors.Join(err, batches[n][i].CheckThin())
+		}
 		return nil // one round's error must not stop the others
 	})
 	return errs

@@ -144,8 +144,8 @@ func (b Block) follows(parent Block) error {
 // cutFollows allows each shard to move forward in its log, and to give the top
 // of its range to new shards. It allows nothing else.
 func cutFollows(cut, parent proof.Cut) error {
-	for _, old := range parent {
-		now, ok := cut.Of(old.Shard)
+	for i, old := range parent {
+		now, ok := cut[min(i, len(cut)):].Of(old.Shard) // both are in order, so it is first unless a shard has split
 		if !ok || now.First != old.First || now.Last > old.Last {
 			return fmt.Errorf("shard %d is gone or has moved", old.Shard)
 		}

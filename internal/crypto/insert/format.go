@@ -59,9 +59,12 @@ func AppendClosed(dst, tags []byte, chain *proof.Hash) []byte {
 	return dst
 }
 
-// AppendOpened appends the witness of a bucket with all its leaves, in chain order.
-func AppendOpened(dst, tags []byte, old []proof.Leaf) []byte {
-	return AppendLeaves(append(append(dst, byte(len(tags)/proof.TagSize)), tags...), old)
+// AppendOpened appends the witness of a bucket that Opens opens. It ends with room for
+// all the bucket's leaves, which the caller writes in chain order.
+func AppendOpened(dst, tags []byte) (_ []byte, room int) {
+	count := len(tags) / proof.TagSize
+	dst = append(append(dst, byte(count)), tags...)
+	return append(dst, make([]byte, count*proof.LeafSize)...), len(dst)
 }
 
 // AppendPiece starts a piece of an audit page. A WitnessPiece's witness follows.

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -44,11 +46,13 @@ func Audience(network proof.Hash) string { return hex.EncodeToString(network[:8]
 
 // MintDeviceToken signs a token for a device, as a maker's server does.
 func MintDeviceToken(key ed25519.PrivateKey, network proof.Hash, device string, expires time.Time) string {
-	// Neither can fail.
-	header, _ := json.Marshal(map[string]string{"alg": "EdDSA", "kid": KeyID(proof.PublicKey(key[ed25519.SeedSize:]))})
-	claims, _ := json.Marshal(map[string]any{"sub": device, "exp": expires.Unix(), "aud": Audience(network)})
-	signed := tokenEncoding.EncodeToString(header) + "." + tokenEncoding.EncodeToString(claims)
-	return signed + "." + tokenEncoding.EncodeToString(ed25519.Sign(key, []byte(signed)))
+	subject, _ := json.Marshal(device) // cannot fail
+	header := fmt.Appendf(nil, `{"alg":"EdDSA","kid":"%s"}`, KeyID(proof.PublicKey(key[ed25519.SeedSize:])))
+	claims := fmt.Appendf(nil, `{"aud":"%s","exp":%d,"sub":%s}`, Audience(network), expires.Unix(), subject)
+	signed := tokenEncoding.AppendEncode(make([]byte, 0, usualPartBytes), header)
+	signed = tokenEncoding.AppendEncode(append(signed, '.'), claims)
+	signature := signing.Sign(key, signed)
+	return string(tokenEncoding.AppendEncode(append(signed, '.'), signature[:]))
 }
 
 // isDeviceToken tells one from an ordinary token, which has no dot.

@@ -72,7 +72,7 @@ func (o *observer) share(signs admission.Signs, seconds int, senders ...*sender)
 		o.play(spell{signs: signs, finished: 10_000, lasting: time.Millisecond})
 		for i, s := range senders {
 			for range s.perSecond / 1000 {
-				if s.turn++; spend(o.Controller, o.now, s.accounts[s.turn%len(s.accounts)]) == admission.Admitted {
+				if s.turn++; o.spend(s.accounts[s.turn%len(s.accounts)]) {
 					admitted[i]++
 				}
 			}
@@ -104,6 +104,15 @@ func TestTheRoomIsSharedFairly(t *testing.T) {
 				t.Errorf("%s: admitted %v, want about %v", name, got, c.want)
 			}
 		}
+	}
+}
+
+func TestALightCallerIsSparedWhenAFloodOverfillsTheWindow(t *testing.T) {
+	o, senders := observer{Controller: newController()}, []*sender{alone(new(admission.Account), 3000), alone(new(admission.Account), 100_000)}
+	o.share(queued, 3, senders...)
+	o.inFlight += o.inFlight / 8
+	if got := o.share(queued, 1, senders...); got[0] != 3000 {
+		t.Fatalf("admitted %v", got)
 	}
 }
 

@@ -16,10 +16,11 @@ type machine struct {
 	capacity float64 // calls a second
 	caller   admission.Account
 
-	now           time.Duration
-	unread, ready queue
-	waiting       float64 // for their round
-	finished      float64
+	now             time.Duration
+	unread, ready   queue
+	waiting         float64 // for their round
+	finished        float64
+	admitted, shown int // calls in all, and those finished by the last signs
 }
 
 // queue holds calls, by when they joined it.
@@ -89,6 +90,7 @@ func (m *machine) offer(perSecond float64, seconds int) (o outcome) {
 		for ; halves >= 1 && m.unread.take(1) > 0; halves-- {
 			if spend(m.Controller, m.now, &m.caller) == admission.Admitted {
 				m.waiting++
+				m.admitted++
 			} else {
 				o.refused++
 			}
@@ -97,9 +99,11 @@ func (m *machine) offer(perSecond float64, seconds int) (o outcome) {
 			m.ready, m.waiting = append(m.ready, arrival{m.waiting, m.now}), 0
 		}
 		m.finished += m.ready.take(halves)
-		signs := admission.Signs{Requests: m.unread.age(m.now), Answers: m.ready.age(m.now), Finished: int64(m.finished)}
+		signs := admission.Signs{Requests: m.unread.age(m.now), Answers: m.ready.age(m.now), InFlight: m.admitted - int(m.finished)}
 		o.request, o.answer = max(o.request, signs.Requests), max(o.answer, signs.Answers)
 		if m.now%m.Interval() == 0 {
+			signs.Finished, m.shown = int(m.finished)-m.shown, int(m.finished)
+			signs.Certified = signs.Finished
 			m.Observe(m.now, signs)
 		}
 	}
@@ -146,9 +150,18 @@ func TestAGatewayThatGetsItsCoresBackUsesThem(t *testing.T) {
 // observer shows a controller its signs.
 type observer struct {
 	*admission.Controller
-	caller   admission.Account
-	now      time.Duration
-	finished int64
+	caller             admission.Account
+	now                time.Duration
+	inFlight, finished int // the latter since the last signs
+}
+
+// spend reports whether one is admitted.
+func (o *observer) spend(from *admission.Account) bool {
+	admitted := spend(o.Controller, o.now, from) == admission.Admitted
+	if admitted {
+		o.inFlight++
+	}
+	return admitted
 }
 
 // spell is a time with the same signs, and so many new spends, polls with passes and final answers in a second.
@@ -167,12 +180,14 @@ func (o *observer) play(spells ...spell) (refused int) {
 				o.Admit(o.now, admission.Request{From: &o.caller, Lookup: true, States: 1}, hasPass)
 			}
 			for range s.spends / 1000 {
-				if spend(o.Controller, o.now, &o.caller) != admission.Admitted {
+				if !o.spend(&o.caller) {
 					refused++
 				}
 			}
-			o.finished += int64(s.finished / 1000)
-			if s.signs.Finished = o.finished; o.now%o.Interval() == 0 {
+			finished := min(s.finished/1000, o.inFlight)
+			o.inFlight, o.finished = o.inFlight-finished, o.finished+finished
+			if o.now%o.Interval() == 0 {
+				s.signs.InFlight, s.signs.Finished, s.signs.Certified, o.finished = o.inFlight, o.finished, o.finished, 0
 				o.Observe(o.now, s.signs)
 			}
 		}
@@ -180,25 +195,28 @@ func (o *observer) play(spells ...spell) (refused int) {
 	return refused
 }
 
-var queued, late = admission.Signs{Answers: 800 * time.Millisecond}, admission.Signs{Answers: 4 * time.Second}
+var queued, late = admission.Signs{Answers: 450 * time.Millisecond}, admission.Signs{Answers: 4 * time.Second}
 
-func TestTheRateIsThePaceAtWhichQueuedAnswersLeave(t *testing.T) {
+// usual is a load that is carried.
+var usual = spell{spends: 8000, finished: 10_000, lasting: 3 * time.Second}
+
+func TestSpendsAreAdmittedAsFastAsAnswersLeave(t *testing.T) {
 	const second, ms = time.Second, time.Millisecond
 	unlimited, calm, over := math.Inf(1), admission.Signs{}, spell{queued, 20_000, 0, 10_000, 3 * time.Second}
 	for name, c := range map[string]struct {
 		spells []spell
 		want   float64
 	}{
-		"an overload":                  {[]spell{over}, 10_000},
-		"answers queue half the time":  {[]spell{over, {calm, 20_000, 0, 0, second}, {queued, 20_000, 0, 10_000, second}}, 10_000},
-		"other work fills the cores":   {[]spell{{admission.Signs{Answers: 50 * ms}, 40_000, 0, 10_000, 3 * second}}, 17_100},
-		"the gateway keeps up":         {[]spell{{queued, 9000, 0, 10_000, 3 * second}}, unlimited},
-		"a stall":                      {[]spell{{late, 10_000, 0, 0, 400 * ms}}, unlimited},
-		"a backlog under a light load": {[]spell{{late, 8000, 0, 10_000, 3 * second}}, 10_000},
-		"a backlog under an overload":  {[]spell{{late, 80_000, 0, 10_000, 3 * second}}, 3600},
-		"clients hold back":            {[]spell{over, {calm, 1000, 0, 1000, second}, {late, 1000, 0, 10_000, second}}, 11_000},
-		"the queue has gone":           {[]spell{over, {calm, 20_000, 20_000, 1000, 1600 * ms}}, unlimited},
-		"nothing gets done":            {[]spell{{late, 0, 0, 0, 3 * second}}, 500},
+		"an overload":                {[]spell{over}, 10_000},
+		"polls with passes come too": {[]spell{over, {queued, 20_000, 30_000, 10_000, 2 * second}}, 10_000},
+		"every shard is full":        {[]spell{{admission.Signs{Flooded: true}, 20_000, 0, 10_000, 20 * second}}, 10_000},
+		"one shard is full":          {[]spell{{admission.Signs{ShardsRefuse: true}, 20_000, 0, 10_000, 3 * second}}, unlimited},
+		"the gateway keeps up":       {[]spell{usual, {queued, 9000, 0, 10_000, 3 * second}}, unlimited},
+		"it keeps up from its start": {[]spell{{admission.Signs{Answers: 800 * ms}, 9000, 0, 10_000, 3 * second}}, unlimited},
+		"a stall":                    {[]spell{{late, 10_000, 0, 0, 400 * ms}}, unlimited},
+		"clients hold back":          {[]spell{over, {queued, 1000, 0, 10_000, second}, over}, 10_000},
+		"the overload has gone":      {[]spell{over, {calm, 9000, 0, 10_000, 4 * second}, {calm, 80_000, 0, 0, second}}, unlimited},
+		"nothing gets done":          {[]spell{{late, 20_000, 0, 0, 3 * second}}, 0},
 	} {
 		o := observer{Controller: newController()}
 		o.play(c.spells...)
@@ -208,38 +226,83 @@ func TestTheRateIsThePaceAtWhichQueuedAnswersLeave(t *testing.T) {
 	}
 }
 
+func TestLookupsGetTheRoomThatSpendsLeave(t *testing.T) {
+	o := observer{Controller: newController()}
+	for _, c := range []struct {
+		signs               admission.Signs
+		spends, least, most int
+	}{{queued, 30_000, 800, 1300}, {admission.Signs{}, 5000, 20_000, 20_000}} {
+		var admitted int // in the last second
+		for i := range 8000 {
+			o.play(spell{c.signs, c.spends, 0, 10_000, time.Millisecond})
+			for range 20 {
+				if _, verdict := o.Admit(o.now, admission.Request{From: &o.caller, Lookup: true, States: 1}, noPass); verdict == admission.Admitted && i >= 7000 {
+					admitted++
+				}
+			}
+		}
+		if admitted < c.least || admitted > c.most {
+			t.Errorf("beside %d spends a second, %d lookups of 20,000 were admitted", c.spends, admitted)
+		}
+	}
+}
+
 // Several rounds' answers come faster than they can be passed on, while their clients ask again.
 func TestABacklogAndItsPollsGetNoNewSpendRefused(t *testing.T) {
 	o := observer{Controller: newController()}
-	if refused := o.play(spell{late, 8000, 30_000, 10_000, 10 * time.Second}); refused > 0 {
+	if refused := o.play(usual, spell{spends: 8000, lasting: 3 * time.Second}, spell{late, 8000, 30_000, 10_000, 10 * time.Second}); refused > 0 {
 		t.Fatalf("%d were refused", refused)
 	}
-	if refused := o.play(spell{late, 12_000, 0, 10_000, 5 * time.Second}); refused == 0 {
+	if refused := o.play(spell{late, 12_000, 0, 10_000, 20 * time.Second}); refused == 0 {
 		t.Fatal("a lasting excess gets no limit")
+	}
+}
+
+func TestAnExcessOnTopOfLateAnswersIsLimitedInFiveSeconds(t *testing.T) {
+	o := observer{Controller: newController()}
+	if refused := o.play(spell{late, 8000, 30_000, 10_000, 10 * time.Second}); refused > 0 {
+		t.Fatalf("%d were refused before the excess", refused)
+	}
+	if o.play(spell{late, 12_000, 0, 10_000, 5 * time.Second}) == 0 {
+		t.Fatal("none was refused")
 	}
 }
 
 func TestAShardThatTakesInItsBacklogGetsNoSteadyLoadRefused(t *testing.T) {
 	o, behind := observer{Controller: newController()}, admission.Signs{Answers: time.Second, Backlog: true}
-	if refused := o.play(spell{spends: 9000, lasting: 2 * time.Second}, spell{behind, 9000, 0, 1000, 4 * time.Second}); refused > 0 {
+	if refused := o.play(spell{spends: 9000, finished: 9000, lasting: 2 * time.Second}, spell{behind, 9000, 0, 1000, 4 * time.Second}); refused > 0 {
 		t.Fatalf("%d were refused", refused)
 	}
 }
 
-func TestAWaitToBeReadRefusesARisingLoadAndNotASteadyOne(t *testing.T) {
-	heldUp := admission.Signs{Requests: 300 * time.Millisecond}
-	for spends, refuses := range map[int]bool{10_000: false, 30_000: true} {
+func TestTheUsualLoadPassesWhileItPilesUp(t *testing.T) {
+	const second = time.Second
+	catchingUp := admission.Signs{Answers: late.Answers, Backlog: true}
+	for name, spells := range map[string][]spell{
+		"in a stall":              {usual, {spends: 8000, lasting: 4 * second}, {late, 8000, 0, 0, 8 * second}},
+		"after an outage's crowd": {usual, {catchingUp, 40_000, 0, 12_000, 8 * second}, {catchingUp, 8000, 0, 12_000, second}, {catchingUp, 8000, 0, 0, 3 * second}},
+	} {
+		o, last := observer{Controller: newController()}, len(spells)-1
+		o.play(spells[:last]...)
+		if refused := o.play(spells[last]); refused > 0 {
+			t.Errorf("%s, %d were refused", name, refused)
+		}
+	}
+}
+
+func TestRequestsMayWaitHalfARoundToBeRead(t *testing.T) {
+	for wait, refuses := range map[time.Duration]bool{600 * time.Millisecond: false, 800 * time.Millisecond: true} {
 		o := observer{Controller: newController()}
-		if refused := o.play(spell{spends: 10_000, lasting: 3 * time.Second}, spell{heldUp, spends, 0, 0, time.Second}); (refused > 0) != refuses {
-			t.Errorf("from 10,000 to %d a second, it refused %d", spends, refused)
+		if refused := o.play(usual, spell{admission.Signs{Requests: wait}, 8000, 0, 0, time.Second}); (refused > 0) != refuses {
+			t.Errorf("after a wait of %v, it refused %d", wait, refused)
 		}
 	}
 }
 
 func TestRefusalsStartGentlyAndWithHellos(t *testing.T) {
 	overRate, unread := observer{Controller: newController()}, observer{Controller: newController()}
-	overRate.play(spell{queued, 0, 0, 10_000, 2 * time.Second}, spell{queued, 11_000, 0, 10_000, 10 * time.Second})
-	unread.play(spell{signs: admission.Signs{Requests: 195 * time.Millisecond, ShardsRefuse: true}, lasting: time.Second})
+	overRate.play(spell{queued, 30_000, 0, 10_000, 2 * time.Second}, spell{queued, 11_000, 0, 10_000, 10 * time.Second})
+	unread.play(usual, spell{signs: admission.Signs{Requests: 695 * time.Millisecond}, lasting: time.Second})
 	for name, o := range map[string]*observer{"over the rate": &overRate, "waiting for a core": &unread} {
 		var hellos, calls int
 		for range 100 {
@@ -259,13 +322,81 @@ func TestRefusalsStartGentlyAndWithHellos(t *testing.T) {
 func TestAFloodOfBundlesIsHeldToTheRate(t *testing.T) {
 	const states, seconds = 64, 10
 	o, admitted := observer{Controller: newController()}, 0
-	o.play(spell{signs: late, lasting: time.Second})
+	o.play(usual, spell{late, 8000, 0, 0, 2 * time.Second}, spell{signs: late, finished: 20_000, lasting: time.Second})
 	for end := o.now + seconds*time.Second; o.now < end; o.now += time.Millisecond {
 		if _, verdict := o.Admit(o.now, admission.Request{From: &o.caller, Lookup: true, States: states}, noPass); verdict == admission.Admitted {
 			admitted += states
 		}
 	}
-	if rate := int(o.Rate()); admitted < seconds*rate || admitted > (seconds+1)*rate {
+	if rate := 500; admitted < seconds*rate || admitted > (seconds+1)*rate {
 		t.Fatalf("%d lookups were admitted in %d s", admitted, seconds)
+	}
+}
+
+func TestANewGatewayRefusesNoSteadyLoadWhileAShardCatchesUp(t *testing.T) {
+	o, behind := observer{Controller: newController()}, admission.Signs{Answers: time.Second, Backlog: true}
+	if refused := o.play(spell{spends: 9000, lasting: 2 * time.Second}, spell{behind, 9000, 0, 1000, 4 * time.Second}); refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}
+
+func TestAWaitToBeReadRefusesARisingLoad(t *testing.T) {
+	o, heldUp := observer{Controller: newController()}, admission.Signs{Requests: 300 * time.Millisecond}
+	if o.play(spell{spends: 10_000, finished: 10_000, lasting: 3 * time.Second}, spell{heldUp, 30_000, 0, 0, time.Second}) == 0 {
+		t.Error("from 10,000 to 30,000 a second, it refused none")
+	}
+}
+
+func TestASurgeIsLimitedThoughOtherWorkFillsTheCores(t *testing.T) {
+	o := observer{Controller: newController()}
+	if o.play(spell{admission.Signs{Answers: 50 * time.Millisecond}, 40_000, 0, 10_000, 3 * time.Second}); o.Rate() > 1.01*17_100 {
+		t.Errorf("the rate is %.0f, and 10,000 a second finish", o.Rate())
+	}
+}
+
+func TestOnlyAConnectionThatIsFarBehindIsRefused(t *testing.T) {
+	o := observer{Controller: newController()}
+	for unread, refuses := range map[time.Duration]bool{0: false, 600 * time.Millisecond: false, time.Second: true} {
+		refused, r := 0, admission.Request{From: &o.caller, States: 1, Connection: admission.Connection{Unread: unread}}
+		for range 100 {
+			if _, verdict := o.Admit(o.now, r, noPass); verdict == admission.Busy {
+				refused++
+			}
+		}
+		if refuses && refused < 50 || !refuses && refused > 0 {
+			t.Errorf("%v behind, it had %d of 100 refused", unread, refused)
+		}
+	}
+}
+
+func TestAnUploadThatMeetsAStallIsNotRefused(t *testing.T) {
+	o, heldUp := observer{Controller: newController()}, admission.Signs{Requests: 400 * time.Millisecond}
+	if refused := o.play(spell{spends: 1000, finished: 1000, lasting: 3 * time.Second}, spell{heldUp, 7000, 0, 0, time.Second}); refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}
+
+func TestASurgeThatMakesARoundLateGetsNoRoomForABacklog(t *testing.T) {
+	o, behind := observer{Controller: newController()}, admission.Signs{Answers: late.Answers, Backlog: true}
+	o.play(usual, spell{spends: 30_000, lasting: time.Second}, spell{behind, 30_000, 0, 20_000, 2 * time.Second})
+	before := o.inFlight
+	if o.play(spell{behind, 30_000, 0, 20_000, 5 * time.Second}); o.inFlight > before*2/3 {
+		t.Errorf("its queue went from %d to %d", before, o.inFlight)
+	}
+}
+
+func TestAWindowGrowsOnlyWhileItIsFull(t *testing.T) {
+	o, unread := observer{Controller: newController()}, admission.Signs{Requests: time.Second}
+	o.play(spell{queued, 20_000, 0, 10_000, 3 * time.Second})
+	before := o.inFlight
+	if o.play(spell{unread, 20_000, 0, 10_000, 20 * time.Second}, spell{queued, 40_000, 0, 10_000, 5 * time.Second}); o.inFlight > 3*before {
+		t.Errorf("it held %d, and later %d", before, o.inFlight)
+	}
+}
+
+func TestAWaitToBeReadRefusesNoSteadyLoad(t *testing.T) {
+	o, heldUp := observer{Controller: newController()}, admission.Signs{Requests: 300 * time.Millisecond}
+	if refused := o.play(spell{spends: 10_000, finished: 10_000, lasting: 3 * time.Second}, spell{heldUp, 10_000, 0, 0, time.Second}); refused > 0 {
+		t.Errorf("at 10,000 a second, it refused %d", refused)
 	}
 }

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"sync/atomic"
-	"time"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -59,24 +58,4 @@ func (g *grinding) arrive(id *proof.Hash) {
 	copy(g.latest[1:], g.latest[:])
 	g.latest[0].subtree, g.latest[0].last = id[0], last
 	g.note(alike)
-}
-
-// wasteLimit gives wasteful requests the room that others leave. A shard cannot tell whose
-// requests take its time, so the rate falls quickly while anyone is refused, and grows again in calm.
-type wasteLimit struct {
-	bucket
-	admitted float64 // in a second, over the last few signs
-	taken    float64 // since the last
-}
-
-// wasteFall is what one sign of shortage leaves of the rate.
-const wasteFall = 0.8
-
-func (l *wasteLimit) observe(short bool, interval time.Duration) {
-	l.admitted, l.taken = wasteFall*l.admitted+(1-wasteFall)*l.taken/interval.Seconds(), 0
-	if short {
-		l.rate = max(wasteFall*min(l.rate, l.admitted), minRate)
-	} else {
-		l.rate *= 1 + 1.0/samples
-	}
 }

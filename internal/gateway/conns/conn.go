@@ -35,6 +35,7 @@ type table struct {
 	unownedRoom int64
 	scheduler   *Scheduler
 	proxies     proxies
+	paced       paced.Group
 
 	mu      sync.Mutex
 	total   int
@@ -49,8 +50,7 @@ func newTable(room int, scheduler *Scheduler) *table {
 // Conn is one client's socket.
 type Conn struct {
 	*cork.Conn
-	// Pace suits it to a long life of small messages.
-	Pace     func()
+	paced    *paced.Conn
 	socket   net.Conn
 	all      *table
 	address  netip.Addr
@@ -74,6 +74,8 @@ type Conn struct {
 
 	// Both count from born: the last slot in which it found the gateway busy, and when its debt for those ends.
 	refusedIn, paidAt atomic.Int64
+	// refusedLead is by how many its recent calls that found the gateway busy outnumber the others.
+	refusedLead atomic.Int32
 
 	// paidFrames is how many HTTP/2 frames it may send before they count as probes.
 	paidFrames     atomic.Int64
@@ -82,9 +84,11 @@ type Conn struct {
 
 	// These belong to the goroutine that reads.
 	turnBegan    clock.Instant
-	turnUsed     int  // bytes
-	prefaceDue   int  // the bytes that HTTP/2's preface still lacks, while all so far have matched it
-	offeredHTTP2 bool // in its TLS hello, and the server always takes that offer
+	wokenAt      clock.Instant // zero unless it is paced and served
+	sinceWoken   int           // bytes
+	turnUsed     int           // bytes
+	prefaceDue   int           // the bytes that HTTP/2's preface still lacks, while all so far have matched it
+	offeredHTTP2 bool          // in its TLS hello, and the server always takes that offer
 
 	// These are guarded by all.mu.
 	gone   bool
@@ -106,8 +110,8 @@ func (l clientListener) Accept() (net.Conn, error) {
 	}
 	// WebSockets and HTTP/2 have pings for this, but a stream over HTTP/1.1 has nothing else.
 	tcpopt.GiveUpAfter(socket, VanishedAfter)
-	beneath := paced.New(socket)
-	c := &Conn{Conn: cork.New(fault.Link(beneath)), Pace: beneath.Pace, socket: socket, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now(), probes: NewProbeLimiter()}
+	beneath := l.all.paced.New(socket)
+	c := &Conn{Conn: cork.New(fault.Link(beneath)), paced: beneath, socket: socket, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now(), probes: NewProbeLimiter()}
 	c.turnBegan, c.proxy = c.born, l.all.proxies.made(socket)
 	c.prefaceDue, c.received.skip = len(http2.ClientPreface), len(http2.ClientPreface)
 	c.paidFrames.Store(firstFrames)
@@ -193,6 +197,9 @@ func (c *Conn) ExpectAnswer(bytes int) {
 // admission sees them wait, and their caller pays for them. Call it before Pace.
 func (c *Conn) LimitUnsent() { tcpopt.LimitUnsent(c.socket, maxFrameBytes) }
 
+// Pace suits it to a long life of small messages.
+func (c *Conn) Pace() { c.paced.Pace() }
+
 // Probe has the kernel notice a client that has vanished while a stream has nothing to write.
 func (c *Conn) Probe() {
 	if tcp, ok := c.socket.(*net.TCPConn); ok {
@@ -205,6 +212,7 @@ func (c *Conn) Probe() {
 // returns the bytes that came with them, which the connection stops paying for.
 func (c *Conn) BeginCall(from *access.Caller) (arrived int64) {
 	c.calls.Add(1)
+	c.refusedLead.Store(max(c.refusedLead.Load()-1, 0))
 	if !c.used.Load() {
 		c.extendDeadline()
 	}

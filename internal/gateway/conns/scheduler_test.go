@@ -14,7 +14,7 @@ func TestOtherWorkNeverQueuesBehindAllTheReaders(t *testing.T) {
 	all := newTable(10, NewScheduler())
 	all.scheduler.group = 32
 	enter := func(int) func() {
-		return func() { (&Conn{all: all}).takeTurn(turnBytes) }
+		return func() { (&Conn{all: all}).takeTurn(TurnBytes) }
 	}
 	if most := connstest.Overtakers(t, clients, enter); most > clients/20 {
 		t.Errorf("%d ran at once", most)
@@ -40,7 +40,7 @@ func TestOnlyAConnectionThatIgnoresRefusalsGivesWay(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 			began := time.Now()
-			c.takeTurn(turnBytes)
+			c.takeTurn(TurnBytes)
 			if waited := time.Since(began); (waited >= maxIdleWait) != want || waited > 2*maxIdleWait {
 				t.Errorf("after %d refusals it waited %v", refusals, waited)
 			}

@@ -34,8 +34,10 @@ type Config struct {
 	LongestCall time.Duration
 	// AdmitsHandshake reports whether there is room for a new TLS client.
 	AdmitsHandshake func() bool
-	Scheduler       *Scheduler
-	Log             *slog.Logger
+	// Unwanted is for the streams' sockets: see [paced.Group].
+	Unwanted  func() time.Duration
+	Scheduler *Scheduler
+	Log       *slog.Logger
 }
 
 // Server accepts clients' connections, and speaks TLS and HTTP on them.
@@ -48,6 +50,7 @@ type Server struct {
 // NewServer returns a server that passes every request to handler.
 func NewServer(config Config, handler http.Handler) *Server {
 	s := &Server{config: config, table: newTable(connectionRoom(), config.Scheduler)}
+	s.table.paced.Unwanted = config.Unwanted
 	s.table.proxies = config.TrustedProxies
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)

@@ -9,15 +9,44 @@ import (
 
 // A connection reads in turns, which the Scheduler gives out. One lasts for this much.
 const (
-	turnBytes = 4 << 10
+	TurnBytes = 4 << 10
 	turnTime  = 2 * time.Millisecond
+	// A WebSocket's requests start no goroutines, and are far cheaper to read than calls.
+	servedTurnBytes = 16 * TurnBytes
 )
+
+// Serve is [paced.Conn.Serve]. A connection that it wakes has waited in a queue already, and so begins a turn.
+func (c *Conn) Serve(read func() error) error {
+	return c.paced.Serve(func(woken bool) error {
+		if woken {
+			c.turnUsed, c.turnBegan = 0, clock.Now()
+			c.wokenAt, c.sinceWoken = c.turnBegan, 0
+		}
+		return read()
+	})
+}
+
+// ReadWait returns how long the first in that queue has waited.
+func (s *Server) ReadWait() time.Duration { return s.table.paced.Wait() }
+
+// Unread returns how long a served connection has been read without coming to the end. Only its reader may call it.
+// The queues show only the wait for one turn, which stays short while seconds of requests pile up in the socket.
+func (c *Conn) Unread(now clock.Instant) time.Duration {
+	if c.wokenAt == 0 || c.sinceWoken <= servedTurnBytes { // less may have met a stall
+		return 0
+	}
+	return now - c.wokenAt
+}
 
 // takeTurn is called after each read, by the one goroutine that reads.
 func (c *Conn) takeTurn(bytes int) {
-	c.turnUsed += bytes
+	c.turnUsed, c.sinceWoken = c.turnUsed+bytes, c.sinceWoken+bytes
 	now := clock.Now()
-	if bytes == 0 || (c.turnUsed < turnBytes && now-c.turnBegan < turnTime) {
+	most := TurnBytes
+	if c.wokenAt != 0 {
+		most = servedTurnBytes
+	}
+	if bytes == 0 || (c.turnUsed < most && now-c.turnBegan < turnTime) {
 		return
 	}
 	if c.ignoresRefusals(now) {
@@ -32,17 +61,22 @@ func (c *Conn) takeTurn(bytes int) {
 // while nothing else Waits, and the excess stays at its own end.
 const (
 	// Each refusalSlot in which a connection is refused costs it slotCost of credit,
-	// which time pays back. It is read last when maxDebt behind: after 2 s of steady
-	// refusals, by when an SDK would be sending almost nothing.
+	// which time pays back. It is read last when maxDebt behind: after 2 s of steady refusals.
 	refusalSlot = 100 * time.Millisecond
 	slotCost    = 250 * time.Millisecond
 	maxDebt     = 3 * time.Second
+	// An SDK's window keeps finding its limit, so only refusals count that outnumber the other calls by mostlyRefused.
+	mostlyRefused = 8
 	// maxIdleWait bounds the delay of one turn, so that pings still get through.
 	maxIdleWait = time.Second
 )
 
 // NoteBusy counts a call that was refused for want of room. Updates that race may be lost.
 func (c *Conn) NoteBusy(now clock.Instant) {
+	c.refusedLead.Store(min(c.refusedLead.Load()+2, 2*mostlyRefused))
+	if c.refusedLead.Load() < mostlyRefused {
+		return
+	}
 	age := now - c.born
 	slot := int64(age/refusalSlot) + 1
 	if c.refusedIn.Swap(slot) != slot {

@@ -157,7 +157,7 @@ func (a *air) client(o client.Options) *client.Client {
 		o.Token = "any"
 	}
 	if o.Sent == nil {
-		o.Sent = client.Folder(a.t.TempDir())
+		o.Sent = new(memoryRecord)
 	}
 	dial := a.Dial
 	if o.Dial != nil {

@@ -85,3 +85,22 @@ func TestAPhoneHearsByItsDeadlineThoughItsShardIsSilent(t *testing.T) {
 		}
 	})
 }
+
+func TestAPhoneSoonFindsThatACutOffGatewayWasRestarted(t *testing.T) {
+	for _, after := range []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond, 3500 * time.Millisecond} {
+		scenario(t, 1, func(t *testing.T, a *air) {
+			restart := func(cutOff bool) {
+				a.Stop(0)
+				a.Do(func() { a.Lose = func(string, string, any) bool { return cutOff } })
+				a.start(0, gateway.Config{})
+			}
+			restart(true)
+			time.AfterFunc(after, func() { restart(false) })
+			began := time.Now()
+			result, _ := a.client(client.Options{Calls: client.Datagrams}).Submit(t.Context(), a.Spend(1, "payload"))
+			if late := time.Since(began) - after; result.Outcome != client.Accepted || late > time.Second {
+				t.Errorf("it is %v, %v after a restart at %v", result.Outcome, late, after)
+			}
+		})
+	}
+}

@@ -17,6 +17,9 @@ const (
 	maxNotices, maxFinals = 48, 5
 	// minExpect is the wait for a notice that has no better guess.
 	minExpect = 200 * time.Millisecond
+	// unfitExpect bounds the wait for an acceptance at a gateway that is cut off. The cure is often
+	// a restart, which tells no phone. So each must soon ask again, to find that its request is gone.
+	unfitExpect = 500 * time.Millisecond
 )
 
 // Exchange is one sealed request, from its first copy until no copy can be taken as new.
@@ -24,6 +27,7 @@ type Exchange struct {
 	server        *Server
 	key           datagram.AnswerKey
 	born, staleAt time.Time
+	trip          time.Duration // from its Key to its Request, or zero
 	tokenless     bool
 	// taken is set from when the Backend takes the request until its first repeat.
 	taken atomic.Bool
@@ -38,12 +42,13 @@ type Exchange struct {
 	heldHash []byte          // goes with its checkpoint
 	finalAt  time.Time       // zero until reply is final
 	queued   bool            // reply is a proof that waits for its turn
-	// unquestioned is set from when a proof leaves at the pace until first asks for it again.
-	unquestioned bool
-	quiet        bool      // its phone wants no notice unless it asks again
-	gathered     bool      // it is a spend that may wait for its shard's beat
-	guessed      bool      // the time in the last notice rested on no forecast
-	keptUntil    time.Time // when the phone has had its chance to ask for a final answer again
+	// missedAt is set from when a proof leaves at the pace until first asks for it again.
+	// A repeat that comes any sooner has crossed with the proof, and shows no loss.
+	missedAt  time.Time
+	quiet     bool      // its phone wants no notice unless it asks again
+	gathered  bool      // it is a spend that may wait for its shard's beat
+	guessed   bool      // the time in the last notice rested on no forecast
+	keptUntil time.Time // when the phone has had its chance to ask for a final answer again
 }
 
 // listener is an address, and what it has been sent.
@@ -124,8 +129,8 @@ func (x *Exchange) repeat(a arrival, out *batch, now time.Time) {
 	to := &x.first
 	to.credit += datagram.Amplification * a.size
 	to.proven, x.quiet = to.proven || a.proven, false
-	if x.unquestioned {
-		x.unquestioned = false
+	if !x.missedAt.IsZero() && !now.Before(x.missedAt) {
+		x.missedAt = time.Time{}
 		x.server.outbox.noteLost()
 	}
 	if x.taken.Swap(false) {
@@ -144,7 +149,9 @@ func (x *Exchange) push(out *batch, now time.Time) {
 	paced := x.queued
 	x.queued = false
 	x.lingerAfter(now)
-	x.unquestioned = x.tell(&x.first, out, now) && paced
+	if x.tell(&x.first, out, now) && paced {
+		x.missedAt = now.Add(x.trip)
+	}
 	if x.quiet && !paced { // it waited for no round, and nor should a phone that misses it
 		out.message(x.first.path, datagram.Message{Kind: datagram.Reminder, ID: x.key.ID})
 	}
@@ -237,9 +244,13 @@ var sizing = sync.Pool{New: func() any { return new([]byte) }}
 // double: the proof will be sent unasked, and a late round makes every phone ask at once.
 func (x *Exchange) notice(now time.Time) datagram.Notice {
 	waited := now.Sub(x.born)
-	n := datagram.Notice{Expect: max(minExpect, waited)}
+	// A late reply from the shard is often stuck in a full link, which repeats would keep full.
+	n := datagram.Notice{Expect: max(minExpect, 3*waited)}
 	if x.gathered { // or the phone would ask again just before its acceptance came
-		n.Expect = max(minExpect+beat.LongestGap, waited)
+		n.Expect = max(minExpect+beat.LongestGap, 3*waited)
+	}
+	if x.server.backend.Unfit() {
+		n.Expect = min(n.Expect, unfitExpect)
 	}
 	if x.reply != nil {
 		n.Accepted = x.reply.Accepted.Encode(new(pb.Acceptance))

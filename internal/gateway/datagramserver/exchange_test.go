@@ -104,7 +104,23 @@ func TestOnlyAProofThatLeftCountsAsLostAndOnlyOnce(t *testing.T) {
 	}
 }
 
-// Admission takes a wait of a whole round for an overload.
+func TestARepeatThatCrossesItsProofShowsNoLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		x := r.exchange()
+		x.trip = 60 * millisecond
+		x.Deliver(certification)
+		r.writeAll()
+		for want := range 2 {
+			time.Sleep(40 * millisecond)
+			if r.askAgain(x, arrival{}); r.outbox.pace.askedAgain != want {
+				t.Errorf("%d count as lost, want %d", r.outbox.pace.askedAgain, want)
+			}
+		}
+	})
+}
+
+// Admission takes proofs that wait for half a round, under a rising load, for a shortage of cores.
 func TestThePaceAloneNeverLooksLikeAnOverload(t *testing.T) {
 	for _, round := range []time.Duration{50 * millisecond, time.Second, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
@@ -123,7 +139,7 @@ func TestThePaceAloneNeverLooksLikeAnOverload(t *testing.T) {
 			}()
 			for sent := 0; sent < late*each; {
 				<-s.outbox.ready
-				if waited, _ := s.Unsent(); waited > s.outbox.longestHold+2*paceStep {
+				if waited, _ := s.Unsent(); waited > 2*paceStep {
 					t.Errorf("with rounds of %v, a proof has waited %v", round, waited)
 				}
 				sent += len(s.outbox.take(nil, time.Now()))

@@ -35,6 +35,7 @@ func (g giant) Submit(requests []Request) {
 }
 func (g giant) Greets() bool                  { return !g.full }
 func (g giant) Strained() bool                { return false }
+func (g giant) Unfit() bool                   { return false }
 func (giant) Repeated()                       {}
 func (g giant) Certificate() *tls.Certificate { return g.certificate }
 
@@ -192,6 +193,31 @@ func TestProofsThatWaitForAWriterAreCounted(t *testing.T) {
 type brimming struct{ udp.Conn }
 
 func (brimming) Read(batch []udp.Datagram) (int, error) { return len(batch), nil }
+
+func TestAShortBacklogCountsOnlyWhileASurgeLasts(t *testing.T) {
+	var reads turn
+	// refused returns the share of a second that is shed, if the socket empties so often.
+	refused := func(emptiesEvery time.Duration) (share float64) {
+		for at := time.Duration(0); at < time.Second; at += time.Millisecond {
+			if reads.backlog = at % emptiesEvery; reads.isBacklogged(time.Millisecond) {
+				share += 0.001
+			}
+		}
+		return share
+	}
+	const short = 100 * time.Millisecond
+	if refused(short) > 0 || refused(time.Second) == 0 {
+		t.Fatal("want only a long backlog to begin the refusals")
+	}
+	for second := range 5 {
+		if share := refused(short); share < 0.5 {
+			t.Fatalf("in second %d of the surge, it refused %.2f", second, share)
+		}
+	}
+	if refused(gatherFor)+refused(short) > 0 {
+		t.Fatal("it still refuses after a calm second")
+	}
+}
 
 func TestAStallIsNoBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

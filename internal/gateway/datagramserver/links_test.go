@@ -109,3 +109,20 @@ func TestABusyGatewaySendsAProofOnceAndItsLossCostsLittle(t *testing.T) {
 		}
 	})
 }
+
+// A tree of 100 billion leaves has about 32 levels. One datagram in a hundred is lost.
+func TestLossAddsLittleToTheWaitForAProofInTwoParts(t *testing.T) {
+	inTown(t, conditions{depth: 32}, func(t *testing.T, w *town) {
+		const seconds, lossless = 8, time.Second + 90*time.Millisecond + 2*roundTrip
+		w.offer(150, seconds)
+		all := w.between(0, seconds)
+		each := float64(w.parts.Load()) / float64(all.sealed) // a lookup's has one
+		t.Logf("%v; %.2f parts each", all, each)
+		if each < 1.7 || each > 1.9 || all.served < all.offered || all.fallbacks > 1 {
+			t.Error("the proofs did not come in two parts, about once each")
+		}
+		if p99 := w.between(3, seconds).wait(0.99); p99 > lossless+50*time.Millisecond {
+			t.Errorf("p99 is %v, and with no loss would be %v", p99, lossless)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package datagramserver_test
 import (
 	"math"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/test/known"
 )
@@ -31,4 +32,9 @@ func TestOpenManyTokensAtManyAddressesCannotPretendThatTheLinkIsFull(t *testing.
 			t.Errorf("the gateway admitted only %.0f requests a second", rate)
 		}
 	})
+}
+
+func TestOpenALostHelloIsRepeatedAsSoonAsAnyOtherDatagram(t *testing.T) {
+	known.Skip(t)
+	requireCheapLosses(t, 125*time.Millisecond)
 }

@@ -38,6 +38,7 @@ type outbox struct {
 	proofs oldestFirst
 	// sentUntil is when the proofs taken so far will have gone, at the pace.
 	sentUntil time.Time
+	heldAt    time.Time // when the writers last had sent all that the pace allowed
 	judgedAt  time.Time // when the pace was last set
 	pace      pace
 	forecast  forecast
@@ -105,6 +106,7 @@ func (o *outbox) addProof(x *Exchange) {
 }
 
 // Unsent returns how long the oldest proof has waited for a writer, and how many wait.
+// A wait for the pace does not count: admission would take it for a shortage of cores.
 func (s *Server) Unsent() (waited time.Duration, proofs int) {
 	o := &s.outbox
 	o.mu.Lock()
@@ -112,7 +114,7 @@ func (s *Server) Unsent() (waited time.Duration, proofs int) {
 	if len(o.proofs) == 0 {
 		return 0, 0
 	}
-	return time.Since(o.proofs[0].finalAt), len(o.proofs)
+	return min(time.Since(o.proofs[0].finalAt), time.Since(o.heldAt)), len(o.proofs)
 }
 
 // expectedWait returns how long after born a spend's proof should have been sent.
@@ -174,6 +176,9 @@ func (o *outbox) take(into []*Exchange, now time.Time) []*Exchange {
 		into, o.sentUntil = append(into, x), o.sentUntil.Add(min(o.pace.gap(), left/time.Duration(len(o.proofs)+1)))
 		o.pace.sent++
 		o.forecast.note(x.born, now.Sub(x.born))
+	}
+	if !due() {
+		o.heldAt = now
 	}
 	switch {
 	case len(o.prompt) > 0 || due():

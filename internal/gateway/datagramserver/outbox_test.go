@@ -72,6 +72,33 @@ func TestThePaceFindsWhatALinkCarriesWhateverItsRadioLoses(t *testing.T) {
 	}
 }
 
+func TestThePaceComesBackSoonAfterASpellOfLoss(t *testing.T) {
+	const proofs, before = 5000, 80_000
+	p := pace{proofs: before}
+	for _, loss := range []float64{0.02, 0.02, 0.4, 0.4, 0.4, 0.02, 0.02, 0.02, 0.02} {
+		p.sent, p.askedAgain = proofs, int(proofs*loss)
+		p.nextSecond()
+	}
+	if p.proofs < before/2 || p.proofs > before {
+		t.Fatalf("four seconds later the pace is %.0f", p.proofs)
+	}
+}
+
+func TestOneBadSecondAtTheStartDoesNotKeepThePaceLow(t *testing.T) {
+	const proofs = 7500
+	p := pace{proofs: firstPace}
+	for second := range 12 {
+		p.sent, p.askedAgain = proofs, proofs/100
+		if second == 1 {
+			p.askedAgain *= 10
+		}
+		p.nextSecond()
+	}
+	if hold := proofs * p.gap(); hold > 2*quickEnough {
+		t.Fatalf("ten seconds later, a round's proofs take %v", hold)
+	}
+}
+
 func TestAProofIsForecastByTheSpendsOfEarlierRounds(t *testing.T) {
 	const closesAt = 400 * millisecond // in each second
 	for _, certify := range []time.Duration{90 * millisecond, 1500 * millisecond, 3 * time.Second} {

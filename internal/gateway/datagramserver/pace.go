@@ -12,8 +12,9 @@ const (
 	firstPace = 500
 	// A good second raises the pace by speedUp. A bad one lowers it by slowDown, and a very bad one as far as it goes.
 	speedUp, slowDown = 1.07, 0.85
-	// Until the first bad second, a good one raises it by startUp instead.
-	startUp = 1.6
+	// A good second raises it by startUp instead until one has been bad, and later below half the pace of that one.
+	// It does so too beyond disproved times that pace, which shows that the loss had another cause.
+	startUp, disproved = 1.6, 1.25
 	// A second with fewer proofs than this says too little of the link.
 	minJudged = 200
 	// quickEnough is a time for a second's proofs that is not worth shortening.
@@ -30,7 +31,8 @@ const (
 // Whoever asks again on purpose can only slow the pace, and the outbox bounds what that costs.
 type pace struct {
 	proofs float64 // a second
-	tested bool    // a second has been bad
+	failed float64 // the pace at which the latest run of bad seconds began, or zero
+	bad    bool    // the last second was
 
 	sent, askedAgain int       // in the second that is running
 	losses           []float64 // the share asked for again, in each of the last seconds that were judged
@@ -44,13 +46,16 @@ func (p *pace) nextSecond() {
 	sent := float64(p.sent)
 	useful := sent / quickEnough.Seconds()
 	excess := p.excessLoss()
-	p.tested = p.tested || excess > 0
+	if excess > 0 && !p.bad {
+		p.failed = p.proofs
+	}
+	p.bad = excess > 0
 	switch {
 	case excess > worstRadio:
 		p.proofs = firstPace
 	case excess > 0:
 		p.proofs = min(p.proofs, useful) * slowDown
-	case p.proofs < useful && !p.tested:
+	case p.proofs < useful && (p.proofs < p.failed/2 || p.proofs > p.failed*disproved):
 		p.proofs = min(p.proofs*startUp, useful)
 	case p.proofs < useful:
 		p.proofs *= speedUp

@@ -15,6 +15,9 @@ const (
 	// The readers are backlogged once the socket has not been empty for backloggedAfter,
 	// which is longer than a round's proofs and a collection hold them up on a gateway that has room.
 	backloggedAfter = 350 * time.Millisecond
+	// A backlog that long has every phone repeat its Hello. So after one, backloggedAgainAfter is enough,
+	// for sheddingWeight times as long as Hellos have been refused, and at most sheddingFor.
+	backloggedAgainAfter, sheddingWeight, sheddingFor = 40 * time.Millisecond, 4, time.Second
 	// A gap between reads counts up to stallAfter. A longer one says nothing of the load.
 	stallAfter = 25 * time.Millisecond
 )
@@ -26,6 +29,8 @@ type turn struct {
 	readAt time.Time
 	// backlog is how long reads have been coming back full; zero if the last did not.
 	backlog time.Duration
+	// shedding is how much longer a short backlog counts.
+	shedding time.Duration
 }
 
 func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, backlogged bool, err error) {
@@ -36,12 +41,24 @@ func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, backlogged bool,
 	}
 	n, err = conn.Read(into)
 	now := time.Now()
-	t.backlog += min(now.Sub(t.readAt), stallAfter) + time.Nanosecond // never zero
+	gap := now.Sub(t.readAt)
+	t.backlog += min(gap, stallAfter) + time.Nanosecond // never zero
 	t.readAt = now
 	if n < len(into) {
 		t.backlog = 0
 	}
-	return n, t.backlog > backloggedAfter, err
+	return n, t.isBacklogged(gap), err
+}
+
+// isBacklogged judges a read that came gap after the last.
+func (t *turn) isBacklogged(gap time.Duration) bool {
+	backlogged := t.backlog > backloggedAfter || t.backlog > backloggedAgainAfter && t.shedding > 0
+	if backlogged {
+		t.shedding = min(t.shedding+sheddingWeight*gap, sheddingFor)
+	} else {
+		t.shedding = max(t.shedding-gap, 0)
+	}
+	return backlogged
 }
 
 // arrival is a Hello or a Request.
@@ -225,7 +242,7 @@ func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
 	// From the key's birth, so that every copy of a request gets the same time.
 	stamped := k.born.Add(time.Duration(opened.Stamp-k.born.UnixMilli()) * time.Millisecond)
 	x := &Exchange{
-		server: r.Server, key: opened.Key, born: r.now, staleAt: stamped.Add(maxAge), tokenless: opened.Token == "",
+		server: r.Server, key: opened.Key, born: r.now, staleAt: stamped.Add(maxAge), tokenless: opened.Token == "", trip: a.trip,
 		first: listener{path: a.path, proven: a.proven, credit: datagram.Amplification * a.size},
 	}
 	if a.proven {

@@ -44,6 +44,8 @@ type Backend interface {
 	Greets() bool
 	// Strained reports that the gateway is behind.
 	Strained() bool
+	// Unfit reports that another gateway could do better, as this one is cut off.
+	Unfit() bool
 	// Repeated is told when a request that it took is first sent again.
 	Repeated()
 	// Certificate returns the present TLS certificate, whose key signs the announcements.

@@ -57,6 +57,8 @@ type conditions struct {
 	certifyIn func(second int) time.Duration
 	// stalls has the gateway's socket stand still for 100 to 300 ms in each second.
 	stalls bool
+	// depth, if set, is how many siblings a spend's proof has.
+	depth int
 	// seed, if set, stands in for the flag.
 	seed uint64
 }
@@ -80,6 +82,7 @@ type town struct {
 	streamDice *dice
 	streamed   sync.Map // from a tag to the channel for its outcome
 
+	parts        atomic.Int64 // of final answers that the gateway has sent
 	stalledUntil atomic.Int64 // in Unix nanoseconds
 
 	mu      sync.Mutex
@@ -112,6 +115,7 @@ func inTown(t *testing.T, c conditions, test func(*testing.T, *town)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := &town{Network: gatewaytest.New(t, 1, 1), conditions: c, t: t, began: time.Now(), dice: newDice(cmp.Or(c.seed, *townSeed))}
+		w.Depth = c.depth
 		w.port = &port{address: netip.MustParseAddrPort(gateway0), in: make(chan udp.Datagram, 1<<14), closed: make(chan struct{})}
 		w.in = &bottleneck{perByte: c.perByte, perPacket: c.perPacket, queue: c.queue}
 		w.out = &bottleneck{perByte: c.perByte, perPacket: c.perPacket, queue: c.queue}
@@ -259,7 +263,7 @@ func (w *town) dial(ctx context.Context, network, address string) (net.Conn, err
 	there, back := newFlow(path), newFlow(path.reversed())
 	go there.relay(far, middle)
 	go back.relay(middle, far)
-	return near, nil
+	return &tcpConn{Conn: near, far: far, out: there}, nil
 }
 
 type townSocket struct {
@@ -312,6 +316,9 @@ func (w *town) Read(batch []udp.Datagram) (int, error) {
 func (w *town) Write(batch []udp.Datagram) {
 	w.stall()
 	for _, d := range batch {
+		if m, _ := datagram.Parse(d.Data); m.Kind == datagram.Answer && len(d.Data) > 300 {
+			w.parts.Add(1)
+		}
 		found, open := w.phones.Load(d.Remote)
 		if !open {
 			w.out.pass(fullSize(d.Data))

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -85,7 +86,7 @@ type flow struct {
 	lost              []*segment
 	window, threshold float64
 	halvedAt          time.Time
-	delivering        bool
+	delivering, reset bool
 }
 
 type segment struct {
@@ -118,6 +119,9 @@ func (f *flow) locked(change func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	change()
+	if f.reset {
+		return
+	}
 	for ; len(f.lost) > 0 && float64(f.inFlight) < f.window; f.lost = f.lost[1:] {
 		f.transmit(f.lost[0])
 	}
@@ -197,4 +201,27 @@ func (f *flow) relay(to, from net.Conn) {
 		data := bytes.NewReader(bytes.Clone(buffer[:n]))
 		f.write(n, func() { _, _ = io.Copy(to, data) }) // its reader may have gone
 	}
+}
+
+// tcpConn is a client's end. After Close its flow goes on until all has arrived, unless it was told not to linger.
+type tcpConn struct {
+	net.Conn
+	far    net.Conn
+	out    *flow
+	resets atomic.Bool
+}
+
+func (c *tcpConn) SetLinger(seconds int) error {
+	c.resets.Store(seconds == 0)
+	return nil
+}
+
+func (c *tcpConn) Close() error {
+	if c.resets.Swap(false) {
+		c.out.locked(func() { c.out.reset = true })
+		if took, arrives := c.out.carry(tcpHeaders); arrives {
+			time.AfterFunc(took, func() { c.far.Close() })
+		}
+	}
+	return c.Conn.Close()
 }

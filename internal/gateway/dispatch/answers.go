@@ -4,14 +4,27 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/meters"
 	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
+var firstProofSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	Name:    meters.Prefix + "first_proof_seconds",
+	Help:    "Time from hearing of a round's certificate to each shard's first proof of a spend in it.",
+	Buckets: prometheus.ExponentialBuckets(0.001, 2, 11),
+})
+
 func (d *Dispatcher) takeAnswers(b Batch) {
-	for data := b.data; len(data) > 0; {
+	for i, data := 0, b.data; len(data) > 0; i++ {
+		if i%touchedTogether == 0 {
+			d.touch(data)
+		}
 		a, rest, err := wire.NextAnswer(data)
 		if err != nil {
 			return // the rest count as lost
@@ -42,6 +55,26 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 				r.unanswered &^= tryBit(try)
 			}
 			d.takeSpendAnswer(r, rt, a, b.evidence, try == r.try && r.toLeader.open)
+		}
+	}
+}
+
+const touchedTogether = 32
+
+// touch loads the requests of the next answers, which have long left the processor's caches. Loads in a row wait for memory together.
+func (d *Dispatcher) touch(data []byte) {
+	slots := make([]uint32, 0, touchedTogether)
+	for a, rest, err := wire.NextAnswer(data); err == nil && len(slots) < cap(slots); a, rest, err = wire.NextAnswer(rest) {
+		slot := uint32(a.Tag) % (1 << slotBits)
+		if tableOf(a.Tag) != d.table.number {
+			slot = 0
+		}
+		slots = append(slots, slot)
+	}
+	for _, slot := range slots {
+		if int(slot) < len(d.table.sinks) && d.table.sinks[slot] != nil {
+			r := d.table.at(slot)
+			d.touched += uint64(r.ID[0]) + r.ClientTag + uint64(r.serial+r.after) + uint64(r.early+d.table.due[slot]) + uint64(r.Spend.Owner[0])
 		}
 	}
 }
@@ -107,7 +140,7 @@ func (d *Dispatcher) accept(r *request, rt *route, shard uint16, body []byte) {
 
 // notifyAll is notify for a spend and those that have joined it.
 func (d *Dispatcher) notifyAll(r *request, place Acceptance) {
-	d.first[r.ID] = r.slot // ahead of any rival or forgery
+	d.putFirst(r) // ahead of any rival or forgery
 	d.notify(r, place)
 	for joined := range d.table.joined(r) {
 		d.notify(joined, place)
@@ -230,6 +263,7 @@ func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *netvie
 // holdFor returns how long a proof may wait to share a write. A round's proofs
 // arrive oldest spend first. Each may wait for half of its lead over the oldest,
 // so a busy stream needs a few writes a round, and its longest wait does not grow.
+// The first BriefHold of a lead does not count: in a slow round, those spends set the p99.
 func (d *Dispatcher) holdFor(r *request, evidence *netview.Round) time.Duration {
 	if !r.state.logged() {
 		return d.timing.BriefHold // a repeat of a spend that was certified before
@@ -237,7 +271,8 @@ func (d *Dispatcher) holdFor(r *request, evidence *netview.Round) time.Duration 
 	rt, waited := d.owners[r.ID[0]], d.now-r.Born
 	if round := evidence.Round(); round > rt.proofRound {
 		rt.proofRound, rt.longestWait = round, 0
+		firstProofSeconds.Observe(max(d.now-evidence.Arrived, 0).Seconds())
 	}
 	rt.longestWait = max(rt.longestWait, waited)
-	return min((rt.longestWait-waited)/2, d.timing.LongHold)
+	return min(max(rt.longestWait-waited-d.timing.BriefHold, 0)/2, d.timing.LongHold)
 }

@@ -1,9 +1,15 @@
 // Package dispatch takes a gateway's spends and lookups to the shards, and turns
 // lost messages, changes of leader and dead shards into honest outcomes.
 //
-// A [Dispatcher] batches each request to its shard (route.go, gather.go, pipe.go), acts on
-// the answer (answers.go) or on the lack of one (retry.go), and hands the outcome
-// to a [Sink]. What it does depends on the request's state, and state.go has them all.
+// When all goes well, a spend takes this way through a [Dispatcher]:
+//
+//	Submit, begin    enter it in the table, unless it joins another (join.go)
+//	attend           decides what it needs next, now and after any silence (retry.go)
+//	send, flush      batch it to its shard's leader (send.go, route.go, gather.go, pipe.go)
+//	takeSpendAnswer  takes its acceptance, and then its proof (answers.go)
+//	finish           hands the outcome to its [Sink]
+//
+// What each does depends on the request's state, and state.go has them all.
 // Lookups go to any replica (readers.go), and a request about a spend in flight goes
 // nowhere (join.go). None about an accepted spend is refused for overload (inquiry.go).
 // If a shard is down, the seats complete its accepted spends' proofs (carry.go), and say which those are (trace.go).
@@ -61,6 +67,7 @@ type Dispatcher struct {
 	tip     *netview.Tip // the one that the routes follow
 	inTouch bool         // whether lookups could be confirmed when they last did
 	table   table
+	touched uint64 // means nothing, but keeps the compiler from dropping touch's loads
 	// first has the slot of the spend that others of its state may join.
 	first     map[proof.Hash]uint32
 	claims    claims
@@ -177,7 +184,7 @@ func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
 
 // remove ends a request that none has joined.
 func (d *Dispatcher) remove(r *request) {
-	if slot, taken := d.first[r.ID]; taken && slot == r.slot {
+	if r.isFirst {
 		delete(d.first, r.ID)
 	}
 	d.stopAsking(r)

@@ -21,7 +21,7 @@ const (
 	// A dispatcher is busy while it keeps a shard's beats, or after busyBatch requests have come together.
 	busyBatch = 16
 	// fullInbox requests have nothing to gain by waiting for more.
-	fullInbox = 512
+	fullInbox = 2048
 )
 
 // gathering is where a spend stands with its beat. Only a first try waits for one.

@@ -44,7 +44,7 @@ type inquiry struct {
 func (d *Dispatcher) shed(r *request, why *pb.Failure) {
 	rt := d.owners[r.ID[0]]
 	if why == Overloaded {
-		d.noteShortage()
+		d.noteShortage(r)
 	}
 	if r.standing != unasked || len(rt.readers) == 0 {
 		d.finish(r, Refused(why), d.timing.BriefHold)

@@ -20,7 +20,7 @@ func (d *Dispatcher) begin(r *request) {
 		return
 	}
 	if !taken && !r.Lookup {
-		d.first[r.ID] = r.slot
+		d.first[r.ID], r.isFirst = r.slot, true
 	}
 	place, claimed := d.claimFor(r)
 	switch {
@@ -34,6 +34,17 @@ func (d *Dispatcher) begin(r *request) {
 		}
 	}
 	d.attend(r)
+}
+
+// putFirst makes r the spend that others of its state join, in place of any other.
+func (d *Dispatcher) putFirst(r *request) {
+	if r.isFirst {
+		return
+	}
+	if slot, taken := d.first[r.ID]; taken {
+		d.table.at(slot).isFirst = false
+	}
+	d.first[r.ID], r.isFirst = r.slot, true
 }
 
 // join reports whether r is a retry of first or a poll for it, and has joined it.

@@ -102,6 +102,7 @@ type request struct {
 	gathering gathering
 	tracing   tracing
 	try       uint8 // tells its present try from earlier ones; probeTry until the first
+	isFirst   bool  // Dispatcher.first names it
 	// A lookup is enrolled in polls, and its proof held, until one confirms that its MinRound, or any later round, will do.
 	enrolled, held, confirmed bool
 	askedFollower             bool // see leaderless.go

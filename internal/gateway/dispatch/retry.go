@@ -110,7 +110,7 @@ func (rt *route) noteServed(r *request, try uint8, now Instant) {
 // findsQueueFull reports that a request has just arrived, at a pipe that is clogged.
 func (d *Dispatcher) findsQueueFull(r *request, p *pipe) bool {
 	if p.open && len(p.waiting) > 0 && d.now-p.waiting[0].since > overloadQueueWait {
-		d.noteShortage() // others are not refused yet, but should not wait behind waste
+		d.noteShortage(r) // others are not refused yet, but should not wait behind waste
 	}
 	return r.justArrived(p) && !r.Place.Light && p.clogged(d.now)
 }

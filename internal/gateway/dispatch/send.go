@@ -61,7 +61,7 @@ func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
 	}
 	tags, bulk := p.take()
 	if p == &rt.spends {
-		d.host.Send(p.to, &wire.Submit{Tags: tags, Withheld: rt.share.withheld, Suspects: p.suspects, Prompt: p.gatherer.prompt, Bulk: bulk})
+		d.host.Send(p.to, &wire.Submit{Tags: tags, Withheld: rt.share.withheld, Full: d.view.Full.Load(), Suspects: p.suspects, Prompt: p.gatherer.prompt, Bulk: bulk})
 		rt.share.withheld, p.suspects, p.gatherer.prompt = 0, nil, false
 		return
 	}

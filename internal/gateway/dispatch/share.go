@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -59,7 +60,7 @@ func (d *Dispatcher) withholds(r *request, rt *route, p *pipe) bool {
 		return false
 	case r.Lookup:
 		if s.lookupTook > overloadQueueWait && slices.ContainsFunc(rt.readers, (*reader).swampedLeader) {
-			d.noteShortage() // the replicas may just keep up with a flood of lookups, and leave no cores for spends
+			d.view.swampedAt.Store(int64(d.now)) // the replicas may just keep up with a flood of lookups, and leave no cores for spends
 		}
 		return s.lookupTook > idleLookup && s.lookups.draw(d.now, r.Place.Level, s.cut())
 	case !s.spends.draw(d.now, r.Place.Level, s.cut()):
@@ -82,16 +83,30 @@ func (d *Dispatcher) waitsOutShare(r *request, rt *route) bool {
 // triesAgain takes a leader's refusal for overload, and reports whether the spend is to be sent again. A leader
 // knows no callers, so it refuses anyone's spends until the gateways have cut down those who flood it.
 func (d *Dispatcher) triesAgain(r *request) bool {
-	d.noteShortage()
+	d.noteShortage(r)
 	return r.Place.Light && d.now-r.Born < spareFor
 }
 
-func (d *Dispatcher) noteShortage() { d.view.refusedAt.Store(int64(d.now)) }
+func (d *Dispatcher) noteShortage(r *request) { d.view.refusedAt[r.ID[0]].Store(int64(d.now)) }
 
-// ShardsRefuse reports whether a shard has just had no room for a request.
-func (v *View) ShardsRefuse(now Instant) bool {
-	at := Instant(v.refusedAt.Load())
-	return at != 0 && now-at < recheckEvery
+// ShardsRefuse reports whether some shard has just had no room for a request, and whether all have.
+func (v *View) ShardsRefuse(now Instant) (some, all bool) {
+	return v.ShardsRefusedSince(now - recheckEvery)
+}
+
+// ShardsRefusedSince is ShardsRefuse for any length of time.
+func (v *View) ShardsRefusedSince(since Instant) (some, all bool) {
+	justNow := func(at *atomic.Int64) bool { return at.Load() != 0 && Instant(at.Load()) > since }
+	cut, short := v.Chain.Tip().Cut, 0
+	for i := range cut {
+		for subtree := int(cut[i].First); subtree <= int(cut[i].Last); subtree++ {
+			if justNow(&v.refusedAt[subtree]) {
+				short++
+				break
+			}
+		}
+	}
+	return short > 0 || justNow(&v.swampedAt), short > 0 && short == len(cut)
 }
 
 // CatchingUp reports whether a shard's leader says that it is working off the backlog of an outage.

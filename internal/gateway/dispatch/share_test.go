@@ -12,7 +12,7 @@ func TestSlowLookupsAreAShortageOnceTheySwampTheLeader(t *testing.T) {
 		d := &Dispatcher{view: &View{}, now: time.Second}
 		rt := &route{readers: []*reader{swamped}, share: share{lookupTook: time.Second}}
 		d.withholds(&request{Order: Order{Lookup: true}}, rt, &pipe{open: true})
-		if got := d.view.ShardsRefuse(d.now); got != leads {
+		if got := d.view.swampedAt.Load() != 0; got != leads {
 			t.Errorf("with leads %v, the shortage is %v", leads, got)
 		}
 	}

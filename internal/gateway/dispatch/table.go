@@ -12,6 +12,8 @@ type table struct {
 	sinks []Sink
 	due   []Instant // when the request next needs attention
 	free  []uint32
+	// joiners counts the requests that have joined another.
+	joiners int
 	// serial starts anywhere, so that answers owed to this gateway's previous run match nothing.
 	serial uint32
 }
@@ -53,6 +55,7 @@ func (t *table) remove(r *request) {
 // join puts r last in first's ring.
 func (t *table) join(r, first *request) {
 	r.apply(onJoin)
+	t.joiners++
 	r.before, r.after = first.before, first.slot
 	t.at(r.before).after, first.before = r.slot, r.slot
 }
@@ -62,7 +65,11 @@ func (t *table) leave(r *request) {
 	t.at(r.before).after, t.at(r.after).before = r.after, r.before
 	r.before, r.after = r.slot, r.slot
 	r.apply(onLeave)
+	t.joiners--
 }
+
+// Joiners returns how many of the pending requests have joined another.
+func (d *Dispatcher) Joiners() int { return d.table.joiners }
 
 // joined yields those that have joined first, oldest first. The one in hand may leave.
 func (t *table) joined(first *request) iter.Seq[*request] {

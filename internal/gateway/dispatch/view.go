@@ -16,14 +16,18 @@ import (
 // View is all that a gateway's dispatchers share. It is safe for concurrent use.
 type View struct {
 	*netview.View
+	// Full is set by the host while it has no room for some spends.
+	Full atomic.Bool
+
 	polls    *fresh.Polls
 	absences *absent.Proofs
 	carried  carriedProofs
 	tallies  tallies
 
-	refusedAt      atomic.Int64 // an Instant: see ShardsRefuse
-	answeringUntil atomic.Int64 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
-	carryingUntil  atomic.Int64 // an Instant, expiryWait after a seat last sent many proofs that were wanted
+	refusedAt      [proof.Subtrees]atomic.Int64 // an Instant: see ShardsRefuse
+	swampedAt      atomic.Int64                 // likewise
+	answeringUntil atomic.Int64                 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
+	carryingUntil  atomic.Int64                 // an Instant, expiryWait after a seat last sent many proofs that were wanted
 
 	network proof.Hash
 	host    netview.Host

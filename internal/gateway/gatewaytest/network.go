@@ -29,6 +29,8 @@ type Network struct {
 	Lose func(from, to string, m any) bool
 	// Sending, if set before any gateway starts, is told what each sends. It may block, to hold the sender there.
 	Sending func(m any)
+	// Depth, if set, is how many siblings the proof of a spent state has.
+	Depth int
 
 	t         testing.TB
 	mu        sync.Mutex

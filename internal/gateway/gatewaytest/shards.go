@@ -239,18 +239,20 @@ func (n *Network) Restart(shard uint16) {
 func (n *Network) certify(cut proof.Cut, next *chaintest.Keys) {
 	parent := n.Chain.Latest()
 	number := parent.Header.Round + 1
+	var added []proof.Leaf
 	for i := range cut {
 		if s := n.Shards[cut[i].Shard]; !s.Stalled {
 			for _, e := range s.Log[cut[i].Index:] {
 				id := e.Spend.StateID()
 				if _, spent := n.bound[id]; !spent && e.Deadline >= number {
 					n.bound[id] = e.Spend.Payload
-					n.store.Add(proof.Leaf{ID: id, Payload: e.Spend.Payload, Round: number})
+					added = n.withNeighbours(added, proof.Leaf{ID: id, Payload: e.Spend.Payload, Round: number})
 				}
 				cut[i].Position = e.Position
 			}
 		}
 	}
+	n.store.Add(added...)
 	n.tree = chaintest.NewTree(proof.Standard, n.store.All(number))
 	var round chain.Round
 	if next != nil {
@@ -266,6 +268,17 @@ func (n *Network) certify(cut proof.Cut, next *chaintest.Keys) {
 	for _, span := range cut {
 		n.resolve(span.Shard, number)
 	}
+}
+
+// withNeighbours appends a leaf, and as many old ones that part from it one bit after another as put its bucket at Depth.
+func (n *Network) withNeighbours(leaves []proof.Leaf, leaf proof.Leaf) []proof.Leaf {
+	for bit := 0; n.Depth > 0 && bit < n.Depth+proof.Standard.Capacity(leaf.ID[0])-1; bit++ {
+		neighbour, other := proof.Leaf{ID: leaf.ID}, chaintest.Hash(bit)
+		copy(neighbour.ID[16:], other[:]) // for a tag of its own
+		neighbour.ID[bit/8] ^= 0x80 >> (bit % 8)
+		leaves = append(leaves, neighbour)
+	}
+	return append(leaves, leaf)
 }
 
 // resolve answers the spends that a round has decided.

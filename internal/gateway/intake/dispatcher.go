@@ -22,6 +22,9 @@ func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration)
 	if final.Outcome != pb.Outcome_OUTCOME_REFUSED { // a refusal is far less work than a proof
 		m.finished.Add(1)
 	}
+	if final.Outcome == pb.Outcome_OUTCOME_CERTIFIED {
+		m.certified.Add(1)
+	}
 	if LosesPasses(final) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -35,6 +38,7 @@ const maxAnswerBatches = 1024
 // dispatcher is the goroutine that runs one dispatch.Dispatcher. Others call only submit and post.
 type dispatcher struct {
 	pending atomic.Int64 // in the inbox or with logic
+	joiners atomic.Int64 // those of them that have joined another
 	// Answers without proofs are taken first. Behind several rounds' proofs, acceptances
 	// would leave the window to the shard shut, and new spends would be refused with the shard idle.
 	batches, notices chan postedBatch
@@ -70,25 +74,22 @@ func newDispatcher(config dispatch.Config, stopped <-chan struct{}) *dispatcher 
 	return d
 }
 
+// refusalsGather bounds how long refusals wait to share an inquiry. Until a client has one, it holds nothing back.
+const refusalsGather = 10 * time.Millisecond
+
 // submit takes an order, with its refusal if it has not been admitted.
 func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink, refusal *pb.Failure) {
 	d.pending.Add(1)
+	gatherUntil := clock.Instant(d.gatherUntil.Load())
+	if refusal != nil {
+		gatherUntil = min(gatherUntil, o.Born+refusalsGather)
+	}
 	d.inboxMu.Lock()
 	d.inbox = append(d.inbox, dispatch.Submission{Order: *o, To: to, Refusal: refusal})
-	if wait, changed := dispatch.InboxWait(d.inbox, clock.Instant(d.gatherUntil.Load())); changed {
+	if wait, changed := dispatch.InboxWait(d.inbox, gatherUntil); changed {
 		d.inboxTimer.Reset(wait)
 	}
 	d.inboxMu.Unlock()
-}
-
-// unread returns how long the oldest order in the inbox has waited.
-func (d *dispatcher) unread(now clock.Instant) time.Duration {
-	d.inboxMu.Lock()
-	defer d.inboxMu.Unlock()
-	if len(d.inbox) == 0 {
-		return 0
-	}
-	return now - d.inbox[0].Born
 }
 
 type postedBatch struct {
@@ -135,10 +136,16 @@ func (d *dispatcher) run() {
 			sweepTimer.Reset(due - clock.Now())
 		}
 		d.gatherUntil.Store(int64(d.logic.GatherUntil()))
-		held := d.logic.Pending()
-		d.pending.Add(int64(held - d.held))
-		d.held = held
+		d.count()
 	}
+}
+
+// count shows other goroutines what the logic holds.
+func (d *dispatcher) count() {
+	held := d.logic.Pending()
+	d.pending.Add(int64(held - d.held))
+	d.joiners.Store(int64(d.logic.Joiners()))
+	d.held = held
 }
 
 // overdueAnswers go before all other work. The other turns each take all that is due, and clients ask again
@@ -157,6 +164,7 @@ func (d *dispatcher) takeAnswers(b postedBatch) {
 		if clock.Now()-b.at < overdueAnswers {
 			return
 		}
+		d.count()
 	}
 }
 

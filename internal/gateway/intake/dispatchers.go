@@ -56,15 +56,22 @@ func (in *Intake) ViewChanged() {
 	}
 }
 
-// behind returns how long the oldest requests, and the oldest answers, have waited for their dispatchers.
-func (ds *dispatchers) behind(now clock.Instant) (requests, answers time.Duration) {
+// behind returns how long the oldest answer has waited for its dispatcher.
+func (ds *dispatchers) behind(now clock.Instant) (answers time.Duration) {
 	for _, d := range ds.all {
-		requests = max(requests, d.unread(now))
 		if oldest := clock.Instant(d.oldest.Load()); oldest != 0 {
 			answers = max(answers, now-oldest)
 		}
 	}
-	return requests, answers
+	return answers
+}
+
+// inFlight counts the admitted requests that are pending, and have joined no other.
+func (ds *dispatchers) inFlight() (count int) {
+	for _, d := range ds.all[:len(ds.all)-1] {
+		count += int(d.pending.Load() - d.joiners.Load())
+	}
+	return count
 }
 
 // Pending counts the requests without a final answer.

@@ -47,11 +47,14 @@ type Intake struct {
 	dispatchers dispatchers
 	view        *dispatch.View
 	finished    atomic.Int64 // requests that were served
+	sent        int64        // those whose answers had left by the last signs
+	certified   atomic.Int64 // spends, since the last signs
 	stopped     chan struct{}
 	seed        maphash.Seed // of askers
 
 	// outOfMemory is set while not even a pass lets a request in.
 	outOfMemory atomic.Bool
+	behindAt    atomic.Int64 // see BehindSince
 
 	mu         sync.Mutex
 	controller *admission.Controller
@@ -98,7 +101,7 @@ func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 	o.Born = clock.Now()
 	why = from.Admit(!o.Lookup)
 	if why == nil {
-		admitted, why = in.Offer(from, 0, o, to)
+		admitted, why = in.Offer(from, admission.Connection{}, o, to)
 	}
 	if why != nil {
 		CountRefusal(why, o.Lookup)
@@ -107,12 +110,12 @@ func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 }
 
 // Offer is Submit for a carrier that has itself set Born and applied the caller's
-// limits, and that counts its own refusals. unsent is as in [admission.Request].
-func (in *Intake) Offer(from *access.Caller, unsent time.Duration, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
+// limits, and that counts its own refusals.
+func (in *Intake) Offer(from *access.Caller, by admission.Connection, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
 	o.Asker = in.asker(from)
 	in.mu.Lock()
 	from.Account.NoteArrival(&o.ID)
-	o.Place, why = in.admit(admission.Request{From: &from.Account, Lookup: o.Lookup, Unsent: unsent}, o.Asker, o.Born, o.ID)
+	o.Place, why = in.admit(admission.Request{From: &from.Account, Lookup: o.Lookup, Connection: by}, o.Asker, o.Born, o.ID)
 	if why == nil && !o.Lookup {
 		in.passes.Grant(passes.KeyOf(&o.ID))
 	}

@@ -35,25 +35,37 @@ func (in *Intake) Watch(ctx context.Context, carriers func(now clock.Instant) Lo
 // Observe sets the admitted rate from one measurement.
 func (in *Intake) Observe(signs admission.Signs) {
 	in.outOfMemory.Store(signs.Memory >= 1)
+	if max(signs.Requests, signs.Answers) >= longWait {
+		in.behindAt.Store(int64(clock.Now()))
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.controller.Observe(clock.Now(), signs)
+	in.view.Full.Store(in.controller.InSurge())
 	admittedRate.Set(in.controller.Rate())
 }
 
+const longWait = 300 * time.Millisecond
+
+// BehindSince reports whether a request or an answer has waited long for this gateway's own cores, after some time.
+func (in *Intake) BehindSince(since clock.Instant) bool {
+	return clock.Instant(in.behindAt.Load()) > max(since, 0)
+}
+
 func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
-	requests, answers := in.dispatchers.behind(now)
-	backlog := in.view.CatchingUp()
-	if backlog { // its overdue proofs go first, and refusals would have clients hold back for seconds after those had gone
-		requests = 0
-	}
+	some, all := in.view.ShardsRefuse(now)
+	sentBefore := in.sent
+	in.sent = in.finished.Load() - int64(carriers.Unsent)
 	return admission.Signs{
-		Requests:     max(carriers.Reading, requests),
-		Answers:      answers + carriers.Answering,
+		Requests:     carriers.Reading,
+		Answers:      in.dispatchers.behind(now) + carriers.Answering,
+		InFlight:     in.dispatchers.inFlight() + carriers.Unsent,
 		Memory:       max(carriers.Memory, float64(in.Pending())/maxPending),
-		ShardsRefuse: in.view.ShardsRefuse(now),
-		Backlog:      backlog,
-		Finished:     in.finished.Load() - int64(carriers.Unsent),
+		ShardsRefuse: some,
+		Flooded:      all,
+		Finished:     int(in.sent - sentBefore),
+		Backlog:      in.view.CatchingUp(),
+		Certified:    int(in.certified.Swap(0)),
 	}
 }
 

@@ -18,6 +18,7 @@ const keptRounds = 256
 type Round struct {
 	*proof.Certified
 	Encoded []byte
+	Arrived Instant               // when it was first verified here
 	fuller  atomic.Pointer[Round] // the same round with late votes, once any have come
 	lean    *Round                // the same round with only five votes, if it has more
 }
@@ -100,7 +101,7 @@ func (ch *Chain) Verify(c proof.Checkpoint) (*Round, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Round{Certified: certified, Encoded: c.Append(nil)}
+	r := &Round{Certified: certified, Encoded: c.Append(nil), Arrived: ch.clock.Elapsed()}
 	if five := c; len(c.Votes) > proof.Quorum {
 		five.Votes = c.Votes[:proof.Quorum]
 		r.lean = &Round{Certified: certified, Encoded: five.Append(nil)}

@@ -22,11 +22,26 @@ func (s *Service) archiveStatus(t *netview.Tip) *pb.Archive {
 		return &pb.Archive{State: "none", Detail: "a shard that loses all its disks leaves no copy of its leaves; see `keelstone archive set`"}
 	}
 	replicas := s.config.View.Nodes.Live(func(r *netview.Report) bool { return r.Node.Role == roster.Aggregator })
+	holdToRounds(place, replicas, s.config.Roster().IsCandidate)
 	status := sumUpArchive(place, t.Newest.Round(), t.Cut, replicas, s.config.Network.RoundLength)
 	if s.config.View.Chain.Paused() && status.State == "current" && status.Round < t.Newest.Round() { // its lag will not grow
 		status.State, status.Detail = "lagging", fmt.Sprintf("rounds are paused, and those after round %d have not been read back", status.Round)
 	}
 	return status
+}
+
+// holdToRounds lets no replica say more than the best-informed candidate does, since only those read the rounds back.
+func holdToRounds(place string, replicas []netview.Report, isCandidate func(name string) bool) {
+	round, based := uint64(0), false
+	for _, r := range replicas {
+		if r.Archived.Place == place && isCandidate(r.Node.Name) {
+			round, based = max(round, r.Archived.Round), based || r.Archived.Based
+		}
+	}
+	for i := range replicas {
+		known := &replicas[i].Archived
+		known.Round, known.Based, known.Unread = min(known.Round, round), known.Based && based, known.Unread || round == 0 && known.Round > 0
+	}
 }
 
 // sumUpArchive takes each shard as its best-informed replica has it, which is any
@@ -78,13 +93,14 @@ func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []netview
 		status.State, status.Detail, status.Round = "unknown", unheard, 0
 	}
 	if behind > allowed {
-		status.State, status.Detail = "lagging", fmt.Sprintf("shard %d is %d rounds behind; its replicas' logs say why", slowest, behind)
+		status.State, status.Detail = "lagging", fmt.Sprintf("shard %d is %d rounds behind", slowest, behind)
+		status.Shard = new(uint32(slowest))
 	}
 	if damage != "" {
 		status.State, status.Detail = "damaged", damage
 	}
 	if status.Detail == "" && slices.ContainsFunc(replicas, func(r netview.Report) bool { return r.Archived.Place == place && r.Archived.FewFiles }) {
-		status.Detail = "its file system is running out of inodes (see `df -i`), and all writes there will then fail: move the archive, or delete old objects"
+		status.Detail = "its file system is running out of inodes (see `df -i`), and all writes there will then fail: run `keelstone archive prune`, or move the archive"
 	}
 	return status
 }

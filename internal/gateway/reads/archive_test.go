@@ -68,3 +68,14 @@ func TestAnArchiveThatNobodyHasReadYetDoesNotLag(t *testing.T) {
 		}
 	}
 }
+
+func TestTheArchiveLagsIfOnlyItsRoundsDo(t *testing.T) {
+	var replicas []netview.Report
+	for i, round := range []uint64{400, 500} {
+		replicas = append(replicas, netview.Report{Node: roster.NewNode(roster.Aggregator, 0, i), Status: wire.Status{Archived: wire.Archived{Round: round, Based: true}}})
+	}
+	holdToRounds("", replicas, func(name string) bool { return name == replicas[0].Node.Name })
+	if status := sumUpArchive("", 500, proof.EvenCut(1), replicas, time.Second); status.State != "lagging" {
+		t.Errorf("the archive is %s", status.State)
+	}
+}

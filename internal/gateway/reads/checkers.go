@@ -1,9 +1,7 @@
 package reads
 
 import (
-	"fmt"
-	"strings"
-
+	"keelstone.example/keelstone/internal/cluster/diagnosis"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
@@ -18,22 +16,5 @@ func describeDuty(s wire.Status) string {
 	case len(s.Shards) == 0:
 		return "stands by"
 	}
-	return "checks shards " + inRuns(s.Shards[:min(len(s.Shards), roster.MaxShards)])
-}
-
-// inRuns writes numbers like "0-7,12".
-func inRuns(numbers []uint16) string {
-	var runs []string
-	for len(numbers) > 0 {
-		end := 1
-		for end < len(numbers) && numbers[end] == numbers[end-1]+1 {
-			end++
-		}
-		run := fmt.Sprint(numbers[0])
-		if end > 1 {
-			run += fmt.Sprint("-", numbers[end-1])
-		}
-		runs, numbers = append(runs, run), numbers[end:]
-	}
-	return strings.Join(runs, ",")
+	return "checks shards " + diagnosis.InRuns(s.Shards[:min(len(s.Shards), roster.MaxShards)])
 }

@@ -29,6 +29,7 @@ type lostShard struct {
 func (s *Service) ReviewReach() (reached []uint16) {
 	view, now := s.config.View, clock.Now()
 	var serving []uint16 // without this gateway
+	var leaderless []uint16
 	for _, span := range view.Chain.Tip().Cut {
 		leader, _ := view.Nodes.Leader(span.Shard)
 		switch lost, known := s.lost[span.Shard]; {
@@ -41,8 +42,11 @@ func (s *Service) ReviewReach() (reached []uint16) {
 			s.lost[span.Shard] = lostShard{lost.since, span.Position}
 		case span.Position != lost.cut:
 			serving = append(serving, span.Shard)
+		default:
+			leaderless = append(leaderless, span.Shard)
 		}
 	}
+	s.leaderless.Store(&leaderless)
 	closed := s.config.HonoursNoToken()
 	better := view.Nodes.Live(func(peer *netview.Report) bool {
 		has := func(shard uint16) bool { return slices.Contains(peer.Shards, shard) }

@@ -5,6 +5,7 @@ package reads
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,9 @@ type Config struct {
 	Problem func() string
 	// HonoursNoToken reports whether the tokens file is missing or broken.
 	HonoursNoToken func() bool
+	// Symptoms are this gateway's own. If it is nil, nothing is diagnosed.
+	Symptoms func() []wire.Symptom
+	Log      *slog.Logger
 	// Closing ends when the gateway begins to shut down.
 	Closing context.Context
 }
@@ -46,13 +50,19 @@ type Service struct {
 	witnesses *witnesses
 	audits    chan struct{} // holds a token for each running audit
 
-	lost    map[uint16]lostShard
-	outdone atomic.Bool // see ReviewReach
+	lost       map[uint16]lostShard
+	outdone    atomic.Bool              // see ReviewReach
+	leaderless atomic.Pointer[[]uint16] // likewise
+
+	complaints complaints
+	diagnosed  diagnosed
 }
 
 // New returns a service. Pass it the messages from other nodes with Handle.
 func New(config Config) *Service {
 	s := &Service{config: config, replies: newReplies(), witnesses: newWitnesses(), audits: make(chan struct{}, access.MaxAudits), lost: map[uint16]lostShard{}}
+	s.complaints.byNode = map[string]complaint{}
+	s.leaderless.Store(new([]uint16))
 	s.Ancestry = ancestry.New(config.View.Chain, s.ancestors)
 	return s
 }

@@ -52,10 +52,11 @@ func (s *Service) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusRe
 		Cut:     pb.EncodeCut(t.Cut),
 		Archive: s.archiveStatus(t),
 	}
-	live := map[string]netview.Report{}
-	for _, r := range s.config.View.Nodes.Live(func(*netview.Report) bool { return true }) {
-		live[r.Node.Name] = r
+	if err := s.addDiagnosis(r, response); err != nil {
+		return nil, err
 	}
+	live := s.live()
+	response.Forecasts = sumUpForecasts(live)
 	for _, n := range s.config.Roster().Servers() {
 		r, up := live[n.Name]
 		node := &pb.Node{Name: n.Name, Role: n.Role.String(), Site: n.Site, Up: up, Ready: r.Ready, Round: r.Round, Version: printable(r.Release, longestVersion)}
@@ -67,6 +68,9 @@ func (s *Service) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusRe
 		node.Leader = r.Leader && leader == n.Name
 		node.Sequencer = r.Sequencer && n.Role == roster.Aggregator
 		node.QuorumStart = r.QuorumStart && n.Role == roster.Certifier
+		if r.Doing != "" {
+			node.Detail = printable(r.Doing, longestReason)
+		}
 		if r.Hindrance != "" {
 			node.Detail = "cannot serve as leader: " + printable(r.Hindrance, longestReason)
 		}

@@ -14,13 +14,12 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access"
 )
 
-// The WebSocket library clears the write deadline at each write. So a write that
-// starts just after a stream is cut off can block, and must be cut off again.
+// A write may start just after its stream is cut off.
 func TestAWriteThatOutlivesTheCutOffIsEnded(t *testing.T) {
 	carriers := make(chan *socketCarrier, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c, _ := upgrade(w, r)
-		carriers <- c
+		upgraded, _ := upgrader.Upgrade(w, r, nil)
+		carriers <- newSocketCarrier(upgraded.NetConn(), nil)
 	}))
 	defer server.Close()
 	deaf, response, err := websocket.DefaultDialer.Dial("ws"+strings.TrimPrefix(server.URL, "http"), nil)

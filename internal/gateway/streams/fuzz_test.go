@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"cmp"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -16,6 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access/accesstest"
 	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
+	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/intake"
 	"keelstone.example/keelstone/proof"
@@ -24,12 +26,8 @@ import (
 // oneMessage is a client that sends one message and then closes its side.
 type oneMessage struct{ message pb.Batch }
 
-func (c *oneMessage) receive() (message pb.Batch, err error) {
-	message, c.message = c.message, nil
-	if message == nil {
-		err = io.EOF
-	}
-	return message, err
+func (c *oneMessage) receive(take func(pb.Batch) error) error {
+	return cmp.Or(take(c.message), io.EOF)
 }
 func (c *oneMessage) send(pb.Batch) error { return nil }
 func (c *oneMessage) abort()              {}
@@ -61,7 +59,7 @@ func FuzzExchange(f *testing.F) {
 	exchange := func(t *testing.T, message, answers []byte) {
 		in := intake.New(intake.Config{View: known, RoundLength: rounds.Network.RoundLength, Cores: 1})
 		go in.Run(t.Context())
-		s := New(in, ancestry.New(known.Chain, nil), dispatch.TimingFor(rounds.Network.RoundLength)).newSession(&oneMessage{message}, from)
+		s := New(in, ancestry.New(known.Chain, nil), dispatch.TimingFor(rounds.Network.RoundLength)).newSession(&oneMessage{message}, new(conns.Conn), from)
 		defer s.retire()
 		readErr := s.read()
 		time.Sleep(5 * time.Millisecond) // the dispatcher gathers a batch first

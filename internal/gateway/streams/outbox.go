@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/fresh"
 	"keelstone.example/keelstone/internal/gateway/netview"
+	"keelstone.example/keelstone/internal/sys/runqueue"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -26,9 +27,8 @@ var chunkPool = sync.Pool{New: func() any { return new(make(pb.Batch, 0, chunkSi
 type outbox struct {
 	owed   atomic.Int32 // requests without a final answer
 	closed atomic.Bool  // written under mu
-	// The writer wakes when timer fires, or urgent gets a token.
-	timer  *time.Timer
-	urgent chan struct{}
+	writer runqueue.Task
+	timer  *time.Timer // wakes it
 	// allBacklog counts the bytes of every stream's chunks.
 	allBacklog *atomic.Int64
 	// caller pays for them.
@@ -49,7 +49,8 @@ type outbox struct {
 }
 
 func newOutbox(abort func(), allBacklog *atomic.Int64, from *access.Caller) *outbox {
-	o := &outbox{abort: abort, allBacklog: allBacklog, caller: from, timer: time.NewTimer(idleHeartbeatEvery), urgent: make(chan struct{}, 1)}
+	o := &outbox{abort: abort, allBacklog: allBacklog, caller: from}
+	o.timer = time.AfterFunc(idleHeartbeatEvery, func() { o.writer.Wake() })
 	o.wakeNow() // the first message is a heartbeat, which tells the client that the stream is open
 	return o
 }
@@ -162,21 +163,10 @@ func (o *outbox) wakeBy(now clock.Instant, wait time.Duration) {
 	}
 }
 
-// wakeNow spares the timer, which is dearer to move than a token is to send. The caller holds mu.
+// wakeNow spares the timer. The caller holds mu.
 func (o *outbox) wakeNow() {
 	o.due = clock.Already
-	select {
-	case o.urgent <- struct{}{}:
-	default:
-	}
-}
-
-// await returns when the writer is to run.
-func (o *outbox) await() {
-	select {
-	case <-o.timer.C:
-	case <-o.urgent:
-	}
+	o.writer.Wake()
 }
 
 // take moves the refusals and the oldest other chunk to an empty list, and schedules the next
@@ -196,10 +186,6 @@ func (o *outbox) take(empty []*pb.Batch) (chunks []*pb.Batch, settled bool) {
 		wait = idleHeartbeatEvery
 	}
 	if !o.closed.Load() {
-		select {
-		case <-o.urgent: // what it was for is in chunks
-		default:
-		}
 		o.due = clock.Never
 		o.wakeBy(clock.Now(), wait)
 	}
@@ -234,8 +220,12 @@ func (o *outbox) toSend() int {
 	return o.backlog + usualAnswer*int(o.owed.Load())
 }
 
-// waiting reports whether the writer is to run again at once.
-func (o *outbox) waiting() bool { return len(o.urgent) > 0 }
+// isDue reports whether the time has come for a write.
+func (o *outbox) isDue() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.due <= clock.Now()
+}
 
 // flush wakes the writer now.
 func (o *outbox) flush() {
@@ -251,11 +241,9 @@ func (o *outbox) close() {
 	o.closeLocked()
 }
 
-// closeLocked aborts each time it is called, as a WebSocket write that had yet
-// to start outlives an earlier abort.
 func (o *outbox) closeLocked() {
-	o.abort()
 	if !o.closed.Swap(true) {
+		o.abort()
 		o.wakeNow()
 	}
 }

@@ -11,18 +11,20 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/guard"
 	"keelstone.example/keelstone/internal/gateway/intake"
+	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
 // carrier moves a stream's messages: over a WebSocket, or gRPC.
 type carrier interface {
-	// receive returns a message that is valid until the next call, or io.EOF once
-	// the client has sent its last.
-	receive() (pb.Batch, error)
+	// receive calls take with each message, which lasts only for that call, until either fails.
+	// It returns io.EOF once the client has sent its last.
+	receive(take func(pb.Batch) error) error
 	send(pb.Batch) error
 	// abort makes receive and send fail. It never blocks.
 	abort()
@@ -33,7 +35,7 @@ type session struct {
 	*outbox
 	token        *access.StreamToken
 	carrier      carrier
-	proxied      bool
+	socket       *conns.Conn
 	intake       *intake.Intake
 	briefHold    time.Duration // how long a refusal waits for company
 	probes       *rate.Limiter // messages that hold no request
@@ -41,14 +43,15 @@ type session struct {
 	writingSince atomic.Int64  // an instant; zero between writes
 	askedAt      atomic.Int64  // an instant: the client's latest message
 	drain        drain
+	wroteLast    bool // belongs to the writer
 }
 
 var errFlooding = errors.New(access.Flooding.Message)
 
-func (all *Service) newSession(c carrier, token *access.StreamToken) *session {
+func (all *Service) newSession(c carrier, socket *conns.Conn, token *access.StreamToken) *session {
 	out := newOutbox(c.abort, &all.backlog, token.Caller)
 	out.ancestry = all.ancestry
-	return &session{outbox: out, token: token, carrier: c, intake: all.intake, briefHold: all.briefHold, probes: newProbeLimiter()}
+	return &session{outbox: out, token: token, carrier: c, socket: socket, intake: all.intake, briefHold: all.briefHold, probes: newProbeLimiter()}
 }
 
 // newProbeLimiter allows far more signs of life than a client has use for. They
@@ -58,8 +61,7 @@ func newProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
 // exchange serves a stream until it ends. If that is the client's fault, it
 // returns a *malformedError while the carrier can still report it.
 func (all *Service) exchange(c carrier, v *guard.Call) error {
-	s := all.newSession(c, v.Stream)
-	s.proxied = v.Conn.Proxied()
+	s := all.newSession(c, v.Conn, v.Stream)
 	s.askedAt.Store(int64(clock.Now()))
 	defer s.retire()
 	added := all.add(s)
@@ -68,8 +70,7 @@ func (all *Service) exchange(c carrier, v *guard.Call) error {
 	}
 	defer all.remove(s)
 
-	written := make(chan error, 1)
-	go func() { written <- s.write() }()
+	written := s.startWriter(&all.writers)
 	err := s.read()
 	var malformed *malformedError
 	if errors.Is(err, io.EOF) || errors.As(err, &malformed) {
@@ -93,30 +94,27 @@ func (all *Service) exchange(c carrier, v *guard.Call) error {
 func (s *session) givesWay(now clock.Instant) bool {
 	_, pinged := s.carrier.(*socketCarrier)
 	quiet := now - clock.Instant(s.askedAt.Load())
-	return s.proxied && !pinged && s.owed.Load() == 0 && s.caller.GivesWay(time.Now().Add(conns.VanishedAfter-quiet))
+	return s.socket.Proxied() && !pinged && s.owed.Load() == 0 && s.caller.GivesWay(time.Now().Add(conns.VanishedAfter-quiet))
 }
 
 // malformedError is a message that is not protobuf, so that its requests have no tags to refuse.
 type malformedError struct{ error }
 
-func (s *session) read() error {
-	for {
-		s.askedAt.Store(int64(clock.Now()))
-		message, err := s.carrier.receive()
-		if err != nil {
-			return err
-		}
-		requests, err := s.admitAll(message)
-		if err != nil {
-			return err
-		}
-		if requests == 0 && !s.probes.Allow() {
-			return errFlooding
-		}
-		if len(message) == 0 {
-			s.flush() // the client asks for a sign of life
-		}
+func (s *session) read() error { return s.carrier.receive(s.takeMessage) }
+
+func (s *session) takeMessage(message pb.Batch) error {
+	defer func() { s.askedAt.Store(int64(clock.Now())) }()
+	requests, err := s.admitAll(message)
+	if err != nil {
+		return err
 	}
+	if requests == 0 && !s.probes.Allow() {
+		return errFlooding
+	}
+	if len(message) == 0 {
+		s.flush() // the client asks for a sign of life
+	}
+	return nil
 }
 
 // admitAll admits or refuses each request of a message, and counts them.
@@ -126,7 +124,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 		return 0, guard.ErrOutdated
 	}
 	now := clock.Now()
-	wait := s.drain.wait(now, s.toSend())
+	behind := admission.Connection{Unread: s.socket.Unread(now), Unsent: s.drain.wait(now, s.toSend())}
 	var r pb.StreamRequest
 	for ; len(message) > 0; requests++ {
 		var item []byte
@@ -141,7 +139,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 		if err != nil {
 			return requests, &malformedError{fmt.Errorf("not an ExchangeRequest: %w", err)}
 		}
-		why := s.admit(&r, lapsed, now, wait)
+		why := s.admit(&r, lapsed, now, behind)
 		if why != nil {
 			intake.CountRefusal(why, len(r.StateId) > 0)
 			s.Deliver(r.Tag, dispatch.Refused(why), now, s.briefHold)
@@ -154,7 +152,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 }
 
 // admit passes a request to the dispatcher, or says why not. lapsed is why the stream's token no longer counts, if so.
-func (s *session) admit(r *pb.StreamRequest, lapsed *pb.Failure, now clock.Instant, wait time.Duration) *pb.Failure {
+func (s *session) admit(r *pb.StreamRequest, lapsed *pb.Failure, now clock.Instant, behind admission.Connection) *pb.Failure {
 	owed := s.expect(now)
 	if lapsed != nil {
 		return s.caller.Refuse(lapsed)
@@ -170,36 +168,48 @@ func (s *session) admit(r *pb.StreamRequest, lapsed *pb.Failure, now clock.Insta
 	if owed > maxStreamPending {
 		return dispatch.Overloaded
 	}
-	_, why := s.intake.Offer(s.caller, wait, &o, s.outbox)
+	_, why := s.intake.Offer(s.caller, behind, &o, s.outbox)
 	return why
 }
 
-func (s *session) write() error {
-	var chunks []*pb.Batch
-	for {
-		s.await()
-		if s.Gone() {
-			return guard.ErrCutOff
+// startWriter returns where the writer reports its end.
+func (s *session) startWriter(writers *runqueue.Queue) <-chan error {
+	written := make(chan error, 1)
+	writers.Start(&s.writer, func() {
+		if s.wroteLast {
+			return
 		}
-		draining := s.draining.Load()
-		var settled bool
-		chunks, settled = s.take(chunks[:0])
-		err := s.send(chunks)
-		s.release(chunks)
-		if !s.waiting() {
-			s.drain.end()
+		var err error
+		if s.wroteLast, err = s.write(); s.wroteLast {
+			written <- err
 		}
-		if err != nil {
-			s.close()
-			return err
-		}
-		if draining && settled {
-			return nil
-		}
-		if settled && s.draining.Load() {
-			s.flush() // take may have put off the wake-up that announced it
-		}
+	})
+	return written
+}
+
+// write sends what is due, and reports whether that was the last.
+func (s *session) write() (last bool, err error) {
+	if s.Gone() {
+		return true, guard.ErrCutOff
 	}
+	if !s.isDue() { // the last write took what this one was woken for
+		return false, nil
+	}
+	draining := s.draining.Load()
+	chunks, settled := s.take(make([]*pb.Batch, 0, 2))
+	err = s.send(chunks)
+	s.release(chunks)
+	if !s.isDue() {
+		s.drain.end()
+	}
+	if err != nil {
+		s.close()
+		return true, err
+	}
+	if settled && !draining && s.draining.Load() {
+		s.flush() // take may have put off the wake-up that announced it
+	}
+	return draining && settled, nil
 }
 
 func (s *session) send(chunks []*pb.Batch) error {

@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/intake"
 	"keelstone.example/keelstone/internal/gateway/meters"
+	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
 // Bounds on streams. docs/api.md lists them for clients.
@@ -42,6 +43,7 @@ type Service struct {
 	ancestry  *ancestry.Table
 	briefHold time.Duration
 	backlog   atomic.Int64 // bytes waiting for their clients
+	writers   runqueue.Queue
 
 	mu          sync.Mutex
 	open        map[*session]struct{}
@@ -94,7 +96,7 @@ func (all *Service) Sweep(isUnfit func() bool) {
 		if since := clock.Instant(s.writingSince.Load()); since != 0 && now-since > conns.WriteTimeout {
 			cutOffTotal.Inc()
 			s.close()
-		} else if _, outdated := s.token.Check(); outdated || unfit && s.proxied || s.givesWay(now) {
+		} else if _, outdated := s.token.Check(); outdated || unfit && s.socket.Proxied() || s.givesWay(now) {
 			s.close()
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/formats"
 	"keelstone.example/keelstone/internal/ops/inspect"
 	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sys/pidfile"
@@ -61,6 +62,9 @@ func Take(ctx context.Context, f *config.Folder, out io.Writer, o Options) (Take
 	t.Manifest = Manifest{
 		Node: f.Name, Network: f.Network.ID, PublicKey: f.PublicKey, Keys: o.Keys,
 		Taken: time.Now().UTC().Truncate(time.Second), Running: pidfile.Held(f.Path(config.PIDFile)),
+	}
+	if _, err := formats.Of(inspect.Frozen(f, ".")); errors.Is(err, formats.ErrLater) {
+		return t.Taken, err
 	}
 	_, err := f.Owner().Owns(f.Path(config.DataDir))
 	switch role := f.Self().Role; {

@@ -81,8 +81,9 @@ type Config struct {
 	PhoneFlood   int                // hostile datagrams for each sealed request
 	PhoneMaker   ed25519.PrivateKey // signs a device token for each phone, if set
 
-	History       io.Writer // gets JSON Lines, if set
-	HistoryProofs bool      // puts each proof in the history
+	History         io.Writer // gets JSON Lines, if set
+	HistoryProofs   bool      // puts each proof in the history
+	HistorySubtrees int       // keeps it to the states in so many of the first subtrees; 0 is all
 
 	Progress func(string) // gets a line now and then, if set
 }
@@ -118,6 +119,8 @@ func (c Config) Check() error {
 		return errors.New("--unruly must be from 0 to 1")
 	case c.Unruly == 0 && len(c.UnrulyHabits) > 0:
 		return errors.New("--unruly-habits needs --unruly, such as --unruly 0.2")
+	case c.HistorySubtrees < 0 || c.HistorySubtrees > proof.Subtrees:
+		return fmt.Errorf("--history-subtrees must be from 1 to %d", proof.Subtrees)
 	case c.PrefixBits < 0 || c.PrefixBits > 24:
 		return errors.New("--hostile-prefix-bits must be from 1 to 24")
 	}

@@ -19,7 +19,9 @@ const (
 	ballastPerCall = 48 << 10
 	maxBallast     = 640 << 20
 
-	warmBlock = 16 << 20
+	warmBlock, warmPerCore = 16 << 20, 1 << 30
+	// Streams use about warmPerSpend for each spend a second.
+	warmPerSpend, maxWarmForStreams = 32 << 10, 2<<30 - 1
 	// connectTime is left between warming the heap and a given start.
 	connectTime = 3 * time.Second
 )
@@ -27,15 +29,23 @@ const (
 // PrepareHeap sets the process up for a run, and returns what undoes that. It leaves
 // the collector alone if GOGC is set. See journal/bench-phones.md.
 func PrepareHeap(c Config) (undo func()) {
-	calls := c.Rate * min(c.CallShare+c.PhoneShare, 1)
+	peak, _ := c.peakRate()
+	calls := peak * min(c.CallShare+c.PhoneShare, 1)
 	if calls == 0 || os.Getenv("GOGC") != "" {
 		hugeheap.Reserve()
+		if !c.Start.IsZero() {
+			warm(int(min(peak*warmPerSpend, maxWarmForStreams)), c.Start)
+		}
 		return func() {}
 	}
 	ballast := make([]byte, int(min(calls*ballastPerCall, maxBallast)))
 	percent := debug.SetGCPercent(100 * heapGrowth)
 	hugeheap.Reserve()
-	warm(len(ballast)*(heapGrowth+1), c.Start)
+	used := len(ballast) * (heapGrowth + 1)
+	if !c.Start.IsZero() { // there is time to allow for the waiting calls too, which take about as much as a full ballast
+		used = max(used, min(2*used, warmPerCore*runtime.GOMAXPROCS(0)))
+	}
+	warm(used, c.Start)
 	return func() {
 		debug.SetGCPercent(percent)
 		runtime.KeepAlive(ballast)

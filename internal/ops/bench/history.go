@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -20,9 +21,10 @@ const historyVersion = 1
 // history writes all that was sent and got back as JSON Lines, which
 // docs/bench.md describes. Its methods do nothing on a nil history.
 type history struct {
-	proofs bool
-	serial atomic.Uint64
-	lines  sync.Pool
+	proofs   bool
+	subtrees int
+	serial   atomic.Uint64
+	lines    sync.Pool
 
 	mu  sync.Mutex
 	out *bufio.Writer // keeps its first error for end
@@ -33,7 +35,7 @@ func newHistory(c Config) *history {
 		return nil
 	}
 	return &history{
-		proofs: c.HistoryProofs, out: bufio.NewWriterSize(c.History, 1<<20),
+		proofs: c.HistoryProofs, subtrees: cmp.Or(c.HistorySubtrees, proof.Subtrees), out: bufio.NewWriterSize(c.History, 1<<20),
 		lines: sync.Pool{New: func() any { return new(line) }},
 	}
 }
@@ -95,9 +97,16 @@ func (h *history) begin(r *Report, before proof.Header) {
 	h.write(l)
 }
 
-// sent returns the number that names the request in later lines.
+// sent returns the number that names the request in later lines, or 0 if it is left out.
 func (h *history) sent(now time.Duration, q *request, connection int, call bool) uint64 {
-	l, serial, id := h.line("send"), h.serial.Add(1), q.id
+	id := q.id
+	if !q.kind.isLookup() {
+		id = q.spend.StateID()
+	}
+	if int(id[0]) >= h.subtrees {
+		return 0
+	}
+	l, serial := h.line("send"), h.serial.Add(1)
 	l.number("id", serial)
 	l.number("t_us", micros(now))
 	l.number("due_us", micros(q.at))
@@ -112,7 +121,6 @@ func (h *history) sent(now time.Duration, q *request, connection int, call bool)
 	if q.kind.isLookup() {
 		l.number("min_round", q.round)
 	} else {
-		id = q.spend.StateID()
 		l.hex("payload", q.spend.Payload[:])
 		l.hex("spend", q.spend.Append(make([]byte, 0, proof.MaxSpendSize)))
 	}
@@ -122,7 +130,7 @@ func (h *history) sent(now time.Duration, q *request, connection int, call bool)
 }
 
 func (h *history) received(now time.Duration, e *expectation, r *client.Result, fault string) {
-	if h == nil {
+	if h == nil || e.serial == 0 {
 		return
 	}
 	event := "result"

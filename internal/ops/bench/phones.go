@@ -2,8 +2,6 @@ package bench
 
 import (
 	"context"
-	"crypto/ed25519"
-	crand "crypto/rand"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -16,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -107,8 +104,7 @@ type crowd struct {
 	browserShare   float64
 	sockets        *sharedSockets
 	tallies        *PhoneTallies
-	maker          ed25519.PrivateKey // nil if they all show bench's own token
-	network        proof.Hash
+	tokens         *deviceTokens
 	files          int64 // how many connections may be open
 	open           atomic.Int64
 	fallbacks      *rate.Limiter
@@ -127,7 +123,7 @@ func newCrowd(c *client.Client, config Config, tallies *PhoneTallies, behind fun
 			return nil, err
 		}
 	}
-	p := &crowd{sockets: sockets, tallies: tallies, behind: behind, maker: config.PhoneMaker, network: config.Network.ID}
+	p := &crowd{sockets: sockets, tallies: tallies, behind: behind, tokens: newDeviceTokens(config)}
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // cannot fail with these arguments
 	p.files = int64(min(files.Cur, 1<<30)) - int64(config.Connections) - spareFiles
@@ -146,7 +142,7 @@ func (p *crowd) pick(ctx context.Context) (context.Context, singleCalls, *trip) 
 	if rand.Float64() < p.browserShare {
 		devices, t.carrier = p.browsers, byHTTPS
 	}
-	return t.attach(ctx), phoneCalls{devices, p.newToken()}, t
+	return t.attach(ctx), phoneCalls{devices, p.tokens.next()}, t
 }
 
 // mayFallBack decides whether a phone that began by datagram gets a connection. Real phones
@@ -158,14 +154,6 @@ func (p *crowd) mayFallBack(ctx context.Context) bool {
 	allowed := !p.behind() && p.open.Load() < min(maxOpenForFallback, p.files/2) && p.fallbacks.Allow()
 	t.carrier, t.heldBack = byFallback, t.heldBack || !allowed
 	return allowed
-}
-
-// newToken does what a wallet maker's server does for a new device.
-func (p *crowd) newToken() string {
-	if p.maker == nil {
-		return ""
-	}
-	return access.MintDeviceToken(p.maker, p.network, crand.Text(), time.Now().Add(10*time.Minute))
 }
 
 func (p *crowd) wrongAnswers() uint64 { return p.apps.WrongAnswers() + p.browsers.WrongAnswers() }
@@ -199,6 +187,9 @@ type phoneConn struct {
 	*net.TCPConn // so that the SDK can set its options
 	release      func()
 }
+
+// SetLinger keeps the SDK from undoing what dial has set.
+func (phoneConn) SetLinger(int) error { return nil }
 
 func (c phoneConn) Close() error {
 	defer c.release()

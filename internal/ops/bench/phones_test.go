@@ -2,8 +2,15 @@ package bench
 
 import (
 	"crypto/ecdh"
+	"crypto/ed25519"
 	"crypto/rand"
+	"encoding/base64"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidwall/gjson"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/datagram"
@@ -27,6 +34,31 @@ func TestCheapSealsOpenAndDiffer(t *testing.T) {
 			seen[key.Secret] = true
 		}
 	}
+}
+
+func TestEachPhoneGetsItsOwnLiveTokenFromTheStockOrAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, maker, _ := ed25519.GenerateKey(nil)
+		c := Config{Network: new(proof.Network), PhoneMaker: maker, PhoneShare: 1, Rate: 100, Duration: 2 * time.Second, Start: time.Now().Add(time.Hour)}
+		emptied, outlived, seen := newDeviceTokens(c), newDeviceTokens(c), map[string]bool{}
+		if len(emptied.stock) == 0 {
+			t.Fatal("none was signed ahead")
+		}
+		take := func(from *deviceTokens) {
+			for range 400 {
+				claims, _ := base64.RawURLEncoding.DecodeString(strings.Split(from.next(), ".")[1])
+				device, left := gjson.GetBytes(claims, "sub").Str, time.Until(time.Unix(gjson.GetBytes(claims, "exp").Int(), 0))
+				if seen[device] || left < tokenLife/2 || left > tokenLife {
+					t.Fatalf("token %d has %v left: %s", len(seen), left, claims)
+				}
+				seen[device] = true
+			}
+		}
+		time.Sleep(time.Hour)
+		take(emptied)
+		time.Sleep(tokenLife)
+		take(outlived)
+	})
 }
 
 func BenchmarkSeal(b *testing.B) {

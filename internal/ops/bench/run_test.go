@@ -230,6 +230,25 @@ func TestHistoryHasEveryRequestAndAnswer(t *testing.T) {
 	}
 }
 
+func TestHistoryCanKeepToSomeSubtrees(t *testing.T) {
+	var out bytes.Buffer
+	newFake().run(t, Config{Rate: 200, Duration: time.Second, History: &out, HistorySubtrees: 128}, maxInFlight, 0)
+	counts := map[string]int{}
+	for text := range bytes.Lines(out.Bytes()) {
+		var l struct {
+			Event   string
+			StateID proof.Hash `json:"state_id"`
+		}
+		if err := json.Unmarshal(text, &l); err != nil || l.StateID[0] >= 128 {
+			t.Fatalf("%s (%v)", text, err)
+		}
+		counts[l.Event]++
+	}
+	if counts["send"] == 0 || counts["result"] != counts["send"] {
+		t.Errorf("lines are %v", counts)
+	}
+}
+
 func TestCheckNamesTheFlag(t *testing.T) {
 	for flag, spoil := range map[string]func(*Config){
 		"--rate":           func(c *Config) { c.Rate = math.NaN() },

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/ops/formats"
 	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -136,6 +137,9 @@ func Everything(ctx context.Context, f *config.Folder, progress Progress) (*Resu
 func folder(ctx context.Context, f *config.Folder, progress Progress, everything bool) (*Result, error) {
 	r := &Result{Latest: f.Network.Genesis}
 	if err := Fits(f); errors.Is(err, config.ErrForeign) { // what it cannot read is met again below
+		return r, err
+	}
+	if _, err := formats.Of(Frozen(f, ".")); errors.Is(err, formats.ErrLater) {
 		return r, err
 	}
 	r.checkSettings(f, everything)

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/votes"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/genesis"
@@ -145,18 +146,28 @@ func Rounds(f *config.Folder, limit uint64, workers int, visit func(chain.Round)
 	}
 	var group errgroup.Group
 	group.SetLimit(workers)
+	var batch []chain.Round
+	verifyBatch := func() {
+		rounds := batch
+		batch = nil
+		group.Go(func() error {
+			for i, err := range votes.Verify(verifier, rounds) {
+				blame(rounds[i], err)
+			}
+			return nil
+		})
+	}
 	size, err = history.Inspect(Frozen(f, rounds.Dir), f.Genesis, limit, func(round chain.Round) error {
 		if handover, ok := round.Handover(); ok { // before any round of the next epoch
 			blame(round, verifier.Learn(handover))
 			return visit(round)
 		}
-		group.Go(func() error {
-			_, err := verifier.VerifyVotes(round.Checkpoint())
-			blame(round, err)
-			return nil
-		})
+		if batch = append(batch, round); len(batch) == votes.Batch {
+			verifyBatch()
+		}
 		return visit(round)
 	}, report)
+	verifyBatch()
 	return size, errors.Join(err, group.Wait())
 }
 

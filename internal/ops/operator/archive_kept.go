@@ -10,7 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/ops/rescue"
+	"keelstone.example/keelstone/internal/ops/recovery/lostdata"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/sys/sudo"
@@ -40,8 +40,13 @@ func (o *Operator) CheckKeptCopies(ctx context.Context, s *Survey) error {
 // CheckArchived fails with ErrUnarchived unless the archive has a shard's part of a round, which ends at span.
 func (o *Operator) CheckArchived(ctx context.Context, s *Survey, span proof.ShardCut, round uint64) error {
 	replicas := o.Roster.Replicas(span.Shard)
+	// Only a candidate's word covers the rounds too.
+	witnesses := slices.DeleteFunc(o.Roster.Candidates(), func(n roster.Node) bool { return n.Shard != span.Shard || !s.Ready[n.Name] })
+	if len(witnesses) == 0 {
+		witnesses = replicas
+	}
 	switch {
-	case s.archivedUpTo(replicas, span.Index):
+	case s.archivedUpTo(witnesses, span.Index):
 		return nil
 	case s.CountCaughtUp(replicas, "") > 0:
 		return fmt.Errorf("no replica of shard %d says that the archive has reached round %d: %w", span.Shard, round, ErrUnarchived)
@@ -64,7 +69,7 @@ func (o *Operator) findArchived(ctx context.Context, shard uint16, round uint64)
 	if err != nil {
 		return err
 	}
-	err = rescue.New(rescue.Config{
+	err = lostdata.New(lostdata.Config{
 		Network: o.Network, Genesis: o.Genesis, Roster: func() *roster.Roster { return o.Roster }, Verifier: o.Verifier,
 		Archive: a, Consult: o.Consult, Shards: []uint16{shard}, Dir: o.Path(RecoveryDir), Say: o.Say, Waiting: o.Waiting,
 	}).CheckArchived(ctx, shard, round)
@@ -117,10 +122,7 @@ func (o *Operator) OpenArchive(ctx context.Context, place string) (a *archive.Ar
 		return nil, nil
 	}
 	o.Waiting("opening the archive at " + place)
-	b, err := bucket.Open(place)
-	if err == nil {
-		a, err = archive.Open(ctx, b, o.Network.ID)
-	}
+	_, a, err = archive.Opener(bucket.Open).At(ctx, place, o.Network.ID)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the archive at %s: %w", place, err)
 	}

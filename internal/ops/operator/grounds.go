@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -42,7 +43,12 @@ func (o *Operator) groundsOf(c *Change, s *Survey) (*grounds, error) {
 	return &grounds{config.Version, needed, o.SignedRoster, o.Network.Gateways, own, o.Roster}, err
 }
 
-func (c *Change) needsGrounds() bool { return c.ShutOut() != nil && c.Returning == nil || c.Evicts() }
+// UpgradeRequest begins the request of a change of release. That shuts out every node that cannot switch.
+const UpgradeRequest = "upgrade "
+
+func (c *Change) needsGrounds() bool {
+	return c.ShutOut() != nil && c.Returning == nil || c.Evicts() || strings.HasPrefix(c.Request, UpgradeRequest)
+}
 
 // readGrounds returns nil if the pending change can no longer be taken back.
 func (o *Operator) readGrounds(c *Change) (*grounds, error) {

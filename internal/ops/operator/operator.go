@@ -25,7 +25,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/consensus/trust"
-	"keelstone.example/keelstone/internal/ops/restart"
+	"keelstone.example/keelstone/internal/ops/recovery/newlog"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
 )
@@ -39,7 +39,7 @@ var (
 
 // Passing reports whether an error says that nodes are away or behind, so that the same command can succeed later.
 func Passing(err error) bool {
-	return slices.ContainsFunc([]error{ErrUnreachable, ErrUntaken, ErrOvertaken, ErrTooFewReady, ErrUnarchived, restart.ErrSuperseded}, func(passing error) bool { return errors.Is(err, passing) })
+	return slices.ContainsFunc([]error{ErrUnreachable, ErrUntaken, ErrOvertaken, ErrTooFewReady, ErrUnarchived, newlog.ErrSuperseded}, func(passing error) bool { return errors.Is(err, passing) })
 }
 
 // RotationDir holds a rotation until it is finished: the files that it replaces in the operator's folder, and the old roster key.
@@ -129,6 +129,9 @@ func (o *Operator) NewTransport(key ed25519.PrivateKey) (*transport.Transport, e
 		Roster: func() *roster.Roster { return o.Roster },
 	})
 }
+
+// Transport returns the one that calls the nodes under the operator's key.
+func (o *Operator) Transport() *transport.Transport { return o.transport }
 
 // checkKey reports why the folder cannot publish a roster.
 func (o *Operator) checkKey() error {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"reflect"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -46,6 +47,14 @@ func (o *Operator) noteOwn(next *roster.Roster) error {
 	if next.Archive != o.Roster.Archive {
 		own.Archive = next.Archive
 	}
+	if !reflect.DeepEqual(next.Release, o.Roster.Release) {
+		own.Release = next.Release
+	}
+	own.Nodes = slices.DeleteFunc(own.Nodes, func(n roster.Node) bool { // those of a split that is called off
+		_, was := o.Roster.Node(n.Name)
+		_, is := next.Node(n.Name)
+		return was && !is
+	})
 	return o.KeepOwn(own)
 }
 

@@ -54,6 +54,8 @@ type Change struct {
 	Lost []roster.Node `json:"lost,omitzero"`
 	// Replaced are the nodes of lost machines, in the order of Joining. Their shards live on.
 	Replaced []roster.Node `json:"replaced,omitzero"`
+	// Dropped are the replicas of splits that were called off.
+	Dropped []roster.Node `json:"dropped,omitzero"`
 	// Silent are the shards that had no leader when it began.
 	Silent []uint16 `json:"silent,omitzero"`
 	// Round is only read, from a record that was stored before there was a setup.ReachedFile.
@@ -267,7 +269,7 @@ func (o *Operator) Resume(wait context.Context) (*Change, error) {
 			time.Sleep(YieldTime)
 		}
 	}
-	o.Show(ctx, slices.Concat(c.Lost, c.Replaced)) // one that runs on an empty disk stops when it sees its successor
+	o.Show(ctx, slices.Concat(c.Lost, c.Replaced, c.Dropped)) // one that runs on an empty disk stops when it sees its successor
 	CrashPoint("adopted")
 	survey, err := o.Survey(ctx)
 	if errors.Is(err, ErrUnreachable) || err == nil && len(survey.Current) == 0 { // each stores the roster before it answers, which a busy disk can make late
@@ -290,6 +292,11 @@ func (o *Operator) Resume(wait context.Context) (*Change, error) {
 	}
 	if c.Leaving != nil && len(c.Joining) == 0 {
 		return c, o.retire(ctx, *c.Leaving)
+	}
+	for _, n := range c.Dropped {
+		if err := o.retire(ctx, n); err != nil {
+			return nil, err
+		}
 	}
 	if err := o.awaitOldReplicas(wait, c, survey); err != nil {
 		return nil, err

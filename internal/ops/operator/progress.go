@@ -83,14 +83,14 @@ func (o *Operator) changeProgress(c *Change) []string {
 func (o *Operator) stepsOf(c *Change, next *roster.Roster) []string {
 	done := []string{o.rosterProgress(next)}
 	if shard := c.SplitsOff(); shard != 0 {
-		done = append(done, fmt.Sprintf("it splits off shard %d, which cannot be undone", shard))
+		done = append(done, fmt.Sprintf("it splits off shard %d, which cannot be undone once a round names it", shard))
 	}
 	if c.setsArchive() && next.Archive == "" {
 		done = append(done, "it stops the archive")
 	} else if c.setsArchive() {
 		done = append(done, "it sets the archive to "+next.Archive)
 	}
-	leaving := slices.Concat(c.Lost, c.Replaced)
+	leaving := slices.Concat(c.Lost, c.Replaced, c.Dropped)
 	if c.Leaving != nil {
 		leaving = append(leaving, *c.Leaving)
 	}

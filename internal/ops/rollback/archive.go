@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"sort"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -13,7 +12,6 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
-	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -25,10 +23,7 @@ const (
 	lookEvery = 10 * time.Second
 )
 
-var (
-	errNoHandover = errors.New("the archive has rounds of a later committee, and the handover to it cannot be read")
-	errSlow       = errors.New("it does not answer")
-)
+var errSlow = errors.New("it does not answer")
 
 // archived is what a replica has found in the archive at one place.
 type archived struct {
@@ -49,7 +44,7 @@ type archived struct {
 // It goes on trying if the replica starts without it.
 type archiveReader struct {
 	env   loop.Env
-	open  func(place string) (bucket.Bucket, error)
+	open  archive.Opener
 	known wire.Latest // the replica's own newest
 	// found is called whenever there is news, be it only of a failure.
 	found func(newest wire.Latest, early chain.Round)
@@ -116,7 +111,7 @@ func (r *archiveReader) lookAgain(known wire.Latest) {
 	r.looking = true
 	r.env.Go(func() {
 		ctx := context.Background()
-		if _, a, err := r.openAt(ctx, found.place); err == nil {
+		if _, a, err := r.open.At(ctx, found.place, r.env.Network.ID); err == nil {
 			_ = r.readRounds(ctx, a, known, &found) // the archiver reports what ails the archive
 		}
 	}, func() {
@@ -125,23 +120,10 @@ func (r *archiveReader) lookAgain(known wire.Latest) {
 	})
 }
 
-func (r *archiveReader) openAt(ctx context.Context, place string) (bucket.Bucket, *archive.Archive, error) {
-	open := r.open
-	if open == nil {
-		open = bucket.Open
-	}
-	b, err := open(place)
-	if err != nil {
-		return nil, nil, err
-	}
-	a, err := archive.Open(ctx, b, r.env.Network.ID)
-	return b, a, err
-}
-
 // read runs in a job, which a share that hangs may never let end. A volume is for begunElsewhere.
 func (r *archiveReader) read(found *archived, known wire.Latest, shards []uint16, volume []byte) error {
 	ctx := context.Background()
-	b, a, err := r.openAt(ctx, found.place)
+	b, a, err := r.open.At(ctx, found.place, r.env.Network.ID)
 	if err != nil {
 		return err
 	}
@@ -202,32 +184,13 @@ func newestRound(ctx context.Context, a *archive.Archive, verifier *proof.Verifi
 		numbers = append(numbers, known+1<<bit)
 	}
 	for _, number := range numbers {
-		round, err := roundOfAnyEpoch(ctx, a, verifier, number)
+		round, err := a.RoundOfAnyEpoch(ctx, number, verifier)
 		if err == nil {
 			return round, last, endErr
 		}
-		if archive.Unreachable(err) || errors.Is(err, errNoHandover) {
+		if archive.Unreachable(err) || errors.Is(err, archive.ErrNoHandover) {
 			return chain.Round{}, last, err
 		}
 	}
 	return chain.Round{}, last, endErr
-}
-
-// roundOfAnyEpoch reads a round, and teaches the verifier the handovers that it lacks for it.
-// A binary search for the first round of an unknown epoch reads the round before, which is one.
-func roundOfAnyEpoch(ctx context.Context, a *archive.Archive, verifier *proof.Verifier, number uint64) (chain.Round, error) {
-	for {
-		round, err := a.Round(ctx, number, verifier)
-		if !errors.Is(err, proof.ErrUnknownEpoch) {
-			return round, err
-		}
-		epoch := verifier.Epoch()
-		sort.Search(int(number), func(i int) bool {
-			_, err := a.Round(ctx, uint64(i)+1, verifier)
-			return errors.Is(err, proof.ErrUnknownEpoch)
-		})
-		if verifier.Epoch() == epoch {
-			return round, fmt.Errorf("%w: %w", errNoHandover, err)
-		}
-	}
 }

@@ -226,7 +226,7 @@ func TestNewCertifiersNeedNoCountOnlyIfNothingHasARound(t *testing.T) {
 // No certifier hears that the first round is certified, and the replicas do.
 func TestAPowerCutInTheFirstRoundNeedsNoOperator(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, 4, true)
+	n := startNetwork(t, 4, 2, true)
 	n.Hook = func(p *simloop.Packet) {
 		n.observe(p)
 		p.Drop = n.newest > 0 && slices.Contains(committee, p.To.Name)

@@ -15,7 +15,7 @@
 // the archive (archive.go). No timer ends that: only its operator's word does, for what the
 // node has named in this very wait (word.go). The logic is then given the newest round before it hears
 // anything else, but never on the word of fewer than five certifiers. A node that wakes
-// from a long sleep does the same (wake.go).
+// from a long sleep does the same (wake.go). A change of program is no start in this sense (continuity.go).
 //
 // The last round may be stored only as a lock, so a certifier also takes its peers' locks from their answers (locks.go).
 //

@@ -61,6 +61,8 @@ type Config struct {
 	QuorumStart func() bool
 	// Wakings, if set, counts the times that the process has been suspended for long.
 	Wakings func() uint64
+	// Continuity, if set, is from the process that was this node until a moment ago.
+	Continuity *Continuity
 	// OpenBucket, if set, stands in for bucket.Open.
 	OpenBucket func(place string) (bucket.Bucket, error)
 }
@@ -96,6 +98,9 @@ type Gate struct {
 
 	// live is set once the node has seen the network certify a round since its start.
 	live bool
+	// inherited is set if its predecessor had: see Continuity.
+	inherited  bool
+	continuity atomic.Pointer[Continuity]
 	// readyAt is the round at which the logic was first seen ready.
 	readyAt     *uint64
 	askedToVote bool
@@ -133,6 +138,9 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 	if g.role == roster.Aggregator {
 		g.archive = &archiveReader{env: env, open: cfg.OpenBucket, found: g.takeArchived}
 	}
+	awakeAt := env.Now()
+	g.inherited = g.inherits(cfg.Continuity)
+	g.noteContinuity(awakeAt)
 	g.beginPoll()
 	return g, nil
 }
@@ -141,6 +149,7 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 func (g *Gate) beginPoll() {
 	g.poll, g.rest = newPoll(g.env, g.role, g.watch.newest), nil
 	g.poll.ownLock = g.cfg.Lock.Rank().Round
+	g.poll.level = g.inherited // its peers are starting too, so its first questions may be lost
 	if g.archive != nil {
 		g.archive.forget(g.watch.newest)
 	}
@@ -265,7 +274,7 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 		return
 	}
 	g.follow()
-	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.whole(), Live: g.live, QuorumStart: g.ApprovesQuorumStart()}
+	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.whole(), Live: g.keptRunning(), QuorumStart: g.ApprovesQuorumStart()}
 	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
 	answer.Emptied = g.awaitsOwnDisk()
 	answer.MayBeNew = answer.Emptied && g.cfg.MayBeNew
@@ -282,7 +291,7 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 			answer.RereadEnd = g.archive.rereads.endFor(to.Index, m.Nonce)
 		}
 		// A replica that running peers let in has not read it, and they may have stopped before it saw a round.
-		g.archive.wanted = g.archive.wanted || !g.live && to.Role == roster.Certifier
+		g.archive.wanted = g.archive.wanted || !g.keptRunning() && to.Role == roster.Certifier
 	}
 	if memory, ok := g.logic.(*Memory); ok {
 		memory.describe(answer)
@@ -368,6 +377,7 @@ func (g *Gate) takeArchived(newest wire.Latest, early chain.Round) {
 }
 
 func (g *Gate) tick() {
+	awakeAt := g.env.Now()
 	g.noticeWaking()
 	if g.poll != nil {
 		g.keepWaiting()
@@ -393,6 +403,7 @@ func (g *Gate) tick() {
 	}
 	g.follow()
 	g.lately.Store(new(g.watch.newest))
+	g.noteContinuity(awakeAt)
 	g.watch.tick()
 	g.spreadFork()
 	g.keepWitnessed()

@@ -75,6 +75,8 @@ type world struct {
 	locked    uint64
 	approving []string // a quorum start
 	wakings   map[string]uint64
+
+	continuities map[string]*Continuity
 }
 
 // partWorld lets a test start only the nodes that it is about. Whenever it asks whether
@@ -145,6 +147,7 @@ func (w *world) add(s standing, latest wire.Latest, names ...string) {
 				MayBeNew:    w.mayBeNew,
 				Copied:      s == copied,
 				Lock:        lock,
+				Continuity:  w.continuities[name],
 				QuorumStart: func() bool { return slices.Contains(w.approving, name) },
 				Wakings:     func() uint64 { return w.wakings[name] },
 				OpenBucket:  func(string) (bucket.Bucket, error) { return w.archive, nil },

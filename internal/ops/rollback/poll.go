@@ -35,7 +35,7 @@ type Answer struct {
 	Latest wire.Latest // thin, unless it is later than the asker's
 	// Proven says that the node's data has followed the network. A certifier's is then intact.
 	Proven bool
-	// Live says that it has seen the network certify a round since its process started.
+	// Live says that it has seen the network certify a round since its process started, or has inherited a Continuity.
 	Live bool
 	// ArchiveRead says that Latest is at least the archive's newest round.
 	ArchiveRead bool
@@ -91,6 +91,10 @@ type poll struct {
 	// locks holds the last lock that each certifier has sent, unverified.
 	locks map[string]*ballot.Prepared
 
+	// An answer with a later round is large, so repeats are paced until a certifier's shows that this node is level.
+	repeats map[string]*loop.Repeats
+	level   bool
+
 	began     time.Duration
 	shortAt   time.Duration // when it last had too few approvals for a quorum start
 	listened  bool          // for listenFor
@@ -107,7 +111,7 @@ type answered struct {
 func newPoll(env loop.Env, role roster.Role, own wire.Latest) *poll {
 	return &poll{
 		env: env, role: role, own: own, nonce: env.Rand().Uint64() | 1, began: env.Elapsed(), shortAt: env.Elapsed(),
-		owing: map[string]bool{}, answers: map[string]answered{}, shown: map[string]wire.Latest{},
+		repeats: map[string]*loop.Repeats{}, owing: map[string]bool{}, answers: map[string]answered{}, shown: map[string]wire.Latest{},
 		locks: map[string]*ballot.Prepared{},
 	}
 }
@@ -137,7 +141,10 @@ func (p *poll) ask() {
 	for _, peer := range p.holders() {
 		mayChange := peer.Role == roster.Certifier || peer.Role == roster.Aggregator && mayBeNew ||
 			slices.ContainsFunc(candidates, func(n roster.Node) bool { return n.Name == peer.Name })
-		if mayChange || unheard[peer.Name] {
+		if p.repeats[peer.Name] == nil {
+			p.repeats[peer.Name] = new(loop.Repeats)
+		}
+		if (mayChange || unheard[peer.Name]) && (p.level || p.repeats[peer.Name].Ask(p.env.Elapsed())) {
 			p.owing[peer.Name] = true
 			p.env.Send(peer.Name, &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round, HasLock: p.locks[peer.Name].Rank(), Reread: p.rereads})
 		}
@@ -155,6 +162,8 @@ func (p *poll) take(from roster.Node, m *Answer) {
 	}
 	p.heardFive = p.heardFive || p.certifiersHeard() >= proof.Quorum
 	round := m.Latest.Round
+	p.repeats[from.Name].Answered(p.env.Elapsed())
+	p.level = p.level || from.Role == roster.Certifier && round.Thin()
 	if before, ok := p.shown[from.Name]; !ok || before.Round.Header != round.Header || before.Round.Thin() && !round.Thin() {
 		delete(p.shown, from.Name)
 		if shown, ok := verified(p.env, m.Latest); ok {

@@ -66,13 +66,13 @@ func eachSeedOf(t *testing.T, count uint64, archived func(holder string) bool, s
 
 // newNetwork returns one that has certified its first rounds.
 func newNetwork(t *testing.T, seed uint64, archived bool) *network {
-	n := startNetwork(t, seed, archived)
+	n := startNetwork(t, seed, 2, archived)
 	n.wantRounds(3)
 	return n
 }
 
-func startNetwork(t *testing.T, seed uint64, archived bool) *network {
-	n := &network{World: simloop.New(seed, simloop.Options{Shards: 2}), t: t, certified: map[uint64]proof.Header{}}
+func startNetwork(t *testing.T, seed uint64, shards int, archived bool) *network {
+	n := &network{World: simloop.New(seed, simloop.Options{Shards: shards}), t: t, certified: map[uint64]proof.Header{}}
 	n.Hook, n.wakings, n.copied = n.observe, map[string]uint64{}, map[string]bool{}
 	n.replicas = map[string]*shard.Replica{}
 	t.Cleanup(func() {
@@ -189,6 +189,21 @@ func (n *network) goBack(holder string, late time.Duration) {
 	}
 }
 
+// lastArchived returns the last round of which the archive has a trace, while that is down.
+func (n *network) lastArchived() uint64 {
+	n.archive.SetDown(false)
+	defer n.archive.SetDown(true)
+	a, err := archive.Open(n.t.Context(), n.archive, n.Network.ID)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	last, err := a.NewestRound(n.t.Context(), n.Roster.Shards())
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return last
+}
+
 // giveWord is `keelstone resume --last-state` on every node that runs.
 func (n *network) giveWord() {
 	for _, node := range n.nodes {
@@ -202,9 +217,23 @@ func (n *network) giveWord() {
 
 func TestSnapshotsCertifyNothingThatOneHolderRemembers(t *testing.T) {
 	eachSeed(t, func(n *network, holder string) {
+		var told uint64                                    // the newest round whose announcement to the holder was not lost, or that the archive has a trace of
+		mayMiss := !strings.HasPrefix(holder, "certifier") // a certifier has its lock
+		n.Hook = func(p *simloop.Packet) {
+			n.observe(p)
+			if m, ok := p.Message.(*wire.Certified); ok && (!mayMiss || p.To.Name == holder && !p.Drop) {
+				told = max(told, m.Round.Header.Round)
+			}
+		}
 		late := n.upTo(30 * time.Second)
 		n.goBack(holder, late)
+		n.Hook = n.observe
+		if holder == theArchive {
+			told = n.lastArchived()
+		}
 		remembered := n.newest
+		// Only the last round is excused, and only if the holder was never told of it. Then no disk has it.
+		mustKeep := max(told, n.newest-1)
 		n.Run(late + 20*time.Second)
 		// The holder lacks the last rounds if the power went before it had stored them.
 		for _, node := range n.nodes[:roster.Seats] {
@@ -214,8 +243,8 @@ func TestSnapshotsCertifyNothingThatOneHolderRemembers(t *testing.T) {
 		switch {
 		case n.Err() != nil:
 			n.t.Fatal(n.Err())
-		case n.forked:
-			n.t.Fatal("a round was certified twice")
+		case n.forked && slices.Min(n.rivals) <= mustKeep:
+			n.t.Fatalf("round %d was certified twice", slices.Min(n.rivals))
 		case !resumed && !strings.Contains(n.reasons(), "keelstone recover"):
 			n.t.Fatalf("rounds have stopped, and nobody says why: %s", n.reasons())
 		}
@@ -243,6 +272,31 @@ func TestALateHolderStopsSnapshotsThatHaveGoneOn(t *testing.T) {
 			n.t.Fatalf("nobody says why rounds have stopped: %s", n.reasons())
 		}
 	})
+}
+
+// The seats jump to the holder's later round, and doubt their own. Every candidate has that, and only the holder its rival.
+func TestALateHolderThatIsNoCandidateShowsAForkAtOnce(t *testing.T) {
+	for seed := range *seeds / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, seed, 4, false) // the fourth shard has no candidate
+			n.wantRounds(3)
+			holder := slices.DeleteFunc(slices.Clone(n.Roster.Aggregators()), func(r roster.Node) bool { return n.Roster.IsCandidate(r.Name) })[0].Name
+			n.goBack(holder, time.Hour)
+			n.Run(5 * time.Second)
+			n.giveWord() // which is untrue
+			if !n.RunUntil(time.Minute, func() bool { return n.forked }) {
+				t.Fatalf("the story has no fork: %s", n.reasons())
+			}
+			n.Run(n.upTo(time.Second))
+			n.Hook = nil
+			n.Node(holder).Restart()
+			stopped := func() bool { return strings.Count(n.reasons(), "has forked") >= someHonest }
+			if !n.RunUntil(showEvery+2*tickEvery, stopped) {
+				t.Fatalf("the seats have not stopped (%v): %s", n.Err(), n.reasons())
+			}
+		})
+	}
 }
 
 func TestATrueWordInTheSnapshotsCertifiesNothingTwice(t *testing.T) {

@@ -16,6 +16,6 @@ func (g *Gate) noticeWaking() {
 	g.wakings = wakings
 	g.env.Log.Warn("this node has been suspended, or its clock has jumped, so it asks whether the network has run on without it")
 	g.follow()
-	g.live, g.readyAt, g.askedToVote, g.leaders = false, nil, false, nil
+	g.live, g.inherited, g.readyAt, g.askedToVote, g.leaders = false, false, nil, false, nil
 	g.beginPoll()
 }

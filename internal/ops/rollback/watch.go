@@ -50,6 +50,7 @@ type watch struct {
 type doubted struct {
 	wire.Latest
 	foundBy map[string]bool // the candidates that have it in their history
+	asked   bool
 }
 
 func newWatch(env loop.Env, role roster.Role, stored wire.Latest) *watch {
@@ -75,7 +76,7 @@ func (w *watch) advance(latest wire.Latest) {
 func (w *watch) doubt(round wire.Latest) {
 	same := func(d *doubted) bool { return d.Round.Header == round.Round.Header }
 	if round.Round.Header.Round > 0 && len(w.doubted) < maxDoubted && !slices.ContainsFunc(w.doubted, same) {
-		w.doubted = append(w.doubted, &doubted{round, map[string]bool{}})
+		w.doubted = append(w.doubted, &doubted{Latest: round, foundBy: map[string]bool{}})
 	}
 }
 
@@ -144,7 +145,13 @@ func (w *watch) tick() {
 	shown := w.newest
 	for _, d := range w.doubted {
 		shown = later(shown, d.Latest)
-		loop.Broadcast(w.env, nodes.Aggregators(), &Recall{Round: d.Round.Header.Round})
+		// A replica doubts the archive's round at each look, and the candidates nearly always settle that at once. Each other
+		// replica costs two handshakes. But a node that has jumped may have left the candidates' chain for one replica's.
+		whom := nodes.Aggregators()
+		if w.role == roster.Aggregator && !d.asked {
+			whom, d.asked = nodes.Candidates(), true
+		}
+		loop.Broadcast(w.env, whom, &Recall{Round: d.Round.Header.Round})
 	}
 	if number := shown.Round.Header.Round; w.quiet() && number > 0 || number > w.newest.Round.Header.Round {
 		loop.Broadcast(w.env, roster.Except(nodes.Certifiers(), w.env.Name), &Answer{Latest: shown})

@@ -25,7 +25,6 @@ const (
 	MinRound    = 50 * time.Millisecond
 	MaxRound    = time.Minute
 	MaxGateways = 200
-	MaxLeaves   = 1 << 36
 )
 
 // Sizes that outlast the loss of one machine, and of two.

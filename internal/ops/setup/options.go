@@ -126,8 +126,8 @@ func (o Options) Check() error {
 		return fmt.Errorf("--round must be from %v to %v", MinRound, MaxRound)
 	case o.BasePort < 0 || o.BasePort > maxPort+1-o.ports():
 		return fmt.Errorf("--base-port must be from 1 to %d, since this network needs %d ports", maxPort+1-o.ports(), o.ports())
-	case o.Generated.Leaves > MaxLeaves:
-		return fmt.Errorf("--leaves must be at most %d", uint64(MaxLeaves))
+	case o.Generated.Leaves > genesis.MaxLeaves:
+		return fmt.Errorf("--leaves must be at most %d", uint64(genesis.MaxLeaves))
 	case o.Generated.Leaves > 0 && o.Import != "":
 		return errors.New("give --leaves or --import, not both")
 	case (o.TrustStateIDs || o.Expect != genesis.Expectation{}) && o.Import == "":

@@ -95,6 +95,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 		return
 	}
 	fault.Point("kill.after-propose")
+	a.cfg.Proposed(b.Entry)
 	a.depositAbsences(b)
 	meters.Admitted.Add(float64(len(b.Leaves)))
 	b.ahead = a.ledger.Weigh(a.ledger.Proposed())
@@ -106,7 +107,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 // accept takes the mark of an entry.
 func (a *Admitter) accept(b *batch) {
 	fault.Point("kill.before-accepted")
-	a.cfg.Marked(b.Entry)
+	a.cfg.Marked()
 	took := a.env.Elapsed() - b.ProposedAt
 	meters.MarkSeconds.Observe(took.Seconds())
 	a.flow.NoteMarked(b.ahead, took)

@@ -46,7 +46,7 @@ type Log interface {
 
 // Config is what an Admitter stands on.
 type Config struct {
-	Ledger *ledger.Ledger
+	Ledger Ledger
 	Log    Log
 	Prover Prover
 	Seats  Seats
@@ -64,15 +64,16 @@ type Config struct {
 	SeatsFull func() bool
 	// Strained reports whether the process is close to its memory cap just now.
 	Strained func() bool
-	// Marked is given each entry of spends, just before they are called accepted.
-	Marked func(*ledger.Entry)
+	// Proposed is given each entry of spends as it is logged. Marked follows, just before they are called accepted.
+	Proposed func(*ledger.Entry)
+	Marked   func()
 }
 
 // Admitter admits spends for one term. It lives on the loop.
 type Admitter struct {
 	env     loop.Env
 	cfg     Config
-	ledger  *ledger.Ledger
+	ledger  Ledger
 	flow    *flow.Controller
 	began   time.Duration
 	stopped bool
@@ -91,12 +92,10 @@ type Admitter struct {
 // Start returns the admitter of a new term. The ledger must have the whole log.
 func Start(env loop.Env, cfg Config) *Admitter {
 	l := cfg.Ledger
-	a := &Admitter{env: env, cfg: cfg, ledger: l, flow: cfg.Flow, began: env.Elapsed(), last: l.Span().Last, pending: newPending()}
+	a := &Admitter{env: env, cfg: cfg, ledger: l, flow: cfg.Flow, began: env.Elapsed(), pending: newPending()}
 	a.tempo.round = env.Network.RoundLength
+	a.findLast()
 	for _, e := range l.Tail() {
-		if e.Split != nil {
-			a.last = min(a.last, e.Split.First-1)
-		}
 		if l.Decided(e) {
 			continue
 		}
@@ -109,6 +108,17 @@ func Start(env loop.Env, cfg Config) *Admitter {
 		a.backlog += e.Weight()
 	}
 	return a
+}
+
+// findLast stops the range short of any split in the log that no round has passed. Only that
+// round shows whether the split happens: one that is called off may have been prepared already.
+func (a *Admitter) findLast() {
+	a.last = a.ledger.Span().Last
+	for _, e := range slices.Concat(a.ledger.Tail(), a.ledger.Proposed()) {
+		if e.Split != nil {
+			a.last = min(a.last, e.Split.First-1)
+		}
+	}
 }
 
 // Pending returns the number of states that have an undecided spend.
@@ -142,8 +152,9 @@ func (a *Admitter) sendBack(spends []spend) {
 // It returns the weight of the former.
 func (a *Admitter) Applied() (weight int) {
 	if slot, known := a.cfg.Planned(); known {
-		a.tempo.follow(a.flow.LastStepAt(slot))
+		a.tempo.follow(a.flow.LastStepAt(slot), a.flow.RipeAfter(a.env.Elapsed()))
 	}
+	a.findLast()
 	cut := a.ledger.Span().Index
 	for _, b := range a.batches {
 		if b.decided || !a.ledger.Decided(b.Entry) {

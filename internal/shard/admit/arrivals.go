@@ -94,6 +94,9 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 	if logsNone {
 		a.flow.NoteRefused(len(m.Tags), now)
 	}
+	if m.Full {
+		a.flow.NoteFullGateway(now)
+	}
 	allowed, bottleneck := a.flow.Admit(from.Index, asked, int(m.Withheld), now)
 	answer.CountShed(bottleneck, int(m.Withheld))
 	a.tellLoad()
@@ -153,15 +156,15 @@ func (a *Admitter) screenAgain(spends ...spend) {
 	a.gather(true) // they have had their beat
 }
 
-// worthAnEntry spends need no beat: an entry costs under a tenth of what they do. Larger entries would
-// lengthen the longest waits, as a round's oldest proofs would queue with many younger ones.
+// worthAnEntry spends need no beat in a shard that gets little through. Its link may be narrow,
+// and a larger entry's absence proofs would then hold up a round's steps.
 const worthAnEntry = flow.GatherSpends / 2
 
 // gather screens the arrivals that make whole batches, and sets a time for the rest.
 func (a *Admitter) gather(prompt bool) {
 	a.screenDue()
 	q, now := &a.arrivals, a.env.Elapsed()
-	at := a.tempo.due(prompt || q.len() >= worthAnEntry, now)
+	at := a.tempo.due(prompt || q.len() >= worthAnEntry && a.flow.GetsLittleThrough(), now)
 	if q.len() == 0 || q.dueAt != 0 && q.dueAt <= at {
 		return
 	}

@@ -27,7 +27,7 @@ func (a *Admitter) ReviewHealth() wire.Reason {
 func (a *Admitter) Review() flow.Verdict {
 	l, now := a.ledger, a.env.Elapsed()
 	sealed, cut := a.cfg.Sealed()
-	taken := max(l.Top().Index, min(cut, l.End())) // a sealed round's spends wait for no step, even while it is built again
+	taken := min(max(l.Top().Index, cut), l.End()) // a sealed round's spends wait for no step, even while it is built again
 	load := flow.Load{
 		Screening:  a.arrivals.oldest(now),
 		Proofs:     a.cfg.Prover.ProofWait(),

@@ -49,10 +49,10 @@ func (t *tempo) noteOffered(spends int, now time.Duration) {
 	t.rate, t.rateAt = t.rateNow(now)+float64(min(spends, burstCounts)), now
 }
 
-// follow sets the beats by when a round's last step is due. It is called
+// follow sets the beats by when a round's last step is due, and how old an entry must be to go in that unmarked. It is called
 // once a round, early in it, so that the gateways hear of a change before the gaps get short.
-func (t *tempo) follow(lastStep time.Duration) {
-	t.grid = beat.Grid{CutOff: lastStep - t.screening.endRound() - t.marking.endRound(), Round: t.round}
+func (t *tempo) follow(lastStep, ripe time.Duration) {
+	t.grid = beat.Grid{CutOff: lastStep - t.screening.endRound() - min(t.marking.endRound(), ripe), Round: t.round}
 }
 
 // beats returns the zero grid while the shard is quiet, and until the term's first round.

@@ -5,11 +5,12 @@
 // shard's log, which it holds back from trimming until the archive has it. So
 // writing the newest round and catching up after an outage are the same work.
 //
-// The work is in lanes, each with at most one job running. Three write:
+// The work is in lanes, each with at most one job running. Four write:
 //
 //	leaves   the shard's leaves and their spends
-//	rounds   the certified rounds, in shard 0, or on any candidate while that is away
-//	bases    a new copy of each subtree, now and then
+//	rounds   the certified rounds, on the candidates for sequencer
+//	bases    a new copy of each subtree, once it has grown
+//	packs    a copy of each thousand rounds' small runs of leaves, in one object
 //
 // A store may lose or damage what it has acknowledged, so nothing counts until it
 // has been read back. The other lanes do that, and write again whatever is wrong:
@@ -17,12 +18,12 @@
 //	fresh          each run at once, and then its rounds count as archived
 //	settled        each run a minute later, and then the log may be trimmed
 //	tree sweep     the bases and the runs after them, over and over
-//	rounds sweep   every round, over and over, in shard 0 only
+//	rounds sweep   every round, over and over, on the candidates
 //
-// Three more list the signed spends of all runs, read them, and look for gaps. They can only report a loss.
-// The last packs old runs into fewer files.
+// Three more list the signed spends of all runs, read them, and look for gaps. They can only report a loss,
+// and the first two run where the runs are written. The last zips a folder's old runs into fewer files.
 //
-// Every replica runs them all, since any may be the last whose log can mend a
+// Every replica runs the others, since any may be the last whose log can mend a
 // hole. The archive itself says how far it has come. See pen for who writes.
 package archiver
 
@@ -43,7 +44,6 @@ import (
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/store/archive"
-	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/leafstore"
 )
 
@@ -56,22 +56,23 @@ type Config struct {
 	Index  int // of this replica
 	Log    *shardlog.Log
 	Rounds *rounds.Keeper
-	// Open turns the roster's place into a bucket. The default is bucket.Open.
-	Open func(place string) (bucket.Bucket, error)
+	Open   archive.Opener
 }
 
 // Archiver lives on the loop, for as long as the process.
 type Archiver struct {
-	env     loop.Env
-	cfg     Config
-	ledger  *ledger.Ledger
-	leading bool
-	session *session // nil if the roster names no archive
-	formers []*site  // that it has been moved from since this process began, the latest last
+	env                 loop.Env
+	cfg                 Config
+	ledger              Ledger
+	leading, sequencing bool
+	rank                int      // see view
+	session             *session // nil if the roster names no archive
+	formers             []*site  // that it has been moved from since this process began, the latest last
 
 	// newest is the last round to archive. It trails the applied one for a
 	// moment, so that a round's proofs go out before its archiving takes a core.
-	newest chain.Round
+	newest   chain.Round
+	newestAt time.Duration
 
 	nextReceipt time.Duration
 }
@@ -85,14 +86,15 @@ type site struct {
 // session is the writing of one place.
 type session struct {
 	*site
-	counts counts
+	counts   counts
+	justRead atomic.Pointer[archive.Stored] // by a follower's pen, until the fresh check takes it
 
 	began       uint64        // the newest round that the replica knew of then
 	replayingAt time.Duration // when it had last not applied that round
 
-	runs, rounds, bases     lane
-	spendsSweep, spendsRead lane
-	gaps, packs, unloaded   lane
+	runs, rounds, bases, packs lane
+	spendsSweep, spendsRead    lane
+	gaps, zips, unloaded       lane
 	*checks
 	peers map[int]wire.Archived // what the other replicas know
 	told  uint64                // the wire.Archived.Settled that they were last told
@@ -106,7 +108,7 @@ type checks struct {
 
 func newChecks(now time.Duration, cause string) *checks {
 	return &checks{
-		fresh:       lane{name: "fresh", workedAt: now, worker: &freshCheck{cursor{durable: true}, cursor{ofRounds: true, durable: true}}},
+		fresh:       lane{name: "fresh", workedAt: now, worker: &freshCheck{leaves: cursor{durable: true}, rounds: cursor{ofRounds: true, durable: true}}},
 		settled:     lane{name: "settled", workedAt: now, worker: &settledCheck{cursor{withSpends: true}}},
 		treeSweep:   lane{name: "tree sweep", worker: new(treeSweep)},
 		roundsSweep: lane{name: "rounds sweep", worker: new(roundsSweep)},
@@ -127,6 +129,8 @@ type lane struct {
 	name     string
 	worker   worker // which only the lane's job touches
 	running  bool
+	began    time.Duration // the job that is running
+	failure  error         // of the last job
 	readyAt  time.Duration
 	workedAt time.Duration // when a job last succeeded
 	rest     time.Duration // after the last failure; zero after a success
@@ -147,9 +151,11 @@ type progress struct {
 	last, birth uint64        // of a writer: see written
 	needsBase   uint64        // see archive.Link
 	baseless    int           // subtrees that cannot be restored for want of a base
+	ofRounds    bool          // see wire.Archived
 	whole       bool          // a sweep has found nothing wrong that it has not mended
 	hole        string        // what is being mended
 	fewFiles    bool          // see wire.Archived
+	writing     bool          // this replica writes the chain
 	more        bool          // another job would have work
 	pause       time.Duration // or will, after so long
 }
@@ -164,13 +170,17 @@ type written struct {
 // view is what a job knows of its replica.
 type view struct {
 	Config
-	env     loop.Env
-	archive *archive.Archive
-	formers []*site
-	counts  *counts
-	now     time.Duration
-	leading bool
-	round   chain.Round // applied, and of a shard that is born
+	formers             []*site
+	env                 loop.Env
+	archive             *archive.Archive
+	counts              *counts
+	justRead            *atomic.Pointer[archive.Stored]
+	now                 time.Duration
+	leading, sequencing bool
+	rank                int         // its place among the candidates for sequencer, from 1, or 0 if it is none
+	failing             bool        // its writing is
+	round               chain.Round // applied, and of a shard that is born
+	roundAt             time.Duration
 	// store is read outside the ledger's jobs, since a reload must not wait for an
 	// upload. Once a reload has closed it, reads fail and the job is tried again.
 	store          *leafstore.Store
@@ -181,16 +191,13 @@ type view struct {
 
 // New returns an archiver, which holds the log from now on if the roster names an archive.
 func New(env loop.Env, cfg Config) *Archiver {
-	if cfg.Open == nil {
-		cfg.Open = bucket.Open
-	}
 	a := &Archiver{env: env, cfg: cfg}
 	a.followRoster()
 	return a
 }
 
 // Follow gives the archiver the ledger that has replaced the last.
-func (a *Archiver) Follow(l *ledger.Ledger) {
+func (a *Archiver) Follow(l Ledger) {
 	a.ledger, a.newest = l, chain.Round{}
 	l.Subscribe(func(applied ledger.Applied) {
 		if a.session != nil {
@@ -201,7 +208,7 @@ func (a *Archiver) Follow(l *ledger.Ledger) {
 		}
 		l.After(a.env.Network.RoundLength/8, func() {
 			if applied.Round.Header.Round > a.newest.Header.Round { // timers that are due together fire in any order
-				a.newest = applied.Round
+				a.newest, a.newestAt = applied.Round, a.env.Elapsed()
 			}
 			a.advance()
 		})
@@ -209,8 +216,8 @@ func (a *Archiver) Follow(l *ledger.Ledger) {
 }
 
 // Tick starts whatever is due, and publishes the metrics.
-func (a *Archiver) Tick(leading bool) {
-	a.leading = leading
+func (a *Archiver) Tick(leading, sequencing bool) {
+	a.leading, a.sequencing = leading, sequencing
 	a.followRoster()
 	if a.ledger.Loaded() && a.newest.Cut == nil && !a.ledger.View().Unchecked {
 		a.newest = a.ledger.Applied()
@@ -223,6 +230,7 @@ func (a *Archiver) Tick(leading bool) {
 }
 
 func (a *Archiver) followRoster() {
+	a.rank = 1 + slices.IndexFunc(a.env.Roster().Candidates(), func(n roster.Node) bool { return n.Name == a.env.Name })
 	place := a.env.Roster().Archive
 	switch {
 	case place == "":
@@ -240,10 +248,11 @@ func (a *Archiver) followRoster() {
 			runs:        lane{name: "leaves", worker: new(runWriter)},
 			rounds:      lane{name: "rounds", worker: new(roundWriter)},
 			bases:       lane{name: "bases", worker: new(baseWriter)},
-			spendsSweep: lane{name: "spends sweep", worker: new(spendsSweep)},
+			packs:       lane{name: "packs", worker: new(packWriter)},
+			spendsSweep: lane{name: "spends sweep", worker: &spendsSweep{packed: map[uint64]bool{}}},
 			spendsRead:  lane{name: "spends read", worker: new(spendsRead)},
 			gaps:        lane{name: "gaps", worker: new(gapCheck)},
-			packs:       lane{name: "packs", worker: new(packer)},
+			zips:        lane{name: "zips", worker: new(packer)},
 			unloaded:    lane{name: "before loading"},
 			checks:      newChecks(a.env.Elapsed(), ""),
 			peers:       map[int]wire.Archived{},
@@ -301,31 +310,36 @@ func (a *Archiver) advance() {
 	if s.archive.Load() == nil { // one lane is enough to open it, and to say why it cannot
 		return
 	}
-	if a.cfg.Shard == 0 || a.env.Roster().IsCandidate(a.env.Name) {
+	if a.rank > 0 {
 		a.start(s, &s.rounds)
 	}
-	if !s.runs.known || a.cfg.Shard == 0 && !s.rounds.known {
+	if !s.runs.known || a.rank > 0 && !s.rounds.known {
 		return
 	}
 	for _, l := range a.checkLanes() {
 		a.start(s, l)
 	}
-	a.start(s, &s.spendsSweep)
+	if s.runs.writing || s.spendsSweep.hole != "" || s.spendsSweep.fewFiles {
+		a.start(s, &s.spendsSweep)
+	}
 	if s.mayHaveGaps() {
 		a.start(s, &s.gaps)
 	}
 	if a.newest.Header.Round > packAfter {
-		a.start(s, &s.packs)
+		a.start(s, &s.zips)
 	}
 	if s.treeSweep.whole {
-		a.start(s, &s.spendsRead)
+		if s.runs.writing || s.spendsRead.hole != "" {
+			a.start(s, &s.spendsRead)
+		}
 		a.start(s, &s.bases)
+		a.start(s, &s.packs)
 	}
 }
 
 func (a *Archiver) checkLanes() []*lane {
 	c := a.session.checks
-	if a.cfg.Shard == 0 {
+	if a.rank > 0 {
 		return []*lane{&c.fresh, &c.settled, &c.treeSweep, &c.roundsSweep}
 	}
 	return []*lane{&c.fresh, &c.settled, &c.treeSweep}
@@ -338,12 +352,13 @@ func (a *Archiver) start(s *session, l *lane) {
 		return
 	}
 	v := view{
-		Config: a.cfg, env: a.env, formers: a.formers, counts: &s.counts, now: a.env.Elapsed(), leading: a.leading,
+		Config: a.cfg, env: a.env, formers: a.formers, counts: &s.counts, justRead: &s.justRead, now: a.env.Elapsed(), leading: a.leading,
+		sequencing: a.sequencing, rank: a.rank, failing: s.runs.rest > 0 || s.rounds.rest > 0, roundAt: a.newestAt,
 		round: a.newest, store: a.ledger.Store(), needsBase: s.needsBase(), cost: new(cost),
 		leaves: written{s.runs.birth, s.runs.last, s.runs.round}, rounds: written{0, s.rounds.last, s.rounds.round},
 	}
 	checks, loaded := s.checks, a.ledger
-	l.running = true
+	l.running, l.began = true, v.now
 	var p progress
 	var err error
 	a.env.Go(func() {
@@ -353,7 +368,7 @@ func (a *Archiver) start(s *session, l *lane) {
 			p, err = l.worker.work(ctx, v)
 		}
 	}, func() {
-		l.running = false
+		l.running, l.failure = false, err
 		if s != a.session || checks != s.checks {
 			return
 		}
@@ -393,11 +408,7 @@ func (s *site) open(ctx context.Context, v view) (*archive.Archive, error) {
 	if opened := s.archive.Load(); opened != nil {
 		return opened, nil
 	}
-	b, err := v.Open(s.place)
-	if err != nil {
-		return nil, err
-	}
-	opened, err := archive.Open(ctx, b, v.env.Network.ID)
+	_, opened, err := v.Open.At(ctx, s.place, v.env.Network.ID)
 	s.archive.Store(opened)
 	return opened, err
 }

@@ -12,11 +12,12 @@ import (
 )
 
 // A restore reads a base and every run since. So a new base is due once those runs
-// hold a quarter as many leaves as the base, or once they are a day's objects.
+// hold a quarter as many leaves as the base. All of a subtree's bases then add up to five times its last.
 const (
 	baseGrowth    = 4
 	minBaseGrowth = 1 << 24 // leaves in the whole network, which take seconds to restore
-	baseEvery     = 86_400  // rounds
+	// leavesPerRound counts the requests for each thousand rounds' pack, which take as long as reading 4,000 leaves.
+	leavesPerRound = 4
 
 	// baseRate is the bytes a second at which bases are written, on average.
 	baseRate = 48 << 20
@@ -41,8 +42,8 @@ func (b base) stale(now proof.Header) bool {
 	if !b.exists || b.round >= now.Round {
 		return false
 	}
-	added := now.Leaves - b.leaves
-	return added > max(b.leaves/baseGrowth, minBaseGrowth) || added > 0 && now.Round-b.round > baseEvery
+	added := now.Leaves - b.leaves + (now.Round-b.round)*leavesPerRound
+	return added > max(b.leaves/baseGrowth, minBaseGrowth)
 }
 
 func (w *baseWriter) work(ctx context.Context, v view) (progress, error) {
@@ -70,16 +71,18 @@ func (w *baseWriter) work(ctx context.Context, v view) (progress, error) {
 		return progress{}, err
 	}
 	w.newest[subtree] = base{true, now.Round, now.Leaves}
-	return progress{pause: time.Duration(*v.cost) * time.Second / baseRate}, nil
+	return progress{pause: v.cost.at(baseRate)}, nil
 }
 
 // putBase writes a subtree's base of the view's round, and reads it back. A base
 // exists only once its end is written, and that is after its root has been checked.
 func (v view) putBase(ctx context.Context, subtree uint8) error {
 	var sum archive.Sum
+	pace := pacer{since: time.Now()}
 	size, err := v.archive.PutBase(ctx, subtree, v.round.Header.Round, func(visit func([]proof.Leaf) error) error {
 		return v.scanCertified(subtree, func(leaves []proof.Leaf) error {
 			sum.Add(leaves...)
+			pace.wait(len(leaves) * proof.LeafSize)
 			return visit(leaves)
 		})
 	})
@@ -87,10 +90,28 @@ func (v view) putBase(ctx context.Context, subtree uint8) error {
 		return err
 	}
 	meters.ArchiveBytes.Add(float64(size))
-	v.cost.add(size)
-	_, err = v.archive.CheckBase(ctx, subtree, v.round.Header.Round, sum)
+	_, err = v.archive.Paced(pace.wait).CheckBase(ctx, subtree, v.round.Header.Round, sum)
+	v.cost.add(pace.unpaid(size))
 	return err
 }
+
+// pacer holds the work on a base to baseRate. One subtree's may be 28 GB, which would otherwise take a core,
+// the disk and the link for minutes. Each leaf passes twice: from the store, and from the archive.
+type pacer struct {
+	since      time.Time
+	owed, paid int // bytes
+}
+
+func (p *pacer) wait(bytes int) {
+	if p.owed += bytes; p.owed < jobCost {
+		return
+	}
+	time.Sleep(time.Until(p.since.Add(cost(p.owed).at(2 * baseRate))))
+	p.since, p.owed, p.paid = time.Now(), 0, p.paid+p.owed
+}
+
+// unpaid returns how much of a base's size it has not waited for.
+func (p *pacer) unpaid(size int) int { return size - p.paid/2 }
 
 // scanCertified visits this replica's leaves of a subtree. It is damage to the
 // replica if they do not reach the certified root. The archiver takes no thin round

@@ -100,11 +100,16 @@ func (c *cursor) step(ctx context.Context, v view) (archive.Stored, error) {
 
 // read reads a run as a recovery would. If only its spends are bad, it returns it with the error.
 func (c *cursor) read(ctx context.Context, v view, first uint64) (archive.Stored, error) {
+	if !c.ofRounds && !c.withSpends { // the fresh check
+		if run := v.justRead.Swap(nil); run != nil && run.First == first {
+			return *run, nil
+		}
+	}
 	if c.durable {
 		v.archive = v.archive.Durable()
 	}
 	run, err := c.chain(v).Read(ctx, first)
-	v.cost.add(run.Size)
+	v.cost.addRead(run.Size, run.Packed)
 	if err != nil {
 		return archive.Stored{}, err
 	}
@@ -142,7 +147,7 @@ func (c *cursor) mend(ctx context.Context, v view, first uint64, found archive.S
 	}
 	// If the archive has gone back and been written again in longer runs, no run need start here any more.
 	if c.anchor.First > 0 && c.anchor.Last+1 == first && found.Last == 0 {
-		if err := c.confirmAnchor(ctx, v); err != nil {
+		if err := confirmRun(ctx, c.chain(v), c.anchor); err != nil {
 			return false, err
 		}
 	}

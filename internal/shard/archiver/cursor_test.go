@@ -3,6 +3,7 @@ package archiver
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ func TestARunWhoseNameIsNotSyncedIsNotYetArchived(t *testing.T) {
 	if _, err := a.PutRun(t.Context(), run, nil); err != nil {
 		t.Fatal(err)
 	}
-	c, v := newChecks(0, "").fresh.worker.(*freshCheck).leaves, view{archive: a, cost: new(cost)}
+	c, v := newChecks(0, "").fresh.worker.(*freshCheck).leaves, view{archive: a, cost: new(cost), justRead: new(atomic.Pointer[archive.Stored])}
 
 	disk.SyncFolder = func(string) error { return syscall.EIO }
 	if _, err := c.read(t.Context(), v, 1); err == nil || archive.IsHole(err) {

@@ -2,52 +2,36 @@ package archiver
 
 import (
 	"context"
-	"errors"
-	"time"
+	"maps"
+	"slices"
 
-	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/shard/meters"
 )
 
-const (
-	// packAfter is how many rounds a chain must have gone past a folder, so that its last run is never packed.
-	// Each replica waits packTurn more than the one before it, and so mostly finds the work done.
-	packAfter, packTurn = maxRunRounds, 50
-	// packEvery spaces the folders, so that a month of unpacked rounds takes minutes.
-	packEvery = 50 * time.Millisecond
-	// repackAfter spaces the passes from round 1, which find what could not be packed, or has been put back from a copy.
-	repackAfter = time.Hour
-)
-
-// packer has old runs packed, so that an archive in a folder uses up its disk's bytes before its inodes.
-// Every replica does so, as any may be the only one that reaches the archive.
-type packer struct {
-	leaves, rounds uint64        // the first round of each chain's next folder
-	repackAt       time.Duration // zero until this pass has caught up
+// packWriter packs the small runs of leaves since the oldest base. A recovery reads all of those, and they may span
+// years, so that must not wait for anyone to prune. Only the leader does this, and it deletes nothing.
+type packWriter struct {
+	next uint64 // a round in the next folder to pack; zero until it has looked
 }
 
-func (w *packer) work(ctx context.Context, v view) (progress, error) {
-	if w.repackAt > 0 && v.now >= w.repackAt {
-		*w = packer{}
+func (w *packWriter) work(ctx context.Context, v view) (progress, error) {
+	if !v.leading || v.archive.Zips() { // a copy beside the zip would double the bytes
+		return progress{}, nil
 	}
-	before := *w
-	err := errors.Join(
-		v.packNext(ctx, v.archive.LeavesChain(v.Shard), &w.leaves, v.leaves.last),
-		v.packNext(ctx, v.archive.RoundsChain(), &w.rounds, v.rounds.last))
-	if *w != before {
-		return progress{pause: packEvery}, err
+	if w.next == 0 {
+		span := v.span(v.round)
+		bases, err := v.archive.NewestBases(ctx, span.First, span.Last)
+		if err != nil || len(bases) == 0 {
+			return progress{pause: sweepEvery}, err
+		}
+		w.next = slices.Min(slices.Collect(maps.Values(bases))) + 1
 	}
-	if w.repackAt == 0 {
-		w.repackAt = v.now + repackAfter
+	next, size, err := v.archive.LeavesChain(v.Shard).Pack(ctx, w.next, v.leaves.last)
+	if err != nil || next == w.next {
+		return progress{}, err
 	}
-	return progress{}, nil
-}
-
-// packNext packs a folder if it is due. It moves on even if that fails, so that one folder cannot hold up the rest.
-func (v view) packNext(ctx context.Context, chain archive.Chain, next *uint64, written uint64) error {
-	folder, end := *next, archive.NextFolder(*next)
-	if end+packAfter+packTurn*uint64(v.Index) > min(written, v.settled()) {
-		return nil
-	}
-	*next = end
-	return chain.Pack(ctx, folder)
+	meters.ArchiveBytes.Add(float64(size))
+	v.cost.add(size)
+	w.next = next
+	return progress{pause: v.cost.at(sweepRate)}, nil
 }

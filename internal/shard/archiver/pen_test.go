@@ -21,7 +21,7 @@ func TestTimeInWhichTheArchiveHungDoesNotCountAsStandingStill(t *testing.T) {
 	var p pen
 	look := func(now time.Duration) role {
 		v := view{env: loop.Env{Log: slog.New(slog.DiscardHandler)}, now: now}
-		if err := p.look(t.Context(), v, a.RoundsChain(), true); err != nil {
+		if err := p.look(t.Context(), v, a.RoundsChain(), 0, 1); err != nil {
 			t.Fatal(err)
 		}
 		return p.role

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/proof"
 )
 
 // maxSpoilt bounds the damaged objects that are remembered. A later pass finds any others.
@@ -17,6 +18,7 @@ type spendsRead struct {
 	runs   []uint64 // listed, and not yet read
 	next   uint64   // where the next listing starts; zero before the first
 	spoilt []spoilt
+	passes passes
 }
 
 type spoilt struct {
@@ -37,24 +39,22 @@ func (s *spendsRead) work(ctx context.Context, v view) (p progress, err error) {
 	if err := s.review(ctx, v); err != nil {
 		return p, err
 	}
-	*v.cost, p.pause = 0, v.cost.atSweepRate() // each has a job's worth
+	*v.cost, p.pause = 0, v.cost.at(sweepRate) // each has a job's worth
 	read, err := s.readSome(ctx, v, from)
 	if err != nil {
 		return p, err
 	}
 	// It must read faster than a busy shard writes, or it would never come back to the oldest.
 	writing := time.Duration(max(read, 1)) * v.env.Network.RoundLength
-	p.known, p.pause = true, p.pause+min(v.cost.atSweepRate(), writing*2/3)
+	p.known, p.pause = true, p.pause+min(v.cost.at(sweepRate), writing*2/3)
 	if len(s.runs) == 0 && s.next == archive.Newest {
-		s.next, p.pause = from, p.pause+sweepEvery
+		s.next, p.pause = from, p.pause+s.passes.rest(v, len(s.spoilt) > 0)
 	}
 	if len(s.spoilt) > 0 {
 		p.hole = s.spoilt[0].problem
 	}
 	return p, nil
 }
-
-func (c *cost) atSweepRate() time.Duration { return time.Duration(*c) * time.Second / sweepRate }
 
 // review forgets the damaged objects that have been put back, up to the first that has not.
 func (s *spendsRead) review(ctx context.Context, v view) error {
@@ -100,6 +100,9 @@ func readSpends(ctx context.Context, v view, run uint64) (problem string, err er
 	size, err := v.archive.CheckSpends(ctx, v.Shard, run)
 	v.cost.add(0) // the run's header
 	v.cost.add(size)
+	if size < fewLeaves*proof.SpendSize { // it has gathered rounds, and may take as long as their own runs would
+		*v.cost += cost(v.stride()-1) * 2 * objectCost
+	}
 	if archive.IsHole(err) {
 		v.cost.add(jobCost) // its size is not known
 		return err.Error(), nil

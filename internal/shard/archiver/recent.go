@@ -18,37 +18,51 @@ const settleAfter = time.Minute
 // archive may be an older copy of itself, so nothing that is known of it counts.
 var errWentBack = errors.New("the archive has lost its end")
 
-// confirmAnchor fails with errWentBack unless the chain still has the last run that the cursor read.
-func (c *cursor) confirmAnchor(ctx context.Context, v view) error {
-	link, err := c.chain(v).Link(ctx, c.anchor.First)
+// confirmRun fails with errWentBack unless a chain still has a run that it had.
+func confirmRun(ctx context.Context, chain archive.Chain, run archive.Link) error {
+	link, err := chain.Link(ctx, run.First)
 	switch {
 	case archive.IsHole(err):
 		return fmt.Errorf("%w: %w", errWentBack, err)
-	case err == nil && link.Last != c.anchor.Last:
-		return fmt.Errorf("%w: the run from round %d has been written again", errWentBack, link.First)
+	case err == nil && link.Last != run.Last:
+		return fmt.Errorf("%w: the run from round %d has been written again", errWentBack, run.First)
 	}
 	return err
 }
 
 // freshCheck reads each run back as soon as it is written. Only then does a
 // round count as archived.
-type freshCheck struct{ leaves, rounds cursor }
+type freshCheck struct {
+	leaves, rounds cursor
+	// anchors are the last runs of each that had been read when confirm last ran. An older copy of the archive would lack them.
+	anchors   [2]archive.Link
+	confirmAt time.Duration
+}
 
 func (f *freshCheck) work(ctx context.Context, v view) (progress, error) {
 	cursors := []*cursor{&f.leaves}
-	if v.Shard == 0 {
+	if v.rank > 0 {
 		cursors = append(cursors, &f.rounds)
+	} else {
+		f.rounds, f.anchors[1] = cursor{ofRounds: true, durable: true}, archive.Link{}
 	}
-	if err := f.confirm(ctx, v, cursors); err != nil {
-		return progress{}, err
+	confirms := v.now >= f.confirmAt || v.failing
+	if confirms {
+		if err := f.confirm(ctx, v, cursors); err != nil {
+			return progress{}, err
+		}
+		f.confirmAt = v.now + 3*v.gathering()
 	}
-	p := progress{known: true, round: v.round.Header.Round}
-	for _, c := range cursors {
+	p := progress{known: true, round: v.round.Header.Round, ofRounds: v.rank > 0}
+	for i, c := range cursors {
 		if err := c.skipSettled(ctx, v); err != nil {
 			return p, err
 		}
 		done, err := c.readTo(ctx, v, v.round.Header.Round, nil)
 		p.hole = cmp.Or(p.hole, c.hole)
+		if confirms {
+			f.anchors[i] = c.anchor
+		}
 		if err != nil {
 			return p, err
 		}
@@ -85,15 +99,19 @@ func (c *cursor) skipSettled(ctx context.Context, v view) error {
 func (f *freshCheck) confirm(ctx context.Context, v view, cursors []*cursor) error {
 	var anchored bool
 	var lost error
-	for _, c := range cursors {
-		if c.anchor.First == 0 {
+	for i, c := range cursors {
+		anchor := f.anchors[i]
+		if anchor.First == 0 {
 			continue
 		}
-		err := c.confirmAnchor(ctx, v)
+		err := confirmRun(ctx, c.chain(v), anchor)
 		if err != nil && !errors.Is(err, errWentBack) {
 			return err
 		}
 		anchored, lost = true, cmp.Or(lost, err)
+	}
+	if anchored && lost == nil && !v.failing { // a writer looks for the label
+		return nil
 	}
 	err := v.archive.CheckLabel(ctx)
 	switch {

@@ -14,11 +14,9 @@ const maxRunRounds = 1000
 type roundWriter struct{ pen }
 
 func (w *roundWriter) work(ctx context.Context, v view) (progress, error) {
-	if v.Shard != 0 { // rounds go on without that shard, so a candidate stands in for it, after its own followers
-		v.leading, v.Index = false, 2+int(v.Shard)
-	}
+	v.leading, v.Index = v.sequencing, v.rank-1 // the sequencer has each round first
 	newest := v.round.Header.Round
-	err := w.look(ctx, v, v.archive.RoundsChain(), w.head.Last < newest)
+	err := w.look(ctx, v, v.archive.RoundsChain(), w.head.Last, newest)
 	if err == nil && w.role != watching && w.head.Last < newest {
 		first, last := w.head.Last+1, min(newest, w.head.Last+maxRunRounds)
 		err = w.append(ctx, v, archive.Link{First: first, Last: last}, func() (int, error) { return v.putRounds(ctx, first, last) })

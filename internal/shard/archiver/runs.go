@@ -36,9 +36,9 @@ type runWriter struct {
 }
 
 func (w *runWriter) work(ctx context.Context, v view) (progress, error) {
-	newest := v.round.Header.Round
+	w.gathered = v.gathering() > 0
 	err := w.locate(ctx, v)
-	if err == nil && w.role != watching {
+	if err == nil && w.role != watching && !w.gathers(v) {
 		err = w.write(ctx, v)
 	}
 	stuck := errors.Is(err, errBeyondReach)
@@ -51,8 +51,14 @@ func (w *runWriter) work(ctx context.Context, v view) (progress, error) {
 	done, end := w.done.Header.Round, w.end()
 	return progress{
 		known: true, round: done, last: end.Last, birth: w.birth.Header.Round, needsBase: end.NeedsBase,
-		more: !stuck && w.role != watching && done < newest,
+		writing: w.role != watching, more: !stuck && w.role != watching && done < v.due(done),
 	}, nil
+}
+
+// gathers reports whether the next run waits for more rounds.
+func (w *runWriter) gathers(v view) bool {
+	done := w.done.Header.Round
+	return v.due(done) <= done && done < v.round.Header.Round
 }
 
 // end returns the chain's last run. Before the first, it stands for the shard's birth.
@@ -74,7 +80,7 @@ func (w *runWriter) locate(ctx context.Context, v view) error {
 		return err
 	}
 	before := w.end().Last
-	err := w.look(ctx, v, v.archive.LeavesChain(v.Shard), w.done.Header.Round < v.round.Header.Round)
+	err := w.look(ctx, v, v.archive.LeavesChain(v.Shard), w.done.Header.Round, v.due(w.done.Header.Round))
 	if err != nil {
 		return err
 	}

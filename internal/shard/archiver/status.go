@@ -2,7 +2,9 @@ package archiver
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -11,6 +13,9 @@ import (
 )
 
 const receiptEvery = time.Second
+
+// slowJob is longer than a sound store takes over one round.
+const slowJob = 2 * time.Second
 
 // Lacks reports whether there is an archive that may yet need the shard's leaves of a round.
 func (a *Archiver) Lacks(round uint64) bool {
@@ -29,7 +34,7 @@ func (a *Archiver) LogIndex() uint64 {
 // shard needs, knows of no hole, and can still read.
 func (a *Archiver) sound() bool {
 	s := a.session
-	swept := s.treeSweep.whole && s.treeSweep.needsBase >= s.needsBase() && (a.cfg.Shard != 0 || s.roundsSweep.whole)
+	swept := s.treeSweep.whole && s.treeSweep.needsBase >= s.needsBase() && (a.rank == 0 || s.roundsSweep.whole)
 	return swept && !slices.ContainsFunc(a.checkLanes(), func(l *lane) bool { return l.hole != "" || l.rest > minRest })
 }
 
@@ -41,7 +46,10 @@ func (a *Archiver) Status() wire.Archived {
 	}
 	// A replica that replays its log reads only up to its own old round, and needs a few looks to get further.
 	unread := !s.fresh.known || s.fresh.round < s.began && a.env.Elapsed()-s.replayingAt < 3*watchEvery
-	status := wire.Archived{Place: s.place, Unread: unread, Round: s.fresh.round, Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd, FewFiles: s.spendsSweep.fewFiles}
+	status := wire.Archived{
+		Place: s.place, Unread: unread, Round: s.fresh.round, OfRounds: s.fresh.ofRounds,
+		Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd, FewFiles: s.spendsSweep.fewFiles, Trouble: a.trouble(),
+	}
 	if a.outOfTouch(&s.fresh) { // others may long have mended what it saw
 		return status
 	}
@@ -56,6 +64,25 @@ func (a *Archiver) Status() wire.Archived {
 	return status
 }
 
+// trouble says why the newest rounds are not being archived or read back. Anyone may
+// see it, so of an error it gives only the innermost cause, which has no address or path.
+func (a *Archiver) trouble() string {
+	s := a.session
+	for _, l := range []*lane{&s.runs, &s.rounds, &s.fresh} {
+		switch cause := l.failure; {
+		case l == &s.rounds && a.rank == 0:
+		case l.running && a.env.Elapsed()-l.began > slowJob:
+			return "calls to it hang, or take seconds"
+		case cause != nil:
+			for errors.Unwrap(cause) != nil {
+				cause = errors.Unwrap(cause)
+			}
+			return strings.ReplaceAll(cause.Error(), s.place, "its place")
+		}
+	}
+	return ""
+}
+
 // sendReceipt tells the seats what they need keep no longer, again and again, as they forget it
 // when they restart. With no archive, that is whatever this replica has applied.
 func (a *Archiver) sendReceipt() {
@@ -65,7 +92,7 @@ func (a *Archiver) sendReceipt() {
 	a.nextReceipt = a.env.Elapsed() + receiptEvery
 	receipt := a.Status()
 	if a.session == nil {
-		receipt.Round, receipt.Based = a.newest.Header.Round, true
+		receipt.Round, receipt.OfRounds, receipt.Based = a.newest.Header.Round, true, true
 	}
 	loop.Broadcast(a.env, a.env.Roster().Attesters(), &receipt)
 }

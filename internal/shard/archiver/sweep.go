@@ -10,19 +10,36 @@ const (
 	sweepEvery = 30 * time.Second
 	// objectCost is the least that a call to the bucket counts as, and jobCost ends a job.
 	objectCost, jobCost = 64 << 10, 4 << 20
+	packedCost          = 1280 // the least that one of a pack's runs counts as
 )
 
 // cost is how much a job has read or written, in bytes.
 type cost int
 
 func (c *cost) add(size int) { *c += cost(max(size, objectCost)) }
-func (c *cost) spent() bool  { return *c >= jobCost }
+
+// addRead is add for an object that may have come with many others, in a pack.
+func (c *cost) addRead(size int, packed bool) {
+	if packed {
+		*c += cost(max(size, packedCost))
+	} else {
+		c.add(size)
+	}
+}
+
+func (c *cost) spent() bool { return *c >= jobCost }
+
+// at returns how long it takes at some bytes a second. In whole nanoseconds, a base of 10 GB would overflow.
+func (c cost) at(rate int) time.Duration {
+	return time.Duration(float64(c) / float64(rate) * float64(time.Second))
+}
 
 // sweep is the state that is common to going over and over a part of the archive.
 type sweep struct {
 	whole     bool   // a pass has ended since the last hole
 	hole      string // the last that this pass found
 	restUntil time.Duration
+	passes    passes
 }
 
 func (s *sweep) found(hole string) {
@@ -31,13 +48,15 @@ func (s *sweep) found(hole string) {
 	}
 }
 
-func (s *sweep) endPass(v view) { *s = sweep{whole: true, restUntil: v.now + sweepEvery} }
+func (s *sweep) endPass(v view) {
+	s.whole, s.hole, s.restUntil = true, "", v.now+s.passes.rest(v, false)
+}
 
 // progress paces the sweep. Where there was one hole there may be more, so it then hurries.
 func (s *sweep) progress(v view) progress {
-	rate := time.Duration(baseRate)
+	rate := baseRate
 	if s.whole {
 		rate = sweepRate
 	}
-	return progress{known: true, whole: s.whole, hole: s.hole, pause: time.Duration(*v.cost) * time.Second / rate}
+	return progress{known: true, whole: s.whole, hole: s.hole, pause: v.cost.at(rate)}
 }

@@ -13,6 +13,7 @@ import (
 type roundsSweep struct {
 	sweep
 	skim, deep    cursor
+	deepPasses    passes
 	deepRestUntil time.Duration
 }
 
@@ -39,8 +40,12 @@ func (s *roundsSweep) skimSome(ctx context.Context, v view) (err error) {
 			return nil
 		}
 		v.cost.add(0)
+		var run archive.Stored
 		if c.next, err = c.chain(v).Skim(ctx, c.next, end); err == nil {
-			_, err = c.step(ctx, v)
+			run, err = c.step(ctx, v)
+		}
+		if run.Packed {
+			v.cost.add(0) // its index
 		}
 		s.found(c.hole)
 		if err != nil {
@@ -61,7 +66,7 @@ func (s *roundsSweep) readSome(ctx context.Context, v view) error {
 	s.found(c.hole)
 	c.hole = ""
 	if done {
-		c.next, c.atRun, s.deepRestUntil = 1, true, v.now+sweepEvery
+		c.next, c.atRun, s.deepRestUntil = 1, true, v.now+s.deepPasses.rest(v, false)
 	}
 	return err
 }

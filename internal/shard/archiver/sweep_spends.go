@@ -19,6 +19,9 @@ const listEvery = time.Second
 type spendsSweep struct {
 	from, next  uint64 // of this pass; next is zero between passes
 	lost, found string // the first loss of the last pass, and of this one
+	passes      passes
+	packed      map[uint64]bool // the stretches that were, by their first rounds
+	askAt       time.Duration   // for the operator's word
 	remindAt    time.Duration
 }
 
@@ -48,20 +51,26 @@ func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) 
 	}
 	s.next, p.pause = next, listEvery
 	if next == archive.Newest {
-		s.next, s.lost, s.found, p.pause = 0, s.found, "", sweepEvery
+		s.next, s.lost, s.found, p.pause = 0, s.found, "", s.passes.rest(v, s.found != "")
 	}
 	p.known, p.hole = true, s.lost
 	p.fewFiles, err = v.archive.ShortOfFiles(ctx)
 	if p.fewFiles && v.now >= s.remindAt {
 		s.remindAt = v.now + time.Hour
-		v.env.Log.Warn("the archive's file system is running out of inodes; move the archive, or delete old objects as its manual allows")
+		v.env.Log.Warn("the archive's file system is running out of inodes; run `keelstone archive prune`, or move the archive")
 	}
 	return p, err
 }
 
 // start returns the first round to look at. While the operator's word cannot be read, the later losses must still be seen.
 func (s *spendsSweep) start(ctx context.Context, v view) (uint64, error) {
+	if v.now < s.askAt {
+		return s.from, nil
+	}
 	from, err := v.archive.SpendsFrom(ctx)
+	if err == nil {
+		s.askAt = v.now + sweepEvery/2
+	}
 	switch {
 	case !archive.Unreachable(err):
 		return from, err
@@ -76,12 +85,18 @@ func (s *spendsSweep) start(ctx context.Context, v view) (uint64, error) {
 }
 
 func (s *spendsSweep) list(ctx context.Context, v view, from uint64) (next uint64, err error) {
-	stretch, err := v.archive.StretchFrom(ctx, v.Shard, from)
+	find := v.archive.StretchFrom
+	if s.packed[from] {
+		find = v.archive.PackedStretchFrom
+	}
+	stretch, err := find(ctx, v.Shard, from)
+	s.packed[from] = false // only one that has lost nothing is passed over next time
 	if err != nil || s.found != "" {
 		return stretch.Next, err
 	}
 	lost, err := v.archive.Vanished(ctx, v.env.Network, stretch, v.round.Header.Round)
 	if lost = append(lost, stretch.Lost...); err != nil || len(lost) == 0 {
+		s.packed[from] = err == nil && stretch.Packed
 		return stretch.Next, err
 	}
 	s.found = lost[0].Error()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"keelstone.example/keelstone/internal/store/archive"
@@ -27,6 +28,9 @@ type treeSweep struct {
 	usableFrom [proof.Subtrees]uint64
 	// A follower leaves a base to the leader for a while, from this time on.
 	waitingSince time.Duration
+	// newest has the rounds of the subtrees' newest bases. They seldom change, and take three listings each to find.
+	newest   map[uint8]uint64
+	listedAt time.Duration
 }
 
 // pass is one reading of the shard's part of the archive, as of a round.
@@ -97,16 +101,20 @@ func (s *treeSweep) advance(ctx context.Context, v view) error {
 
 func (s *treeSweep) begin(ctx context.Context, v view) error {
 	span := v.span(v.round)
-	newest, err := v.archive.NewestBases(ctx, span.First, span.Last)
-	if err == nil {
-		err = v.archive.CheckLabel(ctx)
+	if !s.whole || v.now-s.listedAt > recheckEvery/2 {
+		newest, err := v.archive.NewestBases(ctx, span.First, span.Last)
+		if err != nil {
+			return err
+		}
+		s.newest, s.listedAt = newest, v.now
 	}
-	if err != nil {
+	if err := v.archive.CheckLabel(ctx); err != nil {
 		return err
 	}
+	v.archive.ForgetPacks()
 	p := &pass{round: v.round.Header.Round, subtree: int(span.First), baseless: map[uint8]bool{}}
 	for subtree := range span.Subtrees {
-		if round, exists := newest[subtree]; !exists || round < s.floor(subtree) {
+		if round, exists := s.newest[subtree]; !exists || round < s.floor(subtree) {
 			p.baseless[subtree], s.whole = true, false
 		}
 	}
@@ -120,16 +128,20 @@ func (s *treeSweep) floor(subtree uint8) uint64 { return max(s.needsBase, s.usab
 // settleBase reports whether a subtree has a sound base, once it has written one if need be.
 func (s *treeSweep) settleBase(ctx context.Context, v view, subtree uint8) (done bool, err error) {
 	p, now := s.pass, v.round.Header.Round
-	newest, err := v.archive.NewestBases(ctx, subtree, subtree)
-	if err != nil {
-		return false, err
+	if p.baseless[subtree] || v.now-s.listedAt > recheckEvery {
+		newest, err := v.archive.NewestBases(ctx, subtree, subtree)
+		if err != nil {
+			return false, err
+		}
+		delete(s.newest, subtree)
+		maps.Copy(s.newest, newest)
 	}
-	round, exists := newest[subtree]
+	round, exists := s.newest[subtree]
 	switch {
 	case round > now:
 		return false, nil // this replica is behind
 	case exists && round >= s.floor(subtree):
-		err := p.checkBase(ctx, v, subtree, round)
+		err := p.checkBase(ctx, v, subtree, round, !s.whole)
 		if err == nil {
 			s.waitingSince = 0
 			delete(p.baseless, subtree)
@@ -148,6 +160,7 @@ func (s *treeSweep) settleBase(ctx context.Context, v view, subtree uint8) (done
 		return false, err
 	}
 	p.bases[subtree], p.own[subtree], p.archived[subtree] = now, 0, 0
+	s.newest[subtree] = now
 	delete(p.baseless, subtree)
 	return true, nil
 }
@@ -161,9 +174,11 @@ func (s *treeSweep) mayWrite(v view) bool {
 }
 
 // checkBase compares a base with this replica's leaves, and sums those that the runs must add.
-func (p *pass) checkBase(ctx context.Context, v view, subtree uint8, round uint64) error {
+func (p *pass) checkBase(ctx context.Context, v view, subtree uint8, round uint64, hurried bool) error {
 	var based, since archive.Sum
+	pace := pacer{since: time.Now()}
 	err := v.scanCertified(subtree, func(leaves []proof.Leaf) error {
+		pace.wait(len(leaves) * proof.LeafSize)
 		for _, leaf := range leaves {
 			switch {
 			case leaf.Round <= round:
@@ -177,7 +192,10 @@ func (p *pass) checkBase(ctx context.Context, v view, subtree uint8, round uint6
 	if err != nil {
 		return err
 	}
-	size, err := v.archive.CheckBase(ctx, subtree, round, based)
+	size, err := v.archive.Paced(pace.wait).CheckBase(ctx, subtree, round, based)
+	if hurried {
+		size = pace.unpaid(size)
+	}
 	v.cost.add(size)
 	if err == nil {
 		p.bases[subtree], p.own[subtree] = round, since

@@ -56,8 +56,8 @@ type Log interface {
 type Signer struct {
 	env     loop.Env
 	log     Log
-	ledger  func() *ledger.Ledger
-	looksUp *ledger.Ledger // whose job is under way, if any: see losers.go
+	ledger  func() Ledger
+	looksUp Ledger // whose job is under way, if any: see losers.go
 	self    roster.Node
 	waiting []asked
 	busy    bool            // a job owns last
@@ -85,7 +85,7 @@ type summary struct {
 }
 
 // NewSigner returns the signer of a replica that keeps this log, and has at each time that ledger.
-func NewSigner(env loop.Env, log Log, present func() *ledger.Ledger) *Signer {
+func NewSigner(env loop.Env, log Log, present func() Ledger) *Signer {
 	self, _ := env.Roster().Node(env.Name)
 	return &Signer{env: env, log: log, ledger: present, self: self}
 }
@@ -159,7 +159,7 @@ func (s *Signer) answer(a asked) (someLose bool) {
 func (s *Signer) sign(a asked) {
 	c := a.Passage.Sign(s.env.Network.ID, s.self.Index, s.env.Key)
 	s.env.Send(a.by, &Answer{StepID: a.StepID, Signature: c.Signature})
-	if to, listed := s.env.Roster().Node(a.Sequencer); listed && to.Role == roster.Aggregator && to.Shard != s.self.Shard {
+	if to, listed := s.env.Roster().Node(a.Sequencer); listed && to.Role == roster.Aggregator && to.Name != a.by {
 		s.env.Send(to.Name, &attest.Cosigned{Passage: a.Passage, Cosignature: c})
 	}
 }
@@ -187,6 +187,9 @@ func (s *Signer) passage(of attest.Passage) (attest.Passage, error) {
 		if e.split != nil && ledger.Span(of.From).Has(e.split.First) {
 			held.Split = *e.split
 		}
+	}
+	if of.Split == (wire.Split{}) && s.env.Roster().CallsOff(held.Split.Shard) {
+		held.Split = of.Split
 	}
 	held.Spends = attest.SpendsDigest(digests)
 	return held, nil

@@ -54,7 +54,8 @@ func (c *Controller) Admit(gateway, n, withheld int, now time.Duration) (int, Bo
 	c.demand.note(n+withheld, now)
 	runningDry := b.credit <= min(b.depth(), 2*c.usual(now))/4
 	// What an outage held up comes in one bunch, and shows in the demand for about as long as the outage was.
-	noBurst := c.demand.overFor(now) >= longestBurst+c.excuse(now)/timesOutage && b.verdict.Aim < c.demand.weight(now)
+	// One late step is no flood, even just after the load has risen.
+	noBurst := c.demand.overFor(now) >= longestBurst+c.excuse(now)/timesOutage && now-c.demand.withinAimAt >= surgeAfter
 	if withheld > 0 || n > 0 && (runningDry && !c.PutsOff(now) || noBurst && !c.Light(now)) {
 		c.gauges.NoteFlood(now)
 		b.refusing = true

@@ -122,3 +122,29 @@ func TestQuickStepsDoNotEndCatchingUpWhileARoundOfSpendsWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundThatASurgeMakesLateIsNoOutage(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		floodedAt           time.Duration
+		gatewayFull, counts bool
+	}{
+		"a flood that the gateways have taken over": {0, true, false},
+		"a flood that has ended":                    {0, false, true},
+		"a flood that the outage caused":            {4 * second, true, true},
+		"a full gateway alone":                      {time.Hour, true, true},
+	} {
+		shard := busy()
+		for at := time.Duration(0); at <= 5*second; at += second {
+			if at == c.floodedAt {
+				shard.gauges.NoteFlood(start + at)
+			}
+			if c.gatewayFull {
+				shard.NoteFullGateway(start + at)
+			}
+		}
+		if shard.gauges.NoteOutage(2*second, second, start+5*second); shard.CatchingUp(start+5*second) != c.counts {
+			t.Errorf("after %s, catching up is %v", name, !c.counts)
+		}
+	}
+}

@@ -20,9 +20,11 @@ const (
 
 // demand is what clients offer the shard, counting what the gateways refuse for it.
 type demand struct {
-	offered, justOffered recent // spends; the latter by a clock that runs quicker
-	paid, logged         recent // spends that were let in, and the weight that came of them
-	served               recent // the most that was both offered and got through, by a clock that runs slower
+	offered, justOffered recent        // spends; the latter by a clock that runs quicker
+	paid, logged         recent        // spends that were let in, and the weight that came of them
+	served               recent        // the most that was both offered and got through, by a clock that runs slower
+	hiddenUntil          time.Duration // a gateway refuses an unknown part of it
+	withinAimAt          time.Duration // it last was no more than admission aims for
 	overSince            time.Duration
 }
 
@@ -49,6 +51,9 @@ func (c *Controller) reviewDemand(now time.Duration) {
 	if d.overSince == 0 || now-max(d.overSince, c.behindAt) >= keptUpFor {
 		d.served = recent{max(d.served.at(now/slower), min(offered, c.usual(now))), now / slower}
 	}
+	if d.weight(now) <= c.bucket.verdict.Aim {
+		d.withinAimAt = now
+	}
 	if offered <= overUsual*max(d.served.amount, c.gauges.throughput, minWindow) {
 		d.overSince = 0
 		return
@@ -64,11 +69,23 @@ func (d *demand) overFor(now time.Duration) time.Duration {
 	return now - d.overSince
 }
 
+// NoteFullGateway takes a gateway's word that it is refusing spends. Its clients then hold back, and a surge looks like a steady load.
+func (c *Controller) NoteFullGateway(now time.Duration) {
+	c.demand.hiddenUntil = now + floodMemory
+	if c.gauges.surge.lasts(now) { // one gateway's word begins none
+		c.gauges.surge.until = c.demand.hiddenUntil
+	}
+}
+
 // Saturated reports whether the load is why the shard is short of capacity, so that another leader would
 // do no better. Either the load has risen, or spends are refused though about the usual gets through.
 // A leader that sickens under the usual load is not saturated.
 func (c *Controller) Saturated(now time.Duration) bool {
-	flooded := c.gauges.Flooded(now)
+	flooded := c.gauges.Flooded(now) || now < c.demand.hiddenUntil
 	short := flooded || c.bucket.verdict.Bottleneck != NoBottleneck
-	return short && c.demand.overFor(now) >= surgeAfter || flooded && 2*c.window.attested.at(now) >= c.usual(now)
+	raised := c.gauges.throughput > raisedLoad*c.gauges.lasting // a leader that just keeps up with that is slower than an idle follower
+	return raised || short && c.demand.overFor(now) >= surgeAfter || flooded && 2*c.window.attested.at(now) >= c.usual(now)
 }
+
+// GetsLittleThrough reports whether recent rounds held a light load, whatever was offered.
+func (c *Controller) GetsLittleThrough() bool { return c.gauges.throughput < lightLoad }

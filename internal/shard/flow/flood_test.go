@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -119,6 +120,37 @@ func TestAShardIsSaturatedByMoreTrafficAndNotByABunchOfTheUsual(t *testing.T) {
 	offer(c, justBehind, 20_000, 1, now, now+time.Second)
 	if !c.Saturated(now + time.Second) {
 		t.Fatal("not saturated at twice the usual")
+	}
+}
+
+func TestAFullGatewayShowsASurgeThatItsClientsHide(t *testing.T) {
+	c := busy()
+	c.Land(c.Launch(10_000, start), start)
+	if c.NoteFullGateway(start - 2*time.Second); c.Saturated(start) {
+		t.Fatal("saturated by old news")
+	}
+	if c.NoteFullGateway(start); !c.Saturated(start) {
+		t.Fatal("not saturated")
+	}
+}
+
+func TestARaisedLoadExcusesALeaderThatKeepsUpUntilItIsTheUsualOne(t *testing.T) {
+	for rounds, want := range map[int]bool{0: false, 25: true, 60: false} {
+		weights := slices.Concat([]int{0, 0}, slices.Repeat([]int{12_000}, 10), slices.Repeat([]int{30_000}, rounds))
+		if got := NewController(Limits{}, time.Second, afterRounds(weights...), start).Saturated(start); got != want {
+			t.Errorf("after %d raised rounds, saturated is %v", rounds, got)
+		}
+	}
+}
+
+func TestASuddenLoadIsAFloodOnlyIfItStaysTooMuch(t *testing.T) {
+	for late, want := range map[time.Duration]bool{2 * PulseEvery: false, 5 * PulseEvery: true} {
+		c, until := busy(), start+3750*ms
+		offer(c, Load{}, 14_000, 1, start, until)
+		offer(c, Load{Screening: time.Second}, 14_000, 1, until, until+late)
+		if got := c.gauges.Flooded(until + late); got != want {
+			t.Errorf("late for %v, flooded is %v", late, got)
+		}
 	}
 }
 

@@ -14,16 +14,25 @@ const (
 	floodMemory = 1500 * time.Millisecond
 	// throughputDecay is what a round leaves of the rate that earlier ones showed.
 	throughputDecay = 0.9
+	// A load is raised while rounds hold raisedLoad times what they have over lastingRounds.
+	raisedLoad, lastingRounds = 1.5, 60
 	// maxDoubt is how far an honest seat may be. Beyond that, a replica is cut off from three.
 	maxDoubt = time.Second
+	// usualPulses is about how many round trips make the usual one.
+	usualPulses = 32
+	// honestOfFive is how many of any five seats are honest.
+	honestOfFive = 2*proof.Quorum - proof.CommitteeSize
 )
 
 // Gauges are what every replica keeps measuring, so that a new leader starts
 // with them, and a follower can say how it would do.
 type Gauges struct {
 	throughput float64         // about the most weight a second that recent rounds held
+	lasting    float64         // its average over lastingRounds
+	busyRounds int             // in a row, with more than a light load
 	applied    [3]appliedRound // the newest first
-	floodedAt  time.Duration   // the shard's leader last refused spends; 0 if it has not
+	surge      surge
+	floodedAt  time.Duration // the shard's leader last refused spends; 0 if it has not
 	seats      [proof.CommitteeSize]roundTrip
 	syncs      [proof.CommitteeSize]syncs
 	sequencer  roundTrip
@@ -41,12 +50,21 @@ type syncs struct{ mark, step time.Duration }
 // roundTrip is the time to one node and back.
 type roundTrip struct {
 	latest, previous time.Duration
+	usual            time.Duration // the average of the last few seconds
+	jitter           time.Duration // and of the change from each to the next
 	answered         time.Duration // when the newest probe that it has answered was sent
 }
 
 func (r *roundTrip) note(sent, now time.Duration) {
 	if r.answered < sent && sent <= now {
-		*r = roundTrip{latest: now - sent, previous: r.latest, answered: sent}
+		r.latest, r.previous, r.answered = now-sent, r.latest, sent
+		if r.previous == 0 {
+			r.usual = min(r.latest, PulseEvery)
+			return
+		}
+		// The bounds keep one stall from outweighing all else.
+		r.usual += min(r.latest-r.usual, PulseEvery) / usualPulses
+		r.jitter += (min((r.latest-r.previous).Abs(), PulseEvery/2) - r.jitter) / usualPulses
 	}
 }
 
@@ -62,11 +80,23 @@ func (g *Gauges) NoteRound(weight int, roundLength, now time.Duration) {
 		g.throughput *= throughputDecay
 	}
 	g.throughput = max(float64(sum)/took.Seconds(), g.throughput)
+	if g.busyRounds++; g.throughput < lightLoad {
+		g.busyRounds = 0
+	}
+	g.lasting += (g.throughput - g.lasting) / lastingRounds
+	if g.busyRounds <= len(g.applied) { // a load that has just begun has nothing to be compared with
+		g.lasting = g.throughput
+	}
 	g.applied = [3]appliedRound{{weight, now}, g.applied[0], g.applied[1]}
 }
 
 // NoteFlood takes the word of the shard's leader, or its own, that it is refusing spends.
-func (g *Gauges) NoteFlood(now time.Duration) { g.floodedAt = now }
+func (g *Gauges) NoteFlood(now time.Duration) {
+	if !g.surge.lasts(now) {
+		g.surge.from = now
+	}
+	g.floodedAt, g.surge.until = now, now+floodMemory
+}
 
 // Flooded reports whether the shard's leader has just refused spends.
 func (g *Gauges) Flooded(now time.Duration) bool {
@@ -78,6 +108,10 @@ func (g *Gauges) NoteEcho(seat int, sent, now time.Duration) { g.seats[seat].not
 
 // NotePulse takes the sequencer's answer to a probe.
 func (g *Gauges) NotePulse(sent, now time.Duration) { g.sequencer.note(sent, now) }
+
+// ForgetSequencer follows a change of sequencer. The last may have gone for being slow, and
+// a leader that took the next to be as far away would skip its first rounds.
+func (g *Gauges) ForgetSequencer() { g.sequencer = roundTrip{} }
 
 // RoundTrip is the time to one seat and back, when it last answered.
 func (g *Gauges) RoundTrip(seat int) time.Duration { return g.seats[seat].time() }
@@ -117,10 +151,21 @@ func (g *Gauges) unanswered(seats int, now time.Duration) time.Duration {
 // can make it that to the third or to the fifth honest seat, as they choose for each replica.
 // doubt is how much of it may be their doing.
 func (g *Gauges) Reach(now time.Duration) (reach, doubt time.Duration) {
-	const honestOfFive = 2*proof.Quorum - proof.CommitteeSize
 	to := func(seats int) time.Duration { return max(nth(seats, g.RoundTrip), g.unanswered(seats, now)) }
 	reach = to(proof.Quorum)
 	return reach, min(reach-to(honestOfFive), maxDoubt)
+}
+
+// UsualReach is Reach on average. It shows a machine that is often held up for a moment, which Reach is made to ignore.
+func (g *Gauges) UsualReach() (reach, doubt time.Duration) {
+	usual := func(seat int) time.Duration { return g.seats[seat].usual }
+	reach = nth(proof.Quorum, usual)
+	return reach, reach - nth(honestOfFive, usual)
+}
+
+// Jitter is how much the round trips to five seats or more vary, on average.
+func (g *Gauges) Jitter() time.Duration {
+	return nth(honestOfFive, func(seat int) time.Duration { return g.seats[seat].jitter })
 }
 
 // nth is the nth lowest of the seats' times. Two liars cannot take the third to fifth outside the honest ones'.

@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // marking tells the part of the log's time that refusing spends would shorten from the part
 // that it would not, such as a slow sync or a distant follower.
@@ -8,6 +11,7 @@ type marking struct {
 	// overhead is what an entry would take with nothing ahead of it.
 	overhead time.Duration
 	latest   time.Duration // what the last entry took
+	slow     time.Duration // what the slower of the latest entries took
 	// The entry that had the most weight ahead of it since overhead was last worked out.
 	mostAhead int
 	itsTime   time.Duration
@@ -21,6 +25,7 @@ type marking struct {
 func (c *Controller) NoteMarked(ahead int, took time.Duration) {
 	m := &c.marking
 	m.overhead, m.latest = min(m.overhead, took), took
+	m.slow = max(took, m.slow-(m.slow-took)/4)
 	switch {
 	case ahead >= m.mostAhead:
 	case 2*ahead <= m.mostAhead:
@@ -30,6 +35,30 @@ func (c *Controller) NoteMarked(ahead int, took time.Duration) {
 		return
 	}
 	m.mostAhead, m.itsTime = ahead, took
+}
+
+const (
+	// mostOverlap bounds how long a step may plan to wait for its mark. The longer that is, the less can it be foreseen.
+	mostOverlap = 80 * time.Millisecond
+	// ripeSlack is how much younger than planned an entry may be. The cut-off suits the quickest
+	// screening, so with no slack the last beat's entry would miss nearly every round.
+	ripeSlack = 20 * time.Millisecond
+)
+
+// RipeAfter is how old the cut-off's entry should be when the last step takes it unmarked. The seats then check it
+// while it is marked and cosigned. Where those take long, the step can spare a little time for a slow screening.
+//
+// A mark that is late costs the round that step. A shard too quiet for earlier steps would lose the whole round, and takes no such risk.
+func (c *Controller) RipeAfter(now time.Duration) time.Duration {
+	if c.usual(now)*c.round.Seconds() < float64(4*c.limits.MinStep) {
+		return math.MaxInt64
+	}
+	return max(c.marking.slow-mostOverlap, c.marking.slow/12)
+}
+
+// Ripe reports whether a last step may take an unmarked entry of this age: its mark should come soon, and is not overdue.
+func (c *Controller) Ripe(age, now time.Duration) bool {
+	return age >= c.RipeAfter(now)-ripeSlack && age <= c.marking.slow+c.marking.slow/4
 }
 
 // wait is how long a new spend would wait for its mark, given how long the oldest entry has. Age alone shows a very

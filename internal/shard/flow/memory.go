@@ -40,18 +40,24 @@ type Room struct {
 func RoomFor(memoryCap, used, freeDisk int64) Room {
 	room := Room{Backlog: maxRoom, Overlays: math.MaxInt}
 	if memoryCap > 0 {
-		spare := memoryCap - used - min(idleMemory, memoryCap/3)
+		spare := SpareMemory(memoryCap, used)
 		weight := minRoom + int(max(spare, 0)/memoryPerWeight)
 		room = Room{Backlog: min(weight, maxRoom), Overlays: weight / 2}
 		if spare < 0 {
 			room.Backlog = 0
 		}
 	}
-	if freeDisk < diskReserve {
+	if SpareDisk(freeDisk) < 0 {
 		room.Backlog = 0
 	}
 	return room
 }
+
+// SpareMemory returns how much more the tree and store may use before the replica is full.
+func SpareMemory(memoryCap, used int64) int64 { return memoryCap - used - min(idleMemory, memoryCap/3) }
+
+// SpareDisk returns how much more may be stored before the replica is full.
+func SpareDisk(free int64) int64 { return free - diskReserve }
 
 // MemtableBytes returns what the leaf store may keep in memory beside a tree of this size.
 func MemtableBytes(memoryCap, tree int64) int64 {

@@ -16,6 +16,9 @@ type schedule struct {
 	cosigning roundTrip        // from asking the followers about a step to the first signature
 }
 
+// lastStep ignores one slow one.
+func (s *schedule) lastStep() time.Duration { return min(s.lastSteps[0], s.lastSteps[1]) }
+
 // Slot is a round's timetable, by the leader's clock.
 type Slot struct {
 	Closed bool
@@ -55,13 +58,19 @@ func (c *Controller) StepLimit() int { return c.window.size() / 2 }
 // LastStepLimit is what the window has room for. A last step cannot wait for more.
 func (c *Controller) LastStepLimit() int { return max(c.window.room(), minWindow) }
 
-// NoteLastStep takes the time from a slice's last step to its attestations.
+// NoteLastStep takes the time from a slice's last step to its offer, or to the end of its Detour.
 func (c *Controller) NoteLastStep(took time.Duration) {
 	c.schedule.lastSteps = [2]time.Duration{took, c.schedule.lastSteps[0]}
 }
 
 // NoteCosigned takes a follower's signature of a step, even if that came too late for its round.
 func (c *Controller) NoteCosigned(asked, now time.Duration) { c.schedule.cosigning.note(asked, now) }
+
+// Detour is how much later than an offer a cosignature reaches the sequencer, if both
+// set out together and no follower is beside the sequencer. It then crosses between sites twice.
+func (c *Controller) Detour() time.Duration {
+	return c.schedule.cosigning.time() - c.gauges.sequencer.time()/2
+}
 
 // forgetOutage drops the times of the last steps during an outage, and until those that it held up have landed.
 // They say nothing of how long the next will take, and would have rounds passed up once it is over.
@@ -78,7 +87,7 @@ func (c *Controller) forgetOutage(now time.Duration) {
 func (c *Controller) reach(weight int) time.Duration {
 	filled := min(float64(c.window.load()+weight)/float64(c.window.size()), 1)
 	expected := max(c.distance(), c.schedule.cosigning.time()) + time.Duration(filled*float64(flightTime))
-	seen := min(c.schedule.lastSteps[0], c.schedule.lastSteps[1])
+	seen := c.schedule.lastStep()
 	return max(expected, seen+seen/4) + c.gauges.sequencer.time()
 }
 

@@ -17,9 +17,10 @@ const (
 
 // Condition is what a replica measures of itself at each pulse.
 type Condition struct {
-	Delay time.Duration // to sync, and to reach five seats
-	Doubt time.Duration // how much of that two lying seats may have added
-	Full  bool          // it has no room on its disk or in memory
+	Delay  time.Duration // to sync, and to reach five seats
+	Doubt  time.Duration // how much of that two lying seats may have added
+	Pauses time.Duration // how much of it is for jitter
+	Full   bool          // it has no room on its disk or in memory
 	// Unable says why it cannot do a leader's work, if it has room for that.
 	Unable string
 	// A leader counts the nodes that it has lost, and a follower those that are only

@@ -11,7 +11,7 @@
 //     that neither liars nor the work of leading could have made up, or once
 //     its successor has long been unready.
 //   - Leading makes a replica slower, so slowness is excused in a surge of spends,
-//     and while the shard is catching up after an outage.
+//     and while the shard is catching up after an outage, unless it came before that.
 //   - It is also excused after a move, until the new leader has once kept up.
 //     If it never does, the move did not help, and another would not.
 //
@@ -67,12 +67,15 @@ const (
 
 // Policy is one replica's view of who should lead. It lasts as long as the replica.
 type Policy struct {
-	own       [bestOf]Cost           // the newest first
-	reported  [worstOf]time.Duration // likewise, and as a follower counts it
-	rest      time.Duration
-	restUntil time.Duration
-	round     uint64 // the newest certified
-	pulses    int
+	own          [bestOf]Cost           // the newest first
+	reported     [worstOf]time.Duration // likewise, and as a follower counts it
+	settled      [worstOf]time.Duration // the same, without the gateways that are only quiet
+	lostGateways int                    // at the last pulse
+	pauses       time.Duration          // the same
+	rest         time.Duration
+	restUntil    time.Duration
+	round        uint64 // the newest certified
+	pulses       int
 	// laggedUntil is the pulse until which it counts as a follower that is so slow that it falls
 	// behind now and then. As leader it would be unready as often.
 	laggedUntil int
@@ -89,9 +92,11 @@ type tenure struct {
 	// The rest is kept only by the leader itself.
 	followers  [roster.MaxReplicas]follower
 	neighbours Neighbours
-	late       int // pulses
-	unready    int // pulses on end
-	proven     int // pulses
+	late       int  // pulses
+	unready    int  // pulses on end
+	proven     int  // pulses
+	slowFirst  bool // it has been slower than a follower ever since an outage began, or before
+	catchingUp bool // at the last pulse
 	surgeUntil time.Duration
 	wellSince  time.Duration // the preferred replica could have led, and no work was late
 }
@@ -110,17 +115,23 @@ func (p *Policy) NotePulse(leader string, round uint64, c Condition, now time.Du
 	copy(p.own[1:], p.own[:])
 	copy(p.reported[1:], p.reported[:])
 	p.own[0], p.reported[0], p.round = c.cost(c.Lost), c.cost(c.Quiet).total(), round
+	p.pauses = c.Pauses
+	settled := c.Quiet
+	settled.Gateways, p.lostGateways = c.Lost.Gateways, c.Lost.Gateways
+	copy(p.settled[1:], p.settled[:])
+	p.settled[0] = c.cost(settled).total()
 	if leader != p.leader {
 		if p.late == latePulses { // it was deposed while failing
 			p.startRest(now)
 		}
-		p.tenure = tenure{leader: leader, since: now, sinceRound: round, wellSince: now}
+		p.tenure = tenure{leader: leader, since: now, sinceRound: round, wellSince: now, catchingUp: true}
 	}
 }
 
 // Health is what a follower tells its leader.
 func (p *Policy) Health(fit, caughtUp bool, now time.Duration) *wire.Health {
-	h := &wire.Health{Fit: fit, Resting: p.Resting(now), Cost: slices.Max(p.reported[:])}
+	h := &wire.Health{Fit: fit, Resting: p.Resting(now), Cost: slices.Max(p.reported[:]), Pauses: p.pauses}
+	h.QuietGateways = max(h.Cost-slices.Max(p.settled[:]), 0)
 	if !caughtUp || p.pulses <= quietPulses { // one that has just started does not know yet whom it reaches
 		h.Cost += behindCost
 	} else if p.pulses < p.laggedUntil {
@@ -133,7 +144,13 @@ func (p *Policy) Health(fit, caughtUp bool, now time.Duration) *wire.Health {
 }
 
 // NoteFollower takes a follower's word.
+//
+// Its quiet gateways count only to offset those that the leader has lost. Otherwise a leader whose
+// site turned slow would keep the lead because the gateways beside it had been late to answer the followers.
 func (p *Policy) NoteFollower(replica int, h wire.Health, now time.Duration) {
+	if p.lostGateways == 0 {
+		h.Cost -= h.QuietGateways
+	}
 	p.followers[replica] = follower{h, now + healthMemory}
 }
 
@@ -183,11 +200,15 @@ func (p *Policy) Review(w Work, self, preferred int, now time.Duration) (why Rea
 	if justMoved || now < p.surgeUntil {
 		by, certain = excusedMargin, cost.lack
 	}
-	if w.Excuse > 0 && !w.Light && !w.FallsShort {
+	// To a leader whose own links turn slow, the seats seem to fall silent. No backlog explains that slowness.
+	slower := len(p.able(now, func(f follower) bool { return f.Cost+margin < p.own[0].total()-p.own[0].doubt })) > 0
+	p.slowFirst, p.catchingUp = slower && (p.slowFirst || !p.catchingUp), w.Excuse > 0
+	if p.catchingUp && !w.Light && !p.slowFirst && !w.FallsShort {
 		by, certain = max(by, min(margin+w.Excuse, excusedMargin)), cost.lack
 	}
 	better := p.able(now, func(f follower) bool {
-		return f.Cost+by < certain || !f.Resting && f.Cost+by < cost.total()
+		// Where all have much jitter it also differs much by chance, so a follower's counts twice.
+		return f.Cost+by < certain || !f.Resting && f.Cost+f.Pauses+by < cost.total()
 	})
 	if len(better) > 0 {
 		p.startRest(now)

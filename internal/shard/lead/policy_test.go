@@ -89,6 +89,9 @@ func TestWhenALeaderYields(t *testing.T) {
 		"it has lost a split's shard": {steps{bothRest, surges, loses(Gaps{Children: 1})}, Work{}, Unable, both, soon},
 		"nodes are only quiet":        {steps{is(Condition{Quiet: Gaps{Seats: true}})}, Work{}, Stay, nil, 0},
 
+		"all have much jitter": {steps{is(Condition{Delay: 300 * ms, Doubt: 300 * ms}), func(l *leading) {
+			l.followers[0].Fit, l.followers[1].Cost, l.followers[1].Pauses = false, 150*ms, 150*ms
+		}}, Work{}, Stay, nil, 0},
 		"a follower is unfit":        {steps{func(l *leading) { l.followers[1].Fit = false }}, Work{Late: true}, WorkLate, []int{1}, late},
 		"a follower is slower":       {steps{secondCosts(200 * ms)}, Work{Late: true}, WorkLate, []int{1}, late},
 		"a follower has a neighbour": {steps{neighbours(0, 0, 1)}, Work{Late: true}, WorkLate, []int{1}, late},
@@ -283,5 +286,31 @@ func TestASlowFollowerTakesOverOnlyFromALeaderThatHasStopped(t *testing.T) {
 	p.NotePulse("other", 14, slow, start+time.Hour)
 	if p.TakeOver(7, false, start+time.Hour) || p.TakeOver(10, false, start+time.Hour) || !p.TakeOver(14, false, start+time.Hour) {
 		t.Fatal("it took over too soon, or never")
+	}
+}
+
+func TestAnOutageDoesNotExcuseTheSlownessThatCameFirst(t *testing.T) {
+	catchingUp := Work{Excuse: 2 * time.Second}
+	for before, want := range map[Work]Reason{{}: Slower, catchingUp: Stay} {
+		l := newLeading()
+		l.run(before, time.Second)
+		l.condition.Delay = 400 * ms
+		if why, _, _ := l.run(catchingUp, time.Second); why != want {
+			t.Errorf("having turned slow after %+v, the verdict is %q", before, why)
+		}
+	}
+}
+
+func TestAFollowersQuietGatewaysOffsetOnlyThoseThatTheLeaderHasLost(t *testing.T) {
+	var f Policy
+	for range worstOf {
+		f.NotePulse("leader", 1, Condition{Quiet: Gaps{Gateways: 2}}, start)
+	}
+	for c, want := range map[Condition]Reason{{Delay: 400 * ms}: Slower, {Lost: Gaps{Gateways: 2}}: Stay} {
+		l, health := newLeading(), *f.Health(true, true, start)
+		l.condition, l.followers = c, [2]wire.Health{health, health}
+		if why, _, _ := l.run(Work{}, time.Second); why != want {
+			t.Errorf("with %+v, the verdict is %q", c, why)
+		}
 	}
 }

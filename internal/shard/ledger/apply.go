@@ -56,7 +56,7 @@ func (l *Ledger) applyNext() bool {
 		return false
 	}
 	span := l.SpanIn(l.next)
-	if len(l.overlays) > 0 && l.overlays[0].Cut == span.Position {
+	if len(l.overlays) > 0 && l.overlays[0].Cut == span.Position && span.Index <= l.End() {
 		return l.commit(l.next, span)
 	}
 	l.KeepOverlays(0)

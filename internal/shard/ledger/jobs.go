@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"sync/atomic"
 	"time"
 )
 
@@ -8,9 +9,10 @@ import (
 // closed, nor a range dropped, under it.
 type jobs struct {
 	running     int
-	splits      int    // applied since the tree was loaded
-	beforeSplit int    // running jobs that began before the last of those
-	whenIdle    func() // set by Retire
+	splits      int         // applied since the tree was loaded
+	beforeSplit int         // running jobs that began before the last of those
+	whenIdle    func()      // set by Retire
+	unwanted    atomic.Bool // likewise, for long jobs to see
 }
 
 // Run starts a job that uses the tree or the store. done is skipped if the
@@ -60,6 +62,7 @@ func (l *Ledger) After(d time.Duration, f func()) {
 func (l *Ledger) Retire(idle func()) {
 	l.state, l.view.Snapshot, l.caughtUpPoll = retired, nil, 0
 	l.jobs.whenIdle = idle
+	l.jobs.unwanted.Store(true)
 	if l.jobs.running == 0 {
 		idle()
 	}

@@ -9,6 +9,8 @@
 //
 // A Ledger is one loading of the tree. Nothing in it is ever repaired in place:
 // to recover from anything, the replica retires it and loads another.
+// Only the replica and package load, which do that, hold the whole of it. Every other
+// part declares the methods that it needs, as an interface named Ledger.
 package ledger
 
 import (
@@ -28,8 +30,9 @@ type Config struct {
 	Shard      uint16
 	Log        *shardlog.Log
 	Rounds     *rounds.Keeper
-	MemoryCap  int64 // bytes for the whole process; 0 for none
-	MinOutline int64 // the size of the least tree whose outline is kept; 0 for the default
+	MemoryCap  int64          // bytes for the whole process; 0 for none
+	MinOutline int64          // the size of the least tree whose outline is kept; 0 for the default
+	Early      *outline.Early // may be nil
 	Host       Host
 	Repairer   Repairer
 }
@@ -75,6 +78,8 @@ type Ledger struct {
 	store   *leafstore.Store
 	tree    *tree.Tree
 	outline *outline.Outline // every fold goes through it
+
+	preloaded [proof.Subtrees]proof.Hash // the headers of the rounds at which Preload has built them
 
 	// These change together, when a certified round is applied.
 	view    View
@@ -138,3 +143,9 @@ func (l *Ledger) Release() {
 		l.tree.Close()
 	}
 }
+
+// Leads reports whether spends wait for this replica's work.
+func (l *Ledger) Leads() bool { return l.cfg.Host.Urgency() != Relaxed }
+
+// Newest returns the header of the newest stored round, applied or not.
+func (l *Ledger) Newest() proof.Header { return l.cfg.Rounds.Latest().Header }

@@ -8,7 +8,6 @@ import (
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/leafstore"
-	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/parallel"
@@ -44,8 +43,9 @@ func (l *Ledger) Open(previous *Ledger, options leafstore.Options, suspects Susp
 		for _, damage := range store.Damaged() {
 			l.env.Log.Warn("stored leaves are damaged", "error", damage)
 		}
-		l.store, l.tree = store, tree.New(l.env.Shape, store)
-		l.outline = outline.New(l.env.FS, l.tree, l.cfg.MinOutline)
+		l.env.Log.Info("opened the leaves")
+		l.store = store
+		l.tree, l.outline = l.cfg.Early.Adopt(l.env.FS, l.env.Shape, store, l.cfg.MinOutline)
 		store.CheckReplacements(l.checkCopy)
 		l.setAside(suspects, old)
 		return nil
@@ -81,7 +81,7 @@ func (l *Ledger) Load(round chain.Round, origin Origin, done func(*tree.Snapshot
 		var group errgroup.Group
 		group.SetLimit(workers)
 		for subtree := range span.Subtrees {
-			if slices.Contains(outlined, subtree) {
+			if slices.Contains(outlined, subtree) || origin == Copied && l.preloaded[subtree] == round.Header.Hash() {
 				continue
 			}
 			group.Go(func() error {
@@ -110,6 +110,14 @@ func (l *Ledger) Load(round chain.Round, origin Origin, done func(*tree.Snapshot
 			}
 		}
 	})
+}
+
+// Preload runs in a job. It does one copied subtree's share of Load, while the others
+// are still on their way. Load does it again if anything is wrong, and reports that.
+func (l *Ledger) Preload(subtree uint8, round chain.Round) {
+	if l.preloaded[subtree] = (proof.Hash{}); !round.Thin() && l.loadSubtree(subtree, round) == nil {
+		l.preloaded[subtree] = round.Header.Hash()
+	}
 }
 
 func (l *Ledger) noteOutlineError(err error) {

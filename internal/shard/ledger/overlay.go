@@ -79,7 +79,8 @@ func (l *Ledger) KeepOverlays(n int) {
 }
 
 // Build starts to build the next round as a new top overlay, from the log up to
-// cut. It does nothing if the tail does not reach that far. w may be nil.
+// cut. With a witness, it may go on into this replica's proposals. With
+// none, it does nothing if the tail does not reach that far.
 func (l *Ledger) Build(cut proof.Position, w Witness) {
 	l.build(&Overlay{Cut: cut, Witness: w}, len(l.overlays))
 }
@@ -93,7 +94,7 @@ func (l *Ledger) Extend(cut proof.Position) {
 
 // build gives o the entries from the top overlay's cut to its own, and puts it at a depth.
 func (l *Ledger) build(o *Overlay, depth int) {
-	if o.Cut.Index > l.End() {
+	if o.Cut.Index > l.End() && o.Witness == nil {
 		return
 	}
 	after := l.Top().Index

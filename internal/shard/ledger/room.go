@@ -5,7 +5,7 @@ import (
 	"keelstone.example/keelstone/internal/shard/meters"
 )
 
-// Room returns the weight of uncertified spends that memory and disk allowed
+// Room returns the weight of uncertified spends that memory, disk and the tree allowed
 // when they were last measured. It is zero if the replica is full.
 func (l *Ledger) Room() int { return l.room.Backlog }
 
@@ -32,4 +32,10 @@ func (l *Ledger) MeasureRoom() {
 		free = 0
 	}
 	l.room = flow.RoomFor(l.cfg.MemoryCap, memory, free)
+	if l.tree.Full() {
+		l.room.Backlog = 0
+	}
 }
+
+// TreeBytes returns the memory that the tree takes.
+func (l *Ledger) TreeBytes() int64 { return l.tree.MemoryBytes() }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -65,6 +66,9 @@ func (l *Ledger) CheckLeaves(subtree uint8, round uint64, root proof.Hash) (leav
 func (l *Ledger) storedRoot(subtree uint8, round uint64) (root proof.Hash, leaves int, err error) {
 	root, err = tree.SubtreeRoot(l.env.Shape, func(visit func([]proof.Leaf) error) error {
 		return l.store.Scan(subtree, 0, round, func(batch []proof.Leaf) error {
+			if l.jobs.unwanted.Load() { // a large subtree takes over a minute, and a repair waits for this job
+				return context.Canceled
+			}
 			leaves += len(batch)
 			return visit(batch)
 		})

@@ -43,9 +43,21 @@ func (l *Ledger) TailSpends() int { return l.tail.spends }
 // End returns the index of the tail's last entry.
 func (l *Ledger) End() uint64 { return l.tail.after + uint64(len(l.tail.entries)) }
 
-// Between returns the tail's entries after one index, up to and including another.
+// ProposedEnd returns the index of the last proposal, if the proposals follow on from the tail, and else End.
+func (l *Ledger) ProposedEnd() uint64 {
+	if n := len(l.proposed); n > 0 && l.proposed[n-1].At.Index == l.End()+uint64(n) {
+		return l.End() + uint64(n)
+	}
+	return l.End()
+}
+
+// Between returns the entries after one index, up to and including another, which is at most ProposedEnd.
 func (l *Ledger) Between(after, upTo uint64) []*Entry {
-	return slices.Clip(l.tail.entries[after-l.tail.after : upTo-l.tail.after])
+	entries := l.tail.entries
+	if upTo > l.End() {
+		entries = slices.Concat(entries, l.proposed)
+	}
+	return slices.Clip(entries[after-l.tail.after : upTo-l.tail.after])
 }
 
 // HasWholeLog reports whether the tail holds all that the log does, proposals included.

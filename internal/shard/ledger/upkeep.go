@@ -17,7 +17,7 @@ const (
 	maxUnfolded, maxUnflushed = 3, 10
 	// upkeepWait lets a busy round's first proofs, which have waited longest, go first.
 	upkeepWait   = 30 * time.Millisecond
-	minBusyRound = 16384 // leaves
+	minBusyRound = 2048 // leaves
 )
 
 // upkeep is the work that follows each applied round, off the path to its proofs.
@@ -26,6 +26,7 @@ type upkeep struct {
 	folding, flushing   bool
 	diskFull            bool
 	flushAll            bool        // make everything durable, not just a share
+	keepFlushed         bool        // do so after every round
 	durable             chain.Round // the tree on disk is whole at this round
 }
 
@@ -38,6 +39,13 @@ func (l *Ledger) Durable() chain.Round { return l.upkeep.durable }
 
 // FlushAll has the next upkeep make every applied round durable.
 func (l *Ledger) FlushAll() { l.upkeep.flushAll = true }
+
+// KeepFlushed says whether each round is to be durable at once, so that a start has none to replay.
+func (l *Ledger) KeepFlushed(on bool) {
+	u := &l.upkeep
+	u.keepFlushed = on
+	u.flushAll = u.flushAll || on && !u.flushing && u.durable.Header.Round < l.Round()
+}
 
 // Busy reports whether a round is being built, or upkeep is behind.
 func (l *Ledger) Busy() bool { return l.building || l.upkeep.behind() }
@@ -85,7 +93,7 @@ func (l *Ledger) fold() {
 
 func (l *Ledger) flush() {
 	u, span, placement := &l.upkeep, l.Span(), l.Placement()
-	all, owed, wasDurable := u.flushAll, u.unflushed, u.durable.Header.Round
+	all, owed, wasDurable := u.flushAll || u.keepFlushed, u.unflushed, u.durable.Header.Round
 	write := l.store.Maintain
 	if all {
 		write = l.store.Flush

@@ -47,7 +47,10 @@ func Premature(data []byte, shard uint16, nodes *roster.Roster, certified uint64
 		return deadlineOf(data) > certified+2*flow.DeadlineRounds
 	}
 	e, err := ParseEntry(proof.Position{}, data)
-	return err == nil && e.Split != nil && !slices.Contains(nodes.Splits, roster.Split{Parent: shard, Shard: e.Split.Shard, First: e.Split.First})
+	if err != nil || e.Split == nil || nodes.CallsOff(e.Split.Shard) {
+		return false
+	}
+	return !slices.Contains(nodes.Splits, roster.Split{Parent: shard, Shard: e.Split.Shard, First: e.Split.First})
 }
 
 func deadlineOf(spendsEntry []byte) uint64 { return binary.BigEndian.Uint64(spendsEntry[2:]) }

@@ -2,6 +2,8 @@
 package meters
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -23,6 +25,8 @@ var (
 	AdmitLimit  = gauge("admit_limit", "The most ordinary spends a second that the leader would admit. It is a ceiling, and may be far above what is served.")
 	MemoryBytes = gauge("memory_bytes", "Memory that the tree and the leaf store hold.")
 	FreeBytes   = gauge("disk_free_bytes", "Free space on the data disk.")
+	MemoryDays  = unknown(gauge("memory_days_left", "Days until the tree fills the replica's memory, at the pace of the last weeks. At most 36,500."))
+	DiskDays    = unknown(gauge("disk_days_left", "Days until leaves and rounds fill the replica's disk, at the pace of the last weeks. At most 36,500."))
 
 	ArchiveBytes    = counter("archive_written_bytes_total", "Bytes that this replica wrote to the archive.")
 	ArchiveErrors   = counter("archive_errors_total", "Failed attempts to read or write the archive.")
@@ -34,9 +38,10 @@ var (
 	ArchiveBaseless = gauge("archive_baseless_subtrees", "Subtrees that the archive cannot restore until their base is written.")
 	ArchiveMissing  = gauge("archive_missing", "1 if the network is on many machines and has no archive.")
 
-	BuildSeconds = histogram("build_seconds", "Time to build a round's overlay, or one step of it.")
-	StepSeconds  = histogram("step_seconds", "Time from starting a step of a slice until five seats have attested it.")
-	MarkSeconds  = histogram("mark_seconds", "Time from proposing spends to their mark.")
+	BuildSeconds    = histogram("build_seconds", "Time to build a round's overlay, or one step of it.")
+	StepSeconds     = histogram("step_seconds", "Time from starting a step of a slice until five seats have attested it.")
+	LastStepSeconds = histogram("last_step_seconds", "Time from starting a slice's last step until it is attested and marked. Rounds wait for this.")
+	MarkSeconds     = histogram("mark_seconds", "Time from proposing spends to their mark.")
 )
 
 const prefix = "keelstone_aggregator_"
@@ -51,6 +56,12 @@ func counters(name, help, label string) *prometheus.CounterVec {
 
 func gauge(name, help string) prometheus.Gauge {
 	return promauto.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+}
+
+// unknown starts a gauge as NaN, for one of which zero would be an alarm.
+func unknown(g prometheus.Gauge) prometheus.Gauge {
+	g.Set(math.NaN())
+	return g
 }
 
 func histogram(name, help string) prometheus.Histogram {

@@ -41,3 +41,11 @@ func (p *Proposer) takeCosignature(from roster.Node, m *cosign.Answer) {
 		s.offerStep(s.steps[m.Step])
 	}
 }
+
+// followersAreAway reports whether none of them is in the sequencer's site.
+func (p *Proposer) followersAreAway() bool {
+	nodes := p.env.Roster()
+	return !slices.ContainsFunc(nodes.Replicas(p.ledger.Span().Shard), func(n roster.Node) bool {
+		return n.Name != p.env.Name && nodes.SameSite(n.Name, p.cfg.Calendar.sequencer)
+	})
+}

@@ -53,7 +53,7 @@ func tamperOffer(offer *wire.Offer) {
 }
 
 // OfferFalsely has any replica, leader or not, answer an agenda with a cut that no log reaches.
-func OfferFalsely(env loop.Env, sequencer string, a *wire.Agenda, l *ledger.Ledger) {
+func OfferFalsely(env loop.Env, sequencer string, a *wire.Agenda, l Ledger) {
 	if !l.Loaded() || !fault.Active("replica.false-cut") {
 		return
 	}

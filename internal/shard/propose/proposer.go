@@ -8,6 +8,9 @@
 // the round is built again to the cut that was taken, as a follower
 // builds it. The rest of the spends are still in the log, for the next round.
 //
+// A busy shard's last step also takes entries that are about to be marked, so that
+// the seats check it meanwhile. It is neither offered nor cosigned until they are.
+//
 // A shard sends each step, numbered from 0 to 255, in parts: runs of whole subtrees
 // that end once they pass 512 KiB. A certifier checks them in parallel and in any
 // order, ignores one that overlaps another, and drops the slice if one fails. Once a
@@ -28,7 +31,6 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/cosign"
 	"keelstone.example/keelstone/internal/shard/flow"
-	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -37,7 +39,7 @@ const maxDoublings = 3
 
 // Config is what a Proposer stands on.
 type Config struct {
-	Ledger   *ledger.Ledger
+	Ledger   Ledger
 	Log      *shardlog.Log
 	Rounds   *rounds.Keeper
 	Flow     *flow.Controller
@@ -51,9 +53,10 @@ type Config struct {
 type Proposer struct {
 	env    loop.Env
 	cfg    Config
-	ledger *ledger.Ledger
+	ledger Ledger
 	flow   *flow.Controller
 
+	term   uint64
 	ballot proof.Ballot // that its slices are offered in
 	epoch  ballot.Epoch // whose committee attests them
 	slices []*slice     // of the rounds that are not sealed, oldest first
@@ -80,7 +83,7 @@ type Proposer struct {
 // Start returns the proposer of a new term.
 func Start(env loop.Env, cfg Config) *Proposer {
 	epoch := ballot.CurrentEpoch(env.Network, cfg.Rounds.Handovers())
-	return &Proposer{env: env, cfg: cfg, ledger: cfg.Ledger, flow: cfg.Flow, epoch: epoch, build: env.Rand().Uint64() >> 1}
+	return &Proposer{env: env, cfg: cfg, ledger: cfg.Ledger, flow: cfg.Flow, epoch: epoch, term: cfg.Log.Claim().Term, build: env.Rand().Uint64() >> 1}
 }
 
 // Stop ends the term. Its overlays stay, since their rounds may yet be certified.

@@ -112,12 +112,13 @@ func (p *Proposer) uncertified(indexes []uint64) []uint64 {
 	return slices.DeleteFunc(indexes, func(index uint64) bool { return index <= after || index > marked })
 }
 
-// SendAhead streams a marked entry to the seats' checkers, who check its signatures while the round is open.
+// SendAhead streams a new entry to the seats' checkers, who check its signatures while the round is open.
 //
 // The spends' x coordinates save a checker a third of that work, for a tenth more bytes.
 // That pays within a site. Between sites, bytes are scarcer than processor time.
 func (p *Proposer) SendAhead(e *ledger.Entry) {
 	far := p.ahead(e.At.Index, e.Spends())
+	far.Term, far.Marked = e.At.Term, p.ledger.End()
 	near := *far
 	near.Xs = e.Xs()
 	for _, to := range p.cfg.Routes.all() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/vitals"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/shard/cosign"
@@ -49,7 +50,8 @@ type step struct {
 	// These are set once it is built. Attestations can overtake word of that, and then wait.
 	offer    wire.Offer
 	votes    *attest.Tally
-	cosigned *cosign.Question
+	cosigned *cosign.Question          // nil until its cut is marked
+	askedAt  time.Duration             // when that was asked
 	early    map[int]*wire.Attestation // by seat
 	dueAt    time.Duration             // see noteVote; zero until one seat has attested it
 }
@@ -80,7 +82,7 @@ func (s *slice) Open() bool { return s.state == open }
 
 // Add implements ledger.Witness.
 func (s *slice) Add(p tree.Part, base uint64, places []ledger.Place) {
-	part := &wire.SlicePart{StepID: s.id, PartFirst: p.First, PartLast: p.Last, Base: base, Bulk: wire.Bulk{Data: p.Witness}}
+	part := &wire.SlicePart{StepID: s.id, Term: s.p.term, PartFirst: p.First, PartLast: p.Last, Base: base, Bulk: wire.Bulk{Data: p.Witness}}
 	part.Refs = make([]byte, 0, len(p.Picks)*wire.RefSize)
 	for _, pick := range p.Picks {
 		part.Refs = wire.AppendRef(part.Refs, places[pick].Entry, places[pick].Slot)
@@ -103,19 +105,56 @@ func (s *slice) Built(o *ledger.Overlay) {
 	}
 	st.votes = attest.NewTally(p.epoch.Panel(), fact)
 	st.offer = wire.Offer{Round: fact.Round, First: fact.First, Last: fact.Last, Parent: s.parent, Before: s.before, Cut: o.Cut, Split: o.Split}
+	s.dropCancelledSplit(st)
 	if fact.Added > 0 {
 		st.offer.Added, st.offer.Spends, st.offer.Roots = fact.Added, fact.Spends, roots
 	}
-	tamperCut(p.env, &st.offer)
-	st.cosigned = p.askFollowers(s.id, attest.OfferedMove(fact.Shard, &st.offer).Passage(attest.EvidenceOf(&st.offer)))
-	if st.attested() {
-		s.land(number)
+	if s.publish(); st.attested() {
 		return
 	}
 	for seat := range proof.CommitteeSize {
 		if m := st.early[seat]; m != nil {
 			s.count(seat, m)
 		}
+	}
+}
+
+// publish asks the followers about the latest step, once that is built and its cut is marked. Until then
+// no follower or sequencer may hear of it: they take the leader's word that no later leader can have another log.
+func (s *slice) publish() {
+	p, number := s.p, len(s.steps)-1
+	st := s.steps[number]
+	if st.votes == nil || st.cosigned != nil || st.offer.Cut.Index > p.ledger.End() {
+		return
+	}
+	tamperCut(p.env, &st.offer)
+	if s.askFollowers(st); st.attested() {
+		s.land(number)
+	}
+}
+
+// askFollowers has a step's offer cosigned, and forgets any question about an earlier form of it.
+func (s *slice) askFollowers(st *step) {
+	p, id := s.p, s.id
+	id.Step = uint8(slices.Index(s.steps, st))
+	p.questions = slices.DeleteFunc(p.questions, func(q question) bool { return q.step == id })
+	st.askedAt = p.env.Elapsed()
+	st.cosigned = p.askFollowers(id, attest.OfferedMove(p.ledger.Span().Shard, &st.offer).Passage(attest.EvidenceOf(&st.offer)))
+}
+
+// dropCancelledSplit reports whether the step offered a split that is called off. Its cut then passes that entry, and keeps the range.
+func (s *slice) dropCancelledSplit(st *step) bool {
+	cancelled := st.offer.Split != nil && s.p.env.Roster().CallsOff(st.offer.Split.Shard)
+	if cancelled {
+		st.offer.Split = nil
+	}
+	return cancelled
+}
+
+// Marked follows the mark of each entry of spends.
+func (p *Proposer) Marked() {
+	for _, s := range p.slices {
+		s.publish()
 	}
 }
 
@@ -143,6 +182,7 @@ func (s *slice) count(seat int, m *wire.Attestation) {
 		return
 	}
 	if err := st.votes.Add(seat, m); err != nil {
+		vitals.NoteFalse(s.p.cfg.Routes.BySeat()[seat])
 		s.p.env.Log.Debug("ignored an attestation", "seat", seat, "round", s.id.Round, "error", err)
 		return
 	}
@@ -152,7 +192,9 @@ func (s *slice) count(seat int, m *wire.Attestation) {
 		evidence := st.votes.Evidence()
 		st.offer.Votes, st.offer.Licences = evidence.Votes, evidence.Licences
 		clear(s.p.missedBy[:])
-		s.land(number)
+		if st.cosigned != nil {
+			s.land(number)
+		}
 	}
 }
 
@@ -163,7 +205,12 @@ func (st *step) attested() bool { return st.offer.Added == 0 || len(st.offer.Vot
 func (s *slice) land(number int) {
 	now, st := s.p.env.Elapsed(), s.steps[number]
 	if st.last && st.flight != nil {
-		s.p.flow.NoteLastStep(now - st.start)
+		whole := now
+		if s.p.followersAreAway() { // or every other shard would wait for this one's cosignature
+			whole = max(now, st.askedAt+s.p.flow.Detour())
+		}
+		s.p.flow.NoteLastStep(whole - st.start)
+		meters.LastStepSeconds.Observe((now - st.start).Seconds())
 	}
 	for _, earlier := range s.steps[:number+1] {
 		if earlier.flight != nil {
@@ -185,9 +232,13 @@ func (s *slice) offer() {
 }
 
 func (s *slice) offerStep(st *step) {
+	if s.dropCancelledSplit(st) { // the roster came after the step was built
+		s.askFollowers(st)
+	}
 	offer := st.offer
 	offer.Ballot = s.p.ballot
 	offer.Final = s.state == finished && st == s.steps[len(s.steps)-1]
+	offer.NewLeader = s.parent.Term != 0 && s.parent.Term < s.p.term
 	env := s.p.env
 	tamperOffer(&offer)
 	self, _ := env.Roster().Node(env.Name)

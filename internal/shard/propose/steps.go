@@ -39,7 +39,7 @@ func (p *Proposer) work(unsealed uint64) {
 		}
 		return
 	}
-	next := p.nextStretch(s, round, p.flow.StepLimit())
+	next := p.nextStretch(s, round, p.flow.StepLimit(), l.End())
 	laterWillDo := round+p.splitWait() < next.deadline || next.splits && next.weight == 0
 	maySkip := s == nil && !next.due && round < unsealed+wire.MaxAhead && laterWillDo
 	waiting := flow.Waiting{Weight: next.weight, Full: next.full, Splits: next.splits, MaySkip: maySkip}
@@ -64,7 +64,7 @@ func (p *Proposer) work(unsealed uint64) {
 // lose to it, or zero. Nothing is built on a split until it is certified.
 func (p *Proposer) splitWait() uint64 {
 	l := p.ledger
-	if slices.ContainsFunc(l.Between(l.Top().Index, l.End()), func(e *ledger.Entry) bool { return e.Split != nil }) {
+	if slices.ContainsFunc(l.Between(min(l.Top().Index, l.End()), l.End()), func(e *ledger.Entry) bool { return e.Split != nil }) {
 		return ballot.MaxAncestors + 2
 	}
 	return 0
@@ -73,7 +73,7 @@ func (p *Proposer) splitWait() uint64 {
 // finish takes a slice's last step. s is nil if that is also its first.
 func (p *Proposer) finish(s *slice, round uint64) {
 	fault.Point("kill.before-slice")
-	last := p.nextStretch(s, round, p.flow.LastStepLimit())
+	last := p.nextStretch(s, round, p.flow.LastStepLimit(), p.ripeEnd(s))
 	switch {
 	case s == nil:
 		p.takeStep(p.newSlice(round), last, finished)
@@ -83,6 +83,19 @@ func (p *Proposer) finish(s *slice, round uint64) {
 		s.state = finished
 		s.offer()
 	}
+}
+
+// ripeEnd returns how far in the log a slice's last step may go.
+func (p *Proposer) ripeEnd(s *slice) uint64 {
+	l, now := p.ledger, p.env.Elapsed()
+	end := l.End()
+	for _, e := range l.Between(end, l.ProposedEnd()) {
+		if s == nil || e.Split != nil || !p.flow.Ripe(now-e.ProposedAt, now) {
+			break
+		}
+		end++
+	}
+	return end
 }
 
 // openSlice returns the slice that more steps will be added to, or nil.
@@ -98,10 +111,10 @@ func (p *Proposer) topSplits() bool {
 	return len(overlays) > 0 && overlays[len(overlays)-1].Split != nil
 }
 
-// nextStretch takes all that is marked, up to a limit of weight, a split, or the most
+// nextStretch takes the log as far as an index, a limit of weight, a split, or the most
 // that a slice or memory may hold. Spends that are due in the round ignore the limit and
 // memory, since a later step might miss it. s is nil for a slice's first step.
-func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
+func (p *Proposer) nextStretch(s *slice, round uint64, limit int, end uint64) stretch {
 	l := p.ledger
 	next := stretch{cut: l.Top()}
 	if p.topSplits() {
@@ -113,7 +126,7 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 	}
 	leafRoom, due := l.OverlayRoom(), p.Dues(l.End()).Of(round)
 	next.due = due > next.cut.Index
-	for _, e := range l.Between(next.cut.Index, min(l.End(), parent.Index+wire.MaxSliceEntries-1)) {
+	for _, e := range l.Between(next.cut.Index, min(max(end, next.cut.Index), parent.Index+wire.MaxSliceEntries-1)) {
 		if e.Deadline >= round {
 			weight, first := next.weight+e.Weight(), next.weight == 0
 			leafRoom -= len(e.Leaves)

@@ -15,6 +15,11 @@ const (
 	maxDeliveries = 4 // jobs at once
 	// Small entries share a job, and a message to each gateway, until they have this many proofs.
 	sharedProofs = 1024
+	// The oldest entries are shared out instead, so many proofs to a job. All cores then work on the spends that have waited longest.
+	urgentProofs = sharedProofs / 4
+	// Far shards' proofs reach a gateway up to a round trip after near ones'. So the young
+	// wait for that long, up to maxHeadStart, or the far shards' oldest would queue behind them.
+	maxHeadStart = 40 * time.Millisecond
 )
 
 // deliveries is the queue of decided entries whose proofs are owed.
@@ -25,8 +30,8 @@ type deliveries struct {
 	resting bool          // a timer will start it
 	// lag is how long after it was logged the entry was decided that found the queue empty.
 	lag time.Duration
-	// first is when the entry was logged that found no delivery under way.
-	first time.Duration
+	// first is when the entry was logged that found no delivery under way, and began when it was decided.
+	first, began time.Duration
 }
 
 // add queues a delivery, and sets the time from which it counts as waiting. That is
@@ -38,19 +43,30 @@ func (q *deliveries) add(d delivery, logged, now, round time.Duration) {
 		q.lag = now - logged
 	}
 	if len(q.waiting)+q.running == 0 {
-		q.first = logged
+		q.first, q.began = logged, now
 	}
 	d.since = max(now, logged+q.lag-round)
+	d.oldest = logged-q.first <= round/8
+	d.young = !d.oldest && now-logged < round
 	d.relaxed = logged-q.first > round/3 // further than any two beats are apart
 	q.waiting = append(q.waiting, d)
 }
 
-// take removes the next delivery. If its spends have time in hand, it takes those after it too, up to sharedProofs.
+// take removes the next job's work: a part of one of the oldest deliveries, or else a whole one.
+// If its spends have time in hand, it takes those after it too, up to sharedProofs.
 func (q *deliveries) take() (asks []answer.Ask, done []func()) {
 	for more := true; more; {
 		d := q.waiting[0]
+		own := d.left
+		if own == nil {
+			own = d.asks()
+		}
+		if d.oldest && len(own) > urgentProofs {
+			q.waiting[0].left = own[urgentProofs:]
+			return append(asks, own[:urgentProofs]...), done
+		}
 		q.waiting[0], q.waiting = delivery{}, q.waiting[1:]
-		if own := d.asks(); len(asks) == 0 {
+		if len(asks) == 0 {
 			asks = own
 		} else {
 			asks = append(asks, own...)
@@ -70,8 +86,11 @@ func (q *deliveries) wait(now time.Duration) time.Duration {
 
 type delivery struct {
 	asks  func() []answer.Ask
+	left  []answer.Ask // of those that asks has returned
 	done  func()
 	since time.Duration
+	// oldest says that it was logged about as early as the queue's first, and young that it was not, nor a round ago.
+	oldest, young bool
 	// relaxed says that its spends are much younger than the queue's first, whose wait is the longest.
 	relaxed bool
 }
@@ -93,7 +112,8 @@ func (p *Prover) pace() {
 	q := &p.deliveries
 	for len(q.waiting) > 0 && q.running < maxDeliveries && p.ledger.Loaded() && !q.resting {
 		now := p.env.Elapsed()
-		if q.due > now+paceSlack || p.cfg.Outlet.Congested(len(p.env.Roster().Gateways())) {
+		givesWay := q.waiting[0].young && now+paceSlack < q.began+min(p.cfg.Distance(), maxHeadStart)
+		if q.due > now+paceSlack || givesWay || p.cfg.Outlet.Congested(len(p.env.Roster().Gateways())) {
 			q.resting = true
 			p.ledger.After(paceSlack, func() {
 				q.resting = false

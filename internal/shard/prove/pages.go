@@ -15,17 +15,11 @@ import (
 // Bounds on the pages that a replica reads for others, which must not slow its
 // rounds. A page starts only while fewer than so many are being read.
 const (
-	maxCopyScans  = 8 // for a peer, which cannot work until it has them
+	maxCopyScans  = 3 // for a peer, which cannot work until it has them
 	maxOtherScans = 2 // for an audit or a backup
 
 	backupLeaves = 1 << 14 // about a megabyte
 )
-
-// CopyLeaves is the size of a page of a copy. Tests make it small.
-var CopyLeaves = 1 << 16
-
-// maxPageSubtrees bounds those of a full page, as each may cost a pass over its leaves on disk.
-const maxPageSubtrees = 32
 
 const notHeld = "the replica does not hold that range at that round yet"
 
@@ -51,6 +45,7 @@ func (p *Prover) scanStore(limit int, work func(pageReader) error, done func(err
 		p.scans--
 		done(err)
 		p.ledger.NoteFailedRead(err)
+		p.serveCopies()
 	})
 	return true
 }
@@ -65,81 +60,6 @@ func (p *Prover) scanAndSend(limit int, round uint64, to roster.Node, m any, fil
 
 func (p *Prover) owns(subtree uint8) bool {
 	return p.ledger.Loaded() && p.ledger.View().Span.Has(subtree)
-}
-
-// ServeLeaves gives a peer one page of certified leaves. released is passed on to it.
-func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released []uint16) {
-	subtree, span := m.Start[0], p.ledger.View().Span
-	reply, owned := &wire.Leaves{ID: m.ID, Cannot: true, Released: released}, p.owns(subtree)
-	if !p.ledger.Loaded() && p.ledger.Opened() {
-		p.serveStored(from, m, reply)
-		return
-	}
-	if p.ledger.Loaded() {
-		_, held := p.ledger.Store().Round(subtree)
-		_, born := p.ledger.Applied().Cut.Of(from.Shard)
-		peer := from.Shard == span.Shard
-		// A shard that is not born yet follows this one's range, as a peer does.
-		reply.Gone = (peer || !born) && subtree > span.Last && !held
-		if peer {
-			reply.Lacks = p.ledger.Round() + 1
-		}
-	}
-	through := subtree
-	if owned {
-		through = min(m.Through, span.Last)
-	}
-	p.scanAndSend(maxCopyScans, m.To, from, reply, func(read pageReader) error {
-		to := m.To
-		// A range that a split took stops at the round of that split. It still
-		// serves a later round if it has had no leaf since.
-		head, held := p.ledger.Store().Head(subtree)
-		if !owned && head < to {
-			ends, err := p.readRounds(head, to)
-			if err != nil || !held || knownToDiffer(ends, subtree) {
-				return err
-			}
-			to = head
-		}
-		return readPage(read, m, to, through, reply)
-	})
-}
-
-// serveStored is ServeLeaves while no tree is loaded. The asker checks what it gets.
-func (p *Prover) serveStored(from roster.Node, m *wire.LeavesRequest, reply *wire.Leaves) {
-	head, held := p.ledger.Store().Head(m.Start[0])
-	if self, _ := p.env.Roster().Node(p.env.Name); held && head > 0 && from.Shard == self.Shard {
-		reply.Lacks = head + 1
-	}
-	send := func(error) { p.env.Send(from.Name, reply) }
-	if !held || head < m.To || !p.scanStore(maxCopyScans, func(read pageReader) error { return readPage(read, m, m.To, m.Start[0], reply) }, send) {
-		send(nil)
-	}
-}
-
-// readPage runs in a job. It puts in reply the page that m asks for, up to a round and a subtree.
-func readPage(read pageReader, m *wire.LeavesRequest, to uint64, through uint8, reply *wire.Leaves) error {
-	var data []byte
-	next, room := m.Start, max(CopyLeaves>>m.Halvings, 1)
-	for range max(maxPageSubtrees>>m.Halvings, 1) {
-		subtree := next[0]
-		leaves, after, err := read(next, m.From, to, room)
-		if err != nil {
-			return err
-		}
-		data, next, room = wire.AppendLeaves(data, leaves), after, room-len(leaves)
-		if room == 0 || next[0] == subtree || subtree >= through {
-			break
-		}
-	}
-	reply.Cannot, reply.Next, reply.Data = false, next, data
-	return nil
-}
-
-// knownToDiffer reports whether a subtree changed between two rounds. If either is
-// thin it cannot tell, and leaves that to the peer, who checks what it copies.
-func knownToDiffer(ends [2]chain.Round, subtree uint8) bool {
-	return !ends[0].Thin() && !ends[1].Thin() && ends[0].Roots[subtree] != ends[1].Roots[subtree]
 }
 
 // ServeAudit gives a gateway one page of the witness between two rounds.

@@ -23,6 +23,7 @@ type Ledger interface {
 	Lagging() bool
 	Born() bool
 	Busy() bool
+	Leads() bool
 	Round() uint64
 	View() ledger.View
 	Applied() chain.Round
@@ -46,6 +47,8 @@ type Config struct {
 	Round func(number uint64) (chain.Round, error)
 	// Announce tells the gateways which round is applied.
 	Announce func()
+	// Distance is the round trip to five seats, which stands for that between sites.
+	Distance func() time.Duration
 }
 
 // Prover answers from one ledger, and lives as long as it does.
@@ -60,7 +63,8 @@ type Prover struct {
 	pending    pendingStates
 	inDemand   bool // a lookup has come since the last round
 	reads      [purposes]readQueue
-	scans      int // pages being read
+	scans      int      // pages being read
+	copies     []func() // each serves a page that waits for its turn
 }
 
 // New returns the prover of a ledger.

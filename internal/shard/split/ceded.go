@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/load/fetch"
 	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/proof"
 )

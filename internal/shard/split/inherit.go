@@ -5,9 +5,9 @@ import (
 
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/load/fetch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -17,8 +17,8 @@ import (
 // A replica therefore asks for a whole stretch of rounds at once. If it is
 // further behind than is worth replaying, it skips the rounds with a new copy.
 
-// maxStretchLeaves bounds the leaves that the whole network added in one
-// stretch, and so the memory for them.
+// maxStretchLeaves is the most that the range is expected to gain in one stretch, by its share of
+// the network's. The stretch is cut short if it gains twice that, which bounds the memory.
 const maxStretchLeaves = 1 << 21
 
 // stretch is the fetched leaves of consecutive rounds, each in ID order.
@@ -37,17 +37,38 @@ func (st *stretch) take(round uint64) (leaves []proof.Leaf, ok bool) {
 	return leaves, true
 }
 
-// newStretch sorts leaves into the rounds first to last, and empties bySubtree.
-// A leaf of any other round is a peer's mistake, and is left out.
-func newStretch(first, last uint64, bySubtree [][]proof.Leaf) stretch {
+// part is some subtrees' leaves of the rounds first to last, in ID order.
+type part struct {
+	first, last uint64
+	room        int
+	leaves      []proof.Leaf
+}
+
+// add takes more leaves, and gives up the later rounds if there are too many.
+func (p *part) add(leaves []proof.Leaf, _ bool) error {
+	late := func(leaf proof.Leaf) bool { return leaf.Round > p.last }
+	p.leaves = append(p.leaves, slices.DeleteFunc(leaves, late)...)
+	for len(p.leaves) > p.room && p.last > p.first {
+		p.last = p.first + (p.last-p.first)/2
+		p.leaves = slices.DeleteFunc(p.leaves, late)
+	}
+	return nil
+}
+
+// newStretch sorts leaves into the rounds from first on that every part has, up to last, and empties the parts.
+// A leaf of an earlier round is a peer's mistake, and is left out.
+func newStretch(first, last uint64, parts []*part) stretch {
+	for _, p := range parts {
+		last = min(last, p.last)
+	}
 	st := stretch{first: first, rounds: make([][]proof.Leaf, last-first+1)}
-	for subtree, leaves := range bySubtree {
-		for _, leaf := range leaves {
+	for _, p := range parts {
+		for _, leaf := range p.leaves {
 			if first <= leaf.Round && leaf.Round <= last {
 				st.rounds[leaf.Round-first] = append(st.rounds[leaf.Round-first], leaf)
 			}
 		}
-		bySubtree[subtree] = nil
+		p.leaves = nil
 	}
 	return st
 }
@@ -79,7 +100,7 @@ func (s *Splitter) Inherit(next chain.Round, done func(leaves [][]proof.Leaf)) {
 			s.ledger.FailLoading(err)
 			return
 		}
-		skipping := !goal.Thin() && s.cfg.SkipTo(goal.Header.Round) // a copy needs roots to be checked against
+		skipping := !goal.Thin() && s.cfg.SkipTo(goal.Header) // a copy needs roots to be checked against
 		if !skipping {
 			s.fetchStretch(next.Header.Round, end, again)
 		}
@@ -96,9 +117,10 @@ func (s *Splitter) historyIsArriving() bool {
 // stretchEnd runs in a job. A stretch ends at the goal, or sooner once it is
 // full, or where an earlier split narrows the range that is fetched.
 func (s *Splitter) stretchEnd(applied, next, goal chain.Round, p ledger.Placement) (chain.Round, error) {
+	span := p.Span(applied.Cut)
 	return s.cfg.Rounds.First(next.Header.Round, goal, func(round chain.Round) bool {
-		full := round.Header.Leaves-applied.Header.Leaves >= maxStretchLeaves
-		narrowed := p.Span(round.Cut).Last != p.Span(applied.Cut).Last
+		full := (round.Header.Leaves-applied.Header.Leaves)*(uint64(span.Last-span.First)+1)/proof.Subtrees >= maxStretchLeaves
+		narrowed := p.Span(round.Cut).Last != span.Last
 		return full || narrowed
 	})
 }
@@ -112,14 +134,13 @@ func (s *Splitter) fetchStretch(first uint64, end chain.Round, done func()) {
 		}
 	}
 	// All are asked for at once. A round trip for each would take longer than a round on a long link.
-	found := make([][]proof.Leaf, proof.Subtrees)
+	runs := slices.Collect(slices.Chunk(changed, len(changed)/fetch.MaxWants+1))
+	var parts []*part
 	var wants []*fetch.Want
-	for run := range slices.Chunk(changed, len(changed)/fetch.MaxWants+1) {
-		take := func(leaves []proof.Leaf, _ bool) error {
-			found[run[0]] = append(found[run[0]], leaves...)
-			return nil
-		}
-		wants = append(wants, &fetch.Want{Subtree: run[0], Through: run[len(run)-1], From: first, To: end.Header.Round, Take: take})
+	for _, run := range runs {
+		p := &part{first: first, last: end.Header.Round, room: 2 * maxStretchLeaves / len(runs)}
+		parts = append(parts, p)
+		wants = append(wants, &fetch.Want{Subtree: run[0], Through: run[len(run)-1], From: first, To: end.Header.Round, Take: p.add})
 	}
 	s.cfg.Fetcher.Fetch(s.ledger.Span(), wants, func(err error) {
 		if err != nil {
@@ -128,7 +149,7 @@ func (s *Splitter) fetchStretch(first uint64, end chain.Round, done func()) {
 		}
 		var fetched stretch
 		s.ledger.Run(func() error {
-			fetched = newStretch(first, end.Header.Round, found)
+			fetched = newStretch(first, end.Header.Round, parts)
 			return nil
 		}, func(error) {
 			s.inherited = fetched

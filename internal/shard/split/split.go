@@ -1,14 +1,16 @@
 // Package split moves the top of a shard's range to a new shard while both serve.
 // It takes four stages, and each can be repeated after a crash.
 //
-//  1. The roster names the new shard. Its replicas copy their range, and then
-//     follow the rounds by fetching their leaves.
+//  1. The roster names the new shard. Once the splits before it have happened, its
+//     replicas copy their range, and then follow the rounds by fetching their leaves.
 //  2. Once most of them keep up and are known to the seats, the old shard logs
 //     a split entry, and admits nothing more for that range.
 //  3. The round whose cut passes that entry holds all that was accepted before
 //     it, and names the new shard, whose own log takes over from there.
 //  4. Once most new replicas have that round on disk, the old shard releases the
 //     range. Until then it is ceded, and each old replica keeps it.
+//
+// A split can be called off until that round is prepared. The round that passes the entry then leaves the range whole.
 package split
 
 import (
@@ -17,8 +19,9 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/shard/fetch"
-	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/load/fetch"
+	"keelstone.example/keelstone/proof"
 )
 
 // Config is what a Splitter stands on.
@@ -26,7 +29,7 @@ type Config struct {
 	Shard    uint16
 	Genesis  chain.Block
 	Rounds   *rounds.Keeper
-	Ledger   *ledger.Ledger
+	Ledger   Ledger
 	Fetcher  *fetch.Fetcher
 	Children *Children
 	// Due says that it is time for the shard's leader to log a split.
@@ -35,7 +38,7 @@ type Config struct {
 	Known func() bool
 	// SkipTo replaces the ledger with a copy at a later round, if that is
 	// quicker than applying the rounds between, and reports whether it does.
-	SkipTo func(round uint64) bool
+	SkipTo func(proof.Header) bool
 	// Unarchived reports whether the archive still needs the leaves of a round.
 	Unarchived func(round uint64) bool
 }
@@ -44,7 +47,7 @@ type Config struct {
 type Splitter struct {
 	env    loop.Env
 	cfg    Config
-	ledger *ledger.Ledger
+	ledger Ledger
 	ceded  cededRanges
 
 	inherited stretch // fetched, and not applied yet
@@ -67,6 +70,14 @@ func (s *Splitter) Tick() {
 	}
 	s.cfg.Children.store()
 	s.KeepCeded()
+}
+
+// UnderWay reports whether it is the turn of the split that makes a shard.
+func (s *Splitter) UnderWay(shard uint16) bool {
+	nodes, cut := s.env.Roster(), s.cfg.Rounds.Latest().Cut
+	_, born := cut.Of(shard)
+	_, waits := nodes.AwaitsTurn(shard, cut)
+	return !born && !waits
 }
 
 // Settled reports whether this replica's disk has all the leaves that its log
@@ -93,11 +104,12 @@ func (s *Splitter) report(split roster.Split) {
 func (s *Splitter) review(split roster.Split) {
 	children := s.cfg.Children
 	settled := func(p wire.SplitProgress) bool { return p.Settled }
-	keepingUp := func(p wire.SplitProgress) bool { return p.Round+rounds.MaxLag >= s.ledger.Round() }
+	lag := rounds.MaxLag + uint64(flow.Tick/s.env.Network.RoundLength) // a report is up to a tick old
+	keepingUp := func(p wire.SplitProgress) bool { return p.Round+lag >= s.ledger.Round() }
 	switch {
 	case children.most(split.Shard, settled):
 		children.Release(split.Shard)
-	case children.most(split.Shard, keepingUp):
+	case s.UnderWay(split.Shard) && children.most(split.Shard, keepingUp):
 		s.cfg.Due(wire.Split{Shard: split.Shard, First: split.First})
 	}
 }

@@ -14,16 +14,22 @@ import (
 
 // Archive is one network's archive. It is safe for concurrent use.
 type Archive struct {
-	bucket  bucket.Bucket
-	network proof.Hash
-	patient bool      // see Patient
-	replace bool      // see Replacing
-	failed  *failures // nil in a view that is only claimed
+	bucket     bucket.Bucket
+	network    proof.Hash
+	patient    bool      // see Patient
+	replace    bool      // see Replacing
+	failed     *failures // nil in a view that is only claimed
+	packs      *packCache
+	pace       func(bytes int) // see Paced
+	partsAhead int             // of a base, beside the one that is needed next
 }
 
 const (
 	labelName = bucket.Label
 	maxLabel  = 4096
+	// prunedVersion labels an archive that has some objects only in packs. A program that
+	// knows no packs then says that it is too old, and not that the archive is damaged.
+	prunedVersion = 2
 )
 
 // label says whose a bucket is, so that no two networks share one.
@@ -34,7 +40,7 @@ type label struct {
 
 // Open opens an archive that has been claimed for this network.
 func Open(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, error) {
-	a := &Archive{bucket: b, network: network, failed: &failures{counts: map[string]int{}}}
+	a := &Archive{bucket: b, network: network, failed: &failures{counts: map[string]int{}}, packs: new(packCache)}
 	if err := a.CheckLabel(ctx); err != nil {
 		return nil, err
 	}
@@ -44,30 +50,36 @@ func Open(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, e
 // CheckLabel reports whether the place holds this network's archive just now.
 // It may not, if a share has been unmounted or a bucket emptied since Open.
 func (a *Archive) CheckLabel(ctx context.Context) error {
+	_, err := a.readLabel(ctx)
+	return err
+}
+
+func (a *Archive) readLabel(ctx context.Context) (l label, err error) {
 	data, err := a.read(ctx, labelName, maxLabel)
 	if errors.Is(err, ErrMissing) {
-		return fmt.Errorf("this place holds no archive: %w", err)
+		return l, fmt.Errorf("this place holds no archive: %w", err)
 	}
 	if err != nil {
-		return err
+		return l, err
 	}
-	var l label
 	switch {
 	case json.Unmarshal(data, &l) != nil:
 		err = ErrDamaged
-	case l.Version != version:
-		err = fmt.Errorf("%w: its format is %d, and this release reads %d", ErrLaterFormat, l.Version, version)
+	case l.Version != version && l.Version != prunedVersion:
+		err = fmt.Errorf("%w: its format is %d, and this release reads %d", ErrLaterFormat, l.Version, prunedVersion)
 	case l.Network != a.network:
 		err = fmt.Errorf("%w: this is the archive of network %s, not %s", ErrForeign, l.Network, a.network)
 	}
 	if err != nil {
-		return &ObjectError{labelName, err}
+		return l, &ObjectError{labelName, err}
 	}
-	return nil
+	return l, nil
 }
 
 // PutLabel says that the place holds this network's archive.
-func (a *Archive) PutLabel(ctx context.Context) error {
+func (a *Archive) PutLabel(ctx context.Context) error { return a.putLabel(ctx, version) }
+
+func (a *Archive) putLabel(ctx context.Context, version int) error {
 	data, _ := json.Marshal(label{version, a.network}) // cannot fail
 	return a.write(ctx, labelName, data)
 }
@@ -82,7 +94,16 @@ func (a *Archive) ShortOfFiles(ctx context.Context) (bool, error) {
 
 // Replacing returns the same archive, whose writes replace any object of their name.
 func (a *Archive) Replacing() *Archive {
-	return &Archive{bucket: a.bucket, network: a.network, replace: true, patient: a.patient, failed: a.failed}
+	replacing := *a
+	replacing.replace = true
+	return &replacing
+}
+
+// Paced returns the same archive, whose CheckBase calls wait with the size of each batch that it has read.
+func (a *Archive) Paced(wait func(bytes int)) *Archive {
+	paced := *a
+	paced.pace = wait
+	return &paced
 }
 
 // Durable returns the same archive, whose reads find only what would survive a power cut.
@@ -101,6 +122,31 @@ func (a *Archive) Patient() *Archive {
 	patient := *a
 	patient.patient = true
 	return &patient
+}
+
+// Opener turns a roster's place into a bucket. A nil one is bucket.Open.
+type Opener func(place string) (bucket.Bucket, error)
+
+// At opens the archive at a place. It also returns the bucket, even if that holds no archive.
+func (open Opener) At(ctx context.Context, place string, network proof.Hash) (bucket.Bucket, *Archive, error) {
+	if open == nil {
+		open = bucket.Open
+	}
+	b, err := open(place)
+	if err != nil {
+		return nil, nil, err
+	}
+	a, err := Open(ctx, b, network)
+	return b, a, err
+}
+
+// Patient opens the archive at a place, as [Archive.Patient] reads it. It returns nil if there is no place.
+func (open Opener) Patient(ctx context.Context, place string, network proof.Hash) (*Archive, error) {
+	if place == "" {
+		return nil, nil
+	}
+	_, a, err := open.At(ctx, place, network)
+	return a.Patient(), err
 }
 
 // Claim is Open, but starts an archive if the bucket has none.
@@ -133,6 +179,9 @@ func (a *Archive) write(ctx context.Context, name string, data []byte) error {
 	if err := put(ctx, name, data); err != nil {
 		return outage{fmt.Errorf("write %s to the archive: %w", name, err)}
 	}
+	if at := addressOf(name, data); !a.replace && (at.kind == kindLeaves || at.kind == kindRounds) {
+		return a.checkNotPacked(ctx, at)
+	}
 	return nil
 }
 
@@ -153,11 +202,20 @@ func (a *Archive) putFixed(ctx context.Context, name string, h header, object []
 }
 
 func (a *Archive) read(ctx context.Context, name string, limit int) ([]byte, error) {
-	data, err := a.bucket.Read(ctx, name, limit)
+	return a.judged(ctx, name, func() ([]byte, error) { return a.bucket.Read(ctx, name, limit) })
+}
+
+func (a *Archive) readAt(ctx context.Context, name string, offset, limit int) ([]byte, error) {
+	return a.judged(ctx, name, func() ([]byte, error) { return a.bucket.ReadAt(ctx, name, offset, limit) })
+}
+
+// judged makes a read, and tells a problem of the object from an outage.
+func (a *Archive) judged(ctx context.Context, name string, read func() ([]byte, error)) ([]byte, error) {
+	data, err := read()
 	err = a.judgeRead(ctx, name, err)
 	for try := 1; a.patient && try < bucket.BadSectorAfter && bucket.IsUnreadable(err) && !errors.Is(err, errBadSector); try++ {
 		time.Sleep(bucket.RereadAfter)
-		data, err = a.bucket.Read(ctx, name, limit)
+		data, err = read()
 		err = a.judgeRead(ctx, name, err)
 	}
 	switch {
@@ -179,11 +237,21 @@ type address struct {
 	first uint64
 }
 
+// addressOf returns the address of a sealed object.
+func addressOf(name string, data []byte) address {
+	h, _ := parseHeader(data) // a label has none, and so no kind
+	if h.Kind == kindGap {
+		h.Kind = kindLeaves
+	}
+	return address{name, h.Kind, h.Owner, h.First}
+}
+
 // object is what was read from an address.
 type object struct {
 	header
-	name string
-	body []byte
+	name   string
+	body   []byte
+	packed bool // it took no request of its own
 }
 
 // blame names the object in an error.
@@ -205,11 +273,16 @@ func (a *Archive) get(ctx context.Context, at address) (object, error) {
 
 // getStart reads the first bytes of an object, and checks its header alone.
 func (a *Archive) getStart(ctx context.Context, at address, limit int) (object, error) {
-	o := object{name: at.name}
-	data, err := a.read(ctx, at.name, limit)
+	data, packed, err := a.readPackedOrLoose(ctx, at, limit)
+	o := object{name: at.name, packed: packed}
 	if err != nil {
 		return o, err
 	}
+	return a.parse(o, at, data)
+}
+
+// parse gives an object its header and body, if the header is that of the address.
+func (a *Archive) parse(o object, at address, data []byte) (_ object, err error) {
 	o.header, err = parseHeader(data)
 	rightKind := o.Kind == at.kind || o.Kind == kindGap && at.kind == kindLeaves
 	switch {

@@ -23,7 +23,7 @@ func must(t *testing.T, err error) {
 
 func TestFloorFindsTheNearestNameBelow(t *testing.T) {
 	b := new(buckettest.Memory)
-	a, rng := &Archive{bucket: b}, rand.New(rand.NewPCG(1, 1))
+	a, rng := &Archive{bucket: b, packs: new(packCache)}, rand.New(rand.NewPCG(1, 1))
 	rounds := []uint64{5, 999, 1000, 7_123, 999_999, 3_000_000, 3_000_001, 40_500_500}
 	for _, name := range []string{"rounds/notes.txt", "rounds/000000/000/7", "rounds/000009/000/.hidden"} {
 		must(t, b.Create(t.Context(), name, nil))
@@ -102,7 +102,7 @@ func FuzzObject(f *testing.F) {
 	c := chaintest.New("archive", proof.EmptyRoots(), 0)
 	c.HandOver(chaintest.NewKeys("next"))
 	b := new(buckettest.Memory)
-	_, _ = (&Archive{bucket: b, network: c.Network.ID}).PutRounds(f.Context(), c.Rounds[0].Header, c.Rounds[1:])
+	_, _ = (&Archive{bucket: b, network: c.Network.ID, packs: new(packCache)}).PutRounds(f.Context(), c.Rounds[0].Header, c.Rounds[1:])
 	sample, _ := b.Read(f.Context(), roundsSeries.name(1), maxObject)
 	f.Add(sample)
 	f.Fuzz(func(t *testing.T, data []byte) {

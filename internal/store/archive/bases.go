@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
@@ -23,12 +25,15 @@ var PartLeaves = 1 << 17
 // round, the base serves for every earlier round too.
 func (a *Archive) PutBase(ctx context.Context, subtree uint8, round uint64, scan tree.Scan) (size int, err error) {
 	h := header{Kind: kindPart, Owner: uint16(subtree), First: round, Last: round}
-	object := newObject(0)
+	object, partSize := newObject(0), headerSize+PartLeaves*proof.LeafSize
 	var spoilt error
 	err = scan(func(leaves []proof.Leaf) error {
 		for i := range leaves {
+			if len(object)+proof.LeafSize > cap(object) { // append's own small steps would copy a part five times
+				object = append(make([]byte, 0, min(4*len(object), partSize)), object...)
+			}
 			object = leaves[i].Append(object)
-			if len(object) < headerSize+PartLeaves*proof.LeafSize {
+			if len(object) < partSize {
 				continue
 			}
 			switch err := a.putPart(ctx, h, object); {
@@ -84,40 +89,102 @@ func (a *Archive) NewestBases(ctx context.Context, first, last uint8) (map[uint8
 	return rounds, group.Wait()
 }
 
-// scanBase visits a base's leaves in ID order. visit may change them.
+// scanBase visits a base's leaves in ID order. visit may change them, but not keep them.
+//
+// A prune may delete the base meanwhile, and begins with its end. Any later
+// base has the same leaves among its own, so the scan goes on in the newest.
 func (a *Archive) scanBase(ctx context.Context, subtree uint8, round uint64, visit func([]proof.Leaf) error) error {
+	var last *proof.Hash // that was visited
+	for from := round; ; {
+		err := a.readBase(ctx, subtree, from, func(leaves []proof.Leaf) error {
+			if from > round {
+				leaves = slices.DeleteFunc(leaves, func(leaf proof.Leaf) bool { return leaf.Round > round || last != nil && leaf.ID.Compare(*last) <= 0 })
+			}
+			if len(leaves) > 0 {
+				last = new(leaves[len(leaves)-1].ID)
+			}
+			return visit(leaves)
+		})
+		if !errors.Is(err, ErrMissing) {
+			return err
+		}
+		successor, failed := a.successor(ctx, subtree, from)
+		if failed != nil || successor <= from {
+			return cmp.Or(failed, err)
+		}
+		from = successor
+	}
+}
+
+// successor returns the round of a subtree's newest base if the given one is gone, and otherwise zero.
+func (a *Archive) successor(ctx context.Context, subtree uint8, round uint64) (uint64, error) {
+	if _, err := a.read(ctx, basesOf(subtree).name(round), headerSize); !errors.Is(err, ErrMissing) {
+		return 0, err
+	}
+	newest, _, err := a.floor(ctx, basesOf(subtree), Newest)
+	return newest, err
+}
+
+// checkBaseRoot requires that the leaves which scan gives for a base have its round's root.
+func checkBaseRoot(shape proof.Shape, subtree uint8, round chain.Block, scan tree.Scan) error {
+	root, err := tree.SubtreeRoot(shape, scan)
+	if err == nil && root != round.Roots[subtree] {
+		return &ObjectError{basesOf(subtree).name(round.Header.Round), fmt.Errorf("%w: its leaves do not give the certified root of its round", ErrDamaged)}
+	}
+	return err
+}
+
+// readBase is scanBase for that very base.
+func (a *Archive) readBase(ctx context.Context, subtree uint8, round uint64, visit func([]proof.Leaf) error) error {
 	end, err := a.get(ctx, address{basesOf(subtree).name(round), kindBase, uint16(subtree), round})
 	if err != nil {
 		return err
 	}
-	var previous *proof.Hash
-	for part := uint64(0); part <= end.Extra; part++ {
-		o := end
-		if part < end.Extra {
-			o, err = a.get(ctx, address{partName(subtree, round, part), kindPart, uint16(subtree), round})
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var ahead []chan fetched
+	order := baseOrder{subtree: subtree, round: round}
+	for part, asked := uint64(0), uint64(0); part < end.Extra; part++ {
+		for ; asked < end.Extra && len(ahead) <= a.partsAhead; asked++ {
+			ahead = append(ahead, a.getLater(ctx, address{partName(subtree, round, asked), kindPart, uint16(subtree), round}))
 		}
-		if err != nil {
-			return err
+		f := <-ahead[0]
+		ahead = ahead[1:]
+		if f.err == nil && f.Extra != part {
+			f.err = f.blame(fmt.Errorf("%w: it is part %d", ErrForeign, f.Extra))
 		}
-		if o.Extra != part {
-			return o.blame(fmt.Errorf("%w: it is part %d", ErrForeign, o.Extra))
+		if f.err == nil {
+			f.err = order.visit(f.object, visit)
 		}
-		leaves, err := parseLeaves(o.body)
-		if err != nil {
+		if f.err != nil {
+			return f.err
+		}
+	}
+	return order.visit(end, visit)
+}
+
+// baseOrder checks that a base's leaves are in their places, from one part to the next.
+type baseOrder struct {
+	subtree  uint8
+	round    uint64
+	begun    bool
+	previous proof.Hash
+	batch    []proof.Leaf
+}
+
+func (b *baseOrder) visit(o object, visit func([]proof.Leaf) error) (err error) {
+	for body := range slices.Chunk(o.body, batchLeaves*proof.LeafSize) {
+		if b.batch, err = appendLeaves(b.batch[:0], body); err != nil {
 			return o.blame(err)
 		}
-		for i := range leaves {
-			leaf := &leaves[i]
-			inOrder := previous == nil || previous.Compare(leaf.ID) < 0
-			if !inOrder || leaf.ID[0] != subtree || leaf.Round > round {
+		for i := range b.batch {
+			leaf := &b.batch[i]
+			if b.begun && b.previous.Compare(leaf.ID) >= 0 || leaf.ID[0] != b.subtree || leaf.Round > b.round {
 				return o.blame(fmt.Errorf("%w: the leaf of state %s is out of place", ErrDamaged, leaf.ID))
 			}
-			previous = &leaf.ID
+			b.begun, b.previous = true, leaf.ID
 		}
-		if previous != nil {
-			previous = new(*previous)
-		}
-		if err := visit(leaves); err != nil {
+		if err := visit(b.batch); err != nil {
 			return err
 		}
 	}

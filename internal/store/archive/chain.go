@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -49,8 +50,8 @@ func (c Chain) Find(ctx context.Context, round uint64) (Link, error) {
 const (
 	// A walker that has read this many runs without reaching the end is behind, and reads ahead.
 	behindAfter = 3
-	// Bounds on what it reads ahead.
-	aheadObjects, aheadBytes = 64, 48 << 20
+	// Bounds on what it reads ahead. A mirror has a walker for each shard, but only one for the rounds.
+	aheadRuns, aheadRounds, aheadPacked, aheadBytes = 64, 512, 4 * maxPerFolder, 48 << 20
 	// holeCheckEvery spaces the listings that tell a lost object from one that is still to come.
 	holeCheckEvery = 5 * time.Second
 )
@@ -61,10 +62,20 @@ type walker struct {
 	// next is the first round of the next run. Until one has been read, it is any round in that run.
 	next    uint64
 	started bool
+	limit   uint64 // no run that starts after it is read ahead
 
-	streak      int // runs read since the last error
-	ahead       map[uint64]chan fetched
-	holeCheckAt time.Time
+	streak          int        // runs read since the last error
+	ahead           []fetching // in order
+	unread          []listed   // what comes after those, as far as it has been listed
+	unlisted        uint64     // the first round after that, or Newest once a listing has shown no more
+	bytes, requests int        // of ahead
+	listAt          int        // the streak from which it may list again
+	holeCheckAt     time.Time
+}
+
+type fetching struct {
+	listed
+	result chan fetched
 }
 
 type fetched struct {
@@ -72,8 +83,18 @@ type fetched struct {
 	err error
 }
 
+// getLater starts a get.
+func (a *Archive) getLater(ctx context.Context, at address) chan fetched {
+	result := make(chan fetched, 1)
+	go func() {
+		o, err := a.get(ctx, at)
+		result <- fetched{o, err}
+	}()
+	return result
+}
+
 // walk starts at the run that holds a round.
-func (c Chain) walk(from uint64) *walker { return &walker{Chain: c, next: from} }
+func (c Chain) walk(from uint64) *walker { return &walker{Chain: c, next: from, limit: Newest - 1} }
 
 // read returns the next run, or an error that matches ErrNotYet at the end of
 // the chain. After any error it may be called again.
@@ -87,7 +108,7 @@ func (w *walker) read(ctx context.Context) (object, error) {
 		o, err = w.explainAbsence(ctx, first)
 	}
 	if err != nil {
-		w.streak = 0
+		w.streak, w.listAt = 0, 0
 		return object{}, err
 	}
 	if o.Last < w.next { // it was written since locate looked, and ends too soon
@@ -114,43 +135,61 @@ func (w *walker) locate(ctx context.Context) (uint64, error) {
 }
 
 func (w *walker) fetch(ctx context.Context, first uint64) (object, error) {
-	if len(w.ahead) == 0 && w.streak >= behindAfter {
-		w.readAhead(ctx, first)
+	if len(w.ahead) == 0 || w.ahead[0].round != first {
+		w.ahead, w.unread, w.unlisted, w.bytes, w.requests = nil, nil, first, 0, 0
 	}
-	result, isAhead := w.ahead[first]
-	if !isAhead {
-		clear(w.ahead)
+	if len(w.ahead) > 0 || w.streak >= behindAfter {
+		w.readAhead(ctx)
+	}
+	if len(w.ahead) == 0 || w.ahead[0].round != first {
 		return w.archive.get(ctx, w.address(first))
 	}
-	delete(w.ahead, first)
-	f := <-result
+	next := w.ahead[0]
+	w.ahead = w.ahead[1:]
+	w.count(next.listed, -1)
+	f := <-next.result
 	return f.object, f.err
+}
+
+func (w *walker) count(name listed, sign int) {
+	w.bytes += sign * int(name.size)
+	if !name.packed {
+		w.requests += sign
+	}
+}
+
+// hasRoom reports whether one more run may be read ahead.
+func (w *walker) hasRoom() bool {
+	requests, runs := aheadRuns, aheadRuns
+	if w.kind == kindRounds {
+		requests, runs = aheadRounds, aheadPacked
+	}
+	return w.requests < requests && w.bytes < aheadBytes && len(w.ahead) < runs
 }
 
 // readAhead starts to read the next runs at once, since one at a time would
 // cost a round trip for each. If it cannot list them, they are read one at a time.
-func (w *walker) readAhead(ctx context.Context, first uint64) {
-	names, _ := w.archive.siblings(ctx, w.series, first, 0)
-	w.ahead = map[uint64]chan fetched{}
-	var bytes int64
-	for _, name := range names {
-		if name.round < first {
-			continue
-		}
-		bytes += name.size
-		if len(w.ahead) == aheadObjects || bytes > aheadBytes {
-			return
-		}
-		result := make(chan fetched, 1)
-		w.ahead[name.round] = result
-		go func() {
-			o, err := w.archive.get(ctx, w.address(name.round))
-			result <- fetched{o, err}
-		}()
+func (w *walker) readAhead(ctx context.Context) {
+	for w.hasRoom() && (len(w.unread) > 0 || w.list(ctx)) {
+		next := fetching{w.unread[0], w.archive.getLater(ctx, w.address(w.unread[0].round))}
+		w.ahead, w.unread = append(w.ahead, next), w.unread[1:]
+		w.count(next.listed, 1)
 	}
-	if len(w.ahead) < behindAfter { // near the end, a listing for each run is a waste
-		w.streak = -aheadObjects
+}
+
+// list lists the next folder, and reports whether it has more runs.
+func (w *walker) list(ctx context.Context) bool {
+	from := w.unlisted
+	if from > w.limit || w.streak < w.listAt {
+		return false
 	}
+	names, _ := w.archive.siblings(ctx, w.series, from, 0)
+	w.unread = slices.DeleteFunc(names, func(name listed) bool { return name.round < from || name.round > w.limit })
+	w.unlisted = folderAfter(from)
+	if len(w.unread) == 0 { // near the end, a listing for each run is a waste
+		w.unlisted, w.listAt = Newest, w.streak+aheadRuns
+	}
+	return len(w.unread) > 0
 }
 
 // explainAbsence tells a run that is still to come from one that is lost, which

@@ -11,6 +11,8 @@
 //	spends-from.txt            the first round whose spends are kept, if an operator has written it
 //	bases/SUBTREE/ROUND        the end of a base: all of a subtree's leaves up to a round
 //	parts/SUBTREE/ROUND-N      what comes before that end, if the base is large
+//	.../pack                   copies of a folder's small runs, after which a prune deletes those
+//	pruned.json                how far prunes have come
 //
 // A run is named by its first round, and says which is its last. So the runs of
 // a series form one chain however many writers race, since each name can be

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
@@ -154,11 +153,7 @@ func (s *Source) judgeBase(subtree uint8) error {
 	if err != nil || round.Thin() {
 		return errMayBeWrong
 	}
-	root, err := tree.SubtreeRoot(s.want.Shape, func(visit func([]proof.Leaf) error) error { return s.scanBase(subtree, visit) })
-	if err == nil && root != round.Roots[subtree] {
-		return &ObjectError{basesOf(subtree).name(s.bases[subtree]), fmt.Errorf("%w: its leaves do not give the certified root of its round", ErrDamaged)}
-	}
-	return err
+	return checkBaseRoot(s.want.Shape, subtree, round.Block, func(visit func([]proof.Leaf) error) error { return s.scanBase(subtree, visit) })
 }
 
 // changeBase gives a subtree that has failed another base, if one may help. fault is that of its present base, if any.

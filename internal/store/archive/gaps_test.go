@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -143,4 +144,23 @@ func TestAnIdleShardNeedsNoRunBesideAnothersGap(t *testing.T) {
 	must(t, err)
 	r.mark(1, 2)
 	must(t, r.CheckEnd(t.Context(), r.twoShards(), 1, 2))
+}
+
+// A shard that had no spends before its gap has only an old base to show that the archive was in use by then.
+func TestAPruneLeavesAGapALoss(t *testing.T) {
+	r := newRecord(t)
+	r.certify(200)
+	r.putBases(0, 1)
+	r.certify(0, 1)
+	gap := Link{1, r.Latest().Header.Round, r.Latest().Header.Round}
+	r.mark(gap.First, gap.Last)
+	for range keptBases {
+		r.certify(200)
+		r.putBases(0, 1)
+	}
+	r.wantGaps(1, gap)
+	if pruned := r.mustPrune(r.memory); !slices.ContainsFunc(pruned.Bases, func(b BaseName) bool { return b.Subtree == 1 }) {
+		t.Errorf("it deleted only %v", pruned.Bases)
+	}
+	r.wantGaps(1, gap)
 }

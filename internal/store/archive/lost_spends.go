@@ -26,6 +26,8 @@ type Stretch struct {
 	Next uint64
 	// Lost has an error for each of Runs that has no object of spends. See also Vanished.
 	Lost []error
+	// Packed says that all their spends are in one pack.
+	Packed bool
 
 	shard uint16
 	bare  []Link   // the rounds before and between Runs
@@ -36,7 +38,7 @@ type Stretch struct {
 func (a *Archive) StretchFrom(ctx context.Context, shard uint16, from uint64) (s Stretch, err error) {
 	s.shard = shard
 	// Each listing is of what was written before the last one's objects.
-	if s.Next, err = a.nextRunOrSpends(ctx, shard, from-from%perFolder+perFolder-1); err != nil {
+	if s.Next, err = a.nextRunOrSpends(ctx, shard, folderAfter(from)-1); err != nil {
 		return s, err
 	}
 	runs, err := a.siblings(ctx, leavesOf(shard), from, 0)
@@ -76,6 +78,7 @@ func (a *Archive) StretchFrom(ctx context.Context, shard uint16, from uint64) (s
 	if last := len(runs) - 1; s.Next == Newest && last >= 0 && due < runs[last].round { // the chain ends with an idle run
 		s.bare = append(s.bare, Link{First: due, Last: runs[last].round - 1})
 	}
+	s.Packed = len(s.Lost) == 0 && len(spends) > 0 && !slices.ContainsFunc(spends, func(l listed) bool { return !l.packed })
 	return s, nil
 }
 
@@ -87,6 +90,14 @@ func (a *Archive) nextRunOrSpends(ctx context.Context, shard uint16, round uint6
 	}
 	spends, err := a.above(ctx, spendsOf(shard), round)
 	return min(run, spends), err
+}
+
+// PackedStretchFrom is StretchFrom for one that was Packed. It takes one request, and gives no Runs, if that pack is still there.
+func (a *Archive) PackedStretchFrom(ctx context.Context, shard uint16, from uint64) (Stretch, error) {
+	if start, err := a.read(ctx, spendsOf(shard).packOf(from), 1); err == nil && len(start) > 0 {
+		return Stretch{Next: folderAfter(from), Packed: true}, nil
+	}
+	return a.StretchFrom(ctx, shard, from)
 }
 
 // spendsFromName is the object in which an operator who deletes old spends writes the first round that is kept.

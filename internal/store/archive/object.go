@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -28,6 +29,7 @@ const (
 	kindBase
 	kindPart
 	kindTally
+	kindPack
 )
 
 // header starts every object, big-endian, and is followed by its own CRC-32C.
@@ -124,13 +126,13 @@ func leavesObject(leaves []proof.Leaf) []byte {
 	return object
 }
 
-func parseLeaves(body []byte) ([]proof.Leaf, error) {
+func appendLeaves(leaves []proof.Leaf, body []byte) ([]proof.Leaf, error) {
 	if len(body)%proof.LeafSize != 0 {
 		return nil, fmt.Errorf("%w: it ends within a leaf", ErrDamaged)
 	}
-	leaves := make([]proof.Leaf, len(body)/proof.LeafSize)
-	for i := range leaves {
-		leaves[i] = proof.DecodeLeaf(body[i*proof.LeafSize:])
+	leaves = slices.Grow(leaves, len(body)/proof.LeafSize)
+	for ; len(body) > 0; body = body[proof.LeafSize:] {
+		leaves = append(leaves, proof.DecodeLeaf(body))
 	}
 	return leaves, nil
 }

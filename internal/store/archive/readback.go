@@ -62,6 +62,7 @@ type Stored struct {
 	Run                  // of a chain of rounds, only its Link is set
 	Rounds []chain.Round // not verified
 	Size   int
+	Packed bool
 }
 
 // Read returns the run that starts at a round.
@@ -70,7 +71,7 @@ func (c Chain) Read(ctx context.Context, first uint64) (Stored, error) {
 	if err != nil {
 		return Stored{}, err
 	}
-	s := Stored{Run: Run{Link: Link{First: o.First, Last: o.Last}}, Size: len(o.body)}
+	s := Stored{Run: Run{Link: Link{First: o.First, Last: o.Last}}, Size: len(o.body), Packed: o.packed}
 	if c.kind == kindRounds {
 		s.Rounds, err = parseRounds(o)
 	} else {
@@ -142,6 +143,9 @@ func (a *Archive) CheckBase(ctx context.Context, subtree uint8, round uint64, wa
 	err = a.scanBase(ctx, subtree, round, func(leaves []proof.Leaf) error {
 		sum.Add(leaves...)
 		size += len(leaves) * proof.LeafSize
+		if a.pace != nil {
+			a.pace(len(leaves) * proof.LeafSize)
+		}
 		return nil
 	})
 	if err == nil && sum != want {

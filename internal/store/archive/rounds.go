@@ -1,23 +1,19 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
+	"sort"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/votes"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
-// The body of a run of rounds has four records of package disk for each:
-//
-//	the checkpoint
-//	the cut
-//	the history frontier, then the next committee if the header names one
-//	the subtree roots, or nothing if they are left out
+// The body of a run of rounds has a record of package disk for each of each round's chain.Parts.
 //
 // An idle round leaves out its roots, which are its parent's, unless its number
 // is a multiple of rootsEvery. So does a round that was thin when it was archived.
@@ -28,17 +24,10 @@ const rootsEvery = 16
 func (a *Archive) PutRounds(ctx context.Context, parent proof.Header, rounds []chain.Round) (size int, err error) {
 	object := newObject(0)
 	for _, r := range rounds {
-		var hashes, roots []byte
-		for _, hash := range r.Frontier {
-			hashes = append(hashes, hash[:]...)
+		if r.Header.Root == parent.Root && r.Header.Round%rootsEvery != 0 {
+			r.Roots = nil
 		}
-		if r.Next != nil {
-			hashes = r.Next.Append(hashes)
-		}
-		if !r.Thin() && (r.Header.Root != parent.Root || r.Header.Round%rootsEvery == 0) {
-			roots, _ = r.Roots.MarshalBinary() // cannot fail
-		}
-		for _, field := range [][]byte{r.Checkpoint().Append(nil), r.Cut.Append(nil), hashes, roots} {
+		for _, field := range r.Parts() {
 			object = disk.AppendRecord(object, field)
 		}
 		parent = r.Header
@@ -49,13 +38,13 @@ func (a *Archive) PutRounds(ctx context.Context, parent proof.Header, rounds []c
 
 func parseRounds(o object) (rounds []chain.Round, err error) {
 	for rest := o.body; len(rest) > 0; {
-		var fields [4][]byte
+		var fields chain.Parts
 		for i := 0; i < len(fields) && err == nil; i++ {
 			fields[i], rest, err = disk.ReadRecord(rest)
 		}
 		var r chain.Round
 		if err == nil {
-			r, err = parseRound(fields[0], fields[1], fields[2], fields[3])
+			r, err = fields.Parse()
 		}
 		if err != nil {
 			return nil, o.blame(fmt.Errorf("%w: %w", ErrDamaged, err))
@@ -71,36 +60,20 @@ func parseRounds(o object) (rounds []chain.Round, err error) {
 	return rounds, nil
 }
 
-func parseRound(checkpoint, cut, hashes, roots []byte) (r chain.Round, err error) {
-	c, err := proof.ParseCheckpoint(checkpoint)
-	if err != nil {
-		return r, err
-	}
-	r.Header, r.Certificate = c.Header, c.Certificate
-	r.Cut, err = proof.ParseCut(cut)
-	if err != nil {
-		return r, err
-	}
-	r.Frontier = make([]proof.Hash, bits.OnesCount64(c.Round))
-	size, err := binary.Decode(hashes, binary.BigEndian, r.Frontier)
-	if err == nil && !c.NextCommittee.IsZero() {
-		r.Next = new(proof.Committee)
-		_, err = binary.Decode(hashes[size:], binary.BigEndian, r.Next)
-	}
-	if err == nil && len(roots) > 0 {
-		r.Roots = new(proof.Roots)
-		err = r.Roots.UnmarshalBinary(roots)
-	}
-	return r, err
-}
-
 // Rounds yields verified rounds in order. It is not safe for concurrent use.
 type Rounds struct {
 	walker   *walker
 	verifier *proof.Verifier
 	parent   chain.Block
-	run      object
-	waiting  []chain.Round // of run
+	run      object // of the round that was last looked at
+	waiting  []waitingRound
+	failure  error // of reading the run after those
+}
+
+type waitingRound struct {
+	chain.Round
+	run           string
+	tried, signed bool // its signatures have been checked with others', and are valid
 }
 
 // RoundsAfter returns the rounds that follow one which the caller trusts. The
@@ -112,22 +85,18 @@ func (a *Archive) RoundsAfter(parent chain.Block, verifier *proof.Verifier) *Rou
 // Next returns a round that is certified and follows the one before. It is thin
 // only if it was when it was archived. At the end the error matches ErrNotYet.
 func (r *Rounds) Next(ctx context.Context) (round chain.Round, err error) {
-	if len(r.waiting) == 0 {
-		r.run, err = r.walker.read(ctx)
-		if err != nil {
-			return round, err
-		}
-		rounds, err := parseRounds(r.run)
-		if err != nil {
-			return round, err
-		}
-		r.waiting = rounds[r.parent.Header.Round+1-r.run.First:]
+	if err := r.fill(ctx); err != nil {
+		return round, err
 	}
-	round = r.waiting[0]
+	round, r.run = r.waiting[0].Round, object{name: r.waiting[0].run}
 	if round.Thin() && round.Header.Root == r.parent.Header.Root {
 		round.Roots = r.parent.Roots
 	}
-	err = round.VerifyThin(r.verifier)
+	if r.waiting[0].signed && round.Next == nil {
+		err = cmp.Or(round.CheckThin(), r.verifier.VerifyVotesWith(round.Checkpoint(), func(proof.PublicKey, []byte, proof.Signature) bool { return true }))
+	} else {
+		err = round.VerifyThin(r.verifier)
+	}
 	if err == nil {
 		err = round.Follows(r.parent)
 	}
@@ -138,6 +107,42 @@ func (r *Rounds) Next(ctx context.Context) (round chain.Round, err error) {
 	return round, nil
 }
 
+// fill makes sure that a round is waiting. It checks the signatures of as many as have been read ahead together, which is many times quicker.
+func (r *Rounds) fill(ctx context.Context) (err error) {
+	if len(r.waiting) > 0 && r.waiting[0].tried {
+		return nil
+	}
+	for r.failure == nil && (len(r.waiting) == 0 || len(r.waiting) < votes.Batch && len(r.walker.ahead) > 0) {
+		r.failure = r.readRun(ctx)
+	}
+	if len(r.waiting) == 0 {
+		err, r.failure = r.failure, nil
+		return err
+	}
+	batch := make([]chain.Round, min(len(r.waiting), votes.Batch))
+	for i := range batch {
+		batch[i] = r.waiting[i].Round
+	}
+	for i, err := range votes.Verify(r.verifier, batch) {
+		r.waiting[i].tried, r.waiting[i].signed = true, err == nil
+	}
+	return nil
+}
+
+func (r *Rounds) readRun(ctx context.Context) error {
+	run, err := r.walker.read(ctx)
+	if err != nil {
+		return err
+	}
+	rounds, err := parseRounds(run)
+	for _, round := range rounds {
+		if round.Header.Round > r.parent.Header.Round {
+			r.waiting = append(r.waiting, waitingRound{Round: round, run: run.name})
+		}
+	}
+	return err
+}
+
 // Round returns one round, without reading all those before it. The verifier
 // must know its committee, and only its own votes vouch for it.
 func (a *Archive) Round(ctx context.Context, number uint64, verifier *proof.Verifier) (chain.Round, error) {
@@ -146,6 +151,28 @@ func (a *Archive) Round(ctx context.Context, number uint64, verifier *proof.Veri
 		return chain.Round{}, err
 	}
 	return round, run.blame(round.VerifyThin(verifier))
+}
+
+// ErrNoHandover means that a round's committee cannot be learned from the archive.
+var ErrNoHandover = errors.New("the archive has rounds of a later committee, and the handover to it cannot be read")
+
+// RoundOfAnyEpoch is Round, and teaches the verifier the handovers that it lacks for it.
+// A binary search for the first round of an unknown epoch reads the round before, which is one.
+func (a *Archive) RoundOfAnyEpoch(ctx context.Context, number uint64, verifier *proof.Verifier) (chain.Round, error) {
+	for {
+		epoch := verifier.Epoch()
+		round, err := a.Round(ctx, number, verifier)
+		if !errors.Is(err, proof.ErrUnknownEpoch) {
+			return round, err
+		}
+		sort.Search(int(number), func(i int) bool {
+			_, err := a.Round(ctx, uint64(i)+1, verifier)
+			return errors.Is(err, proof.ErrUnknownEpoch)
+		})
+		if verifier.Epoch() == epoch {
+			return round, fmt.Errorf("%w: %w", ErrNoHandover, err)
+		}
+	}
 }
 
 // storedRound returns one round, unverified, and the object that holds it.
@@ -163,6 +190,7 @@ func (a *Archive) storedRound(ctx context.Context, number uint64) (round chain.R
 
 func (a *Archive) readUpTo(ctx context.Context, from, number uint64) (round chain.Round, run object, err error) {
 	walker := a.RoundsChain().walk(from)
+	walker.limit = number
 	for round.Header.Round < number {
 		run, err = walker.read(ctx)
 		if err != nil {

@@ -71,7 +71,7 @@ func (r Runs) Next(ctx context.Context) (Run, error) {
 
 func parseRun(o object) (run Run, err error) {
 	run = Run{Link: Link{o.First, o.Last, o.Extra}, Shard: o.Owner, Gap: o.Kind == kindGap}
-	run.Leaves, err = parseLeaves(o.body)
+	run.Leaves, err = appendLeaves(nil, o.body)
 	for i, leaf := range run.Leaves {
 		ordered := i == 0 || proof.ChainOrder(run.Leaves[i-1], leaf) < 0
 		if !ordered || leaf.Round < run.First || leaf.Round > run.Last {

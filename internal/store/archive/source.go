@@ -17,6 +17,8 @@ import (
 const (
 	// maxWorkers bounds the subtrees that are listed or read at once.
 	maxWorkers = 16
+	// sourcePartsAhead lets S3, at 90 MB a second for each request, keep up with a core that hashes.
+	sourcePartsAhead = 4
 	// batchLeaves is how many leaves a scan hands over at a time.
 	batchLeaves = 1 << 12
 )
@@ -108,6 +110,10 @@ type Source struct {
 func (a *Archive) Source(ctx context.Context, want Want) (*Source, error) {
 	if want.Round.Thin() && (want.First > 0 || want.Last < proof.Subtrees-1) {
 		return nil, fmt.Errorf("round %d has no subtree roots to check leaves against: choose a later one", want.Round.Header.Round)
+	}
+	if a != nil {
+		a = new(*a)
+		a.partsAhead = sourcePartsAhead
 	}
 	s := &Source{archive: a, ctx: ctx, want: want, spill: spill{files: want.Scratch}, cuts: map[uint64]proof.Cut{}}
 	if want.allHeld() {

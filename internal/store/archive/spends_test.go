@@ -288,3 +288,23 @@ func TestTwoShardsLostRunsAreRebuiltThoughTheirRoundsHaveNoRoots(t *testing.T) {
 	_, err := r.read()
 	must(t, err)
 }
+
+// In a wide network every small run has three rounds, and a shard has few subtrees.
+func TestAGatheredRunIsRebuiltFromItsSpends(t *testing.T) {
+	for seed := range uint64(40) {
+		r, rng := newRecord(t), rand.New(rand.NewPCG(seed, 1))
+		subtrees, most := 1<<rng.IntN(4), []int{3, 10, 80}[rng.IntN(3)]
+		for range 3 {
+			added := []uint8{200}
+			for range rng.IntN(most) {
+				added = append(added, uint8(rng.IntN(subtrees)))
+			}
+			r.certify(added...)
+		}
+		r.run(1, 1, 4)
+		r.lose(r.run(0, 1, 4).Name())
+		if _, err := r.read(); err != nil {
+			t.Errorf("seed %d, %d subtrees: %v", seed, subtrees, err)
+		}
+	}
+}

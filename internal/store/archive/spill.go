@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"container/heap"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,8 +18,8 @@ import (
 const (
 	// spillLeaves bounds the leaves that wait in memory, to 64 MiB.
 	spillLeaves = 64 << 20 / proof.LeafSize
-	// mergeBytes is shared among the read buffers of one subtree's pieces.
-	mergeBytes = 8 << 20
+	// mergeBytes is shared among the read buffers of one subtree's pieces. A shard of four billion leaves has up to 1,100.
+	mergeBytes, minPieceRead = 8 << 20, 32 << 10
 )
 
 // spill is an external sort. It takes leaves that come by round, and gives back each
@@ -57,26 +58,48 @@ func (s *spill) flushIfFull() error {
 }
 
 func (s *spill) flush() error {
+	var pieces [proof.Subtrees][]byte
 	_ = parallel.Run(proof.Subtrees, parallel.Cores(), func(subtree int) error { // it has no errors
-		slices.SortFunc(s.waiting[subtree], ByIDThenRound)
+		pieces[subtree], s.waiting[subtree] = sortedPiece(s.waiting[subtree]), nil
 		return nil
 	})
-	var data []byte
-	for subtree, leaves := range s.waiting {
-		if len(leaves) == 0 {
+	for subtree, data := range pieces {
+		if len(data) == 0 {
 			continue
-		}
-		data = data[:0]
-		for i := range leaves {
-			data = leaves[i].Append(data)
 		}
 		if err := s.addPiece(uint8(subtree), data); err != nil {
 			return err
 		}
-		s.waiting[subtree] = nil
 	}
 	s.count = 0
 	return nil
+}
+
+// keyOf nearly always orders two leaves of one subtree.
+func keyOf(id *proof.Hash) uint64 { return binary.BigEndian.Uint64(id[1:]) }
+
+// sortedPiece encodes one subtree's leaves in order. It sorts numbers, each half a key and a place, and moves each leaf once.
+func sortedPiece(leaves []proof.Leaf) []byte {
+	order := make([]uint64, len(leaves))
+	for i := range leaves {
+		order[i] = keyOf(&leaves[i].ID)>>32<<32 | uint64(i)
+	}
+	slices.Sort(order)
+	data := make([]byte, 0, len(leaves)*proof.LeafSize)
+	for len(order) > 0 {
+		tied := 1
+		for tied < len(order) && order[tied]>>32 == order[0]>>32 {
+			tied++
+		}
+		if tied > 1 {
+			slices.SortFunc(order[:tied], func(a, b uint64) int { return ByIDThenRound(leaves[uint32(a)], leaves[uint32(b)]) })
+		}
+		for _, place := range order[:tied] {
+			data = leaves[uint32(place)].Append(data)
+		}
+		order = order[tied:]
+	}
+	return data
 }
 
 func (s *spill) addPiece(subtree uint8, data []byte) error {
@@ -111,7 +134,7 @@ func (s *spill) read(subtree uint8, more []proof.Leaf, use func(*merger) error) 
 		defer file.Close()
 		start, record := int64(0), make([]byte, proof.LeafSize)
 		for _, end := range ends {
-			piece := bufio.NewReaderSize(io.NewSectionReader(file, start, end-start), min(int(end-start), mergeBytes/len(ends)))
+			piece := bufio.NewReaderSize(io.NewSectionReader(file, start, end-start), min(int(end-start), max(minPieceRead, mergeBytes/len(ends))))
 			sources = append(sources, func(leaf *proof.Leaf) error {
 				_, err := io.ReadFull(piece, record)
 				*leaf = proof.DecodeLeaf(record)
@@ -125,7 +148,7 @@ func (s *spill) read(subtree uint8, more []proof.Leaf, use func(*merger) error) 
 		c := &cursor{next: next, rank: min(rank, 1)}
 		switch err := next(&c.leaf); {
 		case err == nil:
-			heap.Push(m, c)
+			heap.Push(m, keyed{keyOf(&c.leaf.ID), c})
 		case !errors.Is(err, io.EOF):
 			return err
 		}
@@ -140,31 +163,41 @@ type cursor struct {
 	rank int // the lower goes first, if two have one ID
 }
 
-// merger is a heap of cursors, with the lowest ID on top.
-type merger struct {
-	cursors []*cursor
-	begun   bool
-	last    proof.Hash // the ID that was last taken
+// keyed is a cursor with its leaf's key, so that most comparisons stay within the heap's own memory.
+type keyed struct {
+	key uint64
+	*cursor
 }
 
-func (m *merger) Len() int      { return len(m.cursors) }
-func (m *merger) Swap(i, j int) { m.cursors[i], m.cursors[j] = m.cursors[j], m.cursors[i] }
-func (m *merger) Push(c any)    { m.cursors = append(m.cursors, c.(*cursor)) }
+func (a keyed) compare(b keyed) int {
+	return cmp.Or(a.leaf.ID.Compare(b.leaf.ID), a.rank-b.rank, cmp.Compare(a.leaf.Round, b.leaf.Round))
+}
+
+// merger is a heap of cursors, with the lowest ID on top.
+type merger struct {
+	heap  []keyed
+	begun bool
+	last  proof.Hash // the ID that was last taken
+}
+
+func (m *merger) Len() int      { return len(m.heap) }
+func (m *merger) Swap(i, j int) { m.heap[i], m.heap[j] = m.heap[j], m.heap[i] }
+func (m *merger) Push(c any)    { m.heap = append(m.heap, c.(keyed)) }
 
 func (m *merger) Less(i, j int) bool {
-	a, b := m.cursors[i], m.cursors[j]
-	return cmp.Or(a.leaf.ID.Compare(b.leaf.ID), a.rank-b.rank, cmp.Compare(a.leaf.Round, b.leaf.Round)) < 0
+	a, b := m.heap[i], m.heap[j]
+	return a.key < b.key || a.key == b.key && a.compare(b) < 0
 }
 
 func (m *merger) Pop() any {
-	m.cursors = m.cursors[:len(m.cursors)-1]
+	m.heap = m.heap[:len(m.heap)-1]
 	return nil
 }
 
 // takeBefore gives take the leaves whose IDs are below limit, or all that are left if that is nil.
 func (m *merger) takeBefore(limit *proof.Hash, take func(*proof.Leaf) error) error {
-	for len(m.cursors) > 0 && (limit == nil || m.cursors[0].leaf.ID.Compare(*limit) < 0) {
-		c := m.cursors[0]
+	for len(m.heap) > 0 && (limit == nil || m.heap[0].key <= keyOf(limit) && m.heap[0].leaf.ID.Compare(*limit) < 0) {
+		c := &m.heap[0]
 		if !m.begun || c.leaf.ID != m.last {
 			if err := take(&c.leaf); err != nil {
 				return err
@@ -173,6 +206,7 @@ func (m *merger) takeBefore(limit *proof.Hash, take func(*proof.Leaf) error) err
 		m.begun, m.last = true, c.leaf.ID
 		switch err := c.next(&c.leaf); {
 		case err == nil:
+			c.key = keyOf(&c.leaf.ID)
 			heap.Fix(m, 0)
 		case errors.Is(err, io.EOF):
 			heap.Pop(m)

@@ -28,7 +28,7 @@ type Staged struct {
 // Stage returns a view of the archive whose writes go to an empty folder, which the caller removes.
 func (a *Archive) Stage(scratch disk.FS) Staged {
 	o := &overlay{Bucket: a.bucket, files: scratch, places: map[string]int{}, folders: map[string]map[string]int64{}}
-	return Staged{&Archive{bucket: o, network: a.network, patient: a.patient, failed: a.failed}, o}
+	return Staged{&Archive{bucket: o, network: a.network, patient: a.patient, failed: a.failed, packs: a.packs}, o}
 }
 
 // Commit makes the writes in their order, so whatever an object refers to is there before it.
@@ -38,7 +38,8 @@ func (s Staged) Commit(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		target := &Archive{bucket: s.overlay.Bucket, network: s.network, replace: w.replace}
+		target := *s.Archive
+		target.bucket, target.replace = s.overlay.Bucket, w.replace
 		err = target.write(ctx, w.name, data)
 		if errors.Is(err, fs.ErrExist) {
 			err = target.checkSame(ctx, w.name, data)
@@ -54,7 +55,7 @@ func (a *Archive) checkSame(ctx context.Context, name string, want []byte) error
 	if strings.HasPrefix(name, "spends/") { // see putFixed
 		return nil
 	}
-	data, err := a.read(ctx, name, len(want)+1)
+	data, _, err := a.readPackedOrLoose(ctx, addressOf(name, want), len(want)+1)
 	if err == nil && !bytes.Equal(data, want) {
 		return fmt.Errorf("write %s to the archive: %w", name, ErrOvertaken)
 	}

@@ -88,3 +88,13 @@ func (b bounded) Read(ctx context.Context, name string, limit int) ([]byte, erro
 func (b bounded) List(ctx context.Context, folder string) ([]Entry, error) {
 	return read(ctx, b, func(ctx context.Context) ([]Entry, error) { return b.Bucket.List(ctx, folder) })
 }
+
+func (b bounded) ReadAt(ctx context.Context, name string, offset, limit int) ([]byte, error) {
+	return read(ctx, b, func(ctx context.Context) ([]byte, error) { return b.Bucket.ReadAt(ctx, name, offset, limit) })
+}
+
+type boundedDeleter struct{ bounded }
+
+func (b boundedDeleter) Delete(ctx context.Context, folder string, names []string) error {
+	return b.write(ctx, func(ctx context.Context) error { return b.Bucket.(Deleter).Delete(ctx, folder, names) })
+}

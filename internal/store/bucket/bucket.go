@@ -27,8 +27,18 @@ type Bucket interface {
 	// Read returns an object, or its first limit bytes. If there is none, the
 	// error matches fs.ErrNotExist.
 	Read(ctx context.Context, name string, limit int) ([]byte, error)
+	// ReadAt is Read, from an offset on.
+	ReadAt(ctx context.Context, name string, offset, limit int) ([]byte, error)
 	// List returns what lies directly in a folder, which need not exist, in order of name.
+	// If it misses an object that is deleted meanwhile, it has any of a later name that was created before that.
 	List(ctx context.Context, folder string) ([]Entry, error)
+}
+
+// Deleter is a bucket whose objects can be deleted. Only a prune has one.
+type Deleter interface {
+	Bucket
+	// Delete removes those of some objects of one folder that exist.
+	Delete(ctx context.Context, folder string, names []string) error
 }
 
 // Entry is an object or a folder.
@@ -36,6 +46,8 @@ type Entry struct {
 	Name string // within its folder
 	Size int64  // of an object
 }
+
+func byName(a, b Entry) int { return strings.Compare(a.Name, b.Name) }
 
 const s3Scheme = "s3://"
 
@@ -67,4 +79,10 @@ func Open(place string) (Bucket, error) {
 	}
 	b, err := openS3(place)
 	return bounded{b, hungAt(place)}, err
+}
+
+// OpenDeleter is Open for a prune.
+func OpenDeleter(place string) (Deleter, error) {
+	b, err := Open(place)
+	return boundedDeleter{b.(bounded)}, err
 }

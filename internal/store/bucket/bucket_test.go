@@ -23,8 +23,8 @@ import (
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 )
 
-func open(t *testing.T, place string) bucket.Bucket {
-	b, err := bucket.Open(place)
+func open(t *testing.T, place string) bucket.Deleter {
+	b, err := bucket.OpenDeleter(place)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +37,7 @@ func TestFolder(t *testing.T) { testPromises(t, open(t, t.TempDir())) }
 func TestMemory(t *testing.T) { testPromises(t, new(buckettest.Memory)) }
 func TestS3(t *testing.T)     { testPromises(t, open(t, onS3(buckettest.StartS3(t)))) }
 
-func testPromises(t *testing.T, b bucket.Bucket) {
+func testPromises(t *testing.T, b bucket.Deleter) {
 	ctx := t.Context()
 	if _, err := b.Read(ctx, bucket.Label, 10); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("reading the label of a new bucket: %v", err)
@@ -105,6 +105,27 @@ func testPromises(t *testing.T, b bucket.Bucket) {
 	}
 	if got, err := b.List(ctx, "many"); err != nil || !slices.Equal(got, want) {
 		t.Errorf("listed %d of %d objects: %v", len(got), len(want), err)
+	}
+
+	for offset, want := range map[int]string{2: "nde", 4: "ed", 6: "", 9: ""} {
+		if got, err := b.ReadAt(ctx, "mended/object", offset, 3); err != nil || string(got) != want {
+			t.Errorf("three bytes from %d are %q, %v", offset, got, err)
+		}
+	}
+	doomed := []string{"none"}
+	for _, e := range want[1:] {
+		doomed = append(doomed, e.Name)
+	}
+	err := errors.Join(b.Delete(ctx, "many", doomed), b.Delete(ctx, "none", doomed[:1]))
+	if got, listErr := b.List(ctx, "many"); err != nil || !slices.Equal(got, want[:1]) {
+		t.Errorf("%d objects are left of a deletion: %v, %v", len(got), err, listErr)
+	}
+}
+
+func TestOnlyAPrunesBucketCanDelete(t *testing.T) {
+	b, err := bucket.Open(t.TempDir())
+	if _, can := b.(bucket.Deleter); can || err != nil {
+		t.Fatal(can, err)
 	}
 }
 

@@ -21,7 +21,11 @@ func Durable(b Bucket) Bucket {
 type durableFolder struct{ folder }
 
 func (f durableFolder) Read(ctx context.Context, name string, limit int) ([]byte, error) {
-	data, err := f.folder.Read(ctx, name, limit)
+	return f.ReadAt(ctx, name, 0, limit)
+}
+
+func (f durableFolder) ReadAt(ctx context.Context, name string, offset, limit int) ([]byte, error) {
+	data, err := f.folder.ReadAt(ctx, name, offset, limit)
 	if err != nil {
 		return nil, err
 	}

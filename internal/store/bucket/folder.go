@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -109,10 +111,14 @@ func (f folder) makeFolder(name string) error {
 	return disk.OS(string(f)).SyncDir(path.Dir(name))
 }
 
-func (f folder) Read(_ context.Context, name string, limit int) ([]byte, error) {
-	data, err := f.readLoose(name, limit)
+func (f folder) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	return f.ReadAt(ctx, name, 0, limit)
+}
+
+func (f folder) ReadAt(_ context.Context, name string, offset, limit int) ([]byte, error) {
+	data, err := f.readLooseAt(name, offset, limit)
 	if errors.Is(err, fs.ErrNotExist) {
-		if data, err := f.readPacked(name, limit); !errors.Is(err, fs.ErrNotExist) {
+		if data, err := f.readPacked(name, offset, limit); !errors.Is(err, fs.ErrNotExist) {
 			return data, err
 		}
 	}
@@ -120,6 +126,10 @@ func (f folder) Read(_ context.Context, name string, limit int) ([]byte, error) 
 }
 
 func (f folder) readLoose(name string, limit int) ([]byte, error) {
+	return f.readLooseAt(name, 0, limit)
+}
+
+func (f folder) readLooseAt(name string, offset, limit int) ([]byte, error) {
 	file, err := sudo.Open(f.path(name))
 	if err != nil {
 		return nil, err
@@ -129,7 +139,12 @@ func (f folder) readLoose(name string, limit int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readStart(file, info.Size(), limit)
+	return readPart(file, info.Size(), offset, limit)
+}
+
+func readPart(r io.ReaderAt, size int64, offset, limit int) ([]byte, error) {
+	rest := max(0, size-int64(offset))
+	return readStart(io.NewSectionReader(r, int64(offset), rest), rest, limit)
 }
 
 func readStart(r io.Reader, size int64, limit int) ([]byte, error) {
@@ -149,24 +164,51 @@ func (f folder) List(_ context.Context, name string) ([]Entry, error) {
 	return entries, err
 }
 
+// listLoose reads the folder twice. A file system lists in any order, so one reading
+// could miss both a file that is deleted and the one that was made in its place.
 func (f folder) listLoose(name string) ([]Entry, error) {
-	found, err := os.ReadDir(f.path(name))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var entries []Entry
-	for _, e := range found {
-		if strings.HasSuffix(e.Name(), disk.TempSuffix) || e.Name() == packName {
-			continue
-		}
-		info, err := e.Info()
-		if errors.Is(err, fs.ErrNotExist) && f.hasPack(name) { // it has just been packed
-			continue
-		}
-		if err != nil {
+	entries := map[string]Entry{}
+	for range 2 {
+		if err := f.addEntries(name, entries); err != nil {
 			return nil, err
 		}
-		entries = append(entries, Entry{e.Name(), info.Size()})
 	}
-	return entries, nil
+	return slices.SortedFunc(maps.Values(entries), byName), nil
+}
+
+func (f folder) addEntries(name string, entries map[string]Entry) error {
+	found, err := os.ReadDir(f.path(name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, e := range found {
+		if _, known := entries[e.Name()]; known || strings.HasSuffix(e.Name(), disk.TempSuffix) || e.Name() == packName {
+			continue
+		}
+		switch info, err := e.Info(); {
+		case err == nil:
+			entries[e.Name()] = Entry{e.Name(), info.Size()}
+		case !errors.Is(err, fs.ErrNotExist): // or else it has just been packed or pruned
+			return err
+		}
+	}
+	return nil
+}
+
+// Delete syncs the folder first: another process may just have put the files' replacement there.
+// It also removes the folders that it leaves empty, which S3 would no longer list.
+func (f folder) Delete(_ context.Context, dir string, names []string) error {
+	err := f.explain(dir, disk.OS(string(f)).SyncDir(dir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range names {
+		if err := sudo.Remove(f.path(path.Join(dir, name))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for dir != "." && sudo.Remove(f.path(dir)) == nil {
+		dir = path.Dir(dir)
+	}
+	return nil
 }

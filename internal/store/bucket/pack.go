@@ -34,7 +34,19 @@ type Packer interface {
 	// Pack makes the objects in a folder take less room. Nothing changes for readers or writers, and any number
 	// may pack at once. Objects that come after a folder's first packing gain nothing. It also mends the pack's index.
 	Pack(ctx context.Context, folder string) error
+	// IsPacked reports whether a folder has a pack. Delete frees none of its members.
+	IsPacked(ctx context.Context, folder string) (bool, error)
 }
+
+func (b bounded) IsPacked(ctx context.Context, folder string) (bool, error) {
+	packer, is := b.Bucket.(Packer)
+	if !is {
+		return false, nil
+	}
+	return read(ctx, b, func(ctx context.Context) (bool, error) { return packer.IsPacked(ctx, folder) })
+}
+
+func (f folder) IsPacked(_ context.Context, dir string) (bool, error) { return f.hasPack(dir), nil }
 
 func (b bounded) Pack(ctx context.Context, folder string) error {
 	packer, is := b.Bucket.(Packer)
@@ -153,8 +165,8 @@ func (f folder) requireUnpacked(name string) error {
 }
 
 // readPacked reads an object that has no loose file.
-func (f folder) readPacked(name string, limit int) ([]byte, error) {
-	if data, err := f.readLoose(name+mendedSuffix, limit); !errors.Is(err, fs.ErrNotExist) {
+func (f folder) readPacked(name string, offset, limit int) ([]byte, error) {
+	if data, err := f.readLooseAt(name+mendedSuffix, offset, limit); !errors.Is(err, fs.ErrNotExist) {
 		return data, err
 	}
 	p := f.openPack(path.Dir(name))
@@ -163,7 +175,7 @@ func (f folder) readPacked(name string, limit int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readStart(member, member.Size(), limit)
+	return readPart(member, member.Size(), offset, limit)
 }
 
 // withPacked turns a listing of files into one of objects. It must come second, as files are deleted after they are packed.
@@ -180,4 +192,11 @@ func (f folder) withPacked(dir string, entries []Entry) ([]Entry, error) {
 	entries = append(entries, p.members...)
 	slices.SortStableFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
 	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.Name == b.Name }), nil
+}
+
+// Zips reports whether Open made a bucket of a folder.
+func Zips(b Bucket) bool {
+	outer, _ := b.(bounded)
+	_, is := outer.Bucket.(folder)
+	return is
 }

@@ -31,6 +31,8 @@ const (
 	throttledFor = patience / 2
 	// downAfter is how long a server that answers with a plain 503 must have served nothing to count as down.
 	downAfter = 10 * time.Second
+	// idleConnections lets a reader that is far behind use its connections again.
+	idleConnections = 512
 	// conflictWait follows S3's answer that another write of the name is under way.
 	conflictWait = 200 * time.Millisecond
 )
@@ -93,6 +95,7 @@ func openS3(place string) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = idleConnections, idleConnections
 	answers := &s3Answers{RoundTripper: transport}
 	client, err := minio.NewCore(p.endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
@@ -170,6 +173,22 @@ func (s *s3) list(ctx context.Context, folder string) ([]Entry, error) {
 		}
 	}
 	// Each page gives its folders after its objects, and some servers do not sort at all.
-	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(entries, byName)
 	return entries, ctx.Err()
+}
+
+// Delete makes one request for each 1,000 names.
+func (s *s3) Delete(ctx context.Context, folder string, names []string) error {
+	_, err := throughThrottling(s.answers, func() (_ any, err error) {
+		objects := make(chan minio.ObjectInfo, len(names))
+		for _, name := range names {
+			objects <- minio.ObjectInfo{Key: s.key(path.Join(folder, name))}
+		}
+		close(objects)
+		for failure := range s.client.RemoveObjects(ctx, s.bucket, objects, minio.RemoveObjectsOptions{}) {
+			err = cmp.Or(err, failure.Err)
+		}
+		return nil, cmp.Or(err, ctx.Err())
+	})
+	return err
 }

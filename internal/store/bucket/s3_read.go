@@ -25,12 +25,16 @@ func IsUnreadable(err error) bool {
 	return disk.IsMediaError(err) || errors.Is(err, errCutShort) || code == tooFewDrives || code == minio.InternalError
 }
 
-// Read asks for the rest of an answer that was cut short, for as long as that gets further.
+func (s *s3) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	return s.ReadAt(ctx, name, 0, limit)
+}
+
+// ReadAt asks for the rest of an answer that was cut short, for as long as that gets further.
 // So a link that cuts long answers is not taken for a damaged object.
-func (s *s3) Read(ctx context.Context, name string, limit int) (data []byte, err error) {
+func (s *s3) ReadAt(ctx context.Context, name string, offset, limit int) (data []byte, err error) {
 	var got download
 	for tries, furthest := 0, 0; tries < s3Tries; tries++ {
-		data, err = throughThrottling(s.answers, func() ([]byte, error) { return s.readRest(ctx, name, limit, &got) })
+		data, err = throughThrottling(s.answers, func() ([]byte, error) { return s.readRest(ctx, name, offset, limit, &got) })
 		if !errors.Is(err, errCutShort) {
 			break
 		}
@@ -47,9 +51,9 @@ type download struct {
 	etag string
 }
 
-func (s *s3) readRest(ctx context.Context, name string, limit int, got *download) ([]byte, error) {
+func (s *s3) readRest(ctx context.Context, name string, offset, limit int, got *download) ([]byte, error) {
 	var options minio.GetObjectOptions
-	if err := options.SetRange(int64(got.Len()), int64(limit)-1); err != nil {
+	if err := options.SetRange(int64(offset+got.Len()), int64(offset+limit)-1); err != nil {
 		return nil, err
 	}
 	body, info, header, err := s.client.GetObject(ctx, s.bucket, s.key(name), options)
@@ -64,6 +68,11 @@ func (s *s3) readRest(ctx context.Context, name string, limit int, got *download
 	defer body.Close()
 	if header.Get("Content-Range") == "" { // a proxy has ignored the range
 		got.Reset()
+		if _, err := io.CopyN(io.Discard, body, int64(offset)); errors.Is(err, io.EOF) {
+			return nil, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: %w", errCutShort, err)
+		}
 	}
 	if got.Len() > 0 && info.ETag != got.etag {
 		return nil, errors.New("it was replaced while it was being read")

@@ -124,8 +124,7 @@ func (g Generated) Leaf(i uint64) (leaf proof.Leaf) {
 
 const (
 	subtreeDepth = 8
-	prefixDepth  = 16
-	batchLeaves  = 4096 // exceeded only to finish a 16-bit prefix
+	batchLeaves  = 4096
 )
 
 // Scan implements Source.
@@ -146,7 +145,7 @@ func (g generator) scan(n node, batch *[]proof.Leaf, visit func([]proof.Leaf) er
 	if n.count == 0 {
 		return nil
 	}
-	if n.count > batchLeaves && n.depth < prefixDepth {
+	if n.count > batchLeaves {
 		left, right := g.split(n)
 		if err := g.scan(left, batch, visit); err != nil {
 			return err

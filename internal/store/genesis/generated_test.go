@@ -14,8 +14,8 @@ func collect(t testing.TB, source Source, first, last int) (all []proof.Leaf) {
 	t.Helper()
 	for subtree := first; subtree <= last; subtree++ {
 		if err := source.Scan(uint8(subtree), func(batch []proof.Leaf) error {
-			if len(all) > 0 && [2]byte(all[len(all)-1].ID[:]) == [2]byte(batch[0].ID[:]) {
-				return fmt.Errorf("the prefix of %v is in two batches", batch[0].ID)
+			if len(batch) > batchLeaves {
+				return fmt.Errorf("a batch has %d leaves", len(batch))
 			}
 			for _, leaf := range batch {
 				if int(leaf.ID[0]) != subtree || leaf.Round != 0 || len(all) > 0 && compareIDs(&all[len(all)-1], &leaf) >= 0 {

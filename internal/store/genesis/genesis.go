@@ -4,11 +4,14 @@ package genesis
 
 import "keelstone.example/keelstone/proof"
 
+// MaxLeaves is the most that a network is made for. A subtree then has 781 million, and
+// package tree reports it full at about a billion.
+const MaxLeaves = 200_000_000_000
+
 // Source is a set of leaves of round 0.
 type Source interface {
-	// Scan visits a subtree's leaves in strict ID order. Each batch is all the
-	// leaves of one or more 16-bit prefixes, and is valid only during the call.
-	// Scans may run concurrently.
+	// Scan visits a subtree's leaves in strict ID order. Each batch is a few thousand
+	// at most, and is valid only during the call. Scans may run concurrently.
 	Scan(subtree uint8, visit func([]proof.Leaf) error) error
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"sort"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/sudo"
@@ -123,6 +122,7 @@ func (s *Share) Scan(subtree uint8, visit func([]proof.Leaf) error) error {
 		if binary.BigEndian.Uint64(block) != next {
 			return s.damaged()
 		}
+		seen := len(batch)
 		for pairs := block[blockPrefix:]; len(pairs) > 0; pairs = pairs[pairSize:] {
 			leaf := proof.Leaf{ID: proof.Hash(pairs), Payload: proof.Hash(pairs[pairSize/2:])}
 			if leaf.ID[0] != subtree || len(batch) > 0 && compareIDs(&batch[len(batch)-1], &leaf) >= 0 {
@@ -130,19 +130,12 @@ func (s *Share) Scan(subtree uint8, visit func([]proof.Leaf) error) error {
 			}
 			batch = append(batch, leaf)
 		}
-		// The last prefix may go on in the next block.
-		whole := sort.Search(len(batch), func(i int) bool { return batch[i].ID[1] == batch[len(batch)-1].ID[1] })
-		if whole > 0 {
-			if err := visit(batch[:whole]); err != nil {
-				return err
-			}
-			batch = append(batch[:0], batch[whole:]...)
+		if err := visit(batch[seen:]); err != nil {
+			return err
 		}
+		batch = append(batch[:0], batch[len(batch)-1]) // to check the next block's order
 	}
-	if len(batch) == 0 {
-		return nil
-	}
-	return visit(batch)
+	return nil
 }
 
 func compareIDs(a, b *proof.Leaf) int { return bytes.Compare(a.ID[:], b.ID[:]) }
@@ -190,6 +183,9 @@ type shareWriter struct {
 }
 
 func (w *shareWriter) add(leaf *proof.Leaf) error {
+	if w.leaves == MaxLeaves {
+		return fmt.Errorf("a network holds at most %d leaves", w.leaves)
+	}
 	if leaf.ID[0] != w.subtree || len(w.block) == blockPrefix+blockLeaves*pairSize {
 		if err := w.flush(); err != nil {
 			return err

@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	benchRounds = flag.Uint64("rounds", 86_400, "the length of BenchmarkHistory's chain; a year is 31536000")
-	benchShards = flag.Int("shards", 12, "the shards in its cuts")
+	benchRounds  = flag.Uint64("rounds", 86_400, "the length of BenchmarkHistory's chain; a year is 31536000")
+	benchShards  = flag.Int("shards", 12, "the shards in its cuts")
+	benchEntries = flag.Float64("entries", 634, "the entries that all shards log in a round; by default one for each of 20 billion spends a year")
 )
 
 // busyChild returns a round that adds a leaf. Its votes are copies, and signed nothing.
@@ -24,7 +25,8 @@ func busyChild(parent chain.Round, withRoots bool) chain.Round {
 	r.Frontier, r.Roots, r.Certificate = proof.ExtendHistory(parent.Frontier, parent.Header), nil, sample().Latest().Certificate
 	h := &r.Header
 	h.Round, h.Leaves, h.Previous, h.History = h.Round+1, h.Leaves+1, parent.Header.Hash(), proof.HistoryRoot(r.Frontier)
-	h.Root = h.Previous
+	r.Cut = chaintest.Move(parent.Cut, *benchEntries/float64(len(parent.Cut)), rand.New(rand.NewPCG(h.Round, 1)))
+	h.Root, h.Cut = h.Previous, r.Cut.Hash()
 	if withRoots {
 		r.Roots = &proof.Roots{h.Previous}
 		h.Root = r.Roots.Root()
@@ -32,20 +34,31 @@ func busyChild(parent chain.Round, withRoots bool) chain.Round {
 	return r
 }
 
-// BenchmarkHistory works on a chain in which every round is busy, on the real disk.
-func BenchmarkHistory(b *testing.B) {
-	length, files := *benchRounds, disk.OS(b.TempDir())
-	genesis := chain.Genesis(chaintest.Hash("bench"), 0, proof.EvenCut(*benchShards), proof.EmptyRoots(), 0)
-	s, err := Open(files, genesis)
-	must(b, err)
+func busyHistory(t testing.TB, files disk.FS, shards int, length uint64) *Store {
+	s, err := Open(files, chain.Genesis(chaintest.Hash("bench"), 0, proof.EvenCut(shards), proof.EmptyRoots(), 0))
+	must(t, err)
+	appendBusy(t, s, length)
+	return s
+}
+
+// appendBusy adds rounds until there are so many.
+func appendBusy(t testing.TB, s *Store, length uint64) {
 	for latest := s.Latest(); latest.Header.Round < length; {
 		batch := make([]chain.Round, min(4096, length-latest.Header.Round))
 		for i := range batch {
 			latest = busyChild(latest, latest.Header.Round+KeptRoots >= length)
 			batch[i] = latest
 		}
-		must(b, s.Append(batch...))
+		must(t, s.Append(batch...))
 	}
+}
+
+// BenchmarkHistory works on a chain in which every round is busy, on the real disk.
+func BenchmarkHistory(b *testing.B) {
+	length, files := *benchRounds, disk.OS(b.TempDir())
+	s := busyHistory(b, files, *benchShards, length)
+	genesis := s.genesis.Block
+	b.Logf("a record takes %d bytes", s.view.Load().end/int64(length))
 	uncached := func() (bytes int64) {
 		for _, f := range []disk.File{s.rounds, s.index, s.roots} {
 			size, err := f.Size()
@@ -62,6 +75,7 @@ func BenchmarkHistory(b *testing.B) {
 		for b.Loop() {
 			uncached()
 			must(b, s.Close())
+			var err error
 			s, err = Open(files, genesis)
 			must(b, err)
 		}

@@ -120,11 +120,15 @@ func (s *Store) Repair(r chain.Round) error {
 // rewrite puts a round just after its parent. The index may not know where that is.
 func (s *Store) rewrite(v *view, r chain.Round) error {
 	round := r.Header.Round
-	parent, err := s.readStored(v, round-1)
+	parent, err := s.withCut(v, round-1)
 	if err != nil {
 		return err
 	}
-	data, fits := parent.child(r).append(nil), r.Follows(parent.Block) == nil
+	rec, err := s.child(parent, parent.end, r)
+	if err != nil {
+		return err
+	}
+	data, fits := rec.append(nil), r.Follows(parent.Block) == nil
 	if round < v.count() {
 		next, err := s.readRecord(v, round+1)
 		fits = fits && (err != nil || next.Header.Previous == r.Header.Hash())

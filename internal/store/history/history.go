@@ -9,13 +9,14 @@
 // Subtree roots would be nine tenths of each record, and only a replica that is
 // catching up needs them. So the file "roots" keeps just the newest, and an older
 // round is read back thin: see chain.Block.Thin. A split's round never is: see SplitsFile.
+// Cuts are all kept, as differences: see baseOf.
 //
 // The invariants:
 //
 //   - The stored rounds are consecutive, and each follows its parent.
 //   - A round is visible only once it is synced.
 //   - An index page names only synced records.
-//   - A record's size depends on the chain alone, not on which votes a copy has,
+//   - A record's size depends on the chain and its version alone, not on which votes a copy has,
 //     so a damaged one can be replaced in place with a peer's.
 //   - Nothing is ever cut off, since nobody else may have it. Sound records that lie
 //     beyond the latest round come back as soon as Append has reached them.
@@ -48,6 +49,7 @@ type Store struct {
 	splits  disk.File // see SplitsFile
 	synced  disk.File // see syncedFile
 	view    atomic.Pointer[view]
+	lastCut atomic.Pointer[knownCut] // the last that was read, whose bases the next reader is likely to need
 	damage  damageSet
 	waiting waitingCopies
 	found   int64 // the size of rounds at Open
@@ -86,7 +88,11 @@ func (s *Store) Handovers() []proof.Handover { return slices.Clip(s.view.Load().
 // Get returns a stored round, which is thin if its roots are not kept. It fails
 // with ErrNotYet or a *DamageError.
 func (s *Store) Get(round uint64) (chain.Round, error) {
-	rec, err := s.read(s.view.Load(), round)
+	v := s.view.Load()
+	rec, err := s.read(v, round)
+	if err == nil {
+		err = s.unpackCut(v, &rec)
+	}
 	if err == nil && rec.Thin() {
 		rec.Roots, err = s.ring().read(rec)
 	}
@@ -101,7 +107,7 @@ func (s *Store) Checkpoint(round uint64) (proof.Checkpoint, error) {
 	return rec.Checkpoint(), err
 }
 
-// read returns a round's record with its whole frontier. It may be thin.
+// read returns a round's record with its whole frontier. It may be thin, and lack its cut.
 func (s *Store) read(v *view, round uint64) (record, error) {
 	switch latest := v.latest.Header.Round; {
 	case round > latest:
@@ -157,7 +163,7 @@ func (s *Store) Append(rounds ...chain.Round) error {
 	}
 	old := s.view.Load()
 	v := old.fork()
-	var data []byte
+	data := make([]byte, 0, len(rounds)*usualRecord)
 	var withNewRoots, splits []record
 	var copies []waitingCopy
 	for _, r := range rounds {
@@ -170,7 +176,10 @@ func (s *Store) Append(rounds ...chain.Round) error {
 		if err := errors.Join(r.CheckThin(), r.Follows(v.latest.Block)); err != nil {
 			return fmt.Errorf("history: %w", err)
 		}
-		rec := v.latest.child(r)
+		rec, err := s.child(v.latest, v.end, r)
+		if err != nil {
+			return fmt.Errorf("history: %w", err)
+		}
 		if !rec.Thin() && (rec.changes != v.latest.changes || v.latest.Thin()) {
 			withNewRoots = append(withNewRoots, rec)
 		}

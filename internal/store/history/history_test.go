@@ -14,17 +14,19 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// sample spans three index pages, with busy rounds, idle spells and two handovers.
+// sample spans three index pages, with busy rounds, idle spells and two handovers. Its twelve shards move in the busy rounds.
 var sample = sync.OnceValue(func() *chaintest.Chain {
-	c := chaintest.New("history", proof.EmptyRoots(), 0)
+	c, rng := chaintest.New("history", proof.EmptyRoots(), 0), rand.New(rand.NewPCG(1, 7))
 	for round := 1; round <= 3*pageRounds+20; round++ {
 		switch {
+		case round == 2:
+			c.AddCut(proof.EvenCut(12), c.Latest().Roots, 0)
 		case round == 40 || round == 600:
 			c.HandOver(chaintest.NewKeys(chaintest.Hash(round).String()))
 		case round%5 < 2 && round > 3:
 			roots := *c.Latest().Roots
 			roots[round%256] = chaintest.Hash(round)
-			c.Add(&roots, c.Latest().Header.Leaves+1)
+			c.AddCut(chaintest.Move(c.Latest().Cut, 20, rng), &roots, c.Latest().Header.Leaves+1)
 		default:
 			c.Idle()
 		}
@@ -216,7 +218,7 @@ func TestFailedSyncIsNotRetried(t *testing.T) {
 
 // A later release's record must stop the node, and not be repaired as if it were damage.
 func TestARecordOfAnotherVersionIsNotDamage(t *testing.T) {
-	payload, _, err := disk.ReadRecord(record{Round: sample().Rounds[0]}.child(sample().Rounds[1]).append(nil))
+	payload, _, err := disk.ReadRecord(record{Round: sample().Rounds[0]}.child(sample().Rounds[1], recordVersion).append(nil))
 	must(t, err)
 	if _, err := parseRecord(append(slices.Clone(payload), make([]byte, proof.HashSize)...)); !isDamage(err) {
 		t.Errorf("a record with a hash too many gave %v", err)
@@ -285,7 +287,7 @@ func TestRepairTakesACopyWithOtherVotes(t *testing.T) {
 func FuzzRecord(f *testing.F) {
 	rec := record{Round: sample().Rounds[0]}
 	for _, r := range sample().Rounds[1:42] {
-		rec = rec.child(r)
+		rec = rec.child(r, recordVersion)
 		f.Add(rec.append(nil)[disk.RecordHeader:])
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -82,6 +82,25 @@ func (s *Store) page(p uint64) (offsets []int64, whole bool, err error) {
 	return offsets[:pageRounds], true, nil
 }
 
+// wholePages returns how many of the index's pages have all their rounds. It reads only
+// from the last sound one on. An earlier one that is damaged is made again by its first reader.
+func (s *Store) wholePages(stored uint64) (uint64, error) {
+	pages := stored
+	for ; pages > 0; pages-- {
+		if _, err := s.readPage(pages - 1); err == nil {
+			break
+		} else if !isDamage(err) {
+			return 0, err
+		}
+	}
+	for ; pages < stored; pages++ {
+		if _, whole, err := s.page(pages); err != nil || !whole {
+			return pages, err
+		}
+	}
+	return pages, nil
+}
+
 // appendOffsets adds so many lost rounds, which lie in a gap, and then one sound round.
 func appendOffsets(offsets []int64, gap int64, lost uint64, start int64) []int64 {
 	return append(append(offsets, slices.Repeat([]int64{gap}, int(lost))...), start)

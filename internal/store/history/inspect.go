@@ -41,6 +41,7 @@ func Inspect(files disk.FS, genesis chain.Block, limit uint64, visit func(chain.
 	}
 	start := record{Round: chain.Round{Block: genesis}} // the last anchor that was read
 	parent, end := record{Round: chain.Round{Block: genesis}}, int64(0)
+	var known *knownCut // the last cut that could be read
 	for parent.Header.Round < limit {
 		rec, err := inspectNext(file, end, parent.Header.Round, report)
 		if errors.Is(err, io.EOF) {
@@ -68,6 +69,17 @@ func Inspect(files disk.FS, genesis chain.Block, limit uint64, visit func(chain.
 		if rec.Header.Round%anchorEvery == 0 {
 			start = rec
 		}
+		switch err := rec.unpackCut(known, rec.repeatedCode); {
+		case errors.Is(err, errLostBase):
+		case err != nil:
+			report(roundsFile, fmt.Errorf("the cut of round %d: %w", rec.Header.Round, err))
+		default:
+			known = rec.known
+		}
+		if rec.Cut == nil {
+			parent, end = rec, rec.end
+			continue
+		}
 		if err := rec.follows(parent); err != nil {
 			report(roundsFile, fmt.Errorf("round %d: %w", rec.Header.Round, err))
 		}
@@ -77,6 +89,17 @@ func Inspect(files disk.FS, genesis chain.Block, limit uint64, visit func(chain.
 		parent, end = rec, rec.end
 	}
 	return end, nil
+}
+
+// errLostBase means that a cut cannot be read because of damage that has been reported.
+var errLostBase = errors.New("its base is lost")
+
+// repeatedCode returns a base's code if the record repeats it.
+func (rec record) repeatedCode(base uint64) (cutCode, error) {
+	if its, repeats := baseOf(rec.Header.Round); its != base || !repeats {
+		return nil, errLostBase
+	}
+	return rec.baseCode, nil
 }
 
 // inspectNext is nextRecord, and reports what that passes over. A last record
@@ -113,7 +136,7 @@ func (rec record) follows(parent record) error {
 		return nil
 	case parent.Header.Round+1 != rec.Header.Round || parent.Frontier == nil && parent.Header.Round > 0:
 		return rec.CheckThin()
-	case rec.version != firstVersion && rec.links != parent.child(rec.Round).links:
+	case rec.version != firstVersion && rec.links != parent.linksOfChild(rec.Header):
 		return errLayout
 	}
 	return errors.Join(rec.CheckThin(), rec.Follows(parent.Block))
@@ -192,7 +215,7 @@ func InspectIndex(files disk.FS, report disk.Report) error {
 	s := &Store{index: index}
 	for p := range uint64(size / pageSize) {
 		if _, err := s.readPage(p); err != nil {
-			report(indexFile, fmt.Errorf("page %d, which the node will rebuild: %w", p, err))
+			report(indexFile, fmt.Errorf("page %d, which the node will rebuild when it next needs it: %w", p, err))
 		}
 	}
 	return err

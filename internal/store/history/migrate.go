@@ -15,6 +15,26 @@ import (
 // it ends with the subtree roots.
 const firstVersion = 1
 
+// A record of the second version has its whole cut, with no length before it. Such records are never
+// rewritten. A file goes on in that version up to a round that has no base, and in the present one from there.
+const wholeCutVersion = 2
+
+// child returns the record of the round after parent, which ends at offset.
+func (s *Store) child(parent record, offset int64, r chain.Round) (record, error) {
+	switch round := r.Header.Round; {
+	case parent.version == recordVersion || round > 1 && round%wholeEvery() != 0:
+		return parent.child(r, parent.version), nil
+	case offset >= s.found:
+		return parent.child(r, recordVersion), nil
+	}
+	// The record replaces one of either version, and must have its size. Those after it show which.
+	later, _, err := nextRecord(s.rounds, offset, parent.Header.Round)
+	if later.version == wholeCutVersion {
+		return parent.child(r, wholeCutVersion), nil
+	}
+	return parent.child(r, recordVersion), unlessEOF(err)
+}
+
 const (
 	migratingFile = roundsFile + disk.TempSuffix
 	// setAsideFile is a history of the first version that could not all be migrated.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"slices"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -16,13 +17,15 @@ import (
 //
 //	version(1) changes(8) handover(8) checkpoint length(2) cut length(2)
 //	checkpoint, padded to MaxCheckpointSize
-//	cut, frontier
+//	cut: the length of its code(2), that code, and its base's code if it repeats that
+//	frontier
 //	the next committee, if the header names one
 //
 // The frontier leaves out the hashes that it shares with its anchor's.
 const (
-	recordVersion = 2
+	recordVersion = 3
 	recordHead    = 1 + 8 + 8 + 2 + 2 + proof.MaxCheckpointSize
+	usualRecord   = 1 << 10
 	maxRecord     = 32 << 10
 	anchorEvery   = 16
 )
@@ -45,22 +48,31 @@ type links struct {
 	handover uint64 // the previous epoch's last round; 0 in the first epoch
 }
 
-// record is a stored round. As it is parsed it is thin, and the shared hashes of its frontier are zero.
+// record is a stored round. As it is parsed it is thin, the shared hashes of its frontier
+// are zero, and it has only the code of its cut.
 type record struct {
 	chain.Round
 	links
-	version uint8
-	end     int64 // in the file, if it was read from there
+	code, baseCode cutCode
+	known          *knownCut
+	version        uint8
+	end            int64 // in the file, if it was read from there
 }
 
 // child returns the record of the round after rec.
-func (rec record) child(r chain.Round) record {
-	next := record{Round: r, links: rec.links, version: recordVersion}
-	switch {
-	case r.Header.Root != rec.Header.Root:
-		next.changes++
-	case r.Thin():
+func (rec record) child(r chain.Round, version uint8) record {
+	next := record{Round: r, links: rec.linksOfChild(r.Header), version: version}
+	if r.Thin() && r.Header.Root == rec.Header.Root {
 		next.Roots = rec.Roots
+	}
+	next.packCut(rec.known)
+	return next
+}
+
+func (rec record) linksOfChild(h proof.Header) links {
+	next := rec.links
+	if h.Root != rec.Header.Root {
+		next.changes++
 	}
 	if rec.Next != nil {
 		next.handover = rec.Header.Round
@@ -70,8 +82,12 @@ func (rec record) child(r chain.Round) record {
 
 // append appends the framed record.
 func (rec record) append(dst []byte) []byte {
-	checkpoint, cut := rec.Checkpoint().Append(nil), rec.Cut.Append(nil)
-	b := binary.BigEndian.AppendUint64([]byte{recordVersion}, rec.changes)
+	checkpoint, cut := rec.Checkpoint().Append(nil), []byte(rec.code)
+	if rec.version == recordVersion {
+		cut = slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(rec.code))), cut, rec.baseCode)
+	}
+	b := append(make([]byte, 0, usualRecord), rec.version)
+	b = binary.BigEndian.AppendUint64(b, rec.changes)
 	b = binary.BigEndian.AppendUint64(b, rec.handover)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(checkpoint)))
 	b = binary.BigEndian.AppendUint16(b, uint16(len(cut)))
@@ -93,7 +109,7 @@ func appendHashes(dst []byte, hashes []proof.Hash) []byte {
 var errLayout = fmt.Errorf("record has the wrong layout: %w", disk.ErrCorrupt)
 
 func parseRecord(b []byte) (record, error) {
-	if len(b) > 0 && b[0] != recordVersion && b[0] != firstVersion {
+	if len(b) > 0 && (b[0] < firstVersion || b[0] > recordVersion) {
 		return record{}, fmt.Errorf("history: a record has format version %d: run the release that wrote it", b[0])
 	}
 	if len(b) < recordHead {
@@ -105,15 +121,31 @@ func parseRecord(b []byte) (record, error) {
 		return record{}, errLayout
 	}
 	checkpoint, checkpointErr := proof.ParseCheckpoint(b[21 : 21+checkpointSize])
-	cut, cutErr := proof.ParseCut(b[recordHead : recordHead+cutSize])
-	if checkpointErr != nil || cutErr != nil {
+	if checkpointErr != nil || rec.parseCut(b[recordHead:recordHead+cutSize]) != nil {
 		return record{}, errLayout
 	}
 	if rec.changes > checkpoint.Round || rec.handover >= checkpoint.Round {
 		return record{}, errLayout
 	}
-	rec.Header, rec.Certificate, rec.Cut = checkpoint.Header, checkpoint.Certificate, cut
+	rec.Header, rec.Certificate = checkpoint.Header, checkpoint.Certificate
 	return rec, rec.parseHashes(b[recordHead+cutSize:])
+}
+
+func (rec *record) parseCut(b []byte) (err error) {
+	if rec.version != recordVersion {
+		rec.code = b
+		rec.Cut, err = proof.ParseCut(b)
+		return err
+	}
+	if len(b) < 2 {
+		return errLayout
+	}
+	size, codes := int(binary.BigEndian.Uint16(b)), b[2:]
+	if size < 2 || size > len(codes) {
+		return errLayout
+	}
+	rec.code, rec.baseCode = codes[:size], codes[size:]
+	return nil
 }
 
 // parseHashes reads the frontier, the next committee and any subtree roots.

@@ -17,7 +17,7 @@ const (
 	indexFile  = "rounds.index"
 )
 
-// Open opens or makes the history in the root of files. It reads the index and
+// Open opens or makes the history in the root of files. It reads only
 // the last few hundred rounds. Damage does not fail it: see Damaged. A history of
 // the first version is rewritten first, which reads all of it.
 func Open(files disk.FS, genesis chain.Block) (*Store, error) {
@@ -91,12 +91,8 @@ func (s *Store) load() error {
 	if s.slots, err = readStoredSlots(s.synced); err != nil {
 		return err
 	}
-	for ; v.pages < uint64(indexed/pageSize); v.pages++ {
-		if _, whole, err := s.page(v.pages); err != nil {
-			return err
-		} else if !whole {
-			break
-		}
+	if v.pages, err = s.wholePages(uint64(indexed / pageSize)); err != nil {
+		return err
 	}
 	if err := s.settle(v); err != nil {
 		return err
@@ -160,7 +156,7 @@ func (s *Store) extend(v *view) error {
 // settle ends a view at its newest round that can be read whole.
 func (s *Store) settle(v *view) (err error) {
 	for {
-		v.latest, err = s.readStored(v, v.count())
+		v.latest, err = s.withCut(v, v.count())
 		if !isDamage(err) {
 			break
 		}

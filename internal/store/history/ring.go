@@ -46,7 +46,7 @@ func (r ring) read(rec record) (*proof.Roots, error) {
 	if roots != nil || err != nil {
 		return roots, err
 	}
-	return readSlot(r.splits, splitSlotAt(len(rec.Cut)), rec)
+	return readSlot(r.splits, splitSlotAt(rec.code.shards()), rec)
 }
 
 // readSlot returns the roots at an offset, or nil if they are not the record's.

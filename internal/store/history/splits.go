@@ -29,7 +29,7 @@ func (s *Store) pin(splits ...record) error {
 		return nil
 	}
 	for _, rec := range splits {
-		if err := writeSlot(s.splits, splitSlotAt(len(rec.Cut)), rec); err != nil {
+		if err := writeSlot(s.splits, splitSlotAt(rec.code.shards()), rec); err != nil {
 			return fmt.Errorf("history: %w", err)
 		}
 	}
@@ -39,17 +39,11 @@ func (s *Store) pin(splits ...record) error {
 // pinEarlierSplits copies from the ring what SplitsFile lacks, because an earlier release
 // stored the split or its slot is damaged. What damage or a full disk puts out of reach waits for the next start.
 func (s *Store) pinEarlierSplits(v *view) error {
-	for known := s.genesis; len(known.Cut) < len(v.latest.Cut); {
-		split, failed := v.latest, error(nil)
-		sort.Search(int(v.count()-known.Header.Round), func(i int) bool {
-			rec, err := s.readRecord(v, known.Header.Round+1+uint64(i))
-			if failed = errors.Join(failed, err); err != nil || len(rec.Cut) == len(known.Cut) {
-				return false
-			}
-			split = rec
-			return true
-		})
-		err := failed
+	for shards := len(v.latest.Cut); shards > len(s.genesis.Cut); shards-- {
+		split, err := s.firstWith(v, shards)
+		if err == nil && split.changes+KeptRoots <= v.latest.changes {
+			break // the ring has neither this split nor any before it
+		}
 		if err == nil {
 			split.Roots, err = s.ring().read(split)
 		}
@@ -59,13 +53,26 @@ func (s *Store) pinEarlierSplits(v *view) error {
 		if err != nil && !isDamage(err) && !errors.Is(err, disk.ErrFull) {
 			return err
 		}
-		known = split.Round
 	}
 	return s.broken
 }
 
+// firstWith returns the first record that has at least so many shards, as the latest does.
+func (s *Store) firstWith(v *view, shards int) (first record, failed error) {
+	first = v.latest
+	sort.Search(int(v.count()), func(i int) bool {
+		rec, err := s.readRecord(v, uint64(i)+1)
+		if failed = errors.Join(failed, err); err != nil || rec.code.shards() < shards {
+			return false
+		}
+		first = rec
+		return true
+	})
+	return first, failed
+}
+
 func (s *Store) pinIfLacking(split record) error {
-	pinned, err := readSlot(s.splits, splitSlotAt(len(split.Cut)), split)
+	pinned, err := readSlot(s.splits, splitSlotAt(split.code.shards()), split)
 	if pinned != nil || err != nil {
 		return err
 	}
@@ -77,13 +84,13 @@ func (s *Store) mendPin(v *view, r chain.Round) error {
 	if r.Thin() || len(r.Cut) == len(s.genesis.Cut) {
 		return nil
 	}
-	parent, err := s.readStored(v, r.Header.Round-1)
+	parent, err := s.withCut(v, r.Header.Round-1)
 	if isDamage(err) || err == nil && len(parent.Cut) == len(r.Cut) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return s.pinIfLacking(parent.child(r))
+	return s.pinIfLacking(parent.child(r, parent.version))
 }
 
 // InspectSplits reports the splits whose slot is neither right nor blank, as it is if their rounds came thin.

@@ -2,6 +2,7 @@ package leafstore
 
 import (
 	"math"
+	"slices"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -22,7 +23,7 @@ func (s *Store) CheckReplacements(check Check) { s.check = check }
 func (s *Store) SetAside(index uint8) {
 	s.work.Lock()
 	defer s.work.Unlock()
-	s.abandonMerge()
+	s.abandonRewrites()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := &s.subtrees[index]
@@ -34,6 +35,17 @@ func (s *Store) SetAside(index uint8) {
 		kept = asStored(t.parts)
 	}
 	*t = subtree{drops: t.drops + 1, aside: kept}
+}
+
+// lacksAnIndex reports whether a run that is set aside has blocks that only its unread index
+// names. Any block that seemed free at Open may be one of them, so none of those is reused.
+func (s *Store) lacksAnIndex() bool {
+	for i := range s.subtrees {
+		if slices.ContainsFunc(runsOf(s.subtrees[i].aside), func(r *run) bool { return r.trimmed > 0 }) {
+			return true
+		}
+	}
+	return false
 }
 
 // asStored returns copies of partitions as a manifest would give them back.
@@ -75,11 +87,9 @@ func lowestRound(parts []*partition) (round uint64, ok bool) {
 
 // Verify reads every page of a subtree's runs. Nothing may write to the store meanwhile.
 func (s *Store) Verify(subtree uint8) error {
-	for _, p := range s.subtrees[subtree].parts {
-		for _, r := range [...]*run{p.base, p.delta} {
-			if err := s.scanRun(subtree, r, func([]proof.Leaf) error { return nil }); err != nil {
-				return err
-			}
+	for _, r := range runsOf(s.subtrees[subtree].parts) {
+		if err := s.scanRun(subtree, r, func([]proof.Leaf) error { return nil }); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -104,10 +114,11 @@ func (s *Store) AsideReads() bool {
 	}
 	for i := range s.subtrees {
 		all, journalFrom := s.subtrees[i].aside != nil, s.journal.end
+		for _, r := range runsOf(s.subtrees[i].aside) {
+			trial := &run{extent: r.extent, pages: r.pages, listed: r.listed} // r owns only the blocks that it has now
+			all = all && (r.trimmed == 0 || trial.loadIndex(s.space) == nil) && reads(&trial.extent, 0, r.totalPages())
+		}
 		for _, p := range s.subtrees[i].aside {
-			for _, r := range [...]*run{p.base, p.delta} {
-				all = all && (r == nil || reads(&r.extent, 0, r.totalPages()))
-			}
 			if p.journaled > 0 {
 				journalFrom = min(journalFrom, p.journalFrom)
 			}

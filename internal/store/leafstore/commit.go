@@ -38,8 +38,12 @@ func (s *Store) commit() error {
 	}
 	s.space.free(s.trimmed)
 	s.trimmed, s.unsaved = nil, 0
+	if s.unlisted != nil && !s.lacksAnIndex() {
+		s.space.free(s.unlisted)
+		s.unlisted = nil
+	}
 	st := s.Stats()
-	memoryBytes.Set(float64(st.MemoryBytes))
+	s.reportMemory(st.MemoryBytes)
 	diskBytes.Set(float64(st.DiskBytes))
 	return nil
 }

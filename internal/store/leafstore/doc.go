@@ -1,7 +1,7 @@
 // Package leafstore keeps the tree's leaves on disk. It is built for uniform
 // keys that are written once, and read back a bucket or a subtree at a time.
 //
-// Each of the 256 subtrees is cut into partitions by 16-bit ID prefix. A
+// Each of the 256 subtrees is cut into partitions by 24-bit ID prefix. A
 // partition's leaves are in three disjoint places: a large sorted base run, a
 // small sorted delta run, and a memtable. A bucket read therefore costs at most
 // two disk reads. The memtables together are a fixed fraction of the store, so
@@ -10,11 +10,12 @@
 //
 // Each insert earns a fixed allowance of writing. Flushes of memtables into deltas,
 // and the journal, take what they need of it. The rest goes to merging deltas into
-// bases, and a merge stops in mid-run where a round's allowance ends.
+// bases, and either kind stops in mid-run where a round's allowance ends.
 //
 // Runs and the journal are lists of equal blocks in one direct-I/O file, and
 // blocks are reused, so steady work changes no file-system metadata. The
-// manifest, a [disk.Cell], names them all and is the only commit point.
+// manifest, a [disk.Cell], names them all, most by way of their run's index, and is the
+// only commit point.
 //
 // Invariants:
 //   - A partition at round r holds exactly the leaves in its range with a round
@@ -31,15 +32,15 @@
 //
 // Limits:
 //
-//   - A flush is written whole, about 3 MB at most. At 1,000 inserts a round, the
-//     largest round is 2.6 times the median.
+//   - Each commit writes the manifest: under 2 MB at four billion leaves. There, at under
+//     about 2,500 inserts a round, that can be more than the round's own share.
 //   - Under 17M leaves the memtables keep their least size, so an insert costs less,
 //     and more as the store grows.
-//   - A single 16-bit prefix is never divided. IDs ground to share one make its merges
+//   - A single 24-bit prefix is never divided. IDs ground to share one make its merges
 //     larger, and those are done in one round if its memtable passes a quarter of the
-//     whole. Each such ID costs 65,536 hashes and a spend, and is read in bounded
+//     whole. Each such ID costs 17 million hashes and a spend, and is read in bounded
 //     memory.
 //
-// The layouts are at the top of page.go and manifest.go. A store of version 1 opens as
-// it is, and becomes version 2 at its next commit.
+// The layouts are at the top of page.go and manifest.go. A store of version 1 or 2 opens as
+// it is, and becomes version 3 at its next commit.
 package leafstore

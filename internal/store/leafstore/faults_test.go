@@ -25,8 +25,8 @@ func newLife(m model, options Options) *life {
 // With slowMerges and slowModel, a merge lasts for many rounds and commits, and
 // the leaves that come meanwhile are journaled before it ends.
 var (
-	slowMerges = Options{MinMemtable: 200, PartitionLeaves: 200, BlockPages: 1, LagRounds: 1, Workers: 1, Fillers: 1}
-	slowModel  = newModel(16, 1000, 50, 12)
+	slowMerges = Options{MinMemtable: 300, PartitionLeaves: 300, BlockPages: 1, LagRounds: 1, Workers: 1, Fillers: 1}
+	slowModel  = newModel(16, 1000, 50, 30)
 )
 
 const dropRound, skipFrom, skipTo = 9, 14, 19
@@ -345,6 +345,34 @@ func TestRoundsMadeDurableDuringAMergeStaySoAfterIt(t *testing.T) {
 	must(t, s.Drop(0)) // commits, and journals nothing
 	fs.Crash(nil)
 	m.checkAt(t, open(t, fs, Options{}), flushed)
+}
+
+func TestAFlushInPiecesLosesNothingInACrashAtAnyRound(t *testing.T) {
+	m, fs := newModel(19, 40_000, 500, 16), disk.NewMem()
+	for round := range m { // a ground prefix would have its flushes done at once
+		m[round] = m[round][:throughPrefix(m[round], 0xfffeff)]
+	}
+	options := Options{MinMemtable: 1000, PartitionLeaves: 3000, BlockPages: 1, LagRounds: 8, Workers: 1, Fillers: 1}
+	s, carried := m.filled(t, fs, options), 0
+	for round := uint64(1); round <= m.last(); round++ {
+		flush := s.flushing
+		m.play(t, s, round, round)
+		if flush == nil && s.flushing == nil {
+			continue
+		}
+		if flush != nil && flush.left == 0 && flush.part.journaled > flush.taken {
+			carried++
+		}
+		l, crashed := newLife(m, options), fs.Clone()
+		l.observe(s)
+		crashed.Crash(newRand(round))
+		l.recover(t, crashed)
+		m.checkAt(t, s, round)
+		checkNoLeak(t, s) // which journals every leaf
+	}
+	if carried == 0 {
+		t.Fatal("no flush ended with later leaves in the journal")
+	}
 }
 
 func TestDamageAheadOfAMergeInProgressEndsIt(t *testing.T) {

@@ -33,7 +33,7 @@ func (s *Store) Fill(subtree uint8, round uint64) *Filler {
 	first, last := prefixRange(subtree)
 	return &Filler{
 		store: s, subtree: subtree, round: round, drops: s.subtrees[subtree].drops,
-		writer: runWriter{store: s, first: first, last: last, target: max(1, s.options.PartitionLeaves*3/4)},
+		writer: runWriter{store: s, first: first, last: last},
 	}
 }
 
@@ -48,6 +48,7 @@ func (f *Filler) Add(leaves []proof.Leaf) error {
 			return f.abort(fmt.Errorf("a leaf is of the later round %d", leaves[i].Round))
 		}
 	}
+	f.writer.target = max(1, f.store.partitionLeaves()*3/4)
 	if err := f.writer.add(leaves); err != nil {
 		return f.abort(err)
 	}
@@ -145,7 +146,7 @@ func (f *Filler) install(pieces []piece) error {
 
 // catchUp merges a fill into each partition that lacks some of its rounds.
 func (s *Store) catchUp(t *subtree, fill *staged) error {
-	s.abandonMerge() // it may be of a partition that is replaced here
+	s.abandonRewrites() // one may be of a partition that is replaced here
 	s.absorb(t)
 	for _, p := range slices.Clone(t.parts) {
 		if p.round >= fill.round {
@@ -172,7 +173,7 @@ func (s *Store) catchUp(t *subtree, fill *staged) error {
 // staged is the runs of a fill that is being merged into a held subtree.
 type staged struct {
 	pieces []piece
-	last   uint16
+	last   idPrefix
 	round  uint64
 }
 

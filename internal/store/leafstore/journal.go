@@ -1,12 +1,9 @@
 package leafstore
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"sort"
 
-	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -92,71 +89,4 @@ func (s *Store) trimJournal() []uint32 {
 	cut := slices.Clone(j.blocks[:n])
 	j.blocks, j.trimmed = slices.Delete(j.blocks, 0, n), j.trimmed+n
 	return cut
-}
-
-// replayJournal refills the memtables. A partition that does not get back as
-// many leaves as the manifest says goes back to the round of its runs.
-func (s *Store) replayJournal() error {
-	var sc scratch
-	defer sc.release()
-	gone := s.space.claim(s.journal.blocks) != nil
-	if gone {
-		blocks := s.journal.trimmed + len(s.journal.blocks)
-		s.journal = journal{extent{trimmed: blocks}, blocks * s.space.blockPages}
-	} else if start := s.journalStart(); start < s.journal.end {
-		if err := s.replayPages(start, sc.pages(s.space.blockPages), sc.batch()); err != nil {
-			return err
-		}
-	}
-	short := func(p *partition) bool { return p.mem.len != p.journaled }
-	for i := range s.subtrees {
-		t := &s.subtrees[i]
-		if !slices.ContainsFunc(t.named(), short) || !t.held() && !gone {
-			continue
-		}
-		if !gone {
-			t.beforeSetback = asStored(t.parts)
-		}
-		for _, p := range t.named() {
-			if short(p) {
-				p.mem, p.journaled, p.round = memtable{}, 0, p.flushed
-			}
-		}
-		s.damaged = append(s.damaged, blame(uint8(i), fmt.Errorf("its newest rounds are lost from the journal: %w", disk.ErrCorrupt)))
-	}
-	return nil
-}
-
-func (s *Store) replayPages(page int, buf []byte, leaves []proof.Leaf) error {
-	for page < s.journal.end {
-		pages, err := s.space.read(&s.journal.extent, page, s.journal.end, buf)
-		if errors.Is(err, disk.ErrCorrupt) {
-			// Go page by page, so that damage costs only the partitions on that page.
-			pages, err = s.space.read(&s.journal.extent, page, page+1, buf)
-		}
-		if errors.Is(err, disk.ErrCorrupt) {
-			page++
-			continue
-		} else if err != nil {
-			return err
-		}
-		for encoded := range slices.Chunk(pages, pageSize) {
-			if leaves, err := decodePage(leaves, encoded, everything); err == nil {
-				s.replayLeaves(page, leaves)
-			}
-			page++
-		}
-	}
-	return nil
-}
-
-// replayLeaves passes over leaves that were journaled during the merge that took them.
-func (s *Store) replayLeaves(page int, leaves []proof.Leaf) {
-	for i := range leaves {
-		if t := &s.subtrees[leaves[i].ID[0]]; t.held() {
-			if p := t.parts[t.find(prefixOf(&leaves[i]))]; p.journaled > 0 && page >= p.journalFrom && leaves[i].Round > p.flushed {
-				p.mem.add(&leaves[i])
-			}
-		}
-	}
 }

@@ -2,6 +2,7 @@ package leafstore
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -76,28 +77,34 @@ func (s *Store) carryOut(tasks []task) error {
 		}
 		return errs[i]
 	})
-	s.merging = nil
+	s.merging, s.flushing = nil, nil
 	for i, t := range tasks {
 		s.allowance.spend(t.pages * pageSize)
 		if errors.Is(errs[i], disk.ErrCorrupt) {
 			s.subtrees[t.part.subtree()].damage = errs[i]
 		}
-		if t.started != nil {
+		if t.started != nil && t.full {
 			s.merging = t.started
+		} else if t.started != nil {
+			s.flushing = t.started
 		}
-		if err != nil { // a full disk needs the space back
-			s.abandonMerge()
-		}
+	}
+	if err != nil { // a full disk needs the space back
+		s.abandonRewrites()
 	}
 	return err
 }
 
-// abandonMerge gives up the merge in progress, if there is one.
-func (s *Store) abandonMerge() {
-	if s.merging != nil {
-		s.merging.close()
-		s.merging = nil
+// unfinished lists the rewrites in progress.
+func (s *Store) unfinished() []*rewrite {
+	return slices.DeleteFunc([]*rewrite{s.merging, s.flushing}, func(r *rewrite) bool { return r == nil })
+}
+
+func (s *Store) abandonRewrites() {
+	for _, r := range s.unfinished() {
+		r.close()
 	}
+	s.merging, s.flushing = nil, nil
 }
 
 // Flush makes every appended round and committed fill durable.

@@ -12,13 +12,13 @@ import (
 //
 //	manifest  = version, pages a block, last run ID, journal end, blocks trimmed, blocks, 256 subtrees
 //	subtree   = count, partitions
-//	partition = low byte of its last prefix, round, leaves journaled, [round flushed, first journal page], base, delta
-//	run       = ID, or zero for none, [leaves, pages, lowest round, highest round, blocks]
+//	partition = low two bytes of its last prefix, round, leaves journaled, [round flushed, first journal page], base, delta
+//	run       = ID, or zero for none, [leaves, pages, lowest round, highest round, count of blocks in its index, the other blocks]
 //	blocks    = count, the signed difference of each from the one before
 //
-// Version 1 has the same layout, and is read as it is. Its readers do not expect
-// a partition's pages of the journal to have leaves that are also in its runs.
-const oldestVersion, formatVersion = 1, 2
+// Versions 1 and 2 are read as they are. They give only the middle byte of a prefix,
+// whose last is 0xff. Their runs have no blocks in the index, and no count of them.
+const oldestVersion, formatVersion = 1, 3
 
 // manifest is the parsed form.
 type manifest struct {
@@ -41,7 +41,7 @@ func (s *Store) appendManifest(dst []byte) []byte {
 	for i := range s.subtrees {
 		dst = appendInts(dst, uint64(len(s.subtrees[i].named())))
 		for _, p := range s.subtrees[i].named() {
-			dst = appendInts(dst, uint64(p.last&0xff), p.onDisk(), uint64(p.journaled))
+			dst = appendInts(dst, uint64(p.last&0xffff), p.onDisk(), uint64(p.journaled))
 			if p.journaled > 0 {
 				dst = appendInts(dst, p.flushed, uint64(p.journalFrom))
 			}
@@ -55,7 +55,7 @@ func appendRun(dst []byte, r *run) []byte {
 	if r == nil {
 		return append(dst, 0)
 	}
-	return appendBlocks(appendInts(dst, r.owner, uint64(r.leaves), uint64(r.pages), r.minRound, r.maxRound), r.blocks)
+	return appendBlocks(appendInts(dst, r.owner, uint64(r.leaves), uint64(r.pages), r.minRound, r.maxRound, uint64(r.listed)), r.blocks[r.listed-r.trimmed:])
 }
 
 func appendBlocks(dst []byte, blocks []uint32) []byte {
@@ -72,22 +72,25 @@ const maxCount = 1 << 48
 
 type manifestParser struct {
 	manifest
-	rest []byte
-	bad  bool
+	rest  []byte
+	bad   bool
+	early bool // version 1 or 2
 }
 
 func parseManifest(encoded []byte) (*manifest, error) {
 	m := &manifestParser{rest: encoded}
-	if version := m.uint(); version < oldestVersion || version > formatVersion {
+	version := m.uint()
+	if version < oldestVersion || version > formatVersion {
 		return nil, fmt.Errorf("the leaf store's format version %d is unknown: run the release that wrote it", version)
 	}
+	m.early = version < 3
 	m.blockPages, m.lastRun = m.count(maxBlockPages), m.uint()
 	j := &m.journal
 	j.end, j.trimmed, j.blocks = m.count(maxCount), m.count(maxCount), m.blocks()
 	m.require(m.blockPages > 0 && j.trimmed*m.blockPages <= j.end && j.end <= (j.trimmed+len(j.blocks))*m.blockPages)
 	for i := range m.parts {
-		next, last := i<<8, i<<8|0xff
-		for range m.count(256) {
+		next, last := i<<16, i<<16|0xffff
+		for range m.count(min(1<<16, len(m.rest))) {
 			p := m.partition(next)
 			m.require(next <= last && p.first <= p.last)
 			m.parts[i], next = append(m.parts[i], p), int(p.last)+1
@@ -141,8 +144,15 @@ func (m *manifestParser) blocks() []uint32 {
 	return blocks
 }
 
+func (m *manifestParser) lastPrefix() int {
+	if m.early {
+		return m.count(0xff)<<8 | 0xff
+	}
+	return m.count(0xffff)
+}
+
 func (m *manifestParser) partition(first int) *partition {
-	p := &partition{first: uint16(first), last: uint16(first&^0xff | m.count(0xff))}
+	p := &partition{first: idPrefix(first), last: idPrefix(first&^0xffff | m.lastPrefix())}
 	p.round, p.journaled = m.uint(), m.count(maxCount)
 	p.flushed = p.round
 	if p.journaled > 0 {
@@ -159,7 +169,11 @@ func (m *manifestParser) run() *run {
 		return nil
 	}
 	r := &run{leaves: m.count(maxCount), pages: m.count(maxCount), minRound: m.uint(), maxRound: m.uint()}
-	r.owner, r.blocks = id, m.blocks()
-	m.require(id <= m.lastRun && r.pages > 0 && r.totalPages() <= len(r.blocks)*m.blockPages)
+	if !m.early {
+		r.listed = m.count(r.pages)
+	}
+	r.owner, r.trimmed, r.blocks = id, r.listed, m.blocks()
+	m.require(id <= m.lastRun && r.pages > 0)
+	m.require(r.listed*m.blockPages <= r.pages && r.totalPages() <= (r.listed+len(r.blocks))*m.blockPages)
 	return r
 }

@@ -2,6 +2,7 @@ package leafstore
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -22,12 +23,15 @@ type memtable struct {
 	chunks []*chunk
 	keys   []uint16
 	len    int
+	shift  int // from a head to its key
 }
 
 type chunk [chunkLeaves]proof.Leaf
 
-// keyOf returns the 16 bits of an ID that follow its subtree.
-func keyOf(head uint64) uint16 { return uint16(head >> 40) }
+// keyShift makes keys as fine as they can be with no two places in a range sharing one.
+func keyShift(first, last idPrefix) int { return belowPrefix + bits.Len32(uint32(last-first)) - 16 }
+
+func (m *memtable) keyOf(head uint64) uint16 { return uint16(head >> m.shift) }
 
 func (m *memtable) add(leaf *proof.Leaf) {
 	i := m.len % chunkLeaves
@@ -35,7 +39,7 @@ func (m *memtable) add(leaf *proof.Leaf) {
 		m.chunks = append(m.chunks, new(chunk))
 	}
 	m.chunks[len(m.chunks)-1][i] = *leaf
-	m.keys = append(m.keys, keyOf(head(leaf)))
+	m.keys = append(m.keys, m.keyOf(head(leaf)))
 	m.len++
 }
 
@@ -43,8 +47,8 @@ func (m *memtable) at(i int) *proof.Leaf { return &m.chunks[i/chunkLeaves][i%chu
 
 // each visits the selected leaves. The selection lies in the memtable's subtree.
 func (m *memtable) each(sel selection, visit func(i int, leaf *proof.Leaf)) {
-	low := keyOf(sel.low)
-	span := keyOf(sel.high) - low
+	low := m.keyOf(sel.low)
+	span := m.keyOf(sel.high) - low
 	for i, key := range m.keys {
 		if key-low > span {
 			continue

@@ -1,9 +1,22 @@
 package leafstore
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
+
+var heapBytes atomic.Int64
+
+// HeapBytes returns how much of Go's heap the process's stores held at their last
+// commits. It has few pointers, so it costs the collector little.
+func HeapBytes() int64 { return heapBytes.Load() }
+
+func (s *Store) reportMemory(bytes int64) {
+	memoryBytes.Set(float64(heapBytes.Add(bytes - s.reported)))
+	s.reported = bytes
+}
 
 func counter(name, help string) prometheus.Counter {
 	return promauto.NewCounter(prometheus.CounterOpts{Name: "keelstone_leafstore_" + name, Help: help})

@@ -10,7 +10,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// The tests use the last few subtrees, so that prefixes reach 0xffff.
+// The tests use the last few subtrees, so that prefixes reach 0xffffff.
 const firstSubtree, lastSubtree = 253, 255
 
 // model is the truth: every round's leaves, each sorted. Round 0 is the genesis.
@@ -143,8 +143,8 @@ func checkNoLeak(t testing.TB, s *Store) {
 		}
 	}
 	mark(s.journal.blocks)
-	if s.merging != nil {
-		for _, piece := range s.merging.out.pieces {
+	for _, r := range s.unfinished() {
+		for _, piece := range r.out.pieces {
 			mark(piece.run.blocks)
 		}
 	}

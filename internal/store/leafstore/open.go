@@ -75,6 +75,9 @@ func (s *Store) load() error {
 	if err := s.replayJournal(); err != nil {
 		return err
 	}
+	if s.lacksAnIndex() {
+		s.unlisted = s.space.claimRest()
+	}
 	s.publish()
 	for i := range s.subtrees {
 		s.subtrees[i].head = s.subtrees[i].durable
@@ -101,46 +104,36 @@ func (s *Store) readManifest() (*manifest, error) {
 // loadSubtrees takes the subtrees whose runs are sound, and sets the others aside.
 // One with blocks that the data file does not have is lost.
 func (s *Store) loadSubtrees(m *manifest) error {
-	errs, claimed := make([]error, len(m.parts)), make([]bool, len(m.parts))
-	_ = parallel.Run(len(m.parts), s.options.Fillers, func(i int) error {
-		var runs []piece
-		runs, errs[i] = s.claimRuns(m.parts[i])
-		claimed[i] = errs[i] == nil
-		for next := 0; errs[i] == nil && next < len(runs); next++ {
-			errs[i] = runs[next].run.loadFences(s.space)
+	damage := make([]error, len(m.parts))
+	if err := parallel.Run(len(m.parts), s.options.Fillers, func(subtree int) error {
+		runs := runsOf(m.parts[subtree])
+		err := parallel.Run(len(runs), s.options.Fillers, func(i int) error { return runs[i].loadIndex(s.space) })
+		if errors.Is(err, disk.ErrCorrupt) {
+			damage[subtree], err = err, nil
 		}
-		return nil
-	})
-	for i, err := range errs {
-		switch {
-		case err == nil:
-			s.subtrees[i].parts = m.parts[i]
-		case errors.Is(err, disk.ErrCorrupt):
-			s.damaged = append(s.damaged, blame(uint8(i), err))
-			if claimed[i] {
-				s.subtrees[i].aside = m.parts[i]
-			}
+		return err
+	}); err != nil {
+		return err
+	}
+	for i, parts := range m.parts {
+		switch lost, err := s.claimRuns(runsOf(parts)), damage[i]; {
+		case lost != nil:
+			s.damaged = append(s.damaged, blame(uint8(i), lost))
+		case err != nil:
+			s.damaged, s.subtrees[i].aside = append(s.damaged, blame(uint8(i), err)), parts
 		default:
-			return err
+			s.subtrees[i].parts = parts
 		}
 	}
 	return nil
 }
 
-// claimRuns claims the blocks of all of a subtree's runs, or of none.
-func (s *Store) claimRuns(parts []*partition) (claimed []piece, err error) {
-	for _, p := range parts {
-		for _, r := range [...]*run{p.base, p.delta} {
-			if r == nil {
-				continue
-			}
-			if err := s.space.claim(r.blocks); err != nil {
-				s.releasePieces(claimed)
-				return nil, err
-			}
-			r.retain()
-			claimed = append(claimed, piece{run: r})
-		}
+// claimRuns claims the blocks of all the runs, or of none.
+func (s *Store) claimRuns(runs []*run) error {
+	var blocks []uint32
+	for _, r := range runs {
+		r.retain()
+		blocks = append(blocks, r.blocks...)
 	}
-	return claimed, nil
+	return s.space.claim(blocks)
 }

@@ -10,10 +10,11 @@ type Options struct {
 	// MemtableShare is how many stored leaves there are for each one in memory.
 	// Bytes written an insert grow with its square root. Default 128.
 	MemtableShare int
-	// MinMemtable and MaxMemtable bound the leaves in memory, at 76 bytes each.
-	// Defaults 131,072 and 3,000,000.
-	MinMemtable, MaxMemtable int
-	// PartitionLeaves is the size at which a partition splits. Default 262,144.
+	// MinMemtable is how many leaves even a small store keeps in memory, at 74 bytes
+	// each. Default 131,072.
+	MinMemtable int
+	// PartitionLeaves is the size at which a partition splits. A large store's split at
+	// up to four times that, so that the manifest stays small. Default 262,144.
 	PartitionLeaves int
 	// BlockPages is the unit of allocation, in 4 KiB pages. It is fixed when the
 	// store is made. Default and maximum 64.
@@ -36,14 +37,13 @@ const maxBlockPages = 64
 
 func (o Options) withDefaults() (Options, error) {
 	o.MemtableShare = cmp.Or(o.MemtableShare, 128)
-	o.MaxMemtable = cmp.Or(o.MaxMemtable, 3_000_000)
-	o.MinMemtable = cmp.Or(o.MinMemtable, min(o.MaxMemtable, 1<<17))
+	o.MinMemtable = cmp.Or(o.MinMemtable, 1<<17)
 	o.PartitionLeaves = cmp.Or(o.PartitionLeaves, 1<<18)
 	o.BlockPages = cmp.Or(o.BlockPages, maxBlockPages)
 	o.LagRounds = cmp.Or(o.LagRounds, 32)
 	o.Workers = cmp.Or(o.Workers, 2)
 	o.Fillers = cmp.Or(o.Fillers, 8)
-	if min(o.MemtableShare, o.MinMemtable, o.MaxMemtable, o.PartitionLeaves, o.BlockPages, o.LagRounds, o.Workers, o.Fillers) < 0 ||
+	if min(o.MemtableShare, o.MinMemtable, o.PartitionLeaves, o.BlockPages, o.LagRounds, o.Workers, o.Fillers) < 0 ||
 		o.BlockPages > maxBlockPages {
 		return o, fmt.Errorf("leaf store options must be positive, with at most %d pages a block: %+v", maxBlockPages, o)
 	}

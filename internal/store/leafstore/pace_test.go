@@ -18,13 +18,8 @@ type load struct {
 // play runs from the first round after a genesis. It returns what each round
 // wrote, and checks the memory after it.
 func (l load) play(t *testing.T, rounds int) (s *Store, written []int64) {
-	return l.playWith(t, rounds, Options{})
-}
-
-func (l load) playWith(t *testing.T, rounds int, o Options) (s *Store, written []int64) {
 	rng, last := newRand(12), uint8(l.subtrees-1)
-	o.MinMemtable, o.PartitionLeaves, o.BlockPages = 1, l.partition, 4
-	s = open(t, disk.NewMem(), o)
+	s = open(t, disk.NewMem(), Options{MinMemtable: 1, PartitionLeaves: l.partition, BlockPages: 4})
 	must(t, s.FillFrom(0, last, 0, genesis.Generated{Leaves: uint64(l.leaves * 256 / l.subtrees)}.Scan))
 	for round := 1; round <= rounds; round++ {
 		leaves := make([]proof.Leaf, l.size(round))
@@ -130,16 +125,21 @@ func TestLeavesComeDueForTheJournalAsFastAsOthersArrive(t *testing.T) {
 }
 
 func TestIDsGroundToAPartitionThatIsBeingMergedDoNotFillMemory(t *testing.T) {
+	requireGroundIDsFit(t, 2)
+	requireGroundIDsFit(t, 3) // no cut between partitions parts these
+}
+
+func requireGroundIDsFit(t *testing.T, sharedBytes int) {
 	const budget, perRound = 400, 20
 	m, rng := newModel(17, 60_000, 300, 0), newRand(17)
 	for round := uint64(1); round <= m.last(); round++ {
 		for range perRound {
-			m[round] = append(m[round], proof.Leaf{ID: proof.Hash{0xff, 0xff}, Round: round})
-			order.PutUint64(m[round][len(m[round])-1].ID[2:], rng.Uint64())
+			m[round] = append(m[round], proof.Leaf{ID: proof.Hash{0xff, 0xff, 0xff}, Round: round})
+			order.PutUint64(m[round][len(m[round])-1].ID[sharedBytes:], rng.Uint64())
 		}
 		slices.SortFunc(m[round], byID)
 	}
-	s := m.filled(t, disk.NewMem(), Options{MaxMemtable: budget, BlockPages: 4})
+	s := m.filled(t, disk.NewMem(), Options{MinMemtable: budget, MemtableShare: 1000, BlockPages: 4})
 	for round := uint64(1); round <= m.last(); round++ {
 		m.play(t, s, round, round)
 		if inMemory(s) > budget {

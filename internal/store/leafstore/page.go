@@ -29,8 +29,13 @@ var errBadPage = fmt.Errorf("malformed page: %w", disk.ErrCorrupt)
 // head returns the first 64 bits of a leaf's ID.
 func head(l *proof.Leaf) uint64 { return binary.BigEndian.Uint64(l.ID[:]) }
 
-// prefixOf returns the first 16 bits of a leaf's ID.
-func prefixOf(l *proof.Leaf) uint16 { return binary.BigEndian.Uint16(l.ID[:]) }
+// idPrefix is the first 24 bits of an ID. Partitions are cut between these.
+type idPrefix uint32
+
+// belowPrefix is how many bits of a head follow the prefix.
+const belowPrefix = 40
+
+func prefixOf(l *proof.Leaf) idPrefix { return idPrefix(head(l) >> belowPrefix) }
 
 // pageSum is the checksum of a page that is number n of the given owner.
 func pageSum(page []byte, owner uint64, n int) uint32 {

@@ -38,13 +38,13 @@ func (t *subtree) named() []*partition {
 }
 
 // find returns the index of the partition that covers a prefix.
-func (t *subtree) find(prefix uint16) int {
+func (t *subtree) find(prefix idPrefix) int {
 	return sort.Search(len(t.parts), func(i int) bool { return t.parts[i].last >= prefix })
 }
 
-// partition is the leaves under a range of 16-bit prefixes in one subtree.
+// partition is the leaves under a range of prefixes in one subtree.
 type partition struct {
-	first, last uint16
+	first, last idPrefix
 	base, delta *run
 	mem         memtable
 
@@ -56,7 +56,7 @@ type partition struct {
 	journaled, journalFrom int
 }
 
-func (p *partition) subtree() uint8 { return uint8(p.first >> 8) }
+func (p *partition) subtree() uint8 { return uint8(p.first >> 16) }
 
 // fresh counts the leaves that are not in the base.
 func (p *partition) fresh() int { return p.delta.len() + p.mem.len }
@@ -81,13 +81,31 @@ func (p *partition) absorb(round uint64, leaves []proof.Leaf) {
 		p.flushed = p.round
 	}
 	for i := range leaves {
-		p.mem.add(&leaves[i])
+		p.remember(&leaves[i])
 	}
 	p.round = round
 }
 
+// remember adds a leaf to the memtable.
+func (p *partition) remember(leaf *proof.Leaf) {
+	if p.mem.len == 0 {
+		p.mem.shift = keyShift(p.first, p.last)
+	}
+	p.mem.add(leaf)
+}
+
+// Every commit names every partition. So once a store has about fewPartitions, they
+// grow with it, up to maxStretch times their first size.
+const fewPartitions, maxStretch = 512, 4
+
+// partitionLeaves returns the size at which a partition now splits.
+func (s *Store) partitionLeaves() int {
+	least := s.options.PartitionLeaves
+	return min(max(int(s.space.size()/leafBytes/fewPartitions), least), maxStretch*least)
+}
+
 // partitionsOf makes a partition of each piece, the last reaching up to last.
-func partitionsOf(pieces []piece, last uint16, round uint64) []*partition {
+func partitionsOf(pieces []piece, last idPrefix, round uint64) []*partition {
 	parts := make([]*partition, len(pieces))
 	for i := len(pieces) - 1; i >= 0; i-- {
 		parts[i] = &partition{first: pieces[i].first, last: last, base: pieces[i].run, flushed: round, round: round}
@@ -96,17 +114,29 @@ func partitionsOf(pieces []piece, last uint16, round uint64) []*partition {
 	return parts
 }
 
+// runsOf lists the bases and deltas of some partitions.
+func runsOf(parts []*partition) (runs []*run) {
+	for _, p := range parts {
+		for _, r := range [...]*run{p.base, p.delta} {
+			if r != nil {
+				runs = append(runs, r)
+			}
+		}
+	}
+	return runs
+}
+
 // upTo counts the leading leaves whose first 64 bits are at most high.
 func upTo(sorted []proof.Leaf, high uint64) int {
 	return sort.Search(len(sorted), func(i int) bool { return head(&sorted[i]) > high })
 }
 
 // throughPrefix counts the leading leaves whose prefix is at most last.
-func throughPrefix(sorted []proof.Leaf, last uint16) int {
+func throughPrefix(sorted []proof.Leaf, last idPrefix) int {
 	return upTo(sorted, selectPrefixes(0, last, 0, 0).high)
 }
 
-// prefixRange returns the first and last 16-bit prefixes of a subtree.
-func prefixRange(subtree uint8) (first, last uint16) {
-	return uint16(subtree) << 8, uint16(subtree)<<8 | 0xff
+// prefixRange returns the first and last prefixes of a subtree.
+func prefixRange(subtree uint8) (first, last idPrefix) {
+	return idPrefix(subtree) << 16, idPrefix(subtree)<<16 | 0xffff
 }

@@ -40,7 +40,7 @@ func (s *Store) view(sel selection) (*view, error) {
 	if !t.held() || sel.to > t.head {
 		return nil, fmt.Errorf("reading subtree %d at round %d: %w", sel.low>>56, sel.to, ErrNotHeld)
 	}
-	v := &view{partition: *t.parts[t.find(uint16(sel.low>>48))], sel: sel}
+	v := &view{partition: *t.parts[t.find(idPrefix(sel.low>>belowPrefix))], sel: sel}
 	v.sel.high = min(sel.high, selectPrefixes(v.first, v.last, 0, 0).high)
 	v.base.retain()
 	v.delta.retain()

@@ -48,11 +48,13 @@ func (s *Store) startRewrite(j job) *rewrite {
 	if j.full {
 		src = merge(sc, src, p.base.source(s.space, sc, all))
 		r.left += p.base.len()
-		r.out.target = r.left/(r.left/s.options.PartitionLeaves+1) + 1
+		r.out.target = r.left/(r.left/s.partitionLeaves()+1) + 1
 	}
 	r.in.source = src
 	return r
 }
+
+func (r *rewrite) isOf(p *partition) bool { return r != nil && r.part == p }
 
 // task is as much of a job as is done in one go.
 type task struct {
@@ -132,7 +134,7 @@ func (r *rewrite) carryOver(parts []*partition) {
 	for i := r.taken; i < p.mem.len; i++ {
 		leaf := p.mem.at(i)
 		child := parts[children.find(prefixOf(leaf))]
-		child.mem.add(leaf)
+		child.remember(leaf)
 		if i < p.journaled {
 			child.journaled, child.journalFrom = child.mem.len, max(p.journalFrom, r.journalEnd)
 		}

@@ -8,24 +8,28 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// run is an immutable sorted sequence of leaves: its pages of leaves, then the
-// pages that store its fences. A nil run is empty.
+// run is an immutable sorted sequence of leaves: its pages of leaves, then those of
+// its index. That has the fences, and the blocks before the one in which it starts, so
+// the manifest need not name those. A nil run is empty.
 type run struct {
 	extent
 	leaves, pages      int
 	minRound, maxRound uint64
 	fences             []uint32 // fenceOf the first leaf on each page but the first
+	listed             int      // blocks in the index. Until that is read they count as trimmed
 
 	// refs counts the manifest, or the writer before it, and each reader.
 	refs atomic.Int32
 }
 
-const pageFences = (pageSize - checksumSize) / 4
+const pageWords = (pageSize - checksumSize) / 4
 
 // fenceOf returns the 32 bits of an ID that follow its subtree.
 func fenceOf(head uint64) uint32 { return uint32(head >> 24) }
 
-func (r *run) totalPages() int { return r.pages + (r.pages-1+pageFences-1)/pageFences }
+func (r *run) indexWords() int { return r.pages - 1 + r.listed }
+
+func (r *run) totalPages() int { return r.pages + (r.indexWords()+pageWords-1)/pageWords }
 
 func (r *run) len() int {
 	if r == nil {
@@ -46,22 +50,23 @@ func (r *run) release(sp *space) {
 	}
 }
 
-func (r *run) loadFences(sp *space) error {
+func (r *run) loadIndex(sp *space) error {
 	var sc scratch
 	defer sc.release()
-	r.fences = make([]uint32, 0, r.pages-1)
+	words := make([]uint32, 0, r.indexWords())
 	for page, end := r.pages, r.totalPages(); page < end; {
 		buf, err := sp.read(&r.extent, page, end, sc.pages(smallPages))
 		if err != nil {
 			return err
 		}
 		for p := range slices.Chunk(buf, pageSize) {
-			for at := checksumSize; at < pageSize && len(r.fences) < r.pages-1; at += 4 {
-				r.fences = append(r.fences, order.Uint32(p[at:]))
+			for at := checksumSize; at < pageSize && len(words) < r.indexWords(); at += 4 {
+				words = append(words, order.Uint32(p[at:]))
 			}
 			page++
 		}
 	}
+	r.fences, r.blocks, r.trimmed = words[:r.pages-1], slices.Concat(words[r.pages-1:], r.blocks), 0
 	return nil
 }
 

@@ -41,6 +41,25 @@ func (v *view) source(sp *space) source {
 	return merge(sc, recent, v.mem.source(sc, v.sel), v.delta.source(sp, sc, v.sel), v.base.source(sp, sc, v.sel))
 }
 
+// ScanRange is Scan for the IDs from start up to end, which is left out. An end in another subtree stands for the end of start's.
+func (s *Store) ScanRange(start, end proof.Hash, from, to uint64, visit func([]proof.Leaf) error) error {
+	_, last := prefixRange(start[0])
+	sel, bounded := selectPrefixes(0, last, from, to), end[0] == start[0]
+	sel.low = order.Uint64(start[:])
+	if bounded {
+		sel.high = max(order.Uint64(end[:]), sel.low)
+	}
+	return s.scan(sel, func(batch []proof.Leaf) error { // a selection compares only 64 bits
+		for len(batch) > 0 && bytes.Compare(batch[0].ID[:], start[:]) < 0 {
+			batch = batch[1:]
+		}
+		for bounded && len(batch) > 0 && bytes.Compare(batch[len(batch)-1].ID[:], end[:]) >= 0 {
+			batch = batch[:len(batch)-1]
+		}
+		return visit(batch)
+	})
+}
+
 var errPageFull = errors.New("the page is full")
 
 // ScanFrom returns one page of a Scan: up to maxLeaves leaves, from the ID start
@@ -50,23 +69,13 @@ var errPageFull = errors.New("the page is full")
 // The cursor is a whole ID because IDs can be ground to share any short prefix.
 // A page then still has a bounded size, and seeks to its start.
 func (s *Store) ScanFrom(start proof.Hash, from, to uint64, maxLeaves int) (leaves []proof.Leaf, next proof.Hash, err error) {
-	first := proof.Leaf{ID: start}
-	_, last := prefixRange(start[0])
-	sel := selectPrefixes(0, last, from, to)
-	sel.low = head(&first)
-
 	next = proof.Hash{start[0] + 1}
-	err = s.scan(sel, func(batch []proof.Leaf) error {
-		for i := range batch {
-			leaf := &batch[i]
-			if less(leaf, &first) { // a selection compares only 64 bits
-				continue
-			}
-			if len(leaves) == maxLeaves {
-				next = leaf.ID
-				return errPageFull
-			}
-			leaves = append(leaves, *leaf)
+	err = s.ScanRange(start, next, from, to, func(batch []proof.Leaf) error {
+		fit := min(len(batch), maxLeaves-len(leaves))
+		leaves = append(leaves, batch[:fit]...)
+		if fit < len(batch) {
+			next = batch[fit].ID
+			return errPageFull
 		}
 		return nil
 	})

@@ -25,11 +25,11 @@ func checkPages(t *testing.T, s *Store, subtree uint8, from, to uint64, maxLeave
 }
 
 func TestAGroundPrefixIsNeverHeldWhole(t *testing.T) {
-	m := newModel(18, 12_000, 3, 300)
+	m := newModel(18, 18_000, 3, 300)
 	s := m.filled(t, disk.NewMem(), Tiny)
 	m.play(t, s, 1, m.last())
 	want := m.leaves(lastSubtree, 0, m.last())
-	if ground := len(want) - throughPrefix(want, 0xfffe); ground < 10*batchLeaves {
+	if ground := len(want) - throughPrefix(want, 0xfffffe); ground < 10*batchLeaves {
 		t.Fatalf("only %d leaves are ground", ground)
 	}
 	must(t, s.Scan(lastSubtree, 0, m.last(), func(batch []proof.Leaf) error {

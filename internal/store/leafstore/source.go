@@ -16,8 +16,8 @@ type selection struct{ low, high, from, to uint64 }
 
 var everything = selection{high: math.MaxUint64, to: math.MaxUint64}
 
-func selectPrefixes(first, last uint16, from, to uint64) selection {
-	return selection{uint64(first) << 48, uint64(last)<<48 | (1<<48 - 1), from, to}
+func selectPrefixes(first, last idPrefix, from, to uint64) selection {
+	return selection{uint64(first) << belowPrefix, uint64(last)<<belowPrefix | (1<<belowPrefix - 1), from, to}
 }
 
 func (sel selection) has(head, round uint64) bool {

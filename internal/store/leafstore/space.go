@@ -79,6 +79,18 @@ func (sp *space) claim(blocks []uint32) error {
 	return nil
 }
 
+// claimRest marks every free block as used, and lists them.
+func (sp *space) claimRest() (blocks []uint32) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	for b, used := range sp.used {
+		if !used {
+			sp.used[b], blocks = true, append(blocks, uint32(b))
+		}
+	}
+	return blocks
+}
+
 func (sp *space) free(blocks []uint32) {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()

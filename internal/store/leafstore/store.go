@@ -36,10 +36,13 @@ type Store struct {
 	encoded    []byte     // reused for each manifest
 	journal    journal
 	trimmed    []uint32 // blocks cut from the journal, but still named by the stored manifest
+	unlisted   []uint32 // blocks that may be those of a run whose index cannot be read
 	unsaved    int      // rounds absorbed since the manifest was stored
+	reported   int64    // its share of heapBytes
 	traffic    traffic
 	allowance  allowance
 	merging    *rewrite // the merge in progress, if any
+	flushing   *rewrite // the flush in progress, if any
 	failed     error
 	lostWrites atomic.Bool // failed is ErrFailed; for readers, which do not take work
 }
@@ -150,7 +153,7 @@ func (s *Store) Drop(indexes ...uint8) error {
 	if s.failed != nil {
 		return s.failed
 	}
-	s.abandonMerge() // it may be of one of them, and its blocks may end the file
+	s.abandonRewrites() // they may be of these subtrees, and their blocks may end the file
 	s.mu.Lock()
 	for _, index := range indexes {
 		t := &s.subtrees[index]
@@ -215,6 +218,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.failed = errClosed
-	s.abandonMerge()
+	s.reportMemory(0)
+	s.abandonRewrites()
 	return errors.Join(s.closeManifest(), s.space.file.Close())
 }

@@ -49,12 +49,12 @@ func (w *leafWriter) pack(atLeast int) error {
 }
 
 // runWriter turns a sorted stream into runs of about target leaves, cut
-// between 16-bit prefixes.
+// between prefixes.
 type runWriter struct {
 	store       *Store
 	scratch     scratch
 	out         leafWriter // set up by the first leaf
-	first, last uint16     // the prefixes allowed
+	first, last idPrefix   // the prefixes allowed
 	target      int
 	previous    proof.Leaf
 	pieces      []piece // the last is unfinished
@@ -62,7 +62,7 @@ type runWriter struct {
 
 // piece is a run and the lowest prefix that it answers for.
 type piece struct {
-	first uint16
+	first idPrefix
 	run   *run
 }
 
@@ -135,11 +135,12 @@ func (w *runWriter) finishRun() error {
 	}
 	r := w.current()
 	r.pages, r.fences = w.out.next, slices.Clone(w.out.fences[1:])
-	for fences := range slices.Chunk(r.fences, pageFences) {
+	r.listed = r.pages / w.store.space.blockPages
+	for words := range slices.Chunk(slices.Concat(r.fences, r.blocks[:r.listed]), pageWords) {
 		page := w.out.page()
 		clear(page)
-		for i, fence := range fences {
-			order.PutUint32(page[checksumSize+4*i:], fence)
+		for i, word := range words {
+			order.PutUint32(page[checksumSize+4*i:], word)
 		}
 		if err := w.out.advance(); err != nil {
 			return err

@@ -74,6 +74,9 @@ func nameOf(number uint64) string { return path.Join(Dir, fmt.Sprintf("%016x", n
 
 // files is the outline's folder.
 type files struct {
+	// shared says that a running replica needs the disk. Its syncs would wait behind a queue of reads.
+	shared bool
+
 	fs       disk.FS
 	known    []file    // oldest first
 	open     disk.File // the last of them, or nil if the next batch begins another

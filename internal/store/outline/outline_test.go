@@ -245,7 +245,7 @@ func TestAnOutlineThatStopsShortOrRunsOnIsWrittenAfresh(t *testing.T) {
 func TestNoStoredByteIsTrusted(t *testing.T) {
 	r := newHistory(40).start(t, disk.NewMem(), 0, 1)
 	for _, known := range r.outline.files.known {
-		stored := r.outline.files.read(known.number, nil)
+		stored := r.outline.files.read(known.number, 0, nil)
 		for rest := stored; len(rest) > 0; {
 			offset := len(stored) - len(rest)
 			var b batch
@@ -299,7 +299,8 @@ func FuzzPatch(f *testing.F) {
 	f.Add(append([]byte{2, 1}, make([]byte, 34)...))
 	f.Fuzz(func(t *testing.T, places []byte) {
 		r := h.start(t, disk.NewMem(), 0, 1)
-		if r.tree.Patch(0, places) == nil && r.tree.Seal(0, h.roots[0][0]) {
+		r.tree.Patch(&tree.Patches{0: {places}}, 1)
+		if r.tree.Seal(0, 0, h.roots[0], 1) != nil {
 			r.proveSome(r.tree.Start(0, 0, subtrees-1, h.roots[0]))
 		}
 	})

@@ -1,11 +1,10 @@
 package outline
 
 import (
-	"slices"
-
 	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -20,17 +19,14 @@ const (
 // read is left out.
 func (o *Outline) Restore(round uint64, first, last uint8, roots *proof.Roots, workers int) (restored []uint8) {
 	r := restoration{Outline: o, round: round, first: first, last: last, workers: workers}
+	if o.forgetUnusable(round); !o.files.empty() {
+		o.dropOutside(first, last) // a tree that was loaded early may have more
+	}
 	r.readFiles()
 	if o.files.empty() {
 		return nil
 	}
-	var sealed [proof.Subtrees]bool
-	r.eachSubtree(func(subtree uint8) { sealed[subtree] = o.tree.Seal(subtree, roots[subtree]) })
-	for subtree, ok := range sealed {
-		if ok {
-			restored = append(restored, uint8(subtree))
-		}
-	}
+	restored = o.tree.Seal(first, last, roots, workers)
 	whole := len(restored) == int(last-first)+1
 	if whole && o.files.cutOff() == nil {
 		o.state, o.swept = keeping, o.files.known[len(o.files.known)-1].swept
@@ -46,18 +42,6 @@ type restoration struct {
 	workers     int
 }
 
-func (r *restoration) eachSubtree(do func(subtree uint8)) {
-	var group errgroup.Group
-	group.SetLimit(r.workers)
-	for subtree := int(r.first); subtree <= int(r.last); subtree++ {
-		group.Go(func() error {
-			do(uint8(subtree))
-			return nil
-		})
-	}
-	_ = group.Wait() // none fails
-}
-
 // readFiles applies each file while it reads the next. It stops at the first
 // batch that is unsound, or of too late a round.
 func (r *restoration) readFiles() {
@@ -65,30 +49,35 @@ func (r *restoration) readFiles() {
 	var applying errgroup.Group
 	var buffers [2][]byte
 	for i, number := range numbers {
-		stored := r.files.read(number, buffers[i%2])
-		buffers[i%2] = stored
-		taken, patches := r.parse(number, stored)
+		begun := file{number: number}
+		if last := r.files.lastKnown(); !r.files.empty() && number < last.number {
+			continue
+		} else if !r.files.empty() && number == last.number {
+			begun, r.files.known = last, r.files.known[:len(r.files.known)-1]
+		}
+		stored := r.files.readFrom(begun, &buffers[i%2])
+		taken, patches := r.parse(begun, stored)
 		if taken.size == 0 {
 			break
 		}
 		r.files.known = append(r.files.known, taken)
 		_ = applying.Wait() // none fails
 		applying.Go(func() error {
-			r.eachSubtree(func(subtree uint8) { r.apply(subtree, patches[subtree]) })
+			r.tree.Patch(patches, r.workers) // after a bad patch, a later lap may yet give all of its subtree
 			return nil
 		})
-		if taken.size < int64(len(stored)) {
+		if taken.size < begun.size+int64(len(stored)) {
 			break
 		}
 	}
 	_ = applying.Wait()
 }
 
-// parse sorts by subtree the patches at the front of a file that are to be applied.
-func (r *restoration) parse(number uint64, stored []byte) (taken file, patches *[proof.Subtrees][][]byte) {
-	taken, patches = file{number: number}, new([proof.Subtrees][][]byte)
+// parse sorts by subtree the patches that are to be applied, in the bytes that follow the begun part of a file.
+func (r *restoration) parse(begun file, stored []byte) (taken file, patches *tree.Patches) {
+	taken, patches = begun, new(tree.Patches)
 	for {
-		b, rest, ok := readBatch(stored[taken.size:])
+		b, rest, ok := readBatch(stored[taken.size-begun.size:])
 		if !ok || b.round > r.round {
 			return taken, patches
 		}
@@ -97,44 +86,52 @@ func (r *restoration) parse(number uint64, stored []byte) (taken file, patches *
 			if err != nil {
 				return taken, patches
 			}
-			patches[subtree], b.patches = append(patches[subtree], places), others
+			if r.first <= subtree && subtree <= r.last {
+				patches[subtree] = append(patches[subtree], places)
+			}
+			b.patches = others
 		}
-		taken.size, taken.round, taken.swept = int64(len(stored)-len(rest)), b.round, b.swept
+		taken.size, taken.round, taken.swept = begun.size+int64(len(stored)-len(rest)), b.round, b.swept
 	}
 }
 
-// apply starts a subtree again after a bad patch, since a later lap may yet give all of it.
-func (r *restoration) apply(subtree uint8, patches [][]byte) {
-	for _, places := range patches {
-		if err := r.tree.Patch(subtree, places); err != nil {
-			r.tree.Drop(subtree)
-		}
-	}
+// readFrom returns the bytes that follow the begun part of a file. It reuses buffer.
+func (f *files) readFrom(begun file, buffer *[]byte) []byte {
+	known := begun.size % disk.Align
+	*buffer = f.read(begun.number, begun.size-known, *buffer)
+	return (*buffer)[min(int(known), len(*buffer)):]
 }
 
-// read returns a file's bytes, in buffer if they fit, or none if it cannot.
-func (f *files) read(number uint64, buffer []byte) []byte {
-	stored, err := f.fs.Open(nameOf(number))
+// read returns a file's bytes from the start of a block on, in buffer if they fit, or none if it cannot.
+func (f *files) read(number uint64, from int64, buffer []byte) []byte {
+	stored, err := f.fs.OpenDirect(nameOf(number))
 	if err != nil {
 		return nil
 	}
 	defer stored.Close()
-	defer stored.DropCache()
 	size, err := stored.Size()
-	if err != nil {
+	if size -= from; err != nil || size < 0 {
 		return nil
 	}
-	buffer = slices.Grow(buffer[:0], int(size))[:size]
+	blocks := (size + disk.Align - 1) / disk.Align * disk.Align
+	if int64(cap(buffer)) < blocks {
+		buffer = disk.AlignedBuffer(int(blocks + blocks/disk.Align/4*disk.Align))
+	}
 	var reads errgroup.Group
-	reads.SetLimit(maxReads)
+	if reads.SetLimit(maxReads); f.shared {
+		reads.SetLimit(1)
+	}
 	for offset := int64(0); offset < size; offset += readBytes {
 		reads.Go(func() error {
-			_, err := stored.ReadAt(buffer[offset:min(offset+readBytes, size)], offset)
+			n, err := stored.ReadAt(buffer[offset:min(offset+readBytes, blocks)], from+offset)
+			if offset+int64(n) >= size { // the last block is short
+				return nil
+			}
 			return err
 		})
 	}
 	if reads.Wait() != nil {
 		return nil
 	}
-	return buffer
+	return buffer[:size]
 }

@@ -18,7 +18,7 @@ import (
 // A bucket's hash is not kept: it would cost a fifth more memory.
 //
 // A twig is a node over two buckets, as nearly half of all nodes are. Its hash is not
-// kept either, which saves a twelfth. Only a base has twigs, and never at its root.
+// kept either, which saves a twelfth. Only a base has twigs.
 // A twig's ref has the offset at which a hash would start, so it is walked as any node is.
 type arena []byte
 
@@ -39,6 +39,8 @@ const (
 	tailHeader   = bucketHeader + 1
 	bucketStep   = 8 // a bucket moves on one insert in four
 
+	maxRecord = (bucketHeader + proof.MaxCapacity*proof.TagSize + bucketStep - 1) &^ (bucketStep - 1)
+
 	maxArenaBytes = 1 << 32 // about a billion leaves in one subtree
 )
 
@@ -48,12 +50,7 @@ func (r ref) isTwig() bool   { return r&kindMask == twigKind }
 func (r ref) isTail() bool   { return r&tailKind != 0 }
 func (r ref) offset() int    { return int(r &^ kindMask) }
 
-func makeRef(offset int, kind ref) ref {
-	if uint64(offset) >= maxArenaBytes {
-		panic("tree: a subtree has outgrown 4 GiB")
-	}
-	return ref(offset) | kind
-}
+func makeRef(offset int, kind ref) ref { return ref(offset) | kind }
 
 func bucketSize(count int) int {
 	return (bucketHeader + count*proof.TagSize + bucketStep - 1) &^ (bucketStep - 1)
@@ -71,8 +68,16 @@ func (a arena) child(r ref, side byte) ref {
 	return ref(binary.LittleEndian.Uint32(a[r.offset()+proof.HashSize+4*int(side):]))
 }
 
+func (a arena) overBuckets(node ref) bool {
+	return a.child(node, 0).isBucket() && a.child(node, 1).isBucket()
+}
+
 func (a arena) setChildren(r, left, right ref) {
 	binary.LittleEndian.PutUint64(a[r.offset()+proof.HashSize:], uint64(left)|uint64(right)<<32)
+}
+
+func (a arena) setChild(r ref, side byte, child ref) {
+	binary.LittleEndian.PutUint32(a[r.offset()+proof.HashSize+4*int(side):], uint32(child))
 }
 
 func (a arena) count(r ref) int { return int(a[r.offset()+proof.HashSize]) }
@@ -188,8 +193,9 @@ func (s stack) tags(places []place, room *tagRoom) []byte {
 	return tags
 }
 
-// siblings appends the records beside an ID's path, from the top down.
-func (s stack) siblings(dst []place, id *proof.Hash) []place {
+// siblings is find, and also lists in dst, which is empty, the records beside the ID's path, from the top down.
+func (s stack) siblings(dst []place, id *proof.Hash, room *tagRoom) ([]place, found) {
+	places := make([]place, 0, usualLayers)
 	for i := range s {
 		a, r := s[i].arena, s[i].root
 		for n := 0; r.isNode(); n++ {
@@ -201,11 +207,12 @@ func (s stack) siblings(dst []place, id *proof.Hash) []place {
 			}
 			r = a.child(r, side)
 		}
+		if r != absent {
+			places = append(places, place{uint32(i), r})
+		}
 	}
-	return dst
+	return dst, found{s.tags(places, room), s[places[0].layer].arena.hash(places[0].ref), proof.TopDepth + len(dst)}
 }
-
-func (a arena) bucketHash(r ref) proof.Hash { return proof.BucketHash(a.tags(r), *a.hash(r)) }
 
 // extend lengthens an arena by n bytes, whatever they hold, and returns their offset.
 // Storing the slice only when it moves spares the collector's write barrier.

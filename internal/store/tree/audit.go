@@ -118,18 +118,18 @@ func (p *pager) addPiece(at insert.Position, leaves []proof.Leaf) {
 	// The piece is a position of the old tree. Build that, and write its witness.
 	p.walker.Reset()
 	p.walker.Recorder = &p.recorder
-	p.recorder.reset(0)
+	p.recorder.reset()
 	p.walker.Build(at, p.old)
 	p.walker.Run()
 	fill(p.recorder.arena, p.recorder.blanks, p.walker)
 
 	old := p.old
 	p.writer.shape, p.writer.walker, p.writer.layers = p.Shape, p.walker, stack{{p.recorder.arena, p.recorder.pop()}}
-	p.writer.open = func(bucket insert.Position) []proof.Leaf {
+	p.page = p.writer.write(insert.AppendPiece(p.page, at.Depth, insert.WitnessPiece, p.added), at.Depth, p.added)
+	p.writer.show(p.page, func(bucket insert.Position) []proof.Leaf {
 		for !bucket.Holds(&old[0].ID) {
 			old = old[1:]
 		}
 		return slices.SortedFunc(slices.Values(old[:bucket.Count(old)]), proof.ChainOrder)
-	}
-	p.page = p.writer.write(insert.AppendPiece(p.page, at.Depth, insert.WitnessPiece, p.added), at.Depth, p.added)
+	})
 }

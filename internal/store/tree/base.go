@@ -15,7 +15,7 @@ import (
 type base struct {
 	mu sync.RWMutex // also guards change.layer for this subtree
 	contents
-	size    atomic.Int64 // len(arena)
+	size    atomic.Int64 // of its memory
 	offHeap int64        // its share of mappedBytes
 	spare   atomic.Pointer[arena]
 }
@@ -24,7 +24,18 @@ type contents struct {
 	region
 	root    ref // absent while empty
 	hash    proof.Hash
-	garbage int // bytes of buckets that moved or split
+	subtree uint8
+	sizes   *sizes
+	top     zone // of the whole subtree
+	upper   zone // has the nodes of the zones that are divided
+
+	blocksMu   *sync.Mutex // zones may be changed at once, if room has been reserved
+	used       int         // of the arena
+	freeBlocks []uint32
+}
+
+func (t *Tree) empty(subtree uint8) contents {
+	return contents{hash: emptyRoot, subtree: subtree, sizes: t.sizes, blocksMu: new(sync.Mutex)}
 }
 
 func (c *contents) layer() layer {
@@ -38,6 +49,11 @@ func (c *contents) layer() layer {
 func (b *base) replace(c contents) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.set(c)
+}
+
+// set is replace for a caller that has the lock.
+func (b *base) set(c contents) {
 	b.free()
 	b.contents = c
 	b.spare.Store(nil)
@@ -52,7 +68,10 @@ var mappedBytes atomic.Int64
 func MappedBytes() int64 { return mappedBytes.Load() }
 
 func (b *base) account() {
-	size, was := int64(len(b.arena)), b.offHeap
+	size, was := int64(b.used), b.offHeap
+	if size >= minHugeRegion {
+		size += hugePage
+	}
 	b.size.Store(size)
 	b.offHeap = 0
 	if b.mapped {
@@ -66,124 +85,78 @@ func (b *base) fold(c *change, subtree int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.hash == c.before { // otherwise it was loaded or dropped since
-		b.reserve(len(c.layer.arena) + len(c.leaves)*bucketSize(proof.MaxCapacity)) // every tail may move its bucket
-		stack{c.layer, b.layer()}.touch(c.leaves, false)
-		b.root, b.hash = b.merge(b.root, c.layer.arena, c.layer.root), c.after
-		// Subtrees differ in how much garbage they bear, so they do not all compact in one round.
-		if b.garbage > len(b.arena)/1024*(24+subtree/8) {
-			b.compact()
-		}
+		touchAll(c.layer.arena)
+		b.root, b.hash = b.mergeZone(&b.top, b.root, c.layer.arena, c.layer.root), c.after
 		b.account()
 	}
 	b.recycle(c.layer.arena)
 	c.layer = layer{}
 }
 
+// mergeZone is merge for the root of a zone.
+func (c *contents) mergeZone(z *zone, old ref, from arena, changed ref) ref {
+	if changed == absent {
+		return old
+	}
+	if z.halves == nil {
+		touchReplaced(layer{from, changed}, layer{c.arena, old})
+		return c.tidy(z, c.merge(z, old, from, changed))
+	}
+	left := c.mergeZone(z.half(0), c.arena.child(old, 0), from, from.child(changed, 0))
+	right := c.mergeZone(z.half(1), c.arena.child(old, 1), from, from.child(changed, 1))
+	return c.link(&c.upper, old, left, right, from.hash(changed))
+}
+
 // merge writes a changed record and those under it over the record at the same
-// position, and returns where it now is. Room has been reserved.
-func (c *contents) merge(old ref, from arena, changed ref) ref {
+// position, and returns where it now is.
+func (c *contents) merge(z *zone, old ref, from arena, changed ref) ref {
 	if changed == absent {
 		return old
 	}
 	if !changed.isNode() {
 		count := from.count(changed)
-		bucket := c.refit(old, count, changed.isTail())
+		bucket := c.refit(z, old, count, changed.isTail())
 		*c.arena.hash(bucket) = *from.hash(changed)
 		c.arena.setTags(bucket, count, from.tags(changed))
 		return bucket
 	}
 	left, right := absent, absent
-	if old.isNode() {
+	switch {
+	case old.isNode():
 		left, right = c.arena.child(old, 0), c.arena.child(old, 1)
-	} else {
-		old = c.move(old, nodeSize, nodeKind)
+	case from.overBuckets(changed):
+		old = c.move(z, old, twigSize, twigKind)
+	default:
+		old = c.move(z, old, nodeSize, nodeKind)
 	}
-	left = c.merge(left, from, from.child(changed, 0))
-	right = c.merge(right, from, from.child(changed, 1))
-	node := c.link(old, left, right)
-	if !node.isTwig() {
-		*c.arena.hash(node) = *from.hash(changed)
-	}
-	return node
+	left = c.merge(z, left, from, from.child(changed, 0))
+	right = c.merge(z, right, from, from.child(changed, 1))
+	return c.link(z, old, left, right, from.hash(changed))
 }
 
-// link gives a node its children, and returns where it now is: a twig one of whose
-// buckets has split needs room for a hash. Room has been reserved.
-func (c *contents) link(node, left, right ref) ref {
+// link gives a node its children and hash, and returns where it now is: a twig one of whose
+// buckets has split needs room for the hash.
+func (c *contents) link(z *zone, node, left, right ref, hash *proof.Hash) ref {
 	if node.isTwig() && (!left.isBucket() || !right.isBucket()) {
-		node = c.move(node, nodeSize, nodeKind)
+		node = c.move(z, node, nodeSize, nodeKind)
 	}
 	c.arena.setChildren(node, left, right)
+	if !node.isTwig() {
+		*c.arena.hash(node) = *hash
+	}
 	return node
 }
 
-// refit returns a record of the size for count tags, in place of a bucket's old
-// one, if any. Room has been reserved.
-func (c *contents) refit(old ref, count int, keepTags bool) ref {
+// refit returns a record of the size for count tags, in place of a bucket's old one, if any.
+func (c *contents) refit(z *zone, old ref, count int, keepTags bool) ref {
 	if old != absent && len(c.arena.record(old)) == bucketSize(count) {
 		return old
 	}
-	moved := c.move(old, bucketSize(count), bucketKind)
+	moved := c.move(z, old, bucketSize(count), bucketKind)
 	if keepTags {
 		copy(c.arena[moved.offset():], c.arena.record(old))
 	}
 	return moved
-}
-
-// move gives up a record, if any, for a new one at the end.
-func (c *contents) move(old ref, size int, kind ref) ref {
-	if old != absent {
-		c.garbage += len(c.arena.record(old))
-	}
-	end := len(c.arena)
-	c.arena = c.arena[:end+size]
-	return makeRef(end, kind)
-}
-
-// packer is the scratch memory of a compaction.
-type packer struct {
-	arena arena
-	nodes []ref // copied, in breadth-first order
-}
-
-var packers = sync.Pool{New: func() any { return new(packer) }}
-
-// compact drops the garbage and lays the records out level by level, so that
-// siblings share cache lines and the upper levels share pages. A twig's buckets
-// follow it at once, since whoever reads one needs the other's hash.
-func (c *contents) compact() {
-	p := packers.Get().(*packer)
-	defer packers.Put(p)
-	p.arena, p.nodes = p.arena[:0], p.nodes[:0]
-	if cap(p.arena) < len(c.arena) {
-		p.arena = make(arena, 0, len(c.arena)+len(c.arena)/8)
-	}
-	c.root, c.garbage = p.copy(c.arena, c.root), 0
-	for i := 0; i < len(p.nodes); i++ {
-		node := p.nodes[i] // its children are still the old arena's
-		left := p.copy(c.arena, p.arena.child(node, 0))
-		right := p.copy(c.arena, p.arena.child(node, 1))
-		p.arena.setChildren(node, left, right)
-	}
-	c.truncate(copy(c.arena, p.arena))
-}
-
-func (p *packer) copy(from arena, r ref) ref {
-	if r == absent { // in a subtree that is still being patched
-		return absent
-	}
-	if isRoot := len(p.arena) == 0; !isRoot && r.isNode() && from.child(r, 0).isBucket() && from.child(r, 1).isBucket() {
-		twig := makeRef(p.arena.extend(twigSize)-proof.HashSize, twigKind)
-		left := p.arena.appendRecord(from, from.child(r, 0))
-		right := p.arena.appendRecord(from, from.child(r, 1))
-		p.arena.setChildren(twig, left, right)
-		return twig
-	}
-	copied := p.arena.appendRecord(from, r)
-	if r.isNode() {
-		p.nodes = append(p.nodes, copied)
-	}
-	return copied
 }
 
 // maxSpareBytes bounds the arena that a subtree keeps for its next change.

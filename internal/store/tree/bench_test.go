@@ -24,6 +24,7 @@ import (
 var (
 	benchLeaves  = flag.Int("leaves", 20_000_000, "leaves in the benchmarks' tree")
 	benchInserts = flag.Int("inserts", 150_000, "inserts in a benchmark's round")
+	benchPrefix  = flag.Int("prefix", 0, "use only the IDs that start with so many zero bits, as a shard of a larger tree does")
 	benchSteps   = flag.String("steps", "1", "the share of those inserts in each step, such as 0.5,0.3,0.2")
 )
 
@@ -195,18 +196,19 @@ func BenchmarkRound(b *testing.B) {
 	store, rng, steps := &synthetic{leaves: *benchLeaves}, rand.New(rand.NewPCG(1, 1)), newBenchSteps(b)
 	t, roots := New(proof.Standard, store), new(proof.Roots)
 	defer t.Close()
-	if err := parallel.Run(proof.Subtrees, runtime.GOMAXPROCS(0), func(i int) (err error) {
+	subtrees := proof.Subtrees >> *benchPrefix
+	if err := parallel.Run(subtrees, runtime.GOMAXPROCS(0), func(i int) (err error) {
 		roots[i], err = t.Load(uint8(i), syntheticRounds, store.scan(i))
 		return err
 	}); err != nil {
 		b.Fatal(err)
 	}
-	s := t.Start(syntheticRounds, 0, 255, roots)
+	s := t.Start(syntheticRounds, 0, uint8(subtrees-1), roots)
 	loaded := t.MemoryBytes()
 	var admit, replay, prove, fold meter
 	var overlayBytes, proofBytes int
 	for b.Loop() {
-		candidates, round := crowd(rng, proof.Hash{}, 0, *benchInserts), s.Round()+1
+		candidates, round := crowd(rng, proof.Hash{}, *benchPrefix, *benchInserts), s.Round()+1
 		var o *Overlay
 		replay.run(b, func() (err error) { o, err = t.Fork(nil, round, candidates, nil); return err })
 		for i, c := range o.own().changes {
@@ -241,7 +243,7 @@ func BenchmarkRound(b *testing.B) {
 			}
 			return nil
 		})
-		fold.run(b, func() error { t.Fold(); return nil })
+		fold.run(b, func() error { t.FoldEach(func(_ uint64, patches func() []byte) { patches() }); return nil })
 	}
 	inserts := float64(b.N * *benchInserts)
 	for name, m := range map[string]meter{"admit": admit, "replay": replay, "prove": prove, "fold": fold} {

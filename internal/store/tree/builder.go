@@ -19,7 +19,6 @@ type builder struct {
 	writer   witnessWriter
 	recorder recorder
 	layers   stack
-	room     tagRoom
 	joined   arena
 
 	// Of the current subtree.
@@ -44,7 +43,7 @@ func newBuilder(f *fork) *builder {
 
 func (b *builder) release() {
 	b.walker.Release()
-	b.fork, b.walker, b.writer.walker, b.layers, b.draft = nil, nil, nil, nil, nil
+	b.fork, b.walker, b.writer.walker, b.writer.opened, b.layers, b.draft = nil, nil, nil, nil, nil, nil
 	if cap(b.witness) <= maxPooledBytes {
 		builders.Put(b)
 	}
@@ -53,20 +52,16 @@ func (b *builder) release() {
 // build adds a subtree's candidates to the round, and its witness to the part.
 func (b *builder) build(subtree uint8) (err error) {
 	b.draft = b.round.changes[subtree]
-	leaves := b.pick(subtree)
+	leaves, start := b.pick(subtree), len(b.witness)
 	if len(leaves) > 0 {
-		leaves, err = b.openBuckets(subtree, leaves)
+		leaves, err = b.addWitness(subtree, leaves)
 		if err != nil {
 			return err
 		}
 	}
 	if len(leaves) == 0 {
-		b.witness = append(b.witness, b.roots[subtree][:]...)
+		b.witness = append(b.witness[:start], b.roots[subtree][:]...)
 		return nil
-	}
-	start := len(b.witness)
-	if err := b.writeWitness(subtree, leaves); err != nil {
-		return err
 	}
 	b.partPicks = append(b.partPicks, b.picks...)
 	b.round.changes[subtree], err = b.apply(subtree, leaves, b.witness[start:])
@@ -77,6 +72,10 @@ func (b *builder) build(subtree uint8) (err error) {
 // had, in ID order.
 func (b *builder) pick(subtree uint8) []proof.Leaf {
 	order := b.order[b.starts[subtree]:b.starts[int(subtree)+1]]
+	touchCandidates(b.candidates, order)
+	if b.draft != nil {
+		touchAll(b.draft.keys)
+	}
 	slices.Sort(order)
 	for i := 0; i < len(order); {
 		run := i + 1
@@ -102,13 +101,37 @@ func (b *builder) pick(subtree uint8) []proof.Leaf {
 	return b.picked
 }
 
-// openBuckets opens every bucket that the leaves clash with or overflow, and
-// returns the leaves that are not in the tree yet.
-func (b *builder) openBuckets(subtree uint8, leaves []proof.Leaf) ([]proof.Leaf, error) {
-	opened, err := b.survey(subtree, leaves)
-	if err != nil {
+// addWitness appends the witness for those of the leaves that are not in the tree yet, and returns them.
+func (b *builder) addWitness(subtree uint8, leaves []proof.Leaf) ([]proof.Leaf, error) {
+	start := len(b.witness)
+	if err := b.writeWitness(subtree, leaves); err != nil {
 		return nil, err
 	}
+	opened := b.writer.opened
+	if err := b.openBuckets(subtree, opened); err != nil {
+		return nil, err
+	}
+	unspent := b.dropSpent(opened, leaves)
+	if len(unspent) < len(leaves) { // rare, as a leader logs no spend of a state that it knows to be spent
+		b.witness = b.witness[:start]
+		if err := b.writeWitness(subtree, unspent); err != nil {
+			return nil, err
+		}
+	}
+	b.writer.show(b.witness, func(at insert.Position) []proof.Leaf {
+		for len(opened) > 0 && opened[0].at != at {
+			opened = opened[1:]
+		}
+		if len(opened) == 0 {
+			return nil // memory changed under us, and apply will find the witness wrong
+		}
+		return opened[0].leaves
+	})
+	return unspent, nil
+}
+
+// openBuckets finds the leaves of the buckets that new ones clash with or overflow.
+func (b *builder) openBuckets(subtree uint8, opened []*bucket) error {
 	var unread, clashing []*bucket
 	for _, o := range opened {
 		if !b.parent.openFromMemory(o) {
@@ -119,39 +142,15 @@ func (b *builder) openBuckets(subtree uint8, leaves []proof.Leaf) ([]proof.Leaf,
 		}
 	}
 	if err := b.parent.openFromDisk(unread, forkReads); err != nil {
-		return nil, err
+		return err
 	}
 	// A bucket that only splits is checked with the rest of the witness. One
 	// that clashes may turn a leaf away, and then be left out of the witness.
 	if len(clashing) > 0 && len(genuine(b.shape, clashing)) < len(clashing) {
-		return nil, &DamageError{subtree}
+		return &DamageError{subtree}
 	}
 	b.opened[subtree] = opened
-	return b.dropSpent(opened, leaves), nil
-}
-
-// survey returns the buckets to open, in ID order.
-func (b *builder) survey(subtree uint8, leaves []proof.Leaf) (opened []*bucket, err error) {
-	b.layers, err = b.lock(b.layers[:0], subtree)
-	if err != nil {
-		return nil, err
-	}
-	defer b.unlock(subtree)
-	b.layers.touch(leaves, true)
-	for len(leaves) > 0 {
-		id, n := &leaves[0].ID, 1
-		f, earlier := b.draft.without(b.layers.find(id, &b.room), id)
-		for n < len(leaves) && id.SharesPrefix(&leaves[n].ID, f.depth) {
-			n++
-		}
-		if clash, split := insert.Opens(b.shape, f.tags, earlier, leaves[:n]); f.count() > 0 && (clash || split) {
-			o := f.describe(id)
-			o.clash = clash
-			opened = append(opened, &o)
-		}
-		leaves = leaves[n:]
-	}
-	return opened, nil
+	return nil
 }
 
 // dropSpent removes the leaves that the opened buckets hold, and their picks.
@@ -180,16 +179,12 @@ func (b *builder) writeWitness(subtree uint8, leaves []proof.Leaf) (err error) {
 		return err
 	}
 	defer b.unlock(subtree)
-	opened := b.opened[subtree]
-	b.writer.layers, b.writer.draft, b.writer.open = b.layers, b.draft, func(at insert.Position) []proof.Leaf {
-		for len(opened) > 0 && opened[0].at != at {
-			opened = opened[1:]
-		}
-		if len(opened) == 0 {
-			return nil // memory changed under us, and apply will find the witness wrong
-		}
-		return opened[0].leaves
+	if b.draft != nil { // apply goes on to copy all of it
+		touchAll(b.draft.layer.arena)
+		touchAll(b.draft.previous)
+		touchAll(b.draft.leaves)
 	}
+	b.writer.layers, b.writer.draft = b.layers, b.draft
 	b.witness = b.writer.write(b.witness, proof.TopDepth, leaves)
 	return nil
 }
@@ -199,12 +194,16 @@ func (b *builder) apply(subtree uint8, leaves []proof.Leaf, witness []byte) (*ch
 	w, r := b.walker, &b.recorder
 	draft := cmp.Or(b.draft, &change{before: b.roots[subtree]})
 	w.Reset()
-	r.reset(0)
+	r.reset()
 	r.open = r.open[:0]
 	before, after, _, err := w.Walk(insert.At(&leaves[0].ID, proof.TopDepth), b.round.number-1, draft.leaves, leaves, witness)
 	w.Run()
 	if err != nil || *w.Hash(before) != b.roots[subtree] {
 		return nil, &DamageError{subtree}
+	}
+	// The last sixteenth is for the rounds under this one that are not folded yet.
+	if b.bases[subtree].size.Load()+int64(len(r.arena)+len(draft.layer.arena)) > int64(b.sizes.arena/16*15) {
+		return nil, ErrFull
 	}
 	fill(r.arena, r.blanks, w)
 	c := &change{before: draft.before, after: *w.Hash(after), opened: draft.opened}

@@ -13,16 +13,17 @@ import (
 
 const (
 	// A round is shared out in up to maxShares runs of subtrees, of about equal work.
-	maxShares          = 32
-	minShareCandidates = 8
+	maxShares = 32
+	// Fewer candidates are not worth a goroutine here, or a message and a job on each seat.
+	minShareCandidates = 128
+	smallShare         = 8 // see UseSmallParts
 
 	// PartBytes is the size at which a part ends with the current subtree. A
 	// subtree is never divided, so only the caller's choice of candidates bounds
 	// the largest part.
 	PartBytes = 512 << 10
 
-	maxBuilders          = 16
-	minBuilderCandidates = 128 // fewer are not worth a goroutine
+	maxBuilders = 16
 )
 
 // Part is the witness for a run of subtrees, as witness.Check takes it.
@@ -31,6 +32,9 @@ type Part struct {
 	Picks       []uint32 // the new leaves, as indexes into the candidates, in ID order
 	Witness     []byte
 }
+
+// UseSmallParts lets a test have many parts from few leaves, as any shape but the standard one does. Call it before Start.
+func (t *Tree) UseSmallParts() { t.minShare = smallShare }
 
 // Overlay is a round that is built but not certified. It can make no proof.
 // To drop it, forget it.
@@ -108,7 +112,7 @@ func (f *fork) run(speculative []*round, opened []*bucket, candidates []proof.Le
 	f.candidates, f.emit = candidates, emit
 	f.group()
 	shares := f.shares()
-	err := parallel.Run(len(shares), min(maxBuilders, 2*runtime.GOMAXPROCS(0), len(f.order)/minBuilderCandidates), func(i int) error {
+	err := parallel.Run(len(shares), min(maxBuilders, 2*runtime.GOMAXPROCS(0)), func(i int) error {
 		return f.buildShare(shares[i][0], shares[i][1])
 	})
 	if err != nil {
@@ -185,7 +189,7 @@ func (f *fork) roomFor(subtree uint8) []proof.Leaf {
 // shares cuts the range into runs of subtrees.
 func (f *fork) shares() (shares [][2]int) {
 	first, last, total := int(f.snapshot.first), int(f.snapshot.last), len(f.order)
-	count := min(maxShares, total/minShareCandidates)
+	count := min(maxShares, total/f.minShare)
 	for i := first; i < last && len(shares)+1 < count; i++ {
 		if f.starts[i+1] > f.starts[first] && f.starts[i+1]*count >= total*(len(shares)+1) {
 			shares, first = append(shares, [2]int{first, i}), i+1

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"sync"
@@ -23,7 +24,7 @@ type Scan = func(visit func([]proof.Leaf) error) error
 // To repair a running tree, load at the latest certified round, and do not Fold
 // a later round until Load returns.
 func (t *Tree) Load(subtree uint8, round uint64, scan Scan) (root proof.Hash, err error) {
-	c, err := load(t.shape, round, scan, true, func(id0 byte) bool { return id0 == subtree })
+	c, err := load(t.shape, round, scan, t.empty(subtree), func(id0 byte) bool { return id0 == subtree })
 	if err != nil {
 		return proof.Hash{}, fmt.Errorf("loading subtree %d: %w", subtree, err)
 	}
@@ -33,7 +34,7 @@ func (t *Tree) Load(subtree uint8, round uint64, scan Scan) (root proof.Hash, er
 
 // SubtreeRoot returns the root of the subtree that scan gives, and keeps nothing.
 func SubtreeRoot(shape proof.Shape, scan Scan) (proof.Hash, error) {
-	c, err := load(shape, math.MaxUint64, scan, false, func(byte) bool { return true })
+	c, err := load(shape, math.MaxUint64, scan, contents{hash: emptyRoot}, func(byte) bool { return true })
 	return c.hash, err
 }
 
@@ -47,19 +48,29 @@ type loader struct {
 
 	next    insert.Position // the widest position that starts after the last piece
 	pending []proof.Leaf    // from next on
-	open    []proof.Hash    // the hashes of recorder.open
+	open    []branch        // built, with no parent yet, from left to right
+}
+
+// branch is a position that is built. Its records wait in the recorder until they are about a zone's worth.
+type branch struct {
+	hash  proof.Hash
+	root  ref
+	start int   // of its records in the recorder
+	zone  *zone // or where they are now
 }
 
 var loaders = sync.Pool{New: func() any { return new(loader) }}
 
-func load(shape proof.Shape, round uint64, scan Scan, keep bool, wanted func(id0 byte) bool) (contents, error) {
+// load fills empty contents or, if they have no sizes, gives them only the hash.
+func load(shape proof.Shape, round uint64, scan Scan, empty contents, wanted func(id0 byte) bool) (contents, error) {
 	l := loaders.Get().(*loader)
 	defer loaders.Put(l)
-	l.walker, l.keep, l.built = insert.NewWalker(shape), keep, contents{hash: emptyRoot}
+	l.walker, l.keep, l.built = insert.NewWalker(shape), empty.sizes != nil, empty
 	defer l.walker.Release()
 	defer func() { mappedBytes.Add(-l.counted); l.counted = 0 }()
 	l.pending, l.open, l.recorder.open = l.pending[:0], l.open[:0], l.recorder.open[:0]
-	if keep {
+	l.recorder.reset()
+	if l.keep {
 		l.walker.Recorder = &l.recorder
 	}
 
@@ -80,12 +91,12 @@ func load(shape proof.Shape, round uint64, scan Scan, keep bool, wanted func(id0
 		}
 		return l.add(subtree, round, leaves)
 	})
+	if err == nil && len(l.pending) > 0 {
+		err = l.finish()
+	}
 	if err != nil {
 		l.built.free()
 		return contents{}, err
-	}
-	if len(l.pending) > 0 {
-		l.finish()
 	}
 	return l.built, nil
 }
@@ -102,7 +113,11 @@ func (l *loader) add(subtree insert.Position, round uint64, leaves []proof.Leaf)
 		if len(l.pending) == 4*pieceLeaves {
 			rest := l.pending
 			for len(rest) > pieceLeaves {
-				rest = l.buildPiece(rest)
+				n, err := l.buildPiece(rest)
+				if err != nil {
+					return err
+				}
+				rest = rest[n:]
 			}
 			l.pending = append(l.pending[:0], rest...)
 		}
@@ -110,40 +125,82 @@ func (l *loader) add(subtree insert.Position, round uint64, leaves []proof.Leaf)
 	return nil
 }
 
-func (l *loader) finish() {
-	for rest := l.buildPiece(l.pending); l.next.Depth > proof.TopDepth; {
-		rest = l.buildPiece(rest)
+func (l *loader) finish() error {
+	for rest, more := l.pending, true; more; more = l.next.Depth > proof.TopDepth {
+		n, err := l.buildPiece(rest)
+		if err != nil {
+			return err
+		}
+		rest = rest[n:]
 	}
-	l.built.hash = l.open[0]
-	if l.keep {
-		l.built.root = l.recorder.pop()
-		l.built.compact()
+	whole := &l.open[0]
+	l.built.hash = whole.hash
+	if !l.keep {
+		return nil
 	}
+	if err := l.settle(whole); err != nil {
+		return err
+	}
+	l.built.root, l.built.top = whole.root, *whole.zone
+	return nil
 }
 
 // buildPiece builds the widest position at next that has at most pieceLeaves
 // leaves, and the nodes that it completes. Every position that it passes over
-// has more, and so is a node.
-func (l *loader) buildPiece(leaves []proof.Leaf) (rest []proof.Leaf) {
-	at, w := l.next, l.walker
+// has more, and so is a node. It returns how many leaves it took.
+func (l *loader) buildPiece(leaves []proof.Leaf) (n int, err error) {
+	at, w, r := l.next, l.walker, &l.recorder
 	for len(leaves) > pieceLeaves && at.Holds(&leaves[pieceLeaves].ID) {
 		at.Depth++
 	}
-	n := at.Count(leaves)
+	n, r.blanks = at.Count(leaves), r.blanks[:0]
+	built := branch{start: len(r.arena)}
 	w.Reset()
-	l.recorder.reset(len(l.built.arena))
 	hash := w.Build(at, leaves[:n])
-	l.next = insert.Widest(at.End())
-	for ; at.Depth > proof.TopDepth && at.IsRight(); at.Depth-- {
-		hash = w.Join(at.Depth-1, w.Known(&l.open[len(l.open)-1]), hash)
+	w.Run()
+	built.hash, l.next = *w.Hash(hash), insert.Widest(at.End())
+	if l.keep {
+		fill(r.arena, r.blanks, w)
+		built.root = r.pop()
+	}
+	for ; err == nil && at.Depth > proof.TopDepth && at.IsRight(); at.Depth-- {
+		built, err = l.join(l.open[len(l.open)-1], built)
 		l.open = l.open[:len(l.open)-1]
 	}
-	w.Run()
-	l.open = append(l.open, *w.Hash(hash))
-	fill(l.recorder.arena, l.recorder.blanks, w)
-	l.built.reserve(len(l.recorder.arena))
-	l.built.arena = append(l.built.arena, l.recorder.arena...)
-	l.counted += int64(len(l.recorder.arena))
-	mappedBytes.Add(int64(len(l.recorder.arena)))
-	return leaves[n:]
+	l.open = append(l.open, built)
+	return n, err
+}
+
+func (l *loader) join(left, right branch) (branch, error) {
+	r, joined := &l.recorder, branch{hash: proof.NodeHash(left.hash, right.hash), start: left.start}
+	switch {
+	case !l.keep:
+	case left.zone == nil && right.zone == nil && len(r.arena)-left.start <= l.built.sizes.zone:
+		joined.root = makeRef(r.arena.extend(nodeSize), nodeKind)
+		*r.arena.hash(joined.root) = joined.hash
+		r.arena.setChildren(joined.root, left.root, right.root)
+	default:
+		if err := cmp.Or(l.settle(&left), l.settle(&right)); err != nil {
+			return joined, err
+		}
+		joined.root, joined.zone = l.built.addUpper(left.root, right.root), &zone{halves: &[2]zone{*left.zone, *right.zone}}
+		*l.built.arena.hash(joined.root), r.arena = joined.hash, r.arena[:left.start]
+	}
+	return joined, nil
+}
+
+// settle gives a branch a zone, if it has none.
+func (l *loader) settle(b *branch) error {
+	if b.zone != nil {
+		return nil
+	}
+	c := &l.built
+	if len(l.recorder.arena) > c.sizes.arena/32*31-c.used { // the rest is more than padding can take
+		return ErrFull
+	}
+	b.zone = new(zone)
+	b.root = c.tidy(b.zone, c.adopt(b.zone, l.recorder.arena, b.root))
+	mappedBytes.Add(int64(c.used) - l.counted)
+	l.counted = int64(c.used)
+	return nil
 }

@@ -90,7 +90,7 @@ func TestLargeSubtree(t *testing.T) {
 	compacted := false
 	for _, n := range []int{500, 500, 500, 500, 60000, 500} {
 		w.advance(crowd(rng, prefix, 8, n))
-		compacted = compacted || w.tree.bases[7].garbage == 0
+		compacted = compacted || w.tree.bases[7].top.garbage == 0
 		for _, leaf := range w.sample(w.tip.leaves, 200) {
 			w.must(w.prove(w.tip, leaf.ID, true))
 		}

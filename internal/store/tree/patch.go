@@ -61,6 +61,7 @@ func (r *round) patches() []byte {
 	dst := make([]byte, 0, leaves*usualBytes)
 	for i, c := range r.changes {
 		if c != nil {
+			touchAll(c.layer.arena)
 			dst = appendPatch(dst, uint8(i), func(dst []byte) []byte { return c.layer.arena.appendPlace(dst, c.layer.root) })
 		}
 	}

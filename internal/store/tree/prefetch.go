@@ -2,9 +2,9 @@ package tree
 
 import (
 	"iter"
-	"slices"
 	"unsafe"
 
+	"keelstone.example/keelstone/internal/crypto/insert"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -17,6 +17,10 @@ const (
 	prefetchIDs = 64
 	maxPaths    = 4 * prefetchIDs // one for each ID and layer
 	cacheLine   = 64
+
+	recordLines     = 5
+	linesTogether   = 64
+	maxTouchedBytes = 512 << 10
 )
 
 // Peeking yields items, and readies memory for a Peek at each one's ID. That
@@ -95,24 +99,100 @@ func (s stack) appendPaths(paths []path, first int, id *proof.Hash) []path {
 	return paths
 }
 
-// touch loads the paths to some leaves of one subtree.
-func (s stack) touch(leaves []proof.Leaf, siblings bool) {
-	if len(s[len(s)-1].arena) <= maxHeapRegion { // too small to be worth it
-		return
-	}
-	paths := make([]path, 0, maxPaths)
-	for chunk := range slices.Chunk(leaves, prefetchIDs) {
-		for i := range chunk {
-			paths = s.appendPaths(paths, 0, &chunk[i].ID)
+// small reports whether a subtree is too small for prefetching to pay.
+func (s stack) small() bool { return len(s[len(s)-1].arena) <= maxHeapRegion }
+
+// prefetcher is the memory for loading a part of a subtree, level by level.
+type prefetcher struct {
+	forks []branching
+	lines lines
+}
+
+// branching is a node, and the bounds of the leaves that lie under it.
+type branching struct {
+	place
+	start, end uint32
+}
+
+// touchUnder loads the paths from one position to some leaves, and the records beside them. It passes each node once.
+func (p *prefetcher) touchUnder(s stack, at []place, depth int, leaves []proof.Leaf) {
+	forks := p.forks[:0]
+	for _, root := range at {
+		if root.ref.isNode() {
+			forks = append(forks, branching{root, 0, uint32(len(leaves))})
 		}
-		s.touchPaths(paths, siblings)
-		paths = paths[:0]
 	}
+	for done := 0; done < len(forks); depth++ {
+		level := forks[done:]
+		done = len(forks)
+		for _, f := range level {
+			a, mid := s[f.layer].arena, f.start+uint32(insert.Split(leaves[f.start:f.end], depth))
+			left, right := a.child(f.ref, 0), a.child(f.ref, 1)
+			p.lines.add(a, left)
+			p.lines.add(a, right)
+			// A twig beside a path has its hash worked out from its buckets.
+			if left.isTwig() || left.isNode() && mid > f.start {
+				forks = append(forks, branching{place{f.layer, left}, f.start, mid})
+			}
+			if right.isTwig() || right.isNode() && mid < f.end {
+				forks = append(forks, branching{place{f.layer, right}, mid, f.end})
+			}
+		}
+		p.lines.flush()
+	}
+	p.forks = forks
+}
+
+// overlap is a node of a change, and the node that it replaces.
+type overlap struct{ changed, old ref }
+
+// touchReplaced loads the records of old that changed replaces.
+func touchReplaced(changed, old layer) {
+	var lines lines
+	nodes, level := make([]overlap, 0, 2*maxPaths), make([]overlap, 0, 2*maxPaths)
+	if changed.root.isNode() && old.root.isNode() {
+		nodes = append(nodes, overlap{changed.root, old.root})
+	}
+	for ; len(nodes) > 0; lines.flush() {
+		level, nodes = nodes, level[:0]
+		for _, n := range level {
+			for side := range byte(2) {
+				if c := changed.arena.child(n.changed, side); c != absent {
+					o := old.arena.child(n.old, side)
+					lines.add(old.arena, o)
+					if c.isNode() && o.isNode() {
+						nodes = append(nodes, overlap{c, o})
+					}
+				}
+			}
+		}
+	}
+}
+
+// touchAll loads a list that is about to be read out of order, unless it would not stay in the cache.
+func touchAll[T any](list []T) {
+	var lines lines
+	start := address(unsafe.SliceData(list))
+	if size := uintptr(len(list)) * unsafe.Sizeof(list[0]); size <= maxTouchedBytes {
+		for offset := uintptr(0); offset < size; offset += recordLines * cacheLine {
+			lines.addFrom(start+offset, recordLines)
+		}
+		lines.flush()
+	}
+}
+
+// touchCandidates loads those that a part of a fork's order names.
+func touchCandidates(candidates []proof.Leaf, order []uint64) {
+	var lines lines
+	for _, entry := range order {
+		lines.addFrom(address(&candidates[uint32(entry)]), 2)
+	}
+	lines.flush()
 }
 
 // touchPaths takes one step on every path, then the next.
 func (s stack) touchPaths(paths []path, siblings bool) {
-	lines := make([]uintptr, 0, 2*5*maxPaths)
+	var lines lines
 	for len(paths) > 0 {
 		going := paths[:0]
 		for _, p := range paths {
@@ -121,27 +201,46 @@ func (s stack) touchPaths(paths []path, siblings bool) {
 			}
 			a, side := s[p.layer].arena, byte(p.bits>>31)
 			if siblings {
-				lines = a.appendLines(lines, a.child(p.ref, 1-side))
+				lines.add(a, a.child(p.ref, 1-side))
 			}
 			p.ref, p.bits = a.child(p.ref, side), p.bits<<1
-			lines, going = a.appendLines(lines, p.ref), append(going, p)
+			lines.add(a, p.ref)
+			going = append(going, p)
 		}
-		hint(lines)
-		paths, lines = going, lines[:0]
+		lines.flush()
+		paths = going
 	}
 }
 
-// appendLines covers a node, a tail, a bucket of the usual size, or a twig with its two.
-func (a arena) appendLines(lines []uintptr, r ref) []uintptr {
-	start := address(unsafe.SliceData(a)) + uintptr(r.offset())
-	switch r & kindMask {
-	case twigKind:
-		start += proof.HashSize
-		return append(lines, start, start+cacheLine, start+2*cacheLine, start+3*cacheLine, start+4*cacheLine)
-	case bucketKind:
-		return append(lines, start, start+cacheLine, start+2*cacheLine)
+// lines gathers addresses, since a call for each would cost more than its hint.
+type lines struct {
+	count     int
+	addresses [linesTogether + recordLines]uintptr
+}
+
+// covers says where each kind of record starts, and its usual size. A twig's includes its two buckets.
+var covers = [kindMask + 1]struct{ skip, size uintptr }{
+	nodeKind: {0, nodeSize}, tailKind: {0, nodeSize}, bucketKind: {0, 2 * cacheLine}, twigKind: {proof.HashSize, 4 * cacheLine},
+}
+
+func (l *lines) add(a arena, r ref) {
+	cover := covers[r&kindMask]
+	start := address(unsafe.SliceData(a)) + uintptr(r.offset()) + cover.skip
+	l.addFrom(start, int((start%cacheLine+cover.size+cacheLine-1)/cacheLine))
+}
+
+// addFrom always writes recordLines addresses, as a branch on the count would be mispredicted.
+func (l *lines) addFrom(start uintptr, count int) {
+	next := (*[recordLines]uintptr)(l.addresses[l.count:])
+	next[0], next[1], next[2], next[3], next[4] = start, start+cacheLine, start+2*cacheLine, start+3*cacheLine, start+4*cacheLine
+	if l.count += count; l.count >= linesTogether {
+		l.flush()
 	}
-	return append(lines, start, start+nodeSize-1)
+}
+
+func (l *lines) flush() {
+	hint(l.addresses[:l.count])
+	l.count = 0
 }
 
 func address[T any](p *T) uintptr { return uintptr(unsafe.Pointer(p)) }

@@ -9,7 +9,6 @@ import (
 // once the walk's plan has run.
 type recorder struct {
 	arena  arena
-	origin int   // the offset that arena's first byte will have
 	open   []ref // finished subtrees that have no parent yet
 	blanks []blank
 
@@ -28,8 +27,8 @@ type blank struct {
 }
 
 // reset forgets everything but the open subtrees.
-func (r *recorder) reset(origin int) {
-	r.arena, r.origin, r.blanks = r.arena[:0], origin, r.blanks[:0]
+func (r *recorder) reset() {
+	r.arena, r.blanks = r.arena[:0], r.blanks[:0]
 	r.previous, r.linked, r.moved, r.movedTo = r.previous[:0], r.linked[:0], nil, r.movedTo[:0]
 }
 
@@ -64,7 +63,7 @@ func (r *recorder) Node(hash insert.Ref) {
 
 func (r *recorder) add(size int, kind ref, hash insert.Ref) arena {
 	end := r.arena.extend(size)
-	r.open = append(r.open, makeRef(r.origin+end, kind))
+	r.open = append(r.open, makeRef(end, kind))
 	r.blanks = append(r.blanks, blank{end, hash})
 	return r.arena[end:]
 }

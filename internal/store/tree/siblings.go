@@ -21,6 +21,11 @@ type siblingLists struct {
 type siblingList struct {
 	id         proof.Hash
 	start, end int
+
+	// The bucket at the end of the path, so that Prove need not walk it again.
+	count int
+	chain proof.Hash
+	tags  tagRoom
 }
 
 func (l *siblingLists) reset(s *Snapshot, w *insert.Walker) {
@@ -47,12 +52,17 @@ func (l *siblingLists) add(w *insert.Walker, layers stack, id *proof.Hash) {
 	for shift := proof.TopDepth - 1; shift >= 0; shift-- {
 		hashes = append(hashes, l.of.top[(proof.Subtrees+int(id[0]))>>shift^1])
 	}
-	for i, p := range layers.siblings(make([]place, 0, usualDepth), id) {
+	places, f := layers.siblings(make([]place, 0, usualDepth), id, &l.room)
+	l.lists = append(l.lists, siblingList{})
+	list := &l.lists[len(l.lists)-1]
+	list.id, list.count, list.chain = *id, f.count(), *f.chain
+	copy(list.tags[:], f.tags)
+	for i, p := range places {
 		a, depth := layers[p.layer].arena, proof.TopDepth+i
 		var hash insert.Ref
 		switch {
 		case p.ref.isTwig():
-			hash = a.askTwig(w, p.ref)
+			hash = a.askTwig(w, 0, p.ref)
 		case p.ref.isNode():
 			hashes = append(hashes, *a.hash(p.ref))
 			continue
@@ -65,7 +75,7 @@ func (l *siblingLists) add(w *insert.Walker, layers stack, id *proof.Hash) {
 		}
 		l.blanks, hashes = append(l.blanks, blank{len(hashes), hash}), append(hashes, proof.Hash{})
 	}
-	l.lists, l.hashes = append(l.lists, siblingList{*id, len(l.hashes), len(hashes)}), hashes
+	list.start, list.end, l.hashes = len(l.hashes), len(hashes), hashes
 }
 
 func (l *siblingLists) finish(w *insert.Walker) {
@@ -75,19 +85,19 @@ func (l *siblingLists) finish(w *insert.Walker) {
 	}
 }
 
-// siblingsOf returns a state's siblings, if the batch has them for that snapshot. The batch may be nil.
-func (batch *Batch) siblingsOf(s *Snapshot, id *proof.Hash) []proof.Hash {
+// siblingsOf returns a state's siblings and its bucket, if the batch has them for that snapshot. The batch may be nil.
+func (batch *Batch) siblingsOf(s *Snapshot, id *proof.Hash) (_ []proof.Hash, f found) {
 	if batch == nil || batch.siblings.of != s {
-		return nil
+		return nil, f
 	}
 	l := &batch.siblings
 	for i := l.next; i < len(l.lists); i++ {
 		if list := &l.lists[i]; list.id == *id {
 			l.next = i + 1
-			return l.hashes[list.start:list.end]
+			return l.hashes[list.start:list.end], found{list.tags[:list.count*proof.TagSize], &list.chain, list.end - list.start}
 		}
 	}
-	return nil
+	return nil, f
 }
 
 // appendSiblings is for a state by itself.
@@ -106,8 +116,8 @@ func askBucket(w *insert.Walker, tags []byte, chain *proof.Hash) insert.Ref {
 	return w.Bucket(tags, w.Known(chain))
 }
 
-// askTwig asks for a twig's hash. No twig lies under another, so all go in one wave whatever their depths.
-func (a arena) askTwig(w *insert.Walker, r ref) insert.Ref {
+// askTwig asks for a twig's hash. No twig lies under another, so with no other nodes all can be given one depth.
+func (a arena) askTwig(w *insert.Walker, depth int, r ref) insert.Ref {
 	left, right := a.child(r, 0), a.child(r, 1)
-	return w.Node(0, askBucket(w, a.tags(left), a.hash(left)), askBucket(w, a.tags(right), a.hash(right)))
+	return w.Node(depth, askBucket(w, a.tags(left), a.hash(left)), askBucket(w, a.tags(right), a.hash(right)))
 }

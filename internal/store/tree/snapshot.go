@@ -89,7 +89,10 @@ func (s *Snapshot) Prove(dst []byte, id proof.Hash, batch *Batch) (out []byte, l
 		return dst, leaf, false, err
 	}
 	var room tagRoom
-	f := layers.find(&id, &room)
+	siblings, f := batch.siblingsOf(s, &id)
+	if siblings == nil {
+		f = layers.find(&id, &room)
+	}
 	b, tags := f.describe(&id), append(room[:0], f.tags...)
 	needed := b.count - proof.FindTag(tags, shape.Tag(id))
 	chain, tail, ok := batch.tail(&b, b.count-needed)
@@ -108,7 +111,6 @@ func (s *Snapshot) Prove(dst []byte, id proof.Hash, batch *Batch) (out []byte, l
 		}
 		tail = b.leaves
 	}
-	siblings := batch.siblingsOf(s, &id)
 	if siblings == nil {
 		siblings = s.appendSiblings(make([]proof.Hash, 0, usualDepth), layers, &id)
 	}

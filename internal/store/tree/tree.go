@@ -45,6 +45,8 @@ var (
 	ErrStale = errors.New("tree: a later round has replaced this one; use the newest snapshot")
 	// ErrNeedsRead means that memory is not enough for a proof.
 	ErrNeedsRead = errors.New("tree: the proof needs a read from disk")
+	// ErrFull means that a subtree can hold no more leaves. Full says so long before.
+	ErrFull = errors.New("tree: a subtree is full, as a network holds at most 200 billion leaves")
 	// ErrOutOfRange means that an ID belongs to another shard.
 	ErrOutOfRange = errors.New("tree: the state ID is outside this tree's range; ask the shard that owns it")
 )
@@ -60,10 +62,13 @@ func (e *DamageError) Error() string {
 // Tree is a range of subtrees.
 type Tree struct {
 	shape  proof.Shape
+	sizes  *sizes
 	source Source
 	bases  [proof.Subtrees]base
 	cache  cache
 	hot    hotBuckets
+
+	minShare int // candidates
 
 	mu      sync.Mutex // for changing latest and pending
 	latest  atomic.Pointer[Snapshot]
@@ -74,10 +79,13 @@ type Tree struct {
 
 // New returns an empty tree. Load its subtrees, then call Start.
 func New(shape proof.Shape, source Source) *Tree {
-	t := &Tree{shape: shape, source: source}
+	t := &Tree{shape: shape, sizes: sizesFor(shape), source: source, minShare: minShareCandidates}
+	if shape != proof.Standard {
+		t.UseSmallParts()
+	}
 	t.cache.limit, t.hot.limit = cacheBytes, hotBytes
 	for i := range t.bases {
-		t.bases[i].hash = emptyRoot
+		t.bases[i].contents = t.empty(uint8(i))
 	}
 	return t
 }
@@ -151,7 +159,7 @@ func (t *Tree) FoldEach(before func(round uint64, patches func() []byte)) {
 }
 
 // Drop frees a subtree, which is then empty.
-func (t *Tree) Drop(subtree uint8) { t.bases[subtree].replace(contents{hash: emptyRoot}) }
+func (t *Tree) Drop(subtree uint8) { t.bases[subtree].replace(t.empty(subtree)) }
 
 // MemoryBytes returns the size of the base, which is the part that grows with
 // the tree and lies outside Go's heap. It never waits for a Fold.
@@ -163,13 +171,26 @@ func (t *Tree) MemoryBytes() int64 {
 	return total
 }
 
+// Full reports whether no more spends should be taken, because some subtree has used seven
+// eighths of its addresses. The rest are for the spends in flight, and for replicas with more garbage.
+func (t *Tree) Full() bool {
+	for i := range t.bases {
+		if t.bases[i].size.Load() >= int64(t.sizes.arena/8*7) {
+			return true
+		}
+	}
+	return false
+}
+
 // Close frees the tree. Calls that are running or come later fail safely.
 func (t *Tree) Close() {
 	t.mu.Lock()
 	t.latest.Store(nil)
 	t.mu.Unlock()
 	for i := range t.bases {
-		t.bases[i].replace(contents{})
+		closed := t.empty(uint8(i))
+		closed.hash = proof.Hash{} // which no view wants
+		t.bases[i].replace(closed)
 	}
 	t.cache.clear()
 	t.hot.clear()

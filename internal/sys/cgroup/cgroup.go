@@ -104,6 +104,19 @@ func (p *Parent) Leave(name string) error {
 	return p.Remove(name)
 }
 
+// Escape moves the calling process out of the named group, if it was started by a process in there.
+func Escape(name string) error {
+	p, err := find()
+	if err != nil || filepath.Base(p.dir) != name {
+		return nil //nolint:nilerr // where there are no groups, it is in none
+	}
+	home := filepath.Dir(p.dir)
+	if _, err := os.Stat(filepath.Join(home, uncapped)); err == nil {
+		home = filepath.Join(home, uncapped)
+	}
+	return join(home)
+}
+
 // Remove deletes the named group if it exists. It fails while the group holds a process.
 func (p *Parent) Remove(name string) error {
 	if err := os.Remove(filepath.Join(p.dir, name)); !errors.Is(err, fs.ErrNotExist) {

@@ -100,15 +100,17 @@ func Sub(fs FS, dir string) (FS, error) {
 	if err := fs.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	return subFS{fs, dir}, nil
+	return Renamed(fs, func(name string) string { return path.Join(dir, name) }), nil
 }
+
+// Renamed returns a view of fs in which each name stands for the one that in gives.
+func Renamed(fs FS, in func(name string) string) FS { return subFS{fs, in} }
 
 type subFS struct {
-	fs  FS
-	dir string
+	fs FS
+	in func(name string) string
 }
 
-func (s subFS) in(name string) string                  { return path.Join(s.dir, name) }
 func (s subFS) Create(name string) (File, error)       { return s.fs.Create(s.in(name)) }
 func (s subFS) Open(name string) (File, error)         { return s.fs.Open(s.in(name)) }
 func (s subFS) CreateDirect(name string) (File, error) { return s.fs.CreateDirect(s.in(name)) }

@@ -4,7 +4,8 @@
 // again, to find nothing. Unless every core is busy, that costs more than the message.
 // Paced connections are instead looked at together, once an interval, and each is
 // read only if it has something. After an interval with nothing, the next message
-// is read at once. Only Linux does this; elsewhere Pace does nothing.
+// is read at once. While their reader has no use for messages, they are left to gather
+// in the kernel, so that one read takes several. Only Linux does this; elsewhere Pace does nothing.
 package paced
 
 import (
@@ -14,10 +15,29 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
-// interval is the longest that pacing delays a read.
-const interval = 2 * time.Millisecond
+const (
+	// interval is the longest that pacing delays a write, or a read that is wanted.
+	interval = 2 * time.Millisecond
+	// readTime is allowed for reading all that has gathered.
+	readTime = 3 * time.Millisecond
+)
+
+// Group is connections that are read together. Once one is paced, it lasts as long as the process.
+type Group struct {
+	// Unwanted, if set, returns how long it is until anything that is read could be used.
+	Unwanted func() time.Duration
+
+	start   sync.Once
+	pollers pollers
+	readers runqueue.Queue
+}
+
+// Wait returns how long the oldest connection with something to read has waited to be served.
+func (g *Group) Wait() time.Duration { return g.readers.Wait() }
 
 // stream is the part of a connection that Pace replaces.
 type stream interface {
@@ -31,12 +51,13 @@ type stream interface {
 // Conn is an ordinary connection until Pace is called.
 type Conn struct {
 	net.Conn
+	group   *Group
 	paced   atomic.Pointer[socket]
 	closing sync.Mutex // so that Close cannot miss the socket that Pace is making
 }
 
 // New returns a connection that is not paced yet.
-func New(conn net.Conn) *Conn { return &Conn{Conn: conn} }
+func (g *Group) New(conn net.Conn) *Conn { return &Conn{Conn: conn, group: g} }
 
 // Pace paces the connection from now on, if it is TCP and the system has room.
 // No read or write may be under way, and no deadline set.
@@ -47,12 +68,27 @@ func (c *Conn) Pace() {
 	if !ok {
 		return
 	}
-	s, err := newSocket(tcp)
+	s, err := newSocket(tcp, c.group)
 	if err != nil {
 		return
 	}
 	c.paced.Store(s)
 	tcp.Close() // s has a descriptor of its own, which Go does not watch
+}
+
+// Serve calls read, which is to read the connection once, until that fails. No goroutine waits on a paced
+// connection meanwhile. When that has nothing, Read gives a temporary error, which read must return as it
+// is. It is then called again, by another goroutine and with woken set, once there may be more.
+// A read deadline ends the wait only if it is set to a time that has passed. Nothing may read the connection afterwards.
+func (c *Conn) Serve(read func(woken bool) error) error {
+	if s := c.paced.Load(); s != nil {
+		return s.serve(&c.group.readers, read)
+	}
+	for {
+		if err := read(false); err != nil {
+			return err
+		}
+	}
 }
 
 // SyscallConn lets a gateway peek at a socket that is not paced yet.

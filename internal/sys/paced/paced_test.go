@@ -1,10 +1,15 @@
 package paced
 
 import (
+	"bytes"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"net/http/httptest"
+	"os"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +17,11 @@ import (
 )
 
 // connect returns the two ends of a TCP connection. Neither is paced yet.
-func connect(t *testing.T) (near, far *Conn) {
+func connect(t *testing.T) (near, far *Conn) { return connectIn(t, &plain) }
+
+var plain Group
+
+func connectIn(t *testing.T, g *Group) (near, far *Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -26,7 +35,7 @@ func connect(t *testing.T) (near, far *Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	near, far = New(accepted), New(dialled)
+	near, far = g.New(accepted), g.New(dialled)
 	t.Cleanup(func() { near.Close(); far.Close() })
 	return near, far
 }
@@ -88,6 +97,10 @@ func TestNoMessageIsMissedAfterAPause(t *testing.T) {
 
 func TestAWriteWaitsForItsReader(t *testing.T) {
 	near, far := connect(t)
+	writeMoreThanFits(t, near, far)
+}
+
+func writeMoreThanFits(t *testing.T, near, far *Conn) {
 	within(t, near)
 	pace(t, near)
 	const size = 32 << 20 // more than the kernel will hold
@@ -107,4 +120,70 @@ func TestPacingDoesNotReopen(t *testing.T) {
 	if _, err := near.Write([]byte{1}); !errors.Is(err, net.ErrClosed) {
 		t.Fatal(err)
 	}
+}
+
+// serveAll returns what a served connection reads up to its first lasting error.
+func serveAll(c *Conn, through io.Reader) (got []byte, err error) {
+	err = c.Serve(func(bool) error {
+		piece := make([]byte, 100)
+		n, err := through.Read(piece)
+		got = append(got, piece[:n]...)
+		return err
+	})
+	return got, err
+}
+
+// trickle pauses within each write, so that the other end runs dry in the middle of a TLS record.
+type trickle struct{ net.Conn }
+
+func (c trickle) Write(p []byte) (int, error) {
+	first, _ := c.Conn.Write(p[:len(p)/3])
+	time.Sleep(2 * interval)
+	rest, err := c.Conn.Write(p[first:])
+	return first + rest, err
+}
+
+func TestTLSCanBeServed(t *testing.T) {
+	keys := httptest.NewTLSServer(nil)
+	defer keys.Close()
+	near, far := connect(t)
+	within(t, near)
+	sent := bytes.Repeat([]byte("0123456789"), 500)
+	go func() {
+		client := tls.Client(trickle{far}, &tls.Config{InsecureSkipVerify: true})
+		defer client.Close()
+		for record := range slices.Chunk(sent, 333) {
+			_, _ = client.Write(record)
+		}
+	}()
+	server := tls.Server(near, keys.TLS)
+	if err := server.Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	pace(t, near)
+	if got, err := serveAll(near, server); !bytes.Equal(got, sent) || !errors.Is(err, io.EOF) {
+		t.Fatalf("read %d bytes of %d, %v", len(got), len(sent), err)
+	}
+}
+
+func TestServingEnds(t *testing.T) {
+	for want, end := range map[error]func(near, far *Conn){
+		io.EOF:                 func(_, far *Conn) { far.Close() },
+		net.ErrClosed:          func(near, _ *Conn) { near.Close() },
+		os.ErrDeadlineExceeded: func(near, _ *Conn) { _ = near.SetDeadline(time.Now()) },
+	} {
+		for i := range 20 {
+			near, far := connect(t)
+			pace(t, near)
+			time.AfterFunc(time.Duration(i)*interval/10, func() { end(near, far) })
+			if _, err := serveAll(near, near); !errors.Is(err, want) {
+				t.Fatalf("got %v, want %v", err, want)
+			}
+		}
+	}
+}
+
+func TestWritesGoOnWhileReadsAreUnwanted(t *testing.T) {
+	near, far := connectIn(t, &Group{Unwanted: func() time.Duration { return time.Hour }})
+	writeMoreThanFits(t, near, far)
 }

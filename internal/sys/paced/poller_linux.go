@@ -10,20 +10,34 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// poller tells sockets when they may have become ready. It lasts as long as the process.
+// pollers are a group's. Writers have their own, so that they never wait for reads to be wanted.
+type pollers struct {
+	in, out *poller
+	err     error
+}
+
+func (g *Group) startPollers() {
+	in, inErr := newPoller(unix.EPOLLIN, g.Unwanted)
+	out, outErr := newPoller(unix.EPOLLOUT, nil)
+	g.pollers = pollers{in, out, errors.Join(inErr, outErr)}
+}
+
+// poller tells one direction of many sockets when it may have become ready.
 //
 // No thread waits on its epoll set, so a packet that arrives wakes none. To sleep
 // through a quiet time, it has Go watch a second set, the bell. The bell holds only
 // the first set, and rings once each time that it is armed.
 type poller struct {
-	set  int
-	bell syscall.RawConn
+	set      int
+	bell     syscall.RawConn
+	event    uint32               // the one that it waits for
+	unwanted func() time.Duration // may be nil
 
 	mu      sync.Mutex
-	sockets map[int32]*socket // by descriptor
+	watched map[int32]*direction // by descriptor
 }
 
-var sharedPoller = sync.OnceValues(func() (*poller, error) {
+func newPoller(event uint32, unwanted func() time.Duration) (*poller, error) {
 	set, setErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	bell, bellErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	err := errors.Join(setErr, bellErr, unix.SetNonblock(bell, true), unix.EpollCtl(bell, unix.EPOLL_CTL_ADD, set, new(unix.EpollEvent)))
@@ -36,34 +50,35 @@ var sharedPoller = sync.OnceValues(func() (*poller, error) {
 		file.Close()
 		return nil, err
 	}
-	p := &poller{set: set, sockets: map[int32]*socket{}}
+	p := &poller{set: set, event: event, unwanted: unwanted, watched: map[int32]*direction{}}
 	p.bell, _ = file.SyscallConn() // fails only without a file
 	go p.run()
 	return p, nil
-})
+}
 
 const endings = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 
-func (p *poller) add(s *socket) error {
+func (p *poller) add(fd int, d *direction) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.sockets[int32(s.fd)] = s
-	changes := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | endings | unix.EPOLLET, Fd: int32(s.fd)}
-	return unix.EpollCtl(p.set, unix.EPOLL_CTL_ADD, s.fd, &changes)
+	p.watched[int32(fd)] = d
+	changes := unix.EpollEvent{Events: p.event | endings | unix.EPOLLET, Fd: int32(fd)}
+	return unix.EpollCtl(p.set, unix.EPOLL_CTL_ADD, fd, &changes)
 }
 
 // remove comes before the descriptor is closed. An event already taken may then
 // reach the next socket with that number, which costs it only needless tries.
-func (p *poller) remove(s *socket) {
+func (p *poller) remove(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.sockets, int32(s.fd))
-	_ = unix.EpollCtl(p.set, unix.EPOLL_CTL_DEL, s.fd, nil) // fails only if adding it did
+	delete(p.watched, int32(fd))
+	_ = unix.EpollCtl(p.set, unix.EPOLL_CTL_DEL, fd, nil) // fails only if it was not added
 }
 
 func (p *poller) run() {
 	events := make([]unix.EpollEvent, 1024)
 	for {
+		rest := p.awaitWanted()
 		count, _ := unix.EpollWait(p.set, events, 0) // with no wait, nothing interrupts it
 		if count <= 0 {
 			p.awaitAny(events)
@@ -71,9 +86,19 @@ func (p *poller) run() {
 		}
 		p.tell(events[:count])
 		if count < len(events) {
-			time.Sleep(interval)
+			time.Sleep(rest)
 		}
 	}
+}
+
+// awaitWanted sleeps until just before reads are of use. It returns how long to rest after them.
+func (p *poller) awaitWanted() (rest time.Duration) {
+	if p.unwanted == nil {
+		return interval
+	}
+	left := max(p.unwanted(), 0)
+	time.Sleep(left - readTime)
+	return min(left, readTime) + interval
 }
 
 // awaitAny returns when the set has an event.
@@ -90,18 +115,13 @@ func (p *poller) tell(events []unix.EpollEvent) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, event := range events {
-		s := p.sockets[event.Fd]
-		if s == nil {
+		d := p.watched[event.Fd]
+		if d == nil {
 			continue
 		}
 		if event.Events&endings != 0 {
-			s.hungUp.Store(true)
+			d.hungUp.Store(true)
 		}
-		if event.Events&(unix.EPOLLIN|endings) != 0 {
-			s.in.tell()
-		}
-		if event.Events&(unix.EPOLLOUT|endings) != 0 {
-			s.out.tell()
-		}
+		d.tell()
 	}
 }

@@ -11,15 +11,14 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
 // socket is a TCP connection that the poller watches in Go's place.
 type socket struct {
-	poller  *poller
+	pollers pollers
 	in, out direction
-	// hungUp is set once the poller has seen the connection end. A read that stops
-	// short then no longer means that the next would find nothing.
-	hungUp atomic.Bool
 
 	// mu is shared during each system call, so that none meets a reused descriptor.
 	mu sync.RWMutex
@@ -33,30 +32,59 @@ type direction struct {
 	// news holds a token if the socket may have become ready, been closed or got a new deadline.
 	news     chan struct{}
 	deadline atomic.Pointer[time.Time] // nil if there is none
+	// hungUp is set once the poller has seen the connection end. A read that stops
+	// short then no longer means that the next would find nothing.
+	hungUp atomic.Bool
 
 	turn    sync.Mutex // held for a whole Read or Write
 	stalled bool       // another try is of no use before there is news
+	// While it is served, news wakes task, and a read does not wait for that.
+	served bool
+	task   runqueue.Task
 }
 
-func newSocket(tcp *net.TCPConn) (*socket, error) {
-	p, pollerErr := sharedPoller()
+func newSocket(tcp *net.TCPConn, g *Group) (*socket, error) {
+	g.start.Do(g.startPollers)
 	raw, err := tcp.SyscallConn()
-	if pollerErr != nil || err != nil {
-		return nil, errors.Join(pollerErr, err)
+	if g.pollers.err != nil || err != nil {
+		return nil, errors.Join(g.pollers.err, err)
 	}
-	s := &socket{poller: p}
+	s := &socket{pollers: g.pollers}
 	s.in.news, s.out.news = make(chan struct{}, 1), make(chan struct{}, 1)
 	var copyErr error
 	err = raw.Control(func(fd uintptr) { s.fd, copyErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if err != nil || copyErr != nil {
 		return nil, errors.Join(err, copyErr)
 	}
-	err = p.add(s)
+	err = errors.Join(s.pollers.in.add(s.fd, &s.in), s.pollers.out.add(s.fd, &s.out))
 	if err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+// errNothingYet is temporary, so TLS keeps what it has of a record.
+var errNothingYet = describe("read", unix.EAGAIN)
+
+func (s *socket) serve(readers *runqueue.Queue, read func(woken bool) error) error {
+	ended := make(chan error, 1)
+	s.in.served = true
+	readers.Start(&s.in.task, func() {
+		if !s.in.served {
+			return
+		}
+		s.in.stalled = false
+		err := read(true)
+		for err == nil {
+			err = read(false)
+		}
+		if !errors.Is(err, errNothingYet) {
+			s.in.served = false
+			ended <- err
+		}
+	})
+	return <-ended
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -66,10 +94,13 @@ func (s *socket) Read(p []byte) (int, error) {
 	s.in.turn.Lock()
 	defer s.in.turn.Unlock()
 	n, err := s.transfer(&s.in, unix.SYS_READ, p)
+	if s.in.stalled {
+		return 0, errNothingYet
+	}
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
-	s.in.stalled = err == nil && n < len(p) && !s.hungUp.Load()
+	s.in.stalled = err == nil && n < len(p) && !s.in.hungUp.Load()
 	return n, describe("read", err)
 }
 
@@ -95,6 +126,9 @@ func describe(operation string, err error) error {
 // transfer makes a system call, and again after each piece of news while that would block.
 func (s *socket) transfer(d *direction, call uintptr, p []byte) (int, error) {
 	for {
+		if d.stalled && d.served {
+			return 0, unix.EAGAIN
+		}
 		if d.stalled {
 			d.awaitNews()
 			d.stalled = false
@@ -138,6 +172,9 @@ func (d *direction) awaitNews() {
 }
 
 func (d *direction) tell() {
+	if d.task.Wake() {
+		return
+	}
 	select {
 	case d.news <- struct{}{}:
 	default:
@@ -163,10 +200,11 @@ func (s *socket) Close() error {
 	if s.fd == closedFD {
 		return describe("close", net.ErrClosed)
 	}
-	s.poller.remove(s)
+	s.pollers.in.remove(s.fd)
+	s.pollers.out.remove(s.fd)
 	err := unix.Close(s.fd)
 	s.fd = closedFD
-	s.hungUp.Store(true)
+	s.in.hungUp.Store(true)
 	s.in.tell()
 	s.out.tell()
 	return describe("close", err)

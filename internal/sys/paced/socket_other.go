@@ -5,8 +5,14 @@ package paced
 import (
 	"errors"
 	"net"
+
+	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
 type socket struct{ stream }
 
-func newSocket(*net.TCPConn) (*socket, error) { return nil, errors.ErrUnsupported }
+type pollers struct{}
+
+func newSocket(*net.TCPConn, *Group) (*socket, error) { return nil, errors.ErrUnsupported }
+
+func (*socket) serve(*runqueue.Queue, func(bool) error) error { return errors.ErrUnsupported }

@@ -29,3 +29,14 @@ func GiveUpAfter(conn net.Conn, wait time.Duration) { set(conn, giveUp, int(wait
 // LimitUnsent makes writes wait while the kernel holds so many bytes that it has yet to send.
 // It would otherwise take megabytes, which hides a full link from the writer.
 func LimitUnsent(conn net.Conn, bytes int) { set(conn, unsentLimit, bytes) }
+
+// ResetOnClose says whether closing conn drops what its peer has yet to acknowledge.
+func ResetOnClose(conn net.Conn, reset bool) {
+	seconds := -1
+	if reset {
+		seconds = 0
+	}
+	if tcp, ok := conn.(interface{ SetLinger(seconds int) error }); ok {
+		_ = tcp.SetLinger(seconds) // fails only once it is closed
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"os"
+	"syscall"
 )
 
 // BatchSize is the most datagrams that one system call moves.
@@ -59,6 +61,22 @@ func Listen(address string) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newSocket(conn)
+}
+
+// FromFile takes up a socket that another process has opened. It does not close file.
+func FromFile(file *os.File) (*Socket, error) {
+	conn, err := net.FilePacketConn(file)
+	if err != nil {
+		return nil, err
+	}
+	return newSocket(conn)
+}
+
+// SyscallConn implements syscall.Conn.
+func (s *Socket) SyscallConn() (syscall.RawConn, error) { return s.conn.SyscallConn() }
+
+func newSocket(conn net.PacketConn) (*Socket, error) {
 	s := &Socket{conn: conn.(*net.UDPConn)}
 	_, _ = s.conn.SetReadBuffer(WantedBuffer), s.conn.SetWriteBuffer(WantedBuffer) // smaller ones work
 	if err := s.prepare(); err != nil {

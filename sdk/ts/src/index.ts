@@ -17,7 +17,7 @@ export type {
   Unknown,
 } from "./client/result.js";
 export { AnswerDiffersError, BadAnswerError, ForkError, UnavailableError } from "./client/result.js";
-export type { NodeStatus, Status } from "./client/rounds.js";
+export type { NodeStatus, Problem, Status } from "./client/rounds.js";
 export { NotTakenError, type Stream, type StreamOptions, type StreamSpendOptions } from "./client/stream.js";
 export { type Decision, Gate, type Scans } from "./gate.js";
 export type { Refusal } from "./machine/events.js";

@@ -131,6 +131,7 @@ for (const carrier of CARRIERS) {
       await assert.rejects(client.prove([id], { timeoutMs: 1300 }), /mirror.*maxAgeMs/);
       await assert.rejects(via.lookup(id, { maxAgeMs: 4000 }), /too old/);
       await assert.rejects(client.prove([id], { maxAgeMs: 4000 }), /too old/);
+      await assert.rejects(via.lookup(id, { maxAgeMs: Infinity, confirmed: true }), /mirror.*maxAgeMs/);
       const found = await via.lookup(id, { maxAgeMs: 6000 });
       assert.deepEqual([found.outcome, found.confirmed, client.wrongAnswers], ["unspent", false, 0]);
       assert.equal((await client.refresh(sdk.toProofFile(found), { maxAgeMs: 6000 })).state_id, id);

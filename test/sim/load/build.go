@@ -19,12 +19,13 @@ var counts = map[string][]string{
 		"minRoom", "maxRoom", "GatherSpends", "minBatch", "MaxArrivals", "minWindow", "firstRate",
 		"defaultMaxRate", "defaultMinStep", "defaultMaxSlice", "MaxWaiters",
 	},
-	"internal/shard/prove":       {"sharedProofs", "maxLookups", "maxQueuedReads"},
-	"internal/shard":             {"rememberedSpends"},
-	"internal/shard/answer":      {"maxUnsent", "maxQueued"},
-	"internal/shard/ledger":      {"minBusyRound", "minHintedRound", "readAhead"},
-	"internal/gateway/dispatch":  {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "farHandicap", "maxClaims", "fullBatch", "fullInbox"},
-	"internal/gateway/admission": {"minRate"},
+	"internal/shard/prove":        {"sharedProofs", "maxLookups", "maxQueuedReads"},
+	"internal/shard":              {"rememberedSpends"},
+	"internal/consensus/shardlog": {"maxRunBytes"},
+	"internal/shard/answer":       {"maxUnsent", "maxQueued"},
+	"internal/shard/ledger":       {"minBusyRound", "minHintedRound", "readAhead"},
+	"internal/gateway/dispatch":   {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "farHandicap", "maxClaims", "fullBatch", "fullInbox"},
+	"internal/gateway/admission":  {"minRate"},
 }
 
 // shares names the constants that give what one spend takes. The scaled build multiplies them.

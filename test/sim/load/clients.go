@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -27,6 +28,7 @@ const (
 	crafted    // a true spend, whose ID was ground to share a prefix with others
 	newLookup  // of a state that is unspent
 	heavySpend // a true spend of a caller who sends far more than others
+	insistence // a stubborn wallet's poll or retry
 )
 
 // client is a stream. It stands for work.Scale real ones.
@@ -55,6 +57,8 @@ type request struct {
 	order   dispatch.Order
 	tries   map[int]*try
 	wake    requests.Time
+	first   *request // of its wallet, if it is an insistence
+	proved  bool     // it is a new spend, and its wallet has a proof
 
 	born, ended time.Duration
 	accepted    bool
@@ -69,11 +73,33 @@ type try struct {
 	gateway *gateway
 }
 
-func (r *run) send(from *client, k kind, o dispatch.Order) {
+func (r *run) send(from *client, k kind, o dispatch.Order) *request {
 	q := &request{run: r, client: from, kind: k, order: o, tries: map[int]*try{}, born: r.Elapsed(), wake: requests.Never}
 	r.requests = append(r.requests, q)
 	q.machine.Start(from.Client, q.born, &requests.Ask{Lookup: o.Lookup, ID: o.ID, Payload: o.Spend.Payload, Carrier: requests.Stream, Timeout: clientTimeout})
 	q.act()
+	if k == newSpend && r.Stubborn > 0 && r.Chance(r.Stubborn) {
+		q.insist(r.Chance(0.5))
+	}
+	return q
+}
+
+// insist does what an unruly client of bench does.
+func (q *request) insist(polls bool) {
+	const overdueAfter = 2 * time.Second
+	r := q.run
+	r.After(time.Second-r.Elapsed()%time.Second, func() {
+		age := r.Elapsed() - q.born
+		switch {
+		case q.proved || age > clientTimeout:
+			return
+		case polls:
+			r.send(r.anyClient(), insistence, dispatch.Order{Lookup: true, ID: q.order.ID})
+		case age >= overdueAfter:
+			r.send(r.anyClient(), insistence, q.order).first = q
+		}
+		q.insist(polls)
+	})
 }
 
 func (q *request) step(e requests.Event) {
@@ -118,7 +144,8 @@ func (q *request) finish() {
 	default:
 		q.outcome = pb.Outcome_OUTCOME_UNKNOWN
 	}
-	if q.kind == newSpend && q.outcome == pb.Outcome_OUTCOME_CERTIFIED {
+	if first := cmp.Or(q.first, q); first.kind == newSpend && q.outcome == pb.Outcome_OUTCOME_CERTIFIED && !first.proved {
+		first.proved = true
 		q.run.certified = append(q.run.certified, q)
 	}
 }

@@ -41,7 +41,9 @@ type gateway struct {
 	admitted, refused  inbox
 	sweepDue           dispatch.Instant
 
-	written      int64 // final answers, other than refusals
+	inFlight     int // admitted requests whose final answer has yet to be written
+	written      int // final answers since the last signs, other than refusals
+	certified    int // spends, likewise
 	unsentProofs int
 	outOfMemory  bool
 }
@@ -80,6 +82,9 @@ func (*gateway) Resent() {}
 
 // Finished implements dispatch.Meter.
 func (g *gateway) Finished(final dispatch.Reply, _ bool, _ time.Duration) {
+	if final.Outcome == certified {
+		g.certified++
+	}
 	if intake.LosesPasses(final) {
 		g.passes.Revoke(passes.KeyOf(&final.ID))
 	}
@@ -88,10 +93,14 @@ func (g *gateway) Finished(final dispatch.Reply, _ bool, _ time.Duration) {
 func (g *gateway) observe() {
 	memory := float64(g.dispatcher.Pending()) / maxPending
 	g.outOfMemory = memory >= 1
+	some, all := g.view.ShardsRefuse(g.Elapsed())
 	g.controller.Observe(g.Elapsed(), admission.Signs{
 		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory,
-		ShardsRefuse: g.view.ShardsRefuse(g.Elapsed()), Backlog: g.view.CatchingUp(), Finished: g.written,
+		ShardsRefuse: some, Flooded: all, Backlog: g.view.CatchingUp(),
+		InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Certified: g.certified,
 	})
+	g.view.Full.Store(g.controller.InSurge())
+	g.written, g.certified = 0, 0
 }
 
 // unsent is what each stream would find: they share the link evenly.
@@ -107,7 +116,7 @@ func (g *gateway) unsent() time.Duration {
 // admit is the intake's verdict on one request.
 func (g *gateway) admit(o *dispatch.Order, from *client) admission.Verdict {
 	from.account.NoteArrival(&o.ID)
-	request := admission.Request{From: &from.account, Lookup: o.Lookup, States: 1, Unsent: g.unsent()}
+	request := admission.Request{From: &from.account, Lookup: o.Lookup, States: 1, Connection: admission.Connection{Unsent: g.unsent()}}
 	place, verdict := g.controller.Admit(o.Born, request, func() bool { return !g.outOfMemory && g.passes.Use(o.Question()) })
 	if o.Place = place; verdict == admission.Admitted && !o.Lookup {
 		g.passes.Grant(passes.KeyOf(&o.ID))
@@ -126,9 +135,10 @@ func (g *gateway) receive(o dispatch.Order, from *try) {
 			return
 		}
 		if why == nil {
-			g.gather(&g.admitted, dispatch.Submission{Order: o, To: sink{g, from}})
+			g.inFlight++
+			g.gather(&g.admitted, dispatch.Submission{Order: o, To: sink{g, from, true}})
 		} else {
-			g.gather(&g.refused, dispatch.Submission{Order: o, To: sink{g, from}, Refusal: why})
+			g.gather(&g.refused, dispatch.Submission{Order: o, To: sink{g, from, false}, Refusal: why})
 		}
 	})
 }
@@ -214,7 +224,8 @@ func (g *gateway) setTimer() {
 // sink is a stream's outbox, for one request.
 type sink struct {
 	*gateway
-	to *try
+	to       *try
+	admitted bool
 }
 
 // Deliver implements dispatch.Sink.
@@ -227,6 +238,9 @@ func (s sink) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ time
 	s.write(reply, s.to, func() {
 		if served {
 			s.written++
+		}
+		if final && s.admitted {
+			s.inFlight--
 		}
 	})
 }

@@ -3,8 +3,12 @@ package load
 // gatewayScenarios are those in which the gateway is what runs short, or thinks so.
 var gatewayScenarios = []Scenario{
 	{Name: "gateway-after-outage", layout: Layout{Gateways: 1, GatewayCores: 1, CertifyDelay: 1500 * ms, Impatient: 0.2}, play: gatewayAfterOutage},
+	{Name: "gateway-sudden-load", layout: Layout{Gateways: 1, GatewayCores: 1, CertifyDelay: 1500 * ms}, play: gatewaySuddenLoad},
 	{Name: "gateway-slow-shard", layout: Layout{Gateways: 1, GatewayCores: 2}, play: gatewaySlowShard},
 	{Name: "gateway-surge-10x", layout: Layout{Gateways: 1, GatewayCores: 1}, play: gatewayFlood},
+	{Name: "on-sale-at-a-gateway", layout: Layout{Gateways: 1, GatewayCores: 1, CertifyDelay: 1500 * ms, Stubborn: 0.2}, play: onSale},
+	{Name: "on-sale-at-a-shard", layout: Layout{ReplicaCores: 1, CertifyDelay: 1500 * ms, Stubborn: 0.2}, play: onSale},
+	{Name: "on-sale-on-one-machine", layout: Layout{Gateways: 1, SharedCores: 4, CertifyDelay: 1500 * ms, Stubborn: 0.2}, play: onSale},
 	{Name: "gateway-heavy-caller", layout: Layout{Gateways: 1, GatewayCores: 1}, play: heavyCaller},
 	{Name: "shard-heavy-caller", layout: Layout{ReplicaCores: 1}, play: heavyCaller},
 	{Name: "another-callers-lookups", layout: Layout{ReplicaCores: 1}, play: anotherCallersLookups},
@@ -22,6 +26,16 @@ func gatewayAfterOutage(r *run) {
 	r.wait("5 s later", 20*second).after(5 * second).certifies(99)
 }
 
+// gatewaySuddenLoad doubles the load, to four fifths of what a gateway carries. Its answers then queue for most of each round.
+func gatewaySuddenLoad(r *run) {
+	r.warmUp(traffic{spends: 14_000})
+	r.Run(2 * second)
+	capacity := r.capacity()
+	r.Run(r.between(0, second))
+	r.offered.spends = 0.8 * capacity
+	r.wait("after", 10*second).allCertified()
+}
+
 // gatewaySlowShard has the only shard answer lookups late. The gateway has all the room that it had.
 func gatewaySlowShard(r *run) {
 	r.warmUp(traffic{spends: 20_000, unspent: 20_000})
@@ -37,6 +51,17 @@ func gatewayFlood(r *run) {
 	r.wait("flood", 15*second).goodput(90, capacity).nothingLost()
 	r.offered.spends = 18_000
 	r.wait("5 s later", 8*second).after(5 * second).p99(1300 * ms).allCertified()
+}
+
+// onSale offers four times the capacity. Those who were refused keep asking, and soon outnumber the new spends.
+func onSale(r *run) {
+	r.warmUp(traffic{spends: 14_000})
+	r.Run(2 * second)
+	capacity := r.capacity()
+	r.offered.spends = 4 * capacity
+	r.wait("surge", 16*second).after(second).goodput(90, capacity).refusalsP99(250 * ms).moves(1)
+	r.offered.spends = capacity / 2
+	r.wait("5 s later", 10*second).after(5 * second).certifies(99)
 }
 
 // heavyCaller has a few callers send true spends at twice the capacity, beside many who use half of it.

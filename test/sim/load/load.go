@@ -52,6 +52,8 @@ type Layout struct {
 	Spare int64
 	// Impatient is the share of wallets that ask about an accepted spend whose proof is late.
 	Impatient float64
+	// Stubborn is the share that poll or retry on every whole second until they have a proof, even if they were refused.
+	Stubborn float64
 	// Archive gives the network one, so that seats sync each step's spends before they attest it.
 	Archive bool
 }

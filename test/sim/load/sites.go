@@ -16,11 +16,15 @@ import (
 var fourSites = Layout{Shards: 4, Gateways: 4, ReplicaCores: 2, GatewayCores: 3, Impatient: 0.2}
 
 var siteScenarios = []Scenario{
-	{Name: "site-turns-slow", layout: fourSites, play: loseSite((*site).turnSlow, 3*second)},
+	{Name: "four-calm-sites", layout: Layout{Shards: 12, Gateways: 8, ReplicaCores: 2, GatewayCores: 4}, play: stayCalm},
+	{Name: "site-turns-slow", layout: fourSites, play: loseSite(turnSlow(600*ms), 3*second)},
+	{Name: "site-turns-400-ms-slow", layout: fourSites, play: loseSite(turnSlow(400*ms), 3*second)},
+	{Name: "site-turns-250-ms-slow", layout: fourSites, play: loseSite(turnSlow(250*ms), 3*second)},
 	{Name: "site-crashes", layout: fourSites, play: loseSite((*site).crash, untilLeadsReturn)},
 	{Name: "site-goes-silent", layout: fourSites, play: loseSite((*site).goSilent, 3*second)},
 	{Name: "site-is-cut-off", layout: fourSites, play: loseSite((*site).cutOff, 3*second)},
 	{Name: "site-freezes", layout: fourSites, play: loseSite((*site).freeze, 3*second)},
+	{Name: "on-sale-in-four-sites", layout: Layout{Shards: 4, Gateways: 4, ReplicaCores: 1, GatewayCores: 1.5, Stubborn: 0.2}, play: onSaleInFourSites},
 }
 
 const (
@@ -41,6 +45,15 @@ type site struct {
 	unheard   map[*client]time.Duration // since when each has waited for a mute gateway
 }
 
+// stayCalm loses no site. Its target leaves 60 ms of the aim to real machines.
+func stayCalm(r *run) {
+	r.Roster = sim.InFourSites(r.Roster)
+	r.watchSite("")
+	r.warmUp(traffic{spends: peak})
+	r.Run(3 * second)
+	r.wait("calm", 5*second).allCertified().moves(0).p99(1290 * ms)
+}
+
 // loseSite runs a fault, which returns its end, for longer than a spend's deadline. Seeds take the sites in turn.
 func loseSite(fault func(*site) (end func()), afterwards time.Duration) func(*run) {
 	return func(r *run) {
@@ -58,6 +71,21 @@ func loseSite(fault func(*site) (end func()), afterwards time.Duration) func(*ru
 			p.allCertified().atMost("p99.9, s", 3, func() float64 { return quantile(p.waits(newSpend, certified), len(p.waits(newSpend)), 0.999) })
 		}
 	}
+}
+
+// onSaleInFourSites loses no site, but fills the gateways, the leaders and the seats all at once.
+func onSaleInFourSites(r *run) {
+	const usual = 60_000
+	r.Roster = sim.InFourSites(r.Roster)
+	r.watchSite("")
+	r.each(r.Roster.Certifiers(), func(m *machine) { m.setCores(0.7) })
+	r.warmUp(traffic{spends: usual})
+	r.Run(4 * second)
+	capacity := r.capacity()
+	r.offered.spends = 1.5 * capacity
+	r.wait("surge", 25*second).goodput(70, capacity).certifiedWithin(10 * second).nothingLost()
+	r.offered.spends = usual
+	r.wait("10 s later", 13*second).after(10 * second).allCertified().p99(1600 * ms)
 }
 
 // watchSite puts the distance between all sites, and has links and clients obey the state of one.
@@ -162,7 +190,10 @@ func (s *site) freezeOnly(chosen func(*machine) bool) func() {
 	return func() { set(false) }
 }
 
-func (s *site) turnSlow() func() {
-	s.slowBy = 600 * ms
-	return func() { s.slowBy = 0 }
+// turnSlow by a little is the harder case, as nobody then finds the site silent.
+func turnSlow(by time.Duration) func(*site) func() {
+	return func(s *site) func() {
+		s.slowBy = by
+		return func() { s.slowBy = 0 }
+	}
 }

@@ -82,8 +82,8 @@ func compile(edits []Edit, command string, args ...string) error {
 	if err != nil {
 		return err
 	}
-	// Any other flag would have the standard library and every dependency compiled again.
-	build := exec.Command("go", append([]string{command, "-overlay", list}, args...)...)
+	// Linking is quicker with no debugging tables. A compiler flag would have the standard library and every dependency compiled again.
+	build := exec.Command("go", append([]string{command, "-ldflags=-s", "-overlay", list}, args...)...)
 	build.Dir = root
 	if out, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go %s: %w\n%s", command, err, out)

@@ -3,6 +3,8 @@ package wide
 import (
 	"fmt"
 	"reflect"
+	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
@@ -56,6 +58,14 @@ func measure(f func()) (took time.Duration, allocated int) {
 	took = time.Since(began)
 	metrics.Read(heapAllocs)
 	return took, int(heapAllocs[0].Value.Uint64() - before)
+}
+
+// countingSteadily runs f on one thread, with no collection. A collection counts every thread's
+// open spans at once, and would charge them all to whichever node was running.
+func countingSteadily(f func()) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	f()
 }
 
 // inPlaceOf runs the simulation's stand-in for something, and charges the loop for the real thing.

@@ -67,8 +67,10 @@ func TestNoNodesWorkGrowsWithTheSquareOfTheNetwork(t *testing.T) {
 		if sent, most := total(t, byKind).messages/seconds, replicas*gateways*forEachPair+replicas*forEachReplica+gateways*forEachGateway; sent > most {
 			t.Errorf("%d idle shards and %d gateways send %d messages a second, and may send %d", shards, gateways, sent, most)
 		}
-		byNode, _ := n.serve(10*shards, window)
-		sizes = append(sizes, byNode)
+		countingSteadily(func() {
+			byNode, _ := n.serve(10*shards, window)
+			sizes = append(sizes, byNode)
+		})
 	}
 	for _, role := range roles {
 		for name, measure := range measures {

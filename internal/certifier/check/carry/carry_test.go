@@ -27,6 +27,7 @@ func build(t *testing.T, shape proof.Shape, round uint64, old, added []proof.Lea
 	store.Add(old...)
 	built, roots := tree.New(shape, store), *proof.EmptyRoots()
 	defer built.Close()
+	built.UseSmallParts()
 	for s := range uint8(2) {
 		var err error
 		if roots[s], err = built.Load(s, round-1, store.Scan(s, round-1, 1024)); err != nil {

@@ -17,12 +17,11 @@ type receipt struct {
 	wire.Archived
 }
 
-// take notes a replica's word. It returns the round up to which most of that
-// shard's present replicas could be recovered from the place that the roster names.
-func (all receipts) take(r *roster.Roster, from roster.Node, m *wire.Archived) uint64 {
+// take notes a replica's word. It returns the round up to which most of some replicas
+// have read back what they archive, from the place that the roster names.
+func (all receipts) take(r *roster.Roster, from roster.Node, m *wire.Archived, replicas []roster.Node) uint64 {
 	all[from.Name] = receipt{from.Key, *m}
 	var rounds []uint64
-	replicas := r.Replicas(from.Shard)
 	for _, n := range replicas {
 		if said := all[n.Name]; bytes.Equal(said.key, n.Key) && said.Place == r.Archive && said.Based {
 			rounds = append(rounds, said.Round)

@@ -22,7 +22,7 @@ const (
 	maxWaiting = 64
 )
 
-// Rounds is the certified rounds that a voter has learned, until shard 0 has archived
+// Rounds is the certified rounds that a voter has learned, until most candidates have archived
 // them. If that is the only shard, no other disk has them. It lives on the loop.
 type Rounds struct {
 	env      loop.Env
@@ -143,7 +143,8 @@ func (k *Rounds) saved(count int) {
 // Hear takes a replica's word of how far its shard is archived.
 func (k *Rounds) Hear(from roster.Node, m *wire.Archived) {
 	k.series.measure()
-	if newest := k.newest.Header.Round; from.Shard == 0 && newest > spareRounds {
-		k.series.release(min(k.receipts.take(k.env.Roster(), from, m), newest-spareRounds))
+	r := k.env.Roster()
+	if newest := k.newest.Header.Round; newest > spareRounds && m.OfRounds && r.IsCandidate(from.Name) {
+		k.series.release(min(k.receipts.take(r, from, m, r.Candidates()), newest-spareRounds))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -134,8 +135,9 @@ func (k *Slices) Takes(shard uint16) bool {
 
 // Save syncs some steps of one slice, whose earlier steps it has saved. done hears false if the disk was full.
 func (k *Slices) Save(steps []Step, done func(saved bool)) {
-	fact := steps[0].Fact
-	k.shard(fact.Shard).append(fact.Round, func() (records []byte) {
+	fact, buffer := steps[0].Fact, buffers.Get().(*[]byte)
+	k.shard(fact.Shard).append(fact.Round, func() []byte {
+		records := (*buffer)[:0]
 		for _, step := range steps {
 			h := head{Fact: step.Fact, From: step.From}
 			for _, piece := range step.Spends {
@@ -144,15 +146,21 @@ func (k *Slices) Save(steps []Step, done func(saved bool)) {
 			records = disk.AppendRecord(records, wire.Pack(headVersion, h))
 			records = disk.AppendRecord(slices.Grow(records, disk.RecordHeader+h.Size), step.Spends...)
 		}
+		*buffer = records
 		return records
-	}, done)
+	}, func(saved bool) {
+		buffers.Put(buffer)
+		done(saved)
+	})
 }
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Handle takes a replica's word of how far its shard is archived, and the operator's requests.
 func (k *Slices) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Archived:
-		k.shard(from.Shard).release(k.receipts.take(k.env.Roster(), from, m))
+		k.shard(from.Shard).release(k.receipts.take(k.env.Roster(), from, m, k.env.Roster().Replicas(from.Shard)))
 	case *Request:
 		k.serve(from, m)
 	}

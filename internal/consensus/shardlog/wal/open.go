@@ -58,7 +58,7 @@ func (l *Log) recover() error {
 	group.SetLimit(scanners)
 	for i, s := range l.segments {
 		group.Go(func() (err error) {
-			scans[i], err = s.scan()
+			scans[i], err = l.options.Early.scan(s)
 			return err
 		})
 	}

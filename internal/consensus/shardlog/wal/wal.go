@@ -49,6 +49,7 @@ type Options struct {
 	SegmentBytes int64    // the size that segment files grow to
 	CacheBytes   int64    // data kept in memory once it is synced
 	Seed         [32]byte // differs at each start
+	Early        *Early   // may be nil
 }
 
 // Log is an open log.

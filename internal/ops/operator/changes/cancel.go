@@ -33,7 +33,7 @@ func CancelReplacement(ctx context.Context, o *operator.Operator, seat int) (Rep
 	}
 
 	overtaken := func() bool { return o.Committee()[seat] != o.Roster.Committee()[seat] }
-	ruledOut := handoverRuledOut()
+	ruledOut := flightsPassed()
 	err = o.Await(ctx, "rounds to be certified with no handover", func(s *operator.Survey) bool { return overtaken() || ruledOut(s) })
 	if err != nil {
 		return Replacement{}, err
@@ -73,11 +73,11 @@ func followOffice(ctx context.Context, o *operator.Operator, seat int, request s
 	return err
 }
 
-// handoverRuledOut returns a test for successive surveys. Once five certifiers have the roster, three
-// honest ones vote for no committee but the roster's. A handover that one of them voted for earlier was
+// flightsPassed returns a test for successive surveys. Once five certifiers have the roster, three
+// honest ones vote for no committee or split but the roster's. Another that one of them voted for earlier was
 // among the rounds in flight past its newest, whatever the sequencer asked of it. So a round later than
 // that shows that it has lost.
-func handoverRuledOut() func(*operator.Survey) bool {
+func flightsPassed() func(*operator.Survey) bool {
 	var lastInFlight uint64
 	return func(s *operator.Survey) bool {
 		told := slices.DeleteFunc(slices.Clone(s.Running), func(name string) bool { return !s.Current[name] })

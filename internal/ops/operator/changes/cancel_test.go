@@ -17,7 +17,7 @@ func TestACancellationCountsRoundsOnlyFromOneThatFiveCertifiersGave(t *testing.T
 		}
 		return s
 	}
-	ruledOut := handoverRuledOut()
+	ruledOut := flightsPassed()
 	for _, s := range []*operator.Survey{surveyAt(0, 0), surveyAt(0, 0), surveyAt(90, 4), surveyAt(100, 5), surveyAt(103, 5)} {
 		if ruledOut(s) {
 			t.Fatalf("a handover is ruled out at round %d, and rounds stopped at 100", s.Latest.Header.Round)

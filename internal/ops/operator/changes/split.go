@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
@@ -33,7 +32,7 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 	request := fmt.Sprintf(operator.SplitRequest+"%d at %d", parent, first)
 	change, err := o.Begin(ctx, request, func(d *operator.Draft, s *operator.Survey) error {
 		for _, earlier := range o.Roster.Splits {
-			if earlier.Parent == parent && earlier.First == first {
+			if earlier.Parent == parent && !o.Roster.CallsOff(earlier.Shard) && earlier.First == first {
 				shard = earlier.Shard
 				o.Say(fmt.Sprintf("this is the split that made shard %d, and no new one", shard))
 				return errDone
@@ -52,12 +51,11 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 		return SplitResult{}, err
 	}
 	var result SplitResult
-	err = o.Await(ctx, fmt.Sprintf("shard %d to copy its leaves and take over", shard), func(s *operator.Survey) (born bool) {
+	err = o.Await(ctx, fmt.Sprintf("shard %d to copy its leaves and take over", shard), func(s *operator.Survey) bool {
 		result.Round = s.Latest.Header.Round
 		result.Parent, _ = s.Latest.Cut.Of(parent)
-		result.Shard, born = s.Latest.Cut.Of(shard)
-		newReplicas := o.Roster.Replicas(shard)
-		return born && 2*s.CountReady(newReplicas, "") > len(newReplicas)
+		result.Shard, _ = s.Latest.Cut.Of(shard)
+		return serves(o.Roster, s, shard)
 	})
 	if err != nil {
 		return result, err
@@ -83,17 +81,9 @@ func checkLastSplitIsOwn(o *operator.Operator, s *operator.Survey, parent uint16
 	return nil
 }
 
-func middle(span proof.ShardCut) uint8 {
-	return span.First + uint8((int(span.Last)-int(span.First)+1)/2)
-}
-
 func planSplit(d *operator.Draft, s *operator.Survey, parent uint16, first uint8, replicas int, hosts []setup.Host) error {
-	if !s.RoundIsKnown() {
-		return operator.ErrNoRound
-	}
-	if awaited := operator.AwaitedSplits(d.Roster.Splits, s.Latest.Cut); len(awaited) > 0 {
-		return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it by running this command with --shard %d --at %d",
-			awaited[0].Parent, awaited[0].First)
+	if err := checkNoSplitAwaited(d.Roster, s); err != nil {
+		return err
 	}
 	span, ok := s.Latest.Cut.Of(parent)
 	if first == 0 {
@@ -107,13 +97,44 @@ func planSplit(d *operator.Draft, s *operator.Survey, parent uint16, first uint8
 	case first <= span.First || first > span.Last:
 		return fmt.Errorf("shard %d holds subtrees %d to %d, so --at must be from %d to %d", parent, span.First, span.Last, span.First+1, span.Last)
 	}
-	split := roster.Split{Parent: parent, Shard: parent + 1, First: first}
-	for shards := d.Roster.Shards(); slices.Contains(shards, split.Shard); {
-		split.Shard++
-	}
-	d.Joining = roster.NewReplicas(split.Shard, 0, cmp.Or(replicas, usualReplicas(d.Roster, parent)))
-	d.Roster.Splits = append(d.Roster.Splits, split)
+	addSplit(d, parent, first, replicas)
 	return d.Enlist(hosts)
+}
+
+// checkNoSplitAwaited reports why the certified cut may not be the one that a new split will meet.
+func checkNoSplitAwaited(r *roster.Roster, s *operator.Survey) error {
+	switch queue := r.SplitQueue(s.Latest.Cut); {
+	case !s.RoundIsKnown():
+		return operator.ErrNoRound
+	case len(r.Cancelling()) > 0:
+		return fmt.Errorf("a split is half called off: finish that with `keelstone split --cancel --shard %d`", parentOf(r, r.Cancelling()[0]))
+	case len(queue) > 0:
+		last := queue[len(queue)-1]
+		return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it by running this command with --shard %d --at %d, or call it off with --cancel",
+			last.Parent, last.First)
+	}
+	return nil
+}
+
+func parentOf(r *roster.Roster, shard uint16) uint16 {
+	origin, _ := r.Origin(shard)
+	return origin.Parent
+}
+
+func width(span proof.ShardCut) int { return int(span.Last) - int(span.First) + 1 }
+
+func middle(span proof.ShardCut) uint8 { return span.First + uint8(width(span)/2) }
+
+// addSplit puts a split in the draft, with replicas that are still to be enlisted.
+func addSplit(d *operator.Draft, parent uint16, first uint8, replicas int) {
+	shard := d.Roster.AddSplit(parent, first)
+	d.Joining = append(d.Joining, roster.NewReplicas(shard, 0, cmp.Or(replicas, usualReplicas(d.Roster, parent)))...)
+}
+
+// serves reports whether a certified round names a shard, and most of its replicas are ready.
+func serves(r *roster.Roster, s *operator.Survey, shard uint16) bool {
+	_, born := s.Latest.Cut.Of(shard)
+	return born && 2*s.CountReady(r.Replicas(shard), "") > len(r.Replicas(shard))
 }
 
 // usualReplicas is the size of a shard that is split from parent. Shard 0 may be

@@ -2,6 +2,7 @@ package rotation
 
 import (
 	"crypto/ed25519"
+	"reflect"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -46,6 +47,11 @@ func (t testimony) corroborated(held, own *roster.Roster) *roster.Roster {
 		})
 		kept.Nodes = append(kept.Nodes, n)
 	}
+	for _, shard := range held.Cancelled {
+		if t.agree(func(r *roster.Roster) bool { return r.CallsOff(shard) }) {
+			kept.Cancelled = append(kept.Cancelled, shard)
+		}
+	}
 	for _, s := range held.Restarts {
 		if t.agree(func(r *roster.Roster) bool { return slices.Contains(r.Restarts, s) }) {
 			kept.Restarts = append(kept.Restarts, s)
@@ -54,6 +60,9 @@ func (t testimony) corroborated(held, own *roster.Roster) *roster.Roster {
 	for _, other := range slices.Concat(t, testimony{held}) { // held's own goes last, and so wins
 		if t.agree(func(r *roster.Roster) bool { return r.Archive == other.Archive }) {
 			kept.Archive = other.Archive
+		}
+		if t.agree(func(r *roster.Roster) bool { return reflect.DeepEqual(r.Release, other.Release) }) {
+			kept.Release = other.Release
 		}
 	}
 	return kept

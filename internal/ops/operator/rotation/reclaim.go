@@ -7,8 +7,8 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/ops/upgrade"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -17,6 +17,7 @@ const (
 	maxHonestVersion = 1 << 32
 	maxKeptPort      = 60000
 	maxKeptKeys      = roster.MaxFormerKeys * 3 / 4
+	maxKeptCancelled = roster.MaxCancelled * 3 / 4
 )
 
 // nowhere is the address of a replica that cannot be dialled.
@@ -59,6 +60,19 @@ func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 	}
 	for _, held := range f.rosters {
 		m.addRestarts(held, f.latest.Cut)
+		m.addCancelled(held)
+	}
+	m.next.Cancelled = slices.DeleteFunc(m.next.Cancelled, func(shard uint16) bool {
+		_, born := f.latest.Cut.Of(shard)
+		return born
+	})
+	// Whoever signed it, the nodes run that release if their own operators have staged it. But one
+	// that this program cannot work with is a thief's, and would have every later command refused.
+	usable := func(r *roster.Roster) bool {
+		return !r.Release.IsZero() && upgrade.CheckCommand(r.Release, false) == nil
+	}
+	if newest := slices.IndexFunc(f.rosters, usable); newest >= 0 {
+		m.next.Release = f.rosters[newest].Release
 	}
 	for _, held := range slices.Concat(f.rosters, f.claimed) { // a liar's keys must not use up the room
 		m.addFormerKeys(held)
@@ -80,7 +94,7 @@ func (f *findings) splits() []roster.Split {
 			kept = append(kept, originOf(span, asked, cut))
 		}
 	}
-	awaited := operator.AwaitedSplits(asked, cut)
+	awaited := roster.AwaitedSplits(asked, cut)
 	kept = append(kept, awaited[:min(len(awaited), roster.MaxShards-len(cut))]...)
 	// The operator's own replicas need their split, even if a thief's has overtaken it.
 	for _, shard := range f.own.Shards() {
@@ -90,7 +104,7 @@ func (f *findings) splits() []roster.Split {
 			kept = append(kept, roster.Split{Shard: shard, Parent: bornOrZero(asked[at].Parent, cut), First: asked[at].First})
 		}
 	}
-	return operator.InOrder(kept)
+	return roster.InOrder(kept)
 }
 
 // originOf returns the split that made a shard. If none was asked for, the shard
@@ -194,6 +208,15 @@ func (m *merger) addRestarts(held *roster.Roster, cut proof.Cut) {
 		known, _ := m.next.RestartOf(s.Shard)
 		if m.hasShard(s.Shard) && !s.Awaits(cut) && s.At.Term > known.At.Term {
 			m.next.SetRestart(s)
+		}
+	}
+}
+
+// addCancelled keeps the numbers of the splits that were dropped, since a log may hold their entries.
+func (m *merger) addCancelled(held *roster.Roster) {
+	for _, shard := range held.Cancelled {
+		if len(m.next.Cancelled) < maxKeptCancelled && !m.hasShard(shard) && !m.next.CallsOff(shard) {
+			m.next.Cancelled = append(m.next.Cancelled, shard)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/upgrade"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -149,11 +150,35 @@ func TestEveryCertifiedShardKeepsAPlace(t *testing.T) {
 func TestASplitThatAnotherOvertookIsNotWaitedFor(t *testing.T) {
 	cut := proof.Cut{{Shard: 0, Last: 63}, {Shard: 1, First: 64, Last: 255}}
 	r := &roster.Roster{Splits: []roster.Split{{Shard: 1, First: 64}, {Shard: 2, First: 128}, {Parent: 2, Shard: 3, First: 200}}}
-	if awaited := operator.AwaitedSplits(r.Splits, cut); len(awaited) > 0 {
+	if awaited := roster.AwaitedSplits(r.Splits, cut); len(awaited) > 0 {
 		t.Errorf("it waits for %+v", awaited)
 	}
 	possible := []roster.Split{{Parent: 1, Shard: 4, First: 100}, {Parent: 4, Shard: 5, First: 255}}
-	if awaited := operator.AwaitedSplits(slices.Concat(r.Splits, possible), cut); !slices.Equal(awaited, possible) {
+	if awaited := roster.AwaitedSplits(slices.Concat(r.Splits, possible), cut); !slices.Equal(awaited, possible) {
 		t.Errorf("it waits for %+v", awaited)
+	}
+}
+
+func TestARotationKeepsNoReleaseThatWouldRefuseTheOperatorsCommands(t *testing.T) {
+	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(1, 3, 1))}
+	running := roster.Release{Program: upgrade.Own(), Format: upgrade.Own().NewestFormat, Round: 7}
+	for _, stolen := range []roster.Release{{Program: roster.Program{Protocol: 99}}, {Program: running.Program, Format: 99}} {
+		earlier, thiefs := own.Next(), own.Next().Next()
+		earlier.Release, thiefs.Release = running, stolen
+		f := &findings{own: own, genesis: proof.EvenCut(1), rosters: []*roster.Roster{thiefs, earlier, own}}
+		f.latest.Cut = f.genesis
+		if got := f.reclaim(config.Trust{Key: proof.PublicKey(unheldKey())}).Release; got.Round != running.Round {
+			t.Errorf("the release is %+v: %v", got, upgrade.CheckCommand(got, false))
+		}
+	}
+}
+
+func TestAShardThatWasBornAfterTheOperatorDroppedItIsListedAgain(t *testing.T) {
+	own := &roster.Roster{Version: 3, Nodes: withKeys(roster.Members(1, 3, 1)), Cancelled: []uint16{1}}
+	f := &findings{own: own, genesis: proof.EvenCut(1), rosters: []*roster.Roster{own}}
+	f.latest.Cut = proof.EvenCut(2)
+	next := f.reclaim(config.Trust{Key: proof.PublicKey(unheldKey())})
+	if origin, _ := next.Origin(1); next.Check() != nil || next.CallsOff(1) || origin.First != 128 || len(next.Replicas(1)) == 0 {
+		t.Fatalf("the roster is %+v (%v)", next, next.Check())
 	}
 }

@@ -114,3 +114,27 @@ func TestARotationWaitsForFiveCertifiersRounds(t *testing.T) {
 		t.Fatal("it would judge which restarts have happened by four certifiers' rounds")
 	}
 }
+
+func TestARotationWaitsForTheReplicasOfASplitThatAThiefCalledOff(t *testing.T) {
+	own := &roster.Roster{Version: 2, Nodes: withKeys(roster.Members(2, 3, 1))}
+	own.Splits = []roster.Split{{Parent: 0, Shard: 1, First: 128}}
+	thiefs := own.Next()
+	thiefs.Cancelled = []uint16{1}
+	thiefs.SettleCancellations(nil)
+	f := &findings{own: own, answered: map[string]bool{}, down: map[string]bool{}, bearers: roster.Seats}
+	var answers []heldRoster
+	for _, n := range own.Servers() {
+		if _, listed := thiefs.Node(n.Name); listed {
+			f.answered[n.Name], answers = true, append(answers, heldRoster{thiefs, n, true})
+		} else {
+			f.down[n.Name] = true
+		}
+	}
+	f.weigh(answers)
+	if awaited := f.awaited(true, nil); !strings.Contains(awaited, "aggregator-1-0") {
+		t.Errorf("it waits for %q", awaited)
+	}
+	if awaited := f.awaited(false, nil); awaited != "" {
+		t.Errorf("with its patience gone, it still waits for %s", awaited)
+	}
+}

@@ -20,6 +20,7 @@ var ErrDown = errors.New("the bucket is down")
 type Memory struct {
 	mu      sync.Mutex
 	objects map[string][]byte
+	names   []string // of the objects, in order
 	down    bool
 }
 
@@ -34,17 +35,35 @@ func (m *Memory) SetDown(down bool) {
 func (m *Memory) Names(prefix string) []string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.objects)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	return slices.Clone(m.withPrefix(prefix))
+}
+
+func (m *Memory) withPrefix(prefix string) []string {
+	start, _ := slices.BinarySearch(m.names, prefix)
+	end, _ := slices.BinarySearch(m.names, prefix+"\xff")
+	return m.names[start:end]
+}
+
+// set stores an object, or removes it if that is nil.
+func (m *Memory) set(name string, data []byte) {
+	i, listed := slices.BinarySearch(m.names, name)
+	switch {
+	case data != nil:
+		m.objects[name] = data
+		if !listed {
+			m.names = slices.Insert(m.names, i, name)
+		}
+	case listed:
+		delete(m.objects, name)
+		m.names = slices.Delete(m.names, i, i+1)
+	}
 }
 
 // Tamper replaces an object with what change makes of a copy, or removes it if that is nil.
 func (m *Memory) Tamper(name string, change func([]byte) []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.objects[name] = change(slices.Clone(m.objects[name]))
-	if m.objects[name] == nil {
-		delete(m.objects, name)
-	}
+	m.set(name, change(slices.Clone(m.objects[name])))
 }
 
 // Snapshot returns a function that takes the bucket back to what it holds now.
@@ -55,7 +74,7 @@ func (m *Memory) Snapshot() (restore func()) {
 	return func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.objects = maps.Clone(objects)
+		m.objects, m.names = maps.Clone(objects), slices.Sorted(maps.Keys(objects))
 	}
 }
 
@@ -80,12 +99,17 @@ func (m *Memory) put(name string, data []byte, replace bool) error {
 	case m.objects == nil:
 		m.objects = map[string][]byte{}
 	}
-	m.objects[name] = slices.Clone(data)
+	m.set(name, append([]byte{}, data...))
 	return nil
 }
 
 // Read implements bucket.Bucket.
-func (m *Memory) Read(_ context.Context, name string, limit int) ([]byte, error) {
+func (m *Memory) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	return m.ReadAt(ctx, name, 0, limit)
+}
+
+// ReadAt implements bucket.Bucket.
+func (m *Memory) ReadAt(_ context.Context, name string, offset, limit int) ([]byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	data, found := m.objects[name]
@@ -95,7 +119,7 @@ func (m *Memory) Read(_ context.Context, name string, limit int) ([]byte, error)
 	case !found:
 		return nil, fs.ErrNotExist
 	}
-	return slices.Clone(data[:min(len(data), limit)]), nil
+	return slices.Clone(data[min(len(data), offset):min(len(data), offset+limit)]), nil
 }
 
 // List implements bucket.Bucket.
@@ -105,17 +129,30 @@ func (m *Memory) List(_ context.Context, folder string) ([]bucket.Entry, error) 
 	if m.down {
 		return nil, ErrDown
 	}
-	sizes := map[string]int64{}
+	var entries []bucket.Entry
 	folder += "/"
-	for name, data := range m.objects {
-		if rest, inside := strings.CutPrefix(name, folder); inside {
-			child, _, _ := strings.Cut(rest, "/")
-			sizes[child] += int64(len(data))
+	for names := m.withPrefix(folder); len(names) > 0; {
+		child, _, isFolder := strings.Cut(names[0][len(folder):], "/")
+		entries = append(entries, bucket.Entry{Name: child, Size: int64(len(m.objects[folder+child]))})
+		if isFolder {
+			names = names[len(m.withPrefix(folder+child+"/")):]
+		} else {
+			names = names[1:]
 		}
 	}
-	var entries []bucket.Entry
-	for _, name := range slices.Sorted(maps.Keys(sizes)) {
-		entries = append(entries, bucket.Entry{Name: name, Size: sizes[name]})
-	}
+	slices.SortFunc(entries, func(a, b bucket.Entry) int { return strings.Compare(a.Name, b.Name) })
 	return entries, nil
+}
+
+// Delete implements bucket.Deleter.
+func (m *Memory) Delete(_ context.Context, folder string, names []string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.down {
+		return ErrDown
+	}
+	for _, name := range names {
+		m.set(folder+"/"+name, nil)
+	}
+	return nil
 }

@@ -106,8 +106,8 @@ export class UnavailableError extends Error {
 const MAX_REASON_LENGTH = 300;
 
 /** Makes a gateway's text safe to show on a terminal. */
-export function printable(text: string): string {
-  return text.slice(0, MAX_REASON_LENGTH).replace(/[\p{C}\p{Zl}\p{Zp}]/gu, " ");
+export function printable(text: string, longest = MAX_REASON_LENGTH): string {
+  return text.slice(0, longest).replace(/[\p{C}\p{Zl}\p{Zp}]/gu, " ");
 }
 
 export function messageOf(error: unknown): string {

@@ -22,6 +22,7 @@ import type { Trust } from "./trust.js";
 const STATUS_TIMEOUT_MS = 3000;
 /** The most rounds of a finished epoch that a watch holds back, so that one history path serves for them all. */
 const ROUNDS_PER_PATH = 64;
+const MAX_CAUSE_LENGTH = 1200;
 
 export interface NodeStatus {
   readonly name: string;
@@ -37,6 +38,20 @@ export interface NodeStatus {
   readonly version: string;
 }
 
+/** One cause of trouble in the network, in a gateway's opinion. */
+export interface Problem {
+  /** Such as "disk_slow". The runbook lists them. */
+  readonly kind: string;
+  /** "critical" (spends are refused or late) or "warning". */
+  readonly severity: string;
+  /** Those at fault. */
+  readonly nodes: readonly string[];
+  /** Sentences for a person. The effect may be empty. */
+  readonly cause: string;
+  readonly effect: string;
+  readonly next: string;
+}
+
 /** One gateway's view of the network. Only `latest` is verified. */
 export interface Status {
   readonly latest: CertifiedRound;
@@ -48,6 +63,8 @@ export interface Status {
   readonly shards: readonly number[];
   /** Each of those owns the state IDs whose first byte is from `first` to `last`. */
   readonly ranges: readonly { readonly shard: number; readonly first: number; readonly last: number }[];
+  /** Worst first. */
+  readonly problems: readonly Problem[];
 }
 
 /** A refusal that the caller has chosen to take from one gateway. */
@@ -241,7 +258,7 @@ export class Rounds {
   }
 
   async #statusOf(gateway: Gateway, signal: AbortSignal): Promise<Status> {
-    const status = await gateway.rpc.status({}, { signal });
+    const status = await gateway.rpc.status({ diagnose: true }, { signal });
     check(status.latest, "the status has no round");
     const latest = await this.#trust.round(gateway, status.latest.checkpoint, signal);
     // A gateway that has heard of no round since its start shows the genesis, which nobody can forge.
@@ -252,6 +269,14 @@ export class Rounds {
       paused: status.paused,
       shards: status.cut.map(({ shard }) => shard),
       ranges: status.cut.map(({ shard, first, last }) => ({ shard, first, last })),
+      problems: status.problems.map(({ kind, severity, nodes, cause, effect, next }) => ({
+        kind: printable(kind),
+        severity: printable(severity),
+        nodes: nodes.map((name) => printable(name)),
+        cause: printable(cause, MAX_CAUSE_LENGTH),
+        effect: printable(effect, MAX_CAUSE_LENGTH),
+        next: printable(next, MAX_CAUSE_LENGTH),
+      })),
       nodes: status.nodes.map(({ name, role, up, ready, leader, round, detail, version }) => ({
         name: printable(name),
         role: printable(role),

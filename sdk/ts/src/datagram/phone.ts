@@ -101,7 +101,8 @@ class Leg implements Channel {
     this.#sealingKey = kept;
     if (kept) return report({ kind: "ready", roundTripMs: kept.roundTripMs });
     const { awaitsKey } = this.#errand;
-    this.#datagram = awaitsKey ? format.bareHello(this.#id) : format.hello(this.#id, Boolean(this.#phone.network.ca));
+    const ownAuthority = Boolean(this.#phone.network.ca) || this.#url.protocol === "http:";
+    this.#datagram = awaitsKey ? format.bareHello(this.#id) : format.hello(this.#id, ownAuthority);
     this.repeat();
   }
 

@@ -35,7 +35,7 @@ export class Memory {
   /** Of answers that wait for a round, and of those that do not. */
   readonly lateRounds = new Lateness();
   readonly lateLookups = new Lateness();
-  readonly #throttles: Throttle[] = [];
+  readonly #throttles: { spends: Throttle; lookups: Throttle }[] = [];
 
   constructor(policy: Policy, place: Place, sent: SentSpends) {
     this.policy = policy;
@@ -43,8 +43,9 @@ export class Memory {
     this.sent = sent;
   }
 
-  throttle(gateway: number): Throttle {
-    this.#throttles[gateway] ??= new Throttle();
-    return this.#throttles[gateway];
+  /** A gateway refuses lookups long before spends, so each kind has its own. */
+  throttle(gateway: number, lookup: boolean): Throttle {
+    this.#throttles[gateway] ??= { spends: new Throttle(), lookups: new Throttle() };
+    return this.#throttles[gateway][lookup ? "lookups" : "spends"];
   }
 }

@@ -1,10 +1,13 @@
 import type { Action, Ask, CarrierName, Ending, Refusal } from "./events.js";
 import type { Memory } from "./memory.js";
 import type { Legacy } from "./sent.js";
+import type { Throttle } from "./throttle.js";
 import type { Try } from "./try.js";
 import * as waits from "./waits.js";
 
 const MAX_OPEN_TRIES = 8;
+/** This many are sent while HTTPS is being opened. */
+const MAX_RACING_HELLOS = 4;
 
 /** A request's state, and the choice of its next try or of its end. Machine adds what each event does. */
 export abstract class Course {
@@ -131,9 +134,9 @@ export abstract class Course {
       // Another try by datagram has a new socket, and goes to another of the gateway's addresses.
       const suffices = (t: Try) => !t.kept && (t.stage === "active" || t.carrier !== "datagram");
       if (this.open.some((t) => t.gateway === gateway && suffices(t))) continue;
-      const throttle = this.memory.throttle(gateway);
+      const throttle = this.throttle(gateway);
       // A gateway answers for a spend that it may hold even when it is busy.
-      if (this.#isUrgent || this.unsettled || !throttle.holds(this.now, this.memory.policy.random)) {
+      if (this.#isUrgent || this.unsettled || !throttle.holds(this.now)) {
         if (extra && !this.memory.budget.take()) return;
         [this.cursor, this.left] = [gateway + 1, Math.max(this.left - passed - 1, 0)];
         this.openAt(gateway, extra);
@@ -183,6 +186,7 @@ export abstract class Course {
     const times = { openedAt: this.now, sentAt: 0, repeatAt: Infinity, limitAt: this.limitAt, roundTripMs: 0 };
     const counts = { unanswered: 0, cookies: 0, parts: 0 };
     this.tries[number] = { number, carrier, gateway, extra, stage: "opening", ...times, ...counts };
+    this.throttle(gateway).open++;
     this.actions.push({ kind: "open", try: number, carrier, gateway });
     this.paused = false;
     this.askedTwice ||= extra;
@@ -205,10 +209,23 @@ export abstract class Course {
     return oldest.number;
   }
 
-  /** Opens HTTPS because datagrams do not get through. Their tries are still listened to. */
+  /**
+   * Opens HTTPS because datagrams do not get through. Their tries are still listened to, and the latest
+   * Hello is repeated: if the link is only full, a reply spares it the handshake's many packets.
+   */
   protected fallBack(): void {
     this.fellBack = true;
+    const latest = this.tries.filter((t) => t.stage === "opening" && t.carrier === "datagram").pop();
+    if (latest) this.repeatHello(latest);
     this.#useHttps(this.seenAt);
+  }
+
+  /** Races a handshake, until either carrier gets through. */
+  protected repeatHello(t: Try): void {
+    t.repeatAt = Infinity;
+    if (!this.fellBack || t.unanswered >= MAX_RACING_HELLOS) return;
+    this.transmit(t, "repeat");
+    t.repeatAt = this.backOff(waits.HELLO_MS, t.unanswered++);
   }
 
   #useHttps(gateway: number): void {
@@ -347,8 +364,13 @@ export abstract class Course {
     if (gateway !== this.seenAt && this.memory.place.move(this.seenAt, gateway)) this.seenAt = gateway;
   }
 
+  protected throttle(gateway: number): Throttle {
+    return this.memory.throttle(gateway, !this.ask.spend);
+  }
+
   protected close(t: Try): void {
     t.stage = "closed";
+    this.throttle(t.gateway).open--;
     this.actions.push({ kind: "close", try: t.number });
   }
 

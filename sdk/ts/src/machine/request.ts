@@ -52,7 +52,8 @@ export class Machine extends Course {
     for (const t of this.tries) {
       if (t.stage === "closed" || this.now < Math.min(t.limitAt, t.repeatAt)) continue;
       if (this.now < t.limitAt) {
-        if (t.unanswered < MAX_UNANSWERED) this.transmit(t, "repeat");
+        if (t.stage === "opening") this.repeatHello(t);
+        else if (t.unanswered < MAX_UNANSWERED) this.transmit(t, "repeat");
         else if (t.lastCall) this.#lose(t);
         else this.#fallSilent(t);
       } else if (t.stage === "active" && this.gateways > 1) {
@@ -270,12 +271,11 @@ export class Machine extends Course {
   }
 
   #refused(t: Try, { refusal, retryAfterMs, busy, notLogged, httpsRoom }: Refused): void {
-    const tookMs = t.stage === "opening" ? 0 : this.now - t.sentAt;
     this.close(t);
     [this.refusal, this.retryAfterMs, this.busy] = [refusal, retryAfterMs, busy];
     if (busy) {
       if (httpsRoom && this.mayFallBack) this.roomAt = t.gateway;
-      else this.memory.throttle(t.gateway).noteBusy(this.now, t.carrier, tookMs, retryAfterMs);
+      else this.throttle(t.gateway).noteBusy(this.now, retryAfterMs);
       [this.#busyCount, this.cursor, this.left] = [this.#busyCount + 1, t.gateway + 1, this.gateways - 1];
     } else if (t.carrier === "stream" && this.isOverRate) {
       this.memory.pace.noteRefused(this.now);

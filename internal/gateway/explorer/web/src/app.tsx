@@ -5,6 +5,7 @@ import { type Condition, conditionOf, LABELS, Trouble } from "./condition.js";
 import { NetworkTime } from "./finding.js";
 import { count, secondsBetween } from "./format.js";
 import { type Live, useLive } from "./live.js";
+import { Problems } from "./problems.js";
 import { Nodes, Rounds } from "./tables.js";
 
 /** The headline rate is the mean over this long. */
@@ -19,6 +20,7 @@ export function App({ client }: { client: Client }) {
       <Masthead condition={condition} />
       <main>
         <Trouble condition={condition} live={live} />
+        <Problems problems={live.status?.problems} outdated={live.polling !== "working"} />
         <dl class={`figures ${outdated}`}>
           <Figures live={live} condition={condition} />
         </dl>

@@ -4,6 +4,7 @@ import { COMMITTEE_SIZE, QUORUM, type Status } from "@keelstone/sdk";
 import { Banner } from "./banner.js";
 import { moment, sentence } from "./format.js";
 import type { Live } from "./live.js";
+import { isCritical } from "./problems.js";
 
 export const LABELS = {
   connecting: "Connecting",
@@ -28,7 +29,7 @@ export function conditionOf({ polling, feed, status, fork }: Live): Condition {
   if (polling === "starting" || !status) return "connecting";
   if (status.paused) return knowsOfPause(status) ? "paused" : "uninformed";
   if (feed === "failing") return "stalled";
-  if (closedShards(status).length > 0) return "degraded";
+  if (closedShards(status).length > 0 || status.problems.some(isCritical)) return "degraded";
   return feed === "starting" ? "connecting" : "live";
 }
 
@@ -87,7 +88,7 @@ export function Trouble({ condition, live: { status, fork } }: { condition: Cond
       </Banner>
     );
   }
-  if (condition === "degraded" && status) {
+  if (condition === "degraded" && status && closedShards(status).length > 0) {
     return (
       <Banner tone="warn" title="Some spends cannot be certified through this gateway now">
         {closedShards(status).join(" ")}

@@ -288,6 +288,7 @@ test("with a shard down it is not live", async () => {
   await shows("#condition", "Degraded");
   await shows(".banner", "This gateway hears from no leader of shard 1");
   const said = await page.locator("main > .banner").innerText();
+  await shows("#problems li", "Shard 1 has lost 3 of its 3 replicas");
   await look("degraded");
   for (const node of replicas) local.restart(node);
   await shows("#condition", "Live");

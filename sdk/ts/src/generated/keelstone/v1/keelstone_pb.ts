@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file keelstone/v1/keelstone.proto.
  */
 export const file_keelstone_v1_keelstone: GenFile = /*@__PURE__*/
-  fileDesc("ChxrZWVsc3RvbmUvdjEva2VlbHN0b25lLnByb3RvEgxrZWVsc3RvbmUudjEikgEKDFNwZW5kUmVxdWVzdBINCgVvd25lchgBIAEoCRIOCgZzb3VyY2UYAiABKAkSDwoHcGF5bG9hZBgDIAEoCRIRCglzaWduYXR1cmUYBCABKAkSFwoPcmV0dXJuX2FjY2VwdGVkGAUgASgIEhIKCmxhc3Rfcm91bmQYBiABKAQSEgoKaGVsZF9yb3VuZBgHIAEoBCJXCg1Mb29rdXBSZXF1ZXN0EhAKCHN0YXRlX2lkGAEgASgJEhEKCW1pbl9yb3VuZBgCIAEoBBINCgVub25jZRgDIAEoCRISCgpoZWxkX3JvdW5kGAQgASgEImsKDFByb3ZlUmVxdWVzdBIRCglzdGF0ZV9pZHMYASADKAkSEQoJbWluX3JvdW5kGAIgASgEEhIKCmZyb21fZXBvY2gYAyABKA0SDQoFbm9uY2UYBCABKAkSEgoKaGVsZF9yb3VuZBgFIAEoBCKuAQoNUHJvdmVSZXNwb25zZRIOCgZidW5kbGUYASABKAwSGAoLYXNfb2Zfcm91bmQYAiABKARIAIgBARImCgdmYWlsdXJlGAMgASgLMhUua2VlbHN0b25lLnYxLkZhaWx1cmUSFAoMY29uZmlybWF0aW9uGAQgASgMEhIKCm5vbmNlX3BhdGgYBSABKAwSEQoJaGVsZF9oYXNoGAYgASgMQg4KDF9hc19vZl9yb3VuZCLiAgoGQW5zd2VyEiYKB291dGNvbWUYASABKA4yFS5rZWVsc3RvbmUudjEuT3V0Y29tZRIQCghzdGF0ZV9pZBgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhIKBXJvdW5kGAQgASgESACIAQESGAoLYXNfb2Zfcm91bmQYBSABKARIAYgBARIsCgphY2NlcHRhbmNlGAYgASgLMhgua2VlbHN0b25lLnYxLkFjY2VwdGFuY2USJgoHZmFpbHVyZRgHIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlEg0KBXByb29mGAggASgMEhIKCmNoZWNrcG9pbnQYCSABKAwSDwoHcGVuZGluZxgKIAEoCBIUCgxjb25maXJtYXRpb24YCyABKAwSEgoKbm9uY2VfcGF0aBgMIAEoDBIRCgloZWxkX2hhc2gYDSABKAxCCAoGX3JvdW5kQg4KDF9hc19vZl9yb3VuZCJKCgpBY2NlcHRhbmNlEg0KBXNoYXJkGAEgASgNEgwKBHRlcm0YAiABKAQSDQoFaW5kZXgYAyABKAQSEAoIZGVhZGxpbmUYBCABKAQiqQEKB0ZhaWx1cmUSJgoHcmVmdXNhbBgBIAEoDjIVLmtlZWxzdG9uZS52MS5SZWZ1c2FsEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SIwoDY3V0GAQgAygLMhYua2VlbHN0b25lLnYxLlNoYXJkQ3V0EhQKDGdhdGV3YXlfYnVzeRgFIAEoCBISCgpub3RfbG9nZ2VkGAYgASgIIlMKCFNoYXJkQ3V0Eg0KBXNoYXJkGAEgASgNEg0KBWZpcnN0GAIgASgNEgwKBGxhc3QYAyABKA0SDAoEdGVybRgEIAEoBBINCgVpbmRleBgFIAEoBCJACg9FeGNoYW5nZVJlcXVlc3QSLQoIcmVxdWVzdHMYASADKAsyGy5rZWVsc3RvbmUudjEuU3RyZWFtUmVxdWVzdCKHAQoNU3RyZWFtUmVxdWVzdBILCgN0YWcYASABKAQSDQoFc3BlbmQYAiABKAwSEAoIc3RhdGVfaWQYAyABKAwSEQoJbWluX3JvdW5kGAQgASgEEg0KBW5vbmNlGAUgASgMEhIKCmhlbGRfcm91bmQYBiABKAQSEgoKZmlyc3Rfc2VuZBgHIAEoCCI/ChBFeGNoYW5nZVJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZWVsc3RvbmUudjEuU3RyZWFtQW5zd2VyIp8CCgxTdHJlYW1BbnN3ZXISCwoDdGFnGAEgASgEEiYKB291dGNvbWUYAiABKA4yFS5rZWVsc3RvbmUudjEuT3V0Y29tZRITCgthc19vZl9yb3VuZBgDIAEoBBISCgpjaGVja3BvaW50GAQgASgMEg0KBXByb29mGAUgASgMEiwKCmFjY2VwdGFuY2UYBiABKAsyGC5rZWVsc3RvbmUudjEuQWNjZXB0YW5jZRImCgdmYWlsdXJlGAcgASgLMhUua2VlbHN0b25lLnYxLkZhaWx1cmUSDwoHcGVuZGluZxgIIAEoCBIUCgxjb25maXJtYXRpb24YCSABKAwSEgoKbm9uY2VfcGF0aBgKIAEoDBIRCgloZWxkX2hhc2gYCyABKAwiIwoNU3RhdHVzUmVxdWVzdBISCgpoZWxkX3JvdW5kGAEgASgEItcBCg5TdGF0dXNSZXNwb25zZRIPCgduZXR3b3JrGAEgASgJEg8KB2dhdGV3YXkYAiABKAkSIwoGbGF0ZXN0GAMgASgLMhMua2VlbHN0b25lLnYxLlJvdW5kEg4KBnBhdXNlZBgEIAEoCBIhCgVub2RlcxgFIAMoCzISLmtlZWxzdG9uZS52MS5Ob2RlEiMKA2N1dBgGIAMoCzIWLmtlZWxzdG9uZS52MS5TaGFyZEN1dBImCgdhcmNoaXZlGA8gASgLMhUua2VlbHN0b25lLnYxLkFyY2hpdmUiNwoHQXJjaGl2ZRINCgVzdGF0ZRgBIAEoCRINCgVyb3VuZBgCIAEoBBIOCgZkZXRhaWwYAyABKAkitAEKBE5vZGUSDAoEbmFtZRgBIAEoCRIMCgRyb2xlGAIgASgJEgoKAnVwGAMgASgIEg0KBXJlYWR5GAQgASgIEg4KBmxlYWRlchgFIAEoCBINCgVyb3VuZBgGIAEoBBIOCgZkZXRhaWwYByABKAkSDwoHdmVyc2lvbhgIIAEoCRIMCgRzaXRlGAkgASgJEhEKCXNlcXVlbmNlchgKIAEoCBIUCgxxdW9ydW1fc3RhcnQYCyABKAgiQwoPR2V0Um91bmRSZXF1ZXN0EhIKBXJvdW5kGAEgASgESACIAQESEgoKaGVsZF9yb3VuZBgCIAEoBEIICgZfcm91bmQiMAoSV2F0Y2hSb3VuZHNSZXF1ZXN0EhEKBGZyb20YASABKARIAIgBAUIHCgVfZnJvbSKsAQoFUm91bmQSDQoFcm91bmQYASABKAQSDQoFZXBvY2gYAiABKA0SDwoHdGltZV9tcxgDIAEoAxIMCgRoYXNoGAQgASgJEhAKCHByZXZpb3VzGAUgASgJEgwKBHJvb3QYBiABKAkSDgoGbGVhdmVzGAcgASgEEg8KB3NpZ25lcnMYCCADKA0SEgoKY2hlY2twb2ludBgJIAEoDBIRCgloZWxkX2hhc2gYCiABKAwiKQoTR2V0SGFuZG92ZXJzUmVxdWVzdBISCgpmcm9tX2Vwb2NoGAEgASgNIikKFEdldEhhbmRvdmVyc1Jlc3BvbnNlEhEKCWhhbmRvdmVycxgBIAMoDCIuChJDb25zaXN0ZW5jeVJlcXVlc3QSDAoEZnJvbRgBIAEoBBIKCgJ0bxgCIAEoBCJiChNDb25zaXN0ZW5jeVJlc3BvbnNlEgwKBGZyb20YASABKAQSCgoCdG8YAiABKAQSEQoJZnJvbV9yb290GAMgASgJEg8KB3RvX3Jvb3QYBCABKAkSDQoFcHJvb2YYBSABKAwiOAoMQXVkaXRSZXF1ZXN0EgwKBGZyb20YASABKAQSCgoCdG8YAiABKAQSDgoGY3Vyc29yGAMgASgJIh0KDUF1ZGl0UmVzcG9uc2USDAoEcGFnZRgBIAEoDCIzCg5XaXRuZXNzUmVxdWVzdBISCgpjaGVja3BvaW50GAEgASgMEg0KBW90aGVyGAIgASgMIhEKD1dpdG5lc3NSZXNwb25zZSrfAQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFAoQT1VUQ09NRV9BQ0NFUFRFRBABEhUKEU9VVENPTUVfQ0VSVElGSUVEEAISFAoQT1VUQ09NRV9DT05GTElDVBADEhMKD09VVENPTUVfRVhQSVJFRBAEEhMKD09VVENPTUVfUkVGVVNFRBAFEhMKD09VVENPTUVfVU5LTk9XThAGEhEKDU9VVENPTUVfU1BFTlQQBxITCg9PVVRDT01FX1VOU1BFTlQQCBIRCg1PVVRDT01FX1BST09GEAkqwgEKB1JlZnVzYWwSFwoTUkVGVVNBTF9VTlNQRUNJRklFRBAAEhMKD1JFRlVTQUxfSU5WQUxJRBABEhYKElJFRlVTQUxfT1ZFUkxPQURFRBACEhAKDFJFRlVTQUxfRlVMTBADEhUKEVJFRlVTQUxfTk9fUVVPUlVNEAQSGAoUUkVGVVNBTF9VTkFVVEhPUklaRUQQBRIYChRSRUZVU0FMX1JBVEVfTElNSVRFRBAGEhQKEFJFRlVTQUxfVE9PX0xBVEUQBzK+BgoHR2F0ZXdheRI+CgVTcGVuZBIaLmtlZWxzdG9uZS52MS5TcGVuZFJlcXVlc3QaFC5rZWVsc3RvbmUudjEuQW5zd2VyIgOQAgISQAoGTG9va3VwEhsua2VlbHN0b25lLnYxLkxvb2t1cFJlcXVlc3QaFC5rZWVsc3RvbmUudjEuQW5zd2VyIgOQAgESRQoFUHJvdmUSGi5rZWVsc3RvbmUudjEuUHJvdmVSZXF1ZXN0Ghsua2VlbHN0b25lLnYxLlByb3ZlUmVzcG9uc2UiA5ACARJNCghFeGNoYW5nZRIdLmtlZWxzdG9uZS52MS5FeGNoYW5nZVJlcXVlc3QaHi5rZWVsc3RvbmUudjEuRXhjaGFuZ2VSZXNwb25zZSgBMAESSAoGU3RhdHVzEhsua2VlbHN0b25lLnYxLlN0YXR1c1JlcXVlc3QaHC5rZWVsc3RvbmUudjEuU3RhdHVzUmVzcG9uc2UiA5ACARJDCghHZXRSb3VuZBIdLmtlZWxzdG9uZS52MS5HZXRSb3VuZFJlcXVlc3QaEy5rZWVsc3RvbmUudjEuUm91bmQiA5ACARJGCgtXYXRjaFJvdW5kcxIgLmtlZWxzdG9uZS52MS5XYXRjaFJvdW5kc1JlcXVlc3QaEy5rZWVsc3RvbmUudjEuUm91bmQwARJaCgxHZXRIYW5kb3ZlcnMSIS5rZWVsc3RvbmUudjEuR2V0SGFuZG92ZXJzUmVxdWVzdBoiLmtlZWxzdG9uZS52MS5HZXRIYW5kb3ZlcnNSZXNwb25zZSIDkAIBElcKC0NvbnNpc3RlbmN5EiAua2VlbHN0b25lLnYxLkNvbnNpc3RlbmN5UmVxdWVzdBohLmtlZWxzdG9uZS52MS5Db25zaXN0ZW5jeVJlc3BvbnNlIgOQAgESQgoFQXVkaXQSGi5rZWVsc3RvbmUudjEuQXVkaXRSZXF1ZXN0Ghsua2VlbHN0b25lLnYxLkF1ZGl0UmVzcG9uc2UwARJLCgdXaXRuZXNzEhwua2VlbHN0b25lLnYxLldpdG5lc3NSZXF1ZXN0Gh0ua2VlbHN0b25lLnYxLldpdG5lc3NSZXNwb25zZSIDkAICQjpaOGtlZWxzdG9uZS5leGFtcGxlL2tlZWxzdG9uZS9hcGkva2VlbHN0b25lL3YxO2tlZWxzdG9uZXYxYgZwcm90bzM");
+  fileDesc("ChxrZWVsc3RvbmUvdjEva2VlbHN0b25lLnByb3RvEgxrZWVsc3RvbmUudjEikgEKDFNwZW5kUmVxdWVzdBINCgVvd25lchgBIAEoCRIOCgZzb3VyY2UYAiABKAkSDwoHcGF5bG9hZBgDIAEoCRIRCglzaWduYXR1cmUYBCABKAkSFwoPcmV0dXJuX2FjY2VwdGVkGAUgASgIEhIKCmxhc3Rfcm91bmQYBiABKAQSEgoKaGVsZF9yb3VuZBgHIAEoBCJXCg1Mb29rdXBSZXF1ZXN0EhAKCHN0YXRlX2lkGAEgASgJEhEKCW1pbl9yb3VuZBgCIAEoBBINCgVub25jZRgDIAEoCRISCgpoZWxkX3JvdW5kGAQgASgEImsKDFByb3ZlUmVxdWVzdBIRCglzdGF0ZV9pZHMYASADKAkSEQoJbWluX3JvdW5kGAIgASgEEhIKCmZyb21fZXBvY2gYAyABKA0SDQoFbm9uY2UYBCABKAkSEgoKaGVsZF9yb3VuZBgFIAEoBCKuAQoNUHJvdmVSZXNwb25zZRIOCgZidW5kbGUYASABKAwSGAoLYXNfb2Zfcm91bmQYAiABKARIAIgBARImCgdmYWlsdXJlGAMgASgLMhUua2VlbHN0b25lLnYxLkZhaWx1cmUSFAoMY29uZmlybWF0aW9uGAQgASgMEhIKCm5vbmNlX3BhdGgYBSABKAwSEQoJaGVsZF9oYXNoGAYgASgMQg4KDF9hc19vZl9yb3VuZCLiAgoGQW5zd2VyEiYKB291dGNvbWUYASABKA4yFS5rZWVsc3RvbmUudjEuT3V0Y29tZRIQCghzdGF0ZV9pZBgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhIKBXJvdW5kGAQgASgESACIAQESGAoLYXNfb2Zfcm91bmQYBSABKARIAYgBARIsCgphY2NlcHRhbmNlGAYgASgLMhgua2VlbHN0b25lLnYxLkFjY2VwdGFuY2USJgoHZmFpbHVyZRgHIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlEg0KBXByb29mGAggASgMEhIKCmNoZWNrcG9pbnQYCSABKAwSDwoHcGVuZGluZxgKIAEoCBIUCgxjb25maXJtYXRpb24YCyABKAwSEgoKbm9uY2VfcGF0aBgMIAEoDBIRCgloZWxkX2hhc2gYDSABKAxCCAoGX3JvdW5kQg4KDF9hc19vZl9yb3VuZCJKCgpBY2NlcHRhbmNlEg0KBXNoYXJkGAEgASgNEgwKBHRlcm0YAiABKAQSDQoFaW5kZXgYAyABKAQSEAoIZGVhZGxpbmUYBCABKAQiqQEKB0ZhaWx1cmUSJgoHcmVmdXNhbBgBIAEoDjIVLmtlZWxzdG9uZS52MS5SZWZ1c2FsEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SIwoDY3V0GAQgAygLMhYua2VlbHN0b25lLnYxLlNoYXJkQ3V0EhQKDGdhdGV3YXlfYnVzeRgFIAEoCBISCgpub3RfbG9nZ2VkGAYgASgIIlMKCFNoYXJkQ3V0Eg0KBXNoYXJkGAEgASgNEg0KBWZpcnN0GAIgASgNEgwKBGxhc3QYAyABKA0SDAoEdGVybRgEIAEoBBINCgVpbmRleBgFIAEoBCJACg9FeGNoYW5nZVJlcXVlc3QSLQoIcmVxdWVzdHMYASADKAsyGy5rZWVsc3RvbmUudjEuU3RyZWFtUmVxdWVzdCKHAQoNU3RyZWFtUmVxdWVzdBILCgN0YWcYASABKAQSDQoFc3BlbmQYAiABKAwSEAoIc3RhdGVfaWQYAyABKAwSEQoJbWluX3JvdW5kGAQgASgEEg0KBW5vbmNlGAUgASgMEhIKCmhlbGRfcm91bmQYBiABKAQSEgoKZmlyc3Rfc2VuZBgHIAEoCCI/ChBFeGNoYW5nZVJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZWVsc3RvbmUudjEuU3RyZWFtQW5zd2VyIp8CCgxTdHJlYW1BbnN3ZXISCwoDdGFnGAEgASgEEiYKB291dGNvbWUYAiABKA4yFS5rZWVsc3RvbmUudjEuT3V0Y29tZRITCgthc19vZl9yb3VuZBgDIAEoBBISCgpjaGVja3BvaW50GAQgASgMEg0KBXByb29mGAUgASgMEiwKCmFjY2VwdGFuY2UYBiABKAsyGC5rZWVsc3RvbmUudjEuQWNjZXB0YW5jZRImCgdmYWlsdXJlGAcgASgLMhUua2VlbHN0b25lLnYxLkZhaWx1cmUSDwoHcGVuZGluZxgIIAEoCBIUCgxjb25maXJtYXRpb24YCSABKAwSEgoKbm9uY2VfcGF0aBgKIAEoDBIRCgloZWxkX2hhc2gYCyABKAwiRwoNU3RhdHVzUmVxdWVzdBISCgpoZWxkX3JvdW5kGAEgASgEEhAKCGRpYWdub3NlGAIgASgIEhAKCGNhbl9zdG9wGAMgAygJIvQCCg5TdGF0dXNSZXNwb25zZRIPCgduZXR3b3JrGAEgASgJEg8KB2dhdGV3YXkYAiABKAkSIwoGbGF0ZXN0GAMgASgLMhMua2VlbHN0b25lLnYxLlJvdW5kEg4KBnBhdXNlZBgEIAEoCBIhCgVub2RlcxgFIAMoCzISLmtlZWxzdG9uZS52MS5Ob2RlEiMKA2N1dBgGIAMoCzIWLmtlZWxzdG9uZS52MS5TaGFyZEN1dBImCgdhcmNoaXZlGA8gASgLMhUua2VlbHN0b25lLnYxLkFyY2hpdmUSKQoJZm9yZWNhc3RzGBEgAygLMhYua2VlbHN0b25lLnYxLkZvcmVjYXN0EicKCHByb2JsZW1zGBIgAygLMhUua2VlbHN0b25lLnYxLlByb2JsZW0SJQoHbWFyZ2lucxgTIAMoCzIULmtlZWxzdG9uZS52MS5NYXJnaW4SIAoEc3RvcBgUIAEoCzISLmtlZWxzdG9uZS52MS5TdG9wIp8BCgdQcm9ibGVtEgwKBGtpbmQYASABKAkSEAoIc2V2ZXJpdHkYAiABKAkSDAoEbm9kZRgDIAEoCRINCgVub2RlcxgEIAMoCRISCgVzaGFyZBgFIAEoDUgAiAEBEgwKBHNpdGUYBiABKAkSDQoFY2F1c2UYByABKAkSDgoGZWZmZWN0GAggASgJEgwKBG5leHQYCSABKAlCCAoGX3NoYXJkInQKBk1hcmdpbhINCgVncm91cBgBIAEoCRISCgVzaGFyZBgCIAEoDUgAiAEBEg8KB21lbWJlcnMYAyABKA0SDwoHd29ya2luZxgEIAEoDRIMCgRzbG93GAUgASgNEg0KBXNwYXJlGAYgASgFQggKBl9zaGFyZCI2CgRTdG9wEgwKBHNhZmUYASABKAgSDQoFbm9kZXMYAiADKAkSEQoJb2JzdGFjbGVzGAMgAygJIkEKCEZvcmVjYXN0Eg0KBXNoYXJkGAEgASgNEhMKC21lbW9yeV9kYXlzGAIgASgNEhEKCWRpc2tfZGF5cxgDIAEoDSJVCgdBcmNoaXZlEg0KBXN0YXRlGAEgASgJEg0KBXJvdW5kGAIgASgEEg4KBmRldGFpbBgDIAEoCRISCgVzaGFyZBgEIAEoDUgAiAEBQggKBl9zaGFyZCK0AQoETm9kZRIMCgRuYW1lGAEgASgJEgwKBHJvbGUYAiABKAkSCgoCdXAYAyABKAgSDQoFcmVhZHkYBCABKAgSDgoGbGVhZGVyGAUgASgIEg0KBXJvdW5kGAYgASgEEg4KBmRldGFpbBgHIAEoCRIPCgd2ZXJzaW9uGAggASgJEgwKBHNpdGUYCSABKAkSEQoJc2VxdWVuY2VyGAogASgIEhQKDHF1b3J1bV9zdGFydBgLIAEoCCJDCg9HZXRSb3VuZFJlcXVlc3QSEgoFcm91bmQYASABKARIAIgBARISCgpoZWxkX3JvdW5kGAIgASgEQggKBl9yb3VuZCIwChJXYXRjaFJvdW5kc1JlcXVlc3QSEQoEZnJvbRgBIAEoBEgAiAEBQgcKBV9mcm9tIqwBCgVSb3VuZBINCgVyb3VuZBgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDEgwKBGhhc2gYBCABKAkSEAoIcHJldmlvdXMYBSABKAkSDAoEcm9vdBgGIAEoCRIOCgZsZWF2ZXMYByABKAQSDwoHc2lnbmVycxgIIAMoDRISCgpjaGVja3BvaW50GAkgASgMEhEKCWhlbGRfaGFzaBgKIAEoDCIpChNHZXRIYW5kb3ZlcnNSZXF1ZXN0EhIKCmZyb21fZXBvY2gYASABKA0iKQoUR2V0SGFuZG92ZXJzUmVzcG9uc2USEQoJaGFuZG92ZXJzGAEgAygMIi4KEkNvbnNpc3RlbmN5UmVxdWVzdBIMCgRmcm9tGAEgASgEEgoKAnRvGAIgASgEImIKE0NvbnNpc3RlbmN5UmVzcG9uc2USDAoEZnJvbRgBIAEoBBIKCgJ0bxgCIAEoBBIRCglmcm9tX3Jvb3QYAyABKAkSDwoHdG9fcm9vdBgEIAEoCRINCgVwcm9vZhgFIAEoDCI4CgxBdWRpdFJlcXVlc3QSDAoEZnJvbRgBIAEoBBIKCgJ0bxgCIAEoBBIOCgZjdXJzb3IYAyABKAkiHQoNQXVkaXRSZXNwb25zZRIMCgRwYWdlGAEgASgMIjMKDldpdG5lc3NSZXF1ZXN0EhIKCmNoZWNrcG9pbnQYASABKAwSDQoFb3RoZXIYAiABKAwiEQoPV2l0bmVzc1Jlc3BvbnNlKt8BCgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABIUChBPVVRDT01FX0FDQ0VQVEVEEAESFQoRT1VUQ09NRV9DRVJUSUZJRUQQAhIUChBPVVRDT01FX0NPTkZMSUNUEAMSEwoPT1VUQ09NRV9FWFBJUkVEEAQSEwoPT1VUQ09NRV9SRUZVU0VEEAUSEwoPT1VUQ09NRV9VTktOT1dOEAYSEQoNT1VUQ09NRV9TUEVOVBAHEhMKD09VVENPTUVfVU5TUEVOVBAIEhEKDU9VVENPTUVfUFJPT0YQCSrCAQoHUmVmdXNhbBIXChNSRUZVU0FMX1VOU1BFQ0lGSUVEEAASEwoPUkVGVVNBTF9JTlZBTElEEAESFgoSUkVGVVNBTF9PVkVSTE9BREVEEAISEAoMUkVGVVNBTF9GVUxMEAMSFQoRUkVGVVNBTF9OT19RVU9SVU0QBBIYChRSRUZVU0FMX1VOQVVUSE9SSVpFRBAFEhgKFFJFRlVTQUxfUkFURV9MSU1JVEVEEAYSFAoQUkVGVVNBTF9UT09fTEFURRAHMr4GCgdHYXRld2F5Ej4KBVNwZW5kEhoua2VlbHN0b25lLnYxLlNwZW5kUmVxdWVzdBoULmtlZWxzdG9uZS52MS5BbnN3ZXIiA5ACAhJACgZMb29rdXASGy5rZWVsc3RvbmUudjEuTG9va3VwUmVxdWVzdBoULmtlZWxzdG9uZS52MS5BbnN3ZXIiA5ACARJFCgVQcm92ZRIaLmtlZWxzdG9uZS52MS5Qcm92ZVJlcXVlc3QaGy5rZWVsc3RvbmUudjEuUHJvdmVSZXNwb25zZSIDkAIBEk0KCEV4Y2hhbmdlEh0ua2VlbHN0b25lLnYxLkV4Y2hhbmdlUmVxdWVzdBoeLmtlZWxzdG9uZS52MS5FeGNoYW5nZVJlc3BvbnNlKAEwARJICgZTdGF0dXMSGy5rZWVsc3RvbmUudjEuU3RhdHVzUmVxdWVzdBocLmtlZWxzdG9uZS52MS5TdGF0dXNSZXNwb25zZSIDkAIBEkMKCEdldFJvdW5kEh0ua2VlbHN0b25lLnYxLkdldFJvdW5kUmVxdWVzdBoTLmtlZWxzdG9uZS52MS5Sb3VuZCIDkAIBEkYKC1dhdGNoUm91bmRzEiAua2VlbHN0b25lLnYxLldhdGNoUm91bmRzUmVxdWVzdBoTLmtlZWxzdG9uZS52MS5Sb3VuZDABEloKDEdldEhhbmRvdmVycxIhLmtlZWxzdG9uZS52MS5HZXRIYW5kb3ZlcnNSZXF1ZXN0GiIua2VlbHN0b25lLnYxLkdldEhhbmRvdmVyc1Jlc3BvbnNlIgOQAgESVwoLQ29uc2lzdGVuY3kSIC5rZWVsc3RvbmUudjEuQ29uc2lzdGVuY3lSZXF1ZXN0GiEua2VlbHN0b25lLnYxLkNvbnNpc3RlbmN5UmVzcG9uc2UiA5ACARJCCgVBdWRpdBIaLmtlZWxzdG9uZS52MS5BdWRpdFJlcXVlc3QaGy5rZWVsc3RvbmUudjEuQXVkaXRSZXNwb25zZTABEksKB1dpdG5lc3MSHC5rZWVsc3RvbmUudjEuV2l0bmVzc1JlcXVlc3QaHS5rZWVsc3RvbmUudjEuV2l0bmVzc1Jlc3BvbnNlIgOQAgJCOlo4a2VlbHN0b25lLmV4YW1wbGUva2VlbHN0b25lL2FwaS9rZWVsc3RvbmUvdjE7a2VlbHN0b25ldjFiBnByb3RvMw");
 
 /**
  * @generated from message keelstone.v1.SpendRequest
@@ -654,6 +654,20 @@ export type StatusRequest = Message<"keelstone.v1.StatusRequest"> & {
    * @generated from field: uint64 held_round = 1;
    */
   heldRound: bigint;
+
+  /**
+   * Asks for problems and margins.
+   *
+   * @generated from field: bool diagnose = 2;
+   */
+  diagnose: boolean;
+
+  /**
+   * Asks for those, and whether these nodes, machines and sites can be stopped together. At most 100.
+   *
+   * @generated from field: repeated string can_stop = 3;
+   */
+  canStop: string[];
 };
 
 /**
@@ -711,6 +725,30 @@ export type StatusResponse = Message<"keelstone.v1.StatusResponse"> & {
    * @generated from field: keelstone.v1.Archive archive = 15;
    */
   archive?: Archive;
+
+  /**
+   * In order of shard. One is left out until a replica that is up has made its forecast.
+   *
+   * @generated from field: repeated keelstone.v1.Forecast forecasts = 17;
+   */
+  forecasts: Forecast[];
+
+  /**
+   * Worst first. These three come only if they are asked for, and never from a mirror.
+   *
+   * @generated from field: repeated keelstone.v1.Problem problems = 18;
+   */
+  problems: Problem[];
+
+  /**
+   * @generated from field: repeated keelstone.v1.Margin margins = 19;
+   */
+  margins: Margin[];
+
+  /**
+   * @generated from field: keelstone.v1.Stop stop = 20;
+   */
+  stop?: Stop;
 };
 
 /**
@@ -719,6 +757,184 @@ export type StatusResponse = Message<"keelstone.v1.StatusResponse"> & {
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
   messageDesc(file_keelstone_v1_keelstone, 13);
+
+/**
+ * Problem is one cause of trouble.
+ *
+ * @generated from message keelstone.v1.Problem
+ */
+export type Problem = Message<"keelstone.v1.Problem"> & {
+  /**
+   * Such as disk_slow. The runbook lists them.
+   *
+   * @generated from field: string kind = 1;
+   */
+  kind: string;
+
+  /**
+   * critical (spends are refused or late) or warning.
+   *
+   * @generated from field: string severity = 2;
+   */
+  severity: string;
+
+  /**
+   * The node at fault, if there is just one.
+   *
+   * @generated from field: string node = 3;
+   */
+  node: string;
+
+  /**
+   * @generated from field: repeated string nodes = 4;
+   */
+  nodes: string[];
+
+  /**
+   * @generated from field: optional uint32 shard = 5;
+   */
+  shard?: number;
+
+  /**
+   * @generated from field: string site = 6;
+   */
+  site: string;
+
+  /**
+   * Sentences for a person. The effect may be empty.
+   *
+   * @generated from field: string cause = 7;
+   */
+  cause: string;
+
+  /**
+   * @generated from field: string effect = 8;
+   */
+  effect: string;
+
+  /**
+   * @generated from field: string next = 9;
+   */
+  next: string;
+};
+
+/**
+ * Describes the message keelstone.v1.Problem.
+ * Use `create(ProblemSchema)` to create a new message.
+ */
+export const ProblemSchema: GenMessage<Problem> = /*@__PURE__*/
+  messageDesc(file_keelstone_v1_keelstone, 14);
+
+/**
+ * Margin is how many more faults a group of nodes can take.
+ *
+ * @generated from message keelstone.v1.Margin
+ */
+export type Margin = Message<"keelstone.v1.Margin"> & {
+  /**
+   * committee, candidates (for sequencer), gateways or shard.
+   *
+   * @generated from field: string group = 1;
+   */
+  group: string;
+
+  /**
+   * @generated from field: optional uint32 shard = 2;
+   */
+  shard?: number;
+
+  /**
+   * @generated from field: uint32 members = 3;
+   */
+  members: number;
+
+  /**
+   * @generated from field: uint32 working = 4;
+   */
+  working: number;
+
+  /**
+   * Of those that work.
+   *
+   * @generated from field: uint32 slow = 5;
+   */
+  slow: number;
+
+  /**
+   * Negative if too few work.
+   *
+   * @generated from field: int32 spare = 6;
+   */
+  spare: number;
+};
+
+/**
+ * Describes the message keelstone.v1.Margin.
+ * Use `create(MarginSchema)` to create a new message.
+ */
+export const MarginSchema: GenMessage<Margin> = /*@__PURE__*/
+  messageDesc(file_keelstone_v1_keelstone, 15);
+
+/**
+ * Stop says whether some nodes can be stopped now.
+ *
+ * @generated from message keelstone.v1.Stop
+ */
+export type Stop = Message<"keelstone.v1.Stop"> & {
+  /**
+   * @generated from field: bool safe = 1;
+   */
+  safe: boolean;
+
+  /**
+   * @generated from field: repeated string nodes = 2;
+   */
+  nodes: string[];
+
+  /**
+   * Why not, for a person.
+   *
+   * @generated from field: repeated string obstacles = 3;
+   */
+  obstacles: string[];
+};
+
+/**
+ * Describes the message keelstone.v1.Stop.
+ * Use `create(StopSchema)` to create a new message.
+ */
+export const StopSchema: GenMessage<Stop> = /*@__PURE__*/
+  messageDesc(file_keelstone_v1_keelstone, 16);
+
+/**
+ * Forecast is how many whole days a shard has until the first of its replicas is full, if
+ * it grows as in the last weeks. 36,500 stands for any longer time.
+ *
+ * @generated from message keelstone.v1.Forecast
+ */
+export type Forecast = Message<"keelstone.v1.Forecast"> & {
+  /**
+   * @generated from field: uint32 shard = 1;
+   */
+  shard: number;
+
+  /**
+   * @generated from field: uint32 memory_days = 2;
+   */
+  memoryDays: number;
+
+  /**
+   * @generated from field: uint32 disk_days = 3;
+   */
+  diskDays: number;
+};
+
+/**
+ * Describes the message keelstone.v1.Forecast.
+ * Use `create(ForecastSchema)` to create a new message.
+ */
+export const ForecastSchema: GenMessage<Forecast> = /*@__PURE__*/
+  messageDesc(file_keelstone_v1_keelstone, 17);
 
 /**
  * Archive is the health of the network's archive, as the replicas last reported it.
@@ -746,6 +962,13 @@ export type Archive = Message<"keelstone.v1.Archive"> & {
    * @generated from field: string detail = 3;
    */
   detail: string;
+
+  /**
+   * The one that is furthest behind, if it is lagging.
+   *
+   * @generated from field: optional uint32 shard = 4;
+   */
+  shard?: number;
 };
 
 /**
@@ -753,7 +976,7 @@ export type Archive = Message<"keelstone.v1.Archive"> & {
  * Use `create(ArchiveSchema)` to create a new message.
  */
 export const ArchiveSchema: GenMessage<Archive> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 14);
+  messageDesc(file_keelstone_v1_keelstone, 18);
 
 /**
  * Node is one node's health, as it last reported it.
@@ -840,7 +1063,7 @@ export type Node = Message<"keelstone.v1.Node"> & {
  * Use `create(NodeSchema)` to create a new message.
  */
 export const NodeSchema: GenMessage<Node> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 15);
+  messageDesc(file_keelstone_v1_keelstone, 19);
 
 /**
  * @generated from message keelstone.v1.GetRoundRequest
@@ -866,7 +1089,7 @@ export type GetRoundRequest = Message<"keelstone.v1.GetRoundRequest"> & {
  * Use `create(GetRoundRequestSchema)` to create a new message.
  */
 export const GetRoundRequestSchema: GenMessage<GetRoundRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 16);
+  messageDesc(file_keelstone_v1_keelstone, 20);
 
 /**
  * @generated from message keelstone.v1.WatchRoundsRequest
@@ -885,7 +1108,7 @@ export type WatchRoundsRequest = Message<"keelstone.v1.WatchRoundsRequest"> & {
  * Use `create(WatchRoundsRequestSchema)` to create a new message.
  */
 export const WatchRoundsRequestSchema: GenMessage<WatchRoundsRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 17);
+  messageDesc(file_keelstone_v1_keelstone, 21);
 
 /**
  * Round is a checkpoint, and its header spelt out.
@@ -959,7 +1182,7 @@ export type Round = Message<"keelstone.v1.Round"> & {
  * Use `create(RoundSchema)` to create a new message.
  */
 export const RoundSchema: GenMessage<Round> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 18);
+  messageDesc(file_keelstone_v1_keelstone, 22);
 
 /**
  * @generated from message keelstone.v1.GetHandoversRequest
@@ -978,7 +1201,7 @@ export type GetHandoversRequest = Message<"keelstone.v1.GetHandoversRequest"> & 
  * Use `create(GetHandoversRequestSchema)` to create a new message.
  */
 export const GetHandoversRequestSchema: GenMessage<GetHandoversRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 19);
+  messageDesc(file_keelstone_v1_keelstone, 23);
 
 /**
  * @generated from message keelstone.v1.GetHandoversResponse
@@ -997,7 +1220,7 @@ export type GetHandoversResponse = Message<"keelstone.v1.GetHandoversResponse"> 
  * Use `create(GetHandoversResponseSchema)` to create a new message.
  */
 export const GetHandoversResponseSchema: GenMessage<GetHandoversResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 20);
+  messageDesc(file_keelstone_v1_keelstone, 24);
 
 /**
  * @generated from message keelstone.v1.ConsistencyRequest
@@ -1019,7 +1242,7 @@ export type ConsistencyRequest = Message<"keelstone.v1.ConsistencyRequest"> & {
  * Use `create(ConsistencyRequestSchema)` to create a new message.
  */
 export const ConsistencyRequestSchema: GenMessage<ConsistencyRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 21);
+  messageDesc(file_keelstone_v1_keelstone, 25);
 
 /**
  * @generated from message keelstone.v1.ConsistencyResponse
@@ -1058,7 +1281,7 @@ export type ConsistencyResponse = Message<"keelstone.v1.ConsistencyResponse"> & 
  * Use `create(ConsistencyResponseSchema)` to create a new message.
  */
 export const ConsistencyResponseSchema: GenMessage<ConsistencyResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 22);
+  messageDesc(file_keelstone_v1_keelstone, 26);
 
 /**
  * @generated from message keelstone.v1.AuditRequest
@@ -1087,7 +1310,7 @@ export type AuditRequest = Message<"keelstone.v1.AuditRequest"> & {
  * Use `create(AuditRequestSchema)` to create a new message.
  */
 export const AuditRequestSchema: GenMessage<AuditRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 23);
+  messageDesc(file_keelstone_v1_keelstone, 27);
 
 /**
  * AuditResponse is one page of an audit. The stream ends after the last.
@@ -1106,7 +1329,7 @@ export type AuditResponse = Message<"keelstone.v1.AuditResponse"> & {
  * Use `create(AuditResponseSchema)` to create a new message.
  */
 export const AuditResponseSchema: GenMessage<AuditResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 24);
+  messageDesc(file_keelstone_v1_keelstone, 28);
 
 /**
  * @generated from message keelstone.v1.WitnessRequest
@@ -1132,7 +1355,7 @@ export type WitnessRequest = Message<"keelstone.v1.WitnessRequest"> & {
  * Use `create(WitnessRequestSchema)` to create a new message.
  */
 export const WitnessRequestSchema: GenMessage<WitnessRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 25);
+  messageDesc(file_keelstone_v1_keelstone, 29);
 
 /**
  * @generated from message keelstone.v1.WitnessResponse
@@ -1145,7 +1368,7 @@ export type WitnessResponse = Message<"keelstone.v1.WitnessResponse"> & {
  * Use `create(WitnessResponseSchema)` to create a new message.
  */
 export const WitnessResponseSchema: GenMessage<WitnessResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 26);
+  messageDesc(file_keelstone_v1_keelstone, 30);
 
 /**
  * @generated from enum keelstone.v1.Outcome

@@ -1,0 +1,48 @@
+package roster_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestTheCutDecidesWhichCancelledSplitsAreDropped(t *testing.T) {
+	c := simloop.NewCast(1, simloop.Options{Shards: 2})
+	c.Split(0, 64)
+	c.Split(1, 192)
+	asked := c.Roster
+	if earlier, waits := asked.AwaitsTurn(3, c.Genesis.Cut); !waits || earlier.Shard != 2 {
+		t.Errorf("shard 3 waits for %v: %v", earlier, waits)
+	}
+	calledOff := asked.Next()
+	calledOff.Cancelled = []uint16{2, 3}
+	if slices.ContainsFunc(calledOff.Candidates(), func(n roster.Node) bool { return n.Shard >= 2 }) {
+		t.Error("a replica that may be dropped is a candidate")
+	}
+
+	settled := calledOff.Next()
+	dropped := settled.SettleCancellations(proof.Cut{{Last: 63}, {Shard: 2, First: 64, Last: 127}, {Shard: 1, First: 128, Last: 255}})
+	if !slices.Equal(settled.Shards(), []uint16{0, 1, 2}) || !slices.Equal(settled.Cancelled, []uint16{3}) || len(dropped) != 3 {
+		t.Errorf("it has the shards %v, and has called off %v", settled.Shards(), settled.Cancelled)
+	}
+	if err := errors.Join(settled.Check(), calledOff.CheckSuccessor(settled), asked.CheckSuccessor(settled)); err != nil {
+		t.Error(err)
+	}
+	if shard := settled.Next().AddSplit(1, 192); shard != 4 {
+		t.Errorf("the next split makes shard %d", shard)
+	}
+	forgetful := settled.Next()
+	forgetful.Cancelled = nil
+	if settled.CheckSuccessor(forgetful) == nil || asked.CheckSuccessor(forgetful) == nil {
+		t.Error("a roster can forget a split that was called off")
+	}
+	founder := settled.Next()
+	founder.Cancelled = append(founder.Cancelled, 1)
+	if founder.SettleCancellations(nil); settled.CheckSuccessor(founder) == nil {
+		t.Error("a roster can drop a shard that no split made")
+	}
+}

@@ -1,0 +1,119 @@
+package newlog
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+var errDone = errors.New("done")
+
+// Client runs a look or an enactment for a command.
+type Client struct {
+	Network *proof.Network
+	Genesis chain.Block
+	Key     ed25519.PrivateKey // the operator's
+	Roster  func() *roster.Roster
+	// Consult sends a node a message, and returns the replies that it has made since the last call.
+	Consult func(ctx context.Context, to roster.Node, m any) ([]any, error)
+	// Waiting, if set, is told often what is being waited for.
+	Waiting func(string)
+	// These are as in Config.
+	Suspending func()
+	Check      func(*Outlook) error
+	Stored     func(round uint64) []chain.Round
+	Down       []string
+}
+
+// Look waits until the shards can be restarted. It changes nothing.
+func (c Client) Look(ctx context.Context, shards []uint16) (*Outlook, error) {
+	return c.look(ctx, shards, StartLook)
+}
+
+// LastLook is Look, and suspends the shards. See StartLastLook.
+func (c Client) LastLook(ctx context.Context, shards []uint16) (*Outlook, error) {
+	return c.look(ctx, shards, StartLastLook)
+}
+
+func (c Client) look(ctx context.Context, shards []uint16, start func(loop.Env, Config, []uint16, func(*Outlook)) loop.Handler) (outlook *Outlook, err error) {
+	err = c.run(ctx, nil, func(env loop.Env, cfg Config) (loop.Handler, error) {
+		return start(env, cfg, shards, func(o *Outlook) {
+			outlook = o
+			env.Fail(errDone)
+		}), nil
+	})
+	return outlook, err
+}
+
+// Enact waits until the published roster's restarts have happened. See StartEnact.
+func (c Client) Enact(ctx context.Context, files disk.FS, rebuildable Rebuildable) (rounds []chain.Round, err error) {
+	err = c.run(ctx, files, func(env loop.Env, cfg Config) (loop.Handler, error) {
+		return StartEnact(env, cfg, rebuildable, func(certified []chain.Round) {
+			rounds = certified
+			env.Fail(errDone)
+		})
+	})
+	return rounds, err
+}
+
+// run gives a task a loop on this goroutine, on which each message to a certifier is a call of its own.
+func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Config) (loop.Handler, error)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var runner *loop.Runner
+	var handler loop.Handler
+	queues := map[string]*calls{}
+	var callNext func(to roster.Node)
+	callNext = func(to roster.Node) {
+		m, ok := queues[to.Name].next()
+		if !ok {
+			return
+		}
+		var replies []any
+		runner.Go(func() { replies, _ = c.Consult(ctx, to, m) }, func() { // each message is repeated until it is answered
+			queues[to.Name].current = nil
+			for _, reply := range replies {
+				handler.Handle(to, reply)
+			}
+			callNext(to)
+		})
+	}
+	runner = loop.NewRunner(func(name string, m any) {
+		to, _ := c.Roster().Node(name)
+		if queues[to.Name] == nil {
+			queues[to.Name] = new(calls)
+		}
+		queues[to.Name].add(m)
+		callNext(to)
+	})
+	env := loop.Env{
+		Loop: runner, Name: roster.OperatorName, Key: c.Key, FS: files,
+		Network: c.Network, Roster: c.Roster, Shape: proof.Standard, Log: slog.New(slog.DiscardHandler),
+	}
+	waiting := "waiting for the certifiers"
+	handler, err := start(env, Config{Genesis: c.Genesis, Suspending: c.Suspending, Check: c.Check, Stored: c.Stored, Down: c.Down, Waiting: func(what string) {
+		waiting = what
+		if c.Waiting != nil {
+			c.Waiting(what)
+		}
+	}})
+	if err != nil {
+		return err
+	}
+	err = runner.Run(ctx)
+	switch {
+	case errors.Is(err, errDone):
+		return nil
+	case err == nil:
+		return fmt.Errorf("stopped %s: %w", waiting, context.Cause(ctx))
+	}
+	return err
+}

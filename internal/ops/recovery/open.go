@@ -1,0 +1,93 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/recovery/lostdata"
+	"keelstone.example/keelstone/internal/ops/recovery/newlog"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/sys/sudo"
+	"keelstone.example/keelstone/proof"
+)
+
+// chooseShards settles which shards are lost, and which round the network has reached at least.
+// A run that resumes another takes that one's word.
+func (r *recovery) chooseShards(s *operator.Survey, pending *operator.Change) error {
+	r.all = r.Shards == nil
+	if r.all {
+		r.silent = r.Roster.Shards()
+	}
+	switch {
+	case r.resumes(pending):
+		r.Shards, r.silent = nil, pending.Silent
+		for _, n := range pending.Lost {
+			r.Shards = append(r.Shards, n.Shard)
+		}
+	case r.all:
+		r.Shards = shardsIn(s.Latest.Cut)
+	}
+	r.Shards = slices.Compact(slices.Sorted(slices.Values(r.Shards)))
+	for _, shard := range r.Shards {
+		if len(r.Roster.Replicas(shard)) == 0 {
+			return fmt.Errorf("there is no shard %d", shard)
+		}
+	}
+	return r.recallReached(pending)
+}
+
+// resumes reports whether the pending change is this same command's, and its replicas
+// can still serve. Any other command starts over, with newer keys and a later restart.
+func (r *recovery) resumes(pending *operator.Change) bool {
+	if pending == nil || pending.Request != r.request {
+		return false
+	}
+	hasFolder := func(n roster.Node) bool { return config.Exists(filepath.Join(r.FolderOf(n), config.KeyFile)) }
+	return r.Spread() || slices.ContainsFunc(pending.Joining, hasFolder)
+}
+
+func shardsIn(cut proof.Cut) (shards []uint16) {
+	for _, span := range cut {
+		shards = append(shards, span.Shard)
+	}
+	return shards
+}
+
+// open readies the search for the shards' data, and the calls to the certifiers.
+func (r *recovery) open(ctx context.Context) error {
+	a, err := r.OpenArchive(ctx, r.Roster.Archive)
+	if err != nil { // a backup is no reason to go on: the archive may have later rounds than any node
+		return err
+	}
+	places, err := r.FormerArchives()
+	if err != nil {
+		return err
+	}
+	var formers []func() (*archive.Archive, error)
+	for _, former := range places {
+		formers = append(formers, func() (*archive.Archive, error) { return r.OpenArchive(ctx, former.Place) })
+	}
+	current := func() *roster.Roster { return r.Roster }
+	r.client = newlog.Client{Network: r.Network, Genesis: r.Genesis, Key: r.Signer, Roster: current, Consult: r.Consult, Waiting: r.Waiting}
+	r.client.Stored = func(round uint64) []chain.Round {
+		for _, file := range r.Backups {
+			if err := r.data.AddBackup(ctx, file); err != nil {
+				r.Say(fmt.Sprintf("cannot look for round %d in %v", round, err))
+				_ = r.data.Close() // so that nothing is left of it
+				break
+			}
+		}
+		return r.data.Stored(ctx, round)
+	}
+	r.data = lostdata.New(lostdata.Config{
+		Network: r.Network, Genesis: r.Genesis, Roster: current, Verifier: r.Verifier, Archive: a, Formers: formers, Consult: r.Consult,
+		Shards: r.Shards, Dir: r.Path(operator.RecoveryDir), Say: r.Say, Waiting: r.Waiting,
+	})
+	return sudo.MkdirAll(r.Path(operator.RecoveryDir), 0o700, r.Root)
+}

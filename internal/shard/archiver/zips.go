@@ -1,0 +1,53 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keelstone.example/keelstone/internal/store/archive"
+)
+
+const (
+	// packAfter is how many rounds a chain must have gone past a folder, so that its last run is never packed.
+	// Each replica waits packTurn more than the one before it, and so mostly finds the work done.
+	packAfter, packTurn = maxRunRounds, 50
+	// packEvery spaces the folders, so that a month of unpacked rounds takes minutes.
+	packEvery = 50 * time.Millisecond
+	// repackAfter spaces the passes from round 1, which find what could not be packed, or has been put back from a copy.
+	repackAfter = time.Hour
+)
+
+// packer has old runs packed, so that an archive in a folder uses up its disk's bytes before its inodes.
+// Every replica does so, as any may be the only one that reaches the archive.
+type packer struct {
+	leaves, rounds uint64        // the first round of each chain's next folder
+	repackAt       time.Duration // zero until this pass has caught up
+}
+
+func (w *packer) work(ctx context.Context, v view) (progress, error) {
+	if w.repackAt > 0 && v.now >= w.repackAt {
+		*w = packer{}
+	}
+	before := *w
+	err := errors.Join(
+		v.packNext(ctx, v.archive.LeavesChain(v.Shard), &w.leaves, v.leaves.last),
+		v.packNext(ctx, v.archive.RoundsChain(), &w.rounds, v.rounds.last))
+	if *w != before {
+		return progress{pause: packEvery}, err
+	}
+	if w.repackAt == 0 {
+		w.repackAt = v.now + repackAfter
+	}
+	return progress{}, nil
+}
+
+// packNext packs a folder if it is due. It moves on even if that fails, so that one folder cannot hold up the rest.
+func (v view) packNext(ctx context.Context, chain archive.Chain, next *uint64, written uint64) error {
+	folder, end := *next, archive.NextFolder(*next)
+	if end+packAfter+packTurn*uint64(v.Index) > min(written, v.settled()) {
+		return nil
+	}
+	*next = end
+	return chain.Zip(ctx, folder)
+}

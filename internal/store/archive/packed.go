@@ -1,0 +1,178 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"keelstone.example/keelstone/internal/store/bucket"
+)
+
+// windowSize is how much of a pack one request reads.
+const windowSize = 1 << 20
+
+// pack is the index of a folder's pack. It has no entries if the folder has none.
+type pack struct {
+	name    string
+	entries []packEntry
+	used    atomic.Bool
+}
+
+// readPackedOrLoose returns an object's first bytes, from wherever they are.
+//
+// A whole copy in the pack comes first. Once a prune has deleted a run, a writer
+// that was long paused could create its name again, and end it at another round.
+func (a *Archive) readPackedOrLoose(ctx context.Context, at address, limit int) (data []byte, packed bool, err error) {
+	if !at.kind.packable() {
+		data, err = a.read(ctx, at.name, limit)
+		return data, false, err
+	}
+	if copied, err := a.readCopy(ctx, at, a.packs.indexes.get); err == nil {
+		if _, err := a.parseWhole(at, copied); err == nil {
+			return copied[:min(len(copied), limit)], true, nil
+		}
+	}
+	if data, err = a.read(ctx, at.name, limit); !errors.Is(err, ErrMissing) {
+		return data, false, err
+	}
+	data, err = a.readCopy(ctx, at, a.packs.indexes.reload) // it may have been packed since, or its pack put back
+	return data[:min(len(data), limit)], true, err
+}
+
+// checkNotPacked follows the creation of a run. Its name may have been free only because a prune had deleted
+// the first run of that name. The writer has then lost the race, and must not go on from its own run's end.
+func (a *Archive) checkNotPacked(ctx context.Context, at address) error {
+	copied, err := a.readCopy(ctx, at, a.packs.indexes.reload)
+	if err == nil {
+		_, err = a.parseWhole(at, copied)
+	}
+	switch {
+	case err == nil:
+		return fmt.Errorf("write %s to the archive: %w: %w in a pack", at.name, ErrOvertaken, fs.ErrExist)
+	case IsHole(err):
+		return nil
+	}
+	return err
+}
+
+// readCopy returns what its folder's pack has of an object, unchecked. find is the cache's get or reload.
+func (a *Archive) readCopy(ctx context.Context, at address, find func(string, int, func() (*pack, error)) (*pack, error)) ([]byte, error) {
+	a.packs.note(at)
+	folder := path.Dir(at.name)
+	p, err := find(folder, a.packs.room(), func() (*pack, error) { return a.readIndex(ctx, folder) })
+	if err != nil {
+		return nil, err
+	}
+	_, suffix, _ := strings.Cut(at.name, "-")
+	last, _ := strconv.ParseUint(suffix, 10, 64) // only spends and tallies have one
+	e, found := findEntry(p.entries, listed{round: at.first, last: last})
+	if !found {
+		return nil, &ObjectError{at.name, ErrMissing}
+	}
+	alone := func() ([]byte, error) {
+		return a.judged(ctx, at.name+", in its pack", func() ([]byte, error) { return a.bucket.ReadAt(ctx, p.name, e.offset, int(e.size)) })
+	}
+	if !p.used.Swap(true) { // the first may be the only one that is wanted
+		return alone()
+	}
+	start := e.offset - e.offset%windowSize
+	data, err := a.packs.windows.get(window{p, start}, a.packs.room(), func() ([]byte, error) {
+		return a.readAt(ctx, p.name, start, windowSize+maxPacked)
+	})
+	if bucket.IsUnreadable(err) || errors.Is(err, ErrDamaged) { // the bad sector may be under another copy
+		return alone()
+	}
+	return slices.Clone(e.in(data, start)), err
+}
+
+func (a *Archive) readIndex(ctx context.Context, folder string) (*pack, error) {
+	p := &pack{name: path.Join(folder, packName)}
+	data, err := a.read(ctx, p.name, maxIndex)
+	switch {
+	case errors.Is(err, ErrMissing):
+		return p, nil
+	case err != nil && !IsHole(err):
+		return p, err
+	}
+	if p.entries, err = parseIndex(data); err != nil {
+		data, err = a.readPastBadSectors(ctx, p.name)
+		p.entries = salvageIndex(data)
+	}
+	if IsHole(err) {
+		err = nil
+	}
+	return p, err
+}
+
+// A failing disk may take seconds over each bad sector, so a reading ends at the last of maxBadSectors.
+const sectorSize, maxBadSectors = 4096, 64
+
+// readPastBadSectors returns an object, with zeros for what cannot be read.
+func (a *Archive) readPastBadSectors(ctx context.Context, name string) ([]byte, error) {
+	return a.judged(ctx, name, func() ([]byte, error) {
+		if whole, err := a.bucket.Read(ctx, name, maxObject); !bucket.IsUnreadable(err) {
+			return whole, err
+		}
+		var data []byte
+		for bad := 0; bad < maxBadSectors; {
+			sector, err := a.bucket.ReadAt(ctx, name, len(data), sectorSize)
+			if bucket.IsUnreadable(err) {
+				sector, err, bad = make([]byte, sectorSize), nil, bad+1
+			}
+			if data = append(data, sector...); err != nil || len(sector) < sectorSize {
+				return data, err
+			}
+		}
+		return data, nil
+	})
+}
+
+// listPacked lists what a folder's pack holds, given its size in a listing. It reads the
+// pack afresh, so that whoever goes over an archive again and again reads its bucket.
+func (a *Archive) listPacked(ctx context.Context, folder string, size int64) (names []listed, err error) {
+	p, err := a.packs.indexes.reload(folder, a.packs.room(), func() (*pack, error) {
+		if size == 0 {
+			return new(pack), nil
+		}
+		return a.readIndex(ctx, folder)
+	})
+	for _, e := range p.entries {
+		if int64(e.offset)+e.size <= size {
+			names = append(names, e.listed)
+		}
+	}
+	return names, err
+}
+
+// ForgetPacks is for whoever reads the same runs again, with no listing, to find damage.
+func (a *Archive) ForgetPacks() { a.packs.indexes.clear() }
+
+// packCache holds what was last read of packs, since their runs are mostly wanted in order.
+type packCache struct {
+	indexes recent[string, *pack] // by folder
+	windows recent[window, []byte]
+
+	seen   sync.Map     // the series that have been read, by kind and owner
+	series atomic.Int32 // their number
+}
+
+type window struct {
+	pack   *pack
+	offset int
+}
+
+// room returns how many indexes or windows to keep. A mirror reads all shards side by side, and a replica only its own.
+func (c *packCache) room() int { return 6 + 2*int(c.series.Load()) }
+
+func (c *packCache) note(at address) {
+	if _, seen := c.seen.LoadOrStore(address{kind: at.kind, owner: at.owner}, true); !seen {
+		c.series.Add(1)
+	}
+}

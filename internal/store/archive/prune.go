@@ -1,0 +1,287 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"sync"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/sys/parallel"
+	"keelstone.example/keelstone/proof"
+)
+
+// Prune deletes what an archive has twice. There are two rules, and nothing else is ever deleted:
+//
+//   - A loose run goes once this prune has read the same bytes back from its folder's pack.
+//   - A base goes once this prune has read two later ones of its subtree, and each gave its certified root.
+//
+// No prune deletes a pack, or a subtree's last two sound bases. So what one prune has read stays
+// true whatever another does, and they need no lock. Each may stop at any step.
+type Prune struct {
+	Bucket  bucket.Deleter
+	Network *proof.Network
+	Shape   proof.Shape
+	// DryRun reads and counts the same, but changes nothing.
+	DryRun bool
+	// Waiting is told what is being done. It may be called concurrently.
+	Waiting func(string)
+}
+
+// Pruned is the account of a Prune.
+type Pruned struct {
+	// Folders has an entry for each of PrunedFolders.
+	Folders map[string]*Change
+	Bases   []BaseName // that were deleted
+	// Problems are the damaged objects that it met.
+	Problems []error
+}
+
+// PrunedFolders are the archive's folders in which a prune deletes.
+var PrunedFolders = []string{"bases", "parts", "leaves", "spends", "tallies", "rounds"}
+
+// Change is what a prune did to one of the archive's folders.
+type Change struct {
+	Deleted      uint64 `json:"objects_deleted"`
+	DeletedBytes uint64 `json:"bytes_deleted"`
+	Packs        uint64 `json:"packs_written"`
+	PackBytes    uint64 `json:"bytes_written"`
+}
+
+// Total adds up the changes to all folders.
+func (p Pruned) Total() (sum Change) {
+	for _, c := range p.Folders {
+		sum = Change{sum.Deleted + c.Deleted, sum.DeletedBytes + c.DeletedBytes, sum.Packs + c.Packs, sum.PackBytes + c.PackBytes}
+	}
+	return sum
+}
+
+// BaseName names a base.
+type BaseName struct {
+	Subtree uint8  `json:"subtree"`
+	Round   uint64 `json:"round"`
+}
+
+// pruning is one run of a Prune.
+type pruning struct {
+	Prune
+	*Archive
+	verifier *proof.Verifier
+	rounds   recent[uint64, chain.Round] // of the bases
+
+	mu      sync.Mutex
+	account Pruned
+}
+
+// Run prunes the archive. Even with an error, it returns what it has done.
+func (p Prune) Run(ctx context.Context) (_ Pruned, err error) {
+	run := &pruning{Prune: p, verifier: proof.NewShapedVerifier(p.Network, p.Shape), account: Pruned{Folders: map[string]*Change{}}}
+	for _, folder := range PrunedFolders {
+		run.account.Folders[folder] = new(Change)
+	}
+	run.Archive, err = Open(ctx, p.Bucket, p.Network.ID)
+	if err == nil { // bases first, which makes room for packs in a place that is full
+		run.Archive = run.Patient()
+		err = run.pruneBases(ctx)
+	}
+	if err == nil {
+		err = run.pruneRuns(ctx)
+	}
+	slices.SortFunc(run.account.Bases, func(a, b BaseName) int {
+		return cmp.Or(cmp.Compare(a.Subtree, b.Subtree), cmp.Compare(a.Round, b.Round))
+	})
+	slices.SortFunc(run.account.Problems, func(a, b error) int { return cmp.Compare(a.Error(), b.Error()) })
+	return run.account, err
+}
+
+func (p *pruning) record(change func(*Pruned)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change(&p.account)
+}
+
+func (p *pruning) report(problems ...error) {
+	for _, problem := range problems {
+		p.record(func(account *Pruned) { note(&account.Problems, problem) })
+	}
+}
+
+// delete removes some objects of one folder.
+func (p *pruning) delete(ctx context.Context, s series, objects []listed) error {
+	if len(objects) == 0 {
+		return nil
+	}
+	var names []string
+	var size int64
+	for _, o := range objects {
+		names, size = append(names, path.Base(s.address(o).name)), size+o.size
+	}
+	if folder := s.path(objects[0].round, 1); !p.DryRun {
+		if err := p.Bucket.Delete(ctx, folder, names); err != nil {
+			return outage{fmt.Errorf("delete from %s in the archive: %w", folder, err)}
+		}
+	}
+	p.record(func(account *Pruned) {
+		account.Folders[s.top()].Deleted += uint64(len(names))
+		account.Folders[s.top()].DeletedBytes += uint64(size)
+	})
+	return nil
+}
+
+// folders visits the first rounds of a series' lowest folders that start in the rounds from to before, up to a thousand at a time.
+func (a *Archive) folders(ctx context.Context, s series, from, before uint64, visit func([]listed) error) error {
+	tops, err := a.siblings(ctx, s, 0, 2)
+	for _, top := range tops {
+		if top.round+roundsUnder(2) <= from || top.round >= before {
+			continue
+		}
+		folders, err := a.siblings(ctx, s, top.round, 1)
+		folders = slices.DeleteFunc(folders, func(f listed) bool { return f.round < from || f.round >= before })
+		if len(folders) > 0 {
+			err = visit(folders)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+const (
+	// progressName is the object that spares a prune the listing of every old folder. Nothing is deleted on its word.
+	progressName = "pruned.json"
+	maxProgress  = 1 << 20
+	// packers is how many folders are packed at once.
+	packers = 4
+)
+
+// pruneRuns packs each series' folders, from where the last prune stopped.
+func (p *pruning) pruneRuns(ctx context.Context) error {
+	all, err := p.seriesOfRuns(ctx)
+	if err != nil {
+		return err
+	}
+	text, err := p.read(ctx, progressName, maxProgress)
+	if err != nil && !IsHole(err) {
+		return err
+	}
+	var reached map[series]uint64
+	if json.Unmarshal(text, &reached) != nil || reached == nil {
+		reached = map[series]uint64{}
+	}
+	for _, s := range all {
+		if err := p.pruneSeries(ctx, s, reached); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// seriesOfRuns goes by the archive and not by a roster, which may be from before a split.
+func (a *Archive) seriesOfRuns(ctx context.Context) ([]series, error) {
+	all := []series{roundsSeries}
+	shards, err := a.list(ctx, leavesOf(0).top())
+	for _, e := range shards {
+		if shard, err := strconv.ParseUint(e.Name, 10, 16); err == nil && path.Base(string(leavesOf(uint16(shard)))) == e.Name {
+			all = append(all, leavesOf(uint16(shard)), spendsOf(uint16(shard)), talliesOf(uint16(shard)))
+		}
+	}
+	return all, err
+}
+
+func (p *pruning) pruneSeries(ctx context.Context, s series, reached map[series]uint64) error {
+	newest, _, err := p.floor(ctx, s, Newest)
+	if err != nil {
+		return err
+	}
+	return p.folders(ctx, s, reached[s], packableBefore(newest), func(folders []listed) error {
+		if err := p.markPruned(ctx); err != nil {
+			return err
+		}
+		err := parallel.Run(len(folders), packers, func(i int) error {
+			p.Waiting("packing " + s.path(folders[i].round, 1))
+			return cmp.Or(p.pruneFolder(ctx, s, folders[i].round), ctx.Err())
+		})
+		if err != nil || p.DryRun {
+			return err
+		}
+		reached[s] = folders[len(folders)-1].round + PerFolder
+		text, _ := json.Marshal(reached) // cannot fail
+		return p.Replacing().write(ctx, progressName, text)
+	})
+}
+
+func (p *pruning) markPruned(ctx context.Context) error {
+	l, err := p.readLabel(ctx)
+	if err != nil || l.Version == prunedVersion || p.DryRun {
+		return err
+	}
+	return p.Replacing().putLabel(ctx, prunedVersion)
+}
+
+// pruneFolder gives a folder a pack if it has none, and deletes the loose objects that the pack has.
+func (p *pruning) pruneFolder(ctx context.Context, s series, folder uint64) error {
+	small, hasPack, err := p.listPackable(ctx, s, folder)
+	if err != nil {
+		return err
+	}
+	originals, damage, err := p.readOriginals(ctx, s, small)
+	p.report(damage...)
+	if err != nil || len(originals) == 0 {
+		return err
+	}
+	var data []byte
+	if !hasPack {
+		data = p.buildPack(folder, originals)
+		err = p.putPack(ctx, s, folder, data)
+	}
+	if err == nil && (hasPack || !p.DryRun) {
+		data, err = p.read(ctx, s.packOf(folder), maxObject)
+	}
+	if err != nil && !IsHole(err) {
+		return err
+	}
+	copied, damaged := copiedIn(data, originals)
+	if damaged != nil {
+		p.report(cmp.Or[error](err, &ObjectError{s.packOf(folder), damaged}))
+	}
+	return p.delete(ctx, s, copied)
+}
+
+func (p *pruning) putPack(ctx context.Context, s series, folder uint64, data []byte) (err error) {
+	if !p.DryRun {
+		err = p.write(ctx, s.packOf(folder), data)
+	}
+	if errors.Is(err, fs.ErrExist) { // another's will do, for what it has
+		return nil
+	}
+	if err == nil {
+		p.record(func(account *Pruned) {
+			account.Folders[s.top()].Packs++
+			account.Folders[s.top()].PackBytes += uint64(len(data))
+		})
+	}
+	return err
+}
+
+// copiedIn returns the originals that a pack has byte for byte, where its index says. It also says if any differs.
+func copiedIn(pack []byte, originals []original) (copied []listed, err error) {
+	entries, err := parseIndex(pack)
+	for _, o := range originals {
+		switch e, found := findEntry(entries, o.listed); {
+		case found && bytes.Equal(e.in(pack, 0), o.data):
+			copied = append(copied, o.listed)
+		case found:
+			err = fmt.Errorf("%w, or its run from round %d has been written again: the loose one is kept", ErrDamaged, o.round)
+		}
+	}
+	return copied, err
+}

@@ -1,0 +1,157 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/parallel"
+	"keelstone.example/keelstone/proof"
+)
+
+// keptBases is how many sound bases a subtree keeps: one to recover from, and one in case that is damaged later.
+const keptBases = 2
+
+func (p *pruning) pruneBases(ctx context.Context) error {
+	witnesses, err := p.witnessesOfGaps(ctx)
+	if err != nil {
+		return err
+	}
+	var begun atomic.Int32
+	return parallel.Run(proof.Subtrees, max(packers, scanners()), func(subtree int) error {
+		p.Waiting(fmt.Sprintf("checking the bases of %d of %d subtrees", begun.Add(1), proof.Subtrees))
+		if witnesses[uint8(subtree)] {
+			return ctx.Err()
+		}
+		return cmp.Or(p.pruneSubtree(ctx, uint8(subtree)), ctx.Err())
+	})
+}
+
+// witnessesOfGaps returns the subtrees whose old bases may be all that shows a gap to be a loss: see InUseBy.
+func (p *pruning) witnessesOfGaps(ctx context.Context) (map[uint8]bool, error) {
+	all, err := p.seriesOfRuns(ctx)
+	if err != nil {
+		return nil, err
+	}
+	from, err := p.SpendsFrom(ctx)
+	if Unreachable(err) {
+		return nil, err
+	}
+	witnesses := map[uint8]bool{}
+	for _, s := range all {
+		at := s.address(listed{})
+		if at.kind != kindLeaves {
+			continue
+		}
+		gaps, err := p.LostGaps(ctx, at.owner, from)
+		if err != nil {
+			return nil, err
+		}
+		for _, gap := range gaps {
+			round, _, err := p.storedRound(ctx, gap.Last)
+			if Unreachable(err) {
+				return nil, err
+			}
+			if span, born := round.Cut.Of(at.owner); born {
+				witnesses[span.First] = true
+			}
+		}
+	}
+	return witnesses, nil
+}
+
+func (p *pruning) pruneSubtree(ctx context.Context, subtree uint8) error {
+	ends, err := p.objectsBefore(ctx, basesOf(subtree), Newest)
+	bases := slices.Concat(ends...)
+	if err != nil || len(bases) < keptBases {
+		return err
+	}
+	// These include any that have no end, since their writer or an earlier prune was stopped.
+	parts, err := p.objectsBefore(ctx, partsOf(subtree), bases[len(bases)-keptBases].round)
+	if err != nil || len(bases) == keptBases && len(parts) == 0 {
+		return err
+	}
+	keepFrom, err := p.oldestToKeep(ctx, subtree, bases)
+	if err != nil {
+		return err
+	}
+	kept := func(l listed) bool { return l.round >= keepFrom }
+	// The ends go first, so that no base is ever there without its parts.
+	for _, base := range slices.DeleteFunc(bases, kept) {
+		if err := p.delete(ctx, basesOf(subtree), []listed{base}); err != nil {
+			return err
+		}
+		p.record(func(account *Pruned) { account.Bases = append(account.Bases, BaseName{subtree, base.round}) })
+	}
+	for _, folder := range parts {
+		if err := p.delete(ctx, partsOf(subtree), slices.DeleteFunc(folder, kept)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// objectsBefore lists a series up to a round, by folder.
+func (a *Archive) objectsBefore(ctx context.Context, s series, before uint64) (objects [][]listed, err error) {
+	err = a.folders(ctx, s, 0, before, func(folders []listed) error {
+		for _, folder := range folders {
+			names, err := a.siblings(ctx, s, folder.round, 0)
+			if err != nil {
+				return err
+			}
+			if names = slices.DeleteFunc(names, func(l listed) bool { return l.round >= before }); len(names) > 0 {
+				objects = append(objects, names)
+			}
+		}
+		return nil
+	})
+	return objects, err
+}
+
+// oldestToKeep verifies bases from the newest back, and returns the round of the last that is needed. It is zero if too few are sound.
+func (p *pruning) oldestToKeep(ctx context.Context, subtree uint8, bases []listed) (uint64, error) {
+	verified := 0
+	for _, base := range slices.Backward(bases) {
+		sound, err := p.verifyBase(ctx, subtree, base.round)
+		if err != nil {
+			return 0, err
+		}
+		if sound {
+			verified++
+		}
+		if verified == keptBases {
+			return base.round, nil
+		}
+	}
+	return 0, nil
+}
+
+// verifyBase reports whether a base gives the root that its round certifies. It cannot
+// tell if that round is not archived yet, or was archived without its subtree roots.
+func (p *pruning) verifyBase(ctx context.Context, subtree uint8, number uint64) (sound bool, err error) {
+	if number == 0 { // nothing is older
+		return false, nil
+	}
+	round, err := p.rounds.get(number, proof.Subtrees, func() (chain.Round, error) { return p.RoundOfAnyEpoch(ctx, number, p.verifier) })
+	if errors.Is(err, ErrNotYet) || err == nil && round.Thin() {
+		return false, nil
+	}
+	if err == nil {
+		err = checkBaseRoot(p.Shape, subtree, round.Block, func(visit func([]proof.Leaf) error) error { return p.readBase(ctx, subtree, number, visit) })
+	}
+	if err == nil || Unreachable(err) {
+		return err == nil, err
+	}
+	successor, failed := p.successor(ctx, subtree, number)
+	if successor <= number { // or else another prune has deleted it
+		p.report(err)
+	}
+	if IsHole(failed) {
+		failed = nil
+	}
+	return false, failed
+}

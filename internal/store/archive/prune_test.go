@@ -1,0 +1,467 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// aged is a record with something of every kind to prune. Subtree 3 has four bases, of which the last two are of a second epoch.
+type aged struct {
+	*record
+	bases []uint64          // of subtree 3
+	runs  map[string][]byte // every run, as it was written
+}
+
+func newAged(t *testing.T) *aged {
+	usual := PartLeaves
+	PartLeaves = 2
+	t.Cleanup(func() { PartLeaves = usual })
+	r := &aged{record: newRecord(t), bases: []uint64{1}}
+	var last uint64
+	for turn := range 6 {
+		if turn == 3 {
+			parent := r.Latest().Header
+			r.HandOver(chaintest.NewKeys("second"))
+			for r.Latest().Header.Round < PerFolder+packAfter() {
+				r.Idle()
+			}
+			for rounds := range slices.Chunk(r.Rounds[parent.Round+1:], 40) {
+				_, err := r.PutRounds(t.Context(), r.Rounds[rounds[0].Header.Round-1].Header, rounds)
+				must(t, err)
+			}
+		}
+		r.certify(3, 3, 200)
+		now := r.Latest().Header.Round
+		r.run(0, last+1, now)
+		r.run(1, last+1, now)
+		if last = now; turn%2 == 1 {
+			r.putBases(3, 3)
+			r.bases = append(r.bases, now)
+		}
+	}
+	r.runs = r.readRuns(r.Archive)
+	return r
+}
+
+// readRuns lists and reads every run of every series.
+func (r *aged) readRuns(a *Archive) map[string][]byte {
+	r.Helper()
+	runs := map[string][]byte{}
+	all, err := a.seriesOfRuns(r.Context())
+	must(r.T, err)
+	for _, s := range all {
+		names, err := a.objectsBefore(r.Context(), s, Newest)
+		must(r.T, err)
+		for _, name := range slices.Concat(names...) {
+			o, err := a.get(r.Context(), s.address(name))
+			must(r.T, err)
+			runs[o.name] = fmt.Append(o.body, o.header)
+		}
+	}
+	return runs
+}
+
+func (r *aged) open(b bucket.Bucket) {
+	var err error
+	r.Archive, err = Open(r.Context(), b, r.Network.ID)
+	must(r.T, err)
+}
+
+func (r *aged) requireWhole() {
+	r.Helper()
+	if !maps.EqualFunc(r.readRuns(r.Archive), r.runs, bytes.Equal) {
+		r.Fatal("the runs have changed")
+	}
+	source, err := r.Source(r.Context(), Want{Round: r.Latest().Block, First: 3, Last: 3, Shape: proof.Standard, Scratch: disk.NewMem()})
+	must(r.T, err)
+	must(r.T, errors.Join(append(source.Damage(), source.Scan(3, ignore(3)))...))
+	for _, round := range r.baseRounds() {
+		must(r.T, r.readBase(r.Context(), 3, round, ignore(3)))
+	}
+}
+
+func (r *aged) baseRounds() (rounds []uint64) {
+	bases, err := r.objectsBefore(r.Context(), basesOf(3), Newest)
+	must(r.T, err)
+	for _, base := range slices.Concat(bases...) {
+		rounds = append(rounds, base.round)
+	}
+	return rounds
+}
+
+func (r *record) prune(b bucket.Deleter, dry bool) (Pruned, error) {
+	return Prune{Bucket: b, Network: r.Network, Shape: proof.Standard, DryRun: dry, Waiting: func(string) {}}.Run(r.Context())
+}
+
+func (r *record) mustPrune(b bucket.Deleter) Pruned {
+	r.Helper()
+	pruned, err := r.prune(b, false)
+	if err := errors.Join(append(pruned.Problems, err)...); err != nil {
+		r.Error(err)
+	}
+	return pruned
+}
+
+// hooked calls before ahead of each call, one at a time, and fails the call if that does.
+type hooked struct {
+	bucket.Deleter
+	mu     sync.Mutex
+	before func(changes bool) error
+}
+
+func through[T any](h *hooked, changes bool, call func() (T, error)) (none T, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err := h.before(changes); err != nil {
+		return none, err
+	}
+	return call()
+}
+
+func (h *hooked) change(call func() error) error {
+	_, err := through(h, true, func() (any, error) { return nil, call() })
+	return err
+}
+
+func (h *hooked) Create(ctx context.Context, name string, data []byte) error {
+	return h.change(func() error { return h.Deleter.Create(ctx, name, data) })
+}
+
+func (h *hooked) Replace(ctx context.Context, name string, data []byte) error {
+	return h.change(func() error { return h.Deleter.Replace(ctx, name, data) })
+}
+
+func (h *hooked) Delete(ctx context.Context, folder string, names []string) error {
+	return errors.Join( // which is not atomic
+		h.change(func() error { return h.Deleter.Delete(ctx, folder, names[:len(names)/2]) }),
+		h.change(func() error { return h.Deleter.Delete(ctx, folder, names[len(names)/2:]) }))
+}
+
+func (h *hooked) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	return h.ReadAt(ctx, name, 0, limit)
+}
+
+func (h *hooked) ReadAt(ctx context.Context, name string, offset, limit int) ([]byte, error) {
+	return through(h, false, func() ([]byte, error) { return h.Deleter.ReadAt(ctx, name, offset, limit) })
+}
+
+func (h *hooked) List(ctx context.Context, folder string) ([]bucket.Entry, error) {
+	return through(h, false, func() ([]bucket.Entry, error) { return h.Deleter.List(ctx, folder) })
+}
+
+// atEachStep runs try on the archive as it is now, again and again, with an event before one more of its calls each time.
+// If the event fails, so do all later calls.
+func (r *aged) atEachStep(changesOnly bool, event func() error, try func(bucket.Deleter)) {
+	restore := r.memory.Snapshot()
+	for step, reached := 0, true; reached; step++ {
+		restore()
+		var calls int
+		var failure error
+		try(&hooked{Deleter: r.memory, before: func(changes bool) error {
+			if changes || !changesOnly {
+				if calls++; calls == step+1 {
+					failure = event()
+				}
+			}
+			return failure
+		}})
+		if reached = calls > step; !reached && step < 10 {
+			r.Fatalf("it has only %d steps", step)
+		}
+	}
+}
+
+func flip(offset int) func([]byte) []byte {
+	return func(data []byte) []byte {
+		data[(offset+len(data))%len(data)] ^= 1
+		return data
+	}
+}
+
+func TestAPruneKeepsTwoBasesAndEveryRunAndSaysWhatWent(t *testing.T) {
+	r := newAged(t)
+	before := r.memory.Names("")
+	dry, err := r.prune(&hooked{Deleter: r.memory, before: func(changes bool) error {
+		if changes {
+			t.Error("a dry run has changed the archive")
+		}
+		return nil
+	}}, true)
+	must(t, err)
+	pruned := r.mustPrune(r.memory)
+	after := r.memory.Names("")
+	gone := slices.DeleteFunc(before, func(name string) bool { return slices.Contains(after, name) })
+	if !reflect.DeepEqual(dry, pruned) || int(pruned.Total().Deleted) != len(gone) || pruned.Total().Packs != 5 {
+		t.Errorf("%d objects went; it says %+v, and its dry run %+v", len(gone), pruned.Total(), dry.Total())
+	}
+	for _, name := range after {
+		if _, isRun := r.runs[name]; isRun && strings.Contains(name, "000000/000/") {
+			t.Errorf("%s is still loose", name)
+		}
+	}
+	if kept := r.baseRounds(); !slices.Equal(kept, r.bases[2:]) || !slices.Equal(pruned.Bases, []BaseName{{3, 1}, {3, r.bases[1]}}) {
+		t.Errorf("of the bases %v, it kept %v and deleted %v", r.bases, kept, pruned.Bases)
+	}
+	r.requireWhole()
+	if again := r.mustPrune(r.memory).Total(); again != (Change{}) {
+		t.Errorf("a second prune did %+v", again)
+	}
+}
+
+func TestAPruneMayBeKilledOrOvertakenAtAnyStep(t *testing.T) {
+	r := newAged(t)
+	restore := r.memory.Snapshot()
+	r.mustPrune(r.memory)
+	want := r.memory.Names("")
+	for _, killed := range []error{errors.New("killed"), nil} {
+		restore()
+		r.atEachStep(true, func() error {
+			if killed == nil {
+				r.mustPrune(r.memory)
+			}
+			return killed
+		}, func(b bucket.Deleter) {
+			if pruned, err := r.prune(b, false); err != nil && !errors.Is(err, killed) || len(pruned.Problems) > 0 {
+				t.Fatal(err, pruned.Problems)
+			}
+			r.open(r.memory)
+			r.requireWhole()
+			r.mustPrune(r.memory)
+			if got := r.memory.Names(""); !slices.Equal(got, want) {
+				t.Fatalf("the next prune leaves %d objects, want %d", len(got), len(want))
+			}
+		})
+	}
+}
+
+func TestAReaderSeesTheSameThoughAPruneComesAtAnyStep(t *testing.T) {
+	r := newAged(t)
+	var want Sum
+	for _, leaf := range r.leaves {
+		if leaf.ID[0] == 3 && leaf.Round <= r.bases[1] {
+			want.Add(leaf)
+		}
+	}
+	r.atEachStep(false, func() error {
+		r.mustPrune(r.memory)
+		return nil
+	}, func(b bucket.Deleter) {
+		r.open(b)
+		if !maps.EqualFunc(r.readRuns(r.Archive), r.runs, bytes.Equal) {
+			t.Fatal("the runs have changed")
+		}
+		_, err := r.CheckBase(t.Context(), 3, r.bases[1], want) // as by a recovery that began when it was the newest
+		must(t, err)
+	})
+}
+
+func TestABaseThatCannotBeVerifiedIsNotOneOfTheTwo(t *testing.T) {
+	r := newAged(t)
+	newest, restore := r.bases[3], r.memory.Snapshot()
+	replaceRound := func(change func(*chain.Round)) {
+		round := r.Latest()
+		change(&round)
+		_, err := r.Replacing().PutRounds(t.Context(), r.Rounds[newest-1].Header, []chain.Round{round})
+		must(t, err)
+	}
+	for name, c := range map[string]struct {
+		harm     func()
+		problems int
+	}{
+		"a flipped bit": {func() { r.memory.Tamper(partName(3, newest, 1), flip(-1)) }, 1},
+		"a lost part":   {func() { r.lose(partName(3, newest, 0)) }, 1},
+		"too few leaves": {func() {
+			_, err := r.Replacing().PutBase(t.Context(), 3, newest, func(func([]proof.Leaf) error) error { return nil })
+			must(t, err)
+		}, 1},
+		"no round yet": {func() { r.lose(roundsSeries.name(newest)) }, 0},
+		"a thin round": {func() { replaceRound(func(round *chain.Round) { round.Roots = nil }) }, 0},
+		"a forged round": {func() {
+			replaceRound(func(round *chain.Round) {
+				round.Certificate = chaintest.NewKeys("strangers").Sign(round.Header).Certificate
+			})
+		}, 1},
+	} {
+		restore()
+		c.harm()
+		pruned, err := r.prune(r.memory, false)
+		if kept := r.baseRounds(); err != nil || len(pruned.Problems) != c.problems || !slices.Equal(kept, r.bases[1:]) {
+			t.Errorf("with %s, it keeps %v of %v: %v %v", name, kept, r.bases, pruned.Problems, err)
+		}
+	}
+}
+
+// mangling acknowledges a pack, and keeps something else.
+type mangling struct {
+	bucket.Deleter
+	harm func([]byte) []byte
+}
+
+func (m mangling) Create(ctx context.Context, name string, data []byte) error {
+	if data = m.harm(slices.Clone(data)); data == nil {
+		return nil
+	}
+	return m.Deleter.Create(ctx, name, data)
+}
+
+func TestNothingIsDeletedThatWasNotReadBackFromItsPack(t *testing.T) {
+	r := newAged(t)
+	restore := r.memory.Snapshot()
+	for _, harm := range []func([]byte) []byte{
+		flip(10), flip(headerSize + 1), flip(-1),
+		func([]byte) []byte { return nil }, func(data []byte) []byte { return data[:0] }, func(data []byte) []byte { return data[:len(data)/2] },
+	} {
+		restore()
+		if pruned, err := r.prune(mangling{r.memory, harm}, false); err != nil || len(pruned.Problems) != 5 {
+			t.Fatal(pruned.Problems, err)
+		}
+		r.open(r.memory)
+		r.requireWhole()
+	}
+}
+
+func TestAFlippedBitInAPackCostsOneRunAtMostAndThatCanBeMended(t *testing.T) {
+	r := newAged(t)
+	r.mustPrune(r.memory)
+	r.memory.Tamper(spendsOf(0).packOf(0), flip(headerSize+1))
+	r.memory.Tamper(roundsSeries.packOf(0), flip(1))
+	r.requireWhole()
+
+	r.memory.Tamper(leavesOf(0).packOf(0), flip(-1))
+	link, err := r.LeavesChain(0).Find(t.Context(), PerFolder-1)
+	must(t, err)
+	if _, err := r.LeavesChain(0).Read(t.Context(), link.First); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("the damaged run reads with %v", err)
+	}
+	r.run(0, link.First, link.Last)
+	r.lose(progressName)
+	if pruned, err := r.prune(r.memory, false); err != nil || pruned.Total().Deleted > 0 {
+		t.Fatalf("the mended run was deleted: %+v, %v", pruned.Total(), err)
+	}
+	r.requireWhole()
+}
+
+func TestAWriterThatWakesAfterAPruneCannotForkTheChain(t *testing.T) {
+	r := newAged(t)
+	r.mustPrune(r.memory)
+	// If it thought that it had won, it would go on from round 5, where no run of the chain need start.
+	if _, err := r.putRun(0, 1, 4); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("a second first run of leaves: %v", err)
+	}
+	if _, err := r.PutRounds(t.Context(), r.Rounds[0].Header, r.Rounds[1:9]); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("a second first run of rounds: %v", err)
+	}
+	r.open(r.memory)
+	if link, err := r.LeavesChain(0).Link(t.Context(), 1); err != nil || link.Last != 2 {
+		t.Fatalf("the first run is now %+v: %v", link, err)
+	}
+}
+
+func TestAGapCanStillBeFilledAfterAPrune(t *testing.T) {
+	r := newAged(t)
+	_, err := r.Replacing().PutRun(t.Context(), Run{Link: Link{3, 3, 3}, Gap: true}, nil)
+	must(t, err)
+	r.mustPrune(r.memory)
+	r.Archive = r.Replacing()
+	r.run(0, 3, 3)
+	r.requireWhole()
+}
+
+func TestARecoveryThatCommitsAfterAPruneFindsThatItWasOvertaken(t *testing.T) {
+	r := newAged(t)
+	restore := r.memory.Snapshot()
+	for last, want := range map[uint64]error{2: nil, 4: ErrOvertaken} {
+		restore()
+		r.open(r.memory)
+		staged := r.Stage(disk.NewMem())
+		r.Archive = staged.Archive
+		r.run(0, 1, last)
+		r.mustPrune(r.memory)
+		if err := staged.Commit(t.Context()); !errors.Is(err, want) {
+			t.Errorf("a first run up to round %d: %v, want %v", last, err, want)
+		}
+	}
+}
+
+// badStart fails each read that includes the first byte of a pack.
+type badStart struct{ bucket.Deleter }
+
+func (b badStart) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	return b.ReadAt(ctx, name, 0, limit)
+}
+
+func (b badStart) ReadAt(ctx context.Context, name string, offset, limit int) ([]byte, error) {
+	data, err := b.Deleter.ReadAt(ctx, name, offset, limit)
+	if err == nil && offset == 0 && strings.HasSuffix(name, packName) {
+		return nil, syscall.EIO
+	}
+	return data, err
+}
+
+func TestABadSectorUnderAPacksIndexCostsOnlyTheRunsOnIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t)
+		var runs []Run
+		for round := uint64(2); round < 100; round++ {
+			r.certify(3)
+			runs = append(runs, r.run(0, round, round))
+		}
+		_, err := r.PutRun(t.Context(), Run{Link: Link{First: 2000, Last: 2000}}, slices.Collect(maps.Values(r.spends)))
+		must(t, err)
+		r.mustPrune(r.memory)
+		a, err := Open(t.Context(), badStart{r.memory}, r.Network.ID)
+		must(t, err)
+		for _, run := range runs[4096/(headerSize+proof.SpendSize):] {
+			_, err := a.Patient().Spends(t.Context(), run)
+			must(t, err)
+		}
+	})
+}
+
+// The replicas zip a folder archive's old runs, and nothing can be deleted from a zip.
+func TestAPruneAndTheReplicasZipsShareAFolder(t *testing.T) {
+	for _, zipFirst := range []bool{true, false} {
+		r := newAged(t)
+		b, err := bucket.OpenDeleter(t.TempDir())
+		must(t, err)
+		for _, name := range r.memory.Names("") { // the label comes first
+			data, err := r.memory.Read(t.Context(), name, maxObject)
+			must(t, errors.Join(err, b.Create(t.Context(), name, data)))
+		}
+		r.open(b)
+		zip := func() {
+			for _, chain := range []Chain{r.RoundsChain(), r.LeavesChain(0), r.LeavesChain(1)} {
+				must(t, chain.Zip(t.Context(), 0))
+			}
+		}
+		if zipFirst {
+			zip()
+		}
+		pruned := r.mustPrune(b)
+		if packs := pruned.Total().Packs; (packs == 0) != zipFirst || len(pruned.Bases) == 0 {
+			t.Errorf("zipped first: %v. It wrote %d packs, and deleted the bases %v", zipFirst, packs, pruned.Bases)
+		}
+		zip()
+		r.open(b)
+		if !maps.EqualFunc(r.runs, r.readRuns(r.Archive), bytes.Equal) {
+			t.Errorf("zipped first: %v. The runs have changed", zipFirst)
+		}
+	}
+}

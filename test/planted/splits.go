@@ -1,0 +1,34 @@
+package main
+
+import "keelstone.example/keelstone/test/sim"
+
+const (
+	cancelFile = "internal/ops/operator/changes/split_cancel.go"
+	cancelTest = "TestACallingOffIsFinalOnlyOnceTheRecordHasMovedAndNamesIt"
+)
+
+var splitBugs = []bug{
+	plant("leader-offers-a-split-that-is-called-off", "internal/shard/propose/slice.go", `st.offer.Split = nil`, ``).in(sim.Doublings),
+	plant("leader-keeps-offering-a-split-that-is-called-off", "internal/shard/propose/slice.go", `if s.dropCancelledSplit(st) {`, `if false {`).
+		in(sim.MissedRosters + 122), // the next seed found it
+	plant("range-stays-shut-after-a-cancelled-split", "internal/shard/admit/admitter.go", "a.findLast()\n\tcut :=", `cut :=`).
+		by("internal/shard", "TestALoggedSplitThatIsCalledOffLeavesTheRangeWithItsShard"),
+	plant("cancelling-drops-a-shard-that-was-born", "internal/cluster/roster/splits.go", "return born\n", "return born && false\n").in(sim.Doublings),
+	plant("seats-vote-for-a-split-that-is-called-off", "internal/consensus/attest/move.go", `nodes.CallsOff(m.Split.Shard)`, `false`).
+		by("internal/certifier", "TestASplitThatIsCalledOffGetsNoVote"),
+	plant("seats-prepare-a-split-far-ahead", "internal/certifier/vote.go", `p.Next != nil || splits`, `p.Next != nil || splits && false`).
+		by("internal/certifier", "TestASplitGetsNoVoteBeyondTheRoundsInFlight"),
+	plant("cancelling-drops-holders-of-the-record", cancelFile, `append(k.Lock.Holders().Names(), `, `append([]string{}, `).
+		by("internal/ops/operator/changes", cancelTest),
+	plant("cancelling-counts-seats-before-the-record", cancelFile, `recorded.Quorum() && passed(s)`, `passed(s)`).
+		by("internal/ops/operator/changes", cancelTest),
+	plant("sequencer-splits-on-an-old-roster", "internal/sequencer/gather.go", ` && (o.Split == nil || s.maySplit())`, ``).in(sim.MissedRosters),
+	plant("sequencer-forgets-the-roster-that-it-lacks", "internal/sequencer/cancelled.go", `, CancelEdition: a.inherited`, ``).
+		by("internal/sequencer", "TestADroppedShardIsNotBornOfOldRosters"),
+	plant("sequencer-ignores-a-seats-later-roster", "internal/sequencer/attempt.go", `a.editions[from.Index] = m.CancelEdition`, ``).
+		by("internal/sequencer", "TestASeatsLaterRosterMakesASuccessorReadEveryHolder"),
+	plant("seat-is-sure-on-an-old-roster", "internal/certifier/vote.go", `c.env.Roster().Reaches(m.Prepared.CancelEdition())`, `true`).
+		by("internal/certifier", "TestAWipedSeatIsUnsureUntilItHasTheRosterThatItsLockNames"),
+	plant("queued-replica-is-ready-too-soon", "internal/shard/status.go", `r.roundsCaughtUp && `, ``).
+		by("internal/shard", "TestAReplicaThatAwaitsItsTurnIsReadyOnlyOnceItHasTheNewestRound"),
+}
