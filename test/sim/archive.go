@@ -28,7 +28,7 @@ type archived struct {
 }
 
 func (r *run) startArchive() {
-	if !slices.ContainsFunc([]uint64{Archives, Restarts, LossyArchives, FailedReads, PowerCuts, LostHolders, RecoveriesBesideDead, GivenUpReplicas, ForgottenRecoveries, OutdatedOperators, ColdStarts, Prunes, OldRounds, Switches, FalseSwitches}, r.inTheme) {
+	if !storyOf(r.result.Seed).archived && !slices.ContainsFunc([]uint64{Archives, Restarts, LossyArchives, FailedReads, PowerCuts, LostHolders, RecoveriesBesideDead, GivenUpReplicas, ForgottenRecoveries, OutdatedOperators, ColdStarts, Prunes, OldRounds, Switches, FalseSwitches}, r.inTheme) {
 		return
 	}
 	r.archive, r.Roster.Archive = &archived{store: store{now: r.Elapsed, writtenAt: map[string]time.Duration{}}}, "memory"

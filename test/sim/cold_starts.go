@@ -30,7 +30,7 @@ type guarded struct {
 
 // behindTheGuard reports whether the run's theme is one in which the nodes have the rollback guard.
 func (r *run) behindTheGuard() bool {
-	return slices.ContainsFunc([]uint64{ColdStarts, LoneLocks, ResumedSeats, Switches, FalseSwitches, Doubts}, r.inTheme)
+	return storyOf(r.result.Seed).guarded || slices.ContainsFunc([]uint64{ColdStarts, LoneLocks, ResumedSeats, Switches, FalseSwitches, Doubts}, r.inTheme)
 }
 
 func (m *machine) openGate(env loop.Env) (loop.Handler, error) {

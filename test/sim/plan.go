@@ -185,6 +185,9 @@ func newPlan(seed uint64) plan {
 		p.shards, p.stormTime = 1+rng.IntN(4), p.stormTime+5*time.Second
 	}
 	p.planQuorumTheme(seed)
+	if s := storyOf(seed); s.plan != nil {
+		s.plan(&p, seed)
+	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {
 		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)
