@@ -45,14 +45,16 @@ func present(f *config.Folder, names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !config.Exists(f.Path(name)) })
 }
 
-// dataFiles lists what a node has stored, in order of name.
-func dataFiles(f *config.Folder) (names []string, err error) {
+// dataFiles lists what a node has stored, in order of name. Unless deep is set, it leaves out folders.
+func dataFiles(f *config.Folder, deep bool) (names []string, err error) {
 	if !config.Exists(f.Path(config.DataDir)) {
 		return nil, nil
 	}
 	err = fs.WalkDir(os.DirFS(f.Path(config.DataDir)), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case name == lostAndFound || name == config.SpareDir || name == outline.Dir: // the leaves give the outline again
+			return fs.SkipDir
+		case err == nil && entry.IsDir() && name != "." && !deep:
 			return fs.SkipDir
 		case err != nil || entry.IsDir() || strings.HasSuffix(name, disk.TempSuffix):
 		case !entry.Type().IsRegular():

@@ -3,14 +3,14 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"path"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
-	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
@@ -128,52 +128,64 @@ func (t *taker) copySubtree(source feed.Source, subtree uint8, root proof.Hash) 
 // runningCertifier reads the few small files until it has a copy that verifies.
 // One that was read during a write does not.
 func (t *taker) runningCertifier() error {
-	var names []string
-	var contents [][]byte
+	var state map[string][]byte
 	var err error
 	for range maxGlimpses {
-		names, contents, err = t.glimpse()
-		if err == nil || t.ctx.Err() != nil {
+		state, err = t.glimpse()
+		if !errors.Is(err, errUnverified) && !errors.Is(err, fs.ErrNotExist) {
 			break
+		}
+		if t.ctx.Err() != nil {
+			return t.ctx.Err()
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
-	if err != nil {
-		return fmt.Errorf("cannot get a good copy of the certifier's state; stop it, and run `keelstone check`: %w", err)
+	if errors.Is(err, errUnverified) {
+		return fmt.Errorf("%w\nWhen the other six certifiers are ready, stop this one and run `keelstone check`", err)
+	} else if err != nil {
+		return err
 	}
-	err = t.begin()
-	for i := 0; i < len(names) && err == nil; i++ {
-		t.w.put(kindFile, []byte(names[i]))
-		_, err = t.w.Write(contents[i])
+	if err := t.begin(); err != nil {
+		return err
 	}
-	return err
+	for _, name := range slices.Sorted(maps.Keys(state)) {
+		t.w.put(kindFile, []byte(path.Join(config.DataDir, name)))
+		if _, err := t.w.Write(state[name]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (t *taker) glimpse() (names []string, contents [][]byte, err error) {
-	names, err = dataFiles(t.folder)
+var errUnverified = errors.New("the certifier's state does not verify")
+
+// glimpse reads a certifier's state, which is the files at the top of data/. It enters no folder there:
+// those hold what the seat keeps for others, which may be large and is deleted within a few rounds.
+func (t *taker) glimpse() (state map[string][]byte, err error) {
+	names, err := dataFiles(t.folder, false)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	// What it keeps for the archive may be large, and is deleted within seconds.
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return path.Dir(name) == path.Join(config.DataDir, kept.Dir) || path.Dir(name) == path.Join(config.DataDir, kept.SizesDir)
-	})
-	copied := disk.NewMem()
+	state, copied := map[string][]byte{}, disk.NewMem()
 	for _, name := range names {
 		data, err := sudo.ReadFile(t.folder.Path(name))
 		if err == nil {
-			err = disk.Replace(copied, strings.TrimPrefix(name, config.DataDir+"/"), func(f disk.File) error {
+			err = disk.Replace(copied, path.Base(name), func(f disk.File) error {
 				_, err := f.WriteAt(data, 0)
 				return err
 			})
 		}
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		contents = append(contents, data)
+		state[path.Base(name)] = data
 	}
+	var damage error
 	t.Round = certifier.Inspect(copied, t.folder.Network, t.folder.Roster, func(file string, problem error) {
-		err = errors.Join(err, fmt.Errorf("%s: %w", file, problem))
+		damage = errors.Join(damage, fmt.Errorf("%s: %w", file, problem))
 	}).Round
-	return names, contents, err
+	if damage != nil {
+		return nil, fmt.Errorf("%w, %w: %w", errUnverified, errNoGoodCopy, damage)
+	}
+	return state, nil
 }

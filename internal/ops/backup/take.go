@@ -206,7 +206,7 @@ func (t *taker) stopped() (err error) {
 		return fmt.Errorf("%s has not caught up since it got this data/: its leaves are of round %d, and it knows of round %d, %w",
 			t.Node, found.TreeRound, t.Round, errNoGoodCopy)
 	}
-	names, err := dataFiles(t.folder)
+	names, err := dataFiles(t.folder, true)
 	if err == nil {
 		err = t.begin()
 	}
