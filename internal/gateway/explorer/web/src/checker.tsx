@@ -11,6 +11,8 @@ import { Verdicts } from "./verdicts.js";
 export function Checker({ client, condition }: { client: Client; condition: Condition }) {
   const [fields, setFields] = useState(NOTHING);
   const [verdicts, setVerdicts] = useState<readonly Verdict[] | "waiting">([]);
+  // A file can come between setting the fields and drawing them, when `fields` still has the former ones.
+  const fieldsNow = useRef(fields);
   const newest = useRef(0);
   const conditionNow = useRef(condition);
   conditionNow.current = condition;
@@ -19,6 +21,7 @@ export function Checker({ client, condition }: { client: Client; condition: Cond
   /** Sets the fields, and takes down any answer, also one that is still on its way. */
   const clear = (next: Question) => {
     newest.current++;
+    fieldsNow.current = next;
     setFields(next);
     setVerdicts([]);
   };
@@ -44,7 +47,7 @@ export function Checker({ client, condition }: { client: Client; condition: Cond
   const open = (files: File[]) => {
     if (!files.length) return;
     setLink("");
-    void show({ ...NOTHING, state: fields.state }, readProofs(client, files));
+    void show({ ...NOTHING, state: fieldsNow.current.state }, readProofs(client, files));
     card.current?.scrollIntoView({ block: "nearest" });
   };
   const follow = () => (location.hash ? ask(readLink(location.hash)) : clear(NOTHING));

@@ -239,6 +239,35 @@ test("a file about another state says so, and leaves the typed ID", async () => 
   await shows("#verdict article > .spent", "Spent in round");
 });
 
+test("a file about another state says so, also if it is dropped while a state's link loads", async () => {
+  const mine = hashOf("mine");
+  const dropping = `() => {
+    const dataTransfer = new DataTransfer();
+    dataTransfer.items.add(new File([${JSON.stringify(JSON.stringify(file))}], "theirs.json"));
+    document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
+  }`;
+  const expectUnrelated = async () => {
+    await shows("#verdict", "Spent in round");
+    assert.match(await verdict(), /^theirs.json is about another state/);
+    assert.equal(await page.getByLabel("State ID").inputValue(), mine);
+    assert.equal(await page.locator("#verdict article > .spent").count(), 0);
+  };
+  const whenShown = `void new MutationObserver((_, observer) => (observer.disconnect(), (${dropping})()))
+    .observe(document.getElementById("app"), { childList: true })`;
+  for (const script of [`(${dropping})()`, whenShown]) {
+    await page.goto("about:blank");
+    await page.route("**/network.json", (route) => page.evaluate(script).then(() => route.continue()), { times: 1 });
+    await page.goto(`${origin}#${mine}`);
+    await expectUnrelated();
+  }
+  // On a page that has loaded, between following the link and drawing its ID.
+  await page.getByLabel("State ID").fill("");
+  await page.evaluate(`history.replaceState(null, "", "#${mine}");
+    dispatchEvent(new HashChangeEvent("hashchange"));
+    (${dropping})()`);
+  await expectUnrelated();
+});
+
 test("spent and unspent differ in more than colour", async () => {
   const looksOf = async (id: string, word: RegExp) => {
     await paste(id);
