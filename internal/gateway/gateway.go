@@ -136,7 +136,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 		config.Log.Error("this gateway has no tokens.json, so it takes no spends; " + access.HowToOpen)
 	}
 	if config.CertFile != "" || config.KeyFile != "" {
-		g.keyPair, err = conns.LoadKeyPair(config.CertFile, config.KeyFile)
+		g.keyPair, err = conns.LoadKeyPair(config.CertFile, config.KeyFile, config.Network.CA)
 		if err != nil {
 			return nil, err
 		}

@@ -1,8 +1,11 @@
 package conns
 
 import (
+	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -12,14 +15,21 @@ import (
 // the certificate that a gateway on loopback makes up.
 type KeyPair struct {
 	certPath, keyPath string
-	current           atomic.Pointer[tls.Certificate]
+	roots             []*x509.Certificate
+	current           atomic.Pointer[served]
 	// complaint is the last problem that Reload returned.
 	complaint string
 }
 
-// LoadKeyPair reads a PEM certificate chain and its key.
-func LoadKeyPair(certPath, keyPath string) (*KeyPair, error) {
-	k := &KeyPair{certPath: certPath, keyPath: keyPath}
+// served is a certificate chain with its key, and when clients take it.
+type served struct {
+	tls.Certificate
+	validity validity
+}
+
+// LoadKeyPair reads a PEM certificate chain and its key. roots are those that the network's file gives clients, as PEM.
+func LoadKeyPair(certPath, keyPath, roots string) (*KeyPair, error) {
+	k := &KeyPair{certPath: certPath, keyPath: keyPath, roots: parseRoots(roots)}
 	return k, k.load(time.Now())
 }
 
@@ -38,40 +48,53 @@ func (k *KeyPair) Reload(now time.Time) error {
 }
 
 func (k *KeyPair) load(now time.Time) error {
-	offered, err := tls.LoadX509KeyPair(k.certPath, k.keyPath)
+	current := k.current.Load()
+	offered, err := k.read(current, now)
 	if err != nil {
 		return fmt.Errorf("TLS certificate %q and key %q: %w", k.certPath, k.keyPath, err)
 	}
-	if k.validAt(now) && !inDate(&offered, now) {
-		return fmt.Errorf("TLS certificate %q is valid only from %v to %v", k.certPath, offered.Leaf.NotBefore, offered.Leaf.NotAfter)
+	path := offered.validity.best(now)
+	if err := path.check(now); err != nil && current != nil && current.check(now) == nil {
+		return fmt.Errorf("clients would refuse a gateway with %q: %w", k.certPath, err)
 	}
-	k.current.Store(&offered)
-	certificateExpiry.Set(float64(offered.Leaf.NotAfter.Unix()))
+	k.current.Store(offered)
+	certificateExpiry.Set(float64(path.end().Unix()))
 	return nil
 }
 
-// validAt reports whether clients would take the dates of the certificate in use.
-func (k *KeyPair) validAt(now time.Time) bool {
-	current := k.current.Load()
-	return current != nil && inDate(current, now)
+// read returns current if the files still hold it, which saves checking its signatures every second.
+func (k *KeyPair) read(current *served, now time.Time) (*served, error) {
+	pair, err := tls.LoadX509KeyPair(k.certPath, k.keyPath)
+	if err != nil {
+		return nil, err
+	}
+	if current != nil && slices.EqualFunc(pair.Certificate, current.Certificate.Certificate, bytes.Equal) {
+		return current, nil
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate...)) // a client refuses a chain if it cannot parse all of it
+	if err != nil {
+		return nil, err
+	}
+	return &served{pair, validityOf(chain, k.roots, now)}, nil
 }
 
-func inDate(c *tls.Certificate, now time.Time) bool {
-	return !now.Before(c.Leaf.NotBefore) && !now.After(c.Leaf.NotAfter)
-}
+func (s *served) check(now time.Time) error { return s.validity.best(now).check(now) }
 
 // Certificate returns the one in use.
 func (k *KeyPair) Certificate() *tls.Certificate {
 	if k == nil {
 		return madeUpCertificate()
 	}
-	return k.current.Load()
+	return &k.current.Load().Certificate
 }
 
 // OutOfDate says why clients refuse the certificate. It is empty if they do not.
 func (k *KeyPair) OutOfDate() string {
-	if k == nil || k.validAt(time.Now()) {
+	if k == nil {
 		return ""
 	}
-	return "its TLS certificate has expired, or is not yet valid"
+	if err := k.current.Load().check(time.Now()); err != nil {
+		return err.Error()
+	}
+	return ""
 }

@@ -6,7 +6,7 @@ import (
 
 var (
 	openConnections        = meters.Gauge("connections", "Open HTTP connections, not counting WebSockets.")
-	certificateExpiry      = meters.Gauge("certificate_expiry_seconds", "When the TLS certificate in use expires, or 0 without one.")
+	certificateExpiry      = meters.Gauge("certificate_expiry_seconds", "When the TLS certificate in use, or one that it depends on, expires. It is 0 without one.")
 	refusedHandshakesTotal = meters.Counter("refused_handshakes_total", "New TLS connections turned away for overload.")
 	evictedTotal           = meters.Counter("evicted_total", "Connections without a token that were closed to make room.")
 )
