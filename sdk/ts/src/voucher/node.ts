@@ -1,9 +1,9 @@
 // The parts of the voucher library that need Node. Their files are those of the Go package's Folder and SeedFile.
 
 import { randomUUID } from "node:crypto";
-import { link, mkdir, readdir, readFile, rm } from "node:fs/promises";
+import { link, mkdir, open, readdir, readFile, rm } from "node:fs/promises";
 import { dirname, join } from "node:path";
-import { replaceFile, syncFolder, syncName, unless } from "../files.js";
+import { replaceFile, sync, syncFolder, syncName, unless } from "../files.js";
 import { fromHex, hashOf, toHex } from "../verify/bytes.js";
 import { causedBy } from "./errors.js";
 import { newSeed } from "./keys.js";
@@ -35,13 +35,28 @@ export async function seedFile(path: string): Promise<Uint8Array> {
   return fromHex(text.replace(/\s/g, ""), `the seed in ${path}`, 32);
 }
 
-/** A link never replaces a file, so of two programs that race, both get the winner's seed. */
+/** It never replaces a file, so two programs that race cannot get different seeds. */
 async function createSeed(path: string): Promise<string> {
-  const draft = `${path}.${randomUUID()}`;
-  await replaceFile(draft, `${toHex(newSeed())}\n`);
+  const [draft, text] = [`${path}.${randomUUID()}`, `${toHex(newSeed())}\n`];
+  await replaceFile(draft, text);
   await link(draft, path)
+    .catch(() => writeInPlace(path, text))
     .catch(unless("EEXIST"))
     .finally(() => rm(draft));
   await syncFolder(dirname(path));
   return readFile(path, "utf8");
+}
+
+/** For a file system with no hard links. A crash can leave the file empty, and `seedFile` then refuses it. */
+async function writeInPlace(path: string, text: string): Promise<void> {
+  const handle = await open(path, "wx", 0o600);
+  try {
+    await handle.writeFile(text);
+    await sync(handle);
+  } catch (error) {
+    await rm(path);
+    throw error;
+  } finally {
+    await handle.close();
+  }
 }
