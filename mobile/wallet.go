@@ -79,6 +79,9 @@ func (w *Wallet) Balance(terms *Terms) (int64, error) {
 	return int64(w.wallet.Balance(parsed)), err
 }
 
+// UpToDate reports whether the balance is complete: the last Sync has succeeded, and no deal is open.
+func (w *Wallet) UpToDate() bool { return w.wallet.UpToDate() }
+
 // Vouchers lists what the wallet holds.
 func (w *Wallet) Vouchers() *Vouchers { return &Vouchers{w.wallet.Vouchers()} }
 

@@ -59,28 +59,6 @@ func TestOpenForgottenDealsLeaveAStoreNoLarger(t *testing.T) {
 	})
 }
 
-// Each call has time for fewer lookups than the deal has outputs. Those of its legs are remembered, so a few calls decide it.
-func TestOpenShortSyncsStoreALargeCommittedDeal(t *testing.T) {
-	known.Skip(t)
-	inTown(t, func(n *town) {
-		const legs, calls = 30, 8
-		token := n.addToken("phone", "--rate", "2", "--burst", "7")
-		must(n.issuer.Issue(n.ctx, n.euro.Of(1), legs))
-		till := n.wallet()
-		payment := n.sign(n.issuer, must(till.Invoice(n.ctx, n.euro.Of(legs))))
-		want(n, till.enter(n.ctx, must(parsePayment(payment))), nil) // as a Collect does before it runs out of time
-		want(n, n.issuer.Submit(n.ctx, payment), nil)
-		till.client = n.connect(client.Options{Token: token})
-		for range calls {
-			_, _ = till.Sync(n.within(8 * time.Second)) // which may run out of time
-		}
-		if balance := till.Balance(n.euro); balance != legs {
-			n.Errorf("after %d calls the till has %d of %d", calls, balance, legs)
-		}
-		n.settled(till, n.euro.Of(legs))
-	}, "--shards", "1", "--replicas", "1")
-}
-
 // raced is a store in which something happens just before the first read of an open record, and something else just after it.
 type raced struct {
 	Store

@@ -106,6 +106,7 @@ func (r *reconciliation) replayReceipts(ctx context.Context) error {
 
 // catchUp settles a deal that may have ended long ago, so that its proceeds may be spent too. It reports whether it is over.
 func (w *Wallet) catchUp(ctx context.Context, q *inquiry, p *payment) (over bool, err error) {
+	q.recall(p.deal)
 	unanswered := q.standing(ctx, p.deal, w.ownLegs(p), 0)
 	if !w.hasEnded(p, q.known) {
 		return false, unanswered

@@ -172,6 +172,8 @@ func (w *Wallet) settle(ctx context.Context, p *payment, known facts, proceeds [
 	}
 	if w.isOver(p, known) {
 		w.finish(receipt, w.interestIn(receipt, p))
+	} else {
+		w.synced.Store(false)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -194,9 +196,12 @@ func (w *Wallet) settleOutbox(ctx context.Context, d *detour) error {
 		q.recall(p.deal)
 		failures = append(failures, q.standing(ctx, p.deal, w.ownLegs(p), 0))
 		if p.deal.decide(q.known) != undecided {
-			// The record may be old, and its proceeds spent. One that cannot be looked up is kept, and checkHeld reports that.
+			// The record may be old, and its proceeds spent. Each is stored as it is found unspent, so a call that runs
+			// out of time leaves less for the next. Those that cannot be looked up are kept, and checkHeld reports that.
 			proceeds := w.proceeds(p, q.known)
-			_ = w.sift(ctx, q, w.mislaid(idsOf(proceeds)), func([]proof.Hash) error { return nil })
+			if w.admit(ctx, q, proceeds) == nil {
+				proceeds = nil
+			}
 			failures = append(failures, w.settle(ctx, p, q.known, proceeds))
 		}
 	}

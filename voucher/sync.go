@@ -46,7 +46,8 @@ type reconciliation struct {
 	q      *inquiry
 }
 
-func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
+func (w *Wallet) reconcile(ctx context.Context, backups ...Store) (err error) {
+	defer func() { w.synced.Store(err == nil) }()
 	own, err := w.look(ctx)
 	if err != nil {
 		return err

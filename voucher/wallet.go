@@ -36,6 +36,7 @@ type Wallet struct {
 	priority  priority
 	scrubbed  sync.Map    // the set of each storedAt that Sync has found sound
 	overLimit atomic.Bool // the token has failed a redemption, and no Redeem has caught up since
+	synced    atomic.Bool // the last Sync has succeeded, and no deal has left work for the next
 
 	mu       sync.Mutex
 	held     map[proof.Hash]holding
@@ -114,7 +115,11 @@ func (w *Wallet) Vouchers() (vouchers []Voucher) {
 	return vouchers
 }
 
-// Balance returns the worth of the vouchers on these terms that are not locked, or MaxAmount if that is less.
+// UpToDate reports whether Balance and Vouchers are complete, as of the last Sync: it has succeeded,
+// and no deal is open. Otherwise they may lack money that is the wallet's, or count some that is spent.
+func (w *Wallet) UpToDate() bool { return len(w.outbox()) == 0 && w.synced.Load() }
+
+// Balance returns the worth of the vouchers on these terms that are not locked, or MaxAmount if that is less. See also UpToDate.
 func (w *Wallet) Balance(terms Terms) (total uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

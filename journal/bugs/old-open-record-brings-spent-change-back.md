@@ -14,11 +14,7 @@ The tablet still gives the record back. A marker does not show that the chip's d
 
 **Cost.** One more lookup for each output of a deal that `Sync` settles. A tester (a model) found that calls of 8 s with a device token then settle a deal of 30 vouchers at the fourth, not the second. Beside 1.8 other requests a second, twelve did not, where five had in Go. One call of a minute does, and nothing is lost.
 
-## Still open
-
-There was no time to try a fix for either of these. Each test is expected to fail.
-
-### Short calls store no large deal
+## Short calls store no large deal
 
 **Found by** the tester of this fix (a model), on real processes. The fix caused it, or made it worse.
 
@@ -26,7 +22,17 @@ There was no time to try a fix for either of these. Each test is expected to fai
 
 **Cause.** The lookups of the proceeds use up the deadline, so the writes that follow fail. The next call asks for them all again.
 
-**Test.** `TestOpenShortSyncsStoreALargeCommittedDeal`. Its token has a burst of 7, which stands in for the other traffic. It passes without those lookups.
+**Fix.** Each output is stored as soon as its bundle shows it unspent, by the code that already restores a backup's vouchers. A receipt's replay had the same fault: it asked about all of an aborted deal's legs at each call, and now recalls what earlier calls proved. With eight calls of 8 s, at 2 requests a second in bursts of 7, each case went from 0 of 30 to all 30.
+
+No order of work makes a balance right after every short call, as a restore has more lookups than any deadline. `Sync`'s error said so, but only to its caller, so `UpToDate` now tells whoever shows the balance.
+
+**Not chosen.** Skipping the lookups unless a store shows that the deal has ended would make the usual case free. But a wallet that is restored from an old store would then count spent change, and too much is worse than too little. Writing after the deadline would break the caller's limit, and still repeat the lookups.
+
+**Limit.** What is proved of a deal's legs is kept in memory. A program that restarts before each short call never decides a large deal, and is never `UpToDate`.
+
+**Tests.** `TestShortSyncsStoreALargeDeal`, whose small burst stands in for the other traffic, and `voucher-short-calls.test.ts`. Both cases failed before, in both languages.
+
+## Still open
 
 ### Devices race over the record
 
@@ -36,4 +42,4 @@ There was no time to try a fix for either of these. Each test is expected to fai
 
 **Cause.** A record that is listed and not returned is excused only if a second listing lacks it. The phone deletes the old record just before another device reads it, and the tablet gives it back before that listing.
 
-**Test.** `TestOpenSyncWithPassesWhileOtherDevicesDeleteAndRestoreARecord` plays that order with three devices. The tester's own order was not traced. With two devices, 500 random orders that ran one's whole calls inside the other's did not show it.
+**Test.** `TestOpenSyncWithPassesWhileOtherDevicesDeleteAndRestoreARecord` plays that order with three devices, and is expected to fail. The tester's own order was not traced. With two devices, 500 random orders that ran one's whole calls inside the other's did not show it.

@@ -43,7 +43,7 @@ var dealBugs = []bug{
 	}
 	return true`).inTheStories(),
 	plant("wallet-forgets-a-chips-refund", "voucher/replay.go", `return inChip && `, `return false && inChip && `).inTheStories(),
-	plant("wallet-keeps-an-old-deals-proceeds", settleFile, `w.mislaid(idsOf(proceeds))`, `nil`).inTheStories(),
+	plant("wallet-keeps-an-old-deals-proceeds", settleFile, `w.admit(ctx, q, proceeds)`, `w.keep(ctx, proceeds)`).inTheStories(),
 	plant("wallet-ends-a-deal-before-it-stores-the-proceeds", settleFile, `	err := each(ctx, []func() error{`, `	if name, _ := w.openName(p); w.hasEnded(p, known) {
 		_ = w.records.delete(ctx, name)
 	}
@@ -67,7 +67,7 @@ var dealBugs = []bug{
 		inTheStory("restore"),
 	plant("ts-wallet-forgets-a-chips-refund", tsVoucher+"keys.ts", `aborted && legs.some(isOtherChips)`, `false`).
 		inTheStory("a tablet forgets a chip's aborted swap"),
-	plant("ts-wallet-keeps-an-old-deals-proceeds", tsVoucher+"settle.ts", `sift(inquiry, unseen,`, `sift(inquiry, [],`).
+	plant("ts-wallet-keeps-an-old-deals-proceeds", tsVoucher+"settle.ts", `admit(inquiry, gained,`, `keep(gained,`).
 		inTheStory("a tablet brings a chip's forgotten deal back"),
 	plant("ts-wallet-ends-a-deal-before-it-stores-the-proceeds", tsVoucher+"settle.ts", `  await Promise.all([
 `, `  if (hasEnded(core, p, known)) await records.delete([records.openName(p)], options);

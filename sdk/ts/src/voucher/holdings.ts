@@ -45,6 +45,8 @@ export class Holdings {
   readonly scrubbed = { own: new Set<string>(), backup: new Set<string>() };
   /** The token has failed a redemption, and no `redeem` has caught up since. */
   overLimit = false;
+  /** The last `sync` has succeeded, and no deal has left work for the next. */
+  synced = false;
   readonly #keys: Keys;
   readonly #records: Records;
 

@@ -53,6 +53,7 @@ export async function replayReceipts(r: Reconciliation): Promise<void> {
 export async function catchUp(core: Core, inquiry: Inquiry, p: Payment, options: CallOptions): Promise<boolean> {
   const { known } = inquiry;
   const failures: unknown[] = [];
+  inquiry.recall(p.deal);
   await inquiry.standing(p.deal, core.keys.ownLegs(p)).catch((error) => failures.push(error));
   if (hasEnded(core, p, known)) {
     await core.holdings.admit(inquiry, proceeds(core, p, known), options);

@@ -118,6 +118,7 @@ export async function settle(core: Core, p: Payment, known: Facts, gained: reado
   if (keys.isParty(p)) await records.delete([records.openName(p)], options);
   if (isOver(core, p, known))
     holdings.finished.set(dealTagIn(receipt), keys.interestIn(p, receipt[0] === Kind.aborted));
+  else holdings.synced = false;
   holdings.open.delete(p.deal.payload);
 }
 
@@ -130,11 +131,11 @@ export async function settleOutbox(core: Core, options: CallOptions, detour?: De
     const { known } = inquiry;
     await inquiry.standing(p.deal, core.keys.ownLegs(p)).catch(note);
     if (!p.deal.decide(known)) continue;
-    // The record may be old, and its proceeds spent. One that cannot be looked up is kept, and `checkHeld` reports that.
+    // The record may be old, and its proceeds spent. Each is stored as it is found unspent, so a call that runs out
+    // of time leaves less for the next. Those that cannot be looked up are kept, and `checkHeld` reports that.
     const gained = proceeds(core, p, known);
-    const unseen = gained.map((h) => h.id).filter((id) => !core.holdings.accountsFor(id));
-    await core.holdings.sift(inquiry, unseen, options).catch(() => {});
-    await settle(core, p, known, gained, options).catch(note);
+    const unstored = await core.holdings.admit(inquiry, gained, options).catch(() => gained);
+    await settle(core, p, known, unstored ?? [], options).catch(note);
   }
   throwAny(failures);
 }

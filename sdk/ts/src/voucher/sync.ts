@@ -33,8 +33,12 @@ export async function readStore(core: Core, options: CallOptions): Promise<void>
 
 /** After a failure it still does all that it can. It returns how many deals are open. */
 export async function reconcile(core: Core, backup: Store | undefined, options: CallOptions): Promise<number> {
-  const r = await begin(core, options);
-  const { holdings, stores } = r;
+  const { holdings } = core;
+  const r = await begin(core, options).catch((error) => {
+    holdings.synced = false;
+    throw error;
+  });
+  const { stores } = r;
   const failures: unknown[] = [];
   const note = (error: unknown) => void failures.push(error);
   if (backup) await new Shelf(new Records(core.keys, backup), options).list().then((s) => stores.push(s), note);
@@ -45,6 +49,7 @@ export async function reconcile(core: Core, backup: Store | undefined, options: 
   // New listings show what came of the deals that were settled meanwhile, by this call or another.
   if (await Promise.all(stores.map((s) => s.list())).catch(note)) await spread(r).catch(note);
   for (const s of stores) await s.problems().then((problems) => problems.forEach(note), note);
+  holdings.synced = failures.length === 0;
   throwAny(failures);
   return holdings.open.size;
 }

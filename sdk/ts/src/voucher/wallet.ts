@@ -70,7 +70,16 @@ export class Wallet {
     return all.sort(byId);
   }
 
-  /** The worth of the vouchers on these terms that are not locked, or MAX_AMOUNT if that is less. */
+  /**
+   * Whether `balance` and `vouchers` are complete, as of the last `sync`: it has succeeded, and no
+   * deal is open. Otherwise they may lack money that is the wallet's, or count some that is spent.
+   */
+  get upToDate(): boolean {
+    const { synced, open } = this.#core.holdings;
+    return synced && open.size === 0;
+  }
+
+  /** The worth of the vouchers on these terms that are not locked, or MAX_AMOUNT if that is less. See also `upToDate`. */
   balance(terms: Terms): number {
     return worth(this.#core.holdings.free(terms));
   }
