@@ -18,6 +18,7 @@ import (
 type listRig struct {
 	*simloop.World
 	serial   int64
+	revoking bool // the list revokes the key before it, where those of earlier releases only outrank it
 	licensed map[proof.PublicKey]bool
 }
 
@@ -35,10 +36,13 @@ func newListRig(serial int64) *listRig {
 		r.Add(n.Name, func(env loop.Env) (loop.Handler, error) {
 			book := floors.Open(env)
 			return Start(env, Config{Floors: book, Check: check.Config{Workers: 2}, Checkers: func() map[string]proof.PublicKey {
-				if !book.Counts(floors.Checkers, r.serial) {
+				list := floors.CheckerList{Approved: map[string]floors.CheckerApproval{checker: {Key: keyOfList(r.serial), Serial: r.serial}}, Floor: r.serial}
+				if env.Name != subject {
 					return nil
+				} else if r.revoking {
+					list.Floor, list.Revoked = 0, floors.Revocations{floors.Revoke(env.Network.ID, env.Key, checker, keyOfList(r.serial-2), r.serial)}
 				}
-				return map[string]proof.PublicKey{checker: keyOfList(r.serial)}
+				return book.Checkers(list)
 			}})
 		})
 	}
@@ -59,16 +63,16 @@ func (r *listRig) restoreFolder(serial int64) {
 }
 
 func TestAnOldFolderNeverLicensesAWithdrawnChecker(t *testing.T) {
-	for _, old := range []int64{0, 2} { // a list of an earlier release has no serial
+	for _, old := range []int64{0, 2, 4} { // a list of an earlier release may have no serial
 		r := newListRig(old)
-		r.serial = 4
+		r.serial, r.revoking = 6, old == 4
 		r.Run(3 * time.Second)
 		r.Hook = func(p *simloop.Packet) { _, p.Drop = p.Message.(*floors.Note) } // which may come too late
 		if r.restoreFolder(old); len(r.licensed) > 0 {
 			t.Errorf("the list with serial %d is in force again", old)
 		}
-		r.serial = 6
-		if r.Run(time.Second); !r.licensed[keyOfList(6)] {
+		r.serial = 8
+		if r.Run(time.Second); !r.licensed[keyOfList(8)] {
 			t.Error("a new list does not count")
 		}
 	}
@@ -76,12 +80,13 @@ func TestAnOldFolderNeverLicensesAWithdrawnChecker(t *testing.T) {
 
 func TestLiarsWithdrawNoApproval(t *testing.T) {
 	r := newListRig(2)
+	forged := floors.Revocations{floors.Revoke(r.Network.ID, r.Keys["certifier-1"], roster.CheckerName(0, 0), keyOfList(2), 4)}
 	r.Hook = func(p *simloop.Packet) {
 		switch m := p.Clone().(type) {
 		case *Knowledge:
-			p.Message, m.Floors[floors.Checkers].Serial = m, math.MaxInt64
+			p.Message, m.Floors.Floors[floors.Checkers].Serial, m.Floors.Revoked = m, math.MaxInt64, forged
 		case *floors.Note:
-			p.Message, m.Yours[floors.Checkers].Serial = m, math.MaxInt64
+			p.Message, m.Yours.Floors[floors.Checkers].Serial, m.Yours.Revoked = m, math.MaxInt64, forged
 		}
 	}
 	if r.restoreFolder(2); !r.licensed[keyOfList(2)] {

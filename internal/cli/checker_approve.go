@@ -10,7 +10,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/node"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -81,11 +80,10 @@ func newWithdrawCheckerCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "withdraw CERTIFIER-FOLDER --node NAME",
 		Short: "Stop a checker from attesting for your seat (run by a certifier's operator)",
-		Long: `Takes the checker's key out of checkers.json. It loses its shards at once, and a
+		Long: `Revokes the checker's key, in checkers.json. It loses its shards at once, and a
 stolen copy of the key is worthless once a minute of rounds has been certified.
 
-Unless the certifier runs in that folder and has caught up, its list may be an old one.
-The other checkers are then withdrawn too, and the command says how to approve each again.`,
+A revoked key never counts again, so the checker needs a new one to return.`,
 		Example: `  keelstone checker withdraw net/certifier-3 --node checker-3-1`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
@@ -114,28 +112,14 @@ func editCheckers(cmd *cobra.Command, dir string, edit func(*config.Folder, conf
 	if err != nil {
 		return err
 	}
-	old := maps.Clone(keys)
 	if err := edit(certifier, keys); err != nil {
 		return err
 	}
-	sign := certifier.ApproveCheckers
-	// Replacing a key withdraws it too, and a withdrawal must outrank every copy of the list.
-	withdraws := slices.ContainsFunc(slices.Collect(maps.Keys(old)), func(name string) bool { return keys[name] != old[name] })
-	var doubtful []string
-	switch {
-	case len(old) == 0 || node.KnowsWithdrawals(certifier):
-	case withdraws: // so it cannot sign anew a key that may have been withdrawn since the folder was copied
-		doubtful = slices.DeleteFunc(slices.Sorted(maps.Keys(old)), func(name string) bool { return keys[name] != old[name] })
-		maps.DeleteFunc(keys, func(name string, key proof.PublicKey) bool { return key == old[name] })
-	default:
-		sign = certifier.AmendCheckers
-	}
-	if err := sign(keys); err != nil {
+	if err := certifier.ApproveCheckers(keys); err != nil {
 		return err
 	}
-	for _, name := range doubtful {
-		warn(cmd, "%s is not approved either, as no certifier that has caught up runs in this folder, whose list may be old. If its key is still good, run:\n"+
-			"  keelstone checker approve %s --node %[1]s --public-key %[3]s", name, shellWord(dir), old[name])
+	if keys, err = certifier.ApprovedCheckers(); err != nil { // checkers that shared a revoked key are gone too
+		return err
 	}
 	var text strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(keys)) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/proof"
 )
 
 const (
@@ -17,55 +18,86 @@ const (
 )
 
 func TestANewKeyFromASpareFolderRevokesTheOld(t *testing.T) {
+	for name, listed := range map[string][]string{"that lists an older one": {"checker-3-0", robbed}, "that never listed the checker": {"checker-3-0"}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				u := newUser(t)
+				u.run(0, "init --dir net")
+				want := config.CheckerKeys{}
+				for _, checker := range listed {
+					want[checker] = u.approveNewKey(robbedSeat, checker)
+				}
+				u.copyAll(robbedSeat, "spare")
+				u.approveNewKey(robbedSeat, robbed)
+				u.copyAll(robbedSeat+"/"+config.CheckersFile, "former.json")
+				want[robbed] = u.approveNewKey("spare", robbed)
+				for _, list := range []string{"spare/" + config.CheckersFile, "former.json"} {
+					u.copyAll(list, robbedSeat+"/"+config.CheckersFile)
+					u.wantCheckers(want)
+				}
+			})
+		})
+	}
+}
+
+func TestARevocationByDisputeOutranksAnAmendedOldList(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		u := newUser(t)
-		before, said := u.replaceKeyFromASpareFolder("checker-3-0", robbed)
-		after, err := u.load(robbedSeat).ApprovedCheckers()
-		if key, approved := after[robbed]; err != nil || len(after) != 1 || !approved || key == before[robbed] {
-			t.Errorf("it approved %v, and now %v (%v)", before, after, err)
+		u.up("--replicas 1 --round 1s --archive " + u.path("archive")).interrupt()
+		runAWhile := func() {
+			up := u.start("up --dir net").await("ready")
+			time.Sleep(3 * time.Second) // of the simulated clock
+			up.interrupt()
 		}
-		if !strings.Contains(said, "--node checker-3-0 --public-key "+before["checker-3-0"].String()) {
-			t.Errorf("it does not say how to approve the other checker again: %s", said)
+		want := config.CheckerKeys{"checker-3-0": u.approveNewKey(robbedSeat, "checker-3-0")}
+		u.copyAll(robbedSeat, "spare")
+		u.approveNewKey("spare", robbed)
+		stolen := u.approveNewKey(robbedSeat, robbed)
+		u.copyAll(robbedSeat, "old")
+
+		u.copyAll("spare/"+config.CheckersFile, robbedSeat+"/"+config.CheckersFile)
+		if got, err := u.load(robbedSeat).ApprovedCheckers(); err == nil || !strings.Contains(err.Error(), robbed) || !maps.Equal(got, want) {
+			t.Errorf("it approves %v, want %v and a complaint (%v)", got, want, err)
 		}
+		runAWhile()
+
+		u.check(os.RemoveAll(u.path(robbedSeat)))
+		u.copyAll("old", robbedSeat)
+		want["checker-3-2"] = u.approveNewKey(robbedSeat, "checker-3-2")
+		runAWhile()
+		u.wantCheckers(want)
+		u.refused("was revoked", "checker approve %s --node %s --public-key %s", robbedSeat, robbed, stolen)
 	})
 }
 
-func TestANewKeyFromAFolderThatNeverListedTheCheckerRevokesTheOld(t *testing.T) {
+func TestWithdrawingACheckerInASpareFolderEndsAKeyThatItNeverSaw(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		u := newUser(t)
-		want, _ := u.replaceKeyFromASpareFolder("checker-3-0")
-		delete(want, robbed)
-		if after, err := u.load(robbedSeat).ApprovedCheckers(); err == nil || !strings.Contains(err.Error(), robbed) || !maps.Equal(after, want) {
-			t.Errorf("it approves %v, want %v and a complaint (%v)", after, want, err)
-		}
-		u.check(os.Rename(u.path("former.json"), u.path(robbedSeat+"/"+config.CheckersFile)))
-		if after, err := u.load(robbedSeat).ApprovedCheckers(); err != nil || !maps.Equal(after, want) {
-			t.Errorf("with the former list put back, it approves %v, want %v (%v)", after, want, err)
-		}
+		u.run(0, "init --dir net")
+		u.approveNewKey(robbedSeat, robbed)
+		u.copyAll(robbedSeat, "spare")
+		u.approveNewKey(robbedSeat, robbed)
+		want := config.CheckerKeys{"checker-3-0": u.approveNewKey(robbedSeat, "checker-3-0")}
+		u.run(0, "checker withdraw spare --node %s", robbed)
+		u.copyAll("spare/"+config.CheckersFile, robbedSeat+"/"+config.CheckersFile)
+		u.wantCheckers(want)
 	})
 }
 
-// replaceKeyFromASpareFolder replaces the robbed checker's key from a copy that lists only some checkers, and has missed an approval.
-// It returns what the certifier approved before, and the command's warnings.
-func (u *user) replaceKeyFromASpareFolder(listed ...string) (before config.CheckerKeys, said string) {
-	u.run(0, "init --dir net")
-	approve := func(dir, checker string) string {
-		time.Sleep(time.Second) // of the simulated clock
-		p := u.start("checker approve %s --node %s --public-key %s", dir, checker, config.PublicKey(config.NewKey()))
-		u.want(object{"exit": p.wait()}, "exit", 0)
-		return p.Stderr.String()
-	}
-	for _, checker := range listed {
-		approve(robbedSeat, checker)
-	}
-	u.check(exec.Command("cp", "-a", u.path(robbedSeat), u.path("spare")).Run())
-	before, err := u.load(robbedSeat).ApprovedCheckers()
-	u.check(err)
-	before[robbed] = config.PublicKey(config.NewKey())
-	u.check(u.load(robbedSeat).ApproveCheckers(before))
+func (u *user) approveNewKey(dir, checker string) proof.PublicKey {
+	time.Sleep(time.Second) // of the simulated clock
+	key := config.PublicKey(config.NewKey())
+	u.run(0, "checker approve %s --node %s --public-key %s", dir, checker, key)
+	return key
+}
 
-	said = approve("spare", robbed)
-	u.check(os.Rename(u.path(robbedSeat+"/"+config.CheckersFile), u.path("former.json")))
-	u.check(os.Rename(u.path("spare/"+config.CheckersFile), u.path(robbedSeat+"/"+config.CheckersFile)))
-	return before, said
+func (u *user) copyAll(from, to string) {
+	u.check(exec.Command("cp", "-a", u.path(from), u.path(to)).Run())
+}
+
+func (u *user) wantCheckers(want config.CheckerKeys) {
+	u.Helper()
+	if got, err := u.load(robbedSeat).ApprovedCheckers(); err != nil || !maps.Equal(got, want) {
+		u.Errorf("it approves %v, want %v (%v)", got, want, err)
+	}
 }

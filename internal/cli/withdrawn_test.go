@@ -87,9 +87,6 @@ func TestApprovingACheckerOnAnOldFolderBringsBackNoOther(t *testing.T) {
 		u.check(os.RemoveAll(u.path(dir)))
 		u.check(os.Rename(u.path("old"), u.path(dir)))
 		approve("checker-3-1")
-		runWith()
-
-		approve("checker-3-1")
 		runWith("checker-3-1")
 		u.check(os.Remove(u.path(dir + "/data/stamp"))) // so it looks like a copy, but its list is the present one
 		approve("checker-3-2")

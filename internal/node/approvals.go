@@ -2,24 +2,21 @@ package node
 
 import (
 	"context"
-	"path/filepath"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/loop"
-	"keelstone.example/keelstone/internal/ops/rollback"
-	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 // approvals is what a certifier's folder approves, less what was withdrawn after the folder was copied. Its methods are called on the loop.
 type approvals struct {
 	floors       *floors.Book
-	readCheckers func() config.Approval[config.CheckerKeys]
+	readCheckers func() floors.CheckerList
 	readStart    func() config.Approval[config.ColdStart]
 }
 
 func (n *node) followApprovals(life context.Context, env loop.Env) *approvals {
-	a := &approvals{floors.Open(env), keepReading(life, n, n.folder.CheckersApproval), keepReading(life, n, n.folder.ColdStartApproval)}
+	a := &approvals{floors.Open(env), keepReading(life, n, n.folder.CheckerList), keepReading(life, n, n.folder.ColdStartApproval)}
 	loop.Every(env, rereadEvery, func() { // so that the peers hear of each change, though nothing needs it yet
 		a.checkers()
 		a.quorumStart()
@@ -28,7 +25,7 @@ func (n *node) followApprovals(life context.Context, env loop.Env) *approvals {
 }
 
 func (a *approvals) checkers() config.CheckerKeys {
-	return inForce(a.floors, floors.Checkers, a.readCheckers())
+	return a.floors.Checkers(a.readCheckers())
 }
 
 func (a *approvals) quorumStart() bool {
@@ -45,11 +42,4 @@ func inForce[T any](book *floors.Book, kind floors.Kind, approval config.Approva
 		return approval.Value
 	}
 	return value
-}
-
-// KnowsWithdrawals reports whether a certifier runs, and has caught up on the data in its folder, which
-// then shows every withdrawal. A folder at rest may be a snapshot, which looks just like the original.
-func KnowsWithdrawals(f *config.Folder) bool {
-	data := f.Path(config.DataDir)
-	return pidfile.Held(f.Path(config.PIDFile)) && config.Exists(filepath.Join(data, stampFile)) && !isCopy(data) && !rollback.Unproven(f)
 }

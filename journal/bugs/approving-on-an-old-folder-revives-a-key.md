@@ -25,3 +25,4 @@
 **Test.** `TestWithdrawingACheckerOnAnOldFolderBringsBackNoOther` failed before. `TestANewKeyFromASpareFolderRevokesTheOld` used to require that the other keys stay, which is this bug.
 
 **Cost.** One more command for each other checker, in a stopped certifier's folder or a container's.
+Both rules have since given way to [revoking keys](../revoking-keys.md), which removes both costs.

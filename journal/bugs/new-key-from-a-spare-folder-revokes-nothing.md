@@ -22,8 +22,8 @@ The new key then looks like an addition, so the node's list still outranked it, 
 
 **Cost.** The checker must be approved again in the certifier's own folder. So it must after a `checkers.json` from before its last new key is put back.
 
-## A revocation by dispute can be undone
+## A revocation by dispute could be undone
 
-**Open. Found by** the tester of that fix (a model), on real processes, in two runs of two. After such a revocation, the certifier was put back on an earlier copy, and another checker was approved there before it started. The robbed key counted again. After `checker withdraw` it stays revoked.
+**Found by** the tester of that fix (a model), on real processes, in two runs of two. After such a revocation, the certifier was put back on an earlier copy, and another checker was approved there before it started. The robbed key counted again.
 
-The revocation takes the very next serial, so that it cannot outrank a later withdrawal if this folder is old too. An amended old list takes the same one. A fix must know whether the certifier has caught up when it signs the revocation, and there was no time for that. `TestOpenARevocationByDisputeOutranksAnAmendedOldList` is expected to fail.
+The revocation took the very next serial, so that it could not outrank a later withdrawal. An amended old list took the same one. Seats now [revoke keys, and not lists](../revoking-keys.md), which replaces every rule on this page.

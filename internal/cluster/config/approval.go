@@ -15,11 +15,14 @@ type Approval[T any] struct {
 	Serial int64
 }
 
-// floor returns the least serial that still counts, as far as this folder's data shows. The node enforces it, also if that cannot be read here.
-func (f *Folder) floor(kind floors.Kind) int64 {
-	floor, _ := floors.Stored(disk.ReadOnlyOS(f.Path(DataDir)), f.PublicKey, kind)
-	return floor
+// withdrawn returns what this folder's data shows the seat to have withdrawn. The node enforces that, also if it cannot be read here.
+func (f *Folder) withdrawn() floors.Set {
+	set, _ := floors.Stored(disk.ReadOnlyOS(f.Path(DataDir)), f.PublicKey)
+	return set
 }
+
+// floor returns the least serial that still counts.
+func (f *Folder) floor(kind floors.Kind) int64 { return f.withdrawn().Floors[kind].Serial }
 
 // nextSerial numbers an approval that replaces the folder's present one.
 func (f *Folder) nextSerial(kind floors.Kind, present int64) int64 {

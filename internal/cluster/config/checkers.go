@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"errors"
@@ -9,7 +10,6 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -28,14 +28,30 @@ type CheckerKeys = map[string]proof.PublicKey
 // checkersFile is checkers.json.
 type checkersFile struct {
 	Version int `json:"version"`
-	// Serial orders a certifier's lists. Those of earlier releases have none.
-	Serial    int64           `json:"serial,omitzero"`
-	Checkers  CheckerKeys     `json:"checkers"`
-	Signature proof.Signature `json:"signature"`
+	// Serial is the list's Floor. It is also the serial of each approval that has none in Serials.
+	Serial    int64              `json:"serial,omitzero"`
+	Checkers  CheckerKeys        `json:"checkers"`
+	Serials   map[string]int64   `json:"serials,omitempty"`
+	Revoked   floors.Revocations `json:"revoked,omitempty"`
+	Signature proof.Signature    `json:"signature"`
 }
 
-func (c checkersFile) approval() Approval[CheckerKeys] {
-	return Approval[CheckerKeys]{c.Checkers, true, c.Serial}
+func (c checkersFile) list() floors.CheckerList {
+	list := floors.CheckerList{Approved: map[string]floors.CheckerApproval{}, Revoked: c.Revoked, Floor: c.Serial}
+	for name, key := range c.Checkers {
+		list.Approved[name] = floors.CheckerApproval{Key: key, Serial: cmp.Or(c.Serials[name], c.Serial)}
+	}
+	return list
+}
+
+func fileOf(list floors.CheckerList) checkersFile {
+	file := checkersFile{Version: Version, Serial: list.Floor, Checkers: CheckerKeys{}, Serials: map[string]int64{}, Revoked: list.Revoked}
+	for name, a := range list.Approved {
+		if file.Checkers[name] = a.Key; a.Serial != list.Floor {
+			file.Serials[name] = a.Serial
+		}
+	}
+	return file
 }
 
 func (f *Folder) checkersMessage(file checkersFile) []byte {
@@ -46,11 +62,18 @@ func (f *Folder) checkersMessage(file checkersFile) []byte {
 		key := keys[name]
 		message = append(fmt.Appendf(message, "%d:%s", len(name), name), key[:]...)
 	}
-	return appendSerial(message, file.Serial)
+	message = appendSerial(message, file.Serial)
+	for _, name := range slices.Sorted(maps.Keys(file.Serials)) {
+		message = fmt.Appendf(message, "+%q%d", name, file.Serials[name])
+	}
+	for _, r := range file.Revoked {
+		message = fmt.Appendf(message, "-%q%s%d %x", r.Checker, r.Key, r.Serial, r.Signature[:])
+	}
+	return message
 }
 
-// newestCheckersFile is a copy of the newest list that the folder has held, so that
-// an old checkers.json cannot bring back a key that was withdrawn.
+// newestCheckersFile merges every list that the folder has held, so that an
+// old checkers.json neither brings back a revoked key nor drops a good one.
 const newestCheckersFile = "checkers-newest.json"
 
 func (f *Folder) newestCheckersPath() string {
@@ -75,53 +98,37 @@ func (f *Folder) newestCheckers() (checkersFile, error) {
 	return file, err
 }
 
-// ApprovedCheckers returns the list to make the next one from. It is empty if the node has learned that the folder's is an old one.
+// ApprovedCheckers returns the keys that count, as far as the folder and its data show. That is the list to make the next one from.
 func (f *Folder) ApprovedCheckers() (CheckerKeys, error) {
-	list, err := f.CheckersApproval()
-	if !list.Filed || !floors.Reaches(list.Serial, f.floor(floors.Checkers)) {
-		return CheckerKeys{}, err
-	}
-	return list.Value, err
+	list, err := f.CheckerList()
+	return list.InForce(f.withdrawn()), err
 }
 
-// CheckersApproval returns the newest list in the folder that this certifier's key has signed, unless there is no checkers.json.
-// If it cannot keep a copy of a newer list, it returns the list with the error.
-func (f *Folder) CheckersApproval() (none Approval[CheckerKeys], err error) {
-	newest, newestErr := f.newestCheckers() // first, as it is written last, so that a change under way shows no conflict
+// CheckerList merges checkers.json into the folder's newest list, and returns that. It approves
+// nobody unless this certifier's key has signed checkers.json. The list holds even with an error.
+func (f *Folder) CheckerList() (floors.CheckerList, error) {
+	newest, newestErr := f.newestCheckers()
 	file, err := f.readCheckers(f.Path(CheckersFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return none, nil
+	nobody := floors.CheckerList{Revoked: newest.Revoked, Floor: newest.Serial}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nobody, nil
+	case err != nil || newestErr != nil:
+		return nobody, fmt.Errorf("%w\nIt counts for nothing: delete it, and run `keelstone checker approve` again", cmp.Or(err, newestErr))
+	case newest.Version == 0:
+		return file.list(), WriteJSON(f.newestCheckersPath(), file)
+	case newest.Signature == file.Signature:
+		return file.list(), nil
 	}
-	switch err = cmp.Or(err, newestErr); {
-	case err != nil:
-		return none, fmt.Errorf("%w\nIt counts for nothing: delete it, and run `keelstone checker approve` again", err)
-	case newest.Version != 0 && file.Serial <= newest.Serial:
-		return f.withoutDisputed(newest, file)
+	list, due, disputed := mergeCheckers(newest.list(), file.list())
+	if due == nil && bytes.Equal(f.checkersMessage(fileOf(list)), f.checkersMessage(newest)) {
+		return list, nil
 	}
-	return file.approval(), WriteJSON(f.newestCheckersPath(), file)
-}
-
-// withoutDisputed withdraws from the newest list each checker to which an outranked one gives another key. That
-// may be an old key, or a new one for a robbed checker that was approved in an outdated copy of the folder.
-func (f *Folder) withoutDisputed(newest, outranked checkersFile) (Approval[CheckerKeys], error) {
-	var disputed []string
-	for name, key := range outranked.Checkers {
-		if present, listed := newest.Checkers[name]; listed && present != key {
-			disputed = append(disputed, name)
-			delete(newest.Checkers, name)
-		}
+	merged, err := f.signCheckers(list, due)
+	if err == nil {
+		list, err = merged.list(), WriteJSON(f.newestCheckersPath(), merged)
 	}
-	if disputed == nil {
-		return newest.approval(), nil
-	}
-	slices.Sort(disputed)
-	complaint := fmt.Errorf("%s is from an outdated copy of this folder, and gives another key to %s, so neither key counts: approve the right one in this folder",
-		f.Path(CheckersFile), strings.Join(disputed, ", "))
-	file, err := f.signedCheckers(newest.Checkers, floors.SerialJustAfter(newest.Serial))
-	if err != nil {
-		return newest.approval(), errors.Join(complaint, err)
-	}
-	return file.approval(), errors.Join(complaint, WriteJSON(f.newestCheckersPath(), file))
+	return list, errors.Join(f.disputeError(disputed), err)
 }
 
 // ReadCheckerFiles reads what a folder has for its seat's checkers, changing nothing, and passes on each file's result.
@@ -143,44 +150,75 @@ func (f *Folder) CheckOwnChecker(name string) error {
 	return nil
 }
 
-// ApproveCheckers signs a list in place of the present one. A running certifier sees it at once.
+// ApproveCheckers makes keys the seat's list, and revokes those that it drops or replaces. A running certifier sees that at once.
+// The other approvals are left as they are, so a folder that is out of date brings back none that was revoked since.
 func (f *Folder) ApproveCheckers(keys CheckerKeys) error {
-	return f.signCheckers(keys, func(present int64) int64 { return f.nextSerial(floors.Checkers, present) })
-}
-
-// AmendCheckers is ApproveCheckers for a folder that may be out of date. The new list
-// does not outrank one that has replaced the present list since, so it undoes no withdrawal.
-func (f *Folder) AmendCheckers(keys CheckerKeys) error {
-	return f.signCheckers(keys, floors.SerialJustAfter)
-}
-
-func (f *Folder) signCheckers(keys CheckerKeys, serialAfter func(present int64) int64) error {
-	for name, key := range keys {
-		if err := f.CheckOwnChecker(name); err != nil {
-			return err
-		}
-		if !key.Usable() {
-			return fmt.Errorf("nobody can sign for the key of %s: copy it again from what keygen printed", name)
-		}
+	present, err := f.CheckerList()
+	if err != nil {
+		return err
 	}
 	newest, err := f.newestCheckers()
 	if err != nil {
 		return err
 	}
-	file, err := f.signedCheckers(keys, serialAfter(newest.Serial))
+	known, list := f.withdrawn(), newest.list()
+	list.Revoked = list.Revoked.With(known.Revoked...)
+	last := max(list.Floor, known.Floors[floors.Checkers].Serial)
+	if len(list.Revoked) > 0 { // each approval has made one
+		last = max(last, list.Revoked[0].Serial)
+	}
+	serial, inForce := floors.SerialAfter(last), present.InForce(known)
+	var due []floors.Revocation
+	for name := range list.Approved {
+		if _, stays := keys[name]; !stays { // a key that is not in force is not named, so that it can be approved again
+			due = append(due, floors.Revocation{Checker: name, Key: inForce[name], Serial: serial})
+		}
+	}
+	for name, key := range keys {
+		if err := f.checkApprovable(name, key, list.Revoked); err != nil {
+			return err
+		}
+		if key == inForce[name] {
+			continue
+		}
+		ended := floors.Revocation{Checker: name, Serial: serial}
+		if former := list.Approved[name].Key; former != key {
+			ended.Key = former
+		}
+		due, list.Approved[name] = append(due, ended), floors.CheckerApproval{Key: key, Serial: serial}
+	}
+	file, err := f.signCheckers(list, due)
 	if err != nil {
 		return err
 	}
 	return errors.Join(WriteJSON(f.Path(CheckersFile), file), WriteJSON(f.newestCheckersPath(), file))
 }
 
-func (f *Folder) signedCheckers(keys CheckerKeys, serial int64) (checkersFile, error) {
-	file := checkersFile{Version: Version, Serial: serial, Checkers: keys}
-	own, err := f.Key()
-	if err == nil {
-		file.Signature = proof.Signature(ed25519.Sign(own, f.checkersMessage(file)))
+func (f *Folder) checkApprovable(name string, key proof.PublicKey, revoked floors.Revocations) error {
+	if err := f.CheckOwnChecker(name); err != nil {
+		return err
 	}
-	return file, err
+	if !key.Usable() {
+		return fmt.Errorf("nobody can sign for the key of %s: copy it again from what keygen printed", name)
+	}
+	if revoked.Names(key) {
+		return fmt.Errorf("that key was revoked, and never counts again: delete the attest.key of %s, and approve a new one", name)
+	}
+	return nil
+}
+
+// signCheckers signs the revocations that are due, and the list that they leave.
+func (f *Folder) signCheckers(list floors.CheckerList, due []floors.Revocation) (checkersFile, error) {
+	own, err := f.Key()
+	if err != nil {
+		return checkersFile{}, err
+	}
+	for _, r := range due {
+		list.Revoked = list.Revoked.With(floors.Revoke(f.Network.ID, own, r.Checker, r.Key, r.Serial))
+	}
+	file := fileOf(withoutRevoked(list))
+	file.Signature = proof.Signature(ed25519.Sign(own, f.checkersMessage(file)))
+	return file, nil
 }
 
 // NewAttestKey gives a checker a new key to attest with. One that is there already

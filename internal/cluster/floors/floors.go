@@ -1,14 +1,18 @@
 // Package floors keeps an old copy of a certifier's folder from bringing back an approval that was withdrawn.
 //
-// Each approval has a serial, and a seat's floor is the least serial that still counts. The seat signs its floors, and
-// its peers store them. They show them to it as it catches up, so no liar can raise one, and one honest peer is enough.
+// Each approval has a serial, and a seat's floor is the least serial that still counts. Checkers' keys are revoked one
+// by one: see revocations.go. The seat signs its floors and revocations, and its peers store them. They show them
+// to it as it catches up, so no liar can add one, and one honest peer is enough.
 package floors
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -26,6 +30,10 @@ const (
 	fileVersion = 1
 
 	tellEvery = time.Second
+	// agreementLasts is how long a peer's digest is believed. One that has lost its disk may send no other.
+	agreementLasts = 3 * tellEvery
+	// checkedPerNote bounds the work of a peer that signs ever new revocations. The rest come with its next note.
+	checkedPerNote = roster.MaxCheckers
 
 	// firstSerial stands for that of an approval which an earlier release signed with none.
 	firstSerial = 2
@@ -38,7 +46,7 @@ type Kind int
 
 // The kinds of approval.
 const (
-	Checkers Kind = iota
+	Checkers Kind = iota // its floor rises only to that of a CheckerList
 	ColdStart
 	Committee
 	kinds
@@ -52,12 +60,17 @@ type Floor struct {
 	Signature proof.Signature
 }
 
-// Set is one seat's floors, by kind.
-type Set [kinds]Floor
+// Set is what one seat has withdrawn.
+type Set struct {
+	Floors  [kinds]Floor `cbor:",omitzero"`
+	Revoked Revocations  `cbor:",omitempty"`
+}
 
-// Note tells a peer the sender's floors, and what it has of the peer's own.
+// Note tells a peer the sender's Set, and what it has of the peer's own.
 type Note struct {
 	Mine, Yours Set `cbor:",omitzero"`
+	// Digest covers the revocations of both, which are left out while the peer's digest is the same.
+	Digest proof.Hash `cbor:",omitzero"`
 }
 
 func statement(network proof.Hash, kind Kind, serial int64) []byte {
@@ -66,8 +79,9 @@ func statement(network proof.Hash, kind Kind, serial int64) []byte {
 
 // seatFloors lasts for as long as the seat has that key.
 type seatFloors struct {
-	Key proof.PublicKey
-	Set Set
+	Key     proof.PublicKey
+	Set     [kinds]Floor
+	Revoked Revocations `cbor:",omitempty"`
 }
 
 type allFloors [roster.Seats]seatFloors
@@ -86,16 +100,16 @@ func load(data disk.FS) (all allFloors, err error) {
 func (a *allFloors) of(key proof.PublicKey) Set {
 	for _, held := range a {
 		if held.Key == key {
-			return held.Set
+			return Set{held.Set, held.Revoked}
 		}
 	}
 	return Set{}
 }
 
-// Stored returns a floor that a certifier has stored for the seat with this key.
-func Stored(data disk.FS, key proof.PublicKey, kind Kind) (int64, error) {
+// Stored returns what a certifier has stored for the seat with this key.
+func Stored(data disk.FS, key proof.PublicKey) (Set, error) {
 	all, err := load(data)
-	return all.of(key)[kind].Serial, err
+	return all.of(key), err
 }
 
 // Reaches reports whether an approval with this serial counts under a floor.
@@ -104,9 +118,6 @@ func Reaches(serial, floor int64) bool { return max(serial, firstSerial) >= floo
 // SerialAfter numbers an approval that is to replace all up to last. It goes by the time, which keeps the order
 // among several copies of a folder. It is even, so that an odd floor can say that nothing is approved.
 func SerialAfter(last int64) int64 { return (max(last, time.Now().UnixMilli()) | 1) + 1 }
-
-// SerialJustAfter numbers an approval that is to count only if last still does.
-func SerialJustAfter(last int64) int64 { return max(last, firstSerial) + 2 }
 
 // Book is the floors that one certifier knows. Its methods are called on the loop.
 type Book struct {
@@ -118,6 +129,13 @@ type Book struct {
 	nextTell       time.Duration
 	dirty, storing bool
 	warned         [kinds]bool
+	ended          []string // the checkers in the folder's list that do not count, as last logged
+	heard          [roster.Seats]heardDigest
+}
+
+type heardDigest struct {
+	digest proof.Hash
+	until  time.Duration
 }
 
 // Open reads a certifier's floors. If they cannot be read, its peers have them too.
@@ -133,23 +151,40 @@ func Open(env loop.Env) *Book {
 // Counts takes the serial of an approval in the folder, and reports whether no later one is known to have replaced it.
 func (b *Book) Counts(kind Kind, serial int64) bool {
 	b.raiseOwn(kind, max(serial, firstSerial))
-	counts := Reaches(serial, b.Of(b.self)[kind].Serial)
+	counts := Reaches(serial, b.Of(b.self).Floors[kind].Serial)
 	if !counts && !b.warned[kind] {
-		b.env.Log.Error("an approval in this folder was withdrawn or replaced since, so it counts for nothing: approve again if it is wanted", "of", kind.String())
+		b.env.Log.Error(withdrawnSince, "of", kind.String())
 	}
 	b.warned[kind] = !counts
 	return counts
 }
 
+// Checkers takes the list in the folder, and returns the keys that count.
+func (b *Book) Checkers(list CheckerList) map[string]proof.PublicKey {
+	b.raiseOwn(Checkers, list.Floor)
+	if b.takeRevocations(b.self, list.Revoked, MaxRevocations) {
+		b.nextTell = 0
+	}
+	keys := list.InForce(b.Of(b.self))
+	ended := slices.DeleteFunc(slices.Sorted(maps.Keys(list.Approved)), func(name string) bool { return keys[name] == list.Approved[name].Key })
+	if len(ended) > 0 && !slices.Equal(ended, b.ended) {
+		b.env.Log.Error(withdrawnSince, "of", Checkers.String(), "checkers", ended)
+	}
+	b.ended = ended
+	return keys
+}
+
+const withdrawnSince = "an approval in this folder was withdrawn or replaced since, so it counts for nothing: approve again if it is wanted"
+
 // Withdraw ends the present approval, for a kind that is withdrawn by deleting its file.
 func (b *Book) Withdraw(kind Kind) {
-	if serial := b.Of(b.self)[kind].Serial; serial > 0 {
+	if serial := b.Of(b.self).Floors[kind].Serial; serial > 0 {
 		b.raiseOwn(kind, serial|1)
 	}
 }
 
 func (b *Book) raiseOwn(kind Kind, serial int64) {
-	if serial > b.Of(b.self)[kind].Serial {
+	if serial > b.Of(b.self).Floors[kind].Serial {
 		b.put(b.self, kind, Floor{serial, proof.Signature(ed25519.Sign(b.env.Key, statement(b.env.Network.ID, kind, serial)))})
 		b.nextTell = 0
 	}
@@ -157,31 +192,74 @@ func (b *Book) raiseOwn(kind Kind, serial int64) {
 
 func (b *Book) put(seat roster.Node, kind Kind, floor Floor) {
 	set := b.Of(seat)
-	set[kind] = floor
-	b.all[seat.Index], b.dirty = seatFloors{proof.PublicKey(seat.Key), set}, true
+	set.Floors[kind] = floor
+	b.keep(seat, set)
 }
 
-// Of returns a seat's floors.
+func (b *Book) keep(seat roster.Node, set Set) {
+	b.all[seat.Index], b.dirty = seatFloors{proof.PublicKey(seat.Key), set.Floors, set.Revoked}, true
+}
+
+// Of returns a seat's floors and revocations.
 func (b *Book) Of(seat roster.Node) Set { return b.all.of(proof.PublicKey(seat.Key)) }
 
-// TakeOwn takes this seat's floors back from a peer.
-func (b *Book) TakeOwn(set Set) { b.take(b.self, set) }
+// TakeOwn takes this seat's floors and revocations back from a peer.
+func (b *Book) TakeOwn(set Set) { b.take(b.self, set, MaxRevocations) }
 
 // TakeNote takes a few a second from each peer, since a liar's could keep the loop busy with signatures.
 func (b *Book) TakeNote(from roster.Node, m *Note) {
 	if b.checks.Take(from.Name, b.env.Elapsed()) {
-		b.take(from, m.Mine)
+		b.take(from, m.Mine, checkedPerNote)
 		b.TakeOwn(m.Yours)
+		b.heard[from.Index] = heardDigest{m.Digest, b.env.Elapsed() + agreementLasts}
 	}
 }
 
-func (b *Book) take(seat roster.Node, set Set) {
+func (b *Book) take(seat roster.Node, set Set, most int) {
 	for kind := range kinds {
-		floor := set[kind]
-		if floor.Serial > b.Of(seat)[kind].Serial && proof.PublicKey(seat.Key).Verify(statement(b.env.Network.ID, kind, floor.Serial), floor.Signature) {
+		floor := set.Floors[kind]
+		if floor.Serial > b.Of(seat).Floors[kind].Serial && proof.PublicKey(seat.Key).Verify(statement(b.env.Network.ID, kind, floor.Serial), floor.Signature) {
 			b.put(seat, kind, floor)
 		}
 	}
+	b.takeRevocations(seat, set.Revoked, most)
+}
+
+// takeRevocations keeps up to most new ones, and reports whether there was any. It stops at a forgery, which only a liar sends.
+func (b *Book) takeRevocations(seat roster.Node, revoked Revocations, most int) bool {
+	set, taken := b.Of(seat), 0
+	for _, r := range revoked[:min(len(revoked), MaxRevocations)] {
+		if !set.Revoked.lacks(r) {
+			continue
+		}
+		if taken == most || !r.signedBy(b.env.Network.ID, proof.PublicKey(seat.Key)) {
+			break
+		}
+		set.Revoked = set.Revoked.With(r)
+		b.keep(seat, set)
+		taken++
+	}
+	return taken > 0
+}
+
+// noteFor returns nil if neither seat has withdrawn anything.
+func (b *Book) noteFor(peer roster.Node) *Note {
+	note := &Note{Mine: b.Of(b.self), Yours: b.Of(peer)}
+	bySeat := [2]Revocations{note.Mine.Revoked, note.Yours.Revoked}
+	if len(bySeat[0])+len(bySeat[1]) == 0 {
+		if note.Mine.Floors == [kinds]Floor{} && note.Yours.Floors == [kinds]Floor{} {
+			return nil
+		}
+		return note
+	}
+	if peer.Index < b.self.Index {
+		slices.Reverse(bySeat[:])
+	}
+	note.Digest = sha256.Sum256(wire.Pack(fileVersion, bySeat))
+	if heard := b.heard[peer.Index]; heard.digest == note.Digest && b.env.Elapsed() < heard.until {
+		note.Mine.Revoked, note.Yours.Revoked = nil, nil
+	}
+	return note
 }
 
 // Tick stores the floors, and keeps telling the peers, as one may have lost its disk. Call it many times a second.
@@ -191,8 +269,8 @@ func (b *Book) Tick() {
 	}
 	b.nextTell = b.env.Elapsed() + tellEvery
 	for _, peer := range roster.Except(b.env.Roster().Certifiers(), b.env.Name) {
-		if note := (Note{Mine: b.Of(b.self), Yours: b.Of(peer)}); note != (Note{}) {
-			b.env.Send(peer.Name, &note)
+		if note := b.noteFor(peer); note != nil {
+			b.env.Send(peer.Name, note)
 		}
 	}
 	if b.dirty && !b.storing {
