@@ -105,9 +105,9 @@ func (d *Dispatcher) takeSpendAnswer(r *request, rt *route, a wire.Answer, evide
 	}
 }
 
-// endTry puts off a spend's next try. A new leader cuts that wait short.
+// endTry puts off a spend's next try, though not past the end of its time. A new leader cuts that wait short.
 func (d *Dispatcher) endTry(r *request, retryAfter time.Duration) {
-	r.toLeader.open, d.table.due[r.slot] = false, d.now+retryAfter
+	r.toLeader.open, d.table.due[r.slot] = false, min(d.now+retryAfter, r.Born+d.timing.UnacceptedLife)
 	if r.state.logged() {
 		d.attend(r) // it will have no other try, and now waits for its round
 	}

@@ -17,7 +17,12 @@ func (d *Dispatcher) asksFollower(r *request, rt *route) bool {
 		d.ask(r, rt, &rt.probes, probeTry)
 		r.decidedIn, r.probedAt = 0, 0 // it may yet be accepted
 	}
-	return r.toReader.open && d.now-r.toReader.at < traceWait
+	until := r.toReader.at + traceWait
+	waits := r.toReader.open && d.now < until
+	if waits {
+		d.wakeBy(r, until)
+	}
+	return waits
 }
 
 func (d *Dispatcher) takeFollowersAnswer(r *request, a wire.Answer, evidence *netview.Round) {

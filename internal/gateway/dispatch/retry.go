@@ -157,8 +157,16 @@ func (rt *route) withLeader(r *request) bool {
 	return r.toLeader.open && rt.spends.open && r.toLeader.path == rt.spends.path
 }
 
+// wakeBy has a request attended to no later than a time.
+func (d *Dispatcher) wakeBy(r *request, at Instant) {
+	d.table.due[r.slot] = min(d.table.due[r.slot], at)
+}
+
 func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	p, end := &rt.spends, r.Born+d.timing.UnacceptedLife
+	if d.now <= end {
+		d.wakeBy(r, end)
+	}
 	switch {
 	case d.now <= end && d.traces(r, rt):
 	case d.now > end || d.leaderless(rt), d.now > end-lastTryBefore && r.tried() && !r.maybeLogged():

@@ -1,0 +1,9 @@
+package main
+
+func init() { bugs = append(bugs, outcomeBugs...) }
+
+var outcomeBugs = []bug{
+	plant("try-put-off-past-the-spends-end", "internal/gateway/dispatch/answers.go",
+		`min(d.now+retryAfter, r.Born+d.timing.UnacceptedLife)`, `d.now+retryAfter`).
+		by("internal/gateway", "TestAnUnacceptedSpendEndsOnTimeWhateverItWasWaitingFor"),
+}
