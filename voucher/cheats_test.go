@@ -4,10 +4,10 @@ package voucher
 
 // The till owes a refund for a payment that it has declined, so it must never release goods for it too.
 func aDeclinedPaymentNeverBuys(n *town) {
-	alice, bob, shop := n.wallet(n.euro.Of(5)), n.wallet(n.euro.Of(5)), n.wallet()
+	alice, bob, shop := n.wallet(n.euro.Of(3), n.euro.Of(2)), n.wallet(n.euro.Of(5)), n.wallet()
 	sale := must(shop.Invoice(n.ctx, n.euro.Of(5)))
 	dud := n.sign(n.reopen(alice, alice.records.store.(*memory).backup()), sale)
-	n.pay(alice, n.wallet(), n.euro.Of(5))
+	n.pay(alice, n.wallet(), n.euro.Of(3)) // with both spent, the till would not store the payment
 	store := shop.records.store
 	shop.records.store = unsure{Store: store} // which keeps the sale busy
 	want(n, sale.Collect(n.ctx, dud), ErrUnsettled)

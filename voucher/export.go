@@ -111,13 +111,26 @@ func (w *Wallet) importPayment(ctx context.Context, data []byte) error {
 	if err := w.readStore(ctx); err != nil {
 		return unsettled(err)
 	}
+	q := w.inquire()
 	if own, _ := w.recall(p); own != nil { // which has the true bill
 		p = own
+	} else if w.givesNothing(ctx, q, p) {
+		return nil
 	}
-	if over, err := w.catchUp(ctx, w.inquire(), p); err != nil {
+	if over, err := w.catchUp(ctx, q, p); err != nil {
 		return unsettled(err)
 	} else if !over {
 		return ErrUnsettled
 	}
 	return nil
+}
+
+// givesNothing reports whether another's payment is proved to have aborted, with
+// no refund for this wallet. It gets no receipt, as a stranger can make any number.
+func (w *Wallet) givesNothing(ctx context.Context, q *inquiry, p *payment) bool {
+	if slices.ContainsFunc(p.paid, func(h *history) bool { return w.owns(h.owner, h.nonce) }) {
+		return false
+	}
+	_ = q.standing(ctx, p.deal, w.ownLegs(p), 0) // catchUp asks again about what is still unknown
+	return p.deal.decide(q.known) == aborted && w.isOver(p, q.known) && len(w.proceeds(p, q.known)) == 0
 }

@@ -11,6 +11,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// maxPayments bounds what one sale stores of payments that have not committed. A payer can make any number, for nothing.
+const maxPayments = 4
+
 // Sale is the payee's side of one invoice. It is never stored: a backup would bring it back
 // unpaid, and its payment would count again. After a crash, see Wallet.Receipts.
 type Sale struct {
@@ -21,7 +24,8 @@ type Sale struct {
 	taken  proof.Hash // the payload of the deal that is under way, if any
 	paidBy proof.Hash // and of the one that paid
 	closed bool
-	unfit  map[proof.Hash]error // why it has refused some true payments, which may be refunded
+	// kept has the payments that it has room for, and why it has found some of them unfit. Those may be refunded.
+	kept map[proof.Hash]error
 }
 
 // Invoice begins a sale, which can be paid for about 50 rounds.
@@ -35,7 +39,7 @@ func (w *Wallet) Invoice(ctx context.Context, price Value) (*Sale, error) {
 	}
 	latest.Votes = latest.Votes[:min(len(latest.Votes), proof.Quorum)] // it need not outlast a certifier
 	n := newNonce()
-	return &Sale{wallet: w, unfit: map[proof.Hash]error{}, invoice: Invoice{bill{nonce: n, last: latest.Round + invoiceRounds, payee: w.receiver(n), price: price}, latest}}, nil
+	return &Sale{wallet: w, kept: map[proof.Hash]error{}, invoice: Invoice{bill{nonce: n, last: latest.Round + invoiceRounds, payee: w.receiver(n), price: price}, latest}}, nil
 }
 
 // Offer begins a swap: a sale in which the payer gets goods from this wallet, in the deal that pays the price.
@@ -85,6 +89,9 @@ func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 	}
 	// From here on a failure says nothing of the deal, which the payer or an earlier call may have submitted.
 	payload := p.deal.payload()
+	if !s.keeps(payload) && w.isVoid(ctx, p) {
+		return s.dismiss(ctx, p)
+	}
 	if why := s.take(p); why != nil {
 		return s.decline(ctx, p, why)
 	}
@@ -99,37 +106,90 @@ func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 	return s.end(payload, w.drive(ctx, p, append(p.spends(), own...)))
 }
 
+func (s *Sale) keeps(payload proof.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, kept := s.kept[payload]
+	return kept
+}
+
+// canTake reports whether a payment could become the one that is under way. The caller holds mu.
+func (s *Sale) canTake(payload proof.Hash) bool {
+	_, kept := s.kept[payload]
+	return !s.closed && s.taken.IsZero() && (kept || len(s.kept) < maxPayments)
+}
+
+// isVoid reports whether each of the payer's vouchers is proved spent elsewhere. The deal then owes the payer no refund,
+// and needs no record. An honest payment costs one lookup, which waits neither for a shard nor for a rationed proof.
+func (w *Wallet) isVoid(ctx context.Context, p *payment) bool {
+	q := w.inquire()
+	q.detour = newDetour(w.client)
+	q.recall(p.deal)
+	for _, h := range p.paid {
+		err := q.all(ctx, q.known.unspent([]proof.Hash{h.id}), asOf(0))
+		if err != nil || !q.known[h.id].Spent || q.known.bound(h.id, p.deal.payload()) {
+			return false
+		}
+	}
+	return true
+}
+
+// dismiss refuses a void payment. It spends the guard, which is worthless, or an
+// honest payer would have to wait for the last round before it could pay another invoice.
+func (s *Sale) dismiss(ctx context.Context, p *payment) error {
+	s.mu.Lock()
+	open := s.canTake(p.deal.payload())
+	s.mu.Unlock()
+	if !open {
+		return ErrClosed
+	}
+	_ = s.wallet.send(ctx, facts{}, p.spends()[len(p.paid):])
+	return ErrAborted
+}
+
 // take makes a payment the one that is under way, or says why not. One that it has taken stays so, even past a lapse.
 func (s *Sale) take(p *payment) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	payload := p.deal.payload()
-	if s.taken == payload {
+	switch unfit := s.kept[payload]; {
+	case s.taken == payload:
 		return nil
+	case s.canTake(payload):
+		if s.kept[payload] = cmp.Or(unfit, p.checkTrade(p.inputs(), p.deal.vouchers())); s.kept[payload] == nil {
+			s.taken = payload
+		}
+		return s.kept[payload]
+	case len(p.offered) == 0:
+		s.closed = true // a declined payment may be refunded, so it must not get the goods if the other aborts
+		if len(s.kept) < maxPayments {
+			s.kept[payload] = unfit
+		}
 	}
-	if !s.taken.IsZero() || s.closed {
-		// A declined payment may be refunded, so it must not get the goods if the other aborts.
-		s.closed = s.closed || len(p.offered) == 0
-		return ErrClosed
-	}
-	if why := cmp.Or(s.unfit[payload], p.checkTrade(p.inputs(), p.deal.vouchers())); why != nil {
-		s.unfit[payload] = why
-		return why
-	}
-	s.taken = payload
-	return nil
+	return ErrClosed
 }
 
-// decline refuses a true payment. Unless it is a swap, the payer can still commit it.
-// Only this wallet could spend the price, so it keeps watch.
+// decline refuses a true payment. Unless it is a swap, the payer can still commit it. Only this wallet could claim
+// the price, so it keeps watch: in its outbox, or if the sale has no room, in this call until the deal is decided.
 func (s *Sale) decline(ctx context.Context, p *payment, why error) error {
+	w, payload := s.wallet, p.deal.payload()
 	s.mu.Lock()
-	settled := s.paidBy == p.deal.payload()
+	settled := s.paidBy == payload
 	s.mu.Unlock()
-	if len(p.offered) == 0 && !settled {
-		if err := s.wallet.enter(ctx, p); err != nil {
+	if len(p.offered) > 0 || settled {
+		return why
+	}
+	q := w.inquire()
+	for !s.keeps(payload) && p.deal.decide(q.known) == undecided {
+		if err := w.watch(ctx, q, p); err != nil {
 			return unsettled(err)
 		}
+	}
+	if p.deal.decide(q.known) == aborted {
+		return why
+	}
+	if err := w.enter(ctx, p); err != nil {
+		return unsettled(err)
 	}
 	return why
 }

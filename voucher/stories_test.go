@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/proof"
 )
 
 // The stories of kills_test.go. Each sets its scene, and then calls begin. The seed chooses
@@ -32,6 +33,23 @@ var stories = []plot{
 		phone := p.phone(10, 10)
 		p.begin()
 		expect(p.on(phone, func(ctx context.Context, w *Wallet) error { return second(w.Redeem(ctx, p.euro, "alice")) }), nil)
+	}},
+	{"a full sale declines a payment that commits", func(p *play) {
+		phone, till := p.phone(10), p.till()
+		sale := p.invoice(till, p.price())
+		for i := range byte(maxPayments) {
+			sale.kept[proof.Hash{i}] = nil
+		}
+		signed := p.sign(phone, sale).encode()
+		expect(p.on(phone, func(ctx context.Context, w *Wallet) error { return w.Submit(ctx, signed) }), nil)
+		p.retry = func() { // as after any death before Collect has stored a payment
+			if len(till.store.backup().records) == 0 {
+				expect(p.on(till, func(ctx context.Context, w *Wallet) error { return w.Import(ctx, signed) }), nil)
+			}
+		}
+		p.begin()
+		expect(p.on(till, func(ctx context.Context, _ *Wallet) error { return sale.Collect(ctx, signed) }), ErrClosed)
+		must(p.sync(till))
 	}},
 	{"two devices pay one invoice", func(p *play) {
 		phone, laptop, till := p.phone(10), p.phone(10), p.till()

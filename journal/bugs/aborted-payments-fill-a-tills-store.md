@@ -1,14 +1,31 @@
-# Aborted payments can fill a till's store
+# Aborted payments could fill a till's store
 
 **Found by** a model's review, [a stranger builds a till](../reviews/a-stranger-builds-a-till.md).
 
-**How it shows.** A customer with one spent voucher can make any number of true payments, and each leaves a receipt.
+**How it showed.** A customer with one spent voucher could make any number of true payments, by changing the key for its change, and each left a receipt. Thirty left 30 records. `Import` kept them too. One such payment also spoilt an offer, as the seller bound its goods to the dead deal.
 
-**Still open.** No fix was built. Dropping such receipts is unsafe: a payer whose store has lost the deal needs the till's receipt for its refund. `Forget` shrinks each to a marker.
+**Why the records were there.** A payer whose stores have lost an aborted deal needs the till's receipt for its refund. And a payer can commit a payment that the till has declined, so the till must watch it.
 
-Two designs were worked through on paper:
+**Fix.** The till stores less by sending less. It never drops a record.
 
-- Keep no receipt once every voucher is proved not to be bound to the deal. That is safe, and would pass the test, but a cheat who adds one good voucher has it bound and refunded each time, for nothing.
-- Store only a few payments for each sale. That bounds it, but a further payer who submits all the same has paid a till that keeps no watch. The till would have to watch those in memory, and store one only if it commits.
+- `Collect` looks the payer's vouchers up first, and stops at the first that is not spent elsewhere. If all are, the deal can owe no refund, and nothing is stored. Only the guard is sent.
+- A sale stores four payments. It sends no other, and watches each within its `Collect` call, which stores it only if it commits. If the call ends first it is `ErrUnsettled`, which already meant "call again".
+- `Import` keeps no receipt of another's aborted payment that gives the wallet nothing.
 
-**Test.** `TestOpenOneSpentVoucherCannotFillATillsStore`, which is expected to fail.
+| Option | Why not |
+|---|---|
+| Only the limit for each sale | A web shop begins a sale for anyone, so a spent voucher would still fill it |
+| Only the lookup | A cheat adds one good voucher, and has it bound and refunded each time |
+| Store first, and drop the record once nothing is bound | Saves the lookup. But a backup's open record is deleted only when that store has the receipt, so it would come back for ever, unless reconciliation got a new rule |
+| A limit for the whole wallet, by refusing | A stranger could close the till |
+| A limit for the whole wallet, by evicting | Loses refunds |
+| Keep a receipt only while its refund is unspent | A stranger with 10,000 cents keeps 10,000 receipts, and each `Sync` looks them all up |
+| Watch further payments in memory | Moves the same growth there |
+
+Only the chosen rules were built. Without the guard's spend an honest phone with a stale voucher could hear `ErrAborted` only at the last round, a minute later.
+
+**Cost.** One lookup for each sale, before its spends. If that fails the payment is stored, as before.
+
+**What remains.** The bound is for each sale, so a stranger with an unspent voucher, who can begin sales at will, leaves up to four receipts for each. A fifth payment that its payer sends itself, and that aborts, leaves no receipt at the till, just as if it had never been handed over.
+
+**Tests.** `TestAStrangerCannotFillATillsStore` and `voucher-strangers.test.ts`. All cases failed before, but for the stale phone's, which guards the other side. The story *a full sale declines a payment that commits* kills the till at each store call.

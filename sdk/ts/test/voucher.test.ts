@@ -99,12 +99,13 @@ describe("wallets", { concurrency: 3 }, () => {
   });
 
   test("a declined payment, for which a refund is owed, never gets the goods", async () => {
-    const [alice, store] = [await person(5, 6), new MemoryStore()];
+    const [alice, store] = [await person(3, 2), new MemoryStore()];
     const shop = await Wallet.open({ client, seed: newSeed(), store });
     const stale = await alice.reopen({ store: new MemoryStore(alice.store.records) });
-    await pay(alice.wallet, await shop.invoice(alice.of(5)));
+    await pay(alice.wallet, await shop.invoice(alice.of(3))); // with both spent, the till would not store the payment
+    await alice.issuer.issue(alice.of(5));
     const sale = await shop.invoice(alice.of(5));
-    const [dud, declined] = [await stale.sign(sale.invoice), await alice.wallet.sign(sale.invoice)];
+    const [dud, declined] = [await stale.sign(sale.invoice), await alice.issuer.sign(sale.invoice)];
     store.fuse = 0; // which keeps the sale busy
     await assert.rejects(sale.collect(dud), { code: "unsettled" });
     store.fuse = Infinity;

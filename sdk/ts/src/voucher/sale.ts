@@ -4,15 +4,20 @@ import { type Hash, Reader } from "../verify/bytes.js";
 import { QUORUM, readCheckpoint } from "../verify/checkpoint.js";
 import type { CertifiedRound } from "../verify/verifier.js";
 import type { Core } from "./core.js";
+import { Detour } from "./detour.js";
 import { encodeBill, encodeInvoice, saleId } from "./encode.js";
-import { CLOSED, demand, hasCode, unsettled, VoucherError } from "./errors.js";
+import { ABORTED, CLOSED, demand, hasCode, unsettled, VoucherError } from "./errors.js";
 import type { Reservation } from "./holdings.js";
+import { Inquiry } from "./inquiry.js";
 import { newNonce } from "./keys.js";
 import { parsePayment } from "./parse.js";
 import { type Bill, checkTrade, INVOICE_ROUNDS, inputsOf, type Payment } from "./payment.js";
 import { checkPayment } from "./prover.js";
-import { drive, enter } from "./settle.js";
+import { drive, enter, watch } from "./settle.js";
 import { MAX_LEGS, type Value } from "./terms.js";
+
+/** Bounds what one sale stores of payments that have not committed. A payer can make any number, for nothing. */
+export const MAX_PAYMENTS = 4;
 
 /**
  * The payee's side of one invoice. It is never stored: a backup would bring it back
@@ -30,8 +35,8 @@ export class Sale {
   #taken: Hash | undefined;
   #paidBy: Hash | undefined;
   #cancelled = false;
-  /** Why it has refused some true payments, which may be refunded. */
-  readonly #unfit = new Map<Hash, unknown>();
+  /** The payments that it has room for, and why it has found some of them unfit. Those may be refunded. */
+  readonly #kept = new Map<Hash, unknown>();
 
   constructor(core: Core, latest: CertifiedRound, price: Value, goods?: Value) {
     const [nonce, lastRound] = [newNonce(), latest.header.round + INVOICE_ROUNDS];
@@ -65,6 +70,7 @@ export class Sale {
     await checkPayment(core, p, p.paid, options);
     // From here on a failure says nothing of the deal, which the payer or an earlier call may have submitted.
     const { payload } = p.deal;
+    if (!this.#kept.has(payload) && (await isVoid(core, p, options))) return this.#dismiss(p, options);
     const why = this.#take(p);
     if (why) return this.#decline(p, why, options);
     const own = await core.keys.signLegs(p.deal, p.bill.offered).catch(unsettled);
@@ -87,31 +93,72 @@ export class Sale {
     this.#release();
   }
 
+  /** Whether a payment could become the one that is under way. */
+  #canTake(payload: Hash): boolean {
+    const hasRoom = this.#kept.has(payload) || this.#kept.size < MAX_PAYMENTS;
+    return hasRoom && !(this.#taken || this.#paidBy || this.#cancelled);
+  }
+
+  /**
+   * Refuses a void payment. It spends the guard, which is worthless, or an
+   * honest payer would have to wait for the last round before it could pay another invoice.
+   */
+  async #dismiss({ deal, paid, spends }: Payment, options: CallOptions): Promise<never> {
+    demand(this.#canTake(deal.payload), "closed", CLOSED);
+    const guard = spends[paid.length];
+    if (guard) await this.#core.client.spend(guard, options).catch(() => {});
+    throw new VoucherError("aborted", ABORTED);
+  }
+
   /** Makes a payment the one that is under way, or returns why not. One that it has taken stays so, even past a lapse. */
   #take(p: Payment): unknown {
     const { payload, vouchers } = p.deal;
     if (this.#taken === payload) return undefined;
-    if (this.#taken || this.#paidBy || this.#cancelled) {
+    let unfit = this.#kept.get(payload);
+    if (!this.#canTake(payload)) {
       // A declined payment may be refunded, so it must not get the goods if the other aborts.
       this.#cancelled ||= !this.#offer;
+      if (!this.#offer && this.#kept.size < MAX_PAYMENTS) this.#kept.set(payload, unfit);
       return new VoucherError("closed", CLOSED);
     }
     try {
       checkTrade(p.bill, inputsOf(p), vouchers);
     } catch (why) {
-      this.#unfit.set(payload, this.#unfit.get(payload) ?? why);
+      unfit ??= why;
     }
-    if (!this.#unfit.has(payload)) this.#taken = payload;
-    return this.#unfit.get(payload);
+    this.#kept.set(payload, unfit);
+    if (!unfit) this.#taken = payload;
+    return unfit;
   }
 
-  /** Unless it is a swap, the payer can still commit it. Only this wallet could spend the price, so it keeps watch. */
+  /**
+   * Unless it is a swap, the payer can still commit it. Only this wallet could claim the price, so it
+   * keeps watch: in its outbox, or if the sale has no room, in this call until the deal is decided.
+   */
   async #decline(p: Payment, why: unknown, options: CallOptions): Promise<never> {
-    if (!this.#offer && p.deal.payload !== this.#paidBy) await enter(this.#core, p, options).catch(unsettled);
+    const [core, { deal }] = [this.#core, p];
+    if (this.#offer || deal.payload === this.#paidBy) throw why;
+    const inquiry = new Inquiry(core, options);
+    while (!this.#kept.has(deal.payload) && !deal.decide(inquiry.known)) await watch(core, inquiry, p).catch(unsettled);
+    if (deal.decide(inquiry.known) !== "aborted") await enter(core, p, options).catch(unsettled);
     throw why;
   }
 
   #release(): void {
     if (this.#offer) this.#core.holdings.reservations.delete(this.#offer);
   }
+}
+
+/**
+ * Whether each of the payer's vouchers is proved spent elsewhere. The deal then owes the payer no refund, and
+ * needs no record. An honest payment costs one lookup, which waits neither for a shard nor for a rationed proof.
+ */
+async function isVoid(core: Core, { deal, paid }: Payment, options: CallOptions): Promise<boolean> {
+  const inquiry = new Inquiry(core, options, new Detour(core.client)).recall(deal);
+  for (const { id } of paid) {
+    await inquiry.all(inquiry.known.notSpent([id])).catch(() => {});
+    const leaf = inquiry.known.spent.get(id);
+    if (!leaf || leaf.payload === deal.payload) return false;
+  }
+  return true;
 }

@@ -64,7 +64,7 @@ export async function drive(core: Core, p: Payment, spends: readonly Spend[], op
  * Waits a round for news of an undecided deal. Each state costs one of a phone's two requests a second, so it asks about
  * one unspent leg, and about the rest only once that is spent or out of time. The deal cannot commit without that leg.
  */
-async function watch({ keys }: Core, inquiry: Inquiry, p: Payment): Promise<void> {
+export async function watch({ keys }: Core, inquiry: Inquiry, p: Payment): Promise<void> {
   const { known } = inquiry;
   // A withheld leg is proved once it is spent.
   const first =

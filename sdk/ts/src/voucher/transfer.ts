@@ -10,10 +10,11 @@ import { demand, UNDECIDED, unsettled, VoucherError } from "./errors.js";
 import { type History, spendsIn } from "./history.js";
 import { Inquiry } from "./inquiry.js";
 import { maxBundles, parsePayment, parseVoucher } from "./parse.js";
-import { inputsOf } from "./payment.js";
+import { inputsOf, type Payment } from "./payment.js";
 import { checkHistories, checkPayment } from "./prover.js";
 import { isRelabelled } from "./receipts.js";
 import { catchUp } from "./replay.js";
+import { isOver, proceeds } from "./settle.js";
 import { readStore } from "./sync.js";
 import { UNPROVED } from "./verify.js";
 
@@ -65,5 +66,18 @@ export async function importPayment(core: Core, data: Uint8Array, options: CallO
   await checkPayment(core, p, inputsOf(p), options);
   await readStore(core, options).catch(unsettled);
   const own = core.holdings.open.get(p.deal.payload); // which has the true bill
-  demand(await catchUp(core, new Inquiry(core, options), own ?? p, options).catch(unsettled), "unsettled", UNDECIDED);
+  const inquiry = new Inquiry(core, options);
+  if (!own && (await givesNothing(core, inquiry, p))) return;
+  demand(await catchUp(core, inquiry, own ?? p, options).catch(unsettled), "unsettled", UNDECIDED);
+}
+
+/**
+ * Whether another's payment is proved to have aborted, with no refund for
+ * this wallet. It gets no receipt, as a stranger can make any number.
+ */
+async function givesNothing(core: Core, inquiry: Inquiry, p: Payment): Promise<boolean> {
+  const [{ keys }, { known }] = [core, inquiry];
+  if (p.paid.some((h) => keys.owns(h.owner, h.nonce))) return false;
+  await inquiry.standing(p.deal, keys.ownLegs(p)).catch(() => {}); // `catchUp` asks again about what is still unknown
+  return p.deal.decide(known) === "aborted" && isOver(core, p, known) && proceeds(core, p, known).length === 0;
 }
