@@ -15,7 +15,7 @@ The options were weighed on paper, and only the last was built.
 | All copy at once | 384 copies of 144 GB would share the links that carry the rounds |
 | **The lowest new shard that the certified cut lacks** | Every node has the roster and the cut. Nothing is stored, so a crash loses nothing |
 
-A queued replica follows the rounds, may sequence, and copies nothing. It counts as ready, or `status --require all` would block patching for hours, and `move` would never end. The cost is that a split whose replicas are not started holds up the rest.
+A queued replica follows the rounds, and copies nothing. It counts as ready, or `status --require all` would block patching for hours, and `move` would never end. The cost is that a split whose replicas are not started holds up the rest.
 
 The command names the count, `--to 8`. "Double" run twice would double twice, which [single splits needed a file to prevent](bugs/resumed-split-splits-again.md).
 
@@ -33,7 +33,7 @@ Replicas already took their range from the certified round, and never from the e
 
 The command signs two rosters. The first forbids the split, and leaves the new replicas running. A seat votes for a split only within three rounds of its newest, [as for a handover](bugs/cancel-with-a-held-back-handover.md). So four rounds after five seats have that roster, the cut is final. The second roster drops the replicas, or keeps the shard if it was born.
 
-Two things were found by reading. New replicas can be candidates to sequence, so the command also waits until five seats' locks name none of them. And a dropped number is kept for ever: a node may skip any versions, and an old log may hold the entry.
+Two things were found by reading. New replicas could sequence, so the command also waited until five seats' locks named none of them. That [proved unsafe](bugs/late-cancel-revives-a-moved-certifier.md), and they now wait for their split. And a dropped number is kept for ever: a node may skip any versions, and an old log may hold the entry.
 
 ## Seats that forget the calling off
 

@@ -95,6 +95,7 @@ func (c *Candidate) all() []string {
 
 // born reports whether the replica's shard is known to exist. Until its split is certified, it must help to make
 // no quorum about a certifier's move: that quorum could leave out every shard that a seat from before the split asks.
+// Nor does it sequence, since a split can be called off, and nobody could then check what it had endorsed.
 func (c *Candidate) born() bool {
 	self, _ := c.env.Roster().Node(c.env.Name)
 	_, split := c.env.Roster().Origin(self.Shard)
@@ -169,7 +170,7 @@ func (c *Candidate) mayStand() bool {
 
 // fit allows for a few missing rounds. Their certificates may have died with the last sequencer, and only a new one can make them again.
 func (c *Candidate) fit() bool {
-	return c.host.Fit() && c.host.Latest().Header.Round+ballot.MaxAncestors+1 >= c.host.HeardOf()
+	return c.born() && c.host.Fit() && c.host.Latest().Header.Round+ballot.MaxAncestors+1 >= c.host.HeardOf()
 }
 
 // turn is how long the candidate leaves to others. The order starts after the last sequencer, so one that has

@@ -4,7 +4,7 @@ import "keelstone.example/keelstone/test/sim"
 
 const (
 	cancelFile = "internal/ops/operator/changes/split_cancel.go"
-	cancelTest = "TestACallingOffIsFinalOnlyOnceTheRecordHasMovedAndNamesIt"
+	cancelTest = "TestACallingOffIsFinalOnlyOnceTheRecordNamesIt"
 )
 
 var splitBugs = []bug{
@@ -18,8 +18,10 @@ var splitBugs = []bug{
 		by("internal/certifier", "TestASplitThatIsCalledOffGetsNoVote"),
 	plant("seats-prepare-a-split-far-ahead", "internal/certifier/vote.go", `p.Next != nil || splits`, `p.Next != nil || splits && false`).
 		by("internal/certifier", "TestASplitGetsNoVoteBeyondTheRoundsInFlight"),
-	plant("cancelling-drops-holders-of-the-record", cancelFile, `append(k.Lock.Holders().Names(), `, `append([]string{}, `).
-		by("internal/ops/operator/changes", cancelTest),
+	plant("shard-that-is-called-off-stops-sequencing", "internal/cluster/roster/candidates.go", `born || len(cut) == 0 {`,
+		`(born || len(cut) == 0) && !r.CallsOff(shard) {`).in(sim.MovesBesideCancels),
+	plant("shard-sequences-before-its-split", sequencerFolder+"/candidate.go", `c.born() && c.host.Fit()`, `c.host.Fit()`).
+		by(sequencerFolder, "TestAReplicaSequencesOnlyOnceItsSplitIsCertified"),
 	plant("cancelling-counts-seats-before-the-record", cancelFile, `recorded.Quorum() && passed(s)`, `passed(s)`).
 		by("internal/ops/operator/changes", cancelTest),
 	plant("sequencer-splits-on-an-old-roster", "internal/sequencer/gather.go", ` && (o.Split == nil || s.maySplit())`, ``).in(sim.MissedRosters),

@@ -74,6 +74,7 @@ type cancellation struct {
 	version      uint64
 	lastInFlight uint64
 	commit       *ballot.Commit // of the highest round
+	needed       []string       // every sequencer and holder of the record so far
 	firstNaming  ballot.Rank    // the first in the newest ballot whose endorsement names the roster
 	recorded     bool           // such a round is certified
 	settled      bool
@@ -84,6 +85,9 @@ type cancellation struct {
 func (c *cancellation) observe(p *simloop.Packet) {
 	m, ok := unwrap(p.Message).(*ballot.Commit)
 	asksForLocks := ok && !c.lies(p.From) && m.Prepared.Holders() != nil
+	if asksForLocks {
+		c.needed = append(c.needed, slices.DeleteFunc(append(m.Prepared.Holders().Names(), m.Open.Owner), func(name string) bool { return slices.Contains(c.needed, name) })...)
+	}
 	if asksForLocks && (c.commit == nil || m.Prepared.Block.Header.Round >= c.commit.Prepared.Block.Header.Round) {
 		c.commit = m
 		c.noteRecord(&m.Prepared)
@@ -107,12 +111,15 @@ func (c *cancellation) advance() {
 		if _, born := c.rounds.latest().Cut.Of(n.Shard); born {
 			c.failf("dropped-shard-born", "shard %d has a range, and the roster has dropped its replicas", n.Shard)
 		}
+		if slices.Contains(c.needed, n.Name) {
+			c.failf("dropped-replica-needed", "%s has sequenced or kept the record, and the roster has dropped it", n.Name)
+		}
 	}
 	told := c.machinesWhere(func(m *machine) bool { return m.certifies() && m.Up() && c.told(m) })
 	if c.lastInFlight == 0 && c.recorded && len(told) >= proof.Quorum {
 		c.lastInFlight = c.rounds.number() + ballot.MaxAncestors + 1
 	}
-	if c.settled || c.lastInFlight == 0 || c.rounds.issued <= c.lastInFlight || !c.sequencedWithout() {
+	if c.settled || c.lastInFlight == 0 || c.rounds.issued <= c.lastInFlight {
 		return
 	}
 	old := c.Roster
@@ -138,13 +145,6 @@ func (c *cancellation) remove(m *machine) {
 	m.Kill()
 	m.heldDown++
 	c.machines = slices.DeleteFunc(slices.Clone(c.machines), func(other *machine) bool { return other == m })
-}
-
-func (c *cancellation) sequencedWithout() bool {
-	needed := append(c.commit.Prepared.Holders().Names(), c.commit.Open.Owner)
-	return !slices.ContainsFunc(c.machines, func(m *machine) bool {
-		return slices.Contains(needed, m.Name) && c.Roster.CallsOff(m.id.Shard) || m.Name == c.commit.Open.Owner && !c.told(m)
-	})
 }
 
 // watch shows f every packet from now on, after the storm too.

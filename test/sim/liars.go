@@ -51,7 +51,7 @@ func (r *run) castLiars() {
 		m.lie = oneOf(r.Rand(), choices...)
 		if r.inTheme(RetiredKeys) {
 			m.lie = forksThePast
-		} else if slices.ContainsFunc([]uint64{HiddenRounds, RestoredSeats, MovedSeats, RestoredApprovers, ColdStarts, MissedRosters, Switches, FalseSwitches, Doubts}, r.inTheme) {
+		} else if storyOf(r.result.Seed).assents || slices.ContainsFunc([]uint64{HiddenRounds, RestoredSeats, MovedSeats, RestoredApprovers, ColdStarts, MissedRosters, Switches, FalseSwitches, Doubts}, r.inTheme) {
 			m.lie = oneOf(r.Rand(), signsAnything, signsAnything, fickle)
 		} else if slices.ContainsFunc([]uint64{LostHolders, LostRecords, KeptRecords, MissedRecords, GivenUpReplicas, ForgottenRecoveries, ForgottenGrowths, MovedHolders}, r.inTheme) {
 			m.lie = honest // until the story has it forget

@@ -42,7 +42,8 @@ type seatMove struct {
 	// unaware never hears of the move. The liars and the other three honest seats admit the new instance.
 	unaware   *machine
 	approvers []*machine
-	hasSigned bool // the new instance
+	hasSigned bool   // the new instance
+	then      func() // follows some seconds after that
 
 	before *roster.Roster
 	// restored is the approver whose folder has gone back to that roster, if one has.
@@ -50,12 +51,17 @@ type seatMove struct {
 }
 
 func (r *run) moveSeat() {
-	seats, before := r.honestSeats(), r.Roster
+	s := r.moveSeatSince(r.Roster, r.honestSeats())
+	s.then = either(r.inTheme(RestoredApprovers), s.restoreApprover, s.divide)
+}
+
+// moveSeatSince leaves the old side on the roster before. The first of the other honest seats is unaware.
+func (r *run) moveSeatSince(before *roster.Roster, seats []*machine) *seatMove {
 	s := &seatMove{run: r, old: r.certifiers()[r.plan.restored], unaware: seats[0], approvers: seats[1:], before: before}
 	r.injected("certifier-moved", s.old)
 	id := s.old.id
 	id.Instance++
-	r.Roster = before.Next()
+	r.Roster = r.Roster.Next()
 	r.Roster.Put(id)
 
 	s.moved = &machine{run: r, id: id, doubt: new(doubt), loss: &loss{round: r.rounds.number() + 2}}
@@ -74,6 +80,7 @@ func (r *run) moveSeat() {
 	}
 	r.raise(r.plan.stormTime, &r.storm.widespread) // for most of which only four honest seats sign
 	r.storm.filters = append(r.storm.filters, new(s.watch))
+	return s
 }
 
 // keepOldSide leaves the old instance all the company that it can have: the unaware seat, a second
@@ -120,7 +127,7 @@ func (s *seatMove) watch(p *simloop.Packet) {
 	case p.From == s.moved.Node && !s.hasSigned:
 		s.hasSigned = true
 		s.saw("moved-seats-that-sign")
-		s.later(s.between(2*time.Second, 4*time.Second), either(s.inTheme(RestoredApprovers), s.restoreApprover, s.divide))
+		s.later(s.between(2*time.Second, 4*time.Second), s.then)
 	}
 }
 
@@ -142,6 +149,10 @@ func (s *seatMove) divide() {
 		followers := slices.DeleteFunc(s.replicas(shard), func(m *machine) bool { return m == s.leader(shard) })
 		apart[oneOf(s.Rand(), followers...).Node] = true
 	}
+	s.setApart(apart)
+}
+
+func (s *seatMove) setApart(apart map[*simloop.Node]bool) {
 	d := s.between(4*time.Second, 8*time.Second)
 	s.injected("instances-divided", d)
 	s.disrupt(d, func(p *simloop.Packet) { p.Drop = apart[p.From] != apart[p.To] && !s.lies(p.From) && !s.lies(p.To) })
@@ -152,10 +163,14 @@ func (s *seatMove) seesOldFaces(n *simloop.Node) bool { return n == s.old.Node |
 
 // restoreApprover is the theme RestoredApprovers. One comes back with its folder as it was before the move, and no data.
 func (s *seatMove) restoreApprover() {
+	s.putBackApprover()
+	s.divide()
+}
+
+func (s *seatMove) putBackApprover() {
 	m := s.approvers[0]
 	s.injected("approver-restored", m)
 	s.swapDisk(m, disk.NewMem(), 0)
 	s.restored, m.doubt, m.moves, m.Roster = m.Node, new(doubt), moves{}, s.before
 	s.lasting(s.between(8*time.Second, 12*time.Second), func() { s.restored, m.Roster = nil, nil })
-	s.divide()
 }

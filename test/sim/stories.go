@@ -5,6 +5,7 @@ type story struct {
 	plan     func(p *plan, seed uint64)
 	guarded  bool // its nodes run behind the rollback guard
 	archived bool // its network has an archive
+	assents  bool // its liars say yes to whatever they are asked, always or at times
 }
 
 var stories = map[uint64]story{}

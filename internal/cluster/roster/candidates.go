@@ -12,10 +12,12 @@ const maxSequencingShards = 5
 
 // SequencingShards returns the replicas of the first one, three or five shards of a cut, or of the roster if the cut is empty.
 // Rounds need a Quorum of them. They are an odd number, as one more would outlast no more dead shards.
-// A shard that is called off is left out even if that came too late, since the calling off waits until rounds do not need it.
+//
+// A shard that is called off counts until its replicas are dropped, since it may exist. If one that exists could leave,
+// a quorum under one roster would share no replica with a quorum under the next: see tenure/forgotten.go.
 func (r *Roster) SequencingShards(cut proof.Cut) (replicas [][]Node) {
 	for _, shard := range r.Shards() {
-		if _, born := cut.Of(shard); (born || len(cut) == 0) && !r.CallsOff(shard) {
+		if _, born := cut.Of(shard); born || len(cut) == 0 {
 			replicas = append(replicas, r.Replicas(shard))
 		}
 		if len(replicas) == maxSequencingShards {

@@ -122,7 +122,7 @@ func (r *Roster) CheckSuccessor(next *Roster) error {
 	}
 	for _, shard := range r.Shards() {
 		gained := len(next.Replicas(shard)) - len(r.Replicas(shard))
-		if (gained < 0 || gained%2 != 0) && !next.drops(shard) {
+		if (gained < 0 || gained%2 != 0) && !next.Drops(shard) {
 			return fmt.Errorf("a new roster can change the replicas of shard %d only by adding pairs", shard)
 		}
 	}
@@ -130,7 +130,7 @@ func (r *Roster) CheckSuccessor(next *Roster) error {
 		return err
 	}
 	for _, old := range append(r.Certifiers(), r.Aggregators()...) {
-		if old.Role == Aggregator && next.drops(old.Shard) {
+		if old.Role == Aggregator && next.Drops(old.Shard) {
 			continue
 		}
 		n, _ := next.Node(old.Name)

@@ -92,11 +92,20 @@ func (r *Roster) SettleCancellations(cut proof.Cut) (dropped []Node) {
 		_, born := cut.Of(shard)
 		return born
 	})
-	goes := func(n Node) bool { return n.Role == Aggregator && r.CallsOff(n.Shard) }
-	dropped = slices.DeleteFunc(r.Aggregators(), func(n Node) bool { return !goes(n) })
-	r.Nodes, r.index = slices.DeleteFunc(r.Nodes, goes), nil
-	r.Splits = slices.DeleteFunc(r.Splits, func(s Split) bool { return r.CallsOff(s.Shard) })
+	for _, shard := range r.Cancelling() {
+		dropped = append(dropped, r.Replicas(shard)...)
+		r.Drop(shard)
+	}
 	return dropped
+}
+
+// Drop calls off a shard's split for good, and removes its replicas. It is for a roster that is not yet shared.
+func (r *Roster) Drop(shard uint16) {
+	if !r.CallsOff(shard) {
+		r.Cancelled = append(r.Cancelled, shard)
+	}
+	r.Nodes, r.index = slices.DeleteFunc(r.Nodes, func(n Node) bool { return n.Role == Aggregator && n.Shard == shard }), nil
+	r.Splits = slices.DeleteFunc(r.Splits, func(s Split) bool { return s.Shard == shard })
 }
 
 // Cancelling lists the shards whose splits are called off, and not yet settled.
@@ -125,13 +134,13 @@ func (r *Roster) checkSplits() error {
 	return nil
 }
 
-// drops reports whether the roster has settled the calling off of a shard's split.
-func (r *Roster) drops(shard uint16) bool { return r.CallsOff(shard) && len(r.Replicas(shard)) == 0 }
+// Drops reports whether the roster has settled the calling off of a shard's split.
+func (r *Roster) Drops(shard uint16) bool { return r.CallsOff(shard) && len(r.Replicas(shard)) == 0 }
 
 // checkNewSplits lets a split go only if it is called off. Its number is never used again, since
 // a node may skip any versions, and would take the new replicas for the old with their keys forgotten.
 func (r *Roster) checkNewSplits(next *Roster) error {
-	kept := slices.DeleteFunc(slices.Clone(r.Splits), func(s Split) bool { return next.drops(s.Shard) })
+	kept := slices.DeleteFunc(slices.Clone(r.Splits), func(s Split) bool { return next.Drops(s.Shard) })
 	if len(next.Splits) < len(kept) || !slices.Equal(next.Splits[:len(kept)], kept) {
 		return errors.New("a new roster cannot change a split, or drop one that is not called off")
 	}
@@ -141,7 +150,7 @@ func (r *Roster) checkNewSplits(next *Roster) error {
 		}
 	}
 	for _, shard := range r.Cancelled {
-		if r.drops(shard) && !next.drops(shard) {
+		if r.Drops(shard) && !next.Drops(shard) {
 			return fmt.Errorf("a new roster cannot bring back shard %d, whose split was called off", shard)
 		}
 	}

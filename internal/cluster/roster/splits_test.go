@@ -20,9 +20,6 @@ func TestTheCutDecidesWhichCancelledSplitsAreDropped(t *testing.T) {
 	}
 	calledOff := asked.Next()
 	calledOff.Cancelled = []uint16{2, 3}
-	if slices.ContainsFunc(calledOff.Candidates(), func(n roster.Node) bool { return n.Shard >= 2 }) {
-		t.Error("a replica that may be dropped is a candidate")
-	}
 
 	settled := calledOff.Next()
 	dropped := settled.SettleCancellations(proof.Cut{{Last: 63}, {Shard: 2, First: 64, Last: 127}, {Shard: 1, First: 128, Last: 255}})
@@ -44,5 +41,38 @@ func TestTheCutDecidesWhichCancelledSplitsAreDropped(t *testing.T) {
 	founder.Cancelled = append(founder.Cancelled, 1)
 	if founder.SettleCancellations(nil); settled.CheckSuccessor(founder) == nil {
 		t.Error("a roster can drop a shard that no split made")
+	}
+}
+
+// A restored seat and a moved one may each go by any of the three rosters. Only shards that exist answer them.
+func TestQuorumsShareAShardThroughACallingOff(t *testing.T) {
+	for old := 1; old <= 4; old++ {
+		c := simloop.NewCast(1, simloop.Options{Shards: old})
+		for _, span := range c.Genesis.Cut {
+			c.Split(span.Shard, span.Last)
+		}
+		for outcome := range 1 << (2 * old) { // two bits for each split: it is called off, and it has happened
+			calledOff, cut, exist := c.Roster.Next(), slices.Clone(c.Genesis.Cut), 1<<old-1
+			for i := range old {
+				if outcome>>(2*i)&1 != 0 {
+					calledOff.Cancelled = append(calledOff.Cancelled, uint16(old+i))
+				}
+				if outcome>>(2*i)&2 != 0 {
+					cut, exist = append(cut, proof.ShardCut{Shard: uint16(old + i)}), exist|1<<(old+i)
+				}
+			}
+			settled := calledOff.Next()
+			settled.SettleCancellations(cut)
+			among := func(shards int) func(roster.Node) bool {
+				return func(n roster.Node) bool { return shards&exist>>n.Shard&1 != 0 }
+			}
+			for _, pair := range [][2]*roster.Roster{{c.Roster, calledOff}, {calledOff, settled}, {c.Roster, settled}} {
+				for some := range 1 << (2 * old) {
+					if some&^exist == 0 && pair[0].CandidateQuorum(among(some)) && pair[1].CandidateQuorum(among(^some)) {
+						t.Fatalf("of the shards %b, with %v called off, %b and the rest are both quorums", exist, calledOff.Cancelled, some)
+					}
+				}
+			}
+		}
 	}
 }

@@ -225,4 +225,7 @@ func (o *Operator) restoreFolder(g *grounds) error {
 }
 
 // notePublished records that the pending change can no longer be taken back.
-func (o *Operator) notePublished() error { return sudo.RemoveAll(o.groundsPath()) }
+func (o *Operator) notePublished() error {
+	o.planned = nil
+	return sudo.RemoveAll(o.groundsPath())
+}

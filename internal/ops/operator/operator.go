@@ -70,7 +70,7 @@ type Operator struct {
 	readBack map[uint16]uint64
 	// working is the newest epoch in which the nodes have shown a certified round.
 	working uint32
-	// planned is the draft of the pending change, if that is from this run.
+	// planned is the draft of the pending change, if that is from this run and can still be taken back.
 	planned *Draft
 
 	// The rest is for Progress.

@@ -42,3 +42,40 @@ func TestAGatewayKeepsItsURLPastAGapInTheNumbers(t *testing.T) {
 		t.Fatalf("clients get %q", urls)
 	}
 }
+
+// A later change would be taken back to the roster from before the first, whose next version is used already.
+func TestAPlanEndsWithItsChange(t *testing.T) {
+	o := newNetworkFolder(t, setup.Options{Gateways: 1})
+	check(t, o.CommitChecked(o.NewDraft("first"), new(Survey)))
+	check(t, o.AdoptPending())
+	check(t, o.Commit(o.NewDraft("second")))
+	if o.planned != nil {
+		t.Fatalf("the second change would be raced as the plan %q", o.planned.Request)
+	}
+}
+
+func TestTheFolderRemembersWhichSplitsItAskedForAndDropped(t *testing.T) {
+	o := newNetworkFolder(t, setup.Options{Gateways: 1})
+	check(t, setup.StartOwn(o.Folder))
+	sign := func(edit func(*Draft)) *roster.Roster {
+		d := o.NewDraft("a change")
+		edit(d)
+		check(t, o.Commit(d))
+		check(t, o.AdoptPending())
+		own, err := o.Own()
+		check(t, err)
+		return own
+	}
+	own := sign(func(d *Draft) {
+		d.Joining = roster.NewReplicas(d.Roster.AddSplit(0, 128), 0, 1)
+		check(t, d.Enlist(nil))
+	})
+	if _, split := own.Origin(1); !split {
+		t.Error("it has forgotten the split")
+	}
+	sign(func(d *Draft) { d.Roster.Cancelled = []uint16{1} })
+	own = sign(func(d *Draft) { d.Roster.SettleCancellations(o.Genesis.Cut) })
+	if !own.CallsOff(1) || len(own.Splits) > 0 || len(own.Replicas(1)) > 0 {
+		t.Errorf("it has forgotten that it dropped the shard: %+v", own)
+	}
+}

@@ -50,11 +50,16 @@ func (o *Operator) noteOwn(next *roster.Roster) error {
 	if !reflect.DeepEqual(next.Release, o.Roster.Release) {
 		own.Release = next.Release
 	}
-	own.Nodes = slices.DeleteFunc(own.Nodes, func(n roster.Node) bool { // those of a split that is called off
-		_, was := o.Roster.Node(n.Name)
-		_, is := next.Node(n.Name)
-		return was && !is
-	})
+	for _, split := range next.Splits {
+		if !slices.Contains(o.Roster.Splits, split) {
+			own.Splits = append(own.Splits, split)
+		}
+	}
+	for _, shard := range o.Roster.Cancelling() {
+		if next.Drops(shard) {
+			own.Drop(shard)
+		}
+	}
 	return o.KeepOwn(own)
 }
 

@@ -215,7 +215,10 @@ func (o *Operator) Pending() (*Change, error) {
 }
 
 // Forget removes the pending change.
-func (o *Operator) Forget() error { return o.Discard(pendingDir) }
+func (o *Operator) Forget() error {
+	o.planned = nil
+	return o.Discard(pendingDir)
+}
 
 // Discard removes a folder within the operator's, in one step, and any scratch folder for it.
 func (o *Operator) Discard(name string) error {

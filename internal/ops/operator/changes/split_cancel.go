@@ -16,7 +16,8 @@ import (
 
 // A split may be certified at any moment, so no survey shows that it is safe to drop one. It takes two rosters.
 // The first forbids the split, and leaves its replicas at work, in case a round with it is prepared already.
-// The certified rounds then decide, and the second roster says what they decided.
+// The certified rounds then decide, and the second roster says what they decided. The replicas that it drops are
+// missed by nobody: until a round names their shard, they neither sequence nor keep the sequencer's record.
 
 const settleRequest = "settle the splits that are called off"
 
@@ -41,7 +42,7 @@ func CancelSplits(ctx context.Context, o *operator.Operator, parent *uint16) (Ca
 	}
 	var decided proof.Cut
 	final := cancellationIsFinal()
-	err = o.Await(ctx, "the rounds in flight to be certified, and the new replicas to leave the sequencer's work", func(s *operator.Survey) bool {
+	err = o.Await(ctx, "the rounds in flight to be certified", func(s *operator.Survey) bool {
 		decided = s.Latest.Cut
 		return final(o.Roster, s, askSeats(ctx, o))
 	})
@@ -129,7 +130,6 @@ func cancellationIsFinal() func(*roster.Roster, *operator.Survey, locks) bool {
 	passed := flightsPassed()
 	return func(r *roster.Roster, s *operator.Survey, now locks) bool {
 		decided := recorded.Quorum() && passed(s)
-		var free ballot.Seats
 		for seat, k := range now {
 			if k == nil || k.Lock.CancelEdition() != r.CancelEdition() {
 				continue
@@ -141,21 +141,7 @@ func cancellationIsFinal() func(*roster.Roster, *operator.Survey, locks) bool {
 			if round > first[seat].Round+ballot.MaxAncestors { // so that ballot has certified the first
 				recorded.Add(seat)
 			}
-			if sequencedWithout(r, s, k) {
-				free.Add(seat)
-			}
 		}
-		return decided && free.Quorum()
+		return decided
 	}
-}
-
-// sequencedWithout reports whether a seat has locked the survey's round, or a later one, with no help from the replicas that are
-// to go. They were candidates, and a later sequencer must hear most of the holders that a lock names, and check who signed it.
-func sequencedWithout(r *roster.Roster, s *operator.Survey, k *certifier.Knowledge) bool {
-	goes := func(name string) bool {
-		n, _ := r.Node(name)
-		return r.CallsOff(n.Shard)
-	}
-	needed := append(k.Lock.Holders().Names(), k.Open.Owner, k.Lock.Endorsement.By)
-	return k.Lock.Block.Header.Round >= s.Latest.Header.Round && s.Current[k.Open.Owner] && !slices.ContainsFunc(needed, goes)
 }

@@ -9,14 +9,14 @@ import (
 	"keelstone.example/keelstone/internal/ops/operator"
 )
 
-func TestACallingOffIsFinalOnlyOnceTheRecordHasMovedAndNamesIt(t *testing.T) {
-	const stays, goes = "aggregator-0-0", "aggregator-1-0"
+func TestACallingOffIsFinalOnlyOnceTheRecordNamesIt(t *testing.T) {
+	const stays = "aggregator-0-0"
 	r := &roster.Roster{Version: 3, Nodes: roster.Members(2, 3, 1), Cancelled: []uint16{1}}
 	// finalAt surveys one round after another, with the answers of three seats changed.
 	finalAt := func(change func(*certifier.Knowledge)) uint64 {
 		final := cancellationIsFinal()
 		for round := uint64(1); round < 30; round++ {
-			s := &operator.Survey{Current: map[string]bool{stays: true, goes: true}}
+			s := &operator.Survey{Current: map[string]bool{stays: true}}
 			s.Latest.Header.Round = round
 			var all locks
 			for seat := range all {
@@ -37,9 +37,6 @@ func TestACallingOffIsFinalOnlyOnceTheRecordHasMovedAndNamesIt(t *testing.T) {
 		t.Errorf("it is final at round %d, and not once the record and then the rounds in flight are certified", round)
 	}
 	for name, change := range map[string]func(*certifier.Knowledge){
-		"the record is still moving":      func(k *certifier.Knowledge) { k.Lock.Endorsement.Holders = ballot.Holders{{goes}, {stays}} },
-		"a replica that goes sequences":   func(k *certifier.Knowledge) { k.Open.Owner = goes },
-		"a replica that goes endorsed":    func(k *certifier.Knowledge) { k.Lock.Endorsement.By = goes },
 		"the record names another roster": func(k *certifier.Knowledge) { k.Lock.Endorsement.CancelEdition.Version-- },
 		"no ballot certifies its lock":    func(k *certifier.Knowledge) { k.Lock.Ballot.Term = k.Lock.Block.Header.Round },
 	} {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
 )
@@ -51,5 +52,46 @@ func TestARotationDropsNoRecoveryOnTheWordOfStoredRounds(t *testing.T) {
 	f.seen.Running, f.seen.Held = f.seen.Held, nil
 	if awaited := f.awaited(false, func(roster.Node) bool { return false }); awaited != "" {
 		t.Error("though the newest round is known, it waits for", awaited)
+	}
+}
+
+// The parent's log may hold the split's entry, and the new replicas may be gone.
+func TestARotationRevivesNoSplitThatWasCalledOff(t *testing.T) {
+	before := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(1, 3, 1))}
+	asked := before.Next()
+	shard := asked.AddSplit(0, 128)
+	asked.Nodes = append(asked.Nodes, withKeys(roster.NewReplicas(shard, 0, 3))...)
+	forbidden := asked.Next()
+	forbidden.Cancelled = []uint16{shard}
+	dropped := forbidden.Next()
+	dropped.SettleCancellations(proof.EvenCut(1))
+
+	for name, c := range map[string]struct {
+		own, seats *roster.Roster
+		listed     bool
+	}{
+		"this folder dropped it":                   {dropped, dropped, false},
+		"this folder forbade it":                   {forbidden, forbidden, true},
+		"another copy dropped it":                  {before, dropped, true},
+		"another copy forbade this folder's split": {asked, forbidden, true},
+		"another copy dropped this folder's split": {asked, dropped, true},
+	} {
+		// One seat and a replica of the parent missed both rosters, and two seats are down.
+		answers := []heldRoster{{asked, before.Replicas(0)[0], true}}
+		for seat, held := range []*roster.Roster{asked, c.seats, c.seats, c.seats, c.seats} {
+			answers = append(answers, heldRoster{held, before.Certifiers()[seat], true})
+		}
+		f := &findings{own: c.own, genesis: proof.EvenCut(1)}
+		f.latest.Cut = f.genesis
+		f.weigh(answers)
+		f.rosters = append(f.rosters, c.own)
+		first := f.reclaim(config.Trust{Key: proof.PublicKey(unheldKey())})
+		if err := first.Check(); err != nil || !first.CallsOff(shard) {
+			t.Errorf("%s, and the roster no longer calls it off (%v)", name, err)
+		}
+		// Whoever else dropped it may be a thief, who has not waited for the rounds in flight.
+		if listed := len(first.Replicas(shard)) > 0; listed != c.listed {
+			t.Errorf("%s, and its replicas are listed: %t", name, listed)
+		}
 	}
 }

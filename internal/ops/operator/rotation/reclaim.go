@@ -88,12 +88,15 @@ func (f *findings) splits() []roster.Split {
 	for _, held := range f.rosters {
 		asked = append(asked, held.Splits...)
 	}
+	asked = append(asked, f.own.Splits...)
 	cut := f.latest.Cut
 	for _, span := range cut {
 		if _, original := f.genesis.Of(span.Shard); !original {
 			kept = append(kept, originOf(span, asked, cut))
 		}
 	}
+	// The operator drops a split only once no round can name it. Whoever lists it still has missed that.
+	asked = slices.DeleteFunc(asked, func(s roster.Split) bool { return f.own.Drops(s.Shard) })
 	awaited := roster.AwaitedSplits(asked, cut)
 	kept = append(kept, awaited[:min(len(awaited), roster.MaxShards-len(cut))]...)
 	// The operator's own replicas need their split, even if a thief's has overtaken it.
@@ -212,10 +215,12 @@ func (m *merger) addRestarts(held *roster.Roster, cut proof.Cut) {
 	}
 }
 
-// addCancelled keeps the numbers of the splits that were dropped, since a log may hold their entries.
+// addCancelled keeps every calling off, a thief's too, since a log may hold the split's entry and its replicas
+// may be gone. A split that is still listed is then half called off, and `split --cancel` settles it.
 func (m *merger) addCancelled(held *roster.Roster) {
 	for _, shard := range held.Cancelled {
-		if len(m.next.Cancelled) < maxKeptCancelled && !m.hasShard(shard) && !m.next.CallsOff(shard) {
+		_, listed := m.next.Origin(shard)
+		if (listed || len(m.next.Cancelled) < maxKeptCancelled && !m.hasShard(shard)) && !m.next.CallsOff(shard) {
 			m.next.Cancelled = append(m.next.Cancelled, shard)
 		}
 	}
