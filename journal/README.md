@@ -60,7 +60,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - Five seats confirm each *unspent*: [confirmed-lookups](confirmed-lookups.md), [confirmed-answers-in-the-client](confirmed-answers-in-the-client.md), [marks-in-the-poll](marks-in-the-poll.md).
 - *Refused* rests on the wallet's own record: [what-a-client-can-say](what-a-client-can-say.md), [record-of-sends](record-of-sends.md), [typescript-guards](typescript-guards.md).
 - Only a certified receipt opens a gate: [gate-receipts](gate-receipts.md), [phones-half-of-a-scan](phones-half-of-a-scan.md).
-- Payments and swaps are the clients' rules: [vouchers-and-deals](vouchers-and-deals.md), [vouchers-in-typescript](vouchers-in-typescript.md).
+- Payments and swaps are the clients' rules: [vouchers-and-deals](vouchers-and-deals.md), [vouchers-in-typescript](vouchers-in-typescript.md), [paying-an-account](paying-an-account.md).
 - The SDKs take lists and dates: [lists-and-dates](lists-and-dates.md).
 - The explorer is an ordinary client: [explorer](explorer.md).
 

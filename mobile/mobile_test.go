@@ -86,6 +86,12 @@ func TestAnAppBuysATicketWithItsChip(t *testing.T) {
 		if shown := must(c.Verify(issuer, must(phone.ExportVoucher(held.StateID)))); shown.Serial != held.Serial {
 			t.Errorf("%+v verifies as %+v", held, shown)
 		}
+		direct := must(venue.InvoiceTo(euro, 2, "Bar"))
+		invoice = must(ParseInvoice(direct.Invoice()))
+		want(direct.Collect(must(phone.Sign(invoice))), "")
+		if must(phone.Sync()); invoice.Account() != "Bar" || must(phone.Balance(euro)) != 3 || !phone.UpToDate() {
+			t.Errorf("after paying %q the phone has %v", invoice.Account(), phone.Vouchers().list)
+		}
 		want(phone.Redeem(euro, "Alice"), "")
 		want(second(phone.Offer(euro, 1, ticket, 1)), "[funds]")
 		want(second(phone.Invoice(euro, -1)), "[malformed]")

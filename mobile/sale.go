@@ -21,6 +21,15 @@ func (w *Wallet) Invoice(terms *Terms, price int64) (*Sale, error) {
 	return w.began(w.wallet.Invoice(w.client.context(), parsed.Of(uint64(price))))
 }
 
+// InvoiceTo begins a sale that is paid straight to an account with the issuer. The payment is the report.
+func (w *Wallet) InvoiceTo(terms *Terms, price int64, account string) (*Sale, error) {
+	parsed, err := terms.parse()
+	if err != nil {
+		return nil, err
+	}
+	return w.began(w.wallet.InvoiceTo(w.client.context(), parsed.Of(uint64(price)), account))
+}
+
 // Offer begins a swap of this wallet's goods for a price.
 func (w *Wallet) Offer(goodsTerms *Terms, goods int64, priceTerms *Terms, price int64) (*Sale, error) {
 	given, goodsErr := goodsTerms.parse()

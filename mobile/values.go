@@ -106,6 +106,9 @@ func (i *Invoice) Price() int64 { return int64(i.invoice.Price().Amount) }
 // PriceTerms returns the terms of the price.
 func (i *Invoice) PriceTerms() *Terms { return termsOf(i.invoice.Price()) }
 
+// Account returns the account with the issuer that the invoice is to, or "" if it is to a wallet.
+func (i *Invoice) Account() string { return i.invoice.Account() }
+
 // Goods returns the amount that the payer gets in a swap.
 func (i *Invoice) Goods() int64 { return int64(i.invoice.Goods().Amount) }
 

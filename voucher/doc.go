@@ -11,15 +11,16 @@
 //   - A state's ID covers its terms and amount, so no state can pass for two vouchers.
 //   - Value moves only in a deal, which commits or aborts as a whole, and never does both.
 //   - Of one seed's payments of one bill, at most one commits.
-//   - A deal is in the wallet's store before any signature for it leaves.
+//   - A deal is in the wallet's store before any signature that could bind a voucher to it leaves.
 //   - A record leaves the store only on a proof, and after what follows from it is stored.
 //     So an old record that comes back costs a lookup, and loses nothing.
 //   - A spend is sent only by a call that names its payment, and never by Sync.
+//   - An issuer credits only what its books issued, and what was paid to an account before the lapse.
 package voucher
 
 import "errors"
 
-// Errors about what another party sent. Nothing was signed or spent.
+// Errors about what another party sent. Nothing was signed or spent, unless a payment to an account was certified too late.
 var (
 	ErrMalformed   = errors.New("malformed")
 	ErrTooLarge    = errors.New("too large")
@@ -40,6 +41,9 @@ var (
 	// ErrClosed means that the sale takes no payment now, and that no goods are due.
 	ErrClosed = errors.New("the sale is paid, cancelled or busy with another payment")
 )
+
+// ErrUnissued means that a report has value that the issuer's seed signed for, and that its books never issued.
+var ErrUnissued = errors.New("never issued")
 
 // ErrDamaged means that a record in a store cannot be read. It is left there, unless a sound copy can replace it.
 var ErrDamaged = errors.New("damaged")

@@ -106,6 +106,7 @@ type village struct {
 	offline *client.Client
 	homes   []*household
 	deals   map[proof.Hash]homeDeal
+	reports [][]byte // the payments to an account that have committed
 }
 
 type homeDeal struct {
@@ -202,6 +203,9 @@ func (v *village) trade() {
 	payee := v.trader(to)
 	tillCtx, till := v.start(payee, true)
 	sale := must(till.Invoice(v.ctx, v.euro.Of(1+v.random.Uint64N(25))))
+	if len(v.deals)%5 == 4 {
+		sale = must(till.InvoiceTo(v.ctx, sale.invoice.price, "all"))
+	}
 	sale.invoice.last -= 35 // for shorter waits
 	var uncollected [][]byte
 	for range 1 + v.random.IntN(2) {
@@ -320,7 +324,11 @@ func (v *village) judge() {
 		}
 		paid[d.id()] = true
 		gains[d.from] -= d.price.Amount
-		gains[d.to] += d.price.Amount
+		if accountIn(d.payee) == "" {
+			gains[d.to] += d.price.Amount
+		} else {
+			v.reports = append(v.reports, d.encode())
+		}
 	}
 	if v.Logf("%d of %d deals committed", len(paid), len(v.deals)); len(paid) < turns/8 {
 		v.Error("too few deals committed to show anything")
@@ -360,7 +368,7 @@ func (v *village) restoreWithAShardDown() {
 
 // cashIn has each household's restored device redeem all.
 func (v *village) cashIn() {
-	var reports [][]byte
+	reports := v.reports
 	for _, home := range v.homes {
 		restored := home.devices[len(home.devices)-1]
 		reports = append(reports, must(restored.wallet.Redeem(v.ctx, v.euro, "all"))...)

@@ -35,6 +35,9 @@ func (i *Invoice) Price() Value { return i.price }
 // Anyone can issue a voucher with any text, so compare the whole Value with the one you want.
 func (i *Invoice) Goods() Value { return i.goodsValue() }
 
+// Account returns the account with the issuer that the invoice is to, or "" if it is to a wallet.
+func (i *Invoice) Account() string { return accountIn(i.payee) }
+
 func (b *bill) goodsValue() Value {
 	if len(b.offered) == 0 {
 		return Value{}

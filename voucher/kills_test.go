@@ -247,8 +247,12 @@ func (p *play) judge() {
 		var reports [][]byte
 		for f, w := range map[*family]*Wallet{p.alice: alice, p.shop: shop} {
 			must(w.Redeem(p.ctx, terms, f.name))
-			for _, r := range redemptions(p.ctx, w, terms) {
-				reports = append(reports, r.Payment)
+			var credited uint64
+			for _, r := range f.reports(p.ctx, w, terms) {
+				reports, credited = append(reports, r.Payment), credited+must(issuer.Check(p.ctx, r.Payment)).Amount
+			}
+			if credited != f.due[terms] {
+				p.fail("%s is credited %d of %q, want %d", f.name, credited, terms.Text, f.due[terms])
 			}
 		}
 		t := must(issuer.Tally(p.ctx, terms, reports))
@@ -258,8 +262,9 @@ func (p *play) judge() {
 	}
 }
 
-func redemptions(ctx context.Context, w *Wallet, terms Terms) []Receipt {
-	return slices.DeleteFunc(must(w.Receipts(ctx)), func(r Receipt) bool { return r.RedeemedFor == "" || !r.Paid || r.Price.Terms != terms })
+// reports returns the receipts of what has been paid to the family's own account.
+func (f *family) reports(ctx context.Context, w *Wallet, terms Terms) []Receipt {
+	return slices.DeleteFunc(must(w.Receipts(ctx)), func(r Receipt) bool { return r.RedeemedFor != f.name || !r.Paid || r.Price.Terms != terms })
 }
 
 // restoreExactly requires exact balances of a family's synced devices, and of a new one, which it returns.
@@ -272,13 +277,13 @@ func (p *play) restoreExactly(f *family) *Wallet {
 	}
 	restored := f.device(newMemory(), f.chip)
 	for _, d := range f.devices {
-		if open := must(p.sync(d)); open > 0 {
-			p.fail("%s has %d open deals", f.name, open)
+		if open := must(p.sync(d)); open > 0 || !d.wallet.UpToDate() {
+			p.fail("%s is not up to date, with %d open deals", f.name, open)
 		}
 		restarted := p.open(f, d.store, d.chip)
 		for _, terms := range []Terms{p.euro, p.tickets} {
 			due := f.due[terms]
-			for _, r := range redemptions(p.ctx, restarted, terms) {
+			for _, r := range f.reports(p.ctx, restarted, terms) {
 				due -= r.Price.Amount
 			}
 			if d.chip != f.chip {

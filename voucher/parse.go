@@ -168,8 +168,8 @@ func parseVoucher(data []byte) (h *history, bundles [][]byte, err error) {
 func ParseInvoice(data []byte) (*Invoice, error) {
 	r := read(data, invoiceMagic)
 	b := r.bill()
-	if !usable(b.payee) {
-		r.fail(ErrMalformed, "the payee is not a real key, so a payment would be lost")
+	if !usable(b.payee) && (accountIn(b.payee) == "" || len(b.offered) > 0) {
+		r.fail(ErrMalformed, "the payee is neither a real key nor the account of a plain sale, so a payment would be lost")
 	}
 	_, err := cover(b.goodsValue(), b.offered)
 	if r.note(err); r.err != nil {

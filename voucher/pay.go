@@ -32,7 +32,7 @@ func (w *Wallet) checkInvoice(ctx context.Context, i *Invoice) error {
 	if i.checkpoint.Network != w.network {
 		return fmt.Errorf("%w: the invoice is for another network", ErrForeign)
 	}
-	if w.owns(i.payee, i.nonce) {
+	if w.isPayee(&i.bill) {
 		return errors.New("a wallet cannot pay its own invoice")
 	}
 	if err := i.checkTrade(i.offered, MaxLegs); err != nil {

@@ -12,9 +12,9 @@ type Receipt struct {
 	Price, Goods Value
 	Incoming     bool   // this wallet made the invoice, on any of its devices
 	Paid         bool   // the deal committed
-	RedeemedFor  string // the account, if this is a redemption
+	RedeemedFor  string // the account, if the payment is to one
 	LastRound    uint64
-	// Payment is for the Import of a party that missed or lost it. Of a redemption, it is the report.
+	// Payment is for the Import of a party that missed or lost it. If it is to an account, it is the report.
 	Payment []byte
 
 	record string
@@ -38,7 +38,7 @@ func (w *Wallet) putReceipt(ctx context.Context, name string, p *payment) error 
 
 // isRelabelled reports a bill in this wallet's name that offers another's vouchers. The wallet cannot have made it.
 func (w *Wallet) isRelabelled(b *bill) bool {
-	return slices.ContainsFunc(b.offered, func(h *history) bool { return !w.owns(h.owner, h.nonce) }) && w.owns(b.payee, b.nonce)
+	return slices.ContainsFunc(b.offered, func(h *history) bool { return !w.owns(h.owner, h.nonce) }) && w.isPayee(b)
 }
 
 // isIncoming reports whether the wallet was the payee in one of its receipts. Either party's key may be

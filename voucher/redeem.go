@@ -4,31 +4,22 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
 )
 
-// A redemption is a payment to an owner that is no key: a zero byte, and the name
-// of an account. Nobody can spend that, and nobody else can claim the report as theirs.
-func accountIn(payee proof.Owner) string {
-	if name := strings.TrimRight(string(payee[1:]), "\x00"); payee[0] == 0 && isPlain(name) {
-		return name
-	}
-	return ""
-}
-
 // Redeem ends the vouchers on some terms that are free when it is called, lapsed or not, in favour of an account with their
 // issuer: a name of up to 32 bytes. It returns reports for the issuer's Tally, one for each deal of up to
 // MaxLegs vouchers. With an error it returns those that committed; Sync and Receipts find any others.
 // If the token's rate or quota was the cause, the error is also client.ErrRateLimited: call again later.
+//
+// The issuer credits only what is certified before the lapse, and sets the rest apart as late.
 func (w *Wallet) Redeem(ctx context.Context, terms Terms, account string) (reports [][]byte, err error) {
-	var payee proof.Owner
-	if copy(payee[1:], account); account == "" || accountIn(payee) != account {
-		return nil, fmt.Errorf("%w: an account is 1 to 32 bytes of text", ErrMalformed)
+	payee, err := accountOwner(account)
+	if err != nil {
+		return nil, err
 	}
 	alone, together, tooLong := w.sortTakings(terms)
 	for width := 1; len(alone)+len(together) > 0; width = min(2*width, MaxLegs) {
@@ -67,7 +58,7 @@ func (w *Wallet) sortTakings(terms Terms) (alone, together []*history, tooLong b
 		case h.Terms != terms || locked[id]:
 		case !h.hasRoom():
 			tooLong = true
-		case w.overLimit.Load() || len(h.steps) > 0 && accountIn(h.steps[len(h.steps)-1].payee) != "":
+		case w.overLimit.Load() || h.cameBackFromAccount():
 			alone = append(alone, h.history)
 		default:
 			together = append(together, h.history)
@@ -75,6 +66,11 @@ func (w *Wallet) sortTakings(terms Terms) (alone, together []*history, tooLong b
 	}
 	slices.SortFunc(together, func(a, b *history) int { return cmp.Or(cmp.Compare(a.cost, b.cost), a.id.Compare(b.id)) })
 	return alone, together, tooLong
+}
+
+func (h *history) cameBackFromAccount() bool {
+	last := len(h.steps) - 1
+	return last >= 0 && h.steps[last].side == refund && accountIn(h.steps[last].payee) != ""
 }
 
 // mostInOneDeal counts the first vouchers that fit a deal, and could still be redeemed if it aborted.

@@ -28,8 +28,23 @@ type Sale struct {
 	kept map[proof.Hash]error
 }
 
-// Invoice begins a sale, which can be paid for about 50 rounds.
+// Invoice begins a sale, which can be paid for about 50 rounds. The vouchers come into this wallet.
 func (w *Wallet) Invoice(ctx context.Context, price Value) (*Sale, error) {
+	n := newNonce()
+	return w.beginSale(ctx, n, w.receiver(n), price)
+}
+
+// InvoiceTo begins a sale that is paid straight to an account with the issuer: a name of up to 32 bytes. The wallet gets
+// no vouchers. The payment is the report, for the issuer's Check, and Receipts has it until it is forgotten.
+func (w *Wallet) InvoiceTo(ctx context.Context, price Value, account string) (*Sale, error) {
+	payee, err := accountOwner(account)
+	if err != nil {
+		return nil, err
+	}
+	return w.beginSale(ctx, w.marked(newNonce(), payee), payee, price)
+}
+
+func (w *Wallet) beginSale(ctx context.Context, n nonce, payee proof.Owner, price Value) (*Sale, error) {
 	if err := checkTradable(price); err != nil {
 		return nil, err
 	}
@@ -38,8 +53,7 @@ func (w *Wallet) Invoice(ctx context.Context, price Value) (*Sale, error) {
 		return nil, err
 	}
 	latest.Votes = latest.Votes[:min(len(latest.Votes), proof.Quorum)] // it need not outlast a certifier
-	n := newNonce()
-	return &Sale{wallet: w, kept: map[proof.Hash]error{}, invoice: Invoice{bill{nonce: n, last: latest.Round + invoiceRounds, payee: w.receiver(n), price: price}, latest}}, nil
+	return &Sale{wallet: w, kept: map[proof.Hash]error{}, invoice: Invoice{bill{nonce: n, last: latest.Round + invoiceRounds, payee: payee, price: price}, latest}}, nil
 }
 
 // Offer begins a swap: a sale in which the payer gets goods from this wallet, in the deal that pays the price.
@@ -75,6 +89,7 @@ func (s *Sale) Invoice() []byte { return s.invoice.encode() }
 // which it does once for a sale. It makes no difference if the payer has submitted the payment too.
 //
 // After ErrUnsettled, call it again with the same payment. After ErrAborted, that payer needs a new invoice.
+// A payment to an account that is certified at the lapse or later is ErrLapsed, as the issuer will not credit it.
 func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 	w := s.wallet
 	p, err := parsePayment(payment)
@@ -103,7 +118,10 @@ func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 		return unsettled(err)
 	}
 	w.release(s.invoice.is)
-	return s.end(payload, w.drive(ctx, p, append(p.spends(), own...)))
+	if err = w.drive(ctx, p, append(p.spends(), own...)); err == nil {
+		err = w.checkInTime(ctx, p)
+	}
+	return s.end(payload, err)
 }
 
 func (s *Sale) keeps(payload proof.Hash) bool {

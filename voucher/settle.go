@@ -65,6 +65,7 @@ func (w *Wallet) drive(ctx context.Context, p *payment, spends []proof.SignedSpe
 			return unsettled(errors.Join(err, limited))
 		}
 	}
+	w.proved.add(slices.Collect(maps.Values(q.known))...) // so that the deal's round takes no lookup
 	if err := w.settle(ctx, p, q.known, w.proceeds(p, q.known)); err != nil {
 		return unsettled(err)
 	}

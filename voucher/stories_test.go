@@ -16,6 +16,24 @@ var stories = []plot{
 		p.begin()
 		p.pay(phone, till, 10+p.price())
 	}},
+	{"pay to an account, and lose the till", func(p *play) {
+		phone, till := p.phone(10, 10), p.shop.device(newMemory(), nil)
+		var sale *Sale
+		expect(p.on(till, func(ctx context.Context, w *Wallet) (err error) {
+			sale, err = w.InvoiceTo(ctx, p.euro.Of(10+p.price()), p.shop.name)
+			return err
+		}), nil)
+		p.begin()
+		p.complete(phone, till, sale)
+		must(p.sync(till))
+		till.lose()
+	}},
+	{"check a report", func(p *play) {
+		phone := p.phone(10, 10)
+		report := must(p.open(p.alice, phone.store, nil).Redeem(p.ctx, p.euro, p.alice.name))[0]
+		p.begin()
+		expect(p.on(phone, func(ctx context.Context, w *Wallet) error { return second(w.Check(ctx, report)) }), nil)
+	}},
 	{"swap", func(p *play) {
 		phone, till := p.phone(10), p.till()
 		sale := p.offer(till)

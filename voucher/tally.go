@@ -1,86 +1,175 @@
 package voucher
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"keelstone.example/keelstone/proof"
 )
 
-// Tally is an issuer's account of the vouchers on some terms.
-type Tally struct {
-	Redeemed   map[string]uint64 // by account
-	Unredeemed map[Serial]uint64 // what is left of each voucher, if anything, whoever holds it
-	Refused    map[int]error     // the reports that were not counted, by their place in the list. Give an ErrUnsettled one again
+// Credit is what an issuer owes for one report.
+type Credit struct {
+	Key     proof.Hash // the deal's hash, which is the same however often, and in whatever form, the report comes
+	Sale    string     // the sale's ID
+	Account string
+	Value             // what is owed. It leaves out Late and Unissued
+	Parts   []Part    // of that, one for each serial
+	Time    time.Time // the date of the round that certified the payment
+
+	Late     uint64 // what was certified at the lapse or later
+	Unissued uint64 // what the books never issued
 }
 
-// Tally checks tills' reports against the network, and sets them against all that this wallet has issued on some terms.
+// Part is what one serial has given to a credit.
+type Part struct {
+	Serial Serial
+	Amount uint64
+	Issued uint64 // what the serial was issued with. All its parts in all credits exceed that only if the seed is stolen
+}
+
+// Check checks one report against the network and this wallet's books, and keeps nothing. Store the credit
+// under its Key, so that a repeat is harmless. Give an ErrUnsettled report again.
+//
+// With ErrLapsed or ErrUnissued it still returns the credit, which says how much is set apart, and what is owed all the same.
+func (w *Wallet) Check(ctx context.Context, report []byte) (Credit, error) {
+	p, err := parsePayment(report)
+	if err == nil {
+		err = w.checkReport(ctx, p)
+	}
+	if err != nil {
+		return Credit{}, err
+	}
+	at, err := w.certifiedAt(ctx, p.deal)
+	if err != nil {
+		return Credit{}, err
+	}
+	if slices.ContainsFunc(p.paid, func(h *history) bool { return w.books.amountOf(h) == 0 }) {
+		if err := w.readBooks(ctx); err != nil {
+			return Credit{}, unsettled(err)
+		}
+	}
+	c, err := w.credit(p, p.price.checkLapseAt(at), map[Serial]uint64{})
+	c.Time = at
+	return c, err
+}
+
+func (w *Wallet) checkReport(ctx context.Context, p *payment) error {
+	if accountIn(p.payee) == "" || len(p.offered) > 0 {
+		return fmt.Errorf("%w: it is not a payment to an account", ErrForeign)
+	}
+	if err := p.price.checkIssuer(w.Issuer()); err != nil {
+		return err
+	}
+	return w.checkPayment(ctx, p, p.paid)
+}
+
+// credit sets a committed report against the books, and adds to what is drawn of each serial. It judges each voucher
+// alone, since a shop cannot tell which the books lack. A late payment draws nothing, so it displaces none that was in time.
+func (w *Wallet) credit(p *payment, lapsed error, drawn map[Serial]uint64) (Credit, error) {
+	c := Credit{Key: p.deal.payload(), Sale: p.id(), Account: accountIn(p.payee), Value: p.price.Of(0)}
+	for i, h := range p.paid {
+		share, issued := p.deal.legs[i].share, w.books.amountOf(h)
+		covered := min(share, issued-min(issued, drawn[h.serial]))
+		if c.Unissued += share - covered; lapsed != nil {
+			c.Late += covered
+		} else if covered > 0 {
+			drawn[h.serial] += covered
+			c.add(Part{h.serial, covered, issued})
+		}
+	}
+	if c.Unissued > 0 {
+		return c, errors.Join(lapsed, fmt.Errorf("%w: %d of %d; the seed has been used with another store", ErrUnissued, c.Unissued, p.price.Amount))
+	}
+	return c, lapsed
+}
+
+func (c *Credit) add(part Part) {
+	c.Amount += part.Amount
+	if i := slices.IndexFunc(c.Parts, func(other Part) bool { return other.Serial == part.Serial }); i >= 0 {
+		c.Parts[i].Amount += part.Amount
+	} else {
+		c.Parts = append(c.Parts, part)
+	}
+}
+
+// Tally is an issuer's account of the vouchers on some terms. Redeemed and Unredeemed add up to what it has issued.
+type Tally struct {
+	Redeemed   map[string]uint64 // what is owed, by account
+	Unredeemed map[Serial]uint64 // what is left of each voucher, if anything, whoever holds it
+	// Refused has the reports that were not credited in full, by their place in the list. Give an ErrUnsettled one again.
+	Refused map[int]error
+
+	Late     map[string]uint64 // what was certified at the lapse or later, by account
+	Unissued map[string]uint64 // what the books never issued, or was more than was left of its serial, by account
+}
+
+// Tally checks tills' reports as Check does, and sets them against all that this wallet has issued on some terms.
 // It keeps nothing, so give it every report so far. One that is given twice counts once.
 func (w *Wallet) Tally(ctx context.Context, terms Terms, reports [][]byte) (*Tally, error) {
 	if err := terms.checkIssuer(w.Issuer()); err != nil {
 		return nil, err
 	}
-	own, err := w.look(ctx)
-	if err != nil {
+	if err := w.readBooks(ctx); err != nil {
 		return nil, err
 	}
-	batches, err := load(ctx, shelves{own}, shelves{own}.named(issuedRecord), parseBatch)
-	if err := cmp.Or(err, own.problems(ctx)); err != nil {
-		return nil, err
-	}
-	t := &Tally{map[string]uint64{}, map[Serial]uint64{}, map[int]error{}}
-	for _, b := range batches {
-		if b.value.Terms == terms {
-			for _, serial := range b.serials {
-				t.Unredeemed[serial] = b.value.Amount
-			}
-		}
-	}
-	counted := map[proof.Hash]bool{}
+	t := &Tally{map[string]uint64{}, nil, map[int]error{}, map[string]uint64{}, map[string]uint64{}}
+	counted, drawn := map[proof.Hash]error{}, map[Serial]uint64{}
 	for i, report := range reports { // in turn, as a gateway cuts off a caller that keeps asking far beyond its rate
-		p, refusal := parsePayment(report)
-		if refusal == nil {
-			refusal = w.checkReport(ctx, terms, p)
-		}
-		if errors.Is(refusal, ErrUnsettled) { // it fails alone, unless the network is out of reach
+		p, refusal := w.committedReport(ctx, terms, report)
+		if refusal == nil || errors.Is(refusal, ErrLapsed) {
+			payload := p.deal.payload()
+			if _, repeat := counted[payload]; !repeat {
+				c, why := w.credit(p, refusal, drawn)
+				counted[payload] = why
+				t.count(c)
+			}
+			refusal = counted[payload]
+		} else if errors.Is(refusal, ErrUnsettled) { // it fails alone, unless the network is out of reach
 			if _, err := w.latest(ctx); err != nil {
 				return nil, errors.Join(refusal, err)
 			}
 		}
 		if refusal != nil {
 			t.Refused[i] = refusal
-		} else if payload := p.deal.payload(); !counted[payload] {
-			counted[payload] = true
-			t.count(p)
+		}
+	}
+	t.Unredeemed = w.books.on(terms)
+	for serial, amount := range drawn {
+		if t.Unredeemed[serial] -= amount; t.Unredeemed[serial] == 0 {
+			delete(t.Unredeemed, serial)
 		}
 	}
 	return t, nil
 }
 
-func (t *Tally) count(p *payment) {
-	t.Redeemed[accountIn(p.payee)] += p.price.Amount
-	for i, h := range p.paid {
-		if share := p.deal.legs[i].share; t.Unredeemed[h.serial] > share {
-			t.Unredeemed[h.serial] -= share
-		} else {
-			delete(t.Unredeemed, h.serial)
-		}
+// committedReport returns a true report on some terms, with ErrLapsed if it was late. It fetches no date for terms that never lapse.
+func (w *Wallet) committedReport(ctx context.Context, terms Terms, report []byte) (*payment, error) {
+	p, err := parsePayment(report)
+	if err != nil {
+		return nil, err
 	}
+	if p.price.Terms != terms {
+		return nil, fmt.Errorf("%w: it is a payment on other terms", ErrForeign)
+	}
+	if err = w.checkReport(ctx, p); err == nil {
+		_, err = w.committedIn(ctx, p.deal)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, w.checkInTime(ctx, p)
 }
 
-func (w *Wallet) checkReport(ctx context.Context, terms Terms, p *payment) error {
-	if accountIn(p.payee) == "" || len(p.offered) > 0 || p.price.Terms != terms {
-		return fmt.Errorf("%w: it is not a redemption on these terms", ErrForeign)
+func (t *Tally) count(c Credit) {
+	add := func(totals map[string]uint64, amount uint64) {
+		if amount > 0 {
+			totals[c.Account] += amount
+		}
 	}
-	if err := w.checkPayment(ctx, p, p.paid); err != nil {
-		return err
-	}
-	q := w.inquire()
-	q.recall(p.deal)
-	if err := q.allSpent(ctx, p.deal.ids()); err != nil {
-		return unsettled(err)
-	}
-	return map[decision]error{undecided: ErrUnsettled, aborted: ErrAborted}[p.deal.decide(q.known)]
+	add(t.Redeemed, c.Amount)
+	add(t.Late, c.Late)
+	add(t.Unissued, c.Unissued)
 }

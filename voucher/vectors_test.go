@@ -198,13 +198,17 @@ func (s story) invoices() (list []vector) {
 		change(i)
 		v := vector{Name: name, Error: kind, Data: i.encode()}
 		if kind == "" {
-			v.Shows = map[string]any{"sale": i.id(), "price": i.price.Amount, "goods": i.goods, "last_round": i.last}
+			v.Shows = map[string]any{"sale": i.id(), "price": i.price.Amount, "goods": i.goods, "last_round": i.last, "account": i.Account()}
 		}
 		list = append(list, v)
 	}
 	add("a swap", "", func(*Invoice) {})
 	add("a plain invoice", "", func(i *Invoice) { i.goods, i.offered = 0, nil })
 	add("a payee that is no key", "malformed", func(i *Invoice) { i.payee = proof.Owner{} })
+	add("to an account", "", func(i *Invoice) { i.goods, i.offered, i.payee = 0, nil, must(accountOwner("Shop")) })
+	add("a swap to an account", "malformed", func(i *Invoice) { i.payee = must(accountOwner("Shop")) })
+	add("to an account with no name", "malformed", func(i *Invoice) { i.goods, i.offered, i.payee = 0, nil, proof.Owner{} })
+	add("to an account with a control character", "malformed", func(i *Invoice) { i.goods, i.offered, i.payee = 0, nil, proof.Owner{0, 'a', '\n'} })
 	add("no last round", "malformed", func(i *Invoice) { i.last = 0 })
 	add("no price", "malformed", func(i *Invoice) { i.price.Amount = 0 })
 	add("more goods than it offers", "malformed", func(i *Invoice) { i.goods = 2 })
@@ -265,8 +269,10 @@ func (s story) wallet() map[string]any {
 		contents := [][]byte{s.twenty.encode(), s.swap.encode()}[i]
 		sealed[name] = must(cipher.NewGCM(must(aes.NewCipher(s.alice.derive("records", nil))))).Seal(slices.Clone(iv), iv, contents, []byte(name))
 	}
+	marked := s.alice.marked(s.swap.nonce, must(accountOwner("Shop")))
 	return map[string]any{
-		"seed": proof.Hash(s.alice.seed), "issuer": s.alice.Issuer(), "account": r.account,
+		"marked": proof.HexBytes(marked[:]),
+		"seed":   proof.Hash(s.alice.seed), "issuer": s.alice.Issuer(), "account": r.account,
 		"nonce": proof.HexBytes(s.swap.nonce[:]), "owner": s.swap.payer, "guard": s.guarded().guard.owner, "records": sealed,
 	}
 }

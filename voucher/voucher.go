@@ -26,11 +26,13 @@ const (
 type Terms struct {
 	Issuer proof.Owner `json:"issuer"`
 	Text   string      `json:"text"`   // such as "EUR cents", a seat, or the address and hash of a longer text
-	Lapses int64       `json:"lapses"` // the Unix second from which nobody takes it, or 0 for never
+	Lapses int64       `json:"lapses"` // the Unix second from which nobody takes or credits it, or 0 for never
 }
 
-func (t Terms) checkLapse() error {
-	if t.Lapses != 0 && time.Now().Unix() >= t.Lapses {
+func (t Terms) checkLapse() error { return t.checkLapseAt(time.Now()) }
+
+func (t Terms) checkLapseAt(at time.Time) error {
+	if t.Lapses != 0 && at.Unix() >= t.Lapses {
 		return fmt.Errorf("%w: %q ended at %s", ErrLapsed, t.Text, time.Unix(t.Lapses, 0).UTC().Format(time.RFC3339))
 	}
 	return nil

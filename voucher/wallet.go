@@ -32,6 +32,7 @@ type Wallet struct {
 	records records
 	signing chan struct{} // held while a payment is made, so that two taps on one invoice make one
 
+	books     books
 	proved    factCache
 	priority  priority
 	scrubbed  sync.Map    // the set of each storedAt that Sync has found sound
@@ -64,7 +65,8 @@ func Open(ctx context.Context, c Config) (*Wallet, error) {
 	}
 	w := &Wallet{
 		keys: k, client: c.Client, records: newRecords(k, c.Store), signing: make(chan struct{}, 1),
-		held: map[proof.Hash]holding{}, reserved: map[proof.Hash]*bill{}, spent: map[string]bool{},
+		books: books{batches: map[string]bool{}, issued: map[Terms]map[Serial]uint64{}},
+		held:  map[proof.Hash]holding{}, reserved: map[proof.Hash]*bill{}, spent: map[string]bool{},
 		open: map[proof.Hash]*payment{}, ended: map[string]string{}, claims: map[string]*claim{}, finished: map[string]interest{},
 	}
 	if err := w.readStore(ctx); err != nil {
@@ -75,7 +77,7 @@ func Open(ctx context.Context, c Config) (*Wallet, error) {
 
 // rolesIn returns the parties to a payment whose keys this copy of the wallet has.
 func (w *Wallet) rolesIn(p *payment) roles {
-	return roles{payer: w.owns(p.payer, p.nonce), payee: w.owns(p.payee, p.nonce)}
+	return roles{payer: w.owns(p.payer, p.nonce), payee: w.isPayee(&p.bill)}
 }
 
 // hasStake reports whether a deal can give the wallet anything. A copy with a chip may have put in vouchers whose refunds are the seed's.

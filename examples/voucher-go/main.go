@@ -1,5 +1,5 @@
 // Command voucher-go issues vouchers, pays at a till, resells a ticket, restores a wallet
-// from its seed and store, and redeems. docs/vouchers.md explains each call.
+// from its seed and store, and credits shops. docs/vouchers.md explains each call.
 //
 //	go run ./examples/voucher-go net/network.json
 package main
@@ -63,8 +63,14 @@ func run(ctx context.Context, network *proof.Network, out *log.Logger) {
 	check(alice.Import(ctx, restated))
 	out.Printf("The town restates it in %d bytes", len(restated))
 
-	tally := must(town.Tally(ctx, euro, must(cafe.Redeem(ctx, euro, "cafe"))))
-	out.Printf("The cafe redeems %d. Vouchers with something left: %d", tally.Redeemed["cafe"], len(tally.Unredeemed))
+	sale := must(cafe.InvoiceTo(ctx, euro.Of(4), "cafe"))
+	report := must(bob.Sign(ctx, must(voucher.ParseInvoice(sale.Invoice()))))
+	check(errors.Join(sale.Collect(ctx, report), bob.Await(ctx, report)))
+	credit := must(town.Check(ctx, report)) // a back office stores it under credit.Key
+	out.Printf("Bob pays %d straight to the account %q", credit.Amount, credit.Account)
+
+	tally := must(town.Tally(ctx, euro, append(must(cafe.Redeem(ctx, euro, "cafe")), report)))
+	out.Printf("The cafe redeems its takings, and is owed %d. Vouchers with something left: %d", tally.Redeemed["cafe"], len(tally.Unredeemed))
 }
 
 // pay plays both sides of a sale. Only the invoice and the payment pass between them.

@@ -1,4 +1,4 @@
-// Issues vouchers, pays at a till, resells a ticket, restores a wallet from its seed and store, and redeems.
+// Issues vouchers, pays at a till, resells a ticket, restores a wallet from its seed and store, and credits shops.
 // docs/vouchers.md explains each call.
 //
 //     npx tsx examples/voucher-ts/main.ts net/network.json
@@ -21,9 +21,10 @@ const dir = await mkdtemp(join(tmpdir(), "wallets"));
 const open = (seed = newSeed()) => Wallet.open({ client, seed, store: folderStore(dir) });
 
 /** Plays both sides of a sale. Only the invoice and the payment pass between them. */
-async function pay(payer: Wallet, sale: Sale): Promise<void> {
+async function pay(payer: Wallet, sale: Sale): Promise<Uint8Array> {
   const payment = await payer.sign(sale.invoice); // an app first shows what parseInvoice says of it
   await sale.collect(payment).finally(() => payer.wait(payment));
+  return payment;
 }
 
 try {
@@ -58,8 +59,12 @@ try {
     console.log(`The town restates it in ${restated.length} bytes`);
   }
 
-  const { redeemed, unredeemed } = await town.tally(euro, await cafe.redeem(euro, "cafe"));
-  console.log(`The cafe redeems ${redeemed.get("cafe")}. Vouchers with something left: ${unredeemed.size}`);
+  const report = await pay(bob, await cafe.invoiceTo(amountOf(euro, 4), "cafe"));
+  console.log('Bob pays 4 straight to the account "cafe"');
+
+  const { redeemed, unredeemed } = await town.tally(euro, [...(await cafe.redeem(euro, "cafe")), report]);
+  const owed = redeemed.get("cafe");
+  console.log(`The cafe redeems its takings, and is owed ${owed}. Vouchers with something left: ${unredeemed.size}`);
 } finally {
   client.close();
   await rm(dir, { recursive: true });

@@ -64,7 +64,7 @@ Another model traced each to its outcome. It read each fix's entry, and checked 
 | [The default archive uses up its disk's inodes](../bugs/archive-uses-up-inodes.md) | Fixed: `TestOldRoundsOfAnArchiveInAFolderTakeFewFiles`. The packs brought two open faults: `TestOpenAnUnreadablePacksObjectsCanBeMended`, `TestOpenAPacksDamagedIndexIsReportedOrRewritten` |
 | [A sequencer keeps the lease through a second cut](../bugs/sequencer-sits-on-a-second-cut.md) | Open: `TestOpenASequencerThatIsCutFromAShardAgainYieldsAgain` |
 | [A gateway whose link is full both ways serves next to nothing](../bugs/link-full-of-packets-collapses.md) | It now recovers: `TestALinkThatWasFullOfPacketsServesAllOnceTheCrowdHasGone`. Open: `TestOpenALinkThatIsFullOfPacketsKeepsServing` |
-| \* [Aborted payments fill a store, pings have no limit, and one damaged record stops a wallet](../bugs/aborted-payments-fill-a-tills-store.md) | The last two are fixed: `TestAFloodOfPingsBesideAnOpenCallIsHungUpOn`, `aDamagedRecordCostsOnlyItself`. Open: `TestOpenOneSpentVoucherCannotFillATillsStore` |
+| \* [Aborted payments fill a store, pings have no limit, and one damaged record stops a wallet](../bugs/aborted-payments-fill-a-tills-store.md) | Fixed: `TestAStrangerCannotFillATillsStore`, `TestAFloodOfPingsBesideAnOpenCallIsHungUpOn`, `aDamagedRecordCostsOnlyItself` |
 | \* [Slow phones pass for a full link](../bugs/tokens-pretend-that-the-link-is-full.md) | Open: `TestOpenManyTokensAtManyAddressesCannotPretendThatTheLinkIsFull` |
 | **Other promises** | |
 | \* [Accepted spends end *unknown* while their shard is down, overloaded or full](../bugs/dead-shard-leaves-accepted-spend-unsettled.md) | Mostly fixed: `TestABusyLeaderSendsEvidenceForEverySpendThatItAccepts`, `TestSpendsAreProvedInTimeThoughAShardsDisksAreFullAndTheSeatsRestart`. Open: the rule `unsettled` |

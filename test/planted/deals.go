@@ -14,6 +14,8 @@ func (b bug) inTheStories() bug {
 	return b.by("voucher", "TestADeviceKilledAtAnyStoreCallLosesNothing")
 }
 
+func (b bug) inTheBooks() bug { return b.by("voucher", "TestAnIssuerCreditsOnlyWhatItOwes") }
+
 func (b bug) inTheStory(title string) bug { return b.inTypeScript("voucher-kills.test.ts", title) }
 
 var dealBugs = []bug{
@@ -30,6 +32,10 @@ var dealBugs = []bug{
 		`return w.records.put(ctx, name, p.encode())`, `_ = name; return nil`).inTheMarket(),
 	plant("deal-aborts-a-round-early", dealFile, `a.AsOf >= d.last:`, `a.AsOf+1 >= d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
 	plant("deal-refuses-a-leg-in-its-last-round", dealFile, `a.Round <= d.last:`, `a.Round < d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
+	plant("issuer-dates-a-deal-by-its-first-leg", "voucher/account.go", `round = max(round, q.known[id].Round)`, `round = min(round-1, q.known[id].Round-1) + 1`).inTheBooks(),
+	plant("issuer-credits-a-late-payment", "voucher/tally.go", `; lapsed != nil {`, `; false {`).inTheBooks(),
+	plant("issuer-overdraws-a-serial", "voucher/tally.go", `min(share, issued-min(issued, drawn[h.serial]))`, `min(share, issued)`).inTheBooks(),
+	plant("till-does-not-know-its-invoice-to-an-account", "voucher/account.go", `k.marked(b.nonce, b.payee) == b.nonce`, `false`).inTheStories(),
 	plant("wallet-pays-with-no-guard", "voucher/pay.go", `, guard: &guard{owner: w.guardKey(&b).owner}`, ``).inTheStories(),
 	plant("wallet-takes-missing-for-spent", "voucher/spread.go", `r.spent[tagIn(voucher)] {`, `(r.spent[tagIn(voucher)] || !r.stores[0].has(name)) {`).inTheStories(),
 	plant("wallet-takes-listed-for-unspent", "voucher/sync.go", `, r.checkHeld(ctx)`, ``).inTheStories(),
@@ -51,6 +57,8 @@ var dealBugs = []bug{
 
 	plant("ts-deal-not-stored-before-it-is-signed-away", tsVoucher+"settle.ts",
 		`await records.put(records.openName(p), encodePayment(p), options);`, ``).inTheStory("swap"),
+	plant("ts-till-does-not-know-its-invoice-to-an-account", tsVoucher+"keys.ts", `this.marked(nonce, payee) === nonce`, `false`).
+		inTheStory("pay to an account, and lose the till"),
 	plant("ts-wallet-pays-with-no-guard", tsVoucher+"pay.ts", `, options, this.#core.keys.guard(bill.nonce))`, `, options)`).
 		inTheStory("two devices pay one invoice"),
 	plant("ts-wallet-takes-missing-for-spent", tsVoucher+"spread.ts", `prune({ holdings, options }`, `prune({ holdings, options, own }`,

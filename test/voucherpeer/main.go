@@ -47,6 +47,12 @@ func (p *peer) obey(ctx context.Context, o order) any {
 	case "invoice":
 		p.sale = must(w.Invoice(ctx, o.Value))
 		return proof.HexBytes(p.sale.Invoice())
+	case "invoice to":
+		p.sale = must(w.InvoiceTo(ctx, o.Value, "Go's shop"))
+		return proof.HexBytes(p.sale.Invoice())
+	case "check":
+		c := must(w.Check(ctx, o.Data))
+		return []any{c.Sale, c.Account, c.Amount}
 	case "sign":
 		return proof.HexBytes(must(w.Sign(ctx, must(voucher.ParseInvoice(o.Data)))))
 	case "collect":

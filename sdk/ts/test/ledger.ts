@@ -13,6 +13,8 @@ const MARGIN = 10;
 /** It has two shards. A round passes only when a call needs one, so it uses no clock. */
 export class Ledger {
   round = 1;
+  /** In Unix milliseconds. */
+  dateOf = (round: number) => round;
   readonly leaves = new Map<Hash, { payload: Hash; round: number }>();
 
   bind({ owner, source, payload, lastRound = Infinity }: Spend) {
@@ -45,6 +47,7 @@ export class Ledger {
       prove,
       lookup: async (id: Hash, options?: ProveOptions) => (await prove([id], options)).states[0],
       latest: () => admitted(() => this.#newest()),
+      round: (round: number) => admitted(() => ({ header: { round, time: this.dateOf(round) } })),
       status: () => admitted(() => ({ ranges })),
       spend: (spend: Spend) => admitted(() => this.bind(spend)),
     } as unknown as Client;

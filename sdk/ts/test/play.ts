@@ -204,7 +204,7 @@ export class Play {
       const reports = [];
       for (const [family, w] of wallets) {
         await w.redeem(terms, family.terms.text);
-        reports.push(...(await redemptions(w, terms)).map((r) => r.payment));
+        reports.push(...(await reportsOf(family, w, terms)).map((r) => r.payment));
       }
       const { redeemed, unredeemed, refused } = await issuer.tally(terms, reports);
       for (const f of wallets.keys()) assert.equal(Number(redeemed.get(f.terms.text) ?? 0), f.due.get(terms) ?? 0);
@@ -224,8 +224,9 @@ export class Play {
     for (const device of [...devices, restored]) {
       assert.equal(await device.sync(), 0, "a deal is still open");
       const [running, restarted] = [await device.call((w) => w), await device.reopen()];
+      assert(running.upToDate);
       for (const [terms, total] of family.due) {
-        const left = (await redemptions(restarted, terms)).reduce((due, r) => due - r.price.amount, total);
+        const left = (await reportsOf(family, restarted, terms)).reduce((due, r) => due - r.price.amount, total);
         const due = device.chip === family.chip ? left : 0;
         assert.deepEqual([running.balance(terms), restarted.balance(terms)], [due, due], "a balance is wrong");
       }
@@ -235,6 +236,9 @@ export class Play {
   }
 }
 
-async function redemptions(wallet: Wallet, { text }: Terms) {
-  return (await wallet.receipts()).filter((r) => r.redeemedFor && r.paid && r.price.text === text);
+/** The receipts of what has been paid to a family's own account. */
+async function reportsOf(family: Family, wallet: Wallet, { text }: Terms) {
+  return (await wallet.receipts()).filter(
+    (r) => r.redeemedFor === family.terms.text && r.paid && r.price.text === text,
+  );
 }

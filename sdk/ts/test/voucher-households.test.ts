@@ -4,6 +4,8 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { type Client, P256OwnerKey } from "../src/node.js";
+import { accountIn } from "../src/voucher/account.js";
+import { encodePayment } from "../src/voucher/encode.js";
 import { hasCode } from "../src/voucher/errors.js";
 import { amountOf, newSeed, type Store, Wallet } from "../src/voucher/index.js";
 import { parsePayment } from "../src/voucher/parse.js";
@@ -117,7 +119,8 @@ async function village(random: Random, faults: Random, mishaps: Random): Promise
     const from = pick(homes);
     const to = pick(homes.filter((home) => home !== from));
     const payee = trader(to);
-    const sale = await (await payee.start(faults)).wallet.invoice(amountOf(euro, 1 + random(25)));
+    const [{ wallet: till }, price] = [await payee.start(faults), amountOf(euro, 1 + random(25))];
+    const sale = await (deals.size % 5 === 4 ? till.invoiceTo(price, "all") : till.invoice(price));
     for (let left = 1 + random(2); left > 0; left--) {
       const [{ wallet }, conduct] = [await trader(from).start(faults), random(8)];
       const data = await wallet.sign(sale.invoice).catch(ignore);
@@ -204,18 +207,18 @@ async function village(random: Random, faults: Random, mishaps: Random): Promise
   // The judge works out from the network's leaves what each household should have.
   const end = (await client.latest()).header.round + 60;
   await until("every invoice is over", async () => (await client.latest()).header.round >= end);
-  const paid = new Set<string>();
+  const [paid, reports] = [new Set<string>(), [] as Uint8Array[]];
   for (const [payload, { p, from, to }] of deals) {
     const { states } = await client.prove(p.deal.ids);
     if (!states.every((s) => s.outcome === "spent" && s.payload === payload && s.round <= p.bill.lastRound)) continue;
     assert(!paid.has(p.bill.nonce), "an invoice was paid twice");
     paid.add(p.bill.nonce);
     from.due -= p.bill.price.amount;
-    to.due += p.bill.price.amount;
+    if (accountIn(p.bill.payee)) reports.push(encodePayment(p));
+    else to.due += p.bill.price.amount;
   }
   assert(paid.size > 0, "no deal committed");
   for (const [payee, data] of uncollected) await (await payee.start()).wallet.import(data);
-  const reports = [];
   for (const home of homes) {
     await sellAtATillWithAChip(home);
     for (const device of home.devices) await device.sync();

@@ -78,6 +78,15 @@ const stories: Record<string, (p: Play) => Promise<void>> = {
     await pay(p, phone, tillOf(p), 10 + price(p));
   },
 
+  async "pay to an account, and lose the till"(p) {
+    const [phone, till] = [await phoneWith(p, 10, 10), new Device(p, p.shop)];
+    const sale = await till.call((w) => w.invoiceTo(amountOf(p.alice.terms, 10 + price(p)), p.shop.terms.text));
+    p.begin();
+    await complete(p, phone, till, sale);
+    await till.sync();
+    till.lose();
+  },
+
   async swap(p) {
     const [phone, till] = [await phoneWith(p, 10), tillOf(p)];
     const sale = await offer(p, till);

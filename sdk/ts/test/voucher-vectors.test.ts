@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, encodeSpend, fromHex, parseNetwork, toHex, UnknownEpochError, Verifier } from "../src/index.js";
+import { accountIn, accountOwner } from "../src/voucher/account.js";
 import { Facts } from "../src/voucher/deal.js";
 import { encodePayment, saleId } from "../src/voucher/encode.js";
 import { parseInvoice, VoucherError, verifyVoucher } from "../src/voucher/index.js";
@@ -9,7 +10,6 @@ import { parsePayment, parseVoucher } from "../src/voucher/parse.js";
 import { Priority } from "../src/voucher/priority.js";
 import { checkPayment } from "../src/voucher/prover.js";
 import { Kind, Records } from "../src/voucher/records.js";
-import { accountIn } from "../src/voucher/redeem.js";
 import { voucherVectors as file, MemoryStore } from "./vouchers.js";
 
 const network = parseNetwork(JSON.stringify(file.network));
@@ -20,8 +20,8 @@ const readers = {
     return shown;
   },
   async invoices(data: Uint8Array) {
-    const { sale, price, goods, lastRound } = parseInvoice(data);
-    return { sale, price: price.amount, goods: goods?.amount ?? 0, last_round: lastRound };
+    const { sale, price, goods, lastRound, account } = parseInvoice(data);
+    return { sale, price: price.amount, goods: goods?.amount ?? 0, last_round: lastRound, account: account ?? "" };
   },
   async payments(data: Uint8Array) {
     const p = parsePayment(data);
@@ -57,6 +57,7 @@ test("a seed gives the same keys and records as in Go", async () => {
   const keys = new Keys(fromHex(seed), network.id);
   assert.deepEqual([keys.issuer, keys.receiver(nonce), toHex(keys.derive("account"))], [issuer, owner, account]);
   assert.equal(keys.guard(nonce).publicKey, file.wallet.guard);
+  assert.equal(keys.marked(nonce, accountOwner("Shop")), file.wallet.marked);
   const records = new Records(keys, MemoryStore.ofVectors());
   const [payment, voucher] = await Promise.all(Object.keys(sealed).map((name) => records.get(name, {})));
   assert(payment && voucher);

@@ -310,6 +310,17 @@ describe("wallets", { concurrency: 3 }, () => {
       await alice.import(fromHex(await go("restate", undefined, await alice.export(id))));
     assert(alice.vouchers().every((v) => v.history === 0));
     assert.deepEqual(await go("tally", pounds, (await alice.redeem(pounds, "alice"))[0]), { alice: 45 });
+
+    const lapsing: Value = await go("issue", { ...pounds, lapses: ticket.lapses });
+    const direct = await alice.invoiceTo(amountOf(lapsing, 20), "alice");
+    const report = fromHex(await go("sign", undefined, direct.invoice));
+    await direct.collect(report);
+    assert.deepEqual(await go("check", undefined, report), [direct.id, "alice", 20]);
+    const own = { ...ticket, issuer: alice.issuer, text: "Gift" };
+    await alice.issue(own);
+    const toGo = await alice.sign(fromHex(await go("invoice to", own)));
+    await go("collect", undefined, toGo);
+    assert.deepEqual([...(await alice.tally(own, [toGo])).redeemed], [["Go's shop", 1n]]);
   });
 });
 

@@ -13,7 +13,7 @@ type Cases = { name: string; data: string; error?: string; shows?: object }[];
 export const voucherVectors: Record<"vouchers" | "invoices" | "payments", Cases> & {
   network: object;
   issuer: string;
-  wallet: Record<"seed" | "issuer" | "nonce" | "owner" | "guard" | "account", string> & {
+  wallet: Record<"seed" | "issuer" | "nonce" | "owner" | "guard" | "marked" | "account", string> & {
     records: Record<string, string>;
   };
 } = JSON.parse(read("vouchers"));

@@ -1,7 +1,7 @@
 import { messageOf } from "../client/result.js";
 
 export type VoucherErrorCode =
-  // About what another party sent. Nothing was signed or spent.
+  // About what another party sent. Nothing was signed or spent, unless a payment to an account was certified too late.
   | "malformed"
   | "too_large"
   | "foreign" // of another issuer, terms, sale or wallet
@@ -12,6 +12,8 @@ export type VoucherErrorCode =
   | "aborted" // final: nothing has changed hands, or ever will, by this payment
   | "unsettled" // it may yet go either way: call again
   | "closed" // the sale takes no payment now, and no goods are due
+  // About a report.
+  | "unissued" // the issuer's seed signed for some of it, and its books never issued that
   // About a store.
   | "damaged"; // a record cannot be read. It is left there, unless a sound copy can replace it
 

@@ -5,10 +5,11 @@
 // - A state's ID covers its terms and amount, so no state can pass for two vouchers.
 // - Value moves only in a deal, which commits or aborts as a whole, and never does both.
 // - Of one seed's payments of one bill, at most one commits.
-// - A deal is in the wallet's store before any signature for it leaves.
+// - A deal is in the wallet's store before any signature that could bind a voucher to it leaves.
 // - A record leaves the store only on a proof, and after what follows from it is stored.
 //   So an old record that comes back costs a lookup, and loses nothing.
 // - A spend is sent only by a call that names its payment, and never by `sync`.
+// - An issuer credits only what its books issued, and what was paid to an account before the lapse.
 
 export { VoucherError, type VoucherErrorCode } from "./errors.js";
 export type { Voucher } from "./history.js";

@@ -99,7 +99,7 @@ export class Inquiry {
       };
       try {
         const bundle = await (this.detour ?? this.#client).prove(some, { ...this.#options, ...terms, giveUp });
-        this.#add(...bundle.states);
+        this.add(...bundle.states);
         if (++this.#served >= GROW_AFTER) this.#size = Math.min(2 * this.#size, MAX_BUNDLE_STATES);
         return bundle;
       } catch (error) {
@@ -219,7 +219,7 @@ export class Inquiry {
     for (let left = this.provable(deal.ids), progressed = performance.now(); ; ) {
       const refused = new Map<Hash, unknown>();
       const lookUp = async (id: Hash) => {
-        this.#add(await (this.detour ?? this.#client).lookup(id, { ...this.#options, minRound }));
+        this.add(await (this.detour ?? this.#client).lookup(id, { ...this.#options, minRound }));
         progressed = performance.now();
       };
       for (let width = 1; left.length > 0 && !done(); width *= 2) {
@@ -234,7 +234,8 @@ export class Inquiry {
     }
   }
 
-  #add(...states: readonly State[]): void {
+  /** Notes verified answers, for this call and for later ones. */
+  add(...states: readonly State[]): void {
     const { spent, unspent } = this.#cache;
     if (spent.size + unspent.size > MAX_CACHED) for (const answers of [spent, unspent]) answers.clear();
     for (const facts of [this.known, this.#cache]) facts.add(...states);

@@ -6,13 +6,16 @@ import { type Hash, join, toHex } from "../verify/bytes.js";
 import { OwnerKey, type SignOptions } from "../verify/keys.js";
 import { isUsableOwner } from "../verify/owner.js";
 import type { Spend } from "../verify/spend.js";
-import type { Deal } from "./deal.js";
+import { accountIn } from "./account.js";
+import type { Deal, Parties } from "./deal.js";
 import { demand } from "./errors.js";
 import { type History, newHistory, sourceOf, statement } from "./history.js";
 import { inputsOf, type Payment } from "./payment.js";
 import { domain, NONCE_BYTES, type VoucherState } from "./terms.js";
 
 const SEED_BYTES = 32;
+/** The byte at which the mark begins, in the nonce of an invoice to an account. */
+const MARK_AT = 10;
 
 /** Draws a wallet's one secret. Have its owner save it before the wallet is paid. */
 export const newSeed = (): Uint8Array => randomBytes(SEED_BYTES);
@@ -82,8 +85,19 @@ export class Keys {
     return this.#find(owner, nonce) !== undefined;
   }
 
+  /** Ends a nonce with a keyed hash. An account is no key, so this is how a till's devices know its own invoices. */
+  marked(nonce: string, account: string): string {
+    const drawn = nonce.slice(0, 2 * MARK_AT);
+    return (drawn + toHex(this.derive("invoice", drawn + account))).slice(0, 2 * NONCE_BYTES);
+  }
+
+  /** Whether a bill is in the name of this copy of the wallet. */
+  isPayee({ payee, nonce }: Pick<Parties, "payee" | "nonce">): boolean {
+    return accountIn(payee) ? this.marked(nonce, payee) === nonce : this.owns(payee, nonce);
+  }
+
   rolesIn({ deal: { parties } }: Payment): Roles {
-    return { payer: this.owns(parties.payer, parties.nonce), payee: this.owns(parties.payee, parties.nonce) };
+    return { payer: this.owns(parties.payer, parties.nonce), payee: this.isPayee(parties) };
   }
 
   interestIn(p: Payment, aborted: boolean): Interest {

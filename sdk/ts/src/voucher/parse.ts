@@ -5,6 +5,7 @@ import { Reader, toHex } from "../verify/bytes.js";
 import { type Checkpoint, readCheckpoint } from "../verify/checkpoint.js";
 import { InvalidError } from "../verify/errors.js";
 import { isUsableOwner } from "../verify/owner.js";
+import { accountIn } from "./account.js";
 import { Deal, SIDES } from "./deal.js";
 import { GUARDED_VERSION, guardSource, type Magic, MESSAGES, saleId, VERSION } from "./encode.js";
 import { causedBy, demand } from "./errors.js";
@@ -38,6 +39,8 @@ export interface Invoice {
   /** What the payer gets, in a swap. Check it with `sameValue`. */
   readonly goods: Value | undefined;
   readonly lastRound: number;
+  /** The account with the issuer that it is to, unless it is to a wallet. */
+  readonly account: string | undefined;
 }
 
 /** Runs a parser of the SDK's own, whose faults are InvalidErrors. */
@@ -132,7 +135,11 @@ export function parseVoucher(data: Uint8Array): { history: History; bundles: Uin
 export function openInvoice(data: Uint8Array): { bill: Bill; checkpoint: Checkpoint } {
   return message(data, "KSI", (r) => {
     const bill = readBill(r);
-    demand(isUsableOwner(bill.payee), "malformed", "the payee is not a real key, so a payment would be lost");
+    demand(
+      isUsableOwner(bill.payee) || (accountIn(bill.payee) && bill.offered.length === 0),
+      "malformed",
+      "the payee is neither a real key nor the account of a plain sale, so a payment would be lost",
+    );
     coverGoods(bill);
     return { bill, checkpoint: readCheckpoint(r) };
   });
@@ -140,10 +147,11 @@ export function openInvoice(data: Uint8Array): { bill: Bill; checkpoint: Checkpo
 
 /** Reads a sale's `invoice`. `Wallet.sign` checks the vouchers that it offers. */
 export function parseInvoice(data: Uint8Array): Invoice {
-  return summarize(openInvoice(data).bill);
+  const { bill } = openInvoice(data);
+  return { ...summarize(bill), account: accountIn(bill.payee) };
 }
 
-export function summarize(bill: Bill): Invoice {
+export function summarize(bill: Bill): Omit<Invoice, "account"> {
   return { sale: saleId(bill), price: bill.price, goods: goodsOf(bill), lastRound: bill.lastRound };
 }
 

@@ -31,7 +31,7 @@ export class Payer {
     const { client, keys } = this.#core;
     const { bill, checkpoint } = openInvoice(invoice);
     demand(checkpoint.header.network === client.network.id, "foreign", "the invoice is for another network");
-    if (keys.owns(bill.payee, bill.nonce)) throw new Error("a wallet cannot pay its own invoice");
+    if (keys.isPayee(bill)) throw new Error("a wallet cannot pay its own invoice");
     checkTrade(bill, bill.offered, MAX_LEGS);
     const near = bill.lastRound <= (await this.#reached(checkpoint, options)) + INVOICE_ROUNDS;
     demand(near, "malformed", `the invoice could lock vouchers for over ${INVOICE_ROUNDS} rounds`);

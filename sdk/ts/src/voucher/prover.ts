@@ -3,11 +3,14 @@
 import type { CallOptions } from "../client/options.js";
 import { isUsableOwner } from "../verify/owner.js";
 import { verifySpend } from "../verify/spend.js";
+import { accountIn } from "./account.js";
 import type { Core } from "./core.js";
-import { demand, unsettled } from "./errors.js";
+import type { Deal } from "./deal.js";
+import { ABORTED, demand, UNDECIDED, unsettled } from "./errors.js";
 import { type History, spendsIn } from "./history.js";
 import { Inquiry } from "./inquiry.js";
 import type { Payment } from "./payment.js";
+import { checkLapse } from "./terms.js";
 import { checkStatement, checkStep } from "./verify.js";
 
 type Network = Pick<Core, "client" | "proved" | "priority">;
@@ -39,4 +42,24 @@ export async function checkPayment(core: Network, p: Payment, inputs: readonly H
   const signed = p.spends.every((spend) => isUsableOwner(spend.owner) && verifySpend(core.client.network.id, spend));
   demand(signed, "counterfeit", "a voucher's owner did not sign this payment, or signed it for another network");
   await checkHistories(core, inputs, options);
+}
+
+/** The round in which a deal's last leg was bound. It throws "aborted" or "unsettled" unless the deal has committed. */
+export async function committedIn(core: Network, deal: Deal, options: CallOptions): Promise<number> {
+  const inquiry = new Inquiry(core, options).recall(deal);
+  await inquiry.allSpent(deal.ids).catch(unsettled);
+  const decision = deal.decide(inquiry.known);
+  demand(decision, "unsettled", UNDECIDED);
+  demand(decision === "committed", "aborted", ABORTED);
+  return Math.max(...deal.ids.map((id) => inquiry.known.spent.get(id)?.round ?? Infinity));
+}
+
+/**
+ * Throws "lapsed" for a committed payment to an account that its issuer will not credit, as it came
+ * too late. That goes by the date of the round in which it committed, which no party and no gateway can choose.
+ */
+export async function checkInTime(core: Network, { bill, deal }: Payment, options: CallOptions): Promise<void> {
+  if (!accountIn(bill.payee) || bill.price.lapses === 0) return;
+  const { header } = await core.client.round(await committedIn(core, deal, options), options).catch(unsettled);
+  checkLapse(bill.price, header.time);
 }

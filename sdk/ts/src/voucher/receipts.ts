@@ -1,28 +1,28 @@
 import type { CallOptions } from "../client/options.js";
+import { accountIn } from "./account.js";
 import type { Core } from "./core.js";
 import { encodePayment } from "./encode.js";
 import { isP256 } from "./keys.js";
 import { type Invoice, parseStoredPayment, summarize } from "./parse.js";
 import type { Bill, Payment } from "./payment.js";
 import { dealTagIn, each, Kind } from "./records.js";
-import { accountIn } from "./redeem.js";
 import { isDamage, load, named, throwAny } from "./shelf.js";
 
 /** A wallet's record of a deal that has ended. */
-export interface Receipt extends Invoice {
+export interface Receipt extends Omit<Invoice, "account"> {
   /** This wallet made the invoice. */
   readonly incoming: boolean;
   /** The deal committed. */
   readonly paid: boolean;
-  /** The account, if this is a redemption. */
+  /** The account, if the payment is to one. */
   readonly redeemedFor: string | undefined;
-  /** For the `import` of a party that missed or lost it. Of a redemption, it is the report. */
+  /** For the `import` of a party that missed or lost it. If it is to an account, it is the report. */
   readonly payment: Uint8Array;
 }
 
 /** Whether a bill in this wallet's name offers another's vouchers. The wallet cannot have made it. */
-export function isRelabelled({ keys }: Core, { offered, payee, nonce }: Bill): boolean {
-  return offered.some((h) => !keys.owns(h.owner, h.nonce)) && keys.owns(payee, nonce);
+export function isRelabelled({ keys }: Core, bill: Bill): boolean {
+  return bill.offered.some((h) => !keys.owns(h.owner, h.nonce)) && keys.isPayee(bill);
 }
 
 /**

@@ -97,7 +97,7 @@ export class Records {
 
   /** The wallet's open record of a payment. A copy with neither party's key has it from the payer. */
   openName(p: Payment): string {
-    return this.paymentName(Kind.open, p) + (this.#keys.owns(p.bill.payee, p.bill.nonce) ? PAYEE : PAYER);
+    return this.paymentName(Kind.open, p) + (this.#keys.isPayee(p.bill) ? PAYEE : PAYER);
   }
 
   async list({ signal }: CallOptions): Promise<string[]> {

@@ -1,37 +1,28 @@
-// A redemption is a payment to an owner that is no key: a zero byte, and the name
-// of an account. Nobody can spend that, and nobody else can claim the report as theirs.
-
-import { utf8ToBytes } from "@noble/hashes/utils.js";
 import type { CallOptions } from "../client/options.js";
 import { mapPooled } from "../pool.js";
-import { join, toHex } from "../verify/bytes.js";
+import { accountIn, accountOwner } from "./account.js";
 import { type Core, latest } from "./core.js";
 import { encodePayment } from "./encode.js";
 import { demand } from "./errors.js";
-import { type History, hasRoom, LONG_HISTORY, outlasts } from "./history.js";
+import { type History, hasRoom, LONG_HISTORY, outlasts, type Step } from "./history.js";
 import { byId, worth } from "./holdings.js";
 import { isRateLimit } from "./inquiry.js";
 import { newNonce } from "./keys.js";
 import { pay } from "./pay.js";
 import { INVOICE_ROUNDS } from "./payment.js";
 import { drive } from "./settle.js";
-import { amountOf, decodeText, isPlain, MAX_AMOUNT, MAX_LEGS, type Terms } from "./terms.js";
-
-export function accountIn(payee: string): string | undefined {
-  const name = /^00.{64}$/.test(payee) && decodeText(join(payee.slice(2)))?.replace(/\0+$/, "");
-  return name && isPlain(name) ? name : undefined;
-}
+import { amountOf, MAX_AMOUNT, MAX_LEGS, type Terms } from "./terms.js";
 
 export async function redeem(core: Core, terms: Terms, account: string, options: CallOptions) {
-  const payee = `00${toHex(utf8ToBytes(account)).padEnd(64, "0")}`;
-  demand(accountIn(payee) === account, "malformed", "an account is 1 to 32 bytes of text");
+  const payee = accountOwner(account);
   const reports: Uint8Array<ArrayBuffer>[] = [];
   const { holdings } = core;
   const free = holdings.free(terms).sort((a, b) => a.cost - b.cost || byId(a, b));
   // A deal of several vouchers that the token's quota cuts short aborts, having used the quota up and lengthened their
   // histories. A deal of one cannot be cut short. So a voucher goes alone if it has come back from a redemption, and
   // all do after a call that the token has failed.
-  const goesAlone = ({ steps }: History) => holdings.overLimit || accountIn(steps.at(-1)?.deal.parties.payee ?? "");
+  const cameBack = (last?: Step) => last?.side === "refund" && accountIn(last.deal.parties.payee);
+  const goesAlone = ({ steps }: History) => holdings.overLimit || cameBack(steps.at(-1));
   const alone = free.filter((h) => hasRoom(h) && goesAlone(h));
   const together = free.filter((h) => hasRoom(h) && !goesAlone(h));
   for (let width = 1; alone.length + together.length > 0; width = Math.min(2 * width, MAX_LEGS)) {

@@ -12,7 +12,7 @@ import { Inquiry } from "./inquiry.js";
 import { newNonce } from "./keys.js";
 import { parsePayment } from "./parse.js";
 import { type Bill, checkTrade, INVOICE_ROUNDS, inputsOf, type Payment } from "./payment.js";
-import { checkPayment } from "./prover.js";
+import { checkInTime, checkPayment } from "./prover.js";
 import { drive, enter, watch } from "./settle.js";
 import { MAX_LEGS, type Value } from "./terms.js";
 
@@ -38,15 +38,22 @@ export class Sale {
   /** The payments that it has room for, and why it has found some of them unfit. Those may be refunded. */
   readonly #kept = new Map<Hash, unknown>();
 
-  constructor(core: Core, latest: CertifiedRound, price: Value, goods?: Value) {
-    const [nonce, lastRound] = [newNonce(), latest.header.round + INVOICE_ROUNDS];
+  /** It offers `goods`, or is to the owner of an `account`, or neither. */
+  constructor(
+    core: Core,
+    latest: CertifiedRound,
+    price: Value,
+    { goods, account }: { goods?: Value; account?: string } = {},
+  ) {
+    const nonce = account ? core.keys.marked(newNonce(), account) : newNonce();
+    const lastRound = latest.header.round + INVOICE_ROUNDS;
     this.#core = core;
     this.#offer = goods && core.holdings.reserve(goods, MAX_LEGS / 2, { nonce, lastRound }, () => MAX_LEGS);
     const offered = this.#offer?.vouchers ?? [];
     this.#bill = {
       nonce,
       lastRound,
-      payee: core.keys.receiver(nonce),
+      payee: account ?? core.keys.receiver(nonce),
       price,
       goods: BigInt(goods?.amount ?? 0),
       offered,
@@ -62,6 +69,7 @@ export class Sale {
    * it does once for a sale. It makes no difference if the payer has submitted the payment too.
    *
    * After "unsettled", call it again with the same payment. After "aborted", that payer needs a new invoice.
+   * A payment to an account that is certified at the lapse or later is "lapsed", as the issuer will not credit it.
    */
   async collect(payment: Uint8Array, options: CallOptions = {}): Promise<void> {
     const core = this.#core;
@@ -80,6 +88,7 @@ export class Sale {
       if (hasCode(error, "aborted") && this.#taken === payload) this.#taken = undefined;
       throw error;
     });
+    await checkInTime(core, p, options);
     demand(this.#taken === payload, "closed", CLOSED); // only one caller hears that it is paid
     [this.#taken, this.#paidBy] = [undefined, payload];
   }

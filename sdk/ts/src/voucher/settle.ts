@@ -36,7 +36,7 @@ export async function drive(core: Core, p: Payment, spends: readonly Spend[], op
   let limited: UnavailableError | undefined;
   const send = async (spend: Spend) => {
     const result = await core.client.spend(spend, options);
-    if (result.outcome === "certified" || result.outcome === "conflict") known.add({ ...result, outcome: "spent" });
+    if (result.outcome === "certified" || result.outcome === "conflict") inquiry.add({ ...result, outcome: "spent" });
     else if (result.outcome !== "expired") {
       const refusal = new UnavailableError(result.reason, result.refusal);
       if (result.refusal === "unauthorized") throw refusal;

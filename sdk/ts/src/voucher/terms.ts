@@ -22,7 +22,7 @@ export interface Terms {
   readonly issuer: string;
   /** Such as "EUR cents", a seat, or the address and hash of a longer text. */
   readonly text: string;
-  /** The Unix second from which nobody takes it, or 0 for never. */
+  /** The Unix second from which nobody takes or credits it, or 0 for never. */
   readonly lapses: number;
 }
 
@@ -82,9 +82,9 @@ export function checkValue({ issuer, text, lapses, amount }: Value): Value {
   return Object.freeze({ issuer: plainHex(issuer), text, lapses, amount });
 }
 
-export function checkLapse({ text, lapses }: Terms): void {
+export function checkLapse({ text, lapses }: Terms, atMs = Date.now()): void {
   const ended = `"${text}" ended at ${new Date(lapses * 1000).toISOString()}`;
-  demand(lapses === 0 || Date.now() < lapses * 1000, "lapsed", ended);
+  demand(lapses === 0 || atMs < lapses * 1000, "lapsed", ended);
 }
 
 export function checkTradable(given: Value): Value {

@@ -1,6 +1,7 @@
 import type { Client } from "../client/client.js";
 import type { CallOptions } from "../client/options.js";
 import type { Hash } from "../verify/bytes.js";
+import { accountOwner } from "./account.js";
 import { type Core, latest } from "./core.js";
 import { Facts } from "./deal.js";
 import { encodePayment } from "./encode.js";
@@ -105,16 +106,25 @@ export class Wallet {
     return reconcile(this.#core, backup, options);
   }
 
-  /** Begins a sale, which can be paid for about 50 rounds. */
+  /** Begins a sale, which can be paid for about 50 rounds. The vouchers come into this wallet. */
   async invoice(price: Value, options: CallOptions = {}): Promise<Sale> {
     const asked = checkTradable(price);
     return new Sale(this.#core, await latest(this.#core, options), asked);
   }
 
+  /**
+   * Begins a sale that is paid straight to an account with the issuer: a name of up to 32 bytes. The wallet
+   * gets no vouchers. The payment is the report, for the issuer, and `receipts` has it until it is forgotten.
+   */
+  async invoiceTo(price: Value, account: string, options: CallOptions = {}): Promise<Sale> {
+    const [asked, owner] = [checkTradable(price), accountOwner(account)];
+    return new Sale(this.#core, await latest(this.#core, options), asked, { account: owner });
+  }
+
   /** Begins a swap: a sale in which the payer gets goods from this wallet, in the deal that pays the price. */
   async offer(goods: Value, price: Value, options: CallOptions = {}): Promise<Sale> {
     const [given, asked] = [checkTradable(goods), checkTradable(price)];
-    return new Sale(this.#core, await latest(this.#core, options), asked, given);
+    return new Sale(this.#core, await latest(this.#core, options), asked, { goods: given });
   }
 
   /**
@@ -176,6 +186,8 @@ export class Wallet {
    * name of up to 32 bytes. It returns reports for the issuer's `tally`, one for each deal of up to MAX_LEGS vouchers.
    * If it throws, some deals may have committed: `sync`, and `receipts` has their reports. If the token's rate or
    * quota was the reason, the error's `cause` is an UnavailableError with the refusal "rate limited": call again later.
+   *
+   * The issuer credits only what is certified before the lapse, and sets the rest apart as late.
    */
   redeem(terms: Terms, account: string, options: CallOptions = {}): Promise<Uint8Array<ArrayBuffer>[]> {
     return redeem(this.#core, terms, account, options);

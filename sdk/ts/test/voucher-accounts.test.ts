@@ -1,0 +1,105 @@
+// The twin of voucher/account_test.go: payments to an account, and what their issuer owes.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ZERO_HASH } from "../src/verify/bytes.js";
+import { encodeVoucher } from "../src/voucher/encode.js";
+import { amountOf, newSeed, parseInvoice, type Value, Wallet } from "../src/voucher/index.js";
+import { Keys, newNonce } from "../src/voucher/keys.js";
+import { parsePayment } from "../src/voucher/parse.js";
+import { Ledger } from "./ledger.js";
+import { MemoryStore, pay } from "./vouchers.js";
+
+/** The parties' clocks never reach its lapse: only the rounds' dates do. */
+async function town() {
+  const [ledger, seed] = [new Ledger(), newSeed()];
+  const client = ledger.client(() => {});
+  const open = (own = newSeed(), store = new MemoryStore()) => Wallet.open({ client, seed: own, store });
+  const bank = await open(seed);
+  const terms = { issuer: bank.issuer, text: "EUR", lapses: Math.floor(Date.now() / 1000) + 3600 };
+  const of = (amount: number) => amountOf(terms, amount);
+  const holder = async (amount: number) => {
+    const w = await open();
+    await bank.issue(of(amount));
+    await pay(bank, await w.invoice(of(amount)));
+    return w;
+  };
+  const payTo = async (payer: Wallet, account: string, price: Value) =>
+    pay(payer, await (await open()).invoiceTo(price, account));
+  const lapseAt = (round: number) => {
+    ledger.dateOf = (asked) => terms.lapses * 1000 - (asked < round ? 1 : 0);
+  };
+  return { ledger, client, seed, open, bank, terms, of, holder, payTo, lapseAt };
+}
+
+test("the payment is the report, and a till's other devices know it", async () => {
+  const { open, bank, terms, of, holder } = await town();
+  const [alice, seed, store] = [await holder(10), newSeed(), new MemoryStore()];
+  const till = await open(seed, store);
+  await assert.rejects(till.invoiceTo(of(7), ""), { code: "malformed" });
+  const sale = await till.invoiceTo(of(7), "Shop 7");
+  assert.equal(parseInvoice(sale.invoice).account, "Shop 7");
+  await assert.rejects(till.sign(sale.invoice), /its own/);
+  const report = await pay(alice, sale);
+  assert.deepEqual([await till.sync(), till.balance(terms), alice.balance(terms)], [0, 0, 3]);
+  assert.deepEqual([...(await bank.tally(terms, [report, report])).redeemed], [["Shop 7", 7n]]);
+  await assert.rejects((await open()).import(report), { code: "foreign" });
+  const restored = await open(seed);
+  await restored.import(report);
+  for (const w of [restored, await open(seed, store)]) {
+    const shown = (await w.receipts()).map((r) => [r.paid, r.incoming, r.redeemedFor, r.payment]);
+    assert.deepEqual(shown, [[true, true, "Shop 7", report]]);
+  }
+});
+
+test("no late payment is credited, or gets the goods", async () => {
+  const { ledger, open, bank, terms, of, holder, payTo, lapseAt } = await town();
+  const [shop, redeemer, passer, holdsBack] = [await open(), await holder(1), await holder(1), await holder(1)];
+  const inTime = await payTo(await holder(1), "in time", of(1));
+  const sale = await shop.invoiceTo(of(1), "held back");
+  const held = await holdsBack.sign(sale.invoice);
+  for (const spend of parsePayment(held).spends.slice(0, 1)) ledger.bind(spend); // all but the guard
+  lapseAt(ledger.round + 1);
+  for (const _ of ["first", "again"]) await assert.rejects(sale.collect(held), { code: "lapsed" });
+  await pay(passer, await shop.invoice(of(1)));
+  const late = [held, ...(await redeemer.redeem(terms, "redeemed")), ...(await shop.redeem(terms, "passed on"))];
+  const t = await bank.tally(terms, [inTime, ...late, ...late]);
+  assert.deepEqual([Object.fromEntries(t.redeemed), t.unredeemed.size], [{ "in time": 1n }, 3]);
+  assert.deepEqual(Object.fromEntries(t.late), { "held back": 1n, redeemed: 1n, "passed on": 1n });
+  assert.deepEqual(
+    [...t.refused.values()].map(({ code }) => code),
+    Array(6).fill("lapsed"),
+  );
+});
+
+test("a report whose date cannot be fetched is not credited", async () => {
+  const { ledger, bank, terms, of, holder, payTo } = await town();
+  const report = await payTo(await holder(1), "shop", of(1));
+  ledger.dateOf = () => assert.fail("no gateway has the round");
+  const { redeemed, refused } = await bank.tally(terms, [report]);
+  assert.deepEqual([redeemed.size, refused.get(0)?.code], [0, "unsettled"]);
+});
+
+test("another store's vouchers are set apart", async () => {
+  const { seed, open, bank, terms, of, holder } = await town();
+  const [shop, elsewhere] = [await holder(50), await open(seed)];
+  await elsewhere.issue(of(1_000_000));
+  await pay(elsewhere, await shop.invoice(of(1_000_000)));
+  const { redeemed, unissued, refused } = await bank.tally(terms, await shop.redeem(terms, "shop"));
+  assert.deepEqual([redeemed.get("shop"), unissued.get("shop"), refused.get(0)?.code], [50n, 1_000_000n, "unissued"]);
+});
+
+test("no serial is overdrawn by a thief of the seed", async () => {
+  const { client, seed, open, bank, terms, of, holder, payTo } = await town();
+  const [alice, thief, keys] = [await holder(50), await open(seed), new Keys(seed, client.network.id)];
+  const steal = async (account: string, amount: number) => {
+    const [serial, nonce] = [alice.vouchers()[0]?.serial ?? "", newNonce()];
+    const state = { value: of(amount), serial, owner: keys.receiver(nonce), nonce, origin: ZERO_HASH };
+    await thief.import(encodeVoucher(keys.vouchFor(state)));
+    return payTo(thief, account, of(amount));
+  };
+  const reports = [await steal("larger", 51), await payTo(alice, "shop", of(45)), await steal("again", 30)];
+  const { redeemed, unissued } = await bank.tally(terms, reports);
+  assert.deepEqual(Object.fromEntries(redeemed), { shop: 45n, again: 5n });
+  assert.deepEqual(Object.fromEntries(unissued), { larger: 51n, again: 25n });
+});
