@@ -179,8 +179,8 @@ func (a *Archive) write(ctx context.Context, name string, data []byte) error {
 	if err := put(ctx, name, data); err != nil {
 		return outage{fmt.Errorf("write %s to the archive: %w", name, err)}
 	}
-	if at := addressOf(name, data); !a.replace && (at.kind == kindLeaves || at.kind == kindRounds) {
-		return a.checkNotPacked(ctx, at)
+	if at := addressOf(name, data); at.kind == kindLeaves || at.kind == kindRounds {
+		return a.checkNotPacked(ctx, at, data)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@
 //	bases/SUBTREE/ROUND        the end of a base: all of a subtree's leaves up to a round
 //	parts/SUBTREE/ROUND-N      what comes before that end, if the base is large
 //	.../pack                   copies of a folder's small runs, after which a prune deletes those
+//	first-bases/SUBTREE-ROUND  nothing: a prune has deleted the subtree's first base, which was of that round
 //	pruned.json                how far prunes have come
 //
 // A run is named by its first round, and says which is its last. So the runs of

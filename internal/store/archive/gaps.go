@@ -14,10 +14,10 @@ import (
 // A gap marker lets a chain go on past rounds whose signed spends no log has. It does not say why. So any gap
 // counts as a loss, unless it is of rounds from before the archive was begun.
 
-// InUseBy reports whether the archive has a shard's signed spends from before a gap, or a base from before its end.
+// InUseBy reports whether the archive has a shard's signed spends from before a gap, or has had a base from before its end.
 func (a *Archive) InUseBy(ctx context.Context, shard uint16, gap Link) (bool, error) {
-	if spends, err := a.OldestSpends(ctx, shard); spends < gap.First || err != nil {
-		return err == nil, err
+	if has, err := a.hasSpendsBefore(ctx, shard, gap.First); has || err != nil {
+		return has, err
 	}
 	stored, _, err := a.storedRound(ctx, gap.Last)
 	span, born := stored.Cut.Of(shard)
@@ -27,8 +27,30 @@ func (a *Archive) InUseBy(ctx context.Context, shard uint16, gap Link) (bool, er
 	if err != nil || !born { // the rounds are still being written, and their own checks report any that is lost
 		return false, nil
 	}
-	_, based, err := a.floor(ctx, basesOf(span.First), gap.Last-1)
-	return based, err
+	return a.basedBy(ctx, span.First, gap.Last-1)
+}
+
+// hasSpendsBefore opens no pack of earlier folders, which may be in cold storage.
+func (a *Archive) hasSpendsBefore(ctx context.Context, shard uint16, round uint64) (has bool, err error) {
+	s := spendsOf(shard)
+	err = a.folders(ctx, s, 0, round, func(folders []listed) error {
+		for i := 0; i < len(folders) && !has; i++ {
+			folder := folders[i].round
+			names, packSize, err := a.listLoose(ctx, s, folder, 0)
+			switch {
+			case packSize > 0 && folderAfter(folder) <= round:
+				has = true
+			case packSize > 0:
+				names, err = a.siblings(ctx, s, folder, 0)
+			}
+			if err != nil {
+				return err
+			}
+			has = has || len(names) > 0 && names[0].round < round
+		}
+		return nil
+	})
+	return has, err
 }
 
 // LostGaps follows a shard's chain back from its end to a round, and returns the gaps that are losses, the oldest first.

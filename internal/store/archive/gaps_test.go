@@ -146,21 +146,67 @@ func TestAnIdleShardNeedsNoRunBesideAnothersGap(t *testing.T) {
 	must(t, r.CheckEnd(t.Context(), r.twoShards(), 1, 2))
 }
 
-// A shard that had no spends before its gap has only an old base to show that the archive was in use by then.
+// A shard that has no spends before its gap has only an old base to show that the archive was in use by then.
 func TestAPruneLeavesAGapALoss(t *testing.T) {
-	r := newRecord(t)
-	r.certify(200)
-	r.putBases(0, 1)
-	r.certify(0, 1)
-	gap := Link{1, r.Latest().Header.Round, r.Latest().Header.Round}
-	r.mark(gap.First, gap.Last)
-	for range keptBases {
+	gap := Link{1, 3, 3}
+	mark := func(r *record) { r.mark(gap.First, gap.Last) }
+	for name, c := range map[string]struct{ before, after func(*record) }{
+		"at the chain's end": {before: mark},
+		"behind a mended run, which does not name it": {before: func(r *record) {
+			mark(r)
+			r.run(0, 4, 5)
+		}},
+		"that is marked only later": {after: mark},
+		"that was given up for a while": {
+			before: func(r *record) {
+				mark(r)
+				must(t, r.memory.Create(t.Context(), spendsFromName, []byte("4")))
+			},
+			after: func(r *record) { r.lose(spendsFromName) },
+		},
+	} {
+		r := newRecord(t)
 		r.certify(200)
 		r.putBases(0, 1)
+		r.certify(0, 1)
+		for range keptBases {
+			r.certify(200)
+			r.putBases(0, 1)
+		}
+		if c.before != nil {
+			c.before(r)
+		}
+		if pruned := r.mustPrune(r.memory); len(pruned.Bases) != 4 {
+			t.Errorf("with a gap %s, it deleted the bases %v", name, pruned.Bases)
+		}
+		if c.after != nil {
+			c.after(r)
+		}
+		if lost := r.vanished(0, 1); len(lost) != 1 || lost[0].Error() != (Run{Link: gap}).Loss().Error() {
+			t.Errorf("with a gap %s, the losses are %v", name, lost)
+		}
 	}
-	r.wantGaps(1, gap)
-	if pruned := r.mustPrune(r.memory); !slices.ContainsFunc(pruned.Bases, func(b BaseName) bool { return b.Subtree == 1 }) {
-		t.Errorf("it deleted only %v", pruned.Bases)
+}
+
+func TestAPruneMakesNoLossOfAGapFromBeforeTheArchive(t *testing.T) {
+	r := newRecord(t)
+	r.lose(basesOf(0).name(1))
+	r.certify(0)
+	r.mark(1, 2)
+	for range keptBases + 2 {
+		r.putBases(0, 0)
+		r.certify(200)
 	}
-	r.wantGaps(1, gap)
+	if pruned := r.mustPrune(r.memory); len(pruned.Bases) != 2 {
+		t.Errorf("it deleted the bases %v", pruned.Bases)
+	}
+	r.wantGaps(1)
+}
+
+func TestNoBaseIsDeletedUntilTheFirstIsOnRecord(t *testing.T) {
+	r := newAged(t)
+	pruned, err := r.prune(mangling{r.memory, firstBases, func([]byte) []byte { return nil }}, false)
+	if kept := r.baseRounds(); err != nil || len(pruned.Problems) != 1 || !slices.Equal(kept, r.bases) {
+		t.Errorf("it keeps %v of %v: %v %v", kept, r.bases, pruned.Problems, err)
+	}
 }

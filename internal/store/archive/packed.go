@@ -46,12 +46,26 @@ func (a *Archive) readPackedOrLoose(ctx context.Context, at address, limit int) 
 	return data[:min(len(data), limit)], true, err
 }
 
-// checkNotPacked follows the creation of a run. Its name may have been free only because a prune had deleted
-// the first run of that name. The writer has then lost the race, and must not go on from its own run's end.
-func (a *Archive) checkNotPacked(ctx context.Context, at address) error {
+// checkNotPacked follows the writing of a run, which a whole copy in the pack hides. Its name may have been free only
+// because a prune had deleted the first run of that name. The writer has then lost the race, and must not go on from
+// its own run's end. One who meant to replace that run has failed if the chain would now break after it.
+func (a *Archive) checkNotPacked(ctx context.Context, at address, written []byte) error {
 	copied, err := a.readCopy(ctx, at, a.packs.indexes.reload)
+	var packed object
 	if err == nil {
-		_, err = a.parseWhole(at, copied)
+		packed, err = a.parseWhole(at, copied)
+	}
+	if err == nil && a.replace {
+		if own, _ := parseHeader(written); own.Last == packed.Last {
+			return nil
+		}
+		chain := a.LeavesChain(at.owner)
+		if at.kind == kindRounds {
+			chain = a.RoundsChain()
+		}
+		if _, err := chain.Link(ctx, packed.Last+1); !errors.Is(err, ErrMissing) {
+			return err
+		}
 	}
 	switch {
 	case err == nil:

@@ -74,8 +74,9 @@ type BaseName struct {
 type pruning struct {
 	Prune
 	*Archive
-	verifier *proof.Verifier
-	rounds   recent[uint64, chain.Round] // of the bases
+	verifier   *proof.Verifier
+	rounds     recent[uint64, chain.Round] // of the bases
+	firstBases map[uint8]uint64            // as they were recorded when it began
 
 	mu      sync.Mutex
 	account Pruned

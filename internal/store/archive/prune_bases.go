@@ -16,52 +16,15 @@ import (
 // keptBases is how many sound bases a subtree keeps: one to recover from, and one in case that is damaged later.
 const keptBases = 2
 
-func (p *pruning) pruneBases(ctx context.Context) error {
-	witnesses, err := p.witnessesOfGaps(ctx)
-	if err != nil {
+func (p *pruning) pruneBases(ctx context.Context) (err error) {
+	if p.firstBases, err = p.recordedFirstBases(ctx); err != nil {
 		return err
 	}
 	var begun atomic.Int32
 	return parallel.Run(proof.Subtrees, max(packers, scanners()), func(subtree int) error {
 		p.Waiting(fmt.Sprintf("checking the bases of %d of %d subtrees", begun.Add(1), proof.Subtrees))
-		if witnesses[uint8(subtree)] {
-			return ctx.Err()
-		}
 		return cmp.Or(p.pruneSubtree(ctx, uint8(subtree)), ctx.Err())
 	})
-}
-
-// witnessesOfGaps returns the subtrees whose old bases may be all that shows a gap to be a loss: see InUseBy.
-func (p *pruning) witnessesOfGaps(ctx context.Context) (map[uint8]bool, error) {
-	all, err := p.seriesOfRuns(ctx)
-	if err != nil {
-		return nil, err
-	}
-	from, err := p.SpendsFrom(ctx)
-	if Unreachable(err) {
-		return nil, err
-	}
-	witnesses := map[uint8]bool{}
-	for _, s := range all {
-		at := s.address(listed{})
-		if at.kind != kindLeaves {
-			continue
-		}
-		gaps, err := p.LostGaps(ctx, at.owner, from)
-		if err != nil {
-			return nil, err
-		}
-		for _, gap := range gaps {
-			round, _, err := p.storedRound(ctx, gap.Last)
-			if Unreachable(err) {
-				return nil, err
-			}
-			if span, born := round.Cut.Of(at.owner); born {
-				witnesses[span.First] = true
-			}
-		}
-	}
-	return witnesses, nil
 }
 
 func (p *pruning) pruneSubtree(ctx context.Context, subtree uint8) error {
@@ -76,6 +39,13 @@ func (p *pruning) pruneSubtree(ctx context.Context, subtree uint8) error {
 		return err
 	}
 	keepFrom, err := p.oldestToKeep(ctx, subtree, bases)
+	first, recorded := p.firstBases[subtree]
+	if oldest := bases[0].round; err == nil && oldest < keepFrom && (!recorded || oldest < first) && !p.DryRun {
+		if err = p.recordFirstBase(ctx, subtree, oldest); IsHole(err) {
+			p.report(err)
+			return nil
+		}
+	}
 	if err != nil {
 		return err
 	}

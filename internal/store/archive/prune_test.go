@@ -308,15 +308,18 @@ func TestABaseThatCannotBeVerifiedIsNotOneOfTheTwo(t *testing.T) {
 	}
 }
 
-// mangling acknowledges a pack, and keeps something else.
+// mangling acknowledges the objects that have a word in their names, and keeps something else.
 type mangling struct {
 	bucket.Deleter
+	word string
 	harm func([]byte) []byte
 }
 
 func (m mangling) Create(ctx context.Context, name string, data []byte) error {
-	if data = m.harm(slices.Clone(data)); data == nil {
-		return nil
+	if strings.Contains(name, m.word) {
+		if data = m.harm(slices.Clone(data)); data == nil {
+			return nil
+		}
 	}
 	return m.Deleter.Create(ctx, name, data)
 }
@@ -329,7 +332,7 @@ func TestNothingIsDeletedThatWasNotReadBackFromItsPack(t *testing.T) {
 		func([]byte) []byte { return nil }, func(data []byte) []byte { return data[:0] }, func(data []byte) []byte { return data[:len(data)/2] },
 	} {
 		restore()
-		if pruned, err := r.prune(mangling{r.memory, harm}, false); err != nil || len(pruned.Problems) != 5 {
+		if pruned, err := r.prune(mangling{r.memory, packName, harm}, false); err != nil || len(pruned.Problems) != 5 {
 			t.Fatal(pruned.Problems, err)
 		}
 		r.open(r.memory)
@@ -433,6 +436,52 @@ func TestABadSectorUnderAPacksIndexCostsOnlyTheRunsOnIt(t *testing.T) {
 			must(t, err)
 		}
 	})
+}
+
+// Neither shard's run is left, and the rounds have no roots, so only the tallies can date the spends.
+func TestLostRunsAreRebuiltFromPrunedSpendsAndTallies(t *testing.T) {
+	usual := PerFolder
+	PerFolder = 50
+	t.Cleanup(func() { PerFolder = usual })
+	r := newRecord(t)
+	r.tallies = true
+	for last := uint64(0); last < 2*PerFolder; last = r.Latest().Header.Round {
+		r.certifyThin(slices.Repeat([][]uint8{{3, 200}, {4, 200}, {5, 200}, {200}}, 6)...)
+		r.run(0, last+1, r.Latest().Header.Round)
+		r.run(1, last+1, r.Latest().Header.Round)
+	}
+	r.certify()
+	if change := *r.mustPrune(r.memory).Folders["tallies"]; change.Packs != 2 || change.Deleted != 4 {
+		t.Fatalf("in tallies/, it did %+v", change)
+	}
+	r.lose(leavesOf(0).packOf(0))
+	r.lose(leavesOf(1).packOf(0))
+	r.ForgetPacks()
+	_, err := r.read()
+	must(t, err)
+
+	r.lose(talliesOf(0).packOf(0))
+	r.lose(talliesOf(1).packOf(0))
+	r.ForgetPacks()
+	if _, err := r.read(); err == nil {
+		t.Error("the tallies were not needed, so this shows nothing")
+	}
+}
+
+// An interrupted filling of a gap has left a run inside it, and the next one divides the rounds otherwise.
+func TestAReplacementThatAPackHidesMustLeaveTheChainWhole(t *testing.T) {
+	r := newAged(t)
+	r.lose(leavesOf(0).name(4))
+	r.mustPrune(r.memory)
+	r.Archive = r.Replacing()
+	for _, c := range []struct {
+		first, last uint64
+		want        error
+	}{{3, 3, nil}, {1, 3, nil}, {3, 4, ErrOvertaken}} {
+		if _, err := r.putRun(0, c.first, c.last); !errors.Is(err, c.want) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
 }
 
 // The replicas zip a folder archive's old runs, and nothing can be deleted from a zip.
