@@ -23,7 +23,7 @@ var restartBugs = []bug{
 
 	plant("attested-and-not-kept", "internal/certifier/check/slices.go", `b.keeps = c.env.Roster().Archive != ""`, ``).in(sim.PowerCuts),
 	plant("kept-and-not-synced", "internal/certifier/check/kept/series.go", `err = f.Sync()`, ``).in(sim.PowerCuts),
-	plant("freed-before-it-is-archived", "internal/certifier/check/kept/receipts.go", `said.Round)`, `said.Round+sliceSpan)`).in(sim.PowerCuts),
+	plant("freed-before-it-is-archived", "internal/certifier/check/kept/receipts.go", `return said.Round`, `return said.Round + sliceSpan`).in(sim.PowerCuts),
 	plant("locked-before-rounds-are-kept", "internal/certifier/vote.go", `c.recent.WhenSaved(func() { c.commit(from, m, kept) })`, `c.commit(from, m, kept)`).
 		by("internal/certifier", "TestNoLockPassesARoundThatCannotBeKept"),
 	plant("announced-before-its-parent-is-kept", "internal/sequencer/sealed.go", `kept >= s.latest.Header.Round`, `kept+3 >= s.latest.Header.Round`).in(sim.PowerCuts),

@@ -17,20 +17,20 @@ type receipt struct {
 	wire.Archived
 }
 
-// take notes a replica's word. It returns the round up to which most of some replicas
-// have read back what they archive, from the place that the roster names.
-func (all receipts) take(r *roster.Roster, from roster.Node, m *wire.Archived, replicas []roster.Node) uint64 {
+// take notes a replica's word. It returns the round up to which a roster.Quorum of some groups of
+// replicas have read back what they archive, from the place that the roster names.
+func (all receipts) take(r *roster.Roster, from roster.Node, m *wire.Archived, groups ...[]roster.Node) (round uint64) {
 	all[from.Name] = receipt{from.Key, *m}
-	var rounds []uint64
-	for _, n := range replicas {
+	read := func(n roster.Node) uint64 {
 		if said := all[n.Name]; bytes.Equal(said.key, n.Key) && said.Place == r.Archive && said.Based {
-			rounds = append(rounds, said.Round)
+			return said.Round
 		}
-	}
-	majority := len(replicas)/2 + 1
-	if len(rounds) < majority {
 		return 0
 	}
-	slices.Sort(rounds)
-	return rounds[len(rounds)-majority]
+	for _, one := range slices.Concat(groups...) {
+		if own := read(one); own > round && roster.Quorum(groups, func(n roster.Node) bool { return read(n) >= own }) {
+			round = own
+		}
+	}
+	return round
 }

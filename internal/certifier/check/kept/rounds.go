@@ -140,11 +140,11 @@ func (k *Rounds) saved(count int) {
 	}
 }
 
-// Hear takes a replica's word of how far its shard is archived.
+// Hear takes a replica's word of how far the rounds are archived. Any replicas that can keep the rounds going can also release them.
 func (k *Rounds) Hear(from roster.Node, m *wire.Archived) {
 	k.series.measure()
 	r := k.env.Roster()
 	if newest := k.newest.Header.Round; newest > spareRounds && m.OfRounds && r.IsCandidate(from.Name) {
-		k.series.release(min(k.receipts.take(r, from, m, r.Candidates()), newest-spareRounds))
+		k.series.release(min(k.receipts.take(r, from, m, r.SequencingShards(k.newest.Cut)...), newest-spareRounds))
 	}
 }

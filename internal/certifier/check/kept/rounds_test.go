@@ -18,6 +18,10 @@ const newestKept = 3 * spareRounds / 2
 
 // keepRounds fills a certifier. firstAfter gives it a receipt from each of some replicas, and returns the first round that it still has.
 func keepRounds(t *testing.T, shards int) (_ *roster.Roster, firstAfter func([]roster.Node, wire.Archived) uint64) {
+	return keepRoundsOf(t, shards, nil)
+}
+
+func keepRoundsOf(t *testing.T, shards int, cut proof.Cut) (*roster.Roster, func([]roster.Node, wire.Archived) uint64) {
 	w := simloop.New(1, simloop.Options{Shards: shards})
 	w.Roster.Archive = "somewhere"
 	var first uint64
@@ -27,7 +31,7 @@ func keepRounds(t *testing.T, shards int) (_ *roster.Roster, firstAfter func([]r
 		t.Fatal(err)
 	}
 	for number := uint64(1); number <= newestKept; number++ {
-		k.Add(chain.Round{Block: chain.Block{Header: proof.Header{Round: number}, Frontier: make([]proof.Hash, bits.OnesCount64(number))}})
+		k.Add(chain.Round{Block: chain.Block{Header: proof.Header{Round: number}, Cut: cut, Frontier: make([]proof.Hash, bits.OnesCount64(number))}})
 		if number%roundSpan == 0 {
 			w.Run(time.Second)
 		}
@@ -78,5 +82,29 @@ func TestOnlyMostCandidatesThatHaveReadTheRoundsBackReleaseThem(t *testing.T) {
 	}
 	if first := firstAfter(candidates[half:half+1], whole); first != whole.Round {
 		t.Errorf("after most candidates, the first round that is kept is %d", first)
+	}
+}
+
+// Rounds go on with these alone, so the seats' disks would otherwise fill.
+func TestTheFewestCandidatesThatCanSequenceReleaseRounds(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut    proof.Cut
+		shards []uint16
+	}{
+		"most replicas of most shards":        {proof.EvenCut(3), []uint16{1, 2}},
+		"before the roster's others are born": {proof.EvenCut(1), []uint16{0}},
+	} {
+		nodes, firstAfter := keepRoundsOf(t, 3, c.cut)
+		var few []roster.Node
+		for _, shard := range c.shards {
+			few = append(few, nodes.Replicas(shard)[:2]...)
+		}
+		whole := wire.Archived{Round: 2 * roundSpan, OfRounds: true, Based: true}
+		if first := firstAfter(few[1:], whole); first != 1 {
+			t.Errorf("%s: one fewer released the rounds before %d", name, first)
+		}
+		if first := firstAfter(few[:1], whole); first != whole.Round {
+			t.Errorf("%s: the first round that is kept is %d", name, first)
+		}
 	}
 }
