@@ -20,10 +20,10 @@
 //	tree sweep     the bases and the runs after them, over and over
 //	rounds sweep   every round, over and over, on the candidates
 //
-// Three more list the signed spends of all runs, read them, and look for gaps. They can only report a loss,
-// and the first two run where the runs are written. The last zips a folder's old runs into fewer files.
+// Three more list the signed spends of all runs, read them, and look for gaps. They can only report a loss.
+// The last zips a folder's old runs into fewer files.
 //
-// Every replica runs the others, since any may be the last whose log can mend a
+// Every replica runs them, since any may be the last whose log can mend a
 // hole. The archive itself says how far it has come. See pen for who writes.
 package archiver
 
@@ -87,6 +87,7 @@ type site struct {
 type session struct {
 	*site
 	counts   counts
+	keptFrom keptFrom
 	justRead atomic.Pointer[archive.Stored] // by a follower's pen, until the fresh check takes it
 
 	began       uint64        // the newest round that the replica knew of then
@@ -155,7 +156,6 @@ type progress struct {
 	whole       bool          // a sweep has found nothing wrong that it has not mended
 	hole        string        // what is being mended
 	fewFiles    bool          // see wire.Archived
-	writing     bool          // this replica writes the chain
 	more        bool          // another job would have work
 	pause       time.Duration // or will, after so long
 }
@@ -174,6 +174,7 @@ type view struct {
 	env                 loop.Env
 	archive             *archive.Archive
 	counts              *counts
+	keptFrom            *keptFrom
 	justRead            *atomic.Pointer[archive.Stored]
 	now                 time.Duration
 	leading, sequencing bool
@@ -319,9 +320,7 @@ func (a *Archiver) advance() {
 	for _, l := range a.checkLanes() {
 		a.start(s, l)
 	}
-	if s.runs.writing || s.spendsSweep.hole != "" || s.spendsSweep.fewFiles {
-		a.start(s, &s.spendsSweep)
-	}
+	a.start(s, &s.spendsSweep)
 	if s.mayHaveGaps() {
 		a.start(s, &s.gaps)
 	}
@@ -329,9 +328,7 @@ func (a *Archiver) advance() {
 		a.start(s, &s.zips)
 	}
 	if s.treeSweep.whole {
-		if s.runs.writing || s.spendsRead.hole != "" {
-			a.start(s, &s.spendsRead)
-		}
+		a.start(s, &s.spendsRead)
 		a.start(s, &s.bases)
 		a.start(s, &s.packs)
 	}
@@ -352,7 +349,7 @@ func (a *Archiver) start(s *session, l *lane) {
 		return
 	}
 	v := view{
-		Config: a.cfg, env: a.env, formers: a.formers, counts: &s.counts, justRead: &s.justRead, now: a.env.Elapsed(), leading: a.leading,
+		Config: a.cfg, env: a.env, formers: a.formers, counts: &s.counts, keptFrom: &s.keptFrom, justRead: &s.justRead, now: a.env.Elapsed(), leading: a.leading,
 		sequencing: a.sequencing, rank: a.rank, failing: s.runs.rest > 0 || s.rounds.rest > 0, roundAt: a.newestAt,
 		round: a.newest, store: a.ledger.Store(), needsBase: s.needsBase(), cost: new(cost),
 		leaves: written{s.runs.birth, s.runs.last, s.runs.round}, rounds: written{0, s.rounds.last, s.rounds.round},

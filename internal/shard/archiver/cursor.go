@@ -126,7 +126,7 @@ func (c *cursor) read(ctx context.Context, v view, first uint64) (archive.Stored
 			return archive.Stored{}, errors.New("the archive is left as it is, since " + c.hole)
 		}
 	}
-	if !c.withSpends || len(run.Leaves) == 0 {
+	if !c.withSpends || len(run.Leaves) == 0 || v.givenUp(ctx, run.Last) {
 		return run, nil
 	}
 	parent, err := v.Rounds.Get(min(run.Leaves[0].Round-1, v.round.Header.Round))
@@ -135,6 +135,9 @@ func (c *cursor) read(ctx context.Context, v view, first uint64) (archive.Stored
 	}
 	spends, err := v.archive.Spends(ctx, run.Run)
 	v.cost.add(len(spends))
+	if err != nil && v.justGivenUp(ctx, run.Last) {
+		return run, nil
+	}
 	return run, err
 }
 

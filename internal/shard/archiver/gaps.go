@@ -98,7 +98,6 @@ func (v view) shorten(ctx context.Context, gap archive.Link) (last uint64, err e
 
 // gapCheck reports the chain's gaps before the archive is called current, as spendsSweep may be hours away from the newest.
 type gapCheck struct {
-	from      uint64 // as the operator's word was last read
 	last      progress
 	restUntil time.Duration
 }
@@ -107,10 +106,7 @@ func (g *gapCheck) work(ctx context.Context, v view) (progress, error) {
 	if v.needsBase == g.last.round && v.now < g.restUntil {
 		return g.last, nil
 	}
-	if from, err := v.archive.SpendsFrom(ctx); !archive.Unreachable(err) { // spendsSweep says what is wrong with it
-		g.from = from
-	}
-	gaps, err := v.archive.LostGaps(ctx, v.Shard, g.from)
+	gaps, err := v.archive.LostGaps(ctx, v.Shard, v.readSpendsFrom(ctx).round)
 	if err != nil {
 		return progress{}, err
 	}

@@ -27,10 +27,11 @@ type spoilt struct {
 }
 
 func (s *spendsRead) work(ctx context.Context, v view) (p progress, err error) {
-	from, err := v.archive.SpendsFrom(ctx)
-	if !archive.Unreachable(err) {
-		from, err = v.archive.StartOfRun(ctx, v.Shard, from)
+	word := v.readSpendsFrom(ctx)
+	if archive.Unreachable(word.err) {
+		return p, word.err
 	}
+	from, err := v.archive.StartOfRun(ctx, v.Shard, word.round)
 	if err != nil {
 		return p, err
 	}

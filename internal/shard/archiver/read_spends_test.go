@@ -28,7 +28,7 @@ func requireRereadingGains(t *testing.T, perSecond int) {
 	}
 	lane, took, read := &spendsRead{next: 1}, -sweepEvery, cost(0) // the rest between passes does not count
 	for more := true; more; more = len(lane.runs) > 0 {
-		v := view{archive: a, cost: new(cost)}
+		v := view{archive: a, cost: new(cost), keptFrom: new(keptFrom)}
 		v.env.Network = &proof.Network{RoundLength: time.Second}
 		p, err := lane.work(t.Context(), v)
 		if err != nil || p.hole != "" {

@@ -125,7 +125,7 @@ func (f *freshCheck) confirm(ctx context.Context, v view, cursors []*cursor) err
 }
 
 // settledCheck reads each run again, with its signed spends, just before the log
-// lets go of them. It starts with all that the log has.
+// lets go of them. It starts with all that the log has, but for those that the operator has given up.
 type settledCheck struct{ cursor }
 
 func (s *settledCheck) work(ctx context.Context, v view) (progress, error) {
@@ -135,6 +135,9 @@ func (s *settledCheck) work(ctx context.Context, v view) (progress, error) {
 			return progress{}, err
 		}
 		s.next = oldest.Header.Round + 1
+	}
+	if from := v.spendsFrom(ctx).round; from > s.next { // a recovery may need earlier leaves, which treeSweep reads
+		s.next, s.atRun = from, false
 	}
 	done, err := s.readTo(ctx, v, v.settled(), nil)
 	if err != nil {

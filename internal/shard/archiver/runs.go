@@ -51,7 +51,7 @@ func (w *runWriter) work(ctx context.Context, v view) (progress, error) {
 	done, end := w.done.Header.Round, w.end()
 	return progress{
 		known: true, round: done, last: end.Last, birth: w.birth.Header.Round, needsBase: end.NeedsBase,
-		writing: w.role != watching, more: !stuck && w.role != watching && done < v.due(done),
+		more: !stuck && w.role != watching && done < v.due(done),
 	}, nil
 }
 

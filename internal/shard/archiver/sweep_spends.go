@@ -21,7 +21,6 @@ type spendsSweep struct {
 	lost, found string // the first loss of the last pass, and of this one
 	passes      passes
 	packed      map[uint64]bool // the stretches that were, by their first rounds
-	askAt       time.Duration   // for the operator's word
 	remindAt    time.Duration
 }
 
@@ -64,24 +63,18 @@ func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) 
 
 // start returns the first round to look at. While the operator's word cannot be read, the later losses must still be seen.
 func (s *spendsSweep) start(ctx context.Context, v view) (uint64, error) {
-	if v.now < s.askAt {
-		return s.from, nil
-	}
-	from, err := v.archive.SpendsFrom(ctx)
-	if err == nil {
-		s.askAt = v.now + sweepEvery/2
-	}
+	word := v.spendsFrom(ctx)
 	switch {
-	case !archive.Unreachable(err):
-		return from, err
+	case !archive.Unreachable(word.err):
+		return word.round, word.err
 	case s.from != 0 && s.from != archive.Newest:
 		return s.from, nil
 	}
-	from, listErr := v.archive.OldestSpends(ctx, v.Shard)
-	if listErr == nil {
-		v.env.Log.Warn("cannot read from which round signed spends are kept, so a loss of the oldest would not be seen", "error", err)
+	from, err := v.archive.OldestSpends(ctx, v.Shard)
+	if err == nil {
+		v.env.Log.Warn("cannot read from which round signed spends are kept, so a loss of the oldest would not be seen", "error", word.err)
 	}
-	return from, listErr
+	return from, err
 }
 
 func (s *spendsSweep) list(ctx context.Context, v view, from uint64) (next uint64, err error) {
@@ -98,6 +91,9 @@ func (s *spendsSweep) list(ctx context.Context, v view, from uint64) (next uint6
 	if lost = append(lost, stretch.Lost...); err != nil || len(lost) == 0 {
 		s.packed[from] = err == nil && stretch.Packed
 		return stretch.Next, err
+	}
+	if word := v.readSpendsFrom(ctx); word.err == nil && word.round != s.from { // the next job starts again from there
+		return stretch.Next, nil
 	}
 	s.found = lost[0].Error()
 	if s.found != s.lost {

@@ -18,7 +18,7 @@ func (a *Archiver) readBeforeLoading() {
 	if s == nil || a.ledger.Loaded() || s.unloaded.running || a.env.Elapsed() < s.unloaded.readyAt {
 		return
 	}
-	v := view{Config: a.cfg, env: a.env, round: newest}
+	v := view{Config: a.cfg, env: a.env, round: newest, keptFrom: &s.keptFrom, now: a.env.Elapsed()}
 	if a.cfg.Log.MayRestore(v.span(newest).Position) {
 		return
 	}
@@ -38,7 +38,7 @@ func (a *Archiver) readBeforeLoading() {
 	})
 }
 
-// archivedIndex reads the runs and signed spends of the entries after an index. It returns the last that the archive has, with all before.
+// archivedIndex reads the runs and signed spends of the entries after an index. It returns the last up to which the archive has all that it keeps.
 func (v view) archivedIndex(ctx context.Context, index uint64) (uint64, error) {
 	if v.span(v.round).Index <= index {
 		return index, nil
@@ -48,8 +48,9 @@ func (v view) archivedIndex(ctx context.Context, index uint64) (uint64, error) {
 		return index, err
 	}
 	parent, err := v.Rounds.Get(first.Header.Round - 1)
-	runs := v.archive.RunsFrom(v.Shard, first.Header.Round)
-	for through := uint64(0); err == nil && parent.Header.Round < v.round.Header.Round; {
+	from := max(first.Header.Round, v.spendsFrom(ctx).round)
+	runs := v.archive.RunsFrom(v.Shard, from)
+	for through := from - 1; err == nil && parent.Header.Round < v.round.Header.Round; {
 		var round chain.Round
 		if round, err = v.Rounds.Get(parent.Header.Round + 1); err != nil {
 			break
