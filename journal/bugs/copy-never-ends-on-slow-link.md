@@ -50,4 +50,13 @@ was taken back. A count of the bytes that reached one replica showed why: three 
 
 **Cost.** After a peer has answered late, by fault or by lying, a replica may ask up to 4 s later for a round that it missed, and turn to the archive up to 12 s later.
 
+**Since then** a second pacing came, with the window that lets a new replica fetch years of rounds. It times the same answers, and also shrinks the batch, asks again for only one round, and spares the certifiers. So the first was deleted. Three runs each of the same split, in simulated time:
+
+| | 2 Mbit/s | 1 Mbit/s, given 540 s |
+|---|---|---|
+| Both | 91, 103 and 103 s | 347 s, and twice no end |
+| The second alone | 95, 103 and 104 s | 525 s, and twice no end |
+
+A late answer now delays only a repeated request to a peer, and the certifiers. The archive is asked as soon as ever.
+
 **Still open** at 1 Mbit/s, which `copy-never-ends-under-a-megabit` now plays, with 2 Mbit/s as its control. By calculation the first pages alone take 42 s there. The wait before a node starts is not paced either, as it decides whether a node may start on an old disk.

@@ -40,8 +40,8 @@ type window struct {
 // Batch returns how many rounds the link is known to carry promptly.
 func (k *Keeper) Batch() int { return max(k.window.batch, firstBatch) }
 
-// Backlog returns how long a peer's rounds have lately taken to come, or zero if the link keeps up.
-func (k *Keeper) Backlog() time.Duration {
+// Delay returns how long a peer's rounds have lately taken to come, or zero if the link keeps up.
+func (k *Keeper) Delay() time.Duration {
 	if w := &k.window; k.env.Elapsed()-w.lateAt < 4*w.late {
 		return w.late
 	}
@@ -54,7 +54,7 @@ func (k *Keeper) timeAnswer(m *wire.Rounds) {
 	switch took := now - time.Duration(m.ID); {
 	case m.ID != 0 && took > slowAnswer:
 		w.late, w.lateAt, w.batch = min(took, latestAnswer), now, k.Batch()/2
-	case len(m.Rounds) >= k.Batch() && (m.ID != 0 || k.Backlog() == 0):
+	case len(m.Rounds) >= k.Batch() && (m.ID != 0 || k.Delay() == 0):
 		w.late, w.batch = 0, min(4*k.Batch(), wire.MaxRounds)
 	}
 }
@@ -84,7 +84,7 @@ func (k *Keeper) fetchNext() {
 			return
 		}
 	}
-	w.from, w.notBefore = k.Number()+1, now+2*k.Backlog()
+	w.from, w.notBefore = k.Number()+1, now+2*k.Delay()
 	k.fetch(w.from, count)
 	w.asked = max(w.asked, k.Number()+uint64(count))
 }

@@ -57,8 +57,6 @@ type Keeper struct {
 	poll       poll
 	everPolled bool
 	tickedAt   time.Duration
-	askedAt    time.Duration // by a tick
-	delay      delay
 
 	inbox
 	undecided    []chain.Round // have valid votes, and wait for something to vouch for them
@@ -196,10 +194,7 @@ func (k *Keeper) Tick() {
 	if k.OutOfRoom() {
 		k.Learn(k.unsaved[0].Round)
 	}
-	if k.env.Elapsed()-k.askedAt >= k.Delay() {
-		k.askedAt = k.env.Elapsed()
-		k.askForMissing()
-	}
+	k.askForMissing()
 	k.reviewDamage()
 	k.fetchDamaged()
 }
@@ -225,7 +220,6 @@ func (k *Keeper) Handle(from roster.Node, m any) {
 			k.take(candidate{Round: m.Round, seat: noSeat})
 		}
 	case *wire.Rounds:
-		k.noteAnswer(m.ID)
 		k.takeRounds(m)
 	case *wire.Latest:
 		k.takeLatest(from, m)

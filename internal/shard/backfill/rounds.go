@@ -56,11 +56,11 @@ func (r *Reader) Advance() {
 	if known.Number() >= f.goal {
 		f.goal, f.due = min(known.HeardOf(), known.Number()+wire.MaxRounds), now+peersFirst
 	}
-	if late := 3 * known.Delay(); known.Age() < peersFirst+late && now < f.due+late || now < f.nextTry+late {
+	if known.Age() < peersFirst && now < f.due || now < f.nextTry {
 		return
 	}
 	f.reader, f.nextTry = nil, now+peersFirst
-	if now-f.askedAt >= sparing*known.Backlog() {
+	if now-f.askedAt >= sparing*known.Delay() {
 		f.askedAt = now
 		r.askCertifiers(known.Number()+1, min(known.Batch(), wire.MaxRecent))
 	}
