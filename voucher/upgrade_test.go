@@ -15,10 +15,14 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// The sixth release's library wrote these stores, some through its own faults. Its network's
+func TestTheSixthReleasesWalletsOpenWholeAndSettle(t *testing.T) { settleStored(t, "release6") }
+
+func TestTheSeventhReleasesWalletsOpenWholeAndSettle(t *testing.T) { settleStored(t, "release7") }
+
+// settleStored opens the stores that a release's library wrote, some through its own faults. Its network's
 // spends are in this one's genesis, so every deal stands as it did, and the wallets keep their keys.
-func TestTheSixthReleasesWalletsOpenWholeAndSettle(t *testing.T) {
-	dir := must(filepath.Abs("testdata/release6"))
+func settleStored(t *testing.T, release string) {
+	dir := must(filepath.Abs(filepath.Join("testdata", release)))
 	var file struct {
 		Terms   Terms
 		Wallets []struct {

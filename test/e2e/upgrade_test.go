@@ -23,6 +23,7 @@ var releases = []storedRelease{
 	{"release-4.tar.bz2", 9900, "198"},
 	{"release-5.tar.bz2", 9500, "90"},
 	{"release-6.tar.bz2", 9400, "95"},
+	{"release-7.tar.bz2", 9300, "92"},
 }
 
 type storedRelease struct {
@@ -111,6 +112,19 @@ func (release storedRelease) checkArchive(t *testing.T) {
 	n.checkStoredBindings()
 	n.spend(exitConflict, "upgraded", "rival").is("payload", hash("new"))
 	n.mirror()
+}
+
+// testdata/store-archive.sh made it. Its first thousand rounds, with all four spends, are only in that release's packs.
+func TestTheSeventhReleasesPackedArchiveIsWholeBeforeAndAfterAPrune(t *testing.T) {
+	t.Parallel()
+	const rounds, root = "3200", "bd84a9e6924956bc3e0a77bb7a9c5f1acf3f3743b36b47e3ed207c07cd7a76f4"
+	n := &network{testnet.Unpack(t, testnet.Config{Binary: binary, Dir: t.TempDir()}, "testdata/release-7-packed.tar.bz2", 9200), t}
+	stored := []string{"--network", n.Path("network.json"), "--archive", n.Path("archive")}
+	for _, mirror := range []string{"before", "after"} {
+		n.ask(exitDone, append([]string{"archive", "check", "--to", rounds}, stored...)...).is("intact", true, "leaves", 4, "root", root)
+		n.ask(exitDone, append([]string{"mirror", "--to", rounds, "--dir", n.Path(mirror)}, stored...)...).is("root", root, "trusted_to", 0)
+		n.ask(exitDone, append([]string{"archive", "prune"}, stored...)...)
+	}
 }
 
 // unpack returns a stored network, with no node running.

@@ -15,7 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// markPrefix starts the name of the empty file that gives a data folder's format, such as format.6.
+// markPrefix starts the name of the empty file that gives a data folder's format, such as format.8.
 // A name has no bytes to damage, and takes no room on a full disk.
 const markPrefix = "format."
 
@@ -29,7 +29,7 @@ var ErrLater = errors.New("the data is from a later release")
 var ErrUnmarked = errors.New("cannot name the format in the data folder")
 
 // Oldest is the lowest format that this program can keep data in.
-func Oldest() int { return table[0].Number }
+func Oldest() int { return oldest }
 
 // Newest is the highest format that this program knows.
 func Newest() int { return table[len(table)-1].Number }
@@ -59,7 +59,7 @@ func Of(data disk.FS) (format int, err error) {
 func Raise(data disk.FS, to int) error {
 	from, err := Of(data)
 	for _, format := range table {
-		if err == nil && from < format.Number && format.Number <= to {
+		if err == nil && max(from+1, oldest) <= format.Number && format.Number <= to {
 			err = format.enter(data)
 		}
 	}

@@ -33,3 +33,16 @@ func TestDataRisesOnlyAsFarAsAskedAndAFailedMigrationRunsAgain(t *testing.T) {
 		t.Error("a program opened data of a later format")
 	}
 }
+
+func TestUnmarkedDataGetsOneMarkAndNoNumberIsSkipped(t *testing.T) {
+	for i, format := range table {
+		if format.Number != i+1 || format.Number < Oldest() && format.Migrations != nil {
+			t.Errorf("row %d is format %d, with %d migrations", i, format.Number, len(format.Migrations))
+		}
+	}
+	data := disk.NewMem()
+	err := Raise(data, Oldest())
+	if names, _ := data.List("."); err != nil || !slices.Equal(names, []string{"format.8"}) {
+		t.Errorf("the folder has %v (%v)", names, err)
+	}
+}

@@ -13,27 +13,52 @@ type Format struct {
 	Migrations []func(data disk.FS) error
 }
 
-// table lists the formats that this program runs on, oldest first. Data from before the
-// first names no format, and rises to the first when it is opened.
+// oldest is the lowest format that this program can leave data in. It opens data of every earlier one, which names
+// no format. Its stores read those forms and write their own, so the earlier program cannot take over again.
+const oldest = 8
+
+// table lists every format, oldest first. Up to 8, each is that of the release with its number.
 var table = []Format{
+	{Number: 1},
+	{Number: 2, Adds: []string{"replica: the file released, for ranges that it has given away"}},
+	{Number: 3, Adds: []string{"the archive", "history: the subtree roots, in a file of their own", "folder: the file has-run"}},
+	{Number: 4, Adds: []string{"data: a stamp, which shows a copy", "gateway: its newest round, and the handovers"}},
+	{
+		Number: 5,
+		Adds: []string{
+			"data: an empty file names its node",
+			"certifier: the spends and rounds that the archive lacks, in kept",
+			"log and history: how far each is synced",
+		},
+	},
 	{
 		Number: 6,
 		Adds: []string{
-			"data: an empty file names the format",
-
-			"archive: packs, and after a prune, version 2 in its label",
-
 			"certifier: version 3 of the ballot, which names the sequencer, and the files kept.sizes and witnessed",
-
 			"replica: the sequencer's record, in a file of its own on each candidate",
-
-			"roster: sites, and the release",
-
+			"roster: sites",
 			"log: each batch is written twice",
-
-			"leaves: version 3 of the manifest, with finer partitions, and runs that list their own blocks",
-
 			"history: a split's subtree roots, in roots.splits",
+		},
+	},
+	{
+		Number: 7,
+		Adds: []string{
+			"archive: tallies, and in a folder, pack.zip",
+			"certifier: the files floors and stash, and the roster's instances in the ballot",
+			"certifier's folder: serial numbers in approved.json and cold-start.json",
+			"sequencer's record: holders in groups, one for each shard",
+		},
+	},
+	{
+		Number: 8,
+		Adds: []string{
+			"data: an empty file names the format",
+			"archive: packs in any bucket, and after a prune, version 2 in its label",
+			"roster: the release, the splits that are called off, and a count of each node's forgotten keys",
+			"ballot and sequencer's record: the roster that calls splits off",
+			"certifier: the revocations of checkers' keys, in floors and in checkers.json",
+			"leaves: version 3 of the manifest, with finer partitions, and runs that list their own blocks",
 			"history: records of version 3, whose cuts are differences",
 		},
 	},

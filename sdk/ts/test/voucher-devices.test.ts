@@ -1,8 +1,9 @@
 // Wallets with several devices, a backup, or a store that an earlier release wrote.
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
-import { join } from "node:path";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { dirname, join } from "node:path";
 import { after, describe, test } from "node:test";
 import { Client, P256OwnerKey, parseNetwork } from "../src/node.js";
 import { encodePayment, encodeVoucher } from "../src/voucher/encode.js";
@@ -12,10 +13,15 @@ import { parsePayment, parseVoucher } from "../src/voucher/parse.js";
 import { LocalNetwork, repository, until } from "./network.js";
 import { forge, MemoryStore, pay, townOf } from "./vouchers.js";
 
-const released = (name: string) => join(repository, "voucher/testdata/release6", name);
-const [, ...spent] = (await readFile(released("spent.csv"), "utf8")).trim().split("\n");
-const genesis = ["--import", released("spent.csv"), `--expect-states=${spent.length}`, `--expect-spend=${spent[0]}`];
+const releases = ["release6", "release7"];
+const released = (release: string, name: string) => readFile(join(repository, "voucher/testdata", release, name));
+const lists = await Promise.all(releases.map((release) => released(release, "spent.csv")));
+const spent = lists.flatMap((list) => list.toString().trim().split("\n").slice(1));
+const list = join(await mkdtemp(join(tmpdir(), "released-")), "spent.csv");
+await writeFile(list, ["owner,source,payload", ...spent].join("\n"));
+const genesis = ["--import", list, `--expect-states=${spent.length}`, `--expect-spend=${spent[0]}`];
 const local = await LocalNetwork.start("--round", "500ms", "--replicas", "1", ...genesis);
+await rm(dirname(list), { recursive: true });
 const client = new Client(local.network);
 after(() => {
   client.close();
@@ -137,26 +143,27 @@ describe("memory, store and backup", { concurrency: 3 }, () => {
   });
 
   // Its network's spends are in this one's genesis, so every deal stands as it did, and the wallets keep their keys.
-  test("the sixth release's wallets open whole and settle", async (t) => {
-    const { terms, wallets } = JSON.parse(await readFile(released("wallets.json"), "utf8"));
-    const original = parseNetwork(await readFile(released("network.json")));
-    const disguised = Object.assign(new Client(local.network), { network: original });
-    t.after(() => disguised.close());
-    const storeOf = (records: Record<string, string>) =>
-      new MemoryStore(Object.entries(records).map(([name, data]) => [name, Buffer.from(data, "base64")]));
-    await until("the abandoned swap is over", async () => (await client.latest()).header.round >= 20);
-    for (const old of wallets) {
-      const [backup, chip] = [storeOf(old.backup), old.chip && (await P256OwnerKey.fromPem(old.chip))];
-      // The second is restored from what the first leaves.
-      for (const store of [storeOf(old.store), new MemoryStore()]) {
-        const wallet = await Wallet.open({ client: disguised, seed: Buffer.from(old.seed, "hex"), store, chip });
-        const open = (await wallet.syncWith(backup)) + store.named("o").length + backup.named("o").length;
-        const history = wallet.vouchers().reduce((sum, v) => sum + v.history, 0);
-        const found = [open, wallet.balance(terms), history, (await wallet.receipts()).length];
-        assert.deepEqual(found, [0, old.balance, old.history, old.receipts], old.name);
+  for (const release of releases)
+    test(`the wallets of ${release} open whole and settle`, async (t) => {
+      const { terms, wallets } = JSON.parse((await released(release, "wallets.json")).toString());
+      const original = parseNetwork(await released(release, "network.json"));
+      const disguised = Object.assign(new Client(local.network), { network: original });
+      t.after(() => disguised.close());
+      const storeOf = (records: Record<string, string>) =>
+        new MemoryStore(Object.entries(records).map(([name, data]) => [name, Buffer.from(data, "base64")]));
+      await until("the abandoned swap is over", async () => (await client.latest()).header.round >= 20);
+      for (const old of wallets) {
+        const [backup, chip] = [storeOf(old.backup), old.chip && (await P256OwnerKey.fromPem(old.chip))];
+        // The second is restored from what the first leaves.
+        for (const store of [storeOf(old.store), new MemoryStore()]) {
+          const wallet = await Wallet.open({ client: disguised, seed: Buffer.from(old.seed, "hex"), store, chip });
+          const open = (await wallet.syncWith(backup)) + store.named("o").length + backup.named("o").length;
+          const history = wallet.vouchers().reduce((sum, v) => sum + v.history, 0);
+          const found = [open, wallet.balance(terms), history, (await wallet.receipts()).length];
+          assert.deepEqual(found, [0, old.balance, old.history, old.receipts], old.name);
+        }
       }
-    }
-  });
+    });
 });
 
 /** Pays with no guard, so that the deal's hash does not cover the bill. */
