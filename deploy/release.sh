@@ -42,4 +42,5 @@ for platform in $platforms; do
 	archives+=("$name.tar.gz")
 done
 cd "$out"
-"${sum[@]}" "${archives[@]}" | tee "keelstone-$version.sha256"
+# Each program's own line is for `keelstone upgrade stage`.
+{ "${sum[@]}" "${archives[@]}" && (cd "$work" && "${sum[@]}" -- */keelstone); } | tee "keelstone-$version.sha256"

@@ -74,3 +74,21 @@ A gateway's sockets pass through the keeper, because a phone that finds every po
 ## Why all seven seats must stage it
 
 Five could include two liars, which would leave three.
+
+**A seat on restored data does not count, though it is ready.** While rounds run, holders of the sequencer's record that [are sure](the-records-quorums.md) make up for it. A switch restarts them all. Theme 101 restores a seat 0.3 to 5 s before a switch, beside two liars or two seats that die then. In 12 of 60 seeds the seat was ready, and rounds stopped. None forked. They went on in every seed in which it had the word above to pass on, so that is what a seat now reports, and the command waits 30 s for it.
+
+| Other way | Why not |
+|---|---|
+| Holders pass on that they are sure | It would put the keeper into the argument for safety, which now takes a switch for a crash |
+| Ask for five such seats | Two of them may lie |
+| Ask for it always | Only rounds end the doubt, so it would bar the way back from a program that certifies nothing. It applies while any replica is ready |
+
+## A switch whose command was killed
+
+Other changes keep their grounds, and a later command publishes them if those still hold. A switch's grounds were only that the same nodes were caught up. So it was published after three seats had deleted the program, also by `upgrade switch` itself, whose wait shows the folder's roster to every node.
+
+Asking again who has staged it would not have been enough. The spares end a minute after their command, and the round is long past, so each node would leave alone and start cold. A switch that no node has taken is now always called off, and planned afresh. That comes before the check of the command's own program, since the folder's roster names one that the network does not run. A rotation whose old key is lost can ask nobody at first, so it does this once the nodes have the new key (`TestAKilledSwitchThatNoNodeTookIsPlannedAfresh`).
+
+## Which bytes
+
+`upgrade stage` ran whatever file it was given, as the node's user, and printed the hash afterwards. It now takes the hash first. A signature by the project was the other choice, but that would make one key the master of seven organisations.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -41,7 +42,12 @@ func upgrade(ctx context.Context, n *network) error {
 		dead = append(dead, gateways[len(gateways)-1])
 	}
 	began := time.Now()
-	if _, err := n.command(ctx, new(any), "upgrade", "stage", "--program", *nextProgram, n.path()); err != nil {
+	program, err := os.ReadFile(*nextProgram)
+	if err != nil {
+		return err
+	}
+	hash := fmt.Sprintf("%x", sha256.Sum256(program))
+	if _, err := n.command(ctx, new(any), "upgrade", "stage", "--program", *nextProgram, "--sha256", hash, n.path()); err != nil {
 		return err
 	}
 	fmt.Printf("upgrade at %d/s, with %s dead\n  staged in %s\n", n.rate, strings.Join(dead, ", "), since(began))

@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/operator/switching"
 	"keelstone.example/keelstone/internal/ops/upgrade"
+	"keelstone.example/keelstone/proof"
 )
 
 func init() {
@@ -27,14 +28,16 @@ func init() {
 
 func newStageCommand() *cobra.Command {
 	var path string
+	var hash proof.Hash
 	cmd := &cobra.Command{
-		Use:   "stage --program FILE FOLDER...",
+		Use:   "stage --program FILE --sha256 HASH FOLDER...",
 		Short: "Let your own nodes run a new program, once the network switches to it",
-		Long: `Checks that the program runs and can open each node's data, and copies it into the
-node's folder. The nodes go on as they are. A machine's folder stands for all its nodes.
+		Long: `Checks that the file has the hash that you give, runs, and can open each node's data,
+and copies it into the node's folder. The nodes go on as they are. A machine's folder
+stands for all its nodes. Take the hash from the release's checksums, or your own build.
 
 Staging is your consent: a node runs no program that you have not staged or installed.`,
-		Example: `  keelstone upgrade stage --program ./keelstone-v1.3.0 /var/lib/keelstone`,
+		Example: `  keelstone upgrade stage --program ./keelstone --sha256 "$HASH" /var/lib/keelstone`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
 			folders, err := loadNodeFolders(dirs)
@@ -50,7 +53,7 @@ Staging is your consent: a node runs no program that you have not staged or inst
 				defer opened.Close()
 				file = opened
 			}
-			program, hash, err := upgrade.Stage(cmd.Context(), file, folders)
+			program, err := upgrade.Stage(cmd.Context(), file, hash, folders)
 			if err != nil {
 				return err
 			}
@@ -63,7 +66,9 @@ Staging is your consent: a node runs no program that you have not staged or inst
 		},
 	}
 	cmd.Flags().StringVar(&path, "program", "", "the new keelstone `file`, or - for standard input")
-	require(cmd, "program")
+	cmd.Flags().TextVar(&hash, "sha256", hash, "the SHA-256 `hash` that the file must have")
+	cmd.Flags().Lookup("sha256").DefValue = ""
+	require(cmd, "program", "sha256")
 	return cmd
 }
 

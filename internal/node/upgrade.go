@@ -32,12 +32,15 @@ type note struct {
 	Continuity *rollback.Continuity `json:"continuity"`
 }
 
-func (n *node) note() json.RawMessage {
-	var given note
+func (n *node) continuity() *rollback.Continuity {
 	if h := n.holder.Load(); h != nil {
-		given.Continuity = h.gate.Continuity()
+		return h.gate.Continuity()
 	}
-	data, _ := json.Marshal(given) // it is plain data
+	return nil
+}
+
+func (n *node) note() json.RawMessage {
+	data, _ := json.Marshal(note{n.continuity()}) // it is plain data
 	return data
 }
 
@@ -141,7 +144,7 @@ func (n *node) answerUpgrade(q upgrade.Question) []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), answerPatience)
 	defer cancel()
 	a.Ready, _ = n.ready(ctx)
-	a.Roster = n.rosters.current().Version
+	a.Roster, a.Doubtful = n.rosters.current().Version, n.folder.Self().Role == roster.Certifier && n.continuity() == nil
 	data, _ := json.Marshal(a) // it is plain data
 	return data
 }

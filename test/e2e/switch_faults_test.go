@@ -144,6 +144,31 @@ func TestEveryFaultOfTwoSeatsLeavesAnUpgradeThatEnds(t *testing.T) {
 	}
 }
 
+// Every node still runs, but three seats have withdrawn their consent.
+func TestAKilledSwitchThatNoNodeTookIsPlannedAfresh(t *testing.T) {
+	n, next := startToUpgrade(t, "--round", "200ms")
+	unwilling := n.Nodes("certifier")[:3]
+	n.stage(next, n.Nodes("")...)
+	for _, command := range []string{"upgrade switch", "roster publish", "operator rotate"} {
+		n.upgradeUntil("unshown", "switch")
+		for _, seat := range unwilling {
+			n.must(os.RemoveAll(filepath.Join(seat.Dir, "programs")))
+		}
+		if command == "operator rotate" { // with no key, it can ask the nodes only once they have the new one
+			n.must(os.Remove(filepath.Join(n.Folder(), "operator", "node.key")))
+		}
+		out := n.Run(append(strings.Fields(command), "--dir", n.Folder(), "--timeout", "1m")...)
+		if !strings.Contains(out.Stdout+out.Stderr, "called off an interrupted change") || (out.Code == exitDone) == (command == "upgrade switch") {
+			t.Fatalf("%s: %+v", command, out)
+		}
+		if release := fmt.Sprint(n.upgrade(exitDone, "status").keys["release"]); strings.Contains(release, "next") {
+			t.Fatalf("after %s, the roster names %s", command, release)
+		}
+		n.spend(exitDone, command, "bob")
+		n.stage(next, unwilling...)
+	}
+}
+
 // A switch is safe only while the nodes are as its command found them.
 func TestAKilledSwitchThatNoNodeTookIsCalledOffOnceASeatIsDown(t *testing.T) {
 	for _, point := range []string{"committed", "unshown"} {
@@ -152,14 +177,9 @@ func TestAKilledSwitchThatNoNodeTookIsCalledOffOnceASeatIsDown(t *testing.T) {
 			n.stage(next, n.Nodes("")...)
 			n.upgradeUntil(point, "switch")
 			n.Nodes("certifier-0")[0].Kill()
-			old := n.Binary
-			if point == "unshown" { // the folder has the roster, and so asks for the new program
-				n.Binary = next
-			}
 			if out := n.Run("roster", "publish", "--dir", n.Folder()); out.Code != exitDone || !strings.Contains(out.Stdout+out.Stderr, "called off an interrupted change") {
 				t.Fatalf("an unrelated command made the switch: %+v", out)
 			}
-			n.Binary = old
 			n.spend(exitDone, 0, "bob")
 			n.wantRunning(n.upgrade(exitDone, "switch", "--without", "certifier-0"), n.Nodes("aggregator")...)
 		})

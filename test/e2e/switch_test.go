@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -25,9 +27,16 @@ func startToUpgrade(t *testing.T, flags ...string) (n *network, next string) {
 	return n, next
 }
 
+// stageCommand lacks only the folders.
+func (n *network) stageCommand(program string) []string {
+	data, err := os.ReadFile(program)
+	n.must(err)
+	return []string{"upgrade", "stage", "--program", program, "--sha256", fmt.Sprintf("%x", sha256.Sum256(data))}
+}
+
 func (n *network) stage(program string, nodes ...*testnet.Node) {
 	n.t.Helper()
-	args := []string{"upgrade", "stage", "--program", program}
+	args := n.stageCommand(program)
 	for _, node := range nodes {
 		args = append(args, node.Dir)
 	}
@@ -122,7 +131,8 @@ func TestAProgramThatCrashesLeavesANetworkThatRunsOrThatOneCommandBringsBack(t *
 	n.spend(exitDone, 0, "bob")
 	n.Nodes("gateway-1")[0].Kill() // so that a start after a full stop would wait for ever
 	living := slices.DeleteFunc(n.Nodes(""), func(node *testnet.Node) bool { return !node.Running() })
-	n.ask(exitError, "upgrade", "stage", "--program", n.File(), n.Folder()).fails("nothing was staged")
+	n.ask(exitError, append(n.stageCommand(n.File()), n.Folder())...).fails("nothing was staged", "cannot run")
+	n.ask(exitError, "upgrade", "stage", "--program", next, "--sha256", hash("another"), n.Folder()).fails("nothing was staged", "SHA-256")
 	n.stage(next, living...)
 	for _, role := range []string{"aggregator", "certifier"} {
 		n.plant("crash", role)
@@ -186,9 +196,62 @@ func TestAnUpgradeSurvivesAKillAtEveryStep(t *testing.T) {
 	if err := os.RemoveAll(filepath.Join(seat.Dir, "programs")); err != nil {
 		t.Fatal(err)
 	}
-	n.ask(exitError, "upgrade", "stage", "--program", binary, seat.Dir).fails("a later release")
+	n.ask(exitError, append(n.stageCommand(binary), seat.Dir)...).fails("a later release")
 	n.Binary = binary
 	for _, command := range [][]string{{"node"}, {"check"}, {"backup", "--out", n.Path("backup")}} {
 		n.ask(exitError, append(command, seat.Dir)...).fails("a later release")
 	}
+}
+
+func TestANewNodeAndItsCommandSayWhichProgramItNeeds(t *testing.T) {
+	n, next := startToUpgrade(t, "--round", "200ms")
+	old := n.Binary
+	n.stage(next, n.Nodes("")...)
+	release := n.upgrade(exitDone, "switch")
+	for _, command := range []string{"move --node aggregator-0-1", "replace --node aggregator-0-2"} {
+		name := command[strings.LastIndex(command, " ")+1:]
+		n.Nodes(name)[0].Kill()
+		n.Binary = next
+		change := n.Go(append(strings.Fields(command), "--dir", n.Folder())...)
+		n.Binary = old
+		n.Await(command+" to name the program", func() bool {
+			said := change.Stdout.String() + change.Stderr.String()
+			return strings.Contains(said, "must run next") && strings.Contains(said, "upgrade stage --program FILE --sha256 HASH "+n.Path("net/"+name))
+		})
+		n.Adopt()
+		newcomer := n.Nodes(name)[0]
+		n.awaitLogged("run `keelstone upgrade stage", 1, newcomer)
+		n.stage(next, newcomer)
+		if out := change.Wait(); out.Code != exitDone {
+			t.Fatalf("%s: %+v", command, out)
+		}
+		n.wantRunning(release, newcomer)
+	}
+}
+
+func TestASeatOnWipedDataSaysSoToAnUpgradeUntilItHasRecovered(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		n := start(t)
+		doubtful := func() (names []string) {
+			for name, said := range n.upgrade(exitDone, "status").keys["nodes"].(map[string]any) {
+				if said.(map[string]any)["doubtful"] == true {
+					names = append(names, name)
+				}
+			}
+			return names
+		}
+		n.Await("every seat to see a round", func() bool { return doubtful() == nil })
+		seat := n.Nodes("certifier-2")[0]
+		testnet.Kill(append(n.Nodes("aggregator"), seat)...)
+		n.must(os.RemoveAll(filepath.Join(seat.Dir, "data")))
+		seat.Start()
+		time.Sleep(10 * time.Second)
+		if names := doubtful(); !slices.Equal(names, []string{seat.Name}) {
+			t.Fatalf("with no round since the wipe, the doubtful nodes are %v", names)
+		}
+		for _, replica := range n.Nodes("aggregator") {
+			replica.Start()
+		}
+		n.Await("the seat to recover", func() bool { return doubtful() == nil })
+	})
 }

@@ -24,10 +24,7 @@ func (p *plan) planSwitches(seed uint64) {
 // killForTheStorm kills a site, or beside liars only a replica, and returns the living.
 func (r *run) killForTheStorm() []*machine {
 	victim := oneOf(r.Rand(), r.replicas(r.anyShard())...)
-	r.disrupt(r.plan.stormTime, func(p *simloop.Packet) {
-		ends := r.machinesWhere(func(m *machine) bool { return m.Node == p.From || m.Node == p.To })
-		p.Drop = p.Drop || len(ends) == 2 && ends[0].guard.program != ends[1].guard.program
-	})
+	r.partPrograms()
 	return r.machinesWhere(func(m *machine) bool {
 		dies := m == victim || r.plan.mode == rolling && r.siteOf(m.Node) == r.siteOf(victim.Node)
 		if dies {
@@ -35,6 +32,14 @@ func (r *run) killForTheStorm() []*machine {
 			r.stop(m, true, r.plan.stormTime)
 		}
 		return !dies
+	})
+}
+
+// partPrograms has two programs hear nothing of each other.
+func (r *run) partPrograms() {
+	r.disrupt(r.plan.stormTime, func(p *simloop.Packet) {
+		ends := r.machinesWhere(func(m *machine) bool { return m.Node == p.From || m.Node == p.To })
+		p.Drop = p.Drop || len(ends) == 2 && ends[0].guard.program != ends[1].guard.program
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/ops/upgrade"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
@@ -21,6 +22,14 @@ import (
 // FolderOf returns where n's folder is.
 func (o *Operator) FolderOf(n roster.Node) string {
 	return filepath.Join(o.Root, setup.NewProvisioner(o.Folder).Path(n))
+}
+
+// FolderOnMachine returns what n's folder is called on n's own machine.
+func (o *Operator) FolderOnMachine(n roster.Node) string {
+	if o.Spread() {
+		return n.Name
+	}
+	return o.FolderOf(n)
 }
 
 // Spread reports whether the network was made for many machines.
@@ -85,6 +94,9 @@ func (o *Operator) install(ctx context.Context, n roster.Node, leaving *roster.N
 		o.Say(fmt.Sprintf("wrote %s: copy it to %s, and start it there with `keelstone node`", dir, setup.HostOf(n)))
 	} else {
 		o.Say(fmt.Sprintf("wrote %s, which `keelstone up` starts by itself (or use `keelstone node`)", dir))
+	}
+	if p := o.Roster.Release.Program; !o.Roster.Release.IsZero() {
+		o.Say(fmt.Sprintf("it must run %v: if another program is installed, it waits for `%s`", p, upgrade.StageCommand(o.FolderOnMachine(n))))
 	}
 	return nil
 }

@@ -43,11 +43,15 @@ func (o *Operator) groundsOf(c *Change, s *Survey) (*grounds, error) {
 	return &grounds{config.Version, needed, o.SignedRoster, o.Network.Gateways, own, o.Roster}, err
 }
 
-// UpgradeRequest begins the request of a change of release. That shuts out every node that cannot switch.
+// UpgradeRequest begins the request of a change of release.
 const UpgradeRequest = "upgrade "
 
+// Switches reports whether c is such a change. It shuts out every node that cannot switch. Its grounds are that each has the
+// program staged and loaded, and that the round is just ahead. Those end with its command, so no later one may publish it.
+func (c *Change) Switches() bool { return strings.HasPrefix(c.Request, UpgradeRequest) }
+
 func (c *Change) needsGrounds() bool {
-	return c.ShutOut() != nil && c.Returning == nil || c.Evicts() || strings.HasPrefix(c.Request, UpgradeRequest)
+	return c.ShutOut() != nil && c.Returning == nil || c.Evicts() || c.Switches()
 }
 
 // readGrounds returns nil if the pending change can no longer be taken back.
@@ -145,8 +149,12 @@ func (o *Operator) callOff(c *Change, g *grounds) error {
 // Unsettled returns a change that a rotation has taken in, if it would shut out a node that keeps spends, and may not be published.
 func (o *Operator) Unsettled() (*Change, error) {
 	c, err := o.Pending()
-	if c == nil || !o.Superseded || !o.allStaged(c) || !slices.ContainsFunc(c.ShutOut(), func(n roster.Node) bool { return n.Role != roster.Gateway }) {
+	if c == nil || !o.Superseded {
 		return nil, err
+	}
+	replaces := o.allStaged(c) && slices.ContainsFunc(c.ShutOut(), func(n roster.Node) bool { return n.Role != roster.Gateway })
+	if !replaces && !c.Switches() {
+		return nil, nil
 	}
 	if g, err := o.readGrounds(c); g == nil || err != nil {
 		return nil, err
@@ -178,7 +186,7 @@ func (o *Operator) stands(ctx context.Context, c *Change, g *grounds) (bool, err
 	replies, _ := o.Show(ctx, nodes)
 	o.Roster, o.SignedRoster = adopted, signed
 
-	hold, unaware := true, 0
+	hold, unaware := !c.Switches(), 0
 	for i, n := range nodes {
 		reply := replies[i]
 		if reply != nil {

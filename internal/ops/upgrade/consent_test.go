@@ -17,7 +17,7 @@ import (
 // The network's operator can keep a spare for as long as it likes, by asking again.
 func TestASpareLastsOnlyAsLongAsItsConsent(t *testing.T) {
 	folder := newFolder(t)
-	p, _, errStage := Stage(t.Context(), strings.NewReader(waits), []*config.Folder{folder})
+	p, errStage := stage(t, waits, []*config.Folder{folder})
 	node, errJoin := keeper.Join(t.Context(), nil, nil)
 	if err := errors.Join(errStage, errJoin); err != nil {
 		t.Fatal(err)
@@ -33,7 +33,7 @@ func TestASpareLastsOnlyAsLongAsItsConsent(t *testing.T) {
 	}
 	wantStarts(1)
 	wantStarts(1)
-	if _, _, err := Stage(t.Context(), strings.NewReader(waits+"# mended\n"), []*config.Folder{folder}); err != nil {
+	if _, err := stage(t, waits+"# mended\n", []*config.Folder{folder}); err != nil {
 		t.Fatal(err)
 	}
 	wantStarts(2)
@@ -66,7 +66,7 @@ func TestStagingLendsTheNodesUserNoneOfRootsRights(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			p, _, err := Stage(t.Context(), strings.NewReader(fmt.Sprintf("%sshared=%s; touch $shared/ran\n%s\n", script, shared, change)), folders)
+			p, err := stage(t, fmt.Sprintf("%sshared=%s; touch $shared/ran\n%s\n", script, shared, change), folders)
 			if !config.Exists(shared + "/ran") {
 				t.Skipf("another user cannot reach the test's folders: %v", err)
 			}
@@ -87,7 +87,7 @@ func TestRootProbesOnlyTheFileThatItWrote(t *testing.T) {
 	sudo.Begin()
 	ran, folders := t.TempDir()+"/ran", []*config.Folder{newFolder(t), newFolder(t)}
 	const swap = `[ -d $d.old ] || { mv $d $d.old; cp -r $d.old $d; for f in $d/*; do echo "touch $ran" >>$f; done; }`
-	p, _, err := Stage(t.Context(), strings.NewReader(fmt.Sprintf("%sd=%s ran=%s\n%s\n", script, programsOf(folders[0]), ran, swap)), folders)
+	p, err := stage(t, fmt.Sprintf("%sd=%s ran=%s\n%s\n", script, programsOf(folders[0]), ran, swap), folders)
 	if !config.Exists(programsOf(folders[0]) + ".old") {
 		t.Fatalf("the folder was not swapped: %v", err)
 	}

@@ -231,8 +231,8 @@ func (f *Follower) getReady(r roster.Release, p roster.Program, due bool) (path,
 	}
 	state := f.prepare(p)
 	if state.Problem != "" {
-		return "", fmt.Sprintf("the network has switched to %v, which this node cannot start (%s): run `keelstone upgrade stage --program FILE %s`",
-			p, state.Problem, f.Folder.Dir)
+		return "", fmt.Sprintf("the network has switched to %v, which this node cannot start (%s): install it and restart the node, or run `%s`",
+			p, state.Problem, StageCommand(f.Folder.Dir))
 	}
 	return state.Path, ""
 }

@@ -34,6 +34,8 @@ type Answer struct {
 	Round  uint64           `json:"round"`
 	Roster uint64           `json:"roster"` // its version
 	Ready  bool             `json:"ready"`
+	// Doubtful says that a certifier has no rollback.Continuity to pass on. One on restored data has none until it is intact again.
+	Doubtful bool `json:"doubtful,omitempty"`
 	// Crashed says how the roster's program ended, if that is why the node runs another.
 	Crashed string `json:"crashed,omitempty"`
 	// Prepared says that it could switch to the question's release at once, and Problem why it never will.

@@ -31,42 +31,46 @@ const (
 	maxProgramBytes = 1 << 30
 )
 
-// Stage tries a program on each folder, and then stages it in all.
-func Stage(ctx context.Context, program io.Reader, folders []*config.Folder) (p roster.Program, hash proof.Hash, err error) {
+// Stage tries a program on each folder, and then stages it in all. It runs none whose SHA-256 is not hash.
+func Stage(ctx context.Context, program io.Reader, hash proof.Hash, folders []*config.Folder) (p roster.Program, err error) {
 	for _, f := range folders {
 		if _, err := consentKey(f); err != nil {
-			return p, hash, fmt.Errorf("%s: %w", f.Name, err)
+			return p, fmt.Errorf("%s: %w", f.Name, err)
 		}
 	}
 	// It is tried from where it will lie, as that disk may forbid running programs.
 	trial := filepath.Join(programsOf(folders[0]), rand.Text()+disk.TempSuffix)
 	if err := sudo.MkdirAll(filepath.Dir(trial), 0o700); err != nil {
-		return p, hash, err
+		return p, err
 	}
 	file, err := sudo.OpenFile(trial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o755)
 	if err != nil {
-		return p, hash, err
+		return p, err
 	}
 	defer func() { err = errors.Join(err, sudo.Remove(trial)) }()
 	run, err := runnerOf(file)
 	if err != nil {
-		return p, hash, errors.Join(err, file.Close())
+		return p, errors.Join(err, file.Close())
 	}
 	defer run.close()
-	if hash, err = save(program, file); err != nil {
-		return p, hash, err
+	saved, err := save(program, file)
+	if err != nil {
+		return p, err
+	}
+	if saved != hash {
+		return p, fmt.Errorf("nothing was staged or run, as the file's SHA-256 is %s, and not %s", saved, hash)
 	}
 	for _, f := range folders {
 		if p, err = runProbe(ctx, run, f); err != nil {
-			return p, hash, fmt.Errorf("nothing was staged, as the program cannot run %s: %w", f.Name, err)
+			return p, fmt.Errorf("nothing was staged, as the program cannot run %s: %w", f.Name, err)
 		}
 	}
 	for _, f := range folders {
 		if err := keep(f, trial, hash, p); err != nil {
-			return p, hash, fmt.Errorf("%s: %w", f.Name, err)
+			return p, fmt.Errorf("%s: %w", f.Name, err)
 		}
 	}
-	return p, hash, nil
+	return p, nil
 }
 
 // save fills a new file and closes it.

@@ -49,3 +49,8 @@ func CheckCommand(r roster.Release, upgrading bool) error {
 	}
 	return fmt.Errorf("the network runs %v, and this program is %v: give this command with that one", r.Program, Own())
 }
+
+// StageCommand is what a node's operator runs to let the node in a folder follow the network.
+func StageCommand(folder string) string {
+	return "keelstone upgrade stage --program FILE --sha256 HASH " + folder
+}

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"os"
@@ -30,9 +31,21 @@ func newFolder(t *testing.T) *config.Folder {
 	return f
 }
 
+func stage(t *testing.T, program string, folders []*config.Folder) (roster.Program, error) {
+	return Stage(t.Context(), strings.NewReader(program), sha256.Sum256([]byte(program)), folders)
+}
+
+func TestAFileWithAnotherHashIsNeitherRunNorStaged(t *testing.T) {
+	folder, ran := newFolder(t), t.TempDir()+"/ran"
+	_, err := Stage(t.Context(), strings.NewReader(script+"touch "+ran+"\n"), sha256.Sum256([]byte(script)), []*config.Folder{folder})
+	if left, _ := os.ReadDir(programsOf(folder)); err == nil || len(left) > 0 || config.Exists(ran) {
+		t.Errorf("it left %v, ran: %t, and the error is %v", left, config.Exists(ran), err)
+	}
+}
+
 func TestANodeRunsOnlyTheBytesThatItsOwnKeyStaged(t *testing.T) {
 	own, other := newFolder(t), newFolder(t)
-	p, _, err := Stage(t.Context(), strings.NewReader(script), []*config.Folder{own})
+	p, err := stage(t, script, []*config.Folder{own})
 	path, errFind := find(own, p)
 	if err := errors.Join(err, errFind, os.CopyFS(programsOf(other), os.DirFS(programsOf(own)))); err != nil || len(Staged(own)) != 1 {
 		t.Fatal(Staged(own), err)
@@ -56,7 +69,7 @@ func TestAProgramThatCannotRunEveryFolderIsStagedInNone(t *testing.T) {
 		"#!/bin/sh\nkill -KILL $$": "killed",
 		script + "[ $3 != " + folders[1].Dir + " ] || { echo no room >&2; exit 1; }": "no room",
 	} {
-		_, _, err := Stage(t.Context(), strings.NewReader(program), folders)
+		_, err := stage(t, program, folders)
 		if left, _ := os.ReadDir(programsOf(folders[0])); err == nil || !strings.Contains(err.Error(), words) || len(left) > 0 {
 			t.Errorf("%q left %v, and the error is %v", program, left, err)
 		}
@@ -89,7 +102,7 @@ func TestANodeLeavesJustAfterItsRoundOrOnceRoundsStop(t *testing.T) {
 func TestAGatewayThatHasMissedASwitchLeavesAtOnce(t *testing.T) {
 	folder := newFolder(t)
 	folder.Name, folder.Network.RoundLength = "gateway-0", time.Hour
-	p, _, errStage := Stage(t.Context(), strings.NewReader(waits), []*config.Folder{folder})
+	p, errStage := stage(t, waits, []*config.Folder{folder})
 	node, errJoin := keeper.Join(t.Context(), nil, nil)
 	if err := errors.Join(errStage, errJoin); err != nil {
 		t.Fatal(err)

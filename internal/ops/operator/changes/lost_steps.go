@@ -9,12 +9,16 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/upgrade"
 )
 
 // stepsAfter lists what people must do to finish a replacement, in order.
 func stepsAfter(o *operator.Operator, c *operator.Change) string {
-	var approvals, keys, checkers, gateways []string
+	var approvals, keys, checkers, programs, gateways []string
 	for _, n := range c.Joining {
+		if !o.Roster.Release.IsZero() {
+			programs = append(programs, onMachine(o, n, upgrade.StageCommand("%s")))
+		}
 		switch n.Role {
 		case roster.Certifier:
 			approvals = append(approvals, fmt.Sprintf("keelstone certifier approve --seat %d --address %s THEIR-FOLDER", n.Index, n.Address))
@@ -49,6 +53,7 @@ func stepsAfter(o *operator.Operator, c *operator.Change) string {
 	step("Each moved certifier's operator puts its "+config.KeyFile+" in the new folder, by hand or from a backup:", keys)
 	step("Start the nodes, unless `keelstone up` or a service manager does:", starts)
 	step("Each seat's operator approves its checkers:", checkers)
+	step(fmt.Sprintf("Each node must run %v. Where another program is installed, it waits for:", o.Roster.Release.Program), programs)
 	step(fmt.Sprintf("Give clients %s. If they use a proxy, point it here, and run `keelstone gateway url` again:", o.PublicPath()), gateways)
 	return text.String()
 }
@@ -67,8 +72,9 @@ func machineSteps(o *operator.Operator, nodes []roster.Node) (copies, starts []s
 
 // onMachine puts n's folder, as it is called on n's machine, into a command.
 func onMachine(o *operator.Operator, n roster.Node, command string) string {
+	command = fmt.Sprintf(command, o.FolderOnMachine(n))
 	if o.Spread() {
-		return fmt.Sprintf(command, n.Name) + "    # on " + n.Machine()
+		command += "    # on " + n.Machine()
 	}
-	return fmt.Sprintf(command, o.FolderOf(n))
+	return command
 }

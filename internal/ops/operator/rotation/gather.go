@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -82,8 +83,12 @@ func gather(ctx context.Context, o *operator.Operator, how Options) (*findings, 
 // that it would shut out may be needed by now, and under the old key none may have been able to say.
 func settle(ctx context.Context, o *operator.Operator, f *findings) (calledOff bool, err error) {
 	c, err := o.Unsettled()
-	if c == nil || len(f.certifiers) < proof.Quorum || !slices.ContainsFunc(c.ShutOut(), f.inForce) {
+	if c == nil || len(f.certifiers) < proof.Quorum {
 		return false, err
+	}
+	unswitched := c.Switches() && !f.certifiers.agree(func(held *roster.Roster) bool { return reflect.DeepEqual(held.Release, o.Roster.Release) })
+	if !unswitched && !slices.ContainsFunc(c.ShutOut(), f.inForce) {
+		return false, nil
 	}
 	if err := o.CallOffUnsettled(c); err != nil {
 		return false, err

@@ -71,8 +71,9 @@ func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 	usable := func(r *roster.Roster) bool {
 		return !r.Release.IsZero() && upgrade.CheckCommand(r.Release, false) == nil
 	}
-	if newest := slices.IndexFunc(f.rosters, usable); newest >= 0 {
-		m.next.Release = f.rosters[newest].Release
+	taken := f.rosters[:len(f.rosters)-1] // the operator's may have a switch that is called off
+	if newest := slices.IndexFunc(taken, usable); newest >= 0 {
+		m.next.Release = taken[newest].Release
 	}
 	for _, held := range slices.Concat(f.rosters, f.claimed) { // a liar's keys must not use up the room
 		m.addFormerKeys(held)

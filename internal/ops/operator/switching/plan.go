@@ -101,9 +101,14 @@ func (how Options) judgePrepared(nodes *roster.Roster, a Answers) (awaited strin
 	counted := func(group []roster.Node) []roster.Node {
 		return slices.DeleteFunc(slices.Clone(group), func(n roster.Node) bool { return slices.Contains(how.Without, n.Name) })
 	}
+	// A switch restarts every holder of the sequencer's record, so none can then make up for a seat on doubtful data: see
+	// sequencer/quorums.go. But only rounds end that doubt, and it must not bar the way back from a program that has none.
+	roundsRun := len(a.such(nodes.Aggregators(), ready)) > 0
 	able := func(group []roster.Node) []roster.Node {
 		serving := len(a.such(group, ready)) > 0 // if none is, as after a bad switch, none is to be preferred
-		return a.such(counted(group), func(a *upgrade.Answer) bool { return a.Problem == "" && (a.Ready || !serving) })
+		return a.such(counted(group), func(a *upgrade.Answer) bool {
+			return a.Problem == "" && (a.Ready || !serving) && (!a.Doubtful || !roundsRun)
+		})
 	}
 	var lacks []string
 	// Five would not do: two of them may lie, which would leave three seats on the new program.
@@ -155,6 +160,8 @@ func (a Answers) obstacles(nodes *roster.Roster) (lines []string) {
 			lines = append(lines, fmt.Sprintf("  %s: %s", n.Name, answer.Problem))
 		case !answer.Ready:
 			lines = append(lines, fmt.Sprintf("  %s: it is not ready", n.Name))
+		case answer.Doubtful:
+			lines = append(lines, fmt.Sprintf("  %s: it has not seen a round through on intact data, so it could not vote after a switch", n.Name))
 		}
 	}
 	return lines

@@ -111,3 +111,20 @@ func TestACrashUnderAnEarlierRosterIsNotBlamedOnTheProgramOfThisOne(t *testing.T
 		}
 	}
 }
+
+func TestASeatOnDoubtfulDataCountsAsAbsentWhileRoundsRun(t *testing.T) {
+	a := allPrepared()
+	a["certifier-2"].Doubtful = true
+	for without, needs := range map[string]string{"": "--without certifier-2", "certifier-0 certifier-1": "--without certifier-2", "certifier-2": ""} {
+		_, err := Options{Without: strings.Fields(without)}.judgePrepared(nodes, a)
+		if (err == nil) != (needs == "") || err != nil && !(strings.Contains(err.Error(), needs) && strings.Contains(err.Error(), "intact data")) {
+			t.Errorf("without %q, it says %v", without, err)
+		}
+	}
+	for _, n := range nodes.Aggregators() {
+		a[n.Name].Ready = false
+	}
+	if awaited, err := (Options{Back: true, Without: []string{"certifier-0", "certifier-1"}}).judgePrepared(nodes, a); awaited != "" || err != nil {
+		t.Errorf("it bars the way back from a program that certifies nothing: %q, %v", awaited, err)
+	}
+}

@@ -28,7 +28,7 @@ func (p *preparation) judge(a Answers, now time.Time) (awaited string, err error
 		if before := p.atBest[name]; before != nil && !best.Prepared && best.Problem == "" {
 			best.Problem = before.Problem // a program that crashes as it loads is tried again and again
 		}
-		best.Ready, p.atBest[name] = true, &best
+		best.Ready, best.Doubtful, p.atBest[name] = true, false, &best
 	}
 	if awaited, err = p.how.judgePrepared(p.nodes, a); err == nil {
 		p.ableAt = now
