@@ -58,7 +58,9 @@ func (c cancelAndMove) callOff(queue []roster.Split) {
 	// A replica of shard 0 is a candidate in every roster. As the sequencer, it lets the old side see rounds.
 	sequencer := oneOf(c.Rand(), c.replicas(0)...)
 	c.barFromSequencing(c.plan.stormTime, c.machinesWhere(func(m *machine) bool { return !m.certifies() && m != sequencer }))
-	behind := c.machinesWhere(func(m *machine) bool { return m == sequencer || !m.certifies() && (m.id.Shard == 0) == c.shardZeroMisses })
+	behind := c.machinesWhere(func(m *machine) bool {
+		return m == sequencer || !m.certifies() && (m.id.Shard == 0) == c.shardZeroMisses
+	})
 	cancel.runOn = behind
 	c.keepOn(before, append(slices.Clone(behind), seats[0], c.certifiers()[c.plan.restored])...)
 

@@ -117,7 +117,7 @@ func TestASeatOnDoubtfulDataCountsAsAbsentWhileRoundsRun(t *testing.T) {
 	a["certifier-2"].Doubtful = true
 	for without, needs := range map[string]string{"": "--without certifier-2", "certifier-0 certifier-1": "--without certifier-2", "certifier-2": ""} {
 		_, err := Options{Without: strings.Fields(without)}.judgePrepared(nodes, a)
-		if (err == nil) != (needs == "") || err != nil && !(strings.Contains(err.Error(), needs) && strings.Contains(err.Error(), "intact data")) {
+		if (err == nil) != (needs == "") || err != nil && (!strings.Contains(err.Error(), needs) || !strings.Contains(err.Error(), "intact data")) {
 			t.Errorf("without %q, it says %v", without, err)
 		}
 	}
