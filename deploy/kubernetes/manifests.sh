@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Prints the Kubernetes manifests of node folders, keys included. It needs jq.
+# Prints the Kubernetes manifests of node folders, keys included. It needs jq and gzip.
 #
 #   manifests.sh IMAGE FOLDER... | kubectl apply --server-side -n NAMESPACE -f -
 #
@@ -16,19 +16,38 @@ fail() {
 setting() { jq -r ".$1 // empty" "$folder/config.json"; }
 port() { setting "$1" | sed 's/.*://'; }
 
+files=(config.json node.key network.json roster.json operator.json genesis.json genesis.share tls.crt tls.key tokens.json checkers.json cold-start.json moves.json admitted.json attest.key)
+max_secret=$((1 << 20)) # of all its files together
+
+# A gateway reads tokens.json compressed too. A small one stays as it is, to be read with kubectl.
+contents() {
+	if [[ $1 == tokens.json ]] && (($(wc -c <"$folder/$1") > max_secret / 2)); then
+		gzip -9n <"$folder/$1"
+	else
+		cat "$folder/$1"
+	fi
+}
+
 check() {
 	[[ -f $folder/config.json && -f $folder/node.key ]] || fail "$folder is not a node's folder with its key"
 	[[ $(setting admin_listen) == :* && $(setting listen) == :* ]] ||
 		fail "$folder listens only on some addresses: make it with init --hosts FILE --archive PLACE --admin-on all"
-	[[ ! -f $folder/genesis.share || $(wc -c <"$folder/genesis.share") -lt 900000 ]] ||
-		fail "$folder/genesis.share is too large for a secret: see docs/operating.md"
+	local name size total=0 most=0 largest
+	for name in "${files[@]}"; do
+		[[ -f $folder/$name ]] || continue
+		size=$(contents "$name" | wc -c)
+		total=$((total + size))
+		((size <= most)) || most=$size largest=$name
+	done
+	((total <= max_secret)) ||
+		fail "$folder/$largest is too large for a secret: put the whole folder on the node's volume, as docs/operating.md says"
 }
 
 secret() {
 	printf 'apiVersion: v1\nkind: Secret\nmetadata:\n  name: %s\ndata:\n' "$node"
-	for name in config.json node.key network.json roster.json operator.json genesis.json genesis.share tls.crt tls.key tokens.json checkers.json cold-start.json moves.json admitted.json attest.key; do
+	for name in "${files[@]}"; do
 		if [[ -f $folder/$name ]]; then
-			printf '  %s: %s\n' "$name" "$(base64 <"$folder/$name" | tr -d '\n')"
+			printf '  %s: %s\n' "$name" "$(contents "$name" | base64 | tr -d '\n')"
 		fi
 	done
 	echo ---

@@ -77,7 +77,10 @@ type policy struct {
 var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 
 func parsePolicy(data []byte) (*policy, error) {
-	data, err := config.PlainText(data)
+	data, err := unzipped(data)
+	if err == nil {
+		data, err = config.PlainText(data)
+	}
 	if err != nil {
 		return nil, err
 	}
