@@ -132,13 +132,8 @@ func (p *Parent) OutOfMemory(name string) bool {
 	if p.v2 {
 		file = "memory.events"
 	}
-	text, _ := os.ReadFile(filepath.Join(p.dir, name, file))
-	for line := range strings.Lines(string(text)) {
-		if kills, ok := strings.CutPrefix(strings.TrimSpace(line), "oom_kill "); ok {
-			return kills != "0"
-		}
-	}
-	return false
+	kills, _ := keyed(filepath.Join(p.dir, name, file), "oom_kill")
+	return kills > 0
 }
 
 func join(dir string) error { return set(dir, "cgroup.procs", strconv.Itoa(os.Getpid())) }

@@ -13,6 +13,7 @@ const (
 		"31 25 0:27 / /sys/fs/cgroup/memory rw shared:9 - cgroup cgroup rw,memory\n" +
 		"32 25 0:28 / /sys/fs/cgroup/unified rw - cgroup2 cgroup2 rw\n"
 	v2Mounts        = "32 25 0:28 / /sys/fs/cgroup rw - cgroup2 cgroup2 rw,nsdelegate\n"
+	outerMount      = "33 25 0:28 /../.. /host rw - cgroup2 cgroup2 rw\n"
 	containerMounts = "31 25 0:27 /box/a /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory\n"
 )
 
@@ -28,6 +29,21 @@ func TestLocate(t *testing.T) {
 		{"4:memory:/box/b\n", containerMounts, "", false},
 		{"0::/../outside\n", v2Mounts, "", false},
 		{"0::/\n", "", "", false},
+		// Only mountinfo escapes its paths, and a group's name may hold anything but a slash or a newline.
+		{`0::/machine-a\x2db.scope/in`, `32 25 0:28 /machine-a\134x2db.scope /my\040groups rw - cgroup2 cgroup2 rw`, "/my groups/in", true},
+		{"0::/..a/b:c \n", v2Mounts, "/sys/fs/cgroup/..a/b:c ", true},
+		{"4:memory:/a\n", "31 25 0:27 / /groups rw - cgroup  rw,memory\n", "/groups/a", false},
+		{"4:memory:/box/ab\n", containerMounts, "", false},
+		// A mount from outside the namespace does not say which of its groups is the namespace's.
+		{"0::/\n", outerMount, "", false},
+		{"0::/../../other\n", outerMount, "/host/other", true},
+		{"0::/in\n", outerMount + v2Mounts, "/sys/fs/cgroup/in", true},
+		// One mount hides another, at its point or from above.
+		{"0::/box/a\n", v2Mounts + "40 32 0:28 /box /sys/fs/cgroup rw - cgroup2 cgroup2 rw\n", "/sys/fs/cgroup/a", true},
+		{"4:memory:/box/a\n", v1Mounts + "41 25 0:40 / /sys/fs/cgroup rw - tmpfs tmpfs rw\n" +
+			"42 41 0:27 /box /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory\n", "/sys/fs/cgroup/memory/a", false},
+		// The mount that shows more groups shows more limits.
+		{"0::/box/a\n", "40 25 0:28 /box/a /own rw - cgroup2 cgroup2 rw\n" + v2Mounts, "/sys/fs/cgroup/box/a", true},
 	} {
 		got, err := locate(c.groups, c.mounts)
 		if (err != nil) != (c.want == "") || err == nil && (got.dir != c.want || got.v2 != c.v2) {
@@ -97,6 +113,23 @@ func TestTheLimitIsTheLowestOnTheWayUp(t *testing.T) {
 			os.WriteFile(filepath.Join(p.dir, p.limitFile()), []byte(c.own), 0o444))
 		if got, limited := p.limit(); err != nil || limited != (c.want > 0) || limited && got != c.want {
 			t.Errorf("%+v: got %d, %v, %v", c, got, limited, err)
+		}
+	}
+}
+
+func TestTheLimitIncludesThrottlingAndGroupsOutOfSight(t *testing.T) {
+	for v2, files := range map[bool]map[string]string{
+		true:  {"memory.max": "8192\n", "memory.high": "4096\n"},
+		false: {"memory.limit_in_bytes": "8192\n", "memory.stat": "cache 1\nhierarchical_memory_limit 4096\nhierarchical_memsw_limit 9223372036854771712\n"},
+	} {
+		dir := t.TempDir()
+		for name, text := range files {
+			if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o444); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got, limited := (&Parent{dir: dir, top: dir, v2: v2}).limit(); !limited || got != 4096 {
+			t.Errorf("with %v: got %d, %v", files, got, limited)
 		}
 	}
 }

@@ -27,7 +27,7 @@ func find() (*Parent, error) {
 func locate(groups, mounts string) (*Parent, error) {
 	path, v2 := "", true
 	for line := range strings.Lines(groups) {
-		fields := strings.SplitN(strings.TrimSpace(line), ":", 3) // id:controllers:path
+		fields := strings.SplitN(strings.TrimSuffix(line, "\n"), ":", 3) // id:controllers:path, with nothing escaped
 		if len(fields) != 3 {
 			continue
 		}
@@ -39,27 +39,22 @@ func locate(groups, mounts string) (*Parent, error) {
 			path = fields[2]
 		}
 	}
-	for line := range strings.Lines(mounts) {
-		before, after, _ := strings.Cut(line, " - ")
-		mount, system := strings.Fields(before), strings.Fields(after)
-		if path == "" || len(mount) < 5 || len(system) < 3 {
-			continue
-		}
-		wanted := system[0] == "cgroup2"
-		if !v2 {
-			wanted = system[0] == "cgroup" && hasMemory(system[2])
-		}
-		if !wanted {
-			continue
-		}
-		// A container's mount may show only a part of the hierarchy.
-		root, point := mount[3], mount[4]
-		if rel, err := filepath.Rel(root, path); err == nil && filepath.IsLocal(rel) && !strings.HasPrefix(path, "/..") {
-			dir := filepath.Join(point, rel)
-			return &Parent{dir: dir, home: dir, top: point, v2: v2}, nil
+	all := parseMounts(mounts)
+	var found *Parent
+	longest := -1
+	for _, m := range all {
+		wanted := v2 && m.system == "cgroup2" || !v2 && m.system == "cgroup" && hasMemory(m.options)
+		// A container's mount may show only a part of the hierarchy. The one that shows most has the most limits.
+		rest, within := below(m.root, path)
+		dir := filepath.Join(m.point, rest)
+		if path != "" && filepath.IsAbs(dir) && wanted && within && len(rest) > longest && m.shows(dir, all) {
+			found, longest = &Parent{dir: dir, home: dir, top: m.point, v2: v2}, len(rest)
 		}
 	}
-	return nil, errors.New("a memory cap needs the memory control group, which is not mounted here")
+	if found == nil {
+		return nil, errors.New("a memory cap needs this process's memory control group, which is not mounted here")
+	}
+	return found, nil
 }
 
 func hasMemory(list string) bool { return slices.Contains(strings.Split(list, ","), "memory") }
