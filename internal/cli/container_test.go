@@ -151,10 +151,14 @@ func TestReadOnlyFoldersNeedNoOperatorBesideAnEmptyArchive(t *testing.T) {
 	})
 }
 
-func TestACapNeedsNoGroupOfItsOwnUnderAContainersLimit(t *testing.T) {
+func TestACapNeedsNoGroupOfItsOwnUnderAContainersLimit(t *testing.T) { wantCapUnderLimit(t, false) }
+
+func TestACapInAGroupOfItsOwnIsNoHigherThanTheLimitAboveIt(t *testing.T) { wantCapUnderLimit(t, true) }
+
+func wantCapUnderLimit(t *testing.T, mayMakeGroups bool) {
 	u := newUser(t)
 	const limit = 768 << 20
-	name := fmt.Sprint("keelstone-test-", os.Getpid())
+	name := fmt.Sprint("keelstone-test-", os.Getpid(), "-", mayMakeGroups)
 	own, _ := os.ReadFile("/proc/self/cgroup")
 	_, path, v1 := strings.Cut(string(own), ":memory:")
 	if !v1 || os.Geteuid() != 0 {
@@ -170,6 +174,15 @@ func TestACapNeedsNoGroupOfItsOwnUnderAContainersLimit(t *testing.T) {
 	u.check(os.Chown(members, nobody, nobody))
 
 	u.run(0, "init --dir net --replicas 1")
+	if mayMakeGroups {
+		u.check(os.Chown(filepath.Dir(members), nobody, nobody))
+		t.Cleanup(func() { // of a node that was killed
+			left, _ := filepath.Glob(filepath.Join(filepath.Dir(members), "*", "cgroup.procs"))
+			for _, inner := range left {
+				u.check(os.Remove(filepath.Dir(inner)))
+			}
+		})
+	}
 	newContainer(u).start("aggregator-0-0", "echo $$ >"+members, "--memory-cap 2GiB")
 	u.eventually("the node to answer", func() bool { return u.readiness("aggregator-0-0") != "" })
 	_, metrics := u.admin(u.targets()["aggregator-0-0"], "/metrics")

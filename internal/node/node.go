@@ -155,16 +155,19 @@ func (n *node) runCapped(ctx context.Context) error {
 	if n.folder.Self().Role != roster.Aggregator || n.settings.MemoryCap == 0 {
 		return n.run(ctx)
 	}
+	outer, limited := cgroup.Limit()
+	if limited && config.Size(outer) < n.settings.MemoryCap { // the kernel would take the higher cap, and enforce the lower
+		n.log.Warn("the memory cap is lowered to the limit that the node is already under", "memory_cap", n.settings.MemoryCap, "limit", config.Size(outer))
+		n.settings.MemoryCap = config.Size(outer)
+	}
 	groups, err := cgroup.Own()
 	if err == nil {
 		err = groups.Enter(n.folder.GroupName(), int64(n.settings.MemoryCap))
 	}
 	if err != nil {
-		outer, limited := cgroup.Limit()
 		if !limited {
 			return err
 		}
-		n.settings.MemoryCap = min(n.settings.MemoryCap, config.Size(outer))
 		n.log.Info("cannot make a control group, so the node keeps to its cap by itself, under the container's limit",
 			"memory_cap", n.settings.MemoryCap, "limit", config.Size(outer), "cause", err)
 		return n.run(ctx)
@@ -191,7 +194,8 @@ func (n *node) run(ctx context.Context) (err error) {
 	}
 	n.follower = n.newFollower()
 	n.shareCores()
-	admin, err := listen(life, net.ListenConfig{}, n.folder.AdminListen)
+	open := func(address string) (net.Listener, error) { return listen(life, net.ListenConfig{}, address) }
+	admin, err := listenAdmin(open, n.folder.AdminListen, n.log)
 	if err != nil {
 		return err
 	}
