@@ -212,8 +212,8 @@ func TestAKilledRecoveryIsMadeOnceWhateverComesBetween(t *testing.T) {
 			u.killAt(step, "recover --shard 1")
 			u.run(0, "checker add --dir net --seat %d", i%7)
 			u.run(0, "recover --dir net --shard 1")
-			if n, _ := u.load("net/operator").Roster.Node(name); len(n.FormerKeys) != i+1 {
-				t.Errorf("killed at %q, recovery %d leaves %d former keys", step, i+1, len(n.FormerKeys))
+			if n, _ := u.load("net/operator").Roster.Node(name); len(n.FormerKeys)+int(n.ForgottenKeys) != i+1 {
+				t.Errorf("killed at %q, recovery %d leaves %d former keys, and %d forgotten", step, i+1, len(n.FormerKeys), n.ForgottenKeys)
 			}
 			u.want(u.spend(3, source, 2, ""), "round", bound["round"])
 		}

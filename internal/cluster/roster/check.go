@@ -13,7 +13,7 @@ const (
 	MaxShards     = 256
 	MaxReplicas   = 7
 	MaxCheckers   = 64 // serving one seat
-	MaxFormerKeys = 64
+	MaxFormerKeys = 64 // as earlier releases and rotations leave them; a change leaves KeptKeys
 )
 
 // Check reports the first way in which the roster is malformed.
@@ -111,7 +111,7 @@ func (r *Roster) checkGroups() error {
 }
 
 // CheckSuccessor reports whether next may replace r. Old signatures must keep
-// their meaning, so no certifier's or replica's key is forgotten, a shard only
+// their meaning, so no certifier's or replica's key goes uncounted, a shard only
 // gains replicas, in pairs, and splits are only added. A shard whose split is called off has signed nothing that lasts.
 func (r *Roster) CheckSuccessor(next *Roster) error {
 	if next.Version <= r.Version {
@@ -137,10 +137,8 @@ func (r *Roster) CheckSuccessor(next *Roster) error {
 		if n.Key.Equal(old.Key) && n.Instance < old.Instance {
 			return fmt.Errorf("a new roster cannot take back a move of %s", old.Name)
 		}
-		for _, key := range old.Keys() {
-			if !n.Had(key) {
-				return fmt.Errorf("a new roster must keep the former keys of %s", old.Name)
-			}
+		if err := n.checkSucceeds(old); err != nil {
+			return err
 		}
 	}
 	return nil

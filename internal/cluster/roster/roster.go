@@ -83,9 +83,11 @@ type Node struct {
 	// Site is the data centre that it runs in, or empty in a network that names none.
 	Site string
 	Key  ed25519.PublicKey
-	// FormerKeys are the keys that this name had before it was moved or
-	// replaced. They open no connection, and give no authority: see Signed.
+	// FormerKeys are the last keys that this name had before it was moved or replaced,
+	// oldest first. They open no connection, and give no authority: see Signed.
 	FormerKeys []ed25519.PublicKey
+	// ForgottenKeys counts the former keys before those: see KeptKeys.
+	ForgottenKeys uint64
 	// Instance rises each time that a certifier moves with its present key. It is zero if that never has.
 	Instance uint64
 }
@@ -269,14 +271,6 @@ func (r *Roster) Committee() proof.Committee {
 	return c
 }
 
-// Rekey gives the named node a new key and keeps the old as a former one. It
-// is for a roster that is not yet shared, and returns the entry for further changes.
-func (r *Roster) Rekey(name string, key ed25519.PublicKey) *Node {
-	n := &r.Nodes[slices.IndexFunc(r.Nodes, func(n Node) bool { return n.Name == name })]
-	n.FormerKeys, n.Key, n.Instance = append(n.FormerKeys, n.Key), key, 0
-	return n
-}
-
 // Put adds n, in place of any entry of that name. It is for a roster that is not yet shared.
 func (r *Roster) Put(n Node) {
 	if at, listed := r.position(n.Name); listed {
@@ -284,15 +278,6 @@ func (r *Roster) Put(n Node) {
 	} else {
 		r.Nodes, r.index = append(r.Nodes, n), nil
 	}
-}
-
-// Reinstate gives a name to n, whose key may be a former one, and keeps the name's
-// other keys as former ones. It is for a roster that is not yet shared.
-func (r *Roster) Reinstate(n Node) {
-	if holder, listed := r.Node(n.Name); listed {
-		n.FormerKeys = slices.DeleteFunc(slices.Clone(holder.Keys()), func(key ed25519.PublicKey) bool { return key.Equal(n.Key) })
-	}
-	r.Put(n)
 }
 
 // Remove shuts the named gateway or checker out. It is for a roster that is not yet shared.

@@ -118,12 +118,13 @@ type nodeJSON struct {
 	Site       string           `json:"site,omitempty"`
 	Key        proof.HexBytes   `json:"key"`
 	FormerKeys []proof.HexBytes `json:"former_keys,omitempty"`
+	Forgotten  uint64           `json:"forgotten_keys,omitempty"`
 	Instance   uint64           `json:"instance,omitempty"`
 }
 
 // MarshalJSON writes the role by name and the keys in hex.
 func (n Node) MarshalJSON() ([]byte, error) {
-	j := nodeJSON{n.Name, n.Role.String(), n.Shard, 0, n.Index, n.Address, n.Admin, n.Site, proof.HexBytes(n.Key), nil, n.Instance}
+	j := nodeJSON{n.Name, n.Role.String(), n.Shard, 0, n.Index, n.Address, n.Admin, n.Site, proof.HexBytes(n.Key), nil, n.ForgottenKeys, n.Instance}
 	if n.Role == Checker {
 		j.Shard, j.Seat = 0, n.Shard
 	}
@@ -143,7 +144,7 @@ func (n *Node) UnmarshalJSON(data []byte) error {
 	if role < int(Certifier) {
 		return fmt.Errorf("unknown role %q", j.Role)
 	}
-	*n = Node{j.Name, Role(role), j.Shard, j.Index, j.Address, j.Admin, j.Site, ed25519.PublicKey(j.Key), nil, j.Instance}
+	*n = Node{j.Name, Role(role), j.Shard, j.Index, j.Address, j.Admin, j.Site, ed25519.PublicKey(j.Key), nil, j.Forgotten, j.Instance}
 	if n.Role == Checker {
 		n.Shard = j.Seat
 	}

@@ -52,7 +52,7 @@ func (o *Open) Verify(e Epoch, r *roster.Roster) error {
 	if err := o.checkForm(e); err != nil {
 		return err
 	}
-	if owner, ok := sequencerNamed(r, o.Owner); !ok || !owner.Signed(e.statement(openDomain, o.Ballot), o.Signature[:]) {
+	if owner, ok := sequencerNamed(r, o.Owner); !ok || !owner.MayHaveSigned(e.statement(openDomain, o.Ballot), o.Signature[:]) {
 		return fmt.Errorf("%s did not open this ballot", o.Owner)
 	}
 	return nil

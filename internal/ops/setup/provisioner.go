@@ -17,6 +17,9 @@ import (
 // RetiredDir holds the folders of nodes that were moved, replaced or removed.
 const RetiredDir = "retired"
 
+// reusedRuns keeps ports that are handed out again below those that Linux lends to outgoing connections.
+const reusedRuns = 6000
+
 // Provisioner gives addresses and folders to nodes that join a network, at its start
 // or later.
 type Provisioner struct {
@@ -24,7 +27,10 @@ type Provisioner struct {
 	// genesis, the signed roster and the standing settings.
 	Operator *config.Folder
 	nextPort int
-	keys     map[string]ed25519.PrivateKey
+	reserved []roster.Node
+	// taken is nil until the ports above the reserved ones are used up. Lower ones are then handed out again.
+	taken map[int]bool
+	keys  map[string]ed25519.PrivateKey
 }
 
 // NewProvisioner returns a provisioner that hands out the ports after those in the operator's roster.
@@ -39,6 +45,27 @@ func (p *Provisioner) Reserve(nodes []roster.Node) {
 	for _, n := range nodes {
 		p.nextPort = max(p.nextPort, PortOf(n.Admin)+1)
 	}
+	p.reserved = append(p.reserved, nodes...)
+}
+
+// findRoom moves on to a run of count ports that no node has. Each move takes new ports, so a network that lives long enough passes the last.
+func (p *Provisioner) findRoom(count int) {
+	if p.taken == nil && p.reserved != nil && p.nextPort+count-1 > maxPort {
+		p.taken = map[int]bool{}
+		for _, n := range p.reserved {
+			p.taken[PortOf(n.Address)], p.taken[PortOf(n.Admin)] = true, true
+		}
+		for _, url := range p.Operator.Network.Gateways {
+			p.taken[PortOf(url[strings.LastIndex(url, "/")+1:])] = true
+		}
+		// It goes by the version, so that a node seldom gets the ports of one that has only just left.
+		p.nextPort = DefaultBasePort + 3*int(p.Operator.Roster.Version%reusedRuns)
+	}
+	for port := p.nextPort; port < p.nextPort+count; port++ {
+		if p.taken[port] {
+			p.nextPort = port + 1
+		}
+	}
 }
 
 // Spread reports whether the network runs on many machines. Only then do its
@@ -48,11 +75,16 @@ func (p *Provisioner) Spread() bool { return p.Operator.Network.CA != "" }
 
 // ClientURL takes a port for the clients of a gateway that they know by name.
 func (p *Provisioner) ClientURL(name string) string {
+	p.findRoom(3) // the gateway's own two follow
 	p.nextPort++
+	return p.url(name, p.nextPort-1)
+}
+
+func (p *Provisioner) url(name string, port int) string {
 	if p.Spread() {
-		return "https://" + address(name, p.nextPort-1)
+		return "https://" + address(name, port)
 	}
-	return "http://" + address(loopback, p.nextPort-1)
+	return "http://" + address(loopback, port)
 }
 
 // UsualURL is the URL that a gateway got if it was added with no other name than its host's.
@@ -60,9 +92,7 @@ func (p *Provisioner) UsualURL(gateway roster.Node) string {
 	if gateway.Removed() {
 		return ""
 	}
-	other := *p
-	other.nextPort = PortOf(gateway.Address) - 1
-	return other.ClientURL(HostOf(gateway))
+	return p.url(HostOf(gateway), PortOf(gateway.Address)-1)
 }
 
 // URLsInUse returns the URLs that the operator's network file, which has one for each
@@ -87,7 +117,7 @@ func (p *Provisioner) Public() *proof.Network {
 // Locate gives n two ports of its own on host, and that machine's site. On a local network
 // host needs no name, and n keeps its site unless host names one.
 func (p *Provisioner) Locate(n *roster.Node, host Host) error {
-	if p.nextPort+1 > maxPort {
+	if p.findRoom(2); p.nextPort+1 > maxPort {
 		return errors.New("the nodes need more ports than remain above the base port")
 	}
 	if p.Spread() {
@@ -102,7 +132,7 @@ func (p *Provisioner) Locate(n *roster.Node, host Host) error {
 
 // SkipBusyPorts moves a local network on to count ports that no other program holds.
 func (p *Provisioner) SkipBusyPorts(count int) {
-	for !p.Spread() && p.nextPort < maxPort && !portsFree(p.nextPort, count) {
+	for p.findRoom(count); !p.Spread() && p.nextPort < maxPort && !portsFree(p.nextPort, count); p.findRoom(count) {
 		p.nextPort++
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -201,12 +202,27 @@ func TestImpossibleSizesAreRefused(t *testing.T) {
 	}
 }
 
-func TestANodeThatJoinsNeedsTwoPorts(t *testing.T) {
+func TestNodesGetFreePortsAfterTheLastIsUsed(t *testing.T) {
 	o := options(t)
 	o.BasePort = maxPort + 1 - o.withDefaults().ports()
 	operator, _ := made(t, o)
-	if err := NewProvisioner(operator).Locate(new(roster.NewNode(roster.Aggregator, 1, 0)), Host{}); err == nil {
-		t.Error("a node got a port past the last")
+	for move := range 40_000 {
+		p, next := NewProvisioner(operator), operator.Roster.Next()
+		n := &next.Nodes[move*move%len(next.Servers())] // some never move, and so keep the last ports
+		if move%1000 == 0 {
+			url := p.ClientURL(loopback)
+			operator.Network.Gateways = append(operator.Network.Gateways, url)
+		}
+		if err := p.Locate(n, Host{}); err != nil {
+			t.Fatalf("move %d: %v", move, err)
+		}
+		for _, address := range []string{n.Address, n.Admin} {
+			held := func(other roster.Node) bool { return other.Address == address || other.Admin == address }
+			if PortOf(address) > maxPort || slices.ContainsFunc(operator.Roster.Nodes, held) || slices.Contains(operator.Network.Gateways, "http://"+address) {
+				t.Fatalf("move %d gets %s", move, address)
+			}
+		}
+		operator.Roster = next
 	}
 }
 

@@ -88,6 +88,11 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 		if returns && !o.EverSat(seat, key) { // a newcomer whose first try was called off
 			return planRetry(o, d, name, public, host)
 		}
+		for other := range roster.Seats { // the roster lists only the last keys of each
+			if o.EverSat(other, key) {
+				return fmt.Errorf("%s has already used that key: give each node a new key of its own", roster.CertifierName(other))
+			}
+		}
 		if key == (proof.PublicKey{}) {
 			public = d.Provisioner.NewKey(name)
 		}

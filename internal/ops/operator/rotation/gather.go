@@ -171,7 +171,7 @@ func keepKnown(ctx context.Context, o *operator.Operator, f *findings, keep []st
 	for _, held := range f.rosters {
 		for _, n := range held.Nodes {
 			mine, _ := f.own.Node(n.Name)
-			if !f.isStranger(n) {
+			if !f.isStranger(n) || mine.HasForgotten(n) {
 				continue
 			}
 			var known bool

@@ -12,10 +12,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// A thief may have used up the versions, the ports, or a name's former keys. These bounds leave room.
+// A thief may have used up the versions, or filled the roster. These bounds leave room.
 const (
 	maxHonestVersion = 1 << 32
-	maxKeptPort      = 60000
 	maxKeptKeys      = roster.MaxFormerKeys * 3 / 4
 	maxKeptCancelled = roster.MaxCancelled * 3 / 4
 )
@@ -34,6 +33,7 @@ func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 	for _, key := range trust.FormerKeys[:min(len(trust.FormerKeys), roster.MaxFormerKeys)] {
 		self.FormerKeys = append(self.FormerKeys, key[:])
 	}
+	self.ForgottenKeys = uint64(len(trust.FormerKeys) - len(self.FormerKeys))
 	m.next.Put(self)
 	for _, n := range m.next.Nodes {
 		for _, key := range n.Keys() {
@@ -170,12 +170,9 @@ func (m *merger) addReplica(n roster.Node, usurped bool) {
 		}
 		n.Key = unheldKey()
 	}
-	n.FormerKeys = nil
+	n.FormerKeys, n.ForgottenKeys = nil, 0
 	if setup.CheckHostName(setup.HostOf(n)) != nil {
 		n.Address = nowhere // a host also names a folder
-	}
-	if setup.PortOf(n.Admin) > maxKeptPort {
-		n.Admin = "" // the ports of later nodes follow the highest admin port
 	}
 	m.next.Reinstate(n)
 }
@@ -227,7 +224,7 @@ func (m *merger) addCancelled(held *roster.Roster) {
 	}
 }
 
-// addFormerKeys keeps the keys that may have signed what certifiers and replicas have stored.
+// addFormerKeys keeps the keys that may have signed what certifiers and replicas have stored, or notes that some are missing.
 func (m *merger) addFormerKeys(held *roster.Roster) {
 	for _, theirs := range slices.Concat(held.Certifiers(), held.Aggregators()) {
 		n, listed := m.next.Node(theirs.Name)
@@ -239,6 +236,9 @@ func (m *merger) addFormerKeys(held *roster.Roster) {
 		for _, key := range newestFirst {
 			if len(n.FormerKeys) < maxKeptKeys && m.take(key) {
 				n.FormerKeys = append(n.FormerKeys, key)
+			}
+			if !n.Had(key) || theirs.ForgottenKeys > 0 { // their count may be a thief's, and is not taken over
+				n.ForgottenKeys = max(n.ForgottenKeys, 1)
 			}
 		}
 		m.next.Put(n)

@@ -25,7 +25,6 @@ func (f *findings) leaveOutUnseen(present []config.Folder) (advice []string) {
 			continue
 		}
 		switch {
-		case len(n.FormerKeys) >= maxKeptKeys: // one more could make the roster malformed
 		case n.Role == roster.Aggregator:
 			replicas := f.own.Replicas(n.Shard)
 			if unseen := slices.DeleteFunc(slices.Clone(replicas), seen); 2*len(unseen) >= len(replicas) {
