@@ -41,6 +41,7 @@ func (a *Admitter) Review() flow.Verdict {
 	}
 	if len(a.batches) > 0 {
 		load.Uncertified = now - max(a.batches[0].ProposedAt, a.began)
+		load.Inherited = a.batches[0].ProposedAt < a.began
 	}
 	if a.cfg.Strained() {
 		load.Memory = 1

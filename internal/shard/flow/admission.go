@@ -35,6 +35,8 @@ type Load struct {
 	Queued int
 	// RoundsUsed is how many of its ten have been sealed without the oldest spend.
 	RoundsUsed int
+	// Inherited is whether an earlier leader logged that spend.
+	Inherited bool
 	// Memory is the share in use of what spends in flight may take.
 	Memory float64
 }
@@ -81,10 +83,11 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
 	marking := c.gauges.markDistance()            // no step can take a spend until it is marked
 	own := float64(load.Queued)
-	if own > usual*round && c.window.age(now) > c.allowed() && load.RoundsUsed > 1 {
+	if own > usual*round && c.window.age(now) > c.allowed() && (load.RoundsUsed > 1 || load.Inherited && load.Log-marking > flightTime) {
 		// With a round's work waiting and the steps late, what is being attested is all that can be. The usual
 		// rate is a peak, and fades slowly. It is believed by half, as a step that is about to land does not show yet.
 		// Until a spend has missed a round this may be a sick leader, which would refuse spends and so keep the lead.
+		// But if it inherited its backlog and its marks are late too, a move has been tried and has not helped.
 		capacity = max(c.window.attested.at(now), usual/2)
 		if !flooded && c.gauges.bareQuorum(now) {
 			// Any one seat's bad moment then looks just the same. So this guess alone only holds spends to the usual rate.

@@ -178,6 +178,21 @@ func TestALongQueueBehindLateStepsIsJudgedByWhatIsBeingAttested(t *testing.T) {
 	}
 }
 
+func TestAnInheritedQueueIsJudgedSoAtOnceOnlyIfTheLogIsLateToo(t *testing.T) {
+	for load, want := range map[Load]float64{
+		{Queued: 12_000, RoundsUsed: 1, Log: 400 * ms, Inherited: true}: 10_000,
+		{Queued: 12_000, RoundsUsed: 1, Log: 400 * ms}:                  20_000,
+		{Queued: 12_000, RoundsUsed: 1, Inherited: true}:                20_000,
+	} {
+		c := busy()
+		c.Land(c.Launch(6000, start), start)
+		c.Launch(10, start-300*ms)
+		if v := c.Review(load, start); !near(v.Rate, want) {
+			t.Errorf("%+v gives %+v", load, v)
+		}
+	}
+}
+
 func TestOnFiveSeatsALateRoundRefusesNothingUntilTwoRoundsOfWorkWait(t *testing.T) {
 	for queued, refuses := range map[int]bool{14_000: false, 20_000: false, 28_000: true} {
 		c := busy()
