@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -258,6 +259,34 @@ func pollAsANewcomer(t *testing.T, crowded bool) {
 		}
 		if result, err := newcomer().Lookup(t.Context(), spend.StateID(), 0); result.Outcome != client.Spent {
 			t.Fatalf("got %v: %v", result.Outcome, err)
+		}
+	})
+}
+
+func TestAClientRestsAfterALateRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		makeBusy(n.Start(0, gateway.Config{}))
+		c, _ := client.New(n.Public(), client.Options{Calls: client.HTTPS, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			time.Sleep(time.Second)
+			return n.Dial(ctx, network, address)
+		}})
+		defer c.Close()
+		// reaching returns how many of 50 spends reach the gateway.
+		reaching := func() int {
+			before := gateway.Refusals()
+			var calls sync.WaitGroup
+			for i := range 50 {
+				calls.Go(func() { _, _ = c.Spend(t.Context(), n.Spend(i, "bob")) })
+			}
+			calls.Wait()
+			return gateway.Refusals() - before
+		}
+		reaching()
+		atOnce := reaching()
+		time.Sleep(350 * time.Millisecond)
+		if later := reaching(); atOnce > 0 || later < 10 {
+			t.Fatalf("%d were sent at once, and %d a little later", atOnce, later)
 		}
 	})
 }

@@ -473,7 +473,7 @@ func (r *Request) refused(now Time, i int, e *Event) {
 	case e.Busy && e.HTTPSRoom && r.mayFallBack():
 		r.roomAt = t.gateway
 	case e.Busy:
-		r.throttle(t.gateway).noteBusy(now, e.RetryAfter)
+		r.throttle(t.gateway).noteBusy(now, &t, e.RetryAfter)
 	case t.carrier == Stream && r.isOverRate():
 		r.client.pace.noteRefused(now)
 	}

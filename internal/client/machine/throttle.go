@@ -15,6 +15,7 @@ import (
 //
 // Refusals must pay for each request that is held back, so that a gateway which is busy for a moment loses
 // at most half as many again. One that keeps refusing would refuse those too, so the price doubles each priceEvery.
+// It doubles too for a call that is refused that late, which shows a queue of unread calls.
 type throttle struct {
 	mu           sync.Mutex
 	open, window int
@@ -28,7 +29,7 @@ type throttle struct {
 const (
 	priceEvery, maxDoublings = 150 * time.Millisecond, 7
 	// busyFor is longer than a round, as a gateway in a surge may refuse only once in each. In that time
-	// without a refusal the window doubles. It grows by one in each second too, so that an empty one opens.
+	// without a refusal the window doubles. It grows by one in each second too. An empty one, which could not double, rises to one.
 	busyFor = 2 * time.Second
 )
 
@@ -40,13 +41,17 @@ func (t *throttle) count(change int) {
 }
 
 // noteBusy takes the refusal of a try, once that has closed.
-func (t *throttle) noteBusy(now Time, retryAfter time.Duration) {
+func (t *throttle) noteBusy(now Time, refused *try, retryAfter time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now >= t.busyUntil {
 		t.busyFrom, t.paid = now, 0
 	}
-	t.paid += 1 << min(max(now-t.busyFrom, 0)/priceEvery, maxDoublings)
+	doublings := max(now-t.busyFrom, 0) / priceEvery
+	if refused.carrier == HTTPS && refused.stage != opening && now-refused.sentAt >= priceEvery {
+		doublings++
+	}
+	t.paid += 1 << min(doublings, maxDoublings)
 	t.window, t.busyUntil, t.retryAfter = t.open, now+busyFor, retryAfter
 }
 
@@ -56,7 +61,7 @@ func (t *throttle) holds(now Time) (held bool, retryAfter time.Duration) {
 	defer t.mu.Unlock()
 	calm := (now - t.busyUntil + busyFor).Seconds()
 	spells := calm / busyFor.Seconds()
-	held = t.paid > 0 && float64(t.open+1) > float64(t.window)*math.Exp2(spells*spells)+calm
+	held = t.paid > 0 && float64(t.open+1) > max(float64(t.window), min(spells, 1))*math.Exp2(spells*spells)+calm
 	if held {
 		t.paid -= 2
 	}

@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	// A try that is still opening after this long gets another beside it. A shorter wait
-	// would double the Hellos of ordinary phones as soon as a link had a short queue each way.
-	helloWait, handshakeWait = 150 * time.Millisecond, 400 * time.Millisecond
+	// A try that is still opening after this long gets another beside it.
+	helloWait, handshakeWait = 125 * time.Millisecond, 400 * time.Millisecond
 	// blockedAfter is how long datagrams may draw nothing at all before HTTPS is opened beside them.
 	blockedAfter = 600 * time.Millisecond
 	// blockedFor is how long a client then starts its requests by HTTPS.

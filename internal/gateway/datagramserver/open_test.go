@@ -3,7 +3,6 @@ package datagramserver_test
 import (
 	"math"
 	"testing"
-	"time"
 
 	"keelstone.example/keelstone/test/known"
 )
@@ -32,9 +31,4 @@ func TestOpenManyTokensAtManyAddressesCannotPretendThatTheLinkIsFull(t *testing.
 			t.Errorf("the gateway admitted only %.0f requests a second", rate)
 		}
 	})
-}
-
-func TestOpenALostHelloIsRepeatedAsSoonAsAnyOtherDatagram(t *testing.T) {
-	known.Skip(t)
-	requireCheapLosses(t, 125*time.Millisecond)
 }

@@ -62,9 +62,7 @@ func TestALookupSaysThatASpendIsPending(t *testing.T) {
 	})
 }
 
-func TestAnyOneLossCostsLittle(t *testing.T) { requireCheapLosses(t, 150*time.Millisecond) }
-
-func requireCheapLosses(t *testing.T, secondHello time.Duration) {
+func TestAnyOneLossCostsLittle(t *testing.T) {
 	// A hello, a key, a request, a notice and two parts of the proof.
 	for nth := range 6 {
 		scenario(t, 1, func(t *testing.T, a *air) {
@@ -72,7 +70,7 @@ func requireCheapLosses(t *testing.T, secondHello time.Duration) {
 			// The round closes as soon as a spend that met a loss can be in it.
 			closes := 3*oneWay + 125*time.Millisecond + slack
 			if nth < 2 {
-				closes = 3*oneWay + secondHello + roundTrip + slack // the second Hello is bare, and draws a Retry first
+				closes += roundTrip // the second Hello is bare, and draws a Retry first
 			}
 			_, took := a.spend(a.client(client.Options{}), 1, client.Certified, closes)
 			a.within(fmt.Sprint("a spend that lost datagram ", nth), took, closes+oneWay+roundTrip+20*time.Millisecond+slack)

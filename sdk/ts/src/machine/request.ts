@@ -271,11 +271,12 @@ export class Machine extends Course {
   }
 
   #refused(t: Try, { refusal, retryAfterMs, busy, notLogged, httpsRoom }: Refused): void {
+    const callTookMs = t.carrier === "https" && t.stage !== "opening" ? this.now - t.sentAt : 0;
     this.close(t);
     [this.refusal, this.retryAfterMs, this.busy] = [refusal, retryAfterMs, busy];
     if (busy) {
       if (httpsRoom && this.mayFallBack) this.roomAt = t.gateway;
-      else this.throttle(t.gateway).noteBusy(this.now, retryAfterMs);
+      else this.throttle(t.gateway).noteBusy(this.now, callTookMs, retryAfterMs);
       [this.#busyCount, this.cursor, this.left] = [this.#busyCount + 1, t.gateway + 1, this.gateways - 1];
     } else if (t.carrier === "stream" && this.isOverRate) {
       this.memory.pace.noteRefused(this.now);

@@ -7,7 +7,7 @@ export interface Policy {
 }
 
 /** A try that is still opening after this long gets another beside it. */
-export const HELLO_MS = 150;
+export const HELLO_MS = 125;
 export const HANDSHAKE_MS = 400;
 /** How long datagrams may draw nothing at all before HTTPS is opened beside them. */
 export const BLOCKED_AFTER_MS = 600;
