@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/gateway/access"},
 	{"internal/gateway/admission"},
 	{"internal/gateway/dispatch"},
-	{"internal/gateway/absence", "internal/gateway/fresh"},
+	{"internal/gateway/fresh"},
 	{"internal/gateway/netview"},
 	{"internal/gateway/clock", "internal/gateway/fair", "internal/gateway/meters"},
 	{"internal/sequencer", "internal/certifier/check"},

@@ -101,10 +101,6 @@ var passes = map[string]bool{}
 
 // catchDirectly requires a bug's test to pass without it, and to fail with it.
 func catchDirectly(b bug, binary string) error {
-	args := []string{"-test.v", "-test.run", "^" + b.test + "$"}
-	if b.folder == vouch {
-		args = append(args, "-seeds", "10") // as in .ci/run
-	}
 	for _, edits := range [][]overlay.Edit{nil, b.edits} {
 		if edits == nil && passes[b.folder+b.test] {
 			continue
@@ -112,7 +108,7 @@ func catchDirectly(b bug, binary string) error {
 		if err := overlay.BuildTest(binary, b.folder, edits); err != nil {
 			return err
 		}
-		out, _ := exec.Command(binary, args...).Output() // the verdict is in the output
+		out, _ := exec.Command(binary, "-test.v", "-test.run", "^"+b.test+"$").Output() // the verdict is in the output
 		want := "--- PASS: "
 		if edits != nil {
 			want = "--- FAIL: "

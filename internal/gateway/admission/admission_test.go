@@ -226,6 +226,30 @@ func TestSpendsAreAdmittedAsFastAsAnswersLeave(t *testing.T) {
 	}
 }
 
+func TestALateQueueIsWorkedOffWhileAnOverloadLasts(t *testing.T) {
+	o := observer{Controller: newController()}
+	if o.play(spell{late, 80_000, 0, 10_000, 10 * time.Second}); o.inFlight < 5000 || o.inFlight > 11_000 {
+		t.Errorf("%d are in flight, and 10,000 a second finish", o.inFlight)
+	}
+}
+
+func TestAnOverloadStaysLimitedThoughAnswersQueueOnlyHalfTheTime(t *testing.T) {
+	o, longQueue := observer{Controller: newController()}, admission.Signs{Answers: 800 * time.Millisecond}
+	o.play(spell{longQueue, 20_000, 0, 10_000, 3 * time.Second})
+	if refused := o.play(spell{spends: 20_000, lasting: time.Second}, spell{longQueue, 20_000, 0, 10_000, time.Second}); refused < 20_000 || refused > 30_000 {
+		t.Errorf("%d of 40,000 were refused, and 10,000 finished", refused)
+	}
+}
+
+func TestNothingIsRefusedSoonAfterTheQueueHasGone(t *testing.T) {
+	o := observer{Controller: newController()}
+	o.play(spell{admission.Signs{Answers: 800 * time.Millisecond}, 20_000, 0, 10_000, 3 * time.Second})
+	calm := spell{spends: 20_000, polls: 20_000, finished: 40_000, lasting: 1600 * time.Millisecond}
+	if o.play(calm); !math.IsInf(o.Rate(), 1) || o.play(calm) > 0 {
+		t.Errorf("the rate is %.0f", o.Rate())
+	}
+}
+
 func TestLookupsGetTheRoomThatSpendsLeave(t *testing.T) {
 	o := observer{Controller: newController()}
 	for _, c := range []struct {

@@ -189,6 +189,9 @@ func (n *network) goBack(holder string, late time.Duration) {
 	}
 }
 
+// archivedWithin is how soon after its certificate a round must be in the archive.
+const archivedWithin = 150 * time.Millisecond
+
 // lastArchived returns the last round of which the archive has a trace, while that is down.
 func (n *network) lastArchived() uint64 {
 	n.archive.SetDown(false)
@@ -218,9 +221,13 @@ func (n *network) giveWord() {
 func TestSnapshotsCertifyNothingThatOneHolderRemembers(t *testing.T) {
 	eachSeed(t, func(n *network, holder string) {
 		var told uint64                                    // the newest round whose announcement to the holder was not lost, or that the archive has a trace of
+		var certifiedAt time.Duration                      // the newest round was
 		mayMiss := !strings.HasPrefix(holder, "certifier") // a certifier has its lock
 		n.Hook = func(p *simloop.Packet) {
-			n.observe(p)
+			before := n.newest
+			if n.observe(p); n.newest != before {
+				certifiedAt = n.Elapsed()
+			}
 			if m, ok := p.Message.(*wire.Certified); ok && (!mayMiss || p.To.Name == holder && !p.Drop) {
 				told = max(told, m.Round.Header.Round)
 			}
@@ -229,7 +236,9 @@ func TestSnapshotsCertifyNothingThatOneHolderRemembers(t *testing.T) {
 		n.goBack(holder, late)
 		n.Hook = n.observe
 		if holder == theArchive {
-			told = n.lastArchived()
+			if told = n.lastArchived(); n.Elapsed()-certifiedAt > archivedWithin {
+				told = n.newest
+			}
 		}
 		remembered := n.newest
 		// Only the last round is excused, and only if the holder was never told of it. Then no disk has it.
