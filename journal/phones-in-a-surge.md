@@ -12,7 +12,7 @@ That guess was wrong. These are from the simulated town, at 1,000 requests a sec
 | 1% each way | 1,168, 1,610 | 1,025, 1,535 |
 | The same, with a Hello repeated after 125 ms and not 150 | 1,170, 1,598 | 1,026, 1,539 |
 
-A loss that costs 200 ms passes the p99 only for the oldest fifth of a round's spends. So all losses add 26 ms, beside the 120 that a new phone's two round trips must. The quicker Hello gains nothing that shows. It took a link full of bytes from 89% to 80%, and one full of packets from 96% of its room to none. **So 150 ms stays,** and its open test with it.
+A loss that costs 200 ms passes the p99 only for the oldest fifth of a round's spends. So all losses add 26 ms, beside the 120 that a new phone's two round trips must. The quicker Hello gains nothing that shows. It took a link full of bytes from 89% to 80%, and one full of packets from 96% of its room to none. So 150 ms stayed, while the link had that control. [The merge](work-set-aside.md) dropped the control, and **the wait is 125 ms again.**
 
 **The pace matters more.** While it is low, every proof of a round is nearly as late as the oldest, so every loss counts. It takes five seconds to rise. One lossy second in those left it rising by 7% a second, for half a minute. It now rises quickly again once it is a quarter past the pace that failed. By calculation that takes 10 s. Whether the run on many machines met such a second is not known.
 
