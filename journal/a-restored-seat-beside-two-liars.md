@@ -1,5 +1,7 @@
 # A restored seat beside two liars
 
+**The rule for marks below now holds only after `resume`.** It could [still lose a spend](forgotten-answers.md#why-four-peers-cannot-do), so a seat waits for five intact peers.
+
 **The problem.** The fault model allows two liars and any number of wiped, restored or copied nodes. Five seats sign each lock and mark. Let those be the two liars, a seat D and two honest holders. D is wiped, and the holders are cut off. D's [count](four-intact-seats.md) ends on the liars and the two seats that missed it all, and those five are a quorum that has forgotten.
 
 The simulation had not shown this, since its liars never called themselves intact, its restored seat did not know that it was restored, and two checks were eased in that mode. With those changed (theme 49), two wrong outcomes came within the first three seeds:

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAnUnsureSeatNamesWhatRoundsWaitForThroughAChangeOfSequencer(t *testing.T) {
-	r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
+	r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
 	silent := []string{"aggregator-0-2"}
 	r.Run(rounds.PausedAfter(r.Network.RoundLength))
 	r.send(sequencer, &r.open, &ballot.Renew{Awaited: []string{silent[0], subject}, Yields: true})

@@ -50,8 +50,9 @@ type Tally struct{ Merged, Intact int }
 
 // Inquiry asks a peer for its Knowledge.
 type Inquiry struct {
-	Nonce uint64 // differs at each start, so that an old answer does not count
-	Epoch uint32 // the asker knows the handovers up to it
+	Nonce uint64        // differs at each start, so that an old answer does not count
+	Epoch uint32        // the asker knows the handovers up to it
+	Sent  time.Duration `cbor:",omitempty"` // by the operator's own clock
 	// Suspend counts only from the operator.
 	Suspend *fence.Suspension `cbor:",omitempty"`
 }
@@ -76,6 +77,9 @@ type Knowledge struct {
 	// nothing. They are for the operator, who is looking for lost ones, and for skipUnheardShards.
 	Marking, Silent []uint16         `cbor:",omitempty"`
 	Suspended       fence.Suspension `cbor:",omitzero"`
+	// Sent, which is echoed, and Vector let the operator count suspensions: see fence/forgotten.go.
+	Sent   time.Duration `cbor:",omitempty"`
+	Vector fence.Vector  `cbor:",omitzero"`
 }
 
 type catchUp struct {
@@ -133,6 +137,9 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 	if !due {
 		return
 	}
+	if from.Role == roster.Certifier {
+		c.registry.Briefing(from.Index, m.Nonce)
+	}
 	handovers := c.trust.Handovers()
 	knowledge := &Knowledge{
 		Nonce: m.Nonce, Handovers: handovers[min(uint64(m.Epoch), uint64(len(handovers))):],
@@ -145,6 +152,7 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 		return
 	}
 	c.catchUp.heardOperator = true
+	knowledge.Sent, knowledge.Vector = m.Sent, c.registry.Vector()
 	if m.Suspend != nil {
 		c.registry.Suspend(*m.Suspend)
 	}
@@ -169,7 +177,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		return
 	}
 	c.catchUp.answered.Add(from.Index)
-	if m.Intact {
+	if suspendedAlike := c.intact() || c.registry.MergeSuspension(from.Index, m.Suspended); m.Intact && suspendedAlike {
 		c.catchUp.intact.Add(from.Index)
 		c.catchUp.doubted = c.shardsThat(func(shard uint16) bool {
 			return slices.Contains(c.catchUp.doubted, shard) || slices.Contains(m.Doubted, shard)
@@ -187,7 +195,6 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		c.catchUp.done = true
 		c.releaseStrandedLock()
 		c.registry.Activate()
-		c.askRecent()
 		c.skipUnheardShards(slices.Collect(maps.Values(c.catchUp.marking)))
 		c.catchUp.marking = nil
 		c.briefChecker()

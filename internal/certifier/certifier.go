@@ -7,6 +7,7 @@
 //   - No round gets a lock vote or a commit vote until the certificates that it stands on are synced.
 //   - Nothing is signed after a start until it has merged the state of five seats, its own
 //     included, of which four have intact data. State that parity cannot correct is lost state.
+//   - On doubtful data, it answers no replica until five intact peers have answered it, or its operator has spoken.
 //   - On doubtful data, it confirms nothing until it has a lock that was recorded since its start.
 //
 // The first format of the ballot file opens too. A promise in a term far over the
@@ -74,7 +75,7 @@ type Certifier struct {
 	offers   heldOffers
 
 	rejoining      rejoining
-	replacements   replacements
+	committedAt    time.Duration        // its last commit vote in a replica's ballot
 	doubtedAtStart []uint16             // see saved
 	instances      [roster.Seats]uint64 // of the last roster that it knew to have every move
 
@@ -129,7 +130,6 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 		c.storeMoves()
 		c.cfg.Floors.Tick()
 		c.crew.Tick()
-		c.askRecent()
 		c.callCandidates()
 		if c.catchUp.wantsMore() {
 			c.askAllBut(c.catchUp.intact)
@@ -176,8 +176,6 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		}
 	case *ballot.Renew:
 		c.onRenew(from, m)
-	case *ballot.Recent:
-		c.onRecent(m)
 	case *ballot.Open:
 		c.onOpen(from, m)
 	case *ballot.Prepare:

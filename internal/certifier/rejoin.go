@@ -9,8 +9,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// The count lets a seat on doubtful data vote, but two of its four intact seats may lie, and the other two may
-// have missed its lock. The sequencer's record makes up for that in a ballot, and fence/doubt.go protects the logs.
+// A seat on doubtful data may have voted for a lock that none of the peers that it has merged had yet, and that vote can still
+// make a quorum. The sequencer's record makes up for that in a ballot, and fence/forgotten.go does for marks and grants.
 // Nothing does in a confirmation, or when the seat is counted by a peer. So both wait until it has a lock that is recorded.
 //
 // To see a round go by is not enough: a liar can pass on an old one, and a deposed sequencer's requests can all be late.
@@ -64,7 +64,7 @@ func (c *Certifier) storedItsDoubt() bool {
 // before it serves their shard or grants a lease, or by the sequencer before it counts on the seat.
 func (c *Certifier) Awaited() []string {
 	names := append(c.registry.Awaited(), c.tenure.Awaited()...)
-	if !c.knowsTheReplicas() || !c.knowsItsLock() && c.paused() {
+	if !c.knowsTheReplicas() || c.registry.LacksPeers() || !c.knowsItsLock() && c.paused() {
 		names = append(names, c.unheard()...)
 		if c.env.Elapsed() < c.rejoining.awaitedUntil {
 			names = append(names, c.rejoining.awaited...)

@@ -15,15 +15,15 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// wipedRig has certifier 0 back on an empty disk, where it counts on seats 1 to 4. Seats 5 and 6 are out of
+// wipedRig has certifier 0 back on an empty disk, where it counts on so many peers, from seat 1. The rest are out of
 // its reach until reach is called, and then show it what edit adds.
-func wipedRig(t *testing.T, edit func(r *rig, seat int, m *Knowledge)) (r *rig, reach func()) {
+func wipedRig(t *testing.T, peers int, edit func(r *rig, seat int, m *Knowledge)) (r *rig, reach func()) {
 	own, away := &standing{intact: true}, true
 	r = newRig(t, Config{Standing: own})
 	r.Hook = func(p *simloop.Packet) {
 		if m, ok := p.Clone().(*Knowledge); ok && p.To.Name == subject {
 			from, _ := r.Roster.Node(p.From.Name)
-			p.Message, p.Drop, m.Intact = m, away && from.Index > 4, true
+			p.Message, p.Drop, m.Intact = m, away && from.Index > peers, true
 			edit(r, from.Index, m)
 		}
 	}
@@ -33,7 +33,6 @@ func wipedRig(t *testing.T, edit func(r *rig, seat int, m *Knowledge)) (r *rig, 
 	if r.restart(); !r.subject().mayVote() {
 		t.Fatal("four intact seats are not enough")
 	}
-	r.subject().registry.EndDoubt() // as the shards' leaders would
 	return r, func() {
 		away = false
 		r.Run(2 * inquireEvery)
@@ -60,9 +59,9 @@ func (r *rig) lockAndCommit() {
 	r.send(sequencer, r.commitOf(r.base), m)
 }
 
-// Two of the four may lie, and two have missed the rounds that the wiped seat locked.
+// None of the five may yet have locked what the wiped seat did.
 func TestAWipedSeatConfirmsNothingUntilItLocksANewRound(t *testing.T) {
-	r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
+	r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
 	poll := r.poller(roster.GatewayName(0))
 	wantNone := func(when string) {
 		t.Helper()
@@ -92,7 +91,7 @@ func (r *rig) marked() fence.Export {
 }
 
 func TestAWipedSeatGoesOnAskingUntilFiveIntactPeersHaveAnswered(t *testing.T) {
-	r, reach := wipedRig(t, func(r *rig, seat int, m *Knowledge) {
+	r, reach := wipedRig(t, 4, func(r *rig, seat int, m *Knowledge) {
 		if seat > 4 {
 			m.Fence = r.marked()
 		}
@@ -112,8 +111,8 @@ func TestAWipedSeatGoesOnAskingUntilFiveIntactPeersHaveAnswered(t *testing.T) {
 
 // Were it intact, a restart would count it as a seat that never had the mark.
 func TestAWipedSeatHasNotRecoveredWhileAMarkIsOnlyHearsay(t *testing.T) {
-	r, reach := wipedRig(t, func(r *rig, seat int, m *Knowledge) {
-		if seat > 2 {
+	r, reach := wipedRig(t, 5, func(r *rig, seat int, m *Knowledge) {
+		if seat > 3 {
 			m.Fence = r.marked()
 		}
 	})
@@ -123,22 +122,24 @@ func TestAWipedSeatHasNotRecoveredWhileAMarkIsOnlyHearsay(t *testing.T) {
 	if len(r.poller(roster.GatewayName(0))(1)) == 0 {
 		t.Error("a shard that is down keeps it from confirming")
 	}
-	if reach(); !r.subject().Recovered() {
+	reach()
+	r.subject().askPeers()
+	if r.Run(inquireEvery); !r.subject().Recovered() {
 		t.Fatal("it has not recovered, though three peers vouch for the mark")
 	}
 }
 
 // Were it intact, a restart would have it grant leases by a roster that may lack a move.
 func TestAWipedSeatHasNotRecoveredWhileItMayHaveForgottenAMove(t *testing.T) {
-	r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
+	r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
 	edit, away := r.Hook, true
 	r.Hook = func(p *simloop.Packet) {
 		edit(p)
 		_, relayed := p.Message.(*wire.SeatRelay)
-		p.Drop = p.Drop || away && p.To.Name == subject && (relayed || slices.Contains([]string{"certifier-5", "certifier-6", follower}, p.From.Name))
+		_, briefs := p.Message.(*Knowledge)
+		p.Drop = p.Drop || away && !briefs && p.To.Name == subject && (relayed || slices.Contains([]string{"certifier-5", "certifier-6", follower}, p.From.Name))
 	}
 	r.restart()
-	r.subject().registry.EndDoubt()
 	if r.prepareAndLock(); !r.subject().knowsItsLock() || r.subject().Recovered() {
 		t.Fatalf("it knows its lock: %v, and has recovered: %v", r.subject().knowsItsLock(), r.subject().Recovered())
 	}
@@ -181,7 +182,7 @@ func TestRequestsFromBeforeItsStartDoNotEndASeatsDoubt(t *testing.T) {
 		"all of one deposed sequencer": func(*rig) {},
 		"of two ballots":               func(r *rig) { r.openBallot(2) },
 	} {
-		r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
+		r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
 		r.prepare(r.child(0))
 		between(r)
 		r.heard = nil // the requests that follow were made before any of these answers
@@ -193,7 +194,7 @@ func TestRequestsFromBeforeItsStartDoNotEndASeatsDoubt(t *testing.T) {
 }
 
 func TestTheOperatorsWordLetsAWipedSeatConfirmNothing(t *testing.T) {
-	r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
+	r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
 	*r.subject().cfg.Standing.(*standing) = standing{excused: true, waived: []string{"the count"}}
 	poll := r.poller(roster.GatewayName(0))
 	if got := poll(1); got != nil {
@@ -201,5 +202,23 @@ func TestTheOperatorsWordLetsAWipedSeatConfirmNothing(t *testing.T) {
 	}
 	if r.prepareAndLock(); poll(1) == nil {
 		t.Fatal("it has locked a new round, and signs nothing")
+	}
+}
+
+// A shard that is suspended must accept nothing, though one of the five that stored that is wiped.
+func TestAWipedSeatCountsNoPeerWhoseSuspensionItLacks(t *testing.T) {
+	for showing, want := range map[int]struct{ counted, suspended bool }{0: {true, false}, 2: {false, false}, 3: {true, true}} {
+		r, reach := wipedRig(t, 4, func(r *rig, seat int, m *Knowledge) {
+			if seat >= roster.Seats-showing && (seat > 4 || r.subject().catchUp.done) {
+				m.Suspended = fence.Suspension{Roster: r.Roster.Version, Shards: []uint16{1}}
+			}
+		})
+		r.subject().catchUp.intact &^= 1 << 4 // so that it is asked again
+		reach()
+		r.Run(time.Second)
+		seat := r.subject()
+		if counted, suspended := seat.knowsTheReplicas(), seat.registry.Suspended().Covers(r.Roster.Version, 1); counted != want.counted || suspended != want.suspended {
+			t.Errorf("with %d peers that show a suspension, it heeds replicas: %v, and has suspended the shard: %v", showing, counted, suspended)
+		}
 	}
 }

@@ -1,26 +1,22 @@
 package certifier
 
 import (
-	"time"
-
-	"keelstone.example/keelstone/internal/cluster/loop"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
 )
 
-// replacements is a seat's part in shutting out replicas that were replaced: see ballot/recent.go.
-type replacements struct {
-	committedAt time.Duration // its last commit vote in a replica's ballot
-	ruledOut    bool          // it has forgotten none
-	nextAsk     time.Duration
-}
+// Replicas that were replaced may run on behind a cut, with two liars and two seats that missed the new roster. A seat that
+// has lost that roster would be their fifth, and all that they could show it is also true of a network with two dead seats.
+// So it heeds no replica until five intact peers have answered it, or its operator has spoken. Two waits, each of
+// fence.Silence, also keep the old replicas' last round and their successors' first apart:
+//
+//  1. A seat heeds the operator's ballots only once it has cast no commit vote in a replica's for that long.
+//  2. A replica that has taken another's name, or may have joined its shard, keeps no record and no log until six seats know
+//     of it, or five have for that long. A split waits in the same way for most of its new replicas.
 
 // knowsTheReplicas reports whether the seat can have had no part in a round that was certified without the replicas that it knows.
 // Every node's answer does not show that: three restored seats can be all the honest ones that knew of their successors.
-func (c *Certifier) knowsTheReplicas() bool {
-	return c.replacements.ruledOut || c.knowsItsLock() || c.catchUp.intact.Quorum()
-}
+func (c *Certifier) knowsTheReplicas() bool { return c.knowsItsLock() || c.catchUp.intact.Quorum() }
 
 // heardEveryone reports whether all that is known to remember rounds has shown its newest.
 func (c *Certifier) heardEveryone() bool {
@@ -29,22 +25,9 @@ func (c *Certifier) heardEveryone() bool {
 
 func (c *Certifier) heardEveryPeer() bool { return c.catchUp.answered.Len() == proof.CommitteeSize-1 }
 
-// leftTheReplicas reports whether no candidate can still call a round recent that this seat has voted for.
+// leftTheReplicas reports whether the first wait is over.
 func (c *Certifier) leftTheReplicas() bool {
-	return c.env.Elapsed()-c.replacements.committedAt >= fence.Silence(c.env.Network.RoundLength)
-}
-
-func (c *Certifier) askRecent() {
-	if now := c.env.Elapsed(); c.catchUp.done && now >= c.replacements.nextAsk && !c.knowsTheReplicas() {
-		c.replacements.nextAsk = now + inquireEvery
-		loop.Broadcast(c.env, c.env.Roster().Candidates(), &ballot.AskRecent{Nonce: c.catchUp.nonce})
-	}
-}
-
-func (c *Certifier) onRecent(m *ballot.Recent) {
-	if m.Nonce == c.catchUp.nonce && m.Roster <= c.env.Roster().Version {
-		c.replacements.ruledOut = true
-	}
+	return c.env.Elapsed()-c.committedAt >= fence.Silence(c.env.Network.RoundLength)
 }
 
 // unheard names those who keep an unsure seat from counting, whatever the holders of the record say.
@@ -56,7 +39,7 @@ func (c *Certifier) unheard() (names []string) {
 		names = append(names, c.cfg.Standing.Unheard()...)
 	}
 	for _, peer := range c.env.Roster().Certifiers() {
-		if peer.Name != c.env.Name && !c.catchUp.intact.Has(peer.Index) && !c.knowsTheReplicas() {
+		if peer.Name != c.env.Name && !c.catchUp.intact.Has(peer.Index) && !c.excused() {
 			names = append(names, peer.Name)
 		}
 	}

@@ -56,8 +56,6 @@ func newRig(t testing.TB, cfg Config) *rig {
 			switch m := m.(type) {
 			case *wire.InstancesRequest:
 				r.Node(n.Name).Env.Send(from.Name, m.Answer(r.Roster, true))
-			case *ballot.AskRecent:
-				r.Node(n.Name).Env.Send(from.Name, &ballot.Recent{Nonce: m.Nonce, Roster: r.Roster.Version})
 			case *ballot.Vacant, *wire.SeatRelay, *wire.Disconnected: // which answer nothing that a test asks
 			default:
 				if from.Name == subject {

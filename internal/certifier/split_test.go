@@ -42,7 +42,7 @@ func TestASplitGetsNoVoteBeyondTheRoundsInFlight(t *testing.T) {
 }
 
 func TestAWipedSeatIsUnsureUntilItHasTheRosterThatItsLockNames(t *testing.T) {
-	r, _ := wipedRig(t, func(*rig, int, *Knowledge) {})
+	r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
 	calledOff := r.Roster.Next()
 	calledOff.Cancelled = []uint16{2}
 	r.edition = calledOff.CancelEdition()

@@ -234,7 +234,7 @@ func (c *Certifier) commitVote(m *ballot.Commit, kept uint64) error {
 		c.rejoining.noteRecord(m.Prepared.Rank())
 	}
 	if m.Open.Owner != roster.OperatorName {
-		c.replacements.committedAt = c.env.Elapsed()
+		c.committedAt = c.env.Elapsed()
 	}
 	vote := &ballot.CommitVote{Reply: c.reply(c.open), Round: m.Prepared.Block.Header.Round, Signatures: c.signatures(statements), Kept: kept}
 	c.env.Send(c.open.Owner, vote)

@@ -48,9 +48,8 @@ type Candidate struct {
 	cfg    Config
 	holder holder
 
-	knownTo    knownTo
-	newKey     ed25519.PublicKey // its own, if it has taken another's name or may have joined its shard, and may have yet to wait
-	roundAfter loop.Moment       // a round has got its commit votes since
+	knownTo knownTo
+	newKey  ed25519.PublicKey // its own, if it has taken another's name or may have joined its shard, and may have yet to wait
 
 	sequencer *Sequencer // nil unless it runs one
 	defeats   int        // how often in a row it has stood in vain
@@ -121,8 +120,6 @@ func (c *Candidate) Handle(from roster.Node, m any) bool {
 	c.knownTo.note(from, m, c.env.Elapsed())
 	c.reviewWait()
 	switch m := m.(type) {
-	case *ballot.AskRecent:
-		c.onAskRecent(from.Name, m)
 	case *wire.InstancesRequest:
 		if c.born() {
 			c.env.Send(from.Name, m.Answer(c.env.Roster(), c.holder.process.Sure && !c.host.Outdated()))
@@ -231,7 +228,7 @@ func (c *Candidate) onRead(from string, m *Read) {
 		return
 	}
 	c.heardFrom(from)
-	found := &Found{Bid: m.Bid, Process: c.holder.present(), Record: c.holder.Record}
+	found := &Found{Bid: m.Bid, Process: c.holder.process, Record: c.holder.Record}
 	if latest := c.host.Latest(); !latest.Thin() {
 		known := progress{network: c.env.Network}
 		if known.catchUp(c.host); latest.Header.Round > m.Round {
@@ -272,13 +269,10 @@ func (c *Candidate) onWrite(from string, m *Write) {
 	c.quickest = m.Quickest
 	if m.Vouches == c.holder.process.Life {
 		c.holder.process.Sure = true
-		if m.After.Elapsed > c.roundAfter.Elapsed {
-			c.roundAfter = m.After
-		}
 	}
 	c.holder.whenSynced(func() {
 		delay, _ := c.host.Delay()
 		usual, _ := c.host.UsualDelay()
-		c.env.Send(from, &Written{Bid: m.Bid, Process: c.holder.present(), Serial: m.Record.Serial, Fit: c.fit() && !c.host.Outdated(), Delay: delay, UsualDelay: usual})
+		c.env.Send(from, &Written{Bid: m.Bid, Process: c.holder.process, Serial: m.Record.Serial, Fit: c.fit() && !c.host.Outdated(), Delay: delay, UsualDelay: usual})
 	})
 }

@@ -46,12 +46,6 @@ type holder struct {
 	waiting     []func() // for the next job
 }
 
-func (h *holder) present() Process {
-	p := h.process
-	p.At = loop.MomentOf(h.env)
-	return p
-}
-
 // whenSynced runs f once the state is loaded, and durable as it now stands.
 func (h *holder) whenSynced(f func()) {
 	if len(h.waiting) < maxWaiting {

@@ -208,9 +208,6 @@ func (s *Sequencer) record(wanted func() bool, then func()) uint64 {
 
 func (s *Sequencer) writeFor(holder string, r Record) *Write {
 	m := &Write{Bid: s.attempt.bid, Record: r, Vouches: s.vouched[holder].Life}
-	if s.candidate != nil && !s.candidate.host.Outdated() {
-		m.After = s.vouched[holder].At
-	}
 	if quickest := s.quickestRival().usual; s.candidate != nil && s.candidate.lagsBehind(quickest) {
 		m.Quickest = quickest
 	}

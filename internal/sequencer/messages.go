@@ -3,7 +3,6 @@ package sequencer
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
@@ -30,8 +29,6 @@ type Process struct {
 	Life uint64 `cbor:",omitempty"`
 	// Sure says that a Write has vouched for it, so it has all that it may have forgotten before.
 	Sure bool `cbor:",omitempty"`
-	// At is when it answered, by its own clocks.
-	At loop.Moment `cbor:",omitzero"`
 }
 
 // Read asks a holder for its record, and to take none of a lower ballot from now on. The answer is Found or Outbid.
@@ -57,8 +54,6 @@ type Write struct {
 	Record Record
 	// Vouches repeats the holder's Life, if the sequencer had it before it recorded a round that it then certified.
 	Vouches uint64 `cbor:",omitempty"`
-	// After repeats the At that came with that Life, unless the sequencer's roster is out of date.
-	After loop.Moment `cbor:",omitzero"`
 	// Quickest is the least usual delay of the other candidates, if the sender is likely to yield for lagging behind that.
 	// Otherwise it is zero: when a sequencer fails, a successor that comes soon is worth more than a quick one.
 	Quickest time.Duration

@@ -3,7 +3,6 @@ package sequencer
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -11,7 +10,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// This is a candidate's part in shutting out replicas that were replaced: see ballot/recent.go.
+// This is a candidate's part in shutting out replicas that were replaced: see certifier/replaced.go.
 
 // awayAfter is how long a seat may be silent before it counts as away. A replica has each answer it several times a second.
 const awayAfter = 3 * time.Second
@@ -68,11 +67,4 @@ func (c *Candidate) justRestarted(shard uint16) bool {
 	restart, restarted := c.env.Roster().RestartOf(shard)
 	span, _ := c.host.Latest().Cut.Of(shard)
 	return restarted && span.Position == restart.At
-}
-
-func (c *Candidate) onAskRecent(from string, m *ballot.AskRecent) {
-	recent := c.roundAfter.Within(fence.Silence(c.env.Network.RoundLength)*4/5, loop.MomentOf(c.env))
-	if recent && !c.host.Outdated() {
-		c.env.Send(from, &ballot.Recent{Nonce: m.Nonce, Roster: c.env.Roster().Version})
-	}
 }

@@ -150,9 +150,10 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 	r.commit = s.endorse(r.prepared)
 	if s.best == r.prepared { // or else a descendant got its votes first, and is recorded again in its place
 		a.newest = &r.commit.Prepared
+		r.nonces = a.nonces // a seat that has lost its lock on a descendant must not take this round for the newest
 	}
 	began := s.env.Elapsed()
-	r.nonces, r.met = a.nonces, maps.Clone(s.met)
+	r.met = maps.Clone(s.met)
 	r.serial = s.record(func() bool { return s.findSealed(a.newest.Block.Header.Round) != nil }, func() {
 		s.observe("mark", began)
 		fault.Point("sequencer.kill.marked")

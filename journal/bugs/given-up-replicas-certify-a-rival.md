@@ -1,5 +1,7 @@
 # Replicas that were replaced could certify a rival
 
+**The third rule below has lost its exception.** An unsure seat with no fifth intact peer now [always waits](../forgotten-answers.md#why-four-peers-cannot-do), however recent the last round. The two waits remain, and are in `certifier/replaced.go`.
+
 **Found by** the tester of the record's quorums (a model), on real processes. The sixth release has it too.
 
 **How it showed.** A shard's replicas and two honest seats were cut off, and `recover` succeeded beside two liars. One of its honest seats was then restored from an earlier backup, behind the cut. That side certified a rival. So it did after a `move`, if one replica missed it and the other was restored too.

@@ -116,7 +116,7 @@ var bugs = append([]bug{
 		"internal/consensus/shardlog/lead.go", `		l.leading.marker.Commit(l.commit)`, `		l.leading.marker.Commit(l.commit)
 		l.mark(l.commit)`),
 	plant("mark-ignored-in-elections",
-		"internal/consensus/fence/candidacy.go", `g == nil || g.Mark.Compare(last) > 0`, `g == nil`,
+		"internal/consensus/fence/candidacy.go", ` && c.grants[seat].Mark.Compare(last) <= 0`, ``,
 		"internal/consensus/fence/signed.go", `case g.Mark.Compare(last) > 0:`, `case false:`),
 	plant("no-claims",
 		"internal/consensus/fence/registry.go", `if c != rec.Claim && c.Term <= rec.Claim.Term {`, `if false {`,

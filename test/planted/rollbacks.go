@@ -25,7 +25,7 @@ var rollbackBugs = []bug{
 	plant("three-intact-seats-are-enough",
 		count, `IntactNeeded = proof.Quorum - 1`, `IntactNeeded = proof.Quorum - 2`).in(sim.OldCopies),
 	plant("doubtful-peer-is-counted",
-		count, `if m.Intact {`, `if true {`).in(sim.OldCopies),
+		count, `m.Intact && suspendedAlike`, `suspendedAlike`).in(sim.OldCopies),
 	plant("copy-counts-itself",
 		count, `if c.intact() {`, `if true {`).in(sim.OldCopies),
 	plant("copy-stops-asking-after-the-count",

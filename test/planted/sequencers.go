@@ -43,10 +43,10 @@ var sequencerBugs = []bug{
 		sealedFile, `m.Unsure && !s.makesUp`, `false && !s.makesUp`).in(sim.ForgottenGrowths),
 	plant("recovery-goes-by-a-roster-that-has-grown", quorumsFile, `(sure.Quorum() || `, `(sure.Quorum() || s.operator != nil && `+everySeat+everyHolder+` || `,
 		sealedFile, `m.Unsure && !s.makesUp`, `s.operator == nil && m.Unsure && !s.makesUp`).in(sim.OutdatedOperators),
-	plant("every-round-is-recent", sequencerFolder+"/replaced.go", `if recent && `, `if (recent || true) && `).in(sim.GivenUpReplicas),
+	plant("four-peers-rule-out-a-recovery", "internal/certifier/replaced.go", `c.knowsItsLock() ||`, `c.catchUp.done ||`).in(sim.GivenUpReplicas),
 	plant("moved-holder-counts-at-once", sequencerFolder+"/replaced.go", `c.newKey == nil ||`, `true ||`).in(sim.MovedHolders),
 	plant("added-replica-counts-at-once", sequencerFolder+"/candidate.go", ` || self.Index >= firstToJoin`, ``).in(sim.ForgottenGrowths),
-	plant("every-nodes-answer-rules-out-a-recovery", "internal/certifier/replaced.go", `c.replacements.ruledOut ||`, `c.replacements.ruledOut || c.heardEveryone() ||`).
+	plant("every-nodes-answer-rules-out-a-recovery", "internal/certifier/replaced.go", `c.knowsItsLock() ||`, `c.knowsItsLock() || c.heardEveryone() ||`).
 		in(sim.ForgottenRecoveries),
 	plant("operator-follows-a-recent-round", "internal/certifier/restart.go", `c.leftTheReplicas() && `, ``).
 		by("internal/certifier", "TestASeatHeedsTheOperatorOnlyLongAfterItsLastCommitVoteForAReplica"),

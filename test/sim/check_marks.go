@@ -39,10 +39,15 @@ func (f *firstMark) heard(seat int, m *fence.Noted) {
 	}
 }
 
+// marked is the highest index that five seats have noted.
+func (f *firstMark) marked() uint64 {
+	return slices.Sorted(slices.Values(f.reached[:]))[proof.CommitteeSize-quorum]
+}
+
 // noteMarked moves the entries that a leader has streamed to its shard's marked ones, once five seats have told it so.
 func (r *run) noteMarked(l *life) {
 	f := &l.firstMark
-	for len(f.unmarked) > 0 && f.unmarked[0].Index <= slices.Sorted(slices.Values(f.reached[:]))[proof.CommitteeSize-quorum] {
+	for len(f.unmarked) > 0 && f.unmarked[0].Index <= f.marked() {
 		r.logOf(l.m.id.Shard).streamed(l.m, f.unmarked[0])
 		f.unmarked = f.unmarked[1:]
 	}

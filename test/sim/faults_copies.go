@@ -39,7 +39,7 @@ func (m *machine) Waived() []string {
 func (m *machine) Unheard() []string { return nil }
 
 // resumeThreeSeats gives the operator's word to one seat in doubt, once it has heard every seat and waits only for
-// two others, which are in doubt too or lie that they are. Nothing else can end that wait: see ballot/recent.go.
+// two others, which are in doubt too or lie that they are. Nothing else can end that wait: see certifier/replaced.go.
 func (r *run) resumeThreeSeats() {
 	if slices.ContainsFunc(r.machines, (*machine).Excused) {
 		return

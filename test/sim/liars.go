@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -198,6 +199,7 @@ type instant struct {
 
 func (i *instant) Now() time.Time             { return simloop.Start }
 func (i *instant) Elapsed() time.Duration     { return 0 }
+func (i *instant) Rand() *rand.Rand           { return rand.New(rand.NewPCG(0, 0)) }
 func (i *instant) Go(work, done func())       { work(); done() }
 func (i *instant) Send(_ string, message any) { i.sent = message }
 

@@ -54,8 +54,8 @@ func (p *plan) planKeptRecords() {
 	p.story = func(r *run) { r.afterHiddenRounds(func() { r.injected("round-only-in-the-record") }) }
 }
 
-// planMissedRecords is the theme MissedRecords. One holder runs on, so the restored seat
-// hears of a recent round and votes. But that holder has missed the record, and the others lose it.
+// planMissedRecords is the theme MissedRecords. One holder runs on,
+// but has missed the record, and the others lose it.
 func (p *plan) planMissedRecords() {
 	p.planLostRecords()
 	p.story = func(r *run) {

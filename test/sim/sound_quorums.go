@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
@@ -67,19 +70,48 @@ func (r *run) loseMinoritiesInASplit() {
 	r.later(r.between(0, 4*time.Second), r.loseMinorities)
 }
 
-// wipeSeatBesideTheDead is the theme WipedBesideDead. The wiped seat is needed, and serves all shards but the one that has a dead replica.
+// wipeSeatBesideTheDead is the theme WipedBesideDead. The wiped seat is needed. If the others die only once it has
+// caught up from them, it counts before it has seen a round through. Otherwise rounds wait for its operator's word.
 func (r *run) wipeSeatBesideTheDead() {
 	seats, dead := r.some(3, r.certifiers()), oneOf(r.Rand(), r.candidates()...)
+	wiped := seats[0]
 	r.injected("seat-wiped-beside-the-dead", seats, dead)
-	r.stopForGood(seats[1], seats[2], dead)
 	r.raise(r.plan.stormTime, &r.storm.widespread)
-	r.later(oneOf(r.Rand(), 0, r.between(0, 2*time.Second)), func() {
-		r.swapDisk(seats[0], disk.NewMem(), 0)
-		seats[0].doubt = new(doubt)
-		r.requireARound(7 * time.Second)
-		// The shard that it does not serve holds the last round of its spends for 20 s. Leases from before the wipe have ended by then too.
-		r.later(32*time.Second, func() { r.requireRounds(5 * time.Second) })
+	r.swapDisk(wiped, disk.NewMem(), 0)
+	wiped.doubt = new(doubt)
+	if r.result.Seed%2 == 0 {
+		r.stopForGood(seats[1], seats[2], dead)
+		r.later(time.Second, func() { r.requirePauseUntilResumed(wiped) })
+		return
+	}
+	commitAgain := r.meddle(r.plan.stormTime, func(p *simloop.Packet) {
+		_, commit := p.Message.(*ballot.Commit)
+		p.Drop = commit && p.To == wiped.Node
 	})
+	r.later(2*time.Second, func() {
+		commitAgain()
+		r.stopForGood(seats[1], seats[2], dead)
+		r.requireRounds(7 * time.Second)
+	})
+}
+
+func (r *run) requirePauseUntilResumed(wiped *machine) {
+	before := r.rounds.issued
+	r.later(7*time.Second, func() {
+		if r.rounds.issued > before {
+			r.failf("copy-goes-on", "%s votes with four intact peers", wiped)
+		}
+		r.resumeUntilServing(wiped)
+		r.later(5*time.Second, func() { r.requireRounds(7 * time.Second) })
+	})
+}
+
+// resumeUntilServing gives a seat its operator's word for each node that it names, as it names it.
+func (r *run) resumeUntilServing(m *machine) {
+	if seat, started := m.life.node.(*certifier.Certifier); started && m.doubt != nil {
+		m.doubt.word = append(m.doubt.word, seat.Awaited()...)
+		r.later(time.Second, func() { r.resumeUntilServing(m) })
+	}
 }
 
 // slowThreeSeats is the theme SlowCommittees. A round then takes longer than the timeout, and less than twice that.

@@ -105,8 +105,6 @@ var messages = []listing{
 	{135, "sequencer.Write", Control, from{aggregator, operator}},
 	{136, "sequencer.Written", Control, from{aggregator}},
 	{137, "sequencer.Outbid", Control, from{aggregator}},
-	{138, "ballot.AskRecent", Control, from{certifier}},
-	{139, "ballot.Recent", Control, from{aggregator}},
 
 	// Reading certified rounds.
 	{6, "wire.Certified", Control, from{aggregator, operator}},

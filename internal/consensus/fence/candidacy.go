@@ -2,33 +2,42 @@ package fence
 
 import (
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
 )
 
+// maxRepeats bounds how often a candidacy asks again at once, because a new vector has outdated its grants. A liar's is always new.
+const maxRepeats = 2 * roster.Seats
+
 // Candidacy gathers the grants of one claim. Its owner keeps the time.
 type Candidacy struct {
-	env    loop.Env
-	claim  Claim
-	grants [roster.Seats]*Grant
-	former [roster.Seats]bool // the mark in that grant was signed by a former key
+	env             loop.Env
+	vectors         *Vectors
+	stamps          Stamps
+	claim           Claim
+	askedAt, newsAt time.Duration // when it last asked, and when a vector in a grant was last new
+	repeats         int
+	grants          [roster.Seats]*Grant
+	former          [roster.Seats]bool // the mark in that grant was signed by a former key
 }
 
 // NewCandidacy returns a candidacy that has asked nobody yet.
-func NewCandidacy(env loop.Env, claim Claim) *Candidacy {
-	return &Candidacy{env: env, claim: claim}
+func NewCandidacy(env loop.Env, claim Claim, vectors *Vectors) *Candidacy {
+	return &Candidacy{env: env, claim: claim, vectors: vectors}
 }
 
 // Claim is what is being asked for.
 func (c *Candidacy) Claim() Claim { return c.claim }
 
-// Ask sends the claim to each certifier that has not granted it.
+// Ask sends the claim to each certifier that has not granted it, or may have forgotten that since.
 func (c *Candidacy) Ask() {
-	ask := &Ask{c.claim}
+	c.askedAt = c.env.Elapsed()
+	ask := &Ask{c.claim, c.askedAt}
 	for seat, g := range c.grants {
-		if g == nil {
+		if g == nil || c.stamps.outdated(seat) {
 			c.env.Send(roster.CertifierName(seat), ask)
 		}
 	}
@@ -36,7 +45,8 @@ func (c *Candidacy) Ask() {
 
 // Add counts a certifier's answer, if it and the mark in it are genuine.
 func (c *Candidacy) Add(from roster.Node, m *Granted) {
-	awaited := m.Claim == c.claim && from.Index == int(m.Grant.Seat) && c.grants[from.Index] == nil
+	seat := from.Index
+	awaited := m.Claim == c.claim && seat == int(m.Grant.Seat) && (c.grants[seat] == nil || c.stamps.outdated(seat) && m.Sent > c.stamps[seat].asked)
 	if !awaited || m.Grant.Mark != m.Mark.Position() {
 		return
 	}
@@ -48,7 +58,15 @@ func (c *Candidacy) Add(from roster.Node, m *Granted) {
 	if former && m.Mark.Verify(network, nodes, c.claim.Shard) != nil {
 		return
 	}
-	c.grants[from.Index], c.former[from.Index] = &m.Grant, former
+	c.grants[seat], c.former[seat] = &m.Grant, former
+	now := c.env.Elapsed()
+	c.stamps[seat] = c.vectors.See(seat, m.Vector, min(m.Sent, now), now)
+	_, five := c.Needed()
+	c.newsAt = max(c.newsAt, slices.Max(c.stamps[seat].since[:]))
+	if five && c.newsAt > c.askedAt && c.repeats < maxRepeats && c.stamps.Quorum(func(seat int) bool { return c.grants[seat] != nil }) == nil {
+		c.repeats++
+		c.Ask()
+	}
 }
 
 // Needed returns how far a log must reach to lead on the grants so far, and
@@ -80,15 +98,13 @@ func (c *Candidacy) Needed() (proof.Position, bool) {
 
 // Mandate returns the right of a log that ends at last to lead, or nil if it has none yet.
 func (c *Candidacy) Mandate(last proof.Position) *Mandate {
-	t := &Mandate{Claim: c.claim}
-	for _, g := range c.grants {
-		if g == nil || g.Mark.Compare(last) > 0 {
-			continue
-		}
-		t.Grants = append(t.Grants, *g)
-		if len(t.Grants) == proof.Quorum {
-			return t
-		}
+	seats := c.stamps.Quorum(func(seat int) bool { return c.grants[seat] != nil && c.grants[seat].Mark.Compare(last) <= 0 })
+	if seats == nil {
+		return nil
 	}
-	return nil
+	t := &Mandate{Claim: c.claim}
+	for _, seat := range seats {
+		t.Grants = append(t.Grants, *c.grants[seat])
+	}
+	return t
 }

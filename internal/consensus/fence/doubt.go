@@ -9,13 +9,16 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
-// A certifier on empty, restored or copied data may have forgotten a claim or a mark. If two of the four peers
-// that it has merged lie, the other two may have missed it too. The only trace in reach may then be on one
-// replica, and which one cannot be told, as the others may have gone back as well.
+// A certifier on empty, restored or copied data may have forgotten a claim or a mark. Its registry is then in doubt, and
+// serves no shard until five intact peers have answered: see forgotten.go. If there are not that many, its operator can
+// let it go on. The only trace of an accepted spend may then be on one replica, and which one cannot be told.
 //
-// So a registry in doubt asks every replica where its log ends, and serves a shard only once all have answered.
-// It grants no term that one of the others has entered, nor to a log that is shorter than another. It notes no
-// mark of a term that one has left. The first mark that it does note covers all that it forgot of that shard.
+// So the doubt is then confined to the shards: the registry asks every replica where its log ends, and serves a shard only
+// once all have answered. It grants no term that one of the others has entered, nor to a log that is shorter than another. It
+// notes no mark of a term that one has left. The first mark that it does note covers all that it forgot of that shard.
+//
+// An entry may pass from one replica to another while disks are swapped. So the answers count only if all were asked for
+// while the same processes ran, and a claim only if it is from the process that answered.
 
 // awaitedFor is how long a shard that was turned away counts as waiting. Its replicas try more often than that.
 const awaitedFor = 5 * time.Second
@@ -23,6 +26,7 @@ const awaitedFor = 5 * time.Second
 type doubt struct {
 	nonce         uint64
 	tails         map[string]Tail          // each replica's latest answer
+	steadySince   map[uint16]time.Duration // when a new process of each shard was last heard
 	heardAt       map[string]time.Duration // when that came
 	waivedFrom    map[string]time.Duration
 	blockingSince map[string]time.Duration // when each replica first kept a claim from being served
@@ -37,7 +41,7 @@ func (r *Registry) Doubt(nonce uint64) {
 		h.bounded = false
 	}
 	r.doubt = &doubt{
-		nonce: nonce, tails: map[string]Tail{}, heardAt: map[string]time.Duration{}, waivedFrom: map[string]time.Duration{},
+		nonce: nonce, steadySince: map[uint16]time.Duration{}, tails: map[string]Tail{}, heardAt: map[string]time.Duration{}, waivedFrom: map[string]time.Duration{},
 		blockingSince: map[string]time.Duration{}, noted: map[uint16]Record{}, turnedAway: map[uint16]time.Duration{},
 	}
 }
@@ -88,6 +92,9 @@ func (r *Registry) Confine(shards []uint16) {
 	}
 }
 
+// LacksPeers reports whether the registry is in doubt, and serves no shard whatever the replicas say.
+func (r *Registry) LacksPeers() bool { return r.doubt != nil && r.doubt.only == nil }
+
 // Confined lists those of them that are still in doubt.
 func (r *Registry) Confined() []uint16 {
 	if r.doubt == nil {
@@ -100,16 +107,21 @@ func (r *Registry) Confined() []uint16 {
 func (r *Registry) AskTails() {
 	nodes := r.env.Roster()
 	for _, shard := range nodes.Shards() {
-		if r.state == active && r.doubts(shard) {
-			loop.Broadcast(r.env, nodes.Replicas(shard), &TailRequest{Nonce: r.doubt.nonce})
+		if r.state == active && r.doubts(shard) && !r.LacksPeers() {
+			loop.Broadcast(r.env, nodes.Replicas(shard), &TailRequest{Nonce: r.doubt.nonce, Sent: r.env.Elapsed()})
 		}
 	}
 }
 
 func (r *Registry) takeTail(from roster.Node, m *Tail) {
-	if r.doubt != nil && m.Nonce == r.doubt.nonce {
-		r.doubt.tails[from.Name], r.doubt.heardAt[from.Name] = *m, r.env.Elapsed()
+	d := r.doubt
+	if d == nil || m.Nonce != d.nonce {
+		return
 	}
+	if m.Process != d.tails[from.Name].Process {
+		d.steadySince[from.Shard] = r.env.Elapsed()
+	}
+	d.tails[from.Name], d.heardAt[from.Name] = *m, r.env.Elapsed()
 }
 
 func (r *Registry) takeUnopened(from roster.Node) {
@@ -123,12 +135,17 @@ func (r *Registry) allTails(c Claim, fits func(own, other Tail) bool) bool {
 	if !r.doubts(c.Shard) {
 		return true
 	}
+	if r.LacksPeers() {
+		return false
+	}
 	tails := r.doubt.tails
 	for _, replica := range r.env.Roster().Replicas(c.Shard) {
 		if r.givenUp(replica.Name) {
 			continue
 		}
-		if tail, heard := tails[replica.Name]; !heard || replica.Name != c.Owner() && !fits(tails[c.Owner()], tail) {
+		tail, heard := tails[replica.Name]
+		heard = heard && tail.Sent >= r.doubt.steadySince[c.Shard]
+		if own := replica.Name == c.Owner(); !heard || own && tail.Process != c.Nonce || !own && !fits(tails[c.Owner()], tail) {
 			r.doubt.turnedAway[c.Shard] = r.env.Elapsed()
 			r.doubt.blockingSince[replica.Name] = cmp.Or(r.doubt.blockingSince[replica.Name], r.env.Elapsed())
 			return false
@@ -184,6 +201,6 @@ func (r *Registry) Recovered() bool {
 		if r.doubt != nil {
 			needed = needed.raisedTo(r.doubt.noted[shard])
 		}
-		return r.doubts(shard) && r.doubt.only == nil || needed != stored
+		return r.LacksPeers() || needed != stored
 	})
 }

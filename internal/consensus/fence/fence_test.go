@@ -21,6 +21,7 @@ type committee struct {
 	t          testing.TB
 	registries [roster.Seats]*Registry
 	inactive   bool
+	tails      [3]Tail // see tell
 	hear       func(from roster.Node, m any)
 }
 
@@ -65,12 +66,15 @@ func (c *committee) call(from string, seat int, m any) (answer any) {
 	c.hear = func(_ roster.Node, m any) { answer = m }
 	c.Node(from).Env.Send(roster.CertifierName(seat), m)
 	c.RunUntil(time.Second, func() bool { return answer != nil })
+	if noted, ok := answer.(*Noted); ok && noted.Vector == c.registries[seat].Vector() {
+		noted.Vector = Vector{} // it is random
+	}
 	return answer
 }
 
 func (c *committee) wantGrant(claim Claim, mark Mark) {
 	c.t.Helper()
-	if g, ok := c.call(claim.Owner(), 0, &Ask{claim}).(*Granted); !ok || g.Mark != mark || !g.Grant.valid(c.Network.ID, c.Roster, claim) {
+	if g, ok := c.call(claim.Owner(), 0, &Ask{Claim: claim}).(*Granted); !ok || g.Mark != mark || !g.Grant.valid(c.Network.ID, c.Roster, claim) {
 		c.t.Fatalf("the claim to term %d got %+v", claim.Term, g)
 	}
 }
@@ -88,9 +92,9 @@ func TestTheRulesHoldAcrossPowerLoss(t *testing.T) {
 	note := c.note(first, 9)
 	for _, step := range []func(){
 		func() { c.wantGrant(first, Mark{}) },
-		func() { c.want(second, &Ask{c.claim(3, 1, 1)}, &Refused{first}) },
-		func() { c.want(first, &Ask{c.claim(3, 0, 2)}, &Refused{first}) }, // the same replica, restarted
-		func() { c.want(first, &Ask{c.claim(2, 0, 1)}, &Refused{first}) },
+		func() { c.want(second, &Ask{Claim: c.claim(3, 1, 1)}, &Refused{first}) },
+		func() { c.want(first, &Ask{Claim: c.claim(3, 0, 2)}, &Refused{first}) }, // the same replica, restarted
+		func() { c.want(first, &Ask{Claim: c.claim(2, 0, 1)}, &Refused{first}) },
 		func() { c.wantGrant(first, Mark{}) }, // sent again
 		func() { c.want(first, note, &Noted{Term: 3, Index: 9}) },
 		func() { c.want(first, c.note(first, 8), &Noted{Term: 3, Index: 8}) }, // overtaken
@@ -110,7 +114,7 @@ func TestAMarkTeachesTheClaimThatWon(t *testing.T) {
 	loser, winner := c.claim(1, 0, 1), c.claim(1, 2, 1)
 	c.wantGrant(loser, Mark{})
 	c.want(winner, c.note(winner, 1), &Noted{Term: 1, Index: 1})
-	c.want(loser, &Ask{loser}, &Refused{winner})
+	c.want(loser, &Ask{Claim: loser}, &Refused{winner})
 	if term, replica := c.registries[0].Claimed(0); term != 1 || replica != 2 {
 		t.Fatalf("term %d is claimed by replica %d", term, replica)
 	}
@@ -121,21 +125,21 @@ func TestWhatIsNotAnswered(t *testing.T) {
 	claim := c.claim(1, 0, 1)
 	forged := claim
 	forged.Term = 9
-	c.want(forged, &Ask{forged}, nil)
-	c.want(claim, &Ask{SignClaim(proof.Hash{1}, c.Keys[claim.Owner()], 0, 1, 0, 1)}, nil)
+	c.want(forged, &Ask{Claim: forged}, nil)
+	c.want(claim, &Ask{Claim: SignClaim(proof.Hash{1}, c.Keys[claim.Owner()], 0, 1, 0, 1)}, nil)
 	c.want(claim, &Ask{}, nil)
-	c.want(Claim{Replica: 1}, &Ask{claim}, nil)
+	c.want(Claim{Replica: 1}, &Ask{Claim: claim}, nil)
 	c.want(Claim{Shard: 1}, c.note(claim, 1), nil)
 	c.want(claim, &Note{Claim: claim, Mark: c.note(c.claim(2, 0, 1), 1).Mark}, nil)
 
 	c.inactive = true
 	c.seat(0).Restart()
-	for _, m := range []any{&Ask{claim}, c.note(claim, 1), &Ping{}} {
+	for _, m := range []any{&Ask{Claim: claim}, c.note(claim, 1), &Ping{}} {
 		c.want(claim, m, nil)
 	}
 	c.registries[0].Activate()
 	c.seat(0).Disk.FailSyncs(true)
-	c.want(claim, &Ask{claim}, nil)
+	c.want(claim, &Ask{Claim: claim}, nil)
 	if c.seat(0).Err == nil {
 		t.Fatal("the certifier carries on after a failed sync")
 	}
@@ -167,7 +171,7 @@ func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 	for seat, index := range []uint64{5, 5, 5, 5, 6, 9, 9} {
 		c.call(old.Owner(), seat, c.note(old, index))
 	}
-	candidacy := NewCandidacy(c.Node(claim.Owner()).Env, claim)
+	candidacy := NewCandidacy(c.Node(claim.Owner()).Env, claim, new(Vectors))
 	c.hear = func(from roster.Node, m any) {
 		lie := *m.(*Granted)
 		lie.Mark, lie.Grant.Mark = Mark{}, proof.Position{}
@@ -203,7 +207,7 @@ func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 func TestMarksAreGroupedAndNeedFive(t *testing.T) {
 	c := newCommittee(t, 1)
 	claim := c.claim(1, 0, 1)
-	marker := NewMarker(c.Node(claim.Owner()).Env, claim)
+	marker := NewMarker(c.Node(claim.Owner()).Env, claim, new(Vectors))
 	notes := 0
 	c.hear = func(from roster.Node, m any) {
 		marker.Add(from, m.(*Noted))
@@ -282,7 +286,7 @@ func FuzzRecords(f *testing.F) {
 func TestALiarsLowAnswerIsNoFirstMark(t *testing.T) {
 	c := newCommittee(t, 1)
 	claim := c.claim(2, 0, 1)
-	marker, seats := NewMarker(c.Node(claim.Owner()).Env, claim), c.Roster.Certifiers()
+	marker, seats := NewMarker(c.Node(claim.Owner()).Env, claim, new(Vectors)), c.Roster.Certifiers()
 	marker.Commit(37)
 	for _, honest := range seats[:4] {
 		marker.Add(honest, &Noted{Term: 2, Index: 37})

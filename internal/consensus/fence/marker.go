@@ -29,6 +29,7 @@ const (
 type Marker struct {
 	env       loop.Env
 	claim     Claim
+	vectors   *Vectors
 	spacing   time.Duration
 	committed uint64
 	first     uint64        // the index of the term's first mark
@@ -44,14 +45,18 @@ type Marker struct {
 
 	acks [roster.MaxReplicas]Ack // the highest of each follower
 
-	noted   [roster.Seats]uint64        // the highest index that each seat has noted
+	marked   uint64
+	repeated uint64 // the last index that was sent again for five notes that did not count together
+
+	noted   [roster.Seats]uint64        // the index in each seat's newest answer
+	stamps  Stamps                      // of the same
 	vouched [roster.Seats]time.Duration // until when each seat's last answer counts: WitnessWindow after its mark was sent
 	heard   [roster.Seats]time.Duration // until when each seat will agree to no restart
 }
 
 // NewMarker returns the marker of the leader that was granted claim.
-func NewMarker(env loop.Env, claim Claim) *Marker {
-	return &Marker{env: env, claim: claim, spacing: spacingAmong(len(env.Roster().Shards()))}
+func NewMarker(env loop.Env, claim Claim, vectors *Vectors) *Marker {
+	return &Marker{env: env, claim: claim, vectors: vectors, spacing: spacingAmong(len(env.Roster().Shards()))}
 }
 
 // spacingAmong is the time between one shard's marks in a network of so many.
@@ -139,13 +144,31 @@ func (m *Marker) Add(from roster.Node, n *Noted) {
 	if n.Term != m.claim.Term || n.Index < m.first || n.Index > m.mark.Index || n.Sent > m.sent {
 		return
 	}
-	m.noted[from.Index] = max(m.noted[from.Index], n.Index)
+	if seat := from.Index; n.Index >= m.noted[seat] && n.Sent >= m.stamps[seat].asked {
+		m.noted[seat], m.stamps[seat] = n.Index, m.vectors.See(seat, n.Vector, n.Sent, m.env.Elapsed())
+		m.count()
+	}
 	m.vouched[from.Index] = max(m.vouched[from.Index], n.Sent+WitnessWindow)
 	m.AddHeard(from, &Heard{Term: n.Term, Sent: n.Sent})
 }
 
+// count raises the marked index to the highest that five notes reach together. If they fail
+// to, new ones will do, so it asks for those at once. A liar can cause that only once for each mark.
+func (m *Marker) count() {
+	reached := fifthHighest(m.noted)
+	for _, index := range m.noted {
+		if m.marked < index && index <= reached && m.stamps.Quorum(func(seat int) bool { return m.noted[seat] >= index }) != nil {
+			m.marked = index
+		}
+	}
+	if m.marked < reached && m.repeated < m.mark.Index {
+		m.repeated = m.mark.Index
+		m.send()
+	}
+}
+
 // Marked is the highest index that five certifiers have noted in this term, or zero.
-func (m *Marker) Marked() uint64 { return fifthHighest(m.noted) }
+func (m *Marker) Marked() uint64 { return m.marked }
 
 // Witnessed reports whether five certifiers noted a mark sent within WitnessWindow.
 func (m *Marker) Witnessed() bool { return m.env.Elapsed() < fifthHighest(m.vouched) }

@@ -8,13 +8,18 @@ import (
 )
 
 // Ask asks a certifier to grant a claim. The answer is Granted or Refused.
-type Ask struct{ Claim Claim }
-
-// Granted answers the Ask of Claim. Mark is the signed form of Grant.Mark.
-type Granted struct {
+type Ask struct {
 	Claim Claim
-	Grant Grant
-	Mark  Mark
+	Sent  time.Duration // by the candidate's own clock
+}
+
+// Granted answers the Ask of Claim, and echoes its time. Mark is the signed form of Grant.Mark.
+type Granted struct {
+	Claim  Claim
+	Grant  Grant
+	Mark   Mark
+	Sent   time.Duration
+	Vector Vector
 }
 
 // Note asks a certifier to note a mark. It carries the leader's claim for a
@@ -32,10 +37,11 @@ type Note struct {
 
 // Noted answers a Note, and echoes its mark's position and its time.
 type Noted struct {
-	_     struct{} `cbor:",toarray"`
-	Term  uint64
-	Index uint64
-	Sent  time.Duration
+	_      struct{} `cbor:",toarray"`
+	Term   uint64
+	Index  uint64
+	Sent   time.Duration
+	Vector Vector
 }
 
 // Heard answers a Note that a certifier may not note yet. It says only that the
@@ -53,17 +59,25 @@ type Refused struct{ By Claim }
 type Ping struct{ Nonce uint64 }
 
 // Pong answers a Ping.
-type Pong struct{ Nonce uint64 }
+type Pong struct {
+	Nonce  uint64
+	Vector Vector
+}
 
 // TailRequest asks a replica where its log ends, for a registry that is in doubt.
-type TailRequest struct{ Nonce uint64 }
-
-// Tail answers a TailRequest.
-type Tail struct {
-	_     struct{} `cbor:",toarray"`
+type TailRequest struct {
 	Nonce uint64
-	Term  uint64 // the highest that the replica has entered, or is claiming
-	Last  proof.Position
+	Sent  time.Duration // by the certifier's own clock
+}
+
+// Tail answers a TailRequest, and echoes its fields.
+type Tail struct {
+	_       struct{} `cbor:",toarray"`
+	Nonce   uint64
+	Sent    time.Duration
+	Process uint64 // the Nonce of the replica's claims
+	Term    uint64 // the highest that the replica has entered, or is claiming
+	Last    proof.Position
 }
 
 // Unopened answers a TailRequest for a replica that runs, and waits at its start.

@@ -46,6 +46,9 @@ type Registry struct {
 	doubt   *doubt // nil unless the records may lack something that this seat has signed
 	state   state
 
+	vector  Vector
+	briefed [roster.Seats]uint64 // the nonce of each peer's last catching up
+
 	suspension suspensions
 	unverified unverified
 
@@ -76,6 +79,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 	}
 	r := &Registry{env: env, cell: cell, records: records, stored: slices.Clone(records), heardAt: map[uint16]time.Duration{}, pastClock: map[uint16]sighting{}}
 	r.holders = map[uint16]*holder{}
+	copy(r.vector[:], slices.Repeat([]uint64{env.Rand().Uint64()}, roster.Seats))
 	r.hearsay = hearsay{
 		reports:       map[uint16][roster.Seats]Record{},
 		believed:      map[uint16]Record{},
@@ -124,7 +128,7 @@ func (r *Registry) Handle(from roster.Node, m any) bool {
 	switch m := m.(type) {
 	case *Ask:
 		if r.answers(from, m.Claim) {
-			reply = r.grant(m.Claim)
+			reply = r.grant(m.Claim, m.Sent)
 		}
 	case *Note:
 		if r.answers(from, m.Claim) {
@@ -132,7 +136,7 @@ func (r *Registry) Handle(from roster.Node, m any) bool {
 		}
 	case *Ping:
 		if r.serving() {
-			reply = &Pong{m.Nonce}
+			reply = &Pong{m.Nonce, r.vector}
 		}
 	case *Tail:
 		r.takeTail(from, m)
@@ -168,7 +172,7 @@ func (r *Registry) answers(from roster.Node, c Claim) bool {
 	return c == r.record(c.Shard).Claim || r.Credible(c)
 }
 
-func (r *Registry) grant(c Claim) any {
+func (r *Registry) grant(c Claim, sent time.Duration) any {
 	rec := r.known(c.Shard)
 	if c != rec.Claim && c.Term <= rec.Claim.Term {
 		return &Refused{rec.Claim}
@@ -181,7 +185,7 @@ func (r *Registry) grant(c Claim) any {
 	self, _ := r.env.Roster().Node(r.env.Name)
 	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position()}
 	g.Signature = sign(r.env.Key, g.message(r.env.Network.ID, c))
-	return &Granted{Claim: c, Grant: g, Mark: rec.Mark}
+	return &Granted{Claim: c, Grant: g, Mark: rec.Mark, Sent: sent, Vector: r.vector}
 }
 
 // note has even the leader's own signature verified: candidates ignore a grant that comes with a bad one.
@@ -213,7 +217,7 @@ func (r *Registry) note(n *Note, verified bool) any {
 	if r.doubts(n.Claim.Shard) {
 		r.doubt.noted[n.Claim.Shard] = r.record(n.Claim.Shard)
 	}
-	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent}
+	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent, Vector: r.vector}
 }
 
 func (e Export) find(shard uint16) (int, bool) {

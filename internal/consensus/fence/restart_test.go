@@ -37,7 +37,7 @@ func TestARestartEndsTheOldTermsWhateverTheKey(t *testing.T) {
 	c.Roster = c.Roster.Next()
 	c.Roster.SetRestart(roster.Restart{Replaces: 3, At: proof.Position{Term: 9, Index: 99}})
 	c.want(old, c.note(old, 1), nil)
-	c.want(old, &Ask{c.claim(9, 0, 1)}, nil)
+	c.want(old, &Ask{Claim: c.claim(9, 0, 1)}, nil)
 	c.wantGrant(c.claim(10, 0, 1), Mark{})
 }
 

@@ -20,7 +20,7 @@
 // counts only for what a present key signed, in a term that is Plausible.
 // Anything else counts once three certifiers say it: see Vouched.
 //
-// A certifier that has lost its disk may have forgotten its word: see doubt.go.
+// A certifier that has lost its disk may have forgotten its word: see forgotten.go.
 //
 // Registry is the certifier's half. Candidacy and Marker are the replica's.
 package fence

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
@@ -28,8 +29,8 @@ type Suspension struct {
 }
 
 // Covers reports whether it holds for a shard under a version of the roster.
-func (s Suspension) Covers(roster uint64, shard uint16) bool {
-	return s.Roster == roster && slices.Contains(s.Shards, shard)
+func (s Suspension) Covers(version uint64, shard uint16) bool {
+	return s.Roster == version && slices.Contains(s.Shards, shard)
 }
 
 // suspensions is what a registry has agreed to.
@@ -37,6 +38,7 @@ type suspensions struct {
 	// obeyed is ahead of stored while a job writes it.
 	obeyed, stored Suspension
 	writing        bool
+	reports        [roster.Seats]Suspension // see MergeSuspension
 }
 
 func (r *Registry) loadSuspension() error {
@@ -60,7 +62,21 @@ func (r *Registry) loadSuspension() error {
 
 // Suspend agrees to a suspension, if it is of this certifier's roster and all its shards are
 // silent. The operator asks again until Suspended says so.
-func (r *Registry) Suspend(asked Suspension) {
+func (r *Registry) Suspend(asked Suspension) { r.suspend(asked, r.Silent) }
+
+// MergeSuspension is for a seat that may have forgotten a suspension. It takes up what three peers show, as one of
+// those is honest. It reports whether it has stored all of this peer's that may bind. If not, that answer must not count.
+func (r *Registry) MergeSuspension(seat int, theirs Suspension) (held bool) {
+	s, version := &r.suspension, r.env.Roster().Version
+	s.reports[seat] = theirs
+	unvouched := func(shard uint16) bool {
+		return len(slices.DeleteFunc(slices.Clone(s.reports[:]), func(report Suspension) bool { return !report.Covers(version, shard) })) < vouchers
+	}
+	r.suspend(Suspension{version, slices.DeleteFunc(r.env.Roster().Shards(), unvouched)}, func(uint16) bool { return true })
+	return theirs.Roster < version || !slices.ContainsFunc(theirs.Shards, func(shard uint16) bool { return !s.stored.Covers(theirs.Roster, shard) })
+}
+
+func (r *Registry) suspend(asked Suspension, silent func(shard uint16) bool) {
 	s, version := &r.suspension, r.env.Roster().Version
 	if s.writing || asked.Roster != version {
 		return
@@ -71,7 +87,7 @@ func (r *Registry) Suspend(asked Suspension) {
 		case s.stored.Covers(version, shard):
 		case !slices.Contains(asked.Shards, shard):
 			continue
-		case !r.Silent(shard):
+		case !silent(shard):
 			return
 		}
 		next.Shards = append(next.Shards, shard)

@@ -55,7 +55,7 @@ func TestOnePeerIsEnoughForAPresentKey(t *testing.T) {
 	c.move(2) // another replica
 	stale := c.claim(4, 0, 1)
 	c.want(stale, c.note(stale, 9), &Refused{held.Claim})
-	c.want(stale, &Ask{c.claim(5, 0, 1)}, &Refused{held.Claim})
+	c.want(stale, &Ask{Claim: c.claim(5, 0, 1)}, &Refused{held.Claim})
 	c.wantGrant(c.claim(6, 0, 1), held.Mark)
 }
 
@@ -77,7 +77,7 @@ func TestFormerKeysMakeNoMandate(t *testing.T) {
 		c := newCommittee(t, 1)
 		mandate := &Mandate{Claim: c.claim(1, 0, 1)}
 		for seat := range proof.Quorum {
-			mandate.Grants = append(mandate.Grants, c.call(mandate.Claim.Owner(), seat, &Ask{mandate.Claim}).(*Granted).Grant)
+			mandate.Grants = append(mandate.Grants, c.call(mandate.Claim.Owner(), seat, &Ask{Claim: mandate.Claim}).(*Granted).Grant)
 		}
 		before := mandate.Verify(c.Network.ID, c.Roster, proof.Position{})
 		c.Rekey(leaving)

@@ -137,6 +137,7 @@ type Log struct {
 	leading  *leadState // nil unless Raft leads
 
 	election election
+	vectors  fence.Vectors
 	mandates mandates
 	disk     diskState
 	repair   repairState
@@ -280,9 +281,9 @@ func (l *Log) fromCertifier(from roster.Node, m any) {
 	case *fence.Refused:
 		l.onRefused(from.Index, m.By)
 	case *fence.Pong:
-		l.onPong(from.Index, m.Nonce)
+		l.onPong(from.Index, m)
 	case *fence.TailRequest:
-		tail := &fence.Tail{Nonce: m.Nonce, Term: l.wal.Term(), Last: l.wal.Last()}
+		tail := &fence.Tail{Nonce: m.Nonce, Sent: m.Sent, Process: l.nonce, Term: l.wal.Term(), Last: l.wal.Last()}
 		if c := l.election.campaign; c != nil && c.candidacy != nil { // grants may be on their way
 			tail.Term = max(tail.Term, c.candidacy.Claim().Term)
 		}

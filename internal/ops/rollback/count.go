@@ -93,7 +93,7 @@ func (g *Gate) awaitedReplicas() string {
 		return "this node's data is new, restored or copied, so it waits for those who may know of a round or a roster that it has lost: " + describe(silent)
 	}
 	return "this node's data is new, restored or copied, so it serves a shard only once five other certifiers on intact data " +
-		"have answered, or every replica of that shard, any of which may have the only copy of an accepted spend, or of a round: " + describe(silent)
+		"have answered or, on its operator's word, every replica of that shard, any of which may have the only copy of an accepted spend, or of a round: " + describe(silent)
 }
 
 func (g *Gate) awaitedByLogic() []string {

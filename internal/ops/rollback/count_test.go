@@ -287,13 +287,19 @@ type shortStub struct{ *stub }
 
 func (shortStub) Tally() certifier.Tally { return certifier.Tally{Merged: roster.Seats} }
 
-// With a replica silent too, it cannot tell two dead seats from two that are cut off with the only copy of a spend.
-func TestAWipedSeatBesideTwoDeadOnesNeedsEveryReplicaOrTheWord(t *testing.T) {
+// It cannot tell two dead seats from two that are cut off, and alone know of a mark or a term.
+func TestAWipedSeatBesideTwoDeadOnesNeedsAFifthPeerOrTheWord(t *testing.T) {
 	t.Parallel()
 	const wiped, dead = "certifier-0", "aggregator-0-2"
 	for story, ends := range map[string]func(*network){
-		"no replica is down":   nil,
-		"the replica returns":  func(n *network) { n.Node(dead).Restart() },
+		"the word is given, and a replica is down": func(n *network) {
+			n.Node(dead).Crash()
+			n.resume(wiped)
+			if n.Run(10 * time.Second); !strings.Contains(n.gate(wiped).Held(), dead+" did not answer") {
+				n.t.Fatalf("it says %q", n.gate(wiped).Held())
+			}
+			n.Node(dead).Restart()
+		},
 		"a third seat returns": func(n *network) { n.Node("certifier-6").Restart() },
 		"the word is given":    func(n *network) { n.resume(wiped) },
 	} {
@@ -303,20 +309,15 @@ func TestAWipedSeatBesideTwoDeadOnesNeedsEveryReplicaOrTheWord(t *testing.T) {
 			for _, name := range certifiers(0, 5, 6) {
 				n.Node(name).Crash()
 			}
-			if ends != nil {
-				n.Node(dead).Crash()
-			}
 			n.Run(time.Second)
 			n.Node(wiped).Disk = disk.NewMem()
 			n.Node(wiped).Restart()
-			if ends != nil {
-				before := n.announced
-				n.Run(15 * time.Second)
-				if held := n.gate(wiped).Held(); n.announced > before || !strings.Contains(held, dead+" did not answer") || !strings.Contains(held, lastResort) {
-					t.Fatalf("rounds went on: %v, and it says %q", n.announced > before, held)
-				}
-				ends(n)
+			before := n.announced
+			n.Run(15 * time.Second)
+			if held := n.gate(wiped).Held(); n.announced > before || !strings.Contains(held, "certifier-6 did not answer") || !strings.Contains(held, lastResort) {
+				t.Fatalf("rounds went on: %v, and it says %q", n.announced > before, held)
 			}
+			ends(n)
 			if n.wantRounds(5); n.forked || !n.gate(wiped).Intact() || n.gate(wiped).Held() != "" || n.gate(wiped).word.asking() {
 				t.Fatalf("forked: %v; it has %q data: %s", n.forked, n.gate(wiped).standing, n.reasons())
 			}

@@ -106,18 +106,15 @@ func TestThreeWipedSeatsNeedOneWordAfterALongPauseThoughEveryNodeAnswers(t *test
 	}
 }
 
-func TestThreeWipedSeatsGoOnAfterAShortPause(t *testing.T) {
+// They and two liars may be the five that granted a term, which no other seat then knows of.
+func TestThreeWipedSeatsNeedOneWordAfterAShortPauseToo(t *testing.T) {
 	n := newNetwork(t, 1, true)
-	n.wipeAfter(10*time.Second, certifiers(4, 5, 6)...)
-	n.wantRounds(3)
-}
-
-func TestThreeWipedSeatsGoOnThoughAReplicaThatIsNoCandidateHasRestarted(t *testing.T) {
-	n := newNetwork(t, 1, true)
-	n.restartAfterASecond("aggregator-1-0")
-	n.wipeAfter(5*time.Second, certifiers(4, 5, 6)...)
-	n.archive.SetDown(true) // so that its first answers are from before any read
-	n.After(2*time.Second, func() { n.archive.SetDown(false) })
+	n.wipeAfter(time.Second, certifiers(4, 5, 6)...)
+	before := n.announced
+	if n.wantNoForkUntil("certifier-5, certifier-6 did not answer from intact data"); n.announced > before {
+		t.Fatal("the seats count, with no fifth intact peer")
+	}
+	n.resume("certifier-4")
 	n.wantRounds(3)
 }
 

@@ -32,6 +32,8 @@ type survey struct {
 	latest  chain.Round   // the newest that anyone has shown
 	roseAt  time.Duration // when that was first shown
 	reports [roster.Seats]report
+	vectors fence.Vectors
+	stamps  fence.Stamps      // of the reports
 	suspend *fence.Suspension // goes with each question, once it is set
 }
 
@@ -48,7 +50,7 @@ func newSurvey(env loop.Env, genesis chain.Block) *survey {
 }
 
 func (s *survey) ask() {
-	loop.Broadcast(s.env, s.env.Roster().Certifiers(), &certifier.Inquiry{Nonce: s.nonce, Epoch: s.judge.Epoch(), Suspend: s.suspend})
+	loop.Broadcast(s.env, s.env.Roster().Certifiers(), &certifier.Inquiry{Nonce: s.nonce, Epoch: s.judge.Epoch(), Sent: s.env.Elapsed(), Suspend: s.suspend})
 	s.judge.AskSeats(s.env)
 	if _, lacks := s.lacksHandover(); lacks {
 		loop.Broadcast(s.env, s.env.Roster().Aggregators(), new(wire.LatestRequest))
@@ -97,7 +99,7 @@ func (s *survey) take(from roster.Node, m *certifier.Knowledge) {
 	if last := s.reports[from.Index]; last.Knowledge != nil {
 		life += min(now-last.at, maxReportGap)
 	}
-	s.reports[from.Index] = report{m, now, now + life}
+	s.reports[from.Index], s.stamps[from.Index] = report{m, now, now + life}, s.vectors.See(from.Index, m.Vector, m.Sent, now)
 }
 
 func (s *survey) learn(round chain.Round) error {
