@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"errors"
+	"context"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"syscall"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -38,10 +38,21 @@ func TestOldRoundsOfAnArchiveInAFolderTakeFewFiles(t *testing.T) {
 		t.Error(hole)
 	}
 
-	for _, folder := range []string{"rounds", "leaves/000"} { // a folder in a pack's place fails every read
-		pack := filepath.Join(root, folder, "000000/000/pack.zip")
-		n.must(errors.Join(os.Remove(pack), os.Mkdir(pack, 0o700)))
-	}
+	n.buckets = func(string) bucket.Bucket { return badPacks{b} }
 	n.restartReplicas()
-	n.checkRestores(b)
+	n.checkRestores(badPacks{b})
+}
+
+// badPacks fails every read of the packs that a recovery needs.
+type badPacks struct{ bucket.Bucket }
+
+func (b badPacks) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	return b.ReadAt(ctx, name, 0, limit)
+}
+
+func (b badPacks) ReadAt(ctx context.Context, name string, offset, limit int) ([]byte, error) {
+	if name == "rounds/000000/000/pack" || name == "leaves/000/000000/000/pack" {
+		return nil, syscall.EIO
+	}
+	return b.Bucket.ReadAt(ctx, name, offset, limit)
 }

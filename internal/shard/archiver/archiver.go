@@ -21,7 +21,7 @@
 //	rounds sweep   every round, over and over, on the candidates
 //
 // Three more list the signed spends of all runs, read them, and look for gaps. They can only report a loss.
-// The last zips a folder's old runs into fewer files.
+// One packs and deletes a folder's old runs, and the last looks when the archive was pruned.
 //
 // Every replica runs them, since any may be the last whose log can mend a
 // hole. The archive itself says how far it has come. See pen for who writes.
@@ -95,7 +95,8 @@ type session struct {
 
 	runs, rounds, bases, packs lane
 	spendsSweep, spendsRead    lane
-	gaps, zips, unloaded       lane
+	folders, pruned            lane
+	gaps, unloaded             lane
 	*checks
 	peers map[int]wire.Archived // what the other replicas know
 	told  uint64                // the wire.Archived.Settled that they were last told
@@ -253,7 +254,8 @@ func (a *Archiver) followRoster() {
 			spendsSweep: lane{name: "spends sweep", worker: &spendsSweep{packed: map[uint64]bool{}}},
 			spendsRead:  lane{name: "spends read", worker: new(spendsRead)},
 			gaps:        lane{name: "gaps", worker: new(gapCheck)},
-			zips:        lane{name: "zips", worker: new(packer)},
+			folders:     lane{name: "folders", worker: new(folderPruner)},
+			pruned:      lane{name: "last prune", worker: pruneWatch{}},
 			unloaded:    lane{name: "before loading"},
 			checks:      newChecks(a.env.Elapsed(), ""),
 			peers:       map[int]wire.Archived{},
@@ -325,8 +327,9 @@ func (a *Archiver) advance() {
 		a.start(s, &s.gaps)
 	}
 	if a.newest.Header.Round > packAfter {
-		a.start(s, &s.zips)
+		a.start(s, &s.folders)
 	}
+	a.start(s, &s.pruned)
 	if s.treeSweep.whole {
 		a.start(s, &s.spendsRead)
 		a.start(s, &s.bases)

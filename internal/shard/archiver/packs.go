@@ -9,13 +9,13 @@ import (
 )
 
 // packWriter packs the small runs of leaves since the oldest base. A recovery reads all of those, and they may span
-// years, so that must not wait for anyone to prune. Only the leader does this, and it deletes nothing.
+// years, so that must not wait for anyone to prune. Only the leader does this, and it deletes nothing, as it has no such right in a bucket.
 type packWriter struct {
 	next uint64 // a round in the next folder to pack; zero until it has looked
 }
 
 func (w *packWriter) work(ctx context.Context, v view) (progress, error) {
-	if !v.leading || v.archive.Zips() { // a copy beside the zip would double the bytes
+	if !v.leading || v.archive.InFolder() { // see folderPruner
 		return progress{}, nil
 	}
 	if w.next == 0 {

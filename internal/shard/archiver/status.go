@@ -3,6 +3,7 @@ package archiver
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -97,6 +98,15 @@ func (a *Archiver) sendReceipt() {
 	loop.Broadcast(a.env, a.env.Roster().Attesters(), &receipt)
 }
 
+// unpruned returns the seconds' worth of rounds since a prune last finished, or NaN if that is not known. It needs no clock to agree with another's.
+func (a *Archiver) unpruned() float64 {
+	if a.session == nil || !a.session.pruned.known {
+		return math.NaN()
+	}
+	newest := a.cfg.Rounds.Number()
+	return float64(newest-min(newest, a.session.pruned.round)) * a.env.Network.RoundLength.Seconds()
+}
+
 func (a *Archiver) measure() {
 	var missing, lag, damaged, fewFiles float64
 	status := a.Status()
@@ -116,6 +126,7 @@ func (a *Archiver) measure() {
 	if status.FewFiles {
 		fewFiles = 1
 	}
+	meters.ArchiveUnpruned.Set(a.unpruned())
 	meters.ArchiveFewFiles.Set(fewFiles)
 	meters.ArchiveMissing.Set(missing)
 	meters.ArchiveLag.Set(lag)

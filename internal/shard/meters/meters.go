@@ -36,6 +36,7 @@ var (
 	ArchiveFewFiles = gauge("archive_few_files", "1 if the archive's file system is running out of inodes.")
 	ArchiveLag      = gauge("archive_lag_seconds", "How far the archive is behind this replica, as far as it knows. A follower's is a few seconds too high.")
 	ArchiveBaseless = gauge("archive_baseless_subtrees", "Subtrees that the archive cannot restore until their base is written.")
+	ArchiveUnpruned = unknown(gauge("archive_unpruned_seconds", "How long the rounds have run since a prune of the archive last finished, or since round 1 if none has."))
 	ArchiveMissing  = gauge("archive_missing", "1 if the network is on many machines and has no archive.")
 
 	BuildSeconds    = histogram("build_seconds", "Time to build a round's overlay, or one step of it.")

@@ -22,7 +22,14 @@ func (a *Archive) CarryOver(ctx context.Context, original *Archive, shard uint16
 	if err != nil {
 		return err
 	}
-	for next := max(from, min(end.Last, spends.Last)+1); next <= to; {
+	kept, err := a.SpendsFrom(ctx)
+	if !Unreachable(err) {
+		kept, err = a.StartOfRun(ctx, shard, kept)
+	}
+	if err != nil {
+		return err
+	}
+	for next := max(from, min(end.Last, max(spends.Last, kept-1))+1); next <= to; {
 		run, signed, err := original.restOfRun(ctx, shard, next)
 		if isAbsent(err) {
 			if next, err = original.above(ctx, leavesOf(shard), next); err == nil {

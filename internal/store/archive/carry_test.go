@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -75,4 +77,27 @@ func TestACopyDoesNotGoOnWithoutSpendsThatCannotBeRead(t *testing.T) {
 			t.Fatal("the copy is called complete")
 		}
 	})
+}
+
+func TestACopyDoesNotFetchTheSpendsThatAreGivenUp(t *testing.T) {
+	r := newRecord(t)
+	r.certify(1)
+	r.run(0, 1, 2)
+	r.certify(200)
+	must(t, r.memory.Create(t.Context(), spendsFromName, []byte("3")))
+	c := *r
+	c.memory = new(buckettest.Memory)
+	for _, name := range slices.DeleteFunc(r.memory.Names(""), func(name string) bool { return strings.HasPrefix(name, "spends/") }) {
+		data, err := r.memory.Read(t.Context(), name, maxObject)
+		must(t, errors.Join(err, c.memory.Create(t.Context(), name, data)))
+	}
+	r.certify(2)
+	later := r.run(0, 3, 4)
+	original, err := Open(t.Context(), cold{r.memory, spendsName(0, 1, 2)}, r.Network.ID)
+	must(t, err)
+	c.Archive, err = Open(t.Context(), c.memory, r.Network.ID)
+	must(t, errors.Join(err, c.CarryOver(t.Context(), original, 0, 0, 4, func(uint64) {})))
+	if names := c.memory.Names("spends/"); !slices.Equal(names, []string{later.SpendsName()}) {
+		t.Errorf("the copy has %v", names)
+	}
 }

@@ -24,7 +24,7 @@ import (
 // such as a mended run, stays loose. So do gap markers, which may yet be replaced.
 const (
 	// packName comes after any run's name, so a listing that misses a deleted run has its pack.
-	packName = "pack"
+	packName = bucket.Pack
 	// maxPacked is the size from which an object costs more in bytes than as a request.
 	maxPacked = 1<<16 - 1
 	// maxEntries leaves room for the spends of writers that lost a race.
@@ -153,16 +153,14 @@ func (a *Archive) parseWhole(at address, data []byte) (object, error) {
 	return o, o.blame(o.checkBody(o.body))
 }
 
-// listPackable lists the loose objects of a folder that an index has room for.
-func (a *Archive) listPackable(ctx context.Context, s series, folder uint64) (small []listed, hasPack bool, err error) {
+// listPackable lists the loose objects of a folder that an index has room for. It leaves out the spends that end before a round.
+func (a *Archive) listPackable(ctx context.Context, s series, folder, spendsFrom uint64) (small []listed, hasPack bool, err error) {
 	// The members of a folder's zip cannot be deleted, so a pack of them would only double their bytes.
-	if packer, is := a.bucket.(bucket.Packer); is {
-		if zipped, err := packer.IsPacked(ctx, s.path(folder, 1)); zipped || err != nil {
-			return nil, false, err
-		}
+	if zipped, err := bucket.IsZipped(ctx, a.bucket, s.path(folder, 1)); zipped || err != nil {
+		return nil, false, err
 	}
 	loose, packSize, err := a.listLoose(ctx, s, folder, 0)
-	small = slices.DeleteFunc(loose, func(l listed) bool { return l.size > maxPacked })
+	small = slices.DeleteFunc(loose, func(l listed) bool { return l.size > maxPacked || l.last > 0 && l.last < spendsFrom })
 	if len(small) < 2 && packSize == 0 { // nothing would be gained
 		small = nil
 	}
@@ -171,6 +169,7 @@ func (a *Archive) listPackable(ctx context.Context, s series, folder uint64) (sm
 
 func (s series) packOf(folder uint64) string { return path.Join(s.path(folder, 1), packName) }
 
+// buildPack points the originals at their copies, so that a replica need not hold both.
 func (a *Archive) buildPack(folder uint64, originals []original) []byte {
 	pieces := [][]byte{newObject(len(originals) * indexEntrySize)}
 	for _, o := range originals {
@@ -182,7 +181,11 @@ func (a *Archive) buildPack(folder uint64, originals []original) []byte {
 		pieces = append(pieces, o.data)
 	}
 	seal(pieces[0], header{Kind: kindPack, Network: a.network, First: folder, Last: folder + PerFolder - 1})
-	return slices.Concat(pieces...)
+	pack, offset := slices.Concat(pieces...), len(pieces[0])
+	for i, o := range originals {
+		originals[i].data, offset = pack[offset:offset+len(o.data)], offset+len(o.data)
+	}
+	return pack
 }
 
 // packableBefore returns the first round of the first folder that is too new to pack, in a series that has reached a round.
@@ -197,7 +200,7 @@ func (c Chain) Pack(ctx context.Context, round, newest uint64) (next uint64, siz
 		return round, 0, nil
 	}
 	a, folder := c.archive, round-round%PerFolder
-	small, hasPack, err := a.listPackable(ctx, c.series, folder)
+	small, hasPack, err := a.listPackable(ctx, c.series, folder, 0)
 	var originals []original
 	if err == nil && !hasPack {
 		originals, _, err = a.readOriginals(ctx, c.series, small)

@@ -34,13 +34,17 @@ func (a *Archive) readPackedOrLoose(ctx context.Context, at address, limit int) 
 		data, err = a.read(ctx, at.name, limit)
 		return data, false, err
 	}
-	if copied, err := a.readCopy(ctx, at, a.packs.indexes.get); err == nil {
+	copied, unread := a.readCopy(ctx, at, a.packs.indexes.get)
+	if unread == nil {
 		if _, err := a.parseWhole(at, copied); err == nil {
 			return copied[:min(len(copied), limit)], true, nil
 		}
 	}
 	if data, err = a.read(ctx, at.name, limit); !errors.Is(err, ErrMissing) {
 		return data, false, err
+	}
+	if unread != nil && !IsHole(unread) { // a second try at once would hasten the verdict of a bad sector
+		return nil, false, unread
 	}
 	data, err = a.readCopy(ctx, at, a.packs.indexes.reload) // it may have been packed since, or its pack put back
 	return data[:min(len(data), limit)], true, err
@@ -108,7 +112,9 @@ func (a *Archive) readCopy(ctx context.Context, at address, find func(string, in
 
 func (a *Archive) readIndex(ctx context.Context, folder string) (*pack, error) {
 	p := &pack{name: path.Join(folder, packName)}
-	data, err := a.read(ctx, p.name, maxIndex)
+	// Its folder cannot even be listed without it, so any reader waits for the verdict on a bad sector.
+	// Its failures are counted apart, or each salvage would start the count again.
+	data, err := a.Patient().judged(ctx, p.name+", its index", func() ([]byte, error) { return a.bucket.Read(ctx, p.name, maxIndex) })
 	switch {
 	case errors.Is(err, ErrMissing):
 		return p, nil

@@ -56,6 +56,14 @@ type Change struct {
 	PackBytes    uint64 `json:"bytes_written"`
 }
 
+func newAccount() Pruned {
+	account := Pruned{Folders: map[string]*Change{}}
+	for _, folder := range PrunedFolders {
+		account.Folders[folder] = new(Change)
+	}
+	return account
+}
+
 // Total adds up the changes to all folders.
 func (p Pruned) Total() (sum Change) {
 	for _, c := range p.Folders {
@@ -76,6 +84,7 @@ type pruning struct {
 	*Archive
 	verifier   *proof.Verifier
 	rounds     recent[uint64, chain.Round] // of the bases
+	spendsFrom uint64                      // earlier ones may be in cold storage, and are not packed
 	firstBases map[uint8]uint64            // as they were recorded when it began
 
 	mu      sync.Mutex
@@ -84,10 +93,7 @@ type pruning struct {
 
 // Run prunes the archive. Even with an error, it returns what it has done.
 func (p Prune) Run(ctx context.Context) (_ Pruned, err error) {
-	run := &pruning{Prune: p, verifier: proof.NewShapedVerifier(p.Network, p.Shape), account: Pruned{Folders: map[string]*Change{}}}
-	for _, folder := range PrunedFolders {
-		run.account.Folders[folder] = new(Change)
-	}
+	run := &pruning{Prune: p, verifier: proof.NewShapedVerifier(p.Network, p.Shape), account: newAccount()}
 	run.Archive, err = Open(ctx, p.Bucket, p.Network.ID)
 	if err == nil { // bases first, which makes room for packs in a place that is full
 		run.Archive = run.Patient()
@@ -156,6 +162,40 @@ func (a *Archive) folders(ctx context.Context, s series, from, before uint64, vi
 	return err
 }
 
+// progress is what prunes leave for later ones, and for the replicas' metric.
+type progress struct {
+	// Round is the archive's last when a prune last went through all of it.
+	Round uint64 `json:"round"`
+	// Packed has the first folder of each series that is still to be packed.
+	Packed map[series]uint64 `json:"packed"`
+}
+
+// readProgress takes one that is missing or damaged for none.
+func (a *Archive) readProgress(ctx context.Context) (p progress, err error) {
+	text, err := a.read(ctx, progressName, maxProgress)
+	if json.Unmarshal(text, &p) != nil || p.Packed == nil {
+		p = progress{Packed: map[series]uint64{}}
+	}
+	if IsHole(err) {
+		err = nil
+	}
+	return p, err
+}
+
+func (p *pruning) putProgress(ctx context.Context, reached progress) error {
+	if p.DryRun {
+		return nil
+	}
+	text, _ := json.Marshal(reached) // cannot fail
+	return p.Replacing().write(ctx, progressName, text)
+}
+
+// LastPruned returns the archive's last round when a prune last finished, or zero if none has.
+func (a *Archive) LastPruned(ctx context.Context) (uint64, error) {
+	p, err := a.readProgress(ctx)
+	return p.Round, err
+}
+
 const (
 	// progressName is the object that spares a prune the listing of every old folder. Nothing is deleted on its word.
 	progressName = "pruned.json"
@@ -170,20 +210,27 @@ func (p *pruning) pruneRuns(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	text, err := p.read(ctx, progressName, maxProgress)
-	if err != nil && !IsHole(err) {
+	reached, err := p.readProgress(ctx)
+	if err = cmp.Or(err, p.readSpendsFrom(ctx)); err != nil {
 		return err
-	}
-	var reached map[series]uint64
-	if json.Unmarshal(text, &reached) != nil || reached == nil {
-		reached = map[series]uint64{}
 	}
 	for _, s := range all {
 		if err := p.pruneSeries(ctx, s, reached); err != nil {
 			return err
 		}
 	}
-	return nil
+	if reached.Round, _, err = p.floor(ctx, roundsSeries, Newest); err != nil {
+		return err
+	}
+	return p.putProgress(ctx, reached)
+}
+
+func (p *pruning) readSpendsFrom(ctx context.Context) (err error) {
+	if p.spendsFrom, err = p.SpendsFrom(ctx); IsHole(err) {
+		p.report(err)
+		return nil
+	}
+	return err
 }
 
 // seriesOfRuns goes by the archive and not by a roster, which may be from before a split.
@@ -198,25 +245,21 @@ func (a *Archive) seriesOfRuns(ctx context.Context) ([]series, error) {
 	return all, err
 }
 
-func (p *pruning) pruneSeries(ctx context.Context, s series, reached map[series]uint64) error {
+func (p *pruning) pruneSeries(ctx context.Context, s series, reached progress) error {
 	newest, _, err := p.floor(ctx, s, Newest)
 	if err != nil {
 		return err
 	}
-	return p.folders(ctx, s, reached[s], packableBefore(newest), func(folders []listed) error {
-		if err := p.markPruned(ctx); err != nil {
-			return err
-		}
+	return p.folders(ctx, s, reached.Packed[s], packableBefore(newest), func(folders []listed) error {
 		err := parallel.Run(len(folders), packers, func(i int) error {
 			p.Waiting("packing " + s.path(folders[i].round, 1))
 			return cmp.Or(p.pruneFolder(ctx, s, folders[i].round), ctx.Err())
 		})
-		if err != nil || p.DryRun {
+		if err != nil {
 			return err
 		}
-		reached[s] = folders[len(folders)-1].round + PerFolder
-		text, _ := json.Marshal(reached) // cannot fail
-		return p.Replacing().write(ctx, progressName, text)
+		reached.Packed[s] = folders[len(folders)-1].round + PerFolder
+		return p.putProgress(ctx, reached)
 	})
 }
 
@@ -230,7 +273,7 @@ func (p *pruning) markPruned(ctx context.Context) error {
 
 // pruneFolder gives a folder a pack if it has none, and deletes the loose objects that the pack has.
 func (p *pruning) pruneFolder(ctx context.Context, s series, folder uint64) error {
-	small, hasPack, err := p.listPackable(ctx, s, folder)
+	small, hasPack, err := p.listPackable(ctx, s, folder, p.spendsFrom)
 	if err != nil {
 		return err
 	}
@@ -253,6 +296,9 @@ func (p *pruning) pruneFolder(ctx context.Context, s series, folder uint64) erro
 	copied, damaged := copiedIn(data, originals)
 	if damaged != nil {
 		p.report(cmp.Or[error](err, &ObjectError{s.packOf(folder), damaged}))
+	}
+	if err := p.markPruned(ctx); err != nil {
+		return err
 	}
 	return p.delete(ctx, s, copied)
 }
@@ -285,4 +331,24 @@ func copiedIn(pack []byte, originals []original) (copied []listed, err error) {
 		}
 	}
 	return copied, err
+}
+
+// InFolder reports whether the archive is a folder, whose file system has only so many files.
+func (a *Archive) InFolder() bool { return bucket.FolderDeleter(a.bucket) != nil }
+
+// NextFolder returns the first round of the folder after the one that holds a round.
+func NextFolder(round uint64) uint64 { return folderAfter(round) }
+
+// PruneFolder does a prune's packing and deleting for the runs that share a folder with a round's, and their spends.
+// The archive must be InFolder. What is damaged stays loose, and is for the caller's checks to find.
+func (c Chain) PruneFolder(ctx context.Context, round, spendsFrom uint64) (err error) {
+	p := &pruning{Prune: Prune{Bucket: bucket.FolderDeleter(c.archive.bucket)}, Archive: c.archive, spendsFrom: spendsFrom, account: newAccount()}
+	all := []series{c.series}
+	if c.kind == kindLeaves {
+		all = append(all, spendsOf(c.shard), talliesOf(c.shard))
+	}
+	for _, s := range all {
+		err = errors.Join(err, p.pruneFolder(ctx, s, round-round%PerFolder))
+	}
+	return err
 }

@@ -1,12 +1,16 @@
 package archive
 
 import (
+	"archive/zip"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
+	"path"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -484,33 +488,119 @@ func TestAReplacementThatAPackHidesMustLeaveTheChainWhole(t *testing.T) {
 	}
 }
 
-// The replicas zip a folder archive's old runs, and nothing can be deleted from a zip.
-func TestAPruneAndTheReplicasZipsShareAFolder(t *testing.T) {
-	for _, zipFirst := range []bool{true, false} {
-		r := newAged(t)
-		b, err := bucket.OpenDeleter(t.TempDir())
-		must(t, err)
-		for _, name := range r.memory.Names("") { // the label comes first
-			data, err := r.memory.Read(t.Context(), name, maxObject)
-			must(t, errors.Join(err, b.Create(t.Context(), name, data)))
-		}
-		r.open(b)
-		zip := func() {
-			for _, chain := range []Chain{r.RoundsChain(), r.LeavesChain(0), r.LeavesChain(1)} {
-				must(t, chain.Zip(t.Context(), 0))
+// inFolder moves the archive to a new folder.
+func (r *aged) inFolder() (root string, b bucket.Deleter) {
+	root = r.TempDir()
+	b, err := bucket.OpenDeleter(root)
+	must(r.T, err)
+	for _, name := range r.memory.Names("") { // the label comes first
+		data, err := r.memory.Read(r.Context(), name, maxObject)
+		must(r.T, errors.Join(err, b.Create(r.Context(), name, data)))
+	}
+	r.open(b)
+	return root, b
+}
+
+func (r *aged) pruneAsAReplica() error {
+	return errors.Join(r.RoundsChain().PruneFolder(r.Context(), 0, 1), r.LeavesChain(0).PruneFolder(r.Context(), 0, 1))
+}
+
+func TestReadersMissNothingWhileReplicasAndAPrunePackOneFolder(t *testing.T) {
+	r := newAged(t)
+	root, b := r.inFolder()
+	var group sync.WaitGroup
+	group.Go(func() { r.mustPrune(b) })
+	for range 3 {
+		group.Go(func() {
+			own := *r
+			own.record = new(*r.record)
+			own.open(b)
+			if err := own.pruneAsAReplica(); err != nil {
+				t.Error(err)
 			}
-		}
-		if zipFirst {
-			zip()
-		}
-		pruned := r.mustPrune(b)
-		if packs := pruned.Total().Packs; (packs == 0) != zipFirst || len(pruned.Bases) == 0 {
-			t.Errorf("zipped first: %v. It wrote %d packs, and deleted the bases %v", zipFirst, packs, pruned.Bases)
-		}
-		zip()
-		r.open(b)
+		})
+	}
+	for range 3 {
 		if !maps.EqualFunc(r.runs, r.readRuns(r.Archive), bytes.Equal) {
-			t.Errorf("zipped first: %v. The runs have changed", zipFirst)
+			t.Error("the runs have changed")
 		}
+	}
+	group.Wait()
+	r.requireWhole()
+	if files, _ := fs.Glob(os.DirFS(root), "spends/000/000000/000/*"); len(files) != 1 {
+		t.Errorf("the first thousand rounds' spends are in %v", files)
+	}
+}
+
+// Nothing can be deleted from a zip, so a pack beside it would double its bytes.
+func TestAFolderThatAnEarlierReleaseZippedIsLeftAsItIs(t *testing.T) {
+	r := newAged(t)
+	root, b := r.inFolder()
+	folder := filepath.Join(root, "spends/000/000000/000")
+	var zipped bytes.Buffer
+	w := zip.NewWriter(&zipped)
+	for _, name := range r.memory.Names("spends/000/000000/000/") {
+		data, err := r.memory.Read(t.Context(), name, maxObject)
+		member, created := w.CreateRaw(&zip.FileHeader{Name: path.Base(name), CompressedSize64: uint64(len(data))})
+		must(t, errors.Join(err, created))
+		_, err = member.Write(data)
+		must(t, errors.Join(err, os.Remove(filepath.Join(root, name))))
+	}
+	must(t, errors.Join(w.Close(), os.WriteFile(filepath.Join(folder, "pack.zip"), zipped.Bytes(), 0o600)))
+	must(t, r.pruneAsAReplica())
+	r.mustPrune(b)
+	if files, _ := fs.Glob(os.DirFS(folder), "*"); !slices.Equal(files, []string{"pack.zip"}) {
+		t.Errorf("the folder has %v", files)
+	}
+	r.requireWhole()
+}
+
+func TestOnlyAPruneThatFinishesSaysSo(t *testing.T) {
+	r := newAged(t)
+	killed := errors.New("killed")
+	r.atEachStep(true, func() error { return killed }, func(b bucket.Deleter) {
+		want := r.Latest().Header.Round
+		if _, err := r.prune(b, false); err != nil {
+			want = 0
+		}
+		if round, err := r.LastPruned(t.Context()); err != nil || round != want {
+			t.Fatalf("the last prune was in round %d, want %d: %v", round, want, err)
+		}
+	})
+}
+
+// cold lists the objects that have a prefix, and refuses to read them.
+type cold struct {
+	bucket.Deleter
+	prefix string
+}
+
+func (c cold) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	return c.ReadAt(ctx, name, 0, limit)
+}
+
+func (c cold) ReadAt(ctx context.Context, name string, offset, limit int) ([]byte, error) {
+	data, err := c.Deleter.ReadAt(ctx, name, offset, limit)
+	if err == nil && strings.HasPrefix(name, c.prefix) {
+		return nil, errors.New("it is in cold storage")
+	}
+	return data, err
+}
+
+func TestSpendsInColdStorageStopNoPruneAndHideNoGap(t *testing.T) {
+	for _, packedFirst := range []bool{false, true} {
+		r := newAged(t)
+		if packedFirst {
+			r.mustPrune(r.memory)
+			r.lose(progressName)
+		}
+		r.certify(3)
+		from := r.Latest().Header.Round
+		r.mark(from, from)
+		must(t, r.memory.Create(t.Context(), spendsFromName, fmt.Append(nil, from)))
+		b := cold{r.memory, "spends/000/000000/000/"}
+		r.mustPrune(b)
+		r.open(b)
+		r.wantGaps(from, Link{from, from, from})
 	}
 }

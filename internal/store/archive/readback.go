@@ -34,7 +34,7 @@ type failures struct {
 
 // judgeRead returns the error of a read, with errBadSector if it has lasted.
 func (a *Archive) judgeRead(ctx context.Context, name string, err error) error {
-	if errors.Is(err, bucket.ErrLostPack) {
+	if errors.Is(err, bucket.ErrLostZip) {
 		return fmt.Errorf("%w: %w", errBadSector, err)
 	}
 	if a.failed == nil {

@@ -17,6 +17,9 @@ import (
 // Label names the object that says whose a bucket is.
 const Label = "archive.json"
 
+// Pack names the object that has copies of its folder's others, so that those can be deleted.
+const Pack = "pack"
+
 // Bucket is a place for objects. Names are slash-separated. It is safe for concurrent use.
 type Bucket interface {
 	// Create stores an object. If the name is taken, the error matches fs.ErrExist.
@@ -34,7 +37,7 @@ type Bucket interface {
 	List(ctx context.Context, folder string) ([]Entry, error)
 }
 
-// Deleter is a bucket whose objects can be deleted. Only a prune has one.
+// Deleter is a bucket whose objects can be deleted.
 type Deleter interface {
 	Bucket
 	// Delete removes those of some objects of one folder that exist.

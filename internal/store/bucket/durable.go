@@ -10,10 +10,8 @@ import (
 // Durable returns the same bucket, whose Read returns only what would survive a power cut.
 // S3 shows nothing else. A folder shows another's object before its Create has synced the name.
 func Durable(b Bucket) Bucket {
-	if outer, ok := b.(bounded); ok {
-		if f, ok := outer.Bucket.(folder); ok {
-			return bounded{durableFolder{f}, outer.hung}
-		}
+	if outer, f, is := folderOf(b); is {
+		return bounded{durableFolder{f}, outer.hung}
 	}
 	return b
 }

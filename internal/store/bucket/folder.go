@@ -18,12 +18,30 @@ import (
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
-// folder is a bucket whose objects are the files under a root, and the members of their packs.
+// folder is a bucket whose objects are the files under a root, and the members of their zips.
 //
 // A root that is missing or has no Label is most likely a network share that is
 // not mounted, and objects written there would be lost with the machine. So it
 // never makes the root, and where there is no Label it writes nothing else, and calls nothing else missing.
 type folder string
+
+// folderOf returns the folder that Open or OpenDeleter has made a bucket of, if it is one.
+func folderOf(b Bucket) (outer bounded, f folder, is bool) {
+	if deleter, is := b.(boundedDeleter); is {
+		b = deleter.bounded
+	}
+	outer, _ = b.(bounded)
+	f, is = outer.Bucket.(folder)
+	return outer, f, is
+}
+
+// FolderDeleter returns the same bucket as a Deleter if it is a folder, where whoever may write may also delete. Otherwise it returns nil.
+func FolderDeleter(b Bucket) Deleter {
+	if outer, _, is := folderOf(b); is {
+		return boundedDeleter{outer}
+	}
+	return nil
+}
 
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
@@ -50,18 +68,14 @@ func (f folder) checkLabel() error {
 }
 
 func (f folder) Create(_ context.Context, name string, data []byte) error {
+	if err := f.requireUnzipped(name); err != nil {
+		return err
+	}
 	return f.put(name, data, disk.CreatePath)
 }
 
 func (f folder) Replace(_ context.Context, name string, data []byte) error {
-	err := f.put(name, data, disk.ReplacePath)
-	if !errors.Is(err, errPacked) && !errors.Is(err, ErrLostPack) {
-		return err
-	}
-	if err := f.put(name+mendedSuffix, data, disk.ReplacePath); err != nil {
-		return err
-	}
-	return cmp.Or(f.remove(name), disk.OS(string(f)).SyncDir(path.Dir(name)))
+	return f.put(name, data, disk.ReplacePath)
 }
 
 func (f folder) put(name string, data []byte, write func(string, fs.FileMode, func(io.Writer) error) error) error {
@@ -72,9 +86,6 @@ func (f folder) put(name string, data []byte, write func(string, fs.FileMode, fu
 		return f.explain(name, err)
 	}
 	err := write(f.path(name), fileMode, func(w io.Writer) error {
-		if err := f.requireUnpacked(name); err != nil { // only now that the temporary file exists: see Pack
-			return err
-		}
 		_, err := w.Write(data)
 		return err
 	})
@@ -118,7 +129,7 @@ func (f folder) Read(ctx context.Context, name string, limit int) ([]byte, error
 func (f folder) ReadAt(_ context.Context, name string, offset, limit int) ([]byte, error) {
 	data, err := f.readLooseAt(name, offset, limit)
 	if errors.Is(err, fs.ErrNotExist) {
-		if data, err := f.readPacked(name, offset, limit); !errors.Is(err, fs.ErrNotExist) {
+		if data, err := f.readZipped(name, offset, limit); !errors.Is(err, fs.ErrNotExist) {
 			return data, err
 		}
 	}
@@ -156,7 +167,7 @@ func readStart(r io.Reader, size int64, limit int) ([]byte, error) {
 func (f folder) List(_ context.Context, name string) ([]Entry, error) {
 	entries, err := f.listLoose(name)
 	if err == nil {
-		entries, err = f.withPacked(name, entries)
+		entries, err = f.withZipped(name, entries)
 	}
 	if err == nil && len(entries) == 0 {
 		return nil, f.checkLabel()
@@ -182,25 +193,26 @@ func (f folder) addEntries(name string, entries map[string]Entry) error {
 		return err
 	}
 	for _, e := range found {
-		if _, known := entries[e.Name()]; known || strings.HasSuffix(e.Name(), disk.TempSuffix) || e.Name() == packName {
+		if _, known := entries[e.Name()]; known || strings.HasSuffix(e.Name(), disk.TempSuffix) || e.Name() == zipName {
 			continue
 		}
 		switch info, err := e.Info(); {
 		case err == nil:
 			entries[e.Name()] = Entry{e.Name(), info.Size()}
-		case !errors.Is(err, fs.ErrNotExist): // or else it has just been packed or pruned
+		case !errors.Is(err, fs.ErrNotExist): // or else it has just been pruned
 			return err
 		}
 	}
 	return nil
 }
 
-// Delete syncs the folder first: another process may just have put the files' replacement there.
+// Delete first secures the folder's Pack, which another process may just have put there, or a tool have copied.
 // It also removes the folders that it leaves empty, which S3 would no longer list.
 func (f folder) Delete(_ context.Context, dir string, names []string) error {
-	err := f.explain(dir, disk.OS(string(f)).SyncDir(dir))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, err := range []error{f.secure(path.Join(dir, Pack)), f.explain(dir, disk.OS(string(f)).SyncDir(dir))} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	for _, name := range names {
 		if err := sudo.Remove(f.path(path.Join(dir, name))); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -211,4 +223,15 @@ func (f folder) Delete(_ context.Context, dir string, names []string) error {
 		dir = path.Dir(dir)
 	}
 	return nil
+}
+
+// secure syncs a file, and shares it in case its writer was killed before it could.
+func (f folder) secure(name string) error {
+	file, err := sudo.Open(f.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	f.share(name, fileMode)
+	return file.Sync()
 }

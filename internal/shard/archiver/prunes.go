@@ -18,16 +18,19 @@ const (
 	repackAfter = time.Hour
 )
 
-// packer has old runs packed, so that an archive in a folder uses up its disk's bytes before its inodes.
-// Every replica does so, as any may be the only one that reaches the archive.
-type packer struct {
+// folderPruner packs old runs and deletes their files, so that an archive in a folder uses up its disk's bytes before its
+// inodes, even if nobody prunes it. Every replica does so, as any may be the only one that reaches the archive.
+type folderPruner struct {
 	leaves, rounds uint64        // the first round of each chain's next folder
 	repackAt       time.Duration // zero until this pass has caught up
 }
 
-func (w *packer) work(ctx context.Context, v view) (progress, error) {
+func (w *folderPruner) work(ctx context.Context, v view) (progress, error) {
+	if !v.archive.InFolder() {
+		return progress{pause: repackAfter}, nil
+	}
 	if w.repackAt > 0 && v.now >= w.repackAt {
-		*w = packer{}
+		*w = folderPruner{}
 	}
 	before := *w
 	err := errors.Join(
@@ -49,5 +52,13 @@ func (v view) packNext(ctx context.Context, chain archive.Chain, next *uint64, w
 		return nil
 	}
 	*next = end
-	return chain.Zip(ctx, folder)
+	return chain.PruneFolder(ctx, folder, v.spendsFrom(ctx).round)
+}
+
+// pruneWatch reads when the operator's prune last finished, for an alert.
+type pruneWatch struct{}
+
+func (pruneWatch) work(ctx context.Context, v view) (progress, error) {
+	round, err := v.archive.LastPruned(ctx)
+	return progress{known: true, round: round, pause: recheckEvery}, err
 }

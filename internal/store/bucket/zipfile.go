@@ -17,7 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
-// A pack is a zip file with no compression, so that any unzip gives the loose objects back. Each member follows
+// These zips have no compression, so that any unzip gives the loose objects back. Each member follows
 // the last with only a local header and its name between, so names and sizes say where all of them lie. The zip's
 // comment is a checksum of those, which the format lacks. If that fails, the local headers serve as a second index.
 
@@ -26,42 +26,10 @@ const (
 	localSignature  = "PK\x03\x04"
 	// Where a local header has its member's size and the length of its name.
 	localSizeAt, localNameLengthAt = 18, 26
-	// The oldest version and date that zip has.
-	zipVersion, zipDate = 10, 1<<5 | 1
 
 	// The last member is no object. It ends the local headers far enough from the index that no sector has both.
-	endName, endSize = "end" + disk.TempSuffix, 2 * disk.Align
+	endName = "end" + disk.TempSuffix
 )
-
-// writePack packs the named objects that read gives.
-func writePack(w io.Writer, names []string, read func(name string) (data []byte, ok bool)) error {
-	packer := zip.NewWriter(w)
-	var members []Entry
-	for _, name := range names {
-		data, ok := read(name)
-		if !ok {
-			continue
-		}
-		if err := addMember(packer, name, data, crc32.ChecksumIEEE(data)); err != nil {
-			return err
-		}
-		members = append(members, Entry{name, int64(len(data))})
-	}
-	end := make([]byte, endSize)
-	return errors.Join(addMember(packer, endName, end, crc32.ChecksumIEEE(end)), packer.SetComment(indexSum(members)), packer.Close())
-}
-
-func addMember(packer *zip.Writer, name string, data []byte, sum uint32) error {
-	size := uint64(len(data))
-	member, err := packer.CreateRaw(&zip.FileHeader{
-		Name: name, CRC32: sum, CompressedSize64: size, UncompressedSize64: size,
-		ReaderVersion: zipVersion, ModifiedDate: zipDate, //nolint:staticcheck // CreateRaw ignores Modified
-	})
-	if err == nil {
-		_, err = member.Write(data)
-	}
-	return err
-}
 
 func indexSum(members []Entry) string {
 	var index []byte
@@ -71,7 +39,7 @@ func indexSum(members []Entry) string {
 	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(index))
 }
 
-// readIndex returns a pack's members in their order. Damage may hide some. If a read fails, it returns
+// readIndex returns a zip's members in their order. Damage may hide some. If a read fails, it returns
 // those that it has found with the error.
 func readIndex(pack io.ReaderAt, size int64) (members []Entry, err error) {
 	if central, err := zip.NewReader(pack, size); err == nil {
@@ -105,33 +73,33 @@ func walkLocalHeaders(pack io.ReaderAt, size int64) (members []Entry, err error)
 	}
 }
 
-// pack is an open pack. The zero pack stands for none, and has no members.
-type pack struct {
+// zipFile is an open zip. The zero one stands for none, and has no members.
+type zipFile struct {
 	file    *os.File
 	members []Entry
 	unread  error // why there may be more members
 }
 
-func openPack(path string) pack {
+func openZip(path string) zipFile {
 	file, err := sudo.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return pack{}
+		return zipFile{}
 	}
 	if err != nil {
-		return pack{unread: err}
+		return zipFile{unread: err}
 	}
 	members, err := indexes.of(path, file)
-	return pack{file, members, err}
+	return zipFile{file, members, err}
 }
 
-func (p pack) close() {
+func (p zipFile) close() {
 	if p.file != nil {
 		_ = p.file.Close() // it was only read
 	}
 }
 
 // find returns a member's bytes. If there is surely none of that name, the error is fs.ErrNotExist.
-func (p pack) find(name string) (*io.SectionReader, error) {
+func (p zipFile) find(name string) (*io.SectionReader, error) {
 	var offset int64
 	for _, m := range p.members {
 		offset += localHeaderSize + int64(len(m.Name))
@@ -143,7 +111,7 @@ func (p pack) find(name string) (*io.SectionReader, error) {
 	return nil, cmp.Or(p.unread, fs.ErrNotExist)
 }
 
-// indexCache holds the indexes that were read last, since a pack's members are mostly wanted one after another.
+// indexCache holds the indexes that were read last, since a zip's members are mostly wanted one after another.
 type indexCache struct {
 	mu     sync.Mutex
 	recent []cachedIndex // the oldest first
