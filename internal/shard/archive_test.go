@@ -361,8 +361,7 @@ func TestReplicasPackTheirRunsAndCheckAndMendAPrunedArchive(t *testing.T) {
 	if len(b.Names("leaves/000/000000/000/pack")) == 0 {
 		t.Fatal("the leader has packed nothing")
 	}
-	pruned, err := archive.Prune{Bucket: b, Network: n.Network, Shape: n.Shape, Waiting: func(string) {}}.Run(t.Context())
-	n.must(errors.Join(append(pruned.Problems, err)...))
+	n.prune(b)
 	n.Run(time.Minute)
 	n.restartReplicas()
 	n.checkWholeArchive(b, signed)

@@ -97,8 +97,7 @@ func TestASweepReadsAPackAgainAndNotItsOwnCopy(t *testing.T) {
 		n.Run(5 * time.Second)
 	}
 	n.must(b.Create(t.Context(), "spends-from.txt", []byte("220"))) // or the leader would list the folder for its spends
-	_, err := archive.Prune{Bucket: b, Network: n.Network, Shape: n.Shape, Waiting: func(string) {}}.Run(t.Context())
-	n.must(err)
+	n.prune(b)
 	n.Run(70 * time.Second)
 	b.Tamper("leaves/000/000000/001/pack", func(pack []byte) []byte { return pack[:len(pack)/2] })
 	n.Run(time.Minute)

@@ -251,7 +251,7 @@ func (a *Archiver) followRoster() {
 			rounds:      lane{name: "rounds", worker: new(roundWriter)},
 			bases:       lane{name: "bases", worker: new(baseWriter)},
 			packs:       lane{name: "packs", worker: new(packWriter)},
-			spendsSweep: lane{name: "spends sweep", worker: &spendsSweep{packed: map[uint64]bool{}}},
+			spendsSweep: lane{name: "spends sweep", worker: new(spendsSweep)},
 			spendsRead:  lane{name: "spends read", worker: new(spendsRead)},
 			gaps:        lane{name: "gaps", worker: new(gapCheck)},
 			folders:     lane{name: "folders", worker: new(folderPruner)},

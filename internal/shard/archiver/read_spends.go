@@ -41,7 +41,13 @@ func (s *spendsRead) work(ctx context.Context, v view) (p progress, err error) {
 		return p, err
 	}
 	*v.cost, p.pause = 0, v.cost.at(sweepRate) // each has a job's worth
-	read, err := s.readSome(ctx, v, from)
+	if len(s.runs) == 0 {
+		if err := s.list(ctx, v, from); err != nil {
+			return p, err
+		}
+		p.pause += listEvery
+	}
+	read, err := s.readSome(ctx, v)
 	if err != nil {
 		return p, err
 	}
@@ -68,18 +74,27 @@ func (s *spendsRead) review(ctx context.Context, v view) error {
 	return nil
 }
 
-func (s *spendsRead) readSome(ctx context.Context, v view, from uint64) (runs int, err error) {
+// list finds the runs of the next folder.
+func (s *spendsRead) list(ctx context.Context, v view, from uint64) error {
 	if s.next == 0 { // from anywhere, or a replica that is restarted daily would never read the later years
 		s.next = 1 + uint64(v.round.Header.Time+int64(v.now))%(v.round.Header.Round+1)
 	}
-	if len(s.runs) == 0 {
-		v.cost.add(0)
-		stretch, err := v.archive.StretchFrom(ctx, v.Shard, max(s.next, from))
-		if err != nil {
-			return 0, err
-		}
-		s.runs, s.next = stretch.Runs, stretch.Next
+	from = max(s.next, from)
+	runs, err := v.archive.RunsInFolder(ctx, v.Shard, from)
+	next := archive.NextFolder(from)
+	switch {
+	case next > v.round.Header.Round:
+		next = archive.Newest
+	case len(runs) == 0 && err == nil: // the shard may have been idle for years
+		next, err = v.archive.SpendsAfter(ctx, v.Shard, next-1)
 	}
+	if err == nil {
+		s.runs, s.next = runs, next
+	}
+	return err
+}
+
+func (s *spendsRead) readSome(ctx context.Context, v view) (runs int, err error) {
 	for ; len(s.runs) > 0 && !v.cost.spent(); runs++ {
 		run := s.runs[0]
 		s.runs = s.runs[1:] // even if it cannot be read, or one such object would hide all the later ones

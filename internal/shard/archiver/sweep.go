@@ -8,6 +8,8 @@ const (
 	sweepRate = 4 << 20
 	// sweepEvery is the least time between the end of a pass and the next one.
 	sweepEvery = 30 * time.Second
+	// walkEvery spaces a sweep's steps over a million rounds that have not changed, so that a year takes five minutes.
+	walkEvery = 10 * time.Second
 	// objectCost is the least that a call to the bucket counts as, and jobCost ends a job.
 	objectCost, jobCost = 64 << 10, 4 << 20
 	packedCost          = 1280 // the least that one of a pack's runs counts as

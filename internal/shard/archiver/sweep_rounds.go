@@ -13,6 +13,7 @@ import (
 type roundsSweep struct {
 	sweep
 	skim, deep    cursor
+	vetted        archive.Vetted
 	deepPasses    passes
 	deepRestUntil time.Duration
 }
@@ -30,14 +31,23 @@ func (s *roundsSweep) work(ctx context.Context, v view) (p progress, err error) 
 	return s.progress(v), err
 }
 
-func (s *roundsSweep) skimSome(ctx context.Context, v view) (err error) {
+func (s *roundsSweep) skimSome(ctx context.Context, v view) error {
 	c, end := &s.skim, min(v.rounds.last, v.round.Header.Round)
 	if c.next == 0 {
 		*c = cursor{ofRounds: true, next: 1, atRun: true}
+		s.vetted.Begin(1)
 	}
 	for c.next <= end {
 		if v.cost.spent() {
 			return nil
+		}
+		next, atEnd, err := s.vetted.Skip(ctx, c.chain(v), c.next)
+		if next > c.next {
+			*c = cursor{ofRounds: true, next: next}
+		}
+		if atEnd || err != nil {
+			s.restUntil = v.now + walkEvery
+			return err
 		}
 		v.cost.add(0)
 		var run archive.Stored
@@ -48,7 +58,7 @@ func (s *roundsSweep) skimSome(ctx context.Context, v view) (err error) {
 			v.cost.add(0) // its index
 		}
 		s.found(c.hole)
-		if err != nil {
+		if s.vetted.Passed(c.next, err == nil && c.hole == ""); err != nil {
 			return err
 		}
 	}

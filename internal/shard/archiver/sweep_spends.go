@@ -20,7 +20,7 @@ type spendsSweep struct {
 	from, next  uint64 // of this pass; next is zero between passes
 	lost, found string // the first loss of the last pass, and of this one
 	passes      passes
-	packed      map[uint64]bool // the stretches that were, by their first rounds
+	vetted      archive.Vetted
 	remindAt    time.Duration
 }
 
@@ -41,15 +41,12 @@ func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) 
 			return p, err
 		}
 		s.next = max(first, v.leaves.birth+1)
+		s.vetted.Begin(s.next)
 	}
-	next := s.next
-	if next != archive.Newest {
-		if next, err = s.list(ctx, v, next); err != nil {
-			return p, err
-		}
+	if p.pause, err = s.step(ctx, v); err != nil {
+		return p, err
 	}
-	s.next, p.pause = next, listEvery
-	if next == archive.Newest {
+	if s.next == archive.Newest {
 		s.next, s.lost, s.found, p.pause = 0, s.found, "", s.passes.rest(v, s.found != "")
 	}
 	p.known, p.hole = true, s.lost
@@ -70,35 +67,46 @@ func (s *spendsSweep) start(ctx context.Context, v view) (uint64, error) {
 	case s.from != 0 && s.from != archive.Newest:
 		return s.from, nil
 	}
-	from, err := v.archive.OldestSpends(ctx, v.Shard)
+	from, err := v.archive.SpendsAfter(ctx, v.Shard, 0)
 	if err == nil {
 		v.env.Log.Warn("cannot read from which round signed spends are kept, so a loss of the oldest would not be seen", "error", word.err)
 	}
 	return from, err
 }
 
-func (s *spendsSweep) list(ctx context.Context, v view, from uint64) (next uint64, err error) {
-	find := v.archive.StretchFrom
-	if s.packed[from] {
-		find = v.archive.PackedStretchFrom
+// step passes the folders that have not changed, and looks through the next.
+func (s *spendsSweep) step(ctx context.Context, v view) (pause time.Duration, err error) {
+	if s.next == archive.Newest {
+		return 0, nil
 	}
-	stretch, err := find(ctx, v.Shard, from)
-	s.packed[from] = false // only one that has lost nothing is passed over next time
-	if err != nil || s.found != "" {
-		return stretch.Next, err
+	from, atEnd, err := s.vetted.Skip(ctx, v.archive.LeavesChain(v.Shard), s.next)
+	if s.next = from; atEnd || err != nil {
+		return walkEvery, err
 	}
-	lost, err := v.archive.Vanished(ctx, v.env.Network, stretch, v.round.Header.Round)
-	if lost = append(lost, stretch.Lost...); err != nil || len(lost) == 0 {
-		s.packed[from] = err == nil && stretch.Packed
-		return stretch.Next, err
+	stretch, err := v.archive.StretchFrom(ctx, v.Shard, from)
+	var lost []error
+	if err == nil && s.found == "" {
+		lost, err = v.archive.Vanished(ctx, v.env.Network, stretch, v.round.Header.Round)
+		lost = append(lost, stretch.Lost...)
 	}
+	if err != nil {
+		return 0, err
+	}
+	s.next = stretch.Next
+	s.vetted.Passed(s.next, len(lost) == 0 && s.found == "" && s.next <= v.round.Header.Round)
+	if len(lost) > 0 {
+		s.report(ctx, v, lost[0])
+	}
+	return listEvery, nil
+}
+
+func (s *spendsSweep) report(ctx context.Context, v view, loss error) {
 	if word := v.readSpendsFrom(ctx); word.err == nil && word.round != s.from { // the next job starts again from there
-		return stretch.Next, nil
+		return
 	}
-	s.found = lost[0].Error()
+	s.found = loss.Error()
 	if s.found != s.lost {
 		s.lost = s.found
 		v.env.Log.Warn("the archive has lost signed spends; if no log has them any more, put them back from a copy, or if you have deleted them, write the first round that is kept to its spends-from.txt", "error", s.lost)
 	}
-	return stretch.Next, nil
 }

@@ -71,6 +71,9 @@ func (a *Archive) putPart(ctx context.Context, h header, object []byte) error {
 
 // NewestBases returns the round of the newest base of each subtree from first to last that has one.
 func (a *Archive) NewestBases(ctx context.Context, first, last uint8) (map[uint8]uint64, error) {
+	if rounds, err := a.walkBases(ctx, first, last); rounds != nil || err != nil {
+		return rounds, err
+	}
 	rounds := map[uint8]uint64{}
 	var mu sync.Mutex
 	var group errgroup.Group
@@ -87,6 +90,30 @@ func (a *Archive) NewestBases(ctx context.Context, first, last uint8) (map[uint8
 		})
 	}
 	return rounds, group.Wait()
+}
+
+// walkBases is NewestBases in one request, where each subtree would take three. It returns nil if the bucket cannot, or has too many.
+func (a *Archive) walkBases(ctx context.Context, first, last uint8) (map[uint8]uint64, error) {
+	folder := basesOf(first).top()
+	if first == last {
+		folder = string(basesOf(first))
+	}
+	entries, err := a.walk(ctx, folder, maxWalked)
+	if entries == nil {
+		return nil, err
+	}
+	rounds := map[uint8]uint64{}
+	for _, e := range entries {
+		var subtree uint8
+		var top, middle, own uint64
+		name := folder + "/" + e.Name
+		_, _ = fmt.Sscanf(name, "bases/%d/%d/%d/%d", &subtree, &top, &middle, &own) // the name is compared below
+		round := top*roundsUnder(2) + middle*roundsUnder(1) + own
+		if name == basesOf(subtree).name(round) && first <= subtree && subtree <= last {
+			rounds[subtree] = max(rounds[subtree], round)
+		}
+	}
+	return rounds, nil
 }
 
 // scanBase visits a base's leaves in ID order. visit may change them, but not keep them.

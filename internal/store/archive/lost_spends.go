@@ -26,8 +26,6 @@ type Stretch struct {
 	Next uint64
 	// Lost has an error for each of Runs that has no object of spends. See also Vanished.
 	Lost []error
-	// Packed says that all their spends are in one pack.
-	Packed bool
 
 	shard uint16
 	bare  []Link   // the rounds before and between Runs
@@ -35,12 +33,23 @@ type Stretch struct {
 }
 
 // StretchFrom lists a shard's runs from a round on, as far as they share a folder, and their spends.
-func (a *Archive) StretchFrom(ctx context.Context, shard uint16, from uint64) (s Stretch, err error) {
-	s.shard = shard
+func (a *Archive) StretchFrom(ctx context.Context, shard uint16, from uint64) (Stretch, error) {
 	// Each listing is of what was written before the last one's objects.
-	if s.Next, err = a.nextRunOrSpends(ctx, shard, folderAfter(from)-1); err != nil {
-		return s, err
+	next, err := a.nextRunOrSpends(ctx, shard, folderAfter(from)-1)
+	if err != nil {
+		return Stretch{}, err
 	}
+	return a.stretch(ctx, shard, from, next)
+}
+
+// RunsInFolder returns StretchFrom's Runs, in a quarter of the requests.
+func (a *Archive) RunsInFolder(ctx context.Context, shard uint16, from uint64) ([]uint64, error) {
+	s, err := a.stretch(ctx, shard, from, folderAfter(from))
+	return s.Runs, err
+}
+
+func (a *Archive) stretch(ctx context.Context, shard uint16, from, next uint64) (s Stretch, err error) {
+	s.shard, s.Next = shard, next
 	runs, err := a.siblings(ctx, leavesOf(shard), from, 0)
 	if err != nil {
 		return s, err
@@ -78,7 +87,6 @@ func (a *Archive) StretchFrom(ctx context.Context, shard uint16, from uint64) (s
 	if last := len(runs) - 1; s.Next == Newest && last >= 0 && due < runs[last].round { // the chain ends with an idle run
 		s.bare = append(s.bare, Link{First: due, Last: runs[last].round - 1})
 	}
-	s.Packed = len(s.Lost) == 0 && len(spends) > 0 && !slices.ContainsFunc(spends, func(l listed) bool { return !l.packed })
 	return s, nil
 }
 
@@ -90,14 +98,6 @@ func (a *Archive) nextRunOrSpends(ctx context.Context, shard uint16, round uint6
 	}
 	spends, err := a.above(ctx, spendsOf(shard), round)
 	return min(run, spends), err
-}
-
-// PackedStretchFrom is StretchFrom for one that was Packed. It takes one request, and gives no Runs, if that pack is still there.
-func (a *Archive) PackedStretchFrom(ctx context.Context, shard uint16, from uint64) (Stretch, error) {
-	if start, err := a.read(ctx, spendsOf(shard).packOf(from), 1); err == nil && len(start) > 0 {
-		return Stretch{Next: folderAfter(from), Packed: true}, nil
-	}
-	return a.StretchFrom(ctx, shard, from)
 }
 
 // spendsFromName is the object in which an operator who deletes old spends writes the first round that is kept.
@@ -141,9 +141,9 @@ func (a *Archive) StartOfRun(ctx context.Context, shard uint16, round uint64) (u
 	return link.First, err
 }
 
-// OldestSpends returns the first round of a shard's oldest object of spends, or Newest if it has none.
-func (a *Archive) OldestSpends(ctx context.Context, shard uint16) (uint64, error) {
-	return a.above(ctx, spendsOf(shard), 0)
+// SpendsAfter returns the first round of a shard's first object of spends that starts after a round, or Newest if none does.
+func (a *Archive) SpendsAfter(ctx context.Context, shard uint16, round uint64) (uint64, error) {
+	return a.above(ctx, spendsOf(shard), round)
 }
 
 // CheckSpends reads the signed spends of the run that starts at a round, and checks that they are whole.

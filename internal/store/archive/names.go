@@ -112,6 +112,15 @@ func (a *Archive) list(ctx context.Context, folder string) ([]bucket.Entry, erro
 	return entries, nil
 }
 
+// walk is bucket.Walk.
+func (a *Archive) walk(ctx context.Context, folder string, limit int) ([]bucket.Entry, error) {
+	entries, err := bucket.Walk(ctx, a.bucket, folder, limit)
+	if err != nil {
+		return nil, outage{fmt.Errorf("list %s in the archive: %w", folder, err)}
+	}
+	return entries, nil
+}
+
 // listLoose is siblings without what the folder's pack holds. It returns the size of that, if there is one.
 func (a *Archive) listLoose(ctx context.Context, s series, round uint64, level int) (found []listed, packSize int64, err error) {
 	folder := s.path(round, level+1)

@@ -37,6 +37,31 @@ func TestFolder(t *testing.T) { testPromises(t, open(t, t.TempDir())) }
 func TestMemory(t *testing.T) { testPromises(t, new(buckettest.Memory)) }
 func TestS3(t *testing.T)     { testPromises(t, open(t, onS3(buckettest.StartS3(t)))) }
 
+func TestS3IsWalkedAsTheBucketThatStandsInForIt(t *testing.T) {
+	for _, b := range []bucket.Bucket{open(t, onS3(buckettest.StartS3(t))), new(buckettest.Counted)} {
+		var group errgroup.Group
+		group.SetLimit(8)
+		var want []bucket.Entry
+		for i := range 1003 { // more than a page
+			name := fmt.Sprintf("%03d/%03d", i/7, i%7)
+			want = append(want, bucket.Entry{Name: name, Size: int64(i % 3)})
+			group.Go(func() error { return b.Create(t.Context(), "top/"+name, make([]byte, i%3)) })
+		}
+		if err := errors.Join(group.Wait(), b.Create(t.Context(), "topmost", nil)); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := bucket.Walk(t.Context(), b, "top", len(want)); err != nil || !slices.Equal(got, want) {
+			t.Errorf("it has %d of %d objects: %v", len(got), len(want), err)
+		}
+		if got, err := bucket.Walk(t.Context(), b, "top", len(want)-1); err != nil || got != nil {
+			t.Errorf("over its limit, it gives %d objects: %v", len(got), err)
+		}
+		if got, err := bucket.Walk(t.Context(), b, "none", 1); err != nil || got == nil || len(got) > 0 {
+			t.Errorf("an empty folder gives %#v: %v", got, err)
+		}
+	}
+}
+
 func testPromises(t *testing.T, b bucket.Deleter) {
 	ctx := t.Context()
 	if _, err := b.Read(ctx, bucket.Label, 10); !errors.Is(err, fs.ErrNotExist) {

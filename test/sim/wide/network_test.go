@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/proof"
 )
@@ -25,7 +26,7 @@ import (
 type network struct {
 	*simloop.World
 	tb       testing.TB
-	archive  countedBucket
+	archive  buckettest.Counted
 	meters   map[string]*meter
 	kinds    map[reflect.Type]cost
 	gateways []*gateway
