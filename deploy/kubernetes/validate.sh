@@ -5,7 +5,7 @@
 #   validate.sh KEELSTONE      with etcd, kube-apiserver, kubectl, openssl and jq on PATH
 set -euo pipefail
 keelstone=$(realpath "$1") manifests=$(realpath "$(dirname "$0")/manifests.sh")
-work=$(mktemp -d)
+prune=$(dirname "$manifests")/prune.yaml work=$(mktemp -d)
 cd "$work"
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$work"' EXIT
 
@@ -42,6 +42,13 @@ kube apply --server-side --validate=strict --warnings-as-errors -f all.yaml >/de
 seats=$(kube get pdb certifier -o json | jq -r '.spec.selector.matchLabels | to_entries[] | "\(.key)=\(.value)"')
 [[ $(kube get statefulsets -o json | jq --arg seats "$seats" '[.items[].spec.template.metadata.labels | to_entries[] | select("\(.key)=\(.value)" == $seats)] | length') == 14 ]]
 [[ $(kube get pdb -o json | jq -c '[.items[].spec.unhealthyPodEvictionPolicy] | unique') == '["IfHealthyBudget"]' ]]
+
+# The hourly prune's arguments, as the server holds them, must prune an archive.
+sed "s|\$IMAGE|example.org/keelstone:v1|" "$prune" | kube apply --server-side --validate=strict --warnings-as-errors -f - >/dev/null
+"$keelstone" init --dir archived --archive "$work/archive" >/dev/null
+kube get cronjob prune -o json | jq -r '.spec.jobTemplate.spec.template.spec.containers[0].args[]' |
+	sed "s|^/network/|archived/|; s|^\$(ARCHIVE)\$|archive|" | xargs "$keelstone" >/dev/null
+[[ -f archive/pruned.json ]]
 
 # A secret, as the server holds it, must be a whole folder.
 mkdir folder

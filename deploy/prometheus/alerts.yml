@@ -349,6 +349,13 @@ groups:
         annotations:
           summary: "The archive's file system is running out of inodes."
           runbook: docs/runbook.md#keelstonearchivefewfiles
+      - alert: KeelstoneArchiveNotPruned
+        expr: min by (network) (keelstone_aggregator_archive_unpruned_seconds) > 86400
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "No prune of the archive has finished for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#keelstonearchivenotpruned
       - alert: KeelstoneBackupOld
         expr: time() - max by (network, shard) (keelstone_node_backup_time_seconds{role="aggregator"}) > 2 * 86400
         for: 1h

@@ -195,6 +195,24 @@ tests:
           - {labels: '{alertname="KeelstoneArchiveDamaged",shard="2"}', value: 1}
           - {labels: '{alertname="KeelstoneArchiveFewFiles",network="crowded"}', value: 1}
 
+  - name: a prune that has stopped gets a ticket, and one that runs, or is about to, does not
+    interval: 1m
+    input_series:
+      - {series: 'keelstone_aggregator_archive_unpruned_seconds{network="stopped",node="a"}', values: 86000+60x180}
+      - {series: 'keelstone_aggregator_archive_unpruned_seconds{network="stopped",node="starting"}', values: NaN+0x180}
+      - {series: 'keelstone_aggregator_archive_unpruned_seconds{network="hourly",node="a"}', values: 0+60x59 0+60x59 0+60x60}
+      - {series: 'keelstone_aggregator_archive_unpruned_seconds{network="hourly",node="cut-off"}', values: 90000+60x180}
+      - {series: 'keelstone_aggregator_archive_unpruned_seconds{network="just-archived",node="a"}', values: 9000000+60x80 0+60x99}
+      - {series: 'keelstone_aggregator_archive_unpruned_seconds{network="no-archive",node="a"}', values: NaN+0x180}
+    promql_expr_test:
+      - expr: count by (network) (ALERTS{alertstate="firing",alertname="KeelstoneArchiveNotPruned"})
+        eval_time: 75m
+        exp_samples: []
+      - expr: count by (network) (ALERTS{alertstate="firing",alertname="KeelstoneArchiveNotPruned"})
+        eval_time: 170m
+        exp_samples:
+          - {labels: '{network="stopped"}', value: 1}
+
   - name: checkers page while most of their room is free, and again once it has run out
     interval: 1m
     input_series:
