@@ -25,7 +25,7 @@ Passes are spaced from start to start, so a large archive is read as often as be
 
 ## No special shard
 
-Shard 0 wrote and swept the rounds, and its receipts freed the certifiers' copies. Now the candidates do, and most of them must say so. Having all replicas of their shards do it would have needed no change to `status`, but 21 readers.
+Shard 0 wrote and swept the rounds, and its receipts freed the certifiers' copies. Now the candidates do, and most replicas of most of their shards must say so, as rounds go on with no more. Having all replicas of their shards do it would have needed no change to `status`, but 21 readers.
 
 ## Large bases
 

@@ -31,6 +31,21 @@ A base goes once two later ones have given their certified roots. One whose roun
 
 Keeping two does not protect a slow reader: a young tree grows by a quarter every few minutes. A grace period would only be a guess. But a leaf names its round, so any later base contains the deleted one. The scan goes on there, from the last ID that it gave.
 
+### The first base is a witness
+
+A gap with no spends before it is a loss only if its shard had a base by then. The first prune deleted that base, and so hid the loss. The first fix kept the bases of any subtree whose shard had such a gap. That missed three kinds, each shown by `TestAPruneLeavesAGapALoss`: a gap behind a mended run, which does not name it; one that is marked after the prune; and one that `spends-from.txt` excuses only for a while. A full search would have closed only the first.
+
+| Option | Why not |
+|---|---|
+| Keep every first base | It may be the whole tree, if the archive was begun late |
+| Keep only its last object | A recovery would take it for a damaged base |
+| Note the round in `pruned.json` | Two prunes overwrite each other there |
+| **An empty object, named by the subtree and the round** | Chosen. It is written and read back before the base goes, and the prune looks for no gaps |
+
+## The alert
+
+A timer that was never installed must alert too, so the prune cannot be the one to report. It writes the archive's last round when it finishes, and replicas publish the rounds since. That needs no clocks to agree, a pause does not count, and a new network has a day's grace.
+
 ## Figures
 
 A year of 20 billion spends, to scale, with 20 in a run (`TestOverAYearAPrunedArchiveHoldsAtMost450BytesALeaf`):

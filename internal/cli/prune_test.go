@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"os"
 	"syscall"
 	"testing"
@@ -65,7 +66,7 @@ func (u *user) prunesUnderLoad(place string, round int, meanwhile func()) {
 	u.spendSome(100)
 
 	dry := u.run(0, "archive prune NET --archive %s --dry-run", place)
-	pruned := u.run(0, "archive prune --dir net")
+	pruned := u.runUnderLoad("archive prune --dir net")
 	u.want(pruned, "bases_deleted", dry["bases_deleted"], "dry_run", false)
 	for folder, least := range map[string]int{"bases": 4, "leaves": round / 4, "spends": round / 4, "rounds": round / 4} {
 		if change := pruned["folders"].(object)[folder].(object); change["objects_deleted"].(float64) < float64(least) {
@@ -76,6 +77,7 @@ func (u *user) prunesUnderLoad(place string, round int, meanwhile func()) {
 	if load.wait() != 0 || follower.interrupt() != 0 {
 		u.Fatal("the load or the running mirror has failed")
 	}
+	u.mirrorAnew(place, "before")
 
 	for _, n := range u.load("net/operator").Roster.Aggregators() {
 		u.halt(n.Name, syscall.SIGKILL)
@@ -84,8 +86,33 @@ func (u *user) prunesUnderLoad(place string, round int, meanwhile func()) {
 	u.run(0, "recover --dir net --shard all")
 	wantKept()
 	u.awaitArchive("current")
+	u.want(u.run(0, "archive check NET --archive %s", place), "intact", true)
+	u.mirrorAnew(place, "after")
+}
+
+// runUnderLoad keeps spends coming until a command has ended, however long it takes. None may fail.
+func (u *user) runUnderLoad(line string) (result object) {
+	const load = "bench NET --rate 40 --duration 3s --json"
+	first, command := u.start(load), u.start("%s --json", line)
+	for bench := first; ; bench = u.start(load) {
+		if bench.wait() != 0 {
+			u.Fatal("the load has failed")
+		}
+		if command.Done() {
+			break
+		}
+	}
+	if command.wait() != 0 {
+		u.Fatalf("%s has failed", line)
+	}
+	u.check(json.Unmarshal([]byte(command.Stdout.String()), &result))
+	return result
+}
+
+// mirrorAnew requires a new mirror to check every signed spend up to the newest round.
+func (u *user) mirrorAnew(place, dir string) {
 	status := u.run(0, "status NET")
-	u.want(u.run(0, "mirror NET --archive %s --dir copy --to %v", place, status["round"]), "root", status["root"], "trusted_to", 0)
+	u.want(u.run(0, "mirror NET --archive %s --dir %s --to %v", place, dir, status["round"]), "root", status["root"], "trusted_to", 0)
 }
 
 func TestPruneRefusesWhatIsNotTheNetworksArchive(t *testing.T) {

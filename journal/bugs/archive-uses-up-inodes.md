@@ -10,6 +10,8 @@
 
 ## Packs
 
+These zips are still read, but no longer written or mended: see [one kind of pack](../one-kind-of-pack.md).
+
 **Fix.** In a folder, replicas move each thousand rounds' small objects into one zip file. That is inside the folder's bucket, so no reader of the archive changed, and S3 needs no right to delete. Files over 64 KiB stay loose, as ext4 has an inode for every 16 to 64 KiB.
 
 | Danger | What prevents it |
