@@ -9,7 +9,7 @@
 // - A record leaves the store only on a proof, and after what follows from it is stored.
 //   So an old record that comes back costs a lookup, and loses nothing.
 // - A spend is sent only by a call that names its payment, and never by `sync`.
-// - An issuer credits only what its books issued, and what was paid to an account before the lapse.
+// - An issuer credits only serials that its books issued, and what was paid to an account before the lapse.
 
 export { VoucherError, type VoucherErrorCode } from "./errors.js";
 export type { Voucher } from "./history.js";
