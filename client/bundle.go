@@ -43,6 +43,11 @@ func (c *Client) ProveWith(ctx context.Context, ids []proof.Hash, o ProveOptions
 	if len(ids) < 1 || len(ids) > proof.MaxBundleStates {
 		return nil, nil, fmt.Errorf("a bundle holds 1 to %d states, not %d", proof.MaxBundleStates, len(ids))
 	}
+	ctx, cancel, err := c.beginRead(ctx)
+	defer cancel()
+	if err != nil {
+		return nil, nil, err
+	}
 	floor := c.rounds.newest.Load()
 	request := &pb.ProveRequest{MinRound: minRound, FromEpoch: c.rounds.verifier.Epoch()}
 	if maxAge != 0 { // as in request.start

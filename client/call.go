@@ -16,7 +16,6 @@ type call struct {
 	request
 	client        *Client
 	untilAccepted bool
-	giveUp        time.Time
 	result        Result
 	tries         []callTry // by the machine's numbers; nil once closed
 	arrivals      chan arrival
@@ -40,12 +39,13 @@ type arrival struct {
 }
 
 func (c *call) run(ctx context.Context) {
-	var err error
-	if ctx.Err() == nil {
+	c.endBy = time.Now().Add(c.timeout(ctx))
+	err := c.client.rounds.awaitSaved(ctx, c.endBy)
+	if err == nil && ctx.Err() == nil {
 		c.client.enter(&c.request)
 	}
 	if c.entered != nil {
-		err = c.client.record.awaitEntries(ctx, c.entered)
+		err = awaitEntries(ctx, c.entered, c.endBy)
 	}
 	if err == nil && ctx.Err() != nil {
 		err = context.Canceled
@@ -67,7 +67,7 @@ func (c *call) timeout(ctx context.Context) time.Duration {
 
 func (c *call) exchange(ctx context.Context) {
 	o := &c.client.options
-	ask := machine.Ask{UntilAccepted: c.untilAccepted, MayUseHTTPS: o.Calls == Auto, Timeout: c.timeout(ctx)}
+	ask := machine.Ask{UntilAccepted: c.untilAccepted, MayUseHTTPS: o.Calls == Auto}
 	alone := true
 	if !c.preparing {
 		alone = c.client.waitingCalls.Add(1) == 1
@@ -78,7 +78,6 @@ func (c *call) exchange(ctx context.Context) {
 	}
 	c.arrivals = make(chan arrival, datagram.MaxParts+4)
 	c.start(c.client.route, &ask)
-	c.giveUp = c.began.Add(ask.Timeout)
 	timer := time.NewTimer(ask.Timeout)
 	defer timer.Stop()
 	for c.act(ctx) {
@@ -93,7 +92,7 @@ func (c *call) exchange(ctx context.Context) {
 			}
 		case <-ctx.Done():
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // that is the timeout, a moment before the timer says so
-				c.Step(c.giveUp.Sub(c.client.born), &machine.Event{Kind: machine.Tick})
+				c.Step(c.endBy.Sub(c.client.born), &machine.Event{Kind: machine.Tick})
 			}
 			c.step(nil, machine.Event{Kind: machine.Cancel})
 		}

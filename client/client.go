@@ -75,7 +75,7 @@ type Options struct {
 	// RootCAs checks the gateways' TLS certificates. The default is the network
 	// file's CA if it has one, and otherwise the system's.
 	RootCAs *x509.CertPool
-	// Timeout is how long one request is retried: by default 15 s, or three
+	// Timeout is how long one request may take, with its waits for Sent and Rounds: by default 15 s, or three
 	// rounds if that is longer. A context's deadline may shorten it. If it is not set, a request
 	// on a Stream also waits for its token's rate limit for as long as others are being answered.
 	// If it is set, it also bounds the whole of a Status or a refresh.
@@ -91,6 +91,7 @@ type Options struct {
 	// A spend that the record fails to take, or does not within Timeout, is not sent, and is Unknown.
 	Sent Sent
 	// Rounds keeps the client's newest round across restarts. The default is Sent, if that can.
+	// If the saved round cannot be read within Timeout, nothing is sent: a spend is Unknown, and any other call fails.
 	Rounds Rounds
 	// NewSpends is the caller's word that no earlier client has sent any spend that this one
 	// is given. Any refusal of all its tries is then Refused, with no need of Sent.
@@ -193,7 +194,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	if err := s.setToken(o.Token); err != nil {
 		return nil, err
 	}
-	s.rounds.restore(o.Rounds, network.ID)
+	s.rounds.restore(o.Rounds, network.ID, o.Timeout)
 	s.spread.Store(rand.Uint32N(uint32(len(o.Gateways))))
 	return s.newClient(), nil
 }
@@ -254,6 +255,7 @@ func (c *Client) Fork() *Client { return c.newClient() }
 // Close saves the client's newest round, and drops its idle connections. Streams are closed on their own.
 func (c *Client) Close() {
 	c.rounds.saver.flush()
+	c.record.flush()
 	c.rounds.reports.finish()
 	for _, g := range c.gateways {
 		g.transport.CloseIdle()
@@ -262,13 +264,16 @@ func (c *Client) Close() {
 
 // Verifier returns the client's verifier, which knows every committee that the
 // client has met. Use it to pack a Result into a proof file.
-func (c *Client) Verifier() *proof.Verifier { return c.rounds.verifier }
+func (c *Client) Verifier() *proof.Verifier {
+	c.rounds.saver.awaitHandovers()
+	return c.rounds.verifier
+}
 
 // Network returns the network that the client was made for. Do not modify it.
 func (c *Client) Network() *proof.Network { return c.network }
 
 // Handovers returns the changes of committee that the client has verified.
-func (c *Client) Handovers() []proof.Handover { return c.rounds.verifier.Handovers() }
+func (c *Client) Handovers() []proof.Handover { return c.Verifier().Handovers() }
 
 // WrongAnswers counts the answers that failed verification, here and in forks.
 // Honest gateways never give one.

@@ -230,7 +230,7 @@ func (t *datagramTry) takeAnswer(ctx context.Context, m datagram.Message) {
 	var evidence evidence
 	a, err := datagram.ParseFinal(whole, c.client.network.ID, c.id, c.spend.Payload)
 	if err == nil {
-		ctx, cancel := context.WithDeadline(ctx, c.giveUp) // it may have to fetch a committee or a link, and no tick comes meanwhile
+		ctx, cancel := context.WithDeadline(ctx, c.endBy) // it may have to fetch a committee or a link, and no tick comes meanwhile
 		defer cancel()
 		evidence, err = c.client.readEvidence(ctx, g, c.at.told(a.HeldHash), a.Checkpoint, a.Confirmation, t.nonce)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,7 +55,7 @@ func touch(path string) error {
 
 // markingIfSlow returns an add that also makes marks if this one takes too long, and succeeds with
 // whichever does first. For as long as that call has not returned, later ones make only marks.
-func (f Folder) markingIfSlow(add func([]Send) error) func([]Send) error {
+func (f Folder) markingIfSlow(add func([]Send) error, patience time.Duration) func([]Send) error {
 	var busy atomic.Bool
 	return func(sends []Send) error {
 		if busy.Swap(true) {
@@ -66,7 +67,7 @@ func (f Folder) markingIfSlow(add func([]Send) error) func([]Send) error {
 			busy.Store(false)
 			results <- err
 		})
-		if !await(context.Background(), added, recordWait) {
+		if !await(context.Background(), added, patience) {
 			go func() { results <- f.mark(sends) }()
 			if <-results == nil {
 				return nil

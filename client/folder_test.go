@@ -135,7 +135,7 @@ func TestAFolderWhoseFilesHangMarksItsSpends(t *testing.T) {
 		add := f.markingIfSlow(func([]Send) error {
 			<-t.Context().Done()
 			return nil
-		})
+		}, recordWait)
 		if err := errors.Join(add([]Send{{states[0], 1}}), add([]Send{{states[1], 1}})); err != nil || time.Since(began) != recordWait {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
@@ -146,10 +146,10 @@ func TestAFolderWhoseFilesHangMarksItsSpends(t *testing.T) {
 // The marks fail here. On a slow disk they may only end later.
 func TestASlowFoldersLinesStillCountOnceItHasBegunItsMarks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		add := Folder(os.DevNull + "/wallet/sent").markingIfSlow(func([]Send) error {
+		add := Folder(os.DevNull+"/wallet/sent").markingIfSlow(func([]Send) error {
 			time.Sleep(recordWait + time.Second)
 			return nil
-		})
+		}, recordWait)
 		if err := add([]Send{{}}); err != nil {
 			t.Error(err)
 		}

@@ -71,50 +71,16 @@ func (c *checkpoints) currentTip() *round {
 	return h.tip
 }
 
-// holdSaved begins the chain again from a round of an earlier run. If a later one has been taken while it
-// was being read, that stays, as only it would show a network that goes back to between the two. The next answer is then linked to both.
-func (c *checkpoints) holdSaved(r *round) {
+// beginAt holds the round of an earlier run, before any other has come.
+func (c *checkpoints) beginAt(r *round) {
 	h := &c.held
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	switch tip := c.currentTip(); {
-	case r.Round() == 0, tip != nil && h.forked: // a client that knows of two chains must not be led to the other
-	case tip != nil && tip.Round() > r.Round():
-		c.saver.unlinked.Store(r)
-	default:
-		c.beginAt(r)
+	if r.Round() != 0 {
+		h.link(r)
+		h.tip = r
+		c.heldNumber.Store(r.Round())
 	}
-}
-
-// settleSaved ends the wait for a link to the saved round. With a round that is not on its chain, the client goes back to it.
-func (c *checkpoints) settleSaved(saved, stray *round) error {
-	c.held.mu.Lock()
-	defer c.held.mu.Unlock()
-	if c.saver.unlinked.Load() == saved {
-		if stray != nil {
-			c.beginAt(saved)
-		}
-		c.saver.resume(c.held.tip)
-	}
-	if stray == nil {
-		return nil
-	}
-	stray.linked.Store(false)
-	return c.forkOf(saved, stray)
-}
-
-// beginAt drops the held chain for one round. The caller holds held.mu.
-func (c *checkpoints) beginAt(r *round) {
-	h := &c.held
-	h.forget()
-	c.mu.Lock()
-	for _, earlier := range c.known {
-		earlier.linked.Store(false)
-	}
-	c.mu.Unlock()
-	h.link(r)
-	h.tip = r
-	c.heldNumber.Store(r.Round())
 }
 
 // The caller of forget and of link holds mu.

@@ -19,10 +19,21 @@ const minRetryWait, maxRetryWait = 100 * time.Millisecond, 2 * time.Second
 // tryTimeout is how long a read waits for one gateway before it tries the next.
 func (s *shared) tryTimeout() time.Duration { return 4*time.Second + 2*s.network.RoundLength }
 
+// beginRead holds a call to Options.Timeout, of which its wait for the saved round is a part.
+// The caller cancels in any case. It must look at what the client has verified only afterwards.
+func (c *Client) beginRead(ctx context.Context) (context.Context, context.CancelFunc, error) {
+	endBy := time.Now().Add(c.options.Timeout)
+	ctx, cancel := context.WithDeadline(ctx, endBy)
+	return ctx, cancel, c.rounds.awaitSaved(ctx, endBy)
+}
+
 // read is persist for one answer, and ends at Options.Timeout. No one gateway can use up that time.
 func (c *Client) read(ctx context.Context, try attempt) error {
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	ctx, cancel, err := c.beginRead(ctx)
 	defer cancel()
+	if err != nil {
+		return err
+	}
 	return c.persist(ctx, 1, min(c.tryTimeout(), c.timeoutShare()), try)
 }
 

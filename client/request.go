@@ -29,6 +29,8 @@ type request struct {
 	floor uint64
 	at    contact
 	began time.Time
+	// endBy is when its timeout ends. If it waits for the wallet's stores, that is set first, so that those waits count.
+	endBy time.Time
 	// entered is the write of its entry in the record, if there is one, and call names that entry.
 	entered *batch
 	call    uint64
@@ -63,6 +65,9 @@ func (r *request) start(by *route, ask *machine.Ask) {
 	by.askAfterHome()
 	ask.Lookup, ask.ID, ask.Payload, ask.LastRound = r.lookup, r.id, r.spend.Payload, r.spend.LastRound
 	r.began, r.why = time.Now(), "no gateway can be reached"
+	if !r.endBy.IsZero() {
+		ask.Timeout = r.endBy.Sub(r.began)
+	}
 	r.Start(by.Client, r.began.Sub(by.owner.born), ask)
 	r.minRound, r.floor, r.at = max(r.minRound, r.MinRound), by.owner.rounds.newest.Load(), by.owner.contactNow()
 	// A mirror must be told to wait for that round. A gateway gets there to have its answer

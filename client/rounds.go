@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -13,6 +14,11 @@ import (
 
 // Latest returns the newest certified round. It is no older than any that this client has verified.
 func (c *Client) Latest(ctx context.Context) (proof.Checkpoint, error) {
+	ctx, cancel, err := c.beginRead(ctx)
+	defer cancel()
+	if err != nil {
+		return proof.Checkpoint{}, err
+	}
 	floor, at := c.rounds.newest.Load(), c.contactNow()
 	return c.getRound(ctx, nil, func(ctx context.Context, g *gateway, got *round, sent *pb.Round) error {
 		if _, err := c.takeRound(ctx, g, at.told(sent.HeldHash), sent.Checkpoint); err != nil {
@@ -114,6 +120,9 @@ func (c *Client) Consistency(ctx context.Context, from, to uint64) (verified pro
 // naming the one before. It rides out pauses and lost gateways, and returns
 // when ctx ends, visit fails, or the gateways give only bad answers.
 func (c *Client) WatchRounds(ctx context.Context, from uint64, visit func(proof.Checkpoint) error) error {
+	if err := c.rounds.awaitSaved(ctx, time.Now().Add(c.options.Timeout)); err != nil {
+		return err
+	}
 	w := &roundWatch{client: c, visit: visit, next: from, failing: map[*gateway]bool{}}
 	for {
 		switch err := c.persist(ctx, min(2, len(c.gateways)), c.tryTimeout(), w.try); {

@@ -5,19 +5,23 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/proof"
 )
 
 // Rounds keeps a client's newest round across restarts, so that it notices a network that has gone
-// back meanwhile. [Folder] is one. A failure costs only that, so the client goes on without.
+// back meanwhile. [Folder] is one. A client sends nothing until it has read that round: each
+// call waits for it within its own timeout, and reads again if the last read failed.
 type Rounds interface {
-	// LoadRound returns what was last saved for the network.
+	// LoadRound returns what was last saved for the network. If nothing was,
+	// it returns an error that wraps fs.ErrNotExist, or nil and no error.
 	LoadRound(network proof.Hash) ([]byte, error)
-	// SaveRound replaces it. That need not be durable.
+	// SaveRound replaces it, whole or not at all. That need not be durable.
 	SaveRound(network proof.Hash, saved []byte) error
 }
 
@@ -30,68 +34,144 @@ type savedRound struct {
 	Handovers  []string `json:"handovers"`
 }
 
-// saver writes the held round in the background.
+// saver reads the round of an earlier run, and writes the held round in the background.
+// No round is held before that read has succeeded, so none can replace one that was not read.
 type saver struct {
 	store    Rounds // nil if there is none
 	network  proof.Hash
 	verifier *proof.Verifier
-	loaded   chan struct{} // no save may replace the earlier run's round before it has been read
-	// unlinked is that round, if it came after a later one, until an answer has shown whether they share a chain. Nor is it replaced meanwhile.
-	unlinked atomic.Pointer[round]
-	linkAt   atomic.Int64 // when that is next tried, on the client's clock
 
-	writing sync.Mutex
+	loads    storeCalls
+	first    *load
+	loadOnce sync.Once
+	loaded   chan struct{} // closed once any load has succeeded
+
+	writing chan struct{} // held by one save at a time
 	mu      sync.Mutex
+	latest  *load
 	unsaved *round
 	timer   *time.Timer // nil unless a save is due
 	savedAt time.Time
 }
 
-// restore holds the saved round, if there is one that verifies, and saves later ones from now on.
-// If the store is slow, the client starts without that round, and takes it when it comes.
-func (c *checkpoints) restore(store Rounds, network proof.Hash) {
-	if store == nil {
-		return
-	}
-	c.saver.network, c.saver.verifier = network, c.verifier
-	c.saver.store = store
-	c.saver.loaded = begin(func() {
-		if checkpoint, ok := parseSaved(readSaved(store, network), c.verifier); ok {
-			if r, err := c.verify(checkpoint.Append(nil)); err == nil && c.checkCurrent(r) == nil {
-				c.holdSaved(r)
-			}
-		}
-	})
-	await(context.Background(), c.saver.loaded, recordWait)
+// load is one attempt to read the saved round. err may be read once done is closed.
+type load struct {
+	began time.Time
+	done  chan struct{}
+	err   error
 }
 
-// readSaved returns nothing if the store fails.
-func readSaved(store Rounds, network proof.Hash) []byte {
-	text, err := store.LoadRound(network)
+// restore begins to read the saved round. A read that outlasts timeout is no longer waited for, but still counts if it ends.
+func (c *checkpoints) restore(store Rounds, network proof.Hash, timeout time.Duration) {
+	if s := &c.saver; store != nil {
+		s.store, s.network, s.verifier = store, network, c.verifier
+		s.loads, s.loaded, s.writing = newCalls(maxHungCalls, timeout), make(chan struct{}), make(chan struct{}, 1)
+		s.first = c.joinLoad()
+	}
+}
+
+// joinLoad returns the load that is under way, or begins another.
+func (c *checkpoints) joinLoad() *load {
+	s := &c.saver
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.latest == nil || isClosed(s.latest.done) || time.Since(s.latest.began) >= s.loads.limit {
+		l := &load{began: time.Now()}
+		l.done = begin(func() { l.err = s.loads.make(c.holdSaved) })
+		s.latest = l
+	}
+	return s.latest
+}
+
+func (c *checkpoints) holdSaved() error {
+	checkpoint, err := c.saver.read()
+	var r *round
+	if checkpoint != nil {
+		r, err = c.verify(checkpoint.Append(nil))
+	}
 	if err != nil {
+		return err
+	}
+	c.saver.loadOnce.Do(func() {
+		if r != nil {
+			c.beginAt(r)
+		}
+		close(c.saver.loaded)
+	})
+	return nil
+}
+
+// awaitSaved returns nil once the saved round is held, or there is known to be none. Every call begins with it.
+func (c *checkpoints) awaitSaved(ctx context.Context, until time.Time) error {
+	if c.saver.store == nil || isClosed(c.saver.loaded) {
 		return nil
 	}
-	return text
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	l, err := c.joinLoad(), errStoreHangs
+	select {
+	case <-c.saver.loaded:
+	case <-l.done:
+		err = l.err
+	case <-ctx.Done():
+	}
+	switch {
+	case isClosed(c.saver.loaded):
+		return nil
+	case errors.Is(ctx.Err(), context.Canceled):
+		return ctx.Err()
+	}
+	return fmt.Errorf("the saved round cannot be read: %w", err)
 }
 
-// parseSaved teaches v the saved handovers, and returns the saved checkpoint if its votes verify.
-func parseSaved(text []byte, v *proof.Verifier) (proof.Checkpoint, bool) {
+// awaitHandovers gives a new client's first load a moment, for a caller that only verifies offline.
+func (s *saver) awaitHandovers() {
+	if s.store != nil && !isClosed(s.first.done) {
+		await(context.Background(), s.first.done, recordWait-time.Since(s.first.began))
+	}
+}
+
+// read teaches the verifier the saved handovers, and returns the saved checkpoint.
+// That is nil if none was saved, or if its epoch has ended, as it then shows nothing.
+func (s *saver) read() (*proof.Checkpoint, error) {
+	text, err := s.store.LoadRound(s.network)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && text == nil {
+		return nil, nil //nolint:nilnil // none is no failure
+	}
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := parseSaved(text, s.verifier)
+	if err != nil {
+		return nil, fmt.Errorf("it is damaged; delete it (round-*.json in a folder) to go on without it: %w", err)
+	}
+	return checkpoint, nil
+}
+
+func parseSaved(text []byte, v *proof.Verifier) (*proof.Checkpoint, error) {
 	var saved savedRound
-	if json.Unmarshal(text, &saved) != nil {
-		return proof.Checkpoint{}, false
+	if err := json.Unmarshal(text, &saved); err != nil {
+		return nil, err
 	}
 	for _, digits := range saved.Handovers[min(int(v.Epoch()), len(saved.Handovers)):] {
 		encoded, _ := hex.DecodeString(digits) // what is cut short does not parse
-		if handover, err := proof.ParseHandover(encoded); err != nil || v.Learn(handover) != nil {
-			return proof.Checkpoint{}, false
+		handover, err := proof.ParseHandover(encoded)
+		if err == nil {
+			err = v.Learn(handover)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	encoded, _ := hex.DecodeString(saved.Checkpoint)
 	checkpoint, err := proof.ParseCheckpoint(encoded)
-	if err == nil {
-		_, err = v.VerifyVotes(checkpoint)
+	if err != nil || checkpoint.Epoch < v.Epoch() {
+		return nil, err
 	}
-	return checkpoint, err == nil
+	if _, err := v.VerifyVotes(checkpoint); err != nil {
+		return nil, err
+	}
+	return &checkpoint, nil
 }
 
 func (s *saver) note(r *round) {
@@ -100,49 +180,45 @@ func (s *saver) note(r *round) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.schedule(r)
-}
-
-// resume ends the wait for a link. tip takes the place of any round that was noted meanwhile.
-func (s *saver) resume(tip *round) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.unlinked.Store(nil)
-	s.schedule(tip)
-}
-
-// The caller of schedule holds mu.
-func (s *saver) schedule(r *round) {
 	s.unsaved = r
 	if s.timer == nil {
 		s.timer = time.AfterFunc(saveEvery-min(time.Since(s.savedAt), saveEvery), s.save)
 	}
 }
 
+// save leaves a round that it fails to write for the next save.
 func (s *saver) save() {
-	<-s.loaded
-	s.writing.Lock()
-	defer s.writing.Unlock()
+	s.writing <- struct{}{}
+	defer func() { <-s.writing }()
 	s.mu.Lock()
-	r, awaitsLink := s.unsaved, s.unlinked.Load() != nil
+	r := s.unsaved
 	if s.timer != nil {
 		s.timer.Stop()
 	}
-	s.unsaved, s.timer, s.savedAt = nil, nil, time.Now()
+	s.timer, s.savedAt = nil, time.Now()
 	s.mu.Unlock()
-	if r == nil || awaitsLink {
+	if r == nil || s.write(r) != nil {
 		return
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsaved == r {
+		s.unsaved = nil
+	}
+}
+
+func (s *saver) write(r *round) error {
 	// Another process may share the store. A later epoch outranks any round number.
-	if old, ok := parseSaved(readSaved(s.store, s.network), s.verifier); ok && cmp.Or(cmp.Compare(old.Epoch, r.checkpoint.Epoch), cmp.Compare(old.Round, r.Round())) >= 0 {
-		return
+	old, err := s.read()
+	if err != nil || old != nil && cmp.Or(cmp.Compare(old.Epoch, r.checkpoint.Epoch), cmp.Compare(old.Round, r.Round())) >= 0 {
+		return err
 	}
 	saved := savedRound{Checkpoint: hex.EncodeToString(r.checkpoint.Append(nil)), Handovers: []string{}}
 	for _, h := range s.verifier.Handovers() {
 		saved.Handovers = append(saved.Handovers, hex.EncodeToString(h.Append(nil)))
 	}
 	text, _ := json.Marshal(saved) // strings cannot fail
-	_ = s.store.SaveRound(s.network, text)
+	return s.store.SaveRound(s.network, text)
 }
 
 // flush saves now, unless the store hangs.

@@ -37,27 +37,26 @@ type Sent interface {
 // recordWait is how long a request waits for a store, unless it cannot be sent without.
 const recordWait = 2 * time.Second
 
-// maxHungAdds lets a wallet outlast a few writes that never return.
-const maxHungAdds = 16
+// maxHungCalls lets a wallet outlast a few calls of a store that never return.
+const maxHungCalls = 16
 
-var errRecordHangs = errors.New("it does not answer")
+var errStoreHangs = errors.New("it does not answer")
 
 // record writes to a Sent in batches: whatever comes during one write goes in the next.
 type record struct {
 	adds, removes lane
-	patience      time.Duration // how long a spend waits for its entry
 }
 
 func newRecord(store Sent, timeout time.Duration) *record {
 	if store == nil {
 		return nil
 	}
-	r := &record{patience: max(timeout, 2*recordWait)}
+	r := &record{}
 	add := store.Add
 	if folder, ok := store.(Folder); ok {
-		add = folder.markingIfSlow(folder.Add)
+		add = folder.markingIfSlow(folder.Add, min(recordWait, timeout/2))
 	}
-	r.adds.calls, r.removes.calls = newCalls(maxHungAdds, r.patience), newCalls(1, recordWait)
+	r.adds.calls, r.removes.calls = newCalls(maxHungCalls, timeout), newCalls(1, recordWait)
 	r.adds.write = func(b *batch) ([]bool, error) { return nil, add(b.sends) }
 	r.removes.write = func(b *batch) ([]bool, error) {
 		if err := store.Remove(b.sends); err != nil || len(b.asked) == 0 {
@@ -82,12 +81,12 @@ func newCalls(most int, limit time.Duration) storeCalls {
 	return storeCalls{make(chan struct{}, most), limit}
 }
 
-// make returns errRecordHangs if the call has not returned.
+// make returns errStoreHangs if the call has not returned.
 func (c storeCalls) make(call func() error) error {
 	select {
 	case c.underWay <- struct{}{}:
 	default:
-		return errRecordHangs
+		return errStoreHangs
 	}
 	var err error
 	returned := begin(func() {
@@ -95,7 +94,7 @@ func (c storeCalls) make(call func() error) error {
 		<-c.underWay
 	})
 	if !await(context.Background(), returned, c.limit) {
-		return errRecordHangs
+		return errStoreHangs
 	}
 	return err
 }
@@ -116,6 +115,7 @@ type lane struct {
 
 	mu      sync.Mutex
 	next    *batch
+	last    *batch // the latest that was joined
 	running bool
 }
 
@@ -126,7 +126,7 @@ func (l *lane) join(send Send, ask bool) (b *batch, place int) {
 	if l.next == nil {
 		l.next = &batch{done: make(chan struct{})}
 	}
-	b = l.next
+	b, l.last = l.next, l.next
 	b.sends = append(b.sends, send)
 	if ask {
 		b.asked = append(b.asked, send.State)
@@ -173,24 +173,28 @@ func (s *shared) enter(r *request) {
 }
 
 // awaitEntries returns nil once a batch of entries is durable.
-func (rec *record) awaitEntries(ctx context.Context, b *batch) error {
-	if await(ctx, b.done, rec.patience) {
-		return b.err
-	}
-	if errors.Is(ctx.Err(), context.Canceled) {
+func awaitEntries(ctx context.Context, b *batch, until time.Time) error {
+	err := errStoreHangs
+	switch {
+	case await(ctx, b.done, time.Until(until)):
+		err = b.err
+	case errors.Is(ctx.Err(), context.Canceled):
 		return ctx.Err()
 	}
-	return errRecordHangs
+	if err != nil {
+		return cannotKeep(err)
+	}
+	return nil
 }
 
-// withhold ends a request that has not begun, as it was cancelled or its entry could not be written.
+// withhold ends a request that has not begun, as it was cancelled or one of the wallet's stores has failed.
 func (r *request) withhold(why error) Result {
 	r.Ending = machine.Ending{Outcome: machine.WithAnswer, Clean: true}
 	if errors.Is(why, context.Canceled) {
 		return Result{StateID: r.id, Reason: "cancelled before it was sent"}
 	}
 	r.entered = nil // whatever was written stays, which errs towards Unknown
-	return Result{StateID: r.id, Reason: "it was not sent, as " + printable(cannotKeep(why).Error())}
+	return Result{StateID: r.id, Reason: "it was not sent, as " + printable(why.Error())}
 }
 
 // owesRecord reports whether a request that has ended has anything to write, so that settle may block.
@@ -227,14 +231,30 @@ func (rec *record) leave(r *request, ask bool) (earlier bool, err error) {
 	if r.entered == nil {
 		return false, errNoRecord
 	}
-	if !await(context.Background(), r.entered.done, recordWait) { // it was cancelled meanwhile
-		return false, cannotKeep(errRecordHangs)
+	if !await(context.Background(), r.entered.done, min(recordWait, time.Until(r.endBy))) { // it was cancelled meanwhile
+		return false, cannotKeep(errStoreHangs)
 	}
 	b, place := rec.removes.join(Send{r.id, r.call}, ask)
-	if <-b.done; b.err != nil {
+	if !await(context.Background(), b.done, time.Until(r.endBy)) {
+		return false, cannotKeep(errStoreHangs)
+	}
+	if b.err != nil {
 		return false, cannotKeep(b.err)
 	}
 	return ask && b.found[place], nil
+}
+
+// flush gives a moment to the removals that their requests had no time left to wait for.
+func (rec *record) flush() {
+	if rec == nil {
+		return
+	}
+	rec.removes.mu.Lock()
+	last := rec.removes.last
+	rec.removes.mu.Unlock()
+	if last != nil {
+		await(context.Background(), last.done, recordWait)
+	}
 }
 
 // begin starts work that may hang, and returns a channel that is closed when it ends.
@@ -253,9 +273,17 @@ func await(ctx context.Context, done <-chan struct{}, limit time.Duration) bool 
 	defer timer.Stop()
 	select {
 	case <-done:
-		return true
 	case <-timer.C:
 	case <-ctx.Done():
 	}
-	return false
+	return isClosed(done)
+}
+
+func isClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
 }

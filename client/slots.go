@@ -59,6 +59,7 @@ func (s *Stream) add(tag uint64, r *request) error {
 	r.Request = p.Request // for its memory
 	p.request, p.tag, p.found = *r, tag, nil
 	if s.client.enter(&p.request); p.entered != nil {
+		p.endBy = time.Now().Add(s.client.options.Timeout)
 		s.hold(p)
 		return nil
 	}
@@ -78,13 +79,13 @@ func (s *Stream) begin(p *slot) {
 
 // hold keeps a spend back until its entry is in the record. Those of one write share a goroutine. The caller holds mu.
 func (s *Stream) hold(p *slot) {
-	entries := p.entered
+	entries, until := p.entered, p.endBy
 	p.held, s.held[entries] = true, append(s.held[entries], p)
 	if len(s.held[entries]) > 1 {
 		return
 	}
 	s.workers.Go(func() {
-		err := s.client.record.awaitEntries(s.life, entries)
+		err := awaitEntries(s.life, entries, until)
 		s.locked(func() {
 			if s.closed && err == nil {
 				err = context.Canceled
@@ -124,6 +125,9 @@ func (s *Stream) act(p *slot) {
 			default:
 			}
 		case machine.Finish:
+			if p.entered != nil { // a wait for its turn may have put its timeout off
+				p.endBy = s.client.born.Add(p.TimesOutAt())
+			}
 			s.finished = append(s.finished, p)
 		}
 	}

@@ -108,6 +108,9 @@ func (c *Client) statuses(ctx context.Context, request *pb.StatusRequest) iter.S
 func (c *Client) status(ctx context.Context, request *pb.StatusRequest) (Status, error) {
 	ctx, cancel := c.wholeCall(ctx)
 	defer cancel()
+	if err := c.rounds.awaitSaved(ctx, time.Now().Add(c.options.Timeout)); err != nil {
+		return Status{}, err
+	}
 	var best *Status
 	var failures []error
 	for status, err := range c.statuses(ctx, request) {

@@ -75,15 +75,19 @@ type Stream struct {
 	tickAt, tickedAt machine.Time
 }
 
-// OpenStream connects to a gateway. ctx bounds only the opening.
+// OpenStream connects to a gateway, once any saved round has been read. ctx bounds only the opening.
 func (c *Client) OpenStream(ctx context.Context, o StreamOptions) (*Stream, error) {
 	if o.OnResult == nil {
 		return nil, errors.New("a stream needs StreamOptions.OnResult")
 	}
+	endBy := time.Now().Add(c.options.Timeout)
+	if err := c.rounds.awaitSaved(ctx, endBy); err != nil {
+		return nil, err
+	}
 	s := c.newStream(o)
 	s.workers.Go(s.keepTime)
 	s.workers.Go(func() { s.findExpiries(s.life) })
-	_ = s.add(0, &request{lookup: true, preparing: true}) // a new stream has room
+	_ = s.add(0, &request{lookup: true, preparing: true, endBy: endBy}) // a new stream has room
 	var err error
 	select {
 	case err = <-s.opened:

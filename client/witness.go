@@ -18,8 +18,6 @@ import (
 const (
 	// linkTimeout is how long a gateway has to show that its round is on the held chain.
 	linkTimeout = 3 * time.Second
-	// linkSavedEvery is how long a client goes on without a link to its saved round, after a gateway has given none.
-	linkSavedEvery = time.Minute
 	// A report is repeated for up to reportTimeout, and a gateway gets one of each kind in reportEvery.
 	reportTimeout, reportEvery = 2 * time.Second, 5 * time.Second
 	// closeWait is how long Close waits for the reports that are on their way.
@@ -36,50 +34,14 @@ func (s *shared) toName() uint64 { return s.rounds.heldNumber.Load() }
 // round of a finished epoch for the caller to turn down.
 func (s *shared) takeRound(ctx context.Context, g *gateway, at contact, encoded []byte) (*round, error) {
 	r, err := s.verifyNewest(ctx, g, at, encoded)
-	saved := s.rounds.saver.unlinked.Load()
-	if err != nil || saved == nil && r.linked.Load() || s.rounds.checkCurrent(r) != nil {
+	if err != nil || r.linked.Load() || s.rounds.checkCurrent(r) != nil {
 		return r, err
 	}
-	if err = s.link(ctx, g, at, r); err == nil && saved != nil {
-		err = s.linkSaved(ctx, g, at, saved, r)
-	}
-	if err != nil {
+	if err := s.link(ctx, g, at, r); err != nil {
 		s.reportFork(g, err)
 		return nil, err
 	}
 	return r, nil
-}
-
-// linkSaved checks that r, which is on the held chain, descends from a saved round that was read late. That takes a call
-// over HTTPS, which a phone may lack. So if the call fails, answers pass, and one tries again later.
-func (s *shared) linkSaved(ctx context.Context, g *gateway, at contact, saved, r *round) error {
-	saver := &s.rounds.saver
-	err := g.inTurnToLink(ctx, saved, r, func(linking context.Context) (err error) {
-		switch {
-		case saver.unlinked.Load() == nil: // another call has settled it
-			return nil
-		case s.rounds.checkCurrent(saved) != nil:
-		case contradict(saved, r) && r.Round() >= saved.Round():
-			return s.rounds.settleSaved(saved, r)
-		case r.Round() < saved.Round(), s.clock() < time.Duration(saver.linkAt.Load()):
-			return nil
-		case r.Round() > saved.Round()+1:
-			err = s.proveLink(linking, g, saved, r)
-		}
-		switch {
-		case err == nil:
-			return s.rounds.settleSaved(saved, nil)
-		case isFork(err):
-			return s.rounds.settleSaved(saved, r)
-		case errors.Is(err, proof.ErrStale):
-			saver.linkAt.Store(int64(s.clock() + linkSavedEvery))
-		}
-		return err
-	})
-	if err != nil && (isFork(err) || errors.Is(err, ErrBadAnswer) || ctx.Err() != nil) {
-		return err
-	}
-	return s.link(ctx, g, at, r) // the held chain may have changed meanwhile
 }
 
 // verifyNewest verifies what should be a recent round, and reports a gateway that is behind.
@@ -114,28 +76,22 @@ func (s *shared) link(ctx context.Context, g *gateway, at contact, r *round) err
 	if tip == nil {
 		return err
 	}
-	return g.inTurnToLink(ctx, tip, r, func(ctx context.Context) error {
-		for proved := (*round)(nil); ; proved = tip { // the held round may move on meanwhile
-			if tip, err = s.rounds.compare(r, at, proved); tip == nil {
-				return err
-			}
-			if err := s.proveLink(ctx, g, tip, r); err != nil {
-				return err
-			}
-		}
-	})
-}
-
-// inTurnToLink runs link for one call at a time, so that one proof serves all that wait for it.
-func (g *gateway) inTurnToLink(ctx context.Context, tip, r *round, link func(context.Context) error) error {
+	// One call goes at a time, so that one proof serves all that wait for it.
 	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
 	select {
 	case g.linking <- struct{}{}:
 		defer func() { <-g.linking }()
-		return link(ctx)
 	case <-ctx.Done():
 		return fmt.Errorf("link round %d to round %d: %w", r.Round(), tip.Round(), ctx.Err())
+	}
+	for proved := (*round)(nil); ; proved = tip { // the held round may move on meanwhile
+		if tip, err = s.rounds.compare(r, at, proved); tip == nil {
+			return err
+		}
+		if err := s.proveLink(ctx, g, tip, r); err != nil {
+			return err
+		}
 	}
 }
 

@@ -3,8 +3,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -224,23 +222,6 @@ func TestAGatewayThatGivesNoProofIsLeftAndIsNoFork(t *testing.T) {
 			time.AfterFunc(moment, w.Certify)
 			if r := c.spend(w.Spend(i, "bob")); r.Outcome != client.Certified || c.WrongAnswers() > 0 || len(shown.rounds) > 0 {
 				t.Fatalf("%v: %s", r.Outcome, r.Reason)
-			}
-		}
-	})
-}
-
-func TestADamagedSavedRoundIsIgnoredAndReplaced(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w, dir := newWorld(t, client.Options{}), t.TempDir()
-		path := filepath.Join(dir, "round-"+w.Public().ID.String()+".json")
-		w.Every(time.Second, w.Certify)
-		for _, text := range []string{"", "{}", `{"checkpoint":"01","handovers":["zz"]}`} {
-			w.must(os.WriteFile(path, []byte(text), 0o600))
-			c := w.startWallet(client.Options{Sent: client.Folder(dir)}, false)
-			w.want(c.spend(w.Spend(text, "bob")), client.Certified, 0)
-			c.Close()
-			if saved, _ := os.ReadFile(path); len(saved) < 2*proof.HeaderSize {
-				t.Errorf("%q became %q", text, saved)
 			}
 		}
 	})

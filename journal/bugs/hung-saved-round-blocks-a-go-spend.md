@@ -11,3 +11,5 @@
 **Test.** `TestASavedRoundThatHangsHoldsNoClientUp`, which failed without it.
 
 **Cost.** A client whose store takes longer starts with no held round, as one whose store fails always did.
+
+**Reversed.** That cost was a wrong answer. A call now [waits for the read within its timeout](../waiting-for-the-saved-round.md), and then ends with nothing sent.

@@ -24,6 +24,6 @@ Both rounds now stand, and the next answer must be linked to each. If it is not 
 
 **A fault of that fix.** A tester (a model) found that a phone with only datagrams, which cannot make that call, then heard *unknown* of every spend until its app restarted. Answers now pass if the call fails, and one tries again a minute later. That answer waits up to 3 s. Such a phone is unguarded for that run, but keeps its saved round for the next. `TestASavedRoundThatCannotBeLinkedStopsNoSpend` and its twin in TypeScript failed without it.
 
-## Still open
+## How it ended
 
-While the `Consistency` call fails, a client whose saved round came late takes answers that are not on that round's chain. `TestOpenASavedRoundThatCannotBeLinkedStillShowsANetworkThatWentBack` is expected to fail: it loses every such proof, and the wallet hears *certified* of a second spend of its voucher. Refusing those answers was tried, and stopped such phones on a sound network, as above. There was no time for another cure.
+All of the above is gone, with its tests. While the `Consistency` call failed, a client whose saved round came late took answers from another chain, and so did any client before the read had ended. [Requests now wait for the read](../waiting-for-the-saved-round.md).

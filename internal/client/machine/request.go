@@ -156,6 +156,9 @@ func (r *Request) Wake() Time {
 	return wake
 }
 
+// TimesOutAt returns when the request's timeout ends. Only a Patient one's can move.
+func (r *Request) TimesOutAt() Time { return max(r.giveUp, r.began+r.ask.Timeout) }
+
 // Step takes one event.
 func (r *Request) Step(now Time, e *Event) {
 	switch {

@@ -32,6 +32,19 @@ export class Watchdog {
   }
 }
 
+/** What is left of a request's one timeout. */
+export class Countdown {
+  endsAt: number;
+
+  constructor(ms: number) {
+    this.endsAt = performance.now() + ms;
+  }
+
+  get leftMs(): number {
+    return Math.max(this.endsAt - performance.now(), 0);
+  }
+}
+
 /** Whether a signal has aborted as AbortSignal.timeout does. That counts against a gateway, and a cancellation does not. */
 export function timedOut(signal: AbortSignal | undefined): boolean {
   return signal?.reason?.name === "TimeoutError";

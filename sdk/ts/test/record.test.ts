@@ -114,6 +114,21 @@ for (const carrier of CARRIERS) {
       });
     }
 
+    scenario("a spend's waits for its stores are a part of its timeout", async (sent) => {
+      const slow = () => sleep(3000).then(() => undefined);
+      const stores = {
+        sent: Object.assign(sent, { add: slow, remove: slow }),
+        rounds: { loadRound: slow, saveRound: slow },
+      };
+      for (const answer of [faults.hangs, refusal(pb.Refusal.NO_QUORUM, true)]) {
+        for (const timeoutMs of [4000, 8000]) {
+          const began = performance.now();
+          assert.match(await wallet(answer, { ...stores, timeoutMs }), /^unknown/);
+          assert(performance.now() - began <= timeoutMs, `${performance.now() - began} ms of ${timeoutMs}`);
+        }
+      }
+    });
+
     scenario("a removal that hangs holds up no later spend", async (sent) => {
       const gateway = new FakeGateway(new Chain());
       const { client, via } = connect(carrier, [gateway], { sent: Object.assign(sent, { remove: faults.hangs }) });
@@ -134,7 +149,7 @@ for (const carrier of CARRIERS) {
 
     scenario("a slow folder's spend goes with its line, if its mark takes longer", async (sent) => {
       markers.set(Object.assign(sent, { add: () => sleep(3000) }), faults.hangs);
-      assert.equal(await wallet(certify, { sent }), "certified");
+      assert.equal(await wallet(certify, { sent, timeoutMs: 3500 }), "certified");
     });
 
     scenario("a spend that is cancelled while it is recorded leaves no entry, and a lookup none", async (sent) => {

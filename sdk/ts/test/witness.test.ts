@@ -364,80 +364,74 @@ scenario("a round that came just after a save is saved too, with no close", asyn
   assert.deepEqual([JSON.parse(rounds.text ?? "").checkpoint, rounds.saves], [joined(gateway.chain.checkpoint(11)), 2]);
 });
 
-scenario("a store that is false, fails or hangs stops nothing", async () => {
-  const forged = sdk.toHex(restored(40).checkpoint().with(100, 0));
-  const stores: sdk.RoundStore[] = [
-    ...["", "{", "null", JSON.stringify({ checkpoint: forged })].map((text) => roundStore(text)),
-    { loadRound: () => Promise.reject(new Error("no disk")), saveRound: () => Promise.reject(new Error("no disk")) },
-    { loadRound: () => new Promise(() => {}), saveRound: () => new Promise(() => {}) },
-  ];
-  for (const rounds of stores) {
+const storedAt = (round: number) => JSON.stringify({ checkpoint: joined(original().checkpoint(round)), handovers: [] });
+const unread = /the saved round cannot be read/;
+
+const faults = { fails: () => Promise.reject(new Error("no disk")), hangs: () => new Promise<never>(() => {}) };
+for (const carrier of CARRIERS) {
+  for (const [name, fault] of Object.entries(faults)) {
+    scenario(`${carrier}: nothing is sent or saved while reading the stored round ${name}`, async () => {
+      const [rounds, gateway] = [roundStore(storedAt(10)), new FakeGateway(restored(40))];
+      const { loadRound } = rounds;
+      rounds.loadRound = fault;
+      const { client, via } = connect(carrier, [gateway], { rounds, timeoutMs: 5000 });
+      const began = performance.now();
+      const reads = [via.lookup(id), client.status(), client.latest(), client.prove([id]), client.consistency(1, 2)];
+      const [result] = await Promise.all([
+        via.spend(other.spend),
+        client.prepare(),
+        ...[...reads, client.watchRounds(1).next()].map((read) => assert.rejects(read, unread)),
+      ]);
+      assert(result.outcome === "unknown" && unread.test(result.reason) && performance.now() - began <= 5000);
+      const calls = ["Spend", "Lookup", "Status", "GetRound", "Prove", "Consistency", "WatchRounds"];
+      assert(calls.every((call) => gateway.count(call) === 0));
+      rounds.loadRound = loadRound;
+      await assert.rejects(via.lookup(id), sdk.ForkError);
+      client.close();
+      await sleep(10_000);
+      assert.equal(rounds.text, storedAt(10));
+    });
+  }
+
+  for (const wentBack of [true, false]) {
+    scenario(`${carrier}: a first call waits for a slow stored round (went back: ${wentBack})`, async () => {
+      const rounds = { ...roundStore(), loadRound: () => sleep(8000).then(() => storedAt(10)) };
+      const gateway = new FakeGateway(wentBack ? restored(40) : original().idleUntil(40));
+      gateway.failing.set("Consistency", "unavailable");
+      const { client, via } = connect(carrier, [gateway], { rounds });
+      const lookup = via.lookup(id).finally(() => client.close());
+      await (wentBack ? assert.rejects(lookup, /does not show that rounds 10 and 40 are of one chain/) : lookup);
+    });
+  }
+}
+
+scenario("a damaged stored round is kept, and stops calls until it is deleted", async () => {
+  const forged = JSON.stringify({ checkpoint: sdk.toHex(restored(40).checkpoint().with(100, 0)), handovers: [] });
+  for (const text of ["", "{", "null", forged]) {
+    const rounds = roundStore(text);
     const { client } = connect("https", [new FakeGateway(original())], { rounds });
+    await assert.rejects(client.lookup(other.id), /damaged; delete it/);
+    await sleep(10_000);
+    assert.equal(rounds.saves, 0);
+    rounds.text = undefined;
     assert.equal((await client.lookup(other.id)).outcome, "unspent");
     client.close();
   }
 });
 
-/** A store whose first read takes 8 s. */
-function slowStore(checkpoint: Uint8Array) {
-  const rounds = roundStore(JSON.stringify({ checkpoint: joined(checkpoint), handovers: [] }));
-  const { loadRound } = rounds;
-  rounds.loadRound = () => {
-    rounds.loadRound = loadRound;
-    return sleep(8000).then(() => rounds.text);
-  };
-  return rounds;
-}
-
-for (const [name, stored, meanwhile] of [
-  ["still shows a network that went back", 10, () => restored(6)],
-  ["displaces no newer one", 3, original],
-] as const) {
-  scenario(`a stored round that is read late ${name}`, async () => {
-    const gateway = new FakeGateway(meanwhile());
-    const { client } = connect("https", [gateway], { rounds: slowStore(original().checkpoint(stored)) });
-    await client.lookup(other.id);
+scenario("a round is not saved over one that cannot be read, and a failed save stops nothing", async () => {
+  const rounds = roundStore();
+  const { loadRound, saveRound } = rounds;
+  const { client } = connect("https", [new FakeGateway(original())], { rounds });
+  await client.prepare();
+  for (const broken of [{ loadRound: faults.fails }, { loadRound, saveRound: faults.fails }]) {
+    Object.assign(rounds, broken);
+    await client.lookup(id);
     await sleep(10_000);
-    gateway.chain = restored(40);
-    await assert.rejects(
-      client.lookup(id).finally(() => client.close()),
-      sdk.ForkError,
-    );
-  });
-}
-
-for (const wentBack of [true, false]) {
-  scenario(`a stored round that is read late is checked against later ones (went back: ${wentBack})`, async () => {
-    const rounds = slowStore(original().checkpoint());
-    const { text } = rounds;
-    const { client } = connect("https", [new FakeGateway(wentBack ? restored(40) : original().idleUntil(40))], {
-      rounds,
-    });
-    await client.lookup(other.id);
-    await sleep(10_000);
-    assert.equal(rounds.text, text, "it was replaced unchecked");
-    for (let i = 0; i < 2; i++) {
-      const lookups = [client.lookup(id), client.lookup(other.id)];
-      await Promise.all(lookups.map((lookup) => (wentBack ? assert.rejects(lookup, sdk.ForkError) : lookup)));
-    }
-    client.close();
-    await sleep(10_000);
-    assert.equal(rounds.text === text, wentBack);
-  });
-}
-
-scenario("a stored round that cannot be linked stops no answer", async () => {
-  const gateway = new FakeGateway(restored(40));
-  const { client } = connect("datagram", [gateway], { rounds: slowStore(original().checkpoint()) });
-  await client.lookup(other.id);
-  await sleep(10_000);
-  gateway.failing.set("Consistency", "unavailable");
-  for (let i = 0; i < 2; i++) await client.lookup(other.id);
-  assert.equal(gateway.count("Consistency"), 1);
-  gateway.failing.clear();
-  await sleep(60_000);
-  await assert.rejects(
-    client.lookup(id).finally(() => client.close()),
-    sdk.ForkError,
-  );
+    assert.equal(rounds.saves, 0);
+  }
+  rounds.saveRound = saveRound;
+  client.close();
+  await sleep(1);
+  assert.equal(rounds.text, storedAt(10));
 });

@@ -43,7 +43,7 @@ export interface ClientOptions {
   /** An access token or a device token, if the gateways ask for one. */
   readonly token?: string;
   /**
-   * How long one request is retried: by default 15 s, or three rounds if that is longer. If it is not set,
+   * How long one request may take, with its waits for `sent` and `rounds`: by default 15 s, or three rounds if that is longer. If it is not set,
    * a request on a stream also waits for its token's rate limit for as long as others are being answered.
    */
   readonly timeoutMs?: number;
@@ -59,7 +59,10 @@ export interface ClientOptions {
    * shard has not logged it and the record shows no other send. With neither this nor `newSpends`, only a forgery is.
    */
   readonly sent?: Sent & Partial<RoundStore>;
-  /** Keeps the newest round across restarts, to notice a network that goes back meanwhile. By default `sent`, if it can. */
+  /**
+   * Keeps the newest round across restarts, to notice a network that goes back meanwhile. By default `sent`, if it can.
+   * If that round cannot be read within the timeout, nothing is sent: a spend is "unknown", and any other call throws.
+   */
   readonly rounds?: RoundStore;
   /**
    * The caller's word that no earlier client has sent any spend that this one is given. Any refusal of all its tries is

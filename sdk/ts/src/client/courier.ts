@@ -2,6 +2,7 @@ import type { Ask, Ending } from "../machine/events.js";
 import { Memory } from "../machine/memory.js";
 import type { SentSpends } from "../machine/sent.js";
 import { throwIfAborted } from "../stop.js";
+import { Countdown } from "../time.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import { Currency } from "./currency.js";
@@ -52,14 +53,23 @@ export class Courier {
 
   async lookup(stateId: Hash, options: LookupOptions): Promise<LookupResult> {
     const request = this.#lookupOf(parseHash(stateId, "the state ID"), options);
-    const ending = await this.#pursue(request, options, performance.now());
+    const ending = await this.#pursue(request, options, await this.#begin(request, options));
     if (ending.outcome !== "answer") throwIfAborted(options.signal);
     return request.end(ending);
   }
 
   /** Takes a lookup as far as its sending, which leaves a key or a connection, and the choice of a gateway. */
   async prepare(options: CallOptions): Promise<void> {
-    await this.#pursue(this.#lookupOf(this.#shared.settings.network, {}), options, performance.now(), true);
+    const request = this.#lookupOf(this.#shared.settings.network, {});
+    const clock = await this.#begin(request, options).catch(() => undefined); // the next call says why
+    if (clock) await this.#pursue(request, options, clock, true);
+  }
+
+  /** Starts a request's one timeout, and waits for the stored round. If this throws, nothing may be sent. */
+  async #begin(request: Request<unknown>, { timeoutMs, signal }: CallOptions): Promise<Countdown> {
+    const clock = new Countdown((timeoutMs ?? this.#shared.settings.timeoutMs) || 0); // NaN would never be up
+    request.floor = await this.#shared.trust.floor(clock.leftMs, signal);
+    return clock;
   }
 
   #lookupOf(stateId: Hash, options: LookupOptions): LookupRequest {
@@ -69,40 +79,40 @@ export class Courier {
 
   async #spend(spend: Spend, options: CallOptions, terms: Pick<SpendTerms, "untilAccepted" | "onAccepted">) {
     const { settings, nonces, recorder } = this.#shared;
-    const began = performance.now();
     const request = new SpendRequest(spend, { ...settings, ...terms, nonces });
+    let clock: Countdown;
     let recorded: Recorded | undefined;
     try {
-      recorded = await recorder?.begin(request.stateId, options.timeoutMs ?? settings.timeoutMs, options.signal);
+      clock = await this.#begin(request, options);
+      recorded = await recorder?.begin(request.stateId, clock, options.signal);
     } catch (error) {
-      return request.withheld(
-        options.signal?.aborted ? "it was cancelled" : `the record of sends cannot be kept: ${messageOf(error)}`,
-      );
+      return request.withheld(options.signal?.aborted ? "it was cancelled" : messageOf(error));
     }
-    const ending = await this.#pursue(request, options, began);
+    const ending = await this.#pursue(request, options, clock);
     await request.settle(ending, recorded);
     return request.end(ending);
   }
 
-  async #pursue(request: Request<unknown>, options: CallOptions, began: number, openOnly = false): Promise<Ending> {
-    const { carriers, rotation, trust } = this.#depot;
-    request.floor = await trust.floor();
-    const timeoutMs = (options.timeoutMs ?? this.#shared.settings.timeoutMs) || 0; // NaN would never be up
+  async #pursue(request: Request<unknown>, options: CallOptions, clock: Countdown, openOnly = false): Promise<Ending> {
+    const { carriers, rotation } = this.#depot;
     const byDatagram = carriers.datagram && (this.#underWay < MAX_BY_DATAGRAM || !carriers.https);
     const ask: Ask = {
       ...request.question,
       id: request.stateId,
       carrier: byDatagram ? "datagram" : carriers.stream ? "stream" : "https",
       mayUseHttps: carriers.https !== undefined,
-      // The wait for the wallet's stores counts, but a store that hangs does not use up the spend's time.
-      timeoutMs: Math.max(timeoutMs - (performance.now() - began), timeoutMs / 2),
+      timeoutMs: clock.leftMs,
       patient: options.timeoutMs === undefined && this.#shared.settings.patient,
     };
     rotation.start();
     const counts = openOnly ? 0 : 1;
     this.#underWay += counts;
     try {
-      return await new Promise<Ending>((done) => new Trip(this.#depot, request, ask, options.signal, openOnly, done));
+      const [ending, giveUpAt] = await new Promise<[Ending, number]>(
+        (done) => new Trip(this.#depot, request, ask, options.signal, openOnly, (...end) => done(end)),
+      );
+      clock.endsAt = Math.max(clock.endsAt, giveUpAt); // a wait for its turn may have put its timeout off
+      return ending;
     } finally {
       this.#underWay -= counts;
     }

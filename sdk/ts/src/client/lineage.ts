@@ -24,7 +24,6 @@ export class Lineage {
   #newestEpoch = 0;
   readonly #verifier: Verifier;
   #held: CertifiedRound | undefined;
-  #unlinked: CertifiedRound | undefined;
   /** Of the held round and some before it, by number. */
   readonly #hashes = new Map<number, Hash>();
   /** The starts of the hashes that gateways have lately given for linked rounds' ancestors. A late answer may be of one. */
@@ -43,30 +42,6 @@ export class Lineage {
   get held(): CertifiedRound | undefined {
     if (this.#held && !this.#verifier.isCurrent(this.#held)) this.#forget();
     return this.#held;
-  }
-
-  /** A stored round that came after a later one, until an answer has shown whether they share a chain. */
-  get unlinked(): CertifiedRound | undefined {
-    return this.#unlinked && this.#verifier.isCurrent(this.#unlinked) ? this.#unlinked : undefined;
-  }
-
-  /**
-   * Begins the chain again from a round of an earlier run. If a later one has been taken while it was being read, that
-   * stays, as only it would show a network that goes back to between the two. The next answer is then linked to both.
-   */
-  beginAt(stored: CertifiedRound): void {
-    if (this.held && this.#strays.size > 0) return; // it already knows of two chains, and must not be led to the other
-    this.#unlinked = stored;
-    if (!this.held || this.held.header.round <= stored.header.round) this.settleStored(false);
-  }
-
-  /** Ends the wait for a link to the stored round. Unless there is one, the client goes back to it. */
-  settleStored(linked: boolean): void {
-    const stored = this.#unlinked;
-    this.#unlinked = undefined;
-    if (!stored || linked) return;
-    this.#forget();
-    this.link(stored);
   }
 
   #forget(): void {

@@ -2,8 +2,9 @@
 // still be on its way, and only the wallet can know of it. So no request is sent until it has recorded its state.
 
 import { randomBytes } from "@noble/hashes/utils.js";
-import { unlessAborted, within } from "../time.js";
+import { type Countdown, unlessAborted, within } from "../time.js";
 import { type Hash, toHex } from "../verify/bytes.js";
+import { messageOf } from "./result.js";
 
 /** One request for a spend of a state. Each adds and removes only its own entry, so processes need no lock. */
 export interface SentEntry {
@@ -26,11 +27,15 @@ export interface Sent {
 export type OtherSends = "none" | "some" | "unsure";
 
 /** How long a request waits for a store, unless it cannot be sent without. */
-export const STORE_WAIT_MS = 2000;
+const STORE_WAIT_MS = 2000;
+
+function inTime<T>(work: Promise<T>, ms: number, signal?: AbortSignal): Promise<T> {
+  return within(ms, signal, (limit) => unlessAborted(work, limit));
+}
 
 /** Settles as `work` does, or with undefined if that fails or takes too long. */
-export function ifPrompt<T>(work: Promise<T>, signal?: AbortSignal): Promise<T | undefined> {
-  return within(STORE_WAIT_MS, signal, (limit) => unlessAborted(work, limit)).catch(() => undefined);
+function ifPrompt<T>(work: Promise<T>, mostMs: number): Promise<T | undefined> {
+  return inTime(work, Math.min(STORE_WAIT_MS, mostMs)).catch(() => undefined);
 }
 
 /** The items that wait for one call of a store. */
@@ -99,7 +104,7 @@ export const markers = new WeakMap<Sent, Add>();
  * Also makes marks if a folder's `add` takes too long, and succeeds with whichever does first.
  * For as long as that call has not ended, later ones make only marks.
  */
-function markingIfSlow(add: Add, mark: Add): Add {
+function markingIfSlow(add: Add, mark: Add, patienceMs: number): Add {
   let busy = false;
   return async (entries) => {
     if (busy) return mark(entries);
@@ -107,7 +112,7 @@ function markingIfSlow(add: Add, mark: Add): Add {
     const adding = add(entries).finally(() => {
       busy = false;
     });
-    await ifPrompt(adding);
+    await ifPrompt(adding, patienceMs);
     return busy ? Promise.any([adding, mark(entries)]).catch(() => adding) : adding;
   };
 }
@@ -124,8 +129,8 @@ export class Recorder {
   /** After `timeoutMs` it gives an addition up, and goes on to the next. */
   constructor(sent: Sent, timeoutMs: number) {
     const [plain, mark] = [async (entries: readonly SentEntry[]) => sent.add(entries), markers.get(sent)];
-    const add = mark ? markingIfSlow(plain, mark) : plain;
-    this.#adds = new Batch((entries) => patiently(add(entries), timeoutMs));
+    const add = mark ? markingIfSlow(plain, mark, timeoutMs / 2) : plain;
+    this.#adds = new Batch((entries) => inTime(add(entries), Math.max(timeoutMs || 0, 2 * STORE_WAIT_MS)));
     this.#removals = new Batch((entries) => sent.remove(entries));
     this.#questions = new Batch((stateIds) => sent.has(stateIds));
     this.#adding = new Lane(this.#adds);
@@ -133,31 +138,26 @@ export class Recorder {
   }
 
   /** Records a request that is about to be sent. If this throws, the request must not be. */
-  async begin(stateId: Hash, timeoutMs: number, signal: AbortSignal | undefined): Promise<Recorded> {
+  async begin(stateId: Hash, clock: Countdown, signal: AbortSignal | undefined): Promise<Recorded> {
     const entry = { stateId, call: toHex(randomBytes(8)) };
     const added = this.#adding.ask(this.#adds, entry);
     const remove = () => this.#removing.ask(this.#removals, entry);
-    await patiently(added, timeoutMs, signal).catch(async (error) => {
-      if (signal?.aborted) await ifPrompt(added.then(remove));
-      throw error;
+    await inTime(added, clock.leftMs, signal).catch(async (error) => {
+      if (signal?.aborted) await ifPrompt(added.then(remove), clock.leftMs);
+      throw new Error(`the record of sends cannot be kept: ${messageOf(error)}`);
     });
     return {
       withdraw: async () => {
-        await ifPrompt(remove());
+        await ifPrompt(remove(), clock.leftMs);
       },
       withdrawAndLook: async () => {
         const both = Promise.all([remove(), this.#removing.ask(this.#questions, stateId)]);
-        const [, [remain, at] = [[], 0]] = (await ifPrompt(both)) ?? [];
+        const [, [remain, at] = [[], 0]] = (await ifPrompt(both, clock.leftMs)) ?? [];
         if (remain[at]) return "some";
         return remain[at] === false ? "none" : "unsure";
       },
     };
   }
-}
-
-/** However short the timeout, it leaves a folder the time to make marks. */
-function patiently<T>(work: Promise<T>, timeoutMs: number, signal?: AbortSignal): Promise<T> {
-  return within(Math.max(timeoutMs || 0, 2 * STORE_WAIT_MS), signal, (limit) => unlessAborted(work, limit));
 }
 
 /** A request's entry. It stays for ever if something that the request sent may be certified. Neither call fails. */

@@ -84,10 +84,15 @@ export class Rounds {
     this.#rotation = rotation;
   }
 
-  async status({ signal, timeoutMs }: CallOptions): Promise<Status> {
-    await this.#trust.floor();
-    let best: Status | undefined;
+  /** Waits for the stored round. That counts towards the timeout, as `failures` times the call. */
+  async #begin({ signal, timeoutMs = this.#settings.timeoutMs }: CallOptions) {
     const failures = new Failures(this.#trust);
+    return { failures, floor: await this.#trust.floor(timeoutMs, signal) };
+  }
+
+  async status({ signal, timeoutMs }: CallOptions): Promise<Status> {
+    const { failures } = await this.#begin({ signal, timeoutMs });
+    let best: Status | undefined;
     let gateway = this.#rotation.start();
     for (let left = this.#rotation.gateways.length; left > 0; left--) {
       const leftMs = timeoutMs === undefined ? left * STATUS_TIMEOUT_MS : timeoutMs - failures.ms;
@@ -109,8 +114,8 @@ export class Rounds {
 
   async round(number: number | undefined, options: CallOptions): Promise<CertifiedRound> {
     const request = number === undefined ? {} : { round: BigInt(checkRound(number)) };
-    const floor = await this.#trust.floor();
-    return this.#persist(options, async (gateway, signal) => {
+    const { failures, floor } = await this.#begin(options);
+    return this.#persist(options, failures, async (gateway, signal) => {
       const asked = { ...request, heldRound: this.#trust.heldRound() };
       const got = await gateway.rpc.getRound(asked, { signal }).catch(this.#unlessBehind(number));
       if (number === undefined) {
@@ -140,8 +145,8 @@ export class Rounds {
 
   async consistency(from: number, to: number, options: CallOptions): Promise<Consistency> {
     const request = { from: BigInt(checkRound(from)), to: BigInt(checkRound(to)) };
-    await this.#trust.floor();
-    return this.#persist(options, async (gateway, signal) => {
+    const { failures } = await this.#begin(options);
+    return this.#persist(options, failures, async (gateway, signal) => {
       const { proof } = await gateway.rpc.consistency(request, { signal }).catch(this.#unlessBehind(to));
       // If to's epoch is over, others need a history path, whether or not this client knew.
       await this.#trust.learn(gateway, signal);
@@ -158,9 +163,9 @@ export class Rounds {
     checkBundleSize(ids.length);
     const stateIds = ids.map((id) => parseHash(id, "a state ID"));
     const currency = new Currency(this.#nonces.next(), freshnessOf(options, this.#settings));
-    const floor = await this.#trust.floor();
+    const { failures, floor } = await this.#begin(options);
     const { verifier } = this.#trust;
-    return this.#persist(options, async (gateway, signal) => {
+    return this.#persist(options, failures, async (gateway, signal) => {
       const { minRound, nonce } = currency.terms(floor);
       const request = { stateIds, minRound, nonce: nonce && toHex(nonce()), fromEpoch: verifier.epoch };
       const asked = { ...request, heldRound: this.#trust.heldRound() };
@@ -211,7 +216,9 @@ export class Rounds {
 
   async *watch(from: number, { signal, timeoutMs = this.#settings.timeoutMs }: CallOptions) {
     let next = checkRound(from);
-    await this.#trust.floor();
+    await this.#trust.floor(timeoutMs, signal).catch((error) => {
+      if (!signal?.aborted) throw error;
+    });
     let previous: CertifiedRound | undefined;
     let failures = new Failures(this.#trust);
     for (let gateway = this.#rotation.start(); !signal?.aborted; gateway = this.#rotation.after(gateway)) {
@@ -308,9 +315,12 @@ export class Rounds {
   }
 
   /** Runs `ask` on one gateway after another, until it succeeds or time is up. */
-  async #persist<T>(options: CallOptions, ask: (gateway: Gateway, signal: AbortSignal) => Promise<T>): Promise<T> {
+  async #persist<T>(
+    options: CallOptions,
+    failures: Failures,
+    ask: (gateway: Gateway, signal: AbortSignal) => Promise<T>,
+  ): Promise<T> {
     const { signal, timeoutMs = this.#settings.timeoutMs } = options;
-    const failures = new Failures(this.#trust);
     for (let gateway = this.#rotation.start(); ; gateway = this.#rotation.after(gateway)) {
       try {
         return await within(Math.min(this.#settings.patienceMs, timeoutMs - failures.ms), signal, (s) =>

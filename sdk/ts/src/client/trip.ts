@@ -30,7 +30,7 @@ export class Trip {
   readonly #request: Request<unknown>;
   readonly #signal: AbortSignal | undefined;
   readonly #openOnly: boolean;
-  readonly #done: (ending: Ending) => void;
+  readonly #done: (ending: Ending, giveUpAt: number) => void;
   readonly #machine: Machine;
   readonly #tries: { channel?: Channel; stop: Stop }[] = [];
   /** The latest turn at each gateway: see Errand. */
@@ -43,7 +43,7 @@ export class Trip {
     ask: Ask,
     signal: AbortSignal | undefined,
     openOnly: boolean,
-    done: (ending: Ending) => void,
+    done: (ending: Ending, giveUpAt: number) => void,
   ) {
     this.#depot = depot;
     this.#request = request;
@@ -89,7 +89,7 @@ export class Trip {
   #do(action: Action): void {
     if (action.kind === "finish") {
       this.#signal?.removeEventListener("abort", this.#cancel);
-      this.#done(action);
+      this.#done(action, this.#machine.giveUpAt);
     } else if (action.kind === "close") {
       this.#tries[action.try]?.stop.abort("ended"); // a string, as an Error would cost a stack trace for each try
     } else if (this.#machine.finished) {

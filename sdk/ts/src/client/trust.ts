@@ -27,7 +27,6 @@ export class Trust {
   readonly witness: Witness;
   wrongAnswers = 0;
   readonly #keeper: Keeper | undefined;
-  #loading: Promise<void> | undefined;
   readonly #rounds = new Map<string, CertifiedRound>();
   readonly #confirmations = new Map<string, Confirmed>();
   readonly #learning = new Map<Gateway, Promise<void>>();
@@ -35,7 +34,7 @@ export class Trust {
   constructor(verifier: Verifier, store: RoundStore | undefined) {
     this.verifier = verifier;
     this.witness = new Witness(verifier, (held) => this.#keeper?.note(held));
-    this.#keeper = store && new Keeper(store, verifier, () => this.witness.lineage.unlinked !== undefined);
+    this.#keeper = store && new Keeper(store, verifier, (stored) => this.witness.lineage.link(stored));
   }
 
   /** The highest round verified. "Unspent" is never accepted from before it. */
@@ -46,12 +45,9 @@ export class Trust {
   /** The round that a request is to name, or 0. */
   readonly heldRound = (): bigint => BigInt(this.witness.lineage.held?.header.round ?? 0);
 
-  /** Every call begins with this. It waits for the stored round, the first time, and returns `newest`. */
-  async floor(): Promise<number> {
-    this.#loading ??= this.#keeper?.load((stored) => {
-      if (this.verifier.isCurrent(stored)) this.witness.lineage.beginAt(stored);
-    });
-    await this.#loading;
+  /** Every call begins with this, and sends nothing if it throws. It waits for the stored round, and returns `newest`. */
+  async floor(timeoutMs: number, signal: AbortSignal | undefined): Promise<number> {
+    await this.#keeper?.load(timeoutMs, signal);
     return this.newest;
   }
 

@@ -1,15 +1,13 @@
 import { Code } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
 import { unlessAborted, within } from "../time.js";
-import { check, InvalidError } from "../verify/errors.js";
+import { check } from "../verify/errors.js";
 import type { CertifiedRound, Verifier } from "../verify/verifier.js";
 import { followUp } from "./followup.js";
 import { Lineage } from "./lineage.js";
 import { ForkError, messageOf } from "./result.js";
 
 const PROOF_TIMEOUT_MS = 3000;
-/** How long a client goes on without a link to its stored round, after a gateway has given none. */
-const LINK_STORED_EVERY_MS = 60_000;
 const TELL_TIMEOUT_MS = 2000;
 /** How often one gateway is told that it is behind, and how often of a fork. */
 const TELL_EVERY_MS = 5000;
@@ -34,7 +32,6 @@ export class Witness {
   readonly #proving = new Map<string, Promise<void>>();
   readonly #told = new Map<string, { at: number; done: Promise<unknown> }>();
   readonly #telling = new Set<Promise<unknown>>();
-  #linkStoredAt = 0;
 
   constructor(verifier: Verifier, advanced: (held: CertifiedRound) => void) {
     this.lineage = new Lineage(verifier);
@@ -61,28 +58,6 @@ export class Witness {
     }
     this.#verifier.requireCurrent(round);
     this.#take(round, heldHash);
-    const stored = this.lineage.unlinked;
-    if (stored) await unlessAborted(this.#linkStored(gateway, round, stored), signal);
-  }
-
-  /**
-   * Checks that a round of the held chain descends from a stored one that was read late. That takes a call
-   * over HTTPS, which a phone may lack. So if the call fails, answers pass, and one tries again later.
-   */
-  async #linkStored(gateway: Gateway, round: CertifiedRound, stored: CertifiedRound): Promise<void> {
-    const gap = round.header.round - stored.header.round;
-    if (gap < 0 || performance.now() < this.#linkStoredAt) return;
-    try {
-      if (gap > 1) await this.#shareProof(gateway, round, stored);
-      else if ((gap ? round.header.previous : round.hash) !== stored.hash)
-        await this.#fork(gateway, round, stored, round);
-    } catch (error) {
-      if (error instanceof ForkError || error instanceof InvalidError || !this.lineage.unlinked) throw error;
-      this.#linkStoredAt = performance.now() + LINK_STORED_EVERY_MS;
-      return;
-    }
-    this.lineage.settleStored(true);
-    this.#advanced(this.lineage.held ?? round);
   }
 
   /** For a round that was only read: it makes the checks that need no proof. */
@@ -115,7 +90,7 @@ export class Witness {
   }
 
   #shareProof(gateway: Gateway, round: CertifiedRound, held: CertifiedRound): Promise<void> {
-    const key = `${gateway.url} ${round.hash} ${held === this.lineage.unlinked}`;
+    const key = `${gateway.url} ${round.hash}`;
     const proving =
       this.#proving.get(key) ??
       within(PROOF_TIMEOUT_MS, undefined, (signal) => this.#prove(gateway, round, held, signal)).finally(() =>
@@ -146,10 +121,6 @@ export class Witness {
 
   /** `held` and `other` are the evidence against the round. */
   async #fork(gateway: Gateway, round: CertifiedRound, held: CertifiedRound, other: CertifiedRound): Promise<never> {
-    if (held === this.lineage.unlinked) {
-      this.lineage.settleStored(false);
-      this.#advanced(held); // in place of any round that waits to be saved
-    }
     this.lineage.disown(round);
     // Rounds that are further apart contradict each other only by way of the history, which the gateway has.
     const adjoins = Math.abs(held.header.round - other.header.round) <= 1;

@@ -19,7 +19,7 @@ export abstract class Course {
   protected readonly memory: Memory;
   protected readonly ask: Ask;
   protected readonly began: number;
-  protected giveUpAt: number;
+  giveUpAt: number;
   /** An earlier spend of the state was left accepted or unknown. */
   protected readonly unsettled: boolean;
   protected readonly tries: Try[] = [];
