@@ -84,6 +84,23 @@ func TestASickLeaderCostsNobodyTheirSpend(t *testing.T) {
 	}
 }
 
+func TestALeaderThatYieldsSendsItsSpendsBackPastItsOtherAnswers(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1)
+	n.certify(1, 1)
+	leader, spends := n.leader(0), n.submit(n.fresh(1)...)
+	n.await("it is accepted", spends, accepted)
+	n.Hook = func(p *simloop.Packet) {
+		if _, answers := p.Message.(*wire.Answers); answers && wire.LaneOf(p.Message) != wire.Control {
+			p.Delay = 5 * time.Second
+		}
+	}
+	n.replica(leader).Yield()
+	if n.Run(500 * time.Millisecond); !spends[0].maybeLogged {
+		t.Error("its gateway has not been told to ask the next leader")
+	}
+}
+
 func TestASickFollowerChangesNothingAndIsPassedOver(t *testing.T) {
 	t.Parallel()
 	for name, sicken := range sicknesses {

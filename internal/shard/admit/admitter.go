@@ -124,10 +124,10 @@ func (a *Admitter) findLast() {
 // Pending returns the number of states that have an undecided spend.
 func (a *Admitter) Pending() int { return a.pending.len() }
 
-// Stop ends the term. Whoever waits is told to ask the next leader.
+// Stop ends the term. Whoever waits is told to ask the next leader. That is urgent, as a full link may be why the term ends.
 func (a *Admitter) Stop() {
 	a.stopped = true
-	out := a.cfg.Outlet.Replies()
+	out := a.cfg.Outlet.UrgentReplies()
 	for _, b := range a.batches {
 		for _, ask := range b.takeAsks() {
 			out.GiveUp(ask)
@@ -140,7 +140,7 @@ func (a *Admitter) Stop() {
 
 // sendBack tells the gateways to submit spends again, to whoever leads.
 func (a *Admitter) sendBack(spends []spend) {
-	out := a.cfg.Outlet.Replies()
+	out := a.cfg.Outlet.UrgentReplies()
 	for i := range spends {
 		out.Add(spends[i].Origin, wire.Again, nil)
 	}
