@@ -112,8 +112,8 @@ func (r *run) keepNothing(fault string, count *int) {
 	*count++
 	r.lasting(d, func() {
 		*count--
-		for _, m := range r.candidates() {
-			if m.Up() && m.life.status.Archived.Round > before {
+		for _, m := range r.candidates() { // one that a split has just made one speaks only of its leaves, and may be idle
+			if m.Up() && m.life.status.Archived.OfRounds && m.life.status.Archived.Round > before {
 				r.failf("archive-overstated", "%s says that round %d is archived, and nothing was kept after round %d", m, m.life.status.Archived.Round, before)
 			}
 		}

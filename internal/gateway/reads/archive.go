@@ -34,7 +34,7 @@ func (s *Service) archiveStatus(t *netview.Tip) *pb.Archive {
 func holdToRounds(place string, replicas []netview.Report, isCandidate func(name string) bool) {
 	round, based := uint64(0), false
 	for _, r := range replicas {
-		if r.Archived.Place == place && isCandidate(r.Node.Name) {
+		if r.Archived.Place == place && r.Archived.OfRounds && isCandidate(r.Node.Name) {
 			round, based = max(round, r.Archived.Round), based || r.Archived.Based
 		}
 	}

@@ -69,13 +69,17 @@ func TestAnArchiveThatNobodyHasReadYetDoesNotLag(t *testing.T) {
 	}
 }
 
+// After a split, a replica may be a candidate here before it reads any round back.
 func TestTheArchiveLagsIfOnlyItsRoundsDo(t *testing.T) {
-	var replicas []netview.Report
-	for i, round := range []uint64{400, 500} {
-		replicas = append(replicas, netview.Report{Node: roster.NewNode(roster.Aggregator, 0, i), Status: wire.Status{Archived: wire.Archived{Round: round, Based: true}}})
-	}
-	holdToRounds("", replicas, func(name string) bool { return name == replicas[0].Node.Name })
-	if status := sumUpArchive("", 500, proof.EvenCut(1), replicas, time.Second); status.State != "lagging" {
-		t.Errorf("the archive is %s", status.State)
+	for _, justChosen := range []bool{false, true} {
+		var replicas []netview.Report
+		for i, round := range []uint64{400, 500} {
+			known := wire.Archived{Round: round, OfRounds: i == 0, Based: true}
+			replicas = append(replicas, netview.Report{Node: roster.NewNode(roster.Aggregator, 0, i), Status: wire.Status{Archived: known}})
+		}
+		holdToRounds("", replicas, func(name string) bool { return justChosen || name == replicas[0].Node.Name })
+		if status := sumUpArchive("", 500, proof.EvenCut(1), replicas, time.Second); status.State != "lagging" {
+			t.Errorf("with the second just chosen %v, the archive is %s", justChosen, status.State)
+		}
 	}
 }
