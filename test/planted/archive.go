@@ -44,6 +44,14 @@ var archiveBugs = []bug{
 		by("internal/store/archive", "TestNothingIsDeletedThatWasNotReadBackFromItsPack"),
 	plant("kept-bases-not-verified", "internal/store/archive/prune_bases.go", `if sound {`, `if sound || true {`).
 		by("internal/store/archive", "TestABaseThatCannotBeVerifiedIsNotOneOfTheTwo"),
+	plant("first-base-not-recorded", "internal/store/archive/prune_bases.go", `(!recorded || oldest < first)`, `recorded && oldest < first`).
+		by("internal/store/archive", "TestAPruneLeavesAGapALoss"),
+	plant("changed-folder-skipped", "internal/store/archive/vetted.go", `sum != v.walked[folder]`, `sum == 1`).
+		by("internal/shard", "TestAnIdleReplicaListsLittleAndStillFindsWhatOldFoldersLose"),
+	plant("given-up-spends-fetched", "internal/store/archive/carry.go", `max(spends.Last, kept-1)`, `max(spends.Last, kept-kept)`).
+		by("internal/store/archive", "TestACopyDoesNotFetchTheSpendsThatAreGivenUp"),
+	plant("given-up-spends-packed", "internal/store/archive/pack.go", `l.last < spendsFrom`, `false`).
+		by("internal/store/archive", "TestSpendsInColdStorageStopNoPruneAndHideNoGap"),
 	plant("lowest-stale-base-first", basesFile, `b.round < oldest.round`, `!oldest.exists`).
 		by("internal/shard/archiver", "TestEverySubtreeHasItsTurnForANewBase"),
 }
