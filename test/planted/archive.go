@@ -16,7 +16,7 @@ var archiveBugs = []bug{
 	plant("archived-before-read-back", "internal/shard/archiver/status.go", `Round: s.fresh.round`, `Round: min(s.runs.round, max(s.rounds.round, s.fresh.round))`).in(sim.LossyArchives),
 	plant("spends-not-read-back", cursorFile, `!c.withSpends || `, `true || `).in(sim.LossyArchives),
 	plant("bases-not-read-back", sweepFile, `size, err := v.archive.Paced(pace.wait).CheckBase(ctx, subtree, round, based)`, `size := 0`).in(sim.LossyArchives),
-	plant("log-not-held-for-mending", "internal/shard/archiver/archiver.go", `index := max(s.settled.logIndex, s.unloaded.logIndex)`, `index := max(s.settled.logIndex, a.ledger.Span().Index)`,
+	plant("log-not-held-for-mending", "internal/shard/archiver/archiver.go", `index := max(s.settled.logIndex, s.unloaded.logIndex)`, `index := max(s.settled.logIndex, view{Config: a.cfg}.span(a.ledger.Applied()).Index)`,
 		"internal/shard/archiver/archiver.go", `	a.holdLog()
 }
 
@@ -47,7 +47,7 @@ var archiveBugs = []bug{
 	plant("first-base-not-recorded", "internal/store/archive/prune_bases.go", `(!recorded || oldest < first)`, `recorded && oldest < first`).
 		by("internal/store/archive", "TestAPruneLeavesAGapALoss"),
 	plant("changed-folder-skipped", "internal/store/archive/vetted.go", `sum != v.walked[folder]`, `sum == 1`).
-		by("internal/shard", "TestAnIdleReplicaListsLittleAndStillFindsWhatOldFoldersLose"),
+		by("internal/store/archive", "TestOnlyAFolderThatWasSoundAndHasNotChangedIsSkipped"),
 	plant("given-up-spends-fetched", "internal/store/archive/carry.go", `max(spends.Last, kept-1)`, `max(spends.Last, kept-kept)`).
 		by("internal/store/archive", "TestACopyDoesNotFetchTheSpendsThatAreGivenUp"),
 	plant("given-up-spends-packed", "internal/store/archive/pack.go", `l.last < spendsFrom`, `false`).
