@@ -81,6 +81,8 @@ var plantedAnswers = []struct {
 		s.held(12, 12.1)
 		s.requests["timed out"].ended = 12.2
 	}},
+	{"a client's own timeout ends its wait just after the deadline", "", timesOut(12.2)},
+	{"a client's own timeout ends its wait long after the deadline", Unsettled, timesOut(13.7)},
 	{"unknown long after a deadline that no client held", Unsettled, func(s *story) {
 		delete(s.requests, "expired")
 		s.requests["timed out"].ended = 16.5
@@ -95,6 +97,15 @@ var plantedAnswers = []struct {
 	{"an expiry while another shard is down", Needless, func(s *story) { s.down(0, 4.3, 13.9) }},
 	{"an expiry after the shard came back", Needless, func(s *story) { s.down(1, 1, 4) }},
 	{"an expiry before the shard went down", Needless, func(s *story) { s.down(1, 14.5, 19) }},
+}
+
+// timesOut has a client wait for as long as an SDK does, until some time. Its deadline is seen at 12.1.
+func timesOut(at float64) func(*story) {
+	return func(s *story) {
+		s.held(12, 12.1)
+		x, sent := s.requests["timed out"], at-15.001
+		x.sent, x.late, x.ended = sent, x.sent-sent, at
+	}
 }
 
 func TestEachFalseOrMissingAnswerBreaksOnlyItsRule(t *testing.T) {

@@ -42,6 +42,7 @@ type exchange struct {
 	retry                 bool  // or else it is recorded as fresh
 	id                    Hash
 	sent, ended           float64
+	late                  float64 // how much later than usual it is accepted
 	shard                 uint16
 	term, index, deadline uint64
 	outcome               string
@@ -224,7 +225,7 @@ func (s *story) lines(x *exchange, proofs bool) []object {
 	lines := []object{send}
 	if x.deadline != 0 {
 		lines = append(lines, object{
-			"event": "accepted", "t_us": int64(x.sent*1e6) + 10_000, "shard": x.shard, "term": x.term, "index": x.index, "deadline": x.deadline,
+			"event": "accepted", "t_us": int64((x.sent+x.late)*1e6) + 10_000, "shard": x.shard, "term": x.term, "index": x.index, "deadline": x.deadline,
 		})
 	}
 	result := object{"event": "result", "t_us": int64(x.ended * 1e6), "outcome": x.outcome}
