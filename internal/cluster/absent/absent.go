@@ -2,6 +2,7 @@
 package absent
 
 import (
+	"slices"
 	"sync"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -21,8 +22,8 @@ const restartJump = 1 << 30
 type Proofs struct {
 	mu      sync.Mutex
 	batches shelf.Shelf[*batch]
-	index   map[proof.Hash]entry
-	behind  bool // a batch has come since the index was brought up to date
+	index   map[proof.Hash][]entry // oldest first: a state may be in several entries, of which some were never marked
+	behind  bool                   // a batch has come since the index was brought up to date
 }
 
 type batch struct {
@@ -67,12 +68,15 @@ func (p *Proofs) Find(id proof.Hash) branch.Branch {
 	if p.behind {
 		p.catchUp()
 	}
-	return p.index[id].branch
+	if entries := p.index[id]; len(entries) > 0 {
+		return entries[len(entries)-1].branch
+	}
+	return nil
 }
 
 func (p *Proofs) catchUp() {
 	if p.behind = false; p.index == nil {
-		p.index = map[proof.Hash]entry{}
+		p.index = map[proof.Hash][]entry{}
 	}
 	for _, b := range p.batches.Items() {
 		if b.indexed {
@@ -80,7 +84,7 @@ func (p *Proofs) catchUp() {
 		}
 		b.indexed = true
 		for id, absence := range wire.Branches(b.Data) {
-			p.index[id] = entry{absence, b}
+			p.index[id] = append(p.index[id], entry{absence, b})
 		}
 	}
 }
@@ -90,7 +94,8 @@ func (p *Proofs) unindex(b *batch) {
 		return
 	}
 	for id := range wire.Branches(b.Data) {
-		if p.index[id].in == b {
+		p.index[id] = slices.DeleteFunc(p.index[id], func(e entry) bool { return e.in == b })
+		if len(p.index[id]) == 0 {
 			delete(p.index, id)
 		}
 	}

@@ -43,6 +43,18 @@ func TestAStateThatIsLoggedAgainKeepsItsNewerProof(t *testing.T) {
 	}
 }
 
+// A deposed leader's entry was never marked, and the next leader has logged the spend again further on.
+func TestALateProofForALostEntryDoesNotTakeTheOtherWithIt(t *testing.T) {
+	p, id, cut := New(1<<20), proof.Hash{1}, make(proof.Cut, 1)
+	p.Add(0, absenceOf(id, 7, 10))
+	p.Add(0, absenceOf(id, 5, 10))
+	p.Find(id)
+	cut[0].Index = 6
+	if p.Forget(2, cut); len(p.Find(id)) != 1 || p.Find(id)[0] != 7 {
+		t.Fatalf("it finds %v", p.Find(id))
+	}
+}
+
 // The index holds on to a proof's whole message, so it must let go too.
 func TestProofsStayWithinTheirBytesAndSpareAStoppedShard(t *testing.T) {
 	const limit, stopped, busy = 1 << 20, 0, 1
