@@ -20,6 +20,10 @@ func TestAHeaderIsCertifiedInSixHopsAlsoBesideTwoDeadSeats(t *testing.T) {
 		n.wantRounds(4, 5*time.Second)
 		asked := 0
 		n.hook = func(p *simloop.Packet) {
+			// A seat that answers sixth has not yet said which rounds it keeps, and is sent one again.
+			if _, vote := p.Message.(*ballot.PrepareVote); vote && p.From != n.certifier(6) {
+				p.Delay = 3 * ms
+			}
 			if _, ok := p.Message.(*ballot.Commit); ok && p.To == n.certifier(6) {
 				head, _, _ := wire.Encode(p.Message)
 				asked += len(head)

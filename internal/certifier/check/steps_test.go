@@ -184,6 +184,7 @@ const longBound = 32 << 10
 
 func TestALostStepGetsInPastTheLaterOnesThatFillTheMemory(t *testing.T) {
 	r := newRig(t, Config{WitnessBytes: longBound})
+	r.Latency.Min, r.JobTime.Min = r.Latency.Max, r.JobTime.Max // or the number of sendings that it takes is a matter of luck
 	s := r.longSlice(5)
 	r.send(shard0, messages(s.entries)...)
 	r.send(shard0, messages(s.Parts[1:])...)
