@@ -204,7 +204,9 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 
 func (r *Replica) takeEcho(seat int, m *wire.Echo) {
 	r.reach.NoteAnswer(roster.CertifierName(seat))
-	r.gauges.NoteEcho(seat, m.Sent, r.env.Elapsed())
+	if !r.routes.IsExtra(m) { // the gauges average over evenly spaced probes
+		r.gauges.NoteEcho(seat, m.Sent, r.env.Elapsed())
+	}
 	r.gauges.NoteSyncs(seat, m.MarkSync, m.StepSync)
 	moved := r.routes.Take(seat, m)
 	if moved && r.term != nil {

@@ -224,6 +224,8 @@ func (q *request) take(a wire.Answer, certified *proof.Certified) (err error) {
 		_, deadline, err := wire.ParseAccepted(a.Body)
 		q.deadline = cmp.Or(q.deadline, deadline)
 		return err
+	case wire.Marked:
+		return nil
 	case wire.Refused:
 		q.reason = wire.Reason(a.Body[0])
 	case wire.Bound, wire.Conflict, wire.Expired, wire.Proof, wire.Pending:

@@ -24,14 +24,15 @@ func TestAnOutageOfTheCommitteeLeavesNoLastingHarm(t *testing.T) {
 			return all
 		}
 		trickle(3)
+		during := n.offer(n.freshIn(1, 1)...)
+		if n.await("it is accepted", during, accepted); answered(during[0]) {
+			t.Fatal("no accepted spend waits through the outage")
+		}
 		n.Hook = func(p *simloop.Packet) { p.Drop = strings.HasPrefix(p.To.Name, "certifier") }
-		during := trickle(3)
+		during = append(during, trickle(3)...)
 		n.Hook = nil
 		n.await("all are answered", during, answered)
-		during = slices.DeleteFunc(during, func(q *request) bool { return !accepted(q) })
-		if len(n.expect(wire.Bound, during)) == 0 {
-			t.Fatal("no spend was accepted in the outage")
-		}
+		n.expect(wire.Bound, slices.DeleteFunc(during, func(q *request) bool { return !accepted(q) && q.kind == wire.Refused }))
 		n.expect(wire.Bound, trickle(7))
 		flooded, _ := n.flood(4000, 2)
 		n.expect(wire.Bound, flooded)

@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/check"
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
-	"keelstone.example/keelstone/test/known"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
 )
 
 // The liars answer all but the ballots, so the leader seems to reach six seats, and has four votes.
@@ -149,8 +152,11 @@ func TestSpendsAreRefusedAsSoonAsAThirdCertifierFallsSilent(t *testing.T) {
 
 func TestFarCertifiersAreNotOverdueOnceTwoNearOnesAreSilent(t *testing.T) {
 	n := newNetwork(t, 1)
-	silent := false
+	silent, logged := false, false
 	n.Hook = func(p *simloop.Packet) {
+		if _, ahead := p.Message.(*wire.Ahead); ahead {
+			logged = true
+		}
 		switch p.From.Name {
 		case "certifier-0", "certifier-1":
 			p.Drop = silent
@@ -161,11 +167,12 @@ func TestFarCertifiersAreNotOverdueOnceTwoNearOnesAreSilent(t *testing.T) {
 	n.Run(2 * time.Second)
 	silent = true
 	n.Run(3 * time.Second)
-	for range 100 {
-		n.Run(10 * time.Millisecond)
-		r := n.replica(n.leader(0))
-		if overdue := r.env.Elapsed() - r.committeeUntil(); overdue > 0 {
-			t.Fatalf("an answer that is on time counts as %v overdue, so spends wait", overdue)
+	for range 40 {
+		n.Run(80 * time.Millisecond) // so that the shard stays quiet, and no spend waits for a beat
+		logged = false
+		n.submit(n.fresh(1)...)
+		if n.Run(30 * time.Millisecond); !logged {
+			t.Fatal("a spend waits for a far seat whose answers are on time")
 		}
 	}
 }
@@ -178,10 +185,43 @@ func TestAShortSilenceOfThreeCertifiersRefusesNothing(t *testing.T) {
 	n.expect(wire.Bound, spends)
 }
 
-// It is expected to fail, and is in the known issues.
 func TestSpendsAreRefusedBeforeASilentCertifiersAnswerIsOverdue(t *testing.T) {
+	for _, after := range []time.Duration{0, 50 * time.Millisecond} {
+		n := newNetwork(t, 1)
+		spends := n.loseThreeSeats(after)
+		if n.Run(3 * time.Second); count(spends, wire.Refused) != len(spends) {
+			t.Fatalf("a spend that came %v later is not refused", after)
+		}
+	}
+}
+
+// The seats are far, so the spend is logged. The newcomer makes a fifth mark, but would not make a fifth vote.
+func TestNoSpendIsAcceptedJustAfterAThirdCertifierFallsSilentInAReplacement(t *testing.T) {
 	n := newNetwork(t, 1)
-	spends := n.loseThreeSeats(50 * time.Millisecond)
-	n.Run(3 * time.Second)
-	known.Check(t, spends[0].kind == wire.Refused, "a spend that came 50 ms later is not refused")
+	n.Latency = simloop.Span{Min: 15 * time.Millisecond, Max: 15 * time.Millisecond}
+	for _, seat := range n.Roster.Certifiers() { // nobody approves the newcomer, so the old committee sits on
+		n.Node(seat.Name).Boot = func(env loop.Env) (loop.Handler, error) {
+			return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 2}, Approved: func(uint32, proof.Committee) bool { return false }})
+		}
+		n.Node(seat.Name).Restart()
+		n.Run(time.Second)
+	}
+	newcomer := n.Node("certifier-0")
+	newcomer.Kill()
+	newcomer.Key, newcomer.Disk = n.Rekey(newcomer.Name), disk.NewMem()
+	newcomer.Restart()
+	n.Node("certifier-1").Kill()
+	n.Run(5 * time.Second)
+	n.await("five sitting certifiers have it accepted", n.submit(n.fresh(1)...), accepted)
+
+	marked := n.replica(n.leader(0)).log.Marked().Index
+	n.Node("certifier-2").Crash()
+	n.Run(20 * time.Millisecond)
+	spend := n.submit(n.fresh(1)...)[0]
+	if n.Run(3 * time.Second); n.replica(n.leader(0)).log.Marked().Index == marked {
+		t.Fatal("the spend is not marked, so this shows nothing")
+	}
+	if accepted(spend) {
+		t.Fatal("it is called accepted, though only four certifiers could vote when it came")
+	}
 }

@@ -42,9 +42,9 @@ func (r *Replica) paused() bool {
 	return r.rounds.Paused() && !r.rounds.Resumed() || r.routes.Unstaffed(r.rounds.Judge().Committee())
 }
 
-// committeeUntil returns when the answer of the fifth sitting certifier is overdue. It allows for one late probe.
+// committeeUntil returns the time up to which five sitting certifiers count as present, so that spends which came by then may be logged.
 func (r *Replica) committeeUntil() time.Duration {
-	return r.routes.Answered(r.rounds.Judge().Committee(), r.gauges.RoundTrip) + 2*flow.PulseEvery
+	return r.routes.Answered(r.rounds.Judge().Committee(), r.gauges.Grace)
 }
 
 // caughtUp reports whether the tree has, and the log is at the leader's. There is no log until the shard is born.

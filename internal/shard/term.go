@@ -44,7 +44,8 @@ func (r *Replica) beginTerm() {
 	t.admitter = admit.Start(r.env, admit.Config{
 		Ledger: r.ledger, Log: r.log, Prover: r.prover, Outlet: r.outlet, Flow: t.flow,
 		Sealed: r.calendar.Sealed, Paused: r.paused, SeatsFull: r.routes.Full, Strained: r.strained,
-		CommitteeUntil: r.committeeUntil, Planned: r.calendar.Planned, Proposed: t.proposer.SendAhead, Marked: t.proposer.Marked, Seats: t.proposer,
+		CommitteeUntil: r.committeeUntil, AskCommittee: r.routes.AskExtra, Planned: r.calendar.Planned, Proposed: t.proposer.SendAhead, Marked: t.proposer.Marked,
+		NewDeposit: func(e *ledger.Entry) admit.Deposit { return t.proposer.NewDeposit(e) },
 	})
 	r.term = t
 	r.log.SetDues(t.proposer.Dues)

@@ -62,13 +62,12 @@ The first left the outcome *unknown* if the shard was overloaded or offered over
 
 | The outcome is still *unknown* if | Why |
 |---|---|
-| Every seat restarts within about 3 s of the shard's death, or each has missed a step since the acceptance | Writing all witnesses would take each seat about 70 MB a second at the peak. A spend whose subtree has not changed since is still proved expired |
-| The gateway and the three seats that have a spend's absence proof all restart in that time | A tester (a model) found this: 12 of 78 and 10 of 69 uncertified spends, and none of 23 with two seats. Each further copy costs a leader about 700 B a spend. There was no time to try it |
-| The seats restart, or the gateway is lost, while a split's new shard is down with a spend that the old one accepted | Seats save witnesses and find receipts by the shard that sent them. There was no time for this |
+| The seats restart within about 3 s of the shard's death, or each has missed a step | Both are [now fixed](../evidence-on-disk.md), but for the cases named there |
+| The gateway is lost while a split's new shard is down with a spend that the old one accepted | Seats find receipts by the shard that sent them. There was no time for this |
 | A gateway that was sent the spend stays silent, and has not accepted it on a connection | [It could yet have it logged](other-try-revives-an-expired-spend.md) |
 | A repeat of the spend began under six rounds before its deadline | Its client cannot tell that deadline from one that a gateway invented. At 12,000 spends a second this was all that remained: three requests of 207,467. The checker counts it apart, as `repeat-unproven`. The receipts would have to be signed and reach the client |
 
-The fault harness and the end-to-end tests now fail on `unsettled`. That rule no longer counts a retry that was sent after its deadline, nor does `needless-expiry`. Such retries may be the single spends that it once counted for no known cause, but those records were not kept. `TestOpenSpendsAreProvedThoughTheSeatsRestartJustAsTheirShardStops` shows the first case. So did the simulation's seed 4100767, in which every node lost power and the shard's one replica was then cut off.
+The fault harness and the end-to-end tests now fail on `unsettled`. That rule no longer counts a retry that was sent after its deadline, nor does `needless-expiry`. Such retries may be the single spends that it once counted for no known cause, but those records were not kept. The simulation's seed 4100767 showed the first case, as every node lost power and the shard's one replica was then cut off.
 
 These were weighed on paper, and rejected:
 

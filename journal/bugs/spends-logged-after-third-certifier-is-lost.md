@@ -22,4 +22,19 @@ A machine that loses power or is cut off breaks no connection, so spends were st
 
 **Cost.** Spends that meet a silence of the committee are replicated after it rather than during it. If it lasts over 1.5 s they are refused, where they used to be certified late.
 
-**Not fixed.** Spends are still logged until the answer is overdue: `TestSpendsAreRefusedBeforeASilentCertifiersAnswerIsOverdue`. They wait for the rounds. A probe sent after each spend came would close most of that, for a round trip on every spend. It was not tried, and could not show a certifier that dies just after it answers.
+## Before the answer is overdue
+
+That left a round trip and 250 ms in which spends were logged. In a replacement they were called *accepted* too.
+
+**What cannot be known.** A leader learns that a seat is there only from a message. A seat that dies just after it sends one cannot be told from one that lives, until the next is due. So some spends are always logged, and even accepted, with three seats already dead. That tells no client anything false: *accepted* says that the spend is durable and has its outcome within ten *rounds*, and both hold through a pause. The most that can be had is that five sitting seats were there *after the spend came*. That takes a round trip.
+
+**Fix.**
+
+- *Accepted* always has that round trip behind it. The mark shows it, but for a newcomer's. So in a replacement the acceptance also waits until five sitting certifiers have answered a probe sent after the spend was logged, which adds up to 250 ms.
+- Logging waits for it where it is free. The leader probes the seats as a batch's screening begins, and a seat within 5 ms counts only for spends that came before a probe that it has answered.
+
+**Not chosen.** Far seats could be asked too. Every proof would then come a round trip later, 30 ms across four sites, so that 280 ms of spends end *refused* and not *unknown* in an outage that also holds the last second's accepted spends. Those far spends are logged, never called *accepted*, and certified when the rounds resume.
+
+**Tests.** `TestSpendsAreRefusedBeforeASilentCertifiersAnswerIsOverdue` was expected to fail, and now passes with no delay at all. `TestNoSpendIsAcceptedJustAfterAThirdCertifierFallsSilentInAReplacement` is new.
+
+**Cost.** Fourteen small messages for each batch, where five seats are near. The extra probes are kept out of the gauges that move the lead.

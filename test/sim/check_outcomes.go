@@ -34,6 +34,7 @@ type call struct {
 	witnesses   []*life       // the honest seats' processes that ran then
 	advancedAt  time.Duration // see noteAdvance
 	ended       bool
+	proved      bool
 }
 
 func newCall(h *dispatchHost, e *errand) *call {
@@ -109,7 +110,7 @@ func (c *call) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ tim
 	if e.spend != nil && !e.spend.forged {
 		r.noteOutcome(e.done)
 	}
-	c.ended, e.due = true, r.Elapsed()+afterRefusal
+	c.ended, c.proved, e.due = true, reply.Proof != nil, r.Elapsed()+afterRefusal
 }
 
 func (c *call) checkAcceptance(a dispatch.Acceptance) {

@@ -176,6 +176,8 @@ func (c *spends) checkAnswer(from *life, a wire.Answer, certified *proof.Certifi
 		}
 		s.mayLog--
 		c.checkLogged(s)
+	case wire.Marked:
+		c.run.saw("slow-deposits")
 	case wire.Unknown:
 		c.run.saw("unknown")
 	default:

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"keelstone.example/keelstone/test/known"
 )
 
 // fillAShard fills one shard's disks for longer than a deadline. Its leader stays, and no replica applies another round.
@@ -35,8 +33,8 @@ func TestSpendsAreProvedInTimeThoughAShardsDisksAreFullAndTheSeatsRestart(t *tes
 	fillAShard(t, 9*time.Second)
 }
 
-// They have not yet been told that the shard has stopped, so they have saved no witness.
-func TestOpenSpendsAreProvedThoughTheSeatsRestartJustAsTheirShardStops(t *testing.T) {
-	known.Skip(t)
+// They have not yet been told that the shard has stopped.
+func TestSpendsAreProvedThoughTheSeatsRestartJustAsTheirShardStops(t *testing.T) {
+	t.Parallel()
 	fillAShard(t, 6*time.Second)
 }

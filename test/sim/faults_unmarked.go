@@ -18,8 +18,11 @@ func (p *plan) planUnmarkedSteps() {
 
 // strandLastStep keeps a leader's last entries before a close from being stored, or from
 // being marked. The seats have checked a step with them by when the leader is lost.
-func (r *run) strandLastStep() {
-	m := r.leader(r.anyShard())
+func (r *run) strandLastStep() { r.strandLastStepOf(r.anyShard(), func() {}) }
+
+// strandLastStepOf calls then once the leader is lost.
+func (r *run) strandLastStepOf(shard uint16, then func()) {
+	m := r.leader(shard)
 	if m == nil {
 		return
 	}
@@ -41,6 +44,7 @@ func (r *run) strandLastStep() {
 			} else {
 				r.cutOff(d, m)
 			}
+			then()
 		})
 	}
 	timed := false

@@ -68,7 +68,7 @@ func (g *gateway) takeStrayAnswers(m *wire.Answers) {
 		}
 		e.done = e.done || a.Kind == wire.Expired && e.spend.diesBy(m.Checkpoint.Round)
 		switch a.Kind {
-		case wire.Accepted:
+		case wire.Accepted, wire.Marked:
 		case wire.Bound, wire.Conflict, wire.Proof, wire.Pending:
 			e.done = true
 		default:

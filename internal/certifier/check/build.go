@@ -37,6 +37,8 @@ type build struct {
 	keeps   bool
 	spends  [][]byte    // of the next step's checked parts
 	unsaved []kept.Step // the last of the checked steps
+
+	stashed int // steps whose witnesses are stored
 }
 
 // arrivals is what has come of one step.

@@ -5,6 +5,7 @@
 // Invariants:
 //   - A leaf can only come from a spend whose signature this checker checked.
 //   - On a network with an archive, nothing is attested until its spends are synced.
+//   - No evidence is called saved until the stash has dealt with it.
 //   - Memory is bounded for each shard, whatever its replicas send.
 package check
 
@@ -82,7 +83,7 @@ type Checker struct {
 
 	carrier *carrier
 	tracer  *tracer
-	stash   stash
+	stash   *stash
 }
 
 // shard is all that is kept for one shard.
@@ -109,7 +110,7 @@ func Start(env loop.Env, cfg Config) (*Checker, error) {
 		return nil, err
 	}
 	c := &Checker{env: env, cfg: cfg, kept: store, carrier: newCarrier(env, cfg.CarriedBytes), tracer: newTracer(env, cfg.CarriedBytes/4)}
-	c.loadStash()
+	c.stash = openStash(env, c.remember)
 	loop.Every(env, tickEvery, c.tick)
 	return c, nil
 }
@@ -126,9 +127,9 @@ func (c *Checker) Handle(from roster.Node, m any) {
 	case *wire.Carry:
 		c.carrier.onCarry(from, m)
 	case *wire.Absences:
-		c.carrier.absences.Add(from.Shard, m)
+		c.onAbsences(from, m)
 	case *wire.Receipts:
-		c.tracer.keep(from.Shard, m)
+		c.onReceipts(from, m)
 	case *wire.Stopped:
 		c.onStopped(m.Shard)
 	case *wire.Trace:
@@ -143,7 +144,7 @@ func (c *Checker) Brief(b Brief) {
 	if b.Certified != c.brief.Certified {
 		c.carrier.forget(b)
 		c.tracer.forget(b.Certified)
-		c.forgetStash(b.Certified)
+		c.stash.forget(b.Certified)
 	}
 	c.brief = b
 	for _, s := range c.shards {
@@ -189,6 +190,7 @@ func (c *Checker) forgetSettled(s *shard) {
 
 func (c *Checker) tick() {
 	c.kept.Tick()
+	c.stash.flush()
 	for _, s := range c.shards {
 		s.flush()
 		c.askForEntries(s)

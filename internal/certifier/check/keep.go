@@ -80,8 +80,13 @@ func (c *Checker) DiskTrouble() string {
 			return "its disk does not finish writing the spends that it keeps for the archive"
 		}
 	}
+	if c.stash.writingFor() >= HungAfter {
+		return "its disk does not finish writing what proves a stopped shard's spends"
+	}
 	return ""
 }
 
 // Stalled reports whether a shard's attestations wait for a disk that is full, or a sync that has taken too long.
-func (c *Checker) Stalled(shard uint16) bool { return c.kept.Stalled(shard) }
+func (c *Checker) Stalled(shard uint16) bool {
+	return c.kept.Stalled(shard) || c.stash.writingFor() >= stashStalls
+}

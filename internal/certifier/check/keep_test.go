@@ -88,6 +88,8 @@ func TestEveryAttestedStepIsKeptUntilItIsArchived(t *testing.T) {
 	r.send(follower, archived(100))
 	r.wantForgotten(first)
 	r.wantForgotten(again)
+	r.subject().Brief(Brief{Certified: 100}) // which ends the use of their witnesses
+	r.Run(beat)
 	if files := r.Node(subject).Disk.Files(); len(files) > 0 {
 		t.Fatalf("these are left: %v", files)
 	}

@@ -200,7 +200,7 @@ func (c *Checker) startPart(s *shard) bool {
 						Slice: carry.Slice{Round: p.Round, Build: p.Build, Leader: b.leader}, Step: p.Step, CameIn: c.brief.Certified,
 						First: p.PartFirst, Last: p.PartLast, Leaves: leaves, Witness: p.Data,
 					}
-					c.carrier.parts.Add(s.id, checked, checked.Size())
+					c.hold(evidence{shard: s.id, parts: []carry.Part{checked}})
 					c.accept(s, b, p, spends)
 				}
 			})
@@ -253,5 +253,6 @@ func (c *Checker) accept(s *shard, b *build, p *part, spends []byte) {
 	}
 	began := b.endStep(s.id)
 	sliceSeconds.Observe((c.env.Elapsed() - began).Seconds())
+	c.stashStep(b)
 	c.keep(s)
 }

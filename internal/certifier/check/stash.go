@@ -3,233 +3,317 @@ package check
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"path"
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/certifier/check/carry"
 	"keelstone.example/keelstone/internal/cluster/loop"
-	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/sys/disk"
-	"keelstone.example/keelstone/proof"
 )
-
-// What a seat holds against a shard's death is too much to write all the time. So it is written only once a
-// gateway says that the shard has stopped, and is then read back after a restart. Nothing waits for that, and
-// nothing in it is trusted. A file that is damaged, or cannot be written, costs only this seat's help.
 
 const (
-	stashFolder   = "stash"
-	stashName     = "%020d-%d-%d" // the certified round, the shard and the time
-	stashVersion  = 1
-	stashOverhead = 4 << 10 // for each item, so that tiny ones are bounded too
-	// Files of about stashBytes are written stashPause apart, so that votes still get the disk.
-	stashBytes = 4 << 20
-	stashPause = 100 * time.Millisecond
-	// stashReserve is left free for the spends that the seat must keep.
+	stashFolder = "stash"
+	stashName   = "%020d-%d" // the last round that it may have evidence from, and the time
+	// A file ends after so many rounds or bytes.
+	stashSpan, stashFileBytes = 8, 64 << 20
+	// stashReserve is left free for what the seat must keep.
 	stashReserve = 1 << 30
-	// quietRounds with no new leaf bear a gateway out. One that lies cannot have a busy shard's witnesses written.
-	quietRounds = 1
+	// stashStalls is how long a write may take before the seat says that its disk has stalled.
+	stashStalls = time.Second
+	// maxUnwritten bounds the memory that a disk which has fallen behind can take.
+	maxUnwritten = 256 << 20
+
+	// machineRate is the bytes a second of evidence that the disk of one machine is taken to carry.
+	// A seat needs half of that at 150,000 spends a second.
+	machineRate = 256 << 20
+	// What was left out is made up in writes of makeUpBytes, makeUpPause apart, so that votes still get the disk.
+	makeUpBytes, makeUpPause = 4 << 20, 100 * time.Millisecond
 )
 
-// stashed is one file.
-type stashed struct {
-	Shard    uint16
-	Parts    []stashedPart
-	Absences []stashedAbsences
-	Receipts []stashedReceipts
-}
-
-// A message's bulk is not encoded with it.
-type (
-	stashedAbsences struct {
-		Head wire.Absences
-		Data []byte
-	}
-	stashedReceipts struct {
-		Head wire.Receipts
-		Data []byte
-	}
-	stashedPart struct {
-		Head   carry.Part // with no leaves
-		Leaves []byte
-	}
-)
-
-// stash is a checker's files.
+// stash keeps a seat's evidence on its disk, for as long as it can prove anything. It lives on the loop.
+//
+// A proof is mostly hashes that only the shard has. So unless they are on a disk outside the shard before a spend is
+// accepted or certified, a power cut just as the shard dies leaves nobody who can prove it. A leader therefore
+// waits for the seats' word that they have saved them. All that waits here shares one write and one sync.
+//
+// It leaves evidence out, and nothing waits for that, if its disk is full, failing or far behind, or if it comes faster
+// than this node's share of a machine's disk. That is made up if the shard stops: journal/evidence-on-disk.md.
+// Nothing that is read back is trusted, so a damaged file costs only this seat's help.
 type stash struct {
-	files   []stashFile
-	written map[*byte]bool // the items in them, by their first bytes
-	bytes   int
-	busy    bool
+	env   loop.Env
+	round uint64 // the newest certified one
+	files []*stashFile
+
+	queue   []evidence
+	waiting []func() // for the queue, and for the write that is under way
+	bytes   int      // of both
+
+	writing      bool
+	writingSince time.Duration
+	failing      bool
+
+	rate    float64 // of the evidence that comes, as of rateAt: each second leaves 1/e of it
+	rateAt  time.Duration
+	share   float64
+	sharers *roster.Roster // that the share is worked out from
+
+	leftOut map[uint16]bool // the shards of which it lacks some evidence
+	owed    []evidence      // what is still to be made up
 }
 
 type stashFile struct {
-	name  string
-	round uint64
-	items []*byte
-	bytes int
+	name string
+	last uint64 // round
+	size int64
+	open bool // this process made it, and may add to it
 }
 
-// note counts an item as one of a file's, and returns it.
-func (s *stash) note(file *stashFile, item []byte) []byte {
-	size := len(item) + stashOverhead
-	file.items, file.bytes = append(file.items, &item[0]), file.bytes+size
-	s.written[&item[0]], s.bytes = true, s.bytes+size
-	return item
-}
-
-// onStopped writes what is not yet on the disk of a shard's receipts, absence proofs and witnesses.
-func (c *Checker) onStopped(shard uint16) {
-	if c.stash.busy || c.stash.bytes > c.cfg.CarriedBytes {
-		return
-	}
-	receipts, absences, parts := c.tracer.receipts.Of(shard), c.carrier.absences.Of(shard), c.carrier.parts.Of(shard)
-	if slices.ContainsFunc(parts, func(p carry.Part) bool { return p.CameIn+quietRounds > c.brief.Certified && len(p.Leaves) > 0 }) {
-		return
-	}
-	file := stashFile{name: fmt.Sprintf(stashName, c.brief.Certified, shard, c.env.Now().UnixNano()), round: c.brief.Certified}
-	leavesOut := func(data []byte) bool {
-		if len(data) == 0 || file.bytes >= stashBytes || c.stash.written[&data[0]] {
-			return true
-		}
-		c.stash.note(&file, data)
-		return false
-	}
-	slices.Reverse(parts) // the newest are needed most
-	receipts = slices.DeleteFunc(receipts, func(m *wire.Receipts) bool { return leavesOut(m.Data) })
-	absences = slices.DeleteFunc(absences, func(m *wire.Absences) bool { return leavesOut(m.Data) })
-	parts = slices.DeleteFunc(parts, func(p carry.Part) bool { return leavesOut(p.Witness) })
-	if file.bytes == 0 {
-		return
-	}
-	c.stash.busy = true
-	c.env.Go(func() {
-		if err := writeStash(c.env.FS, file.name, pack(shard, receipts, absences, parts)); err != nil {
-			c.env.Log.Warn("cannot save what proves a stopped shard's spends", "shard", shard, "error", err)
-		}
-	}, func() {
-		c.stash.files = append(c.stash.files, file)
-		c.env.After(stashPause, func() {
-			c.stash.busy = false
-			c.onStopped(shard)
-		})
-	})
-}
-
-func pack(shard uint16, receipts []*wire.Receipts, absences []*wire.Absences, parts []carry.Part) []byte {
-	s := stashed{Shard: shard}
-	for _, m := range receipts {
-		s.Receipts = append(s.Receipts, stashedReceipts{*m, m.Data})
-	}
-	for _, m := range absences {
-		s.Absences = append(s.Absences, stashedAbsences{*m, m.Data})
-	}
-	for _, p := range parts {
-		var leaves []byte
-		for _, leaf := range p.Leaves {
-			leaves = leaf.Append(leaves)
-		}
-		p.Leaves = nil
-		s.Parts = append(s.Parts, stashedPart{p, leaves})
-	}
-	return disk.AppendRecord(nil, wire.Pack(stashVersion, s))
-}
-
-func writeStash(files disk.FS, name string, record []byte) error {
-	if free, err := files.Free(); err != nil || free < stashReserve {
-		return errors.Join(err, disk.ErrFull)
-	}
-	if err := files.MkdirAll(stashFolder); err != nil {
-		return err
-	}
-	return disk.Replace(files, path.Join(stashFolder, name), func(f disk.File) error {
-		_, err := f.WriteAt(record, 0)
-		return err
-	})
-}
-
-// loadStash reads what earlier runs have written.
-func (c *Checker) loadStash() {
-	c.stash.written = map[*byte]bool{}
-	names, err := c.env.FS.List(stashFolder)
+// openStash gives found all that earlier runs have stored, a file at a time.
+func openStash(env loop.Env, found func(evidence)) *stash {
+	s := &stash{env: env, leftOut: map[uint16]bool{}}
+	names, err := env.FS.List(stashFolder)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		c.env.Log.Warn("cannot list what proves a stopped shard's spends", "error", err)
+		env.Log.Warn("cannot list what proves a stopped shard's spends", "error", err)
 	}
-	if len(names) == 0 {
-		return
+	for _, name := range names {
+		f := &stashFile{name: path.Join(stashFolder, name)}
+		_, _ = fmt.Sscanf(name, "%d", &f.last) // a stray file counts as old
+		s.files = append(s.files, f)
 	}
-	read := make([]stashed, len(names))
-	c.env.Go(func() {
-		for i, name := range names {
-			read[i] = readStash(c.env, name)
-		}
-	}, func() {
-		for i, name := range names {
-			c.unpack(name, read[i])
-		}
-	})
-}
-
-func readStash(env loop.Env, name string) (s stashed) {
-	var data []byte
-	f, err := env.FS.Open(path.Join(stashFolder, name))
-	if err == nil {
-		defer f.Close()
-		data, err = disk.ReadAll(f)
-	}
-	if err == nil {
-		data, _, err = disk.ReadRecord(data)
-	}
-	if err == nil {
-		err = wire.Unpack(stashVersion, data, &s)
-	}
-	if err != nil {
-		env.Log.Warn("cannot read what proves a stopped shard's spends", "file", name, "error", err)
-		return stashed{}
-	}
+	s.load(slices.Clone(s.files), found)
 	return s
 }
 
-func (c *Checker) unpack(name string, s stashed) {
-	file := stashFile{name: name}
-	_, _ = fmt.Sscanf(name, "%d", &file.round) // a stray file counts as old
-	for _, r := range s.Receipts {
-		r.Head.Data = c.stash.note(&file, r.Data)
-		c.tracer.keep(s.Shard, &r.Head)
+func (s *stash) load(files []*stashFile, found func(evidence)) {
+	if len(files) == 0 {
+		return
 	}
-	for _, a := range s.Absences {
-		a.Head.Data = c.stash.note(&file, a.Data)
-		c.carrier.absences.Add(s.Shard, &a.Head)
-	}
-	for _, p := range s.Parts {
-		c.stash.note(&file, p.Head.Witness)
-		for raw := range slices.Chunk(p.Leaves, proof.LeafSize) {
-			p.Head.Leaves = append(p.Head.Leaves, proof.DecodeLeaf(raw))
+	var read []evidence
+	var err error
+	s.env.Go(func() { read, err = readStash(s.env.FS, files[0].name) }, func() {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.env.Log.Warn("cannot read all that proves a stopped shard's spends; a power cut can cause this", "file", files[0].name, "error", err)
 		}
-		c.carrier.parts.Add(s.Shard, p.Head, p.Head.Size())
-	}
-	c.stash.files = append(c.stash.files, file)
+		for _, e := range read {
+			found(e)
+		}
+		s.load(files[1:], found)
+	})
 }
 
-// forgetStash deletes the files that can prove nothing more.
-func (c *Checker) forgetStash(certified uint64) {
+// readStash is a job. It returns all that lies before any damage. It syncs nothing that a
+// killed process left, as the seat has answered for none of that, and would write it again first.
+func readStash(files disk.FS, name string) (read []evidence, err error) {
+	f, err := files.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	defer f.DropCache()
+	data, err := disk.ReadAll(f)
+	for err == nil {
+		var record []byte
+		var e evidence
+		if record, data, err = disk.ReadRecord(data); errors.Is(err, io.EOF) {
+			return read, nil
+		}
+		if err == nil {
+			e, err = decodeEvidence(record)
+		}
+		if err == nil {
+			read = append(read, e)
+		}
+	}
+	return read, err
+}
+
+// add puts evidence in the next write, unless it must be left out.
+func (s *stash) add(e evidence) {
+	now := s.env.Elapsed()
+	s.rate, s.rateAt = s.rate*math.Exp((s.rateAt-now).Seconds())+float64(e.size()), now
+	if s.rate > s.diskShare() || s.bytes > maxUnwritten || !s.inReach(e) {
+		s.leaveOut(e)
+		return
+	}
+	s.queue, s.bytes = append(s.queue, e), s.bytes+e.size()
+}
+
+// inReach keeps a lying replica from filling the disk with rounds that never come.
+func (s *stash) inReach(e evidence) bool {
+	return e.round() <= s.round+Horizon(s.env.Network.RoundLength)
+}
+
+func (s *stash) leaveOut(e evidence) {
+	s.leftOut[e.shard] = true
+	unsavedBytes.Add(float64(e.size()))
+}
+
+// diskShare divides machineRate among the nodes that the roster puts on this machine.
+func (s *stash) diskShare() float64 {
+	if nodes := s.env.Roster(); nodes != s.sharers {
+		self, _ := nodes.Node(s.env.Name)
+		count := 0
+		for _, n := range nodes.Nodes {
+			if n.Role != roster.Operator && n.Role != roster.Gateway && !n.Removed() && n.Machine() == self.Machine() {
+				count++
+			}
+		}
+		s.sharers, s.share = nodes, machineRate/float64(max(count, 1))
+	}
+	return s.share
+}
+
+// whenStored calls f once all that has been added is on the disk, or left out.
+func (s *stash) whenStored(f func()) {
+	if s.bytes == 0 {
+		f()
+		return
+	}
+	s.waiting = append(s.waiting, f)
+}
+
+// flush starts a write, unless one is under way. The next then follows at once.
+func (s *stash) flush() {
+	if s.writing || len(s.queue)+len(s.waiting) == 0 {
+		return
+	}
+	taken, waiting := s.queue, s.waiting
+	s.queue, s.waiting = nil, nil
+	s.write(taken, func() {
+		for _, f := range waiting {
+			f()
+		}
+		s.flush()
+	})
+}
+
+func (s *stash) write(taken []evidence, done func()) {
+	if len(taken) == 0 {
+		done()
+		return
+	}
+	round := s.round // a seat that is behind must not delete newer evidence as it catches up
+	for _, e := range taken {
+		round = max(round, e.round())
+	}
+	f, bytes := s.openFile(round), s.bytes
+	name, size := f.name, f.size
+	var err error
+	s.writing, s.writingSince = true, s.env.Elapsed()
+	s.env.Go(func() { size, err = appendStash(s.env.FS, name, size, taken) }, func() {
+		s.writing, s.bytes, f.size = false, s.bytes-bytes, size
+		if errors.Is(err, disk.ErrSyncFailed) {
+			s.env.Fail(fmt.Errorf("save what proves a stopped shard's spends, in data/%s: %w", stashFolder, err))
+			return
+		}
+		if err != nil && !s.failing {
+			s.env.Log.Warn("cannot save what proves a stopped shard's spends; it is kept in memory only", "error", err)
+		}
+		if s.failing = err != nil; s.failing {
+			f.open = size == 0 // otherwise its end may be torn
+			for _, e := range taken {
+				s.leaveOut(e)
+			}
+		}
+		done()
+	})
+}
+
+func (s *stash) openFile(round uint64) *stashFile {
+	if n := len(s.files); n > 0 {
+		if f := s.files[n-1]; f.open && f.last >= round && f.size < stashFileBytes {
+			return f
+		}
+	}
+	last := round + stashSpan - 1
+	f := &stashFile{name: path.Join(stashFolder, fmt.Sprintf(stashName, last, s.env.Now().UnixNano())), last: last, open: true}
+	s.files = append(s.files, f)
+	return f
+}
+
+// appendStash is a job. It adds to a file of some size, and returns the size that is synced.
+func appendStash(files disk.FS, name string, size int64, taken []evidence) (int64, error) {
+	if free, err := files.Free(); err != nil {
+		return size, err
+	} else if free < stashReserve {
+		return size, fmt.Errorf("under %d MiB are free: %w", stashReserve>>20, disk.ErrFull)
+	}
+	open := files.Open
+	if size == 0 {
+		if err := files.MkdirAll(stashFolder); err != nil {
+			return size, err
+		}
+		open = files.Create
+	}
+	f, err := open(name)
+	if err != nil {
+		return size, err
+	}
+	var records []byte
+	for _, e := range taken {
+		records = disk.AppendRecord(records, e.encode())
+	}
+	if _, err = f.WriteAt(records, size); err == nil {
+		err = f.Sync()
+	}
+	f.DropCache()
+	if err = errors.Join(err, f.Close()); err == nil && size == 0 {
+		err = files.SyncDir(stashFolder)
+	}
+	if err != nil {
+		return size, err
+	}
+	return size + int64(len(records)), nil
+}
+
+// writingFor is how long a write has been under way, if one is.
+func (s *stash) writingFor() time.Duration {
+	if !s.writing {
+		return 0
+	}
+	return s.env.Elapsed() - s.writingSince
+}
+
+// lacks reports whether some of a shard's evidence was left out, and could be made up now.
+func (s *stash) lacks(shard uint16) bool { return s.leftOut[shard] && s.owed == nil }
+
+// makeUp stores all of a shard's evidence, whatever the rate. What was stored before does no harm twice.
+func (s *stash) makeUp(shard uint16, all []evidence) {
+	delete(s.leftOut, shard)
+	s.owed = all
+	s.payOwed()
+}
+
+func (s *stash) payOwed() {
+	for len(s.owed) > 0 && s.bytes < makeUpBytes {
+		s.queue, s.bytes, s.owed = append(s.queue, s.owed[0]), s.bytes+s.owed[0].size(), s.owed[1:]
+	}
+	if s.flush(); len(s.owed) == 0 {
+		s.owed = nil
+		return
+	}
+	s.env.After(makeUpPause, s.payOwed)
+}
+
+// forget takes a certified round, and deletes the files that can prove nothing more.
+func (s *stash) forget(certified uint64) {
+	s.round = certified
 	var old []string
-	c.stash.files = slices.DeleteFunc(c.stash.files, func(f stashFile) bool {
-		if f.round+carriedRounds >= certified {
+	s.files = slices.DeleteFunc(s.files, func(f *stashFile) bool {
+		if f.last+carriedRounds >= certified || f.open && s.writing {
 			return false
 		}
-		for _, item := range f.items {
-			delete(c.stash.written, item)
-		}
-		old, c.stash.bytes = append(old, f.name), c.stash.bytes-f.bytes
+		old = append(old, f.name)
 		return true
 	})
 	if len(old) > 0 {
-		c.env.Go(func() {
+		s.env.Go(func() {
 			for _, name := range old {
-				_ = c.env.FS.Remove(path.Join(stashFolder, name)) // or else after the next start
+				_ = s.env.FS.Remove(name) // or else after the next start
 			}
 		}, nil)
 	}

@@ -13,6 +13,7 @@ func init() {
 	Register[Carry]()
 	Register[Carried]()
 	Register[Stopped]()
+	Register[StepSaved]()
 }
 
 // These let a gateway prove what became of an accepted spend whose shard is down.
@@ -22,6 +23,7 @@ func init() {
 // one entry, and to three seats. It proves their states unspent in the leader's newest round.
 type Absences struct {
 	Index, Deadline uint64
+	Deposit         uint64 `cbor:",omitempty"` // see Saved
 	Bulk
 }
 
@@ -41,7 +43,10 @@ type Carried struct {
 	Behind bool `cbor:",omitempty"`
 }
 
-// Stopped tells a seat that a shard has stopped applying rounds, so that it saves what it holds of that shard's.
+// StepSaved is a seat's word that it has stored a slice's witness as far as a step, so that a restart will not take it.
+type StepSaved struct{ StepID }
+
+// Stopped tells a seat that a shard has stopped applying rounds, so that it saves what it holds of that shard's only in memory.
 type Stopped struct{ Shard uint16 }
 
 // MaxCarryBytes is where the Data of a Carry or a Carried is cut, after the record that passes it.

@@ -53,6 +53,8 @@ var messages = []listing{
 	{204, "wire.Trace", Data, from{gateway}},
 	{205, "wire.Traced", Control, from{certifier, checker}},
 	{206, "wire.Stopped", Control, from{gateway}},
+	{207, "wire.Saved", Control, from{certifier, checker}},
+	{208, "wire.StepSaved", Control, from{certifier, checker}},
 
 	// A leader shows its slices to the certifiers.
 	{1, "wire.Ahead", Data, from{aggregator}},

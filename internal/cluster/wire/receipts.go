@@ -9,17 +9,25 @@ import (
 
 func init() {
 	Register[Receipts]()
+	Register[Saved]()
 	Register[Trace]()
 	Register[Traced]()
 }
 
-// These three let a gateway learn that a spend was accepted by way of another, while its shard is down.
+// These let a gateway learn that a spend was accepted by way of another, while its shard is down.
 
-// Receipts goes from a leader to every seat, as it accepts some spends of one entry. Data is their digests.
+// Receipts goes from a leader to every seat, once an entry is marked. Data is the digests of the spends that it is about to accept.
 type Receipts struct {
 	Position proof.Position
 	Deadline uint64
+	Deposit  uint64 `cbor:",omitempty"` // see Saved
 	Bulk
+}
+
+// Saved is a seat's word that it has stored the Receipts, or the Absences, which had this number.
+type Saved struct {
+	Deposit  uint64
+	Absences bool `cbor:",omitempty"`
 }
 
 // Trace asks a seat whether it has a shard's receipts for some spends. Data is their digests, up to MaxEntrySpends.

@@ -48,6 +48,10 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 			d.takeLookupAnswer(r, a, b, try == r.try && r.toReader.open)
 		case try == probeTry:
 			d.takeProbeAnswer(r, a, b.evidence)
+		case a.Kind == wire.Marked:
+			if try == r.try {
+				r.toLeader.at = d.now // it is not lost, so it need not be sent again yet
+			}
 		case a.Kind == wire.Accepted:
 			d.accept(r, rt, b.shard, a.Body)
 		default:

@@ -42,6 +42,14 @@ func (c carriedProof) reaches(round uint64) bool {
 	return c.at != nil && c.at.evidence.Round() >= round
 }
 
+// round is zero if there is no proof.
+func (c carriedProof) round() uint64 {
+	if c.at == nil {
+		return 0
+	}
+	return c.at.evidence.Round()
+}
+
 func (c carriedProof) complete(id proof.Hash) []byte { return c.at.top.Complete(id, c.branch) }
 
 // carriedProofs keeps the proofs that did not come from their shards. It is safe for concurrent use.
@@ -61,6 +69,18 @@ func (cs *carriedProofs) summitOf(tip *netview.Tip) *summit {
 		cs.summits[tip.CutRound()] = &summit{tip.CutOf, tip.Roots, branch.NewTop(tip.Roots)}
 	}
 	return cs.summits[tip.CutRound()]
+}
+
+// between returns, for each root that a subtree had after one round and before the one that it has in another, the last round with it.
+func (cs *carriedProofs) between(subtree uint8, after uint64, later *summit) (found []*summit) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for round := later.evidence.Round(); round > after; round-- {
+		if at := cs.summits[round]; at != nil && at.roots[subtree] != later.roots[subtree] {
+			found, later = append(found, at), at
+		}
+	}
+	return found
 }
 
 // find returns a state's proof, as of a later round if its subtree is the same there.

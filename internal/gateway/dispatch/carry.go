@@ -14,6 +14,7 @@ import (
 // A shard that is down proves nothing. But the seats have the witnesses of its last rounds, which prove each spend
 // that those certified. For any other, its leader sent a proof that the state is unspent, which the seats carry
 // through those witnesses. They are asked as soon as the shard stops, while they still have them.
+// Five seats checked each round, but perhaps none checked them all. A proof is then carried from round to round, by different seats.
 // The shard's subtrees then stay as they are, so the gateway itself brings the proofs up to the deadline (carried.go).
 
 const (
@@ -28,14 +29,21 @@ const (
 
 // carries is what a route has yet to send to the seats.
 type carries struct {
-	toAll []byte
-	toOne [proof.CommitteeSize][]byte
+	toAll   []byte
+	toOne   [proof.CommitteeSize][]byte
+	partWay []partWay // to all
 	// Unless one is urgent, they wait until a sweep's time after the last, to share their messages.
 	urgent bool
 	sentAt Instant
 	// How many proofs have been asked for in the latest round to have any.
 	count int
 	round uint64
+}
+
+// partWay is the proofs that are wanted in a round before the newest.
+type partWay struct {
+	at   *summit
+	data []byte
 }
 
 // stopped reports that a shard's replicas lack the newest round, and have applied none for longer than a slow one takes.
@@ -63,14 +71,18 @@ func (d *Dispatcher) warnSeats(rt *route) {
 // and a proof has been carried that far. Otherwise it sees that the proof is carried to the newest round.
 func (d *Dispatcher) carry(r *request, rt *route, overdue bool) (ended bool) {
 	at := d.view.carried.summitOf(d.tip)
-	due := r.askedSeatsIn == 0 || d.now >= r.askSeatsAt || overdue && !r.overdue
+	c, _ := d.view.carried.find(r.ID, at)
+	due := r.askedSeatsIn == 0 || d.now >= r.askSeatsAt || overdue && !r.overdue || c.round() > r.askedFrom
 	if r.overdue = overdue; overdue && r.carriedAt == 0 {
 		r.carriedAt = d.now
 	}
-	c, _ := d.view.carried.find(r.ID, at)
 	if due && !c.reaches(d.tip.CutRound()) {
 		var from branch.Branch
 		if c, from = d.view.bestProof(r.ID, at); !c.reaches(d.tip.CutRound()) {
+			if c.round() > r.askedFrom && r.carriedAt != 0 { // the seats have their time afresh for the rest of the way
+				r.carriedAt = d.now
+			}
+			r.askedFrom = c.round()
 			d.askForSpend(r, rt, from)
 		}
 	}
@@ -95,7 +107,23 @@ func (d *Dispatcher) askForSpend(r *request, rt *route, from branch.Branch) {
 	}
 	covered, _ := d.progress(r.place)
 	rt.carries.urgent = true
+	again := r.askedSeatsIn != 0
 	d.askSeats(r, rt, from, !lastCall && (covered || from != nil)) // otherwise only three seats have a proof to start from
+	if rt.carries.count <= askedOfAll || again && lastCall {
+		d.askPartWay(r, rt, from)
+	}
+}
+
+// askPartWay asks for a proof in each round before the newest that changed its subtree, in case no seat can carry it all the way.
+func (d *Dispatcher) askPartWay(r *request, rt *route, from branch.Branch) {
+	q, logged := &rt.carries, r.place.Deadline-min(r.place.Deadline, wire.DeadlineRounds)
+	for _, at := range d.view.carried.between(r.ID[0], max(r.askedFrom, logged), d.view.carried.summitOf(d.tip)) {
+		i := slices.IndexFunc(q.partWay, func(p partWay) bool { return p.at == at && len(p.data) < wire.MaxCarryBytes })
+		if i < 0 {
+			i, q.partWay = len(q.partWay), append(q.partWay, partWay{at: at})
+		}
+		q.partWay[i].data, q.urgent = wire.AppendBranch(q.partWay[i].data, r.ID, from), true
+	}
 }
 
 // carryForLookup is for a lookup whose shard is stranded. It reports whether the seats have answered it,
@@ -150,6 +178,9 @@ func (d *Dispatcher) flushCarries(rt *route) {
 	at, nodes := d.view.carried.summitOf(d.tip), d.view.seatsOf(rt.shard)
 	if len(q.toAll) > 0 {
 		d.view.sendCarry(nodes, at, q.toAll)
+	}
+	for _, p := range q.partWay {
+		d.view.sendCarry(nodes, p.at, p.data)
 	}
 	for seat, data := range q.toOne {
 		if len(data) > 0 {

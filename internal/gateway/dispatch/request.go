@@ -121,6 +121,7 @@ type request struct {
 	askSeatsAt   Instant       // when they may next be asked for it
 	askedSeatsIn uint64        // the round in which they last were
 	seatsAsked   uint8         // and how often
+	askedFrom    uint64        // the round that its proof had reached then, or zero
 	askedRoot    [8]byte       // the start of the subtree root that it has been due for
 	overdue      bool          // its shard is no longer waited for
 	minIndex     uint64        // how far a replica must have read the log to answer a lookup, if one has fallen short

@@ -65,6 +65,9 @@ func (d *Dispatcher) reroute() {
 	d.inTouch = !isolated && d.view.MayConfirm(fresh.Wait)
 	// A sweep looks at every shard, since nodes also go down by falling silent.
 	all, moved := tip != d.tip || d.now >= d.sweepDue || isolated, false
+	if tip != d.tip && tip.Roots != nil {
+		d.view.carried.summitOf(tip) // a proof may have to be carried by way of this round
+	}
 	d.tip = tip
 	for i := range tip.Cut {
 		shard := &tip.Cut[i]

@@ -3,21 +3,29 @@ package admit
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/branch"
+	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/tree"
 )
 
-// If the shard dies, nobody else can prove a state unspent, or knows what it has accepted. So an
-// acceptance goes out with its evidence: an absence proof for the gateway and some
-// seats, which carry it to the deadline (package carry), and a receipt for every seat.
+// If the shard dies, nobody else can prove a state unspent, or knows what it has accepted. So a spend is
+// called accepted only once the seats have saved its evidence: an absence proof, which they carry to the
+// deadline (package carry), and a receipt. Its gateway gets the absence proof too.
 
-// Seats is the way to the seats for an entry's evidence.
-type Seats interface {
-	AbsenceSender(e *ledger.Entry) func(data []byte)
-	SendReceipts(e *ledger.Entry, digests []byte)
+// slowDeposit is when gateways are told that spends are marked, though not yet accepted. A gateway sends only
+// so many spends ahead of their answers, and would otherwise refuse a load that the shard can carry.
+const slowDeposit = 100 * time.Millisecond
+
+// Deposit takes the evidence for some spends of one entry to the seats.
+type Deposit interface {
+	// SendAbsences is called from a job, while the log syncs.
+	SendAbsences(data []byte)
+	// SendReceipts follows once the entry is marked. It calls done when enough seats have saved both.
+	SendReceipts(digests []byte, done func())
 }
 
 // noteUnspent records that a view lacks the spend's state. It reports false if the proof of that needs a read.
@@ -36,76 +44,102 @@ func (s *spend) noteUnspent(v ledger.View, batch *tree.Batch) bool {
 	return !errors.Is(err, tree.ErrNeedsRead)
 }
 
-// evidence is that of a batch's spends which have yet to be called accepted.
+// evidence is that of some spends of a batch, which are to be called accepted together:
+// those that it was logged with, or duplicates of them that were screened in one job.
 type evidence struct {
+	batch    *batch
+	senders  []answer.Origin
 	absences [][][]byte // the records for each gateway
 	digests  []byte
+	deposit  Deposit
 }
 
-func (e *evidence) add(s *spend) {
+// addEvidence adds a spend's to what the next call of deposit will take.
+func (b *batch) addEvidence(s *spend) {
+	if b.gathered == nil {
+		b.gathered = &evidence{batch: b}
+	}
+	e := b.gathered
 	for int(s.Gateway) >= len(e.absences) {
 		e.absences = append(e.absences, nil)
 	}
 	e.absences[s.Gateway], e.digests = append(e.absences[s.Gateway], s.absence), append(e.digests, s.digest[:]...)
+	e.senders = append(e.senders, s.Origin)
 }
 
-// deposit is the absence proofs of a batch that has just been logged.
-type deposit struct {
-	batch    *batch
-	absences [][][]byte
-	toSeats  func([]byte)
-}
-
-// depositAbsences has them sent while the log syncs. The batch is not accepted until they have been.
-func (a *Admitter) depositAbsences(b *batch) {
-	a.deposits = append(a.deposits, deposit{b, b.evidence.absences, a.cfg.Seats.AbsenceSender(b.Entry)})
-	b.evidence.absences, b.depositing = nil, true
-	if len(a.deposits) == 1 {
-		a.sendDeposits()
+// deposit starts a logged batch's new evidence on its way.
+func (a *Admitter) deposit(b *batch) {
+	if b.gathered == nil {
+		return
+	}
+	b.gathered.deposit = a.cfg.NewDeposit(b.Entry)
+	if a.unsent, b.gathered = append(a.unsent, b.gathered), nil; len(a.unsent) == 1 {
+		a.sendAbsences()
 	}
 }
 
-// sendDeposits runs one job at a time, as more would take the loop's share of a full processor.
-func (a *Admitter) sendDeposits() {
-	taken := slices.Clone(a.deposits)
+// sendAbsences runs one job at a time, as more would take the loop's share of a full processor.
+func (a *Admitter) sendAbsences() {
+	taken := slices.Clone(a.unsent)
 	a.env.Go(func() {
-		for _, d := range taken {
-			d.toSeats(a.sendAbsences(d.batch, d.absences))
+		for _, e := range taken {
+			e.deposit.SendAbsences(a.sendToGateways(e))
 		}
 	}, func() {
-		if a.deposits = slices.Delete(a.deposits, 0, len(taken)); len(a.deposits) > 0 {
-			a.sendDeposits()
+		if a.unsent = slices.Delete(a.unsent, 0, len(taken)); len(a.unsent) > 0 {
+			a.sendAbsences()
 		}
-		for _, d := range taken {
-			if d.batch.depositing = false; d.batch.acceptable() && !a.stopped {
-				a.announce(d.batch)
-			}
+		for _, e := range taken {
+			e.absences, e.batch.unreceipted = nil, append(e.batch.unreceipted, e)
+			a.sendReceipts(e.batch)
 		}
 	})
 }
 
-// sendAbsences sends each gateway its records, and returns them all.
-func (a *Admitter) sendAbsences(b *batch, byGateway [][][]byte) []byte {
-	all := slices.Concat(slices.Concat(byGateway...)...)
+// sendToGateways sends each gateway its records, and returns them all.
+func (a *Admitter) sendToGateways(e *evidence) []byte {
+	all := slices.Concat(slices.Concat(e.absences...)...)
 	rest := all
-	for gateway, records := range byGateway {
+	for gateway, records := range e.absences {
 		size := 0
 		for _, record := range records {
 			size += len(record)
 		}
 		if size > 0 {
-			a.cfg.Outlet.SendAbsences(gateway, &wire.Absences{Index: b.At.Index, Deadline: b.Deadline, Bulk: wire.Bulk{Data: rest[:size]}})
+			a.cfg.Outlet.SendAbsences(gateway, &wire.Absences{Index: e.batch.At.Index, Deadline: e.batch.Deadline, Bulk: wire.Bulk{Data: rest[:size]}})
 		}
 		rest = rest[size:]
 	}
 	return all
 }
 
-// sendEvidence sends the rest, just ahead of some acceptances.
-func (a *Admitter) sendEvidence(b *batch) {
-	e := b.evidence
-	if b.evidence = (evidence{}); len(e.digests) > 0 && a.inTime(b) {
-		a.sendAbsences(b, e.absences)
-		a.cfg.Seats.SendReceipts(b.Entry, e.digests)
+// sendReceipts sends those that wait, if their batch is safe. A gateway may take three of them for an acceptance.
+func (a *Admitter) sendReceipts(b *batch) {
+	if !b.safe || a.stopped {
+		return
 	}
+	for _, e := range b.unreceipted {
+		if a.inTime(b) {
+			e.deposit.SendReceipts(e.digests, func() { a.announce(e) })
+			a.env.After(slowDeposit, func() { a.tell(e, wire.Marked, nil) })
+		}
+	}
+	b.unreceipted = nil
+}
+
+// announce tells the senders of some spends that they are accepted.
+func (a *Admitter) announce(e *evidence) {
+	a.tell(e, wire.Accepted, wire.AcceptedBody(e.batch.At, e.batch.Deadline))
+	e.senders = nil
+}
+
+func (a *Admitter) tell(e *evidence, kind wire.Kind, body []byte) {
+	if len(e.senders) == 0 || a.stopped || !a.inTime(e.batch) {
+		return
+	}
+	out := a.cfg.Outlet.Replies()
+	for _, sender := range e.senders {
+		out.Add(sender, kind, body)
+	}
+	out.Send()
 }

@@ -23,7 +23,7 @@ func (a *Admitter) admit(spends []spend) {
 	committeeUntil := a.cfg.CommitteeUntil()
 	var stale, doubted []spend
 	var refused refusals
-	var repeated []*batch
+	var joined []*batch
 	for i := range spends {
 		s := &spends[i]
 		first, pending := a.pending.find(s.id)
@@ -35,9 +35,7 @@ func (a *Admitter) admit(spends []spend) {
 			stale = append(stale, *s)
 		case pending && !first.batch.decided:
 			a.join(first, s, out, &refused)
-			if first.batch.acceptable() {
-				repeated = append(repeated, first.batch)
-			}
+			joined = append(joined, first.batch)
 		case s.id[0] > a.last || !born:
 			out.Add(s.Origin, wire.Again, nil)
 		// So every spend in an entry lives as long as the entry, and replay need not look at last rounds.
@@ -56,11 +54,11 @@ func (a *Admitter) admit(spends []spend) {
 			a.add(b, s)
 		}
 	}
-	for _, marked := range repeated {
-		a.sendEvidence(marked)
-	}
 	if len(b.Leaves) > 0 {
 		a.log(b, out)
+	}
+	for _, logged := range joined {
+		a.deposit(logged)
 	}
 	out.Send()
 	a.refuse(refused)
@@ -79,7 +77,7 @@ func (a *Admitter) add(b *batch, s *spend) {
 	b.wait(s.Origin, len(b.Leaves))
 	b.Add(s.id, s.raw, s.costly)
 	b.SetXs(s.xs)
-	b.evidence.add(s)
+	b.addEvidence(s)
 	a.pending.add(b, len(b.Leaves)-1)
 	a.waiters++
 }
@@ -88,6 +86,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 	logged := a.ledger.Propose(b.Entry, func() { a.accept(b) })
 	if !logged {
 		a.pending.forget(b)
+		b.gathered = nil
 		for _, ask := range b.takeAsks() {
 			a.waiters--
 			out.Add(ask.Origin, wire.Again, nil)
@@ -96,7 +95,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 	}
 	fault.Point("kill.after-propose")
 	a.cfg.Proposed(b.Entry)
-	a.depositAbsences(b)
+	a.deposit(b)
 	meters.Admitted.Add(float64(len(b.Leaves)))
 	b.ahead = a.ledger.Weigh(a.ledger.Proposed())
 	a.batches = append(a.batches, b)
@@ -112,9 +111,8 @@ func (a *Admitter) accept(b *batch) {
 	meters.MarkSeconds.Observe(took.Seconds())
 	a.flow.NoteMarked(b.ahead, took)
 	a.tempo.marking.note(took)
-	if !b.depositing {
-		a.announce(b)
-	}
+	b.safe = true
+	a.sendReceipts(b)
 }
 
 // acceptInherited waits for the dues, since a term's first mark has none, and gateways judge by them what may be pending.
@@ -123,23 +121,9 @@ func (a *Admitter) acceptInherited() {
 		if !b.inherited || !a.cfg.Log.DuesNoted() {
 			return
 		}
-		if b.inherited = false; !b.decided {
-			a.announce(b)
-		}
+		b.inherited, b.safe = false, true
+		a.sendReceipts(b)
 	}
-}
-
-// announce tells those who wait for an acceptable batch that their spend is safe.
-func (a *Admitter) announce(b *batch) {
-	a.sendEvidence(b)
-	if !a.inTime(b) {
-		return
-	}
-	out, body := a.cfg.Outlet.Replies(), wire.AcceptedBody(b.At, b.Deadline)
-	for _, w := range b.waiters {
-		out.Add(w.origin(), wire.Accepted, body)
-	}
-	out.Send()
 }
 
 // canBeHeld reports whether the certifiers would hear of a new entry's deadline before that round is sealed.
@@ -149,11 +133,11 @@ func (a *Admitter) canBeHeld(b *batch) bool {
 	return b.Deadline > sealed+flow.NoticeRounds
 }
 
-// inTime reports whether an entry's last round can still be held for it. A leader whose disk is slow applies
+// inTime reports whether an entry is undecided, and its last round can still be held for it. A leader whose disk is slow applies
 // rounds late, and would otherwise promise a deadline that has passed. Those who wait get that round's proof.
 func (a *Admitter) inTime(b *batch) bool {
 	sealed, _ := a.cfg.Sealed()
-	return b.Deadline > max(sealed, a.ledger.Round()+uint64(a.ledger.Lag()))
+	return !b.decided && b.Deadline > max(sealed, a.ledger.Round()+uint64(a.ledger.Lag()))
 }
 
 // join makes a spend wait for the one that is first for its state. A duplicate
@@ -168,18 +152,12 @@ func (a *Admitter) join(first slot, s *spend, out *answer.Replies, refused *refu
 		refused.add(s, wire.TooLate)
 		return
 	}
-	duplicate := samePayload && !late
-	if duplicate {
-		b.evidence.add(s)
-	}
-	if duplicate && b.acceptable() && a.inTime(b) {
-		out.Add(s.Origin, wire.Accepted, wire.AcceptedBody(b.At, b.Deadline))
-	}
 	switch {
 	case a.waiters >= flow.MaxWaiters:
 		out.Add(s.Origin, wire.Unknown, nil)
 		return
-	case duplicate:
+	case samePayload && !late:
+		b.addEvidence(s)
 		b.wait(s.Origin, first.index)
 	default:
 		b.rivals = append(b.rivals, s.ask(answer.Rival))

@@ -49,22 +49,24 @@ type Config struct {
 	Ledger Ledger
 	Log    Log
 	Prover Prover
-	Seats  Seats
 	Outlet *answer.Outlet
 	Flow   *flow.Controller
+	// NewDeposit begins the way to the seats for some evidence of a logged entry's.
+	NewDeposit func(*ledger.Entry) Deposit
 	// Sealed returns the newest sealed round, and the log index of its cut.
 	Sealed func() (round, cut uint64)
 	// Planned returns the timetable of a recent or coming round, if there is one.
 	Planned func() (flow.Slot, bool)
 	// Paused reports whether rounds are paused.
 	Paused func() bool
-	// CommitteeUntil returns when the answer of the fifth sitting certifier is, or was, overdue.
+	// CommitteeUntil returns the time up to which five sitting certifiers count as present. AskCommittee probes them now.
 	CommitteeUntil func() time.Duration
+	AskCommittee   func()
 	// SeatsFull reports whether too few seats have room to keep more spends for the archive.
 	SeatsFull func() bool
 	// Strained reports whether the process is close to its memory cap just now.
 	Strained func() bool
-	// Proposed is given each entry of spends as it is logged. Marked follows, just before they are called accepted.
+	// Proposed is given each entry of spends as it is logged. Marked follows its mark.
 	Proposed func(*ledger.Entry)
 	Marked   func()
 }
@@ -80,11 +82,12 @@ type Admitter struct {
 
 	tempo    tempo
 	arrivals arrivals
-	doubted  [][]spend // see doubts.go
-	deposits []deposit // that are in a job or wait for one
-	batches  []*batch  // the entries of spends that no applied round has passed, in log order
-	pending  pending   // the spend that is first for each state in those
-	backlog  int       // weight that is logged and not yet answered
+	doubted  [][]spend     // see doubts.go
+	askedAt  time.Duration // when it last called AskCommittee
+	unsent   []*evidence   // whose absence proofs are in a job or wait for one
+	batches  []*batch      // the entries of spends that no applied round has passed, in log order
+	pending  pending       // the spend that is first for each state in those
+	backlog  int           // weight that is logged and not yet answered
 	waiters  int
 	last     uint8 // the top of the range that it admits for
 }

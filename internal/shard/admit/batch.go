@@ -8,17 +8,16 @@ import (
 // batch is a log entry of spends, with those who wait for it.
 type batch struct {
 	*ledger.Entry
-	waiters    []waiter // for its own spends and their duplicates
-	rivals     []answer.Ask
-	evidence   evidence // until it is acceptable
-	depositing bool     // its absence proofs are not sent yet
-	inherited  bool     // it is an earlier leader's, and five seats may not know its deadline yet
-	serial     uint32   // its name in pending
-	ahead      int      // the weight that was unmarked once it had been proposed
-	decided    bool     // certified or expired
+	waiters     []waiter // for its own spends and their duplicates
+	rivals      []answer.Ask
+	gathered    *evidence   // within one call of admit
+	unreceipted []*evidence // whose absence proofs are sent
+	inherited   bool        // it is an earlier leader's, and five seats may not know its deadline yet
+	safe        bool        // it is marked, and five seats know its deadline
+	serial      uint32      // its name in pending
+	ahead       int         // the weight that was unmarked once it had been proposed
+	decided     bool        // certified or expired
 }
-
-func (b *batch) acceptable() bool { return b.Marked() && !b.depositing && !b.inherited }
 
 // slot is one spend in a batch.
 type slot struct {

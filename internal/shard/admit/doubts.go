@@ -8,10 +8,19 @@ import (
 )
 
 // A certifier that loses power breaks no connection, and counts as lost only after fence.WitnessWindow.
-// So a spend that comes while the fifth seat's answer is overdue is not logged yet. It waits for that
-// answer, and is refused if none comes.
+// So a spend is not logged until five seats count as present after it came (flow.Gauges.Grace).
+// It waits for their answers, and is refused if too few come.
 
-// doubted reports whether a spend must wait for that answer.
+// askCommittee is for spends whose screening begins. The answers come meanwhile.
+func (a *Admitter) askCommittee(spends []spend) {
+	covered := max(a.cfg.CommitteeUntil(), a.askedAt)
+	if slices.ContainsFunc(spends, func(s spend) bool { return s.first > covered }) {
+		a.askedAt = a.env.Elapsed()
+		a.cfg.AskCommittee()
+	}
+}
+
+// doubted reports whether a spend must wait for those answers.
 func (s *spend) doubted(committeeUntil, now time.Duration) bool {
 	return s.first > committeeUntil && now-s.first < fence.WitnessWindow
 }

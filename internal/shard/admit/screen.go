@@ -22,6 +22,9 @@ func (a *Admitter) screen(spends []spend) {
 	q.jobs++
 	q.inJobs += n
 	refusing := a.ReviewHealth() != 0
+	if !refusing {
+		a.askCommittee(spends)
+	}
 	var unread []spend
 	a.ledger.Run(func() error {
 		out := a.cfg.Outlet.Replies()

@@ -25,7 +25,7 @@ type Replies struct {
 	checkpoint *proof.Checkpoint
 	logEnd     uint64   // the least of its lookups'
 	data       [][]byte // by gateway; each is nil or one of chunks
-	counts     [wire.Unknown + 1]int
+	counts     [wire.Marked + 1]int
 	scratch    []byte
 	urgent     bool
 }
@@ -110,6 +110,7 @@ var (
 		wire.Refused:  meters.Answers.WithLabelValues("refused"),
 		wire.Again:    meters.Answers.WithLabelValues("again"),
 		wire.Unknown:  meters.Answers.WithLabelValues("unknown"),
+		wire.Marked:   meters.Answers.WithLabelValues("marked"),
 	}
 	shed = shedCounters()
 )

@@ -18,6 +18,8 @@ const (
 	raisedLoad, lastingRounds = 1.5, 60
 	// maxDoubt is how far an honest seat may be. Beyond that, a replica is cut off from three.
 	maxDoubt = time.Second
+	// nearTrip is the longest round trip to a seat that is near: one in the same site, as a rule.
+	nearTrip = 5 * time.Millisecond
 	// usualPulses is about how many round trips make the usual one.
 	usualPulses = 32
 	// honestOfFive is how many of any five seats are honest.
@@ -115,6 +117,16 @@ func (g *Gauges) ForgetSequencer() { g.sequencer = roundTrip{} }
 
 // RoundTrip is the time to one seat and back, when it last answered.
 func (g *Gauges) RoundTrip(seat int) time.Duration { return g.seats[seat].time() }
+
+// Grace is how long a seat counts as present after a probe that it has answered was sent. A near one gets none, so each
+// spend waits for a probe of its own, which takes no longer than its screening. To ask a far one would add a
+// round trip to every proof. It counts until its next answer is overdue, which allows for one late probe.
+func (g *Gauges) Grace(seat int) time.Duration {
+	if trip := g.RoundTrip(seat); trip > nearTrip {
+		return trip + 2*PulseEvery
+	}
+	return 0
+}
 
 // NoteSyncs takes a seat's word of how long it takes to sync a mark, and a step. It is believed
 // up to maxDoubt, since a disk that takes longer cannot carry the load, and spends must then be refused.

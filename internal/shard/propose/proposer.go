@@ -2,8 +2,8 @@
 // it, and offers it to the sequencer. A Proposer lives for one term.
 //
 // A slice is built in steps, and the steps so far are always a slice of their
-// own. Each is offered as soon as five seats have attested it, and counts once a
-// follower has signed its cut (see package cosign). The sequencer takes the furthest
+// own. Each is offered as soon as five seats have attested it and three have saved its witness, and
+// counts once a follower has signed its cut (see package cosign). The sequencer takes the furthest
 // that it has when the round is sealed. If that is not all that was built,
 // the round is built again to the cut that was taken, as a follower
 // builds it. The rest of the spends are still in the log, for the next round.
@@ -65,6 +65,7 @@ type Proposer struct {
 
 	enteredAt time.Duration // when it entered that ballot
 	awaited   awaited
+	deposits  deposits
 
 	questions []question // the latest that were put to the followers, oldest first
 
@@ -83,7 +84,9 @@ type Proposer struct {
 // Start returns the proposer of a new term.
 func Start(env loop.Env, cfg Config) *Proposer {
 	epoch := ballot.CurrentEpoch(env.Network, cfg.Rounds.Handovers())
-	return &Proposer{env: env, cfg: cfg, ledger: cfg.Ledger, flow: cfg.Flow, epoch: epoch, term: cfg.Log.Claim().Term, build: env.Rand().Uint64() >> 1}
+	p := &Proposer{env: env, cfg: cfg, ledger: cfg.Ledger, flow: cfg.Flow, epoch: epoch, term: cfg.Log.Claim().Term, build: env.Rand().Uint64() >> 1}
+	p.deposits.number = p.build // which is random, so that answers to another term match nothing
+	return p
 }
 
 // Stop ends the term. Its overlays stay, since their rounds may yet be certified.
@@ -100,6 +103,14 @@ func (p *Proposer) Handle(from roster.Node, m any) bool {
 	case *wire.Attestation:
 		if s := p.find(m.StepID); s != nil && p.cfg.Routes.leadsTo(from) {
 			s.attested(from.Seat(), m)
+		}
+	case *wire.StepSaved:
+		if s := p.find(m.StepID); s != nil && p.cfg.Routes.leadsTo(from) {
+			s.saved(from.Seat(), int(m.Step))
+		}
+	case *wire.Saved:
+		if p.cfg.Routes.leadsTo(from) {
+			p.takeSaved(from.Seat(), m)
 		}
 	case *cosign.Answer:
 		p.takeCosignature(from, m)
@@ -125,9 +136,10 @@ func (p *Proposer) find(step wire.StepID) *slice {
 	return nil
 }
 
-// Pulse asks again for the attestations and cosignatures that are overdue.
+// Pulse asks again for the attestations, cosignatures and deposits that are overdue.
 func (p *Proposer) Pulse() {
 	p.logFalsely()
+	p.chaseDeposits()
 	for _, s := range p.slices {
 		s.chase()
 		s.chaseFollowers()

@@ -26,6 +26,7 @@ type Routes struct {
 	roster *roster.Roster  // that seats was last brought up to date with
 	listed proof.Committee // that roster's keys
 	seats  [proof.CommitteeSize]route
+	extras []time.Duration // when the latest extra Echoes were sent
 }
 
 type route struct {
@@ -69,6 +70,18 @@ func (r *Routes) Ask() {
 	}
 }
 
+// AskExtra sends each voter an Echo between two of Ask's, to learn only whether it is still there.
+func (r *Routes) AskExtra() {
+	now := r.env.Elapsed()
+	r.extras = append(slices.DeleteFunc(r.extras, func(sent time.Duration) bool { return now-sent > voterSilence }), now)
+	for seat := range r.seats {
+		r.env.Send(roster.CertifierName(seat), &wire.Echo{Sent: now})
+	}
+}
+
+// IsExtra reports whether an answer is to AskExtra.
+func (r *Routes) IsExtra(m *wire.Echo) bool { return slices.Contains(r.extras, m.Sent) }
+
 // Take follows a voter's answer, and reports whether its seat's route has moved.
 func (r *Routes) Take(seat int, m *wire.Echo) bool {
 	old, now := &r.seats[seat], r.env.Elapsed()
@@ -105,17 +118,23 @@ func (r *Routes) Prompt() (seats uint8) {
 	return seats
 }
 
-// Answered returns when the newest answer of the fifth sitting certifier was due. Each seat
-// counts with its own round trip, so a silent one's last says nothing of the others.
-func (r *Routes) Answered(sitting proof.Committee, roundTrip func(seat int) time.Duration) time.Duration {
+// Answered returns until when five sitting certifiers count as present. Each does from when the newest
+// Echo that it has answered was sent, for a grace of its own, so a silent one's says nothing of the others.
+func (r *Routes) Answered(sitting proof.Committee, grace func(seat int) time.Duration) time.Duration {
 	var due [proof.CommitteeSize]time.Duration
 	for seat, route := range r.seats {
 		if r.listed[seat] == sitting[seat] {
-			due[seat] = route.asked + roundTrip(seat)
+			due[seat] = route.asked + grace(seat)
 		}
 	}
 	slices.Sort(due[:])
 	return due[proof.CommitteeSize-proof.Quorum]
+}
+
+// sittingSince reports whether five sitting certifiers have been there since a time, given that five listed ones have.
+// The two differ in a replacement, whose newcomer notes marks and saves evidence, but cannot vote yet.
+func (r *Routes) sittingSince(sitting proof.Committee, since time.Duration) bool {
+	return r.listed == sitting || r.Answered(sitting, func(int) time.Duration { return 0 }) >= since
 }
 
 // Unstaffed reports whether seats with nobody to check this shard leave fewer than five

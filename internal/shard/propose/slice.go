@@ -7,6 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/vitals"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/shard/cosign"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
@@ -46,6 +47,7 @@ type step struct {
 	start  time.Duration
 	last   bool         // it was taken as the last
 	flight *flow.Flight // nil once it is attested, or if it has no spends
+	saved  ballot.Seats // those that have its witness on their disks
 
 	// These are set once it is built. Attestations can overtake word of that, and then wait.
 	offer    wire.Offer
@@ -188,13 +190,31 @@ func (s *slice) count(seat int, m *wire.Attestation) {
 	}
 	s.reached[seat], s.p.missedBy[seat] = max(s.reached[seat], number+1), 0
 	st.noteVote(s.p.env.Elapsed())
-	if st.votes.Count() >= proof.Quorum {
-		evidence := st.votes.Evidence()
-		st.offer.Votes, st.offer.Licences = evidence.Votes, evidence.Licences
-		clear(s.p.missedBy[:])
-		if st.cosigned != nil {
-			s.land(number)
+	s.review(number)
+}
+
+// saved takes a seat's word that it has stored a step's witness.
+func (s *slice) saved(seat, number int) {
+	st := s.steps[number]
+	if st.saved.Add(seat); st.votes != nil && !st.attested() && number >= s.landed() {
+		if s.review(number); st.attested() {
+			s.p.cfg.Wake()
 		}
+	}
+}
+
+// review makes a step attested if it can be. Once it is certified, this shard may die before it has sent
+// a proof, and every seat may restart. So an honest seat must first have its witness on disk.
+func (s *slice) review(number int) {
+	st := s.steps[number]
+	if st.votes.Count() < proof.Quorum || st.saved.Len() < keepers {
+		return
+	}
+	evidence := st.votes.Evidence()
+	st.offer.Votes, st.offer.Licences = evidence.Votes, evidence.Licences
+	clear(s.p.missedBy[:])
+	if st.cosigned != nil {
+		s.land(number)
 	}
 }
 
@@ -283,7 +303,8 @@ func (s *slice) chase() {
 		query := &wire.StepQuery{StepID: s.id}
 		query.Step = uint8(number)
 		for seat, route := range p.cfg.Routes.seats {
-			if !st.votes.Has(seat) && route.to != "" {
+			owes := !st.votes.Has(seat) || st.saved.Len() < keepers && !st.saved.Has(seat)
+			if owes && route.to != "" {
 				p.env.Send(route.to, query)
 			}
 		}
