@@ -66,3 +66,9 @@ An empty window now rises to one in 2 s, and doubles from there. Twelve seeds th
 | **Rises to one, and doubles** | 1.48 | 3, 7 |
 
 The release has 1.7 s or more on each of five seeds. Probably the stuck windows were holding back the polls of stubborn wallets, which go on for 15 s. That was not checked. The suite plays seed 1, so `-seeds 5` shows this miss, and that of `on-sale-on-one-machine` on seed 3, whose refusals took 253 ms on the merge.
+
+## Two tests of the lead that passed by luck
+
+**A leader behind a narrow link.** `TestASickLeaderCostsNobodyTheirSpend` allows a wait of 2.5 s, and most seeds of its world gave 2.50. The first guess was that the leader finds its slices late too slowly. A trace showed the lead moving in time, and the unmarked spends reaching the new leader 1.1 s later. The old one's word to send them again had queued behind its own full link. That word now takes the control lane, as refusals do, and twelve seeds give 1.8 to 2.1 s. It may overtake an acceptance, which the gateway still takes when it comes.
+
+**`TestAMoveThatDidNotHelpIsNotRepeated` is still open.** It fails on 10 of 116 worlds, and in the release on 3 of 16. Three seats' links carry two thirds of the load, and the longest wait is usually six seconds or more. At seven rounds a follower takes the lead. In the one trace read, a round went on without steps that had flown for a second. The leader took twice that as the time of its next, and skipped two rounds that it would have made. Adding only a quarter of a round gave 5 of 116 and the same mean wait, which shows too little to keep. The cause is a queue of three seconds' work, which admission must bound.
