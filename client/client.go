@@ -17,6 +17,7 @@
 //   - A request is retried, across gateways, until Options.Timeout. A spend is never
 //     reported Refused if one of its tries may have been logged, or an earlier request
 //     of the wallet's may be: see Options.Sent. docs/requests.md has the rules.
+//   - A spend is Expired only if no try of the wallet's can still get it logged.
 //   - A request is in flight at two gateways only if the first fell silent, or its
 //     answer is overdue. Slow rounds cause a second try for one request in 32.
 //   - Accepted, Refused, Unknown and the deadline behind an Expired cannot be
@@ -85,9 +86,10 @@ type Options struct {
 	MaxAge time.Duration
 	// RetryOverloaded also retries the refusals Overloaded and RateLimited. A Stream keeps to its token's rate without it.
 	RetryOverloaded bool
-	// Sent is the wallet's record of what it has sent, such as Folder("wallet/sent"). A spend is Refused only
-	// if that shows no earlier send of its state, and its shard says that it is not logged. Without
-	// Sent or NewSpends, only a forgery is Refused, and any other refusal comes as Unknown.
+	// Sent is the wallet's record of what it has sent, such as Folder("wallet/sent"). It vouches for the keys
+	// given to [NoteNewKey]. A spend is Refused only if it shows no earlier send of the state, and the shard says
+	// that it is not logged. Without that or NewSpends, only a forgery is Refused, and only a last round makes
+	// a spend Expired. Any other refusal or expiry comes as Unknown.
 	// A spend that the record fails to take, or does not within Timeout, is not sent, and is Unknown.
 	Sent Sent
 	// Rounds keeps the client's newest round across restarts. The default is Sent, if that can.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"keelstone.example/keelstone/client/files"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -177,7 +178,11 @@ func (f Folder) roundPath(network proof.Hash) string {
 
 // LoadRound implements Rounds.
 func (f Folder) LoadRound(network proof.Hash) ([]byte, error) {
-	return sudo.ReadFile(f.roundPath(network))
+	saved, err := sudo.ReadFile(f.roundPath(network))
+	if errors.Is(err, syscall.ENOTDIR) { // there is no such folder, and so no such file
+		return nil, fs.ErrNotExist
+	}
+	return saved, err
 }
 
 // SaveRound implements Rounds.

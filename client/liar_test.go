@@ -82,7 +82,7 @@ func (l liar) Consistency(context.Context, *pb.ConsistencyRequest) (*pb.Consiste
 }
 
 func (s *story) client(t *testing.T, answers ...*pb.Answer) *Client {
-	o := Options{Timeout: time.Second, MaxAge: 100 * 365 * 24 * time.Hour}
+	o := Options{Timeout: time.Second, MaxAge: 100 * 365 * 24 * time.Hour, NewSpends: true}
 	listeners := map[string]*gatewaytest.Listener{}
 	for i, a := range answers {
 		address, listener := fmt.Sprint("127.0.0.1:", i+1), gatewaytest.NewListener("127.0.0.1")

@@ -45,7 +45,7 @@ func TestADeadShardsSpendsExpireWithAProofBehindAProxy(t *testing.T) {
 		nodes := testnet.Start(t, testnet.Config{Dir: t.TempDir(), Init: []string{"--shards", "2", "--gateways", "4", "--round", "2s"}})
 		network := surely(proof.LoadNetwork(nodes.File()))
 		options := byRoundRobin(t, network.Gateways, sockets.Dialler(net.Dialer{}))
-		options.Timeout = 40 * time.Second
+		options.Timeout, options.NewSpends = 40*time.Second, true
 		var spends []proof.SignedSpend
 		for i := byte(0); len(spends) < 61; i++ {
 			if s := chaintest.Sign(network.ID, chaintest.Key("owner"), proof.Hash{i, byte(len(spends))}, proof.Hash{1}, 0); s.StateID()[0] >= 128 {

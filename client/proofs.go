@@ -90,6 +90,10 @@ func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence evidence, re
 // They are counted on a stopwatch, which is right whatever the date.
 const minRoundsToDeadline = 6
 
+// A shard logs a spend only if its last round is deadlineRounds away. Until a leader has applied a
+// spend's deadline, a late try only joins its entry. So a last round that is nearer to that deadline bars every try.
+const deadlineRounds = 10
+
 // readCut checks the report of an expiry that has no absence proof. That is never Expired:
 // the cut is certified, but the spend's place in the log is only the gateway's word.
 func (s *shared) readCut(r *request, shards []*pb.ShardCut, evidence *round, result *Result) error {

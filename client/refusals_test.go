@@ -22,7 +22,7 @@ import (
 
 // spendAfterRestart sends a spend from a client whose record has no earlier one, so that only the shard can leave it in doubt.
 func (w *world) spendAfterRestart(spend proof.Spend, token string) client.Result {
-	c, err := client.New(w.Public(), client.Options{Dial: w.dial, Token: token, Sent: client.Folder(w.t.TempDir())})
+	c, err := client.New(w.Public(), client.Options{Dial: w.dial, Token: token, Sent: vouching(w.t)})
 	w.must(err)
 	defer c.Close()
 	r, _ := c.Spend(w.t.Context(), spend) // the error is also in the result

@@ -23,7 +23,7 @@ const (
 	Accepted                 // interim: stored, and to be certified or expired by its Deadline
 	Certified                // the state is bound to this spend's payload
 	Conflict                 // the state is bound to another payload
-	Expired                  // the state was proved unspent at the Deadline round or later, and that proof was current
+	Expired                  // the state was proved unspent at the Deadline round or later, and no try of the wallet's can still be logged
 	Refused                  // by the gateways' word and the wallet's record, the spend is neither logged nor certified
 	Spent                    // of a lookup
 	Unspent                  // of a lookup, as of AsOfRound
@@ -82,8 +82,8 @@ type Result struct {
 	// It is only the gateway's word, and false promises nothing.
 	Pending bool
 
-	// Unproven marks an Unknown whose gateway says that the spend missed its deadline,
-	// but cannot prove it, as while the shard is down. Send the spend again.
+	// Unproven marks an Unknown whose gateway says that the spend missed its deadline, but cannot
+	// prove it, as while the shard is down, or of which another try may yet be logged. Only the latter has a Proof. Send the spend again.
 	Unproven bool
 	// Dead marks an Expired whose proof is from the spend's last round or later.
 	// This signature can never be certified, and the proof shows that to anyone.

@@ -15,7 +15,7 @@ import (
 // No node can rule out that an earlier request for a spend is still on its way, or lies in a log
 // that it cannot see. The wallet can: it knows what it has sent. So no request is sent until its entry is
 // written, and it removes that entry only if nothing that it sent can be certified. No request
-// touches another's entry, so processes that share a record need no lock.
+// touches an entry of another process, so processes that share a record need no lock.
 
 // Send is one request's entry in a Sent record.
 type Send struct {
@@ -40,18 +40,25 @@ const recordWait = 2 * time.Second
 // maxHungCalls lets a wallet outlast a few calls of a store that never return.
 const maxHungCalls = 16
 
+// maxAccepted bounds record.accepted. Forgetting an entry errs towards Unknown.
+const maxAccepted = 1 << 14
+
 var errStoreHangs = errors.New("it does not answer")
 
 // record writes to a Sent in batches: whatever comes during one write goes in the next.
 type record struct {
 	adds, removes lane
+
+	mu sync.Mutex
+	// accepted has, by state, the entry of a request that ended Accepted with no stray try. An expiry of that spend ends it too.
+	accepted map[proof.Hash]uint64
 }
 
 func newRecord(store Sent, timeout time.Duration) *record {
 	if store == nil {
 		return nil
 	}
-	r := &record{}
+	r := &record{accepted: map[proof.Hash]uint64{}}
 	add := store.Add
 	if folder, ok := store.(Folder); ok {
 		add = folder.markingIfSlow(folder.Add, min(recordWait, timeout/2))
@@ -62,8 +69,16 @@ func newRecord(store Sent, timeout time.Duration) *record {
 		if err := store.Remove(b.sends); err != nil || len(b.asked) == 0 {
 			return nil, err
 		}
-		found, err := store.Has(b.asked)
-		if err == nil && len(found) != len(b.asked) {
+		origin, err := originOf(store, false)
+		if err != nil {
+			return nil, err
+		}
+		states := make([]proof.Hash, 0, 2*len(b.asked))
+		for _, spend := range b.asked {
+			states = append(states, spend.StateID(), birthOf(origin, spend.Owner))
+		}
+		found, err := store.Has(states)
+		if err == nil && len(found) != len(states) {
 			err = errors.New("it did not answer for each state")
 		}
 		return found, err
@@ -102,9 +117,9 @@ func (c storeCalls) make(call func() error) error {
 // batch is the entries of one write. found and err may be read once done is closed.
 type batch struct {
 	sends []Send
-	asked []proof.Hash
+	asked []proof.SignedSpend
 	done  chan struct{}
-	found []bool // for each of asked
+	found []bool // for each of asked: whether its state has an entry, and whether its key's birth has
 	err   error
 }
 
@@ -119,8 +134,8 @@ type lane struct {
 	running bool
 }
 
-// join puts an entry in the next batch. If ask is set, it also returns its place in that batch's found.
-func (l *lane) join(send Send, ask bool) (b *batch, place int) {
+// join puts an entry in the next batch. If ask is not nil, it also returns its place in that batch's asked.
+func (l *lane) join(send Send, ask *proof.SignedSpend) (b *batch, place int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.next == nil {
@@ -128,8 +143,8 @@ func (l *lane) join(send Send, ask bool) (b *batch, place int) {
 	}
 	b, l.last = l.next, l.next
 	b.sends = append(b.sends, send)
-	if ask {
-		b.asked = append(b.asked, send.State)
+	if ask != nil {
+		b.asked = append(b.asked, *ask)
 	}
 	if !l.running {
 		l.running = true
@@ -168,7 +183,7 @@ func (l *lane) writeInTime(b *batch) ([]bool, error) {
 func (s *shared) enter(r *request) {
 	if s.record != nil && !r.lookup {
 		r.call = rand.Uint64()
-		r.entered, _ = s.record.adds.join(Send{r.id, r.call}, false)
+		r.entered, _ = s.record.adds.join(Send{r.id, r.call}, nil)
 	}
 }
 
@@ -200,48 +215,93 @@ func (r *request) withhold(why error) Result {
 // owesRecord reports whether a request that has ended has anything to write, so that settle may block.
 func (r *request) owesRecord() bool { return r.entered != nil && r.Ending.Clean }
 
-// settle brings the record up to date with a request that has ended, and decides whether its refusal is Refused.
+// settle brings the record up to date with a request that has ended, and decides whether its refusal or its expiry stands.
 func (s *shared) settle(r *request, result *Result) {
-	clean := r.Ending.Outcome == machine.AsRefused && !r.lookup
-	if !clean && !r.owesRecord() {
-		return
-	}
-	vouched := clean && (s.options.NewSpends || r.notLogged)
-	earlier, err := s.record.leave(r, vouched)
-	switch {
-	case !clean:
-	case Refusal(r.Ending.Refusal) == Invalid, vouched && !earlier && (err == nil || s.options.NewSpends && s.record == nil):
-		result.Outcome = Refused // judge has checked that an Invalid one is forged
-	case earlier:
-		result.Reason += " (this request logged nothing, but the wallet's record has an earlier one for this state)"
-	case vouched:
-		result.Reason += fmt.Sprintf(" (this request logged nothing, but an earlier one may have: %s)", printable(err.Error()))
-	default:
+	switch refused := r.Ending.Outcome == machine.AsRefused && !r.lookup; {
+	case refused && Refusal(r.Ending.Refusal) == Invalid:
+		_ = s.leave(r, false)
+		result.Outcome = Refused // judge has checked that it is forged
+	case refused && !s.options.NewSpends && !r.notLogged:
+		_ = s.leave(r, false)
 		result.Reason += " (this request logged nothing, but an earlier one for the same spend may have)"
+	case refused:
+		if err := s.leave(r, true); err != nil {
+			result.Reason += fmt.Sprintf(" (this request logged nothing, but an earlier one may have: %s)", printable(err.Error()))
+		} else {
+			result.Outcome = Refused
+		}
+	case result.Outcome == Expired:
+		s.settleExpiry(r, result)
+	case r.Ending.Outcome == machine.AsAccepted && r.entered != nil && !r.Ending.Stray:
+		s.record.noteAccepted(Send{r.id, r.call})
+	default:
+		_ = s.leave(r, false)
 	}
 }
 
-var errNoRecord = errors.New("the wallet keeps no record of what it has sent")
+// settleExpiry leaves a result Expired only if no try can still get the spend logged. Either its last
+// round rules that out, or every try that the wallet has made of it is accounted for.
+func (s *shared) settleExpiry(r *request, result *Result) {
+	final := result.Dead || r.spend.LastRound != 0 && r.spend.LastRound < r.deadline+deadlineRounds
+	if r.owesRecord() && !r.Ending.Stray {
+		s.record.removeAccepted(r.id)
+	}
+	err := s.leave(r, !final && !r.Ending.Stray)
+	if r.Ending.Stray {
+		err = errors.New("one went unanswered, or is under way")
+	}
+	if !final && err != nil {
+		result.Outcome, result.Unproven = Unknown, true
+		result.Reason = "it missed its deadline, but another try may yet get it logged, as " + printable(err.Error()) + "; send it again"
+	}
+}
+
+func (rec *record) noteAccepted(entry Send) {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	if len(rec.accepted) >= maxAccepted {
+		clear(rec.accepted)
+	}
+	rec.accepted[entry.State] = entry.Call
+}
+
+func (rec *record) removeAccepted(state proof.Hash) {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	if call, found := rec.accepted[state]; found {
+		delete(rec.accepted, state)
+		rec.removes.join(Send{state, call}, nil)
+	}
+}
 
 func cannotKeep(err error) error { return fmt.Errorf("the record of sends cannot be kept: %w", err) }
 
-// leave removes the entry of a request that ended clean. If asked, it then reports whether the state has
-// another. With an error, the record cannot show that there was none.
-func (rec *record) leave(r *request, ask bool) (earlier bool, err error) {
-	if r.entered == nil {
-		return false, errNoRecord
+// leave removes the entry of a request that ended clean. If asked, it then returns nil only if the wallet has sent the state by no other.
+func (s *shared) leave(r *request, ask bool) error {
+	switch {
+	case !r.owesRecord() && (!ask || s.record == nil && s.options.NewSpends):
+		return nil
+	case !r.owesRecord():
+		return errors.New("the wallet keeps no record of what it has sent")
+	case !await(context.Background(), r.entered.done, min(recordWait, time.Until(r.endBy))): // it was cancelled meanwhile
+		return cannotKeep(errStoreHangs)
 	}
-	if !await(context.Background(), r.entered.done, min(recordWait, time.Until(r.endBy))) { // it was cancelled meanwhile
-		return false, cannotKeep(errStoreHangs)
+	var about *proof.SignedSpend
+	if ask {
+		about = &r.spend
 	}
-	b, place := rec.removes.join(Send{r.id, r.call}, ask)
-	if !await(context.Background(), b.done, time.Until(r.endBy)) {
-		return false, cannotKeep(errStoreHangs)
+	b, place := s.record.removes.join(Send{r.id, r.call}, about)
+	switch {
+	case !await(context.Background(), b.done, time.Until(r.endBy)):
+		return cannotKeep(errStoreHangs)
+	case b.err != nil:
+		return cannotKeep(b.err)
+	case ask && b.found[2*place]:
+		return errors.New("the wallet's record has an earlier one for this state")
+	case ask && !b.found[2*place+1] && !s.options.NewSpends:
+		return errors.New("the wallet's record has not seen this key's whole life")
 	}
-	if b.err != nil {
-		return false, cannotKeep(b.err)
-	}
-	return ask && b.found[place], nil
+	return nil
 }
 
 // flush gives a moment to the removals that their requests had no time left to wait for.

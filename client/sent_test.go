@@ -74,7 +74,7 @@ func TestAnOldLeadersWordGetsNoEarlierSendCalledRefused(t *testing.T) {
 	for name, certified := range map[string]bool{"a deposed leader": false, "a recovered shard's leader": true} {
 		t.Run(name, func(t *testing.T) {
 			everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
-				o := client.Options{Sent: client.Folder(t.TempDir()), Timeout: 2 * time.Second}
+				o := client.Options{Sent: vouching(t), Timeout: 2 * time.Second}
 				spend := w.SpendIn(0, 127, "voucher")
 				if certified {
 					time.AfterFunc(moment, w.Certify)
@@ -101,7 +101,7 @@ func TestAnOldLeadersWordGetsNoEarlierSendCalledRefused(t *testing.T) {
 // A wallet's request waits in the first gateway, which is cut off. The wallet restarts, and is turned away at the second.
 func TestASpendThatAGatewayStillHoldsIsNotCalledRefused(t *testing.T) {
 	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
-		spend, record := w.SpendIn(0, 127, "voucher"), client.Folder(t.TempDir())
+		spend, record := w.SpendIn(0, 127, "voucher"), vouching(t)
 		w.Do(func() { w.Lose = func(from, _ string, _ any) bool { return from == "gateway-0" } })
 		first, late := start(client.Options{Gateways: w.Public().Gateways[:1], Sent: record}), make(chan client.Result)
 		go func() { late <- first.spend(spend) }()
@@ -175,7 +175,7 @@ func TestNoSpendLeavesBeforeItsEntryIsDurableAndAStreamSharesWrites(t *testing.T
 func TestASendThatLeftNoTraceIsNotLaterCalledRefused(t *testing.T) {
 	for _, takes := range []time.Duration{0, time.Minute} {
 		everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
-			spend, full := w.SpendIn(0, 127, "voucher"), &slowRecord{Folder: client.Folder(t.TempDir()), takes: takes}
+			spend, full := w.SpendIn(0, 127, "voucher"), &slowRecord{Folder: vouching(t), takes: takes}
 			full.fails.Store(1000)
 			w.Do(func() { w.Lose = func(from, _ string, _ any) bool { return from == "gateway-0" } })
 			first, late := start(client.Options{Gateways: w.Public().Gateways[:1], Sent: full}), make(chan client.Result)
@@ -205,7 +205,7 @@ func TestASendThatLeftNoTraceIsNotLaterCalledRefused(t *testing.T) {
 
 func TestASpendWaitsForASlowRecordAndGoesOnceAFailedOneIsMended(t *testing.T) {
 	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
-		record, spend := &slowRecord{Folder: client.Folder(t.TempDir()), takes: 10 * time.Second}, w.SpendIn(0, 127, "voucher")
+		record, spend := &slowRecord{Folder: vouching(t), takes: 10 * time.Second}, w.SpendIn(0, 127, "voucher")
 		record.fails.Store(1)
 		c := start(client.Options{Sent: record})
 		w.Every(time.Second, w.Certify)
@@ -233,7 +233,7 @@ func TestClosingAStreamEndsTheSpendsThatWaitForTheRecord(t *testing.T) {
 
 func TestASpendThatNeverLeftOrWasForgedLeavesNoEntry(t *testing.T) {
 	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
-		o, spend := client.Options{Sent: client.Folder(t.TempDir() + "/new/record")}, w.Spend("voucher", "bob")
+		o, spend := client.Options{Sent: vouching(t)}, w.Spend("voucher", "bob")
 		c, forged := start(o), spend
 		forged[proof.SpendPayloadOffset]++
 		w.want(c.spend(forged), client.Refused, client.Invalid)

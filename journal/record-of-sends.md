@@ -35,6 +35,6 @@ Starting each request only after its write would have needed a state before the 
 
 The record is `KEY.sent`, after links are followed. A fallback in the home folder, for a key that is read-only or piped in, was rejected: in a container it is empty at every run, and an empty record is what says *refused*. Those keys get *unknown* unless `--record` names a folder.
 
-## What is left
+## What was left
 
-A wallet that is restored from a backup, or shares its key, has a record that lacks sends. So has one whose disk refused both tries to write an entry. For those only the shard's word stands, as before.
+A wallet that was restored had a record that lacked sends, and was believed. A record now [vouches only for keys that it has seen born](what-a-record-can-vouch-for.md).

@@ -41,10 +41,16 @@ func TestSpendSaysRefusedOnlyByARecordThatItCanKeep(t *testing.T) {
 	key, err := os.ReadFile(u.path("owner"))
 	u.check(err)
 	u.check(syscall.Mkfifo(u.path("pipe"), 0o600))
-	for flags, code := range map[string]int{"": 6, "--new": 5, "--record elsewhere/record": 5} {
+	for flags, code := range map[string]int{"": 6, "--new": 5, "--record owner.sent": 5, "--record elsewhere/record": 6} {
 		go os.WriteFile(u.path("pipe"), key, 0o600) //nolint:errcheck // the spend then has no key
 		u.wantOutput(tooLate("--key pipe "+flags), code, "too late")
 	}
+
+	// A key that is restored without its record may have sent anything.
+	u.check(os.WriteFile(u.path("restored"), key, 0o600))
+	u.wantOutput(tooLate("--key restored"), 6, "whole life")
+	u.run(0, "keygen --out apart --record its/record")
+	u.wantOutput(tooLate("--key apart --record its/record"), 5, "refused")
 
 	// Root can write in a read-only folder, but nobody can make a folder where a file is.
 	u.check(os.WriteFile(u.path("copy"), key, 0o600))

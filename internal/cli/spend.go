@@ -37,13 +37,15 @@ while N is at least ten rounds away. Run it again once N has passed: if the spen
 was not certified, --out then gets the proof that it is dead for good.
 
 "Refused" means that the spend is neither logged nor certified. That takes its shard's
-word, and a record that shows no earlier send of the state from here. The record is the
-folder KEY.sent: keep it with the key. If KEY is a pipe, or in a read-only folder, name
-a lasting folder with --record. Any other refusal is "unknown", unless you say --new.
-A spend that its record cannot take is not sent.
+word, and a record that shows no earlier send of the state. "Expired" takes that record
+too, unless a last round bars every later try. The record is the folder KEY.sent, or
+--record, and vouches only if keygen began it. For a key that is older than its record,
+or was restored or copied, both come as "unknown", unless you say --new. A spend that
+its record cannot take is not sent.
 
-The record also has the newest round seen. A network that has gone back since is
-reported to its certifiers, and gives an error in place of an outcome.
+The record also has the newest round seen. Nothing is sent until that has been read.
+A network that has gone back since is reported to its certifiers, and gives an error
+in place of an outcome.
 
 Exit codes: 0 certified, 3 conflict, 4 expired, 5 refused, 6 unknown (run it again).`,
 		Example: `  keelstone spend --network net/network.json --key alice.key --out spent.json \

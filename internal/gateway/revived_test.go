@@ -18,7 +18,7 @@ func TestAClientsOtherTryDoesNotReviveItsExpiredSpend(t *testing.T) {
 		n.Start(0, gateway.Config{})
 		n.Start(1, gateway.Config{})
 		n.Every(time.Second, n.Certify)
-		c, _ := client.New(n.Public(), client.Options{Calls: client.HTTPS, Dial: n.Dial, Timeout: time.Minute})
+		c, _ := client.New(n.Public(), client.Options{Calls: client.HTTPS, Dial: n.Dial, Timeout: time.Minute, NewSpends: true})
 		defer c.Close()
 		results := make(chan client.Outcome, 64)
 		stream, err := c.OpenStream(t.Context(), client.StreamOptions{OnResult: func(r *client.Result) { results <- r.Outcome }})

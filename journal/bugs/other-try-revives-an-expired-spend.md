@@ -20,7 +20,7 @@ The fault harness and the end-to-end tests used only to count `revived`. They no
 
 ## A try that was lost
 
-**Open.** `TestOpenATryThatWasLostWithItsConnectionRevivesNoExpiredSpend` shows it, and is expected to fail. The first connection breaks, a second try expires, and the first one's bytes then reach the gateway.
+The first connection breaks, a second try expires, and the first one's bytes then reach the gateway. That is [now closed](../what-a-record-can-vouch-for.md). This is the first attempt.
 
 **Tried, in Go.** A request that had lost a try, other than the one that was accepted, ended *unknown* in place of *expired*. That passed the test's first case. It failed the second, in which the lost try is an earlier call's, so it was undone.
 

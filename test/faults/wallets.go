@@ -66,6 +66,11 @@ func startWallets(e *episode) *wallets {
 		e.must(err)
 		owner, err := newOwner()
 		e.must(err)
+		if o.Sent != nil {
+			public, err := proof.NewOwner(owner.Public())
+			e.must(err)
+			e.must(client.NoteNewKey(o.Sent, public))
+		}
 		w.running.Go(func() {
 			defer c.Close()
 			for ctx.Err() == nil {

@@ -26,7 +26,7 @@ func refusal(sent, ended float64) exchange {
 }
 
 func unprovenExpiry(sent, ended float64) exchange {
-	says := object{"outcome": unknown, "unproven": true}
+	says := object{"outcome": unknown, "unproven": true, "proof": ""}
 	return exchange{sent: sent, ended: ended, shard: 1, term: 1, index: 1, deadline: 14, outcome: expired, asOf: 14, says: says}
 }
 
@@ -73,7 +73,8 @@ var plantedAnswers = []struct {
 	{"unspent as of an old round, asked before any client held the next", "", func(s *story) { s.held(4, 5.1) }},
 	{"unspent, asked before the certificate and answered after", "", func(s *story) { s.requests["before"].ended = 2.3 }},
 
-	{"an expiry with no proof", Unsettled, says("expired", object{"outcome": unknown, "unproven": true})},
+	{"an expiry with no proof", Unsettled, says("expired", object{"outcome": unknown, "unproven": true, "proof": ""})},
+	{"a proved expiry that a stray try leaves unknown", "", says("expired", object{"outcome": unknown, "unproven": true})},
 	{"a repeat hears of an expiry too soon to believe it", Repeated, again("expired", unprovenExpiry(9, 14.1))},
 	{"an early repeat hears of an expiry with no proof", Unsettled, again("expired", unprovenExpiry(7, 14.1))},
 	{"a retry after the deadline hears of an expiry with no proof", "", again("expired", unprovenExpiry(15, 15.1))},

@@ -31,7 +31,8 @@ func (q *request) claim() (l *leaf, proven bool) {
 	case certified, conflict, spent:
 		return &leaf{q.sent.StateID, r.Payload, r.Round}, true
 	}
-	return nil, q.result.Outcome == unspent || q.result.Outcome == expired
+	// An expiry that a stray try leaves unknown still comes with its proof.
+	return nil, q.result.Outcome == unspent || q.result.Outcome == expired || q.result.Unproven && len(q.result.Proof) > 0
 }
 
 // toldOfExpiry reports whether the client heard that the spend missed its deadline. Without

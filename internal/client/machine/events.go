@@ -157,6 +157,8 @@ type Ending struct {
 	Outcome    Outcome
 	Refusal    pb.Refusal
 	RetryAfter time.Duration
-	// Clean says that nothing which this request sent can be certified: each send was refused, or there was none.
+	// Clean says that nothing which this request sent can be certified: each send was refused or has expired, or there was none.
 	Clean bool
+	// Stray says that a try is unaccounted for, and may yet get the spend logged. After an expiry, it covers the client's other requests too.
+	Stray bool
 }

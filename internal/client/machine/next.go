@@ -283,11 +283,15 @@ func (r *Request) stop() {
 
 func (r *Request) finish(outcome Outcome, left legacy) {
 	r.closeAll()
-	left.deadline = r.deadline
-	if sentBefore := r.client.Sent.end(&r.ask, left); sentBefore {
+	left.deadline, left.stray = r.deadline, r.stray
+	if left.expired { // its proof is from no earlier round
+		left.deadline, left.maybeLogged = max(r.deadline, r.MinRound), r.stray
+	}
+	others := r.client.Sent.end(&r.ask, left)
+	if others && left.refused {
 		outcome = AsSentBefore
 	}
-	r.Ending = Ending{Outcome: outcome, Clean: outcome != WithAnswer && !left.maybeLogged}
+	r.Ending = Ending{Outcome: outcome, Clean: (outcome != WithAnswer || left.expired) && !left.maybeLogged, Stray: r.stray || others}
 	if outcome != WithAnswer && outcome != AsAccepted {
 		r.Ending.Refusal, r.Ending.RetryAfter = r.refusal, r.retryAfter
 	}

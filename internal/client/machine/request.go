@@ -46,7 +46,9 @@ type try struct {
 	quiet     bool // only its Key has told it so
 	// accepting is set if it brought the first acceptance, and kept once it is listened to with no limit.
 	accepting, kept bool
-	gateway         int
+	// accounted is set once it is known what became of the spend that it sent: it was accepted, answered or refused, or never left.
+	accounted bool
+	gateway   int
 
 	openedAt, sentAt Time
 	repeatAt         Time // of an active datagram
@@ -104,7 +106,9 @@ type Request struct {
 
 	// maybeLogged is set once a try has ended without the gateway's word that it logged nothing.
 	maybeLogged bool
-	deadline    uint64 // of the first acceptance
+	// stray is set once a try has ended unaccounted for. It may get the spend logged at any later time.
+	stray    bool
+	deadline uint64 // of the first acceptance
 	// The latest refusal, unless a try has been lost since.
 	refusal    pb.Refusal
 	retryAfter time.Duration
@@ -161,6 +165,9 @@ func (r *Request) TimesOutAt() Time { return max(r.giveUp, r.began+r.ask.Timeout
 
 // Step takes one event.
 func (r *Request) Step(now Time, e *Event) {
+	if (e.Kind == Refused || e.Kind == Answered || e.Kind == Lost && e.Unsent) && e.Try < len(r.tries) {
+		r.tries[e.Try].accounted = true
+	}
 	switch {
 	case r.Ending.Outcome != Unfinished:
 	case e.Kind == Cancel:
@@ -228,7 +235,7 @@ func (r *Request) stepTry(now Time, e *Event) {
 	i, t := e.Try, &r.tries[e.Try]
 	accepted := r.deadline == 0 && e.Deadline != 0 && !r.looksUp()
 	if accepted {
-		r.deadline, r.maybeLogged, t.accepting = e.Deadline, true, true
+		r.deadline, r.maybeLogged, t.accepting, t.accounted = e.Deadline, true, true, true
 	}
 	if accepted || e.Kind == Answered && !t.accepting {
 		r.noteServed(now, t)
@@ -522,7 +529,7 @@ func (r *Request) answered(now Time, t *try, e *Event) {
 	}
 	r.client.budget.earn(1)
 	r.client.answeredAt.Store(int64(now))
-	left := legacy{maybeLogged: e.Finding == Unproven}
+	left := legacy{maybeLogged: e.Finding == Unproven, expired: e.Finding == Absent && !r.ask.Lookup}
 	if e.Finding == Bound {
 		left.boundTo = &e.Payload
 	}
@@ -551,6 +558,9 @@ func (r *Request) isOpening() bool {
 }
 
 func (r *Request) close(i int) {
+	if t := &r.tries[i]; (t.stage == active || t.stage == silent) && !t.accounted && !r.looksUp() {
+		r.stray = true
+	}
 	r.tries[i].stage = closed
 	r.throttle(r.tries[i].gateway).count(-1)
 	r.actions = append(r.actions, Action{Kind: Close, Try: i})

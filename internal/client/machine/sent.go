@@ -50,6 +50,7 @@ type unsettledState struct {
 	deadline uint64 // the latest that was promised, or zero
 	spend    uint64 // the fingerprint of the first spend that was left so
 	several  bool   // a rival of it was too
+	stray    bool   // some try is unaccounted for
 }
 
 func (s *Sent) lock(id proof.Hash) *sentPart {
@@ -81,17 +82,20 @@ func (s *Sent) begin(ask *Ask) (deadline uint64, unsettled bool) {
 	return deadline, unsettled
 }
 
-// legacy is what a request leaves behind. An expiry leaves nothing: another request
+// legacy is what a request leaves behind. An expiry clears nothing: another request
 // may have been accepted since its round.
 type legacy struct {
 	boundTo     *proof.Hash // if the state was proved spent
 	maybeLogged bool
 	deadline    uint64
 	refused     bool
+	expired     bool
+	stray       bool
 }
 
-// end notes that a request has ended. For one that was refused, it reports whether another may have been logged.
-func (s *Sent) end(ask *Ask, left legacy) (sentBefore bool) {
+// end notes that a request has ended. For one that was refused, it reports whether another may have been logged,
+// and for one that expired, whether another may still be.
+func (s *Sent) end(ask *Ask, left legacy) (others bool) {
 	if ask.Lookup && left.boundTo == nil {
 		return false
 	}
@@ -108,13 +112,13 @@ func (s *Sent) end(ask *Ask, left legacy) (sentBefore bool) {
 	case left.boundTo != nil:
 		part.settle(ask.ID, *left.boundTo, s.ForgetsCertified)
 	case left.maybeLogged:
-		part.keepUnsettled(ask, left.deadline)
+		part.keepUnsettled(ask, left)
 	}
-	sentBefore = left.refused && part.mayBeLogged(ask)
+	others = left.refused && part.mayBeLogged(ask) || left.expired && part.mayOutlive(ask, left.deadline)
 	if spend := fingerprint(ask.ID, ask.Payload); part.overstayed[spend] && part.underWay[spend] == 0 {
 		delete(part.overstayed, spend)
 	}
-	return sentBefore
+	return others
 }
 
 func (p *sentPart) count(ask *Ask, change int32) {
@@ -131,12 +135,21 @@ func (p *sentPart) mayBeLogged(ask *Ask) bool {
 	spend := fingerprint(ask.ID, ask.Payload)
 	state, unsettled := p.unsettled[ask.ID]
 	unsettled = unsettled && (state.several || state.spend == spend)
-	index, bit := spilledBit(ask.ID)
-	spilled := p.spilled != nil && p.spilled[index]&bit != 0
-	return unsettled || spilled || p.underWay[spend] > 0 || p.overstayed[spend] || p.older.mayHave(spend) || slices.Contains(p.certified, spend)
+	return unsettled || p.isSpilled(ask.ID) || p.underWay[spend] > 0 || p.overstayed[spend] || p.older.mayHave(spend) || slices.Contains(p.certified, spend)
 }
 
-func (p *sentPart) keepUnsettled(ask *Ask, deadline uint64) {
+// mayOutlive reports whether another request for the state may get a spend certified after this deadline.
+func (p *sentPart) mayOutlive(ask *Ask, deadline uint64) bool {
+	state := p.unsettled[ask.ID]
+	return state.stray || state.deadline > deadline || p.isSpilled(ask.ID) || p.underWay[fingerprint(ask.ID, ask.Payload)] > 0
+}
+
+func (p *sentPart) isSpilled(id proof.Hash) bool {
+	index, bit := spilledBit(id)
+	return p.spilled != nil && p.spilled[index]&bit != 0
+}
+
+func (p *sentPart) keepUnsettled(ask *Ask, left legacy) {
 	spend := fingerprint(ask.ID, ask.Payload)
 	state, known := p.unsettled[ask.ID]
 	if !known && len(p.unsettled) == keptInPart {
@@ -152,7 +165,7 @@ func (p *sentPart) keepUnsettled(ask *Ask, deadline uint64) {
 	if !known {
 		state = unsettledState{spend: spend}
 	}
-	state.deadline = max(state.deadline, deadline)
+	state.deadline, state.stray = max(state.deadline, left.deadline), state.stray || left.stray
 	state.several = state.several || state.spend != spend
 	p.unsettled[ask.ID] = state
 }

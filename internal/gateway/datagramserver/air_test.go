@@ -158,6 +158,8 @@ func (a *air) client(o client.Options) *client.Client {
 	}
 	if o.Sent == nil {
 		o.Sent = new(memoryRecord)
+		spend := a.Spend("any", "any")
+		_ = client.NoteNewKey(o.Sent, spend.Signed().Owner) // memory does not fail
 	}
 	dial := a.Dial
 	if o.Dial != nil {

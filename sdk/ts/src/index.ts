@@ -4,7 +4,7 @@ export type { Platform, Socket } from "./carriers/gateway.js";
 export { type CallCarrier, Client, type ClientOptions } from "./client/client.js";
 export type { RoundStore } from "./client/keeper.js";
 export type { CallOptions, LookupOptions, ProveOptions } from "./client/options.js";
-export type { Sent, SentEntry } from "./client/record.js";
+export { noteNewKey, type Sent, type SentEntry } from "./client/record.js";
 export type {
   Acceptance,
   Accepted,

@@ -3,7 +3,7 @@
 import { type FileHandle, lstat, mkdir, open, readFile, writeFile } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import type { RoundStore } from "./client/keeper.js";
-import { markers, type Sent, type SentEntry } from "./client/record.js";
+import { markers, origins, type Sent, type SentEntry } from "./client/record.js";
 import { replaceFile, sync, syncFolder, syncName, unless } from "./files.js";
 import type { Hash } from "./verify/bytes.js";
 
@@ -57,13 +57,24 @@ export function sentInFolder(path: string): Sent & RoundStore {
       }
       return Promise.all(stateIds.map((stateId) => remaining.has(stateId) || isMarked(folder, stateId)));
     },
-    loadRound: (network) => readFile(roundFile(network), "utf8").catch(unless("ENOENT")),
+    loadRound: (network) => readFile(roundFile(network), "utf8").catch(unless("ENOENT", "ENOTDIR")),
     async saveRound(network, text) {
       await makeFolder();
       await replaceFile(roundFile(network), text);
     },
   };
   markers.set(sent, (entries) => mark(folder, entries));
+  // The change time of a file that nothing writes. No program that copies files can set that.
+  origins.set(sent, async (create) => {
+    const path = join(folder, "origin");
+    let stat = await lstat(path, { bigint: true }).catch(unless("ENOENT"));
+    if (!stat && create) {
+      await makeFolder();
+      await writeFile(path, "", { flag: "wx", mode: 0o600 }).catch(unless("EEXIST"));
+      stat = await lstat(path, { bigint: true });
+    }
+    return `${(process.platform === "win32" ? stat?.birthtimeNs : stat?.ctimeNs) ?? "none"}`;
+  });
   return sent;
 }
 

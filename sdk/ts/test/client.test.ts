@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { origins } from "../src/client/record.js";
 import * as sdk from "../src/node.js";
 import { LocalNetwork, until } from "./network.js";
 
@@ -79,7 +80,8 @@ describe("a network with two shards and two gateways", () => {
 
   test("a P-256 spend is certified before its last round, and provably dead after it", async () => {
     const path = join(local.scratch, "p256.key");
-    const made = await local.command("keygen", "--scheme", "p256", "--out", path);
+    const record = join(local.scratch, "client");
+    const made = await local.command("keygen", "--scheme", "p256", "--out", path, "--record", record);
     const key = await sdk.P256OwnerKey.fromPem(await readFile(path, "utf8"));
     assert.equal(key.publicKey, made.public_key);
     const { round } = (await client.latest()).header;
@@ -103,7 +105,7 @@ describe("a network with two shards and two gateways", () => {
 
   test("the command and the SDK read each other's record and round", async (t) => {
     const [path, folder] = [join(local.scratch, "shared.key"), join(local.scratch, "shared")];
-    await local.command("keygen", "--out", path);
+    await local.command("keygen", "--out", path, "--record", folder);
     const key = sdk.OwnerKey.fromPem(await readFile(path, "utf8"));
     const sent = sdk.sentInFolder(folder);
     const payload = sdk.hashOf("shop");
@@ -117,6 +119,8 @@ describe("a network with two shards and two gateways", () => {
 
     const first = await byCommand("by the command");
     assert.equal(first.outcome, "certified");
+    const birth = sdk.hashOf(`keelstone/birth1 ${key.publicKey} ${await origins.get(sent)?.(false)}`);
+    assert.deepEqual(await sent.has([birth]), [true]);
     const ids = ["by the command", "never sent"].map((name) => sdk.stateId(key.publicKey, sdk.hashOf(name)));
     assert.deepEqual(await sent.has(ids), [true, false]);
     const saved = JSON.parse((await sent.loadRound(local.network.id)) ?? "");
@@ -193,11 +197,13 @@ describe("a network with two shards and two gateways", () => {
 
   test("a spend that misses its deadline while its shard is down is proved expired, and can be sent again", async () => {
     const stream = client.stream();
+    const sent = sdk.sentInFolder(join(local.scratch, "client"));
     let result: sdk.SpendResult | undefined;
     // The shard must stop between accepting the spend and the next round, which may take a few goes.
     await until("a spend expires", async () => {
       const spend = local.fresh();
       if (sdk.stateId(spend.owner, spend.source) < "8") return false; // shard 0's
+      await sdk.noteNewKey(sent, spend.owner);
       let stopped: Promise<void> | undefined;
       result = await stream.spend(spend, { onAccepted: () => (stopped = local.signal("aggregator-1-0", "SIGSTOP")) });
       await stopped;
@@ -232,10 +238,9 @@ describe("a network with two shards and two gateways", () => {
     const down = ["certifier-4", "certifier-5", "certifier-6", "gateway-1"];
     for (const node of down) await local.signal(node, "SIGKILL");
     await until("rounds pause", async () => (await client.status()).paused);
-    const wallet = new sdk.Client(local.network, {
-      timeoutMs: 3000,
-      sent: sdk.sentInFolder(join(local.scratch, "sent")),
-    });
+    const sent = sdk.sentInFolder(join(local.scratch, "sent"));
+    await sdk.noteNewKey(sent, local.fresh().owner);
+    const wallet = new sdk.Client(local.network, { timeoutMs: 3000, sent });
     t.after(() => wallet.close());
     const results = await Promise.all([wallet, wallet.stream()].map((via) => via.spend(local.fresh())));
     for (const maxAgeMs of [undefined, 1000]) {

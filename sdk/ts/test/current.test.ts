@@ -7,6 +7,7 @@ import * as sdk from "../src/index.js";
 import { Chain, Committee } from "./chain.js";
 import { simulated, sleep } from "./clock.js";
 import { type Answer, CARRIERS, connect, FakeGateway, fakeSocket, spendOf } from "./gateways.js";
+import { SentInMemory } from "./memory.js";
 import { network } from "./vectors.js";
 
 const { spend, id } = spendOf("voucher");
@@ -86,10 +87,47 @@ for (const carrier of CARRIERS) {
       for (const ms of [-HOUR_MS, HOUR_MS]) {
         setClock(t, ms);
         const gateway = expiring(new FakeGateway(new Chain().idleUntil(4)));
-        const result = await connect(carrier, [gateway]).via.spend(spend);
+        const result = await connect(carrier, [gateway], { newSpends: true }).via.spend(spend);
         assert(result.outcome === "expired" && !result.dead);
         assert.deepEqual([result.asOf.header.round, gateway.count("Lookup") > 0], [4, true]);
       }
+    });
+
+    /** The gateway's first try, if `loses`, ends with no word of what became of it. */
+    function losing(loses: boolean) {
+      const gateway = expiring(new FakeGateway(new Chain().idleUntil(3)));
+      const { onSpend } = gateway;
+      if (!loses) return gateway;
+      gateway.onSpend = async () => {
+        gateway.onSpend = onSpend;
+        return { outcome: pb.Outcome.UNKNOWN };
+      };
+      return gateway;
+    }
+    const wallet = (loses: boolean, options: sdk.ClientOptions) =>
+      connect(carrier, [losing(loses)], { timeoutMs: 60_000, newSpends: false, ...options }).via;
+    const assertInDoubt = (result: sdk.SpendResult) =>
+      assert.match(result.outcome === "unknown" && result.unproven ? result.reason : "", /may yet get it logged/);
+
+    scenario("an expiry is unknown after a lost try, of this call, an earlier one or an earlier run", async () => {
+      const forgetful = wallet(true, { newSpends: true });
+      for (let call = 0; call < 2; call++) assertInDoubt(await forgetful.spend(spend));
+      const sent = new SentInMemory(spend.owner);
+      for (const loses of [true, false]) assertInDoubt(await wallet(loses, { sent }).spend(spend));
+      for (const sent of [undefined, new SentInMemory()]) assertInDoubt(await wallet(false, { sent }).spend(spend));
+    });
+
+    scenario("an ordinary expiry is expired each time", async () => {
+      const sent = new SentInMemory(spend.owner);
+      for (let run = 0; run < 2; run++) assert.equal((await wallet(false, { sent }).spend(spend)).outcome, "expired");
+    });
+
+    scenario("a last round that bars a lost try makes an expiry final", async () => {
+      const expiry = (lastRound: number) => wallet(true, {}).spend(spendOf("voucher", { lastRound }).spend);
+      const { outcome, acceptance } = await expiry(5);
+      assert(outcome === "expired" && acceptance);
+      assert.equal((await expiry(acceptance.deadline + 9)).outcome, "expired");
+      assertInDoubt(await expiry(acceptance.deadline + 10));
     });
 
     scenario("an expiry is unproven while a spend of the state is waiting", async () => {

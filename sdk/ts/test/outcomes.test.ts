@@ -321,7 +321,7 @@ for (const carrier of ["single calls", "a stream"]) {
       });
     }
     const looked = { outcome: pb.Outcome.REFUSED, failure: { refusal: pb.Refusal.NO_QUORUM, notLogged: true } };
-    const sent = { add: async () => {}, remove: async () => {}, has: async () => [false] };
+    const sent = { add: async () => {}, remove: async () => {}, has: async () => [false, true] }; // the state, the key's birth
     scenario("a spend that its shard has not logged is refused", [looked], { ...restarted, sent }, async (via) => {
       assert.equal((await via.spend(spend)).outcome, "refused");
     });

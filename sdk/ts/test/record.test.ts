@@ -20,7 +20,7 @@ const notLogged = refusal(pb.Refusal.FULL, true);
 for (const carrier of CARRIERS) {
   describe(carrier, () => {
     const scenario = (name: string, run: (sent: SentInMemory) => Promise<void>) =>
-      test(name, () => simulated(() => run(new SentInMemory())));
+      test(name, () => simulated(() => run(new SentInMemory(spend.owner))));
 
     /** Starts a wallet, sends a spend, and closes. It returns the outcome and any refusal. */
     async function wallet(answer: Answer | FakeGateway["onSpend"], options: sdk.ClientOptions, sending = spend) {
@@ -34,6 +34,13 @@ for (const carrier of CARRIERS) {
 
     scenario("the shard's word alone does not make a spend refused", async () => {
       assert.equal(await wallet(notLogged, {}), "unknown: full");
+    });
+
+    scenario("nor with a record that has not seen the key's whole life", async () => {
+      for (const sent of [new SentInMemory(), new SentInMemory(sdk.OwnerKey.generate().publicKey)]) {
+        assert.equal(await wallet(notLogged, { sent }), "unknown: full");
+        assert.equal(await wallet(notLogged, { sent, newSpends: true }), "refused: full");
+      }
     });
 
     scenario("nor does the record alone", async (sent) => {
@@ -107,7 +114,7 @@ for (const carrier of CARRIERS) {
 
       scenario(`a record that otherwise ${name} gives unknown in place of refused, and blocks no spend`, async () => {
         for (const call of ["remove", "has"]) {
-          const sent = () => Object.assign(new SentInMemory(), { [call]: fault });
+          const sent = () => Object.assign(new SentInMemory(spend.owner), { [call]: fault });
           assert.equal(await wallet(notLogged, { sent: sent() }), "unknown: full");
           assert.equal(await wallet(certify, { sent: sent() }), "certified");
         }
@@ -166,7 +173,7 @@ for (const carrier of CARRIERS) {
 
 test("a stream's spends share their writes", () =>
   simulated(async () => {
-    const [sent, gateway] = [new SentInMemory(), new FakeGateway(new Chain())];
+    const [sent, gateway] = [new SentInMemory(spend.owner), new FakeGateway(new Chain())];
     gateway.onSpend = async () => notLogged;
     const { via } = connect("stream", [gateway], { sent });
     const sendAfter = (ms: number, i: number) =>

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
-import { appendFile, mkdir, mkdtemp, open, readFile, rm, stat, symlink, writeFile } from "node:fs/promises";
+import { appendFile, cp, mkdir, mkdtemp, open, readFile, rename, rm, stat, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { type TestContext, test } from "node:test";
-import { hashOf, sentInFolder } from "../src/node.js";
+import { origins } from "../src/client/record.js";
+import { hashOf, noteNewKey, OwnerKey, sentInFolder } from "../src/node.js";
 import { sleep } from "./clock.js";
 import { run } from "./network.js";
 
@@ -78,6 +79,22 @@ test("a folder that cannot be used fails, and does not say that it is empty", as
   await writeFile(file, "");
   await assert.rejects(sentInFolder(join(file, "sent")).add([entry(1)]));
   await assert.rejects(has(file, 1), { code: "ENOTDIR" });
+});
+
+test("a folder that is moved still knows its keys' births, and a copy does not", async (t) => {
+  const [folder, owner] = [await scratch(t), OwnerKey.generate().publicKey];
+  await noteNewKey(sentInFolder(folder), owner);
+  await sleep(50); // until the disk's coarse clock has moved
+  await cp(folder, `${folder}.copy`, { recursive: true, preserveTimestamps: true });
+  await rename(folder, `${folder}.moved`);
+  const origin = (path: string) => origins.get(sentInFolder(path))?.(false);
+  const knows = async (path: string) =>
+    sentInFolder(path).has([hashOf(`keelstone/birth1 ${owner} ${await origin(path)}`)]);
+  assert.deepEqual((await Promise.all([`${folder}.moved`, `${folder}.copy`, folder].map(knows))).flat(), [
+    true,
+    false,
+    false,
+  ]);
 });
 
 test("a folder keeps one round for each network", async (t) => {

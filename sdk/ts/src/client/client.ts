@@ -55,8 +55,9 @@ export interface ClientOptions {
   /** Also retries the refusals "overloaded" and "rate limited". A stream keeps to its token's rate without it. */
   readonly retryOverloaded?: boolean;
   /**
-   * The wallet's durable record of what it has sent: under Node, `sentInFolder`. With it, a spend is "refused" if its
-   * shard has not logged it and the record shows no other send. With neither this nor `newSpends`, only a forgery is.
+   * The wallet's durable record of what it has sent: under Node, `sentInFolder`. It vouches for the keys given to
+   * `noteNewKey`. A spend is "refused" if its shard has not logged it and the record shows no other send. With neither
+   * that nor `newSpends`, only a forgery is, and only a last round makes a spend "expired".
    */
   readonly sent?: Sent & Partial<RoundStore>;
   /**

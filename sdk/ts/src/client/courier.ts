@@ -84,7 +84,7 @@ export class Courier {
     let recorded: Recorded | undefined;
     try {
       clock = await this.#begin(request, options);
-      recorded = await recorder?.begin(request.stateId, clock, options.signal);
+      recorded = await recorder?.begin(request.stateId, request.spend.owner, clock, options.signal);
     } catch (error) {
       return request.withheld(options.signal?.aborted ? "it was cancelled" : messageOf(error));
     }

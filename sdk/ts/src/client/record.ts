@@ -3,7 +3,7 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Countdown, unlessAborted, within } from "../time.js";
-import { type Hash, toHex } from "../verify/bytes.js";
+import { fromHex, type Hash, hashOf, toHex } from "../verify/bytes.js";
 import { messageOf } from "./result.js";
 
 /** One request for a spend of a state. Each adds and removes only its own entry, so processes need no lock. */
@@ -23,8 +23,34 @@ export interface Sent {
   has(stateIds: readonly Hash[]): Promise<readonly boolean[]>;
 }
 
-/** What the record shows of other sends of a state. */
-export type OtherSends = "none" | "some" | "unsure";
+/** What the record shows of other sends of a state. "partial" is none, in a record that has not seen its key's birth. */
+export type OtherSends = "none" | "some" | "partial" | "unsure";
+
+/** What tells each folder from its copies, which lack its later sends. */
+export const origins = new WeakMap<Sent, (create: boolean) => Promise<string>>();
+
+/**
+ * An empty record looks the same whether nothing was sent or the wallet was restored without it. So a record vouches
+ * only for a key whose birth it has seen. That is one more entry, under a hash that no state can have.
+ */
+function birthOf(owner: string, origin = ""): Hash {
+  return hashOf(`keelstone/birth1 ${toHex(fromHex(owner))} ${origin}`);
+}
+
+/**
+ * Tells a record that a key has just been made, and will spend only with this record. Call it before the key's first
+ * spend, and never for one that is imported or restored. Without it, the record cannot show that the key has sent
+ * nothing earlier, so a refusal or an expiry that rests on that comes as "unknown".
+ *
+ * A copy of a `sentInFolder` vouches for none of the original's keys. Keep any other store out of backups, or empty it
+ * when it is restored.
+ */
+export async function noteNewKey(sent: Sent, owner: string): Promise<void> {
+  await sent.add([{ stateId: birthOf(owner, await origins.get(sent)?.(true)), call: "0".repeat(16) }]);
+}
+
+/** Forgetting an accepted request's entry errs towards "unknown". */
+const MAX_ACCEPTED = 1 << 14;
 
 /** How long a request waits for a store, unless it cannot be sent without. */
 const STORE_WAIT_MS = 2000;
@@ -121,7 +147,10 @@ function markingIfSlow(add: Add, mark: Add, patienceMs: number): Add {
 export class Recorder {
   readonly #adds: Batch<SentEntry, void>;
   readonly #removals: Batch<SentEntry, void>;
-  readonly #questions: Batch<Hash, readonly boolean[]>;
+  /** Each draws two answers: whether the state has an entry, and whether its key's birth has. */
+  readonly #questions: Batch<{ stateId: Hash; owner: string }, readonly boolean[]>;
+  /** By state, the entry of a request that ended "accepted" with no stray try. An expiry of that spend ends it too. */
+  readonly #accepted = new Map<Hash, SentEntry>();
   /** Additions have their own, so that nothing else holds a spend up. */
   readonly #adding: Lane;
   readonly #removing: Lane;
@@ -132,13 +161,16 @@ export class Recorder {
     const add = mark ? markingIfSlow(plain, mark, timeoutMs / 2) : plain;
     this.#adds = new Batch((entries) => inTime(add(entries), Math.max(timeoutMs || 0, 2 * STORE_WAIT_MS)));
     this.#removals = new Batch((entries) => sent.remove(entries));
-    this.#questions = new Batch((stateIds) => sent.has(stateIds));
+    this.#questions = new Batch(async (asked) => {
+      const origin = await origins.get(sent)?.(false);
+      return sent.has(asked.flatMap(({ stateId, owner }) => [stateId, birthOf(owner, origin)]));
+    });
     this.#adding = new Lane(this.#adds);
     this.#removing = new Lane(this.#removals, this.#questions);
   }
 
   /** Records a request that is about to be sent. If this throws, the request must not be. */
-  async begin(stateId: Hash, clock: Countdown, signal: AbortSignal | undefined): Promise<Recorded> {
+  async begin(stateId: Hash, owner: string, clock: Countdown, signal: AbortSignal | undefined): Promise<Recorded> {
     const entry = { stateId, call: toHex(randomBytes(8)) };
     const added = this.#adding.ask(this.#adds, entry);
     const remove = () => this.#removing.ask(this.#removals, entry);
@@ -147,21 +179,34 @@ export class Recorder {
       throw new Error(`the record of sends cannot be kept: ${messageOf(error)}`);
     });
     return {
+      noteAccepted: () => {
+        if (this.#accepted.size >= MAX_ACCEPTED) this.#accepted.clear();
+        this.#accepted.set(stateId, entry);
+      },
+      withdrawAccepted: () => {
+        const earlier = this.#accepted.get(stateId);
+        this.#accepted.delete(stateId);
+        if (earlier) this.#removing.ask(this.#removals, earlier).catch(() => {}); // it then stays, and shows
+      },
       withdraw: async () => {
         await ifPrompt(remove(), clock.leftMs);
       },
       withdrawAndLook: async () => {
-        const both = Promise.all([remove(), this.#removing.ask(this.#questions, stateId)]);
+        const both = Promise.all([remove(), this.#removing.ask(this.#questions, { stateId, owner })]);
         const [, [remain, at] = [[], 0]] = (await ifPrompt(both, clock.leftMs)) ?? [];
-        if (remain[at]) return "some";
-        return remain[at] === false ? "none" : "unsure";
+        if (remain[2 * at] !== false) return remain[2 * at] ? "some" : "unsure";
+        return remain[2 * at + 1] ? "none" : "partial";
       },
     };
   }
 }
 
-/** A request's entry. It stays for ever if something that the request sent may be certified. Neither call fails. */
+/** A request's entry. It stays for ever if something that the request sent may be certified. No call fails. */
 export interface Recorded {
+  /** Its spend is accepted, and no other try of it is astray. */
+  noteAccepted(): void;
+  /** The spend that such a request had accepted has expired. */
+  withdrawAccepted(): void;
   /** Nothing that it sent can be certified. */
   withdraw(): Promise<void>;
   withdrawAndLook(): Promise<OtherSends>;

@@ -35,8 +35,8 @@ export type Certified = About & StateProof & Binding & { readonly outcome: "cert
 export type Conflict = About & StateProof & Binding & { readonly outcome: "conflict" };
 
 /**
- * The state was unspent after the deadline, and five certifiers confirmed that as current. The signature still stands
- * unless it is `dead`: then the proof is from its last round or later, and shows anyone that it can never be certified.
+ * The state was unspent after the deadline, and five certifiers confirmed that as current. No try of the
+ * wallet's can still be logged. The signature still stands unless it is `dead`: then the proof is from its last round or later, and shows anyone that it can never be certified.
  */
 export type Expired = About &
   StateProof & { readonly outcome: "expired"; readonly dead: boolean; readonly proven: true };
@@ -48,7 +48,7 @@ export type Refused = About & Setback & { readonly outcome: "refused"; readonly 
 export type Unknown = About &
   Setback & {
     readonly outcome: "unknown";
-    /** The gateway says that the spend missed its deadline, but cannot prove it, as while the shard is down. */
+    /** The gateway says that the spend missed its deadline, but cannot prove it, or another try may yet be logged. */
     readonly unproven?: true;
     /** Why the last try was refused, if it was. After "unauthorized", get a new token before you send it again. */
     readonly refusal?: Refusal;

@@ -16,10 +16,17 @@ const NOT_LOGGED_FOR_MS = 1000;
 /** A deadline is ten rounds after the leader's newest, and four of those may have closed before the spend came. */
 const MIN_ROUNDS_TO_DEADLINE = 6;
 
-/** Why a refusal does not speak for the wallet's other requests. */
+/**
+ * A shard logs a spend only if its last round is this far away. Until a leader has applied a spend's deadline, a late
+ * try only joins its entry. So a last round that is nearer to that deadline bars every try.
+ */
+const DEADLINE_ROUNDS = 10;
+
+/** Why a request does not speak for the wallet's others. */
 const DOUBTS = {
-  some: "the wallet's record shows another for this state, which may have",
-  unsure: "an earlier one for the same spend may have",
+  some: "the wallet's record shows another for this state",
+  partial: "the wallet's record has not seen this key's whole life",
+  unsure: "nothing rules out an earlier one for the same spend",
 };
 
 export interface SpendTerms extends Pick<Settings, "network" | "roundMs" | "newSpends"> {
@@ -79,14 +86,39 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     return super.judge(reply, evidence, httpsRoom);
   }
 
-  /** Brings the wallet's record up to date, and reads it if that decides between "refused" and "unknown". Then call `end`. */
-  async settle({ outcome, refusal, clean }: Ending, recorded: Recorded | undefined): Promise<void> {
-    const { newSpends } = this.#terms;
-    const hasWord = newSpends || performance.now() < this.#notLoggedUntil;
+  /** Brings the wallet's record up to date, and reads it if a refusal or an expiry rests on that. Then call `end`. */
+  async settle({ outcome, refusal, clean, stray }: Ending, recorded: Recorded | undefined): Promise<void> {
+    if (outcome === "answer" && this.result?.outcome === "expired") {
+      return this.#settleExpiry(this.result.dead, stray || !this.sentOnce, recorded);
+    }
+    if (outcome === "accepted" && !stray && this.sentOnce) recorded?.noteAccepted();
+    const hasWord = this.#terms.newSpends || performance.now() < this.#notLoggedUntil;
     const copyMayRemain = !this.sentOnce && refusal && refusal !== "invalid";
     if (!clean || copyMayRemain) return;
     if (outcome !== "refused" || refusal === "invalid" || !hasWord) return recorded?.withdraw();
-    this.#otherSends = (await recorded?.withdrawAndLook()) ?? (newSpends ? "none" : "unsure");
+    this.#otherSends = await this.#look(recorded);
+  }
+
+  /**
+   * Leaves the result "expired" only if no try can still get the spend logged. Either its last round rules that out, or
+   * every try that the wallet has made of it is accounted for.
+   */
+  async #settleExpiry(dead: boolean, stray: boolean, recorded: Recorded | undefined): Promise<void> {
+    if (!stray) recorded?.withdrawAccepted();
+    if (dead || (this.spend.lastRound ?? Infinity) < this.deadline + DEADLINE_ROUNDS) {
+      if (!stray) await recorded?.withdraw();
+      return;
+    }
+    const others = stray ? undefined : await this.#look(recorded);
+    if (others === "none") return;
+    const why = others ? DOUBTS[others] : "one went unanswered, or is under way";
+    const reason = `it missed its deadline, but another try may yet get it logged, as ${why}; send it again`;
+    this.result = { ...this.#about(), outcome: "unknown", unproven: true, reason, retryAfterMs: 0 };
+  }
+
+  async #look(recorded: Recorded | undefined): Promise<OtherSends> {
+    const others = await recorded?.withdrawAndLook();
+    return this.#terms.newSpends && (others ?? "partial") === "partial" ? "none" : (others ?? "unsure");
   }
 
   /** The result of a request that never began. An earlier one for the spend may have. */

@@ -90,6 +90,8 @@ export interface Ending {
   /** The refusal that stood at the end, if any. */
   readonly refusal: Refusal | undefined;
   readonly retryAfterMs: number;
-  /** Nothing that this request sent can be certified: each send was refused, or there was none. */
+  /** Nothing that this request sent can be certified: each send was refused or has expired, or there was none. */
   readonly clean: boolean;
+  /** A try is unaccounted for, and may yet get the spend logged. After an expiry, it covers the client's other requests too. */
+  readonly stray: boolean;
 }

@@ -57,6 +57,8 @@ export abstract class Course {
 
   /** Set once a try has ended without the gateway's word that it logged nothing. */
   protected maybeLogged = false;
+  /** Set once a try has ended unaccounted for. It may get the spend logged at any later time. */
+  #stray = false;
   /** Of the first acceptance. */
   protected deadline = 0;
   /** The latest refusal, unless a try has been lost since. */
@@ -352,11 +354,15 @@ export abstract class Course {
 
   protected finish(own: Ending["outcome"], legacy: Legacy): void {
     this.closeAll();
-    const outcome = this.memory.sent.end(this.ask, legacy, this.deadline) ? "sent before" : own;
+    const maybeLogged = legacy.maybeLogged || (legacy.expired && this.#stray);
+    const deadline = legacy.expired ? Math.max(this.deadline, this.minRound) : this.deadline; // as its proof is
+    const others = this.memory.sent.end(this.ask, { ...legacy, maybeLogged, stray: this.#stray }, deadline);
+    const outcome = others && legacy.refused ? "sent before" : own;
     const refusal = own === "answer" || own === "accepted" ? undefined : this.refusal;
     this.finished = true;
-    const clean = own !== "answer" && !legacy.maybeLogged;
-    this.actions.push({ kind: "finish", outcome, refusal, retryAfterMs: this.retryAfterMs, clean });
+    const clean = (own !== "answer" || legacy.expired === true) && !maybeLogged;
+    const stray = this.#stray || others;
+    this.actions.push({ kind: "finish", outcome, refusal, retryAfterMs: this.retryAfterMs, clean, stray });
   }
 
   protected moveTo(place: number): void {
@@ -369,6 +375,7 @@ export abstract class Course {
   }
 
   protected close(t: Try): void {
+    this.#stray ||= (t.stage === "active" || t.stage === "silent") && !t.accounted && this.sendsSpend;
     t.stage = "closed";
     this.throttle(t.gateway).open--;
     this.actions.push({ kind: "close", try: t.number });

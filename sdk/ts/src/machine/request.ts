@@ -29,6 +29,9 @@ export class Machine extends Course {
   step(now: number, event: Event): void {
     if (this.finished) return;
     this.now = now;
+    const accounted = event.kind === "refused" || event.kind === "answered" || (event.kind === "lost" && event.unsent);
+    const t = accounted && this.tries[event.try];
+    if (t) t.accounted = true;
     if (this.#told && !this.confirming && event.kind !== "cancel") this.#awaitOthers(this.#told, event);
     else if ("try" in event) this.#stepTry(event);
     else if (event.kind === "missed") this.#missed();
@@ -74,7 +77,7 @@ export class Machine extends Course {
     const t = this.tries[event.try];
     if (!t || t.stage === "closed") return;
     const accepted = Boolean(this.sendsSpend && !this.deadline && event.deadline);
-    if (accepted) [this.deadline, this.maybeLogged, t.accepting] = [event.deadline ?? 0, true, true];
+    if (accepted) [this.deadline, this.maybeLogged, t.accepting, t.accounted] = [event.deadline ?? 0, true, true, true];
     if (accepted || (event.kind === "answered" && !t.accepting)) this.#noteServed(t);
     if (t.carrier === "datagram" && event.kind !== "ready" && event.kind !== "lost") this.#hearDatagram(t, event);
     switch (event.kind) {
@@ -315,7 +318,9 @@ export class Machine extends Course {
     this.memory.budget.earn(1);
     this.memory.answeredAt = this.now;
     const { finding } = answer;
-    this.finish("answer", finding === "bound" ? { boundTo: answer.payload } : { maybeLogged: finding === "unproven" });
+    if (finding === "bound") this.finish("answer", { boundTo: answer.payload });
+    else
+      this.finish("answer", { maybeLogged: finding === "unproven", expired: finding === "absent" && !!this.ask.spend });
   }
 
   /**

@@ -8,12 +8,15 @@ const SPILLED_BITS = 1 << 20;
 
 type About = Pick<Ask, "id" | "spend">;
 
-/** What a request leaves behind. An expiry leaves nothing: another request may have been accepted since its round. */
+/** What a request leaves behind. An expiry clears nothing: another request may have been accepted since its round. */
 export interface Legacy {
   /** The payload, if the state was proved spent. */
   readonly boundTo?: Hash;
   readonly maybeLogged?: boolean;
   readonly refused?: boolean;
+  readonly expired?: boolean;
+  /** Some try is unaccounted for. */
+  readonly stray?: boolean;
 }
 
 /**
@@ -26,7 +29,10 @@ export class SentSpends {
   /** Counts the requests for each state, by its ID, and for each spend, by its state ID and payload. */
   readonly #underWay = new Map<string, number>();
   /** The states that were left "accepted" or "unknown", each with its payload unless there were several. */
-  readonly #unsettled = new Map<Hash, { readonly deadline: number; readonly only: Hash | undefined }>();
+  readonly #unsettled = new Map<
+    Hash,
+    { readonly deadline: number; readonly only: Hash | undefined; readonly stray: boolean }
+  >();
   /** Has a bit set for each unsettled state that did not fit. States share bits, so none is ever cleared. */
   #spilled: Uint8Array | undefined;
   /** The state ID and payload of each, oldest first. */
@@ -48,12 +54,20 @@ export class SentSpends {
     return earlier && Math.min(earlier.deadline, spend?.lastRound ?? Infinity);
   }
 
-  /** Notes that a request has ended. For one that was refused, it reports whether another may have been logged. */
-  end({ id, spend }: About, { boundTo, maybeLogged, refused }: Legacy, deadline: number): boolean {
+  /**
+   * Notes that a request has ended. For one that was refused, it reports whether another may have been logged, and for
+   * one that expired, whether another may still be.
+   */
+  end(
+    { id, spend }: About,
+    { boundTo, maybeLogged, refused, expired, stray = false }: Legacy,
+    deadline: number,
+  ): boolean {
     if (boundTo && (spend || this.#unsettled.has(id))) this.#settle(id, boundTo);
     if (!spend) return false;
     this.#count(id, spend.payload, -1);
-    if (maybeLogged) this.#keepUnsettled(id, spend.payload, deadline);
+    if (maybeLogged) this.#keepUnsettled(id, spend.payload, deadline, stray);
+    if (expired) return this.#mayOutlive(id, spend.payload, deadline);
     return refused === true && this.#mayBeLogged(id, spend.payload);
   }
 
@@ -75,7 +89,7 @@ export class SentSpends {
     if (this.#keepsOlder) this.#older.add(oldest);
   }
 
-  #keepUnsettled(id: Hash, payload: Hash, latest: number): void {
+  #keepUnsettled(id: Hash, payload: Hash, latest: number, stray: boolean): void {
     if (this.#unsettled.size === KEPT && !this.#unsettled.has(id)) {
       this.#spilled ??= new Uint8Array(SPILLED_BITS / 8);
       for (const old of this.#unsettled.keys()) {
@@ -84,20 +98,30 @@ export class SentSpends {
       }
       this.#unsettled.clear();
     }
-    const { deadline, only } = this.#unsettled.get(id) ?? { deadline: 0, only: payload };
+    const earlier = this.#unsettled.get(id) ?? { deadline: 0, only: payload, stray };
     this.#unsettled.set(id, {
-      deadline: Math.max(deadline, latest),
-      only: only === payload ? only : undefined,
+      deadline: Math.max(earlier.deadline, latest),
+      only: earlier.only === payload ? payload : undefined,
+      stray: stray || earlier.stray,
     });
   }
 
-  #mayBeLogged(id: Hash, payload: Hash): boolean {
+  /** Whether another request for the state may get a spend certified after this deadline. */
+  #mayOutlive(id: Hash, payload: Hash, deadline: number): boolean {
+    const state = this.#unsettled.get(id);
+    return state?.stray || (state?.deadline ?? 0) > deadline || this.#isSpilled(id) || this.#underWay.has(id + payload);
+  }
+
+  #isSpilled(id: Hash): boolean {
     const [index, bit] = spilledBit(id);
-    const spilled = ((this.#spilled?.[index] ?? 0) & bit) !== 0;
+    return ((this.#spilled?.[index] ?? 0) & bit) !== 0;
+  }
+
+  #mayBeLogged(id: Hash, payload: Hash): boolean {
     const state = this.#unsettled.get(id);
     const unsettled = state !== undefined && (state.only ?? payload) === payload;
     const known = [this.#underWay, this.#certified, this.#older].some((spends) => spends.has(id + payload));
-    return spilled || unsettled || known;
+    return this.#isSpilled(id) || unsettled || known;
   }
 }
 

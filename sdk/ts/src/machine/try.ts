@@ -18,6 +18,8 @@ export interface Try {
   outstayed?: boolean;
   /** It brought the first acceptance. */
   accepting?: boolean;
+  /** It is known what became of the spend that it sent: it was accepted, answered or refused, or never left. */
+  accounted?: boolean;
   /** It is listened to with no limit. */
   kept?: boolean;
   noticed?: boolean;
