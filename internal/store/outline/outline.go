@@ -25,9 +25,9 @@ import (
 const Dir = "outline"
 
 const (
-	// defaultMinBytes is the memory of a tree of about four million leaves. A
-	// smaller one is built from its leaves in well under a second.
-	defaultMinBytes = 16 << 20
+	// defaultMinBytes is the memory of a tree of about half a million leaves. A smaller one is built
+	// from its leaves in a sixth of a core's second. At a switch, every replica on a machine does that at once.
+	defaultMinBytes = 2 << 20
 
 	minFreeBytes   = 1 << 30   // with less of the disk free, spends need it more
 	maxQueuedBytes = 128 << 20 // of patches that wait for a slow disk
