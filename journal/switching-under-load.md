@@ -96,3 +96,28 @@ Twelve of the tests' networks at once on four cores showed one more: `switch --b
 ## At 40,000 a second
 
 With the spares' gentler reads (eb3be7eb), 200M leaves and a machine dead, the three switches left 1,741, 1,368 and 1,755 ms between rounds. We had shortened the load to 80 s, and it ended before `finish` did. So that run has no clients' totals and no check of the promises. The run at 100,000 was not repeated.
+
+## What a pause on crowded cores is made of
+
+Switches of several shards on four shared cores had paused rounds for 3 to 6 s, where one shard's took 1.4 s.
+
+**The measure was too kind.** It took the gaps between rounds' dates, near the switch. A round is dated at its close, so that missed the wait for its certificate and for the gateways, and any stall while the spares loaded. The benchmark now also asks for the newest round every 25 ms, as a client. That gap was up to 0.5 s longer. It fails on either gap, and on any spend that is refused or lost.
+
+Each column is one run of four switches, with a certifier, a gateway and a replica of each shard dead. The machine was busy, and the last two columns are past these cores' capacity: `bench` ran 4 and 10 s late. Times are in ms from the last round's close, for the last node of each kind.
+
+| | 20M leaves, 8,000 a second | 10M in three shards, 12,000 a second | The same, with small outlines |
+|---|---|---|---|
+| Replicas leave | 550 to 620 | 580 to 640 | 560 to 700 |
+| Certifiers have caught up | 850 to 1,040 | 1,030 to 1,140 | 1,130 to 1,200 |
+| Trees are loaded | 920 to 1,090 | **2,540 to 3,220** | 1,160 to 1,250 |
+| Shards have leaders | 1,280 to 1,410 | 2,540 to 3,170 | 1,590 to 1,960 |
+| A sequencer has taken over | 1,450 to 1,660 | 2,630 to 3,190 | 1,360 to 1,970 |
+| The gap between closes | 1,630 to 2,140 | 2,990 to 3,660 | 1,900 to 2,740 |
+| The gap that a client saw | 1,640 to 2,200 | 3,020 to 3,840 | 2,250 to 3,030 |
+| Refused; unknown | 0; 0 | 0; 7 | 0; 24 |
+
+**Smaller trees were slower.** One of under four million leaves kept no outline, so its spare had nothing to load, and the new program hashed every leaf. That takes a core's second, which is little for one restart. But six replicas did it at once. The bound is now half a million leaves. Such shards pay the outline's writes, as larger ones do. The other way was to begin an outline only once a spare exists, but a switch would then have to wait for a whole lap of the sweep.
+
+**What is left** is half a round for the last proofs, and then about a second of questions in turn: the rollback guard's, the seats' catching up, and two elections. The seats' part takes 150 to 600 ms. From reading, first questions meet peers that have yet to start, and wait 100 or 200 ms for a repeat. Those were left, as they belong to every start, and the mark is met. Networks of a few hundred thousand leaves, where long pauses were first seen, were not played again, so something else may have held those.
+
+One more run, with 20M leaves in three shards at 12,000 a second, collapsed at its third switch. The gap was 5.3 s, a leader was replaced for lateness, and gateways refused 7% as *overloaded*. A switch leaves a second's backlog, which cores with nothing to spare never clear. The rule `denied` failed once among its 74,290 refusals. That fits `bench`'s own retries again, but the record was gone. A run that fails now keeps it, with the logs, if it has `-history-dir`.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"keelstone.example/keelstone/proof"
@@ -19,7 +20,7 @@ import (
 
 var (
 	nextProgram = flag.String("next", "bin/keelstone-next", "the `binary` that upgrade switches to")
-	historyDir  = flag.String("history-dir", "", "keep upgrade's history in this `folder`, such as /dev/shm, to spare the nodes' disk (default under -dir)")
+	historyDir  = flag.String("history-dir", "", "keep upgrade's history in this `folder`, such as /dev/shm, to spare the nodes' disk; a run that fails leaves it there, with the logs (default under -dir)")
 )
 
 func init() {
@@ -36,7 +37,7 @@ const (
 
 var switches = []string{"switch", "switch --back", "switch", "finish"}
 
-func upgrade(ctx context.Context, n *network) error {
+func upgrade(ctx context.Context, n *network) (err error) {
 	dead := append([]string{"certifier-6"}, n.nodes("aggregator-*-2")...)
 	if gateways := n.nodes("gateway"); len(gateways) > 1 {
 		dead = append(dead, gateways[len(gateways)-1])
@@ -55,7 +56,13 @@ func upgrade(ctx context.Context, n *network) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(folder)
+	defer func() {
+		if err != nil && *historyDir != "" {
+			err = errors.Join(err, n.copyLogs(folder), fmt.Errorf("the history and the nodes' logs are in %s", folder))
+		} else {
+			err = errors.Join(err, os.RemoveAll(folder))
+		}
+	}()
 	history := filepath.Join(folder, "history.jsonl")
 	subtrees := min(max(int(proof.Subtrees*recordedSpends/(float64(n.rate)*n.duration.Seconds())), 1), proof.Subtrees)
 	var longest time.Duration
@@ -80,15 +87,58 @@ func upgrade(ctx context.Context, n *network) error {
 	t.cores = fmt.Sprintf("cores bench %.1f", t.Cores) // the nodes' times ended with their processes
 	t.print(n)
 	fmt.Printf("  refusals: %v, of which the clients withheld %d\n", t.Refusals, t.Withheld)
-	fmt.Printf("  none refused or lost: %t; every gap under %s: %t\n", t.Refused+t.Expired+t.Unknown == 0, pauseMark, longest < pauseMark)
-	return n.checkPromises(ctx, history, subtrees)
+	err = n.checkPromises(ctx, history, subtrees)
+	if failed := t.Refused + t.Expired + t.Unknown; failed > 0 {
+		err = errors.Join(err, fmt.Errorf("%d spends were refused, expired or left unknown", failed))
+	}
+	if longest >= pauseMark {
+		err = errors.Join(err, fmt.Errorf("rounds were %v apart, and the mark is %v", longest, pauseMark))
+	}
+	return err
+}
+
+func (n *network) copyLogs(folder string) (err error) {
+	for _, name := range slices.Concat(n.nodes("certifier"), n.nodes("aggregator"), n.nodes("gateway")) {
+		log, errRead := os.ReadFile(n.path(name, "log"))
+		err = errors.Join(err, errRead, os.WriteFile(filepath.Join(folder, name+".log"), log, 0o644))
+	}
+	return err
+}
+
+// watchPauses returns a function that gives the longest time for which a client has seen no new round, since its last call.
+// A round is dated at its close, so the dates would miss a wait for its certificate, or for a gateway.
+func (n *network) watchPauses(ctx context.Context) func() time.Duration {
+	const askEvery = 25 * time.Millisecond
+	var mu sync.Mutex
+	var longest time.Duration
+	round, seenAt := uint64(0), time.Now()
+	go func() {
+		for sleep(ctx, askEvery) == nil {
+			go func() { // a call that meets a restart rests before it tries again, so the next must not wait for it
+				ctx, cancel := context.WithTimeout(ctx, time.Second)
+				defer cancel()
+				latest, err := n.client.Latest(ctx)
+				mu.Lock()
+				defer mu.Unlock()
+				if err == nil && latest.Round > round {
+					longest, round, seenAt = max(longest, time.Since(seenAt)), latest.Round, time.Now()
+				}
+			}()
+		}
+	}()
+	return func() time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		defer func() { longest = 0 }()
+		return max(longest, time.Since(seenAt)).Round(time.Millisecond)
+	}
 }
 
 // switchInTurn returns the longest gap between two rounds.
 func (n *network) switchInTurn(loading context.Context, absentee string, start time.Time) (longest time.Duration, err error) {
-	counted := n.watchCounters(loading)
+	counted, paused := n.watchCounters(loading), n.watchPauses(loading)
 	_ = sleep(loading, time.Until(start)+betweenSwitches)
-	fmt.Println("  before:", counted())
+	fmt.Printf("  before, a client saw rounds at most %v apart:%s\n", paused(), counted())
 	for _, command := range switches {
 		gap, err := n.switchAndTime(loading, strings.Fields(command), absentee, start)
 		if loading.Err() != nil {
@@ -96,9 +146,10 @@ func (n *network) switchInTurn(loading context.Context, absentee string, start t
 		} else if err != nil {
 			return 0, err
 		}
-		longest = max(longest, gap)
 		_ = sleep(loading, betweenSwitches)
-		fmt.Println("    counted:", counted())
+		seen := paused()
+		longest = max(longest, gap, seen)
+		fmt.Printf("    from the command until %v after it, a client saw rounds at most %v apart:%s\n", betweenSwitches, seen, counted())
 	}
 	return longest, nil
 }
@@ -126,7 +177,7 @@ func (n *network) switchAndTime(ctx context.Context, command []string, absentee 
 		}
 		last, number = round.Time, number+1
 	}
-	fmt.Printf("  %s took %s; at most %d ms between rounds, at %.0f s\n", strings.Join(command, " "), took, longest, time.UnixMilli(at).Sub(start).Seconds())
+	fmt.Printf("  %s took %s; at most %d ms between rounds' closes, at %.0f s\n", strings.Join(command, " "), took, longest, time.UnixMilli(at).Sub(start).Seconds())
 	fmt.Println("    ms from the last round's close:", n.stages(time.UnixMilli(leftAfter)))
 	return time.Duration(longest) * time.Millisecond, nil
 }

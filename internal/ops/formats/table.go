@@ -54,7 +54,7 @@ var table = []Format{
 		Number: 8,
 		Adds: []string{
 			"data: an empty file names the format",
-			"archive: packs in any bucket, and after a prune, version 2 in its label",
+			"archive: packs in any bucket, with version 2 in its label once any are relied on, first-bases and pruned.json",
 			"roster: the release, the splits that are called off, and a count of each node's forgotten keys",
 			"ballot and sequencer's record: the roster that calls splits off",
 			"certifier: the revocations of checkers' keys, in floors and in checkers.json",
