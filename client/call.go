@@ -159,7 +159,7 @@ func (c *call) isOpen(t callTry) bool { return slices.Contains(c.tries, t) }
 
 // step gives the machine an event about a try that is open, or about none.
 func (c *call) step(t callTry, e machine.Event) {
-	e.Try, e.Deadline = slices.Index(c.tries, t), c.deadline
+	e.Try, e.Deadline = slices.Index(c.tries, t), c.eventDeadline()
 	c.Step(c.client.clock(), &e)
 }
 

@@ -48,6 +48,8 @@ type request struct {
 	shard    uint16
 	position proof.Position
 	deadline uint64
+	// justAccepted is set from an answer that brings any acceptance until its event has been made.
+	justAccepted bool
 
 	// The latest refusal and its text, the latest other failure, and the latest answer that failed verification.
 	refusal          pb.Refusal
@@ -139,7 +141,16 @@ func (s *shared) disproves(r *request, refusal Refusal) bool {
 	return refusal == Invalid && r.spend.Verify(s.network.ID) == nil || refusal == TooLate && r.spend.LastRound == 0
 }
 
+// eventDeadline returns the Deadline for the next event, which is zero unless its own answer brought an acceptance.
+func (r *request) eventDeadline() (deadline uint64) {
+	if r.justAccepted {
+		deadline, r.justAccepted = r.deadline, false
+	}
+	return deadline
+}
+
 func (r *request) noteAcceptance(a *pb.Acceptance) {
+	r.justAccepted = a.GetDeadline() != 0
 	if a.GetDeadline() != 0 && r.deadline == 0 && !r.looksUp() {
 		r.shard, r.position, r.deadline = uint16(a.Shard), proof.Position{Term: a.Term, Index: a.Index}, a.Deadline
 	}

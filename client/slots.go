@@ -206,7 +206,7 @@ func (s *Stream) take(l *link, a *pb.StreamAnswer, evidence evidence) error {
 	evidence.nonce = nonce
 	wasAccepted := p.deadline != 0
 	e, err := s.client.judge(&p.request, l.gateway, a, evidence, &s.result)
-	e.Deadline = p.deadline
+	e.Deadline = p.eventDeadline()
 	s.mu.Lock()
 	s.now = s.client.clock()
 	s.step(p, try, &e)

@@ -16,7 +16,7 @@
 | *Unknown* after any lost try of this call | [Tried before](bugs/other-try-revives-an-expired-spend.md#a-try-that-was-lost). It misses earlier calls |
 | **Account for every try, or use a last round that the caller signed** | Chosen. Nothing on the wire changes, and no clock is read |
 
-A try is accounted for by a refusal, an answer or the first acceptance. The client's memory covers earlier calls, and the record earlier runs. A clean expiry removes its entry, and that of the `Submit` before it, so a spend can expire twice.
+A try is accounted for by a refusal, an answer or an acceptance. At first only the request's first acceptance counted. An end-to-end test then heard *unknown* of an ordinary expiry: its rounds were held past a try's time limit, and the next try was accepted too. Over HTTPS, which brings no early acceptance, a second try that outlasts its limit is still stray. The client's memory covers earlier calls, and the record earlier runs. A clean expiry removes its entry, and that of the `Submit` before it, so a spend can expire twice.
 
 I had expected repeated datagrams to spoil this, as a spend that waits ten rounds always repeats. They do not: a gateway passes a Request on once, and takes none 5 s after its stamp.
 

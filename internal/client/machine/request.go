@@ -165,7 +165,7 @@ func (r *Request) TimesOutAt() Time { return max(r.giveUp, r.began+r.ask.Timeout
 
 // Step takes one event.
 func (r *Request) Step(now Time, e *Event) {
-	if (e.Kind == Refused || e.Kind == Answered || e.Kind == Lost && e.Unsent) && e.Try < len(r.tries) {
+	if (e.Deadline != 0 || e.Kind == Refused || e.Kind == Answered || e.Kind == Lost && e.Unsent) && e.Try < len(r.tries) {
 		r.tries[e.Try].accounted = true
 	}
 	switch {
@@ -235,7 +235,7 @@ func (r *Request) stepTry(now Time, e *Event) {
 	i, t := e.Try, &r.tries[e.Try]
 	accepted := r.deadline == 0 && e.Deadline != 0 && !r.looksUp()
 	if accepted {
-		r.deadline, r.maybeLogged, t.accepting, t.accounted = e.Deadline, true, true, true
+		r.deadline, r.maybeLogged, t.accepting = e.Deadline, true, true
 	}
 	if accepted || e.Kind == Answered && !t.accepting {
 		r.noteServed(now, t)

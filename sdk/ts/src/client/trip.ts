@@ -148,7 +148,9 @@ export class Trip {
       // After "inconclusive", a stream would stay with this gateway.
       else event = carrier === "stream" ? { kind: "lost", unsent: false } : { kind: "inconclusive", retryAfterMs: 0 };
     }
-    this.#step({ ...event, try: number, deadline: request.deadline });
+    const acceptance =
+      news.kind === "reply" ? news.reply.acceptance : news.kind === "notice" ? news.acceptance : undefined;
+    this.#step({ ...event, try: number, deadline: acceptance?.deadline ? request.deadline : 0 });
   }
 
   async #evidence(reply: Reply, gateway: Gateway, signal: AbortSignal): Promise<Evidence | undefined> {

@@ -29,15 +29,19 @@ export class Machine extends Course {
   step(now: number, event: Event): void {
     if (this.finished) return;
     this.now = now;
-    const accounted = event.kind === "refused" || event.kind === "answered" || (event.kind === "lost" && event.unsent);
-    const t = accounted && this.tries[event.try];
-    if (t) t.accounted = true;
+    if ("try" in event) this.#account(event);
     if (this.#told && !this.confirming && event.kind !== "cancel") this.#awaitOthers(this.#told, event);
     else if ("try" in event) this.#stepTry(event);
     else if (event.kind === "missed") this.#missed();
     else if (event.kind === "cancel") this.stop();
     else if (now >= this.giveUpAt) this.#timeOut();
     else this.#tick();
+  }
+
+  #account(event: TryEvent): void {
+    const t = this.tries[event.try];
+    const answered = event.kind === "refused" || event.kind === "answered";
+    if (t && (event.deadline || answered || (event.kind === "lost" && event.unsent))) t.accounted = true;
   }
 
   #missed(): void {
@@ -77,7 +81,7 @@ export class Machine extends Course {
     const t = this.tries[event.try];
     if (!t || t.stage === "closed") return;
     const accepted = Boolean(this.sendsSpend && !this.deadline && event.deadline);
-    if (accepted) [this.deadline, this.maybeLogged, t.accepting, t.accounted] = [event.deadline ?? 0, true, true, true];
+    if (accepted) [this.deadline, this.maybeLogged, t.accepting] = [event.deadline ?? 0, true, true];
     if (accepted || (event.kind === "answered" && !t.accepting)) this.#noteServed(t);
     if (t.carrier === "datagram" && event.kind !== "ready" && event.kind !== "lost") this.#hearDatagram(t, event);
     switch (event.kind) {
