@@ -66,7 +66,7 @@ func TestEveryMixOfSeatsWaitsOrKeepsTheLock(t *testing.T) {
 	r := newRig(t, Config{Standing: own})
 	p, first := r.pipeline()
 	lock, claim := &r.commitOf(p).Prepared, fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 1, 0, 0)
-	records := fence.Export{{Claim: claim, Mark: fence.SignMark(r.Network.ID, r.Keys[shard1], claim, 7)}}
+	records := fence.Export{{Claim: claim, Mark: fence.SignMark(r.Network.ID, r.Keys[shard1], claim, 7, proof.Hash{1})}}
 	forgot := 0
 	for _, self := range []seatKind{seatMissed, seatDoubtful, seatHidden} {
 		for _, peers := range mixes(roster.Seats-1, seatHolds) {

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
 )
 
 // wipedRig has certifier 0 back on an empty disk, where it counts on so many peers, from seat 1. The rest are out of
@@ -87,7 +88,7 @@ func TestAWipedSeatConfirmsNothingUntilItLocksANewRound(t *testing.T) {
 
 func (r *rig) marked() fence.Export {
 	claim := fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 1, 0, 0)
-	return fence.Export{{Claim: claim, Mark: fence.SignMark(r.Network.ID, r.Keys[shard1], claim, 7)}}
+	return fence.Export{{Claim: claim, Mark: fence.SignMark(r.Network.ID, r.Keys[shard1], claim, 7, proof.Hash{1})}}
 }
 
 func TestAWipedSeatGoesOnAskingUntilFiveIntactPeersHaveAnswered(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
@@ -96,16 +97,31 @@ func (n *network) forgeAndDie(forge forgery) (spends []proof.Spend, first []*req
 	liar := n.leader(1)
 	followers := roster.Except(n.Roster.Replicas(1), liar)
 	victim, marked := followers[0].Name, n.replica(liar).log.Marked()
-	n.Hook = func(p *simloop.Packet) { p.Drop = p.From.Name == liar && p.To.Name == victim }
+	var link proof.Hash // of the victim's last entry
+	n.Hook = func(p *simloop.Packet) {
+		p.Drop = p.From.Name == liar && p.To.Name == victim
+		if a, is := p.Message.(*shardlog.Append); is && a.After == marked.Index && p.From.Name == liar {
+			link = a.Previous
+		}
+	}
 	spends = n.freshIn(1, 10)
 	first = n.submit(spends...)
 	n.await("they are accepted", first, accepted)
 	from, _ := n.Roster.Node(liar)
 	for _, m := range forge(n, n.replica(liar), marked) {
+		if a, is := m.(*shardlog.Append); is {
+			link = linkTo(link, a)
+		}
 		n.replica(victim).Handle(from, m)
 	}
 	n.Node(liar).Kill()
 	return spends, first
+}
+
+// linkTo makes a forged append follow a link, and returns its entry's.
+func linkTo(previous proof.Hash, a *shardlog.Append) proof.Hash {
+	a.Previous = previous
+	return wal.Entry{Position: proof.Position{Term: a.EntryTerm, Index: a.After + 1}, Data: a.Data}.LinkedTo(previous).Link
 }
 
 // outlastForgery requires that the shard goes on, and loses nothing.

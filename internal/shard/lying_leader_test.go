@@ -21,8 +21,8 @@ import (
 	"keelstone.example/keelstone/test/known"
 )
 
-// A leader that lies is outside the fault model. It can stop its shard, and lose spends that were
-// only accepted. These tests require what must hold even so: no state is rebound, and the shard can be recovered.
+// A leader that lies is outside the fault model, and can stop its shard. These tests require what must hold even so:
+// what earlier terms accepted is kept, no state is rebound, and the shard can be recovered.
 
 // grantTerm has a replica of shard 1 claim a term, as any can, and returns the heartbeat that shows its grants.
 func (n *network) grantTerm(liar *Replica, term uint64) *shardlog.Signal {
@@ -36,24 +36,26 @@ func (n *network) grantTerm(liar *Replica, term uint64) *shardlog.Signal {
 		p.Drop = p.From.Name == self.Name && strings.HasPrefix(p.To.Name, "aggregator-1-")
 	}
 	candidacy.Ask()
-	end := proof.Position{Term: term}
+	end := func(fence.Grant) bool { return true }
 	n.until("it is granted", func() bool { return candidacy.Mandate(end) != nil })
 	return &shardlog.Signal{Type: pb.MsgHeartbeat, Term: term, Mandate: candidacy.Mandate(end)}
 }
 
-// The liar passes its entry off as one of an earlier leader's.
-func TestALeaderThatInventsAnEntryRebindsNothing(t *testing.T) {
-	t.Parallel()
-	recoverFromForgery(t, func(n *network, liar *Replica, marked proof.Position) []any {
-		term := marked.Term + 2
-		return []any{
-			n.grantTerm(liar, term),
-			&shardlog.Append{Term: term, AfterTerm: marked.Term, After: marked.Index, EntryTerm: marked.Term + 1, Mark: marked.Index + 1},
-		}
-	})
+// inventedEntry is passed off as one of an earlier leader's.
+func inventedEntry(n *network, liar *Replica, marked proof.Position) []any {
+	term := marked.Term + 2
+	return []any{
+		n.grantTerm(liar, term),
+		&shardlog.Append{Term: term, AfterTerm: marked.Term, After: marked.Index, EntryTerm: marked.Term + 1, Mark: marked.Index + 1},
+	}
 }
 
-// emptiedEntries have their true positions, and so agree with every mark and grant. But their spends are left out.
+func TestALeaderThatInventsAnEntryRebindsNothing(t *testing.T) {
+	t.Parallel()
+	recoverFromForgery(t, inventedEntry)
+}
+
+// emptiedEntries have their true positions. But their spends are left out.
 func emptiedEntries(n *network, liar *Replica, marked proof.Position) []any {
 	term, end := marked.Term+2, liar.log.Marked().Index
 	forged := []any{n.grantTerm(liar, term)}
@@ -68,8 +70,14 @@ func TestALeaderThatEmptiesAFollowersEntriesRebindsNothing(t *testing.T) {
 	recoverFromForgery(t, emptiedEntries)
 }
 
-func TestOpenALeaderThatLiesLosesNoAcceptedSpend(t *testing.T) {
-	known.Skip(t)
+func TestALeaderThatForgesAnEarlierTermsEntriesStopsNothing(t *testing.T) {
+	t.Parallel()
+	outlastForgery(t, inventedEntry)
+	outlastForgery(t, emptiedEntries)
+}
+
+func TestALeaderThatLiesLosesNoAcceptedSpend(t *testing.T) {
+	t.Parallel()
 	n := newArchivedNetwork(t)
 	n.forgeAndDie(emptiedEntries)
 	n.Hook = nil
@@ -87,12 +95,16 @@ func TestALeaderThatStartsItsTermAtTwoPlacesRebindsNothing(t *testing.T) {
 	n := newArchivedNetwork(t)
 	victim := n.replica(n.follower(1))
 	var heartbeat *shardlog.Signal
+	links := map[uint64]proof.Hash{}
 	n.Hook = func(p *simloop.Packet) {
 		if !strings.HasPrefix(p.From.Name, "aggregator-1-") {
 			return
 		}
 		if s, is := p.Message.(*shardlog.Signal); is && s.Type == pb.MsgHeartbeat {
 			heartbeat = s
+		}
+		if a, is := p.Message.(*shardlog.Append); is {
+			links[a.After] = a.Previous
 		}
 		toSequencer := strings.HasPrefix(p.To.Name, "aggregator-0-") // a round with the true entries would mend the victim
 		p.Drop = toSequencer || p.To.Name == victim.env.Name
@@ -107,10 +119,14 @@ func TestALeaderThatStartsItsTermAtTwoPlacesRebindsNothing(t *testing.T) {
 	liar, _ := n.Roster.Node(n.leader(1))
 	held, end := victim.log.Marked(), n.replica(liar.Name).log.Marked()
 	victim.Handle(liar, heartbeat)
-	for after := held.Index; after < end.Index; after++ {
-		victim.Handle(liar, &shardlog.Append{Term: end.Term, AfterTerm: held.Term, After: after, EntryTerm: held.Term})
+	for after, link := held.Index, links[held.Index]; after <= end.Index; after++ {
+		forged := &shardlog.Append{Term: end.Term, AfterTerm: held.Term, After: after, EntryTerm: held.Term}
+		if after == end.Index {
+			forged.EntryTerm, forged.Mark = end.Term, end.Index+1
+		}
+		link = linkTo(link, forged)
+		victim.Handle(liar, forged)
 	}
-	victim.Handle(liar, &shardlog.Append{Term: end.Term, AfterTerm: held.Term, After: end.Index, EntryTerm: end.Term, Mark: end.Index + 1})
 	n.Node(liar.Name).Kill()
 	n.Hook = nil
 	n.requireRecovery()
@@ -193,4 +209,16 @@ func (n *network) recoverShard(shard uint16) {
 		replica.Restart()
 	}
 	n.until("every shard takes spends", n.open)
+}
+
+// No grant covers a term's own entries, and the seats do not check that one mark leads to the next.
+func TestOpenALeaderThatForgesItsOwnTermsEntriesLosesNoAcceptedSpend(t *testing.T) {
+	known.Skip(t)
+	outlastForgery(t, func(_ *network, liar *Replica, marked proof.Position) (forged []any) {
+		end := liar.log.Marked().Index
+		for after := marked.Index; after < end; after++ {
+			forged = append(forged, &shardlog.Append{Term: marked.Term, AfterTerm: marked.Term, After: after, EntryTerm: marked.Term, Mark: end})
+		}
+		return forged
+	})
 }

@@ -18,6 +18,8 @@ lacked a certifier of the mandate stopped following, which was [a new bug](follo
 
 ## Still open
 
+**The running hash has since been built.** [Its entry](../marks-bind-the-entries.md#what-remains) says what is open now. The rest of this section is how things stood before.
+
 The fix leaves a liar one more step: it must be granted a term, as any replica can be. It can then pass an invented entry off as an earlier leader's, to a
 follower that lacks the true one, with the same harm. `TestOpenALiarThatLeadsCannotMakeAFollowerRefuseTheTrueLog` shows that, so the attempt has failed to close the issue.
 These further steps were worked out on paper:

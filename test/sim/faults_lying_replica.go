@@ -47,12 +47,12 @@ func (r *run) markFalsely() {
 		flaw := oneOf(r.Rand(), "old-acks", "own-acks", "spoiled-signature")
 		r.injected("false-mark-"+flaw, m)
 		claim := fence.SignClaim(r.Network.ID, m.Key, m.id.Shard, seen.Claim.Term+r.Rand().Uint64N(2), uint8(m.id.Index), 0)
-		lie := &fence.Note{Claim: claim, Mark: fence.SignMark(r.Network.ID, m.Key, claim, seen.Mark.Index+1000), Acks: seen.Acks}
+		lie := &fence.Note{Claim: claim, Mark: fence.SignMark(r.Network.ID, m.Key, claim, seen.Mark.Index+1000, seen.Mark.Link), Acks: seen.Acks}
 		switch flaw {
 		case "own-acks":
 			lie.Acks = nil
 			for replica := range uint8(3) {
-				lie.Acks = append(lie.Acks, fence.SignAck(r.Network.ID, m.Key, m.id.Shard, replica, lie.Mark.Position()))
+				lie.Acks = append(lie.Acks, fence.SignAck(r.Network.ID, m.Key, m.id.Shard, replica, lie.Mark.Position(), lie.Mark.Link))
 			}
 		case "spoiled-signature":
 			lie.Mark.Index = seen.Mark.Index

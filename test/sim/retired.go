@@ -39,7 +39,7 @@ func (p *replayer) forgeAsReplica(old retiredKey) {
 	ceiling := uint64(p.m.life.Now().UnixMilli())
 	term := oneOf(p.rng, last.Term, 1+p.rng.Uint64N(last.Term+1), ceiling, farFrom(p.rng, last.Term), farFrom(p.rng, last.Term))
 	claim := fence.SignClaim(r.Network.ID, old.key, old.id.Shard, term, uint8(old.id.Index), p.rng.Uint64())
-	mark := fence.SignMark(r.Network.ID, old.key, claim, farFrom(p.rng, last.Index))
+	mark := fence.SignMark(r.Network.ID, old.key, claim, farFrom(p.rng, last.Index), proof.Hash{1})
 	p.loot.forged.note(p.rng, reflect.ValueOf(fence.Export{{Claim: claim, Mark: mark}}))
 	term = oneOf(p.rng, term, r.offers.newest.Ballot.Term, farFrom(p.rng, r.offers.newest.Ballot.Term))
 	epoch := ballot.CurrentEpoch(r.Network, r.rounds.verifier.Handovers())

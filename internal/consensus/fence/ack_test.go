@@ -1,17 +1,27 @@
 package fence
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
+)
 
 func TestOneReplicaCannotMarkWhatNoOtherHolds(t *testing.T) {
 	for name, forge := range map[string]func(*committee, *Note){
 		"alone":            func(_ *committee, n *Note) { n.Acks = nil },
 		"its own ack":      func(c *committee, n *Note) { n.Acks[0] = c.ack(n.Claim, 0, 9) },
 		"an earlier entry": func(c *committee, n *Note) { n.Acks[0] = c.ack(n.Claim, 1, 8) },
-		"an earlier term":  func(c *committee, n *Note) { n.Acks[0] = c.ack(c.claim(2, 0, 1), 1, 9) },
-		"another shard's":  func(c *committee, n *Note) { n.Acks[0] = c.ack(Claim{Shard: 1, Term: 3}, 1, 9) },
-		"a raised index":   func(_ *committee, n *Note) { n.Acks[0].Index++ },
-		"a former key":     func(c *committee, _ *Note) { c.move(1) },
-		"a spoiled mark":   func(_ *committee, n *Note) { n.Mark.Signature[0]++ },
+		"a later entry":    func(c *committee, n *Note) { n.Acks[0] = c.ack(n.Claim, 1, 10) },
+		"other data": func(c *committee, n *Note) {
+			n.Mark = SignMark(c.Network.ID, c.Keys[n.Claim.Owner()], n.Claim, 9, proof.Hash{2})
+		},
+		"an earlier term": func(c *committee, n *Note) { n.Acks[0] = c.ack(c.claim(2, 0, 1), 1, 9) },
+		"another shard's": func(c *committee, n *Note) { n.Acks[0] = c.ack(Claim{Shard: 1, Term: 3}, 1, 9) },
+		"a raised index":  func(_ *committee, n *Note) { n.Acks[0].Index++ },
+		"a former key":    func(c *committee, _ *Note) { c.move(1) },
+		"a spoiled mark":  func(_ *committee, n *Note) { n.Mark.Signature[0]++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCommittee(t, 2)
@@ -29,7 +39,23 @@ func TestAMovedFollowersAckSpoilsNoMarkThatAnotherBearsOut(t *testing.T) {
 	c := newCommittee(t, 1)
 	claim := c.claim(3, 0, 1)
 	note := c.note(claim, 9)
-	note.Acks = append(note.Acks, c.ack(claim, 2, 11))
+	note.Acks = append(note.Acks, c.ack(claim, 2, 9))
 	c.move(1)
 	c.want(claim, note, &Noted{Term: 3, Index: 9})
+}
+
+// The leader's disk is behind its follower's, whose acknowledgements each cover several entries.
+func TestAMarkIsOfTheLastCommittedEntryThatAFollowerHasNamed(t *testing.T) {
+	c := newCommittee(t, 1)
+	claim := c.claim(3, 0, 1)
+	marker := NewMarker(c.Node(claim.Owner()).Env, claim, new(Vectors))
+	c.hear = func(from roster.Node, m any) { marker.Add(from, m.(*Noted)) }
+	marker.Acknowledge(c.ack(claim, 1, 9))
+	marker.Acknowledge(c.ack(claim, 2, 5))
+	for _, step := range []struct{ committed, marked uint64 }{{4, 0}, {8, 5}, {9, 9}} {
+		marker.Commit(step.committed, proof.Hash{1})
+		if c.Run(time.Second); marker.Marked() != step.marked {
+			t.Fatalf("with entry %d committed, %d is marked", step.committed, marker.Marked())
+		}
+	}
 }

@@ -47,7 +47,7 @@ func (c *Candidacy) Ask() {
 func (c *Candidacy) Add(from roster.Node, m *Granted) {
 	seat := from.Index
 	awaited := m.Claim == c.claim && seat == int(m.Grant.Seat) && (c.grants[seat] == nil || c.stamps.outdated(seat) && m.Sent > c.stamps[seat].asked)
-	if !awaited || m.Grant.Mark != m.Mark.Position() {
+	if !awaited || m.Grant.Mark != m.Mark.Position() || m.Grant.Link != m.Mark.Link {
 		return
 	}
 	network, nodes := c.env.Network.ID, c.env.Roster()
@@ -96,9 +96,9 @@ func (c *Candidacy) Needed() (proof.Position, bool) {
 	return marks[proof.Quorum-1], true
 }
 
-// Mandate returns the right of a log that ends at last to lead, or nil if it has none yet.
-func (c *Candidacy) Mandate(last proof.Position) *Mandate {
-	seats := c.stamps.Quorum(func(seat int) bool { return c.grants[seat] != nil && c.grants[seat].Mark.Compare(last) <= 0 })
+// Mandate returns the right to lead on five grants whose marks a log covers, or nil if it has none yet. It asks once of each grant.
+func (c *Candidacy) Mandate(covers func(Grant) bool) *Mandate {
+	seats := c.stamps.Quorum(func(seat int) bool { return c.grants[seat] != nil && covers(*c.grants[seat]) })
 	if seats == nil {
 		return nil
 	}

@@ -54,11 +54,11 @@ func (c *committee) claim(term uint64, replica uint8, nonce uint64) Claim {
 }
 
 func (c *committee) note(claim Claim, index uint64) *Note {
-	return &Note{Claim: claim, Mark: SignMark(c.Network.ID, c.Keys[claim.Owner()], claim, index), Acks: []Ack{c.ack(claim, (claim.Replica+1)%3, index)}}
+	return &Note{Claim: claim, Mark: SignMark(c.Network.ID, c.Keys[claim.Owner()], claim, index, proof.Hash{1}), Acks: []Ack{c.ack(claim, (claim.Replica+1)%3, index)}}
 }
 
 func (c *committee) ack(claim Claim, replica uint8, index uint64) Ack {
-	return SignAck(c.Network.ID, c.Keys[Signer(claim.Shard, replica)], claim.Shard, replica, proof.Position{Term: claim.Term, Index: index})
+	return SignAck(c.Network.ID, c.Keys[Signer(claim.Shard, replica)], claim.Shard, replica, proof.Position{Term: claim.Term, Index: index}, proof.Hash{1})
 }
 
 // call sends m to a seat, and returns its answer, or nil, the moment it arrives.
@@ -165,6 +165,10 @@ func TestMergeTakesOnlyWhatReplicasSigned(t *testing.T) {
 	}
 }
 
+func reaching(last proof.Position) func(Grant) bool {
+	return func(g Grant) bool { return g.Mark.Compare(last) <= 0 }
+}
+
 func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 	c := newCommittee(t, 1)
 	old, claim := c.claim(1, 1, 1), c.claim(2, 0, 1)
@@ -182,10 +186,10 @@ func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 	c.Run(time.Second)
 
 	enough, short := proof.Position{Term: 1, Index: 6}, proof.Position{Term: 1, Index: 5}
-	if need, _ := candidacy.Needed(); need != enough || candidacy.Mandate(short) != nil || candidacy.Mandate(proof.Position{Term: 2, Index: 1}) == nil {
+	if need, _ := candidacy.Needed(); need != enough || candidacy.Mandate(reaching(short)) != nil || candidacy.Mandate(reaching(proof.Position{Term: 2, Index: 1})) == nil {
 		t.Fatalf("needs %v", need)
 	}
-	mandate := candidacy.Mandate(enough)
+	mandate := candidacy.Mandate(reaching(enough))
 	if err := mandate.Verify(c.Network.ID, c.Roster, enough); err != nil || mandate.Verify(c.Network.ID, c.Roster, short) == nil {
 		t.Fatalf("a mandate must hold for exactly the logs that reach its marks: %v", err)
 	}
@@ -193,6 +197,7 @@ func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 		"four grants":   func(t *Mandate) { t.Grants = t.Grants[1:] },
 		"a seat twice":  func(t *Mandate) { t.Grants[1] = t.Grants[0] },
 		"a lower mark":  func(t *Mandate) { t.Grants[4].Mark.Index-- },
+		"another link":  func(t *Mandate) { t.Grants[4].Link[0]++ },
 		"another claim": func(t *Mandate) { t.Claim = c.claim(2, 0, 2) },
 		"no such seat":  func(t *Mandate) { t.Grants[4].Seat = 200 },
 	} {
@@ -217,9 +222,9 @@ func TestMarksAreGroupedAndNeedFive(t *testing.T) {
 	}
 	c.seat(0).Crash()
 	c.seat(1).Crash()
-	marker.Acknowledge(c.ack(claim, 1, 5001))
 	for index := range uint64(5000) {
-		marker.Commit(index + 1)
+		marker.Acknowledge(c.ack(claim, 1, index+1))
+		marker.Commit(index+1, proof.Hash{1})
 		c.Run(200 * time.Microsecond)
 	}
 	c.Run(100 * time.Millisecond)
@@ -227,7 +232,8 @@ func TestMarksAreGroupedAndNeedFive(t *testing.T) {
 		t.Fatalf("marked %d with %d notes in a second", marker.Marked(), notes)
 	}
 	c.seat(2).Crash()
-	marker.Commit(5001)
+	marker.Acknowledge(c.ack(claim, 1, 5001))
+	marker.Commit(5001, proof.Hash{1})
 	for range 40 {
 		marker.Tick()
 		c.Run(50 * time.Millisecond)
@@ -287,7 +293,7 @@ func TestALiarsLowAnswerIsNoFirstMark(t *testing.T) {
 	c := newCommittee(t, 1)
 	claim := c.claim(2, 0, 1)
 	marker, seats := NewMarker(c.Node(claim.Owner()).Env, claim, new(Vectors)), c.Roster.Certifiers()
-	marker.Commit(37)
+	marker.Commit(37, proof.Hash{1})
 	for _, honest := range seats[:4] {
 		marker.Add(honest, &Noted{Term: 2, Index: 37})
 	}

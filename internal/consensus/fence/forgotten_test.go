@@ -34,13 +34,13 @@ func forBothQuorums(t *testing.T, test func(*testing.T, *asker)) {
 		if leads {
 			m := NewMarker(env, claim, vectors)
 			m.Acknowledge(c.ack(claim, 1, 7))
-			a.ask, a.hasFive = func() { m.Commit(7); m.Tick() }, func() bool { return m.Marked() == 7 }
+			a.ask, a.hasFive = func() { m.Commit(7, proof.Hash{1}); m.Tick() }, func() bool { return m.Marked() == 7 }
 			c.hear = func(from roster.Node, n any) { m.Add(from, n.(*Noted)) }
 			t.Run("notes", func(t *testing.T) { test(t, a) })
 			continue
 		}
 		candidacy := NewCandidacy(env, claim, vectors)
-		a.ask, a.hasFive = candidacy.Ask, func() bool { return candidacy.Mandate(proof.Position{}) != nil }
+		a.ask, a.hasFive = candidacy.Ask, func() bool { return candidacy.Mandate(reaching(proof.Position{})) != nil }
 		c.hear = func(from roster.Node, g any) { candidacy.Add(from, g.(*Granted)) }
 		t.Run("grants", func(t *testing.T) { test(t, a) })
 	}

@@ -32,6 +32,7 @@ type Marker struct {
 	vectors   *Vectors
 	spacing   time.Duration
 	committed uint64
+	link      proof.Hash    // of that entry
 	first     uint64        // the index of the term's first mark
 	mark      Mark          // the last one signed
 	sent      time.Duration // when it was last sent
@@ -43,7 +44,7 @@ type Marker struct {
 	sentDues Dues
 	blindAt  time.Duration // when a mark last went with no dues
 
-	acks [roster.MaxReplicas]Ack // the highest of each follower
+	acks []Ack // from the last mark on, by index and replica
 
 	marked   uint64
 	repeated uint64 // the last index that was sent again for five notes that did not count together
@@ -81,20 +82,44 @@ func (m *Marker) Claim() Claim { return m.claim }
 
 // Acknowledge keeps a follower's Ack for the certifiers, and reports whether it is genuine.
 func (m *Marker) Acknowledge(a Ack) bool {
-	held := &m.acks[a.Replica]
-	if a != *held && !a.valid(m.env.Network.ID, m.env.Roster(), m.claim) {
+	i, held := slices.BinarySearchFunc(m.acks, a, func(a, b Ack) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Replica, b.Replica))
+	})
+	switch {
+	case held && m.acks[i] == a:
+	case !a.valid(m.env.Network.ID, m.env.Roster(), m.claim):
 		return false
-	}
-	if a.Index >= held.Index {
-		*held = a
+	case held:
+		m.acks[i] = a
+	case a.Index >= m.mark.Index:
+		m.acks = slices.Insert(m.acks, i, a)
 	}
 	return true
 }
 
+// acksFrom returns the place of the first Ack of an index or a later one.
+func (m *Marker) acksFrom(index uint64) int {
+	i, _ := slices.BinarySearchFunc(m.acks, index, func(a Ack, index uint64) int { return cmp.Compare(a.Index, index) })
+	return i
+}
+
+// markable returns the last committed entry that a follower has acknowledged by name. A lone replica has no Acks, and needs none.
+func (m *Marker) markable() (index uint64, link proof.Hash) {
+	switch next := m.acksFrom(m.committed + 1); {
+	case len(m.acks) == 0:
+		return m.committed, m.link
+	case next > 0:
+		return m.acks[next-1].Index, m.acks[next-1].Link
+	}
+	return m.mark.Index, m.mark.Link
+}
+
 // Commit asks for a mark at index, which is of the leader's own term and synced on a majority.
-func (m *Marker) Commit(index uint64) {
-	m.committed = max(m.committed, index)
-	if m.stopped || m.scheduled || m.committed == m.mark.Index {
+func (m *Marker) Commit(index uint64, link proof.Hash) {
+	if index > m.committed {
+		m.committed, m.link = index, link
+	}
+	if index, link = m.markable(); m.stopped || m.scheduled || index == m.mark.Index {
 		return
 	}
 	now := m.env.Elapsed()
@@ -102,13 +127,13 @@ func (m *Marker) Commit(index uint64) {
 		m.scheduled = true
 		m.env.After(wait, func() {
 			m.scheduled = false
-			m.Commit(m.committed)
+			m.Commit(m.committed, m.link)
 		})
 		return
 	}
 	m.booked = max(m.booked, now) + m.spacing
-	m.mark = SignMark(m.env.Network.ID, m.env.Key, m.claim, m.committed)
-	m.first = cmp.Or(m.first, m.committed)
+	m.mark = SignMark(m.env.Network.ID, m.env.Key, m.claim, index, link)
+	m.first, m.acks = cmp.Or(m.first, index), m.acks[m.acksFrom(index):]
 	m.send()
 }
 
@@ -127,7 +152,7 @@ func (m *Marker) Tick() {
 
 func (m *Marker) send() {
 	m.sent = m.env.Elapsed()
-	acks := slices.DeleteFunc(slices.Clone(m.acks[:]), func(a Ack) bool { return a.Index < m.mark.Index })
+	acks := slices.Clone(m.acks[:m.acksFrom(m.mark.Index+1)])
 	note := &Note{Claim: m.claim, Mark: m.mark, Acks: acks, Sent: m.sent}
 	if m.dues != nil {
 		m.sentDues = m.dues(m.mark.Index)

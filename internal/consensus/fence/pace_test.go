@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/proof"
 )
 
 func TestAVotersMarksDoNotGrowWithTheShards(t *testing.T) {
@@ -14,7 +15,7 @@ func TestAVotersMarksDoNotGrowWithTheShards(t *testing.T) {
 		w.AddStub(roster.CertifierName(0), func(roster.Node, any) { marks++ })
 		m := NewMarker(w.AddStub(roster.AggregatorName(0, 0), nil).Env, Claim{Term: 1}, new(Vectors))
 		for index := range uint64(1000) {
-			m.Commit(index + 1)
+			m.Commit(index+1, proof.Hash{1})
 			w.Run(time.Millisecond)
 		}
 		if marks < want || marks > want+markBurst {

@@ -12,10 +12,11 @@ import (
 
 // The registry's file is a disk.Cell holding a version byte and an Export in CBOR.
 const (
-	recordsFile    = "fence"
-	recordsVersion = 1
-	maxRecordSize  = 184
-	recordsSize    = 4 + roster.MaxShards*maxRecordSize
+	recordsFile     = "fence"
+	recordsVersion  = 2
+	unlinkedVersion = 1 // its marks have no link
+	maxRecordSize   = 218
+	recordsSize     = 4 + roster.MaxShards*maxRecordSize
 )
 
 func openRecords(env loop.Env) (*disk.Cell, Export, error) {
@@ -49,8 +50,8 @@ func parseRecords(value []byte) (Export, error) {
 	if len(value) == 0 {
 		return nil, nil
 	}
-	var records Export
-	if err := wire.Unpack(recordsVersion, value, &records); err != nil {
+	records, err := unpackRecords(value)
+	if err != nil {
 		return nil, err
 	}
 	for i := 1; i < len(records); i++ {
@@ -59,6 +60,28 @@ func parseRecords(value []byte) (Export, error) {
 		}
 	}
 	return records, nil
+}
+
+func unpackRecords(value []byte) (records Export, err error) {
+	if value[0] != unlinkedVersion {
+		err = wire.Unpack(recordsVersion, value, &records)
+		return records, err
+	}
+	var unlinked []struct {
+		_     struct{} `cbor:",toarray"`
+		Claim Claim
+		Mark  struct {
+			_           struct{} `cbor:",toarray"`
+			Term, Index uint64
+			Replica     uint8
+			Signature   Signature
+		}
+	}
+	err = wire.Unpack(unlinkedVersion, value, &unlinked)
+	for _, r := range unlinked {
+		records = append(records, Record{Claim: r.Claim, Mark: Mark{Term: r.Mark.Term, Index: r.Mark.Index, Replica: r.Mark.Replica, Signature: r.Mark.Signature}})
+	}
+	return records, err
 }
 
 func encodeRecords(records Export) []byte { return wire.Pack(recordsVersion, records) }

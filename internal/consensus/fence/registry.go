@@ -183,7 +183,7 @@ func (r *Registry) grant(c Claim, sent time.Duration) any {
 	r.put(Record{Claim: c, Mark: r.record(c.Shard).Mark})
 	r.noteUp(c.Shard)
 	self, _ := r.env.Roster().Node(r.env.Name)
-	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position()}
+	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position(), Link: rec.Mark.Link}
 	g.Signature = sign(r.env.Key, g.message(r.env.Network.ID, c))
 	return &Granted{Claim: c, Grant: g, Mark: rec.Mark, Sent: sent, Vector: r.vector}
 }

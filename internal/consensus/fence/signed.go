@@ -30,6 +30,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/signing"
@@ -39,9 +40,11 @@ import (
 // Domain tags of the four signed statements. Each ends in its format version.
 const (
 	claimTag = "keelstone/claim/1"
-	markTag  = "keelstone/mark/1"
-	ackTag   = "keelstone/ack/1"
-	grantTag = "keelstone/grant/1"
+	markTag  = "keelstone/mark/2"
+	ackTag   = "keelstone/ack/2"
+	grantTag = "keelstone/grant/2"
+
+	unlinkedMarkTag = "keelstone/mark/1"
 )
 
 // Signature is an Ed25519 signature.
@@ -98,11 +101,13 @@ type Mark struct {
 	Index     uint64
 	Replica   uint8
 	Signature Signature
+	// Link is the entry's, and so binds the data of all before it. It is zero in a mark that an earlier release stored.
+	Link proof.Hash
 }
 
-// SignMark returns the mark of an index by the owner of claim, who holds key.
-func SignMark(network proof.Hash, key ed25519.PrivateKey, claim Claim, index uint64) Mark {
-	m := Mark{Term: claim.Term, Index: index, Replica: claim.Replica}
+// SignMark returns the mark of an entry by the owner of claim, who holds key.
+func SignMark(network proof.Hash, key ed25519.PrivateKey, claim Claim, index uint64, link proof.Hash) Mark {
+	m := Mark{Term: claim.Term, Index: index, Replica: claim.Replica, Link: link}
 	m.Signature = sign(key, m.message(network, claim.Shard))
 	return m
 }
@@ -125,7 +130,10 @@ func (m Mark) current(network proof.Hash, r *roster.Roster, shard uint16) bool {
 }
 
 func (m Mark) message(network proof.Hash, shard uint16) []byte {
-	return statement(markTag, network, shard, m.Replica, m.Term, m.Index)
+	if m.Link.IsZero() {
+		return statement(unlinkedMarkTag, network, shard, m.Replica, m.Term, m.Index)
+	}
+	return append(statement(markTag, network, shard, m.Replica, m.Term, m.Index), m.Link[:]...)
 }
 
 // Grant is a certifier's signed consent to a claim, with the highest mark that it held.
@@ -133,13 +141,14 @@ type Grant struct {
 	_         struct{} `cbor:",toarray"`
 	Seat      uint8
 	Mark      proof.Position
+	Link      proof.Hash // of that mark
 	Signature Signature
 }
 
 func (g Grant) message(network proof.Hash, c Claim) []byte {
 	b := append(c.message(grantTag, network), g.Seat)
 	b = binary.BigEndian.AppendUint64(b, g.Mark.Term)
-	return binary.BigEndian.AppendUint64(b, g.Mark.Index)
+	return append(binary.BigEndian.AppendUint64(b, g.Mark.Index), g.Link[:]...)
 }
 
 func (g Grant) valid(network proof.Hash, r *roster.Roster, c Claim) bool {
@@ -186,6 +195,13 @@ func (t *Mandate) Attested(network proof.Hash, r *roster.Roster) bool {
 	return t.signers(network, r, signedNowBy) >= vouchers || t.Granted(network, r)
 }
 
+// Verified returns the mandate with only the grants that a present or a former key signed.
+func (t *Mandate) Verified(network proof.Hash, r *roster.Roster) Mandate {
+	return Mandate{t.Claim, slices.DeleteFunc(slices.Clone(t.Grants), func(g Grant) bool {
+		return !signedBy(r, roster.CertifierName(int(g.Seat)), g.message(network, t.Claim), g.Signature)
+	})}
+}
+
 // signers counts the grants that verify. It is zero unless they are of five different seats.
 func (t *Mandate) signers(network proof.Hash, r *roster.Roster, signed func(*roster.Roster, string, []byte, Signature) bool) (count int) {
 	for i, g := range t.Grants {
@@ -200,7 +216,7 @@ func (t *Mandate) signers(network proof.Hash, r *roster.Roster, signed func(*ros
 }
 
 func statement(tag string, network proof.Hash, shard uint16, replica uint8, term, value uint64) []byte {
-	b := append(make([]byte, 0, 96), tag...)
+	b := append(make([]byte, 0, 128), tag...)
 	b = append(b, network[:]...)
 	b = append(binary.BigEndian.AppendUint16(b, shard), replica)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, term), value)

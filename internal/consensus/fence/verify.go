@@ -114,7 +114,9 @@ func borneOut(network proof.Hash, nodes *roster.Roster, notes []*Note) (genuine 
 }
 
 // coveredBy reports whether an Ack, if it is genuine, bears out the mark.
-func (n *Note) coveredBy(a Ack) bool { return a.Replica != n.Claim.Replica && a.Index >= n.Mark.Index }
+func (n *Note) coveredBy(a Ack) bool {
+	return a.Replica != n.Claim.Replica && a.Index == n.Mark.Index && a.Link == n.Mark.Link
+}
 
 // statements is a batch of replicas' signatures.
 type statements []sigcheck.Signed

@@ -11,6 +11,7 @@ import (
 // signedAck is the last acknowledgement that this replica signed. An idle follower repeats it.
 type signedAck struct {
 	at        proof.Position
+	link      proof.Hash
 	signature *fence.Signature
 }
 
@@ -21,17 +22,19 @@ func (l *Log) signAck(s *Signal) *fence.Signature {
 	if s.Reject || !l.wal.Contains(at) {
 		return nil
 	}
-	if l.signed.at != at {
-		ack := fence.SignAck(l.env.Network.ID, l.env.Key, l.config.Shard, uint8(l.self), at)
-		l.signed = signedAck{at, &ack.Signature}
+	if link := l.wal.Link(at.Index); l.signed.at != at || l.signed.link != link {
+		ack := fence.SignAck(l.env.Network.ID, l.env.Key, l.config.Shard, uint8(l.self), at, link)
+		l.signed = signedAck{at, link, &ack.Signature}
 	}
 	return l.signed.signature
 }
 
-// takeAck reports whether a follower's acknowledgement is signed, or need not be.
+// takeAck reports whether a follower's acknowledgement is signed, or need not be. One
+// that has copied a tree cannot name the link of its cut, which is marked already.
 func (l *Log) takeAck(peer int, s *Signal) bool {
 	if !l.wal.Contains(proof.Position{Term: s.Term, Index: s.Index}) {
 		return true
 	}
-	return s.Ack != nil && l.leading.marker.Acknowledge(fence.Ack{Replica: uint8(peer), Index: s.Index, Signature: *s.Ack})
+	signed := s.Ack != nil && l.leading.marker.Acknowledge(fence.Ack{Replica: uint8(peer), Index: s.Index, Link: l.wal.Link(s.Index), Signature: *s.Ack})
+	return signed || s.Index <= l.Marked().Index
 }

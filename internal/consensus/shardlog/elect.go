@@ -201,6 +201,7 @@ func (l *Log) giveUp(c *campaign) {
 	}
 	if c.candidacy != nil && c.mandate == nil && !c.contested {
 		wait = restTime
+		l.giveWayToMark(c.candidacy)
 		if need, ok := c.candidacy.Needed(); ok && need.Compare(l.wal.Last()) > 0 {
 			l.fellShort(need)
 		}
@@ -265,13 +266,14 @@ func (l *Log) tryMandate(c *campaign) {
 		l.campaignAfter(l.jittered(asideTime))
 		return
 	}
-	mandate := c.candidacy.Mandate(l.wal.Last())
+	mandate := l.mandateFrom(c.candidacy)
 	if mandate == nil {
 		if need, five := c.candidacy.Needed(); five && need.Compare(l.wal.Last()) > 0 {
 			c.deadline = min(c.deadline, l.env.Elapsed()+graceTime)
 		}
 		return
 	}
+	l.linkBase(mandate)
 	l.repair.short = proof.Position{}
 	l.noteLaterTerm()
 	// Told to take over, a follower enters the next term at once.

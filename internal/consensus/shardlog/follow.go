@@ -118,7 +118,7 @@ func (l *Log) onVote(peer int, s *Signal, m *pb.Message) {
 		l.env.Log.Warn("ignoring a request for votes", "from", l.names[peer], "error", err)
 		return
 	}
-	l.mandates[peer] = s.Term
+	l.mandates[peer] = *t
 	if s.Term > l.wal.Term() {
 		l.campaignAfter(l.jittered(asideTime))
 	}

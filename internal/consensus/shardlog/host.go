@@ -32,7 +32,7 @@ func (l *Log) ProposeAided(data, aid []byte) (proof.Position, bool) {
 	if err := l.node.Propose(nil); err != nil {
 		return proof.Position{}, false
 	}
-	l.incoming = wal.Entry{Position: p, Data: data, Sum: disk.Checksum(0, data)}
+	l.incoming = wal.Entry{Position: p, Data: data, Sum: disk.Checksum(0, data)}.LinkedTo(l.wal.Link(p.Index - 1))
 	l.leading.proposed = append(l.leading.proposed, proposal{p.Index, l.env.Elapsed(), aid})
 	l.drain()
 	l.startJobs()
@@ -70,12 +70,21 @@ func (l *Log) Read(after, upTo uint64) ([]Entry, error) {
 // the log holds it, it is readable without hearing from a leader.
 func (l *Log) NoteCertified(cut proof.Position) {
 	l.certifiedTerm = max(l.certifiedTerm, cut.Term)
-	l.NoteMarked(cut)
+	if l.wal.Contains(cut) {
+		l.certifiedIndex = max(l.certifiedIndex, cut.Index)
+	}
+	l.markHeld(cut)
 }
 
-// NoteMarked takes word that a position is marked, from a round or from the leader. It
-// does nothing unless the log holds that position, and so the same entries before it.
+// NoteMarked takes the leader's word that a position is marked. It does nothing
+// unless the log holds that position, and enough of the marks in that leader's grants.
 func (l *Log) NoteMarked(p proof.Position) {
+	if l.leader != nobody && l.trusts(l.leader) {
+		l.markHeld(p)
+	}
+}
+
+func (l *Log) markHeld(p proof.Position) {
 	if p.Index > l.Marked().Index && l.wal.Contains(p) {
 		l.mark(p.Index)
 		l.settleLater()

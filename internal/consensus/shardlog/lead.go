@@ -111,7 +111,7 @@ func (l *Log) tickLeader() {
 // that is overdue holds the marks still, or they could pass its successor's log.
 func (l *Log) requestMark() {
 	if p, _ := l.wal.At(l.commit); p.Term == l.Claim().Term && !l.leading.checking && !l.yieldOverdue() {
-		l.leading.marker.Commit(l.commit)
+		l.leading.marker.Commit(l.commit, l.wal.Link(l.commit))
 	}
 }
 

@@ -14,6 +14,6 @@ func (l *Log) markFalsely() {
 	}
 	network := l.env.Network.ID
 	claim := fence.SignClaim(network, l.env.Key, l.config.Shard, l.takenTerm()+1, uint8(l.self), l.nonce+1)
-	mark := fence.SignMark(network, l.env.Key, claim, l.wal.Last().Index+1000)
+	mark := fence.SignMark(network, l.env.Key, claim, l.wal.Last().Index+1000, l.wal.Link(l.wal.Last().Index))
 	loop.Broadcast(l.env, l.env.Roster().Certifiers(), &fence.Note{Claim: claim, Mark: mark})
 }

@@ -9,7 +9,7 @@
 //   - Outside a leader, Raft's commit index is never above the mark. Heartbeats
 //     carry none, appends carry the mark, and a leader that steps down is given
 //     a new Raft node.
-//   - A peer's entry is stored only once the host has vetted it.
+//   - A peer's entry is stored only once the host has vetted it, and only if it agrees with the marks in its leader's grants.
 //   - An entry is acknowledged only once it is synced, and its data is passed
 //     on only if it matches the checksum that its leader gave it.
 //
@@ -20,7 +20,7 @@
 //
 //	the host's side  host.go (calls in), tell.go (calls out), confirm.go
 //	election         elect.go, terms.go, mandates.go, members.go
-//	replication      lead.go, outbox.go, follow.go, vet.go, acks.go
+//	replication      lead.go, outbox.go, follow.go, vet.go, links.go, acks.go
 //	disk and repair  disk.go, repair.go, unmarked.go
 //	driving Raft     raft.go, storage.go
 //
@@ -121,13 +121,14 @@ type Log struct {
 
 	tickedAt, lateness time.Duration
 
-	wal           *wal.Log
-	readable      atomic.Uint64  // the marked index, for Read
-	hostCut       proof.Position // the host's tree is synced up to here
-	hold          uint64         // see Hold
-	withheld      proof.Position // Raft is shown no entry up to here: see doWithout
-	hostLacks     atomic.Uint64  // the index of the last entry that the host could not read
-	certifiedTerm uint64         // of the newest certified cut, which the log may not hold
+	wal            *wal.Log
+	readable       atomic.Uint64  // the marked index, for Read
+	hostCut        proof.Position // the host's tree is synced up to here
+	hold           uint64         // see Hold
+	withheld       proof.Position // Raft is shown no entry up to here: see doWithout
+	hostLacks      atomic.Uint64  // the index of the last entry that the host could not read
+	certifiedTerm  uint64         // of the newest certified cut, which the log may not hold
+	certifiedIndex uint64         // of the newest that it holds
 
 	node     *raft.RawNode
 	leader   int        // its replica number, or nobody

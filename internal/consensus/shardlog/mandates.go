@@ -6,16 +6,17 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/fence"
 )
 
 // Raft follows whoever speaks as a leader. So a replica takes a leader's messages only from a peer
 // that has shown its mandate for that term. The request for votes carries it, and so does each
 // heartbeat, for a follower that missed the election or has been restarted since.
 
-// mandates is the last term that each peer has shown to be its own.
-type mandates [roster.MaxReplicas]uint64
+// mandates has the last that each peer has shown, without the grants that this replica cannot verify.
+type mandates [roster.MaxReplicas]fence.Mandate
 
-func (l *Log) mandated(peer int, term uint64) bool { return l.mandates[peer] == term }
+func (l *Log) mandated(peer int, term uint64) bool { return l.mandates[peer].Claim.Term == term }
 
 // authorised reports whether a signal is one that any peer may send, or its sender owns the term.
 func (l *Log) authorised(peer int, s *Signal) bool {
@@ -25,7 +26,7 @@ func (l *Log) authorised(peer int, s *Signal) bool {
 	t := s.Mandate
 	shown := t != nil && t.Claim.Term == s.Term && t.Claim.Owner() == l.names[peer]
 	if shown && !l.mandated(peer, s.Term) && t.Attested(l.env.Network.ID, l.rosterWithCommittee()) {
-		l.mandates[peer] = s.Term
+		l.mandates[peer] = t.Verified(l.env.Network.ID, l.rosterWithCommittee())
 	}
 	return l.mandated(peer, s.Term)
 }

@@ -14,7 +14,7 @@ import (
 // takeAsMandated has every replica believe that a term is from's, so that a test's messages get as far as Raft.
 func (s *shard) takeAsMandated(from *replica, term uint64) {
 	for _, r := range s.replicas {
-		r.log.mandates[from.log.self] = term
+		r.log.mandates[from.log.self] = fence.Mandate{Claim: fence.Claim{Term: term}, Grants: make([]fence.Grant, proof.Quorum)}
 	}
 }
 

@@ -28,13 +28,15 @@ type Signal struct {
 // Append carries the leader's mark and at most one entry, so that the entry's
 // data is never copied into a larger message.
 type Append struct {
-	Term      uint64 `cbor:"1,keyasint"`
-	AfterTerm uint64 `cbor:"2,keyasint"` // the position that the follower must hold
-	After     uint64 `cbor:"3,keyasint"`
-	Mark      uint64 `cbor:"4,keyasint"`
-	EntryTerm uint64 `cbor:"5,keyasint"` // zero if there is no entry
-	Sum       uint32 `cbor:"6,keyasint"`
-	Aid       []byte `cbor:"7,keyasint,omitempty"` // see ProposeAided
+	Term      uint64     `cbor:"1,keyasint"`
+	AfterTerm uint64     `cbor:"2,keyasint"` // the position that the follower must hold
+	After     uint64     `cbor:"3,keyasint"`
+	Mark      uint64     `cbor:"4,keyasint"`
+	EntryTerm uint64     `cbor:"5,keyasint"` // zero if there is no entry
+	Sum       uint32     `cbor:"6,keyasint"`
+	Aid       []byte     `cbor:"7,keyasint,omitempty"` // see ProposeAided
+	Previous  proof.Hash `cbor:"8,keyasint,omitzero"`  // the link of After: see links.go
+	Unlinked  bool       `cbor:"9,keyasint,omitempty"` // the entry is an earlier release's
 	wire.Bulk
 }
 

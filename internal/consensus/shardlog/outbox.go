@@ -92,8 +92,12 @@ func (l *Log) readRun(peer int, r run) {
 
 func (l *Log) sendAppend(peer int, after uint64, e wal.Entry) {
 	if previous, ok := l.wal.At(after); ok {
+		if e.Index == 0 {
+			e.Previous = l.wal.Link(after)
+		}
 		l.env.Send(l.names[peer], &Append{
 			Term: l.wal.Term(), AfterTerm: previous.Term, After: after, Mark: l.Marked().Index,
+			Previous: e.Previous, Unlinked: e.Index > 0 && e.Link.IsZero(),
 			EntryTerm: e.Term, Sum: e.Sum, Aid: l.aidFor(peer, e.Index), Bulk: wire.Bulk{Data: e.Data},
 		})
 	}

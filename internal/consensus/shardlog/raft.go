@@ -94,7 +94,7 @@ func (l *Log) store(p proof.Position) {
 	case l.incoming.Position == p:
 		l.wal.Append(l.incoming)
 	case l.incoming.Index == 0 && l.election.won(p.Term):
-		l.wal.Append(wal.Entry{Position: p})
+		l.wal.Append(wal.Entry{Position: p}.LinkedTo(l.wal.Link(p.Index - 1)))
 	default:
 		panic(fmt.Sprintf("shardlog: Raft took entry %v, which was not on offer", p))
 	}
@@ -178,7 +178,7 @@ func (l *Log) onSignal(peer int, s *Signal) {
 			l.deliver(m)
 		}
 	case pb.MsgSnap:
-		l.onSnapshot(s, m)
+		l.onSnapshot(peer, s, m)
 	case pb.MsgPreVote:
 		l.onPreVote(peer, s, m)
 	case pb.MsgPreVoteResp:
@@ -200,14 +200,26 @@ func (l *Log) onAppend(peer int, a *Append) {
 	if !possibleTerms || !possibleIndex {
 		return
 	}
+	var e wal.Entry
 	if a.EntryTerm != 0 {
-		e := wal.Entry{Position: proof.Position{Term: a.EntryTerm, Index: a.After + 1}, Data: a.Data, Sum: a.Sum}
-		if e.Term < a.AfterTerm || e.Term > a.Term || !l.canStore(e) {
+		e = wal.Entry{Position: proof.Position{Term: a.EntryTerm, Index: a.After + 1}, Data: a.Data, Sum: a.Sum}
+		unlinkable := e.Term < a.Term && a.Previous.IsZero()
+		if e.Term < a.AfterTerm || e.Term > a.Term || a.Unlinked && !unlinkable || !l.canStore(e) {
 			return
 		}
-		l.incoming = e
+		if !a.Unlinked {
+			e = e.LinkedTo(a.Previous)
+		}
 	}
-	l.fromLeader(a.message(peer, l.self), a.Mark)
+	if a.Term >= l.wal.Term() && (!l.mandated(peer, a.Term) || !l.linksUp(peer, a, e)) {
+		return
+	}
+	m := a.message(peer, l.self)
+	if !l.trusts(peer) {
+		m.Commit = nil
+	}
+	l.incoming = e
+	l.fromLeader(m, a.Mark)
 }
 
 // canStore reports whether Raft may be offered e. One that contradicts the
@@ -221,10 +233,12 @@ func (l *Log) canStore(e wal.Entry) bool {
 
 // onSnapshot hears that the leader's log starts after s. Raft is told only if
 // this log reaches that far, so it never restores anything itself.
-func (l *Log) onSnapshot(s *Signal, m *pb.Message) {
+func (l *Log) onSnapshot(peer int, s *Signal, m *pb.Message) {
 	if base := s.position(); base.Index <= l.wal.Base().Index || l.wal.Contains(base) {
-		m.Snapshot = l.storage().snapshotAt(base)
-		l.deliver(m)
+		if base.Index <= l.Marked().Index || l.trusts(peer) { // Raft takes it for marked
+			m.Snapshot = l.storage().snapshotAt(base)
+			l.deliver(m)
+		}
 	} else {
 		l.wal.GiveUpHidden()
 		l.behind(base)

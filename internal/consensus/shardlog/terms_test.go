@@ -92,7 +92,7 @@ func TestAShardGetsPastAFormerKeysRealClaim(t *testing.T) {
 // The former key really led the term, so no rule about terms could tell this mark from a true one.
 func TestAFormerKeysInflatedMarkLosesNothing(t *testing.T) {
 	s, a, b, c := settled(t)
-	mark := fence.SignMark(s.Network.ID, a.Key, a.log.Claim(), 1<<60)
+	mark := fence.SignMark(s.Network.ID, a.Key, a.log.Claim(), 1<<60, proof.Hash{1})
 	record := fence.Record{Claim: a.log.Claim(), Mark: mark}
 	s.plant(s.certifiers[0], record)
 	s.certifiers[5].Crash()
@@ -112,7 +112,9 @@ func (s *shard) plant(n *simloop.Node, record fence.Record) {
 	n.Disk = disk.NewMem()
 	cell, _, err := disk.OpenCellOrReset(n.Disk, "fence", recordsSize, s.must)
 	s.must(err)
-	s.must(errors.Join(cell.Store(wire.Pack(1, fence.Export{record})), cell.Close()))
+	m := record.Mark
+	stored := [][]any{{record.Claim, []any{m.Term, m.Index, m.Replica, m.Signature}}}
+	s.must(errors.Join(cell.Store(wire.Pack(1, stored)), cell.Close()))
 	n.Restart()
 }
 
@@ -167,7 +169,7 @@ func TestAShardThatStoredTheLastTermResumes(t *testing.T) {
 	term := a.term
 	record := fence.Record{
 		Claim: fence.SignClaim(s.Network.ID, a.Key, 0, math.MaxUint64, 0, 1),
-		Mark:  fence.SignMark(s.Network.ID, a.Key, a.log.Claim(), e.Index),
+		Mark:  fence.SignMark(s.Network.ID, a.Key, a.log.Claim(), e.Index, proof.Hash{}),
 	}
 	s.storeTerm(a, math.MaxUint64)
 	s.storeTerm(b, math.MaxUint64-1)
@@ -204,7 +206,7 @@ func TestAShardPastTheCeilingCarriesOn(t *testing.T) {
 			a, cut := s.replicas[0], proof.Position{Term: term, Index: 1}
 			claim := fence.SignClaim(s.Network.ID, a.Key, 0, term, 0, 1)
 			for _, n := range s.certifiers {
-				s.plant(n, fence.Record{Claim: claim, Mark: fence.SignMark(s.Network.ID, a.Key, claim, 1)})
+				s.plant(n, fence.Record{Claim: claim, Mark: fence.SignMark(s.Network.ID, a.Key, claim, 1, proof.Hash{})})
 			}
 			s.truth = []Entry{{Position: cut}}
 			for _, r := range s.replicas {

@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/proof"
 )
@@ -12,7 +13,7 @@ func (l *Log) neverMarked(p proof.Position) bool {
 	if s == nil || p.Index <= max(s.marker.Requested(), l.Marked().Index) {
 		return false
 	}
-	return s.candidacy.Mandate(proof.Position{Term: p.Term, Index: p.Index - 1}) != nil
+	return s.candidacy.Mandate(func(g fence.Grant) bool { return g.Mark.Compare(p) < 0 }) != nil
 }
 
 // awaitGrants keeps a lone replica's damaged entry, which may be marked. The five grants that elected it may include

@@ -57,6 +57,11 @@ type arrival struct {
 
 func (v *vetting) banned(peer int) bool { return v.env.Elapsed() < v.peers[peer].bannedUntil }
 
+func (v *vetting) ban(peer int, why error) {
+	v.peers[peer].bannedUntil = v.env.Elapsed() + banTime
+	v.accuse(peer, why)
+}
+
 // add calls take if the host approves of the data, in the order in which the peer's messages came.
 func (v *vetting) add(peer int, data, aid []byte, take func()) {
 	if v.vetter == nil {
@@ -90,8 +95,7 @@ func (v *vetting) advance(peer int) {
 		switch {
 		case v.banned(peer):
 		case a.verdict != nil:
-			q.bannedUntil = v.env.Elapsed() + banTime
-			v.accuse(peer, a.verdict)
+			v.ban(peer, a.verdict)
 		case len(a.data) == 0 || !v.vetter.Premature(a.data):
 			a.take()
 		}

@@ -7,6 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/proof"
 )
 
 func follower(w *simloop.World, shard uint16, leader uint8) roster.Node {
@@ -16,8 +17,8 @@ func follower(w *simloop.World, shard uint16, leader uint8) roster.Node {
 
 // Note returns the mark of an index by the owner of a claim, with a follower's ack.
 func Note(w *simloop.World, claim fence.Claim, index uint64) *fence.Note {
-	mark, f := fence.SignMark(w.Network.ID, w.Keys[claim.Owner()], claim, index), follower(w, claim.Shard, claim.Replica)
-	ack := fence.SignAck(w.Network.ID, w.Keys[f.Name], claim.Shard, uint8(f.Index), mark.Position())
+	mark, f := fence.SignMark(w.Network.ID, w.Keys[claim.Owner()], claim, index, proof.Hash{1}), follower(w, claim.Shard, claim.Replica)
+	ack := fence.SignAck(w.Network.ID, w.Keys[f.Name], claim.Shard, uint8(f.Index), mark.Position(), proof.Hash{1})
 	return &fence.Note{Claim: claim, Mark: mark, Acks: []fence.Ack{ack}}
 }
 

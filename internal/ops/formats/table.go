@@ -54,6 +54,7 @@ var table = []Format{
 		Number: 8,
 		Adds: []string{
 			"data: an empty file names the format",
+			"log and certifier: version 2 of the log's records and state, and of the marks, with a running hash",
 			"archive: packs in any bucket, with version 2 in its label once any are relied on, first-bases and pruned.json",
 			"roster: the release, the splits that are called off, and a count of each node's forgotten keys",
 			"ballot and sequencer's record: the roster that calls splits off",

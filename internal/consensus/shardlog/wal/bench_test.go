@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"fmt"
 	"math"
 	"strconv"
 	"sync"
@@ -18,7 +19,7 @@ func BenchmarkRestart(b *testing.B) {
 	must(b, err)
 	data := make([]byte, size)
 	for i := range uint64(entries) {
-		l.Append(Entry{proof.Position{Term: 1, Index: i + 1}, data, disk.Checksum(0, data)})
+		l.Append(Entry{Position: proof.Position{Term: 1, Index: i + 1}, Data: data, Sum: disk.Checksum(0, data)})
 		if i%16 == 15 {
 			must(b, settle(l))
 		}
@@ -70,6 +71,20 @@ func BenchmarkBatch(b *testing.B) {
 				l.Trim(l.Last().Index, 0, 0)
 			}
 			must(b, l.Close())
+		})
+	}
+}
+
+// BenchmarkLink hashes entries of one spend, of a busy shard's usual batch, and of the largest size.
+func BenchmarkLink(b *testing.B) {
+	for _, size := range []int{160, 64 << 10, MaxEntry} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			e := Entry{Data: make([]byte, size)}
+			b.SetBytes(int64(size))
+			b.ReportAllocs()
+			for b.Loop() {
+				e = e.LinkedTo(e.Link)
+			}
 		})
 	}
 }

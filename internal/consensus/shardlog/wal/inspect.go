@@ -29,11 +29,11 @@ func Inspect(frozen disk.FS, report disk.Report) (base, last uint64, err error) 
 		if _, err := load([]record{*r}); err != nil {
 			report(r.segment.name, fmt.Errorf("entry %d: %w", r.Index, err))
 		}
-		var copies [dataOffset]byte
-		if _, err := r.segment.file.ReadAt(copies[:], r.offset); err != nil {
+		copies := make([]byte, r.dataOffset())
+		if _, err := r.segment.file.ReadAt(copies, r.offset); err != nil {
 			return 0, 0, err
 		}
-		if !bytes.Equal(copies[:headerSlot], copies[headerSlot:]) {
+		if !bytes.Equal(copies[:r.slot()], copies[r.slot():]) {
 			report(r.segment.name, fmt.Errorf("entry %d: one of the two copies of its header is bad", r.Index))
 		}
 	}

@@ -32,8 +32,7 @@ func openLog(fs disk.FS, options Options, frozen bool) (*Log, error) {
 		return nil, err
 	}
 	l.state = state
-	l.term, l.base, err = parseState(value)
-	if err == nil {
+	if err = l.parseState(value); err == nil {
 		l.savedBase = l.base.Index
 		err = l.recover()
 	}
@@ -142,6 +141,9 @@ func (l *Log) bridge(headless, next *record) {
 		return
 	}
 	headless.header = header{Position: lost, previousTerm: before.Term, marked: min(l.marked, before.Index)}
+	if headless.link = next.previous; !headless.link.IsZero() {
+		headless.previous = l.Link(before.Index)
+	}
 	headless.segment.highest = max(headless.segment.highest, headless.Index)
 	l.link(headless)
 }

@@ -109,10 +109,10 @@ func load(records []record) (int, error) {
 	}
 	for i := range records {
 		r := &records[i]
-		start := int(r.offset-first.offset) + dataOffset
+		start := int(r.offset-first.offset) + r.dataOffset()
 		end := start + int(r.size)
 		if r.headless || n < end || disk.Checksum(0, buf[start:end]) != r.sum {
-			if r.headless && r.unreadable || disk.HasUnreadable(buf[start-dataOffset:][:r.stored()]) {
+			if r.headless && r.unreadable || disk.HasUnreadable(buf[start-r.dataOffset():][:r.stored()]) {
 				return i, errUnreadable
 			}
 			return i, disk.ErrCorrupt
@@ -172,6 +172,14 @@ func (l *Log) Mend(p proof.Position, data []byte) bool {
 	r := l.record(p.Index)
 	onlyOnDisk := r != nil && r.Position == p && r.data == nil
 	wanted := onlyOnDisk && slices.Contains(l.damaged, r)
+	if wanted && !r.link.IsZero() { // a peer that lies could match the checksum
+		links := func(previous proof.Hash) bool {
+			return Entry{Position: p, Data: data}.LinkedTo(previous).Link == r.link
+		}
+		if wanted = links(r.previous); !wanted && r.headless && links(proof.Hash{}) { // its leader lacked the link before it
+			wanted, r.previous = true, proof.Hash{}
+		}
+	}
 	if wanted && r.headless { // the peer has checked its copy, and a position names one entry
 		r.size, r.sum, r.headless, data = uint32(len(data)), disk.Checksum(0, data), false, append([]byte{}, data...)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
 )
 
 // Nothing in the segments says whether the last batch was synced, so damage to it looks like a torn
@@ -15,8 +16,9 @@ import (
 // It is written after the sync and is not synced itself, so after a power cut it may be behind
 // or missing. It is never ahead. The batches that it does not cover have copiesFile.
 const (
-	syncedFile = "synced"
-	noteSize   = dataOffset + disk.RecordHeader + 2*8 // the header as in a segment, then a record of salt and offset
+	syncedFile  = "synced"
+	placeOffset = 2 * headerSlot
+	noteSize    = placeOffset + disk.RecordHeader + 2*8 // the header as in a segment, without its links, then a record of salt and offset
 )
 
 // note is what syncedFile says.
@@ -42,7 +44,7 @@ func (l *Log) openNote() error {
 	if _, err := file.ReadAt(b, 0); err != nil && !errors.Is(err, io.EOF) && !disk.IsMediaError(err) {
 		return err
 	}
-	place, _, err := disk.ReadRecord(b[dataOffset:])
+	place, _, err := disk.ReadRecord(b[placeOffset:])
 	if err == nil && len(place) == 2*8 {
 		salt := binary.BigEndian.Uint64(place)
 		if h, ok := parseHeader(b, salt); ok {
@@ -58,7 +60,8 @@ func (l *Log) noteSynced(h header, s *segment, offset int64) {
 		return
 	}
 	place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.salt), uint64(offset))
-	b := make([]byte, dataOffset, disk.Align)
+	b := make([]byte, placeOffset, disk.Align)
+	h.link = proof.Hash{}
 	h.put(b, s.salt, nil)
 	b = disk.AppendRecord(b, place)
 	// A whole block is written without being read first, and replaces a bad sector. If that fails, the note stays behind.

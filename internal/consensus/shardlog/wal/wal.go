@@ -42,6 +42,8 @@ type Entry struct {
 	proof.Position
 	Data []byte
 	Sum  uint32 // disk.Checksum of Data, made once by the leader that proposed it
+	// Link is a hash of the entry and of Previous, the link of the one before. Both are zero in an entry of an earlier release.
+	Previous, Link proof.Hash
 }
 
 // Options sizes a log.
@@ -77,9 +79,10 @@ type Log struct {
 	stranded  stranded
 	lostState error // see LostState
 
-	term    uint64
-	marked  uint64
-	evicted uint64 // no data is cached at or below this index
+	baseLink proof.Hash
+	term     uint64
+	marked   uint64
+	evicted  uint64 // no data is cached at or below this index
 
 	writer
 	shelf
@@ -98,7 +101,7 @@ type record struct {
 	unreadable bool
 }
 
-func (r *record) entry() Entry { return Entry{r.Position, r.data, r.sum} }
+func (r *record) entry() Entry { return Entry{r.Position, r.data, r.sum, r.previous, r.link} }
 
 // LostState returns the damage for which Open had to take an older term and base, or none, or nil.
 func (l *Log) LostState() error { return l.lostState }
@@ -189,6 +192,7 @@ func (l *Log) Append(e Entry) {
 	l.RaiseTerm(e.Term)
 	l.hidden = nil
 	r := &record{header: header{Position: e.Position, previousTerm: previous.Term, marked: l.marked, size: uint32(len(e.Data)), sum: e.Sum}}
+	r.previous, r.link = e.Previous, e.Link
 	if len(e.Data) > 0 {
 		r.data = e.Data
 	}
@@ -240,9 +244,9 @@ func (l *Log) Rebase(base proof.Position) {
 	}
 	dropped := len(l.records)
 	if l.Contains(base) {
-		dropped = int(base.Index - l.base.Index)
+		dropped, l.baseLink = int(base.Index-l.base.Index), l.Link(base.Index)
 	} else {
-		l.marked, l.evicted = 0, 0
+		l.marked, l.evicted, l.baseLink = 0, 0, proof.Hash{}
 	}
 	l.mu.Lock()
 	clear(l.records[:dropped])

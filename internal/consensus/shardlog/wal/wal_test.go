@@ -14,6 +14,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// dataOffset is that of a record with links.
+const dataOffset = 2 * (headerSlot + 64)
+
 func open(t testing.TB, fs disk.FS, seed byte) *Log {
 	t.Helper()
 	l, err := Open(fs, Options{SegmentBytes: 6 * disk.Align, CacheBytes: 2 * disk.Align, Seed: [32]byte{seed}})
@@ -26,12 +29,12 @@ func open(t testing.TB, fs disk.FS, seed byte) *Log {
 // entryAt gives each position data of its own, of up to three blocks.
 func entryAt(term, index uint64) Entry {
 	data := bytes.Repeat(fmt.Appendf(nil, "(%3d,%3d)", term, index), []int{1, 0, 500, 3, 1000}[index%5])
-	return Entry{proof.Position{Term: term, Index: index}, data, disk.Checksum(0, data)}
+	return Entry{Position: proof.Position{Term: term, Index: index}, Data: data, Sum: disk.Checksum(0, data)}
 }
 
 func appendEntries(l *Log, term uint64, n int) {
 	for range n {
-		l.Append(entryAt(term, l.Last().Index+1))
+		l.Append(entryAt(term, l.Last().Index+1).LinkedTo(l.Link(l.Last().Index)))
 	}
 }
 

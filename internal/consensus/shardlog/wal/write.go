@@ -133,7 +133,7 @@ func (l *Log) job(b *batch, write func() error) *Job {
 func (l *Log) plan() *batch {
 	b := &batch{changes: l.changes, base: l.base.Index}
 	if l.stateChange != 0 {
-		b.state = encodeState(l.term, l.base)
+		b.state = l.encodeState()
 	}
 	l.mended = slices.DeleteFunc(l.mended, func(r *record) bool { return l.record(r.Index) != r })
 	if len(l.mended) > 0 {
@@ -234,7 +234,7 @@ func (l *Log) stateSaved(b *batch) {
 		return
 	}
 	l.savedBase, l.stateChange = b.base, 0
-	if !slices.Equal(b.state, encodeState(l.term, l.base)) {
+	if !slices.Equal(b.state, l.encodeState()) {
 		l.stateChange = b.changes + 1
 	}
 	b.state = nil
