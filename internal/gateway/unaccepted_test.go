@@ -8,10 +8,16 @@ import (
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 )
 
-// The spend's last try is refused just before its ten seconds end. Its shard then loses its leader, and the follower
+// The spend's last try is refused just before its ten seconds end. If its shard then loses its leader, the follower
 // that is asked says nothing. The waits for a next try, for that follower and for the next look must not add up.
 func TestAnUnacceptedSpendEndsOnTimeWhateverItWasWaitingFor(t *testing.T) {
-	const life, followersTime, sweep = 10 * time.Second, 500 * time.Millisecond, 50 * time.Millisecond
+	unacceptedSpendEnds(t, 0)
+	unacceptedSpendEnds(t, 500*time.Millisecond)
+}
+
+// followersTime is zero if the shard keeps its leader.
+func unacceptedSpendEnds(t *testing.T, followersTime time.Duration) {
+	const life, sweep = 10 * time.Second, 50 * time.Millisecond
 	for before := 10 * time.Millisecond; before < 500*time.Millisecond; before += 70 * time.Millisecond {
 		scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
 			var leader, gateway string
@@ -32,7 +38,9 @@ func TestAnUnacceptedSpendEndsOnTimeWhateverItWasWaitingFor(t *testing.T) {
 			refusal := new(wire.Answers)
 			n.Do(func() { refusal.Data = wire.AppendAnswer(nil, lastTry, wire.Refused, []byte{byte(wire.NoQuorum)}) })
 			n.Arrive(leader, gateway, refusal)
-			n.Elect(1, gatewaytest.NoLeader)
+			if followersTime > 0 {
+				n.Elect(1, gatewaytest.NoLeader)
+			}
 			term.after(before+followersTime+3*sweep, outcomes{1: unknown})
 		})
 	}
