@@ -26,6 +26,7 @@ var counts = map[string][]string{
 	"internal/shard/ledger":       {"minBusyRound", "minHintedRound", "readAhead"},
 	"internal/gateway/dispatch":   {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "farHandicap", "maxClaims", "fullBatch", "fullInbox"},
 	"internal/gateway/admission":  {"minRate"},
+	"internal/certifier/check":    {"machineRate"},
 }
 
 // shares names the constants that give what one spend takes. The scaled build multiplies them.
