@@ -25,7 +25,7 @@ A seat appends all of it, for all shards, to one file, with one write under way 
 
 One honest holder for each round is not one for all rounds. So a gateway now also asks for a proof in each earlier round that changed its subtree, and goes on from the furthest. Each leg is checked against a certified root, so liars gain nothing.
 
-**Cost.** A seat writes about 0.8 KB a spend at 200M leaves, by calculation: 120 MB/s at the peak. It makes one more sync for each entry and each step, which those that overlap share. There are ten more small messages for an entry, and seven for a step.
+**Cost.** A seat writes about 0.8 KB a spend at 200M leaves, by calculation: 120 MB/s at the peak. It makes one more sync for each entry and each step, which those that overlap share. There are seven more small messages for an entry, and seven for a step. A retry of a logged spend costs the seats nothing, where it cost each a receipt. On real processes, at 4,000 spends a second on 2M leaves, the seven seats wrote 4.5 KB a spend between them, in each of six runs. The effect on real waits was not measured.
 
 Seven seats on one machine would write 850 MB/s at the peak, and the test machine's disk takes 580. So a seat writes ahead only up to its share of 256 MiB/s a machine, and past that falls back to the old rule. With a machine for each seat, that is twice the peak. The design with no such limit is this one with `diskShare` infinite, and `wire.Stopped` and `makeUp` deleted. It was not run at the peak.
 
@@ -38,6 +38,20 @@ Seven seats on one machine would write 850 MB/s at the peak, and the test machin
 | Send receipts again on a timer | A flooded link carried them three times over. A test's shard certified 11,663 spends, and needs 11,900. They now go again only to a seat that has answered later ones |
 | Name files by the seat's own round | A seat that was behind would delete what it had answered for as it caught up. They go by their contents |
 | Ask for earlier rounds only at the second try | A retry that came just before its deadline had no time for that: seed 96000000020 |
+
+## Under simulated load
+
+Seeds of ten on which a scenario missed a target, for the three that the first version made miss on seed 1:
+
+| | Before | First version | Now |
+|---|---|---|---|
+| `bursts` | 1 | 1 | 1 |
+| `nearly-full-stands-still` | 0, and 3 of 8 a few commits earlier | 5 | 2 |
+| `shard-surge-4x` | 2 | 3 | 2 |
+
+Three things took messages from a leader with no time to spare. It sends no extra probes while it is busy and behind. One answer covers a seat's receipts and absence proofs. A retry needs no deposit. The median p99 of refusals in `shard-surge-4x` is still 0.155 s, against 0.107 before and a limit of 0.2. That is not traced.
+
+The model changed too. Its layouts with shared cores now put the nodes at one address, so that seats past their share of the disk do not write ahead, as on a real single machine. Without that, seed 1 of `bursts` had a p99 of 1.34 s against 1.3, of which waiting for three seats' disks was 0.07.
 
 ## On paper only
 

@@ -45,6 +45,26 @@ func TestNoSpendIsAcceptedUntilEnoughSeatsHaveSavedItsEvidence(t *testing.T) {
 	}
 }
 
+func TestARetryIsAcceptedOnTheEvidenceThatTheSeatsAlreadyHave(t *testing.T) {
+	n, toSeats, toGateway := newNetwork(t, 1), 0, 0
+	spends := n.fresh(5)
+	n.Hook = pauseRounds
+	n.await("they are accepted", n.submit(spends...), accepted)
+	n.Hook = func(p *simloop.Packet) {
+		switch pauseRounds(p); p.Message.(type) {
+		case *wire.Absences, *wire.Receipts:
+			if p.To == n.gateway {
+				toGateway++
+			} else {
+				toSeats++
+			}
+		}
+	}
+	if n.await("the retries are accepted", n.submit(spends...), accepted); toGateway != 1 || toSeats != 0 {
+		t.Fatalf("the gateway is sent %d messages of evidence, and the seats %d", toGateway, toSeats)
+	}
+}
+
 func TestNoStepIsOfferedUntilThreeSeatsHaveSavedItsWitness(t *testing.T) {
 	n, firstSilent := newNetwork(t, 1), "certifier-2"
 	n.Hook = func(p *simloop.Packet) {

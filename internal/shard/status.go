@@ -44,7 +44,8 @@ func (r *Replica) paused() bool {
 
 // committeeUntil returns the time up to which five sitting certifiers count as present, so that spends which came by then may be logged.
 func (r *Replica) committeeUntil() time.Duration {
-	return r.routes.Answered(r.rounds.Judge().Committee(), r.gauges.Grace)
+	now := r.env.Elapsed()
+	return r.routes.Answered(r.rounds.Judge().Committee(), func(seat int) time.Duration { return r.gauges.Grace(seat, now) })
 }
 
 // caughtUp reports whether the tree has, and the log is at the leader's. There is no log until the shard is born.

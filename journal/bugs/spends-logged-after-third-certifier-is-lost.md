@@ -31,7 +31,7 @@ That left a round trip and 250 ms in which spends were logged. In a replacement 
 **Fix.**
 
 - *Accepted* always has that round trip behind it. The mark shows it, but for a newcomer's. So in a replacement the acceptance also waits until five sitting certifiers have answered a probe sent after the spend was logged, which adds up to 250 ms.
-- Logging waits for it where it is free. The leader probes the seats as a batch's screening begins, and a seat within 5 ms counts only for spends that came before a probe that it has answered.
+- Logging waits for it where it is free. The leader probes the seats as a batch's screening begins, and a seat within 5 ms counts only for spends that came before a probe that it has answered. A busy leader that is flooded or catching up treats every seat as far: with the probes, `nearly-full-stands-still` missed on 5 seeds of 10, and without them on 1.
 
 **Not chosen.** Far seats could be asked too. Every proof would then come a round trip later, 30 ms across four sites, so that 280 ms of spends end *refused* and not *unknown* in an outage that also holds the last second's accepted spends. Those far spends are logged, never called *accepted*, and certified when the rounds resume.
 

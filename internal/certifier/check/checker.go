@@ -127,7 +127,7 @@ func (c *Checker) Handle(from roster.Node, m any) {
 	case *wire.Carry:
 		c.carrier.onCarry(from, m)
 	case *wire.Absences:
-		c.onAbsences(from, m)
+		c.hold(evidence{shard: from.Shard, absences: []*wire.Absences{m}})
 	case *wire.Receipts:
 		c.onReceipts(from, m)
 	case *wire.Stopped:
@@ -190,7 +190,6 @@ func (c *Checker) forgetSettled(s *shard) {
 
 func (c *Checker) tick() {
 	c.kept.Tick()
-	c.stash.flush()
 	for _, s := range c.shards {
 		s.flush()
 		c.askForEntries(s)

@@ -39,21 +39,16 @@ func (c *Checker) hold(e evidence) {
 	c.stash.add(e)
 }
 
-// onAbsences starts no write, as the receipts that follow will.
-func (c *Checker) onAbsences(leader roster.Node, m *wire.Absences) {
-	c.takeDeposit(leader, evidence{shard: leader.Shard, absences: []*wire.Absences{m}}, &wire.Saved{Deposit: m.Deposit, Absences: true})
-}
-
+// onReceipts answers for a deposit's receipts, and for its absence proofs if those came first. It
+// gives no answer while the seat is far behind the rounds. The leader then turns to others.
 func (c *Checker) onReceipts(leader roster.Node, m *wire.Receipts) {
-	c.takeDeposit(leader, evidence{shard: leader.Shard, receipts: []*wire.Receipts{m}}, &wire.Saved{Deposit: m.Deposit})
-	c.stash.flush()
-}
-
-// takeDeposit gives no answer while the seat is far behind the rounds. The leader then turns to others.
-func (c *Checker) takeDeposit(leader roster.Node, e evidence, answer *wire.Saved) {
-	if c.hold(e); c.stash.inReach(e) {
-		c.stash.whenStored(func() { c.env.Send(leader.Name, answer) })
+	e := evidence{shard: leader.Shard, receipts: []*wire.Receipts{m}}
+	if c.hold(e); !c.stash.inReach(e) {
+		return
 	}
+	hasAbsences := slices.ContainsFunc(c.carrier.absences.Of(e.shard), func(a *wire.Absences) bool { return a.Deposit == m.Deposit })
+	c.stash.whenStored(func() { c.env.Send(leader.Name, &wire.Saved{Deposit: m.Deposit, Absences: hasAbsences}) })
+	c.stash.flush()
 }
 
 // stashStep follows the check of a step. The attestation does not wait for it, as the leader needs only three seats' word.

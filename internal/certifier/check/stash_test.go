@@ -44,8 +44,7 @@ func TestASeatAnswersForNoEvidenceThatAPowerCutWouldTake(t *testing.T) {
 		send []any
 		want [3]int
 	}{
-		{deposit(0, 500)[:1], [3]int{0, 1, 0}},
-		{deposit(0, 500)[1:], [3]int{0, 1, 1}},
+		{deposit(0, 500), [3]int{0, 1, 1}},
 		{append(messages(s.entries), messages(s.Parts)...), [3]int{len(s.Parts), 1, 1}},
 	} {
 		whenAnswering = nil
@@ -119,8 +118,8 @@ func TestEvidenceThatWasLeftOutIsStoredOnceItsShardStops(t *testing.T) {
 			for range 8 {
 				r.send(shard0, deposit(0, bytes)...)
 			}
-			if answers := take[wire.Saved](r); len(answers) != 16 {
-				t.Fatalf("%d messages of 16 are answered", len(answers))
+			if answers := take[wire.Saved](r); len(answers) != 8 {
+				t.Fatalf("%d deposits of 8 are answered", len(answers))
 			}
 			early := r.Node(subject).Disk.Clone()
 			r.Node(subject).Disk.SetFree(2 * stashReserve)

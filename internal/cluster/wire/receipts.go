@@ -24,7 +24,7 @@ type Receipts struct {
 	Bulk
 }
 
-// Saved is a seat's word that it has stored the Receipts, or the Absences, which had this number.
+// Saved answers Receipts once they are stored. It says whether the seat has stored the Absences with that number too.
 type Saved struct {
 	Deposit  uint64
 	Absences bool `cbor:",omitempty"`

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/proof"
 )
 
 // If the shard dies, nobody else can prove a state unspent, or knows what it has accepted. So a spend is
@@ -51,11 +52,19 @@ type evidence struct {
 	senders  []answer.Origin
 	absences [][][]byte // the records for each gateway
 	digests  []byte
+	fresh    bool // it has a spend that the batch's own evidence lacks, and so needs a deposit
 	deposit  Deposit
+	saved    bool
+	copies   []*evidence // that need no deposit, and wait for this one's
+}
+
+// has reports whether this very spend, signature and all, is at a place in the evidence.
+func (e *evidence) has(place int, s *spend) bool {
+	return e != nil && proof.Hash(e.digests[place*proof.HashSize:]) == s.digest
 }
 
 // addEvidence adds a spend's to what the next call of deposit will take.
-func (b *batch) addEvidence(s *spend) {
+func (b *batch) addEvidence(s *spend, place int) {
 	if b.gathered == nil {
 		b.gathered = &evidence{batch: b}
 	}
@@ -64,7 +73,7 @@ func (b *batch) addEvidence(s *spend) {
 		e.absences = append(e.absences, nil)
 	}
 	e.absences[s.Gateway], e.digests = append(e.absences[s.Gateway], s.absence), append(e.digests, s.digest[:]...)
-	e.senders = append(e.senders, s.Origin)
+	e.senders, e.fresh = append(e.senders, s.Origin), e.fresh || !b.own.has(place, s)
 }
 
 // deposit starts a logged batch's new evidence on its way.
@@ -72,7 +81,9 @@ func (a *Admitter) deposit(b *batch) {
 	if b.gathered == nil {
 		return
 	}
-	b.gathered.deposit = a.cfg.NewDeposit(b.Entry)
+	if b.gathered.fresh {
+		b.gathered.deposit = a.cfg.NewDeposit(b.Entry)
+	}
 	if a.unsent, b.gathered = append(a.unsent, b.gathered), nil; len(a.unsent) == 1 {
 		a.sendAbsences()
 	}
@@ -83,7 +94,9 @@ func (a *Admitter) sendAbsences() {
 	taken := slices.Clone(a.unsent)
 	a.env.Go(func() {
 		for _, e := range taken {
-			e.deposit.SendAbsences(a.sendToGateways(e))
+			if all := a.sendToGateways(e); e.fresh {
+				e.deposit.SendAbsences(all)
+			}
 		}
 	}, func() {
 		if a.unsent = slices.Delete(a.unsent, 0, len(taken)); len(a.unsent) > 0 {
@@ -119,10 +132,18 @@ func (a *Admitter) sendReceipts(b *batch) {
 		return
 	}
 	for _, e := range b.unreceipted {
-		if a.inTime(b) {
+		switch {
+		case !a.inTime(b):
+			continue
+		case e.fresh:
 			e.deposit.SendReceipts(e.digests, func() { a.announce(e) })
-			a.env.After(slowDeposit, func() { a.tell(e, wire.Marked, nil) })
+		case b.own.saved:
+			a.announce(e)
+			continue
+		default:
+			b.own.copies = append(b.own.copies, e)
 		}
+		a.env.After(slowDeposit, func() { a.tell(e, wire.Marked, nil) })
 	}
 	b.unreceipted = nil
 }
@@ -130,7 +151,10 @@ func (a *Admitter) sendReceipts(b *batch) {
 // announce tells the senders of some spends that they are accepted.
 func (a *Admitter) announce(e *evidence) {
 	a.tell(e, wire.Accepted, wire.AcceptedBody(e.batch.At, e.batch.Deadline))
-	e.senders = nil
+	for _, waiting := range e.copies {
+		a.announce(waiting)
+	}
+	e.saved, e.senders, e.copies, e.deposit = true, nil, nil, nil
 }
 
 func (a *Admitter) tell(e *evidence, kind wire.Kind, body []byte) {

@@ -77,7 +77,7 @@ func (a *Admitter) add(b *batch, s *spend) {
 	b.wait(s.Origin, len(b.Leaves))
 	b.Add(s.id, s.raw, s.costly)
 	b.SetXs(s.xs)
-	b.addEvidence(s)
+	b.addEvidence(s, len(b.Leaves)-1)
 	a.pending.add(b, len(b.Leaves)-1)
 	a.waiters++
 }
@@ -95,6 +95,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 	}
 	fault.Point("kill.after-propose")
 	a.cfg.Proposed(b.Entry)
+	b.own = b.gathered
 	a.deposit(b)
 	meters.Admitted.Add(float64(len(b.Leaves)))
 	b.ahead = a.ledger.Weigh(a.ledger.Proposed())
@@ -157,7 +158,7 @@ func (a *Admitter) join(first slot, s *spend, out *answer.Replies, refused *refu
 		out.Add(s.Origin, wire.Unknown, nil)
 		return
 	case samePayload && !late:
-		b.addEvidence(s)
+		b.addEvidence(s, first.index)
 		b.wait(s.Origin, first.index)
 	default:
 		b.rivals = append(b.rivals, s.ask(answer.Rival))

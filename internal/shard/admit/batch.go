@@ -10,6 +10,7 @@ type batch struct {
 	*ledger.Entry
 	waiters     []waiter // for its own spends and their duplicates
 	rivals      []answer.Ask
+	own         *evidence   // that it was logged with; nil if it is inherited
 	gathered    *evidence   // within one call of admit
 	unreceipted []*evidence // whose absence proofs are sent
 	inherited   bool        // it is an earlier leader's, and five seats may not know its deadline yet

@@ -120,9 +120,11 @@ func (g *Gauges) RoundTrip(seat int) time.Duration { return g.seats[seat].time()
 
 // Grace is how long a seat counts as present after a probe that it has answered was sent. A near one gets none, so each
 // spend waits for a probe of its own, which takes no longer than its screening. To ask a far one would add a
-// round trip to every proof. It counts until its next answer is overdue, which allows for one late probe.
-func (g *Gauges) Grace(seat int) time.Duration {
-	if trip := g.RoundTrip(seat); trip > nearTrip {
+// round trip to every proof, and a busy leader with a backlog has no time for more probes. A seat then
+// counts until its next answer is overdue, which allows for one late probe.
+func (g *Gauges) Grace(seat int, now time.Duration) time.Duration {
+	behind := g.throughput >= lightLoad && (g.CatchingUp(now) || g.Flooded(now))
+	if trip := g.RoundTrip(seat); behind || trip > nearTrip {
 		return trip + 2*PulseEvery
 	}
 	return 0

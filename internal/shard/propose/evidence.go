@@ -114,12 +114,10 @@ func (p *Proposer) takeSaved(seat int, m *wire.Saved) {
 		return
 	}
 	d := p.deposits.open[at]
-	if m.Absences {
+	if d.hasReceipts.Add(seat); m.Absences {
 		d.hasAbsences.Add(seat)
-	} else {
-		d.hasReceipts.Add(seat)
-		p.deposits.answered[seat] = max(p.deposits.answered[seat], d.firstSentAt)
 	}
+	p.deposits.answered[seat] = max(p.deposits.answered[seat], d.firstSentAt)
 	if d.hasReceipts.Len() == proof.Quorum {
 		p.deposits.quick = d.hasReceipts
 	}
@@ -193,5 +191,6 @@ func (d *Deposit) replaceKeepers() {
 	}
 	for _, name := range d.chooseKeepers(missing) {
 		d.p.env.Send(name, &d.absences)
+		d.p.env.Send(name, &d.receipts) // which is what a seat answers
 	}
 }
