@@ -40,7 +40,14 @@ groups:
           runbook: docs/runbook.md#keelstoneshardwithoutleader
       - alert: KeelstoneShardAtRisk
         # The best-informed gateway counts, since one that is cut off hears no replica.
-        expr: max by (network, shard) (last_over_time(keelstone_gateway_spare_replicas[30s])) == 0
+        # A replica that a change has just started, and that is still copying, is no reason to wake anyone.
+        expr: |
+          max by (network, shard) (last_over_time(keelstone_gateway_spare_replicas[30s])) == 0
+          unless on (network, shard) (
+            keelstone_node_ready{role="aggregator"} == 0
+            unless on (network, node) (time() - process_start_time_seconds > 3600)
+            and on (network) changes(keelstone_roster_version[1h]) > 0
+          )
         for: 2m
         labels: {severity: page}
         annotations:
@@ -273,10 +280,23 @@ groups:
             or
             max by (network) (keelstone_roster_version) > max by (network) (max_over_time(keelstone_roster_version[1d] offset 1h))
           )
-        labels: {severity: page}
+        labels: {severity: ticket}
         annotations:
           summary: "The roster changed to version {{ $labels.version }}."
           runbook: docs/runbook.md#keelstonerosterchanged
+      - alert: KeelstoneUnplannedChange
+        # A thief of the operator's key can sign a roster, but cannot write Prometheus's targets.
+        # So a node that he replaces stays a target, and is down.
+        expr: |
+          count by (network) (
+            up{job="keelstone"} == 0 and max_over_time(up{job="keelstone"}[1h]) == 1
+            and on (network) changes(keelstone_roster_version[1h]) > 0
+          )
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "The roster changed, and {{ $value }} nodes that Prometheus still expects are gone."
+          runbook: docs/runbook.md#keelstoneunplannedchange
       - alert: KeelstoneRosterBehind
         expr: keelstone_roster_version < on (network) group_left max by (network) (keelstone_roster_version)
         for: 5m

@@ -40,6 +40,40 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelstoneShardAtRisk",shard="1",severity="page"}', value: 1}
 
+  - name: a replica that copies after a change pages only if it takes an hour
+    interval: 15s
+    input_series:
+      - {series: 'keelstone_roster_version{network="n",node="gateway-0"}', values: 1x3 2x300}
+      - {series: 'keelstone_gateway_spare_replicas{network="n",node="gateway-0",shard="0"}', values: 1x3 0x300}
+      - {series: 'keelstone_gateway_spare_replicas{network="n",node="gateway-0",shard="1"}', values: 1x3 0x300}
+      - {series: 'keelstone_node_ready{network="n",role="aggregator",node="aggregator-0-1",shard="0"}', values: 1x3 0x300}
+      - {series: 'process_start_time_seconds{network="n",node="aggregator-0-1"}', values: 0x3 60x300}
+    promql_expr_test:
+      - expr: count by (shard) (ALERTS{alertstate="firing",alertname="KeelstoneShardAtRisk"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{shard="1"}', value: 1}
+      - expr: count(ALERTS{alertstate="firing",alertname="KeelstoneShardAtRisk"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{}', value: 2}
+
+  - name: a change pages only if the targets are not written again
+    interval: 15s
+    input_series:
+      - {series: 'keelstone_roster_version{network="planned",node="a"}', values: 1x7 2x120}
+      - {series: 'up{job="keelstone",network="planned",node="b",instance="old"}', values: 1x7 0x20 stale}
+      - {series: 'up{job="keelstone",network="planned",node="b",instance="new"}', values: _x29 1x100}
+      - {series: 'keelstone_roster_version{network="stolen",node="a"}', values: 1x7 2x120}
+      - {series: 'up{job="keelstone",network="stolen",node="b"}', values: 1x7 0x120}
+      - {series: 'keelstone_roster_version{network="unchanged",node="a"}', values: 1x128}
+      - {series: 'up{job="keelstone",network="unchanged",node="b"}', values: 1x7 0x120}
+    promql_expr_test:
+      - expr: count by (alertname, network) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneUnplannedChange",network="stolen"}', value: 1}
+
   - name: a seat is slow only if most replicas find it so
     interval: 15s
     input_series:

@@ -107,11 +107,16 @@ func (f *networkFlags) add(cmd *cobra.Command) {
 	f.timeout = cmd.Flags().Lookup("timeout")
 }
 
-func (f *networkFlags) load() (*proof.Network, error) {
-	path := f.path
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		path = filepath.Join(path, config.NetworkFile)
+// file returns the network file's path. The flag may name its folder.
+func (f *networkFlags) file() string {
+	if info, err := os.Stat(f.path); err == nil && info.IsDir() {
+		return filepath.Join(f.path, config.NetworkFile)
 	}
+	return f.path
+}
+
+func (f *networkFlags) load() (*proof.Network, error) {
+	path := f.file()
 	network, err := proof.LoadNetwork(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s does not exist; `keelstone init` and `keelstone up` write it", path)

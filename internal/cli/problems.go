@@ -5,14 +5,51 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/diagnosis"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
 )
+
+type problemResult struct {
+	client.Problem
+	Machine string `json:"machine,omitzero"` // if all its nodes are on one, and the roster is at hand
+}
+
+// nameMachines names the machine of each problem, if the network's file lies in a node's folder or beside the operator's.
+func nameMachines(problems []problemResult, networkFile string, network *proof.Network) error {
+	dir := filepath.Dir(networkFile)
+	folders := []string{filepath.Join(dir, roster.OperatorName), dir}
+	at := slices.IndexFunc(folders, func(dir string) bool { return config.Exists(filepath.Join(dir, config.RosterFile)) })
+	if at < 0 || len(problems) == 0 {
+		return nil
+	}
+	folder, err := config.Load(folders[at])
+	if err != nil {
+		return err
+	}
+	if folder.Network.ID != network.ID {
+		return fmt.Errorf("%s belongs to another network", folder.Dir)
+	}
+	for i, p := range problems {
+		var machines []string
+		for _, name := range p.Nodes {
+			n, _ := folder.Roster.Node(name)
+			machines = append(machines, n.Machine())
+		}
+		if machines = slices.Compact(machines); len(machines) == 1 && machines[0] != "" {
+			problems[i].Machine, problems[i].Next = machines[0], diagnosis.NameMachine(p.Next, machines[0])
+		}
+	}
+	return nil
+}
 
 // askStatus also asks whether the named nodes, machines and sites can be stopped, if there are any.
 func askStatus(ctx context.Context, c *client.Client, stopping []string) (client.Status, error) {
@@ -36,10 +73,13 @@ func (r statusResult) describeDiagnosis() string {
 	return describeProblems(r.Problems) + "\n" + describeMargins(r.Margins)
 }
 
-func describeProblems(problems []client.Problem) string {
+func describeProblems(problems []problemResult) string {
 	var text strings.Builder
 	for _, p := range problems {
 		fmt.Fprintf(&text, "%-8s  %s [%s]\n", strings.ToUpper(p.Severity), p.Cause, p.Kind)
+		if p.Machine != "" {
+			fmt.Fprintf(&text, "          Machine: %s\n", p.Machine)
+		}
 		if p.Effect != "" {
 			fmt.Fprintf(&text, "          %s\n", p.Effect)
 		}

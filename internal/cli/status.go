@@ -18,16 +18,19 @@ import (
 
 func init() { register(groupUse, newStatusCommand) }
 
-// exitNotReady is the exit code of status when a node that --require names is not ready, or --can-stop says no.
+// exitNotReady is the exit code of status when --require is not met, or --can-stop says no.
 const exitNotReady = 8
 
-// everyNode stands for all the names in --require.
-const everyNode = "all"
+// The words that --require takes beside the names of nodes.
+const (
+	everyNode  = "all"
+	noCritical = "no-critical"
+)
 
 type statusResult struct {
-	Problems []client.Problem `json:"problems"`
-	Margins  []client.Margin  `json:"margins"`
-	CanStop  *client.Stop     `json:"can_stop,omitzero"`
+	Problems []problemResult `json:"problems"`
+	Margins  []client.Margin `json:"margins"`
+	CanStop  *client.Stop    `json:"can_stop,omitzero"`
 
 	Round   uint64        `json:"round"`
 	Root    proof.Hash    `json:"root"`
@@ -81,14 +84,17 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show what is wrong, the newest certified round and each node's health",
 		Long: `Shows the network's problems, worst first, each with its cause and the next step. Then come
 the faults that it can still take, the newest certified round, and each node's health. The
-round is verified, and the rest is a gateway's word. It answers even while rounds are paused.`,
+round is verified, and the rest is a gateway's word. It answers even while rounds are paused.
+
+A gateway tells nobody where the nodes run. To see which machine a problem is on, give the
+network.json that lies in a node's folder, or beside the operator's.`,
 		Example: `  keelstone status --network net/network.json
   keelstone status --network net/network.json --can-stop certifier-3 && echo "safe to restart it"`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("can-stop") && len(stopping) == 0 {
 				return usagef("--can-stop needs the name of a node, machine or site")
 			}
-			_, c, err := f.connect()
+			network, c, err := f.connect()
 			if err != nil {
 				return err
 			}
@@ -98,49 +104,66 @@ round is verified, and the rest is a gateway's word. It answers even while round
 				return err
 			}
 			result := newStatusResult(status)
-			unready, err := result.unready(required)
+			if err := nameMachines(result.Problems, f.file(), network); err != nil {
+				warn(cmd, "cannot name the machines: %v", err)
+			}
+			unmet, err := result.unmet(required)
 			if err != nil {
 				return err
 			}
 			if err := emit(cmd, result, result.String()); err != nil {
 				return err
 			}
-			if len(unready) > 0 {
-				warn(cmd, "not ready: %s", strings.Join(unready, ", "))
+			for _, why := range unmet {
+				warn(cmd, "%s", why)
 			}
-			if len(unready) > 0 || status.Stop != nil && !status.Stop.Safe {
+			if len(unmet) > 0 || status.Stop != nil && !status.Stop.Safe {
 				return exitCode(exitNotReady)
 			}
 			return nil
 		},
 	}
 	f.add(cmd)
-	cmd.Flags().StringSliceVar(&required, "require", nil, "exit with 8 unless these `nodes` are ready: names with commas between, or all")
+	cmd.Flags().StringSliceVar(&required, "require", nil, "exit with 8 unless these `nodes` are ready: names with commas between, or all. Add no-critical to ask for no critical problem")
 	cmd.Flags().StringSliceVar(&stopping, "can-stop", nil, "exit with 8 unless the nodes, machines or sites with these `names` can be stopped together now")
 	return cmd
 }
 
-// unready lists the required nodes that are not ready.
-func (r statusResult) unready(required []string) (names []string, err error) {
+// unmet says how the network falls short of --require.
+func (r statusResult) unmet(required []string) (reasons []string, err error) {
 	for _, name := range required {
 		listed := slices.ContainsFunc(r.Nodes, func(n nodeResult) bool { return n.Name == name })
-		if !listed && name != everyNode {
+		if !listed && name != everyNode && name != noCritical {
 			return nil, usagef("--require names %q, and the network has no such node", name)
 		}
 	}
+	var unready []string
 	for _, n := range r.Nodes {
 		if !n.Ready && (slices.Contains(required, everyNode) || slices.Contains(required, n.Name)) {
-			names = append(names, n.Name)
+			unready = append(unready, n.Name)
 		}
 	}
-	return names, nil
+	if len(unready) > 0 {
+		reasons = append(reasons, "not ready: "+strings.Join(unready, ", "))
+	}
+	switch {
+	case !slices.Contains(required, noCritical):
+	case len(r.Margins) == 0:
+		reasons = append(reasons, "a mirror cannot say whether there is a critical problem: ask a gateway")
+	case slices.ContainsFunc(r.Problems, func(p problemResult) bool { return p.Severity == string(diagnosis.Critical) }):
+		reasons = append(reasons, "there is a critical problem")
+	}
+	return reasons, nil
 }
 
 func newStatusResult(s client.Status) statusResult {
 	h := s.Checkpoint.Header
 	result := statusResult{
-		append([]client.Problem{}, s.Problems...), append([]client.Margin{}, s.Margins...), s.Stop,
+		[]problemResult{}, append([]client.Margin{}, s.Margins...), s.Stop,
 		h.Round, h.Root, h.Leaves, h.Epoch, time.UnixMilli(h.Time).UTC(), s.Paused, []nodeResult{}, archiveResult(s.Archive), queuedShards(s), []forecastResult{},
+	}
+	for _, p := range s.Problems {
+		result.Problems = append(result.Problems, problemResult{Problem: p})
 	}
 	for _, f := range s.Forecasts {
 		result.Forecasts = append(result.Forecasts, forecastResult(f))
@@ -186,7 +209,7 @@ func (r statusResult) String() string {
 			state = "ready"
 		} else if n.Up {
 			state = "up, not ready"
-		} else if i := slices.IndexFunc(r.Problems, func(p client.Problem) bool { return p.Node == n.Name }); i >= 0 {
+		} else if i := slices.IndexFunc(r.Problems, func(p problemResult) bool { return p.Node == n.Name }); i >= 0 {
 			state = cmp.Or(unheardStates[diagnosis.Kind(r.Problems[i].Kind)], state)
 		}
 		if n.Leader {

@@ -17,7 +17,9 @@ package diagnosis
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -134,7 +136,21 @@ func (p Problem) completed() Problem {
 	if n, _ := roster.ParseName(p.Node()); n.Role == roster.Aggregator {
 		p.Shard = &n.Shard
 	}
+	p.Next = fill(fill(p.Next, "--site SITE", p.Site), "--node NODE", p.Node())
+	if p.Shard != nil {
+		p.Next = fill(p.Next, "--shard SHARD", fmt.Sprint(*p.Shard))
+	}
 	return p
+}
+
+// NameMachine puts a machine's name into a problem's advice. Anyone may ask a gateway
+// for the status, so it gives no address, and leaves this to a caller who has the roster.
+func NameMachine(advice, machine string) string { return fill(advice, "--machine HOST", machine) }
+
+// fill gives a flag in some advice its value, in place of a word in capitals.
+func fill(advice, flagAndWord, value string) string {
+	flag, _, _ := strings.Cut(flagAndWord, " ")
+	return strings.ReplaceAll(advice, flagAndWord, flag+" "+value)
 }
 
 // clear reports whether a node is heard, and not yet blamed.

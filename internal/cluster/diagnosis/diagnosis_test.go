@@ -133,6 +133,14 @@ func TestTheCauseIsBlamedAndNotItsVictims(t *testing.T) {
 			w.say("certifier-0", wire.Symptom{Kind: wire.FullDisk})
 			w.Leaderless, w.Archive = []uint16{3}, Archive{State: "lagging", Slowest: 3}
 		},
+		"critical shard_lost aggregator-3-0 aggregator-3-1 aggregator-3-2; critical node_held": func(w *world) {
+			w.pause()
+			w.kill("aggregator-3-*", wire.KnockRefused)
+			for _, n := range w.nodes("aggregator-[0-2]-*") {
+				w.Reports[n.Name].Held = "it waits for shard 3"
+			}
+			w.spoil(wire.SilentPeer, "gateway-*", "certifier-*")
+		},
 		"warning disk_hung aggregator-0-1": func(w *world) {
 			w.say("aggregator-0-1", wire.Symptom{Kind: wire.HungDisk})
 			w.say("aggregator-0-1", wire.Symptom{Kind: wire.Stuck})

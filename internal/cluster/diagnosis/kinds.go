@@ -62,10 +62,10 @@ type listing struct {
 // kinds is in the order in which problems of one severity are shown.
 var kinds = []listing{
 	{Isolated, unharmed, "Ask a gateway elsewhere. If the nodes run, mend this one's links; if not, start them."},
-	{SiteLost, disabled, "Check its power and its links. If it will not return, run `keelstone replace --site`."},
-	{MachineLost, disabled, "Check the machine, and start its nodes. If it will not return, run `keelstone replace --machine`."},
-	{ShardLost, disabled, "Bring them back on their own disks. If those are lost, run `keelstone recover --shard`."},
-	{NodeDown, disabled, "Read the end of its log, and start it. If its machine is lost, run `keelstone replace --machine`."},
+	{SiteLost, disabled, "Check its power and its links. If it will not return, run `keelstone replace --site SITE`."},
+	{MachineLost, disabled, "Check the machine, and start its nodes. If it will not return, run `keelstone replace --machine HOST`."},
+	{ShardLost, disabled, "Bring them back on their own disks. If those are lost, run `keelstone recover --shard SHARD`."},
+	{NodeDown, disabled, "Read the end of its log, and start it. If its machine is lost, run `keelstone replace --machine HOST`."},
 	{NodeFrozen, disabled, "See whether the process is stopped or swapping, or its disk hangs. Then restart it."},
 	{NodeCutOff, disabled, "Check its machine's firewall and routes, both ways. If they are sound, restart it."},
 	{MissedSwitch, disabled, "Run `keelstone upgrade status`, and `keelstone upgrade stage` on its folder with the network's program."},
@@ -73,7 +73,7 @@ var kinds = []listing{
 	{DiskFull, disabled, "Grow the disk, or delete old backups. Delete nothing under data/."},
 	{NodeHeld, disabled, "Do as it says. After a full stop, follow \"A power cut\" in the runbook."},
 	{SeatFalse, disabled, "Call its operator. If its key may be stolen, replace the certifier."},
-	{ReplicaFalse, unharmed, "It is broken or in hostile hands. Stop it, keep its folder as evidence, and run `keelstone move`."},
+	{ReplicaFalse, unharmed, "It is broken or in hostile hands. Stop it, keep its folder as evidence, and run `keelstone move --node NODE`."},
 	{DiskSlow, slowed, "Look for other users of that disk, or a used-up I/O allowance. Otherwise move the node."},
 	{NodeStarved, slowed, "Look for other programs, a CPU limit or swapping on its machine, or give it more cores."},
 	{SiteSlow, slowed, "Check the site's links for delay, loss and other traffic."},

@@ -93,13 +93,21 @@ func (e *examination) graphOf(kind wire.SymptomKind) graph {
 			continue
 		}
 		for _, s := range e.Reports[n.Name].Symptoms {
-			if s.Kind == kind && s.Peer != n.Name && (e.clear(s.Peer) || e.hidden[s.Peer] && e.harm[s.Peer] == unharmed) && !e.blamedLink(n.Name, s.Peer) {
+			if s.Kind == kind && s.Peer != n.Name && !e.withheld(n, s) && (e.clear(s.Peer) || e.hidden[s.Peer] && e.harm[s.Peer] == unharmed) && !e.blamedLink(n.Name, s.Peer) {
 				g.join(s.Peer, n.Name, s.Amount)
 				g.join(n.Name, s.Peer, s.Amount)
 			}
 		}
 	}
 	return g
+}
+
+// withheld reports whether a silence is the seat's own choice. A gateway times a seat by asking it to confirm the newest
+// round. After a full stop the seat gives no answer until the replicas have started, as they may have a later one.
+func (e *examination) withheld(asker roster.Node, s wire.Symptom) bool {
+	peer, _ := roster.ParseName(s.Peer)
+	asksToConfirm := asker.Role == roster.Gateway && peer.Role == roster.Certifier
+	return s.Kind == wire.SilentPeer && asksToConfirm && e.Reports[s.Peer] != nil && e.Paused && e.found(NodeHeld)
 }
 
 func (e *examination) blamedLink(a, b string) bool {
