@@ -20,6 +20,8 @@ The roster kept every key that a name had ever had, and allowed 64. On real proc
 
 With 8, a name takes under 1 KB for ever, so the largest roster fits its 2 MiB. A roster with 64 former keys opens as it is, and the name's next change trims it.
 
+`Verify` still fails for such a signature, with an error of its own that a caller must choose to pass. [A review](reviews/forgotten-keys-and-revocations.md) found three places where one seat's word did count, and closed them.
+
 A certifier's former keys do count, towards a leader's mandate, so they are never presumed. A leader whose grants no longer verify already stands down and is elected again.
 
 ## What else leaned on the full list

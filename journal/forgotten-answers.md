@@ -23,7 +23,7 @@ A restart on the same disk keeps the answer, as it was synced. So let D lose its
 2. H's answer in Q carried an entry for D that the asker had seen before it asked D, and so before D lost its disk.
 3. Every answer that H gives after briefing the new D has a later entry: the briefing changes it, and so does any restart. So H gave its answer in Q before the briefing.
 4. H still held it at the briefing. Either H kept its disk, or it was called intact again, and so had caught up before D did. Then the claim holds of H.
-5. D takes a claim or a mark on one peer's word, since replicas sign them. It is not called intact until they are on its disk.
+5. D counts H only if it takes all that H shows, and counts anew if a roster makes it drop any of that. It grants no term for which its peers show rival claims. It is not called intact until all is on its disk. This step first read "D takes a claim or a mark on one peer's word, since replicas sign them", which is [false once the replica has moved](reviews/forgotten-keys-and-revocations.md).
 
 **Liars.** One can change its own vector, and can make every honest seat change the entry for the liar. Each touches only pairs that include the liar. The five honest seats still count together, so a liar voids no honest answer.
 

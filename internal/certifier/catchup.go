@@ -169,7 +169,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		return
 	}
 	c.catchUp.owing[from.Index], c.catchUp.heardAt[from.Index] = false, c.env.Elapsed()
-	err := c.merge(from, m)
+	held, err := c.merge(from, m)
 	c.store.sync()
 	if err != nil {
 		// It may be honest, with a newer roster. It is asked again.
@@ -177,7 +177,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		return
 	}
 	c.catchUp.answered.Add(from.Index)
-	if suspendedAlike := c.intact() || c.registry.MergeSuspension(from.Index, m.Suspended); m.Intact && suspendedAlike {
+	if suspendedAlike := c.intact() || c.registry.MergeSuspension(from.Index, m.Suspended); m.Intact && suspendedAlike && (held || c.intact()) {
 		c.catchUp.intact.Add(from.Index)
 		c.catchUp.doubted = c.shardsThat(func(shard uint16) bool {
 			return slices.Contains(c.catchUp.doubted, shard) || slices.Contains(m.Doubted, shard)
@@ -215,17 +215,16 @@ func (c *Certifier) Tally() Tally {
 func (c *Certifier) intact() bool  { return c.cfg.Standing == nil || c.cfg.Standing.Intact() }
 func (c *Certifier) excused() bool { return c.cfg.Standing != nil && c.cfg.Standing.Excused() }
 
-func (c *Certifier) merge(from roster.Node, m *Knowledge) error {
+func (c *Certifier) merge(from roster.Node, m *Knowledge) (held bool, err error) {
 	c.cfg.Floors.TakeOwn(m.Floors)
 	c.crew.Tick() // before this answer lets it license a checker that was withdrawn
 	c.trust.Hear(from, 0, m.Handovers)
 	c.followEpoch()
 	if err := c.trust.Knows(m.Handovers); err != nil {
-		return err
+		return false, err
 	}
 	if err := c.learnRound(m.Latest); err != nil {
-		return err
+		return false, err
 	}
-	c.registry.Merge(from.Index, m.Fence)
-	return c.adoptBallot(from.Index, m.Open, m.Lock)
+	return c.registry.Merge(from.Index, m.Fence), c.adoptBallot(from.Index, m.Open, m.Lock)
 }

@@ -116,6 +116,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.store.close())
 	}
+	c.registry.OnLapse(c.catchUpAgain)
 	c.squarePromise()
 	c.catchUp.nonce, c.catchUp.answers = env.Rand().Uint64(), loop.NewSpacer(inquireEvery/2)
 	if c.catchUp.doubtful = !c.intact(); c.catchUp.doubtful || len(c.doubtedAtStart) > 0 {

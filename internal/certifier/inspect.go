@@ -32,7 +32,7 @@ func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report
 		report(handoversFile, fmt.Errorf("it ends at epoch %d, but the ballot state is of epoch %d", epoch.Number, state.Epoch))
 	}
 	if state.Epoch == epoch.Number && state.Open != nil {
-		if err := state.Open.Verify(epoch, nodes); err != nil {
+		if err := state.Open.Verify(epoch, nodes); roster.Forged(err) {
 			report(ballotFile, fmt.Errorf("its promise: %w", err))
 		}
 	}

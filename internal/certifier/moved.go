@@ -40,6 +40,7 @@ func (c *Certifier) storeMoves() {
 
 // catchUpAgain counts no answer from before a new instance was admitted. The old one may have
 // signed more since, and only later answers make up for that, as they do for a lost disk.
+// It is also for a seat that has had to drop what its peers told it.
 func (c *Certifier) catchUpAgain() {
 	c.catchUp.nonce, c.catchUp.answered, c.catchUp.intact = c.env.Rand().Uint64(), 0, 0
 	c.registry.Doubt(c.catchUp.nonce)

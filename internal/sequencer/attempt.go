@@ -264,7 +264,7 @@ func (s *Sequencer) onBeaten(from roster.Node, open *ballot.Open) {
 	switch err := open.Current(s.epoch, nodes, s.env.Now()); {
 	case err == nil && fence.Plausible(term, s.ballot.Term):
 		higher = open.Ballot
-	case term < fence.Ceiling(s.env.Now(), s.ballot.Term) && open.Verify(s.epoch, nodes) == nil:
+	case term < fence.Ceiling(s.env.Now(), s.ballot.Term) && s.mayBeTrue(open):
 		a.rumour = max(a.rumour, term)
 	default:
 		s.badReply(from, err)
@@ -273,6 +273,12 @@ func (s *Sequencer) onBeaten(from roster.Node, open *ballot.Open) {
 		s.outbid(higher.Term)
 		s.fail("outbid")
 	}
+}
+
+// mayBeTrue takes a signature that nobody can check only for a term that elections could have led to.
+func (s *Sequencer) mayBeTrue(open *ballot.Open) bool {
+	err := open.Verify(s.epoch, s.env.Roster())
+	return err == nil || !roster.Forged(err) && fence.Plausible(open.Ballot.Term, s.ballot.Term)
 }
 
 // outbid puts the next ballot above all of a term.

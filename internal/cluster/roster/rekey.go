@@ -2,12 +2,13 @@ package roster
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 )
 
 // KeptKeys is how many former keys a change leaves a name, so that a roster does not grow with
-// its network's age. No election or repair needs the others: see MayHaveSigned.
+// its network's age. No election or repair needs the others: see ErrUnverifiable.
 const KeptKeys = 8
 
 // Rekey gives the named node a new key and keeps the old as a former one. It
@@ -38,12 +39,23 @@ func (n *Node) succeed(former []ed25519.PublicKey, forgotten uint64) {
 	n.FormerKeys, n.ForgottenKeys = former[surplus:], forgotten+uint64(surplus)
 }
 
-// MayHaveSigned is Signed, but true of any signature once the name has a key that the roster no longer lists.
-// It is for statements that count only if they are by a present key, or three seats vouch for them. A liar with
-// a former key could make those up anyway, while a true one that was passed over could stop its shard for good.
-func (n Node) MayHaveSigned(message, sig []byte) bool {
-	return n.ForgottenKeys > 0 || n.Signed(message, sig)
+// ErrUnverifiable says that no listed key made a signature, and that a forgotten one may have. Anyone can make
+// such a signature, but to pass over a true one could stop its shard for good. So it counts if three seats vouch for it.
+var ErrUnverifiable = errors.New("it has had others, which are forgotten")
+
+// Verify checks that a name's present key made sig, or a former one that is still listed.
+func (r *Roster) Verify(name string, message, sig []byte) error {
+	switch n, listed := r.Node(name); {
+	case listed && n.Signed(message, sig):
+		return nil
+	case n.ForgottenKeys > 0:
+		return fmt.Errorf("not signed by a listed key of %s: %w", name, ErrUnverifiable)
+	}
+	return fmt.Errorf("not signed by %s", name)
 }
+
+// Forged reports whether an error of Verify rules out every key that the name has had.
+func Forged(err error) bool { return err != nil && !errors.Is(err, ErrUnverifiable) }
 
 // HasForgotten reports whether an entry of n's name is so old that n no longer lists its key.
 func (n Node) HasForgotten(old Node) bool {

@@ -75,12 +75,13 @@ func TestAForgottenKeyGainsNoAuthority(t *testing.T) {
 	first, _ := c.Roster.Node(moved)
 	message := []byte("a mark")
 	signature := ed25519.Sign(c.Keys[moved], message)
-	n, _ := afterMoves(t, c.Roster, moved, 0, roster.KeptKeys).Node(moved)
-	if n.HasForgotten(first) || !n.Signed(message, signature) || n.MayHaveSigned([]byte("another"), signature) {
+	r := afterMoves(t, c.Roster, moved, 0, roster.KeptKeys)
+	if n, _ := r.Node(moved); n.HasForgotten(first) || r.Verify(moved, message, signature) != nil || !roster.Forged(r.Verify(moved, []byte("another"), signature)) {
 		t.Error("while every key is listed, exactly their signatures must verify")
 	}
-	n, _ = afterMoves(t, c.Roster, moved, 0, roster.KeptKeys+1).Node(moved)
-	if !n.HasForgotten(first) || n.Signed(message, signature) || n.SignedNow(message, signature) || !n.MayHaveSigned(message, signature) {
+	r = afterMoves(t, c.Roster, moved, 0, roster.KeptKeys+1)
+	n, _ := r.Node(moved)
+	if err := r.Verify(moved, message, signature); !n.HasForgotten(first) || n.Signed(message, signature) || n.SignedNow(message, signature) || err == nil || roster.Forged(err) {
 		t.Error("a forgotten key's signature must be possible, and no more")
 	}
 }

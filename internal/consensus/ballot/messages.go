@@ -52,8 +52,11 @@ func (o *Open) Verify(e Epoch, r *roster.Roster) error {
 	if err := o.checkForm(e); err != nil {
 		return err
 	}
-	if owner, ok := sequencerNamed(r, o.Owner); !ok || !owner.MayHaveSigned(e.statement(openDomain, o.Ballot), o.Signature[:]) {
+	if _, ok := sequencerNamed(r, o.Owner); !ok {
 		return fmt.Errorf("%s did not open this ballot", o.Owner)
+	}
+	if err := r.Verify(o.Owner, e.statement(openDomain, o.Ballot), o.Signature[:]); err != nil {
+		return fmt.Errorf("the ballot is %w", err)
 	}
 	return nil
 }

@@ -55,7 +55,7 @@ func (c *Candidacy) Add(from roster.Node, m *Granted) {
 		return
 	}
 	former := !m.Mark.current(network, nodes, c.claim.Shard)
-	if former && m.Mark.Verify(network, nodes, c.claim.Shard) != nil {
+	if former && roster.Forged(m.Mark.Verify(network, nodes, c.claim.Shard)) {
 		return
 	}
 	c.grants[seat], c.former[seat] = &m.Grant, former

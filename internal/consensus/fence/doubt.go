@@ -201,6 +201,7 @@ func (r *Registry) Recovered() bool {
 		if r.doubt != nil {
 			needed = needed.raisedTo(r.doubt.noted[shard])
 		}
-		return r.LacksPeers() || needed != stored
+		_, contested := r.rival(stored)
+		return r.LacksPeers() || needed != stored || contested
 	})
 }

@@ -9,10 +9,11 @@ import (
 // Extent returns how far a shard may have accepted spends. That is any distance
 // while the registry may lack a mark of its seat's. It promises nothing, so it waits for no sync.
 func (r *Registry) Extent(shard uint16) wire.Extent {
+	mark := r.known(shard).Mark // which may begin a doubt
 	if r.state != active || r.doubts(shard) {
 		return wire.Extent{Index: math.MaxUint64, LastDue: math.MaxUint64}
 	}
-	extent := wire.Extent{Index: r.known(shard).Mark.Index, LastDue: math.MaxUint64}
+	extent := wire.Extent{Index: mark.Index, LastDue: math.MaxUint64}
 	if h := r.holders[shard]; h != nil && h.bounded {
 		extent.LastDue = h.lastDue
 	}

@@ -2,6 +2,8 @@ package fence
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
@@ -13,6 +15,10 @@ import (
 // and a certifier whose roster is out of date cannot tell. So one peer's word
 // counts only while its signer is in the roster, and is neither stored nor
 // passed on. It becomes a record when three peers vouch for it.
+//
+// What does not count may be true all the same, and be what the seat has forgotten. So the five
+// peers of forgotten.go must be five from which it has taken everything, and it catches up again
+// if a new roster takes some of that back. Five honest peers soon elect a leader with a present key.
 type hearsay struct {
 	reports map[uint16][roster.Seats]Record // by shard
 
@@ -20,33 +26,95 @@ type hearsay struct {
 	// as judged by the roster of that version.
 	believed      map[uint16]Record
 	rosterVersion uint64
+
+	// Of what was merged in doubt: the highest that was taken, and each peer's claim.
+	relied  map[uint16]Record
+	claims  map[uint16][roster.Seats]Claim
+	onLapse func()
 }
 
-// Merge takes in the records of the peer in a seat. It skips whatever a replica did not sign.
-func (r *Registry) Merge(seat int, peer Export) {
-	network, nodes := r.env.Network.ID, r.env.Roster()
+func newHearsay(rosterVersion uint64) hearsay {
+	return hearsay{
+		reports: map[uint16][roster.Seats]Record{}, believed: map[uint16]Record{}, rosterVersion: rosterVersion,
+		relied: map[uint16]Record{}, claims: map[uint16][roster.Seats]Claim{}, onLapse: func() {},
+	}
+}
+
+// OnLapse sets what to call when a record that was merged in doubt no longer counts. It must call Doubt, and count the peers anew.
+func (r *Registry) OnLapse(catchUpAgain func()) { r.hearsay.onLapse = catchUpAgain }
+
+// Merge takes in the records of the peer in a seat, and reports whether replicas are now held to all of them.
+// If not, that answer must not count towards the end of a doubt.
+func (r *Registry) Merge(seat int, peer Export) (held bool) {
 	for _, theirs := range peer[:min(len(peer), roster.MaxShards)] {
-		shard := theirs.Claim.Shard
-		ours := r.record(shard)
-		if ours.raisedTo(theirs) == ours || theirs.Mark.Term > theirs.Claim.Term {
-			continue
+		r.hear(seat, theirs)
+	}
+	held = true
+	for _, theirs := range peer {
+		switch shard := theirs.Claim.Shard; {
+		case r.lacks(theirs):
+			held = false
+		case r.LacksPeers() && !r.ended(theirs.Claim):
+			claims := r.hearsay.claims[shard]
+			claims[seat] = theirs.Claim
+			r.hearsay.claims[shard], r.hearsay.relied[shard] = claims, r.hearsay.relied[shard].raisedTo(theirs)
 		}
-		if theirs.Claim.Verify(network, nodes) != nil || theirs.Mark.Verify(network, nodes, shard) != nil {
-			continue
-		}
-		reports := r.hearsay.reports[shard]
-		reports[seat] = theirs
-		r.hearsay.reports[shard] = reports
-		r.put(ours.raisedTo(Record{
-			Claim: Vouched(reports, byClaim).Claim,
-			Mark:  Vouched(reports, byMark).Mark,
-		}))
-		if r.Confirmed(shard) > ours.Claim.Term {
-			r.believeReports(shard) // earlier ones may now be plausible
-		}
-		r.believe(shard, theirs)
 	}
 	r.flush()
+	return held
+}
+
+// hear takes one record. It skips whatever no replica can have signed.
+func (r *Registry) hear(seat int, theirs Record) {
+	network, nodes, shard := r.env.Network.ID, r.env.Roster(), theirs.Claim.Shard
+	ours := r.record(shard)
+	if ours.raisedTo(theirs) == ours || theirs.Mark.Term > theirs.Claim.Term {
+		return
+	}
+	if roster.Forged(theirs.Claim.Verify(network, nodes)) || roster.Forged(theirs.Mark.Verify(network, nodes, shard)) {
+		return
+	}
+	reports := r.hearsay.reports[shard]
+	reports[seat] = theirs
+	r.hearsay.reports[shard] = reports
+	r.put(ours.raisedTo(Record{Claim: Vouched(reports, byClaim).Claim, Mark: sharedMark(reports)}))
+	if r.Confirmed(shard) > ours.Claim.Term {
+		r.believeReports(shard) // earlier ones may now be plausible
+	}
+	r.believe(shard, theirs)
+}
+
+// sharedMark returns the highest mark that three peers show. The third highest may be a liar's, which no log holds.
+func sharedMark(reports [roster.Seats]Record) Mark {
+	var highest Record
+	shown := map[Mark]int{}
+	for _, report := range reports {
+		if shown[report.Mark]++; shown[report.Mark] == vouchers && byMark(report, highest) > 0 {
+			highest = report
+		}
+	}
+	return highest.Mark
+}
+
+// lacks reports whether a record of a log that may go on is above what replicas are held to.
+func (r *Registry) lacks(rec Record) bool {
+	known := r.known(rec.Claim.Shard)
+	return known.raisedTo(rec) != known && !r.ended(rec.Claim)
+}
+
+func (r *Registry) ended(c Claim) bool { return r.restarted(c) || r.env.Roster().Drops(c.Shard) }
+
+// rival returns another claim to the term of a record, if that has no mark and a peer showed one while the seat
+// was in doubt. The seat may have granted either, so it grants neither, and has not recovered until a leader moves on.
+func (r *Registry) rival(rec Record) (other Claim, contested bool) {
+	if rec.Mark.Term < rec.Claim.Term && !r.ended(rec.Claim) {
+		for _, c := range r.hearsay.claims[rec.Claim.Shard] {
+			if c.Term == rec.Claim.Term && c != rec.Claim {
+				return c, true
+			}
+		}
+	}
+	return Claim{}, false
 }
 
 func byClaim(a, b Record) int { return cmp.Compare(a.Claim.Term, b.Claim.Term) }
@@ -90,6 +158,10 @@ func (r *Registry) reconsiderIfNew() {
 	clear(r.hearsay.believed)
 	for shard := range r.hearsay.reports {
 		r.believeReports(shard)
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(r.hearsay.relied)), r.lacks) {
+		clear(r.hearsay.relied)
+		r.hearsay.onLapse()
 	}
 }
 

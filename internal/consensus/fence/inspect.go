@@ -3,6 +3,7 @@ package fence
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -20,14 +21,11 @@ func Inspect(files disk.FS, network proof.Hash, nodes *roster.Roster, report dis
 		report(recordsFile, err)
 	}
 	for _, r := range records {
-		var err error
+		errs := []error{nil, r.Mark.Verify(network, nodes, r.Claim.Shard)}
 		if r.Claim != (Claim{Shard: r.Claim.Shard, Term: r.Claim.Term}) { // see dropVoidClaims
-			err = r.Claim.Verify(network, nodes)
+			errs[0] = r.Claim.Verify(network, nodes)
 		}
-		if r.Mark != (Mark{}) {
-			err = errors.Join(err, r.Mark.Verify(network, nodes, r.Claim.Shard))
-		}
-		if err != nil {
+		if err := errors.Join(errs...); slices.ContainsFunc(errs, roster.Forged) {
 			report(recordsFile, fmt.Errorf("shard %d: %w", r.Claim.Shard, err))
 		}
 	}

@@ -80,11 +80,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 	r := &Registry{env: env, cell: cell, records: records, stored: slices.Clone(records), heardAt: map[uint16]time.Duration{}, pastClock: map[uint16]sighting{}}
 	r.holders = map[uint16]*holder{}
 	copy(r.vector[:], slices.Repeat([]uint64{env.Rand().Uint64()}, roster.Seats))
-	r.hearsay = hearsay{
-		reports:       map[uint16][roster.Seats]Record{},
-		believed:      map[uint16]Record{},
-		rosterVersion: env.Roster().Version,
-	}
+	r.hearsay = newHearsay(env.Roster().Version)
 	r.dropVoidClaims()
 	if err := r.loadSuspension(); err != nil {
 		return nil, errors.Join(err, cell.Close())
@@ -176,6 +172,9 @@ func (r *Registry) grant(c Claim, sent time.Duration) any {
 	rec := r.known(c.Shard)
 	if c != rec.Claim && c.Term <= rec.Claim.Term {
 		return &Refused{rec.Claim}
+	}
+	if rival, contested := r.rival(rec); contested && c == rec.Claim {
+		return &Refused{rival}
 	}
 	if !r.mayGrant(c) {
 		return nil

@@ -78,8 +78,11 @@ func (c Claim) Owner() string { return Signer(c.Shard, c.Replica) }
 
 // Verify checks that the claim's owner signed it, with its present key or a former one.
 func (c Claim) Verify(network proof.Hash, r *roster.Roster) error {
-	if c.Term == 0 || !mayBeBy(r, c.Owner(), c.message(claimTag, network), c.Signature) {
-		return fmt.Errorf("the claim to term %d is not signed by %s", c.Term, c.Owner())
+	if c.Term == 0 {
+		return errors.New("there is no claim to term 0")
+	}
+	if err := r.Verify(c.Owner(), c.message(claimTag, network), c.Signature[:]); err != nil {
+		return fmt.Errorf("the claim to term %d is %w", c.Term, err)
 	}
 	return nil
 }
@@ -117,9 +120,11 @@ func (m Mark) Position() proof.Position { return proof.Position{Term: m.Term, In
 
 // Verify checks that the mark is zero or was signed by a replica of the shard.
 func (m Mark) Verify(network proof.Hash, r *roster.Roster, shard uint16) error {
-	owner := roster.AggregatorName(shard, int(m.Replica))
-	if m != (Mark{}) && !mayBeBy(r, owner, m.message(network, shard), m.Signature) {
-		return fmt.Errorf("the mark at term %d, index %d is not signed by %s", m.Term, m.Index, owner)
+	if m == (Mark{}) {
+		return nil
+	}
+	if err := r.Verify(roster.AggregatorName(shard, int(m.Replica)), m.message(network, shard), m.Signature[:]); err != nil {
+		return fmt.Errorf("the mark at term %d, index %d is %w", m.Term, m.Index, err)
 	}
 	return nil
 }
@@ -225,11 +230,6 @@ func statement(tag string, network proof.Hash, shard uint16, replica uint8, term
 func signedBy(r *roster.Roster, name string, message []byte, sig Signature) bool {
 	n, ok := r.Node(name)
 	return ok && n.Signed(message, sig[:])
-}
-
-func mayBeBy(r *roster.Roster, name string, message []byte, sig Signature) bool {
-	n, ok := r.Node(name)
-	return ok && n.MayHaveSigned(message, sig[:])
 }
 
 func signedNowBy(r *roster.Roster, name string, message []byte, sig Signature) bool {

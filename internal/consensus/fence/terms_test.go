@@ -61,7 +61,8 @@ func TestOnePeerIsEnoughForAPresentKey(t *testing.T) {
 
 func TestThreePeersVouchForAFormerKey(t *testing.T) {
 	c := newCommittee(t, 1)
-	reports := []Record{c.signedRecord(1<<40, 0, 1), c.signedRecord(5, 0, 8), c.signedRecord(5, 0, 7)}
+	shared := c.signedRecord(5, 0, 7)
+	reports := []Record{c.signedRecord(1<<40, 0, 1), c.signedRecord(5, 0, 8), shared, shared, shared}
 	c.move(0)
 	for i, report := range reports {
 		c.registries[0].Merge(1+i, Export{report})

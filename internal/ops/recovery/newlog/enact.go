@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -30,7 +31,8 @@ type enactor struct {
 	journal   *journal
 	sequencer *sequencer.Sequencer // nil unless it runs one
 	verdicts  map[proof.Hash]verdict
-	obstacle  error // why a locked round was last passed over
+	obstacle  error         // why a locked round was last passed over
+	foundAt   time.Duration // its age when a locked round's leaves were last found
 }
 
 // StartEnact calls done once five certifiers know a round that has all the roster's restarts,
@@ -72,7 +74,8 @@ func (e *enactor) review() {
 		e.finishOnceKnown()
 		return
 	}
-	overdue := e.age() > 2*fence.Silence(e.env.Network.RoundLength)
+	// One seat can say that a restart is outdated, so the time that a search has taken does not count against it.
+	overdue := e.age()-e.foundAt > 2*fence.Silence(e.env.Network.RoundLength)
 	for _, restart := range awaited {
 		if overdue && e.survey.outdates(restart) {
 			e.fail(fmt.Errorf("shard %d: %w", restart.Shard, ErrSuperseded))

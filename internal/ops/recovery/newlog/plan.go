@@ -23,23 +23,43 @@ type terms struct {
 
 func (s *survey) terms(shard uint16) (t terms) {
 	network, nodes := s.env.Network.ID, s.env.Roster()
+	var marked, claimed [roster.Seats]uint64 // also by keys that the roster may have forgotten
 	for seat, k := range s.fresh {
 		i := slices.IndexFunc(k.Fence, func(r fence.Record) bool { return r.Claim.Shard == shard })
 		if i < 0 {
 			continue
 		}
 		claim, mark := k.Fence[i].Claim, k.Fence[i].Mark
-		if mark.Verify(network, nodes, shard) == nil {
-			t.marked[seat] = mark.Term
-		}
-		if claim.Verify(network, nodes) == nil {
-			t.claimed[seat] = claim.Term
-		}
+		t.marked[seat], marked[seat] = verified(mark.Term, mark.Verify(network, nodes, shard))
+		t.claimed[seat], claimed[seat] = verified(claim.Term, claim.Verify(network, nodes))
 		if claim.Current(network, nodes) {
 			t.claimedNow = max(t.claimedNow, claim.Term)
 		}
 	}
+	// Anyone can make up what cannot be verified, so that never leads further than highest allows.
+	span, _ := s.latest.Cut.Of(shard)
+	lastMarked := highest(marked, span.Term)
+	lastClaimed := highest(claimed, lastMarked)
+	for seat := range roster.Seats {
+		if marked[seat] <= lastMarked {
+			t.marked[seat] = marked[seat]
+		}
+		if claimed[seat] <= lastClaimed {
+			t.claimed[seat] = claimed[seat]
+		}
+	}
 	return t
+}
+
+// verified returns a statement's term if a listed key signed it, and again if any key of that name may have. Each is otherwise zero.
+func verified(term uint64, err error) (sure, possible uint64) {
+	switch {
+	case err == nil:
+		return term, term
+	case roster.Forged(err):
+		return 0, 0
+	}
+	return 0, term
 }
 
 // highest returns the highest term that a seat names, of those that are believable. The last

@@ -99,6 +99,9 @@ func (e *enactor) seekLeaves(block chain.Block) (lost bool) {
 		v.err = e.rebuildable(block)
 		v.at = e.env.Elapsed()
 		e.verdicts[hash], e.obstacle = v, v.err
+		if v.err == nil {
+			e.foundAt = e.age()
+		}
 	}
 	return v.err != nil
 }
