@@ -23,7 +23,12 @@ func (u *user) halt(name string, signal syscall.Signal) {
 		defer u.simulatedNode(name).Wait() // which still writes to its folder once its lock has gone
 	}
 	u.signal(name, signal)
-	u.eventually(name+" to end", func() bool { return !pidfile.Held(u.path("net/" + name + "/pid")) })
+	pid := u.path("net/" + name + "/pid")
+	u.eventually(name+" to end", func() bool {
+		pidfile.Sweep(pid) // or `up` would, perhaps while the test copies the folder
+		_, err := os.Stat(pid)
+		return os.IsNotExist(err)
+	})
 }
 
 func TestRestoredNodesCatchUpBeforeTheyServe(t *testing.T) {

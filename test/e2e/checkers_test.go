@@ -49,8 +49,8 @@ func TestCheckersDoTheCheckingAndCoverForEachOther(t *testing.T) {
 	if n.named("checker-0-1").Metric(spendsChecked) == 0 {
 		t.Error("a checker's metrics show no work")
 	}
-	if stored, err := os.ReadDir(n.named("checker-0-1").Data()); err != nil || len(stored) != 3 || !strings.HasPrefix(stored[0].Name(), "format.") ||
-		stored[1].Name() != "newest" || !strings.HasPrefix(stored[2].Name(), "owner.checker-0-1.") {
+	if stored, err := os.ReadDir(n.named("checker-0-1").Data()); err != nil || len(stored) != 4 || !strings.HasPrefix(stored[0].Name(), "format.") ||
+		stored[1].Name() != "newest" || !strings.HasPrefix(stored[2].Name(), "owner.checker-0-1.") || stored[3].Name() != "stash" {
 		t.Errorf("a checker stored %v (%v)", stored, err)
 	}
 }
