@@ -25,14 +25,14 @@ func listenAdmin(open func(address string) (net.Listener, error), address string
 	if err := l.Close(); err != nil {
 		return nil, err
 	}
-	log.Warn("this machine gives its name a loopback address, so the admin port answers at its private addresses: to use another, put that in admin_listen", "name", host)
+	log.Warn("this machine gives its name a loopback address, so the admin port answers only calls between private addresses: to use another, put that in admin_listen", "name", host)
 	if l, err = open(":" + port); err != nil {
 		return nil, err
 	}
 	return privateListener{l}, nil
 }
 
-// privateListener hangs up on those who call a public address.
+// privateListener hangs up on calls to or from a public address. A cloud translates a machine's public one to a private one.
 type privateListener struct{ net.Listener }
 
 func (l privateListener) Accept() (net.Conn, error) {
@@ -41,11 +41,16 @@ func (l privateListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if ip := ipOf(conn.LocalAddr()); ip.IsLoopback() || ip.IsPrivate() {
+		if isPrivate(conn.LocalAddr()) && isPrivate(conn.RemoteAddr()) {
 			return conn, nil
 		}
 		conn.Close()
 	}
+}
+
+func isPrivate(address net.Addr) bool {
+	ip := ipOf(address)
+	return ip.IsLoopback() || ip.IsPrivate()
 }
 
 // ipOf returns the zero address for one that is not an IP address and a port.
