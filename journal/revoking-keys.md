@@ -43,4 +43,4 @@ Their withdrawals exist only as a list's serial. That serial stays in the file a
 ## What remains
 
 - A revocation that no peer heard of, as [before](bugs/old-folder-revives-withdrawn-approvals.md).
-- A key that only another copy knows is ended by serial, and so by the clocks. One that the revoking folder or the certifier has seen is ended by name.
+- A key that is in neither the revoking folder nor the one that is given its list is ended by serial, and so by the clocks. It counts again if a third copy approved it by a later clock, and the certifier then runs in that copy.

@@ -16,7 +16,9 @@ var revocationBugs = []bug{
 	plant("dropped-revocation-revives-a-key", revocationsFile, `if len(revoked) == MaxRevocations {`, `if false {`).
 		by("internal/cluster/floors", "TestRevocationsAddUpInAnyOrderAndDroppingOneRevivesNoKey"),
 	plant("withdrawal-misses-an-unseen-key", revocationsFile, ` || r.Checker == name && a.Serial < r.Serial`, ``).
-		by("internal/cli", "TestWithdrawingACheckerInASpareFolderEndsAKeyThatItNeverSaw"),
+		by("internal/cluster/config", "TestAWithdrawalThatOnlyThePeersKnowEndsAKeyThatItNeverSaw"),
+	plant("withdrawal-goes-by-the-clocks", mergeFile, `!listed || replaced || `, `!listed || replaced || ours.Serial >= r.Serial || `).
+		by("internal/cluster/config", "TestAWithdrawalEndsAKeyThatItsCopyNeverSawWhateverTheClocks"),
 	plant("dispute-revokes-nothing", mergeFile, `case rival && theirs.Serial <= ours.Serial:`, `case false:`).
 		by("internal/cli", "TestARevocationByDisputeOutranksAnAmendedOldList"),
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -151,4 +152,50 @@ func TestDeletingTheListEndsItsApprovalsButRevokesNoKey(t *testing.T) {
 	if err := f.ApproveCheckers(both); err == nil {
 		t.Error("revoked keys are approved again")
 	}
+}
+
+func TestAWithdrawalEndsAKeyThatItsCopyNeverSawWhateverTheClocks(t *testing.T) {
+	for _, spareIsSlow := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			cast := simloop.NewCast(1, simloop.Options{})
+			running, spare := copyOfSeat(t, cast), copyOfSeat(t, cast)
+			other, robbed := PublicKey(NewKey()), PublicKey(NewKey())
+			must(t, running.ApproveCheckers(CheckerKeys{"checker-0-0": PublicKey(NewKey()), "checker-0-1": other}))
+			copyFiles(t, running, spare, CheckersFile, newestCheckersFile)
+			left, both := CheckerKeys{"checker-0-1": other}, CheckerKeys{"checker-0-0": robbed, "checker-0-1": other}
+			byTheClocks := []func() error{func() error { return running.ApproveCheckers(both) }, func() error { return spare.ApproveCheckers(left) }}
+			if spareIsSlow {
+				slices.Reverse(byTheClocks)
+			}
+			for _, edit := range byTheClocks {
+				time.Sleep(time.Minute)
+				must(t, edit())
+			}
+			copyFiles(t, spare, running, CheckersFile)
+			if got, err := running.ApprovedCheckers(); !maps.Equal(got, left) || (err != nil) != spareIsSlow {
+				t.Errorf("with a slow clock (%v), it approves %v (%v)", spareIsSlow, got, err)
+			}
+			if running.ApproveCheckers(both) == nil {
+				t.Errorf("with a slow clock (%v), the withdrawn key can be approved again", spareIsSlow)
+			}
+		})
+	}
+}
+
+// The certifier has run in the spare folder, so that the peers have its withdrawal, and now runs in the other again.
+func TestAWithdrawalThatOnlyThePeersKnowEndsAKeyThatItNeverSaw(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cast := simloop.NewCast(1, simloop.Options{})
+		usual, spare := copyOfSeat(t, cast), copyOfSeat(t, cast)
+		for _, f := range []*Folder{spare, usual} {
+			must(t, f.ApproveCheckers(CheckerKeys{"checker-0-0": PublicKey(NewKey())}))
+		}
+		time.Sleep(time.Minute)
+		must(t, spare.ApproveCheckers(CheckerKeys{}))
+		withdrawn, err := spare.CheckerList()
+		must(t, err)
+		if list, err := usual.CheckerList(); err != nil || len(list.InForce(floors.Set{Revoked: withdrawn.Revoked})) > 0 {
+			t.Errorf("its key counts again (%v)", err)
+		}
+	})
 }
