@@ -42,3 +42,28 @@ The cost: a wiped seat waits while two of its six peers are ahead under a former
 The other four are shown by unit tests, and each has a planted bug. None was tried on real processes.
 
 `TestThreePeersVouchForAFormerKey` had three peers show three different marks, and wanted the lowest stored. That is the fourth fault, so it now has three show the same, beside two higher ones.
+
+### Cleared
+
+| Tried | Result |
+|---|---|
+| 66 moves of one replica, on real processes | All work |
+| 20 moves, a rotation and another move, on a network whose ports begin at 65,480 | All work, one with a port that was handed out again. `check` finds a certifier intact |
+| A folder with a forgotten key is started, with a later roster | It stops, and says that it is retired |
+| The roster's 2,048 entries | By reading, `move`, `replace`, `recover` and `certifier replace` keep a node's name, and add none. Only adding a gateway or checker does. Adding one and removing another each day would fill it in about five years, and each week in 38. A full roster then refuses `split` and `grow` too |
+
+## Revocations
+
+**Found.** A withdrawal in a spare folder ended a key that only the running folder knew by the order of their clocks. With a slow clock in the spare, that key went on counting, and nothing said so. With right clocks it could be approved again. Now a withdrawal that is news to a folder revokes that folder's key by name, and is reported if the key seems the later. The cost is that a withdrawal which is delivered late also ends a good key, as a dispute does.
+
+**Cleared.** The seventh release's program approved two keys and withdrew one, on real processes. The new program kept the one and not the other, and a copy from before the withdrawal brought back neither. By reading, dropping the 257th revocation revives nothing, unless its operator approves that very key again.
+
+## Smaller changes
+
+| Change | Result |
+|---|---|
+| The admin port on Debian | **Found:** it judged a call by the address that was called. A cloud translates a public address to a private one, so the public was answered. The caller's address must now be private too |
+| A compressed `tokens.json` | A real API server took 12,000 tokens, and `check` read what it gave back |
+| The explorer's early drop | 50 runs of 50 passed in Chromium |
+| A running certifier's backup, a certificate's chain, control groups | Read, with no finding |
+| The five tests that these changes rewrote or removed | As strict as before. Each now asks for the new design's outcome, and still that no revoked key counts |
