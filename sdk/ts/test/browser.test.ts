@@ -70,7 +70,7 @@ const blocked: Record<string, sdk.Platform["openSocket"]> = {
 /** What a page hears of a new spend in a pause, and of another afterwards. */
 async function throughAPause(platform: Partial<sdk.Platform>) {
   const gateway = new FakeGateway(new Chain());
-  const { client } = page(gateway, { sent: new SentInMemory() }, platform);
+  const { client } = page(gateway, { sent: new SentInMemory(spendOf("first").spend.owner) }, platform);
   const { onSpend } = gateway;
   const failure = { refusal: pb.Refusal.NO_QUORUM, notLogged: true };
   gateway.onSpend = async () => ({ outcome: pb.Outcome.REFUSED, failure });

@@ -122,6 +122,23 @@ for (const carrier of CARRIERS) {
       for (let run = 0; run < 2; run++) assert.equal((await wallet(false, { sent }).spend(spend)).outcome, "expired");
     });
 
+    scenario("an expiry ends the entry of the submit before it, and of no earlier run's", async () => {
+      const [sent, gateway] = [new SentInMemory(spend.owner), losing(false)];
+      const { onSpend } = gateway;
+      const start = () => connect(carrier, [gateway], { timeoutMs: 60_000, newSpends: false, sent });
+      const submit = async (client: sdk.Client) => {
+        const acceptance = { shard: 0, term: 1n, index: 1n, deadline: 3n };
+        gateway.onSpend = async () => ({ outcome: pb.Outcome.ACCEPTED, acceptance });
+        assert.equal((await client.submit(spend)).outcome, "accepted");
+        gateway.onSpend = onSpend;
+      };
+      const { client, via } = start();
+      await submit(client);
+      for (const run of [via, start().via]) assert.equal((await run.spend(spend)).outcome, "expired");
+      await submit(client);
+      assertInDoubt(await start().via.spend(spend));
+    });
+
     scenario("a last round that bars a lost try makes an expiry final", async () => {
       const expiry = (lastRound: number) => wallet(true, {}).spend(spendOf("voucher", { lastRound }).spend);
       const { outcome, acceptance } = await expiry(5);
