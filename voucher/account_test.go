@@ -11,7 +11,7 @@ import (
 func TestAnIssuerCreditsOnlyWhatItOwes(t *testing.T) {
 	inTown(t, sideBySide(
 		thePaymentIsTheReport, aTillsDevicesKnowItsReports, noLatePaymentIsCredited, aTillReleasesNothingForALatePayment,
-		anotherStoresVouchersAreSetApart, noSerialIsOverdrawn, unreadBooksGiveNoVerdict,
+		aLatePaymentEarnsNoRefund, anotherStoresVouchersAreSetApart, noSerialIsOverdrawn, unreadBooksGiveNoVerdict,
 	))
 }
 
@@ -142,6 +142,45 @@ func aTillReleasesNothingForALatePayment(n *town) {
 	for range 2 {
 		want(n, late.Collect(n.ctx, unsent), ErrLapsed)
 	}
+	n.paidOnly(till, slow, 2)
+}
+
+// paidOnly checks which of a till's receipts would get its goods, or a refund, after a restart.
+func (n *town) paidOnly(till *Wallet, paid *Sale, count int) {
+	n.Helper()
+	restarted := n.restart(till)
+	n.settled(restarted, paid.invoice.price.Of(0))
+	receipts := must(restarted.Receipts(n.ctx))
+	for _, r := range receipts {
+		if r.Paid != (r.Sale == paid.ID()) {
+			n.Errorf("a receipt says that Paid is %v", r.Paid)
+		}
+	}
+	if len(receipts) != count {
+		n.Errorf("the till has %d receipts, want %d", len(receipts), count)
+	}
+}
+
+// A holder signs in time, sends the payment after the lapse, and asks the shop for its money back.
+func aLatePaymentEarnsNoRefund(n *town) {
+	brief, lapse := n.lapsing()
+	alice, till := n.purse(brief.Of(1), 3), n.wallet()
+	var sales [3]*Sale
+	var payments [3][]byte
+	for i := range sales {
+		sales[i] = must(till.InvoiceTo(n.ctx, brief.Of(1), "shop"))
+		payments[i] = n.sign(alice, sales[i])
+	}
+	want(n, alice.Submit(n.ctx, payments[0]), nil)
+	lapse()
+	time.Sleep(time.Second)
+	want(n, sales[1].Collect(n.ctx, payments[1]), ErrLapsed)
+	for _, payment := range payments {
+		want(n, alice.Submit(n.ctx, payment), nil)
+	}
+	want(n, till.Import(n.ctx, payments[0]), nil)
+	want(n, till.Import(n.ctx, payments[2]), nil)
+	n.paidOnly(till, sales[0], 3)
 }
 
 func anotherStoresVouchersAreSetApart(n *town) {

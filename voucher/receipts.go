@@ -11,7 +11,7 @@ type Receipt struct {
 	Sale         string // the sale's ID
 	Price, Goods Value
 	Incoming     bool   // this wallet made the invoice, on any of its devices
-	Paid         bool   // the deal committed
+	Paid         bool   // the deal committed, and if it paid this till's account, before the lapse
 	RedeemedFor  string // the account, if the payment is to one
 	LastRound    uint64
 	// Payment is for the Import of a party that missed or lost it. If it is to an account, it is the report.

@@ -17,7 +17,7 @@ const (
 	unsureRecord  = "u" // before a voucher's name: it has left the store, and may be spent
 	openRecord    = "o" // a payment whose deal is not settled: the outbox
 	paidRecord    = "p" // a payment whose deal committed
-	abortedRecord = "a" // a payment whose deal aborted
+	abortedRecord = "a" // a payment whose deal aborted, or in a till one that came too late for its account
 	issuedRecord  = "i" // a value, and the serials that were issued with it
 	doneRecord    = "d" // before a receipt's name, that it is forgotten; before a batch's, that all its vouchers were made
 )

@@ -118,8 +118,9 @@ func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 		return unsettled(err)
 	}
 	w.release(s.invoice.is)
-	if err = w.drive(ctx, p, append(p.spends(), own...)); err == nil {
-		err = w.checkInTime(ctx, p)
+	err = w.drive(ctx, p, append(p.spends(), own...))
+	if _, receipt := w.recall(p); err == nil && receipt[:1] != paidRecord {
+		err = p.price.errLapsed()
 	}
 	return s.end(payload, err)
 }

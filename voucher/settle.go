@@ -153,11 +153,10 @@ func (w *Wallet) proceeds(p *payment, known facts) []*history {
 // has ended, it takes the payment out of the outbox. That comes last, so after a crash it is all done again.
 // Until the deal is over, its receipt is kept, and each Sync replays it.
 func (w *Wallet) settle(ctx context.Context, p *payment, known facts, proceeds []*history) error {
-	kind := abortedRecord
-	if p.deal.decide(known) == committed {
-		kind = paidRecord
+	receipt, dateErr := w.receiptName(ctx, p, known)
+	if dateErr != nil {
+		return dateErr
 	}
-	receipt := w.records.paymentName(kind, p)
 	err := each(ctx, []func() error{
 		func() error { return w.keep(ctx, proceeds) },
 		func() error { return w.putReceipt(ctx, receipt, p) },
@@ -180,6 +179,23 @@ func (w *Wallet) settle(ctx context.Context, p *payment, known facts, proceeds [
 	defer w.mu.Unlock()
 	delete(w.open, p.deal.payload())
 	return nil
+}
+
+// receiptName names a decided deal's receipt. A payment that came too late for the
+// till's account has given the till nothing, so its receipt is no reason for goods or a refund.
+func (w *Wallet) receiptName(ctx context.Context, p *payment, known facts) (string, error) {
+	kind := abortedRecord
+	if p.deal.decide(known) == committed {
+		kind = paidRecord
+	}
+	if kind == paidRecord && w.isPayee(&p.bill) && len(w.ownLegs(p)) == 0 {
+		if err := w.checkInTime(ctx, p); errors.Is(err, ErrLapsed) {
+			kind = abortedRecord
+		} else if err != nil {
+			return "", err
+		}
+	}
+	return w.records.paymentName(kind, p), nil
 }
 
 // finish notes that all that a receipt's deal can give the wallet is held or spent.

@@ -33,9 +33,13 @@ func (t Terms) checkLapse() error { return t.checkLapseAt(time.Now()) }
 
 func (t Terms) checkLapseAt(at time.Time) error {
 	if t.Lapses != 0 && at.Unix() >= t.Lapses {
-		return fmt.Errorf("%w: %q ended at %s", ErrLapsed, t.Text, time.Unix(t.Lapses, 0).UTC().Format(time.RFC3339))
+		return t.errLapsed()
 	}
 	return nil
+}
+
+func (t Terms) errLapsed() error {
+	return fmt.Errorf("%w: %q ended at %s", ErrLapsed, t.Text, time.Unix(t.Lapses, 0).UTC().Format(time.RFC3339))
 }
 
 // Of returns an amount on these terms.

@@ -72,6 +72,28 @@ test("no late payment is credited, or gets the goods", async () => {
   );
 });
 
+test("a late payment's receipt is not paid, so it earns no refund", async () => {
+  const { ledger, open, of, holder, lapseAt } = await town();
+  const [alice, seed, store] = [await holder(3), newSeed(), new MemoryStore()];
+  const till = await open(seed, store);
+  const sell = () => till.invoiceTo(of(1), "shop");
+  const [inTime, collected, imported] = [await sell(), await sell(), await sell()];
+  await pay(alice, inTime);
+  lapseAt(ledger.round + 1);
+  await assert.rejects(pay(alice, collected), { code: "lapsed" });
+  await alice.sync();
+  const payment = await alice.sign(imported.invoice);
+  await alice.submit(payment);
+  await till.import(payment);
+  const restarted = await open(seed, store);
+  await restarted.sync();
+  const receipts = await restarted.receipts();
+  const shown = Object.fromEntries(receipts.map((r) => [r.sale, r.paid]));
+  assert.deepEqual(shown, { [inTime.id]: true, [collected.id]: false, [imported.id]: false });
+  await restarted.forget(receipts);
+  assert.deepEqual(await restarted.receipts(), []);
+});
+
 test("a report whose date cannot be fetched is not credited", async () => {
   const { ledger, bank, terms, of, holder, payTo } = await town();
   const report = await payTo(await holder(1), "shop", of(1));

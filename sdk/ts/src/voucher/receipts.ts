@@ -12,7 +12,7 @@ import { isDamage, load, named, throwAny } from "./shelf.js";
 export interface Receipt extends Omit<Invoice, "account"> {
   /** This wallet made the invoice. */
   readonly incoming: boolean;
-  /** The deal committed. */
+  /** The deal committed, and if it paid this till's account, before the lapse. */
   readonly paid: boolean;
   /** The account, if the payment is to one. */
   readonly redeemedFor: string | undefined;

@@ -12,9 +12,10 @@ import { Inquiry } from "./inquiry.js";
 import { newNonce } from "./keys.js";
 import { parsePayment } from "./parse.js";
 import { type Bill, checkTrade, INVOICE_ROUNDS, inputsOf, type Payment } from "./payment.js";
-import { checkInTime, checkPayment } from "./prover.js";
+import { checkPayment } from "./prover.js";
+import { Kind } from "./records.js";
 import { drive, enter, watch } from "./settle.js";
-import { MAX_LEGS, type Value } from "./terms.js";
+import { lapsed, MAX_LEGS, type Value } from "./terms.js";
 
 /** Bounds what one sale stores of payments that have not committed. A payer can make any number, for nothing. */
 export const MAX_PAYMENTS = 4;
@@ -88,7 +89,7 @@ export class Sale {
       if (hasCode(error, "aborted") && this.#taken === payload) this.#taken = undefined;
       throw error;
     });
-    await checkInTime(core, p, options);
+    if (core.holdings.receiptOf(p)?.[0] !== Kind.committed) throw lapsed(p.bill.price);
     demand(this.#taken === payload, "closed", CLOSED); // only one caller hears that it is paid
     [this.#taken, this.#paidBy] = [undefined, payload];
   }

@@ -8,10 +8,11 @@ import type { Core } from "./core.js";
 import { type Facts, SIDES, type Side } from "./deal.js";
 import type { Detour } from "./detour.js";
 import { encodePayment } from "./encode.js";
-import { ABORTED, unsettled, VoucherError } from "./errors.js";
+import { ABORTED, hasCode, unsettled, VoucherError } from "./errors.js";
 import { after, type History } from "./history.js";
 import { Inquiry } from "./inquiry.js";
 import { inputsOf, type Payment } from "./payment.js";
+import { checkInTime } from "./prover.js";
 import { dealTagIn, Kind } from "./records.js";
 import { throwAny } from "./shelf.js";
 
@@ -107,7 +108,7 @@ export function proceeds(core: Core, p: Payment, known: Facts): History[] {
  */
 export async function settle(core: Core, p: Payment, known: Facts, gained: readonly History[], options: CallOptions) {
   const { holdings, records, keys } = core;
-  const receipt = records.paymentName(p.deal.decide(known) === "committed" ? Kind.committed : Kind.aborted, p);
+  const receipt = records.paymentName((await isPaid(core, p, known, options)) ? Kind.committed : Kind.aborted, p);
   await Promise.all([
     holdings.keep(gained, options),
     // With no guard, a deal's hash does not cover the bill. A second bill that a party makes up for it gets no receipt.
@@ -120,6 +121,21 @@ export async function settle(core: Core, p: Payment, known: Facts, gained: reado
     holdings.finished.set(dealTagIn(receipt), keys.interestIn(p, receipt[0] === Kind.aborted));
   else holdings.synced = false;
   holdings.open.delete(p.deal.payload);
+}
+
+/**
+ * What a decided deal's receipt is to say. A payment that came too late for the till's
+ * account has given the till nothing, so its receipt is no reason for goods or a refund.
+ */
+async function isPaid(core: Core, p: Payment, known: Facts, options: CallOptions): Promise<boolean> {
+  if (p.deal.decide(known) !== "committed") return false;
+  try {
+    if (core.keys.isPayee(p.bill) && core.keys.ownLegs(p).length === 0) await checkInTime(core, p, options);
+    return true;
+  } catch (error) {
+    if (hasCode(error, "lapsed")) return false;
+    throw error;
+  }
 }
 
 /** Settles the deals that are decided. One with a leg on a shard that is down holds up no other. */

@@ -1,7 +1,7 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { fromHex, HASH_BYTES, type Hash, hashOf, integer, join, toHex } from "../verify/bytes.js";
 import { isUsableOwner } from "../verify/owner.js";
-import { demand } from "./errors.js";
+import { demand, VoucherError } from "./errors.js";
 
 /** Bytes of a voucher's text, so that a restated voucher fits 300. */
 export const MAX_TEXT = 80;
@@ -82,9 +82,12 @@ export function checkValue({ issuer, text, lapses, amount }: Value): Value {
   return Object.freeze({ issuer: plainHex(issuer), text, lapses, amount });
 }
 
-export function checkLapse({ text, lapses }: Terms, atMs = Date.now()): void {
-  const ended = `"${text}" ended at ${new Date(lapses * 1000).toISOString()}`;
-  demand(lapses === 0 || atMs < lapses * 1000, "lapsed", ended);
+export function lapsed({ text, lapses }: Terms): VoucherError {
+  return new VoucherError("lapsed", `"${text}" ended at ${new Date(lapses * 1000).toISOString()}`);
+}
+
+export function checkLapse(terms: Terms, atMs = Date.now()): void {
+  if (terms.lapses !== 0 && atMs >= terms.lapses * 1000) throw lapsed(terms);
 }
 
 export function checkTradable(given: Value): Value {
