@@ -61,7 +61,7 @@ func (p plainFolder) Create(name string) (File, error) {
 
 func (p plainFolder) Rename(from, to string) error {
 	if err := p.rename(p.in(from), p.in(to)); err != nil {
-		return errors.Join(err, p.Remove(from))
+		return errors.Join(err, sudo.RemoveAll(p.in(from))) // which may have gone already
 	}
 	return nil
 }
@@ -74,7 +74,7 @@ func renameToFree(from, to string) error {
 	if err := requireFree(to); err != nil {
 		return err
 	}
-	return sudo.Rename(from, to) // on a file system without links
+	return renameByClaim(from, to)
 }
 
 func requireFree(path string) error {

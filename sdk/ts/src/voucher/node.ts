@@ -1,9 +1,9 @@
 // The parts of the voucher library that need Node. Their files are those of the Go package's Folder and SeedFile.
 
 import { randomUUID } from "node:crypto";
-import { link, mkdir, open, readdir, readFile, rm } from "node:fs/promises";
-import { dirname, join } from "node:path";
-import { replaceFile, sync, syncFolder, syncName, unless } from "../files.js";
+import { link, lstat, mkdir, readdir, readFile, rename, rm, rmdir } from "node:fs/promises";
+import { basename, dirname, join } from "node:path";
+import { replaceFile, syncFolder, syncName, unless } from "../files.js";
 import { fromHex, hashOf, toHex } from "../verify/bytes.js";
 import { causedBy } from "./errors.js";
 import { newSeed } from "./keys.js";
@@ -40,23 +40,30 @@ async function createSeed(path: string): Promise<string> {
   const [draft, text] = [`${path}.${randomUUID()}`, `${toHex(newSeed())}\n`];
   await replaceFile(draft, text);
   await link(draft, path)
-    .catch(() => writeInPlace(path, text))
-    .catch(unless("EEXIST"))
-    .finally(() => rm(draft));
+    .catch(() => renameByClaim(draft, path))
+    .finally(() => rm(draft, { force: true }));
   await syncFolder(dirname(path));
   return readFile(path, "utf8");
 }
 
-/** For a file system with no hard links. A crash can leave the file empty, and `seedFile` then refuses it. */
-async function writeInPlace(path: string, text: string): Promise<void> {
-  const handle = await open(path, "wx", 0o600);
+/**
+ * For a file system with no hard links, as in Go. A rename replaces a file, but never a folder that has one. So a file
+ * takes the name only from such a folder, the claim, which holds one at a time. Whoever finds a file there moves it on,
+ * so a crash leaves no lock, and the name is never given to a part of a file.
+ */
+async function renameByClaim(draft: string, path: string): Promise<void> {
+  const [name, own, claim] = [basename(draft), `${draft}.claim.tmp`, `${path}.claim.tmp`];
+  const dropIfEmpty = () => rmdir(claim).catch(() => {});
+  await mkdir(own, { mode: 0o700 });
   try {
-    await handle.writeFile(text);
-    await sync(handle);
-  } catch (error) {
-    await rm(path);
-    throw error;
+    await rename(draft, join(own, name));
+    await dropIfEmpty();
+    await rename(own, claim).catch(unless("EEXIST", "ENOTEMPTY", "EPERM"));
+    const [first] = (await readdir(claim).catch(unless("ENOENT"))) ?? [];
+    const taken = await lstat(path).catch(unless("ENOENT"));
+    if (first && !taken) await rename(join(claim, first), path).catch(unless("ENOENT"));
   } finally {
-    await handle.close();
+    await Promise.all([rm(own, { recursive: true, force: true }), rm(join(claim, name), { force: true })]);
+    await dropIfEmpty();
   }
 }
