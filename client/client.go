@@ -198,7 +198,9 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	}
 	s.rounds.restore(o.Rounds, network.ID, o.Timeout)
 	s.spread.Store(rand.Uint32N(uint32(len(o.Gateways))))
-	return s.newClient(), nil
+	c := s.newClient()
+	s.rounds.saver.link = c.linkStored
+	return c, nil
 }
 
 // settlePaths fills in how requests travel. Datagrams must not go round a tunnel or a proxy.

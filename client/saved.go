@@ -40,6 +40,7 @@ type saver struct {
 	store    Rounds // nil if there is none
 	network  proof.Hash
 	verifier *proof.Verifier
+	link     func(proof.Checkpoint) error // returns nil once a stored round is shown to be on the held chain
 
 	loads    storeCalls
 	first    *load
@@ -47,6 +48,7 @@ type saver struct {
 	loaded   chan struct{} // closed once any load has succeeded
 
 	writing chan struct{} // held by one save at a time
+	own     proof.Hash    // of the round that this client has loaded or last saved; writing guards it
 	mu      sync.Mutex
 	latest  *load
 	unsaved *round
@@ -94,6 +96,7 @@ func (c *checkpoints) holdSaved() error {
 	}
 	c.saver.loadOnce.Do(func() {
 		if r != nil {
+			c.saver.own = r.hash // no save comes before loaded is closed
 			c.beginAt(r)
 		}
 		close(c.saver.loaded)
@@ -213,12 +216,35 @@ func (s *saver) write(r *round) error {
 	if err != nil || old != nil && cmp.Or(cmp.Compare(old.Epoch, r.checkpoint.Epoch), cmp.Compare(old.Round, r.Round())) >= 0 {
 		return err
 	}
+	if old != nil && old.Hash() != s.own {
+		if err := s.link(*old); err != nil {
+			return err
+		}
+	}
 	saved := savedRound{Checkpoint: hex.EncodeToString(r.checkpoint.Append(nil)), Handovers: []string{}}
 	for _, h := range s.verifier.Handovers() {
 		saved.Handovers = append(saved.Handovers, hex.EncodeToString(h.Append(nil)))
 	}
 	text, _ := json.Marshal(saved) // strings cannot fail
-	return s.store.SaveRound(s.network, text)
+	if err := s.store.SaveRound(s.network, text); err != nil {
+		return err
+	}
+	s.own = r.hash
+	return nil
+}
+
+// linkStored checks another process's round before it is replaced. If the network
+// has gone back since, that round is the only evidence, so the gateway is shown it.
+func (c *Client) linkStored(stored proof.Checkpoint) error {
+	r, err := c.rounds.verify(stored.Append(nil))
+	if err != nil {
+		return err
+	}
+	g := c.gateway(c.route.Current())
+	if err = c.link(context.Background(), g, contact{}, r); isFork(err) {
+		<-c.report(g, stored, nil)
+	}
+	return err
 }
 
 // flush saves now, unless the store hangs.

@@ -161,6 +161,32 @@ func TestARoundIsNotSavedOverOneThatCannotBeRead(t *testing.T) {
 	})
 }
 
+// The idle process knows nothing of the rounds that were lost, so it follows the network that went back.
+func TestAProcessSavesOverAnothersRoundOnlyIfThatIsOnItsChain(t *testing.T) {
+	for _, wentBack := range []bool{false, true} {
+		everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+			folder := client.Folder(t.TempDir())
+			idle, busy := start(client.Options{Rounds: folder}), start(client.Options{Rounds: folder})
+			w.must(idle.Prepare(t.Context()))
+			held := w.holdRound(busy)
+			busy.Close()
+			before := string(surely(folder.LoadRound(w.Public().ID)))
+			var told *shown
+			if wentBack {
+				told = w.goBack(20)
+			}
+			w.Every(time.Second, w.Certify)
+			time.Sleep(time.Minute)
+			w.want(idle.spend(w.Spend("another", "bob")), client.Certified, 0)
+			idle.Close()
+			time.Sleep(moment)
+			if kept := string(surely(folder.LoadRound(w.Public().ID))) == before; kept != wentBack || wentBack && !told.has(held.Header) {
+				t.Errorf("the network went back: %v; the round was kept: %v; or nobody was shown it", wentBack, kept)
+			}
+		})
+	}
+}
+
 func TestADamagedSavedRoundIsKeptAndStopsSpendsUntilItIsDeleted(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})

@@ -353,6 +353,25 @@ scenario("the round is saved now and then, at the close, and never over a later 
   assert.equal(await savedRound(), sdk.toHex(gateway.chain.checkpoint(20)));
 });
 
+for (const round of [0, 10, 11, 40]) {
+  scenario(
+    `a process saves over another's round only if that is on its chain (went back, up to ${round})`,
+    async () => {
+      const [rounds, gateway] = [roundStore(), new FakeGateway(round ? restored(round) : original().idleUntil(40))];
+      const idle = connect("https", [gateway], { rounds });
+      await idle.client.prepare(); // so it has looked in the store while that was empty
+      await connect("https", [new FakeGateway(original())], { rounds }).via.lookup(id);
+      await idle.via.lookup(early.id);
+      await sleep(1000);
+      idle.client.close();
+      await sleep(1);
+      const kept = (round ? original() : gateway.chain).checkpoint();
+      assert.equal(JSON.parse(rounds.text ?? "").checkpoint, sdk.toHex(kept));
+      if (round !== 10) assert.equal(shown(gateway).includes(joined(kept)), round > 0);
+    },
+  );
+}
+
 scenario("a round that came just after a save is saved too, with no close", async () => {
   const [rounds, gateway] = [roundStore(), new FakeGateway(original())];
   const { client } = connect("https", [gateway], { rounds });

@@ -118,7 +118,8 @@ export class Client {
       patient: options.timeoutMs === undefined,
       newSpends: options.newSpends === true && platform.sendsOnce === true,
     };
-    this.#trust = new Trust(new Verifier(network), options.rounds ?? (keepsRounds(sent) ? sent : undefined));
+    const rounds = options.rounds ?? (keepsRounds(sent) ? sent : undefined);
+    this.#trust = new Trust(new Verifier(network), rounds, () => rotation.at(rotation.current));
     const recorder = sent && new Recorder(sent, settings.timeoutMs);
     const remembered = new SentSpends(settings.newSpends && !recorder);
     this.#shared = { settings, trust: this.#trust, sent: remembered, recorder, nonces: new Nonces() };

@@ -17,6 +17,13 @@ export interface RoundStore {
   saveRound(network: Hash, text: string): Promise<void>;
 }
 
+/** The chain that the client follows. */
+export interface Follower {
+  hold(stored: CertifiedRound): void;
+  /** Resolves once a stored round is shown to lie on it. Unless it `mayAsk`, no gateway is called. */
+  link(stored: CertifiedRound, mayAsk: boolean): Promise<void>;
+}
+
 const SAVE_EVERY_MS = 5000;
 /** Lets a wallet outlast a read that never ends. Under Node, each of those keeps one of four threads. */
 const MAX_LOADS = 2;
@@ -28,7 +35,7 @@ const MAX_LOADS = 2;
 export class Keeper {
   readonly #store: RoundStore;
   readonly #verifier: Verifier;
-  readonly #hold: (stored: CertifiedRound) => void;
+  readonly #follower: Follower;
   #loaded = false;
   /** The loads that are under way, and whether some call has waited for them in vain. */
   readonly #loads = new Set<Promise<void>>();
@@ -41,10 +48,10 @@ export class Keeper {
   #text: string | undefined;
   #saving: Promise<unknown> = Promise.resolve();
 
-  constructor(store: RoundStore, verifier: Verifier, hold: (stored: CertifiedRound) => void) {
+  constructor(store: RoundStore, verifier: Verifier, follower: Follower) {
     this.#store = store;
     this.#verifier = verifier;
-    this.#hold = hold;
+    this.#follower = follower;
   }
 
   /** Resolves once the stored round is held, or there is known to be none. */
@@ -67,7 +74,7 @@ export class Keeper {
     const text = await this.#read();
     if (this.#loaded) return;
     const stored = parse(this.#verifier, text);
-    if (stored) this.#hold(stored);
+    if (stored) this.#follower.hold(stored);
     [this.#text, this.#loaded] = [text, true];
   }
 
@@ -82,22 +89,25 @@ export class Keeper {
     this.flush();
   }
 
-  flush(): void {
+  /** A client that is closing must open no connection, so it may not ask. */
+  flush(mayAsk = true): void {
     this.#cancelTimer?.();
     this.#cancelTimer = undefined;
-    this.#saving = this.#saving.then(() => this.#save()).catch(() => {});
+    this.#saving = this.#saving.then(() => this.#save(mayAsk)).catch(() => {});
   }
 
   /** A round that it fails to write is left for the next save. */
-  async #save(): Promise<void> {
+  async #save(mayAsk: boolean): Promise<void> {
     const held = this.#unsaved;
     if (!held) return;
     // Another process may have seen a later round.
     const text = await this.#read();
-    const stored = text === this.#text ? undefined : parse(this.#verifier.copy(), text)?.header;
-    if (!stored || (stored.epoch - held.header.epoch || stored.round - held.header.round) <= 0) {
-      this.#text = JSON.stringify({ checkpoint: toHex(held.checkpoint), handovers: held.handovers.map(toHex) });
-      await this.#store.saveRound(this.#verifier.network.id, this.#text);
+    const stored = text === this.#text ? undefined : parse(this.#verifier.copy(), text);
+    if (!stored || (stored.header.epoch - held.header.epoch || stored.header.round - held.header.round) < 0) {
+      if (stored) await this.#follower.link(stored, mayAsk);
+      const saved = JSON.stringify({ checkpoint: toHex(held.checkpoint), handovers: held.handovers.map(toHex) });
+      await this.#store.saveRound(this.#verifier.network.id, saved);
+      this.#text = saved;
     }
     if (this.#unsaved === held) this.#unsaved = undefined;
   }

@@ -31,10 +31,15 @@ export class Trust {
   readonly #confirmations = new Map<string, Confirmed>();
   readonly #learning = new Map<Gateway, Promise<void>>();
 
-  constructor(verifier: Verifier, store: RoundStore | undefined) {
+  constructor(verifier: Verifier, store: RoundStore | undefined, current: () => Gateway) {
     this.verifier = verifier;
     this.witness = new Witness(verifier, (held) => this.#keeper?.note(held));
-    this.#keeper = store && new Keeper(store, verifier, (stored) => this.witness.lineage.link(stored));
+    this.#keeper =
+      store &&
+      new Keeper(store, verifier, {
+        hold: (stored) => this.witness.lineage.link(stored),
+        link: (stored, mayAsk) => this.witness.linkStored(mayAsk ? current() : undefined, stored),
+      });
   }
 
   /** The highest round verified. "Unspent" is never accepted from before it. */
@@ -57,7 +62,7 @@ export class Trust {
   }
 
   saveRound(): void {
-    this.#keeper?.flush();
+    this.#keeper?.flush(false);
   }
 
   /** For a round that is only read. The caller goes on to `requireCurrent` or `withPath`. */

@@ -60,6 +60,20 @@ export class Witness {
     this.#take(round, heldHash);
   }
 
+  /**
+   * Checks another process's round before it is replaced. If the network has
+   * gone back since, that round is the only evidence, so the gateway is shown it.
+   */
+  async linkStored(gateway: Gateway | undefined, stored: CertifiedRound): Promise<void> {
+    if (this.lineage.includes(stored)) return;
+    if (!gateway) throw new Error(`nothing shows that the stored round ${stored.header.round} is on the held chain`);
+    const arrival = { floor: 0, heldHash: undefined };
+    await this.link(gateway, stored, arrival, new AbortController().signal).catch(async (error) => {
+      if (error instanceof ForkError) await this.#tell(gateway, "behind", { checkpoint: stored.checkpoint });
+      throw error;
+    });
+  }
+
   /** For a round that was only read: it makes the checks that need no proof. */
   async glance(gateway: Gateway, round: CertifiedRound, signal: AbortSignal): Promise<void> {
     const { held } = this.lineage;
