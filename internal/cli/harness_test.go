@@ -81,6 +81,9 @@ func (u *user) program() *testnet.Program {
 func (u *user) start(format string, a ...any) *process {
 	u.Helper()
 	line := strings.ReplaceAll(fmt.Sprintf(format, a...), "NET", "--network net/network.json")
+	if strings.HasPrefix(line, "up ") || strings.HasPrefix(line, "node ") {
+		needsNodes(u.T)
+	}
 	line += u.leasePorts(line)
 	if strings.HasPrefix(line, "spend ") {
 		testnet.ForgetRounds(u.path("owner"))

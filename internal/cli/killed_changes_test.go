@@ -22,6 +22,7 @@ const exitKilled = 137
 // simulateKills is simulate, for a test that calls killAt.
 func simulateKills(t *testing.T, test func(*testing.T)) {
 	t.Helper()
+	needsNodes(t)
 	simhost.Test(t, func(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		code, ended := exitKilled, make(chan struct{})
 		go func() {

@@ -13,6 +13,7 @@ import (
 // than real processes, and steady on a busy machine. Package simhost says what it cannot show.
 func simulate(t *testing.T, test func(*testing.T)) {
 	t.Helper()
+	needsNodes(t)
 	simhost.Test(t, Run, test)
 }
 

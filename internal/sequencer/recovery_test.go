@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/quick"
 )
 
 var seedsFlag = flag.Int("seeds", 12, "how many seeds TestRandomFaults runs")
@@ -200,7 +201,7 @@ func randomFaults(t *testing.T, seed uint64) (trace uint64) {
 }
 
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(*seedsFlag) {
+	for seed := range uint64(quick.AtMost(2, *seedsFlag)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if trace := randomFaults(t, seed); seed == 1 && trace != randomFaults(t, seed) {

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cli"
 	"keelstone.example/keelstone/test/known"
 	"keelstone.example/keelstone/test/promises"
+	"keelstone.example/keelstone/test/quick"
 	"keelstone.example/keelstone/test/simhost"
 	"keelstone.example/keelstone/test/testnet"
 )
@@ -43,7 +44,7 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
-	m.Run()
+	quick.Only(m, quickNetworks...)
 }
 
 // simulate runs a test whose commands and nodes are goroutines on a simulated clock. Package simhost says what that cannot show.

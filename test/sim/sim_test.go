@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"keelstone.example/keelstone/test/quick"
 )
 
 var seeds = flag.Uint64("seeds", 40, "how many seeds to run, and a quarter as many of each theme")
@@ -90,7 +92,7 @@ func pass(t *testing.T, seed uint64) Result {
 }
 
 func TestSeeds(t *testing.T) {
-	for seed := uint64(1); seed <= *seeds; seed++ {
+	for seed := uint64(1); seed <= quick.AtMost(4, *seeds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if result := pass(t, seed); result.Counts["shape/"+string(twoFaced)] == 0 && result.Counts["seen/proofs"] == 0 {
@@ -102,7 +104,7 @@ func TestSeeds(t *testing.T) {
 
 func TestThemes(t *testing.T) {
 	for first := range themes {
-		for seed := first + 1; seed <= first+*seeds/4; seed++ {
+		for seed := first + 1; seed <= first+quick.AtMost(1, *seeds/4); seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				pass(t, seed)
@@ -112,6 +114,7 @@ func TestThemes(t *testing.T) {
 }
 
 func TestRegressions(t *testing.T) {
+	quick.Skip(t)
 	for seed, bug := range regressions {
 		t.Run(fmt.Sprint(seed, " ", bug), func(t *testing.T) {
 			t.Parallel()
@@ -122,7 +125,8 @@ func TestRegressions(t *testing.T) {
 
 func TestASeedReplaysOnAnyNumberOfProcessors(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for _, seed := range []uint64{1, 2, 3, 4, Replays + 1, Replays + 2, Restarts + 1} {
+	replayed := []uint64{1, 2, 3, 4, Replays + 1, Replays + 2, Restarts + 1}
+	for _, seed := range replayed[:quick.AtMost(1, len(replayed))] {
 		runtime.GOMAXPROCS(1)
 		first := Run(seed, nil, false)
 		runtime.GOMAXPROCS(8)

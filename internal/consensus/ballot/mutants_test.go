@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"keelstone.example/keelstone/test/quick"
 )
 
 // mutants each take one rule out of the source. The bounds are enough to fork it.
@@ -32,9 +34,7 @@ func TestExploreFindsTheForkWithoutEachRule(t *testing.T) {
 			if err != nil || strings.Count(string(source), m.with) != 1 {
 				t.Fatalf("%s does not hold %q exactly once: update the mutant (%v)", m.file, m.with, err)
 			}
-			if testing.Short() {
-				t.Skip("it compiles the package again for each rule")
-			}
+			quick.Skip(t) // it compiles the package again for each rule
 			t.Parallel()
 			overlay := overlayFile(t, m.file, strings.Replace(string(source), m.with, m.without, 1))
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay,

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/test/quick"
 )
 
 var (
@@ -23,7 +24,7 @@ var (
 // TestRandomFaults runs a shard under load through a seeded storm, in which the
 // shard's own checks must hold, then heals it, and it must carry on.
 func TestRandomFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+quick.AtMost(10, *seeds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runStorm(t, seed)

@@ -22,6 +22,7 @@ import (
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/quick"
 )
 
 var seeds = flag.Uint64("seeds", 10, "how many seeds each simulated story gets")
@@ -54,7 +55,7 @@ func eachSeed(t *testing.T, story func(n *network, holder string)) {
 }
 
 func eachSeedOf(t *testing.T, count uint64, archived func(holder string) bool, story func(n *network, holder string)) {
-	for seed := range count {
+	for seed := range quick.AtMost(1, count) {
 		holder := holders[seed%uint64(len(holders))]
 		t.Run(fmt.Sprint(seed, " ", holder), func(t *testing.T) {
 			t.Parallel()

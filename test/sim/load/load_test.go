@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/test/known"
+	"keelstone.example/keelstone/test/quick"
 	"keelstone.example/keelstone/test/sim/overlay"
 )
 
@@ -18,6 +19,9 @@ var (
 	seeds = flag.Uint64("seeds", 1, "how many seeds each scenario gets, at least")
 	logs  = flag.Bool("logs", false, "print the nodes' logs, and a line for each second")
 )
+
+// quickScenarios are those of the quick run: cheap ones, each with another kind of trouble.
+var quickScenarios = []string{"gateway-sudden-load", "hostile-tenth", "outage-of-2-s"}
 
 func build(t *testing.T) Binary {
 	t.Helper()
@@ -40,6 +44,9 @@ func TestTargets(t *testing.T) {
 	binary := build(t)
 	for _, s := range Scenarios {
 		t.Run(s.Name, func(t *testing.T) {
+			if !slices.Contains(quickScenarios, s.Name) {
+				quick.Skip(t)
+			}
 			t.Parallel()
 			missed := make([][]int, max(*seeds, fewestSeeds(s.Name))) // by seed
 			t.Cleanup(func() { reportFixed(t, s.Name, missed) })
