@@ -65,6 +65,29 @@ func TestARetryIsAcceptedOnTheEvidenceThatTheSeatsAlreadyHave(t *testing.T) {
 	}
 }
 
+func TestANewLeaderSendsTheSeatsOnlyTheAbsenceProofsThatTheyLack(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		n, copies := newNetwork(t, 1), 0
+		old, spends := n.leader(0), n.fresh(5)
+		n.Hook = func(p *simloop.Packet) {
+			if _, is := p.Message.(*wire.Absences); is && p.To != n.gateway && p.From.Name == old {
+				p.Drop = lost
+			} else if is && p.To != n.gateway {
+				copies++
+			}
+			pauseRounds(p)
+		}
+		n.submit(spends...)
+		n.Run(100 * time.Millisecond)
+		n.Node(old).Kill()
+		n.until("there is a new leader", func() bool { return n.leader(0) != "" })
+		n.await("the retries are accepted", n.offer(spends...), accepted)
+		if lost && copies != 3 || !lost && copies != 0 {
+			t.Fatalf("the old leader's proofs were lost: %v; the new one sends %d copies", lost, copies)
+		}
+	}
+}
+
 func TestNoStepIsOfferedUntilThreeSeatsHaveSavedItsWitness(t *testing.T) {
 	n, firstSilent := newNetwork(t, 1), "certifier-2"
 	n.Hook = func(p *simloop.Packet) {

@@ -45,7 +45,7 @@ func (r *Replica) beginTerm() {
 		Ledger: r.ledger, Log: r.log, Prover: r.prover, Outlet: r.outlet, Flow: t.flow,
 		Sealed: r.calendar.Sealed, Paused: r.paused, SeatsFull: r.routes.Full, Strained: r.strained,
 		CommitteeUntil: r.committeeUntil, AskCommittee: r.routes.AskExtra, Planned: r.calendar.Planned, Proposed: t.proposer.SendAhead, Marked: t.proposer.Marked,
-		NewDeposit: func(e *ledger.Entry) admit.Deposit { return t.proposer.NewDeposit(e) },
+		NewDeposit: func(e *ledger.Entry, whole bool) admit.Deposit { return t.proposer.NewDeposit(e, whole) },
 	})
 	r.term = t
 	r.log.SetDues(t.proposer.Dues)

@@ -127,9 +127,9 @@ func (c *Checker) Handle(from roster.Node, m any) {
 	case *wire.Carry:
 		c.carrier.onCarry(from, m)
 	case *wire.Absences:
-		c.hold(evidence{shard: from.Shard, absences: []*wire.Absences{m}})
+		c.takeDeposit(from, m.Deposit, evidence{shard: from.Shard, absences: []*wire.Absences{m}})
 	case *wire.Receipts:
-		c.onReceipts(from, m)
+		c.takeDeposit(from, m.Deposit, evidence{shard: from.Shard, receipts: []*wire.Receipts{m}})
 	case *wire.Stopped:
 		c.onStopped(m.Shard)
 	case *wire.Trace:

@@ -39,15 +39,19 @@ func (c *Checker) hold(e evidence) {
 	c.stash.add(e)
 }
 
-// onReceipts answers for a deposit's receipts, and for its absence proofs if those came first. It
-// gives no answer while the seat is far behind the rounds. The leader then turns to others.
-func (c *Checker) onReceipts(leader roster.Node, m *wire.Receipts) {
-	e := evidence{shard: leader.Shard, receipts: []*wire.Receipts{m}}
-	if c.hold(e); !c.stash.inReach(e) {
+// takeDeposit takes a deposit's absence proofs or its receipts. One answer and one sync serve both, unless the receipts
+// come first. There is no answer while the seat is far behind the rounds, and the leader then turns to others.
+func (c *Checker) takeDeposit(leader roster.Node, deposit uint64, e evidence) {
+	c.hold(e)
+	receipts := c.tracer.receipts.Of(e.shard)
+	at := slices.IndexFunc(receipts, func(m *wire.Receipts) bool { return m.Deposit == deposit })
+	if at < 0 || !c.stash.inReach(e) {
 		return
 	}
-	hasAbsences := slices.ContainsFunc(c.carrier.absences.Of(e.shard), func(a *wire.Absences) bool { return a.Deposit == m.Deposit })
-	c.stash.whenStored(func() { c.env.Send(leader.Name, &wire.Saved{Deposit: m.Deposit, Absences: hasAbsences}) })
+	hasAbsences := slices.ContainsFunc(c.carrier.absences.Of(e.shard), func(m *wire.Absences) bool {
+		return m.Deposit == deposit || receipts[at].Position == proof.Position{Term: m.Term, Index: m.Index}
+	})
+	c.stash.whenStored(func() { c.env.Send(leader.Name, &wire.Saved{Deposit: deposit, Absences: hasAbsences}) })
 	c.stash.flush()
 }
 

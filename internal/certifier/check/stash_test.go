@@ -19,12 +19,15 @@ func (r *rig) held() [3]int {
 	return [3]int{len(c.carrier.parts.Of(0)), len(c.carrier.absences.Of(0)), len(c.tracer.receipts.Of(0))}
 }
 
+var deposits uint64 // how many have been made
+
 // deposit returns the messages of an entry that was logged in a round, with so many bytes of absence proofs.
 func deposit(round uint64, bytes int) []any {
 	deadline := round + wire.DeadlineRounds
+	deposits++
 	return []any{
-		&wire.Absences{Index: 1, Deadline: deadline, Deposit: 7, Bulk: wire.Bulk{Data: make([]byte, bytes)}},
-		&wire.Receipts{Position: proof.Position{Term: 1, Index: 1}, Deadline: deadline, Deposit: 7, Bulk: wire.Bulk{Data: make([]byte, proof.HashSize)}},
+		&wire.Absences{Index: 1, Deadline: deadline, Deposit: deposits, Bulk: wire.Bulk{Data: make([]byte, bytes)}},
+		&wire.Receipts{Position: proof.Position{Term: 1, Index: 1}, Deadline: deadline, Deposit: deposits, Bulk: wire.Bulk{Data: make([]byte, proof.HashSize)}},
 	}
 }
 
@@ -70,6 +73,16 @@ func TestEvidenceStaysOnDiskForAsLongAsItCanProveAnything(t *testing.T) {
 	r.subject().Brief(Brief{Certified: round + carriedRounds + stashSpan})
 	if r.Run(beat); len(r.Node(subject).Disk.Files()) > 0 {
 		t.Fatalf("these are left: %v", r.Node(subject).Disk.Files())
+	}
+}
+
+func TestAbsenceProofsThatTheirReceiptsHaveOvertakenAreAnsweredFor(t *testing.T) {
+	r, messages := newRig(t, Config{}), deposit(0, 500)
+	if r.send(shard0, messages[1]); want[wire.Saved](r).Absences {
+		t.Fatal("it answers for absence proofs that it lacks")
+	}
+	if r.send(shard0, messages[0]); !want[wire.Saved](r).Absences {
+		t.Fatal("it does not answer for them")
 	}
 }
 

@@ -24,6 +24,7 @@ func init() {
 type Absences struct {
 	Index, Deadline uint64
 	Deposit         uint64 `cbor:",omitempty"` // see Saved
+	Term            uint64 `cbor:",omitempty"` // the entry's, if these are the proofs of all its spends
 	Bulk
 }
 

@@ -24,7 +24,8 @@ type Receipts struct {
 	Bulk
 }
 
-// Saved answers Receipts once they are stored. It says whether the seat has stored the Absences with that number too.
+// Saved answers Receipts once they are stored. It says whether the seat has stored the Absences with
+// that number too, or those of the whole entry.
 type Saved struct {
 	Deposit  uint64
 	Absences bool `cbor:",omitempty"`

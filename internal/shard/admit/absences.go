@@ -82,7 +82,7 @@ func (a *Admitter) deposit(b *batch) {
 		return
 	}
 	if b.gathered.fresh {
-		b.gathered.deposit = a.cfg.NewDeposit(b.Entry)
+		b.gathered.deposit = a.cfg.NewDeposit(b.Entry, b.gathered == b.own)
 	}
 	if a.unsent, b.gathered = append(a.unsent, b.gathered), nil; len(a.unsent) == 1 {
 		a.sendAbsences()

@@ -51,8 +51,8 @@ type Config struct {
 	Prover Prover
 	Outlet *answer.Outlet
 	Flow   *flow.Controller
-	// NewDeposit begins the way to the seats for some evidence of a logged entry's.
-	NewDeposit func(*ledger.Entry) Deposit
+	// NewDeposit begins the way to the seats for the evidence of a whole entry, or of some duplicates.
+	NewDeposit func(e *ledger.Entry, whole bool) Deposit
 	// Sealed returns the newest sealed round, and the log index of its cut.
 	Sealed func() (round, cut uint64)
 	// Planned returns the timetable of a recent or coming round, if there is one.

@@ -46,8 +46,9 @@ type deposits struct {
 	shunned  [proof.CommitteeSize]time.Duration // until when
 }
 
-// NewDeposit begins one for an entry that has been logged.
-func (p *Proposer) NewDeposit(e *ledger.Entry) *Deposit {
+// NewDeposit begins one for all of an entry that has just been logged, or else for duplicates of some of its spends. Their absence
+// proofs go only if the seats turn out to lack the entry's: a new leader gets a duplicate of every spend that it inherits.
+func (p *Proposer) NewDeposit(e *ledger.Entry, whole bool) *Deposit {
 	p.deposits.number++
 	number, bulk := p.deposits.number, p.untilCertified(e.At.Index, nil)
 	d := &Deposit{
@@ -55,7 +56,9 @@ func (p *Proposer) NewDeposit(e *ledger.Entry) *Deposit {
 		absences: wire.Absences{Index: e.At.Index, Deadline: e.Deadline, Deposit: number, Bulk: bulk},
 		receipts: wire.Receipts{Position: e.At, Deadline: e.Deadline, Deposit: number, Bulk: bulk},
 	}
-	d.first = d.chooseKeepers(keepers)
+	if whole {
+		d.absences.Term, d.first = e.At.Term, d.chooseKeepers(keepers)
+	}
 	p.deposits.open = append(p.deposits.open, d)
 	return d
 }
@@ -186,7 +189,7 @@ func (d *Deposit) replaceKeepers() {
 			d.p.deposits.shunned[seat] = d.p.env.Elapsed() + shunFor
 		}
 	}
-	if d.asked&d.hasReceipts == d.hasReceipts { // all who answer have had their turn
+	if d.asked |= d.hasAbsences; d.asked&d.hasReceipts == d.hasReceipts { // all who answer have had their turn
 		d.asked = d.hasAbsences
 	}
 	for _, name := range d.chooseKeepers(missing) {
