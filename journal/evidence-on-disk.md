@@ -36,7 +36,7 @@ Seven seats on one machine would write 850 MB/s at the peak, and the test machin
 | Attest only once the witness is synced | It needs five disks where three will do. I also blamed it for the next row, wrongly: the misses stayed when it was gone |
 | Nothing between the mark and *accepted* | A gateway sends 16,384 spends ahead of their answers. With three seats that sync in 500 ms, `slow-seat-disks-with-no-archive` refused up to 29%, on 5 seeds of 8. A leader now tells the gateway *marked* if a deposit takes over 100 ms, and none of 8 misses |
 | Send receipts again on a timer | A flooded link carried them three times over. A test's shard certified 11,663 spends, and needs 11,900. They now go again only to a seat that has answered later ones |
-| Send absence proofs for each duplicate of an inherited entry | They filled a new leader's narrow link, and it lost the lead too. That test's median over eight draws fell from 13,200 to 12,500. Seats now say if they have the entry's |
+| Send absence proofs for each duplicate of an inherited entry | They took 5% of a new leader's narrow link. Seats now say if they have the entry's. That test's median over eight draws is still 12,400, against 13,200 before: its new leader more often loses the lead again, which is not traced |
 | Name files by the seat's own round | A seat that was behind would delete what it had answered for as it caught up. They go by their contents |
 | Ask for earlier rounds only at the second try | A retry that came just before its deadline had no time for that: seed 96000000020 |
 

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"keelstone.example/keelstone/test/known"
 )
 
 // fillAShard fills one shard's disks for longer than a deadline. Its leader stays, and no replica applies another round.
@@ -37,4 +39,16 @@ func TestSpendsAreProvedInTimeThoughAShardsDisksAreFullAndTheSeatsRestart(t *tes
 func TestSpendsAreProvedThoughTheSeatsRestartJustAsTheirShardStops(t *testing.T) {
 	t.Parallel()
 	fillAShard(t, 6*time.Second)
+}
+
+// The new gateway has not seen the rounds by way of which the seats would have to carry a proof.
+func TestOpenSpendsAreProvedThoughTheirGatewayRestartsAndEverySeatHasMissedARound(t *testing.T) {
+	known.Skip(t)
+	for seed := uint64(MissedWitnesses + 1); seed <= MissedWitnesses+8; seed++ {
+		p := newPlan(seed)
+		p.planMissedWitnessesThen(func(r *run) { r.later(3*time.Second, r.gateway.losePower) })
+		if result := play(seed, p, nil, false); result.Check != "" {
+			t.Fatalf("seed %d: %s: %s", seed, result.Check, result.Detail)
+		}
+	}
 }

@@ -124,7 +124,10 @@ func (g *gateway) insist(e *errand, deadline uint64) {
 }
 
 // The committee is slow, so three rounds of the shard's are certified after its death. Two honest seats miss the witnesses of each.
-func (p *plan) planMissedWitnesses(uint64) {
+func (p *plan) planMissedWitnesses(uint64) { p.planMissedWitnessesThen(func(*run) {}) }
+
+// planMissedWitnessesThen calls then as the shard dies.
+func (p *plan) planMissedWitnessesThen(then func(*run)) {
 	p.roundLength, p.certifyDelay, p.hotSubtrees = time.Second, 3*time.Second, 2
 	p.planDeath(func(r *run, die func()) {
 		var honestSeats []int
@@ -140,7 +143,10 @@ func (p *plan) planMissedWitnesses(uint64) {
 				p.Drop = p.Drop || at >= 0 && (uint64(at)+2*part.Round)%uint64(len(honestSeats)) < 2
 			}
 		})
-		r.later(r.between(4*time.Second, 5*time.Second), die)
+		r.later(r.between(4*time.Second, 5*time.Second), func() {
+			die()
+			then(r)
+		})
 	})
 	p.mode = rolling // the withholders must attest
 }
