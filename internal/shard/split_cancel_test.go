@@ -53,7 +53,7 @@ func TestAReplicaThatAwaitsItsTurnIsReadyOnlyOnceItHasTheNewestRound(t *testing.
 			return
 		}
 		switch m := p.Message.(type) {
-		case *wire.Rounds, *wire.Certified:
+		case *wire.Rounds, *wire.Certified, *wire.Recent:
 			p.Drop = true
 		case *wire.Latest:
 			p.Drop = m.Round.Header.Round == had+2
