@@ -1,0 +1,234 @@
+# A chain of rosters, and generations
+
+**This is a design, searched as a model. None of it is built.** The model is in `test/model`. What is marked [R] is only reasoned.
+
+**The problem.** Nothing agrees on the roster: each node holds the last signed copy that it heard, and a restored one holds an old copy. And a wiped seat's old votes can still complete a quorum, so unsure seats, sure holders, crash vectors and timed waits must cover for it. Nearly all the forks in this journal come from those two, and [two holes](forgotten-answers.md#every-quorum) are still open.
+
+**The design.** The seats choose a chain of *entries*. Each names the roster, the operator's key, and which *incarnation* holds each seat. A wiped seat is a new incarnation. Admitting it begins a *generation*, and five answers count only within one. Safety needs no clock.
+
+A review (by a model) proposed this. [Eleven things](#drafts-that-failed) in its draft or in ours had to change.
+
+## The rules
+
+"Sync" means on disk before the signature or answer leaves. Each signed statement starts with its own domain and the network's ID.
+
+### The chain
+
+**C1. An entry is a whole state,** of about 500 bytes:
+
+| Field | |
+|---|---|
+| Height, and the hash of the entry before | |
+| The roster's version, and the hash of its signed form | The roster travels beside it. The version rises only when the operator's roster changes |
+| The operator's key | |
+| For each seat: its key, `since` and `number` | `since` is the height that admitted the incarnation. `number` is its 16 random bytes. A seat with `since` above zero and no number is *vacant* |
+
+The entry's **generation** is the highest `since`. An entry **lists** a process if it has that process's key, `since` and number.
+
+**C2. What may follow an entry.** A pure function takes the entry and some requests, and gives the next. It takes any admissions, and at most one of the other two.
+
+| Request | Signed by | Names | Effect |
+|---|---|---|---|
+| Admission | The seat's key | The seat, its `Instance`, **the `since` that it replaces,** and the new number | `since` becomes the new height |
+| Roster | The entry's operator's key | **The hash of the roster that it replaces,** and a version exactly one higher. It passes `CheckSuccessor` | A seat whose key or `Instance` changes becomes vacant |
+| Rotation | The new operator's key | The key that it replaces, and no roster, so that a thief cannot outrun it | The key changes. The roster stands until the next replaces it |
+
+A seat prepares a new entry only if, beside that [R]:
+
+- its own operator has approved any change of a certifier's key, `Instance` or address. Otherwise a thief of the operator's key could appoint the chain's voters;
+- for a rotation, its own `operator.json` has the new key, and the entry's among the former ones. So an old file approves no return to a stolen key;
+- the entry changes at most one certifier's key, and leaves at most two seats vacant.
+
+**C3. Each height is one choice, by ballots 1, 2, 3 and so on.**
+
+| A seat signs | If | Having synced |
+|---|---|---|
+| *Status* (height, ballot, its lock's ballot) | The ballot is not below its promise | The promise |
+| *Prepare* (height, ballot, entry's hash) | The same, and it has prepared no other in this ballot. Five statuses for this ballot show no lock, and C2 and C8 hold. Or the entry has five prepare votes from a lower ballot, which is at least as high as those five locks | The promise, the entry and its roster |
+| *Lock* (height, ballot, entry's hash) | The ballot is not below its promise, and five have prepared the entry in it | The promise, those votes, the entry and its roster |
+| *Commit* (height, entry's hash) | Five have locked the entry in one ballot | Nothing: it is a fact |
+
+Five commit votes **choose** the entry. Lock votes never do. An entry that five have prepared is not judged again, or a withdrawn approval could block its height for good. A status travels with its lock's votes, and the leader passes over one that lacks them.
+
+**C4. Only an intact process that entry *h* lists votes on entry *h*+1,** and only after it has installed *h*. Votes are verified by the keys in *h*, and not by the rounds' committee. A seat signs nothing, not even a commit vote, for a height that it has installed or passed. It answers with its newest entry.
+
+**C5. Installing.** A seat that sees a chosen entry above its own takes these steps in order. It may skip heights.
+
+1. It syncs the entry, its five commit votes and its roster.
+2. On its loop, it switches to that roster and generation. From then on it takes no message from a key that the roster removes, on open connections too.
+3. It signs *installed* (height, entry's hash), **only if it is intact and the entry lists it.** It repeats that to whoever asks.
+
+**C6. An entry counts once five seats have signed *installed* for it.** Every other node, and the operator's commands, obey only an entry that counts, and sync it first. No node goes back to a lower height. A removed node keeps its data, serves nobody, and goes on asking. A certifier's key is retired only after the entry that removes it counts.
+
+A node keeps the newest entry with its signatures, and the *links*: each entry that changed a certifier's key, with its commit votes. It verifies each link by the keys of the one before, and the newest entry by the last link's. So the chain grows by about 1 KB for each replaced certifier, and by nothing else [R].
+
+**C7. Seats lead in turn.** Ballot *b* at height *h* belongs to seat (*h* + *b*) mod 7. Anyone may send a request to all the seats, and nobody else proposes.
+
+- A seat that would prepare a request passes it on to all, and so *backs* it at this height. Once five back one that it backs too, it sends its status for ballot 1 to all. So a request that too few have approved opens no ballot [R].
+- Its timer starts when it has five statuses for its ballot or higher. When that runs out it sends a status for the next. The timeout starts at a second, and grows by half with each ballot of the height, up to 8 s.
+- Otherwise it moves up only to a ballot that three seats have reached, or five have prepared in.
+- A leader proposes the highest lock if there is one. Otherwise, of what it and four others back, it takes every admission, and a rotation before a roster.
+
+**C8. Admissions are paced.** Each seat has a token bucket for each other: three admissions at once, and one more a minute. It takes a token whenever it installs a new number for that seat, and prepares no new entry that would overdraw. The buckets are in memory, and full at each start. Only progress rests on this clock.
+
+### Generations
+
+**G1. A process is intact only if its data is in its own files, and holds the `since` and number that its newest entry lists.** Any other draws a new number at each start, keeps it in memory only, and signs nothing but its admission. That means no vote, grant, note, confirmation, briefing or *installed*. It asks again if the seat's `since` changes to another's. A number that is found in restored or copied data is never used.
+
+**G2. Every promise carries its generation, and five count only within one.**
+
+| Answer | Where the generation goes |
+|---|---|
+| Status, prepare vote, lock vote | In `Open`, in the four signed statements, and in `Prepared`. **A ballot belongs to one generation:** a seat refuses the number that it has promised under any other. Ballots and locks rank by (term, attempt), as now |
+| Grant | In the signed statement, and once in the `Mandate` |
+| Note of a mark, suspension | In the answer. The asker counts each generation apart, and asks again those that are behind |
+| Commit vote, attestation, confirmation | Nowhere. They report facts, and keep their formats |
+
+A quorum that was complete stays good in later generations, so no term ends. A liar can name any generation in an answer, so an asker keeps one answer for each seat, and never takes a generation from it. A sequencer takes it from an entry, and opens its next attempt at once, as no failure. Statements of generation 0 keep today's bytes, so stored votes verify.
+
+**G3. A seat signs only in the generation that it has installed.** Asked in a later one, it fetches the entry first. A process that installs an entry which no longer lists it signs nothing more, and briefs nobody.
+
+**G4. A newcomer needs briefings from five other seats.** Each is from an intact process that has installed an entry which lists the newcomer. It may be any such entry, so liars cannot void a briefing with another generation. The peer reads its state after step 2 of C5, and syncs it before it answers. That state and its word that it is intact are in one message, which repeats the number.
+
+**G5. A briefing counts only if the newcomer takes all of it:** handovers, the newest round, the promise, the lock, claims, marks and suspensions.
+
+- It takes the highest of each.
+- If two promises have one number and differ in generation, or two claims have one term, it signs for neither. It still notes that term's marks.
+- What it cannot take on one peer's word, such as a moved replica's signature, it takes on three. Until then that peer is not one of the five. The registry [does so now](forgotten-answers.md#proof). `adoptBallot` does not: it passes such a promise or lock over, and counts the peer.
+
+Nothing of the chain's own ballots is merged.
+
+**G6. It syncs all that, then its `since` and number, and then the stamp that calls its data intact.** Only then does it sign. A crash before the stamp begins again at G1.
+
+### At the edges [R]
+
+- **A new network.** `init` writes entry 0, with `since` 0 and no numbers. Data with no stored number has those, and the first start is excused as now.
+- **An existing network.** Each node obeys its stored roster until entry 1 counts. That follows an entry 0 made of the sitting committee's keys alone. A seat prepares it if its roster is signed by the operator's key that the seat obeys, is no older than its own, and has no replacement under way.
+- **`resume --last-state`.** The process takes the `since` and number of its seat in the newest entry that it can find, and goes without the briefings that it lacks. It may have forgotten votes, in the chain too, so it is one of the two faults.
+- **A cold start.** The poll of `ops/rollback` carries each node's newest entry, as it does the newest round.
+
+## Why it is safe
+
+Five seats are a quorum, so any two quorums share an honest seat. It remains to show that a wipe does not spoil that.
+
+**One entry at each height.** By induction, all agree on entry *h*. It lists one process for each seat, and only that one votes on *h*+1. It drew its number after its disk was last lost, and never uses that number after another loss. So within one height no honest seat forgets anything, and a wipe is only a crash. The usual argument for ballots applies. This is why the chain can readmit its own voters with no circle: a seat's former self voted only up to the height that admits the new one, which votes only above it.
+
+**No promise is forgotten.** Let a quorum Q of generation *g* count an honest seat D, and let a later process of D be admitted in generation *n*.
+
+1. *g* is below *n*, as the earlier process signs in no generation that does not list it (G3).
+2. All of Q signed in *g* (G2). Q has four seats beside D, and five of D's six peers briefed it. So three did both, and one of them, H, is honest.
+3. H had installed *n* or later when it briefed D (G4), and signed nothing in *g* after that (G3). So H signed first.
+4. H still held what it had promised. Either it is the same process, or it is a later one that became intact before D did, and the claim holds of it by induction.
+5. D took all that (G5). So it is at least as strict as its former self had promised to be.
+
+This holds whenever Q is completed, and even if the former self still runs. No ballot spans two generations, so D never votes in a ballot in which its former self did. So a wiped seat no longer counts as a liar beside a lying sequencer.
+
+**A removed key.** When its entry counts, three honest seats have stopped answering the key. Their later incarnations are admitted by later entries. So no request that is first sent after that gets five answers in one generation.
+
+**A retired certifier's key.** Five *other* seats installed its removal (C5, G4), so at most one honest seat can still vote at that height. With two liars and the key, that is four. Votes from before do not add to them, as until then honest seats committed only to the true entry (C3).
+
+## Drafts that failed
+
+Each trace is a shortest one, with the steps of a quorum run together. Seats 5 and 6 lie, and sign everything. `go test ./test/model -v -run TestEachRuleIsNeeded` prints them in full.
+
+The first three were surprises: the search for safety found them in what we took for the finished design, and the first only at the deeper bounds. The next five were suspected, and the search confirmed them.
+
+| Draft | What goes wrong | Mended by |
+|---|---|---|
+| Five lock votes choose an entry, as clients never see one | Seats 1 and 2 lock A, and the ballot is abandoned. The next chooses B, which replaces seat 0's key, and B counts. The retired key and the liars then add their locks to the two on A. **Two entries at one height** | C3's commit votes |
+| A newcomer takes part in the chain once an entry lists it, since it has nothing there to merge | Seats 3 and 4 prepare A. Seats 0, 1 and 2 choose B, which replaces seat 0's key. Seats 1, 2 and the newcomer install B, so it counts. The retired key signs A, and seats 3 and 4 lock it and commit. **Two entries** | G4 before any signature |
+| Three honest installers shut a key out, whoever counts the answers | Seat 0 moves, and its old process runs on at entry 0. Entry 2 removes a replica, and seats 3, 4 and the new seat 0 install it. Seats 1, 2 and the old seat 0 **still answer that replica** | G2. Answers with no generation still need `tenure` |
+| Any five seats' *installed* will do | As the second, with the departing key as the third honest installer | C5 |
+| A request names only a fresh number | Seat 0 asks, crashes, asks again and rejoins. The first request is then chosen, and **shuts the running seat out** | C2 |
+| Whoever has a request may propose | A liar opens a higher ballot at every tick, and **no entry is ever chosen.** With turns that always begin at one seat, a liar there fills every height with its own requests | C7 |
+| A newcomer takes the highest claim | Seats 0, 2 and 3 grant term 2 to A. Seat 0 is wiped, and hears first of B's claim, from seat 4. Seats 0, 1 and 4 grant it to B. **Two leaders.** The same with a ballot's number gives two roots | G5 |
+| The wiped seat votes on its own admission | It prepares A, is wiped, and prepares B. **Two entries** | C4 |
+| Each admission is a new version of the roster [R] | A suspension holds for one version, so any rejoin would lift it in the middle of `recover`. And a liar could outdate each roster that the operator signs | C1 |
+| A later generation's ballots outrank all earlier ones [R] | A certificate can stand in for a lock, and its format has no room for a generation. Packed into the term's high bits, it would pass 2^53, which not every reader of JSON keeps exact | G2 and G5 |
+| A removed key never gets five again [R] | Seat 0 answers it, and then installs. Seats 3 and 4 answer after the entry counts. That quorum is harmless to a successor that asks five seats, as seat 0 answered first. But nothing may assume that the old key is done: `recover` still needs its suspension | A weaker claim |
+
+The forgotten mark is the trace without G2, in 11 steps: seat 0 notes the mark and is wiped. Seats 1, 2 and 3 brief it. Seats 4 and 1 note the mark, in different generations, and the entry is accepted. Seats 0, 2 and 3 then elect a restored replica that lacks it.
+
+## The price, and the limits
+
+- **Two silent seats and a wiped one pause the rounds and the chain,** until a fifth answers or one is resumed. So no roster can change while three seats are out.
+- **`replace --cancel` no longer helps once two more seats have failed.** The old key's seat is vacant by then, so that is the same case [R].
+- **Two retired keys and two liars can fool a seat that missed both replacements,** and then any node that missed them. `TestLimits` shows it in 40 steps. Handovers have the same limit, so retired keys must still be erased.
+- **Each generation costs a new ballot,** and one more round trip for the marks in flight. Whether clients notice is not measured. A seat may put off installing until its round is locked, as any delay is safe.
+
+## What was searched
+
+Seven seats, of which two lie. In the searches for progress, only those that are neither wiped nor sound do. Messages are late, lost or repeated at will. The sequencer and the chain's leaders may lie, and there is no record. Any replica may hold any log that there has ever been. A replaced process may run on, except in the rows marked *gone*.
+
+| Model | Wiped | Bounds | States | Needs `-deep` |
+|---|---|---|--:|---|
+| Rounds | One | 2 ballots in each of 2 generations | 231,090 | |
+| | One | 3 in each of 2 | 20,946,113 | Yes |
+| | Two together | 2 in each of 2 | 3,384,306 | Yes |
+| | Two in turn | 2 in each of 3 | 11,619,080 | Yes |
+| | One, twice | 2 in each of 3 | 7,231,623 | Yes |
+| Marks | One | 2 terms, 2 claimants | 88,528 | |
+| | Two together | 2 terms, 1 claimant | 284,088 | |
+| | One | 3 terms, 1 claimant | 5,285,761 | Yes |
+| | Two together | 2 terms, 2 claimants | 1,043,331 | Yes |
+| | Two in turn | 2 terms, 1 claimant | 8,117,265 | Yes |
+| | One, twice | 2 terms, 2 claimants | 15,520,285 | Yes |
+| Chain | None; two rosters race | 1 height of 2 ballots; 2 heights of 1 | 14,975; 749 | |
+| | One | 2 heights of 1 | 73,816 | |
+| | One, gone | 1 height of 2 | 127,700 | |
+| | Two, gone; one twice, gone | 2 heights of 1 | 5,181; 2,128 | |
+| | One, whose key leaks | 2 heights of 1 | 228,322 | |
+| | None; two rosters race | 1 height of 3; 2 heights of 2 | 1,104,405; 793,117 | Yes |
+| | Two, gone; one twice, gone | 3 heights of 1 | 2,016,311; 363,895 | Yes |
+| | One, whose key leaks | 1 height of 2 | 2,626,889 | Yes |
+| Progress of a rejoin (gone) | One, with six sound peers; with five | 2 heights of 1 | 68,909; 37,734 | |
+| | Two; one twice; both with five | 1 height of 1 | 1,597; 458 | |
+| | One, with five | 1 height of 2 | 652,199 | Yes |
+| | Two, with five | 2 heights of 1 | 22,398 | Yes |
+| Progress of rounds (gone) | One, with five | 1 ballot in each of 2 generations | 16,533 | |
+| | One, with five | A higher ballot in the second | 3,268,509 | Yes |
+| Liars that keep asking; keep proposing | | Without end | 545,386; 573 | |
+
+None of these finds anything wrong. The largest takes 94 s and 3.4 GB. The default tests take about 10 processor seconds and 100 MB. Each of 22 rules is also left out in turn, in 33 searches, and each of those finds its fork, loss or stop.
+
+*Progress* means that from every reachable state, with the liars silent from then on and all that only they knew lost, some execution finishes with one more ballot and one more height. Two small models with a clock show that two liars delay neither a round nor an honest change by over 100 message delays. There the bucket refills in 24 delays, far faster than C8's.
+
+**What did not finish.** One wipe with two ballots at each of two heights passed 11 GB. Three searches passed 3.8 GB, and were cut down to the rows above: two replicas' claims beside two wipes in turn, three heights with two replaced processes that run on, and progress after two ballots in each generation. None had found anything.
+
+**What made the others finish.** Sorting the seats that are never wiped was not enough: two ballots in two generations did not end in 25 s. A signature that can no longer reach a quorum only binds its signer, so the search drops every state that has one. That case then took 231,090 states.
+
+### Not modelled
+
+- **The models together.** Those of rounds and marks take the chain's result as given. That of the chain reduces the briefings to five installations.
+- **The chain's commit votes, unless a key leaks.** Elsewhere five locks choose, which allows more.
+- **More than one round,** and so tips, speculation, commit votes, certificates as bases, and handovers. `TestExplore` has chains of rounds, but no wipes.
+- **More than one entry in a term,** Raft itself, several shards, lying replicas, suspensions, restarts of a log, and confirmations.
+- **Disks.** A sync and its signature are one step, so the order in C5 and G6 is not searched. A restored seat keeps only its number: what else it has can only make it stricter. Old data that looks intact is one of the two liars.
+- **Former keys in briefings.** To pass one over is to leave out G5, which is searched. Taking it on three peers' word is not.
+- **Rotation, approvals, vacant seats, links, and all under "At the edges".** A thief's roster is only a rival change. A vacant seat is a newcomer that never joins.
+- **C7's timers, seat by seat.** In the timed models the honest seats act as one.
+- **More than two newcomers, three ballots or three heights,** `tenure`, the lease and `ops/rollback`.
+
+## The order of work
+
+Paths are under `internal/`. The parts land together, as the old rules are safe only while all of them stand.
+
+**First, one person, 15 minutes.** The others need only this.
+
+- New `cluster/roster/entry.go`: `Entry`, its hash, `Generation`, `Lists`, the three requests, and C2's function.
+- `cluster/loop`: `Env.Entry()`, which changes together with `Env.Roster()`. `cluster/simloop`: a test can set each node's entry.
+- `certifier.Config` gets the process's number, and a call that stores it and stamps the data.
+
+**Then side by side, 60 minutes.**
+
+| | Adds or changes | Deletes |
+|---|---|---|
+| **A. The chain** (C3 to C8) | New `consensus/rosters`: a voter with no I/O, as in `ballot`, its turns and pace, its file, and the verifier of links. `cluster/wire`. In `certifier`, one new file that runs it. `node/rosters.go`, `answer.go`, `introduce.go`, `consent.go` and `erase.go`; `cluster/gossip` carries entries; `cluster/config/folder.go` and `trust.go` | `node/disowned.go`, `dismissed.go` and `outdated.go` |
+| **B. Generations** (G1 to G6) | `consensus/ballot`: `statement.go`, `messages.go`, `prepared.go`, `voter.go`, `proposer.go`. `consensus/fence`: `signed.go`, `messages.go`, `registry.go`, `candidacy.go`, `marker.go`, `suspension.go`. `consensus/shardlog`: `log.go`, `elect.go`. `certifier`: `catchup.go`, `lock.go`, `promise.go`, `vote.go`, `poll.go`, `store.go`, and `rejoin.go` written anew. `sequencer`: `attempt.go`, `sealed.go`, `holder.go`, `candidate.go`. `ops/rollback`: `count.go`, `standing.go` | `fence/forgotten.go`, `certifier/replaced.go`, `sequencer/quorums.go`, `replaced.go` and `cancelled.go`, and the nonces and *unsure* in `ballot`'s messages |
+| **C. The operator** (C2, the edges) | `ops/operator`: `pending.go` sends a request and waits until its entry counts; `survey.go`, `sighting.go`, `suspension.go`, `changes/replace.go`, `cancel.go`, `split_cancel.go` and `switching`. `rotation/rotate.go` becomes a rotation and then ordinary rosters. `ops/setup/init.go`, `ops/recovery`, `ops/backup`, `ops/formats`, `ops/inspect`, and `ops/rollback/poll.go` | `ops/operator/race.go`, and `rotation/gather.go`, `corroborate.go` and `unseen.go`. `own.go` only if a rotation can tell a thief's changes without it |
+
+With two people, A goes on to C. B owns every old file in `certifier`, and A adds only its own. Keep `tenure`, `fence/doubt.go` for `resume`, `fence/hearsay.go`, and the record as a plain write to a quorum. `tenure/forgotten.go` can go once a seat grants tenure only while intact [R].
+
+**Last, all, 25 minutes.** In `test/sim`, `operator.go` and `faults_roster.go` publish through the chain. Add themes for racing changes, a stolen operator's key, and liars that keep asking. Each rule in `test/model/committee_test.go` becomes a planted bug, with its trace as the story. Remove those that name deleted code, starting with `test/planted/forgotten.go`. Then rewrite `docs/certification.md`, `log.md`, `guarantees.md` and `operating.md`.
+
+The lists of files come from reading, and the minutes are a guess. C is the least certain, as `rotation` does much beside changing the key.
