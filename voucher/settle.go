@@ -173,7 +173,7 @@ func (w *Wallet) settle(ctx context.Context, p *payment, known facts, proceeds [
 	if w.isOver(p, known) {
 		w.finish(receipt, w.interestIn(receipt, p))
 	} else {
-		w.synced.Store(false)
+		w.unread.Store(true)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -46,8 +46,21 @@ type reconciliation struct {
 	q      *inquiry
 }
 
-func (w *Wallet) reconcile(ctx context.Context, backups ...Store) (err error) {
-	defer func() { w.synced.Store(err == nil) }()
+// reconcile goes round again for a deal that ended meanwhile with a leg out of reach. Only its receipt leads to that refund.
+func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
+	err := w.reconcileOnce(ctx, backups)
+	if err == nil && w.unread.Load() {
+		err = w.reconcileOnce(ctx, backups)
+	}
+	w.synced.Store(err == nil)
+	return err
+}
+
+func (w *Wallet) reconcileOnce(ctx context.Context, backups []Store) error {
+	if w.unread.Load() {
+		w.synced.Store(false) // until it is replayed
+		w.unread.Store(false)
+	}
 	own, err := w.look(ctx)
 	if err != nil {
 		return err

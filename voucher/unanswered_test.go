@@ -120,6 +120,30 @@ func TestADeadShardHoldsUpOnlyItsOwnVouchers(t *testing.T) {
 	})
 }
 
+// The deal ends while a shard is down, so only its receipt shows that shard's refunds.
+func TestASyncThatOutlastsADeadShardCollectsItsRefunds(t *testing.T) {
+	const legs = 24
+	inTown(t, func(n *town) {
+		phone := n.issuer
+		var p *payment
+		for p == nil || p.spends()[legs].StateID()[0]>>7 == 1 { // the guard must be on the shard that stays up
+			must(phone.Issue(n.ctx, n.euro.Of(1), legs))
+			p = n.abandoned(phone, n.euro.Of(legs))
+		}
+		want(n, phone.send(n.ctx, facts{}, p.spends()[:legs]), nil) // all but the guard
+		n.awaitRound(p.last)
+		down, synced, all := n.nodes.Replicas(1)[0], make(chan error), uint64(len(phone.Vouchers()))
+		testnet.Kill(down)
+		n.awaitRound(p.last + 10)
+		go func() { synced <- second(phone.Sync(n.ctx)) }()
+		time.Sleep(3 * time.Second)
+		down.Start()
+		if want(n, <-synced, nil); !phone.UpToDate() || phone.Balance(n.euro) != all {
+			n.Errorf("it has %d of %d, and is up to date: %v", phone.Balance(n.euro), all, phone.UpToDate())
+		}
+	})
+}
+
 // The phone's legs are bound to a swap that aborts, and it cannot look them all up before the tablet syncs.
 func TestAnotherDeviceForgetsNoRefundThatAChipHasYetToCollect(t *testing.T) {
 	inTown(t, func(n *town) {

@@ -37,7 +37,8 @@ type Wallet struct {
 	priority  priority
 	scrubbed  sync.Map    // the set of each storedAt that Sync has found sound
 	overLimit atomic.Bool // the token has failed a redemption, and no Redeem has caught up since
-	synced    atomic.Bool // the last Sync has succeeded, and no deal has left work for the next
+	synced    atomic.Bool // the last Sync has succeeded
+	unread    atomic.Bool // a receipt that may owe refunds has been written since the last Sync began
 
 	mu       sync.Mutex
 	held     map[proof.Hash]holding
@@ -119,7 +120,7 @@ func (w *Wallet) Vouchers() (vouchers []Voucher) {
 
 // UpToDate reports whether Balance and Vouchers are complete, as of the last Sync: it has succeeded,
 // and no deal is open. Otherwise they may lack money that is the wallet's, or count some that is spent.
-func (w *Wallet) UpToDate() bool { return len(w.outbox()) == 0 && w.synced.Load() }
+func (w *Wallet) UpToDate() bool { return len(w.outbox()) == 0 && w.synced.Load() && !w.unread.Load() }
 
 // Balance returns the worth of the vouchers on these terms that are not locked, or MaxAmount if that is less. See also UpToDate.
 func (w *Wallet) Balance(terms Terms) (total uint64) {

@@ -68,6 +68,21 @@ describe("unanswered", { concurrency: true }, () => {
     assert.deepEqual([...balances, phone.balance(terms)], [live, 32]);
   });
 
+  test("a sync that outlasts a dead shard collects its refunds", async () => {
+    const { reopen, terms, bill, paid, spends } = await abandoned(2);
+    const allButTheGuard = await Promise.all(spends.slice(0, 2).map((spend) => client.spend(spend)));
+    for (const { outcome } of allButTheGuard) assert.equal(outcome, "certified");
+    let down = paid[0]?.id;
+    const line = hampered(client, (id) => id === down && "rate limited", "proofs show other states");
+    line.onWait = () => {
+      down = undefined;
+    };
+    await reaches(bill.lastRound);
+    const phone = await reopen({ client: line.client });
+    await phone.sync();
+    assert.deepEqual([phone.upToDate, phone.balance(terms)], [true, 2]);
+  });
+
   test("another device forgets no refund that a chip has yet to collect", async () => {
     const [alice, seller, chip] = [await person(1), await person(1), await P256OwnerKey.generate()];
     const [tablet, phone] = [alice.wallet, await alice.reopen({ chip })];

@@ -45,8 +45,10 @@ export class Holdings {
   readonly scrubbed = { own: new Set<string>(), backup: new Set<string>() };
   /** The token has failed a redemption, and no `redeem` has caught up since. */
   overLimit = false;
-  /** The last `sync` has succeeded, and no deal has left work for the next. */
+  /** The last `sync` has succeeded. */
   synced = false;
+  /** A receipt that may owe refunds has been written since the last `sync` began. */
+  unread = false;
   readonly #keys: Keys;
   readonly #records: Records;
 

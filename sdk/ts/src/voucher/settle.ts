@@ -119,7 +119,7 @@ export async function settle(core: Core, p: Payment, known: Facts, gained: reado
   if (keys.isParty(p)) await records.delete([records.openName(p)], options);
   if (isOver(core, p, known))
     holdings.finished.set(dealTagIn(receipt), keys.interestIn(p, receipt[0] === Kind.aborted));
-  else holdings.synced = false;
+  else holdings.unread = true;
   holdings.open.delete(p.deal.payload);
 }
 

@@ -34,10 +34,22 @@ export async function readStore(core: Core, options: CallOptions): Promise<void>
 /** After a failure it still does all that it can. It returns how many deals are open. */
 export async function reconcile(core: Core, backup: Store | undefined, options: CallOptions): Promise<number> {
   const { holdings } = core;
-  const r = await begin(core, options).catch((error) => {
+  try {
+    await reconcileOnce(core, backup, options);
+    // A deal has ended meanwhile with a leg out of reach. Only its receipt leads to that refund.
+    if (holdings.unread) await reconcileOnce(core, backup, options);
+  } catch (error) {
     holdings.synced = false;
     throw error;
-  });
+  }
+  holdings.synced = true;
+  return holdings.open.size;
+}
+
+async function reconcileOnce(core: Core, backup: Store | undefined, options: CallOptions): Promise<void> {
+  const { holdings } = core;
+  if (holdings.unread) [holdings.synced, holdings.unread] = [false, false];
+  const r = await begin(core, options);
   const { stores } = r;
   const failures: unknown[] = [];
   const note = (error: unknown) => void failures.push(error);
@@ -49,9 +61,7 @@ export async function reconcile(core: Core, backup: Store | undefined, options: 
   // New listings show what came of the deals that were settled meanwhile, by this call or another.
   if (await Promise.all(stores.map((s) => s.list())).catch(note)) await spread(r).catch(note);
   for (const s of stores) await s.problems().then((problems) => problems.forEach(note), note);
-  holdings.synced = failures.length === 0;
   throwAny(failures);
-  return holdings.open.size;
 }
 
 /** How many of a call's passes may leave states out, so that a brief refusal beside a dead shard holds up nothing. */

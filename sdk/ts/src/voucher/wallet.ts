@@ -76,8 +76,8 @@ export class Wallet {
    * deal is open. Otherwise they may lack money that is the wallet's, or count some that is spent.
    */
   get upToDate(): boolean {
-    const { synced, open } = this.#core.holdings;
-    return synced && open.size === 0;
+    const { synced, unread, open } = this.#core.holdings;
+    return synced && !unread && open.size === 0;
   }
 
   /** The worth of the vouchers on these terms that are not locked, or MAX_AMOUNT if that is less. See also `upToDate`. */
