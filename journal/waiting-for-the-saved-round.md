@@ -16,7 +16,7 @@ The cost is that a store which hangs stops payments, as a record of sends that h
 
 ## The rules
 
-- Every call waits, reads and `Status` too. So no round is held before the read succeeds, and "never save after a failed read" needs no flag. A save also reads first, for the sake of other processes, and now skips the write if that read fails.
+- Every call waits, reads and `Status` too. So no round is held before the read succeeds, and "never save after a failed read" needs no flag. A save also reads first, for the sake of other processes, and now skips the write if that read fails. It also [links another process's round](reviews/wallets-second-reading.md) before it replaces that.
 - A stream waits as it opens, so Go's path for each request on it is unchanged.
 - A read that outlasts its call still counts when it ends. Otherwise a store that always takes 20 s would never be read. The next call starts another read, up to 16 at once in Go and two in TypeScript, where each may hold one of Node's four threads.
 - **A damaged file stops calls too.** It used to be ignored and replaced, which turns one flipped bit into the same wrong answer. The error says what to delete. A folder replaces the file atomically, so a crash causes no damage.
