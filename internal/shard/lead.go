@@ -103,8 +103,9 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		verdict := r.term.admitter.Review()
 		late := r.term.late(verdict.Bottleneck)
 		sameLog := verdict.Bottleneck == flow.LogBehind && !r.log.FollowersCanElect() // any leader would wait for these same replicas
-		otherCause := r.term.othersLate || !r.calendar.Current(now) || sameLog
+		otherCause := !r.calendar.Current(now) || sameLog
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
+		work.OthersLate = r.term.othersLate
 		work.Stalled, work.Light = r.stalled(now), r.term.flow.Light(now)
 		work.Excuse, work.FallsShort = r.gauges.Excuse(now), r.term.flow.FallsShort(now)
 		meters.AdmitLimit.Set(min(verdict.Rate, r.term.flow.Capacity()))

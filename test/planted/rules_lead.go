@@ -46,7 +46,7 @@ var leadRules = []bug{
 		by(policyFolder, "TestWhenALeaderYields"),
 	without("lead-excuse-after-a-move", policyFile, `justMoved := `, `justMoved := false && `).
 		by(shardFolder, "TestAMoveThatDidNotHelpIsNotRepeated"),
-	without("lead-others-late", pulseFile, `r.term.othersLate || `, ``).
+	without("lead-others-late", pulseFile, `work.OthersLate = r.term.othersLate`, ``).
 		by(shardFolder, "TestASlowCommitteeChangesNoLeader"),
 	without("lead-missed-slices", pulseFile, ` || t.proposer.Missed() > 1`, ``).
 		by(shardFolder, "TestALeaderThatRoundsKeepLeavingOutYields"),

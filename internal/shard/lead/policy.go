@@ -44,7 +44,7 @@ const (
 	stuckPulses = 80
 	// provenPulses in time, with no follower better, show that a leader can keep up.
 	provenPulses = 8
-	// surgeMemory lets the backlog of a surge drain.
+	// surgeMemory lets a backlog drain: that of a surge, or of lateness that other shards shared.
 	surgeMemory = 4 * time.Second
 	// healthMemory is how long a follower's word counts.
 	healthMemory = 4 * PulseEvery
@@ -90,15 +90,16 @@ type tenure struct {
 	sinceRound uint64
 
 	// The rest is kept only by the leader itself.
-	followers  [roster.MaxReplicas]follower
-	neighbours Neighbours
-	late       int  // pulses
-	unready    int  // pulses on end
-	proven     int  // pulses
-	slowFirst  bool // it has been slower than a follower ever since an outage began, or before
-	catchingUp bool // at the last pulse
-	surgeUntil time.Duration
-	wellSince  time.Duration // the preferred replica could have led, and no work was late
+	followers   [roster.MaxReplicas]follower
+	neighbours  Neighbours
+	late        int  // pulses
+	unready     int  // pulses on end
+	proven      int  // pulses
+	slowFirst   bool // it has been slower than a follower ever since an outage began, or before
+	catchingUp  bool // at the last pulse
+	surgeUntil  time.Duration
+	sharedUntil time.Duration // its lateness may be left over from a cause that other shards had too
+	wellSince   time.Duration // the preferred replica could have led, and no work was late
 }
 
 type follower struct {
@@ -181,6 +182,8 @@ type Work struct {
 	Late    bool // work waits for a reason that another leader might not have
 	Surge   bool // it is offered well above what the shard has lately served
 	Light   bool // it is offered too little for that to be why it is slow, unless another leader was slow too
+	// OthersLate says that most other shards are late, so no leader of this one would do better.
+	OthersLate bool
 	// Excuse is the wait that an outage explains, while the shard is catching up.
 	Excuse time.Duration
 	// FallsShort says that it is not working off that backlog, so the outage is not why it is slow.
@@ -190,6 +193,10 @@ type Work struct {
 // Review is called by the leader at each pulse, with its own number and that of the preferred
 // replica. Unless it says Stay, the leader yields to one of the candidates.
 func (p *Policy) Review(w Work, self, preferred int, now time.Duration) (why Reason, candidates []int) {
+	if w.Late && w.OthersLate { // shards do not all catch up at the same moment
+		p.sharedUntil = now + surgeMemory
+	}
+	w.Late = w.Late && now >= p.sharedUntil
 	cost, why := p.leadersCost(w)
 	moved := len(p.able(now, func(f follower) bool { return f.Resting })) > 0
 	if w.Surge && (!w.Light || moved) {

@@ -49,6 +49,9 @@ func keepsUp(l *leading)  { l.run(Work{}, time.Second) }
 func surges(l *leading)   { l.run(Work{Surge: true}, PulseEvery) }
 func prefers1(l *leading) { l.preferred = 1 }
 
+func sharesLateness(l *leading) { l.run(Work{Late: true, OthersLate: true}, time.Second) }
+func othersAreLate(l *leading)  { l.run(Work{OthersLate: true}, time.Second) }
+
 func is(c Condition) func(*leading) { return func(l *leading) { l.condition = c } }
 func loses(g Gaps) func(*leading)   { return is(Condition{Lost: g}) }
 
@@ -69,16 +72,19 @@ func TestWhenALeaderYields(t *testing.T) {
 		to    []int
 		after time.Duration
 	}{
-		"all is well":         {nil, Work{}, Stay, nil, 0},
-		"its work is late":    {nil, Work{Late: true}, WorkLate, both, late},
-		"it is catching up":   {steps{slow}, Work{Late: true, Excuse: 2 * time.Second}, Stay, nil, 0},
-		"a short outage":      {steps{slow}, Work{Excuse: 300 * ms}, Slower, both, soon},
-		"a quiet outage":      {steps{slow}, Work{Excuse: time.Hour, Light: true}, Slower, both, soon},
-		"it causes an outage": {nil, Work{Stalled: true, Excuse: time.Hour}, WorkLate, both, late},
-		"its tree lags":       {nil, Work{Unready: true}, WorkLate, both, late},
-		"its log is unfit":    {steps{bothRest, secondCosts(behindCost)}, Work{Unfit: true}, Unable, []int{1}, PulseEvery},
-		"it is 90 ms slower":  {steps{is(Condition{Delay: 90 * ms})}, Work{}, Stay, nil, 0},
-		"it is 110 ms slower": {steps{is(Condition{Delay: 110 * ms})}, Work{}, Slower, both, soon},
+		"all is well":                {nil, Work{}, Stay, nil, 0},
+		"its work is late":           {nil, Work{Late: true}, WorkLate, both, late},
+		"others are late too":        {nil, Work{Late: true, OthersLate: true}, Stay, nil, 0},
+		"others have just caught up": {steps{sharesLateness}, Work{Late: true}, WorkLate, both, surgeMemory + late - PulseEvery},
+		"only others were late":      {steps{othersAreLate}, Work{Late: true}, WorkLate, both, late},
+		"it is catching up":          {steps{slow}, Work{Late: true, Excuse: 2 * time.Second}, Stay, nil, 0},
+		"a short outage":             {steps{slow}, Work{Excuse: 300 * ms}, Slower, both, soon},
+		"a quiet outage":             {steps{slow}, Work{Excuse: time.Hour, Light: true}, Slower, both, soon},
+		"it causes an outage":        {nil, Work{Stalled: true, Excuse: time.Hour}, WorkLate, both, late},
+		"its tree lags":              {nil, Work{Unready: true}, WorkLate, both, late},
+		"its log is unfit":           {steps{bothRest, secondCosts(behindCost)}, Work{Unfit: true}, Unable, []int{1}, PulseEvery},
+		"it is 90 ms slower":         {steps{is(Condition{Delay: 90 * ms})}, Work{}, Stay, nil, 0},
+		"it is 110 ms slower":        {steps{is(Condition{Delay: 110 * ms})}, Work{}, Slower, both, soon},
 
 		"it is full":                  {steps{is(Condition{Full: true})}, Work{}, Unable, both, soon},
 		"it has lost a gateway":       {steps{loses(Gaps{Gateways: 1})}, Work{}, Slower, both, soon},
