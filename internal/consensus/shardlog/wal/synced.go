@@ -18,7 +18,9 @@ import (
 const (
 	syncedFile  = "synced"
 	placeOffset = 2 * headerSlot
-	noteSize    = placeOffset + disk.RecordHeader + 2*8 // the header as in a segment, without its links, then a record of salt and offset
+	placeSize   = 2 * 8
+	// The header as in a segment of version 1, then a record of salt, offset and links. An earlier release's ends before the links.
+	noteSize = placeOffset + disk.RecordHeader + placeSize + linksSize
 )
 
 // note is what syncedFile says.
@@ -45,9 +47,12 @@ func (l *Log) openNote() error {
 		return err
 	}
 	place, _, err := disk.ReadRecord(b[placeOffset:])
-	if err == nil && len(place) == 2*8 {
+	if err == nil && (len(place) == placeSize || len(place) == placeSize+linksSize) {
 		salt := binary.BigEndian.Uint64(place)
 		if h, ok := parseHeader(b, salt); ok {
+			if links := place[placeSize:]; len(links) > 0 {
+				h.previous, h.link = proof.Hash(links), proof.Hash(links[len(h.previous):])
+			}
 			l.found = &note{h, salt, int64(binary.BigEndian.Uint64(place[8:]))}
 		}
 	}
@@ -60,6 +65,7 @@ func (l *Log) noteSynced(h header, s *segment, offset int64) {
 		return
 	}
 	place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.salt), uint64(offset))
+	place = append(append(place, h.previous[:]...), h.link[:]...)
 	b := make([]byte, placeOffset, disk.Align)
 	h.link = proof.Hash{}
 	h.put(b, s.salt, nil)
