@@ -51,7 +51,7 @@ The first two make the seats a Byzantine log of every shard, on the path of each
 
 **A second liar.** A lying seat's grant can be one of the three. A second replica can acknowledge anything.
 
-**A mark that nobody holds.** Say a mark reaches one seat, its follower goes back to an old disk, and a new leader replaces its entry in every log. If seats restart before that leader's first mark, they take the old one from their peer. Once three of any five have it, the shard reports a lost log (`TestOpenAMarkThatEveryLogReplacedStopsNoElectionThoughEverySeatHasIt`). **That is new, and within the fault model.** Before, it took the loss of both copies. A follower cannot tell this leader from a forger without the mandate under which the entry was replaced, and no log stores that. If one replica still has the entry, the others give way to it.
+**A mark that nobody holds** stopped a shard within the fault model. It is [closed](reviews/marks-and-forgotten-answers.md#a-mark-that-every-log-replaced), but for logs whose last entry an earlier release stored, or has lost its header.
 
 **A follower that was fed forged entries** may apply them, if a round with the true ones is certified first. It then misses the round's root, and takes the subtree from a peer.
 

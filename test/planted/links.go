@@ -12,7 +12,7 @@ func init() {
 	bugs = append(bugs,
 		plant("link-leaves-out-the-data", logFolder+"/wal/link.go", `hash.Write(e.Data)`, ``).in(sim.ForgedHistories),
 		plant("follower-ignores-the-grants", linksFile, `!isNew || l.agreesWithGrants(leader, e)`, `true`, linksFile, `return 0, false`, `return 0, true`).in(sim.ForgedHistories),
-		plant("granted-entries-are-replaced", linksFile, `names(g, e.Position, e.Link):`, `names(g, e.Position, e.Link), l.holds(g):`).by(logFolder, forging),
+		plant("granted-entries-are-replaced", linksFile, `case l.holdsWith(e, g):`, `case l.holdsWith(e, g), l.holds(g):`).by(logFolder, forging),
 		plant("granted-entries-are-dropped", linksFile, `max(trusted, l.Marked().Index)`, `max(trusted*0, l.Marked().Index)`).by(logFolder, forging),
 		plant("two-grants-are-enough", linksFile, `return agreeing >= grantsToHold`, `return agreeing >= 2`).by(logFolder, forging),
 		plant("made-up-grants-count", logFolder+"/mandates.go", `t.Verified(l.env.Network.ID, l.rosterWithCommittee())`, `*t`).by(logFolder, forging),

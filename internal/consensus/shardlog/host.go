@@ -32,7 +32,7 @@ func (l *Log) ProposeAided(data, aid []byte) (proof.Position, bool) {
 	if err := l.node.Propose(nil); err != nil {
 		return proof.Position{}, false
 	}
-	l.incoming = wal.Entry{Position: p, Data: data, Sum: disk.Checksum(0, data)}.LinkedTo(l.wal.Link(p.Index - 1))
+	l.incoming = wal.Entry{Position: p, Data: data, Sum: disk.Checksum(0, data), Vouched: true}.LinkedTo(l.wal.Link(p.Index - 1))
 	l.leading.proposed = append(l.leading.proposed, proposal{p.Index, l.env.Elapsed(), aid})
 	l.drain()
 	l.startJobs()

@@ -3,6 +3,7 @@ package shardlog
 import (
 	"errors"
 	"slices"
+	"sort"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/fence"
@@ -17,8 +18,11 @@ import (
 //   - A follower stores an entry only if its log can then still come to hold the marks of three of its leader's grants.
 //   - It acknowledges nothing of the new term, and takes no word that an entry is marked, until it holds them.
 //
-// The other two may name a mark that few had noted, and that an honest leader's log has replaced. Nothing up to a
-// certified cut is checked, as the round's roots bind that. The journal's entry is marks-bind-the-entries.md.
+// An entry that is stored while the log holds them is vouched for: the log before it has all that earlier terms marked. So a
+// mark of such a term that the log lacks was noted by few, and an honest leader replaced its entry. It counts as held, since
+// seats that restart may spread it to all.
+//
+// Nothing up to a certified cut is checked, as the round's roots bind that. The journal's entry is marks-bind-the-entries.md.
 
 // grantsToHold is more than the seats that can have missed a mark.
 const grantsToHold = roster.Seats - proof.Quorum + 1
@@ -38,6 +42,22 @@ func (l *Log) holds(g fence.Grant) bool {
 	return held && names(g, at, l.wal.Link(at.Index))
 }
 
+// answersFor returns how much of the log has every entry that was marked at or before a grant's mark, if it is sure to have them.
+func (l *Log) answersFor(g fence.Grant) (index uint64, sure bool) {
+	if g.Mark.Index <= l.certified() || l.holds(g) {
+		return g.Mark.Index, true
+	}
+	base, last := l.wal.Base().Index, l.wal.Last()
+	if last.Term <= g.Mark.Term || !l.wal.Vouched() {
+		return base, false
+	}
+	upToItsTerm := sort.Search(int(last.Index-base), func(i int) bool {
+		at, _ := l.wal.At(base + 1 + uint64(i))
+		return at.Term > g.Mark.Term
+	})
+	return base + uint64(upToItsTerm), true
+}
+
 // mandateFrom returns five grants whose marks this log reaches, and beside which followers will take it, or nil.
 func (l *Log) mandateFrom(c *fence.Candidacy) *fence.Mandate {
 	spare := proof.Quorum - grantsToHold
@@ -45,7 +65,7 @@ func (l *Log) mandateFrom(c *fence.Candidacy) *fence.Mandate {
 		if g.Mark.Compare(l.wal.Last()) > 0 {
 			return false
 		}
-		if g.Mark.Index <= l.wal.Base().Index || l.holds(g) {
+		if _, sure := l.answersFor(g); sure {
 			return true
 		}
 		spare--
@@ -53,7 +73,7 @@ func (l *Log) mandateFrom(c *fence.Candidacy) *fence.Mandate {
 	})
 }
 
-// giveWayToMark is for a log that has passed its grants' marks without holding them, as one can after an old disk. The same grants
+// giveWayToMark is for a log that has passed its grants' marks without holding them, with entries that are not vouched for. The same grants
 // show that its later terms marked nothing. It drops those, or they would keep a replica that holds the marks from being elected.
 func (l *Log) giveWayToMark(c *fence.Candidacy) {
 	need, _ := c.Needed()
@@ -83,8 +103,8 @@ func (l *Log) linkBase(t *fence.Mandate) {
 func (l *Log) trustedUpTo(leader int) (index uint64, trusts bool) {
 	held := make([]uint64, 0, proof.Quorum)
 	for _, g := range l.mandates[leader].Grants {
-		if g.Mark.Index <= l.certified() || l.holds(g) {
-			held = append(held, g.Mark.Index)
+		if index, sure := l.answersFor(g); sure {
+			held = append(held, index)
 		}
 	}
 	if len(held) < grantsToHold {
@@ -121,12 +141,29 @@ func (l *Log) linksUp(leader int, a *Append, e wal.Entry) bool {
 	return false
 }
 
+// vouchesFor reports whether a log that ends with a new entry holds enough of the marks in a leader's grants.
+func (l *Log) vouchesFor(leader int, e wal.Entry) bool {
+	held := 0
+	for _, g := range l.mandates[leader].Grants {
+		if l.holdsWith(e, g) {
+			held++
+		}
+	}
+	return held >= grantsToHold
+}
+
+// holdsWith reports whether the log answers for a grant once it ends with a new entry.
+func (l *Log) holdsWith(e wal.Entry, g fence.Grant) bool {
+	index, sure := l.answersFor(g)
+	return sure && (index < e.Index || index <= l.certified()) || names(g, e.Position, e.Link)
+}
+
 // agreesWithGrants reports whether a log that ends with a new entry could hold enough of the marks in a leader's grants.
 func (l *Log) agreesWithGrants(leader int, e wal.Entry) bool {
 	var agreeing, contradicted int
 	for _, g := range l.mandates[leader].Grants {
 		switch {
-		case g.Mark.Index <= l.certified(), g.Mark.Index < e.Index && l.holds(g), names(g, e.Position, e.Link):
+		case l.holdsWith(e, g):
 			agreeing++
 		case g.Mark.Index < e.Index: // the leader may have trimmed it, and so not know
 		case g.Mark.Index > e.Index && g.Mark.Term >= e.Term && !l.holds(g):

@@ -14,7 +14,6 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
-	"keelstone.example/keelstone/test/known"
 )
 
 // forger is a replica that has been granted a term, and writes a follower's log as it likes.
@@ -38,8 +37,17 @@ func newForger(t *testing.T) (f *forger, holder *replica, marked Entry) {
 	s.Run(time.Second)
 	s.Heal()
 
-	f = &forger{shard: s, term: marked.Term + 2}
+	f = &forger{shard: s, victim: victim}
 	f.self, _ = s.Roster.Node(liar.Name)
+	f.claim(marked.Term+2, func(g fence.Grant) bool { return g.Seat >= 2 })
+	return f, holder, marked
+}
+
+// claim gets the forger a term, on five grants of its choice.
+func (f *forger) claim(term uint64, chosen func(fence.Grant) bool) {
+	s, liar := f.shard, f.Node(f.self.Name)
+	f.term = term
+	liar.Kill()
 	var candidacy *fence.Candidacy
 	liar.Boot = func(env loop.Env) (loop.Handler, error) {
 		candidacy = fence.NewCandidacy(env, fence.SignClaim(s.Network.ID, env.Key, 0, f.term, uint8(f.self.Index), 1), new(fence.Vectors))
@@ -52,8 +60,7 @@ func newForger(t *testing.T) (f *forger, holder *replica, marked Entry) {
 	liar.Restart()
 	candidacy.Ask()
 	s.Run(100 * time.Millisecond)
-	f.mandate, f.victim = candidacy.Mandate(func(g fence.Grant) bool { return g.Seat >= 2 }), victim
-	return f, holder, marked
+	f.mandate = candidacy.Mandate(chosen)
 }
 
 // address shows the mandate to a follower, whose log it will go on with after an index.
@@ -97,6 +104,18 @@ func TestALeaderCannotForgeWhatAnEarlierTermMarked(t *testing.T) {
 			f.forge(marked.Term, marked.Index-1)
 			f.victim.log.NoteMarked(f.last.Position)
 			f.victim.log.Handle(f.self, &Signal{Type: pb.MsgSnap, Term: f.term, LogTerm: f.last.Term, Index: f.last.Index})
+		},
+		"past the mark, on the way to a later one that one seat has": func(f *forger, _ *replica, marked Entry) {
+			key, network := f.Node(f.self.Name).Key, f.Network.ID
+			claim := f.mandate.Claim
+			f.plant(f.certifiers[2], fence.Record{Claim: claim, Mark: fence.SignMark(network, key, claim, 1000, proof.Hash{})})
+			f.claim(f.term+1, func(g fence.Grant) bool { return g.Seat >= 2 })
+			if f.forge(claim.Term, marked.Index-1); f.victim.log.wal.Last().Term != claim.Term {
+				f.t.Fatal("the follower takes nothing on the way to that mark")
+			}
+			f.claim(f.term+1, func(g fence.Grant) bool { return g.Seat != 2 })
+			f.address(f.victim, marked.Index-1)
+			f.forge(f.term, marked.Index+1)
 		},
 		"over the holder's entries": func(f *forger, holder *replica, marked Entry) {
 			holder.Restart() // it does not know yet that the last is marked
@@ -159,7 +178,8 @@ func TestAMarkThatTwoSeatsNotedAndEveryLogReplacedStopsNoElection(t *testing.T) 
 	s.converge()
 }
 
-// Every seat has the mark, and only the replica that was away has its entry. The others have a later term's, which is not marked.
+// Every seat has the mark, and only the replica that was away has its entry. The others have a later term's,
+// which is not marked, and which they cannot vouch for, as if an earlier release had stored it.
 func TestTheHolderOfAMarkIsElectedOverLogsThatHavePassedIt(t *testing.T) {
 	s, a, b, c := settled(t)
 	backup, claim := b.Disk.Clone(), a.log.Claim()
@@ -172,6 +192,11 @@ func TestTheHolderOfAMarkIsElectedOverLogsThatHavePassedIt(t *testing.T) {
 	b.restore(backup)
 	c.Restart()
 	s.await("a later term's entry", 5*time.Second, func() bool { return min(b.log.wal.Last().Term, c.log.wal.Last().Term) > e.Term })
+	for _, r := range []*replica{b, c} {
+		last := r.log.wal.Last()
+		r.log.wal.Append(wal.Entry{Position: last}.LinkedTo(r.log.wal.Link(last.Index - 1)))
+		r.log.startJobs()
+	}
 	s.Run(100 * time.Millisecond)
 	b.Kill()
 	c.Kill()
@@ -191,9 +216,10 @@ func TestTheHolderOfAMarkIsElectedOverLogsThatHavePassedIt(t *testing.T) {
 }
 
 // The other seats take the mark from those two if they restart.
-func TestOpenAMarkThatEveryLogReplacedStopsNoElectionThoughEverySeatHasIt(t *testing.T) {
-	known.Skip(t)
-	replacedMark(t, proof.Quorum).commit(1)
+func TestAMarkThatEveryLogReplacedStopsNoElectionThoughEverySeatHasIt(t *testing.T) {
+	s := replacedMark(t, proof.Quorum)
+	s.commit(1)
+	s.converge()
 }
 
 // Each replica's last entries, and every mark, are as an earlier release left them. One replica lacks some.

@@ -94,7 +94,7 @@ func (l *Log) store(p proof.Position) {
 	case l.incoming.Position == p:
 		l.wal.Append(l.incoming)
 	case l.incoming.Index == 0 && l.election.won(p.Term):
-		l.wal.Append(wal.Entry{Position: p}.LinkedTo(l.wal.Link(p.Index - 1)))
+		l.wal.Append(wal.Entry{Position: p, Vouched: true}.LinkedTo(l.wal.Link(p.Index - 1)))
 	default:
 		panic(fmt.Sprintf("shardlog: Raft took entry %v, which was not on offer", p))
 	}
@@ -218,6 +218,7 @@ func (l *Log) onAppend(peer int, a *Append) {
 	if !l.trusts(peer) {
 		m.Commit = nil
 	}
+	e.Vouched = l.vouchesFor(peer, e)
 	l.incoming = e
 	l.fromLeader(m, a.Mark)
 }

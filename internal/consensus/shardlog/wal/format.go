@@ -44,8 +44,15 @@ type header struct {
 	size           uint32
 	sum            uint32
 	opensBatch     bool // every record before this one was synced before it was written
+	vouched        bool // see Entry
 	previous, link proof.Hash
 }
+
+// The header's flags. Version 1 has only the first.
+const (
+	opensBatchFlag = 1 << iota
+	vouchedFlag
+)
 
 // slot is the room of one copy of the header.
 func (h *header) slot() int {
@@ -68,7 +75,7 @@ func (h *header) stored() int64 {
 func (h *header) put(dst []byte, salt uint64, data []byte) {
 	b := append(make([]byte, 0, headerSize+linksSize), version, 0)
 	if h.opensBatch {
-		b[1] = 1
+		b[1] |= opensBatchFlag
 	}
 	for _, v := range [...]uint64{salt, h.Term, h.Index, h.previousTerm, h.marked} {
 		b = binary.BigEndian.AppendUint64(b, v)
@@ -76,6 +83,9 @@ func (h *header) put(dst []byte, salt uint64, data []byte) {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, h.size), h.sum)
 	if !h.link.IsZero() {
 		b[0] = linkedVersion
+		if h.vouched {
+			b[1] |= vouchedFlag
+		}
 		b = append(append(b, h.previous[:]...), h.link[:]...)
 	}
 	slot, start := h.slot(), h.dataOffset()
@@ -102,15 +112,16 @@ func parseSlot(slot []byte, salt uint64) (h header, ok bool) {
 		return h, false
 	case len(b) == headerSize+linksSize && b[0] == linkedVersion:
 		h.previous, h.link = proof.Hash(b[headerSize:]), proof.Hash(b[headerSize+len(h.previous):])
-	case len(b) != headerSize || b[0] != version:
+	case len(b) != headerSize || b[0] != version || b[1] > opensBatchFlag:
 		return h, false
 	}
-	if b[1] > 1 || len(slot) < h.slot() || len(b)-headerSize != h.slot()-headerSlot {
+	if b[1] > opensBatchFlag|vouchedFlag || len(slot) < h.slot() || len(b)-headerSize != h.slot()-headerSlot {
 		return h, false
 	}
 	word := func(i int) uint64 { return binary.BigEndian.Uint64(b[2+8*i:]) }
 	h.Position, h.previousTerm, h.marked = proof.Position{Term: word(1), Index: word(2)}, word(3), word(4)
-	h.size, h.sum, h.opensBatch = uint32(word(5)>>32), uint32(word(5)), b[1] == 1
+	h.size, h.sum, h.opensBatch = uint32(word(5)>>32), uint32(word(5)), b[1]&opensBatchFlag != 0
+	h.vouched = b[1]&vouchedFlag != 0
 	h.twoBack = termSum(slot[disk.RecordHeader+len(b):])
 	return h, word(0) == salt && h.size <= MaxEntry && h.marked < h.Index
 }

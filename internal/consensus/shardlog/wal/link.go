@@ -38,3 +38,6 @@ func (l *Log) LinkBase(link proof.Hash) {
 		l.queueState()
 	}
 }
+
+// Vouched reports whether the last entry was appended as Vouched. That is forgotten if its header is lost.
+func (l *Log) Vouched() bool { return len(l.records) > 0 && l.records[len(l.records)-1].vouched }

@@ -44,6 +44,8 @@ type Entry struct {
 	Sum  uint32 // disk.Checksum of Data, made once by the leader that proposed it
 	// Link is a hash of the entry and of Previous, the link of the one before. Both are zero in an entry of an earlier release.
 	Previous, Link proof.Hash
+	// Vouched is this replica's own note that the log before the entry has all that earlier terms marked. Only Append reads it.
+	Vouched bool
 }
 
 // Options sizes a log.
@@ -101,7 +103,9 @@ type record struct {
 	unreadable bool
 }
 
-func (r *record) entry() Entry { return Entry{r.Position, r.data, r.sum, r.previous, r.link} }
+func (r *record) entry() Entry {
+	return Entry{Position: r.Position, Data: r.data, Sum: r.sum, Previous: r.previous, Link: r.link}
+}
 
 // LostState returns the damage for which Open had to take an older term and base, or none, or nil.
 func (l *Log) LostState() error { return l.lostState }
@@ -192,7 +196,7 @@ func (l *Log) Append(e Entry) {
 	l.RaiseTerm(e.Term)
 	l.hidden = nil
 	r := &record{header: header{Position: e.Position, previousTerm: previous.Term, marked: l.marked, size: uint32(len(e.Data)), sum: e.Sum}}
-	r.previous, r.link = e.Previous, e.Link
+	r.previous, r.link, r.vouched = e.Previous, e.Link, e.Vouched && !e.Link.IsZero()
 	if len(e.Data) > 0 {
 		r.data = e.Data
 	}
