@@ -19,9 +19,9 @@ Each entry records one decision: the problem, the options with their figures, an
 - The tree is a function of the logs and the certified cuts, and the committee witnesses each log: [log](log.md), [replica](replica.md), [former-keys-and-terms](former-keys-and-terms.md), [signed-cuts](signed-cuts.md).
 - Certifiers vote under ballots, and none leads: [certification](certification.md), [locks-and-clocks](locks-and-clocks.md), [failed-attempts](failed-attempts.md).
 - A round is built and attested in steps while it is open: [steps](steps.md), [attestations](attestations.md), [skipped-rounds](skipped-rounds.md), [late-closes](late-closes.md).
-- Any of seven replicas may sequence, under a lease: [a-sequencer-on-a-lease](a-sequencer-on-a-lease.md).
+- Any of seven replicas may sequence, under a lease: [a-sequencer-on-a-lease](a-sequencer-on-a-lease.md), [the-records-quorums](the-records-quorums.md).
 - A busy shard logs nine batches a round: [timed-batches](timed-batches.md).
-- A seat may check on many machines: [checkers](checkers.md).
+- A seat may check on many machines: [checkers](checkers.md), [revoking-keys](revoking-keys.md).
 - Nodes keep one connection for each peer and lane, and say little when idle: [transport](transport.md), [peer-limits](peer-limits.md), [a-quiet-network](a-quiet-network.md), [dead-addresses-and-throttled-buckets](dead-addresses-and-throttled-buckets.md).
 
 ## Storage and the archive
@@ -32,7 +32,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - Seats sync what proves a dead shard's spends before those are accepted: [evidence-on-disk](evidence-on-disk.md), [entries-before-their-marks](entries-before-their-marks.md).
 - The log writes its last batches twice: [log-files](log-files.md), [last-batch](last-batch.md).
 - Small damage costs little, and a failed read deletes nothing: [damaged-disks](damaged-disks.md), [failed-reads](failed-reads.md), [kept-sizes](kept-sizes.md).
-- The archive is written from the log, read back, and pruned: [archive](archive.md), [archive-read-back](archive-read-back.md), [pruning](pruning.md), [archive-requests](archive-requests.md).
+- The archive is written from the log, read back, and pruned: [archive](archive.md), [archive-read-back](archive-read-back.md), [pruning](pruning.md), [archive-requests](archive-requests.md), [one-kind-of-pack](one-kind-of-pack.md), [idle-listings](idle-listings.md).
 - A lost shard gets a new log, and never an earlier round: [restart](restart.md), [recover](recover.md), [reading-a-damaged-archive](reading-a-damaged-archive.md), [recovery-through-a-power-cut](recovery-through-a-power-cut.md), [a-recovery-keeps-the-record](a-recovery-keeps-the-record.md).
 - Another process takes a running replica's backup: [backup](backup.md).
 
@@ -41,9 +41,10 @@ Each entry records one decision: the problem, the options with their figures, an
 - After a full stop, nodes wait for every node and the archive: [going-back](going-back.md), [going-back-unseen](going-back-unseen.md).
 - A certifier on doubtful data needs four intact seats: [four-intact-seats](four-intact-seats.md), [a-restored-seat-beside-two-liars](a-restored-seat-beside-two-liars.md).
 - No quorum counts an answer that its seat has forgotten: [forgotten-answers](forgotten-answers.md).
+- A chain of rosters, with generations, is modelled and not yet built: [certified-rosters](certified-rosters.md).
 - Marks name a running hash of the log: [marks-bind-the-entries](marks-bind-the-entries.md).
 - Starting on a quorum is off by default: [starting-on-a-quorum](starting-on-a-quorum.md).
-- A client that holds a later round stops the network: [witnessed-rounds](witnessed-rounds.md), [clients-as-witnesses](clients-as-witnesses.md), [linking-in-the-answer](linking-in-the-answer.md).
+- A client that holds a later round stops the network: [witnessed-rounds](witnessed-rounds.md), [clients-as-witnesses](clients-as-witnesses.md), [linking-in-the-answer](linking-in-the-answer.md), [waiting-for-the-saved-round](waiting-for-the-saved-round.md).
 
 ## Overload and slow machines
 
@@ -61,21 +62,21 @@ Each entry records one decision: the problem, the options with their figures, an
 - Every right comes from a token: [gateway-access](gateway-access.md), [device-tokens](device-tokens.md), [charging-a-bundle](charging-a-bundle.md).
 - One state machine decides retries, from one budget: [silent-gateways](silent-gateways.md), [one-machine-for-a-request](one-machine-for-a-request.md), [typescript-state-machine](typescript-state-machine.md), [client-load](client-load.md).
 - Five seats confirm each *unspent*: [confirmed-lookups](confirmed-lookups.md), [confirmed-answers-in-the-client](confirmed-answers-in-the-client.md), [marks-in-the-poll](marks-in-the-poll.md).
-- *Refused* rests on the wallet's own record: [what-a-client-can-say](what-a-client-can-say.md), [record-of-sends](record-of-sends.md), [typescript-guards](typescript-guards.md).
+- *Refused* rests on the wallet's own record: [what-a-client-can-say](what-a-client-can-say.md), [record-of-sends](record-of-sends.md), [typescript-guards](typescript-guards.md), [what-a-record-can-vouch-for](what-a-record-can-vouch-for.md).
 - Only a certified receipt opens a gate: [gate-receipts](gate-receipts.md), [phones-half-of-a-scan](phones-half-of-a-scan.md).
-- Payments and swaps are the clients' rules: [vouchers-and-deals](vouchers-and-deals.md), [vouchers-in-typescript](vouchers-in-typescript.md), [paying-an-account](paying-an-account.md).
+- Payments and swaps are the clients' rules: [vouchers-and-deals](vouchers-and-deals.md), [vouchers-in-typescript](vouchers-in-typescript.md), [paying-an-account](paying-an-account.md), [killing-wallets-at-every-store-call](killing-wallets-at-every-store-call.md).
 - The SDKs take lists and dates: [lists-and-dates](lists-and-dates.md).
 - The explorer is an ordinary client: [explorer](explorer.md).
 
 ## Operating
 
-- A signed roster names the nodes: [changing-a-network](changing-a-network.md), [growing-a-shard](growing-a-shard.md), [doubling](doubling.md), [changes-that-fail](changes-that-fail.md).
+- A signed roster names the nodes: [changing-a-network](changing-a-network.md), [growing-a-shard](growing-a-shard.md), [doubling](doubling.md), [changes-that-fail](changes-that-fail.md), [forgetting-former-keys](forgetting-former-keys.md).
 - The operator's key changes only by a file on each node: [operator-keys](operator-keys.md), [five-seats-confirm-a-roster](five-seats-confirm-a-roster.md).
 - Five certifiers must consent to a new key or address: [consent](consent.md), [cancelling-a-replacement](cancelling-a-replacement.md), [moving-a-certifier](moving-a-certifier.md).
 - Outlasting the loss of a site takes four: [four-sites](four-sites.md), [the-wait-across-sites](the-wait-across-sites.md), [cold-links-and-a-hasty-refusal](cold-links-and-a-hasty-refusal.md), [trimming-the-calm-wait](trimming-the-calm-wait.md).
-- An upgrade switches every node at one round: [switching-programs](switching-programs.md), [switching-under-load](switching-under-load.md).
+- An upgrade switches every node at one round: [switching-programs](switching-programs.md), [switching-under-load](switching-under-load.md), [work-set-aside](work-set-aside.md).
 - A node caps its own memory, and can run from a read-only folder: [processes](processes.md), [containers](containers.md).
-- `status` names the cause of each problem: [diagnosis](diagnosis.md).
+- `status` names the cause of each problem: [diagnosis](diagnosis.md), [advice-and-pages](advice-and-pages.md).
 - Nodes export their health and a forecast of growth: [monitoring](monitoring.md), [days-until-full](days-until-full.md).
 
 ## Code and tests
@@ -84,12 +85,12 @@ Each entry records one decision: the problem, the options with their figures, an
 - The real nodes run on a simulated clock: [simulation](simulation.md), [replayer](replayer.md), [rules-under-load](rules-under-load.md), [simulated-networks](simulated-networks.md), [quick-tests](quick-tests.md), [chance-failures](chance-failures.md).
 - A checker that shares no code judges real faults: [fault-tests](fault-tests.md), [promise-check](promise-check.md).
 - Other systems' failures, and planted bugs, test the tests: [known-failures](known-failures.md), [planted-bugs-that-were-missed](planted-bugs-that-were-missed.md), [last-seeds](last-seeds.md).
-- What the code assumes of others is written down: [assumptions](assumptions.md).
+- What the code assumes of others is written down: [assumptions](assumptions.md), [holes-that-stay](holes-that-stay.md).
 
 ## Measurements
 
 - One machine: [baseline](baseline.md), [peak](peak.md), [less-work](less-work.md), [other-paths](other-paths.md), [real-traffic](real-traffic.md), [what-the-fixes-cost](what-the-fixes-cost.md), [what-closing-the-losses-cost](what-closing-the-losses-cost.md).
-- The cost of a spend: [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [replica-cycles](replica-cycles.md), [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md).
+- The cost of a spend: [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [replica-cycles](replica-cycles.md), [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md), [cost-of-the-fixes](cost-of-the-fixes.md).
 - Many machines: [scale-out](scale-out.md), [past-runs](past-runs.md), [earlier-figures](earlier-figures.md), [four-sites-on-many-machines](four-sites-on-many-machines.md), [where-a-calm-wait-goes](where-a-calm-wait-goes.md).
 - The load generator: [bench](bench.md), [uneven-traffic](uneven-traffic.md), [bench-phones](bench-phones.md).
 
