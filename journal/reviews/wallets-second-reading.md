@@ -19,6 +19,8 @@ A model that wrote none of them read the changes to [the saved round](../waiting
 
 **A process could save over another's evidence.** One that was idle while rounds were made and lost follows the network that went back, and its round is soon the higher. It now links a round that it did not save before it replaces it, and shows the gateway one that is on another chain. That takes a consistency proof only if the round is not among those that it has linked. The cost: with no HTTPS, a process that shares its folder may save nothing more until it restarts. Keeping both rounds would avoid that, but each start would then have several to link.
 
+**A busy TypeScript gate called good tickets doubtful.** Each record took two syncs of folders, in one queue for the process. With 400 scans at once on a slow disk, the scan that held a receipt waited there for over 5 s, and its rivals took it for dead. Callers now share a sync that has yet to begin. Adding 40 ms to each sync shows it.
+
 **Six tests of browsers had a record that vouched for nothing.** One failed, and five that want *unknown* held for the wrong reason.
 
 New tests also cover a record that the seventh release's client wrote, TypeScript's `submit` before an expiry, and an expiry after slow rounds.

@@ -22,14 +22,19 @@ export async function replaceFile(path: string, contents: string | Uint8Array): 
 let freeThreads = 3;
 const waitingToSync: (() => void)[] = [];
 
-export async function sync(handle: FileHandle): Promise<void> {
-  if (--freeThreads < 0) await new Promise<void>((resolve) => waitingToSync.push(resolve));
+/** The work never begins before this has returned. */
+async function inTurn(work: () => Promise<void>): Promise<void> {
+  await (--freeThreads < 0 && new Promise<void>((resolve) => waitingToSync.push(resolve)));
   try {
-    await handle.sync();
+    await work();
   } finally {
     freeThreads++;
     waitingToSync.shift()?.();
   }
+}
+
+export function sync(handle: FileHandle): Promise<void> {
+  return inTurn(() => handle.sync());
 }
 
 async function writeSynced(path: string, contents: string | Uint8Array): Promise<void> {
@@ -42,14 +47,29 @@ async function writeSynced(path: string, contents: string | Uint8Array): Promise
   }
 }
 
-export async function syncFolder(folder: string, by = sync): Promise<void> {
+/** By folder, the sync that has yet to begin. It covers every change so far, so a crowd of callers makes no queue. */
+const comingSyncs = new Map<string, Promise<void>>();
+
+export function syncFolder(folder: string): Promise<void> {
+  const coming =
+    comingSyncs.get(folder) ??
+    inTurn(() => {
+      comingSyncs.delete(folder);
+      return syncFolderAtOnce(folder);
+    });
+  comingSyncs.set(folder, coming);
+  return coming;
+}
+
+/** It waits for no turn. */
+export async function syncFolderAtOnce(folder: string): Promise<void> {
   const handle = await open(folder, process.platform === "win32" ? "r+" : "r"); // Windows syncs only what it may write
-  await by(handle).finally(() => handle.close());
+  await handle.sync().finally(() => handle.close());
 }
 
 /** Makes a folder's own name durable. One in a parent that the program may not read was made for it by someone else. */
-export function syncName(folder: string, by = sync): Promise<void> {
-  return syncFolder(join(folder, ".."), by).catch(unless("EACCES", "EPERM"));
+export function syncName(folder: string, by = syncFolder): Promise<void> {
+  return by(join(folder, "..")).catch(unless("EACCES", "EPERM"));
 }
 
 /** Throws any failure but those with these codes. */

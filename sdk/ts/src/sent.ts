@@ -4,7 +4,7 @@ import { type FileHandle, lstat, mkdir, open, readFile, writeFile } from "node:f
 import { join, resolve } from "node:path";
 import type { RoundStore } from "./client/keeper.js";
 import { markers, origins, type Sent, type SentEntry } from "./client/record.js";
-import { replaceFile, sync, syncFolder, syncName, unless } from "./files.js";
+import { replaceFile, sync, syncFolder, syncFolderAtOnce, syncName, unless } from "./files.js";
 import type { Hash } from "./verify/bytes.js";
 
 /** A line starts with its newline and has a fixed length, so a torn write spoils neither the one before nor the next. */
@@ -100,8 +100,7 @@ async function mark(folder: string, entries: readonly SentEntry[]): Promise<void
     }
   }
   // The slow syncs may have every turn.
-  const atOnce = (handle: FileHandle) => handle.sync();
-  await Promise.all([anyInside && syncFolder(folder, atOnce), syncName(folder, atOnce)]);
+  await Promise.all([anyInside && syncFolderAtOnce(folder), syncName(folder, syncFolderAtOnce)]);
 }
 
 async function isMarked(folder: string, stateId: Hash): Promise<boolean> {
