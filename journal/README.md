@@ -82,7 +82,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Code and tests
 
 - Folders are layers, and each has one job: [taking-the-replica-apart](taking-the-replica-apart.md), [splitting-the-operator](splitting-the-operator.md), [a-newcomers-walk](reviews/a-newcomers-walk.md).
-- The real nodes run on a simulated clock: [simulation](simulation.md), [replayer](replayer.md), [rules-under-load](rules-under-load.md), [simulated-networks](simulated-networks.md), [quick-tests](quick-tests.md), [chance-failures](chance-failures.md).
+- The real nodes run on a simulated clock: [simulation](simulation.md), [replayer](replayer.md), [rules-under-load](rules-under-load.md), [simulated-networks](simulated-networks.md), [quick-tests](quick-tests.md), [the-quick-run](the-quick-run.md), [chance-failures](chance-failures.md).
 - A checker that shares no code judges real faults: [fault-tests](fault-tests.md), [promise-check](promise-check.md).
 - Other systems' failures, and planted bugs, test the tests: [known-failures](known-failures.md), [planted-bugs-that-were-missed](planted-bugs-that-were-missed.md), [last-seeds](last-seeds.md).
 - What the code assumes of others is written down: [assumptions](assumptions.md), [holes-that-stay](holes-that-stay.md).

@@ -79,7 +79,7 @@ It costs about half a gigabyte for each process that runs a world.
 | Signing | 7% | It is done in many places, and nearly every statement is new |
 | Checking batches of signatures | 6% | It would take a second variable, on the servers' hottest path. Sending lone ones to the single check gains nothing in the product: both take 50 µs |
 
-Even all of these would not reach 1,100. That takes fewer seeds in the README's command: the ten seeds of each theme cost 510 s, and could be left to CI.
+Even all of these would not reach 1,100. That takes fewer seeds in the README's command: the ten seeds of each theme cost 510 s, and nine are [now left to CI](the-quick-run.md).
 
 ## Two tests that failed by chance
 
