@@ -26,7 +26,7 @@ So `pack` stays. It costs 16 KB more for a lone round, and a quarter more bytes 
 - **A pack that cannot be read at all.** The old test of that failed with `pack`, for two reasons. Each salvage counted as a good read, so the verdict of a bad sector was forgotten, and five of six listings failed. And a reader that does not retry could not list the folder. The index now has its own count, and every reader waits for that verdict, 3.5 s once.
 - **A pack that a tool has copied, or whose writer was killed,** is synced and given its mode before anything is deleted on its word.
 
-Packing a thousand objects of 64 KiB holds 128 MB for a moment, where the zip streamed. A packer that is killed leaves a `.tmp` file of up to half that. One that hangs between its reading back and its deleting could delete an object that was put back meanwhile, if the pack was damaged in that time. The sweeps then report the hole again.
+Packing a thousand objects of 64 KiB holds 128 MB for a moment, where the zip streamed. A packer that is killed leaves a `.tmp` file of up to half that. One that hangs between its reading back and its deleting may delete an object that was put back meanwhile, if the pack was damaged in that time. So it reads the pack once more afterwards, and writes again what that has lost. Only if it is killed just then is the hole left for the sweeps to report.
 
 On real processes, a network of the seventh release with zips ran on until it had packs beside them. After a prune, `archive check`, a new mirror and `recover` passed.
 

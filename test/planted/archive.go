@@ -26,7 +26,11 @@ var archiveBugs = []bug{
 }
 
 // holdLog`).in(sim.LossyArchives),
-	plant("loose-runs-deleted-though-no-pack-has-them", "internal/store/archive/prune.go", `return p.delete(ctx, s, copied)`, `return p.delete(ctx, s, append(copied, small...))`).in(sim.Prunes),
+	plant("loose-runs-deleted-though-no-pack-has-them", "internal/store/archive/prune.go", `p.delete(ctx, s, copied)`, `p.delete(ctx, s, append(copied, small...))`).in(sim.Prunes),
+	plant("hung-prune-puts-nothing-back", "internal/store/archive/prune.go", `p.DryRun || len(deleted) == 0`, `true`).
+		by("internal/store/archive", "TestAPackThatIsHarmedWhileAPruneHangsCostsNoRun"),
+	plant("folder-vetted-before-it-was-written", "internal/store/archive/vetted.go", `v.end, v.written+1)`, `v.end)`).
+		by("internal/store/archive", "TestAFolderThatWasWrittenAfterTheWalkIsLookedThroughAgain"),
 	plant("run-mended-inside-another", cursorFile, `c.anchor.First > 0 && `, `false && `).
 		by("internal/shard", "TestAnArchiveThatGoesBackALittleGetsNoRunBesideItsChain"),
 	plant("runs-written-without-a-label", "internal/shard/archiver/pen.go", `0, p.checkPlace(ctx, v)`, `0, error(nil)`).

@@ -41,7 +41,7 @@ func (s *roundsSweep) skimSome(ctx context.Context, v view) error {
 		if v.cost.spent() {
 			return nil
 		}
-		next, atEnd, err := s.vetted.Skip(ctx, c.chain(v), c.next)
+		next, atEnd, err := s.vetted.Skip(ctx, c.chain(v), c.next, end)
 		if next > c.next {
 			*c = cursor{ofRounds: true, next: next}
 		}

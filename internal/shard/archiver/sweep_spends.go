@@ -79,7 +79,7 @@ func (s *spendsSweep) step(ctx context.Context, v view) (pause time.Duration, er
 	if s.next == archive.Newest {
 		return 0, nil
 	}
-	from, atEnd, err := s.vetted.Skip(ctx, v.archive.LeavesChain(v.Shard), s.next)
+	from, atEnd, err := s.vetted.Skip(ctx, v.archive.LeavesChain(v.Shard), s.next, v.leaves.last)
 	if s.next = from; atEnd || err != nil {
 		return walkEvery, err
 	}

@@ -300,7 +300,31 @@ func (p *pruning) pruneFolder(ctx context.Context, s series, folder uint64) erro
 	if err := p.markPruned(ctx); err != nil {
 		return err
 	}
-	return p.delete(ctx, s, copied)
+	return cmp.Or(p.delete(ctx, s, copied), p.putBack(ctx, s, originals, copied))
+}
+
+// putBack follows a deletion, which may have hung for any time. It writes again what the pack has lost in that time,
+// since the objects that went may have been put there to mend just that.
+func (p *pruning) putBack(ctx context.Context, s series, originals []original, deleted []listed) error {
+	if p.DryRun || len(deleted) == 0 {
+		return nil
+	}
+	name := s.packOf(deleted[0].round)
+	pack, err := p.read(ctx, name, maxObject)
+	if err != nil && !IsHole(err) {
+		return err
+	}
+	kept, _ := copiedIn(pack, originals)
+	lost := slices.DeleteFunc(originals, func(o original) bool { return slices.Contains(kept, o.listed) || !slices.Contains(deleted, o.listed) })
+	if len(lost) > 0 {
+		p.report(cmp.Or[error](err, &ObjectError{name, fmt.Errorf("%w since it was read back: its loose runs are written again", ErrDamaged)}))
+	}
+	for _, o := range lost {
+		if err := p.write(ctx, s.address(o.listed).name, o.data); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *pruning) putPack(ctx context.Context, s series, folder uint64, data []byte) (err error) {

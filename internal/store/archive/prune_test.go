@@ -344,6 +344,36 @@ func TestNothingIsDeletedThatWasNotReadBackFromItsPack(t *testing.T) {
 	}
 }
 
+// hanging lets something happen before each deletion from a folder.
+type hanging struct {
+	bucket.Deleter
+	meanwhile func(folder string)
+}
+
+func (h hanging) Delete(ctx context.Context, folder string, names []string) error {
+	h.meanwhile(folder)
+	return h.Deleter.Delete(ctx, folder, names)
+}
+
+// The loose runs may be those that someone has just put back, or of an older copy of the archive that has no pack.
+func TestAPackThatIsHarmedWhileAPruneHangsCostsNoRun(t *testing.T) {
+	r := newAged(t)
+	restore := r.memory.Snapshot()
+	for _, harm := range []func([]byte) []byte{flip(-1), func([]byte) []byte { return nil }, func(data []byte) []byte { return data[:len(data)/2] }} {
+		restore()
+		pruned, err := r.prune(hanging{r.memory, func(folder string) {
+			if pack := path.Join(folder, packName); slices.Contains(r.memory.Names(folder), pack) {
+				r.memory.Tamper(pack, harm)
+			}
+		}}, false)
+		r.open(r.memory)
+		r.requireWhole()
+		if err != nil || len(pruned.Problems) != 5 {
+			t.Fatal(pruned.Problems, err)
+		}
+	}
+}
+
 func TestAFlippedBitInAPackCostsOneRunAtMostAndThatCanBeMended(t *testing.T) {
 	r := newAged(t)
 	r.mustPrune(r.memory)

@@ -21,6 +21,7 @@ type Vetted struct {
 	walked map[uint64]uint64 // the same from the last walk; nil if that gave up
 	// That walk was of the rounds from start to before end, which is zero before a pass's first.
 	start, end uint64
+	written    uint64 // the chain's last round before that walk, whose listing of later folders may lack anything
 	since      uint64 // the pass has found no loss from this round on
 }
 
@@ -33,11 +34,13 @@ func (v *Vetted) Begin(round uint64) {
 
 // Skip returns the first round from the given one whose folder must be looked through.
 // If it has come to the end of its walk instead, it reports that, and should be called again after a rest.
-func (v *Vetted) Skip(ctx context.Context, c Chain, round uint64) (next uint64, atEnd bool, err error) {
+// The chain must have been written up to the round written.
+func (v *Vetted) Skip(ctx context.Context, c Chain, round, written uint64) (next uint64, atEnd bool, err error) {
 	if round >= v.end {
 		if err := v.walk(ctx, c, round); err != nil {
 			return round, false, err
 		}
+		v.written = written
 	}
 	for v.walked != nil && round < v.end {
 		folder := round - round%PerFolder
@@ -59,7 +62,7 @@ func (v *Vetted) Passed(next uint64, sound bool) {
 		v.sound = map[uint64]uint64{}
 	}
 	first := (max(v.since, v.start) + PerFolder - 1) / PerFolder * PerFolder
-	for folder := first; v.walked != nil && folderAfter(folder) <= min(next, v.end); folder += PerFolder {
+	for folder := first; v.walked != nil && folderAfter(folder) <= min(next, v.end, v.written+1); folder += PerFolder {
 		v.sound[folder], v.since = v.walked[folder], folderAfter(folder)
 	}
 }

@@ -41,7 +41,7 @@ func TestOnlyAFolderThatWasSoundAndHasNotChangedIsSkipped(t *testing.T) {
 		var looked []uint64
 		vetted.Begin(from)
 		for from <= folders[len(folders)-1] {
-			next, atEnd, err := vetted.Skip(t.Context(), chain, from)
+			next, atEnd, err := vetted.Skip(t.Context(), chain, from, top+1999)
 			must(t, err)
 			if from = next; !atEnd && from <= folders[len(folders)-1] {
 				looked, from = append(looked, from), folderAfter(from)
@@ -60,4 +60,28 @@ func TestOnlyAFolderThatWasSoundAndHasNotChangedIsSkipped(t *testing.T) {
 	must(t, b.Create(t.Context(), leavesOf(0).name(folders[4]), nil))
 	pass(folders[0], folders[3], folders[1], folders[3], folders[4])
 	pass(folders[0], 0, folders[3])
+}
+
+// If such a folder is then lost whole, it lists just what the walk found.
+func TestAFolderThatWasWrittenAfterTheWalkIsLookedThroughAgain(t *testing.T) {
+	b := new(buckettest.Counted)
+	chain := (&Archive{bucket: b}).LeavesChain(0)
+	must(t, b.Create(t.Context(), spendsOf(0).packOf(0), []byte("whole")))
+	var vetted Vetted
+	skip := func(round, written uint64) uint64 {
+		next, _, err := vetted.Skip(t.Context(), chain, round, written)
+		must(t, err)
+		return next
+	}
+	vetted.Begin(1)
+	vetted.Passed(folderAfter(skip(1, 999)), true)
+	late := spendsOf(0).packOf(1000)
+	must(t, b.Create(t.Context(), late, []byte("whole")))
+	vetted.Passed(folderAfter(skip(1000, 2500)), true)
+
+	b.Tamper(late, func([]byte) []byte { return nil })
+	vetted.Begin(1)
+	if next := skip(1, 2600); next != 1000 {
+		t.Errorf("the next pass begins at round %d, and the folder from round 1000 is lost", next)
+	}
 }
