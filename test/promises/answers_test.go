@@ -84,6 +84,16 @@ var plantedAnswers = []struct {
 	}},
 	{"a client's own timeout ends its wait just after the deadline", "", timesOut(12.2)},
 	{"a client's own timeout ends its wait long after the deadline", Unsettled, timesOut(13.7)},
+	{"a wait as long as a timeout ends in an expiry with no proof", Unsettled, func(s *story) {
+		says("expired", object{"outcome": unknown, "unproven": true, "proof": ""})(s)
+		x := s.requests["expired"]
+		x.sent, x.late = x.ended-15.001, x.sent-(x.ended-15.001)
+	}},
+	{"unknown at the deadline, for a client that waits beyond the usual timeout", Unsettled, func(s *story) {
+		timesOut(12.2)(s)
+		x := s.requests["timed out"]
+		x.sent, x.late = x.sent-5, x.late+5
+	}},
 	{"unknown long after a deadline that no client held", Unsettled, func(s *story) {
 		delete(s.requests, "expired")
 		s.requests["timed out"].ended = 16.5

@@ -54,7 +54,7 @@ func (c *Checker) checkSettled(seen sightings) {
 		came := c.deadlineCame(seen, d.deadline)
 		switch late := c.since(came, d.waitedUntil); {
 		case d.sentAt > came:
-		case !d.proven && late <= noticeTime && c.timedOut(d): // after a long pause, just before its proof was due
+		case !d.proven && d.outcome == unknown && late <= noticeTime && c.timedOut(d): // after a long pause, just before its proof was due
 		case !d.proven && !d.fresh && d.outcome == expired && time.Duration(d.endedAt-d.sentAt)*time.Microsecond < believedAfter*time.Duration(c.network.RoundLength):
 			c.broke(Repeated, "a repeat of state %v's spend has no proven outcome at its deadline, round %d", d.id, d.deadline)
 		case !d.proven && (d.outcome == expired || d.waitedUntil >= came):
@@ -65,9 +65,11 @@ func (c *Checker) checkSettled(seen sightings) {
 	}
 }
 
-// timedOut reports whether a request lasted for as long as an SDK waits by default, so that its own client ended it.
+// timedOut reports whether a request ended just as an SDK's default timeout does, so that its own client ended it.
+// A client that waited longer has another timeout, and may have been told "unknown" by its gateway.
 func (c *Checker) timedOut(d doubt) bool {
-	return time.Duration(d.endedAt-d.sentAt)*time.Microsecond >= max(15*time.Second, 3*time.Duration(c.network.RoundLength))
+	over := time.Duration(d.endedAt-d.sentAt)*time.Microsecond - max(15*time.Second, 3*time.Duration(c.network.RoundLength))
+	return 0 <= over && over <= noticeTime
 }
 
 // checkShardWasDown judges an accepted spend that missed its deadline, and whose log was not lost.
