@@ -42,10 +42,15 @@ func (c *Checker) hold(e evidence) {
 // takeDeposit takes a deposit's absence proofs or its receipts. One answer and one sync serve both, unless the receipts
 // come first. There is no answer while the seat is far behind the rounds, and the leader then turns to others.
 func (c *Checker) takeDeposit(leader roster.Node, deposit uint64, e evidence) {
-	c.hold(e)
+	if !c.stash.inReach(e.round()) {
+		return
+	}
+	if !c.holds(deposit, e) {
+		c.hold(e)
+	}
 	receipts := c.tracer.receipts.Of(e.shard)
 	at := slices.IndexFunc(receipts, func(m *wire.Receipts) bool { return m.Deposit == deposit })
-	if at < 0 || !c.stash.inReach(e) {
+	if at < 0 {
 		return
 	}
 	hasAbsences := slices.ContainsFunc(c.carrier.absences.Of(e.shard), func(m *wire.Absences) bool {
@@ -53,6 +58,14 @@ func (c *Checker) takeDeposit(leader roster.Node, deposit uint64, e evidence) {
 	})
 	c.stash.whenStored(func() { c.env.Send(leader.Name, &wire.Saved{Deposit: deposit, Absences: hasAbsences}) })
 	c.stash.flush()
+}
+
+// holds reports whether the seat already has this half of a deposit. A leader may repeat one all through a pause, in which no file is deleted.
+func (c *Checker) holds(deposit uint64, e evidence) bool {
+	if len(e.receipts) > 0 {
+		return slices.ContainsFunc(c.tracer.receipts.Of(e.shard), func(m *wire.Receipts) bool { return m.Deposit == deposit })
+	}
+	return slices.ContainsFunc(c.carrier.absences.Of(e.shard), func(m *wire.Absences) bool { return m.Deposit == deposit })
 }
 
 // stashStep follows the check of a step. The attestation does not wait for it, as the leader needs only three seats' word.
@@ -85,7 +98,7 @@ func (c *Checker) onStopped(shard uint16) {
 	for _, p := range slices.Backward(parts) { // the newest are needed most
 		all = append(all, evidence{shard: shard, parts: []carry.Part{p}})
 	}
-	c.stash.makeUp(shard, slices.DeleteFunc(all, func(e evidence) bool { return !c.stash.inReach(e) }))
+	c.stash.makeUp(shard, all)
 }
 
 // round is the latest that any of it is from.

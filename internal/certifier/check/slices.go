@@ -84,7 +84,7 @@ func (s *shard) begin(id wire.StepID, leader string, shape proof.Shape) *build {
 
 func (c *Checker) addPart(from roster.Node, m *wire.SlicePart) {
 	s, now := c.shardOf(from), c.env.Elapsed()
-	if s == nil || !wellFormed(m) || m.Round <= c.brief.Settled {
+	if s == nil || !wellFormed(m) || m.Round <= c.brief.Settled || !c.stash.inReach(m.Round) {
 		return
 	}
 	b := s.find(m.StepID)

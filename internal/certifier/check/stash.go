@@ -95,6 +95,10 @@ func (s *stash) load(files []*stashFile, found func(evidence)) {
 	var read []evidence
 	var err error
 	s.env.Go(func() { read, err = readStash(s.env.FS, files[0].name) }, func() {
+		if errors.Is(err, disk.ErrSyncFailed) {
+			s.env.Fail(fmt.Errorf("save what proves a stopped shard's spends, in data/%s: %w", stashFolder, err))
+			return
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.env.Log.Warn("cannot read all that proves a stopped shard's spends; a power cut can cause this", "file", files[0].name, "error", err)
 		}
@@ -105,8 +109,8 @@ func (s *stash) load(files []*stashFile, found func(evidence)) {
 	})
 }
 
-// readStash is a job. It returns all that lies before any damage. It syncs nothing that a
-// killed process left, as the seat has answered for none of that, and would write it again first.
+// readStash is a job. It returns all that lies before any damage. It syncs what a killed process
+// may have left unsynced, as the seat answers for an entry's absence proofs without being sent them again.
 func readStash(files disk.FS, name string) (read []evidence, err error) {
 	f, err := files.Open(name)
 	if err != nil {
@@ -114,12 +118,13 @@ func readStash(files disk.FS, name string) (read []evidence, err error) {
 	}
 	defer f.Close()
 	defer f.DropCache()
+	unsynced := errors.Join(f.Sync(), files.SyncDir(stashFolder))
 	data, err := disk.ReadAll(f)
 	for err == nil {
 		var record []byte
 		var e evidence
 		if record, data, err = disk.ReadRecord(data); errors.Is(err, io.EOF) {
-			return read, nil
+			return read, unsynced
 		}
 		if err == nil {
 			e, err = decodeEvidence(record)
@@ -128,23 +133,24 @@ func readStash(files disk.FS, name string) (read []evidence, err error) {
 			read = append(read, e)
 		}
 	}
-	return read, err
+	return read, errors.Join(unsynced, err)
 }
 
 // add puts evidence in the next write, unless it must be left out.
 func (s *stash) add(e evidence) {
 	now := s.env.Elapsed()
 	s.rate, s.rateAt = s.rate*math.Exp((s.rateAt-now).Seconds())+float64(e.size()), now
-	if s.rate > s.diskShare() || s.bytes > maxUnwritten || !s.inReach(e) {
+	if s.rate > s.diskShare() || s.bytes > maxUnwritten {
 		s.leaveOut(e)
 		return
 	}
 	s.queue, s.bytes = append(s.queue, e), s.bytes+e.size()
 }
 
-// inReach keeps a lying replica from filling the disk with rounds that never come.
-func (s *stash) inReach(e evidence) bool {
-	return e.round() <= s.round+Horizon(s.env.Network.RoundLength)
+// inReach keeps a lying replica from filling the disk with rounds that never come. What is out of reach
+// must not be held in memory either, or a seat that then caught up would answer for it as if it were stored.
+func (s *stash) inReach(round uint64) bool {
+	return round <= s.round+Horizon(s.env.Network.RoundLength)
 }
 
 func (s *stash) leaveOut(e evidence) {
