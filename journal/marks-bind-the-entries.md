@@ -51,7 +51,7 @@ The first two make the seats a Byzantine log of every shard, on the path of each
 
 **A second liar.** A lying seat's grant can be one of the three. A second replica can acknowledge anything.
 
-**A mark that nobody holds** stopped a shard within the fault model. It is [closed](reviews/marks-and-forgotten-answers.md#a-mark-that-every-log-replaced), but for logs whose last entry an earlier release stored, or has lost its header.
+**A mark that nobody holds** stopped a shard within the fault model. It is [closed](reviews/marks-and-forgotten-answers.md#a-mark-that-every-log-replaced), but for logs whose last entry an earlier release stored, or has lost its header, and for [a follower that is behind](reviews/vouched-entries.md#two-stalls-that-remain).
 
 **A follower that was fed forged entries** may apply them, if a round with the true ones is certified first. It then misses the round's root, and takes the subtree from a peer.
 

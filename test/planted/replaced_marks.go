@@ -1,11 +1,19 @@
 package main
 
+const vouching = "TestEveryReplicaStillVouchesForItsLastEntryAfterARestart"
+
 // These bugs are in how a log passes a mark that few seats noted, and whose entry a later leader replaced, and in how it keeps links.
 func init() {
 	bugs = append(bugs,
 		plant("no-log-passes-a-mark", linksFile, `|| !l.wal.Vouched()`, `|| true`).
 			by(logFolder, "TestAMarkThatEveryLogReplacedStopsNoElectionThoughEverySeatHasIt"),
 		plant("every-entry-is-vouched-for", logFolder+"/raft.go", `l.vouchesFor(peer, e)`, `true`).by(logFolder, forging),
+		plant("follower-vouches-for-nothing", logFolder+"/raft.go", `l.vouchesFor(peer, e)`, `false`).by(logFolder, vouching),
+		plant("first-entry-is-not-vouched-for", logFolder+"/raft.go", `Vouched: true`, `Vouched: false`).by(logFolder, vouching),
+		plant("proposal-is-not-vouched-for", logFolder+"/host.go", `Vouched: true`, `Vouched: false`).by(logFolder, vouching),
+		plant("any-later-entry-passes-a-mark", linksFile, `|| !l.wal.Vouched()`, ``).by(logFolder, forging),
+		plant("passed-mark-protects-no-entry", linksFile, `at.Term > g.Mark.Term`, `at.Term >= g.Mark.Term`).
+			by(logFolder, "TestALogThatPassesAMarkAnswersWithAllOfThatTerm"),
 		plant("note-of-a-sync-lacks-the-links", logFolder+"/wal/synced.go", `len(links) > 0`, `false`).
 			by(logFolder, "TestALoneReplicaOutlastsWrongBytesInBothHeadersOfItsLastEntry"),
 	)
