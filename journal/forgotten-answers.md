@@ -39,6 +39,8 @@ A seat used to go on with four intact peers, if a round had been certified in th
 
 The first two can be mended. The third cannot, as no node in D's reach has any trace of the term. So that path is deleted, with its two messages. **Two dead seats and a wiped one now always pause the rounds, and so do three seats that are wiped together,** until a fifth intact peer answers or one of them gets `resume --last-state`. Before, that was so only if they came back over about 13 s after the last round.
 
+That overrules the script of one earlier bug, `wiped-seat-and-one-dead-replica-stop-every-shard`, which wants rounds beside two dead seats and a wiped one.
+
 The replicas are still asked after `resume`, as nothing else is left. Their answers now count only if all were asked for while the same processes ran, and a claim only if it comes from the process that answered.
 
 ## Every quorum
