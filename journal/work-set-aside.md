@@ -72,3 +72,16 @@ The release has 1.7 s or more on each of five seeds. Probably the stuck windows 
 **A leader behind a narrow link.** `TestASickLeaderCostsNobodyTheirSpend` allows a wait of 2.5 s, and most seeds of its world gave 2.50. The first guess was that the leader finds its slices late too slowly. A trace showed the lead moving in time, and the unmarked spends reaching the new leader 1.1 s later. The old one's word to send them again had queued behind its own full link. That word now takes the control lane, as refusals do, and twelve seeds give 1.8 to 2.1 s. It may overtake an acceptance, which the gateway still takes when it comes.
 
 **`TestAMoveThatDidNotHelpIsNotRepeated` is still open.** It fails on 10 of 116 worlds, and in the release on 3 of 16. Three seats' links carry two thirds of the load, and the longest wait is usually six seconds or more. At seven rounds a follower takes the lead. In the one trace read, a round went on without steps that had flown for a second. The leader took twice that as the time of its next, and skipped two rounds that it would have made. Adding only a quarter of a round gave 5 of 116 and the same mean wait, which shows too little to keep. The cause is a queue of three seconds' work, which admission must bound.
+
+## Measured with the fixes for losses
+
+18a8f908 and the seventh release ran in turn, three times each, on 32 idle AMD cores: one shard of 20M leaves, three gateways, 90,000 spends a second for 12 s.
+
+| | Servers' µs a spend | p99, ms |
+|---|---|---|
+| The seventh release | 227, 208, 211 | 1,812, 1,137, 1,114 |
+| 18a8f908 | 188, 187, 191 | 1,111, 1,116, 1,137 |
+
+That is 0.89, as the merge alone had given on another machine, so the fixes cost little here. But at this rate on one machine the seats are past their share of the disk, and [write little evidence ahead](evidence-on-disk.md). What that costs with a machine for each seat is not measured.
+
+The same machine switched programs under 40,000 spends a second, three times over, beside a dead certifier, replica and gateway. Of 10.9 million spends none was refused, expired or unknown, and the p99 was 2.5 s in each run. One of the twelve steps left 3.085 s between two rounds, against a mark of 3. Its logs were not kept, so the cause is not known.
