@@ -52,3 +52,11 @@ func TestOpenSpendsAreProvedThoughTheirGatewayRestartsAndEverySeatHasMissedARoun
 		}
 	}
 }
+
+// In both storms a shard's only replica is cut from the sequencer past a deadline, beside two liars.
+func TestOpenAnOutcomeIsOnTimeThoughALoneReplicaIsCutFromTheSequencer(t *testing.T) {
+	known.Skip(t)
+	for _, seed := range []uint64{7217751, 7218856} {
+		pass(t, seed)
+	}
+}
