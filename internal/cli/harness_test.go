@@ -77,10 +77,11 @@ func (u *user) program() *testnet.Program {
 	return &testnet.Program{T: u.T, Binary: self, WorkDir: u.dir, Env: env, Patience: patience}
 }
 
-// start runs a command line. NET stands for the flag that names the network file.
+// start runs a command line. NET stands for the flag that names the network file, but only
+// in the format, as a random token or path can hold those letters.
 func (u *user) start(format string, a ...any) *process {
 	u.Helper()
-	line := strings.ReplaceAll(fmt.Sprintf(format, a...), "NET", "--network net/network.json")
+	line := fmt.Sprintf(strings.ReplaceAll(format, "NET", "--network net/network.json"), a...)
 	if strings.HasPrefix(line, "up ") || strings.HasPrefix(line, "node ") {
 		needsNodes(u.T)
 	}
