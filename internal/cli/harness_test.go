@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -77,11 +78,13 @@ func (u *user) program() *testnet.Program {
 	return &testnet.Program{T: u.T, Binary: self, WorkDir: u.dir, Env: env, Patience: patience}
 }
 
-// start runs a command line. NET stands for the flag that names the network file, but only
-// in the format, as a random token or path can hold those letters.
+// networkWord matches only a whole word, as a random token can hold those letters.
+var networkWord = regexp.MustCompile(`\bNET\b`)
+
+// start runs a command line. The word NET stands for the flag that names the network file.
 func (u *user) start(format string, a ...any) *process {
 	u.Helper()
-	line := fmt.Sprintf(strings.ReplaceAll(format, "NET", "--network net/network.json"), a...)
+	line := networkWord.ReplaceAllString(fmt.Sprintf(format, a...), "--network net/network.json")
 	if strings.HasPrefix(line, "up ") || strings.HasPrefix(line, "node ") {
 		needsNodes(u.T)
 	}
