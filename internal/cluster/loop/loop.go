@@ -48,9 +48,16 @@ type Env struct {
 	Format  int     // the stored format to write: see package formats
 	Network *proof.Network
 	Roster  func() *roster.Roster // the newest one; it changes while the node runs
+	// View is the newest entry that the node has installed, with its proof. It changes together with Roster, between callbacks.
+	View func() *roster.View
+	// Install syncs a view, and then has the node obey it, unless it has a later one by then. done runs on the loop.
+	Install func(v *roster.View, done func(error))
 	Shape   proof.Shape
 	Log     *slog.Logger
 }
+
+// Entry returns the newest entry that the node has installed. A certifier's may not count yet.
+func (e Env) Entry() *roster.Entry { return e.View().Entry() }
 
 // Handler takes a node's incoming messages, on its loop. The transport has
 // authenticated from and checked that its role may send m, which is a pointer

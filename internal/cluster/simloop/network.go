@@ -96,7 +96,7 @@ func (w *World) travel(from *life, p *Packet, head, bulk []byte) {
 		}
 		if sender, ok := authenticate(from, to); ok {
 			w.record(sender.Name, to.Name, head, len(bulk))
-			to.Handler.Handle(sender, decode(sender, head, bulk))
+			to.deliver(sender, decode(sender, head, bulk))
 		}
 	}
 	key := laneKey{p.From, to, wire.LaneOf(p.Message)}

@@ -34,6 +34,9 @@ type Node struct {
 	ClockOffset time.Duration
 	// Roster, if set, is what this node sees in place of the world's.
 	Roster *roster.Roster
+	// View, if set, is the node's own entry and roster, which outlast a restart as its folder does. It then changes only
+	// as a real node's would, or by Offer. Otherwise the node sees the world's: whatever any node installs, at once.
+	View *roster.View
 	// Env and Handler belong to the latest start.
 	Env     loop.Env
 	Handler loop.Handler
@@ -83,7 +86,7 @@ func (n *Node) Restart() {
 	n.life, n.Err, n.Handler = l, nil, nil
 	n.Env = loop.Env{
 		Loop: l, Name: n.Name, Key: n.Key, FS: n.Disk,
-		Network: w.Network, Roster: n.roster, Shape: w.Shape, Log: w.logger(n.Name),
+		Network: w.Network, Roster: n.roster, View: n.view, Install: l.install, Shape: w.Shape, Log: w.logger(n.Name),
 	}
 	handler, err := n.Boot(n.Env)
 	if err != nil {
@@ -133,6 +136,9 @@ func (n *Node) Resume() {
 func (n *Node) roster() *roster.Roster {
 	if n.Roster != nil {
 		return n.Roster
+	}
+	if n.View != nil {
+		return n.View.Roster
 	}
 	return n.world.Roster
 }

@@ -22,6 +22,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -66,6 +67,7 @@ type World struct {
 	cut    map[[2]string]bool
 	lanes  map[laneKey]time.Duration // when each lane's last message arrives
 	trace  uint64
+	view   *roster.View // see View
 }
 
 // New returns a world with a cast but no running nodes.

@@ -1,0 +1,253 @@
+package roster
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// maxVacancies leaves a quorum to admit the newcomers.
+const maxVacancies = Seats - proof.Quorum
+
+// ErrOutdated marks a request for which the entry is too new or too old.
+var ErrOutdated = errors.New("it was made for another entry")
+
+// Request asks for a change in the next entry. Exactly one field is set.
+//
+// Each names what it replaces, so none can take effect twice, and of two that race only one does.
+type Request struct {
+	Admission *Admission `cbor:",omitempty"`
+	Founding  *Founding  `cbor:",omitempty"`
+	Change    *Change    `cbor:",omitempty"`
+	Rotation  *Rotation  `cbor:",omitempty"`
+}
+
+// Admission asks that a new incarnation hold a seat. The seat's key signs it.
+type Admission struct {
+	Seat     uint8
+	Instance uint64
+	// Replaces is the Since of the seat's present holder.
+	Replaces  uint64
+	Number    Number
+	Signature proof.Signature
+}
+
+// Founding asks that entry 1 name the roster which the network already has. The seats ask for it by themselves.
+type Founding struct {
+	Operator proof.PublicKey
+	Roster   []byte
+}
+
+// Change asks for the operator's next roster.
+type Change struct {
+	// Replaces is the hash of the present one.
+	Replaces  proof.Hash
+	Roster    []byte
+	Signature proof.Signature
+}
+
+// Rotation asks that Key be the operator's. That key signs it. It names no roster, so that a thief of the old key cannot outdate it.
+type Rotation struct {
+	Replaces, Key proof.PublicKey
+	Signature     proof.Signature
+}
+
+// Statement returns the bytes to sign for a purpose. Each field must have a fixed size.
+func Statement(purpose string, network proof.Hash, fields ...any) []byte {
+	b := slices.Concat([]byte("keelstone/chain1/"+purpose+"\x00"), network[:])
+	for _, field := range fields {
+		var err error
+		if b, err = binary.Append(b, binary.BigEndian, field); err != nil {
+			panic(err)
+		}
+	}
+	return b
+}
+
+func sign(key ed25519.PrivateKey, statement []byte) proof.Signature {
+	return proof.Signature(ed25519.Sign(key, statement))
+}
+
+// NewAdmission asks that the process which drew number replace the entry's holder of its seat.
+func NewAdmission(network proof.Hash, e *Entry, seat int, number Number, key ed25519.PrivateKey) Request {
+	a := &Admission{Seat: uint8(seat), Instance: e.Seats[seat].Instance, Replaces: e.Seats[seat].Since, Number: number}
+	a.Signature = sign(key, a.statement(network))
+	return Request{Admission: a}
+}
+
+// NewChange asks that a signed roster replace the one with this hash.
+func NewChange(network, replaces proof.Hash, signed []byte, operator ed25519.PrivateKey) Request {
+	c := &Change{Replaces: replaces, Roster: signed}
+	c.Signature = sign(operator, c.statement(network))
+	return Request{Change: c}
+}
+
+// NewRotation asks that key replace the operator's present one.
+func NewRotation(network proof.Hash, replaces proof.PublicKey, key ed25519.PrivateKey) Request {
+	r := &Rotation{Replaces: replaces, Key: proof.PublicKey(key.Public().(ed25519.PublicKey))}
+	r.Signature = sign(key, r.statement(network))
+	return Request{Rotation: r}
+}
+
+func (a *Admission) statement(network proof.Hash) []byte {
+	return Statement("admission", network, a.Seat, a.Instance, a.Replaces, a.Number)
+}
+
+func (c *Change) statement(network proof.Hash) []byte {
+	return Statement("change", network, c.Replaces, HashOf(c.Roster))
+}
+
+func (r *Rotation) statement(network proof.Hash) []byte {
+	return Statement("rotation", network, r.Replaces, r.Key)
+}
+
+func (f *Founding) statement(network proof.Hash) []byte {
+	return Statement("founding", network, f.Operator, HashOf(f.Roster))
+}
+
+// kind is what each kind of request does.
+type kind interface {
+	statement(network proof.Hash) []byte
+	// apply checks the request against now, and changes next.
+	apply(network proof.Hash, now, next *View) error
+}
+
+// kind is nil unless exactly one field is set.
+func (r Request) kind() kind {
+	switch r {
+	case Request{}:
+	case Request{Admission: r.Admission}:
+		return r.Admission
+	case Request{Founding: r.Founding}:
+		return r.Founding
+	case Request{Change: r.Change}:
+		return r.Change
+	case Request{Rotation: r.Rotation}:
+		return r.Rotation
+	}
+	return nil
+}
+
+// ID names what a request asks for, whatever its signature. It is zero for a malformed one.
+func (r Request) ID() proof.Hash {
+	if k := r.kind(); k != nil {
+		return sha256.Sum256(k.statement(proof.Hash{}))
+	}
+	return proof.Hash{}
+}
+
+// Next returns what follows v if the seats grant these requests, as yet without votes. They are any admissions,
+// in order of seat, and then at most one other. It is a pure function, so every seat gets the same answer.
+func (v *View) Next(network proof.Hash, requests ...Request) (*View, error) {
+	if len(requests) == 0 {
+		return nil, errors.New("an entry must change something")
+	}
+	next, seat := v.Successor(), -1
+	for i, r := range requests {
+		k := r.kind()
+		switch {
+		case k == nil:
+			return nil, errors.New("a request must be of one kind")
+		case r.Admission != nil && int(r.Admission.Seat) > seat:
+			seat = int(r.Admission.Seat)
+		case r.Admission != nil || i < len(requests)-1:
+			return nil, errors.New("an entry takes admissions in order of seat, and then at most one other request")
+		}
+		if (v.Height() == 0) != (r.Founding != nil) {
+			return nil, fmt.Errorf("entry 1, and no other, names the roster that the network already has: %w", ErrOutdated)
+		}
+		if err := k.apply(network, v, next); err != nil {
+			return nil, err
+		}
+	}
+	return next, nil
+}
+
+func (a *Admission) apply(network proof.Hash, _, next *View) error {
+	if a.Seat >= Seats || a.Number == (Number{}) {
+		return errors.New("an admission must name a seat and a number")
+	}
+	h := &next.Entry().Seats[a.Seat]
+	if h.Instance != a.Instance || h.Since != a.Replaces {
+		return fmt.Errorf("the admission of %s: %w", CertifierName(int(a.Seat)), ErrOutdated)
+	}
+	if !h.Key.Verify(a.statement(network), a.Signature) {
+		return fmt.Errorf("%s did not sign its admission", CertifierName(int(a.Seat)))
+	}
+	h.Incarnation = Incarnation{next.Height(), a.Number}
+	return nil
+}
+
+func (f *Founding) apply(network proof.Hash, now, next *View) error {
+	next.Entry().Operator = f.Operator
+	if err := next.setRoster(network, f.Roster); err != nil {
+		return err
+	}
+	if next.Roster.Committee() != now.Entry().Committee() {
+		return errors.New("the first entry cannot change a certifier's key")
+	}
+	return nil
+}
+
+func (c *Change) apply(network proof.Hash, now, next *View) error {
+	e := now.Entry()
+	if c.Replaces != e.Roster {
+		return fmt.Errorf("the roster does not follow version %d: %w", e.Version, ErrOutdated)
+	}
+	if !e.Operator.Verify(c.statement(network), c.Signature) {
+		return errors.New("the change is not signed by the operator's present key")
+	}
+	if err := next.setRoster(network, c.Roster); err != nil {
+		return err
+	}
+	replaced := 0
+	for seat, h := range next.Entry().Seats {
+		if h.Key != e.Seats[seat].Key {
+			replaced++
+		}
+	}
+	switch {
+	case next.Roster.Version != e.Version+1:
+		return fmt.Errorf("roster version %d cannot follow version %d", next.Roster.Version, e.Version)
+	case replaced > 1:
+		return errors.New("a roster can change only one certifier's key")
+	case next.Entry().Vacancies() > maxVacancies:
+		return fmt.Errorf("at most %d new or moved certifiers can be waiting to join", maxVacancies)
+	case now.AwaitsRoster(): // the present one may be a thief's, so it sets no conditions
+		return nil
+	}
+	return now.Roster.CheckSuccessor(next.Roster)
+}
+
+func (r *Rotation) apply(network proof.Hash, now, next *View) error {
+	if r.Replaces != now.Entry().Operator || r.Key == r.Replaces {
+		return fmt.Errorf("the rotation does not replace the operator's present key: %w", ErrOutdated)
+	}
+	if !r.Key.Usable() || !r.Key.Verify(r.statement(network), r.Signature) {
+		return errors.New("the rotation is not signed by the new key")
+	}
+	next.Entry().Operator = r.Key
+	var err error
+	next.Roster, err = next.open() // as a node would that skips this height
+	return err
+}
+
+// setRoster makes a Successor name a roster, which its operator's key must have signed.
+func (v *View) setRoster(network proof.Hash, signed []byte) error {
+	e := v.Entry()
+	r, err := Open(signed, network, e.Operator[:])
+	if err != nil {
+		return err
+	}
+	if !r.Lists(OperatorName, e.Operator[:]) {
+		return errors.New("only a rotation can change the operator's key")
+	}
+	e.SetRoster(r, signed)
+	v.Roster, v.Signed = r, signed
+	return nil
+}
