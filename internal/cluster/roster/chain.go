@@ -124,27 +124,21 @@ func (v *View) Follow(network proof.Hash, sitting proof.Committee, c *Chain) (*V
 		return nil, fmt.Errorf("entry %d: %w", c.Height(), ErrOutdated)
 	}
 	links := append(slices.Clip(c.Links), c.Newest)
-	known, trusted := len(v.Links), 0 // how many of them v has, and the one to start from
-	switch {
-	case v.Height() == 0:
-		known, trusted = 0, slices.IndexFunc(links, func(l Chosen) bool { return l.Entry.Committee() == sitting })
-		if trusted == len(c.Links) { // it must have been chosen by the seats that it shares with the link before
-			trusted--
-		}
-		if trusted < 0 || links[trusted+1].Entry.Link && !oneKeyApart(links[trusted].Entry.Committee(), links[trusted+1].Entry.Committee()) {
+	var known []Chosen // the links that v has verified
+	if v.Height() == 0 {
+		trusted := slices.IndexFunc(links, func(l Chosen) bool { return l.Entry.Committee() == sitting })
+		// If only the newest entry has that committee, four of its keys must be among the five that chose it.
+		if trusted < 0 || trusted == len(c.Links) && (trusted == 0 || !oneKeyApart(links[trusted-1].Entry.Committee(), sitting)) {
 			return nil, ErrOtherChain
 		}
-	case v.Entry().Link && c.Height() > v.Height():
-		known++
-		fallthrough
-	default:
-		if known > len(c.Links) || c.Height() == v.Height() && *c.Entry() != *v.Entry() {
-			return nil, ErrOtherChain
-		}
-		links = slices.Concat(append(slices.Clip(v.Links), v.Newest)[:known], links[known:])
+	} else if known = v.Successor().Links; c.Height() == v.Height() {
+		known = v.Links
 	}
-	next := &View{Chain: Chain{links[:len(links)-1], c.Newest, c.Installed, c.Signed}}
-	if err := next.verify(network, known); err != nil {
+	if len(known) > len(c.Links) || c.Height() == v.Height() && *c.Entry() != *v.Entry() {
+		return nil, ErrOtherChain
+	}
+	next := &View{Chain: Chain{slices.Concat(known, c.Links[len(known):]), c.Newest, c.Installed, c.Signed}}
+	if err := next.verify(network, len(known)); err != nil {
 		return nil, err
 	}
 	if e := c.Entry(); v.Height() > 0 && e.Roster == v.Entry().Roster && e.Operator == v.Entry().Operator {

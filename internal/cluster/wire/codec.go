@@ -148,7 +148,7 @@ func marshalAfter(v any, prefix ...byte) ([]byte, error) {
 // Decode returns the message that a node of the given role sent. The message
 // keeps bulk, but not head.
 func Decode(sender roster.Role, head, bulk []byte) (any, error) {
-	if len(head) < 2 || head[0] != Version {
+	if len(head) < 2 || head[0] != Version && !AnyVersion(head) {
 		return nil, errors.New("message of another version")
 	}
 	s := byKind[head[1]]

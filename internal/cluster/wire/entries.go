@@ -32,3 +32,10 @@ type Ruling struct {
 type Counted struct {
 	Chain roster.Chain
 }
+
+// firstChainKind begins the kinds that belong to the chain of rosters.
+const firstChainKind = 240
+
+// AnyVersion reports whether a message is one that every release reads alike. Those of the chain of
+// rosters are, so that seats which an upgrade has left on two protocols can still agree to call it off.
+func AnyVersion(head []byte) bool { return len(head) >= 2 && head[1] >= firstChainKind }

@@ -153,10 +153,11 @@ var messages = []listing{
 	{56, "certifier.Knowledge", Control, from{certifier}},
 	{195, "floors.Note", Control, from{certifier}},
 
-	// The chain of rosters.
+	// The chain of rosters. These are of every version: see AnyVersion.
 	{240, "wire.Petition", Control, from{operator}},
 	{241, "wire.Ruling", Control, from{certifier}},
-	{242, "wire.Counted", Control, from{certifier}},
+	{242, "rosters.Report", Control, from{certifier}},
+	{243, "wire.Counted", Control, from{certifier}},
 
 	// One instance of each certifier at a time.
 	{190, "tenure.Request", Control, from{certifier}},

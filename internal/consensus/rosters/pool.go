@@ -1,0 +1,141 @@
+package rosters
+
+import (
+	"cmp"
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// maxRivals bounds the requests other than admissions that a seat backs. It backs
+	// several, or two copies of the operator's folder could split the seats between them.
+	maxRivals = 4
+	maxBacked = roster.Seats + maxRivals
+)
+
+// pooled is one request that could follow the present entry.
+type pooled struct {
+	roster.Request
+	id    proof.Hash
+	alone *candidate
+	// own says that it came from the operator or from this seat, and not from a peer.
+	own bool
+	// refusal is the seat's last judgement.
+	refusal error
+	passes  [roster.Seats]loop.Repeats
+}
+
+// pool has the requests at one height: the seat's own, and those that a peer now backs. So no peer can fill it.
+type pool struct {
+	requests []*pooled // in order of preference
+	// backs and holds are by seat, as each last said.
+	backs, holds [roster.Seats][]proof.Hash
+}
+
+func (p *pool) find(id proof.Hash) *pooled {
+	if i := slices.IndexFunc(p.requests, func(r *pooled) bool { return r.id == id }); i >= 0 {
+		return p.requests[i]
+	}
+	return nil
+}
+
+// add returns an error if the request cannot follow the entry.
+func (p *pool) add(e election, r roster.Request, own bool, judge func(*candidate) error) (*pooled, error) {
+	id := r.ID()
+	held := p.find(id)
+	if held == nil {
+		alone, err := e.candidate(r)
+		if err != nil {
+			return nil, err
+		}
+		held = &pooled{Request: r, id: id, alone: alone, refusal: judge(alone)}
+		p.requests = append(p.requests, held)
+	}
+	if own {
+		for _, other := range p.requests {
+			other.own = other.own && rank(other.Request) != rank(r)
+		}
+		held.own = true
+	}
+	return held, nil
+}
+
+// rank orders the kinds of request: admissions by seat, and then a rotation, so that a thief's rosters cannot keep it waiting.
+func rank(r roster.Request) int {
+	switch {
+	case r.Admission != nil:
+		return int(r.Admission.Seat)
+	case r.Rotation != nil:
+		return roster.Seats
+	}
+	return roster.Seats + 1
+}
+
+// hear takes what a peer backs and holds.
+func (p *pool) hear(seat uint8, m *Report) {
+	p.backs[seat], p.holds[seat] = m.Backs[:min(len(m.Backs), maxBacked)], m.Holds[:min(len(m.Holds), roster.Seats*maxBacked)]
+}
+
+func (p *pool) backers(r *pooled) (n int) {
+	for _, ids := range p.backs {
+		if slices.Contains(ids, r.id) {
+			n++
+		}
+	}
+	return n
+}
+
+// review drops what nobody wants any more, and decides what the seat backs. One that has no vote asks only for its own admission.
+func (p *pool) review(self uint8, votes bool) {
+	p.backs[self], p.holds[self] = nil, nil
+	p.requests = slices.DeleteFunc(p.requests, func(r *pooled) bool { return !r.own && p.backers(r) == 0 })
+	// Of a seat's admissions, the one that it still asks for comes first. Otherwise all seats agree on the order.
+	standing := func(r *pooled) int {
+		if r.own || r.Admission != nil && slices.Contains(p.backs[r.Admission.Seat], r.id) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortFunc(p.requests, func(a, b *pooled) int {
+		return cmp.Or(rank(a.Request)-rank(b.Request), cmp.Compare(b.alone.next.Entry().Version, a.alone.next.Entry().Version),
+			standing(a)-standing(b), a.id.Compare(b.id))
+	})
+	last, rivals := -1, 0
+	for _, r := range p.requests {
+		p.holds[self] = append(p.holds[self], r.id)
+		switch {
+		case !votes && (!r.own || r.Admission == nil), votes && r.refusal != nil:
+			continue
+		case r.Admission == nil && rivals < maxRivals:
+			rivals++
+		case r.Admission == nil || rank(r.Request) == last:
+			continue
+		}
+		last, p.backs[self] = rank(r.Request), append(p.backs[self], r.id)
+	}
+}
+
+// wanted returns the requests for the next entry: of those that the seat and four others back, every admission and one more.
+func (p *pool) wanted(self uint8) (requests []roster.Request) {
+	for _, r := range p.requests {
+		if slices.Contains(p.backs[self], r.id) && p.backers(r) >= proof.Quorum {
+			if requests = append(requests, r.Request); r.Admission == nil {
+				break
+			}
+		}
+	}
+	return requests
+}
+
+// own lists the requests that outlast a height.
+func (p *pool) own() (requests []roster.Request) {
+	for _, r := range p.requests {
+		if r.own {
+			requests = append(requests, r.Request)
+		}
+	}
+	return requests
+}

@@ -1,0 +1,352 @@
+package rosters
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	tickEvery = 50 * time.Millisecond
+	// judgeEvery is how soon a seat notices that its operator has approved a request.
+	judgeEvery = 250 * time.Millisecond
+	// checkEvery bounds the requests, proposals and chains that one peer can have a seat check.
+	checkEvery = 50 * time.Millisecond
+)
+
+// Config is what a seat's own operator decides.
+type Config struct {
+	// Approves reports why this certifier does not agree to another roster or operator's key. If it is nil, it agrees to any.
+	Approves func(now, next *roster.View) error
+	// Keep, if set, is given the operator's change that waits, or nil once there is none. Approvals may take
+	// hours, and the operator need not stay for them. It is called from a job, and one call at a time.
+	Keep func(*roster.Change)
+	// Kept is what Keep was last given, before this start.
+	Kept *roster.Change
+}
+
+// Process is what a Seat must know of its certifier.
+type Process struct {
+	// Incarnation returns the process's own, and whether it has all that this has ever promised.
+	Incarnation func() (in roster.Incarnation, member bool)
+	// Sitting returns the rounds' newest committee.
+	Sitting func() proof.Committee
+}
+
+// Seat is one certifier's part in the chain. Its methods are called on the loop.
+type Seat struct {
+	env     loop.Env
+	cfg     Config
+	process Process
+	seat    uint8
+	file    *file
+	pace    pace
+	checks  *loop.Spacer
+	keeper  keeper
+	// installing is the furthest view that is on its way to the disk.
+	installing *roster.View
+
+	voter
+	contest
+	outbox
+}
+
+// contest is what a seat knows at one height, and need not store.
+type contest struct {
+	tally tally
+	timer timer
+	pool  pool
+	// offered has each leader's last proposal, and shown the last lock that each seat has sent.
+	offered [roster.Seats]*candidate
+	shown   [roster.Seats]*Lock
+	// proposal is the seat's own, in the last ballot that it led.
+	proposal *Proposal
+	// mine is what it has signed. signedFor is the state that this rests on.
+	mine      Votes
+	signedFor *state
+	installed *proof.Signature
+}
+
+// Start reads the seat's votes, and asks its peers for any later entry. Call Lost first.
+func Start(env loop.Env, cfg Config, process Process) (*Seat, error) {
+	f, err := openFile(env)
+	if err != nil {
+		return nil, err
+	}
+	self, _ := roster.ParseName(env.Name)
+	s := &Seat{env: env, cfg: cfg, process: process, seat: uint8(self.Index), file: f, checks: loop.NewSpacer(checkEvery)}
+	s.keeper = keeper{loop: env, keep: cfg.Keep, kept: cfg.Kept}
+	s.answers, s.state = loop.NewSpacer(answerEvery), *f.synced
+	s.follow()
+	if cfg.Kept != nil {
+		_, _ = s.pool.add(s.election, roster.Request{Change: cfg.Kept}, true, s.judge) // it may be over
+	}
+	s.Fetch("")
+	loop.Every(env, tickEvery, s.tick)
+	loop.Every(env, judgeEvery, s.judgeAgain)
+	return s, nil
+}
+
+// Submit asks for a request of the seat's own, in place of any other of its kind, until it is granted or outdated.
+func (s *Seat) Submit(r roster.Request) {
+	s.follow()
+	if _, err := s.pool.add(s.election, r, true, s.judge); err == nil {
+		s.step()
+	}
+}
+
+// Handle reports whether the message was the chain's.
+func (s *Seat) Handle(from roster.Node, m any) bool {
+	switch m := m.(type) {
+	case *Report:
+		s.follow()
+		if seat := uint8(from.Index); seat != s.seat {
+			s.onReport(seat, m)
+		}
+	case *wire.Petition:
+		s.follow()
+		s.env.Send(from.Name, s.rule(m.Request))
+	default:
+		return false
+	}
+	s.step()
+	return true
+}
+
+var errNoVote = errors.New("this certifier has no vote as yet")
+
+func (s *Seat) rule(r roster.Request) *wire.Ruling {
+	ruling := &wire.Ruling{Request: r.ID(), Chain: s.view.Chain}
+	if r == (roster.Request{}) {
+		return ruling
+	}
+	held, err := s.pool.add(s.election, r, true, s.judge)
+	if err == nil {
+		err = held.refusal
+	}
+	if err == nil && !s.mayVote() {
+		err = errNoVote
+	}
+	if err != nil {
+		ruling.Refusal, ruling.Unapproved = err.Error(), errors.Is(err, ErrUnapproved)
+	}
+	return ruling
+}
+
+func (s *Seat) onReport(seat uint8, m *Report) {
+	mayCheck := func(what string) bool { return s.checks.Take(what+roster.CertifierName(int(seat)), s.env.Elapsed()) }
+	if c := m.Chain; c != nil && s.isNews(c) && mayCheck("chain") {
+		if v, err := s.view.Follow(s.network, s.process.Sitting(), c); err == nil {
+			s.install(v)
+		}
+	}
+	s.answer(seat, m)
+	if m.Height != s.view.Height() {
+		return
+	}
+	s.tally.take(seat, m.Votes, m.Installed)
+	s.pool.hear(seat, m)
+	if len(m.Requests) > 0 && len(m.Requests) <= maxBacked && mayCheck("requests") {
+		for _, r := range m.Requests {
+			if _, err := s.pool.add(s.election, r, false, s.judge); err != nil {
+				break // no honest seat sends such a one
+			}
+		}
+	}
+	if l := m.Lock; l != nil && mayCheck("lock") && s.validPrepared(&l.Prepared) {
+		if c, err := s.candidate(l.Requests...); err == nil && c.hash == l.Entry {
+			s.shown[seat] = l
+		}
+	}
+	if p := m.Proposal; p != nil && s.leader(p.Ballot) == seat && p.Ballot > s.Prepared.Ballot && mayCheck("proposal") {
+		s.onProposal(p)
+	}
+}
+
+func (s *Seat) onProposal(p *Proposal) {
+	c, err := s.candidate(p.Requests...)
+	if err != nil {
+		return
+	}
+	s.offered[s.leader(p.Ballot)] = c // even a seat that does not prepare it may lock it, or install it
+	if s.mayVote() && s.prepare(p, c, s.judge) == nil {
+		s.file.store(s.state, s.synced)
+	}
+}
+
+func (s *Seat) synced() {
+	s.follow()
+	s.step()
+}
+
+func (s *Seat) tick() {
+	s.follow()
+	s.step()
+	s.repeat()
+}
+
+func (s *Seat) judgeAgain() {
+	s.follow()
+	for _, r := range s.pool.requests {
+		r.refusal = s.judge(r.alone)
+	}
+}
+
+// follow takes up the view that the node obeys, which gossip may have changed too.
+func (s *Seat) follow() {
+	was, is := s.view, s.env.View()
+	if was == is {
+		return
+	}
+	s.election = election{s.env.Network.ID, is}
+	s.tally.election = s.election
+	if was != nil && is.Counts() {
+		s.announce()
+	}
+	if was != nil && was.Height() == is.Height() {
+		return
+	}
+	if was != nil {
+		s.pace.note(was.Entry(), is.Entry(), s.env.Elapsed())
+	}
+	if s.Height < s.height() {
+		s.state = state{Height: s.height()}
+	}
+	own := s.pool.own()
+	s.contest, s.resends = contest{tally: tally{election: s.election}}, resends{}
+	if is.Height() == 0 {
+		own = append(own, founding(is))
+	}
+	for _, r := range own {
+		_, _ = s.pool.add(s.election, r, true, s.judge) // most have just been granted
+	}
+}
+
+// listed reports whether the installed entry lists this very process.
+func (s *Seat) listed() bool {
+	in, member := s.process.Incarnation()
+	return member && s.view.Entry().Lists(int(s.seat), s.env.Key.Public().(ed25519.PublicKey), in)
+}
+
+// mayVote reports whether the process has a say in the next entry. It has none if its votes are for a later height,
+// as when its folder has gone back. Entry 0 is each node's own, so it serves only if it has the rounds' committee.
+func (s *Seat) mayVote() bool {
+	return s.listed() && s.Height == s.height() && (s.view.Height() > 0 || s.view.Entry().Committee() == s.process.Sitting())
+}
+
+// step does all that what the seat now knows allows, and tells its peers of any change.
+func (s *Seat) step() {
+	votes := s.mayVote()
+	s.pool.review(s.seat, votes)
+	s.keeper.offer(s.pool.change())
+	s.sign(votes)
+	if votes {
+		s.vote()
+	}
+	if choice, commits, ok := s.tally.commits.quorum(); ok && s.isNews(&roster.Chain{Newest: roster.Chosen{Entry: roster.Entry{Height: s.height()}}}) {
+		if c := s.known(choice.Entry); c != nil {
+			chosen := *c.next
+			chosen.Newest.Commits = commits
+			s.install(&chosen)
+		}
+	}
+	if _, installs, ok := s.tally.installs.quorum(); ok && !s.view.Counts() {
+		counted := *s.view
+		counted.Installed = installs
+		s.install(&counted)
+	}
+	s.report()
+}
+
+// sign signs what is synced, and nothing else.
+func (s *Seat) sign(votes bool) {
+	switch synced := s.file.synced; {
+	case !votes:
+		s.mine, s.signedFor = Votes{}, nil
+	case synced != s.signedFor && synced.Height == s.height():
+		commit := s.mine.Commit
+		s.mine, s.signedFor = s.votes(synced, s.seat, s.env.Key), synced
+		s.mine.Commit = commit
+	}
+	if !s.listed() {
+		s.installed = nil
+	} else if s.installed == nil && s.view.Height() > 0 && !s.view.Counts() {
+		s.installed = new(sign(s.env.Key, s.installedStatement()))
+	}
+	s.tally.take(s.seat, s.mine, s.installed)
+	if locked, _, ok := s.tally.locks.quorum(); ok && votes && s.mine.Commit == nil {
+		choice := Choice{Entry: locked.Entry}
+		s.mine.Commit = &Vote{choice, sign(s.env.Key, s.commitStatement(choice))}
+		s.tally.take(s.seat, s.mine, nil)
+	}
+}
+
+func (s *Seat) vote() {
+	wanted := s.pool.wanted(s.seat)
+	changed := s.promise(s.timer.due(&s.tally, s.Promise, len(wanted) > 0, s.env.Elapsed()))
+	if choice, votes, ok := s.tally.prepares.quorum(); ok && choice.Ballot > s.lockedIn() {
+		if c := s.known(choice.Entry); c != nil {
+			changed = s.lock(Prepared{choice, votes}, c) || changed
+		}
+		changed = s.promise(choice.Ballot) || changed
+	}
+	if changed {
+		s.file.store(s.state, s.synced)
+	}
+	if s.Promise > s.Prepared.Ballot && s.leader(s.Promise) == s.seat && (s.proposal == nil || s.proposal.Ballot < s.Promise) {
+		s.shown[s.seat] = s.Lock
+		if s.proposal = propose(&s.tally, s.Promise, &s.shown, wanted); s.proposal != nil {
+			s.resends.proposal = [roster.Seats]loop.Repeats{}
+			s.onProposal(s.proposal)
+		}
+	}
+}
+
+// known returns the entry with this hash, if the seat has the requests that it follows from.
+func (s *Seat) known(entry proof.Hash) *candidate {
+	if i := slices.IndexFunc(s.offered[:], func(c *candidate) bool { return c != nil && c.hash == entry }); i >= 0 {
+		return s.offered[i]
+	}
+	var requests []roster.Request
+	if s.Prepared.Entry == entry {
+		requests = s.Requests
+	} else if s.Lock != nil && s.Lock.Entry == entry {
+		requests = s.Lock.Requests
+	}
+	if c, err := s.candidate(requests...); err == nil && c.hash == entry {
+		return c
+	}
+	return nil
+}
+
+func (s *Seat) isNews(c *roster.Chain) bool {
+	return c.Beyond(&s.view.Chain) && (s.installing == nil || c.Beyond(&s.installing.Chain))
+}
+
+// install has the node sync a view and obey it. Only then does follow see it, and the seat sign that it has.
+func (s *Seat) install(v *roster.View) {
+	if !s.isNews(&v.Chain) {
+		return
+	}
+	s.installing = v
+	over := func() {
+		if s.installing == v {
+			s.installing = nil
+		}
+		s.synced()
+	}
+	s.env.Install(v, func(err error) {
+		if err == nil {
+			over()
+			return
+		}
+		s.env.Log.Error("cannot store the next entry of the chain of rosters; trying again", "height", v.Height(), "error", err)
+		s.env.After(retryDisk, over)
+	})
+}
