@@ -20,7 +20,7 @@ const probePatience = 2 * time.Second
 // serveAdmin serves metrics, health checks, profiles and backups. Anyone who can
 // reach it may read the first two, so it listens on loopback unless the
 // configuration says otherwise.
-func (n *node) serveAdmin(listener net.Listener) {
+func (n *node) serveAdmin(life context.Context, listener net.Listener) {
 	n.keeper.FreeAtLeave(listener, n.peers)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", n.metrics())
@@ -39,7 +39,9 @@ func (n *node) serveAdmin(listener net.Listener) {
 	}
 	mux.Handle("/faults", fault.Handler())
 	mux.Handle("/faults/", fault.Handler())
-	n.fail(newAdminServer(mux).Serve(listener))
+	server := newAdminServer(mux)
+	context.AfterFunc(life, func() { server.Close() })
+	n.fail(server.Serve(listener))
 }
 
 func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
@@ -53,7 +55,7 @@ func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	} else if l, ok := n.service.(*looped); ok && !ready {
 		fmt.Fprint(w, l.waiting(ctx))
 	}
-	fmt.Fprint(w, n.rosters.refused.outdated())
+	fmt.Fprint(w, n.rosters.outdated())
 }
 
 func (n *node) ready(ctx context.Context) (bool, error) {
@@ -63,7 +65,7 @@ func (n *node) ready(ctx context.Context) (bool, error) {
 	return ready && n.inService(), err
 }
 
-func (n *node) inService() bool { return !n.stopping.Load() && n.rosters.refused.outdated() == "" }
+func (n *node) inService() bool { return !n.stopping.Load() && n.rosters.outdated() == "" }
 
 // localOnly keeps other machines from taking profiles, which slow a node, when
 // the admin port is opened to them for its metrics.

@@ -21,17 +21,13 @@ func (n *node) answer(from roster.Node, request []byte) []byte {
 	if q, ok := upgrade.QuestionIn(from, request); ok {
 		return n.answerUpgrade(q)
 	}
-	question, consulted := gossip.Question(from, request)
-	if !consulted {
-		return n.compareRosters(from, request)
+	if wire.AnyVersion(request) && from.Role != roster.Operator {
+		return nil // a courier's, which has also come the usual way
 	}
-	l, ok := n.service.(*looped)
-	if !ok {
-		return gossip.EncodeAnswers(nil)
+	if question, consulted := gossip.Question(from, request); consulted {
+		return n.answerOperator(from, question)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), answerPatience)
-	defer cancel()
-	return gossip.EncodeAnswers(l.consult(ctx, from, question))
+	return n.compareRosters(from, request)
 }
 
 // answerAnyVersion answers a program of another release, with only what every release reads alike.
@@ -39,22 +35,53 @@ func (n *node) answerAnyVersion(from roster.Node, request []byte) []byte {
 	if q, ok := upgrade.QuestionIn(from, request); ok {
 		return n.answerUpgrade(q)
 	}
-	return n.swapRosters(from, request).Encode()
+	if !wire.AnyVersion(request) {
+		return n.swapRosters(from, request).Encode()
+	}
+	m, err := wire.Decode(from.Role, request, nil)
+	l, isLooped := n.service.(*looped)
+	switch {
+	case err != nil:
+	case from.Role == roster.Operator:
+		return n.answerOperator(from, m)
+	case isLooped:
+		l.runner.Post(func() { n.deliver(from, m) })
+	}
+	return nil
 }
 
-// swapRosters takes a peer's roster if it is newer, and replies with this node's.
-func (n *node) swapRosters(from roster.Node, signed []byte) *gossip.Reply {
-	n.rosters.offer(from, signed)
-	reply := &gossip.Reply{Roster: n.rosters.newest.Load().signed}
-	if n.folder.Self().Role == roster.Certifier {
-		reply.Handovers = n.handovers()
+func (n *node) answerOperator(from roster.Node, question any) []byte {
+	l, ok := n.service.(*looped)
+	if !ok {
+		return gossip.EncodeAnswers(nil)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), answerPatience)
+	defer cancel()
+	if p, ok := question.(*wire.Petition); ok && n.folder.Self().Role != roster.Certifier {
+		// Once the seats have installed its removal it can no longer yield, and its shard must wait for an election.
+		if next, err := n.rosters.newest.Load().View.Next(n.folder.Network.ID, p.Request); err == nil && !n.folder.ListedIn(next.Roster) {
+			l.stop(ctx)
+		}
+		return gossip.EncodeAnswers(nil)
+	}
+	return gossip.EncodeAnswers(l.consult(ctx, from, question))
+}
+
+// swapRosters takes a peer's chain if it leads further, and replies with this node's.
+func (n *node) swapRosters(from roster.Node, request []byte) *gossip.Reply {
+	if shown, err := gossip.Shown(from, request); err == nil {
+		n.rosters.offer(from, shown, nil)
+	}
+	reply := &gossip.Reply{Chain: *n.rosters.newest.Load().shownTo(from.Role), Handovers: n.handovers()}
+	if last := n.rosters.last.Load(); last != nil {
+		reply.Chain = last.View.Chain
 	}
 	return reply
 }
 
 // compareRosters is swapRosters, and also tells the operator how the node stands.
-func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
-	reply := n.swapRosters(from, signed)
+func (n *node) compareRosters(from roster.Node, request []byte) []byte {
+	reply := n.swapRosters(from, request)
 	if from.Role == roster.Operator {
 		ctx, cancel := context.WithTimeout(context.Background(), answerPatience)
 		defer cancel()

@@ -101,12 +101,12 @@ func (c *consent) meet(ctx context.Context, asked config.Consent) error {
 		return err
 	}
 	sitting, nodes := ballot.CurrentEpoch(n.folder.Network, handovers).Committee, n.rosters.newest.Load()
-	for seat, newcomer := range nodes.roster.Certifiers() {
+	for seat, newcomer := range nodes.Roster.Certifiers() {
 		if asked.Next[seat] == sitting[seat] {
 			continue
 		}
 		newcomer.Key = asked.Next[seat][:] // whatever key the roster lists
-		if _, err := gossip.Call(ctx, n.transport, newcomer, nodes.signed); err != nil {
+		if _, err := gossip.Call(ctx, n.transport, newcomer, &nodes.View.Chain); err != nil {
 			return fmt.Errorf("the new %s must be running: %w", newcomer.Name, err)
 		}
 	}

@@ -29,7 +29,7 @@ type gatewayService struct {
 func (n *node) startGateway(life context.Context) (service, transport.Receiver, error) {
 	f := n.folder
 	c := gateway.Config{Name: f.Name, Network: f.Network, Roster: n.rosters.current, Log: n.log, TokensFile: f.Path(config.TokensFile)}
-	c.Outdated, c.Symptoms = n.rosters.refused.outdated, n.vitals.Symptoms
+	c.Outdated, c.Symptoms = n.rosters.outdated, n.vitals.Symptoms
 	c.TrustedProxies, c.Memory = f.TrustedProxies, usableMemory()
 	if c.Memory > 0 {
 		debug.SetMemoryLimit(min(c.Memory*3/4, debug.SetMemoryLimit(-1))) // near it, garbage gets less room

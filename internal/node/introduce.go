@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/proof"
 )
@@ -34,10 +35,12 @@ func (n *node) lately() *wire.Latest {
 	return nil
 }
 
-// introduction is what a node shows a peer that does not list it. After a rotation
-// that peer cannot verify the roster, but a round needs no operator's key.
+// epoch returns the newest that the node knows of.
+func (n *node) epoch() ballot.Epoch { return ballot.CurrentEpoch(n.folder.Network, n.handovers()) }
+
+// introduction is what a node shows a peer that does not list it, which may have gone back in time.
 type introduction struct {
-	Roster []byte
+	Chain  roster.Chain
 	Latest *wire.Latest
 	// In a dismissal, these tell a certifier whether its key may yet be needed.
 	Handovers []proof.Handover  `cbor:",omitempty"`
@@ -45,13 +48,13 @@ type introduction struct {
 }
 
 func (n *node) introduction() []byte {
-	data, _ := cbor.Marshal(introduction{Roster: n.rosters.newest.Load().signed, Latest: n.lately()}) // it is plain data
+	data, _ := cbor.Marshal(introduction{Chain: *n.rosters.newest.Load().shownTo(0), Latest: n.lately()}) // it is plain data
 	return data
 }
 
 // dismissal is what a node shows a key that it has retired.
 func (n *node) dismissal(key ed25519.PublicKey) []byte {
-	shown := introduction{Roster: n.rosters.shownTo(key)}
+	shown := introduction{Chain: n.rosters.newest.Load().shownToRetired(key)}
 	if latest := n.lately(); latest != nil && len(latest.Handovers) > 0 {
 		shown.Handovers, shown.Newest = latest.Handovers, new(latest.Round.Checkpoint())
 	}
@@ -67,5 +70,8 @@ func (n *node) hearIntroduction(address string, data []byte) {
 	if h := n.holder.Load(); shown.Latest != nil && n.folder.Self().Role.KeepsRounds() {
 		h.runner.Post(func() { h.gate.TakeFromStranger(*shown.Latest) })
 	}
-	n.rosters.offer(roster.Node{Name: address}, shown.Roster)
+	if shown.Latest != nil {
+		shown.Handovers = shown.Latest.Handovers
+	}
+	n.rosters.offer(roster.Node{Name: address}, &shown.Chain, shown.Handovers)
 }

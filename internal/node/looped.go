@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	rosterchain "keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/ops/backup/feed"
 	"keelstone.example/keelstone/internal/ops/rollback"
@@ -58,9 +59,13 @@ type looped struct {
 
 func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service, transport.Receiver, error) {
 	l := &looped{toOperator: make(chan any, 16)}
+	across := &courier{node: n}
 	l.runner = loop.NewRunner(func(to string, m any) {
+		if report, ok := m.(*rosterchain.Report); ok {
+			across.carry(life, to, report)
+		}
 		if to != roster.OperatorName {
-			n.transport.Send(to, l.completeStatus(m, n.rosters.refused.outdated()))
+			n.transport.Send(to, l.completeStatus(m, n.rosters.outdated()))
 			return
 		}
 		select {
@@ -69,9 +74,10 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 		}
 	})
 	env := loop.Env{
-		Loop: l.runner, Name: n.folder.Name, Key: key, FS: n.diskTimes.Time(disk.OS(n.folder.Path(config.DataDir))), Format: n.format,
-		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
+		Loop: counted{l.runner, n.jobs}, Name: n.folder.Name, Key: key, FS: n.diskTimes.Time(disk.OS(n.folder.Path(config.DataDir))), Format: n.format,
+		Network: n.folder.Network, Shape: proof.Standard, Log: n.log,
 	}
+	n.rosters.serve(&env, l.runner.Post)
 	n.asNextRelease(&env)
 	var err error
 	l.gate, err = n.openGate(life, env, l.runner)
@@ -81,7 +87,7 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 	if n.folder.Self().Role == roster.Aggregator {
 		l.feed = feed.Handler(key, replicaFeed{l, n.folder})
 	}
-	go func() { n.fail(l.runner.Run(life)) }()
+	n.jobs.Go(func() { n.fail(l.runner.Run(life)) })
 	return l, transport.Receiver{Deliver: l.gate.Handle, Post: l.runner.Post}, nil
 }
 
@@ -154,11 +160,13 @@ func (l *looped) completeStatus(m any, outdated string) any {
 }
 
 func (n *node) startCertifier(life context.Context, env loop.Env, standing certifier.Standing, moves tenure.Config, approved *approvals) (rollback.Logic, error) {
+	consent := startConsent(life, n, env, approved.floors)
 	return certifier.Start(env, certifier.Config{
 		Standing: standing,
 		Tenure:   moves,
 		Synced:   n.stamps.synced.Store,
-		Approved: startConsent(life, n, env, approved.floors).approves,
+		Approved: consent.approves,
+		Rosters:  n.rosterConfig(consent, moves.Approved),
 		Checkers: approved.checkers,
 		Floors:   approved.floors,
 		Check:    checkConfig(),
@@ -177,7 +185,7 @@ func (n *node) startReplica(env loop.Env) (rollback.Logic, error) {
 		MemoryCap: int64(n.settings.MemoryCap),
 		Log:       n.logConfig(),
 		Strained:  strained.Load,
-		Outdated:  n.rosters.refused.outdated,
+		Outdated:  n.rosters.outdated,
 		Switching: n.follower.HasSpare,
 		Early:     n.early,
 

@@ -24,12 +24,13 @@ type gatewayMemory struct {
 
 func (n *node) startMemory(life context.Context, g *gateway.Gateway, data disk.FS) *gatewayMemory {
 	m := &gatewayMemory{runner: loop.NewRunner(n.transport.Send)}
-	m.gate, m.memory = rollback.OpenMemory(loop.Env{
-		Loop: m.runner, Name: n.folder.Name, FS: data, Format: n.format,
-		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
-	}, n.memoryDisks(), g.Confirm)
+	env := loop.Env{
+		Loop: counted{m.runner, n.jobs}, Name: n.folder.Name, FS: data, Format: n.format, Network: n.folder.Network, Shape: proof.Standard, Log: n.log,
+	}
+	n.rosters.serve(&env, m.runner.Post)
+	m.gate, m.memory = rollback.OpenMemory(env, n.memoryDisks(), g.Confirm)
 	n.holder.Store(&holder{m.gate, m.runner})
-	go func() { n.fail(m.runner.Run(life)) }()
+	n.jobs.Go(func() { n.fail(m.runner.Run(life)) })
 	return m
 }
 

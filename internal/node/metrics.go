@@ -23,15 +23,17 @@ import (
 )
 
 var (
-	readyGauge     = gauge("node_ready", "1 if the node is caught up and can do its job.")
-	liveGauge      = gauge("node_live", "1 if the node's logic answered this scrape within 2 s.")
-	memoryCapGauge = gauge("node_memory_cap_bytes", "The memory cap in force, or 0.")
-	freeGauge      = gauge("node_disk_free_bytes", "Free space on the disk of the node's data.")
-	clockGauge     = gauge("node_time_seconds", "The node's clock when this scrape began.")
-	backupGauge    = gauge("node_backup_time_seconds", "When the last backup of this folder succeeded, or 0.")
-	rosterGauge    = gauge("roster_version", "The version of the roster in use.")
-	mappedGauge    = gauge("tree_mapped_bytes", "Memory that the tree holds outside the Go heap.")
-	infoGauge      = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	readyGauge      = gauge("node_ready", "1 if the node is caught up and can do its job.")
+	liveGauge       = gauge("node_live", "1 if the node's logic answered this scrape within 2 s.")
+	memoryCapGauge  = gauge("node_memory_cap_bytes", "The memory cap in force, or 0.")
+	freeGauge       = gauge("node_disk_free_bytes", "Free space on the disk of the node's data.")
+	clockGauge      = gauge("node_time_seconds", "The node's clock when this scrape began.")
+	backupGauge     = gauge("node_backup_time_seconds", "When the last backup of this folder succeeded, or 0.")
+	rosterGauge     = gauge("roster_version", "The version of the roster in use.")
+	entryGauge      = gauge("roster_entry", "The height of the newest entry in the chain of rosters that the node obeys.")
+	generationGauge = gauge("roster_generation", "The height of the entry by which a seat last changed hands, or 0.")
+	mappedGauge     = gauge("tree_mapped_bytes", "Memory that the tree holds outside the Go heap.")
+	infoGauge       = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "keelstone_node_info", Help: "Always 1; the labels say which node this is.",
 	}, []string{"node", "role", "network", "version"})
 )

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -64,6 +65,7 @@ type node struct {
 	transport *transport.Transport
 	peers     net.Listener
 	service   service
+	deliver   func(from roster.Node, m any)
 	stopping  atomic.Bool
 	stamps    stamper
 	vitals    *vitals.Watch
@@ -77,6 +79,8 @@ type node struct {
 	earlyLog      wal.Early
 	// holder is set once the node knows its newest round.
 	holder atomic.Pointer[holder]
+	// jobs counts the loop and its jobs, which may outlast the node's life.
+	jobs *sync.WaitGroup
 	// fail ends Run with an error.
 	fail context.CancelCauseFunc
 }
@@ -87,18 +91,28 @@ type node struct {
 func Run(ctx context.Context, dir string, o Options) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	n := &node{clientSockets: map[string]syscall.Conn{}}
-	n.keeper, err = keeper.Join(ctx, stop, func(ctx context.Context, ready func()) error { return n.standBy(ctx, dir, o, ready) })
+	n := newNode()
+	held, err := keeper.Join(ctx, stop, func(ctx context.Context, ready func()) error { return n.standBy(ctx, dir, o, ready) })
 	if errors.Is(err, context.Canceled) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	if err == nil {
-		err = n.runFolder(ctx, dir, o)
+	for run := n; ; run = newNode() {
+		run.keeper = held
+		err := run.runFolder(ctx, dir, o)
+		if left, ok := errors.AsType[departure](err); ok {
+			return held.Leave(string(left.leaving), left.note)
+		}
+		if !errors.Is(err, errReturned) {
+			return err
+		}
+		held.Note, held.Sockets = nil, nil // they were for the first run
 	}
-	if path, ok := errors.AsType[leaving](err); ok {
-		return n.keeper.Leave(string(path), n.note())
-	}
-	return err
+}
+
+func newNode() *node {
+	return &node{clientSockets: map[string]syscall.Conn{}, jobs: new(sync.WaitGroup)}
 }
 
 func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error) {
@@ -129,7 +143,7 @@ func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error)
 	defer data.Close()
 	next, err := upgrade.AtStart(n.folder, n.keeper)
 	if next != "" {
-		return leaving(next)
+		return departure{leaving(next), n.note()}
 	}
 	if err == nil {
 		err = n.raiseFormat()
@@ -138,16 +152,27 @@ func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error)
 		return fmt.Errorf("%s: %w", n.folder.Name, err)
 	}
 	n.log.Info("starting", "version", release.Version(), "format", n.format, "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
-	err = n.runCapped(ctx)
+	n.rosters, err = newRosters(n), errRemoved
+	if n.folder.ListedIn(n.folder.Roster) {
+		err = n.runCapped(ctx)
+	}
 	if path, ok := errors.AsType[leaving](err); ok {
 		n.log.Info("switching", "program", string(path))
+		return departure{path, n.note()}
+	}
+	name, log := n.folder.Name, n.log // so that a removed node's memory can go
+	if errors.Is(err, errRemoved) {
+		err = removed{n.rosters.final(), log, n.keeper, n.jobs}.wait(ctx)
+	}
+	if errors.Is(err, errReturned) {
+		log.Info(err.Error())
 		return err
 	}
 	if err != nil {
-		n.log.Error("stopped", "error", err)
-		return fmt.Errorf("%s: %w", n.folder.Name, err)
+		log.Error("stopped", "error", err)
+		return fmt.Errorf("%s: %w", name, err)
 	}
-	n.log.Info("stopped")
+	log.Info("stopped")
 	return nil
 }
 
@@ -188,10 +213,6 @@ func (n *node) run(ctx context.Context) (err error) {
 	defer fail(nil)
 	reserveHeap(n.folder.Self().Role, n.settings)
 	go paceCollector(life, n.folder.Self().Role, int64(n.settings.MemoryCap))
-	n.rosters, err = newRosters(n)
-	if err != nil {
-		return err
-	}
 	n.follower = n.newFollower()
 	n.shareCores()
 	open := func(address string) (net.Listener, error) { return listen(life, net.ListenConfig{}, address) }
@@ -203,7 +224,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	n.holdSockets()
-	go n.serveAdmin(admin)
+	go n.serveAdmin(life, admin)
 	go n.followReleases(life)
 	go n.keepDepositing(life)
 	go fitThreads(life, n.folder.Network.RoundLength, n.shareCores)
@@ -255,6 +276,8 @@ func (n *node) start(life context.Context) error {
 		return err
 	}
 	receiver.Exchange, receiver.ExchangeAcross = n.answer, n.answerAnyVersion
+	n.deliver = n.rosters.intercept(receiver.Deliver)
+	receiver.Deliver = n.deliver
 	receiver.Introduce = n.hearIntroduction
 	n.transport.Listen(n.peers, receiver)
 	return nil

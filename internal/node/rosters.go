@@ -1,158 +1,211 @@
 package node
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
 )
 
 const (
-	gossipEvery = time.Second
-	trustEvery  = 500 * time.Millisecond
-	// retireAfter lets a retired node answer the operator before it stops.
+	trustEvery = 500 * time.Millisecond
+	// retireAfter lets a removed node answer the operator before it stops.
 	retireAfter = 100 * time.Millisecond
 )
 
-type signedRoster struct {
-	roster *roster.Roster
-	signed []byte
-}
-
-// rosterChange is a roster and the one just before it.
-type rosterChange struct {
+// standing is a node's folder as of one entry. It is immutable.
+type standing struct {
+	*config.Folder
+	digest proof.Hash
+	// counted is the newest view that counts, as far as this run has seen. Only a certifier's may be behind View.
+	counted *roster.View
+	// before is the roster before counted's, if the node saw that change whole.
 	before *roster.Roster
-	after  signedRoster
 }
 
-// rosters holds a node's newest roster. A roster is stored before it is used,
-// so a restart never brings back a key that the node had stopped trusting.
+// rosters holds a node's newest entry. One with another roster is stored before it is
+// used, so a restart never brings back a key that the node had stopped trusting.
 type rosters struct {
-	node     *node
-	newest   atomic.Pointer[signedRoster]
-	change   atomic.Pointer[rosterChange] // the last, if the node saw it whole
-	hash     atomic.Pointer[proof.Hash]   // of the newest, as it was signed
-	adopting sync.Mutex
-	// folder says whom the node obeys, and whether it has had a roster from them. adopting guards it.
-	folder   *config.Folder
+	node *node
+	// newest is what connections follow. The logic follows onLoop, which changes only between its callbacks.
+	newest, onLoop atomic.Pointer[standing]
+	post           atomic.Pointer[func(func())] // to that loop, once there is one
+	adopting       sync.Mutex
+	// last is the folder once an entry has shut the node out. The node runs on the one before, while it yields.
+	last atomic.Pointer[config.Folder]
+	// unstored says why the node is outdated, if it is.
+	unstored atomic.Pointer[string]
 	complain rate.Sometimes
-	checks   singleflight.Group // of the operator's key, by roster
-	// disowned is the key that the certifiers said was replaced, if any.
-	disowned atomic.Pointer[proof.PublicKey]
-	refused  refusedRosters
-	// doubted says that someone has shown a roster of a later key or version that has no place for this node.
+	// wanted wakes the gossip, as a peer has shown an entry without its roster.
+	wanted chan roster.Node
+	// doubted says that someone has told this node that its key is retired.
 	doubted atomic.Bool
 }
 
-func newRosters(n *node) (*rosters, error) {
-	folder := *n.folder
-	r := &rosters{node: n, folder: &folder, complain: rate.Sometimes{Interval: time.Minute}}
-	used := r.use(n.folder.Roster, n.folder.SignedRoster)
-	if !used {
-		return nil, n.retirement()
-	}
-	return r, nil
+func newRosters(n *node) *rosters {
+	r := &rosters{node: n, complain: rate.Sometimes{Interval: time.Minute}, wanted: make(chan roster.Node, 1)}
+	r.use(new(*n.folder))
+	return r
 }
 
-func (r *rosters) current() *roster.Roster { return r.newest.Load().roster }
+func (r *rosters) current() *roster.Roster { return r.newest.Load().Roster }
 
-func (r *rosters) digest() proof.Hash { return *r.hash.Load() }
+// final returns the folder as the node has left it.
+func (r *rosters) final() *config.Folder { return cmp.Or(r.last.Load(), r.newest.Load().Folder) }
 
-// obeyed returns a copy of the folder, which says whom the node obeys now.
-func (r *rosters) obeyed() *config.Folder {
-	r.adopting.Lock()
-	defer r.adopting.Unlock()
-	return new(*r.folder)
+func (r *rosters) digest() proof.Hash { return r.newest.Load().digest }
+
+// serve has an Env follow the entries. post runs a function on its loop.
+func (r *rosters) serve(env *loop.Env, post func(func())) {
+	r.post.Store(&post)
+	env.Roster = func() *roster.Roster { return r.onLoop.Load().Roster }
+	env.View = func() *roster.View { return r.onLoop.Load().View }
+	jobs := env.Loop
+	env.Install = func(v *roster.View, done func(error)) {
+		var err error
+		jobs.Go(func() { err = r.adopt(v) }, func() { done(err) })
+	}
 }
 
-// use reports whether the roster still has a place for this node's key.
-func (r *rosters) use(next *roster.Roster, signed []byte) bool {
-	if !r.hasPlaceIn(next) {
-		return false
+func (r *rosters) use(f *config.Folder) {
+	e := f.View.Entry()
+	s := &standing{Folder: f, digest: sha256.Sum256(fmt.Append(nil, e.Hash(), f.View.Counts()))}
+	last := r.newest.Load()
+	if last != nil {
+		s.counted, s.before = last.counted, last.before
 	}
-	if last := r.newest.Load(); last != nil && last.roster.Version+1 == next.Version {
-		r.change.Store(&rosterChange{last.roster, signedRoster{next, signed}})
+	if f.View.Counts() {
+		if s.counted != nil && s.counted.Entry().Roster != e.Roster {
+			if s.before = nil; s.counted.Entry().Version+1 == e.Version {
+				s.before = s.counted.Roster
+			}
+		}
+		s.counted = f.View
 	}
-	r.newest.Store(&signedRoster{next, signed})
-	r.hash.Store(new(proof.Hash(sha256.Sum256(signed))))
-	rosterGauge.Set(float64(next.Version))
-	return true
+	if post := r.post.Load(); post != nil { // first, so that no newcomer's message gets there before it
+		(*post)(func() { r.onLoop.Store(s) })
+	} else {
+		r.onLoop.Store(s)
+	}
+	r.newest.Store(s)
+	rosterGauge.Set(float64(f.Roster.Version))
+	entryGauge.Set(float64(e.Height))
+	generationGauge.Set(float64(e.Generation()))
 }
 
-func (r *rosters) hasPlaceIn(next *roster.Roster) bool {
-	return r.node.folder.ListedIn(next)
+// shownTo returns the chain that a peer of this role can use.
+func (s *standing) shownTo(role roster.Role) *roster.Chain {
+	if role != roster.Certifier && s.counted != nil {
+		return &s.counted.Chain
+	}
+	return &s.View.Chain
 }
 
-// offer adopts signed if it is a valid successor.
-func (r *rosters) offer(from roster.Node, signed []byte) {
-	var err error
-	if !bytes.Equal(signed, r.newest.Load().signed) {
-		err = r.adopt(context.Background(), signed) // each of its calls has a deadline
+// shownToRetired returns what a key that is shut out may see, which may be in anyone's hands:
+// the newest roster if that is the one which retired it, and otherwise the chain alone.
+func (s *standing) shownToRetired(key ed25519.PublicKey) roster.Chain {
+	shown := s.shownTo(0)
+	if !s.Roster.Retires(key) { // it is a certifier's that has moved
+		return *shown
 	}
-	if err != nil {
-		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from.Name, "error", err) })
-		if r.dismisses(signed) {
-			r.doubted.Store(true)
+	if s.before != nil {
+		if _, listed := s.before.ByKey(key); listed {
+			return *shown
 		}
 	}
-	r.refused.note(from, signed, err, r.current())
+	return shown.Bare()
 }
 
-// successor opens a roster. It returns nil if that is not to take the place of the node's own.
-func (r *rosters) successor(folder *config.Folder, signed []byte) (*roster.Roster, error) {
-	next, err := folder.OpenRoster(signed)
+// offer adopts a peer's chain if it is true, and leads further.
+func (r *rosters) offer(from roster.Node, c *roster.Chain, handovers []proof.Handover) {
+	v, err := r.newest.Load().Follow(c, r.node.handovers(), handovers)
+	if err == nil {
+		err = r.adopt(v)
+	}
 	switch {
-	case err != nil:
-		return nil, err
-	case folder.Superseded && !r.hasPlaceIn(next):
-		return nil, nil // the operator gives names back one at a time, so this one's turn may yet come
-	case folder.Superseded:
-		return next, nil // the present roster may be a thief's, so it sets no conditions
-	case next.Version <= r.current().Version:
-		return nil, nil
+	case err == nil, errors.Is(err, roster.ErrOutdated), errors.Is(err, config.ErrUncounted):
+	case errors.Is(err, roster.ErrNoRoster) && from.Role == 0: // a dismissal
+		r.doubted.Store(true)
+	case errors.Is(err, roster.ErrNoRoster):
+		select {
+		case r.wanted <- from:
+		default:
+		}
+	default:
+		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from.Name, "error", err) })
 	}
-	return next, r.current().CheckSuccessor(next)
 }
 
-// adopt holds no lock while it asks the certifiers, as they may be asking this node.
-func (r *rosters) adopt(ctx context.Context, signed []byte) error {
-	n := r.node
-	asked := r.obeyed()
-	next, err := r.successor(asked, signed)
-	if next == nil || err != nil {
-		return err
-	}
-	check := func() (any, error) { return nil, r.checkKeyStands(ctx, asked, &signedRoster{next, signed}) }
-	if _, err, _ := r.checks.Do(string(signed), check); err != nil {
-		return err
-	}
+// adopt stores a verified view and obeys it, unless the node has gone further meanwhile.
+func (r *rosters) adopt(v *roster.View) error {
 	r.adopting.Lock()
 	defer r.adopting.Unlock()
-	if next, err = r.successor(r.folder, signed); next == nil || err != nil {
-		return err
+	n, was := r.node, r.newest.Load()
+	f := new(*was.Folder)
+	if r.last.Load() != nil {
+		return fmt.Errorf("%w: %w", errRemoved, roster.ErrOutdated)
 	}
-	if err := config.WriteFile(n.folder.Path(config.RosterFile), signed, 0o644); err != nil {
-		return fmt.Errorf("%w: %w", errUnstored, err)
+	if !v.Beyond(&f.View.Chain) {
+		return nil
 	}
-	r.folder.Superseded = false
-	n.log.Info("adopted a new roster", "version", next.Version)
-	used := r.use(next, signed)
-	if !used {
+	if !f.ListedIn(v.Roster) && awaitsItsTurn(f, v) {
+		return fmt.Errorf("entry %d has no place for this node yet: %w", v.Height(), roster.ErrOutdated)
+	}
+	sameRoster := v.Entry().Roster == f.View.Entry().Roster
+	if err := f.Store(v); err != nil {
+		if sameRoster && (f.Self().Role != roster.Certifier || v.Height() == f.View.Height()) { // it signs nothing that rests on this
+			f.Use(v)
+		} else {
+			r.noteUnstored(f, v, err)
+			return fmt.Errorf("it cannot be stored: %w", err)
+		}
+	}
+	r.unstored.Store(nil)
+	if v.Entry().Version != was.Roster.Version {
+		n.log.Info("adopted a new roster", "version", v.Entry().Version, "entry", v.Height())
+	} else if v.Height() > was.View.Height() {
+		n.log.Info("adopted a new entry", "entry", v.Height(), "generation", v.Entry().Generation())
+	}
+	if !f.ListedIn(f.Roster) {
+		r.last.Store(f)
 		time.AfterFunc(retireAfter, n.retire)
+		return nil
 	}
+	r.use(f)
 	return nil
+}
+
+// awaitsItsTurn reports whether a view that does not list a node may be followed by one that does. The folder may have been made for a
+// roster that waits for approvals. Or it has a new operator's key, whose holder gives back the names that a thief took one at a time.
+func awaitsItsTurn(f *config.Folder, v *roster.View) bool {
+	return f.Superseded || f.View.Height() == 0 && v.Roster.Version < f.Roster.Version && !v.Roster.Retires(f.PublicKey[:])
+}
+
+// noteUnstored makes the node outdated if it cannot do its work without a view. It is then not ready, and gives up the lead.
+func (r *rosters) noteUnstored(f *config.Folder, v *roster.View, err error) {
+	if !f.Roster.Covers(v.Roster) || f.View.Entry().Generation() != v.Entry().Generation() {
+		r.unstored.Store(new(fmt.Sprintf("it cannot take roster version %d, which has new nodes or another archive: it cannot be stored: %v", v.Roster.Version, err)))
+	}
+}
+
+// outdated says why the node is, or is empty.
+func (r *rosters) outdated() string {
+	if why := r.unstored.Load(); why != nil {
+		return *why
+	}
+	return ""
 }
 
 // followTrust takes up a new key of the operator's from the folder, until ctx ends.
@@ -170,55 +223,18 @@ func (r *rosters) followTrust(ctx context.Context) {
 func (r *rosters) rereadTrust() error {
 	r.adopting.Lock()
 	defer r.adopting.Unlock()
-	trust, err := r.folder.ReadTrust()
-	if err != nil || trust.Key == r.folder.OperatorKey {
+	was := r.newest.Load()
+	trust, err := was.ReadTrust()
+	if err != nil || trust.Key == was.Trust.Key && len(trust.FormerKeys) == len(was.Trust.FormerKeys) {
 		return err
 	}
-	folder, err := r.folder.UnderTrust(trust)
+	f, err := was.UnderTrust(trust)
 	if err != nil {
 		return err
 	}
-	r.folder = folder
-	r.use(folder.Roster, folder.SignedRoster)
-	r.node.log.Warn("the operator's key was replaced", "key", trust.Key)
+	r.use(f)
+	if f.OperatorKey != was.OperatorKey {
+		r.node.log.Warn("the operator's key was replaced", "key", trust.Key)
+	}
 	return nil
-}
-
-// retire stops a node whose name has gone to another key. A leader tries to
-// yield first, which works while its peers still have the old roster.
-func (n *node) retire() {
-	if !n.stopping.Load() {
-		n.stop()
-		n.fail(n.retirement())
-	}
-}
-
-// gossip compares rosters with one peer after another until ctx ends, so that
-// a node that was down when one was published still gets it. At its start, and while it cannot take
-// some certifier's, it asks them all, to learn at once of a change that it misses.
-func (r *rosters) gossip(ctx context.Context) {
-	_ = r.canvass(ctx, r.obeyed(), r.newest.Load()) // so that the log says at once if the key is gone
-	for turn := range loop.Ticks(ctx, gossipEvery) {
-		if r.doubted.Swap(false) && r.askIfDismissed(ctx) {
-			r.node.retire()
-			return
-		}
-		mine := r.newest.Load()
-		var peers []roster.Node
-		if turn == 0 || r.refused.any() {
-			peers = mine.roster.Certifiers()
-		}
-		if peer, ok := gossip.Whom(r.node.transport, mine.roster, turn); ok {
-			peers = append(roster.Except(peers, peer.Name), peer)
-		}
-		var calls sync.WaitGroup
-		for _, peer := range peers {
-			calls.Go(func() {
-				if reply, err := gossip.Call(ctx, r.node.transport, peer, mine.signed); err == nil {
-					r.offer(peer, reply.Roster)
-				}
-			})
-		}
-		calls.Wait()
-	}
 }

@@ -27,6 +27,12 @@ type leaving string
 
 func (l leaving) Error() string { return "switching to " + string(l) }
 
+// departure is that, with the note for it.
+type departure struct {
+	leaving
+	note json.RawMessage
+}
+
 // note is what one program of a node tells the next.
 type note struct {
 	Continuity *rollback.Continuity `json:"continuity"`

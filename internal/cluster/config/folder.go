@@ -5,6 +5,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -26,6 +27,9 @@ const (
 	KeyFile       = "node.key"
 	NetworkFile   = "network.json"
 	RosterFile    = "roster.json"
+	ChainFile     = "chain.json"    // the newest entry, with its proof and its roster
+	ProposedFile  = "proposed.json" // the operator's change that waits at a certifier
+	LeaveFile     = "leave"         // tells a removed node to exit, so that its folder can be moved
 	TrustFile     = "operator.json" // the operator's key, once that has been replaced
 	GenesisFile   = "genesis.json"
 	ShareFile     = "genesis.share"   // an aggregator's imported leaves
@@ -56,7 +60,7 @@ type Config struct {
 	PublicKey proof.PublicKey `json:"public_key"`
 	// Instance tells a certifier that has moved from the one that it left behind, as in the roster.
 	Instance uint64 `json:"instance,omitzero"`
-	// OperatorKey verifies rosters. In a loaded Folder it is the Trust's.
+	// OperatorKey verifies rosters. In a loaded Folder it is the Trust's, or on a node the entry's if that is later.
 	OperatorKey proof.PublicKey `json:"operator_key"`
 	// The addresses to listen on: for other nodes, for metrics and health
 	// checks, and for a gateway's clients.
@@ -91,11 +95,13 @@ type Folder struct {
 	Config
 	Network *proof.Network
 	Genesis chain.Block
-	// Roster is the newest that the folder holds, and SignedRoster its signed form.
+	// View is the newest entry that the folder holds. At height 0 it has only RosterFile's word.
+	View *roster.View
+	// Roster is the one to obey, and SignedRoster its signed form.
 	Roster       *roster.Roster
 	SignedRoster []byte
 	Trust        Trust
-	// Superseded is set if a former key of the operator signed SignedRoster. Roster is then a stand-in.
+	// Superseded is set if Trust has replaced View's operator's key. Roster is then a stand-in.
 	Superseded bool
 }
 
@@ -163,9 +169,25 @@ func (f *Folder) loadGenesis() error {
 	return nil
 }
 
-// loadRoster takes the newer of the roster that came with a read-only folder and
-// the one that its node has stored. In any other folder they are one file.
 func (f *Folder) loadRoster() error {
+	if err := f.loadView(); err != nil {
+		return err
+	}
+	if _, ok := f.Roster.Node(f.Name); !ok {
+		return fmt.Errorf("%s does not list %q", f.Path(RosterFile), f.Name)
+	}
+	return nil
+}
+
+func (f *Folder) loadView() error {
+	v, err := f.readChain()
+	if err != nil {
+		return err
+	}
+	if v != nil {
+		return f.useUnderTrust(v)
+	}
+	// A read-only folder has the roster that came with it, and the one that its node has stored. In any other they are one file.
 	given, stored := filepath.Join(f.Dir, RosterFile), f.Path(RosterFile)
 	newest, err := f.readRoster(given)
 	if err != nil {
@@ -180,13 +202,7 @@ func (f *Folder) loadRoster() error {
 			newest = other
 		}
 	}
-	f.Roster, f.SignedRoster, f.Superseded = newest.Roster, newest.signed, newest.age > 0
-	if f.Superseded {
-		f.Roster = f.standIn(newest.Roster)
-	}
-	if _, ok := f.Roster.Node(f.Name); !ok {
-		return fmt.Errorf("%s does not list %q", stored, f.Name)
-	}
+	f.setView(roster.Unchained(newest.Roster, newest.signed), newest.age > 0)
 	return nil
 }
 
@@ -228,8 +244,7 @@ func (f *Folder) Retired() bool {
 	if trust, err := f.ReadTrust(); err == nil {
 		now.obey(trust)
 	}
-	stored, err := now.readRoster(f.Path(RosterFile))
-	return err == nil && !f.ListedIn(stored.Roster)
+	return now.loadView() == nil && !f.ListedIn(now.View.Roster)
 }
 
 // Key reads the folder's private key.
@@ -256,6 +271,9 @@ func (f *Folder) Create(key ed25519.PrivateKey) error {
 		WriteFile(f.Path(RosterFile), f.SignedRoster, 0o644),
 		WriteJSON(f.Path(ConfigFile), f.Config),
 	)
+	if v := f.View; err == nil && v != nil && v.Height() > 0 && bytes.Equal(v.Signed, f.SignedRoster) {
+		err = WriteJSON(f.Path(ChainFile), chainFile{Version, v.Chain})
+	}
 	if err == nil && key != nil {
 		err = WriteKey(f.Path(KeyFile), key)
 	}

@@ -19,7 +19,7 @@ import (
 const SpareDir = "node"
 
 // writtenFiles are those of a folder that change on the node's own machine.
-var writtenFiles = []string{PIDFile, LogFile, RosterFile, ApprovedFile, ColdStartFile, MovesFile, AdmittedFile, StampFile}
+var writtenFiles = []string{PIDFile, LogFile, RosterFile, ChainFile, ProposedFile, LeaveFile, ApprovedFile, ColdStartFile, MovesFile, AdmittedFile, StampFile}
 
 // WritableDir returns where the node in dir keeps the files that it writes.
 func WritableDir(dir string) string {

@@ -1,7 +1,7 @@
 package config
 
 import (
-	"crypto/ed25519"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,13 +14,13 @@ import (
 // Trust is operator.json, which `keelstone operator rotate` writes. It takes the
 // place of the operator's key in config.json.
 //
-// A thief of that key can sign whatever its owner can, so no message changes whom
-// a node obeys. Only a file in the node's folder does.
+// A thief of that key can sign whatever its owner can, so no message makes a certifier
+// agree to a rotation. Only this file does. Other nodes follow the chain, and need none.
 type Trust struct {
 	Version int             `json:"version"`
 	Key     proof.PublicKey `json:"operator_key"`
-	// FormerKeys are the operator's earlier keys, newest first. They only show
-	// that a roster which was stored before the rotation is intact.
+	// FormerKeys are the operator's earlier keys, newest first. A certifier
+	// agrees to replace only one of those, so an old file approves no return to a stolen key.
 	FormerKeys []proof.PublicKey `json:"former_keys"`
 }
 
@@ -35,7 +35,7 @@ func (f *Folder) ReadTrust() (Trust, error) {
 	err := ReadJSON(f.Path(TrustFile), &t)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return Trust{Version, f.OperatorKey, f.Trust.FormerKeys}, nil
+		return Trust{Version, cmp.Or(f.Trust.Key, f.OperatorKey), f.Trust.FormerKeys}, nil
 	case err == nil && !t.Key.Usable():
 		return t, fmt.Errorf("%s names no usable key", f.Path(TrustFile))
 	}
@@ -75,10 +75,26 @@ func (f *Folder) UnderTrust(t Trust) (*Folder, error) {
 	}
 	next := *f
 	next.obey(t)
-	if err := next.loadRoster(); err != nil {
+	var err error
+	if f.View.Height() > 0 {
+		err = next.useUnderTrust(f.View)
+	} else {
+		err = next.loadRoster()
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &next, nil
+}
+
+// useUnderTrust is Use, unless the trust has no key that the view has heard of.
+func (f *Folder) useUnderTrust(v *roster.View) error {
+	f.Use(v)
+	operator, _ := v.Roster.Node(roster.OperatorName)
+	if f.Superseded && !slices.ContainsFunc(f.Trust.FormerKeys, func(key proof.PublicKey) bool { return operator.Had(key[:]) }) {
+		return fmt.Errorf("%s names none of the keys that this network's operator has had", f.Path(TrustFile))
+	}
+	return nil
 }
 
 func (f *Folder) obey(t Trust) {
@@ -88,7 +104,7 @@ func (f *Folder) obey(t Trust) {
 	}
 }
 
-// standIn is what a node runs on from a rotation until the new key's first roster.
+// standIn is what a node runs on from when it is given a new key until the chain has that.
 // Whatever a thief made of the stored roster, the new operator can reach the node.
 func (f *Folder) standIn(stored *roster.Roster) *roster.Roster {
 	r := stored.Next()
@@ -98,11 +114,5 @@ func (f *Folder) standIn(stored *roster.Roster) *roster.Roster {
 	if !f.ListedIn(stored) {
 		r.Reinstate(self)
 	}
-	operator := roster.NewNode(roster.Operator, 0, 0)
-	operator.Key = ed25519.PublicKey(f.OperatorKey[:])
-	if squatter, listed := r.ByKey(operator.Key); listed { // the new key is no secret
-		r.Rekey(squatter.Name, NewKey().Public().(ed25519.PublicKey))
-	}
-	r.Reinstate(operator)
-	return r
+	return r.UnderOperator(f.Trust.Key)
 }

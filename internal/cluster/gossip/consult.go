@@ -46,8 +46,8 @@ func decodeAnswers(from roster.Role, data []byte) ([]any, error) {
 	return answers, err
 }
 
-// Question returns the message in a request that came from Consult. A signed
-// roster is JSON, and so never reads as one.
+// Question returns the message in a request that came from Consult. A chain
+// is a CBOR map, and so never reads as one.
 func Question(from roster.Node, request []byte) (question any, ok bool) {
 	if from.Role != roster.Operator {
 		return nil, false

@@ -1,7 +1,6 @@
-// Package gossip is the conversation by which rosters spread: the caller shows
-// its signed roster, and the node answers with its own, having adopted the
-// caller's if that was newer. Nodes hold it with those whose rosters may differ,
-// and the operator with all of them to publish a change.
+// Package gossip is the conversation by which the chain of rosters spreads: the caller shows
+// its own, and the node answers with its own, having adopted the caller's if that led further.
+// Nodes hold it with those whose entries may differ, and the operator with all of them.
 package gossip
 
 import (
@@ -18,8 +17,9 @@ import (
 
 // Reply is a node's answer. Nothing in it has been verified.
 type Reply struct {
-	Roster []byte
-	// Handovers show that a certifier has its seat.
+	// Chain is the newest that counts, if the node has one. A certifier is shown the newest that is chosen.
+	Chain roster.Chain
+	// Handovers lead a node that has no entry yet to the committee by which it can verify one.
 	Handovers []proof.Handover `cbor:",omitempty"`
 	// The rest is told only to the operator.
 	Ready  bool
@@ -52,9 +52,16 @@ func (r *Reply) Encode() []byte {
 	return data
 }
 
-// Call shows a signed roster to peer.
-func Call(ctx context.Context, t *transport.Transport, peer roster.Node, signed []byte) (*Reply, error) {
-	data, err := t.Exchange(ctx, peer, signed)
+// Shown returns the chain in a request that came from Call. It has not been verified.
+func Shown(from roster.Node, request []byte) (*roster.Chain, error) {
+	shown := new(roster.Chain)
+	return shown, wire.Unmarshal(from.Role, request, shown)
+}
+
+// Call shows a chain to peer.
+func Call(ctx context.Context, t *transport.Transport, peer roster.Node, shown *roster.Chain) (*Reply, error) {
+	request, _ := cbor.Marshal(shown) // it is plain data
+	data, err := t.Exchange(ctx, peer, request)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// MaxChainSize bounds a chain as it is sent. It leaves room for a thousand links beside the largest roster.
+const MaxChainSize = MaxSignedSize + 3<<19
+
 // Vote is one seat's signature.
 type Vote struct {
 	Seat      uint8           `json:"seat"`

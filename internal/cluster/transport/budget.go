@@ -47,9 +47,9 @@ const leastDataRate = 64 << 20
 // they are, a loop then has room for its own timers and jobs, and for the other peers.
 const gatewaysBacklog = 4096
 
-// exchangeAllowance is the same for every role: one roster at a time.
+// exchangeAllowance is the same for every role: one roster at a time, with its chain.
 var exchangeAllowance = allowance{
-	maxHead: roster.MaxSignedSize, backlogBytes: roster.MaxSignedSize, backlogMessages: 1, bytesPerSecond: 1 << 20,
+	maxHead: roster.MaxChainSize, backlogBytes: roster.MaxChainSize, backlogMessages: 1, bytesPerSecond: 1 << 20,
 }
 
 // check refuses a frame's sizes before anything is allocated for them.

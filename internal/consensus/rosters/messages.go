@@ -28,6 +28,11 @@ type Report struct {
 	Chain    *roster.Chain    `cbor:",omitempty"`
 }
 
+// Idle reports whether the sender has nothing under way.
+func (m *Report) Idle() bool {
+	return m.Counts && len(m.Backs) == 0 && m.Status == nil && m.Chain == nil
+}
+
 // Votes are a seat's latest of each kind, at one height.
 type Votes struct {
 	Status   *Status `cbor:",omitempty"`

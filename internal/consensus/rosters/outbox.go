@@ -125,9 +125,8 @@ func (s *Seat) supply(peer uint8, report Report) (sent bool) {
 
 // repeat makes up for lost reports.
 func (s *Seat) repeat() {
-	undecided := !s.said.Counts || len(s.said.Backs) > 0 || s.said.Status != nil
 	switch quiet := s.env.Elapsed() - s.saidAt; {
-	case undecided && quiet >= repeatEvery:
+	case !s.said.Idle() && quiet >= repeatEvery:
 		s.said = Report{}
 		s.report()
 	case quiet >= idleEvery:
