@@ -7,8 +7,9 @@
 //   - No round gets a lock vote or a commit vote until the certificates that it stands on are synced.
 //   - Nothing is signed after a start until it has merged the state of five seats, its own
 //     included, of which four have intact data. State that parity cannot correct is lost state.
-//   - On doubtful data, it answers no replica until five intact peers have answered it, or its operator has spoken.
-//   - On doubtful data, it confirms nothing until it has a lock that was recorded since its start.
+//   - On doubtful data, it signs nothing until the chain has admitted it in a new generation and five
+//     intact peers have briefed it (rejoin.go), or its operator has spoken.
+//   - It signs only in the generation that it has installed.
 //
 // The first format of the ballot file opens too. A promise in a term far over the
 // ceiling is dropped, with a warning. A lock that no ballot can build on stays, unless
@@ -67,6 +68,7 @@ type Certifier struct {
 	checker  *check.Checker
 	crew     *crew.Crew
 	tenure   *tenure.Tenure
+	seat     *membership
 	catchUp  catchUp
 	recent   *kept.Rounds
 	rations  rations
@@ -74,10 +76,7 @@ type Certifier struct {
 	reach    reach
 	offers   heldOffers
 
-	rejoining      rejoining
-	committedAt    time.Duration        // its last commit vote in a replica's ballot
-	doubtedAtStart []uint16             // see saved
-	instances      [roster.Seats]uint64 // of the last roster that it knew to have every move
+	doubtedAtStart []uint16 // see saved
 
 	latest    *chain.Round  // nil until a round after the genesis is known
 	learnedAt time.Duration // when that came
@@ -98,6 +97,9 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	if cfg.Floors == nil {
 		cfg.Floors = floors.Open(env)
 	}
+	if cfg.Standing == nil {
+		cfg.Standing = new(trusted)
+	}
 	c := &Certifier{env: env, cfg: cfg, trust: trust.ForNode(env), offers: heldOffers{}, reach: reach{shardAt: map[uint16]time.Duration{}}}
 	var err error
 	c.checker, err = check.Start(env, cfg.Check)
@@ -116,30 +118,29 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.store.close())
 	}
-	c.registry.OnLapse(c.catchUpAgain)
+	c.registry.OnLapse(c.askAfresh)
+	c.registry.OnlyWhile(c.seat.member)
 	c.squarePromise()
 	c.catchUp.nonce, c.catchUp.answers = env.Rand().Uint64(), loop.NewSpacer(inquireEvery/2)
-	if c.catchUp.doubtful = !c.intact(); c.catchUp.doubtful || len(c.doubtedAtStart) > 0 {
+	c.catchUp.marking = map[int][]uint16{}
+	if c.seat.newcomer || len(c.doubtedAtStart) > 0 {
 		c.registry.Doubt(c.catchUp.nonce)
 	}
-	if !c.catchUp.doubtful {
+	if !c.seat.newcomer {
 		c.registry.Confine(c.doubtedAtStart)
 	}
-	c.askPeers()
+	c.keepAsking()
 	loop.Every(env, tickEvery, func() {
 		c.tenure.Tick()
-		c.storeMoves()
+		c.reviewSeat()
 		c.cfg.Floors.Tick()
 		c.crew.Tick()
 		c.callCandidates()
-		if c.catchUp.wantsMore() {
-			c.askAllBut(c.catchUp.intact)
-		}
+		c.keepAsking()
 	})
 	loop.Every(env, statusEvery, func() {
 		c.sendStatus()
 		c.askSeats()
-		c.reviewDoubt()
 		c.registry.AskTails()
 		c.boundDeadlines()
 	})
@@ -151,7 +152,7 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	if c.store.closed {
 		return
 	}
-	taken := c.tenure.Handle(from, m) || c.tenure.Held() && c.knowsTheReplicas() && c.registry.Handle(from, m) || c.lie(from, m)
+	taken := c.tenure.Handle(from, m) || c.tenure.Held() && c.registry.Handle(from, m) || c.lie(from, m)
 	if taken {
 		return
 	}
@@ -172,7 +173,7 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		c.crew.Handle(from, m)
 		c.endLease(from)
 	case *fence.Note:
-		if c.tenure.InMajority() {
+		if c.tenure.InMajority() && c.seat.member() {
 			c.registry.Hear(from, m)
 		}
 	case *ballot.Renew:
@@ -213,8 +214,18 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	}
 }
 
-// mayVote reports whether the certifier has caught up, has a seat, and is that seat's only instance.
-func (c *Certifier) mayVote() bool { return c.catchUp.done && c.seated && c.tenure.Held() }
+// mayVote reports whether the certifier has caught up, holds its seat in the chain and in the committee, and is that seat's only instance.
+func (c *Certifier) mayVote() bool {
+	return c.catchUp.done && c.seated && c.seat.member() && c.tenure.Held()
+}
+
+func (c *Certifier) startTenure() {
+	c.cfg.Tenure.Member = func() bool { return c.seat.member() }
+	c.tenure = tenure.Start(c.env, c.cfg.Tenure, func() proof.Committee { return c.voter.Epoch.Committee }, func() {
+		c.briefChecker()
+		c.sendStatus()
+	})
+}
 
 // Close stops answering and releases the files. All that was signed is already synced.
 func (c *Certifier) Close() error { return errors.Join(c.registry.Close(), c.store.close()) }
@@ -230,7 +241,7 @@ func (c *Certifier) latestRound() chain.Round {
 
 func (c *Certifier) enterEpoch() {
 	c.voter = ballot.Voter{Epoch: ballot.CurrentEpoch(c.env.Network, c.trust.Handovers())}
-	c.open, c.held, c.rejoining = nil, nil, rejoining{done: c.rejoining.done}
+	c.open, c.held, c.catchUp.promises = nil, nil, [proof.CommitteeSize]ballot.Promise{}
 	self, _ := c.env.Roster().Node(c.env.Name)
 	c.seated = c.voter.Epoch.Committee[self.Index] == proof.PublicKey(c.env.Key[32:])
 	c.briefChecker()

@@ -42,7 +42,7 @@ func (c *Certifier) mayOpen(from roster.Node) bool {
 	switch {
 	case from.Role == roster.Operator:
 		return c.needsOperator()
-	case c.candidatesGivenUp() || !c.knowsTheReplicas():
+	case c.candidatesGivenUp():
 		return false
 	}
 	return from.Name == c.lease.holder || c.lessee() == "" && c.env.Roster().IsCandidate(from.Name)
@@ -69,9 +69,6 @@ func (c *Certifier) onRenew(from roster.Node, m *ballot.Renew) {
 	justLapsed := c.lease.until > 0 && now >= c.lease.until && now < c.lease.until+ballot.VacantFor
 	if from.Name == c.lease.holder && !justLapsed {
 		c.lease.until = max(c.lease.until, now+ballot.LeaseTime)
-	}
-	if len(m.Awaited) > 0 {
-		c.rejoining.awaited, c.rejoining.awaitedUntil = m.Awaited, now+awaitedFor
 	}
 	if m.Yields {
 		c.endLease(from)

@@ -81,18 +81,18 @@ func (c *Certifier) lie(from roster.Node, m any) bool {
 	switch m := m.(type) {
 	case *ballot.Open:
 		answer = func() any {
-			signatures := c.signatures([][]byte{epoch.StatusStatement(m.Ballot, ballot.Rank{})})
+			signatures := c.signatures([][]byte{epoch.In(m.Generation).StatusStatement(m.Ballot, ballot.Rank{})})
 			return &ballot.Promised{Reply: c.reply(m), Signature: signatures[0]}
 		}
 	case *ballot.Prepare:
 		answer = func() any {
-			signatures := c.signatures([][]byte{epoch.PrepareStatement(m.Open.Ballot, m.Proposal.Block.Header)})
+			signatures := c.signatures([][]byte{epoch.In(m.Open.Generation).PrepareStatement(m.Open.Ballot, m.Proposal.Block.Header)})
 			return &ballot.PrepareVote{Reply: c.reply(&m.Open), Round: heldRound(m), Signature: signatures[0]}
 		}
 	case *ballot.Commit:
 		answer = func() any {
 			if header := m.Prepared.Block.Header; len(m.Locked) == 0 {
-				signatures := c.signatures([][]byte{epoch.LockStatement(m.Open.Ballot, header)})
+				signatures := c.signatures([][]byte{epoch.In(m.Open.Generation).LockStatement(m.Open.Ballot, header)})
 				return &ballot.LockVote{Reply: c.reply(&m.Open), Round: header.Round, Signature: signatures[0]}
 			}
 			signatures := c.signatures(epoch.CommitStatements(m.Open.Ballot, &m.Prepared))

@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,9 +27,9 @@ func (c *Certifier) load() error {
 		return errors.Join(fmt.Errorf("%s: %w", ballotFile, err), cell.Close())
 	}
 	c.store = &store{env: c.env, trust: c.trust, cell: cell, onSynced: c.cfg.Synced, snapshot: func() saved {
-		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal(), c.doubtedShards(), c.instances}
+		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal(), c.doubtedShards(), new(c.seat.held)}
 	}}
-	c.instances, c.doubtedAtStart = state.Instances, state.Doubted
+	c.seat, c.doubtedAtStart = newMembership(c.env, c.cfg.Standing, *cmp.Or(state.Seat, new(heldSeat))), state.Doubted
 	if state.Epoch == c.voter.Epoch.Number {
 		c.voter.State, c.open = state.State, state.Open
 		c.checkSeal(state.Seal)

@@ -33,17 +33,21 @@ func (c *Certifier) adoptLock(lock *ballot.Prepared) error {
 	if c.voter.Epoch.CheckEndorsement(lock, c.env.Roster()) != nil {
 		return nil
 	}
-	// For the same reason an endorsement is not enough. An honest peer sends the
-	// certified round that its lock stands on.
+	return c.raiseLock(lock)
+}
+
+// raiseLock takes a lock only beside the certified round that it stands on, which an honest peer sends.
+// No ballot could build on any other, whoever has endorsed it.
+func (c *Certifier) raiseLock(lock *ballot.Prepared) error {
 	if c.voter.Epoch.Stranded(lock, c.latestRound().Header) {
 		return nil
 	}
-	before := c.voter.State.Promise
+	before := c.voter.State.Promised()
 	out, err := c.voter.Adopt(lock)
 	if out.Changed {
 		c.store.changed()
 	}
-	if c.voter.State.Promise != before {
+	if c.voter.State.Promised() != before {
 		c.enterBallot(nil)
 	}
 	return err

@@ -36,7 +36,7 @@ func (c *Certifier) answerPoll(from roster.Node, m *wire.Poll) {
 
 // lockedRound returns the newest round that may have been certified with this seat's vote.
 func (c *Certifier) lockedRound() uint64 {
-	if c.mayVote() && c.knowsItsLock() && !c.restsOnTheWord() {
+	if c.mayVote() && !c.seat.restsOnTheWord() {
 		return max(c.voter.Epoch.Base.Round, c.voter.State.Rank().Round)
 	}
 	return wire.AnyRound // it may have lost its seat's lock, or never had it

@@ -15,14 +15,19 @@ func (c *Certifier) heed(from roster.Node, open *ballot.Open) bool {
 	if open.Epoch > c.voter.Epoch.Number {
 		c.askPeers()
 	}
-	if !c.mayVote() || open.Epoch != c.voter.Epoch.Number || open.Owner != from.Name || !c.mayOpen(from) {
+	generation := c.env.Entry().Generation()
+	if open.Generation > generation {
+		c.chain.Fetch(from.Name)
+	}
+	c.voter.Epoch = c.voter.Epoch.In(generation)
+	if !c.mayVote() || open.Epoch != c.voter.Epoch.Number || open.Generation != generation || open.Owner != from.Name || !c.mayOpen(from) {
 		return false
 	}
 	c.promise(open)
 	if c.open == nil {
 		return false
 	}
-	order := c.open.Ballot.Compare(open.Ballot)
+	order := c.open.Promise().Compare(open.Promise())
 	if order == 0 && c.open.Owner == from.Name {
 		c.leaseTo(from.Name)
 		return true
@@ -36,8 +41,8 @@ func (c *Certifier) heed(from roster.Node, open *ballot.Open) bool {
 // promise takes up open's ballot, if it is valid and either is above the promise
 // or proves a promise that had no Open.
 func (c *Certifier) promise(open *ballot.Open) {
-	order := open.Ballot.Compare(c.voter.State.Promise)
-	if order < 0 || order == 0 && c.open != nil {
+	order := open.Promise().Compare(c.voter.State.Promised())
+	if order < 0 || order == 0 && c.open != nil || open.Ballot == (proof.Ballot{}) {
 		return
 	}
 	if err := open.Current(c.voter.Epoch, c.env.Roster(), c.env.Now()); err != nil {
@@ -48,9 +53,7 @@ func (c *Certifier) promise(open *ballot.Open) {
 		c.env.Log.Debug("ignored a ballot whose term is over the ceiling", "owner", open.Owner, "term", open.Ballot.Term)
 		return
 	}
-	if _, err := c.voter.Open(open.Ballot); err != nil {
-		return
-	}
+	c.voter.Raise(open.Promise())
 	proven := *open
 	c.enterBallot(&proven)
 }

@@ -5,112 +5,161 @@ import (
 	"strings"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
 )
 
-// A seat on doubtful data may have voted for a lock that none of the peers that it has merged had yet, and that vote can still
-// make a quorum. The sequencer's record makes up for that in a ballot, and fence/forgotten.go does for marks and grants.
-// Nothing does in a confirmation, or when the seat is counted by a peer. So both wait until it has a lock that is recorded.
+// A certifier that has lost its data has forgotten its promises, and its old votes may still complete a quorum. So:
 //
-// To see a round go by is not enough: a liar can pass on an old one, and a deposed sequencer's requests can all be late.
-// So the seat's replies carry a nonce, and a request for a commit vote repeats the one that the sequencer had before it
-// recorded that round. If that is this process's, the sequencer has led since it began, and had every round that was certified before.
+//  1. It signs nothing until an entry of the chain admits a number that it has just drawn. That begins a generation.
+//  2. Each promise names its generation, five count only within one, and a seat signs only in the one that it has installed.
+//  3. Five other intact seats, which have installed its admission, brief it with their promises, locks, claims, marks and suspensions.
+//  4. A briefing counts only if it takes all of that.
+//
+// Let a quorum count its former self. That quorum is of an earlier generation, and has four other seats. Three of those
+// briefed it, and one of the three is honest. That one signed before it installed the admission, and so before it briefed.
+// So the newcomer is as strict as its former self had promised to be, whenever the quorum is completed. No clock is needed.
+//
+// The journal's entries are certified-rosters.md and generations.md.
 
-// awaitedFor is how long a seat remembers whom a sequencer awaits. It outlasts a change of ballot or of sequencer.
-const awaitedFor = 5 * time.Second
+// rejoinTime is ample for an admission and the briefings, if five intact peers answer.
+const rejoinTime = 5 * time.Second
 
-// rejoining follows a certifier from its start to such a lock.
-type rejoining struct {
-	// locked is the highest header that it has locked since, and recorded the first that came with its nonce.
-	locked   ballot.Rank
-	recorded *ballot.Rank
-	done     bool
-
-	awaited      []string // see ballot.Renew
-	awaitedUntil time.Duration
+// incarnation returns what the process holds of its seat, and whether it may sign.
+func (c *Certifier) incarnation() (roster.Incarnation, bool) {
+	return c.seat.held.Incarnation, c.seat.member()
 }
 
-func (r *rejoining) noteLock(rank ballot.Rank) {
-	if rank.Compare(r.locked) > 0 {
-		r.locked = rank
+// reviewSeat takes the next steps from any start, or from being displaced, to voting on intact data.
+func (c *Certifier) reviewSeat() {
+	if c.seat.displaced() && c.cfg.Standing.MarkDoubtful() {
+		c.env.Log.Warn("this certifier's data is from before its seat last changed hands, so it joins afresh")
+		c.seat.becomeNewcomer()
+		c.catchUp.done = false
+		c.registry.StandDown()
+		c.askAfresh()
+		c.briefChecker()
 	}
-	r.review()
-}
-
-func (r *rejoining) noteRecord(rank ballot.Rank) {
-	if r.recorded == nil {
-		r.recorded = &rank
+	if request, needed := c.seat.admission(); needed && request.ID() != c.catchUp.submitted {
+		c.catchUp.submitted = request.ID()
+		c.chain.Submit(request)
 	}
-	r.review()
-}
-
-// review allows for either order, since a seat with a slow disk is asked to commit before its own lock is synced.
-func (r *rejoining) review() {
-	r.done = r.done || r.recorded != nil && r.locked.Compare(*r.recorded) >= 0
-}
-
-// Recovered reports whether the folder has made up for what it may have lost, so that its data may be called intact.
-func (c *Certifier) Recovered() bool {
-	return (c.intact() || c.rejoining.done && c.registry.Recovered() && c.storedItsDoubt()) && c.tenure.KnowsEveryMove()
-}
-
-// storedItsDoubt reports whether a restart on intact data would still doubt the same shards. The next vote stores them.
-func (c *Certifier) storedItsDoubt() bool {
-	return !slices.ContainsFunc(c.registry.Confined(), func(shard uint16) bool { return !slices.Contains(c.store.doubted, shard) })
-}
-
-// Awaited names the replicas that must be heard because this seat's data is doubtful: by the seat
-// before it serves their shard or grants a lease, or by the sequencer before it counts on the seat.
-func (c *Certifier) Awaited() []string {
-	names := append(c.registry.Awaited(), c.tenure.Awaited()...)
-	if !c.knowsTheReplicas() || c.registry.LacksPeers() || !c.knowsItsLock() && c.paused() {
-		names = append(names, c.unheard()...)
-		if c.env.Elapsed() < c.rejoining.awaitedUntil {
-			names = append(names, c.rejoining.awaited...)
-		}
+	if joined := c.seat.join(c.cfg.Standing.Excused() && c.Tally().Merged >= proof.Quorum); c.seat.noteGeneration() || joined {
+		c.store.changed()
+		c.store.sync()
 	}
-	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == c.env.Name })
+	c.reviewDoubt()
+	c.finishCatchingUp()
+	if c.recovered() {
+		c.cfg.Standing.MarkIntact()
+	}
 }
 
-// blocked explains a wait that no word ends, as its replicas are running.
-func (c *Certifier) blocked() string {
-	if !c.catchUp.done {
-		return ""
-	}
-	names := c.registry.Blocking()
-	if names == nil {
-		return ""
-	}
-	return "this certifier's data was restored or copied, so it waits for " + strings.Join(names, ", ") + ", which runs and may have " +
-		"the only copy of an accepted spend: let it start, and reach the other replicas. To give up such spends, stop it"
+// askAfresh counts no answer from before. It is also for a seat that has had to drop a mark which it held on one peer's word.
+func (c *Certifier) askAfresh() {
+	c.catchUp.nonce, c.catchUp.answered, c.catchUp.intact, c.seat.briefed = c.env.Rand().Uint64(), 0, 0, 0
+	c.registry.Doubt(c.catchUp.nonce)
 }
 
-// reviewDoubt ends the registry's doubt once five intact peers have answered. They include an honest one of any five that signed something.
-// A new network has none. The operator's word is about rounds, and gives up only the accepted spends of the replicas that it names.
+// recovered reports whether doubtful data has made up, on the disk, for all that it may have lost. A member
+// may sign a little sooner: if it crashes before its data is marked intact, it only joins once more.
+func (c *Certifier) recovered() bool {
+	if c.cfg.Standing.Intact() || !c.seat.member() || c.seat.excused && !c.seat.voted {
+		return false
+	}
+	unstored := func(shard uint16) bool { return !slices.Contains(c.store.last.Doubted, shard) }
+	stored := c.store.last.Seat != nil && *c.store.last.Seat == c.seat.held && !slices.ContainsFunc(c.registry.Confined(), unstored)
+	return stored && c.registry.Recovered()
+}
+
+// briefs reports whether this certifier's answer to a peer that has drawn a number is a briefing.
+func (c *Certifier) briefs(peer roster.Node, number roster.Number) bool {
+	holder := c.env.Entry().Seats[peer.Index]
+	return c.seat.intact() && number != roster.Number{} && holder.Number == number
+}
+
+// takeBriefing counts an answer that has been merged, if it is a briefing and nothing of it was left out.
+func (c *Certifier) takeBriefing(from roster.Node, m *Knowledge, holdsMarks bool) {
+	holdsBallot := c.inheritBallot(from.Index, m)
+	holdsSuspension := c.registry.MergeSuspension(from.Index, m.Suspended)
+	if m.Briefs != c.seat.number || !c.seat.admitted() || !holdsBallot || !holdsMarks || !holdsSuspension {
+		return
+	}
+	c.seat.briefed.Add(from.Index)
+	c.catchUp.doubted = c.shardsThat(func(shard uint16) bool {
+		return slices.Contains(c.catchUp.doubted, shard) || slices.Contains(m.Doubted, shard)
+	})
+}
+
+// inheritBallot raises the promise and the lock to a peer's, and reports whether they are now at least as high.
+//
+// Only one honest peer may have either. A lock proves itself, and a promise can be outbid, so one peer's word is enough
+// for any promise that a present key opened in a term that elections could have led to. Any other takes three peers.
+func (c *Certifier) inheritBallot(seat int, m *Knowledge) (held bool) {
+	if epoch := c.voter.Epoch.Number; m.Epoch != epoch {
+		return m.Epoch < epoch // that epoch's last round is certified
+	}
+	if m.Open != nil && fence.Plausible(m.Open.Ballot.Term, c.settledTerm()) {
+		c.promise(m.Open)
+	}
+	c.catchUp.promises[seat] = m.Promise
+	if c.voter.Raise(fence.Vouched(c.catchUp.promises, ballot.Promise.Compare)) {
+		c.enterBallot(nil)
+	}
+	if m.Lock != nil && c.voter.Epoch.CheckEndorsement(m.Lock, c.env.Roster()) != nil { // its sequencer may have moved since
+		bare := *m.Lock
+		bare.Endorsement = nil
+		_ = c.raiseLock(&bare) // one that is not taken is not held
+	}
+	state := c.voter.State
+	return state.Promised().Compare(m.Promise) >= 0 && state.Rank().Compare(m.Lock.Rank()) >= 0 && state.Rank().Compare(m.Floor) >= 0
+}
+
+// reviewDoubt ends the registry's doubt once five peers have briefed the seat. A new network has none.
+// The operator's word is about rounds, and gives up only the accepted spends of the replicas that it names.
 func (c *Certifier) reviewDoubt() {
-	var waived []string
-	if c.cfg.Standing != nil {
-		waived = c.cfg.Standing.Waived()
-	}
+	waived, briefed := c.cfg.Standing.Waived(), c.seat.briefed.Quorum()
 	switch {
-	case len(c.registry.Confined()) > 0: // its peers may have become intact on the same word
-	case c.catchUp.intact.Quorum() && !c.intact() && len(c.catchUp.doubted) > 0:
+	case len(c.registry.Confined()) > 0 || !c.seat.member(): // its peers may have become intact on the same word
+	case briefed && len(c.catchUp.doubted) > 0:
 		c.registry.Confine(c.catchUp.doubted)
-	case c.catchUp.intact.Len() >= proof.Quorum || c.intact() || c.excused() && len(waived) == 0:
+	case briefed || c.seat.intact() || c.cfg.Standing.Excused() && len(waived) == 0:
 		c.registry.EndDoubt()
-	case c.excused():
+	case c.cfg.Standing.Excused():
 		c.registry.Confine(c.env.Roster().Shards())
 	}
 	c.registry.GoWithout(waived, c.Tally().Intact < IntactNeeded)
 }
 
-// knowsItsLock reports whether the certifier's lock is at least as high as any that its seat has voted for.
-func (c *Certifier) knowsItsLock() bool { return c.intact() || c.excused() || c.rejoining.done }
+// Awaited names the nodes that must be heard because this seat's data is doubtful, unless its operator gives them up.
+func (c *Certifier) Awaited() []string {
+	names := c.registry.Awaited()
+	if !c.registry.LacksPeers() || c.Tally().Merged < proof.Quorum || c.cfg.Standing.Excused() || !c.seat.wanted() {
+		return names
+	}
+	heard := c.catchUp.intact
+	if heard.Quorum() && c.env.Elapsed()-c.seat.since >= rejoinTime { // some of them do not do their part
+		heard = c.seat.briefed
+	}
+	for _, peer := range roster.Except(c.env.Roster().Certifiers(), c.env.Name) {
+		if !heard.Quorum() && !heard.Has(peer.Index) {
+			names = append(names, peer.Name)
+		}
+	}
+	return names
+}
 
-// restsOnTheWord reports whether it knows that only from its operator, who cannot see a last round that survives
-// only in the sequencer's record. A ballot finds that round, but a confirmation would deny it.
-func (c *Certifier) restsOnTheWord() bool {
-	return !c.intact() && !c.rejoining.done && len(c.cfg.Standing.Waived()) > 0
+// blocked explains a wait that no word ends.
+func (c *Certifier) blocked() string {
+	names := c.registry.Blocking()
+	switch {
+	case c.seat.newcomer && c.seat.holder().Vacant() && c.env.Elapsed()-c.seat.since >= rejoinTime:
+		return "this certifier is new to its seat, and signs nothing until five others on intact data have admitted it: start them"
+	case !c.catchUp.done || names == nil:
+		return ""
+	}
+	return "this certifier's data was restored or copied, so it waits for " + strings.Join(names, ", ") + ", which runs and may have " +
+		"the only copy of an accepted spend: let it start, and reach the other replicas. To give up such spends, stop it"
 }

@@ -46,7 +46,7 @@ func (c *Certifier) needsOperator() bool {
 		s, restarted := nodes.RestartOf(shard)
 		return restarted && c.honours(s)
 	})
-	return len(lost) > 0 && c.leftTheReplicas() && (c.paused() || c.lessee() == roster.OperatorName || nodes.NoQuorumWithout(lost, c.latestRound().Cut))
+	return len(lost) > 0 && (c.paused() || c.lessee() == roster.OperatorName || nodes.NoQuorumWithout(lost, c.latestRound().Cut))
 }
 
 // paused reports whether the seat has long seen no new round.

@@ -24,7 +24,7 @@ func (c *Certifier) seal() proof.Hash { return sealOf(c.env.Key, c.voter.Epoch, 
 func sealOf(key ed25519.PrivateKey, epoch ballot.Epoch, state ballot.State) (sum proof.Hash) {
 	mac := hmac.New(sha256.New, key.Seed())
 	mac.Write([]byte("keelstone/tip1"))
-	mac.Write(epoch.Committee.Append(epoch.StatusStatement(state.Promise, ballot.Rank{})))
+	mac.Write(epoch.Committee.Append(epoch.In(state.Generation).StatusStatement(state.Promise, ballot.Rank{})))
 	mac.Write(binary.BigEndian.AppendUint64(state.Tip.Hash[:], state.Tip.Round))
 	mac.Sum(sum[:0])
 	return sum

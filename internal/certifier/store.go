@@ -43,8 +43,9 @@ type saved struct {
 	Seal   proof.Hash   // of the tip
 
 	// Doubted lists the shards whose marks the seat may lack, though its operator has let it go on.
-	Doubted   []uint16                    `cbor:",omitempty"`
-	Instances [proof.CommitteeSize]uint64 `cbor:",omitzero"`
+	Doubted []uint16 `cbor:",omitempty"`
+	// Seat is nil in what the seventh release or an earlier one stored, which is of the first incarnation.
+	Seat *heldSeat `cbor:",omitempty"`
 }
 
 // store keeps a certifier's state durable, with one sync at a time. Changes
@@ -57,7 +58,7 @@ type store struct {
 	trust    *trust.Judge
 	// newEpoch has the handovers written first: the ballot file's epoch depends on them.
 	newEpoch bool
-	doubted  []uint16 // as the last sync of this run stored them
+	last     saved // what the last sync of this run stored
 
 	dirty, syncing, closed bool
 	syncingSince           time.Duration
@@ -98,7 +99,7 @@ func (s *store) save(state saved, newEpoch bool, start time.Duration) {
 	var err error
 	s.env.Go(func() { err = s.write(state, newEpoch) }, func() {
 		if err == nil {
-			s.doubted = state.Doubted
+			s.last = state
 		}
 		if err == nil && s.onSynced != nil {
 			s.onSynced(state.round())

@@ -19,11 +19,7 @@ const maxHeld = ballot.MaxAncestors + 1
 
 func (c *Certifier) reply(open *ballot.Open) ballot.Reply {
 	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli(), Honours: c.honoured(), Holds: c.holds()}
-	r.Unable, r.Unsure = c.unable(r.Holds), !c.knowsItsLock()
-	r.Keeps, r.Asking = c.keeps(), r.Unsure && len(c.cfg.Standing.Unheard()) > 0
-	if !c.rejoining.done {
-		r.Nonce = c.catchUp.nonce
-	}
+	r.Unable, r.Keeps = c.unable(r.Holds), c.keeps()
 	if next := c.env.Roster().Committee(); next != c.voter.Epoch.Committee && c.cfg.Approved(c.voter.Epoch.Number, next) {
 		r.Approves = next.Hash()
 	}
@@ -80,7 +76,7 @@ func (c *Certifier) onOpen(from roster.Node, m *ballot.Open) {
 	}
 	state := c.voter.State
 	c.sign(out, func(r ballot.Reply, s []proof.Signature) any {
-		return &ballot.Promised{Reply: r, Lock: state.Lock, Floor: state.Floor, CancelEdition: c.env.Roster().CancelEdition(), Signature: s[0]}
+		return &ballot.Promised{Reply: r, Lock: state.Lock, Floor: state.Floor, Signature: s[0]}
 	})
 }
 
@@ -216,9 +212,6 @@ func (c *Certifier) lockVote(m *ballot.Commit) error {
 		return err
 	}
 	c.sign(out, func(r ballot.Reply, s []proof.Signature) any {
-		if c.env.Roster().Reaches(m.Prepared.CancelEdition()) { // it may also have forgotten that a split is called off
-			c.rejoining.noteLock(m.Prepared.Rank()) // only now is the lock on the disk
-		}
 		return &ballot.LockVote{Reply: r, Round: m.Prepared.Block.Header.Round, Signature: s[0]}
 	})
 	c.settle(m.Prepared.Block)
@@ -230,12 +223,7 @@ func (c *Certifier) commitVote(m *ballot.Commit, kept uint64) error {
 	if err != nil {
 		return err
 	}
-	if m.Nonce == c.catchUp.nonce {
-		c.rejoining.noteRecord(m.Prepared.Rank())
-	}
-	if m.Open.Owner != roster.OperatorName {
-		c.committedAt = c.env.Elapsed()
-	}
+	c.seat.voted = c.seat.voted || c.voter.State.Rank().Compare(m.Prepared.Rank()) >= 0
 	vote := &ballot.CommitVote{Reply: c.reply(c.open), Round: m.Prepared.Block.Header.Round, Signatures: c.signatures(statements), Kept: kept}
 	c.env.Send(c.open.Owner, vote)
 	return nil

@@ -23,16 +23,14 @@ const (
 
 // attempt is everything that lives and dies with one ballot.
 type attempt struct {
-	open    ballot.Open
-	opened  time.Duration
-	canvass *ballot.Canvass // nil once the base is chosen
-	unsure  ballot.Seats    // so their statuses said
-	asking  ballot.Seats    // see ballot.Reply
-	rumour  uint64          // a higher term that only a few seats or holders are known to have promised
+	open ballot.Open
+	// agenda is the ballot that the shards are told of. It is an earlier one, if only the generation has changed since.
+	agenda      proof.Ballot
+	interrupted *attempt // by a new generation, until this one has its base
+	opened      time.Duration
+	canvass     *ballot.Canvass // nil once the base is chosen
+	rumour      uint64          // a higher term that only a few seats or holders are known to have promised
 	recording
-
-	editions  [proof.CommitteeSize]roster.Edition // see ballot.Promised
-	inherited roster.Edition                      // the roster that a split needs
 
 	base      *ballot.Prepared // the highest prepared, first from a lower ballot and then from this one
 	statuses  []ballot.Status  // justify a base from a lower ballot
@@ -51,7 +49,6 @@ type attempt struct {
 	approve [proof.CommitteeSize]proof.Hash
 	kept    [proof.CommitteeSize]uint64 // see ballot.CommitVote
 	keeps   [proof.CommitteeSize]uint64 // see ballot.Reply
-	nonces  [proof.CommitteeSize]uint64 // the same
 	honours [proof.CommitteeSize][]roster.Restart
 	holds   [proof.CommitteeSize][]fence.Hold
 	unable  [proof.CommitteeSize][]uint16
@@ -79,33 +76,42 @@ func (s *Sequencer) persist(wanted func() bool, send func()) {
 
 // open starts the next ballot, unless the sequencer has stopped.
 func (s *Sequencer) open() {
+	s.due = true
+	s.openAfter(nil)
+}
+
+// openAfter is open, in place of an attempt that has not failed.
+func (s *Sequencer) openAfter(interrupted *attempt) {
 	if s.stopped {
 		return
 	}
 	s.ballot.Attempt++
 	s.catchUp(s.host)
+	epoch := s.epoch.In(s.env.Entry().Generation())
 	a := &attempt{
-		open:    ballot.SignOpen(s.epoch, s.ballot, s.env.Name, s.env.Key),
-		opened:  s.env.Elapsed(),
-		canvass: ballot.NewCanvass(s.epoch, s.ballot),
-		offers:  offers{},
-		halves:  map[uint16]halves{},
+		agenda:      s.ballot,
+		interrupted: interrupted,
+		open:        ballot.SignOpen(epoch, s.ballot, s.env.Name, s.env.Key),
+		opened:      s.env.Elapsed(),
+		canvass:     ballot.NewCanvass(epoch, s.ballot),
+		offers:      offers{},
+		halves:      map[uint16]halves{},
 	}
 	a.recording = s.newRecording()
-	s.attempt, s.due, s.awaited = a, true, awaited{}
+	s.attempt = a
 	s.persist(func() bool { return a.canvass != nil }, func() {
 		if s.latest.Next != nil {
 			// A certifier that missed the handover cannot answer in the new epoch.
 			s.sendExcept(a.canvass.Answered, &wire.Certified{Round: s.latest})
 		}
-		s.sendExcept(a.canvass.Answered&^a.asking, &a.open)
+		s.sendExcept(a.canvass.Answered, &a.open)
 		s.chooseBase() // the host may have fetched the rounds that it lacked
 	})
 	s.after(s.timeout(), func() {
 		switch {
 		case a.canvass == nil:
 		case a.canvass.Answered.Quorum() && a.unread:
-			s.env.Log.Error("too few candidates show the sequencer's record: see no_record in the runbook", "silent", s.awaited.silent)
+			s.env.Log.Error("too few candidates show the sequencer's record: see no_record in the runbook", "silent", s.Awaited())
 			s.fail("no_record")
 		case a.canvass.Answered.Quorum():
 			s.env.Log.Error("the certifiers' locks do not continue this replica's history: see no_base in the runbook",
@@ -128,12 +134,9 @@ func (s *Sequencer) onReply(from roster.Node, r ballot.Reply, handle func()) {
 	}
 	const farFuture = 1 << 60 // so that no lie can overflow
 	a.heard.Add(from.Index)
-	if a.asking &^= 1 << from.Index; r.Asking {
-		a.asking.Add(from.Index)
-	}
 	a.clocks[from.Index] = min(max(r.Clock, 0), farFuture) - s.env.Elapsed().Milliseconds()
 	a.approve[from.Index], a.honours[from.Index] = r.Approves, r.Honours
-	a.keeps[from.Index], a.nonces[from.Index] = r.Keeps, r.Nonce
+	a.keeps[from.Index] = r.Keeps
 	a.holds[from.Index] = r.Holds[:min(len(r.Holds), roster.MaxShards*fence.MaxDues)]
 	a.unable[from.Index] = r.Unable[:min(len(r.Unable), roster.MaxShards)]
 	handle()
@@ -168,10 +171,6 @@ func (s *Sequencer) onPromised(from roster.Node, m *ballot.Promised) {
 		s.badReply(from, err)
 		return
 	}
-	a.editions[from.Index] = m.CancelEdition
-	if m.Unsure {
-		a.unsure.Add(from.Index)
-	}
 	if comparePrepared(m.Lock, a.guide.Prepared) > 0 && s.epoch.CheckEndorsement(m.Lock, s.env.Roster()) == nil {
 		a.follow(Record{Prepared: m.Lock})
 	}
@@ -199,20 +198,15 @@ func (s *Sequencer) chooseBase() {
 		base, statuses, ok = a.canvass.Choose(ballot.AsBase(s.latest), s.latest.Header)
 	}
 	ok = ok && (s.candidate == nil || base.Block.Header.Round >= s.candidate.host.HeardOf())
-	if a.unread = ok && !s.hasRead(base); !ok || a.unread {
+	if a.unread = ok && !s.hasRead(); !ok || a.unread {
 		return
 	}
-	if s.readIsStale() {
-		s.open()
-		return
-	}
-	s.inheritEdition()
 	s.establish()
 	s.observe("open", a.opened)
-	a.sureBase = (a.canvass.Backers(base) &^ a.unsure).Quorum()
 	a.canvass, a.base, a.statuses = nil, base, statuses
 	s.remember(base)
 	s.resume(base)
+	s.carryOn(a)
 	s.closeIfDue()
 	s.after(resendEvery, func() { s.persist(func() bool { return true }, s.sendAgendas) })
 }

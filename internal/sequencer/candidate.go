@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -48,9 +47,6 @@ type Candidate struct {
 	cfg    Config
 	holder holder
 
-	knownTo knownTo
-	newKey  ed25519.PublicKey // its own, if it has taken another's name or may have joined its shard, and may have yet to wait
-
 	sequencer *Sequencer // nil unless it runs one
 	defeats   int        // how often in a row it has stood in vain
 	restUntil [complaints]time.Duration
@@ -74,11 +70,8 @@ type vacancy struct {
 // NewCandidate returns one that waits to be asked.
 func NewCandidate(env loop.Env, host Host, cfg Config) *Candidate {
 	c := &Candidate{env: env, host: host, cfg: cfg, lastAt: env.Elapsed()}
-	c.holder = holder{env: env, process: Process{Life: env.Rand().Uint64() | 1}, settled: func() uint64 { return host.Latest().Certificate.Term }}
-	if self, _ := env.Roster().Node(env.Name); len(self.FormerKeys) > 0 || self.Index >= firstToJoin {
-		c.newKey = self.Key
-	}
-	if c.newKey != nil || slices.Contains(c.all(), env.Name) {
+	c.holder = holder{env: env, settled: func() uint64 { return host.Latest().Certificate.Term }}
+	if slices.Contains(c.all(), env.Name) {
 		c.holder.whenLoaded(func() {}) // so that the file is there before the disk can fill
 	}
 	return c
@@ -92,9 +85,8 @@ func (c *Candidate) all() []string {
 	return c.names
 }
 
-// born reports whether the replica's shard is known to exist. Until its split is certified, it must help to make
-// no quorum about a certifier's move: that quorum could leave out every shard that a seat from before the split asks.
-// Nor does it sequence, since a split can be called off, and nobody could then check what it had endorsed.
+// born reports whether the replica's shard is known to exist. Until its split is certified it does not sequence,
+// since a split can be called off, and nobody could then check what it had endorsed.
 func (c *Candidate) born() bool {
 	self, _ := c.env.Roster().Node(c.env.Name)
 	_, split := c.env.Roster().Origin(self.Shard)
@@ -117,13 +109,7 @@ func (c *Candidate) Leave() {
 
 // Handle takes a message, and reports whether it was only for the candidate.
 func (c *Candidate) Handle(from roster.Node, m any) bool {
-	c.knownTo.note(from, m, c.env.Elapsed())
-	c.reviewWait()
 	switch m := m.(type) {
-	case *wire.InstancesRequest:
-		if c.born() {
-			c.env.Send(from.Name, m.Answer(c.env.Roster(), c.holder.process.Sure && !c.host.Outdated()))
-		}
 	case *ballot.Vacant:
 		c.onVacant(from.Index, m)
 	case *Read:
@@ -224,11 +210,11 @@ func (c *Candidate) maySequence(name string) bool {
 }
 
 func (c *Candidate) onRead(from string, m *Read) {
-	if !c.maySequence(from) || !c.MayHold() || !c.holder.promise(from, m.Bid) {
+	if !c.maySequence(from) || !c.holder.promise(from, m.Bid) {
 		return
 	}
 	c.heardFrom(from)
-	found := &Found{Bid: m.Bid, Process: c.holder.process, Record: c.holder.Record}
+	found := &Found{Bid: m.Bid, Record: c.holder.Record}
 	if latest := c.host.Latest(); !latest.Thin() {
 		known := progress{network: c.env.Network}
 		if known.catchUp(c.host); latest.Header.Round > m.Round {
@@ -262,17 +248,14 @@ func (c *Candidate) onWrite(from string, m *Write) {
 	}
 	// A seat may have promised this replica's own ballot and then lost its data. No holder has heard of that ballot yet.
 	outbidding := c.sequencer != nil && c.sequencer.ballot.Compare(m.Ballot) > 0
-	if m.Record.Prepared == nil || outbidding || !c.maySequence(from) || !c.MayHold() || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {
+	if m.Record.Prepared == nil || outbidding || !c.maySequence(from) || !c.holder.promise(from, m.Bid) || !c.holder.keep(m.Record) {
 		return
 	}
 	c.last, c.lastAt = from, c.env.Elapsed()
 	c.quickest = m.Quickest
-	if m.Vouches == c.holder.process.Life {
-		c.holder.process.Sure = true
-	}
 	c.holder.whenSynced(func() {
 		delay, _ := c.host.Delay()
 		usual, _ := c.host.UsualDelay()
-		c.env.Send(from, &Written{Bid: m.Bid, Process: c.holder.process, Serial: m.Record.Serial, Fit: c.fit() && !c.host.Outdated(), Delay: delay, UsualDelay: usual})
+		c.env.Send(from, &Written{Bid: m.Bid, Serial: m.Record.Serial, Fit: c.fit() && !c.host.Outdated(), Delay: delay, UsualDelay: usual})
 	})
 }

@@ -110,7 +110,7 @@ func (s *Sequencer) sendAgendas() {
 	for i, span := range cut {
 		certified, _ := s.latest.Cut.Of(span.Shard)
 		m := &wire.Agenda{
-			Ballot: a.open.Ballot, Certified: s.latest.Header.Round, Cuts: []proof.Position{certified.Position},
+			Ballot: a.agenda, Certified: s.latest.Header.Round, Cuts: []proof.Position{certified.Position},
 			Closed: a.gather != nil, Patience: s.patience(), ClosesIn: closesAt - s.env.Elapsed(),
 		}
 		for _, r := range a.sealed {
@@ -222,7 +222,7 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 // allowed reports whether the voters would take an offer's cut in a header of this date.
 // An offer was checked when it came, but the date can fall, and a restart comes as none.
 func (s *Sequencer) allowed(shard uint16, o *wire.Offer, date int64) bool {
-	return attest.OfferedMove(shard, o).Check(s.env.Roster(), date) == nil && (o.Split == nil || s.maySplit())
+	return attest.OfferedMove(shard, o).Check(s.env.Roster(), date) == nil
 }
 
 // splitsInto reports whether an offer would make a shard that a cut has already.

@@ -66,9 +66,10 @@ func (s *Sequencer) wait(g *gather, round uint64, cut proof.Cut) {
 
 // onWaited takes the offers that a certifier passes on. No signature covers an offer's ballot, which its shard may not know.
 func (s *Sequencer) onWaited(from roster.Node, m *ballot.Waited) {
+	agenda := s.attempt.agenda
 	s.sealIfDone()
 	for _, o := range m.Offers[:min(len(m.Offers), roster.MaxShards)] {
-		o.Offer.Ballot = m.Ballot
+		o.Offer.Ballot = agenda
 		s.onOffer(from, o.Shard, &o.Offer)
 	}
 }

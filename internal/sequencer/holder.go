@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"time"
@@ -27,8 +26,6 @@ const (
 type held struct {
 	Promise Bid
 	Record  Record
-	// Waited is the last key that was found to be free to hold: see Candidate.MayHold. A move may bring the file along.
-	Waited ed25519.PublicKey `cbor:",omitempty"`
 }
 
 // holder keeps one copy of the sequencers' record: it is an acceptor, as in Paxos. A disk that is full or
@@ -37,8 +34,7 @@ type holder struct {
 	env     loop.Env
 	settled func() uint64 // the term of the newest certified round
 	held
-	process Process
-	loaded  bool
+	loaded bool
 
 	cell        *disk.Cell // which only the job touches; nil until it is open, and after a failure
 	dirty, busy bool
@@ -61,13 +57,6 @@ func (h *holder) whenLoaded(f func()) {
 	} else {
 		h.whenSynced(f)
 	}
-}
-
-func (h *holder) noteWaited(key ed25519.PublicKey) {
-	h.whenLoaded(func() {
-		h.Waited, h.dirty = key, true
-		h.whenSynced(func() {})
-	})
 }
 
 // promise reports whether the holder has now promised a bid. If not, it tells the bidder what it must outbid.

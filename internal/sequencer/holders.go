@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"maps"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -9,30 +8,22 @@ import (
 	"keelstone.example/keelstone/internal/consensus/fence"
 )
 
-// Two liars and a seat that has lost its data can be three of the five that locked a round. So the sequencer
-// also keeps its newest prepare certificate on the replicas of the first shards, the holders.
+// The sequencer also keeps its newest prepare certificate on the replicas of the first shards, the holders. Within the
+// fault model the seats' locks are enough. The record guards against a third fault that nothing shows, such as a seat on a snapshot.
 //
 //   - A ballot builds on nothing lower than the highest record that a quorum of them shows.
 //   - No commit vote is asked for until a quorum has synced the round's record.
-//
-// Holders can lose their data too: quorums.go says whose answers are enough.
 
 // recording is one ballot's dealings with the holders.
 type recording struct {
 	bid      Bid
 	refusing map[string]bool // the holders that have promised another
-	// synced has the holders whose answers count, and syncedSure the answers that they gave as Sure, or as good as: see keptEveryPromise.
-	synced, syncedSure serials
+	synced   serials
 
-	knew    *ballot.Prepared   // the highest that the sequencer or its own holder had, when the ballot opened
-	met     map[string]Process // the holders' lives that it knew then
-	steady  map[string]bool    // the holders that were read in those lives, or are sure
-	guide   Record             // the highest record or lock that names its holders
-	readLog bool               // the leader of shard 0 has shown what an earlier release logged
+	guide   Record // the highest record or lock that names its holders
+	readLog bool   // the leader of shard 0 has shown what an earlier release logged
 	reading bool
 	unread  bool // the ballot would have a base, if more holders had answered
-
-	sureBase bool // five sure seats backed its base
 
 	holders   ballot.Holders   // for the next record
 	newest    *ballot.Prepared // the highest that the ballot has endorsed
@@ -58,22 +49,47 @@ type unwritten struct {
 }
 
 func (s *Sequencer) newRecording() recording {
-	r := recording{
-		bid: Bid{s.ballot, s.nonce}, holders: ballot.Holders{s.wantedHolders()}, knew: s.best, met: maps.Clone(s.met),
-		refusing: map[string]bool{}, steady: map[string]bool{}, synced: serials{}, syncedSure: serials{},
-	}
-	if c := s.candidate; c != nil && comparePrepared(c.holder.Record.Prepared, r.knew) > 0 {
-		r.knew = c.holder.Record.Prepared
-	}
-	return r
+	return recording{bid: Bid{s.ballot, s.nonce}, holders: ballot.Holders{s.wantedHolders()}, refusing: map[string]bool{}, synced: serials{}}
 }
 
-func (s *Sequencer) noteSynced(name string, p Process, serial uint64) {
+func (s serials) note(name string, serial uint64) { s[name] = max(s[name], serial) }
+
+// reaches reports whether has holds of a quorum of each set, or of all that are not gone. The
+// operator may have no quorum left, so it needs only enough that the other survivors are none.
+func (s *Sequencer) reaches(holders ballot.Holders, has func(name string) bool) bool {
+	missed := func(name string) bool { return !has(name) && !s.gone(name) }
+	return !slices.ContainsFunc(holders, func(set ballot.HolderSet) bool {
+		if s.operator != nil {
+			return set.Quorum(missed)
+		}
+		return !set.Quorum(has) && slices.ContainsFunc(set.Names(), missed)
+	})
+}
+
+// gone reports whether a holder cannot be asked: the operator has given up its shard, or the roster
+// lacks its name. A replica that lies could make up any number of those.
+func (s *Sequencer) gone(name string) bool {
+	n, _ := s.env.Roster().Node(name)
+	return n.Role != roster.Aggregator || s.operator != nil && s.operator.Lost(n.Shard)
+}
+
+// hasRead reports whether enough holders have been heard for the ballot to choose its base.
+func (s *Sequencer) hasRead() bool {
+	return s.reaches(s.attempt.holders, s.attempt.synced.upTo(0)) && !s.lacksLog()
+}
+
+// Awaited names the holders whose silence holds the ballot up, if it has five seats.
+func (s *Sequencer) Awaited() []string {
 	a := s.attempt
-	s.met[name], a.synced[name] = p, max(a.synced[name], serial)
-	if p.Sure || a.keptEveryPromise(name, p) {
-		a.syncedSure[name] = max(a.syncedSure[name], serial)
+	if a == nil || len(a.unwritten) == 0 && !a.unread {
+		return nil
 	}
+	return slices.DeleteFunc(s.everyone(a.holders), a.synced.upTo(a.serial))
+}
+
+// endorse returns the Commit of p, which names the present holders.
+func (s *Sequencer) endorse(p *ballot.Prepared) *ballot.Commit {
+	return ballot.SignCommit(s.epoch, s.attempt.open, *p, s.env.Key, s.attempt.holders...)
 }
 
 // spare is how many more of some replicas there are, of which has holds, than their majority.
@@ -139,8 +155,7 @@ func (s *Sequencer) onFound(from roster.Node, m *Found) {
 		a.readLog = true
 	}
 	if s.take(from, m.Record) {
-		s.noteSynced(from.Name, m.Process, 0)
-		a.steady[from.Name] = m.Sure || m.Life == a.met[from.Name].Life
+		a.synced.note(from.Name, 0)
 		a.follow(m.Record)
 	}
 	s.chooseBase()
@@ -185,8 +200,8 @@ func (s *Sequencer) mayMoveTo(wanted ballot.HolderSet) bool {
 	})
 }
 
-// record writes the newest prepare certificate for as long as wanted, and calls then once a quorum of its holders has it. It returns its serial.
-func (s *Sequencer) record(wanted func() bool, then func()) uint64 {
+// record writes the newest prepare certificate for as long as wanted, and calls then once a quorum of its holders has it.
+func (s *Sequencer) record(wanted func() bool, then func()) {
 	a := s.attempt
 	if s.operator != nil {
 		s.after(0, s.reviewRecords) // it may have no holder to wait for
@@ -199,15 +214,14 @@ func (s *Sequencer) record(wanted func() bool, then func()) uint64 {
 	s.persist(func() bool { return a.serial == serial && (wanted() || awaitsNewcomers()) }, func() {
 		for _, name := range s.everyone(p.Holders()) {
 			if a.synced[name] < serial {
-				s.env.Send(name, s.writeFor(name, record))
+				s.env.Send(name, s.writeOf(record))
 			}
 		}
 	})
-	return serial
 }
 
-func (s *Sequencer) writeFor(holder string, r Record) *Write {
-	m := &Write{Bid: s.attempt.bid, Record: r, Vouches: s.vouched[holder].Life}
+func (s *Sequencer) writeOf(r Record) *Write {
+	m := &Write{Bid: s.attempt.bid, Record: r}
 	if quickest := s.quickestRival().usual; s.candidate != nil && s.candidate.lagsBehind(quickest) {
 		m.Quickest = quickest
 	}
@@ -220,7 +234,7 @@ func (s *Sequencer) onWritten(from roster.Node, m *Written) {
 		return
 	}
 	s.lease.noteRival(from.Name, m, s.env.Elapsed())
-	s.noteSynced(from.Name, m.Process, m.Serial)
+	a.synced.note(from.Name, m.Serial)
 	s.reviewRecords()
 }
 
@@ -235,9 +249,6 @@ func (s *Sequencer) reviewRecords() {
 			a.holders = a.holders[len(a.holders)-1:]
 		}
 		done.then()
-	}
-	for i := 0; s.attempt == a && i < len(a.sealed); i++ {
-		s.askForCommitVotes(a.sealed[i])
 	}
 	if moves && s.attempt == a && a.base != nil && a.newest != nil {
 		s.moveRecord()

@@ -87,14 +87,13 @@ func (s *Sequencer) renew() {
 		return
 	}
 	s.env.After(ballot.RenewEvery, s.renew)
+	s.followGeneration()
 	unreached, reachesHolders := s.probe()
 	m := &ballot.Renew{Unreached: unreached, Isolated: s.isolated(), Unheard: (1<<proof.CommitteeSize - 1) &^ s.lease.heard(s.env.Elapsed())}
 	if why := s.unfitness(reachesHolders); why != "" {
 		s.yield(why)
 	}
-	if m.Yields = s.env.Elapsed() < s.lease.yieldUntil; s.awaited.unsure != 0 {
-		m.Awaited = s.awaited.silent
-	}
+	m.Yields = s.env.Elapsed() < s.lease.yieldUntil
 	s.sendExcept(0, m)
 	s.candidate.measure()
 }

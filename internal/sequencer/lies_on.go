@@ -29,14 +29,14 @@ func (l *lies) proposing(s *Sequencer, r *sealedRound) {
 	}
 	a, parent := s.attempt, r.parent
 	*l = lies{attempt: a, rival: ballot.Prepared{
-		Ballot: a.open.Ballot, Block: parent.Child(r.block.Header.Time, parent.Cut, parent.Roots, parent.Header.Leaves, nil),
+		Ballot: a.open.Ballot, Generation: a.open.Generation, Block: parent.Child(r.block.Header.Time, parent.Cut, parent.Roots, parent.Header.Leaves, nil),
 	}}
 	for _, ancestor := range a.sealed {
 		if ancestor.round() < r.round() {
 			l.rival.Ancestors = append(l.rival.Ancestors, ancestor.block)
 		}
 	}
-	l.prepareVotes = ballot.NewTally(s.epoch, s.epoch.PrepareStatement(a.open.Ballot, l.rival.Block.Header))
+	l.prepareVotes = ballot.NewTally(s.epoch, s.voting().PrepareStatement(a.open.Ballot, l.rival.Block.Header))
 	const evenSeats = 0b1010101
 	s.sendExcept(evenSeats, s.prepareMessage(r))
 	s.sendExcept(0, s.prepareMessage(&sealedRound{parent: parent, block: l.rival.Block}))
@@ -51,7 +51,7 @@ func (l *lies) overhear(s *Sequencer, from roster.Node, m any) {
 		_ = l.prepareVotes.Add(from.Index, []proof.Signature{m.Signature}) // votes for the true header fail here
 		if l.prepareVotes.Voted.Quorum() && l.lockVotes == nil {
 			l.rival.Votes = l.prepareVotes.Votes(0)
-			l.lockVotes = ballot.NewTally(s.epoch, s.epoch.LockStatement(l.rival.Ballot, l.rival.Block.Header))
+			l.lockVotes = ballot.NewTally(s.epoch, s.voting().LockStatement(l.rival.Ballot, l.rival.Block.Header))
 			s.sendExcept(0, ballot.SignCommit(s.epoch, l.attempt.open, l.rival, s.env.Key))
 		}
 	case *ballot.LockVote:

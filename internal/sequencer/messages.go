@@ -23,14 +23,6 @@ type Bid struct {
 	Nonce uint64
 }
 
-// Process is what a holder says of its present process.
-type Process struct {
-	// Life differs at each start.
-	Life uint64 `cbor:",omitempty"`
-	// Sure says that a Write has vouched for it, so it has all that it may have forgotten before.
-	Sure bool `cbor:",omitempty"`
-}
-
 // Read asks a holder for its record, and to take none of a lower ballot from now on. The answer is Found or Outbid.
 type Read struct {
 	Bid
@@ -42,7 +34,6 @@ type Read struct {
 // Found answers a Read, once the promise is synced.
 type Found struct {
 	Bid
-	Process
 	Record Record
 	Later  []chain.Round `cbor:",omitempty"` // the holder's last few rounds, if the asker lacks any
 	Logged *Record       `cbor:",omitempty"`
@@ -52,8 +43,6 @@ type Found struct {
 type Write struct {
 	Bid
 	Record Record
-	// Vouches repeats the holder's Life, if the sequencer had it before it recorded a round that it then certified.
-	Vouches uint64 `cbor:",omitempty"`
 	// Quickest is the least usual delay of the other candidates, if the sender is likely to yield for lagging behind that.
 	// Otherwise it is zero: when a sequencer fails, a successor that comes soon is worth more than a quick one.
 	Quickest time.Duration
@@ -62,7 +51,6 @@ type Write struct {
 // Written answers a Write, once that record or a later one is synced.
 type Written struct {
 	Bid
-	Process
 	Serial uint64
 	// Fit says that the holder could take over, and the rest how slow it would be: see Host.
 	Fit               bool

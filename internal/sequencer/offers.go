@@ -71,7 +71,7 @@ func (all offers) forget(round uint64) {
 // onOffer takes a shard's offer, from one of its replicas or from a certifier.
 func (s *Sequencer) onOffer(from roster.Node, shard uint16, o *wire.Offer) {
 	a := s.attempt
-	if a == nil || a.base == nil || o.Ballot != a.open.Ballot {
+	if a == nil || a.base == nil || o.Ballot != a.agenda {
 		return
 	}
 	open := s.top().Header.Round + 1

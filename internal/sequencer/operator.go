@@ -10,7 +10,7 @@ import (
 )
 
 // Operator is the host of a recovery's sequencer, which runs when the lost shards seem to leave the holders no quorum.
-// Safety does not rest on that verdict: it keeps the record with those that are left, by the rules in quorums.go.
+// Safety does not rest on that verdict: it keeps the record with those that are left.
 type Operator interface {
 	History
 	// Consider is shown a round that a holder has, and that nobody has verified.
@@ -33,21 +33,10 @@ const maxOperatorTimeout = time.Minute
 
 // allowOperatorLonger doubles the timeout of an operator's sequencer. Its messages go one call at a
 // time, perhaps from far away, and unlike a candidate's it has no nearer node to yield to.
-// If all have answered, it waits for a seat's word, and only the next ballot can hear that.
 func (s *Sequencer) allowOperatorLonger() {
-	allAnswered := s.awaited.unsure != 0 && slices.Equal(s.awaited.silent, seatNames(s.awaited.unsure))
-	if s.operator != nil && !allAnswered {
+	if s.operator != nil {
 		s.cfg.Timeout = min(2*s.cfg.Timeout, maxOperatorTimeout)
 	}
-}
-
-// Awaited says what holds the ballot up, if it has five seats. Silent are the nodes whose answers might do.
-// If some seats are unsure, so would their operators' word.
-func (s *Sequencer) Awaited() (silent, unsure []string) {
-	if a := s.attempt; a != nil && len(a.unwritten) > 0 {
-		return slices.DeleteFunc(s.everyone(a.holders), a.synced.upTo(a.serial)), nil
-	}
-	return s.awaited.silent, seatNames(s.awaited.unsure)
 }
 
 // cannotRebuild reports whether a lock or a record holds an uncertified round whose leaves are lost.

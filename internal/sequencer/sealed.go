@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -31,23 +30,14 @@ type sealedRound struct {
 	prepareVotes *ballot.Tally
 	prepared     *ballot.Prepared
 	commit       *ballot.Commit
-	serial       uint64                      // of the first record that covers it
-	nonces       [proof.CommitteeSize]uint64 // the seats', as they were before that was sent
-	met          map[string]Process          // and the holders' lives
-	recorded     bool                        // a quorum of the holders has the record
+	recorded     bool // a quorum of the holders has the record
 	lockVotes    *ballot.Tally
-	sureLocks    ballot.Seats
 	commitVotes  *ballot.Tally // nil until five have locked it, and it is recorded
 	lockedAt     time.Duration
 	quorumAt     time.Duration // when its fifth commit vote came, or zero
 }
 
 func (r *sealedRound) round() uint64 { return r.block.Header.Round }
-
-// startedLate reports whether a seat is unsure, and may have lost its data after the holders answered. Their answers then say nothing of what it forgot.
-func (r *sealedRound) startedLate(seat int, reply ballot.Reply) bool {
-	return reply.Unsure && reply.Nonce != r.nonces[seat]
-}
 
 func (s *Sequencer) findSealed(round uint64) *sealedRound {
 	for _, r := range s.attempt.sealed {
@@ -107,8 +97,9 @@ func (s *Sequencer) propose(r *sealedRound) {
 		return
 	}
 	r.since, r.proposedAt = s.env.Elapsed(), s.env.Elapsed()
-	r.prepareVotes = ballot.NewTally(s.epoch, s.epoch.PrepareStatement(a.open.Ballot, r.block.Header))
+	r.prepareVotes = ballot.NewTally(s.epoch, s.voting().PrepareStatement(a.open.Ballot, r.block.Header))
 	s.lies.proposing(s, r)
+	s.watchGeneration(r)
 	s.persist(func() bool { return a.base.Rank().Compare(ballot.Rank{Ballot: a.open.Ballot, Round: r.round()}) < 0 }, func() {
 		s.sendExcept(r.prepareVotes.Voted, s.prepareMessage(r))
 	})
@@ -140,7 +131,7 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 		return
 	}
 	s.endPhase(r, "prepare")
-	r.prepared = &ballot.Prepared{Ballot: a.open.Ballot, Votes: r.prepareVotes.Votes(0), Block: r.block, Next: r.next}
+	r.prepared = &ballot.Prepared{Ballot: a.open.Ballot, Generation: a.open.Generation, Votes: r.prepareVotes.Votes(0), Block: r.block, Next: r.next}
 	for _, ancestor := range a.sealed[:slices.Index(a.sealed, r)] {
 		r.prepared.Ancestors = append(r.prepared.Ancestors, ancestor.block)
 	}
@@ -150,11 +141,9 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 	r.commit = s.endorse(r.prepared)
 	if s.best == r.prepared { // or else a descendant got its votes first, and is recorded again in its place
 		a.newest = &r.commit.Prepared
-		r.nonces = a.nonces // a seat that has lost its lock on a descendant must not take this round for the newest
 	}
 	began := s.env.Elapsed()
-	r.met = maps.Clone(s.met)
-	r.serial = s.record(func() bool { return s.findSealed(a.newest.Block.Header.Round) != nil }, func() {
+	s.record(func() bool { return s.findSealed(a.newest.Block.Header.Round) != nil }, func() {
 		s.observe("mark", began)
 		fault.Point("sequencer.kill.marked")
 		r.recorded = true
@@ -169,7 +158,7 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 
 func (s *Sequencer) commit(r *sealedRound) {
 	r.since = s.env.Elapsed()
-	r.lockVotes = ballot.NewTally(s.epoch, s.epoch.LockStatement(s.attempt.open.Ballot, r.block.Header))
+	r.lockVotes = ballot.NewTally(s.epoch, s.voting().LockStatement(s.attempt.open.Ballot, r.block.Header))
 	s.persist(func() bool { return s.findSealed(r.round()) == r }, func() { s.sendCommit(r) })
 	fault.Point("sequencer.kill.committing")
 }
@@ -178,15 +167,12 @@ func (s *Sequencer) commit(r *sealedRound) {
 func (s *Sequencer) sendCommit(r *sealedRound) {
 	request, done := *r.commit, r.lockVotes.Voted
 	if r.commitVotes != nil {
-		request.Prepared, request.Locked = r.prepared.Headers(), r.lockVotes.Votes(0)[:proof.Quorum]
+		request.Prepared, request.Locked = r.prepared.Headers(), r.lockVotes.Votes(0)
 		done = r.commitVotes.Voted & s.keepers()
 	}
 	for _, n := range s.env.Roster().Certifiers() {
 		m := request
 		m.Certified = above(s.recent, s.attempt.keeps[n.Index])
-		if r.commitVotes != nil {
-			m.Nonce = r.nonces[n.Index]
-		}
 		if !done.Has(n.Index) {
 			s.env.Send(n.Name, &m)
 		}
@@ -203,15 +189,12 @@ func above(rounds []chain.Round, number uint64) []chain.Round {
 
 func (s *Sequencer) onLockVote(from roster.Node, m *ballot.LockVote) {
 	r := s.findSealed(m.Round)
-	if r == nil || r.lockVotes == nil || r.commitVotes != nil || r.sureLocks.Quorum() || r.lockVotes.Voted.Has(from.Index) || r.startedLate(from.Index, m.Reply) {
+	if r == nil || r.lockVotes == nil {
 		return
 	}
-	if err := r.lockVotes.AddSpare(from.Index, []proof.Signature{m.Signature}); err != nil {
+	if err := r.lockVotes.Add(from.Index, []proof.Signature{m.Signature}); err != nil {
 		s.badReply(from, err)
 		return
-	}
-	if !m.Unsure {
-		r.sureLocks.Add(from.Index)
 	}
 	s.askForCommitVotes(r)
 }
@@ -219,9 +202,6 @@ func (s *Sequencer) onLockVote(from roster.Node, m *ballot.LockVote) {
 // askForCommitVotes does so once five have locked a round, and its record is on enough holders.
 func (s *Sequencer) askForCommitVotes(r *sealedRound) {
 	if !r.recorded || r.lockVotes == nil || !r.lockVotes.Voted.Quorum() || r.commitVotes != nil {
-		return
-	}
-	if !s.enough(r.lockVotes.Voted, r.sureLocks, r.commit.Prepared.Holders(), r.serial) {
 		return
 	}
 	r.lockedAt = s.env.Elapsed()
@@ -246,9 +226,6 @@ func (s *Sequencer) onCommitVote(from roster.Node, m *ballot.CommitVote) {
 	if r == nil || r.commitVotes == nil {
 		return
 	}
-	if r.startedLate(from.Index, m.Reply) || m.Unsure && !s.makesUpForUnsure(r.commit.Prepared.Holders(), r.serial) {
-		return
-	}
 	a.kept[from.Index] = max(a.kept[from.Index], m.Kept)
 	if err := r.commitVotes.AddSpare(from.Index, m.Signatures); err != nil {
 		s.badReply(from, err)
@@ -268,7 +245,7 @@ func (s *Sequencer) certifyIfVoted(r *sealedRound) {
 		s.fail("fault")
 		return
 	}
-	s.failures, a.refused, s.vouched = 0, 0, r.met
+	s.failures, a.refused = 0, 0
 	if s.env.Elapsed()-r.closed < s.timeoutWith(0) {
 		s.slack = 0
 	}

@@ -4,7 +4,8 @@
 // A round is gathered (the shards offer slices that five seats have attested),
 // prepared, locked and recorded, committed and announced. Up to
 // [ballot.MaxAncestors] speculative rounds stand on the oldest uncertified one.
-// When an attempt fails, a new ballot drops all that lies past its base.
+// When an attempt fails, a new ballot drops all that lies past its base. A new generation
+// of the seats needs a new ballot too, but that drops nothing (generation.go).
 //
 // Two rules let a successor finish what a sequencer started, even if certifiers have lost state:
 //   - Commit votes are asked for only once the prepare certificate is on a quorum of the holders' disks (holders.go).
@@ -68,15 +69,12 @@ type Sequencer struct {
 	host History
 	cfg  Config
 
-	candidate *Candidate // nil in the operator's
-	operator  Operator   // nil in a candidate's
-	nonce     uint64     // see Bid
-	// met has each holder's newest answer, and vouched those that came before a round that has since been recorded and certified.
-	met, vouched map[string]Process
-	awaited      awaited
-	lease        lease
-	began        time.Duration
-	established  bool // a ballot of its own has found a base
+	candidate   *Candidate // nil in the operator's
+	operator    Operator   // nil in a candidate's
+	nonce       uint64     // see Bid
+	lease       lease
+	began       time.Duration
+	established bool // a ballot of its own has found a base
 
 	progress
 	fullest  proof.Checkpoint // latest with its late votes, once any have come
@@ -105,7 +103,6 @@ func start(env loop.Env, host History, c *Candidate, term uint64, cfg Config) *S
 	}
 	s := &Sequencer{env: env, host: host, cfg: cfg, candidate: c, nonce: env.Rand().Uint64(), began: env.Elapsed(), pulses: pulses{}}
 	s.ballot.Term, s.network, s.lease = term, env.Network, newLease(s.began, cfg.Timeout)
-	s.met = map[string]Process{}
 	s.catchUp(host)
 	s.slack = int(min(term-min(term, s.latest.Certificate.Term+1), maxSlack)) // each term in between has certified nothing
 	// The host is not called back before start has returned.
@@ -130,6 +127,7 @@ func (s *Sequencer) Stop() { s.stopped, s.attempt = true, nil }
 
 // Handle takes a message, and reports whether it was one for a sequencer.
 func (s *Sequencer) Handle(from roster.Node, m any) bool {
+	s.followGeneration()
 	s.lies.overhear(s, from, m)
 	switch m := m.(type) {
 	case *ballot.Promised:
@@ -183,6 +181,7 @@ func (s *Sequencer) tick(at time.Duration) {
 	next := now + length - (now-at)%length
 	s.env.After(next-now, func() { s.tick(next) })
 	s.due, s.nextTick = true, next
+	s.followGeneration()
 	s.closeIfDue()
 }
 

@@ -161,8 +161,7 @@ func (r *Replica) Handle(from roster.Node, m any) {
 // route gives a message to the part that it is for. One that only a leader takes
 // is dropped by a follower, except that spends are sent back.
 func (r *Replica) route(from roster.Node, m any) {
-	inTheLog := from.Role != roster.Aggregator || r.candidate.MayHold()
-	taken := inTheLog && r.log.Handle(from, m) || r.candidate.Handle(from, m) || r.takeHealth(from, m)
+	taken := r.log.Handle(from, m) || r.candidate.Handle(from, m) || r.takeHealth(from, m)
 	if !taken && r.term != nil {
 		taken = r.term.handle(from, m)
 	}

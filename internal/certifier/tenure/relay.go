@@ -27,7 +27,7 @@ const (
 // askByRelay sends a request to the peers whose grants are stale, if the others are too few.
 func (t *Tenure) askByRelay(m *Request) {
 	fresh := func(g Grant) bool { return g.Sent.Within(staleAfter, m.Sent) }
-	if !t.admitted || m.Sent.Elapsed < t.relayedAt+relayEvery || t.count(fresh) >= grantsNeeded && t.KnowsEveryMove() {
+	if !t.admitted || m.Sent.Elapsed < t.relayedAt+relayEvery || t.count(fresh) >= grantsNeeded {
 		return
 	}
 	t.relayedAt = m.Sent.Elapsed

@@ -2,14 +2,15 @@
 //
 // A certifier that moves to another machine keeps its key. Its old machine may only have been cut
 // off, and may run on with intact data and an old roster. Nobody can tell the two instances'
-// signatures apart, so together they would be a third liar. Five rules prevent that:
+// signatures apart, so together they would be a third liar. Generations keep their votes apart, but a
+// client sees no generation in a confirmation. So five rules stop the old instance first:
 //
 //  1. A certifier signs only under a lease: four other sitting seats have each granted
 //     a request that it sent within the last [Lease], directly or through a replica (relay.go).
 //  2. A seat that knows of a move grants nothing to a certifier whose roster lacks that move.
 //  3. It admits the new instance once its last such grant has run out, if its operator has approved and it is admitted itself.
 //  4. A new instance signs nothing until five other sitting seats have admitted it, all within one [Lease].
-//  5. A seat that may have forgotten a move grants nothing until it has made sure that it has not (forgotten.go).
+//  5. Only a member grants. A seat that has lost its data is one again only through a later entry of the chain, which has every move.
 //
 // Those five include three honest ones, which leaves an old instance at most three grants of
 // the four that it needs. So it has stopped before the new one starts, and the pair is one
@@ -43,7 +44,7 @@ const (
 
 	grantsNeeded = proof.Quorum - 1
 	renewEvery   = Lease / 8
-	retryEvery   = 200 * time.Millisecond // while it may not sign, or grant
+	retryEvery   = 200 * time.Millisecond // while it may not sign
 
 	noLease = "this certifier signs nothing until four other certifiers answer it: they are out of its reach, or its roster is out of date"
 )
@@ -69,14 +70,8 @@ type Config struct {
 	// Admit is set if this is a new instance that has yet to be admitted. It is called
 	// off the loop, to record the admission, so that later starts need no approvals.
 	Admit func() error
-	// Doubtful, if set, reports whether the folder may be older than what this seat has admitted. It is asked on the loop.
-	Doubtful func() bool
-	// HeardEveryone reports whether every other node has answered since the start. It is asked only while Doubtful.
-	HeardEveryone func() bool
-	// KnowsTheReplicas reports whether the candidates that answer cannot be old machines of replaced ones. The same holds of it.
-	KnowsTheReplicas func() bool
-	// Resumed reports whether its operator has said that no later round was certified. It too is asked only while Doubtful.
-	Resumed func() bool
+	// Member, if set, reports whether the newest entry lists this process, and it may sign. It is asked on the loop.
+	Member func() bool
 }
 
 // Tenure is one certifier's lease, and its grants to the others. Its methods are called on the loop.
@@ -88,7 +83,6 @@ type Tenure struct {
 
 	self           roster.Move // as at the start, since a later roster may list its successor
 	nonce          uint64
-	startedAt      time.Duration
 	askedAt        time.Duration
 	relayedAt      time.Duration
 	relays         *loop.Spacer
@@ -96,9 +90,6 @@ type Tenure struct {
 	lapsed         bool // it had a lease, and has none now
 	grants         [roster.Seats]heldGrant
 	granted        [roster.Seats]lastGrants
-
-	knowsEveryMove bool
-	listed         map[proof.PublicKey]wire.Instances // by each candidate and peer
 }
 
 // heldGrant is a peer's newest grant. It counts only while the key that gave it sits, as a retired one may be in anyone's hands.
@@ -130,7 +121,6 @@ func Start(env loop.Env, cfg Config, committee func() proof.Committee, changed f
 	t := &Tenure{env: env, cfg: cfg, committee: committee, changed: changed, nonce: env.Rand().Uint64(), admitted: cfg.Admit == nil}
 	self, _ := env.Roster().Node(env.Name)
 	t.self, t.relayedAt, t.relays = self.Move(), env.Elapsed(), loop.NewSpacer(relayEvery/4)
-	t.startedAt, t.listed = env.Elapsed(), map[proof.PublicKey]wire.Instances{}
 	t.ask()
 	return t
 }
@@ -147,15 +137,10 @@ func (t *Tenure) Held() bool {
 // Obstacle says why the certifier does not sign, if it has yet to be admitted or has lost its lease.
 func (t *Tenure) Obstacle() string {
 	switch {
-	case !t.KnowsEveryMove() && t.cfg.Resumed():
-		return "this certifier may have forgotten that another has moved, so it waits for a quorum of the sequencer's candidates: " +
-			"start them, or run `keelstone recover`"
 	case t.lapsed:
 		return noLease
 	case t.admitted:
 		return ""
-	case !t.mayAskSeats() && t.env.Elapsed()-t.startedAt >= staleAfter:
-		return "this certifier has moved, and asks to be admitted only once most of the sequencer's candidates have its roster and answer it"
 	}
 	self, _ := t.env.Roster().Node(t.env.Name)
 	return fmt.Sprintf("this certifier has moved, and %d of the five others that must admit it have: their operators run "+
@@ -165,7 +150,7 @@ func (t *Tenure) Obstacle() string {
 // Tick renews the lease. Call it many times a second.
 func (t *Tenure) Tick() {
 	t.review()
-	if waited := t.env.Elapsed() - t.askedAt; waited >= renewEvery || (!t.held || !t.KnowsEveryMove()) && waited >= retryEvery {
+	if waited := t.env.Elapsed() - t.askedAt; waited >= renewEvery || !t.held && waited >= retryEvery {
 		t.ask()
 	}
 }
@@ -181,8 +166,6 @@ func (t *Tenure) Handle(from roster.Node, m any) bool {
 		t.onRelay(from, m)
 	case *Grant:
 		t.onGrant(from, m)
-	case *wire.Instances:
-		t.onInstances(from, m)
 	default:
 		return false
 	}
@@ -193,9 +176,6 @@ func (t *Tenure) now() loop.Moment { return loop.MomentOf(t.env) }
 
 func (t *Tenure) ask() {
 	t.askedAt = t.env.Elapsed()
-	if t.askCandidates(); !t.mayAskSeats() {
-		return
-	}
 	m := &Request{Nonce: t.nonce, Sent: t.now(), Instances: t.env.Roster().Instances()}
 	loop.Broadcast(t.env, roster.Except(t.env.Roster().Certifiers(), t.env.Name), m)
 	t.askByRelay(m)
@@ -203,15 +183,14 @@ func (t *Tenure) ask() {
 
 // grant returns the answer to a request, or nil if it is refused.
 func (t *Tenure) grant(from roster.Node, m *Request) *Grant {
-	t.listed[proof.PublicKey(from.Key)] = wire.Instances{BySeat: m.Instances}
 	mine, theirs, approved := t.env.Roster().Instances(), m.Instances[from.Index], uint64(0)
 	for _, move := range t.cfg.Approved() {
 		if move.Seat == from.Index && move.Key == proof.PublicKey(from.Key) {
 			approved = move.Instance
 		}
 	}
-	// A rotation of the operator's key can take a move out of every roster. An approval of it still binds for that seat.
-	if !t.KnowsEveryMove() || LacksAMove(m.Instances, mine) || theirs < approved {
+	// An approval binds for its seat, even before the roster has the move.
+	if t.cfg.Member != nil && !t.cfg.Member() || lacksAMove(m.Instances, mine) || theirs < approved {
 		return nil
 	}
 	now := t.env.Elapsed()
@@ -272,4 +251,14 @@ func (t *Tenure) count(such func(Grant) bool) (count int) {
 		}
 	}
 	return count
+}
+
+// lacksAMove reports whether one roster lists an earlier instance of some seat than another does.
+func lacksAMove(one, another [roster.Seats]uint64) bool {
+	for seat, instance := range one {
+		if instance < another[seat] {
+			return true
+		}
+	}
+	return false
 }

@@ -163,8 +163,6 @@ var messages = []listing{
 	{190, "tenure.Request", Control, from{certifier}},
 	{191, "tenure.Grant", Control, from{certifier}},
 	{192, "wire.SeatRelay", Control, from{certifier, aggregator}},
-	{193, "wire.InstancesRequest", Control, from{certifier}},
-	{194, "wire.Instances", Control, from{aggregator}},
 
 	// Keeping nodes that have gone back in time from certifying old rounds again.
 	{120, "rollback.Request", Control, from{certifier, aggregator, operator}},

@@ -19,6 +19,9 @@
 // headers lie on one chain, and no round has two roots. And no honest commit vote is left
 // on a round that was abandoned, for keys that later retire to add theirs to.
 //
+// All that assumes that honest certifiers forget nothing. One that loses its disk returns in a new
+// generation, and five votes count only within one: see [Epoch.In], and package certifier for the rest.
+//
 // [Voter] is the certifier's side. Its [Output] says what to sync and what may
 // be signed afterwards. [Tally] and [Canvass] are the sequencer's side.
 //

@@ -21,17 +21,9 @@ type Endorsement struct {
 	// Replica stands in for both in a lock that the fifth release or an earlier one stored. It is a
 	// replica of shard 0, whose log has the record, or else 255 for the operator.
 	Replica uint8 `cbor:",omitempty"`
-	// CancelEdition names a roster that calls off every split that any sequencer has known to be called off.
+	// CancelEdition is set only in a lock that the seventh release or an earlier one stored. The signature covers it.
 	CancelEdition roster.Edition `cbor:",omitzero"`
 	Signature     proof.Signature
-}
-
-// CancelEdition returns that of p's endorsement, if it has one.
-func (p *Prepared) CancelEdition() roster.Edition {
-	if p == nil || p.Endorsement == nil {
-		return roster.Edition{}
-	}
-	return p.Endorsement.CancelEdition
 }
 
 func (n *Endorsement) signer() string {
@@ -53,7 +45,7 @@ func (e Epoch) endorsement(p *Prepared) []byte {
 	for _, set := range p.Holders() {
 		m = fmt.Appendf(m, "%q", set)
 	}
-	if edition := p.CancelEdition(); edition != (roster.Edition{}) {
+	if edition := p.Endorsement.CancelEdition; edition != (roster.Edition{}) {
 		m = fmt.Appendf(m, " %x %d", edition.Operator[:], edition.Version)
 	}
 	return m
@@ -61,12 +53,7 @@ func (e Epoch) endorsement(p *Prepared) []byte {
 
 // SignCommit returns the Commit of p in open's ballot. key is the ballot's owner's.
 func SignCommit(e Epoch, open Open, p Prepared, key ed25519.PrivateKey, holders ...HolderSet) *Commit {
-	return (&Endorsement{Holders: holders}).Sign(e, open, p, key)
-}
-
-// Sign completes n, and returns the Commit of p with it.
-func (n *Endorsement) Sign(e Epoch, open Open, p Prepared, key ed25519.PrivateKey) *Commit {
-	n.By, p.Endorsement = open.Owner, n
+	p.Endorsement = &Endorsement{By: open.Owner, Holders: holders}
 	p.Endorsement.Signature = proof.Signature(ed25519.Sign(key, e.endorsement(&p)))
 	return &Commit{Open: open, Prepared: p}
 }

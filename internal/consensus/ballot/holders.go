@@ -61,17 +61,6 @@ func (h Holders) Quorum(has func(name string) bool) bool {
 	return !slices.ContainsFunc(h, func(set HolderSet) bool { return !set.Quorum(has) })
 }
 
-// WholeQuorum reports whether has holds of a roster.WholeQuorum of each set. One that has only single names needs them all.
-func (h Holders) WholeQuorum(has func(name string) bool) bool {
-	return !slices.ContainsFunc(h, func(set HolderSet) bool {
-		groups := set.groups()
-		if len(set.Names()) == len(set) {
-			groups = [][]string{set}
-		}
-		return !roster.WholeQuorum(groups, has)
-	})
-}
-
 // NoQuorumWithout reports whether either set needs some of these shards.
 func (h Holders) NoQuorumWithout(shards []uint16) bool {
 	return h.Valid() && !h.Quorum(func(name string) bool {

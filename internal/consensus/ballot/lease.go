@@ -34,8 +34,6 @@ type Renew struct {
 	Isolated []uint16 `cbor:",omitempty"`
 	// Unheard are the seats that do not answer the sender. They are not ready.
 	Unheard Seats `cbor:",omitempty"`
-	// Awaited names the nodes that the sender waits for because a seat is Unsure, for that seat to tell its operator.
-	Awaited []string `cbor:",omitempty"`
 }
 
 // Renewed answers a Renew.

@@ -29,16 +29,20 @@ func init() {
 // and cannot invent one. Every other message of the ballot carries it, for a
 // certifier that missed it. The answer is Promised or Refusal.
 type Open struct {
-	Epoch     uint32
-	Ballot    proof.Ballot
-	Owner     string // the replica, or the operator, that may send the ballot's messages
-	Signature proof.Signature
+	Epoch      uint32
+	Ballot     proof.Ballot
+	Generation uint64 `cbor:",omitempty"`
+	Owner      string // the replica, or the operator, that may send the ballot's messages
+	Signature  proof.Signature
 }
 
 // SignOpen returns the Open of a ballot. key is the owner's.
 func SignOpen(e Epoch, b proof.Ballot, owner string, key ed25519.PrivateKey) Open {
-	return Open{e.Number, b, owner, proof.Signature(ed25519.Sign(key, e.statement(openDomain, b)))}
+	return Open{e.Number, b, e.generation, owner, proof.Signature(ed25519.Sign(key, e.openStatement(b)))}
 }
+
+// Promise is what a seat promises by heeding o.
+func (o *Open) Promise() Promise { return Promise{o.Ballot, o.Generation} }
 
 // sequencerNamed finds a node whose role lets it sequence. A seat's key, which may be a liar's, opens and endorses nothing.
 func sequencerNamed(r *roster.Roster, name string) (roster.Node, bool) {
@@ -55,7 +59,7 @@ func (o *Open) Verify(e Epoch, r *roster.Roster) error {
 	if _, ok := sequencerNamed(r, o.Owner); !ok {
 		return fmt.Errorf("%s did not open this ballot", o.Owner)
 	}
-	if err := r.Verify(o.Owner, e.statement(openDomain, o.Ballot), o.Signature[:]); err != nil {
+	if err := r.Verify(o.Owner, e.In(o.Generation).openStatement(o.Ballot), o.Signature[:]); err != nil {
 		return fmt.Errorf("the ballot is %w", err)
 	}
 	return nil
@@ -72,7 +76,7 @@ func (o *Open) Current(e Epoch, r *roster.Roster, now time.Time) error {
 		return fmt.Errorf("attempt %d is over the ceiling", o.Ballot.Attempt)
 	}
 	owner, ok := sequencerNamed(r, o.Owner)
-	if !ok || !owner.SignedNow(e.statement(openDomain, o.Ballot), o.Signature[:]) {
+	if !ok || !owner.SignedNow(e.In(o.Generation).openStatement(o.Ballot), o.Signature[:]) {
 		return fmt.Errorf("the present key of %s did not open this ballot", o.Owner)
 	}
 	return nil
@@ -101,8 +105,6 @@ type Commit struct {
 	// If the sequencer is lost, whoever holds a lock
 	// must also hold the certificates that it stands on: they cannot be made again.
 	Certified []chain.Round `cbor:",omitempty"`
-	// Nonce goes with Locked. It is the last that the seat had sent when the sequencer began to record Prepared.
-	Nonce uint64 `cbor:",omitempty"`
 }
 
 // Wait says that a round would be sealed with this cut, if it were not held. The answer is Waited.
@@ -147,22 +149,14 @@ type Reply struct {
 	Unable []uint16 `cbor:",omitempty"`
 	// Keeps is the newest certified round that it has with the MaxAncestors before it, or zero.
 	Keeps uint64 `cbor:",omitempty"`
-	// Unsure says that its data is empty, restored or copied, so it may have forgotten a promise or a lock.
-	Unsure bool `cbor:",omitempty"`
-	// Asking says that it is Unsure, and that some node or the archive has yet to show it its newest round. No rule rests on it.
-	Asking bool `cbor:",omitempty"`
-	// Nonce differs at each start. It is sent until the seat has locked a round whose Commit repeats it.
-	Nonce uint64 `cbor:",omitempty"`
 }
 
 // Promised carries a status, and the lock and floor whose higher rank it signs.
 type Promised struct {
 	Reply
-	Lock  *Prepared
-	Floor Rank `cbor:",omitzero"`
-	// CancelEdition is that of the seat's roster.
-	CancelEdition roster.Edition `cbor:",omitzero"`
-	Signature     proof.Signature
+	Lock      *Prepared
+	Floor     Rank `cbor:",omitzero"`
+	Signature proof.Signature
 }
 
 // PrepareVote answers the Prepare of a round.

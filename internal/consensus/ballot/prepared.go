@@ -19,8 +19,10 @@ const MaxAncestors = 2
 // The base of an epoch is a Prepared with only Block set.
 type Prepared struct {
 	Ballot proof.Ballot
-	Votes  []proof.Vote
-	Block  chain.Block
+	// Generation is that of the votes. It has no part in the rank, as no ballot gets five votes in two.
+	Generation uint64 `cbor:",omitempty"`
+	Votes      []proof.Vote
+	Block      chain.Block
 	// Next is set if Block ends the epoch.
 	Next *proof.Committee
 	// Ancestors were uncertified when Block was prepared. The oldest is first.
@@ -44,7 +46,7 @@ func (p *Prepared) Blocks() []chain.Block { return append(slices.Clip(p.Ancestor
 
 // Headers returns p with only its ballot and headers, which is all that commit votes need. A block's roots take 8 KB.
 func (p *Prepared) Headers() Prepared {
-	bare := Prepared{Ballot: p.Ballot, Block: chain.Block{Header: p.Block.Header}}
+	bare := Prepared{Ballot: p.Ballot, Generation: p.Generation, Block: chain.Block{Header: p.Block.Header}}
 	for _, ancestor := range p.Ancestors {
 		bare.Ancestors = append(bare.Ancestors, chain.Block{Header: ancestor.Header})
 	}
@@ -98,7 +100,7 @@ func (e Epoch) Verify(p *Prepared) error {
 			return err
 		}
 	}
-	return e.Committee.VerifyVotes(e.PrepareStatement(p.Ballot, p.Block.Header), p.Votes)
+	return e.Committee.VerifyVotes(e.In(p.Generation).PrepareStatement(p.Ballot, p.Block.Header), p.Votes)
 }
 
 // checkAncestry checks that p's header descends from its ancestors' headers.

@@ -24,6 +24,15 @@ type Epoch struct {
 	// Base is the certified header that the epoch starts from: the genesis, or
 	// the last round of the epoch before.
 	Base proof.Header
+	// generation is that of the statements which the Epoch makes: see In.
+	generation uint64
+}
+
+// In returns the epoch, making its statements in a generation. Each Open, status, prepare vote and lock vote
+// names one, so five of them count together only if no seat changed hands between them.
+func (e Epoch) In(generation uint64) Epoch {
+	e.generation = generation
+	return e
 }
 
 // CurrentEpoch returns the epoch that follows handovers, which are verified.
@@ -58,10 +67,32 @@ func higher(a, b Rank) Rank {
 	return a
 }
 
+// Promise is a ballot, and the one generation in which a seat signs for it.
+type Promise struct {
+	Ballot     proof.Ballot
+	Generation uint64 `cbor:",omitempty"`
+}
+
+// Compare orders promises by how much they rule out. Of two with one ballot, that of the earlier
+// generation rules out more: a seat that has left it signs nothing more in that ballot.
+func (p Promise) Compare(other Promise) int {
+	return cmp.Or(p.Ballot.Compare(other.Ballot), cmp.Compare(other.Generation, p.Generation))
+}
+
 func (e Epoch) statement(domain string, b proof.Ballot) []byte {
 	m := append(append(make([]byte, 0, 128), domain...), e.Base.Network[:]...)
 	return appendBallot(binary.BigEndian.AppendUint32(m, e.Number), b)
 }
+
+// dated ends a statement of fixed length with the generation. Generation 0 adds nothing, so stored votes verify.
+func (e Epoch) dated(m []byte) []byte {
+	if e.generation == 0 {
+		return m
+	}
+	return binary.BigEndian.AppendUint64(m, e.generation)
+}
+
+func (e Epoch) openStatement(b proof.Ballot) []byte { return e.dated(e.statement(openDomain, b)) }
 
 func appendBallot(m []byte, b proof.Ballot) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(m, b.Term), b.Attempt)
@@ -69,23 +100,23 @@ func appendBallot(m []byte, b proof.Ballot) []byte {
 
 // StatusStatement says: I vote in no ballot below b, and my lock has this rank.
 func (e Epoch) StatusStatement(b proof.Ballot, lock Rank) []byte {
-	return binary.BigEndian.AppendUint64(appendBallot(e.statement(statusDomain, b), lock.Ballot), lock.Round)
+	return e.dated(binary.BigEndian.AppendUint64(appendBallot(e.statement(statusDomain, b), lock.Ballot), lock.Round))
 }
 
 // PrepareStatement says: this header is valid, and on my one chain in ballot b.
 func (e Epoch) PrepareStatement(b proof.Ballot, header proof.Header) []byte {
 	hash := header.Hash()
-	return append(e.statement(prepareDomain, b), hash[:]...)
+	return e.dated(append(e.statement(prepareDomain, b), hash[:]...))
 }
 
 // LockStatement says: in ballot b I locked this header or a descendant.
 func (e Epoch) LockStatement(b proof.Ballot, header proof.Header) []byte {
 	hash := header.Hash()
-	return append(e.statement(lockDomain, b), hash[:]...)
+	return e.dated(append(e.statement(lockDomain, b), hash[:]...))
 }
 
 // CommitStatement says: I have seen five locks of this header, or of a descendant, in ballot b.
-// It is what clients verify. Up to the fourth release it said only what LockStatement does.
+// It is what clients verify. It reports a fact, so it names no generation. Up to the fourth release it said only what LockStatement does.
 func (e Epoch) CommitStatement(b proof.Ballot, header proof.Header) []byte {
 	return proof.CommitMessage(e.Base.Network, e.Number, b, header.Hash())
 }

@@ -32,12 +32,17 @@ func tipOf(h proof.Header) Tip { return Tip{h.Round, h.Hash()} }
 // State is all that a certifier must remember of an epoch.
 type State struct {
 	Promise proof.Ballot
-	Tip     Tip
+	// Generation is the only one in which it signs for the promised ballot.
+	Generation uint64 `cbor:",omitempty"`
+	Tip        Tip
 	// Lock is the highest prepare certificate committed to. Nil is the base.
 	Lock *Prepared
 	// Floor is the lowest base that it builds on. It is zero until a Release.
 	Floor Rank
 }
+
+// Promised returns the promise with its generation.
+func (s State) Promised() Promise { return Promise{s.Promise, s.Generation} }
 
 // Rank is what a certifier's status shows: its lock's, or its floor if that is higher.
 func (s State) Rank() Rank { return higher(s.Lock.Rank(), s.Floor) }
@@ -54,25 +59,38 @@ type Output struct {
 // Voter is one certifier's side of one epoch. A call that returns an error
 // changes nothing.
 type Voter struct {
+	// Epoch is In the generation that the certifier has installed. It signs in no other.
 	Epoch Epoch
 	State State
 }
 
 // Open promises ballot b, and asks for a status to be signed. The caller has
-// checked that b's owner opened it.
+// checked that b's owner opened it, in the voter's generation.
 func (v *Voter) Open(b proof.Ballot) (Output, error) {
-	order := b.Compare(v.State.Promise)
-	if order < 0 || b == (proof.Ballot{}) {
+	changed := b.Compare(v.State.Promise) > 0 && v.Raise(Promise{b, v.Epoch.generation})
+	if !v.promised(b) {
 		return Output{}, ErrPromised
 	}
-	if order > 0 {
-		v.State.Promise, v.State.Tip = b, Tip{}
+	return Output{Changed: changed, Sign: [][]byte{v.Epoch.StatusStatement(b, v.State.Rank())}}, nil
+}
+
+// Raise takes up a promise that rules out more than the voter's own, and reports whether it did.
+//
+// A newcomer's former self signed only in generations before its own. So by keeping the earliest
+// generation that any peer shows for a ballot, it signs in no ballot in which that one may have.
+func (v *Voter) Raise(p Promise) bool {
+	if p.Compare(v.State.Promised()) <= 0 {
+		return false
 	}
-	return Output{Changed: order > 0, Sign: [][]byte{v.Epoch.StatusStatement(b, v.State.Rank())}}, nil
+	if p.Ballot != v.State.Promise {
+		v.State.Tip = Tip{}
+	}
+	v.State.Promise, v.State.Generation = p.Ballot, p.Generation
+	return true
 }
 
 func (v *Voter) promised(b proof.Ballot) bool {
-	return b == v.State.Promise && b != proof.Ballot{}
+	return v.State.Promised() == Promise{b, v.Epoch.generation} && b != proof.Ballot{}
 }
 
 // Proposal is a header that a sequencer wants prepared.
@@ -216,7 +234,7 @@ func (v *Voter) Lock(b proof.Ballot, p *Prepared) (Output, error) {
 	if !v.promised(b) {
 		return Output{}, ErrPromised
 	}
-	if p.Ballot != b {
+	if p.Ballot != b || p.Generation != v.Epoch.generation {
 		return Output{}, errors.New("the prepare certificate is of another ballot")
 	}
 	if err := v.Epoch.Verify(p); err != nil {
@@ -228,7 +246,7 @@ func (v *Voter) Lock(b proof.Ballot, p *Prepared) (Output, error) {
 // Commit returns the statements that certify each of p's blocks, oldest first, if five have locked p.
 // They rest on those five's state and not on the signer's, so they need wait for no sync.
 func (e Epoch) Commit(b proof.Ballot, p *Prepared, locked []proof.Vote) ([][]byte, error) {
-	if err := e.Committee.VerifyVotes(e.LockStatement(b, p.Block.Header), locked); err != nil {
+	if err := e.Committee.VerifyVotes(e.In(p.Generation).LockStatement(b, p.Block.Header), locked); err != nil {
 		return nil, fmt.Errorf("the lock votes: %w", err)
 	}
 	if err := e.checkAncestry(p); err != nil { // the votes say nothing of the ancestors that came with them
@@ -248,10 +266,8 @@ func (v *Voter) Adopt(lock *Prepared) (Output, error) {
 		return Output{}, err
 	}
 	before := v.State
-	if lock.Ballot.Compare(v.State.Promise) > 0 {
-		v.State.Promise, v.State.Tip = lock.Ballot, Tip{}
-	}
-	if header := lock.Block.Header; v.promised(lock.Ballot) && header.Round > v.State.Tip.Round {
+	v.Raise(Promise{lock.Ballot, lock.Generation})
+	if header := lock.Block.Header; lock.Ballot == v.State.Promise && header.Round > v.State.Tip.Round {
 		v.State.Tip = tipOf(header) // a lock binds only later ballots, and this keeps a rival out of its own
 	}
 	v.raiseLock(lock)

@@ -2,42 +2,33 @@ package fence
 
 import (
 	"slices"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
 )
 
-// maxRepeats bounds how often a candidacy asks again at once, because a new vector has outdated its grants. A liar's is always new.
-const maxRepeats = 2 * roster.Seats
-
 // Candidacy gathers the grants of one claim. Its owner keeps the time.
 type Candidacy struct {
-	env             loop.Env
-	vectors         *Vectors
-	stamps          Stamps
-	claim           Claim
-	askedAt, newsAt time.Duration // when it last asked, and when a vector in a grant was last new
-	repeats         int
-	grants          [roster.Seats]*Grant
-	former          [roster.Seats]bool // the mark in that grant was signed by a former key
+	env         loop.Env
+	claim       Claim
+	grants      [roster.Seats]*Grant
+	generations Generations        // of the same
+	former      [roster.Seats]bool // the mark in that grant was signed by a former key
+	repeated    bool               // it has asked again at once, for grants of different generations
 }
 
 // NewCandidacy returns a candidacy that has asked nobody yet.
-func NewCandidacy(env loop.Env, claim Claim, vectors *Vectors) *Candidacy {
-	return &Candidacy{env: env, claim: claim, vectors: vectors}
-}
+func NewCandidacy(env loop.Env, claim Claim) *Candidacy { return &Candidacy{env: env, claim: claim} }
 
 // Claim is what is being asked for.
 func (c *Candidacy) Claim() Claim { return c.claim }
 
-// Ask sends the claim to each certifier that has not granted it, or may have forgotten that since.
+// Ask sends the claim to each certifier that has not granted it in the newest generation that any has named.
 func (c *Candidacy) Ask() {
-	c.askedAt = c.env.Elapsed()
-	ask := &Ask{c.claim, c.askedAt}
+	ask, newest := &Ask{c.claim}, slices.Max(c.generations[:])
 	for seat, g := range c.grants {
-		if g == nil || c.stamps.outdated(seat) {
+		if g == nil || c.generations[seat] < newest {
 			c.env.Send(roster.CertifierName(seat), ask)
 		}
 	}
@@ -46,25 +37,21 @@ func (c *Candidacy) Ask() {
 // Add counts a certifier's answer, if it and the mark in it are genuine.
 func (c *Candidacy) Add(from roster.Node, m *Granted) {
 	seat := from.Index
-	awaited := m.Claim == c.claim && seat == int(m.Grant.Seat) && (c.grants[seat] == nil || c.stamps.outdated(seat) && m.Sent > c.stamps[seat].asked)
+	awaited := m.Claim == c.claim && seat == int(m.Grant.Seat) && (c.grants[seat] == nil || m.Generation > c.generations[seat])
 	if !awaited || m.Grant.Mark != m.Mark.Position() || m.Grant.Link != m.Mark.Link {
 		return
 	}
 	network, nodes := c.env.Network.ID, c.env.Roster()
-	if !m.Grant.valid(network, nodes, c.claim) {
+	if !m.Grant.valid(network, nodes, c.claim, m.Generation) {
 		return
 	}
 	former := !m.Mark.current(network, nodes, c.claim.Shard)
 	if former && roster.Forged(m.Mark.Verify(network, nodes, c.claim.Shard)) {
 		return
 	}
-	c.grants[seat], c.former[seat] = &m.Grant, former
-	now := c.env.Elapsed()
-	c.stamps[seat] = c.vectors.See(seat, m.Vector, min(m.Sent, now), now)
-	_, five := c.Needed()
-	c.newsAt = max(c.newsAt, slices.Max(c.stamps[seat].since[:]))
-	if five && c.newsAt > c.askedAt && c.repeats < maxRepeats && c.stamps.Quorum(func(seat int) bool { return c.grants[seat] != nil }) == nil {
-		c.repeats++
+	c.grants[seat], c.generations[seat], c.former[seat] = &m.Grant, m.Generation, former
+	if _, five := c.Needed(); five && !c.repeated && c.generations.Quorum(func(seat int) bool { return c.grants[seat] != nil }) == nil {
+		c.repeated = true
 		c.Ask()
 	}
 }
@@ -96,13 +83,13 @@ func (c *Candidacy) Needed() (proof.Position, bool) {
 	return marks[proof.Quorum-1], true
 }
 
-// Mandate returns the right to lead on five grants whose marks a log covers, or nil if it has none yet. It asks once of each grant.
+// Mandate returns the right to lead on five grants of one generation whose marks a log covers, or nil if it has none yet. It asks once of each grant.
 func (c *Candidacy) Mandate(covers func(Grant) bool) *Mandate {
-	seats := c.stamps.Quorum(func(seat int) bool { return c.grants[seat] != nil && covers(*c.grants[seat]) })
+	seats := c.generations.Quorum(func(seat int) bool { return c.grants[seat] != nil && covers(*c.grants[seat]) })
 	if seats == nil {
 		return nil
 	}
-	t := &Mandate{Claim: c.claim}
+	t := &Mandate{Claim: c.claim, Generation: c.generations[seats[0]]}
 	for _, seat := range seats {
 		t.Grants = append(t.Grants, *c.grants[seat])
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A certifier on empty, restored or copied data may have forgotten a claim or a mark. Its registry is then in doubt, and
-// serves no shard until five intact peers have answered: see forgotten.go. If there are not that many, its operator can
+// serves no shard until five intact peers have briefed it. If there are not that many, its operator can
 // let it go on. The only trace of an accepted spend may then be on one replica, and which one cannot be told.
 //
 // So the doubt is then confined to the shards: the registry asks every replica where its log ends, and serves a shard only

@@ -17,7 +17,7 @@ import (
 // passed on. It becomes a record when three peers vouch for it.
 //
 // What does not count may be true all the same, and be what the seat has forgotten. So the five
-// peers of forgotten.go must be five from which it has taken everything, and it catches up again
+// peers that brief it must be five from which it has taken everything, and it is briefed again
 // if a new roster takes some of that back. Five honest peers soon elect a leader with a present key.
 type hearsay struct {
 	reports map[uint16][roster.Seats]Record // by shard

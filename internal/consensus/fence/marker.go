@@ -29,7 +29,6 @@ const (
 type Marker struct {
 	env       loop.Env
 	claim     Claim
-	vectors   *Vectors
 	spacing   time.Duration
 	committed uint64
 	link      proof.Hash    // of that entry
@@ -47,17 +46,17 @@ type Marker struct {
 	acks []Ack // from the last mark on, by index and replica
 
 	marked   uint64
-	repeated uint64 // the last index that was sent again for five notes that did not count together
+	repeated uint64 // the last index that was sent again for five notes of different generations
 
-	noted   [roster.Seats]uint64        // the index in each seat's newest answer
-	stamps  Stamps                      // of the same
-	vouched [roster.Seats]time.Duration // until when each seat's last answer counts: WitnessWindow after its mark was sent
-	heard   [roster.Seats]time.Duration // until when each seat will agree to no restart
+	noted       [roster.Seats]uint64        // the index in each seat's newest answer
+	generations Generations                 // of the same
+	vouched     [roster.Seats]time.Duration // until when each seat's last answer counts: WitnessWindow after its mark was sent
+	heard       [roster.Seats]time.Duration // until when each seat will agree to no restart
 }
 
 // NewMarker returns the marker of the leader that was granted claim.
-func NewMarker(env loop.Env, claim Claim, vectors *Vectors) *Marker {
-	return &Marker{env: env, claim: claim, vectors: vectors, spacing: spacingAmong(len(env.Roster().Shards()))}
+func NewMarker(env loop.Env, claim Claim) *Marker {
+	return &Marker{env: env, claim: claim, spacing: spacingAmong(len(env.Roster().Shards()))}
 }
 
 // spacingAmong is the time between one shard's marks in a network of so many.
@@ -169,20 +168,20 @@ func (m *Marker) Add(from roster.Node, n *Noted) {
 	if n.Term != m.claim.Term || n.Index < m.first || n.Index > m.mark.Index || n.Sent > m.sent {
 		return
 	}
-	if seat := from.Index; n.Index >= m.noted[seat] && n.Sent >= m.stamps[seat].asked {
-		m.noted[seat], m.stamps[seat] = n.Index, m.vectors.See(seat, n.Vector, n.Sent, m.env.Elapsed())
+	if seat := from.Index; cmp.Or(cmp.Compare(n.Generation, m.generations[seat]), cmp.Compare(n.Index, m.noted[seat])) > 0 {
+		m.noted[seat], m.generations[seat] = n.Index, n.Generation
 		m.count()
 	}
 	m.vouched[from.Index] = max(m.vouched[from.Index], n.Sent+WitnessWindow)
 	m.AddHeard(from, &Heard{Term: n.Term, Sent: n.Sent})
 }
 
-// count raises the marked index to the highest that five notes reach together. If they fail
-// to, new ones will do, so it asks for those at once. A liar can cause that only once for each mark.
+// count raises the marked index to the highest that five notes of one generation reach. If five
+// differ in that, new ones will do, so it asks for those at once. A liar can cause that only once for each mark.
 func (m *Marker) count() {
 	reached := fifthHighest(m.noted)
 	for _, index := range m.noted {
-		if m.marked < index && index <= reached && m.stamps.Quorum(func(seat int) bool { return m.noted[seat] >= index }) != nil {
+		if m.marked < index && index <= reached && m.generations.Quorum(func(seat int) bool { return m.noted[seat] >= index }) != nil {
 			m.marked = index
 		}
 	}

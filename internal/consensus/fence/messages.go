@@ -8,18 +8,14 @@ import (
 )
 
 // Ask asks a certifier to grant a claim. The answer is Granted or Refused.
-type Ask struct {
-	Claim Claim
-	Sent  time.Duration // by the candidate's own clock
-}
+type Ask struct{ Claim Claim }
 
-// Granted answers the Ask of Claim, and echoes its time. Mark is the signed form of Grant.Mark.
+// Granted answers the Ask of Claim. Mark is the signed form of Grant.Mark.
 type Granted struct {
-	Claim  Claim
-	Grant  Grant
-	Mark   Mark
-	Sent   time.Duration
-	Vector Vector
+	Claim      Claim
+	Grant      Grant
+	Mark       Mark
+	Generation uint64 `cbor:",omitempty"`
 }
 
 // Note asks a certifier to note a mark. It carries the leader's claim for a
@@ -37,11 +33,11 @@ type Note struct {
 
 // Noted answers a Note, and echoes its mark's position and its time.
 type Noted struct {
-	_      struct{} `cbor:",toarray"`
-	Term   uint64
-	Index  uint64
-	Sent   time.Duration
-	Vector Vector
+	_          struct{} `cbor:",toarray"`
+	Term       uint64
+	Index      uint64
+	Sent       time.Duration
+	Generation uint64
 }
 
 // Heard answers a Note that a certifier may not note yet. It says only that the
@@ -59,10 +55,7 @@ type Refused struct{ By Claim }
 type Ping struct{ Nonce uint64 }
 
 // Pong answers a Ping.
-type Pong struct {
-	Nonce  uint64
-	Vector Vector
-}
+type Pong struct{ Nonce uint64 }
 
 // TailRequest asks a replica where its log ends, for a registry that is in doubt.
 type TailRequest struct {

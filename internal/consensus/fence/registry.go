@@ -46,8 +46,7 @@ type Registry struct {
 	doubt   *doubt // nil unless the records may lack something that this seat has signed
 	state   state
 
-	vector  Vector
-	briefed [roster.Seats]uint64 // the nonce of each peer's last catching up
+	maySign func() bool
 
 	suspension suspensions
 	unverified unverified
@@ -78,8 +77,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 		return nil, fmt.Errorf("open claims and marks: %w", err)
 	}
 	r := &Registry{env: env, cell: cell, records: records, stored: slices.Clone(records), heardAt: map[uint16]time.Duration{}, pastClock: map[uint16]sighting{}}
-	r.holders = map[uint16]*holder{}
-	copy(r.vector[:], slices.Repeat([]uint64{env.Rand().Uint64()}, roster.Seats))
+	r.holders, r.maySign = map[uint16]*holder{}, func() bool { return true }
 	r.hearsay = newHearsay(env.Roster().Version)
 	r.dropVoidClaims()
 	if err := r.loadSuspension(); err != nil {
@@ -95,6 +93,16 @@ func (r *Registry) Activate() {
 		r.presumeDues()
 	}
 }
+
+// StandDown undoes Activate, for a certifier that has lost its seat.
+func (r *Registry) StandDown() {
+	if r.state == active {
+		r.state = starting
+	}
+}
+
+// OnlyWhile has the registry grant and note nothing unless maySign holds. A Note may wait for a job, so its caller cannot see to that.
+func (r *Registry) OnlyWhile(maySign func() bool) { r.maySign = maySign }
 
 // Claimed returns the highest claimed term of a shard and who claimed it, or zeros.
 func (r *Registry) Claimed(shard uint16) (term uint64, replica int) {
@@ -124,7 +132,7 @@ func (r *Registry) Handle(from roster.Node, m any) bool {
 	switch m := m.(type) {
 	case *Ask:
 		if r.answers(from, m.Claim) {
-			reply = r.grant(m.Claim, m.Sent)
+			reply = r.grant(m.Claim)
 		}
 	case *Note:
 		if r.answers(from, m.Claim) {
@@ -132,7 +140,7 @@ func (r *Registry) Handle(from roster.Node, m any) bool {
 		}
 	case *Ping:
 		if r.serving() {
-			reply = &Pong{m.Nonce, r.vector}
+			reply = &Pong{m.Nonce}
 		}
 	case *Tail:
 		r.takeTail(from, m)
@@ -157,7 +165,9 @@ func (r *Registry) Close() error {
 	return r.cell.Close()
 }
 
-func (r *Registry) serving() bool { return r.state == active && len(r.waiting) < maxWaiting }
+func (r *Registry) serving() bool {
+	return r.state == active && len(r.waiting) < maxWaiting && r.maySign()
+}
 
 // answers reports whether a request under claim c deserves an answer.
 func (r *Registry) answers(from roster.Node, c Claim) bool {
@@ -168,7 +178,7 @@ func (r *Registry) answers(from roster.Node, c Claim) bool {
 	return c == r.record(c.Shard).Claim || r.Credible(c)
 }
 
-func (r *Registry) grant(c Claim, sent time.Duration) any {
+func (r *Registry) grant(c Claim) any {
 	rec := r.known(c.Shard)
 	if c != rec.Claim && c.Term <= rec.Claim.Term {
 		return &Refused{rec.Claim}
@@ -183,8 +193,9 @@ func (r *Registry) grant(c Claim, sent time.Duration) any {
 	r.noteUp(c.Shard)
 	self, _ := r.env.Roster().Node(r.env.Name)
 	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position(), Link: rec.Mark.Link}
-	g.Signature = sign(r.env.Key, g.message(r.env.Network.ID, c))
-	return &Granted{Claim: c, Grant: g, Mark: rec.Mark, Sent: sent, Vector: r.vector}
+	generation := r.env.Entry().Generation()
+	g.Signature = sign(r.env.Key, g.message(r.env.Network.ID, c, generation))
+	return &Granted{Claim: c, Grant: g, Mark: rec.Mark, Generation: generation}
 }
 
 // note has even the leader's own signature verified: candidates ignore a grant that comes with a bad one.
@@ -216,7 +227,7 @@ func (r *Registry) note(n *Note, verified bool) any {
 	if r.doubts(n.Claim.Shard) {
 		r.doubt.noted[n.Claim.Shard] = r.record(n.Claim.Shard)
 	}
-	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent, Vector: r.vector}
+	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent, Generation: r.env.Entry().Generation()}
 }
 
 func (e Export) find(shard uint16) (int, bool) {

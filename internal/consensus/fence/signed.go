@@ -20,7 +20,9 @@
 // counts only for what a present key signed, in a term that is Plausible.
 // Anything else counts once three certifiers say it: see Vouched.
 //
-// A certifier that has lost its disk may have forgotten its word: see forgotten.go.
+// A certifier that loses its disk forgets its word, and returns in a new generation once five peers have told it
+// theirs. So each grant and note names its generation, and five count only within one. A quorum that was complete
+// stays good in later generations, so no term ends with one.
 //
 // Registry is the certifier's half. Candidacy and Marker are the replica's.
 package fence
@@ -42,7 +44,7 @@ const (
 	claimTag = "keelstone/claim/1"
 	markTag  = "keelstone/mark/2"
 	ackTag   = "keelstone/ack/2"
-	grantTag = "keelstone/grant/2"
+	grantTag = "keelstone/grant/3"
 
 	unlinkedMarkTag = "keelstone/mark/1"
 )
@@ -150,20 +152,22 @@ type Grant struct {
 	Signature Signature
 }
 
-func (g Grant) message(network proof.Hash, c Claim) []byte {
+func (g Grant) message(network proof.Hash, c Claim, generation uint64) []byte {
 	b := append(c.message(grantTag, network), g.Seat)
 	b = binary.BigEndian.AppendUint64(b, g.Mark.Term)
-	return append(binary.BigEndian.AppendUint64(b, g.Mark.Index), g.Link[:]...)
+	b = append(binary.BigEndian.AppendUint64(b, g.Mark.Index), g.Link[:]...)
+	return binary.BigEndian.AppendUint64(b, generation)
 }
 
-func (g Grant) valid(network proof.Hash, r *roster.Roster, c Claim) bool {
-	return signedNowBy(r, roster.CertifierName(int(g.Seat)), g.message(network, c), g.Signature)
+func (g Grant) valid(network proof.Hash, r *roster.Roster, c Claim, generation uint64) bool {
+	return signedNowBy(r, roster.CertifierName(int(g.Seat)), g.message(network, c, generation), g.Signature)
 }
 
-// Mandate shows who owns a term: a claim, and five grants in order of seat.
+// Mandate shows who owns a term: a claim, and five grants of one generation, in order of seat.
 type Mandate struct {
-	Claim  Claim
-	Grants []Grant
+	Claim      Claim
+	Grants     []Grant
+	Generation uint64 `cbor:",omitempty"`
 }
 
 // Verify checks that the term is the claimant's, and that a log which ends at
@@ -178,7 +182,7 @@ func (t *Mandate) Verify(network proof.Hash, r *roster.Roster, last proof.Positi
 			return errors.New("grants are repeated or out of order")
 		case g.Mark.Compare(last) > 0:
 			return fmt.Errorf("the log stops short of the mark held by seat %d", g.Seat)
-		case !g.valid(network, r, t.Claim):
+		case !g.valid(network, r, t.Claim, t.Generation):
 			return fmt.Errorf("the grant of seat %d is not signed by it", g.Seat)
 		}
 	}
@@ -203,8 +207,8 @@ func (t *Mandate) Attested(network proof.Hash, r *roster.Roster) bool {
 // Verified returns the mandate with only the grants that a present or a former key signed.
 func (t *Mandate) Verified(network proof.Hash, r *roster.Roster) Mandate {
 	return Mandate{t.Claim, slices.DeleteFunc(slices.Clone(t.Grants), func(g Grant) bool {
-		return !signedBy(r, roster.CertifierName(int(g.Seat)), g.message(network, t.Claim), g.Signature)
-	})}
+		return !signedBy(r, roster.CertifierName(int(g.Seat)), g.message(network, t.Claim, t.Generation), g.Signature)
+	}), t.Generation}
 }
 
 // signers counts the grants that verify. It is zero unless they are of five different seats.
@@ -213,7 +217,7 @@ func (t *Mandate) signers(network proof.Hash, r *roster.Roster, signed func(*ros
 		if len(t.Grants) != proof.Quorum || i > 0 && g.Seat <= t.Grants[i-1].Seat {
 			return 0
 		}
-		if signed(r, roster.CertifierName(int(g.Seat)), g.message(network, t.Claim), g.Signature) {
+		if signed(r, roster.CertifierName(int(g.Seat)), g.message(network, t.Claim, t.Generation), g.Signature) {
 			count++
 		}
 	}

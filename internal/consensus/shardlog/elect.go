@@ -31,7 +31,6 @@ const (
 	standInAfter = 2 * time.Second         // with no leader, before a replica that cannot serve stands
 	changeTime   = time.Second             // for a live leader's successor to mark its first entry
 	restTime     = time.Second             // after failing in a way that a peer might not
-	vectorsEvery = 2 * time.Second         // between a follower's pings
 )
 
 // election is a replica's state while it does not lead.
@@ -49,7 +48,6 @@ type election struct {
 	doubtUntil  time.Duration // words from this term's leader are not believed before then
 	doubtTerm   uint64
 	changeUntil time.Duration // see ChangingLeader
-	vectorsAt   time.Duration // when it next asks the seats for theirs
 	rivals      rivals
 	clashes     int // of its claims with others, since a leader was last known
 	campaign    *campaign
@@ -153,10 +151,6 @@ func (l *Log) maybeCampaign() {
 func (l *Log) tickFollower() {
 	e := &l.election
 	e.silence++
-	if now := l.env.Elapsed(); now >= e.vectorsAt { // with the seats' crash vectors known, one round of grants will do
-		e.vectorsAt = now + vectorsEvery
-		loop.Broadcast(l.env, l.env.Roster().Certifiers(), new(fence.Ping))
-	}
 	if l.leader != nobody && e.silence > silenceTicks {
 		l.loseLeader("silent")
 	}
@@ -233,7 +227,7 @@ func (l *Log) support(who, enough int) {
 	}
 	term := l.takenTerm() + 1
 	claim := fence.SignClaim(l.env.Network.ID, l.env.Key, l.config.Shard, term, uint8(l.self), l.nonce)
-	c.candidacy, c.deadline = fence.NewCandidacy(l.env, claim, &l.vectors), l.env.Elapsed()+claimTime
+	c.candidacy, c.deadline = fence.NewCandidacy(l.env, claim), l.env.Elapsed()+claimTime
 	l.election.rivals.rumoured = 0
 	if e := &l.election; l.env.Elapsed() < e.doubtUntil { // even a claim that fails deposes that leader
 		e.doubtUntil = l.env.Elapsed() + restTime
@@ -243,7 +237,6 @@ func (l *Log) support(who, enough int) {
 }
 
 func (l *Log) onPong(seat int, m *fence.Pong) {
-	l.vectors.See(seat, m.Vector, 0, l.env.Elapsed())
 	if c := l.election.campaign; c != nil && c.ping != 0 && c.ping == m.Nonce {
 		l.support(seat, proof.Quorum)
 	}

@@ -48,7 +48,7 @@ func (l *Log) startLeading() {
 	l.leading = &leadState{
 		mandate:   l.election.campaign.mandate,
 		candidacy: l.election.campaign.candidacy,
-		marker:    fence.NewMarker(l.env, l.election.campaign.mandate.Claim, &l.vectors),
+		marker:    fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
 
 		confirmations: confirmations{env: l.env},
 	}

@@ -138,7 +138,6 @@ type Log struct {
 	leading  *leadState // nil unless Raft leads
 
 	election election
-	vectors  fence.Vectors
 	mandates mandates
 	disk     diskState
 	repair   repairState

@@ -56,8 +56,6 @@ type archiveReader struct {
 
 	looking  bool
 	nextLook time.Duration
-
-	rereads rereads
 }
 
 // forget starts afresh, for a replica whose newest round is known.

@@ -24,10 +24,18 @@ func (g *Gate) Excused() bool { return g.pastCount || g.waived(theCount) }
 // Waived implements certifier.Standing.
 func (g *Gate) Waived() []string { return g.word.waived }
 
-// recovered reports whether the logic has all that its data may have lost. A replica has, once it is ready.
-func (g *Gate) recovered() bool {
-	seat, ok := g.logic.(interface{ Recovered() bool })
-	return !ok || seat.Recovered()
+// MarkIntact implements certifier.Standing.
+func (g *Gate) MarkIntact() bool { return g.prove() }
+
+// MarkDoubtful implements certifier.Standing.
+func (g *Gate) MarkDoubtful() bool {
+	if err := MarkRestored(g.env.FS); err != nil {
+		g.env.Log.Error("cannot record that this node's data is out of date; trying again", "error", err)
+		return false
+	}
+	g.standing, g.word = restored, newWord(g.env, g.env.Rand().Uint64())
+	g.pastCount, g.founding, g.live, g.inherited, g.readyAt = false, false, false, false, nil
+	return true
 }
 
 // tally is the certifier's count. Until that has started, the poll's answers show what it will come to.
@@ -90,7 +98,7 @@ func (g *Gate) awaitedReplicas() string {
 		return ""
 	}
 	if !slices.ContainsFunc(silent, func(u unheardNode) bool { n, _ := g.env.Roster().Node(u.name); return n.Role == roster.Aggregator }) {
-		return "this node's data is new, restored or copied, so it waits for those who may know of a round or a roster that it has lost: " + describe(silent)
+		return "this node's data is new, restored or copied, so it signs nothing until five other certifiers on intact data have admitted and briefed it: " + describe(silent)
 	}
 	return "this node's data is new, restored or copied, so it serves a shard only once five other certifiers on intact data " +
 		"have answered or, on its operator's word, every replica of that shard, any of which may have the only copy of an accepted spend, or of a round: " + describe(silent)

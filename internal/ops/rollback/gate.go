@@ -42,7 +42,7 @@ type Config struct {
 	Copied bool
 	// MayBeNew says that Folder is lost with the data, so that empty data may be a new node's or a wiped one's.
 	MayBeNew bool
-	// Proven, if set, is called once the node has seen the network certify a round. Its data is then no mere copy.
+	// Proven, if set, is called once the data is no mere copy, and again whenever the node is found to be live.
 	Proven func()
 	// Stored reads the newest round in the node's data, before the logic has opened that. With an
 	// error that is certifier.ErrLost or a shortfall, it returns what is left.
@@ -80,8 +80,6 @@ type Gate struct {
 	poll      *poll // set while the node waits
 	logic     Logic // set once it has started
 	leaders   *poll // set while a certifier that has started waits for the candidates
-	rest      *poll // set while one on doubtful data has yet to hear everyone
-	unheard   []string
 	wakings   uint64
 	lately    atomic.Pointer[wire.Latest]
 
@@ -147,7 +145,7 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 
 // beginPoll forgets what the node has heard, and makes it wait.
 func (g *Gate) beginPoll() {
-	g.poll, g.rest = newPoll(g.env, g.role, g.watch.newest), nil
+	g.poll = newPoll(g.env, g.role, g.watch.newest)
 	g.poll.ownLock = g.cfg.Lock.Rank().Round
 	g.poll.level = g.inherited // its peers are starting too, so its first questions may be lost
 	if g.archive != nil {
@@ -287,9 +285,6 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 		if found.whole {
 			answer.ArchiveEnd = &found.reach
 		}
-		if m.Reread && to.Role == roster.Certifier {
-			answer.RereadEnd = g.archive.rereads.endFor(to.Index, m.Nonce)
-		}
 		// A replica that running peers let in has not read it, and they may have stopped before it saw a round.
 		g.archive.wanted = g.archive.wanted || !g.keptRunning() && to.Role == roster.Certifier
 	}
@@ -311,9 +306,6 @@ func (g *Gate) takeAnswer(from roster.Node, m *Answer) {
 	if g.leaders != nil {
 		g.leaders.take(from, m)
 		g.trustLeadersIfFree()
-	}
-	if g.rest != nil {
-		g.rest.take(from, m)
 	}
 	if g.role == roster.Checker {
 		g.pass(from, &m.Latest)
@@ -388,17 +380,10 @@ func (g *Gate) tick() {
 	if g.leaders != nil {
 		g.leaders.ask()
 	}
-	if g.rest != nil {
-		g.rest.ask()
-		g.reviewTheRest()
-	}
 	if g.archive != nil {
 		g.archive.tick(g.poll != nil, g.standing == restored && g.mayBeFirstStart())
 		if g.live && g.env.Roster().IsCandidate(g.env.Name) {
 			g.archive.lookAgain(g.watch.newest)
-		}
-		if g.poll == nil && g.watch.quiet() && g.env.Roster().IsCandidate(g.env.Name) {
-			g.archive.reread(g.watch.newest)
 		}
 	}
 	g.follow()
@@ -416,8 +401,8 @@ func (g *Gate) tick() {
 	}
 }
 
-// follow keeps up with the logic's newest round, and proves the data once a ready node sees
-// its round rise. To be ready is not enough: new certifiers are, as soon as four answer each other.
+// follow keeps up with the logic's newest round, and takes the node for live once it is ready and sees its round rise.
+// That proves a replica's data. A certifier says itself when its data is intact.
 func (g *Gate) follow() {
 	if g.logic == nil {
 		return
@@ -435,7 +420,7 @@ func (g *Gate) follow() {
 	if g.readyAt == nil {
 		g.readyAt = &status.Round
 	}
-	if status.Round > *g.readyAt && g.recovered() && g.prove() {
+	if status.Round > *g.readyAt && (g.role != roster.Certifier || g.Intact()) && g.prove() {
 		g.live, g.pastCount, g.leaders = true, true, nil
 	}
 }
@@ -454,7 +439,7 @@ func (g *Gate) prove() bool {
 		g.env.Log.Error("cannot record that this node has caught up; trying again", "error", err)
 		return false
 	}
-	g.standing, g.emptied, g.shortfall, g.rest = proven, false, shortfall{}, nil
+	g.standing, g.emptied, g.shortfall = proven, false, shortfall{}
 	if g.cfg.Proven != nil {
 		g.cfg.Proven()
 	}

@@ -25,8 +25,6 @@ type Request struct {
 	Round uint64 // the asker's newest
 	// HasLock is the rank of the lock that this node has already sent it.
 	HasLock ballot.Rank `cbor:",omitzero"`
-	// Reread asks a candidate to read the archive afresh, if rounds have stopped.
-	Reread bool `cbor:",omitempty"`
 }
 
 // Answer answers a Request. With no Nonce, it shows a certifier a round that it did not ask for.
@@ -61,8 +59,6 @@ type Answer struct {
 	QuorumStart bool `cbor:",omitempty"`
 	// ArchiveEnd is the last round of which the archive has a trace, once a replica has read it to its end.
 	ArchiveEnd *uint64 `cbor:",omitempty"`
-	// RereadEnd is the same, of a read that began after this poll asked for it.
-	RereadEnd *uint64 `cbor:",omitempty"`
 }
 
 const (
@@ -98,7 +94,6 @@ type poll struct {
 	began     time.Duration
 	shortAt   time.Duration // when it last had too few approvals for a quorum start
 	listened  bool          // for listenFor
-	rereads   bool          // see Request
 	heardFive bool          // certifiers, this one included
 }
 
@@ -146,7 +141,7 @@ func (p *poll) ask() {
 		}
 		if (mayChange || unheard[peer.Name]) && (p.level || p.repeats[peer.Name].Ask(p.env.Elapsed())) {
 			p.owing[peer.Name] = true
-			p.env.Send(peer.Name, &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round, HasLock: p.locks[peer.Name].Rank(), Reread: p.rereads})
+			p.env.Send(peer.Name, &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round, HasLock: p.locks[peer.Name].Rank()})
 		}
 	}
 }

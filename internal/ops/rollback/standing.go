@@ -26,8 +26,8 @@ const (
 	// copied data is a certifier's that has no stamp, or is not in the files that it was written to. It is
 	// usually the newest, as when a whole network has moved, but nothing shows that.
 	copied standing = "copied"
-	// proven data has followed the network while it certified rounds, or has voted for its first. Only that is intact.
-	// A certifier's must also have recovered: see certifier.Recovered.
+	// proven data has followed the network while it certified rounds. A certifier's is proven, or intact, once
+	// five peers have briefed it, or else once it has voted for a round.
 	proven standing = ""
 )
 

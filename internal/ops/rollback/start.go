@@ -202,7 +202,6 @@ func (g *Gate) startIfFree() {
 	g.learnNewest(p)
 	g.adoptLocks(p)
 	g.awaitLeaders(p)
-	g.askTheRest(p)
 }
 
 // learnNewest tells the logic the newest round that a poll has found.

@@ -34,8 +34,6 @@ type Config struct {
 	Children *Children
 	// Due says that it is time for the shard's leader to log a split.
 	Due func(wire.Split)
-	// Known reports whether enough seats know of this replica that none can soon serve the old shard without it.
-	Known func() bool
 	// SkipTo replaces the ledger with a copy at a later round, if that is
 	// quicker than applying the rounds between, and reports whether it does.
 	SkipTo func(proof.Header) bool
@@ -91,7 +89,7 @@ func (s *Splitter) inheritanceIsDurable() bool { return s.ledger.Placement().In(
 // report tells the old shard how far this new replica is. The rounds that it
 // inherited are in no log of its own, so it flushes them as soon as it is born.
 func (s *Splitter) report(split roster.Split) {
-	if !s.ledger.Loaded() || !s.ledger.Born() && !s.cfg.Known() {
+	if !s.ledger.Loaded() {
 		return
 	}
 	if s.ledger.Born() && !s.inheritanceIsDurable() {

@@ -144,7 +144,7 @@ func (l *looker) suspend() bool {
 	l.noteSuspension()
 	l.survey.suspend = &fence.Suspension{Roster: l.env.Roster().Version, Shards: l.shards}
 	for _, shard := range l.shards {
-		if seats := l.survey.suspended(shard); l.survey.stamps.Quorum(seats.Has) == nil {
+		if seats := l.survey.suspended(shard); !l.survey.oneGeneration(seats) {
 			l.waitFor("five certifiers to store that shard %d may accept no more spends: %d have", shard, seats.Len())
 			return false
 		}

@@ -50,29 +50,16 @@ func (e *enactor) idle() (shards []uint16) {
 	return shards
 }
 
-// explainWait reports whether the sequencer waits for some nodes. If so it tells the operator, and the seats that could take its word instead.
+// explainWait reports whether the sequencer waits for some nodes, and if so tells the operator.
 func (e *enactor) explainWait() bool {
-	if e.sequencer == nil {
+	if e.sequencer == nil || e.obstacle != nil {
 		return false
 	}
-	silent, unsure := e.sequencer.Awaited()
-	for _, seat := range unsure {
-		e.env.Send(seat, &ballot.Renew{Awaited: silent})
-	}
-	switch {
-	case len(silent) == 0 || e.obstacle != nil:
-		return false
-	case len(unsure) == 0:
+	silent := e.sequencer.Awaited()
+	if len(silent) > 0 {
 		e.waitFor("replicas that keep the sequencer's record: %s", strings.Join(silent, ", "))
-	case slices.Equal(silent, unsure):
-		e.waitFor("five certifiers on intact data, as %s may have forgotten a certified round, and replicas that this roster lacks. "+
-			"If no round after %d was ever certified, run `keelstone resume --last-state` on %[1]s", strings.Join(unsure, ", "), e.survey.latest.Header.Round)
-	default:
-		e.waitFor("five certifiers on intact data, as %s may have forgotten a certified round: start %s. If that cannot be done, "+
-			"and no round after %d was ever certified, run `keelstone resume --last-state` on %[1]s",
-			strings.Join(unsure, ", "), strings.Join(silent, ", "), e.survey.latest.Header.Round)
 	}
-	return true
+	return len(silent) > 0
 }
 
 // mayBuildOn asks the caller, who may know of a later round. If that is a handover, the survey is still looking for it.

@@ -32,8 +32,6 @@ type survey struct {
 	latest  chain.Round   // the newest that anyone has shown
 	roseAt  time.Duration // when that was first shown
 	reports [roster.Seats]report
-	vectors fence.Vectors
-	stamps  fence.Stamps      // of the reports
 	suspend *fence.Suspension // goes with each question, once it is set
 }
 
@@ -50,7 +48,7 @@ func newSurvey(env loop.Env, genesis chain.Block) *survey {
 }
 
 func (s *survey) ask() {
-	loop.Broadcast(s.env, s.env.Roster().Certifiers(), &certifier.Inquiry{Nonce: s.nonce, Epoch: s.judge.Epoch(), Sent: s.env.Elapsed(), Suspend: s.suspend})
+	loop.Broadcast(s.env, s.env.Roster().Certifiers(), &certifier.Inquiry{Nonce: s.nonce, Epoch: s.judge.Epoch(), Suspend: s.suspend})
 	s.judge.AskSeats(s.env)
 	if _, lacks := s.lacksHandover(); lacks {
 		loop.Broadcast(s.env, s.env.Roster().Aggregators(), new(wire.LatestRequest))
@@ -99,7 +97,7 @@ func (s *survey) take(from roster.Node, m *certifier.Knowledge) {
 	if last := s.reports[from.Index]; last.Knowledge != nil {
 		life += min(now-last.at, maxReportGap)
 	}
-	s.reports[from.Index], s.stamps[from.Index] = report{m, now, now + life}, s.vectors.See(from.Index, m.Vector, m.Sent, now)
+	s.reports[from.Index] = report{m, now, now + life}
 }
 
 func (s *survey) learn(round chain.Round) error {
@@ -149,7 +147,18 @@ func (s *survey) silent(shard uint16) ballot.Seats {
 
 // suspended leaves out a seat that has another roster, since its suspension ends when it gets this one.
 func (s *survey) suspended(shard uint16) ballot.Seats {
-	return s.saying(func(k *certifier.Knowledge) bool { return k.Suspended.Covers(s.env.Roster().Version, shard) })
+	return s.saying(func(k *certifier.Knowledge) bool {
+		return k.Member && k.Suspended.Covers(s.env.Roster().Version, shard)
+	})
+}
+
+// oneGeneration reports whether five of some seats answered in one generation. Otherwise one of them may since have lost its data.
+func (s *survey) oneGeneration(seats ballot.Seats) bool {
+	var generations fence.Generations
+	for seat, k := range s.fresh {
+		generations[seat] = k.Generation
+	}
+	return generations.Quorum(seats.Has) != nil
 }
 
 // paused reports whether no round has been certified for a while.
