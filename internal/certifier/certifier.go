@@ -30,6 +30,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -54,6 +55,7 @@ type Config struct {
 	// Standing says whether the data is intact. If it is nil, it is.
 	Standing Standing
 	Tenure   tenure.Config
+	Rosters  rosters.Config
 	// Synced, if set, is told what StoredRound would now return after a power cut.
 	Synced func(round uint64)
 }
@@ -69,6 +71,7 @@ type Certifier struct {
 	crew     *crew.Crew
 	tenure   *tenure.Tenure
 	seat     *membership
+	chain    *rosters.Seat
 	catchUp  catchUp
 	recent   *kept.Rounds
 	rations  rations
@@ -111,6 +114,9 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	}
 	c.crew = crew.Start(env, cfg.Checkers)
 	c.startTenure()
+	if err := c.startChain(); err != nil { // its file is made first: see StoredLatest
+		return nil, err
+	}
 	if err := c.load(); err != nil {
 		return nil, err
 	}
@@ -149,7 +155,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 
 // Handle implements loop.Handler.
 func (c *Certifier) Handle(from roster.Node, m any) {
-	if c.store.closed {
+	if c.store.closed || c.chain.Handle(from, m) {
 		return
 	}
 	taken := c.tenure.Handle(from, m) || c.tenure.Held() && c.registry.Handle(from, m) || c.lie(from, m)

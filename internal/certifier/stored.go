@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -23,7 +24,7 @@ func (c *Certifier) Latest() wire.Latest {
 	return wire.Latest{Round: c.latestRound(), Handovers: c.trust.Handovers()}
 }
 
-// ErrLost says that a certifier's stored round, handovers or marks are damaged beyond correction, or gone.
+// ErrLost says that a certifier's stored round, handovers, marks or votes on the roster are damaged beyond correction, or gone.
 var ErrLost = errors.New("some of what this certifier stored is lost")
 
 // StoredLatest returns what Latest would after a start. If a file cannot be read it fails,
@@ -56,6 +57,9 @@ func StoredLatest(env loop.Env) (wire.Latest, error) {
 	err := errors.Join(judge.Load(read(disk.InspectFile, handoversFile)), state.decode(voted))
 	if err := cmp.Or(unread, err); err != nil {
 		return latest, err
+	}
+	if state.Seat != nil && rosters.Lost(files) {
+		lost = ErrLost
 	}
 	if state.Latest != nil && judge.Adopt(nil, state.Latest.Header) == nil && judge.Round(*state.Latest) == nil {
 		latest.Round = *state.Latest

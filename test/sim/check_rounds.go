@@ -150,7 +150,7 @@ func (c *rounds) locked(from *machine, m *ballot.LockVote) {
 	asked := c.commits[attempt{m.Epoch, ballot.Rank{Ballot: m.Ballot, Round: m.Round}}]
 	key, epoch := proof.PublicKey(from.Key[32:]), ballot.Epoch{Number: m.Epoch, Base: c.run.Genesis.Header}
 	i := slices.IndexFunc(asked, func(p *ballot.Prepared) bool {
-		return len(asked) == 1 || key.Verify(epoch.LockStatement(m.Ballot, p.Block.Header), m.Signature)
+		return len(asked) == 1 || key.Verify(epoch.In(p.Generation).LockStatement(m.Ballot, p.Block.Header), m.Signature)
 	})
 	if i < 0 {
 		c.run.failf("unasked-vote", "%s locked round %d in ballot %v unasked", from, m.Round, m.Ballot)

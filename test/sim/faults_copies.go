@@ -12,13 +12,12 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// doubt is a certifier's while it knows its data for a copy, which is until it has seen a round certified.
+// doubt is a certifier's while it knows its data for a copy, which is until it has rejoined.
 // Whatever it signs meanwhile must show the lock and the marks that five seats had when it went back.
 type doubt struct {
-	lock    ballot.Rank
-	marks   map[uint16]proof.Position
-	readyAt *uint64  // the round at which it was first seen ready
-	word    []string // what its operator has told it to go on without
+	lock  ballot.Rank
+	marks map[uint16]proof.Position
+	word  []string // what its operator has told it to go on without
 }
 
 // Intact implements certifier.Standing.
@@ -35,11 +34,22 @@ func (m *machine) Waived() []string {
 	return m.doubt.word
 }
 
-// Unheard implements certifier.Standing.
-func (m *machine) Unheard() []string { return nil }
+// MarkIntact implements certifier.Standing.
+func (m *machine) MarkIntact() bool {
+	m.run.notef("%s has intact data again", m)
+	m.run.saw(either(m.Excused(), "resumes", "rejoins"))
+	m.doubt = nil
+	return true
+}
+
+// MarkDoubtful implements certifier.Standing.
+func (m *machine) MarkDoubtful() bool {
+	m.doubt = new(doubt)
+	return true
+}
 
 // resumeThreeSeats gives the operator's word to one seat in doubt, once it has heard every seat and waits only for
-// two others, which are in doubt too or lie that they are. Nothing else can end that wait: see certifier/replaced.go.
+// two others, which are in doubt too or lie that they are. Nothing else can end that wait.
 func (r *run) resumeThreeSeats() {
 	if slices.ContainsFunc(r.machines, (*machine).Excused) {
 		return
@@ -128,23 +138,5 @@ func (r *run) checkDoubt(m *machine, message any) {
 		if shard := message.Claim.Shard; message.Mark.Position().Compare(m.doubt.marks[shard]) < 0 {
 			r.failf("copy-goes-on", "%s, on a copy, shows mark %v of shard %d; five seats had %v", m, message.Mark.Position(), shard, m.doubt.marks[shard])
 		}
-	}
-}
-
-// noteRounds ends a certifier's doubt as its gate would: once it has recovered, and its round has risen since it caught up.
-func (m *machine) noteRounds() {
-	var seat *certifier.Certifier
-	if m.Up() {
-		seat, _ = m.life.node.(*certifier.Certifier) // only certifiers are in doubt
-	}
-	switch d := m.doubt; {
-	case d == nil:
-	case seat == nil || !seat.CaughtUp():
-		d.readyAt = nil
-	case d.readyAt == nil:
-		d.readyAt = new(m.life.status.Round)
-	case m.life.status.Round > *d.readyAt && seat.Recovered():
-		m.run.notef("%s has intact data again", m)
-		m.doubt = nil
 	}
 }

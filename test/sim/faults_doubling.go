@@ -75,8 +75,6 @@ type cancellation struct {
 	lastInFlight uint64
 	commit       *ballot.Commit // of the highest round
 	needed       []string       // every sequencer and holder of the record so far
-	firstNaming  ballot.Rank    // the first in the newest ballot whose endorsement names the roster
-	recorded     bool           // such a round is certified
 	settled      bool
 	runOn        []*machine // if dropped, these stop only when the storm ends
 	dropped      []roster.Node
@@ -90,18 +88,7 @@ func (c *cancellation) observe(p *simloop.Packet) {
 	}
 	if asksForLocks && (c.commit == nil || m.Prepared.Block.Header.Round >= c.commit.Prepared.Block.Header.Round) {
 		c.commit = m
-		c.noteRecord(&m.Prepared)
 	}
-}
-
-func (c *cancellation) noteRecord(p *ballot.Prepared) {
-	if p.CancelEdition().Version < c.version {
-		return
-	}
-	if c.firstNaming.Ballot != p.Ballot {
-		c.firstNaming = p.Rank()
-	}
-	c.recorded = c.recorded || p.Block.Header.Round > c.firstNaming.Round+ballot.MaxAncestors
 }
 
 func (c *cancellation) told(m *machine) bool { return m.Roster == nil || m.Roster.Version >= c.version }
@@ -116,7 +103,7 @@ func (c *cancellation) advance() {
 		}
 	}
 	told := c.machinesWhere(func(m *machine) bool { return m.certifies() && m.Up() && c.told(m) })
-	if c.lastInFlight == 0 && c.recorded && len(told) >= proof.Quorum {
+	if c.lastInFlight == 0 && len(told) >= proof.Quorum {
 		c.lastInFlight = c.rounds.number() + ballot.MaxAncestors + 1
 	}
 	if c.settled || c.lastInFlight == 0 || c.rounds.issued <= c.lastInFlight {

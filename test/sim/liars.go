@@ -119,7 +119,7 @@ func (l *life) assent(message any) any {
 	under := func(open *ballot.Open) (ballot.Epoch, ballot.Reply) {
 		clock := l.Now().Add(oneOf(r.Rand(), -time.Hour, 0, time.Hour))
 		reply := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: clock.UnixMilli(), Honours: either(eager, r.Roster.Restarts, nil)}
-		return ballot.Epoch{Number: open.Epoch, Base: r.Genesis.Header}, reply
+		return ballot.Epoch{Number: open.Epoch, Base: r.Genesis.Header}.In(open.Generation), reply
 	}
 	switch m := message.(type) {
 	case *ballot.Open:
@@ -144,7 +144,11 @@ func (l *life) assent(message any) any {
 	case *wire.StepQuery:
 		return r.attestBlindly(l.m.Key, m.StepID)
 	case *certifier.Inquiry:
-		return &certifier.Knowledge{Nonce: m.Nonce, Intact: r.result.Seed%5 > 0, Silent: either(eager, r.Roster.Shards(), nil), Marking: either(eager, nil, r.Roster.Shards())}
+		intact := r.result.Seed%5 > 0
+		return &certifier.Knowledge{
+			Nonce: m.Nonce, Intact: intact, Briefs: either(intact, m.Number, roster.Number{}), Member: true, Generation: l.m.Env.Entry().Generation(),
+			Silent: either(eager, r.Roster.Shards(), nil), Marking: either(eager, nil, r.Roster.Shards()),
+		}
 	case *tenure.Request:
 		return &tenure.Grant{Nonce: m.Nonce, Sent: m.Sent, Admits: true}
 	case *wire.Poll: // that no round has been certified in the gateway's epoch, and no spend accepted
@@ -156,7 +160,7 @@ func (l *life) assent(message any) any {
 	case *wire.LatestRequest:
 		return &wire.Latest{ID: m.ID, Round: chain.Round{Block: chain.Block{Header: r.Genesis.Header}}}
 	}
-	return r.assentToFence(l.m.Name, l.m.Key, message)
+	return r.assentToFence(l.m.Name, l.m.Key, l.m.Env.View(), message)
 }
 
 // attestBlindly answers at once for a step that it has not checked. It knows no true fact to sign.
@@ -168,17 +172,17 @@ func (r *run) attestBlindly(key ed25519.PrivateKey, step wire.StepID) *wire.Atte
 }
 
 // assentToFence is what the named certifier would say if it had no memory.
-func (r *run) assentToFence(name string, key ed25519.PrivateKey, message any) any {
+func (r *run) assentToFence(name string, key ed25519.PrivateKey, view *roster.View, message any) any {
 	switch m := message.(type) {
 	case *fence.Ping:
 		return &fence.Pong{Nonce: m.Nonce}
 	case *fence.Note:
-		return &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent}
+		return &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent, Generation: view.Entry().Generation()}
 	case *fence.Ask:
 		var at instant
 		registry, err := fence.OpenRegistry(loop.Env{
 			Loop: &at, Name: name, Key: key, FS: disk.NewMem(), Network: r.Network,
-			Roster: func() *roster.Roster { return r.Roster }, Log: silent,
+			Roster: func() *roster.Roster { return r.Roster }, View: func() *roster.View { return view }, Log: silent,
 		})
 		if err != nil {
 			panic(err)
@@ -238,7 +242,7 @@ func (l *life) garble(answer any) any {
 			m.Sign(r.Network.ID, l.m.Key)
 		}
 	case *fence.Noted:
-		m.Index += rng.Uint64N(3)
+		m.Index, m.Generation = m.Index+rng.Uint64N(3), oneOf(rng, m.Generation, m.Generation+1, math.MaxUint64)
 	}
 	return answer
 }

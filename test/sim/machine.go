@@ -241,7 +241,6 @@ func (r *run) supervise() {
 			m.Restart()
 		}
 		r.noteRecovery(m)
-		m.noteRounds()
 	}
 	r.superviseCheckers()
 	r.noteHealth()

@@ -42,7 +42,7 @@ func (p *replayer) forgeAsReplica(old retiredKey) {
 	mark := fence.SignMark(r.Network.ID, old.key, claim, farFrom(p.rng, last.Index), proof.Hash{1})
 	p.loot.forged.note(p.rng, reflect.ValueOf(fence.Export{{Claim: claim, Mark: mark}}))
 	term = oneOf(p.rng, term, r.offers.newest.Ballot.Term, farFrom(p.rng, r.offers.newest.Ballot.Term))
-	epoch := ballot.CurrentEpoch(r.Network, r.rounds.verifier.Handovers())
+	epoch := ballot.CurrentEpoch(r.Network, r.rounds.verifier.Handovers()).In(p.m.Env.Entry().Generation())
 	open := ballot.SignOpen(epoch, proof.Ballot{Term: term, Attempt: farFrom(p.rng, r.offers.newest.Ballot.Attempt)}, old.id.Name, old.key)
 	prepared := p.loot.seen.recall(reflect.ValueOf(ballot.Prepared{}), newest).Interface().(ballot.Prepared)
 	p.loot.forged.note(p.rng, reflect.ValueOf(ballot.SignCommit(epoch, open, prepared, old.key, []string{old.id.Name})))
@@ -52,7 +52,7 @@ func (p *replayer) forgeAsReplica(old retiredKey) {
 func (p *replayer) forgeAsCertifier(old retiredKey) {
 	claims := oneOf(p.rng, p.loot.seen, p.loot.forged)
 	claim := claims.recall(reflect.ValueOf(fence.Claim{}), newest).Interface().(fence.Claim)
-	if granted := p.m.run.assentToFence(old.id.Name, old.key, &fence.Ask{Claim: claim}); granted != nil {
+	if granted := p.m.run.assentToFence(old.id.Name, old.key, p.m.Env.View(), &fence.Ask{Claim: claim}); granted != nil {
 		p.loot.forged.note(p.rng, reflect.ValueOf(granted))
 	}
 }

@@ -66,7 +66,7 @@ func (g *rogue) act() {
 	g.send(&ballot.Renew{Yields: !r.forging() && r.Chance(0.1)})
 	if len(g.ballots) == 0 || r.Chance(0.2) {
 		b := proof.Ballot{Term: rogueTerm, Attempt: uint64(len(g.ballots) + 1)}
-		g.ballots = append(g.ballots, &rogueBallot{open: ballot.SignOpen(g.epoch, b, g.node.Name, g.node.Key)})
+		g.ballots = append(g.ballots, &rogueBallot{open: ballot.SignOpen(g.epoch.In(r.View().Entry().Generation()), b, g.node.Name, g.node.Key)})
 		g.send(&g.ballots[len(g.ballots)-1].open)
 		return
 	}
@@ -102,7 +102,7 @@ func (g *rogue) act() {
 			offered.ownRoots, offered.forged = true, !honest
 		}
 	}
-	offered.block, offered.votes = p.Block, ballot.NewTally(g.epoch, g.epoch.PrepareStatement(b.open.Ballot, p.Block.Header))
+	offered.block, offered.votes = p.Block, ballot.NewTally(g.epoch, g.epoch.In(b.open.Generation).PrepareStatement(b.open.Ballot, p.Block.Header))
 	b.bids = append(b.bids, offered)
 	r.rounds.proposed(b.open.Ballot, p.Block)
 	g.send(&ballot.Prepare{Open: b.open, Proposal: p})
@@ -124,7 +124,7 @@ func (b *rogueBallot) lowest(enough bool) []ballot.Status {
 func (g *rogue) commit(b *rogueBallot, p *ballot.Prepared) {
 	m := ballot.SignCommit(g.epoch, b.open, *p, g.node.Key)
 	g.run.rounds.committing(m)
-	b.commits = append(b.commits, &rogueCommit{*m, ballot.NewTally(g.epoch, g.epoch.LockStatement(b.open.Ballot, p.Block.Header))})
+	b.commits = append(b.commits, &rogueCommit{*m, ballot.NewTally(g.epoch, g.epoch.In(b.open.Generation).LockStatement(b.open.Ballot, p.Block.Header))})
 	g.send(m)
 }
 
@@ -192,7 +192,7 @@ func (g *rogue) receive(from roster.Node, message any) {
 			case bid.votes.Voted.Quorum() && bid.ownRoots:
 				g.run.saw("rogue-roots-prepared")
 			case bid.votes.Voted.Quorum():
-				p := &ballot.Prepared{Ballot: b.open.Ballot, Votes: bid.votes.Votes(0), Block: bid.block}
+				p := &ballot.Prepared{Ballot: b.open.Ballot, Generation: b.open.Generation, Votes: bid.votes.Votes(0), Block: bid.block}
 				g.prepared = append(g.prepared, p)
 				g.commit(b, p)
 			}

@@ -99,7 +99,7 @@ func (r *run) reunite(twins []*machine) {
 // fakeFence answers a soloist's claims and marks in the certifiers' place, and its records in the holders'.
 func (l *life) fakeFence(to string, message any) bool {
 	r := l.m.run
-	answer := r.assentToFence(to, r.Keys[to], message)
+	answer := r.assentToFence(to, r.Keys[to], r.View(), message)
 	switch m := message.(type) {
 	case *sequencer.Read:
 		answer = &sequencer.Found{Bid: m.Bid, Logged: new(sequencer.Record)}

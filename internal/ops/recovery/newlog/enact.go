@@ -60,8 +60,7 @@ func (e *enactor) review() {
 	for _, round := range e.journal.rounds {
 		_ = e.survey.learn(round) // if a handover is not known yet, the next review will do
 	}
-	if answering := e.survey.answering(); !answering.Quorum() {
-		e.waitFor("five certifiers to answer: %d do", answering.Len())
+	if e.awaitsSeats() {
 		return
 	}
 	latest := e.survey.latest

@@ -83,8 +83,7 @@ func StartLastLook(env loop.Env, cfg Config, shards []uint16, done func(*Outlook
 func (l *looker) Handle(from roster.Node, m any) { l.survey.handle(from, m) }
 
 func (l *looker) review() {
-	if answering := l.survey.answering(); !answering.Quorum() {
-		l.waitFor("five certifiers to answer: %d do", answering.Len())
+	if l.awaitsSeats() {
 		return
 	}
 	if slices.ContainsFunc(l.shards, func(shard uint16) bool { return l.survey.suspended(shard) != 0 }) {

@@ -8,7 +8,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/proof"

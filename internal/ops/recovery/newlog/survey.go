@@ -3,6 +3,7 @@ package newlog
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
@@ -214,4 +215,22 @@ func (s *survey) locked() (blocks []chain.Block, binding map[proof.Hash]bool) {
 		binding[hash] = s.answering().Len()-count < proof.Quorum
 	}
 	return blocks, binding
+}
+
+// awaitsSeats reports whether fewer than five certifiers answer that may sign, and if so tells the operator.
+func (t *task) awaitsSeats() bool {
+	answering, members := t.survey.answering(), t.survey.saying(func(k *certifier.Knowledge) bool { return k.Member })
+	if !answering.Quorum() {
+		t.waitFor("five certifiers to answer: %d do", answering.Len())
+	} else if !members.Quorum() {
+		var doubtful []string
+		for _, n := range t.env.Roster().Certifiers() {
+			if (answering &^ members).Has(n.Index) {
+				doubtful = append(doubtful, n.Name)
+			}
+		}
+		t.waitFor("five certifiers on intact data, as %s may have forgotten a certified round: start the others. If that cannot be done, "+
+			"and no round after %d was ever certified, run `keelstone resume --last-state` on %[1]s", strings.Join(doubtful, ", "), t.survey.latest.Header.Round)
+	}
+	return !members.Quorum()
 }
