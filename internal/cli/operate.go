@@ -41,22 +41,10 @@ func (f *operatorFlags) addPlacing(cmd *cobra.Command) {
 	allowFragileFlag(cmd, &f.allowFragile)
 }
 
-// checkProgram reports why this program must not give a command. The folder's roster may name the program of a
-// switch that no node took, so that is called off first. A rotation heeds only a release that this folder
-// signed, since any other may be a thief's. It settles such a switch itself, as the old key may be lost.
-func checkProgram(ctx context.Context, cmd *cobra.Command, o *operator.Operator) error {
-	pending, err := o.Pending()
-	if err != nil {
-		return err
-	}
-	if pending != nil && pending.Switches() && cmd.Name() != "status" {
-		if err := o.DropOutdatedChange(ctx); cmd.Name() == "rotate" && errors.Is(err, operator.ErrTooFewReady) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
-	err = upgrade.CheckCommand(o.Roster.Release, cmd.Parent().Name() == "upgrade")
+// checkProgram reports why this program must not give a command. A rotation heeds only
+// a release that this folder signed, since any other may be a thief's.
+func checkProgram(cmd *cobra.Command, o *operator.Operator) error {
+	err := upgrade.CheckCommand(o.Roster.Release, cmd.Parent().Name() == "upgrade")
 	if err == nil || cmd.Name() != "rotate" {
 		return err
 	}
@@ -85,7 +73,7 @@ func (f *operatorFlags) run(cmd *cobra.Command, work func(context.Context, *oper
 		bar.clear()
 		say(cmd, "%s", line)
 	}
-	if err := checkProgram(ctx, cmd, o); err != nil {
+	if err := checkProgram(cmd, o); err != nil {
 		return errors.Join(err, o.Close())
 	}
 	known := risksOf(o.Folder)

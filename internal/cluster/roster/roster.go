@@ -183,6 +183,9 @@ type Roster struct {
 	Restarts []Restart `json:"restarts,omitempty"`
 	// Archive is where the replicas archive: a folder or an s3:// URL. It holds no secret.
 	Archive string `json:"archive,omitempty"`
+	// ArchiveSince is the round after the newest when Archive was set, or zero if that is not known.
+	// It tells an operator's folder from an older backup that its own place has no later rounds.
+	ArchiveSince uint64 `json:"archive_since,omitempty"`
 	// Release is the program that the nodes run.
 	Release Release `json:"release,omitzero"`
 
@@ -290,7 +293,7 @@ func (r *Roster) Remove(name string) {
 func (r *Roster) Next() *Roster {
 	next := &Roster{Version: r.Version + 1, Nodes: slices.Clone(r.Nodes), Splits: slices.Clone(r.Splits), Archive: r.Archive}
 	next.Restarts, next.Cancelled = slices.Clone(r.Restarts), slices.Clone(r.Cancelled)
-	next.Release = r.Release
+	next.Release, next.ArchiveSince = r.Release, r.ArchiveSince
 	for i := range next.Nodes {
 		next.Nodes[i].FormerKeys = slices.Clone(next.Nodes[i].FormerKeys)
 	}

@@ -117,12 +117,12 @@ func (s *Survey) AloneHasUnarchived(replicas []roster.Node, name string) bool {
 }
 
 // OpenArchive returns nil if there is no place.
-func (o *Operator) OpenArchive(ctx context.Context, place string) (a *archive.Archive, err error) {
+func (h *Home) OpenArchive(ctx context.Context, place string) (a *archive.Archive, err error) {
 	if place == "" {
 		return nil, nil
 	}
-	o.Waiting("opening the archive at " + place)
-	_, a, err = archive.Opener(bucket.Open).At(ctx, place, o.Network.ID)
+	h.Waiting("opening the archive at " + place)
+	_, a, err = archive.Opener(bucket.Open).At(ctx, place, h.Network.ID)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the archive at %s: %w", place, err)
 	}

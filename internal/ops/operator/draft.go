@@ -22,18 +22,18 @@ type Draft struct {
 	ClientNames map[string][]string // of joining gateways, by name
 	Data        map[string]string   // folders that become joining nodes' data, by name
 
-	grounds *grounds
-	survey  *Survey // that it was planned on
+	survey *Survey // that it was planned on
 }
 
-// NewDraft starts a change from a copy of the roster. request is as in Change.
-func (o *Operator) NewDraft(request string) *Draft {
-	folder, network := *o.Folder, *o.Network
+// NewDraft starts a change from a copy of the Wanted roster. request is as in Change.
+func (h *Home) NewDraft(request string) *Draft {
+	folder, network := *h.Folder, *h.Network
 	folder.Network = &network
 	provisioner := setup.NewProvisioner(&folder)
-	provisioner.Reserve(o.mayReturn())
+	wanted := h.Wanted()
+	provisioner.Reserve(append(h.mayReturn(), wanted.Nodes...))
 	return &Draft{
-		Change: Change{Version: config.Version, Request: request}, Roster: o.Roster.Next(), Network: &network,
+		Change: Change{Version: config.Version, Request: request}, Roster: wanted.Next(), Network: &network,
 		Provisioner: provisioner, ClientNames: map[string][]string{},
 	}
 }
@@ -87,15 +87,15 @@ func (o *Operator) CheckSites(d *Draft) error {
 	if o.Rotating {
 		return nil
 	}
-	return setup.CheckSites(o.Roster, d.Roster, o.AllowFragile)
+	return setup.CheckSites(o.Wanted(), d.Roster, o.AllowFragile)
 }
 
 // CheckHosts requires that machines are named exactly when the network has many.
-func (o *Operator) CheckHosts(given bool, flag string) error {
+func (h *Home) CheckHosts(given bool, flag string) error {
 	switch {
-	case given && !o.Spread():
+	case given && !h.Spread():
 		return fmt.Errorf("this network binds to loopback, so it cannot use %s: only one made with `init --hosts` can", flag)
-	case !given && o.Spread():
+	case !given && h.Spread():
 		return fmt.Errorf("this network runs on many machines: say where with %s", flag)
 	}
 	return nil

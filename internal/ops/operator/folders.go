@@ -16,112 +16,200 @@ import (
 	"keelstone.example/keelstone/internal/ops/upgrade"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/internal/sys/sudo"
-	"keelstone.example/keelstone/proof"
 )
 
 // FolderOf returns where n's folder is.
-func (o *Operator) FolderOf(n roster.Node) string {
-	return filepath.Join(o.Root, setup.NewProvisioner(o.Folder).Path(n))
+func (h *Home) FolderOf(n roster.Node) string {
+	return filepath.Join(h.Root, setup.NewProvisioner(h.Folder).Path(n))
 }
 
 // FolderOnMachine returns what n's folder is called on n's own machine.
-func (o *Operator) FolderOnMachine(n roster.Node) string {
-	if o.Spread() {
+func (h *Home) FolderOnMachine(n roster.Node) string {
+	if h.Spread() {
 		return n.Name
 	}
-	return o.FolderOf(n)
+	return h.FolderOf(n)
 }
 
 // Spread reports whether the network was made for many machines.
-func (o *Operator) Spread() bool { return setup.NewProvisioner(o.Folder).Spread() }
+func (h *Home) Spread() bool { return setup.NewProvisioner(h.Folder).Spread() }
 
-func (o *Operator) stagedFolderOf(n roster.Node) string {
-	return o.Path(filepath.Join(pendingDir, foldersDir, setup.NewProvisioner(o.Folder).Path(n)))
+func (h *Home) stagedFolderOf(n roster.Node) string {
+	return h.Path(filepath.Join(pendingDir, foldersDir, setup.NewProvisioner(h.Folder).Path(n)))
 }
 
 // RetiredFolderOf returns where n's folder goes once n is shut out.
-func (o *Operator) RetiredFolderOf(n roster.Node) string {
+func (h *Home) RetiredFolderOf(n roster.Node) string {
 	name := fmt.Sprintf("%s-%x", n.Name, n.Key[:4])
 	if n.Instance != 0 {
 		name += fmt.Sprint("-", n.Instance)
 	}
-	return filepath.Join(o.Root, setup.RetiredDir, name)
+	return filepath.Join(h.Root, setup.RetiredDir, name)
 }
 
-// Install puts a node's folder in place, if the pending change has yet to.
-func (o *Operator) Install(ctx context.Context, n roster.Node) error {
-	c, err := o.Pending()
-	if c == nil {
-		return err
+// swapFolders moves aside the folders of the nodes that a change has shut out, and puts those of its new nodes in place.
+func (h *Home) swapFolders(ctx context.Context, c *Change) error {
+	switch {
+	case c.Returning != nil && !c.awaits(*c.Returning):
+		return h.bringBack(ctx, *c.Returning, *c.Leaving)
+	case c.Leaving != nil && c.Leaving.Role != roster.Certifier && len(c.Joining) == 0:
+		return h.retire(ctx, *c.Leaving)
 	}
-	i := slices.IndexFunc(c.Joining, func(joining roster.Node) bool { return joining.Name == n.Name })
-	if i < 0 {
-		return nil
-	}
-	return o.install(ctx, n, c.predecessor(i), true)
-}
-
-// install moves a new node's folder into place, and the one that it replaces aside. A command
-// that lists the next steps itself does not have it explain them.
-func (o *Operator) install(ctx context.Context, n roster.Node, leaving *roster.Node, explain bool) error {
-	staged := o.stagedFolderOf(n)
-	if !config.Exists(staged) {
-		return nil
-	}
-	if leaving != nil {
-		if err := o.retire(ctx, *leaving); err != nil {
+	for _, n := range c.Dropped {
+		if err := h.retire(ctx, n); err != nil {
 			return err
 		}
 	}
-	if master := o.Path(config.TokensFile); n.Role == roster.Gateway && config.Exists(master) {
-		if err := (&Tokens{Master: master, Copies: []string{filepath.Join(staged, config.TokensFile)}}).Publish(); err != nil {
+	for i, n := range c.Joining {
+		if c.awaits(n) {
+			continue
+		}
+		if err := h.install(ctx, h.stagedFolderOf(n), n, c.predecessor(i), c.Replaced == nil); err != nil {
 			return err
 		}
-	}
-	dir := o.FolderOf(n)
-	if err := sudo.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
-		return err
-	}
-	if public := filepath.Join(filepath.Dir(dir), config.NetworkFile); !config.Exists(public) {
-		if err := config.WriteFile(public, setup.NewProvisioner(o.Folder).Public().Encode(), 0o644); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(config.SyncDir(o.Root), config.Rename(staged, dir)); err != nil || !explain {
-		return err
-	}
-	if o.Spread() {
-		o.Say(fmt.Sprintf("wrote %s: copy it to %s, and start it there with `keelstone node`", dir, setup.HostOf(n)))
-	} else {
-		o.Say(fmt.Sprintf("wrote %s, which `keelstone up` starts by itself (or use `keelstone node`)", dir))
-	}
-	if p := o.Roster.Release.Program; !o.Roster.Release.IsZero() {
-		o.Say(fmt.Sprintf("it must run %v: if another program is installed, it waits for `%s`", p, upgrade.StageCommand(o.FolderOnMachine(n))))
 	}
 	return nil
 }
 
-// retire moves a replaced node's folder aside. Its process must be gone first,
+// IsStaged reports whether the pending change has yet to put a folder of n's name in place.
+func (h *Home) IsStaged(n roster.Node) bool { return config.Exists(h.stagedFolderOf(n)) }
+
+// install moves a new node's folder into place, unless that is done, and the one that it replaces aside.
+// A command that lists the next steps itself does not have it explain them.
+func (h *Home) install(ctx context.Context, staged string, n roster.Node, leaving *roster.Node, explain bool) error {
+	if !config.Exists(staged) {
+		return nil
+	}
+	if leaving != nil {
+		if err := h.retire(ctx, *leaving); err != nil {
+			return err
+		}
+	}
+	if n.Role == roster.Certifier { // an earlier newcomer, which was never approved, may lie there
+		if err := h.retire(ctx, n); err != nil {
+			return err
+		}
+	}
+	if err := h.bringUpToDate(staged, n); err != nil {
+		return err
+	}
+	if master := h.Path(config.TokensFile); n.Role == roster.Gateway && config.Exists(master) {
+		if err := (&Tokens{Master: master, Copies: []string{filepath.Join(staged, config.TokensFile)}}).Publish(); err != nil {
+			return err
+		}
+	}
+	dir := h.FolderOf(n)
+	if err := sudo.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
+		return err
+	}
+	if public := filepath.Join(filepath.Dir(dir), config.NetworkFile); !config.Exists(public) {
+		if err := config.WriteFile(public, setup.NewProvisioner(h.Folder).Public().Encode(), 0o644); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(config.SyncDir(h.Root), config.Rename(staged, dir)); err != nil {
+		return err
+	}
+	if explain {
+		h.explainStart(n)
+	}
+	CrashPoint("installed")
+	return nil
+}
+
+// bringUpToDate gives a folder that is not running the operator's newest key, and the newest entry if that lists its node.
+func (h *Home) bringUpToDate(dir string, n roster.Node) error {
+	if len(h.Trust.FormerKeys) > 0 {
+		if err := config.WriteJSON(config.PathIn(dir, config.TrustFile), h.Trust); err != nil {
+			return err
+		}
+	}
+	if !lists(h.Roster, n) {
+		return nil
+	}
+	f := *h.Folder
+	f.Dir = dir
+	return f.Store(h.View)
+}
+
+func (h *Home) explainStart(n roster.Node) {
+	dir := h.FolderOf(n)
+	if key := filepath.Join(dir, config.KeyFile); n.Role == roster.Certifier && !config.Exists(key) {
+		h.Say("its operator must copy their key to " + key + " before it can start")
+	}
+	if h.Spread() {
+		h.Say(fmt.Sprintf("wrote %s: copy it to %s, and start it there with `keelstone node`", dir, setup.HostOf(n)))
+	} else {
+		h.Say(fmt.Sprintf("wrote %s, which `keelstone up` starts by itself (or use `keelstone node`)", dir))
+	}
+	if p := h.Roster.Release.Program; !h.Roster.Release.IsZero() {
+		h.Say(fmt.Sprintf("it must run %v: if another program is installed, it waits for `%s`", p, upgrade.StageCommand(h.FolderOnMachine(n))))
+	}
+}
+
+// exitPatience is how long a leaving node on this machine may take to stop.
+const exitPatience = 15 * time.Second
+
+// isRunning reports whether a process on this machine has the folder in n's place, and that folder is n's.
+func (h *Home) isRunning(n roster.Node) bool {
+	dir := h.FolderOf(n)
+	return pidfile.Held(config.PathIn(dir, config.PIDFile)) && ownerOf(dir, n).Move() == n.Move()
+}
+
+// ownerOf returns the node that a folder in n's place was made for. That is taken to be n if the folder does not say.
+func ownerOf(dir string, n roster.Node) roster.Node {
+	var there config.Config
+	if config.ReadJSON(filepath.Join(dir, config.ConfigFile), &there) == nil {
+		n.Key, n.Instance = there.PublicKey[:], there.Instance
+	}
+	return n
+}
+
+// retire moves aside the folder in n's place. Its process must be gone first,
 // because it opens files by path and would write into its successor's folder.
-func (o *Operator) retire(ctx context.Context, n roster.Node) error {
-	dir := o.FolderOf(n)
+func (h *Home) retire(ctx context.Context, n roster.Node) error {
+	dir := h.FolderOf(n)
 	if !config.Exists(dir) {
 		return nil
 	}
-	for deadline := time.Now().Add(exitPatience); pidfile.Held(config.PathIn(dir, config.PIDFile)); time.Sleep(PollEvery) {
+	pid, leave := config.PathIn(dir, config.PIDFile), config.PathIn(dir, config.LeaveFile)
+	if pidfile.Held(pid) {
+		_ = config.WriteFile(leave, nil, 0o644) // if this fails, so does the wait, which says what to do
+	}
+	for deadline := time.Now().Add(exitPatience); pidfile.Held(pid); time.Sleep(PollEvery) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			return fmt.Errorf("the old %s is still running in %s: stop it, then run this command again", n.Name, dir)
 		}
 	}
-	retired := o.RetiredFolderOf(n)
+	if config.Exists(leave) {
+		if err := sudo.Remove(leave); err != nil {
+			return err
+		}
+	}
+	if err := h.moveAside(dir, ownerOf(dir, n)); err != nil {
+		return err
+	}
+	CrashPoint("retired")
+	return nil
+}
+
+// moveAside puts n's folder among the retired. An earlier one of the same key gets a number.
+func (h *Home) moveAside(dir string, n roster.Node) error {
+	retired := h.RetiredFolderOf(n)
 	if err := sudo.MkdirAll(filepath.Dir(retired), 0o755); err != nil {
 		return err
+	}
+	for i := 1; config.Exists(retired); i++ {
+		if earlier := fmt.Sprint(retired, ".", i); !config.Exists(earlier) {
+			if err := config.Rename(retired, earlier); err != nil {
+				return err
+			}
+		}
 	}
 	if err := moveFolder(dir, retired); err != nil {
 		return err
 	}
-	o.Say("moved the old folder to " + retired)
-	CrashPoint("retired")
+	h.Say("moved the old folder to " + retired)
 	return nil
 }
 
@@ -138,52 +226,39 @@ func moveFolder(from, to string) error {
 	return config.Rename(from, to)
 }
 
-// bringBack moves a returning node's folder back from among the retired, and the one
-// that it replaces aside. The folder gets the roster first, as its own has no place for it.
-func (o *Operator) bringBack(ctx context.Context, n, leaving roster.Node) error {
-	var there config.Config
-	err := config.ReadJSON(filepath.Join(o.FolderOf(leaving), config.ConfigFile), &there)
-	if err == nil && there.PublicKey == proof.PublicKey(leaving.Key) {
-		err = o.retire(ctx, leaving)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	needed, rotated := o.Path(config.RosterFile), len(o.Trust.FormerKeys) > 0
-	if rotated { // perhaps since it was shut out
-		needed += " and " + o.Path(config.TrustFile)
-	}
-	if retired := o.RetiredFolderOf(n); config.Exists(retired) {
-		if rotated {
-			if err := config.WriteJSON(config.PathIn(retired, config.TrustFile), o.Trust); err != nil {
-				return err
-			}
-		}
-		if err := config.WriteFile(config.PathIn(retired, config.RosterFile), o.SignedRoster, 0o644); err != nil {
+// bringBack moves a returning certifier's folder back from among the retired, and the one that it replaces aside.
+// If the replacement was never approved, the first may not have left.
+func (h *Home) bringBack(ctx context.Context, n, leaving roster.Node) error {
+	if dir := h.FolderOf(leaving); ownerOf(dir, leaving).Key.Equal(leaving.Key) {
+		if err := h.retire(ctx, leaving); err != nil {
 			return err
 		}
-		if err := errors.Join(sudo.MkdirAll(filepath.Dir(o.FolderOf(n)), 0o755), config.Rename(retired, o.FolderOf(n))); err != nil {
+	}
+	if retired := h.RetiredFolderOf(n); config.Exists(retired) && !config.Exists(h.FolderOf(n)) {
+		if err := h.bringUpToDate(retired, n); err != nil {
+			return err
+		}
+		if err := errors.Join(sudo.MkdirAll(filepath.Dir(h.FolderOf(n)), 0o755), config.Rename(retired, h.FolderOf(n))); err != nil {
 			return err
 		}
 		CrashPoint("returned")
 	}
-	if o.Spread() || !config.Exists(o.FolderOf(n)) {
-		o.Say(fmt.Sprintf("copy %s into the folder that %s ran in on %s, keep the rest of that folder, and start it again",
-			needed, n.Name, setup.HostOf(n)))
+	if h.Spread() || !config.Exists(h.FolderOf(n)) {
+		h.Say(fmt.Sprintf("if %s has stopped, start it again in the folder that it ran in on %s, with its data as it is", n.Name, setup.HostOf(n)))
 	} else {
-		o.Say(fmt.Sprintf("%s is back, and `keelstone up` starts it by itself (or use `keelstone node`)", o.FolderOf(n)))
+		h.Say(fmt.Sprintf("%s is back, and `keelstone up` starts it by itself (or use `keelstone node`)", h.FolderOf(n)))
 	}
 	return nil
 }
 
 // LocalNodes lists the nodes' folders under the network's, and those of a pending change.
 // Only their settings are read, as a thief may have left them with a roster that does not list them.
-func (o *Operator) LocalNodes() []config.Folder {
+func (h *Home) LocalNodes() []config.Folder {
 	var nodes []config.Folder
-	for _, dir := range slices.Concat(nodeFolders(o.Root), nodeFolders(o.Path(filepath.Join(pendingDir, foldersDir)))) {
+	for _, dir := range slices.Concat(nodeFolders(h.Root), nodeFolders(h.pendingPath(foldersDir)), nodeFolders(h.Path(filepath.Join(awaitedDir, foldersDir)))) {
 		f := config.Folder{Dir: dir}
 		network, err := config.LoadNetwork(f.Path(config.NetworkFile))
-		if err != nil || network.ID != o.Network.ID || config.ReadJSON(f.Path(config.ConfigFile), &f.Config) != nil {
+		if err != nil || network.ID != h.Network.ID || config.ReadJSON(f.Path(config.ConfigFile), &f.Config) != nil {
 			continue
 		}
 		if trust, err := f.ReadTrust(); err == nil {
@@ -195,4 +270,4 @@ func (o *Operator) LocalNodes() []config.Folder {
 }
 
 // HoldsNodes reports whether any node's folder lies in the network's.
-func (o *Operator) HoldsNodes() bool { return len(nodeFolders(o.Root)) > 0 }
+func (h *Home) HoldsNodes() bool { return len(nodeFolders(h.Root)) > 0 }

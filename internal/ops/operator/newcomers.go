@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/fence"
 )
@@ -26,11 +25,8 @@ func (c *Change) AddsToAShard() bool {
 // Otherwise they could help to elect a leader while those still followed another, which would go on denying spends and rounds.
 // A leader that is cut off stops that after the silence, so the wait ends then at the latest. s is the survey that published c.
 func (o *Operator) awaitOldReplicas(ctx context.Context, c *Change, s *Survey) error {
-	if !c.AddsToAShard() || !slices.ContainsFunc(c.Joining, func(n roster.Node) bool { return config.Exists(o.stagedFolderOf(n)) }) {
+	if !c.AddsToAShard() || !slices.ContainsFunc(c.Joining, o.IsStaged) {
 		return nil
-	}
-	if len(s.Current) == 0 { // nobody is passing it on yet
-		return ErrUntaken
 	}
 	longest := gossipTime + fence.Silence(o.Network.RoundLength)
 	for began := time.Now(); time.Since(began) < longest; time.Sleep(PollEvery) {

@@ -9,30 +9,30 @@ import (
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
-// The operator's folder takes any newer roster that its key signed, since it may have
+// The operator's folder takes any newer roster that counts, since it may have
 // been restored from a backup. But that roster may be a thief's, so from then on the
 // folder keeps apart what it made itself. A rotation shuts out the rest.
 
 // Own returns the part of the roster that this folder made.
-func (o *Operator) Own() (*roster.Roster, error) { return setup.ReadOwn(o.Folder) }
+func (h *Home) Own() (*roster.Roster, error) { return setup.ReadOwn(h.Folder) }
 
 // KeepOwn stores that part.
-func (o *Operator) KeepOwn(own *roster.Roster) error { return setup.KeepOwn(o.Folder, own) }
+func (h *Home) KeepOwn(own *roster.Roster) error { return setup.KeepOwn(h.Folder, own) }
 
 // noteOwn records what next, which this folder signed, changes.
-func (o *Operator) noteOwn(next *roster.Roster) error {
-	if !config.Exists(o.Path(setup.OwnFile)) {
+func (h *Home) noteOwn(next *roster.Roster) error {
+	if !config.Exists(h.Path(setup.OwnFile)) {
 		return nil
 	}
-	own, err := o.Own()
+	own, err := h.Own()
 	if err != nil {
 		return err
 	}
 	for _, n := range next.Nodes {
-		before, _ := o.Roster.Node(n.Name)
+		before, _ := h.Roster.Node(n.Name)
 		mine, listed := own.Node(n.Name)
 		switch {
-		case !o.Roster.ListsInstance(n.Name, n.Key, n.Instance):
+		case !h.Roster.ListsInstance(n.Name, n.Key, n.Instance):
 			own.Put(n)
 		case listed && n.Site != before.Site && n.Machine() == mine.Machine(): // the rest of n may be a thief's
 			mine.Site = n.Site
@@ -40,27 +40,27 @@ func (o *Operator) noteOwn(next *roster.Roster) error {
 		}
 	}
 	for _, restart := range next.Restarts {
-		if !slices.Contains(o.Roster.Restarts, restart) {
+		if !slices.Contains(h.Roster.Restarts, restart) {
 			own.SetRestart(restart)
 		}
 	}
-	if next.Archive != o.Roster.Archive {
-		own.Archive = next.Archive
+	if next.Archive != h.Roster.Archive {
+		own.Archive, own.ArchiveSince = next.Archive, next.ArchiveSince
 	}
-	if !reflect.DeepEqual(next.Release, o.Roster.Release) {
+	if !reflect.DeepEqual(next.Release, h.Roster.Release) {
 		own.Release = next.Release
 	}
 	for _, split := range next.Splits {
-		if !slices.Contains(o.Roster.Splits, split) {
+		if !slices.Contains(h.Roster.Splits, split) {
 			own.Splits = append(own.Splits, split)
 		}
 	}
-	for _, shard := range o.Roster.Cancelling() {
+	for _, shard := range h.Roster.Cancelling() {
 		if next.Drops(shard) {
 			own.Drop(shard)
 		}
 	}
-	return o.KeepOwn(own)
+	return h.KeepOwn(own)
 }
 
 // StrangersIn lists the replicas that are not in own. Those that hold the name of

@@ -1,43 +1,26 @@
 package operator
 
 import (
-	"context"
+	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/sys/disk"
-	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/internal/sys/sudo"
-	"keelstone.example/keelstone/proof"
 )
 
-// A change lies in pendingDir: its record, roster and network file, and its
-// node folders under foldersDir.
+// A change lies in pendingDir: its record, roster and network file, and its node folders under foldersDir.
+// The empty file sentFile is made before any seat is asked, since from then on the roster may be chosen at any time.
 const (
 	pendingDir = "pending"
 	recordFile = "change.json"
 	foldersDir = "folders"
-)
-
-const (
-	// PollEvery is the pause between the surveys of a wait.
-	PollEvery = 250 * time.Millisecond
-	// YieldTime lets a leaving node yield the lead while its peers still trust its key.
-	YieldTime = 500 * time.Millisecond
-	// exitPatience is how long a leaving node on this machine may take to stop.
-	exitPatience = 15 * time.Second
-	// readyPatience is how long a change waits for nodes that are running but not ready.
-	readyPatience = 30 * time.Second
+	sentFile   = "sent"
 )
 
 // Change is the record of one change.
@@ -56,10 +39,16 @@ type Change struct {
 	Replaced []roster.Node `json:"replaced,omitzero"`
 	// Dropped are the replicas of splits that were called off.
 	Dropped []roster.Node `json:"dropped,omitzero"`
+	// Awaited are all the certifiers that wait for approval after it, those of earlier changes too. Its roster lacks them.
+	Awaited []awaitedSeat `json:"awaited,omitzero"`
 	// Silent are the shards that had no leader when it began.
 	Silent []uint16 `json:"silent,omitzero"`
 	// Round is only read, from a record that was stored before there was a setup.ReachedFile.
 	Round uint64 `json:"round,omitzero"`
+
+	// roster and signed are set by Pending. They are nil if the change has nothing but certifiers to await.
+	roster *roster.Roster
+	signed []byte
 }
 
 // predecessor returns the node whose name the i-th joining one takes, or nil.
@@ -84,101 +73,75 @@ const EvictRequest = "evict "
 // Evicts reports whether c is such a change.
 func (c *Change) Evicts() bool { return strings.HasPrefix(c.Request, EvictRequest) }
 
-// Begin plans and publishes a change, or returns the one that an earlier run began.
-// Any change that was left half done is first carried through.
-func (o *Operator) Begin(ctx context.Context, request string, plan func(*Draft, *Survey) error) (*Change, error) {
-	o.Request = request
-	pending, err := o.Resume(ctx)
+// awaits reports whether a node of the change is one that its roster lacks.
+func (c *Change) awaits(n roster.Node) bool {
+	return slices.ContainsFunc(c.Awaited, func(a awaitedSeat) bool { return a.Node.Name == n.Name })
+}
+
+// isIn reports whether the seats chose the pending change. The chain keeps no old
+// rosters, so under a later one it goes by what that has kept of the change's nodes.
+func (c *Change) isIn(view *roster.View) bool {
+	now := view.Roster
+	switch {
+	case c.roster == nil || bytes.Equal(c.signed, view.Signed):
+		return true
+	case now.Version <= c.roster.Version:
+		return false
+	case len(c.Joining) > 0:
+		return slices.ContainsFunc(c.Joining, func(n roster.Node) bool {
+			holder, _ := now.Node(n.Name)
+			return n.Role != roster.Certifier && holder.Had(n.Key) || lists(now, n)
+		})
+	case c.Returning != nil:
+		return lists(now, *c.Returning)
+	}
+	gone := slices.Concat(c.ShutOut(), c.Dropped)
+	return len(gone) > 0 && !slices.ContainsFunc(gone, func(n roster.Node) bool { return lists(now, n) })
+}
+
+func (h *Home) pendingPath(name string) string { return h.Path(filepath.Join(pendingDir, name)) }
+
+// Pending returns the record of the pending change, or nil if there is none.
+func (h *Home) Pending() (*Change, error) {
+	c := new(Change)
+	if err := config.ReadJSON(h.pendingPath(recordFile), c); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	signed, err := sudo.ReadFile(h.pendingPath(config.RosterFile))
+	if errors.Is(err, fs.ErrNotExist) && len(c.Awaited) > 0 {
+		return c, nil
+	}
+	if err == nil {
+		c.signed = signed
+		c.roster, _, err = h.OpenAnyRoster(signed)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if earlier, err := o.repeats(ctx); earlier != nil || err != nil {
-		return earlier, err
-	}
-	if pending != nil && pending.Request == request && len(pending.Joining) > 0 { // it is over, so Progress must not take it for this one
-		if err := o.Forget(); err != nil {
-			return nil, err
-		}
-	}
-	d, err := o.planWhenReady(ctx, request, plan)
-	if err != nil {
-		return nil, err
-	}
-	if err := o.CommitChecked(d, d.survey); err != nil {
-		return nil, err
-	}
-	return o.Resume(ctx)
+	return c, nil
 }
 
-// ErrTooFewReady ends a plan's complaint that the change would stop rounds or endanger data.
-var ErrTooFewReady = errors.New("bring them back first")
+// Forget removes the pending change.
+func (h *Home) Forget() error { return h.Discard(pendingDir) }
 
-// planWhenReady gives running nodes a while to become ready, if the plan needs more that are.
-// On a busy machine they lag for a moment, most of all just after another change.
-func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(*Draft, *Survey) error) (*Draft, error) {
-	var complaint error
-	for giveUp := time.Now().Add(readyPatience); ; time.Sleep(PollEvery) {
-		survey, err := o.Survey(ctx)
-		if ctx.Err() != nil && complaint != nil {
-			return nil, complaint
-		}
-		if err != nil {
-			return nil, err
-		}
-		if err := o.ListAllGateways(o.Roster); err != nil {
-			return nil, err
-		}
-		d := o.NewDraft(request)
-		err = plan(d, survey)
-		if err == nil && survey.sitting < proof.Quorum && d.Returning == nil { // one that returns may be the fifth
-			err = fmt.Errorf("nodes take a roster only if five certifiers answer, and %d do: %w", survey.sitting, ErrTooFewReady)
-		}
-		d.survey, complaint = survey, err
-		switch {
-		case time.Now().After(giveUp):
-			return d, err
-		case errors.Is(err, ErrTooFewReady) && !survey.ReadyOrDown(o.Roster.Servers()):
-			o.Waiting("waiting for the running nodes to be ready")
-		case errors.Is(err, ErrUnarchived):
-			o.Waiting("waiting for the archive to catch up")
-		default:
-			return d, err
-		}
-	}
-}
+func (h *Home) wasSent() bool { return config.Exists(h.pendingPath(sentFile)) }
 
-// CommitChecked is Commit for a change that a survey has allowed. A later command checks it again before it publishes it.
-func (o *Operator) CommitChecked(d *Draft, s *Survey) (err error) {
-	d.survey = s
-	if d.grounds, err = o.groundsOf(&d.Change, s); err != nil {
-		return err
-	}
-	if err := o.Commit(d); err != nil {
-		return err
-	}
-	o.planned = d
-	return nil
-}
+func (h *Home) noteSent() error { return config.WriteFile(h.pendingPath(sentFile), nil, 0o644) }
 
-// Commit signs the draft and makes it the pending change.
-func (o *Operator) Commit(d *Draft) (err error) {
-	if err := o.Roster.CheckSuccessor(d.Roster); err != nil {
-		return err
-	}
-	if err := o.CheckSites(d); err != nil {
-		return err
-	}
+// keepPending makes a draft the pending change. signed is its roster, if it has one to publish.
+func (h *Home) keepPending(d *Draft, signed []byte) (err error) {
 	folder := d.Provisioner.Operator
 	folder.Roster = d.Roster
-	folder.SignedRoster, err = d.Roster.Sign(o.Network.ID, o.Signer)
-	if err != nil {
+	if folder.SignedRoster, err = d.Roster.Sign(h.Network.ID, h.Signer); err != nil {
 		return err
 	}
-	if err := o.Forget(); err != nil {
+	if err := h.Forget(); err != nil {
 		return err
 	}
-	scratch := o.Path(pendingDir + disk.TempSuffix)
-	if err := sudo.MkdirAll(filepath.Join(scratch, foldersDir), 0o700, o.Root); err != nil {
+	scratch := h.Path(pendingDir + disk.TempSuffix)
+	if err := sudo.MkdirAll(filepath.Join(scratch, foldersDir), 0o700, h.Root); err != nil {
 		return err
 	}
 	for _, n := range d.Joining {
@@ -187,222 +150,20 @@ func (o *Operator) Commit(d *Draft) (err error) {
 		}
 	}
 	err = errors.Join(
-		o.carryKeys(d, filepath.Join(scratch, foldersDir)),
+		h.carryKeys(d, filepath.Join(scratch, foldersDir)),
 		config.SyncDir(filepath.Join(scratch, foldersDir)),
-		config.WriteFile(filepath.Join(scratch, config.RosterFile), folder.SignedRoster, 0o644),
 		config.WriteFile(filepath.Join(scratch, config.NetworkFile), d.Network.Encode(), 0o644),
 		config.WriteJSON(filepath.Join(scratch, recordFile), d.Change),
 	)
-	if err == nil && d.grounds != nil && d.needsGrounds() {
-		err = config.WriteJSON(filepath.Join(scratch, groundsFile), d.grounds)
+	if err == nil && signed != nil {
+		err = config.WriteFile(filepath.Join(scratch, config.RosterFile), signed, 0o644)
+	}
+	if err == nil && d.survey != nil && d.needsGrounds() {
+		err = config.WriteJSON(filepath.Join(scratch, groundsFile), grounds{Version: config.Version, CaughtUp: d.survey.CaughtUp})
 	}
 	if err != nil {
 		return err
 	}
 	CrashPoint("staged")
-	return config.Rename(scratch, o.Path(pendingDir))
-}
-
-// Pending returns the record of the pending change, or nil if there is none.
-func (o *Operator) Pending() (*Change, error) {
-	c := new(Change)
-	if err := config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), c); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return c, nil
-}
-
-// Forget removes the pending change.
-func (o *Operator) Forget() error {
-	o.planned = nil
-	return o.Discard(pendingDir)
-}
-
-// Discard removes a folder within the operator's, in one step, and any scratch folder for it.
-func (o *Operator) Discard(name string) error {
-	scratch := o.Path(name + disk.TempSuffix)
-	if err := sudo.RemoveAll(scratch); err != nil {
-		return err
-	}
-	if err := config.Rename(o.Path(name), scratch); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return sudo.RemoveAll(scratch)
-}
-
-// Resume publishes the pending change and puts its folders in place. It returns
-// nil if there is none.
-//
-// Publishing shuts nodes out, and their successors cannot start without folders. So these
-// steps, each of which has a limit of its own, go on after wait has ended.
-func (o *Operator) Resume(wait context.Context) (*Change, error) {
-	ctx := context.WithoutCancel(wait)
-	if err := o.checkKey(); err != nil {
-		return nil, err
-	}
-	if err := o.DropUnpublishedRecovery(); err != nil {
-		return nil, err
-	}
-	if err := o.DropOutdatedChange(ctx); err != nil {
-		return nil, err
-	}
-	c, err := o.Pending()
-	if c == nil {
-		return nil, err
-	}
-	CrashPoint("committed")
-	o.resumed = true
-	if err := o.noteDisplaced(c.Leaving); err != nil {
-		return nil, err
-	}
-	if err := o.AdoptPending(); err != nil {
-		return nil, err
-	}
-	if err := o.noteUnreported(c); err != nil {
-		return nil, err
-	}
-	CrashPoint("unshown")
-	if err := o.claimVersion(ctx); err != nil {
-		return nil, err
-	}
-	if c.Leaving != nil {
-		if _, err := gossip.Call(ctx, o.transport, *c.Leaving, o.SignedRoster); err == nil {
-			time.Sleep(YieldTime)
-		}
-	}
-	o.Show(ctx, slices.Concat(c.Lost, c.Replaced, c.Dropped)) // one that runs on an empty disk stops when it sees its successor
-	CrashPoint("adopted")
-	survey, err := o.Survey(ctx)
-	if errors.Is(err, ErrUnreachable) || err == nil && len(survey.Current) == 0 { // each stores the roster before it answers, which a busy disk can make late
-		survey, err = o.Survey(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if len(survey.Current) == 0 {
-		o.Say(fmt.Sprintf("showed roster version %d to the nodes, which take it once five certifiers answer", o.Roster.Version))
-	} else {
-		o.Say(fmt.Sprintf("published roster version %d to %d nodes, which pass it on", o.Roster.Version, len(survey.Current)))
-		if err := o.notePublished(); err != nil {
-			return nil, err
-		}
-	}
-	CrashPoint("published")
-	if c.Returning != nil {
-		return c, o.bringBack(ctx, *c.Returning, *c.Leaving)
-	}
-	if c.Leaving != nil && len(c.Joining) == 0 {
-		return c, o.retire(ctx, *c.Leaving)
-	}
-	for _, n := range c.Dropped {
-		if err := o.retire(ctx, n); err != nil {
-			return nil, err
-		}
-	}
-	if err := o.awaitOldReplicas(wait, c, survey); err != nil {
-		return nil, err
-	}
-	for i, n := range c.Joining {
-		if err := o.install(ctx, n, c.predecessor(i), c.Replaced == nil); err != nil {
-			return nil, err
-		}
-		CrashPoint("installed")
-	}
-	return c, nil
-}
-
-// Publish carries any pending change through, and surveys the network. One that only had to
-// add nodes is then over, so that the same command, given later, makes a new one.
-func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
-	if _, err := o.Resume(ctx); err != nil {
-		return nil, err
-	}
-	if o.MayBeSuspended() { // by a recovery that was killed
-		if err := o.LiftSuspension(ctx); err != nil {
-			return nil, err
-		}
-	}
-	s, err := o.Survey(ctx)
-	if err == nil && len(s.Current) == 0 {
-		err = ErrUntaken
-	}
-	if err == nil {
-		_, err = o.noteFinished(s)
-	}
-	if err != nil {
-		return s, err
-	}
-	return s, o.ForgetWhere(func(c *Change) bool {
-		// A recovery or a handover has steps left. A second replacement or split would do harm.
-		if len(c.Joining) == 0 || c.Lost != nil || c.Replaced != nil || c.SplitsOff() != 0 {
-			return false
-		}
-		return c.Joining[0].Role != roster.Certifier || s.CaughtUp[c.Joining[0].Name]
-	})
-}
-
-// pendingRoster returns the roster of the pending change. age is as in OpenAnyRoster.
-func (o *Operator) pendingRoster() (next *roster.Roster, signed []byte, age int, err error) {
-	signed, err = sudo.ReadFile(o.Path(filepath.Join(pendingDir, config.RosterFile)))
-	if err == nil {
-		next, age, err = o.OpenAnyRoster(signed)
-	}
-	return next, signed, age, err
-}
-
-// AdoptPending makes the pending change's roster the folder's, so that the next survey publishes it.
-func (o *Operator) AdoptPending() error {
-	next, signed, age, err := o.pendingRoster()
-	if err != nil || age > 0 || next.Version <= o.Roster.Version { // a rotation has taken in one that is aged
-		return err
-	}
-	network, err := config.LoadNetwork(o.Path(filepath.Join(pendingDir, config.NetworkFile)))
-	if err != nil {
-		return err
-	}
-	if err := o.listGateways(network, next); err != nil {
-		return err
-	}
-	if err := o.noteOwn(next); err != nil {
-		return err
-	}
-	o.signed = true
-	return o.Adopt(next, signed)
-}
-
-// listGateways brings the network files into line with next.
-func (o *Operator) listGateways(planned *proof.Network, next *roster.Roster) error {
-	if reflect.DeepEqual(next.ServingGateways(), o.Roster.ServingGateways()) {
-		return nil
-	}
-	return o.publishNetwork(o.withNewGateways(planned, next), next)
-}
-
-// Await surveys the network until it shows this command's change, then forgets the change.
-func (o *Operator) Await(ctx context.Context, what string, shown func(*Survey) bool) error {
-	for {
-		switch survey, err := o.Survey(ctx); {
-		case ctx.Err() != nil:
-			return fmt.Errorf("stopped waiting for %s", what)
-		case errors.Is(err, ErrUnreachable):
-		case err != nil:
-			return err
-		case shown(survey):
-			CrashPoint("shown")
-			return o.ForgetOwn()
-		}
-		o.Waiting("waiting for " + what)
-		time.Sleep(PollEvery)
-	}
-}
-
-// CrashPoint ends a binary that has fault controls, if the environment names
-// this step. A command has no admin port through which to set a fault.
-// A test whose commands are goroutines replaces it.
-var CrashPoint = func(step string) {
-	if fault.Enabled && os.Getenv("KEELSTONE_CRASH_AT") == step {
-		os.Exit(137)
-	}
+	return config.Rename(scratch, h.Path(pendingDir))
 }

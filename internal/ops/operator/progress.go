@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,23 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
+
+// command is what one run of a command was asked, and has done so far.
+type command struct {
+	// Request is this command's, as in Change, so that Await and Progress know its change. To Progress, a rotation owns any.
+	Request  string
+	Rotating bool
+	// AllowFragile accepts a change after which the loss of one site stops something.
+	AllowFragile bool
+
+	// readBack has the round up to which it has read each shard that is down from the archive.
+	readBack   map[uint16]uint64
+	lastSurvey *Survey
+	// repeated is the change that an earlier run of this command began, if any.
+	repeated *Change
+	// These say whether it has published a roster, and has carried a pending change on.
+	signed, resumed bool
+}
 
 // Progress is how far a change had come when its command failed.
 type Progress struct {
@@ -52,7 +70,7 @@ func (o *Operator) rotationProgress() []string {
 		return []string{"new keys are made, and no node has them yet"}
 	}
 	done := []string{fmt.Sprintf("the operator's key is now %s, and a node that has been given %s obeys no other", o.OperatorKey, o.Path(config.TrustFile))}
-	if o.Superseded {
+	if o.AwaitsRoster() {
 		return append(done, "no roster is signed with it yet, so no other change can be made")
 	}
 	done = append(done, o.rosterProgress(o.Roster))
@@ -65,23 +83,30 @@ func (o *Operator) rotationProgress() []string {
 }
 
 func (o *Operator) rosterProgress(r *roster.Roster) string {
-	if o.lastSurvey == nil || o.lastSurvey.version != r.Version {
+	if r.Version > o.Roster.Version {
+		return fmt.Sprintf("roster version %d is signed, and takes effect if five certifiers agree to it", r.Version)
+	}
+	if o.lastSurvey == nil || o.lastSurvey.roster.Version != r.Version {
 		return fmt.Sprintf("roster version %d is signed, and nodes may have taken it", r.Version)
 	}
 	return fmt.Sprintf("roster version %d is signed, and %d of %d nodes have taken it", r.Version, len(o.lastSurvey.Current), len(r.Servers()))
 }
 
 func (o *Operator) changeProgress(c *Change) []string {
-	next, _, _, err := o.pendingRoster()
-	if err != nil {
-		return []string{fmt.Sprintf("a roster is signed, and cannot be read (%v)", err)}
-	}
-	return o.stepsOf(c, next)
+	return o.stepsOf(c, cmp.Or(c.roster, o.Roster))
 }
 
 // stepsOf describes a change that the roster next has made.
 func (o *Operator) stepsOf(c *Change, next *roster.Roster) []string {
-	done := []string{o.rosterProgress(next)}
+	var done []string
+	awaited := slices.DeleteFunc(slices.Clone(c.Awaited), func(a awaitedSeat) bool { return a.isIn(o.Roster) })
+	if c.roster != nil || len(awaited) == 0 {
+		done = append(done, o.rosterProgress(next))
+	}
+	for _, a := range awaited {
+		done = append(done, fmt.Sprintf("roster version %d is signed, and gives %s to the key %x at %s once five other certifiers approve",
+			next.Version+1, a.Node.Name, []byte(a.Node.Key), a.Node.Address))
+	}
 	if shard := c.SplitsOff(); shard != 0 {
 		done = append(done, fmt.Sprintf("it splits off shard %d, which cannot be undone once a round names it", shard))
 	}
@@ -108,9 +133,9 @@ func (o *Operator) stepsOf(c *Change, next *roster.Roster) []string {
 
 func (o *Operator) newcomerProgress(n roster.Node) string {
 	switch {
-	case config.Exists(o.stagedFolderOf(n)):
+	case o.IsStaged(n) || config.Exists(o.awaitedFolderOf(n)):
 		return fmt.Sprintf("it lists a new %s, whose folder is not written yet", n.Name)
-	case o.lastSurvey != nil && o.lastSurvey.Current[n.Name] && o.lastSurvey.version == o.Roster.Version:
+	case o.lastSurvey != nil && o.lastSurvey.runs(n) && o.lastSurvey.roster.Version == o.Roster.Version:
 		return fmt.Sprintf("the new %s runs", n.Name)
 	case o.Spread():
 		return fmt.Sprintf("the new %s has the folder %s, and has not been seen to run: copy it to %s, and start it there", n.Name, o.FolderOf(n), setup.HostOf(n))

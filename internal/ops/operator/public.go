@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"syscall"
 
@@ -21,27 +22,27 @@ import (
 // them, so a command changes only the URLs that it is about.
 
 // PublicPath is where the public network file is.
-func (o *Operator) PublicPath() string { return filepath.Join(o.Root, config.NetworkFile) }
+func (h *Home) PublicPath() string { return filepath.Join(h.Root, config.NetworkFile) }
 
 // LoadPublic reads the public network file. A missing one is made anew.
-func (o *Operator) LoadPublic() (*proof.Network, error) {
-	public, err := config.LoadNetwork(o.PublicPath())
+func (h *Home) LoadPublic() (*proof.Network, error) {
+	public, err := config.LoadNetwork(h.PublicPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return setup.NewProvisioner(o.Folder).Public(), nil
+		return setup.NewProvisioner(h.Folder).Public(), nil
 	case err != nil:
 		return nil, fmt.Errorf("%w\nMend that file, or delete it to have a new one written", err)
-	case public.ID != o.Network.ID:
-		return nil, fmt.Errorf("%s is another network's file: move it away", o.PublicPath())
+	case public.ID != h.Network.ID:
+		return nil, fmt.Errorf("%s is another network's file: move it away", h.PublicPath())
 	}
 	return public, nil
 }
 
 // publishNetwork makes own the operator's copy, and carries into every other copy
 // what that and the next roster change about the gateways. It can be repeated.
-func (o *Operator) publishNetwork(own *proof.Network, next *roster.Roster) error {
-	before, after := setup.URLsInUse(o.Network, o.Roster), setup.URLsInUse(own, next)
-	err := o.EditCopies(func(n *proof.Network) {
+func (h *Home) publishNetwork(own *proof.Network, next *roster.Roster) error {
+	before, after := setup.URLsInUse(h.Network, h.Roster), setup.URLsInUse(own, next)
+	err := h.EditCopies(func(n *proof.Network) {
 		n.Gateways = relist(n.Gateways, without(before, after), without(after, before))
 		if len(n.Gateways) == 0 {
 			n.Gateways = after
@@ -50,38 +51,56 @@ func (o *Operator) publishNetwork(own *proof.Network, next *roster.Roster) error
 	if err != nil {
 		return err
 	}
-	return o.keepNetwork(own)
+	return h.keepNetwork(own)
+}
+
+// listPendingGateways brings the network files into line with a roster that the pending change has led to.
+func (h *Home) listPendingGateways(next *roster.Roster) error {
+	planned, err := config.LoadNetwork(h.pendingPath(config.NetworkFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return h.listGateways(planned, next)
+}
+
+// listGateways brings the network files into line with next.
+func (h *Home) listGateways(planned *proof.Network, next *roster.Roster) error {
+	if reflect.DeepEqual(next.ServingGateways(), h.Roster.ServingGateways()) {
+		return nil
+	}
+	return h.publishNetwork(h.withNewGateways(planned, next), next)
 }
 
 // withNewGateways returns the operator's network file with the planned URLs of the gateways
 // that are new in next. The others keep theirs, as `gateway url` may have changed them since.
-func (o *Operator) withNewGateways(planned *proof.Network, next *roster.Roster) *proof.Network {
-	own := *o.Network
+func (h *Home) withNewGateways(planned *proof.Network, next *roster.Roster) *proof.Network {
+	own := *h.Network
 	own.Gateways = append(slices.Clone(own.Gateways), planned.Gateways[min(len(own.Gateways), len(planned.Gateways)):]...)
 	for _, n := range next.ServingGateways() {
-		if !o.Roster.Lists(n.Name, n.Key) && n.Index < len(planned.Gateways) {
+		if !h.Roster.Lists(n.Name, n.Key) && n.Index < len(planned.Gateways) {
 			own.Gateways[n.Index] = planned.Gateways[n.Index]
 		}
 	}
 	return &own
 }
 
-func (o *Operator) keepNetwork(own *proof.Network) error {
-	if err := config.WriteFile(o.Path(config.NetworkFile), own.Encode(), 0o644); err != nil {
+func (h *Home) keepNetwork(own *proof.Network) error {
+	if err := config.WriteFile(h.Path(config.NetworkFile), own.Encode(), 0o644); err != nil {
 		return err
 	}
-	o.Network = own
+	h.Network = own
 	return nil
 }
 
 // listHandovers adds the known handovers to the public network file and the operator's,
 // so that a client which starts from one trusts no retired key. Every command does
 // this, because a seat may pass after the command that offered it has ended.
-func (o *Operator) listHandovers() error {
-	handovers := o.Verifier.Handovers()
-	for _, path := range []string{o.PublicPath(), o.Path(config.NetworkFile)} {
+func (h *Home) listHandovers(handovers []proof.Handover) error {
+	for _, path := range []string{h.PublicPath(), h.Path(config.NetworkFile)} {
 		network, err := config.LoadNetwork(path)
-		if err != nil || network.ID != o.Network.ID || len(network.Handovers) >= len(handovers) {
+		if err != nil || network.ID != h.Network.ID || len(network.Handovers) >= len(handovers) {
 			continue // LoadPublic replaces a missing file, and reports a damaged one
 		}
 		network.Handovers = handovers
@@ -93,19 +112,19 @@ func (o *Operator) listHandovers() error {
 }
 
 // EditCopies edits the public network file, and the copies in the machines' and the nodes' folders.
-func (o *Operator) EditCopies(edit func(*proof.Network)) error {
-	public, err := o.LoadPublic()
+func (h *Home) EditCopies(edit func(*proof.Network)) error {
+	public, err := h.LoadPublic()
 	if err != nil {
 		return err
 	}
 	edit(public)
-	if err := config.WriteFile(o.PublicPath(), public.Encode(), 0o644); err != nil {
+	if err := config.WriteFile(h.PublicPath(), public.Encode(), 0o644); err != nil {
 		return err
 	}
-	for _, dir := range slices.Concat(machineFolders(o.Root), nodeFolders(o.Root)) {
+	for _, dir := range slices.Concat(machineFolders(h.Root), nodeFolders(h.Root)) {
 		path := filepath.Join(dir, config.NetworkFile)
 		network, err := config.LoadNetwork(path)
-		if err != nil || network.ID != o.Network.ID {
+		if err != nil || network.ID != h.Network.ID {
 			continue // not one of the copies, or damaged, which its node reports
 		}
 		before := network.Encode()
@@ -147,21 +166,21 @@ func nodeFolders(root string) []string {
 }
 
 // ListAllGateways gives a URL to the gateways that another copy of this folder added.
-func (o *Operator) ListAllGateways(r *roster.Roster) error {
-	own := *o.Network
+func (h *Home) ListAllGateways(r *roster.Roster) error {
+	own := *h.Network
 	own.Gateways = slices.Clone(own.Gateways)
 	for _, n := range r.Gateways() {
 		for len(own.Gateways) <= n.Index { // a number that r lacks gets no URL
 			own.Gateways = append(own.Gateways, "")
 		}
 		if own.Gateways[n.Index] == "" {
-			own.Gateways[n.Index] = setup.NewProvisioner(o.Folder).UsualURL(n)
+			own.Gateways[n.Index] = setup.NewProvisioner(h.Folder).UsualURL(n)
 		}
 	}
-	if slices.Equal(own.Gateways, o.Network.Gateways) {
+	if slices.Equal(own.Gateways, h.Network.Gateways) {
 		return nil
 	}
-	return o.keepNetwork(&own)
+	return h.keepNetwork(&own)
 }
 
 // relist takes dropped out of listed, and puts added in their place or at the end.
@@ -179,13 +198,13 @@ func without(urls, unwanted []string) []string {
 }
 
 // ListOwnGateways leaves out of the network files the gateways that are not in own.
-func (o *Operator) ListOwnGateways(own *roster.Roster) error {
-	if err := o.ListAllGateways(own); err != nil {
+func (h *Home) ListOwnGateways(own *roster.Roster) error {
+	if err := h.ListAllGateways(own); err != nil {
 		return err
 	}
-	ours := setup.URLsInUse(o.Network, own)
-	return o.EditCopies(func(n *proof.Network) {
-		n.Gateways = without(n.Gateways, without(o.Network.Gateways, ours))
+	ours := setup.URLsInUse(h.Network, own)
+	return h.EditCopies(func(n *proof.Network) {
+		n.Gateways = without(n.Gateways, without(h.Network.Gateways, ours))
 		if len(n.Gateways) == 0 {
 			n.Gateways = ours
 		}

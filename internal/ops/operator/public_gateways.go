@@ -5,16 +5,15 @@ import (
 	"net/url"
 	"slices"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // GatewayNamed returns the entry of a gateway that has not been removed.
-func (o *Operator) GatewayNamed(name string) (roster.Node, error) {
-	n, ok := o.Roster.Node(name)
-	if !ok || n.Role != roster.Gateway || n.Removed() || n.Index >= len(o.Network.Gateways) {
+func (h *Home) GatewayNamed(name string) (roster.Node, error) {
+	n, ok := h.Roster.Node(name)
+	if !ok || n.Role != roster.Gateway || n.Removed() || n.Index >= len(h.Network.Gateways) {
 		return n, fmt.Errorf("%q is not a gateway of this network; `keelstone roster show` lists them", name)
 	}
 	return n, nil
@@ -22,48 +21,48 @@ func (o *Operator) GatewayNamed(name string) (roster.Node, error) {
 
 // SetGatewayURL lists a gateway in the network file under the URL that clients know,
 // such as its proxy's. Where it listens does not change.
-func (o *Operator) SetGatewayURL(name, public string) error {
-	n, err := o.GatewayNamed(name)
+func (h *Home) SetGatewayURL(name, public string) error {
+	n, err := h.GatewayNamed(name)
 	if err != nil {
 		return err
 	}
-	network := *o.Network
+	network := *h.Network
 	network.Gateways = slices.Clone(network.Gateways)
 	network.Gateways[n.Index] = public
-	return o.publishNetwork(&network, o.Roster)
+	return h.publishNetwork(&network, h.Roster)
 }
 
 // RenewGateway writes a new TLS certificate and key into a gateway's folder, for
 // its host, its name in the network file, the names of the certificate that it
 // replaces, and any further aliases. It returns those names.
-func (o *Operator) RenewGateway(name string, aliases []string) (roster.Node, []string, error) {
-	n, err := o.GatewayNamed(name)
+func (h *Home) RenewGateway(name string, aliases []string) (roster.Node, []string, error) {
+	n, err := h.GatewayNamed(name)
 	if err != nil {
 		return n, nil, err
 	}
-	if !o.Spread() {
+	if !h.Spread() {
 		return n, nil, fmt.Errorf("%s binds to loopback, and has no certificate", name)
 	}
-	if err := o.checkKey(); err != nil { // the authority is replaced together with that key
+	if err := h.checkKey(); err != nil { // the authority is replaced together with that key
 		return n, nil, err
 	}
-	names, err := o.Certify(n, aliases)
+	names, err := h.Certify(n, aliases)
 	return n, names, err
 }
 
 // Certify is RenewGateway without its checks.
-func (o *Operator) Certify(n roster.Node, aliases []string) ([]string, error) {
-	if config.Exists(o.stagedFolderOf(n)) { // the certificate would go to its predecessor, or stand in its folder's way
+func (h *Home) Certify(n roster.Node, aliases []string) ([]string, error) {
+	if h.IsStaged(n) { // the certificate would go to its predecessor, or stand in its folder's way
 		return nil, fmt.Errorf("an interrupted change has yet to write the folder of %s: run `keelstone roster publish` first", n.Name)
 	}
-	public, err := url.Parse(o.Network.Gateways[n.Index])
+	public, err := url.Parse(h.Network.Gateways[n.Index])
 	if err != nil {
 		return nil, err
 	}
-	if err := sudo.MkdirAll(o.FolderOf(n), 0o700); err != nil { // it may have been moved to its machine
+	if err := sudo.MkdirAll(h.FolderOf(n), 0o700); err != nil { // it may have been moved to its machine
 		return nil, err
 	}
-	names := slices.Concat([]string{public.Hostname(), setup.HostOf(n)}, setup.CertifiedNames(o.FolderOf(n)), aliases)
+	names := slices.Concat([]string{public.Hostname(), setup.HostOf(n)}, setup.CertifiedNames(h.FolderOf(n)), aliases)
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	return names, setup.IssueCertificate(o.Folder, o.FolderOf(n), names)
+	return names, setup.IssueCertificate(h.Folder, h.FolderOf(n), names)
 }

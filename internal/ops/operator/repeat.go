@@ -41,7 +41,7 @@ func (o *Operator) repeats(ctx context.Context) (*Change, error) {
 		return nil, nil
 	}
 	o.explainRepeat(changes[at], s)
-	o.repeated = changes[at].asListedIn(o.Roster)
+	o.repeated = changes[at].asListedIn(o.Wanted())
 	return o.repeated, nil
 }
 
@@ -51,7 +51,7 @@ func (o *Operator) UnreportedRecovery(s *Survey) (*Change, error) {
 	changes, err := o.readUnreported()
 	for _, u := range changes {
 		lostAgain := func(n roster.Node) bool { return u.Finished && !s.answered(n.Name) }
-		if u.Request == o.Request && len(u.newcomersIn(o.Roster)) == len(u.Joining) && !slices.ContainsFunc(u.Joining, lostAgain) {
+		if u.Request == o.Request && len(u.newcomersIn(o.Wanted())) == len(u.Joining) && !slices.ContainsFunc(u.Joining, lostAgain) {
 			o.repeated = &u.Change
 		}
 	}
@@ -59,52 +59,52 @@ func (o *Operator) UnreportedRecovery(s *Survey) (*Change, error) {
 }
 
 // noteFinished marks the unreported changes that a survey shows to be finished, and returns all of them.
-func (o *Operator) noteFinished(s *Survey) ([]unreported, error) {
-	changes, err := o.readUnreported()
+func (h *Home) noteFinished(s *Survey) ([]unreported, error) {
+	changes, err := h.readUnreported()
 	if err != nil || len(changes) == 0 {
 		return nil, err
 	}
 	for i, u := range changes {
-		changes[i].Finished = u.Finished || !slices.ContainsFunc(u.newcomersIn(o.Roster), func(n roster.Node) bool { return !s.Works(n) })
+		changes[i].Finished = u.Finished || !slices.ContainsFunc(u.newcomersIn(h.Wanted()), func(n roster.Node) bool { return !s.Works(n) })
 	}
-	return changes, o.writeUnreported(changes)
+	return changes, h.writeUnreported(changes)
 }
 
 // isLost reports whether all of a change's newcomers are silent, and none is only still to be started.
 // A split cannot be undone, so it is never taken for lost.
-func (o *Operator) isLost(u unreported, s *Survey) bool {
-	mayYetWork := func(n roster.Node) bool { return s.answered(n.Name) || !u.Finished && !o.cannotStart(n) }
-	return u.Returning == nil && u.SplitsOff() == 0 && !slices.ContainsFunc(u.newcomersIn(o.Roster), mayYetWork)
+func (h *Home) isLost(u unreported, s *Survey) bool {
+	mayYetWork := func(n roster.Node) bool { return s.runs(n) || !u.Finished && !h.cannotStart(n) }
+	return u.Returning == nil && u.SplitsOff() == 0 && !slices.ContainsFunc(u.newcomersIn(h.Wanted()), mayYetWork)
 }
 
 // cannotStart reports whether a node's folder or key is known to be gone. On many machines, it may have been moved to its own.
-func (o *Operator) cannotStart(n roster.Node) bool {
+func (h *Home) cannotStart(n roster.Node) bool {
 	needed := config.KeyFile
 	if n.Role == roster.Certifier { // whose operator may still bring the key
 		needed = config.ConfigFile
 	}
-	_, err := os.Stat(filepath.Join(o.FolderOf(n), needed))
-	return !o.Spread() && errors.Is(err, fs.ErrNotExist)
+	_, err := os.Stat(filepath.Join(h.FolderOf(n), needed))
+	return !h.Spread() && errors.Is(err, fs.ErrNotExist) && !config.Exists(h.awaitedFolderOf(n))
 }
 
-func (o *Operator) explainRepeat(u unreported, s *Survey) {
-	o.Say("an earlier run of this command was interrupted, so this one finishes that change, and makes no new one")
+func (h *Home) explainRepeat(u unreported, s *Survey) {
+	h.Say("an earlier run of this command was interrupted, so this one finishes that change, and makes no new one")
 	var silent []string
-	for _, n := range u.newcomersIn(o.Roster) {
-		if !s.answered(n.Name) && (n.Role != roster.Certifier || u.Replaced != nil) {
+	for _, n := range u.newcomersIn(h.Wanted()) {
+		if !s.runs(n) && (n.Role != roster.Certifier || u.Replaced != nil) {
 			silent = append(silent, n.Name)
 		}
 	}
 	switch {
 	case len(silent) > 0:
 		where := ""
-		if o.Spread() {
+		if h.Spread() {
 			where = " with `--hosts FILE` for their next machines"
 		}
-		o.Say(fmt.Sprintf("some of its new nodes do not answer: start them, or if they are lost too, run `keelstone replace --dir %s --node %s --after %d`%s",
-			o.Root, strings.Join(silent, ","), u.RosterVersion, where))
+		h.Say(fmt.Sprintf("some of its new nodes do not answer: start them, or if they are lost too, run `keelstone replace --dir %s --node %s --after %d`%s",
+			h.Root, strings.Join(silent, ","), u.RosterVersion, where))
 	case u.Finished:
-		o.Say("it has already ended: if you meant another, run the command once more")
+		h.Say("it has already ended: if you meant another, run the command once more")
 	}
 }
 
@@ -121,8 +121,9 @@ func (c *Change) asListedIn(r *roster.Roster) *Change {
 }
 
 // IsJoining reports whether a node runs, and belongs to a change that has yet to finish.
-func (o *Operator) IsJoining(name string, s *Survey) (bool, error) {
-	changes, err := o.readUnreported()
-	joins := func(u unreported) bool { return !u.Finished && u.brought(name, o.Roster) }
-	return s.answered(name) && slices.ContainsFunc(changes, joins), err
+func (h *Home) IsJoining(name string, s *Survey) (bool, error) {
+	changes, err := h.readUnreported()
+	joins := func(u unreported) bool { return !u.Finished && u.brought(name, h.Wanted()) }
+	n, _ := h.Wanted().Node(name)
+	return s.runs(n) && slices.ContainsFunc(changes, joins), err
 }

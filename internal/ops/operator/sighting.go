@@ -38,16 +38,16 @@ func (s Sighting) Unborn(shard uint16) bool {
 }
 
 // Canvass is Show, and also says what round the nodes have reached.
-func (o *Operator) Canvass(ctx context.Context, nodes []roster.Node) (replies []*gossip.Reply, errs []error, seen Sighting) {
-	seen.Latest = o.Genesis
+func (c *Caller) Canvass(ctx context.Context, nodes []roster.Node) (replies []*gossip.Reply, errs []error, seen Sighting) {
+	seen.Latest = c.folder.Genesis
 	for again := false; ; again = true {
 		// These calls begin after the judge's question arose, so their replies answer it.
-		question := cmp.Or(o.Judge.Ask(), new(wire.LatestRequest))
-		replies, errs = o.Show(ctx, nodes)
+		question := cmp.Or(c.Judge.Ask(), new(wire.LatestRequest))
+		replies, errs = c.Show(ctx, nodes)
 		var claims []chain.Round
 		for i, reply := range replies {
 			if reply != nil && reply.Latest != nil {
-				o.Judge.Hear(nodes[i], question.ID, reply.Latest.Handovers)
+				c.Judge.Hear(nodes[i], question.ID, reply.Latest.Handovers)
 				claims = append(claims, reply.Latest.Round)
 			}
 		}
@@ -56,9 +56,9 @@ func (o *Operator) Canvass(ctx context.Context, nodes []roster.Node) (replies []
 			if round.Header.Round <= seen.Latest.Header.Round || round.Thin() {
 				continue
 			}
-			err := o.Judge.Round(round)
+			err := c.Judge.Round(round)
 			if err == nil {
-				seen.Latest, o.working = round.Block, max(o.working, round.Header.Epoch)
+				seen.Latest, c.working = round.Block, max(c.working, round.Header.Epoch)
 			}
 			unconfirmed = unconfirmed || errors.Is(err, trust.ErrUnconfirmed)
 		}
@@ -83,18 +83,18 @@ func (s *Sighting) countCertifiers(nodes []roster.Node, replies []*gossip.Reply)
 }
 
 // Committee returns the committee in force, as far as surveys have shown.
-func (o *Operator) Committee() proof.Committee {
-	committee, _ := o.Verifier.Committee(o.Verifier.Epoch())
+func (c *Caller) Committee() proof.Committee {
+	committee, _ := c.Verifier.Committee(c.Verifier.Epoch())
 	return committee
 }
 
 // Epoch returns that committee's epoch.
-func (o *Operator) Epoch() uint32 { return o.Verifier.Epoch() }
+func (c *Caller) Epoch() uint32 { return c.Verifier.Epoch() }
 
 // EverSat reports whether a key has held a seat, as far as surveys have shown.
-func (o *Operator) EverSat(seat int, key proof.PublicKey) bool {
-	for epoch := range o.Verifier.Epoch() + 1 {
-		if committee, _ := o.Verifier.Committee(epoch); committee[seat] == key {
+func (c *Caller) EverSat(seat int, key proof.PublicKey) bool {
+	for epoch := range c.Verifier.Epoch() + 1 {
+		if committee, _ := c.Verifier.Committee(epoch); committee[seat] == key {
 			return true
 		}
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 // PlanSuccessor adds to the draft a node on host that takes old's name. It may be called for many nodes.
-func (o *Operator) PlanSuccessor(d *Draft, old roster.Node, host setup.Host) error {
+func (h *Home) PlanSuccessor(d *Draft, old roster.Node, host setup.Host) error {
 	n := old
 	if old.Role == roster.Certifier {
 		n.Instance = old.NextInstance(time.Now())
@@ -25,7 +25,7 @@ func (o *Operator) PlanSuccessor(d *Draft, old roster.Node, host setup.Host) err
 	}
 	d.Provisioner.SkipBusyPorts(3)
 	if n.Role == roster.Gateway {
-		if _, err := o.LoadPublic(); err != nil { // it is about to be edited
+		if _, err := h.LoadPublic(); err != nil { // it is about to be edited
 			return err
 		}
 		d.relocateGateway(old, host)
@@ -68,14 +68,14 @@ func (d *Draft) ownClientPort(gateway roster.Node) (port int, own bool) {
 const firstUserPort = 1024
 
 // carryKeys copies each moving certifier's key into its new folder under root, if its old folder lies here and has it.
-func (o *Operator) carryKeys(d *Draft, root string) error {
+func (h *Home) carryKeys(d *Draft, root string) error {
 	for i, old := range d.Replaced {
 		if old.Role != roster.Certifier {
 			continue
 		}
-		key, err := config.ReadKey(filepath.Join(o.FolderOf(old), config.KeyFile))
+		key, err := config.ReadKey(filepath.Join(h.FolderOf(old), config.KeyFile))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			o.Say(err.Error()) // its operator can still supply it
+			h.Say(err.Error()) // its operator can still supply it
 		}
 		if err != nil || config.PublicKey(key) != proof.PublicKey(old.Key) {
 			continue

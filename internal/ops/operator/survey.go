@@ -13,8 +13,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/ops/setup"
-	"keelstone.example/keelstone/proof"
 )
 
 // Survey is what the nodes said when they were last shown the roster.
@@ -24,60 +22,77 @@ type Survey struct {
 	// CaughtUp has those, and the nodes that have caught up but take part in no rounds. A plan goes by
 	// this, since its change may be what ends the pause.
 	CaughtUp map[string]bool
-	// Consenting counts the certifiers that have approved that roster's committee.
-	Consenting int
-	// sitting counts the certifiers in office that answered. Nodes take a roster only if five do.
-	sitting int
-	version uint64 // of the roster that was shown
 	Sighting
 	// Down says of each node that did not answer whether nothing listens at its address.
 	Down map[string]bool
-	logs map[string]gossip.LogReach // of the replicas that are current
+
+	roster *roster.Roster // that was shown
+	// voters counts the certifiers that answered, and whose seats are not vacant. A roster needs five.
+	voters int
+	// waiting holds the certifiers that run, and wait for approval.
+	waiting map[string]bool
+	logs    map[string]gossip.LogReach // of the replicas that are current
 }
 
-// Survey shows the roster to every node, which publishes it. If a node has a
-// newer one, as when this folder was restored from a backup, that is adopted.
+// Survey shows the folder's entry to every node. If one has a later entry that counts, the folder takes that.
 func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 	if err := o.checkKey(); err != nil {
 		return nil, err
 	}
 	nodes := o.Roster.Servers()
+	awaited, err := o.awaitedSeats()
+	if err != nil {
+		return nil, err
+	}
+	var calls sync.WaitGroup
+	var waiting map[string]bool
+	calls.Go(func() { waiting = o.findRunning(ctx, awaited) })
 	replies, errs, seen := o.Canvass(ctx, nodes)
+	calls.Wait()
 	if ctx.Err() != nil {
 		return nil, stoppedWaitingFor(nodes, errs)
 	}
+	if changed, err := o.CatchUp(replies, seen); err != nil {
+		return nil, err
+	} else if changed {
+		return o.Survey(ctx)
+	}
 	s := &Survey{
-		version: o.Roster.Version, Sighting: seen, logs: map[string]gossip.LogReach{},
+		roster: o.Roster, Sighting: seen, waiting: waiting, logs: map[string]gossip.LogReach{},
 		Current: map[string]bool{}, Ready: map[string]bool{}, CaughtUp: map[string]bool{}, Down: map[string]bool{},
 	}
-	answered := false
-	for i, reply := range replies {
+	for i, n := range nodes {
+		reply := replies[i]
 		if reply == nil {
-			s.Down[nodes[i].Name] = IsDown(errs[i])
+			s.Down[n.Name] = IsDown(errs[i])
 			continue
 		}
-		answered = true
-		if n := nodes[i]; n.Role == roster.Certifier && o.Committee()[n.Index] == proof.PublicKey(n.Key) {
-			s.sitting++
+		if n.Role == roster.Certifier && !o.View.Entry().Seats[n.Index].Vacant() {
+			s.voters++
 		}
-		if bytes.Equal(reply.Roster, o.SignedRoster) {
-			s.Current[nodes[i].Name], s.Ready[nodes[i].Name] = true, reply.Ready
-			s.CaughtUp[nodes[i].Name], s.logs[nodes[i].Name] = reply.CaughtUp(), reply.Log
-			if reply.Consents {
-				s.Consenting++
-			}
-		} else if theirs, err := o.OpenRoster(reply.Roster); err == nil && theirs.Version >= o.Roster.Version {
-			if err := o.catchUp(nodes[i].Name, theirs, reply.Roster, seen); err != nil {
-				return nil, err
-			}
-			return o.Survey(ctx)
+		if bytes.Equal(reply.Chain.Signed, o.SignedRoster) {
+			s.Current[n.Name], s.Ready[n.Name] = true, reply.Ready
+			s.CaughtUp[n.Name], s.logs[n.Name] = reply.CaughtUp(), reply.Log
 		}
 	}
-	if !answered {
+	if len(s.Down) == len(nodes) {
 		return nil, ErrUnreachable
 	}
 	o.lastSurvey = s
 	return s, nil
+}
+
+func (c *Caller) findRunning(ctx context.Context, awaited []awaitedSeat) map[string]bool {
+	var nodes []roster.Node
+	for _, a := range awaited {
+		nodes = append(nodes, a.Node)
+	}
+	running := map[string]bool{}
+	replies, _ := c.Show(ctx, nodes)
+	for i, reply := range replies {
+		running[nodes[i].Name] = reply != nil
+	}
+	return running
 }
 
 // stoppedWaitingFor names the nodes whose calls were cut short, if they are few.
@@ -92,28 +107,6 @@ func stoppedWaitingFor(nodes []roster.Node, errs []error) error {
 		silent = []string{"the nodes"}
 	}
 	return fmt.Errorf("stopped waiting for %s to answer", strings.Join(silent, ", "))
-}
-
-// Show shows the roster to nodes, all at once. Each has a reply or an error.
-func (o *Operator) Show(ctx context.Context, nodes []roster.Node) ([]*gossip.Reply, []error) {
-	replies, errs := make([]*gossip.Reply, len(nodes)), make([]error, len(nodes))
-	var calls sync.WaitGroup
-	for i, n := range nodes {
-		calls.Go(func() { replies[i], errs[i] = gossip.Call(ctx, o.transport, n, o.SignedRoster) })
-	}
-	calls.Wait()
-	return replies, errs
-}
-
-func (o *Operator) catchUp(from string, theirs *roster.Roster, signed []byte, seen Sighting) error {
-	if err := o.Roster.CheckSuccessor(theirs); err != nil {
-		return fmt.Errorf("%s holds a roster that was signed from another copy of %s: use only that copy, or if it is not yours, run `keelstone operator rotate` (%w)", from, o.Dir, err)
-	}
-	o.Say(fmt.Sprintf("took roster version %d from %s; if you did not make it, run `keelstone operator rotate`", theirs.Version, from))
-	if err := errors.Join(setup.StartOwn(o.Folder), o.NoteLeftByAnotherCopy(theirs.Archive, seen)); err != nil {
-		return err
-	}
-	return o.Adopt(theirs, signed)
 }
 
 // Missing names the nodes of r that did not take it.
@@ -132,9 +125,14 @@ func (s *Survey) answered(name string) bool {
 	return !silent
 }
 
+// runs reports whether a new node answered, which may be a certifier that waits for approval.
+func (s *Survey) runs(n roster.Node) bool {
+	return lists(s.roster, n) && s.answered(n.Name) || s.waiting[n.Name]
+}
+
 // Works reports whether a new node needs nothing more. Whether a checker gets work is for its seat to decide.
 func (s *Survey) Works(n roster.Node) bool {
-	return s.Ready[n.Name] || n.Role == roster.Checker && s.Current[n.Name]
+	return lists(s.roster, n) && (s.Ready[n.Name] || n.Role == roster.Checker && s.Current[n.Name])
 }
 
 // CountReady counts the ready nodes in a group, leaving one out.

@@ -46,52 +46,52 @@ func (c *Change) newcomersIn(r *roster.Roster) []roster.Node {
 	return slices.DeleteFunc(nodes, func(n roster.Node) bool { return !r.ListsInstance(n.Name, n.Key, n.Instance) })
 }
 
-func (o *Operator) readUnreported() ([]unreported, error) {
+func (h *Home) readUnreported() ([]unreported, error) {
 	var list unreportedList
-	err := config.ReadJSON(o.Path(unreportedFile), &list)
+	err := config.ReadJSON(h.Path(unreportedFile), &list)
 	if errors.Is(err, fs.ErrNotExist) {
-		list.Changes, err = o.readUnreportedSplits()
+		list.Changes, err = h.readUnreportedSplits()
 	}
-	return slices.DeleteFunc(list.Changes, func(u unreported) bool { return len(u.newcomersIn(o.Roster)) == 0 }), err
+	return slices.DeleteFunc(list.Changes, func(u unreported) bool { return len(u.newcomersIn(h.Wanted())) == 0 }), err
 }
 
-func (o *Operator) readUnreportedSplits() (splits []unreported, err error) {
+func (h *Home) readUnreportedSplits() (splits []unreported, err error) {
 	var file struct {
 		Version int               `json:"version"`
 		Shards  map[string]uint16 `json:"shards"` // by request
 	}
-	if err := config.ReadJSON(o.Path(unreportedSplitsFile), &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := config.ReadJSON(h.Path(unreportedSplitsFile), &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for request, shard := range file.Shards {
-		split := Change{Version: config.Version, Request: request, Joining: o.Roster.Replicas(shard)}
+		split := Change{Version: config.Version, Request: request, Joining: h.Roster.Replicas(shard)}
 		if len(split.Joining) > 0 {
-			splits = append(splits, unreported{Change: split, RosterVersion: o.Roster.Version})
+			splits = append(splits, unreported{Change: split, RosterVersion: h.Roster.Version})
 		}
 	}
 	return splits, nil
 }
 
-func (o *Operator) writeUnreported(changes []unreported) error {
-	if err := config.WriteJSON(o.Path(unreportedFile), unreportedList{config.Version, changes}); err != nil {
+func (h *Home) writeUnreported(changes []unreported) error {
+	if err := config.WriteJSON(h.Path(unreportedFile), unreportedList{config.Version, changes}); err != nil {
 		return err
 	}
-	return sudo.RemoveAll(o.Path(unreportedSplitsFile))
+	return sudo.RemoveAll(h.Path(unreportedSplitsFile))
 }
 
-// noteUnreported remembers the pending change, whose roster has been adopted.
-func (o *Operator) noteUnreported(c *Change) error {
-	newcomers := c.newcomersIn(o.Roster)
+// noteUnreported remembers the pending change, whose entry counts.
+func (h *Home) noteUnreported(c *Change) error {
+	newcomers := c.newcomersIn(h.Wanted())
 	if len(newcomers) == 0 {
 		return nil
 	}
-	changes, err := o.readUnreported()
-	noted := func(u unreported) bool { return u.Request == c.Request && u.brought(newcomers[0].Name, o.Roster) }
+	changes, err := h.readUnreported()
+	noted := func(u unreported) bool { return u.Request == c.Request && u.brought(newcomers[0].Name, h.Wanted()) }
 	if err != nil || slices.ContainsFunc(changes, noted) {
 		return err
 	}
 	changes = slices.DeleteFunc(changes, func(u unreported) bool { return u.Request == c.Request })
-	return o.writeUnreported(append(changes, unreported{Change: *c, RosterVersion: o.Roster.Version}))
+	return h.writeUnreported(append(changes, unreported{Change: *c, RosterVersion: h.Roster.Version}))
 }
 
 // brought reports whether the node that has a name in r is one of the change's newcomers.
@@ -100,20 +100,20 @@ func (c *Change) brought(name string, r *roster.Roster) bool {
 }
 
 // ForgetWhere drops the records of some changes, pending or unreported. Their commands then make new ones.
-func (o *Operator) ForgetWhere(over func(*Change) bool) error {
-	pending, err := o.Pending()
+func (h *Home) ForgetWhere(over func(*Change) bool) error {
+	pending, err := h.Pending()
 	if pending != nil && over(pending) {
-		err = o.Forget()
+		err = h.Forget()
 	}
 	if err != nil {
 		return err
 	}
-	changes, err := o.readUnreported()
+	changes, err := h.readUnreported()
 	isOver := func(u unreported) bool { return over(&u.Change) }
 	if err != nil || !slices.ContainsFunc(changes, isOver) {
 		return err
 	}
-	return o.writeUnreported(slices.DeleteFunc(changes, isOver))
+	return h.writeUnreported(slices.DeleteFunc(changes, isOver))
 }
 
 // ForgetOwn drops the records of this command's change.

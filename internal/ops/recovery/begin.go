@@ -41,10 +41,7 @@ func (r *recovery) begin(ctx context.Context, s *operator.Survey, pending *opera
 		return errors.Join(fmt.Errorf("the network was not changed: %w", err), r.callOff(ctx))
 	}
 	operator.CrashPoint("suspended")
-	if err := r.AdoptPending(); err != nil {
-		return err
-	}
-	_, err = r.Resume(ctx)
+	_, err = r.Enact(ctx)
 	return err
 }
 

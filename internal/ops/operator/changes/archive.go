@@ -28,7 +28,7 @@ func SetArchive(ctx context.Context, o *operator.Operator, place string) (err er
 				return err
 			}
 			d.Roster.Archive = place
-			return o.NoteLeavingArchive(s)
+			return o.NoteLeavingArchive(d, s)
 		})
 	}
 	if err != nil && !errors.Is(err, errDone) {

@@ -12,9 +12,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// A replacement shuts the sitting key out at once, because it may be stolen. Until the
-// handover the committee is then one short, and two silent certifiers stop the rounds.
-// Calling it off gives the name back to the key in office, with its address and its data.
+// Until five certifiers approve a replacement, the sitting key keeps its seat, and calling it off only voids the proposal.
+// After that the key is shut out. Calling it off then gives the name back to the key in office, with its address.
+// That takes a roster and an admission, so it needs five other certifiers, as the handover does.
 //
 // A handover that five certifiers have already voted for cannot be taken back, and may
 // be certified only once the rounds resume. The roster then names a key that has left
@@ -26,6 +26,9 @@ import (
 func CancelReplacement(ctx context.Context, o *operator.Operator, seat int) (Replacement, error) {
 	name := roster.CertifierName(seat)
 	err := followOffice(ctx, o, seat, "cancel the replacement of "+name)
+	if errors.Is(err, operator.ErrOvertaken) { // as by the replacement itself, whose last approval came just then
+		err = followOffice(ctx, o, seat, o.Request)
+	}
 	if errors.Is(err, errDone) {
 		return Replacement{}, fmt.Errorf("no replacement of %s is under way: the roster's key for it, %s, is in office", name, o.Committee()[seat])
 	} else if err != nil {
@@ -52,20 +55,9 @@ func CancelReplacement(ctx context.Context, o *operator.Operator, seat int) (Rep
 // followOffice publishes a roster in which a seat has the key that is in office. It
 // returns errDone if that is so already.
 func followOffice(ctx context.Context, o *operator.Operator, seat int, request string) error {
-	// Until the sitting key is back, the nodes may be unable to take any roster, so no earlier change may stand in the way.
-	if earlier, _ := o.Pending(); earlier != nil && earlier.AddsToAShard() {
-		if _, err := o.Resume(ctx); errors.Is(err, operator.ErrUntaken) {
-			for _, n := range earlier.Joining {
-				o.Say(fmt.Sprintf("%s gets no folder, as no node has taken its roster: afterwards, `keelstone move` it", n.Name))
-			}
-			if err := o.ForgetWhere(func(c *operator.Change) bool { return c.Request == earlier.Request }); err != nil {
-				return err
-			}
-		}
-	}
 	_, err := o.Begin(ctx, request, func(d *operator.Draft, _ *operator.Survey) error {
 		sitting := o.Committee()[seat]
-		if sitting == o.Roster.Committee()[seat] {
+		if sitting == d.Roster.Committee()[seat] {
 			return errDone
 		}
 		return o.PlanReturn(d, roster.CertifierName(seat), sitting[:])

@@ -55,8 +55,8 @@ func (l Loss) find(r *roster.Roster) ([]roster.Node, error) {
 	return slices.DeleteFunc(r.Servers(), func(n roster.Node) bool { return !lost[n.Name] }), nil
 }
 
-// ReplaceLost gives the name of every lost node to a new one on hosts, in one roster, and waits until
-// those work. It returns them. A certifier keeps its key, and so the committee stays as it is; the others get new keys.
+// ReplaceLost gives the name of every lost node to a new one on hosts, and waits until those work. Certifiers
+// get a roster of their own, so that the rest need not wait for approvals. It returns them. A certifier keeps its key, and so the committee stays as it is; the others get new keys.
 //
 // Only the wait needs the operator's key after the folders are written. The nodes finish by themselves.
 func ReplaceLost(ctx context.Context, o *operator.Operator, loss Loss, hosts []setup.Host) ([]roster.Node, error) {
@@ -65,7 +65,7 @@ func ReplaceLost(ctx context.Context, o *operator.Operator, loss Loss, hosts []s
 	}
 	kept := new(keptCopies)
 	change, err := o.Begin(ctx, loss.request(hosts), func(d *operator.Draft, s *operator.Survey) error {
-		lost, err := loss.find(o.Roster)
+		lost, err := loss.find(d.Roster)
 		if err != nil {
 			return err
 		}
@@ -100,7 +100,7 @@ func among(nodes []roster.Node) func(roster.Node) bool {
 func planSuccessors(o *operator.Operator, d *operator.Draft, lost []roster.Node, hosts []setup.Host) (err error) {
 	var placed map[string]setup.Host
 	if hosts != nil {
-		if placed, err = setup.Place(lost, slices.DeleteFunc(o.Roster.Servers(), among(lost)), hosts); err != nil {
+		if placed, err = setup.Place(lost, slices.DeleteFunc(d.Roster.Servers(), among(lost)), hosts); err != nil {
 			return err
 		}
 	}
@@ -112,7 +112,7 @@ func planSuccessors(o *operator.Operator, d *operator.Draft, lost []roster.Node,
 	if err := o.CheckSites(d); err != nil || o.AllowFragile || !o.Spread() {
 		return err
 	}
-	return checkMachines(o.Roster, d)
+	return checkMachines(o.Wanted(), d)
 }
 
 // checkMachines refuses a draft in which one machine could stop something that none could stop before.

@@ -22,7 +22,7 @@ func checkSurvivors(ctx context.Context, o *operator.Operator, s *operator.Surve
 		} else if joining {
 			return fmt.Errorf("%s on %s runs and is still joining, so it is not lost: stop it first, or name only what is lost", n.Name, n.Machine())
 		}
-		if n.Role == roster.Certifier && o.Committee() != o.Roster.Committee() {
+		if n.Role == roster.Certifier && o.Committee() != o.Wanted().Committee() {
 			return fmt.Errorf("%s cannot move while a seat is passing to a new key: finish that `keelstone certifier replace` first, or call it off with --cancel", n.Name)
 		}
 	}

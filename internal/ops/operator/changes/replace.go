@@ -6,12 +6,10 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -101,20 +99,16 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 	if err != nil && !errors.Is(err, errDone) {
 		return Replacement{}, err
 	}
-	n, _ := o.Roster.Node(name)
+	n, _ := o.Wanted().Node(name)
 	if errors.Is(err, errDone) && key == o.Committee()[seat] {
 		return Replacement{Node: n, Epoch: o.Epoch(), Seated: true, Needless: true}, nil
 	}
-	if keyFile := filepath.Join(o.FolderOf(n), config.KeyFile); !config.Exists(keyFile) {
-		o.Say("its operator must copy their key to " + keyFile + " before it can start")
-	}
 	o.Say(fmt.Sprintf("five of the other certifiers' operators must run, if they have not yet:\n"+
 		"  keelstone certifier approve --seat %d --public-key %x THEIR-FOLDER", seat, []byte(n.Key)))
-	o.Say(fmt.Sprintf("if rounds stop before the handover, `keelstone certifier replace --dir %s --cancel --seat %d` resumes them", o.Root, seat))
-	seated := func() bool { return o.Committee() == o.Roster.Committee() }
+	seated := func() bool { return o.Committee() == o.Wanted().Committee() }
 	giveUp := time.Now().Add(newcomerPatience)
 	err = o.Await(ctx, "five certifiers to approve the new committee, and the new "+name+" to start", func(s *operator.Survey) bool {
-		onlyTheStartIsMissing := key != (proof.PublicKey{}) && s.Consenting >= proof.Quorum && !s.Current[name]
+		onlyTheStartIsMissing := key != (proof.PublicKey{}) && o.Roster.Lists(name, n.Key) && !s.Current[name]
 		if !onlyTheStartIsMissing {
 			giveUp = time.Now().Add(newcomerPatience)
 		}
@@ -153,9 +147,9 @@ func planRetry(o *operator.Operator, d *operator.Draft, name string, key ed25519
 }
 
 // checkVacancy reports why rounds might stop if seat were empty. A replaced key
-// is shut out at once, and its successor votes only from the next epoch.
+// is shut out once five approve, and its successor votes only from the next epoch.
 func checkVacancy(o *operator.Operator, s *operator.Survey, seat int) error {
-	inForce, asked := o.Committee(), o.Roster.Committee()
+	inForce, asked := o.Committee(), o.Wanted().Committee()
 	for other := range inForce {
 		if other != seat && inForce[other] != asked[other] {
 			return fmt.Errorf("the replacement of %s is still waiting for approval, or for its newcomer to start: finish that first, or call it off with --cancel", roster.CertifierName(other))

@@ -17,7 +17,7 @@ func SetSites(ctx context.Context, o *operator.Operator, hosts []setup.Host) err
 	}
 	o.AllowFragile = true
 	_, err := o.Begin(ctx, fmt.Sprint("set the sites of ", hosts), func(d *operator.Draft, _ *operator.Survey) error {
-		if err := setup.AssignSites(d.Roster, hosts); err != nil || !d.Roster.SaysSameAs(o.Roster) {
+		if err := setup.AssignSites(d.Roster, hosts); err != nil || !d.Roster.SaysSameAs(o.Wanted()) {
 			return err
 		}
 		return errDone

@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
-	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/proof"
 )
@@ -41,10 +38,10 @@ func CancelSplits(ctx context.Context, o *operator.Operator, parent *uint16) (Ca
 		return Cancellation{}, err
 	}
 	var decided proof.Cut
-	final := cancellationIsFinal()
+	final := flightsPassed()
 	err = o.Await(ctx, "the rounds in flight to be certified", func(s *operator.Survey) bool {
 		decided = s.Latest.Cut
-		return final(o.Roster, s, askSeats(ctx, o))
+		return final(s)
 	})
 	if err != nil {
 		return Cancellation{}, err
@@ -101,47 +98,4 @@ func settle(ctx context.Context, o *operator.Operator, decided proof.Cut) (Cance
 		return result, err
 	}
 	return result, o.Await(ctx, "the nodes to take the roster", func(s *operator.Survey) bool { return len(s.Current) > 0 })
-}
-
-// locks holds what each seat knows. It is nil for one that is down, or whose lock names no holders.
-type locks [roster.Seats]*certifier.Knowledge
-
-func askSeats(ctx context.Context, o *operator.Operator) (all locks) {
-	var calls sync.WaitGroup
-	for _, seat := range o.Roster.Certifiers() {
-		calls.Go(func() {
-			replies, _ := o.Consult(ctx, seat, &certifier.Inquiry{Nonce: 1, Epoch: o.Epoch()}) // one that is down has none
-			for _, reply := range replies {
-				if k, ok := reply.(*certifier.Knowledge); ok && k.Open != nil && k.Lock.Holders() != nil {
-					all[seat.Index] = k
-				}
-			}
-		})
-	}
-	calls.Wait()
-	return all
-}
-
-// cancellationIsFinal returns a test for successive surveys. The seats that have the roster count only once
-// the sequencer's record names it, since one that is restored before that could forget it unnoticed.
-func cancellationIsFinal() func(*roster.Roster, *operator.Survey, locks) bool {
-	var first [roster.Seats]ballot.Rank // of the locks that name the roster, in each seat's newest ballot
-	var recorded ballot.Seats
-	passed := flightsPassed()
-	return func(r *roster.Roster, s *operator.Survey, now locks) bool {
-		decided := recorded.Quorum() && passed(s)
-		for seat, k := range now {
-			if k == nil || k.Lock.CancelEdition() != r.CancelEdition() {
-				continue
-			}
-			round := k.Lock.Block.Header.Round
-			if first[seat].Round == 0 || first[seat].Ballot != k.Lock.Ballot {
-				first[seat] = ballot.Rank{Ballot: k.Lock.Ballot, Round: round}
-			}
-			if round > first[seat].Round+ballot.MaxAncestors { // so that ballot has certified the first
-				recorded.Add(seat)
-			}
-		}
-		return decided
-	}
 }

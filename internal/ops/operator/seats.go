@@ -1,0 +1,178 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/sudo"
+	"keelstone.example/keelstone/proof"
+)
+
+// The seats choose a roster that gives a seat a new key or machine only once five of their operators have approved, which may take days.
+// No other change waits for that. So such certifiers are left out of a change's roster, and kept in awaitedDir. After each roster that
+// counts, the folder proposes one more that adds them. The seats keep that proposal, so it needs no command to be running.
+
+// awaitedDir has awaitedFile, and under foldersDir the certifiers' folders that cannot be put in place yet.
+const (
+	awaitedDir  = "awaited"
+	awaitedFile = "seats.json"
+)
+
+// awaitedSeat is a certifier that waits for approval.
+type awaitedSeat struct {
+	Node roster.Node `json:"node"`
+	// Replaces has the seat until then.
+	Replaces roster.Node `json:"replaces"`
+}
+
+type awaitedList struct {
+	Version int           `json:"version"`
+	Seats   []awaitedSeat `json:"seats"`
+}
+
+func (a awaitedSeat) isIn(r *roster.Roster) bool { return lists(r, a.Node) }
+
+func lists(r *roster.Roster, n roster.Node) bool { return r.ListsInstance(n.Name, n.Key, n.Instance) }
+
+func withSeats(r *roster.Roster, seats []awaitedSeat) *roster.Roster {
+	for _, a := range seats {
+		r.Put(a.Node)
+	}
+	return r
+}
+
+// needingApproval lists the certifiers of next that the seats must approve. A key that is in office may have its name back without.
+func needingApproval(now, next *roster.Roster, sitting proof.Committee) (seats []awaitedSeat) {
+	for seat, old := range now.Certifiers() {
+		n := next.Certifiers()[seat]
+		returns := !n.Key.Equal(old.Key) && proof.PublicKey(n.Key) == sitting[seat]
+		if !lists(now, n) && !returns {
+			seats = append(seats, awaitedSeat{n, old})
+		}
+	}
+	return seats
+}
+
+func (h *Home) awaitedSeats() ([]awaitedSeat, error) {
+	var list awaitedList
+	if err := config.ReadJSON(h.Path(filepath.Join(awaitedDir, awaitedFile)), &list); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return list.Seats, nil
+}
+
+// Wanted returns the folder's roster with the certifiers that wait for approval. A list of those
+// that cannot be read adds none here, and fails the command when it next surveys the network.
+func (h *Home) Wanted() *roster.Roster {
+	seats, _ := h.awaitedSeats()
+	if len(seats) == 0 {
+		return h.Roster
+	}
+	wanted := withSeats(h.Roster.Next(), seats)
+	wanted.Version = h.Roster.Version
+	return wanted
+}
+
+func (h *Home) awaitedFolderOf(n roster.Node) string {
+	return h.Path(filepath.Join(awaitedDir, foldersDir, setup.NewProvisioner(h.Folder).Path(n)))
+}
+
+// keepAwaited makes seats the awaited ones. A folder that waited for any other goes among the retired, so that its key can try again.
+func (h *Home) keepAwaited(seats []awaitedSeat) error {
+	before, err := h.awaitedSeats()
+	if err != nil {
+		return err
+	}
+	for _, old := range before {
+		stays := func(a awaitedSeat) bool { return a.Node.Move() == old.Node.Move() }
+		if dir := h.awaitedFolderOf(old.Node); !slices.ContainsFunc(seats, stays) && config.Exists(dir) {
+			if err := h.moveAside(dir, old.Node); err != nil {
+				return err
+			}
+		}
+	}
+	if len(seats) == 0 {
+		return h.Discard(awaitedDir)
+	}
+	if err := sudo.MkdirAll(h.Path(filepath.Join(awaitedDir, foldersDir)), 0o700, h.Root); err != nil {
+		return err
+	}
+	return errors.Join(config.WriteJSON(h.Path(filepath.Join(awaitedDir, awaitedFile)), awaitedList{config.Version, seats}), config.SyncDir(h.Dir))
+}
+
+// noteAwaited takes over the certifiers that a change has left out of its roster, with their folders.
+func (h *Home) noteAwaited(c *Change) error {
+	if err := h.keepAwaited(c.Awaited); err != nil {
+		return err
+	}
+	for _, a := range c.Awaited {
+		from := h.stagedFolderOf(a.Node)
+		if c.Returning != nil && c.Returning.Name == a.Node.Name {
+			from = h.RetiredFolderOf(a.Node)
+		}
+		if to := h.awaitedFolderOf(a.Node); config.Exists(from) {
+			if err := errors.Join(sudo.MkdirAll(filepath.Dir(to), 0o700), config.Rename(from, to)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// placeSeats puts the awaited certifiers' folders in place where it can, and forgets those that the roster has.
+// A certifier that runs keeps its folder until its successor's entry counts, as the rounds may need it until then.
+func (h *Home) placeSeats(ctx context.Context) error {
+	seats, err := h.awaitedSeats()
+	if len(seats) == 0 {
+		return err
+	}
+	var left []awaitedSeat
+	for _, a := range seats {
+		granted := a.isIn(h.Roster)
+		if !granted && h.Roster.CheckSuccessor(withSeats(h.Roster.Next(), []awaitedSeat{a})) != nil {
+			h.Say(fmt.Sprintf("another change has given %s away, so the one that waited for approval is called off", a.Node.Name))
+			continue
+		}
+		if granted || !h.isRunning(a.Replaces) {
+			if err := h.install(ctx, h.awaitedFolderOf(a.Node), a.Node, &a.Replaces, !a.Node.Key.Equal(a.Replaces.Key)); err != nil {
+				return err
+			}
+		}
+		if !granted {
+			left = append(left, a)
+		}
+	}
+	if len(left) == len(seats) {
+		return nil
+	}
+	return h.keepAwaited(left)
+}
+
+// tendSeats is placeSeats, and then proposes the rest to the seats that answered the last survey. It does not wait for that to count.
+func (o *Operator) tendSeats(ctx context.Context) error {
+	if err := o.placeSeats(ctx); err != nil || o.Wanted() == o.Roster {
+		return err
+	}
+	next := o.Wanted().Next()
+	signed, err := next.Sign(o.Network.ID, o.Signer)
+	if err != nil {
+		return err
+	}
+	request := roster.NewChange(o.Network.ID, roster.HashOf(o.SignedRoster), signed, o.Signer)
+	var calls sync.WaitGroup
+	for _, seat := range o.Roster.Certifiers() {
+		if o.lastSurvey == nil || o.lastSurvey.answered(seat.Name) {
+			calls.Go(func() { o.petition(ctx, seat, request) })
+		}
+	}
+	calls.Wait()
+	return nil
+}
