@@ -55,11 +55,12 @@ func newReplaceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "replace --dir D --seat N [--public-key KEY] [--host HOST] [--cancel]",
 		Short: "Give a seat to a new key (run by the network's operator)",
-		Long: `Shuts a certifier's key out, writes a folder for its successor, and waits until the
-old committee has certified the new one. That happens once five certifiers'
-operators have run "keelstone certifier approve", best beforehand, and the newcomer
-has started, which proves that it holds the key. Until then the network runs on
-six. Give clients the new network.json, so that they stop trusting the old key.
+		Long: `Asks the certifiers to give a seat to a new key. Once five of the others' operators
+have run "keelstone certifier approve", best beforehand, the old key is shut out, and
+this writes a folder for its successor. It then waits until the newcomer has started,
+which proves that it holds the key, and the old committee has certified the new one.
+Meanwhile the network runs on six. Give clients the new network.json, so that they
+stop trusting the old key.
 
 If only the start of a newcomer with its own key is missing, the command says so
 and ends after 10 s. The seat passes when the newcomer starts.
@@ -67,8 +68,8 @@ and ends after 10 s. The seat passes when the newcomer starts.
 Without --public-key, the new key is made here.
 
 With --cancel it calls off a replacement that has not been certified: the sitting
-key gets its name and its folder back. Use it if rounds stop while the committee is
-one short. If the handover is certified first, the newcomer stays, and it exits with 1.` + rerunHelp,
+key keeps its seat, or gets its name and its folder back. That needs five certifiers,
+as any change does. If the handover is certified first, the newcomer stays, and it exits with 1.` + rerunHelp,
 		Example: `  keelstone certifier replace --dir net --seat 3 --public-key $NEW_KEY
   keelstone certifier replace --dir net --seat 3 --cancel`,
 		RunE: func(cmd *cobra.Command, _ []string) error {

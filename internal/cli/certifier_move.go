@@ -30,7 +30,7 @@ func approveMove(cmd *cobra.Command, seat int, address string, onlyInstance bool
 	approved := map[string]roster.Move{}
 	var text strings.Builder
 	for _, f := range folders {
-		move := f.Roster.Certifiers()[seat].Move()
+		move := askedOf(f, seat, address).Move()
 		switch {
 		case onlyInstance:
 			err = node.AdmitAlone(f)
@@ -52,8 +52,16 @@ func approveMove(cmd *cobra.Command, seat int, address string, onlyInstance bool
 	return emit(cmd, map[string]any{"approved": approved, "fingerprint": fingerprint}, text.String())
 }
 
+// askedOf returns the certifier that the operator has proposed for a seat at an address, or else the one in the folder's roster.
+func askedOf(f *config.Folder, seat int, address string) roster.Node {
+	if proposed := f.Proposed(); proposed != nil && strings.EqualFold(proposed.Certifiers()[seat].Address, address) {
+		return proposed.Certifiers()[seat]
+	}
+	return f.Roster.Certifiers()[seat]
+}
+
 func checkMove(f *config.Folder, seat int, address string) error {
-	switch n := f.Roster.Certifiers()[seat]; {
+	switch n := askedOf(f, seat, address); {
 	case !strings.EqualFold(n.Address, address):
 		return fmt.Errorf("the roster of %s has %s at %s, and not at %q: check the address, and that `keelstone replace` has run and %s is up", f.Name, n.Name, n.Address, address, f.Name)
 	case n.Instance == 0:

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/operator/rotation"
@@ -25,9 +24,10 @@ func newRotateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rotate --dir D",
 		Short: "Replace the operator's keys, and undo what a thief did with them",
-		Long: `Makes a new roster key and a new TLS authority, while the network runs. A node takes
-the new key only from the file operator.json in its folder, so a thief of the old keys
-cannot do the same. On many machines, copy that file to each node while this waits.
+		Long: `Makes a new roster key and a new TLS authority, while the network runs. A certifier agrees
+to the new key only if the file operator.json in its folder names it, so a thief of the
+old keys cannot do the same. On many machines, copy that file to each certifier while
+this waits. The other nodes follow the certifiers.
 
 Nodes that another copy of the keys moved or removed get their names back if they start
 with that file, and on many machines if --bring-back names them. Those that it added
@@ -51,7 +51,7 @@ the new file.` + rerunHelp,
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
 				missing, err := rotation.Rotate(ctx, o, how)
 				if len(missing) > 0 && o.Spread() {
-					warn(cmd, "not reached, and obeying the old key until given %s: %s", config.TrustFile, strings.Join(missing, ", "))
+					warn(cmd, "not reached, and to learn of the new key from the certifiers: %s", strings.Join(missing, ", "))
 				}
 				return map[string]any{"public_key": o.OperatorKey, "version": o.Roster.Version, "missing": missing},
 					"the operator's keys are replaced: back up " + o.Dir + " again", err

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -178,8 +179,8 @@ func (o *Operator) carryOut(wait context.Context, c *Change) error {
 	if err := errors.Join(o.noteDisplaced(c.Leaving), o.noteAwaited(c), o.noteUnreported(c)); err != nil {
 		return err
 	}
-	if c.Leaving != nil && c.Leaving.Role == roster.Aggregator {
-		if replies, _ := o.Show(ctx, []roster.Node{*c.Leaving}); replies[0] != nil {
+	if leaving := cmp.Or(c.Evicted, c.Leaving); leaving != nil && leaving.Role == roster.Aggregator {
+		if replies, _ := o.Show(ctx, []roster.Node{*leaving}); replies[0] != nil {
 			time.Sleep(yieldTime)
 		}
 	}

@@ -31,6 +31,8 @@ type Change struct {
 	// Joining are the nodes that get new folders, and Leaving the one that is replaced or removed.
 	Joining []roster.Node `json:"joining"`
 	Leaving *roster.Node  `json:"leaving,omitzero"`
+	// Evicted is the stranger whose name a rotation takes. It has no folder here.
+	Evicted *roster.Node `json:"evicted,omitzero"`
 	// Returning is a certifier that gets its name back from Leaving, with the folder that it had.
 	Returning *roster.Node `json:"returning,omitzero"`
 	// Lost are the replicas that a recovery replaces, in the order of Joining.
@@ -96,6 +98,9 @@ func (c *Change) isIn(view *roster.View) bool {
 		return lists(now, *c.Returning)
 	}
 	gone := slices.Concat(c.ShutOut(), c.Dropped)
+	if c.Evicted != nil {
+		gone = append(gone, *c.Evicted)
+	}
 	return len(gone) > 0 && !slices.ContainsFunc(gone, func(n roster.Node) bool { return lists(now, n) })
 }
 

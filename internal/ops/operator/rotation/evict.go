@@ -1,25 +1,18 @@
 package rotation
 
 import (
-	"bytes"
 	"context"
-	"crypto/ed25519"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
 // A stranger's replicas may hold spends that no others do. So they give up their names
-// one at a time, as in a Move, while the operator's own copy from them. They obey only
-// the old key, so each roster is signed with that too, and shown to them alone.
+// one at a time, as in a Move, while the operator's own copy from them.
 
 // withheldFor is how long a stranger must give nothing before --force shuts it out.
 const withheldFor = 10 * time.Second
@@ -29,22 +22,11 @@ type eviction struct {
 	how Options
 	// withheldSince is when each stranger was first seen silent or unwilling, if it has been so since.
 	withheldSince map[string]time.Time
-	formerKey     ed25519.PrivateKey
-	asFormer      *transport.Transport
 	reclaimedAny  map[uint16]bool
 }
 
-func evictStrangers(ctx context.Context, o *operator.Operator, how Options) (err error) {
+func evictStrangers(ctx context.Context, o *operator.Operator, how Options) error {
 	e := &eviction{Operator: o, how: how, withheldSince: map[string]time.Time{}, reclaimedAny: map[uint16]bool{}}
-	e.formerKey, err = config.ReadKey(o.Path(filepath.Join(operator.RotationDir, formerKeyFile)))
-	if err != nil {
-		return err
-	}
-	e.asFormer, err = o.NewTransport(e.formerKey)
-	if err != nil {
-		return err
-	}
-	defer e.asFormer.Close()
 	if err := keepReplicas(o, how.Keep); err != nil {
 		return err
 	}
@@ -104,7 +86,7 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 	var allowed *operator.Survey
 	err := e.Await(ctx, what, func(s *operator.Survey) (mayGo bool) {
 		allowed = s
-		stranger, mayGo = e.choose(ctx, s, stranger.Shard, own)
+		stranger, mayGo = e.choose(s, stranger.Shard, own)
 		return mayGo
 	})
 	if err != nil {
@@ -112,6 +94,7 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 	}
 	e.Request = operator.EvictRequest + stranger.Name
 	d := e.NewDraft(e.Request)
+	d.Evicted = &stranger
 	mine, listed := own.Node(stranger.Name)
 	returns := listed && mayReturn(ctx, e.Operator, mine)
 	if returns {
@@ -128,18 +111,9 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 	if err := e.CommitChecked(d, allowed); err != nil {
 		return err
 	}
-	if err := e.AdoptPending(); err != nil {
-		return err
-	}
 	operator.CrashPoint("evicting")
 	e.reclaimedAny[stranger.Shard] = true
-	// If the stranger leads, it may yield. If it does not, the certifiers must stop marking
-	// its log before the operator's replicas stop taking it.
-	e.tell(ctx, stranger)
-	time.Sleep(operator.YieldTime)
-	e.Show(ctx, e.Roster.Certifiers())
-	time.Sleep(operator.YieldTime)
-	if _, err := e.Resume(ctx); err != nil {
+	if _, err := e.Enact(ctx); err != nil {
 		return err
 	}
 	e.Say(stranger.Name + " is yours again")
@@ -149,17 +123,14 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 }
 
 // choose returns which of a shard's strangers goes next, and whether it may go now.
-func (e *eviction) choose(ctx context.Context, s *operator.Survey, shard uint16, own *roster.Roster) (roster.Node, bool) {
+func (e *eviction) choose(s *operator.Survey, shard uint16, own *roster.Roster) (roster.Node, bool) {
 	state := shardState{replicas: e.Roster.Replicas(shard), standing: map[string]standing{}}
 	state.strangers = operator.StrangersIn(state.replicas, own)
 	for _, n := range state.replicas {
-		if s.Current[n.Name] { // a stranger may have been given the new key too
+		if _, unanswered := s.Down[n.Name]; s.Current[n.Name] {
 			state.standing[n.Name] = standingOf(s.CaughtUp[n.Name])
-		}
-	}
-	for _, n := range state.strangers {
-		if !s.Current[n.Name] {
-			state.standing[n.Name] = e.tell(ctx, n)
+		} else if !unanswered {
+			state.standing[n.Name] = unwilling
 		}
 	}
 	next := state.next()
@@ -193,7 +164,7 @@ func (e *eviction) accompany(ctx context.Context, stranger roster.Node, own *ros
 	if err := e.Commit(d); err != nil {
 		return err
 	}
-	if _, err := e.Resume(ctx); err != nil {
+	if _, err := e.Enact(ctx); err != nil {
 		return err
 	}
 	return e.Await(ctx, fmt.Sprintf("the new replicas of shard %d to start", stranger.Shard), func(s *operator.Survey) bool {
@@ -226,33 +197,6 @@ func (e *eviction) planSuccessor(d *operator.Draft, stranger roster.Node, own *r
 	err = d.Replace(stranger, d.Provisioner.NewKey(stranger.Name), placed[stranger.Name])
 	d.Leaving = nil // it has no folder here
 	return err
-}
-
-// tell shows a stranger the roster under the old key, and returns how it stands. It is ready only if it has taken that.
-func (e *eviction) tell(ctx context.Context, stranger roster.Node) standing {
-	reply, err := gossip.Call(ctx, e.asFormer, stranger, e.SignedRoster)
-	if err != nil {
-		return silent
-	}
-	theirs, _, err := e.OpenAnyRoster(reply.Roster)
-	if err != nil {
-		return unwilling
-	}
-	if theirs.Covers(e.Roster) {
-		return standingOf(reply.CaughtUp())
-	}
-	offer, self := e.Roster.Next(), roster.NewNode(roster.Operator, 0, 0)
-	self.Key = e.formerKey.Public().(ed25519.PublicKey)
-	offer.Put(self)
-	offer.Version = theirs.Version + 1
-	signed, err := offer.Sign(e.Network.ID, e.formerKey)
-	if err != nil {
-		return unwilling
-	}
-	if reply, err = gossip.Call(ctx, e.asFormer, stranger, signed); err != nil || !bytes.Equal(reply.Roster, signed) {
-		return unwilling
-	}
-	return standingOf(reply.CaughtUp())
 }
 
 // claim adds to own a node of held that another copy of the folder made.

@@ -12,9 +12,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// A thief may have used up the versions, or filled the roster. These bounds leave room.
+// A thief may have filled the roster. These bounds leave room.
 const (
-	maxHonestVersion = 1 << 32
 	maxKeptKeys      = roster.MaxFormerKeys * 3 / 4
 	maxKeptCancelled = roster.MaxCancelled * 3 / 4
 )
@@ -23,11 +22,11 @@ const (
 const nowhere = "invalid:0"
 
 // reclaim returns the new key's first roster. It is the operator's own, with what
-// stored data may depend on from the others: their splits, the restarts that have happened,
-// their keys as former ones, and for now their replicas, which may hold spends that no others do.
+// stored data may depend on from the old key's last: its splits, the restarts that have happened,
+// its keys as former ones, and for now its replicas, which may hold spends that no others do.
 func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 	m := merger{next: f.own.Next(), used: map[string]bool{}}
-	m.next.Version, m.next.Splits = 1, f.splits()
+	m.next.Version, m.next.Splits = f.held.Version+1, f.splits()
 	self := roster.NewNode(roster.Operator, 0, 0)
 	self.Key = trust.Key[:]
 	for _, key := range trust.FormerKeys[:min(len(trust.FormerKeys), roster.MaxFormerKeys)] {
@@ -40,63 +39,42 @@ func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 			m.used[string(key)] = true
 		}
 	}
-	for _, held := range f.rosters {
-		if held.Version < maxHonestVersion {
-			m.next.Version = max(m.next.Version, held.Version+1)
-		}
-		for _, n := range held.Aggregators() {
-			usurper, usurped := f.usurper(n.Name)
-			if usurped {
-				n = usurper
-			}
-			m.addReplica(n, usurped)
-		}
-		m.addGateways(held)
+	for _, n := range f.held.Aggregators() {
+		m.addReplica(n, f.isStranger(n))
 	}
+	m.addGateways(f.held)
 	m.fillShards()
 	m.fillGaps(m.next.Gateways())
 	for seat := range roster.Seats {
 		m.fillGaps(m.next.Checkers(seat))
 	}
-	for _, held := range f.rosters {
-		m.addRestarts(held, f.latest.Cut)
-		m.addCancelled(held)
-	}
+	m.addRestarts(f.held, f.seen.Latest.Cut)
+	m.addCancelled(f.held)
 	m.next.Cancelled = slices.DeleteFunc(m.next.Cancelled, func(shard uint16) bool {
-		_, born := f.latest.Cut.Of(shard)
+		_, born := f.seen.Latest.Cut.Of(shard)
 		return born
 	})
 	// Whoever signed it, the nodes run that release if their own operators have staged it. But one
 	// that this program cannot work with is a thief's, and would have every later command refused.
-	usable := func(r *roster.Roster) bool {
-		return !r.Release.IsZero() && upgrade.CheckCommand(r.Release, false) == nil
+	if release := f.held.Release; !release.IsZero() && upgrade.CheckCommand(release, false) == nil {
+		m.next.Release = release
 	}
-	taken := f.rosters[:len(f.rosters)-1] // the operator's may have a switch that is called off
-	if newest := slices.IndexFunc(taken, usable); newest >= 0 {
-		m.next.Release = taken[newest].Release
-	}
-	for _, held := range slices.Concat(f.rosters, f.claimed) { // a liar's keys must not use up the room
-		m.addFormerKeys(held)
-	}
-	m.addOperatorKeys(f.certifiers)
+	m.addFormerKeys(f.held)
+	m.addOperatorKeys(f.held)
 	return m.next
 }
 
-// splits returns one for each shard that a split has made, whatever the rosters say of it,
+// splits returns one for each shard that a split has made, whatever the roster says of it,
 // and those that may still happen, since their entries may be in a log already.
 func (f *findings) splits() []roster.Split {
-	var asked, kept []roster.Split
-	for _, held := range f.rosters {
-		asked = append(asked, held.Splits...)
-	}
-	asked = append(asked, f.own.Splits...)
-	cut := f.latest.Cut
+	var kept []roster.Split
+	asked, cut := slices.Concat(f.held.Splits, f.own.Splits), f.seen.Latest.Cut
 	for _, span := range cut {
 		if _, original := f.genesis.Of(span.Shard); !original {
 			kept = append(kept, originOf(span, asked, cut))
 		}
 	}
-	// The operator drops a split only once no round can name it. Whoever lists it still has missed that.
+	// The operator drops a split only once no round can name it.
 	asked = slices.DeleteFunc(asked, func(s roster.Split) bool { return f.own.Drops(s.Shard) })
 	awaited := roster.AwaitedSplits(asked, cut)
 	kept = append(kept, awaited[:min(len(awaited), roster.MaxShards-len(cut))]...)
@@ -245,15 +223,13 @@ func (m *merger) addFormerKeys(held *roster.Roster) {
 	}
 }
 
-// addOperatorKeys keeps those of rotations that this folder has missed, so that a node which still obeys one learns that it is gone.
-func (m *merger) addOperatorKeys(certifiers testimony) {
+// addOperatorKeys keeps those of rotations that this folder has missed, so that a node can tell that its file of one is out of date.
+func (m *merger) addOperatorKeys(held *roster.Roster) {
 	self, _ := m.next.Node(roster.OperatorName)
-	for _, held := range certifiers {
-		theirs, listed := held.Node(roster.OperatorName)
-		for _, key := range theirs.Keys() {
-			if listed && len(self.FormerKeys) < maxKeptKeys && m.take(key) {
-				self.FormerKeys = append(self.FormerKeys, key)
-			}
+	theirs, _ := held.Node(roster.OperatorName)
+	for _, key := range theirs.FormerKeys {
+		if len(self.FormerKeys) < maxKeptKeys && m.take(key) {
+			self.FormerKeys = append(self.FormerKeys, key)
 		}
 	}
 	m.next.Put(self)
@@ -264,8 +240,7 @@ func unheldKey() ed25519.PublicKey { return config.NewKey().Public().(ed25519.Pu
 // undone describes what another copy of the keys did, for the operator to read.
 func (f *findings) undone() []string {
 	var lines []string
-	newest := f.rosters[0]
-	for _, n := range newest.Nodes {
+	for _, n := range f.held.Nodes {
 		switch {
 		case !f.isStranger(n):
 		case n.Removed():
@@ -274,8 +249,8 @@ func (f *findings) undone() []string {
 			lines = append(lines, fmt.Sprintf("someone else put %s at %q", n.Name, n.Address))
 		}
 	}
-	if newest.Archive != f.own.Archive {
-		lines = append(lines, fmt.Sprintf("someone else set the archive to %q, and it is %q again", newest.Archive, f.own.Archive))
+	if f.held.Archive != f.own.Archive {
+		lines = append(lines, fmt.Sprintf("someone else set the archive to %q, and it is %q again", f.held.Archive, f.own.Archive))
 	}
 	return lines
 }

@@ -20,9 +20,6 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// formerKeyFile, in the rotation's folder, holds the old roster key.
-const formerKeyFile = "former.key"
-
 // KeepArchive, among the names to keep, stands for the archive's place.
 const KeepArchive = "archive"
 
@@ -44,10 +41,9 @@ type Options struct {
 // Rotate replaces the roster key and the TLS authority, and undoes what anyone else
 // did with the old ones. It returns the nodes that have yet to take the new key.
 //
-//  1. New keys are made, and each node's folder gets a config.Trust. From then on that
-//     node takes no roster from the old key, so a thief has nothing to race for.
-//  2. The nodes say which rosters they were left with (gather.go).
-//  3. The new key's first roster keeps of those only what data depends on (reclaim.go).
+//  1. New keys are made, and each node's folder gets a config.Trust.
+//  2. Five certifiers that have it choose an entry with the new key (old_key.go). Every other node follows that.
+//  3. The new key's first roster keeps of the old key's last only what data depends on (findings.go, reclaim.go).
 //  4. A stranger's replicas give up their names one at a time (evict.go).
 //
 // Each step can be repeated.
@@ -55,28 +51,28 @@ func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []s
 	o.Rotating = true
 	if config.Exists(o.Path(operator.RotationDir)) {
 		o.Say("an earlier rotation was interrupted, so this run finishes it, and makes no new keys: if those may be stolen too, rotate again afterwards")
-	} else if err := stageKeys(ctx, o); err != nil {
+	} else if err := stageKeys(o); err != nil {
 		return nil, err
 	}
 	operator.CrashPoint("keys-committed")
 	if err := switchKeys(o); err != nil {
 		return nil, err
 	}
-	if err := handOut(ctx, o); err != nil {
+	if err := handOut(o); err != nil {
 		return nil, err
 	}
 	operator.CrashPoint("handed-out")
 	explainHandOut(o)
-	if o.Superseded {
+	if o.AwaitsRoster() {
 		if err := takeOver(ctx, o, how); err != nil {
 			return nil, err
 		}
 	}
 	operator.CrashPoint("taken-over")
-	if err := handOut(ctx, o); err != nil { // to the gateways that were kept
+	if _, err := o.Resume(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := o.Resume(ctx); err != nil {
+	if err := handOut(o); err != nil { // to the gateways that were kept, or have just got their folders
 		return nil, err
 	}
 	if err := o.Forget(); err != nil { // its folders are written, and its roster may be the old key's
@@ -101,7 +97,7 @@ func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []s
 func awaitNewKey(ctx context.Context, o *operator.Operator, force bool) (missing []string, err error) {
 	var deaf []string
 	began := time.Now()
-	err = o.Await(ctx, "every running node to be given "+config.TrustFile+orForce, func(s *operator.Survey) bool {
+	err = o.Await(ctx, "every running node to take the new key's roster (--force does without any that will not)", func(s *operator.Survey) bool {
 		missing = s.Missing(o.Roster)
 		deaf = slices.DeleteFunc(slices.Clone(missing), func(name string) bool { return s.Down[name] })
 		seats := map[int]bool{} // a node of no seat counts under -1
@@ -113,33 +109,18 @@ func awaitNewKey(ctx context.Context, o *operator.Operator, force bool) (missing
 		return force || len(deaf) == 0 || mayBeLiars && time.Since(began) > laggardPatience
 	})
 	if err == nil && len(deaf) > 0 {
-		o.Say(fmt.Sprintf("going on without %s: each obeys the old key until it is given %s, so replace any that refuses",
-			strings.Join(deaf, ", "), config.TrustFile))
+		o.Say(fmt.Sprintf("going on without %s: each runs and has not taken the new key, so replace any that stays so", strings.Join(deaf, ", ")))
 	}
 	return missing, err
 }
 
 // stageKeys makes the new keys, and commits to them with one rename.
-func stageKeys(ctx context.Context, o *operator.Operator) error {
+func stageKeys(o *operator.Operator) error {
 	if !o.Spread() && !o.HoldsNodes() {
 		return fmt.Errorf("%s holds no node folders, and nodes take a new key only from their folders", o.Root)
 	}
 	if _, err := o.LoadPublic(); err != nil {
 		return err
-	}
-	if err := o.DropUnpublishedRecovery(); err != nil {
-		return err
-	}
-	// With a key that is lost or shut out no node answers, and the rotation must still go on. See settle.
-	if err := o.DropOutdatedChange(ctx); err != nil && !errors.Is(err, operator.ErrTooFewReady) {
-		return err
-	}
-	if pending, err := o.Pending(); err != nil {
-		return err
-	} else if pending != nil {
-		if err := o.AdoptPending(); err != nil {
-			return err
-		}
 	}
 	scratch := o.Path(operator.RotationDir + disk.TempSuffix)
 	if err := errors.Join(setup.StartOwn(o.Folder), o.Discard(operator.RotationDir), sudo.Mkdir(scratch, 0o700)); err != nil {
@@ -152,7 +133,6 @@ func stageKeys(ctx context.Context, o *operator.Operator) error {
 	}
 	err = errors.Join(err,
 		config.WriteKey(filepath.Join(scratch, config.KeyFile), key),
-		config.WriteKey(filepath.Join(scratch, formerKeyFile), o.Signer),
 		config.WriteFile(filepath.Join(scratch, config.NetworkFile), network.Encode(), 0o644),
 		config.WriteJSON(filepath.Join(scratch, config.TrustFile), newestTrust(o).Next(config.PublicKey(key))),
 	)
@@ -192,7 +172,7 @@ func switchKeys(o *operator.Operator) error {
 
 // handOut writes what the new keys need into every folder that is here: the trust,
 // the authority, and the gateways' certificates.
-func handOut(ctx context.Context, o *operator.Operator) error {
+func handOut(o *operator.Operator) error {
 	own, err := o.Own()
 	if err != nil {
 		return err
@@ -200,7 +180,7 @@ func handOut(ctx context.Context, o *operator.Operator) error {
 	for _, f := range o.LocalNodes() {
 		n, _ := own.Node(f.Name)
 		leaving := n.Had(f.PublicKey[:]) && !own.Lists(f.Name, f.PublicKey[:])
-		if leaving || f.OperatorKey == o.OperatorKey {
+		if leaving || f.OperatorKey == o.OperatorKey && slices.Equal(f.Trust.FormerKeys, o.Trust.FormerKeys) {
 			continue
 		}
 		if err := config.WriteJSON(f.Path(config.TrustFile), o.Trust); err != nil {
@@ -214,18 +194,8 @@ func handOut(ctx context.Context, o *operator.Operator) error {
 	if err := o.ListAllGateways(own); err != nil {
 		return err
 	}
-	unsettled, err := o.Unsettled()
-	if err != nil {
-		return err
-	}
 	for _, n := range own.ServingGateways() {
-		if unsettled != nil && slices.ContainsFunc(unsettled.Joining, func(joining roster.Node) bool { return joining.Name == n.Name }) {
-			continue // its predecessor may stay
-		}
-		if err := o.Install(ctx, n); err != nil { // if its addition or replacement was interrupted
-			return err
-		}
-		if !setup.NeedsCertificate(o.FolderOf(n), o.Network.CA) {
+		if o.IsStaged(n) || !setup.NeedsCertificate(o.FolderOf(n), o.Network.CA) { // an interrupted change is settled first
 			continue
 		}
 		if _, err := o.Certify(n, nil); err != nil {
@@ -240,21 +210,26 @@ func explainHandOut(o *operator.Operator) {
 	if !o.Spread() {
 		return
 	}
-	o.Say(fmt.Sprintf("copy %s into every node's folder on its machine, and start any node that has stopped as retired", o.Path(config.TrustFile)))
+	o.Say(fmt.Sprintf("copy %s into each certifier's folder on its machine, and into that of any node that a thief has retired, which must then run", o.Path(config.TrustFile)))
 	o.Say(fmt.Sprintf("unless gateways have public certificates, copy each one's %s, %s and %s from its folder here, and give clients %s",
 		config.TLSCertFile, config.TLSKeyFile, config.NetworkFile, o.PublicPath()))
 	o.Say("a proxy in front of them needs the new ca from that file first, or it will take them for down")
 }
 
-// takeOver signs the new key's first roster, once no running node obeys the old key.
+// takeOver ends the old key, and publishes the new one's first roster.
 func takeOver(ctx context.Context, o *operator.Operator, how Options) error {
-	found, err := gather(ctx, o, how)
+	held, err := endOldKey(ctx, o)
+	if err != nil || !o.AwaitsRoster() { // an earlier run's may have been chosen since
+		return err
+	}
+	operator.CrashPoint("rotated")
+	found, err := examine(ctx, o, held, how)
 	if err != nil {
 		return err
 	}
 	// A folder from an old backup looks just like one whose keys were stolen. A wrong guess would stop the
 	// archive, or leave it with a thief, and replicas would then drop signed spends that nothing else has.
-	if theirs, ours := found.rosters[0].Archive, found.own.Archive; theirs != ours && !how.UndoArchive {
+	if theirs, ours := held.Archive, found.own.Archive; theirs != ours && !how.UndoArchive {
 		return operator.ChoiceError(fmt.Sprintf("the nodes' archive is %q, but this folder's is %q. Run this command again: with --keep archive if "+
 			"you made that change, as when the folder is from a backup, or else with --undo-archive", theirs, ours))
 	}
@@ -268,7 +243,11 @@ func takeOver(ctx context.Context, o *operator.Operator, how Options) error {
 	lines := found.undone()
 	lines = append(lines, found.leaveOutUnseen(present)...)
 	next := found.reclaim(o.Trust)
-	if err := o.NoteLeftByAnotherCopy(next.Archive, found.seen); err != nil {
+	before, err := o.Own()
+	if err != nil {
+		return err
+	}
+	if err := o.NoteLeftByAnotherCopy(before.Archive, next, found.seen); err != nil {
 		return err
 	}
 	signed, err := next.Sign(o.Network.ID, o.Signer)
@@ -281,5 +260,5 @@ func takeOver(ctx context.Context, o *operator.Operator, how Options) error {
 	if err := errors.Join(o.KeepOwn(found.own), o.ListOwnGateways(found.own)); err != nil {
 		return err
 	}
-	return o.Adopt(next, signed)
+	return o.PublishRoster(ctx, next, signed)
 }

@@ -6,7 +6,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
-// standing is how a replica answers, under either of the operator's keys.
+// standing is how a replica answers.
 type standing int
 
 const (

@@ -21,7 +21,7 @@ func (f *findings) leaveOutUnseen(present []config.Folder) (advice []string) {
 	own := f.own.Next()
 	seen := func(n roster.Node) bool { return f.answered[n.Name] || hasFolder(present, n) }
 	for _, n := range f.own.Servers() {
-		if _, usurped := f.usurper(n.Name); !usurped || seen(n) || n.Role == roster.Certifier { // the committee decides on a seat's key
+		if !f.isUsurped(n.Name) || seen(n) || n.Role == roster.Certifier { // the committee decides on a seat's key
 			continue
 		}
 		switch {
@@ -56,8 +56,7 @@ func mayReturn(ctx context.Context, o *operator.Operator, n roster.Node) bool {
 // returning lists the nodes that have answered with a key which another copy of the folder shut out.
 func (f *findings) returning() []roster.Node {
 	return slices.DeleteFunc(f.own.Servers(), func(n roster.Node) bool {
-		_, usurped := f.usurper(n.Name)
-		return !usurped || !f.answered[n.Name] || n.Role == roster.Certifier
+		return !f.isUsurped(n.Name) || !f.answered[n.Name] || n.Role == roster.Certifier
 	})
 }
 
