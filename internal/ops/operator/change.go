@@ -17,8 +17,8 @@ import (
 const (
 	// PollEvery is the pause between the surveys of a wait.
 	PollEvery = 250 * time.Millisecond
-	// yieldTime lets a leaving node yield the lead while its peers still trust its key.
-	yieldTime = 500 * time.Millisecond
+	// yieldPatience is how long a leaving replica may take to yield the lead.
+	yieldPatience = 2 * time.Second
 	// readyPatience is how long a change waits for nodes that are running but not ready.
 	readyPatience = 30 * time.Second
 )
@@ -121,7 +121,7 @@ func (h *Home) checkNext(next *roster.Roster) error {
 	}
 	signed, err := next.Sign(h.Network.ID, h.Signer)
 	if err == nil {
-		_, err = h.View.Next(h.Network.ID, roster.NewChange(h.Network.ID, h.View.Entry().Roster, signed, h.Signer))
+		_, err = h.View.Next(h.Network.ID, h.requestFor(signed))
 	}
 	return err
 }
@@ -164,6 +164,12 @@ func (o *Operator) send(ctx context.Context, c *Change) error {
 	if c.roster == nil {
 		return nil
 	}
+	// Once the seats have shut a replica out it can no longer yield the lead, and its shard must wait for an election.
+	if leaving := cmp.Or(c.Evicted, c.Leaving); leaving != nil && leaving.Role == roster.Aggregator {
+		yielding, cancel := context.WithTimeout(ctx, yieldPatience)
+		o.petition(yielding, *leaving, o.requestFor(c.signed))
+		cancel()
+	}
 	err := o.PublishRoster(ctx, c.roster, c.signed)
 	o.signed = o.signed || c.isIn(o.View)
 	return err
@@ -178,11 +184,6 @@ func (o *Operator) carryOut(wait context.Context, c *Change) error {
 	o.resumed = true
 	if err := errors.Join(o.noteDisplaced(c.Leaving), o.noteAwaited(c), o.noteUnreported(c)); err != nil {
 		return err
-	}
-	if leaving := cmp.Or(c.Evicted, c.Leaving); leaving != nil && leaving.Role == roster.Aggregator {
-		if replies, _ := o.Show(ctx, []roster.Node{*leaving}); replies[0] != nil {
-			time.Sleep(yieldTime)
-		}
 	}
 	o.Show(ctx, slices.Concat(c.ShutOut(), c.Lost, c.Dropped)) // one that runs on an empty disk stops when it sees its successor
 	CrashPoint("adopted")

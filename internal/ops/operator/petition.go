@@ -117,14 +117,18 @@ func describe(rulings [roster.Seats]ruling) string {
 	return strings.Join(slices.Concat(parts, refusals[:min(len(refusals), roster.Seats-proof.Quorum+1)]), "; ")
 }
 
+// requestFor asks that a signed roster follow the folder's.
+func (h *Home) requestFor(signed []byte) roster.Request {
+	return roster.NewChange(h.Network.ID, roster.HashOf(h.SignedRoster), signed, h.Signer)
+}
+
 // PublishRoster asks that a signed roster be the next. It returns once that or a rival counts.
 func (o *Operator) PublishRoster(ctx context.Context, next *roster.Roster, signed []byte) error {
-	request := roster.NewChange(o.Network.ID, roster.HashOf(o.SignedRoster), signed, o.Signer)
 	if o.mustFound() {
-		request = roster.Request{Founding: &roster.Founding{Operator: o.OperatorKey, Roster: signed}}
+		request := roster.Request{Founding: &roster.Founding{Operator: o.OperatorKey, Roster: signed}}
 		return o.Petition(ctx, request, func(e *roster.Entry) bool { return e.Height > 0 })
 	}
-	return o.Petition(ctx, request, func(e *roster.Entry) bool { return e.Version >= next.Version || e.Operator != o.OperatorKey })
+	return o.Petition(ctx, o.requestFor(signed), func(e *roster.Entry) bool { return e.Version >= next.Version || e.Operator != o.OperatorKey })
 }
 
 // mustFound reports whether the network has no entry, and its seats cannot choose the first by themselves.

@@ -166,7 +166,7 @@ func (o *Operator) tendSeats(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	request := roster.NewChange(o.Network.ID, roster.HashOf(o.SignedRoster), signed, o.Signer)
+	request := o.requestFor(signed)
 	var calls sync.WaitGroup
 	for _, seat := range o.Roster.Certifiers() {
 		if o.lastSurvey == nil || o.lastSurvey.answered(seat.Name) {

@@ -74,7 +74,8 @@ func (r *recovery) open(ctx context.Context) error {
 		formers = append(formers, func() (*archive.Archive, error) { return r.OpenArchive(ctx, former.Place) })
 	}
 	current := func() *roster.Roster { return r.Roster }
-	r.client = newlog.Client{Network: r.Network, Genesis: r.Genesis, Key: r.Signer, Roster: current, Consult: r.Consult, Waiting: r.Waiting}
+	r.client = newlog.Client{Network: r.Network, Genesis: r.Genesis, Key: r.Signer, Consult: r.Consult, Waiting: r.Waiting}
+	r.client.View = func() *roster.View { return r.View }
 	r.client.Stored = func(round uint64) []chain.Round {
 		for _, file := range r.Backups {
 			if err := r.data.AddBackup(ctx, file); err != nil {

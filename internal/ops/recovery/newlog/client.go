@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
+
+const followEvery = time.Second
 
 var errDone = errors.New("done")
 
@@ -21,7 +25,8 @@ type Client struct {
 	Network *proof.Network
 	Genesis chain.Block
 	Key     ed25519.PrivateKey // the operator's
-	Roster  func() *roster.Roster
+	// View returns the newest entry that the command has. A task follows the later ones by itself, as its ballots need their generation.
+	View func() *roster.View
 	// Consult sends a node a message, and returns the replies that it has made since the last call.
 	Consult func(ctx context.Context, to roster.Node, m any) ([]any, error)
 	// Waiting, if set, is told often what is being waited for.
@@ -70,6 +75,7 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 	defer cancel()
 	var runner *loop.Runner
 	var handler loop.Handler
+	view := c.View()
 	queues := map[string]*calls{}
 	var callNext func(to roster.Node)
 	callNext = func(to roster.Node) {
@@ -81,13 +87,17 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 		runner.Go(func() { replies, _ = c.Consult(ctx, to, m) }, func() { // each message is repeated until it is answered
 			queues[to.Name].current = nil
 			for _, reply := range replies {
-				handler.Handle(to, reply)
+				if ruling, ok := reply.(*wire.Ruling); !ok {
+					handler.Handle(to, reply)
+				} else if later, err := view.Follow(c.Network.ID, view.Entry().Committee(), &ruling.Chain); err == nil && later.Counts() {
+					view = later
+				}
 			}
 			callNext(to)
 		})
 	}
 	runner = loop.NewRunner(func(name string, m any) {
-		to, _ := c.Roster().Node(name)
+		to, _ := view.Roster.Node(name)
 		if queues[to.Name] == nil {
 			queues[to.Name] = new(calls)
 		}
@@ -96,8 +106,10 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 	})
 	env := loop.Env{
 		Loop: runner, Name: roster.OperatorName, Key: c.Key, FS: files,
-		Network: c.Network, Roster: c.Roster, Shape: proof.Standard, Log: slog.New(slog.DiscardHandler),
+		Network: c.Network, Shape: proof.Standard, Log: slog.New(slog.DiscardHandler),
+		Roster: func() *roster.Roster { return view.Roster }, View: func() *roster.View { return view },
 	}
+	loop.Every(env, followEvery, func() { loop.Broadcast(env, view.Roster.Certifiers(), new(wire.Petition)) })
 	waiting := "waiting for the certifiers"
 	handler, err := start(env, Config{Genesis: c.Genesis, Suspending: c.Suspending, Check: c.Check, Stored: c.Stored, Down: c.Down, Waiting: func(what string) {
 		waiting = what
