@@ -58,13 +58,28 @@ func (n *node) answerOperator(from roster.Node, question any) []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), answerPatience)
 	defer cancel()
 	if p, ok := question.(*wire.Petition); ok && n.folder.Self().Role != roster.Certifier {
-		// Once the seats have installed its removal it can no longer yield, and its shard must wait for an election.
-		if next, err := n.rosters.newest.Load().View.Next(n.folder.Network.ID, p.Request); err == nil && !n.folder.ListedIn(next.Roster) {
-			l.stop(ctx)
-		}
+		n.standAside(ctx, l, p.Request)
 		return gossip.EncodeAnswers(nil)
 	}
 	return gossip.EncodeAnswers(l.consult(ctx, from, question))
+}
+
+// asideFor is how long a replica stays out of the lead for a change that may never be chosen.
+const asideFor = 5 * time.Second
+
+// standAside has a replica yield, if a request would remove it. Once the seats have installed that, its shard must wait for an election.
+func (n *node) standAside(ctx context.Context, l *looped, r roster.Request) {
+	if next, err := n.rosters.newest.Load().View.Next(n.folder.Network.ID, r); err != nil || n.folder.ListedIn(next.Roster) {
+		return
+	}
+	l.stop(ctx)
+	l.runner.Post(func() {
+		l.runner.After(asideFor, func() {
+			if replica, ok := l.gate.Logic().(leader); ok && !n.stopping.Load() {
+				replica.Stay()
+			}
+		})
+	})
 }
 
 // swapRosters takes a peer's chain if it leads further, and replies with this node's.

@@ -37,6 +37,7 @@ type logic interface {
 type leader interface {
 	Leader() bool
 	Yield()
+	Stay()
 }
 
 // gate passes messages to the logic, once that may run. It is a rollback.Gate, which holds

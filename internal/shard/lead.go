@@ -234,6 +234,9 @@ func (r *Replica) mayStandIn() bool {
 // Leader reports whether the replica leads its shard.
 func (r *Replica) Leader() bool { return r.elected != 0 }
 
+// Stay undoes Yield, for a replica that is not shut down after all.
+func (r *Replica) Stay() { r.leaving = false }
+
 // Yield passes the lead, and the sequencer's lease, to other replicas, ahead of a clean shutdown.
 func (r *Replica) Yield() {
 	r.leaving = true

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -216,9 +217,14 @@ func (r *Roster) UnderOperator(key proof.PublicKey) *Roster {
 	under := r.Next()
 	under.Version = r.Version
 	if !r.Lists(OperatorName, key[:]) {
-		if squatter, listed := r.ByKey(key[:]); listed { // the new key is no secret
-			nobodys := sha256.Sum256(key[:])
-			under.Rekey(squatter.Name, nobodys[:])
+		nobodys := sha256.Sum256(key[:])
+		for i := range under.Nodes { // the new key is no secret
+			n := &under.Nodes[i]
+			if at := slices.IndexFunc(n.FormerKeys, func(k ed25519.PublicKey) bool { return bytes.Equal(k, key[:]) }); at >= 0 && n.Role != Operator {
+				n.FormerKeys[at] = nobodys[:]
+			} else if bytes.Equal(n.Key, key[:]) {
+				n.Key = nobodys[:]
+			}
 		}
 		operator := NewNode(Operator, 0, 0)
 		operator.Key = ed25519.PublicKey(key[:])
