@@ -17,7 +17,7 @@ const (
 	// judgeEvery is how soon a seat notices that its operator has approved a request.
 	judgeEvery = 250 * time.Millisecond
 	// checkEvery bounds the requests, proposals and chains that one peer can have a seat check.
-	checkEvery = 50 * time.Millisecond
+	checkEvery = 100 * time.Millisecond
 )
 
 // Config is what a seat's own operator decides.
@@ -62,9 +62,10 @@ type contest struct {
 	tally tally
 	timer timer
 	pool  pool
-	// offered has each leader's last proposal, and shown the last lock that each seat has sent.
-	offered [roster.Seats]*candidate
-	shown   [roster.Seats]*Lock
+	// offered has each leader's last proposal, offeredIn its ballot, and shown the last lock that each seat has sent.
+	offered   [roster.Seats]*candidate
+	offeredIn [roster.Seats]uint64
+	shown     [roster.Seats]*Lock
 	// proposal is the seat's own, in the last ballot that it led.
 	proposal *Proposal
 	// mine is what it has signed. signedFor is the state that this rests on.
@@ -159,17 +160,22 @@ func (s *Seat) onReport(seat uint8, m *Report) {
 			}
 		}
 	}
-	if l := m.Lock; l != nil && mayCheck("lock") && s.validPrepared(&l.Prepared) {
+	if l := m.Lock; l != nil && (s.shown[seat] == nil || l.Ballot > s.shown[seat].Ballot) && mayCheck("lock") && s.validPrepared(&l.Prepared) {
 		if c, err := s.candidate(l.Requests...); err == nil && c.hash == l.Entry {
 			s.shown[seat] = l
 		}
 	}
-	if p := m.Proposal; p != nil && s.leader(p.Ballot) == seat && p.Ballot > s.Prepared.Ballot && mayCheck("proposal") {
+	if p := m.Proposal; p != nil && s.leader(p.Ballot) == seat && p.Ballot > s.offeredIn[seat] && mayCheck("proposal") {
 		s.onProposal(p)
 	}
 }
 
+// onProposal looks at one proposal in each ballot that has begun, as a roster is slow to open.
 func (s *Seat) onProposal(p *Proposal) {
+	if _, err := s.highestLock(p); err != nil {
+		return
+	}
+	s.offeredIn[s.leader(p.Ballot)] = p.Ballot
 	c, err := s.candidate(p.Requests...)
 	if err != nil {
 		return

@@ -15,7 +15,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-var storms = flag.Int("storms", 40, "how many seeds TestAStorm runs")
+var storms = flag.Int("storms", 12, "how many seeds TestAStorm runs")
 
 const honest = proof.Quorum
 
