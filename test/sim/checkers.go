@@ -115,7 +115,7 @@ func (r *run) superviseCheckers() {
 		if c.Err != nil {
 			r.failf("node-stopped", "%s: %v", c, c.Err)
 		}
-		if !c.Up() && c.heldDown == 0 && !c.removed {
+		if !c.Up() && c.heldDown == 0 && !c.removed && r.publisher.equip(c.Node) {
 			c.Restart()
 		}
 	}

@@ -14,7 +14,6 @@ func (r *run) holdDown(m *machine, d time.Duration) {
 		m.heldDown--
 		r.After(0, func() {
 			if !m.Up() && m.heldDown == 0 && m.Err == nil {
-				r.notef("starting %s", m)
 				m.Restart()
 			}
 		})

@@ -61,6 +61,7 @@ func startGateway(r *run) *gateway {
 		g.hot[r.Rand().IntN(proof.Subtrees)] = true
 	}
 	g.node = r.AddStub(roster.GatewayName(0), g.receive)
+	g.node.View = r.counted()
 	g.host = startDispatcher(r, g.node.Env)
 	g.tick()
 	if r.plan.crowdAt > 0 {

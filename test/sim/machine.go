@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard"
@@ -99,6 +100,7 @@ func (m *machine) ready() bool { return m.Up() && m.life.status.Ready }
 func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	l := &life{Loop: env.Loop, m: m, owed: map[uint64]time.Duration{}, attesters: attesters{}}
 	m.life, env.Loop, env.Log = l, l, slog.New(damageWatch{env.Log.Handler(), m})
+	env.Install = m.run.publisher.installer(m.Node, env)
 	m.Disk.SetHook(m.onDisk)
 	m.Disk.SetFull(m.full > 0)
 	m.run.noteStart(l)
@@ -114,7 +116,10 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 
 func (m *machine) startLogic(env loop.Env, standing certifier.Standing) (rollback.Logic, error) {
 	if m.certifies() {
-		return certifier.Start(env, certifier.Config{Standing: standing, Tenure: m.tenure(), Checkers: m.approvedCheckers, Check: check.Config{Workers: 2}})
+		return certifier.Start(env, certifier.Config{
+			Rosters:  rosters.Config{Approves: m.approves()},
+			Standing: standing, Tenure: m.tenure(), Checkers: m.approvedCheckers, Check: check.Config{Workers: 2},
+		})
 	}
 	p := &m.run.plan
 	replica, err := shard.Start(env, shard.Config{
@@ -237,7 +242,6 @@ func (r *run) supervise() {
 			r.holdDown(m, r.between(0, time.Second))
 		}
 		if !m.Up() && m.heldDown == 0 {
-			r.notef("starting %s", m)
 			m.Restart()
 		}
 		r.noteRecovery(m)

@@ -47,8 +47,9 @@ type operator struct {
 	shards, later   []uint16 // to recover now, and after those
 	fate            fate
 	losses, crashes int
-	said            []any // in its ballots
-	suspended       bool  // a certifier may have suspended the shards
+	said            []any  // in its ballots
+	version         uint64 // of the roster when the command last started
+	suspended       bool   // a certifier may have suspended the shards
 	checks          restartChecks
 }
 
@@ -121,7 +122,7 @@ func (o *operator) callOff() {
 func (o *operator) boot(env loop.Env) (loop.Handler, error) {
 	r := o.run
 	l := &life{Loop: env.Loop, m: o.machine, node: simloop.HandlerFunc(func(roster.Node, any) {})}
-	o.life, env.Loop = l, l
+	o.life, env.Loop, o.version = l, l, env.Roster().Version
 	o.Disk.SetHook(o.onDisk)
 	cfg := newlog.Config{Genesis: r.Genesis, Waiting: func(what string) { env.Log.Debug(what) }, Suspending: func() { o.suspended = true }}
 	var err error
@@ -176,7 +177,7 @@ func (o *operator) looked(outlook *newlog.Outlook) {
 
 // gaveUp publishes the restart, at times only after so long that the suspended shards may have come back.
 func (o *operator) gaveUp(outlook *newlog.Outlook) {
-	r, version := o.run, o.run.Roster.Version
+	r := o.run
 	o.checks.gaveUp(r, o.shards)
 	if o.mayCrash(0.1) {
 		return
@@ -184,7 +185,7 @@ func (o *operator) gaveUp(outlook *newlog.Outlook) {
 	o.secure(outlook.Latest, func() {
 		wait := either(o.fate == missing && r.Chance(0.5), r.between(0, r.silence()), 0)
 		o.life.After(wait, func() {
-			if r.Roster.Version != version { // a real operator makes one change at a time
+			if r.Roster.Version != o.version { // a real operator makes one change at a time
 				o.Restart()
 				return
 			}

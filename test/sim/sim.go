@@ -74,20 +74,21 @@ type run struct {
 	logging sync.Mutex
 	dice    *rand.Rand
 
-	machines []*machine
-	former   []*machine // replicas whose shard was restarted without them
-	crews    crews
-	gateway  *gateway
-	operator *operator // nil outside its theme
-	archive  *archived // nil outside its theme
-	forkers  *forkers  // nil outside its theme
-	storm    storm
-	drain    drain
-	offers   offers
-	loot     loot
-	rounds   *rounds
-	spends   *spends
-	logs     map[uint16]*shardLog
+	machines  []*machine
+	former    []*machine // replicas whose shard was restarted without them
+	crews     crews
+	gateway   *gateway
+	publisher *publisher
+	operator  *operator // nil outside its theme
+	archive   *archived // nil outside its theme
+	forkers   *forkers  // nil outside its theme
+	storm     storm
+	drain     drain
+	offers    offers
+	loot      loot
+	rounds    *rounds
+	spends    *spends
+	logs      map[uint16]*shardLog
 }
 
 // Run simulates one seed. If log is not nil it gets the nodes' logs and each
@@ -146,6 +147,7 @@ func (r *run) build() {
 		r.addMachine(n).leaves = p.genesis
 	}
 	r.hireCheckers()
+	r.startPublisher()
 	r.castLiars()
 	r.corruptCheckers()
 	r.gateway = startGateway(r)
@@ -160,6 +162,7 @@ func (r *run) build() {
 func (r *run) wait(limit time.Duration, done func() bool) bool {
 	return r.RunUntil(limit, func() bool {
 		r.events++
+		r.publisher.poll()
 		if r.events > maxEvents {
 			r.failf("spin", "over %d events", maxEvents)
 		}

@@ -63,7 +63,7 @@ func (r *run) twinsInOneTerm(original *machine) {
 	alone.Nodes = slices.DeleteFunc(alone.Nodes, func(n roster.Node) bool { return n.Role == roster.Aggregator && n.Shard == 0 && n.Index > 0 })
 	twins := []*machine{original, r.twinOf(original)}
 	for _, m := range twins {
-		m.soloist, m.Roster = true, alone
+		m.soloist, m.Roster, m.View = true, alone, &roster.View{Chain: r.counted().Chain, Roster: alone}
 		r.logOf(0).fork(m, nil)
 	}
 	r.gateway.leaders[0] = leading{original.Name, 1 << 40}

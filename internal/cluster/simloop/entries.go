@@ -12,11 +12,15 @@ import (
 // View returns the newest entry that any node has installed. A world begins with entry 1.
 // If a test has set the world's Roster, that is made the next entry by Decree.
 func (w *World) View() *roster.View {
-	if w.view == nil || w.view.Roster != w.Roster {
+	if !w.chained && (w.view == nil || w.view.Roster != w.Roster) {
 		w.view = w.Decree(w.view, w.Roster)
 	}
 	return w.view
 }
+
+// Chain ends all decrees, and begins again from a view: only the seats make entries. The world's Roster is then
+// only what the test would like, and a Node's is left for the test's own use. Each node sees its View's.
+func (w *World) Chain(first *roster.View) { w.view, w.chained = first, true }
 
 // Decree returns the entry that follows v with another roster, or entry 1 if v is nil.
 // It counts: the cast signs for the seats, which are not asked. Nothing is checked.
@@ -58,7 +62,10 @@ func (c *Cast) Choose(v, next *roster.View) *roster.View {
 // Publish makes a view the world's, if it is beyond that. Nodes with a View of their own do not see it.
 func (w *World) Publish(v *roster.View) {
 	if v.Beyond(&w.View().Chain) {
-		w.view, w.Roster = v, v.Roster
+		w.view = v
+		if !w.chained {
+			w.Roster = v.Roster
+		}
 	}
 }
 

@@ -134,6 +134,9 @@ func (n *Node) Resume() {
 }
 
 func (n *Node) roster() *roster.Roster {
+	if n.world.chained {
+		return n.view().Roster
+	}
 	if n.Roster != nil {
 		return n.Roster
 	}

@@ -58,16 +58,17 @@ type World struct {
 	// Hook, if set, sees each message as it is sent and may change its fate.
 	Hook func(*Packet)
 
-	rand   *rand.Rand
-	log    io.Writer
-	now    time.Duration
-	events eventHeap
-	serial uint64
-	nodes  []*Node
-	cut    map[[2]string]bool
-	lanes  map[laneKey]time.Duration // when each lane's last message arrives
-	trace  uint64
-	view   *roster.View // see View
+	rand    *rand.Rand
+	log     io.Writer
+	now     time.Duration
+	events  eventHeap
+	serial  uint64
+	nodes   []*Node
+	cut     map[[2]string]bool
+	lanes   map[laneKey]time.Duration // when each lane's last message arrives
+	trace   uint64
+	view    *roster.View // see View
+	chained bool         // see Chain
 }
 
 // New returns a world with a cast but no running nodes.
