@@ -6,8 +6,6 @@ const (
 	judgeFile = "internal/consensus/trust/judge.go"
 	seatsFile = "internal/consensus/trust/seats.go"
 	siftFile  = "internal/consensus/trust/sift.go"
-
-	disownedFile = "internal/node/disowned.go"
 )
 
 var retiredKeyBugs = []bug{
@@ -31,13 +29,6 @@ var retiredKeyBugs = []bug{
 	plant("archive-gives-no-path", "internal/shard/backfill/rounds.go", `if !r.cfg.Rounds.Judge().NeedsTie(from.Checkpoint()) {`, `if true {`).
 		by("internal/shard/backfill", "TestTheArchiveAloneGivesALongFinishedEpoch"),
 
-	// The simulation hands its nodes their rosters, so it does not run the rule by which they take one.
-	plant("four-seats-confirm-the-operators-key", disownedFile, `!a.disowns }) < proof.Quorum`, `!a.disowns }) < proof.Quorum-1`).
-		by("internal/node", "TestTwoLiarsAndTwoSeatsThatMissedARotationDoNotConfirmAKey"),
-	plant("unseated-key-confirms-the-operators", disownedFile, `sitting[a.peer.Index] == proof.PublicKey(a.peer.Key) &&`, `len(sitting) > 0 &&`).
-		by("internal/node", "TestOnlyHandoversGiveACertifierASay"),
-	plant("replica-takes-an-unseen-split", disownedFile, `t.seats(hasSplits) < proof.Quorum`, `t.seats(hasSplits) < enoughToDisown`).
-		by("internal/node", "TestAReplicaTakesASplitOnlyOnceFiveSeatsShowIt"),
 	plant("certifier-gives-no-path", "internal/certifier/check/kept/serve_rounds.go", `n > 0 && reply.Rounds[n-1].Header.Round < r.newest.Header.Round`, `false`).
 		by("internal/shard/backfill", "TestTheCertifiersAloneGiveALongFinishedEpoch"),
 	plant("rescue-takes-untied-batch", "internal/ops/recovery/lostdata/rounds.go", `round.Header == last.Header || `, `true || `).

@@ -57,7 +57,7 @@ func TestAPeerHasOneExchangeAtATime(t *testing.T) {
 	c := newCluster(t)
 	c.start(leader)
 	first := c.connect(certifier, leader, exchangeLane)
-	announce(first, roster.MaxSignedSize, 0)
+	announce(first, roster.MaxChainSize, 0)
 	if drip(first, 200*time.Millisecond) {
 		t.Fatal("the largest roster was refused")
 	}
@@ -76,7 +76,7 @@ func TestAFrameOverItsSendersBoundIsRefusedByItsHeader(t *testing.T) {
 		lane       wire.Lane
 		head, bulk uint32
 	}{
-		"more than a roster":    {certifier, exchangeLane, roster.MaxSignedSize + 1, 0},
+		"more than a roster":    {certifier, exchangeLane, roster.MaxChainSize + 1, 0},
 		"bulk in an exchange":   {certifier, exchangeLane, 1, 1 << 20},
 		"bulk from a certifier": {certifier, wire.Control, 1, 1 << 20},
 		"a gateway's long head": {roster.GatewayName(0), wire.Data, 2 << 20, 0},
