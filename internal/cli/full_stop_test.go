@@ -19,7 +19,7 @@ func TestChangesAreCheckedWhileNodesWaitAfterAFullStop(t *testing.T) {
 		}
 		operator := u.newForger("net/operator")
 		u.eventually("a waiting node to give the round that it has stored", func() bool {
-			reply, err := gossip.Call(t.Context(), operator.transport, operator.Roster.Certifiers()[0], operator.SignedRoster)
+			reply, err := gossip.Call(t.Context(), operator.transport, operator.Roster.Certifiers()[0], &operator.View.Chain)
 			return err == nil && reply.Held && float64(reply.Latest.Round.Header.Round) >= born
 		})
 

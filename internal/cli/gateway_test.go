@@ -114,7 +114,7 @@ func TestRemovingAGatewayOnManyMachines(t *testing.T) {
 		removed := operator.Roster.Gateways()[0]
 		folder := setup.NewProvisioner(operator).Path(removed)
 		loot := u.newForger("far/" + folder)
-		if answered := loot.show(loot.SignedRoster); answered != len(loot.Roster.Servers()) {
+		if answered := loot.show(&loot.View.Chain); answered != len(loot.Roster.Servers()) {
 			t.Fatalf("only %d nodes answer a gateway", answered)
 		}
 
@@ -122,7 +122,7 @@ func TestRemovingAGatewayOnManyMachines(t *testing.T) {
 		if code := remove.wait(); code != 0 || !strings.Contains(remove.Stdout.String(), "which clients still use") {
 			t.Fatalf("it exited with %d, or did not say that another gateway shares a name with the certificate", code)
 		}
-		u.eventually("every node to refuse its key", func() bool { return loot.show(loot.SignedRoster) == 0 })
+		u.eventually("every node to refuse its key", func() bool { return loot.show(&loot.View.Chain) == 0 })
 		u.eventually("it to stop", func() bool { return !pidfile.Held(loot.Path(config.PIDFile)) })
 		u.run(exitError, "node far/%s", folder)
 		u.run(exitError, "gateway renew --dir net --node gateway-0")

@@ -20,6 +20,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
@@ -74,19 +75,37 @@ func (u *user) newForger(dir string) *forger {
 	return f
 }
 
-// publish returns how many nodes answered.
+// publish asks for r as the next roster, whatever that is by now, and gives the seats a moment to choose it.
+// It also shows r to every node as it is, and in an entry that nobody chose. It returns how many answered.
 func (f *forger) publish(r *roster.Roster) int {
-	signed, err := r.Sign(f.Network.ID, f.key)
-	if err != nil {
-		panic(err)
+	sign := func(r *roster.Roster) []byte {
+		signed, err := r.Sign(f.Network.ID, f.key)
+		if err != nil {
+			panic(err)
+		}
+		return signed
 	}
-	return f.show(signed)
+	f.show(&roster.Unchained(r, sign(r)).Chain)
+	next, unchosen := r.Next(), f.View.Successor()
+	next.Version = f.View.Roster.Version + 1
+	unchosen.Signed = sign(next)
+	unchosen.Entry().SetRoster(next, unchosen.Signed)
+	petition := &wire.Petition{Request: roster.NewChange(f.Network.ID, roster.HashOf(f.View.Signed), unchosen.Signed, f.key)}
+	for _, seat := range f.Roster.Certifiers() {
+		_, _ = gossip.Consult(context.Background(), f.transport, seat, petition) // one that refuses the key is not counted below
+	}
+	time.Sleep(200 * time.Millisecond)
+	return f.show(&unchosen.Chain)
 }
 
-func (f *forger) show(signed []byte) (answered int) {
+// show shows a chain to every node, and takes any later one from them. It returns how many answered.
+func (f *forger) show(shown *roster.Chain) (answered int) {
 	for _, n := range f.Roster.Servers() {
-		if _, err := gossip.Call(context.Background(), f.transport, n, signed); err == nil {
+		if reply, err := gossip.Call(context.Background(), f.transport, n, shown); err == nil {
 			answered++
+			if later, err := f.Follow(&reply.Chain, reply.Handovers); err == nil {
+				f.View = later
+			}
 		}
 	}
 	return answered

@@ -25,8 +25,8 @@ var (
 	keyFiles = []string{config.KeyFile, config.TLSKeyFile, setup.AuthorityKeyFile}
 	// config.json is last: until it is restored, a folder is not a node's.
 	settingFiles = []string{
-		config.NetworkFile, config.GenesisFile, config.TrustFile, setup.OwnFile, setup.FormerArchivesFile, config.RosterFile, config.TLSCertFile,
-		setup.ReachedFile, setup.DisplacedFile, config.MovesFile, config.AdmittedFile, config.TokensFile, config.UpFile, config.ShareFile, config.ConfigFile,
+		config.NetworkFile, config.GenesisFile, config.TrustFile, setup.OwnFile, setup.FormerArchivesFile, config.RosterFile, config.ChainFile,
+		config.TLSCertFile, setup.ReachedFile, setup.DisplacedFile, config.MovesFile, config.AdmittedFile, config.TokensFile, config.UpFile, config.ShareFile, config.ConfigFile,
 	}
 )
 

@@ -8,8 +8,8 @@ import (
 )
 
 func TestAnArchiveThatWasLeftAtAnUnknownRoundIsNeverTakenForOld(t *testing.T) {
-	o := &Operator{Folder: &config.Folder{Dir: t.TempDir(), Roster: &roster.Roster{Archive: "/left"}}}
-	if err := o.NoteLeavingArchive(new(Survey)); err != nil {
+	o := &Home{Folder: &config.Folder{Dir: t.TempDir(), Roster: &roster.Roster{Archive: "/left"}}}
+	if err := o.NoteLeavingArchive(&Draft{Roster: o.Roster.Next()}, new(Survey)); err != nil {
 		t.Fatal(err)
 	}
 	o.Roster.Archive = ""

@@ -20,7 +20,7 @@ func TestRepeatedQuestionsDoNotCrowdOutOtherMessagesOnALongLink(t *testing.T) {
 		nodes, began, turn := &roster.Roster{Nodes: roster.Members(1, 1, 1)}, time.Now(), make(chan struct{}, 1)
 		var mu sync.Mutex
 		var arrived []time.Duration
-		c := Client{Roster: func() *roster.Roster { return nodes }, Consult: func(ctx context.Context, _ roster.Node, m any) ([]any, error) {
+		c := Client{View: func() *roster.View { return roster.Unchained(nodes, nil) }, Consult: func(ctx context.Context, _ roster.Node, m any) ([]any, error) {
 			turn <- struct{}{}
 			defer func() { <-turn }()
 			select {
