@@ -25,8 +25,8 @@ func newRestoreCommand() *cobra.Command {
 exists keeps its own settings, roster and keys. A running aggregator's backup also
 fits the other replicas of its shard.
 
-A restored node catches up before it votes or answers. A certifier needs four peers
-on intact data for that. If four or more certifiers were restored, see
+A restored node catches up before it votes or answers. A certifier needs five peers
+on intact data for that. If three or more certifiers were restored, see
 "keelstone resume". Never run two copies of one node.`,
 		Example: `  keelstone restore net/aggregator-0-1 --from shard-0.backup --replace
   keelstone node net/aggregator-0-1`,

@@ -28,13 +28,13 @@ func newResumeCommand() *cobra.Command {
 		Use:   "resume --last-state FOLDER...",
 		Short: "Let nodes go on that are held back for something only you can know",
 		Long: `After a full stop each certifier and replica waits for the other nodes to answer, and a
-replica for the archive. A certifier also waits for four certifiers on intact data: not
-new, wiped, restored or copied. "keelstone status" says what each waits for, and the
+replica for the archive. A certifier whose data is new, wiped, restored or copied also
+waits for five others whose data is not. "keelstone status" says what each waits for, and the
 newest round that it knows. If that cannot be had, only you can know whether the
 network ran on.
 
 With --last-state you state that it did not: no later round was ever certified, and no node
-has been moved or replaced since the folder's roster.json. So copy the operator's into a
+has been moved or replaced since the folder's chain.json. So copy the newest into a
 restored folder before you start it. If the statement is untrue, rounds are certified a
 second time, and the vouchers spent in them can be spent again. The command prints the
 round, its date and the roster's version.

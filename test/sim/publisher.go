@@ -83,9 +83,12 @@ func (p *publisher) settled() bool { return p.wanted == p.run.Roster && len(p.qu
 
 func (p *publisher) petition() {
 	if r := p.run; len(p.queue) > 0 {
-		request := roster.NewChange(r.Network.ID, roster.HashOf(r.counted().Signed), p.queue[0], p.key)
-		loop.Broadcast(p.node.Env, r.counted().Roster.Certifiers(), &wire.Petition{Request: request})
+		p.send(roster.NewChange(r.Network.ID, roster.HashOf(r.counted().Signed), p.queue[0], p.key))
 	}
+}
+
+func (p *publisher) send(request roster.Request) {
+	loop.Broadcast(p.node.Env, p.run.counted().Roster.Certifiers(), &wire.Petition{Request: request})
 }
 
 // follow makes the operator want the roster that counts, which a story has asked for by itself.

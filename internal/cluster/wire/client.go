@@ -174,7 +174,7 @@ type Status struct {
 	CatchingUp bool `cbor:",omitempty"`
 	// Hindrance says why the replica could serve nobody as leader, if that is so.
 	Hindrance string `cbor:",omitempty"`
-	// Doing says how far a replica that cannot serve yet has come.
+	// Doing says how far a replica that cannot serve yet, or a certifier that is rejoining, has come.
 	Doing    string `cbor:",omitempty"`
 	Archived Archived
 	Forecast Forecast `cbor:",omitzero"`

@@ -105,7 +105,7 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 		return result, err
 	}
 	result.MissingKeys = missingKeys(f)
-	if f.Self().Role == roster.Operator { // a node's roster is copied in next, and may be a thief's
+	if f.Self().Role == roster.Operator { // the roster that it next takes from the nodes may be a thief's
 		return result, setup.StartOwn(f)
 	}
 	return result, nil
@@ -276,23 +276,28 @@ func (p *place) install() (setAside string, err error) {
 	return setAside, config.Rename(filepath.Join(p.staging, config.DataDir), p.data)
 }
 
-// keepStoredRoster stages the roster of a read-only folder, whose node stores it among the data that is about to be set aside.
+// keepStoredRoster stages the roster and the chain of a read-only folder, whose node stores them among the data that is about to be set aside.
 func (p *place) keepStoredRoster() error {
 	if config.WritableDir(p.dir) == p.dir {
 		return nil
 	}
-	signed, err := sudo.ReadFile(config.PathIn(p.dir, config.RosterFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	spare := filepath.Join(p.staging, config.DataDir, config.SpareDir)
-	if err := disk.OS(spare).MkdirAll("."); err != nil {
-		return err
+	for _, name := range []string{config.RosterFile, config.ChainFile} {
+		stored, err := sudo.ReadFile(config.PathIn(p.dir, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err == nil {
+			err = disk.OS(spare).MkdirAll(".")
+		}
+		if err == nil { // the node makes that mark only where it finds no roster
+			err = errors.Join(rollback.MarkHasRun(disk.OS(spare)), config.WriteFile(filepath.Join(spare, name), stored, 0o644))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	// The node makes that mark only where it finds no roster.
-	return errors.Join(rollback.MarkHasRun(disk.OS(spare)), config.WriteFile(filepath.Join(spare, config.RosterFile), signed, 0o644))
+	return nil
 }
 
 func (p *place) installFiles() error {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -43,14 +44,30 @@ func TestAGatewayKeepsItsURLPastAGapInTheNumbers(t *testing.T) {
 	}
 }
 
-// A later change would be taken back to the roster from before the first, whose next version is used already.
-func TestAPlanEndsWithItsChange(t *testing.T) {
+// enact stands in for the seats. The folder takes the pending change's roster as if its entry counted.
+func enact(t *testing.T, o *Operator, d *Draft) {
+	t.Helper()
+	check(t, o.Commit(d))
+	c, err := o.Pending()
+	check(t, err)
+	view := roster.Unchained(c.roster, c.signed)
+	check(t, o.noteChanges(view, Sighting{}))
+	o.Use(view)
+}
+
+func TestACertifierThatNeedsApprovalIsLeftOutOfAChangesRoster(t *testing.T) {
 	o := newNetworkFolder(t, setup.Options{Gateways: 1})
-	check(t, o.CommitChecked(o.NewDraft("first"), new(Survey)))
-	check(t, o.AdoptPending())
-	check(t, o.Commit(o.NewDraft("second")))
-	if o.planned != nil {
-		t.Fatalf("the second change would be raced as the plan %q", o.planned.Request)
+	d := o.NewDraft("a lost machine")
+	seat, gateway := o.Roster.Certifiers()[3], o.Roster.Gateways()[0]
+	check(t, errors.Join(o.PlanSuccessor(d, seat, setup.Host{}), o.PlanSuccessor(d, gateway, setup.Host{})))
+	enact(t, o, d)
+	check(t, o.noteAwaited(&d.Change))
+	if !lists(o.Roster, seat) || lists(o.Roster, gateway) {
+		t.Fatal("the gateway waits for the certifiers' approval, or the seat does not")
+	}
+	enact(t, o, o.NewDraft("another change"))
+	if !lists(o.Roster, seat) || !lists(o.Wanted(), d.Joining[0]) {
+		t.Fatal("a later change has brought in the moved certifier, or forgotten it")
 	}
 }
 
@@ -60,8 +77,7 @@ func TestTheFolderRemembersWhichSplitsItAskedForAndDropped(t *testing.T) {
 	sign := func(edit func(*Draft)) *roster.Roster {
 		d := o.NewDraft("a change")
 		edit(d)
-		check(t, o.Commit(d))
-		check(t, o.AdoptPending())
+		enact(t, o, d)
 		own, err := o.Own()
 		check(t, err)
 		return own

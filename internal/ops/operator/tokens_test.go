@@ -35,7 +35,7 @@ func TestTokensReachAGatewayThatOnlyAStrangerRemoved(t *testing.T) {
 	removed, _ := next.Node(roster.GatewayName(1))
 	next.Remove(removed.Name)
 	signed, err := next.Sign(o.Network.ID, o.Signer)
-	check(t, errors.Join(err, o.Adopt(next, signed)))
+	check(t, errors.Join(err, config.WriteFile(o.Path(config.RosterFile), signed, 0o644)))
 
 	tokens, err := FindTokens(o.Root)
 	check(t, err)

@@ -7,7 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
-// The folder of a replica that was retired long ago lies beside the operator's, and some node still has the roster of that time.
+// The folder of a replica that was retired long ago lies beside the operator's, and a thief has brought back the roster of that time.
 func TestARotationTakesNoForgottenKeyForALaterChange(t *testing.T) {
 	const name = "aggregator-0-0"
 	o := newNetworkFolder(t, setup.Options{Gateways: 1})
@@ -16,8 +16,8 @@ func TestARotationTakesNoForgottenKeyForALaterChange(t *testing.T) {
 		own.Rekey(name, unheldKey())
 	}
 	present, _ := own.Node(name)
-	f := &findings{own: own, rosters: []*roster.Roster{o.Roster}}
-	if keepKnown(t.Context(), o, f, nil) || !f.own.Lists(name, present.Key) {
+	f := &findings{own: own, held: o.Roster}
+	if f.keepKnown(o, nil); !f.own.Lists(name, present.Key) {
 		t.Error("the retired key has its name back")
 	}
 }

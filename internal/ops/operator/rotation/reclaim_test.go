@@ -3,7 +3,6 @@ package rotation
 import (
 	"crypto/ed25519"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -52,7 +51,7 @@ func mischief(random *rand.Rand, r *roster.Roster) *roster.Roster {
 	case 7:
 		next.SetRestart(roster.Restart{Shard: shard, At: proof.Position{Term: 1 + random.Uint64N(100), Index: 1}})
 	case 8:
-		next.Version, next.Archive = math.MaxUint64-random.Uint64N(1000), "elsewhere"
+		next.Archive = "elsewhere"
 	}
 	if next.Check() != nil {
 		return r
@@ -72,28 +71,22 @@ func possibleShards(r *roster.Roster) map[uint16][2]uint8 {
 	return shards
 }
 
-// Each certifier is left somewhere on one of two chains of a thief's rosters.
 func TestWhateverAThiefSignedTheOperatorGetsItsNodesBack(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(2, 3, 2))}
 		f := &findings{own: own, genesis: proof.EvenCut(2)}
-		f.latest.Cut = proof.EvenCut(2)
-		f.latest.Cut[1].Term = 50
-		chains := [2]*roster.Roster{own, own}
-		for range roster.Seats {
-			chain := &chains[random.IntN(4)/3]
-			for range random.IntN(2) * random.IntN(8) {
-				*chain = mischief(random, *chain)
-			}
-			f.certifiers = append(f.certifiers, *chain)
+		f.seen.Latest.Cut = proof.EvenCut(2)
+		f.seen.Latest.Cut[1].Term = 50
+		f.held = own
+		for range random.IntN(30) {
+			f.held = mischief(random, f.held)
 		}
-		f.rosters = append(slices.Clone(f.certifiers), own)
 		self, _ := own.Node(roster.OperatorName)
 		trust := config.Trust{Key: proof.PublicKey(self.Key)}.Next(proof.PublicKey(unheldKey()))
 
 		first := f.reclaim(trust)
-		if err := first.Check(); err != nil || first.Version >= maxHonestVersion || first.Archive != "" || len(first.Awaited(f.latest.Cut)) > 0 {
+		if err := first.Check(); err != nil || first.Version != f.held.Version+1 || first.Archive != "" || len(first.Awaited(f.seen.Latest.Cut)) > 0 {
 			t.Fatalf("seed %d: %v in %+v", seed, err, first)
 		}
 		last := first.Next()
@@ -115,11 +108,11 @@ func TestWhateverAThiefSignedTheOperatorGetsItsNodesBack(t *testing.T) {
 		if len(last.ServingGateways()) != 2 || !last.Lists(roster.OperatorName, ed25519.PublicKey(trust.Key[:])) {
 			t.Fatalf("seed %d: a stranger is left in %+v", seed, last)
 		}
-		for _, held := range f.rosters {
+		for _, held := range []*roster.Roster{f.held, own} {
 			for shard := range possibleShards(held) {
 				theirs, _ := held.RestartOf(shard)
 				kept, _ := last.RestartOf(shard)
-				if len(last.Replicas(shard)) < len(held.Replicas(shard)) || !theirs.Awaits(f.latest.Cut) && kept.At.Term < theirs.At.Term {
+				if len(last.Replicas(shard)) < len(held.Replicas(shard)) || !theirs.Awaits(f.seen.Latest.Cut) && kept.At.Term < theirs.At.Term {
 					t.Fatalf("seed %d: shard %d has lost replicas, or a restart", seed, shard)
 				}
 			}
@@ -133,14 +126,14 @@ func TestEveryCertifiedShardKeepsAPlace(t *testing.T) {
 	held := own.Next()
 	held.Splits = []roster.Split{{Shard: 1000, First: 128}}
 	held.Nodes = append(held.Nodes, withKeys(roster.NewReplicas(1000, 0, 3))...)
-	f := &findings{own: own, rosters: []*roster.Roster{held, own}, genesis: proof.EvenCut(1)}
-	f.latest.Cut = proof.Cut{{Shard: 0, Last: 63}, {Shard: 7, First: 64, Last: 127}, {Shard: 1000, First: 128, Last: 255}}
+	f := &findings{own: own, held: held, genesis: proof.EvenCut(1)}
+	f.seen.Latest.Cut = proof.Cut{{Shard: 0, Last: 63}, {Shard: 7, First: 64, Last: 127}, {Shard: 1000, First: 128, Last: 255}}
 
 	first := f.reclaim(config.Trust{Key: proof.PublicKey(unheldKey())})
 	if err := first.Check(); err != nil {
 		t.Fatal(err)
 	}
-	for _, span := range f.latest.Cut[1:] {
+	for _, span := range f.seen.Latest.Cut[1:] {
 		if origin, _ := first.Origin(span.Shard); origin.First != span.First || len(first.Replicas(span.Shard)) == 0 {
 			t.Errorf("shard %d has the origin %+v and the replicas %v", span.Shard, origin, first.Replicas(span.Shard))
 		}
@@ -163,10 +156,10 @@ func TestARotationKeepsNoReleaseThatWouldRefuseTheOperatorsCommands(t *testing.T
 	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(1, 3, 1))}
 	running := roster.Release{Program: upgrade.Own(), Format: upgrade.Own().NewestFormat, Round: 7}
 	for _, stolen := range []roster.Release{{Program: roster.Program{Protocol: 99}}, {Program: running.Program, Format: 99}} {
-		earlier, thiefs := own.Next(), own.Next().Next()
-		earlier.Release, thiefs.Release = running, stolen
-		f := &findings{own: own, genesis: proof.EvenCut(1), rosters: []*roster.Roster{thiefs, earlier, own}}
-		f.latest.Cut = f.genesis
+		thiefs := own.Next()
+		own.Release, thiefs.Release = running, stolen
+		f := &findings{own: own, genesis: proof.EvenCut(1), held: thiefs}
+		f.seen.Latest.Cut = f.genesis
 		if got := f.reclaim(config.Trust{Key: proof.PublicKey(unheldKey())}).Release; got.Round != running.Round {
 			t.Errorf("the release is %+v: %v", got, upgrade.CheckCommand(got, false))
 		}
@@ -175,8 +168,8 @@ func TestARotationKeepsNoReleaseThatWouldRefuseTheOperatorsCommands(t *testing.T
 
 func TestAShardThatWasBornAfterTheOperatorDroppedItIsListedAgain(t *testing.T) {
 	own := &roster.Roster{Version: 3, Nodes: withKeys(roster.Members(1, 3, 1)), Cancelled: []uint16{1}}
-	f := &findings{own: own, genesis: proof.EvenCut(1), rosters: []*roster.Roster{own}}
-	f.latest.Cut = proof.EvenCut(2)
+	f := &findings{own: own, genesis: proof.EvenCut(1), held: own}
+	f.seen.Latest.Cut = proof.EvenCut(2)
 	next := f.reclaim(config.Trust{Key: proof.PublicKey(unheldKey())})
 	if origin, _ := next.Origin(1); next.Check() != nil || next.CallsOff(1) || origin.First != 128 || len(next.Replicas(1)) == 0 {
 		t.Fatalf("the roster is %+v (%v)", next, next.Check())

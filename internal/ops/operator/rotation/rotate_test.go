@@ -1,7 +1,6 @@
 package rotation
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,31 +13,11 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-func TestARotationInstallsAPendingGatewayBeforeItRenewsItsCertificate(t *testing.T) {
-	host := setup.Host{Name: "a.test"}
-	o := newNetworkFolder(t, setup.Options{Gateways: 1, Hosts: []setup.Host{host}})
-	d := o.NewDraft("add a gateway")
-	d.Joining, d.ClientNames["gateway-1"] = []roster.Node{roster.NewNode(roster.Gateway, 0, 1)}, host.ClientNames()
-	d.Network.Gateways = append(slices.Clone(d.Network.Gateways), d.Provisioner.ClientURL(host.Name))
-	check(t, d.Enlist([]setup.Host{host}))
-	check(t, o.Commit(d))
-
-	check(t, stageKeys(t.Context(), o))
-	check(t, switchKeys(o))
-	check(t, handOut(t.Context(), o))
-	check(t, o.Install(t.Context(), d.Joining[0]))
-	folder, err := config.Load(o.FolderOf(d.Joining[0]))
-	check(t, err)
-	if folder.OperatorKey != o.OperatorKey || setup.NeedsCertificate(folder.Dir, o.Network.CA) {
-		t.Fatal("the new gateway has the old keys")
-	}
-}
-
 func TestARotationFillsTheGapsThatOthersLeftAmongCheckers(t *testing.T) {
 	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(1, 3, 1))}
 	own.Put(withKeys([]roster.Node{roster.NewNode(roster.Checker, 3, 2)})[0])
-	f := &findings{own: own, rosters: []*roster.Roster{own}, genesis: proof.EvenCut(1)}
-	f.latest.Cut = f.genesis
+	f := &findings{own: own, held: own, genesis: proof.EvenCut(1)}
+	f.seen.Latest.Cut = f.genesis
 	next := f.reclaim(config.Trust{Key: proof.PublicKey(unheldKey())})
 	check(t, next.Check())
 	if serving := next.ServingCheckers(3); len(serving) != 1 || serving[0].Index != 2 {
@@ -55,30 +34,36 @@ func TestAFolderFromBeforeARotationRenewsNoCertificate(t *testing.T) {
 	}
 }
 
-func TestARotationWaitsForRemovedNodesOnceTheOthersHaveTheNewKey(t *testing.T) {
+func TestARotationWaitsForRemovedNodesOnceTheCertifiersHaveTheNewKey(t *testing.T) {
 	for _, removed := range withKeys([]roster.Node{roster.NewNode(roster.Gateway, 0, 1), roster.NewNode(roster.Checker, 3, 0)}) {
 		own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(1, 3, 1))}
 		own.Put(removed)
 		thiefs := own.Next()
 		thiefs.Remove(removed.Name)
-		f := &findings{own: own, answered: map[string]bool{}, down: map[string]bool{removed.Name: true}}
-		var p patience
-		if p.awaited(f, 0) == "" {
-			t.Fatal("it waits for no node to take the key")
-		}
-		for _, n := range thiefs.Servers() {
-			f.answered[n.Name] = n.Name != removed.Name
-		}
-		f.certifiers, f.bearers = slices.Repeat(testimony{thiefs}, roster.Seats), roster.Seats
+		f := findingsOf(own, thiefs)
+		f.answered[removed.Name] = false
 		for _, since := range []time.Duration{0, startPatience} {
-			if awaited := p.awaited(f, time.Hour+since); !strings.Contains(awaited, removed.Name) {
-				t.Errorf("%v after the others took the key, it waits for %q, and not for %s", since, awaited, removed.Name)
+			if awaited := f.awaited(since, false); !strings.Contains(awaited, removed.Name) {
+				t.Errorf("%v after the certifiers took the key, it waits for %q, and not for %s", since, awaited, removed.Name)
 			}
 		}
-		if awaited := p.awaited(f, time.Hour+startPatience+time.Second); awaited != "" {
+		if awaited := f.awaited(startPatience+time.Second, false); awaited != "" {
 			t.Errorf("it still waits for %s", awaited)
 		}
 	}
+}
+
+// findingsOf returns those of a network at its genesis, in which all the nodes of held answer.
+func findingsOf(own, held *roster.Roster) *findings {
+	f := &findings{own: own, held: held, answered: map[string]bool{}, genesis: proof.EvenCut(len(own.Shards()) - len(own.Splits))}
+	f.seen.Latest.Cut = f.genesis
+	for _, n := range held.Servers() {
+		f.answered[n.Name] = true
+		if n.Role == roster.Certifier {
+			f.seen.Running = append(f.seen.Running, n.Name)
+		}
+	}
+	return f
 }
 
 func check(t *testing.T, err error) {
@@ -103,14 +88,8 @@ func newNetworkFolder(t *testing.T, options setup.Options) *operator.Operator {
 
 func TestARotationWaitsForFiveCertifiersRounds(t *testing.T) {
 	cast := simloop.NewCast(1, simloop.Options{})
-	f := &findings{own: cast.Roster, answered: map[string]bool{}, bearers: 4}
-	for _, n := range cast.Roster.Servers() {
-		f.answered[n.Name] = true
-	}
-	for range roster.Seats {
-		f.certifiers = append(f.certifiers, cast.Roster)
-	}
-	if f.awaited(true, nil) == "" {
+	f := findingsOf(cast.Roster, cast.Roster)
+	if f.seen.Running = f.seen.Running[:4]; f.awaited(time.Hour, true) == "" {
 		t.Fatal("it would judge which restarts have happened by four certifiers' rounds")
 	}
 }
@@ -121,20 +100,11 @@ func TestARotationWaitsForTheReplicasOfASplitThatAThiefCalledOff(t *testing.T) {
 	thiefs := own.Next()
 	thiefs.Cancelled = []uint16{1}
 	thiefs.SettleCancellations(nil)
-	f := &findings{own: own, answered: map[string]bool{}, down: map[string]bool{}, bearers: roster.Seats}
-	var answers []heldRoster
-	for _, n := range own.Servers() {
-		if _, listed := thiefs.Node(n.Name); listed {
-			f.answered[n.Name], answers = true, append(answers, heldRoster{thiefs, n, true})
-		} else {
-			f.down[n.Name] = true
-		}
-	}
-	f.weigh(answers)
-	if awaited := f.awaited(true, nil); !strings.Contains(awaited, "aggregator-1-0") {
+	f := findingsOf(own, thiefs)
+	if awaited := f.awaited(0, false); !strings.Contains(awaited, "aggregator-1-0") {
 		t.Errorf("it waits for %q", awaited)
 	}
-	if awaited := f.awaited(false, nil); awaited != "" {
+	if awaited := f.awaited(time.Hour, false); awaited != "" {
 		t.Errorf("with its patience gone, it still waits for %s", awaited)
 	}
 }
