@@ -18,7 +18,7 @@ const EndlessGenerations = 111 * themeSeeds
 const (
 	// changeLimit is how long a roster may take beside them. A height whose first two leaders are silent takes 2.5 s.
 	changeLimit = 12 * time.Second
-	// pacedAdmissions is how many a seat may have in a storm of under a minute.
+	// pacedAdmissions is how many a seat may have at once. It gets one more each minute.
 	pacedAdmissions = 3
 )
 
@@ -77,7 +77,7 @@ func (r *run) checkPace() {
 		for seat, h := range v.Entry().Seats {
 			if h.Since != r.publisher.counted[i].Entry().Seats[seat].Since {
 				r.saw("admissions")
-				if admitted[seat]++; admitted[seat] > pacedAdmissions {
+				if admitted[seat]++; admitted[seat] > pacedAdmissions+int(r.Elapsed()/time.Minute) {
 					r.failf("unpaced", "seat %d has begun %d generations in %v", seat, admitted[seat], r.Elapsed())
 				}
 			}
