@@ -274,7 +274,7 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 	g.follow()
 	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.whole(), Live: g.keptRunning(), QuorumStart: g.ApprovesQuorumStart()}
 	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
-	answer.Emptied = g.awaitsOwnDisk()
+	answer.Emptied, answer.Chain = g.awaitsOwnDisk(), g.laterEntry(to, m)
 	answer.MayBeNew = answer.Emptied && g.cfg.MayBeNew
 	answer.Locked, answer.Running = g.cfg.Lock.Rank().Round, g.poll == nil
 	answer.LockedNow, answer.Lock = g.lock().Rank().Round, g.lockFor(to, m)
@@ -298,6 +298,9 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 }
 
 func (g *Gate) takeAnswer(from roster.Node, m *Answer) {
+	if g.installsFirst(from, m) {
+		return
+	}
 	if g.poll != nil {
 		g.poll.take(from, m)
 		g.startIfFree()

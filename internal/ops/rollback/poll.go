@@ -23,6 +23,7 @@ func init() {
 type Request struct {
 	Nonce uint64 // differs at each start, so that an old answer does not count
 	Round uint64 // the asker's newest
+	Entry uint64 // the height of the asker's
 	// HasLock is the rank of the lock that this node has already sent it.
 	HasLock ballot.Rank `cbor:",omitzero"`
 }
@@ -31,6 +32,8 @@ type Request struct {
 type Answer struct {
 	Nonce  uint64
 	Latest wire.Latest // thin, unless it is later than the asker's
+	// Chain is set if the node's entry is higher than the asker's.
+	Chain *roster.Chain `cbor:",omitempty"`
 	// Proven says that the node's data has followed the network. A certifier's is then intact.
 	Proven bool
 	// Live says that it has seen the network certify a round since its process started, or has inherited a Continuity.
@@ -141,7 +144,7 @@ func (p *poll) ask() {
 		}
 		if (mayChange || unheard[peer.Name]) && (p.level || p.repeats[peer.Name].Ask(p.env.Elapsed())) {
 			p.owing[peer.Name] = true
-			p.env.Send(peer.Name, &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round, HasLock: p.locks[peer.Name].Rank()})
+			p.env.Send(peer.Name, &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round, Entry: p.env.Entry().Height, HasLock: p.locks[peer.Name].Rank()})
 		}
 	}
 }
