@@ -138,7 +138,7 @@ func (r *rig) watch(p *simloop.Packet) {
 		if m.Height != h.View.Height() {
 			r.t.Fatalf("%s speaks of entry %d, and has installed %d", h.Name, m.Height, h.View.Height())
 		}
-		listed := h.member && h.View.Entry().Lists(from.Index, h.Key.Public().(ed25519.PublicKey), h.in)
+		listed := h.member && h.View.Entry().Seats[seat] == roster.Holder{Key: proof.PublicKey(public(h.Key)), Incarnation: h.in}
 		if !listed && (m.Votes != Votes{} || m.Installed != nil) {
 			r.t.Fatalf("%s signs, though entry %d does not list it", h.Name, m.Height)
 		}
