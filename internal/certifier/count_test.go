@@ -49,26 +49,36 @@ func (m mix) list() (kinds []seatKind) {
 	return kinds
 }
 
-type standing struct {
-	intact, excused bool
-	waived          []string
+// restartAs starts certifier 0 on data with no lock and no mark, and reports whether it comes to vote.
+func (r *rig) restartAs(kind seatKind) bool {
+	n := r.Node(subject)
+	n.Kill()
+	if kind != seatDoubtful {
+		r.Run(inquireEvery)
+		n.Disk = disk.NewMem()
+		n.Restart()
+		return r.RunUntil(3*beat, r.subject().mayVote)
+	}
+	for _, peer := range r.Roster.Certifiers()[1:] { // which ends the pacing of its admissions
+		r.Node(peer.Name).Restart()
+	}
+	r.Run(inquireEvery)
+	r.data[0].Restore(n, nil)
+	if !r.RunUntil(5*time.Second, r.subject().seat.admitted) {
+		r.t.Fatal("it is not admitted")
+	}
+	return r.RunUntil(2*inquireEvery, r.subject().mayVote)
 }
-
-func (s *standing) Intact() bool      { return s.intact }
-func (s *standing) Excused() bool     { return s.excused }
-func (s *standing) Unheard() []string { return nil }
-func (s *standing) Waived() []string  { return s.waived }
 
 // The seats that hold the lock answer last, so the certifier goes on without them if it ever would.
 func TestEveryMixOfSeatsWaitsOrKeepsTheLock(t *testing.T) {
 	t.Parallel()
-	own := &standing{intact: true}
-	r := newRig(t, Config{Standing: own})
+	r := newRig(t, Config{})
 	p, first := r.pipeline()
 	lock, claim := &r.commitOf(p).Prepared, fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 1, 0, 0)
 	records := fence.Export{{Claim: claim, Mark: fence.SignMark(r.Network.ID, r.Keys[shard1], claim, 7, proof.Hash{1})}}
 	forgot := 0
-	for _, self := range []seatKind{seatMissed, seatDoubtful, seatHidden} {
+	for _, self := range []seatKind{seatMissed, seatHidden, seatDoubtful} {
 		for _, peers := range mixes(roster.Seats-1, seatHolds) {
 			all, kinds := peers, peers.list()
 			if all[self]++; all[seatMissed] > roster.Seats-proof.Quorum {
@@ -82,18 +92,19 @@ func TestEveryMixOfSeatsWaitsOrKeepsTheLock(t *testing.T) {
 				from, _ := r.Roster.Node(p.From.Name)
 				kind := kinds[from.Index-1]
 				p.Message, p.Drop, m.Intact = m, kind == seatDown, kind != seatDoubtful
+				if kind == seatDoubtful {
+					m.Briefs = roster.Number{}
+				}
 				if kind == seatHolds {
-					m.Open, m.Lock, m.Latest, m.Fence, p.Delay = &r.open, lock, &first, records, beat
+					m.Promise, m.Open, m.Lock, m.Latest, m.Fence, p.Delay = r.open.Promise(), &r.open, lock, &first, records, beat
 				}
 			}
-			n := r.Node(subject)
-			n.Kill()
-			r.Run(inquireEvery)
-			n.Disk, own.intact = disk.NewMem(), self != seatDoubtful
-			n.Restart()
-			goesOn := r.RunUntil(3*beat, r.subject().mayVote)
-			up := roster.Seats - all[seatDown]
-			if want := up >= 5 && up-all[seatDoubtful] >= 4; goesOn != want {
+			goesOn, up := r.restartAs(self), roster.Seats-all[seatDown]
+			want := up >= 5 && up-all[seatDoubtful] >= 4
+			if self == seatDoubtful {
+				want = up-all[seatDoubtful] >= 5
+			}
+			if goesOn != want {
 				t.Fatalf("as %v among %v, it goes on: %v", self, all, goesOn)
 			}
 			term, _ := r.subject().registry.Claimed(1)
@@ -112,9 +123,10 @@ func TestEveryMixOfSeatsWaitsOrKeepsTheLock(t *testing.T) {
 }
 
 func TestAnExcusedCertifierStillMergesFiveSeats(t *testing.T) {
-	own := &standing{intact: true}
-	r := newRig(t, Config{Standing: own})
-	own.intact = false
+	r := newRig(t, Config{})
+	for seat := range r.data {
+		r.data[seat].Restore(r.Node(roster.CertifierName(seat)), nil)
+	}
 	r.restart()
 	if r.Run(time.Second); r.subject().mayVote() {
 		t.Fatal("it goes on with no intact seat")
@@ -122,7 +134,9 @@ func TestAnExcusedCertifierStillMergesFiveSeats(t *testing.T) {
 	for seat := 4; seat < roster.Seats; seat++ {
 		r.Node(roster.CertifierName(seat)).Kill()
 	}
-	own.excused = true
+	for seat := range r.data {
+		r.data[seat].Word = []string{"the count"}
+	}
 	r.restart()
 	if r.Run(time.Second); r.subject().mayVote() {
 		t.Fatal("it goes on with four seats")

@@ -7,36 +7,36 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/tenure"
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rosters"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
-// wipedRig has certifier 0 back on an empty disk, where it counts on so many peers, from seat 1. The rest are out of
-// its reach until reach is called, and then show it what edit adds.
-func wipedRig(t *testing.T, peers int, edit func(r *rig, seat int, m *Knowledge)) (r *rig, reach func()) {
-	own, away := &standing{intact: true}, true
-	r = newRig(t, Config{Standing: own})
+// wipe starts certifier 0 on an empty disk, where it hears the briefings of so many peers, from seat 1. The
+// rest vote on its admission, and brief it once reach is called. edit may change what each shows it.
+func (r *rig) wipe(peers int, edit func(seat int, m *Knowledge)) (reach func()) {
+	away := true
 	r.Hook = func(p *simloop.Packet) {
 		if m, ok := p.Clone().(*Knowledge); ok && p.To.Name == subject {
 			from, _ := r.Roster.Node(p.From.Name)
-			p.Message, p.Drop, m.Intact = m, away && from.Index > peers, true
-			edit(r, from.Index, m)
+			if p.Message, p.Drop = m, away && from.Index > peers; edit != nil {
+				edit(from.Index, m)
+			}
 		}
 	}
-	r.Node(subject).Kill()
-	r.Run(inquireEvery)
-	r.Node(subject).Disk, own.intact = disk.NewMem(), false
-	if r.restart(); !r.subject().mayVote() {
-		t.Fatal("four intact seats are not enough")
-	}
-	return r, func() {
+	r.data[0].Restore(r.Node(subject), nil)
+	r.Run(time.Second)
+	return func() {
 		away = false
-		r.Run(2 * inquireEvery)
+		r.Run(time.Second)
 	}
 }
 
@@ -44,64 +44,84 @@ func wipedRig(t *testing.T, peers int, edit func(r *rig, seat int, m *Knowledge)
 func (r *rig) prepareAndLock() {
 	r.prepare(r.child(0))
 	r.advance()
-	r.lockAndCommit()
-}
-
-// lockAndCommit plays a sequencer that records the base now, after any answer of certifier 0 to a Prepare.
-func (r *rig) lockAndCommit() {
 	m := r.commitOf(r.base)
-	for _, vote := range take[ballot.PrepareVote](r) {
-		m.Nonce = vote.Nonce
-	}
-	for _, refusal := range take[ballot.Refusal](r) {
-		m.Nonce = refusal.Nonce
-	}
 	m.Locked = r.votes(r.epoch.LockStatement(r.open.Ballot, r.base.Block.Header))
 	r.send(sequencer, r.commitOf(r.base), m)
 }
 
-// None of the five may yet have locked what the wiped seat did.
-func TestAWipedSeatConfirmsNothingUntilItLocksANewRound(t *testing.T) {
-	r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
-	poll := r.poller(roster.GatewayName(0))
-	wantNone := func(when string) {
-		t.Helper()
-		if got := poll(1); got != nil || r.subject().Recovered() {
-			t.Fatalf("%s, it signs %v, and has recovered: %v", when, got, r.subject().Recovered())
+// signs lists the kinds of request that certifier 0 answers now. It is asked in a new ballot, and for a new term of shard 1.
+func (r *rig) signs() (kinds []string) {
+	r.heard = nil
+	r.openBallot(r.open.Ballot.Attempt + 1)
+	r.send(shard1, &fence.Ask{Claim: fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 100+r.open.Ballot.Attempt, 0, 0)})
+	earlier, leased := r.Hook, false
+	r.Hook = func(p *simloop.Packet) {
+		_, grant := p.Message.(*tenure.Grant)
+		if leased = leased || grant && p.From == r.Node(subject); earlier != nil {
+			earlier(p)
 		}
 	}
-	wantNone("after the count")
-	r.advance()
-	r.lockAndCommit()
-	wantNone("with a lock that a deposed sequencer may have recorded long ago")
-	r.send(sequencer, r.certified())
-	wantNone("with an old certificate")
-	r.prepare(r.child(0))
-	wantNone("with a header that is only prepared")
-	r.advance()
-	r.commit()
-	wantNone("with a lock that may not be recorded")
-	if r.lockAndCommit(); !slices.Equal(poll(1), []uint64{2}) || !r.subject().Recovered() {
-		t.Fatal("it has locked a new round, and signs nothing")
+	r.send("certifier-1", &tenure.Request{Instances: r.Roster.Instances()})
+	r.Hook = earlier
+	for kind, does := range map[string]bool{
+		"status": take[ballot.Promised](r) != nil, "grant": take[fence.Granted](r) != nil, "lease": leased,
+		"confirmation": r.poller(roster.GatewayName(0))(1) != nil,
+	} {
+		if does {
+			kinds = append(kinds, kind)
+		}
+	}
+	return kinds
+}
+
+func (r *rig) wantSilence(when string) {
+	r.t.Helper()
+	if kinds := r.signs(); kinds != nil {
+		r.t.Fatalf("%s, it signs: %v", when, kinds)
 	}
 }
 
-func (r *rig) marked() fence.Export {
-	claim := fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 1, 0, 0)
-	return fence.Export{{Claim: claim, Mark: fence.SignMark(r.Network.ID, r.Keys[shard1], claim, 7, proof.Hash{1})}}
+func (r *rig) wantMember(when string) {
+	r.t.Helper()
+	if kinds := r.signs(); len(kinds) != 4 || !r.subject().seat.intact() {
+		r.t.Fatalf("%s, it signs only %v, and is intact: %v", when, kinds, r.subject().seat.intact())
+	}
 }
 
-func TestAWipedSeatGoesOnAskingUntilFiveIntactPeersHaveAnswered(t *testing.T) {
-	r, reach := wipedRig(t, 4, func(r *rig, seat int, m *Knowledge) {
-		if seat > 4 {
-			m.Fence = r.marked()
-		}
-	})
+func dropChain(p *simloop.Packet) {
+	switch p.Message.(type) {
+	case *rosters.Report, *wire.Counted:
+		p.Drop = true
+	}
+}
+
+// Replicas that were replaced, a moved seat's old instance, or a split that was called off may be all that it can hear.
+func TestARestoredSeatSignsNothingUntilTheChainHasAdmittedItAfresh(t *testing.T) {
+	r := newRig(t, Config{})
+	r.wipe(6, nil)
+	r.wantMember("after a wipe")
+	first := r.View().Entry().Seats[0]
+
+	r.Hook = dropChain
+	r.data[0].Restore(r.Node(subject), r.Node(subject).Disk.Clone()) // which has the number that the entry lists
+	r.Run(time.Minute)
+	r.wantSilence("with no admission")
+	r.Hook = nil
 	r.Run(5 * time.Second)
-	reach()
-	if term, _ := r.subject().registry.Claimed(1); term != 1 {
-		t.Fatal("it never learns what only the two that answer late have")
+	if r.wantMember("once it is admitted"); r.View().Entry().Seats[0].Number == first.Number {
+		t.Fatal("it has the number that it found")
 	}
+}
+
+func TestAWipedSeatSignsNothingUntilFiveIntactPeersHaveBriefedIt(t *testing.T) {
+	r := newRig(t, Config{})
+	reach := r.wipe(4, nil)
+	r.Run(5 * time.Second)
+	if r.wantSilence("with four briefings"); !slices.Equal(r.subject().Awaited(), []string{"certifier-5", "certifier-6"}) {
+		t.Errorf("it says that it waits for %v", r.subject().Awaited())
+	}
+	reach()
+	r.wantMember("with five")
 	r.Hook = func(p *simloop.Packet) {
 		if _, asks := p.Message.(*Inquiry); asks && p.From.Name == subject {
 			t.Fatal("it still asks")
@@ -110,44 +130,191 @@ func TestAWipedSeatGoesOnAskingUntilFiveIntactPeersHaveAnswered(t *testing.T) {
 	r.Run(time.Second)
 }
 
-// Were it intact, a restart would count it as a seat that never had the mark.
-func TestAWipedSeatHasNotRecoveredWhileAMarkIsOnlyHearsay(t *testing.T) {
-	r, reach := wipedRig(t, 5, func(r *rig, seat int, m *Knowledge) {
-		if seat > 3 {
-			m.Fence = r.marked()
-		}
-	})
-	if r.prepareAndLock(); r.subject().Recovered() {
-		t.Fatal("it has recovered, with a mark that is not on its disk")
-	}
-	if len(r.poller(roster.GatewayName(0))(1)) == 0 {
-		t.Error("a shard that is down keeps it from confirming")
-	}
-	reach()
-	r.subject().askPeers()
-	if r.Run(inquireEvery); !r.subject().Recovered() {
-		t.Fatal("it has not recovered, though three peers vouch for the mark")
+func TestOnlyAnIntactPeerThatHasInstalledItsAdmissionBriefsANewcomer(t *testing.T) {
+	for name, spoil := range map[string]func(r *rig, peer *simloop.Node, data *shardtest.SeatData){
+		"one lacks the entry": func(r *rig, peer *simloop.Node, _ *shardtest.SeatData) { peer.View = r.View() },
+		"one is resumed": func(r *rig, peer *simloop.Node, data *shardtest.SeatData) {
+			data.Doubtful, data.Word = true, []string{"the count"}
+			peer.Restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Config{})
+			peer := r.Node("certifier-5")
+			spoil(r, peer, &r.data[5])
+			r.data[0].Restore(r.Node(subject), nil)
+			r.Hook = func(p *simloop.Packet) {
+				_, briefs := p.Message.(*Knowledge)
+				dropChain(p)
+				p.Drop = p.Drop && p.To == peer || briefs && p.From.Name == "certifier-6"
+			}
+			if r.Run(5 * time.Second); !r.subject().seat.admitted() {
+				t.Fatal("the script is wrong: it is not admitted")
+			}
+			r.wantSilence("with four other briefings")
+		})
 	}
 }
 
-// Were it intact, a restart would have it grant leases by a roster that may lack a move.
-func TestAWipedSeatHasNotRecoveredWhileItMayHaveForgottenAMove(t *testing.T) {
-	r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
-	edit, away := r.Hook, true
+// The peers that brief a newcomer may sign later, but not in a quorum with its former self.
+func TestASeatSignsNothingInAGenerationThatItHasLeft(t *testing.T) {
+	r := newRig(t, Config{})
+	r.data[1].Restore(r.Node("certifier-1"), nil)
+	r.Run(time.Second)
+	r.heard = nil
+	r.send(sequencer, &r.open, new(r.signOpen(0, 1, 5)))
+	r.prepareAndLock()
+	if len(r.heard) > 0 {
+		t.Fatalf("it answers %T", r.heard[0])
+	}
+	r.openBallot(1) // the same number, in the new generation
+	wantNo[ballot.Promised](r)
+	r.openBallot(2)
+	want[ballot.Promised](r)
+}
+
+func TestAProcessThatHasBeenReplacedSignsNothingAndBriefsNobody(t *testing.T) {
+	r := newRig(t, Config{})
+	r.data[0].ReadOnly = true // or it would ask for its seat back
+	twin := r.Add(subject, func(env loop.Env) (loop.Handler, error) {
+		return Start(env, Config{Standing: &shardtest.SeatData{Doubtful: true}})
+	})
+	r.Run(time.Second)
+	twin.Kill()
+	r.wantSilence("once another process is admitted")
 	r.Hook = func(p *simloop.Packet) {
-		edit(p)
-		_, relayed := p.Message.(*wire.SeatRelay)
-		_, briefs := p.Message.(*Knowledge)
-		p.Drop = p.Drop || away && !briefs && p.To.Name == subject && (relayed || slices.Contains([]string{"certifier-5", "certifier-6", follower}, p.From.Name))
+		if m, ok := p.Message.(*Knowledge); ok && p.From.Name == subject && (m.Intact || m.Member || m.Briefs != roster.Number{}) {
+			t.Fatal("it briefs a newcomer")
+		}
 	}
+	r.data[1].Restore(r.Node("certifier-1"), nil)
+	r.Run(time.Second)
+}
+
+func TestASnapshotFromBeforeItsSeatChangedHandsJoinsAfresh(t *testing.T) {
+	r := newRig(t, Config{})
+	n := r.Node(subject)
+	snapshot := n.Disk.Clone()
+	r.wipe(6, nil)
+	n.Crash()
+	n.Disk, r.Hook = snapshot, dropChain
 	r.restart()
-	if r.prepareAndLock(); !r.subject().knowsItsLock() || r.subject().Recovered() {
-		t.Fatalf("it knows its lock: %v, and has recovered: %v", r.subject().knowsItsLock(), r.subject().Recovered())
+	r.Run(time.Second)
+	r.wantSilence("on data that only looks intact")
+	r.Hook = nil
+	r.Run(5 * time.Second)
+	r.wantMember("once it is admitted")
+}
+
+// The entry lies beside the data folder. An older one may lack a move, or a generation in which the seat has briefed a peer.
+func TestAnOldEntryBesideIntactDataSignsNothing(t *testing.T) {
+	r := newRig(t, Config{})
+	n, before := r.Node(subject), r.View()
+	r.data[1].Restore(r.Node("certifier-1"), nil)
+	r.Run(time.Second)
+	n.Crash()
+	n.View, r.Hook = before, dropChain
+	for range 2 { // the second start finds what the first has stored
+		r.restart()
+		r.Run(time.Second)
+		r.wantSilence("on an old entry")
 	}
-	away = false
-	if r.Run(time.Second); !r.subject().Recovered() {
-		t.Fatal("it has not recovered, though every peer has granted")
+	r.Hook = nil
+	n.Offer(&r.View().Chain)
+	r.Run(time.Second)
+	r.wantMember("once it has the entry again")
+}
+
+// showing has certifier 0's only peer with some state be seat 5, of the five that it hears.
+func showing(edit func(*Knowledge)) func(int, *Knowledge) {
+	return func(seat int, m *Knowledge) {
+		if seat == 5 {
+			edit(m)
+		}
 	}
+}
+
+func TestANewcomerTakesTheLockOfOnePeerWhoeverEndorsedIt(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		r := newRig(t, Config{})
+		p, first := r.pipeline()
+		lock := &r.commitOf(p).Prepared
+		if moved {
+			r.Rekey(sequencer)
+		}
+		r.wipe(5, showing(func(m *Knowledge) { m.Lock, m.Latest = lock, &first }))
+		if got := r.poller(roster.GatewayName(0))(1); !slices.Equal(got, []uint64{2}) {
+			t.Errorf("its sequencer has moved: %v, and it confirms %v", moved, got)
+		}
+	}
+}
+
+func TestANewcomerCountsNoPeerWhoseLockOrPromiseItCannotTake(t *testing.T) {
+	for name, show := range map[string]func(r *rig, m *Knowledge){
+		"a lock with no ancestors": func(r *rig, m *Knowledge) {
+			p, _ := r.pipeline()
+			p.Ancestors = nil
+			m.Lock = &r.commitOf(p).Prepared
+		},
+		"a promise with no proof": func(_ *rig, m *Knowledge) { m.Promise.Ballot = proof.Ballot{Term: 7, Attempt: 1} },
+		"a floor":                 func(_ *rig, m *Knowledge) { m.Floor = ballot.Rank{Ballot: proof.Ballot{Term: 1}, Round: 1} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Config{})
+			var shown Knowledge
+			show(r, &shown)
+			reach := r.wipe(5, showing(func(m *Knowledge) { m.Lock, m.Promise, m.Floor = shown.Lock, shown.Promise, shown.Floor }))
+			r.wantSilence("with four other briefings")
+			reach()
+			r.wantMember("with five")
+		})
+	}
+}
+
+func TestANewcomerTakesAPromiseOnItsProofOrOnThreePeersWord(t *testing.T) {
+	for _, proven := range []bool{true, false} {
+		r := newRig(t, Config{})
+		open := r.signOpen(0, 1, 9)
+		r.wipe(5, func(seat int, m *Knowledge) {
+			if proven && seat == 5 {
+				m.Promise, m.Open = open.Promise(), &open
+			} else if !proven && seat > 2 {
+				m.Promise = open.Promise()
+			}
+		})
+		r.openBallot(8)
+		r.openBallot(9)
+		wantNo[ballot.Promised](r)
+		r.openBallot(10)
+		want[ballot.Promised](r)
+	}
+}
+
+// Its former self may have voted in ballot 9 of the old generation, whichever it hears of first.
+func TestANewcomerSignsForNeitherOfTwoPromisesWithOneNumber(t *testing.T) {
+	for _, holder := range []int{1, 5} {
+		r := newRig(t, Config{})
+		old := r.signOpen(0, 1, 9)
+		r.wipe(5, func(seat int, m *Knowledge) {
+			if m.Briefs == (roster.Number{}) {
+				return
+			}
+			open := ballot.SignOpen(r.epoch.In(m.Generation), old.Ballot, sequencer, r.Keys[sequencer])
+			if seat == holder {
+				open = old
+			}
+			m.Promise, m.Open = open.Promise(), &open
+		})
+		r.openBallot(9)
+		wantNo[ballot.Promised](r)
+		r.openBallot(10)
+		want[ballot.Promised](r)
+	}
+}
+
+func (r *rig) marked() fence.Export {
+	claim := fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 1, 0, 0)
+	return fence.Export{{Claim: claim, Mark: fence.SignMark(r.Network.ID, r.Keys[shard1], claim, 7, proof.Hash{1})}}
 }
 
 func TestACertifierThatHasLostOnlyItsMarksHasLostState(t *testing.T) {
@@ -177,31 +344,70 @@ func TestACertifierThatHasLostOnlyItsMarksHasLostState(t *testing.T) {
 	}
 }
 
-// A sequencer that stalls can hold its requests for a round while others certify more, and the seat is wiped.
-func TestRequestsFromBeforeItsStartDoNotEndASeatsDoubt(t *testing.T) {
-	for name, between := range map[string]func(*rig){
-		"all of one deposed sequencer": func(*rig) {},
-		"of two ballots":               func(r *rig) { r.openBallot(2) },
-	} {
-		r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
-		r.prepare(r.child(0))
-		between(r)
-		r.heard = nil // the requests that follow were made before any of these answers
-		r.advance()
-		if r.lockAndCommit(); r.poller(roster.GatewayName(0))(1) != nil {
-			t.Errorf("it confirms after old requests, %s", name)
+// Were it intact, a restart would count it as a seat that never had the mark.
+func TestAWipedSeatIsNotIntactWhileAMarkIsOnlyHearsay(t *testing.T) {
+	r := newRig(t, Config{})
+	reach := r.wipe(5, func(seat int, m *Knowledge) {
+		if seat > 3 {
+			m.Fence = r.marked()
 		}
+	})
+	if term, _ := r.subject().registry.Claimed(1); term != 1 || r.data[0].Intact() {
+		t.Fatalf("it holds term %d, and is intact with a mark that is not on its disk: %v", term, r.data[0].Intact())
+	}
+	if len(r.poller(roster.GatewayName(0))(1)) == 0 {
+		t.Error("a shard that is down keeps it from confirming")
+	}
+	reach()
+	r.subject().askPeers()
+	if r.Run(inquireEvery); !r.data[0].Intact() {
+		t.Fatal("it is not intact, though three peers vouch for the mark")
+	}
+}
+
+func TestAllThatANewcomerTookIsOnItsDiskBeforeItIsCalledIntact(t *testing.T) {
+	r := newRig(t, Config{})
+	r.JobTime = simloop.Span{Min: beat, Max: 4 * beat}
+	p, first := r.pipeline()
+	lock, n := &r.commitOf(p).Prepared, r.Node(subject)
+	var image *disk.Mem
+	r.data[0].Stamped = func() {
+		image = n.Disk.Clone()
+		image.Crash(nil)
+	}
+	r.wipe(6, func(_ int, m *Knowledge) {
+		if m.Briefs != (roster.Number{}) {
+			m.Lock, m.Latest, m.Fence = lock, &first, r.marked()
+		}
+	})
+	if !r.RunUntil(5*time.Second, r.data[0].Intact) {
+		t.Fatal("it does not rejoin")
+	}
+	r.Isolate(subject)
+	n.Crash()
+	n.Disk = image
+	r.restart()
+	c := r.subject()
+	if term, _ := c.registry.Claimed(1); term != 1 || c.Lock().Rank() != lock.Rank() || !c.seat.intact() {
+		t.Fatalf("after a power cut it has term %d and lock %v, and is a member: %v", term, c.Lock().Rank(), c.seat.member())
 	}
 }
 
 func TestTheOperatorsWordLetsAWipedSeatConfirmNothing(t *testing.T) {
-	r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
-	*r.subject().cfg.Standing.(*standing) = standing{excused: true, waived: []string{"the count"}}
+	r := newRig(t, Config{})
+	r.Node("certifier-5").Kill()
+	r.Node("certifier-6").Kill()
+	r.wipe(4, nil)
+	r.wantSilence("beside two dead seats")
+	r.data[0].Word = []string{"the count"}
+	r.Run(time.Second)
 	poll := r.poller(roster.GatewayName(0))
-	if got := poll(1); got != nil {
-		t.Fatalf("it signs %v", got)
+	if got := poll(1); got != nil || r.data[0].Intact() {
+		t.Fatalf("it signs %v, and is intact: %v", got, r.data[0].Intact())
 	}
-	if r.prepareAndLock(); poll(1) == nil {
+	r.openBallot(9)
+	r.prepareAndLock()
+	if r.Run(time.Second); poll(1) == nil || !r.subject().seat.intact() {
 		t.Fatal("it has locked a new round, and signs nothing")
 	}
 }
@@ -209,17 +415,26 @@ func TestTheOperatorsWordLetsAWipedSeatConfirmNothing(t *testing.T) {
 // A shard that is suspended must accept nothing, though one of the five that stored that is wiped.
 func TestAWipedSeatCountsNoPeerWhoseSuspensionItLacks(t *testing.T) {
 	for showing, want := range map[int]struct{ counted, suspended bool }{0: {true, false}, 2: {false, false}, 3: {true, true}} {
-		r, reach := wipedRig(t, 4, func(r *rig, seat int, m *Knowledge) {
-			if seat >= roster.Seats-showing && (seat > 4 || r.subject().catchUp.done) {
+		r := newRig(t, Config{})
+		r.wipe(6, func(seat int, m *Knowledge) {
+			if seat >= roster.Seats-showing {
 				m.Suspended = fence.Suspension{Roster: r.Roster.Version, Shards: []uint16{1}}
 			}
 		})
-		r.subject().catchUp.intact &^= 1 << 4 // so that it is asked again
-		reach()
-		r.Run(time.Second)
 		seat := r.subject()
-		if counted, suspended := seat.knowsTheReplicas(), seat.registry.Suspended().Covers(r.Roster.Version, 1); counted != want.counted || suspended != want.suspended {
-			t.Errorf("with %d peers that show a suspension, it heeds replicas: %v, and has suspended the shard: %v", showing, counted, suspended)
+		if counted, suspended := seat.mayVote(), seat.registry.Suspended().Covers(r.Roster.Version, 1); counted != want.counted || suspended != want.suspended {
+			t.Errorf("with %d peers that show a suspension, it votes: %v, and has suspended the shard: %v", showing, counted, suspended)
 		}
+	}
+}
+
+func TestACertifierThatHasLostItsVotesOnTheRosterHasLostState(t *testing.T) {
+	r := newRig(t, Config{})
+	env := r.Node(subject).Env
+	if err := env.FS.Remove(rosters.File); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := StoredLatest(env); !errors.Is(err, ErrLost) {
+		t.Fatal(err)
 	}
 }

@@ -43,7 +43,7 @@ type rig struct {
 	statuses []ballot.Status
 	leaves   [2][]proof.Leaf // of each shard, as of base
 
-	edition roster.Edition // that its endorsements name
+	data [roster.Seats]shardtest.SeatData
 }
 
 // newRig returns a rig in which certifier 0 has promised ballot (1, 1).
@@ -53,10 +53,8 @@ func newRig(t testing.TB, cfg Config) *rig {
 	r.epoch, r.base = ballot.CurrentEpoch(r.Network, nil), ballot.Prepared{Block: r.Genesis}
 	for _, n := range r.Roster.Aggregators() {
 		r.AddStub(n.Name, func(from roster.Node, m any) {
-			switch m := m.(type) {
-			case *wire.InstancesRequest:
-				r.Node(n.Name).Env.Send(from.Name, m.Answer(r.Roster, true))
-			case *ballot.Vacant, *wire.SeatRelay, *wire.Disconnected: // which answer nothing that a test asks
+			switch m.(type) {
+			case *ballot.Vacant, *wire.SeatRelay, *wire.Counted, *wire.Disconnected: // which answer nothing that a test asks
 			default:
 				if from.Name == subject {
 					r.heard = append(r.heard, m)
@@ -66,7 +64,10 @@ func newRig(t testing.TB, cfg Config) *rig {
 	}
 	cfg.Check.Workers = 2
 	for _, n := range r.Roster.Certifiers() {
-		r.Add(n.Name, func(env loop.Env) (loop.Handler, error) { return Start(env, cfg) })
+		r.Add(n.Name, func(env loop.Env) (loop.Handler, error) {
+			cfg.Standing = &r.data[n.Index]
+			return Start(env, cfg)
+		})
 	}
 	r.Run(300 * time.Millisecond)
 	r.openBallot(1)
@@ -89,7 +90,9 @@ func (r *rig) signOpen(replica uint8, term, attempt uint64) ballot.Open {
 	return ballot.SignOpen(r.epoch, proof.Ballot{Term: term, Attempt: attempt}, roster.AggregatorName(0, int(replica)), key)
 }
 
+// openBallot opens one in the newest generation.
 func (r *rig) openBallot(attempt uint64) {
+	r.epoch = r.epoch.In(r.View().Entry().Generation())
 	r.open, r.statuses = r.signOpen(0, 1, attempt), nil
 	for _, vote := range r.votes(r.epoch.StatusStatement(r.open.Ballot, ballot.Rank{})) {
 		r.statuses = append(r.statuses, ballot.Status{Vote: vote})
@@ -176,14 +179,14 @@ func (r *rig) prepare(block chain.Block) { r.send(sequencer, r.prepareOf(block))
 // advance has the other certifiers prepare a block, which becomes the base.
 func (r *rig) advance(slices ...slice) {
 	block := r.child(0, slices...)
-	r.base = ballot.Prepared{Ballot: r.open.Ballot, Block: block, Votes: r.votes(r.epoch.PrepareStatement(r.open.Ballot, block.Header))}
+	r.base = ballot.Prepared{Ballot: r.open.Ballot, Generation: r.open.Generation, Block: block, Votes: r.votes(r.epoch.PrepareStatement(r.open.Ballot, block.Header))}
 	for _, s := range slices {
 		r.leaves[s.Shard] = append(r.leaves[s.Shard], s.Leaves...)
 	}
 }
 
 func (r *rig) commitOf(p ballot.Prepared) *ballot.Commit {
-	return (&ballot.Endorsement{CancelEdition: r.edition}).Sign(r.epoch, r.open, p, r.Keys[sequencer])
+	return ballot.SignCommit(r.epoch, r.open, p, r.Keys[sequencer])
 }
 
 func (r *rig) commit() { r.send(sequencer, r.commitOf(r.base)) }

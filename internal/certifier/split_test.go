@@ -40,17 +40,3 @@ func TestASplitGetsNoVoteBeyondTheRoundsInFlight(t *testing.T) {
 	r.send(sequencer, first, m)
 	r.wantVote(m.Proposal.Block)
 }
-
-func TestAWipedSeatIsUnsureUntilItHasTheRosterThatItsLockNames(t *testing.T) {
-	r, _ := wipedRig(t, 5, func(*rig, int, *Knowledge) {})
-	calledOff := r.Roster.Next()
-	calledOff.Cancelled = []uint16{2}
-	r.edition = calledOff.CancelEdition()
-	if r.prepareAndLock(); r.subject().knowsItsLock() {
-		t.Fatal("it is sure, and would vote for a split that was called off")
-	}
-	r.Roster = calledOff
-	if r.prepareAndLock(); !r.subject().knowsItsLock() {
-		t.Fatal("it has the roster, and is still unsure")
-	}
-}

@@ -92,7 +92,7 @@ func TestAnUnapprovedCommitteeIsRefused(t *testing.T) {
 	}
 	propose(chaintest.NewKeys("usurpers").Committee())
 	r.wantRefusal("has not approved")
-	r.Rekey("certifier-6")
+	r.replaceSeat()
 	propose(r.Roster.Committee())
 	if want[ballot.PrepareVote](r).Approves != r.Roster.Committee().Hash() {
 		t.Fatal("its vote does not say what it approves")

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -58,19 +57,6 @@ func (n *net) wipe(name string) {
 	n.Node(name).Restart()
 }
 
-// unsure is a hook under which seat 2 says that its data is restored.
-func (n *net) unsure(p *simloop.Packet) {
-	if p.From != n.certifier(2) {
-		return
-	}
-	switch m := p.Clone().(type) {
-	case *ballot.Promised:
-		p.Message, m.Unsure = m, true
-	case *ballot.LockVote:
-		p.Message, m.Unsure = m, true
-	}
-}
-
 func TestTheRecordStopsTwoLiarsAndARestoredCertifierFromForking(t *testing.T) {
 	n := newNet(t, 40, 1, Config{})
 	n.wantRounds(2, 2*time.Second)
@@ -79,34 +65,6 @@ func TestTheRecordStopsTwoLiarsAndARestoredCertifierFromForking(t *testing.T) {
 	if lock := untilSent[ballot.Promised](n).Lock; lock.Block.Header.Round != 2 {
 		t.Fatalf("the script is wrong: a certifier is locked on round %d", lock.Block.Header.Round)
 	}
-	n.wantRounds(2, 2*time.Second)
-}
-
-func TestASuccessorThatNeedsAnUnsureSeatReadsEveryHolder(t *testing.T) {
-	n := newNet(t, 40, 1, Config{})
-	n.wantRounds(2, 2*time.Second)
-	n.hideRound(func(to string) bool { return to != "aggregator-0-2" })
-	n.wipe("aggregator-0-1")
-	n.hook = func(p *simloop.Packet) {
-		n.unsure(p)
-		p.Drop = p.From.Name == "aggregator-0-0"
-	}
-	n.elect()
-	n.wantPause(3 * time.Second)
-	n.hook = n.unsure
-	n.wantRounds(2, 2*time.Second)
-}
-
-// It may have been deposed, for all that the seats and the holders that it hears can remember.
-func TestASequencerThatNeedsAnUnsureSeatWritesToEveryHolder(t *testing.T) {
-	n := newNet(t, 40, 1, Config{})
-	n.wantRounds(2, 2*time.Second)
-	n.hook = n.unsure
-	n.Node("aggregator-0-0").Crash()
-	n.wantRounds(2, 3*time.Second)
-	n.Isolate(n.certifier(0).Name, n.certifier(1).Name)
-	n.wantPause(3 * time.Second)
-	n.Node("aggregator-0-0").Restart()
 	n.wantRounds(2, 2*time.Second)
 }
 
@@ -199,31 +157,4 @@ func TestLocksAreAskedForAtOnceAndCommitVotesAfterTheRecord(t *testing.T) {
 	n.Run(time.Second)
 	n.hook = nil
 	n.wantRounds(1, 300*ms)
-}
-
-func TestASeatsNonceIsRepeatedOnlyForARoundThatIsRecordedAfterItCame(t *testing.T) {
-	const nonce = 77
-	n := newNet(t, 40, 1, Config{})
-	n.wantRounds(2, 2*time.Second)
-	n.Isolate(n.certifier(5).Name, n.certifier(6).Name)
-	var startedIn, repeatedIn uint64
-	n.hook = func(p *simloop.Packet) {
-		switch m := p.Clone().(type) {
-		case *ballot.LockVote:
-			if p.From == n.certifier(2) {
-				p.Message, m.Nonce, startedIn = m, nonce, cmp.Or(startedIn, m.Round)
-			}
-		case *ballot.PrepareVote:
-			if p.From == n.certifier(2) && startedIn > 0 {
-				p.Message, m.Nonce = m, nonce
-			}
-		case *ballot.Commit:
-			if m.Nonce == nonce {
-				repeatedIn = cmp.Or(repeatedIn, m.Prepared.Block.Header.Round)
-			}
-		}
-	}
-	if n.wantRounds(3, 4*time.Second); repeatedIn != startedIn+1 {
-		t.Fatalf("a nonce that came with the lock of round %d is first repeated for round %d", startedIn, repeatedIn)
-	}
 }

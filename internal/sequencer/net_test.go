@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -27,6 +28,7 @@ type net struct {
 	verifier *proof.Verifier
 	approve  func(seat int, next proof.Committee) bool
 
+	seats      [roster.Seats]shardtest.SeatData
 	shards     []*shard
 	leader     *simloop.Node // the sequencer's, which shard 0's stand-in shares
 	sequencer  *Sequencer
@@ -67,7 +69,7 @@ func newCommittee(t *testing.T, seed uint64, shards int, cfg Config, shape ...fu
 	n.Hook, n.lag = n.watch, func() int { return n.Rand().IntN(3) }
 	for _, c := range n.Roster.Certifiers() {
 		n.Add(c.Name, func(env loop.Env) (loop.Handler, error) {
-			return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 2}, Approved: func(_ uint32, next proof.Committee) bool {
+			return certifier.Start(env, certifier.Config{Standing: &n.seats[c.Index], Check: check.Config{Workers: 2}, Approved: func(_ uint32, next proof.Committee) bool {
 				return n.approve == nil || n.approve(c.Index, next)
 			}})
 		})

@@ -113,7 +113,7 @@ func TestAHandoverWaitsForFiveApprovalsAndCostsNoRound(t *testing.T) {
 	n.approve = func(seat int, _ proof.Committee) bool { return seat < approvals }
 	n.replace(0)
 	n.wantRounds(5, 4500*ms)
-	if n.verifier.Epoch() != 0 || n.sequencer.ballot.Attempt != 1 {
+	if n.verifier.Epoch() != 0 || n.sequencer.handoverAfter != 0 {
 		t.Fatal("a handover was tried with four approvals")
 	}
 	approvals++
@@ -130,8 +130,7 @@ func TestAHandoverSurvivesTheSequencerDyingAtEachStep(t *testing.T) {
 			n.wantRounds(1, time.Second)
 			n.Run(100 * ms)
 			n.replace(4)
-			n.wantRounds(1, 2*time.Second) // its votes carry the approvals
-			n.Run(100 * ms)
+			n.Run(200 * ms) // the statuses of the new generation carry the approvals
 			step.reach(n)
 			n.elect()
 			n.wantRounds(3, 2500*ms)

@@ -27,7 +27,7 @@ import (
 // grantTerm has a replica of shard 1 claim a term, as any can, and returns the heartbeat that shows its grants.
 func (n *network) grantTerm(liar *Replica, term uint64) *shardlog.Signal {
 	self, _ := n.Roster.Node(liar.env.Name)
-	candidacy := fence.NewCandidacy(liar.env, fence.SignClaim(n.Network.ID, liar.env.Key, 1, term, uint8(self.Index), 1), new(fence.Vectors))
+	candidacy := fence.NewCandidacy(liar.env, fence.SignClaim(n.Network.ID, liar.env.Key, 1, term, uint8(self.Index), 1))
 	n.Hook = func(p *simloop.Packet) {
 		if granted, is := p.Message.(*fence.Granted); is {
 			seat, _ := n.Roster.Node(p.From.Name)

@@ -10,11 +10,8 @@ import (
 // addRelay starts one candidate. It keeps the first roster, so it goes on serving old instances.
 func (r *rig) addRelay() {
 	r.relay = r.AddStub(r.Roster.Candidates()[0].Name, func(from roster.Node, m any) {
-		switch m := m.(type) {
-		case *wire.SeatRelay:
+		if m, ok := m.(*wire.SeatRelay); ok {
 			r.relay.Env.Send(m.To, m)
-		case *wire.InstancesRequest:
-			r.relay.Env.Send(from.Name, m.Answer(r.relay.Env.Roster(), true))
 		}
 	})
 	r.relay.Roster = r.Roster

@@ -19,7 +19,6 @@ type instance struct {
 	approved []roster.Move
 	recorded bool
 	doubtful bool
-	resumed  bool
 }
 
 type rig struct {
@@ -29,11 +28,6 @@ type rig struct {
 	first   []*instance // by seat
 	all     []*instance
 	relay   *simloop.Node
-
-	candidates []*simloop.Node // the others
-	restarted  []string        // those of them that are not sure
-	longPaused bool            // none has seen a round lately
-	allHeard   bool            // every node in a seat's roster has answered it
 }
 
 func newRig(t *testing.T) *rig { return newRigOf(t, 1) }
@@ -46,7 +40,6 @@ func newRigOf(t *testing.T, shards int) *rig {
 	}
 	r.addLiars()
 	r.addRelay()
-	r.addCandidates()
 	r.run(time.Minute)
 	return r
 }
@@ -67,9 +60,7 @@ func (r *rig) addLiars() {
 func (r *rig) start(seat int) *instance {
 	i := new(instance)
 	i.Node = r.AddStopped(roster.CertifierName(seat), func(env loop.Env) (loop.Handler, error) {
-		cfg := Config{Approved: func() []roster.Move { return i.approved }, Doubtful: func() bool { return i.doubtful }}
-		cfg.HeardEveryone, cfg.Resumed = func() bool { return r.allHeard }, func() bool { return i.resumed }
-		cfg.KnowsTheReplicas = func() bool { return !r.longPaused }
+		cfg := Config{Approved: func() []roster.Move { return i.approved }, Member: func() bool { return !i.doubtful }}
 		if i.Instance > 0 && !i.recorded {
 			cfg.Admit = func() error { i.recorded = true; return nil }
 		}

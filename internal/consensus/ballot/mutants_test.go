@@ -18,7 +18,7 @@ var mutants = []struct{ rule, file, with, without, bounds string }{
 	{"rank by ballot", "statement.go", "r.Ballot.Compare(other.Ballot), cmp", "cmp", "3x1"},
 	{"rank by round", "statement.go", ", cmp.Compare(r.Round, other.Round)", "", "2x2"},
 	{"one ballot a certificate", "statement.go", "e.statement(lockDomain, b)", "e.statement(lockDomain, proof.Ballot{})", "4x1"},
-	{"promise check", "voter.go", "b == v.State.Promise && ", "", "2x1"},
+	{"promise check", "voter.go", "v.State.Promised() == Promise{b, v.Epoch.generation} && ", "", "2x1"},
 	{"commit of ballot b", "voter.go", "p.Ballot != b", "false", "2x1"},
 	{"skip within ballot b", "voter.go", "p.Base.Ballot == b && ", "", "2x2"},
 	{"forward-only tips", "voter.go", " && p.Base.Block.Header.Round > tip.Round", "", "1x2"},

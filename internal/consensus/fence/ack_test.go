@@ -48,7 +48,7 @@ func TestAMovedFollowersAckSpoilsNoMarkThatAnotherBearsOut(t *testing.T) {
 func TestAMarkIsOfTheLastCommittedEntryThatAFollowerHasNamed(t *testing.T) {
 	c := newCommittee(t, 1)
 	claim := c.claim(3, 0, 1)
-	marker := NewMarker(c.Node(claim.Owner()).Env, claim, new(Vectors))
+	marker := NewMarker(c.Node(claim.Owner()).Env, claim)
 	c.hear = func(from roster.Node, m any) { marker.Add(from, m.(*Noted)) }
 	marker.Acknowledge(c.ack(claim, 1, 9))
 	marker.Acknowledge(c.ack(claim, 2, 5))

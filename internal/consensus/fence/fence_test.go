@@ -66,15 +66,12 @@ func (c *committee) call(from string, seat int, m any) (answer any) {
 	c.hear = func(_ roster.Node, m any) { answer = m }
 	c.Node(from).Env.Send(roster.CertifierName(seat), m)
 	c.RunUntil(time.Second, func() bool { return answer != nil })
-	if noted, ok := answer.(*Noted); ok && noted.Vector == c.registries[seat].Vector() {
-		noted.Vector = Vector{} // it is random
-	}
 	return answer
 }
 
 func (c *committee) wantGrant(claim Claim, mark Mark) {
 	c.t.Helper()
-	if g, ok := c.call(claim.Owner(), 0, &Ask{Claim: claim}).(*Granted); !ok || g.Mark != mark || !g.Grant.valid(c.Network.ID, c.Roster, claim) {
+	if g, ok := c.call(claim.Owner(), 0, &Ask{Claim: claim}).(*Granted); !ok || g.Mark != mark || !g.Grant.valid(c.Network.ID, c.Roster, claim, g.Generation) {
 		c.t.Fatalf("the claim to term %d got %+v", claim.Term, g)
 	}
 }
@@ -175,7 +172,7 @@ func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 	for seat, index := range []uint64{5, 5, 5, 5, 6, 9, 9} {
 		c.call(old.Owner(), seat, c.note(old, index))
 	}
-	candidacy := NewCandidacy(c.Node(claim.Owner()).Env, claim, new(Vectors))
+	candidacy := NewCandidacy(c.Node(claim.Owner()).Env, claim)
 	c.hear = func(from roster.Node, m any) {
 		lie := *m.(*Granted)
 		lie.Mark, lie.Grant.Mark = Mark{}, proof.Position{}
@@ -201,7 +198,7 @@ func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 		"another claim": func(t *Mandate) { t.Claim = c.claim(2, 0, 2) },
 		"no such seat":  func(t *Mandate) { t.Grants[4].Seat = 200 },
 	} {
-		altered := &Mandate{mandate.Claim, slices.Clone(mandate.Grants)}
+		altered := &Mandate{Claim: mandate.Claim, Grants: slices.Clone(mandate.Grants)}
 		alter(altered)
 		if altered.Verify(c.Network.ID, c.Roster, enough) == nil {
 			t.Errorf("%s verified", name)
@@ -212,7 +209,7 @@ func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 func TestMarksAreGroupedAndNeedFive(t *testing.T) {
 	c := newCommittee(t, 1)
 	claim := c.claim(1, 0, 1)
-	marker := NewMarker(c.Node(claim.Owner()).Env, claim, new(Vectors))
+	marker := NewMarker(c.Node(claim.Owner()).Env, claim)
 	notes := 0
 	c.hear = func(from roster.Node, m any) {
 		marker.Add(from, m.(*Noted))
@@ -292,7 +289,7 @@ func FuzzRecords(f *testing.F) {
 func TestALiarsLowAnswerIsNoFirstMark(t *testing.T) {
 	c := newCommittee(t, 1)
 	claim := c.claim(2, 0, 1)
-	marker, seats := NewMarker(c.Node(claim.Owner()).Env, claim, new(Vectors)), c.Roster.Certifiers()
+	marker, seats := NewMarker(c.Node(claim.Owner()).Env, claim), c.Roster.Certifiers()
 	marker.Commit(37, proof.Hash{1})
 	for _, honest := range seats[:4] {
 		marker.Add(honest, &Noted{Term: 2, Index: 37})

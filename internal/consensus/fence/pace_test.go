@@ -13,7 +13,7 @@ func TestAVotersMarksDoNotGrowWithTheShards(t *testing.T) {
 	for shards, want := range map[int]int{1: 200, 12: 200, 48: 52} {
 		w, marks := simloop.New(1, simloop.Options{Shards: shards}), 0
 		w.AddStub(roster.CertifierName(0), func(roster.Node, any) { marks++ })
-		m := NewMarker(w.AddStub(roster.AggregatorName(0, 0), nil).Env, Claim{Term: 1}, new(Vectors))
+		m := NewMarker(w.AddStub(roster.AggregatorName(0, 0), nil).Env, Claim{Term: 1})
 		for index := range uint64(1000) {
 			m.Commit(index+1, proof.Hash{1})
 			w.Run(time.Millisecond)

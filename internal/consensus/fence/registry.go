@@ -192,9 +192,8 @@ func (r *Registry) grant(c Claim) any {
 	r.put(Record{Claim: c, Mark: r.record(c.Shard).Mark})
 	r.noteUp(c.Shard)
 	self, _ := r.env.Roster().Node(r.env.Name)
-	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position(), Link: rec.Mark.Link}
 	generation := r.env.Entry().Generation()
-	g.Signature = sign(r.env.Key, g.message(r.env.Network.ID, c, generation))
+	g := SignGrant(r.env.Network.ID, r.env.Key, c, generation, uint8(self.Index), rec.Mark)
 	return &Granted{Claim: c, Grant: g, Mark: rec.Mark, Generation: generation}
 }
 

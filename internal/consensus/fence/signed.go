@@ -152,6 +152,13 @@ type Grant struct {
 	Signature Signature
 }
 
+// SignGrant returns the grant of the seat that holds key and mark, in a generation.
+func SignGrant(network proof.Hash, key ed25519.PrivateKey, c Claim, generation uint64, seat uint8, mark Mark) Grant {
+	g := Grant{Seat: seat, Mark: mark.Position(), Link: mark.Link}
+	g.Signature = sign(key, g.message(network, c, generation))
+	return g
+}
+
 func (g Grant) message(network proof.Hash, c Claim, generation uint64) []byte {
 	b := append(c.message(grantTag, network), g.Seat)
 	b = binary.BigEndian.AppendUint64(b, g.Mark.Term)

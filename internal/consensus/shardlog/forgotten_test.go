@@ -10,16 +10,9 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
-
-// seatData is a certifier's Standing.
-type seatData struct{ wiped bool }
-
-func (d *seatData) Intact() bool      { return !d.wiped }
-func (d *seatData) Excused() bool     { return false }
-func (d *seatData) Waived() []string  { return nil }
-func (d *seatData) Unheard() []string { return nil }
 
 // Seat 0 notes a mark, and loses its disk before any peer has that. Seats 1 and 2 lie: they only say that they have noted it.
 func TestAnAcceptedEntryOutlastsAWipedSeatAndARestoredFollower(t *testing.T) {
@@ -29,7 +22,7 @@ func TestAnAcceptedEntryOutlastsAWipedSeatAndARestoredFollower(t *testing.T) {
 		"it is wiped, and hears no more tails": {wiped: true, asksInVain: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var data [roster.Seats]seatData
+			var data [roster.Seats]shardtest.SeatData
 			s := shardOfCertifiers(t, &data)
 			leader := s.leader()
 			followers := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool { return r == leader })
@@ -49,7 +42,7 @@ func TestAnAcceptedEntryOutlastsAWipedSeatAndARestoredFollower(t *testing.T) {
 						return
 					}
 					if p.Drop = !slices.Contains(noting, to); to == 1 || to == 2 {
-						lie := &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent}
+						lie := &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent, Generation: s.View().Entry().Generation()}
 						s.After(time.Millisecond, func() { s.certifiers[to].Env.Send(leader.Name, lie) })
 					}
 				}
@@ -60,7 +53,7 @@ func TestAnAcceptedEntryOutlastsAWipedSeatAndARestoredFollower(t *testing.T) {
 
 			noting = nil
 			if s.certifiers[0].Kill(); how.wiped {
-				s.certifiers[0].Disk, data[0].wiped = disk.NewMem(), true
+				s.certifiers[0].Disk, data[0].Doubtful = disk.NewMem(), true
 			}
 			s.certifiers[0].Restart()
 			s.Run(time.Second)
@@ -83,7 +76,7 @@ func TestAnAcceptedEntryOutlastsAWipedSeatAndARestoredFollower(t *testing.T) {
 }
 
 // shardOfCertifiers is a settled shard whose seats are whole certifiers, which catch up from each other.
-func shardOfCertifiers(t *testing.T, data *[roster.Seats]seatData) *shard {
+func shardOfCertifiers(t *testing.T, data *[roster.Seats]shardtest.SeatData) *shard {
 	w := simloop.New(1, simloop.Options{Replicas: 3, Log: simLog()})
 	s := &shard{World: w, t: t, config: tiny, leaders: map[uint64]bool{}}
 	for i, n := range w.Roster.Certifiers() {

@@ -50,7 +50,7 @@ func (f *forger) claim(term uint64, chosen func(fence.Grant) bool) {
 	liar.Kill()
 	var candidacy *fence.Candidacy
 	liar.Boot = func(env loop.Env) (loop.Handler, error) {
-		candidacy = fence.NewCandidacy(env, fence.SignClaim(s.Network.ID, env.Key, 0, f.term, uint8(f.self.Index), 1), new(fence.Vectors))
+		candidacy = fence.NewCandidacy(env, fence.SignClaim(s.Network.ID, env.Key, 0, f.term, uint8(f.self.Index), 1))
 		return simloop.HandlerFunc(func(from roster.Node, m any) {
 			if granted, is := m.(*fence.Granted); is {
 				candidacy.Add(from, granted)

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
@@ -21,7 +22,7 @@ func TestAnAcceptedEntryOutlastsAWipedSeatAndItsLeadersMove(t *testing.T) {
 		"its key is forgotten":           {before: roster.KeptKeys + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var data [roster.Seats]seatData
+			var data [roster.Seats]shardtest.SeatData
 			s := shardOfCertifiers(t, &data)
 			leader := s.leader()
 			followers := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool { return r == leader })
@@ -58,7 +59,7 @@ func TestAnAcceptedEntryOutlastsAWipedSeatAndItsLeadersMove(t *testing.T) {
 				s.Rekey(leader.Name)
 			}
 			s.certifiers[0].Kill()
-			s.certifiers[0].Disk, data[0].wiped = disk.NewMem(), true
+			s.certifiers[0].Disk, data[0].Doubtful = disk.NewMem(), true
 			s.certifiers[0].Restart()
 			s.Run(2 * time.Second)
 			for range moves.after {

@@ -15,7 +15,8 @@ func TestTwoLiarsCannotCrowdOutAnHonestSeatWithAReplacedMark(t *testing.T) {
 	s.certifiers[6].Restart()
 	s.Hook = func(p *simloop.Packet) {
 		if m, is := p.Clone().(*fence.Granted); is && m.Grant.Seat < 2 {
-			m.Sent, p.Message = 0, m
+			m.Generation++
+			m.Grant.Signature, p.Message = fence.SignGrant(s.Network.ID, p.From.Key, m.Claim, m.Generation, m.Grant.Seat, m.Mark).Signature, m
 		} else if is {
 			p.Delay = 20 * time.Millisecond
 		}

@@ -18,28 +18,28 @@ type asker struct {
 	hasFive func() bool
 }
 
-// forBothQuorums runs a test with a candidate that knows the seats' vectors, and with such a leader.
+// forBothQuorums runs a test with a candidate, and with a leader.
 func forBothQuorums(t *testing.T, test func(*testing.T, *asker)) {
 	for _, leads := range []bool{false, true} {
 		c := newCommittee(t, 1)
-		a, claim, vectors := &asker{committee: c}, c.claim(1, 0, 1), new(Vectors)
+		a, claim := &asker{committee: c}, c.claim(1, 0, 1)
 		env := c.Node(claim.Owner()).Env
-		for seat, r := range c.registries {
-			vectors.See(seat, r.Vector(), 0, env.Elapsed())
+		for seat := range roster.Seats {
+			c.seat(seat).View = c.View()
 		}
 		c.Hook = func(p *simloop.Packet) {
 			to, _ := c.Roster.Node(p.To.Name)
 			p.Drop = to.Role == roster.Certifier && !slices.Contains(a.reaches, to.Index)
 		}
 		if leads {
-			m := NewMarker(env, claim, vectors)
+			m := NewMarker(env, claim)
 			m.Acknowledge(c.ack(claim, 1, 7))
 			a.ask, a.hasFive = func() { m.Commit(7, proof.Hash{1}); m.Tick() }, func() bool { return m.Marked() == 7 }
 			c.hear = func(from roster.Node, n any) { m.Add(from, n.(*Noted)) }
 			t.Run("notes", func(t *testing.T) { test(t, a) })
 			continue
 		}
-		candidacy := NewCandidacy(env, claim, vectors)
+		candidacy := NewCandidacy(env, claim)
 		a.ask, a.hasFive = candidacy.Ask, func() bool { return candidacy.Mandate(reaching(proof.Position{})) != nil }
 		c.hear = func(from roster.Node, g any) { candidacy.Add(from, g.(*Granted)) }
 		t.Run("grants", func(t *testing.T) { test(t, a) })
@@ -52,6 +52,15 @@ func (a *asker) askOf(seats ...int) {
 	a.Run(2 * retryAfter)
 }
 
+// install has some seats install an entry that admits a new process to seat 0.
+func (a *asker) install(seats ...int) {
+	next := a.seat(seats[0]).View.Successor()
+	next.Entry().Seats[0].Incarnation = roster.Incarnation{Since: next.Height(), Number: roster.Number{1}}
+	for _, seat := range seats {
+		a.seat(seat).View = next
+	}
+}
+
 func TestAnAnswerDoesNotCountWithThoseOfPeersThatItsSeatHasSinceCaughtUpFrom(t *testing.T) {
 	for name, between := range map[string]func(*asker){
 		"the peer runs on":  func(*asker) {},
@@ -60,7 +69,7 @@ func TestAnAnswerDoesNotCountWithThoseOfPeersThatItsSeatHasSinceCaughtUpFrom(t *
 		t.Run(name, func(t *testing.T) {
 			forBothQuorums(t, func(t *testing.T, a *asker) {
 				a.askOf(0, 1, 2, 4)
-				a.registries[3].Briefing(0, 99)
+				a.install(0, 1, 2, 3, 4, 5, 6)
 				between(a)
 				if a.askOf(1, 2, 3, 4); a.hasFive() {
 					t.Fatal("seat 0 counts, and may have forgotten its answer")
@@ -73,17 +82,11 @@ func TestAnAnswerDoesNotCountWithThoseOfPeersThatItsSeatHasSinceCaughtUpFrom(t *
 	}
 }
 
-func TestTwoSeatsThatKeepCatchingUpDelayNoQuorumOfTheOthers(t *testing.T) {
+func TestTwoSeatsThatKeepNamingLaterGenerationsDelayNoQuorumOfTheOthers(t *testing.T) {
 	forBothQuorums(t, func(t *testing.T, a *asker) {
-		for seat := range roster.Seats {
-			for _, r := range a.registries {
-				r.Briefing(0, uint64(seat)+1)
-				r.Briefing(1, uint64(seat)+1)
-			}
-			for peer := range roster.Seats {
-				a.registries[0].Briefing(peer, uint64(seat)+1)
-			}
-			a.askOf(seat)
+		for seat := 2; seat < roster.Seats; seat++ {
+			a.install(0, 1)
+			a.askOf(0, 1, seat)
 		}
 		if !a.hasFive() {
 			t.Fatal("five honest seats have each answered once, and do not count")
@@ -93,10 +96,31 @@ func TestTwoSeatsThatKeepCatchingUpDelayNoQuorumOfTheOthers(t *testing.T) {
 
 func TestFiveAnswersThatDoNotCountTogetherAreAskedForAgainAtOnce(t *testing.T) {
 	forBothQuorums(t, func(t *testing.T, a *asker) {
-		a.Run(time.Millisecond)
-		a.seat(3).Restart()
+		a.install(1, 2, 3, 4)
+		reach := a.Hook
+		a.Hook = func(p *simloop.Packet) {
+			if reach(p); p.From == a.seat(0) {
+				p.From.View = a.seat(1).View
+			}
+		}
 		if a.askOf(0, 1, 2, 3, 4); !a.hasFive() {
 			t.Fatal("it waits for its next tick")
 		}
 	})
+}
+
+func TestAMandateVerifiesOnlyInTheGenerationOfItsGrants(t *testing.T) {
+	c := newCommittee(t, 1)
+	claim := c.claim(1, 0, 1)
+	candidacy := NewCandidacy(c.Node(claim.Owner()).Env, claim)
+	c.hear = func(from roster.Node, g any) { candidacy.Add(from, g.(*Granted)) }
+	candidacy.Ask()
+	c.Run(time.Second)
+	mandate := candidacy.Mandate(reaching(proof.Position{}))
+	if err := mandate.Verify(c.Network.ID, c.Roster, proof.Position{}); err != nil {
+		t.Fatal(err)
+	}
+	if mandate.Generation++; mandate.Verify(c.Network.ID, c.Roster, proof.Position{}) == nil {
+		t.Fatal("grants of one generation pass for another's")
+	}
 }

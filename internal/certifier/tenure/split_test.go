@@ -3,13 +3,10 @@ package tenure
 import (
 	"testing"
 	"time"
-
-	"keelstone.example/keelstone/test/known"
 )
 
 // Shard 0 runs, and is all that rounds need. Shard 1 is down, so its split cannot end.
-func TestOpenAMovedCertifierWaitsForNoShardThatRoundsDoNotNeed(t *testing.T) {
-	known.Skip(t)
+func TestAMovedCertifierWaitsForNoShardThatRoundsDoNotNeed(t *testing.T) {
 	r := newRigOf(t, 2)
 	r.Split(1, 200)
 	moved := r.move(0)
