@@ -135,6 +135,16 @@ func (m *membership) join(excused bool) bool {
 	return true
 }
 
+// succeedItself keeps an excused member's seat if the chain grants what it had asked for before that, and reports whether
+// it did. The new incarnation is the same process, and has forgotten nothing more.
+func (m *membership) succeedItself() bool {
+	if m.newcomer || !m.admitted() || m.held.Since != m.replaces {
+		return false
+	}
+	m.held.Incarnation = m.holder().Incarnation
+	return true
+}
+
 // noteGeneration reports whether a member has installed a generation that is yet to be stored.
 func (m *membership) noteGeneration() bool {
 	generation := m.env.Entry().Generation()

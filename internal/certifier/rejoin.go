@@ -34,6 +34,7 @@ func (c *Certifier) incarnation() (roster.Incarnation, bool) {
 
 // reviewSeat takes the next steps from any start, or from being displaced, to voting on intact data.
 func (c *Certifier) reviewSeat() {
+	succeeded := c.seat.succeedItself()
 	if c.seat.displaced() && c.cfg.Standing.MarkDoubtful() {
 		c.env.Log.Warn("this certifier's data is from before its seat last changed hands, so it joins afresh")
 		c.seat.becomeNewcomer()
@@ -46,7 +47,7 @@ func (c *Certifier) reviewSeat() {
 		c.catchUp.submitted = request.ID()
 		c.chain.Submit(request)
 	}
-	if joined := c.seat.join(c.cfg.Standing.Excused() && c.Tally().Merged >= proof.Quorum); c.seat.noteGeneration() || joined {
+	if joined := c.seat.join(c.cfg.Standing.Excused() && c.Tally().Merged >= proof.Quorum); c.seat.noteGeneration() || joined || succeeded {
 		c.store.changed()
 		c.store.sync()
 	}
@@ -136,7 +137,7 @@ func (c *Certifier) reviewDoubt() {
 // Awaited names the nodes that must be heard because this seat's data is doubtful, unless its operator gives them up.
 func (c *Certifier) Awaited() []string {
 	names := c.registry.Awaited()
-	if !c.registry.LacksPeers() || c.Tally().Merged < proof.Quorum || c.cfg.Standing.Excused() || !c.seat.wanted() {
+	if !c.registry.LacksPeers() || c.Tally().Intact < IntactNeeded || c.cfg.Standing.Excused() || !c.seat.wanted() {
 		return names
 	}
 	heard := c.catchUp.intact

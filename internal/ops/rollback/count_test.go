@@ -244,13 +244,13 @@ func TestAPowerCutInTheFirstRoundNeedsNoOperator(t *testing.T) {
 }
 
 // A liar may have kept those rounds back, and asked for a vote, only to make the seat look as if it had caught up.
-func TestACopyIsNotMadeIntactByRoundsThatItHasNotLocked(t *testing.T) {
+func TestACopyIsNotMadeIntactByRoundsThatGoOnWithoutIt(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 5, false)
 	n.Hook = func(p *simloop.Packet) {
 		n.observe(p)
-		_, locks := p.Message.(*ballot.Commit)
-		p.Drop = p.Drop || locks && p.To.Name == "certifier-0"
+		m, answers := p.Message.(*certifier.Knowledge)
+		p.Drop = p.Drop || answers && m.Briefs != roster.Number{} && p.From.Name > "certifier-4"
 	}
 	n.Node("certifier-0").Crash()
 	n.copied["certifier-0"] = true
@@ -260,7 +260,7 @@ func TestACopyIsNotMadeIntactByRoundsThatItHasNotLocked(t *testing.T) {
 	}
 	n.Hook = n.observe
 	if n.wantRounds(4); !n.gate("certifier-0").Intact() {
-		t.Fatal("it has locked new rounds, and is not intact")
+		t.Fatal("it has been briefed, and is not intact")
 	}
 }
 

@@ -230,7 +230,7 @@ func certifiers(seats ...int) (names []string) {
 	return names
 }
 
-func TestDataIsIntactOnlyOnceItHasSeenRoundsGoOn(t *testing.T) {
+func TestACertifiersDataIsIntactOnlyOnceItsLogicSaysSo(t *testing.T) {
 	const name = "certifier-0"
 	for _, s := range []standing{unproven, restored, copied} {
 		w := partWorld(t)
@@ -243,8 +243,11 @@ func TestDataIsIntactOnlyOnceItHasSeenRoundsGoOn(t *testing.T) {
 				t.Fatalf("%s data is intact on what it was told", s)
 			}
 		}
-		if w.certify(9, name); !w.gate(name).Intact() {
-			t.Errorf("%s data is not intact after a new round", s)
+		if w.certify(9, name); w.gate(name).Intact() {
+			t.Errorf("%s data is intact after a new round, with no briefing", s)
+		}
+		if !w.gate(name).MarkIntact() || !w.gate(name).Intact() {
+			t.Errorf("%s data cannot be marked intact", s)
 		}
 	}
 }

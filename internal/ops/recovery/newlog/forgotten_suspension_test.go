@@ -7,7 +7,6 @@ import (
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/simloop"
-	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // Seat 0 suspends the shard, and is wiped before any peer has. Its answer must not be one of the five.
@@ -32,10 +31,10 @@ func TestASuspensionThatItsSeatMayHaveForgottenDoesNotCount(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.Run(10 * time.Millisecond)
-	first.Kill()
-	first.Disk = disk.NewMem()
-	first.Restart()
-	r.Run(askEvery)
+	r.seats[0].Restore(first, nil)
+	if !r.RunUntil(reportLife/2, r.seats[0].Intact) {
+		t.Fatal("the script is wrong: the seat has not rejoined while its answer counts")
+	}
 	if obeying = 5; r.RunUntil(reportLife, func() bool { return done }) {
 		t.Fatal("the shard counts as suspended, and only four seats know of that")
 	}

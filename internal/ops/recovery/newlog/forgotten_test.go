@@ -68,7 +68,6 @@ func TestALiarWithNoKeyLeadsARecoveryNowhereFar(t *testing.T) {
 
 func TestALiarDoesNotEndARecoveryWhoseSearchIsSlow(t *testing.T) {
 	h := newHiding(t)
-	h.running = true
 	h.forgetKeys()
 	restart := h.plan()
 	h.publish(restart)

@@ -27,6 +27,7 @@ type rig struct {
 	t        *testing.T
 	operator *simloop.Node
 	waiting  string
+	seats    [roster.Seats]shardtest.SeatData
 }
 
 func newRig(t *testing.T) *rig { return newRigOf(t, 1) }
@@ -35,7 +36,7 @@ func newRigOf(t *testing.T, shards int) *rig {
 	r := &rig{World: simloop.New(1, simloop.Options{Shards: shards}), t: t}
 	for _, c := range r.Roster.Certifiers() {
 		r.Add(c.Name, func(env loop.Env) (loop.Handler, error) {
-			return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 1}})
+			return certifier.Start(env, certifier.Config{Standing: &r.seats[c.Index], Check: check.Config{Workers: 1}})
 		})
 	}
 	r.operator = r.AddStopped(roster.OperatorName, nil)

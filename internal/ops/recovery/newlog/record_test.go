@@ -34,14 +34,12 @@ func (h bareHost) UsualDelay() (delay, doubt time.Duration) { return 0, 0 }
 func (h bareHost) Delay() (delay, doubt time.Duration)      { return 0, 0 }
 
 // hiding is a network of three shards that has lost the first. Round 1 was locked by seats 0 and 1, which lie, seat 2,
-// which is now restored, and seats 5 and 6, which are down. Of all that answer, only the keeper has a trace of it.
+// which is now on a snapshot, and seats 5 and 6, which are down. Of all that answer, only the keeper has a trace of it.
 // Seat 3 has locked nothing since the upgrade, and the liars show the same lock, so the record seems lost with shard 0.
 type hiding struct {
 	*rig
 	hidden    chain.Block
 	keeper    *simloop.Node
-	restored  bool
-	running   bool  // the holders have kept running, and so are sure
 	leaves    error // why the hidden round's cannot be found
 	drops     func(*simloop.Packet) bool
 	certified map[uint64]proof.Header
@@ -52,7 +50,7 @@ type hiding struct {
 const wipedHolder = "aggregator-1-1"
 
 func newHiding(t *testing.T) *hiding {
-	h := &hiding{rig: newRigOf(t, 3), restored: true, certified: map[uint64]proof.Header{}}
+	h := &hiding{rig: newRigOf(t, 3), certified: map[uint64]proof.Header{}}
 	for _, n := range h.Roster.Aggregators()[len(h.Roster.Replicas(0)):] {
 		h.Add(n.Name, func(env loop.Env) (loop.Handler, error) {
 			c := sequencer.NewCandidate(env, bareHost{genesis: h.Genesis}, sequencer.Config{})
@@ -73,20 +71,11 @@ func newHiding(t *testing.T) *hiding {
 }
 
 func (h *hiding) tamper(p *simloop.Packet) {
-	unsure := h.restored && p.From.Name == roster.CertifierName(2)
 	switch m := p.Clone().(type) {
 	case *certifier.Knowledge:
 		if p.Message, m.Silent = m, m.Silent[:min(len(m.Silent), 1)]; strings.ContainsAny(p.From.Name, "013") {
 			m.Lock = &ballot.Prepared{Endorsement: new(ballot.Endorsement)}
 		}
-	case *ballot.Promised:
-		p.Message, m.Unsure = m, unsure
-	case *ballot.LockVote:
-		p.Message, m.Unsure = m, unsure
-	case *sequencer.Found:
-		p.Message, m.Sure = m, h.running && p.From.Name != wipedHolder
-	case *sequencer.Written:
-		p.Message, m.Sure = m, h.running && p.From.Name != wipedHolder
 	case *wire.Certified:
 		h.certified[m.Round.Header.Round] = m.Round.Header
 	}
@@ -94,8 +83,9 @@ func (h *hiding) tamper(p *simloop.Packet) {
 }
 
 // recover starts the recovery of shard 0, and gives it some time.
-func (h *hiding) recover() {
-	h.publish(h.plan())
+func (h *hiding) recover() { h.enactAfterWiping() }
+
+func (h *hiding) enact() {
 	h.operator.Boot = func(env loop.Env) (loop.Handler, error) {
 		return StartEnact(env, h.config(), func(b chain.Block) error {
 			if b.Header == h.hidden.Header {
@@ -128,9 +118,8 @@ func (h *hiding) wantEnd(onHidden bool) {
 	}
 }
 
-func TestARecoveryBesideARestoredSeatReadsTheRecord(t *testing.T) {
+func TestARecoveryBesideASeatOnASnapshotReadsTheRecord(t *testing.T) {
 	h := newHiding(t)
-	h.running = true
 	h.Isolate(h.keeper.Name)
 	h.recover()
 	h.wantWaitFor(h.keeper.Name)
@@ -138,61 +127,53 @@ func TestARecoveryBesideARestoredSeatReadsTheRecord(t *testing.T) {
 	h.wantEnd(true)
 }
 
-func TestARecoveryWithNoHolderLeftNeedsFiveSureSeats(t *testing.T) {
-	h := &hiding{rig: newRig(t), restored: true, certified: map[uint64]proof.Header{}}
+// enactAfterWiping starts the recovery of shard 0 once some seats have lost their disks, which they had while it was planned.
+func (h *hiding) enactAfterWiping(seats ...int) {
+	h.publish(h.plan())
+	for _, seat := range seats {
+		h.seats[seat].Restore(h.Node(roster.CertifierName(seat)), nil)
+	}
+	h.enact()
+}
+
+func TestARecoveryWithNoHolderLeftNeedsFiveIntactSeats(t *testing.T) {
+	h := &hiding{rig: newRig(t), certified: map[uint64]proof.Header{}}
 	h.onlyFive()
-	told := false
-	h.Hook, h.drops = h.tamper, func(p *simloop.Packet) bool {
-		m, renews := p.Message.(*ballot.Renew)
-		told = told || renews && len(m.Awaited) > 0 && p.To.Name == roster.CertifierName(2)
-		return false
+	h.Hook = h.tamper
+	h.enactAfterWiping(2)
+	h.wantWaitFor("--last-state` on certifier-2")
+	awaited := h.Node(roster.CertifierName(2)).Handler.(*certifier.Certifier).Awaited()
+	if !slices.Equal(awaited, []string{"certifier-5", "certifier-6"}) {
+		t.Fatalf("that seat asks for its operator's word on %v", awaited)
 	}
-	h.recover()
-	h.wantWaitFor("start certifier-5, certifier-6")
-	if h.wantWaitFor("--last-state` on certifier-2"); !told {
-		t.Fatal("that seat does not know that it should ask for its operator's word")
-	}
-	h.restored = false
+	h.seats[2].Word = awaited
 	h.wantEnd(false)
 }
 
 // The operator's roster may have gone back with theirs, and lack the only replicas that have a round.
-func TestARecoveryNeedsTheWordBesideThreeUnsureSeatsThoughAllHaveAnswered(t *testing.T) {
+func TestARecoveryNeedsTheWordBesideThreeWipedSeatsThoughAllHaveAnswered(t *testing.T) {
 	h := newHiding(t)
 	h.Node(roster.CertifierName(5)).Restart()
 	h.Node(roster.CertifierName(6)).Restart()
 	h.Run(fence.Silence(h.Network.RoundLength))
-	resumed, told := "", map[string]bool{}
-	h.drops = func(p *simloop.Packet) bool {
-		switch m := p.Clone().(type) {
-		case *ballot.Promised:
-			p.Message, m.Unsure = m, p.From.Name < roster.CertifierName(3) && p.From.Name != resumed
-		case *ballot.Renew:
-			told[p.To.Name] = told[p.To.Name] || slices.ContainsFunc(m.Awaited, func(name string) bool { return name != p.To.Name })
-		}
-		return false
-	}
-	h.recover()
-	h.wantWaitFor("this roster lacks. If no round after 0 was ever certified, run `keelstone resume --last-state` on certifier-0, certifier-1, certifier-2")
-	if resumed = roster.CertifierName(0); !told[resumed] {
-		t.Fatal("that seat does not know that it should ask for its operator's word")
-	}
+	h.enactAfterWiping(0, 1, 2)
+	h.wantWaitFor("no round after 0 was ever certified, run `keelstone resume --last-state` on certifier-0, certifier-1, certifier-2")
+	h.seats[0].Word = []string{"certifier-1", "certifier-2"}
 	h.wantEnd(true)
 }
 
-func TestOnlyFiveSureSeatsLetARecoveryPassOverTheRecord(t *testing.T) {
+func TestOnlyFiveIntactSeatsLetARecoveryPassOverTheRecord(t *testing.T) {
 	h := newHiding(t)
-	h.running, h.leaves = true, errors.New("no slice")
-	h.recover()
-	h.wantWaitFor("no slice")
-	h.restored = false
+	h.leaves = errors.New("no slice")
+	h.enactAfterWiping(2)
+	h.wantWaitFor("five certifiers on intact data")
+	h.Node(roster.CertifierName(5)).Restart()
 	h.wantEnd(false)
 }
 
 // Otherwise those replicas could certify its round again, with two liars and a seat that has since been wiped.
 func TestARecoveryLeavesNoQuorumOfSurvivorsWithoutItsRecord(t *testing.T) {
 	h := newHiding(t)
-	h.restored = false
 	h.drops = func(p *simloop.Packet) bool {
 		_, writes := p.Message.(*sequencer.Write)
 		return writes && p.To != h.keeper
@@ -206,7 +187,6 @@ func TestARecoveryLeavesNoQuorumOfSurvivorsWithoutItsRecord(t *testing.T) {
 
 func TestARecoveryKeepsNoRoundThatAHolderMakesUp(t *testing.T) {
 	h := newHiding(t)
-	h.restored = false
 	forged := chain.Round{Block: h.Genesis.Child(h.Genesis.Header.Time+2, h.Genesis.Cut, h.Genesis.Roots, 0, nil)}
 	h.drops = func(p *simloop.Packet) bool {
 		if m, found := p.Clone().(*sequencer.Found); found && p.From != h.keeper {

@@ -54,17 +54,17 @@ func (n *network) wantNoForkUntil(awaited string) {
 	}
 }
 
-func TestWipedSeatsAndHoldersWaitForAShardThatMayRememberARound(t *testing.T) {
+func TestWipedSeatsAndHoldersForkNoRoundThatOnlyADeadShardRemembers(t *testing.T) {
 	n := newNetwork(t, 1, false)
 	n.forgetRounds()
-	n.wantNoForkUntil("aggregator-1-0")
+	n.wantNoForkUntil("certifier-5, certifier-6")
 }
 
-func TestWipedSeatsAndReplicasWaitForTheArchive(t *testing.T) {
+func TestWipedSeatsAndReplicasForkNoRoundThatOnlyTheArchiveRemembers(t *testing.T) {
 	n := newNetwork(t, 1, true)
 	n.forgetRounds("aggregator-1-0", "aggregator-1-1", "aggregator-1-2")
 	n.archive.SetDown(true)
-	n.wantNoForkUntil(theArchive)
+	n.wantNoForkUntil("certifier-5, certifier-6")
 }
 
 func (n *network) restartAfterASecond(names ...string) {
@@ -121,12 +121,9 @@ func TestThreeWipedSeatsNeedOneWordAfterAShortPauseToo(t *testing.T) {
 // The shard may have grown just before, and certified a round that only its new replicas still have.
 func TestThreeWipedSeatsNeedOneWordBesideTwoRestartedHolders(t *testing.T) {
 	n := newNetwork(t, 1, true)
-	n.restartAfterASecond("aggregator-0-1", "aggregator-0-2", "aggregator-1-0") // the last is no candidate, and must not prolong the wait for the archive
+	n.restartAfterASecond("aggregator-0-1", "aggregator-0-2", "aggregator-1-0")
 	n.wipeAfter(5*time.Second, certifiers(4, 5, 6)...)
 	before := n.announced
-	n.archive.SetDown(true)
-	n.wantNoForkUntil(theArchive)
-	n.archive.SetDown(false)
 	if n.wantNoForkUntil("certifier-5"); n.announced > before || strings.Contains(n.reasons(), theArchive) {
 		t.Fatalf("%d more rounds were certified: %s", n.announced-before, n.reasons())
 	}
