@@ -20,6 +20,7 @@ type Order struct {
 	Nonce     proof.Nonce // of a lookup that wants its confirmation
 	AtOnce    bool        // a lookup does not wait for the proof of a pending spend
 	Prompt    bool        // a spend's client waits only for its acceptance, so it waits for no beat
+	Called    bool        // a phone has waited for its turn, and that has come
 	ClientTag uint64      // comes back with each reply
 	Born      Instant
 	// The intake sets the rest.
