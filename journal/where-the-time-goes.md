@@ -11,3 +11,50 @@ The main job is 150,000 spends a second on two billion leaves, in four sites 30 
 3. At what rate does this layout give way, and what gives way first?
 
 The layout is the smallest that holds the tree: a machine has 24 GB free, so eight shards of three replicas.
+
+## The first table, at 3b5c1670
+
+47 virtual machines (AMD EPYC with IFMA): 7 certifiers and 24 replicas of 4 cores, 8 gateways of 8, and 8 of 8 for `bench`, 2 ms from every site. Replicas had 2 GiB, and there was no archive. Traffic passed tunnels on the machines' own cores, and other tenants took up to 31% of one. Each case ran once, on 4,000 streams, and no answer was wrong. The speed work of this round began beside this run, from an earlier profile of one machine.
+
+The figures are for seconds 10 to 118 of two minutes at 150,000 a second. Phases come from the nodes' histograms, whose buckets are 41% wide, and from the history of a light client. Processor, disk and link use are the kernel's counts.
+
+| One spend, ms | Typical | 90% | 99% | The limit | How the limit is counted |
+|---|--:|--:|--:|--:|---|
+| **Send to verified proof** | **940** | 1,280 | **1,562** | 680; 1,170 at 99% | The wait for the round to close, and the next row |
+| A round's last spend is sent, to the round's first proof | 337 | 425 | 737 | 180 | Twelve trips of 15 ms: to the leader (1), log and mark (4), offer (1), two votes (4), to the leader and the gateway (2) |
+| Of that: log and mark | 95 | 122 | 157 | 60 | Two round trips |
+| Beside it: the last step is attested and marked | 112 | 218 | 253 | 60 | The same |
+| Within it: a seat checks a step | 60 | 121 | 233 | About 10 | A step's 4,000 spends at 2.4 µs |
+| The close, to the last shard's offer | 50 | 90 | 118 | 0 | Shards aim their last steps at the close |
+| The prepare vote | 36 | 41 | 42 | 30 | One round trip |
+| The record and the commit vote | 73 | 83 | 164 | 30 | One round trip, if they went side by side |
+| A round's first proof, to each other | 98 | 167 | 319 | About 30 | 45 MB of answers out of a leader would take longer on these links: 19,000 proofs of 1.5 KB at 500 MB/s is 57 ms |
+| Send to *accepted* | 324 | 519 | 797 | 90 | Six trips. It waits for the seats to sync its evidence |
+
+| After a round's first proof, the typical round has | Half of its shards done | 7 of 8 | All |
+|---|--:|--:|--:|
+| ms | 210 | 273 | 316 |
+
+| The median machine, % of its cores | Computing | Sending: the kernel and the tunnel | Waiting for a disk | Idle | Threads waiting for a core | µs a spend, all of that role | Sent; written |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Certifier | 29 | 27 | 2 | 40 | 1.1 | 70 | 140 MB/s written |
+| Leader | 17 | 22 | 1 | 58 | 0.3 | 50 | 191 MB/s sent, 10.2 KB a spend |
+| Follower | 8 | 8 | 1 | 82 | 0.05 | 45 | 23 MB/s written |
+| Gateway | 8 | 25 | 0 | 59 | 0.3 | 51 | 36 MB/s sent |
+
+"Sending" is all busy time outside the program's own code, so it includes a certifier's writes. The servers took **216 µs a spend,** without the tunnels. The floor with IFMA is 41 for this protocol, and 30 if five seats check and followers do not.
+
+**Why the last were last.** Shard 0 finished last in 38 rounds of 109, and shard 4 in 21. Other tenants took 12% of shard 0's leader, and 16% of shard 4's, which then handed over. No other leader lost over 5%. So the tail is slower machines, and not more work.
+
+**What it says.** No machine is busy on average, yet a seat takes six times its least to check a step, and always has a thread waiting for a core. Every shard sends its step on the same beat, so a seat gets a fifth of a second's work at once. The wait is 1.3 times its limit, and the cost five times. So the cost comes first: fewer seats for each slice, and no separate evidence, which is 17% of a seat's time and most of its writes. Then the three waits that are twice their limit: the last step, the commit vote, and the sending of proofs.
+
+## At the limits
+
+| Case | Result |
+|---|---|
+| From idle to 150,000 a second at once, on replicas that had just started | **131,070 refused,** all in the first 10 s, and 28 unknown. A second such start, warm, refused none |
+| The sequencer's site, which has two seats, is cut off for 30 s | None refused. The longest wait was 2.5 s, and the p99 1,818 ms in the first 7 s and 1,516 after |
+| 300,000 a second | 225,000 certified; 24% refused and 0.03% unknown. One generator was over 1 s late |
+| 500,000 a second | 172,000 certified; 50% refused, with a p99 of 11 s, and **3.5% unknown** |
+
+At 300,000 the seats give way first: they are 81% busy, one had lost 69% of its cores to another tenant, and a step takes 356 ms. Every seat checks every spend, so more shards would not help. Each gateway's tunnel, which has one thread, was also at 94% of a core. At 500,000 refusing costs more than it frees: the leaders and followers work harder than at 300,000, and certify less.
