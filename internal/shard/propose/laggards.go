@@ -41,7 +41,13 @@ func (p *Proposer) NoteLaggards() {
 // owedSince returns when the oldest step was due that a seat has not attested, from a
 // number on. It is zero if there is none.
 func (s *slice) owedSince(seat, from int) time.Duration {
+	if !s.staff.called.Has(seat) {
+		return 0
+	}
 	for _, st := range s.steps[max(from, s.reached[seat]):] {
+		if calledAt := s.staff.calledAt[seat]; st.dueAt != 0 && calledAt != 0 {
+			return max(st.dueAt, calledAt+catchUpTime)
+		}
 		if st.dueAt != 0 {
 			return st.dueAt
 		}

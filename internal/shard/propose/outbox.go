@@ -61,6 +61,25 @@ func (o *outbox) direct(to []string) {
 	o.to = to
 }
 
+// include sends more seats all the parts, those so far too.
+func (o *outbox) include(more []string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.to = append(o.to, more...)
+	for _, part := range o.parts[:o.sent] {
+		for _, to := range more {
+			o.env.Send(to, part)
+		}
+	}
+}
+
+// whole reports whether it has dropped no step.
+func (o *outbox) whole() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.first == 0
+}
+
 // sentFrom returns the parts that have been sent of a step and of all later ones.
 // It returns none if that step is gone, since the later ones are of no use without it.
 func (o *outbox) sentFrom(step uint8) []*wire.SlicePart {

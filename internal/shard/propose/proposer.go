@@ -45,6 +45,8 @@ type Config struct {
 	Flow     *flow.Controller
 	Calendar *Calendar
 	Routes   *Routes
+	// Trip is the time to a seat and back.
+	Trip func(seat int) time.Duration
 	// Wake has Speculate called as soon as the ledger is idle.
 	Wake func()
 }
@@ -66,6 +68,8 @@ type Proposer struct {
 	enteredAt time.Duration // when it entered that ballot
 	awaited   awaited
 	deposits  deposits
+	staffing  staffing
+	streamed  map[uint64]ballot.Seats // who has been sent each of this term's entries
 
 	questions []question // the latest that were put to the followers, oldest first
 
@@ -86,6 +90,8 @@ func Start(env loop.Env, cfg Config) *Proposer {
 	epoch := ballot.CurrentEpoch(env.Network, cfg.Rounds.Handovers())
 	p := &Proposer{env: env, cfg: cfg, ledger: cfg.Ledger, flow: cfg.Flow, epoch: epoch, term: cfg.Log.Claim().Term, build: env.Rand().Uint64() >> 1}
 	p.deposits.number = p.build // which is random, so that answers to another term match nothing
+	self, _ := env.Roster().Node(env.Name)
+	p.staffing.rota.shard, p.streamed = self.Shard, map[uint64]ballot.Seats{}
 	return p
 }
 
@@ -140,7 +146,9 @@ func (p *Proposer) find(step wire.StepID) *slice {
 func (p *Proposer) Pulse() {
 	p.logFalsely()
 	p.chaseDeposits()
+	p.forgetStreamed()
 	for _, s := range p.slices {
+		s.reviewStaff()
 		s.chase()
 		s.chaseFollowers()
 	}
@@ -188,6 +196,7 @@ func (p *Proposer) Speculate() {
 	}
 	if standing {
 		p.redoShortSlice(len(sealed))
+		p.redoStranded(len(sealed))
 		p.work(l.Round() + uint64(len(sealed)) + 1)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/shard/ledger"
 )
 
 // Bounds on what one seat is sent again, so that a liar cannot drain the
@@ -64,11 +63,13 @@ func (p *Proposer) resend(seat int, m *wire.SliceNeed) {
 // Rerouted follows a seat's giving this shard to another checker. That one is sent all that is not sealed.
 func (p *Proposer) Rerouted(seat int) {
 	var parts []*wire.SlicePart
+	checks := p.checkingSeats().Has(seat)
 	for _, s := range p.slices {
-		s.outbox.direct(p.cfg.Routes.all())
-		parts = append(parts, s.outbox.sentFrom(0)...)
+		if s.direct(); s.staff.called.Has(seat) {
+			parts, checks = append(parts, s.outbox.sentFrom(0)...), true
+		}
 	}
-	if p.cfg.Routes.seats[seat].to == "" {
+	if p.cfg.Routes.seats[seat].to == "" || !checks {
 		return
 	}
 	p.resent[seat].startAfresh(p.env.Elapsed())
@@ -110,41 +111,4 @@ func (p *Proposer) uncertified(indexes []uint64) []uint64 {
 	after, marked := p.ledger.Span().Index, p.cfg.Log.Marked().Index
 	indexes = slices.Compact(slices.Sorted(slices.Values(indexes)))
 	return slices.DeleteFunc(indexes, func(index uint64) bool { return index <= after || index > marked })
-}
-
-// SendAhead streams a new entry to the seats' checkers, who check its signatures while the round is open.
-//
-// The spends' x coordinates save a checker a third of that work, for a tenth more bytes.
-// That pays within a site. Between sites, bytes are scarcer than processor time.
-func (p *Proposer) SendAhead(e *ledger.Entry) {
-	far := p.ahead(e.At.Index, e.Spends())
-	far.Term, far.Marked = e.At.Term, p.ledger.End()
-	near := *far
-	near.Xs = e.Xs()
-	for _, to := range p.cfg.Routes.all() {
-		if near.Xs != nil && p.env.Roster().SameSite(p.env.Name, to) {
-			p.env.Send(to, &near)
-		} else {
-			p.env.Send(to, far)
-		}
-	}
-}
-
-func (p *Proposer) ahead(index uint64, spends []byte) *wire.Ahead {
-	return &wire.Ahead{Index: index, Bulk: p.untilCertified(index, tamperSpends(spends))}
-}
-
-// untilCertified wraps an entry's data. A seat that is too slow to get it before it is certified is spared it.
-func (p *Proposer) untilCertified(index uint64, data []byte) wire.Bulk {
-	return wire.Bulk{Data: data, Stale: func() bool { return index <= p.certifiedCut.Load() }}
-}
-
-// sendEntries runs in a job. The checker asks again for any that cannot be read.
-func (p *Proposer) sendEntries(to string, indexes []uint64) {
-	for _, index := range indexes {
-		read, _ := p.cfg.Log.Read(index-1, index)
-		if len(read) == 1 && ledger.SpendsOf(read[0].Data) != nil {
-			p.env.Send(to, p.ahead(index, ledger.SpendsOf(read[0].Data)))
-		}
-	}
 }

@@ -7,12 +7,16 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
 )
 
 const (
 	// voterSilence is how long a seat counts as working with no answer from its voter.
 	voterSilence = 1500 * time.Millisecond
+	// mostSilence is how far a seat's answers may fall behind the others' before it is given no slice: two Echoes.
+	mostSilence = 3 * flow.PulseEvery / 2
 	// mostLag is how far behind the other seats a checker may be before its voter is told.
 	mostLag = 150 * time.Millisecond
 	// catchUpTime is allowed to a checker that has just been given the shard, with a round's work at once.
@@ -177,14 +181,37 @@ func (r *Routes) BySeat() (names [proof.CommitteeSize]string) {
 }
 
 // all names the nodes that check this shard.
-func (r *Routes) all() []string {
+func (r *Routes) all() []string { return r.of(allSeats) }
+
+// of names those that do for some seats.
+func (r *Routes) of(seats ballot.Seats) []string {
 	names := make([]string, 0, len(r.seats))
-	for _, route := range r.seats {
-		if route.to != "" {
+	for seat, route := range r.seats {
+		if route.to != "" && seats.Has(seat) {
 			names = append(names, route.to)
 		}
 	}
 	return names
+}
+
+// prospects describes the seats to the rota. Silence is measured against the others, so that a leader's own pause blames nobody.
+func (r *Routes) prospects(sitting proof.Committee, trip func(seat int) time.Duration) (seats prospects) {
+	var answered [proof.CommitteeSize]time.Duration
+	for seat, route := range r.seats {
+		answered[seat] = route.asked
+	}
+	slices.Sort(answered[:])
+	for seat, route := range r.seats {
+		silence := answered[proof.CommitteeSize-paceSetter] - route.asked - trip(seat)
+		seats[seat].trip = trip(seat)
+		if route.to == "" || route.full || route.brokeAt > route.asked || r.listed[seat] != sitting[seat] || silence > mostSilence {
+			seats[seat].trip = absent
+		}
+		if n, _ := r.roster.Node(route.to); !r.roster.SameSite(r.env.Name, route.to) {
+			seats[seat].site = n.Site
+		}
+	}
+	return seats
 }
 
 // leadsTo reports whether a node is the one that checks this shard for its seat.

@@ -37,6 +37,7 @@ type slice struct {
 	weight  int
 	steps   []*step
 	best    *step // the latest that may be offered
+	staff   staff
 	outbox  outbox
 	reached [proof.CommitteeSize]int // how many of its steps each seat has attested
 	keptBy  int                      // how many new ballots have kept it
@@ -45,6 +46,9 @@ type slice struct {
 // step is a slice as far as one of its steps.
 type step struct {
 	start  time.Duration
+	end    uint64 // the log index that it reaches
+	weight int    // with the steps before it
+	timing timing
 	last   bool         // it was taken as the last
 	flight *flow.Flight // nil once it is attested, or if it has no spends
 	saved  ballot.Seats // those that have its witness on their disks
@@ -66,7 +70,7 @@ func (p *Proposer) newSlice(round uint64) *slice {
 		p: p, id: wire.StepID{Round: round, Build: p.build, First: span.First, Last: span.Last},
 		parent: l.Top(), before: attest.Digest(l.TopRoots()),
 	}
-	s.outbox.env, s.outbox.to = p.env, p.cfg.Routes.all()
+	s.chooseStaff()
 	p.slices = append(p.slices, s)
 	return s
 }
@@ -190,6 +194,7 @@ func (s *slice) count(seat int, m *wire.Attestation) {
 	}
 	s.reached[seat], s.p.missedBy[seat] = max(s.reached[seat], number+1), 0
 	st.noteVote(s.p.env.Elapsed())
+	s.noteAttestation(seat, st)
 	s.review(number)
 }
 
@@ -240,7 +245,7 @@ func (s *slice) land(number int) {
 		}
 	}
 	s.best = st
-	s.outbox.trim(uint8(number))
+	s.noteLanding(number)
 	s.offer()
 }
 
@@ -304,7 +309,7 @@ func (s *slice) chase() {
 		query.Step = uint8(number)
 		for seat, route := range p.cfg.Routes.seats {
 			owes := !st.votes.Has(seat) || st.saved.Len() < keepers && !st.saved.Has(seat)
-			if owes && route.to != "" {
+			if owes && route.to != "" && s.staff.called.Has(seat) {
 				p.env.Send(route.to, query)
 			}
 		}
@@ -334,6 +339,7 @@ func (s *slice) taken() {
 func (s *slice) end() {
 	if s.state != ended {
 		s.noteMisses()
+		s.dismissStaff()
 	}
 	s.state, s.steps, s.best = ended, nil, nil
 	s.outbox.close()

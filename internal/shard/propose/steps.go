@@ -152,12 +152,13 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int, end uint64) st
 
 // takeStep starts to build a step, and leaves its slice in a state.
 func (p *Proposer) takeStep(s *slice, next stretch, then state) {
-	st := &step{last: then == finished, start: p.env.Elapsed()}
+	st := &step{last: then == finished, start: p.env.Elapsed(), end: next.cut.Index, weight: s.weight + next.weight}
 	if next.weight > 0 {
 		st.flight = p.flow.Launch(next.weight, st.start)
 	}
 	s.id.Step = uint8(len(s.steps))
-	s.steps, s.weight, s.state = append(s.steps, st), s.weight+next.weight, then
+	s.steps, s.weight, s.state = append(s.steps, st), st.weight, then
+	p.supply(s.staff.called, p.ledger.Top().Index, st.end)
 	if len(s.steps) == 1 {
 		p.ledger.Build(next.cut, s)
 	} else {

@@ -1,0 +1,87 @@
+package propose
+
+import (
+	"maps"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/shard/ledger"
+)
+
+// SendAhead streams a new entry to the checking seats, who check its signatures while the round is open.
+func (p *Proposer) SendAhead(e *ledger.Entry) {
+	p.streamed[e.At.Index] = p.checkingSeats()
+	p.stream(e, p.checkingSeats())
+}
+
+// stream sends an entry that is not marked yet.
+//
+// The spends' x coordinates save a checker a third of that work, for a tenth more bytes.
+// That pays within a site. Between sites, bytes are scarcer than processor time.
+func (p *Proposer) stream(e *ledger.Entry, seats ballot.Seats) {
+	far := p.ahead(e.At.Index, e.Spends())
+	far.Term, far.Marked = e.At.Term, p.ledger.End()
+	near := *far
+	near.Xs = e.Xs()
+	for _, to := range p.cfg.Routes.of(seats) {
+		if near.Xs != nil && p.env.Roster().SameSite(p.env.Name, to) {
+			p.env.Send(to, &near)
+		} else {
+			p.env.Send(to, far)
+		}
+	}
+}
+
+// supply sends seats this term's entries after one index and up to another, if they were streamed to other seats.
+// A seat asks for those of earlier terms, as only it knows which it has.
+func (p *Proposer) supply(seats ballot.Seats, after, upTo uint64) {
+	l, now := p.ledger, p.env.Elapsed()
+	upTo = min(upTo, l.ProposedEnd())
+	entries := l.Between(min(max(after, l.Span().Index), upTo), upTo)
+	for seat, to := range p.cfg.Routes.BySeat() {
+		if !seats.Has(seat) || to == "" {
+			continue
+		}
+		var marked []uint64
+		for _, e := range entries {
+			sent, ours := p.streamed[e.At.Index]
+			if !ours || sent.Has(seat) {
+				continue
+			}
+			p.streamed[e.At.Index] = sent | 1<<seat
+			p.resent[seat].take(e.At.Index, now) // a part may overtake it, and the seat then asks
+			if e.Marked() {
+				marked = append(marked, e.At.Index)
+			} else {
+				p.stream(e, 1<<seat)
+			}
+		}
+		if marked != nil {
+			p.env.Go(func() { p.sendEntries(to, marked) }, nil)
+		}
+	}
+}
+
+func (p *Proposer) forgetStreamed() {
+	certified := p.ledger.Span().Index
+	maps.DeleteFunc(p.streamed, func(index uint64, _ ballot.Seats) bool { return index <= certified })
+}
+
+func (p *Proposer) ahead(index uint64, spends []byte) *wire.Ahead {
+	return &wire.Ahead{Index: index, Bulk: p.untilCertified(index, tamperSpends(spends))}
+}
+
+// untilCertified wraps an entry's data. A seat that is too slow to get it before it is certified is spared it.
+func (p *Proposer) untilCertified(index uint64, data []byte) wire.Bulk {
+	return wire.Bulk{Data: data, Stale: func() bool { return index <= p.certifiedCut.Load() }}
+}
+
+// sendEntries runs in a job. The checker asks again for any that cannot be read.
+func (p *Proposer) sendEntries(to string, indexes []uint64) {
+	for _, index := range indexes {
+		read, _ := p.cfg.Log.Read(index-1, index)
+		if len(read) == 1 && ledger.SpendsOf(read[0].Data) != nil {
+			p.env.Send(to, p.ahead(index, ledger.SpendsOf(read[0].Data)))
+		}
+	}
+}

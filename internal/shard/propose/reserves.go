@@ -1,0 +1,257 @@
+package propose
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/shard/meters"
+	"keelstone.example/keelstone/proof"
+)
+
+// A slice needs five attestations, so a busy shard sends it to five seats, and holds two in reserve.
+// A reserve that is called gets the whole slice and checks it like any seat, so safety rests on nothing here.
+//
+// Whenever five seats work, three of the chosen five do. So the third attestation of a step always comes,
+// and no two liars can move it outside the honest seats' times. It sets when the other two are due.
+const (
+	// busySteps is how many of the smallest steps a slice must weigh for the next to go to five seats. A lighter one
+	// costs little to check, and most of it lies in its last step, which a call can make miss its round.
+	busySteps = 4
+	// callSlack is allowed beyond distance and work. It covers an ordinary slow sync.
+	callSlack = 40 * time.Millisecond
+)
+
+// staffing is a term's choice of seats for the slices to come.
+type staffing struct {
+	rota rota
+	busy bool         // the latest slice with spends had enough of them attested
+	next ballot.Seats // for the next slice; zero until it is chosen
+}
+
+// staff is the seats that check one slice.
+type staff struct {
+	chosen ballot.Seats // from its start
+	called ballot.Seats // those, and the reserves since
+	late   ballot.Seats // those of the chosen that it no longer counts on
+	trips  [proof.CommitteeSize]time.Duration
+
+	calledAt [proof.CommitteeSize]time.Duration // zero for the chosen
+	lastCall time.Duration
+	// calledFor is the step that the reserves were called for, until it has five attestations.
+	calledFor *step
+	// stranded says that it needs a reserve, and has dropped parts. It must be built again.
+	stranded bool
+}
+
+// timing is when the seats attested one step.
+type timing struct {
+	attestedAt [proof.CommitteeSize]time.Duration
+	// pace is when the third did, less its round trip. It is zero until then.
+	pace   time.Duration
+	judged bool
+}
+
+// checkingSeats returns the seats that the next step will go to.
+func (p *Proposer) checkingSeats() ballot.Seats {
+	if s := p.openSlice(); s != nil {
+		return s.staff.called
+	}
+	if p.staffing.next == 0 {
+		p.staffing.next = allSeats
+		if p.staffing.busy {
+			p.staffing.next = p.staffing.rota.choose(p.prospects(), p.env.Elapsed())
+		}
+	}
+	return p.staffing.next
+}
+
+// prospects counts a seat as absent while any slice is doing without it.
+func (p *Proposer) prospects() prospects {
+	seats := p.cfg.Routes.prospects(p.cfg.Rounds.Judge().Committee(), p.cfg.Trip)
+	for _, s := range p.slices {
+		for seat := range seats {
+			if s.staff.late.Has(seat) && s.staff.calledFor != nil {
+				seats[seat].trip = absent
+			}
+		}
+	}
+	return seats
+}
+
+// chooseStaff is for a new slice, which is not among the proposer's yet.
+func (s *slice) chooseStaff() {
+	p := s.p
+	s.staff.chosen, p.staffing.next = p.checkingSeats(), 0
+	s.staff.called = s.staff.chosen
+	for seat := range s.staff.trips {
+		s.staff.trips[seat] = p.cfg.Trip(seat)
+	}
+	s.outbox.env = p.env
+	s.direct()
+	p.supply(s.staff.called, s.parent.Index, p.ledger.ProposedEnd())
+}
+
+// direct has further parts sent to the seats that are called.
+func (s *slice) direct() { s.outbox.direct(s.p.cfg.Routes.of(s.staff.called)) }
+
+// noteAttestation follows each that is counted.
+func (s *slice) noteAttestation(seat int, st *step) {
+	now := s.p.env.Elapsed()
+	if st.timing.attestedAt[seat] != 0 || s.staff.chosen == allSeats {
+		return
+	}
+	st.timing.attestedAt[seat] = now
+	switch st.votes.Count() {
+	case paceSetter:
+		st.timing.pace = max(now-s.staff.trips[seat], st.start)
+		// A seat may take twice as long over the work as the third did.
+		due := 2*st.timing.pace - st.start + s.farthest() + callSlack
+		s.p.ledger.After(due-now, func() { s.callFor(st) })
+	case proof.Quorum:
+		s.judge(st)
+		if waiting := s.staff.calledFor; waiting != nil && slices.Index(s.steps, waiting) < slices.Index(s.steps, st) {
+			s.endCall(st)
+		}
+	}
+}
+
+func (s *slice) farthest() (trip time.Duration) {
+	for seat, t := range s.staff.trips {
+		if s.staff.chosen.Has(seat) {
+			trip = max(trip, t)
+		}
+	}
+	return trip
+}
+
+// callFor calls a reserve for each seat that still owes a step.
+func (s *slice) callFor(st *step) {
+	number := slices.Index(s.steps, st)
+	if number < 0 || slices.ContainsFunc(s.steps[number:], func(later *step) bool { return later.votes != nil && later.votes.Count() >= proof.Quorum }) {
+		return
+	}
+	for seat := range proof.CommitteeSize {
+		if s.staff.chosen.Has(seat) && s.reached[seat] <= number {
+			s.staff.late.Add(seat)
+		}
+	}
+	if s.call(proof.Quorum+s.staff.late.Len()) && s.staff.calledFor == nil {
+		s.staff.calledFor = st
+	}
+}
+
+// reviewStaff replaces the seats that are plainly gone, and calls the other reserve if the first is overdue too.
+func (s *slice) reviewStaff() {
+	if s.staff.called == allSeats || s.state == finished && s.landed() == len(s.steps) {
+		return
+	}
+	for seat, p := range s.p.prospects() {
+		if s.staff.chosen.Has(seat) && p.trip == absent {
+			s.staff.late.Add(seat)
+		}
+	}
+	s.call(proof.Quorum + s.staff.late.Len())
+	if s.staff.calledFor != nil && s.p.flow.Overdue(s.staff.lastCall, s.p.env.Elapsed()) {
+		s.call(proof.CommitteeSize)
+	}
+}
+
+// call sends the slice to reserves until so many seats have it, and reports whether that took any.
+func (s *slice) call(count int) bool {
+	p, now, before := s.p, s.p.env.Elapsed(), s.staff.called
+	for seats := p.prospects(); s.staff.called.Len() < min(count, proof.CommitteeSize); {
+		seat := p.staffing.rota.reserve(s.staff.called, seats)
+		s.staff.called.Add(seat)
+		s.staff.calledAt[seat], s.staff.lastCall = now, now
+		meters.ReserveCalls.Inc()
+	}
+	reserves := s.staff.called &^ before
+	if reserves == 0 {
+		return false
+	}
+	p.staffing.next = 0
+	if !s.outbox.whole() {
+		s.staff.stranded, p.staffing.busy = true, false
+		p.ledger.After(0, p.cfg.Wake)
+		return true
+	}
+	end := p.ledger.ProposedEnd()
+	if s.state != open {
+		end = s.steps[len(s.steps)-1].end
+	}
+	p.supply(reserves, s.parent.Index, end)
+	s.outbox.include(p.cfg.Routes.of(reserves))
+	return true
+}
+
+// redoStranded drops an unsealed slice that is stranded, and all that stands on it.
+func (p *Proposer) redoStranded(sealed int) {
+	for depth, o := range p.ledger.Overlays() {
+		if s := p.sliceOf(o); depth >= sealed && s != nil && s.staff.stranded {
+			p.ledger.KeepOverlays(depth)
+			return
+		}
+	}
+}
+
+// judge tells the rota how the chosen seats did, once a step has five attestations or will get no more.
+// Only last steps count, since rounds wait for no others, and those that reserves were called for.
+func (s *slice) judge(st *step) {
+	if st == s.staff.calledFor {
+		s.endCall(st)
+	}
+	if st.timing.judged || st.timing.pace == 0 || !st.last {
+		return
+	}
+	st.timing.judged = true
+	now := s.p.env.Elapsed()
+	for seat, at := range st.timing.attestedAt {
+		if at == 0 {
+			at = now
+		}
+		if s.staff.chosen.Has(seat) {
+			s.p.staffing.rota.noteLateness(seat, at-s.staff.trips[seat]-st.timing.pace, now)
+		}
+	}
+}
+
+// endCall charges the seats that were late, given the step that shows whether the reserves were needed.
+func (s *slice) endCall(st *step) {
+	rota, now, needless := &s.p.staffing.rota, s.p.env.Elapsed(), true
+	for seat, at := range st.timing.attestedAt {
+		switch {
+		case !s.staff.late.Has(seat):
+		case at == 0:
+			rota.noteMiss(seat, now)
+			needless = false
+		default:
+			rota.noteCall(seat, now)
+		}
+	}
+	if needless {
+		meters.NeedlessReserveCalls.Add(float64((s.staff.called &^ s.staff.chosen).Len()))
+	}
+	s.staff.calledFor, s.p.staffing.next = nil, 0
+}
+
+// noteLanding follows each step that lands. The parts stay for the reserves while there is memory to count the slice twice.
+func (s *slice) noteLanding(number int) {
+	p := s.p
+	p.staffing.busy = !s.staff.stranded && (p.staffing.busy || s.heavy())
+	if s.staff.called == allSeats || p.ledger.OverlayRoom() < s.weight {
+		s.outbox.trim(uint8(number))
+	}
+}
+
+func (s *slice) heavy() bool { return s.best != nil && s.best.weight >= busySteps*s.p.flow.MinStep() }
+
+// dismissStaff is for a slice that ends. After one that was light, or got little attested, all seats get the next.
+func (s *slice) dismissStaff() {
+	for _, st := range s.steps {
+		s.judge(st)
+	}
+	if s.weight > 0 && s.p.staffing.busy && !s.heavy() {
+		s.p.staffing.busy, s.p.staffing.next = false, 0
+	}
+}
