@@ -1,0 +1,18 @@
+package main
+
+import "keelstone.example/keelstone/test/sim"
+
+func init() { bugs = append(bugs, reserveBugs...) }
+
+const (
+	reservesFile = "internal/shard/propose/reserves.go"
+	rotaFile     = "internal/shard/propose/rota.go"
+)
+
+var reserveBugs = []bug{
+	plant("reserves-never-called", reservesFile, `s.p.ledger.After(due-now, func() { s.callFor(st) })`, `_ = due`).in(sim.LateSeats),
+	plant("reserves-called-at-once", reservesFile, `s.p.ledger.After(due-now,`, `s.p.ledger.After(0*due,`).in(sim.LateSeats),
+	plant("late-seat-stays-chosen", rotaFile, `min(max(late, 0), maxLateness) - r.lateness[seat]`, `0*late - r.lateness[seat]`).in(sim.LateSeats),
+	plant("replaced-seat-stays-chosen", rotaFile, `min(2*r.lateness[seat]+missCost, maxLateness)`, `0`).in(sim.LateSeats),
+	plant("all-seats-check", reservesFile, `if p.staffing.busy {`, `if false {`).in(sim.LateSeats),
+}
