@@ -21,6 +21,11 @@ type call struct {
 	arrivals      chan arrival
 	// ended is closed with the call. It is nil until a goroutine needs it.
 	ended chan struct{}
+
+	turn *turn // nil unless it has been called in
+	// shortestLine is the least wait for a turn that a busy gateway has named, or zero, and shortestAt that gateway.
+	shortestLine time.Duration
+	shortestAt   int
 }
 
 // callTry is one try's carrier. It does as it is told, and turns what comes back into events.
@@ -51,7 +56,7 @@ func (c *call) run(ctx context.Context) {
 		err = context.Canceled
 	}
 	if err == nil {
-		c.exchange(ctx)
+		c.exchangeInTurn(ctx)
 	} else {
 		c.result = c.withhold(err)
 	}
@@ -65,18 +70,39 @@ func (c *call) timeout(ctx context.Context) time.Duration {
 	return c.client.options.Timeout
 }
 
+// exchangeInTurn runs the machine again after each turn that a refused spend waits for.
+func (c *call) exchangeInTurn(ctx context.Context) {
+	if !c.lookup {
+		c.turn = c.client.turn.Swap(nil)
+	}
+	c.exchange(ctx)
+	for c.awaitsTurn(ctx) {
+		c.exchange(ctx)
+	}
+	c.conclude(&c.result)
+}
+
+// carriers says how a single call travels. Many at once are cheaper on one connection.
+func (c *Client) carriers(alone bool) machine.Ask {
+	ask := machine.Ask{MayUseHTTPS: c.options.Calls == Auto}
+	if c.options.Calls == HTTPS || c.options.Calls == Auto && !alone {
+		ask.Carrier = machine.HTTPS
+	}
+	return ask
+}
+
 func (c *call) exchange(ctx context.Context) {
-	o := &c.client.options
-	ask := machine.Ask{UntilAccepted: c.untilAccepted, MayUseHTTPS: o.Calls == Auto}
 	alone := true
 	if !c.preparing {
 		alone = c.client.waitingCalls.Add(1) == 1
 		defer c.client.waitingCalls.Add(-1)
 	}
-	if o.Calls == HTTPS || o.Calls == Auto && !alone {
-		ask.Carrier = machine.HTTPS
+	ask := c.client.carriers(alone || c.turn != nil) // only a datagram can show its ticket
+	ask.UntilAccepted = c.untilAccepted
+	if c.turn != nil {
+		ask.Called, ask.Gateway = true, c.turn.gateway
 	}
-	c.arrivals = make(chan arrival, datagram.MaxParts+4)
+	c.tries, c.ended, c.arrivals = nil, nil, make(chan arrival, datagram.MaxParts+4)
 	c.start(c.client.route, &ask)
 	timer := time.NewTimer(ask.Timeout)
 	defer timer.Stop()
@@ -100,7 +126,6 @@ func (c *call) exchange(ctx context.Context) {
 	if c.ended != nil {
 		close(c.ended)
 	}
-	c.conclude(&c.result)
 }
 
 func (c *call) take(ctx context.Context, a arrival) {
@@ -145,7 +170,7 @@ func (c *call) open(ctx context.Context, a machine.Action) {
 		c.tries = append(c.tries, nil)
 	}
 	if a.Carrier == machine.Datagram {
-		c.tries[a.Try] = &datagramTry{call: c, index: c.client.route.order[a.Gateway], mayUseKeptKey: first && !c.preparing}
+		c.tries[a.Try] = &datagramTry{call: c, gateway: a.Gateway, index: c.client.route.order[a.Gateway], mayUseKeptKey: first && !c.preparing}
 	} else if !c.client.mayConnect(ctx) {
 		c.tries[a.Try] = &forbiddenTry{c, c.client.route.order[a.Gateway]}
 	} else {
@@ -168,10 +193,10 @@ func (c *call) mailbox() func(work func()) {
 	if c.ended == nil {
 		c.ended = make(chan struct{})
 	}
-	ended := c.ended
+	arrivals, ended := c.arrivals, c.ended
 	return func(work func()) {
 		select {
-		case c.arrivals <- arrival{work: work}:
+		case arrivals <- arrival{work: work}:
 		case <-ended:
 		}
 	}

@@ -86,9 +86,12 @@ type Options struct {
 	MaxAge time.Duration
 	// RetryOverloaded also retries the refusals Overloaded and RateLimited. A Stream keeps to its token's rate without it.
 	RetryOverloaded bool
+	// OnWait, if set, is told how much longer a wait for a turn should take, each time that a gateway says.
+	// AwaitTurn waits for one, and so does a single spend that finds no room, if its timeout allows.
+	OnWait func(expected time.Duration)
 	// Sent is the wallet's record of what it has sent, such as Folder("wallet/sent"). It vouches for the keys
-	// given to [NoteNewKey]. A spend is Refused only if it shows no earlier send of the state, and the shard says
-	// that it is not logged. Without that or NewSpends, only a forgery is Refused, and only a last round makes
+	// given to [NoteNewKey]. A spend is Refused only if it shows no earlier send of the state, and the spend never left,
+	// a busy gateway turned it away, or its shard says that it is not logged. Without that or NewSpends, only a forgery is Refused, and only a last round makes
 	// a spend Expired. Any other refusal or expiry comes as Unknown.
 	// A spend that the record fails to take, or does not within Timeout, is not sent, and is Unknown.
 	Sent Sent
@@ -124,8 +127,9 @@ type Client struct {
 	seal         datagram.Sealer
 	callToken    func() string
 	waitingCalls atomic.Int32
-	crowd        *Devices // nil unless it is one of them
-	borrowing    bool     // it is one of Devices, and has no connections of its own yet
+	turn         atomic.Pointer[turn] // from AwaitTurn, for the next spend
+	crowd        *Devices             // nil unless it is one of them
+	borrowing    bool                 // it is one of Devices, and has no connections of its own yet
 }
 
 // shared is what a client has in common with its forks.
@@ -191,7 +195,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	}
 	s.sent.ForgetsCertified = !o.NewSpends || o.Sent != nil || o.NoRepeats
 	for _, address := range o.Gateways {
-		s.datagramGateways = append(s.datagramGateways, newDatagramGateway(address))
+		s.datagramGateways = append(s.datagramGateways, newDatagramGateway(address, waitingRoomOf(network, address)))
 	}
 	if err := s.setToken(o.Token); err != nil {
 		return nil, err

@@ -261,7 +261,7 @@ func TestNoGatewayIsUp(t *testing.T) {
 		w.Stop(0)
 		w.Stop(1)
 		time.Sleep(time.Second)
-		if r := w.want(w.spend(w.Spend("voucher", "bob")), client.Unknown, 0); !strings.Contains(r.Reason, "no gateway can be reached") {
+		if r := w.want(w.spend(w.Spend("voucher", "bob")), client.Refused, client.Unreachable); !strings.Contains(r.Reason, "no gateway can be reached") {
 			t.Fatalf("the reason is %q", r.Reason)
 		}
 		if _, err := w.client.Status(t.Context()); err == nil {

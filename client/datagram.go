@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -24,11 +25,12 @@ var (
 // datagramGateway is where a gateway takes datagrams.
 type datagramGateway struct {
 	address string // host:port
+	room    string // host:port of its waiting room, if it has another for that
 	name    string // that its certificate must have; see datagram.Trust
 }
 
 // newDatagramGateway takes a URL that has been checked.
-func newDatagramGateway(address string) datagramGateway {
+func newDatagramGateway(address, room string) datagramGateway {
 	u, _ := url.Parse(address)
 	name, port := u.Hostname(), "443"
 	if u.Scheme == "http" {
@@ -37,7 +39,7 @@ func newDatagramGateway(address string) datagramGateway {
 	if u.Port() != "" {
 		port = u.Port()
 	}
-	return datagramGateway{net.JoinHostPort(u.Hostname(), port), name}
+	return datagramGateway{net.JoinHostPort(u.Hostname(), port), room, name}
 }
 
 // gatewayKey is a verified announcement, when it came, and how long it took.
@@ -54,6 +56,7 @@ func (k *gatewayKey) stamp() int64 { return k.time + time.Since(k.heard).Millise
 // datagramTry carries a call's try in sealed datagrams, over a socket of its own.
 type datagramTry struct {
 	call          *call
+	gateway       int // by the machine's numbers
 	index         int // of the client's gateways
 	mayUseKeptKey bool
 
@@ -73,9 +76,10 @@ type datagramTry struct {
 func (t *datagramTry) open(ctx context.Context) {
 	c := t.call
 	_, _ = rand.Read(t.id[:]) // never fails
+	arrivals := c.arrivals
 	socket, err := c.client.paths.DialDatagram(ctx, c.client.datagramGateways[t.index].address, func(b []byte) {
 		select {
-		case c.arrivals <- arrival{try: t, datagram: b}:
+		case arrivals <- arrival{try: t, datagram: b}:
 		default: // as good as lost
 		}
 	})
@@ -97,6 +101,7 @@ func (t *datagramTry) open(ctx context.Context) {
 	case c.client.trust.Roots == nil && c.client.datagramGateways[t.index].name != "": // a public authority's chain is long
 		hello = append(hello, make([]byte, datagram.LongAskSize-len(hello))...)
 	}
+	datagram.SetCookie(hello, c.ticketFor(t.gateway))
 	t.datagram = hello
 	t.repeat()
 }
@@ -127,7 +132,7 @@ func (t *datagramTry) send(context.Context) {
 		c.step(t, c.unsent(err))
 		return
 	}
-	datagram.SetCookie(sealed, t.cookie)
+	datagram.SetCookie(sealed, cmp.Or(t.cookie, c.ticketFor(t.gateway)))
 	t.datagram, t.opener, t.sealed, t.pieces = sealed, opener, true, nil
 	t.repeat()
 }
@@ -161,6 +166,7 @@ func (t *datagramTry) take(ctx context.Context, b []byte) {
 		t.takeKey(m)
 	case m.Kind == datagram.Busy && !t.sealed: // anyone on the path can send one, so it never speaks for a Request
 		e := c.refused(busy(busyText))
+		c.noteLine(t.gateway, m.Line())
 		e.HTTPSRoom = m.Cookie[0] == datagram.TryHTTPS
 		c.step(t, e)
 	case m.Kind == datagram.Stale && t.sealed:
@@ -233,6 +239,9 @@ func (t *datagramTry) takeAnswer(ctx context.Context, m datagram.Message) {
 		ctx, cancel := context.WithDeadline(ctx, c.endBy) // it may have to fetch a committee or a link, and no tick comes meanwhile
 		defer cancel()
 		evidence, err = c.client.readEvidence(ctx, g, c.at.told(a.HeldHash), a.Checkpoint, a.Confirmation, t.nonce)
+	}
+	if err == nil && a.Failure.GetGatewayBusy() { // it has had no Busy to tell it of the line, and a knock costs little
+		c.noteLine(t.gateway, time.Millisecond)
 	}
 	c.takeFinal(t, g, a, evidence, err)
 }

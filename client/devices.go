@@ -32,6 +32,8 @@ type DeviceOptions struct {
 	// MayConnect, if set, is asked before each try by HTTPS, with the call's context.
 	// If it says no, the try repeats a Hello, and a second later fails as one that could not connect.
 	MayConnect func(ctx context.Context) bool
+	// KeepsKeys gives each device the gateways' keys that the others have fetched, as if it had paid earlier that day.
+	KeepsKeys bool
 	// Seal, if set, stands in for the HPKE library: it seals one message, and exports 16 bytes.
 	Seal func(to [32]byte, info, associated, plaintext []byte, export string) (enc, ciphertext, exported []byte, err error)
 }
@@ -60,6 +62,9 @@ func (d *Devices) newDevice(token string) *Client {
 	c.crowd, c.borrowing = d, true
 	if token != "" {
 		c.callToken = func() string { return token }
+	}
+	if d.options.KeepsKeys {
+		c.keys = d.common.keys
 	}
 	if d.options.Seal != nil {
 		c.seal = d.options.Seal
@@ -143,6 +148,20 @@ func (c *Client) closeDevice() {
 func (d *Devices) SpendSigned(ctx context.Context, token string, spend proof.SignedSpend) (Result, error) {
 	c := d.newDevice(token)
 	defer c.closeDevice()
+	return c.SpendSigned(ctx, spend)
+}
+
+// SpendInTurn is SpendSigned after Client.AwaitTurn, for at most patience. It calls onTurn
+// between the two. If no turn comes, the spend is Refused, as no client has been given it.
+func (d *Devices) SpendInTurn(ctx context.Context, token string, spend proof.SignedSpend, patience time.Duration, onTurn func()) (Result, error) {
+	c := d.newDevice(token)
+	defer c.closeDevice()
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := c.AwaitTurn(waiting); err != nil {
+		return Result{Outcome: Refused, Refusal: Overloaded, StateID: spend.StateID(), Reason: err.Error()}, nil //nolint:nilerr // a refusal is an outcome
+	}
+	onTurn()
 	return c.SpendSigned(ctx, spend)
 }
 

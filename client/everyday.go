@@ -87,7 +87,7 @@ func (c *Client) streamAll(ctx context.Context, count int, slack time.Duration, 
 
 // wasCrowdedOut reports whether a request may only have run out of time behind the rest of its list.
 func (r *Result) wasCrowdedOut() bool {
-	return r.Err == nil && !r.Unproven && (r.Refusal == Overloaded || r.Outcome == Unknown && r.Refusal == 0)
+	return r.Err == nil && !r.Unproven && (r.Refusal == Overloaded || r.Refusal == Unreachable || r.Outcome == Unknown && r.Refusal == 0)
 }
 
 // WaitSpent returns a state's proof once it is Spent. Check the Payload, which may be anyone's.

@@ -60,7 +60,7 @@ func (t *httpsTry) connected(err error) {
 }
 
 func (t *httpsTry) send(ctx context.Context) {
-	c, g := t.call, t.gateway
+	c, g, at := t.call, t.gateway, t.call.at
 	nonce := c.client.newNonce(&c.request)
 	ask, check := t.question(nonce), t.check()
 	t.await(ctx, func(ctx context.Context, report func(func())) {
@@ -72,7 +72,7 @@ func (t *httpsTry) send(ctx context.Context) {
 				report(func() { t.failed(err) })
 				return
 			}
-			evidence, err := c.client.readEvidence(ctx, g, c.at.told(a.HeldHash), a.Checkpoint, a.Confirmation, nonce)
+			evidence, err := c.client.readEvidence(ctx, g, at.told(a.HeldHash), a.Checkpoint, a.Confirmation, nonce)
 			report(func() {
 				c.takeFinal(t, g, &pb.StreamAnswer{
 					Outcome: a.Outcome, Proof: a.Proof, Acceptance: a.Acceptance, Failure: a.Failure, Pending: a.Pending, NoncePath: a.NoncePath,

@@ -40,6 +40,7 @@ type request struct {
 	// notLogged is whether it still held at the end.
 	notLoggedUntil time.Time
 	notLogged      bool
+	gatewayBusy    bool // the latest refusal was a busy gateway's own
 	// lapsedIn is the round of the expiry that it is Confirming.
 	lapsedIn *round
 	// suspected is set from CheckRounds until the next try is sent.
@@ -66,7 +67,7 @@ func (s *shared) clock() machine.Time { return time.Since(s.born) }
 func (r *request) start(by *route, ask *machine.Ask) {
 	by.askAfterHome()
 	ask.Lookup, ask.ID, ask.Payload, ask.LastRound = r.lookup, r.id, r.spend.Payload, r.spend.LastRound
-	r.began, r.why = time.Now(), "no gateway can be reached"
+	r.began, r.why, r.refusal = time.Now(), "no gateway can be reached", 0
 	if !r.endBy.IsZero() {
 		ask.Timeout = r.endBy.Sub(r.began)
 	}
@@ -172,11 +173,11 @@ const notLoggedFor = time.Second
 
 func (r *request) refused(f *pb.Failure) machine.Event {
 	r.refusal, r.refusalText = f.Refusal, printable(f.Message)
-	r.notLoggedUntil = time.Time{}
+	r.notLoggedUntil, r.gatewayBusy = time.Time{}, f.GatewayBusy && Refusal(f.Refusal) == Overloaded
 	if f.NotLogged {
 		r.notLoggedUntil = time.Now().Add(notLoggedFor)
 	}
-	return machine.Event{Kind: machine.Refused, Refusal: f.Refusal, RetryAfter: retryAfter(f), NotLogged: f.NotLogged, Busy: f.GatewayBusy && Refusal(f.Refusal) == Overloaded}
+	return machine.Event{Kind: machine.Refused, Refusal: f.Refusal, RetryAfter: retryAfter(f), NotLogged: f.NotLogged, Busy: r.gatewayBusy}
 }
 
 // failed notes a try that may have been sent, and got no usable answer.
@@ -228,6 +229,8 @@ func (r *request) conclude(result *Result) {
 	switch {
 	case end.Outcome == machine.AsRefused && r.lookup:
 		result.Outcome = Refused
+	case end.Refusal == 0 && (end.Outcome == machine.AsRefused || end.Outcome == machine.AsSentBefore):
+		result.Reason = r.why
 	case end.Outcome == machine.AsRefused:
 		r.notLogged = time.Now().Before(r.notLoggedUntil)
 	case end.Outcome == machine.AsSentBefore:

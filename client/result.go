@@ -45,10 +45,12 @@ const (
 	Unauthorized = Refusal(pb.Refusal_REFUSAL_UNAUTHORIZED) // a valid access token is needed
 	RateLimited  = Refusal(pb.Refusal_REFUSAL_RATE_LIMITED) // over the caller's rate or quota
 	TooLate      = Refusal(pb.Refusal_REFUSAL_TOO_LATE)     // its last round is under ten rounds away
+	// Unreachable is the client's own: it reached no gateway, so the spend never left.
+	Unreachable = TooLate + 1
 )
 
 func (r Refusal) String() string {
-	return nameOf(r, "", "invalid", "overloaded", "full", "no quorum", "unauthorized", "rate limited", "too late")
+	return nameOf(r, "", "invalid", "overloaded", "full", "no quorum", "unauthorized", "rate limited", "too late", "unreachable")
 }
 
 func nameOf[T ~uint8](value T, names ...string) string {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -221,14 +222,14 @@ func (s *shared) settle(r *request, result *Result) {
 	case refused && Refusal(r.Ending.Refusal) == Invalid:
 		_ = s.leave(r, false)
 		result.Outcome = Refused // judge has checked that it is forged
-	case refused && !s.options.NewSpends && !r.notLogged:
+	case refused && !s.options.NewSpends && !r.notLogged && !r.keptOut():
 		_ = s.leave(r, false)
 		result.Reason += " (this request logged nothing, but an earlier one for the same spend may have)"
 	case refused:
 		if err := s.leave(r, true); err != nil {
 			result.Reason += fmt.Sprintf(" (this request logged nothing, but an earlier one may have: %s)", printable(err.Error()))
 		} else {
-			result.Outcome = Refused
+			result.Outcome, result.Refusal = Refused, cmp.Or(result.Refusal, Unreachable)
 		}
 	case result.Outcome == Expired:
 		s.settleExpiry(r, result)
@@ -238,6 +239,10 @@ func (s *shared) settle(r *request, result *Result) {
 		_ = s.leave(r, false)
 	}
 }
+
+// keptOut reports whether a refused spend never left, or a busy gateway turned it away. No shard
+// can be asked about it then, so the record alone says whether it was sent before.
+func (r *request) keptOut() bool { return !r.sent || r.gatewayBusy }
 
 // settleExpiry leaves a result Expired only if no try can still get the spend logged. Either its last
 // round rules that out, or every try that the wallet has made of it is accounted for.

@@ -241,7 +241,7 @@ func TestASpendThatNeverLeftOrWasForgedLeavesNoEntry(t *testing.T) {
 		w.Stop(0)
 		w.Stop(1)
 		time.Sleep(time.Second)
-		w.want(c.spend(spend), client.Unknown, 0)
+		w.want(c.spend(spend), client.Refused, client.Unreachable)
 		w.restartGateways()
 		w.refuse(wire.Full)
 		w.want(start(o).spend(spend), client.Refused, client.Full)

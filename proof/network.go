@@ -17,6 +17,8 @@ type Network struct {
 	CA          string        `json:"ca,omitzero"`        // PEM roots for the gateways' TLS, if not the system's
 	RoundLength time.Duration `json:"-"`
 	Generated   Generated     `json:"generated,omitzero"`
+	// WaitingRooms has, by a gateway's URL, another host:port of it, at which phones ask for turns.
+	WaitingRooms map[string]string `json:"waiting_rooms,omitzero"`
 }
 
 // Generated records the made-up leaves in a test network's genesis.

@@ -60,7 +60,8 @@ func (s *scan) sendAgain(ctx context.Context, receipt proof.SignedSpend, late bo
 	defer cancel()
 	for err == nil && !proved {
 		limited := s.last.Refusal == client.RateLimited && s.last.RetryAfter < time.Until(until)
-		if unanswered := s.last.Outcome == client.Unknown && s.last.Refusal == 0; !limited && (!late || !unanswered) {
+		unanswered := s.last.Outcome == client.Unknown && s.last.Refusal == 0 || s.last.Refusal == client.Unreachable
+		if !limited && (!late || !unanswered) {
 			break
 		}
 		select {

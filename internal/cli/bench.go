@@ -25,7 +25,7 @@ type benchFlags struct {
 	start, history, report, ca string
 	makerKey                   string
 	profile                    string
-	grpc                       bool
+	grpc, record               bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -61,7 +61,8 @@ old. What they send is reported apart too. Their habits are:
 
 A phone has no connection, TLS session or gateway key, so a datagram takes two
 round trips and HTTPS three. One bench can send about 15,000 HTTPS phones a second
-with a limit of 20,000 open files.`,
+with a limit of 20,000 open files. A patient phone's wait includes its time in line,
+and any unruly habit starts with its turn. Unruly clients stop at --duration.`,
 		Example: `  keelstone bench --network net/network.json --rate 20000 --duration 2m`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
@@ -80,6 +81,9 @@ with a limit of 20,000 open files.`,
 	flags.Float64Var(&c.CallShare, "call-share", 0, "the `share` of requests sent as single calls, from 0 to 1; the rest go on streams")
 	flags.Float64Var(&c.PhoneShare, "phone-share", 0, "the `share` of requests that each come from a new phone, with nothing kept from any before")
 	flags.StringVar(&c.PhoneCarrier, "phone-carrier", "", "what phones use: datagram, https, or auto, which is the SDK's choice for 19 in 20 and https for the rest (default auto)")
+	flags.DurationVar(&c.PhonePatience, "phone-patience", 0, "have each phone wait up to this long for a turn before its spend, as in a sale, such as 5m")
+	flags.Float64Var(&c.PhoneKeptKeys, "phone-kept-keys", 0, "the `share` of phones that have kept the gateways' keys, and so send no Hello")
+	flags.BoolVar(&f.record, "record", false, "play wallets that keep a record of their sends, in place of a promise that all spends are new")
 	flags.IntVar(&c.PhoneFlood, "phone-flood", 0, "follow each phone's sealed request with this `many` junk and replayed datagrams")
 	flags.StringVar(&f.makerKey, "phone-maker-key", "", "give each phone a device token, signed with the wallet maker's key in this `file`")
 	flags.BoolVar(&f.grpc, "grpc", false, "carry streams over gRPC instead of WebSocket")
@@ -180,6 +184,9 @@ func (f *benchFlags) settle(cmd *cobra.Command) error {
 	}
 	f.network.options.NewSpends, f.network.options.NoRepeats = true, true // bench knows its repeats, and records their refusals as unknown
 	f.network.options.Calls = client.HTTPS                                // on standing connections; phones choose for themselves
+	if f.record {
+		f.network.options.NewSpends, f.network.options.Sent = false, bench.NewRecord()
+	}
 	if f.grpc {
 		f.network.options.Carrier = client.GRPC
 	}

@@ -2,7 +2,7 @@
 // back, in sealed UDP datagrams. docs/datagram.md specifies the protocol.
 //
 // This package has what both ends share, which is the messages (format.go,
-// parts.go, final.go), the gateway's signed key (announcement.go) and the sealing
+// parts.go, final.go, turn.go), the gateway's signed key (announcement.go) and the sealing
 // (seal.go). The phone's side is in package client, and its socket in dial.go.
 package datagram
 
@@ -36,7 +36,7 @@ const (
 // Kind is the second byte of every datagram.
 type Kind uint8
 
-// A phone sends the first two kinds, and a gateway the rest.
+// A phone sends a Hello, a Request or a Knock, and a gateway the rest.
 const (
 	Hello    Kind = iota + 1 // asks for the gateway's key
 	Request                  // a sealed spend or lookup
@@ -46,6 +46,8 @@ const (
 	Stale                    // that request is too old, or its key is: start with a Hello
 	Busy                     // there is no room for the sender of that Hello
 	Reminder                 // do not wait as that Key said: no Request has come, or it has been answered
+	Knock                    // asks for a turn
+	Turn                     // answers a Knock
 )
 
 const (
@@ -113,6 +115,10 @@ func Parse(b []byte) (m Message, ok bool) {
 		return Message{Kind: Answer, ID: m.ID, Body: b[cookieOffset:]}, len(b) <= MaxWholeSize
 	case Retry, Stale, Busy, Reminder:
 		return m, len(m.Body) == 0
+	case Knock:
+		return m, len(m.Body) == knockBodySize
+	case Turn:
+		return m, len(m.Body) == turnBodySize && Call(m.Body[0]) >= ComeBack && Call(m.Body[0]) <= GiveUp
 	}
 	return m, false
 }

@@ -27,7 +27,7 @@ func (g *Gateway) ServeDatagrams(conn udp.Conn) error {
 	if !conn.Address().Addr().IsLoopback() {
 		g.access.GoPublic()
 	}
-	server := datagramserver.New(fault.Datagrams(conn), datagramBackend{g}, g.config.Network, g.config.Log)
+	server := datagramserver.New(fault.Datagrams(conn), datagramBackend{g}, g.room, g.config.Network, g.config.Log)
 	g.datagrams.Store(server)
 	return server.Serve(g.closing)
 }
@@ -62,6 +62,7 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 	if why == nil {
 		why = intake.ParseOrder(r.Asked, &o)
 	}
+	o.Called = why == nil && !o.Lookup && from.MaySpend() && b.room.Enter(r.ID)
 	if why != nil {
 		intake.CountRefusal(why, len(r.Asked.StateId) > 0)
 	} else {

@@ -45,6 +45,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/meters"
 	"keelstone.example/keelstone/internal/gateway/reads"
 	"keelstone.example/keelstone/internal/gateway/streams"
+	"keelstone.example/keelstone/internal/gateway/turns"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/release"
 	"keelstone.example/keelstone/proof"
@@ -69,6 +70,8 @@ type Config struct {
 	TokensFile string
 	// Files, if not nil, is where the gateway keeps the handovers that it learns.
 	Files disk.FS
+	// Secret, if set, is the same at each start, so that phones keep their turns across a restart.
+	Secret []byte
 	// Memory is how many bytes the process may use, or 0 if that is not known.
 	Memory int64
 	// TrustedProxies are believed when they name a client in X-Forwarded-For. With any, the gateway is never open.
@@ -103,6 +106,7 @@ type Gateway struct {
 	intake     *intake.Intake
 	streams    *streams.Service
 	reads      *reads.Service
+	room       *turns.Room
 	datagrams  atomic.Pointer[datagramserver.Server] // nil until ServeDatagrams
 
 	closing           context.Context // ends when Shutdown begins
@@ -161,6 +165,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 func (g *Gateway) assemble(timing dispatch.Timing) {
 	config := g.config
 	g.intake = intake.New(intake.Config{View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
+	g.room = g.newRoom()
 	g.reads = reads.New(reads.Config{
 		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,
 		Send: g.sender.Send, Ready: g.Ready, Problem: g.problem, HonoursNoToken: g.access.Closed, Closing: g.closing,

@@ -9,6 +9,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/gateway/calls"
 	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/guard"
@@ -61,6 +62,7 @@ func (g *Gateway) routes() http.Handler {
 	mux.Handle(keelstonev1connect.GatewayWatchRoundsProcedure, guard.Limit(g.access, library, guard.Streaming))
 	mux.Handle(keelstonev1connect.GatewayAuditProcedure, guard.Limit(g.access, library, guard.Auditing))
 	mux.Handle(keelstonev1connect.GatewayExchangeProcedure, guard.Limit(g.access, exchange, guard.Streaming))
+	mux.Handle("GET "+datagram.TurnPath, guard.Limit(g.access, http.HandlerFunc(g.serveKnock), guard.Metered))
 	mux.HandleFunc("GET "+guard.PingPath, guard.Uncached(ping))
 	mux.HandleFunc("GET "+guard.HealthPath, guard.Uncached(g.reads.ServeHealth))
 	g.serveGRPCTools(mux)

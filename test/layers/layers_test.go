@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/gateway/guard", "internal/gateway/intake", "internal/gateway/ancestry"},
 	{"internal/gateway/conns"},
 	{"internal/gateway/access"},
-	{"internal/gateway/admission"},
+	{"internal/gateway/admission", "internal/gateway/turns"},
 	{"internal/gateway/dispatch"},
 	{"internal/gateway/fresh"},
 	{"internal/gateway/netview"},

@@ -10,6 +10,7 @@
 //	request.go  what each event does
 //	expiry.go   the lookup that confirms an expiry
 //	next.go     the choice of the next try, or of the end
+//	line.go     the wait for a turn, before a request or after its refusal
 //	waits.go    every wait
 //	client.go   what outlives a request, with budget.go, throttle.go, pace.go and sent.go
 //
@@ -53,6 +54,9 @@ type Ask struct {
 	Timeout     time.Duration
 	// Patient begins the timeout again at each answer to another request, while this one waits for its turn on a stream.
 	Patient bool
+	// Called is set if Gateway has called it in from its line. It starts there, and nothing holds it back.
+	Called  bool
+	Gateway int
 }
 
 // EventKind is what has happened.
@@ -147,7 +151,7 @@ const (
 	Unfinished   Outcome = iota
 	WithAnswer           // the last event has the result
 	AsAccepted           // only with Ask.UntilAccepted
-	AsRefused            // by the gateways' word, nothing that this client sent was logged
+	AsRefused            // nothing that this client sent was logged, by the gateways' word. With no Refusal, it sent nothing
 	AsUnknown            // a spend may have been logged
 	AsSentBefore         // unknown too: this request was refused, but another may have been logged
 )

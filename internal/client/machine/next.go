@@ -28,7 +28,7 @@ func (r *Request) openNext(now Time) {
 			continue
 		}
 		// A gateway answers for a spend that it may hold even when it is busy.
-		if !r.isUrgent() && !r.unsettled {
+		if !r.isUrgent() && !r.unsettled && !(r.ask.Called && gateway == r.ask.Gateway) {
 			if held, retryAfter := r.throttle(gateway).holds(now); held {
 				heldAt, r.retryAfter = gateway, retryAfter
 				continue
@@ -274,7 +274,8 @@ func (r *Request) stop() {
 	if r.confirming { // as for any unproven expiry
 		r.moveTo(r.seenAt + 1)
 	}
-	if r.refusal != 0 && (r.ask.Lookup || !r.maybeLogged) {
+	// Any try that left has set a refusal or maybeLogged, so a spend with neither was never sent.
+	if r.ask.Lookup && r.refusal != 0 || !r.ask.Lookup && !r.maybeLogged {
 		r.finish(AsRefused, legacy{refused: true})
 	} else {
 		r.finish(AsUnknown, legacy{maybeLogged: r.maybeLogged})

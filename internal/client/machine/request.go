@@ -124,6 +124,9 @@ func (r *Request) Start(c *Client, now Time, ask *Ask) {
 	if r.actions == nil {
 		r.tries, r.actions = r.firstTries[:0], r.firstActions[:0]
 	}
+	if ask.Called {
+		c.Move(c.Current(), ask.Gateway)
+	}
 	at := c.Current()
 	*r = Request{
 		client: c, ask: *ask, began: now, giveUp: now + ask.Timeout, tries: r.tries[:0], actions: r.actions[:0],

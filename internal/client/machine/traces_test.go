@@ -49,6 +49,8 @@ type step struct {
 	MayUseHTTPS   bool   `json:"may_use_https,omitempty"`
 	TimeoutMs     int64  `json:"timeout_ms,omitempty"`
 	Patient       bool   `json:"patient,omitempty"`
+	Called        bool   `json:"called,omitempty"`
+	Gateway       int    `json:"gateway,omitempty"`
 
 	Try          int    `json:"try,omitempty"`
 	Deadline     uint64 `json:"deadline,omitempty"`
@@ -88,7 +90,7 @@ func (tr trace) play() []step {
 			requests[s.Request] = new(Request)
 			requests[s.Request].Start(c, ms(s.AtMs), &Ask{
 				s.Lookup, proof.Hash{s.State}, proof.Hash{s.Payload}, s.LastRound, s.UntilAccepted,
-				Carrier(slices.Index(carrierNames, s.Carrier)), s.MayUseHTTPS, ms(s.TimeoutMs), s.Patient,
+				Carrier(slices.Index(carrierNames, s.Carrier)), s.MayUseHTTPS, ms(s.TimeoutMs), s.Patient, s.Called, s.Gateway,
 			})
 			s.MinRound = requests[s.Request].MinRound
 		}

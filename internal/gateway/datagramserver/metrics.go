@@ -18,11 +18,12 @@ const (
 	stale                  // too old, or for a key that has gone
 	shunned                // from a sender that has wasted too much
 	malformed              // not of this protocol, or it does not open
+	knocked                // asked for a turn
 	unopened               // has yet to meet one of those
 	fates
 )
 
-var fateNames = [...]string{"taken", "greeted", "busy", "repeated", "replayed", "challenged", "stale", "shunned", "malformed"}
+var fateNames = [...]string{"taken", "greeted", "busy", "repeated", "replayed", "challenged", "stale", "shunned", "malformed", "knocked"}
 
 var (
 	receivedTotal = countersByFate()

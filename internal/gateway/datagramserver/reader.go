@@ -61,12 +61,13 @@ func (t *turn) isBacklogged(gap time.Duration) bool {
 	return backlogged
 }
 
-// arrival is a Hello or a Request.
+// arrival is a datagram from a phone.
 type arrival struct {
 	datagram.Message
 	path   udp.Path
 	size   int
 	proven bool
+	called bool          // see isCalled
 	trip   time.Duration // since its cookie was sent, or zero
 }
 
@@ -101,7 +102,7 @@ func (r *reader) run() error {
 		}
 		r.take(r.in[:n], backlogged)
 		r.out.flush()
-		r.mostlyJunk = 4*(r.counts[taken]+r.counts[greeted]+r.counts[busy]+r.counts[repeated]) < n
+		r.mostlyJunk = 4*(r.counts[taken]+r.counts[greeted]+r.counts[busy]+r.counts[knocked]+r.counts[repeated]) < n
 		count(&r.counts)
 	}
 }
@@ -125,11 +126,15 @@ func (r *reader) take(batch []udp.Datagram, backlogged bool) {
 // sort deals with a datagram as far as it can without a key exchange.
 func (r *reader) sort(d udp.Datagram) fate {
 	m, ok := datagram.Parse(d.Data)
-	if !ok || m.Kind != datagram.Hello && m.Kind != datagram.Request {
+	if !ok || m.Kind != datagram.Hello && m.Kind != datagram.Request && m.Kind != datagram.Knock {
 		return malformed
 	}
 	a := arrival{Message: m, path: d.Path, size: len(d.Data)}
+	if m.Kind == datagram.Knock {
+		return r.answerKnock(a)
+	}
 	a.trip, a.proven = r.out.cookies.age(d.Remote, m, r.now)
+	a.called = r.isCalled(a)
 	if m.Kind == datagram.Hello {
 		return r.greet(a)
 	}
@@ -147,35 +152,6 @@ func (r *reader) sort(d udp.Datagram) fate {
 	}
 	r.sealed = append(r.sealed, a)
 	return unopened
-}
-
-// greet is where an overload is shed. A Hello costs little, and so does its refusal,
-// which needs no seal and no memory: the phone has yet to send its request.
-// A shunned sender is told here too, as silence would make it send dozens of copies.
-func (r *reader) greet(a arrival) fate {
-	room := !r.guard.shuns(a.path.Remote, r.behind) && r.backend.Greets()
-	if r.backlogged || !room {
-		refusal := datagram.Message{Kind: datagram.Busy, ID: a.ID}
-		if room && r.mostlyJunk { // if phones fill the socket, ten times their cost is no way out
-			refusal.Cookie[0] = datagram.TryHTTPS
-		}
-		r.out.message(a.path, refusal)
-		return busy
-	}
-	size := datagram.HeaderSize // of a Reminder
-	for _, p := range r.ring.announcement {
-		size += p.KeySize()
-	}
-	if size > datagram.Amplification*a.size && (!a.proven || !r.guard.drawsKey(a.Cookie)) {
-		return r.challenge(a)
-	}
-	cookie := r.out.cookies.issue(a.path.Remote, a.ID, r.now)
-	expect := r.reminders.await(a, cookie, r.expect, r.now)
-	for _, p := range r.ring.announcement {
-		r.out.scratch = p.Append(datagram.AppendExpect(r.out.scratch[:0], expect))
-		r.out.message(a.path, datagram.Message{Kind: datagram.Key, ID: a.ID, Cookie: cookie, Body: r.out.scratch})
-	}
-	return greeted
 }
 
 func (r *reader) repeat(x *Exchange, a arrival) fate {
@@ -250,7 +226,7 @@ func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
 	}
 	f := r.table.add(x)
 	if f == taken {
-		r.opened = append(r.opened, Request{opened.Token, lobby.HostOf(a.path.Remote.Addr()), opened.Asked, a.trip, x})
+		r.opened = append(r.opened, Request{opened.Token, lobby.HostOf(a.path.Remote.Addr()), opened.Asked, a.trip, x, a.ID})
 	}
 	return f
 }

@@ -2,7 +2,7 @@
 // docs/datagram.md specifies.
 //
 // Readers take turns at the socket (reader.go). Each answers what is cheap to
-// answer, and opens the rest. An opened request becomes an exchange (exchange.go),
+// answer (greet.go), and opens the rest. An opened request becomes an exchange (exchange.go),
 // goes to the Backend once, and has its replies sent by the writers (writer.go). A round's
 // proofs wait in the outbox (outbox.go) and leave at the link's pace (pace.go), and each phone
 // is told when to expect its own (forecast.go), by a notice or already by its Key (reminders.go).
@@ -32,6 +32,8 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/internal/gateway/turns"
 	"keelstone.example/keelstone/internal/sys/udp"
 	"keelstone.example/keelstone/proof"
 )
@@ -60,12 +62,14 @@ type Request struct {
 	// Trip is the time since its cookie was sent, or zero if it shows none.
 	Trip time.Duration
 	To   *Exchange
+	ID   datagram.ID
 }
 
 // Server serves one socket.
 type Server struct {
 	conn    udp.Conn
 	backend Backend
+	room    *turns.Room
 	log     *slog.Logger
 
 	keys    keys
@@ -82,9 +86,9 @@ type Server struct {
 const maxWorkers = 8
 
 // New returns a server with a new key.
-func New(conn udp.Conn, backend Backend, network *proof.Network, log *slog.Logger) *Server {
+func New(conn udp.Conn, backend Backend, room *turns.Room, network *proof.Network, log *slog.Logger) *Server {
 	s := &Server{
-		conn: conn, backend: backend, log: log,
+		conn: conn, backend: backend, room: room, log: log,
 		keys: keys{network: network.ID}, cookies: newCookieSecret(), guard: newGuard(),
 		turn: turn{taken: make(chan struct{}, 1)}, reminders: newReminders(network.RoundLength),
 	}

@@ -76,10 +76,12 @@ type Config struct {
 	P256Share float64
 
 	// PhoneShare of the requests each come from a new device. The connections carry the rest.
-	PhoneShare   float64
-	PhoneCarrier string             // auto, the default, datagram or https
-	PhoneFlood   int                // hostile datagrams for each sealed request
-	PhoneMaker   ed25519.PrivateKey // signs a device token for each phone, if set
+	PhoneShare    float64
+	PhoneCarrier  string             // auto, the default, datagram or https
+	PhoneFlood    int                // hostile datagrams for each sealed request
+	PhonePatience time.Duration      // if set, a phone waits up to this long for a turn before a fresh spend
+	PhoneKeptKeys float64            // share of the phones that have kept the gateways' keys
+	PhoneMaker    ed25519.PrivateKey // signs a device token for each phone, if set
 
 	History         io.Writer // gets JSON Lines, if set
 	HistoryProofs   bool      // puts each proof in the history
@@ -113,6 +115,12 @@ func (c Config) Check() error {
 		return errors.New("--phone-share must be from 0 to 1")
 	case c.PhoneShare == 0 && (c.PhoneCarrier != "" || c.PhoneFlood != 0):
 		return errors.New("--phone-carrier and --phone-flood need --phone-share, such as --phone-share 0.8")
+	case c.PhoneShare == 0 && (c.PhonePatience != 0 || c.PhoneKeptKeys != 0):
+		return errors.New("--phone-patience and --phone-kept-keys need --phone-share, such as --phone-share 0.8")
+	case c.PhonePatience < 0 || c.PhonePatience > time.Hour:
+		return errors.New("--phone-patience must be at most 1h, such as 5m")
+	case !(c.PhoneKeptKeys >= 0 && c.PhoneKeptKeys <= 1):
+		return errors.New("--phone-kept-keys must be from 0 to 1")
 	case c.PhoneFlood < 0 || c.PhoneFlood > 1000:
 		return errors.New("--phone-flood must be from 0 to 1000")
 	case !(c.Unruly >= 0 && c.Unruly <= 1):

@@ -21,10 +21,11 @@ const maxOpening = 64
 // connection is a sender and the requests that wait on it. A tag is an index into pending.
 type connection struct {
 	sender
-	number int
-	calls  bool                             // it carries single calls, and is no stream
-	phones bool                             // each of its calls comes from a new phone
-	seen   atomic.Pointer[proof.Checkpoint] // the last one that the judge compared
+	number  int
+	calls   bool                             // it carries single calls, and is no stream
+	phones  bool                             // each of its calls comes from a new phone
+	patient bool                             // each of those waits for a turn
+	seen    atomic.Pointer[proof.Checkpoint] // the last one that the judge compared
 
 	mu      sync.Mutex
 	pending []expectation
@@ -70,8 +71,8 @@ type connections struct {
 	callers   int
 	callShare float64
 
-	phones     []*connection
-	phoneShare float64
+	phones, patient []*connection
+	phoneShare      float64
 }
 
 func newConnections(count int, callShare float64) *connections {
@@ -102,18 +103,27 @@ func (c *connections) open(ctx context.Context, t target, interim bool, onResult
 	return group.Wait()
 }
 
-func (c *connections) openPhones(t target, config Config, tallies *PhoneTallies, behind func() bool, onResult func(*connection, *client.Result, *trip)) error {
-	var onResults []func(*client.Result, *trip)
-	for range phoneGroups {
-		conn := &connection{number: len(c.all) + 1, calls: true, phones: true}
-		c.phones = append(c.phones, conn)
-		onResults = append(onResults, func(result *client.Result, t *trip) { onResult(conn, result, t) })
+func (c *connections) openPhones(r *run) error {
+	var groups []phoneGroup
+	add := func(patient bool) (added []*connection) {
+		for range phoneGroups {
+			conn := &connection{number: len(c.all) + 1, calls: true, phones: true, patient: patient}
+			g := phoneGroup{onResult: func(result *client.Result, t *trip) { r.receive(conn, result, t) }}
+			if patient {
+				g.onTurn = func(tag uint64) { r.noteTurn(conn.recall(tag, false).contest) }
+			}
+			added, groups = append(added, conn), append(groups, g)
+		}
+		return added
 	}
-	senders, err := t.openPhones(config, tallies, behind, onResults)
-	for i, s := range senders {
-		c.phones[i].sender = s
+	if c.phones = add(false); r.PhonePatience > 0 {
+		c.patient = add(true)
 	}
-	c.phoneShare = config.PhoneShare
+	senders, err := r.target.openPhones(r.Config, &r.report.Phones, r.behind, groups)
+	for i, conn := range slices.Concat(c.phones, c.patient)[:len(senders)] {
+		conn.sender = senders[i]
+	}
+	c.phoneShare = r.PhoneShare
 	return err
 }
 
@@ -121,7 +131,7 @@ func (c *connections) openPhones(t target, config Config, tallies *PhoneTallies,
 func (c *connections) close() {
 	var group errgroup.Group
 	group.SetLimit(maxOpening)
-	for _, conn := range slices.Concat(c.all, c.phones) {
+	for _, conn := range slices.Concat(c.all, c.phones, c.patient) {
 		if conn.sender != nil {
 			group.Go(func() error { conn.Close(); return nil })
 		}

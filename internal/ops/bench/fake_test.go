@@ -129,9 +129,9 @@ type fakeConnection struct {
 	requests int
 }
 
-func (f *fake) openPhones(_ Config, _ *PhoneTallies, _ func() bool, onResults []func(*client.Result, *trip)) (senders []sender, _ error) {
-	for _, onResult := range onResults {
-		s, _ := f.open(context.Background(), true, client.StreamOptions{OnResult: func(r *client.Result) { onResult(r, &trip{hellos: 1, requests: 2}) }})
+func (f *fake) openPhones(_ Config, _ *PhoneTallies, _ func() bool, groups []phoneGroup) (senders []sender, _ error) {
+	for _, g := range groups {
+		s, _ := f.open(context.Background(), true, client.StreamOptions{OnResult: func(r *client.Result) { g.onResult(r, &trip{hellos: 1, requests: 2}) }})
 		senders = append(senders, s)
 	}
 	return senders, nil

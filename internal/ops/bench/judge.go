@@ -30,6 +30,7 @@ type expectation struct {
 type contest struct {
 	payloads []proof.Hash // all that were signed for it; fixed before the first is sent
 	accepted atomic.Bool  // a stream has said so
+	sentAt   atomic.Int64 // when an unruly client first sent it, or never while that waits for its turn
 	refused  atomic.Bool  // its fresh spend was, and no retry has been certified since
 
 	mu      sync.Mutex

@@ -45,8 +45,9 @@ type PhoneTallies struct {
 	Starved uint64 `json:"starved"`
 	Flood   uint64 `json:"flood"` // hostile datagrams
 	// HeldBack counts the phones that turned to HTTPS and were denied a connection; see mayFallBack.
-	HeldBack uint64  `json:"held_back"`
-	Repeats  Repeats `json:"repeats"`
+	HeldBack uint64      `json:"held_back"`
+	Repeats  Repeats     `json:"repeats"`
+	Turns    TurnTallies `json:"turns"`
 }
 
 func (p *PhoneTallies) add(other *PhoneTallies) {
@@ -56,6 +57,7 @@ func (p *PhoneTallies) add(other *PhoneTallies) {
 	p.Flood += other.Flood
 	p.HeldBack += other.HeldBack
 	p.Repeats.add(other.Repeats)
+	p.Turns.add(&other.Turns)
 }
 
 // PhoneSpends describe the phones' fresh spends, together and by how they travelled.
@@ -67,13 +69,14 @@ type PhoneSpends struct {
 // PhoneFigures describe the phones' fresh spends, and then the rest of what they did.
 type PhoneFigures struct {
 	PhoneSpends
-	Repeats           Repeats `json:"repeats"`
-	RepeatsPerRequest float64 `json:"repeats_per_request"`
-	HeldBack          uint64  `json:"held_back,omitzero"`
-	Lookups           Figures `json:"lookups"`
-	Connections       uint64  `json:"https_connections"`
-	Starved           uint64  `json:"starved,omitzero"`
-	Flood             uint64  `json:"flood,omitzero"`
+	Repeats           Repeats      `json:"repeats"`
+	RepeatsPerRequest float64      `json:"repeats_per_request"`
+	HeldBack          uint64       `json:"held_back,omitzero"`
+	Lookups           Figures      `json:"lookups"`
+	Connections       uint64       `json:"https_connections"`
+	Starved           uint64       `json:"starved,omitzero"`
+	Flood             uint64       `json:"flood,omitzero"`
+	Turns             *TurnFigures `json:"turns,omitzero"`
 }
 
 // phoneFigures returns those of the phones' fresh spends that were due in seconds from to to-1, or nil if there were none.
@@ -100,16 +103,18 @@ func (r *Report) phoneFigures(from, to int) *PhoneSpends {
 
 // crowd is every phone of a run. Each sends one request, as a new device, and is gone.
 type crowd struct {
-	apps, browsers *client.Devices
-	browserShare   float64
-	sockets        *sharedSockets
-	tallies        *PhoneTallies
-	tokens         *deviceTokens
-	files          int64 // how many connections may be open
-	open           atomic.Int64
-	fallbacks      *rate.Limiter
-	behind         func() bool // whether bench is sending late
-	inFlight       atomic.Int64
+	// regulars are apps that have kept the gateways' keys.
+	apps, regulars, browsers   *client.Devices
+	browserShare, regularShare float64
+	patience                   time.Duration
+	sockets                    *sharedSockets
+	tallies                    *PhoneTallies
+	tokens                     *deviceTokens
+	files                      int64 // how many connections may be open
+	open                       atomic.Int64
+	fallbacks                  *rate.Limiter
+	behind                     func() bool // whether bench is sending late
+	inFlight                   atomic.Int64
 }
 
 func newCrowd(c *client.Client, config Config, tallies *PhoneTallies, behind func() bool) (*crowd, error) {
@@ -123,7 +128,7 @@ func newCrowd(c *client.Client, config Config, tallies *PhoneTallies, behind fun
 			return nil, err
 		}
 	}
-	p := &crowd{sockets: sockets, tallies: tallies, behind: behind, tokens: newDeviceTokens(config)}
+	p := &crowd{sockets: sockets, tallies: tallies, behind: behind, tokens: newDeviceTokens(config), regularShare: config.PhoneKeptKeys, patience: config.PhonePatience}
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // cannot fail with these arguments
 	p.files = int64(min(files.Cur, 1<<30)) - int64(config.Connections) - spareFiles
@@ -131,18 +136,29 @@ func newCrowd(c *client.Client, config Config, tallies *PhoneTallies, behind fun
 	p.fallbacks = rate.NewLimiter(rate.Limit(perSecond), perSecond/4)
 	carrier := phoneCarriers[config.PhoneCarrier]
 	p.browserShare = map[client.CallCarrier]float64{client.Auto: browserShare, client.HTTPS: 1}[carrier]
-	p.apps = c.Devices(client.DeviceOptions{Calls: carrier, Dial: p.dial, DialDatagram: sockets.dial, MayConnect: p.mayFallBack, Seal: sealCheaply})
+	app := client.DeviceOptions{Calls: carrier, Dial: p.dial, DialDatagram: sockets.dial, MayConnect: p.mayFallBack, Seal: sealCheaply}
+	p.apps = c.Devices(app)
+	app.KeepsKeys = true
+	p.regulars = c.Devices(app)
 	p.browsers = c.Devices(client.DeviceOptions{Calls: client.HTTPS, Dial: p.dial})
 	return p, nil
 }
 
-// pick is a picker of new phones.
-func (p *crowd) pick(ctx context.Context) (context.Context, singleCalls, *trip) {
-	devices, t := p.apps, new(trip)
-	if rand.Float64() < p.browserShare {
-		devices, t.carrier = p.browsers, byHTTPS
+// picker returns one of new phones.
+func (p *crowd) picker(patient bool) picker {
+	return func(ctx context.Context) (context.Context, singleCalls, *trip) {
+		calls, t := phoneCalls{p.apps, p.tokens.next()}, new(trip)
+		switch {
+		case rand.Float64() < p.browserShare:
+			calls.devices, t.carrier = p.browsers, byHTTPS
+		case rand.Float64() < p.regularShare:
+			calls.devices = p.regulars
+		}
+		if patient {
+			return t.attach(ctx), patientCalls{calls, p.patience}, t
+		}
+		return t.attach(ctx), calls, t
 	}
-	return t.attach(ctx), phoneCalls{devices, p.tokens.next()}, t
 }
 
 // mayFallBack decides whether a phone that began by datagram gets a connection. Real phones
@@ -156,10 +172,13 @@ func (p *crowd) mayFallBack(ctx context.Context) bool {
 	return allowed
 }
 
-func (p *crowd) wrongAnswers() uint64 { return p.apps.WrongAnswers() + p.browsers.WrongAnswers() }
+func (p *crowd) wrongAnswers() uint64 {
+	return p.apps.WrongAnswers() + p.regulars.WrongAnswers() + p.browsers.WrongAnswers()
+}
 
 func (p *crowd) close() {
 	p.apps.Close()
+	p.regulars.Close()
 	p.browsers.Close()
 	p.sockets.close()
 }

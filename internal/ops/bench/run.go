@@ -31,6 +31,7 @@ type run struct {
 	connections *connections
 	recent      recent
 	watched     watched
+	order       order
 	headers     headers
 	fullBuckets *fullBuckets // nil unless that hostile kind is on
 	history     *history     // nil without one
@@ -77,7 +78,7 @@ func runOn(ctx context.Context, t target, config Config, limit int64) (*Report, 
 	}
 	err = r.connections.open(ctx, t, r.history != nil || r.Unruly > 0, r.receive)
 	if err == nil && config.PhoneShare > 0 {
-		err = r.connections.openPhones(t, config, &r.report.Phones, r.behind, r.receive)
+		err = r.connections.openPhones(r)
 	}
 	if err == nil {
 		err = r.startClock(ctx)
@@ -181,6 +182,7 @@ func (r *run) load(ctx context.Context, lanes []*lane) {
 		}
 	}
 	r.connections.close()
+	r.order.judge(&r.report.Phones.Turns)
 	r.report.Unverified = r.target.WrongAnswers() - wrong
 	r.report.CPU = cpuTime() - cpu
 }
@@ -200,13 +202,26 @@ func (r *run) route(q *request, rng *rand.Rand, p part) *connection {
 			q.kind = lookupUnspent
 		}
 	}
-	if q.habit != fresh {
-		r.watched.add(q)
-	}
+	var conn *connection
 	if q.terminal != 0 {
-		return r.connections.ofTerminal(q.terminal)
+		conn = r.connections.ofTerminal(q.terminal)
+	} else {
+		conn = r.connections.pick(rng, p)
 	}
-	return r.connections.pick(rng, p)
+	if patient := r.connections.patient; conn.phones && q.kind == fresh && len(patient) > 0 {
+		conn = patient[rng.IntN(len(patient))]
+	}
+	if q.habit != fresh {
+		r.watched.add(q, conn.patient)
+	}
+	return conn
+}
+
+// noteTurn starts a patient phone's impatience, if it has such a habit. Until its turn it has sent no spend to ask after.
+func (r *run) noteTurn(c *contest) {
+	if c != nil {
+		c.sentAt.Store(int64(r.now()))
+	}
 }
 
 func (r *run) sendOn(conn *connection, q *request) {
@@ -251,6 +266,9 @@ func (r *run) receive(conn *connection, result *client.Result, phone *trip) {
 		r.history.received(now, &e, result, "")
 		return
 	}
+	if conn.patient && e.contest != nil && e.contest.sentAt.Load() == int64(never) { // it gave up its wait
+		e.contest.sentAt.Store(int64(-giveUpAfter))
+	}
 	if phone != nil {
 		r.report.recordTrip(&e, phone)
 	}
@@ -267,6 +285,9 @@ func (r *run) receive(conn *connection, result *client.Result, phone *trip) {
 	if fault == "" {
 		r.report.record(&e, result, now)
 		r.learn(&e, result)
+		if conn.patient && (result.Outcome == client.Certified || result.Outcome == client.Conflict) {
+			r.order.note(visit{e.at, now})
+		}
 	} else {
 		r.report.update(&e, (*Tally).countWrong)
 		r.example(fmt.Sprintf("%s (%v of state %v)", fault, e.kind, result.StateID))

@@ -131,13 +131,16 @@ type phoneSocket struct {
 
 func (p *phoneSocket) Write(b []byte) (int, error) {
 	m, _ := datagram.Parse(b)
+	p.trip.sent(m.Kind)
 	if p.receive != nil {
+		if m.Kind == datagram.Knock {
+			p.receive = p.trip.noteTold(p.receive)
+		}
 		p.shared.mu.Lock()
 		p.shared.phones[m.ID] = p.receive
 		p.shared.mu.Unlock()
 		p.id, p.receive = m.ID, nil
 	}
-	p.trip.sent(m.Kind)
 	d := udp.Datagram{Path: p.to, Data: b}
 	p.shared.Write([]udp.Datagram{d})
 	if p.flooder != nil && m.Kind == datagram.Request {

@@ -127,7 +127,7 @@ func (r *Report) Summary() *Summary {
 		p := &r.Phones
 		s.Phones = &PhoneFigures{
 			PhoneSpends: *whole.Phones, Repeats: p.Repeats, RepeatsPerRequest: p.Repeats.perRequest(), HeldBack: p.HeldBack,
-			Lookups: figuresOf(&p.Lookups), Connections: p.Connections, Starved: p.Starved, Flood: p.Flood,
+			Lookups: figuresOf(&p.Lookups), Connections: p.Connections, Starved: p.Starved, Flood: p.Flood, Turns: p.Turns.figures(),
 		}
 	}
 	s.add(&k[rival].Counts)

@@ -19,8 +19,15 @@ type target interface {
 	// open returns a connection that gives each request one final result,
 	// at the latest when it is closed.
 	open(ctx context.Context, calls bool, o client.StreamOptions) (sender, error)
-	// openPhones returns a sender for each of onResults, whose requests each come from a new phone.
-	openPhones(c Config, tallies *PhoneTallies, behind func() bool, onResults []func(*client.Result, *trip)) ([]sender, error)
+	// openPhones returns a sender for each group, whose requests each come from a new phone.
+	openPhones(c Config, tallies *PhoneTallies, behind func() bool, groups []phoneGroup) ([]sender, error)
+}
+
+// phoneGroup is where some phones' news goes.
+type phoneGroup struct {
+	onResult func(*client.Result, *trip)
+	// onTurn, if set, makes them patient. It is told the tag of each whose turn has come.
+	onTurn func(tag uint64)
 }
 
 // sender is a client.Stream, or single calls made to look like one.
@@ -43,13 +50,14 @@ func (t *liveTarget) WrongAnswers() uint64 {
 	return t.Client.WrongAnswers() + t.crowd.wrongAnswers()
 }
 
-func (t *liveTarget) openPhones(c Config, tallies *PhoneTallies, behind func() bool, onResults []func(*client.Result, *trip)) (senders []sender, err error) {
+func (t *liveTarget) openPhones(c Config, tallies *PhoneTallies, behind func() bool, groups []phoneGroup) (senders []sender, err error) {
 	t.crowd, err = newCrowd(t.Client, c, tallies, behind)
 	if err != nil {
 		return nil, err
 	}
-	for _, onResult := range onResults {
-		senders = append(senders, newCaller(t.crowd.pick, &t.crowd.inFlight, maxPhonesInFlight, onResult))
+	for _, g := range groups {
+		phones := newCaller(t.crowd.picker(g.onTurn != nil), &t.crowd.inFlight, maxPhonesInFlight, g.onResult)
+		phones.onTurn, senders = g.onTurn, append(senders, phones)
 	}
 	return senders, nil
 }
@@ -97,6 +105,7 @@ type caller struct {
 	inFlight    *atomic.Int64
 	limit       int64
 	onResult    func(*client.Result, *trip)
+	onTurn      func(tag uint64) // nil unless its calls are patient phones'
 	ctx         context.Context
 	cancel      context.CancelFunc
 	idle        chan func()
@@ -123,6 +132,9 @@ func (c *caller) call(tag uint64, ask func(context.Context, singleCalls) (client
 	c.start(func() {
 		defer c.inFlight.Add(-1)
 		ctx, by, phone := c.pick(c.ctx)
+		if c.onTurn != nil {
+			phone.onTurn = func() { c.onTurn(tag) }
+		}
 		result, _ := ask(ctx, by)
 		result.Tag = tag
 		c.onResult(&result, phone)

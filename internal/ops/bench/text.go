@@ -74,6 +74,10 @@ func (s *Summary) String() string {
 		byCarrier(&p.PhoneSpends)
 		line("  repeats", "%.3f datagrams a request: %d hellos, %d sealed requests", p.RepeatsPerRequest, p.Repeats.Hellos, p.Repeats.Requests)
 		line("  lookups", "%v", p.Lookups)
+		if t := p.Turns; t != nil {
+			line("  turns", "%d knocks; first answered in %v", p.Repeats.Knocks, t.Told)
+			line("  order", "the last proof came at %.1f s; out of order by %v", t.LastProof, t.OutOfOrder)
+		}
 		if p.Flood > 0 {
 			line("  flood", "%d datagrams", p.Flood)
 		}

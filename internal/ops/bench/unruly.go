@@ -42,7 +42,10 @@ type watched struct {
 	spends []request
 }
 
-func (w *watched) add(q *request) {
+func (w *watched) add(q *request, inLine bool) {
+	if q.contest.sentAt.Store(int64(q.at)); inLine {
+		q.contest.sentAt.Store(int64(never))
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.spends) < maxWatched {
@@ -55,16 +58,19 @@ func (w *watched) add(q *request) {
 func (w *watched) due(now time.Duration) (due []request) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.spends = slices.DeleteFunc(w.spends, func(q request) bool { return q.contest.decided() || now-q.at > giveUpAfter })
+	w.spends = slices.DeleteFunc(w.spends, func(q request) bool { return q.contest.decided() || q.contest.age(now) > giveUpAfter })
 	for i := range w.spends {
 		first := &w.spends[i]
-		if first.habit == polled || now-first.at >= overdueAfter {
+		if age := first.contest.age(now); first.habit == polled && age > -beat || age >= overdueAfter {
 			e := expectation{kind: first.habit, at: now, contest: first.contest, accepted: first.contest.accepted.Load()}
 			due = append(due, request{expectation: e, spend: first.spend})
 		}
 	}
 	return due
 }
+
+// age is how long ago its unruly client first sent it.
+func (c *contest) age(now time.Duration) time.Duration { return now - time.Duration(c.sentAt.Load()) }
 
 // pester plays the unruly clients until the run is over.
 func (r *run) pester(ctx context.Context, rng *rand.Rand) {

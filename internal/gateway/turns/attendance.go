@@ -1,0 +1,53 @@
+package turns
+
+import "time"
+
+const (
+	// A second is judged so many later, when all who were told to come in it have had the time to.
+	judgedAfter = 2
+	// attendanceKept is the weight that each second leaves to those before it.
+	attendanceKept = 0.5
+	// benefitOfDoubt counts as so many who came, so that a few who do not change little.
+	benefitOfDoubt = 20
+)
+
+// attendance measures the share of phones that come when they were told to. It compares each second's
+// appointments with those of them that were kept, so the share does not depend on how fast the line moves.
+type attendance struct {
+	// booked has the seconds that are yet to be judged.
+	booked         map[uint32]*appointments
+	expected, came float64
+}
+
+type appointments struct{ made, kept int }
+
+func (a *attendance) expect(second uint32) {
+	if a.booked[second] == nil {
+		if a.booked == nil {
+			a.booked = map[uint32]*appointments{}
+		}
+		a.booked[second] = new(appointments)
+	}
+	a.booked[second].made++
+}
+
+func (a *attendance) keep(second uint32) {
+	if b := a.booked[second]; b != nil {
+		b.kept++
+	}
+}
+
+// judge is called once a second.
+func (a *attendance) judge(now time.Time) {
+	a.expected, a.came = a.expected*attendanceKept, a.came*attendanceKept
+	for second, b := range a.booked {
+		if second+judgedAfter <= secondOf(now) {
+			a.expected, a.came = a.expected+float64(b.made), a.came+float64(min(b.kept, b.made))
+			delete(a.booked, second)
+		}
+	}
+}
+
+func (a *attendance) share() float64 {
+	return (a.came + benefitOfDoubt) / (a.expected + benefitOfDoubt)
+}
