@@ -242,7 +242,7 @@ func (s *shared) settle(r *request, result *Result) {
 
 // keptOut reports whether a refused spend never left, or a busy gateway turned it away. No shard
 // can be asked about it then, so the record alone says whether it was sent before.
-func (r *request) keptOut() bool { return !r.sent || r.gatewayBusy }
+func (r *request) keptOut() bool { return r.Ending.Refusal == 0 || !r.sent || r.gatewayBusy }
 
 // settleExpiry leaves a result Expired only if no try can still get the spend logged. Either its last
 // round rules that out, or every try that the wallet has made of it is accounted for.

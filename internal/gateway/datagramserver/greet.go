@@ -25,7 +25,9 @@ func (r *reader) greet(a arrival) fate {
 	room := a.called || !r.guard.shuns(a.path.Remote, r.behind) && r.backend.Greets()
 	if r.backlogged && !a.called || !room {
 		refusal := datagram.Message{Kind: datagram.Busy, ID: a.ID}
-		refusal.SetLine(r.room.Expected(r.now))
+		if !r.backlogged { // or its knocks would add to the backlog, and its turn would not get it through that
+			refusal.SetLine(r.room.Expected(r.now))
+		}
 		if room && r.mostlyJunk { // if phones fill the socket, ten times their cost is no way out
 			refusal.Cookie[0] = datagram.TryHTTPS
 		}
