@@ -1,13 +1,12 @@
 package access
 
 import (
-	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -88,55 +87,21 @@ func (c *Caller) admitNeighbours(ids []proof.Hash) *pb.Failure {
 
 // showsOnlyNeighbours reports whether a proof about id holds some leaf in full, and not id's own.
 func showsOnlyNeighbours(id proof.Hash, stateProof []byte) bool {
-	own, some := findLeaf(id, stateProof)
+	own, some := dispatch.FindLeaf(proof.Standard, id, stateProof)
 	return some && own == nil
 }
 
 // ShowsLeaf reports whether a proof about id holds any leaf in full, for which its replica may have read a disk.
 func ShowsLeaf(id proof.Hash, stateProof []byte) bool {
-	_, some := findLeaf(id, stateProof)
+	_, some := dispatch.FindLeaf(proof.Standard, id, stateProof)
 	return some
 }
 
 // spentIn returns the round in which a proof says that id was spent.
 func spentIn(id proof.Hash, stateProof []byte) (round uint64, spent bool) {
-	own, _ := findLeaf(id, stateProof)
+	own, _ := dispatch.FindLeaf(proof.Standard, id, stateProof)
 	if len(own) < proof.LeafSize {
 		return 0, false
 	}
 	return proof.DecodeLeaf(own).Round, true
-}
-
-// findLeaf returns a proof from id's own leaf on, or nil, and whether it holds any leaf
-// in full. It verifies nothing, and finds none in a proof that ends before its opening.
-func findLeaf(id proof.Hash, stateProof []byte) (own []byte, some bool) {
-	if len(stateProof) < 2 || len(stateProof) < 3+int(stateProof[1])*proof.HashSize {
-		return nil, false
-	}
-	depth, count := proof.StateBucket(stateProof)
-	rest := stateProof[3+depth*proof.HashSize:]
-	if len(rest) < count*proof.TagSize {
-		return nil, false
-	}
-	tags, opening := rest[:count*proof.TagSize], rest[count*proof.TagSize:]
-	tag := proof.Standard.Tag(id)
-	first := proof.FindTag(tags, tag)
-	if first == count {
-		return nil, false
-	}
-	skip := func(size int) { opening = opening[min(size, len(opening)):] }
-	if first > 0 {
-		skip(proof.HashSize) // the chain so far
-	}
-	for listed := range slices.Chunk(tags[first*proof.TagSize:], proof.TagSize) {
-		switch {
-		case binary.BigEndian.Uint16(listed) != tag:
-			skip(proof.HashSize)
-		case bytes.HasPrefix(opening, id[:]):
-			return opening, true
-		default:
-			skip(proof.LeafSize)
-		}
-	}
-	return nil, true
 }

@@ -1,11 +1,9 @@
 package dispatch
 
 import (
-	"bytes"
 	"slices"
 
 	"keelstone.example/keelstone/internal/gateway/fresh"
-	"keelstone.example/keelstone/proof"
 )
 
 // A gateway that was in touch a moment ago may have been cut off since. So a proof that a state is
@@ -50,7 +48,7 @@ type enrolment struct {
 // If not, the proof is given its confirmation.
 func (d *Dispatcher) holds(r *request, proved *Reply) bool {
 	switch {
-	case showsSpent(r.ID, *proved):
+	case d.showsSpent(r, proved.Proof):
 		return false
 	case r.held: // this answers an earlier try
 	case r.confirmed && proved.Evidence.Round() < r.MinRound:
@@ -91,12 +89,10 @@ func (d *Dispatcher) unhold(r *request) Reply {
 	return h.proved
 }
 
-func showsSpent(id proof.Hash, proved Reply) bool {
-	if !bytes.Contains(proved.Proof, id[:]) { // it lacks the state's leaf, so there is no need to verify it
-		return false
-	}
-	state, err := proved.Evidence.State(id, proved.Proof, proof.Freshness{MaxAge: proof.AnyAge})
-	return err == nil && state.Spent
+// showsSpent takes a proof at its word. One that claims a leaf falsely does not verify, so it shows its client nothing, confirmed or not.
+func (d *Dispatcher) showsSpent(r *request, stateProof []byte) bool {
+	own, _ := FindLeaf(d.view.shape, r.ID, stateProof)
+	return own != nil
 }
 
 // enrol puts a lookup in the next poll. Its earlier polls still count, however slow the link is.
