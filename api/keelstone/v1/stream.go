@@ -38,12 +38,23 @@ type Batch []byte
 
 // Append adds a StreamRequest or StreamAnswer.
 func (b Batch) Append(item fastMessage) Batch {
-	size := item.SizeVT()
-	b = protowire.AppendVarint(protowire.AppendTag(b, itemsField, protowire.BytesType), uint64(size))
-	start := len(b)
-	b = slices.Grow(b, size)[:start+size]
-	_, _ = item.MarshalToSizedBufferVT(b[start:]) // fails only on a short buffer
+	b, room := b.extend(item.SizeVT())
+	_, _ = item.MarshalToSizedBufferVT(room) // fails only on a short buffer
 	return b
+}
+
+// AppendAnswer is Append for an answer, which may then stay on its caller's stack.
+func (b Batch) AppendAnswer(a *StreamAnswer) Batch {
+	b, room := b.extend(a.SizeVT())
+	_, _ = a.MarshalToSizedBufferVT(room)
+	return b
+}
+
+// extend adds room for an item.
+func (b Batch) extend(size int) (longer Batch, room []byte) {
+	b = protowire.AppendVarint(protowire.AppendTag(b, itemsField, protowire.BytesType), uint64(size))
+	longer = slices.Grow(b, size)[:len(b)+size]
+	return longer, longer[len(b):]
 }
 
 var errMalformedBatch = errors.New("stream message is not valid protobuf")

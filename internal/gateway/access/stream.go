@@ -38,15 +38,14 @@ func (g *Gate) Keep(token string, address netip.Addr, c *Caller) *StreamToken {
 // Check says why the stream's requests are refused, or returns nil. A stream is outdated if
 // a new one would be served as another caller. It must then end, so that its client opens that.
 func (t *StreamToken) Check() (why *pb.Failure, outdated bool) {
-	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.reviewed != t.gate.version.Load() || !t.expires.IsZero() && now.After(t.expires) {
-		t.review(now)
+	if t.reviewed != t.gate.version.Load() || !t.expires.IsZero() && time.Now().After(t.expires) {
+		t.review(time.Now())
 	}
 	if t.why != nil && t.Caller.device != nil { // its device may have shown a new token
 		known := t.gate.devices.find(t.Caller.device.deviceName)
-		return t.why, known != nil && known.device.lapsed(now) == nil
+		return t.why, known != nil && known.device.lapsed(time.Now()) == nil
 	}
 	return t.why, t.outdated
 }

@@ -16,15 +16,18 @@ const (
 )
 
 // Serve is [paced.Conn.Serve]. A connection that it wakes has waited in a queue already, and so begins a turn.
-func (c *Conn) Serve(read func() error) error {
+func (c *Conn) Serve(read func() error, uses ...any) error {
 	return c.paced.Serve(func(woken bool) error {
 		if woken {
 			c.turnUsed, c.turnBegan = 0, clock.Now()
 			c.wokenAt, c.sinceWoken = c.turnBegan, 0
 		}
 		return read()
-	})
+	}, append(uses, c, c.Conn, read)...)
 }
+
+// WritesWith is [paced.Conn.WritesWith].
+func (c *Conn) WritesWith() []any { return append(c.paced.WritesWith(), c, c.Conn) }
 
 // ReadWait returns how long the first in that queue has waited.
 func (s *Server) ReadWait() time.Duration { return s.table.paced.Wait() }
@@ -40,13 +43,16 @@ func (c *Conn) Unread(now clock.Instant) time.Duration {
 
 // takeTurn is called after each read, by the one goroutine that reads.
 func (c *Conn) takeTurn(bytes int) {
+	if bytes == 0 {
+		return
+	}
 	c.turnUsed, c.sinceWoken = c.turnUsed+bytes, c.sinceWoken+bytes
 	now := clock.Now()
 	most := TurnBytes
 	if c.wokenAt != 0 {
 		most = servedTurnBytes
 	}
-	if bytes == 0 || (c.turnUsed < most && now-c.turnBegan < turnTime) {
+	if c.turnUsed < most && now-c.turnBegan < turnTime {
 		return
 	}
 	if c.ignoresRefusals(now) {

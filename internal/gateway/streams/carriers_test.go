@@ -34,7 +34,7 @@ func TestAWriteThatOutlivesTheCutOffIsEnded(t *testing.T) {
 
 	s.close()
 	ended := make(chan error, 1)
-	go func() { ended <- s.send([]*pb.Batch{new(make(pb.Batch, 64<<20))}) }()
+	go func() { ended <- s.send([]pb.Batch{make(pb.Batch, 64<<20)}) }()
 	for range 1000 {
 		select {
 		case err := <-ended:

@@ -20,17 +20,19 @@ import (
 	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/intake"
+	"keelstone.example/keelstone/internal/sys/runqueue"
 	"keelstone.example/keelstone/proof"
 )
 
 // oneMessage is a client that sends one message and then closes its side.
 type oneMessage struct{ message pb.Batch }
 
-func (c *oneMessage) receive(take func(pb.Batch) error) error {
-	return cmp.Or(take(c.message), io.EOF)
+func (c *oneMessage) receive(to *session) error {
+	return cmp.Or(to.takeMessage(c.message, clock.Now()), io.EOF)
 }
-func (c *oneMessage) send(pb.Batch) error { return nil }
-func (c *oneMessage) abort()              {}
+func (c *oneMessage) send(pb.Batch) error    { return nil }
+func (c *oneMessage) prepare(*runqueue.Task) {}
+func (c *oneMessage) abort()                 {}
 
 // noNodes is the host of a gateway that reaches nobody.
 type noNodes struct{}
@@ -61,7 +63,7 @@ func FuzzExchange(f *testing.F) {
 		go in.Run(t.Context())
 		s := New(in, ancestry.New(known.Chain, nil), dispatch.TimingFor(rounds.Network.RoundLength)).newSession(&oneMessage{message}, new(conns.Conn), from)
 		defer s.retire()
-		readErr := s.read()
+		readErr := s.carrier.receive(s)
 		time.Sleep(5 * time.Millisecond) // the dispatcher gathers a batch first
 		in.Post(known.Check(roster.Node{}, &wire.Answers{Checkpoint: &proof.Checkpoint{Header: rounds.Network.Genesis}, Bulk: wire.Bulk{Data: answers}}))
 		synctest.Wait()
@@ -72,7 +74,7 @@ func FuzzExchange(f *testing.F) {
 		}
 		for _, chunk := range s.chunks {
 			var response pb.ExchangeResponse
-			if err := proto.Unmarshal(*chunk, &response); err != nil {
+			if err := proto.Unmarshal(chunk, &response); err != nil {
 				t.Fatal(err)
 			}
 			for _, a := range response.Answers {

@@ -11,8 +11,10 @@ import (
 	"connectrpc.com/connect"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/guard"
+	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
 // ServeGRPC serves Exchange over gRPC, or Connect's own streaming protocol.
@@ -39,7 +41,7 @@ type grpcCarrier struct {
 	control *http.ResponseController
 }
 
-func (c *grpcCarrier) receive(take func(pb.Batch) error) error {
+func (c *grpcCarrier) receive(to *session) error {
 	var message pb.Batch
 	for {
 		message = message[:0] // an empty message does not reach the codec
@@ -48,7 +50,7 @@ func (c *grpcCarrier) receive(take func(pb.Batch) error) error {
 			return &malformedError{err}
 		}
 		if err == nil {
-			err = take(message)
+			err = to.takeMessage(message, clock.Now())
 		}
 		if err != nil {
 			return err
@@ -57,6 +59,9 @@ func (c *grpcCarrier) receive(take func(pb.Batch) error) error {
 }
 
 func (c *grpcCarrier) send(b pb.Batch) error { return c.conn.Send(&b) }
+
+// prepare notes that a send waits for the connection's own goroutine.
+func (c *grpcCarrier) prepare(writer *runqueue.Task) { writer.Blocks = true }
 
 // statusWait is how long an aborted stream has to send its status. It is then reset, which gRPC clients do not retry.
 const statusWait = 500 * time.Millisecond

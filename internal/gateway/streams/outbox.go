@@ -20,14 +20,15 @@ import (
 // chunkSize is the usual size of a stream's message.
 const chunkSize = 16 << 10
 
-var chunkPool = sync.Pool{New: func() any { return new(make(pb.Batch, 0, chunkSize)) }}
+var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
 // outbox is the sink of a stream. Answers are encoded straight into the
 // messages that the stream's writer will send.
+// What most answers need comes first, as a dispatcher prefetches only the start of a sink.
 type outbox struct {
 	owed   atomic.Int32 // requests without a final answer
 	closed atomic.Bool  // written under mu
-	writer runqueue.Task
+	writer *runqueue.Task
 	timer  *time.Timer // wakes it
 	// allBacklog counts the bytes of every stream's chunks.
 	allBacklog *atomic.Int64
@@ -38,18 +39,19 @@ type outbox struct {
 	mu    sync.Mutex
 	abort func() // makes the stream's reads and writes fail
 	// Refusals have chunks of their own while others wait, and leave first: the client holds back only once it has one.
-	chunks, refusals  []*pb.Batch
+	chunks, refusals  []pb.Batch
+	firstChunk        [1]pb.Batch   // room for those of a light stream
 	backlog           int           // bytes of chunks, and of those being written
 	due               clock.Instant // when the writer wakes
+	acceptance        pb.Acceptance
 	sentRounds        [pb.KeptCheckpoints]*netview.Round
 	sentConfirmations [pb.KeptConfirmations]*fresh.Confirmation
 	held              uint64 // see heldHash
-	answer            pb.StreamAnswer
-	acceptance        pb.Acceptance
 }
 
 func newOutbox(abort func(), allBacklog *atomic.Int64, from *access.Caller) *outbox {
-	o := &outbox{abort: abort, allBacklog: allBacklog, caller: from}
+	o := &outbox{abort: abort, allBacklog: allBacklog, caller: from, writer: new(runqueue.Task)}
+	o.chunks = o.firstChunk[:0]
 	o.timer = time.AfterFunc(idleHeartbeatEvery, func() { o.writer.Wake() })
 	o.wakeNow() // the first message is a heartbeat, which tells the client that the stream is open
 	return o
@@ -80,8 +82,7 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold t
 	if o.closed.Load() {
 		return
 	}
-	a := &o.answer
-	*a = pb.StreamAnswer{Tag: tag, Outcome: r.Outcome, Proof: r.Proof, Failure: r.Failure, Pending: r.Pending}
+	a := &pb.StreamAnswer{Tag: tag, Outcome: r.Outcome, Proof: r.Proof, Failure: r.Failure, Pending: r.Pending}
 	if r.Outcome == pb.Outcome_OUTCOME_ACCEPTED || r.Outcome == pb.Outcome_OUTCOME_EXPIRED {
 		a.Acceptance = r.Accepted.Encode(&o.acceptance)
 	}
@@ -101,7 +102,6 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold t
 	} else {
 		o.append(&o.chunks, a)
 	}
-	a.Proof = nil
 
 	others := o.owed.Load() - 1
 	if r.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
@@ -125,22 +125,22 @@ func (o *outbox) unlessKept(c *fresh.Confirmation) []byte {
 	return c.Encoded
 }
 
-func (o *outbox) append(chunks *[]*pb.Batch, a *pb.StreamAnswer) {
+func (o *outbox) append(chunks *[]pb.Batch, a *pb.StreamAnswer) {
 	// Enough for all but an unproven expiry's cut, which then grows the chunk.
 	need := len(a.Proof) + len(a.Checkpoint) + len(a.Confirmation) + len(a.NoncePath) + 256
-	if n := len(*chunks); n == 0 || len(*(*chunks)[n-1])+need > chunkSize {
+	if n := len(*chunks); n == 0 || len((*chunks)[n-1])+need > chunkSize {
 		o.backlog += chunkSize
 		all := o.allBacklog.Add(chunkSize)
 		affordable := o.caller.Memory.Charge(chunkSize)
 		scarce := all > maxBacklog || !affordable
-		*chunks = append(*chunks, chunkPool.Get().(*pb.Batch))
+		*chunks = append(*chunks, chunkPool.Get().(*[chunkSize]byte)[:0])
 		if o.backlog > maxStreamBacklog || (scarce && o.backlog > access.FairBacklog) {
 			cutOffTotal.Inc()
 			o.closeLocked()
 		}
 	}
-	last := (*chunks)[len(*chunks)-1]
-	*last = last.Append(a)
+	last := &(*chunks)[len(*chunks)-1]
+	*last = last.AppendAnswer(a)
 }
 
 // wakeEvery is the spacing of the moments at which writers wake, unless they must
@@ -171,7 +171,7 @@ func (o *outbox) wakeNow() {
 
 // take moves the refusals and the oldest other chunk to an empty list, and schedules the next
 // write. settled means that no answer is owed beyond these.
-func (o *outbox) take(empty []*pb.Batch) (chunks []*pb.Batch, settled bool) {
+func (o *outbox) take(empty []pb.Batch, now clock.Instant) (chunks []pb.Batch, settled bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	oldest := min(len(o.chunks), 1)
@@ -187,16 +187,15 @@ func (o *outbox) take(empty []*pb.Batch) (chunks []*pb.Batch, settled bool) {
 	}
 	if !o.closed.Load() {
 		o.due = clock.Never
-		o.wakeBy(clock.Now(), wait)
+		o.wakeBy(now, wait)
 	}
 	return chunks, settled
 }
 
 // release takes back chunks that have been written, or never will be.
-func (o *outbox) release(chunks []*pb.Batch) {
+func (o *outbox) release(chunks []pb.Batch) {
 	for i, chunk := range chunks {
-		*chunk = (*chunk)[:0]
-		chunkPool.Put(chunk)
+		chunkPool.Put((*[chunkSize]byte)(chunk[:chunkSize]))
 		chunks[i] = nil
 	}
 	o.allBacklog.Add(int64(-chunkSize * len(chunks)))
@@ -221,10 +220,10 @@ func (o *outbox) toSend() int {
 }
 
 // isDue reports whether the time has come for a write.
-func (o *outbox) isDue() bool {
+func (o *outbox) isDue(now clock.Instant) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.due <= clock.Now()
+	return o.due <= now
 }
 
 // flush wakes the writer now.

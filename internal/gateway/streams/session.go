@@ -22,10 +22,12 @@ import (
 
 // carrier moves a stream's messages: over a WebSocket, or gRPC.
 type carrier interface {
-	// receive calls take with each message, which lasts only for that call, until either fails.
+	// receive calls takeMessage with each message, which lasts only for that call, until either fails.
 	// It returns io.EOF once the client has sent its last.
-	receive(take func(pb.Batch) error) error
+	receive(to *session) error
 	send(pb.Batch) error
+	// prepare describes the task that will call send.
+	prepare(writer *runqueue.Task)
 	// abort makes receive and send fail. It never blocks.
 	abort()
 }
@@ -71,7 +73,7 @@ func (all *Service) exchange(c carrier, v *guard.Call) error {
 	defer all.remove(s)
 
 	written := s.startWriter(&all.writers)
-	err := s.read()
+	err := c.receive(s)
 	var malformed *malformedError
 	if errors.Is(err, io.EOF) || errors.As(err, &malformed) {
 		// What was asked before the end still gets its answers.
@@ -100,11 +102,9 @@ func (s *session) givesWay(now clock.Instant) bool {
 // malformedError is a message that is not protobuf, so that its requests have no tags to refuse.
 type malformedError struct{ error }
 
-func (s *session) read() error { return s.carrier.receive(s.takeMessage) }
-
-func (s *session) takeMessage(message pb.Batch) error {
-	defer func() { s.askedAt.Store(int64(clock.Now())) }()
-	requests, err := s.admitAll(message)
+func (s *session) takeMessage(message pb.Batch, now clock.Instant) error {
+	s.askedAt.Store(int64(now))
+	requests, err := s.admitAll(message, now)
 	if err != nil {
 		return err
 	}
@@ -118,12 +118,11 @@ func (s *session) takeMessage(message pb.Batch) error {
 }
 
 // admitAll admits or refuses each request of a message, and counts them.
-func (s *session) admitAll(message pb.Batch) (requests int, err error) {
+func (s *session) admitAll(message pb.Batch, now clock.Instant) (requests int, err error) {
 	lapsed, outdated := s.token.Check()
 	if outdated {
 		return 0, guard.ErrOutdated
 	}
-	now := clock.Now()
 	behind := admission.Connection{Unread: s.socket.Unread(now), Unsent: s.drain.wait(now, s.toSend())}
 	var r pb.StreamRequest
 	for ; len(message) > 0; requests++ {
@@ -175,7 +174,9 @@ func (s *session) admit(r *pb.StreamRequest, lapsed *pb.Failure, now clock.Insta
 // startWriter returns where the writer reports its end.
 func (s *session) startWriter(writers *runqueue.Queue) <-chan error {
 	written := make(chan error, 1)
-	writers.Start(&s.writer, func() {
+	s.carrier.prepare(s.writer)
+	s.writer.Uses.Add(s, s.outbox)
+	writers.Start(s.writer, func() {
 		if s.wroteLast {
 			return
 		}
@@ -192,14 +193,15 @@ func (s *session) write() (last bool, err error) {
 	if s.Gone() {
 		return true, guard.ErrCutOff
 	}
-	if !s.isDue() { // the last write took what this one was woken for
+	now := clock.Now()
+	if !s.isDue(now) { // the last write took what this one was woken for
 		return false, nil
 	}
 	draining := s.draining.Load()
-	chunks, settled := s.take(make([]*pb.Batch, 0, 2))
+	chunks, settled := s.take(make([]pb.Batch, 0, 2), now)
 	err = s.send(chunks)
 	s.release(chunks)
-	if !s.isDue() {
+	if !s.isDue(clock.Now()) {
 		s.drain.end()
 	}
 	if err != nil {
@@ -212,12 +214,12 @@ func (s *session) write() (last bool, err error) {
 	return draining && settled, nil
 }
 
-func (s *session) send(chunks []*pb.Batch) error {
+func (s *session) send(chunks []pb.Batch) error {
 	if len(chunks) == 0 {
 		return s.sendMessage(nil) // a heartbeat
 	}
 	for _, chunk := range chunks {
-		if err := s.sendMessage(*chunk); err != nil {
+		if err := s.sendMessage(chunk); err != nil {
 			return err
 		}
 	}

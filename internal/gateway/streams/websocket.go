@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ import (
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/guard"
+	"keelstone.example/keelstone/internal/sys/prefetch"
+	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
 // upgrader does the handshake, and frames.go the rest.
@@ -68,7 +71,7 @@ func newSocketCarrier(conn net.Conn, socket *conns.Conn) *socketCarrier {
 // stream holds one of its token's places, and TCP may take a quarter of an hour
 // to notice, or for ever behind a proxy.
 func (c *socketCarrier) watch() (stop func()) {
-	c.hear()
+	c.heardAt.Store(int64(clock.Now()))
 	ended := make(chan struct{})
 	go func() {
 		for {
@@ -90,8 +93,6 @@ func (c *socketCarrier) watch() (stop func()) {
 	return func() { close(ended) }
 }
 
-func (c *socketCarrier) hear() { c.heardAt.Store(int64(clock.Now())) }
-
 // scratch is for one read or write.
 type scratch struct {
 	frame bytes.Buffer
@@ -100,28 +101,8 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (c *socketCarrier) receive(take func(pb.Batch) error) error {
-	takeFrame := func(kind ws.OpCode, body []byte) error {
-		c.hear()
-		switch {
-		case kind == ws.OpBinary:
-			return take(body)
-		case !c.controls.Allow():
-			return errFlooding
-		case kind == ws.OpPing:
-			return c.write(ws.OpPong, body)
-		}
-		return nil
-	}
-	err := c.socket.Serve(func() error {
-		buffer := scratches.Get().(*scratch)
-		defer scratches.Put(buffer)
-		n, readErr := c.conn.Read(buffer.room[:])
-		if err := c.decoder.decode(buffer.room[:n], takeFrame); err != nil {
-			return err
-		}
-		return readErr
-	})
+func (c *socketCarrier) receive(to *session) error {
+	err := c.socket.Serve(func() error { return c.read(to) }, append(c.secures("in"), c, to, to.outbox, to.token)...)
 	if goodbye, owed := errors.AsType[closeError](err); owed {
 		c.sayGoodbye(ws.StatusCode(goodbye), "")
 	}
@@ -129,6 +110,39 @@ func (c *socketCarrier) receive(take func(pb.Batch) error) error {
 		return io.ErrUnexpectedEOF // a WebSocket cannot be half closed, so nobody waits for answers
 	}
 	return err
+}
+
+// read reads the connection once.
+func (c *socketCarrier) read(to *session) error {
+	buffer := scratches.Get().(*scratch)
+	defer scratches.Put(buffer)
+	n, readErr := c.conn.Read(buffer.room[:])
+	err := c.decoder.decode(buffer.room[:n], func(kind ws.OpCode, body []byte) error {
+		now := clock.Now()
+		c.heardAt.Store(int64(now))
+		switch {
+		case kind == ws.OpBinary:
+			return to.takeMessage(body, now)
+		case !c.controls.Allow():
+			return errFlooding
+		case kind == ws.OpPing:
+			return c.write(ws.OpPong, body)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return readErr
+}
+
+func (c *socketCarrier) prepare(writer *runqueue.Task) {
+	writer.Uses.Add(slices.Concat(c.socket.WritesWith(), c.secures("out"), []any{c, c.writing})...)
+}
+
+// secures returns the objects that TLS needs for one direction, which is "in" or "out".
+func (c *socketCarrier) secures(direction string) []any {
+	return []any{c.conn, prefetch.Field(c.conn, direction, "cipher"), prefetch.Field(c.conn, direction, "cipher", "aead")}
 }
 
 func (c *socketCarrier) send(b pb.Batch) error { return c.write(ws.OpBinary, b) }

@@ -80,15 +80,24 @@ func (c *Conn) Pace() {
 // connection meanwhile. When that has nothing, Read gives a temporary error, which read must return as it
 // is. It is then called again, by another goroutine and with woken set, once there may be more.
 // A read deadline ends the wait only if it is set to a time that has passed. Nothing may read the connection afterwards.
-func (c *Conn) Serve(read func(woken bool) error) error {
+// uses are the objects that read needs, for a [prefetch.Set].
+func (c *Conn) Serve(read func(woken bool) error, uses ...any) error {
 	if s := c.paced.Load(); s != nil {
-		return s.serve(&c.group.readers, read)
+		return s.serve(&c.group.readers, read, append(uses, c, read))
 	}
 	for {
 		if err := read(false); err != nil {
 			return err
 		}
 	}
+}
+
+// WritesWith returns the objects that Write needs, for a [prefetch.Set].
+func (c *Conn) WritesWith() []any {
+	if s := c.paced.Load(); s != nil {
+		return []any{c, s}
+	}
+	return nil
 }
 
 // SyscallConn lets a gateway peek at a socket that is not paced yet.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"keelstone.example/keelstone/internal/sys/prefetch"
 )
 
 // pollers are a group's. Writers have their own, so that they never wait for reads to be wanted.
@@ -34,7 +36,7 @@ type poller struct {
 	unwanted func() time.Duration // may be nil
 
 	mu      sync.Mutex
-	watched map[int32]*direction // by descriptor
+	watched []*direction // by descriptor
 }
 
 func newPoller(event uint32, unwanted func() time.Duration) (*poller, error) {
@@ -50,7 +52,7 @@ func newPoller(event uint32, unwanted func() time.Duration) (*poller, error) {
 		file.Close()
 		return nil, err
 	}
-	p := &poller{set: set, event: event, unwanted: unwanted, watched: map[int32]*direction{}}
+	p := &poller{set: set, event: event, unwanted: unwanted}
 	p.bell, _ = file.SyscallConn() // fails only without a file
 	go p.run()
 	return p, nil
@@ -61,7 +63,8 @@ const endings = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 func (p *poller) add(fd int, d *direction) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.watched[int32(fd)] = d
+	p.watched = append(p.watched, make([]*direction, max(fd+1-len(p.watched), 0))...)
+	p.watched[fd] = d
 	changes := unix.EpollEvent{Events: p.event | endings | unix.EPOLLET, Fd: int32(fd)}
 	return unix.EpollCtl(p.set, unix.EPOLL_CTL_ADD, fd, &changes)
 }
@@ -71,7 +74,7 @@ func (p *poller) add(fd int, d *direction) error {
 func (p *poller) remove(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.watched, int32(fd))
+	p.watched[fd] = nil
 	_ = unix.EpollCtl(p.set, unix.EPOLL_CTL_DEL, fd, nil) // fails only if it was not added
 }
 
@@ -114,7 +117,14 @@ func (p *poller) awaitAny(space []unix.EpollEvent) {
 func (p *poller) tell(events []unix.EpollEvent) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, event := range events {
+	for i, event := range events {
+		const ahead = 4
+		if i+2*ahead < len(events) {
+			prefetch.Of(p.watched[events[i+2*ahead].Fd])
+			if d := p.watched[events[i+ahead].Fd]; d != nil {
+				prefetch.Start(d.task, 1)
+			}
+		}
 		d := p.watched[event.Fd]
 		if d == nil {
 			continue

@@ -17,12 +17,12 @@ import (
 
 // socket is a TCP connection that the poller watches in Go's place.
 type socket struct {
-	pollers pollers
-	in, out direction
-
 	// mu is shared during each system call, so that none meets a reused descriptor.
 	mu sync.RWMutex
 	fd int // closedFD once it is closed
+
+	in, out direction
+	pollers pollers
 }
 
 const closedFD = -1
@@ -40,7 +40,7 @@ type direction struct {
 	stalled bool       // another try is of no use before there is news
 	// While it is served, news wakes task, and a read does not wait for that.
 	served bool
-	task   runqueue.Task
+	task   *runqueue.Task // nil for writing
 }
 
 func newSocket(tcp *net.TCPConn, g *Group) (*socket, error) {
@@ -51,6 +51,7 @@ func newSocket(tcp *net.TCPConn, g *Group) (*socket, error) {
 	}
 	s := &socket{pollers: g.pollers}
 	s.in.news, s.out.news = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.in.task = new(runqueue.Task)
 	var copyErr error
 	err = raw.Control(func(fd uintptr) { s.fd, copyErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if err != nil || copyErr != nil {
@@ -67,10 +68,11 @@ func newSocket(tcp *net.TCPConn, g *Group) (*socket, error) {
 // errNothingYet is temporary, so TLS keeps what it has of a record.
 var errNothingYet = describe("read", unix.EAGAIN)
 
-func (s *socket) serve(readers *runqueue.Queue, read func(woken bool) error) error {
+func (s *socket) serve(readers *runqueue.Queue, read func(woken bool) error, uses []any) error {
 	ended := make(chan error, 1)
 	s.in.served = true
-	readers.Start(&s.in.task, func() {
+	s.in.task.Uses.Add(append(uses, s)...)
+	readers.Start(s.in.task, func() {
 		if !s.in.served {
 			return
 		}
@@ -172,7 +174,7 @@ func (d *direction) awaitNews() {
 }
 
 func (d *direction) tell() {
-	if d.task.Wake() {
+	if d.task != nil && d.task.Wake() {
 		return
 	}
 	select {

@@ -15,4 +15,4 @@ type pollers struct{}
 
 func newSocket(*net.TCPConn, *Group) (*socket, error) { return nil, errors.ErrUnsupported }
 
-func (*socket) serve(*runqueue.Queue, func(bool) error) error { return errors.ErrUnsupported }
+func (*socket) serve(*runqueue.Queue, func(bool) error, []any) error { return errors.ErrUnsupported }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestNoWakeIsLostAndNoTaskRunsTwiceAtOnce(t *testing.T) {
@@ -44,20 +45,69 @@ func TestNoWakeIsLostAndNoTaskRunsTwiceAtOnce(t *testing.T) {
 	})
 }
 
+// blockAll starts tasks that never end, and counts those that have begun.
+func blockAll(t *testing.T, q *Queue, tasks int, known bool) *atomic.Int64 {
+	begun := new(atomic.Int64)
+	for range tasks {
+		q.Start(&Task{Blocks: known}, func() {
+			begun.Add(1)
+			<-t.Context().Done()
+		})
+	}
+	synctest.Wait()
+	return begun
+}
+
 func TestTasksThatBlockHoldUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q Queue
-		var begun atomic.Int64
 		const tasks = 10 * shift
-		for range tasks {
-			q.Start(new(Task), func() {
-				begun.Add(1)
-				<-t.Context().Done()
-			})
-		}
-		synctest.Wait()
-		if begun.Load() != tasks || q.Wait() != 0 {
+		if begun := blockAll(t, &q, tasks, true); begun.Load() != tasks || q.Wait() != 0 {
 			t.Fatalf("%d of %d have begun", begun.Load(), tasks)
 		}
 	})
+}
+
+// Later tasks come while the queue is empty and all its workers are blocked, and while earlier ones still wait.
+func TestTasksThatBlockUnannouncedHoldOthersUpOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q Queue
+		for _, tasks := range []int{1, 1, 2, 10 * shift, 3} {
+			first := blockAll(t, &q, tasks, false)
+			time.Sleep(patience / 2)
+			second := blockAll(t, &q, tasks, false)
+			time.Sleep(patience / 2)
+			synctest.Wait()
+			if got := first.Load(); got != int64(tasks) {
+				t.Fatalf("%d of the first %d have begun", got, tasks)
+			}
+			time.Sleep(patience / 2)
+			synctest.Wait()
+			if got := second.Load(); got != int64(tasks) || q.Wait() != 0 {
+				t.Fatalf("%d of the next %d have begun", got, tasks)
+			}
+		}
+	})
+}
+
+func TestAWorkerThatStaysBlockedDelaysOthersOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q Queue
+		blockAll(t, &q, 2, false)
+		time.Sleep(patience)
+		synctest.Wait()
+		if blockAll(t, &q, 1, false).Load() != 1 {
+			t.Fatal("a new task waits for workers that are known to be blocked")
+		}
+	})
+}
+
+func TestWorkersFollowTheWaitingTasks(t *testing.T) {
+	for tasks, workers := range map[int]int64{1: 1, share: 1, 3 * share: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			if got := blockAll(t, new(Queue), tasks, false).Load(); got != workers {
+				t.Errorf("%d tasks got %d workers, want %d", tasks, got, workers)
+			}
+		})
+	}
 }
