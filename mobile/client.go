@@ -27,6 +27,9 @@ func labelled(err error) error {
 	if err == nil {
 		return nil
 	}
+	if _, tooLong := errors.AsType[*client.NoTurnError](err); tooLong {
+		return fmt.Errorf("[no_turn] %w", err)
+	}
 	for _, kind := range errorKinds {
 		if errors.Is(err, kind.err) {
 			return fmt.Errorf("[%s] %w", kind.word, err)
@@ -47,6 +50,7 @@ type Client struct {
 	mu     sync.Mutex
 	calls  context.Context
 	cancel context.CancelFunc
+	waiter Waiter // nil until SetWaiter
 }
 
 // Connect takes the contents of network.json, a device token, and a folder of the app's for the newest round.
@@ -60,7 +64,7 @@ func Connect(network []byte, token, folder string) (*Client, error) {
 		return nil, errNull
 	}
 	c := new(Client)
-	if c.client, err = client.New(parsed, client.Options{Token: token, Rounds: client.Folder(folder)}); err != nil {
+	if c.client, err = client.New(parsed, client.Options{Token: token, Rounds: client.Folder(folder), OnWait: c.tellWait}); err != nil {
 		return nil, labelled(err)
 	}
 	c.calls, c.cancel = context.WithCancel(context.Background())

@@ -42,6 +42,7 @@ type options struct {
 	duration                  time.Duration
 	benchBinary               string
 	capacity                  int
+	crowd, packets            float64
 	seed                      uint64
 	bySecond                  bool
 	cases                     string
@@ -89,6 +90,10 @@ var steps = map[string]step{
 	"hostile":         {"load, with a tenth of the spends hostile", hostile},
 	"surges":          {"load, with surges of four and two times -capacity", surges},
 	"overload":        {"measure the capacity, and judge pauses, surges of -duration, floods and full links; needs -tags faults", overload},
+
+	"on-sale":             {"measure the capacity by datagram, and judge a -crowd of patient phones for -duration; needs -tags faults", onSale},
+	"on-sale-narrow":      {"the same, with a waiting room's address beside each gateway's, and -packets on each", onSaleNarrow},
+	"on-sale-one-address": {"the same, with -packets on each gateway's only address", onSaleOneAddress},
 }
 
 func main() {
@@ -97,6 +102,8 @@ func main() {
 	flag.StringVar(&o.benchBinary, "bench", "", "the `binary` that sends the load (default -keelstone)")
 	flag.Uint64Var(&o.seed, "seed", uint64(rand.Uint32()), "decides the mixes, and when faults and surges come")
 	flag.IntVar(&o.capacity, "capacity", 0, "the `spends` a second that the network can certify (default -rate; overload measures it)")
+	flag.Float64Var(&o.crowd, "crowd", 3.3, "an on-sale's phones come at this `multiple` of the capacity")
+	flag.Float64Var(&o.packets, "packets", 6.4, "the packets that each of an on-sale's narrow links carries each way, as a `multiple` of the capacity")
 	flag.BoolVar(&o.bySecond, "seconds", false, "print each second of a load with uneven traffic or faults")
 	flag.StringVar(&o.parent, "dir", "", "make the network under this `folder`, which should be on a real disk (default the temporary one)")
 	flag.StringVar(&o.up, "up", "", "`flags` for keelstone up")

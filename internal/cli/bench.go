@@ -62,7 +62,7 @@ old. What they send is reported apart too. Their habits are:
 A phone has no connection, TLS session or gateway key, so a datagram takes two
 round trips and HTTPS three. One bench can send about 15,000 HTTPS phones a second
 with a limit of 20,000 open files. A patient phone's wait includes its time in line,
-and any unruly habit starts with its turn. Unruly clients stop at --duration.`,
+and any unruly habit starts with its turn.`,
 		Example: `  keelstone bench --network net/network.json --rate 20000 --duration 2m`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}

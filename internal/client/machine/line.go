@@ -80,7 +80,8 @@ func (l *Line) Missed() {
 
 // Answered takes a knock that drew a ticket. If only HTTPS got through, the spend starts by it too.
 func (l *Line) Answered(now Time) {
-	if l.onlyHTTPS = l.way() == OverHTTPS; l.onlyHTTPS && l.mayUseHTTPS && l.misses >= roomKnocks {
+	if !l.onlyHTTPS && l.way() == OverHTTPS {
+		l.onlyHTTPS = true
 		l.client.blockedUntil.Store(int64(now + blockedFor))
 	}
 	l.misses, l.hasTicket = 0, true

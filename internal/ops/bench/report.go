@@ -125,7 +125,7 @@ func (r *Report) update(e *expectation, change func(*Tally)) {
 	if e.phone && e.kind.isLookup() {
 		change(&r.Phones.Lookups)
 	}
-	second := &r.Seconds[e.at/time.Second]
+	second := &r.Seconds[min(int(e.at/time.Second), len(r.Seconds)-1)] // unruly clients may outlast the run
 	if e.kind != fresh {
 		whole := &r.Kinds[e.kind]
 		if e.replay {

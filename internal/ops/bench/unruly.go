@@ -72,11 +72,11 @@ func (w *watched) due(now time.Duration) (due []request) {
 // age is how long ago its unruly client first sent it.
 func (c *contest) age(now time.Duration) time.Duration { return now - time.Duration(c.sentAt.Load()) }
 
-// pester plays the unruly clients until the run is over.
+// pester plays the unruly clients until the run is over, and any line with it.
 func (r *run) pester(ctx context.Context, rng *rand.Rand) {
 	var hangingUp sync.WaitGroup
 	defer hangingUp.Wait()
-	for next := beat; next < r.Duration; next = r.now().Truncate(beat) + beat {
+	for next := beat; next < r.Duration || r.PhonePatience > 0 && r.inFlight.Load() > 0; next = r.now().Truncate(beat) + beat {
 		select {
 		case <-time.After(next - r.now()):
 		case <-ctx.Done():

@@ -271,7 +271,11 @@ class Scan {
       const result = await outwaitLimit(first, until, cancelled.signal);
       // The client's own timeout may be shorter than certification.
       const left = Math.floor(until - performance.now());
-      const again = result.outcome === "unknown" && !result.refusal && left > 0 && !cancelled.signal.aborted;
+      const unanswered =
+        result.outcome === "refused"
+          ? result.refusal === "unreachable"
+          : result.outcome === "unknown" && !result.refusal;
+      const again = unanswered && left > 0 && !cancelled.signal.aborted;
       return again ? await send(left) : result;
     } finally {
       for (const source of [signal, this.#closed]) source?.removeEventListener("abort", follow);

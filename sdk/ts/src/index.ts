@@ -19,6 +19,7 @@ export type {
 export { AnswerDiffersError, BadAnswerError, ForkError, UnavailableError } from "./client/result.js";
 export type { NodeStatus, Problem, Status } from "./client/rounds.js";
 export { NotTakenError, type Stream, type StreamOptions, type StreamSpendOptions } from "./client/stream.js";
+export { NoTurnError } from "./client/turns.js";
 export { type Decision, Gate, type Scans } from "./gate.js";
 export type { Refusal } from "./machine/events.js";
 export { gateOf, type Phone, Ticket, type TicketKey } from "./ticket.js";

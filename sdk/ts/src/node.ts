@@ -5,6 +5,7 @@ import { Agent, buildConnector, type Dispatcher, EnvHttpProxyAgent, fetch, Pool,
 import { Addresses } from "./carriers/addresses.js";
 import type { Platform, Socket } from "./carriers/gateway.js";
 import { type ClientOptions, Client as WebClient } from "./client/client.js";
+import { knocker } from "./datagram/knock.js";
 import { datagrams } from "./datagram/phone.js";
 import { type ProxySettings, proxyFor } from "./proxy.js";
 import type { Network } from "./verify/network.js";
@@ -24,17 +25,19 @@ export class Client extends WebClient {
       ...options,
       platform: options.platform ?? {
         ...nodePlatform(network.ca, proxyFor(options.gateways ?? network.gateways)),
-        datagrams: datagramsFor(network, options),
+        ...datagramsFor(network, options),
       },
     });
   }
 }
 
 /** Datagrams must not go round a proxy, and off loopback a gateway's key can be checked only against the `ca`. */
-function datagramsFor(network: Network, { calls, gateways = network.gateways }: ClientOptions): Platform["datagrams"] {
+function datagramsFor(network: Network, { calls, gateways = network.gateways }: ClientOptions): Partial<Platform> {
   const remote = gateways.some((url) => !url.startsWith("http:"));
   const proxied = remote && calls !== "datagram" && proxyFor(gateways);
-  return proxied || (remote && !network.ca) ? undefined : datagrams(network, new Addresses());
+  if (proxied || (remote && !network.ca)) return {};
+  const addresses = new Addresses();
+  return { datagrams: datagrams(network, addresses), knocker: knocker(addresses) };
 }
 
 function nodePlatform(ca: string | undefined, proxy: ProxySettings | undefined): Platform {

@@ -11,8 +11,18 @@ import { read } from "./vectors.js";
 type Step = { at_ms: number; event: string; actions: string[] } & Partial<
   { carrier: CarrierName; refusal: string; finding: string } & Record<Count, number> & Record<Flag, boolean>
 >;
-type Count = "request" | "state" | "payload" | "last_round" | "try" | "deadline" | "min_round" | `${string}_ms`;
-type Flag = "lookup" | "until_accepted" | "may_use_https" | "unsent" | "busy" | "https_room" | "not_logged" | "patient";
+type Count =
+  "request" | "gateway" | "state" | "payload" | "last_round" | "try" | "deadline" | "min_round" | `${string}_ms`;
+type Flag =
+  | "lookup"
+  | "until_accepted"
+  | "may_use_https"
+  | "unsent"
+  | "busy"
+  | "https_room"
+  | "not_logged"
+  | "patient"
+  | "called";
 
 const hash = (firstByte = 0) => firstByte.toString(16).padStart(2, "0").padEnd(64, "0");
 
@@ -25,6 +35,7 @@ function start(memory: Memory, step: Step): Machine {
     mayUseHttps: step.may_use_https ?? false,
     timeoutMs: step.timeout_ms ?? 0,
     patient: step.patient,
+    calledBy: step.called ? (step.gateway ?? 0) : undefined,
   });
 }
 

@@ -39,8 +39,8 @@ export type News =
   | Exclude<Sign, { kind: "lost" }>
   | { readonly kind: "lost"; readonly unsent: boolean; readonly error: unknown }
   | { readonly kind: "notice"; readonly expectMs: number; readonly acceptance: pb.Acceptance | undefined }
-  /** `httpsRoom` comes with a Busy datagram, from a gateway that could still take a call. */
-  | { readonly kind: "reply"; readonly reply: Reply; readonly httpsRoom?: boolean };
+  /** `httpsRoom` comes with a Busy datagram, from a gateway that could still take a call. `lineMs` is how long a turn would take. */
+  | { readonly kind: "reply"; readonly reply: Reply; readonly httpsRoom?: boolean; readonly lineMs?: number };
 
 export function refused(refusal: pb.Refusal, message: string, retryAfterMs = 0, gatewayBusy = false) {
   const failure = { refusal, message, retryAfterMs, gatewayBusy, cut: [] };
@@ -61,6 +61,8 @@ export interface Errand {
   readonly mayUseKeptKey: boolean;
   /** Another try has sent a Hello, whose key may only be late. */
   readonly awaitsKey: boolean;
+  /** Set if this gateway has called the spend in. A datagram shows it in place of a cookie. */
+  readonly ticket?: Uint8Array;
   /** Aborts when the try is closed. */
   readonly signal: AbortSignal;
   report(news: News): void;

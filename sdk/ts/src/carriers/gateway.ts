@@ -3,7 +3,9 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 import { bounded } from "../bounded.js";
 import { Gateway as Service } from "../generated/keelstone/v1/keelstone_pb.js";
 import { pause, within } from "../time.js";
+import { toHex } from "../verify/bytes.js";
 import type { Carrier, Destination, News } from "./carrier.js";
+import { type Knocker, parseTurn, type Summons } from "./knock.js";
 import { Pulse } from "./pulse.js";
 
 /** The part of a WebSocket that a stream uses. */
@@ -19,6 +21,8 @@ export interface Platform {
   readonly sendsOnce?: boolean;
   /** Absent where there is no UDP, as in a browser. */
   readonly datagrams?: Carrier<Destination>;
+  /** Asks for a turn by datagram. Without it, that goes by fetch. */
+  readonly knocker?: Knocker;
   close(): void;
 }
 
@@ -88,6 +92,14 @@ export class Gateway {
       })
       .finally(() => (this.#greeting = undefined));
     return this.#greeting;
+  }
+
+  /** Asks for a turn. It resolves with nothing if the gateway gives this caller none, and throws if it may yet. */
+  async knock(knock: Uint8Array, signal: AbortSignal): Promise<Summons | undefined> {
+    const response = await this.#send(`${this.url}/turn?knock=${toHex(knock)}`, { signal });
+    const body = new Uint8Array(await response.arrayBuffer());
+    if (response.status === 429 || response.status >= 500) throw new Error(`${this.url} answers ${response.status}`);
+    return parseTurn(body, knock);
   }
 
   /** It carries no token, so a browser needs no preflight. Any response is a sign of life. */

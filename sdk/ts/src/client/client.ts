@@ -14,7 +14,7 @@ import { type CertifiedRound, type Consistency, Verifier } from "../verify/verif
 import { Courier, type Shared } from "./courier.js";
 import type { RoundStore } from "./keeper.js";
 import { Nonces } from "./nonce.js";
-import type { CallOptions, LookupOptions, ProveOptions } from "./options.js";
+import { type CallOptions, defaultTimeoutMs, type LookupOptions, type ProveOptions } from "./options.js";
 import { Pending } from "./pending.js";
 import { Recorder, type Sent } from "./record.js";
 import { type RefreshOptions, refresh, refreshBundle } from "./refresh.js";
@@ -56,8 +56,8 @@ export interface ClientOptions {
   readonly retryOverloaded?: boolean;
   /**
    * The wallet's durable record of what it has sent: under Node, `sentInFolder`. It vouches for the keys given to
-   * `noteNewKey`. A spend is "refused" if its shard has not logged it and the record shows no other send. With neither
-   * that nor `newSpends`, only a forgery is, and only a last round makes a spend "expired".
+   * `noteNewKey`. A spend is "refused" if the record shows no other send, and it never left, a busy gateway turned it
+   * away, or its shard has not logged it. With neither that nor `newSpends`, only a forgery is, and only a last round makes a spend "expired".
    */
   readonly sent?: Sent & Partial<RoundStore>;
   /**
@@ -112,7 +112,7 @@ export class Client {
       network: network.id,
       roundMs,
       patienceMs: 4000 + 2 * roundMs,
-      timeoutMs: options.timeoutMs ?? Math.max(15_000, 3 * roundMs),
+      timeoutMs: options.timeoutMs ?? defaultTimeoutMs(roundMs),
       maxAgeMs: options.maxAgeMs,
       retryOverloaded: options.retryOverloaded ?? false,
       patient: options.timeoutMs === undefined,
@@ -134,7 +134,12 @@ export class Client {
       datagram: calls === "https" ? undefined : platform.datagrams,
       https: calls === "datagram" ? undefined : overTcp,
     };
-    this.#courier = new Courier(this.#shared, rotation, carriers);
+    this.#courier = new Courier(this.#shared, rotation, carriers, {
+      carrier: carriers.datagram && platform.knocker ? "datagram" : "https",
+      mayUseHttps: carriers.https !== undefined,
+      knocker: platform.knocker,
+      rooms: network.waitingRooms ?? {},
+    });
     this.#rounds = new Rounds(this.#shared, rotation);
   }
 
@@ -160,6 +165,17 @@ export class Client {
    */
   prepare(options: CallOptions = {}): Promise<void> {
     return this.#pending.run(options, (o) => this.#courier.prepare(o));
+  }
+
+  /**
+   * Waits in a gateway's line, and resolves once there is room for the client's next spend. Call it just before a spend
+   * that can wait, as in a sale, and then sign and send that at once. With no line it takes a round trip.
+   *
+   * It tells `onWait` how long the wait should be. If that is beyond `timeoutMs`, which is an hour by default, it throws
+   * NoTurnError at once. It sends nothing about any state, so giving up leaves nothing in doubt.
+   */
+  awaitTurn(options: CallOptions = {}): Promise<void> {
+    return this.#pending.run(options, (o) => this.#courier.awaitTurn(o));
   }
 
   /**
@@ -325,7 +341,7 @@ export class Client {
 
 /** Whether a spend may only have run out of time behind the rest of its list. */
 function wasCrowdedOut(result: SpendResult): boolean {
-  if (result.outcome === "refused") return result.refusal === "overloaded";
+  if (result.outcome === "refused") return result.refusal === "overloaded" || result.refusal === "unreachable";
   return result.outcome === "unknown" && !result.unproven && (result.refusal ?? "overloaded") === "overloaded";
 }
 

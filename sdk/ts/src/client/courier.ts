@@ -2,14 +2,14 @@ import type { Ask, Ending } from "../machine/events.js";
 import { Memory } from "../machine/memory.js";
 import type { SentSpends } from "../machine/sent.js";
 import { throwIfAborted } from "../stop.js";
-import { Countdown } from "../time.js";
+import { Countdown, pause } from "../time.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import { Currency } from "./currency.js";
 import { Expiries } from "./expiry.js";
 import { LookupRequest } from "./lookup.js";
 import type { Nonces } from "./nonce.js";
-import { type CallOptions, freshnessOf, type LookupOptions, type Settings } from "./options.js";
+import { type CallOptions, defaultTimeoutMs, freshnessOf, type LookupOptions, type Settings } from "./options.js";
 import type { Recorded, Recorder } from "./record.js";
 import type { Request } from "./request.js";
 import { type Accepted, type LookupResult, messageOf, type SpendResult } from "./result.js";
@@ -17,9 +17,15 @@ import type { Rotation } from "./rotation.js";
 import { SpendRequest, type SpendTerms } from "./spend.js";
 import { type Carriers, type Depot, Trip } from "./trip.js";
 import type { Trust } from "./trust.js";
+import { type Doors, LEAST_RETURN_MS, Lines, NoTurnError, type Turn } from "./turns.js";
 
 /** A datagram costs a socket and a key exchange for each request. With this many under way, more go by HTTPS. */
 const MAX_BY_DATAGRAM = 32;
+
+/** How long awaitTurn waits if it is given no timeout. */
+const LONGEST_LINE_MS = 3_600_000;
+/** With this much time left, a refused spend asks for a turn however it was refused. */
+const PATIENT_FROM_MS = 60_000;
 
 /** What a client's calls and streams share. */
 export interface Shared {
@@ -34,13 +40,23 @@ export interface Shared {
 export class Courier {
   readonly #shared: Shared;
   readonly #depot: Depot;
+  /** Absent for a stream, whose spends take no turns. */
+  readonly #lines: Lines | undefined;
+  /** From awaitTurn, for the next spend. */
+  #turn: Turn | undefined;
   #underWay = 0;
 
-  constructor(shared: Shared, rotation: Rotation, carriers: Carriers) {
+  constructor(shared: Shared, rotation: Rotation, carriers: Carriers, doors?: Doors) {
     const { settings, trust, sent } = shared;
     const memory = new Memory({ ...settings, random: Math.random }, rotation, sent);
     this.#shared = shared;
     this.#depot = { trust, rotation, carriers, memory, expiries: new Expiries(trust) };
+    this.#lines = doors && new Lines(memory, rotation, doors);
+  }
+
+  async awaitTurn(options: CallOptions): Promise<void> {
+    const clock = new Countdown(Math.min(options.timeoutMs ?? LONGEST_LINE_MS, LONGEST_LINE_MS) || 0);
+    this.#turn = await this.#lines?.wait({ gateway: this.#depot.rotation.current }, clock, options, false);
   }
 
   spend(spend: Spend, options: CallOptions, onAccepted?: (accepted: Accepted) => void): Promise<SpendResult> {
@@ -88,14 +104,51 @@ export class Courier {
     } catch (error) {
       return request.withheld(options.signal?.aborted ? "it was cancelled" : messageOf(error));
     }
-    const ending = await this.#pursue(request, options, clock);
+    [request.called, this.#turn] = [this.#turn, undefined];
+    let ending: Ending | undefined;
+    while (!ending)
+      ending = await this.#unlessTurnComes(await this.#pursue(request, options, clock), request, options, clock);
     await request.settle(ending, recorded);
     return request.end(ending);
   }
 
+  /**
+   * Returns how a spend ends, or nothing once a turn has come for it. It waits for one only if it
+   * was refused for want of room, nothing of it can be logged, and its timeout allows.
+   */
+  async #unlessTurnComes(ending: Ending, request: SpendRequest, options: CallOptions, clock: Countdown) {
+    const { called, shortestLine } = request;
+    const hurried = clock.leftMs < PATIENT_FROM_MS;
+    const inLine = new Countdown(clock.leftMs - this.#msToSend(options));
+    let from: Turn | undefined = hurried ? undefined : { gateway: this.#depot.rotation.current };
+    if (called && inLine.leftMs > ending.retryAfterMs) from = called;
+    // With less, a line that slowed a little would only delay the refusal.
+    else if (shortestLine && 2 * shortestLine.ms <= inLine.leftMs) from = { gateway: shortestLine.gateway };
+    if (!this.#lines || !from || ending.outcome !== "refused" || ending.refusal !== "overloaded") return ending;
+
+    const [{ sent }, about] = [this.#shared, { id: request.stateId, spend: request.spend }];
+    let { retryAfterMs } = ending;
+    sent.begin(about); // it may yet be sent
+    if (called) await pause(Math.max(retryAfterMs, LEAST_RETURN_MS), options.signal);
+    request.shortestLine = undefined;
+    request.called = await this.#lines.wait(from, inLine, options, hurried).catch((error) => {
+      if (error instanceof NoTurnError) retryAfterMs = Math.max(retryAfterMs, error.expectedMs);
+      return undefined;
+    });
+    const others = sent.end(about, { refused: true }, 0);
+    if (request.called) return undefined;
+    return { ...ending, retryAfterMs, ...(others && { outcome: "sent before" as const, stray: true }) };
+  }
+
+  /** What a spend keeps of its timeout for after its turn. With less, a refusal could become "unknown". */
+  #msToSend(options: CallOptions): number {
+    const { timeoutMs, roundMs } = this.#shared.settings;
+    return Math.max(Math.min((options.timeoutMs ?? timeoutMs) / 2, defaultTimeoutMs(roundMs)), 4000 + 2 * roundMs);
+  }
+
   async #pursue(request: Request<unknown>, options: CallOptions, clock: Countdown, openOnly = false): Promise<Ending> {
     const { carriers, rotation } = this.#depot;
-    const byDatagram = carriers.datagram && (this.#underWay < MAX_BY_DATAGRAM || !carriers.https);
+    const byDatagram = carriers.datagram && (this.#underWay < MAX_BY_DATAGRAM || !carriers.https || request.called);
     const ask: Ask = {
       ...request.question,
       id: request.stateId,
@@ -103,6 +156,7 @@ export class Courier {
       mayUseHttps: carriers.https !== undefined,
       timeoutMs: clock.leftMs,
       patient: options.timeoutMs === undefined && this.#shared.settings.patient,
+      calledBy: request.called?.gateway,
     };
     rotation.start();
     const counts = openOnly ? 0 : 1;

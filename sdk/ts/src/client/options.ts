@@ -7,6 +7,11 @@ export interface CallOptions {
   readonly signal?: AbortSignal;
   /** Replaces the client's timeoutMs. */
   readonly timeoutMs?: number;
+  /**
+   * Is told how much longer a wait for a turn should take, each time that a gateway says. awaitTurn waits for one, and
+   * so does a single spend that finds no room, if its timeout allows.
+   */
+  readonly onWait?: (expectedMs: number) => void;
 }
 
 export interface LookupOptions extends CallOptions, Freshness {
@@ -42,4 +47,8 @@ export function freshnessOf({ minRound = 0, maxAgeMs, confirmed }: LookupOptions
 export function checkRound(round: number): number {
   if (!Number.isSafeInteger(round) || round < 0) throw new RangeError(`a round is a whole number, not ${round}`);
   return round;
+}
+
+export function defaultTimeoutMs(roundMs: number): number {
+  return Math.max(15_000, 3 * roundMs);
 }

@@ -8,6 +8,7 @@ import { check } from "../verify/errors.js";
 import { ANY_AGE, type CertifiedRound, type State } from "../verify/verifier.js";
 import type { Evidence } from "./currency.js";
 import { type Acceptance, BadAnswerError, ForkError, messageOf, printable } from "./result.js";
+import type { Turn } from "./turns.js";
 
 /** Whether a reply's checkpoint is its evidence. */
 export function restsOnRound({ proof, outcome }: Reply): boolean {
@@ -43,6 +44,12 @@ export abstract class Request<T> {
   floor = 0;
   /** Whether each try has been one send. If not, a copy that drew no answer may still be on its way. */
   sentOnce = true;
+  /** Some try has got as far as sending. */
+  sent = false;
+  /** Set once a gateway has called it in. */
+  called: Turn | undefined;
+  /** The least wait for a turn that a busy gateway has named. */
+  shortestLine: { readonly gateway: number; readonly ms: number } | undefined;
   /** From the answer that settles the request. */
   protected result: T | undefined;
   protected acceptance: Acceptance | undefined;
@@ -76,6 +83,10 @@ export abstract class Request<T> {
     this.#refusals.set(refusal, reason);
     const busy = refusal === "overloaded" && failure?.gatewayBusy === true;
     return { kind: "refused", refusal, retryAfterMs, busy, notLogged: failure?.notLogged === true, httpsRoom };
+  }
+
+  noteLine(gateway: number, ms: number | undefined): void {
+    if (ms && ms < (this.shortestLine?.ms ?? Infinity)) this.shortestLine = { gateway, ms };
   }
 
   /** Notes a try that got no usable answer. */

@@ -42,6 +42,8 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
   #promised = 0;
   /** How long the shard's word holds that it has not logged the spend, if the latest refusal had it. */
   #notLoggedUntil = 0;
+  /** The latest refusal was a busy gateway's own. */
+  #gatewayBusy = false;
   /** Set once the spend has lapsed, for the lookup that confirms that. */
   #lapsed: Currency | undefined;
   /** The same, from when that lookup is first asked. Until then, answers are to the spend's other tries. */
@@ -83,6 +85,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       (refusal === "too late" && this.spend.lastRound === undefined);
     check(!disproved, `the request is refused as ${refusal}, which it is not`);
     if (refusal) this.#notLoggedUntil = reply.failure?.notLogged ? performance.now() + NOT_LOGGED_FOR_MS : 0;
+    if (refusal) this.#gatewayBusy = refusal === "overloaded" && reply.failure?.gatewayBusy === true;
     return super.judge(reply, evidence, httpsRoom);
   }
 
@@ -92,8 +95,10 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       return this.#settleExpiry(this.result.dead, stray || !this.sentOnce, recorded);
     }
     if (outcome === "accepted" && !stray && this.sentOnce) recorded?.noteAccepted();
-    const hasWord = this.#terms.newSpends || performance.now() < this.#notLoggedUntil;
-    const copyMayRemain = !this.sentOnce && refusal && refusal !== "invalid";
+    // No shard can be asked about one that never left, or that a busy gateway turned away. The record alone speaks then.
+    const keptOut = !refusal || !this.sent || this.#gatewayBusy;
+    const hasWord = this.#terms.newSpends || keptOut || performance.now() < this.#notLoggedUntil;
+    const copyMayRemain = !this.sentOnce && refusal !== "invalid";
     if (!clean || copyMayRemain) return;
     if (outcome !== "refused" || refusal === "invalid" || !hasWord) return recorded?.withdraw();
     this.#otherSends = await this.#look(recorded);
@@ -135,10 +140,12 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       return this.#unproven(`no certifiers confirmed it (${this.reasonFor(ending)})`);
     }
     const setback = { ...this.#about(), reason: this.reasonFor(ending), retryAfterMs };
-    if (outcome === "refused" && refusal) {
-      if (refusal === "invalid" || this.#otherSends === "none") return { ...setback, outcome, refusal };
+    if (outcome === "refused") {
+      if (refusal === "invalid" || this.#otherSends === "none") {
+        return { ...setback, outcome, refusal: refusal ?? "unreachable" };
+      }
       const reason = `${setback.reason} (this request logged nothing, but ${DOUBTS[this.#otherSends]})`;
-      return { ...setback, outcome: "unknown", reason, refusal };
+      return { ...setback, outcome: "unknown", reason, ...(refusal && { refusal }) };
     }
     if (outcome === "unknown" && this.wrong) throw this.wrong;
     if (!refusal) return { ...setback, outcome: "unknown" };

@@ -101,6 +101,7 @@ export class Trip {
     } else if (action.kind === "send" && this.#openOnly) {
       this.#cancel();
     } else {
+      this.#request.sent ||= action.kind === "send";
       const channel = this.#tries[action.try]?.channel;
       if (channel?.maySendTwice) this.#request.sentOnce = false;
       channel?.[action.kind]?.();
@@ -118,7 +119,9 @@ export class Trip {
     const mayUseKeptKey = turn === 0 && !this.#openOnly; // the gateway may have restarted since
     const awaitsKey = this.#tries.some((other) => !other.stop.signal.aborted && other.channel?.awaitsKey);
     const { heldRound } = this.#depot.trust;
-    const errand = { question: this.#request.question, heldRound, turn, mayUseKeptKey, awaitsKey, signal, report };
+    const { question, called } = this.#request;
+    const ticket = called && this.#depot.rotation.at(called.gateway) === gateway ? called.ticket : undefined;
+    const errand = { question, heldRound, turn, mayUseKeptKey, awaitsKey, ticket, signal, report };
     try {
       this.#tries[number] = { stop, channel: carrier(gateway, errand) };
     } catch (error) {
@@ -139,6 +142,7 @@ export class Trip {
       if (signal.aborted) return;
       if (news.kind === "lost") request.fail(trust.blame(gateway, news.error), news.unsent);
       if (news.kind === "notice") request.accept(news.acceptance, true);
+      if (news.kind === "reply") request.noteLine(this.#depot.rotation.gateways.indexOf(gateway), news.lineMs);
       event = news.kind === "reply" ? request.judge(news.reply, evidence, news.httpsRoom === true) : news;
     } catch (error) {
       if (signal.aborted) return;

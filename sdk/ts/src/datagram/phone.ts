@@ -43,6 +43,10 @@ export function datagrams(network: Network, addresses: Addresses): Carrier<Desti
   return (gateway, errand) => new Leg(phone, gateway, errand);
 }
 
+export function endpointOf({ hostname, port, protocol }: URL): { host: string; port: number } {
+  return { host: hostname.replace(/^\[|\]$/g, ""), port: Number(port || (protocol === "https:" ? 443 : 80)) };
+}
+
 /** One try, over a socket of its own. */
 class Leg implements Channel {
   readonly #phone: Phone;
@@ -77,7 +81,7 @@ class Leg implements Channel {
   }
 
   get #host(): string {
-    return this.#url.hostname.replace(/^\[|\]$/g, "");
+    return endpointOf(this.#url).host;
   }
 
   readonly #fail = (error: unknown) => {
@@ -95,8 +99,7 @@ class Leg implements Channel {
     signal.throwIfAborted();
     const socket = createSocket({ type: isIPv6(this.#address) ? "udp6" : "udp4", signal });
     socket.on("error", this.#fail).on("message", (datagram) => this.#receive(datagram));
-    const port = Number(this.#url.port || (this.#url.protocol === "https:" ? 443 : 80));
-    await new Promise((resolve) => socket.once("connect", resolve).connect(port, this.#address));
+    await new Promise((resolve) => socket.once("connect", resolve).connect(endpointOf(this.#url).port, this.#address));
     this.#socket = socket;
     this.#sealingKey = kept;
     if (kept) return report({ kind: "ready", roundTripMs: kept.roundTripMs });
@@ -127,7 +130,7 @@ class Leg implements Channel {
 
   repeat(): void {
     if (!this.#datagram || this.#errand.signal.aborted) return;
-    format.setCookie(this.#datagram, this.#cookie);
+    format.setCookie(this.#datagram, this.#cookie.length > 0 ? this.#cookie : (this.#errand.ticket ?? this.#cookie));
     this.#sentAt = performance.now();
     this.#socket?.send(this.#datagram, () => {}); // one that cannot be sent is as good as lost
   }
@@ -157,7 +160,9 @@ class Leg implements Channel {
       case format.Kind.key:
         return ready ? undefined : this.#readKey(message);
       case format.Kind.busy: // which is not sealed, and so speaks for no request that has left
-        return ready ? undefined : { ...BUSY, httpsRoom: message.cookie[0] === 1 };
+        return ready
+          ? undefined
+          : { ...BUSY, httpsRoom: message.cookie[0] === 1, lineMs: message.cookie.readUInt32BE(1) };
       case format.Kind.stale:
         this.#phone.kept.delete(this.#gateway.url);
         return { kind: "stale" };
@@ -199,6 +204,8 @@ class Leg implements Channel {
     if (!whole) return { kind: "part" };
     const { question } = this.#errand;
     const spend = "spend" in question ? question.spend : undefined;
-    return { kind: "reply", reply: parseFinal(whole, this.#phone.network.id, spend) };
+    const reply = parseFinal(whole, this.#phone.network.id, spend);
+    // It has had no Busy to tell it of the line, and a knock costs little.
+    return { kind: "reply", reply, lineMs: reply.failure?.gatewayBusy ? 1 : 0 };
   }
 }

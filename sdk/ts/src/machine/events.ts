@@ -4,9 +4,17 @@
 
 import type { Hash } from "../verify/bytes.js";
 
-/** Why a request was refused. */
+/** Why a request was refused. "unreachable" is the client's own: it reached no gateway, so the spend never left. */
 export type Refusal =
-  "invalid" | "overloaded" | "full" | "no quorum" | "unauthorized" | "rate limited" | "too late" | "other";
+  | "invalid"
+  | "overloaded"
+  | "full"
+  | "no quorum"
+  | "unauthorized"
+  | "rate limited"
+  | "too late"
+  | "unreachable"
+  | "other";
 
 export type CarrierName = "datagram" | "https" | "stream";
 
@@ -23,6 +31,8 @@ export interface Ask {
   readonly timeoutMs: number;
   /** Begins the timeout again at each answer to another request, while this one waits for its turn on a stream. */
   readonly patient?: boolean;
+  /** A gateway that has called it in from its line. It starts there, and nothing holds it back. */
+  readonly calledBy?: number;
 }
 
 /** What a carrier can tell of a try without reading an answer. */
@@ -87,7 +97,7 @@ export type Action =
 export interface Ending {
   /** "sent before" is unknown too: this request was refused, but another may have been logged. */
   readonly outcome: "answer" | "accepted" | "refused" | "unknown" | "sent before";
-  /** The refusal that stood at the end, if any. */
+  /** The refusal that stood at the end, if any. A spend that is "refused" with none was never sent. */
   readonly refusal: Refusal | undefined;
   readonly retryAfterMs: number;
   /** Nothing that this request sent can be certified: each send was refused or has expired, or there was none. */

@@ -79,6 +79,7 @@ export abstract class Course {
     this.memory = memory;
     this.ask = ask;
     this.now = this.began = this.quietFrom = now;
+    if (ask.calledBy !== undefined) memory.place.move(memory.place.current, ask.calledBy);
     this.cursor = this.seenAt = memory.place.current;
     this.left = this.gateways;
     this.giveUpAt = now + ask.timeoutMs;
@@ -138,7 +139,7 @@ export abstract class Course {
       if (this.open.some((t) => t.gateway === gateway && suffices(t))) continue;
       const throttle = this.throttle(gateway);
       // A gateway answers for a spend that it may hold even when it is busy.
-      if (this.#isUrgent || this.unsettled || !throttle.holds(this.now)) {
+      if (this.#isUrgent || this.unsettled || gateway === this.ask.calledBy || !throttle.holds(this.now)) {
         if (extra && !this.memory.budget.take()) return;
         [this.cursor, this.left] = [gateway + 1, Math.max(this.left - passed - 1, 0)];
         this.openAt(gateway, extra);
@@ -348,7 +349,8 @@ export abstract class Course {
   protected stop(): void {
     if (this.has("active") || this.has("silent")) this.doubt(0);
     if (this.confirming) this.moveTo(this.seenAt + 1); // as for any unproven expiry
-    if (this.refusal && !(this.ask.spend && this.maybeLogged)) this.finish("refused", { refused: true });
+    // Any try that left has set a refusal or maybeLogged, so a spend with neither was never sent.
+    if (this.ask.spend ? !this.maybeLogged : this.refusal) this.finish("refused", { refused: true });
     else this.finish("unknown", { maybeLogged: this.maybeLogged });
   }
 

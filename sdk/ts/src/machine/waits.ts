@@ -36,7 +36,7 @@ export const MIN_RETRY_MS = 100;
 export const MAX_RETRY_MS = 2000;
 const MAX_BACK_OFF_MS = 1000;
 
-const jitter = ({ random }: Policy, ms: number) => Math.floor((random() * Math.floor(ms)) / 4);
+export const jitter = ({ random }: Policy, ms: number) => Math.floor((random() * Math.floor(ms)) / 4);
 
 /** The first wait is exact, since most follow a chance loss. The later ones lose up to a quarter, to spread a crowd. */
 export function backOff(policy: Policy, firstMs: number, doublings: number): number {

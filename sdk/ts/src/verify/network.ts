@@ -11,6 +11,8 @@ export interface Network {
   readonly committee: readonly Hash[];
   readonly handovers: readonly Handover[];
   readonly gateways: readonly string[];
+  /** By a gateway's URL, another host:port of it, at which phones ask for turns. */
+  readonly waitingRooms?: Readonly<Record<string, string>>;
   /** PEM roots for the gateways' certificates. */
   readonly ca: string | undefined;
   readonly roundMs: number;
@@ -25,6 +27,7 @@ export function parseNetwork(file: Json): Network {
     committee: keys(f.committee),
     handovers: list(f.handovers, "handovers").map(handover),
     gateways: list(f.gateways, "gateways").map((url) => text(url, "a gateway")),
+    waitingRooms: waitingRooms(f.waiting_rooms ?? {}),
     ca: text(f.ca ?? "", "ca") || undefined,
     roundMs: milliseconds(text(f.round_length, "round_length")),
   };
@@ -35,6 +38,11 @@ export function parseNetwork(file: Json): Network {
   check(first, "the network file's genesis is not a first round");
   checkGenerated(f.generated ?? {});
   return network;
+}
+
+function waitingRooms(value: unknown): Record<string, string> {
+  const rooms = Object.entries(object(value, "waiting_rooms"));
+  return Object.fromEntries(rooms.map(([url, room]) => [url, text(room ?? "", "a waiting room")]));
 }
 
 /** Only nodes use this member, but a file that they would refuse is refused here too. */
