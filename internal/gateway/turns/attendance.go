@@ -5,8 +5,6 @@ import "time"
 const (
 	// A second is judged so many later, when all who were told to come in it have had the time to.
 	judgedAfter = 2
-	// attendanceKept is the weight that each second leaves to those before it.
-	attendanceKept = 0.5
 	// benefitOfDoubt counts as so many who came, so that a few who do not change little.
 	benefitOfDoubt = 20
 )
@@ -37,15 +35,21 @@ func (a *attendance) keep(second uint32) {
 	}
 }
 
-// judge is called once a second.
-func (a *attendance) judge(now time.Time) {
-	a.expected, a.came = a.expected*attendanceKept, a.came*attendanceKept
+// judge is called once a second. A second in which few were due changes little, as
+// the gaps of those who did not come stay in the line until it has moved past them.
+func (a *attendance) judge(now time.Time, lineIsEmpty bool) {
+	if lineIsEmpty {
+		a.expected, a.came = a.expected/2, a.came/2
+	}
+	var made, kept float64
 	for second, b := range a.booked {
 		if second+judgedAfter <= secondOf(now) {
-			a.expected, a.came = a.expected+float64(b.made), a.came+float64(min(b.kept, b.made))
+			made, kept = made+float64(b.made), kept+float64(min(b.kept, b.made))
 			delete(a.booked, second)
 		}
 	}
+	weight := 1 - min(made/(a.expected+1), 1)/2
+	a.expected, a.came = a.expected*weight+made, a.came*weight+kept
 }
 
 func (a *attendance) share() float64 {

@@ -1,7 +1,7 @@
 // Package turns is a gateway's waiting room. A phone that can wait knocks before it sends its spend,
 // and is told to come in, or is given a numbered ticket and a time to come back. docs/datagram.md has the protocol.
 //
-// The line is two counters: the last number given out, and the head, up to which numbers are called. The head moves
+// The line (line.go) is two counters: the last number given out, and the head, up to which numbers are called. The head moves
 // at the pace that the gateway has room for, and faster by the share of holders who do not come (attendance.go).
 // Room that the called leave unused goes to whoever knocks. So a wrong estimate costs order, and never throughput.
 //
@@ -10,7 +10,7 @@
 //   - Nothing is kept for a phone while it waits. Its ticket holds its place (ticket.go).
 //   - Phones are told to come in at most lookAhead faster than the pace, once those who will not come are allowed for.
 //   - A turn gets at most maxSpends spends in ahead of others, however often its tickets are shown.
-//   - A ticket outlives a restart. Its number means nothing then, so it is called at the time that it was given.
+//   - A ticket outlives a restart. The line is rebuilt from those that are shown.
 package turns
 
 import (
@@ -27,14 +27,14 @@ const (
 	lookAhead = time.Second
 	// Room that has lain unused for spareAfter goes to anyone, and is saved up for twice that.
 	spareAfter = 250 * time.Millisecond
-	// A holder comes back with this share of its wait still to go, in case the line has become quicker.
-	earlyShare = 1.0 / 8
+	// In case the line has become quicker, a holder comes back with one part in earlyBy of its wait
+	// still to go. It stays away for at most longestAway, or a quarter of a wait that is far longer.
+	earlyBy, longestAway = 8, time.Minute
 	// leastAttendance bounds how far the gateway overbooks.
-	leastAttendance = 1.0 / 8
+	leastAttendance = 1.0 / 32
 	// A turn may be called, or shown, maxUses times in all, as packets are lost. It brings in maxSpends, as one may be refused.
 	maxUses, maxSpends = 12, 2
-	// paceEvery is how often the pace is read, and speedMemory how far back the head's speed is averaged.
-	paceEvery, speedMemory = 10 * time.Millisecond, 3 * time.Second
+	paceEvery          = 10 * time.Millisecond
 	// tryLife covers the repeats of a try's Hello, and its Request.
 	tryLife = 4 * time.Second
 )
@@ -45,7 +45,6 @@ type Pace func() (now, usual float64)
 // Room is safe for concurrent use.
 type Room struct {
 	pace Pace
-	run  uint16
 
 	mu       sync.Mutex
 	seal     *seal
@@ -53,46 +52,41 @@ type Room struct {
 	judgedAt time.Time
 	usual    float64
 	// credit is how many phones may come in now. It is negative while some have been told to come in shortly.
-	credit float64
-	// last is the last number that was given out. The head is waiting numbers behind it, and moves by speed in a second.
-	last           uint32
-	waiting, speed float64
-	// overdueUntil is the last time that was given to a holder whose turn had come, and who found no room.
-	overdueUntil time.Time
-	attendance   [stages]attendance
-	counted      recent[ticket, struct{}] // in attendance
-	uses         recent[place, uses]
-	tries        recent[datagram.ID, ticket] // that have shown a called ticket
+	credit     float64
+	line       line
+	attendance [stages]attendance
+	counted    recent[ticket, struct{}] // in attendance
+	uses       recent[place, uses]
+	tries      recent[datagram.ID, ticket] // that have shown a called ticket
 }
 
 type uses struct{ all, spends uint8 }
 
 // New returns an empty room. Its tickets are good in any later one with the same secret.
 func New(secret []byte, pace Pace) *Room {
-	r := &Room{pace: pace, run: uint16(rand.Uint32()), seal: newSeal(secret)}
+	r := &Room{pace: pace, line: line{run: uint16(rand.Uint32())}, seal: newSeal(secret)}
 	r.counted.life, r.uses.life, r.tries.life = (judgedAfter+1)*time.Second, grace+lookAhead, tryLife
 	return r
 }
 
 // advance moves the line on. The caller holds mu.
 func (r *Room) advance(now time.Time) {
-	passed := now.Sub(r.at)
+	passed := min(now.Sub(r.at), longestWait)
 	if passed < paceEvery {
 		return
 	}
 	var pace float64
 	pace, r.usual = r.pace()
 	r.at = now
-	seconds := min(passed, longestWait).Seconds()
+	seconds := passed.Seconds()
 	// The head rests while those before it still lack room: more have come than were expected to.
 	moved := max(pace*seconds-max(-r.credit-0.75*r.inTime(lookAhead), 0), 0) / r.shareOfNumbers()
 	r.credit = min(r.credit+pace*seconds, 2*r.inTime(spareAfter))
-	r.waiting = max(r.waiting-moved, 0)
-	r.speed += (moved/seconds - r.speed) * min(seconds/speedMemory.Seconds(), 1)
+	r.line.move(moved, passed)
 	if now.Sub(r.judgedAt) >= time.Second {
 		r.judgedAt = now
 		for i := range r.attendance {
-			r.attendance[i].judge(now)
+			r.attendance[i].judge(now, r.line.waiting < 1)
 		}
 	}
 	r.counted.age(now)
@@ -110,9 +104,12 @@ func (r *Room) shareOfNumbers() float64 {
 	return max(r.attendance[joined].share()*r.attendance[returned].share()*r.shareOfCalls(), leastAttendance)
 }
 
-// timeFor is how long the head takes to pass so many numbers.
-func (r *Room) timeFor(numbers float64) time.Duration {
-	return durationOf(numbers / max(r.speed, r.usual))
+// timeFor expects the head to speed up at once for those who do not come, unless it is being held back.
+func (r *Room) timeFor(numbers float64) (likely, least time.Duration) {
+	if r.credit < 0 {
+		return r.line.timeFor(numbers, r.usual)
+	}
+	return r.line.timeFor(numbers, r.usual/r.shareOfNumbers())
 }
 
 func durationOf(seconds float64) time.Duration {
@@ -124,7 +121,8 @@ func (r *Room) Expected(now time.Time) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.advance(now)
-	return max(r.timeFor(r.waiting), durationOf(-r.credit/r.usual))
+	likely, _ := r.timeFor(r.line.waiting)
+	return max(likely, durationOf(-r.credit/r.usual))
 }
 
 // Knock answers a Knock that came as a datagram. Any ticket that is not good counts as none.
@@ -143,43 +141,33 @@ func (r *Room) answer(now time.Time, knock datagram.Message, showsTicket bool) d
 	defer r.mu.Unlock()
 	r.advance(now)
 	t, held := r.seal.open(knock.Cookie, now)
-	if held = held && r.isUsable(t); !held {
-		t = ticket{place: place{r.run, r.last + 1}}
-	} else if t.stage != called {
-		r.noteKept(t)
-		t.stage = returned
+	ahead := r.line.waiting
+	if held = held && r.isUsable(t); held {
+		r.line.adopt(t)
+		ahead = r.line.ahead(t.place)
 	}
-	wait := r.untilCalled(now, t)
-	s := r.summon(now, wait)
-	if s.Expected > min(knock.Patience(), longestWait) {
+	if held && t.stage != called {
+		r.noteKept(t)
+	}
+	likely, least := r.timeFor(ahead)
+	s := r.summon(likely, least)
+	if s.Call == datagram.ComeBack && least > min(knock.Patience(), longestWait) || s.Wait > knock.Patience() {
 		return datagram.Summons{Call: datagram.GiveUp, Expected: s.Expected}
 	}
-	if !held {
-		r.last, r.waiting = r.last+1, r.waiting+1
+	if held {
+		t.stage = returned
+	} else {
+		t = ticket{place: r.line.join(s.Call == datagram.ComeIn && likely > lookAhead)}
 	}
-	t.due = secondOf(now.Add(s.Wait))
+	t.due, t.followers = secondOf(now.Add(s.Wait)), uint32(max(r.line.behind(t.place), 0))
 	if s.Call == datagram.ComeIn {
 		t.stage = called
 		r.callIn(t, showsTicket)
 	} else {
-		t.stage = min(t.stage, returned)
 		r.attendance[t.stage].expect(t.due)
-		if wait <= lookAhead {
-			r.overdueUntil = now.Add(s.Wait)
-		}
-	}
-	if s.Call == datagram.ComeIn && wait > lookAhead { // its number need never be called
-		r.waiting = max(r.waiting-1, 0)
 	}
 	s.Ticket = r.seal.close(t)
 	return s
-}
-
-func (r *Room) untilCalled(now time.Time, t ticket) time.Duration {
-	if t.run != r.run {
-		return t.dueAt().Sub(now)
-	}
-	return r.timeFor(r.waiting - float64(int32(r.last+1-t.number)))
 }
 
 // callIn charges for a call only the share of calls that lead to a spend, so those that lead nowhere take no room.
@@ -193,21 +181,18 @@ func (r *Room) callIn(t ticket, showsTicket bool) {
 	r.attendance[called].expect(t.due)
 }
 
-// summon decides what to tell a phone whose number will be called after wait.
-func (r *Room) summon(now time.Time, wait time.Duration) datagram.Summons {
-	s := datagram.Summons{Call: datagram.ComeBack}
-	switch {
-	case wait <= lookAhead && r.credit > -r.inTime(lookAhead), r.credit >= r.inTime(spareAfter):
-		s.Call, s.Wait = datagram.ComeIn, durationOf(-r.credit/r.usual)
-	case wait <= lookAhead: // these come back one by one, or a stall would have them all knock each second
-		s.Wait = max(r.overdueUntil.Sub(now)+durationOf(1/r.usual), lookAhead)
-	default:
-		s.Wait = wait - max(time.Duration(earlyShare*float64(wait)), lookAhead/2)
+// summon decides what to tell a phone, given how long it is until its number is called.
+func (r *Room) summon(likely, least time.Duration) datagram.Summons {
+	switch due := likely <= lookAhead; {
+	case due && r.credit > -r.inTime(lookAhead), r.credit >= r.inTime(spareAfter):
+		wait := durationOf(-r.credit / r.usual)
+		return datagram.Summons{Call: datagram.ComeIn, Wait: wait, Expected: wait}
+	case due:
+		return datagram.Summons{Call: datagram.ComeBack, Wait: lookAhead, Expected: lookAhead}
 	}
-	if s.Expected = s.Wait; s.Call == datagram.ComeBack {
-		s.Expected = max(wait, s.Wait)
-	}
-	return s
+	// Nothing can fetch a holder early, so it is told to come by the best that the line may do.
+	wait := min(least-max(least/earlyBy, lookAhead/2), max(longestAway, least/4))
+	return datagram.Summons{Call: datagram.ComeBack, Wait: max(wait, lookAhead/2), Expected: likely}
 }
 
 func (r *Room) isUsable(t ticket) bool {
@@ -222,7 +207,7 @@ func (r *Room) use(t ticket, more uses) {
 
 // noteKept counts each ticket once, or a hoarder could show one ticket again and again to hide that it holds the rest.
 func (r *Room) noteKept(t ticket) {
-	if _, counted := r.counted.get(t); !counted && t.run == r.run {
+	if _, counted := r.counted.get(t); !counted {
 		r.counted.put(t, struct{}{})
 		r.attendance[t.stage].keep(t.due)
 	}
