@@ -60,7 +60,10 @@ test("gateways with TLS and tokens", async (t) => {
   reader.setToken(deviceToken(600));
   assert.equal((await reader.spend(local.fresh())).outcome, "certified");
   assert.deepEqual(await outcomes(network, {}), ["unauthorized", "unauthorized"]);
-  assert.deepEqual(await outcomes({ ...network, ca: undefined }, { token, timeoutMs: 500 }), ["unknown", "unknown"]);
+  assert.deepEqual(await outcomes({ ...network, ca: undefined }, { token, timeoutMs: 500 }), [
+    "unreachable",
+    "unreachable",
+  ]);
 
   let tunnels = 0;
   const proxy = createServer().on("connect", (_request, near) => {

@@ -100,6 +100,8 @@ export class Courier {
     let recorded: Recorded | undefined;
     try {
       clock = await this.#begin(request, options);
+      throwIfAborted(options.signal);
+      if (clock.leftMs === 0) throw new Error("its time was up");
       recorded = await recorder?.begin(request.stateId, request.spend.owner, clock, options.signal);
     } catch (error) {
       return request.withheld(options.signal?.aborted ? "it was cancelled" : messageOf(error));
