@@ -50,10 +50,14 @@ func (w *Wallet) committedIn(ctx context.Context, d *deal) (round uint64, err er
 	if err := q.allSpent(ctx, d.ids()); err != nil {
 		return 0, unsettled(err)
 	}
-	for _, id := range d.ids() {
-		round = max(round, q.known[id].Round)
+	return d.lastBound(q.known), map[decision]error{undecided: ErrUnsettled, aborted: ErrAborted}[d.decide(q.known)]
+}
+
+func (d *deal) lastBound(known facts) (round uint64) {
+	for _, l := range d.legs {
+		round = max(round, known[l.id].Round)
 	}
-	return round, map[decision]error{undecided: ErrUnsettled, aborted: ErrAborted}[d.decide(q.known)]
+	return round
 }
 
 // certifiedAt returns the date of the round in which a deal committed. No party, and no gateway, can choose it.
@@ -62,6 +66,10 @@ func (w *Wallet) certifiedAt(ctx context.Context, d *deal) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
+	return w.dateOf(ctx, round)
+}
+
+func (w *Wallet) dateOf(ctx context.Context, round uint64) (time.Time, error) {
 	checkpoint, err := w.client.Round(ctx, round)
 	if err != nil {
 		return time.Time{}, unsettled(fmt.Errorf("fetch the date of round %d: %w", round, err))

@@ -42,6 +42,9 @@ var (
 	ErrClosed = errors.New("the sale is paid, cancelled or busy with another payment")
 )
 
+// ErrClaimed is final: a link has gone to another wallet, or was taken back.
+var ErrClaimed = errors.New("the link is used")
+
 // ErrUnissued means that a report has value that the issuer's seed signed for, and that its books never issued.
 var ErrUnissued = errors.New("never issued")
 

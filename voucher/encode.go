@@ -10,6 +10,7 @@ const (
 	voucherMagic   = "KSV"
 	invoiceMagic   = "KSI"
 	paymentMagic   = "KSP"
+	linkMagic      = "KSL"
 	version        = 1
 	guardedVersion = 2 // of a payment that has a guard
 )

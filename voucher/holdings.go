@@ -27,6 +27,7 @@ func (w *Wallet) hold(h *history) {
 	if old, held := w.held[h.id]; !held || h.cost < old.cost {
 		old.history, old.name = h, name
 		w.held[h.id] = old
+		w.stock.add(h)
 	}
 }
 
@@ -118,6 +119,7 @@ func (w *Wallet) noteSpent(ids []proof.Hash) (names []string) {
 	for _, id := range ids {
 		if h, held := w.held[id]; held {
 			names = append(names, h.name)
+			w.stock.remove(h.history)
 		}
 		w.spent[w.records.tag(id[:])] = true
 		delete(w.held, id)

@@ -1,6 +1,7 @@
 package voucher
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -47,14 +48,8 @@ func parseBatch(data []byte) (*batch, error) {
 // Issue puts count new vouchers, each of one value, into the issuer's own wallet, which then pays or offers
 // them as any other does. It does not use the network. If it fails, the next Sync leaves all of them made, or none.
 func (w *Wallet) Issue(ctx context.Context, value Value, count int) ([]Serial, error) {
-	if err := value.checkIssuer(w.Issuer()); err != nil {
+	if err := w.checkIssue(value, count, MaxIssue); err != nil {
 		return nil, err
-	}
-	if err := checkTradable(value); err != nil {
-		return nil, err
-	}
-	if count < 1 || count > MaxIssue {
-		return nil, fmt.Errorf("one call issues 1 to %d vouchers, not %d", MaxIssue, count)
 	}
 	b := batch{value, make([]Serial, count)}
 	for i := range b.serials {
@@ -63,7 +58,7 @@ func (w *Wallet) Issue(ctx context.Context, value Value, count int) ([]Serial, e
 	name := w.batchName(&b, w.keys)
 	vouchers, err := w.mint(ctx, value, b.serials)
 	if err == nil { // the serials first, so that Tally knows of every voucher that exists
-		err = w.records.put(ctx, name, b.encode())
+		err = w.putBatch(ctx, name, b.encode())
 	}
 	if err == nil {
 		err = w.keep(ctx, vouchers)
@@ -77,11 +72,23 @@ func (w *Wallet) Issue(ctx context.Context, value Value, count int) ([]Serial, e
 	return b.serials, nil
 }
 
+func (w *Wallet) checkIssue(value Value, count, limit int) error {
+	if count < 1 || count > limit {
+		return fmt.Errorf("%w: one call issues 1 to %d vouchers, not %d", ErrMalformed, limit, count)
+	}
+	return cmp.Or(value.checkIssuer(w.Issuer()), checkTradable(value))
+}
+
+// issued returns the first state of a voucher that these keys own.
+func (k keys) issued(value Value, s Serial) state {
+	return state{Value: value, serial: s, owner: k.receiver(nonce(s)), nonce: nonce(s)}
+}
+
 // mint returns vouchers as they are issued. The same keys and serial always give the same one.
 func (k keys) mint(ctx context.Context, value Value, serials []Serial) ([]*history, error) {
 	issuer, vouchers := k.fromSeed("issuer", nil), make([]*history, len(serials))
 	return vouchers, each(ctx, serials, func(i int, s Serial) error {
-		vouchers[i] = k.vouchFor(issuer, state{Value: value, serial: s, owner: k.receiver(nonce(s)), nonce: nonce(s)})
+		vouchers[i] = k.vouchFor(issuer, k.issued(value, s))
 		return nil
 	})
 }

@@ -14,7 +14,7 @@ func (h *history) maxBundles() int {
 	return min(max(MaxHistory/proof.MaxBundleStates, h.cost+len(h.steps)), math.MaxUint8)
 }
 
-var messageNames = map[string]string{voucherMagic: "a voucher", invoiceMagic: "an invoice", paymentMagic: "a payment"}
+var messageNames = map[string]string{voucherMagic: "a voucher", invoiceMagic: "an invoice", paymentMagic: "a payment", linkMagic: "a link"}
 
 // reader takes fields from untrusted bytes. After its first error it gives zeros, so a parser checks once, in finish.
 type reader struct {
@@ -209,5 +209,8 @@ func (r *reader) payment() (*payment, error) {
 	}
 	return p, p.plan()
 }
+
+// IsExport reports whether data claims to be an exported voucher.
+func IsExport(data []byte) bool { return bytes.HasPrefix(data, []byte(voucherMagic)) }
 
 func isPayment(data []byte) bool { return bytes.HasPrefix(data, []byte(paymentMagic)) }

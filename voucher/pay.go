@@ -54,8 +54,10 @@ func (w *Wallet) checkInvoice(ctx context.Context, i *Invoice) error {
 
 // answer returns the wallet's one live payment of a bill, which is in the store by then.
 func (w *Wallet) answer(ctx context.Context, b bill) (*payment, error) {
-	if err := w.readPayments(ctx, &b); err != nil {
-		return nil, err
+	if w.mayBeSigned(ctx, &b) {
+		if err := w.readPayments(ctx, &b); err != nil {
+			return nil, err
+		}
 	}
 	select {
 	case w.signing <- struct{}{}:
@@ -72,7 +74,19 @@ func (w *Wallet) answer(ctx context.Context, b bill) (*payment, error) {
 		return nil, err
 	}
 	defer w.release(b.is)
+	if err := w.records.put(ctx, signedRecord+w.records.billTag(&b), []byte{version}); err != nil {
+		return nil, err
+	}
 	return w.pay(ctx, &payment{bill: b, paid: paid, guard: &guard{owner: w.guardKey(&b).owner}})
+}
+
+// mayBeSigned is false if no device has put a payment of a bill in the store since it was last listed. That saves a listing.
+func (w *Wallet) mayBeSigned(ctx context.Context, b *bill) bool {
+	tag := w.records.billTag(b)
+	marker, err := w.records.get(ctx, signedRecord+tag)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return marker != nil || err != nil || w.openBills[tag]
 }
 
 // pay signs a payment of reserved vouchers, and stores it.
@@ -116,12 +130,10 @@ func (w *Wallet) earlier(ctx context.Context, b *bill) (*payment, error) {
 	var paid string
 	var refusal error
 	w.mu.Lock()
-	for _, receipt := range w.ended {
-		switch {
-		case tagIn(receipt) != tag:
-		case receipt[:1] == paidRecord:
+	for _, receipt := range w.endedOf[tag] {
+		if receipt[:1] == paidRecord {
 			paid = receipt
-		default:
+		} else {
 			refusal = fmt.Errorf("%w; ask for a new invoice", ErrAborted)
 		}
 	}

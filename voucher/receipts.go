@@ -27,13 +27,21 @@ func (b *bill) id() string { return hash("keelstone/voucher/sale1", b.append(nil
 // bill, so a party can make up a second bill for it, which gets no receipt.
 func (w *Wallet) putReceipt(ctx context.Context, name string, p *payment) error {
 	w.mu.Lock()
-	first := cmp.Or(w.ended[dealTagIn(name)], name)
-	w.ended[dealTagIn(name)] = first
+	first := w.noteEnded(name)
 	w.mu.Unlock()
 	if first != name {
 		return nil
 	}
 	return w.records.put(ctx, name, p.encode())
+}
+
+// noteEnded notes a receipt, unless its deal has one, and returns the deal's. The caller holds mu.
+func (w *Wallet) noteEnded(receipt string) string {
+	if w.ended[dealTagIn(receipt)] == "" {
+		w.ended[dealTagIn(receipt)] = receipt
+		w.endedOf[tagIn(receipt)] = append(w.endedOf[tagIn(receipt)], receipt)
+	}
+	return w.ended[dealTagIn(receipt)]
 }
 
 // isRelabelled reports a bill in this wallet's name that offers another's vouchers. The wallet cannot have made it.
@@ -105,6 +113,6 @@ func (w *Wallet) Forget(ctx context.Context, receipts ...Receipt) error {
 		if err := w.records.markDone(ctx, r.record); err != nil || !finished || part.leavesRefunds {
 			return err
 		}
-		return w.records.delete(ctx, r.record)
+		return w.records.delete(ctx, r.record, signedRecord+tagIn(r.record))
 	})
 }

@@ -19,6 +19,9 @@ const (
 	paidRecord    = "p" // a payment whose deal committed
 	abortedRecord = "a" // a payment whose deal aborted, or in a till one that came too late for its account
 	issuedRecord  = "i" // a value, and the serials that were issued with it
+	linksRecord   = "l" // a batch of links
+	stampRecord   = "n" // the whole name. Its contents change with each batch, which no other record's do
+	signedRecord  = "s" // before a bill's tag, that a device has signed a payment of it
 	doneRecord    = "d" // before a receipt's name, that it is forgotten; before a batch's, that all its vouchers were made
 )
 

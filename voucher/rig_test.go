@@ -3,6 +3,7 @@ package voucher
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"net"
 	"slices"
@@ -14,11 +15,13 @@ import (
 	"github.com/tidwall/gjson"
 
 	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/cli"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/test/simhost"
 	"keelstone.example/keelstone/test/testnet"
 )
+
+// RunCommand is the command line: see run_test.go.
+var RunCommand func(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int
 
 // memory is one wallet's Store.
 type memory struct {
@@ -118,7 +121,7 @@ type town struct {
 }
 
 func inTown(t *testing.T, test func(*town), initFlags ...string) {
-	simhost.Test(t, cli.Run, func(t *testing.T) {
+	simhost.Test(t, RunCommand, func(t *testing.T) {
 		if initFlags == nil {
 			initFlags = []string{"--shards", "2", "--replicas", "1"}
 		}

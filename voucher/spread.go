@@ -80,7 +80,7 @@ func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string
 	if err != nil {
 		return err
 	}
-	names := r.stores.named(heldRecord, unsureRecord, openRecord, paidRecord, abortedRecord, issuedRecord, doneRecord)
+	names := r.stores.named(heldRecord, unsureRecord, openRecord, paidRecord, abortedRecord, issuedRecord, linksRecord, doneRecord)
 	return each(ctx, slices.DeleteFunc(names, func(name string) bool { return !r.lacks(s, name) }), func(_ int, name string) error {
 		var found []byte
 		err := r.stores.read(ctx, name, func(data []byte) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -53,6 +54,7 @@ func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
 		err = w.reconcileOnce(ctx, backups)
 	}
 	w.synced.Store(err == nil)
+	w.books.doubt()
 	return err
 }
 
@@ -85,6 +87,7 @@ func (w *Wallet) reconcileOnce(ctx context.Context, backups []Store) error {
 	if err = each(ctx, r.stores, func(_ int, s *shelf) error { return s.list(ctx) }); err == nil {
 		err = r.spread(ctx)
 	}
+	w.noteListing(own)
 	var unread []error
 	for _, s := range r.stores {
 		unread, failures = append(unread, s.problems(ctx)), append(failures, s.problems(ctx, ErrDamaged))
@@ -125,17 +128,27 @@ func (w *Wallet) provesAny(ctx context.Context, ids []proof.Hash) bool {
 	return slices.Contains(proved, true)
 }
 
-// look lists the wallet's own store, and notes the deals that it shows to have ended.
+// look lists the wallet's own store, and notes what that shows.
 func (w *Wallet) look(ctx context.Context) (*shelf, error) {
 	own, err := openShelf(ctx, w.records)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for name := range own.names {
-		if receipt, ok := receiptIn(name); ok && w.ended[dealTagIn(receipt)] == "" {
-			w.ended[dealTagIn(receipt)] = receipt
-		}
+	if err == nil {
+		w.noteListing(own)
 	}
 	return own, err
+}
+
+// noteListing notes the deals that the wallet's own store shows to have ended, and the bills that are open there.
+func (w *Wallet) noteListing(own *shelf) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	clear(w.openBills)
+	for name := range own.names {
+		if receipt, ok := receiptIn(name); ok {
+			w.noteEnded(receipt)
+		} else if name[:1] == openRecord {
+			w.openBills[tagIn(name)] = true
+		}
+	}
 }
 
 // readStore takes in what the wallet's own store has, and changes nothing there.
@@ -216,13 +229,13 @@ type storedAt struct {
 // the backup's. So damage is found while there is still a sound copy to replace it.
 func (r *reconciliation) scrub(ctx context.Context) error {
 	return each(ctx, r.stores, func(i int, s *shelf) error {
-		kind := issuedRecord
+		kinds := []string{issuedRecord, linksRecord}
 		if i > 0 {
-			kind = ""
+			kinds = []string{""}
 		}
-		names := slices.DeleteFunc(shelves{s}.named(kind), func(name string) bool {
+		names := slices.DeleteFunc(shelves{s}.named(kinds...), func(name string) bool {
 			_, sound := r.scrubbed.Load(storedAt{i > 0, name})
-			return sound || name[:1] == doneRecord // whose name says it all
+			return sound || strings.Contains(doneRecord+signedRecord+stampRecord, name[:1]) // whose contents do not matter
 		})
 		return each(ctx, names, func(_ int, name string) error {
 			return shelves{s}.read(ctx, name, func([]byte) error {

@@ -35,35 +35,24 @@ type Part struct {
 //
 // With ErrLapsed or ErrUnissued it still returns the credit, which says how much is set apart, and what is owed all the same.
 func (w *Wallet) Check(ctx context.Context, report []byte) (Credit, error) {
-	p, err := parsePayment(report)
-	if err == nil {
-		err = w.checkReport(ctx, p)
-	}
+	l := w.newLedger(true, func(Terms) bool { return true })
+	p, err := l.parse(report)
 	if err != nil {
 		return Credit{}, err
 	}
-	at, err := w.certifiedAt(ctx, p.deal)
-	if err != nil {
-		return Credit{}, err
-	}
-	if slices.ContainsFunc(p.paid, func(h *history) bool { return w.books.amountOf(h) == 0 }) {
-		if err := w.readBooks(ctx); err != nil {
-			return Credit{}, unsettled(err)
-		}
-	}
-	c, err := w.credit(p, p.price.checkLapseAt(at), map[Serial]uint64{})
-	c.Time = at
-	return c, err
+	e := l.enterOne(ctx, p)
+	return e.Credit, e.Err
 }
 
-func (w *Wallet) checkReport(ctx context.Context, p *payment) error {
+// checkReport makes the checks that need no network.
+func (w *Wallet) checkReport(p *payment) error {
 	if accountIn(p.payee) == "" || len(p.offered) > 0 {
 		return fmt.Errorf("%w: it is not a payment to an account", ErrForeign)
 	}
 	if err := p.price.checkIssuer(w.Issuer()); err != nil {
 		return err
 	}
-	return w.checkPayment(ctx, p, p.paid)
+	return p.checkSignatures(w.network)
 }
 
 // credit sets a committed report against the books, and adds to what is drawn of each serial. It judges each voucher
@@ -112,55 +101,27 @@ func (w *Wallet) Tally(ctx context.Context, terms Terms, reports [][]byte) (*Tal
 	if err := terms.checkIssuer(w.Issuer()); err != nil {
 		return nil, err
 	}
-	if err := w.readBooks(ctx); err != nil {
+	l := w.newLedger(false, func(other Terms) bool { return other == terms })
+	entries, err := l.enterAll(ctx, reports, nil)
+	if err != nil {
 		return nil, err
 	}
 	t := &Tally{map[string]uint64{}, nil, map[int]error{}, map[string]uint64{}, map[string]uint64{}}
-	counted, drawn := map[proof.Hash]error{}, map[Serial]uint64{}
-	for i, report := range reports { // in turn, as a gateway cuts off a caller that keeps asking far beyond its rate
-		p, refusal := w.committedReport(ctx, terms, report)
-		if refusal == nil || errors.Is(refusal, ErrLapsed) {
-			payload := p.deal.payload()
-			if _, repeat := counted[payload]; !repeat {
-				c, why := w.credit(p, refusal, drawn)
-				counted[payload] = why
-				t.count(c)
-			}
-			refusal = counted[payload]
-		} else if errors.Is(refusal, ErrUnsettled) { // it fails alone, unless the network is out of reach
-			if _, err := w.latest(ctx); err != nil {
-				return nil, errors.Join(refusal, err)
-			}
+	for i, e := range entries {
+		if !e.Repeat {
+			t.count(e.Credit)
 		}
-		if refusal != nil {
-			t.Refused[i] = refusal
+		if e.Err != nil {
+			t.Refused[i] = e.Err
 		}
 	}
 	t.Unredeemed = w.books.on(terms)
-	for serial, amount := range drawn {
+	for serial, amount := range l.drawn {
 		if t.Unredeemed[serial] -= amount; t.Unredeemed[serial] == 0 {
 			delete(t.Unredeemed, serial)
 		}
 	}
 	return t, nil
-}
-
-// committedReport returns a true report on some terms, with ErrLapsed if it was late. It fetches no date for terms that never lapse.
-func (w *Wallet) committedReport(ctx context.Context, terms Terms, report []byte) (*payment, error) {
-	p, err := parsePayment(report)
-	if err != nil {
-		return nil, err
-	}
-	if p.price.Terms != terms {
-		return nil, fmt.Errorf("%w: it is a payment on other terms", ErrForeign)
-	}
-	if err = w.checkReport(ctx, p); err == nil {
-		_, err = w.committedIn(ctx, p.deal)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return p, w.checkInTime(ctx, p)
 }
 
 func (t *Tally) count(c Credit) {

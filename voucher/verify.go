@@ -152,10 +152,17 @@ func (w *Wallet) checkHistories(ctx context.Context, histories ...*history) (err
 
 // checkPayment checks the payer's signatures, and the histories of some of the inputs.
 func (w *Wallet) checkPayment(ctx context.Context, p *payment, inputs []*history) error {
+	if err := p.checkSignatures(w.network); err != nil {
+		return err
+	}
+	return w.checkHistories(ctx, inputs...)
+}
+
+func (p *payment) checkSignatures(network proof.Hash) error {
 	for _, spend := range p.spends() {
-		if spend.Verify(w.network) != nil {
+		if spend.Verify(network) != nil {
 			return fmt.Errorf("%w: a voucher's owner did not sign this payment, or signed it for another network", ErrCounterfeit)
 		}
 	}
-	return w.checkHistories(ctx, inputs...)
+	return nil
 }

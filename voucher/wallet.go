@@ -1,7 +1,6 @@
 package voucher
 
 import (
-	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -40,14 +39,17 @@ type Wallet struct {
 	synced    atomic.Bool // the last Sync has succeeded
 	unread    atomic.Bool // a receipt that may owe refunds has been written since the last Sync began
 
-	mu       sync.Mutex
-	held     map[proof.Hash]holding
-	reserved map[proof.Hash]*bill    // vouchers that are picked for a bill, and not signed away
-	spent    map[string]bool         // the tags of states that are proved spent, so that no old record brings one back
-	open     map[proof.Hash]*payment // the outbox, by the deal's payload
-	ended    map[string]string       // the name of each decided deal's receipt, by the deal's tag
-	claims   map[string]*claim       // the receipts that are read and not yet accounted for, by name
-	finished map[string]interest     // the deals from which the wallet has had all, by tag
+	mu        sync.Mutex
+	held      map[proof.Hash]holding
+	stock     stock                   // the same, in order
+	reserved  map[proof.Hash]*bill    // vouchers that are picked for a bill, and not signed away
+	spent     map[string]bool         // the tags of states that are proved spent, so that no old record brings one back
+	open      map[proof.Hash]*payment // the outbox, by the deal's payload
+	ended     map[string]string       // the name of each decided deal's receipt, by the deal's tag
+	endedOf   map[string][]string     // the same, by the bill's tag
+	openBills map[string]bool         // the tags of the bills that had an open record, sound or not, in the last listing
+	claims    map[string]*claim       // the receipts that are read and not yet accounted for, by name
+	finished  map[string]interest     // the deals from which the wallet has had all, by tag
 }
 
 // Open reads a wallet from its store, or begins a new one. It does not use the network: call Sync when that is there.
@@ -66,8 +68,9 @@ func Open(ctx context.Context, c Config) (*Wallet, error) {
 	}
 	w := &Wallet{
 		keys: k, client: c.Client, records: newRecords(k, c.Store), signing: make(chan struct{}, 1),
-		books: books{batches: map[string]bool{}, issued: map[Terms]map[Serial]uint64{}},
-		held:  map[proof.Hash]holding{}, reserved: map[proof.Hash]*bill{}, spent: map[string]bool{},
+		books: books{batches: map[string]bool{}, issued: map[Terms]map[Serial]uint64{}, linked: map[Terms]map[batchID]LinkBatch{}},
+		stock: stock{}, openBills: map[string]bool{}, endedOf: map[string][]string{},
+		held: map[proof.Hash]holding{}, reserved: map[proof.Hash]*bill{}, spent: map[string]bool{},
 		open: map[proof.Hash]*payment{}, ended: map[string]string{}, claims: map[string]*claim{}, finished: map[string]interest{},
 	}
 	if err := w.readStore(ctx); err != nil {
@@ -127,77 +130,12 @@ func (w *Wallet) Balance(terms Terms) (total uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	locked := w.locked()
-	for id, h := range w.held {
-		if h.Terms == terms && !locked[id] {
-			total = min(total+h.Amount, MaxAmount)
+	for id := range w.stock.on(terms) {
+		if !locked[id] {
+			total = min(total+w.held[id].Amount, MaxAmount)
 		}
 	}
 	return total
-}
-
-// reserve sets aside for a bill at most limit vouchers that cover a value. Each has room for a deal of them all and of some other legs.
-func (w *Wallet) reserve(b *bill, v Value, limit int, legs func(picked int) int) (picked []*history, err error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for count := 0; count == 0 || count < len(picked); {
-		count = max(1, len(picked))
-		if picked, err = w.pick(b.nonce, v, limit, legs(count)); err != nil {
-			return nil, err
-		}
-	}
-	for _, h := range picked {
-		w.reserved[h.id] = b
-	}
-	return picked, nil
-}
-
-// pick takes as few vouchers as it can, since every later holder must check every leg: the largest, until one covers the
-// rest, and then the smallest that does. The bill's nonce orders equal ones, so that copies of a wallet pick
-// the same for one bill, and seldom for two. The caller holds mu.
-func (w *Wallet) pick(n nonce, v Value, limit, legs int) (picked []*history, err error) {
-	var free []*history
-	var tied, long uint64
-	locked := w.locked()
-	for id, h := range w.held {
-		switch {
-		case h.Terms != v.Terms:
-		case locked[id]:
-			tied += h.Amount
-		case !h.outlasts(legs):
-			long += h.Amount
-		default:
-			free = append(free, h.history)
-		}
-	}
-	rank := func(h *history) uint32 { return bigEndian.Uint32(h.id[:]) ^ bigEndian.Uint32(n[:]) }
-	slices.SortFunc(free, func(a, b *history) int {
-		return cmp.Or(cmp.Compare(a.Amount, b.Amount), cmp.Compare(rank(a), rank(b)), a.id.Compare(b.id))
-	})
-	owed := v.Amount
-	for owed > 0 && len(free) > 0 {
-		i, _ := slices.BinarySearchFunc(free[:len(free)-1], owed, func(h *history, owed uint64) int { return cmp.Compare(h.Amount, owed) })
-		picked, owed, free = append(picked, free[i]), owed-min(owed, free[i].Amount), free[:i]
-	}
-	switch {
-	case owed > long:
-		return nil, fmt.Errorf("%w: %d of %q are needed, %d are free and %d locked", ErrFunds, v.Amount, v.Text, v.Amount-owed+long, tied)
-	case owed > 0:
-		return nil, errLongHistory
-	case len(picked) > limit:
-		return nil, fmt.Errorf("%w: it takes %d vouchers, and the limit is %d; swap some for one with their issuer", ErrTooLarge, len(picked), limit)
-	}
-	return picked, nil
-}
-
-// release frees the vouchers that were set aside for some bills.
-func (w *Wallet) release(done func(*bill) bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for id, b := range w.reserved {
-		if done(b) {
-			delete(w.reserved, id)
-		}
-	}
 }
 
 func (b *bill) is(other *bill) bool { return b == other }

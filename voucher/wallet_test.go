@@ -195,7 +195,7 @@ func aWalletDiesAtEachWrite(n *town) {
 			}
 			died = died || lives[doomed].ctx.Err() != nil
 			sold := uint64(1)
-			if fuse <= 2 { // around the first write, which comes before a signature leaves
+			if writesBeforeSigning := []int64{2, 1}; fuse <= 2*writesBeforeSigning[doomed] { // the buyer first marks the bill as signed
 				sold = 0
 				n.awaitRound(offer.invoice.last)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/evidence"
+	"keelstone.example/keelstone/voucher"
 )
 
 func init() { register(groupUse, newVerifyCommand) }
@@ -19,12 +20,14 @@ const exitNeedsRefresh exitCode = 7
 func newVerifyCommand() *cobra.Command {
 	var network networkFlags
 	var fresh proof.Freshness
+	var terms voucher.Terms
 	cmd := &cobra.Command{
 		Use:   "verify --network F PROOF",
 		Short: "Check a proof file, offline",
 		Long: `Checks a file that spend, lookup, prove or consistency wrote with --out, against
 nothing but the network file, and prints what that command printed. It also
-checks the evidence of a fork from "audit --follow".
+checks the evidence of a fork from "audit --follow", and with --terms a voucher
+from "voucher export".
 
 Exit codes: 0 verified, 1 not verified, 7 too many of its signers have retired
 (run "keelstone refresh").`,
@@ -43,6 +46,9 @@ Exit codes: 0 verified, 1 not verified, 7 too many of its signers have retired
 				fresh.MaxAge = proof.AnyAge
 			}
 			result, err := verifyFile(n, data, fresh)
+			if voucher.IsExport(data) || cmd.Flags().Changed("terms") {
+				result, err = verifyVoucher(n, data, terms)
+			}
 			if errors.Is(err, proof.ErrStale) {
 				return fmt.Errorf("%s is too old to show a state unspent, as it may have been spent since (look it up, or see --max-age): %w", args[0], err)
 			}
@@ -56,6 +62,7 @@ Exit codes: 0 verified, 1 not verified, 7 too many of its signers have retired
 		},
 	}
 	network.addFile(cmd)
+	cmd.Flags().Var(termsFile{&terms}, "terms", "the `file` with the terms that a voucher must have, from voucher issue --json")
 	cmd.Flags().Uint64Var(&fresh.MinRound, "min-round", 0, "take \"unspent\" only as of this `round` or later")
 	cmd.Flags().DurationVar(&fresh.MaxAge, "max-age", 0, "take \"unspent\" only from a round this recent; 0 takes any age (default 30s, or ten rounds if longer)")
 	return cmd
@@ -74,6 +81,9 @@ func showsDead(network *proof.Network, data []byte) bool {
 // reportNeedsRefresh prints no part of the file's answer, which is unproven.
 func reportNeedsRefresh(cmd *cobra.Command, path string, data []byte, why error) error {
 	advice := "It is shown neither true nor false. `keelstone refresh` asks the network to prove it again."
+	if voucher.IsExport(data) {
+		advice = "It is shown neither true nor false. Have its holder export it again."
+	}
 	if _, isFork := evidence.Parse(data); isFork {
 		advice = "Retired keys could have made it. Evidence cannot be refreshed: it holds only for a network file from the time when it was found."
 	}

@@ -149,6 +149,7 @@ export async function pay(core: Core, bill: Bill, reservation: Reservation, opti
     const { lastRound } = bill;
     if (guard) spends.push(guard.sign(core.client.network.id, source, deal.payload, { lastRound }));
     const payment: Payment = { bill, paid, deal, spends };
+    if (guard) await core.records.put(Kind.signed + core.records.billTag(bill), Uint8Array.of(1), options);
     await enter(core, payment, options);
     return payment;
   } finally {

@@ -5,7 +5,7 @@ import { encodePayment } from "./encode.js";
 import { isP256 } from "./keys.js";
 import { type Invoice, parseStoredPayment, summarize } from "./parse.js";
 import type { Bill, Payment } from "./payment.js";
-import { dealTagIn, each, Kind } from "./records.js";
+import { dealTagIn, each, Kind, tagIn } from "./records.js";
 import { isDamage, load, named, throwAny } from "./shelf.js";
 
 /** A wallet's record of a deal that has ended. */
@@ -63,6 +63,6 @@ export async function forget({ records, holdings }: Core, old: readonly Receipt[
     const name = records.paymentName(paid ? Kind.committed : Kind.aborted, parseStoredPayment(payment));
     const part = holdings.finished.get(dealTagIn(name));
     await records.markDone(name, options);
-    if (part && !part.leavesRefunds) await records.delete([name], options);
+    if (part && !part.leavesRefunds) await records.delete([name, Kind.signed + tagIn(name)], options);
   });
 }

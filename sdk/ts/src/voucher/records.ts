@@ -19,6 +19,8 @@ export const Kind = {
   committed: "p", // a payment whose deal committed
   aborted: "a",
   issued: "i", // a value, and the serials that were issued with it
+  stamp: "n", // the whole name. Its contents change with each batch, so that Go devices read their books again
+  signed: "s", // before a bill's tag, that a device has signed a payment of it. Go devices list the store only then
   done: "d", // before a receipt's name, that it is forgotten; before a batch's, that all its vouchers were made
 } as const;
 export type Kind = (typeof Kind)[keyof typeof Kind];

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/voucher"
+)
+
+func init() {
+	register(groupUse, func() *cobra.Command {
+		return newGroupCommand("voucher", "Issue, claim, pay with and account for vouchers",
+			newIssueCommand(), newClaimCommand(), newTakeBackCommand(), newBalanceCommand(), newExportVoucherCommand(),
+			newCollectCommand(), newPayCommand(), newRedeemCommand(), newReportsCommand(), newBooksCommand())
+	})
+}
+
+// The exit codes of voucher commands are those of the nearest outcomes of a spend.
+var voucherExits = []struct {
+	kind    error
+	outcome string
+	code    exitCode
+}{
+	{voucher.ErrUnsettled, "unsettled", 6}, {voucher.ErrClaimed, "used", 3}, {voucher.ErrClosed, "closed", 3},
+	{voucher.ErrAborted, "aborted", 4}, {voucher.ErrLapsed, "lapsed", 5}, {voucher.ErrFunds, "not_enough", 5},
+}
+
+// withWallet gives cmd its --network and --wallet flags, and runs work on that wallet.
+func withWallet(cmd *cobra.Command, work func(w *voucher.Wallet, args []string) error) *cobra.Command {
+	var network networkFlags
+	network.add(cmd)
+	dir := cmd.Flags().String("wallet", "", "the wallet's `folder`, which is made if it is missing")
+	require(cmd, "wallet")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		_, c, err := network.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		seed, err := walletSeed(*dir)
+		if err != nil {
+			return err
+		}
+		w, err := voucher.Open(cmd.Context(), voucher.Config{Client: c, Seed: seed, Store: voucher.Folder(filepath.Join(*dir, "store"))})
+		if err != nil {
+			return err
+		}
+		return reportOutcome(cmd, work(w, args))
+	}
+	return cmd
+}
+
+// walletSeed makes a seed only for a new wallet. Beside a store, a new one would show an empty wallet in place of a lost one.
+func walletSeed(dir string) (voucher.Seed, error) {
+	path := filepath.Join(dir, "seed")
+	if config.Exists(filepath.Join(dir, "store")) && !config.Exists(path) {
+		return voucher.Seed{}, fmt.Errorf("%s is missing, and nothing else opens this wallet: put your copy of it back", path)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return voucher.Seed{}, err
+	}
+	return voucher.SeedFile(path)
+}
+
+// reportOutcome gives an error that a script can act on its own exit code.
+func reportOutcome(cmd *cobra.Command, err error) error {
+	for _, e := range voucherExits {
+		if errors.Is(err, e.kind) {
+			return errors.Join(emit(cmd, map[string]string{"outcome": e.outcome, "error": err.Error()}, err.Error()), e.code)
+		}
+	}
+	return err
+}
+
+// termsFile is a flag that names a file of terms, such as the output of issue --json.
+type termsFile struct{ terms *voucher.Terms }
+
+func (termsFile) Type() string   { return "file" }
+func (termsFile) String() string { return "" }
+
+func (f termsFile) Set(path string) error {
+	text, err := config.ReadText(path)
+	if err == nil {
+		err = json.Unmarshal(text, f.terms)
+	}
+	if err == nil && f.terms.Issuer == (voucher.Terms{}).Issuer {
+		err = errors.New(`it has no "issuer"; use what "keelstone voucher issue --json" printed`)
+	}
+	return err
+}
+
+func describeValue(v voucher.Value) string {
+	text := fmt.Sprintf("%d of %q, from %s", v.Amount, v.Text, v.Issuer)
+	if v.Lapses != 0 {
+		text += ", until " + time.Unix(v.Lapses, 0).UTC().Format(time.RFC3339)
+	}
+	return text
+}
+
+// Invoices, payments and reports are one line of text each.
+var messageText = base64.RawURLEncoding
+
+func parseMessage(what, line string) ([]byte, error) {
+	data, err := messageText.DecodeString(strings.Join(strings.Fields(line), ""))
+	if err != nil || len(data) == 0 {
+		return nil, fmt.Errorf("%w: %s is one line of letters, digits, - and _", voucher.ErrMalformed, what)
+	}
+	return data, nil
+}

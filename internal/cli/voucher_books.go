@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/voucher"
+)
+
+func newRedeemCommand() *cobra.Command {
+	var terms voucher.Terms
+	var account string
+	cmd := &cobra.Command{
+		Use:   "redeem --network F --wallet DIR --terms FILE --account NAME",
+		Short: "Pay a wallet's vouchers to an account with their issuer",
+		Long: `Ends all the wallet's vouchers on these terms. Do it before they lapse, and then give
+the issuer the file from "reports". If it is interrupted, run it again.`,
+		Example: `  keelstone voucher redeem --network net --wallet till --terms euro.json --account "shop 7"`,
+	}
+	cmd.Flags().Var(termsFile{&terms}, "terms", "the `file` with the vouchers' terms, from issue --json")
+	cmd.Flags().StringVar(&account, "account", "", "the `name` to be credited")
+	require(cmd, "terms", "account")
+	return withWallet(cmd, func(w *voucher.Wallet, _ []string) error {
+		if _, err := w.Sync(cmd.Context()); err != nil {
+			return err
+		}
+		reports, err := w.Redeem(cmd.Context(), terms, account)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(w.Vouchers(), func(v voucher.Voucher) bool { return v.Terms == terms }) {
+			return fmt.Errorf("%w: some vouchers are locked by an earlier payment, for up to 60 rounds", voucher.ErrUnsettled)
+		}
+		return emit(cmd, map[string]int{"reports": len(reports)}, fmt.Sprintf("made %d reports", len(reports)))
+	})
+}
+
+func newReportsCommand() *cobra.Command {
+	var out proofOut
+	cmd := &cobra.Command{
+		Use:   "reports --network F --wallet DIR --out FILE",
+		Short: "Write a wallet's payments to accounts, for their issuer's books",
+		Long: `Settles the payments that have ended, and writes one report a line. It writes them all
+each time, as the books count a repeat only once.`,
+		Example: `  keelstone voucher reports --network net --wallet till --out shop-7.txt`,
+	}
+	out.add(cmd)
+	cmd.Flags().Lookup("out").Usage = "write the reports to this `file`"
+	require(cmd, "out")
+	return withWallet(cmd, func(w *voucher.Wallet, _ []string) error {
+		if err := out.check(); err != nil {
+			return err
+		}
+		open, err := w.Sync(cmd.Context())
+		if err != nil {
+			return err
+		}
+		receipts, err := w.Receipts(cmd.Context())
+		if err != nil {
+			return err
+		}
+		var lines []byte
+		receipts = slices.DeleteFunc(receipts, func(r voucher.Receipt) bool { return !r.Paid || r.RedeemedFor == "" })
+		for _, r := range receipts {
+			lines = append(messageText.AppendEncode(lines, r.Payment), '\n')
+		}
+		if err := out.writeBytes(lines); err != nil {
+			return err
+		}
+		return emit(cmd, map[string]int{"reports": len(receipts), "open_payments": open},
+			fmt.Sprintf("wrote %d reports to %s; %d payments have yet to end", len(receipts), out, open))
+	})
+}
+
+func newBooksCommand() *cobra.Command {
+	var out proofOut
+	cmd := &cobra.Command{
+		Use:   "books --network F --wallet DIR --out FILE REPORTS...",
+		Short: "Check shops' reports, and write what the issuer owes as CSV",
+		Long: `Checks each report against the network and the issuer's wallet. The table has one row
+for each sale, however often it was reported, and one for each line that is not credited.
+It keeps nothing, so give it all the reports so far. It prints each account's total.
+
+Exit codes: 0 every report is judged, 6 some could not be checked yet (run it again).`,
+		Example: `  keelstone voucher books --network net --wallet bank --out books.csv shop-7.txt shop-8.txt`,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	out.add(cmd)
+	cmd.Flags().Lookup("out").Usage = "write the table to this `file`"
+	require(cmd, "out")
+	return withWallet(cmd, func(w *voucher.Wallet, paths []string) error {
+		if err := out.check(); err != nil {
+			return err
+		}
+		var reports [][]byte
+		var places []string
+		for _, path := range paths {
+			// One shop's bad line must not hold up the others' money, so it gets a row like any false report.
+			read, numbers, err := readLines(path, func(line string) ([]byte, error) {
+				report, _ := parseMessage("a report", line)
+				return report, nil
+			})
+			if err != nil {
+				return err
+			}
+			reports = append(reports, read...)
+			for _, number := range numbers {
+				places = append(places, fmt.Sprintf("%s:%d", path, number))
+			}
+		}
+		shown := newProgress(cmd)
+		entries, err := w.Books(cmd.Context(), reports, func(done int) { shown.step("checking reports", float64(done)/float64(len(reports))) })
+		if shown.clear(); err != nil {
+			return err
+		}
+		if err := out.writeBytes(booksTable(entries, places)); err != nil {
+			return err
+		}
+		return reportBooks(cmd, entries, string(out))
+	})
+}
+
+func booksTable(entries []voucher.Entry, places []string) []byte {
+	rows := [][]string{{"report", "key", "time", "account", "text", "lapses", "owed", "late", "unissued", "serials", "sale", "problem"}}
+	for i, e := range entries {
+		if e.Repeat {
+			continue
+		}
+		row := make([]string, len(rows[0]))
+		if row[0] = asText(places[i]); e.Err != nil {
+			row[len(row)-1] = asText(strings.ReplaceAll(e.Err.Error(), "\n", "; "))
+		}
+		if !e.Key.IsZero() {
+			var serials []string
+			for _, part := range e.Parts {
+				serials = append(serials, fmt.Sprintf("%v:%d", part.Serial, part.Amount))
+			}
+			number := func(n uint64) string { return strconv.FormatUint(n, 10) }
+			copy(row[1:], []string{
+				e.Key.String(), e.Time.UTC().Format(time.RFC3339), asText(e.Account), asText(e.Text), strconv.FormatInt(e.Lapses, 10),
+				number(e.Amount), number(e.Late), number(e.Unissued), strings.Join(serials, " "), e.Sale,
+			})
+		}
+		rows = append(rows, row)
+	}
+	var table bytes.Buffer
+	_ = csv.NewWriter(&table).WriteAll(rows) // a buffer takes everything
+	return table.Bytes()
+}
+
+// asText keeps a spreadsheet from running a cell as a formula. Shops choose their accounts' names.
+func asText(cell string) string {
+	if strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 {
+		return "'" + cell
+	}
+	return cell
+}
+
+func reportBooks(cmd *cobra.Command, entries []voucher.Entry, path string) error {
+	type total struct {
+		Account string `json:"account"`
+		voucher.Value
+	}
+	result := struct {
+		Owed      []total `json:"owed"`
+		Sales     int     `json:"sales"`
+		Refused   int     `json:"refused"`
+		Unsettled int     `json:"unsettled"`
+	}{Owed: []total{}}
+	owed := map[string]total{}
+	for _, e := range entries {
+		switch {
+		case e.Repeat:
+			continue
+		case errors.Is(e.Err, voucher.ErrUnsettled):
+			result.Unsettled++
+		case e.Err != nil:
+			result.Refused++
+		default:
+			result.Sales++
+		}
+		if key := fmt.Sprintf("%q %q %d", e.Account, e.Text, e.Lapses); e.Amount > 0 {
+			owed[key] = total{e.Account, e.Of(owed[key].Amount + e.Amount)}
+		}
+	}
+	var text strings.Builder
+	for _, key := range slices.Sorted(maps.Keys(owed)) {
+		result.Owed = append(result.Owed, owed[key])
+		fmt.Fprintf(&text, "%q is owed %d of %q\n", owed[key].Account, owed[key].Amount, owed[key].Text)
+	}
+	fmt.Fprintf(&text, "wrote %s: %d sales credited in full, %d reports refused in whole or part, %d not checked yet", path, result.Sales, result.Refused, result.Unsettled)
+	if err := emit(cmd, result, text.String()); err != nil || result.Unsettled == 0 {
+		return err
+	}
+	return voucherExits[0].code
+}

@@ -1,0 +1,121 @@
+package voucher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/proof"
+)
+
+// A claim is a deal in which a link pays a bill of the claimant's. It has one leg and no guard, so it
+// commits as soon as the link is bound to it, and one that aborts leaves the link as it was.
+
+// takenBack is the payload of a link that was cancelled. It is no deal's, so nothing comes of it.
+var takenBack = hash("keelstone/voucher/takenback1")
+
+// Claim moves a link's voucher into this wallet. It is ErrClaimed if another wallet was first, or the link was
+// taken back. After ErrUnsettled, call it again. The wallet that has claimed a link gets nil each time, on any of
+// its devices, even if its store has lost the claim. So nil is no reason to release goods.
+func (w *Wallet) Claim(ctx context.Context, link *Link) error {
+	h, owner, err := link.open(w.network)
+	if err != nil {
+		return err
+	}
+	q := w.inquire()
+	lapsed := h.checkLapse()
+	if lapsed == nil {
+		if err := w.tryClaim(ctx, h, owner); !errors.Is(err, ErrAborted) {
+			return err
+		}
+	}
+	if err := q.survey(ctx, []proof.Hash{h.id}, w.proved.reach(0), func([]proof.Hash, error) error { return nil }); err != nil {
+		return errors.Join(lapsed, unsettled(err))
+	}
+	switch spent := q.known[h.id]; {
+	case spent.Spent:
+		return w.recoverClaim(ctx, q, h, owner)
+	case lapsed != nil:
+		return lapsed
+	}
+	return unsettled(errors.New("the claim was not certified in time"))
+}
+
+func (w *Wallet) tryClaim(ctx context.Context, h *history, owner keys) error {
+	latest, err := w.latest(ctx)
+	if err != nil {
+		return unsettled(err)
+	}
+	p, err := w.claimOf(h, owner, latest.Round+invoiceRounds)
+	if err == nil {
+		err = w.enter(ctx, p)
+	}
+	if err != nil {
+		return unsettled(err)
+	}
+	return w.drive(ctx, p, p.spends())
+}
+
+// claimOf makes this wallet's claim. Only its last round is free, so the wallet can find it again from the leaf.
+func (w *Wallet) claimOf(h *history, owner keys, last uint64) (*payment, error) {
+	n := nonce(w.derive("claim", h.id[:]))
+	p := &payment{bill: bill{nonce: n, last: last, payee: w.receiver(n), price: h.Value}, paid: []*history{h}}
+	return p, owner.signPayment(p)
+}
+
+// recoverClaim settles the claim that a spent link is bound to, if that is this wallet's.
+func (w *Wallet) recoverClaim(ctx context.Context, q *inquiry, h *history, owner keys) error {
+	spent := q.known[h.id]
+	if spent.Payload == takenBack {
+		return fmt.Errorf("%w: the link was taken back", ErrClaimed)
+	}
+	p, err := w.claimOf(h, owner, spent.Round)
+	if err != nil {
+		return err
+	}
+	for d := *p.deal; d.last < spent.Round+invoiceRounds; d.last++ {
+		if d.payload() != spent.Payload {
+			continue
+		}
+		if p, err = w.claimOf(h, owner, d.last); err == nil {
+			_, err = w.catchUp(ctx, q, p)
+		}
+		if err != nil {
+			return unsettled(err)
+		}
+		return nil
+	}
+	return fmt.Errorf("%w: another wallet was first", ErrClaimed)
+}
+
+// TakeBack cancels links, so that nobody can claim them. It returns an error for each: nil if it is taken back, now or
+// earlier, ErrClaimed if a wallet was first, and ErrUnsettled if it must be given again. Nothing comes into this wallet.
+func (w *Wallet) TakeBack(ctx context.Context, links ...*Link) []error {
+	outcomes := make([]error, len(links))
+	var spends []proof.SignedSpend
+	var places []int
+	for i, link := range links {
+		var spend proof.SignedSpend
+		h, owner, err := link.open(w.network)
+		if err == nil {
+			key, _ := owner.find(h.owner, h.nonce)
+			spend, err = proof.Sign(w.network, key.Signer, h.source(), takenBack, 0)
+		}
+		if outcomes[i] = err; err == nil {
+			spends, places = append(spends, spend), append(places, i)
+		}
+	}
+	results, err := w.client.SpendAll(ctx, spends)
+	for i, place := range places {
+		switch {
+		case i >= len(results):
+			outcomes[place] = unsettled(err)
+		case results[i].Outcome == client.Conflict:
+			outcomes[place] = ErrClaimed
+		case results[i].Outcome != client.Certified:
+			outcomes[place] = unsettled(errors.Join(err, fmt.Errorf("%v: %s", results[i].Outcome, results[i].Reason)))
+		}
+	}
+	return outcomes
+}
