@@ -23,15 +23,16 @@ import (
 
 // order is what an issue has begun. It stands beside the file of links until that is whole.
 type order struct {
-	Name  string        `json:"name"`
-	Value voucher.Value `json:"value"`
-	Count int           `json:"count"`
+	Version int           `json:"version"`
+	Name    string        `json:"name"`
+	Value   voucher.Value `json:"value"`
+	Count   int           `json:"count"`
 }
 
 const orderSuffix = ".unfinished"
 
 func newIssueCommand() *cobra.Command {
-	var o order
+	o := order{Version: 1}
 	var lapses time.Time
 	var path string
 	cmd := &cobra.Command{

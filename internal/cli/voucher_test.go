@@ -33,7 +33,7 @@ func TestAnIssueIsFinishedOnceAndNeverOverwritten(t *testing.T) {
 
 	// A kill leaves the note, with the file or without.
 	const more = "voucher issue NET --wallet bank --text EUR --links more.txt --amount 5 --count %d"
-	note := fmt.Appendf(nil, `{"name": "x", "count": 9, "value": {"issuer": %q, "text": "EUR", "lapses": 0, "amount": 5}}`, issuer)
+	note := fmt.Appendf(nil, `{"version": 1, "name": "x", "count": 9, "value": {"issuer": %q, "text": "EUR", "lapses": 0, "amount": 5}}`, issuer)
 	var whole string
 	for _, keepsFile := range []bool{false, true, false} {
 		if !keepsFile {
