@@ -32,7 +32,7 @@ var dealBugs = []bug{
 		`return w.records.put(ctx, name, p.encode())`, `_ = name; return nil`).inTheMarket(),
 	plant("deal-aborts-a-round-early", dealFile, `a.AsOf >= d.last:`, `a.AsOf+1 >= d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
 	plant("deal-refuses-a-leg-in-its-last-round", dealFile, `a.Round <= d.last:`, `a.Round < d.last:`).by("voucher", "TestNoTwoViewsOfADealDisagree"),
-	plant("issuer-dates-a-deal-by-its-first-leg", "voucher/account.go", `round = max(round, q.known[id].Round)`, `round = min(round-1, q.known[id].Round-1) + 1`).inTheBooks(),
+	plant("issuer-dates-a-deal-by-its-first-leg", "voucher/account.go", `round = max(round, known[l.id].Round)`, `round = min(round-1, known[l.id].Round-1) + 1`).inTheBooks(),
 	plant("issuer-credits-a-late-payment", "voucher/tally.go", `; lapsed != nil {`, `; false {`).inTheBooks(),
 	plant("issuer-overdraws-a-serial", "voucher/tally.go", `min(share, issued-min(issued, drawn[h.serial]))`, `min(share, issued)`).inTheBooks(),
 	plant("till-does-not-know-its-invoice-to-an-account", "voucher/account.go", `k.marked(b.nonce, b.payee) == b.nonce`, `false`).inTheStories(),
