@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -39,12 +40,41 @@ func newClaims() claims {
 	return claims{maphash.MakeSeed(), map[proof.Hash]claim{}, map[proof.Hash]claim{}}
 }
 
-func (cs *claims) keep(r *request, e ending) {
+func (cs *claims) put(key proof.Hash, c claim) {
 	if len(cs.newer) >= maxClaims {
 		clear(cs.older)
 		cs.newer, cs.older = cs.older, cs.newer
 	}
-	cs.newer[r.ID] = claim{maphash.Comparable(cs.seed, r.Spend), r.place, e}
+	cs.newer[key] = c
+}
+
+func (cs *claims) keep(r *request, e ending) {
+	c := claim{cs.printOf(r), r.place, e}
+	if other, found := cs.find(r.ID); found && other.print != c.print {
+		cs.put(asideKey(r.ID, other.print), other)
+	}
+	cs.put(r.ID, c)
+}
+
+// asideKey finds a claim whose state has another. A shard accepts one payment under any number of signatures.
+func asideKey(id proof.Hash, digest uint64) proof.Hash {
+	binary.BigEndian.PutUint64(id[:], digest)
+	return id
+}
+
+func (cs *claims) printOf(r *request) uint64 { return maphash.Comparable(cs.seed, r.Spend) }
+
+// findFor returns the claim of a lookup's state, or of the very spend that r repeats.
+func (cs *claims) findFor(r *request) (c claim, found bool) {
+	c, found = cs.find(r.ID)
+	if r.Lookup || !found {
+		return c, found
+	}
+	digest := cs.printOf(r)
+	if found && c.print == digest {
+		return c, true
+	}
+	return cs.find(asideKey(r.ID, digest))
 }
 
 func (cs *claims) find(id proof.Hash) (c claim, found bool) {
@@ -69,9 +99,9 @@ func (d *Dispatcher) keepClaim(r *request, final *Reply) {
 // claimFor returns the acceptance that a request is a retry of, or a poll for. Past its deadline, a spend that
 // may have expired is to be logged afresh. Its claim then counts only if nobody can do that, and the seats may yet prove its outcome.
 func (d *Dispatcher) claimFor(r *request) (Acceptance, bool) {
-	c, found := d.claims.find(r.ID)
+	c, found := d.claims.findFor(r)
 	switch {
-	case !found || !r.Lookup && c.print != maphash.Comparable(d.claims.seed, r.Spend):
+	case !found:
 		return Acceptance{}, false
 	case c.ending == provedCertified || c.accepted.Deadline > d.tip.CutRound():
 		return c.accepted, true

@@ -42,7 +42,10 @@ func (d *Dispatcher) putFirst(r *request) {
 		return
 	}
 	if slot, taken := d.first[r.ID]; taken {
-		d.table.at(slot).isFirst = false
+		other := d.table.at(slot)
+		if other.isFirst = false; other.state.logged() && other.Spend != r.Spend {
+			d.claims.keep(other, unproved) // its retries can no longer join it
+		}
 	}
 	d.first[r.ID], r.isFirst = r.slot, true
 }
