@@ -3,7 +3,7 @@
 //
 // Each height is one choice, by ballots 1, 2, 3 and so on, which the seats lead in turn:
 //
-//  1. Anyone sends a request to the seats. Each that would grant it backs it, and passes it on (pool.go, judge.go).
+//  1. Anyone sends a request to the seats. Each that would grant it backs it, and passes on any but an admission (pool.go, judge.go).
 //  2. Once five back one, each seat promises ballot 1, and says which entry it has locked, if any (turns.go).
 //  3. The leader proposes the highest of five such locks, or else what five seats back.
 //  4. Five prepare votes let a seat lock the entry, and five locks in one ballot let it commit (voter.go).

@@ -22,10 +22,10 @@ type Report struct {
 	Votes
 
 	// The rest may be large, and is sent only to a seat that lacks it.
-	Requests []roster.Request `cbor:",omitempty"`
-	Proposal *Proposal        `cbor:",omitempty"`
-	Lock     *Lock            `cbor:",omitempty"` // for the leader: the one that Status names
-	Chain    *roster.Chain    `cbor:",omitempty"`
+	Request  *roster.Request `cbor:",omitempty"`
+	Proposal *Proposal       `cbor:",omitempty"`
+	Lock     *Lock           `cbor:",omitempty"` // for the leader: the one that Status names
+	Chain    *roster.Chain   `cbor:",omitempty"`
 }
 
 // Idle reports whether the sender has nothing under way.

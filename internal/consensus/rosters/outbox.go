@@ -94,18 +94,11 @@ func (s *Seat) supply(peer uint8, report Report) (sent bool) {
 		s.send(peer, m)
 		sent = true
 	}
-	var small []roster.Request
 	for _, r := range s.pool.requests {
-		switch lacks := slices.Contains(report.Backs, r.id) && !slices.Contains(s.pool.holds[peer], r.id); {
-		case !lacks || !r.passes[peer].Ask(now):
-		case r.Admission != nil:
-			small = append(small, r.Request)
-		default: // two rosters may not fit in one message
-			with(func(m *Report) { m.Requests = []roster.Request{r.Request} })
+		lacks := slices.Contains(report.Backs, r.id) && !slices.Contains(s.pool.holds[peer], r.id)
+		if lacks && (r.Admission == nil || r.own) && r.passes[peer].Ask(now) {
+			with(func(m *Report) { m.Request = &r.Request })
 		}
-	}
-	if small != nil {
-		with(func(m *Report) { m.Requests = small })
 	}
 	if status := report.Status; status != nil && status.Locked > 0 && s.leader(status.Ballot) == peer && s.Prepared.Ballot < status.Ballot {
 		if s.resends.lockFor != status.Ballot {

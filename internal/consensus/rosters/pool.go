@@ -91,10 +91,15 @@ func (p *pool) backers(r *pooled) (n int) {
 // review drops what nobody wants any more, and decides what the seat backs. One that has no vote asks only for its own admission.
 func (p *pool) review(self uint8, votes bool) {
 	p.backs[self], p.holds[self] = nil, nil
-	p.requests = slices.DeleteFunc(p.requests, func(r *pooled) bool { return !r.own && p.backers(r) == 0 })
-	// Of a seat's admissions, the one that it still asks for comes first. Otherwise all seats agree on the order.
+	p.requests = slices.DeleteFunc(p.requests, func(r *pooled) bool {
+		if a := r.Admission; a != nil && !r.own { // its seat may have been resumed, and would refuse every entry that had it
+			return !slices.Contains(p.backs[a.Seat], r.id)
+		}
+		return !r.own && p.backers(r) == 0
+	})
+	// All seats agree on the order, but for what each was asked itself.
 	standing := func(r *pooled) int {
-		if r.own || r.Admission != nil && slices.Contains(p.backs[r.Admission.Seat], r.id) {
+		if r.own {
 			return 0
 		}
 		return 1
@@ -128,6 +133,11 @@ func (p *pool) wanted(self uint8) (requests []roster.Request) {
 		}
 	}
 	return requests
+}
+
+// asksToJoin reports whether a seat is known to be waiting for its admission.
+func (p *pool) asksToJoin(seat uint8) bool {
+	return slices.ContainsFunc(p.requests, func(r *pooled) bool { return r.Admission != nil && r.Admission.Seat == seat })
 }
 
 // own lists the requests that outlast a height.

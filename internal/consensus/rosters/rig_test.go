@@ -152,8 +152,8 @@ func (r *rig) watch(p *simloop.Packet) {
 }
 
 func (rec *record) take(seat uint8, m *Report) error {
-	for _, request := range m.Requests {
-		rec.learn(request)
+	if m.Request != nil {
+		rec.learn(*m.Request)
 	}
 	if m.Installed != nil {
 		rec.installs[seat] = *m.Installed

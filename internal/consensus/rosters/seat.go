@@ -153,12 +153,8 @@ func (s *Seat) onReport(seat uint8, m *Report) {
 	}
 	s.tally.take(seat, m.Votes, m.Installed)
 	s.pool.hear(seat, m)
-	if len(m.Requests) > 0 && len(m.Requests) <= maxBacked && mayCheck("requests") {
-		for _, r := range m.Requests {
-			if _, err := s.pool.add(s.election, r, false, s.judge); err != nil {
-				break // no honest seat sends such a one
-			}
-		}
+	if m.Request != nil && mayCheck("request") {
+		_, _ = s.pool.add(s.election, *m.Request, false, s.judge) // no honest seat sends one that fails
 	}
 	if l := m.Lock; l != nil && (s.shown[seat] == nil || l.Ballot > s.shown[seat].Ballot) && mayCheck("lock") && s.validPrepared(&l.Prepared) {
 		if c, err := s.candidate(l.Requests...); err == nil && c.hash == l.Entry {
@@ -295,7 +291,11 @@ func (s *Seat) sign(votes bool) {
 
 func (s *Seat) vote() {
 	wanted := s.pool.wanted(s.seat)
-	changed := s.promise(s.timer.due(&s.tally, s.Promise, len(wanted) > 0, s.env.Elapsed()))
+	due := s.timer.due(&s.tally, s.Promise, len(wanted) > 0, s.env.Elapsed())
+	if due == 1 && s.Promise == 0 && s.pool.asksToJoin(s.leader(1)) { // that seat has no vote, so its turn would only cost a timeout
+		due++
+	}
+	changed := s.promise(due)
 	if choice, votes, ok := s.tally.prepares.quorum(); ok && choice.Ballot > s.lockedIn() {
 		if c := s.known(choice.Entry); c != nil {
 			changed = s.lock(Prepared{choice, votes}, c) || changed

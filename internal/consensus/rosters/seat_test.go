@@ -221,3 +221,26 @@ func TestLostVotesAreNoticed(t *testing.T) {
 		t.Fatal("only a seat that has started has the file")
 	}
 }
+
+func TestARejoinDoesNotWaitForTheNewcomersOwnTurn(t *testing.T) {
+	for seat := range roster.Seats {
+		r := newRig(t, 1, roster.Seats)
+		r.hosts[seat].lose(disk.NewMem(), r.View())
+		r.await(firstTimeout/2, "the rejoin", anyView)
+	}
+}
+
+// All seven ask, as after every folder was copied. Their operators then resume them.
+func TestRequestsOfResumedSeatsAreDropped(t *testing.T) {
+	r := newRig(t, 1, roster.Seats)
+	for _, h := range r.hosts {
+		h.lose(h.Disk, h.View)
+	}
+	r.Run(time.Second)
+	for _, h := range r.hosts {
+		h.member = true
+	}
+	r.Run(time.Second)
+	r.petition(r.archive("a"))
+	r.await(20*time.Second, "the change", hasArchive("a"))
+}

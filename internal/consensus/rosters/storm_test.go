@@ -192,7 +192,7 @@ func (s *storm) falsehood(rec *record, liar, victim uint8) *Report {
 	}
 	m.Backs = rec.order[max(0, len(rec.order)-maxBacked):]
 	if len(m.Backs) > 0 {
-		m.Requests = []roster.Request{rec.requests[pick(s, m.Backs)]}
+		m.Request = new(rec.requests[pick(s, m.Backs)])
 	}
 	var ballot uint64
 	for _, status := range rec.statuses {
@@ -215,9 +215,9 @@ func (s *storm) falsehood(rec *record, liar, victim uint8) *Report {
 	if c := pick(s, sorted(rec.commits)); !c.Entry.IsZero() && s.Chance(0.2) {
 		m.Commit = vote(c, rec.commitStatement)
 	}
-	for b := ballot - min(ballot-1, uint64(s.Rand().IntN(roster.Seats))); b < ballot+roster.Seats && m.Requests != nil; b++ {
+	for b := ballot - min(ballot-1, uint64(s.Rand().IntN(roster.Seats))); b < ballot+roster.Seats && m.Request != nil; b++ {
 		if rec.leader(b) == liar {
-			m.Proposal = s.proposal(rec, b, m.Requests)
+			m.Proposal = s.proposal(rec, b, []roster.Request{*m.Request})
 			break
 		}
 	}
