@@ -53,7 +53,7 @@ func (r *run) keepAsking(m *machine, gap time.Duration) {
 		request := roster.NewAdmission(r.Network.ID, m.View.Entry(), m.id.Index, number, m.Key)
 		loop.Broadcast(m.Env, r.Roster.Certifiers(), &rosters.Report{
 			Height: m.View.Height(), Counts: m.View.Counts(), Roster: m.View.Entry().Roster,
-			Backs: either(r.Chance(0.5), nil, []proof.Hash{request.ID()}), Requests: []roster.Request{request},
+			Backs: either(r.Chance(0.5), nil, []proof.Hash{request.ID()}), Request: &request,
 		})
 	}
 	r.later(r.between(0, 2*gap), func() { r.keepAsking(m, gap) })

@@ -92,7 +92,11 @@ func (p *pool) backers(r *pooled) (n int) {
 func (p *pool) review(self uint8, votes bool) {
 	p.backs[self], p.holds[self] = nil, nil
 	p.requests = slices.DeleteFunc(p.requests, func(r *pooled) bool {
-		if a := r.Admission; a != nil && !r.own { // its seat may have been resumed, and would refuse every entry that had it
+		// A seat that was resumed asks no more, and would refuse every entry that had its admission.
+		switch a := r.Admission; {
+		case a != nil && a.Seat == self:
+			return votes || !r.own
+		case a != nil && !r.own:
 			return !slices.Contains(p.backs[a.Seat], r.id)
 		}
 		return !r.own && p.backers(r) == 0
