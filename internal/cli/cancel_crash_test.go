@@ -23,7 +23,6 @@ func TestACancellationSurvivesACrashAtEveryStep(t *testing.T) {
 	u.up("")
 	sitting := u.firstCommittee()[3]
 	u.beginReplacement()
-	u.halt("certifier-5", syscall.SIGTERM)
 	u.halt("certifier-6", syscall.SIGTERM)
 	u.crashCancelAt("staged", "committed", "adopted", "published", "retired", "returned", "shown")
 	u.want(u.run(0, cancelSeat3), "public_key", sitting, "epoch", 0)
@@ -37,7 +36,7 @@ func TestAHandoverThatOvertakesItsCancellationStands(t *testing.T) {
 	u.up("")
 	newcomer := u.beginReplacement()
 	u.crashCancelAt("committed")
-	u.approveForSeat3(newcomer)
+	u.seatNewcomer()
 	u.eventually("the handover", func() bool { return u.run(0, "status NET")["epoch"] == 1.0 })
 
 	u.run(1, cancelSeat3)

@@ -41,15 +41,16 @@ func TestOnlyACertifiersOwnSignatureIsConsent(t *testing.T) {
 		u.want(u.run(0, "check net/certifier-0"), "intact", true)
 		u.up("")
 		replace := u.start("certifier replace --dir net --seat 3 --public-key %s", next[3]).await("five of the other")
-		u.check(os.Rename(u.path("usurper"), u.path("net/certifier-3/node.key")))
-		u.eventually("the newcomer to run", func() bool { return u.running() == 11 })
 		for source := range 6 {
 			u.spend(0, source, 1, "")
 		}
 		u.want(u.run(0, "status NET"), "epoch", 0)
+		u.want(u.run(0, "roster show --dir net/certifier-0"), "version", 1)
 
 		const approve = "certifier approve --seat %d --public-key %s net/certifier-0 net/certifier-1 net/certifier-2 net/certifier-4 net/certifier-5"
 		u.run(0, approve, 3, next[3])
+		replace.await("its operator must copy")
+		u.check(os.Rename(u.path("usurper"), u.path("net/certifier-3/node.key")))
 		if code := replace.wait(); code != 0 {
 			t.Fatalf("with five approvals, replace exited with %d", code)
 		}

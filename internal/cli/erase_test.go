@@ -3,8 +3,8 @@ package cli
 import (
 	"fmt"
 	"os"
-	"strings"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 )
@@ -21,9 +21,13 @@ func TestARetiredKeyIsErasedOnceItsSuccessorsHaveCertified(t *testing.T) {
 		retired := fmt.Sprintf("net/retired/certifier-3-%x", sitting[:4])
 		wantKeys := func(when string, kept bool) {
 			t.Helper()
-			node := u.start("node far/certifier-3")
-			if code := node.wait(); code != exitError || !strings.Contains(node.Stderr.String(), config.ErrRetired.Error()) {
-				t.Fatalf("%s, the old certifier exited with %d", when, code)
+			if !kept {
+				u.wantRefusal(config.ErrRetired.Error(), "node far/certifier-3")
+			} else {
+				node := u.start("node far/certifier-3")
+				u.awaitShutOut("far/certifier-3")
+				time.Sleep(3 * time.Second) // in which it asks whether it may erase its key
+				node.interrupt()
 			}
 			for _, dir := range []string{retired, "far/certifier-3"} {
 				if config.Exists(u.path(dir+"/"+config.KeyFile)) != kept {
@@ -34,7 +38,7 @@ func TestARetiredKeyIsErasedOnceItsSuccessorsHaveCertified(t *testing.T) {
 		u.run(0, "roster publish --dir net")
 		wantKeys("before the handover", true)
 
-		u.approveForSeat3(newcomer)
+		u.seatNewcomer()
 		u.want(u.run(0, "certifier replace --dir net --seat 3 --public-key %s", newcomer), "seated", true)
 		wantKeys("after the handover", false)
 		wantKeys("at a later start", false)
@@ -56,6 +60,7 @@ func TestAReplacementThatWasCalledOffCostsNoKeyAtALaterHandover(t *testing.T) {
 		u.up("")
 		newcomer := u.beginReplacement()
 		u.run(0, cancelSeat3)
+		u.copyFile("newcomer", fmt.Sprintf("net/retired/certifier-3-%x/%s", newcomer[:4], config.KeyFile))
 		u.awaitReady("certifier-3")
 		other := u.keygen("other")
 		u.run(0, "certifier approve --seat 6 --public-key %s net/certifier-0 net/certifier-1 net/certifier-2 net/certifier-3 net/certifier-4", other)

@@ -123,8 +123,10 @@ func TestRemovingAGatewayOnManyMachines(t *testing.T) {
 			t.Fatalf("it exited with %d, or did not say that another gateway shares a name with the certificate", code)
 		}
 		u.eventually("every node to refuse its key", func() bool { return loot.show(&loot.View.Chain) == 0 })
+		u.awaitShutOut("far/" + folder)
+		u.writeText("far/"+folder+"/"+config.LeaveFile, "")
 		u.eventually("it to stop", func() bool { return !pidfile.Held(loot.Path(config.PIDFile)) })
-		u.run(exitError, "node far/%s", folder)
+		u.wantRetired("far/" + folder)
 		u.run(exitError, "gateway renew --dir net --node gateway-0")
 
 		// Its URL is in no copy, not even in those that are written later.

@@ -110,7 +110,12 @@ var killedChanges = map[string]killedChange{
 		},
 	},
 	"certifier replace": {
-		steps: signingSteps + "retired installed", begin: always("certifier replace --seat 3"),
+		steps: signingSteps + "retired installed",
+		begin: func(u *user, _ int) string {
+			u.awaitReady("certifier-3")
+			u.halt("certifier-3", syscall.SIGKILL) // one that runs keeps its folder until the approvals
+			return "certifier replace --seat 3"
+		},
 		help: func(u *user) { u.approveForSeat3(u.load("net/certifier-3").PublicKey) },
 	},
 	"cancel": {steps: signingSteps + "retired returned shown", begin: func(u *user, _ int) string {

@@ -19,7 +19,7 @@ func (u *user) forget(name string) {
 	next.Reinstate(present)
 	u.eventually("the roster to spread", func() bool {
 		forger.publish(next)
-		return u.load("net/certifier-0").Roster.Version == next.Version
+		return u.load("net/certifier-0").Roster.Version >= next.Version
 	})
 	u.run(0, "roster publish --dir net")
 }
@@ -51,7 +51,7 @@ func TestAKeyThatHasLeftOfficeNeverReturnsThoughTheRosterHasForgottenIt(t *testi
 		u := newUser(t)
 		u.up("")
 		first, newcomer := u.firstCommittee()[3], u.beginReplacement()
-		u.approveForSeat3(newcomer)
+		u.seatNewcomer()
 		u.want(u.run(0, "certifier replace --dir net --seat 3 --public-key %s", newcomer), "epoch", 1, "seated", true)
 		u.awaitReady("certifier-3")
 		u.forget("certifier-3")

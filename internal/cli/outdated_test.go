@@ -10,7 +10,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/ops/setup"
-	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 func TestASequencerThatMissedARotationHoldsUpNoSplit(t *testing.T) {
@@ -26,17 +25,12 @@ func TestASequencerThatMissedARotationHoldsUpNoSplit(t *testing.T) {
 		u.eventually("it to lead", func() bool { return u.node(late)["leader"] == true })
 
 		u.run(0, "split --dir net --shard 1")
-		u.eventually("it to say why it is not ready", func() bool {
-			n := u.node(late)
-			detail, _ := n["detail"].(string)
-			return n["ready"] == false && n["leader"] == false && strings.Contains(detail, "cannot take roster version 3")
-		})
-		u.copyFile("net/operator/"+config.TrustFile, "late/"+late+"/"+config.TrustFile)
 		u.awaitReady(late)
+		u.want(u.run(0, "roster show --dir late/%s", late), "version", 3)
 	})
 }
 
-func TestANodeThatRanThroughARotationTakesNoRosterFromTheOldKey(t *testing.T) {
+func TestANodeThatIsNotGivenTheNewKeyFollowsARotation(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const deaf = "aggregator-0-2"
 		u := newUser(t)
@@ -47,15 +41,15 @@ func TestANodeThatRanThroughARotationTakesNoRosterFromTheOldKey(t *testing.T) {
 		u.run(0, "restore far/%s --from early", deaf)
 		u.start("node far/%s", deaf)
 		u.awaitReady(deaf)
-		u.want(u.run(0, "operator rotate --dir net --force"), "missing", []string{deaf})
+		u.want(u.run(0, "operator rotate --dir net"), "missing", []string{})
 		u.run(0, "archive set --dir net --archive %s", u.path("moved"))
-		u.eventually("it to find that it is behind", func() bool { return u.node(deaf)["ready"] == false })
+		u.awaitReady(deaf)
 
 		thief := u.newForger("thief/operator")
 		forged := thief.Roster.Next()
 		forged.Archive = u.path("loot")
-		if thief.publish(forged) != 1 || u.load("far/"+deaf).Roster.Version != 1 {
-			t.Fatal("it did not hear the thief, or it took the thief's roster")
+		if thief.publish(forged) != 0 || u.load("far/"+deaf).Roster.Archive != u.path("moved") {
+			t.Fatal("it answers the thief, or lacks the new key's roster")
 		}
 	})
 }
@@ -116,7 +110,7 @@ func TestARotationKeepsSilentStrangersThatHaveServed(t *testing.T) {
 	})
 }
 
-func TestAGatewayThatCannotTakeTheRosterFailsItsHealthCheck(t *testing.T) {
+func TestAGatewayThatMissedARotationFollowsASplit(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		u := newUser(t)
 		u.up("--gateways 2")
@@ -128,11 +122,11 @@ func TestAGatewayThatCannotTakeTheRosterFailsItsHealthCheck(t *testing.T) {
 		u.start("node late/gateway-1")
 		u.awaitReady("gateway-1")
 		u.run(0, "split --dir net --shard 0")
-		u.eventually("it to be unready and unhealthy", func() bool {
+		u.eventually("it to be healthy on the new roster", func() bool {
 			response, err := http.Get(u.publicFile().Gateways[1] + "/health")
 			u.check(err)
 			u.check(response.Body.Close())
-			return response.StatusCode == http.StatusServiceUnavailable && u.node("gateway-1")["ready"] == false
+			return response.StatusCode == http.StatusOK && u.load("late/gateway-1").Roster.Version == 3
 		})
 	})
 }
@@ -173,7 +167,8 @@ func TestARotationListsNoRetiredKeyEvenIfMostOfAShardWasMoved(t *testing.T) {
 		old, moved := u.load("net/operator").Roster, []string{"aggregator-0-1", "aggregator-0-2"}
 		for _, name := range moved {
 			u.asThief("move --node "+name, name)
-			u.eventually("the old replica to stop", func() bool { return !pidfile.Held(u.path("net/" + name + "/pid")) })
+			u.awaitShutOut("net/" + name)
+			u.halt(name, syscall.SIGTERM)
 			u.check(os.RemoveAll(u.path("net/" + name)))
 		}
 		wantKept := u.spendSome(0)

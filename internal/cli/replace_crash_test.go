@@ -28,6 +28,6 @@ func TestReplaceSurvivesACrashAtEveryStep(t *testing.T) {
 	}
 	u.env = nil
 	u.run(0, "%s", line)
-	u.want(u.run(0, "roster publish --dir net"), "version", 2, "missing", []string{})
+	u.want(u.run(0, "roster publish --dir net"), "version", 3, "missing", []string{})
 	u.want(u.spend(0, 1, 2, "--gateway "+u.publicFile().Gateways[1]), "round", bound["round"])
 }

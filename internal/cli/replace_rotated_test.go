@@ -5,7 +5,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 )
 
 func TestARotationFinishesAKilledReplacementOfAGateway(t *testing.T) {
@@ -37,17 +36,11 @@ func TestReplacedNodesStopThoughTheyHaveMissedARotation(t *testing.T) {
 			u.check(os.CopyFS(u.path("old/"+name), os.DirFS(u.path("net/"+name))))
 		}
 		u.wantRefusal("stopped waiting", "replace --dir net --node %s --timeout 2s", strings.Join(names, ","))
+		u.run(0, "certifier approve --seat 3 --address %s %s", u.load("net/certifier-3").Self().Address, fiveApprovers)
+		u.awaitReady("certifier-3")
 		u.run(0, "operator rotate --dir net")
 		for _, name := range names {
 			u.wantRetired("old/" + name)
-		}
-
-		// Their own rosters still list them, which is no reason to start them again.
-		u.copyFile("net/network.json", "old/network.json")
-		machine := u.start("node old").await(names[0] + " was moved")
-		time.Sleep(3 * time.Second)
-		if said := machine.Stdout.String(); strings.Count(said, names[0]+" was moved") != 1 {
-			t.Fatalf("the old machine says: %s", said)
 		}
 	})
 }

@@ -30,10 +30,24 @@ func (u *user) awaitAllReady() {
 	u.eventually("every node to be ready", func() bool { return u.start("status NET --require all").wait() == 0 })
 }
 
+func (u *user) logOf(dir string) string {
+	log, _ := os.ReadFile(u.path(dir + "/" + config.LogFile))
+	return string(log)
+}
+
+// awaitShutOut waits until a running node has learned that it is retired, and serves nobody.
+func (u *user) awaitShutOut(dir string) {
+	u.Helper()
+	u.eventually(dir+" to be shut out", func() bool { return strings.Contains(u.logOf(dir), config.ErrRetired.Error()) })
+}
+
 // wantRetired starts an old folder, whose node must find out that it was replaced.
 func (u *user) wantRetired(dir string) {
 	u.Helper()
-	if node := u.start("node %s", dir); node.wait() == 0 || !strings.Contains(node.Stderr.String(), config.ErrRetired.Error()) {
+	u.check(os.RemoveAll(u.path(dir + "/" + config.LogFile)))
+	node := u.start("node %s", dir)
+	u.eventually(dir+" to say that it is retired", func() bool { return node.Done() || strings.Contains(u.logOf(dir), config.ErrRetired.Error()) })
+	if node.interrupt() == 0 || !strings.Contains(node.Stderr.String(), config.ErrRetired.Error()) {
 		u.Fatalf("%s did not stop as retired", dir)
 	}
 }
@@ -92,7 +106,11 @@ func TestOneCommandReplacesALostSite(t *testing.T) {
 			return strings.Contains(first.Stdout.String(), "The old nodes are shut out") || first.Done()
 		})
 		first.interrupt()
-		after := u.load("net/operator").Roster
+		after := before.Next()
+		for _, n := range lost {
+			folders, _ := filepath.Glob(u.path("net/127.0.5.*/" + n.Name))
+			after.Put(u.load(strings.TrimPrefix(folders[0], u.dir)).Self())
+		}
 		var moved []roster.Node
 		for _, old := range lost {
 			n, _ := after.Node(old.Name)
@@ -117,7 +135,7 @@ func TestOneCommandReplacesALostSite(t *testing.T) {
 		}
 		time.Sleep(tenure.Lapse + time.Second)
 		for _, n := range moved {
-			if got := u.node(n.Name); got["ready"] == true || !strings.Contains(fmt.Sprint(got), "4 of the five") {
+			if got := u.node(n.Name); got["ready"] == true || u.load(approvers[1]).Roster.ListsInstance(n.Name, n.Key, n.Instance) {
 				t.Fatalf("with four approvals: %v", got)
 			}
 		}
@@ -128,7 +146,7 @@ func TestOneCommandReplacesALostSite(t *testing.T) {
 		if replaced := u.run(0, "replace --dir net --site A --hosts new")["replaced"].([]any); len(replaced) != len(lost) {
 			t.Fatalf("replaced %v", replaced)
 		}
-		u.want(u.run(0, "roster show --dir net"), "version", 2)
+		u.want(u.run(0, "roster show --dir net"), "version", 3) // the certifiers have one of their own
 		for i := range urls {
 			urls[i] = strings.Replace(urls[i], "127.0.1.1", after.Gateways()[i].Machine(), 1)
 			u.spend(0, 10+i, 1, "--gateway "+urls[i])
@@ -191,16 +209,12 @@ func TestARotationUndoesOnlyAMoveThatWasNotApproved(t *testing.T) {
 				if approved {
 					u.run(0, "certifier approve --seat 3 --address %s net/certifier-0 net/certifier-1 net/certifier-2 net/certifier-4 net/certifier-5", address)
 					u.awaitReady("certifier-3")
-				}
-				u.wantRetired("net/certifier-3")
-				rotate := u.start("operator rotate --dir net")
-				u.eventually("the new key", func() bool { return config.Exists(u.path("net/certifier-3/" + config.TrustFile)) })
-				if approved {
-					u.check(os.Link(u.path("net/certifier-3/"+config.TrustFile), u.path("thief/certifier-3/"+config.TrustFile)))
+					u.wantRetired("net/certifier-3")
 				} else {
 					address = old
 					u.start("node net/certifier-3")
 				}
+				rotate := u.start("operator rotate --dir net")
 				if code, got := rotate.wait(), u.load("net/operator").Roster.Certifiers()[3].Address; code != 0 || got != address {
 					t.Fatalf("rotate exited with %d, and left the seat at %s, want %s", code, got, address)
 				}
@@ -217,6 +231,12 @@ func TestAMovedCertifierTakesItsOldDiskForACopy(t *testing.T) {
 		u.spend(0, 1, 1, "")
 		u.check(os.CopyFS(u.path("elsewhere/operator"), os.DirFS(u.path("net/operator"))))
 		address := u.moveSeat("elsewhere")
+		u.run(0, "certifier approve --seat 3 --address %s %s", address, fiveApprovers)
+		u.eventually("the move to count", func() bool { return u.load("net/gateway-0").Roster.Version == 2 })
+		for _, approver := range strings.Fields(fiveApprovers) {
+			u.check(os.Remove(u.path(approver + "/" + config.MovesFile)))
+		}
+		time.Sleep(2 * time.Second)
 		u.check(syscall.Rename(u.path("net/certifier-3/data"), u.path("elsewhere/certifier-3/data")))
 		node := u.start("node elsewhere/certifier-3")
 		u.eventually("it to wait", func() bool { return strings.Contains(fmt.Sprint(u.node("certifier-3")), "0 of the five") })

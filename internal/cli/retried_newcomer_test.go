@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -13,6 +14,7 @@ func TestANewcomerThatWasCalledOffSharesItsPortsWithNobody(t *testing.T) {
 		u := newUser(t)
 		u.up("--round 1s")
 		line := fmt.Sprint("certifier replace --dir net --seat 3 --timeout 2s --public-key ", u.keygen("newcomer"))
+		u.halt("certifier-3", syscall.SIGTERM) // so that the newcomer gets its folder at once
 		u.wantRefusal("to approve", "%s", line)
 		address := u.load("net/certifier-3").Self().Address
 		u.run(0, cancelSeat3)
@@ -28,6 +30,6 @@ func TestANewcomerThatWasCalledOffSharesItsPortsWithNobody(t *testing.T) {
 		displaced.Nodes[len(displaced.Nodes)-1].Address = moved
 		u.check(config.WriteJSON(path, displaced))
 		u.wantRefusal("aggregator-0-2", "%s", line)
-		u.want(u.run(0, "roster show --dir net"), "version", 4)
+		u.want(u.run(0, "roster show --dir net"), "version", 3)
 	})
 }

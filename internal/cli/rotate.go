@@ -29,8 +29,8 @@ to the new key only if the file operator.json in its folder names it, so a thief
 old keys cannot do the same. On many machines, copy that file to each certifier while
 this waits. The other nodes follow the certifiers.
 
-Nodes that another copy of the keys moved or removed get their names back if they start
-with that file, and on many machines if --bring-back names them. Those that it added
+Nodes that another copy of the keys moved or removed get their names back if their folders
+are here, and on many machines if --bring-back names them. Those that it added
 are shut out or replaced by yours. Clients that use the "ca" in network.json need
 the new file.` + rerunHelp,
 		Example: `  keelstone operator rotate --dir net`,
@@ -62,7 +62,7 @@ the new file.` + rerunHelp,
 	cmd.Flags().StringSliceVar(&how.Keep, "keep", nil, "keep another copy's change to these `names` of nodes, or to \"archive\", because it was yours")
 	cmd.Flags().StringSliceVar(&how.BringBack, "bring-back", nil, "on many machines, give these `names` back to their old nodes, because it was not you who retired them")
 	cmd.Flags().BoolVar(&how.UndoArchive, "undo-archive", false, "undo another copy's change to the archive's place, because it was not yours")
-	cmd.Flags().BoolVar(&how.Force, "force", false, "shut out a stranger's replicas that stay silent or refuse to be copied, and do without nodes that keep the old key")
+	cmd.Flags().BoolVar(&how.Force, "force", false, "shut out a stranger's replicas that stay silent or refuse to be copied, do without nodes that keep the old key, and leave shut out those that no other flag names")
 	cmd.Flags().UintSliceVar(&how.Abandon, "abandon", nil, "shut out all of a stranger's replicas of these `shards` at once, even if they hold the only copy")
 	return cmd
 }

@@ -2,18 +2,18 @@ package cli
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 // The node starts later than a rotation needs to end, as one may under `keelstone up`.
 func TestARotationWaitsForEveryNodeThatAThiefHasStopped(t *testing.T) {
 	t.Parallel()
 	for name, oust := range map[string]func(r *roster.Roster, name string){
-		"certifier-3": func(r *roster.Roster, name string) { r.Rekey(name, newPublicKey()) },
+		"gateway-0": func(r *roster.Roster, name string) { r.Rekey(name, newPublicKey()) },
 		"gateway-1":   func(r *roster.Roster, name string) { r.Nodes = roster.Except(r.Nodes, name) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -26,7 +26,8 @@ func TestARotationWaitsForEveryNodeThatAThiefHasStopped(t *testing.T) {
 				forged := thief.Roster.Next()
 				oust(forged, name)
 				thief.publish(forged)
-				u.eventually("it to stop", func() bool { return !pidfile.Held(u.path("net/" + name + "/pid")) })
+				u.awaitShutOut("net/" + name)
+				u.halt(name, syscall.SIGTERM)
 
 				rotate := u.start("operator rotate --dir net").await("the operator's key is now")
 				time.Sleep(2 * time.Second)

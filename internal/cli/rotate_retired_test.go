@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 // Whoever holds the removed gateway has the new operator.json, which is no secret.
@@ -22,13 +21,12 @@ func TestARestoredFolderAsksBeforeItLetsARetiredKeyBackIn(t *testing.T) {
 				folders, _ := filepath.Glob(u.path("far/*/gateway-1"))
 				old, _ := u.load("net/operator").Roster.Node("gateway-1")
 				u.run(0, "gateway remove --dir thief --node gateway-1")
-				u.eventually("it to stop", func() bool { return !pidfile.Held(folders[0] + "/pid") })
+				u.awaitShutOut(strings.TrimPrefix(folders[0], u.dir))
 				u.check(os.RemoveAll(u.path("net/operator")))
 				u.run(0, "restore net/operator --from stolen")
 
 				u.run(exitError, "operator rotate --dir net --timeout 2s")
 				u.send("*/" + config.TrustFile)
-				u.start("node %s", folders[0])
 				if said := fmt.Sprint(u.run(exitError, "operator rotate --dir net")); !strings.Contains(said, "old keys: gateway-1.") {
 					t.Fatal("it failed for another reason:", said)
 				}

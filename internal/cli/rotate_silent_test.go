@@ -4,8 +4,6 @@ import (
 	"os"
 	"syscall"
 	"testing"
-
-	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 // The old folders have all seen the newest term, and none has the last spend.
@@ -31,7 +29,8 @@ func TestARotationKeepsSilentStrangersBesideALeaderThatHasGoneBack(t *testing.T)
 		forged := thief.Roster.Next()
 		forged.Rekey(leader, newPublicKey())
 		thief.publish(forged)
-		u.eventually("the leader to stop", func() bool { return !pidfile.Held(u.path("net/" + leader + "/pid")) })
+		u.awaitShutOut("net/" + leader)
+		u.halt(leader, syscall.SIGTERM)
 		u.check(os.RemoveAll(u.path("net/" + leader + "/data")))
 		u.run(0, "restore net/%s --from early", leader)
 

@@ -228,13 +228,15 @@ func TestAShardThatAThiefWithholdsComesBackFromTheArchive(t *testing.T) {
 func TestRotationUndoesARosterThatNothingCanFollow(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		u := newUser(t)
-		up := u.up("")
+		u.up("")
 		bound := u.spend(0, 1, 1, "")
 		u.steal()
 		thief := u.newForger("thief/operator")
 		last := thief.Roster.Next()
 		last.Version, last.Archive = math.MaxUint64, u.path("elsewhere")
-		for _, n := range thief.Roster.Nodes {
+		// It can take no seat, but it can fill what the roster counts of a seat's keys.
+		last.Nodes[0].ForgottenKeys = math.MaxUint64
+		for _, n := range thief.Roster.Servers()[roster.Seats:] {
 			for range roster.MaxFormerKeys {
 				last.Rekey(n.Name, newPublicKey())
 			}
@@ -244,8 +246,10 @@ func TestRotationUndoesARosterThatNothingCanFollow(t *testing.T) {
 			n.Key, n.Address = newPublicKey(), last.Nodes[0].Address
 			last.Put(n)
 		}
-		u.eventually("every node to be retired", func() bool { return thief.publish(last) == 0 && u.running() == 0 })
-		up.await("gateway-0 was moved")
+		thief.publish(last)
+		for _, n := range thief.Roster.Servers()[roster.Seats:] {
+			u.awaitShutOut("net/" + n.Name)
+		}
 
 		// Only the operator can say that the silent replicas hold nothing.
 		u.wantRefusal("--force shuts out those that are silent", "operator rotate --dir net --undo-archive --timeout 10s")
@@ -283,7 +287,7 @@ func TestRotationWinsARaceWithAThief(t *testing.T) {
 		})
 		defer racing.Wait()
 		defer stop()
-		u.eventually("the thief to lead", func() bool { return u.load("net/certifier-0").Roster.Version > 2000 })
+		u.eventually("the thief to lead", func() bool { return u.load("net/certifier-0").Roster.Version > 3 })
 
 		u.run(0, "operator rotate --dir net")
 		u.wantReclaimed("net")

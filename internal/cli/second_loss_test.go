@@ -61,14 +61,14 @@ func TestASuccessorThatAwaitsApprovalIsNotTakenForLost(t *testing.T) {
 		u.up("--round 1s")
 		u.halt("certifier-3", syscall.SIGKILL)
 		u.wantRefusal("stopped waiting", "%s --timeout 2s", line)
-		u.want(u.run(0, "roster publish --dir net"), "missing", []string{})
+		u.want(u.run(0, "roster publish --dir net"), "missing", []string{"certifier-3"}) // the lost one, until then
 		u.otherChange()
 		if next := u.wantSaid(u.run(exitError, "%s --timeout 2s", line), "the new certifier-3 runs"); next != line {
 			t.Errorf("it is to be finished with %q", next)
 		}
 		u.halt("aggregator-0-2", syscall.SIGKILL)
 		u.wantRefusal("not lost", "%s,aggregator-0-2 --timeout 2s", line)
-		u.want(u.run(0, "roster show --dir net"), "version", 3)
+		u.want(u.run(0, "roster show --dir net"), "version", 2)
 	})
 }
 

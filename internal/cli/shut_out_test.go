@@ -3,11 +3,9 @@ package cli
 import (
 	"bytes"
 	"os"
-	"strings"
 	"syscall"
 	"testing"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
@@ -25,12 +23,16 @@ func shutOutWhileDown(t *testing.T, rosters int) {
 	u := newUser(t)
 	u.up("--gateways 2 --checkers 1")
 	names := []string{"gateway-1", "aggregator-0-1", "checker-2-0", "certifier-6"}
+	newcomer := u.keygen("newcomer")
+	u.run(0, "certifier approve --seat 6 --public-key %s %s", newcomer, fiveApprovers)
 	operator := u.newForger("net/operator")
 	next := operator.Roster.Next()
 	for _, name := range names {
 		u.halt(name, syscall.SIGTERM)
 		u.check(os.Rename(u.path("net/"+name), u.path("late-"+name)))
-		if n, _ := roster.ParseName(name); n.Role.KeepsRounds() {
+		if n, _ := roster.ParseName(name); n.Role == roster.Certifier {
+			next.Rekey(name, newcomer[:])
+		} else if n.Role == roster.Aggregator {
 			next.Rekey(name, newPublicKey())
 		} else {
 			next.Remove(name)
@@ -39,14 +41,12 @@ func shutOutWhileDown(t *testing.T, rosters int) {
 	for range rosters {
 		u.eventually("the roster to spread", func() bool {
 			operator.publish(next)
-			return u.load("net/certifier-0").Roster.Version == next.Version
+			return u.load("net/certifier-0").Roster.Version >= next.Version
 		})
 		next = next.Next()
 	}
 	for _, name := range names {
-		if late := u.start("node late-%s", name); late.wait() != exitError || !strings.Contains(late.Stderr.String(), config.ErrRetired.Error()) {
-			t.Fatalf("%s has not stopped as retired", name)
-		}
+		u.wantRetired("late-" + name)
 	}
 }
 

@@ -86,8 +86,6 @@ func TestAKilledChangeThatNoNodeTookLetsAReplacementBeCalledOff(t *testing.T) {
 		u.halt("aggregator-0-2", syscall.SIGKILL)
 		u.killAt("unshown", "move --node aggregator-0-2")
 		u.halt("certifier-0", syscall.SIGKILL)
-		u.halt("certifier-1", syscall.SIGKILL)
-		u.halt("certifier-3", syscall.SIGKILL) // the newcomer
 		u.run(0, cancelSeat3)
 		u.spend(0, 1, 1, "")
 	})

@@ -113,6 +113,11 @@ func TestNoCommandOfRootsLeavesAFileOfRootsInAUsersNetwork(t *testing.T) {
 		u.start("node net/%s", name)
 		u.eventually(name+" to answer", func() bool { return u.readiness(name) != "" })
 	}
+	for _, seat := range "023456" { // they wait for the nodes that are not started, and agree to nothing meanwhile
+		u.eventually("it to take the word", func() bool {
+			return len(u.run(0, "resume --last-state net/127.0.0.1/certifier-%c", seat)["resumed"].([]any)) > 0 || !strings.Contains(u.readiness("127.0.0.1/certifier-"+string(seat)), "waits")
+		})
+	}
 	u.run(0, "operator rotate --dir net")
 	u.run(0, "token add --dir net shop")
 	u.run(0, "gateway renew --dir net --node gateway-0")

@@ -91,24 +91,20 @@ func TestANodeThatMissedARotationTakesNoRosterFromTheOldKey(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		var racing sync.WaitGroup
 		racing.Go(func() {
-			for ctx.Err() == nil && thief.publish(forged) == 0 {
-				time.Sleep(time.Millisecond)
+			for ctx.Err() == nil {
+				thief.publish(forged)
 			}
 		})
+		defer racing.Wait()
 		defer stop()
 		u.start("node late/gateway-1")
-		defer time.AfterFunc(patience, stop).Stop()
-		racing.Wait()
-		if version := u.load("late/gateway-1").Roster.Version; version != 1 {
-			t.Fatalf("it took the thief's roster, version %d", version)
-		}
-		u.eventually("it to say what it lacks", func() bool {
-			log, _ := os.ReadFile(u.path("late/gateway-1/log"))
-			return strings.Contains(string(log), config.TrustFile)
+		u.eventually("it to get the new key's roster", func() bool {
+			late := u.load("late/gateway-1")
+			if late.Roster.Committee() != late.Network.Committee {
+				t.Fatalf("it took the thief's roster, version %d", late.Roster.Version)
+			}
+			return late.OperatorKey == u.load("net/operator").OperatorKey && late.Roster.Version == 2
 		})
-
-		u.copyFile("net/operator/operator.json", "late/gateway-1/operator.json")
-		u.eventually("it to get the new roster", func() bool { return u.load("late/gateway-1").Roster.Version == 2 })
 		u.eventually("it to be ready", func() bool { return u.start("status NET --require all").wait() == 0 })
 	})
 }
@@ -122,6 +118,7 @@ func TestARosterThatIsCopiedIntoARestoredFolderIsNotItsOwn(t *testing.T) {
 		u.check(os.RemoveAll(u.path("net/operator")))
 		u.run(0, "restore net/operator --from stolen")
 		u.copyFile("thief/operator/roster.json", "net/operator/roster.json")
+		u.copyFile("thief/operator/chain.json", "net/operator/chain.json")
 
 		u.run(0, "operator rotate --dir net --force")
 		if n, _ := u.load("net/operator").Roster.Node("gateway-1"); !n.Removed() {

@@ -70,7 +70,7 @@ func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(
 		d := o.NewDraft(request)
 		err = plan(d, survey)
 		if err == nil && survey.voters < proof.Quorum {
-			err = fmt.Errorf("a roster needs five certifiers that hold their seats to answer, and %d do: %w", survey.voters, ErrTooFewReady)
+			err = fmt.Errorf("five certifiers must run to agree to a change, and %d do (`keelstone status` says what any others wait for): %w", survey.voters, ErrTooFewReady)
 		}
 		d.survey, complaint = survey, err
 		switch {

@@ -112,7 +112,7 @@ func describe(rulings [roster.Seats]ruling) string {
 	}
 	parts := []string{fmt.Sprintf("%d do", roster.Seats-len(silent)-len(refusals))}
 	if len(silent) > 0 {
-		parts = append(parts, "no answer from "+strings.Join(silent, ", "))
+		parts = append(parts, "no answer from "+strings.Join(silent, ", ")+" (`keelstone status` says why)")
 	}
 	return strings.Join(slices.Concat(parts, refusals[:min(len(refusals), roster.Seats-proof.Quorum+1)]), "; ")
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -156,7 +157,7 @@ func (h *Home) placeSeats(ctx context.Context) error {
 	return h.keepAwaited(left)
 }
 
-// tendSeats is placeSeats, and then proposes the rest to the seats that answered the last survey. It does not wait for that to count.
+// tendSeats is placeSeats, and then proposes the rest to the seats that answered the last survey. If five have approved, it sees that through.
 func (o *Operator) tendSeats(ctx context.Context) error {
 	if err := o.placeSeats(ctx); err != nil || o.Wanted() == o.Roster {
 		return err
@@ -167,12 +168,25 @@ func (o *Operator) tendSeats(ctx context.Context) error {
 		return err
 	}
 	request := o.requestFor(signed)
+	var backers atomic.Int32
 	var calls sync.WaitGroup
 	for _, seat := range o.Roster.Certifiers() {
-		if o.lastSurvey == nil || o.lastSurvey.answered(seat.Name) {
-			calls.Go(func() { o.petition(ctx, seat, request) })
+		if o.lastSurvey != nil && !o.lastSurvey.answered(seat.Name) {
+			continue
 		}
+		calls.Go(func() {
+			if r := o.petition(ctx, seat, request); r.Ruling != nil && (r.Refusal == "" || r.Chain.Entry().Version == next.Version) {
+				backers.Add(1)
+			}
+		})
 	}
-	calls.Wait()
-	return nil
+	if calls.Wait(); backers.Load() < proof.Quorum {
+		return nil
+	}
+	brief, cancel := context.WithTimeout(ctx, grace)
+	defer cancel()
+	if err := o.PublishRoster(brief, next, signed); err != nil && !errors.Is(err, ErrUntaken) { // two of the five may lie
+		return err
+	}
+	return o.placeSeats(ctx)
 }

@@ -27,7 +27,7 @@ type Survey struct {
 	Down map[string]bool
 
 	roster *roster.Roster // that was shown
-	// voters counts the certifiers that answered, and whose seats are not vacant. A roster needs five.
+	// voters counts the certifiers that answered, are not held after a full stop, and whose seats are not vacant. A roster needs five.
 	voters int
 	// waiting holds the certifiers that run, and wait for approval.
 	waiting map[string]bool
@@ -67,7 +67,7 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 			s.Down[n.Name] = IsDown(errs[i])
 			continue
 		}
-		if n.Role == roster.Certifier && !o.View.Entry().Seats[n.Index].Vacant() {
+		if n.Role == roster.Certifier && !reply.Held && !o.View.Entry().Seats[n.Index].Vacant() {
 			s.voters++
 		}
 		if bytes.Equal(reply.Chain.Signed, o.SignedRoster) {

@@ -105,6 +105,9 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 	}
 	o.Say(fmt.Sprintf("five of the other certifiers' operators must run, if they have not yet:\n"+
 		"  keelstone certifier approve --seat %d --public-key %x THEIR-FOLDER", seat, []byte(n.Key)))
+	if !o.Roster.Lists(name, n.Key) {
+		o.Say("until then the sitting key keeps the seat, and its folder if it runs: keep this command running, or run it again afterwards")
+	}
 	seated := func() bool { return o.Committee() == o.Wanted().Committee() }
 	giveUp := time.Now().Add(newcomerPatience)
 	err = o.Await(ctx, "five certifiers to approve the new committee, and the new "+name+" to start", func(s *operator.Survey) bool {

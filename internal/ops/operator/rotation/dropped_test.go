@@ -2,31 +2,11 @@ package rotation
 
 import (
 	"testing"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
 )
-
-// Five certifiers wait at their start, so their rounds may be from before the restart was certified.
-func TestARotationDropsNoRecoveryOnTheWordOfStoredRounds(t *testing.T) {
-	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(2, 3, 2))}
-	recovered := own.Next()
-	recovered.SetRestart(roster.Restart{Shard: 1, At: proof.Position{Term: 100, Index: 1}})
-	f := findingsOf(own, recovered)
-	f.seen.Running, f.seen.Held = nil, f.seen.Running[:proof.Quorum]
-	if f.awaited(time.Hour, false) == "" {
-		t.Error("the rotation goes ahead without the restart")
-	}
-	if awaited := f.awaited(2*laggardPatience, true); awaited != "" {
-		t.Error("in spite of --force, it waits for", awaited)
-	}
-	f.seen.Running, f.seen.Held = f.seen.Held, nil
-	if awaited := f.awaited(0, false); awaited != "" {
-		t.Error("though the newest round is known, it waits for", awaited)
-	}
-}
 
 // The parent's log may hold the split's entry, and the new replicas may be gone.
 func TestARotationRevivesNoSplitThatWasCalledOff(t *testing.T) {

@@ -96,17 +96,19 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 	d := e.NewDraft(e.Request)
 	d.Evicted = &stranger
 	mine, listed := own.Node(stranger.Name)
-	returns := listed && mayReturn(ctx, e.Operator, mine)
-	if returns {
-		if err := checkWanted(e.Operator, e.how, mine); err != nil {
+	if listed {
+		if err := checkDecided(e.Operator, e.how, mine); err != nil {
 			return err
 		}
+	}
+	returns := listed && mayReturn(e.Operator, e.how, mine)
+	if returns {
 		d.Roster.Reinstate(mine)
 	} else if err := e.planSuccessor(d, stranger, own); err != nil {
 		return err
 	} else if listed {
 		d.Leaving = &mine // a copy of its folder may lie where the successor's goes
-		e.Say(fmt.Sprintf("%s did not start in its old folder, so that key stays shut out, and a new replica takes the name", mine.Name))
+		e.Say(fmt.Sprintf("%s is not brought back, so that key stays shut out, and a new replica takes the name", mine.Name))
 	}
 	if err := e.CommitChecked(d, allowed); err != nil {
 		return err
@@ -117,9 +119,10 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 		return err
 	}
 	e.Say(stranger.Name + " is yours again")
-	return e.Await(ctx, stranger.Name+" to start", func(s *operator.Survey) bool {
-		return s.Current[stranger.Name] || returns && s.Down[stranger.Name] // an old folder may be lost
-	})
+	if returns && mine.Address != nowhere {
+		return awaitReturn(ctx, e.Operator, mine)
+	}
+	return e.Await(ctx, stranger.Name+" to start", func(s *operator.Survey) bool { return returns || s.Current[stranger.Name] })
 }
 
 // choose returns which of a shard's strangers goes next, and whether it may go now.

@@ -1,11 +1,9 @@
 package rotation
 
 import (
-	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -15,7 +13,7 @@ import (
 )
 
 const (
-	// startPatience is how long the operator has to start the nodes that a thief retired.
+	// startPatience is how long `keelstone up` may take to start the certifiers.
 	startPatience = 20 * time.Second
 	// laggardPatience is how long the last two certifiers, which may be liars, can hold a rotation up.
 	laggardPatience = 5 * time.Second
@@ -28,30 +26,22 @@ type findings struct {
 	seen      operator.Sighting
 	// genesis has the shards that no split made.
 	genesis proof.Cut
-	// answered has those of own's nodes that did, by name.
-	answered map[string]bool
 }
 
-// examine compares the old key's last roster with the operator's own, and waits for the nodes that it has shut out.
-func examine(ctx context.Context, o *operator.Operator, held *roster.Roster, how Options) (*findings, error) {
+// examine compares the old key's last roster with the operator's own, and learns how far the rounds have come.
+func examine(ctx context.Context, o *operator.Operator, held *roster.Roster, keep []string) (*findings, error) {
 	own, err := o.Own()
 	if err != nil {
 		return nil, err
 	}
 	f := &findings{held: held, own: own, genesis: o.Genesis.Cut}
-	f.keepKnown(o, how.Keep)
-	for began := time.Now(); ; time.Sleep(operator.PollEvery) {
-		nodes := own.Servers()
-		replies, _, seen := o.Canvass(ctx, nodes)
-		f.seen, f.answered = seen, map[string]bool{}
-		for i, n := range nodes {
-			f.answered[n.Name] = replies[i] != nil
-		}
-		awaited := f.awaited(time.Since(began), how.Force)
-		switch {
+	f.keepKnown(o, keep)
+	for ; ; time.Sleep(operator.PollEvery) { // the round says which of its splits and restarts have happened
+		const awaited = "five certifiers to give their newest round"
+		switch _, _, f.seen = o.Canvass(ctx, own.Servers()); {
 		case ctx.Err() != nil:
-			return nil, fmt.Errorf("stopped waiting for %s", cmp.Or(awaited, "the nodes to answer"))
-		case awaited == "":
+			return nil, errors.New("stopped waiting for " + awaited)
+		case f.seen.RoundIsKnown():
 			return f, nil
 		}
 		o.Waiting("waiting for " + awaited)
@@ -93,30 +83,4 @@ func (f *findings) isStranger(n roster.Node) bool {
 func (f *findings) isUsurped(name string) bool {
 	n, listed := f.held.Node(name)
 	return listed && f.isStranger(n)
-}
-
-// awaited says what the new key's first roster must wait for, if anything. The nodes that a stranger has
-// shut out are awaited only for a while. Their folders may be lost, and no stranger goes that is needed.
-func (f *findings) awaited(waited time.Duration, force bool) string {
-	if len(f.seen.Running)+len(f.seen.Held) < proof.Quorum { // one that waits at its start counts, as a thief's roster may hold it there
-		return "five certifiers to give their newest round"
-	}
-	for _, s := range f.held.Restarts { // one may be certified in a round that no node has shown
-		mine, _ := f.own.RestartOf(s.Shard)
-		if !f.seen.RoundIsKnown() && s.Awaits(f.seen.Latest.Cut) && s.At.Term > mine.At.Term && !(force && waited > laggardPatience) {
-			return fmt.Sprintf("five certifiers to start, and so say whether another copy of the keys recovered shard %d "+
-				"(--keep its replicas if that was you, or else --force takes it that it did not)", s.Shard)
-		}
-	}
-	var ousted []string
-	for _, n := range f.own.Servers() {
-		if !f.answered[n.Name] && !f.held.ListsInstance(n.Name, n.Key, n.Instance) {
-			ousted = append(ousted, n.Name)
-		}
-	}
-	if len(ousted) == 0 || waited > startPatience {
-		return ""
-	}
-	return fmt.Sprintf("%s, which another copy of the keys moved or removed, to run in the old folder with %s (or --keep, if that was you)",
-		strings.Join(ousted, ", "), config.TrustFile)
 }

@@ -32,7 +32,7 @@ type Options struct {
 	// BringBack names the nodes that someone else retired. Only those that run on other machines need it.
 	BringBack []string
 	// Force shuts out a stranger's replicas that stay silent or unwilling, even if they may hold
-	// a shard's only copy, and does without nodes that will not take the new key.
+	// a shard's only copy, does without nodes that will not take the new key, and asks about no retired one.
 	Force bool
 	// Abandon lists the shards whose strangers go at once, whatever they hold.
 	Abandon []uint
@@ -210,7 +210,7 @@ func explainHandOut(o *operator.Operator) {
 	if !o.Spread() {
 		return
 	}
-	o.Say(fmt.Sprintf("copy %s into each certifier's folder on its machine, and into that of any node that a thief has retired, which must then run", o.Path(config.TrustFile)))
+	o.Say(fmt.Sprintf("copy %s into each certifier's folder on its machine, and start any node that a thief has retired, if it has stopped", o.Path(config.TrustFile)))
 	o.Say(fmt.Sprintf("unless gateways have public certificates, copy each one's %s, %s and %s from its folder here, and give clients %s",
 		config.TLSCertFile, config.TLSKeyFile, config.NetworkFile, o.PublicPath()))
 	o.Say("a proxy in front of them needs the new ca from that file first, or it will take them for down")
@@ -223,7 +223,7 @@ func takeOver(ctx context.Context, o *operator.Operator, how Options) error {
 		return err
 	}
 	operator.CrashPoint("rotated")
-	found, err := examine(ctx, o, held, how)
+	found, err := examine(ctx, o, held, how.Keep)
 	if err != nil {
 		return err
 	}
@@ -233,15 +233,11 @@ func takeOver(ctx context.Context, o *operator.Operator, how Options) error {
 		return operator.ChoiceError(fmt.Sprintf("the nodes' archive is %q, but this folder's is %q. Run this command again: with --keep archive if "+
 			"you made that change, as when the folder is from a backup, or else with --undo-archive", theirs, ours))
 	}
-	var present []config.Folder
-	if !o.Spread() { // or else the folders here are copies, which may be as old as the operator's
-		present = o.LocalNodes()
-	}
-	if err := checkWanted(o, how, found.returning()...); err != nil {
+	if err := checkDecided(o, how, found.displaced()...); err != nil {
 		return err
 	}
 	lines := found.undone()
-	lines = append(lines, found.leaveOutUnseen(present)...)
+	lines = append(lines, found.leaveOut(func(n roster.Node) bool { return mayReturn(o, how, n) })...)
 	next := found.reclaim(o.Trust)
 	before, err := o.Own()
 	if err != nil {
@@ -260,5 +256,11 @@ func takeOver(ctx context.Context, o *operator.Operator, how Options) error {
 	if err := errors.Join(o.KeepOwn(found.own), o.ListOwnGateways(found.own)); err != nil {
 		return err
 	}
-	return o.PublishRoster(ctx, next, signed)
+	if err := o.PublishRoster(ctx, next, signed); err != nil {
+		return err
+	}
+	back := slices.DeleteFunc(found.own.Servers(), func(n roster.Node) bool {
+		return n.Address == nowhere || held.Lists(n.Name, n.Key) || !next.Lists(n.Name, n.Key)
+	})
+	return awaitReturn(ctx, o, back...)
 }
