@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestARotationFinishesAKilledReplacementOfAGateway(t *testing.T) {
@@ -41,6 +42,14 @@ func TestReplacedNodesStopThoughTheyHaveMissedARotation(t *testing.T) {
 		u.run(0, "operator rotate --dir net")
 		for _, name := range names {
 			u.wantRetired("old/" + name)
+		}
+
+		// Their own rosters still list them, which is no reason to start them again.
+		u.copyFile("net/network.json", "old/network.json")
+		machine := u.start("node old").await(names[0] + " was moved")
+		time.Sleep(3 * time.Second)
+		if said := machine.Stdout.String(); strings.Count(said, names[0]+" was moved") != 1 {
+			t.Fatalf("the old machine says: %s", said)
 		}
 	})
 }

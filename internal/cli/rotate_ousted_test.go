@@ -14,7 +14,7 @@ func TestARotationWaitsForEveryNodeThatAThiefHasStopped(t *testing.T) {
 	t.Parallel()
 	for name, oust := range map[string]func(r *roster.Roster, name string){
 		"gateway-0": func(r *roster.Roster, name string) { r.Rekey(name, newPublicKey()) },
-		"gateway-1":   func(r *roster.Roster, name string) { r.Nodes = roster.Except(r.Nodes, name) },
+		"gateway-1": func(r *roster.Roster, name string) { r.Nodes = roster.Except(r.Nodes, name) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
