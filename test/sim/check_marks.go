@@ -17,15 +17,15 @@ type firstMark struct {
 	at    proof.Position
 	noted ballot.Seats
 
-	// The term's later marks too: the last that was sent, how far each seat has noted them, and the entries beyond the fifth.
+	// The term's later marks too: the last that was sent, how far each seat has noted them in each generation, and the entries beyond the fifth.
 	last     uint64
-	reached  [proof.CommitteeSize]uint64
+	reached  map[uint64][proof.CommitteeSize]uint64
 	unmarked []*wire.Ahead
 }
 
 func (f *firstMark) sent(m *fence.Note) {
 	if m.Mark.Term != f.at.Term {
-		*f = firstMark{at: m.Mark.Position()}
+		*f = firstMark{at: m.Mark.Position(), reached: map[uint64][proof.CommitteeSize]uint64{}}
 	}
 	f.last = m.Mark.Index
 }
@@ -33,15 +33,19 @@ func (f *firstMark) sent(m *fence.Note) {
 func (f *firstMark) heard(seat int, m *fence.Noted) {
 	if m.Term == f.at.Term && m.Index >= f.at.Index {
 		f.noted.Add(seat)
-		if m.Index <= f.last {
-			f.reached[seat] = max(f.reached[seat], m.Index)
+		if reached := f.reached[m.Generation]; m.Index <= f.last && m.Index > reached[seat] {
+			reached[seat] = m.Index
+			f.reached[m.Generation] = reached
 		}
 	}
 }
 
-// marked is the highest index that five seats have noted.
-func (f *firstMark) marked() uint64 {
-	return slices.Sorted(slices.Values(f.reached[:]))[proof.CommitteeSize-quorum]
+// marked is the highest index that five seats have noted in one generation.
+func (f *firstMark) marked() (index uint64) {
+	for _, reached := range f.reached {
+		index = max(index, slices.Sorted(slices.Values(reached[:]))[proof.CommitteeSize-quorum])
+	}
+	return index
 }
 
 // noteMarked moves the entries that a leader has streamed to its shard's marked ones, once five seats have told it so.

@@ -18,9 +18,7 @@ const quorum = 5
 // rounds finds the certified chain from the lock votes on the wire. A header
 // counts as certified as soon as anyone could have its certificate signed: when the
 // honest votes for it in one ballot, with the suspects' added, come to five.
-//
-// If those five need the restored seat, which may forget, it counts once the sequencer asks for commit
-// votes. Nobody else can ask for them, and in that mode the sequencer does not lie.
+// That holds too if one of them has since been wiped, as its seat must keep its word.
 type rounds struct {
 	run      *run
 	model    *model
@@ -116,9 +114,6 @@ func (c *rounds) committing(m *ballot.Commit) {
 	if len(m.Locked) == 0 && !slices.Contains(c.commits[key], &m.Prepared) {
 		c.commits[key] = append(c.commits[key], &m.Prepared)
 	}
-	if hash := m.Prepared.Block.Header.Hash(); len(m.Locked) > 0 && c.run.plan.mode == third && c.votes[vote{m.Open.Ballot, hash}].Len() >= quorum {
-		c.certify(c.blocks[hash].Block)
-	}
 }
 
 // lied takes a replayer's message, which may ask for votes as a true one does.
@@ -161,9 +156,6 @@ func (c *rounds) locked(from *machine, m *ballot.LockVote) {
 		seats := c.votes[v] | c.run.plan.suspects
 		seats.Add(from.id.Index)
 		c.votes[v] = seats
-		if c.run.plan.mode == third {
-			seats &^= 1 << c.run.plan.restored
-		}
 		if bits.OnesCount8(uint8(seats)) >= quorum {
 			c.certify(block)
 		}

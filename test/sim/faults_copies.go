@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -38,6 +39,9 @@ func (m *machine) Waived() []string {
 func (m *machine) MarkIntact() bool {
 	m.run.notef("%s has intact data again", m)
 	m.run.saw(either(m.Excused(), "resumes", "rejoins"))
+	if !m.Excused() { // its conduct must now show all that
+		m.conduct.lock, m.conduct.marks = m.doubt.lock, maps.Clone(m.doubt.marks)
+	}
 	m.doubt = nil
 	return true
 }

@@ -4,14 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// ForgottenNotes is a seat that notes a mark beside two liars, is wiped, and catches up before two more note it. The
+// ForgottenNotes is a seat that notes a mark beside two liars, is wiped, and rejoins before two more note it. The
 // leader is then cut off, and its follower restored: no accepted spend may be lost.
 const ForgottenNotes = 90 * themeSeeds
 
@@ -45,19 +44,15 @@ func (r *run) forgetNote(leader *machine) {
 	})
 	r.gateway.spend(r.gateway.fresh(func(subtree uint8) bool { return r.gateway.cut.Owner(subtree).Shard == leader.id.Shard }))
 
-	caughtUp := func() bool {
-		seat, started := wiped.life.node.(*certifier.Certifier)
-		return wiped.Up() && started && seat.Tally().Intact >= quorum
-	}
 	notedAlone := func() bool {
-		return leading.firstMark.reached[wiped.id.Index] > leading.firstMark.marked() && len(leading.firstMark.unmarked) > 0
+		return leading.firstMark.reached[wiped.View.Entry().Generation()][wiped.id.Index] > leading.firstMark.marked() && len(leading.firstMark.unmarked) > 0
 	}
 	r.once(notedAlone, func() {
 		noting = nil
 		r.swapDisk(wiped, disk.NewMem(), 0)
 		r.later(50*time.Millisecond, func() {
-			r.discountNote(leading, wiped.id.Index)
-			r.once(caughtUp, func() {
+			r.believeMark(leading)
+			r.once(wiped.Intact, func() {
 				noting = seats[:2]
 				r.later(300*time.Millisecond, func() {
 					heal()
@@ -69,14 +64,14 @@ func (r *run) forgetNote(leader *machine) {
 	})
 }
 
-// discountNote keeps the checks from counting what a seat has told a leader, unless that leader's own mark rests on it.
-func (r *run) discountNote(leader *life, seat int) {
+// believeMark has the checks take whatever a leader calls marked to be so, though five seats have not noted it in one generation.
+func (r *run) believeMark(leader *life) {
 	f := &leader.firstMark
-	marked, noted := f.marked(), f.reached[seat]
-	f.reached[seat] = min(noted, marked)
 	r.meddle(r.plan.stormTime, func(p *simloop.Packet) {
-		if a, is := p.Message.(*shardlog.Append); is && p.From == leader.m.Node && a.Term == f.at.Term && a.Mark > marked {
-			f.reached[seat] = max(f.reached[seat], noted)
+		if a, is := p.Message.(*shardlog.Append); is && p.From == leader.m.Node && a.Term == f.at.Term && a.Mark > f.marked() {
+			for seat := range quorum {
+				f.heard(seat, &fence.Noted{Term: a.Term, Index: a.Mark})
+			}
 			r.noteMarked(leader)
 		}
 	})
