@@ -87,7 +87,6 @@ type catchUp struct {
 	marking    map[int][]uint16                    // by seat, as each peer last listed them, until it is done
 	promised   [proof.CommitteeSize]*ballot.Open   // as each last showed it
 	promises   [proof.CommitteeSize]ballot.Promise // the same, in this epoch, for a newcomer
-	submitted  proof.Hash                          // the last admission that it asked for
 	done       bool
 	nextAsk    time.Duration
 	answers    *loop.Spacer // to peers' inquiries

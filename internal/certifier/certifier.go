@@ -198,6 +198,7 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		if err := c.learnRound(&m.Round); errors.Is(err, proof.ErrUnknownEpoch) {
 			c.askPeers()
 		}
+		c.askForAdmission()
 	case *wire.LatestRequest:
 		c.env.Send(from.Name, &wire.Latest{ID: m.ID, Round: c.latestRound(), Handovers: c.trust.Handovers()})
 	case *wire.Poll:

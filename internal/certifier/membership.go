@@ -77,14 +77,7 @@ func (m *membership) holder() roster.Holder { return m.env.Entry().Seats[m.self.
 
 func (m *membership) becomeNewcomer() {
 	m.newcomer, m.since, m.excused, m.voted, m.held.Generation = true, m.env.Elapsed(), false, false, 0
-	m.draw()
-}
-
-func (m *membership) draw() {
-	for i := 0; i < len(m.number); i += 8 {
-		binary.BigEndian.PutUint64(m.number[i:], m.env.Rand().Uint64())
-	}
-	m.replaces, m.briefed = m.holder().Since, 0
+	m.number, m.briefed = roster.Number{}, 0
 }
 
 // member reports whether the process may sign, in the generation of its newest entry.
@@ -113,14 +106,16 @@ func (m *membership) admitted() bool {
 	return m.number != roster.Number{} && m.holder().Number == m.number
 }
 
-// admission returns what a newcomer must ask of the chain, if anything.
+// admission returns what a newcomer must ask of the chain, unless it has done so already.
 func (m *membership) admission() (request roster.Request, needed bool) {
-	if !m.newcomer || m.admitted() || !m.wanted() || m.env.Entry().Height == 0 {
+	asked := m.number != roster.Number{} && m.replaces == m.holder().Since
+	if !m.newcomer || asked || m.admitted() || !m.wanted() || m.env.Entry().Height == 0 {
 		return request, false
 	}
-	if m.holder().Since != m.replaces {
-		m.draw()
+	for i := 0; i < len(m.number); i += 8 {
+		binary.BigEndian.PutUint64(m.number[i:], m.env.Rand().Uint64())
 	}
+	m.replaces, m.briefed = m.holder().Since, 0
 	return roster.NewAdmission(m.env.Network.ID, m.env.Entry(), m.self.Index, m.number, m.env.Key), true
 }
 

@@ -43,9 +43,8 @@ func (c *Certifier) reviewSeat() {
 		c.askAfresh()
 		c.briefChecker()
 	}
-	if request, needed := c.seat.admission(); needed && request.ID() != c.catchUp.submitted {
-		c.catchUp.submitted = request.ID()
-		c.chain.Submit(request)
+	if !c.roundIsDue() {
+		c.askForAdmission()
 	}
 	if joined := c.seat.join(c.cfg.Standing.Excused() && c.Tally().Merged >= proof.Quorum); c.seat.noteGeneration() || joined || succeeded {
 		c.store.changed()
@@ -56,6 +55,23 @@ func (c *Certifier) reviewSeat() {
 	if c.recovered() {
 		c.cfg.Standing.MarkIntact()
 	}
+}
+
+// askForAdmission does nothing until five seats have answered, as it takes that many to brief a newcomer.
+func (c *Certifier) askForAdmission() {
+	if c.Tally().Merged < proof.Quorum {
+		return
+	}
+	if request, needed := c.seat.admission(); needed {
+		c.chain.Submit(request)
+	}
+}
+
+// roundIsDue reports whether a newcomer had better ask for admission when the next round is announced. A new
+// generation has the votes in flight cast again, which would delay a round by four round trips. Between rounds it costs nothing.
+func (c *Certifier) roundIsDue() bool {
+	patience := 2 * c.env.Network.RoundLength
+	return c.latest != nil && c.env.Elapsed()-c.seat.since < patience && c.env.Now().Sub(time.UnixMilli(c.latest.Header.Time)) < patience
 }
 
 // askAfresh counts no answer from before. It is also for a seat that has had to drop a mark which it held on one peer's word.
