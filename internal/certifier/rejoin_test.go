@@ -412,6 +412,24 @@ func TestTheOperatorsWordLetsAWipedSeatConfirmNothing(t *testing.T) {
 	}
 }
 
+func TestAResumedSeatKeepsItsSeatIfItsAdmissionIsChosenAfterAll(t *testing.T) {
+	r := newRig(t, Config{})
+	r.Hook = dropChain
+	r.data[0].Restore(r.Node(subject), nil)
+	r.Run(time.Second)
+	asked := roster.NewAdmission(r.Network.ID, r.View().Entry(), 0, r.subject().seat.number, r.Keys[subject])
+	r.data[0].Word = []string{"the count"}
+	r.Run(time.Second)
+	next, err := r.View().Next(r.Network.ID, asked)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Publish(r.Choose(r.View(), next))
+	r.Run(time.Second)
+	r.openBallot(9)
+	want[ballot.Promised](r)
+}
+
 // A shard that is suspended must accept nothing, though one of the five that stored that is wiped.
 func TestAWipedSeatCountsNoPeerWhoseSuspensionItLacks(t *testing.T) {
 	for showing, want := range map[int]struct{ counted, suspended bool }{0: {true, false}, 2: {false, false}, 3: {true, true}} {

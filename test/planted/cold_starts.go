@@ -26,6 +26,6 @@ var coldStartBugs = []bug{
 		by(vouch, "TestALockIsSentOnceAndKeptThroughALongWait"),
 	plant("cold-start-is-shown-an-old-lock", vouch+"/locks.go", `lock = seat.Lock()`, `_ = seat`).
 		by(vouch, "TestSnapshotsKeepARoundThatOneSeatHasOnlyLocked"),
-	plant("adopted-lock-allows-a-rival-in-its-ballot", "internal/consensus/ballot/voter.go", `v.promised(lock.Ballot) &&`, `false &&`).
+	plant("adopted-lock-allows-a-rival-in-its-ballot", "internal/consensus/ballot/voter.go", `lock.Ballot == v.State.Promise &&`, `false &&`).
 		by("internal/consensus/ballot", "TestAnAdoptedLockHasNoRivalInItsOwnBallot"),
 }

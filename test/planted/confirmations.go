@@ -12,11 +12,6 @@ var confirmationBugs = []bug{
 		`max(c.voter.Epoch.Base.Round, c.voter.State.Rank().Round)`, `c.voter.Epoch.Base.Round`).in(sim.HiddenRounds),
 	plant("seat-confirms-while-catching-up", pollFile, `if c.mayVote() &&`, `if c.seated &&`).
 		by("internal/certifier", "TestACertifierSignsItsLockAndNothingUntilItHasCaughtUp"),
-	plant("restored-seat-confirms-after-the-count", pollFile, `&& c.knowsItsLock()`, ``).in(sim.RestoredSeats),
-	plant("any-lock-ends-a-seats-doubt", "internal/certifier/vote.go", `m.Nonce == c.catchUp.nonce`, `true`).
-		by("internal/certifier", "TestAWipedSeatConfirmsNothingUntilItLocksANewRound"),
-	plant("nonce-repeated-for-an-earlier-record", "internal/sequencer/sealed.go", `r.nonces[n.Index]`, `s.attempt.nonces[n.Index]`).
-		by(sequencerFolder, "TestASeatsNonceIsRepeatedOnlyForARoundThatIsRecordedAfterItCame"),
 	plant("gateway-takes-any-statement", "internal/gateway/fresh/polls.go",
 		`if p == nil || !sigcheck.One`, `if p == nil || false && !sigcheck.One`).by("internal/gateway", "TestTwoBadSeatsDelayNoLookup"),
 	plant("gateway-keeps-a-proof-from-before-the-confirmed-round", "internal/gateway/dispatch/held.go",

@@ -23,16 +23,11 @@ var rollbackBugs = []bug{
 	plant("skipped-rounds-raise-no-doubt", vouch+"/watch.go", `w.doubt(w.newest)`, ``).in(sim.Doubts),
 	plant("unsigned-rival-stops-a-seat", vouch+"/fork.go", ` && judge.Sitting(m.Ours, m.Theirs) == nil`, ``).in(sim.Doubts),
 	plant("three-intact-seats-are-enough",
-		count, `IntactNeeded = proof.Quorum - 1`, `IntactNeeded = proof.Quorum - 2`).in(sim.OldCopies),
+		count, `IntactNeeded = proof.Quorum - 1`, `IntactNeeded = proof.Quorum - 2`).bySeat("TestEveryMixOfSeatsWaitsOrKeepsTheLock"),
 	plant("doubtful-peer-is-counted",
-		count, `m.Intact && suspendedAlike`, `suspendedAlike`).in(sim.OldCopies),
-	plant("copy-counts-itself",
-		count, `if c.intact() {`, `if true {`).in(sim.OldCopies),
-	plant("copy-stops-asking-after-the-count",
-		count, `|| c.doubtful && c.intact.Len() < proof.Quorum`, ``).
-		by("internal/certifier", "TestAWipedSeatGoesOnAskingUntilFiveIntactPeersHaveAnswered"),
-	plant("restored-seat-serves-a-shard-after-the-count",
-		"internal/certifier/certifier.go", `c.registry.Doubt(c.catchUp.nonce)`, ``).in(sim.RestoredSeats),
+		count, `if m.Intact {`, `if true {`).by("internal/certifier", "TestEveryMixOfSeatsWaitsOrKeepsTheLock"),
+	plant("resumed-seat-serves-every-shard",
+		"internal/certifier/certifier.go", `c.registry.Doubt(c.catchUp.nonce)`, ``).in(sim.ResumedSeats),
 	plant("restored-seat-grants-to-a-short-log",
 		doubtFile, `&& own.Last.Compare(other.Last) >= 0`, ``).
 		by("internal/consensus/fence", "TestARegistryInDoubtGrantsOnlyToTheLongestOfAllLogs"),
@@ -41,10 +36,10 @@ var rollbackBugs = []bug{
 		by("internal/consensus/fence", "TestARegistryInDoubtNotesNoMarkOfATermThatAReplicaHasLeft"),
 	plant("copy-is-intact-on-hearsay",
 		doubtFile, `stored.raisedTo(r.hearsay.believed[shard])`, `stored`).
-		by("internal/certifier", "TestAWipedSeatHasNotRecoveredWhileAMarkIsOnlyHearsay"),
+		by("internal/certifier", "TestAWipedSeatIsNotIntactWhileAMarkIsOnlyHearsay"),
 	plant("any-round-makes-a-copy-intact",
-		vouch+"/gate.go", `&& g.recovered()`, ``).
-		by(vouch, "TestACopyIsNotMadeIntactByRoundsThatItHasNotLocked"),
+		vouch+"/gate.go", `&& (g.role != roster.Certifier || g.Intact())`, ``).
+		by(vouch, "TestACopyIsNotMadeIntactByRoundsThatGoOnWithoutIt"),
 	plant("copy-calls-itself-intact",
 		vouch+"/count.go", `return g.standing == proven`, `return g.standing != restored`).
 		by(vouch, "TestOldCopiesAreNotFreedByANodeThatWasNotCopied"),

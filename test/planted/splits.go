@@ -24,13 +24,6 @@ var splitBugs = []bug{
 		by(sequencerFolder, "TestAReplicaSequencesOnlyOnceItsSplitIsCertified"),
 	plant("cancelling-counts-seats-before-the-record", cancelFile, `recorded.Quorum() && passed(s)`, `passed(s)`).
 		by("internal/ops/operator/changes", cancelTest),
-	plant("sequencer-splits-on-an-old-roster", "internal/sequencer/gather.go", ` && (o.Split == nil || s.maySplit())`, ``).in(sim.MissedRosters),
-	plant("sequencer-forgets-the-roster-that-it-lacks", "internal/sequencer/cancelled.go", `, CancelEdition: a.inherited`, ``).
-		by("internal/sequencer", "TestADroppedShardIsNotBornOfOldRosters"),
-	plant("sequencer-ignores-a-seats-later-roster", "internal/sequencer/attempt.go", `a.editions[from.Index] = m.CancelEdition`, ``).
-		by("internal/sequencer", "TestASeatsLaterRosterMakesASuccessorReadEveryHolder"),
-	plant("seat-is-sure-on-an-old-roster", "internal/certifier/vote.go", `c.env.Roster().Reaches(m.Prepared.CancelEdition())`, `true`).
-		by("internal/certifier", "TestAWipedSeatIsUnsureUntilItHasTheRosterThatItsLockNames"),
 	plant("queued-replica-is-ready-too-soon", "internal/shard/status.go", `r.roundsCaughtUp && `, ``).
 		by("internal/shard", "TestAReplicaThatAwaitsItsTurnIsReadyOnlyOnceItHasTheNewestRound"),
 }

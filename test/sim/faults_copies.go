@@ -18,22 +18,16 @@ import (
 type doubt struct {
 	lock  ballot.Rank
 	marks map[uint16]proof.Position
-	word  []string // what its operator has told it to go on without
 }
 
 // Intact implements certifier.Standing.
 func (m *machine) Intact() bool { return m.doubt == nil }
 
 // Excused implements certifier.Standing. At most three seats are in doubt at once: see resumeThreeSeats.
-func (m *machine) Excused() bool { return m.Waived() != nil }
+func (m *machine) Excused() bool { return m.doubt != nil && m.word != nil }
 
 // Waived implements certifier.Standing.
-func (m *machine) Waived() []string {
-	if m.doubt == nil {
-		return nil
-	}
-	return m.doubt.word
-}
+func (m *machine) Waived() []string { return m.word }
 
 // MarkIntact implements certifier.Standing.
 func (m *machine) MarkIntact() bool {
@@ -48,7 +42,7 @@ func (m *machine) MarkIntact() bool {
 
 // MarkDoubtful implements certifier.Standing.
 func (m *machine) MarkDoubtful() bool {
-	m.doubt = new(doubt)
+	m.doubt, m.word = new(doubt), nil
 	return true
 }
 
@@ -68,7 +62,7 @@ func (r *run) resumeThreeSeats() {
 		}
 		if awaited := seat.Awaited(); len(awaited) == 2 && !slices.ContainsFunc(awaited, isSound) {
 			r.notef("%s is resumed", m)
-			m.doubt.word = awaited
+			m.word = awaited
 			return
 		}
 	}

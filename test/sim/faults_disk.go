@@ -75,7 +75,7 @@ func (r *run) anyThatMayLose(group []*machine) *machine {
 // swapDisk stops a machine for d and gives it another disk.
 func (r *run) swapDisk(m *machine, with *disk.Mem, d time.Duration) {
 	r.stop(m, r.Chance(0.5), d)
-	m.Disk, m.conduct, m.loss = with, conduct{}, &loss{round: r.rounds.number() + 2}
+	m.Disk, m.conduct, m.word, m.loss = with, conduct{}, nil, &loss{round: r.rounds.number() + 2}
 	if r.plan.mode == third && m.certifies() && m.id.Index == r.plan.restored {
 		m.doubt = new(doubt) // it knows that it was restored, but beside two liars it may miss any lock or mark
 	}

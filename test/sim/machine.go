@@ -56,6 +56,7 @@ type machine struct {
 	backups []*disk.Mem
 	loss    *loss // until it has made up for what its disk lost
 	doubt   *doubt
+	word    []string // what its operator has told it to go on without, since it last lost its data
 	rotten  bool     // it may hold damage that nothing has read yet
 	flips   int      // times that every page of a certifier has had a bit flipped
 	spoiled []string // files that have had an unreadable sector

@@ -105,11 +105,17 @@ func (s *oldSide) forgetGrowth() {
 	s.add(replicas[0])
 	seats := s.machinesWhere(func(m *machine) bool { return m.certifies() && !s.lies(m.Node) && !s.nodes[m.Node] })
 	s.injected("shard-grown", 0)
-	newcomers, last := s.Grow(0), s.rounds.number()+oneOf[uint64](s.Rand(), 1, 5)
+	newcomers, rounds := s.Grow(0), oneOf[uint64](s.Rand(), 1, 5)
 	for _, id := range newcomers {
 		m := s.addMachine(id)
 		m.leaves = s.plan.genesis
 		s.holdDown(m, 0)
 	}
-	s.restoreOnce(func() bool { return s.rounds.issued > last }, append(seats, replicas[1:]...)...)
+	var last uint64
+	s.restoreOnce(func() bool {
+		if slices.ContainsFunc(s.replicas(0)[s.plan.replicas:], func(m *machine) bool { return !m.ready() }) { // or the only copies are lost
+			last = s.rounds.number() + rounds
+		}
+		return s.rounds.issued > last
+	}, append(seats, replicas[1:]...)...)
 }

@@ -6,8 +6,7 @@
 // random. Then all is healed, and the network must recover with no operator.
 //
 // The storm stays inside the fault model:
-//   - At most two certifiers lie or have lost state. (One mode adds a third
-//     that is restored, and knows it. Replicas then lose disks in one theme only.)
+//   - At most two certifiers lie, or have lost state and do not know it. Those that know it rejoin.
 //   - Every retired key is in the liars' hands.
 //   - One copy of each marked entry survives, unless the shard is then restarted.
 //   - With a two-faced sequencer only safety is owed, so such a run is not healed.

@@ -70,8 +70,8 @@ func (r *run) loseMinoritiesInASplit() {
 	r.later(r.between(0, 4*time.Second), r.loseMinorities)
 }
 
-// wipeSeatBesideTheDead is the theme WipedBesideDead. The wiped seat is needed. If the others die only once it has
-// caught up from them, it counts before it has seen a round through. Otherwise rounds wait for its operator's word.
+// wipeSeatBesideTheDead is the theme WipedBesideDead. The wiped seat is needed. If the others die only once they
+// have briefed it, it counts before it has seen a round through. Otherwise rounds wait for its operator's word.
 func (r *run) wipeSeatBesideTheDead() {
 	seats, dead := r.some(3, r.certifiers()), oneOf(r.Rand(), r.candidates()...)
 	wiped := seats[0]
@@ -88,7 +88,7 @@ func (r *run) wipeSeatBesideTheDead() {
 		_, commit := p.Message.(*ballot.Commit)
 		p.Drop = commit && p.To == wiped.Node
 	})
-	r.later(2*time.Second, func() {
+	r.once(wiped.Intact, func() {
 		commitAgain()
 		r.stopForGood(seats[1], seats[2], dead)
 		r.requireRounds(7 * time.Second)
@@ -108,8 +108,8 @@ func (r *run) requirePauseUntilResumed(wiped *machine) {
 
 // resumeUntilServing gives a seat its operator's word for each node that it names, as it names it.
 func (r *run) resumeUntilServing(m *machine) {
-	if seat, started := m.life.node.(*certifier.Certifier); started && m.doubt != nil {
-		m.doubt.word = append(m.doubt.word, seat.Awaited()...)
+	if seat, started := m.life.node.(*certifier.Certifier); started {
+		m.word = append(m.word, seat.Awaited()...)
 		r.later(time.Second, func() { r.resumeUntilServing(m) })
 	}
 }
