@@ -243,6 +243,7 @@ func TestANewcomerTakesTheLockOfOnePeerWhoeverEndorsedIt(t *testing.T) {
 			r.Rekey(sequencer)
 		}
 		r.wipe(5, showing(func(m *Knowledge) { m.Lock, m.Latest = lock, &first }))
+		r.Run(2 * time.Second) // in which it waits for the next round
 		if got := r.poller(roster.GatewayName(0))(1); !slices.Equal(got, []uint64{2}) {
 			t.Errorf("its sequencer has moved: %v, and it confirms %v", moved, got)
 		}

@@ -26,14 +26,6 @@ type Endorsement struct {
 	Signature     proof.Signature
 }
 
-// CancelEdition returns that of p's endorsement, if it has one.
-func (p *Prepared) CancelEdition() roster.Edition {
-	if p == nil || p.Endorsement == nil {
-		return roster.Edition{}
-	}
-	return p.Endorsement.CancelEdition
-}
-
 func (n *Endorsement) signer() string {
 	switch {
 	case n.By != "":

@@ -68,6 +68,7 @@ func TestALiarWithNoKeyLeadsARecoveryNowhereFar(t *testing.T) {
 
 func TestALiarDoesNotEndARecoveryWhoseSearchIsSlow(t *testing.T) {
 	h := newHiding(t)
+	h.Isolate(wipedHolder, "aggregator-2-0", "aggregator-2-1") // so that the keeper is read
 	h.forgetKeys()
 	restart := h.plan()
 	h.publish(restart)

@@ -16,7 +16,7 @@ func TestALookThatWaitsOnStoppedRoundsNamesTheOtherReplicasThatAreDown(t *testin
 	l := &looker{task: newTask(w.AddStub(roster.OperatorName, func(roster.Node, any) {}).Env, cfg), shards: []uint16{0}}
 	w.Run(time.Minute)
 	for seat := range roster.Seats {
-		l.survey.reports[seat] = report{Knowledge: &certifier.Knowledge{Silent: []uint16{0}}, until: time.Hour}
+		l.survey.reports[seat] = report{Knowledge: &certifier.Knowledge{Member: true, Silent: []uint16{0}}, until: time.Hour}
 	}
 	if l.review(); l.ended || !strings.Contains(waiting, "aggregator-1-0") {
 		t.Errorf("it is %q", waiting)

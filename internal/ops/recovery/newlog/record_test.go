@@ -34,7 +34,7 @@ func (h bareHost) UsualDelay() (delay, doubt time.Duration) { return 0, 0 }
 func (h bareHost) Delay() (delay, doubt time.Duration)      { return 0, 0 }
 
 // hiding is a network of three shards that has lost the first. Round 1 was locked by seats 0 and 1, which lie, seat 2,
-// which is now on a snapshot, and seats 5 and 6, which are down. Of all that answer, only the keeper has a trace of it.
+// which has forgotten it, and seats 5 and 6, which are down. Of all that answer, only the keeper has a trace of it.
 // Seat 3 has locked nothing since the upgrade, and the liars show the same lock, so the record seems lost with shard 0.
 type hiding struct {
 	*rig
@@ -63,6 +63,9 @@ func newHiding(t *testing.T) *hiding {
 	prepared := ballot.Prepared{Ballot: first, Block: h.hidden, Votes: h.votes(epoch.PrepareStatement(first, h.hidden.Header))}
 	commit := ballot.SignCommit(epoch, ballot.SignOpen(epoch, first, lost.Name, lost.Key), prepared, lost.Key, holders)
 	lost.Env.Send(h.keeper.Name, &sequencer.Write{Bid: sequencer.Bid{Ballot: first}, Record: sequencer.Record{Prepared: &commit.Prepared, Serial: 1}})
+	for _, seat := range h.Roster.Certifiers()[5:] {
+		lost.Env.Send(seat.Name, commit)
+	}
 	h.Run(time.Second)
 	lost.Crash()
 	h.onlyFive()
@@ -118,12 +121,13 @@ func (h *hiding) wantEnd(onHidden bool) {
 	}
 }
 
-func TestARecoveryBesideASeatOnASnapshotReadsTheRecord(t *testing.T) {
+func TestARecoveryBesideARestoredSeatKeepsItsRoundWithoutTheRecord(t *testing.T) {
 	h := newHiding(t)
 	h.Isolate(h.keeper.Name)
-	h.recover()
-	h.wantWaitFor(h.keeper.Name)
-	h.Heal()
+	h.enactAfterWiping(2)
+	h.wantWaitFor("certifier-2 may have forgotten")
+	h.drops = func(p *simloop.Packet) bool { return p.From.Name == "certifier-5" && p.To == h.operator }
+	h.Node("certifier-5").Restart() // which only briefs it
 	h.wantEnd(true)
 }
 
@@ -163,12 +167,17 @@ func TestARecoveryNeedsTheWordBesideThreeWipedSeatsThoughAllHaveAnswered(t *test
 }
 
 func TestOnlyFiveIntactSeatsLetARecoveryPassOverTheRecord(t *testing.T) {
-	h := newHiding(t)
-	h.leaves = errors.New("no slice")
-	h.enactAfterWiping(2)
-	h.wantWaitFor("five certifiers on intact data")
-	h.Node(roster.CertifierName(5)).Restart()
-	h.wantEnd(false)
+	for _, restored := range []bool{true, false} {
+		h := newHiding(t)
+		h.leaves = errors.New("no slice")
+		if restored {
+			h.enactAfterWiping(2)
+			h.wantWaitFor("five certifiers on intact data")
+		} else {
+			h.recover()
+			h.wantEnd(false)
+		}
+	}
 }
 
 // Otherwise those replicas could certify its round again, with two liars and a seat that has since been wiped.

@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/store/genesis"
-	"keelstone.example/keelstone/test/known"
 )
 
-func TestOpenAShardThatGrowsBesideTwoDeadSeatsOutlastsAReplica(t *testing.T) {
+func TestAShardThatGrowsBesideTwoDeadSeatsOutlastsAReplica(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 1)
 	n.certify(1, 5)
@@ -23,6 +22,7 @@ func TestOpenAShardThatGrowsBesideTwoDeadSeatsOutlastsAReplica(t *testing.T) {
 	n.Node(old).Kill()
 	began := n.Elapsed()
 	n.await("a spend has its outcome", n.offer(n.fresh(1)...), answered)
-	took := n.Elapsed() - began
-	known.Check(t, took < 5*time.Second, "with four replicas of five running, a spend took %v", took)
+	if took := n.Elapsed() - began; took >= 5*time.Second {
+		t.Errorf("with four replicas of five running, a spend took %v", took)
+	}
 }
