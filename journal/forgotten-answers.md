@@ -1,5 +1,7 @@
 # No quorum counts a forgotten answer
 
+**Its two rules are gone.** [Generations](generations.md) replace them.
+
 **The problem.** A review of the design (by a model) showed an accepted spend being lost within the fault model. A seat D and two liars note a mark. D is wiped, and catches up from peers that lack the mark. Two more seats then note it, and the leader still counts D, so the spend is accepted. Only two honest seats know of it. With those and the leader cut off, and the follower restored, a replica without the entry is elected.
 
 Catching up gives a seat only what its peers hold *now*. It says nothing about a quorum that is still being gathered. Michael, Ports, Sharma and Szekeres describe this in *Recovering Shared Objects Without Stable Storage*, and answer it with crash vectors.

@@ -1,5 +1,7 @@
 # The record's quorums
 
+**Its rules for unsure seats and sure holders are gone.** [Generations](generations.md) replace them.
+
 **The problem.** [The record](a-sequencer-on-a-lease.md) needed four of seven candidates, and all seven beside an unsure seat. That stopped rounds which the promises allow ([minorities](bugs/minorities-hold-most-candidates.md), [a split](bugs/record-moves-to-an-unstarted-shard.md), [a wiped seat](bugs/wiped-seat-waits-for-every-candidate.md)), and still allowed [two](bugs/recover-counts-a-wiped-seat.md) [forks](bugs/empty-holders-vouch-for-a-wiped-seat.md). This entry replaces that one's paragraphs on holders that forget, and on recovery.
 
 ## Which replicas

@@ -36,11 +36,6 @@ func Quorum[T any](groups [][]T, has func(T) bool) bool {
 	return majority(groups, func(group []T) bool { return majority(group, has) })
 }
 
-// WholeQuorum reports whether has holds of every member of most of the groups. It includes a majority of one group of any Quorum.
-func WholeQuorum[T any](groups [][]T, has func(T) bool) bool {
-	return majority(groups, func(group []T) bool { return !slices.ContainsFunc(group, func(one T) bool { return !has(one) }) })
-}
-
 func majority[T any](all []T, has func(T) bool) bool {
 	having := 0
 	for _, one := range all {

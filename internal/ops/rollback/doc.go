@@ -27,11 +27,11 @@
 //
 // # Data that is known to be doubtful
 //
-// The wait does not show that anyone has the newest round, since all may be old. So data is intact only if it has
-// helped to lock a round, and is still in its own files (standing.go). One rule covers all that is not:
-//
-// A certifier signs nothing until it has merged the locks and marks of five seats, of which four are intact.
-// Only its operator's word replaces that, or a first start, in which no node and no archive has any round.
+// The wait does not show that anyone has the newest round, since all may be old. So a certifier's data is intact only if
+// it has been marked so, and is still in its own files (standing.go). On any other, it signs nothing until five intact
+// seats have admitted and briefed it: see package certifier. Even on intact data, which may be a snapshot, it first merges
+// the locks and marks of five seats, of which four are intact. Only its operator's word replaces either, or a first
+// start, in which no node and no archive has any round.
 //
 // The certifier keeps that count, and the Gate tells it how its own data stands (count.go). Nothing else counts
 // towards it. A replica, a gateway or an archive can show that a round exists, but may have stopped before the
