@@ -6,7 +6,6 @@ import (
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
-	"keelstone.example/keelstone/test/testnet"
 )
 
 // Each party has its own client, so each learns of the new committee by itself.
@@ -42,15 +41,7 @@ func (n *town) replaceCertifier(number int) {
 	n.nodes.Nodes("certifier")[number].MayDie()
 	replace := n.nodes.Go("certifier", "replace", "--dir", n.nodes.Folder(), "--seat", seat)
 	defer replace.Interrupt()
-	var joined []*testnet.Node
-	n.nodes.Await("the newcomer's folder", func() bool {
-		joined = n.nodes.Adopt()
-		return len(joined) > 0
-	})
-	for _, node := range n.nodes.Nodes("certifier") {
-		if node != joined[0] {
-			n.nodes.MustRun("certifier", "approve", "--seat", seat, "--public-key", joined[0].Key, node.Dir)
-		}
-	}
+	n.nodes.ApproveNewcomer(replace, number)
+	n.nodes.AwaitNewcomer()
 	n.nodes.Await("the new committee", func() bool { return must(n.client.Latest(n.ctx)).Epoch == 1 })
 }

@@ -3,12 +3,14 @@ package cli
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/node"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 // approveMove has each folder approve that a seat has moved to an address. It signs in none unless it can in all.
@@ -23,6 +25,7 @@ func approveMove(cmd *cobra.Command, seat int, address string, onlyInstance bool
 		if onlyInstance && f.Name != name {
 			return usagef("--only-instance is for the new folder of %s, and %s is that of %s", name, f.Dir, f.Name)
 		}
+		awaitProposal(f, seat, address)
 		if err := checkMove(f, seat, address); err != nil {
 			return err
 		}
@@ -58,6 +61,16 @@ func askedOf(f *config.Folder, seat int, address string) roster.Node {
 		return proposed.Certifiers()[seat]
 	}
 	return f.Roster.Certifiers()[seat]
+}
+
+// awaitProposal gives a running certifier a moment to store a proposal that it has only just been sent.
+func awaitProposal(f *config.Folder, seat int, address string) {
+	const patience = 2 * time.Second
+	for began := time.Now(); time.Since(began) < patience && pidfile.Held(f.Path(config.PIDFile)); time.Sleep(50 * time.Millisecond) {
+		if strings.EqualFold(askedOf(f, seat, address).Address, address) {
+			return
+		}
+	}
 }
 
 func checkMove(f *config.Folder, seat int, address string) error {

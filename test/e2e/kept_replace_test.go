@@ -14,16 +14,8 @@ func (n *network) replace(seat int) (command *testnet.Job, finish func()) {
 	n.Nodes("certifier")[seat].MayDie()
 	command = n.Go("certifier", "replace", "--dir", n.Folder(), "--seat", fmt.Sprint(seat), "--json")
 	return command, func() {
-		var joined []*testnet.Node
-		n.Await("the newcomer's folder", func() bool {
-			joined = n.Adopt()
-			return len(joined) > 0
-		})
-		for _, other := range n.Nodes("certifier") {
-			if other != joined[0] {
-				n.MustRun("certifier", "approve", "--seat", fmt.Sprint(seat), "--public-key", joined[0].Key, other.Dir)
-			}
-		}
+		n.ApproveNewcomer(command, seat)
+		n.AwaitNewcomer()
 		n.parse(exitDone, command.Wait())
 		n.AwaitReady(n.Nodes("certifier")...)
 	}
@@ -41,8 +33,8 @@ func TestOnlyOneCertifierIsReplacedWhileTheArchiveIsAway(t *testing.T) {
 
 		second, _ := n.replace(1)
 		n.Await("the second to wait", func() bool {
-			if len(n.Adopt()) > 0 {
-				t.Fatal("it was replaced")
+			if strings.Contains(second.Stderr.String(), "certifier approve") {
+				t.Fatal("its replacement was proposed")
 			}
 			return strings.Contains(second.Stderr.String(), "waiting for the archive")
 		})

@@ -92,52 +92,51 @@ func (e *episode) killDuringChange(joined []*node) {
 	}
 }
 
-func replaceCertifier(e *episode) {
-	number := e.rng.IntN(7)
-	seat := strconv.Itoa(number)
-	e.Nodes("certifier")[number].MayDie()
-	e.change(1, func(joined []*node) {
-		for _, n := range without(e.Nodes("certifier"), joined...) {
-			e.MustRun("certifier", "approve", "--seat", seat, "--public-key", joined[0].Key, n.Dir)
-		}
-		if e.checkers {
-			e.approveCheckers(joined[0], e.checkersOf(joined[0])...)
-		}
-	}, "certifier", "replace", "--seat", seat)
+// beginReplacement has a seat's key shut out, and its successor's folder written.
+func (e *episode) beginReplacement(seat int) *testnet.Job {
+	e.logf("certifier replace --seat %d", seat)
+	e.Nodes("certifier")[seat].MayDie()
+	replace := e.Go("certifier", "replace", "--dir", e.Folder(), "--seat", strconv.Itoa(seat))
+	e.ApproveNewcomer(replace, seat)
+	return replace
 }
 
-// cancelStalledReplacement has five certifiers approve a newcomer, and two fail before
-// the handover, so that rounds stop. Calling it off must resume them while those two are down.
+func replaceCertifier(e *episode) {
+	replace := e.beginReplacement(e.rng.IntN(7))
+	if newcomer := e.AwaitNewcomer(); e.checkers {
+		e.approveCheckers(newcomer, e.checkersOf(newcomer)...)
+	}
+	e.Await("the command to end", replace.Done)
+	if out := replace.Wait(); out.Code != 0 {
+		e.Fatalf("keelstone certifier replace exited with %d: %s", out.Code, out.Stderr)
+	}
+}
+
+// cancelStalledReplacement has two certifiers fail beside a seat whose newcomer never starts, so
+// that rounds stop. Once one is back, calling the replacement off must let the rounds do without the other.
 func cancelStalledReplacement(e *episode) {
 	number := e.rng.IntN(7)
-	seat, sitting := strconv.Itoa(number), e.Nodes("certifier")[number]
-	sitting.MayDie()
-	replace := e.Go("certifier", "replace", "--dir", e.Folder(), "--seat", seat)
-	var joined []*node
-	e.Await("the newcomer's folder", func() bool {
-		joined = e.Adopt()
-		return len(joined) > 0
-	})
+	sitting := e.Nodes("certifier")[number]
+	replace := e.beginReplacement(number)
+	e.Await("the newcomer's folder", func() bool { return strings.Contains(replace.Stdout.String(), "wrote ") })
 	replace.Interrupt()
-	others := e.pick(6, without(e.Nodes("certifier"), joined...))
-	e.logf("%s is being replaced, and %s fail", sitting.Name, names(others[:2]))
-	testnet.Kill(others[:2]...)
+	others := e.pick(2, without(e.Nodes("certifier"), sitting))
+	e.logf("%s is being replaced, and %s fail", sitting.Name, names(others))
+	testnet.Kill(others...)
 	pause := promises.Window{From: time.Now()}
 	if !e.strict {
 		pause.From = pause.From.Add(loggedAfterLoss)
-	}
-	for _, n := range others[1:] {
-		e.MustRun("certifier", "approve", "--seat", seat, "--public-key", joined[0].Key, n.Dir)
 	}
 	time.Sleep(noticeTime)
 	e.probes.refused(client.NoQuorum)
 	pause.To = time.Now()
 	e.pauses = append(e.pauses, pause)
-	joined[0].MayDie()
-	e.change(1, func([]*node) {}, "certifier", "replace", "--seat", seat, "--cancel")
-	if back := e.Nodes("certifier")[number]; back.Key != sitting.Key {
-		e.Fatalf("seat %s has the key %s, and had %s", seat, back.Key, sitting.Key)
-	}
+	e.healNodes(others[:1])
+	e.MustRun("certifier", "replace", "--dir", e.Folder(), "--seat", strconv.Itoa(number), "--cancel")
+	sitting.AwaitExit()
+	sitting.Start()
+	e.AwaitReady(sitting)
+	testnet.Kill(others[0])
 	e.progress()
 }
 

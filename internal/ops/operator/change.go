@@ -64,7 +64,7 @@ func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(
 		if err != nil {
 			return nil, err
 		}
-		if err := errors.Join(o.ListAllGateways(o.Roster), o.placeSeats(ctx)); err != nil {
+		if err := errors.Join(o.ListAllGateways(o.Roster), o.placeSeats(ctx, false)); err != nil {
 			return nil, err
 		}
 		d := o.NewDraft(request)

@@ -119,6 +119,9 @@ func (h *Home) install(ctx context.Context, staged string, n roster.Node, leavin
 
 // bringUpToDate gives a folder that is not running the operator's newest key, and the newest entry if that lists its node.
 func (h *Home) bringUpToDate(dir string, n roster.Node) error {
+	if err := sudo.RemoveAll(config.PathIn(dir, config.LeaveFile)); err != nil {
+		return err
+	}
 	if len(h.Trust.FormerKeys) > 0 {
 		if err := config.WriteJSON(config.PathIn(dir, config.TrustFile), h.Trust); err != nil {
 			return err
@@ -173,17 +176,11 @@ func (h *Home) retire(ctx context.Context, n roster.Node) error {
 		return nil
 	}
 	pid, leave := config.PathIn(dir, config.PIDFile), config.PathIn(dir, config.LeaveFile)
-	if pidfile.Held(pid) {
-		_ = config.WriteFile(leave, nil, 0o644) // if this fails, so does the wait, which says what to do
-	}
+	// It stays, so that the folder's node also exits if it is started again. If it cannot be written, the wait says what to do.
+	_ = config.WriteFile(leave, nil, 0o644)
 	for deadline := time.Now().Add(exitPatience); pidfile.Held(pid); time.Sleep(PollEvery) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			return fmt.Errorf("the old %s is still running in %s: stop it, then run this command again", n.Name, dir)
-		}
-	}
-	if config.Exists(leave) {
-		if err := sudo.Remove(leave); err != nil {
-			return err
 		}
 	}
 	if err := h.moveAside(dir, ownerOf(dir, n)); err != nil {

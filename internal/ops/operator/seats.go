@@ -128,9 +128,9 @@ func (h *Home) noteAwaited(c *Change) error {
 	return nil
 }
 
-// placeSeats puts the awaited certifiers' folders in place where it can, and forgets those that the roster has.
-// A certifier that runs keeps its folder until its successor's entry counts, as the rounds may need it until then.
-func (h *Home) placeSeats(ctx context.Context) error {
+// placeSeats puts the folders of the awaited certifiers that the roster has in place, and forgets those. If early is set, it
+// also places one whose predecessor does not run here. One that runs keeps its folder, as the rounds may need it until it is shut out.
+func (h *Home) placeSeats(ctx context.Context, early bool) error {
 	seats, err := h.awaitedSeats()
 	if len(seats) == 0 {
 		return err
@@ -142,7 +142,7 @@ func (h *Home) placeSeats(ctx context.Context) error {
 			h.Say(fmt.Sprintf("another change has given %s away, so the one that waited for approval is called off", a.Node.Name))
 			continue
 		}
-		if granted || !h.isRunning(a.Replaces) {
+		if granted || early && !h.isRunning(a.Replaces) {
 			if err := h.install(ctx, h.awaitedFolderOf(a.Node), a.Node, &a.Replaces, !a.Node.Key.Equal(a.Replaces.Key)); err != nil {
 				return err
 			}
@@ -157,11 +157,19 @@ func (h *Home) placeSeats(ctx context.Context) error {
 	return h.keepAwaited(left)
 }
 
-// tendSeats is placeSeats, and then proposes the rest to the seats that answered the last survey. If five have approved, it sees that through.
+// tendSeats proposes the certifiers that the roster still lacks, and then places their folders, so that one can be approved as soon as it runs.
 func (o *Operator) tendSeats(ctx context.Context) error {
-	if err := o.placeSeats(ctx); err != nil || o.Wanted() == o.Roster {
+	if err := o.placeSeats(ctx, false); err != nil || o.Wanted() == o.Roster {
 		return err
 	}
+	if err := o.propose(ctx); err != nil {
+		return err
+	}
+	return o.placeSeats(ctx, true)
+}
+
+// propose leaves the Wanted roster with the seats that answered the last survey. If five have approved it, it sees that through.
+func (o *Operator) propose(ctx context.Context) error {
 	next := o.Wanted().Next()
 	signed, err := next.Sign(o.Network.ID, o.Signer)
 	if err != nil {
@@ -185,8 +193,8 @@ func (o *Operator) tendSeats(ctx context.Context) error {
 	}
 	brief, cancel := context.WithTimeout(ctx, grace)
 	defer cancel()
-	if err := o.PublishRoster(brief, next, signed); err != nil && !errors.Is(err, ErrUntaken) { // two of the five may lie
+	if err := o.PublishRoster(brief, next, signed); !errors.Is(err, ErrUntaken) { // two of the five may lie
 		return err
 	}
-	return o.placeSeats(ctx)
+	return nil
 }

@@ -98,7 +98,7 @@ func (g *Gate) awaitedReplicas() string {
 		return ""
 	}
 	if !slices.ContainsFunc(silent, func(u unheardNode) bool { n, _ := g.env.Roster().Node(u.name); return n.Role == roster.Aggregator }) {
-		return "this node's data is new, restored or copied, so it signs nothing until five other certifiers on intact data have admitted and briefed it: " + describe(silent)
+		return "rejoining: this node's data is new, restored or copied, so it signs nothing until five other certifiers on intact data have admitted and briefed it: " + describe(silent)
 	}
 	return "this node's data is new, restored or copied, so it serves a shard only once five other certifiers on intact data " +
 		"have answered or, on its operator's word, every replica of that shard, any of which may have the only copy of an accepted spend, or of a round: " + describe(silent)
