@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/node"
+	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
@@ -57,6 +58,10 @@ func approveMove(cmd *cobra.Command, seat int, address string, onlyInstance bool
 
 // askedOf returns the certifier that the operator has proposed for a seat at an address, or else the one in the folder's roster.
 func askedOf(f *config.Folder, seat int, address string) roster.Node {
+	if n := f.Self(); n.Index == seat && f.Instance > n.Instance && setup.PortOf(address) == setup.PortOf(f.Listen) {
+		n.Instance, n.Address = f.Instance, address // its own new folder, whose old data has the roster from before
+		return n
+	}
 	if proposed := f.Proposed(); proposed != nil && strings.EqualFold(proposed.Certifiers()[seat].Address, address) {
 		return proposed.Certifiers()[seat]
 	}

@@ -61,7 +61,9 @@ func TestANodeRefusesAnothersDataAndChangesNothing(t *testing.T) {
 
 		owners, err := filepath.Glob(u.path("net/*/data/owner.*"))
 		u.check(err)
-		for _, name := range owners { // as earlier releases left them
+		chains, err := filepath.Glob(u.path("net/*/data/" + config.ChainFile))
+		u.check(err)
+		for _, name := range append(owners, chains...) { // as earlier releases left them
 			u.check(os.Remove(name))
 		}
 		for _, c := range cases {

@@ -119,6 +119,8 @@ var killedChanges = map[string]killedChange{
 		help: func(u *user) { u.approveForSeat3(u.load("net/certifier-3").PublicKey) },
 	},
 	"cancel": {steps: signingSteps + "retired returned shown", begin: func(u *user, _ int) string {
+		u.awaitReady("certifier-3")
+		u.halt("certifier-3", syscall.SIGKILL) // so that the folders change places
 		u.wantRefusal("to approve", "certifier replace --dir net --seat 3 --timeout 2s")
 		return "certifier replace --seat 3 --cancel"
 	}},

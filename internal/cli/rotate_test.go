@@ -95,7 +95,9 @@ func (f *forger) publish(r *roster.Roster) int {
 		_, _ = gossip.Consult(context.Background(), f.transport, seat, petition) // one that refuses the key is not counted below
 	}
 	time.Sleep(200 * time.Millisecond)
-	return f.show(&unchosen.Chain)
+	answered := f.show(&unchosen.Chain)
+	f.show(&f.View.Chain)
+	return answered
 }
 
 // show shows a chain to every node, and takes any later one from them. It returns how many answered.

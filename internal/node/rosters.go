@@ -190,7 +190,9 @@ func (r *rosters) adopt(v *roster.View) error {
 // awaitsItsTurn reports whether a view that does not list a node may be followed by one that does. The folder may have been made for a
 // roster that waits for approvals. Or it has a new operator's key, whose holder gives back the names that a thief took one at a time.
 func awaitsItsTurn(f *config.Folder, v *roster.View) bool {
-	return f.Superseded || f.View.Height() == 0 && v.Roster.Version < f.Roster.Version && !v.Roster.Retires(f.PublicKey[:])
+	holder, _ := v.Roster.Node(f.Name)
+	ahead := v.Roster.Version < f.Roster.Version || f.Self().Succeeds(holder) // other changes may have overtaken its roster
+	return f.Superseded || f.View.Height() == 0 && ahead && !v.Roster.Retires(f.PublicKey[:])
 }
 
 // noteUnstored makes the node outdated if it cannot do its work without a view. It is then not ready, and gives up the lead.

@@ -20,6 +20,11 @@ type Move struct {
 // Move returns a certifier's latest move.
 func (n Node) Move() Move { return Move{n.Index, proof.PublicKey(n.Key), n.Instance} }
 
+// Succeeds reports whether n is a later holder of old's name: it has old's key as a former one, or has moved with it.
+func (n Node) Succeeds(old Node) bool {
+	return n.Had(old.Key) && (!n.Key.Equal(old.Key) || n.Instance > old.Instance)
+}
+
 // ListsInstance reports whether a process with this key and instance is the named node.
 func (r *Roster) ListsInstance(name string, key ed25519.PublicKey, instance uint64) bool {
 	n, ok := r.Node(name)

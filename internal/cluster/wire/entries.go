@@ -12,7 +12,7 @@ func init() {
 }
 
 // Petition is how the operator sends a seat a request. It may be repeated, and each is answered with a Ruling.
-// With no request it only asks for the seat's entry.
+// With no request it only asks for the seat's entry, and whether it has a vote.
 type Petition struct {
 	Request roster.Request
 }

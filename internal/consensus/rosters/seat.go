@@ -125,6 +125,9 @@ var errNoVote = errors.New("this certifier has no vote as yet")
 func (s *Seat) rule(r roster.Request) *wire.Ruling {
 	ruling := &wire.Ruling{Request: r.ID(), Chain: s.view.Chain}
 	if r == (roster.Request{}) {
+		if !s.mayVote() {
+			ruling.Refusal = errNoVote.Error()
+		}
 		return ruling
 	}
 	held, err := s.pool.add(s.election, r, true, s.judge)

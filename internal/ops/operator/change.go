@@ -11,7 +11,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/sys/fault"
-	"keelstone.example/keelstone/proof"
 )
 
 const (
@@ -69,8 +68,8 @@ func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(
 		}
 		d := o.NewDraft(request)
 		err = plan(d, survey)
-		if err == nil && survey.voters < proof.Quorum {
-			err = fmt.Errorf("five certifiers must run to agree to a change, and %d do (`keelstone status` says what any others wait for): %w", survey.voters, ErrTooFewReady)
+		if err == nil {
+			err = o.checkVoters(ctx, survey)
 		}
 		d.survey, complaint = survey, err
 		switch {

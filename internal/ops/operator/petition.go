@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -39,6 +40,33 @@ func (c *Caller) petition(ctx context.Context, seat roster.Node, request roster.
 		}
 	}
 	return r
+}
+
+// canvassSeats sends a request once to the seats that answered a survey, or to all if there is none, and counts the rulings that agree.
+func (c *Caller) canvassSeats(ctx context.Context, s *Survey, request roster.Request, agrees func(*wire.Ruling) bool) int {
+	var count atomic.Int32
+	var calls sync.WaitGroup
+	for _, seat := range c.folder.Roster.Certifiers() {
+		if s != nil && !s.answered(seat.Name) {
+			continue
+		}
+		calls.Go(func() {
+			if r := c.petition(ctx, seat, request); r.Ruling != nil && agrees(r.Ruling) {
+				count.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	return int(count.Load())
+}
+
+// checkVoters refuses a change that the seats could not choose now. They would keep it, and might choose it when nobody is there to start its nodes.
+func (c *Caller) checkVoters(ctx context.Context, s *Survey) error {
+	voters := c.canvassSeats(ctx, s, roster.Request{}, func(r *wire.Ruling) bool { return r.Refusal == "" })
+	if voters < proof.Quorum {
+		return fmt.Errorf("five certifiers must run to agree to a change, and %d do (`keelstone status` says what any others wait for): %w", voters, ErrTooFewReady)
+	}
+	return nil
 }
 
 // keepPetitioning asks each seat again and again, so that a silent one holds up no other.

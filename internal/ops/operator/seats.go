@@ -7,11 +7,10 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
@@ -175,20 +174,8 @@ func (o *Operator) propose(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	request := o.requestFor(signed)
-	var backers atomic.Int32
-	var calls sync.WaitGroup
-	for _, seat := range o.Roster.Certifiers() {
-		if o.lastSurvey != nil && !o.lastSurvey.answered(seat.Name) {
-			continue
-		}
-		calls.Go(func() {
-			if r := o.petition(ctx, seat, request); r.Ruling != nil && (r.Refusal == "" || r.Chain.Entry().Version == next.Version) {
-				backers.Add(1)
-			}
-		})
-	}
-	if calls.Wait(); backers.Load() < proof.Quorum {
+	backs := func(r *wire.Ruling) bool { return r.Refusal == "" || r.Chain.Entry().Version == next.Version }
+	if o.canvassSeats(ctx, o.lastSurvey, o.requestFor(signed), backs) < proof.Quorum {
 		return nil
 	}
 	brief, cancel := context.WithTimeout(ctx, grace)

@@ -27,8 +27,6 @@ type Survey struct {
 	Down map[string]bool
 
 	roster *roster.Roster // that was shown
-	// voters counts the certifiers that answered, are not held after a full stop, and whose seats are not vacant. A roster needs five.
-	voters int
 	// waiting holds the certifiers that run, and wait for approval.
 	waiting map[string]bool
 	logs    map[string]gossip.LogReach // of the replicas that are current
@@ -66,9 +64,6 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 		if reply == nil {
 			s.Down[n.Name] = IsDown(errs[i])
 			continue
-		}
-		if n.Role == roster.Certifier && !reply.Held && !o.View.Entry().Seats[n.Index].Vacant() {
-			s.voters++
 		}
 		if bytes.Equal(reply.Chain.Signed, o.SignedRoster) {
 			s.Current[n.Name], s.Ready[n.Name] = true, reply.Ready

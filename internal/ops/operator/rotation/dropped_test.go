@@ -8,6 +8,27 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// Five certifiers are held, so their rounds may be from before the restart was certified.
+func TestARotationDropsNoRecoveryOnTheWordOfStoredRounds(t *testing.T) {
+	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(2, 3, 2))}
+	recovered := own.Next()
+	recovered.SetRestart(roster.Restart{Shard: 1, At: proof.Position{Term: 100, Index: 1}})
+	f := findingsOf(own, recovered)
+	if f.seen.Running = make([]string, proof.Quorum-1); f.awaited(true) == "" {
+		t.Error("it would judge which restarts have happened by four certifiers' rounds")
+	}
+	if f.seen.Running, f.seen.Held = nil, make([]string, proof.Quorum); f.awaited(false) == "" {
+		t.Error("the rotation goes ahead without the restart")
+	}
+	if awaited := f.awaited(true); awaited != "" {
+		t.Error("in spite of --force, it waits for", awaited)
+	}
+	f.seen.Running, f.seen.Held = f.seen.Held, nil
+	if awaited := f.awaited(false); awaited != "" {
+		t.Error("though the newest round is known, it waits for", awaited)
+	}
+}
+
 // The parent's log may hold the split's entry, and the new replicas may be gone.
 func TestARotationRevivesNoSplitThatWasCalledOff(t *testing.T) {
 	before := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(1, 3, 1))}

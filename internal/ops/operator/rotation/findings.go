@@ -1,8 +1,10 @@
 package rotation
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -29,23 +31,39 @@ type findings struct {
 }
 
 // examine compares the old key's last roster with the operator's own, and learns how far the rounds have come.
-func examine(ctx context.Context, o *operator.Operator, held *roster.Roster, keep []string) (*findings, error) {
+func examine(ctx context.Context, o *operator.Operator, held *roster.Roster, how Options) (*findings, error) {
 	own, err := o.Own()
 	if err != nil {
 		return nil, err
 	}
 	f := &findings{held: held, own: own, genesis: o.Genesis.Cut}
-	f.keepKnown(o, keep)
-	for ; ; time.Sleep(operator.PollEvery) { // the round says which of its splits and restarts have happened
-		const awaited = "five certifiers to give their newest round"
-		switch _, _, f.seen = o.Canvass(ctx, own.Servers()); {
+	f.keepKnown(o, how.Keep)
+	for began := time.Now(); ; time.Sleep(operator.PollEvery) {
+		_, _, f.seen = o.Canvass(ctx, own.Servers())
+		awaited := f.awaited(how.Force && time.Since(began) > laggardPatience)
+		switch {
 		case ctx.Err() != nil:
-			return nil, errors.New("stopped waiting for " + awaited)
-		case f.seen.RoundIsKnown():
+			return nil, errors.New("stopped waiting for " + cmp.Or(awaited, "the nodes to answer"))
+		case awaited == "":
 			return f, nil
 		}
 		o.Waiting("waiting for " + awaited)
 	}
+}
+
+// awaited says what must be known before the new key's first roster is made, if anything. The newest round says which splits and restarts have happened.
+func (f *findings) awaited(force bool) string {
+	if len(f.seen.Running)+len(f.seen.Held) < proof.Quorum { // one that is held counts, as a thief's roster may hold it
+		return "five certifiers to give their newest round"
+	}
+	for _, s := range f.held.Restarts { // one may be certified in a round that no node has shown
+		mine, _ := f.own.RestartOf(s.Shard)
+		if !f.seen.RoundIsKnown() && s.Awaits(f.seen.Latest.Cut) && s.At.Term > mine.At.Term && !force {
+			return fmt.Sprintf("five certifiers to start, and so say whether another copy of the keys recovered shard %d "+
+				"(--keep its replicas if that was you, or else --force takes it that it did not)", s.Shard)
+		}
+	}
+	return ""
 }
 
 // keepKnown adds to f.own the changes that are known to be the operator's, though this copy of the folder did not make them.

@@ -223,7 +223,7 @@ func takeOver(ctx context.Context, o *operator.Operator, how Options) error {
 		return err
 	}
 	operator.CrashPoint("rotated")
-	found, err := examine(ctx, o, held, how.Keep)
+	found, err := examine(ctx, o, held, how)
 	if err != nil {
 		return err
 	}
