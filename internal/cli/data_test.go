@@ -61,7 +61,7 @@ func TestANodeRefusesAnothersDataAndChangesNothing(t *testing.T) {
 
 		owners, err := filepath.Glob(u.path("net/*/data/owner.*"))
 		u.check(err)
-		chains, err := filepath.Glob(u.path("net/*/data/" + config.ChainFile))
+		chains, err := filepath.Glob(u.path("net/*/data/chain.json"))
 		u.check(err)
 		for _, name := range append(owners, chains...) { // as earlier releases left them
 			u.check(os.Remove(name))
