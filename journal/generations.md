@@ -42,7 +42,7 @@ The load simulation, at 150,000 a second in four sites 30 ms apart, with each of
 
 | | p99 | Longest wait |
 |---|---|---|
-| The seats only restart | 1.25 to 1.27 s | 1.32 to 1.41 s |
+| The seats only restart | 1.25 to 1.26 s | 1.30 to 1.31 s |
 | They are wiped. The sequencer opens a new ballot, keeps its offers and sealed headers, and does not tell the shards | 1.28 to 1.44 s | 1.35 to 1.58 s |
 | The newcomer also asks only when a round has just been announced | 1.25 to 1.26 s | 1.30 to 1.32 s |
 

@@ -141,23 +141,25 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 		Marking: c.shardsThat(c.registry.Marking), Silent: c.shardsThat(c.registry.Silent), Suspended: c.registry.Suspended(),
 		Member: c.seat.member(), Generation: c.env.Entry().Generation(),
 	}
+	send := func() { c.env.Send(from.Name, knowledge) }
 	if from.Role == roster.Operator {
 		if m.Suspend != nil && knowledge.Member {
 			c.registry.Suspend(*m.Suspend)
 		}
-	} else {
-		knowledge.Floors = c.cfg.Floors.Of(from)
-		if !c.briefs(from, m.Number) {
-			c.env.Send(from.Name, knowledge)
-			return
-		}
-		knowledge.Briefs = m.Number
-		c.seat.noteGeneration()
+		// The newest round is otherwise stored only with the next vote. If it restarts every shard, and
+		// the committee then lost power, nobody would tell the new replicas of it or certify it again.
+		c.store.changed()
+		c.store.whenSynced(send)
+		return
 	}
-	// A briefing waits until the generation is stored, and the operator's answer until the newest round is. If that restarts
-	// every shard, and the committee then lost power, nobody would tell the new replicas of it or certify it again.
-	c.store.changed()
-	c.store.whenSynced(func() { c.env.Send(from.Name, knowledge) })
+	if knowledge.Floors = c.cfg.Floors.Of(from); !c.briefs(from, m.Number) {
+		send()
+		return
+	}
+	if knowledge.Briefs = m.Number; c.seat.noteGeneration() {
+		c.store.changed()
+	}
+	c.store.whenSynced(send)
 }
 
 // onKnowledge takes one answer for each inquiry. Checking one is slow enough

@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"time"
@@ -59,8 +60,10 @@ type membership struct {
 	replaces uint64
 	briefed  ballot.Seats
 
-	// excused says that it became a member with no briefings, and voted that it has since seen a round through.
+	// excused says that it became a member with no briefings. committed is the first round that it
+	// has given a commit vote since, and voted says that a lock as high as that is on its disk.
 	excused, voted bool
+	committed      ballot.Rank
 }
 
 func newMembership(env loop.Env, standing Standing, stored heldSeat) *membership {
@@ -77,7 +80,7 @@ func (m *membership) holder() roster.Holder { return m.env.Entry().Seats[m.self.
 
 func (m *membership) becomeNewcomer() {
 	m.newcomer, m.since, m.excused, m.voted, m.held.Generation = true, m.env.Elapsed(), false, false, 0
-	m.number, m.briefed = roster.Number{}, 0
+	m.number, m.briefed, m.committed = roster.Number{}, 0, ballot.Rank{}
 }
 
 // member reports whether the process may sign, in the generation of its newest entry.
@@ -148,6 +151,12 @@ func (m *membership) noteGeneration() bool {
 	}
 	m.held.Generation = generation
 	return true
+}
+
+// noteVotes takes a round that has just got a commit vote, if any, and the synced lock. A seat with a slow disk commits first.
+func (m *membership) noteVotes(committed, locked ballot.Rank) {
+	m.committed = cmp.Or(m.committed, committed)
+	m.voted = m.voted || m.committed != ballot.Rank{} && locked.Compare(m.committed) >= 0
 }
 
 // restsOnTheWord reports whether all that it knows of its seat's lock is its operator's word, who cannot see a last

@@ -50,6 +50,7 @@ func (c *Certifier) reviewSeat() {
 		c.store.changed()
 		c.store.sync()
 	}
+	c.seat.noteVotes(ballot.Rank{}, c.store.last.State.Rank())
 	c.reviewDoubt()
 	c.finishCatchingUp()
 	if c.recovered() {

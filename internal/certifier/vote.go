@@ -223,7 +223,7 @@ func (c *Certifier) commitVote(m *ballot.Commit, kept uint64) error {
 	if err != nil {
 		return err
 	}
-	c.seat.voted = c.seat.voted || c.voter.State.Rank().Compare(m.Prepared.Rank()) >= 0
+	c.seat.noteVotes(m.Prepared.Rank(), c.store.last.State.Rank())
 	vote := &ballot.CommitVote{Reply: c.reply(c.open), Round: m.Prepared.Block.Header.Round, Signatures: c.signatures(statements), Kept: kept}
 	c.env.Send(c.open.Owner, vote)
 	return nil

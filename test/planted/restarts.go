@@ -40,7 +40,7 @@ var restartBugs = []bug{
 		by("internal/cluster/roster", "TestARestartChangesEveryKeyAndOnlyMovesOn"),
 	plant("restart-below-a-ballot", sequencerFolder+"/attempt.go", `if blocked ||`, `if blocked && false ||`).
 		by("internal/ops/recovery/newlog", "TestARestartOutbidsTheLastBallotOfTheLostLog"),
-	plant("restart-not-stored", "internal/certifier/catchup.go", "\tc.store.changed()\n\tc.store.whenSynced", "\tc.store.whenSynced").
+	plant("restart-not-stored", "internal/certifier/catchup.go", "c.store.changed()\n\t\tc.store.whenSynced", "c.store.whenSynced").
 		by("internal/ops/recovery/newlog", "TestARestartOutlastsAPowerLossOfTheWholeCommittee"),
 	plant("operator-opens-at-once", leaseFile, `return c.needsOperator()`, `return true`).
 		by("internal/certifier", "TestTheOperatorSequencesOnlyARestartThatIsHonoured"),

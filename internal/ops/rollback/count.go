@@ -91,6 +91,9 @@ func (g *Gate) awaitedReplicas() string {
 		why := "did not answer yet"
 		if n, _ := g.env.Roster().Node(name); n.Role == roster.Certifier {
 			why = "did not answer from intact data"
+			if g.tally().Intact >= proof.Quorum {
+				why = "did not brief it yet (a certifier that keeps rejoining is admitted only once a minute)"
+			}
 		}
 		silent = append(silent, unheardNode{name, why})
 	}

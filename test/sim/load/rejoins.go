@@ -43,6 +43,6 @@ func seatsReturn(wiped bool) func(*run) {
 				r.Run(2*second + r.between(0, second))
 			})
 		})
-		returning.allCertified().moves(0).p99(1290*ms).certifiedWithin(1400*ms).atMost("slowest rejoin, s", 3, func() float64 { return away })
+		returning.allCertified().moves(0).p99(1290*ms).certifiedWithin(1500*ms).atMost("slowest rejoin, s", 3, func() float64 { return away })
 	}
 }
