@@ -43,10 +43,10 @@ The load simulation, at 150,000 a second in four sites 30 ms apart, with each of
 | | p99 | Longest wait |
 |---|---|---|
 | The seats only restart | 1.25 to 1.26 s | 1.30 to 1.31 s |
-| They are wiped. The sequencer opens a new ballot, keeps its offers and sealed headers, and does not tell the shards | 1.28 to 1.44 s | 1.35 to 1.58 s |
+| They are wiped. The sequencer opens a new ballot, keeps its offers and sealed headers, and does not tell the shards | 1.41 to 1.48 s | 1.54 to 1.76 s |
 | The newcomer also asks only when a round has just been announced | 1.25 to 1.26 s | 1.30 to 1.32 s |
 
-The last costs the newcomer up to a round: the slowest rejoin took 1.26 s. The design suggested that seats put off installing. That would also cover liars and the operator's changes, but puts a timer into every seat's safety path, to save 0.2 s once a minute. It was not built.
+The last costs the newcomer up to a round: the slowest rejoin took 1.26 s, against 0.39 s. The design suggested that seats put off installing. That would also cover liars and the operator's changes, but puts a timer into every seat's safety path, to save one round 0.4 s once a minute. It was not built.
 
 With `--certify-delay`, the newest round that is taken up again holds those under it until its own delay is over.
 
