@@ -1,6 +1,6 @@
 # Replicas that were replaced could certify a rival
 
-**The third rule below has lost its exception.** An unsure seat with no fifth intact peer now [always waits](../forgotten-answers.md#why-four-peers-cannot-do), however recent the last round. The two waits remain, and are in `certifier/replaced.go`.
+**All three rules below are gone.** A restored seat now rejoins through the chain, so it cannot lack a replacement: see [generations](../generations.md). The themes remain.
 
 **Found by** the tester of the record's quorums (a model), on real processes. The sixth release has it too.
 

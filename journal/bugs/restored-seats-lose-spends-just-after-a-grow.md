@@ -1,5 +1,7 @@
 # Restored seats let old replicas accept spends just after a `grow`
 
+**The wait is gone, and its cost with it.** A restored seat now rejoins through the chain, so it cannot lack the growth: see [generations](../generations.md). Theme 85 still passes, and so does `TestAShardThatGrowsBesideTwoDeadSeatsOutlastsAReplica`.
+
 **Found by** [a second reader](../reviews/changes-since-the-sixth-release.md) (a model), who wrote the simulation's missing theme for [the fork in the same story](restored-seats-fork-just-after-a-grow.md).
 
 **How it showed.** Two seats lie. One old replica and two honest seats are cut off as `grow` publishes its roster, and the rest certify a spend. Within 13 s the other honest seats and old replicas are restored behind the cut. They certified nothing, but elected a leader. On real processes, it called a rival of that spend *accepted* in two runs of two, and not if the restores came 20 s later. In the simulation they accepted spends at places that the other side had already certified, on 16 seeds of 16. No round could ever take those.

@@ -14,4 +14,4 @@
 
 ## Still open
 
-For that long, a moved or wiped certifier and a quorum start can need one more shard than rounds do. With two shards, they wait while shard 1 is down: `TestOpenAMovedCertifierWaitsForNoShardThatRoundsDoNotNeed`. The candidates would have to send their cut, and show that it is the newest. That was not tried.
+For that long, a quorum start can need one more shard than rounds do. With two shards, it waits while shard 1 is down. A moved or wiped certifier did too, until [it stopped asking the candidates](../generations.md). The candidates would have to send their cut, and show that it is the newest. That was not tried.
