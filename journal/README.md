@@ -40,7 +40,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - After a full stop, nodes wait for every node and the archive: [going-back](going-back.md), [going-back-unseen](going-back-unseen.md).
 - A certifier on doubtful data needs four intact seats: [four-intact-seats](four-intact-seats.md), [a-restored-seat-beside-two-liars](a-restored-seat-beside-two-liars.md).
-- No quorum counts an answer that its seat has forgotten: [forgotten-answers](forgotten-answers.md).
+- A wiped seat rejoins in a new generation, so no quorum counts what it has forgotten: [generations](generations.md), and before that [forgotten-answers](forgotten-answers.md).
 - A chain of rosters, with generations, is modelled and not yet built: [certified-rosters](certified-rosters.md).
 - Marks name a running hash of the log: [marks-bind-the-entries](marks-bind-the-entries.md).
 - Starting on a quorum is off by default: [starting-on-a-quorum](starting-on-a-quorum.md).
