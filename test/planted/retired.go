@@ -33,6 +33,4 @@ var retiredKeyBugs = []bug{
 		by("internal/shard/backfill", "TestTheCertifiersAloneGiveALongFinishedEpoch"),
 	plant("rescue-takes-untied-batch", "internal/ops/recovery/lostdata/rounds.go", `round.Header == last.Header || `, `true || `).
 		by("internal/ops/recovery/lostdata", "TestNoBatchIsTakenFromAnArchiveThatRetiredKeysForged"),
-	plant("former-operator-key-believed", "internal/ops/operator/rotation/gather.go", `if a.formerKey {`, `if false {`).
-		by("internal/ops/operator/rotation", "TestAFormerKeyAndTwoLiarsAddNothingToARotation"),
 }

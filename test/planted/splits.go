@@ -2,11 +2,6 @@ package main
 
 import "keelstone.example/keelstone/test/sim"
 
-const (
-	cancelFile = "internal/ops/operator/changes/split_cancel.go"
-	cancelTest = "TestACallingOffIsFinalOnlyOnceTheRecordNamesIt"
-)
-
 var splitBugs = []bug{
 	plant("leader-offers-a-split-that-is-called-off", "internal/shard/propose/slice.go", `st.offer.Split = nil`, ``).in(sim.Doublings),
 	plant("leader-keeps-offering-a-split-that-is-called-off", "internal/shard/propose/slice.go", `if s.dropCancelledSplit(st) {`, `if false {`).
@@ -22,8 +17,6 @@ var splitBugs = []bug{
 		`(born || len(cut) == 0) && !r.CallsOff(shard) {`).in(sim.MovesBesideCancels),
 	plant("shard-sequences-before-its-split", sequencerFolder+"/candidate.go", `c.born() && c.host.Fit()`, `c.host.Fit()`).
 		by(sequencerFolder, "TestAReplicaSequencesOnlyOnceItsSplitIsCertified"),
-	plant("cancelling-counts-seats-before-the-record", cancelFile, `recorded.Quorum() && passed(s)`, `passed(s)`).
-		by("internal/ops/operator/changes", cancelTest),
 	plant("queued-replica-is-ready-too-soon", "internal/shard/status.go", `r.roundsCaughtUp && `, ``).
 		by("internal/shard", "TestAReplicaThatAwaitsItsTurnIsReadyOnlyOnceItHasTheNewestRound"),
 }

@@ -63,7 +63,7 @@ func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []s
 	}
 	operator.CrashPoint("handed-out")
 	explainHandOut(o)
-	if o.AwaitsRoster() {
+	for o.AwaitsRoster() { // twice, if the seats choose their first entry meanwhile
 		if err := takeOver(ctx, o, how); err != nil {
 			return nil, err
 		}
@@ -256,7 +256,7 @@ func takeOver(ctx context.Context, o *operator.Operator, how Options) error {
 	if err := errors.Join(o.KeepOwn(found.own), o.ListOwnGateways(found.own)); err != nil {
 		return err
 	}
-	if err := o.PublishRoster(ctx, next, signed); err != nil {
+	if err := o.PublishRoster(ctx, next, signed); err != nil || o.AwaitsRoster() {
 		return err
 	}
 	back := slices.DeleteFunc(found.own.Servers(), func(n roster.Node) bool {

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -15,8 +15,6 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
-
-const followEvery = time.Second
 
 var errDone = errors.New("done")
 
@@ -87,6 +85,9 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 		runner.Go(func() { replies, _ = c.Consult(ctx, to, m) }, func() { // each message is repeated until it is answered
 			queues[to.Name].current = nil
 			for _, reply := range replies {
+				if k, ok := reply.(*certifier.Knowledge); ok && k.Generation > view.Entry().Generation() {
+					queues[to.Name].add(new(wire.Petition)) // for its entry
+				}
 				if ruling, ok := reply.(*wire.Ruling); !ok {
 					handler.Handle(to, reply)
 				} else if later, err := view.Follow(c.Network.ID, view.Entry().Committee(), &ruling.Chain); err == nil && later.Counts() {
@@ -109,7 +110,6 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 		Network: c.Network, Shape: proof.Standard, Log: slog.New(slog.DiscardHandler),
 		Roster: func() *roster.Roster { return view.Roster }, View: func() *roster.View { return view },
 	}
-	loop.Every(env, followEvery, func() { loop.Broadcast(env, view.Roster.Certifiers(), new(wire.Petition)) })
 	waiting := "waiting for the certifiers"
 	handler, err := start(env, Config{Genesis: c.Genesis, Suspending: c.Suspending, Check: c.Check, Stored: c.Stored, Down: c.Down, Waiting: func(what string) {
 		waiting = what

@@ -1,0 +1,23 @@
+package main
+
+import "keelstone.example/keelstone/test/sim"
+
+const operatorFolder = "internal/ops/operator"
+
+// These bugs are in what the operator, a thief and the liars can get the chain of rosters to do.
+func init() {
+	const commands = "internal/cli"
+	bugs = append(bugs,
+		plant("racing-rosters-pass-over-a-lock", chainVoterFile, `s.Promise, s.lockedIn(), sign(key, e.statusStatement(s.Promise, s.lockedIn()))`,
+			`s.Promise, 0, sign(key, e.statusStatement(s.Promise, 0))`).in(sim.RacingChanges),
+		plant("stolen-key-outlasts-its-rotation", requestsFile, `next.Entry().Operator = r.Key`, `_ = r.Key`).in(sim.StolenKeys),
+		plant("seats-ask-for-no-approval", chainJudgeFile, `err = s.cfg.Approves(now, next)`, `_ = s.cfg.Approves(now, next)`).in(sim.StolenKeys),
+		plant("liars-rejoin-at-will", chainJudgeFile, `admissionEvery   = time.Minute`, `admissionEvery   = time.Millisecond`).in(sim.EndlessGenerations),
+
+		plant("overtaken-change-is-carried-out", operatorFolder+"/change.go", `if !c.isIn(o.View) {`, `if false {`).by(commands, "TestTwoMovesAtOnceRetireOneReplica"),
+		plant("killed-change-is-sent-unchecked", operatorFolder+"/grounds.go", `case hold:`, `case hold || true:`).
+			by(commands, "TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsNowNeeded"),
+		plant("old-backup-forgets-when-its-archive-was-left", operatorFolder+"/archive_former.go", `case next.ArchiveSince > 0:`, `case false:`).
+			by(commands, "TestARecoveryFromAnOldBackupAsksForNoArchiveThatWasLeftLongAgo"),
+	)
+}
