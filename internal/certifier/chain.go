@@ -1,6 +1,9 @@
 package certifier
 
 import (
+	"errors"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/proof"
 )
@@ -8,6 +11,15 @@ import (
 // startChain runs the seat's part in the chain of rosters. That needs nothing of the rounds, so it goes on while they are paused.
 func (c *Certifier) startChain() (err error) {
 	sitting := func() proof.Committee { return c.voter.Epoch.Committee }
-	c.chain, err = rosters.Start(c.env, c.cfg.Rosters, rosters.Process{Incarnation: c.incarnation, Sitting: sitting})
+	cfg := c.cfg.Rosters
+	if approves := cfg.Approves; approves != nil {
+		cfg.Approves = func(now, next *roster.View) error {
+			if next.Entry().Link && !c.catchUp.done { // its folder may have an approval that only its peers know was withdrawn
+				return errors.New("this certifier has yet to catch up")
+			}
+			return approves(now, next)
+		}
+	}
+	c.chain, err = rosters.Start(c.env, cfg, rosters.Process{Incarnation: c.incarnation, Sitting: sitting})
 	return err
 }

@@ -27,7 +27,7 @@ func (n *node) rosterConfig(consent *consent, moves func() []roster.Move) roster
 		Approves: func(now, next *roster.View) error {
 			f := n.rosters.onLoop.Load()
 			p := permissions{trust: f.Trust, superseded: f.Superseded, moves: moves()}
-			if next.Entry().Link {
+			if next.Entry().Link || next.Roster.Committee() != now.Roster.Committee() {
 				epoch, given := n.epoch(), consent.given()
 				if p.sitting = epoch.Committee; given.Epoch == epoch.Number {
 					p.approved = given.Next
@@ -61,8 +61,8 @@ func (p permissions) allow(now, next *roster.View) error {
 	before := now.Roster.Certifiers()
 	for seat, n := range next.Roster.Certifiers() {
 		switch old := before[seat]; {
-		case !n.Key.Equal(old.Key):
-			if committee := is.Committee(); committee != p.approved && committee != p.sitting { // the second calls a replacement off
+		case !n.Key.Equal(old.Key) || was.Height > 0 && is.Seats[seat].Key != was.Seats[seat].Key:
+			if committee := next.Roster.Committee(); committee != p.approved && committee != p.sitting { // the second calls a replacement off
 				return fmt.Errorf("%w: a new key for %s", rosterchain.ErrUnapproved, n.Name)
 			}
 		case n.Instance != old.Instance:

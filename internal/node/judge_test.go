@@ -25,6 +25,9 @@ func TestWhatACertifiersOperatorMustApprove(t *testing.T) {
 	archived := after(now, func(r *roster.Roster) { r.Archive = "a" })
 	rotated, operator := now.Successor(), now.Entry().Operator
 	rotated.Entry().Operator = newKey
+	founded := cast.Decree(now, replaced.Roster) // as a Founding leaves it
+	founded.Entry().Seats[1].Key = now.Entry().Seats[1].Key
+	admitted := cast.Decree(founded, replaced.Roster)
 	sitting, refused := now.Entry().Committee(), errors.New("any error")
 
 	for what, c := range map[string]struct {
@@ -35,6 +38,7 @@ func TestWhatACertifiersOperatorMustApprove(t *testing.T) {
 		"another archive":               {permissions{}, now, archived, nil},
 		"a roster of a replaced key":    {permissions{superseded: true}, now, archived, errOldKey},
 		"a new key":                     {permissions{sitting: sitting}, now, replaced, rosterchain.ErrUnapproved},
+		"a key from before the chain":   {permissions{sitting: sitting}, founded, admitted, rosterchain.ErrUnapproved},
 		"an approved key":               {permissions{approved: replaced.Entry().Committee()}, now, replaced, nil},
 		"the sitting key again":         {permissions{sitting: sitting}, replaced, cast.Decree(replaced, now.Roster), nil},
 		"a retired key again":           {permissions{sitting: replaced.Entry().Committee()}, replaced, cast.Decree(replaced, now.Roster), rosterchain.ErrUnapproved},

@@ -16,12 +16,14 @@ func init() {
 		plant("chain-admission-replaces-anyone", requestsFile, ` || h.Since != a.Replaces`, ``).by(rosterPackage, follows),
 		plant("chain-admission-unsigned", requestsFile, `!h.Key.Verify(a.statement(network), a.Signature)`, `false`).by(rosterPackage, follows),
 		plant("chain-change-replaces-any-roster", requestsFile, `c.Replaces != e.Roster`, `false`).by(rosterPackage, follows),
-		plant("chain-replaces-two-keys", requestsFile, `replaced > 1`, `replaced > 2`).by(rosterPackage, follows),
+		plant("chain-replaces-two-keys", requestsFile, `e.Link && !oneKeyApart(e.Committee(), voters)`, `false`).by(rosterPackage, follows),
 		plant("chain-leaves-three-seats-vacant", requestsFile, `Vacancies() > maxVacancies`, `Vacancies() > maxVacancies+1`).by(rosterPackage, follows),
 		plant("chain-rotation-replaces-any-key", requestsFile, `r.Replaces != now.Entry().Operator || `, ``).by(rosterPackage, follows),
 		plant("chain-thief-appoints-a-certifier", permissionsFile, `committee != p.approved && committee != p.sitting`, `committee != committee`).by("internal/node", permits),
 		plant("chain-thief-moves-a-certifier", permissionsFile, `!slices.Contains(p.moves, n.Move())`, `false`).by("internal/node", permits),
 		plant("chain-old-file-approves-a-stolen-key", permissionsFile, ` || !slices.Contains(p.trust.FormerKeys, was.Operator)`, ``).by("internal/node", permits),
+		plant("chain-begins-with-an-unapproved-key", requestsFile, `e.Seats[seat].Key = key`, `_, _ = seat, key`).
+			by(seatsPackage, "TestTheFirstEntryGivesAnUnapprovedNewcomerNoVote"),
 		plant("chain-seat-votes-on-its-own-seat", chainJudgeFile, `err = errOwnSeat`, `_ = errOwnSeat`).by(seatsPackage, "TestASeatHasNoSayInItsOwnReplacement"),
 
 		plant("chain-locks-ignored", chainVoterFile, `earlier == nil && highest == 0:`, `earlier == nil:`).by(seatsPackage, prepares),
@@ -40,13 +42,13 @@ func init() {
 
 		plant("chain-wiped-seat-votes", chainSeatFile, `return member && s.view`, `return (member || true) && s.view`).by(seatsPackage, storm),
 		plant("chain-unlisted-incarnation-votes", rosterPackage+"/entry.go", ` && h.Incarnation == in`, ``).by(seatsPackage, "TestAReplacedIncarnationSignsNothingMore"),
-		plant("chain-votes-again-at-a-passed-height", chainSeatFile, ` && s.Height == s.height() && (`, ` && (`).
+		plant("chain-votes-again-at-a-passed-height", chainSeatFile, ` && s.Height == s.height() && `, ` && `).
 			by(seatsPackage, "TestASeatDoesNotVoteAgainAtAHeightThatItHasPassed"),
 		plant("chain-installed-by-a-wiped-seat", chainSeatFile, `if !s.listed() {`, `if false {`).by(seatsPackage, storm),
 
 		plant("chain-counts-on-any-votes", chainProofFile, `if c.Counts() && (`, `if false && (`).by(rosterPackage, "TestAFalseChainIsRefused"),
 		plant("chain-vacant-seat-counts", chainProofFile, `return e.Seats[v.Seat].Vacant()`, `return false`).by(rosterPackage, "TestAVacantSeatDoesNotMakeAnEntryCount"),
-		plant("chain-of-strangers-is-taken", chainProofFile, `!oneKeyApart(links[trusted-1].Entry.Committee(), sitting)`, `false`).
+		plant("chain-of-strangers-is-taken", chainProofFile, `!slices.ContainsFunc(c.Links, near)`, `!slices.ContainsFunc(append(c.Links, c.Newest), near)`).
 			by(rosterPackage, "TestAChainOfStrangersKeysIsRefused"),
 		plant("chain-obeyed-before-it-counts", "internal/cluster/config/chain.go", `!c.Counts() && f.Self()`, `false && f.Self()`).
 			by("internal/cluster/config", "TestOnlyACertifierTakesAnEntryThatDoesNotCount"),

@@ -127,12 +127,13 @@ func (v *View) Follow(network proof.Hash, sitting proof.Committee, c *Chain) (*V
 	if !c.Beyond(&v.Chain) {
 		return nil, fmt.Errorf("entry %d: %w", c.Height(), ErrOutdated)
 	}
-	links := append(slices.Clip(c.Links), c.Newest)
 	var known []Chosen // the links that v has verified
 	if v.Height() == 0 {
-		trusted := slices.IndexFunc(links, func(l Chosen) bool { return l.Entry.Committee() == sitting })
-		// If only the newest entry has that committee, four of its keys must be among the five that chose it.
-		if trusted < 0 || trusted == len(c.Links) && (trusted == 0 || !oneKeyApart(links[trusted-1].Entry.Committee(), sitting)) {
+		// Five of a link's keys chose the entry after it. Four of those sit, so two are honest.
+		near := func(l Chosen) bool {
+			return l.Entry.Committee() == sitting || oneKeyApart(l.Entry.Committee(), sitting)
+		}
+		if !slices.ContainsFunc(c.Links, near) {
 			return nil, ErrOtherChain
 		}
 	} else if known = v.Successor().Links; c.Height() == v.Height() {

@@ -25,7 +25,7 @@ func newHistory(t *testing.T) *history {
 	h := &history{Cast: simloop.NewCast(1, simloop.Options{}), t: t}
 	signed := h.sign(h.Roster, h.operator())
 	h.views = []*roster.View{roster.Unchained(h.Roster, signed)}
-	h.grant(roster.Request{Founding: &roster.Founding{Operator: proof.PublicKey(publicOf(h.operator())), Roster: signed}})
+	h.grant(roster.Request{Founding: &roster.Founding{Sitting: h.Network.Committee, Operator: proof.PublicKey(publicOf(h.operator())), Roster: signed}})
 	return h
 }
 
@@ -126,6 +126,23 @@ func TestWhatMayFollowAnEntry(t *testing.T) {
 		if _, err := h.newest().Next(id, requests...); err == nil {
 			t.Errorf("an entry takes %s", what)
 		}
+	}
+}
+
+func TestAReplacementFromBeforeTheChainCanBeCalledOff(t *testing.T) {
+	h := newHistory(t)
+	sitting, replacing := h.Roster.Certifiers()[2], h.Roster.Next()
+	replacing.Rekey(sitting.Name, publicOf(keyNamed("new")))
+	h.views = h.views[:1]
+	h.grant(roster.Request{Founding: &roster.Founding{
+		Sitting: h.Network.Committee, Operator: proof.PublicKey(publicOf(h.operator())), Roster: h.sign(replacing, h.operator()),
+	}})
+	if _, err := h.newest().Next(h.Network.ID, h.admission(2)); err == nil {
+		t.Fatal("the key that the roster shuts out is admitted")
+	}
+	h.grant(h.change(func(r *roster.Roster) { r.Reinstate(sitting) }))
+	if v := h.grant(h.admission(2)); len(v.Links) != 1 || v.Entry().Vacancies() != 0 {
+		t.Fatalf("the chain has %d links, and ends with %+v", len(v.Links), v.Entry())
 	}
 }
 

@@ -45,8 +45,8 @@ func (h Holder) Vacant() bool { return h.Since > 0 && h.Number == Number{} }
 
 // Entry is one state of the network's membership. The seats choose one at each height.
 //
-// The entry at height 0 has only the committee's keys, so every node of a network
-// can make it by itself. Until a later one counts, a node obeys the roster in its folder.
+// The entry at height 0 has only the sitting committee's keys, so the rounds'
+// handovers vouch for it. Until a later one counts, a node obeys the roster in its folder.
 type Entry struct {
 	Height   uint64     `json:"height"`
 	Previous proof.Hash `json:"previous,omitzero"`

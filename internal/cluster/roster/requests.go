@@ -38,7 +38,12 @@ type Admission struct {
 }
 
 // Founding asks that entry 1 name the roster which the network already has. The seats ask for it by themselves.
+//
+// That roster may replace a certifier whose key still sits, and nobody may have approved that. So the entry keeps
+// the sitting key, and the seat is vacant. The roster's key takes its place only with its admission.
 type Founding struct {
+	// Sitting is the rounds' committee.
+	Sitting  proof.Committee
 	Operator proof.PublicKey
 	Roster   []byte
 }
@@ -107,7 +112,7 @@ func (r *Rotation) statement(network proof.Hash) []byte {
 }
 
 func (f *Founding) statement(network proof.Hash) []byte {
-	return Statement("founding", network, f.Operator, HashOf(f.Roster))
+	return Statement("founding", network, f.Sitting, f.Operator, HashOf(f.Roster))
 }
 
 // kind is what each kind of request does.
@@ -165,6 +170,13 @@ func (v *View) Next(network proof.Hash, requests ...Request) (*View, error) {
 			return nil, err
 		}
 	}
+	e, voters := next.Entry(), next.Links[len(next.Links)-1].Entry.Committee()
+	switch e.Link = e.Committee() != voters; {
+	case e.Link && !oneKeyApart(e.Committee(), voters):
+		return nil, errors.New("an entry can change only one certifier's key")
+	case e.Vacancies() > maxVacancies:
+		return nil, fmt.Errorf("at most %d new or moved certifiers can be waiting to join", maxVacancies)
+	}
 	return next, nil
 }
 
@@ -176,20 +188,22 @@ func (a *Admission) apply(network proof.Hash, _, next *View) error {
 	if h.Instance != a.Instance || h.Since != a.Replaces {
 		return fmt.Errorf("the admission of %s: %w", CertifierName(int(a.Seat)), ErrOutdated)
 	}
-	if !h.Key.Verify(a.statement(network), a.Signature) {
+	if h.Key = next.Roster.Committee()[a.Seat]; !h.Key.Verify(a.statement(network), a.Signature) {
 		return fmt.Errorf("%s did not sign its admission", CertifierName(int(a.Seat)))
 	}
 	h.Incarnation = Incarnation{next.Height(), a.Number}
 	return nil
 }
 
-func (f *Founding) apply(network proof.Hash, now, next *View) error {
-	next.Entry().Operator = f.Operator
+func (f *Founding) apply(network proof.Hash, _, next *View) error {
+	*next = *(&View{Chain: Chain{Newest: Chosen{Entry: First(f.Sitting)}}}).Successor()
+	e := next.Entry()
+	e.Operator = f.Operator
 	if err := next.setRoster(network, f.Roster); err != nil {
 		return err
 	}
-	if next.Roster.Committee() != now.Entry().Committee() {
-		return errors.New("the first entry cannot change a certifier's key")
+	for seat, key := range f.Sitting {
+		e.Seats[seat].Key = key
 	}
 	return nil
 }
@@ -202,22 +216,19 @@ func (c *Change) apply(network proof.Hash, now, next *View) error {
 	if !e.Operator.Verify(c.statement(network), c.Signature) {
 		return errors.New("the change is not signed by the operator's present key")
 	}
+	held := next.Entry().Seats
 	if err := next.setRoster(network, c.Roster); err != nil {
 		return err
 	}
-	replaced := 0
-	for seat, h := range next.Entry().Seats {
-		if h.Key != e.Seats[seat].Key {
-			replaced++
+	was, is := now.Roster.Committee(), next.Roster.Committee()
+	for seat, key := range is {
+		if key == was[seat] && key != held[seat].Key { // as Founding has left it
+			next.Entry().Seats[seat].Key, next.Entry().Seats[seat].Incarnation = held[seat].Key, held[seat].Incarnation
 		}
 	}
 	switch {
 	case next.Roster.Version != e.Version+1:
 		return fmt.Errorf("roster version %d cannot follow version %d", next.Roster.Version, e.Version)
-	case replaced > 1:
-		return errors.New("a roster can change only one certifier's key")
-	case next.Entry().Vacancies() > maxVacancies:
-		return fmt.Errorf("at most %d new or moved certifiers can be waiting to join", maxVacancies)
 	case now.AwaitsRoster(): // the present one may be a thief's, so it sets no conditions
 		return nil
 	}

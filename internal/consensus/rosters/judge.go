@@ -53,10 +53,13 @@ func (s *Seat) judge(c *candidate) error {
 	case err != nil:
 	case next.Entry().Seats[s.seat].Incarnation != now.Entry().Seats[s.seat].Incarnation:
 		err = errOwnSeat
+	case now.Height() == 0 && next.Entry().Committee() != s.keys:
+		err = errors.New("entry 1 must have the keys of the sitting committee")
 	case now.Height() == 0:
 		err = judgeFounding(now, next, s.env.Roster())
 	}
-	if err == nil && s.cfg.Approves != nil && (next.Entry().Roster != now.Entry().Roster || next.Entry().Operator != now.Entry().Operator) {
+	was, is := now.Entry(), next.Entry()
+	if err == nil && s.cfg.Approves != nil && (is.Roster != was.Roster || is.Operator != was.Operator || is.Link) {
 		err = s.cfg.Approves(now, next)
 	}
 	return err
@@ -77,9 +80,9 @@ func judgeFounding(now, next *roster.View, obeyed *roster.Roster) error {
 }
 
 // founding asks that entry 1 have the view's own roster.
-func founding(v *roster.View) roster.Request {
-	f := &roster.Founding{Roster: v.Signed}
-	signer, _ := v.Roster.Node(roster.OperatorName)
+func founding(e election) roster.Request {
+	f := &roster.Founding{Sitting: e.keys, Roster: e.view.Signed}
+	signer, _ := e.view.Roster.Node(roster.OperatorName)
 	copy(f.Operator[:], signer.Key)
 	return roster.Request{Founding: f}
 }

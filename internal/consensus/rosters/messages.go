@@ -88,11 +88,13 @@ type Proposal struct {
 type election struct {
 	network proof.Hash
 	view    *roster.View
+	// keys are the entry's. At height 0 that has only the roster's word for them, so they are the rounds' committee.
+	keys proof.Committee
 }
 
 func (e election) height() uint64 { return e.view.Height() + 1 }
 
-func (e election) key(seat uint8) proof.PublicKey { return e.view.Entry().Seats[seat].Key }
+func (e election) key(seat uint8) proof.PublicKey { return e.keys[seat] }
 
 // leader returns the seat that a ballot belongs to. Each height begins one seat further on, so that no liar leads them all.
 func (e election) leader(ballot uint64) uint8 {
@@ -124,7 +126,7 @@ func (e election) validStatus(s *Status) bool {
 }
 
 func (e election) validPrepared(p *Prepared) bool {
-	return p.Votes.Quorum(e.view.Entry().Committee(), e.prepareStatement(p.Choice))
+	return p.Votes.Quorum(e.keys, e.prepareStatement(p.Choice))
 }
 
 // candidate is an entry that may be chosen, with the requests from which it follows.

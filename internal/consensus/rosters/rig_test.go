@@ -118,7 +118,7 @@ func (r *rig) recordOf(v *roster.View) *record {
 	if rec == nil {
 		type votes = map[Choice]map[uint8]proof.Signature
 		rec = &record{
-			election: election{r.Network.ID, v}, prepares: votes{}, locks: votes{}, commits: votes{},
+			election: electionAfter(r.Network.ID, v), prepares: votes{}, locks: votes{}, commits: votes{},
 			installs: map[uint8]proof.Signature{}, requests: map[proof.Hash]roster.Request{},
 		}
 		r.signed[v.Height()] = rec
@@ -270,6 +270,10 @@ func (r *rig) stays(d time.Duration, why string) {
 	if r.RunUntil(d, func() bool { return r.View().Height() != height }) {
 		r.t.Fatalf("an entry was chosen, though %s", why)
 	}
+}
+
+func electionAfter(network proof.Hash, v *roster.View) election {
+	return election{network, v, v.Entry().Committee()}
 }
 
 func keyOf(name string) ed25519.PrivateKey {

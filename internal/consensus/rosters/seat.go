@@ -206,15 +206,18 @@ func (s *Seat) judgeAgain() {
 // follow takes up the view that the node obeys, which gossip may have changed too.
 func (s *Seat) follow() {
 	was, is := s.view, s.env.View()
-	if was == is {
+	if was == is && (is.Height() > 0 || s.keys == s.process.Sitting()) {
 		return
 	}
-	s.election = election{s.env.Network.ID, is}
+	s.election = election{s.env.Network.ID, is, is.Entry().Committee()}
+	if is.Height() == 0 {
+		s.keys = s.process.Sitting()
+	}
 	s.tally.election = s.election
 	if was != nil && is.Counts() {
 		s.announce()
 	}
-	if was != nil && was.Height() == is.Height() {
+	if was != nil && was.Height() == is.Height() && is.Height() > 0 {
 		return
 	}
 	if was != nil {
@@ -226,7 +229,7 @@ func (s *Seat) follow() {
 	own := s.pool.own()
 	s.contest, s.resends = contest{tally: tally{election: s.election}}, resends{}
 	if is.Height() == 0 {
-		own = append(own, founding(is))
+		own = append(own, founding(s.election))
 	}
 	for _, r := range own {
 		_, _ = s.pool.add(s.election, r, true, s.judge) // most have just been granted
@@ -240,9 +243,9 @@ func (s *Seat) listed() bool {
 }
 
 // mayVote reports whether the process has a say in the next entry. It has none if its votes are for a later height,
-// as when its folder has gone back. Entry 0 is each node's own, so it serves only if it has the rounds' committee.
+// as when its folder has gone back.
 func (s *Seat) mayVote() bool {
-	return s.listed() && s.Height == s.height() && (s.view.Height() > 0 || s.view.Entry().Committee() == s.process.Sitting())
+	return s.listed() && s.Height == s.height() && s.key(s.seat) == s.view.Entry().Seats[s.seat].Key
 }
 
 // step does all that what the seat now knows allows, and tells its peers of any change.
@@ -258,7 +261,9 @@ func (s *Seat) step() {
 		if c := s.known(choice.Entry); c != nil {
 			chosen := *c.next
 			chosen.Newest.Commits = commits
-			s.install(&chosen)
+			if s.view.Height() > 0 || sound(s.network, &chosen) {
+				s.install(&chosen)
+			}
 		}
 	}
 	if _, installs, ok := s.tally.installs.quorum(); ok && !s.view.Counts() {
@@ -267,6 +272,12 @@ func (s *Seat) step() {
 		s.install(&counted)
 	}
 	s.report()
+}
+
+// sound is for entry 1. A handover may have changed a key between its votes and now.
+func sound(network proof.Hash, v *roster.View) bool {
+	_, err := v.Reopen(network)
+	return err == nil
 }
 
 // sign signs what is synced, and nothing else.

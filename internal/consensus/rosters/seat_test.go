@@ -172,7 +172,7 @@ func TestAnEntryCountsOnlyOnceFiveHaveInstalledIt(t *testing.T) {
 
 func TestTwoLiarsOpenNoBallot(t *testing.T) {
 	r := newRig(t, 1, honest)
-	e := election{r.Network.ID, r.View()}
+	e := electionAfter(r.Network.ID, r.View())
 	for liar := uint8(honest); liar < roster.Seats; liar++ {
 		n := r.Node(roster.CertifierName(int(liar)))
 		n.Env.Send(r.hosts[0].Name, &Report{Height: 1, Counts: true, Votes: e.votes(&state{Promise: 99}, liar, n.Key)})
@@ -243,4 +243,31 @@ func TestRequestsOfResumedSeatsAreDropped(t *testing.T) {
 	r.Run(time.Second)
 	r.petition(r.archive("a"))
 	r.await(20*time.Second, "the change", hasArchive("a"))
+}
+
+// An earlier release published a replacement before it was approved, and the network was upgraded just then.
+func TestTheFirstEntryGivesAnUnapprovedNewcomerNoVote(t *testing.T) {
+	r, approved := newRig(t, 1, roster.Seats), false
+	clear(r.signed)
+	newcomer, replacing := r.hosts[2], r.Roster.Next()
+	newcomer.Key, newcomer.member = keyOf("new"), false
+	replacing.Rekey(newcomer.Name, public(newcomer.Key))
+	signed, _ := replacing.Sign(r.Network.ID, r.Keys[roster.OperatorName])
+	r.configure(func(seat int, cfg *Config) {
+		r.hosts[seat].View = roster.Unchained(replacing, signed)
+		cfg.Approves = func(_, next *roster.View) error {
+			if next.Entry().Link && !approved {
+				return ErrUnapproved
+			}
+			return nil
+		}
+	})
+	r.Run(5 * time.Second)
+	r.petition(r.change(r.hosts[0].View, func(next *roster.Roster) { next.Archive = "a" }))
+	r.Run(5 * time.Second)
+	if v := r.hosts[0].View; v.Roster.Archive != "a" || v.Entry().Committee() != r.Network.Committee || !v.Entry().Seats[2].Vacant() {
+		t.Fatalf("the entry is %+v", v.Entry())
+	}
+	approved = true
+	r.await(5*time.Second, "its admission", func(v *roster.View) bool { return v.Entry().Committee() == replacing.Committee() })
 }

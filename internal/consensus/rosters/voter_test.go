@@ -16,7 +16,7 @@ type bench struct {
 
 func newBench(t *testing.T) *bench {
 	b := &bench{rig: newRig(t, 1, 0)}
-	b.election = election{b.Network.ID, b.View()}
+	b.election = electionAfter(b.Network.ID, b.View())
 	b.a, _ = b.candidate(b.archive("a"))
 	b.b, _ = b.candidate(b.archive("b"))
 	return b

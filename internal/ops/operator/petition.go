@@ -153,14 +153,14 @@ func (h *Home) requestFor(signed []byte) roster.Request {
 // PublishRoster asks that a signed roster be the next. It returns once that or a rival counts.
 func (o *Operator) PublishRoster(ctx context.Context, next *roster.Roster, signed []byte) error {
 	if o.mustFound() {
-		request := roster.Request{Founding: &roster.Founding{Operator: o.OperatorKey, Roster: signed}}
+		request := roster.Request{Founding: &roster.Founding{Sitting: o.Committee(), Operator: o.OperatorKey, Roster: signed}}
 		return o.Petition(ctx, request, func(e *roster.Entry) bool { return e.Height > 0 })
 	}
 	return o.Petition(ctx, o.requestFor(signed), func(e *roster.Entry) bool { return e.Version >= next.Version || e.Operator != o.OperatorKey })
 }
 
 // mustFound reports whether the network has no entry, and its seats cannot choose the first by themselves.
-// That is so if an earlier release was stopped in the middle of a rotation or a replacement.
+// That is so if an earlier release was stopped in the middle of a rotation.
 func (o *Operator) mustFound() bool {
-	return o.View.Height() == 0 && (o.Superseded || o.Roster.Committee() != o.Committee())
+	return o.View.Height() == 0 && o.Superseded
 }
