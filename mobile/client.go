@@ -19,7 +19,7 @@ var errorKinds = []struct {
 	{"aborted", voucher.ErrAborted}, {"closed", voucher.ErrClosed}, {"funds", voucher.ErrFunds},
 	{"malformed", voucher.ErrMalformed}, {"too_large", voucher.ErrTooLarge}, {"foreign", voucher.ErrForeign},
 	{"counterfeit", voucher.ErrCounterfeit}, {"lapsed", voucher.ErrLapsed}, {"needs_refresh", proof.ErrNeedsRefresh},
-	{"damaged", voucher.ErrDamaged},
+	{"damaged", voucher.ErrDamaged}, {"claimed", voucher.ErrClaimed}, {"used", voucher.ErrUsed},
 }
 
 // labelled starts an error's text with its kind in brackets, since only the text reaches the app.

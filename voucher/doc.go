@@ -45,6 +45,9 @@ var (
 // ErrClaimed is final: a link has gone to another wallet, or was taken back.
 var ErrClaimed = errors.New("the link is used")
 
+// ErrUsed means that a gate of the group has admitted the pass before.
+var ErrUsed = errors.New("the pass has been admitted before")
+
 // ErrUnissued means that a report has value that the issuer's seed signed for, and that its books never issued.
 var ErrUnissued = errors.New("never issued")
 

@@ -11,6 +11,8 @@ const (
 	invoiceMagic   = "KSI"
 	paymentMagic   = "KSP"
 	linkMagic      = "KSL"
+	requestMagic   = "KSR"
+	passMagic      = "KSA"
 	version        = 1
 	guardedVersion = 2 // of a payment that has a guard
 )

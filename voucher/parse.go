@@ -14,7 +14,9 @@ func (h *history) maxBundles() int {
 	return min(max(MaxHistory/proof.MaxBundleStates, h.cost+len(h.steps)), math.MaxUint8)
 }
 
-var messageNames = map[string]string{voucherMagic: "a voucher", invoiceMagic: "an invoice", paymentMagic: "a payment", linkMagic: "a link"}
+var messageNames = map[string]string{
+	voucherMagic: "a voucher", invoiceMagic: "an invoice", paymentMagic: "a payment", linkMagic: "a link", requestMagic: "a request for a pass", passMagic: "a pass",
+}
 
 // reader takes fields from untrusted bytes. After its first error it gives zeros, so a parser checks once, in finish.
 type reader struct {

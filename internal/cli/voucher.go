@@ -20,7 +20,8 @@ func init() {
 	register(groupUse, func() *cobra.Command {
 		return newGroupCommand("voucher", "Issue, claim, pay with and account for vouchers",
 			newIssueCommand(), newClaimCommand(), newTakeBackCommand(), newBalanceCommand(), newExportVoucherCommand(),
-			newCollectCommand(), newPayCommand(), newRedeemCommand(), newReportsCommand(), newBooksCommand())
+			newCollectCommand(), newPayCommand(), newRedeemCommand(), newReportsCommand(), newBooksCommand(),
+			newRequestPassCommand(), newGrantPassCommand(), newAdmitCommand())
 	})
 }
 
@@ -30,7 +31,7 @@ var voucherExits = []struct {
 	outcome string
 	code    exitCode
 }{
-	{voucher.ErrUnsettled, "unsettled", 6}, {voucher.ErrClaimed, "used", 3}, {voucher.ErrClosed, "closed", 3},
+	{voucher.ErrUnsettled, "unsettled", 6}, {voucher.ErrClaimed, "used", 3}, {voucher.ErrUsed, "used", 3}, {voucher.ErrClosed, "closed", 3},
 	{voucher.ErrAborted, "aborted", 4}, {voucher.ErrLapsed, "lapsed", 5}, {voucher.ErrFunds, "not_enough", 5},
 }
 

@@ -57,17 +57,19 @@ func (u *user) exists(name string) bool {
 }
 
 // sell plays a sale between two wallets.
-func (u *user) sell(seller, buyer, trade, account string) {
+func (u *user) sell(seller, buyer, trade, account string) (payment any) {
 	_ = os.Remove(u.path("invoice.txt"))
 	till := u.program().Command(u.Context(), strings.Fields("voucher collect --network net --invoice invoice.txt --wallet "+seller+" "+trade+" "+account)...)
 	payments, err := till.StdinPipe()
 	u.check(errors.Join(err, till.Start()))
 	u.eventually("an invoice", func() bool { return u.exists("invoice.txt") })
 	u.run(1, "voucher pay NET --wallet %s %s9 invoice.txt", buyer, trade)
-	_, err = fmt.Fprintf(payments, "%s\r\n", u.run(0, "voucher pay NET --wallet %s %s invoice.txt", buyer, trade)["payment"])
+	payment = u.run(0, "voucher pay NET --wallet %s %s invoice.txt", buyer, trade)["payment"]
+	_, err = fmt.Fprintf(payments, "%s\r\n", payment)
 	u.check(err)
 	u.check(till.Wait())
 	u.want(u.run(0, "voucher pay NET --wallet %s %s --wait invoice.txt", buyer, trade), "outcome", "paid")
+	return payment
 }
 
 func TestAnEventIsRunFromTheCommandLine(t *testing.T) {
@@ -93,6 +95,16 @@ func TestAnEventIsRunFromTheCommandLine(t *testing.T) {
 	u.want(u.run(0, "verify NET --terms %s.json one", first["text"]), "serial", first["serial"])
 	u.run(1, "verify NET one")
 	u.run(1, "verify NET --terms %s.json one", map[any]string{"EUR": "Final", "Final": "EUR"}[first["text"]])
+
+	payment := u.sell("door", "alice", "--terms Final.json --amount 1", "--account north")
+	request := u.run(0, "voucher request-pass NET --wallet alice %s", payment)["request"]
+	u.run(1, "voucher grant-pass NET --wallet club --terms Final.json --group south %s", request)
+	pass := u.run(0, "voucher grant-pass NET --wallet club --terms Final.json --group north %s", request)["pass"]
+	const admit = "voucher admit NET --terms Final.json --group north --list admitted %s"
+	u.run(1, admit, pass)
+	u.check(os.Mkdir(u.path("admitted"), 0o700))
+	u.want(u.run(0, admit, pass), "outcome", "admitted", "text", "Final")
+	u.want(u.run(3, admit, pass), "outcome", "used")
 
 	u.run(0, "voucher redeem NET --wallet bob --terms EUR.json --account bob")
 	u.run(0, "voucher reports NET --wallet bob --out bob.txt")

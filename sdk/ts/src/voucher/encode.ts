@@ -7,7 +7,14 @@ import type { Bill, Payment } from "./payment.js";
 import { encodeList, encodeOwner, encodeState, encodeValue, hashFor } from "./terms.js";
 
 /** Each message starts with three letters and the version. */
-export const MESSAGES = { KSV: "a voucher", KSI: "an invoice", KSP: "a payment" } as const;
+export const MESSAGES = {
+  KSV: "a voucher",
+  KSI: "an invoice",
+  KSP: "a payment",
+  KSL: "a link",
+  KSR: "a request for a pass",
+  KSA: "a pass",
+} as const;
 export type Magic = keyof typeof MESSAGES;
 export const VERSION = 1;
 /** Of a payment that has a guard. */

@@ -12,6 +12,9 @@ export type VoucherErrorCode =
   | "aborted" // final: nothing has changed hands, or ever will, by this payment
   | "unsettled" // it may yet go either way: call again
   | "closed" // the sale takes no payment now, and no goods are due
+  // About a link or a pass.
+  | "claimed" // final: another wallet was first, or the link was taken back
+  | "used" // the pass has been admitted before
   // About a report.
   | "unissued" // the issuer's seed signed for some of it, and its books never issued that
   // About a store.

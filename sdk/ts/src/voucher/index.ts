@@ -13,9 +13,12 @@
 
 export { VoucherError, type VoucherErrorCode } from "./errors.js";
 export type { Voucher } from "./history.js";
+export { browserStore } from "./indexeddb.js";
 export { MAX_ISSUE } from "./issuer.js";
 export { type Chip, newSeed } from "./keys.js";
+export { type Link, parseLink } from "./link.js";
 export { type Invoice, parseInvoice } from "./parse.js";
+export { admit, type Gate, type Pass, verifyPass } from "./pass.js";
 export type { Receipt } from "./receipts.js";
 export type { Sale } from "./sale.js";
 export { type HttpStoreOptions, httpStore, type Store } from "./store.js";

@@ -54,7 +54,7 @@ export function parsing<T>(parse: () => T): T {
 
 export const magicOf = (data: Uint8Array) => String.fromCharCode(...data.subarray(0, 3));
 
-function message<T>(data: Uint8Array, magic: Magic, read: (r: Reader, version: number) => T): T {
+export function message<T>(data: Uint8Array, magic: Magic, read: (r: Reader, version: number) => T): T {
   const notOne = `${MESSAGES[magic]} is binary, in a Uint8Array, and starts with "${magic}"`;
   demand(ArrayBuffer.isView(data), "malformed", notOne);
   demand(data.length <= MAX_SIZE, "too_large", `${data.length} bytes, and the limit is ${MAX_SIZE}`);
@@ -70,9 +70,9 @@ function message<T>(data: Uint8Array, magic: Magic, read: (r: Reader, version: n
   );
 }
 
-const readNonce = (r: Reader) => toHex(r.bytes(NONCE_BYTES));
+export const readNonce = (r: Reader) => toHex(r.bytes(NONCE_BYTES));
 const readOwner = (r: Reader) => decodeOwner(r.bytes(33));
-const readSignature = (r: Reader) => toHex(r.bytes(64));
+export const readSignature = (r: Reader) => toHex(r.bytes(64));
 
 function readList<T>(r: Reader, what: string, limit: number, read: (r: Reader) => T): T[] {
   const count = r.number(1);
@@ -86,8 +86,8 @@ function readLastRound(r: Reader): number {
   return round;
 }
 
-function readValue(r: Reader): Value {
-  const [issuer, lapses, text, amount] = [readOwner(r), Number(r.uint64()), r.bytes(r.number(1)), Number(r.uint64())];
+export function readValue(r: Reader, issuer = readOwner(r)): Value {
+  const [lapses, text, amount] = [Number(r.uint64()), r.bytes(r.number(1)), Number(r.uint64())];
   // Bytes that are not UTF-8 are refused as that many control characters would be.
   return checkValue({ issuer, lapses, text: decodeText(text) ?? "\0".repeat(text.length), amount });
 }

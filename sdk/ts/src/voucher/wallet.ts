@@ -9,7 +9,9 @@ import { describe, type Voucher } from "./history.js";
 import { byId, Holdings, worth } from "./holdings.js";
 import { issue, restate } from "./issuer.js";
 import { type Chip, Keys } from "./keys.js";
+import { claim } from "./link.js";
 import { magicOf } from "./parse.js";
+import { passRequest } from "./pass.js";
 import { Payer } from "./pay.js";
 import { Priority } from "./priority.js";
 import { forget, type Receipt, receipts } from "./receipts.js";
@@ -153,6 +155,19 @@ export class Wallet {
   /** As `submit`, but leaves the sending to the payee. If nobody sends it, it aborts at the invoice's last round. */
   wait(payment: Uint8Array, options: CallOptions = {}): Promise<void> {
     return this.#payer.follow(payment, false, options);
+  }
+
+  /**
+   * Moves a link's voucher into this wallet. It throws "claimed" if another wallet was first, or the link was taken back.
+   * The wallet that has claimed it succeeds each time, on any of its devices, so that is no reason to release goods.
+   */
+  claim(link: string, options: CallOptions = {}): Promise<void> {
+    return claim(this.#core, link, options);
+  }
+
+  /** What to give the issuer for a pass, once a payment of this wallet's has checked a ticket in. Whoever has it can get the pass. */
+  passRequest(payment: Uint8Array): Uint8Array<ArrayBuffer> {
+    return passRequest(this.#core, payment);
   }
 
   /** The ended deals, oldest first. After a crash they show which sales were paid, but not if the goods were released. */

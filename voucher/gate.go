@@ -1,0 +1,67 @@
+package voucher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// Gate admits passes with no connection to the network. It holds no secret.
+type Gate struct {
+	Network proof.Hash // its ID
+	Issuer  proof.Owner
+	Group   string
+	// Admitted must be the same for all the gates of the group. A copied pass gets in once for each list.
+	Admitted Admissions
+}
+
+// Admissions lists the passes that a group of gates has let in. In a database it is one table, with the ID as its key.
+type Admissions interface {
+	// Add lists a pass, and reports whether it was new. Of all calls for one pass, only one may say so, even after a power cut.
+	Add(ctx context.Context, id PassID) (isNew bool, err error)
+}
+
+// Admit returns a pass, and no error, only the first time that the group sees it. Then it is ErrUsed. Open the gate only if there is no error.
+func (g Gate) Admit(ctx context.Context, data []byte) (*Pass, error) {
+	p, err := VerifyPass(g.Network, g.Issuer, data)
+	if err != nil {
+		return nil, err
+	}
+	if p.Group != g.Group {
+		return nil, fmt.Errorf("%w: the pass is for the gates of %q", ErrForeign, p.Group)
+	}
+	switch isNew, err := g.Admitted.Add(ctx, p.ID); {
+	case err != nil:
+		return nil, fmt.Errorf("list the pass as admitted: %w", err)
+	case !isNew:
+		return nil, ErrUsed
+	}
+	return p, nil
+}
+
+// AdmissionsFolder lists each pass as a file, which has the time of its admission. Several processes may share it.
+// The folder must exist: one that is missing, as on a disk that is not mounted, would admit every pass again.
+type AdmissionsFolder string
+
+// Add implements Admissions.
+func (f AdmissionsFolder) Add(_ context.Context, id PassID) (bool, error) {
+	if _, err := os.Stat(string(f)); err != nil {
+		return false, err
+	}
+	err := disk.CreatePath(filepath.Join(string(f), id.String()), 0o644, func(w io.Writer) error {
+		_, err := fmt.Fprintln(w, time.Now().UTC().Format(time.RFC3339))
+		return err
+	})
+	if errors.Is(err, fs.ErrExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
