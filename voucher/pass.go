@@ -27,7 +27,7 @@ func (id PassID) String() string { return Serial(id).String() }
 
 func (p *Pass) body() []byte {
 	data := append(append(begin(passMagic), p.ID[:]...), byte(len(p.Group)))
-	return append(append(data, p.Group...), p.Value.append(nil)[proof.OwnerSize:]...) // gates know the issuer
+	return append(append(data, p.Group...), p.append(nil)[proof.OwnerSize:]...) // gates know the issuer
 }
 
 func passStatement(network proof.Hash, body []byte) []byte {
