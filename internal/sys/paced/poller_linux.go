@@ -2,13 +2,12 @@ package paced
 
 import (
 	"errors"
-	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"keelstone.example/keelstone/internal/sys/bell"
 	"keelstone.example/keelstone/internal/sys/prefetch"
 )
 
@@ -26,12 +25,11 @@ func (g *Group) startPollers() {
 
 // poller tells one direction of many sockets when it may have become ready.
 //
-// No thread waits on its epoll set, so a packet that arrives wakes none. To sleep
-// through a quiet time, it has Go watch a second set, the bell. The bell holds only
-// the first set, and rings once each time that it is armed.
+// No thread waits on its epoll set, so a packet that arrives wakes none. It sleeps
+// through a quiet time until its bell rings.
 type poller struct {
 	set      int
-	bell     syscall.RawConn
+	bell     *bell.Bell
 	event    uint32               // the one that it waits for
 	unwanted func() time.Duration // may be nil
 
@@ -40,20 +38,15 @@ type poller struct {
 }
 
 func newPoller(event uint32, unwanted func() time.Duration) (*poller, error) {
-	set, setErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	bell, bellErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	err := errors.Join(setErr, bellErr, unix.SetNonblock(bell, true), unix.EpollCtl(bell, unix.EPOLL_CTL_ADD, set, new(unix.EpollEvent)))
-	file := os.NewFile(uintptr(bell), "bell")
-	if err == nil {
-		err = file.SetReadDeadline(time.Time{}) // fails unless Go watches it
-	}
+	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
-		unix.Close(set)
-		file.Close()
 		return nil, err
 	}
 	p := &poller{set: set, event: event, unwanted: unwanted}
-	p.bell, _ = file.SyscallConn() // fails only without a file
+	if p.bell, err = bell.New(set); err != nil {
+		unix.Close(set)
+		return nil, err
+	}
 	go p.run()
 	return p, nil
 }
@@ -84,7 +77,7 @@ func (p *poller) run() {
 		rest := p.awaitWanted()
 		count, _ := unix.EpollWait(p.set, events, 0) // with no wait, nothing interrupts it
 		if count <= 0 {
-			p.awaitAny(events)
+			_ = p.bell.Wait() // it is never closed
 			continue
 		}
 		p.tell(events[:count])
@@ -102,16 +95,6 @@ func (p *poller) awaitWanted() (rest time.Duration) {
 	left := max(p.unwanted(), 0)
 	time.Sleep(left - readTime)
 	return min(left, readTime) + interval
-}
-
-// awaitAny returns when the set has an event.
-func (p *poller) awaitAny(space []unix.EpollEvent) {
-	// Neither set is ever closed, and nothing else makes these fail.
-	_ = p.bell.Read(func(bell uintptr) (rung bool) {
-		_ = unix.EpollCtl(int(bell), unix.EPOLL_CTL_MOD, p.set, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
-		count, _ := unix.EpollWait(int(bell), space, 0)
-		return count > 0
-	})
 }
 
 func (p *poller) tell(events []unix.EpollEvent) {

@@ -6,6 +6,7 @@ package udp
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -51,8 +52,15 @@ type Conn interface {
 
 // Socket is a Conn of the system's.
 type Socket struct {
-	conn *net.UDPConn
+	conn    *net.UDPConn
+	handle  handle // conn, unless Go no longer watches the socket
+	address netip.AddrPort
 	system
+}
+
+type handle interface {
+	syscall.Conn
+	io.Closer
 }
 
 // Listen opens a socket on an address such as ":7400".
@@ -64,20 +72,29 @@ func Listen(address string) (*Socket, error) {
 	return newSocket(conn)
 }
 
-// FromFile takes up a socket that another process has opened. It does not close file.
+// FromFile is Serve for a socket that another process has opened. It does not close file.
 func FromFile(file *os.File) (*Socket, error) {
 	conn, err := net.FilePacketConn(file)
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(conn)
+	return forServer(newSocket(conn))
+}
+
+// forServer suits a socket to a reader that pauses between batches: what comes meanwhile wakes no thread.
+func forServer(s *Socket, err error) (*Socket, error) {
+	if err == nil {
+		s.unwatch()
+	}
+	return s, err
 }
 
 // SyscallConn implements syscall.Conn.
-func (s *Socket) SyscallConn() (syscall.RawConn, error) { return s.conn.SyscallConn() }
+func (s *Socket) SyscallConn() (syscall.RawConn, error) { return s.handle.SyscallConn() }
 
 func newSocket(conn net.PacketConn) (*Socket, error) {
 	s := &Socket{conn: conn.(*net.UDPConn)}
+	s.handle, s.address = s.conn, s.conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	_, _ = s.conn.SetReadBuffer(WantedBuffer), s.conn.SetWriteBuffer(WantedBuffer) // smaller ones work
 	if err := s.prepare(); err != nil {
 		conn.Close()
@@ -94,16 +111,16 @@ type Server interface {
 }
 
 // Serve is Listen for a gateway. It is a variable for the same reason as sockets.Listen.
-var Serve = func(_ context.Context, address string) (Server, error) { return Listen(address) }
+var Serve = func(_ context.Context, address string) (Server, error) { return forServer(Listen(address)) }
 
 // Address returns the address that the socket is bound to.
-func (s *Socket) Address() netip.AddrPort { return s.conn.LocalAddr().(*net.UDPAddr).AddrPort() }
+func (s *Socket) Address() netip.AddrPort { return s.address }
 
 // Close makes Read fail.
-func (s *Socket) Close() error { return s.conn.Close() }
+func (s *Socket) Close() error { return s.handle.Close() }
 
 // Watch calls arrived at once, and then whenever more datagrams may have come, until the socket
-// is closed. arrived must Poll until it gets less than a full batch. It takes the place of Read.
+// is closed. arrived must Poll until it gets less than a full batch. It takes the place of Read, on a socket from Listen.
 func (s *Socket) Watch(arrived func()) {
 	if raw, err := s.conn.SyscallConn(); err == nil {
 		_ = raw.Read(func(uintptr) (done bool) { arrived(); return false }) // fails once the socket is closed

@@ -3,20 +3,25 @@ package udp
 import (
 	"encoding/binary"
 	"errors"
+	"net"
 	"net/netip"
 	"os"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"keelstone.example/keelstone/internal/sys/bell"
 )
 
 type system struct {
 	raw        syscall.RawConn
 	ipv6       bool // it then sees IPv4 addresses in their mapped form
 	readBuffer int
+	bell       *bell.Bell // nil while Go watches the socket
 }
 
 // mmsghdr is the kernel's struct of that name.
@@ -66,6 +71,33 @@ func (s *Socket) prepare() (err error) {
 	return errors.Join(err, optionErr)
 }
 
+// unwatch moves the socket to a descriptor that Go does not watch. If it cannot, that only costs time.
+func (s *Socket) unwatch() {
+	fd, err := -1, error(nil)
+	if s.raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
+		return
+	}
+	// Package os leaves a file alone if it blocks. No call here depends on that setting, which other processes share.
+	_ = unix.SetNonblock(fd, false)
+	file := os.NewFile(uintptr(fd), "udp")
+	_ = unix.SetNonblock(fd, true)
+	if s.bell, err = bell.New(fd); err != nil {
+		file.Close()
+		return
+	}
+	s.conn.Close()
+	s.raw, _ = file.SyscallConn() // fails only without a file
+	s.handle = belled{file, s.bell}
+}
+
+// belled is a socket that closes with its bell.
+type belled struct {
+	*os.File
+	bell *bell.Bell
+}
+
+func (b belled) Close() error { return errors.Join(b.bell.Close(), b.File.Close()) }
+
 // ReadBuffer returns the bytes that the system holds for Read, which net.core.rmem_max bounds.
 func (s *Socket) ReadBuffer() int { return s.readBuffer }
 
@@ -81,7 +113,7 @@ func (c *call) point(i int, data []byte) {
 // move never blocks, but outlasts the 20 µs after which Go would wake another thread to take its core.
 func move(trap, fd uintptr, headers []mmsghdr) (int, syscall.Errno) {
 	for {
-		n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
+		n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
 		if errno != unix.EINTR {
 			return int(n), errno
 		}
@@ -105,16 +137,17 @@ func (s *Socket) receive(batch []Datagram, wait bool) (n int, err error) {
 		c.point(i, d.Data[:cap(d.Data)])
 	}
 	var errno syscall.Errno
-	if wait {
-		err = s.raw.Read(func(fd uintptr) (done bool) {
-			n, errno = move(unix.SYS_RECVMMSG, fd, c.headers[:len(batch)])
-			return errno != unix.EAGAIN
-		})
+	try := func(fd uintptr) (done bool) {
+		n, errno = move(unix.SYS_RECVMMSG, fd, c.headers[:len(batch)])
+		return errno != unix.EAGAIN || !wait
+	}
+	if wait && s.bell == nil {
+		err = s.raw.Read(try)
 	} else {
-		err = s.raw.Control(func(fd uintptr) { n, errno = move(unix.SYS_RECVMMSG, fd, c.headers[:len(batch)]) })
+		err = s.persist(try, s.bell.Wait)
 	}
 	if err != nil {
-		return 0, err
+		return 0, net.ErrClosed // nothing else makes those fail
 	}
 	if errno != 0 {
 		return 0, os.NewSyscallError("recvmmsg", errno)
@@ -123,6 +156,16 @@ func (s *Socket) receive(batch []Datagram, wait bool) (n int, err error) {
 		batch[i] = Datagram{c.envelopes[i].path(s.ipv6), batch[i].Data[:c.headers[i].size]}
 	}
 	return n, nil
+}
+
+// persist calls try until that is done, and wait between tries. It takes no lock, and fails only once the socket is closed.
+func (s *Socket) persist(try func(fd uintptr) (done bool), wait func() error) (err error) {
+	for done := false; err == nil; err = wait() {
+		if err = s.raw.Control(func(fd uintptr) { done = try(fd) }); done || err != nil {
+			break
+		}
+	}
+	return err
 }
 
 func (e *envelope) path(ipv6 bool) Path {
@@ -181,9 +224,8 @@ func (s *Socket) send(left []mmsghdr) {
 		}
 		return true
 	}
-	// Control takes no lock. Write does, and waits for room. Both fail only once the socket is closed.
-	_ = s.raw.Control(func(fd uintptr) { sendAll(fd) })
-	if len(left) > 0 {
-		_ = s.raw.Write(sendAll)
-	}
+	_ = s.persist(sendAll, func() error { // what a closed socket leaves is lost
+		time.Sleep(time.Millisecond) // the buffer is full, and holds more than that
+		return nil
+	})
 }

@@ -11,6 +11,8 @@ type system struct{}
 
 func (s *Socket) prepare() error { return nil }
 
+func (s *Socket) unwatch() {}
+
 // ReadBuffer returns the bytes that the system holds for Read, as far as is known.
 func (s *Socket) ReadBuffer() int { return WantedBuffer }
 
