@@ -17,7 +17,7 @@ func init() {
 }
 
 const (
-	lanes    = 8
+	lanes    = Lanes
 	limbBits = 51
 	limbMask = 1<<limbBits - 1
 )

@@ -11,6 +11,9 @@ import "crypto/ecdh"
 // Point is a public key or a shared secret.
 type Point = [32]byte
 
+// Lanes is how many exchanges are made at a time. Fewer take as long.
+const Lanes = 8
+
 // exchange is the fastest way that this processor has.
 var exchange = exchangeSingly
 

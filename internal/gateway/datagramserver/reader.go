@@ -100,25 +100,36 @@ func (r *reader) run() error {
 		if err != nil {
 			return err
 		}
-		r.take(r.in[:n], backlogged)
-		r.out.flush()
-		r.mostlyJunk = 4*(r.counts[taken]+r.counts[greeted]+r.counts[busy]+r.counts[knocked]+r.counts[repeated]) < n
-		count(&r.counts)
+		r.serve(r.in[:n], backlogged)
 	}
 }
 
+func (r *reader) serve(batch []udp.Datagram, backlogged bool) {
+	r.take(batch, backlogged)
+	r.out.flush()
+	r.mostlyJunk = 4*(r.counts[taken]+r.counts[greeted]+r.counts[busy]+r.counts[knocked]+r.counts[repeated]) < len(batch)
+	count(&r.counts)
+}
+
 func (r *reader) take(batch []udp.Datagram, backlogged bool) {
-	r.now, r.ring, r.sealed = time.Now(), r.keys.ring.Load(), r.sealed[:0]
+	r.now, r.ring, r.sealed = time.Now(), r.keys.ring.Load(), r.gather.takeSealed(r.sealed[:0])
 	r.backlogged, r.expect = backlogged, r.outbox.expectedAfterKey(r.now)
 	r.behind = backlogged || r.table.count.Load() > maxExchanges/2 || r.backend.Strained()
 	for _, d := range batch {
 		r.counts[r.sort(d)]++
 	}
+	var spare time.Duration
+	if r.Unwanted != nil && !r.behind { // until a phone has its refusal, it holds nothing back
+		spare = r.Unwanted() - submitTime
+	}
+	r.sealed = r.gather.wholeGroups(r.sealed, spare)
 	for _, k := range r.ring.keys {
 		r.openAll(k)
 	}
-	r.backend.Submit(r.opened)
 	r.outbox.addYoung(r.opened)
+	if r.opened = r.gather.trade(r.opened, r.now, spare); len(r.opened) > 0 {
+		r.backend.Submit(r.opened)
+	}
 	clear(r.opened)
 	r.opened = r.opened[:0]
 }
@@ -180,8 +191,7 @@ func (r *reader) turnAway(a arrival) fate {
 
 // openAll opens the new requests that are sealed to k.
 func (r *reader) openAll(k *key) {
-	var arrivals []*arrival
-	var messages []datagram.Message
+	arrivals, messages := make([]*arrival, 0, udp.BatchSize), make([]datagram.Message, 0, udp.BatchSize)
 	for i := range r.sealed {
 		if a := &r.sealed[i]; r.ring.find(a.KeyID()) == k {
 			arrivals, messages = append(arrivals, a), append(messages, a.Message)

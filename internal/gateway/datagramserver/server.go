@@ -3,7 +3,7 @@
 //
 // Readers take turns at the socket (reader.go). Each answers what is cheap to
 // answer (greet.go), and opens the rest. An opened request becomes an exchange (exchange.go),
-// goes to the Backend once, and has its replies sent by the writers (writer.go). A round's
+// goes to the Backend once, with others (gather.go), and has its replies sent by the writers (writer.go). A round's
 // proofs wait in the outbox (outbox.go) and leave at the link's pace (pace.go), and each phone
 // is told when to expect its own (forecast.go), by a notice or already by its Key (reminders.go).
 //
@@ -67,6 +67,9 @@ type Request struct {
 
 // Server serves one socket.
 type Server struct {
+	// Unwanted, if set before Serve, returns how long any request would only wait in the Backend.
+	Unwanted func() time.Duration
+
 	conn    udp.Conn
 	backend Backend
 	room    *turns.Room
@@ -77,6 +80,7 @@ type Server struct {
 	guard   guard
 	table   table
 	turn    turn
+	gather  gatherer
 	outbox  outbox
 
 	reminders *reminders
@@ -92,6 +96,7 @@ func New(conn udp.Conn, backend Backend, room *turns.Room, network *proof.Networ
 		keys: keys{network: network.ID}, cookies: newCookieSecret(), guard: newGuard(),
 		turn: turn{taken: make(chan struct{}, 1)}, reminders: newReminders(network.RoundLength),
 	}
+	s.gather.timer = time.NewTimer(0)
 	s.outbox.open(network.RoundLength)
 	return s
 }
@@ -106,6 +111,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		workers.Go(func() { stop(newReader(s).run()) })
 		workers.Go(func() { s.write(ctx.Done()) })
 	}
+	workers.Go(func() { s.flushGathered(ctx.Done()) })
 	workers.Go(func() { s.remind(ctx.Done()) })
 	for tick := time.Tick(time.Second); ctx.Err() == nil; {
 		select {
