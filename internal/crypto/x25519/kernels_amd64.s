@@ -226,7 +226,7 @@ TEXT ·squareIFMA(SB), $0-16
 	VZEROUPPER
 	RET
 
-// func ladderStepIFMA(l *[6][5][8]uint64, swap uint64)
+// func ladderStepIFMA(l *[5][5][8]uint64, swap uint64)
 // Requires: AVX, AVX512F, AVX512IFMA
 TEXT ·ladderStepIFMA(SB), $1664-16
 	MOVQ             l+0(FP), AX
@@ -1080,215 +1080,161 @@ TEXT ·ladderStepIFMA(SB), $1664-16
 	VMOVDQU64        Z2, 1088(CX)
 	VMOVDQU64        Z3, 1152(CX)
 	VMOVDQU64        Z5, 1216(CX)
-	VMOVDQU64        (CX), Z0
-	VMOVDQU64        64(CX), Z1
-	VMOVDQU64        128(CX), Z2
-	VMOVDQU64        192(CX), Z3
-	VMOVDQU64        256(CX), Z4
-	VMOVDQU64        1280(CX), Z5
-	VMOVDQU64        1344(CX), Z6
-	VMOVDQU64        1408(CX), Z7
-	VMOVDQU64        1472(CX), Z8
-	VMOVDQU64        1536(CX), Z9
-	VPXORQ           Z10, Z10, Z10
-	VPXORQ           Z12, Z12, Z12
-	VPXORQ           Z14, Z14, Z14
-	VPXORQ           Z16, Z16, Z16
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z19, Z19, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPXORQ           Z22, Z22, Z22
-	VPXORQ           Z24, Z24, Z24
-	VPXORQ           Z27, Z27, Z27
-	VPMADD52HUQ      576(CX), Z0, Z10
-	VPMADD52HUQ      576(CX), Z1, Z12
-	VPMADD52HUQ      576(CX), Z2, Z14
-	VPMADD52HUQ      576(CX), Z3, Z16
-	VPMADD52HUQ      576(CX), Z4, Z11
-	VPMADD52HUQ      1856(AX), Z5, Z19
-	VPMADD52HUQ      1856(AX), Z6, Z20
-	VPMADD52HUQ      1856(AX), Z7, Z22
-	VPMADD52HUQ      1856(AX), Z8, Z24
-	VPMADD52HUQ      1856(AX), Z9, Z27
-	VPMADD52HUQ      512(CX), Z1, Z10
-	VPMADD52HUQ      512(CX), Z2, Z12
-	VPMADD52HUQ      512(CX), Z3, Z14
-	VPMADD52HUQ      512(CX), Z4, Z16
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52HUQ      1792(AX), Z6, Z19
-	VPMADD52HUQ      1792(AX), Z7, Z20
-	VPMADD52HUQ      1792(AX), Z8, Z22
-	VPMADD52HUQ      1792(AX), Z9, Z24
-	VPADDQ           Z27, Z27, Z27
-	VPMADD52HUQ      448(CX), Z2, Z10
-	VPMADD52HUQ      448(CX), Z3, Z12
-	VPMADD52HUQ      448(CX), Z4, Z14
-	VPADDQ           Z16, Z16, Z16
-	VPSLLQ           $0x03, Z11, Z18
-	VPMADD52HUQ      1728(AX), Z7, Z19
-	VPMADD52HUQ      1728(AX), Z8, Z20
-	VPMADD52HUQ      1728(AX), Z9, Z22
-	VPADDQ           Z24, Z24, Z24
-	VPSLLQ           $0x03, Z27, Z26
-	VPMADD52HUQ      384(CX), Z3, Z10
-	VPMADD52HUQ      384(CX), Z4, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      576(CX), Z4, Z16
-	VPADDQ           Z11, Z18, Z18
-	VPMADD52HUQ      1664(AX), Z8, Z19
-	VPMADD52HUQ      1664(AX), Z9, Z20
-	VPADDQ           Z22, Z22, Z22
-	VPMADD52LUQ      1856(AX), Z9, Z24
-	VPADDQ           Z27, Z26, Z26
-	VPMADD52HUQ      320(CX), Z4, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      576(CX), Z3, Z14
-	VPSLLQ           $0x03, Z16, Z17
-	VPMADD52HUQ      512(CX), Z0, Z18
-	VPMADD52HUQ      1600(AX), Z9, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPMADD52LUQ      1856(AX), Z8, Z22
-	VPSLLQ           $0x03, Z24, Z25
-	VPMADD52HUQ      1792(AX), Z5, Z26
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      576(CX), Z2, Z12
-	VPMADD52LUQ      512(CX), Z4, Z14
-	VPADDQ           Z16, Z17, Z17
-	VPMADD52HUQ      448(CX), Z1, Z18
-	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      1856(AX), Z7, Z20
-	VPMADD52LUQ      1792(AX), Z9, Z22
-	VPADDQ           Z24, Z25, Z25
-	VPMADD52HUQ      1728(AX), Z6, Z26
-	VPMADD52LUQ      576(CX), Z1, Z10
-	VPMADD52LUQ      512(CX), Z3, Z12
-	VPSLLQ           $0x03, Z14, Z15
-	VPMADD52HUQ      448(CX), Z0, Z17
-	VPMADD52HUQ      384(CX), Z2, Z18
-	VPMADD52LUQ      1856(AX), Z6, Z19
-	VPMADD52LUQ      1792(AX), Z8, Z20
-	VPSLLQ           $0x03, Z22, Z23
-	VPMADD52HUQ      1728(AX), Z5, Z25
-	VPMADD52HUQ      1664(AX), Z7, Z26
-	VPMADD52LUQ      512(CX), Z2, Z10
-	VPMADD52LUQ      448(CX), Z4, Z12
-	VPADDQ           Z14, Z15, Z15
-	VPMADD52HUQ      384(CX), Z1, Z17
-	VPMADD52HUQ      320(CX), Z3, Z18
-	VPMADD52LUQ      1792(AX), Z7, Z19
-	VPMADD52LUQ      1728(AX), Z9, Z20
-	VPADDQ           Z22, Z23, Z23
-	VPMADD52HUQ      1664(AX), Z6, Z25
-	VPMADD52HUQ      1600(AX), Z8, Z26
-	VPMADD52LUQ      448(CX), Z3, Z10
-	VPSLLQ           $0x03, Z12, Z13
-	VPMADD52HUQ      384(CX), Z0, Z15
-	VPMADD52HUQ      320(CX), Z2, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      1728(AX), Z8, Z19
-	VPSLLQ           $0x03, Z20, Z21
-	VPMADD52HUQ      1664(AX), Z5, Z23
-	VPMADD52HUQ      1600(AX), Z7, Z25
-	VPADDQ           Z26, Z26, Z26
-	VPMADD52LUQ      384(CX), Z4, Z10
-	VPADDQ           Z12, Z13, Z13
-	VPMADD52HUQ      320(CX), Z1, Z15
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z11, Z18, Z18
-	VPMADD52LUQ      1664(AX), Z9, Z19
-	VPADDQ           Z20, Z21, Z21
-	VPMADD52HUQ      1600(AX), Z6, Z23
-	VPADDQ           Z25, Z25, Z25
-	VPADDQ           Z27, Z26, Z26
-	VPSLLQ           $0x03, Z10, Z11
-	VPMADD52HUQ      320(CX), Z0, Z13
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z17, Z17
-	VPMADD52LUQ      576(CX), Z0, Z18
-	VPSLLQ           $0x03, Z19, Z16
-	VPMADD52HUQ      1600(AX), Z5, Z21
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z24, Z25, Z25
-	VPMADD52LUQ      1856(AX), Z5, Z26
-	VPADDQ           Z10, Z11, Z11
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z15, Z15
-	VPMADD52LUQ      512(CX), Z0, Z17
-	VPMADD52LUQ      512(CX), Z1, Z18
-	VPADDQ           Z19, Z16, Z16
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z23, Z23
-	VPMADD52LUQ      1792(AX), Z5, Z25
-	VPMADD52LUQ      1792(AX), Z6, Z26
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z13, Z13
-	VPMADD52LUQ      448(CX), Z0, Z15
-	VPMADD52LUQ      448(CX), Z1, Z17
-	VPMADD52LUQ      448(CX), Z2, Z18
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z20, Z21, Z21
-	VPMADD52LUQ      1728(AX), Z5, Z23
-	VPMADD52LUQ      1728(AX), Z6, Z25
-	VPMADD52LUQ      1728(AX), Z7, Z26
-	VPADDQ           Z10, Z11, Z11
-	VPMADD52LUQ      384(CX), Z0, Z13
-	VPMADD52LUQ      384(CX), Z1, Z15
-	VPMADD52LUQ      384(CX), Z2, Z17
-	VPMADD52LUQ      384(CX), Z3, Z18
-	VPADDQ           Z19, Z16, Z16
-	VPMADD52LUQ      1664(AX), Z5, Z21
-	VPMADD52LUQ      1664(AX), Z6, Z23
-	VPMADD52LUQ      1664(AX), Z7, Z25
-	VPMADD52LUQ      1664(AX), Z8, Z26
-	VPMADD52LUQ      320(CX), Z0, Z11
-	VPMADD52LUQ      320(CX), Z1, Z13
-	VPMADD52LUQ      320(CX), Z2, Z15
-	VPMADD52LUQ      320(CX), Z3, Z17
-	VPMADD52LUQ      320(CX), Z4, Z18
-	VPMADD52LUQ      1600(AX), Z5, Z16
-	VPMADD52LUQ      1600(AX), Z6, Z21
-	VPMADD52LUQ      1600(AX), Z7, Z23
-	VPMADD52LUQ      1600(AX), Z8, Z25
-	VPMADD52LUQ      1600(AX), Z9, Z26
-	VPADDQ           (CX), Z16, Z0
-	VPADDQ           64(CX), Z21, Z1
-	VPADDQ           128(CX), Z23, Z2
-	VPADDQ           192(CX), Z25, Z3
-	VPADDQ           256(CX), Z26, Z4
+	VMOVDQU64        1280(CX), Z0
+	VMOVDQU64        1344(CX), Z1
+	VMOVDQU64        1408(CX), Z2
+	VMOVDQU64        1472(CX), Z3
+	VMOVDQU64        1536(CX), Z4
+	VPBROADCASTQ     word1db41<>+0(SB), Z5
+	VPXORQ           Z6, Z6, Z6
+	VPXORQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z5, Z4, Z6
+	VPMADD52LUQ      Z5, Z0, Z7
+	VPMADD52LUQ.BCST word26<>+0(SB), Z6, Z7
+	VPXORQ           Z6, Z6, Z6
+	VPXORQ           Z8, Z8, Z8
+	VPMADD52HUQ      Z5, Z0, Z6
+	VPMADD52LUQ      Z5, Z1, Z8
+	VPMADD52LUQ.BCST word2<>+0(SB), Z6, Z8
+	VPXORQ           Z0, Z0, Z0
+	VPXORQ           Z6, Z6, Z6
+	VPMADD52HUQ      Z5, Z1, Z0
+	VPMADD52LUQ      Z5, Z2, Z6
+	VPMADD52LUQ.BCST word2<>+0(SB), Z0, Z6
+	VPXORQ           Z0, Z0, Z0
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52HUQ      Z5, Z2, Z0
+	VPMADD52LUQ      Z5, Z3, Z1
+	VPMADD52LUQ.BCST word2<>+0(SB), Z0, Z1
+	VPXORQ           Z0, Z0, Z0
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52HUQ      Z5, Z3, Z0
+	VPMADD52LUQ      Z5, Z4, Z2
+	VPMADD52LUQ.BCST word2<>+0(SB), Z0, Z2
+	VPADDQ           (CX), Z7, Z0
+	VPADDQ           64(CX), Z8, Z3
+	VPADDQ           128(CX), Z6, Z4
+	VPADDQ           192(CX), Z1, Z1
+	VPADDQ           256(CX), Z2, Z2
 	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z9
-	VPSRLQ           $0x33, Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z4, Z5
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z9
+	VPSRLQ           $0x33, Z2, Z2
+	VPMADD52LUQ.BCST word13<>+0(SB), Z2, Z5
 	VPSRLQ           $0x33, Z0, Z0
 	VPADDQ           Z0, Z6, Z6
-	VPSRLQ           $0x33, Z1, Z0
-	VPADDQ           Z0, Z7, Z7
-	VPSRLQ           $0x33, Z2, Z0
-	VPADDQ           Z0, Z8, Z8
 	VPSRLQ           $0x33, Z3, Z0
+	VPADDQ           Z0, Z7, Z7
+	VPSRLQ           $0x33, Z4, Z0
+	VPADDQ           Z0, Z8, Z8
+	VPSRLQ           $0x33, Z1, Z0
 	VPADDQ           Z0, Z9, Z9
 	VMOVDQU64        Z5, 640(CX)
 	VMOVDQU64        Z6, 704(CX)
 	VMOVDQU64        Z7, 768(CX)
 	VMOVDQU64        Z8, 832(CX)
 	VMOVDQU64        Z9, 896(CX)
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z11, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z15, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z17, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z18, Z4
-	VPSRLQ           $0x33, Z18, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z11, Z5
-	VPADDQ           Z5, Z1, Z1
+	VMOVDQU64        (CX), Z0
+	VMOVDQU64        64(CX), Z1
+	VMOVDQU64        128(CX), Z2
+	VMOVDQU64        192(CX), Z3
+	VMOVDQU64        256(CX), Z4
+	VPXORQ           Z5, Z5, Z5
+	VPXORQ           Z7, Z7, Z7
+	VPXORQ           Z9, Z9, Z9
+	VPXORQ           Z11, Z11, Z11
+	VPXORQ           Z6, Z6, Z6
+	VPMADD52HUQ      576(CX), Z0, Z5
+	VPMADD52HUQ      576(CX), Z1, Z7
+	VPMADD52HUQ      576(CX), Z2, Z9
+	VPMADD52HUQ      576(CX), Z3, Z11
+	VPMADD52HUQ      576(CX), Z4, Z6
+	VPMADD52HUQ      512(CX), Z1, Z5
+	VPMADD52HUQ      512(CX), Z2, Z7
+	VPMADD52HUQ      512(CX), Z3, Z9
+	VPMADD52HUQ      512(CX), Z4, Z11
+	VPADDQ           Z6, Z6, Z6
+	VPMADD52HUQ      448(CX), Z2, Z5
+	VPMADD52HUQ      448(CX), Z3, Z7
+	VPMADD52HUQ      448(CX), Z4, Z9
+	VPADDQ           Z11, Z11, Z11
+	VPSLLQ           $0x03, Z6, Z13
+	VPMADD52HUQ      384(CX), Z3, Z5
+	VPMADD52HUQ      384(CX), Z4, Z7
+	VPADDQ           Z9, Z9, Z9
+	VPMADD52LUQ      576(CX), Z4, Z11
+	VPADDQ           Z6, Z13, Z13
+	VPMADD52HUQ      320(CX), Z4, Z5
+	VPADDQ           Z7, Z7, Z7
+	VPMADD52LUQ      576(CX), Z3, Z9
+	VPSLLQ           $0x03, Z11, Z12
+	VPMADD52HUQ      512(CX), Z0, Z13
+	VPADDQ           Z5, Z5, Z5
+	VPMADD52LUQ      576(CX), Z2, Z7
+	VPMADD52LUQ      512(CX), Z4, Z9
+	VPADDQ           Z11, Z12, Z12
+	VPMADD52HUQ      448(CX), Z1, Z13
+	VPMADD52LUQ      576(CX), Z1, Z5
+	VPMADD52LUQ      512(CX), Z3, Z7
+	VPSLLQ           $0x03, Z9, Z10
+	VPMADD52HUQ      448(CX), Z0, Z12
+	VPMADD52HUQ      384(CX), Z2, Z13
+	VPMADD52LUQ      512(CX), Z2, Z5
+	VPMADD52LUQ      448(CX), Z4, Z7
+	VPADDQ           Z9, Z10, Z10
+	VPMADD52HUQ      384(CX), Z1, Z12
+	VPMADD52HUQ      320(CX), Z3, Z13
+	VPMADD52LUQ      448(CX), Z3, Z5
+	VPSLLQ           $0x03, Z7, Z8
+	VPMADD52HUQ      384(CX), Z0, Z10
+	VPMADD52HUQ      320(CX), Z2, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPMADD52LUQ      384(CX), Z4, Z5
+	VPADDQ           Z7, Z8, Z8
+	VPMADD52HUQ      320(CX), Z1, Z10
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z6, Z13, Z13
+	VPSLLQ           $0x03, Z5, Z6
+	VPMADD52HUQ      320(CX), Z0, Z8
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z11, Z12, Z12
+	VPMADD52LUQ      576(CX), Z0, Z13
+	VPADDQ           Z5, Z6, Z6
+	VPADDQ           Z8, Z8, Z8
+	VPADDQ           Z9, Z10, Z10
+	VPMADD52LUQ      512(CX), Z0, Z12
+	VPMADD52LUQ      512(CX), Z1, Z13
+	VPADDQ           Z6, Z6, Z6
+	VPADDQ           Z7, Z8, Z8
+	VPMADD52LUQ      448(CX), Z0, Z10
+	VPMADD52LUQ      448(CX), Z1, Z12
+	VPMADD52LUQ      448(CX), Z2, Z13
+	VPADDQ           Z5, Z6, Z6
+	VPMADD52LUQ      384(CX), Z0, Z8
+	VPMADD52LUQ      384(CX), Z1, Z10
+	VPMADD52LUQ      384(CX), Z2, Z12
+	VPMADD52LUQ      384(CX), Z3, Z13
+	VPMADD52LUQ      320(CX), Z0, Z6
+	VPMADD52LUQ      320(CX), Z1, Z8
+	VPMADD52LUQ      320(CX), Z2, Z10
+	VPMADD52LUQ      320(CX), Z3, Z12
+	VPMADD52LUQ      320(CX), Z4, Z13
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z4
 	VPSRLQ           $0x33, Z13, Z5
+	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
+	VPSRLQ           $0x33, Z6, Z5
+	VPADDQ           Z5, Z1, Z1
+	VPSRLQ           $0x33, Z8, Z5
 	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z15, Z5
+	VPSRLQ           $0x33, Z10, Z5
 	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z17, Z5
+	VPSRLQ           $0x33, Z12, Z5
 	VPADDQ           Z5, Z4, Z4
 	VMOVDQU64        Z0, 320(AX)
 	VMOVDQU64        Z1, 384(AX)
@@ -1519,6 +1465,15 @@ GLOBL word1fffffffffffb400<>(SB), RODATA|NOPTR, $8
 
 DATA word1ffffffffffffc00<>+0(SB)/8, $0x1ffffffffffffc00
 GLOBL word1ffffffffffffc00<>(SB), RODATA|NOPTR, $8
+
+DATA word1db41<>+0(SB)/8, $0x000000000001db41
+GLOBL word1db41<>(SB), RODATA|NOPTR, $8
+
+DATA word26<>+0(SB)/8, $0x0000000000000026
+GLOBL word26<>(SB), RODATA|NOPTR, $8
+
+DATA word2<>+0(SB)/8, $0x0000000000000002
+GLOBL word2<>(SB), RODATA|NOPTR, $8
 
 // func mulAVX2(out *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
 // Requires: AVX, AVX2
@@ -2144,9 +2099,9 @@ half:
 	VZEROUPPER
 	RET
 
-// func ladderStepAVX2(l *[6][5][8]uint64, swap uint64)
+// func ladderStepAVX2(l *[5][5][8]uint64, swap uint64)
 // Requires: AVX, AVX2
-TEXT ·ladderStepAVX2(SB), $8320-16
+TEXT ·ladderStepAVX2(SB), $7936-16
 	MOVQ $0x00000000, AX
 
 half:
@@ -4247,6 +4202,89 @@ half:
 	VMOVDQU      Y7, 1184(DX)
 	VMOVDQU      Y8, 1216(DX)
 	VMOVDQU      Y9, 1248(DX)
+	VMOVDQU      1280(DX), Y0
+	VPMULUDQ     four1db41<>+0(SB), Y0, Y0
+	VPADDQ       (DX), Y0, Y0
+	VMOVDQU      1312(DX), Y1
+	VPMULUDQ     four1db41<>+0(SB), Y1, Y1
+	VPADDQ       32(DX), Y1, Y1
+	VMOVDQU      1344(DX), Y2
+	VPMULUDQ     four1db41<>+0(SB), Y2, Y2
+	VPADDQ       64(DX), Y2, Y2
+	VMOVDQU      1376(DX), Y3
+	VPMULUDQ     four1db41<>+0(SB), Y3, Y3
+	VPADDQ       96(DX), Y3, Y3
+	VMOVDQU      1408(DX), Y4
+	VPMULUDQ     four1db41<>+0(SB), Y4, Y4
+	VPADDQ       128(DX), Y4, Y4
+	VMOVDQU      1440(DX), Y5
+	VPMULUDQ     four1db41<>+0(SB), Y5, Y5
+	VPADDQ       160(DX), Y5, Y5
+	VMOVDQU      1472(DX), Y6
+	VPMULUDQ     four1db41<>+0(SB), Y6, Y6
+	VPADDQ       192(DX), Y6, Y6
+	VMOVDQU      1504(DX), Y7
+	VPMULUDQ     four1db41<>+0(SB), Y7, Y7
+	VPADDQ       224(DX), Y7, Y7
+	VMOVDQU      1536(DX), Y8
+	VPMULUDQ     four1db41<>+0(SB), Y8, Y8
+	VPADDQ       256(DX), Y8, Y8
+	VMOVDQU      1568(DX), Y9
+	VPMULUDQ     four1db41<>+0(SB), Y9, Y9
+	VPADDQ       288(DX), Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 640(DX)
+	VMOVDQU      Y1, 672(DX)
+	VMOVDQU      Y2, 704(DX)
+	VMOVDQU      Y3, 736(DX)
+	VMOVDQU      Y4, 768(DX)
+	VMOVDQU      Y5, 800(DX)
+	VMOVDQU      Y6, 832(DX)
+	VMOVDQU      Y7, 864(DX)
+	VMOVDQU      Y8, 896(DX)
+	VMOVDQU      Y9, 928(DX)
 	LEAQ         6847(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      four13<>+0(SB), Y12
@@ -4482,329 +4520,6 @@ half:
 	VMOVDQU      Y3, 224(BX)
 	VPSUBQ       288(BX), Y4, Y4
 	VMOVDQU      Y4, 288(BX)
-	LEAQ         7231(SP), SI
-	ANDQ         $-64, SI
-	VMOVDQU      four13<>+0(SB), Y12
-	VMOVDQU      four3ffffff<>+0(SB), Y13
-	VMOVDQU      1280(DX), Y5
-	VMOVDQU      1344(DX), Y6
-	VMOVDQU      1408(DX), Y7
-	VMOVDQU      1472(DX), Y8
-	VMOVDQU      1536(DX), Y9
-	VPAND        1600(CX), Y13, Y10
-	VPMULUDQ     Y5, Y10, Y0
-	VPMULUDQ     Y6, Y10, Y1
-	VPMULUDQ     Y7, Y10, Y2
-	VPMULUDQ     Y8, Y10, Y3
-	VPMULUDQ     Y9, Y10, Y4
-	VPAND        1664(CX), Y13, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VPAND        1728(CX), Y13, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPAND        1792(CX), Y13, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPAND        1856(CX), Y13, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VMOVDQU      Y0, (SI)
-	VMOVDQU      Y1, 64(SI)
-	VMOVDQU      Y2, 128(SI)
-	VMOVDQU      Y3, 192(SI)
-	VMOVDQU      Y4, 256(SI)
-	VMOVDQU      1312(DX), Y5
-	VMOVDQU      1376(DX), Y6
-	VMOVDQU      1440(DX), Y7
-	VMOVDQU      1504(DX), Y8
-	VMOVDQU      1568(DX), Y9
-	VMOVDQU      1600(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPMULUDQ     Y5, Y10, Y0
-	VPMULUDQ     Y6, Y10, Y1
-	VPMULUDQ     Y7, Y10, Y2
-	VPMULUDQ     Y8, Y10, Y3
-	VPMULUDQ     Y9, Y10, Y4
-	VMOVDQU      1664(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VMOVDQU      1728(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VMOVDQU      1792(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VMOVDQU      1856(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VMOVDQU      (SI), Y10
-	VPADDQ       Y0, Y10, Y11
-	VMOVDQU      Y11, 32(SI)
-	VPADDQ       Y4, Y4, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPADDQ       Y11, Y11, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPSLLQ       $0x03, Y11, Y11
-	VPADDQ       Y11, Y10, Y10
-	VMOVDQU      Y10, (SI)
-	VMOVDQU      64(SI), Y10
-	VPADDQ       Y1, Y10, Y11
-	VMOVDQU      Y11, 96(SI)
-	VPADDQ       Y0, Y0, Y11
-	VPADDQ       Y11, Y10, Y10
-	VMOVDQU      Y10, 64(SI)
-	VMOVDQU      128(SI), Y10
-	VPADDQ       Y2, Y10, Y11
-	VMOVDQU      Y11, 160(SI)
-	VPADDQ       Y1, Y1, Y11
-	VPADDQ       Y11, Y10, Y10
-	VMOVDQU      Y10, 128(SI)
-	VMOVDQU      192(SI), Y10
-	VPADDQ       Y3, Y10, Y11
-	VMOVDQU      Y11, 224(SI)
-	VPADDQ       Y2, Y2, Y11
-	VPADDQ       Y11, Y10, Y10
-	VMOVDQU      Y10, 192(SI)
-	VMOVDQU      256(SI), Y10
-	VPADDQ       Y4, Y10, Y11
-	VMOVDQU      Y11, 288(SI)
-	VPADDQ       Y3, Y3, Y11
-	VPADDQ       Y11, Y10, Y10
-	VMOVDQU      Y10, 256(SI)
-	VPADDQ       1280(DX), Y5, Y5
-	VPADDQ       1344(DX), Y6, Y6
-	VPADDQ       1408(DX), Y7, Y7
-	VPADDQ       1472(DX), Y8, Y8
-	VPADDQ       1536(DX), Y9, Y9
-	VMOVDQU      1600(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        1600(CX), Y13, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     Y5, Y10, Y0
-	VPMULUDQ     Y6, Y10, Y1
-	VPMULUDQ     Y7, Y10, Y2
-	VPMULUDQ     Y8, Y10, Y3
-	VPMULUDQ     Y9, Y10, Y4
-	VMOVDQU      1664(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        1664(CX), Y13, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VMOVDQU      1728(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        1728(CX), Y13, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VMOVDQU      1792(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        1792(CX), Y13, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VMOVDQU      1856(CX), Y10
-	VPSRLQ       $0x1a, Y10, Y10
-	VPAND        1856(CX), Y13, Y11
-	VPADDQ       Y11, Y10, Y10
-	VPMULUDQ     Y5, Y10, Y11
-	VPADDQ       Y4, Y11, Y4
-	VPMULUDQ     Y12, Y10, Y10
-	VPMULUDQ     Y6, Y10, Y11
-	VPADDQ       Y0, Y11, Y0
-	VPMULUDQ     Y7, Y10, Y11
-	VPADDQ       Y1, Y11, Y1
-	VPMULUDQ     Y8, Y10, Y11
-	VPADDQ       Y2, Y11, Y2
-	VPMULUDQ     Y9, Y10, Y11
-	VPADDQ       Y3, Y11, Y3
-	VPSUBQ       32(SI), Y0, Y0
-	VMOVDQU      Y0, 32(SI)
-	VPSUBQ       96(SI), Y1, Y1
-	VMOVDQU      Y1, 96(SI)
-	VPSUBQ       160(SI), Y2, Y2
-	VMOVDQU      Y2, 160(SI)
-	VPSUBQ       224(SI), Y3, Y3
-	VMOVDQU      Y3, 224(SI)
-	VPSUBQ       288(SI), Y4, Y4
-	VMOVDQU      Y4, 288(SI)
-	VMOVDQU      (SI), Y0
-	VPADDQ       (DX), Y0, Y0
-	VMOVDQU      32(SI), Y1
-	VPADDQ       32(DX), Y1, Y1
-	VMOVDQU      64(SI), Y2
-	VPADDQ       64(DX), Y2, Y2
-	VMOVDQU      96(SI), Y3
-	VPADDQ       96(DX), Y3, Y3
-	VMOVDQU      128(SI), Y4
-	VPADDQ       128(DX), Y4, Y4
-	VMOVDQU      160(SI), Y5
-	VPADDQ       160(DX), Y5, Y5
-	VMOVDQU      192(SI), Y6
-	VPADDQ       192(DX), Y6, Y6
-	VMOVDQU      224(SI), Y7
-	VPADDQ       224(DX), Y7, Y7
-	VMOVDQU      256(SI), Y8
-	VPADDQ       256(DX), Y8, Y8
-	VMOVDQU      288(SI), Y9
-	VPADDQ       288(DX), Y9, Y9
-	VPSRLQ       $0x1a, Y0, Y11
-	VPAND        four3ffffff<>+0(SB), Y0, Y0
-	VPADDQ       Y11, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y11
-	VPAND        four1ffffff<>+0(SB), Y5, Y5
-	VPADDQ       Y11, Y6, Y6
-	VPSRLQ       $0x19, Y1, Y11
-	VPAND        four1ffffff<>+0(SB), Y1, Y1
-	VPADDQ       Y11, Y2, Y2
-	VPSRLQ       $0x1a, Y6, Y11
-	VPAND        four3ffffff<>+0(SB), Y6, Y6
-	VPADDQ       Y11, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y11
-	VPAND        four3ffffff<>+0(SB), Y2, Y2
-	VPADDQ       Y11, Y3, Y3
-	VPSRLQ       $0x19, Y7, Y11
-	VPAND        four1ffffff<>+0(SB), Y7, Y7
-	VPADDQ       Y11, Y8, Y8
-	VPSRLQ       $0x19, Y3, Y11
-	VPAND        four1ffffff<>+0(SB), Y3, Y3
-	VPADDQ       Y11, Y4, Y4
-	VPSRLQ       $0x1a, Y8, Y11
-	VPAND        four3ffffff<>+0(SB), Y8, Y8
-	VPADDQ       Y11, Y9, Y9
-	VPSRLQ       $0x1a, Y4, Y11
-	VPAND        four3ffffff<>+0(SB), Y4, Y4
-	VPADDQ       Y11, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y11
-	VPAND        four1ffffff<>+0(SB), Y9, Y9
-	VPADDQ       Y11, Y0, Y0
-	VPADDQ       Y11, Y11, Y10
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y10, Y0, Y0
-	VPADDQ       Y11, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y11
-	VPAND        four1ffffff<>+0(SB), Y5, Y5
-	VPADDQ       Y11, Y6, Y6
-	VPSRLQ       $0x1a, Y0, Y11
-	VPAND        four3ffffff<>+0(SB), Y0, Y0
-	VPADDQ       Y11, Y1, Y1
-	VPSRLQ       $0x1a, Y6, Y11
-	VPAND        four3ffffff<>+0(SB), Y6, Y6
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      Y0, 640(DX)
-	VMOVDQU      Y1, 672(DX)
-	VMOVDQU      Y2, 704(DX)
-	VMOVDQU      Y3, 736(DX)
-	VMOVDQU      Y4, 768(DX)
-	VMOVDQU      Y5, 800(DX)
-	VMOVDQU      Y6, 832(DX)
-	VMOVDQU      Y7, 864(DX)
-	VMOVDQU      Y8, 896(DX)
-	VMOVDQU      Y9, 928(DX)
 	VMOVDQU      (BX), Y0
 	VMOVDQU      32(BX), Y1
 	VMOVDQU      64(BX), Y2
@@ -4873,7 +4588,7 @@ half:
 	VPSLLQ       $0x1a, Y9, Y11
 	VPOR         Y8, Y11, Y11
 	VMOVDQU      Y11, 576(CX)
-	LEAQ         7615(SP), BX
+	LEAQ         7231(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      four13<>+0(SB), Y12
 	VMOVDQU      four3ffffff<>+0(SB), Y13
@@ -5123,7 +4838,7 @@ half:
 	VMOVDQU      Y3, 224(BX)
 	VPSUBQ       288(BX), Y4, Y4
 	VMOVDQU      Y4, 288(BX)
-	LEAQ         7999(SP), SI
+	LEAQ         7615(SP), SI
 	ANDQ         $-64, SI
 	VMOVDQU      four13<>+0(SB), Y12
 	VMOVDQU      four3ffffff<>+0(SB), Y13
@@ -5534,3 +5249,9 @@ DATA four1ffffff800000000<>+8(SB)/8, $0x1ffffff800000000
 DATA four1ffffff800000000<>+16(SB)/8, $0x1ffffff800000000
 DATA four1ffffff800000000<>+24(SB)/8, $0x1ffffff800000000
 GLOBL four1ffffff800000000<>(SB), RODATA|NOPTR, $32
+
+DATA four1db41<>+0(SB)/8, $0x000000000001db41
+DATA four1db41<>+8(SB)/8, $0x000000000001db41
+DATA four1db41<>+16(SB)/8, $0x000000000001db41
+DATA four1db41<>+24(SB)/8, $0x000000000001db41
+GLOBL four1db41<>(SB), RODATA|NOPTR, $32

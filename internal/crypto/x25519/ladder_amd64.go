@@ -4,6 +4,7 @@ package x25519
 
 import (
 	"crypto/ecdh"
+	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 
@@ -27,7 +28,7 @@ const (
 type element [5][lanes]uint64
 
 // ladder has the variables of RFC 7748, section 5, in the order that ladderStep expects.
-type ladder struct{ x1, x2, z2, x3, z3, a24 element }
+type ladder struct{ x1, x2, z2, x3, z3 element }
 
 func mul(out, a, b *element) {
 	if edwards.IFMA {
@@ -79,20 +80,45 @@ func exchangeInLanes(key *ecdh.PrivateKey, points []Point) {
 	scalar := Point(key.Bytes())
 	scalar[0] &= 248
 	scalar[31] = scalar[31]&127 | 64
-	for group := range slices.Chunk(points, lanes) {
-		if edwards.IFMA || len(group) >= minAVX2Group {
-			multiply(&scalar, group)
-		} else {
-			exchangeSingly(key, group)
+	if last := len(points) - len(points)%lanes; !edwards.IFMA && len(points)-last < minAVX2Group {
+		exchangeSingly(key, points[last:])
+		points = points[:last]
+	}
+	for some := range slices.Chunk(points, maxGroups*lanes) {
+		multiply(&scalar, some)
+	}
+}
+
+// maxGroups share one inversion, which is a tenth of the work for one.
+const maxGroups = 8
+
+// multiply divides by Montgomery's trick: each x is first multiplied by the earlier groups' z, and then by the inverse of those and its own.
+func multiply(scalar *Point, points []Point) {
+	var xs, zs [maxGroups]element
+	product, groups := one, (len(points)+lanes-1)/lanes
+	group := func(g int) []Point { return points[g*lanes : min((g+1)*lanes, len(points))] }
+	for g := range groups {
+		xs[g], zs[g] = climb(scalar, group(g))
+		mul(&xs[g], &xs[g], &product)
+		mul(&product, &product, &zs[g])
+	}
+	invert(&product)
+	for g := groups - 1; g >= 0; g-- {
+		mul(&xs[g], &xs[g], &product)
+		mul(&product, &product, &zs[g])
+		for lane := range group(g) {
+			xs[g].bytes(lane, &group(g)[lane])
 		}
 	}
 }
 
-func multiply(scalar *Point, points []Point) {
-	var l ladder
+var one = element{{1, 1, 1, 1, 1, 1, 1, 1}}
+
+// climb returns a group's multiples as fractions. No z is zero, as that would spoil the same lane of every other group.
+func climb(scalar *Point, points []Point) (x, z element) {
+	l := ladder{x2: one, z3: one}
 	for lane := range points {
 		l.x1.setBytes(lane, &points[lane])
-		l.x2[0][lane], l.z3[0][lane], l.a24[0][lane] = 1, 1, 121665
 	}
 	l.x3 = l.x1
 	var previous uint64
@@ -102,11 +128,16 @@ func multiply(scalar *Point, points []Point) {
 		previous = bit
 	}
 	// The lowest bit of a clamped scalar is zero, so no swap is left over.
-	invert(&l.z2)
-	mul(&l.x2, &l.x2, &l.z2)
-	for lane := range points {
-		l.x2.bytes(lane, &points[lane])
+	for lane := range lanes {
+		var residue Point
+		l.z2.bytes(lane, &residue)
+		// Only a point of small order gives zero, whatever the key. So this branch tells nothing of that.
+		if subtle.ConstantTimeCompare(residue[:], new(Point)[:]) == 1 {
+			l.x2.setBytes(lane, &Point{})
+			l.z2.setBytes(lane, &Point{1})
+		}
 	}
+	return l.x2, l.z2
 }
 
 // invert raises z to the power p-2, which is 250 one bits and then 01011.

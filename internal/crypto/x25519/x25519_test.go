@@ -79,8 +79,8 @@ func BenchmarkExchange(b *testing.B) {
 	key, _ := ecdh.X25519().GenerateKey(rand.Reader)
 	for name, run := range map[string]func(*ecdh.PrivateKey, []Point){"best": Exchange, "library": exchangeSingly} {
 		b.Run(name, func(b *testing.B) {
-			points := slices.Repeat([]Point{{9}}, 8)
-			for range b.N/8 + 1 {
+			points := slices.Repeat([]Point{{9}}, 32)
+			for range b.N/len(points) + 1 {
 				run(key, points)
 			}
 		})

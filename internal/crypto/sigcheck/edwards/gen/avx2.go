@@ -177,6 +177,18 @@ func (*avx2) sub(a, b number) (difference number) {
 	return difference
 }
 
+func (*avx2) times(a number, small uint64) (product number) {
+	for i := range digits {
+		require(a.max[i] <= maxDigit && small <= maxDigit, "a factor may pass 26 bits; carry first")
+		product.max[i] = a.max[i] * small
+	}
+	product.digit = func(i int, free []Register) Op {
+		VPMULUDQ(vectorConstant(small), inRegister(a.digit(i, free), free[0]), free[0])
+		return free[0]
+	}
+	return product
+}
+
 // carry leaves e in the accumulators, with every digit of 26 bits or fewer. Two
 // chains run side by side, and each ends on an odd digit, which has a bit to spare.
 func (*avx2) carry(e number) number {

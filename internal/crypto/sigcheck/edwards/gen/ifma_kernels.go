@@ -21,6 +21,25 @@ func (ifma) mul(a, b element) element     { return mul(a, b) }
 func (ifma) square(a element) element     { return square(a) }
 func (ifma) carry(e element) element      { return carry(e) }
 
+func (ifma) times(a element, small uint64) element {
+	require(a.max <= maxFactor && small < 1<<26, "a factor is too wide; carry first")
+	a, factor := load(a), broadcast(small)
+	out := element{max: maxFactor + 2*19*small}
+	for i := range limbs {
+		high, sum, weight := ZMM(), ZMM(), uint64(2) // limbs are 51 bits apart
+		if i == 0 {
+			weight *= 19
+		}
+		setZero(high)
+		setZero(sum)
+		VPMADD52HUQ(factor, a.limb[(i+limbs-1)%limbs], high)
+		VPMADD52LUQ(factor, a.limb[i], sum)
+		VPMADD52LUQ_BCST(constant(weight), high, sum)
+		out.limb[i] = sum
+	}
+	return out
+}
+
 func (ifma) mulTwo(a, b, c, d element) (ab, cd element) {
 	return twoProducts(load(a), b, load(c), d, false)
 }

@@ -38,6 +38,8 @@ type arithmetic[E any] interface {
 	sub(a, b E) E
 	mul(a, b E) E
 	square(a E) E
+	// times returns a stored number times one of under 26 bits.
+	times(a E, small uint64) E
 	carry(e E) E
 	// mulTwo returns a*b and c*d, and squareTwo a*a and b*b. One product alone leaves the multiplier idle half the time.
 	mulTwo(a, b, c, d E) (ab, cd E)

@@ -9,8 +9,10 @@ func x25519Kernels[E any](a arithmetic[E]) {
 	k.kernel("square", "(out, a *[5][8]uint64)", func() {
 		k.store(k.at(k.vectors("out")), k.carry(k.square(k.at(k.vectors("a")))))
 	})
-	k.kernel("ladderStep", "(l *[6][5][8]uint64, swap uint64)", k.ladderStep)
+	k.kernel("ladderStep", "(l *[5][5][8]uint64, swap uint64)", k.ladderStep)
 }
+
+const a24 = 121665
 
 // ladderStep is the body of the loop in RFC 7748, section 5, with its names.
 func (k curve[E]) ladderStep() {
@@ -21,7 +23,7 @@ func (k curve[E]) ladderStep() {
 		k.store(dst, k.carry(e))
 		return dst
 	}
-	x1, x2, z2, x3, z3, a24 := k.at(nth(0)), k.at(nth(1)), k.at(nth(2)), k.at(nth(3)), k.at(nth(4)), k.at(nth(5))
+	x1, x2, z2, x3, z3 := k.at(nth(0)), k.at(nth(1)), k.at(nth(2)), k.at(nth(3)), k.at(nth(4))
 	k.exchange(nth(1), nth(3), 2*limbs) // x2 and z2, with x3 and z3
 
 	a := set(spare(0), k.add(x2, z2))
@@ -36,9 +38,8 @@ func (k curve[E]) ladderStep() {
 	cc, dd := k.squareTwo(c, d)
 	set(x3, cc)
 	dd = set(d, dd)
-	aabb, ea24 := k.mulTwo(aa, bb, e, a24)
-	set(c, k.add(ea24, aa))
-	set(x2, aabb)
+	set(c, k.add(k.times(e, a24), aa))
+	set(x2, k.mul(aa, bb))
 	ddx1, ce := k.mulTwo(dd, x1, e, c)
 	set(z3, ddx1)
 	set(z2, ce)
