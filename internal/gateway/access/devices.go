@@ -39,6 +39,7 @@ type terms struct {
 	Maker
 	shared  allowance
 	revoked map[string]bool
+	model   *Caller // a device that has done nothing
 }
 
 // makerKey is a key that signs device tokens.
@@ -59,7 +60,8 @@ func (g *Gate) applyMakers() {
 				limitedTotal.WithLabelValues(listed.Name, limit) // shows as zero
 			}
 		}
-		t := &terms{listed, m.terms.Load().shared.retuned(listed.Rate, listed.Burst, listed.Quota), map[string]bool{}}
+		t := &terms{listed, m.terms.Load().shared.retuned(listed.Rate, listed.Burst, listed.Quota), map[string]bool{}, &Caller{device: new(device)}}
+		g.limitDevice(t.model, t)
 		for _, id := range listed.Revoked {
 			t.revoked[id] = true
 		}
@@ -185,18 +187,34 @@ func (g *Gate) knownDevice(c *claim) *Caller {
 func (g *Gate) grantClaim(c *claim, now time.Time) *Caller {
 	known := g.devices.find(c.name)
 	if known == nil || known.device.lapsed(now) != nil {
-		known = g.devices.add(g.newDevice(c.name, c.shown, c.terms), now)
+		known = g.devices.add(newDevice(c.name, c.shown, c.terms), now)
 	}
 	known.device.grant.Store(c.shown)
 	g.limitDevice(known, c.terms)
 	return known
 }
 
-func (g *Gate) newDevice(name deviceName, shown *grant, t *terms) *Caller {
-	c := &Caller{device: &device{deviceName: name}, Memory: Budget{parent: &name.maker.memory}}
-	c.Account.Group = &name.maker.group
-	c.device.grant.Store(shown)
-	g.limitDevice(c, t)
+// wholeDevice is one allocation. Most devices are made for one request, and read once more to be forgotten.
+type wholeDevice struct {
+	caller   Caller // first, for [deviceTable.find]
+	device   device
+	limits   limits
+	limiters [4]rate.Limiter
+}
+
+func newDevice(name deviceName, shown *grant, t *terms) *Caller {
+	d := &wholeDevice{device: device{deviceName: name}, limits: *t.model.limits.Load()}
+	own := &d.limits.own
+	for i, l := range [len(d.limiters)]**rate.Limiter{&own.rate, &own.quota, &own.neighbours, &d.limits.refusals} {
+		d.limiters[i] = *rate.NewLimiter((*l).Limit(), (*l).Burst())
+		*l = &d.limiters[i]
+	}
+	d.device.grant.Store(shown)
+	d.device.limitedBy.Store(t)
+	c := &d.caller
+	c.device, c.Account.Group, c.Memory.parent = &d.device, &name.maker.group, &name.maker.memory
+	c.Memory.limit.Store(t.model.Memory.limit.Load())
+	c.limits.Store(&d.limits)
 	return c
 }
 

@@ -6,8 +6,11 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/time/rate"
+
+	"keelstone.example/keelstone/internal/sys/prefetch"
 )
 
 // deviceTable holds a fixed number of devices, however many have been seen.
@@ -46,13 +49,19 @@ func (t deviceTable) row(name deviceName) (row uint64, tag uint32) {
 	return hash % deviceRows, uint32(hash >> 32)
 }
 
-// find returns a device, or nil.
+// find returns a device, or nil. It then prefetches what add will need, once the token has been checked.
 func (t deviceTable) find(name deviceName) *Caller {
 	number, tag := t.row(name)
 	row := &t.rows[number]
 	row.mu.Lock()
 	defer row.mu.Unlock()
-	return row.find(name, tag)
+	known := row.find(name, tag)
+	if debts := t.debts[number]; known == nil && debts != nil {
+		prefetch.Start(row.devices[row.next], unsafe.Sizeof(wholeDevice{}))
+		prefetch.Of(&debts.near(tag)[0])
+		prefetch.Of(&debts.near(row.tags[row.next])[0])
+	}
+	return known
 }
 
 func (r *deviceRow) find(name deviceName, tag uint32) *Caller {

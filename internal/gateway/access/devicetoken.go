@@ -6,9 +6,11 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -64,21 +66,19 @@ func parseDeviceToken(text string) (t deviceToken, why *pb.Failure) {
 	}
 	whole := []byte(text)
 	firstDot, lastDot := strings.IndexByte(text, '.'), strings.LastIndexByte(text, '.')
-	var header, claims [4]gjson.Result
-	if !decodePart(whole[:firstDot], header[:], "alg", "kid", "crit") ||
-		!decodePart(whole[firstDot+1:lastDot], claims[:], "sub", "aud", "exp", "nbf") {
+	header := readHeader(text[:firstDot])
+	var claims [4]gjson.Result
+	if !header.wellFormed || !decodePart(whole[firstDot+1:lastDot], claims[:], "sub", "aud", "exp", "nbf") {
 		return t, malformedDeviceToken
 	}
-	algorithm, keyID, extensions := header[0], header[1], header[2]
 	device, audience, expires, notBefore := claims[0], claims[1], claims[2], claims[3]
 	signature, err := tokenEncoding.AppendDecode(make([]byte, 0, len(t.signature)), whole[lastDot+1:])
-	edwards := algorithm.Str == "EdDSA" || algorithm.Str == "Ed25519" // RFC 8037's name, and its newer one
 	switch {
-	case !edwards:
+	case !header.edwards:
 		return t, badAlgorithm
 	case err != nil || len(signature) != len(t.signature):
 		return t, malformedDeviceToken
-	case keyID.Str == "" || extensions.Exists():
+	case header.keyID == "" || header.extended:
 		return t, badKeyID
 	case !ValidDeviceID(device.Str):
 		return t, badSubject
@@ -88,10 +88,34 @@ func parseDeviceToken(text string) (t deviceToken, why *pb.Failure) {
 		return t, badStart
 	}
 	return deviceToken{
-		keyID: keyID.Str, device: strings.Clone(device.Str), audience: audience,
+		keyID: header.keyID, device: strings.Clone(device.Str), audience: audience,
 		notBefore: time.Unix(int64(notBefore.Num), 0), expires: time.Unix(int64(expires.Num), 0),
 		text: whole, signed: whole[:lastDot], signature: proof.Signature(signature),
 	}, nil
+}
+
+// tokenHeader is the first part of a token, which is the same in all that one key signs.
+type tokenHeader struct {
+	text, keyID                   string
+	wellFormed, edwards, extended bool
+}
+
+var (
+	recentHeaders [64]atomic.Pointer[tokenHeader]
+	headerSeed    = maphash.MakeSeed()
+)
+
+func readHeader(text string) *tokenHeader {
+	recent := &recentHeaders[maphash.String(headerSeed, text)%uint64(len(recentHeaders))]
+	if h := recent.Load(); h != nil && h.text == text {
+		return h
+	}
+	var members [3]gjson.Result
+	h := &tokenHeader{text: strings.Clone(text), wellFormed: decodePart([]byte(text), members[:], "alg", "kid", "crit")}
+	h.edwards = members[0].Str == "EdDSA" || members[0].Str == "Ed25519" // RFC 8037's name, and its newer one
+	h.keyID, h.extended = members[1].Str, members[2].Exists()
+	recent.Store(h)
+	return h
 }
 
 // decodePart finds the members that have exactly these names. It fails if one comes twice.
