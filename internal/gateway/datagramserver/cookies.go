@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"hash"
 	"net/netip"
 	"time"
 
@@ -20,7 +19,7 @@ const (
 
 // cookieSecret also starts the cookies' clock. That never steps, as a step would pass for a change in the link's queue.
 type cookieSecret struct {
-	key  [32]byte
+	key  [16]byte
 	born time.Time
 }
 
@@ -30,28 +29,23 @@ func newCookieSecret() (s cookieSecret) {
 	return s
 }
 
-// cookieMaker makes and checks cookies for one goroutine. A cookie covers the ID
+// cookieMaker makes and checks cookies. A cookie covers the ID
 // as well as the address, so no two requests share one that could link them.
 type cookieMaker struct {
-	mac     hash.Hash
-	born    time.Time
-	scratch []byte
+	cookieSecret
 }
 
-func (s *cookieSecret) maker() cookieMaker {
-	return cookieMaker{mac: hmac.New(sha256.New, s.key[:]), born: s.born}
-}
+func (s *cookieSecret) maker() cookieMaker { return cookieMaker{*s} }
 
 func (c *cookieMaker) clock(now time.Time) int64 { return now.Sub(c.born).Milliseconds() }
 
 func (c *cookieMaker) issue(to netip.AddrPort, id datagram.ID, now time.Time) (cookie datagram.Cookie) {
 	address := to.Addr().As16()
-	b := binary.BigEndian.AppendUint64(c.scratch[:0], uint64(c.clock(now)))
+	// The key can simply come first, since every message has one length. That is one block to hash, where HMAC has two and more upkeep.
+	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, sha256.BlockSize), c.key[:]...), uint64(c.clock(now)))
 	b = append(binary.BigEndian.AppendUint16(append(b, address[:]...), to.Port()), id[:]...)
-	c.mac.Reset()
-	c.mac.Write(b)
-	c.scratch = c.mac.Sum(b[:0])
-	copy(cookie[:], c.scratch)
+	mac := sha256.Sum256(b)
+	copy(cookie[:], mac[:])
 	binary.BigEndian.PutUint16(cookie[timeAt:], uint16(c.clock(now)))
 	return cookie
 }

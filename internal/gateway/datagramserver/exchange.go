@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/beat"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/sys/prefetch"
 	"keelstone.example/keelstone/internal/sys/udp"
 )
 
@@ -82,7 +83,10 @@ func (x *Exchange) DeliverLinked(r dispatch.Reply, heldHash []byte) {
 	x.reassured.Store(true)
 	x.mu.Lock()
 	r = x.first.withVotesThatFit(r, heldHash)
-	x.reply, x.heldHash = &r, heldHash
+	if x.reply == nil {
+		x.reply = new(dispatch.Reply)
+	}
+	*x.reply, x.heldHash = r, heldHash
 	withItsRound := final && r.Accepted.Deadline != 0
 	if final {
 		x.finalAt, x.queued = time.Now(), withItsRound
@@ -137,6 +141,15 @@ func (x *Exchange) repeat(a arrival, out *batch, now time.Time) {
 		x.server.backend.Repeated()
 	}
 	x.tell(to, out, now)
+}
+
+// prefetch comes a little before push.
+func (x *Exchange) prefetch() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.reply != nil {
+		prefetch.Bytes(x.reply.Proof)
+	}
 }
 
 // push sends news that has had its turn in the outbox.

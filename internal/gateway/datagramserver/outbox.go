@@ -44,16 +44,22 @@ type outbox struct {
 	forecast  forecast
 }
 
-type oldestFirst []*Exchange
+type oldestFirst []queuedProof
+
+// queuedProof has its own copy of the time, so that ordering it reads no exchange.
+type queuedProof struct {
+	born time.Duration // since the forecast's origin
+	x    *Exchange
+}
 
 func (h oldestFirst) Len() int           { return len(h) }
-func (h oldestFirst) Less(i, j int) bool { return h[i].born.Before(h[j].born) }
+func (h oldestFirst) Less(i, j int) bool { return h[i].born < h[j].born }
 func (h oldestFirst) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *oldestFirst) Push(x any)        { *h = append(*h, x.(*Exchange)) }
+func (h *oldestFirst) Push(x any)        { *h = append(*h, x.(queuedProof)) }
 
 func (h *oldestFirst) Pop() any {
 	last := len(*h) - 1
-	x := (*h)[last]
+	x := (*h)[last].x
 	*h = slices.Delete(*h, last, last+1)
 	return x
 }
@@ -97,7 +103,8 @@ func (o *outbox) addProof(x *Exchange) {
 		o.pace.nextSecond()
 		paceGauge.Set(o.pace.proofs)
 	}
-	heap.Push(&o.proofs, x)
+	o.proofs = append(o.proofs, queuedProof{x.born.Sub(o.forecast.origin), x})
+	heap.Fix(&o.proofs, len(o.proofs)-1) // Push would allocate
 	first := len(o.proofs) == 1
 	o.mu.Unlock()
 	if first {
@@ -114,7 +121,7 @@ func (s *Server) Unsent() (waited time.Duration, proofs int) {
 	if len(o.proofs) == 0 {
 		return 0, 0
 	}
-	return min(time.Since(o.proofs[0].finalAt), time.Since(o.heldAt)), len(o.proofs)
+	return min(time.Since(o.proofs[0].x.finalAt), time.Since(o.heldAt)), len(o.proofs)
 }
 
 // expectedWait returns how long after born a spend's proof should have been sent.

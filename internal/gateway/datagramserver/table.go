@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/internal/sys/prefetch"
 )
 
 const (
@@ -27,6 +28,13 @@ type table struct {
 type tableShard struct {
 	sync.Mutex
 	exchanges map[datagram.Enc]*Exchange
+	// visits has each of them once. A sweep reads only those whose time has come, as the rest are in no cache.
+	visits []visit
+}
+
+type visit struct {
+	x  *Exchange
+	at time.Time
 }
 
 func (t *table) shard(enc datagram.Enc) *tableShard { return &t.shards[int(enc[1])%len(t.shards)] }
@@ -54,6 +62,7 @@ func (t *table) add(x *Exchange) fate {
 		s.exchanges = map[datagram.Enc]*Exchange{}
 	}
 	s.exchanges[x.key.Enc] = x
+	s.visits = append(s.visits, visit{x, x.born.Add(linger)})
 	t.count.Add(1)
 	return taken
 }
@@ -62,12 +71,30 @@ func (t *table) sweep(now time.Time) {
 	for i := range t.shards {
 		s := &t.shards[i]
 		s.Lock()
-		for enc, x := range s.exchanges {
-			if x.over(now) && now.After(x.staleAt) {
-				delete(s.exchanges, enc)
-				t.count.Add(-1)
-			}
-		}
+		t.count.Add(-int64(s.sweep(now)))
 		s.Unlock()
 	}
+}
+
+func (s *tableShard) sweep(now time.Time) (removed int) {
+	const ahead = 4
+	kept := s.visits[:0]
+	for i, v := range s.visits {
+		if i+ahead < len(s.visits) && !now.Before(s.visits[i+ahead].at) {
+			prefetch.Of(s.visits[i+ahead].x)
+		}
+		switch {
+		case now.Before(v.at), !v.x.over(now):
+		case now.After(v.x.staleAt):
+			delete(s.exchanges, v.x.key.Enc)
+			continue
+		default:
+			v.at = v.x.staleAt
+		}
+		kept = append(kept, v)
+	}
+	removed = len(s.visits) - len(kept)
+	clear(s.visits[len(kept):])
+	s.visits = kept
+	return removed
 }

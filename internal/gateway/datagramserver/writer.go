@@ -54,7 +54,10 @@ func (s *Server) write(stopped <-chan struct{}) {
 		}
 		now := time.Now()
 		taken = s.outbox.take(taken[:0], now)
-		for _, x := range taken {
+		for i, x := range taken {
+			if i+1 < len(taken) {
+				taken[i+1].prefetch()
+			}
 			x.push(out, now)
 		}
 		clear(taken)

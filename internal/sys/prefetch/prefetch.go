@@ -15,6 +15,9 @@ const lineSize = 64
 // Of fetches what p points to.
 func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// Bytes fetches b.
+func Bytes(b []byte) { lines(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
+
 // Start fetches the first bytes of what an interface holds or points to.
 func Start(x any, bytes uintptr) { lines(dataOf(x), bytes) }
 
