@@ -86,7 +86,7 @@ func (r *Request) open(now Time, gateway int, extra bool) {
 		return
 	}
 	if r.carrier == Datagram {
-		r.nextAt = now + r.client.backOff(helloWait, r.opens+max(r.silences-1, 0))
+		r.nextAt = now + r.helloWait(r.opens+max(r.silences-1, 0))
 	} else {
 		r.nextAt = now + r.client.backOff(handshakeWait, r.opens)
 	}

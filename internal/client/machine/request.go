@@ -10,8 +10,8 @@ import (
 const (
 	// maxUnanswered datagrams in a row that draw nothing show that a gateway is silent.
 	maxUnanswered = 2
-	// maxRacingHellos are sent while HTTPS is being opened.
-	maxRacingHellos = 4
+	// maxRacingHellos are sent while HTTPS is being opened. Their waits go on from those of the hellosBeforeHTTPS.
+	maxRacingHellos, hellosBeforeHTTPS = 2, 3
 	// maxCookies bounds the Retries that one try obeys, as anyone on the path can send one.
 	maxCookies = 3
 	// After maxSilences tries whose Hellos drew keys and whose requests drew nothing, the path is taken to drop requests.
@@ -154,7 +154,7 @@ func (r *Request) Wake() Time {
 	if r.Ending.Outcome != Unfinished {
 		return Never
 	}
-	wake := min(r.giveUp, r.nextAt)
+	wake := min(r.endsAt(), r.nextAt)
 	for i := range r.tries {
 		if t := &r.tries[i]; t.stage != closed {
 			wake = min(wake, t.repeatAt, t.limitAt)
@@ -177,7 +177,7 @@ func (r *Request) Step(now Time, e *Event) {
 		r.stop()
 	case r.lapsed && !r.confirming:
 		r.awaitOthers(now, e)
-	case e.Kind == Tick && now >= r.giveUp:
+	case e.Kind == Tick && now >= r.endsAt():
 		if r.has(active) && !r.confirming { // or a gateway that never answers would hold every request with a short timeout
 			r.moveTo(r.seenAt + 1)
 		}
@@ -229,7 +229,7 @@ func (r *Request) repeatHello(now Time, i int) {
 	t.repeatAt = Never
 	if r.fellBack && t.unanswered < maxRacingHellos {
 		r.transmit(now, i, Repeat)
-		t.repeatAt = now + r.client.backOff(helloWait, t.unanswered)
+		t.repeatAt = now + r.helloWait(hellosBeforeHTTPS+t.unanswered)
 		t.unanswered++
 	}
 }
@@ -315,7 +315,7 @@ func (r *Request) hearDatagram(now Time, t *try, kind EventKind) {
 	r.heard = true
 	r.client.blockedUntil.Store(0)
 	if r.fellBack {
-		r.fellBack, r.carrier, r.nextAt = false, Datagram, now+r.client.backOff(helloWait, r.opens)
+		r.fellBack, r.carrier, r.nextAt = false, Datagram, now+r.helloWait(r.opens)
 		r.closeOpening(HTTPS)
 	}
 }

@@ -9,6 +9,9 @@ import (
 const (
 	// A try that is still opening after this long gets another beside it.
 	helloWait, handshakeWait = 125 * time.Millisecond, 400 * time.Millisecond
+	// Until a phone has heard something, a Hello's wait doubles up to maxHelloWait. Silence most
+	// often means a full link, and those who are not yet in should leave that to those who are.
+	maxHelloWait = 4 * time.Second
 	// blockedAfter is how long datagrams may draw nothing at all before HTTPS is opened beside them.
 	blockedAfter = 600 * time.Millisecond
 	// blockedFor is how long a client then starts its requests by HTTPS.
@@ -27,7 +30,7 @@ const (
 	confirmWait = 2 * time.Second
 	// retryWait is the first pause between tries that failed or were refused.
 	retryWait = 100 * time.Millisecond
-	// No wait doubles beyond maxBackOff, and no gateway can ask for more than maxRetryAfter.
+	// No other wait doubles beyond maxBackOff, and no gateway can ask for more than maxRetryAfter.
 	maxBackOff, maxRetryAfter = time.Second, 2 * time.Second
 	// A pause is shorter once the shard has said "not logged", so that its word is still fresh if the caller cancels.
 	maxPauseAfterWord = 700 * time.Millisecond
@@ -42,11 +45,26 @@ const (
 // backOff returns first, doubled so many times. The first wait is exact, since most
 // follow a chance loss. The later ones lose up to a quarter, so that a crowd spreads out.
 func (c *Client) backOff(first time.Duration, doublings int) time.Duration {
+	return c.backOffUpTo(first, doublings, max(maxBackOff, 2*first))
+}
+
+func (c *Client) backOffUpTo(first time.Duration, doublings int, most time.Duration) time.Duration {
 	if doublings == 0 {
 		return first
 	}
-	wait := min(first<<min(doublings, 8), max(maxBackOff, 2*first))
+	wait := min(first<<min(doublings, 8), most)
 	return wait - c.jitter(wait)
+}
+
+// helloWait is how long a Hello is left alone. A pause does not shorten that for a phone that has heard nothing.
+func (r *Request) helloWait(doublings int) time.Duration {
+	switch {
+	case r.heard:
+		return r.client.backOff(helloWait, doublings)
+	case r.pauses > 0:
+		doublings += hellosBeforeHTTPS
+	}
+	return r.client.backOffUpTo(helloWait, doublings, maxHelloWait)
 }
 
 // jitter returns up to a quarter of wait, in whole milliseconds.
@@ -89,8 +107,17 @@ func (r *Request) pauseFor() time.Duration {
 }
 
 // isTooLate reports whether the timeout would cut off a try that began at next.
-func (r *Request) isTooLate(next Time) bool {
-	return next+min(time.Second, r.ask.Timeout/8) >= r.giveUp
+func (r *Request) isTooLate(next Time) bool { return next >= r.lastChance() }
+
+func (r *Request) lastChance() Time { return r.giveUp - min(time.Second, r.ask.Timeout/8) }
+
+// endsAt is early for a spend that has never left. Sent any later, it would be
+// unknown. And the wallet's record must still be asked before it is called refused.
+func (r *Request) endsAt() Time {
+	if !r.ask.Lookup && r.refusal == 0 && !r.maybeLogged && !r.has(active) && !r.has(silent) {
+		return r.lastChance()
+	}
+	return r.giveUp
 }
 
 // tryLimit is how long a request relies on a gateway that shows life but gives no answer.

@@ -46,7 +46,9 @@ type packet struct {
 	gateway string
 }
 
-func (f packet) fromPhone() bool { return f.Kind == datagram.Hello || f.Kind == datagram.Request }
+func (f packet) fromPhone() bool {
+	return f.Kind == datagram.Hello || f.Kind == datagram.Request || f.Kind == datagram.Knock
+}
 
 // isProof tells a part of a proof from a notice or a refusal, which are short.
 func (f packet) isProof() bool { return f.Kind == datagram.Answer && len(f.raw) > 300 }

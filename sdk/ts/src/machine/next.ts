@@ -6,8 +6,8 @@ import type { Try } from "./try.js";
 import * as waits from "./waits.js";
 
 const MAX_OPEN_TRIES = 8;
-/** This many are sent while HTTPS is being opened. */
-const MAX_RACING_HELLOS = 4;
+/** So many are sent while HTTPS is being opened. Their waits go on from those of the Hellos before. */
+const [MAX_RACING_HELLOS, HELLOS_BEFORE_HTTPS] = [2, 3];
 
 /** A request's state, and the choice of its next try or of its end. Machine adds what each event does. */
 export abstract class Course {
@@ -94,7 +94,7 @@ export abstract class Course {
   /** When the request needs a tick. */
   get wakeAt(): number {
     if (this.finished) return Infinity;
-    return Math.min(this.giveUpAt, this.nextAt, ...this.open.map((t) => Math.min(t.repeatAt, t.limitAt)));
+    return Math.min(this.endsAt, this.nextAt, ...this.open.map((t) => Math.min(t.repeatAt, t.limitAt)));
   }
 
   /** Makes a try one to wait for. If it was not, the search for another gateway stops. */
@@ -196,7 +196,7 @@ export abstract class Course {
     if (extra) return;
     const nextAt =
       carrier === "datagram"
-        ? this.backOff(waits.HELLO_MS, this.opens + Math.max(this.silences - 1, 0))
+        ? this.afterHello(this.opens + Math.max(this.silences - 1, 0))
         : this.backOff(waits.HANDSHAKE_MS, this.opens);
     this.nextAt = Math.min(nextAt, this.#blockedAt);
     this.opens++;
@@ -228,7 +228,7 @@ export abstract class Course {
     t.repeatAt = Infinity;
     if (!this.fellBack || t.unanswered >= MAX_RACING_HELLOS) return;
     this.transmit(t, "repeat");
-    t.repeatAt = this.backOff(waits.HELLO_MS, t.unanswered++);
+    t.repeatAt = this.afterHello(HELLOS_BEFORE_HTTPS + t.unanswered++);
   }
 
   #useHttps(gateway: number): void {
@@ -336,7 +336,20 @@ export abstract class Course {
 
   /** Whether the timeout would cut off a try that began then. */
   #isTooLate(at: number): boolean {
-    return at + Math.min(1000, this.ask.timeoutMs / 8) >= this.giveUpAt;
+    return at >= this.#lastChanceAt;
+  }
+
+  get #lastChanceAt(): number {
+    return this.giveUpAt - Math.min(1000, this.ask.timeoutMs / 8);
+  }
+
+  /**
+   * This is early for a spend that has never left. Sent any later, it would be
+   * unknown. And the wallet's record must still be asked before it is called refused.
+   */
+  protected get endsAt(): number {
+    const hasLeft = this.refusal || this.maybeLogged || this.has("active") || this.has("silent");
+    return this.ask.spend && !hasLeft ? this.#lastChanceAt : this.giveUpAt;
   }
 
   /** Ends the request, unless a silent gateway may yet answer. */
@@ -398,8 +411,14 @@ export abstract class Course {
   }
 
   /** When a wait that begins now ends. */
-  protected backOff(firstMs: number, doublings: number): number {
-    return this.now + waits.backOff(this.memory.policy, firstMs, doublings);
+  protected backOff(firstMs: number, doublings: number, mostMs?: number): number {
+    return this.now + waits.backOff(this.memory.policy, firstMs, doublings, mostMs);
+  }
+
+  /** Until when a Hello is left alone. A pause does not shorten that for a phone that has heard nothing. */
+  protected afterHello(doublings: number): number {
+    if (this.heard) return this.backOff(waits.HELLO_MS, doublings);
+    return this.backOff(waits.HELLO_MS, doublings + (this.pauses > 0 ? HELLOS_BEFORE_HTTPS : 0), waits.MAX_HELLO_MS);
   }
 
   protected get open(): Try[] {

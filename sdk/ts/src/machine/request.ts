@@ -34,7 +34,7 @@ export class Machine extends Course {
     else if ("try" in event) this.#stepTry(event);
     else if (event.kind === "missed") this.#missed();
     else if (event.kind === "cancel") this.stop();
-    else if (now >= this.giveUpAt) this.#timeOut();
+    else if (now >= this.endsAt) this.#timeOut();
     else this.#tick();
   }
 
@@ -147,7 +147,7 @@ export class Machine extends Course {
     if (!this.fellBack) return;
     this.fellBack = false;
     this.carrier = "datagram";
-    this.nextAt = this.backOff(waits.HELLO_MS, this.opens);
+    this.nextAt = this.afterHello(this.opens);
     this.closeOpening("https");
   }
 
