@@ -56,7 +56,8 @@ type step struct {
 
 var steps = map[string]step{
 	"load":        {"bench's default mix, with each role's cores", load},
-	"cost":        {"the servers' processor time over -duration, idle and then at -rate", cost},
+	"cost":        {"the servers' processor time over -duration, idle and then at -rate, and the bytes between them", cost},
+	"far-cost":    {"the same, across a round trip of 30 ms; needs --sites, and -tags faults", farCost},
 	"grpc":        {"the same, with streams over gRPC", loadOverGRPC},
 	"calls":       {"the same, as single calls", loadAsCalls},
 	"ladder":      {"each of -rates in turn, until p99 is over 2 s", ladder},
@@ -84,6 +85,7 @@ var steps = map[string]step{
 	"old-states":      {"two thirds of -rate, beside two fifths of it in lookups of old states", oldStates},
 	"large-replica":   {"-rate beside lookups of old states, and then three kills; for one shard of many --leaves", largeReplica},
 	"slow-committee":  {"slow certification, with spells of worse; needs -tags faults", slowCommittee},
+	"frozen-seats":    {"load, while two of the seats that check it are frozen", frozenSeats},
 	"leader-killed":   {"load, while one leader after another is killed and returns", leaderKilled},
 	"leader-starved":  {"the same, but each runs a quarter of the time for a while", leaderStarved},
 	"leader-old-disk": {"load, while the leader goes back to an old disk; copies one replica's data", leaderOldDisk},
