@@ -38,10 +38,10 @@ func cost(ctx context.Context, n *network) error {
 
 // farCost is cost with 15 ms each way between sites.
 func farCost(ctx context.Context, n *network) error {
-	if err := n.control(http.MethodPut, "site.far", `{"duration": "15ms"}`); err != nil {
+	if err := n.controlOn("", http.MethodPut, "site.far", `{"duration": "15ms"}`); err != nil {
 		return err
 	}
-	return errors.Join(cost(ctx, n), n.control(http.MethodDelete, "site.far", ""))
+	return errors.Join(cost(ctx, n), n.controlOn("", http.MethodDelete, "site.far", ""))
 }
 
 // frozenSeats is load, with two seats stopped from its fourth second to its end: the two that have worked hardest, so that they check.

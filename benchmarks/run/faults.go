@@ -75,7 +75,11 @@ func (n *network) pause(during func() error, names ...string) error {
 
 // control sets or clears a fault control on every replica that could be the sequencer.
 func (n *network) control(method, control, body string) error {
-	for _, name := range n.nodes("aggregator-0-") {
+	return n.controlOn("aggregator-0-", method, control, body)
+}
+
+func (n *network) controlOn(prefix, method, control, body string) error {
+	for _, name := range n.nodes(prefix) {
 		if _, ok := n.askAdmin(name, method, "/faults/"+control, body); !ok {
 			return fmt.Errorf("%s does not take %s: -keelstone must be built with -tags faults", name, control)
 		}

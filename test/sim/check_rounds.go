@@ -106,7 +106,7 @@ func (c *rounds) awaitsSplit(shard uint16, n uint64) bool {
 
 func (c *rounds) notePart(from *machine, part *wire.SlicePart) {
 	parts := c.parts[part.Round]
-	if len(part.Refs) > 0 && !slices.ContainsFunc(parts, func(p sentPart) bool { return p.SlicePart == part }) {
+	if len(part.Refs) > 0 && !slices.ContainsFunc(parts, func(p sentPart) bool { return &p.Refs[0] == &part.Refs[0] }) {
 		c.parts[part.Round] = append(parts, sentPart{part, from.id.Shard, from.face})
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -8,7 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
-// LateSeats has busy shards, and two of the five seats that check one freeze, fall silent, lie or attest late: last
+// LateSeats has busy shards, and two of the five seats that check one freeze, lie, or attest or forward late: last
 // steps may take 30 ms longer on average, few slices may need a reserve, and no spend may suffer.
 const LateSeats = 112 * themeSeeds
 
@@ -36,7 +37,13 @@ func (p *plan) planLateSeats(seed uint64) {
 			})
 		}
 		r.storm.filters = append(r.storm.filters, new(w.see)) // a leader may be the sequencer, and meddle skips what a node sends itself
-		r.later(seatsTurn+r.between(0, time.Second), func() { r.turnSeats(w.latest, seed/2) })
+		r.later(seatsTurn+r.between(0, time.Second), func() {
+			if seed%4 == 0 {
+				r.turnForwarders(w.forwarders, seed/4)
+			} else {
+				r.turnSeats(w.latest, seed/4)
+			}
+		})
 		r.later(seatsJudged+time.Second, w.judge)
 	}
 }
@@ -87,11 +94,50 @@ func (r *run) turnSeats(checking ballot.Seats, way uint64) {
 	}
 }
 
+// turnForwarders has up to two seats that forward to their neighbours fail at that, or their site freeze.
+func (r *run) turnForwarders(forwarders []*machine, way uint64) {
+	if len(forwarders) == 0 {
+		r.failf("nothing-forwarded", "each seat in a far site is sent its own copy")
+		return
+	}
+	bad, d := r.some(2, forwarders), r.plan.stormTime
+	r.storm.sickened = true
+	forwarding := func(how string, f func(p *simloop.Packet, m *wire.Forwarded)) {
+		r.injected("forwarders-"+how, bad)
+		r.meddle(d, func(p *simloop.Packet) {
+			if m, ok := p.Message.(*wire.Forwarded); ok && has(bad, p.From) {
+				f(p, m)
+			}
+		})
+	}
+	switch way % 4 {
+	case 0:
+		forwarding("withhold", func(p *simloop.Packet, _ *wire.Forwarded) { p.Drop = true })
+	case 1:
+		by := oneOf(r.Rand(), 38*time.Millisecond, r.between(10*time.Millisecond, 300*time.Millisecond))
+		forwarding("are-late", func(p *simloop.Packet, _ *wire.Forwarded) { p.Delay += by })
+	case 2:
+		forwarding("lie", func(p *simloop.Packet, m *wire.Forwarded) {
+			lie := &wire.Forwarded{Digest: m.Digest, Bulk: wire.Bulk{Data: slices.Clone(m.Data)}}
+			lie.Data[r.Rand().IntN(len(lie.Data))] ^= 1
+			p.Message = lie
+		})
+	case 3:
+		r.injected("checking-site-is-lost", bad[0])
+		for _, m := range r.certifiers() {
+			if r.siteOf(m.Node) == r.siteOf(bad[0].Node) {
+				r.cutOff(d, m)
+			}
+		}
+	}
+}
+
 // sliceWatch follows each shard's slices from outside.
 type sliceWatch struct {
 	*run
-	slices map[shardRound]*watchedSlice
-	latest ballot.Seats // that shard 0's newest slice went to
+	slices     map[shardRound]*watchedSlice
+	latest     ballot.Seats // that shard 0's newest slice went to
+	forwarders []*machine
 }
 
 type watchedSlice struct {
@@ -106,7 +152,15 @@ type watchedSlice struct {
 
 func (w *sliceWatch) see(p *simloop.Packet) {
 	from, _ := w.Roster.Node(p.From.Name)
-	switch m := p.Message.(type) {
+	message := p.Message
+	if m, ok := message.(*wire.Expect); ok && m.Part != nil {
+		message = m.Part
+	}
+	switch m := message.(type) {
+	case *wire.Forwarded:
+		if i := from.Seat(); !has(w.forwarders, p.From) {
+			w.forwarders = append(w.forwarders, w.certifiers()[i])
+		}
 	case *wire.SlicePart:
 		key := shardRound{from.Shard, m.Round}
 		s := w.slices[key]

@@ -81,6 +81,8 @@ type Checker struct {
 	turn    int      // which of them is offered the next job
 	running int
 
+	halves, hashing halves // of forwarded messages
+
 	carrier *carrier
 	tracer  *tracer
 	stash   *stash
@@ -119,9 +121,15 @@ func Start(env loop.Env, cfg Config) (*Checker, error) {
 func (c *Checker) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Ahead:
+		c.forward(m.Onward, m.Data)
 		c.addSpends(from, m)
 	case *wire.SlicePart:
+		c.forward(m.Onward, m.Data)
 		c.addPart(from, m)
+	case *wire.Expect:
+		c.onExpect(from, m)
+	case *wire.Forwarded:
+		c.onForwarded(from, m)
 	case *wire.StepQuery:
 		c.onQuery(from, m.StepID)
 	case *wire.Carry:
@@ -190,6 +198,7 @@ func (c *Checker) forgetSettled(s *shard) {
 
 func (c *Checker) tick() {
 	c.kept.Tick()
+	c.halves.expire(c.env.Elapsed())
 	for _, s := range c.shards {
 		s.flush()
 		c.askForEntries(s)

@@ -75,7 +75,7 @@ func (r *Remote) Handle(from roster.Node, m any) {
 			r.briefedAt = r.env.Elapsed()
 			r.follow(*m)
 		}
-	case *wire.Ahead, *wire.SlicePart:
+	case *wire.Ahead, *wire.SlicePart, *wire.Expect:
 		if r.hasRoomFor(from.Shard) {
 			r.Checker.Handle(from, m)
 		} else {

@@ -213,7 +213,7 @@ func (c *Checker) askForEntries(s *shard) {
 	}
 	lost := map[string][]uint64{}
 	for _, b := range s.builds {
-		lost[b.leader] = s.appendLost(lost[b.leader], b, now)
+		lost[b.leader] = c.appendLost(lost[b.leader], s, b, now)
 	}
 	for _, leader := range slices.Sorted(maps.Keys(lost)) {
 		if lost[leader] == nil {
@@ -232,14 +232,14 @@ func (c *Checker) askForEntries(s *shard) {
 
 // appendLost adds the entries to ask a build's leader for, and notes them as asked. Entries
 // come in order, so one seems lost if it is below the highest, or once the stream has paused.
-func (s *shard) appendLost(lost []uint64, b *build, now time.Duration) []uint64 {
+func (c *Checker) appendLost(lost []uint64, s *shard, b *build, now time.Duration) []uint64 {
 	quiet := now-s.lastEntry >= entryQuiet
 	for _, p := range b.waiting {
 		for _, offset := range p.waits {
 			index := p.index(offset)
 			missing := s.entryIn(p.Term, index) == nil && index > s.floor
 			seemsLost := missing && (quiet || index <= s.highest)
-			if seemsLost && !s.asked[ask{b.leader, index}] && len(lost) < maxAsk {
+			if seemsLost && !s.asked[ask{b.leader, index}] && len(lost) < maxAsk && !c.coming(s.id, index) {
 				lost, s.asked[ask{b.leader, index}] = append(lost, index), true
 			}
 		}

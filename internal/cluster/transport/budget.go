@@ -47,6 +47,12 @@ const leastDataRate = 64 << 20
 // they are, a loop then has room for its own timers and jobs, and for the other peers.
 const gatewaysBacklog = 4096
 
+// forwardedAllowance is a seat's on the burst lane, for wire.Forwarded. No frame counts as under
+// leastForwarded, so it allows no more messages than any other lane.
+var forwardedAllowance = allowance{maxHead: 1 << 10, maxBulk: wire.MaxForwarded, backlogBytes: 16 << 20, backlogMessages: 64, bytesPerSecond: 256 << 20}
+
+const leastForwarded = 128 << 10
+
 // exchangeAllowance is the same for every role: one roster at a time.
 var exchangeAllowance = allowance{
 	maxHead: roster.MaxSignedSize, backlogBytes: roster.MaxSignedSize, backlogMessages: 1, bytesPerSecond: 1 << 20,
@@ -76,6 +82,7 @@ var (
 // peer's name and outlives its connections, so connecting again gains nothing.
 type budget struct {
 	allowance
+	least   int // that a frame counts as
 	backlog *semaphore.Weighted
 	pace    *rate.Limiter
 	// reading is held by the one connection that may be read.
@@ -86,8 +93,13 @@ type budget struct {
 	digest atomic.Pointer[proof.Hash]
 }
 
+func isSeat(role roster.Role) bool { return role == roster.Certifier || role == roster.Checker }
+
 func newBudget(role roster.Role, lane wire.Lane) *budget {
-	a := allowances[role]
+	a, least := allowances[role], leastCharge
+	if isSeat(role) && (lane == wire.Burst || lane == secondBurst) {
+		a, least = forwardedAllowance, leastForwarded
+	}
 	if lane == exchangeLane {
 		a = exchangeAllowance
 	}
@@ -96,6 +108,7 @@ func newBudget(role roster.Role, lane wire.Lane) *budget {
 	}
 	return &budget{
 		allowance:    a,
+		least:        least,
 		backlog:      semaphore.NewWeighted(int64(a.backlogBytes)),
 		pace:         rate.NewLimiter(a.bytesPerSecond, a.backlogBytes),
 		reading:      semaphore.NewWeighted(1),
@@ -107,7 +120,7 @@ func newBudget(role roster.Role, lane wire.Lane) *budget {
 // release once the receiver has taken them.
 func (b *budget) reserve(ctx context.Context, size int) (release func(), err error) {
 	size = min(size, b.backlogBytes)
-	if err := b.pace.WaitN(ctx, max(size, leastCharge)); err != nil {
+	if err := b.pace.WaitN(ctx, max(size, b.least)); err != nil {
 		return nil, err
 	}
 	weight := int64(max(size, b.backlogBytes/b.backlogMessages))
@@ -156,7 +169,7 @@ func (in *peerReader) nextSize(ctx context.Context) (frameSize, error) {
 		if size.total() > 0 && size != digestHeader {
 			return size, in.budget.check(size)
 		}
-		err = in.budget.pace.WaitN(ctx, leastCharge)
+		err = in.budget.pace.WaitN(ctx, in.budget.least)
 		if err == nil && size == digestHeader {
 			err = in.readDigest()
 		}

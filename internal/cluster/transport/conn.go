@@ -213,6 +213,10 @@ func (t *Transport) mayUse(role roster.Role, lane wire.Lane) bool {
 	if lane == secondBurst {
 		lane = wire.Burst
 	}
+	if isSeat(role) && lane == wire.Burst { // its only message there is wire.Forwarded
+		self, _ := roster.ParseName(t.config.Name)
+		return isSeat(self.Role)
+	}
 	return lane == exchangeLane || wire.SendsOn(role, lane)
 }
 

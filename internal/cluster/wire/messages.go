@@ -59,6 +59,8 @@ var messages = []listing{
 	// A leader shows its slices to the certifiers.
 	{1, "wire.Ahead", Data, from{aggregator}},
 	{4, "wire.SlicePart", Burst, from{aggregator}},
+	{230, "wire.Expect", Data, from{aggregator}},
+	{231, "wire.Forwarded", Burst, from{certifier, checker}},
 	{100, "wire.Attestation", Control, from{certifier, checker}},
 	{101, "wire.StepQuery", Control, from{aggregator}},
 	{5, "wire.SliceNeed", Control, from{certifier, checker}},

@@ -28,8 +28,9 @@ type Ahead struct {
 	// Term is the sender's, if the entry is not marked yet, and else zero. Another term's log may have another entry there.
 	Term uint64 `cbor:",omitempty"`
 	// Marked is how far the entries of that term have been marked since they were sent.
-	Marked uint64 `cbor:",omitempty"`
-	Xs     []byte `cbor:",omitempty"` // see sigcheck.SpendsGivenXs
+	Marked uint64  `cbor:",omitempty"`
+	Xs     []byte  `cbor:",omitempty"` // see sigcheck.SpendsGivenXs
+	Onward *Onward `cbor:",omitempty"`
 	Bulk
 }
 
@@ -48,8 +49,9 @@ type SlicePart struct {
 	Term                uint64 `cbor:",omitempty"` // the leader's: see Ahead
 	PartFirst, PartLast uint8
 	// Refs names the part's new leaves, in ID order. See AppendRef.
-	Base uint64
-	Refs []byte
+	Base   uint64
+	Refs   []byte
+	Onward *Onward `cbor:",omitempty"`
 	Bulk
 }
 

@@ -15,21 +15,10 @@ func (p *Proposer) SendAhead(e *ledger.Entry) {
 }
 
 // stream sends an entry that is not marked yet.
-//
-// The spends' x coordinates save a checker a third of that work, for a tenth more bytes.
-// That pays within a site. Between sites, bytes are scarcer than processor time.
 func (p *Proposer) stream(e *ledger.Entry, seats ballot.Seats) {
-	far := p.ahead(e.At.Index, e.Spends())
-	far.Term, far.Marked = e.At.Term, p.ledger.End()
-	near := *far
-	near.Xs = e.Xs()
-	for _, to := range p.cfg.Routes.of(seats) {
-		if near.Xs != nil && p.env.Roster().SameSite(p.env.Name, to) {
-			p.env.Send(to, &near)
-		} else {
-			p.env.Send(to, far)
-		}
-	}
+	m := p.ahead(e.At.Index, e.Spends())
+	m.Term, m.Marked = e.At.Term, p.ledger.End()
+	p.audienceOf(seats).sendAhead(p.env, m, e.Xs())
 }
 
 // supply sends seats this term's entries after one index and up to another, if they were streamed to other seats.

@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // keptBytes is how much of a slice's attested steps is kept for a seat that asks
@@ -23,21 +24,27 @@ type outbox struct {
 
 	closed atomic.Bool // nobody needs the parts, so those still queued for a slow seat are dropped
 
-	mu    sync.Mutex
-	to    []string
-	parts []*wire.SlicePart
-	sent  int   // parts go out in order, so that a simulation replays
-	first uint8 // the oldest step that it has
+	mu      sync.Mutex
+	to      audience
+	digests map[*wire.SlicePart]proof.Hash // of those that wait their turn
+	parts   []*wire.SlicePart
+	sent    int   // parts go out in order, so that a simulation replays
+	first   uint8 // the oldest step that it has
 }
 
 // add sends a part, and any that waited for it.
 func (o *outbox) add(part *wire.SlicePart) {
 	part.Stale = o.closed.Load
+	digest := o.audience().digestFor(part.Data)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closed.Load() {
 		return
 	}
+	if o.digests == nil {
+		o.digests = map[*wire.SlicePart]proof.Hash{}
+	}
+	o.digests[part] = digest
 	o.parts = append(o.parts, part)
 	slices.SortFunc(o.parts[o.sent:], func(a, b *wire.SlicePart) int { return cmp.Compare(a.PartFirst, b.PartFirst) })
 	for ; o.sent < len(o.parts); o.sent++ {
@@ -48,28 +55,31 @@ func (o *outbox) add(part *wire.SlicePart) {
 		if o.parts[o.sent].PartFirst != next {
 			return
 		}
-		for _, to := range o.to {
-			o.env.Send(to, o.parts[o.sent])
-		}
+		o.to.sendPart(o.env, o.parts[o.sent], o.digests[o.parts[o.sent]])
+		delete(o.digests, o.parts[o.sent])
 	}
 }
 
+func (o *outbox) audience() audience {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.to
+}
+
 // direct says where further parts go.
-func (o *outbox) direct(to []string) {
+func (o *outbox) direct(to audience) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.to = to
 }
 
-// include sends more seats all the parts, those so far too.
-func (o *outbox) include(more []string) {
+// include is direct for an audience that has more seats. Those are sent the parts so far.
+func (o *outbox) include(to, more audience) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.to = append(o.to, more...)
+	o.to = to
 	for _, part := range o.parts[:o.sent] {
-		for _, to := range more {
-			o.env.Send(to, part)
-		}
+		more.sendPart(o.env, part, proof.Hash{})
 	}
 }
 
@@ -115,5 +125,5 @@ func (o *outbox) close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.closed.Store(true)
-	o.parts, o.sent = nil, 0
+	o.parts, o.digests, o.sent = nil, nil, 0
 }

@@ -31,10 +31,11 @@ type staffing struct {
 
 // staff is the seats that check one slice.
 type staff struct {
-	chosen ballot.Seats // from its start
-	called ballot.Seats // those, and the reserves since
-	late   ballot.Seats // those of the chosen that it no longer counts on
-	trips  [proof.CommitteeSize]time.Duration
+	chosen  ballot.Seats // from its start
+	called  ballot.Seats // those, and the reserves since
+	late    ballot.Seats // those of the chosen that it no longer counts on
+	excused ballot.Seats // those of them whose forwarders may be at fault
+	trips   [proof.CommitteeSize]time.Duration
 
 	calledAt [proof.CommitteeSize]time.Duration // zero for the chosen
 	lastCall time.Duration
@@ -93,7 +94,7 @@ func (s *slice) chooseStaff() {
 }
 
 // direct has further parts sent to the seats that are called.
-func (s *slice) direct() { s.outbox.direct(s.p.cfg.Routes.of(s.staff.called)) }
+func (s *slice) direct() { s.outbox.direct(s.p.audienceOf(s.staff.called)) }
 
 // noteAttestation follows each that is counted.
 func (s *slice) noteAttestation(seat int, st *step) {
@@ -171,6 +172,7 @@ func (s *slice) call(count int) bool {
 		return false
 	}
 	p.staffing.next = 0
+	s.bypassForwarders()
 	if !s.outbox.whole() {
 		s.staff.stranded, p.staffing.busy = true, false
 		p.ledger.After(0, p.cfg.Wake)
@@ -181,8 +183,22 @@ func (s *slice) call(count int) bool {
 		end = s.steps[len(s.steps)-1].end
 	}
 	p.supply(reserves, s.parent.Index, end)
-	s.outbox.include(p.cfg.Routes.of(reserves))
+	s.outbox.include(p.audienceOf(s.staff.called), p.audienceOf(reserves))
 	return true
+}
+
+// bypassForwarders is for a slice whose reserves are about to be called. A late seat that depends on a
+// neighbour may be blameless, so it is sent the parts itself, and that neighbour forwards nothing for a while.
+func (s *slice) bypassForwarders() {
+	for _, r := range s.outbox.audience() {
+		if r.neighbour != "" && s.staff.late.Has(r.neighbourSeat) {
+			s.staff.excused.Add(r.neighbourSeat)
+			s.p.staffing.rota.barForwarding(r.seat, r.neighbourSeat, s.p.env.Elapsed())
+			if s.reached[r.neighbourSeat] < len(s.steps) {
+				s.p.resendParts(r.neighbourSeat, s.outbox.sentFrom(uint8(s.reached[r.neighbourSeat])))
+			}
+		}
+	}
 }
 
 // redoStranded drops an unsealed slice that is stranded, and all that stands on it.
@@ -210,7 +226,7 @@ func (s *slice) judge(st *step) {
 		if at == 0 {
 			at = now
 		}
-		if s.staff.chosen.Has(seat) {
+		if s.staff.chosen.Has(seat) && !s.staff.excused.Has(seat) {
 			s.p.staffing.rota.noteLateness(seat, at-s.staff.trips[seat]-st.timing.pace, now)
 		}
 	}
@@ -222,6 +238,8 @@ func (s *slice) endCall(st *step) {
 	for seat, at := range st.timing.attestedAt {
 		switch {
 		case !s.staff.late.Has(seat):
+		case at == 0 && s.staff.excused.Has(seat):
+			needless = false
 		case at == 0:
 			rota.noteMiss(seat, now)
 			needless = false

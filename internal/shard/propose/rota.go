@@ -24,6 +24,10 @@ const (
 	callCost = 20 * time.Millisecond
 	// pardonAfter is the half-life of lateness. A seat that rests can show nothing better.
 	pardonAfter = 30 * time.Second
+	// A seat that is later than forwardedLateness is sent its own copy, which shows whose fault that is.
+	forwardedLateness = 12 * time.Millisecond
+	// forwardingBar is how long two seats get their own copies after a call. It doubles each time, up to maxDoublings.
+	forwardingBar = 30 * time.Second
 	// absent stands for the round trip to a seat that cannot attest.
 	absent = time.Hour
 )
@@ -45,6 +49,13 @@ type rota struct {
 	five     ballot.Seats // the latest choice
 	lateness [proof.CommitteeSize]time.Duration
 	asOf     time.Duration
+	bars     [proof.CommitteeSize]bar
+}
+
+// bar keeps a seat from forwarding, and from being forwarded to.
+type bar struct {
+	until time.Duration
+	count int
 }
 
 func (r *rota) pardon(now time.Duration) {
@@ -71,6 +82,17 @@ func (r *rota) noteMiss(seat int, now time.Duration) {
 func (r *rota) noteCall(seat int, now time.Duration) {
 	r.pardon(now)
 	r.lateness[seat] = min(r.lateness[seat]+callCost, maxLateness)
+}
+
+func (r *rota) mayForward(from, to int, now time.Duration) bool {
+	return r.lateness[to] < forwardedLateness && now >= r.bars[from].until && now >= r.bars[to].until
+}
+
+func (r *rota) barForwarding(from, to int, now time.Duration) {
+	for _, seat := range []int{from, to} {
+		b := &r.bars[seat]
+		b.until, b.count = now+forwardingBar<<min(b.count, maxDoublings), b.count+1
+	}
 }
 
 // choose returns the five that are expected to cost least.

@@ -7,7 +7,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
 )
@@ -181,13 +180,10 @@ func (r *Routes) BySeat() (names [proof.CommitteeSize]string) {
 }
 
 // all names the nodes that check this shard.
-func (r *Routes) all() []string { return r.of(allSeats) }
-
-// of names those that do for some seats.
-func (r *Routes) of(seats ballot.Seats) []string {
+func (r *Routes) all() []string {
 	names := make([]string, 0, len(r.seats))
-	for seat, route := range r.seats {
-		if route.to != "" && seats.Has(seat) {
+	for _, route := range r.seats {
+		if route.to != "" {
 			names = append(names, route.to)
 		}
 	}
