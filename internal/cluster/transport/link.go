@@ -171,10 +171,12 @@ func (l *link) feed(c *conn) (err error) {
 	c.socket.out = out
 	l.t.tasks.Go(func() { hangUp(hearBeats(ctx, c)) })
 	writer, sent := frameWriter{w: c.tls}, sentBytes.WithLabelValues(laneNames[l.lane])
+	var siblings wire.Siblings
 	write := func(f frame, last bool) {
 		if f.isStale() {
 			dropped.WithLabelValues(laneNames[l.lane], "stale").Inc()
 		} else if err == nil {
+			f.head, f.bulk = siblings.Pack(f.head, f.bulk, l.usedAt)
 			err = writer.write(f)
 			sent.Add(float64(f.size()))
 		}

@@ -139,10 +139,16 @@ func beat(ctx context.Context, c *conn) error {
 
 func (t *Transport) receive(ctx context.Context, c *conn, in *peerReader) error {
 	received := receivedBytes.WithLabelValues(laneNames[c.lane])
+	var siblings wire.Siblings
 	for {
 		f, release, err := in.next(ctx)
 		if err != nil {
 			return err
+		}
+		size := f.size()
+		if f.head, f.bulk, err = siblings.Unpack(c.peer.Role, f.head, f.bulk); err != nil {
+			release()
+			return fmt.Errorf("%w: %w", errMalformed, err)
 		}
 		if !t.current(c.peer) {
 			release()
@@ -152,7 +158,7 @@ func (t *Transport) receive(ctx context.Context, c *conn, in *peerReader) error 
 			release()
 			continue
 		}
-		received.Add(float64(f.size()))
+		received.Add(float64(size))
 		m, err := wire.Decode(c.peer.Role, f.head, f.bulk)
 		if errors.Is(err, wire.ErrUnknownKind) {
 			release()

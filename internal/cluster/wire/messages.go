@@ -15,7 +15,7 @@ const Version = 8 + release.Ahead
 
 // listing is one kind of message.
 type listing struct {
-	kind byte // never used again for another message
+	kind byte // never used again for another message; 255 is packedKind
 	// name is that of the Go type. Most types belong to packages that import this
 	// one, so each is tied to its name by a call of Register beside it.
 	name    string
