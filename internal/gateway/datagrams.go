@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/intake"
 	"keelstone.example/keelstone/internal/sys/fault"
+	"keelstone.example/keelstone/internal/sys/prefetch"
 	"keelstone.example/keelstone/internal/sys/udp"
 	"keelstone.example/keelstone/proof"
 )
@@ -107,6 +108,11 @@ func (s datagramSink) Deliver(_ uint64, r dispatch.Reply, _ clock.Instant, _ tim
 		return
 	}
 	go func() { s.to.DeliverLinked(r, s.ancestry.Await(context.Background(), s.held, r.Evidence)) }()
+}
+
+func (s datagramSink) Prefetch(int) {
+	prefetch.Of(s.to)
+	prefetch.Of(s.from)
 }
 
 // Gone is never true: a phone does not say when it leaves, and its exchange must end in an answer.

@@ -22,8 +22,8 @@ var firstProofSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 
 func (d *Dispatcher) takeAnswers(b Batch) {
 	for i, data := 0, b.data; len(data) > 0; i++ {
-		if i%touchedTogether == 0 {
-			d.touch(data)
+		if i%prefetchGroup == 0 {
+			d.table.prefetchAnswers(data, b.Proves())
 		}
 		a, rest, err := wire.NextAnswer(data)
 		if err != nil {
@@ -59,26 +59,6 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 				r.unanswered &^= tryBit(try)
 			}
 			d.takeSpendAnswer(r, rt, a, b.evidence, try == r.try && r.toLeader.open)
-		}
-	}
-}
-
-const touchedTogether = 32
-
-// touch loads the requests of the next answers, which have long left the processor's caches. Loads in a row wait for memory together.
-func (d *Dispatcher) touch(data []byte) {
-	slots := make([]uint32, 0, touchedTogether)
-	for a, rest, err := wire.NextAnswer(data); err == nil && len(slots) < cap(slots); a, rest, err = wire.NextAnswer(rest) {
-		slot := uint32(a.Tag) % (1 << slotBits)
-		if tableOf(a.Tag) != d.table.number {
-			slot = 0
-		}
-		slots = append(slots, slot)
-	}
-	for _, slot := range slots {
-		if int(slot) < len(d.table.sinks) && d.table.sinks[slot] != nil {
-			r := d.table.at(slot)
-			d.touched += uint64(r.ID[0]) + r.ClientTag + uint64(r.serial+r.after) + uint64(r.early+d.table.due[slot]) + uint64(r.Spend.Owner[0])
 		}
 	}
 }

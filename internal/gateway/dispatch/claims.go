@@ -112,8 +112,8 @@ func (d *Dispatcher) claimFor(r *request) (Acceptance, bool) {
 
 // acceptanceOf returns the place of a state's latest accepted spend, if this gateway knows of one.
 func (d *Dispatcher) acceptanceOf(id proof.Hash) (Acceptance, bool) {
-	if slot, taken := d.first[id]; taken && d.table.at(slot).state.logged() {
-		return d.table.at(slot).place, true
+	if first := d.table.first(&id); first != nil && first.state.logged() {
+		return first.place, true
 	}
 	c, found := d.claims.find(id)
 	return c.accepted, found

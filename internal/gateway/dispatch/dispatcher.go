@@ -63,13 +63,10 @@ type Dispatcher struct {
 	meter  Meter
 	timing Timing
 
-	now     Instant      // when the present call began
-	tip     *netview.Tip // the one that the routes follow
-	inTouch bool         // whether lookups could be confirmed when they last did
-	table   table
-	touched uint64 // means nothing, but keeps the compiler from dropping touch's loads
-	// first has the slot of the spend that others of its state may join.
-	first     map[proof.Hash]uint32
+	now       Instant      // when the present call began
+	tip       *netview.Tip // the one that the routes follow
+	inTouch   bool         // whether lookups could be confirmed when they last did
+	table     table
 	claims    claims
 	forgers   forgers
 	routes    []*route
@@ -107,10 +104,10 @@ type Submission struct {
 func New(c Config) *Dispatcher {
 	d := &Dispatcher{
 		host: c.View.host, view: c.View, meter: c.Meter, timing: c.Timing,
-		now:   c.View.host.Elapsed(),
-		tip:   c.View.Chain.Tip(),
-		table: table{number: c.Number, serial: c.Serial},
-		first: map[proof.Hash]uint32{}, claims: newClaims(), readers: map[uint32]*reader{}, soonestRound: noRound,
+		now:    c.View.host.Elapsed(),
+		tip:    c.View.Chain.Tip(),
+		table:  table{number: c.Number, serial: c.Serial, firsts: newIndex()},
+		claims: newClaims(), readers: map[uint32]*reader{}, soonestRound: noRound,
 		polled: map[uint32]*polled{},
 	}
 	d.sweepDue, d.flushDue, d.nextBeat, d.busyUntil = d.now+sweepEvery, never, never, d.now
@@ -131,6 +128,9 @@ func (d *Dispatcher) Submit(batch []Submission) {
 		d.busyUntil = d.now + d.timing.BusyBatchWait
 	}
 	for i := range batch {
+		if i%prefetchGroup == 0 {
+			d.table.prefetchSubmissions(batch[i:])
+		}
 		r := d.table.add(&batch[i].Order, batch[i].To)
 		if why := batch[i].Refusal; why != nil {
 			d.shed(r, why)
@@ -185,7 +185,7 @@ func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
 // remove ends a request that none has joined.
 func (d *Dispatcher) remove(r *request) {
 	if r.isFirst {
-		delete(d.first, r.ID)
+		d.table.removeFirst(r)
 	}
 	d.stopAsking(r)
 	d.unenrol(r)

@@ -14,13 +14,13 @@ import pb "keelstone.example/keelstone/api/keelstone/v1"
 // begin sets a new request on its way, or joins it to the spend that it is about.
 func (d *Dispatcher) begin(r *request) {
 	r.wantedAt = d.now
-	slot, taken := d.first[r.ID]
-	joined := taken && slot != r.slot && d.join(r, d.table.at(slot))
+	first := d.table.first(&r.ID)
+	joined := first != nil && first != r && d.join(r, first)
 	if joined {
 		return
 	}
-	if !taken && !r.Lookup {
-		d.first[r.ID], r.isFirst = r.slot, true
+	if first == nil && !r.Lookup {
+		d.table.addFirst(r)
 	}
 	place, claimed := d.claimFor(r)
 	switch {
@@ -41,13 +41,12 @@ func (d *Dispatcher) putFirst(r *request) {
 	if r.isFirst {
 		return
 	}
-	if slot, taken := d.first[r.ID]; taken {
-		other := d.table.at(slot)
-		if other.isFirst = false; other.state.logged() && other.Spend != r.Spend {
+	if other := d.table.first(&r.ID); other != nil {
+		if d.table.removeFirst(other); other.state.logged() && other.Spend != r.Spend {
 			d.claims.keep(other, unproved) // its retries can no longer join it
 		}
 	}
-	d.first[r.ID], r.isFirst = r.slot, true
+	d.table.addFirst(r)
 }
 
 // join reports whether r is a retry of first or a poll for it, and has joined it.

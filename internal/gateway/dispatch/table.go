@@ -9,9 +9,10 @@ type table struct {
 	number uint32
 	pages  []*[pageSize]request
 	// By slot. A free slot has no sink, and is due never.
-	sinks []Sink
-	due   []Instant // when the request next needs attention
-	free  []uint32
+	sinks  []Sink
+	due    []Instant // when the request next needs attention
+	free   []uint32
+	firsts index
 	// joiners counts the requests that have joined another.
 	joiners int
 	// serial starts anywhere, so that answers owed to this gateway's previous run match nothing.

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/sys/prefetch"
 )
 
 // meter counts what dispatchers do in the process's metrics, and in the signs of overload.
@@ -88,6 +89,9 @@ func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink, refusal *pb.Fai
 	d.inbox = append(d.inbox, dispatch.Submission{Order: *o, To: to, Refusal: refusal})
 	if wait, changed := dispatch.InboxWait(d.inbox, gatherUntil); changed {
 		d.inboxTimer.Reset(wait)
+	}
+	if next := len(d.inbox); next < cap(d.inbox) {
+		prefetch.Of(&d.inbox[:next+1][next])
 	}
 	d.inboxMu.Unlock()
 }

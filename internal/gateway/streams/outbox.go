@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/fresh"
 	"keelstone.example/keelstone/internal/gateway/netview"
+	"keelstone.example/keelstone/internal/sys/prefetch"
 	"keelstone.example/keelstone/internal/sys/runqueue"
 	"keelstone.example/keelstone/proof"
 )
@@ -58,6 +59,16 @@ func newOutbox(abort func(), allBacklog *atomic.Int64, from *access.Caller) *out
 }
 
 func (o *outbox) Gone() bool { return o.closed.Load() }
+
+// Prefetch fetches the place of the next answer.
+func (o *outbox) Prefetch(bytes int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if n := len(o.chunks); n > 0 {
+		last := o.chunks[n-1]
+		prefetch.Bytes(last[len(last):min(len(last)+min(bytes, usualAnswer)+prefetch.Line, cap(last))])
+	}
+}
 
 func (o *outbox) Withhold(id proof.Hash, stateProof []byte, _ clock.Instant) *pb.Failure {
 	return o.caller.Withhold(id, stateProof)

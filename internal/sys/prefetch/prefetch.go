@@ -10,7 +10,8 @@ import (
 	"unsafe"
 )
 
-const lineSize = 64
+// Line is the bytes that a processor fetches at a time.
+const Line = 64
 
 // Of fetches what p points to.
 func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
@@ -33,7 +34,7 @@ type Set struct {
 const (
 	maxObjects = 16
 	// maxBytes of one object are fetched. A processor has room for only so many lines under way.
-	maxBytes = 12 * lineSize
+	maxBytes = 12 * Line
 )
 
 // Add takes pointers, closures and the results of [Field], for as long as there is room. It ignores the rest.
@@ -49,9 +50,9 @@ func (s *Set) Add(objects ...any) {
 		case v.Kind() == reflect.Pointer:
 			s.objects[s.count], s.sizes[s.count] = v.UnsafePointer(), uint16(min(v.Type().Elem().Size(), maxBytes))
 		case v.Kind() == reflect.Chan:
-			s.objects[s.count], s.sizes[s.count] = v.UnsafePointer(), 2*lineSize
+			s.objects[s.count], s.sizes[s.count] = v.UnsafePointer(), 2*Line
 		case v.Kind() == reflect.Func && !isField:
-			s.objects[s.count], s.sizes[s.count] = dataOf(x), lineSize/2
+			s.objects[s.count], s.sizes[s.count] = dataOf(x), Line/2
 		default:
 			continue
 		}
