@@ -44,6 +44,7 @@ type outbox struct {
 	firstChunk        [1]pb.Batch   // room for those of a light stream
 	backlog           int           // bytes of chunks, and of those being written
 	due               clock.Instant // when the writer wakes
+	refusalsDue       clock.Instant // when the latest were to leave
 	acceptance        pb.Acceptance
 	sentRounds        [pb.KeptCheckpoints]*netview.Round
 	sentConfirmations [pb.KeptConfirmations]*fresh.Confirmation
@@ -51,7 +52,7 @@ type outbox struct {
 }
 
 func newOutbox(abort func(), allBacklog *atomic.Int64, from *access.Caller) *outbox {
-	o := &outbox{abort: abort, allBacklog: allBacklog, caller: from, writer: new(runqueue.Task)}
+	o := &outbox{abort: abort, allBacklog: allBacklog, caller: from, refusalsDue: clock.Already, writer: new(runqueue.Task)}
 	o.chunks = o.firstChunk[:0]
 	o.timer = time.AfterFunc(idleHeartbeatEvery, func() { o.writer.Wake() })
 	o.wakeNow() // the first message is a heartbeat, which tells the client that the stream is open
@@ -120,8 +121,21 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold t
 	}
 	if others == 0 || len(o.chunks) > 1 {
 		hold = 0 // there is nothing to share a write with, or no room for it
+	} else if r.Outcome == pb.Outcome_OUTCOME_REFUSED {
+		hold = o.holdRefusal(now, hold)
 	}
 	o.wakeBy(now, hold)
+}
+
+// refusalsEvery spaces the writes that refusals cause. A write costs more than all the rest of a refusal.
+const refusalsEvery = 50 * time.Millisecond
+
+// holdRefusal lets the first refusal go as it would, since that makes its client hold back. Those that follow it closely go together.
+func (o *outbox) holdRefusal(now clock.Instant, hold time.Duration) time.Duration {
+	if o.refusalsDue < now+wakeEvery { // their write may have been that early
+		o.refusalsDue = max(now+hold, o.refusalsDue+refusalsEvery)
+	}
+	return o.refusalsDue - now
 }
 
 // unlessKept returns a confirmation's bytes, and notes them as sent, unless the client would find it among
