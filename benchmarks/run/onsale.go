@@ -57,7 +57,10 @@ func (c sale) perform(ctx context.Context, s *stage) (err error) {
 	}
 	var everyday figures
 	length := time.Duration(s.crowd * float64(s.duration))
-	crowd, err := s.offer(ctx, s.crowd*s.capacity, int(s.duration.Seconds()), func(_ context.Context, start time.Time) (err error) {
+	crowd, err := s.offer(ctx, s.crowd*s.capacity, int(s.duration.Seconds()), func(loading context.Context, start time.Time) (err error) {
+		if s.bySecond {
+			go s.watchLine(loading, start)
+		}
 		everyday, err = s.bench(ctx, int(everydayShare*s.capacity), "--phone-share", "0.5", "--phone-carrier", "datagram", "--record",
 			"--reads", fmt.Sprintf("recent=%.0f/s,unspent=%.0[1]f/s,old=0", lookedUp/2*s.capacity),
 			"--start", start.Format(time.RFC3339Nano), "--duration", length.Round(time.Second).String())
@@ -93,6 +96,15 @@ func (c sale) judge(s *stage, crowd *trial, everyday *figures) {
 		s.atMost("turns' p99 in ms", orEndless(turns.Told), 250)
 	}
 	s.atMost("terminals' and everyday phones' p99 in ms", orEndless(everyday.Waits), carriedMs)
+}
+
+func (n *network) watchLine(ctx context.Context, start time.Time) {
+	for second := 0; sleep(ctx, time.Until(start.Add(seconds(second)))) == nil; second++ {
+		page, _ := n.admin("gateway-0", "/metrics")
+		value := func(name string) float64 { return numberAfter(page, "\nkeelstone_gateway_"+name+" ") }
+		fmt.Printf("  %3d s: the line is %.0f s long, at %.0f/s; %.0f requests pending; so far %.0f knocks and %.0f Hellos refused\n", second, value("line_seconds"),
+			value("line_pace"), value("pending_requests"), value(`datagrams_total{fate="knocked"}`), value(`datagrams_total{fate="busy"}`))
+	}
 }
 
 func orEndless(w bench.Waits) float64 {

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/internal/gateway/meters"
 )
 
 const (
@@ -37,6 +38,11 @@ const (
 	paceEvery          = 10 * time.Millisecond
 	// tryLife covers the repeats of a try's Hello, and its Request.
 	tryLife = 4 * time.Second
+)
+
+var (
+	lineSeconds = meters.Gauge("line_seconds", "How long a phone that asks for a turn is told that it will wait.")
+	linePace    = meters.Gauge("line_pace", "The phones a second that there is room to call in from the line.")
 )
 
 // Pace returns how many phones a second there is room for just now, and what that comes to over some seconds, which is never zero.
@@ -85,6 +91,9 @@ func (r *Room) advance(now time.Time) {
 	r.line.move(moved, passed)
 	if now.Sub(r.judgedAt) >= time.Second {
 		r.judgedAt = now
+		likely, _ := r.timeFor(r.line.waiting)
+		lineSeconds.Set(likely.Seconds())
+		linePace.Set(r.usual)
 		for i := range r.attendance {
 			r.attendance[i].judge(now, r.line.waiting < 1)
 		}

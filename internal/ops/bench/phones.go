@@ -25,6 +25,8 @@ const (
 	phoneGroups = 64
 	// maxPhonesInFlight each have a goroutine: about 8 GB.
 	maxPhonesInFlight = 1 << 19
+	// maxPhonesInLine are mostly asleep, and take about 6 KB each.
+	maxPhonesInLine = 1 << 22
 	// fallbacksPerCore is how many connections a second phones may open when they turn
 	// to HTTPS. A call on a new one costs bench over a millisecond, so this is a fifth of a core.
 	fallbacksPerCore = 150
@@ -114,6 +116,7 @@ type crowd struct {
 	open                       atomic.Int64
 	fallbacks                  *rate.Limiter
 	behind                     func() bool // whether bench is sending late
+	inLine                     atomic.Int64
 	inFlight                   atomic.Int64
 }
 

@@ -57,7 +57,10 @@ func (t *liveTarget) openPhones(c Config, tallies *PhoneTallies, behind func() b
 	}
 	for _, g := range groups {
 		phones := newCaller(t.crowd.picker(g.onTurn != nil), &t.crowd.inFlight, maxPhonesInFlight, g.onResult)
-		phones.onTurn, senders = g.onTurn, append(senders, phones)
+		if g.onTurn != nil {
+			phones.onTurn, phones.inFlight, phones.limit = g.onTurn, &t.crowd.inLine, maxPhonesInLine
+		}
+		senders = append(senders, phones)
 	}
 	return senders, nil
 }
