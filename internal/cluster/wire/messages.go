@@ -15,7 +15,7 @@ const Version = 8 + release.Ahead
 
 // listing is one kind of message.
 type listing struct {
-	kind byte // never used again for another message
+	kind byte // never used again for another message; 255 is packedKind
 	// name is that of the Go type. Most types belong to packages that import this
 	// one, so each is tied to its name by a call of Register beside it.
 	name    string
@@ -59,6 +59,8 @@ var messages = []listing{
 	// A leader shows its slices to the certifiers.
 	{1, "wire.Ahead", Data, from{aggregator}},
 	{4, "wire.SlicePart", Burst, from{aggregator}},
+	{230, "wire.Expect", Data, from{aggregator}},
+	{231, "wire.Forwarded", Burst, from{certifier, checker}},
 	{100, "wire.Attestation", Control, from{certifier, checker}},
 	{101, "wire.StepQuery", Control, from{aggregator}},
 	{5, "wire.SliceNeed", Control, from{certifier, checker}},
