@@ -91,8 +91,8 @@ func (c sale) judge(s *stage, crowd *trial, everyday *figures) {
 	s.atMost("phones that were not served", float64(phones.Offered)-served, 0)
 	s.atMost("seconds until the last proof", turns.LastProof, c.lengths*s.duration.Seconds())
 	s.atLeast("% of C certified until then", 100*(served/turns.LastProof+everyday.Rate)/s.capacity, c.percent)
-	s.atMost("p99 of the seconds by which a phone was out of order", orEndless(turns.OutOfOrder)/1000, s.duration.Seconds()/4)
-	if c.addresses == 0 {
+	if c.addresses == 0 { // a knock that a full link drops is late
+		s.atMost("p99 of the seconds by which a phone was out of order", orEndless(turns.OutOfOrder)/1000, s.duration.Seconds()/4)
 		s.atMost("turns' p99 in ms", orEndless(turns.Told), 250)
 	}
 	s.atMost("terminals' and everyday phones' p99 in ms", orEndless(everyday.Waits), carriedMs)
