@@ -81,6 +81,9 @@ func (c *Client) waitInLine(ctx context.Context, until time.Time, held turn, hur
 		case err != nil:
 			line.Missed()
 			continue
+		case s.Call == datagram.GiveUp && !hurried && line.TurnedAway():
+			tooLong.Expected = s.Expected
+			continue
 		case s.Call == datagram.GiveUp || s.Wait > time.Until(until):
 			return nil, &NoTurnError{max(s.Expected, s.Wait)}
 		}

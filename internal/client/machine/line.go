@@ -38,6 +38,7 @@ type Line struct {
 	client      *Client
 	gateway     int
 	hasTicket   bool
+	askedOther  bool
 	misses      int // knocks in a row that drew nothing
 	onlyHTTPS   bool
 	mayUseHTTPS bool
@@ -76,6 +77,15 @@ func (l *Line) Missed() {
 	if l.hasTicket = l.hasTicket && l.misses < faithfulKnocks; !l.hasTicket {
 		l.gateway = (l.gateway + 1) % l.client.Gateways
 	}
+}
+
+// TurnedAway takes a knock that found the line too long. It reports whether to ask one other gateway.
+func (l *Line) TurnedAway() bool {
+	if l.hasTicket || l.askedOther || l.client.Gateways == 1 {
+		return false
+	}
+	l.gateway, l.askedOther = (l.gateway+1)%l.client.Gateways, true
+	return true
 }
 
 // Answered takes a knock that drew a ticket. If only HTTPS got through, the spend starts by it too.

@@ -9,9 +9,6 @@ import (
 const (
 	// A try that is still opening after this long gets another beside it.
 	helloWait, handshakeWait = 125 * time.Millisecond, 400 * time.Millisecond
-	// Until a phone has heard something, a Hello's wait doubles up to maxHelloWait. Silence most
-	// often means a full link, and those who are not yet in should leave that to those who are.
-	maxHelloWait = 4 * time.Second
 	// blockedAfter is how long datagrams may draw nothing at all before HTTPS is opened beside them.
 	blockedAfter = 600 * time.Millisecond
 	// blockedFor is how long a client then starts its requests by HTTPS.
@@ -30,7 +27,7 @@ const (
 	confirmWait = 2 * time.Second
 	// retryWait is the first pause between tries that failed or were refused.
 	retryWait = 100 * time.Millisecond
-	// No other wait doubles beyond maxBackOff, and no gateway can ask for more than maxRetryAfter.
+	// No wait doubles beyond maxBackOff, and no gateway can ask for more than maxRetryAfter.
 	maxBackOff, maxRetryAfter = time.Second, 2 * time.Second
 	// A pause is shorter once the shard has said "not logged", so that its word is still fresh if the caller cancels.
 	maxPauseAfterWord = 700 * time.Millisecond
@@ -45,26 +42,20 @@ const (
 // backOff returns first, doubled so many times. The first wait is exact, since most
 // follow a chance loss. The later ones lose up to a quarter, so that a crowd spreads out.
 func (c *Client) backOff(first time.Duration, doublings int) time.Duration {
-	return c.backOffUpTo(first, doublings, max(maxBackOff, 2*first))
-}
-
-func (c *Client) backOffUpTo(first time.Duration, doublings int, most time.Duration) time.Duration {
 	if doublings == 0 {
 		return first
 	}
-	wait := min(first<<min(doublings, 8), most)
+	wait := min(first<<min(doublings, 8), max(maxBackOff, 2*first))
 	return wait - c.jitter(wait)
 }
 
-// helloWait is how long a Hello is left alone. A pause does not shorten that for a phone that has heard nothing.
+// helloWait is how long a Hello is left alone. A pause does not shorten that for a phone that has heard
+// nothing: silence most often means a full link, which it should leave to those who have been let in.
 func (r *Request) helloWait(doublings int) time.Duration {
-	switch {
-	case r.heard:
-		return r.client.backOff(helloWait, doublings)
-	case r.pauses > 0:
+	if !r.heard && r.pauses > 0 {
 		doublings += hellosBeforeHTTPS
 	}
-	return r.client.backOffUpTo(helloWait, doublings, maxHelloWait)
+	return r.client.backOff(helloWait, doublings)
 }
 
 // jitter returns up to a quarter of wait, in whole milliseconds.

@@ -3,6 +3,8 @@ package datagramserver_test
 import (
 	"context"
 	"errors"
+	"net"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -180,13 +182,35 @@ func TestAPhoneWithoutDatagramsGetsItsTurnByHTTPS(t *testing.T) {
 
 func TestSilenceMakesANewPhoneSlower(t *testing.T) {
 	scenario(t, 2, func(t *testing.T, a *air) {
-		var times []time.Time
-		a.setLoss(func(packet) bool { times = append(times, time.Now()); return true })
-		if r, _ := a.spend(a.client(client.Options{Calls: client.Datagrams}), 1, client.Refused); r.Refusal != client.Unreachable || len(times) > 9 {
-			t.Fatalf("got %v after %d Hellos", r.Refusal, len(times))
+		timesOut := func(context.Context, string, string) (net.Conn, error) {
+			time.Sleep(3 * time.Second)
+			return nil, &net.OpError{Op: "dial", Err: os.ErrDeadlineExceeded}
 		}
-		if last := len(times) - 1; times[last].Sub(times[last-1]) < 2*time.Second {
-			t.Errorf("the Hellos went at %v", times)
+		var times []time.Duration
+		began := time.Now()
+		a.setLoss(func(packet) bool { times = append(times, time.Since(began)); return true })
+		if r, _ := a.spend(a.client(client.Options{Dial: timesOut, Gateways: []string{"https://" + gateway0}}), 1, client.Refused); r.Refusal != client.Unreachable {
+			t.Fatalf("got %v", r.Refusal)
+		}
+		time.Sleep(3 * time.Second) // for the last dial
+		if first := slices.IndexFunc(times, func(at time.Duration) bool { return at > time.Second }); first > 4 || len(times)-first > 11 {
+			t.Errorf("it sent %d Hellos in its first second, and %d after", first, len(times)-first)
 		}
 	})
+}
+
+func TestAPhoneAsksOneOtherGatewayWhoseLineMayBeShorter(t *testing.T) {
+	for long, served := range map[int]bool{1: true, 3: false} {
+		scenario(t, 3, func(t *testing.T, a *air) {
+			time.Sleep(2 * time.Second) // a gateway gives no turns until it has heard from the shards
+			asked := map[string]bool{}
+			a.answer(func(f packet) (datagram.Message, bool) {
+				asked[f.gateway] = true
+				return datagram.Summons{Call: datagram.GiveUp, Expected: 2 * time.Hour}.Message(f.ID, nil), len(asked) <= long
+			})
+			if err := a.client(client.Options{}).AwaitTurn(t.Context()); (err == nil) != served || len(asked) != 2 {
+				t.Errorf("%v, after asking %d", err, len(asked))
+			}
+		})
+	}
 }

@@ -70,6 +70,10 @@ export class Lines {
         continue;
       }
       const { call, waitMs } = reply;
+      if (call === "give up" && !hurried && line.turnedAway()) {
+        expectedMs = reply.expectedMs;
+        continue;
+      }
       if (call === "give up" || waitMs > clock.leftMs) throw new NoTurnError(Math.max(reply.expectedMs, waitMs));
       line.answered(performance.now());
       // Outside this call, so that the callback's own error ends no wait.

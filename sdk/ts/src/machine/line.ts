@@ -33,6 +33,7 @@ export class Line {
   #onlyHttps: boolean;
   /** Knocks in a row that drew nothing. */
   #misses = 0;
+  #askedOther = false;
 
   /** Starts at a gateway, whose ticket the phone may hold. */
   constructor(
@@ -73,6 +74,14 @@ export class Line {
     this.#misses++;
     this.#hasTicket &&= this.#misses < FAITHFUL_KNOCKS;
     if (!this.#hasTicket) this.#gateway = (this.#gateway + 1) % this.#memory.place.count;
+  }
+
+  /** Takes a knock that found the line too long. It returns whether to ask one other gateway. */
+  turnedAway(): boolean {
+    const { count } = this.#memory.place;
+    if (this.#hasTicket || this.#askedOther || count === 1) return false;
+    [this.#gateway, this.#askedOther] = [(this.#gateway + 1) % count, true];
+    return true;
   }
 
   /** Takes a knock that drew a ticket. If only HTTPS got through, the spend starts by it too. */

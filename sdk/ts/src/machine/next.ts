@@ -411,14 +411,16 @@ export abstract class Course {
   }
 
   /** When a wait that begins now ends. */
-  protected backOff(firstMs: number, doublings: number, mostMs?: number): number {
-    return this.now + waits.backOff(this.memory.policy, firstMs, doublings, mostMs);
+  protected backOff(firstMs: number, doublings: number): number {
+    return this.now + waits.backOff(this.memory.policy, firstMs, doublings);
   }
 
-  /** Until when a Hello is left alone. A pause does not shorten that for a phone that has heard nothing. */
+  /**
+   * Until when a Hello is left alone. A pause does not shorten that for a phone that has heard nothing:
+   * silence most often means a full link, which it should leave to those who have been let in.
+   */
   protected afterHello(doublings: number): number {
-    if (this.heard) return this.backOff(waits.HELLO_MS, doublings);
-    return this.backOff(waits.HELLO_MS, doublings + (this.pauses > 0 ? HELLOS_BEFORE_HTTPS : 0), waits.MAX_HELLO_MS);
+    return this.backOff(waits.HELLO_MS, doublings + (!this.heard && this.pauses > 0 ? HELLOS_BEFORE_HTTPS : 0));
   }
 
   protected get open(): Try[] {

@@ -9,11 +9,6 @@ export interface Policy {
 /** A try that is still opening after this long gets another beside it. */
 export const HELLO_MS = 125;
 export const HANDSHAKE_MS = 400;
-/**
- * Until a phone has heard something, a Hello's wait doubles up to this. Silence most often
- * means a full link, and those who are not yet in should leave that to those who are.
- */
-export const MAX_HELLO_MS = 4000;
 /** How long datagrams may draw nothing at all before HTTPS is opened beside them. */
 export const BLOCKED_AFTER_MS = 600;
 /** How long a client then starts its requests by HTTPS. */
@@ -44,9 +39,9 @@ const MAX_BACK_OFF_MS = 1000;
 export const jitter = ({ random }: Policy, ms: number) => Math.floor((random() * Math.floor(ms)) / 4);
 
 /** The first wait is exact, since most follow a chance loss. The later ones lose up to a quarter, to spread a crowd. */
-export function backOff(policy: Policy, firstMs: number, doublings: number, mostMs?: number): number {
+export function backOff(policy: Policy, firstMs: number, doublings: number): number {
   if (doublings === 0) return firstMs;
-  const ms = Math.min(firstMs * 2 ** doublings, mostMs ?? Math.max(MAX_BACK_OFF_MS, 2 * firstMs));
+  const ms = Math.min(firstMs * 2 ** doublings, Math.max(MAX_BACK_OFF_MS, 2 * firstMs));
   return ms - jitter(policy, ms);
 }
 
