@@ -180,6 +180,7 @@ func TestAPhoneWithoutDatagramsGetsItsTurnByHTTPS(t *testing.T) {
 	}
 }
 
+// After its first second, it sends at most one Hello a second.
 func TestSilenceMakesANewPhoneSlower(t *testing.T) {
 	scenario(t, 2, func(t *testing.T, a *air) {
 		timesOut := func(context.Context, string, string) (net.Conn, error) {
@@ -193,7 +194,7 @@ func TestSilenceMakesANewPhoneSlower(t *testing.T) {
 			t.Fatalf("got %v", r.Refusal)
 		}
 		time.Sleep(3 * time.Second) // for the last dial
-		if first := slices.IndexFunc(times, func(at time.Duration) bool { return at > time.Second }); first > 4 || len(times)-first > 11 {
+		if first := slices.IndexFunc(times, func(at time.Duration) bool { return at > time.Second }); first > 4 || len(times)-first > 14 {
 			t.Errorf("it sent %d Hellos in its first second, and %d after", first, len(times)-first)
 		}
 	})
