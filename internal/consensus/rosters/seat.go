@@ -305,12 +305,12 @@ func (s *Seat) sign(votes bool) {
 
 func (s *Seat) vote() {
 	wanted := s.pool.wanted(s.seat)
-	due := s.timer.due(&s.tally, s.Promise, len(wanted) > 0, s.env.Elapsed())
+	due := s.timer.due(&s.tally, s.Promise, len(wanted) > 0 || s.Lock != nil, s.env.Elapsed())
 	if due == 1 && s.Promise == 0 && s.pool.asksToJoin(s.leader(1)) { // that seat has no vote, so its turn would only cost a timeout
 		due++
 	}
 	changed := s.promise(due)
-	if choice, votes, ok := s.tally.prepares.quorum(); ok && choice.Ballot > s.lockedIn() {
+	if choice, votes, ok := s.tally.prepares.quorum(); ok && choice.Ballot > s.lockedIn() && choice.Ballot >= s.Promise {
 		if c := s.known(choice.Entry); c != nil {
 			changed = s.lock(Prepared{choice, votes}, c) || changed
 		}

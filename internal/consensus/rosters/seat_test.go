@@ -271,3 +271,26 @@ func TestTheFirstEntryGivesAnUnapprovedNewcomerNoVote(t *testing.T) {
 	approved = true
 	r.await(5*time.Second, "its admission", func(v *roster.View) bool { return v.Entry().Committee() == replacing.Committee() })
 }
+
+// Otherwise a liar could leave them in ever longer ballots, through which the next true request would have to wait.
+func TestBallotsStopOnceNobodyAsks(t *testing.T) {
+	r := newRig(t, 1, honest)
+	liar := r.Node(roster.CertifierName(honest))
+	ask := roster.NewAdmission(r.Network.ID, r.View().Entry(), honest, roster.Number{1}, liar.Key)
+	r.fate = func(p *simloop.Packet) {
+		m, ok := p.Message.(*Report)
+		p.Drop = ok && m.Proposal != nil
+	}
+	for _, m := range []*Report{{Height: 1, Counts: true, Backs: []proof.Hash{ask.ID()}, Request: &ask}, {Height: 1, Counts: true}} {
+		for _, h := range r.hosts {
+			liar.Env.Send(h.Name, m)
+		}
+		r.Run(firstTimeout / 2)
+	}
+	if r.Run(time.Minute); r.hosts[0].seat.Promise != 1 {
+		t.Fatalf("a seat is in ballot %d", r.hosts[0].seat.Promise)
+	}
+	r.fate = nil
+	r.petition(r.archive("a"))
+	r.await(2*firstTimeout, "the next request", hasArchive("a"))
+}

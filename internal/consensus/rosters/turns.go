@@ -20,7 +20,7 @@ type timer struct {
 	ends   time.Duration
 }
 
-// due returns the ballot that a seat should be in, if it has promised this one. wanted says that five back a request.
+// due returns the ballot that a seat should be in, if it has promised this one. wanted says that five back a request, or that it has a lock.
 //
 // The time runs only once five have reached the ballot, so a seat that is cut off does not run ahead.
 // And two liars move nobody up, or they could keep any entry from being chosen.
@@ -32,7 +32,7 @@ func (t *timer) due(votes *tally, promise uint64, wanted bool, now time.Duration
 	case promise == 0 && wanted:
 		return 1
 	case promise == 0:
-	case t.ballot == promise && now >= t.ends:
+	case t.ballot == promise && now >= t.ends && wanted:
 		return promise + 1
 	case t.ballot != promise && votes.reachedBy(proof.Quorum) >= promise:
 		*t = timer{promise, now + timeout(promise)}
