@@ -1,8 +1,8 @@
 # A chain of rosters, and generations
 
-**This is a design, searched as a model. None of it is built.** The model is in `test/model`. What is marked [R] is only reasoned.
+This is the design, as it was searched in `test/model`. What is marked [R] is not in the model. [What building it taught](#what-building-it-taught) has where the chain differs, and [generations.md](generations.md) does the same for G1 to G6.
 
-**The problem.** Nothing agrees on the roster: each node holds the last signed copy that it heard, and a restored one holds an old copy. And a wiped seat's old votes can still complete a quorum, so unsure seats, sure holders, crash vectors and timed waits must cover for it. Nearly all the forks in this journal come from those two, and [two holes](forgotten-answers.md#every-quorum) are still open.
+**The problem.** Nothing agreed on the roster: each node held the last signed copy that it had heard, and a restored one held an old copy. And a wiped seat's old votes could still complete a quorum, so unsure seats, sure holders, crash vectors and timed waits had to cover for it. Nearly all the forks in this journal came from those two, and [two holes](forgotten-answers.md#every-quorum) were still open.
 
 **The design.** The seats choose a chain of *entries*. Each names the roster, the operator's key, and which *incarnation* holds each seat. A wiped seat is a new incarnation. Admitting it begins a *generation*, and five answers count only within one. Safety needs no clock.
 
@@ -209,26 +209,59 @@ None of these finds anything wrong. The largest takes 94 s and 3.4 GB. The defau
 - **C7's timers, seat by seat.** In the timed models the honest seats act as one.
 - **More than two newcomers, three ballots or three heights,** `tenure`, the lease and `ops/rollback`.
 
-## The order of work
+## What building it taught
 
-Paths are under `internal/`. The parts land together, as the old rules are safe only while all of them stand.
+The ballots (C3) went in as designed. All that changed was at the edges, which the model leaves out.
 
-**First, one person, 15 minutes.** The others need only this.
+### The first entry took three tries
 
-- New `cluster/roster/entry.go`: `Entry`, its hash, `Generation`, `Lists`, the three requests, and C2's function.
-- `cluster/loop`: `Env.Entry()`, which changes together with `Env.Roster()`. `cluster/simloop`: a test can set each node's entry.
-- `certifier.Config` gets the process's number, and a call that stores it and stamps the data.
+| Try | What was wrong |
+|---|---|
+| `init` writes entry 0, and an old network has another path | Two paths, of which tests would nearly always take the one that old networks do not. So there is one: entry 0 is only the committee's keys, and the seats choose entry 1 at their first start |
+| Seats choose entry 1 only if no replacement is under way | The first upgrade of a real d23a4452 network had, by a slip in the script, a replacement that nobody had approved. That release published those at once. Rounds went on, but nothing could change or rejoin, and to call the replacement off needed the chain |
+| Entry 1 takes the roster's key [R] | A thief's roster from before the upgrade would appoint a third liar |
+| **Entry 1 keeps the sitting key, and that seat is vacant** | Chosen. The roster's key comes in with its admission, which needs the approvals |
 
-**Then side by side, 60 minutes.**
+A handover can change the sitting committee while entry 1 is being chosen. If each seat made entry 0 from its own, a lock would then name an entry that the seat could no longer derive. So the request carries the committee, and the entry's hash depends on nothing else.
 
-| | Adds or changes | Deletes |
-|---|---|---|
-| **A. The chain** (C3 to C8) | New `consensus/rosters`: a voter with no I/O, as in `ballot`, its turns and pace, its file, and the verifier of links. `cluster/wire`. In `certifier`, one new file that runs it. `node/rosters.go`, `answer.go`, `introduce.go`, `consent.go` and `erase.go`; `cluster/gossip` carries entries; `cluster/config/folder.go` and `trust.go` | `node/disowned.go`, `dismissed.go` and `outdated.go` |
-| **B. Generations** (G1 to G6) | `consensus/ballot`: `statement.go`, `messages.go`, `prepared.go`, `voter.go`, `proposer.go`. `consensus/fence`: `signed.go`, `messages.go`, `registry.go`, `candidacy.go`, `marker.go`, `suspension.go`. `consensus/shardlog`: `log.go`, `elect.go`. `certifier`: `catchup.go`, `lock.go`, `promise.go`, `vote.go`, `poll.go`, `store.go`, and `rejoin.go` written anew. `sequencer`: `attempt.go`, `sealed.go`, `holder.go`, `candidate.go`. `ops/rollback`: `count.go`, `standing.go` | `fence/forgotten.go`, `certifier/replaced.go`, `sequencer/quorums.go`, `replaced.go` and `cancelled.go`, and the nonces and *unsure* in `ballot`'s messages |
-| **C. The operator** (C2, the edges) | `ops/operator`: `pending.go` sends a request and waits until its entry counts; `survey.go`, `sighting.go`, `suspension.go`, `changes/replace.go`, `cancel.go`, `split_cancel.go` and `switching`. `rotation/rotate.go` becomes a rotation and then ordinary rosters. `ops/setup/init.go`, `ops/recovery`, `ops/backup`, `ops/formats`, `ops/inspect`, and `ops/rollback/poll.go` | `ops/operator/race.go`, and `rotation/gather.go`, `corroborate.go` and `unseen.go`. `own.go` only if a rotation can tell a thief's changes without it |
+A node with no entry must tie a chain to the committee that it knows. The first rule took a chain in which *any* entry had those keys. But strangers can make a chain of their own that ends with them. Now one of the chain's sets of *voters* must be that committee, or one key from it (`TestAChainOfStrangersKeysIsRefused`).
 
-With two people, A goes on to C. B owns every old file in `certifier`, and A adds only its own. Keep `tenure`, `fence/doubt.go` for `resume`, `fence/hearsay.go`, and the record as a plain write to a quorum. `tenure/forgotten.go` can go once a seat grants tenure only while intact [R].
+### Other differences
 
-**Last, all, 25 minutes.** In `test/sim`, `operator.go` and `faults_roster.go` publish through the chain. Add themes for racing changes, a stolen operator's key, and liars that keep asking. Each rule in `test/model/committee_test.go` becomes a planted bug, with its trace as the story. Remove those that name deleted code, starting with `test/planted/forgotten.go`. Then rewrite `docs/certification.md`, `log.md`, `guarantees.md` and `operating.md`.
+| The design | As built, and why |
+|---|---|
+| An entry names the one before | It also names the last link. Otherwise a liar could drop the early links, and the node could no longer prove its entry to an older one |
+| A seat syncs the entry and its roster with each vote | It syncs the requests. C2 is pure, so they give both |
+| Statuses, votes and requests are messages | One message has all that a seat now says. Any one makes up for those that were lost, so there is no resending for each phase, and a liar can fill nothing |
+| Any request is passed on | An admission is backed only while its own seat asks. After all seven were copied and then resumed, their old requests stayed in each other's pools. Each leader proposed several, each seat refused an entry with its own, and **nothing was ever chosen again** |
+| A seat backs a request | It backs up to four rosters, or two copies of the operator's folder could split the seats three to four |
+| Any seat may vote on any request | None votes on its own seat. So five others are running when a certifier is shut out, which closes the case of two silent seats in a replacement |
+| Every roster passes `CheckSuccessor` | Not the first after a rotation. A thief can sign a roster that nothing may follow |
+| Ballot 1 is the first | It is skipped if its leader is asking to be admitted. One rejoin in seven waited a second for its own turn |
+| A file that cannot be read stops the node | The votes' file is seldom written, so its bad sectors add up. A seat that cannot read it now rejoins, which is always safe |
+| A seat's timer opens the next ballot | Only while five back a request, or it has a lock. A liar could ask and withdraw, and leave the seats in ballots of 8 s for good |
+| A node stores its entry | A certifier stores it twice, beside its data and in it. Either could go back without the other |
+| Nodes of two protocols exchange only rosters | The chain's messages cross too, while an upgrade is unfinished. A switch that left four seats on one program and three on the other could not otherwise be called off |
+| A leaving leader is shown the roster first, and yields | It cannot verify one that is not chosen, and once that is, the seats no longer hear it. So it yields for 5 s when it is shown the request |
 
-The lists of files come from reading, and the minutes are a guess. C is the least certain, as `rotation` does much beside changing the key.
+We considered letting a certifier vote while `ops/rollback` holds it, so that a roster could change then. But that wait is the only thing that shows a snapshot.
+
+### What it costs
+
+| | |
+|---|---|
+| From a request to the word that it counts | Nine message delays (`TestAnAdmissionCountsInNineMessageDelays`) |
+| The chain without its roster | 2,003 bytes at first, 2,238 after 2,000 changes, and 1,296 more for each replaced certifier. The design guessed 1 KB |
+| A seat at rest | One message a second |
+
+Opening a roster is the one dear step, and a lying leader could ask for it with every message. So a seat looks at one proposal in each ballot, and only after its five statuses.
+
+### The storm
+
+`TestAStorm` runs five real seats that crash, are wiped, restored and replaced, against two liars who see every message and tell each seat something else. It counts any three honest votes as a quorum, so it sees a fork that the liars *could* complete. In 400 seeds 4,967 entries were chosen, and at 942 heights honest seats prepared rivals. None forked or stopped.
+
+A storm is weak where a bug needs a lock on just three seats and then a lying leader: twelve seeds missed a voter that ignores locks. So each rule of the voter also has a direct test. And its first check asked the product whether a seat was listed, and so missed a bug planted in just that function.
+
+### Room for more requests
+
+A kind of request is a type with a statement and an `apply` (`roster/requests.go`). What each seat must judge for itself goes in `Seat.judge`. That is asked again four times a second, so a request can wait for evidence as one now waits for approvals.

@@ -11,6 +11,7 @@ import (
 // startChain runs the seat's part in the chain of rosters. That needs nothing of the rounds, so it goes on while they are paused.
 func (c *Certifier) startChain() (err error) {
 	sitting := func() proof.Committee { return c.voter.Epoch.Committee }
+	forget := func() bool { return !c.cfg.Standing.Intact() || c.cfg.Standing.MarkDoubtful() }
 	cfg := c.cfg.Rosters
 	if approves := cfg.Approves; approves != nil {
 		cfg.Approves = func(now, next *roster.View) error {
@@ -20,6 +21,6 @@ func (c *Certifier) startChain() (err error) {
 			return approves(now, next)
 		}
 	}
-	c.chain, err = rosters.Start(c.env, cfg, rosters.Process{Incarnation: c.incarnation, Sitting: sitting})
+	c.chain, err = rosters.Start(c.env, cfg, rosters.Process{Incarnation: c.incarnation, Forget: forget, Sitting: sitting})
 	return err
 }

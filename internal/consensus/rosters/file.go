@@ -35,12 +35,15 @@ func Lost(data disk.FS) bool {
 	return isLoss(err)
 }
 
-func isLoss(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) }
+// isLoss includes a file that may only be out of reach. It is seldom written, so its damage adds up, and to rejoin is always safe.
+func isLoss(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) || errors.Is(err, disk.ErrUnreadable)
+}
 
-func openFile(env loop.Env) (*file, error) {
+func openFile(env loop.Env, forget func() bool) (*file, error) {
 	f := &file{env: env, synced: new(state)}
 	data, err := disk.MendFile(env.FS, File)
-	if isLoss(err) {
+	if errors.Is(err, fs.ErrNotExist) || isLoss(err) && forget() {
 		data = wire.Pack(fileVersion, f.synced)
 		if err = disk.WriteFile(env.FS, File, data); errors.Is(err, disk.ErrFull) {
 			err = nil // a node must start on a full disk

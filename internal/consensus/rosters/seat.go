@@ -35,6 +35,8 @@ type Config struct {
 type Process struct {
 	// Incarnation returns the process's own, and whether it has all that this has ever promised.
 	Incarnation func() (in roster.Incarnation, member bool)
+	// Forget is called before damaged votes are dropped. It reports whether the data is now known not to be intact.
+	Forget func() bool
 	// Sitting returns the rounds' newest committee.
 	Sitting func() proof.Committee
 }
@@ -76,7 +78,7 @@ type contest struct {
 
 // Start reads the seat's votes, and asks its peers for any later entry. Call Lost first.
 func Start(env loop.Env, cfg Config, process Process) (*Seat, error) {
-	f, err := openFile(env)
+	f, err := openFile(env, process.Forget)
 	if err != nil {
 		return nil, err
 	}

@@ -127,7 +127,7 @@ func TestASeatSignsOnlyWhatItHasSynced(t *testing.T) {
 		env := p.From.Env
 		env.FS = p.From.Disk.Clone()
 		env.FS.(*disk.Mem).Crash(r.Rand())
-		f, err := openFile(env)
+		f, err := openFile(env, nil)
 		if err != nil || f.synced.Promise < m.Status.Ballot || m.Prepared != nil && f.synced.Prepared.Ballot < m.Prepared.Ballot || f.synced.lockedIn() < m.Status.Locked {
 			t.Fatalf("%s has signed what a power cut would make it forget (%v)", p.From.Name, err)
 		}
@@ -293,4 +293,16 @@ func TestBallotsStopOnceNobodyAsks(t *testing.T) {
 	r.fate = nil
 	r.petition(r.archive("a"))
 	r.await(2*firstTimeout, "the next request", hasArchive("a"))
+}
+
+func TestASeatWhoseVotesCannotBeReadRejoins(t *testing.T) {
+	r := newRig(t, 1, roster.Seats)
+	h := r.hosts[0]
+	for _, copyAt := range []int64{0, disk.Align} {
+		if err := h.Disk.SpoilSector(File, copyAt); err != nil {
+			t.Fatal(err)
+		}
+	}
+	h.Restart()
+	r.await(time.Second, "the rejoin", func(v *roster.View) bool { return v.Entry().Generation() > 0 })
 }
