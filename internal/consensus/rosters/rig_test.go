@@ -73,6 +73,7 @@ func newRig(t *testing.T, seed uint64, honest int) *rig {
 }
 
 func (r *rig) boot(h *host, seat int, env loop.Env) (_ loop.Handler, err error) {
+	env.FS = disk.Guard(env.FS, env.Log)
 	h.seat, err = Start(env, h.cfg, Process{
 		Incarnation: func() (roster.Incarnation, bool) { return h.in, h.member },
 		Forget:      func() bool { h.member = false; return true },
