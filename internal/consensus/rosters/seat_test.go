@@ -298,6 +298,9 @@ func TestBallotsStopOnceNobodyAsks(t *testing.T) {
 func TestASeatWhoseVotesCannotBeReadRejoins(t *testing.T) {
 	r := newRig(t, 1, roster.Seats)
 	h := r.hosts[0]
+	if err := disk.WriteFile(h.Disk, "other", nil); err != nil { // which shows that the disk works
+		t.Fatal(err)
+	}
 	for _, copyAt := range []int64{0, disk.Align} {
 		if err := h.Disk.SpoilSector(File, copyAt); err != nil {
 			t.Fatal(err)

@@ -74,6 +74,12 @@ func enact(ctx context.Context, o *operator.Operator, how Options, plan planner)
 	if err := how.checkAbsentees(o.Roster); err != nil {
 		return Result{}, err
 	}
+	// A seat may still have a killed switch's request, so that is settled even if this one cannot go ahead.
+	if pending, _ := o.Pending(); pending != nil && pending.Switches() {
+		if _, err := o.Resume(ctx); err != nil {
+			return Result{}, err
+		}
+	}
 	patience := absentGet
 	if how.Back {
 		patience = busyGet
