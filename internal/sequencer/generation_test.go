@@ -49,7 +49,7 @@ func TestASeatThatHasRejoinedCountsBesideTwoDeadOnesAndRestartedHolders(t *testi
 	n := newNet(t, 40, 3, Config{})
 	n.wantRounds(2, 2*time.Second)
 	n.seats[2].Restore(n.certifier(2), nil)
-	n.RunUntil(time.Second, n.seats[2].Intact)
+	n.RunUntil(3*time.Second, n.seats[2].Intact)
 	n.crash("certifier-5", "certifier-6", "aggregator-2-1")
 	for _, replica := range n.Roster.Replicas(0) {
 		n.Node(replica.Name).Restart()
@@ -73,7 +73,7 @@ func TestAWipedSeatsLockVoteCompletesNoQuorum(t *testing.T) {
 	}
 	untilSent[ballot.LockVote](n)
 	n.Run(50 * ms)
-	if n.seats[0].Restore(n.certifier(0), nil); !n.RunUntil(time.Second, n.seats[0].Intact) {
+	if n.seats[0].Restore(n.certifier(0), nil); !n.RunUntil(3*time.Second, n.seats[0].Intact) {
 		t.Fatal("the script is wrong: the seat has not rejoined")
 	}
 	n.hook = func(p *simloop.Packet) {

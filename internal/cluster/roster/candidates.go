@@ -14,7 +14,7 @@ const maxSequencingShards = 5
 // Rounds need a Quorum of them. They are an odd number, as one more would outlast no more dead shards.
 //
 // A shard that is called off counts until its replicas are dropped, since it may exist. If one that exists could leave,
-// a quorum under one roster would share no replica with a quorum under the next: see tenure/forgotten.go.
+// a quorum under one roster would share no replica with a quorum under the next.
 func (r *Roster) SequencingShards(cut proof.Cut) (replicas [][]Node) {
 	for _, shard := range r.Shards() {
 		if _, born := cut.Of(shard); born || len(cut) == 0 {

@@ -101,8 +101,8 @@ func (how Options) judgePrepared(nodes *roster.Roster, a Answers) (awaited strin
 	counted := func(group []roster.Node) []roster.Node {
 		return slices.DeleteFunc(slices.Clone(group), func(n roster.Node) bool { return slices.Contains(how.Without, n.Name) })
 	}
-	// A switch restarts every holder of the sequencer's record, so none can then make up for a seat on doubtful data: see
-	// sequencer/quorums.go. But only rounds end that doubt, and it must not bar the way back from a program that has none.
+	// A seat whose data is not yet intact would have to rejoin after the switch, and briefs no other. But one that
+	// was resumed is intact only after a round, and must not bar the way back from a program that has none.
 	roundsRun := len(a.such(nodes.Aggregators(), ready)) > 0
 	able := func(group []roster.Node) []roster.Node {
 		serving := len(a.such(group, ready)) > 0 // if none is, as after a bad switch, none is to be preferred
