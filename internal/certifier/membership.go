@@ -126,7 +126,8 @@ func (m *membership) admission() (request roster.Request, needed bool) {
 // excused takes over the incarnation that the entry lists. It may have forgotten votes, so it is one of the two faults.
 func (m *membership) join(excused bool) bool {
 	briefed := m.admitted() && m.briefed.Quorum()
-	if !m.newcomer || !briefed && !(excused && m.wanted() && !m.holder().Vacant()) {
+	takesOver := excused && m.wanted() && !m.holder().Vacant()
+	if !m.newcomer || !briefed && !takesOver {
 		return false
 	}
 	m.newcomer, m.excused, m.held.Incarnation = false, !briefed, m.holder().Incarnation

@@ -41,6 +41,7 @@ func TestALeaderCutOffFromTheSequencerMissesNoRound(t *testing.T) {
 func TestARoundIsRelayedOnlyToALeaderThatLacksIt(t *testing.T) {
 	n := newNetwork(t, 2)
 	leader := n.leader(1)
+	n.Run(100 * time.Millisecond) // the first round's messages were sent before the hook could delay them
 	for _, deaf := range []bool{false, true} {
 		relayed := 0
 		n.Hook = func(p *simloop.Packet) {

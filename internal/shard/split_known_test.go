@@ -1,30 +1,58 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// The two silent seats may be behind a cut, with the old roster. If three others were restored
-// there while their last round is recent, they would serve the parent as if it had never split.
-func TestASplitThatOnlyFiveSeatsKnowOfWaitsAndRefusesNothing(t *testing.T) {
+// Seats 0 and 1 miss a split. Then all else goes back to before it: the parent's replicas, two liars, and three honest seats, which know it.
+func TestASplitThatOnlyFiveSeatsKnowOfIsQuickAndOutlastsThreeRestores(t *testing.T) {
 	t.Parallel()
-	for silent := range 3 {
-		n := newNetwork(t, 1)
-		n.certify(1, 5)
-		for _, seat := range n.Roster.Certifiers()[:silent] {
-			n.Node(seat.Name).Kill()
+	n := newNetwork(t, 1)
+	n.certify(1, 5)
+	before, backups := n.View(), map[*simloop.Node]*disk.Mem{}
+	old := slices.DeleteFunc(slices.Clone(n.Nodes()), func(node *simloop.Node) bool { return node == n.gateway })
+	for _, node := range old {
+		backups[node] = node.Disk.Clone()
+	}
+	n.Node("certifier-0").Kill()
+	n.Node("certifier-1").Kill()
+	began, children := n.Elapsed(), n.startSplit()
+	for len(n.cut) == 1 && n.Elapsed()-began < 10*time.Second {
+		n.expect(wire.Bound, n.offer(n.fresh(5)...))
+	}
+	if len(n.cut) != 2 {
+		t.Fatal("the split waits for the silent seats")
+	}
+
+	for _, child := range children {
+		n.Node(child.Name).Kill()
+	}
+	for _, seat := range n.Roster.Certifiers()[4:] {
+		n.Node(seat.Name).Boot = func(env loop.Env) (loop.Handler, error) {
+			return certifier.Start(env, certifier.Config{Standing: &shardtest.SeatData{Doubtful: true}})
 		}
-		began, silence := n.Elapsed(), fence.Silence(n.Network.RoundLength)
-		n.startSplit()
-		for len(n.cut) == 1 && n.Elapsed()-began < 2*silence {
-			n.expect(wire.Bound, n.offer(n.fresh(5)...))
-		}
-		if took := n.Elapsed() - began; len(n.cut) != 2 || took >= silence != (silent == 2) || took > silence+10*time.Second {
-			t.Errorf("with %d seats silent, there are %d shards after %v", silent, len(n.cut), took)
-		}
+	}
+	for _, node := range old {
+		node.Crash()
+	}
+	n.Run(time.Second)
+	for _, node := range old {
+		node.Disk, node.View = backups[node], before
+		node.Restart()
+	}
+	if n.RunUntil(time.Minute, func() bool {
+		return slices.ContainsFunc(before.Roster.Replicas(0), func(id roster.Node) bool { return n.replica(id.Name).Leader() })
+	}) {
+		t.Fatal("the parent has a leader that knows of no split")
 	}
 }

@@ -1,5 +1,7 @@
 # Restored seats let a parent accept a rival just after a `split`
 
+**The wait is gone.** A restored seat now rejoins through the chain, so it cannot lack the split: see [generations](../generations.md), and `TestASplitThatOnlyFiveSeatsKnowOfIsQuickAndOutlastsThreeRestores`.
+
 **Found by** the tester (a model) of [the same fix for `grow`](restored-seats-lose-spends-just-after-a-grow.md), on real processes, in three runs of three.
 
 **How it showed.** Two seats lie. One replica and two honest seats are cut off as `split` publishes its roster. The rest certify the split, and a spend in the new shard's range. Within five rounds the other three seats and the parent's other two replicas are restored behind the cut. They elected a leader with no split in its log, which called a rival of that spend *accepted*. Nothing was certified twice.

@@ -24,6 +24,8 @@ func init() {
 			bySeat("TestARestoredSeatSignsNothingUntilTheChainHasAdmittedItAfresh"),
 		plant("g1-wiped-seat-signs-at-once", membershipFile, `if !standing.Intact() {`, `if false {`).in(sim.LostRecords),
 		plant("g1-restored-seat-revives-old-replicas", membershipFile, `if !standing.Intact() {`, `if false {`).in(sim.GivenUpReplicas),
+		plant("g1-restored-seats-undo-a-split", membershipFile, `if !standing.Intact() {`, `if false {`).
+			by("internal/shard", "TestASplitThatOnlyFiveSeatsKnowOfIsQuickAndOutlastsThreeRestores"),
 		plant("g1-displaced-seat-never-returns", rejoinFile, `if c.seat.displaced() &&`, `if false &&`).bySeat("TestASnapshotFromBeforeItsSeatChangedHandsJoinsAfresh"),
 		plant("g1-lost-roster-votes-go-unnoticed", seatFolder+"/stored.go", `state.Seat != nil &&`, `false &&`).bySeat("TestACertifierThatHasLostItsVotesOnTheRosterHasLostState"),
 
