@@ -94,3 +94,33 @@ func TestStatusSaysWhatARejoiningSeatWaitsFor(t *testing.T) {
 		u.spend(0, 2, 1, "")
 	})
 }
+
+// Such a network has no entry, as one that an earlier release left in the middle of a rotation has none.
+func TestARotationThatWasBegunBeforeTheFirstEntryIsFinished(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.run(0, "init --dir net --archive none")
+		u.steal()
+		u.wantRefusal("five certifiers", "operator rotate --dir net --timeout 1s")
+		u.up("")
+		u.want(u.run(0, "operator rotate --dir net"), "version", 2, "missing", []string{})
+		u.wantReclaimed("net")
+		u.spend(0, 1, 1, "")
+	})
+}
+
+// Earlier releases made a roster the folder's before any node had taken it.
+func TestAFolderGoesBackFromARosterThatNoNodeTook(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--round 1s")
+		f := u.newForger("net/operator")
+		untaken := f.Roster.Next().Next()
+		untaken.Rekey("aggregator-0-2", newPublicKey())
+		signed, err := untaken.Sign(f.Network.ID, f.key)
+		u.check(err)
+		u.check(config.WriteFile(f.Path(config.RosterFile), signed, 0o644))
+		u.want(u.run(0, "roster publish --dir net"), "version", 1, "missing", []string{})
+		u.run(0, "move --dir net --node aggregator-0-1")
+	})
+}
