@@ -127,7 +127,7 @@ func (h *Home) bringUpToDate(dir string, n roster.Node) error {
 			return err
 		}
 	}
-	if !lists(h.Roster, n) {
+	if !lists(h.Roster, n) || h.View.Height() == 0 {
 		return nil
 	}
 	f := *h.Folder

@@ -57,7 +57,10 @@ func (o *Operator) settlePending(ctx context.Context) (*Change, error) {
 		return c, err
 	}
 	s, err := o.Survey(ctx)
-	if err == nil && o.View.Height() == 0 && !o.mustFound() { // the folder's roster may be one that no node took
+	if err == nil && o.View.Height() == 0 { // an earlier release left it, and the folder's roster may be one that no node took
+		if c.isIn(o.View) && countIn(s.Current, o.Roster.Certifiers(), "") >= proof.Quorum {
+			return c, nil // no older one can begin the chain, and the seats may be waiting for its nodes to start
+		}
 		if err = o.Petition(ctx, roster.Request{}, func(e *roster.Entry) bool { return e.Height > 0 }); err == nil {
 			s, err = o.Survey(ctx)
 		}

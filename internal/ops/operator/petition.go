@@ -162,5 +162,5 @@ func (o *Operator) PublishRoster(ctx context.Context, next *roster.Roster, signe
 // mustFound reports whether the network has no entry, and its seats cannot choose the first by themselves.
 // That is so if an earlier release was stopped in the middle of a rotation.
 func (o *Operator) mustFound() bool {
-	return o.View.Height() == 0 && o.Superseded
+	return o.View.Height() == 0 && o.Rotating
 }

@@ -63,7 +63,7 @@ func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []s
 	}
 	operator.CrashPoint("handed-out")
 	explainHandOut(o)
-	for o.AwaitsRoster() { // twice, if the seats choose their first entry meanwhile
+	for o.AwaitsRoster() || o.View.Height() == 0 { // twice, if the seats choose their first entry meanwhile
 		if err := takeOver(ctx, o, how); err != nil {
 			return nil, err
 		}
