@@ -40,6 +40,13 @@ type awaitedList struct {
 
 func (a awaitedSeat) isIn(r *roster.Roster) bool { return lists(r, a.Node) }
 
+// isOvertakenIn reports whether another copy of the folder has given the seat to someone else, or has called this replacement off.
+func (a awaitedSeat) isOvertakenIn(r *roster.Roster) bool {
+	holder, _ := r.Node(a.Node.Name)
+	calledOff := holder.Had(a.Node.Key) && !a.Replaces.Had(a.Node.Key)
+	return calledOff || r.CheckSuccessor(withSeats(r.Next(), []awaitedSeat{a})) != nil
+}
+
 func lists(r *roster.Roster, n roster.Node) bool { return r.ListsInstance(n.Name, n.Key, n.Instance) }
 
 func withSeats(r *roster.Roster, seats []awaitedSeat) *roster.Roster {
@@ -137,7 +144,7 @@ func (h *Home) placeSeats(ctx context.Context, early bool) error {
 	var left []awaitedSeat
 	for _, a := range seats {
 		granted := a.isIn(h.Roster)
-		if !granted && h.Roster.CheckSuccessor(withSeats(h.Roster.Next(), []awaitedSeat{a})) != nil {
+		if !granted && a.isOvertakenIn(h.Roster) {
 			h.Say(fmt.Sprintf("another change has given %s away, so the one that waited for approval is called off", a.Node.Name))
 			continue
 		}
