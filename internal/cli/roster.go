@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
 )
 
@@ -15,6 +16,12 @@ func init() {
 	register(groupOperate, func() *cobra.Command {
 		return newGroupCommand("roster", "Show or publish the signed list of nodes", newShowRosterCommand(), newPublishCommand())
 	})
+}
+
+// shownRoster has, in the operator's folder, the certifiers that wait for approval in place of their predecessors.
+type shownRoster struct {
+	*roster.Roster
+	Awaited []string `json:"awaiting_approval,omitzero"`
 }
 
 func newShowRosterCommand() *cobra.Command {
@@ -28,13 +35,17 @@ func newShowRosterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			result := shownRoster{Roster: operator.Wanted(f)}
 			var text strings.Builder
 			table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 			fmt.Fprintf(table, "roster version %d\nNAME\tADDRESS\tADMIN\tKEY", f.Roster.Version)
 			if len(f.Roster.Sites()) > 0 {
 				fmt.Fprint(table, "\tSITE")
 			}
-			for _, n := range f.Roster.Servers() {
+			for _, n := range result.Servers() {
+				if !f.Roster.ListsInstance(n.Name, n.Key, n.Instance) {
+					result.Awaited = append(result.Awaited, n.Name)
+				}
 				fmt.Fprintf(table, "\n%s\t%s\t%s\t%x", n.Name, n.Address, n.Admin, []byte(n.Key))
 				if n.Site != "" {
 					fmt.Fprint(table, "\t", n.Site)
@@ -42,7 +53,10 @@ func newShowRosterCommand() *cobra.Command {
 			}
 			fmt.Fprintln(table)
 			table.Flush()
-			return emit(cmd, f.Roster, text.String())
+			if len(result.Awaited) > 0 {
+				fmt.Fprintf(&text, "not in force until five other certifiers approve, as far as this folder knows: %s\n", strings.Join(result.Awaited, ", "))
+			}
+			return emit(cmd, result, text.String())
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the `folder` that init wrote, or any node's")

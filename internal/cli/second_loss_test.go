@@ -62,6 +62,7 @@ func TestASuccessorThatAwaitsApprovalIsNotTakenForLost(t *testing.T) {
 		u.halt("certifier-3", syscall.SIGKILL)
 		u.wantRefusal("stopped waiting", "%s --timeout 2s", line)
 		u.want(u.run(0, "roster publish --dir net"), "missing", []string{"certifier-3"}) // the lost one, until then
+		u.want(u.run(0, "roster show --dir net"), "awaiting_approval", []string{"certifier-3"})
 		u.otherChange()
 		if next := u.wantSaid(u.run(exitError, "%s --timeout 2s", line), "the new certifier-3 runs"); next != line {
 			t.Errorf("it is to be finished with %q", next)

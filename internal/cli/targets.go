@@ -39,6 +39,7 @@ otherwise. For an agent on each machine, use --host.`,
 			if err != nil {
 				return err
 			}
+			f.Roster = operator.Wanted(f)
 			groups := scrapeTargets(f, host)
 			if len(groups) == 0 {
 				return usagef("no node runs on %s; `keelstone roster show` lists the machines", host)

@@ -88,6 +88,9 @@ func (h *Home) Wanted() *roster.Roster {
 	return wanted
 }
 
+// Wanted is the same for a folder that is only read. Only the operator's has any such certifiers.
+func Wanted(f *config.Folder) *roster.Roster { return (&Home{Folder: f}).Wanted() }
+
 func (h *Home) awaitedFolderOf(n roster.Node) string {
 	return h.Path(filepath.Join(awaitedDir, foldersDir, setup.NewProvisioner(h.Folder).Path(n)))
 }
