@@ -84,15 +84,6 @@ func Unverified(signed []byte) *Roster {
 	return &file.Roster
 }
 
-// Outline returns a signed roster's version and operator's keys alone, with no signature, for Unverified to read.
-func Outline(signed []byte) []byte {
-	r := Unverified(signed)
-	nodes := slices.DeleteFunc(r.Nodes, func(n Node) bool { return n.Role != Operator })
-	body, _ := json.Marshal(&Roster{Version: r.Version, Nodes: nodes}) // it is plain data
-	outline, _ := json.Marshal(signedFile{Format: formatVersion, Roster: body})
-	return outline
-}
-
 // Disowns reports whether the roster says that an operator's key has been replaced.
 func (r *Roster) Disowns(operator ed25519.PublicKey) bool {
 	n, _ := r.Node(OperatorName)
