@@ -60,12 +60,13 @@ func TestADeadShardsSpendsExpireWithAProofBehindAProxy(t *testing.T) {
 			}
 		}
 		pay(spends[0], client.Certified) // which returns just after a round has closed
+		sequencer := nodes.Sequencer()
 		var wallets sync.WaitGroup
 		for _, spend := range spends[1:] {
 			wallets.Go(func() { pay(spend, client.Expired) })
 		}
 		time.Sleep(1300 * time.Millisecond)
-		testnet.Kill(nodes.Replicas(1)...)
+		testnet.Kill(append(nodes.Replicas(1), sequencer)...) // which alone has the shard's offer
 		wallets.Wait()
 	})
 }

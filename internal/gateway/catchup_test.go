@@ -18,7 +18,6 @@ func TestTheSeatsAreNotAskedForTheProofsOfAShardThatIsCatchingUp(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			spend, asked := n.SpendIn(128, 255, "voucher"), false
-			sendAbsence(n, spend.StateID())
 			term.send(spendRequest(1, spend))
 			term.after(moment, outcomes{1: accepted})
 			n.Do(func() {

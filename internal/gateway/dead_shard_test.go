@@ -8,6 +8,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/branch"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
 )
@@ -15,7 +16,6 @@ import (
 // acceptInShardOne returns a spend that shard 1 has accepted, as request 1.
 func acceptInShardOne(n *gatewaytest.Network, term *terminal) proof.Spend {
 	spend := n.SpendIn(128, 255, "voucher")
-	sendAbsence(n, spend.StateID())
 	term.send(spendRequest(1, spend))
 	term.after(moment, outcomes{1: accepted})
 	return spend
@@ -49,7 +49,6 @@ func TestACarriedProofIsNotCalledNotPendingBeforeTheShardsLastDeadline(t *testin
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		id := proof.Hash{200}
 		logElsewhere(n)
-		sendAbsence(n, id)
 		loseShardOne(n, id, true)
 		passRounds(n, 9)
 		term.send(lookupRequest(1, id))
@@ -290,29 +289,32 @@ func TestTwoSeatsCannotHaveASpendCalledAccepted(t *testing.T) {
 	})
 }
 
-// The seat that has the absence proof has missed a step, and the one that has every step lacks that proof.
-func TestAnAbsenceProofIsPassedFromSeatToSeat(t *testing.T) {
+// The gateway knows nothing of the state. One seat has its step and has missed the last round, and another answers only once it hears that.
+func TestAProofIsPassedFromSeatToSeat(t *testing.T) {
 	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
 		spend := n.SpendIn(128, 255, "voucher")
 		id := spend.StateID()
 		acceptAndDie(n, spend, true)
-		old, carried := wire.AppendBranch(nil, id, []byte("old")), recordOf(n, id)
+		carried := recordOf(n, id)
 		n.Do(func() {
 			n.Lose = func(from, to string, m any) bool {
-				if carry, ok := m.(*wire.Carry); ok && to == "certifier-0" {
-					go n.Arrive(to, from, &wire.Carried{Round: carry.Round, Data: old, Behind: true})
-				} else if ok && bytes.Equal(carry.Data, old) {
+				carry, ok := m.(*wire.Carry)
+				if !ok {
+					return false
+				}
+				start := wire.AppendBranch(nil, id, branch.NewDescent(proof.Standard, id, carry.Roots[id[0]]).Bytes())
+				if to == "certifier-0" && carry.Since == 0 {
+					go n.Arrive(to, from, &wire.Carried{Round: carry.Round, Data: start})
+				} else if to == "certifier-1" && bytes.Equal(carry.Data, start) {
 					go n.Arrive(to, from, &wire.Carried{Round: carry.Round, Data: carried})
 				}
 				return false
 			}
 		})
-		passRounds(n, 6)
-		term.send(spendRequest(1, spend))
-		term.after(moment, outcomes{1: accepted})
-		passRounds(n, 4)
-		if len(term.after(moment, outcomes{1: expired})[1].Proof) == 0 {
-			t.Fatal("the expiry is unproven")
-		}
+		passRounds(n, 10)
+		confirming := lookupRequest(1, id)
+		n.Do(func() { confirming.MinRound = n.Shards[1].Log[0].Deadline })
+		term.send(confirming)
+		term.after(time.Second/4, outcomes{1: proved})
 	})
 }

@@ -182,7 +182,6 @@ func TestTheSeatsProveTheOutcomeOfASpendWhoseShardIsDown(t *testing.T) {
 			term.after(moment, outcomes{2: accepted})
 			n.Certify()
 			term.after(time.Second/2, outcomes{2: certified})
-			n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Index: 2, Deadline: 12, Bulk: wire.Bulk{Data: old}})
 			term.send(spendRequest(1, spend))
 			term.after(moment, outcomes{1: accepted})
 			var asked []*wire.Carry
@@ -200,7 +199,7 @@ func TestTheSeatsProveTheOutcomeOfASpendWhoseShardIsDown(t *testing.T) {
 			term.after(2*time.Second, nil)
 			var round uint64
 			n.Do(func() {
-				if len(asked) != proof.CommitteeSize || want == expired && !bytes.Equal(asked[0].Data, old) {
+				if len(asked) != proof.CommitteeSize || asked[0].Since != 3 {
 					t.Fatalf("the seats were asked %v", asked)
 				}
 				round = asked[0].Round
@@ -257,11 +256,6 @@ func recordOf(n *gatewaytest.Network, id proof.Hash) []byte {
 	return wire.AppendBranch(nil, id, branch.Of(n.Prove(id)))
 }
 
-// sendAbsence sends what the leader of shard 1 does ahead of an acceptance.
-func sendAbsence(n *gatewaytest.Network, id proof.Hash) {
-	n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Index: 1, Deadline: 11, Bulk: wire.Bulk{Data: recordOf(n, id)}})
-}
-
 // loseShardOne has it answer nothing more. One seat carries a state's proof when it is asked to.
 func loseShardOne(n *gatewaytest.Network, id proof.Hash, stalled bool) {
 	n.Do(func() {
@@ -284,7 +278,6 @@ func TestEachRequestForASpendGetsItsCarriedProof(t *testing.T) {
 		spend := n.SpendIn(128, 255, "voucher")
 		forged := spend
 		forged[len(forged)-1]++
-		sendAbsence(n, spend.StateID())
 		term.send(spendRequest(1, forged), spendRequest(2, spend), spendRequest(3, spend))
 		term.after(moment, outcomes{1: refused, 2: accepted, 3: accepted})
 		loseShardOne(n, spend.StateID(), false)
@@ -293,13 +286,11 @@ func TestEachRequestForASpendGetsItsCarriedProof(t *testing.T) {
 	})
 }
 
-// A leader that is up and stuck answers each repeat of a spend with its old proof. The seats are asked only once.
-func TestALeadersRepeatedProofDoesNotDisplaceACarriedOne(t *testing.T) {
+func TestALiarsOldProofDoesNotDisplaceACarriedOne(t *testing.T) {
 	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
 		spend := n.SpendIn(128, 255, "voucher")
 		id := spend.StateID()
 		old := recordOf(n, id)
-		sendAbsence(n, id)
 		term.send(spendRequest(1, spend))
 		term.after(moment, outcomes{1: accepted})
 		loseShardOne(n, proof.Hash{}, false) // no seat answers for id by itself
@@ -311,7 +302,7 @@ func TestALeadersRepeatedProofDoesNotDisplaceACarriedOne(t *testing.T) {
 		var round uint64
 		n.Do(func() { round = n.Chain.Latest().Header.Round })
 		n.Arrive("certifier-1", "gateway-0", &wire.Carried{Round: round, Data: recordOf(n, id)})
-		n.Arrive("aggregator-1-0", "gateway-0", &wire.Absences{Index: 1, Deadline: 11, Bulk: wire.Bulk{Data: old}})
+		n.Arrive("certifier-2", "gateway-0", &wire.Carried{Round: round, Data: old})
 		term.after(moment, outcomes{1: certified})
 	})
 }
@@ -332,7 +323,6 @@ func TestAClientThatComesBackGetsACarriedProof(t *testing.T) {
 			scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 				spend, first := n.SpendIn(128, 255, "voucher"), openTerminal(t, n, "")
 				id := spend.StateID()
-				sendAbsence(n, id)
 				first.send(spendRequest(1, spend))
 				first.after(moment, outcomes{1: accepted})
 				first.conn.Close()
@@ -364,7 +354,6 @@ func TestACarriedProofIsNoOlderThanTheGatewaysNewestRound(t *testing.T) {
 		term.after(moment, outcomes{1: accepted})
 		n.Certify()
 		term.after(time.Second/2, outcomes{1: certified})
-		sendAbsence(n, id)
 		loseShardOne(n, id, false)
 		time.Sleep(2 * time.Second)
 		n.Do(func() {

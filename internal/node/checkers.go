@@ -53,16 +53,11 @@ func (c checker) Handle(from roster.Node, m any) {
 }
 
 func (n *node) startChecker(life context.Context, env loop.Env, runner *loop.Runner) (gate, error) {
-	remote, err := check.StartRemote(env, checkConfig(), keepReading(life, n, n.folder.AttestKey))
+	remote, err := check.StartRemote(env, check.Config{}, keepReading(life, n, n.folder.AttestKey))
 	if err != nil {
 		return nil, err
 	}
 	memory, _ := rollback.OpenMemory(env, n.memoryDisks(), nil)
 	n.holder.Store(&holder{memory, runner})
 	return checker{remote, memory}, nil
-}
-
-// checkConfig keeps what a seat holds against a shard's death within a fifth of the machine's memory.
-func checkConfig() check.Config {
-	return check.Config{CarriedBytes: int(min(usableMemory()/9, check.DefaultCarriedBytes))}
 }

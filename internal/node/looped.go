@@ -161,7 +161,6 @@ func (n *node) startCertifier(life context.Context, env loop.Env, standing certi
 		Approved: startConsent(life, n, env, approved.floors).approves,
 		Checkers: approved.checkers,
 		Floors:   approved.floors,
-		Check:    checkConfig(),
 	})
 }
 

@@ -182,17 +182,18 @@ func TestAHolderIsNotSureOnAWordForItsLastLife(t *testing.T) {
 }
 
 func TestABallotWhoseReadBringsNewsGivesWayToAnother(t *testing.T) {
+	hideTheRestart := func(n *net) { // which would be news too, and may come apart from any other
+		n.hook = func(p *simloop.Packet) {
+			if p.From.Name == "aggregator-0-1" {
+				drop[Found](p)
+			}
+		}
+	}
 	for name, c := range map[string]struct {
 		attempt uint64
 		before  func(n *net)
 	}{
-		"none": {1, func(n *net) {
-			n.hook = func(p *simloop.Packet) {
-				if p.From.Name == "aggregator-0-1" { // which is about to restart
-					drop[Found](p)
-				}
-			}
-		}},
+		"none": {1, hideTheRestart},
 		"a restarted holder": {2, func(n *net) {
 			n.crash("aggregator-0-0", "aggregator-2-1", "aggregator-2-2") // so the last sequencer is needed
 		}},
@@ -200,6 +201,7 @@ func TestABallotWhoseReadBringsNewsGivesWayToAnother(t *testing.T) {
 			n.Isolate("aggregator-0-2")
 			n.wantRounds(1, 2*time.Second)
 			n.Heal()
+			hideTheRestart(n)
 		}},
 	} {
 		n := newNet(t, 40, 3, Config{})

@@ -128,7 +128,7 @@ func TestOpenTwoLiarsBesideADeadSeatExpireNoSpend(t *testing.T) {
 		p.Drop = attests && p.From.Name >= "certifier-5"
 	}
 	spends := n.offer(n.freshIn(1, 5)...)
-	n.await("they are accepted", spends, accepted)
+	n.await("they are marked", spends, marked)
 	n.Run(time.Minute)
-	known.Check(t, n.round < spends[0].deadline, "round %d is certified without the spends that were due in it", spends[0].deadline)
+	known.Check(t, n.round < spends[0].markedFor, "round %d is certified without the spends that were due in it", spends[0].markedFor)
 }

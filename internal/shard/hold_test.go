@@ -127,14 +127,14 @@ func TestAShardThatDiesWithAcceptedSpendsHoldsNoRound(t *testing.T) {
 		n := newNetwork(t, 2)
 		n.Hook = loseShardOnes[wire.SlicePart]
 		spends, leader := n.submit(n.freshIn(1, 5)...), n.leader(1)
-		n.await("they are accepted", spends, accepted)
+		n.await("they are marked", spends, marked)
 		for _, replica := range n.Roster.Replicas(1) {
 			if !leaderLives || replica.Name != leader {
 				n.Node(replica.Name).Kill()
 			}
 		}
 		pause := n.longestPause(15*time.Second, func() {})
-		if pause > 1500*time.Millisecond || slices.ContainsFunc(spends, func(q *request) bool { return q.deadline > n.round }) {
+		if pause > 1500*time.Millisecond || slices.ContainsFunc(spends, func(q *request) bool { return q.markedFor > n.round }) {
 			t.Fatalf("leader lives %v: rounds paused for %v, and reached %d", leaderLives, pause, n.round)
 		}
 	}

@@ -60,6 +60,7 @@ type request struct {
 	began, ended time.Duration
 	// A persistent request follows a change of leader, as a real gateway's do.
 	persistent, maybeLogged bool
+	markedFor               uint64 // the deadline of its entry, though it may not be accepted
 }
 
 func newNetwork(t *testing.T, shards int) *network {
@@ -225,7 +226,8 @@ func (q *request) take(a wire.Answer, certified *proof.Certified) (err error) {
 		q.deadline = cmp.Or(q.deadline, deadline)
 		return err
 	case wire.Marked:
-		return nil
+		_, q.markedFor, err = wire.ParseAccepted(a.Body)
+		return err
 	case wire.Refused:
 		q.reason = wire.Reason(a.Body[0])
 	case wire.Bound, wire.Conflict, wire.Expired, wire.Proof, wire.Pending:
@@ -298,6 +300,7 @@ func (n *network) await(what string, requests []*request, done func(*request) bo
 }
 
 func accepted(q *request) bool { return q.deadline != 0 }
+func marked(q *request) bool   { return q.markedFor != 0 }
 func answered(q *request) bool { return q.kind != 0 }
 
 // expect waits for requests to be answered, once each, with kind.

@@ -14,7 +14,9 @@ import (
 // acceptUnheard has a shard accept spends of which one follower hears nothing, while no round is certified.
 func (n *network) acceptUnheard(shard uint16) (follower string, waiting []*request) {
 	follower = n.follower(shard)
-	n.Hook = func(p *simloop.Packet) { _, p.Drop = p.Message.(*ballot.Prepare) }
+	n.Hook = func(p *simloop.Packet) { // no round takes them, even if the shard dies just after its step
+		p.Drop = is[ballot.Prepare](p.Message) || inShardOne(p.From) && (is[wire.Offer](p.Message) || is[wire.Relay](p.Message))
+	}
 	n.Cut(n.leader(shard), follower)
 	for _, spend := range n.fresh(20) {
 		if n.cut.Owner(spend.StateID()[0]).Shard == shard {

@@ -40,13 +40,14 @@ func (r *Replica) beginTerm() {
 	t := &term{log: r.log, usePass: r.usePass, flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.gauges, r.env.Elapsed())}
 	t.proposer = propose.Start(r.env, propose.Config{
 		Ledger: r.ledger, Log: r.log, Rounds: r.rounds, Flow: t.flow, Calendar: &r.calendar, Routes: r.routes, Wake: r.advance,
-		Trip: r.gauges.RoundTrip,
+		Trip:     r.gauges.RoundTrip,
+		Attested: func() { t.admitter.Accept() }, Awaited: func(after uint64) bool { return t.admitter.Awaited(after) },
 	})
 	t.admitter = admit.Start(r.env, admit.Config{
 		Ledger: r.ledger, Log: r.log, Prover: r.prover, Outlet: r.outlet, Flow: t.flow,
 		Sealed: r.calendar.Sealed, Paused: r.paused, SeatsFull: r.routes.Full, Strained: r.strained,
 		CommitteeUntil: r.committeeUntil, AskCommittee: r.routes.AskExtra, Planned: r.calendar.Planned, Proposed: t.proposer.SendAhead, Marked: t.proposer.Marked,
-		NewDeposit: func(e *ledger.Entry, whole bool) admit.Deposit { return t.proposer.NewDeposit(e, whole) },
+		Certified: r.calendar.Certified, Witnessed: t.proposer.Witnessed, Deposit: t.proposer.Deposit,
 	})
 	r.term = t
 	r.log.SetDues(t.proposer.Dues)

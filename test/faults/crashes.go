@@ -157,8 +157,8 @@ func killMajority(e *episode) {
 	e.linger(5 * time.Second)
 }
 
-// shardDownPastDeadline stops a shard other than 0 just before it would hand in
-// a slice, so that it holds accepted spends. Rounds must go on, and those must expire.
+// shardDownPastDeadline stops a shard other than 0 just before it would finish a slice
+// that it has not offered, so that it holds accepted spends. Rounds must go on, and those must expire.
 func shardDownPastDeadline(e *episode) {
 	if e.Shards() == 1 {
 		e.split(func([]*node) {})
@@ -169,6 +169,13 @@ func shardDownPastDeadline(e *episode) {
 	e.mayExpire(true, shard)
 	testnet.Kill(e.pick(e.minority(shard), e.followers(shard))...)
 	e.progress()
+	for _, replica := range e.Replicas(shard) {
+		if replica.Running() {
+			replica.Set("slice.withhold", testnet.Fault{})
+		}
+	}
+	withheld := e.round() + 2 // so that a whole round's spends are accepted meanwhile
+	e.Await("rounds to go without the shard's spends", func() bool { return e.round() >= withheld })
 	e.KillLeaderAt(shard, "kill.before-slice", nil)
 	testnet.Kill(e.Replicas(shard)...)
 	back := e.round() + deadlineRounds + 2

@@ -1,10 +1,41 @@
 package main
 
+import "keelstone.example/keelstone/test/sim"
+
+const (
+	keepersFile = "internal/shard/propose/keepers.go"
+	acceptFile  = "internal/shard/admit/accept.go"
+	stashFolder = "internal/certifier/check/stash/"
+)
+
 func init() { bugs = append(bugs, unsavedEvidenceBugs...) }
 
 var unsavedEvidenceBugs = []bug{
-	plant("evidence-read-back-unsynced", stashFile, `errors.Join(f.Sync(), files.SyncDir(stashFolder))`, `error(nil)`).
-		by("internal/certifier/check", "TestAbsenceProofsThatAKillLeftUnsyncedAreSyncedBeforeTheyAreAnsweredFor"),
-	plant("witness-from-a-far-round-taken", "internal/certifier/check/slices.go", ` || !c.stash.inReach(m.Round)`, ``).
+	plant("evidence-never-synced", stashFolder+"series.go", `err = f.Sync()`, `_ = f`).in(sim.LostMemories),
+	plant("witnesses-never-read-back", stashFolder+"load.go", `slices.Clip(read.parts)`, `slices.Clip(read.parts[:0])`).in(sim.LostMemories),
+	plant("receipts-never-read-back", stashFolder+"load.go", `, read.receipts`, `, nil`).in(sim.LostMemories),
+	plant("attested-before-the-witness-is-synced", "internal/certifier/check/build.go", `min(b.written, b.stashed)`, `b.written`).
+		by("internal/certifier/check", "TestASeatAnswersForNoEvidenceThatAPowerCutWouldTake"),
+	plant("repeated-deposit-answered-before-its-sync", stashFolder+"stash.go", `if of.receipts.unwritten == 0 {`, `if true {`).
+		by("internal/certifier/check", "TestARepeatedDepositIsAnsweredAndNotStoredAgain"),
+	plant("witness-from-a-far-round-taken", "internal/certifier/check/slices.go", ` || !c.inReach(m.Round)`, ``).
 		by("internal/certifier/check", "TestASeatThatIsFarBehindAnswersForNoWitnessUntilItHasStoredIt"),
+	plant("stash-has-no-limit", stashFolder+"stash.go", `s.weight(shard) < s.limit && `, ``).
+		by("internal/certifier/check", "TestAReplicaThatFloodsTheStashMeetsItsOwnLimitAndCrowdsOutNoOtherShard"),
+	plant("one-seat-too-few-stores-a-busy-witness", "internal/certifier/check/keep.go", `excused.Has(self.Seat()) &&`,
+		`excused != 0 && (excused.Has(self.Seat()) || uint64(self.Seat()) == m.Round%7) &&`).in(sim.ScatteredWitnesses),
+
+	plant("accepted-before-its-step", acceptFile, ` && a.cfg.Witnessed(b.Entry)`, ``).in(sim.ScatteredWitnesses),
+	plant("accepted-on-a-step-above-a-gap", keepersFile, `case s.landed() < len(s.steps):`, `case false:`).
+		by("internal/shard/propose", "TestAnEntryIsWitnessedOnlyIfItsStepAndAllBelowItAreAttested"),
+	plant("duplicate-accepted-ahead-of-its-receipt", acceptFile, ` && !b.deposit {`, ` {`).
+		by("internal/shard", "TestNoSpendIsAcceptedUntilEnoughSeatsHaveSavedItsEvidence"),
+	plant("accepted-with-four-receipts", "internal/shard/propose/receipts.go", `if d.saved.Quorum() {`, `if d.saved.Len() >= 4 {`).
+		by("internal/shard", "TestNoSpendIsAcceptedUntilEnoughSeatsHaveSavedItsEvidence"),
+	plant("marked-spend-called-accepted", "internal/gateway/dispatch/answers.go", `onlyMarked: a.Kind == wire.Marked`, `onlyMarked: false`).in(sim.ScatteredWitnesses),
+
+	plant("proof-not-carried-back-from-uncertified-rounds", "internal/crypto/insert/insert.go", `return w.node(depth, leftBefore`, `return w.Node(depth, leftBefore`).
+		in(sim.ScatteredWitnesses),
+	plant("proof-needs-one-seat-with-every-round", "internal/gateway/dispatch/carried.go", `partial = &partialProof{root, d.Bytes(), d.Progress()}`, `return c, d == nil`).
+		in(sim.MissedWitnesses),
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -30,11 +31,14 @@ type call struct {
 
 	mayBeLogged []uint64 // its sendings, but for those that the gateway has heard logged nothing
 	accepted    dispatch.Acceptance
+	markedFor   uint64 // the deadline of its entry, if the gateway has heard only that it is marked
 	acceptedAt  time.Duration
 	witnesses   []*life       // the honest seats' processes that ran then
 	advancedAt  time.Duration // see noteAdvance
 	ended       bool
 	proved      bool
+
+	insistsUntil uint64 // the deadline that a gateway which is gone gave it
 }
 
 func newCall(h *dispatchHost, e *errand) *call {
@@ -68,6 +72,9 @@ func (c *call) sent(tag uint64) {
 
 // heard takes a replica's answer to one sending. That it is true is checked where it left.
 func (c *call) heard(a wire.Answer) {
+	if _, deadline, err := wire.ParseAccepted(a.Body); a.Kind == wire.Marked && err == nil {
+		c.markedFor = cmp.Or(c.markedFor, deadline)
+	}
 	if a.Kind == wire.Refused || a.Kind == wire.Again {
 		c.mayBeLogged = slices.DeleteFunc(c.mayBeLogged, func(tag uint64) bool { return tag == a.Tag })
 	}
@@ -86,7 +93,7 @@ func (c *call) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ tim
 		c.failf("answered-twice", "gets %v", reply.Outcome)
 	}
 	if reply.Accepted != c.accepted {
-		c.checkAcceptance(reply.Accepted)
+		c.checkAcceptance(reply.Accepted, reply.Proof != nil)
 	}
 	if r.plan.provesAll && reply.Evidence != nil && reply.Proof == nil {
 		c.failf("unsettled", "gets %v with no proof at its deadline, round %d", reply.Outcome, c.accepted.Deadline)
@@ -113,10 +120,12 @@ func (c *call) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ tim
 	c.ended, c.proved, e.due = true, reply.Proof != nil, r.Elapsed()+afterRefusal
 }
 
-func (c *call) checkAcceptance(a dispatch.Acceptance) {
+// checkAcceptance allows the place of a spend that was only marked to come with its proof.
+func (c *call) checkAcceptance(a dispatch.Acceptance, proved bool) {
 	r := c.host.run
 	word := acceptance{entry{a.Shard, a.Position.Index}, c.errand.spend, a.Deadline}
-	if c.accepted.Deadline != 0 || r.spends.accepted[word] == 0 && r.plan.mode != twoFaced {
+	backed := r.spends.promised[word] || proved && r.spends.accepted[word] != 0
+	if c.accepted.Deadline != 0 || !backed && r.plan.mode != twoFaced {
 		c.failf("false-acceptance", "is told of %+v, after %+v", a, c.accepted)
 	}
 	c.accepted, c.acceptedAt = a, r.Elapsed()
@@ -210,7 +219,7 @@ func (c *call) shardIsLed() bool {
 func (c *call) checkOverdue() {
 	h, deadline := c.host, c.accepted.Deadline
 	now := h.run.Elapsed()
-	if waited := now - c.order.Born; waited > either(deadline == 0, unacceptedLimit, acceptedLimit) {
+	if waited := now - c.order.Born; waited > either(deadline == 0 && c.markedFor == 0, unacceptedLimit, acceptedLimit) {
 		c.failf("left-waiting", "has no outcome after %v", waited)
 	}
 	if deadline == 0 || deadline >= uint64(len(h.cutSince)) {

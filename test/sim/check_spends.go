@@ -58,11 +58,12 @@ type acceptance struct {
 type spends struct {
 	run       *run
 	byBytes   map[string]*spend
-	byDigest  map[proof.Hash]*spend
+	byReceipt map[wire.Receipt]*spend
 	byState   map[proof.Hash][]*spend
 	requests  []request // by tag
 	deadlines map[entry]uint64
 	accepted  map[acceptance]time.Duration // when
+	promised  map[acceptance]bool          // not only marked
 	open      []acceptance
 	earliest  map[uint64]uint64 // the lowest deadline given to a tag
 
@@ -75,8 +76,9 @@ type spends struct {
 
 func newSpends(r *run) *spends {
 	return &spends{
-		run: r, byBytes: map[string]*spend{}, byDigest: map[proof.Hash]*spend{}, byState: map[proof.Hash][]*spend{},
-		deadlines: map[entry]uint64{}, accepted: map[acceptance]time.Duration{}, earliest: map[uint64]uint64{}, outAt: map[uint16]time.Duration{},
+		run: r, byBytes: map[string]*spend{}, byReceipt: map[wire.Receipt]*spend{}, byState: map[proof.Hash][]*spend{},
+		deadlines: map[entry]uint64{}, accepted: map[acceptance]time.Duration{}, promised: map[acceptance]bool{},
+		earliest: map[uint64]uint64{}, outAt: map[uint16]time.Duration{},
 	}
 }
 
@@ -85,7 +87,7 @@ func (c *spends) add(signed proof.SignedSpend, forged bool) *spend {
 	if c.byBytes[raw] == nil {
 		s := &spend{SignedSpend: signed, id: signed.StateID(), forged: forged}
 		c.byBytes[raw], c.byState[s.id] = s, append(c.byState[s.id], s)
-		c.byDigest[wire.SpendDigest([]byte(raw))] = s
+		c.byReceipt[wire.ReceiptOf([]byte(raw))] = s
 	}
 	return c.byBytes[raw]
 }
@@ -161,7 +163,7 @@ func (c *spends) answered(from *life, m *wire.Answers) {
 func (c *spends) checkAnswer(from *life, a wire.Answer, certified *proof.Certified, logEnd uint64) {
 	s := c.requests[a.Tag].spend
 	switch a.Kind {
-	case wire.Accepted:
+	case wire.Accepted, wire.Marked: // a gateway never sends a marked spend again, so no round may lose it either
 		c.accept(from, a)
 	case wire.Refused, wire.Again:
 		if s == nil {
@@ -176,8 +178,6 @@ func (c *spends) checkAnswer(from *life, a wire.Answer, certified *proof.Certifi
 		}
 		s.mayLog--
 		c.checkLogged(s)
-	case wire.Marked:
-		c.run.saw("slow-deposits")
 	case wire.Unknown:
 		c.run.saw("unknown")
 	default:
@@ -279,23 +279,26 @@ func (c *spends) accept(from *life, a wire.Answer) {
 	word := acceptance{entry{from.m.id.Shard, at.Index}, s, deadline}
 	r.checkLogNotLost(from, word.entry, c.requests[a.Tag].reached)
 	from.owed[a.Tag] = cmp.Or(from.owed[a.Tag], r.Elapsed())
-	c.follow(word)
+	c.follow(word, a.Kind == wire.Accepted)
 }
 
 // receipts are a leader's word too. They go just ahead of its answers, and a gateway may hear only them.
 func (c *spends) receipts(from *life, m *wire.Receipts) {
-	for _, digest := range wire.Digests(m.Data) {
-		s := c.byDigest[digest]
-		if s == nil || s.forged || !s.allows(m.Deadline) {
-			c.run.failf("wrong-answer", "%s gives a receipt for %v, which it may not accept with deadline %d", from.m, digest, m.Deadline)
-			return
+	for e := range wire.ReceiptsIn(m.Data) {
+		for _, receipt := range wire.EachReceipt(e.Data) {
+			s := c.byReceipt[receipt]
+			if s == nil || s.forged || !s.allows(e.Deadline) {
+				c.run.failf("wrong-answer", "%s gives a receipt for %x, which it may not accept with deadline %d", from.m, receipt, e.Deadline)
+				return
+			}
+			c.follow(acceptance{entry{from.m.id.Shard, e.Position.Index}, s, e.Deadline}, true)
 		}
-		c.follow(acceptance{entry{from.m.id.Shard, m.Position.Index}, s, m.Deadline})
 	}
 }
 
-func (c *spends) follow(word acceptance) {
+func (c *spends) follow(word acceptance, promised bool) {
 	r := c.run
+	c.promised[word] = c.promised[word] || promised
 	if c.accepted[word] != 0 || r.plan.mode == twoFaced {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/test/known"
+	"keelstone.example/keelstone/test/quick"
 )
 
 // fillAShard fills one shard's disks for longer than a deadline. Its leader stays, and no replica applies another round.
@@ -41,10 +42,10 @@ func TestSpendsAreProvedThoughTheSeatsRestartJustAsTheirShardStops(t *testing.T)
 	fillAShard(t, 6*time.Second)
 }
 
-// The new gateway has not seen the rounds by way of which the seats would have to carry a proof.
-func TestOpenSpendsAreProvedThoughTheirGatewayRestartsAndEverySeatHasMissedARound(t *testing.T) {
-	known.Skip(t)
-	for seed := uint64(MissedWitnesses + 1); seed <= MissedWitnesses+8; seed++ {
+// The new gateway has seen none of the rounds in which the shard last changed.
+func TestSpendsAreProvedThoughTheirGatewayRestartsAndEverySeatHasMissedARound(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(MissedWitnesses + 1); seed <= MissedWitnesses+uint64(quick.AtMost(1, 8)); seed++ {
 		p := newPlan(seed)
 		p.planMissedWitnessesThen(func(r *run) { r.later(3*time.Second, r.gateway.losePower) })
 		if result := play(seed, p, nil, false); result.Check != "" {

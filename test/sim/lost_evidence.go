@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/proof"
 )
 
 // In these themes a shard dies for longer than a deadline, and each spend that it has accepted must still get its
@@ -19,12 +20,16 @@ const (
 	MissedWitnesses = 96 * themeSeeds
 	// The shard dies with a last step of entries that are not marked, or just after another leader has replaced them.
 	UnmarkedDeaths = 97 * themeSeeds
+	// A busy shard, of whose witnesses only three seats store each, dies with accepted spends on rounds that are never certified.
+	// Those seats change from round to round. Then all seats and the gateway lose power, perhaps twice.
+	ScatteredWitnesses = 113 * themeSeeds
 )
 
 func init() {
 	addStory(LostMemories, story{plan: (*plan).planLostMemories})
 	addStory(MissedWitnesses, story{plan: (*plan).planMissedWitnesses})
 	addStory(UnmarkedDeaths, story{plan: (*plan).planUnmarkedDeath})
+	addStory(ScatteredWitnesses, story{plan: (*plan).planScatteredWitnesses})
 }
 
 // doomed is the shard that dies. Rounds go on without it.
@@ -72,10 +77,7 @@ func (p *plan) planLostMemories(seed uint64) {
 	p.planDeath(func(r *run, die func()) {
 		r.later(time.Second, die)
 		r.later(oneOf(r.Rand(), time.Second, r.between(0, 3*time.Second)), func() {
-			r.injected("power-loss-of-every-seat")
-			for _, m := range r.certifiers() {
-				r.stop(m, true, r.between(0, 500*time.Millisecond))
-			}
+			r.losePowerAtEverySeat()
 			if seed%3 != 0 {
 				r.gateway.losePower()
 			}
@@ -95,6 +97,8 @@ func (g *gateway) losePower() {
 		case c.ended || c.Gone():
 		case c.accepted.Deadline != 0 && c.accepted.Shard == doomed:
 			g.insist(c.errand, c.accepted.Deadline)
+		case c.insistsUntil != 0:
+			g.insist(c.errand, c.insistsUntil)
 		default:
 			c.errand.due = r.Elapsed()
 		}
@@ -106,12 +110,13 @@ func (g *gateway) insist(e *errand, deadline uint64) {
 	r := g.run
 	g.host.submit([]*errand{e})
 	c := g.host.calls[len(g.host.calls)-1]
-	c.hangsUp = never
+	c.hangsUp, c.insistsUntil = never, deadline
 	var look func()
 	look = func() {
 		switch {
 		case c.accepted.Deadline != 0 || c.proved:
 			r.saw("acceptances-found-again")
+		case c.host != g.host && !c.ended: // the next process has it
 		case r.rounds.number() > deadline:
 			c.failf("unsettled", "has lost its gateway, and the next knows nothing of its acceptance at the deadline, round %d", deadline)
 		case c.ended:
@@ -149,6 +154,45 @@ func (p *plan) planMissedWitnessesThen(then func(*run)) {
 		})
 	})
 	p.mode = rolling // the withholders must attest
+}
+
+func (p *plan) planScatteredWitnesses(seed uint64) {
+	p.planDeath(func(r *run, die func()) {
+		lead := r.between(3*time.Second, 4*time.Second)
+		offersUntil := r.Elapsed() + lead - oneOf(r.Rand(), 0, r.between(0, 2*time.Second))
+		r.injected("witnesses-scattered")
+		r.meddle(lead, func(p *simloop.Packet) {
+			switch m := p.Message.(type) {
+			case *wire.Saved: // the leader excuses the slow, so the withholders store every witness, and one honest seat at a time
+				seat, turn := r.seatOf(p.From), int(r.Elapsed()/time.Second)
+				if has(r.replicas(doomed), p.To) && !r.withholders().Has(seat) && seat != turn%proof.CommitteeSize {
+					p.Delay += 150 * time.Millisecond
+				}
+			case *wire.Offer, *wire.Relay:
+				p.Drop = p.Drop || has(r.replicas(doomed), p.From) && r.Elapsed() > offersUntil
+			case *wire.SlicePart:
+				if m.Excused != 0 {
+					r.saw("parts-with-excused-seats")
+				}
+			}
+		})
+		r.later(lead, die)
+		for range 1 + seed%2 {
+			r.later(lead+oneOf(r.Rand(), 0, r.between(0, 4*time.Second)), func() {
+				r.losePowerAtEverySeat()
+				r.gateway.losePower()
+			})
+		}
+	})
+	p.mode, p.minStep, p.hotSubtrees, p.sendGap = rolling, 1, 2, 40*time.Millisecond // the withholders must attest
+	p.roundLength, p.certifyDelay = time.Second, time.Duration(seed%3)*1500*time.Millisecond
+}
+
+func (r *run) losePowerAtEverySeat() {
+	r.injected("power-loss-of-every-seat")
+	for _, m := range r.certifiers() {
+		r.stop(m, true, r.between(0, 500*time.Millisecond))
+	}
 }
 
 func (p *plan) planUnmarkedDeath(uint64) {

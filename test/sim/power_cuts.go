@@ -92,7 +92,7 @@ func (r *run) survivors() (all []*survivor) {
 		}
 		s := &survivor{seat: seat}
 		env := loop.Env{Loop: s, FS: node.Disk.Clone(), Log: silent, Roster: func() *roster.Roster { return r.Roster }}
-		s.slices, _ = kept.OpenSlices(env) // the copy has no faults
+		s.slices, _ = kept.OpenSlices(env, func(uint16) int64 { return 0 }) // the copy has no faults
 		s.rounds, _ = kept.OpenRounds(env)
 		all = append(all, s)
 	}

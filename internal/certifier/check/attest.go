@@ -27,9 +27,6 @@ func (c *Checker) onQuery(leader roster.Node, step wire.StepID) {
 	}
 	gap := 0
 	if b := s.find(step); b != nil {
-		if int(step.Step) < b.stashed {
-			c.env.Send(leader.Name, &wire.StepSaved{StepID: step})
-		}
 		if int(step.Step) < b.saved() {
 			c.attest(leader.Name, step, b.facts[step.Step])
 			return

@@ -38,7 +38,10 @@ type build struct {
 	spends  [][]byte    // of the next step's checked parts
 	unsaved []kept.Step // the last of the checked steps
 
-	stashed int // steps whose witnesses are stored
+	// Nor is it until its witness is, unless the leader has excused this seat from that.
+	excused bool
+	stashed int // steps
+	written int // steps whose spends are on the disk, or need not be
 }
 
 // arrivals is what has come of one step.
@@ -60,7 +63,7 @@ func (b *build) subtrees() int { return int(b.id.Last-b.id.First) + 1 }
 func (b *build) step() int { return len(b.facts) }
 
 // saved is the number of steps that may be attested.
-func (b *build) saved() int { return len(b.facts) - len(b.unsaved) }
+func (b *build) saved() int { return min(b.written, b.stashed) }
 
 // lacks reports whether a part is new.
 func (b *build) lacks(m *wire.SlicePart) bool {

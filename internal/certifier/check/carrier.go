@@ -2,85 +2,69 @@ package check
 
 import (
 	"keelstone.example/keelstone/internal/certifier/check/carry"
-	"keelstone.example/keelstone/internal/cluster/absent"
+	"keelstone.example/keelstone/internal/certifier/check/stash"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/sys/shelf"
+	"keelstone.example/keelstone/internal/crypto/branch"
 	"keelstone.example/keelstone/proof"
 )
 
-const (
-	carriedRounds = wire.DeadlineRounds + absent.LateRounds
-	rootsSize     = proof.Subtrees * proof.HashSize
-)
+const rootsSize = proof.Subtrees * proof.HashSize
 
 // carrier proves what became of the spends that a shard accepted, for the gateways, while that shard is down.
 type carrier struct {
-	parts    shelf.Shelf[carry.Part] // that have passed their checks
-	absences *absent.Proofs
-	requests errands[*wire.Carry]
-	settled  Brief // the next whose cut drops absences
+	// Anyone can look any state up, so those questions must not hold up the ones about accepted spends.
+	owed, others errands[*wire.Carry]
 }
 
-func newCarrier(env loop.Env, limit int) *carrier {
-	c := &carrier{parts: shelf.Shelf[carry.Part]{Limit: limit}, absences: absent.New(limit / 2)}
-	c.requests = errands[*wire.Carry]{loop: env, prepare: func(requests []errand[*wire.Carry]) func() {
-		parts := c.parts.Items()
-		return func() { answerCarries(env.Shape, parts, c.absences, requests) }
+func newCarrier(env loop.Env, kept *stash.Stash) *carrier {
+	queue := errands[*wire.Carry]{loop: env, whenReady: kept.WhenLoaded, prepare: func(requests []errand[*wire.Carry]) func() {
+		parts := kept.Parts()
+		return func() { answerCarries(env.Shape, parts, requests) }
 	}}
-	return c
-}
-
-func (c *carrier) forget(b Brief) {
-	c.parts.Drop(func(_ uint16, p carry.Part) bool { return p.Slice.Round+carriedRounds < b.Certified })
-	// A brief has only the cut of its settled round, which may yet be built again.
-	if b.Settled <= b.Certified {
-		c.settled = b
-	}
-	if c.settled.Settled <= b.Certified {
-		c.absences.Forget(c.settled.Settled, c.settled.Cut)
-		c.settled = b
-	}
+	return &carrier{queue, queue}
 }
 
 func (c *carrier) onCarry(from roster.Node, m *wire.Carry) {
+	queue := &c.others
+	if m.Since != 0 {
+		queue = &c.owed
+	}
 	if m.Roots != nil {
-		c.requests.add(from.Name, m, len(m.Data)+rootsSize)
+		queue.add(from.Name, m, len(m.Data)+rootsSize)
 	}
 }
 
 // answerCarries is a job.
-func answerCarries(shape proof.Shape, parts []carry.Part, absences *absent.Proofs, requests []errand[*wire.Carry]) {
+func answerCarries(shape proof.Shape, parts []carry.Part, requests []errand[*wire.Carry]) {
+	type question struct {
+		request int
+		given   int // the progress that came with it, or -1 if the gateway has yet to hear that a seat knows its state
+	}
 	var asks []carry.Ask
-	for _, q := range requests {
-		for id, from := range wire.Branches(q.message.Data) {
-			if len(from) == 0 {
-				from = absences.Find(id)
+	var questions []question
+	for i, q := range requests {
+		for id, given := range wire.Branches(q.message.Data) {
+			root := q.message.Roots[id[0]]
+			if d, err := branch.ParseDescent(shape, id, root, given); err == nil {
+				asks, questions = append(asks, carry.Ask{ID: id, Descent: d, Since: q.message.Since}), append(questions, question{i, d.Progress()})
+			} else if len(given) == 0 && carry.Has(parts, &id) {
+				asks, questions = append(asks, carry.Ask{ID: id, Descent: branch.NewDescent(shape, id, root)}), append(questions, question{i, -1})
 			}
-			asks = append(asks, carry.Ask{ID: id, From: from, To: q.message.Roots[id[0]]})
 		}
 	}
-	carried := carry.Carry(shape, parts, asks)
-	for i, q := range requests {
-		done, behind := wire.Carried{Round: q.message.Round}, wire.Carried{Round: q.message.Round, Behind: true}
-		cutAt := func(size int) {
-			for _, m := range [...]*wire.Carried{&done, &behind} {
-				if len(m.Data) >= size {
-					requests[i].answers = append(requests[i].answers, new(*m))
-					m.Data = nil
-				}
-			}
+	carry.Carry(shape, parts, asks)
+	var answer *wire.Carried
+	for i, a := range asks {
+		q := &requests[questions[i].request]
+		if a.Progress() <= questions[i].given {
+			continue
 		}
-		for id, given := range wire.Branches(q.message.Data) {
-			if carried[0] != nil {
-				done.Data = wire.AppendBranch(done.Data, id, carried[0])
-			} else if own := asks[0].From; len(given) == 0 && own != nil {
-				behind.Data = wire.AppendBranch(behind.Data, id, own)
-			}
-			asks, carried = asks[1:], carried[1:]
-			cutAt(wire.MaxCarryBytes)
+		if len(q.answers) == 0 || len(answer.Data) >= wire.MaxCarryBytes {
+			answer = &wire.Carried{Round: q.message.Round}
+			q.answers = append(q.answers, answer)
 		}
-		cutAt(1)
+		answer.Data = wire.AppendBranch(answer.Data, a.ID, a.Bytes())
 	}
 }

@@ -1,10 +1,10 @@
 package check
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 
-	"keelstone.example/keelstone/internal/certifier/check/carry"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/branch"
@@ -23,29 +23,56 @@ func asGateway(r *rig) func(request any) []any {
 	}
 }
 
-func TestAGatewayWithNoProofGetsTheOneThatTheLeaderLeftWithTheSeat(t *testing.T) {
-	r, id := newRig(t, Config{}), proof.Hash{200}
-	ask, request := asGateway(r), &wire.Carry{Roots: r.Genesis.Roots, Bulk: wire.Bulk{Data: wire.AppendBranch(nil, id, nil)}}
-	if got := ask(request); got != nil {
-		t.Fatalf("of a state that it has never heard of, it says %v", got)
+// carried returns what the checker gives for one state of a round with some roots.
+func carried(r *rig, ask func(any) []any, id proof.Hash, roots *proof.Roots, from []byte) []byte {
+	r.t.Helper()
+	for _, m := range ask(&wire.Carry{Roots: roots, Bulk: wire.Bulk{Data: wire.AppendBranch(nil, id, from)}}) {
+		for _, b := range wire.Branches(m.(*wire.Carried).Data) {
+			return b
+		}
 	}
-	absence := wire.AppendBranch(nil, id, branch.Of(chaintest.NewTree(r.Shape, nil).Prove(id)))
-	r.send("aggregator-0-0", &wire.Absences{Index: 1, Deadline: 10, Bulk: wire.Bulk{Data: absence}})
-	if got := ask(request); !reflect.DeepEqual(got, []any{&wire.Carried{Data: absence}}) {
-		t.Fatalf("it says %v", got)
+	return nil
+}
+
+// wantProved requires that the checker prove each state of a slice in two rounds: the one before it, and one that has taken it.
+func (r *rig) wantProved(ask func(any) []any, s slice) {
+	r.t.Helper()
+	after := r.roots
+	copy(after[s.First:], s.Roots)
+	for _, leaf := range s.Leaves {
+		for roots, leaves := range map[*proof.Roots][]proof.Leaf{&r.roots: nil, &after: s.Leaves} {
+			if got, want := carried(r, ask, leaf.ID, roots, nil), branch.Of(chaintest.NewTree(r.Shape, leaves).Prove(leaf.ID)); !bytes.Equal(got, want) {
+				r.t.Fatalf("in a tree of %d leaves it gives %x, want %x", len(leaves), got, want)
+			}
+		}
 	}
-	request.Roots = new(proof.Roots)
-	if got := ask(request); !reflect.DeepEqual(got, []any{&wire.Carried{Data: absence, Behind: true}}) {
-		t.Fatalf("of a round whose steps it has missed, it says %v", got)
+}
+
+func TestASeatProvesTheStatesOfAStepWhetherOrNotARoundTookIt(t *testing.T) {
+	r := newRig(t, Config{})
+	ask, s := asGateway(r), r.slice(0, r.entry(0, 1, 5))
+	id := s.Leaves[0].ID
+	if got := carried(r, ask, id, &r.roots, nil); got != nil {
+		t.Fatalf("of a state that it has never heard of, it says %x", got)
+	}
+	r.wantProved(ask, r.deliver(s))
+
+	missed := new(proof.Roots)
+	start := branch.NewDescent(r.Shape, id, missed[id[0]]).Bytes()
+	if got := carried(r, ask, id, missed, nil); !bytes.Equal(got, start) {
+		t.Fatalf("of a round whose steps it has missed it says %x, and not just that it knows the state", got)
+	}
+	if got := carried(r, ask, id, missed, start); got != nil {
+		t.Fatalf("it can add nothing, and says %x", got)
 	}
 }
 
 func TestASeatNamesASpendsAcceptanceUntilItsDeadline(t *testing.T) {
-	r, at, digests := newRig(t, Config{}), proof.Position{Term: 2, Index: 7}, make([]byte, 2*proof.HashSize)
-	digests[0] = 1
-	ask, request := asGateway(r), &wire.Trace{Tag: 5, Bulk: wire.Bulk{Data: digests}}
-	r.send("aggregator-0-0", &wire.Receipts{Position: at, Deadline: 10, Bulk: wire.Bulk{Data: digests[proof.HashSize:]}})
-	found, nothing := &wire.Traced{Tag: 5, Data: wire.AppendAnswer(nil, 1, wire.Accepted, wire.AcceptedBody(at, 10))}, &wire.Traced{Tag: 5}
+	r, m := newRig(t, Config{}), receipts(0, 1)
+	ask, request := asGateway(r), &wire.Trace{Tag: 5, Bulk: wire.Bulk{Data: make([]byte, 2*wire.ReceiptSize)}}
+	request.Data[0] = 1
+	r.send(shard0, m)
+	found, nothing := &wire.Traced{Tag: 5, Data: wire.AppendAnswer(nil, 1, wire.Accepted, wire.AcceptedBody(receiptsAt, 10))}, &wire.Traced{Tag: 5}
 	for _, c := range []struct {
 		shard uint16
 		round uint64
@@ -56,24 +83,5 @@ func TestASeatNamesASpendsAcceptanceUntilItsDeadline(t *testing.T) {
 		if got := ask(request); !reflect.DeepEqual(got, []any{c.want}) {
 			t.Fatalf("of shard %d in round %d it says %v", c.shard, c.round, got)
 		}
-	}
-}
-
-func TestCheckedPartsAreKeptWithinTheirBytesAndRounds(t *testing.T) {
-	const limit = 1 << 20
-	checker := newRig(t, Config{CarriedBytes: limit}).subject()
-	parts := &checker.carrier.parts
-	for round := range uint64(5) {
-		part := carry.Part{Slice: carry.Slice{Round: round}, Witness: make([]byte, limit/4)}
-		parts.Add(0, part, part.Size())
-	}
-	if kept := parts.Items(); len(kept) != 3 || kept[0].Slice.Round != 2 {
-		t.Fatalf("%d parts are kept, and the last three fit", len(kept))
-	}
-	if checker.Brief(Brief{Certified: 4 + carriedRounds}); len(parts.Items()) != 1 {
-		t.Fatalf("%d parts are kept, and only the last is recent", len(parts.Items()))
-	}
-	if checker.Brief(Brief{Certified: 5 + carriedRounds}); len(parts.Items()) != 0 {
-		t.Fatal("a part is kept for good")
 	}
 }

@@ -5,7 +5,7 @@
 // Invariants:
 //   - A leaf can only come from a spend whose signature this checker checked.
 //   - On a network with an archive, nothing is attested until its spends are synced.
-//   - No evidence is called saved until the stash has dealt with it.
+//   - Nothing is attested until its witness is synced, unless its leader has excused this seat.
 //   - Memory is bounded for each shard, whatever its replicas send.
 package check
 
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier/check/kept"
+	"keelstone.example/keelstone/internal/certifier/check/stash"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -28,9 +29,6 @@ const (
 	DefaultWitnessBytes = 256 << 20
 )
 
-// DefaultCarriedBytes holds the witnesses of about a million spends.
-const DefaultCarriedBytes = 512 << 20
-
 const (
 	tickEvery  = 50 * time.Millisecond
 	maxWorkers = 16
@@ -43,9 +41,8 @@ type Config struct {
 	Workers int
 	// SpendBytes and WitnessBytes bound the memory that one shard can take.
 	SpendBytes, WitnessBytes int
-	// CarriedBytes bounds the checked witnesses of all shards, which are kept in case one goes down.
-	// Their absence proofs may take half as much again, and their receipts a quarter.
-	CarriedBytes int
+	// StashBytes bounds the disk that one shard can take with evidence against its death.
+	StashBytes int64
 }
 
 // Brief is all that a checker knows of the rounds.
@@ -85,7 +82,7 @@ type Checker struct {
 
 	carrier *carrier
 	tracer  *tracer
-	stash   *stash
+	stash   *stash.Stash
 }
 
 // shard is all that is kept for one shard.
@@ -106,13 +103,12 @@ func Start(env loop.Env, cfg Config) (*Checker, error) {
 	// One processor is left for the loop, so that votes never queue behind checks.
 	cfg.SpendBytes = cmp.Or(cfg.SpendBytes, DefaultSpendBytes)
 	cfg.WitnessBytes = cmp.Or(cfg.WitnessBytes, DefaultWitnessBytes)
-	cfg.CarriedBytes = cmp.Or(cfg.CarriedBytes, DefaultCarriedBytes)
-	store, err := kept.OpenSlices(env)
+	evidence := stash.Open(env, cmp.Or(cfg.StashBytes, stash.DefaultLimit))
+	store, err := kept.OpenSlices(env, evidence.Bytes)
 	if err != nil {
 		return nil, err
 	}
-	c := &Checker{env: env, cfg: cfg, kept: store, carrier: newCarrier(env, cfg.CarriedBytes), tracer: newTracer(env, cfg.CarriedBytes/4)}
-	c.stash = openStash(env, c.remember)
+	c := &Checker{env: env, cfg: cfg, kept: store, stash: evidence, carrier: newCarrier(env, evidence), tracer: newTracer(env, evidence)}
 	loop.Every(env, tickEvery, c.tick)
 	return c, nil
 }
@@ -134,12 +130,8 @@ func (c *Checker) Handle(from roster.Node, m any) {
 		c.onQuery(from, m.StepID)
 	case *wire.Carry:
 		c.carrier.onCarry(from, m)
-	case *wire.Absences:
-		c.takeDeposit(from, m.Deposit, evidence{shard: from.Shard, absences: []*wire.Absences{m}})
 	case *wire.Receipts:
-		c.takeDeposit(from, m.Deposit, evidence{shard: from.Shard, receipts: []*wire.Receipts{m}})
-	case *wire.Stopped:
-		c.onStopped(m.Shard)
+		c.takeReceipts(from, m)
 	case *wire.Trace:
 		c.tracer.onTrace(from, m)
 	default:
@@ -150,9 +142,7 @@ func (c *Checker) Handle(from roster.Node, m any) {
 // Brief takes the voter's word, and drops the work that it settles.
 func (c *Checker) Brief(b Brief) {
 	if b.Certified != c.brief.Certified {
-		c.carrier.forget(b)
-		c.tracer.forget(b.Certified)
-		c.stash.forget(b.Certified)
+		c.stash.Forget(b.Certified)
 	}
 	c.brief = b
 	for _, s := range c.shards {

@@ -19,6 +19,8 @@ type errand[M any] struct {
 // of the work. One such job runs at a time, so gateways cannot crowd out the checks.
 type errands[M any] struct {
 	loop loop.Loop
+	// whenReady calls its argument once there is something to answer from.
+	whenReady func(func())
 	// prepare runs on the loop, and returns the job that fills in the answers.
 	prepare func([]errand[M]) func()
 
@@ -41,8 +43,13 @@ func (e *errands[M]) start() {
 	if e.running || len(e.waiting) == 0 {
 		return
 	}
+	e.running = true
+	e.whenReady(e.run)
+}
+
+func (e *errands[M]) run() {
 	requests := e.waiting
-	e.waiting, e.bytes, e.running = nil, nil, true
+	e.waiting, e.bytes = nil, nil
 	e.loop.Go(e.prepare(requests), func() {
 		for _, q := range requests {
 			for _, m := range q.answers {

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/check/carry"
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -13,6 +15,36 @@ import (
 // well beyond the furthest round that a leader may be at work on. Without it, a lying
 // replica could fill its shard's room with rounds that no archive will ever reach.
 func Horizon(roundLength time.Duration) uint64 { return max(uint64(time.Minute/roundLength), 16) }
+
+func (c *Checker) inReach(round uint64) bool {
+	return round <= c.brief.Certified+Horizon(c.env.Network.RoundLength)
+}
+
+// isExcused reports whether the leader leaves it to other seats to store a slice's witness. It may
+// excuse only two, so that any five attestations include an honest seat that has it.
+func (c *Checker) isExcused(m *wire.SlicePart) bool {
+	self, _ := c.env.Roster().Node(c.env.Name)
+	excused := ballot.Seats(m.Excused)
+	return self.Seat() >= 0 && excused.Has(self.Seat()) && !excused.Blocking()
+}
+
+func (c *Checker) stashTakes(shard uint16) bool { return c.stash.Takes(shard) && c.kept.HasRoom(shard) }
+
+func (c *Checker) stashPart(s *shard, b *build, m *wire.SlicePart, leaves []proof.Leaf) {
+	if !b.excused && len(leaves) > 0 {
+		head := carry.Head{Slice: carry.Slice{Round: m.Round, Build: m.Build, Leader: b.leader}, Step: m.Step, First: m.PartFirst, Last: m.PartLast}
+		c.stash.AddPart(s.id, head, carry.Body{Leaves: leaves, Witness: m.Data})
+	}
+}
+
+// stashStep follows the check of a step. Its witness is synced while its spends are.
+func (c *Checker) stashStep(s *shard, b *build) {
+	if b.excused {
+		c.countSaved(b, &b.stashed, 1)
+		return
+	}
+	c.stash.SyncParts(s.id, func() { c.countSaved(b, &b.stashed, 1) })
+}
 
 // signedSpends is for a job. It copies out the spends of a part that has passed its check.
 func signedSpends(m *wire.SlicePart, entries []*entry) []byte {
@@ -29,30 +61,35 @@ func signedSpends(m *wire.SlicePart, entries []*entry) []byte {
 func (c *Checker) keep(s *shard) {
 	for _, b := range s.builds {
 		for len(b.unsaved) > 0 && len(b.unsaved[0].Spends) == 0 {
-			c.attestSaved(b, 1)
+			c.spendsSaved(b, 1)
 		}
-		inReach := b.id.Round <= c.brief.Certified+Horizon(c.env.Network.RoundLength)
-		if len(b.unsaved) == 0 || !inReach || !c.kept.Takes(s.id) {
+		if len(b.unsaved) == 0 || !c.kept.Takes(s.id) {
 			continue
 		}
 		count, start := len(b.unsaved), c.env.Elapsed()
 		c.kept.Save(slices.DeleteFunc(slices.Clone(b.unsaved), func(step kept.Step) bool { return len(step.Spends) == 0 }), func(saved bool) {
 			if saved {
 				c.lastSync = c.env.Elapsed() - start
-				c.attestSaved(b, count)
+				c.spendsSaved(b, count)
 			}
 			c.keep(s)
 		})
 	}
 }
 
-// attestSaved attests a build's oldest unsaved steps, which are on the disk now or need not be.
-func (c *Checker) attestSaved(b *build, count int) {
-	for range count {
-		step := b.id
-		step.Step, b.unsaved[0] = uint8(b.saved()), kept.Step{}
-		b.unsaved = b.unsaved[1:]
-		c.attest(b.leader, step, b.facts[step.Step])
+// spendsSaved is for a build's oldest unsaved steps, whose spends are on the disk now or need not be.
+func (c *Checker) spendsSaved(b *build, count int) {
+	clear(b.unsaved[:count])
+	b.unsaved = b.unsaved[count:]
+	c.countSaved(b, &b.written, count)
+}
+
+// countSaved adds to one of a build's two counts of steps, and attests those that both now include.
+func (c *Checker) countSaved(b *build, steps *int, more int) {
+	number, step := b.saved(), b.id
+	for *steps += more; number < b.saved(); number++ {
+		step.Step = uint8(number)
+		c.attest(b.leader, step, b.facts[number])
 	}
 }
 
@@ -60,7 +97,7 @@ func (c *Checker) attestSaved(b *build, count int) {
 func (c *Checker) SyncTime() time.Duration { return c.lastSync }
 
 // Short reports whether a shard should take no new spends, as this checker has little room to keep them.
-func (c *Checker) Short(shard uint16) bool { return c.kept.Short(shard) }
+func (c *Checker) Short(shard uint16) bool { return c.kept.Short(shard) || c.stash.Short(shard) }
 
 func (c *Checker) shortShards() []uint16 {
 	return slices.DeleteFunc(c.env.Roster().Shards(), func(shard uint16) bool { return !c.Short(shard) })
@@ -79,14 +116,14 @@ func (c *Checker) DiskTrouble() string {
 		if c.kept.WritingFor(shard) >= HungAfter {
 			return "its disk does not finish writing the spends that it keeps for the archive"
 		}
-	}
-	if c.stash.writingFor() >= HungAfter {
-		return "its disk does not finish writing what proves a stopped shard's spends"
+		if c.stash.WritingFor(shard) >= HungAfter {
+			return "its disk does not finish writing what proves a stopped shard's spends"
+		}
 	}
 	return ""
 }
 
 // Stalled reports whether a shard's attestations wait for a disk that is full, or a sync that has taken too long.
 func (c *Checker) Stalled(shard uint16) bool {
-	return c.kept.Stalled(shard) || c.stash.writingFor() >= stashStalls
+	return c.kept.Stalled(shard) || c.stash.Stalled(shard)
 }

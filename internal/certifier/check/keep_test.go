@@ -153,6 +153,7 @@ func TestAFullDiskPutsOffTheAttestation(t *testing.T) {
 
 func TestAShardWithNoRoomIsNotAttestedAndLosesNothing(t *testing.T) {
 	r := newArchivingRig(t, Config{})
+	r.excused = 1 // so only spends take room
 	first := r.deliver(r.slice(0, r.entry(0, 1, 100)))
 	r.wantAttested(first)
 	r.settle(first)

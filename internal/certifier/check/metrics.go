@@ -30,7 +30,6 @@ var (
 	badSlices     = promauto.NewCounter(opts("bad_slices_total", "Slices that failed their check."))
 	staleSlices   = promauto.NewCounter(opts("stale_slices_total", "Slices dropped unfinished because their round was prepared without this certifier."))
 	turnedAway    = promauto.NewCounterVec(opts("turned_away_total", "Messages dropped because their shard was at its memory bound."), []string{"kind"})
-	unsavedBytes  = promauto.NewCounter(opts("unsaved_evidence_bytes_total", "Evidence against a shard's death that was answered for, and kept only in memory."))
 	asks          = promauto.NewCounterVec(opts("asks_total", "Requests to a shard to send entries or parts again."), []string{"kind"})
 	shardsGiven   = promauto.NewGauge(prometheus.GaugeOpts{Name: "keelstone_checker_shards", Help: "Shards that the checker is licensed for."})
 	sliceSeconds  = promauto.NewHistogram(prometheus.HistogramOpts{
@@ -38,3 +37,6 @@ var (
 		Buckets: prometheus.ExponentialBucketsRange(0.0005, 10, 30),
 	})
 )
+
+// Seats no longer answer for anything that is not synced. Dashboards and alerts may still read this.
+var _ = promauto.NewCounter(opts("unsaved_evidence_bytes_total", "Evidence against a shard's death that was answered for, and kept only in memory. It is always zero."))

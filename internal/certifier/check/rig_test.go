@@ -31,6 +31,8 @@ type rig struct {
 	t     testing.TB
 	heard []any
 	build uint64
+	// excused goes in the parts of the slices that it builds.
+	excused uint8
 
 	// These are as of the settled round.
 	brief  Brief
@@ -86,7 +88,11 @@ func (r *rig) stepsOn(old []proof.Leaf, shard uint16, steps ...[]*wire.Ahead) sl
 	span.Position = proof.Position{Term: 1, Index: entries[len(entries)-1].Index}
 	r.build++
 	label := wire.StepID{Round: r.brief.Settled + 1, Build: r.build, First: span.First, Last: span.Last}
-	return slice{slicetest.BuildSteps(r.Shape, label, old, steps...), span, entries}
+	s := slice{slicetest.BuildSteps(r.Shape, label, old, steps...), span, entries}
+	for _, part := range s.Parts {
+		part.Excused = r.excused
+	}
+	return s
 }
 
 func (r *rig) slice(shard uint16, entries ...*wire.Ahead) slice {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/certifier/check/carry"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/vitals"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -84,13 +83,14 @@ func (s *shard) begin(id wire.StepID, leader string, shape proof.Shape) *build {
 
 func (c *Checker) addPart(from roster.Node, m *wire.SlicePart) {
 	s, now := c.shardOf(from), c.env.Elapsed()
-	if s == nil || !wellFormed(m) || m.Round <= c.brief.Settled || !c.stash.inReach(m.Round) {
+	if s == nil || !wellFormed(m) || m.Round <= c.brief.Settled || !c.inReach(m.Round) {
 		return
 	}
 	b := s.find(m.StepID)
 	if b == nil {
 		b = s.begin(buildOf(m.StepID), from.Name, c.env.Shape)
 		b.keeps = c.env.Roster().Archive != ""
+		b.excused = c.isExcused(m)
 	}
 	if m.Round <= s.wanted { // a later round's steps say nothing of the one that is overdue
 		s.quietSince = now
@@ -167,6 +167,9 @@ func (s *shard) entriesOf(p *part) ([]*entry, bool) {
 // startPart starts checking the oldest part whose spends and earlier steps have been checked.
 func (c *Checker) startPart(s *shard) bool {
 	for _, b := range s.builds {
+		if len(b.waiting) > 0 && !b.excused && !c.stashTakes(s.id) {
+			continue
+		}
 		for i, p := range b.waiting {
 			if int(p.Step) != b.step() {
 				continue
@@ -196,11 +199,7 @@ func (c *Checker) startPart(s *shard) bool {
 					c.reject(s, b, p, err)
 				default:
 					b.sources.add(entries, used)
-					checked := carry.Part{
-						Slice: carry.Slice{Round: p.Round, Build: p.Build, Leader: b.leader}, Step: p.Step, CameIn: c.brief.Certified,
-						First: p.PartFirst, Last: p.PartLast, Leaves: leaves, Witness: p.Data,
-					}
-					c.hold(evidence{shard: s.id, parts: []carry.Part{checked}})
+					c.stashPart(s, b, p.SlicePart, leaves)
 					c.accept(s, b, p, spends)
 				}
 			})
@@ -253,6 +252,6 @@ func (c *Checker) accept(s *shard, b *build, p *part, spends []byte) {
 	}
 	began := b.endStep(s.id)
 	sliceSeconds.Observe((c.env.Elapsed() - began).Seconds())
-	c.stashStep(b)
+	c.stashStep(s, b)
 	c.keep(s)
 }

@@ -2,149 +2,259 @@ package check
 
 import (
 	"fmt"
+	"os"
+	"path"
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/certifier/check/stash"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
-	"keelstone.example/keelstone/test/known"
 )
 
-// held counts the checker's parts, absence proofs and receipts of shard 0.
-func (r *rig) held() [3]int {
-	c := r.subject()
-	return [3]int{len(c.carrier.parts.Of(0)), len(c.carrier.absences.Of(0)), len(c.tracer.receipts.Of(0))}
+// held counts the states in the checker's parts, and its receipts of shard 0.
+func (r *rig) held() (held [2]int) {
+	for _, p := range r.subject().stash.Parts() {
+		held[0] += len(p.States)
+	}
+	for _, entry := range r.subject().stash.Receipts(0) {
+		held[1] += len(entry.Data) / wire.ReceiptSize
+	}
+	return held
 }
 
-var deposits uint64 // how many have been made
-
-// deposit returns the messages of an entry that was logged in a round, with so many bytes of absence proofs.
-func deposit(round uint64, bytes int) []any {
-	deadline := round + wire.DeadlineRounds
-	deposits++
-	return []any{
-		&wire.Absences{Index: 1, Deadline: deadline, Deposit: deposits, Bulk: wire.Bulk{Data: make([]byte, bytes)}},
-		&wire.Receipts{Position: proof.Position{Term: 1, Index: 1}, Deadline: deadline, Deposit: deposits, Bulk: wire.Bulk{Data: make([]byte, proof.HashSize)}},
+func (r *rig) wantHeld(states, receipts int) {
+	r.t.Helper()
+	if held := r.held(); held != [2]int{states, receipts} {
+		r.t.Fatalf("it holds %d states and %d receipts, want %d and %d", held[0], held[1], states, receipts)
 	}
+}
+
+var (
+	deposits   uint64 // how many have been made
+	receiptsAt = proof.Position{Term: 2, Index: 7}
+)
+
+// receipts returns those of an entry that was logged in a round.
+func receipts(round uint64, count int) *wire.Receipts {
+	deposits++
+	entry := wire.EntryReceipts{Position: receiptsAt, Deadline: round + wire.DeadlineRounds, Data: make([]byte, count*wire.ReceiptSize)}
+	return &wire.Receipts{Deposit: deposits, Bulk: wire.Bulk{Data: entry.Append(nil)}}
+}
+
+// cutPowerAtItsAnswer leaves the checker with what was synced at the instant of its first answer to send.
+func (r *rig) cutPowerAtItsAnswer(send func()) {
+	r.t.Helper()
+	var whenAnswering *disk.Mem
+	r.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *wire.Saved, *wire.Attestation:
+			if whenAnswering == nil {
+				r.Node(subject).Disk.Crash(nil) // which spares nothing that is not synced
+				whenAnswering = r.Node(subject).Disk.Clone()
+			}
+		}
+	}
+	send()
+	if r.Run(tickEvery); whenAnswering == nil {
+		r.t.Fatal("there is no answer")
+	}
+	r.Hook, r.Node(subject).Disk = nil, whenAnswering
+	r.losePower()
 }
 
 func TestASeatAnswersForNoEvidenceThatAPowerCutWouldTake(t *testing.T) {
 	r := newRig(t, Config{})
 	s := r.slice(0, r.entry(0, 1, 5))
-	var whenAnswering *disk.Mem
-	r.Hook = func(p *simloop.Packet) {
-		switch p.Message.(type) {
-		case *wire.Saved, *wire.StepSaved:
-			if whenAnswering == nil {
-				whenAnswering = r.Node(subject).Disk.Clone()
-			}
-		}
+	r.cutPowerAtItsAnswer(func() { r.deliver(s) })
+	r.wantProved(asGateway(r), s)
+	r.cutPowerAtItsAnswer(func() { r.send(shard0, receipts(0, 5)) })
+	r.wantHeld(5, 5)
+}
+
+func TestEvidenceOutlastsAPowerCutAtAnyLoadOnASharedMachine(t *testing.T) {
+	const each = 3 << 20 / wire.ReceiptSize
+	r := newRig(t, Config{})
+	r.Roster = r.Roster.Next()
+	for i := range r.Roster.Nodes {
+		r.Roster.Nodes[i].Address = fmt.Sprint("127.0.0.1:", 7000+i)
 	}
-	for i, c := range []struct {
-		send []any
-		want [3]int
-	}{
-		{deposit(0, 500), [3]int{0, 1, 1}},
-		{append(messages(s.entries), messages(s.Parts)...), [3]int{len(s.Parts), 1, 1}},
-	} {
-		whenAnswering = nil
-		r.send(shard0, c.send...)
-		if r.Run(tickEvery); whenAnswering == nil {
-			t.Fatalf("case %d gets no answer", i)
-		}
-		r.Node(subject).Disk = whenAnswering
-		if r.losePower(); r.held() != c.want {
-			t.Fatalf("after case %d and a power cut it holds %v, want %v", i, r.held(), c.want)
-		}
+	for range 8 {
+		r.send(shard0, receipts(0, each))
+		want[wire.Saved](r)
+	}
+	s := r.slice(0, r.entry(0, 1, 5))
+	r.cutPowerAtItsAnswer(func() { r.deliver(s) })
+	r.wantHeld(5, 8*each)
+}
+
+func TestASeatStoresNoWitnessOnlyIfItIsOneOfAtMostTwoThatAreExcused(t *testing.T) {
+	for excused, stored := range map[uint8]int{0b11: 0, 0b110: 5, 0b111: 5} {
+		r := newRig(t, Config{})
+		r.excused = excused
+		r.wantAttested(r.deliver(r.slice(0, r.entry(0, 1, 5))))
+		r.wantHeld(stored, 0)
 	}
 }
 
 func TestEvidenceStaysOnDiskForAsLongAsItCanProveAnything(t *testing.T) {
 	const round = 40 // which the seat has yet to hear of
 	r := newRig(t, Config{})
-	r.send(shard0, deposit(round, 500)...)
-	r.subject().Brief(Brief{Certified: round + carriedRounds})
-	if r.losePower(); r.held() != [3]int{0, 1, 1} {
-		t.Fatalf("it holds %v", r.held())
-	}
-	r.subject().Brief(Brief{Certified: round + carriedRounds + stashSpan})
-	if r.Run(beat); len(r.Node(subject).Disk.Files()) > 0 {
+	r.brief.Settled = round - 1
+	s := r.deliver(r.slice(0, r.entry(0, 1, 5)))
+	r.send(shard0, receipts(round, 5))
+	r.brief.Certified = round + wire.DeadlineRounds
+	r.losePower()
+	r.wantHeld(5, 5)
+	r.brief.Certified = round + wire.CarriedRounds
+	r.losePower()
+	r.wantProved(asGateway(r), s)
+	r.subject().Brief(Brief{Certified: round + wire.CarriedRounds + 8})
+	if r.Run(beat); len(r.Node(subject).Disk.Files()) > 0 || r.subject().stash.Bytes(0) != 0 {
 		t.Fatalf("these are left: %v", r.Node(subject).Disk.Files())
-	}
-}
-
-func TestAbsenceProofsThatTheirReceiptsHaveOvertakenAreAnsweredFor(t *testing.T) {
-	r, messages := newRig(t, Config{}), deposit(0, 500)
-	if r.send(shard0, messages[1]); want[wire.Saved](r).Absences {
-		t.Fatal("it answers for absence proofs that it lacks")
-	}
-	if r.send(shard0, messages[0]); !want[wire.Saved](r).Absences {
-		t.Fatal("it does not answer for them")
 	}
 }
 
 func TestADepositFromAFarRoundIsNeitherStoredNorAnswered(t *testing.T) {
 	r := newRig(t, Config{})
-	r.send(shard0, deposit(1<<40, 500)...)
+	r.send(shard0, receipts(1<<40, 5))
 	if wantNo[wire.Saved](r); len(r.Node(subject).Disk.Files()) > 0 {
 		t.Fatalf("it has written %v", r.Node(subject).Disk.Files())
 	}
 }
 
-// shareOneMachine moves every node to one host, so that the checker has a thirteenth of its disk.
-func (r *rig) shareOneMachine() {
-	r.Roster = r.Roster.Next()
-	for i := range r.Roster.Nodes {
-		r.Roster.Nodes[i].Address = fmt.Sprint("127.0.0.1:", 7000+i)
+func TestASeatThatIsFarBehindAnswersForNoWitnessUntilItHasStoredIt(t *testing.T) {
+	const round = 1000
+	r := newRig(t, Config{})
+	r.brief.Settled, r.brief.Certified = round, round // which the seat has yet to hear of
+	s := r.deliver(r.slice(0, r.entry(0, 1, 5)))
+	if wantNo[wire.Attestation](r); len(r.Node(subject).Disk.Files()) > 0 {
+		t.Fatalf("it has written %v", r.Node(subject).Disk.Files())
 	}
+
+	r.subject().Brief(r.brief)
+	r.query(s)
+	r.Run(partQuiet)
+	r.query(s)
+	want[wire.SliceNeed](r)
+	r.cutPowerAtItsAnswer(func() { r.deliver(s) })
+	r.wantHeld(5, 0)
 }
 
-// It is expected to fail, and is in the known issues.
-func TestOpenEvidenceOutlastsAPowerCutAtAnyLoadOnASharedMachine(t *testing.T) {
+func TestASeatWithAFullDiskAnswersOnlyOnceItHasRoom(t *testing.T) {
 	r := newRig(t, Config{})
-	r.shareOneMachine()
-	for range 8 {
-		r.send(shard0, deposit(0, 3<<20)...)
+	s, files := r.slice(0, r.entry(0, 1, 5)), r.Node(subject).Disk
+	files.SetFree(0) // which it finds out by writing
+	r.send(shard0, append(append(messages(s.entries), messages(s.Parts)...), receipts(0, 5))...)
+	r.Run(3 * time.Second)
+	wantNo[wire.Attestation](r)
+	if wantNo[wire.Saved](r); !r.subject().Short(0) || !r.subject().Stalled(0) {
+		t.Fatal("it does not say that it has no room")
+	}
+	files.SetFree(1 << 30)
+	r.Run(2 * time.Second)
+	r.wantAttested(s)
+	if want[wire.Saved](r); r.subject().Short(0) || r.subject().Stalled(0) {
+		t.Fatal("it still says that it has no room")
 	}
 	r.losePower()
-	known.Check(t, r.held()[1] == 8, "absence proofs that it has answered for are lost")
+	r.wantHeld(5, 5)
 }
 
-func TestEvidenceThatWasLeftOutIsStoredOnceItsShardStops(t *testing.T) {
-	const bytes = 3 << 20
-	for name, c := range map[string]struct {
-		trouble func(*rig)
-		atLeast int // absence messages of the eight, on the disk when they are answered
-		atMost  int
-	}{
-		"a machine of its own": {func(*rig) {}, 8, 8},
-		"a shared machine":     {(*rig).shareOneMachine, 1, 7},
-		"a disk with no room":  {func(r *rig) { r.Node(subject).Disk.SetFree(stashReserve - 1) }, 0, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, Config{})
-			r.AddStub(roster.GatewayName(0), nil)
-			c.trouble(r)
-			for range 8 {
-				r.send(shard0, deposit(0, bytes)...)
-			}
-			if answers := take[wire.Saved](r); len(answers) != 8 {
-				t.Fatalf("%d deposits of 8 are answered", len(answers))
-			}
-			early := r.Node(subject).Disk.Clone()
-			r.Node(subject).Disk.SetFree(2 * stashReserve)
-			r.send(roster.GatewayName(0), &wire.Stopped{})
-			r.Run(2 * time.Second)
-			if r.losePower(); r.held()[1] < 8 {
-				t.Fatalf("once the shard has stopped, a power cut leaves %v", r.held())
-			}
-			r.Node(subject).Disk = early
-			if r.losePower(); r.held()[1] < c.atLeast || r.held()[1] > c.atMost {
-				t.Fatalf("before that, a power cut leaves %v", r.held())
-			}
-		})
+// Rounds are paused, so no file is deleted.
+func TestAReplicaThatFloodsTheStashMeetsItsOwnLimitAndCrowdsOutNoOtherShard(t *testing.T) {
+	const limit, each = 1 << 20, 100
+	r := newRig(t, Config{StashBytes: limit})
+	for range 100 {
+		r.send(shard0, receipts(0, each))
+	}
+	answered, c := len(take[wire.Saved](r)), r.subject()
+	if r.wantHeld(0, answered*each); answered == 0 || answered == 100 || c.stash.Bytes(0) > limit {
+		t.Fatalf("it has answered %d deposits of 100, and holds %d bytes", answered, c.stash.Bytes(0))
+	}
+	if !c.Short(0) || c.Stalled(0) || c.Short(1) {
+		t.Fatal("not just that shard is short of room, or it may hold the rounds")
+	}
+	flooded := r.slice(0, r.entry(0, 1, 5))
+	r.wantUnattested(r.deliver(flooded))
+	r.wantAttested(r.deliver(r.slice(1, r.entry(1, 1, 5))))
+
+	r.brief.Certified = wire.CarriedRounds + 8
+	c.Brief(r.brief)
+	r.Run(2 * tickEvery)
+	r.wantAttested(flooded)
+}
+
+// A leader that hears no answers repeats a deposit for as long as rounds are paused, and no file is deleted meanwhile.
+func TestARepeatedDepositIsAnsweredAndNotStoredAgain(t *testing.T) {
+	r, m := newRig(t, Config{}), receipts(0, 5)
+	r.cutPowerAtItsAnswer(func() { r.send(shard0, m, m) })
+	r.wantHeld(0, 5)
+	m = receipts(0, 5)
+	take[wire.Saved](r)
+	for range 5 {
+		r.send(shard0, m)
+		want[wire.Saved](r)
+	}
+	r.losePower()
+	r.wantHeld(0, 10)
+}
+
+func TestDamageToTheStashCostsOnlyWhatLiesBehindIt(t *testing.T) {
+	r := newRig(t, Config{})
+	first, second := r.deliver(r.slice(0, r.entry(0, 1, 5))), r.deliver(r.slice(0, r.entry(0, 2, 5)))
+	files := r.Node(subject).Disk
+	f, err := files.Open(files.Files()[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	size, _ := f.Size()
+	if _, err := f.WriteAt(make([]byte, size/3), size-size/3); err != nil || f.Sync() != nil {
+		t.Fatal(err)
+	}
+	r.losePower()
+	ask := asGateway(r)
+	r.wantProved(ask, first)
+	for _, leaf := range second.Leaves {
+		carried(r, ask, leaf.ID, &r.roots, nil)
+	}
+	if r.Err() != nil {
+		t.Fatal(r.Err())
+	}
+}
+
+// A release that saved evidence only once a shard had stopped wrote this file: a step of two spends, their absence proofs and their receipts.
+func TestAnEarlierReleasesStashOpensWhole(t *testing.T) {
+	r := newRig(t, Config{})
+	data, err := os.ReadFile("testdata/stash-of-a-stopped-shard")
+	if err != nil {
+		t.Fatal(err)
+	}
+	files := r.Node(subject).Disk
+	if err := files.MkdirAll(stash.Dir); err != nil {
+		t.Fatal(err)
+	}
+	err = disk.Replace(files, path.Join(stash.Dir, "00000000000000000002-0-1893456000360006792"), func(f disk.File) error {
+		_, err := f.WriteAt(data, 0)
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.brief.Certified = 2
+	ask := asGateway(r)
+	for range 2 { // the second time from the files that the first wrote
+		r.losePower()
+		r.wantProved(ask, r.slice(0, r.entry(0, 1, 2)))
+		parts, entries := r.subject().stash.Parts(), r.subject().stash.Receipts(0)
+		if r.held()[0] != 2 || string(parts[len(parts)-1].Read().Absences) != "absences" || len(entries) != 1 || entries[0].Deadline != 10 {
+			t.Fatalf("it holds %v, and the receipts %v", r.held(), entries)
+		}
+	}
+	r.subject().Brief(Brief{Certified: 10 + wire.CarriedRounds})
+	if r.Run(beat); len(files.Files()) > 0 {
+		t.Fatalf("these are left: %v", files.Files())
 	}
 }

@@ -95,7 +95,7 @@ const (
 	Refused                  // this submission logged nothing; the body is one Reason byte
 	Again                    // this submission logged nothing; send it again, to the shard's present leader
 	Unknown                  // it may have been logged; send it again
-	Marked                   // interim, and not for the client: it is in a marked entry, but its acceptance waits for the seats' disks
+	Marked                   // interim, and not for the client: it is in a marked entry, and its acceptance waits for a step. The body is as for Accepted
 )
 
 // Reason says why a request was refused.

@@ -46,15 +46,12 @@ var messages = []listing{
 	{215, "wire.Symptoms", Control, from{aggregator, certifier, checker, gateway}},
 
 	// Proving what became of a spend whose shard is down.
-	{200, "wire.Absences", Data, from{aggregator}},
 	{201, "wire.Carry", Data, from{gateway}},
 	{202, "wire.Carried", Data, from{certifier, checker}},
 	{203, "wire.Receipts", Data, from{aggregator}},
 	{204, "wire.Trace", Data, from{gateway}},
 	{205, "wire.Traced", Control, from{certifier, checker}},
-	{206, "wire.Stopped", Control, from{gateway}},
 	{207, "wire.Saved", Control, from{certifier, checker}},
-	{208, "wire.StepSaved", Control, from{certifier, checker}},
 
 	// A leader shows its slices to the certifiers.
 	{1, "wire.Ahead", Data, from{aggregator}},

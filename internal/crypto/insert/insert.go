@@ -36,10 +36,19 @@ type Recorder interface {
 	Node(hash Ref)
 }
 
+// Tracer hears what each hash of the old tree and of the new is made from, in no fixed order.
+type Tracer interface {
+	Node(hash, left, right Ref)
+	// Bucket's tags are valid during the call, and so is Link's leaf.
+	Bucket(hash Ref, tags []byte, chain Ref)
+	Link(hash, previous, leafHash Ref, leaf *proof.Leaf)
+}
+
 // Walker inserts leaves. It is for one goroutine.
 type Walker struct {
 	hashbatch.Plan
 	Recorder Recorder // nil if only hashes are wanted
+	Tracer   Tracer   // likewise
 
 	shape    proof.Shape
 	capacity int
@@ -76,7 +85,7 @@ func NewWalker(shape proof.Shape) *Walker {
 
 // Release gives the walker's memory to the next user.
 func (w *Walker) Release() {
-	w.Recorder, w.witness, w.earlier = nil, nil, nil
+	w.Recorder, w.Tracer, w.witness, w.earlier = nil, nil, nil, nil
 	if w.Size() <= maxPooledHashes {
 		walkers.Put(w)
 	}
@@ -143,7 +152,7 @@ func (w *Walker) walk(depth int, leaves []proof.Leaf) (before, after Ref) {
 	if w.err != nil {
 		return 0, 0
 	}
-	return w.Node(depth, leftBefore, rightBefore), w.Join(depth, leftAfter, rightAfter)
+	return w.node(depth, leftBefore, rightBefore), w.Join(depth, leftAfter, rightAfter)
 }
 
 func (w *Walker) walkBucket(depth, count int, leaves []proof.Leaf) (before, after Ref) {
@@ -191,7 +200,7 @@ func (w *Walker) earlierIn(depth int, id *proof.Hash) []proof.Leaf {
 // bucketSoFar hashes an old bucket as the earlier steps left it, and records nothing.
 func (w *Walker) bucketSoFar(tags []byte, chain Ref, step int, earlier []proof.Leaf) Ref {
 	if len(earlier) == 0 {
-		return w.Bucket(tags, chain)
+		return w.bucket(tags, chain)
 	}
 	recorder := w.Recorder
 	w.Recorder = nil
@@ -212,7 +221,7 @@ func (w *Walker) open(depth int, tags []byte, leaves []proof.Leaf) Ref {
 	}
 	for i := range shown {
 		w.old[i] = oldLeaf{int32(i), w.Leaf(&shown[i])}
-		chain = w.Chain(i, chain, w.old[i].hash)
+		chain = w.chain(i, chain, &shown[i], w.old[i].hash)
 	}
 	return chain
 }
@@ -286,7 +295,7 @@ func (w *Walker) extend(tags []byte, chain Ref, step int, leaves []proof.Leaf) R
 	if w.Recorder != nil {
 		w.Recorder.Bucket(tags, kept, chain)
 	}
-	return w.Bucket(tags, chain)
+	return w.bucket(tags, chain)
 }
 
 // byRound fills order with the leaves' indexes, stably sorted by round.
@@ -305,14 +314,38 @@ func (w *Walker) link(tags []byte, chain Ref, step int, leaf *proof.Leaf, hash R
 	if w.Recorder != nil {
 		w.Recorder.Link(leaf, chain)
 	}
-	return binary.BigEndian.AppendUint16(tags, w.shape.Tag(leaf.ID)), w.Chain(step, chain, hash)
+	return binary.BigEndian.AppendUint16(tags, w.shape.Tag(leaf.ID)), w.chain(step, chain, leaf, hash)
 }
 
 // Join makes a node of the new tree.
 func (w *Walker) Join(depth int, left, right Ref) Ref {
-	hash := w.Node(depth, left, right)
+	hash := w.node(depth, left, right)
 	if w.Recorder != nil {
 		w.Recorder.Node(hash)
+	}
+	return hash
+}
+
+func (w *Walker) node(depth int, left, right Ref) Ref {
+	hash := w.Node(depth, left, right)
+	if w.Tracer != nil {
+		w.Tracer.Node(hash, left, right)
+	}
+	return hash
+}
+
+func (w *Walker) bucket(tags []byte, chain Ref) Ref {
+	hash := w.Bucket(tags, chain)
+	if w.Tracer != nil {
+		w.Tracer.Bucket(hash, tags, chain)
+	}
+	return hash
+}
+
+func (w *Walker) chain(step int, previous Ref, leaf *proof.Leaf, leafHash Ref) Ref {
+	hash := w.Chain(step, previous, leafHash)
+	if w.Tracer != nil {
+		w.Tracer.Link(hash, previous, leafHash, leaf)
 	}
 	return hash
 }

@@ -48,12 +48,8 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 			d.takeLookupAnswer(r, a, b, try == r.try && r.toReader.open)
 		case try == probeTry:
 			d.takeProbeAnswer(r, a, b.evidence)
-		case a.Kind == wire.Marked:
-			if try == r.try {
-				r.toLeader.at = d.now // it is not lost, so it need not be sent again yet
-			}
-		case a.Kind == wire.Accepted:
-			d.accept(r, rt, b.shard, a.Body)
+		case a.Kind == wire.Marked, a.Kind == wire.Accepted:
+			d.takePlace(r, rt, b.shard, a)
 		default:
 			if a.Kind == wire.Refused || a.Kind == wire.Again {
 				r.unanswered &^= tryBit(try)
@@ -97,24 +93,36 @@ func (d *Dispatcher) endTry(r *request, retryAfter time.Duration) {
 	}
 }
 
-// accept keeps the first acceptance, as its deadline is the one promised.
-func (d *Dispatcher) accept(r *request, rt *route, shard uint16, body []byte) {
-	position, deadline, err := wire.ParseAccepted(body)
+// takePlace keeps the first place that a spend is given, as its deadline is the one promised.
+func (d *Dispatcher) takePlace(r *request, rt *route, shard uint16, a wire.Answer) {
+	position, deadline, err := wire.ParseAccepted(a.Body)
 	if err != nil || deadline == 0 {
 		r.apply(onDoubt)
 		return
 	}
+	place := Acceptance{Shard: shard, Position: position, Deadline: deadline, onlyMarked: a.Kind == wire.Marked}
 	if r.state.logged() {
+		if r.place.onlyMarked && !place.onlyMarked && r.place.Position == position {
+			r.place = place
+			if r.state == marked {
+				d.notifyAll(r, place)
+			}
+		}
 		return
 	}
-	place := Acceptance{shard, position, deadline}
 	if covered, passed := d.progress(place); passed && !covered {
 		// A slow log has taken it only after its deadline, so nothing can be promised.
 		r.apply(onDoubt)
 		d.endTry(r, 2*recheckEvery)
 		return
 	}
-	d.notifyAll(r, place)
+	if place.onlyMarked {
+		d.putFirst(r)
+		r.apply(onMark)
+		r.place, r.wasMarked = place, true
+	} else {
+		d.notifyAll(r, place)
+	}
 	if rt.withLeader(r) && deadline > d.tip.CutRound() {
 		d.awaitRound(r, deadline)
 	} else {

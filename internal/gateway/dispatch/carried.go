@@ -1,27 +1,26 @@
 package dispatch
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 
-	"keelstone.example/keelstone/internal/cluster/absent"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/branch"
 	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
 )
 
 const (
-	// maxAbsenceBytes holds the leaders' proofs for about 400,000 undecided spends. Past that, the seats' copies serve.
-	maxAbsenceBytes = 256 << 20
 	// maxCarriedBytes bounds each of the two generations of carried proofs.
 	maxCarriedBytes = 192 << 20
 	carriedOverhead = 128
 	// carriedRounds is how long the seats can prove a spend's outcome, from its acceptance.
-	carriedRounds = wire.DeadlineRounds + absent.LateRounds
+	carriedRounds = wire.CarriedRounds
 )
 
 // summit is a certified round, with the top of its tree.
@@ -31,23 +30,32 @@ type summit struct {
 	top      *branch.Top
 }
 
-// carriedProof is a state's branch, and a round whose subtree root it has been seen to lead to.
-// It is zero while the seats have been asked, and none has answered.
+// carriedProof is what the seats have given for a state.
 type carriedProof struct {
+	// branch has been seen to lead to the root that its subtree has in a round. Both are nil until a whole one has come.
 	branch branch.Branch
 	at     *summit
+	// partial is the furthest that any seat has got from a later root, if one has.
+	partial *partialProof
+	since   uint64 // see wire.Carry
+}
+
+// partialProof is a branch.Descent. It never changes.
+type partialProof struct {
+	root     proof.Hash
+	bytes    []byte
+	progress int
+}
+
+func (c carriedProof) progress() int {
+	if c.partial == nil {
+		return 0
+	}
+	return c.partial.progress
 }
 
 func (c carriedProof) reaches(round uint64) bool {
 	return c.at != nil && c.at.evidence.Round() >= round
-}
-
-// round is zero if there is no proof.
-func (c carriedProof) round() uint64 {
-	if c.at == nil {
-		return 0
-	}
-	return c.at.evidence.Round()
 }
 
 func (c carriedProof) complete(id proof.Hash) []byte { return c.at.top.Complete(id, c.branch) }
@@ -57,8 +65,10 @@ type carriedProofs struct {
 	mu           sync.Mutex
 	summits      map[uint64]*summit
 	newer, older map[proof.Hash]carriedProof
-	bytes        int    // that have been put in newer
-	begunIn      uint64 // the round in which newer was
+	// helpers is the seats that have lately given whole proofs, by shard.
+	helpers map[uint16]ballot.Seats
+	bytes   int    // that have been put in newer
+	begunIn uint64 // the round in which newer was
 }
 
 // summitOf is for a tip that has a cut.
@@ -71,43 +81,57 @@ func (cs *carriedProofs) summitOf(tip *netview.Tip) *summit {
 	return cs.summits[tip.CutRound()]
 }
 
-// between returns, for each root that a subtree had after one round and before the one that it has in another, the last round with it.
-func (cs *carriedProofs) between(subtree uint8, after uint64, later *summit) (found []*summit) {
+// find returns a state's proof, as of a later round if its subtree is the same there. It leaves out a partial one from any other root.
+func (cs *carriedProofs) find(id proof.Hash, later *summit) carriedProof {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	for round := later.evidence.Round(); round > after; round-- {
-		if at := cs.summits[round]; at != nil && at.roots[subtree] != later.roots[subtree] {
-			found, later = append(found, at), at
-		}
-	}
-	return found
+	c, _ := cs.get(id, later)
+	return c
 }
 
-// find returns a state's proof, as of a later round if its subtree is the same there.
-func (cs *carriedProofs) find(id proof.Hash, later *summit) (c carriedProof, wanted bool) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	if c, wanted = cs.newer[id]; c.at == nil {
-		old, found := cs.older[id]
-		c, wanted = old, wanted || found
+// get is find, under the lock. It also says whether the seats have been asked for the state.
+func (cs *carriedProofs) get(id proof.Hash, later *summit) (c carriedProof, wanted bool) {
+	if c, wanted = cs.newer[id]; !wanted {
+		c, wanted = cs.older[id]
 	}
 	if c.at != nil && !c.reaches(later.evidence.Round()) && c.at.roots[id[0]] == later.roots[id[0]] {
 		c.at = later
 	}
+	if c.partial != nil && c.partial.root != later.roots[id[0]] {
+		c.partial = nil
+	}
 	return c, wanted
 }
 
-// put keeps a proof, unless a later one has come. A zero one makes the state wanted.
+// put is called under the lock.
 func (cs *carriedProofs) put(id proof.Hash, c carriedProof) {
+	old, found := cs.newer[id]
+	if cs.bytes += c.size(); found {
+		cs.bytes -= old.size()
+	}
+	if cs.bytes > maxCarriedBytes {
+		cs.age()
+		cs.bytes = c.size()
+	}
+	cs.newer[id] = c
+}
+
+func (c carriedProof) size() int {
+	if c.partial == nil {
+		return carriedOverhead + len(c.branch)
+	}
+	return 2*carriedOverhead + len(c.branch) + len(c.partial.bytes)
+}
+
+func (cs *carriedProofs) helpersOf(shard uint16) (seats []int) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if old, found := cs.newer[id]; found && (c.at == nil || old.reaches(c.at.evidence.Round())) {
-		return
+	for seat := range proof.CommitteeSize {
+		if cs.helpers[shard].Has(seat) {
+			seats = append(seats, seat)
+		}
 	}
-	if cs.bytes += len(c.branch) + carriedOverhead; cs.bytes > maxCarriedBytes {
-		cs.age()
-	}
-	cs.newer[id] = carriedProof{slices.Clone(c.branch), c.at}
+	return seats
 }
 
 func (cs *carriedProofs) age() {
@@ -120,61 +144,109 @@ func (cs *carriedProofs) forgetOld(round uint64) {
 	maps.DeleteFunc(cs.summits, func(number uint64, _ *summit) bool { return number+carriedRounds < round })
 	if cs.begunIn+carriedRounds < round {
 		cs.begunIn = round
+		clear(cs.helpers)
 		cs.age()
 	}
 }
 
-// bestProof returns a state's newest proof. If that falls short of a round, from is what the seats could start from, if anything.
-func (v *View) bestProof(id proof.Hash, at *summit) (c carriedProof, from branch.Branch) {
-	if c, _ = v.carried.find(id, at); c.at != nil {
-		return c, c.branch
+// want has the seats' answers about a state kept. It returns what they are to go on from.
+func (v *View) want(id proof.Hash, at *summit, since uint64) []byte {
+	cs := &v.carried
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c, _ := cs.get(id, at)
+	c.since = cmp.Or(since, c.since)
+	cs.put(id, c)
+	switch {
+	case c.partial != nil:
+		return c.partial.bytes
+	case since != 0:
+		return branch.NewDescent(v.shape, id, at.roots[id[0]]).Bytes()
 	}
-	if from = v.absences.Find(id); v.keepIfItLeads(id, from, at) {
-		c = carriedProof{from, at}
-	}
-	return c, from
+	return nil
 }
 
-// keepIfItLeads keeps a branch only if it leads to a round's root, so a seat that lies displaces none.
-func (v *View) keepIfItLeads(id proof.Hash, b branch.Branch, at *summit) bool {
-	if len(b) == 0 {
-		return false
-	}
-	root, err := b.Root(v.shape, id)
-	if err != nil || root != at.roots[id[0]] {
-		return false
-	}
-	v.carried.put(id, carriedProof{b, at})
-	return true
-}
-
-// takeCarried keeps a seat's proofs. Those that it could not carry go on to the other seats.
+// takeCarried keeps a seat's proofs. Those that it could take only part of the way go on to the other seats.
 func (v *View) takeCarried(from roster.Node, m *wire.Carried) {
-	v.carried.mu.Lock()
-	at := v.carried.summits[m.Round]
-	v.carried.mu.Unlock()
+	cs := &v.carried
+	cs.mu.Lock()
+	at := cs.summits[m.Round]
+	cs.mu.Unlock()
 	if at == nil {
 		return
 	}
-	var behind []byte
-	var subtree uint8
-	useful := 0
-	for id, b := range wire.Branches(m.Data) {
-		switch c, wanted := v.carried.find(id, at); {
-		case !wanted || c.reaches(m.Round):
-		case m.Behind && len(behind) < wire.MaxCarryBytes && len(b) > 0:
-			behind, subtree = wire.AppendBranch(behind, id, b), id[0]
-		case v.keepIfItLeads(id, b, at):
-			useful += len(b)
+	var further questions
+	var shard uint16
+	cut, useful := v.Chain.Tip().Cut, 0
+	for id, given := range wire.Branches(m.Data) {
+		c, kept := v.keepIfItLeads(id, given, at)
+		switch {
+		case !kept:
+			continue
+		case c.partial != nil:
+			further.add(id, c.partial.bytes, c.since)
+		default:
+			useful += len(given)
 		}
+		shard = cut.Owner(id[0]).Shard
+	}
+	if useful > 0 {
+		cs.mu.Lock()
+		cs.helpers[shard] |= 1 << from.Seat()
+		cs.mu.Unlock()
 	}
 	if useful > wire.MaxCarryBytes/4 {
 		v.carryingUntil.Store(int64(v.host.Elapsed() + expiryWait))
 	}
-	if len(behind) > 0 {
-		seats := v.seatsOf(v.Chain.Tip().Cut.Owner(subtree).Shard)
-		v.sendCarry(slices.DeleteFunc(seats, func(n roster.Node) bool { return n.Name == from.Name }), at, behind)
+	if !further.empty() {
+		v.ask(slices.DeleteFunc(v.seatsOf(shard), func(n roster.Node) bool { return n.Name == from.Name }), at, further)
 	}
+}
+
+// keepIfItLeads keeps a branch or a descent only if it is wanted, leads to a round's root, and
+// goes further than the one that is held. So a seat that lies displaces none.
+func (v *View) keepIfItLeads(id proof.Hash, given []byte, at *summit) (c carriedProof, kept bool) {
+	var partial *partialProof
+	root := at.roots[id[0]]
+	if branch.IsWhole(given) {
+		if reached, err := branch.Branch(given).Root(v.shape, id); err != nil || reached != root {
+			return c, false
+		}
+	} else if d, err := branch.ParseDescent(v.shape, id, root, given); err == nil {
+		partial = &partialProof{root, d.Bytes(), d.Progress()}
+	} else {
+		return c, false
+	}
+	cs := &v.carried
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c, wanted := cs.get(id, at)
+	if !wanted || c.reaches(at.evidence.Round()) || partial != nil && c.partial != nil && partial.progress <= c.partial.progress {
+		return c, false
+	}
+	if c.partial = partial; partial == nil {
+		c.branch, c.at = slices.Clone(given), at
+	}
+	cs.put(id, c)
+	return c, true
+}
+
+// questions is the Data of two Carry messages: for accepted spends, and for other states.
+type questions struct {
+	owed, others []byte
+	since        uint64
+}
+
+func (q *questions) empty() bool { return len(q.owed)+len(q.others) == 0 }
+
+// add returns the bytes so far.
+func (q *questions) add(id proof.Hash, from []byte, since uint64) int {
+	if since == 0 {
+		q.others = wire.AppendBranch(q.others, id, from)
+	} else {
+		q.owed, q.since = wire.AppendBranch(q.owed, id, from), min(cmp.Or(q.since, since), since)
+	}
+	return len(q.owed) + len(q.others)
 }
 
 // seatsOf returns the nodes that are up, and may have checked a shard's slices.
@@ -188,8 +260,12 @@ func (v *View) seatsOf(shard uint16) (nodes []roster.Node) {
 	return nodes
 }
 
-func (v *View) sendCarry(seats []roster.Node, at *summit, data []byte) {
+func (v *View) ask(seats []roster.Node, at *summit, q questions) {
 	for _, seat := range seats {
-		v.host.Send(seat.Name, &wire.Carry{Round: at.evidence.Round(), Roots: at.roots, Bulk: wire.Bulk{Data: data}})
+		for _, m := range [...]wire.Carry{{Since: q.since, Bulk: wire.Bulk{Data: q.owed}}, {Bulk: wire.Bulk{Data: q.others}}} {
+			if m.Round, m.Roots = at.evidence.Round(), at.roots; len(m.Data) > 0 {
+				v.host.Send(seat.Name, &m)
+			}
+		}
 	}
 }

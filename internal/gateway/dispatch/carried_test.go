@@ -18,7 +18,7 @@ func TestCarriedProofsAreKeptForTwoGenerationsOfBytesOrRounds(t *testing.T) {
 		cs.age()
 		cs.put(id, carriedProof{})
 		for generation, want := range []bool{true, true, false} {
-			if _, kept := cs.find(id, nil); kept != want {
+			if _, kept := cs.get(id, nil); kept != want {
 				t.Errorf("after %d generations of %s, it is kept: %v", generation, name, kept)
 			}
 			pass(cs)

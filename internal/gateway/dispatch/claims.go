@@ -5,7 +5,7 @@ import (
 	"hash/maphash"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/internal/cluster/absent"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -103,10 +103,12 @@ func (d *Dispatcher) claimFor(r *request) (Acceptance, bool) {
 	switch {
 	case !found:
 		return Acceptance{}, false
+	case c.accepted.onlyMarked && c.ending == unproved && !r.Lookup: // the leader may have accepted it by now
+		return Acceptance{}, false
 	case c.ending == provedCertified || c.accepted.Deadline > d.tip.CutRound():
 		return c.accepted, true
 	}
-	mayBeCarried := d.tip.CutRound() <= c.accepted.Deadline+absent.LateRounds
+	mayBeCarried := d.tip.CutRound() <= c.accepted.Deadline+wire.LateProofRounds
 	return c.accepted, c.ending == unproved && mayBeCarried && d.leaderless(d.owners[r.ID[0]])
 }
 

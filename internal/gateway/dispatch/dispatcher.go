@@ -176,6 +176,9 @@ func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
 		d.keepClaim(r, &final)
 	}
 	final.ID, final.Lookup, final.Accepted = r.ID, r.Lookup, r.place
+	if r.place.onlyMarked && final.Proof == nil {
+		final.Accepted = Acceptance{}
+	}
 	d.table.sinks[r.slot].Deliver(r.ClientTag, final, d.now, hold)
 	d.meter.Finished(final, r.Lookup, d.now-r.Born-r.early)
 	d.finishJoined(r, final)

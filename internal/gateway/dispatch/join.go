@@ -63,7 +63,7 @@ func (d *Dispatcher) join(r, first *request) bool {
 		r.MinRound = max(r.MinRound, d.view.Chain.Tip().Newest.Round())
 	case r.Spend != first.Spend:
 		return false
-	case logged:
+	case logged && first.state != marked:
 		d.shareAcceptance(r, first.place)
 	}
 	first.wantedAt = d.now
@@ -94,6 +94,9 @@ func (d *Dispatcher) attendJoined(r *request) {
 	case r.state.logged() && d.outlived(r):
 		d.table.leave(r)
 		d.endUnproven(r)
+	case r.state == joinedUnaccepted && d.outlived(r): // the spend that it has joined is only marked
+		d.table.leave(r)
+		d.giveUp(r, shardDown)
 	case r.state != joinedPolling:
 	case d.now < leaveAt:
 		d.table.due[r.slot] = leaveAt

@@ -35,9 +35,11 @@ func (o *Order) Question() passes.Question {
 
 // Acceptance is a spend's place in a shard's log. Deadline is zero if it has none.
 type Acceptance struct {
-	Shard    uint16
-	Position proof.Position
-	Deadline uint64
+	Shard uint16
+	// onlyMarked says that the leader has not accepted it yet, so no client may be told of the place without a proof.
+	onlyMarked bool
+	Position   proof.Position
+	Deadline   uint64
 }
 
 // Encode fills and returns into, or returns nil if the spend has no place.
@@ -106,6 +108,7 @@ type request struct {
 	isFirst   bool  // Dispatcher.first names it
 	// A lookup is enrolled in polls, and its proof held, until one confirms that its MinRound, or any later round, will do.
 	enrolled, held, confirmed bool
+	wasMarked                 bool // a leader has said so of one of its own tries
 	askedFollower             bool // see leaderless.go
 	// unanswered has a bit for each try until the shard says that it logged nothing of it.
 	unanswered uint32
@@ -122,7 +125,7 @@ type request struct {
 	askSeatsAt   Instant       // when they may next be asked for it
 	askedSeatsIn uint64        // the round in which they last were
 	seatsAsked   uint8         // and how often
-	askedFrom    uint64        // the round that its proof had reached then, or zero
+	askedFrom    uint16        // how far down the tree they have got with it
 	askedRoot    [8]byte       // the start of the subtree root that it has been due for
 	overdue      bool          // its shard is no longer waited for
 	minIndex     uint64        // how far a replica must have read the log to answer a lookup, if one has fallen short

@@ -186,9 +186,10 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	}
 }
 
-// outlived reports that the client of an accepted spend has waited as long as it was promised.
+// outlived reports that the client of an accepted spend has waited as long as it was promised. One that
+// was marked here is kept as long: in a pause it gets no step, and a busy gateway might refuse its retry.
 func (d *Dispatcher) outlived(r *request) bool {
-	if r.state.notified() {
+	if r.state.notified() || r.wasMarked {
 		return d.now-r.Born > d.timing.AcceptedLife
 	}
 	return d.now-r.Born > d.timing.UnacceptedLife
@@ -275,6 +276,8 @@ func (d *Dispatcher) waitsForProof(r *request, rt *route) bool {
 // endUnproven tells the client of a logged spend as much as the newest cut shows.
 func (d *Dispatcher) endUnproven(r *request) {
 	switch covered, passed := d.progress(r.place); {
+	case r.place.onlyMarked:
+		d.giveUp(r, shardDown)
 	case passed && !covered && d.mayBeLoggedAgain(r, d.tip.CutOf):
 		d.giveUp(r, shardDown)
 	case passed && !covered:

@@ -36,7 +36,6 @@ type route struct {
 	readers    []*reader
 	advancedAt Instant // when one of those last reported a later round than before
 	currentAt  Instant // when one was last seen to have the newest round
-	warnedIn   uint64  // see warnSeats
 	moved      bool    // its requests are to be revisited
 
 	// When the shard last served a request, and when the newest try that it has served was sent.
@@ -105,7 +104,6 @@ func (d *Dispatcher) followShard(rt *route, isolated bool) {
 	if rt.hasApplied(d.tip.CutRound()) {
 		rt.currentAt = d.now
 	}
-	d.warnSeats(rt)
 	if isolated && !d.leaderless(rt) { // no election will bring it a leader
 		rt.leaderSeen, rt.moved = d.now-electionWait-1, true
 	}

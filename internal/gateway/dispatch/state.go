@@ -19,13 +19,16 @@ const (
 	// on. It is still tried, but ends as unknown where it would have been refused. Only
 	// a bad signature still refuses it, as no try of that can have been logged.
 	inDoubt
+	// marked is a spend that is in the shard's log, and waits for its acceptance or its round. It is never
+	// sent again. Its client has been told nothing, as the seats could not yet prove its outcome.
+	marked
 	// accepted is a spend that is in the shard's log, as its client has been told. It
 	// is never sent again, and waits for its round.
 	accepted
 	// decided is an accepted spend whose entry or deadline a certified round has
 	// passed. Only the proof is missing.
 	decided
-	// lateRetry repeats a spend that was decided before it came. Its client gets the
+	// lateRetry repeats a spend that was decided before it came, or was only marked until then. Its client gets the
 	// proof and no notice, so it is not promised the long wait of an accepted spend.
 	lateRetry
 
@@ -45,7 +48,8 @@ type event uint8
 const (
 	onPoll      event = iota // the state that it looks up has an accepted spend
 	onDoubt                  // a try's fate can no longer be learned
-	onAccept                 // it, or the spend that it repeats, has a place in the log
+	onMark                   // it has a place in the log
+	onAccept                 // it, or the spend that it repeats, is accepted
 	onLateRetry              // the spend that it repeats is already decided
 	onDecide                 // a certified round has passed its entry or its deadline
 	onJoin
@@ -59,11 +63,12 @@ var transitions = [states][events]state{
 	lookingUp:        {onPoll: polling},
 	polling:          {onJoin: joinedPolling},
 	joinedPolling:    {onLeave: polling},
-	unaccepted:       {onDoubt: inDoubt, onAccept: accepted, onLateRetry: lateRetry, onJoin: joinedUnaccepted},
-	inDoubt:          {onAccept: accepted},
+	unaccepted:       {onDoubt: inDoubt, onMark: marked, onAccept: accepted, onLateRetry: lateRetry, onJoin: joinedUnaccepted},
+	inDoubt:          {onMark: marked, onAccept: accepted},
+	marked:           {onAccept: accepted, onDecide: lateRetry},
 	accepted:         {onDecide: decided, onJoin: joinedAccepted},
 	lateRetry:        {onJoin: joinedLateRetry},
-	joinedUnaccepted: {onAccept: joinedAccepted},
+	joinedUnaccepted: {onAccept: joinedAccepted, onLeave: inDoubt},
 }
 
 func firstState(o *Order) state {
@@ -90,7 +95,12 @@ func (s state) joined() bool { return s >= joinedPolling }
 func (s state) notified() bool { return s == accepted || s == decided || s == joinedAccepted }
 
 // logged reports that the request is a spend whose place in the log is known.
-func (s state) logged() bool { return s.notified() || s == lateRetry || s == joinedLateRetry }
+func (s state) logged() bool {
+	return s.notified() || s == marked || s == lateRetry || s == joinedLateRetry
+}
+
+// awaitsRound reports that no certified round has decided a logged spend.
+func (s state) awaitsRound() bool { return s == marked || s == accepted }
 
 // maybeLogged reports that a refusal of the spend could be false.
 func (r *request) maybeLogged() bool { return r.state != unaccepted || r.unanswered != 0 }

@@ -21,7 +21,7 @@ func TestNoTransitionBreaksAPromise(t *testing.T) {
 			"a lookup and a spend are confused":   isLookup(from) != isLookup(to),
 			"a logged spend could be sent again":  from.logged() && !to.logged(),
 			"a notice is forgotten":               from.notified() && !to.notified(),
-			"a second notice could be sent":       from.logged() && e == onAccept,
+			"a second notice could be sent":       from.logged() && from != marked && e == onAccept,
 			"a spend could become refusable":      to == unaccepted,
 			"it joins or leaves on another event": from.joined() != to.joined() && e != onJoin && e != onLeave,
 		} {

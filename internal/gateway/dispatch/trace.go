@@ -112,7 +112,7 @@ func (ts *tallies) end(q *trace, late bool) (places []Acceptance, ended bool) {
 	for r, seats := range t.named {
 		old := &places[r.place]
 		if bits.OnesCount8(seats) >= honestWord && r.position.Index > old.Position.Index {
-			*old = Acceptance{q.shard, r.position, r.deadline}
+			*old = Acceptance{Shard: q.shard, Position: r.position, Deadline: r.deadline}
 		}
 	}
 	return places, true
@@ -126,7 +126,7 @@ func (d *Dispatcher) traces(r *request, rt *route) bool {
 	if d.now-rt.leaderSeen <= standstillWait || d.tip.CutOf == nil || !d.inTouch || d.view.Mirror || d.tip.CutRound() > rt.ledIn+carriedRounds {
 		return false
 	}
-	q, digest := &rt.trace, wire.SpendDigest(r.Spend.Append(make([]byte, 0, proof.MaxSpendSize)))
+	q, digest := &rt.trace, wire.ReceiptOf(r.Spend.Append(make([]byte, 0, proof.MaxSpendSize)))
 	r.tracing, q.tags, q.digests = beingTraced, append(q.tags, r.tag(probeTry)), append(q.digests, digest[:]...)
 	if len(q.tags) == wire.MaxEntrySpends {
 		d.flushTrace(rt)

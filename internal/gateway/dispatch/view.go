@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/absent"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/gateway/fresh"
 	"keelstone.example/keelstone/internal/gateway/netview"
 	"keelstone.example/keelstone/proof"
@@ -19,10 +19,9 @@ type View struct {
 	// Full is set by the host while it has no room for some spends.
 	Full atomic.Bool
 
-	polls    *fresh.Polls
-	absences *absent.Proofs
-	carried  carriedProofs
-	tallies  tallies
+	polls   *fresh.Polls
+	carried carriedProofs
+	tallies tallies
 
 	refusedAt      [proof.Subtrees]atomic.Int64 // an Instant: see ShardsRefuse
 	swampedAt      atomic.Int64                 // likewise
@@ -42,14 +41,14 @@ func NewView(network *proof.Network, shape proof.Shape, host netview.Host, log *
 		return nil, err
 	}
 	v := &View{View: known, polls: fresh.New(network.ID, known, host), network: network.ID, host: host, shape: shape, round: network.RoundLength}
-	v.absences, v.carried.summits, v.tallies.byTag = absent.New(maxAbsenceBytes), map[uint64]*summit{}, map[uint64]*tally{}
+	v.carried.helpers, v.carried.summits, v.tallies.byTag = map[uint16]ballot.Seats{}, map[uint64]*summit{}, map[uint64]*tally{}
 	v.carried.age()
 	v.carryingUntil.Store(int64(host.Elapsed()))
 	return v, nil
 }
 
 // Handle takes the messages that announce a round, tell of a node, answer a poll or a trace, or bring
-// absence proofs, and ignores others. It returns whether the dispatchers should Reroute.
+// the seats' proofs, and ignores others. It returns whether the dispatchers should Reroute.
 func (v *View) Handle(from roster.Node, m any) (news bool) {
 	news = v.View.Handle(from, m)
 	switch m := m.(type) {
@@ -57,8 +56,6 @@ func (v *View) Handle(from roster.Node, m any) (news bool) {
 		if !m.Root.IsZero() {
 			return v.polls.Take(from, m)
 		}
-	case *wire.Absences:
-		v.absences.Add(from.Shard, m)
 	case *wire.Carried:
 		v.takeCarried(from, m)
 	case *wire.Traced:
@@ -67,10 +64,8 @@ func (v *View) Handle(from roster.Node, m any) (news bool) {
 	return news
 }
 
-// CatchUp is [netview.View.CatchUp], and also drops old absence proofs.
+// CatchUp is [netview.View.CatchUp], and also drops old carried proofs.
 func (v *View) CatchUp(nodes *roster.Roster, turn int) {
 	v.View.CatchUp(nodes, turn)
-	tip := v.Chain.Tip()
-	v.absences.Forget(tip.CutRound(), tip.Cut)
-	v.carried.forgetOld(tip.CutRound())
+	v.carried.forgetOld(v.Chain.Tip().CutRound())
 }

@@ -174,8 +174,8 @@ func (n *Network) admit(data []byte, at roster.Node, w waiter) []byte {
 func (n *Network) answerTrace(m *wire.Trace) *wire.Traced {
 	answer := &wire.Traced{Tag: m.Tag}
 	for _, e := range n.Shards[m.Shard].Log {
-		logged := wire.SpendDigest(e.Spend.Append(nil))
-		for place, digest := range wire.Digests(m.Data) {
+		logged := wire.ReceiptOf(e.Spend.Append(nil))
+		for place, digest := range wire.EachReceipt(m.Data) {
 			if digest == logged {
 				answer.Data = wire.AppendAnswer(answer.Data, uint64(place), wire.Accepted, wire.AcceptedBody(e.Position, e.Deadline))
 			}

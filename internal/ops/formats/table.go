@@ -59,7 +59,7 @@ var table = []Format{
 			"roster: the release, the splits that are called off, and a count of each node's forgotten keys",
 			"ballot and sequencer's record: the roster that calls splits off",
 			"certifier: the revocations of checkers' keys, in floors and in checkers.json",
-			"certifier and checker: many records in each file of the stash",
+			"certifier and checker: a series of witnesses and one of receipts for each shard in the stash",
 			"leaves: version 3 of the manifest, with finer partitions, and runs that list their own blocks",
 			"history: records of version 3, whose cuts are differences",
 		},

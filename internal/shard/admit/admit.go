@@ -23,7 +23,7 @@ func (a *Admitter) admit(spends []spend) {
 	committeeUntil := a.cfg.CommitteeUntil()
 	var stale, doubted []spend
 	var refused refusals
-	var joined []*batch
+	joined := false
 	for i := range spends {
 		s := &spends[i]
 		first, pending := a.pending.find(s.id)
@@ -35,7 +35,7 @@ func (a *Admitter) admit(spends []spend) {
 			stale = append(stale, *s)
 		case pending && !first.batch.decided:
 			a.join(first, s, out, &refused)
-			joined = append(joined, first.batch)
+			joined = true
 		case s.id[0] > a.last || !born:
 			out.Add(s.Origin, wire.Again, nil)
 		// So every spend in an entry lives as long as the entry, and replay need not look at last rounds.
@@ -57,10 +57,9 @@ func (a *Admitter) admit(spends []spend) {
 	if len(b.Leaves) > 0 {
 		a.log(b, out)
 	}
-	for _, logged := range joined {
-		a.deposit(logged)
+	if out.Send(); joined {
+		a.Accept()
 	}
-	out.Send()
 	a.refuse(refused)
 	a.doubt(doubted)
 	if len(stale) > 0 {
@@ -77,16 +76,15 @@ func (a *Admitter) add(b *batch, s *spend) {
 	b.wait(s.Origin, len(b.Leaves))
 	b.Add(s.id, s.raw, s.costly)
 	b.SetXs(s.xs)
-	b.addEvidence(s, len(b.Leaves)-1)
+	b.awaitAcceptance(s, len(b.Leaves)-1)
 	a.pending.add(b, len(b.Leaves)-1)
 	a.waiters++
 }
 
 func (a *Admitter) log(b *batch, out *answer.Replies) {
-	logged := a.ledger.Propose(b.Entry, func() { a.accept(b) })
+	logged := a.ledger.Propose(b.Entry, func() { a.takeMark(b) })
 	if !logged {
 		a.pending.forget(b)
-		b.gathered = nil
 		for _, ask := range b.takeAsks() {
 			a.waiters--
 			out.Add(ask.Origin, wire.Again, nil)
@@ -94,9 +92,9 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 		return
 	}
 	fault.Point("kill.after-propose")
+	b.tooShort = b.Deadline < a.cfg.Certified()+leastRounds
 	a.cfg.Proposed(b.Entry)
-	b.own = b.gathered
-	a.deposit(b)
+	a.tempo.logged.add(len(b.Leaves), a.env.Elapsed())
 	meters.Admitted.Add(float64(len(b.Leaves)))
 	b.ahead = a.ledger.Weigh(a.ledger.Proposed())
 	a.batches = append(a.batches, b)
@@ -104,8 +102,8 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 	a.flow.Settle(0, b.Weight(), a.env.Elapsed())
 }
 
-// accept takes the mark of an entry.
-func (a *Admitter) accept(b *batch) {
+// takeMark takes the mark of an entry.
+func (a *Admitter) takeMark(b *batch) {
 	fault.Point("kill.before-accepted")
 	a.cfg.Marked()
 	took := a.env.Elapsed() - b.ProposedAt
@@ -113,7 +111,7 @@ func (a *Admitter) accept(b *batch) {
 	a.flow.NoteMarked(b.ahead, took)
 	a.tempo.marking.note(took)
 	b.safe = true
-	a.sendReceipts(b)
+	a.Accept()
 }
 
 // acceptInherited waits for the dues, since a term's first mark has none, and gateways judge by them what may be pending.
@@ -123,7 +121,6 @@ func (a *Admitter) acceptInherited() {
 			return
 		}
 		b.inherited, b.safe = false, true
-		a.sendReceipts(b)
 	}
 }
 
@@ -158,7 +155,7 @@ func (a *Admitter) join(first slot, s *spend, out *answer.Replies, refused *refu
 		out.Add(s.Origin, wire.Unknown, nil)
 		return
 	case samePayload && !late:
-		b.addEvidence(s, first.index)
+		b.awaitAcceptance(s, first.index)
 		b.wait(s.Origin, first.index)
 	default:
 		b.rivals = append(b.rivals, s.ask(answer.Rival))

@@ -51,10 +51,14 @@ type Config struct {
 	Prover Prover
 	Outlet *answer.Outlet
 	Flow   *flow.Controller
-	// NewDeposit begins the way to the seats for the evidence of a whole entry, or of some duplicates.
-	NewDeposit func(e *ledger.Entry, whole bool) Deposit
+	// Witnessed reports whether the seats have stored all that proves an entry's outcome.
+	Witnessed func(*ledger.Entry) bool
+	// Deposit has five seats sync some receipts, and then calls done. It also calls that if rounds decide their entries first.
+	Deposit func(receipts []byte, done func())
 	// Sealed returns the newest sealed round, and the log index of its cut.
 	Sealed func() (round, cut uint64)
+	// Certified returns the newest round that the sequencer says is certified.
+	Certified func() uint64
 	// Planned returns the timetable of a recent or coming round, if there is one.
 	Planned func() (flow.Slot, bool)
 	// Paused reports whether rounds are paused.
@@ -80,16 +84,16 @@ type Admitter struct {
 	began   time.Duration
 	stopped bool
 
-	tempo    tempo
-	arrivals arrivals
-	doubted  [][]spend     // see doubts.go
-	askedAt  time.Duration // when it last called AskCommittee
-	unsent   []*evidence   // whose absence proofs are in a job or wait for one
-	batches  []*batch      // the entries of spends that no applied round has passed, in log order
-	pending  pending       // the spend that is first for each state in those
-	backlog  int           // weight that is logged and not yet answered
-	waiters  int
-	last     uint8 // the top of the range that it admits for
+	tempo      tempo
+	arrivals   arrivals
+	doubted    [][]spend     // see doubts.go
+	askedAt    time.Duration // when it last called AskCommittee
+	batches    []*batch      // the entries of spends that no applied round has passed, in log order
+	pending    pending       // the spend that is first for each state in those
+	backlog    int           // weight that is logged and not yet answered
+	waiters    int
+	depositing bool  // see Config.Deposit
+	last       uint8 // the top of the range that it admits for
 }
 
 // Start returns the admitter of a new term. The ledger must have the whole log.
@@ -182,6 +186,7 @@ func (a *Admitter) Applied() (weight int) {
 func (a *Admitter) Tick() {
 	a.pending.shrink()
 	a.acceptInherited()
+	a.Accept()
 	a.ReviewDoubts()
 }
 

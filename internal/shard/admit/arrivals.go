@@ -30,8 +30,8 @@ type spend struct {
 	signed  bool                   // its signature is good, and id is set
 	unspent *tree.Snapshot         // the snapshot in which its state was last seen unspent
 	costly  bool                   // its bucket must be read and shown
-	absence []byte                 // the proof from when it first was
-	digest  proof.Hash             // its receipt: see absences.go
+	prompt  bool                   // its client, or one in the same message, waits for the acceptance
+	receipt wire.Receipt           // once it is signed
 	xs      *[sigcheck.XsSize]byte // what checking its signature found, if anything
 }
 
@@ -104,7 +104,7 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 	refusals, putsOff := a.cfg.Outlet.UrgentReplies(), a.flow.PutsOff(now) && !logsNone && !stuck
 	var putOff []uint64
 	for i, raw := range spendbatch.Batch(m.Data).All() {
-		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), first: now, came: now, raw: raw, paid: i < allowed}
+		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), first: now, came: now, raw: raw, paid: i < allowed, prompt: m.Prompt}
 		s.suspect = i < len(m.Suspects) && m.Suspects[i]
 		switch {
 		case s.paid || q.len()+q.inJobs < flow.MaxArrivals && (logsNone || a.isRetry(s.raw, usePass)): // the rate bounds only those that pay
@@ -157,7 +157,7 @@ func (a *Admitter) screenAgain(spends ...spend) {
 }
 
 // worthAnEntry spends need no beat in a shard that gets little through. Its link may be narrow,
-// and a larger entry's absence proofs would then hold up a round's steps.
+// and a larger entry would then hold up a round's steps.
 const worthAnEntry = flow.GatherSpends / 2
 
 // gather screens the arrivals that make whole batches, and sets a time for the rest.

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/ledger"
 )
@@ -8,16 +9,14 @@ import (
 // batch is a log entry of spends, with those who wait for it.
 type batch struct {
 	*ledger.Entry
-	waiters     []waiter // for its own spends and their duplicates
-	rivals      []answer.Ask
-	own         *evidence   // that it was logged with; nil if it is inherited
-	gathered    *evidence   // within one call of admit
-	unreceipted []*evidence // whose absence proofs are sent
-	inherited   bool        // it is an earlier leader's, and five seats may not know its deadline yet
-	safe        bool        // it is marked, and five seats know its deadline
-	serial      uint32      // its name in pending
-	ahead       int         // the weight that was unmarked once it had been proposed
-	decided     bool        // certified or expired
+	waiters []waiter // for its own spends and their duplicates
+	rivals  []answer.Ask
+	acceptance
+	inherited bool   // it is an earlier leader's, and five seats may not know its deadline yet
+	safe      bool   // it is marked, and five seats know its deadline
+	serial    uint32 // its name in pending
+	ahead     int    // the weight that was unmarked once it had been proposed
+	decided   bool   // certified or expired
 }
 
 // slot is one spend in a batch.
@@ -36,7 +35,12 @@ type waiter struct {
 func (w waiter) origin() answer.Origin { return answer.Origin{Tag: w.tag, Gateway: w.gateway} }
 
 func newBatch(deadline uint64, capacity int) *batch {
-	return &batch{Entry: ledger.NewSpends(deadline, capacity), waiters: make([]waiter, 0, capacity+capacity/16)}
+	return &batch{
+		Entry: ledger.NewSpends(deadline, capacity), waiters: make([]waiter, 0, capacity+capacity/16),
+		acceptance: acceptance{
+			receipts: make([]wire.Receipt, 0, capacity), unsent: make([]byte, 0, capacity*wire.ReceiptSize), senders: make([]answer.Origin, 0, capacity),
+		},
+	}
 }
 
 func (b *batch) wait(who answer.Origin, slot int) {

@@ -55,7 +55,7 @@ func (a *Admitter) screen(spends []spend) {
 }
 
 // glance is for a leader that logs nothing. It sets aside the spends whose states memory shows to be unspent. Unless
-// they are pending, those are refused with no signature check and no absence proof, which clients who try again
+// they are pending, those are refused with no signature check, which clients who try again
 // would otherwise multiply. That such a spend is not logged is true whoever signed it, and only its sender is told.
 func glance(v ledger.View, spends []spend) (rest, unchecked []spend) {
 	rest = spends[:0]
@@ -116,6 +116,7 @@ func checkBatch(network proof.Hash, spends []spend, suspects bool) {
 	xs := sigcheck.SpendsFindingXs(network, batch, scratch.ids[:], scratch.ok[:])
 	for slot, i := range members {
 		spends[i].id, spends[i].signed = scratch.ids[slot], scratch.ok[slot]
+		spends[i].receipt = wire.ReceiptOf(spends[i].raw)
 		if xs != nil {
 			spends[i].xs = (*[sigcheck.XsSize]byte)(xs[slot*sigcheck.XsSize:])
 		}
@@ -139,7 +140,7 @@ func (s *spend) settle(v ledger.View, out *answer.Replies, batch *tree.Batch) (s
 // shows to be unspent, or that the view is too old for, and those that need a read.
 func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []spend) {
 	rest = spends[:0]
-	for batch, s := range tree.Proving(v.Snapshot, spends, func(s *spend) *proof.Hash { return &s.id }) {
+	for _, s := range tree.Peeking(v.Snapshot, spends, func(s *spend) *proof.Hash { return &s.id }) {
 		if !v.Span.Has(s.id[0]) {
 			out.Add(s.Origin, wire.Again, nil)
 			continue
@@ -157,9 +158,8 @@ func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []sp
 			unread = append(unread, s)
 		case err != nil: // admit has it screened again
 			rest = append(rest, s)
-		case !s.noteUnspent(v, batch):
-			unread = append(unread, s)
 		default:
+			s.unspent = v.Snapshot
 			rest = append(rest, s)
 		}
 	}
@@ -172,7 +172,7 @@ func (a *Admitter) readBucket(s spend) {
 	queued := a.cfg.Prover.Read(s.id, func(v ledger.View, batch *tree.Batch, out *answer.Replies) (err error) {
 		settled, err = s.settle(v, out, batch)
 		if err == nil && !settled {
-			s.noteUnspent(v, batch)
+			s.unspent = v.Snapshot
 		}
 		return err
 	}, func(error) {

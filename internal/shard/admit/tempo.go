@@ -20,8 +20,7 @@ const (
 type tempo struct {
 	round time.Duration
 
-	rate   float64 // spends a second, as of rateAt: each second leaves 1/e of it
-	rateAt time.Duration
+	offered, logged rate
 
 	grid beat.Grid
 	// The cut-off suits the quickest entries. The beats crowd before it, and so cover those that take longer.
@@ -41,12 +40,18 @@ func (q *quickest) endRound() time.Duration {
 	return q.past
 }
 
-func (t *tempo) rateNow(now time.Duration) float64 {
-	return t.rate * math.Exp((t.rateAt - now).Seconds())
+// rate is spends a second, as of a time: each second leaves 1/e of it.
+type rate struct {
+	spends float64
+	asOf   time.Duration
 }
 
+func (r rate) at(now time.Duration) float64 { return r.spends * math.Exp((r.asOf - now).Seconds()) }
+
+func (r *rate) add(spends int, now time.Duration) { *r = rate{r.at(now) + float64(spends), now} }
+
 func (t *tempo) noteOffered(spends int, now time.Duration) {
-	t.rate, t.rateAt = t.rateNow(now)+float64(min(spends, burstCounts)), now
+	t.offered.add(min(spends, burstCounts), now)
 }
 
 // follow sets the beats by when a round's last step is due, and how old an entry must be to go in that unmarked. It is called
@@ -60,7 +65,7 @@ func (t *tempo) follow(lastStep, ripe time.Duration) {
 // They go on while rounds are late or fail. A close then comes at any moment, and the spends that it misses
 // make the next, which is on time. An entry for every spend would cost most just when there is a backlog.
 func (t *tempo) beats(now time.Duration) beat.Grid {
-	if t.rateNow(now) < busyRate {
+	if t.offered.at(now) < busyRate {
 		return beat.Grid{}
 	}
 	return t.grid

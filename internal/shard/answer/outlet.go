@@ -58,17 +58,6 @@ func (o *Outlet) Congested(gateways int) bool {
 	return behind > keepingUp
 }
 
-// SendAbsences sends absence proofs, unless the gateway's link has no room even for what is owed. The seats have them too.
-func (o *Outlet) SendAbsences(gateway int, m *wire.Absences) {
-	link, size := &o.links[gateway], int64(len(m.Data))
-	if link.unsent() > maxQueued {
-		return
-	}
-	link.queued.Add(size)
-	m.Sent = func() { link.written.Add(size) }
-	o.loop.Send(roster.GatewayName(gateway), m)
-}
-
 // AgainAll tells a gateway to send all of a message's requests again.
 func (o *Outlet) AgainAll(from roster.Node, tags []uint64) { o.answerAll(from, tags, wire.Again, nil) }
 

@@ -52,6 +52,9 @@ func tamperOffer(offer *wire.Offer) {
 	}
 }
 
+// withholdsOffers keeps attested steps out of the rounds, so that their accepted spends expire if the shard dies.
+func withholdsOffers() bool { return fault.Active("slice.withhold") }
+
 // OfferFalsely has any replica, leader or not, answer an agenda with a cut that no log reaches.
 func OfferFalsely(env loop.Env, sequencer string, a *wire.Agenda, l Ledger) {
 	if !l.Loaded() || !fault.Active("replica.false-cut") {

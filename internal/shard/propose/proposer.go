@@ -2,7 +2,7 @@
 // it, and offers it to the sequencer. A Proposer lives for one term.
 //
 // A slice is built in steps, and the steps so far are always a slice of their
-// own. Each is offered as soon as five seats have attested it and three have saved its witness, and
+// own. Each is offered as soon as five seats have attested it, and
 // counts once a follower has signed its cut (see package cosign). The sequencer takes the furthest
 // that it has when the round is sealed. If that is not all that was built,
 // the round is built again to the cut that was taken, as a follower
@@ -49,6 +49,10 @@ type Config struct {
 	Trip func(seat int) time.Duration
 	// Wake has Speculate called as soon as the ledger is idle.
 	Wake func()
+	// Attested follows each step that may be offered. See Witnessed.
+	Attested func()
+	// Awaited reports whether the acceptance of some entry after an index is worth an extra step.
+	Awaited func(after uint64) bool
 }
 
 // Proposer builds slices for one term. It lives on the loop.
@@ -70,6 +74,8 @@ type Proposer struct {
 	deposits  deposits
 	staffing  staffing
 	streamed  map[uint64]ballot.Seats // who has been sent each of this term's entries
+	keepers   keepers
+	hurry     hurry
 
 	questions []question // the latest that were put to the followers, oldest first
 
@@ -110,10 +116,6 @@ func (p *Proposer) Handle(from roster.Node, m any) bool {
 		if s := p.find(m.StepID); s != nil && p.cfg.Routes.leadsTo(from) {
 			s.attested(from.Seat(), m)
 		}
-	case *wire.StepSaved:
-		if s := p.find(m.StepID); s != nil && p.cfg.Routes.leadsTo(from) {
-			s.saved(from.Seat(), int(m.Step))
-		}
 	case *wire.Saved:
 		if p.cfg.Routes.leadsTo(from) {
 			p.takeSaved(from.Seat(), m)
@@ -145,7 +147,7 @@ func (p *Proposer) find(step wire.StepID) *slice {
 // Pulse asks again for the attestations, cosignatures and deposits that are overdue.
 func (p *Proposer) Pulse() {
 	p.logFalsely()
-	p.chaseDeposits()
+	p.chaseDeposit()
 	p.forgetStreamed()
 	for _, s := range p.slices {
 		s.reviewStaff()

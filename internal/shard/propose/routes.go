@@ -134,12 +134,6 @@ func (r *Routes) Answered(sitting proof.Committee, grace func(seat int) time.Dur
 	return due[proof.CommitteeSize-proof.Quorum]
 }
 
-// sittingSince reports whether five sitting certifiers have been there since a time, given that five listed ones have.
-// The two differ in a replacement, whose newcomer notes marks and saves evidence, but cannot vote yet.
-func (r *Routes) sittingSince(sitting proof.Committee, since time.Duration) bool {
-	return r.listed == sitting || r.Answered(sitting, func(int) time.Duration { return 0 }) >= since
-}
-
 // Unstaffed reports whether seats with nobody to check this shard leave fewer than five
 // that could. The log sees it too if voters are down, but only after fence.WitnessWindow. It does not
 // for a newcomer, who notes its marks but cannot vote until it is in the sitting committee.
@@ -175,17 +169,6 @@ func (r *Routes) Full() bool {
 func (r *Routes) BySeat() (names [proof.CommitteeSize]string) {
 	for seat, route := range r.seats {
 		names[seat] = route.to
-	}
-	return names
-}
-
-// all names the nodes that check this shard.
-func (r *Routes) all() []string {
-	names := make([]string, 0, len(r.seats))
-	for _, route := range r.seats {
-		if route.to != "" {
-			names = append(names, route.to)
-		}
 	}
 	return names
 }

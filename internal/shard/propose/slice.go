@@ -40,6 +40,7 @@ type slice struct {
 	staff   staff
 	outbox  outbox
 	reached [proof.CommitteeSize]int // how many of its steps each seat has attested
+	excused ballot.Seats             // from storing its witness
 	keptBy  int                      // how many new ballots have kept it
 }
 
@@ -51,7 +52,6 @@ type step struct {
 	timing timing
 	last   bool         // it was taken as the last
 	flight *flow.Flight // nil once it is attested, or if it has no spends
-	saved  ballot.Seats // those that have its witness on their disks
 
 	// These are set once it is built. Attestations can overtake word of that, and then wait.
 	offer    wire.Offer
@@ -71,6 +71,7 @@ func (p *Proposer) newSlice(round uint64) *slice {
 		parent: l.Top(), before: attest.Digest(l.TopRoots()),
 	}
 	s.chooseStaff()
+	s.excused = p.keepers.excuse(s.staff.chosen, p.staffing.busy)
 	p.slices = append(p.slices, s)
 	return s
 }
@@ -88,7 +89,7 @@ func (s *slice) Open() bool { return s.state == open }
 
 // Add implements ledger.Witness.
 func (s *slice) Add(p tree.Part, base uint64, places []ledger.Place) {
-	part := &wire.SlicePart{StepID: s.id, Term: s.p.term, PartFirst: p.First, PartLast: p.Last, Base: base, Bulk: wire.Bulk{Data: p.Witness}}
+	part := &wire.SlicePart{StepID: s.id, Term: s.p.term, PartFirst: p.First, PartLast: p.Last, Excused: uint8(s.excused), Base: base, Bulk: wire.Bulk{Data: p.Witness}}
 	part.Refs = make([]byte, 0, len(p.Picks)*wire.RefSize)
 	for _, pick := range p.Picks {
 		part.Refs = wire.AppendRef(part.Refs, places[pick].Entry, places[pick].Slot)
@@ -198,21 +199,10 @@ func (s *slice) count(seat int, m *wire.Attestation) {
 	s.review(number)
 }
 
-// saved takes a seat's word that it has stored a step's witness.
-func (s *slice) saved(seat, number int) {
-	st := s.steps[number]
-	if st.saved.Add(seat); st.votes != nil && !st.attested() && number >= s.landed() {
-		if s.review(number); st.attested() {
-			s.p.cfg.Wake()
-		}
-	}
-}
-
-// review makes a step attested if it can be. Once it is certified, this shard may die before it has sent
-// a proof, and every seat may restart. So an honest seat must first have its witness on disk.
+// review makes a step attested if it can be.
 func (s *slice) review(number int) {
 	st := s.steps[number]
-	if st.votes.Count() < proof.Quorum || st.saved.Len() < keepers {
+	if st.votes.Count() < proof.Quorum {
 		return
 	}
 	evidence := st.votes.Evidence()
@@ -240,13 +230,14 @@ func (s *slice) land(number int) {
 	for _, earlier := range s.steps[:number+1] {
 		if earlier.flight != nil {
 			s.p.flow.Land(earlier.flight, now)
-			earlier.flight = nil
+			earlier.flight, s.p.hurry.took = nil, now-earlier.start
 			meters.StepSeconds.Observe((now - earlier.start).Seconds())
 		}
 	}
 	s.best = st
 	s.noteLanding(number)
 	s.offer()
+	s.p.cfg.Attested()
 }
 
 // offer sends the sequencer the furthest that the slice has got, if anywhere.
@@ -257,6 +248,9 @@ func (s *slice) offer() {
 }
 
 func (s *slice) offerStep(st *step) {
+	if withholdsOffers() {
+		return
+	}
 	if s.dropCancelledSplit(st) { // the roster came after the step was built
 		s.askFollowers(st)
 	}
@@ -308,8 +302,7 @@ func (s *slice) chase() {
 		query := &wire.StepQuery{StepID: s.id}
 		query.Step = uint8(number)
 		for seat, route := range p.cfg.Routes.seats {
-			owes := !st.votes.Has(seat) || st.saved.Len() < keepers && !st.saved.Has(seat)
-			if owes && route.to != "" && s.staff.called.Has(seat) {
+			if !st.votes.Has(seat) && route.to != "" && s.staff.called.Has(seat) {
 				p.env.Send(route.to, query)
 			}
 		}

@@ -45,6 +45,9 @@ func (p *Proposer) work(unsealed uint64) {
 	waiting := flow.Waiting{Weight: next.weight, Full: next.full, Splits: next.splits, MaySkip: maySkip}
 	slot := p.cfg.Calendar.slot(round, len(l.Applied().Cut) == 1, p.env.Network.RoundLength, now)
 	move, lastBy := p.flow.Next(slot, waiting, now)
+	if move == flow.Wait && p.hurries(s, next, slot) {
+		move = flow.Step
+	}
 	onlyLastLeft := s != nil && len(s.steps) >= math.MaxUint8
 	switch {
 	case move == flow.Skip:
@@ -73,6 +76,7 @@ func (p *Proposer) splitWait() uint64 {
 // finish takes a slice's last step. s is nil if that is also its first.
 func (p *Proposer) finish(s *slice, round uint64) {
 	fault.Point("kill.before-slice")
+	p.hurry.finishedAt = p.env.Elapsed()
 	last := p.nextStretch(s, round, p.flow.LastStepLimit(), p.ripeEnd(s))
 	switch {
 	case s == nil:
@@ -154,7 +158,7 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int, end uint64) st
 func (p *Proposer) takeStep(s *slice, next stretch, then state) {
 	st := &step{last: then == finished, start: p.env.Elapsed(), end: next.cut.Index, weight: s.weight + next.weight}
 	if next.weight > 0 {
-		st.flight = p.flow.Launch(next.weight, st.start)
+		st.flight, p.hurry.launchedAt = p.flow.Launch(next.weight, st.start), st.start
 	}
 	s.id.Step = uint8(len(s.steps))
 	s.steps, s.weight, s.state = append(s.steps, st), st.weight, then

@@ -199,20 +199,30 @@ describe("a network with two shards and two gateways", () => {
     const stream = client.stream();
     const sent = sdk.sentInFolder(join(local.scratch, "client"));
     let result: sdk.SpendResult | undefined;
-    // The shard must stop between accepting the spend and the next round, which may take a few goes.
+    // The shard must stop, and the sequencer lose its offer, between the acceptance and the next round. That may take a few goes.
+    const stop = async () => {
+      await Promise.all([local.signal("aggregator-1-0", "SIGSTOP"), local.signal("aggregator-0-0", "SIGKILL")]);
+      await until("the sequencer has gone", () =>
+        local.signal("aggregator-0-0", 0).then(
+          () => false,
+          () => true,
+        ),
+      );
+      local.restart("aggregator-0-0");
+    };
     await until("a spend expires", async () => {
       const spend = local.fresh();
       if (sdk.stateId(spend.owner, spend.source) < "8") return false; // shard 0's
       await sdk.noteNewKey(sent, spend.owner);
       let stopped: Promise<void> | undefined;
-      result = await stream.spend(spend, { onAccepted: () => (stopped = local.signal("aggregator-1-0", "SIGSTOP")) });
+      result = await stream.spend(spend, { onAccepted: () => (stopped = stop()) });
       await stopped;
       await local.signal("aggregator-1-0", "SIGCONT");
+      await allReady();
       return result.outcome === "expired";
     });
     assert(result?.outcome === "expired" && result.proven && result.acceptance);
     assert((await client.latest()).header.round >= result.acceptance.deadline);
-    await allReady();
     const again = await client.spend(result.spend);
     assert(again.outcome === "certified" && again.round > result.acceptance.deadline);
   });

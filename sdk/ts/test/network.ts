@@ -88,7 +88,7 @@ export class LocalNetwork {
     return JSON.parse((await run(this.#binary, [...args, "--json"])).stdout);
   }
 
-  async signal(node: string, signal: NodeJS.Signals): Promise<void> {
+  async signal(node: string, signal: NodeJS.Signals | 0): Promise<void> {
     process.kill(Number(await readFile(join(this.dir, node, "pid"), "utf8")), signal);
   }
 

@@ -19,14 +19,15 @@ var counts = map[string][]string{
 		"minRoom", "maxRoom", "GatherSpends", "minBatch", "MaxArrivals", "minWindow", "firstRate",
 		"defaultMaxRate", "defaultMinStep", "defaultMaxSlice", "MaxWaiters",
 	},
-	"internal/shard/prove":        {"sharedProofs", "maxLookups", "maxQueuedReads"},
-	"internal/shard":              {"rememberedSpends"},
-	"internal/consensus/shardlog": {"maxRunBytes"},
-	"internal/shard/answer":       {"maxUnsent", "maxQueued"},
-	"internal/shard/ledger":       {"minBusyRound", "minHintedRound", "readAhead"},
-	"internal/gateway/dispatch":   {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "farHandicap", "maxClaims", "fullBatch", "fullInbox"},
-	"internal/gateway/admission":  {"minRate"},
-	"internal/certifier/check":    {"machineRate"},
+	"internal/shard/prove":           {"sharedProofs", "maxLookups", "maxQueuedReads"},
+	"internal/shard":                 {"rememberedSpends"},
+	"internal/consensus/shardlog":    {"maxRunBytes"},
+	"internal/shard/answer":          {"maxUnsent", "maxQueued"},
+	"internal/shard/ledger":          {"minBusyRound", "minHintedRound", "readAhead"},
+	"internal/gateway/dispatch":      {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "farHandicap", "maxClaims", "fullBatch", "fullInbox"},
+	"internal/gateway/admission":     {"minRate"},
+	"internal/shard/admit":           {"quietRate", "maxDeposit"},
+	"internal/certifier/check/stash": {"maxUnwritten", "earlyBytes"},
 }
 
 // shares names the constants that give what one spend takes. The scaled build multiplies them.

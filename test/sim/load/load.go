@@ -117,11 +117,6 @@ func Run(name string, seed uint64, log io.Writer) (Report, error) {
 			p.Delay += from.toGateways
 		}
 	}
-	if r.SharedCores > 0 { // a seat's share of the disk goes by the addresses
-		for i := range r.Roster.Nodes {
-			r.Roster.Nodes[i].Address = fmt.Sprint("shared.invalid:", i+1)
-		}
-	}
 	if r.Archive {
 		r.Roster.Archive = "memory"
 		_, _ = archive.Claim(context.Background(), &r.bucket, r.Network.ID) // an empty bucket refuses nothing

@@ -4,52 +4,22 @@ import (
 	"cmp"
 	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/branch"
 	"keelstone.example/keelstone/internal/crypto/insert"
 	"keelstone.example/keelstone/proof"
 )
 
-// history is what the kept slices did to some subtrees. It replays them
-// newest first, and only as far back as it is asked.
-type history struct {
-	walker *insert.Walker
-	wanted [proof.Subtrees]bool
-	unread [][]Part // by slice, oldest first
-	// A subtree's root fixes its leaves, so the way back from a certified root passes through no abandoned slice's.
-	byAfter map[version]*change
-}
-
-type version struct {
-	subtree uint8
-	root    proof.Hash
-}
-
-// change is what one step did to one subtree.
-type change struct {
-	before  proof.Hash
-	after   *node
-	added   []proof.Leaf
-	earlier []proof.Leaf // of the slice's earlier steps
-}
-
-func (c *change) adds(id proof.Hash) bool {
-	_, found := slices.BinarySearchFunc(c.added, id, func(leaf proof.Leaf, id proof.Hash) int { return slices.Compare(leaf.ID[:], id[:]) })
-	return found
-}
-
 // bySlice groups parts by their slices, in the order of their rounds.
 func bySlice(parts []Part) (grouped [][]Part) {
-	type partID struct {
-		slice       Slice
-		step, first uint8
-	}
-	places, seen := map[Slice]int{}, map[partID]bool{}
+	places, seen := map[Slice]int{}, map[Head]bool{}
 	for _, p := range parts {
 		if _, known := places[p.Slice]; !known {
 			places[p.Slice], grouped = len(grouped), append(grouped, nil)
 		}
 		// A part is checked again if its build was dropped, or the seat has restarted.
-		if id := (partID{p.Slice, p.Step, p.First}); !seen[id] {
-			seen[id], grouped[places[p.Slice]] = true, append(grouped[places[p.Slice]], p)
+		if !seen[p.Head] {
+			seen[p.Head], grouped[places[p.Slice]] = true, append(grouped[places[p.Slice]], p)
 		}
 	}
 	for _, group := range grouped {
@@ -59,35 +29,51 @@ func bySlice(parts []Part) (grouped [][]Part) {
 	return grouped
 }
 
-// leadingTo returns the step that gave a subtree a root, or nil if none is kept.
-func (h *history) leadingTo(v version) *change {
-	for h.byAfter[v] == nil && len(h.unread) > 0 {
-		var earlier [proof.Subtrees][]proof.Leaf
-		last := len(h.unread) - 1
-		reach := h.reach(h.unread[last])
-		for _, part := range h.unread[last] {
-			if slices.Contains(reach[part.First:int(part.Last)+1], true) {
-				h.replay(part, &earlier, &reach)
+// replayer learns what the hashes of some subtrees are made from, by walking their witnesses again.
+type replayer struct {
+	shape  proof.Shape
+	walker *insert.Walker
+	known  *branch.Preimages
+	wanted [proof.Subtrees]bool
+	walked trace
+}
+
+func (r *replayer) replaySlice(parts []Part, asks []Ask) {
+	clear(r.wanted[:])
+	for _, a := range asks {
+		r.wanted[a.ID[0]] = true
+	}
+	var earlier [proof.Subtrees][]proof.Leaf
+	reach := r.reach(parts)
+	for _, part := range parts {
+		if !slices.Contains(reach[part.First:int(part.Last)+1], true) {
+			continue
+		}
+		body := part.Read()
+		for id, absence := range wire.Branches(body.Absences) {
+			if r.wanted[id[0]] {
+				r.known.AddBranch(r.shape, id, absence)
 			}
 		}
-		h.unread = h.unread[:last]
+		if len(body.Witness) > 0 {
+			r.replay(part.Head, body, &earlier, &reach)
+		}
 	}
-	return h.byAfter[v]
 }
 
 // reach returns the subtrees that must be walked in some part of a slice. A witness can be read only from its start.
-func (h *history) reach(parts []Part) (reach [proof.Subtrees]bool) {
+func (r *replayer) reach(parts []Part) (reach [proof.Subtrees]bool) {
 	for _, part := range parts {
 		for s, needed := int(part.Last), false; s >= int(part.First); s-- {
-			needed = needed || h.wanted[s]
+			needed = needed || r.wanted[s]
 			reach[s] = reach[s] || needed
 		}
 	}
 	return reach
 }
 
-func (h *history) replay(part Part, earlier *[proof.Subtrees][]proof.Leaf, reach *[proof.Subtrees]bool) {
-	leaves, witness := part.Leaves, part.Witness[1:]
+func (r *replayer) replay(part Head, body Body, earlier *[proof.Subtrees][]proof.Leaf, reach *[proof.Subtrees]bool) {
+	leaves, witness := body.Leaves, body.Witness[1:]
 	for s := int(part.First); s <= int(part.Last); s++ {
 		at := insert.Position{Start: proof.Hash{uint8(s)}, Depth: proof.TopDepth}
 		added, known := leaves[:at.Count(leaves)], earlier[s]
@@ -95,22 +81,65 @@ func (h *history) replay(part Part, earlier *[proof.Subtrees][]proof.Leaf, reach
 		if len(added) > 0 && reach[s] {
 			earlier[s], _ = insert.Merge(nil, known, added)
 		}
-		if !slices.Contains(h.wanted[s:int(part.Last)+1], true) {
+		if !slices.Contains(r.wanted[s:int(part.Last)+1], true) {
 			continue
 		}
-		built, records := new(recorder), len(added) > 0 && h.wanted[s]
-		h.walker.Reset()
-		if h.walker.Recorder = nil; records {
-			h.walker.Recorder = built
+		r.walker.Reset()
+		r.walked.reset()
+		if r.walker.Tracer = nil; r.wanted[s] {
+			r.walker.Tracer = &r.walked
 		}
-		before, after, rest, err := h.walker.Walk(at, part.Slice.Round-1, known, added, witness)
+		_, _, rest, err := r.walker.Walk(at, part.Slice.Round-1, known, added, witness)
 		if err != nil {
 			return
 		}
-		witness = rest
-		if records {
-			h.walker.Run()
-			h.byAfter[version{uint8(s), *h.walker.Hash(after)}] = &change{*h.walker.Hash(before), built.finish(h.walker), added, known}
+		if witness = rest; r.wanted[s] {
+			r.walker.Run()
+			r.walked.teach(r.known, r.walker)
 		}
+	}
+}
+
+// trace is an insert.Tracer. It holds one walk's hashes until they are computed.
+type trace struct {
+	nodes   [][3]insert.Ref
+	buckets []tracedBucket
+	links   []tracedLink
+}
+
+type tracedBucket struct {
+	hash, chain insert.Ref
+	tags        []byte
+}
+
+type tracedLink struct {
+	hash, previous, leafHash insert.Ref
+	leaf                     proof.Leaf
+}
+
+func (t *trace) reset() { t.nodes, t.buckets, t.links = t.nodes[:0], t.buckets[:0], t.links[:0] }
+
+func (t *trace) Node(hash, left, right insert.Ref) {
+	t.nodes = append(t.nodes, [3]insert.Ref{hash, left, right})
+}
+
+func (t *trace) Bucket(hash insert.Ref, tags []byte, chain insert.Ref) {
+	t.buckets = append(t.buckets, tracedBucket{hash, chain, slices.Clone(tags)})
+}
+
+func (t *trace) Link(hash, previous, leafHash insert.Ref, leaf *proof.Leaf) {
+	t.links = append(t.links, tracedLink{hash, previous, leafHash, *leaf})
+}
+
+func (t *trace) teach(known *branch.Preimages, w *insert.Walker) {
+	for _, n := range t.nodes {
+		known.AddNode(*w.Hash(n[0]), *w.Hash(n[1]), *w.Hash(n[2]))
+	}
+	for _, b := range t.buckets {
+		known.AddBucket(*w.Hash(b.hash), b.tags, *w.Hash(b.chain))
+	}
+	for i := range t.links {
+		l := &t.links[i]
+		known.AddLink(*w.Hash(l.hash), *w.Hash(l.previous), *w.Hash(l.leafHash), &l.leaf)
 	}
 }

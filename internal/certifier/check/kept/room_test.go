@@ -19,3 +19,5 @@ func TestAcceptedSpendsKeepTheirRoomWhileTheDiskHasPlenty(t *testing.T) {
 		t.Fatal("a shard that goes on sending spends has no bound")
 	}
 }
+
+func nothingStashed(uint16) int64 { return 0 }

@@ -75,7 +75,7 @@ func TestAStartMendsWhatIsKept(t *testing.T) {
 			env := w.AddStub("certifier-0", nil).Env
 			put(t, env.FS, name, c.found)
 			_, errRounds := OpenRounds(env)
-			_, errSlices := OpenSlices(env)
+			_, errSlices := OpenSlices(env, nothingStashed)
 			w.Run(time.Second)
 			if got, err := readWhole(env.FS, name); !bytes.Equal(got, c.want) || damaged(env.FS) {
 				t.Errorf("%s with %s is not mended: %v, %v, %v", name, how, errRounds, errSlices, err)

@@ -34,7 +34,7 @@ func newKeeper(t *testing.T) *keeper {
 func (k *keeper) start(t *testing.T) {
 	k.node.Restart()
 	var err error
-	if k.Slices, err = OpenSlices(k.node.Env); err != nil {
+	if k.Slices, err = OpenSlices(k.node.Env, nothingStashed); err != nil {
 		t.Fatal(err)
 	}
 	k.Run(time.Second)

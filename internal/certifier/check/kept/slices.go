@@ -44,6 +44,7 @@ type Slices struct {
 	shards   map[uint16]*series
 	receipts receipts
 	free     int64
+	stashed  func(shard uint16) int64
 	// serving is set while a job makes a page. The operator asks for one at a time.
 	serving bool
 }
@@ -61,9 +62,9 @@ type head struct {
 	Size       int
 }
 
-// OpenSlices finds what earlier runs have kept.
-func OpenSlices(env loop.Env) (*Slices, error) {
-	k := &Slices{env: env, shards: map[uint16]*series{}, receipts: receipts{}}
+// OpenSlices finds what earlier runs have kept. A shard's room is also for its bytes in the stash, with or without an archive.
+func OpenSlices(env loop.Env, stashed func(shard uint16) int64) (*Slices, error) {
+	k := &Slices{env: env, shards: map[uint16]*series{}, receipts: receipts{}, stashed: stashed}
 	err := findFiles(env.FS, func(name string) *series {
 		var shard uint16
 		if _, err := fmt.Sscanf(name, sliceSeries, &shard); err != nil {
@@ -94,17 +95,19 @@ func (k *Slices) Tick() {
 		s := k.shards[id]
 		s.measure()
 		if s.promised == 0 || k.room(id) >= shortRoom {
-			s.promised = s.bytes + shortRoom - leastRoom
+			s.promised = k.held(id) + shortRoom - leastRoom
 		}
 	}
 	k.measure()
 }
 
-func (k *Slices) room(shard uint16) int64 { return k.free - k.shard(shard).bytes }
+func (k *Slices) held(shard uint16) int64 { return k.shard(shard).bytes + k.stashed(shard) }
+
+func (k *Slices) room(shard uint16) int64 { return k.free - k.held(shard) }
 
 // Short reports whether a shard has so little room that it should take no new spends.
 func (k *Slices) Short(shard uint16) bool {
-	return k.env.Roster().Archive != "" && (k.room(shard) < shortRoom || k.env.Elapsed() < k.shard(shard).fullTill)
+	return k.room(shard) < shortRoom || k.env.Elapsed() < k.shard(shard).fullTill
 }
 
 // Stalled reports whether the disk keeps a shard's spends from being saved: a write has been under
@@ -114,7 +117,7 @@ func (k *Slices) Stalled(shard uint16) bool {
 	s, now := k.shard(shard), k.env.Elapsed()
 	hung := k.WritingFor(shard) >= stallAfter
 	failed := s.fullTill > 0 && now < s.fullTill+stallAfter // which covers the next try
-	cramped := k.env.Roster().Archive != "" && k.room(shard) < leastRoom && k.free < shortRoom
+	cramped := k.room(shard) < leastRoom && k.free < shortRoom
 	return hung || failed || cramped
 }
 
@@ -127,10 +130,12 @@ func (k *Slices) WritingFor(shard uint16) time.Duration {
 }
 
 // Takes reports whether Save may be called for a shard: it has room, and no write is under way.
-// If something else has taken the room that its leader counted on, it keeps that while the disk has enough for the others.
-func (k *Slices) Takes(shard uint16) bool {
-	s := k.shard(shard)
-	return s.idle() && (k.room(shard) >= leastRoom || k.free >= shortRoom && s.bytes < s.promised)
+func (k *Slices) Takes(shard uint16) bool { return k.shard(shard).idle() && k.HasRoom(shard) }
+
+// HasRoom reports whether more of a shard's may be written. If something else has taken
+// the room that its leader counted on, it keeps that while the disk has enough for the others.
+func (k *Slices) HasRoom(shard uint16) bool {
+	return k.room(shard) >= leastRoom || k.free >= shortRoom && k.held(shard) < k.shard(shard).promised
 }
 
 // Save syncs some steps of one slice, whose earlier steps it has saved. done hears false if the disk was full.

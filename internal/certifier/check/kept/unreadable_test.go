@@ -44,7 +44,7 @@ func (s *seat) start() {
 	env.FS = disk.Guard(s.node.Disk, env.Log)
 	var errRounds, errSlices error
 	s.rounds, errRounds = OpenRounds(env)
-	s.slices, errSlices = OpenSlices(env)
+	s.slices, errSlices = OpenSlices(env, nothingStashed)
 	if err := errors.Join(errRounds, errSlices); err != nil {
 		s.t.Fatal(err)
 	}

@@ -9,46 +9,38 @@ import (
 )
 
 func init() {
-	Register[Absences]()
 	Register[Carry]()
 	Register[Carried]()
-	Register[Stopped]()
-	Register[StepSaved]()
 }
 
 // These let a gateway prove what became of an accepted spend whose shard is down.
 // Their Data is read with Branches.
 
-// Absences goes from a leader to a gateway, ahead of the acceptances of some spends of
-// one entry, and to three seats. It proves their states unspent in the leader's newest round.
-type Absences struct {
-	Index, Deadline uint64
-	Deposit         uint64 `cbor:",omitempty"` // see Saved
-	Term            uint64 `cbor:",omitempty"` // the entry's, if these are the proofs of all its spends
-	Bulk
-}
+const (
+	// LateProofRounds is how long after its deadline a spend's outcome can be proved without its shard.
+	LateProofRounds = 6
+	// CarriedRounds is how long seats keep a witness.
+	CarriedRounds = DeadlineRounds + LateProofRounds
+)
 
-// Carry asks a seat for the branches of some states in a certified round. A state
-// comes with an earlier branch to start from, or else with an empty one.
+// LoggedIn returns the round that a leader had applied when it gave an entry a deadline. Only later rounds bear on that entry.
+func LoggedIn(deadline uint64) uint64 { return deadline - min(deadline, DeadlineRounds) }
+
+// Carry asks a seat for the branches of some states in a certified round. A state comes with the
+// branch.Descent to go on from. One that comes with nothing is answered only if the seat has a step with it.
 type Carry struct {
 	Round uint64
 	Roots *proof.Roots
+	// Since is set if the states are those of accepted spends. It is the oldest round that can have a step which they need.
+	Since uint64 `cbor:",omitempty"`
 	Bulk
 }
 
-// Carried answers a Carry. It leaves out the states for which the seat lacks a witness.
+// Carried answers a Carry, with a whole branch or a descent for each state to which the seat can add anything.
 type Carried struct {
 	Round uint64
 	Data  []byte // a seat may send no Bulk
-	// Behind says that these are the seat's own absence proofs, which it could not carry. Another seat may.
-	Behind bool `cbor:",omitempty"`
 }
-
-// StepSaved is a seat's word that it has stored a slice's witness as far as a step, so that a restart will not take it.
-type StepSaved struct{ StepID }
-
-// Stopped tells a seat that a shard has stopped applying rounds, so that it saves what it holds of that shard's only in memory.
-type Stopped struct{ Shard uint16 }
 
 // MaxCarryBytes is where the Data of a Carry or a Carried is cut, after the record that passes it.
 const MaxCarryBytes = 512 << 10
