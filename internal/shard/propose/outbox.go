@@ -102,8 +102,8 @@ func (o *outbox) sentFrom(step uint8) []*wire.SlicePart {
 }
 
 // trim drops the oldest steps, up to one that five seats have attested, until
-// those that are left fit keptBytes. A seat that lacks one then sits the slice out.
-func (o *outbox) trim(attested uint8) {
+// those that are left fit so many bytes. A seat that lacks one then sits the slice out.
+func (o *outbox) trim(attested uint8, keep int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	bytes := 0
@@ -111,7 +111,7 @@ func (o *outbox) trim(attested uint8) {
 		if part.Step <= attested {
 			bytes += len(part.Data)
 		}
-		if bytes > keptBytes && part.Step < math.MaxUint8 {
+		if bytes > keep && part.Step < math.MaxUint8 {
 			o.first = part.Step + 1
 			break
 		}

@@ -23,9 +23,9 @@ func TestOnlyAttestedStepsAreDroppedAndOnlyPastTheBudget(t *testing.T) {
 	for step := range uint8(5) {
 		addStep(step)
 	}
-	o.trim(1)
+	o.trim(1, keptBytes)
 	want(0, 10, 10)
-	o.trim(3)
+	o.trim(3, keptBytes)
 	want(1, 0, 6)
 	want(2, 6, 6)
 	addStep(5)

@@ -1,6 +1,7 @@
 package propose
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	busySteps = 4
 	// callSlack is allowed beyond distance and work. It covers an ordinary slow sync.
 	callSlack = 40 * time.Millisecond
+	// keptForReserves bounds a slice's parts that are kept for them. A spend in an overlay takes about overlayBytes.
+	keptForReserves, overlayBytes = 256 << 20, 500
 )
 
 // staffing is a term's choice of seats for the slices to come.
@@ -33,14 +36,15 @@ type staffing struct {
 type staff struct {
 	chosen  ballot.Seats // from its start
 	called  ballot.Seats // those, and the reserves since
-	late    ballot.Seats // those of the chosen that it no longer counts on
+	late    ballot.Seats // those that it no longer counts on
 	excused ballot.Seats // those of them whose forwarders may be at fault
 	trips   [proof.CommitteeSize]time.Duration
 
 	calledAt [proof.CommitteeSize]time.Duration // zero for the chosen
-	lastCall time.Duration
-	// calledFor is the step that the reserves were called for, until it has five attestations.
+	// calledFor is the step that the accused seats owe, until it has five attestations. Those show whether the calls inDoubt were needed.
 	calledFor *step
+	accused   ballot.Seats
+	inDoubt   int
 	// stranded says that it needs a reserve, and has dropped parts. It must be built again.
 	stranded bool
 }
@@ -50,6 +54,7 @@ type timing struct {
 	attestedAt [proof.CommitteeSize]time.Duration
 	// pace is when the third did, less its round trip. It is zero until then.
 	pace   time.Duration
+	due    time.Duration // when the others must have
 	judged bool
 }
 
@@ -67,12 +72,12 @@ func (p *Proposer) checkingSeats() ballot.Seats {
 	return p.staffing.next
 }
 
-// prospects counts a seat as absent while any slice is doing without it.
+// prospects counts a seat as absent while it is accused.
 func (p *Proposer) prospects() prospects {
 	seats := p.cfg.Routes.prospects(p.cfg.Rounds.Judge().Committee(), p.cfg.Trip)
 	for _, s := range p.slices {
 		for seat := range seats {
-			if s.staff.late.Has(seat) && s.staff.calledFor != nil {
+			if s.staff.accused.Has(seat) {
 				seats[seat].trip = absent
 			}
 		}
@@ -107,8 +112,8 @@ func (s *slice) noteAttestation(seat int, st *step) {
 	case paceSetter:
 		st.timing.pace = max(now-s.staff.trips[seat], st.start)
 		// A seat may take twice as long over the work as the third did.
-		due := 2*st.timing.pace - st.start + s.farthest() + callSlack
-		s.p.ledger.After(due-now, func() { s.callFor(st) })
+		st.timing.due = 2*st.timing.pace - st.start + s.farthest() + callSlack
+		s.p.ledger.After(st.timing.due-now, func() { s.callFor(st) })
 	case proof.Quorum:
 		s.judge(st)
 		if waiting := s.staff.calledFor; waiting != nil && slices.Index(s.steps, waiting) < slices.Index(s.steps, st) {
@@ -126,57 +131,68 @@ func (s *slice) farthest() (trip time.Duration) {
 	return trip
 }
 
-// callFor calls a reserve for each seat that still owes a step.
+// callFor calls a reserve for each seat that owes a step which is due. One that was a reserve itself has time to catch up.
 func (s *slice) callFor(st *step) {
-	number := slices.Index(s.steps, st)
-	if number < 0 || slices.ContainsFunc(s.steps[number:], func(later *step) bool { return later.votes != nil && later.votes.Count() >= proof.Quorum }) {
+	number, now := slices.Index(s.steps, st), s.p.env.Elapsed()
+	if number < 0 || slices.ContainsFunc(s.steps[number:], (*step).hasQuorum) {
 		return
 	}
-	for seat := range proof.CommitteeSize {
-		if s.staff.chosen.Has(seat) && s.reached[seat] <= number {
-			s.staff.late.Add(seat)
+	var owing ballot.Seats
+	for seat, calledAt := range s.staff.calledAt {
+		if s.staff.called.Has(seat) && s.reached[seat] <= number && (calledAt == 0 || s.p.flow.Overdue(calledAt, now)) {
+			owing.Add(seat)
 		}
 	}
-	if s.call(proof.Quorum+s.staff.late.Len()) && s.staff.calledFor == nil {
-		s.staff.calledFor = st
+	if owing &^= s.staff.late; owing != 0 {
+		s.staff.calledFor = cmp.Or(s.staff.calledFor, st)
+		s.staff.accused |= owing
+		s.staff.inDoubt += s.replace(owing)
 	}
 }
 
-// reviewStaff replaces the seats that are plainly gone, and calls the other reserve if the first is overdue too.
+func (st *step) hasQuorum() bool { return st.votes != nil && st.votes.Count() >= proof.Quorum }
+
+// reviewStaff replaces the seats that are plainly gone, and any reserve that has failed in its turn.
 func (s *slice) reviewStaff() {
 	if s.staff.called == allSeats || s.state == finished && s.landed() == len(s.steps) {
 		return
 	}
-	for seat, p := range s.p.prospects() {
-		if s.staff.chosen.Has(seat) && p.trip == absent {
-			s.staff.late.Add(seat)
+	var gone ballot.Seats
+	now := s.p.env.Elapsed()
+	for seat, p := range s.p.cfg.Routes.prospects(s.p.cfg.Rounds.Judge().Committee(), s.p.cfg.Trip) {
+		if (s.staff.chosen &^ s.staff.late).Has(seat) && p.trip == absent {
+			gone.Add(seat)
+			s.p.staffing.rota.noteMiss(seat, now)
 		}
 	}
-	s.call(proof.Quorum + s.staff.late.Len())
-	if s.staff.calledFor != nil && s.p.flow.Overdue(s.staff.lastCall, s.p.env.Elapsed()) {
-		s.call(proof.CommitteeSize)
+	s.replace(gone)
+	for _, st := range s.steps {
+		if st.timing.pace != 0 && now >= st.timing.due {
+			s.callFor(st)
+		}
 	}
 }
 
-// call sends the slice to reserves until so many seats have it, and reports whether that took any.
-func (s *slice) call(count int) bool {
+// replace sends the slice to a reserve for each of some seats, and returns how many there were to call.
+func (s *slice) replace(late ballot.Seats) int {
 	p, now, before := s.p, s.p.env.Elapsed(), s.staff.called
-	for seats := p.prospects(); s.staff.called.Len() < min(count, proof.CommitteeSize); {
+	s.staff.late |= late
+	for seats := p.prospects(); s.staff.called != allSeats && (s.staff.called&^s.staff.late).Len() < proof.Quorum; {
 		seat := p.staffing.rota.reserve(s.staff.called, seats)
 		s.staff.called.Add(seat)
-		s.staff.calledAt[seat], s.staff.lastCall = now, now
+		s.staff.calledAt[seat] = now
 		meters.ReserveCalls.Inc()
 	}
 	reserves := s.staff.called &^ before
 	if reserves == 0 {
-		return false
+		return 0
 	}
 	p.staffing.next = 0
 	s.bypassForwarders()
 	if !s.outbox.whole() {
 		s.staff.stranded, p.staffing.busy = true, false
 		p.ledger.After(0, p.cfg.Wake)
-		return true
+		return reserves.Len()
 	}
 	end := p.ledger.ProposedEnd()
 	if s.state != open {
@@ -184,7 +200,7 @@ func (s *slice) call(count int) bool {
 	}
 	p.supply(reserves, s.parent.Index, end)
 	s.outbox.include(p.audienceOf(s.staff.called), p.audienceOf(reserves))
-	return true
+	return reserves.Len()
 }
 
 // bypassForwarders is for a slice whose reserves are about to be called. A late seat that depends on a
@@ -237,7 +253,7 @@ func (s *slice) endCall(st *step) {
 	rota, now, needless := &s.p.staffing.rota, s.p.env.Elapsed(), true
 	for seat, at := range st.timing.attestedAt {
 		switch {
-		case !s.staff.late.Has(seat):
+		case !s.staff.accused.Has(seat):
 		case at == 0 && s.staff.excused.Has(seat):
 			needless = false
 		case at == 0:
@@ -248,18 +264,20 @@ func (s *slice) endCall(st *step) {
 		}
 	}
 	if needless {
-		meters.NeedlessReserveCalls.Add(float64((s.staff.called &^ s.staff.chosen).Len()))
+		meters.NeedlessReserveCalls.Add(float64(s.staff.inDoubt))
 	}
-	s.staff.calledFor, s.p.staffing.next = nil, 0
+	s.staff.calledFor, s.staff.accused, s.staff.inDoubt, s.p.staffing.next = nil, 0, 0, 0
 }
 
-// noteLanding follows each step that lands. The parts stay for the reserves while there is memory to count the slice twice.
+// noteLanding follows each step that lands. The parts stay for the reserves, in the memory that overlays have left.
 func (s *slice) noteLanding(number int) {
 	p := s.p
 	p.staffing.busy = !s.staff.stranded && (p.staffing.busy || s.heavy())
-	if s.staff.called == allSeats || p.ledger.OverlayRoom() < s.weight {
-		s.outbox.trim(uint8(number))
+	keep := keptBytes
+	if s.staff.called != allSeats {
+		keep = max(keep, min(p.ledger.OverlayRoom(), keptForReserves/overlayBytes)*overlayBytes)
 	}
+	s.outbox.trim(uint8(number), keep)
 }
 
 func (s *slice) heavy() bool { return s.best != nil && s.best.weight >= busySteps*s.p.flow.MinStep() }

@@ -95,10 +95,10 @@ func (r *rota) barForwarding(from, to int, now time.Duration) {
 	}
 }
 
-// choose returns the five that are expected to cost least.
+// choose returns the five that are expected to cost least, or all if five are not to be had.
 func (r *rota) choose(seats prospects, now time.Duration) ballot.Seats {
 	r.pardon(now)
-	best, least := allSeats, time.Duration(math.MaxInt64)
+	best, least := allSeats, absent
 	for five := range allSeats {
 		if five.Len() != proof.Quorum {
 			continue
