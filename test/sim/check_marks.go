@@ -53,9 +53,10 @@ func (r *run) noteMarked(l *life) {
 	}
 }
 
-// isUnmarked reports whether an index is of such an entry that has not been moved yet.
+// isUnmarked reports whether an index is of such an entry that five seats have not noted. One that is
+// streamed again, to a seat that was in reserve, may lie in the list behind later ones.
 func (f *firstMark) isUnmarked(at proof.Position) bool {
-	return slices.ContainsFunc(f.unmarked, func(a *wire.Ahead) bool { return at == proof.Position{Term: a.Term, Index: a.Index} })
+	return at.Index > f.marked() && slices.ContainsFunc(f.unmarked, func(a *wire.Ahead) bool { return at == proof.Position{Term: a.Term, Index: a.Index} })
 }
 
 // checkCut takes a cut that a leader offers, or asks a follower to sign.
