@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -58,9 +59,11 @@ func (s *Socket) prepare() (err error) {
 		fd := int(descriptor)
 		family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
 		s.ipv6 = family == unix.AF_INET6
-		if s.ipv6 {
+		switch {
+		case s.bound().IsValid(): // every datagram has that address
+		case s.ipv6:
 			optionErr = unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1)
-		} else {
+		default:
 			optionErr = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_PKTINFO, 1)
 		}
 		// A router on a narrow IPv4 path then fragments a large datagram, and does not drop it.
@@ -69,6 +72,14 @@ func (s *Socket) prepare() (err error) {
 		s.readBuffer = doubled / 2
 	})
 	return errors.Join(err, optionErr)
+}
+
+// bound returns the socket's only address, if it has only one.
+func (s *Socket) bound() netip.Addr {
+	if ip := s.address.Addr().Unmap(); !ip.IsUnspecified() {
+		return ip.WithZone("")
+	}
+	return netip.Addr{}
 }
 
 // unwatch moves the socket to a descriptor that Go does not watch. If it cannot, that only costs time.
@@ -152,8 +163,10 @@ func (s *Socket) receive(batch []Datagram, wait bool) (n int, err error) {
 	if errno != 0 {
 		return 0, os.NewSyscallError("recvmmsg", errno)
 	}
+	bound := s.bound()
 	for i := range n {
 		batch[i] = Datagram{c.envelopes[i].path(s.ipv6), batch[i].Data[:c.headers[i].size]}
+		batch[i].Local = cmp.Or(bound, batch[i].Local)
 	}
 	return n, nil
 }
@@ -204,8 +217,12 @@ func (c *call) address(i int, to Path, ipv6 bool) {
 func (s *Socket) Write(batch []Datagram) {
 	c := calls.Get().(*call)
 	defer calls.Put(c)
+	bound := s.bound()
 	for group := range slices.Chunk(batch, BatchSize) {
 		for i, d := range group {
+			if d.Local == bound {
+				d.Local = netip.Addr{}
+			}
 			c.point(i, d.Data)
 			c.address(i, d.Path, s.ipv6)
 		}
