@@ -29,7 +29,7 @@ func (g *Gateway) ServeDatagrams(conn udp.Conn) error {
 		g.access.GoPublic()
 	}
 	server := datagramserver.New(fault.Datagrams(conn), datagramBackend{g}, g.room, g.config.Network, g.config.Log)
-	server.Unwanted = g.intake.Unwanted
+	server.Unwanted = g.intake.UnwantedByKind
 	g.datagrams.Store(server)
 	return server.Serve(g.closing)
 }

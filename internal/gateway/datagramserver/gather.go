@@ -1,6 +1,7 @@
 package datagramserver
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,8 +13,10 @@ import (
 const (
 	// maxGathered requests are submitted at once. More would make a token's signature little cheaper.
 	maxGathered = 256
-	// submitTime is allowed for that.
-	submitTime = 3 * time.Millisecond
+	// submitTime is allowed for submitting lookups, and twice that for spends.
+	submitTime = 2500 * time.Microsecond
+	// maxGathering bounds the wait of a spend's refusal, and of a spend for a shard that keeps no beat.
+	maxGathering = 35 * time.Millisecond
 	// minCarrying Requests in one read show that the next will bring enough to fill a group.
 	minCarrying = x25519.Lanes
 )
@@ -23,10 +26,9 @@ const (
 type gatherer struct {
 	timer *time.Timer // has an empty batch taken, in case no read comes in time
 
-	mu     sync.Mutex
-	sealed []arrival // too few for a group
-	opened []Request
-	due    time.Time // when those must be submitted
+	mu              sync.Mutex
+	sealed          []arrival // too few for a group
+	lookups, spends gathered
 }
 
 // takeSealed appends those that earlier reads have left.
@@ -52,32 +54,74 @@ func (g *gatherer) wholeGroups(sealed []arrival, spare time.Duration) []arrival 
 	return sealed[:whole]
 }
 
-// trade takes requests that have been opened and may wait for spare, and returns those to submit now in their place.
-func (g *gatherer) trade(opened []Request, now time.Time, spare time.Duration) []Request {
-	if slices.ContainsFunc(opened, func(r Request) bool { return r.Asked.Tag == datagram.Prompt }) {
-		spare = 0
-	}
+// trade takes requests that have just been opened, and returns those to submit now in their place.
+// The lookups are few, and come first so that they need not wait for the spends' tokens.
+func (g *gatherer) trade(opened []Request, now time.Time, s spare) (lookups, spends []Request) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if due := now.Add(spare); len(g.opened) == 0 || due.Before(g.due) {
+	for _, r := range opened {
+		switch {
+		case len(r.Asked.StateId) > 0:
+			g.lookups.add(r, now.Add(s.lookups))
+		case r.Asked.Tag == datagram.Prompt:
+			g.spends.add(r, now)
+		default:
+			g.spends.add(r, now.Add(min(s.spends, maxGathering)))
+		}
+	}
+	wait := time.Duration(math.MaxInt64)
+	if len(g.sealed) > 0 {
+		wait = min(time.Until(now.Add(s.lookups)), 2*gatherFor)
+	}
+	lookups, spends = g.lookups.takeIfDue(&wait), g.spends.takeIfDue(&wait)
+	g.timer.Reset(wait)
+	return lookups, spends
+}
+
+// gathered is requests of one kind.
+type gathered struct {
+	requests []Request
+	due      time.Time // when they must be submitted
+}
+
+func (g *gathered) add(r Request, due time.Time) {
+	if g.requests == nil || due.Before(g.due) {
 		g.due = due
 	}
-	g.opened = append(g.opened, opened...)
-	clear(opened)
-	opened = opened[:0]
-	wait := time.Until(g.due)
-	if wait <= 0 || len(g.opened) >= maxGathered {
-		opened, g.opened = g.opened, opened
+	g.requests = append(g.requests, r)
+}
+
+// takeIfDue otherwise shortens wait to when they will be.
+func (g *gathered) takeIfDue(wait *time.Duration) (due []Request) {
+	if left := time.Until(g.due); left > 0 && g.requests != nil && len(g.requests) < maxGathered {
+		*wait = min(*wait, left)
+		return nil
 	}
-	switch {
-	case len(g.sealed) > 0:
-		g.timer.Reset(min(wait, 2*gatherFor))
-	case len(g.opened) > 0:
-		g.timer.Reset(wait)
-	default:
-		g.timer.Stop()
+	due, g.requests = g.requests, nil
+	return due
+}
+
+// spare is how long each kind of request may be kept.
+type spare struct{ lookups, spends time.Duration }
+
+func (r *reader) spare() spare {
+	if r.Unwanted == nil || r.behind { // until a phone has its refusal, it holds nothing back
+		return spare{}
 	}
-	return opened
+	lookups, spends := r.Unwanted()
+	return spare{lookups - submitTime, spends - 2*submitTime}
+}
+
+// submit passes on what the batch has opened, or keeps it.
+func (r *reader) submit(s spare) {
+	lookups, spends := r.gather.trade(r.opened, r.now, s)
+	clear(r.opened)
+	r.opened = r.opened[:0]
+	for _, requests := range [...][]Request{lookups, spends} {
+		if len(requests) > 0 {
+			r.backend.Submit(requests)
+		}
+	}
 }
 
 // flushGathered stands in for a reader while nothing comes.

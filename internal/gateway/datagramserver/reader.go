@@ -33,9 +33,8 @@ type turn struct {
 	shedding time.Duration
 }
 
+// read is for the reader whose turn it is.
 func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, backlogged bool, err error) {
-	t.taken <- struct{}{}
-	defer func() { <-t.taken }()
 	if t.backlog == 0 {
 		time.Sleep(time.Until(t.readAt.Add(gatherFor)))
 	}
@@ -94,13 +93,20 @@ func newReader(s *Server) *reader {
 	return &reader{Server: s, in: udp.NewBatch(datagram.MaxSize + 1), out: s.newBatch()} // one more, so that a longer one shows
 }
 
+// run keeps its turn for as long as it empties the socket, so that no other thread is woken.
 func (r *reader) run() error {
 	for {
+		r.turn.taken <- struct{}{}
 		n, backlogged, err := r.turn.read(r.conn, r.in)
+		for err == nil && n < len(r.in) {
+			r.serve(r.in[:n], backlogged)
+			n, backlogged, err = r.turn.read(r.conn, r.in)
+		}
+		<-r.turn.taken
 		if err != nil {
 			return err
 		}
-		r.serve(r.in[:n], backlogged)
+		r.serve(r.in, backlogged)
 	}
 }
 
@@ -118,20 +124,13 @@ func (r *reader) take(batch []udp.Datagram, backlogged bool) {
 	for _, d := range batch {
 		r.counts[r.sort(d)]++
 	}
-	var spare time.Duration
-	if r.Unwanted != nil && !r.behind { // until a phone has its refusal, it holds nothing back
-		spare = r.Unwanted() - submitTime
-	}
-	r.sealed = r.gather.wholeGroups(r.sealed, spare)
+	spare := r.spare()
+	r.sealed = r.gather.wholeGroups(r.sealed, spare.lookups)
 	for _, k := range r.ring.keys {
 		r.openAll(k)
 	}
 	r.outbox.addYoung(r.opened)
-	if r.opened = r.gather.trade(r.opened, r.now, spare); len(r.opened) > 0 {
-		r.backend.Submit(r.opened)
-	}
-	clear(r.opened)
-	r.opened = r.opened[:0]
+	r.submit(spare)
 }
 
 // sort deals with a datagram as far as it can without a key exchange.

@@ -67,8 +67,8 @@ type Request struct {
 
 // Server serves one socket.
 type Server struct {
-	// Unwanted, if set before Serve, returns how long any request would only wait in the Backend.
-	Unwanted func() time.Duration
+	// Unwanted, if set before Serve, returns how long a lookup and a spend would only wait in the Backend.
+	Unwanted func() (lookups, spends time.Duration)
 
 	conn    udp.Conn
 	backend Backend

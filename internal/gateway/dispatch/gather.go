@@ -112,6 +112,9 @@ func (d *Dispatcher) GatherUntil() Instant {
 	return min(d.nextBeat, beforePoll, d.now+d.timing.BusyBatchWait)
 }
 
+// NextBeat returns when spends next leave to meet a beat, which is never while no busy shard keeps any.
+func (d *Dispatcher) NextBeat() Instant { return d.nextBeat }
+
 // InboxWait is called for each request that joins a host's inbox. If that changes when
 // the inbox is to be submitted, it returns how long after the request's birth.
 func InboxWait(inbox []Submission, gatherUntil Instant) (wait time.Duration, changed bool) {

@@ -50,10 +50,10 @@ type dispatcher struct {
 	// oldest is when the answers in hand were posted, or zero if none waits.
 	oldest atomic.Int64
 
-	inboxMu     sync.Mutex
-	inbox       []dispatch.Submission
-	inboxTimer  *time.Timer  // runs while the inbox is not empty
-	gatherUntil atomic.Int64 // as logic last gave it
+	inboxMu               sync.Mutex
+	inbox                 []dispatch.Submission
+	inboxTimer            *time.Timer  // runs while the inbox is not empty
+	gatherUntil, nextBeat atomic.Int64 // as logic last gave them
 
 	// The rest belongs to run.
 	logic *dispatch.Dispatcher
@@ -71,7 +71,7 @@ func newDispatcher(config dispatch.Config, stopped <-chan struct{}) *dispatcher 
 		inboxTimer: time.NewTimer(dispatch.BatchWait),
 		logic:      dispatch.New(config),
 	}
-	d.gatherUntil.Store(int64(d.logic.GatherUntil()))
+	d.showTimes()
 	return d
 }
 
@@ -139,9 +139,14 @@ func (d *dispatcher) run() {
 			sweepDue = due
 			sweepTimer.Reset(due - clock.Now())
 		}
-		d.gatherUntil.Store(int64(d.logic.GatherUntil()))
+		d.showTimes()
 		d.count()
 	}
+}
+
+func (d *dispatcher) showTimes() {
+	d.gatherUntil.Store(int64(d.logic.GatherUntil()))
+	d.nextBeat.Store(int64(d.logic.NextBeat()))
 }
 
 // count shows other goroutines what the logic holds.
