@@ -121,13 +121,14 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold t
 	}
 	if others == 0 || len(o.chunks) > 1 {
 		hold = 0 // there is nothing to share a write with, or no room for it
-	} else if r.Outcome == pb.Outcome_OUTCOME_REFUSED {
+	}
+	if why := r.Failure.GetRefusal(); len(o.chunks) == 1 && (why == pb.Refusal_REFUSAL_OVERLOADED || why == pb.Refusal_REFUSAL_RATE_LIMITED) {
 		hold = o.holdRefusal(now, hold)
 	}
 	o.wakeBy(now, hold)
 }
 
-// refusalsEvery spaces the writes that refusals cause. A write costs more than all the rest of a refusal.
+// refusalsEvery spaces the writes that a flood's refusals cause. A write costs more than all the rest of a refusal.
 const refusalsEvery = 50 * time.Millisecond
 
 // holdRefusal lets the first refusal go as it would, since that makes its client hold back. Those that follow it closely go together.

@@ -17,7 +17,6 @@ func TestTheFirstRefusalLeavesAtOnceAndThoseBehindItTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o, began := newOutbox(func() {}, new(atomic.Int64), new(access.Caller)), clock.Now()
 		defer o.retire()
-		o.expect(began) // an admitted request
 		writes := make(chan time.Duration, 100)
 		new(runqueue.Queue).Start(o.writer, func() {
 			if now := clock.Now(); o.isDue(now) {
