@@ -172,7 +172,17 @@ func (q *Queue) unlockStaffed() {
 	}
 }
 
+// growStack has a new goroutine's stack grown once, and while there are no frames to move.
+//
+//go:noinline
+func growStack(at int) byte {
+	var room [4 << 10]byte
+	room[at] = 1
+	return room[0]
+}
+
 func (q *Queue) work() {
+	growStack(0)
 	var w worker
 	for t := q.pop(&w); t != nil; t = q.pop(&w) {
 		served := t.wakes.Load() + 1
