@@ -170,7 +170,6 @@ func (n *node) startCertifier(life context.Context, env loop.Env, standing certi
 		Rosters:  n.rosterConfig(consent, moves.Approved),
 		Checkers: approved.checkers,
 		Floors:   approved.floors,
-		Check:    checkConfig(),
 	})
 }
 

@@ -60,7 +60,7 @@ var table = []Format{
 			"folder: chain.json, with the chain of rosters; roster: the round since which it has its archive",
 			"operator's folder: the certifiers that wait for approval, in awaited",
 			"certifier: the revocations of checkers' keys, in floors and in checkers.json",
-			"certifier and checker: many records in each file of the stash",
+			"certifier and checker: a series of witnesses and one of receipts for each shard in the stash",
 			"leaves: version 3 of the manifest, with finer partitions, and runs that list their own blocks",
 			"history: records of version 3, whose cuts are differences",
 		},
