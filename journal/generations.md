@@ -48,6 +48,8 @@ The load simulation, at 150,000 a second in four sites 30 ms apart, with each of
 
 The last costs the newcomer up to a round: the slowest rejoin took 1.26 s, against 0.39 s. The design suggested that seats put off installing. That would also cover liars and the operator's changes, but puts a timer into every seat's safety path, to save one round 0.4 s once a minute. It was not built.
 
+Those runs had all seven seats check each slice. Once busy shards used five, the same scenario gave 1.47 and 1.73 s: leaders chose the newcomer, which attested nothing. It now answers no `Echo`, and that gave 1.26 to 1.32 s, with a longest wait of 1.55 s. The rest comes with the seat's death, when its shards call a reserve. So the scenario now times the return apart from the death: 1.24 to 1.26 s, and at most 1.34 s, wiped or not.
+
 With `--certify-delay`, the newest round that is taken up again holds those under it until its own delay is over.
 
 ## What went
@@ -62,4 +64,5 @@ One guard went too. A resumed seat used to grant tenure only once five peers or 
 
 - **Resumed seats stopped the chain.** Seven copied seats each asked for admission, and were then resumed. Their requests lived on in their peers' pools, a leader put them into one entry, and each seat refused it for replacing itself. `TestSeatsThatAreWipedInTurnTakeOnTheirPeersDoubtOfADeadShard` found it. A seat now backs an admission only while its sender asks for it, and a resumed seat keeps its place if its own is chosen after all.
 - **The simulation's checks were too kind.** They left a restored seat's lock votes out of the count, and counted notes whatever came between. They now hold a wiped seat to its old votes. Theme 112 wipes honest seats beside two liars and a lying sequencer, and theme 113 plays the forgotten lock.
+- **Two liars can now keep a wiped seat from voting at all,** by briefing nobody, while the rounds go on with their votes. It used to count as ready. The simulation gives it `resume` then too, and waits out the minute before a seat's fourth admission.
 - **Wrong guess:** that theme 85 had found a loss. Its restores came before the growth counted, so they took the only copies of an entry.

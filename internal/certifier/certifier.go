@@ -165,7 +165,9 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Echo:
 		if from.Role == roster.Aggregator {
-			c.reach.shardAt[from.Shard] = c.env.Elapsed()
+			if c.reach.shardAt[from.Shard] = c.env.Elapsed(); c.seat.newcomer {
+				return // so that the leader chooses five other seats, and need call no reserve
+			}
 			answer := c.crew.Answer(from, m)
 			answer.MarkSync = c.registry.SyncTime()
 			if answer.Checker == c.env.Name {

@@ -39,7 +39,7 @@ var rollbackBugs = []bug{
 		by("internal/certifier", "TestAWipedSeatIsNotIntactWhileAMarkIsOnlyHearsay"),
 	plant("any-round-makes-a-copy-intact",
 		vouch+"/gate.go", `&& (g.role != roster.Certifier || g.Intact())`, ``).
-		by(vouch, "TestACopyIsNotMadeIntactByRoundsThatGoOnWithoutIt"),
+		by(vouch, "TestACertifiersDataIsIntactOnlyOnceItsLogicSaysSo"),
 	plant("copy-calls-itself-intact",
 		vouch+"/count.go", `return g.standing == proven`, `return g.standing != restored`).
 		by(vouch, "TestOldCopiesAreNotFreedByANodeThatWasNotCopied"),

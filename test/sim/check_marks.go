@@ -51,10 +51,13 @@ func (f *firstMark) marked() (index uint64) {
 // noteMarked moves the entries that a leader has streamed to its shard's marked ones, once five seats have told it so.
 func (r *run) noteMarked(l *life) {
 	f := &l.firstMark
-	for len(f.unmarked) > 0 && f.unmarked[0].Index <= f.marked() {
-		r.logOf(l.m.id.Shard).streamed(l.m, f.unmarked[0])
-		f.unmarked = f.unmarked[1:]
-	}
+	f.unmarked = slices.DeleteFunc(f.unmarked, func(a *wire.Ahead) bool { // one that is sent again may lie behind later ones
+		marked := a.Index <= f.marked()
+		if marked {
+			r.logOf(l.m.id.Shard).streamed(l.m, a)
+		}
+		return marked
+	})
 }
 
 // isUnmarked reports whether an index is of such an entry that has not been moved yet.

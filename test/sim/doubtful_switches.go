@@ -9,7 +9,7 @@ import (
 )
 
 // DoubtfulSwitches changes every node's program soon after a seat was restored, beside two liars or two seats that die
-// then. No holder of the record is sure afterwards, so rounds must go on if `upgrade switch` would have counted that seat.
+// then. Rounds must go on if `upgrade switch` would have counted that seat.
 const DoubtfulSwitches = 101 * themeSeeds
 
 func init() {

@@ -57,10 +57,12 @@ func (r *run) resumeThreeSeats() {
 	}
 	for _, m := range r.machinesWhere(func(m *machine) bool { return m.doubt != nil && m.Up() }) {
 		seat, started := m.life.node.(*certifier.Certifier)
-		if !started || seat.Tally().Merged < proof.CommitteeSize {
+		if !started {
 			continue
 		}
-		if awaited := seat.Awaited(); len(awaited) == 2 && !slices.ContainsFunc(awaited, isSound) {
+		awaited := seat.Awaited()
+		denied := seat.Tally().Merged == proof.CommitteeSize && len(awaited) == 2 && !slices.ContainsFunc(awaited, isSound)
+		if ignored := r.plan.replayers.Len() == 2 && len(awaited) >= 2; denied || ignored { // two replayers may admit nobody
 			r.notef("%s is resumed", m)
 			m.word = awaited
 			return

@@ -36,7 +36,11 @@ func (r *run) heal() {
 	})
 	r.result.Resumed = r.Elapsed() - healed
 	r.gateway.closed = true
-	r.require("never-ready", readyLimit, r.unready)
+	r.awaitPacedSeats()
+	r.require("never-ready", readyLimit, func() string {
+		r.resumeThreeSeats() // rounds can go on with the votes of liars that brief nobody
+		return r.unready()
+	})
 	r.lastErrands()
 	r.requireAnswers(r.rounds.issued)
 	r.requireAudit()

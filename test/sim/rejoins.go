@@ -103,3 +103,16 @@ func (r *run) forgetLock() {
 		})
 	})
 }
+
+// awaitPacedSeats lets the minute pass that a seat must wait for its fourth admission in a row.
+func (r *run) awaitPacedSeats() {
+	for _, m := range r.machinesWhere(func(m *machine) bool { return m.doubt != nil }) {
+		admissions := map[uint64]bool{}
+		for _, v := range r.publisher.counted {
+			admissions[v.Entry().Seats[m.id.Index].Since] = true
+		}
+		if len(admissions) > pacedAdmissions {
+			r.RunUntil(time.Minute, m.Intact)
+		}
+	}
+}
