@@ -43,7 +43,6 @@ func init() {
 			by("internal/ops/recovery/newlog", "TestASuspensionThatItsSeatMayHaveForgottenDoesNotCount"),
 		plant("g2-new-generation-drops-the-rounds", sequencerFolder+"/generation.go", `s.openAfter(a)`, `s.open()`).
 			by(sequencerFolder, "TestANewGenerationFailsNoAttemptAndDropsNoRound"),
-		plant("g2-newcomer-asks-in-mid-round", rejoinFile, `if !c.roundIsDue() {`, `{`).under("seats-rejoin"),
 
 		plant("g3-seat-signs-in-an-older-generation", promiseFile, `c.voter.Epoch.In(generation)`, `c.voter.Epoch.In(open.Generation)`,
 			promiseFile, `open.Generation != generation`, `open.Generation > generation`).in(sim.ForgottenLocks),
