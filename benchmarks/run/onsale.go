@@ -102,8 +102,8 @@ func (n *network) watchLine(ctx context.Context, start time.Time) {
 	for second := 0; sleep(ctx, time.Until(start.Add(seconds(second)))) == nil; second++ {
 		page, _ := n.admin("gateway-0", "/metrics")
 		value := func(name string) float64 { return numberAfter(page, "\nkeelstone_gateway_"+name+" ") }
-		fmt.Printf("  %3d s: the line is %.0f s long, at %.0f/s; %.0f requests pending; so far %.0f knocks and %.0f Hellos refused\n", second, value("line_seconds"),
-			value("line_pace"), value("pending_requests"), value(`datagrams_total{fate="knocked"}`), value(`datagrams_total{fate="busy"}`))
+		fmt.Printf("  %3d s: the line is %.0f s long, at %.0f/s; it admits %.0f/s, and %.0f are pending; so far %.0f knocks and %.0f Hellos refused\n", second, value("line_seconds"),
+			value("line_pace"), value("admitted_rate"), value("pending_requests"), value(`datagrams_total{fate="knocked"}`), value(`datagrams_total{fate="busy"}`))
 	}
 }
 
