@@ -76,8 +76,11 @@ func (c *call) exchangeInTurn(ctx context.Context) {
 		c.turn = c.client.turn.Swap(nil)
 	}
 	c.exchange(ctx)
-	for c.awaitsTurn(ctx) {
+	for c.foundNoRoom() && c.awaitsTurn(ctx) {
 		c.exchange(ctx)
+	}
+	if c.foundNoRoom() && c.turn != nil { // it keeps its place for the caller's next try
+		c.client.turn.CompareAndSwap(nil, c.turn)
 	}
 	c.conclude(&c.result)
 }

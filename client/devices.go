@@ -151,18 +151,23 @@ func (d *Devices) SpendSigned(ctx context.Context, token string, spend proof.Sig
 	return c.SpendSigned(ctx, spend)
 }
 
-// SpendInTurn is SpendSigned after Client.AwaitTurn, for at most patience. It calls onTurn
-// between the two. If no turn comes, the spend is Refused, as no client has been given it.
+// SpendInTurn does as an app should in a sale: Client.AwaitTurn and then SpendSigned, again while that is refused
+// for overload and patience lasts. It calls onTurn before each spend. If no turn ever comes, the spend is Refused, as no client has been given it.
 func (d *Devices) SpendInTurn(ctx context.Context, token string, spend proof.SignedSpend, patience time.Duration, onTurn func()) (Result, error) {
 	c := d.newDevice(token)
 	defer c.closeDevice()
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := c.AwaitTurn(waiting); err != nil {
-		return Result{Outcome: Refused, Refusal: Overloaded, StateID: spend.StateID(), Reason: err.Error()}, nil //nolint:nilerr // a refusal is an outcome
+	for {
+		if err := c.AwaitTurn(waiting); err != nil {
+			return Result{Outcome: Refused, Refusal: Overloaded, StateID: spend.StateID(), Reason: err.Error()}, nil //nolint:nilerr // a refusal is an outcome
+		}
+		onTurn()
+		result, err := c.SpendSigned(ctx, spend)
+		if result.Outcome != Refused || result.Refusal != Overloaded || !pause(waiting, time.Second) {
+			return result, err
+		}
 	}
-	onTurn()
-	return c.SpendSigned(ctx, spend)
 }
 
 // Lookup is Client.Lookup from a new device.

@@ -48,6 +48,7 @@ type turn struct {
 
 // AwaitTurn waits in a gateway's line, and returns once there is room for the client's next spend. Call it just before
 // a spend that can wait, as in a sale, and then sign and send that at once. With no line it takes a round trip.
+// If that spend is still refused as Overloaded, call it again: the client has kept its place.
 //
 // It tells Options.OnWait how long the wait should be. If that is beyond the context's deadline, it returns a
 // [*NoTurnError] at once. It sends nothing about any state, so giving up leaves nothing in doubt.
@@ -56,7 +57,8 @@ func (c *Client) AwaitTurn(ctx context.Context) error {
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(until) {
 		until = deadline
 	}
-	called, err := c.waitInLine(ctx, until, turn{gateway: c.route.Current()}, false)
+	held := cmp.Or(c.turn.Swap(nil), &turn{gateway: c.route.Current()})
+	called, err := c.waitInLine(ctx, until, *held, false)
 	if errors.Is(err, errNoLine) { // the spend will find out why, if it matters
 		return nil
 	}
@@ -177,12 +179,13 @@ func (c *Client) knockByHTTPS(ctx context.Context, gateway int, knock []byte) (s
 	return s, errNoLine
 }
 
-// awaitsTurn follows a spend that has ended. If that was refused for want of room, and nothing of it
-// can be logged, it waits for a turn as long as the timeout allows. It reports whether one has come.
+// foundNoRoom reports whether a spend has been refused for overload, and nothing of it can be logged.
+func (c *call) foundNoRoom() bool {
+	return !c.lookup && c.Ending.Outcome == machine.AsRefused && Refusal(c.Ending.Refusal) == Overloaded
+}
+
+// awaitsTurn has such a spend wait for a turn, as long as its timeout allows. It reports whether one has come.
 func (c *call) awaitsTurn(ctx context.Context) bool {
-	if c.lookup || c.Ending.Outcome != machine.AsRefused || Refusal(c.Ending.Refusal) != Overloaded {
-		return false
-	}
 	until := c.endBy.Add(-c.client.timeToSend())
 	left, from := time.Until(until), turn{gateway: c.client.route.Current()}
 	switch {
@@ -198,12 +201,11 @@ func (c *call) awaitsTurn(ctx context.Context) bool {
 	if c.turn != nil && !pause(ctx, max(c.Ending.RetryAfter, leastReturn)) {
 		return false
 	}
-	var err error
-	c.turn, err = c.client.waitInLine(ctx, until, from, time.Until(c.endBy) < patientFrom)
+	called, err := c.client.waitInLine(ctx, until, from, time.Until(c.endBy) < patientFrom)
 	if tooLong, ok := errors.AsType[*NoTurnError](err); ok {
 		c.Ending.RetryAfter = max(c.Ending.RetryAfter, tooLong.Expected)
 	}
-	c.shortestLine = 0
+	c.turn, c.shortestLine = cmp.Or(called, c.turn), 0
 	return err == nil
 }
 

@@ -18,3 +18,13 @@ func TestPhonesUseEachCarrier(t *testing.T) {
 	}
 	phones()
 }
+
+func TestPatientPhonesTakeTurnsByEachCarrier(t *testing.T) {
+	n := start(t)
+	for _, carrier := range []string{"datagram", "https"} {
+		all := n.client("bench", "--rate", "50", "--duration", "2s", "--seed", "1", "--timeout", "1m", "--phone-share", "1", "--phone-carrier", carrier,
+			"--phone-patience", "5m", "--phone-kept-keys", "0.5", "--record").is("certified", 100, "refused", 0, "unknown", 0, "wrong", 0)
+		all.keys, _ = all.has("phones").keys["phones"].(map[string]any)
+		all.has("turns")
+	}
+}

@@ -215,3 +215,21 @@ func TestAPhoneAsksOneOtherGatewayWhoseLineMayBeShorter(t *testing.T) {
 		})
 	}
 }
+
+func TestAPhoneThatIsRefusedAfterItsTurnKeepsItsPlace(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		a.Every(time.Second, a.Certify)
+		c := a.client(client.Options{Timeout: 5 * time.Second})
+		if err := c.AwaitTurn(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		a.lineUntil(time.Second)
+		a.spend(c, 1, client.Refused)
+		if err := c.AwaitTurn(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if knocks := a.seen(datagram.Knock); knocks[len(knocks)-2].Cookie != a.seen(datagram.Turn)[0].Cookie {
+			t.Error("it knocked without its ticket")
+		}
+	})
+}

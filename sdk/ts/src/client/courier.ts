@@ -36,6 +36,8 @@ export interface Shared {
   readonly nonces: Nonces;
 }
 
+const foundNoRoom = ({ outcome, refusal }: Ending) => outcome === "refused" && refusal === "overloaded";
+
 /** Runs each spend and lookup through the state machine, over one set of carriers. */
 export class Courier {
   readonly #shared: Shared;
@@ -56,7 +58,9 @@ export class Courier {
 
   async awaitTurn(options: CallOptions): Promise<void> {
     const clock = new Countdown(Math.min(options.timeoutMs ?? LONGEST_LINE_MS, LONGEST_LINE_MS) || 0);
-    this.#turn = await this.#lines?.wait({ gateway: this.#depot.rotation.current }, clock, options, false);
+    const held = this.#turn ?? { gateway: this.#depot.rotation.current };
+    this.#turn = undefined;
+    this.#turn = await this.#lines?.wait(held, clock, options, false);
   }
 
   spend(spend: Spend, options: CallOptions, onAccepted?: (accepted: Accepted) => void): Promise<SpendResult> {
@@ -110,6 +114,8 @@ export class Courier {
     let ending: Ending | undefined;
     while (!ending)
       ending = await this.#unlessTurnComes(await this.#pursue(request, options, clock), request, options, clock);
+    // It keeps its place for the caller's next try.
+    if (foundNoRoom(ending)) this.#turn ??= request.called;
     await request.settle(ending, recorded);
     return request.end(ending);
   }
@@ -126,19 +132,20 @@ export class Courier {
     if (called && inLine.leftMs > ending.retryAfterMs) from = called;
     // With less, a line that slowed a little would only delay the refusal.
     else if (shortestLine && 2 * shortestLine.ms <= inLine.leftMs) from = { gateway: shortestLine.gateway };
-    if (!this.#lines || !from || ending.outcome !== "refused" || ending.refusal !== "overloaded") return ending;
+    if (!this.#lines || !from || !foundNoRoom(ending)) return ending;
 
     const [{ sent }, about] = [this.#shared, { id: request.stateId, spend: request.spend }];
     let { retryAfterMs } = ending;
     sent.begin(about); // it may yet be sent
     if (called) await pause(Math.max(retryAfterMs, LEAST_RETURN_MS), options.signal);
     request.shortestLine = undefined;
-    request.called = await this.#lines.wait(from, inLine, options, hurried).catch((error) => {
+    const calledNow = await this.#lines.wait(from, inLine, options, hurried).catch((error) => {
       if (error instanceof NoTurnError) retryAfterMs = Math.max(retryAfterMs, error.expectedMs);
       return undefined;
     });
     const others = sent.end(about, { refused: true }, 0);
-    if (request.called) return undefined;
+    request.called = calledNow ?? called;
+    if (calledNow) return undefined;
     return { ...ending, retryAfterMs, ...(others && { outcome: "sent before" as const, stray: true }) };
   }
 
