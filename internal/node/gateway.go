@@ -36,6 +36,11 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	}
 	c.Files = disk.OS(f.Path(config.DataDir))
 	_ = os.MkdirAll(f.Path(config.DataDir), 0o700) // those who write there say so if they cannot
+	key, err := f.Key()
+	if err != nil {
+		return nil, transport.Receiver{}, err
+	}
+	c.Secret = key.Seed()
 
 	var g *gateway.Gateway // set before anything is served
 	c.Explorer = explorer.New(life, f.Network, func() []proof.Handover { return g.Judge().Handovers() }, intake.Waits())
