@@ -28,7 +28,7 @@ func (r *Request) openNext(now Time) {
 			continue
 		}
 		// A gateway answers for a spend that it may hold even when it is busy.
-		if !r.isUrgent() && !r.unsettled && !(r.ask.Called && gateway == r.ask.Gateway) {
+		if !r.isUrgent() && !r.unsettled && (!r.ask.Called || gateway != r.ask.Gateway) {
 			if held, retryAfter := r.throttle(gateway).holds(now); held {
 				heldAt, r.retryAfter = gateway, retryAfter
 				continue
