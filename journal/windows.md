@@ -2,6 +2,8 @@
 
 **Decision.** A gateway that is offered too much bounds its requests in flight (`admission/window.go`). A client that is refused bounds its open tries at that gateway (`machine/throttle.go`, and its twin in TypeScript). Lookups get the room that spends leave. The gateway's [rate](gateway-pace.md) and the clients' [share](client-load.md) are gone.
 
+A [rate that is forecast](capacity.md) now stands in front of the window, and the rules for opening it have changed.
+
 **Method.** `benchmarks/run overload`, with one shard, seven certifiers and a gateway on two cores, and `bench` on three to five others. The machine's load was about 50, and the measured capacity C moved between 15,000 and 20,000 within an hour. Surges lasted 20 s. **A figure is one run unless it says otherwise.** A model did the work.
 
 ## The problem

@@ -189,3 +189,35 @@ func acceptElsewhere(t *testing.T, n *gatewaytest.Network, spend proof.Spend) {
 	transport := &http.Transport{DialContext: n.Dial, DisableKeepAlives: true}
 	post(t, transport, "http://127.0.0.1:7401/keelstone.v1.Gateway/Spend", "", spendJSON(spend, `,"return_accepted":true`))
 }
+
+func TestAFollowerThatHasStoppedReadingItsLogIsNotTheLastToBeAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 2)
+		g, spend := n.Start(0, gateway.Config{}), n.Spend("taken", "bob")
+		acceptElsewhere(t, n, spend)
+		term := openTerminal(t, n, "")
+		makeBusy(g)
+		n.Do(func() {
+			n.Lose = func(from, _ string, m any) bool {
+				if answer, ok := m.(*wire.Recognized); ok && from != roster.AggregatorName(0, 0) {
+					answer.Places, answer.Behind = nil, true
+				}
+				return false
+			}
+		})
+		term.send(spendRequest(1, spend), spendRequest(2, n.Spend("other", "bob")))
+		term.after(moment, outcomes{1: accepted, 2: refused})
+	})
+}
+
+func TestClientsAreToldToHoldBackOnlyIfEveryShardIsOverloaded(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		n.Do(func() { n.Shards[0].Refusing, n.Shards[1].Refusing = wire.Overloaded, wire.Overloaded })
+		for shard, first := range []uint8{0, 128} {
+			term.send(spendRequest(1, n.SpendIn(first, first+127, "voucher")))
+			if why := term.after(moment, outcomes{1: refused})[1].Failure; why.GatewayBusy != (shard == 1) {
+				t.Errorf("after %d shards have refused: %v", shard+1, why)
+			}
+		}
+	})
+}

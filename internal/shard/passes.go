@@ -30,5 +30,7 @@ func (r *Replica) usePass(q passes.Question) bool {
 
 // answerInquiry tells a gateway which of the requests that it would refuse are about accepted spends.
 func (r *Replica) answerInquiry(from roster.Node, m *wire.Inquiry) {
-	r.env.Send(from.Name, m.Answer(r.usePass))
+	answer := m.Answer(r.usePass)
+	answer.Behind = r.ledger.StoppedReading()
+	r.env.Send(from.Name, answer)
 }

@@ -106,37 +106,46 @@ var admissionRules = []bug{
 }
 
 var gatewayRules = []bug{
+	without("gateway-forecast", gatewayFile, `headroom*c.capacity.forecast(), `, ``).by(gatewayFolder, "TestASurgeIsBoundedBeforeAnyAnswerIsLate"),
+	without("gateway-shown-capacity", gatewayFile, `c.capacity.shown(), `, ``).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
+	without("gateway-stated-capacity", gatewayFile, `cmp.Or(config.Capacity, math.Inf(1))`, `cmp.Or(math.Inf(1))`).
+		by(gatewayFolder, "TestAStatedCapacityHoldsFromTheFirstInstant"),
+	without("gateway-uploads", gatewayFolder+"/bucket.go", `-b.saves`, `0`).by(gatewayFolder, "TestAnIdleGatewayTakesAnUploadOfOverASecondsWork"),
+	without("gateway-usual-rate-passes", gatewayFile, `usualPasses*c.usual.rate`, `0`).by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
 	without("gateway-wait-for-a-core", gatewayFile, `min(c.signs.Requests, s.Requests)`, `0`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
-	without("gateway-steady-load-waits", gatewayFile, `c.reading-c.round/2`, `c.reading`).by(gatewayFolder, "TestRequestsMayWaitHalfARoundToBeRead"),
-	without("gateway-a-crowds-hellos", gatewayFile, `if c.window.timesUsual() > 1 {`, `if false {`).
+	without("gateway-steady-load-waits", gatewayFile, `reading -= c.config.Round / 2`, ``).by(gatewayFolder, "TestRequestsMayWaitHalfARoundToBeRead"),
+	without("gateway-a-crowds-hellos", gatewayFile, `if c.usual.times() > 1 {`, `if false {`).
 		by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("gateway-unsent-bytes", gatewayFile, `r.Unsent.Seconds()/`, `0/`).under("gateway-link-surge"),
-	without("gateway-window", inFlightFile, `w.size == 0 && both`, `false && both`).under("gateway-surge-2x"),
+	without("gateway-window", inFlightFile, `case w.size == 0 && (`, `case false && (`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("gateway-memory", gatewayFile, `1 + (c.signs.Memory-0.75)/0.2`, `0`).
 		by("internal/gateway", "TestABusyGatewayAnswersOnlyForAcceptedSpends"),
-	without("gateway-waste", gatewayFile, `wasteful && c.waste.backlog(now) > 1`, `false`).under("forgeries"),
-	without("gateway-spends-before-lookups", gatewayFile, `max(fullness, c.lookups.backlog(now))`, `max(fullness, 0)`).
-		by(gatewayFolder, "TestLookupsGetTheRoomThatSpendsLeave"),
-	without("gateway-fairness", gatewayFile, `c.callers.byCount.Cut(place.Level, chance(fullness))`, `chance(fullness)`).
-		by(gatewayFolder, "TestTheRoomIsSharedFairly"),
-	without("gateway-spares-the-light", gatewayFile, `c.window.fullness(now)-1`, `c.window.fullness(now)`).
-		by(gatewayFolder, "TestALightCallerIsSparedWhenAFloodOverfillsTheWindow"),
+	without("gateway-waste", gatewayFile, `wasteful && !c.waste.hasRoom(now)`, `false`).under("forgeries"),
+	without("gateway-spends-before-lookups", gatewayFile, `!c.lookups.hasRoom(now)`, `false`).under("lookup-flood"),
+	without("gateway-fairness", gatewayFile, `c.callers.byCount.Cut(place.Level, `, `(`).by(gatewayFolder, "TestTheRoomIsSharedFairly"),
+	without("gateway-spares-the-light", gatewayFile, `if place.Light {`, `if false {`).under("gateway-heavy-caller"),
+	without("gateway-spares-bystanders", gatewayFolder+"/account.go", ` || bystander`, ` || bystander && false`).under("shard-two-large-callers"),
+	without("gateway-no-bystander-after-an-outage", gatewayFolder+"/account.go", ` && !afterOutage`, ``).under("outage-of-10-s"),
 	without("gateway-polls-are-free", gatewayFile, `(verdict != Admitted || c.window.size > 0)`, `verdict != Admitted`).
 		by(gatewayFolder, "TestSpendsAreAdmittedAsFastAsAnswersLeave"),
-	without("gateway-stall-is-no-load", inFlightFile, `both.queued >= stallSigns`, `both.queued >= 1`).
+	without("gateway-stall-is-no-load", gatewayFolder+"/capacity.go", `>= longestStall.Seconds()`, `> 0`).
 		by(gatewayFolder, "TestSpendsAreAdmittedAsFastAsAnswersLeave"),
 	without("gateway-full-shards", inFlightFile, `if s.Flooded {`, `if false {`).
 		by(gatewayFolder, "TestSpendsAreAdmittedAsFastAsAnswersLeave"),
-	without("gateway-usual-load-passes", inFlightFile, `max(w.timesUsual(), used/2)`, `used`).
+	without("gateway-shards-queues", inFlightFile, `s.Shards.Seconds()/`, `0/`).under("line-at-a-shard"),
+	without("gateway-line-starts-slowly", gatewayFolder+"/room.go", `min(capacity, lineGrowth*lately)`, `capacity`).under("line-at-a-shard"),
+	without("gateway-usual-load-passes", inFlightFile, `max(u.times(), used/2)`, `used`).
 		by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
-	without("gateway-room-for-a-backlog", inFlightFile, `2*before.mostInFlight`, `before.mostInFlight`).
-		by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
-	without("gateway-shard-catches-up", inFlightFile, `w.afterOutage || last`, `last`).
+	without("gateway-room-for-a-stall", inFlightFile, `w.size *= stallRoom`, ``).by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
+	without("gateway-shard-catches-up", inFlightFile, `case w.late && u.afterOutage:`, `case false:`).
 		by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
 	without("gateway-works-off-its-queue", inFlightFile, `, -fall)`, `, 0)`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
-	without("gateway-unread-stream", gatewayFile, `r.Unread-c.round/2`, `0`).by(gatewayFolder, "TestOnlyAConnectionThatIsFarBehindIsRefused"),
-	without("gateway-surge-is-no-outage", inFlightFile, ` && !w.surgedFirst`, ``).by(gatewayFolder, "TestASurgeThatMakesARoundLateGetsNoRoomForABacklog"),
-	without("gateway-idle-window-stays", inFlightFile, `both.mostInFlight*(1+windowSpan) < w.size`, `false`).
+	without("gateway-window-reopens-quickly", inFlightFile, `float64(w.quick)/`, `0/`).under("cores-come-back"),
+	without("gateway-unread-stream", gatewayFile, `r.Unread-c.config.Round/2`, `0`).by(gatewayFolder, "TestOnlyAConnectionThatIsFarBehindIsRefused"),
+	without("gateway-surge-is-no-outage", gatewayFolder+"/usual.go", ` && !u.surged`, ``).by(gatewayFolder, "TestASurgeThatMakesARoundLateGetsNoRoomForABacklog"),
+	without("gateway-idle-window-stays", inFlightFile, ` && most*(1+windowSpan) > w.size`, ``).
 		by(gatewayFolder, "TestAWindowGrowsOnlyWhileItIsFull"),
+	without("dispatch-asks-another-replica", "internal/gateway/dispatch/inquiry.go", `!m.Behind ||`, `true ||`).
+		by("internal/gateway", "TestAFollowerThatHasStoppedReadingItsLogIsNotTheLastToBeAsked"),
 	without("client-throttle", "internal/client/machine/throttle.go", `held = t.paid > 0 &&`, `held = false &&`).under("gateway-surge-4x"),
 }

@@ -18,6 +18,8 @@ type Inquiry struct {
 type Recognized struct {
 	Tag    uint64
 	Places []int // in Inquiry.States, rising
+	// Behind says that the replica has stopped reading its log until it has caught up, so others may be accepted too.
+	Behind bool `cbor:",omitempty"`
 }
 
 // Answer returns the answer to m.

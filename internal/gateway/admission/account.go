@@ -16,6 +16,7 @@ type Account struct {
 	spends, lookups waste
 	ground          grinding
 	cost            fading // of what it has offered
+	habit           habit
 }
 
 // Group is callers of whom one party can make any number: a maker's devices, or
@@ -27,11 +28,12 @@ type Group struct {
 }
 
 const (
-	costLife = time.Second
+	costLife = 2 * time.Second
 	// A forgery spoils the batch that it is checked in, and an old state needs a disk read. A shard counts the latter as so many spends.
 	wastedCost = 9
-	// A caller is light only beside those who cost farMore. By chance alone, some of an even crowd are below the rest.
-	farMore = 4
+	// A caller is light if floodShare of all the cost is that of callers who cost farMore. By chance alone, some
+	// of an even crowd are below the rest. The share is small, as a flood whose clients hold back is mostly hidden.
+	farMore, floodShare = 4, 0.25
 )
 
 // Note learns from a shard's answer whether a request was work for nothing new.
@@ -85,13 +87,42 @@ func (f *fading) add(now time.Duration, amount float64) float64 {
 	return f.sum
 }
 
+// habit is how a caller stood shortly before any present shortage began.
+type habit struct {
+	usual, next standing // as the spell before last began, and the last
+	spell       int
+}
+
+// standing is a caller's recent cost, and that of all callers.
+type standing struct{ own, all float64 }
+
+const (
+	// A spell is spellSigns without a shortage. That is longer than a flood takes to cause one.
+	spellSigns = 2 * samples
+	// A bystander's cost has risen by ownRise at most, and that of all callers by othersRise times as much.
+	ownRise, othersRise = 2, 1.5
+)
+
+// bystander reports whether a caller costs about what it used to, while others have risen.
+func (h *habit) bystander(now standing, spell int) bool {
+	if spell != h.spell {
+		if h.usual = h.next; spell > h.spell+1 {
+			h.usual = standing{}
+		}
+		h.spell, h.next = spell, now
+	}
+	return now.own <= ownRise*h.usual.own && now.all/h.usual.all > othersRise*now.own/h.usual.own
+}
+
 // callers places requests among all that a gateway has lately been offered.
 type callers struct {
 	cost            fading
 	byCost, byCount fair.Crowd
+	calm            int // counts the signs at which neither the gateway nor a shard was short of room
 }
 
-func (cs *callers) place(now time.Duration, r *Request, random func() float64) fair.Place {
+// place takes whether an outage has just ended. Everyone then comes back at once, and nobody is a bystander.
+func (cs *callers) place(now time.Duration, r *Request, afterOutage bool, random func() float64) fair.Place {
 	a, lot, requests := r.From, random(), float64(r.States)
 	if g := a.Group; g != nil { // its rank among the members is its height in their column
 		level := fair.LevelOf(lot * a.cost.add(now, a.costOf(r)) / g.cost.add(now, a.costOf(r)))
@@ -100,10 +131,12 @@ func (cs *callers) place(now time.Duration, r *Request, random func() float64) f
 		a, lot = &g.all, max(1-above-on*random(), 0)
 	}
 	cost := a.costOf(r)
-	column := a.cost.add(now, cost) / cs.cost.add(now, cost)
+	lately := standing{a.cost.add(now, cost), cs.cost.add(now, cost)}
+	column := lately.own / lately.all
 	level := fair.LevelOf(lot * column)
 	cs.byCost.Add(now, level, cost)
 	cs.byCount.Add(now, level, requests)
 	above, _ := cs.byCost.Shares(fair.LevelOf(farMore * column))
-	return fair.Place{Level: level, Light: above > 0.5}
+	bystander := a.habit.bystander(lately, cs.calm/spellSigns) && !afterOutage
+	return fair.Place{Level: level, Light: above > floodShare || bystander || r.Called}
 }

@@ -1,28 +1,35 @@
 // Package admission decides how much of what is offered a gateway takes on, and from whom.
 //
-// The [Controller] is told nothing of the machine. It has one limit for each thing that it
-// can see run short, and each limit lasts only while its cause does:
+// The [Controller] estimates the gateway's capacity (capacity.go), and admits requests no faster, from the
+// first instant. An outage leaves that rate as it is, so its backlog has room. If answers
+// are late while requests are being refused, a window bounds those in flight too (window.go).
+// Beside those two, requests are refused for memory, if they wait long to be read, or while phones' trips show
+// the link full (link.go). A connection that is far behind is refused alone. Lookups and wasteful requests get the room that others leave (leftover.go).
 //
-//   - Cores, while answers queue for them: a window on the requests in flight (window.go).
-//     There is one too while every shard is short of room.
-//   - Cores, while requests queue for them, and memory: a share that grows with the queue.
-//   - The network link, while phones' trips show it full (link.go, jam.go). A connection
-//     that cannot send what it is owed is refused alone.
-//   - Lookups, while spends are refused here, and wasteful requests, while anything
-//     is refused here or by a shard: the room that the others leave (leftover.go).
-//
-// One slow shard of several is none of these. Refusals fall on the callers who cost most (account.go), and
-// never on a question about a spend that was admitted here, while it has passes left.
+// One slow or dead shard of several sets no limit. Refusals fall on the callers who cost most (account.go),
+// and never on a question about a spend that was admitted here, while it has
+// passes left. Phones that can wait are not refused, but called at a pace (room.go).
 //
 // It reads no clock and starts no goroutine. The gateway measures the [Signs].
+// journal/capacity.md has the measurements, and the designs that lost.
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"keelstone.example/keelstone/internal/gateway/fair"
 )
+
+// Config configures a Controller.
+type Config struct {
+	Round time.Duration
+	// Capacity, if set, is the most requests to admit in a second.
+	Capacity float64
+	// Random draws from 0 up to 1.
+	Random func() float64
+}
 
 // Signs are how far behind a gateway is at each stage, and what it has got done.
 type Signs struct {
@@ -30,6 +37,8 @@ type Signs struct {
 	Requests time.Duration
 	// Answers is how long the oldest answer from a shard has waited to be passed on.
 	Answers time.Duration
+	// Shards is how long a new spend would queue at most of the shards.
+	Shards time.Duration
 	// InFlight counts the admitted requests whose final answer has yet to be sent. Those that have joined another do not count.
 	InFlight int
 	// Memory is the share in use of the room for requests.
@@ -40,14 +49,18 @@ type Signs struct {
 	Backlog bool
 	// Finished counts the final answers, other than refusals, that were sent since the last signs.
 	Finished int
-	// Certified counts the spends that have got their proofs in that time.
-	Certified int
+	// Processor is the processor time that the gateway has used since then.
+	Processor time.Duration
+	// Cores is how many it may use.
+	Cores float64
 }
 
 // Request is what is known of one.
 type Request struct {
 	From   *Account
 	Lookup bool
+	// Called is set if its phone has waited for a turn.
+	Called bool
 	// States is how many it is about. They share one verdict.
 	States int
 	Connection
@@ -70,9 +83,16 @@ const (
 )
 
 const (
-	// Requests may wait maxWait for a core, which is short, as probes and refusals wait as
-	// long. They may be admitted maxBurst ahead of a rate. Refusals begin at either.
-	maxWait, maxBurst = 150 * time.Millisecond, 100 * time.Millisecond
+	// headroom is added to the forecast, as a request costs less when more come together.
+	headroom = 1.3
+	// The rate is at least usualPasses times the usual one, however little a stall lets through.
+	usualPasses = 1.1
+	// Refusals begin once requests are admitted burst ahead of the rate, and are complete at twice that.
+	burst = 500 * time.Millisecond
+	// An idle gateway takes an upload of so much more work at once. One that uses quietShare of its rate takes none.
+	upload, quietShare = time.Second, 0.25
+	// Requests may wait maxWait for a core, which is short, as probes and refusals wait as long.
+	maxWait = 150 * time.Millisecond
 	// A connection may be owed what it can send in maxUnsentRounds. At twice that, it gets no more.
 	maxUnsentRounds = 1.5
 	// mostUnread bounds the fullness that waiting for a core gives. Those requests have been read by
@@ -80,6 +100,8 @@ const (
 	mostUnread = 1.9
 	// However many spends are refused, there is room for a lookup to so many that are admitted.
 	spendsToLookup = 10
+	// Wasteful requests may be admitted wasteBurst ahead of their rate.
+	wasteBurst = 25 * time.Millisecond
 	// minRate lets through the requests by which the gateway learns that it has recovered.
 	minRate = 500
 	// samples is how many signs cover a round.
@@ -88,57 +110,107 @@ const (
 
 // Controller gives the verdicts. It is not safe for concurrent use.
 type Controller struct {
-	round          time.Duration // a round, but at least a second
-	random         func() float64
-	signs          Signs
-	reading        time.Duration // the wait for a core that has lasted for two signs, and so is no stall
+	config   Config
+	signs    Signs
+	reading  time.Duration // the wait for a core that has lasted for two signs, and so is no stall
+	admitted float64       // since the last signs
+	// Signs since a request found no room: here, and here or at every shard.
+	served, calm int
+
 	callers        callers
+	capacity       capacity
+	usual          usual
+	rate           bucket
 	window         window
 	link           link
+	line           line
 	waste, lookups leftover
+	spends         average              // that are admitted
+	fresh          [samples + 1]float64 // requests admitted with no pass, by sign, newest first
 }
 
-// New returns a controller that has no limit yet. random draws from 0 up to 1.
-func New(round time.Duration, random func() float64) *Controller {
-	c := &Controller{round: max(round, time.Second), random: random}
-	c.lookups.bucket, c.link.bucket, c.waste.bucket = newBucket(c.round/4), newBucket(maxBurst), newBucket(maxBurst/4)
-	c.link.steady, c.link.senders, c.link.jam.witnesses = math.Inf(1), newSenders(sayAfter(0)), newSenders(1)
+// New returns a controller that has seen no load.
+func New(config Config) *Controller {
+	config.Round, config.Capacity = max(config.Round, time.Second), cmp.Or(config.Capacity, math.Inf(1))
+	c := &Controller{config: config, served: surgeSigns, calm: surgeSigns, capacity: capacity{cores: 1}, link: newLink()}
+	c.waste, c.lookups = newLeftover(wasteBurst), newLeftover(config.Round/4)
+	c.rate.rate, c.line = c.limit(headroom), line{Room: Room{minRate, minRate}, idle: surgeSigns}
 	return c
 }
 
 // Interval is how often to call Observe.
-func (c *Controller) Interval() time.Duration { return c.round / samples }
+func (c *Controller) Interval() time.Duration { return c.config.Round / samples }
+
+// Refusing reports whether a request has found no room in the last round.
+func (c *Controller) Refusing() bool { return c.served < samples }
 
 // Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up.
 func (c *Controller) Rate() float64 {
-	if c.window.size == 0 || c.window.lastRound.refused == 0 && !c.window.late {
+	if !c.Refusing() && (c.window.size == 0 || !c.window.late) {
 		return c.link.rate
 	}
-	return min(c.window.lastRound.admitted/c.round.Seconds(), c.link.rate)
+	var lastRound float64
+	for _, requests := range c.fresh[1:] {
+		lastRound += requests
+	}
+	return min(lastRound/c.config.Round.Seconds(), c.link.rate)
 }
 
-// InSurge reports whether there is a window, and spends were refused in the last round.
-func (c *Controller) InSurge() bool { return c.window.size > 0 && c.window.lastRound.refusedSpends > 0 }
+// Room says how fast to call the phones that wait for a turn.
+func (c *Controller) Room() Room { return c.line.Room }
+
+func (c *Controller) limit(headroom float64) float64 {
+	return min(headroom*c.capacity.forecast(), c.capacity.shown(), c.config.Capacity)
+}
 
 // Observe takes the newest signs, and sets the limits.
 func (c *Controller) Observe(now time.Duration, s Signs) {
-	c.window.observe(now, c.round, s)
-	c.link.observe(now, c.round)
-	c.reading, c.signs = min(c.signs.Requests, s.Requests), s
-	spendsShort := max(c.window.fullness(now), c.link.backlog(now)) > 1 || c.window.size > 0 && c.window.late
-	c.lookups.observe(spendsShort, c.window.lastRound.spends/c.round.Seconds()/spendsToLookup, c.Interval())
-	c.waste.observe(c.Full(now) || s.ShardsRefuse, 0, c.Interval())
+	interval := c.Interval()
+	c.capacity.observe(c.admitted, s, interval)
+	c.spends.observe(interval, samples)
+	copy(c.fresh[1:], c.fresh[:])
+	c.fresh[0] = 0
+	c.reading, c.signs, c.admitted = min(c.signs.Requests, s.Requests), s, 0
+	c.served++
+	c.calm = min(countWhile(!s.Flooded, c.calm), c.served)
+	if c.calm >= surgeSigns && !s.ShardsRefuse {
+		c.callers.calm++
+	}
+	c.usual.observe(interval, c.window.size == 0 && !c.Refusing(), s)
+	c.setRate(now)
+	if c.line.idle < surgeSigns {
+		s.Shards *= lineCaution
+	}
+	c.window.observe(now, c.config.Round, min(c.calm, c.line.idle), c.capacity.queued(), &c.usual, s)
+	c.link.observe(now, c.config.Round)
+	c.line.observe(min(c.limit(1), c.link.rate), c.capacity.lately(interval), c.window.free(), interval)
+	c.waste.observe(now, c.Full(now) || s.ShardsRefuse, 0, interval)
+	spendsShort := max(c.fullness(now), c.link.fullness(now)) > 1 || c.window.size > 0 && c.window.late
+	c.lookups.observe(now, spendsShort, c.spends.rate/spendsToLookup, interval)
+}
+
+func (c *Controller) setRate(now time.Duration) {
+	stated := c.config.Capacity - min(c.line.called.rate, lineShare*c.config.Capacity)
+	rate := min(max(c.limit(headroom), usualPasses*c.usual.rate), stated)
+	c.rate.setRate(now, rate, 3*burst)
+	c.rate.saves = max(rate-c.usual.rate/quietShare, 0) * upload.Seconds()
 }
 
 // A fullness is at most 1 while nothing need be refused, and 2 when there is no room at all.
 
-// A round's proofs hold up the reading for half a round at a load that is well carried. Refusals would not shorten that wait.
-// They do shorten that of a surge, which fills the cores before its first proofs are due.
-func (c *Controller) readingFullness() float64 {
-	if c.window.doubled() && c.window.recent[0].queued == 0 {
-		return float64(c.reading) / float64(maxWait)
+// fullness is that of the gateway's cores.
+func (c *Controller) fullness(now time.Duration) float64 {
+	reading := c.reading
+	// A round's proofs hold up the reading of a load that is well carried, and refusals would not shorten that
+	// wait. They do shorten that of a surge, which fills the cores before its first proofs are due.
+	if !c.usual.doubled() {
+		reading -= c.config.Round / 2
 	}
-	return float64(c.reading-c.round/2) / float64(maxWait)
+	return max(float64(c.rate.lead(now))/float64(burst), c.window.fullness(now, &c.usual), unreadFullness(reading))
+}
+
+func unreadFullness(wait time.Duration) float64 {
+	return min(float64(wait)/float64(maxWait), mostUnread)
 }
 
 // One caller may hold three quarters. The last twentieth is for questions about accepted spends.
@@ -146,53 +218,66 @@ func (c *Controller) memoryFullness() float64 { return 1 + (c.signs.Memory-0.75)
 
 // Full reports whether ordinary requests are being refused.
 func (c *Controller) Full(now time.Duration) bool {
-	return max(c.readingFullness(), c.window.fullness(now), c.link.backlog(now), c.memoryFullness()) > 1
+	return max(c.fullness(now), c.link.fullness(now), c.memoryFullness()) > 1
 }
 
 // Admit judges a request. usePasses reports whether it is about spends that were lately admitted, and uses up a pass for each.
 func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) (fair.Place, Verdict) {
-	place, states := c.callers.place(now, &r, c.random), float64(r.States)
-	wasteful := c.random() < r.From.Waste(r.Lookup)
+	random := c.config.Random
+	place, wasteful := c.callers.place(now, &r, c.usual.afterOutage, random), random() < r.From.Waste(r.Lookup)
 	verdict := Admitted
 	switch {
-	case c.random() < c.refusedShare(now, place, r):
+	case random() < c.refusedShare(now, place, r), r.Lookup && !place.Light && !c.lookups.hasRoom(now):
 		verdict = Busy
-	case wasteful && c.waste.backlog(now) > 1:
+	case wasteful && !c.waste.hasRoom(now):
 		verdict = Wasteful
+	}
+	if !r.Lookup {
+		c.usual.offered.count++
 	}
 	switch {
 	// Clients ask again because answers are late. If that took new spends' room, lateness would cause refusals.
 	case (verdict != Admitted || c.window.size > 0) && usePasses():
-	case verdict == Busy:
-		c.link.now.refused++
-		c.window.refuse(r)
+	case verdict != Admitted:
+		c.refuse(now)
 		return place, verdict
-	case verdict == Wasteful:
-		return place, verdict
-	case wasteful:
-		c.waste.take(now, states)
-		fallthrough
 	default:
-		c.window.take(r)
-		if r.Lookup {
-			c.lookups.take(now, states)
-		}
+		c.takeNew(r, wasteful)
 	}
-	c.link.take(now, states) // a question's answer takes as many bytes as any
+	c.admitted += float64(r.States)
+	c.link.take(now, float64(r.States)) // a question's answer takes as many bytes as any
 	return place, Admitted
+}
+
+// takeNew charges for a request that had no pass.
+func (c *Controller) takeNew(r Request, wasteful bool) {
+	states := float64(r.States)
+	c.window.taken += states
+	c.fresh[0] += states
+	if r.Called { // the line has its own pace
+		c.line.called.count, c.line.idle = c.line.called.count+states, 0
+	} else {
+		c.rate.ahead += states
+		c.line.others.count += states
+	}
+	if wasteful {
+		c.waste.take(states)
+	}
+	if r.Lookup {
+		c.lookups.take(states)
+	} else {
+		c.spends.count++
+	}
 }
 
 // refusedShare is the chance that a request finds the gateway busy.
 func (c *Controller) refusedShare(now time.Duration, place fair.Place, r Request) float64 {
-	fullness := max(c.link.backlog(now), c.memoryFullness(), c.window.fullness(now)-1)
-	if !place.Light { // those who flood overshoot, and refusing a light caller would not slow them
-		fullness = max(fullness, c.window.fullness(now), min(c.readingFullness(), mostUnread))
-		if r.Lookup {
-			fullness = max(fullness, c.lookups.backlog(now))
-		}
+	fullness := c.fullness(now)
+	if place.Light { // those who flood overshoot, and refusing a light caller would not slow them
+		fullness = max(float64(c.rate.lead(now))/float64(burst)-1, c.window.fullness(now, &c.usual)-1/windowSpan)
 	}
-	own := max(min(float64(r.Unread-c.round/2)/float64(maxWait), mostUnread), r.Unsent.Seconds()/(maxUnsentRounds*c.round.Seconds()))
-	return max(c.callers.byCount.Cut(place.Level, chance(fullness)), chance(own))
+	own := max(unreadFullness(r.Unread-c.config.Round/2), r.Unsent.Seconds()/(maxUnsentRounds*c.config.Round.Seconds()))
+	return max(c.callers.byCount.Cut(place.Level, chance(max(fullness, c.link.fullness(now), c.memoryFullness()))), chance(own))
 }
 
 // chance starts gently. Each refusal makes its client hold back, and clients
@@ -205,35 +290,21 @@ func chance(fullness float64) float64 {
 // Greets judges a newcomer's hello. Those are refused sooner than requests, and
 // for far less, so that few requests are refused whose key exchange has been paid for.
 func (c *Controller) Greets(now time.Duration) bool {
-	unread := c.readingFullness()
-	if c.window.timesUsual() > 1 { // a crowd's handshakes fill the cores before any of its answers is due
-		unread = float64(c.reading) / float64(maxWait)
+	fullness := max(c.fullness(now), c.link.fullness(now))
+	if c.usual.times() > 1 { // a crowd's handshakes fill the cores before any of its answers is due
+		fullness = max(fullness, unreadFullness(c.reading))
 	}
-	room := !c.link.jam.on && c.random() >= max(c.window.fullness(now), c.link.backlog(now), unread)-0.5
+	room := !c.link.jam.on && c.config.Random() >= fullness-0.5
 	if !room {
-		c.link.now.refused++
-		c.window.refuse(Request{States: 1})
+		c.refuse(now)
 	}
 	return room
 }
 
-// bucket holds requests to a rate.
-type bucket struct {
-	rate  float64
-	burst time.Duration
-	// paidUntil is when the requests admitted so far would end, at that rate.
-	paidUntil time.Duration
-}
-
-func newBucket(burst time.Duration) bucket {
-	return bucket{rate: math.Inf(1), burst: burst, paidUntil: math.MinInt64 / 2}
-}
-
-func (b *bucket) charge(now time.Duration, requests float64) {
-	b.paidUntil = max(b.paidUntil, now) + time.Duration(requests*float64(time.Second)/b.rate)
-}
-
-// backlog is how far ahead of the rate requests have been admitted, as a fullness.
-func (b *bucket) backlog(now time.Duration) float64 {
-	return float64(b.paidUntil-now) / float64(b.burst)
+// refuse notes a refusal. One that is for its own connection or caller begins no surge.
+func (c *Controller) refuse(now time.Duration) {
+	c.link.now.refused++
+	if max(c.fullness(now), c.link.fullness(now), c.memoryFullness()-0.5) > 0.5 {
+		c.served = 0
+	}
 }

@@ -15,12 +15,14 @@ type machine struct {
 	*admission.Controller
 	capacity float64 // calls a second
 	caller   admission.Account
+	paused   bool // no round ends
 
 	now             time.Duration
 	unread, ready   queue
 	waiting         float64 // for their round
 	finished        float64
-	admitted, shown int // calls in all, and those finished by the last signs
+	used            float64 // the seconds for which it has been busy since the last signs
+	admitted, shown int     // calls in all, and those finished by the last signs
 }
 
 // queue holds calls, by when they joined it.
@@ -52,7 +54,7 @@ func (q *queue) take(most float64) float64 {
 }
 
 func newController() *admission.Controller {
-	return admission.New(time.Second, rand.New(rand.NewPCG(1, 2)).Float64)
+	return admission.New(admission.Config{Round: time.Second, Random: rand.New(rand.NewPCG(1, 2)).Float64})
 }
 
 func noPass() bool  { return false }
@@ -95,15 +97,16 @@ func (m *machine) offer(perSecond float64, seconds int) (o outcome) {
 				o.refused++
 			}
 		}
-		if m.now%time.Second == 0 {
+		if m.now%time.Second == 0 && !m.paused {
 			m.ready, m.waiting = append(m.ready, arrival{m.waiting, m.now}), 0
 		}
-		m.finished += m.ready.take(halves)
+		answered := m.ready.take(halves)
+		m.finished, m.used = m.finished+answered, m.used+0.001-(halves-answered)/2/m.capacity
 		signs := admission.Signs{Requests: m.unread.age(m.now), Answers: m.ready.age(m.now), InFlight: m.admitted - int(m.finished)}
 		o.request, o.answer = max(o.request, signs.Requests), max(o.answer, signs.Answers)
 		if m.now%m.Interval() == 0 {
 			signs.Finished, m.shown = int(m.finished)-m.shown, int(m.finished)
-			signs.Certified = signs.Finished
+			signs.Cores, signs.Processor, m.used = max(m.capacity/30_000, 1), time.Duration(m.used*max(m.capacity/30_000, 1)*float64(time.Second)), 0
 			m.Observe(m.now, signs)
 		}
 	}
@@ -187,7 +190,7 @@ func (o *observer) play(spells ...spell) (refused int) {
 			finished := min(s.finished/1000, o.inFlight)
 			o.inFlight, o.finished = o.inFlight-finished, o.finished+finished
 			if o.now%o.Interval() == 0 {
-				s.signs.InFlight, s.signs.Finished, s.signs.Certified, o.finished = o.inFlight, o.finished, o.finished, 0
+				s.signs.InFlight, s.signs.Finished, s.signs.Cores, o.finished = o.inFlight, o.finished, 4, 0
 				o.Observe(o.now, s.signs)
 			}
 		}
@@ -207,7 +210,7 @@ func TestSpendsAreAdmittedAsFastAsAnswersLeave(t *testing.T) {
 		spells []spell
 		want   float64
 	}{
-		"an overload":                {[]spell{over}, 10_000},
+		"an overload":                {[]spell{over, over}, 10_000},
 		"polls with passes come too": {[]spell{over, {queued, 20_000, 30_000, 10_000, 2 * second}}, 10_000},
 		"every shard is full":        {[]spell{{admission.Signs{Flooded: true}, 20_000, 0, 10_000, 20 * second}}, 10_000},
 		"one shard is full":          {[]spell{{admission.Signs{ShardsRefuse: true}, 20_000, 0, 10_000, 3 * second}}, unlimited},

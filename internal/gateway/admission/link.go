@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// Refusals begin once requests are admitted linkBurst ahead of the link's rate.
+	linkBurst = 100 * time.Millisecond
 	// minTrips are judged together. The quickest of fewer says too little.
 	minTrips = 8
 	// The link has a queue if even the quickest trip takes minQueue longer than is usual.
@@ -83,6 +85,10 @@ type link struct {
 	unjudged, queuedFor, grownFor, fullFor int
 }
 
+func newLink() link {
+	return link{bucket: bucket{rate: math.Inf(1)}, steady: math.Inf(1), senders: newSenders(sayAfter(0)), jam: jam{witnesses: newSenders(1)}}
+}
+
 // moment is what happened between two signs.
 type moment struct{ admitted, refused, trips, repeats, queued, greeted, through float64 }
 
@@ -101,7 +107,7 @@ func (l *link) observe(now, window time.Duration) {
 	if l.signs%(samples/sayParts) == 0 {
 		l.senders = newSenders(sayAfter(round.admitted))
 	}
-	l.unusedFor = countWhile(l.backlog(now) <= 0.5, l.unusedFor)
+	l.unusedFor = countWhile(l.fullness(now) <= 0.5, l.unusedFor)
 	switch {
 	case l.fullFor > 0:
 		l.steady = l.cut(l.steady, round.admitted/window.Seconds())
@@ -110,7 +116,7 @@ func (l *link) observe(now, window time.Duration) {
 	default:
 		l.steady *= 1 + l.room(round)/samples
 	}
-	l.rate = max(l.steady*l.drain(), minLinkRate)
+	l.setRate(now, max(l.steady*l.drain(), minLinkRate), min(l.lead(now), time.Minute))
 }
 
 // judge finds whether the link is full, and returns the sums of the last round.
@@ -243,7 +249,8 @@ func (l *link) hasQueue() bool {
 // The rest of a bundle may go beyond, or a flood of bundles would pay for few of its lookups.
 func (l *link) take(now time.Duration, states float64) {
 	l.now.admitted += states
-	l.charge(now, 1)
-	l.paidUntil = min(l.paidUntil, now+2*l.burst)
-	l.charge(now, states-1)
+	l.lead(now)
+	l.ahead = min(l.ahead+1, 2*linkBurst.Seconds()*l.rate) + states - 1
 }
+
+func (l *link) fullness(now time.Duration) float64 { return float64(l.lead(now)) / float64(linkBurst) }

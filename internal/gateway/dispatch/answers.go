@@ -163,6 +163,11 @@ func (d *Dispatcher) takeRefusal(r *request, rt *route, reason wire.Reason) {
 	if forged {
 		d.forgers.note(r.Asker, d.now)
 	}
+	if reason == wire.Overloaded && d.allShort() { // a client takes that refusal to mean that a replica has been asked
+		r.toLeader.open = false
+		d.shed(r, Overloaded)
+		return
+	}
 	why := afterLooking[reason]
 	if why == nil || !d.stillLeads(rt) {
 		why = ShardRefusal(reason)

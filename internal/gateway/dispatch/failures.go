@@ -21,6 +21,10 @@ var (
 	overdue    = &pb.Failure{RetryAfterMs: 250, Message: "the deadline round is certified, but the spend's shard has sent no proof of its outcome; send the same spend again"}
 )
 
+// AllOverloaded takes the place of Overloaded while no shard has room, or the gateway has none. It
+// has clients hold back, which they must not do for one shard of several.
+var AllOverloaded = &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true, Message: "the network is overloaded; try again shortly"}
+
 // The reasons of the replicas that a mirror plays. No node sends them.
 const (
 	ReadOnly wire.Reason = 255

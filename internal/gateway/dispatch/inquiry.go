@@ -38,6 +38,7 @@ type inquiry struct {
 	sentAt   Instant
 	route    *route
 	asked    []string
+	known    []int // the places that have been recognized
 }
 
 // shed refuses a request of which nothing was logged, unless it turns out to be about an accepted spend.
@@ -70,10 +71,10 @@ func (d *Dispatcher) flushInquiry(rt *route) {
 }
 
 // inquire puts an inquiry to the best replica that has not had it, if there is one.
-func (d *Dispatcher) inquire(q *inquiry) {
+func (d *Dispatcher) inquire(q *inquiry) bool {
 	readers := slices.DeleteFunc(slices.Clone(q.route.readers), func(r *reader) bool { return slices.Contains(q.asked, r.Node.Name) })
 	if len(readers) == 0 {
-		return
+		return false
 	}
 	// A follower can answer before it has applied the newest round, and in a flood it is far less busy than the leader.
 	// But one that has fallen behind the other may lack the log's newest spends.
@@ -82,6 +83,7 @@ func (d *Dispatcher) inquire(q *inquiry) {
 	})
 	q.asked = append(q.asked, best.Node.Name)
 	d.host.Send(best.Node.Name, &wire.Inquiry{Tag: q.tags[0], States: q.states})
+	return true
 }
 
 // TakeRecognized acts on a replica's answer to an inquiry.
@@ -89,7 +91,10 @@ func (d *Dispatcher) TakeRecognized(m *wire.Recognized) {
 	d.now = d.host.Elapsed()
 	d.view.answeringUntil.Store(int64(d.now + inquiryWait))
 	if i := slices.IndexFunc(d.inquiries, func(q inquiry) bool { return q.tags[0] == m.Tag }); i >= 0 {
-		d.endInquiry(i, m.Places)
+		q := &d.inquiries[i]
+		if q.known = append(q.known, m.Places...); !m.Behind || !d.inquire(q) {
+			d.endInquiry(i)
+		}
 	}
 	d.flush()
 }
@@ -103,7 +108,7 @@ func (d *Dispatcher) attendInquiries() {
 		wait = resendAfter
 	}
 	for len(d.inquiries) > 0 && d.now-d.inquiries[0].sentAt >= wait {
-		d.endInquiry(0, nil)
+		d.endInquiry(0)
 	}
 	for i := 0; i < len(d.inquiries) && d.now-d.inquiries[i].sentAt >= inquiryWait/2; i++ {
 		if q := &d.inquiries[i]; len(q.asked) == 1 {
@@ -112,12 +117,14 @@ func (d *Dispatcher) attendInquiries() {
 	}
 }
 
-func (d *Dispatcher) endInquiry(i int, recognized []int) {
+func (d *Dispatcher) endInquiry(i int) {
 	q := d.inquiries[i]
 	d.inquiries = slices.Delete(d.inquiries, i, i+1)
+	slices.Sort(q.known)
+	allShort := d.allShort()
 	for place, tag := range q.tags {
 		r, _ := d.table.find(tag)
-		_, known := slices.BinarySearch(recognized, place)
+		_, known := slices.BinarySearch(q.known, place)
 		switch {
 		case r == nil: // an earlier try has been answered meanwhile
 		case known && r.after != r.slot: // others have joined it, so it can join none
@@ -127,6 +134,8 @@ func (d *Dispatcher) endInquiry(i int, recognized []int) {
 			r.standing = owed
 			r.apply(onPoll)
 			d.begin(r)
+		case q.refusals[place] == Overloaded && allShort:
+			d.finish(r, Refused(AllOverloaded), 0)
 		default:
 			d.finish(r, Refused(q.refusals[place]), 0) // it has its batch-mates for company
 		}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -63,7 +64,7 @@ func (d *Dispatcher) withholds(r *request, rt *route, p *pipe) bool {
 			d.view.swampedAt.Store(int64(d.now)) // the replicas may just keep up with a flood of lookups, and leave no cores for spends
 		}
 		return s.lookupTook > idleLookup && s.lookups.draw(d.now, r.Place.Level, s.cut())
-	case !s.spends.draw(d.now, r.Place.Level, s.cut()):
+	case !s.spends.draw(d.now, r.Place.Level, s.cut()) || r.Place.Light: // a leader in a flood refuses nearly everything now and then
 		return false
 	}
 	s.withheld++
@@ -73,13 +74,6 @@ func (d *Dispatcher) withholds(r *request, rt *route, p *pipe) bool {
 // swampedLeader reports whether even the leader, which is spared, has more than a batch of lookups to answer.
 func (r *reader) swampedLeader() bool { return r.Leader && r.unanswered > maxLookupBatch }
 
-// waitsOutShare reports whether a light caller's spend is kept back, where it would have been refused.
-// A flooded leader refuses nearly everything now and then, until its queue has gone.
-func (d *Dispatcher) waitsOutShare(r *request, rt *route) bool {
-	s := &rt.share
-	return r.Place.Light && !r.tried() && d.now-r.Born < spareFor && s.spends.crowd.Cut(r.Place.Level, s.cut()) > 0
-}
-
 // triesAgain takes a leader's refusal for overload, and reports whether the spend is to be sent again. A leader
 // knows no callers, so it refuses anyone's spends until the gateways have cut down those who flood it.
 func (d *Dispatcher) triesAgain(r *request) bool {
@@ -88,6 +82,12 @@ func (d *Dispatcher) triesAgain(r *request) bool {
 }
 
 func (d *Dispatcher) noteShortage(r *request) { d.view.refusedAt[r.ID[0]].Store(int64(d.now)) }
+
+// allShort reports whether the gateway has no room, or no shard has.
+func (d *Dispatcher) allShort() bool {
+	_, all := d.view.ShardsRefuse(d.now)
+	return all || d.view.Full.Load()
+}
 
 // ShardsRefuse reports whether some shard has just had no room for a request, and whether all have.
 func (v *View) ShardsRefuse(now Instant) (some, all bool) {
@@ -112,4 +112,14 @@ func (v *View) ShardsRefusedSince(since Instant) (some, all bool) {
 // CatchingUp reports whether a shard's leader says that it is working off the backlog of an outage.
 func (v *View) CatchingUp() bool {
 	return len(v.Nodes.Live(func(r *netview.Report) bool { return r.Leader && r.CatchingUp })) > 0
+}
+
+// ShardsWait returns how long a new spend would queue at over half of the shards.
+func (v *View) ShardsWait() time.Duration {
+	leaders := v.Nodes.Live(func(r *netview.Report) bool { return r.Leader })
+	if len(leaders) == 0 {
+		return 0
+	}
+	slices.SortFunc(leaders, func(a, b netview.Report) int { return cmp.Compare(a.Wait, b.Wait) })
+	return leaders[(len(leaders)-1)/2].Wait
 }

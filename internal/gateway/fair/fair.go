@@ -26,7 +26,7 @@ func LevelOf(height float64) Level {
 // Place is where a request stands among the others.
 type Place struct {
 	Level Level
-	// Light is whether most of the recent cost stands far above the whole of its caller's column.
+	// Light is whether its caller is no cause of any shortage: others cost far more, or they have risen and it has not.
 	Light bool
 }
 

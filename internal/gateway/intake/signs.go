@@ -1,11 +1,13 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/clock"
+	"keelstone.example/keelstone/internal/sys/parallel"
 )
 
 // Load is what the carriers measure of themselves.
@@ -41,7 +43,7 @@ func (in *Intake) Observe(signs admission.Signs) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.controller.Observe(clock.Now(), signs)
-	in.view.Full.Store(in.controller.InSurge())
+	in.view.Full.Store(in.controller.Refusing())
 	admittedRate.Set(in.controller.Rate())
 }
 
@@ -60,13 +62,25 @@ func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 		Requests:     carriers.Reading,
 		Answers:      in.dispatchers.behind(now) + carriers.Answering,
 		InFlight:     in.dispatchers.inFlight() + carriers.Unsent,
+		Shards:       in.view.ShardsWait(),
+		Backlog:      in.view.CatchingUp(),
+		Cores:        float64(parallel.Cores()),
+		Processor:    in.takeProcessor(),
 		Memory:       max(carriers.Memory, float64(in.Pending())/maxPending),
 		ShardsRefuse: some,
 		Flooded:      all,
 		Finished:     int(in.sent - sentBefore),
-		Backlog:      in.view.CatchingUp(),
-		Certified:    int(in.certified.Swap(0)),
 	}
+}
+
+// takeProcessor returns the processor time used since the last call.
+func (in *Intake) takeProcessor() time.Duration {
+	if in.processor == nil {
+		return 0
+	}
+	before := in.used
+	in.used = in.processor()
+	return in.used - cmp.Or(before, in.used) // starting is no request's cost
 }
 
 // Believes reports whether to note the trip and the repeat of a request that was admitted.

@@ -126,17 +126,18 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	if furthest <= excuse {
 		v.Bottleneck = NoBottleneck
 	}
-	v.Rate, v.Aim = most, most
+	wait := func(overhead, excuse float64) float64 { // an outage holds up the steps and the proofs alike
+		toAttest := max(max(queued, log)-overhead, steps)
+		return (load.Screening.Seconds() + toAttest - excuse + max(proofs-excuse, 0)) / round
+	}
+	overhead := max(c.marking.overhead-toMark, 0).Seconds()
+	v.Rate, v.Aim, c.wait = most, most, time.Duration(max(wait(overhead, 0), 0)*round*float64(time.Second))
 	if v.Bottleneck != NoBottleneck || flooded {
-		wait := func(overhead, excuse float64) float64 { // an outage holds up the steps and the proofs alike
-			toAttest := max(max(queued, log)-overhead, steps)
-			return (load.Screening.Seconds() + toAttest - excuse + max(proofs-excuse, 0)) / round
-		}
 		base := usual * math.Exp2(min(float64(now-c.behindAt)/float64(doubleEvery), 30))
 		v.Rate = min(most, base*timesUsual(wait(0, excuse), stallWait))
 		// A flood is cut down until its queue is short. A log that is slow by itself would never get there.
 		// An outage's backlog is no reason to call the load a flood. Nor, in a flood, to refuse the usual traffic.
-		overhead, least := max(c.marking.overhead-toMark, 0).Seconds(), 0.0
+		least := 0.0
 		if flooded && excuse > 0 {
 			excuse, least = 0, overUsual*c.demand.served.amount
 		}
@@ -170,6 +171,9 @@ func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	c.reviewDemand(now)
 	return v
 }
+
+// Wait is how long a new spend would queue as of the last Review, beyond what a slow log explains.
+func (c *Controller) Wait() time.Duration { return c.wait }
 
 // NoteStrain takes whether memory is short with nothing in flight, and reports
 // whether that has lasted so long that waiting will not end it.

@@ -20,6 +20,7 @@ type Controller struct {
 	window    window
 	schedule  schedule
 
+	wait          time.Duration // see Wait
 	silentAt      time.Duration // five seats last were
 	behindAt      time.Duration // a stage last was
 	queuedAt      time.Duration // most of a round's usual spends last waited for a step

@@ -65,6 +65,9 @@ func (l *Ledger) HasWholeLog() bool {
 	return !l.cfg.Log.Unmarked() && !l.tail.reading && l.End() >= l.cfg.Log.Marked().Index
 }
 
+// StoppedReading reports whether the tail is full, and will lack the log's newest entries until more rounds are applied.
+func (l *Ledger) StoppedReading() bool { return l.farAhead() && l.End() < l.cfg.Log.Marked().Index }
+
 // Decided reports whether the applied round settles an entry's spends: it has
 // passed the entry, or no later round may take it.
 func (l *Ledger) Decided(e *Entry) bool {

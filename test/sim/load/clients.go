@@ -25,17 +25,18 @@ const (
 	oldLookup      // of a state that was spent long ago
 	replay         // a spend that was certified before
 	forgery
-	crafted    // a true spend, whose ID was ground to share a prefix with others
-	newLookup  // of a state that is unspent
-	heavySpend // a true spend of a caller who sends far more than others
-	insistence // a stubborn wallet's poll or retry
+	crafted      // a true spend, whose ID was ground to share a prefix with others
+	newLookup    // of a state that is unspent
+	heavySpend   // a true spend of a caller who sends far more than others
+	patientSpend // of a phone that has waited for its turn
+	insistence   // a stubborn wallet's poll or retry
 )
 
 // client is a stream. It stands for work.Scale real ones.
 type client struct {
 	*requests.Client
-	order   []int             // in which it tries the gateways
-	account admission.Account // as its gateways see it
+	order    []int               // in which it tries the gateways
+	accounts []admission.Account // as each gateway sees it
 }
 
 func (r *run) newClient(home int) *client {
@@ -43,7 +44,7 @@ func (r *run) newClient(home int) *client {
 	for i := range order {
 		order[i] = (home + i) % len(order)
 	}
-	return &client{order: order, Client: requests.NewClient(requests.Settings{
+	return &client{order: order, accounts: make([]admission.Account, len(order)), Client: requests.NewClient(requests.Settings{
 		Gateways: r.gatewayCount(), Round: r.Network.RoundLength, Random: r.Rand().Float64, Sent: &r.sent,
 	})}
 }
@@ -63,6 +64,7 @@ type request struct {
 	born, ended time.Duration
 	accepted    bool
 	overloaded  bool       // a shard was, by its last refusal
+	lastWord    string     // of a gateway that gave no proof
 	outcome     pb.Outcome // zero until it has ended
 }
 
@@ -159,6 +161,9 @@ func (t *try) hear(reply dispatch.Reply) {
 		Try: t.number, Kind: requests.Answered, Deadline: reply.Accepted.Deadline, Payload: t.order.Spend.Payload,
 		RetryAfter: time.Duration(reply.Failure.GetRetryAfterMs()) * time.Millisecond,
 	}
+	if reply.Failure != nil {
+		t.lastWord = reply.Failure.Message
+	}
 	switch {
 	case t.gateway.view.Isolated(): // it has closed the stream
 		e = requests.Event{Try: t.number, Kind: requests.Lost}
@@ -167,7 +172,7 @@ func (t *try) hear(reply dispatch.Reply) {
 		t.noteAccepted()
 	case reply.Outcome == pb.Outcome_OUTCOME_REFUSED:
 		e.Kind, e.Refusal, e.Busy = requests.Refused, reply.Failure.Refusal, reply.Failure.GatewayBusy
-		t.overloaded = e.Refusal == pb.Refusal_REFUSAL_OVERLOADED && !e.Busy
+		t.overloaded = e.Refusal == pb.Refusal_REFUSAL_OVERLOADED && (!e.Busy || reply.Failure == dispatch.AllOverloaded)
 	case reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
 		e.Kind = requests.Inconclusive
 	case reply.Outcome == pb.Outcome_OUTCOME_EXPIRED:

@@ -41,9 +41,10 @@ type gateway struct {
 	admitted, refused  inbox
 	sweepDue           dispatch.Instant
 
-	inFlight     int // admitted requests whose final answer has yet to be written
-	written      int // final answers since the last signs, other than refusals
-	certified    int // spends, likewise
+	inFlight     int     // admitted requests whose final answer has yet to be written
+	written      int     // final answers since the last signs, other than refusals
+	certified    int     // spends, likewise
+	used         float64 // core-seconds, by the last signs
 	unsentProofs int
 	outOfMemory  bool
 }
@@ -51,7 +52,7 @@ type gateway struct {
 func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
 	round := env.Network.RoundLength
 	g := &gateway{
-		process: m.process, controller: admission.New(round, env.Rand().Float64), passes: passes.New(1 << 20 / work.Scale),
+		process: m.process, controller: admission.New(admission.Config{Round: round, Random: env.Rand().Float64}), passes: passes.New(1 << 20 / work.Scale),
 		reading: queue{on: m.cpu, most: &m.jobCores}, writing: queue{on: m.cpu, most: &m.jobCores}, socket: queue{on: m.link, most: &unbounded},
 	}
 	g.thread.most = new(min(math.Ceil(m.cpu.capacity/4), dispatch.MaxDispatchers)) // it stands for a dispatcher to each four cores
@@ -82,9 +83,6 @@ func (*gateway) Resent() {}
 
 // Finished implements dispatch.Meter.
 func (g *gateway) Finished(final dispatch.Reply, _ bool, _ time.Duration) {
-	if final.Outcome == certified {
-		g.certified++
-	}
 	if intake.LosesPasses(final) {
 		g.passes.Revoke(passes.KeyOf(&final.ID))
 	}
@@ -96,11 +94,17 @@ func (g *gateway) observe() {
 	some, all := g.view.ShardsRefuse(g.Elapsed())
 	g.controller.Observe(g.Elapsed(), admission.Signs{
 		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory,
-		ShardsRefuse: some, Flooded: all, Backlog: g.view.CatchingUp(),
-		InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Certified: g.certified,
+		ShardsRefuse: some, Flooded: all, Backlog: g.view.CatchingUp(), Shards: g.view.ShardsWait(), InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Cores: g.m.cpu.capacity, Processor: g.takeProcessor(),
 	})
-	g.view.Full.Store(g.controller.InSurge())
-	g.written, g.certified = 0, 0
+	g.view.Full.Store(g.controller.Refusing())
+	g.written = 0
+}
+
+// takeProcessor returns the processor time that it has used since the last call.
+func (g *gateway) takeProcessor() time.Duration {
+	before := g.used
+	g.used = g.reading.used + g.writing.used + g.refusing.used + g.thread.used + g.refuser.used + g.received
+	return time.Duration((g.used - before) * float64(time.Second))
 }
 
 // unsent is what each stream would find: they share the link evenly.
@@ -113,10 +117,12 @@ func (g *gateway) unsent() time.Duration {
 	return time.Duration(float64(owed*work.Scale*proofBytes) / g.m.link.capacity * float64(time.Second))
 }
 
+func (g *gateway) accountOf(c *client) *admission.Account { return &c.accounts[g.m.id.Index] }
+
 // admit is the intake's verdict on one request.
 func (g *gateway) admit(o *dispatch.Order, from *client) admission.Verdict {
-	from.account.NoteArrival(&o.ID)
-	request := admission.Request{From: &from.account, Lookup: o.Lookup, States: 1, Connection: admission.Connection{Unsent: g.unsent()}}
+	g.accountOf(from).NoteArrival(&o.ID)
+	request := admission.Request{From: g.accountOf(from), Lookup: o.Lookup, Called: o.Called, States: 1, Connection: admission.Connection{Unsent: g.unsent()}}
 	place, verdict := g.controller.Admit(o.Born, request, func() bool { return !g.outOfMemory && g.passes.Use(o.Question()) })
 	if o.Place = place; verdict == admission.Admitted && !o.Lookup {
 		g.passes.Grant(passes.KeyOf(&o.ID))
@@ -130,7 +136,7 @@ func (g *gateway) receive(o dispatch.Order, from *try) {
 		o.Born = g.Elapsed()
 		verdict := g.admit(&o, from.client)
 		why := intake.Refusals[verdict]
-		if why != nil && (g.outOfMemory || from.client.account.Hostile()) {
+		if why != nil && (g.outOfMemory || g.accountOf(from.client).Hostile()) {
 			g.write(dispatch.Refused(why), from, func() {})
 			return
 		}
@@ -233,7 +239,7 @@ func (s sink) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ time
 	final := reply.Outcome != pb.Outcome_OUTCOME_ACCEPTED
 	served := final && reply.Outcome != pb.Outcome_OUTCOME_REFUSED
 	if served || reply.Failure.GetRefusal() == pb.Refusal_REFUSAL_INVALID {
-		s.to.client.account.Note(reply.Lookup, s.to.kind == forgery || s.to.kind == oldLookup || s.to.kind == replay)
+		s.accountOf(s.to.client).Note(reply.Lookup, s.to.kind == forgery || s.to.kind == oldLookup || s.to.kind == replay)
 	}
 	s.write(reply, s.to, func() {
 		if served {

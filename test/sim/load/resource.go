@@ -78,7 +78,8 @@ func (r *resource) plan() {
 type queue struct {
 	on    *resource
 	most  *float64
-	items []item // the first is under way
+	used  float64 // ever
+	items []item  // the first is under way
 }
 
 // item starts when its turn comes, and says how much it needs and what follows.
@@ -102,6 +103,7 @@ func (q *queue) add(amount float64, done func()) {
 func (q *queue) next() {
 	amount, done := q.items[0].start()
 	q.on.use(amount, q.most, func() {
+		q.used += amount
 		done()
 		q.items[0] = item{}
 		if q.items = q.items[1:]; len(q.items) > 0 {

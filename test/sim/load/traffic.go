@@ -26,8 +26,8 @@ func (r *run) startTraffic() {
 	for i := range streams {
 		r.clients = append(r.clients, r.newClient(i))
 	}
-	attackers := []*client{r.newClient(0), r.newClient(1), r.newClient(2)}
-	attacker := func() *client { return attackers[r.dice.IntN(len(attackers))] }
+	r.attackers = []*client{r.newClient(0), r.newClient(1), r.newClient(2)}
+	attacker := func() *client { return r.attackers[r.dice.IntN(len(r.attackers))] }
 	r.arrivals(&r.offered.spends, func() { r.send(r.anyClient(), newSpend, r.fresh()) })
 	r.arrivals(&r.offered.oldStates, func() {
 		if len(r.certified) > 0 && r.Chance(0.25) {
