@@ -47,6 +47,7 @@ type options struct {
 	bySecond                  bool
 	cases                     string
 	serverCores, loadCores    string
+	gatewayCores              string
 }
 
 type step struct {
@@ -116,6 +117,7 @@ func main() {
 	flag.IntVar(&o.crowded, "crowded", 0, "start with this many `leaves` in one subtree; -up then has flags for init")
 	flag.StringVar(&o.cases, "cases", "", "play only the cases of overload whose names match this `pattern`")
 	flag.StringVar(&o.serverCores, "server-cores", "", "keep the nodes to these `cores`, such as 0-7, with taskset")
+	flag.StringVar(&o.gatewayCores, "gateway-cores", "", "move the gateways of overload to these `cores`")
 	flag.StringVar(&o.loadCores, "load-cores", "", "keep bench to these `cores`")
 	flag.Usage = usage
 	flag.Parse()

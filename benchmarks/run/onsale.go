@@ -83,7 +83,7 @@ func (c sale) perform(ctx context.Context, s *stage) (err error) {
 
 func (c sale) judge(s *stage, crowd *trial, everyday *figures) {
 	phones, turns := crowd.Phones, crowd.Phones.Turns
-	fmt.Printf("%s, %.1f C for %v with C at %.0f/s: %s; a gateway held %.0f MiB at most\n", s.name, s.crowd, s.duration, s.capacity, outcomes(phones.Counts), crowd.gatewayMiB)
+	fmt.Printf("%s, %.1f C for %v with C at %.0f/s: %s; a gateway held %.0f MiB at most\n", s.name, s.crowd, s.duration, s.capacity, outcomes(phones.Counts), crowd.gatewayMiB(math.MaxInt))
 	fmt.Printf("  for each phone, %.2f knocks and %.2f repeats; out of order by %s; %s; bench's send lag p99 %s ms\n",
 		float64(phones.Repeats.Knocks)/float64(phones.Offered), phones.RepeatsPerRequest, percentiles(turns.OutOfOrder), crowd.cores, milliseconds(crowd.SendLag.P99))
 	fmt.Printf("  terminals and everyday phones: %s; %s; lookups: %s\n", outcomes(everyday.Counts), percentiles(everyday.Waits), outcomes(everyday.Lookups.Counts))

@@ -21,8 +21,12 @@ import (
 // another's backlog. Certification takes 1.5 s throughout, and a fifth of the clients are impatient.
 
 const (
-	// A case's trouble begins after leadIn seconds of load, which goes on for aftermath more once it has ended.
+	// A case's trouble begins after leadIn seconds of load, which goes on for aftermath more once it and any retries have ended.
 	leadIn, aftermath = 6, 12
+	// Impatient clients retry for retrySeconds, and all give up after as long.
+	retrySeconds = 15
+	// A run does not count if bench's p99 is more than lagMs behind its schedule.
+	lagMs = 250
 	// recovery is how many seconds after that the network must be calm again.
 	recovery = 5
 	// A load is carried if it gets all its proofs for rungSeconds, with a p99 a second above the round and its certification.
@@ -40,6 +44,7 @@ type overloadCase struct {
 type carrier struct {
 	name  string
 	flags []string // for bench
+	up    []string // for the network
 	// share is a first guess at its capacity, beside that of streams.
 	share float64
 	// narrow, if set, limits the gateways' link until its result is called.
@@ -52,6 +57,8 @@ type stage struct {
 	overloadCase
 	capacity float64
 	missed   *int
+	// retries is how long the clients that a trouble has refused go on asking.
+	retries int
 }
 
 func overload(ctx context.Context, n *network) error {
@@ -97,8 +104,16 @@ func (s *stage) afresh(ctx context.Context, do func() error) error {
 	if err := os.RemoveAll(s.path()); err != nil {
 		return err
 	}
-	if err := s.start(ctx, append(strings.Fields(s.up), "--certify-delay", "1.5s")...); err != nil {
+	if err := s.start(ctx, slices.Concat(strings.Fields(s.up), s.carrier.up, []string{"--certify-delay", "1.5s"})...); err != nil {
 		return err
+	}
+	for _, name := range s.nodes("gateway") {
+		if s.gatewayCores == "" {
+			break
+		}
+		if err := runAll(ctx, fmt.Sprint("taskset -a -p -c ", s.gatewayCores, " ", s.pid(name))); err != nil {
+			return err
+		}
 	}
 	if s.carrier.narrow == nil {
 		return errors.Join(do(), s.checkAlive())
@@ -140,7 +155,7 @@ func (s *stage) measureCapacity(ctx context.Context) (float64, error) {
 
 // offer runs a load by the case's carrier.
 func (s *stage) offer(ctx context.Context, rate float64, length int, during faults, flags ...string) (*trial, error) {
-	flags = slices.Concat(impatient, s.carrier.flags, flags, []string{"--duration", seconds(length).String(), "--timeout", "30s"})
+	flags = slices.Concat(impatient, s.carrier.flags, flags, []string{"--duration", seconds(length).String(), "--timeout", seconds(retrySeconds).String(), "--record"})
 	return s.try(ctx, int(rate), during, flags...)
 }
 
@@ -148,7 +163,7 @@ func (s *stage) offer(ctx context.Context, rate float64, length int, during faul
 // makes the trouble, and ends it at the time given. It prints what the load came to.
 func (s *stage) trouble(ctx context.Context, share float64, length int, spell func(from, to time.Time) error, flags ...string) (*trial, error) {
 	var servers []string // a line for each second
-	t, err := s.offer(ctx, share*s.capacity, leadIn+length+aftermath, func(loading context.Context, start time.Time) error {
+	t, err := s.offer(ctx, share*s.capacity, leadIn+length+s.retries+aftermath, func(loading context.Context, start time.Time) error {
 		var watching sync.WaitGroup
 		defer watching.Wait()
 		if s.bySecond {
@@ -164,6 +179,10 @@ func (s *stage) trouble(ctx context.Context, share float64, length int, spell fu
 	}
 	fmt.Printf("%s, from %.0f/s: %s; %d moves of the lead; shed %v\n", s.name, share*s.capacity, outcomes(t.Counts), len(t.leads), s.shed())
 	fmt.Printf("  %s; bench's send lag p99 %s ms\n", t.cores, milliseconds(t.SendLag.P99))
+	if lag := t.SendLag.P99; lag == nil || *lag > lagMs || t.Unsent > 0 {
+		fmt.Printf("  VOID   %s: bench fell behind, so give it more cores or the servers fewer\n", s.name)
+		*s.missed++
+	}
 	for i, p := range t.Seconds[:min(len(servers), len(t.Seconds))] {
 		fmt.Printf("  %3d s: %s, %d held back; longest %s ms; %d proofs; refusals %s ms; %s\n", i, outcomes(p.Counts), p.Withheld,
 			milliseconds(p.Longest), p.Proofs, milliseconds(p.RefusalWait.P99), servers[i])
@@ -215,15 +234,15 @@ func (s *stage) judge(what string, figure float64, bound string, mark float64, m
 		verdict = "MISSED"
 		*s.missed++
 	}
-	fmt.Printf("  %s %s: %s %.1f (%s %v)\n", verdict, s.name, what, figure, bound, mark)
+	fmt.Printf("  %s %s: %s %.4g (%s %v)\n", verdict, s.name, what, figure, bound, mark)
 }
 
-// calm judges the seconds from recovery after a trouble of this length.
+// calm judges the seconds from recovery after a trouble of this length, and its retries.
 func (s *stage) calm(t *trial, length int) {
 	const mark = 99
 	served := func(p bench.Period) float64 { return 100 * float64(p.Certified+p.Conflicts) / float64(p.Offered) }
 	back := 0
-	for i, p := range t.Seconds[leadIn+length:] {
+	for i, p := range t.Seconds[leadIn+length+s.retries:] {
 		if served(p) < mark {
 			back = i + 1
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,8 @@ import (
 var (
 	onStreams   = &carrier{name: "streams", share: 1}
 	asCalls     = &carrier{name: "calls", flags: []string{"--call-share", "1"}, share: 0.3}
-	inDatagrams = &carrier{name: "datagrams", flags: byDatagram, share: 0.2}
+	inDatagrams = &carrier{name: "datagrams", flags: append([]string{"--phone-kept-keys", "0.2"}, byDatagram...), share: 0.2}
+	fourShards  = &carrier{name: "streams to four shards", up: []string{"--shards", "4"}, share: 0.7}
 
 	byDatagram = []string{"--phone-share", "1", "--phone-carrier", "datagram"}
 	byPhone    = []string{"--phone-share", "1"} // which turn to HTTPS when datagrams draw nothing
@@ -29,19 +31,19 @@ var overloadCases = []overloadCase{
 	})},
 	{"failure-of-2s", onStreams, ridesOut(2, failCertification)},
 	{"killed-leader", onStreams, killedLeader},
-	{"failure-of-10s", onStreams, longFailure},
 	{"surge-2x-streams", onStreams, surge(2, 90)},
-	{"surge-4x-streams", onStreams, surge(4, 90)},
-	{"surge-10x-streams", onStreams, surge(10, 90)},
-	{"surge-2x-calls", asCalls, surge(2, 90)},
-	{"surge-4x-calls", asCalls, surge(4, 90)},
-	{"surge-2x-datagrams", inDatagrams, surge(2, 90)},
-	{"surge-4x-datagrams", inDatagrams, surge(4, 90)},
+	{"sale-streams", onStreams, surge(saleTimes, 90)},
+	{"sale-calls", asCalls, surge(saleTimes, 90)},
+	{"sale-datagrams", inDatagrams, surge(saleTimes, 90)},
+	{"sale-10x-streams", onStreams, surge(10, 90)},
+	{"outage-of-10s", onStreams, longFailure},
+	{"outage-of-a-shard", fourShards, deadShard},
+	{"flood-of-spends", onStreams, flood(func(c float64) []string { return []string{"--rate", fmt.Sprint(2 * c)} })},
 	{"flood-of-forgeries", onStreams, flood(func(c float64) []string {
-		return []string{"--rate", fmt.Sprint(c / 9), "--hostile", "0.9", "--hostile-kinds", "forged", "--reads", "recent=0,unspent=0,old=0"}
+		return []string{"--rate", fmt.Sprint(2 * c / 9), "--hostile", "0.9", "--hostile-kinds", "forged", "--reads", "recent=0,unspent=0,old=0"}
 	})},
 	{"flood-of-lookups", onStreams, flood(func(c float64) []string {
-		return []string{"--rate", "1", "--reads", fmt.Sprintf("old=%.0f/s", 2*c)}
+		return []string{"--rate", "1", "--reads", fmt.Sprintf("old=%.0f/s", 4*c)}
 	})},
 	{"slow-seats", onStreams, slowSeats},
 	{"link-bytes-streams", streamsOnFewBytes, surge(4, 80)},
@@ -51,6 +53,16 @@ var overloadCases = []overloadCase{
 
 // The shares of the capacity that cases start from.
 const busy, halfUsed = 0.8, 0.5
+
+const (
+	// The proofs of a trouble's first inFlight seconds are for spends from before.
+	inFlight = 3
+	// A shard that starts again is given restartSeconds to be ready.
+	restartSeconds = 5
+)
+
+// saleTimes is how many times the peak an on-sale brings.
+const saleTimes = 3.3
 
 // fault sets a fault control on some nodes, until a time.
 func (n *network) fault(nodes []string, control, body string, to time.Time) error {
@@ -124,18 +136,56 @@ func longFailure(ctx context.Context, s *stage) error {
 	return err
 }
 
+// deadShard kills every replica of the last of four shards, which rounds can do without.
+func deadShard(ctx context.Context, s *stage) error {
+	const length, shard, riseMs = 20, 3, 200
+	back := length
+	t, err := s.suffer(ctx, halfUsed, length+restartSeconds, func(s *stage, to time.Time) error {
+		replicas, from := s.nodes(fmt.Sprintf("aggregator-%d-", shard)), time.Now()
+		for _, name := range replicas {
+			if err := s.kill(ctx, name); err != nil {
+				return err
+			}
+		}
+		err := sleep(ctx, time.Until(to.Add(-seconds(restartSeconds))))
+		for _, name := range replicas {
+			_, failed := s.spawn("node", s.path(name))
+			err = errors.Join(err, failed)
+		}
+		err = errors.Join(err, s.awaitReady(ctx))
+		back = int(math.Ceil(time.Since(from).Seconds()))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	othersP99 := func(from, to int) (worst float64) {
+		for _, f := range t.report.Window(from, to).Shards {
+			if f.Number != shard {
+				worst = max(worst, *cmp.Or(f.P99, new(math.Inf(1))))
+			}
+		}
+		return worst
+	}
+	before := othersP99(1, leadIn-inFlight)
+	s.atMost(fmt.Sprintf("the rise in ms of the other shards' p99, from %.0f,", before), othersP99(leadIn-inFlight, leadIn+length)-before, riseMs)
+	fmt.Printf("  its replicas were ready %d s after they started\n", back-length)
+	s.calm(t, min(back, length+restartSeconds))
+	return nil
+}
+
 // surge offers a multiple of the capacity for -duration, of which a percentage must be certified all the while.
 func surge(times, percent float64) func(context.Context, *stage) error {
 	const (
-		// The proofs of the first seconds are for spends from before.
-		inFlight = 3
 		// Proofs come a round at a time, so a stretch of this many seconds may gain or lose a tenth by chance.
-		stretch = 10
-		// Beyond this multiple, reading the requests is itself too much for refusals to be quick.
-		promptUpTo, promptMs = 4, 250
+		stretch               = 10
+		promptMs, mostUnknown = 250, 0.1
+		// Memory is bounded if the second half of a surge adds little to the first half's peak.
+		memoryGrowth = 1.25
 	)
 	return func(ctx context.Context, s *stage) error {
 		length := max(int(s.duration.Seconds()), inFlight+stretch)
+		s.retries = retrySeconds
 		t, err := s.trouble(ctx, halfUsed, length, nil, "--burst", fmt.Sprintf("times=%v,at=%ds,for=%ds", times/halfUsed, leadIn, length))
 		if err != nil {
 			return err
@@ -147,8 +197,14 @@ func surge(times, percent float64) func(context.Context, *stage) error {
 		}
 		fmt.Printf("  without the spends that were refused first, the worst %d s had %.1f%% of C\n", stretch, 100*atOnce/s.capacity)
 		s.atLeast(fmt.Sprintf("%% of C certified in the worst %d s", stretch), 100*least/s.capacity, percent)
-		if wait := t.report.Period(leadIn, leadIn+length).RefusalWait.P99; wait != nil && times <= promptUpTo && s.carrier.narrow == nil {
+		surged := t.report.Period(leadIn, leadIn+length)
+		s.atMost("% unknown", 100*float64(t.Unknown)/float64(surged.Offered), mostUnknown)
+		early, peak := t.gatewayMiB(leadIn+length/2), t.gatewayMiB(math.MaxInt)
+		s.atMost(fmt.Sprintf("the gateway's peak of %.0f MiB, over that of the first half,", peak), peak/early, memoryGrowth)
+		if wait := surged.RefusalWait.P99; wait != nil && s.gatewayCores != "" && s.carrier.narrow == nil {
 			s.atMost("refusals' p99 in ms", *wait, promptMs)
+		} else {
+			fmt.Printf("  refusals' p99 was %s ms\n", milliseconds(wait))
 		}
 		s.calm(t, length)
 		return nil

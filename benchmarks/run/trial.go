@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -26,9 +27,24 @@ type trial struct {
 	figures
 	report *bench.Report
 
-	mu         sync.Mutex
-	leads      []time.Time // when a replica took the lead
-	gatewayMiB float64     // the most that one held
+	mu     sync.Mutex
+	leads  []time.Time // when a replica took the lead
+	memory []sample    // of each gateway
+}
+
+type sample struct {
+	at  time.Time
+	mib float64
+}
+
+// gatewayMiB is the most that a gateway held, up to some second of the load.
+func (t *trial) gatewayMiB(until int) (most float64) {
+	for _, s := range t.memory {
+		if s.at.Sub(t.Start).Seconds() < float64(until) {
+			most = max(most, s.mib)
+		}
+	}
+	return most
 }
 
 // faults does something to the network during a load that begins at start.
@@ -87,7 +103,7 @@ func (t *trial) watchLead(ctx context.Context, n *network, name string) {
 func (t *trial) watchGateways(ctx context.Context, n *network) {
 	for names := n.nodes("gateway"); sleep(ctx, sampleEvery) == nil; {
 		for _, name := range names {
-			t.gatewayMiB = max(t.gatewayMiB, numberAfter(readProc(n.pid(name), "status"), "VmRSS:")/1024)
+			t.memory = append(t.memory, sample{time.Now(), numberAfter(readProc(n.pid(name), "status"), "VmRSS:") / 1024})
 		}
 	}
 }
@@ -99,7 +115,7 @@ func (t *trial) print(n *network) {
 		moves += fmt.Sprintf(", at %.1f s", at.Sub(t.Start).Seconds())
 	}
 	fmt.Printf("  in all: %s; %s\n", outcomes(t.Counts), percentiles(t.Waits))
-	fmt.Printf("  %s; a gateway held %.0f MiB at most\n", moves, t.gatewayMiB)
+	fmt.Printf("  %s; a gateway held %.0f MiB at most\n", moves, t.gatewayMiB(math.MaxInt))
 	fmt.Printf("  %s; bench's send lag p99 %s ms, %d unsent\n", t.cores, milliseconds(t.SendLag.P99), t.Unsent)
 	if !n.bySecond {
 		return
