@@ -276,8 +276,11 @@ func (c *Controller) refusedShare(now time.Duration, place fair.Place, r Request
 	if place.Light { // those who flood overshoot, and refusing a light caller would not slow them
 		fullness = max(float64(c.rate.lead(now))/float64(burst)-1, c.window.fullness(now, &c.usual)-1/windowSpan)
 	}
+	if !r.Called { // the line's pace has allowed for the link
+		fullness = max(fullness, c.link.fullness(now))
+	}
 	own := max(unreadFullness(r.Unread-c.config.Round/2), r.Unsent.Seconds()/(maxUnsentRounds*c.config.Round.Seconds()))
-	return max(c.callers.byCount.Cut(place.Level, chance(max(fullness, c.link.fullness(now), c.memoryFullness()))), chance(own))
+	return max(c.callers.byCount.Cut(place.Level, chance(max(fullness, c.memoryFullness()))), chance(own))
 }
 
 // chance starts gently. Each refusal makes its client hold back, and clients

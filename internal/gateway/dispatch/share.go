@@ -78,7 +78,8 @@ func (r *reader) swampedLeader() bool { return r.Leader && r.unanswered > maxLoo
 // knows no callers, so it refuses anyone's spends until the gateways have cut down those who flood it.
 func (d *Dispatcher) triesAgain(r *request) bool {
 	d.noteShortage(r)
-	return r.Place.Light && d.now-r.Born < spareFor
+	stuck := d.now-d.owners[r.ID[0]].servedAt > spareFor // its client might give up first, and not know
+	return r.Place.Light && d.now-r.Born < spareFor && !stuck
 }
 
 func (d *Dispatcher) noteShortage(r *request) { d.view.refusedAt[r.ID[0]].Store(int64(d.now)) }

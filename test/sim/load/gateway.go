@@ -43,7 +43,6 @@ type gateway struct {
 
 	inFlight     int     // admitted requests whose final answer has yet to be written
 	written      int     // final answers since the last signs, other than refusals
-	certified    int     // spends, likewise
 	used         float64 // core-seconds, by the last signs
 	unsentProofs int
 	outOfMemory  bool
