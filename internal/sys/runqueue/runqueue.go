@@ -23,9 +23,9 @@ const (
 	share = 128
 	// patience is how long a task waits for the workers that there are.
 	patience = 2 * time.Millisecond
-	// shift is how many tasks a worker runs before it leaves the rest to others. Otherwise, under
+	// shift is how many tasks a worker runs before it leaves an overdue queue to others. Otherwise, under
 	// a lasting load, each worker that Go interrupted would add one, until they crowded out all else.
-	shift = 2 * share
+	shift = 64
 )
 
 // Queue runs tasks, oldest first. The zero Queue is empty, and has no goroutine while it is.
@@ -134,7 +134,7 @@ func (q *Queue) pop(w *worker) *Task {
 		q.workers++
 	}
 	waiting := q.waiting[q.next:]
-	if len(waiting) == 0 || w.done == shift {
+	if len(waiting) == 0 || q.overdue && w.done >= shift {
 		q.workers--
 		return nil
 	}
