@@ -22,7 +22,7 @@ const (
 )
 
 // gatherer keeps requests from one read to the next, while they would only wait in the Backend.
-// Tokens' signatures cost a third as much in hundreds as in dozens, and key exchanges go by whole groups.
+// Tokens' signatures cost about half as much in hundreds as in dozens, and key exchanges go by whole groups.
 type gatherer struct {
 	timer *time.Timer // has an empty batch taken, in case no read comes in time
 
