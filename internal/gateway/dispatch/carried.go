@@ -199,7 +199,7 @@ func (v *View) takeCarried(from roster.Node, m *wire.Carried) {
 		v.carryingUntil.Store(int64(v.host.Elapsed() + expiryWait))
 	}
 	if !further.empty() {
-		v.ask(slices.DeleteFunc(v.seatsOf(shard), func(n roster.Node) bool { return n.Name == from.Name }), at, further)
+		v.ask(slices.DeleteFunc(v.seats(), func(n roster.Node) bool { return n.Name == from.Name }), at, further)
 	}
 }
 
@@ -249,10 +249,10 @@ func (q *questions) add(id proof.Hash, from []byte, since uint64) int {
 	return len(q.owed) + len(q.others)
 }
 
-// seatsOf returns the nodes that are up, and may have checked a shard's slices.
-func (v *View) seatsOf(shard uint16) (nodes []roster.Node) {
+// seats returns the nodes that are up, and may have checked a shard's slices. A checker may since have been given other shards.
+func (v *View) seats() (nodes []roster.Node) {
 	for _, seat := range v.Nodes.Live(func(r *netview.Report) bool {
-		return r.Node.Role == roster.Certifier || r.Node.Role == roster.Checker && slices.Contains(r.Shards, shard)
+		return r.Node.Role == roster.Certifier || r.Node.Role == roster.Checker
 	}) {
 		nodes = append(nodes, seat.Node)
 	}

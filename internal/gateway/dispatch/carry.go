@@ -36,9 +36,10 @@ type carries struct {
 	// Unless one is urgent, they wait until a sweep's time after the last, to share their messages.
 	urgent bool
 	sentAt Instant
-	// How many proofs have been asked for in the latest round to have any.
-	count int
-	round uint64
+	// How many proofs have been asked for in the latest round to have any, and when the present run of such rounds began.
+	count   int
+	round   uint64
+	firstAt Instant
 }
 
 const toAll = proof.CommitteeSize
@@ -56,7 +57,7 @@ func (d *Dispatcher) stopped(rt *route) bool {
 // and a proof has been carried that far. Otherwise it sees that the proof is carried to the newest round.
 func (d *Dispatcher) carry(r *request, rt *route, overdue bool) (ended bool) {
 	c := d.view.carried.find(r.ID, d.view.carried.summitOf(d.tip))
-	due := r.askedSeatsIn == 0 || d.now >= r.askSeatsAt || overdue && !r.overdue
+	due := r.askedSeatsIn == 0 || d.now >= r.askSeatsAt || overdue && !r.overdue || r.askedSeatsIn < r.decidedIn
 	if r.overdue = overdue; overdue && r.carriedAt == 0 {
 		r.carriedAt = d.now
 	}
@@ -130,6 +131,9 @@ func (d *Dispatcher) carryForLookup(r *request, rt *route) bool {
 func (d *Dispatcher) askSeats(r *request, rt *route, since uint64, mayShareOut bool) {
 	q, at := &rt.carries, d.view.carried.summitOf(d.tip)
 	if q.round != d.tip.CutRound() {
+		if q.round+1 < d.tip.CutRound() || q.count == 0 {
+			q.firstAt = d.now
+		}
 		q.round, q.count = d.tip.CutRound(), 0
 	}
 	whom, tries := toAll, int(r.seatsAsked)
@@ -138,8 +142,9 @@ func (d *Dispatcher) askSeats(r *request, rt *route, since uint64, mayShareOut b
 		switch helpers := d.view.carried.helpersOf(rt.shard); {
 		case len(helpers) > 0 && tries <= sharedTries:
 			whom = helpers[(int(r.ID[0])/subtreesTogether+tries)%len(helpers)]
-		case tries == 0: // the first answers will show which seats have the witnesses
-			r.askSeatsAt = d.now + recheckEvery
+		case tries == 0 && d.now-q.firstAt < askNextAfter: // the first answers will show which seats have the witnesses
+			r.askSeatsAt, r.seatsAsked = d.now+(d.now-q.firstAt)/2, 0
+			d.wakeBy(r, r.askSeatsAt)
 			return
 		}
 	}
@@ -154,12 +159,12 @@ func (d *Dispatcher) flushCarries(rt *route) {
 	if !q.urgent && (q.questions[toAll].empty() || q.sentAt != 0 && d.now-q.sentAt < sweepEvery) {
 		return
 	}
-	at, nodes := d.view.carried.summitOf(d.tip), d.view.seatsOf(rt.shard)
+	at, nodes := d.view.carried.summitOf(d.tip), d.view.seats()
 	for whom, questions := range q.questions {
 		asked := slices.DeleteFunc(slices.Clone(nodes), func(n roster.Node) bool { return whom != toAll && n.Seat() != whom })
 		d.view.ask(asked, at, questions)
 	}
-	*q = carries{sentAt: d.now, count: q.count, round: q.round}
+	*q = carries{sentAt: d.now, count: q.count, round: q.round, firstAt: q.firstAt}
 }
 
 // waitsForSeats reports whether the seats have only just been asked for an overdue proof, or are working through many.

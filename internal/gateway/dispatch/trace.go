@@ -141,7 +141,7 @@ func (d *Dispatcher) flushTrace(rt *route) {
 		return
 	}
 	rt.trace, q.shard, q.sentAt = trace{sentAt: d.now}, rt.shard, d.now
-	seats := d.view.seatsOf(rt.shard)
+	seats := d.view.seats()
 	d.view.tallies.open(q.tags[0], len(q.tags), seats)
 	for _, seat := range seats {
 		d.host.Send(seat.Name, &wire.Trace{Tag: q.tags[0], Shard: rt.shard, Bulk: wire.Bulk{Data: q.digests}})
