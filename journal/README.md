@@ -29,7 +29,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - Leaves are merged at a level rate: [leaf-store](leaf-store.md), [large-shards](large-shards.md), [old-states](old-states.md).
 - A replica starts from an outline, or copies from a peer: [quick-restart](quick-restart.md), [batched-copies](batched-copies.md), [large-copies](large-copies.md).
 - Every replica keeps every round: [history](history.md), [old-cuts](old-cuts.md), [roots-of-a-split](roots-of-a-split.md).
-- Seats sync what proves a dead shard's spends before those are accepted: [evidence-on-disk](evidence-on-disk.md), [entries-before-their-marks](entries-before-their-marks.md).
+- Seats sync what proves a dead shard's spends before those are accepted: [evidence-from-witnesses](evidence-from-witnesses.md), [evidence-on-disk](evidence-on-disk.md), [entries-before-their-marks](entries-before-their-marks.md).
 - The log writes its last batches twice: [log-files](log-files.md), [last-batch](last-batch.md).
 - Small damage costs little, and a failed read deletes nothing: [damaged-disks](damaged-disks.md), [failed-reads](failed-reads.md), [kept-sizes](kept-sizes.md).
 - The archive is written from the log, read back, and pruned: [archive](archive.md), [archive-read-back](archive-read-back.md), [pruning](pruning.md), [archive-requests](archive-requests.md), [one-kind-of-pack](one-kind-of-pack.md), [idle-listings](idle-listings.md).

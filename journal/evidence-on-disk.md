@@ -1,5 +1,7 @@
 # Evidence on disk before *accepted*
 
+[A later design](evidence-from-witnesses.md) has replaced this one, and closed what remained.
+
 **Problem.** The seats [prove a dead shard's spends](bugs/dead-shard-leaves-accepted-spend-unsettled.md) from witnesses, absence proofs and receipts. They held those in memory, and wrote them only when a gateway said that the shard had stopped, about 3 s later. A restart in between left accepted spends *unknown*. Nobody checked that the evidence had even arrived.
 
 Two of the simulation's seeds gave an outcome late.

@@ -25,13 +25,16 @@ var unsavedEvidenceBugs = []bug{
 	plant("one-seat-too-few-stores-a-busy-witness", "internal/certifier/check/keep.go", `excused.Has(self.Seat()) &&`,
 		`excused != 0 && (excused.Has(self.Seat()) || uint64(self.Seat()) == m.Round%7) &&`).in(sim.ScatteredWitnesses),
 
-	plant("accepted-before-its-step", acceptFile, ` && a.cfg.Witnessed(b.Entry)`, ``).in(sim.ScatteredWitnesses),
+	plant("accepted-before-its-step", acceptFile, ` && a.cfg.Witnessed(b.Entry)`, ``).
+		by("internal/shard", "TestNoSpendIsAcceptedUntilEnoughSeatsHaveSavedItsEvidence"),
 	plant("accepted-on-a-step-above-a-gap", keepersFile, `case s.landed() < len(s.steps):`, `case false:`).
 		by("internal/shard/propose", "TestAnEntryIsWitnessedOnlyIfItsStepAndAllBelowItAreAttested"),
 	plant("duplicate-accepted-ahead-of-its-receipt", acceptFile, ` && !b.deposit {`, ` {`).
 		by("internal/shard", "TestNoSpendIsAcceptedUntilEnoughSeatsHaveSavedItsEvidence"),
 	plant("accepted-with-four-receipts", "internal/shard/propose/receipts.go", `if d.saved.Quorum() {`, `if d.saved.Len() >= 4 {`).
 		by("internal/shard", "TestNoSpendIsAcceptedUntilEnoughSeatsHaveSavedItsEvidence"),
+	plant("short-deadline-promised", acceptFile, ` && !b.tooShort`, ``).
+		by("internal/shard", "TestALeaderThatHasVerifiedNoneOfTheLastRoundsPromisesNoShortDeadline"),
 	plant("marked-spend-called-accepted", "internal/gateway/dispatch/answers.go", `onlyMarked: a.Kind == wire.Marked`, `onlyMarked: false`).in(sim.ScatteredWitnesses),
 
 	plant("proof-not-carried-back-from-uncertified-rounds", "internal/crypto/insert/insert.go", `return w.node(depth, leftBefore`, `return w.Node(depth, leftBefore`).
