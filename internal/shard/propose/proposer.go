@@ -11,6 +11,8 @@
 // A busy shard's last step also takes entries that are about to be marked, so that
 // the seats check it meanwhile. It is neither offered nor cosigned until they are.
 //
+// A busy shard has five seats check a slice, and calls the others only if those are late (reserves.go).
+//
 // A shard sends each step, numbered from 0 to 255, in parts: runs of whole subtrees
 // that end once they pass 512 KiB. A certifier checks them in parallel and in any
 // order, ignores one that overlaps another, and drops the slice if one fails. Once a

@@ -14,7 +14,7 @@ import (
 const (
 	// voterSilence is how long a seat counts as working with no answer from its voter.
 	voterSilence = 1500 * time.Millisecond
-	// mostSilence is how far a seat's answers may fall behind the others' before it is given no slice: two Echoes.
+	// mostSilence is how far a seat's answers may fall behind the others' before it is given no slice. It may miss one Echo.
 	mostSilence = 3 * flow.PulseEvery / 2
 	// mostLag is how far behind the other seats a checker may be before its voter is told.
 	mostLag = 150 * time.Millisecond
