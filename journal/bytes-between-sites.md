@@ -21,7 +21,7 @@ Two shards and four gateways in four sites, on 4M leaves at 14,000 a second. Eac
 | Each sibling once | 6,271 | 3,728 |
 | No separate evidence | 4,493: **0.60** | 2,457: **0.42** |
 
-The first two rows had no delay between most sites. On one shard in one site at 15,000 a second, the siblings saved 372 B, and all together gave 4,627 against 7,956: 0.58. The aims are 0.45 between sites, and 0.55 between nodes at 90,000 a second, where proofs and witnesses share more.
+The first two rows had no delay between most sites. On one shard in one site at 15,000 a second, the siblings saved 372 B, and all together gave 4,627 against 7,956: 0.58. At 90,000 a second they saved about 450. The aims are 0.45 between sites, and 0.55 between nodes at 90,000 a second, where proofs and witnesses share more.
 
 ## Forwarding
 

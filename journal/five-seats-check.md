@@ -47,7 +47,15 @@ Under 2,048 spends a slice, a quarter or more of it lies in its last step. Acros
 
 ## Results
 
-One shard of 4M leaves at 15,000 a second, on four crowded cores with IFMA, with data in memory. One run each, so a tenth is noise. At this rate much of the cost is fixed.
+On 32 quiet Zen 3 cores, without IFMA, one shard of 4M leaves at 90,000 a second took these. They are 8 s each. The first time, the cores and the bytes are from the one run of three whose host was quiet.
+
+| | µs a spend | Seats' cores | Bytes between nodes |
+|---|--:|--:|--:|
+| d23a4452 | 194; 179 | 7.0 | 7,530 |
+| 113ec90f | 182; 166 | 7.0 | 7,539 |
+| With five seats | 152; 158 | 5.1 | 6,501 |
+
+The same shard at 15,000 a second, on four crowded cores with IFMA, with data in memory. One run each, so a tenth is noise. At this rate much of the cost is fixed.
 
     go run ./benchmarks/run -keelstone PROGRAM -up '--leaves 4000000 --gateways 1' -rate 15000 -duration 8s cost
 

@@ -128,7 +128,8 @@ func (s *Siblings) Unpack(sender roster.Role, head, bulk []byte) (_, _ []byte, e
 		s.table = make([]proof.Hash, 1<<tableBits)
 	}
 	data := slices.Grow([]byte(nil), size)
-	for ok := true; len(bulk) > 0; {
+	for len(bulk) > 0 {
+		var ok bool
 		if data, bulk, ok = s.unpackRecord(data, bulk); !ok || len(data) > size {
 			return nil, nil, errBadPacking
 		}

@@ -34,11 +34,11 @@ type staffing struct {
 
 // staff is the seats that check one slice.
 type staff struct {
-	chosen  ballot.Seats // from its start
-	called  ballot.Seats // those, and the reserves since
-	late    ballot.Seats // those that it no longer counts on
-	excused ballot.Seats // those of them whose forwarders may be at fault
-	trips   [proof.CommitteeSize]time.Duration
+	chosen   ballot.Seats // from its start
+	called   ballot.Seats // those, and the reserves since
+	late     ballot.Seats // those that it no longer counts on
+	bypassed ballot.Seats // those of them whose forwarders may be at fault
+	trips    [proof.CommitteeSize]time.Duration
 
 	calledAt [proof.CommitteeSize]time.Duration // zero for the chosen
 	// calledFor is the step that the accused seats owe, until it has five attestations. Those show whether the calls inDoubt were needed.
@@ -208,7 +208,7 @@ func (s *slice) replace(late ballot.Seats) int {
 func (s *slice) bypassForwarders() {
 	for _, r := range s.outbox.audience() {
 		if r.neighbour != "" && s.staff.late.Has(r.neighbourSeat) {
-			s.staff.excused.Add(r.neighbourSeat)
+			s.staff.bypassed.Add(r.neighbourSeat)
 			s.p.staffing.rota.barForwarding(r.seat, r.neighbourSeat, s.p.env.Elapsed())
 			if s.reached[r.neighbourSeat] < len(s.steps) {
 				s.p.resendParts(r.neighbourSeat, s.outbox.sentFrom(uint8(s.reached[r.neighbourSeat])))
@@ -242,7 +242,7 @@ func (s *slice) judge(st *step) {
 		if at == 0 {
 			at = now
 		}
-		if s.staff.chosen.Has(seat) && !s.staff.excused.Has(seat) {
+		if s.staff.chosen.Has(seat) && !s.staff.bypassed.Has(seat) {
 			s.p.staffing.rota.noteLateness(seat, at-s.staff.trips[seat]-st.timing.pace, now)
 		}
 	}
@@ -254,7 +254,7 @@ func (s *slice) endCall(st *step) {
 	for seat, at := range st.timing.attestedAt {
 		switch {
 		case !s.staff.accused.Has(seat):
-		case at == 0 && s.staff.excused.Has(seat):
+		case at == 0 && s.staff.bypassed.Has(seat):
 			needless = false
 		case at == 0:
 			rota.noteMiss(seat, now)
