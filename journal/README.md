@@ -18,6 +18,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - The tree is a function of the logs and the certified cuts, and the committee witnesses each log: [log](log.md), [replica](replica.md), [former-keys-and-terms](former-keys-and-terms.md), [signed-cuts](signed-cuts.md).
 - Certifiers vote under ballots, and none leads: [certification](certification.md), [locks-and-clocks](locks-and-clocks.md), [failed-attempts](failed-attempts.md).
+- Five seats check a busy shard, and a far site gets one copy: [five-seats-check](five-seats-check.md), [bytes-between-sites](bytes-between-sites.md).
 - A round is built and attested in steps while it is open: [steps](steps.md), [attestations](attestations.md), [skipped-rounds](skipped-rounds.md), [late-closes](late-closes.md).
 - Any of seven replicas may sequence, under a lease: [a-sequencer-on-a-lease](a-sequencer-on-a-lease.md), [the-records-quorums](the-records-quorums.md).
 - A busy shard logs nine batches a round: [timed-batches](timed-batches.md).
@@ -29,7 +30,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - Leaves are merged at a level rate: [leaf-store](leaf-store.md), [large-shards](large-shards.md), [old-states](old-states.md).
 - A replica starts from an outline, or copies from a peer: [quick-restart](quick-restart.md), [batched-copies](batched-copies.md), [large-copies](large-copies.md).
 - Every replica keeps every round: [history](history.md), [old-cuts](old-cuts.md), [roots-of-a-split](roots-of-a-split.md).
-- Seats sync what proves a dead shard's spends before those are accepted: [evidence-on-disk](evidence-on-disk.md), [entries-before-their-marks](entries-before-their-marks.md).
+- Seats sync what proves a dead shard's spends before those are accepted: [evidence-from-witnesses](evidence-from-witnesses.md), [evidence-on-disk](evidence-on-disk.md), [entries-before-their-marks](entries-before-their-marks.md).
 - The log writes its last batches twice: [log-files](log-files.md), [last-batch](last-batch.md).
 - Small damage costs little, and a failed read deletes nothing: [damaged-disks](damaged-disks.md), [failed-reads](failed-reads.md), [kept-sizes](kept-sizes.md).
 - The archive is written from the log, read back, and pruned: [archive](archive.md), [archive-read-back](archive-read-back.md), [pruning](pruning.md), [archive-requests](archive-requests.md), [one-kind-of-pack](one-kind-of-pack.md), [idle-listings](idle-listings.md).
@@ -53,6 +54,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - Gateways and clients bound the requests in flight: [windows](windows.md), [first-sends](first-sends.md), [hidden-queues](hidden-queues.md).
 - Refusals fall on the callers who cost most: [gateway-floods](gateway-floods.md), [fair-shares](fair-shares.md).
 - Questions about an accepted spend still pass: [asking-again](asking-again.md), [accepted-questions](accepted-questions.md).
+- A crowd of phones waits for turns, at another address if need be: [turns](turns.md).
 - A gateway paces its proofs, and admits less when its link is full: [pacing-proofs](pacing-proofs.md), [full-link](full-link.md), [phones-in-a-surge](phones-in-a-surge.md).
 
 ## Gateways and clients
@@ -90,7 +92,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Measurements
 
 - One machine: [baseline](baseline.md), [peak](peak.md), [less-work](less-work.md), [other-paths](other-paths.md), [real-traffic](real-traffic.md), [what-the-fixes-cost](what-the-fixes-cost.md), [what-closing-the-losses-cost](what-closing-the-losses-cost.md).
-- The cost of a spend: [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [replica-cycles](replica-cycles.md), [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md), [cost-of-the-fixes](cost-of-the-fixes.md).
+- The cost of a spend: [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [a-gateway-near-its-sockets](a-gateway-near-its-sockets.md), [replica-cycles](replica-cycles.md), [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md), [cost-of-the-fixes](cost-of-the-fixes.md).
 - Many machines: [scale-out](scale-out.md), [past-runs](past-runs.md), [earlier-figures](earlier-figures.md), [four-sites-on-many-machines](four-sites-on-many-machines.md), [where-a-calm-wait-goes](where-a-calm-wait-goes.md).
 - The load generator: [bench](bench.md), [uneven-traffic](uneven-traffic.md), [bench-phones](bench-phones.md).
 

@@ -63,6 +63,6 @@ One guard went too. A resumed seat used to grant tenure only once five peers or 
 ## What failed
 
 - **Resumed seats stopped the chain.** Seven copied seats each asked for admission, and were then resumed. Their requests lived on in their peers' pools, a leader put them into one entry, and each seat refused it for replacing itself. `TestSeatsThatAreWipedInTurnTakeOnTheirPeersDoubtOfADeadShard` found it. A seat now backs an admission only while its sender asks for it, and a resumed seat keeps its place if its own is chosen after all.
-- **The simulation's checks were too kind.** They left a restored seat's lock votes out of the count, and counted notes whatever came between. They now hold a wiped seat to its old votes. Theme 112 wipes honest seats beside two liars and a lying sequencer, and theme 113 plays the forgotten lock.
+- **The simulation's checks were too kind.** They left a restored seat's lock votes out of the count, and counted notes whatever came between. They now hold a wiped seat to its old votes. Theme 122 wipes honest seats beside two liars and a lying sequencer, and theme 123 plays the forgotten lock.
 - **Two liars can now keep a wiped seat from voting at all,** by briefing nobody, while the rounds go on with their votes. It used to count as ready. The simulation gives it `resume` then too, and waits out the minute before a seat's fourth admission.
 - **Wrong guess:** that theme 85 had found a loss. Its restores came before the growth counted, so they took the only copies of an entry.

@@ -30,12 +30,18 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	f := n.folder
 	c := gateway.Config{Name: f.Name, Network: f.Network, Roster: n.rosters.current, Log: n.log, TokensFile: f.Path(config.TokensFile)}
 	c.Outdated, c.Symptoms = n.rosters.outdated, n.vitals.Symptoms
+	c.Capacity, c.Processor = float64(f.Capacity), processorTime
 	c.TrustedProxies, c.Memory = f.TrustedProxies, usableMemory()
 	if c.Memory > 0 {
 		debug.SetMemoryLimit(min(c.Memory*3/4, debug.SetMemoryLimit(-1))) // near it, garbage gets less room
 	}
 	c.Files = disk.OS(f.Path(config.DataDir))
 	_ = os.MkdirAll(f.Path(config.DataDir), 0o700) // those who write there say so if they cannot
+	key, err := f.Key()
+	if err != nil {
+		return nil, transport.Receiver{}, err
+	}
+	c.Secret = key.Seed()
 
 	var g *gateway.Gateway // set before anything is served
 	c.Explorer = explorer.New(life, f.Network, func() []proof.Handover { return g.Judge().Handovers() }, intake.Waits())

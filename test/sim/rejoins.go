@@ -11,10 +11,10 @@ import (
 const (
 	// Rejoins is honest seats that lose their data and know it, beside two liars and at times a sequencer that lies too.
 	// None of them is one of the two faults, so every promise must hold.
-	Rejoins = 112 * themeSeeds
+	Rejoins = 122 * themeSeeds
 	// ForgottenLocks is a seat that locks a round beside two liars, is wiped, and rejoins before two more get the request. Those two
 	// and the sequencer are then cut off: no round that the sequencer could certify may get a rival.
-	ForgottenLocks = 113 * themeSeeds
+	ForgottenLocks = 123 * themeSeeds
 )
 
 func init() {
