@@ -111,7 +111,8 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 		Start:    func(certifier.Standing) (rollback.Logic, error) { return n.startReplica(env) },
 		Wakings:  watchSleep(life).count,
 
-		Continuity: n.inheritedNote().Continuity,
+		Continuity:  n.inheritedNote().Continuity,
+		NotRebooted: n.inheritedNote().WasLive,
 	}
 	if role == roster.Certifier { // a replica needs no stamp, as the certifiers' marks keep an old log from leading
 		data := n.folder.Path(config.DataDir)

@@ -36,6 +36,8 @@ type departure struct {
 // note is what one program of a node tells the next.
 type note struct {
 	Continuity *rollback.Continuity `json:"continuity"`
+	// WasLive says that it or an earlier one has had a Continuity.
+	WasLive bool `json:"was_live,omitempty"`
 }
 
 func (n *node) continuity() *rollback.Continuity {
@@ -46,7 +48,8 @@ func (n *node) continuity() *rollback.Continuity {
 }
 
 func (n *node) note() json.RawMessage {
-	data, _ := json.Marshal(note{n.continuity()}) // it is plain data
+	c := n.continuity()
+	data, _ := json.Marshal(note{c, c != nil || n.inheritedNote().WasLive}) // it is plain data
 	return data
 }
 

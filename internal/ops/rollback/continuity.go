@@ -4,7 +4,7 @@ import "time"
 
 // In an upgrade every node's process ends at once, so none is live, as after a full stop. But their machines
 // have run on, and so cannot have gone back to snapshots. Each program tells its successor that, and the successor
-// then answers polls as a live node does. It still asks its peers, and a certifier votes in the rounds only once it has its count.
+// then answers polls as a live node does. Nothing else changes: it asks its peers, and a certifier needs its count.
 
 // Continuity is a live node's word to the process that follows it. It must reach that through
 // memory alone. On a disk it would come back with a snapshot, and vouch for it.

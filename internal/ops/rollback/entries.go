@@ -3,6 +3,7 @@ package rollback
 import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/rosters"
 )
 
 // Nodes that have gone back in time have an old entry too. It may list replicas that have been replaced, and lack
@@ -33,4 +34,27 @@ func (g *Gate) installsFirst(from roster.Node, m *Answer) bool {
 	rest.Chain = nil
 	g.env.Install(v, func(error) { g.takeAnswer(from, &rest) })
 	return true
+}
+
+// A switch of program can leave a certifier with too few peers on its own protocol ever to end its poll. Only the chain
+// of rosters can call that switch off. So a certifier whose disk cannot have gone back votes there, and nowhere else, while it waits.
+
+func (g *Gate) strandedBySwitch() bool {
+	return g.role == roster.Certifier && g.poll != nil && g.poll.listened && g.cfg.NotRebooted && g.whole() && g.env.Roster().Release.Unfinished
+}
+
+func (g *Gate) startForTheChain() {
+	if g.logic != nil || !g.strandedBySwitch() {
+		return
+	}
+	if logic, err := g.cfg.Start(g); err != nil {
+		g.env.Fail(err)
+	} else {
+		g.logic = logic
+	}
+}
+
+func (g *Gate) hearsTheChain(m any) bool {
+	_, ofTheChain := m.(*rosters.Report)
+	return ofTheChain && g.strandedBySwitch()
 }

@@ -63,6 +63,8 @@ type Config struct {
 	Wakings func() uint64
 	// Continuity, if set, is from the process that was this node until a moment ago.
 	Continuity *Continuity
+	// NotRebooted says that an earlier program of this node was live, however long ago, and its machine has run ever since.
+	NotRebooted bool
 	// OpenBucket, if set, stands in for bucket.Open.
 	OpenBucket func(place string) (bucket.Bucket, error)
 }
@@ -205,7 +207,7 @@ func (g *Gate) Handle(from roster.Node, m any) {
 	case *Fork:
 		g.takeFork(from, m)
 	default:
-		if _, hungUp := m.(*wire.Disconnected); g.logic != nil && (hungUp || g.hears(from)) {
+		if _, hungUp := m.(*wire.Disconnected); g.logic != nil && (hungUp || g.hears(from) || g.hearsTheChain(m)) {
 			g.pass(from, m)
 		} else if _, asked := m.(*fence.TailRequest); asked && g.role == roster.Aggregator && !g.emptied {
 			g.env.Send(from.Name, &fence.Unopened{}) // or a certifier's operator would give its log up

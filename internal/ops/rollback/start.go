@@ -62,8 +62,6 @@ func (g *Gate) obstacle() (reason string, waivable []string) {
 		return "", nil // it can serve reads with few certifiers, and is told of no round
 	case warm && g.role == roster.Certifier && g.whole():
 		return "", nil // in a pause it is the fourth that a refusal needs. It votes only once it has heard five: see leaders.go
-	case g.inherited && p.listened && !p.heardFive && g.role == roster.Certifier && g.whole():
-		return "", nil // its peers may be on another protocol, and only the chain of rosters can call that switch off
 	case !p.heardFive:
 		return "this node waits for five certifiers to say which round is the newest: " + describe(p.awaited(g.standing)), nil
 	case !p.listened:
@@ -171,6 +169,7 @@ func (g *Gate) keepWaiting() {
 		return
 	}
 	g.poll.ask()
+	g.startForTheChain()
 	if g.logic == nil {
 		loop.Broadcast(g.env, g.env.Roster().Gateways(), &wire.Status{Round: g.watch.newest.Round.Header.Round, Held: g.Held()})
 	}

@@ -16,6 +16,7 @@ func (g *Gate) noticeWaking() {
 	g.wakings = wakings
 	g.env.Log.Warn("this node has been suspended, or its clock has jumped, so it asks whether the network has run on without it")
 	g.follow()
+	g.cfg.NotRebooted = false
 	g.live, g.inherited, g.readyAt, g.askedToVote, g.leaders = false, false, nil, false, nil
 	g.beginPoll()
 }

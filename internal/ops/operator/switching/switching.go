@@ -74,12 +74,6 @@ func enact(ctx context.Context, o *operator.Operator, how Options, plan planner)
 	if err := how.checkAbsentees(o.Roster); err != nil {
 		return Result{}, err
 	}
-	// A seat may still have a killed switch's request, so that is settled even if this one cannot go ahead.
-	if pending, _ := o.Pending(); pending != nil && pending.Switches() {
-		if _, err := o.Resume(ctx); err != nil {
-			return Result{}, err
-		}
-	}
 	patience := absentGet
 	if how.Back {
 		patience = busyGet
@@ -95,6 +89,9 @@ func enact(ctx context.Context, o *operator.Operator, how Options, plan planner)
 			patience = absentGet
 		}
 		if a, err = prepare(ctx, o, how, next, a, patience); err != nil {
+			if pending, _ := o.Pending(); pending != nil && pending.Switches() { // a seat may still have a killed switch's request
+				_, _ = o.Resume(ctx) // the next command tries again
+			}
 			return Result{}, err
 		}
 		if err := sign(ctx, o, next, a); err != nil {
