@@ -242,6 +242,7 @@ A node with no entry must tie a chain to the committee that it knows. The first 
 | A seat's timer opens the next ballot | Only while five back a request, or it has a lock. A liar could ask and withdraw, and leave the seats in ballots of 8 s for good |
 | A node stores its entry | A certifier stores it twice, beside its data and in it. Either could go back without the other |
 | Nodes of two protocols exchange only rosters | The chain's messages cross too, while an upgrade is unfinished. A switch that left four seats on one program and three on the other could not otherwise be called off. That was not enough: seats that had fallen back waited for peers on the other protocol to answer their start. One whose machine has kept running now votes in the chain while it waits |
+| Any node that answers can take a roster | A seat whose loop hangs cannot vote. So on trial its sign of life now comes through the loop, and it falls back by itself |
 | A leaving leader is shown the roster first, and yields | It cannot verify one that is not chosen, and once that is, the seats no longer hear it. So it yields for 5 s when it is shown the request |
 
 We considered letting any certifier vote while `ops/rollback` holds it, so that a roster could change then. But that wait is the only thing that shows a snapshot.

@@ -144,6 +144,10 @@ func (n *node) keepDepositing(life context.Context) {
 		return
 	}
 	for range loop.Ticks(life, keeper.DepositEvery) {
+		// A deposit is also the sign of life. A certifier whose loop hangs cannot vote to switch back, so it must go back by itself.
+		if l, ok := n.service.(*looped); ok && n.folder.Self().Role == roster.Certifier {
+			_, _ = l.ask(life, func() bool { return true })
+		}
 		n.keeper.Deposit(n.note())
 	}
 }
