@@ -114,7 +114,9 @@ func TestNoCommandOfRootsLeavesAFileOfRootsInAUsersNetwork(t *testing.T) {
 		u.eventually(name+" to answer", func() bool { return u.readiness(name) != "" })
 	}
 	for _, seat := range "023456" { // they wait for the nodes that are not started, and agree to nothing meanwhile
-		u.eventually("it to wait", func() bool { return strings.Contains(u.readiness("127.0.0.1/certifier-"+string(seat)), "did not answer") })
+		u.eventually("it to wait", func() bool {
+			return strings.Contains(u.readiness("127.0.0.1/certifier-"+string(seat)), "did not answer")
+		})
 	}
 	u.run(0, "resume --last-state%s", strings.ReplaceAll(" N0 N2 N3 N4 N5 N6", "N", "net/127.0.0.1/certifier-"))
 	u.run(0, "operator rotate --dir net")
