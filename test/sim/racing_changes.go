@@ -68,10 +68,15 @@ func (r *run) raceChanges() {
 
 	side, deadline := map[*simloop.Node]int{}, r.Elapsed()+parted+raceLimit
 	r.takeSides(side)
-	healed := r.meddle(parted, func(p *simloop.Packet) {
+	hinder := func(p *simloop.Packet) {
 		_, vote := p.Message.(*rosters.Report)
 		p.Drop = vote && (side[p.From] != side[p.To] || r.Chance(0.3))
-	})
+	}
+	if r.Chance(0.5) {
+		hinder = r.hideChoice(oneOf(r.Rand(), r.honestSeats()...))
+	}
+	r.raise(parted+time.Second, &r.storm.widespread)
+	healed := r.meddle(parted, hinder)
 	asks := r.meddle(time.Hour, func(p *simloop.Packet) {
 		if m, ok := p.Message.(*wire.Petition); ok {
 			p.Drop = m.Request != rivals[side[p.To]].request
@@ -99,6 +104,36 @@ func (r *run) raceChanges() {
 		r.After(petitionEvery, r.apart(press))
 	}
 	press()
+}
+
+// hideChoice lets only one seat hear the commit votes of a first choice, and nobody hear from it afterwards.
+// The others restart, which leaves them only their locks to keep them from choosing the rival.
+func (r *run) hideChoice(witness *machine) func(*simloop.Packet) {
+	height, restarted := witness.View.Height(), false
+	return func(p *simloop.Packet) {
+		m, vote := p.Message.(*rosters.Report)
+		switch knows := witness.View.Height() > height; {
+		case !vote || p.To == witness.Node:
+		case !knows:
+			without := *m
+			without.Commit, p.Message = nil, &without
+		case p.From == witness.Node:
+			p.Drop = true
+		case !restarted:
+			restarted, p.Drop = true, true
+			r.later(0, func() {
+				r.injected("choice-hidden", witness)
+				for _, seat := range r.certifiers() {
+					if seat != witness {
+						r.stop(seat, false, 0)
+					}
+				}
+			})
+		case m.Locked != nil && m.Locked.Ballot == 1: // from which they could commit again
+			without := *m
+			without.Locked, without.Commit, p.Message = nil, nil, &without
+		}
+	}
 }
 
 // takeSides puts the two faces of each liar apart, and the honest seats anywhere.
