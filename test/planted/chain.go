@@ -54,6 +54,8 @@ func init() {
 			by("internal/cluster/config", "TestOnlyACertifierTakesAnEntryThatDoesNotCount"),
 		plant("chain-cold-start-passes-over-an-entry", "internal/ops/rollback/gate.go", `if g.installsFirst(from, m) {`, `if false {`).
 			by("internal/ops/rollback", "TestAColdStartTakesALaterEntryFirst"),
+		plant("chain-snapshot-votes-while-it-waits", "internal/ops/rollback/entries.go", `g.cfg.NotRebooted && `, ``).
+			by("internal/ops/rollback", "TestOnlyASeatThatASwitchHasStrandedVotesInTheChainWhileItWaits"),
 
 		plant("chain-two-liars-open-ballots", seatsPackage+"/turns.go", `votes.reachedBy(oneHonest)`, `votes.reachedBy(oneHonest - 1)`).by(seatsPackage, "TestTwoLiarsOpenNoBallot"),
 		plant("chain-one-seat-leads-first", seatsPackage+"/messages.go", `e.height()%roster.Seats + `, ``).by(seatsPackage, "TestNoSeatLeadsTheFirstBallotOfEveryHeight"),

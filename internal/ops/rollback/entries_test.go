@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/rosters"
 )
 
 // All but a gateway have gone back to before a replica was replaced. Only that replica's successor has the last rounds.
@@ -27,5 +29,23 @@ func TestAColdStartTakesALaterEntryFirst(t *testing.T) {
 	w.wantWaiting(roster.AggregatorName(0, 0), moved)
 	if height := w.Node(roster.CertifierName(0)).View.Height(); height != old.Height()+1 {
 		t.Fatalf("a certifier is at entry %d", height)
+	}
+}
+
+func TestOnlyASeatThatASwitchHasStrandedVotesInTheChainWhileItWaits(t *testing.T) {
+	for _, c := range []struct{ unfinished, notRebooted bool }{{true, true}, {true, false}, {false, true}} {
+		w, name := newWorld(t), roster.CertifierName(0)
+		w.Roster.Release.Unfinished = c.unfinished
+		w.add(proven, w.latest(9), name)
+		g := w.gate(name)
+		g.cfg.NotRebooted = c.notRebooted
+		w.Run(5 * time.Second)
+		stranded := c.unfinished && c.notRebooted
+		if (g.logic != nil) != stranded || g.hearsTheChain(new(rosters.Report)) != stranded {
+			t.Errorf("with %+v, its logic is %v", c, g.logic)
+		}
+		if g.Held() == "" || g.hears(w.Roster.Replicas(0)[0]) || g.hearsTheChain(new(ballot.Prepare)) {
+			t.Errorf("with %+v, it takes part in the rounds", c)
+		}
 	}
 }
