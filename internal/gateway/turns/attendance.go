@@ -29,10 +29,13 @@ func (a *attendance) expect(second uint32) {
 	a.booked[second].made++
 }
 
-func (a *attendance) keep(second uint32) {
-	if b := a.booked[second]; b != nil {
+// keep reports whether that second is yet to be judged.
+func (a *attendance) keep(second uint32) bool {
+	b := a.booked[second]
+	if b != nil {
 		b.kept++
 	}
+	return b != nil
 }
 
 // judge is called once a second. A second in which few were due changes little, as

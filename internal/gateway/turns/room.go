@@ -10,6 +10,7 @@
 //   - Nothing is kept for a phone while it waits. Its ticket holds its place (ticket.go).
 //   - Phones are told to come in at most lookAhead faster than the pace, once those who will not come are allowed for.
 //   - A turn gets at most maxSpends spends in ahead of others, however often its tickets are shown.
+//   - All turns together get spends in at most entryRoom times as fast as the pace, however many have been hoarded.
 //   - A ticket outlives a restart. The line is rebuilt from those that are shown.
 package turns
 
@@ -36,6 +37,8 @@ const (
 	// A turn may be called, or shown, maxUses times in all, as packets are lost. It brings in maxSpends, as one may be refused.
 	maxUses, maxSpends = 12, 2
 	paceEvery          = 10 * time.Millisecond
+	// Room for the called to enter comes at entryRoom times the pace, and is saved up for entryBurst.
+	entryRoom, entryBurst = 1.25, 8 * time.Second
 	// tryLife covers the repeats of a try's Hello, and its Request.
 	tryLife = 4 * time.Second
 )
@@ -58,7 +61,9 @@ type Room struct {
 	judgedAt time.Time
 	usual    float64
 	// credit is how many phones may come in now. It is negative while some have been told to come in shortly.
-	credit     float64
+	credit float64
+	// entries is how many spends may now go ahead of others. Calls are overbooked, so they alone do not bound that.
+	entries    float64
 	line       line
 	attendance [stages]attendance
 	counted    recent[ticket, struct{}] // in attendance
@@ -88,6 +93,7 @@ func (r *Room) advance(now time.Time) {
 	// The head rests while those before it still lack room: more have come than were expected to.
 	moved := max(pace*seconds-max(-r.credit-0.75*r.inTime(lookAhead), 0), 0) / r.shareOfNumbers()
 	r.credit = min(r.credit+pace*seconds, 2*r.inTime(spareAfter))
+	r.entries = min(r.entries+entryRoom*pace*seconds, r.inTime(entryBurst))
 	r.line.move(moved, passed)
 	if now.Sub(r.judgedAt) >= time.Second {
 		r.judgedAt = now
@@ -215,11 +221,13 @@ func (r *Room) use(t ticket, more uses) {
 }
 
 // noteKept counts each ticket once, or a hoarder could show one ticket again and again to hide that it holds the rest.
-func (r *Room) noteKept(t ticket) {
-	if _, counted := r.counted.get(t); !counted {
-		r.counted.put(t, struct{}{})
-		r.attendance[t.stage].keep(t.due)
+// It reports whether the ticket has kept its appointment.
+func (r *Room) noteKept(t ticket) bool {
+	if _, counted := r.counted.get(t); counted {
+		return false
 	}
+	r.counted.put(t, struct{}{})
+	return r.attendance[t.stage].keep(t.due)
 }
 
 // Admits reports whether the try with this ID has been called in. It shows its ticket with its first datagram.
@@ -239,7 +247,8 @@ func (r *Room) Admits(now time.Time, id datagram.ID, shown datagram.Ticket) bool
 	return true
 }
 
-// Enter takes a spend from a caller who may spend, and reports whether its try has been called in.
+// Enter takes a spend from a caller who may spend, and reports whether it goes ahead of others.
+// If not, it takes its chance with those who have no turn.
 func (r *Room) Enter(id datagram.ID) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -251,7 +260,14 @@ func (r *Room) Enter(id datagram.ID) bool {
 	if u, _ := r.uses.get(t.place); u.spends >= maxSpends {
 		return false
 	}
+	needed := 1.0
+	if !r.noteKept(t) { // the line has given its room to another, so it gets only what the punctual leave
+		needed += r.inTime(entryBurst) / 2
+	}
+	if r.entries < needed {
+		return false
+	}
+	r.entries--
 	r.use(t, uses{spends: 1})
-	r.noteKept(t)
 	return true
 }

@@ -1,6 +1,7 @@
 package turns
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -116,5 +117,32 @@ func BenchmarkKnock(b *testing.B) {
 	knock, _ := datagram.Parse(datagram.NewKnock(datagram.ID{}, datagram.Ticket{}, time.Hour))
 	for b.Loop() {
 		r.Knock(epoch, knock)
+	}
+}
+
+// Calls that lead to no spend in time are overbooked, so their holder has many times the pace in tickets.
+func TestHoardedTurnsComeInNoFasterThanThePace(t *testing.T) {
+	for _, late := range []int{5, 50} {
+		d := newDoor("secret")
+		d.rate = 10
+		const seconds = 120
+		var hoard [seconds][]datagram.Ticket
+		ids, entered := new(sale), 0
+		for second := range seconds {
+			for range 1000 {
+				d.now = d.now.Add(time.Millisecond)
+				if s := d.knock(datagram.Ticket{}, time.Second); s.Call == datagram.ComeIn {
+					hoard[second] = append(hoard[second], s.Ticket)
+				}
+			}
+			for _, ticket := range slices.Repeat(hoard[(second+seconds-late)%seconds], maxSpends) {
+				if id := ids.newID(); d.Admits(d.now, id, ticket) && d.Enter(id) {
+					entered++
+				}
+			}
+		}
+		if most := 1.5 * d.rate * seconds; entered == 0 || float64(entered) > most {
+			t.Errorf("%d s late, %d spends came in ahead of others, and the pace allows %v", late, entered, d.rate*seconds)
+		}
 	}
 }
