@@ -1,12 +1,14 @@
 package mobile
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +46,38 @@ func must[T any](value T, err error) T {
 }
 
 func second[T any](_ T, err error) error { return err }
+
+// screen notes the waits that it is shown.
+type screen []int64
+
+func (s *screen) OnWait(expectedMs int64) { *s = append(*s, expectedMs) }
+
+func TestAnAppWaitsForItsTurn(t *testing.T) {
+	simhost.Test(t, cli.Run, func(t *testing.T) {
+		nodes := testnet.Start(t, testnet.Config{Dir: t.TempDir(), Init: []string{"--replicas", "1", "--archive", "none"}})
+		c := must(Connect(must(os.ReadFile(nodes.File())), "", t.TempDir()))
+		defer c.Close()
+		var shown screen
+		for _, waiter := range []Waiter{nil, &shown, nil} {
+			c.SetWaiter(waiter)
+			if err := c.AwaitTurn(60); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !slices.Equal(shown, screen{0}) {
+			t.Errorf("with no line, it was shown %v", shown)
+		}
+
+		testnet.Kill(nodes.Nodes("gateway")...)
+		if err := c.AwaitTurn(5); err == nil || !strings.HasPrefix(err.Error(), "[no_turn]") {
+			t.Errorf("with no gateway: %v", err)
+		}
+		time.AfterFunc(time.Second, c.Interrupt)
+		if err := c.AwaitTurn(600); !errors.Is(err, context.Canceled) {
+			t.Errorf("once interrupted: %v", err)
+		}
+	})
+}
 
 func TestAnAppBuysATicketWithItsChip(t *testing.T) {
 	simhost.Test(t, cli.Run, func(t *testing.T) {
