@@ -77,9 +77,12 @@ func (c *call) exchangeInTurn(ctx context.Context) {
 	}
 	c.exchange(ctx)
 	for c.foundNoRoom() && c.awaitsTurn(ctx) {
-		c.exchange(ctx)
+		earlier, refusal := c.Ending, c.refusal
+		if c.exchange(ctx); c.reachedNobody() { // so the earlier refusal stands
+			c.Ending.Refusal, c.Ending.RetryAfter, c.refusal = earlier.Refusal, earlier.RetryAfter, refusal
+		}
 	}
-	if c.foundNoRoom() && c.turn != nil { // it keeps its place for the caller's next try
+	if c.turn != nil && (c.foundNoRoom() || c.reachedNobody()) { // it keeps its place for the caller's next try
 		c.client.turn.CompareAndSwap(nil, c.turn)
 	}
 	c.conclude(&c.result)

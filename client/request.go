@@ -173,11 +173,14 @@ const notLoggedFor = time.Second
 
 func (r *request) refused(f *pb.Failure) machine.Event {
 	r.refusal, r.refusalText = f.Refusal, printable(f.Message)
-	r.notLoggedUntil, r.gatewayBusy = time.Time{}, f.GatewayBusy && Refusal(f.Refusal) == Overloaded
+	if f.Refusal < 0 || f.Refusal > pb.Refusal(TooLate) {
+		r.refusal = pb.Refusal(otherRefusal)
+	}
+	r.notLoggedUntil, r.gatewayBusy = time.Time{}, f.GatewayBusy && Refusal(r.refusal) == Overloaded
 	if f.NotLogged {
 		r.notLoggedUntil = time.Now().Add(notLoggedFor)
 	}
-	return machine.Event{Kind: machine.Refused, Refusal: f.Refusal, RetryAfter: retryAfter(f), NotLogged: f.NotLogged, Busy: r.gatewayBusy}
+	return machine.Event{Kind: machine.Refused, Refusal: r.refusal, RetryAfter: retryAfter(f), NotLogged: f.NotLogged, Busy: r.gatewayBusy}
 }
 
 // failed notes a try that may have been sent, and got no usable answer.

@@ -47,10 +47,12 @@ const (
 	TooLate      = Refusal(pb.Refusal_REFUSAL_TOO_LATE)     // its last round is under ten rounds away
 	// Unreachable is the client's own: it reached no gateway, so the spend never left.
 	Unreachable = TooLate + 1
+	// otherRefusal stands for any that a gateway gives and this client does not know.
+	otherRefusal = Unreachable + 1
 )
 
 func (r Refusal) String() string {
-	return nameOf(r, "", "invalid", "overloaded", "full", "no quorum", "unauthorized", "rate limited", "too late", "unreachable")
+	return nameOf(r, "", "invalid", "overloaded", "full", "no quorum", "unauthorized", "rate limited", "too late", "unreachable", "other")
 }
 
 func nameOf[T ~uint8](value T, names ...string) string {

@@ -48,7 +48,7 @@ type turn struct {
 
 // AwaitTurn waits in a gateway's line, and returns once there is room for the client's next spend. Call it just before
 // a spend that can wait, as in a sale, and then sign and send that at once. With no line it takes a round trip.
-// If that spend is still refused as Overloaded, call it again: the client has kept its place.
+// If that spend is still refused as Overloaded or Unreachable, call it again: the client has kept its place.
 //
 // It tells Options.OnWait how long the wait should be. If that is beyond the context's deadline, it returns a
 // [*NoTurnError] at once. It sends nothing about any state, so giving up leaves nothing in doubt.
@@ -184,12 +184,19 @@ func (c *call) foundNoRoom() bool {
 	return !c.lookup && c.Ending.Outcome == machine.AsRefused && Refusal(c.Ending.Refusal) == Overloaded
 }
 
+// reachedNobody reports whether a spend's last exchange has ended with nothing sent.
+func (c *call) reachedNobody() bool {
+	return !c.lookup && c.Ending.Clean && c.Ending.Outcome != machine.WithAnswer && c.Ending.Refusal == 0
+}
+
 // awaitsTurn has such a spend wait for a turn, as long as its timeout allows. It reports whether one has come.
 func (c *call) awaitsTurn(ctx context.Context) bool {
 	until := c.endBy.Add(-c.client.timeToSend())
 	left, from := time.Until(until), turn{gateway: c.client.route.Current()}
 	switch {
-	case c.turn != nil && left > c.Ending.RetryAfter:
+	case c.turn != nil && left <= c.Ending.RetryAfter:
+		return false
+	case c.turn != nil:
 		from = *c.turn
 	case c.shortestLine > 0 && 2*c.shortestLine <= left: // or a line that slowed a little would only delay the refusal
 		from.gateway = c.shortestAt

@@ -180,7 +180,8 @@ func TestAPhoneWithoutDatagramsGetsItsTurnByHTTPS(t *testing.T) {
 	}
 }
 
-// After its first second, it sends at most one Hello a second.
+// It sends four Hellos in its first second, and one more beside that handshake. Each later handshake takes 3 s and
+// has three: after the pause, as it begins, and a second on. At 13 s its first three tries are given up, and may be replaced.
 func TestSilenceMakesANewPhoneSlower(t *testing.T) {
 	scenario(t, 2, func(t *testing.T, a *air) {
 		timesOut := func(context.Context, string, string) (net.Conn, error) {
@@ -194,8 +195,10 @@ func TestSilenceMakesANewPhoneSlower(t *testing.T) {
 			t.Fatalf("got %v", r.Refusal)
 		}
 		time.Sleep(3 * time.Second) // for the last dial
-		if first := slices.IndexFunc(times, func(at time.Duration) bool { return at > time.Second }); first > 4 || len(times)-first > 14 {
-			t.Errorf("it sent %d Hellos in its first second, and %d after", first, len(times)-first)
+		first, _ := slices.BinarySearch(times, time.Second)
+		inTime, _ := slices.BinarySearch(times, 13*time.Second)
+		if first > 4 || inTime-first > 1+3*3 || len(times)-inTime > 3 {
+			t.Errorf("it sent Hellos at %v", times)
 		}
 	})
 }
@@ -229,6 +232,24 @@ func TestAPhoneThatIsRefusedAfterItsTurnKeepsItsPlace(t *testing.T) {
 			t.Fatal(err)
 		}
 		if knocks := a.seen(datagram.Knock); knocks[len(knocks)-2].Cookie != a.seen(datagram.Turn)[0].Cookie {
+			t.Error("it knocked without its ticket")
+		}
+	})
+}
+
+func TestAPhoneThatCannotGetThroughInItsTurnKeepsItsPlace(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		a.Every(time.Second, a.Certify)
+		c := a.client(client.Options{Calls: client.Datagrams})
+		if err := c.AwaitTurn(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		a.setLoss(func(f packet) bool { return f.Kind == datagram.Hello })
+		a.spend(c, 1, client.Refused)
+		if err := c.AwaitTurn(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if knocks := a.seen(datagram.Knock); knocks[len(knocks)-1].Cookie != a.seen(datagram.Turn)[0].Cookie {
 			t.Error("it knocked without its ticket")
 		}
 	})

@@ -93,7 +93,7 @@ type Report struct {
 	Kinds       Tallies                        `json:"kinds"`   // of all but fresh spends
 	Replays     Tally                          `json:"replays"` // not among the retries in Kinds
 	Phones      PhoneTallies                   `json:"phones"`
-	Refusals    [client.RateLimited + 1]uint64 `json:"refusals"`
+	Refusals    [client.Unreachable + 1]uint64 `json:"refusals"`
 	RefusalWait Histogram                      `json:"refusal_wait"`
 	SendLag     Histogram                      `json:"send_lag"`
 	FirstProof  int64                          `json:"first_proof_ns"` // 0 if there was none

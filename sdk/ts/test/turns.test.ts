@@ -38,8 +38,11 @@ for (const c of file.lines) {
   });
 }
 
-/** A gateway that is busy for so long, and then refuses every spend as full. It notes what it is sent. */
-function busyFor(ms: number, options: ClientOptions = {}) {
+/**
+ * A gateway that is busy for so long, and then refuses every spend as full. It notes what it is sent.
+ * With `instead`, it only gives turns.
+ */
+function busyFor(ms: number, options: ClientOptions = {}, instead?: Platform["datagrams"]) {
   const [endsAt, ticket] = [performance.now() + ms, new Uint8Array(16).fill(7)];
   const seen = { rooms: [] as (string | undefined)[], spends: [] as (Uint8Array | undefined)[] };
   const left = () => Math.max(endsAt - performance.now(), 0);
@@ -61,7 +64,7 @@ function busyFor(ms: number, options: ClientOptions = {}) {
   };
   const unused = () => assert.fail("it used a connection");
   const platform = {
-    datagrams,
+    datagrams: instead ?? datagrams,
     knocker,
     fetch: unused,
     openSocket: unused,
@@ -120,6 +123,37 @@ test("a spend in line counts as under way, and is refused if it is cancelled the
     assert.equal((await client.spend(spend)).outcome, "unknown");
     cancel.abort();
     assert.equal((await first).outcome, "refused");
+  }));
+
+/** Gives each spend the same refusal. If it is `deaf`, a phone with a ticket hears nothing. */
+function refusing(why: ReturnType<typeof refused>, deaf: boolean): Platform["datagrams"] {
+  return (_gateway, { report, ticket }) => {
+    if (!deaf || !ticket) report({ kind: "key", roundTripMs: 10 });
+    return { send: () => report(why) };
+  };
+}
+
+for (const [gatewayBusy, outcome] of [
+  [true, "refused"],
+  [false, "unknown"],
+] as const) {
+  test(`silence after a turn leaves an earlier ${outcome} as it was`, () =>
+    simulated(async () => {
+      const [sent, why] = [new SentInMemory(), refused(pb.Refusal.OVERLOADED, "no room", 1000, gatewayBusy)];
+      await noteNewKey(sent, spend.owner);
+      const { client, seen } = busyFor(0, { sent, calls: "datagram" }, refusing(why, true));
+      const result = await client.spend(spend, { timeoutMs: 120_000 });
+      assert.deepEqual([result.outcome, "refusal" in result && result.refusal], [outcome, "overloaded"]);
+      assert.equal(seen.rooms.length, 1);
+    }));
+}
+
+test("no gateway keeps a spend in line past its timeout", () =>
+  simulated(async () => {
+    const why = refused(pb.Refusal.OVERLOADED, "come back much later", 600_000, true);
+    const [{ client }, began] = [busyFor(0, { newSpends: true }, refusing(why, false)), performance.now()];
+    assert.equal((await client.spend(spend, { timeoutMs: 120_000 })).outcome, "refused");
+    assert.ok(performance.now() - began <= 120_000);
   }));
 
 let local: LocalNetwork;

@@ -170,7 +170,7 @@ export class Client {
   /**
    * Waits in a gateway's line, and resolves once there is room for the client's next spend. Call it just before a spend
    * that can wait, as in a sale, and then sign and send that at once. With no line it takes a round trip.
-   * If that spend is still refused as "overloaded", call it again: the client has kept its place.
+   * If that spend is still refused as "overloaded" or "unreachable", call it again: the client has kept its place.
    *
    * It tells `onWait` how long the wait should be. If that is beyond `timeoutMs`, which is an hour by default, it throws
    * NoTurnError at once. It sends nothing about any state, so giving up leaves nothing in doubt.

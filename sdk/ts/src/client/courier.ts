@@ -37,6 +37,7 @@ export interface Shared {
 }
 
 const foundNoRoom = ({ outcome, refusal }: Ending) => outcome === "refused" && refusal === "overloaded";
+const reachedNobody = ({ outcome, refusal, clean }: Ending) => clean && outcome !== "answer" && !refusal;
 
 /** Runs each spend and lookup through the state machine, over one set of carriers. */
 export class Courier {
@@ -111,13 +112,22 @@ export class Courier {
       return request.withheld(options.signal?.aborted ? "it was cancelled" : messageOf(error));
     }
     [request.called, this.#turn] = [this.#turn, undefined];
-    let ending: Ending | undefined;
-    while (!ending)
-      ending = await this.#unlessTurnComes(await this.#pursue(request, options, clock), request, options, clock);
+    const ending = await this.#pursueInTurn(request, options, clock);
     // It keeps its place for the caller's next try.
-    if (foundNoRoom(ending)) this.#turn ??= request.called;
+    if (foundNoRoom(ending) || reachedNobody(ending)) this.#turn ??= request.called;
     await request.settle(ending, recorded);
     return request.end(ending);
+  }
+
+  /** Runs the machine again after each turn that a refused spend waits for. */
+  async #pursueInTurn(request: SpendRequest, options: CallOptions, clock: Countdown): Promise<Ending> {
+    for (let last = await this.#pursue(request, options, clock); ; ) {
+      const ending = await this.#unlessTurnComes(last, request, options, clock);
+      if (ending) return ending;
+      const next = await this.#pursue(request, options, clock);
+      // If nothing has left since, the earlier refusal stands.
+      last = reachedNobody(next) ? { ...next, refusal: last.refusal, retryAfterMs: last.retryAfterMs } : next;
+    }
   }
 
   /**
@@ -129,7 +139,7 @@ export class Courier {
     const hurried = clock.leftMs < PATIENT_FROM_MS;
     const inLine = new Countdown(clock.leftMs - this.#msToSend(options));
     let from: Turn | undefined = hurried ? undefined : { gateway: this.#depot.rotation.current };
-    if (called && inLine.leftMs > ending.retryAfterMs) from = called;
+    if (called) from = inLine.leftMs > ending.retryAfterMs ? called : undefined;
     // With less, a line that slowed a little would only delay the refusal.
     else if (shortestLine && 2 * shortestLine.ms <= inLine.leftMs) from = { gateway: shortestLine.gateway };
     if (!this.#lines || !from || !foundNoRoom(ending)) return ending;
