@@ -64,7 +64,7 @@ func (r *rig) restartAs(kind seatKind) bool {
 	}
 	r.Run(inquireEvery)
 	r.data[0].Restore(n, nil)
-	if r.Run(5 * beat); r.subject().Tally().Merged >= proof.Quorum && !r.RunUntil(5*time.Second, r.subject().seat.admitted) {
+	if r.Run(5 * beat); r.subject().Tally().Intact >= proof.Quorum && !r.RunUntil(5*time.Second, r.subject().seat.admitted) {
 		r.t.Fatal("it is not admitted")
 	}
 	return r.RunUntil(2*inquireEvery, r.subject().mayVote)

@@ -43,12 +43,12 @@ func (c *Certifier) reviewSeat() {
 		c.askAfresh()
 		c.briefChecker()
 	}
-	if !c.roundIsDue() {
-		c.askForAdmission()
-	}
 	if joined := c.seat.join(c.cfg.Standing.Excused() && c.Tally().Merged >= proof.Quorum); c.seat.noteGeneration() || joined || succeeded {
 		c.store.changed()
 		c.store.sync()
+	}
+	if !c.roundIsDue() {
+		c.askForAdmission()
 	}
 	c.seat.noteVotes(ballot.Rank{}, c.store.last.State.Rank())
 	c.reviewDoubt()
@@ -58,9 +58,10 @@ func (c *Certifier) reviewSeat() {
 	}
 }
 
-// askForAdmission does nothing until five seats have answered, as it takes that many to brief a newcomer.
+// askForAdmission does nothing until five intact peers have answered, as it takes that many to brief a newcomer.
+// A request cannot be taken back. If the seat were resumed instead, a liar could keep it, and shut the seat out with it later.
 func (c *Certifier) askForAdmission() {
-	if c.Tally().Merged < proof.Quorum {
+	if !c.catchUp.intact.Quorum() {
 		return
 	}
 	if request, needed := c.seat.admission(); needed {

@@ -21,13 +21,15 @@ import (
 )
 
 // wipe starts certifier 0 on an empty disk, where it hears the briefings of so many peers, from seat 1. The
-// rest vote on its admission, and brief it once reach is called. edit may change what each shows it.
+// rest vote on its admission, show it nothing but that they are intact, and brief it once reach is called. edit may change what each shows it.
 func (r *rig) wipe(peers int, edit func(seat int, m *Knowledge)) (reach func()) {
 	away := true
 	r.Hook = func(p *simloop.Packet) {
 		if m, ok := p.Clone().(*Knowledge); ok && p.To.Name == subject {
 			from, _ := r.Roster.Node(p.From.Name)
-			if p.Message, p.Drop = m, away && from.Index > peers; edit != nil {
+			if p.Message = m; away && from.Index > peers {
+				*m = Knowledge{Nonce: m.Nonce, Intact: true}
+			} else if edit != nil {
 				edit(from.Index, m)
 			}
 		}
@@ -144,9 +146,9 @@ func TestOnlyAnIntactPeerThatHasInstalledItsAdmissionBriefsANewcomer(t *testing.
 			spoil(r, peer, &r.data[5])
 			r.data[0].Restore(r.Node(subject), nil)
 			r.Hook = func(p *simloop.Packet) {
-				_, briefs := p.Message.(*Knowledge)
+				m, answers := p.Message.(*Knowledge)
 				dropChain(p)
-				p.Drop = p.Drop && p.To == peer || briefs && p.From.Name == "certifier-6"
+				p.Drop = p.Drop && p.To == peer || answers && m.Briefs != roster.Number{} && p.From.Name == "certifier-6"
 			}
 			if r.Run(5 * time.Second); !r.subject().seat.admitted() {
 				t.Fatal("the script is wrong: it is not admitted")

@@ -59,6 +59,8 @@ func init() {
 
 		plant("chain-two-liars-open-ballots", seatsPackage+"/turns.go", `votes.reachedBy(oneHonest)`, `votes.reachedBy(oneHonest - 1)`).by(seatsPackage, "TestTwoLiarsOpenNoBallot"),
 		plant("chain-one-seat-leads-first", seatsPackage+"/messages.go", `e.height()%roster.Seats + `, ``).by(seatsPackage, "TestNoSeatLeadsTheFirstBallotOfEveryHeight"),
+		plant("chain-first-entry-takes-a-later-keys-vote", chainSeatFile, `voters[v.Seat] != s.key(v.Seat)`, `voters[v.Seat] != voters[v.Seat]`).
+			by(seatsPackage, "TestTheFirstEntryIsChosenThoughAHandoverComesBetweenItsVotes"),
 		plant("chain-admissions-unpaced", chainJudgeFile, `if p[seat]-at > `, `if false && p[seat]-at > `).by(seatsPackage, "TestAdmissionsArePaced"),
 	)
 }

@@ -73,6 +73,8 @@ func init() {
 
 		plant("resumed-seat-confirms-at-once", pollFile, ` && !c.seat.restsOnTheWord()`, ``).bySeat("TestTheOperatorsWordLetsAWipedSeatConfirmNothing"),
 		plant("resumed-seat-is-shut-out-by-its-own-request", rejoinFile, `c.seat.succeedItself()`, `false`).bySeat("TestAResumedSeatKeepsItsSeatIfItsAdmissionIsChosenAfterAll"),
+		plant("seat-asks-too-soon-and-is-resumed", rejoinFile, `!c.catchUp.intact.Quorum()`, `c.Tally().Merged < proof.Quorum`).
+			bySeat("TestASeatThatGoesOnUnadmittedLeavesLiarsNoRequestToShutItOutWith"),
 		plant("tail-outlasts-its-process", doubtFile, `own && tail.Process != c.Nonce || `, ``).
 			by(fenceFolder, "TestARegistryInDoubtCountsNoTailFromBeforeAReplicasRestart"),
 	)

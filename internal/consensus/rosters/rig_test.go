@@ -23,6 +23,7 @@ type rig struct {
 	operator *simloop.Node
 	replica  *simloop.Node
 	rulings  [roster.Seats]*wire.Ruling
+	sitting  proof.Committee // the rounds'
 	// fate, if set, sees each packet after the rig has.
 	fate func(*simloop.Packet)
 	// signed has all that the honest seats have signed, by the height that they had installed.
@@ -50,7 +51,7 @@ type record struct {
 
 func newRig(t *testing.T, seed uint64, honest int) *rig {
 	r := &rig{World: simloop.New(seed, simloop.Options{}), t: t, signed: map[uint64]*record{}}
-	r.Hook = r.watch
+	r.Hook, r.sitting = r.watch, r.Network.Committee
 	for seat := range roster.Seats {
 		name := roster.CertifierName(seat)
 		if seat >= honest {
@@ -77,7 +78,7 @@ func (r *rig) boot(h *host, seat int, env loop.Env) (_ loop.Handler, err error) 
 	h.seat, err = Start(env, h.cfg, Process{
 		Incarnation: func() (roster.Incarnation, bool) { return h.in, h.member },
 		Forget:      func() bool { h.member = false; return true },
-		Sitting:     func() proof.Committee { return r.Network.Committee },
+		Sitting:     func() proof.Committee { return r.sitting },
 	})
 	if !h.member {
 		var number roster.Number

@@ -261,25 +261,26 @@ func (s *Seat) step() {
 	}
 	if choice, commits, ok := s.tally.commits.quorum(); ok && s.isNews(&roster.Chain{Newest: roster.Chosen{Entry: roster.Entry{Height: s.height()}}}) {
 		if c := s.known(choice.Entry); c != nil {
-			chosen := *c.next
-			chosen.Newest.Commits = commits
-			if s.view.Height() > 0 || sound(s.network, &chosen) {
-				s.install(&chosen)
-			}
+			s.installChosen(*c.next, commits)
 		}
 	}
 	if _, installs, ok := s.tally.installs.quorum(); ok && !s.view.Counts() {
 		counted := *s.view
-		counted.Installed = installs
+		counted.Installed = installs[:proof.Quorum]
 		s.install(&counted)
 	}
 	s.report()
 }
 
-// sound is for entry 1. A handover may have changed a key between its votes and now.
-func sound(network proof.Hash, v *roster.View) bool {
-	_, err := v.Reopen(network)
-	return err == nil
+// installChosen installs next if five of its own voters have committed to it. Only for entry 1
+// can those differ from the seat's keys, if a handover has come since it was proposed.
+func (s *Seat) installChosen(next roster.View, commits roster.Votes) {
+	voters := next.Links[len(next.Links)-1].Entry.Committee()
+	commits = slices.DeleteFunc(commits, func(v roster.Vote) bool { return voters[v.Seat] != s.key(v.Seat) })
+	if len(commits) >= proof.Quorum {
+		next.Newest.Commits = commits[:proof.Quorum]
+		s.install(&next)
+	}
 }
 
 // sign signs what is synced, and nothing else.
@@ -314,7 +315,7 @@ func (s *Seat) vote() {
 	changed := s.promise(due)
 	if choice, votes, ok := s.tally.prepares.quorum(); ok && choice.Ballot > s.lockedIn() && choice.Ballot >= s.Promise {
 		if c := s.known(choice.Entry); c != nil {
-			changed = s.lock(Prepared{choice, votes}, c) || changed
+			changed = s.lock(Prepared{choice, votes[:proof.Quorum]}, c) || changed
 		}
 		changed = s.promise(choice.Ballot) || changed
 	}

@@ -36,7 +36,7 @@ func (t *tally) take(seat uint8, v Votes, installed *proof.Signature) {
 	}
 }
 
-// quorum returns the choice that five of the votes are for, if there is one.
+// quorum returns the choice that five of the votes are for, if there is one, and all the votes for it.
 func (votes *bySeat) quorum() (Choice, roster.Votes, bool) {
 	for _, one := range votes[:roster.Seats-proof.Quorum+1] {
 		var same roster.Votes
@@ -46,7 +46,7 @@ func (votes *bySeat) quorum() (Choice, roster.Votes, bool) {
 			}
 		}
 		if len(same) >= proof.Quorum {
-			return one.Choice, same[:proof.Quorum], true
+			return one.Choice, same, true
 		}
 	}
 	return Choice{}, nil, false
