@@ -51,3 +51,23 @@ func TestASeatThatGoesOnUnadmittedLeavesLiarsNoRequestToShutItOutWith(t *testing
 		})
 	}
 }
+
+// A newcomer that takes on a doubt serves that shard only once every replica answers, and hands the doubt to each later one.
+func TestOneLiarPutsNoShardInDoubtBesideFiveSoundPeers(t *testing.T) {
+	for doubters, want := range map[int]int{1: 0, 2: 1} {
+		r := newRig(t, Config{})
+		r.Hook = func(p *simloop.Packet) {
+			m, ok := p.Clone().(*Knowledge)
+			if from, _ := r.Roster.Node(p.From.Name); ok && from.Index >= roster.Seats-doubters {
+				p.Message, m.Doubted = m, []uint16{1}
+			} else if ok {
+				p.Delay = beat
+			}
+		}
+		r.data[0].Restore(r.Node(subject), nil)
+		r.Run(3 * time.Second)
+		if c := r.subject(); !c.seat.intact() || len(c.doubtedShards()) != want {
+			t.Errorf("beside %d peers that claim a doubt, it is intact: %v, and doubts %v", doubters, c.seat.intact(), c.doubtedShards())
+		}
+	}
+}

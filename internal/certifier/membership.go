@@ -59,6 +59,8 @@ type membership struct {
 	number   roster.Number
 	replaces uint64
 	briefed  ballot.Seats
+	// firstBriefing is when one first repeated the number, or zero.
+	firstBriefing time.Duration
 
 	// excused says that it became a member with no briefings. committed is the first round that it
 	// has given a commit vote since, and voted says that a lock as high as that is on its disk.
@@ -118,7 +120,7 @@ func (m *membership) admission() (request roster.Request, needed bool) {
 	for i := 0; i < len(m.number); i += 8 {
 		binary.BigEndian.PutUint64(m.number[i:], m.env.Rand().Uint64())
 	}
-	m.replaces, m.briefed = m.holder().Since, 0
+	m.replaces, m.briefed, m.firstBriefing = m.holder().Since, 0, 0
 	return roster.NewAdmission(m.env.Network.ID, m.env.Entry(), m.self.Index, m.number, m.env.Key), true
 }
 

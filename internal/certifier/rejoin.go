@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -24,8 +25,13 @@ import (
 //
 // The journal's entries are certified-rosters.md and generations.md.
 
-// rejoinTime is ample for an admission and the briefings, if five intact peers answer.
-const rejoinTime = 5 * time.Second
+const (
+	// rejoinTime is ample for an admission and the briefings, if five intact peers answer.
+	rejoinTime = 5 * time.Second
+	// doubtersWait is how long a newcomer prefers the briefings of peers that doubt no shard. Otherwise one
+	// quick liar could keep each newcomer from serving any shard that has a replica down.
+	doubtersWait = time.Second
+)
 
 // incarnation returns what the process holds of its seat, and whether it may sign.
 func (c *Certifier) incarnation() (roster.Incarnation, bool) {
@@ -43,7 +49,9 @@ func (c *Certifier) reviewSeat() {
 		c.askAfresh()
 		c.briefChecker()
 	}
-	if joined := c.seat.join(c.cfg.Standing.Excused() && c.Tally().Merged >= proof.Quorum); c.seat.noteGeneration() || joined || succeeded {
+	joined := c.seat.join(c.cfg.Standing.Excused() && c.Tally().Merged >= proof.Quorum)
+	c.reviewDoubt() // which the same sync stores
+	if c.seat.noteGeneration() || joined || succeeded {
 		c.store.changed()
 		c.store.sync()
 	}
@@ -51,7 +59,6 @@ func (c *Certifier) reviewSeat() {
 		c.askForAdmission()
 	}
 	c.seat.noteVotes(ballot.Rank{}, c.store.last.State.Rank())
-	c.reviewDoubt()
 	c.finishCatchingUp()
 	if c.recovered() {
 		c.cfg.Standing.MarkIntact()
@@ -104,6 +111,10 @@ func (c *Certifier) takeBriefing(from roster.Node, m *Knowledge, holdsMarks bool
 	holdsBallot := c.inheritBallot(from.Index, m)
 	holdsSuspension := c.registry.MergeSuspension(from.Index, m.Suspended)
 	if m.Briefs != c.seat.number || !c.seat.admitted() || !holdsBallot || !holdsMarks || !holdsSuspension {
+		return
+	}
+	now := c.env.Elapsed()
+	if c.seat.firstBriefing = cmp.Or(c.seat.firstBriefing, now); len(m.Doubted) > 0 && now-c.seat.firstBriefing < doubtersWait {
 		return
 	}
 	c.seat.briefed.Add(from.Index)

@@ -75,6 +75,7 @@ func init() {
 		plant("resumed-seat-is-shut-out-by-its-own-request", rejoinFile, `c.seat.succeedItself()`, `false`).bySeat("TestAResumedSeatKeepsItsSeatIfItsAdmissionIsChosenAfterAll"),
 		plant("seat-asks-too-soon-and-is-resumed", rejoinFile, `!c.catchUp.intact.Quorum()`, `c.Tally().Merged < proof.Quorum`).
 			bySeat("TestASeatThatGoesOnUnadmittedLeavesLiarsNoRequestToShutItOutWith"),
+		plant("one-liar-spreads-a-doubt", rejoinFile, `< doubtersWait`, `< 0`).bySeat("TestOneLiarPutsNoShardInDoubtBesideFiveSoundPeers"),
 		plant("tail-outlasts-its-process", doubtFile, `own && tail.Process != c.Nonce || `, ``).
 			by(fenceFolder, "TestARegistryInDoubtCountsNoTailFromBeforeAReplicasRestart"),
 	)
