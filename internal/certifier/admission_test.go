@@ -71,3 +71,19 @@ func TestOneLiarPutsNoShardInDoubtBesideFiveSoundPeers(t *testing.T) {
 		}
 	}
 }
+
+// The pace spares the rounds. Beside liars that cast no votes, it would keep them paused.
+func TestThePaceHoldsNoNewcomerBackWhileRoundsArePaused(t *testing.T) {
+	r := newRig(t, Config{})
+	for range 3 {
+		r.wipe(6, nil)
+		r.wantMember("after a wipe")
+	}
+	for range 2 {
+		r.wipe(6, nil)
+		r.Run(7 * time.Second)
+		r.wantSilence("before the last generation has had its chance")
+		r.Run(3 * time.Second)
+		r.wantMember("ten seconds after the last round and generation")
+	}
+}

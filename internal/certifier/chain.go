@@ -2,9 +2,11 @@ package certifier
 
 import (
 	"errors"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/rosters"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -12,6 +14,9 @@ import (
 func (c *Certifier) startChain() (err error) {
 	sitting := func() proof.Committee { return c.voter.Epoch.Committee }
 	forget := func() bool { return !c.cfg.Standing.Intact() || c.cfg.Standing.MarkDoubtful() }
+	stalled := func(since time.Duration) bool {
+		return c.env.Elapsed()-max(since, c.learnedAt) >= 2*rounds.PausedAfter(c.env.Network.RoundLength)
+	}
 	cfg := c.cfg.Rosters
 	if approves := cfg.Approves; approves != nil {
 		cfg.Approves = func(now, next *roster.View) error {
@@ -21,6 +26,6 @@ func (c *Certifier) startChain() (err error) {
 			return approves(now, next)
 		}
 	}
-	c.chain, err = rosters.Start(c.env, cfg, rosters.Process{Incarnation: c.incarnation, Forget: forget, Sitting: sitting})
+	c.chain, err = rosters.Start(c.env, cfg, rosters.Process{Incarnation: c.incarnation, Forget: forget, Sitting: sitting, Stalled: stalled})
 	return err
 }

@@ -76,6 +76,7 @@ func init() {
 		plant("seat-asks-too-soon-and-is-resumed", rejoinFile, `!c.catchUp.intact.Quorum()`, `c.Tally().Merged < proof.Quorum`).
 			bySeat("TestASeatThatGoesOnUnadmittedLeavesLiarsNoRequestToShutItOutWith"),
 		plant("one-liar-spreads-a-doubt", rejoinFile, `< doubtersWait`, `< 0`).bySeat("TestOneLiarPutsNoShardInDoubtBesideFiveSoundPeers"),
+		plant("pace-keeps-the-rounds-paused", chainJudgeFile, `!s.process.Stalled(s.generationAt)`, `true`).bySeat("TestThePaceHoldsNoNewcomerBackWhileRoundsArePaused"),
 		plant("tail-outlasts-its-process", doubtFile, `own && tail.Process != c.Nonce || `, ``).
 			by(fenceFolder, "TestARegistryInDoubtCountsNoTailFromBeforeAReplicasRestart"),
 	)

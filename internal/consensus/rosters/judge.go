@@ -48,7 +48,10 @@ func (p *pace) allows(now, next *roster.Entry, at time.Duration) (err error) {
 // judge has what a seat asks of a new entry beyond roster.View.Next. Seats may differ in this, as they may not in that.
 func (s *Seat) judge(c *candidate) error {
 	now, next := s.view, c.next
-	err := s.pace.allows(now.Entry(), next.Entry(), s.env.Elapsed())
+	var err error
+	if !s.process.Stalled(s.generationAt) { // or else there are no rounds to spare, and they may be waiting for the newcomer
+		err = s.pace.allows(now.Entry(), next.Entry(), s.env.Elapsed())
+	}
 	switch {
 	case err != nil:
 	case next.Entry().Seats[s.seat].Incarnation != now.Entry().Seats[s.seat].Incarnation:

@@ -79,6 +79,7 @@ func (r *rig) boot(h *host, seat int, env loop.Env) (_ loop.Handler, err error) 
 		Incarnation: func() (roster.Incarnation, bool) { return h.in, h.member },
 		Forget:      func() bool { h.member = false; return true },
 		Sitting:     func() proof.Committee { return r.sitting },
+		Stalled:     func(time.Duration) bool { return false },
 	})
 	if !h.member {
 		var number roster.Number

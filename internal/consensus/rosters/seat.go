@@ -39,6 +39,8 @@ type Process struct {
 	Forget func() bool
 	// Sitting returns the rounds' newest committee.
 	Sitting func() proof.Committee
+	// Stalled reports whether the rounds have had ample time since a moment, and since their newest, and have certified none.
+	Stalled func(since time.Duration) bool
 }
 
 // Seat is one certifier's part in the chain. Its methods are called on the loop.
@@ -51,6 +53,8 @@ type Seat struct {
 	pace    pace
 	checks  *loop.Spacer
 	keeper  keeper
+	// generationAt is when the seat installed its generation, or zero if that was before its start.
+	generationAt time.Duration
 	// installing is the furthest view that is on its way to the disk.
 	installing *roster.View
 
@@ -224,6 +228,9 @@ func (s *Seat) follow() {
 	}
 	if was != nil {
 		s.pace.note(was.Entry(), is.Entry(), s.env.Elapsed())
+		if was.Entry().Generation() != is.Entry().Generation() {
+			s.generationAt = s.env.Elapsed()
+		}
 	}
 	if s.Height < s.height() {
 		s.state = state{Height: s.height()}
