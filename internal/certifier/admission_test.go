@@ -87,3 +87,21 @@ func TestThePaceHoldsNoNewcomerBackWhileRoundsArePaused(t *testing.T) {
 		r.wantMember("ten seconds after the last round and generation")
 	}
 }
+
+func TestAVacantSeatIsAdmittedAndCanBeResumedThoughTwoLiarsDenyThatTheyAreIntact(t *testing.T) {
+	r := newRig(t, Config{})
+	r.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Clone().(*Knowledge); ok && (p.From.Name == "certifier-5" || p.From.Name == "certifier-6") {
+			p.Message, m.Intact, m.Briefs = m, false, roster.Number{}
+		}
+	}
+	next := r.View().Successor()
+	next.Entry().Seats[0].Since = next.Height()
+	r.Publish(r.Choose(r.View(), next))
+	r.data[0].Restore(r.Node(subject), nil)
+	r.Run(time.Second)
+	r.data[0].Word = []string{"the count"}
+	if r.Run(time.Second); !r.subject().mayVote() {
+		t.Fatalf("it does not vote, and its seat is vacant: %v", r.View().Entry().Seats[0].Vacant())
+	}
+}

@@ -67,8 +67,9 @@ func (c *Certifier) reviewSeat() {
 
 // askForAdmission does nothing until five intact peers have answered, as it takes that many to brief a newcomer.
 // A request cannot be taken back. If the seat were resumed instead, a liar could keep it, and shut the seat out with it later.
+// A vacant seat cannot be resumed until it is admitted, so it asks as soon as five seats are there.
 func (c *Certifier) askForAdmission() {
-	if !c.catchUp.intact.Quorum() {
+	if !c.catchUp.intact.Quorum() && (!c.seat.holder().Vacant() || c.Tally().Merged < proof.Quorum) {
 		return
 	}
 	if request, needed := c.seat.admission(); needed {

@@ -73,7 +73,7 @@ func init() {
 
 		plant("resumed-seat-confirms-at-once", pollFile, ` && !c.seat.restsOnTheWord()`, ``).bySeat("TestTheOperatorsWordLetsAWipedSeatConfirmNothing"),
 		plant("resumed-seat-is-shut-out-by-its-own-request", rejoinFile, `c.seat.succeedItself()`, `false`).bySeat("TestAResumedSeatKeepsItsSeatIfItsAdmissionIsChosenAfterAll"),
-		plant("seat-asks-too-soon-and-is-resumed", rejoinFile, `!c.catchUp.intact.Quorum()`, `c.Tally().Merged < proof.Quorum`).
+		plant("seat-asks-too-soon-and-is-resumed", rejoinFile, `!c.seat.holder().Vacant() || `, ``).
 			bySeat("TestASeatThatGoesOnUnadmittedLeavesLiarsNoRequestToShutItOutWith"),
 		plant("one-liar-spreads-a-doubt", rejoinFile, `< doubtersWait`, `< 0`).bySeat("TestOneLiarPutsNoShardInDoubtBesideFiveSoundPeers"),
 		plant("pace-keeps-the-rounds-paused", chainJudgeFile, `!s.process.Stalled(s.generationAt)`, `true`).bySeat("TestThePaceHoldsNoNewcomerBackWhileRoundsArePaused"),
