@@ -15,6 +15,7 @@ var switchBugs = []bug{
 	plant("continuity-lasts-for-ever", continuityFile, `.Abs() >= LongSleep`, `.Abs() < 0`).in(sim.FalseSwitches),
 	plant("continuity-vouches-for-restored-data", continuityFile, ` || !g.whole()`, ``).by(vouch, falseSwitch),
 	plant("continuity-needs-no-round", continuityFile, `if g.keptRunning() {`, `if true {`).by(vouch, falseSwitch),
+	plant("ready-seat-passes-for-recovered", continuityFile, `if g.keptRunning() {`, `if g.keptRunning() || g.logic != nil && g.caughtUp() {`).by(vouch, falseSwitch),
 	plant("switch-counts-a-doubtful-seat", "internal/ops/operator/switching/plan.go", `!a.Doubtful || !roundsRun`, `true || !roundsRun`).
 		by("internal/ops/operator/switching", "TestASeatOnDoubtfulDataCountsAsAbsentWhileRoundsRun"),
 	plant("continuity-outlasts-a-sleep", vouch+"/wake.go", `g.leaders = false, false,`, `g.leaders = false, g.inherited,`).by(vouch, falseSwitch),
