@@ -369,6 +369,12 @@ func TestAWipedSeatIsNotIntactWhileAMarkIsOnlyHearsay(t *testing.T) {
 }
 
 func TestAllThatANewcomerTookIsOnItsDiskBeforeItIsCalledIntact(t *testing.T) {
+	for term := range uint64(2) { // with no mark, it has only the ballot file to wait for
+		cutPowerAtTheStamp(t, term)
+	}
+}
+
+func cutPowerAtTheStamp(t *testing.T, claimed uint64) {
 	r := newRig(t, Config{})
 	r.JobTime = simloop.Span{Min: beat, Max: 4 * beat}
 	p, first := r.pipeline()
@@ -380,7 +386,7 @@ func TestAllThatANewcomerTookIsOnItsDiskBeforeItIsCalledIntact(t *testing.T) {
 	}
 	r.wipe(6, func(_ int, m *Knowledge) {
 		if m.Briefs != (roster.Number{}) {
-			m.Lock, m.Latest, m.Fence = lock, &first, r.marked()
+			m.Lock, m.Latest, m.Fence = lock, &first, r.marked()[:claimed]
 		}
 	})
 	if !r.RunUntil(5*time.Second, r.data[0].Intact) {
@@ -391,7 +397,7 @@ func TestAllThatANewcomerTookIsOnItsDiskBeforeItIsCalledIntact(t *testing.T) {
 	n.Disk = image
 	r.restart()
 	c := r.subject()
-	if term, _ := c.registry.Claimed(1); term != 1 || c.Lock().Rank() != lock.Rank() || !c.seat.intact() {
+	if term, _ := c.registry.Claimed(1); term != claimed || c.Lock().Rank() != lock.Rank() || !c.seat.intact() {
 		t.Fatalf("after a power cut it has term %d and lock %v, and is a member: %v", term, c.Lock().Rank(), c.seat.member())
 	}
 }
