@@ -54,6 +54,8 @@ func init() {
 			by("internal/cluster/config", "TestOnlyACertifierTakesAnEntryThatDoesNotCount"),
 		plant("chain-cold-start-passes-over-an-entry", "internal/ops/rollback/gate.go", `if g.installsFirst(from, m) {`, `if false {`).
 			by("internal/ops/rollback", "TestAColdStartTakesALaterEntryFirst"),
+		plant("chain-founded-on-an-old-roster", "internal/ops/rollback/entries.go", `a.Unchained > own`, `false`).
+			by("internal/ops/rollback", "TestSeatsWithNoEntryWaitForAReplicasLaterRoster"),
 		plant("chain-snapshot-votes-while-it-waits", "internal/ops/rollback/entries.go", `g.cfg.NotRebooted && `, ``).
 			by("internal/ops/rollback", "TestOnlyASeatThatASwitchHasStrandedVotesInTheChainWhileItWaits"),
 

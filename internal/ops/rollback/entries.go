@@ -1,6 +1,8 @@
 package rollback
 
 import (
+	"fmt"
+
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/rosters"
@@ -34,6 +36,31 @@ func (g *Gate) installsFirst(from roster.Node, m *Answer) bool {
 	rest.Chain = nil
 	g.env.Install(v, func(error) { g.takeAnswer(from, &rest) })
 	return true
+}
+
+// Before entry 1, a node takes no roster from a peer. Seats that have all gone back would put their old one into that entry,
+// and every node would follow. That shuts out for good a shard that was split off since. No word of the operator's ends this wait.
+
+func (g *Gate) unchainedVersion() uint64 {
+	if v := g.env.View(); v.Height() == 0 {
+		return v.Roster.Version
+	}
+	return 0
+}
+
+// lacksRoster says which replica has a later roster than a certifier with no entry. A seat or a gateway may lie, so neither holds it.
+func (g *Gate) lacksRoster() string {
+	own := g.unchainedVersion()
+	if g.role != roster.Certifier || own == 0 {
+		return ""
+	}
+	for _, peer := range g.env.Roster().Aggregators() {
+		if a := g.poll.answerOf(peer); a != nil && a.Unchained > own {
+			return fmt.Sprintf("this certifier has roster %d and %s has roster %d, so it waits for five others to agree on that. If they cannot, "+
+				"copy roster.json and any operator.json from the operator's folder into its own, and restart it", own, peer.Name, a.Unchained)
+		}
+	}
+	return ""
 }
 
 // A switch of program can leave a certifier with too few peers on its own protocol ever to end its poll. Only the chain

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +30,33 @@ func TestAColdStartTakesALaterEntryFirst(t *testing.T) {
 	w.wantWaiting(roster.AggregatorName(0, 0), moved)
 	if height := w.Node(roster.CertifierName(0)).View.Height(); height != old.Height()+1 {
 		t.Fatalf("a certifier is at entry %d", height)
+	}
+}
+
+// The certifiers are on backups from before there was a chain. A later roster may have a shard that theirs lacks.
+func TestSeatsWithNoEntryWaitForAReplicasLaterRoster(t *testing.T) {
+	replica, seat := roster.AggregatorName(0, 1), roster.CertifierName(0)
+	for _, holder := range []string{replica, roster.CertifierName(6), roster.GatewayName(0)} {
+		w := newWorld(t)
+		for _, n := range w.Roster.Servers() {
+			w.add(proven, w.latest(9), n.Name)
+		}
+		for _, n := range w.Nodes() {
+			n.View = roster.Unchained(w.Roster, nil)
+		}
+		later := roster.Unchained(w.Roster.Next(), nil)
+		w.Node(holder).View = later
+		w.Run(5 * time.Second)
+		if holder == replica {
+			w.waiveAbsent()
+			w.Run(5 * time.Second)
+			w.wantWaiting(seat, "on an old roster")
+			if held := w.gate(seat).Held(); !strings.Contains(held, replica) || strings.Contains(held, lastResort) {
+				t.Errorf("it says %q", held)
+			}
+			w.Node(seat).View = later
+		}
+		w.wantRunning(seat, 9)
 	}
 }
 

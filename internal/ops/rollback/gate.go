@@ -277,6 +277,7 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.whole(), Live: g.keptRunning(), QuorumStart: g.ApprovesQuorumStart()}
 	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
 	answer.Emptied, answer.Chain = g.awaitsOwnDisk(), g.laterEntry(to, m)
+	answer.Unchained = g.unchainedVersion()
 	answer.MayBeNew = answer.Emptied && g.cfg.MayBeNew
 	answer.Locked, answer.Running = g.cfg.Lock.Rank().Round, g.poll == nil
 	answer.LockedNow, answer.Lock = g.lock().Rank().Round, g.lockFor(to, m)

@@ -34,6 +34,8 @@ type Answer struct {
 	Latest wire.Latest // thin, unless it is later than the asker's
 	// Chain is set if the node's entry is higher than the asker's.
 	Chain *roster.Chain `cbor:",omitempty"`
+	// Unchained is the version of the node's roster, if it has no entry yet.
+	Unchained uint64 `cbor:",omitempty"`
 	// Proven says that the node's data has followed the network. A certifier's is then intact.
 	Proven bool
 	// Live says that it has seen the network certify a round since its process started, or has inherited a Continuity.

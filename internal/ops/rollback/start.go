@@ -54,6 +54,9 @@ func (g *Gate) lastKnown() proof.Header {
 
 // obstacle says why the logic may not start yet, if it may not, and what of that can be waived.
 func (g *Gate) obstacle() (reason string, waivable []string) {
+	if lacks := g.lacksRoster(); lacks != "" {
+		return lacks, nil
+	}
 	p := g.poll
 	switch warm := p.warm(); {
 	case warm && p.heardFive:
