@@ -65,7 +65,7 @@ func TestNoSpendIsAcceptedUntilEnoughSeatsHaveSavedItsEvidence(t *testing.T) {
 }
 
 // Without it, nobody can give a spend its outcome if the shard dies.
-func TestABusyLeaderHasThreeSeatsStoreEachWitnessAndSendsNoOtherProof(t *testing.T) {
+func TestABusyLeaderWaitsForThreeSeatsToSyncEachWitnessAndSendsNoOtherProof(t *testing.T) {
 	n, receipts, excusing := newNetwork(t, 1), 0, 0
 	excused := map[uint64]uint8{}
 	n.Hook = func(p *simloop.Packet) {

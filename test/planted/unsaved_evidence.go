@@ -22,8 +22,11 @@ var unsavedEvidenceBugs = []bug{
 		by("internal/certifier/check", "TestASeatThatIsFarBehindAnswersForNoWitnessUntilItHasStoredIt"),
 	plant("stash-has-no-limit", stashFolder+"stash.go", `s.weight(shard) < s.limit && `, ``).
 		by("internal/certifier/check", "TestAReplicaThatFloodsTheStashMeetsItsOwnLimitAndCrowdsOutNoOtherShard"),
-	plant("one-seat-too-few-stores-a-busy-witness", "internal/certifier/check/keep.go", `excused.Has(self.Seat()) &&`,
-		`excused != 0 && (excused.Has(self.Seat()) || uint64(self.Seat()) == m.Round%7) &&`).in(sim.ScatteredWitnesses),
+	plant("excused-seat-stores-no-witness", "internal/certifier/check/keep.go", `if len(leaves) > 0 {`, `if !b.excused && len(leaves) > 0 {`).in(sim.ScatteredWitnesses),
+	plant("three-seats-attest-before-their-sync", "internal/certifier/check/keep.go", ` && !excused.Blocking()`, ``).
+		by("internal/certifier/check", "TestASeatStoresEveryWitnessAndAttestsFirstOnlyIfItIsOneOfAtMostTwoThatAreExcused"),
+	plant("torn-witness-hides-its-second-copy", "internal/certifier/check/carry/replay.go", `len(body.Witness)+len(body.Absences) > 0`, `len(body.Witness) >= 0`).
+		by("internal/certifier/check", "TestADamagedCopyOfAWitnessHidesNoOther"),
 
 	plant("accepted-before-its-step", acceptFile, ` && a.cfg.Witnessed(b.Entry)`, ``).
 		by("internal/shard", "TestNoSpendIsAcceptedUntilEnoughSeatsHaveSavedItsEvidence"),

@@ -20,8 +20,9 @@ const (
 	MissedWitnesses = 96 * themeSeeds
 	// The shard dies with a last step of entries that are not marked, or just after another leader has replaced them.
 	UnmarkedDeaths = 97 * themeSeeds
-	// A busy shard, of whose witnesses only three seats store each, dies with accepted spends on rounds that are never certified.
+	// A busy shard, of whose witnesses only three seats have synced each, dies with accepted spends on rounds that are never certified.
 	// Those seats change from round to round. Then all seats and the gateway lose power, perhaps twice.
+	// On half of the seeds that comes a second later, and two honest seats give no evidence either.
 	ScatteredWitnesses = 113 * themeSeeds
 )
 
@@ -163,7 +164,7 @@ func (p *plan) planScatteredWitnesses(seed uint64) {
 		r.injected("witnesses-scattered")
 		r.meddle(lead, func(p *simloop.Packet) {
 			switch m := p.Message.(type) {
-			case *wire.Saved: // the leader excuses the slow, so the withholders store every witness, and one honest seat at a time
+			case *wire.Saved: // the leader excuses the slow, so the withholders sync every witness first, and one honest seat at a time
 				seat, turn := r.seatOf(p.From), int(r.Elapsed()/time.Second)
 				if has(r.replicas(doomed), p.To) && !r.withholders().Has(seat) && seat != turn%proof.CommitteeSize {
 					p.Delay += 150 * time.Millisecond
@@ -177,8 +178,13 @@ func (p *plan) planScatteredWitnesses(seed uint64) {
 			}
 		})
 		r.later(lead, die)
+		quiet := lead
+		if seed%4 >= 2 {
+			r.emptyTwoHonestStashes()
+			quiet += time.Second
+		}
 		for range 1 + seed%2 {
-			r.later(lead+oneOf(r.Rand(), 0, r.between(0, 4*time.Second)), func() {
+			r.later(quiet+oneOf(r.Rand(), 0, r.between(0, 4*time.Second)), func() {
 				r.losePowerAtEverySeat()
 				r.gateway.losePower()
 			})
@@ -186,6 +192,20 @@ func (p *plan) planScatteredWitnesses(seed uint64) {
 	})
 	p.mode, p.minStep, p.hotSubtrees, p.sendGap = rolling, 1, 2, 40*time.Millisecond // the withholders must attest
 	p.roundLength, p.certifyDelay = time.Second, time.Duration(seed%3)*1500*time.Millisecond
+}
+
+// emptyTwoHonestStashes leaves one seat, of the five that attested a step, to prove its spends.
+func (r *run) emptyTwoHonestStashes() {
+	emptied := r.withholders()
+	for emptied.Len() < proof.Quorum-1 {
+		emptied.Add(r.Rand().IntN(proof.CommitteeSize))
+	}
+	r.injected("stashes-emptied")
+	r.meddle(r.plan.stormTime, func(p *simloop.Packet) {
+		if _, ok := p.Message.(*wire.Carried); ok && emptied.Has(r.seatOf(p.From)) {
+			p.Drop = true
+		}
+	})
 }
 
 func (r *run) losePowerAtEverySeat() {

@@ -5,7 +5,7 @@
 // Invariants:
 //   - A leaf can only come from a spend whose signature this checker checked.
 //   - On a network with an archive, nothing is attested until its spends are synced.
-//   - Nothing is attested until its witness is synced, unless its leader has excused this seat.
+//   - Nothing is attested until its witness is synced, or on its way to the disk if its leader has excused this seat.
 //   - Memory is bounded for each shard, whatever its replicas send.
 package check
 

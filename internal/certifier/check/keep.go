@@ -20,8 +20,8 @@ func (c *Checker) inReach(round uint64) bool {
 	return round <= c.brief.Certified+Horizon(c.env.Network.RoundLength)
 }
 
-// isExcused reports whether the leader leaves it to other seats to store a slice's witness. It may
-// excuse only two, so that any five attestations include an honest seat that has it.
+// isExcused reports whether the leader lets this seat attest while it is still writing a slice's witness. It may
+// excuse only two, so that any five attestations include an honest seat that has synced it.
 func (c *Checker) isExcused(m *wire.SlicePart) bool {
 	self, _ := c.env.Roster().Node(c.env.Name)
 	excused := ballot.Seats(m.Excused)
@@ -31,7 +31,7 @@ func (c *Checker) isExcused(m *wire.SlicePart) bool {
 func (c *Checker) stashTakes(shard uint16) bool { return c.stash.Takes(shard) && c.kept.HasRoom(shard) }
 
 func (c *Checker) stashPart(s *shard, b *build, m *wire.SlicePart, leaves []proof.Leaf) {
-	if !b.excused && len(leaves) > 0 {
+	if len(leaves) > 0 {
 		head := carry.Head{Slice: carry.Slice{Round: m.Round, Build: m.Build, Leader: b.leader}, Step: m.Step, First: m.PartFirst, Last: m.PartLast}
 		c.stash.AddPart(s.id, head, carry.Body{Leaves: leaves, Witness: m.Data})
 	}
@@ -39,11 +39,12 @@ func (c *Checker) stashPart(s *shard, b *build, m *wire.SlicePart, leaves []proo
 
 // stashStep follows the check of a step. Its witness is synced while its spends are.
 func (c *Checker) stashStep(s *shard, b *build) {
+	count := func() { c.countSaved(b, &b.stashed, 1) }
 	if b.excused {
-		c.countSaved(b, &b.stashed, 1)
-		return
+		count()
+		count = func() {}
 	}
-	c.stash.SyncParts(s.id, func() { c.countSaved(b, &b.stashed, 1) })
+	c.stash.SyncParts(s.id, count)
 }
 
 // signedSpends is for a job. It copies out the spends of a part that has passed its check.

@@ -153,11 +153,10 @@ func TestAFullDiskPutsOffTheAttestation(t *testing.T) {
 
 func TestAShardWithNoRoomIsNotAttestedAndLosesNothing(t *testing.T) {
 	r := newArchivingRig(t, Config{})
-	r.excused = 1 // so only spends take room
 	first := r.deliver(r.slice(0, r.entry(0, 1, 100)))
 	r.wantAttested(first)
 	r.settle(first)
-	r.Node(subject).Disk.SetFree(16<<20 + 50*proof.SpendSize)
+	r.Node(subject).Disk.SetFree(16<<20 + r.subject().stash.Bytes(0) + 50*proof.SpendSize)
 	r.Run(2 * tickEvery)
 	second := r.deliver(r.slice(0, r.entry(0, 2, 5)))
 	r.wantUnattested(second)

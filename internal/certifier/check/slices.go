@@ -167,7 +167,7 @@ func (s *shard) entriesOf(p *part) ([]*entry, bool) {
 // startPart starts checking the oldest part whose spends and earlier steps have been checked.
 func (c *Checker) startPart(s *shard) bool {
 	for _, b := range s.builds {
-		if len(b.waiting) > 0 && !b.excused && !c.stashTakes(s.id) {
+		if len(b.waiting) > 0 && !c.stashTakes(s.id) {
 			continue
 		}
 		for i, p := range b.waiting {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -90,12 +91,18 @@ func TestEvidenceOutlastsAPowerCutAtAnyLoadOnASharedMachine(t *testing.T) {
 	r.wantHeld(5, 8*each)
 }
 
-func TestASeatStoresNoWitnessOnlyIfItIsOneOfAtMostTwoThatAreExcused(t *testing.T) {
-	for excused, stored := range map[uint8]int{0b11: 0, 0b110: 5, 0b111: 5} {
+func TestASeatStoresEveryWitnessAndAttestsFirstOnlyIfItIsOneOfAtMostTwoThatAreExcused(t *testing.T) {
+	for excused, syncedFirst := range map[uint8]int{0b11: 0, 0b110: 5, 0b111: 5} {
 		r := newRig(t, Config{})
 		r.excused = excused
 		r.wantAttested(r.deliver(r.slice(0, r.entry(0, 1, 5))))
-		r.wantHeld(stored, 0)
+		r.losePower()
+		r.wantHeld(5, 0)
+
+		r = newRig(t, Config{})
+		r.excused = excused
+		r.cutPowerAtItsAnswer(func() { r.deliver(r.slice(0, r.entry(0, 1, 5))) })
+		r.wantHeld(syncedFirst, 0)
 	}
 }
 
@@ -200,6 +207,27 @@ func TestARepeatedDepositIsAnsweredAndNotStoredAgain(t *testing.T) {
 	}
 	r.losePower()
 	r.wantHeld(0, 10)
+}
+
+// A power cut can tear a witness that its seat had not answered for. The seat then checks that step again, and attests it.
+func TestADamagedCopyOfAWitnessHidesNoOther(t *testing.T) {
+	for spoiled := range 2 {
+		r := newRig(t, Config{})
+		s := r.deliver(r.slice(0, r.entry(0, 1, 1)))
+		r.losePower()
+		r.wantAttested(r.deliver(s))
+		files := r.Node(subject).Disk
+		f, err := files.Open(files.Files()[spoiled])
+		if err != nil {
+			t.Fatal(err)
+		}
+		size, _ := f.Size()
+		if err := errors.Join(f.Truncate(size-1), f.Sync()); err != nil {
+			t.Fatal(err)
+		}
+		r.losePower()
+		r.wantProved(asGateway(r), s)
+	}
 }
 
 func TestDamageToTheStashCostsOnlyWhatLiesBehindIt(t *testing.T) {

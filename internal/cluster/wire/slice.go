@@ -48,7 +48,7 @@ type SlicePart struct {
 	StepID
 	Term                uint64 `cbor:",omitempty"` // the leader's: see Ahead
 	PartFirst, PartLast uint8
-	// Excused has a bit for each seat that may attest the slice without storing its witness. It is the same in all its parts.
+	// Excused has a bit for each seat that may attest the slice before it has synced the witness. It is the same in all its parts.
 	Excused uint8 `cbor:",omitempty"`
 	// Refs names the part's new leaves, in ID order. See AppendRef.
 	Base   uint64

@@ -10,9 +10,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// If this shard dies, the seats prove its spends from the witnesses that they have stored (package carry). A seat syncs
-// a step's witness before it attests, unless the leader has excused it. At most two are excused from a slice. So
-// any five attestations include three seats that have the witness, of which one is honest.
+// If this shard dies, the seats prove its spends from the witnesses that they have stored (package carry). Every seat that attests
+// a step stores its witness, and waits for the sync unless the leader has excused it. At most two are excused from a slice, so
+// that slow disks do not hold up every step. So three seats have synced an attested step, and two more are writing it.
 const (
 	mostExcused = proof.CommitteeSize - proof.Quorum
 	// slowSync is how much longer than the third quickest seat one must take to be excused from a light slice too.
@@ -21,8 +21,7 @@ const (
 
 // keepers chooses the seats that are excused. All seats sync receipts, so those show how quick each is.
 type keepers struct {
-	syncs   [proof.CommitteeSize]time.Duration // smoothed, from a deposit to each one's answer
-	excused ballot.Seats                       // from the latest slice
+	syncs [proof.CommitteeSize]time.Duration // smoothed, from a deposit to each one's answer
 }
 
 func (k *keepers) noteSync(seat int, took time.Duration) { k.syncs[seat] += (took - k.syncs[seat]) / 4 }
@@ -30,30 +29,22 @@ func (k *keepers) noteSync(seat int, took time.Duration) { k.syncs[seat] += (too
 // noteOutrun is for a seat that had not answered when the fifth did.
 func (k *keepers) noteOutrun(seat int, after time.Duration) { k.noteSync(seat, 2*after) }
 
-// excuse picks the slowest two of the five seats that are to attest a slice, if the shard is busy. Otherwise more copies
-// cost little, and it picks only slow ones. Those that were excused before stay so if they can, as a
-// seat that has every round proves a spend alone.
-func (k *keepers) excuse(checking ballot.Seats, busy bool) ballot.Seats {
+// excuse picks the slowest two of the five seats that are to attest a slice. A light shard picks only slow ones,
+// but a busy one would fall far behind before it had learned that a disk has turned slow.
+func (k *keepers) excuse(checking ballot.Seats, busy bool) (excused ballot.Seats) {
 	var seats []int
 	for seat := range proof.CommitteeSize {
 		if checking.Has(seat) {
 			seats = append(seats, seat)
 		}
 	}
-	slowness := func(seat int) time.Duration {
-		if k.excused.Has(seat) {
-			return k.syncs[seat] + slowSync
-		}
-		return k.syncs[seat]
-	}
-	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(slowness(a), slowness(b)) })
-	k.excused = 0
+	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(k.syncs[a], k.syncs[b]) })
 	for _, seat := range seats[min(len(seats), proof.Quorum-mostExcused):min(len(seats), proof.Quorum)] {
 		if busy || k.syncs[seat] > k.syncs[seats[proof.Quorum-mostExcused-1]]+slowSync {
-			k.excused.Add(seat)
+			excused.Add(seat)
 		}
 	}
-	return k.excused
+	return excused
 }
 
 // Witnessed reports whether the seats could prove the outcome of an entry's spends with no more help from this shard. That takes

@@ -54,12 +54,12 @@ func (p *Proposer) takeSaved(seat int, m *wire.Saved) {
 	if d == nil || d.receipts.Deposit != m.Deposit || d.saved.Has(seat) {
 		return
 	}
-	if d.saved.Add(seat); d.repeats == 0 {
-		p.keepers.noteSync(seat, p.env.Elapsed()-d.firstSentAt)
-	}
+	// A deposit that was sent again counts too, as a slow disk is the usual cause of that.
+	d.saved.Add(seat)
+	p.keepers.noteSync(seat, p.env.Elapsed()-d.firstSentAt)
 	if d.saved.Quorum() {
 		for slower := range proof.CommitteeSize {
-			if !d.saved.Has(slower) && d.repeats == 0 {
+			if !d.saved.Has(slower) {
 				p.keepers.noteOutrun(slower, p.env.Elapsed()-d.firstSentAt)
 			}
 		}

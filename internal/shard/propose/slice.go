@@ -40,7 +40,7 @@ type slice struct {
 	staff   staff
 	outbox  outbox
 	reached [proof.CommitteeSize]int // how many of its steps each seat has attested
-	excused ballot.Seats             // from storing its witness
+	excused ballot.Seats             // from waiting for its witness to be synced
 	keptBy  int                      // how many new ballots have kept it
 }
 

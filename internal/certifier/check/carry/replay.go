@@ -12,14 +12,16 @@ import (
 
 // bySlice groups parts by their slices, in the order of their rounds.
 func bySlice(parts []Part) (grouped [][]Part) {
-	places, seen := map[Slice]int{}, map[Head]bool{}
+	places, seen := map[Slice]int{}, map[Head]int{}
 	for _, p := range parts {
 		if _, known := places[p.Slice]; !known {
 			places[p.Slice], grouped = len(grouped), append(grouped, nil)
 		}
-		// A part is checked again if its build was dropped, or the seat has restarted.
-		if !seen[p.Head] {
-			seen[p.Head], grouped[places[p.Slice]] = true, append(grouped[places[p.Slice]], p)
+		group := &grouped[places[p.Slice]]
+		if at, again := seen[p.Head]; again {
+			(*group)[at].Read = eitherCopy((*group)[at].Read, p.Read)
+		} else {
+			seen[p.Head], *group = len(*group), append(*group, p)
 		}
 	}
 	for _, group := range grouped {
@@ -27,6 +29,16 @@ func bySlice(parts []Part) (grouped [][]Part) {
 	}
 	slices.SortStableFunc(grouped, func(a, b []Part) int { return cmp.Compare(a[0].Slice.Round, b[0].Slice.Round) })
 	return grouped
+}
+
+// eitherCopy is for a part that was checked again, as its build was dropped or the seat restarted. A power cut may have torn one copy.
+func eitherCopy(first, second func() Body) func() Body {
+	return func() Body {
+		if body := first(); len(body.Witness)+len(body.Absences) > 0 {
+			return body
+		}
+		return second()
+	}
 }
 
 // replayer learns what the hashes of some subtrees are made from, by walking their witnesses again.
