@@ -155,6 +155,8 @@ func (s *benchShard) serve() {
 				waiters = append(waiters, benchWaiter{tag, uint32(s.index[proof.Hash(m.Data[i*proof.HashSize:])])})
 			}
 			s.answer(wire.Proof, waiters)
+		case *wire.Poll: // a gateway takes a shard that answers none to be out of its reach
+			s.gateway.Handle(s.node, &wire.PollAnswer{Poll: *m})
 		}
 	}
 }
@@ -182,7 +184,7 @@ func (s *benchShard) certify() {
 	s.checkpoint = round.Checkpoint()
 	s.mu.Unlock()
 	s.gateway.Handle(s.node, &wire.Certified{Round: round})
-	s.gateway.Handle(s.node, &wire.Status{Ready: true, Leader: true, Term: 1})
+	s.gateway.Handle(s.node, &wire.Status{Ready: true, Leader: true, Term: 1, Round: round.Header.Round})
 }
 
 const benchTokensEnv = "KEELSTONE_BENCH_TOKENS"
