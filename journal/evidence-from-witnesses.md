@@ -29,10 +29,10 @@ Buckets and their chains go the same way. A part of the walk can be checked agai
 | Stage | What is synced | Who hears |
 |---|---|---|
 | Marked | The log | The gateway, which never sends the spend again |
-| Its step, and every step below, is attested | The witness and leaves, at three seats or more | Nobody |
+| Its step, and every step below, is attested | The witness and leaves, at three seats or more. Two more are writing them | Nobody |
 | Receipts | 16 B a spend, at five seats | The client: *accepted* |
 
-- **An attestation means that the witness is synced,** unless the leader has excused that seat. It excuses at most two, so any five attestations include three writers, and no message says "saved". A busy shard always excuses two. A light one excuses only slow disks, as more copies cost it nothing. The receipts' round trips show which are slow.
+- **An attestation means that the witness is synced,** unless the leader has excused that seat. It excuses at most two, so any five attestations include three writers, and no message says "saved". An excused seat at first stored nothing, and [now writes it all the same](reviews/steps-and-reserves.md). A busy shard always excuses two. A light one excuses only slow disks, as more copies cost it nothing. The receipts' round trips show which are slow.
 - **Receipts come last.** A gateway takes three seats' word of one for an acceptance, so one honest receipt must imply that the witnesses are safe. The old order did not ensure that.
 - **Receipts are sent, and not derived.** Three honest seats must have each. Derived ones exist only at the five that checked the step, so two liars who attest and then go silent would need the reserves called. Five seats would also hash each spend, where the leader now does it once. Sending costs 112 B a spend, by calculation 3% of the bytes.
 - **Witnesses are not kept in memory.** A seat keeps 8 bytes of each state's ID, and reads parts back when asked. The old 512 MiB of memory silently dropped its oldest, which was one more fallback.
@@ -77,7 +77,7 @@ Real processes: two shards and 1M leaves, both programs at once on four crowded 
 
 In that last case, two of four runs had one and two spends that were accepted and ended *unknown*. The old program had six, marked unproven. The restart pauses rounds, so some spends of the live shard were accepted only 13 to 14 s into their 15 s. That is the likely cause, but those records were not kept.
 
-At that rate small syncs fill most of those pages. At 200M leaves the evidence is about 1.4 KB a spend over all seats, against 5.8, by calculation. It was not measured at the peak.
+Only three seats stored a witness in those runs. At that rate small syncs fill most of those pages. At 200M leaves the evidence is about 2.4 KB a spend over all seats, against 5.8, by calculation. It was not measured at the peak.
 
 ## What failed
 
@@ -93,13 +93,11 @@ At that rate small syncs fill most of those pages. At 200M leaves the evidence i
 
 | Design | Why not |
 |---|---|
-| All five attesters write | It is simpler, and outlasts four bad seats. But it takes 315 MB/s at the peak on one machine, against 190 |
 | Leave out the siblings that a seat wrote in earlier rounds | Each would need a lookup, and files could no longer be deleted by age |
 | Keep absence proofs for clients that wait | Two mechanisms, where an extra step serves |
 | Never tell a stream *accepted* | It empties the promise, and saves only receipts |
 
 ## What remains
 
-- A busy shard's witness is at three seats. If two of them lie and the third is down or wiped, there is no proof. That was also the limit for absence proofs, but a gateway's copy and the other seats' memory usually hid it.
 - A slice that is built again is stored again. If certification fails for long enough while seats still attest, that can reach the bound, and the backlog then expires. This is reasoned, and not run.
 - A repeat that begins under six rounds before its deadline still cannot take the expiry. That is the clients' rule.
