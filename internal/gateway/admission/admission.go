@@ -144,6 +144,9 @@ func (c *Controller) Interval() time.Duration { return c.config.Round / samples 
 // Refusing reports whether a request has found no room in the last round.
 func (c *Controller) Refusing() bool { return c.served < samples }
 
+// InSurge reports whether one has in the last three. Clients hold back for nearly as long, and hide the surge from the shards.
+func (c *Controller) InSurge() bool { return c.served < surgeSigns }
+
 // Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up.
 func (c *Controller) Rate() float64 {
 	if !c.Refusing() && (c.window.size == 0 || !c.window.late) {

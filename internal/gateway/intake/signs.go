@@ -43,7 +43,7 @@ func (in *Intake) Observe(signs admission.Signs) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.controller.Observe(clock.Now(), signs)
-	in.view.Full.Store(in.controller.Refusing())
+	in.view.Full.Store(in.controller.InSurge())
 	admittedRate.Set(in.controller.Rate())
 }
 

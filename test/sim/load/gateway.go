@@ -95,7 +95,7 @@ func (g *gateway) observe() {
 		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory,
 		ShardsRefuse: some, Flooded: all, Backlog: g.view.CatchingUp(), Shards: g.view.ShardsWait(), InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Cores: g.m.cpu.capacity, Processor: g.takeProcessor(),
 	})
-	g.view.Full.Store(g.controller.Refusing())
+	g.view.Full.Store(g.controller.InSurge())
 	g.written = 0
 }
 
