@@ -33,7 +33,7 @@ const (
 	// A shard that is fully used needs a queue of so many rounds, or it would run out of work between its steps.
 	aimedShardWait = 0.75
 	// In a round the window grows by rise if no answer waits, and shrinks by fall at most. It grows ever
-	// faster while none comes near to being late, as the shortage has then ended.
+	// faster while the gateway has cores to spare and the shards are far from late, as the shortage has then ended.
 	rise, fall = 0.25, 0.2
 	// Refusals begin at the window's size, and are complete at windowSpan of it more.
 	windowSpan = 0.25
@@ -53,7 +53,7 @@ func (w *window) observe(now, round time.Duration, calm int, queued bool, u *usu
 	if s.Flooded {
 		wait = max(wait, 1)
 	}
-	w.late, w.quick = wait >= 1, countWhile(wait < 0.5, w.quick)
+	w.late, w.quick = wait >= 1, countWhile(wait < 0.5 && !queued, w.quick)
 	switch {
 	case w.size == 0 && (w.late && calm < surgeSigns || s.Answers > round && queued):
 		w.size = max(most, minRate)
