@@ -87,6 +87,8 @@ const (
 	headroom = 1.3
 	// The rate is at least usualPasses times the usual one, however little a stall lets through.
 	usualPasses = 1.1
+	// While an outage's backlog is late, it is at most crowdPasses times that.
+	crowdPasses = 1.8
 	// Refusals begin once requests are admitted burst ahead of the rate, and are complete at twice that.
 	burst = 500 * time.Millisecond
 	// An idle gateway takes an upload of so much more work at once. One that uses quietShare of its rate takes none.
@@ -194,7 +196,11 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 
 func (c *Controller) setRate(now time.Duration) {
 	stated := c.config.Capacity - min(c.line.called.rate, lineShare*c.config.Capacity)
-	rate := min(max(c.limit(headroom), usualPasses*c.usual.rate), stated)
+	rate := c.limit(headroom)
+	if c.usual.afterOutage && c.window.size > 0 { // those who were turned away would hold up the proofs of those who have waited
+		rate = min(rate, crowdPasses*max(c.usual.rate, lightLoad))
+	}
+	rate = min(max(rate, usualPasses*c.usual.rate), stated)
 	c.rate.setRate(now, rate, 3*burst)
 	c.rate.saves = max(rate-c.usual.rate/quietShare, 0) * upload.Seconds()
 }
