@@ -197,8 +197,9 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 func (c *Controller) setRate(now time.Duration) {
 	stated := c.config.Capacity - min(c.line.called.rate, lineShare*c.config.Capacity)
 	rate := c.limit(headroom)
-	if c.usual.afterOutage && c.window.size > 0 { // those who were turned away would hold up the proofs of those who have waited
-		rate = min(rate, crowdPasses*max(c.usual.rate, lightLoad))
+	// Those who were turned away in an outage would hold up the proofs of those who have waited.
+	if most := crowdPasses * c.usual.rate; c.usual.afterOutage && c.window.size > 0 && c.usual.rate > lightLoad && c.usual.offered.rate > most {
+		rate = min(rate, most)
 	}
 	rate = min(max(rate, usualPasses*c.usual.rate), stated)
 	c.rate.setRate(now, rate, 3*burst)
@@ -254,7 +255,11 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 		c.takeNew(r, wasteful)
 	}
 	c.admitted += float64(r.States)
-	c.link.take(now, float64(r.States)) // a question's answer takes as many bytes as any
+	c.link.now.admitted += float64(r.States)
+	// The line has only what others leave of the link, beyond its share. If all of it counted, they could never come back.
+	if !r.Called || random()*c.line.called.rate < lineShare*c.link.rate {
+		c.link.take(now, float64(r.States)) // a question's answer takes as many bytes as any
+	}
 	return place, Admitted
 }
 

@@ -7,13 +7,13 @@ type bucket struct {
 	rate  float64 // in a second
 	ahead float64 // requests
 	saves float64 // how many requests it may fall behind, and make up later
-	asOf  time.Duration
+	asOf  time.Duration // zero at first; the clock may be below that
 }
 
 // lead returns that as a time.
 func (b *bucket) lead(now time.Duration) time.Duration {
-	if now > b.asOf { // different connections' requests may come a little out of order
-		b.ahead, b.asOf = max(b.ahead-b.rate*(now-b.asOf).Seconds(), -b.saves), now
+	if now > b.asOf || b.asOf == 0 { // different connections' requests may come a little out of order
+		b.ahead, b.asOf = max(b.ahead-b.rate*(now-b.asOf).Abs().Seconds(), -b.saves), now
 	}
 	return time.Duration(b.ahead / b.rate * float64(time.Second))
 }

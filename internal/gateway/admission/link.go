@@ -245,10 +245,9 @@ func (l *link) hasQueue() bool {
 	return queue > minQueue
 }
 
-// take counts admitted requests. Those with passes come whatever the backlog, so each may bring it only to its bound.
+// take charges for admitted requests. Those with passes come whatever the backlog, so each may bring it only to its bound.
 // The rest of a bundle may go beyond, or a flood of bundles would pay for few of its lookups.
 func (l *link) take(now time.Duration, states float64) {
-	l.now.admitted += states
 	l.lead(now)
 	l.ahead = min(l.ahead+1, 2*linkBurst.Seconds()*l.rate) + states - 1
 }
