@@ -111,7 +111,7 @@ var gatewayRules = []bug{
 	without("gateway-stated-capacity", gatewayFile, `cmp.Or(config.Capacity, math.Inf(1))`, `cmp.Or(math.Inf(1))`).
 		by(gatewayFolder, "TestAStatedCapacityHoldsFromTheFirstInstant"),
 	without("gateway-uploads", gatewayFolder+"/bucket.go", `-b.saves`, `0`).by(gatewayFolder, "TestAnIdleGatewayTakesAnUploadOfOverASecondsWork"),
-	without("gateway-paces-the-crowd", gatewayFile, `rate = min(rate, most)`, ``).under("nearly-full-outage-of-10-s"),
+	without("gateway-paces-the-crowd", gatewayFile, `crowdPasses*c.usual.rate`, `rate`).under("nearly-full-outage-of-10-s"),
 	without("gateway-usual-rate-passes", gatewayFile, `usualPasses*c.usual.rate`, `0`).by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
 	without("gateway-wait-for-a-core", gatewayFile, `min(c.signs.Requests, s.Requests)`, `0`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("gateway-steady-load-waits", gatewayFile, `reading -= c.config.Round / 2`, ``).by(gatewayFolder, "TestRequestsMayWaitHalfARoundToBeRead"),

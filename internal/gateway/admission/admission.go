@@ -198,11 +198,15 @@ func (c *Controller) setRate(now time.Duration) {
 	stated := c.config.Capacity - min(c.line.called.rate, lineShare*c.config.Capacity)
 	rate := c.limit(headroom)
 	// Those who were turned away in an outage would hold up the proofs of those who have waited.
-	if most := crowdPasses * c.usual.rate; c.usual.afterOutage && c.window.size > 0 && c.usual.rate > lightLoad && c.usual.offered.rate > most {
-		rate = min(rate, most)
+	if c.usual.afterOutage && c.window.size > 0 && c.usual.rate > lightLoad {
+		rate = min(rate, crowdPasses*c.usual.rate)
 	}
 	rate = min(max(rate, usualPasses*c.usual.rate), stated)
-	c.rate.setRate(now, rate, 3*burst)
+	longest := 3 * burst
+	if c.usual.afterOutage && c.usual.times() <= 1 && rate < stated { // the crowd has gone, and the usual load need not pay for it
+		longest = burst / 2
+	}
+	c.rate.setRate(now, rate, longest)
 	c.rate.saves = max(rate-c.usual.rate/quietShare, 0) * upload.Seconds()
 }
 
