@@ -33,7 +33,7 @@ These were read in both SDKs, and not tested anew, unless a run is named.
 - Every way of closing a try that has left sets a refusal or the doubt, the fallback to HTTPS too. The machine's random test checks that from its actions.
 - A browser's `sentOnce` outlasts a second exchange, so a fetch is never *refused*.
 - A spend in line counts as under way, and keeps its entry in the record.
-- The release's `bench`, against a gateway that was offered seven times its stated capacity: no wrong answer and no *unknown* in 1,200 spends, by each of stream, datagram and HTTPS.
+- The release's `bench`, against a gateway that was offered seven times its stated capacity: no wrong answer and no *unknown* in 1,200 spends, by each of stream, datagram and HTTPS. Nor were there any in 160 from its TypeScript SDK.
 
 ## A silent phone's Hellos
 
@@ -47,4 +47,4 @@ The test's bound had gone from 11 to 14 Hellos after the first second, as "one a
 
 ## Not reached
 
-The release's TypeScript SDK against a busy gateway was only read. A flooded shard beside a line was not played.
+A flooded shard beside a line was not played.
