@@ -67,9 +67,9 @@ func TestATimeoutIsUnknownAndItsRetryGetsTheProof(t *testing.T) {
 func TestASpendExpiresWhileItsShardIsDown(t *testing.T) {
 	n := start(t, "--shards", "2", "--round", "500ms")
 	source := 0
-	// Shard 1 takes spends, but no seat attests its slices.
+	// Shard 1 accepts spends, but offers no round its slices.
 	for _, replica := range n.Replicas(1) {
-		replica.Set("slice.rewrite", testnet.Fault{})
+		replica.Set("slice.withhold", testnet.Fault{})
 	}
 	var out testnet.Output
 	for out.Code == exitDone && source < 40 { // until one falls in shard 1
