@@ -87,6 +87,8 @@ const (
 	headroom = 1.3
 	// The rate is at least usualPasses times the usual one, however little a stall lets through.
 	usualPasses = 1.1
+	// While an outage's backlog is late, it is at most crowdPasses times that.
+	crowdPasses = 1.8
 	// Refusals begin once requests are admitted burst ahead of the rate, and are complete at twice that.
 	burst = 500 * time.Millisecond
 	// An idle gateway takes an upload of so much more work at once. One that uses quietShare of its rate takes none.
@@ -144,6 +146,9 @@ func (c *Controller) Interval() time.Duration { return c.config.Round / samples 
 // Refusing reports whether a request has found no room in the last round.
 func (c *Controller) Refusing() bool { return c.served < samples }
 
+// InSurge reports whether one has in the last three. Clients hold back for nearly as long, and hide the surge from the shards.
+func (c *Controller) InSurge() bool { return c.served < surgeSigns }
+
 // Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up.
 func (c *Controller) Rate() float64 {
 	if !c.Refusing() && (c.window.size == 0 || !c.window.late) {
@@ -191,8 +196,17 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 
 func (c *Controller) setRate(now time.Duration) {
 	stated := c.config.Capacity - min(c.line.called.rate, lineShare*c.config.Capacity)
-	rate := min(max(c.limit(headroom), usualPasses*c.usual.rate), stated)
-	c.rate.setRate(now, rate, 3*burst)
+	rate := c.limit(headroom)
+	// Those who were turned away in an outage would hold up the proofs of those who have waited.
+	if c.usual.afterOutage && c.window.size > 0 && c.usual.rate > lightLoad {
+		rate = min(rate, crowdPasses*c.usual.rate)
+	}
+	rate = min(max(rate, usualPasses*c.usual.rate), stated)
+	longest := 3 * burst
+	if c.usual.afterOutage && c.usual.times() <= 1 && rate < stated { // the crowd has gone, and the usual load need not pay for it
+		longest = burst / 2
+	}
+	c.rate.setRate(now, rate, longest)
 	c.rate.saves = max(rate-c.usual.rate/quietShare, 0) * upload.Seconds()
 }
 
@@ -245,7 +259,11 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 		c.takeNew(r, wasteful)
 	}
 	c.admitted += float64(r.States)
-	c.link.take(now, float64(r.States)) // a question's answer takes as many bytes as any
+	c.link.now.admitted += float64(r.States)
+	// The line has only what others leave of the link, beyond its share. If all of it counted, they could never come back.
+	if !r.Called || random()*c.line.called.rate < lineShare*c.link.rate {
+		c.link.take(now, float64(r.States)) // a question's answer takes as many bytes as any
+	}
 	return place, Admitted
 }
 
