@@ -1,0 +1,41 @@
+# Second reading: reserves, proofs from witnesses, and the gateway's short cuts
+
+The changes are [five seats check](../five-seats-check.md), [one copy for each far site](../bytes-between-sites.md), [a dead shard's proofs from its witnesses](../evidence-from-witnesses.md) and [the gateway's](../a-gateway-near-its-sockets.md).
+
+## What broke
+
+**A busy shard's witness was at only three seats.** The design before it also waited for three syncs, but every seat that checked a step then wrote it too. So two liars and one seat that was down now left accepted spends with no proof, where they had one before. Theme 113 now silences two honest seats beside the two withholders, on half of its seeds. A first form of that failed on 3 seeds of 8.
+
+| Remedy | `slow-seat-disks-with-no-archive`: three seats sync in 500 ms, at 40,000 spends a second |
+|---|---|
+| All five sync before they attest, and nobody is excused | 64% not certified |
+| All five write, and only a disk that is known to be slow is not waited for | 64 to 71% |
+| The same, and a deposit that was sent again also times the disks | 0 to 25%, with a move of the lead on 2 seeds of 4 |
+| **All five write, a busy shard never waits for its slowest two, and such deposits count** | None, on five choices of the three seats with two seeds each. The lead moved in one |
+
+I expected the first row to do, as an archive already has all five sync. But the scenario with an archive has half the load. The second row showed another fault: a disk so slow that its deposit was repeated was never measured, so it never looked slow. And when three of the five are slow, the third attestation is slow too, so no reserve is called.
+
+So five seats store a witness, and three have synced it when they attest, as before these changes. To wait for the other two before *accepted* would let two liars stop every acceptance, unless reserves were called for that too. The price is five writers in place of three: 315 MB/s against 190 at the peak on one machine, by calculation.
+
+**A torn witness hid its second copy.** A start does not read witnesses, so it indexed a part that a power cut had torn. The seat then checked that step again, synced it and attested, but a replay took only the first copy. It now takes the first that is sound: `TestADamagedCopyOfAWitnessHidesNoOther`.
+
+**The gateway's benchmarks** ended with *unknown* since their mock shard answered no polls. After 3 s the gateway rightly took it for unreachable.
+
+## What held
+
+| Tried | How |
+|---|---|
+| Released clients | d23a4452's `Submit`, 60 by datagram and 60 by HTTPS, beside its `bench` at 3,000 a second. All were accepted, in 45 ms at the median and 115 at most, and then certified |
+| A forwarder that alters or replays | Read. Nothing counts without the leader's own hash of it, so a seat refuses only bytes that the leader sent |
+| A replica that poisons the table of siblings | Read. A table serves one connection, so it spoils only that replica's own proofs |
+| Points of small order in a shared inversion | A zero denominator is replaced first, and the test mixes them with sound points over several groups |
+| A false leaf in a proof that the gateway no longer verifies | It skips only the confirmation, and a client takes no *unspent* without one |
+| Cookies | Every message has one length, so no extension of one is valid |
+| `recover` with five keepers | It asks every seat for each slice, and checks against the roots whatever fewer than three give |
+
+## Left open
+
+- A spend whose shard is up, but gets no step attested, is never accepted. Its client may then hear *unknown* where it heard *expired*, as it has given up a try that was never answered. `TestASpendExpiresWhileItsShardIsDown` showed that, and now withholds offers in place of spoiling witnesses.
+- Packed answers can grow sixteenfold, and a link's backlog is charged for their packed size. Only a replica that lies could make use of that.
+- Slices that are built again can still fill the stash. Each build gets twice as many ballots as the last, so that takes minutes of failing certification at the peak. It was not run.
+- The one or two accepted spends that ended *unknown* on real processes, when a shard died as every seat restarted, were not traced.
