@@ -23,12 +23,12 @@ func TestOpenTwoStuckShardsHoldTheOthersNoLongerThanOne(t *testing.T) {
 	var last []*request
 	for shard := range uint16(2) {
 		last = n.submit(slices.DeleteFunc(n.fresh(30), func(s proof.Spend) bool { return n.cut.Owner(s.StateID()[0]).Shard != 1+shard })...)
-		n.await("they are accepted", last, accepted)
+		n.await("they are marked", last, marked)
 		round := n.round
 		n.until("a round passes", func() bool { return n.round > round })
 	}
-	began, rounds := n.Elapsed(), time.Duration(last[0].deadline-n.round)*n.Network.RoundLength
-	n.until("both deadlines pass", func() bool { return n.round >= last[0].deadline })
+	began, rounds := n.Elapsed(), time.Duration(last[0].markedFor-n.round)*n.Network.RoundLength
+	n.until("both deadlines pass", func() bool { return n.round >= last[0].markedFor })
 	held := n.Elapsed() - began - rounds
 	known.Check(t, held <= 24*time.Second, "the rounds were held for %v", held)
 }
