@@ -266,3 +266,7 @@ A storm is weak where a bug needs a lock on just three seats and then a lying le
 ### Room for more requests
 
 A kind of request is a type with a statement and an `apply` (`roster/requests.go`). What each seat must judge for itself goes in `Seat.judge`. That is asked again four times a second, so a request can wait for evidence as one now waits for approvals.
+
+## Votes that cannot be read
+
+A seat's votes on the chain are seldom written, so two bad sectors could add up and stop it. The first fix counted an unreadable file as lost, since to rejoin is always safe. It is not always live: a test that fails all seven seats' reads for 168 ms then made all seven rejoin at once, which stops the rounds until `resume`. The votes are now kept in two files, and a seat that can read neither stops, as it does for its other files.

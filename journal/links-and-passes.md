@@ -42,3 +42,12 @@ The ticket is paid to an account that names the gates' group, and the pass is a 
     keelstone voucher issue --network net --wallet bank --text "EUR cents" --amount 5 --count 1000000 --links links.txt
     KEELSTONE_NETWORK=net/network.json KEELSTONE_TOKEN=FAST go test ./voucher -run '^$' -bench 'SignByStock|AnEvent|Admit'
 
+One run of each, on Xeon cores that other work kept full, so a quiet machine should do better.
+
+| Job | Result | Aim |
+|---|---|---|
+| A million links, on two cores | 59 s, 89 processor seconds, 38 MiB | 60 s, 200 MiB |
+| 100,000 claims, with a race for one in a hundred | One winner each; 100 s | One winner each |
+| `Sign` into a folder, from a stock of 800; of 80,000 | 2.8; 6.4 ms, where the trial had 8; 800 | Within twice. Missed here, and not traced |
+| `Tally` of 100,000 sales | Exact; 116 s | 120 s |
+| A gate, from the pass to a synced decision | p99 1.860 ms | 20 ms |

@@ -49,6 +49,14 @@ It was proposed that a follower should send the gateway receipts of each marked 
 
 The first two make the seats a Byzantine log of every shard, on the path of each spend. None of it was built.
 
+The cheapest design that we have for those two is only reasoned:
+
+1. A link hashes the digest of the entry's data, and not the data. Each note then carries the digests after the index that its seat last noted.
+2. Within a term, a seat notes only a mark that those lead to from its own last one, unless a certified cut has passed that. It signs its own mark in answer, and not the one that it was sent. Two quorums then share an honest seat that checked the chain.
+3. A follower takes an entry for marked only on five such answers whose links its log holds, or on a certified round. That is five signatures for each of about 21 marks a second.
+
+A leader could still tell a gateway *accepted* of what it never logged. A gateway can tell a client the same, within the fault model.
+
 **A second liar.** A lying seat's grant can be one of the three. A second replica can acknowledge anything.
 
 **A mark that nobody holds** stopped a shard within the fault model. It is [closed](reviews/marks-and-forgotten-answers.md#a-mark-that-every-log-replaced), but for logs whose last entry an earlier release stored, or has lost its header, and for [a follower that is behind](reviews/vouched-entries.md#two-stalls-that-remain).

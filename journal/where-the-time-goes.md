@@ -28,7 +28,7 @@ The figures are for seconds 10 to 118 of two minutes at 150,000 a second. Phases
 | The close, to the last shard's offer | 50 | 90 | 118 | 0 | Shards aim their last steps at the close |
 | The prepare vote | 36 | 41 | 42 | 30 | One round trip |
 | The record and the commit vote | 73 | 83 | 164 | 30 | One round trip, if they went side by side |
-| A round's first proof, to each other | 98 | 167 | 319 | About 30 | 45 MB of answers out of a leader would take longer on these links: 19,000 proofs of 1.5 KB at 500 MB/s is 57 ms |
+| A round's first proof, to each other | 98 | 167 | 319 | About 30 | A leader sends 19,000 proofs of about 1.5 KB at 500 MB/s, which takes 57 ms, so half have gone in 30 |
 | Send to *accepted* | 324 | 519 | 797 | 90 | Six trips. It waits for the seats to sync its evidence |
 
 | After a round's first proof, the typical round has | Half of its shards done | 7 of 8 | All |
@@ -58,3 +58,28 @@ The figures are for seconds 10 to 118 of two minutes at 150,000 a second. Phases
 | 500,000 a second | 172,000 certified; 50% refused, with a p99 of 11 s, and **3.5% unknown** |
 
 At 300,000 the seats give way first: they are 81% busy, one had lost 69% of its cores to another tenant, and a step takes 356 ms. Every seat checks every spend, so more shards would not help. Each gateway's tunnel, which has one thread, was also at 94% of a core. At 500,000 refusing costs more than it frees: the leaders and followers work harder than at 300,000, and certify less.
+
+## After five seats, witnesses as evidence, and leaner gateways
+
+These are from one machine of 32 Zen 3 cores, which lack IFMA, with the archive on. The run at full size has yet to be repeated. Three runs of 8 s alternated d23a4452 with 7451d136. Other tenants took most from the first pair, in which d23a4452 fell behind on twelve shards, so that its cost there is too low.
+
+    go run ./benchmarks/run -up '--leaves 4000000 --gateways 3' -rate 90000 -duration 8s cost
+    go run ./benchmarks/run -up '--leaves 4000000 --gateways 8 --shards 12' -rate 60000 -duration 8s cost
+
+| | d23a4452 | 7451d136 | Medians | Aim |
+|---|---|---|--:|--:|
+| One shard: µs a spend | 192, 191, 187 | 159, 145, 147 | 0.77 | 0.65, then 0.5 |
+| Its p99, ms | 4,966, 1,659, 1,119 | 2,196, 1,101, 1,126 | | |
+| Its bytes between nodes | 6,390, 7,628, 7,507 | 4,345, 4,231, 4,240 | 0.56 | 0.55 |
+| Twelve shards: µs a spend | 257, 322, 322 | 281, 272, 271 | 0.84 | 0.70 |
+
+| µs a spend on one shard, third run | d23a4452 | 7451d136 | The floor without IFMA |
+|---|--:|--:|--:|
+| Replicas | 71 | 62 | |
+| Certifiers | 78 | 57 | |
+| Gateways | 39 | 28 | |
+| All | 187 | 147 | 50 to 72 |
+
+**Each change alone** comes from an earlier benchmark on such a machine, in which only one run of three had a quiet host. The start of this work took 182 µs there, five seats 152, and the gateways' first changes 150. Evidence from witnesses took a third off the bytes. Its gain in time, 150 to 146, is between two benchmarks and within their noise, and is far below the tenth that we expected.
+
+**What stands in the way.** Owners' signatures are still checked eight times: by five seats, the leader and two followers. Without IFMA that is over half of a seat's time. Replicas are now the largest share, and nobody has yet changed their path: followers still check every signature. On twelve shards the fixed cost of each shard and gateway is untouched.

@@ -458,7 +458,7 @@ func TestAWipedSeatCountsNoPeerWhoseSuspensionItLacks(t *testing.T) {
 func TestACertifierThatHasLostItsVotesOnTheRosterHasLostState(t *testing.T) {
 	r := newRig(t, Config{})
 	env := r.Node(subject).Env
-	if err := env.FS.Remove(rosters.File); err != nil {
+	if err := errors.Join(env.FS.Remove(rosters.File), env.FS.Remove(rosters.SpareFile)); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := StoredLatest(env); !errors.Is(err, ErrLost) {

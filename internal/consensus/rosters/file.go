@@ -13,7 +13,9 @@ import (
 
 const (
 	// File, in a certifier's data folder, has its votes on the next entry.
-	File        = "roster-votes"
+	File = "roster-votes"
+	// SpareFile has the same.
+	SpareFile   = File + "-spare"
 	fileVersion = 1
 
 	retryDisk = time.Second
@@ -31,21 +33,44 @@ type file struct {
 // Lost reports whether a data folder lacks sound votes on the roster. Start makes the file, so
 // data that has been through a start and lacks it may have forgotten some, and is not intact.
 func Lost(data disk.FS) bool {
-	_, err := disk.ReadFile(data, File)
+	_, err := readVotes(data)
 	return isLoss(err)
 }
 
-// isLoss includes a file that may only be out of reach. It is seldom written, so its damage adds up, and to rejoin is always safe.
+// isLoss leaves out votes that may only be out of reach. If a passing fault made three seats rejoin, the rounds would stop.
 func isLoss(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) || errors.Is(err, disk.ErrUnreadable)
+	return !disk.CannotTell(err) && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt))
+}
+
+// The votes are seldom written, so damage adds up. They are therefore kept
+// twice. Nothing is signed until both files have it, so either will do.
+func readVotes(data disk.FS) ([]byte, error) {
+	votes, err := disk.ReadFile(data, File)
+	if err == nil {
+		return votes, nil
+	}
+	votes, spareErr := disk.ReadFile(data, SpareFile)
+	if spareErr == nil || disk.CannotTell(spareErr) {
+		return votes, spareErr
+	}
+	return nil, err
+}
+
+func writeVotes(data disk.FS, votes []byte) error {
+	if err := disk.WriteFile(data, File, votes); err != nil {
+		return err
+	}
+	return disk.WriteFile(data, SpareFile, votes)
 }
 
 func openFile(env loop.Env, forget func() bool) (*file, error) {
 	f := &file{env: env, synced: new(state)}
-	data, err := disk.MendFile(env.FS, File)
+	data, err := readVotes(env.FS)
 	if errors.Is(err, fs.ErrNotExist) || isLoss(err) && forget() {
-		data = wire.Pack(fileVersion, f.synced)
-		if err = disk.WriteFile(env.FS, File, data); errors.Is(err, disk.ErrFull) {
+		data, err = wire.Pack(fileVersion, f.synced), nil
+	}
+	if err == nil { // which mends both, and completes a write that was cut short
+		if err = writeVotes(env.FS, data); errors.Is(err, disk.ErrFull) {
 			err = nil // a node must start on a full disk
 		}
 	}
@@ -66,7 +91,7 @@ func (f *file) store(s state, done func()) {
 	}
 	f.busy, f.waiting = true, nil
 	var err error
-	f.env.Go(func() { err = disk.WriteFile(f.env.FS, File, wire.Pack(fileVersion, s)) }, func() {
+	f.env.Go(func() { err = writeVotes(f.env.FS, wire.Pack(fileVersion, s)) }, func() {
 		if err != nil {
 			f.env.Log.Error("cannot store a vote on the roster; trying again", "error", err)
 			f.env.After(retryDisk, func() { f.resume(&s, done) })

@@ -1,6 +1,7 @@
 package rosters
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -295,17 +296,27 @@ func TestBallotsStopOnceNobodyAsks(t *testing.T) {
 	r.await(2*firstTimeout, "the next request", hasArchive("a"))
 }
 
-func TestASeatWhoseVotesCannotBeReadRejoins(t *testing.T) {
+func TestASeatRejoinsOnlyIfBothFilesOfVotesAreLost(t *testing.T) {
 	r := newRig(t, 1, roster.Seats)
 	h := r.hosts[0]
-	if err := disk.WriteFile(h.Disk, "other", nil); err != nil { // which shows that the disk works
-		t.Fatal(err)
-	}
-	for _, copyAt := range []int64{0, disk.Align} {
-		if err := h.Disk.SpoilSector(File, copyAt); err != nil {
+	spoil := func(name string) {
+		if err := errors.Join(h.Disk.SpoilSector(name, 0), h.Disk.SpoilSector(name, disk.Align)); err != nil {
 			t.Fatal(err)
 		}
 	}
+	for _, name := range []string{File, SpareFile, File} {
+		spoil(name)
+		if h.Restart(); h.Err != nil || !h.member {
+			t.Fatalf("after damage to %s alone, it is no member: %v", name, h.Err)
+		}
+	}
+	spoil(File)
+	spoil(SpareFile)
+	if h.Restart(); !disk.CannotTell(h.Err) || Lost(h.Disk) {
+		t.Fatalf("votes that may only be out of reach were given up: %v", h.Err)
+	}
+	h.Err = errors.Join(h.Disk.Remove(File), h.Disk.Remove(SpareFile))
+	h.member = !Lost(h.Disk)
 	h.Restart()
 	r.await(time.Second, "the rejoin", func(v *roster.View) bool { return v.Entry().Generation() > 0 })
 }
