@@ -21,11 +21,14 @@ So five seats store a witness, and three have synced it when they attest, as bef
 
 **The gateway's benchmarks** ended with *unknown* since their mock shard answered no polls. After 3 s the gateway rightly took it for unreachable.
 
+**The promise checker** called a retry *unanswered* if it was sent four rounds after its spend's deadline, even if it heard of the expiry at once. Its two other rules about deadlines already pass over a retry that comes after one, and now this does too. In the power cut that showed it, a retry came 0.4 s after the deadline and waited 4.5 s. That wait was not traced.
+
 ## What held
 
 | Tried | How |
 |---|---|
 | Released clients | d23a4452's `Submit`, 60 by datagram and 60 by HTTPS, beside its `bench` at 3,000 a second. All were accepted, in 45 ms at the median and 115 at most, and then certified |
+| A busy shard that dies, or is lost and recovered | *shard-down-past-deadline* and *lose-shard* on real processes, with 2,250 spends a second for each shard |
 | A forwarder that alters or replays | Read. Nothing counts without the leader's own hash of it, so a seat refuses only bytes that the leader sent |
 | A replica that poisons the table of siblings | Read. A table serves one connection, so it spoils only that replica's own proofs |
 | Points of small order in a shared inversion | A zero denominator is replaced first, and the test mixes them with sound points over several groups |
@@ -38,4 +41,5 @@ So five seats store a witness, and three have synced it when they attest, as bef
 - A spend whose shard is up, but gets no step attested, is never accepted. Its client may then hear *unknown* where it heard *expired*, as it has given up a try that was never answered. `TestASpendExpiresWhileItsShardIsDown` showed that, and now withholds offers in place of spoiling witnesses.
 - Packed answers can grow sixteenfold, and a link's backlog is charged for their packed size. Only a replica that lies could make use of that.
 - Slices that are built again can still fill the stash. Each build gets twice as many ballots as the last, so that takes minutes of failing certification at the peak. It was not run.
-- The one or two accepted spends that ended *unknown* on real processes, when a shard died as every seat restarted, were not traced.
+- With `--light`, the fault harness records no proofs. So it calls an expiry *unsettled* that came with one, if a second try left it *unknown*. Such a run of eight scenarios, on starved cores, had 2,419 unsettled spends. At most 464 were of that kind, and the rest had timed out. They were not traced.
+- A spend that is sent as its shard dies can be accepted when the shard returns, in the last second of its client's 15, and then ends *unknown* ten rounds before its deadline. That run had about 3,000 of these, which is probably what [the earlier runs](../evidence-from-witnesses.md) saw.

@@ -78,6 +78,7 @@ var plantedAnswers = []struct {
 	{"a repeat hears of an expiry too soon to believe it", Repeated, again("expired", unprovenExpiry(9, 14.1))},
 	{"an early repeat hears of an expiry with no proof", Unsettled, again("expired", unprovenExpiry(7, 14.1))},
 	{"a retry after the deadline hears of an expiry with no proof", "", again("expired", unprovenExpiry(15, 15.1))},
+	{"a retry long after the deadline hears of it at once", "", again("expired", unprovenExpiry(18.5, 18.6))},
 	{"unknown at the deadline, though certified", Unsettled, func(s *story) {
 		s.held(12, 12.1)
 		s.requests["timed out"].ended = 12.2
