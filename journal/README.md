@@ -66,7 +66,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - Five seats confirm each *unspent*: [confirmed-lookups](confirmed-lookups.md), [confirmed-answers-in-the-client](confirmed-answers-in-the-client.md), [marks-in-the-poll](marks-in-the-poll.md).
 - *Refused* rests on the wallet's own record: [what-a-client-can-say](what-a-client-can-say.md), [record-of-sends](record-of-sends.md), [typescript-guards](typescript-guards.md), [what-a-record-can-vouch-for](what-a-record-can-vouch-for.md).
 - Only a certified receipt opens a gate: [gate-receipts](gate-receipts.md), [phones-half-of-a-scan](phones-half-of-a-scan.md).
-- Payments and swaps are the clients' rules: [vouchers-and-deals](vouchers-and-deals.md), [vouchers-in-typescript](vouchers-in-typescript.md), [paying-an-account](paying-an-account.md), [killing-wallets-at-every-store-call](killing-wallets-at-every-store-call.md).
+- Payments and swaps are the clients' rules: [vouchers-and-deals](vouchers-and-deals.md), [vouchers-in-typescript](vouchers-in-typescript.md), [links-and-passes](links-and-passes.md), [paying-an-account](paying-an-account.md), [killing-wallets-at-every-store-call](killing-wallets-at-every-store-call.md).
 - The SDKs take lists and dates: [lists-and-dates](lists-and-dates.md).
 - The explorer is an ordinary client: [explorer](explorer.md).
 
@@ -92,7 +92,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Measurements
 
 - One machine: [baseline](baseline.md), [peak](peak.md), [less-work](less-work.md), [other-paths](other-paths.md), [real-traffic](real-traffic.md), [what-the-fixes-cost](what-the-fixes-cost.md), [what-closing-the-losses-cost](what-closing-the-losses-cost.md).
-- The cost of a spend: [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [a-gateway-near-its-sockets](a-gateway-near-its-sockets.md), [replica-cycles](replica-cycles.md), [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md), [cost-of-the-fixes](cost-of-the-fixes.md).
+- The cost of a spend: [where-the-time-goes](where-the-time-goes.md), [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [a-gateway-near-its-sockets](a-gateway-near-its-sockets.md), [replica-cycles](replica-cycles.md), [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md), [cost-of-the-fixes](cost-of-the-fixes.md).
 - Many machines: [scale-out](scale-out.md), [past-runs](past-runs.md), [earlier-figures](earlier-figures.md), [four-sites-on-many-machines](four-sites-on-many-machines.md), [where-a-calm-wait-goes](where-a-calm-wait-goes.md).
 - The load generator: [bench](bench.md), [uneven-traffic](uneven-traffic.md), [bench-phones](bench-phones.md).
 
