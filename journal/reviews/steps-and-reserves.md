@@ -41,5 +41,5 @@ So five seats store a witness, and three have synced it when they attest, as bef
 - A spend whose shard is up, but gets no step attested, is never accepted. Its client may then hear *unknown* where it heard *expired*, as it has given up a try that was never answered. `TestASpendExpiresWhileItsShardIsDown` showed that, and now withholds offers in place of spoiling witnesses.
 - Packed answers can grow sixteenfold, and a link's backlog is charged for their packed size. Only a replica that lies could make use of that.
 - Slices that are built again can still fill the stash. Each build gets twice as many ballots as the last, so that takes minutes of failing certification at the peak. It was not run.
-- With `--light`, the fault harness records no proofs. So it calls an expiry *unsettled* that came with one, if a second try left it *unknown*. Such a run of eight scenarios, on starved cores, had 2,419 unsettled spends. At most 464 were of that kind, and the rest had timed out. They were not traced.
+- With `--light`, the fault harness records no proofs. So it calls an expiry *unsettled* that came with one, if a second try left it *unknown*. Such a run of eight scenarios, on starved cores, had 2,419 unsettled spends. At most 464 were of that kind, and the rest had timed out. Those were not traced. With proofs and free cores, six of the eight scenarios passed at such loads; *full-disk-certifiers* and *lie-slice-unsigned* had passed only at 300 a second.
 - A spend that is sent as its shard dies can be accepted when the shard returns, in the last second of its client's 15, and then ends *unknown* ten rounds before its deadline. That run had about 3,000 of these, which is probably what [the earlier runs](../evidence-from-witnesses.md) saw.
