@@ -69,6 +69,9 @@ func (o proofOut) check() error {
 	if holdsKey(old) {
 		return fmt.Errorf("%s holds a private key, which --out would destroy: choose another file", o)
 	}
+	if linkText.Match(old) {
+		return fmt.Errorf("%s holds vouchers' links, which --out would destroy: choose another file", o)
+	}
 	if _, err := proof.LoadNetwork(string(o)); err == nil {
 		return fmt.Errorf("%s is a network file, which --out would destroy: choose another file", o)
 	}

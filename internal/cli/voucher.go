@@ -19,7 +19,7 @@ import (
 func init() {
 	register(groupUse, func() *cobra.Command {
 		return newGroupCommand("voucher", "Issue, claim, pay with and account for vouchers",
-			newIssueCommand(), newClaimCommand(), newTakeBackCommand(), newBalanceCommand(), newExportVoucherCommand(),
+			newIssueCommand(), newTermsCommand(), newClaimCommand(), newTakeBackCommand(), newBalanceCommand(), newExportVoucherCommand(),
 			newCollectCommand(), newPayCommand(), newRedeemCommand(), newReportsCommand(), newBooksCommand(),
 			newRequestPassCommand(), newGrantPassCommand(), newAdmitCommand())
 	})
@@ -60,6 +60,19 @@ func withWallet(cmd *cobra.Command, work func(w *voucher.Wallet, args []string) 
 	return cmd
 }
 
+// withOldWallet is withWallet for work that a new wallet cannot do. There a mistyped folder would pass for one with no sales, or no debts.
+func withOldWallet(cmd *cobra.Command, work func(w *voucher.Wallet, args []string) error) *cobra.Command {
+	run, dir := withWallet(cmd, work).RunE, cmd.Flags().Lookup("wallet")
+	dir.Usage = "the wallet's `folder`"
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if path := filepath.Join(dir.Value.String(), "seed"); !config.Exists(path) {
+			return fmt.Errorf("%s is missing: check --wallet, or put your copy of the seed back", path)
+		}
+		return run(cmd, args)
+	}
+	return cmd
+}
+
 // walletSeed makes a seed only for a new wallet. Beside a store, a new one would show an empty wallet in place of a lost one.
 func walletSeed(dir string) (voucher.Seed, error) {
 	path := filepath.Join(dir, "seed")
@@ -90,13 +103,16 @@ func (termsFile) String() string { return "" }
 
 func (f termsFile) Set(path string) error {
 	text, err := config.ReadText(path)
-	if err == nil {
-		err = json.Unmarshal(text, f.terms)
+	if err != nil {
+		return err
 	}
-	if err == nil && f.terms.Issuer == (voucher.Terms{}).Issuer {
-		err = errors.New(`it has no "issuer"; use what "keelstone voucher issue --json" printed`)
+	if err = json.Unmarshal(text, f.terms); err == nil && f.terms.Issuer == (voucher.Terms{}).Issuer {
+		err = errors.New(`it has no "issuer"`)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf(`%w; use what "keelstone voucher issue" or "keelstone voucher terms" prints with --json`, err)
+	}
+	return nil
 }
 
 func describeValue(v voucher.Value) string {

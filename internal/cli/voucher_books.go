@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/voucher"
 )
 
@@ -29,7 +32,7 @@ the issuer the file from "reports". If it is interrupted, run it again.`,
 	cmd.Flags().Var(termsFile{&terms}, "terms", "the `file` with the vouchers' terms, from issue --json")
 	cmd.Flags().StringVar(&account, "account", "", "the `name` to be credited")
 	require(cmd, "terms", "account")
-	return withWallet(cmd, func(w *voucher.Wallet, _ []string) error {
+	return withOldWallet(cmd, func(w *voucher.Wallet, _ []string) error {
 		if _, err := w.Sync(cmd.Context()); err != nil {
 			return err
 		}
@@ -56,7 +59,7 @@ each time, as the books count a repeat only once.`,
 	out.add(cmd)
 	cmd.Flags().Lookup("out").Usage = "write the reports to this `file`"
 	require(cmd, "out")
-	return withWallet(cmd, func(w *voucher.Wallet, _ []string) error {
+	return withOldWallet(cmd, func(w *voucher.Wallet, _ []string) error {
 		if err := out.check(); err != nil {
 			return err
 		}
@@ -97,9 +100,12 @@ Exit codes: 0 every report is judged, 6 some could not be checked yet (run it ag
 	out.add(cmd)
 	cmd.Flags().Lookup("out").Usage = "write the table to this `file`"
 	require(cmd, "out")
-	return withWallet(cmd, func(w *voucher.Wallet, paths []string) error {
+	return withOldWallet(cmd, func(w *voucher.Wallet, paths []string) error {
 		if err := out.check(); err != nil {
 			return err
+		}
+		if holdsReports(string(out)) {
+			return fmt.Errorf("%s holds reports, which --out would destroy: choose another file", out)
 		}
 		var reports [][]byte
 		var places []string
@@ -128,6 +134,17 @@ Exit codes: 0 every report is judged, 6 some could not be checked yet (run it ag
 		return reportBooks(cmd, entries, string(out))
 	})
 }
+
+// holdsReports catches "--out *.txt", where the table's name was left out.
+func holdsReports(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	text, _ := config.ReadText(path) // check has read it
+	return reportText.Match(text)
+}
+
+var reportText = regexp.MustCompile(`(?m)^S1NQ[\w-]{100}`) // a payment begins with "KSP"
 
 func booksTable(entries []voucher.Entry, places []string) []byte {
 	rows := [][]string{{"report", "key", "time", "account", "text", "lapses", "owed", "late", "unissued", "serials", "sale", "problem"}}

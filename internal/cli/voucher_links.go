@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type order struct {
 }
 
 const orderSuffix = ".unfinished"
+
+var linkText = regexp.MustCompile(`keelstone:S1NM`) // a link begins with "KSL"
 
 func newIssueCommand() *cobra.Command {
 	o := order{Version: 1}
@@ -78,7 +81,7 @@ func (o *order) fill(cmd *cobra.Command, w *voucher.Wallet, path string) error {
 	case err == nil && begun != *o:
 		return fmt.Errorf("%s was begun with %d links for %s: run that command again to finish it", path, begun.Count, describeValue(begun.Value))
 	case errors.Is(err, fs.ErrNotExist) && config.Exists(path):
-		return fmt.Errorf("%s exists, and may hold links that nobody has claimed: choose another file", path)
+		return fmt.Errorf("%s exists, and may hold links that nobody has claimed: choose another file. If an earlier run wrote it, it is whole, and `keelstone voucher terms` prints its terms", path)
 	case errors.Is(err, fs.ErrNotExist):
 		o.Name = rand.Text()
 		err = config.WriteJSON(note, o)
@@ -124,6 +127,32 @@ func (o *order) write(cmd *cobra.Command, w *voucher.Wallet, batch voucher.LinkB
 		}
 	}
 	return lines.Flush()
+}
+
+func newTermsCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "terms --links FILE",
+		Short: "Show the terms of the first link in a file",
+		Long: `With --json it prints the terms that other commands take, as "issue" did. Anyone can
+make a link with any text, so use a file of your own, or from an issuer that you trust.`,
+		Example: `  keelstone voucher terms --links links.txt --json > euro.json`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			text, err := config.ReadText(path)
+			if err != nil {
+				return err
+			}
+			first, _, _ := bytes.Cut(bytes.TrimSpace(text), []byte("\n"))
+			link, err := voucher.ParseLink(string(first))
+			if err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			return emit(cmd, link.Value, describeValue(link.Value))
+		},
+	}
+	cmd.Flags().StringVar(&path, "links", "", "a `file` with one link a line")
+	require(cmd, "links")
+	return cmd
 }
 
 func newClaimCommand() *cobra.Command {

@@ -36,7 +36,7 @@ prints the request, for the issuer's "grant-pass". It needs no connection.`,
 		Example: `  keelstone voucher request-pass --network net --wallet alice "$PAYMENT"`,
 		Args:    cobra.ExactArgs(1),
 	}
-	return withWallet(cmd, func(w *voucher.Wallet, args []string) error {
+	return withOldWallet(cmd, func(w *voucher.Wallet, args []string) error {
 		data, err := messageArgument(cmd, "a payment", args[0])
 		if err == nil {
 			data, err = w.PassRequest(data)
@@ -55,14 +55,14 @@ func newGrantPassCommand() *cobra.Command {
 The same request always gives the same pass. Give - to read it from standard input.
 
 Exit codes: 0 granted, 4 the check-in failed, 5 lapsed, 6 not settled (run it again).`,
-		Example: `  keelstone voucher grant-pass --network net --wallet club --terms final.json --group north "$REQUEST"`,
+		Example: `  keelstone voucher grant-pass --network net --wallet club --terms final.json --group final/north "$REQUEST"`,
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().Var(termsFile{&ticket.Terms}, "terms", "the `file` with the ticket's terms, from issue --json")
 	cmd.Flags().Uint64Var(&ticket.Amount, "amount", 1, "the ticket's `amount`")
 	cmd.Flags().StringArrayVar(&groups, "group", nil, "the `name` of a group of gates at which it is good (may be repeated)")
 	require(cmd, "terms", "group")
-	return withWallet(cmd, func(w *voucher.Wallet, args []string) error {
+	return withOldWallet(cmd, func(w *voucher.Wallet, args []string) error {
 		data, err := messageArgument(cmd, "a request", args[0])
 		if err == nil {
 			data, err = w.GrantPass(cmd.Context(), data, func(v voucher.Value, group string) bool { return v == ticket && slices.Contains(groups, group) })
@@ -84,7 +84,7 @@ group must share one list: a copied pass gets in once for each list. Make that f
 before the doors open.
 
 Exit codes: 0 admitted, 1 false or for other gates, 3 used, 5 lapsed.`,
-		Example: `  keelstone voucher admit --network net --terms final.json --group north --list admitted "$PASS"`,
+		Example: `  keelstone voucher admit --network net --terms final.json --group final/north --list admitted "$PASS"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			n, err := network.load()

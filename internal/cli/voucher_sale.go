@@ -109,6 +109,7 @@ func awaitPayment(ctx context.Context, input io.Reader) ([]byte, error) {
 func newPayCommand() *cobra.Command {
 	var f tradeFlags
 	var wait bool
+	var account string
 	cmd := &cobra.Command{
 		Use:   "pay --network F --wallet DIR --terms FILE --amount A INVOICE",
 		Short: "Sign the payment of an invoice file",
@@ -124,12 +125,16 @@ was paid (ask for a new invoice), 5 lapsed or not enough vouchers, 6 not settled
 		Args:    cobra.ExactArgs(1),
 	}
 	f.add(cmd)
+	cmd.Flags().StringVar(&account, "account", "", "sign only if the price goes to this `name` with the issuer, such as a group of gates")
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until the payment has gone through, or never can")
-	return withWallet(cmd, func(w *voucher.Wallet, args []string) error {
+	return withOldWallet(cmd, func(w *voucher.Wallet, args []string) error {
 		ctx := cmd.Context()
 		invoice, err := f.readInvoice(args[0])
 		if err != nil {
 			return err
+		}
+		if cmd.Flags().Changed("account") && invoice.Account() != account {
+			return fmt.Errorf("the invoice is for the account %q, which is not your --account", invoice.Account())
 		}
 		payment, err := w.Sign(ctx, invoice)
 		if errors.Is(err, voucher.ErrFunds) { // the last payment's change may be waiting

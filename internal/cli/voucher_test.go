@@ -117,3 +117,30 @@ func TestAnEventIsRunFromTheCommandLine(t *testing.T) {
 		t.Errorf("the books are %q", rows)
 	}
 }
+
+func TestAMistypedVoucherCommandDestroysNothing(t *testing.T) {
+	u := newUser(t)
+	u.up("--replicas 1")
+	u.run(0, "voucher claim NET --wallet alice %s", u.issue("bank", "EUR", 500, 2)[0])
+	u.sell("till", "alice", "--terms EUR.json --amount 370", "--account shop")
+	u.run(1, "voucher pay NET --wallet alice --terms EUR.json --amount 370 --account shpo invoice.txt")
+	u.run(0, "voucher pay NET --wallet alice --terms EUR.json --amount 370 --account shop invoice.txt")
+	u.run(0, "voucher reports NET --wallet till --out shop.txt")
+	for _, slip := range []struct{ command, file string }{
+		{"reports NET --wallet till --out EUR.txt", "EUR.txt"},
+		{"reports NET --wallet till --out till/seed", "till/seed"},
+		{"reports NET --wallet tlil --out shop.txt", "shop.txt"},
+		{"books NET --wallet bank --out shop.txt shop.txt", "shop.txt"},
+		{"books NET --wallet bnak --out EUR.json shop.txt", "EUR.json"},
+	} {
+		before := u.read(u.path(slip.file))
+		if u.run(1, "voucher %s", slip.command); u.read(u.path(slip.file)) != before {
+			t.Errorf("%s changed %s", slip.command, slip.file)
+		}
+	}
+	for range 2 {
+		u.want(u.run(0, "voucher books NET --wallet bank --out books.csv shop.txt"), "sales", 1.0)
+	}
+	issuer := u.run(0, "voucher balance NET --wallet alice")["balances"].([]any)[0].(object)["issuer"]
+	u.want(u.run(0, "voucher terms --links EUR.txt"), "issuer", issuer, "text", "EUR", "amount", 500.0)
+}

@@ -81,7 +81,7 @@ func newExportVoucherCommand() *cobra.Command {
 	textFlag(cmd, &id, "id", "the voucher's `ID`, from balance --json")
 	out.add(cmd)
 	require(cmd, "id", "out")
-	return withWallet(cmd, func(w *voucher.Wallet, _ []string) error {
+	return withOldWallet(cmd, func(w *voucher.Wallet, _ []string) error {
 		if err := out.check(); err != nil {
 			return err
 		}
