@@ -27,6 +27,10 @@ func (w *Wallet) putBatch(ctx context.Context, name string, data []byte) error {
 	if err := w.records.put(ctx, name, data); err != nil {
 		return err
 	}
+	return w.restamp(ctx)
+}
+
+func (w *Wallet) restamp(ctx context.Context) error {
 	stamp := newNonce()
 	return w.records.put(ctx, stampRecord, stamp[:])
 }

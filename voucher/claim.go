@@ -17,7 +17,8 @@ var takenBack = hash("keelstone/voucher/takenback1")
 
 // Claim moves a link's voucher into this wallet. It is ErrClaimed if another wallet was first, or the link was
 // taken back. After ErrUnsettled, call it again. The wallet that has claimed a link gets nil each time, on any of
-// its devices, even if its store has lost the claim. So nil is no reason to release goods.
+// its devices, even if its store has lost the claim. So nil is no reason to release goods. A claim that went to a chip
+// is ErrClaimed on a device without that chip.
 func (w *Wallet) Claim(ctx context.Context, link *Link) error {
 	h, owner, err := link.open(w.network)
 	if err != nil {
@@ -58,9 +59,9 @@ func (w *Wallet) tryClaim(ctx context.Context, h *history, owner keys) error {
 }
 
 // claimOf makes this wallet's claim. Only its last round is free, so the wallet can find it again from the leaf.
-func (w *Wallet) claimOf(h *history, owner keys, last uint64) (*payment, error) {
-	n := nonce(w.derive("claim", h.id[:]))
-	p := &payment{bill: bill{nonce: n, last: last, payee: w.receiver(n), price: h.Value}, paid: []*history{h}}
+func (k keys) claimOf(h *history, owner keys, last uint64) (*payment, error) {
+	n := nonce(k.derive("claim", h.id[:]))
+	p := &payment{bill: bill{nonce: n, last: last, payee: k.receiver(n), price: h.Value}, paid: []*history{h}}
 	return p, owner.signPayment(p)
 }
 
@@ -70,15 +71,14 @@ func (w *Wallet) recoverClaim(ctx context.Context, q *inquiry, h *history, owner
 	if spent.Payload == takenBack {
 		return fmt.Errorf("%w: the link was taken back", ErrClaimed)
 	}
-	p, err := w.claimOf(h, owner, spent.Round)
-	if err != nil {
-		return err
-	}
-	for d := *p.deal; d.last < spent.Round+invoiceRounds; d.last++ {
-		if d.payload() != spent.Payload {
+	chipless := w.keys // the claim may be older than the chip
+	chipless.chip = nil
+	for _, claimant := range []keys{w.keys, chipless} {
+		p, err := claimant.claimIn(h, owner, spent)
+		if err == nil && p == nil {
 			continue
 		}
-		if p, err = w.claimOf(h, owner, d.last); err == nil {
+		if err == nil {
 			_, err = w.catchUp(ctx, q, p)
 		}
 		if err != nil {
@@ -87,6 +87,20 @@ func (w *Wallet) recoverClaim(ctx context.Context, q *inquiry, h *history, owner
 		return nil
 	}
 	return fmt.Errorf("%w: another wallet was first", ErrClaimed)
+}
+
+// claimIn returns the claim that a spent link is bound to, or nil if these keys did not make it.
+func (k keys) claimIn(h *history, owner keys, spent proof.Answer) (*payment, error) {
+	p, err := k.claimOf(h, owner, spent.Round)
+	if err != nil {
+		return nil, err
+	}
+	for d := *p.deal; d.last < spent.Round+invoiceRounds; d.last++ {
+		if d.payload() == spent.Payload {
+			return k.claimOf(h, owner, d.last)
+		}
+	}
+	return nil, nil
 }
 
 // TakeBack cancels links, so that nobody can claim them. It returns an error for each: nil if it is taken back, now or

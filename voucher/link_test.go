@@ -2,6 +2,8 @@ package voucher
 
 import (
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +19,7 @@ func TestLinks(t *testing.T) {
 	inTown(t, sideBySide(
 		aLinkIsClaimedSpentAndCredited, aRaceForALinkHasOneWinner, aClaimIsFoundAgainWithOnlyTheSeed, unclaimedLinksAreTakenBack,
 		aClaimDiesAtEachWrite, aLapsedLinkIsNotClaimed, anAlteredLinkIsRefused, linksOfAnotherStoreAreUnissued, aBatchOfLinksIsBackedUp,
-		aWalletListsItsStoreOnlyWhenItMust,
+		aWalletListsItsStoreOnlyWhenItMust, aClaimIsFoundAgainOnAPhoneWithAChip,
 	))
 }
 
@@ -90,6 +92,15 @@ func aClaimIsFoundAgainWithOnlyTheSeed(n *town) {
 	another := n.reopen(alice, newMemory())
 	want(n, another.Claim(n.ctx, link), nil)
 	n.has(another, n.euro.Of(0))
+}
+
+func aClaimIsFoundAgainOnAPhoneWithAChip(n *town) {
+	link, alice := n.links(n.euro.Of(5), 1)[0], n.wallet()
+	want(n, alice.Claim(n.ctx, link), nil)
+	chip := must(ecdsa.GenerateKey(elliptic.P256(), nil))
+	phone := must(Open(n.ctx, Config{Client: n.client, Seed: alice.seed, Store: newMemory(), Chip: chip}))
+	want(n, phone.Claim(n.ctx, link), nil)
+	n.settled(phone, n.euro.Of(5))
 }
 
 func unclaimedLinksAreTakenBack(n *town) {
@@ -179,10 +190,14 @@ func aBatchOfLinksIsBackedUp(n *town) {
 	server, other := newMemory(), n.reopen(n.issuer, newMemory())
 	n.links(n.euro.Of(5), 7)
 	must(n.issuer.SyncWith(n.ctx, server))
+	twin := n.restart(other)
 	must(other.Tally(n.ctx, n.euro, nil))
+	must(twin.Tally(n.ctx, n.euro, nil))
 	must(other.SyncWith(n.ctx, server))
-	if left := must(other.Tally(n.ctx, n.euro, nil)).Unredeemed; len(left) != 7 {
-		n.Errorf("%d links are in the restored books", len(left))
+	for _, w := range []*Wallet{other, twin} {
+		if left := must(w.Tally(n.ctx, n.euro, nil)).Unredeemed; len(left) != 7 {
+			n.Errorf("%d links are in the restored books", len(left))
+		}
 	}
 }
 

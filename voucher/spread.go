@@ -90,7 +90,10 @@ func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string
 		if found == nil {
 			return err
 		}
-		return s.put(ctx, name, found)
+		if err := s.put(ctx, name, found); err != nil || s != r.stores[0] || !strings.Contains(issuedRecord+linksRecord, name[:1]) {
+			return err
+		}
+		return r.restamp(ctx) // a batch has come from the backup
 	})
 }
 

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { Client } from "../src/node.js";
+import { Client, P256OwnerKey } from "../src/node.js";
 import { admit, amountOf, newSeed, parseLink, Wallet } from "../src/voucher/index.js";
 import { LocalNetwork } from "./network.js";
 import { MemoryStore, pay } from "./vouchers.js";
@@ -50,6 +50,10 @@ test("a link has one winner, who finds its claim again with only the seed", asyn
   const restored = await open(seeds[outcomes.indexOf("won")]);
   await restored.claim(first);
   assert.equal(restored.balance(ticket), 1);
+  const [seed, chip] = [seeds[outcomes.indexOf("won")] ?? newSeed(), await P256OwnerKey.generate()];
+  const withChip = await Wallet.open({ client, seed, store: new MemoryStore(), chip });
+  await withChip.claim(first);
+  assert.equal(withChip.balance(ticket), 1);
 
   await assert.rejects(restored.claim(second.slice(0, -9)), { code: "malformed" });
   await assert.rejects(restored.claim(`${second.slice(0, 20)}${first.slice(20)}`), { code: "counterfeit" });

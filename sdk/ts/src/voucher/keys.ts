@@ -76,6 +76,11 @@ export class Keys {
     return (this.#chip ?? new OwnerKey(this.derive("owner", nonce))).publicKey;
   }
 
+  /** The same wallet's keys on a device with no chip. */
+  chipless(): Keys {
+    return new Keys(this.#seed, this.#network);
+  }
+
   /** It is never a chip's, as each device has its own chip. */
   guard(nonce: string): OwnerKey {
     return new OwnerKey(this.derive("guard", nonce));

@@ -60,7 +60,7 @@ function open(network: Hash, text: string): Opened {
 }
 
 /** Only a claim's last round is free, so the wallet can find it again from the leaf. */
-function claimsOf({ keys }: Core, { voucher, owner }: Opened) {
+function claimsOf(keys: Keys, { voucher, owner }: Opened) {
   const nonce = toHex(keys.derive("claim", voucher.id).subarray(0, NONCE_BYTES));
   const [payee, payer] = [keys.receiver(nonce), owner.receiver(nonce)];
   return (lastRound: number) => {
@@ -78,7 +78,7 @@ function claimsOf({ keys }: Core, { voucher, owner }: Opened) {
 
 export async function claim(core: Core, text: string, options: CallOptions): Promise<void> {
   const link = open(core.client.network.id, text);
-  const [claimUntil, { id, value }] = [claimsOf(core, link), link.voucher];
+  const [claimUntil, { id, value }] = [claimsOf(core.keys, link), link.voucher];
   let failure: unknown = new VoucherError("unsettled", "the claim was not certified in time");
   try {
     checkLapse(value);
@@ -95,9 +95,9 @@ export async function claim(core: Core, text: string, options: CallOptions): Pro
   const spent = inquiry.known.spent.get(id);
   if (!spent) throw failure;
   demand(spent.payload !== hashFor("takenback"), "claimed", "the link was taken back");
-  const own = Array.from({ length: INVOICE_ROUNDS }, (_, i) => claimUntil(spent.round + i)).find(
-    ({ payload }) => payload === spent.payload,
-  );
+  const own = [claimUntil, claimsOf(core.keys.chipless(), link)] // the claim may be older than the chip
+    .flatMap((until) => Array.from({ length: INVOICE_ROUNDS }, (_, i) => until(spent.round + i)))
+    .find(({ payload }) => payload === spent.payload);
   demand(own, "claimed", "another wallet was first");
   await catchUp(core, inquiry, await own.sign(), options).catch(unsettled);
 }
