@@ -14,6 +14,8 @@ It found no fork, no loss and no false *unspent*. It found five ways to stop or 
 | A newcomer that took on a doubt was not intact until its next vote | The doubt was confined just after the sync that should have stored it | The order |
 | Seed 8300328 paused for 49 s | A seat's fourth admission waited out its minute, beside two liars that attested nothing | The pace yields once there has been no round and no new generation for 10 s. A liar gains a generation only when the last has had that long, and certified nothing |
 
+Three of 25 seeds of the stolen key's theme also failed, with no thief to blame. A roster that reinstated a present key had an empty list where its own copy had none, so it did not say the same as itself.
+
 **A wrong guess.** The first fix also held back a vacant seat. That one cannot be resumed until it is admitted, so two liars that denied being intact kept a moved certifier out for good (seed 55008300005). It asks as before.
 
 **Considered for the first:** that a voter refuse an admission while its seat claims a vote. A liar could then back its own admission before the leader and deny it before the rest, and spoil every honest proposal.

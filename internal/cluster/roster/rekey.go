@@ -37,6 +37,9 @@ func (n *Node) succeed(former []ed25519.PublicKey, forgotten uint64) {
 		surplus = 0
 	}
 	n.FormerKeys, n.ForgottenKeys = former[surplus:], forgotten+uint64(surplus)
+	if len(n.FormerKeys) == 0 {
+		n.FormerKeys = nil // as when it is read, so that SaysSameAs holds
+	}
 }
 
 // ErrUnverifiable says that no listed key made a signature, and that a forgotten one may have. Anyone can make
