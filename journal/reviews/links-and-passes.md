@@ -14,15 +14,15 @@ A model that wrote none of it ran an event on a local network from the guide and
 | Reading, then a test | A wallet claimed a link with no chip, and was opened with one. It was told that another wallet was first, and with its store lost the voucher was stranded | The search for the claim tries the seed's key too, in Go and TypeScript |
 | Reading, then a test | `SyncWith` restored a batch and left the stamp alone. Another device on that store left the batch out of `Tally` until its own `Sync` | Restoring a batch changes the stamp, in Go |
 
-## What held, by reading
+## What held
 
+- A wallet of d23a4452 shared each store with this one. It kept the batch of links, saw the claimed vouchers and paid with one, and this release then gave the same payment for that invoice. The books were exact. The points below are from reading.
 - A claim's last round is 60 after a certified round, and its leaf's round is later than that one. So the 60 rounds that the search tries always include it.
 - A pass is a function of one committed payment to an account, which has no goods and whose payee is no key. So its ticket is dead, and it names one group.
 - A marker that is lost, or that an earlier release never wrote, allows a second payment of a bill. The guard still lets only one commit.
 
 ## Not reached
 
-- No wallet of d23a4452 was run beside this one.
 - A batch whose writer dies before the stamp, or which TypeScript restores, is missing from another device's `Unredeemed` until that device syncs or meets one of its serials. No credit is wrong for it.
 - A claim into a chip is `ErrClaimed` on the wallet's other devices. The leaf has only the deal's hash, so they cannot tell it from a stranger's.
 - `admit` takes any pass of its issuer for its group, whatever the text in `--terms`, as each seat has its own text. Two events that name a group alike admit each other's passes.
