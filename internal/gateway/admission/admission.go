@@ -207,7 +207,9 @@ func (c *Controller) setRate(now time.Duration) {
 		longest = burst / 2
 	}
 	c.rate.setRate(now, rate, longest)
-	c.rate.saves = max(rate-c.usual.rate/quietShare, 0) * upload.Seconds()
+	if c.rate.saves = 0; rate < stated { // a stated capacity may be a link's, which has no room for an upload
+		c.rate.saves = max(rate-c.usual.rate/quietShare, 0) * upload.Seconds()
+	}
 }
 
 // A fullness is at most 1 while nothing need be refused, and 2 when there is no room at all.
