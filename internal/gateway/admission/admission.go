@@ -88,7 +88,7 @@ const (
 	// The rate is at least usualPasses times the usual one, however little a stall lets through.
 	usualPasses = 1.1
 	// While an outage's backlog is late, it is at most crowdPasses times that.
-	crowdPasses = 1.8
+	crowdPasses = 1.65
 	// Refusals begin once requests are admitted burst ahead of the rate, and are complete at twice that.
 	burst = 500 * time.Millisecond
 	// An idle gateway takes an upload of so much more work at once. One that uses quietShare of its rate takes none.
