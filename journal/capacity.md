@@ -36,7 +36,7 @@ Where all nodes share a machine, the forecast is several times too high, and the
 |---|---|---|
 | Leaders report their queue, and the window follows the median | A line of patient phones at a full shard: 18% of them refused, and 12% of terminals' spends | None refused; terminals' p99 3.0 to 3.2 s |
 | A caller is light if it has not risen and others have | Two large callers, of which one floods: 5 to 13% of the other's spends refused | None |
-| A caller is light beside a quarter of the cost, not half, and skips a shard's share | `shard-heavy-caller` refused up to 4% | None on most seeds |
+| A caller is light beside a quarter of the cost, not half, and skips a shard's share | `shard-heavy-caller` refused up to 4% | None, on ten seeds |
 | A follower says when it has stopped reading its log, and another replica is asked | Up to 5% of questions about accepted spends refused in `surge-2x` and `surge-4x` | None |
 | When every shard refuses, the refusal says `gateway_busy` | On real processes, wallets with a record of their sends heard *unknown* for each of a shard's refusals | They hear *refused*, and hold back |
 
@@ -58,12 +58,39 @@ A flood whose clients hold back looks only a little larger than a steady caller.
 
 ## The link's rules stay
 
-They guess from phones' round trips that a link is full, and [75 tokens can fake that](bugs/tokens-pretend-that-the-link-is-full.md). I deleted them (c23910b3), and ran `TestAFullLinkKeepsServingAndRecovers` with phones that did not yet back off on silence. Percent of capacity served:
+They guess from phones' round trips that a link is full, and [75 tokens can fake that](bugs/tokens-pretend-that-the-link-is-full.md). I took them away, and ran `TestAFullLinkKeepsServingAndRecovers`. Percent of capacity served, one run each:
 
-| Stated capacity | Long queue | Short queue | Clients' side only |
-|---|---|---|---|
-| None | 0 | 0 | 20 |
-| The link's | 0 | 0 | 52 |
-| Four fifths of it | 2 | 0 | 65 |
+| Rules | Stated capacity | Long queue, from cold | Short queue | Clients' side only |
+|---|---|---|---|---|
+| Kept | None | 43 | 74 | 76 |
+| Gone | None | 0 | 0 | 22 |
+| Gone | The link's | 0 | 0 | 77, with many turned to HTTPS |
+| Gone | Four fifths of it | 0 | 82 | 80 |
 
-A link's queue lies beyond the socket, so only clients see it. A stated rate is not enough, since Hellos and handshakes fill what it leaves, and a jam clears only if everyone is refused for a while.
+A link's queue lies beyond the socket, so only clients see it. With no setting, nothing else holds. A stated rate does, if it is well under the link's, but for the cold start. That run still took a second's upload at once, which a stated capacity no longer does. c23910b3 is the gateway without the rules.
+
+## The crowd after an outage
+
+Once a spend was accepted only after its witness, `outage-of-10-s` missed on three seeds of four, and spends from before the outage outlasted their clients. The crowd that a pause has turned away comes back just as the backlog needs the cores. It is now let in at 1.65 times the usual rate.
+
+| Times the usual rate | Percent certified in the worst second, on eight seeds |
+|---|---|
+| 1.5 | 98, 91, and 100 on six |
+| **1.65** | 99, 97, and 100 on six |
+| 1.8 | 97, 94, and 100 on six |
+| 1.8, with a shard's refusals not called busy | 60, 89, 97, 98, and 100 on four |
+
+Those seeds chose the figure. After other changes to the tree, five seeds of twelve miss the mark of 99, with 94 to 98. Clients hold back for a second or two after their last refusal.
+
+## Mistakes
+
+- The rate's clock began at zero, and tests' clocks are below that, so it never drained there. I blamed the link for a whole experiment.
+- Called phones were charged to the link, and their pace was what others left. So they once took it all, and others could never come back.
+- A window that grew ever faster whenever answers were quick swung between nothing and three times the capacity, by single calls on one core. It now does so only while the gateway has cores to spare. That was not measured again.
+
+## Left
+
+- **There are more lines, not fewer.** Gateway admission went from 957 to 1211, with the forecast, the line and bystanders. The shard's flow and lead lost no rule: each that I took away cost a scenario.
+- On real processes, with every server on one crowded core and surges of 20 s, 3.3 times the capacity certified 105% on streams and 206% by datagram, of capacities that were set roughly. Those left 0.3 and 0.4% *unknown*, against a mark of 0.1. By calls, `bench` fell behind in every run.
+- A refusal by one shard of several is still *unknown* to a wallet that has only a record of its sends.
+- `gateway-surge-10x` certifies 83%, and `on-sale-at-a-gateway` 58%. Each refusal still asks a follower, and each poll costs a proof.
