@@ -51,7 +51,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - The healthiest replica leads: [one-policy-for-the-lead](one-policy-for-the-lead.md), [failover](failover.md).
 - A leader admits by how long work waits, and gateways refuse its excess: [shard-floods](shard-floods.md), [slow-committee](slow-committee.md), [catching-up](catching-up.md), [overload-on-two-cores](overload-on-two-cores.md), [overload-against-the-release](overload-against-the-release.md).
-- Gateways and clients bound the requests in flight: [windows](windows.md), [first-sends](first-sends.md), [hidden-queues](hidden-queues.md).
+- Gateways and clients bound the requests in flight: [capacity](capacity.md), [windows](windows.md), [first-sends](first-sends.md), [hidden-queues](hidden-queues.md).
 - Refusals fall on the callers who cost most: [gateway-floods](gateway-floods.md), [fair-shares](fair-shares.md).
 - Questions about an accepted spend still pass: [asking-again](asking-again.md), [accepted-questions](accepted-questions.md).
 - A crowd of phones waits for turns, at another address if need be: [turns](turns.md), [turns-and-refusals](reviews/turns-and-refusals.md).
