@@ -86,7 +86,7 @@ Those seeds chose the figure. After other changes to the tree, five seeds of twe
 
 - The rate's clock began at zero, and tests' clocks are below that, so it never drained there. I blamed the link for a whole experiment.
 - Called phones were charged to the link, and their pace was what others left. So they once took it all, and others could never come back.
-- A window that grew ever faster whenever answers were quick swung between nothing and three times the capacity, by single calls on one core. It now does so only while the gateway has cores to spare. That was not measured again.
+- A window that grew ever faster whenever answers were quick swung between nothing and three times the capacity, by single calls on one core. No scenario needed that growth in the end, so it has gone. Calls were not measured again.
 
 ## Left
 

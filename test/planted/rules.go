@@ -107,11 +107,11 @@ var admissionRules = []bug{
 
 var gatewayRules = []bug{
 	without("gateway-forecast", gatewayFile, `headroom*c.capacity.forecast(), `, ``).by(gatewayFolder, "TestASurgeIsBoundedBeforeAnyAnswerIsLate"),
-	without("gateway-shown-capacity", gatewayFile, `c.capacity.shown(), `, ``).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
+	without("gateway-shown-capacity", gatewayFile, `c.capacity.shown(), `, ``).by(gatewayFolder, "TestASurgeIsLimitedThoughOtherWorkFillsTheCores"),
 	without("gateway-stated-capacity", gatewayFile, `cmp.Or(config.Capacity, math.Inf(1))`, `cmp.Or(math.Inf(1))`).
 		by(gatewayFolder, "TestAStatedCapacityHoldsFromTheFirstInstant"),
 	without("gateway-uploads", gatewayFolder+"/bucket.go", `-b.saves`, `0`).by(gatewayFolder, "TestAnIdleGatewayTakesAnUploadOfOverASecondsWork"),
-	without("gateway-paces-the-crowd", gatewayFile, `crowdPasses*c.usual.rate`, `rate`).under("nearly-full-outage-of-10-s"),
+	without("gateway-paces-the-crowd", gatewayFile, `crowdPasses*c.usual.rate`, `rate`).under("outage-of-10-s"),
 	without("gateway-usual-rate-passes", gatewayFile, `usualPasses*c.usual.rate`, `0`).by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
 	without("gateway-wait-for-a-core", gatewayFile, `min(c.signs.Requests, s.Requests)`, `0`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("gateway-steady-load-waits", gatewayFile, `reading -= c.config.Round / 2`, ``).by(gatewayFolder, "TestRequestsMayWaitHalfARoundToBeRead"),
@@ -141,9 +141,8 @@ var gatewayRules = []bug{
 	without("gateway-shard-catches-up", inFlightFile, `case w.late && u.afterOutage:`, `case false:`).
 		by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
 	without("gateway-works-off-its-queue", inFlightFile, `, -fall)`, `, 0)`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
-	without("gateway-window-reopens-quickly", inFlightFile, `float64(w.quick)/`, `0/`).under("cores-come-back"),
 	without("gateway-unread-stream", gatewayFile, `r.Unread-c.config.Round/2`, `0`).by(gatewayFolder, "TestOnlyAConnectionThatIsFarBehindIsRefused"),
-	without("gateway-surge-is-no-outage", gatewayFolder+"/usual.go", ` && !u.surged`, ``).by(gatewayFolder, "TestASurgeThatMakesARoundLateGetsNoRoomForABacklog"),
+	without("gateway-surge-is-no-outage", gatewayFolder+"/usual.go", ` && !u.surged`, ``).under("shard-two-large-callers"),
 	without("gateway-idle-window-stays", inFlightFile, ` && most*(1+windowSpan) > w.size`, ``).
 		by(gatewayFolder, "TestAWindowGrowsOnlyWhileItIsFull"),
 	without("dispatch-asks-another-replica", "internal/gateway/dispatch/inquiry.go", `!m.Behind ||`, `true ||`).

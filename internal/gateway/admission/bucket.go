@@ -4,9 +4,9 @@ import "time"
 
 // bucket counts how far ahead of a rate requests have been admitted.
 type bucket struct {
-	rate  float64 // in a second
-	ahead float64 // requests
-	saves float64 // how many requests it may fall behind, and make up later
+	rate  float64       // in a second
+	ahead float64       // requests
+	saves float64       // how many requests it may fall behind, and make up later
 	asOf  time.Duration // zero at first; the clock may be below that
 }
 

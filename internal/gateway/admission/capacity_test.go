@@ -10,12 +10,12 @@ import (
 
 // Nothing queues until the first round's answers come, so only the cost of earlier requests can show the limit.
 func TestASurgeIsBoundedBeforeAnyAnswerIsLate(t *testing.T) {
-	for _, capacity := range []float64{2000, 30_000, 240_000} {
-		m := newMachine(capacity)
-		m.offer(capacity/2, 10)
-		m.paused = true
-		m.offer(1.9*capacity, 3)
-		if held := m.waiting / capacity; held < 2 || held > 6 {
+	for _, capacity := range []int{8000, 40_000, 240_000} {
+		o := observer{Controller: newController()}
+		halfUsed := admission.Signs{Processor: 2 * o.Interval()} // of four cores
+		o.play(spell{halfUsed, capacity / 2, 0, capacity, 10 * time.Second})
+		o.play(spell{admission.Signs{Processor: 4 * o.Interval()}, 4 * capacity, 0, 0, 2500 * time.Millisecond})
+		if held := float64(o.inFlight) / float64(capacity); held < 2.5 || held > 5 {
 			t.Errorf("with a capacity of %v, it holds %.1f s of work", capacity, held)
 		}
 	}

@@ -17,9 +17,8 @@ import (
 // The usual rate of spends may fill it twice over, but may not go on for ever:
 // clients ask again for as long as they wait, so a long queue makes its own load.
 type window struct {
-	size  float64 // zero while there is none
-	late  bool    // answers or the shards are
-	quick int     // signs for which neither has been near it
+	size float64 // zero while there is none
+	late bool    // answers or the shards are
 
 	inFlight [samples]float64 // at each sign of the last round, newest first
 	// Between two signs, answers are taken to leave as fast as they just did.
@@ -32,8 +31,7 @@ const (
 	aimedWait = 450 * time.Millisecond
 	// A shard that is fully used needs a queue of so many rounds, or it would run out of work between its steps.
 	aimedShardWait = 0.75
-	// In a round the window grows by rise if no answer waits, and shrinks by fall at most. It grows ever
-	// faster while the gateway has cores to spare and the shards are far from late, as the shortage has then ended.
+	// In a round the window grows by rise if no answer waits, and shrinks by fall at most.
 	rise, fall = 0.25, 0.2
 	// Refusals begin at the window's size, and are complete at windowSpan of it more.
 	windowSpan = 0.25
@@ -53,7 +51,7 @@ func (w *window) observe(now, round time.Duration, calm int, queued bool, u *usu
 	if s.Flooded {
 		wait = max(wait, 1)
 	}
-	w.late, w.quick = wait >= 1, countWhile(wait < 0.5 && !queued, w.quick)
+	w.late = wait >= 1
 	switch {
 	case w.size == 0 && (w.late && calm < surgeSigns || s.Answers > round && queued):
 		w.size = max(most, minRate)
@@ -67,8 +65,7 @@ func (w *window) observe(now, round time.Duration, calm int, queued bool, u *usu
 		w.size = 0
 	case w.late && u.afterOutage: // that backlog goes by itself
 	case wait > 1 && calm < samples, wait < 1 && most*(1+windowSpan) > w.size: // it changes only while it holds requests back
-		growth := rise * max(float64(w.quick)/(samples/4), 1)
-		w.size = max(w.size*(1+max(growth*(1-wait), -fall)/samples), minRate)
+		w.size = max(w.size*(1+max(rise*(1-wait), -fall)/samples), minRate)
 	}
 }
 
