@@ -39,6 +39,7 @@ Where all nodes share a machine, the forecast is several times too high, and the
 | A caller is light beside a quarter of the cost, not half, and skips a shard's share | `shard-heavy-caller` refused up to 4% | None, on ten seeds |
 | A follower says when it has stopped reading its log, and another replica is asked | Up to 5% of questions about accepted spends refused in `surge-2x` and `surge-4x` | None |
 | When every shard refuses, the refusal says `gateway_busy` | On real processes, wallets with a record of their sends heard *unknown* for each of a shard's refusals | They hear *refused*, and hold back |
+| Lookups give way for 15 s after a surge, once answers wait half as long as is aimed for | `on-sale-in-four-sites` had a p99 of 2.0 s ten seconds later, on three seeds of four | 1.4 s on all four |
 
 The fourth was a wrong answer. A follower that is a round behind reads only 300,000 spends ahead, and said that it knew nothing of the rest.
 

@@ -102,6 +102,8 @@ const (
 	mostUnread = 1.9
 	// However many spends are refused, there is room for a lookup to so many that are admitted.
 	spendsToLookup = 10
+	// A surge's aftermath lasts as long as clients ask again.
+	aftermathSigns = 15 * samples
 	// Wasteful requests may be admitted wasteBurst ahead of their rate.
 	wasteBurst = 25 * time.Millisecond
 	// minRate lets through the requests by which the gateway learns that it has recovered.
@@ -134,7 +136,7 @@ type Controller struct {
 // New returns a controller that has seen no load.
 func New(config Config) *Controller {
 	config.Round, config.Capacity = max(config.Round, time.Second), cmp.Or(config.Capacity, math.Inf(1))
-	c := &Controller{config: config, served: surgeSigns, calm: surgeSigns, capacity: capacity{cores: 1}, link: newLink()}
+	c := &Controller{config: config, served: aftermathSigns, calm: aftermathSigns, capacity: capacity{cores: 1}, link: newLink()}
 	c.waste, c.lookups = newLeftover(wasteBurst), newLeftover(config.Round/4)
 	c.rate.rate, c.line = c.limit(headroom), line{Room: Room{minRate, minRate}, idle: surgeSigns}
 	return c
@@ -191,6 +193,8 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	c.line.observe(min(c.limit(1), c.link.rate), c.capacity.lately(interval), c.window.free(), interval)
 	c.waste.observe(now, c.Full(now) || s.ShardsRefuse, 0, interval)
 	spendsShort := max(c.fullness(now), c.link.fullness(now)) > 1 || c.window.size > 0 && c.window.late
+	// Those whom a surge has turned away go on polling, and would keep spends' proofs late for as long.
+	spendsShort = spendsShort || c.calm < aftermathSigns && s.Answers > aimedWait/2
 	c.lookups.observe(now, spendsShort, c.spends.rate/spendsToLookup, interval)
 }
 

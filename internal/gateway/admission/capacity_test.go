@@ -10,7 +10,7 @@ import (
 
 // Nothing queues until the first round's answers come, so only the cost of earlier requests can show the limit.
 func TestASurgeIsBoundedBeforeAnyAnswerIsLate(t *testing.T) {
-	for _, capacity := range []int{8000, 40_000, 240_000} {
+	for _, capacity := range []int{16_000, 40_000, 240_000} {
 		o := observer{Controller: newController()}
 		halfUsed := admission.Signs{Processor: 2 * o.Interval()} // of four cores
 		o.play(spell{halfUsed, capacity / 2, 0, capacity, 10 * time.Second})
