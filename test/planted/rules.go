@@ -111,7 +111,7 @@ var gatewayRules = []bug{
 	without("gateway-stated-capacity", gatewayFile, `cmp.Or(config.Capacity, math.Inf(1))`, `cmp.Or(math.Inf(1))`).
 		by(gatewayFolder, "TestAStatedCapacityHoldsFromTheFirstInstant"),
 	without("gateway-uploads", gatewayFolder+"/bucket.go", `-b.saves`, `0`).by(gatewayFolder, "TestAnIdleGatewayTakesAnUploadOfOverASecondsWork"),
-	without("gateway-paces-the-crowd", gatewayFile, `crowdPasses*c.usual.rate`, `rate`).under("outage-of-10-s"),
+	without("gateway-paces-the-crowd", gatewayFile, `crowdPasses*c.usual.rate`, `rate`).by(gatewayFolder, "TestTheCrowdAfterAnOutageIsLetInAtUnderTwiceTheUsualRate"),
 	without("gateway-usual-rate-passes", gatewayFile, `usualPasses*c.usual.rate`, `0`).by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
 	without("gateway-wait-for-a-core", gatewayFile, `min(c.signs.Requests, s.Requests)`, `0`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("gateway-steady-load-waits", gatewayFile, `reading -= c.config.Round / 2`, ``).by(gatewayFolder, "TestRequestsMayWaitHalfARoundToBeRead"),
@@ -121,7 +121,7 @@ var gatewayRules = []bug{
 	without("gateway-window", inFlightFile, `case w.size == 0 && (`, `case false && (`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("gateway-memory", gatewayFile, `1 + (c.signs.Memory-0.75)/0.2`, `0`).
 		by("internal/gateway", "TestABusyGatewayAnswersOnlyForAcceptedSpends"),
-	without("gateway-waste", gatewayFile, `wasteful && !c.waste.hasRoom(now)`, `false`).under("forgeries"),
+	without("gateway-waste", gatewayFile, `wasteful && !c.waste.hasRoom(now)`, `false`).by(gatewayFolder, "TestWasteGivesWayToAShardsShortageOnlyWhileItLasts"),
 	without("gateway-spends-before-lookups", gatewayFile, `!c.lookups.hasRoom(now)`, `false`).under("lookup-flood"),
 	without("gateway-polls-yield-after-a-surge", gatewayFile, `c.calm < aftermathSigns &&`, `false &&`).under("on-sale-in-four-sites"),
 	without("gateway-fairness", gatewayFile, `c.callers.byCount.Cut(place.Level, `, `(`).by(gatewayFolder, "TestTheRoomIsSharedFairly"),

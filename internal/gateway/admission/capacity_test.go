@@ -60,3 +60,11 @@ func TestAnIdleGatewayTakesAnUploadOfOverASecondsWork(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCrowdAfterAnOutageIsLetInAtUnderTwiceTheUsualRate(t *testing.T) {
+	o, catchingUp := observer{Controller: newController()}, admission.Signs{Backlog: true, Flooded: true}
+	o.play(usual, spell{admission.Signs{Backlog: true}, 8000, 0, 0, time.Second}, spell{catchingUp, 40_000, 0, 40_000, 3 * time.Second})
+	if admitted := 40_000 - o.play(spell{catchingUp, 40_000, 0, 40_000, time.Second}); admitted < 8000 || admitted > 16_000 {
+		t.Errorf("%d were admitted in a second", admitted)
+	}
+}
