@@ -207,8 +207,8 @@ func (c *Checker) checkMissed(d doubt, coveredBy uint64, seen sightings) {
 	notice, known := c.headers[d.deadline+noticeRounds]
 	late := known && d.endedAt > notice.Time*1000+c.options.ClockSkew.Microseconds()
 	if late && d.outcome == expired { // rounds at their usual pace leave this long, but those that catch up can leave no time at all
-		came := c.deadlineCame(seen, d.deadline) // a retry that was sent after that waited for no deadline
-		late = d.sentAt <= came && c.since(came, d.endedAt) > (noticeRounds-1)*time.Duration(c.network.RoundLength)
+		waitsFrom := max(c.deadlineCame(seen, d.deadline), d.sentAt) // a retry may be sent after its deadline
+		late = c.since(waitsFrom, d.endedAt) > (noticeRounds-1)*time.Duration(c.network.RoundLength)
 	}
 	readmitted := d.outcome == certified || d.outcome == conflict
 	if !c.lostBefore(d.position, d.deadline) {
