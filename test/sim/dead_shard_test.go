@@ -61,3 +61,9 @@ func TestOpenAnOutcomeIsOnTimeThoughALoneReplicaIsCutFromTheSequencer(t *testing
 		pass(t, seed)
 	}
 }
+
+// Four of the shard's five replicas lose data at once, and one of those returns on an old disk a second time.
+func TestOpenAReplicaThatIsRestoredTwiceBecomesReady(t *testing.T) {
+	known.Skip(t)
+	pass(t, 8503530)
+}
