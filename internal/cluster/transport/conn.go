@@ -18,22 +18,18 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
+	"keelstone.example/keelstone/internal/cluster/transport/records"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/internal/sys/rawio"
 	"keelstone.example/keelstone/proof"
 )
 
-// socketBuffer is the size of the reads and writes that carry bulk. crypto/tls
-// alone would make a system call for every 16 KiB record.
-const socketBuffer = 256 << 10
-
 // socket is the connection under TLS. It gives every system call silenceLimit
-// to make progress, and batches them once it is given buffers.
+// to make progress.
 type socket struct {
 	net.Conn
-	in  io.Reader
-	out io.Writer
+	in io.Reader
 	// near says, for the fault controls, that the peer is in this node's site.
 	near atomic.Bool
 }
@@ -42,7 +38,7 @@ type socket struct {
 func newSocket(raw net.Conn) *socket {
 	s := new(socket)
 	s.Conn = fault.PeerLink(rawio.Wrap(raw), func() bool { return !s.near.Load() })
-	s.in, s.out = io.LimitReader(timed{s.Conn}, maxHandshakeBytes), timed{s.Conn}
+	s.in = io.LimitReader(timed{s.Conn}, maxHandshakeBytes)
 	return s
 }
 
@@ -53,7 +49,7 @@ func (t *Transport) isNear(peer roster.Node) bool {
 
 func (s *socket) trust() { s.in = timed{s.Conn} }
 
-// timed is a socket without its buffers.
+// timed is a socket with that limit.
 type timed struct{ net.Conn }
 
 func (t timed) Read(p []byte) (int, error) {
@@ -67,14 +63,7 @@ func (t timed) Write(p []byte) (int, error) {
 }
 
 func (s *socket) Read(p []byte) (int, error)  { return s.in.Read(p) }
-func (s *socket) Write(p []byte) (int, error) { return s.out.Write(p) }
-
-func bufferSize(lane wire.Lane) int {
-	if lane == wire.Control {
-		return 16 << 10
-	}
-	return socketBuffer
-}
+func (s *socket) Write(p []byte) (int, error) { return timed{s.Conn}.Write(p) }
 
 // conn is an authenticated connection.
 type conn struct {
@@ -105,6 +94,11 @@ func (c *conn) readByte() (byte, error) {
 	var b [1]byte
 	_, err := io.ReadFull(c.tls, b[:])
 	return b[0], err
+}
+
+// recordKey protects the dialler's frames, on a lane that carries messages.
+func (c *conn) recordKey() (*records.Key, error) {
+	return records.Export(c.tls, "EXPORTER-keelstone-frames")
 }
 
 // dial connects to peer. It returns once the peer has accepted our key, which

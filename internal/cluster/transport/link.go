@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/transport/records"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
@@ -167,10 +168,13 @@ func (l *link) feed(c *conn) (err error) {
 	defer l.hangUp.Store(nil)
 	context.AfterFunc(ctx, c.close)
 	l.t.watch(ctx, c, hangUp)
-	out := &gatherer{to: c.patrolled()}
-	c.socket.out = out
+	key, err := c.recordKey()
+	if err != nil {
+		return err
+	}
+	out := records.NewWriter(c.patrolled(), key)
 	l.t.tasks.Go(func() { hangUp(hearBeats(ctx, c)) })
-	writer, sent := frameWriter{w: c.tls}, sentBytes.WithLabelValues(laneNames[l.lane])
+	writer, sent := frameWriter{w: out}, sentBytes.WithLabelValues(laneNames[l.lane])
 	var siblings wire.Siblings
 	write := func(f frame, last bool) {
 		if f.isStale() {
@@ -188,7 +192,7 @@ func (l *link) feed(c *conn) (err error) {
 	tellRoster := func() {
 		if digest := l.t.config.RosterDigest; l.lane == wire.Control && digest != nil && digest() != told {
 			told = digest()
-			err = cmp.Or(writeDigest(c.tls, told), out.Flush())
+			err = cmp.Or(writeDigest(out, told), out.Flush())
 		}
 	}
 	tellRoster()
@@ -217,8 +221,8 @@ func (l *link) feed(c *conn) (err error) {
 
 // sayGoodbye returns errIdle once the peer has hung up in reply, having read all that came before.
 // To hang up first could fail the peer's next heartbeat, which it would take for a break.
-func sayGoodbye(ctx context.Context, c *conn, out *gatherer) error {
-	_, err := c.tls.Write(goodbye.append(nil))
+func sayGoodbye(ctx context.Context, c *conn, out *records.Writer) error {
+	_, err := out.Write(goodbye.append(nil))
 	if err = cmp.Or(err, out.Flush()); err != nil {
 		return err
 	}
@@ -230,9 +234,8 @@ func sayGoodbye(ctx context.Context, c *conn, out *gatherer) error {
 	return errIdle
 }
 
-// hearBeats reads the peer's heartbeats until they stop. It reads below TLS: their
-// content means nothing, and TLS could answer a bad record with an alert, racing
-// with our writes. Its pace keeps a peer that sends more from using up a core.
+// hearBeats reads the peer's heartbeats until they stop. Their content means
+// nothing, so they are not protected. Its pace keeps a peer that sends more from using up a core.
 func hearBeats(ctx context.Context, c *conn) error {
 	pace := rate.NewLimiter(rate.Every(10*time.Millisecond), 16)
 	beats := make([]byte, 256)

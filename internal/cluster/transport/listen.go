@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
+	"keelstone.example/keelstone/internal/cluster/transport/records"
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
@@ -88,7 +88,11 @@ func (t *Transport) serve(c *conn) error {
 		hangUp(t.answer(ctx, c, in))
 		return context.Cause(ctx)
 	}
-	c.socket.in = bufio.NewReaderSize(c.patrolled(), bufferSize(c.lane))
+	key, err := c.recordKey()
+	if err != nil {
+		return err
+	}
+	in.frames.r = records.NewReader(c.patrolled(), key)
 	t.tasks.Go(func() { hangUp(beat(ctx, c)) })
 	hangUp(t.receive(ctx, c, in))
 	if errors.Is(context.Cause(ctx), errIdle) {
@@ -131,7 +135,7 @@ func beat(ctx context.Context, c *conn) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := c.writeByte(0); err != nil {
+		if _, err := (patrolled{c}).Write([]byte{0}); err != nil {
 			return err
 		}
 	}

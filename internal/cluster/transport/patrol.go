@@ -88,13 +88,12 @@ func (t *Transport) patrol() {
 	}
 }
 
-// patrolled is a socket without its buffers, whose limit on silence the patrol enforces.
+// patrolled is a socket beneath TLS, whose limit on silence the patrol enforces.
 type patrolled struct{ c *conn }
 
 // patrolled takes over from the deadlines of the handshake.
 func (c *conn) patrolled() patrolled {
 	_ = c.socket.SetDeadline(time.Time{}) // fails only if closed, as the next read will
-	c.socket.in, c.socket.out = patrolled{c}, patrolled{c}
 	return patrolled{c}
 }
 
