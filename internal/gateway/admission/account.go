@@ -101,6 +101,9 @@ func (cs *callers) place(now time.Duration, r *Request, random func() float64) f
 	}
 	cost := a.costOf(r)
 	column := a.cost.add(now, cost) / cs.cost.add(now, cost)
+	if r.Lookup {
+ lot *= lookupLevels
+}
 	level := fair.LevelOf(lot * column)
 	cs.byCost.Add(now, level, cost)
 	cs.byCount.Add(now, level, requests)

@@ -1,53 +1,36 @@
-// Package admission decides how much of what is offered a gateway takes on, and from whom.
-//
-// The [Controller] is told nothing of the machine. It has one limit for each thing that it
-// can see run short, and each limit lasts only while its cause does:
-//
-//   - Cores, while answers queue for them: a window on the requests in flight (window.go).
-//     There is one too while every shard is short of room.
-//   - Cores, while requests queue for them, and memory: a share that grows with the queue.
-//   - The network link, while phones' trips show it full (link.go, jam.go). A connection
-//     that cannot send what it is owed is refused alone.
-//   - Lookups, while spends are refused here, and wasteful requests, while anything
-//     is refused here or by a shard: the room that the others leave (leftover.go).
-//
-// One slow shard of several is none of these. Refusals fall on the callers who cost most (account.go), and
-// never on a question about a spend that was admitted here, while it has passes left.
-//
-// It reads no clock and starts no goroutine. The gateway measures the [Signs].
 package admission
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
+	"fmt"
+	"os"
 
 	"keelstone.example/keelstone/internal/gateway/fair"
 )
 
+type Config struct {
+	Round time.Duration
+	Cores, Capacity float64
+	Random func() float64
+}
+
 // Signs are how far behind a gateway is at each stage, and what it has got done.
 type Signs struct {
-	// Requests is how long the oldest bytes from a client have waited for a core.
 	Requests time.Duration
-	// Answers is how long the oldest answer from a shard has waited to be passed on.
 	Answers time.Duration
-	// InFlight counts the admitted requests whose final answer has yet to be sent. Those that have joined another do not count.
-	InFlight int
-	// Memory is the share in use of the room for requests.
 	Memory float64
-	// ShardsRefuse is whether a shard has just had no room for a request, and Flooded whether all have.
 	ShardsRefuse, Flooded bool
-	// Backlog is whether a shard says that it is catching up after an outage.
-	Backlog bool
-	// Finished counts the final answers, other than refusals, that were sent since the last signs.
 	Finished int
-	// Certified counts the spends that have got their proofs in that time.
-	Certified int
+	Processor time.Duration
 }
 
 // Request is what is known of one.
 type Request struct {
 	From   *Account
-	Lookup bool
+	Lookup, Called bool
 	// States is how many it is about. They share one verdict.
 	States int
 	Connection
@@ -70,83 +53,98 @@ const (
 )
 
 const (
-	// Requests may wait maxWait for a core, which is short, as probes and refusals wait as
-	// long. They may be admitted maxBurst ahead of a rate. Refusals begin at either.
 	maxWait, maxBurst = 150 * time.Millisecond, 100 * time.Millisecond
-	// A connection may be owed what it can send in maxUnsentRounds. At twice that, it gets no more.
 	maxUnsentRounds = 1.5
-	// mostUnread bounds the fullness that waiting for a core gives. Those requests have been read by
-	// the time that they are judged, so refusing every one would serve nobody and catch up no sooner.
 	mostUnread = 1.9
-	// However many spends are refused, there is room for a lookup to so many that are admitted.
-	spendsToLookup = 10
-	// minRate lets through the requests by which the gateway learns that it has recovered.
 	minRate = 500
-	// samples is how many signs cover a round.
 	samples = 20
+)
+
+var (
+	burst, span = tune("BURST", 1), tune("SPAN", 0.5)
+	aimedWait, drainIn, least = tune("AIM", 0.45), tune("DRAIN", 4), tune("LEAST", 0.5)
+	lookupLevels = tune("LOOK", 6)
+	pollCharge = tune("POLL", 1)
+	debug = tune("DEBUG", 0)
 )
 
 // Controller gives the verdicts. It is not safe for concurrent use.
 type Controller struct {
 	round          time.Duration // a round, but at least a second
 	random         func() float64
-	signs          Signs
-	reading        time.Duration // the wait for a core that has lasted for two signs, and so is no stall
+	memory float64
+	capacity capacity
 	callers        callers
-	window         window
-	link           link
-	waste, lookups leftover
+	waste leftover
+
+	rate, ahead float64
+	asOf time.Duration
+	admitted float64
+	waits [samples]float64
+	signs int
+	calm int
+	drain float64
 }
 
-// New returns a controller that has no limit yet. random draws from 0 up to 1.
-func New(round time.Duration, random func() float64) *Controller {
-	c := &Controller{round: max(round, time.Second), random: random}
-	c.lookups.bucket, c.link.bucket, c.waste.bucket = newBucket(c.round/4), newBucket(maxBurst), newBucket(maxBurst/4)
-	c.link.steady, c.link.senders, c.link.jam.witnesses = math.Inf(1), newSenders(sayAfter(0)), newSenders(1)
+func New(config Config) *Controller {
+	c := &Controller{round: max(config.Round, time.Second), random: config.Random, calm: samples, drain: 1}
+	c.capacity = capacity{cores: config.Cores, stated: cmp.Or(config.Capacity, math.Inf(1))}
+	c.rate = c.capacity.rate()
+	c.waste.bucket = newBucket(maxBurst/4)
 	return c
 }
 
 // Interval is how often to call Observe.
 func (c *Controller) Interval() time.Duration { return c.round / samples }
 
-// Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up.
 func (c *Controller) Rate() float64 {
-	if c.window.size == 0 || c.window.lastRound.refused == 0 && !c.window.late {
-		return c.link.rate
+	if !c.InSurge() {
+		return math.Inf(1)
 	}
-	return min(c.window.lastRound.admitted/c.round.Seconds(), c.link.rate)
+	return c.rate
 }
 
-// InSurge reports whether there is a window, and spends were refused in the last round.
-func (c *Controller) InSurge() bool { return c.window.size > 0 && c.window.lastRound.refusedSpends > 0 }
+func (c *Controller) InSurge() bool { return c.calm < samples }
 
-// Observe takes the newest signs, and sets the limits.
 func (c *Controller) Observe(now time.Duration, s Signs) {
-	c.window.observe(now, c.round, s)
-	c.link.observe(now, c.round)
-	c.reading, c.signs = min(c.signs.Requests, s.Requests), s
-	spendsShort := max(c.window.fullness(now), c.link.backlog(now)) > 1 || c.window.size > 0 && c.window.late
-	c.lookups.observe(spendsShort, c.window.lastRound.spends/c.round.Seconds()/spendsToLookup, c.Interval())
+	c.advance(now)
+	c.capacity.observe(c.admitted, s, c.Interval())
+	c.admitted, c.memory = 0, s.Memory
+	c.signs++
+	c.calm++
+	c.waits[c.signs%samples] = s.Answers.Seconds()
+	mean := 0.0
+	for _, w := range c.waits { mean += w / samples }
+	c.drain = min(max(1+(aimedWait-mean)/drainIn, least), 1.1)
+	c.rate = c.capacity.rate()
+	if c.InSurge() {
+		c.rate *= c.drain
+	}
+	c.ahead = min(c.ahead, (burst+2*span)*c.rate)
 	c.waste.observe(c.Full(now) || s.ShardsRefuse, 0, c.Interval())
+	if debug > 0 && c.signs%5 == 0 {
+		k := c.capacity
+		fmt.Fprintf(os.Stderr, "t=%.2f SIM   rate %.0f cost %.0f shown %.0f ahead %.2f wait %.2f max %.2f read %v flooded %v\n", now.Seconds(), c.rate*128, 128*k.cores*k.cost.work/k.cost.time, 128*k.shown.work/k.shown.time, c.ahead/c.rate, mean, slices.Max(c.waits[:]), s.Requests, s.Flooded)
+	}
 }
 
-// A fullness is at most 1 while nothing need be refused, and 2 when there is no room at all.
-
-// A round's proofs hold up the reading for half a round at a load that is well carried. Refusals would not shorten that wait.
-// They do shorten that of a surge, which fills the cores before its first proofs are due.
-func (c *Controller) readingFullness() float64 {
-	if c.window.doubled() && c.window.recent[0].queued == 0 {
-		return float64(c.reading) / float64(maxWait)
+func (c *Controller) advance(now time.Duration) {
+	if now > c.asOf {
+		c.ahead, c.asOf = max(c.ahead-c.rate*(now-c.asOf).Seconds(), 0), now
 	}
-	return float64(c.reading-c.round/2) / float64(maxWait)
+}
+
+func (c *Controller) fullness(now time.Duration) float64 {
+	c.advance(now)
+	return 1 + (c.ahead/c.rate-burst)/span
 }
 
 // One caller may hold three quarters. The last twentieth is for questions about accepted spends.
-func (c *Controller) memoryFullness() float64 { return 1 + (c.signs.Memory-0.75)/0.2 }
+func (c *Controller) memoryFullness() float64 { return 1 + (c.memory-0.75)/0.2 }
 
 // Full reports whether ordinary requests are being refused.
 func (c *Controller) Full(now time.Duration) bool {
-	return max(c.readingFullness(), c.window.fullness(now), c.link.backlog(now), c.memoryFullness()) > 1
+	return max(c.fullness(now), c.memoryFullness()) > 1
 }
 
 // Admit judges a request. usePasses reports whether it is about spends that were lately admitted, and uses up a pass for each.
@@ -160,37 +158,30 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 	case wasteful && c.waste.backlog(now) > 1:
 		verdict = Wasteful
 	}
+	c.admitted += states
 	switch {
-	// Clients ask again because answers are late. If that took new spends' room, lateness would cause refusals.
-	case (verdict != Admitted || c.window.size > 0) && usePasses():
+	case verdict != Admitted && usePasses():
+		states *= pollCharge
 	case verdict == Busy:
-		c.link.now.refused++
-		c.window.refuse(r)
-		return place, verdict
+		c.calm = 0
+		fallthrough
 	case verdict == Wasteful:
+		c.admitted -= states
 		return place, verdict
 	case wasteful:
 		c.waste.take(now, states)
-		fallthrough
-	default:
-		c.window.take(r)
-		if r.Lookup {
-			c.lookups.take(now, states)
-		}
 	}
-	c.link.take(now, states) // a question's answer takes as many bytes as any
+	c.ahead += states
 	return place, Admitted
 }
 
 // refusedShare is the chance that a request finds the gateway busy.
 func (c *Controller) refusedShare(now time.Duration, place fair.Place, r Request) float64 {
-	fullness := max(c.link.backlog(now), c.memoryFullness(), c.window.fullness(now)-1)
-	if !place.Light { // those who flood overshoot, and refusing a light caller would not slow them
-		fullness = max(fullness, c.window.fullness(now), min(c.readingFullness(), mostUnread))
-		if r.Lookup {
-			fullness = max(fullness, c.lookups.backlog(now))
-		}
+	fullness := c.fullness(now)
+	if place.Light {
+		fullness--
 	}
+	fullness = max(fullness, c.memoryFullness())
 	own := max(min(float64(r.Unread-c.round/2)/float64(maxWait), mostUnread), r.Unsent.Seconds()/(maxUnsentRounds*c.round.Seconds()))
 	return max(c.callers.byCount.Cut(place.Level, chance(fullness)), chance(own))
 }
@@ -202,18 +193,9 @@ func chance(fullness float64) float64 {
 	return excess * excess * excess
 }
 
-// Greets judges a newcomer's hello. Those are refused sooner than requests, and
-// for far less, so that few requests are refused whose key exchange has been paid for.
 func (c *Controller) Greets(now time.Duration) bool {
-	unread := c.readingFullness()
-	if c.window.timesUsual() > 1 { // a crowd's handshakes fill the cores before any of its answers is due
-		unread = float64(c.reading) / float64(maxWait)
-	}
-	room := !c.link.jam.on && c.random() >= max(c.window.fullness(now), c.link.backlog(now), unread)-0.5
-	if !room {
-		c.link.now.refused++
-		c.window.refuse(Request{States: 1})
-	}
+	room := c.random() >= c.fullness(now)-0.5
+	if !room { c.calm = 0 }
 	return room
 }
 
@@ -236,4 +218,10 @@ func (b *bucket) charge(now time.Duration, requests float64) {
 // backlog is how far ahead of the rate requests have been admitted, as a fullness.
 func (b *bucket) backlog(now time.Duration) float64 {
 	return float64(b.paidUntil-now) / float64(b.burst)
+}
+func countWhile(holds bool, count int) int {
+	if holds {
+		return count + 1
+	}
+	return 0
 }

@@ -1,0 +1,8 @@
+package admission
+
+import ("os";"strconv")
+
+func tune(name string, v float64) float64 {
+	if s := os.Getenv(name); s != "" { v, _ = strconv.ParseFloat(s, 64) }
+	return v
+}
