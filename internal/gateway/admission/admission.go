@@ -3,7 +3,6 @@ package admission
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 	"fmt"
 	"os"
@@ -23,7 +22,7 @@ type Signs struct {
 	Answers time.Duration
 	Memory float64
 	ShardsRefuse, Flooded bool
-	Finished int
+	Finished, InFlight int
 	Processor time.Duration
 }
 
@@ -61,10 +60,8 @@ const (
 )
 
 var (
-	burst, span = tune("BURST", 1), tune("SPAN", 0.5)
-	aimedWait, drainIn, least = tune("AIM", 0.45), tune("DRAIN", 4), tune("LEAST", 0.5)
 	lookupLevels = tune("LOOK", 6)
-	pollCharge = tune("POLL", 1)
+	pollCharge = tune("POLL", 0)
 	debug = tune("DEBUG", 0)
 )
 
@@ -77,19 +74,15 @@ type Controller struct {
 	callers        callers
 	waste leftover
 
-	rate, ahead float64
-	asOf time.Duration
+	window window
 	admitted float64
-	waits [samples]float64
-	signs int
-	calm int
-	drain float64
+	lastRate float64
 }
 
 func New(config Config) *Controller {
-	c := &Controller{round: max(config.Round, time.Second), random: config.Random, calm: samples, drain: 1}
+	c := &Controller{round: max(config.Round, time.Second), random: config.Random}
 	c.capacity = capacity{cores: config.Cores, stated: cmp.Or(config.Capacity, math.Inf(1))}
-	c.rate = c.capacity.rate()
+	c.window.size, c.window.calm = held*c.capacity.rate(), calmFor
 	c.waste.bucket = newBucket(maxBurst/4)
 	return c
 }
@@ -101,43 +94,23 @@ func (c *Controller) Rate() float64 {
 	if !c.InSurge() {
 		return math.Inf(1)
 	}
-	return c.rate
+	return c.lastRate
 }
 
-func (c *Controller) InSurge() bool { return c.calm < samples }
+func (c *Controller) InSurge() bool { return c.window.calm < samples }
 
 func (c *Controller) Observe(now time.Duration, s Signs) {
-	c.advance(now)
 	c.capacity.observe(c.admitted, s, c.Interval())
 	c.admitted, c.memory = 0, s.Memory
-	c.signs++
-	c.calm++
-	c.waits[c.signs%samples] = s.Answers.Seconds()
-	mean := 0.0
-	for _, w := range c.waits { mean += w / samples }
-	c.drain = min(max(1+(aimedWait-mean)/drainIn, least), 1.1)
-	c.rate = c.capacity.rate()
-	if c.InSurge() {
-		c.rate *= c.drain
-	}
-	c.ahead = min(c.ahead, (burst+2*span)*c.rate)
+	c.window.observe(now, c.round, c.capacity.rate(), s)
 	c.waste.observe(c.Full(now) || s.ShardsRefuse, 0, c.Interval())
-	if debug > 0 && c.signs%5 == 0 {
+	if w := c.window; debug > 0 && w.signs%5 == 0 {
 		k := c.capacity
-		fmt.Fprintf(os.Stderr, "t=%.2f SIM   rate %.0f cost %.0f shown %.0f ahead %.2f wait %.2f max %.2f read %v flooded %v\n", now.Seconds(), c.rate*128, 128*k.cores*k.cost.work/k.cost.time, 128*k.shown.work/k.shown.time, c.ahead/c.rate, mean, slices.Max(c.waits[:]), s.Requests, s.Flooded)
+		fmt.Fprintf(os.Stderr, "t=%.2f SIM   size %.0f in %.0f cost %.0f shown %.0f ahead %.0f calm %d wait %v read %v flooded %v\n", now.Seconds(), w.size*.128, w.inFlight*.128, .128*k.cores*k.cost.work/k.cost.time, .128*k.shown.work/k.shown.time, w.ahead*.128, w.calm, s.Answers.Milliseconds(), s.Requests.Milliseconds(), s.Flooded)
 	}
 }
 
-func (c *Controller) advance(now time.Duration) {
-	if now > c.asOf {
-		c.ahead, c.asOf = max(c.ahead-c.rate*(now-c.asOf).Seconds(), 0), now
-	}
-}
-
-func (c *Controller) fullness(now time.Duration) float64 {
-	c.advance(now)
-	return 1 + (c.ahead/c.rate-burst)/span
-}
+func (c *Controller) fullness(now time.Duration) float64 { return c.window.fullness(now) }
 
 // One caller may hold three quarters. The last twentieth is for questions about accepted spends.
 func (c *Controller) memoryFullness() float64 { return 1 + (c.memory-0.75)/0.2 }
@@ -160,10 +133,10 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 	}
 	c.admitted += states
 	switch {
-	case verdict != Admitted && usePasses():
+	case (verdict != Admitted || c.window.late) && usePasses():
 		states *= pollCharge
 	case verdict == Busy:
-		c.calm = 0
+		c.window.calm = 0
 		fallthrough
 	case verdict == Wasteful:
 		c.admitted -= states
@@ -171,7 +144,7 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 	case wasteful:
 		c.waste.take(now, states)
 	}
-	c.ahead += states
+	c.window.admitted += states
 	return place, Admitted
 }
 
@@ -195,7 +168,7 @@ func chance(fullness float64) float64 {
 
 func (c *Controller) Greets(now time.Duration) bool {
 	room := c.random() >= c.fullness(now)-0.5
-	if !room { c.calm = 0 }
+	if !room { c.window.calm = 0 }
 	return room
 }
 

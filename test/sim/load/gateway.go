@@ -97,7 +97,7 @@ func (g *gateway) observe() {
 	some, all := g.view.ShardsRefuse(g.Elapsed())
 	g.controller.Observe(g.Elapsed(), admission.Signs{
 		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory,
-		ShardsRefuse: some, Flooded: all, Finished: g.written, Processor: g.takeProcessor(),
+		ShardsRefuse: some, Flooded: all, InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Processor: g.takeProcessor(),
 	})
 	g.view.Full.Store(g.controller.InSurge())
 	g.written, g.certified = 0, 0
