@@ -30,8 +30,11 @@ const (
 	costLife = time.Second
 	// A forgery spoils the batch that it is checked in, and an old state needs a disk read. A shard counts the latter as so many spends.
 	wastedCost = 9
-	// A caller is light only beside those who cost farMore. By chance alone, some of an even crowd are below the rest.
-	farMore = 4
+	// A caller is light if floodShare of all the cost is that of callers who cost farMore. By chance alone, some
+	// of an even crowd are below the rest. The share is small, as a flood whose clients hold back is mostly hidden.
+	farMore, floodShare = 4, 0.25
+	// A lookup stands lookupHeight times as high as a spend. So lookups are refused first, but some always pass.
+	lookupHeight = 6
 )
 
 // Note learns from a shard's answer whether a request was work for nothing new.
@@ -101,9 +104,12 @@ func (cs *callers) place(now time.Duration, r *Request, random func() float64) f
 	}
 	cost := a.costOf(r)
 	column := a.cost.add(now, cost) / cs.cost.add(now, cost)
+	if r.Lookup {
+		lot *= lookupHeight
+	}
 	level := fair.LevelOf(lot * column)
 	cs.byCost.Add(now, level, cost)
 	cs.byCount.Add(now, level, requests)
 	above, _ := cs.byCost.Shares(fair.LevelOf(farMore * column))
-	return fair.Place{Level: level, Light: above > 0.5}
+	return fair.Place{Level: level, Light: above > floodShare || r.Called}
 }

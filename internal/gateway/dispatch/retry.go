@@ -173,7 +173,6 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 		if !d.asksFollower(r, rt) {
 			d.giveUp(r, shardDown)
 		}
-	case d.waitsOutShare(r, rt):
 	case d.withholds(r, rt, p), d.findsQueueFull(r, p):
 		d.shed(r, Overloaded)
 	case d.gathers(r, rt):

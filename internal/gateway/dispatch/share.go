@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -63,7 +64,7 @@ func (d *Dispatcher) withholds(r *request, rt *route, p *pipe) bool {
 			d.view.swampedAt.Store(int64(d.now)) // the replicas may just keep up with a flood of lookups, and leave no cores for spends
 		}
 		return s.lookupTook > idleLookup && s.lookups.draw(d.now, r.Place.Level, s.cut())
-	case !s.spends.draw(d.now, r.Place.Level, s.cut()):
+	case !s.spends.draw(d.now, r.Place.Level, s.cut()) || r.Place.Light:
 		return false
 	}
 	s.withheld++
@@ -73,18 +74,12 @@ func (d *Dispatcher) withholds(r *request, rt *route, p *pipe) bool {
 // swampedLeader reports whether even the leader, which is spared, has more than a batch of lookups to answer.
 func (r *reader) swampedLeader() bool { return r.Leader && r.unanswered > maxLookupBatch }
 
-// waitsOutShare reports whether a light caller's spend is kept back, where it would have been refused.
-// A flooded leader refuses nearly everything now and then, until its queue has gone.
-func (d *Dispatcher) waitsOutShare(r *request, rt *route) bool {
-	s := &rt.share
-	return r.Place.Light && !r.tried() && d.now-r.Born < spareFor && s.spends.crowd.Cut(r.Place.Level, s.cut()) > 0
-}
-
 // triesAgain takes a leader's refusal for overload, and reports whether the spend is to be sent again. A leader
 // knows no callers, so it refuses anyone's spends until the gateways have cut down those who flood it.
 func (d *Dispatcher) triesAgain(r *request) bool {
 	d.noteShortage(r)
-	return r.Place.Light && d.now-r.Born < spareFor
+	s := &d.owners[r.ID[0]].share
+	return (r.Place.Light || tRedraw && s.spends.crowd.Cut(r.Place.Level, s.cut()) == 0) && d.now-r.Born < spareFor
 }
 
 func (d *Dispatcher) noteShortage(r *request) { d.view.refusedAt[r.ID[0]].Store(int64(d.now)) }
@@ -113,3 +108,4 @@ func (v *View) ShardsRefusedSince(since Instant) (some, all bool) {
 func (v *View) CatchingUp() bool {
 	return len(v.Nodes.Live(func(r *netview.Report) bool { return r.Leader && r.CatchingUp })) > 0
 }
+var tRedraw = os.Getenv("REDRAW")!=""

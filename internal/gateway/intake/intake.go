@@ -64,7 +64,7 @@ type Intake struct {
 
 // New returns an intake. Its requests wait until Run is called.
 func New(config Config) *Intake {
-	in := &Intake{view: config.View, passes: passes.New(1 << 20), controller: admission.New(config.RoundLength, rand.Float64), stopped: make(chan struct{}), seed: maphash.MakeSeed()}
+	in := &Intake{view: config.View, passes: passes.New(1 << 20), controller: admission.New(admission.Config{Round: config.RoundLength, Cores: float64(config.Cores), Random: rand.Float64}), stopped: make(chan struct{}), seed: maphash.MakeSeed()}
 	in.trickle = rate.NewLimiter(newcomersASecond, newcomersASecond)
 	for number := range min(dispatch.MaxDispatchers, (config.Cores+coresPerDispatcher-1)/coresPerDispatcher+1) {
 		logic := dispatch.Config{
@@ -167,15 +167,4 @@ func (in *Intake) AdmitsHandshake() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return in.controller.Greets(clock.Now()) || in.trickle.Allow()
-}
-
-// AdmitsHello is AdmitsHandshake for a phone's datagram.
-func (in *Intake) AdmitsHello() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	room := in.controller.WantsScout() || in.controller.Greets(clock.Now()) || in.trickle.Allow()
-	if room {
-		in.controller.NoteGreeted()
-	}
-	return room
 }

@@ -41,7 +41,7 @@ func (in *Intake) Observe(signs admission.Signs) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.controller.Observe(clock.Now(), signs)
-	in.view.Full.Store(in.controller.InSurge())
+	in.view.Full.Store(in.controller.Refusing())
 	admittedRate.Set(in.controller.Rate())
 }
 
@@ -64,37 +64,7 @@ func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 		ShardsRefuse: some,
 		Flooded:      all,
 		Finished:     int(in.sent - sentBefore),
-		Backlog:      in.view.CatchingUp(),
-		Certified:    int(in.certified.Swap(0)),
 	}
-}
-
-// Believes reports whether to note the trip and the repeat of a request that was admitted.
-func (in *Intake) Believes(from admission.Sender) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.controller.Believes(from)
-}
-
-// NoteThrough counts Requests that have followed their Keys.
-func (in *Intake) NoteThrough(requests int) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.controller.NoteThrough(requests)
-}
-
-// NoteTrip takes the time from a Key's sending to the arrival of a Request that was admitted.
-func (in *Intake) NoteTrip(trip time.Duration) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.controller.NoteTrip(trip)
-}
-
-// NoteRepeat counts an admitted request that its phone has sent again.
-func (in *Intake) NoteRepeat() {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.controller.NoteRepeat()
 }
 
 // Rate returns the requests that are admitted in a second.

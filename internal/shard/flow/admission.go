@@ -3,6 +3,9 @@ package flow
 import (
 	"cmp"
 	"math"
+"fmt"
+"os"
+"strconv"
 	"time"
 )
 
@@ -136,9 +139,9 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 		v.Rate = min(most, base*timesUsual(wait(0, excuse), stallWait))
 		// A flood is cut down until its queue is short. A log that is slow by itself would never get there.
 		// An outage's backlog is no reason to call the load a flood. Nor, in a flood, to refuse the usual traffic.
-		overhead, least := max(c.marking.overhead-toMark, 0).Seconds(), 0.0
+		overhead, least := max(c.marking.overhead-toMark, 0).Seconds(), tFloor*usual
 		if flooded && excuse > 0 {
-			excuse, least = 0, overUsual*c.demand.served.amount
+			excuse, least = 0, max(least, overUsual*c.demand.served.amount)
 		}
 		v.Aim = min(v.Rate, max(base*timesUsual(wait(overhead, excuse), floodWait), least))
 	}
@@ -167,6 +170,7 @@ func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	c.forgetOutage(now)
 	v := c.judge(load, now)
 	c.bucket.fill(v, now)
+	if debug && now-dbgAt > 240*time.Millisecond { dbgAt=now; fmt.Fprintf(os.Stderr, "t=%.2f SIM     SHARD rate %.0f aim %.0f usual %.0f credit %.0f demand %.0f share %.2f %s flooded %v excuse %v scr %v log %v prf %v q %.0f age %v\n", now.Seconds(), v.Rate*.128, v.Aim*.128, c.usual(now)*.128, c.bucket.credit*.128, c.demand.weight(now)*.128, c.bucket.toldShare, v.Bottleneck, c.gauges.Flooded(now), c.excuse(now).Milliseconds(), load.Screening.Milliseconds(), load.Log.Milliseconds(), load.Proofs.Milliseconds(), float64(load.Queued)*.128, c.window.age(now).Milliseconds()) }
 	c.reviewDemand(now)
 	return v
 }
@@ -181,3 +185,6 @@ func (c *Controller) NoteStrain(strained bool, now time.Duration) (lasting bool)
 	c.strainedSince = cmp.Or(c.strainedSince, now)
 	return now-c.strainedSince > strainPatience
 }
+var debug = os.Getenv("DEBUG")!=""
+var dbgAt time.Duration
+var tFloor, _ = strconv.ParseFloat(cmp.Or(os.Getenv("FLOOR"),"0.7"),64)

@@ -28,6 +28,7 @@ const (
 	crafted    // a true spend, whose ID was ground to share a prefix with others
 	newLookup  // of a state that is unspent
 	heavySpend // a true spend of a caller who sends far more than others
+	patientSpend // of a phone that has waited for its turn
 	insistence // a stubborn wallet's poll or retry
 )
 
@@ -63,6 +64,7 @@ type request struct {
 	born, ended time.Duration
 	accepted    bool
 	overloaded  bool       // a shard was, by its last refusal
+	lastWord string // of a gateway that gave no proof
 	outcome     pb.Outcome // zero until it has ended
 }
 
@@ -159,6 +161,9 @@ func (t *try) hear(reply dispatch.Reply) {
 		Try: t.number, Kind: requests.Answered, Deadline: reply.Accepted.Deadline, Payload: t.order.Spend.Payload,
 		RetryAfter: time.Duration(reply.Failure.GetRetryAfterMs()) * time.Millisecond,
 	}
+	if reply.Failure != nil {
+ t.lastWord = reply.Failure.Message
+}
 	switch {
 	case t.gateway.view.Isolated(): // it has closed the stream
 		e = requests.Event{Try: t.number, Kind: requests.Lost}

@@ -44,6 +44,7 @@ type gateway struct {
 	inFlight     int // admitted requests whose final answer has yet to be written
 	written      int // final answers since the last signs, other than refusals
 	certified    int // spends, likewise
+	used float64 // core-seconds, by the last signs
 	unsentProofs int
 	outOfMemory  bool
 }
@@ -51,7 +52,7 @@ type gateway struct {
 func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
 	round := env.Network.RoundLength
 	g := &gateway{
-		process: m.process, controller: admission.New(round, env.Rand().Float64), passes: passes.New(1 << 20 / work.Scale),
+		process: m.process, controller: admission.New(admission.Config{Round: round, Cores: m.cpu.capacity, Random: env.Rand().Float64}), passes: passes.New(1 << 20 / work.Scale),
 		reading: queue{on: m.cpu, most: &m.jobCores}, writing: queue{on: m.cpu, most: &m.jobCores}, socket: queue{on: m.link, most: &unbounded},
 	}
 	g.thread.most = new(min(math.Ceil(m.cpu.capacity/4), dispatch.MaxDispatchers)) // it stands for a dispatcher to each four cores
@@ -96,11 +97,17 @@ func (g *gateway) observe() {
 	some, all := g.view.ShardsRefuse(g.Elapsed())
 	g.controller.Observe(g.Elapsed(), admission.Signs{
 		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory,
-		ShardsRefuse: some, Flooded: all, Backlog: g.view.CatchingUp(),
-		InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Certified: g.certified,
+		ShardsRefuse: some, Flooded: all, InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Processor: g.takeProcessor(),
 	})
-	g.view.Full.Store(g.controller.InSurge())
+	g.view.Full.Store(g.controller.Refusing())
 	g.written, g.certified = 0, 0
+}
+
+// takeProcessor returns the processor time that it has used since the last call.
+func (g *gateway) takeProcessor() time.Duration {
+	before := g.used
+	g.used = g.reading.used + g.writing.used + g.refusing.used + g.thread.used + g.refuser.used + g.received
+	return time.Duration((g.used - before) * float64(time.Second))
 }
 
 // unsent is what each stream would find: they share the link evenly.
@@ -116,7 +123,7 @@ func (g *gateway) unsent() time.Duration {
 // admit is the intake's verdict on one request.
 func (g *gateway) admit(o *dispatch.Order, from *client) admission.Verdict {
 	from.account.NoteArrival(&o.ID)
-	request := admission.Request{From: &from.account, Lookup: o.Lookup, States: 1, Connection: admission.Connection{Unsent: g.unsent()}}
+	request := admission.Request{From: &from.account, Lookup: o.Lookup, Called: o.Called, States: 1, Connection: admission.Connection{Unsent: g.unsent()}}
 	place, verdict := g.controller.Admit(o.Born, request, func() bool { return !g.outOfMemory && g.passes.Use(o.Question()) })
 	if o.Place = place; verdict == admission.Admitted && !o.Lookup {
 		g.passes.Grant(passes.KeyOf(&o.ID))

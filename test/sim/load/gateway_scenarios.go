@@ -1,5 +1,12 @@
 package load
 
+import (
+"time"
+
+"keelstone.example/keelstone/internal/gateway/admission"
+"keelstone.example/keelstone/test/sim/load/work"
+)
+
 // gatewayScenarios are those in which the gateway is what runs short, or thinks so.
 var gatewayScenarios = []Scenario{
 	{Name: "gateway-after-outage", layout: Layout{Gateways: 1, GatewayCores: 1, CertifyDelay: 1500 * ms, Impatient: 0.2}, play: gatewayAfterOutage},
@@ -9,6 +16,9 @@ var gatewayScenarios = []Scenario{
 	{Name: "on-sale-at-a-gateway", layout: Layout{Gateways: 1, GatewayCores: 1, CertifyDelay: 1500 * ms, Stubborn: 0.2}, play: onSale},
 	{Name: "on-sale-at-a-shard", layout: Layout{ReplicaCores: 1, CertifyDelay: 1500 * ms, Stubborn: 0.2}, play: onSale},
 	{Name: "on-sale-on-one-machine", layout: Layout{Gateways: 1, SharedCores: 4, CertifyDelay: 1500 * ms, Stubborn: 0.2}, play: onSale},
+	{Name: "line-at-a-gateway", layout: Layout{Gateways: 1, GatewayCores: 1, CertifyDelay: 1500 * ms}, play: line(18_000)},
+	{Name: "line-at-a-shard", layout: Layout{ReplicaCores: 1, CertifyDelay: 1500 * ms}, play: line(18_000)},
+	{Name: "line-on-one-machine", layout: Layout{Gateways: 1, SharedCores: 4, CertifyDelay: 1500 * ms}, play: line(18_000)},
 	{Name: "gateway-heavy-caller", layout: Layout{Gateways: 1, GatewayCores: 1}, play: heavyCaller},
 	{Name: "shard-heavy-caller", layout: Layout{ReplicaCores: 1}, play: heavyCaller},
 	{Name: "another-callers-lookups", layout: Layout{ReplicaCores: 1}, play: anotherCallersLookups},
@@ -78,4 +88,45 @@ func anotherCallersLookups(r *run) {
 	r.wait("flood", 10*second).allCertified().certifiedWithin(5 * second)
 	r.offered.trawls = 0
 	r.wait("3 s later", 5*second).after(3 * second).p99(1300 * ms).allCertified()
+}
+
+// line has an endless line of one maker's phones called at each gateway's pace, beside terminals at a tenth of the capacity.
+func line(warm float64) func(*run) {
+	return func(r *run) {
+		r.warmUp(traffic{spends: warm})
+		r.Run(2 * second)
+		capacity := r.capacity()
+		r.offered.spends = capacity / 10
+		r.Run(10 * second)
+		sale := r.phase("sale", func() {
+			maker := new(admission.Group)
+			for i, g := range r.gateways {
+				r.callPhones(g, i, maker, r.Elapsed()+40*second)
+			}
+			r.Run(40 * second)
+		}).allCertified().p99(3500 * ms)
+		sale.atMost("% of phones not certified", 0, sale.percent(patientSpend, refused, expired, unknown))
+		sale.atLeast("% of capacity certified", 85, func() float64 {
+			spends := len(sale.waits(patientSpend, certified)) + len(sale.waits(newSpend, certified))
+			return 100 * float64(spends*work.Scale) / (sale.to - sale.from).Seconds() / capacity
+		})
+	}
+}
+
+// callPhones plays a waiting room that is never empty.
+func (r *run) callPhones(g *gateway, home int, maker *admission.Group, until time.Duration) {
+	const every, trip = 10 * ms, 200 * ms
+	var owed float64
+	var call func()
+	call = func() {
+		for owed += g.controller.Room().Pace * every.Seconds(); owed >= 1; owed-- {
+			phone, o := r.newClient(home), r.fresh()
+			phone.account.Group, o.Called = maker, true
+			r.After(r.between(0, trip), func() { r.send(phone, patientSpend, o) })
+		}
+		if r.Elapsed() < until {
+			r.After(every, call)
+		}
+	}
+	call()
 }

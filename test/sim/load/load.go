@@ -18,6 +18,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
@@ -229,8 +230,14 @@ func (r *run) logSeconds() {
 		outcomes, cores := map[string]int{}, ""
 		var longest time.Duration
 		for _, q := range r.requests {
-			if q.kind == newSpend && q.ended > max(r.Elapsed()-time.Second, 0) {
-				outcomes[q.outcome.String()] += work.Scale
+			if q.ended <= max(r.Elapsed()-time.Second, 0) {
+				continue
+			}
+			outcome := fmt.Sprint(q.kind, strings.TrimPrefix(q.outcome.String(), "OUTCOME"))
+			if q.outcome == refused {
+				outcome += fmt.Sprintf("(%.12s)", q.lastWord)
+			}
+			if outcomes[outcome] += work.Scale; q.kind == newSpend {
 				longest = max(longest, q.ended-q.born)
 			}
 		}

@@ -80,6 +80,7 @@ type process struct {
 	thread      queue
 	refuser     queue // a gateway's second thread, for the requests that it has not admitted
 	connections map[connection]*queue
+	received float64 // the core-seconds that reading messages has taken
 
 	// Of the callback or job that is running.
 	running bool
@@ -213,6 +214,7 @@ func (p *process) Handle(from roster.Node, message any) {
 		thread = &p.refuser
 	}
 	p.connections[key].add(cost.Seconds(), func() {
+		p.received += cost.Seconds()
 		p.postOn(thread, func() {
 			if m, ok := message.(*wire.Submit); ok {
 				p.charge(len(m.Tags), perArrival)

@@ -78,6 +78,7 @@ func (r *resource) plan() {
 type queue struct {
 	on    *resource
 	most  *float64
+	used float64 // ever
 	items []item // the first is under way
 }
 
@@ -102,6 +103,7 @@ func (q *queue) add(amount float64, done func()) {
 func (q *queue) next() {
 	amount, done := q.items[0].start()
 	q.on.use(amount, q.most, func() {
+		q.used += amount
 		done()
 		q.items[0] = item{}
 		if q.items = q.items[1:]; len(q.items) > 0 {
