@@ -66,7 +66,7 @@ func (r *Replica) Status() wire.Status {
 	}
 	if r.term != nil {
 		s.Refusing = r.term.admitter.ReviewHealth()
-		s.CatchingUp = r.gauges.CatchingUp(r.env.Elapsed())
+		s.CatchingUp, s.Wait = r.gauges.CatchingUp(r.env.Elapsed()), r.term.flow.Wait()
 	}
 	return s
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -172,6 +174,8 @@ type Status struct {
 	Sequencer bool `cbor:",omitempty"`
 	// CatchingUp says that the leader works off an outage's backlog, so its proofs are late but will come.
 	CatchingUp bool `cbor:",omitempty"`
+	// Wait is how long the leader expects a new spend to queue.
+	Wait time.Duration `cbor:",omitempty"`
 	// Hindrance says why the replica could serve nobody as leader, if that is so.
 	Hindrance string `cbor:",omitempty"`
 	// Doing says how far a replica that cannot serve yet has come.

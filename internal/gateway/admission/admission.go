@@ -16,10 +16,10 @@ package admission
 
 import (
 	"cmp"
-	"math"
-	"time"
 	"fmt"
+	"math"
 	"os"
+	"time"
 
 	"keelstone.example/keelstone/internal/gateway/fair"
 )
@@ -41,6 +41,7 @@ type Signs struct {
 	Requests time.Duration
 	// Answers is how long the oldest answer from a shard has waited to be passed on.
 	Answers time.Duration
+	// Shards is how long a new spend would queue at most of the shards.
 	Shards time.Duration
 	// InFlight counts the admitted requests whose final answer has yet to be sent. Those that have joined another do not count.
 	InFlight int
@@ -120,7 +121,7 @@ type Controller struct {
 func New(config Config) *Controller {
 	config.Round, config.Capacity = max(config.Round, time.Second), cmp.Or(config.Capacity, math.Inf(1))
 	c := &Controller{config: config, calm: surgeSigns, capacity: capacity{cores: config.Cores}}
-	c.rate.rate, c.waste.rate, c.line.Room = c.limit(headroom), math.MaxInt32, Room{minRate, minRate}
+	c.rate.rate, c.waste.rate, c.line = c.limit(headroom), math.MaxInt32, line{Room: Room{minRate, minRate}, idle: surgeSigns}
 	return c
 }
 
@@ -151,9 +152,9 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	c.capacity.observe(c.admitted, s, interval)
 	c.reading, c.signs, c.admitted, c.calm = min(c.signs.Requests, s.Requests), s, 0, c.calm+1
 	c.rate.setRate(now, c.limit(headroom), 3*burst)
-	c.window.observe(now, interval, c.calm < surgeSigns, s)
+	c.window.observe(now, interval, min(c.calm, c.line.idle) < surgeSigns, s)
 	c.waste.observe(now, c.Full(now) || s.ShardsRefuse, interval)
-	c.line.observe(c.limit(1), c.capacity.lately(interval), s, interval)
+	c.line.observe(c.limit(1), c.capacity.lately(interval), c.window.free(), interval)
 	if debug && (now/interval)%5 == 0 { //DEBUG
 		fmt.Fprintf(os.Stderr, "t=%.2f SIM   size %.0f in %d cost %.0f shown %.0f lately %.0f lead %v calm %d wait %v shards %v read %v flooded %v pace %.0f\n", now.Seconds(), c.window.size, s.InFlight, c.capacity.forecast(), c.capacity.shown(), c.capacity.lately(interval), c.rate.lead(now).Milliseconds(), c.calm, s.Answers.Milliseconds(), s.Shards.Milliseconds(), s.Requests.Milliseconds(), s.Flooded, c.line.Pace) //DEBUG
 	} //DEBUG
@@ -170,7 +171,9 @@ func (c *Controller) fullness(now time.Duration) float64 {
 	return max(ahead, c.window.fullness(now), unreadFullness(reading))
 }
 
-func unreadFullness(wait time.Duration) float64 { return min(float64(wait)/float64(maxWait), mostUnread) }
+func unreadFullness(wait time.Duration) float64 {
+	return min(float64(wait)/float64(maxWait), mostUnread)
+}
 
 // One caller may hold three quarters. The last twentieth is for questions about accepted spends.
 func (c *Controller) memoryFullness() float64 { return 1 + (c.signs.Memory-0.75)/0.2 }
@@ -193,7 +196,7 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 	}
 	// Clients ask again because answers are late. If that filled the window, lateness would cause refusals.
 	asksAgain := (verdict != Admitted || c.window.size > 0) && usePasses()
-	if !asksAgain && !r.Lookup {
+	if !asksAgain && !r.Lookup && !r.Called {
 		c.window.spends.count++
 	}
 	switch {
@@ -210,7 +213,9 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 		c.window.taken += states
 	}
 	c.admitted += states
-	if !r.Called { // the line has its own pace
+	if r.Called { // the line has its own pace
+		c.line.idle = 0
+	} else {
 		c.rate.ahead += states
 		c.line.others.count += states
 	}

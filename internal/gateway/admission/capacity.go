@@ -32,7 +32,7 @@ const (
 // observe takes the requests that were admitted since the last signs.
 func (c *capacity) observe(admitted float64, s Signs, interval time.Duration) {
 	work, waited := earlyShare*admitted+(1-earlyShare)*float64(s.Finished), 0.0
-	if s.Flooded || max(s.Answers, s.Requests) >= interval/2 {
+	if s.Flooded && tFlooded > 0 || max(s.Answers, s.Requests) >= interval/2 {
 		waited = interval.Seconds()
 	}
 	c.processor.add(work, s.Processor.Seconds(), forecastSigns)

@@ -15,22 +15,20 @@ type Room struct {
 type line struct {
 	Room
 	others average // requests that were admitted with no turn
-	wait   float64 // seconds
+	idle   int     // signs since a phone came for its turn
 }
 
 var (
-	lineWait = tune("LWAIT", .3)
-	lineDrain = tune("LDRAIN", 3)
+	lineFill   = tune("LFILL", .5)
 	lineGrowth = tune("LGROW", 1.5)
+	lineShare  = tune("LSHARE", .25)
+	lineHead   = tune("LHEAD", 1)
 )
 
-// lineShare of the room is the line's, however many others come.
-const lineShare = 0.25
-
-func (l *line) observe(capacity, lately float64, s Signs, interval time.Duration) {
+func (l *line) observe(capacity, lately, free float64, interval time.Duration) {
 	l.others.observe(interval, samples)
-	l.wait += (max(s.Answers, s.Shards).Seconds() - l.wait) / samples
-	room := min(capacity, lineGrowth*lately) * min(max(1+(lineWait-l.wait)/lineDrain, 0.5), 1.1)
-	l.Pace = max(room-l.others.rate, lineShare*room)
+	l.idle++
+	room := min(capacity*lineHead, lineGrowth*lately)
+	l.Pace = max(min(room-l.others.rate, free/lineFill), lineShare*min(room, lately))
 	l.Usual += (l.Pace - l.Usual) / (5 * samples)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -44,18 +45,26 @@ func (w *window) observe(now, interval time.Duration, inSurge bool, s Signs) {
 	copy(w.inFlight[1:], w.inFlight[:])
 	w.inFlight[0], w.seenAt, w.leaving, w.taken = float64(s.InFlight), now, float64(s.Finished)/interval.Seconds(), 0
 	w.spends.observe(interval, samples/2)
-	most := slices.Max(w.inFlight[:])
+	most, wait := slices.Max(w.inFlight[:]), max(s.Answers, time.Duration(float64(s.Shards)*tShard))
 	switch {
 	case !inSurge:
 		w.size = 0
 		w.usual += (w.spends.rate - w.usual) / (5 * samples)
 	case w.size > 0:
 		// It stays near what is in flight. Further off it would hold nothing back, or take long to open again.
-		size := w.size * (1 + max(rise*(1-s.Answers.Seconds()/aimedWait.Seconds()), -fall)/samples)
+		size := w.size * (1 + max(rise*(1-wait.Seconds()/aimedWait.Seconds()), -fall)/samples)
 		w.size = max(min(size, max(w.size, most*(1+windowSpan))), min(w.size, most/(1+2*windowSpan)), minRate)
-	case s.Answers > aimedWait:
+	case wait > aimedWait:
 		w.size = max(most, minRate)
 	}
+}
+
+// free is how many more requests it has room for.
+func (w *window) free() float64 {
+	if w.size == 0 {
+		return math.Inf(1)
+	}
+	return w.size - w.inFlight[0]
 }
 
 func (w *window) fullness(now time.Duration) float64 {

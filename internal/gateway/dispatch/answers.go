@@ -175,6 +175,11 @@ func (d *Dispatcher) takeRefusal(r *request, rt *route, reason wire.Reason) {
 	if forged {
 		d.forgers.note(r.Asker, d.now)
 	}
+	if reason == wire.Overloaded {
+		r.toLeader.open = false
+		d.shed(r, Overloaded)
+		return
+	}
 	why := afterLooking[reason]
 	if why == nil || !d.stillLeads(rt) {
 		why = ShardRefusal(reason)

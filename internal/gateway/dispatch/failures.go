@@ -9,16 +9,18 @@ import (
 var (
 	forged     = Refusal(pb.Refusal_REFUSAL_INVALID, 0, "the signature is not the owner's, or is for another network; one in P-256 must be normalized to an even y")
 	Overloaded = Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000, "overloaded; try again shortly")
-	full       = Refusal(pb.Refusal_REFUSAL_FULL, 60_000, "the shard is out of memory or disk; try again later")
-	noQuorum   = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: rounds are paused; try again shortly")
-	shardDown  = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: this gateway cannot reach the state's shard; try again shortly, or try another")
-	notYet     = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "min_round has not been certified yet; try again later")
-	tooLate    = Refusal(pb.Refusal_REFUSAL_TOO_LATE, 1000, "the spend's last round is under ten rounds away; sign it again with a later one")
-	readOnly   = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this is a mirror, which takes no spends; send it to a gateway")
-	mirrorLate = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this mirror gets its rounds too late to show that a state is still unspent; ask a gateway")
-	outOfTouch = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this gateway has lost touch with the network, or under five certifiers can confirm its newest round, so the state may have been spent since; try another")
-	noAnswer   = &pb.Failure{RetryAfterMs: 250, Message: "the spend may have been logged, but has no outcome yet; send the same spend again"}
-	overdue    = &pb.Failure{RetryAfterMs: 250, Message: "the deadline round is certified, but the spend's shard has sent no proof of its outcome; send the same spend again"}
+	// AllOverloaded has clients hold back, as they would otherwise be refused again and again.
+	AllOverloaded = &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true, Message: "every shard is overloaded; try again shortly"}
+	full          = Refusal(pb.Refusal_REFUSAL_FULL, 60_000, "the shard is out of memory or disk; try again later")
+	noQuorum      = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: rounds are paused; try again shortly")
+	shardDown     = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: this gateway cannot reach the state's shard; try again shortly, or try another")
+	notYet        = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "min_round has not been certified yet; try again later")
+	tooLate       = Refusal(pb.Refusal_REFUSAL_TOO_LATE, 1000, "the spend's last round is under ten rounds away; sign it again with a later one")
+	readOnly      = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this is a mirror, which takes no spends; send it to a gateway")
+	mirrorLate    = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this mirror gets its rounds too late to show that a state is still unspent; ask a gateway")
+	outOfTouch    = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this gateway has lost touch with the network, or under five certifiers can confirm its newest round, so the state may have been spent since; try another")
+	noAnswer      = &pb.Failure{RetryAfterMs: 250, Message: "the spend may have been logged, but has no outcome yet; send the same spend again"}
+	overdue       = &pb.Failure{RetryAfterMs: 250, Message: "the deadline round is certified, but the spend's shard has sent no proof of its outcome; send the same spend again"}
 )
 
 // The reasons of the replicas that a mirror plays. No node sends them.

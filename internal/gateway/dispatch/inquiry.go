@@ -45,6 +45,9 @@ func (d *Dispatcher) shed(r *request, why *pb.Failure) {
 	rt := d.owners[r.ID[0]]
 	if why == Overloaded {
 		d.noteShortage(r)
+		if d.view.flooded.Load() && r.standing == unasked {
+			why = AllOverloaded
+		}
 	}
 	if r.standing != unasked || len(rt.readers) == 0 {
 		d.finish(r, Refused(why), d.timing.BriefHold)

@@ -1,7 +1,8 @@
 package dispatch
 
 import (
-"os"
+	"cmp"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -78,15 +79,16 @@ func (r *reader) swampedLeader() bool { return r.Leader && r.unanswered > maxLoo
 // knows no callers, so it refuses anyone's spends until the gateways have cut down those who flood it.
 func (d *Dispatcher) triesAgain(r *request) bool {
 	d.noteShortage(r)
-	s := &d.owners[r.ID[0]].share
-	return (r.Place.Light || tRedraw && s.spends.crowd.Cut(r.Place.Level, s.cut()) == 0) && d.now-r.Born < spareFor
+	return r.Place.Light && d.now-r.Born < spareFor
 }
 
 func (d *Dispatcher) noteShortage(r *request) { d.view.refusedAt[r.ID[0]].Store(int64(d.now)) }
 
 // ShardsRefuse reports whether some shard has just had no room for a request, and whether all have.
 func (v *View) ShardsRefuse(now Instant) (some, all bool) {
-	return v.ShardsRefusedSince(now - recheckEvery)
+	some, all = v.ShardsRefusedSince(now - recheckEvery)
+	v.flooded.Store(all && os.Getenv("NOALL") == "")
+	return some, all
 }
 
 // ShardsRefusedSince is ShardsRefuse for any length of time.
@@ -104,8 +106,12 @@ func (v *View) ShardsRefusedSince(since Instant) (some, all bool) {
 	return short > 0 || justNow(&v.swampedAt), short > 0 && short == len(cut)
 }
 
-// CatchingUp reports whether a shard's leader says that it is working off the backlog of an outage.
-func (v *View) CatchingUp() bool {
-	return len(v.Nodes.Live(func(r *netview.Report) bool { return r.Leader && r.CatchingUp })) > 0
+// ShardsWait returns how long a new spend would queue at over half of the shards.
+func (v *View) ShardsWait() time.Duration {
+	leaders := v.Nodes.Live(func(r *netview.Report) bool { return r.Leader })
+	if len(leaders) == 0 {
+		return 0
+	}
+	slices.SortFunc(leaders, func(a, b netview.Report) int { return cmp.Compare(a.Wait, b.Wait) })
+	return leaders[(len(leaders)-1)/2].Wait
 }
-var tRedraw = os.Getenv("REDRAW")!=""

@@ -24,6 +24,7 @@ type View struct {
 	carried  carriedProofs
 	tallies  tallies
 
+	flooded        atomic.Bool
 	refusedAt      [proof.Subtrees]atomic.Int64 // an Instant: see ShardsRefuse
 	swampedAt      atomic.Int64                 // likewise
 	answeringUntil atomic.Int64                 // an Instant, inquiryWait after any dispatcher last had an inquiry answered

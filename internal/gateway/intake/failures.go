@@ -25,5 +25,5 @@ var Refusals = [...]*pb.Failure{admission.Admitted: nil, admission.Busy: Busy, a
 // A refusal of the spend itself revokes nothing, since a forger could then take an owner's passes.
 func LosesPasses(final dispatch.Reply) bool {
 	why := final.Failure.GetRefusal()
-	return !final.Lookup && (final.Failure == dispatch.Overloaded || why == pb.Refusal_REFUSAL_NO_QUORUM || why == pb.Refusal_REFUSAL_FULL)
+	return !final.Lookup && (final.Failure == dispatch.Overloaded || final.Failure == dispatch.AllOverloaded || why == pb.Refusal_REFUSAL_NO_QUORUM || why == pb.Refusal_REFUSAL_FULL)
 }

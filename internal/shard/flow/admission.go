@@ -2,10 +2,10 @@ package flow
 
 import (
 	"cmp"
+	"fmt"
 	"math"
-"fmt"
-"os"
-"strconv"
+	"os"
+	"strconv"
 	"time"
 )
 
@@ -46,9 +46,10 @@ type Load struct {
 
 // Verdict is what admission makes of a Load.
 type Verdict struct {
-	Rate       float64    // the weight a second that the leader takes
-	Aim        float64    // the weight a second to which the gateways are to bring a flood down
-	Bottleneck Bottleneck // the stage that is furthest behind, if any is
+	Rate       float64       // the weight a second that the leader takes
+	Aim        float64       // the weight a second to which the gateways are to bring a flood down
+	Wait       time.Duration // that a new spend may expect, beyond what an outage or a slow log explains
+	Bottleneck Bottleneck    // the stage that is furthest behind, if any is
 }
 
 // How long a new spend may expect to wait for its attestations, in rounds, and beyond the distance to the seats.
@@ -129,17 +130,18 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	if furthest <= excuse {
 		v.Bottleneck = NoBottleneck
 	}
-	v.Rate, v.Aim = most, most
+	wait := func(overhead, excuse float64) float64 { // an outage holds up the steps and the proofs alike
+		toAttest := max(max(queued, log)-overhead, steps)
+		return (load.Screening.Seconds() + toAttest - excuse + max(proofs-excuse, 0)) / round
+	}
+	overhead := max(c.marking.overhead-toMark, 0).Seconds()
+	v.Rate, v.Aim, v.Wait = most, most, time.Duration(max(wait(overhead, excuse), 0)*round*float64(time.Second))
 	if v.Bottleneck != NoBottleneck || flooded {
-		wait := func(overhead, excuse float64) float64 { // an outage holds up the steps and the proofs alike
-			toAttest := max(max(queued, log)-overhead, steps)
-			return (load.Screening.Seconds() + toAttest - excuse + max(proofs-excuse, 0)) / round
-		}
 		base := usual * math.Exp2(min(float64(now-c.behindAt)/float64(doubleEvery), 30))
 		v.Rate = min(most, base*timesUsual(wait(0, excuse), stallWait))
 		// A flood is cut down until its queue is short. A log that is slow by itself would never get there.
 		// An outage's backlog is no reason to call the load a flood. Nor, in a flood, to refuse the usual traffic.
-		overhead, least := max(c.marking.overhead-toMark, 0).Seconds(), tFloor*usual
+		least := tFloor * usual
 		if flooded && excuse > 0 {
 			excuse, least = 0, max(least, overUsual*c.demand.served.amount)
 		}
@@ -155,7 +157,7 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 		{MemoryShort, (1 - load.Memory) / 0.1},
 	} {
 		if rate := 2 * usual * max(room.left, 0); room.left < 0.999 && rate <= v.Rate {
-			v = Verdict{Rate: rate, Aim: min(rate, v.Aim), Bottleneck: room.name}
+			v.Rate, v.Aim, v.Bottleneck = rate, min(rate, v.Aim), room.name
 		}
 	}
 	return v
@@ -170,10 +172,16 @@ func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	c.forgetOutage(now)
 	v := c.judge(load, now)
 	c.bucket.fill(v, now)
-	if debug && now-dbgAt > 240*time.Millisecond { dbgAt=now; fmt.Fprintf(os.Stderr, "t=%.2f SIM     SHARD rate %.0f aim %.0f usual %.0f credit %.0f demand %.0f share %.2f %s flooded %v excuse %v scr %v log %v prf %v q %.0f age %v\n", now.Seconds(), v.Rate*.128, v.Aim*.128, c.usual(now)*.128, c.bucket.credit*.128, c.demand.weight(now)*.128, c.bucket.toldShare, v.Bottleneck, c.gauges.Flooded(now), c.excuse(now).Milliseconds(), load.Screening.Milliseconds(), load.Log.Milliseconds(), load.Proofs.Milliseconds(), float64(load.Queued)*.128, c.window.age(now).Milliseconds()) }
+	if debug && now-dbgAt > 240*time.Millisecond {
+		dbgAt = now
+		fmt.Fprintf(os.Stderr, "t=%.2f SIM     SHARD rate %.0f aim %.0f usual %.0f credit %.0f demand %.0f share %.2f %s flooded %v excuse %v scr %v log %v prf %v q %.0f age %v\n", now.Seconds(), v.Rate*.128, v.Aim*.128, c.usual(now)*.128, c.bucket.credit*.128, c.demand.weight(now)*.128, c.bucket.toldShare, v.Bottleneck, c.gauges.Flooded(now), c.excuse(now).Milliseconds(), load.Screening.Milliseconds(), load.Log.Milliseconds(), load.Proofs.Milliseconds(), float64(load.Queued)*.128, c.window.age(now).Milliseconds())
+	}
 	c.reviewDemand(now)
 	return v
 }
+
+// Wait is that of the last Verdict.
+func (c *Controller) Wait() time.Duration { return c.bucket.verdict.Wait }
 
 // NoteStrain takes whether memory is short with nothing in flight, and reports
 // whether that has lasted so long that waiting will not end it.
@@ -185,6 +193,7 @@ func (c *Controller) NoteStrain(strained bool, now time.Duration) (lasting bool)
 	c.strainedSince = cmp.Or(c.strainedSince, now)
 	return now-c.strainedSince > strainPatience
 }
-var debug = os.Getenv("DEBUG")!=""
+
+var debug = os.Getenv("DEBUG") != ""
 var dbgAt time.Duration
-var tFloor, _ = strconv.ParseFloat(cmp.Or(os.Getenv("FLOOR"),"0.7"),64)
+var tFloor, _ = strconv.ParseFloat(cmp.Or(os.Getenv("FLOOR"), "0.7"), 64)

@@ -25,11 +25,11 @@ const (
 	oldLookup      // of a state that was spent long ago
 	replay         // a spend that was certified before
 	forgery
-	crafted    // a true spend, whose ID was ground to share a prefix with others
-	newLookup  // of a state that is unspent
-	heavySpend // a true spend of a caller who sends far more than others
+	crafted      // a true spend, whose ID was ground to share a prefix with others
+	newLookup    // of a state that is unspent
+	heavySpend   // a true spend of a caller who sends far more than others
 	patientSpend // of a phone that has waited for its turn
-	insistence // a stubborn wallet's poll or retry
+	insistence   // a stubborn wallet's poll or retry
 )
 
 // client is a stream. It stands for work.Scale real ones.
@@ -64,7 +64,7 @@ type request struct {
 	born, ended time.Duration
 	accepted    bool
 	overloaded  bool       // a shard was, by its last refusal
-	lastWord string // of a gateway that gave no proof
+	lastWord    string     // of a gateway that gave no proof
 	outcome     pb.Outcome // zero until it has ended
 }
 
@@ -162,8 +162,8 @@ func (t *try) hear(reply dispatch.Reply) {
 		RetryAfter: time.Duration(reply.Failure.GetRetryAfterMs()) * time.Millisecond,
 	}
 	if reply.Failure != nil {
- t.lastWord = reply.Failure.Message
-}
+		t.lastWord = reply.Failure.Message
+	}
 	switch {
 	case t.gateway.view.Isolated(): // it has closed the stream
 		e = requests.Event{Try: t.number, Kind: requests.Lost}
@@ -172,7 +172,7 @@ func (t *try) hear(reply dispatch.Reply) {
 		t.noteAccepted()
 	case reply.Outcome == pb.Outcome_OUTCOME_REFUSED:
 		e.Kind, e.Refusal, e.Busy = requests.Refused, reply.Failure.Refusal, reply.Failure.GatewayBusy
-		t.overloaded = e.Refusal == pb.Refusal_REFUSAL_OVERLOADED && !e.Busy
+		t.overloaded = e.Refusal == pb.Refusal_REFUSAL_OVERLOADED && (!e.Busy || reply.Failure == dispatch.AllOverloaded)
 	case reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
 		e.Kind = requests.Inconclusive
 	case reply.Outcome == pb.Outcome_OUTCOME_EXPIRED:

@@ -41,10 +41,10 @@ type gateway struct {
 	admitted, refused  inbox
 	sweepDue           dispatch.Instant
 
-	inFlight     int // admitted requests whose final answer has yet to be written
-	written      int // final answers since the last signs, other than refusals
-	certified    int // spends, likewise
-	used float64 // core-seconds, by the last signs
+	inFlight     int     // admitted requests whose final answer has yet to be written
+	written      int     // final answers since the last signs, other than refusals
+	certified    int     // spends, likewise
+	used         float64 // core-seconds, by the last signs
 	unsentProofs int
 	outOfMemory  bool
 }
@@ -97,9 +97,9 @@ func (g *gateway) observe() {
 	some, all := g.view.ShardsRefuse(g.Elapsed())
 	g.controller.Observe(g.Elapsed(), admission.Signs{
 		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory,
-		ShardsRefuse: some, Flooded: all, InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Processor: g.takeProcessor(),
+		ShardsRefuse: some, Flooded: all, Shards: g.view.ShardsWait(), InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Processor: g.takeProcessor(),
 	})
-	g.view.Full.Store(g.controller.Refusing())
+	g.view.Full.Store(g.controller.Refusing() || all)
 	g.written, g.certified = 0, 0
 }
 

@@ -1,10 +1,10 @@
 package load
 
 import (
-"time"
+	"time"
 
-"keelstone.example/keelstone/internal/gateway/admission"
-"keelstone.example/keelstone/test/sim/load/work"
+	"keelstone.example/keelstone/internal/gateway/admission"
+	"keelstone.example/keelstone/test/sim/load/work"
 )
 
 // gatewayScenarios are those in which the gateway is what runs short, or thinks so.

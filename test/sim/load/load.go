@@ -18,7 +18,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-"strings"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"

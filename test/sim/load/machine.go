@@ -80,7 +80,7 @@ type process struct {
 	thread      queue
 	refuser     queue // a gateway's second thread, for the requests that it has not admitted
 	connections map[connection]*queue
-	received float64 // the core-seconds that reading messages has taken
+	received    float64 // the core-seconds that reading messages has taken
 
 	// Of the callback or job that is running.
 	running bool

@@ -78,8 +78,8 @@ func (r *resource) plan() {
 type queue struct {
 	on    *resource
 	most  *float64
-	used float64 // ever
-	items []item // the first is under way
+	used  float64 // ever
+	items []item  // the first is under way
 }
 
 // item starts when its turn comes, and says how much it needs and what follows.
