@@ -8,7 +8,6 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/gateway/access"
-	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/datagramserver"
@@ -35,21 +34,15 @@ func (g *Gateway) ServeDatagrams(conn udp.Conn) error {
 type datagramBackend struct{ *Gateway }
 
 func (b datagramBackend) Certificate() *tls.Certificate { return b.keyPair.Certificate() }
-func (b datagramBackend) Greets() bool                  { return b.intake.AdmitsHello() }
-func (b datagramBackend) Repeated()                     { b.intake.NoteRepeat() }
+func (b datagramBackend) Greets() bool                  { return b.intake.AdmitsHandshake() }
 func (b datagramBackend) Strained() bool                { return b.intake.Strained() }
 func (b datagramBackend) Unfit() bool                   { return b.wasUnfit.Load() }
 
 func (b datagramBackend) Submit(requests []datagramserver.Request) {
 	visitors := make([]access.Visitor, len(requests))
-	greeted := 0
 	for i, r := range requests {
 		visitors[i] = access.Visitor{Token: r.Token, Address: r.From}
-		if r.Trip > 0 {
-			greeted++
-		}
 	}
-	b.intake.NoteThrough(greeted)
 	b.access.IdentifyAll(visitors)
 	for i, r := range requests {
 		b.submit(visitors[i].Caller, visitors[i].Refusal, r)
@@ -73,21 +66,6 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 	}
 	if admitted {
 		b.reads.Ancestry.Prepare(r.Asked.HeldRound)
-	}
-	// A sender chooses its own trips and repeats, so a stranger's say nothing of the link.
-	if !admitted || from.Anonymous() && !from.MaySpend() {
-		return
-	}
-	sender := admission.Sender{Caller: &from.Account, Worth: from.Worth()}
-	if !from.MayFlood() { // or it may be a load test from one machine
-		sender.Address = r.From
-	}
-	if !b.intake.Believes(sender) {
-		return
-	}
-	r.To.Taken()
-	if r.Trip > 0 {
-		b.intake.NoteTrip(r.Trip)
 	}
 }
 

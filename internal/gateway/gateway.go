@@ -74,6 +74,10 @@ type Config struct {
 	Secret []byte
 	// Memory is how many bytes the process may use, or 0 if that is not known.
 	Memory int64
+	// Capacity, if set, is the most requests to admit in a second.
+	Capacity float64
+	// Processor, if set, returns the processor time that the process has used. Admission learns a request's cost from it.
+	Processor func() time.Duration
 	// TrustedProxies are believed when they name a client in X-Forwarded-For. With any, the gateway is never open.
 	TrustedProxies []netip.Prefix
 	// Explorer, if not nil, serves every path outside the API.
@@ -164,7 +168,10 @@ func New(config Config, sender Sender) (*Gateway, error) {
 // assemble makes the intake, the carriers over it, and the server over those.
 func (g *Gateway) assemble(timing dispatch.Timing) {
 	config := g.config
-	g.intake = intake.New(intake.Config{View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
+	g.intake = intake.New(intake.Config{
+		View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32(),
+		Capacity: config.Capacity, Processor: config.Processor,
+	})
 	g.room = g.newRoom()
 	g.reads = reads.New(reads.Config{
 		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,

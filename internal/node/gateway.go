@@ -30,6 +30,7 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	f := n.folder
 	c := gateway.Config{Name: f.Name, Network: f.Network, Roster: n.rosters.current, Log: n.log, TokensFile: f.Path(config.TokensFile)}
 	c.Outdated, c.Symptoms = n.rosters.refused.outdated, n.vitals.Symptoms
+	c.Capacity, c.Processor = float64(f.Capacity), processorTime
 	c.TrustedProxies, c.Memory = f.TrustedProxies, usableMemory()
 	if c.Memory > 0 {
 		debug.SetMemoryLimit(min(c.Memory*3/4, debug.SetMemoryLimit(-1))) // near it, garbage gets less room

@@ -65,6 +65,8 @@ type Config struct {
 	ClientListen string `json:"client_listen,omitzero"`
 	// TrustedProxies are the networks, such as 10.0.0.7/32, whose X-Forwarded-For a gateway believes.
 	TrustedProxies []netip.Prefix `json:"trusted_proxies,omitzero"`
+	// Capacity is the most spends and lookups that a gateway admits in a second. Without it, the gateway goes by what it measures.
+	Capacity uint32 `json:"capacity,omitzero"`
 	// AdminOn, in the operator's folder, decides the AdminListen of new nodes.
 	AdminOn AdminOn `json:"admin_on,omitzero"`
 	Settings

@@ -131,9 +131,9 @@ func (c *Controller) Interval() time.Duration { return c.config.Round / samples 
 // Refusing reports whether a request has found no room in the last round.
 func (c *Controller) Refusing() bool { return c.calm < samples }
 
-// Rate returns the most requests that are admitted in a second. It is infinite while none is refused.
+// Rate returns the most requests that are admitted in a second. It is infinite while the gateway keeps up.
 func (c *Controller) Rate() float64 {
-	if !c.Refusing() {
+	if !c.Refusing() && c.signs.Answers <= aimedWait {
 		return math.Inf(1)
 	}
 	return c.rate.rate

@@ -29,8 +29,6 @@ type Exchange struct {
 	born, staleAt time.Time
 	trip          time.Duration // from its Key to its Request, or zero
 	tokenless     bool
-	// taken is set from when the Backend takes the request until its first repeat.
-	taken atomic.Bool
 	// reassured is set once the phone needs no notice to know that its Request has arrived.
 	reassured atomic.Bool
 
@@ -69,8 +67,6 @@ func (x *Exchange) keepQuiet(asksAt time.Time, asked *pb.StreamRequest) {
 	}
 }
 
-// Taken notes that the request is within its caller's limits, and has been admitted.
-func (x *Exchange) Taken() { x.taken.Store(true) }
 
 // Deliver takes the acceptance or the final answer. It never blocks.
 func (x *Exchange) Deliver(r dispatch.Reply) { x.DeliverLinked(r, nil) }
@@ -132,9 +128,6 @@ func (x *Exchange) repeat(a arrival, out *batch, now time.Time) {
 	if !x.missedAt.IsZero() && !now.Before(x.missedAt) {
 		x.missedAt = time.Time{}
 		x.server.outbox.noteLost()
-	}
-	if x.taken.Swap(false) {
-		x.server.backend.Repeated()
 	}
 	x.tell(to, out, now)
 }

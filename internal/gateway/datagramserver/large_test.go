@@ -37,7 +37,6 @@ func (g giant) Submit(requests []Request) {
 func (g giant) Greets() bool                  { return !g.full }
 func (g giant) Strained() bool                { return false }
 func (g giant) Unfit() bool                   { return false }
-func (giant) Repeated()                       {}
 func (g giant) Certificate() *tls.Certificate { return g.certificate }
 
 // rig is a server whose reader and writer the test drives by hand.

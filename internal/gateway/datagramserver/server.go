@@ -48,8 +48,6 @@ type Backend interface {
 	Strained() bool
 	// Unfit reports that another gateway could do better, as this one is cut off.
 	Unfit() bool
-	// Repeated is told when a request that it took is first sent again.
-	Repeated()
 	// Certificate returns the present TLS certificate, whose key signs the announcements.
 	Certificate() *tls.Certificate
 }

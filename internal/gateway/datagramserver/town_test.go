@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+"strconv" //DEBUG
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -120,6 +121,7 @@ func inTown(t *testing.T, c conditions, test func(*testing.T, *town)) {
 		w.in = &bottleneck{perByte: c.perByte, perPacket: c.perPacket, queue: c.queue}
 		w.out = &bottleneck{perByte: c.perByte, perPacket: c.perPacket, queue: c.queue}
 		config := gateway.Config{TokensFile: t.TempDir() + "/tokens.json"}
+config.Capacity, _ = strconv.ParseFloat(os.Getenv("CAP"), 64) //DEBUG
 		roots := certificate(t, &config)
 		token, err := access.AddToken(config.TokensFile, access.Token{Name: "town", Rate: 1e6, Burst: 1e6, Quota: 1e9, Streams: townStreams})
 		if err != nil {

@@ -22,9 +22,6 @@ func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration)
 	if final.Outcome != pb.Outcome_OUTCOME_REFUSED { // a refusal is far less work than a proof
 		m.finished.Add(1)
 	}
-	if final.Outcome == pb.Outcome_OUTCOME_CERTIFIED {
-		m.certified.Add(1)
-	}
 	if LosesPasses(final) {
 		m.mu.Lock()
 		defer m.mu.Unlock()

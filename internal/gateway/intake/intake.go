@@ -38,6 +38,10 @@ type Config struct {
 	RoundLength time.Duration
 	// Cores is how many the process may use.
 	Cores int
+	// Capacity, if set, is the most requests to admit in a second.
+	Capacity float64
+	// Processor, if set, returns the processor time that the process has used.
+	Processor func() time.Duration
 	// Serial is where tags start. It should differ from run to run, so that old answers match nothing.
 	Serial uint32
 }
@@ -48,7 +52,8 @@ type Intake struct {
 	view        *dispatch.View
 	finished    atomic.Int64 // requests that were served
 	sent        int64        // those whose answers had left by the last signs
-	certified   atomic.Int64 // spends, since the last signs
+	processor   func() time.Duration
+	used        time.Duration // of the processor, by the last signs
 	stopped     chan struct{}
 	seed        maphash.Seed // of askers
 
@@ -64,7 +69,8 @@ type Intake struct {
 
 // New returns an intake. Its requests wait until Run is called.
 func New(config Config) *Intake {
-	in := &Intake{view: config.View, passes: passes.New(1 << 20), controller: admission.New(admission.Config{Round: config.RoundLength, Cores: float64(config.Cores), Random: rand.Float64}), stopped: make(chan struct{}), seed: maphash.MakeSeed()}
+	in := &Intake{view: config.View, passes: passes.New(1 << 20), processor: config.Processor, stopped: make(chan struct{}), seed: maphash.MakeSeed()}
+	in.controller = admission.New(admission.Config{Round: config.RoundLength, Cores: float64(config.Cores), Capacity: config.Capacity, Random: rand.Float64})
 	in.trickle = rate.NewLimiter(newcomersASecond, newcomersASecond)
 	for number := range min(dispatch.MaxDispatchers, (config.Cores+coresPerDispatcher-1)/coresPerDispatcher+1) {
 		logic := dispatch.Config{
@@ -115,7 +121,7 @@ func (in *Intake) Offer(from *access.Caller, by admission.Connection, o *dispatc
 	o.Asker = in.asker(from)
 	in.mu.Lock()
 	from.Account.NoteArrival(&o.ID)
-	o.Place, why = in.admit(admission.Request{From: &from.Account, Lookup: o.Lookup, Connection: by}, o.Asker, o.Born, o.ID)
+	o.Place, why = in.admit(admission.Request{From: &from.Account, Lookup: o.Lookup, Called: o.Called, Connection: by}, o.Asker, o.Born, o.ID)
 	if why == nil && !o.Lookup {
 		in.passes.Grant(passes.KeyOf(&o.ID))
 	}

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -41,7 +42,7 @@ func (in *Intake) Observe(signs admission.Signs) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.controller.Observe(clock.Now(), signs)
-	in.view.Full.Store(in.controller.Refusing())
+	in.view.Full.Store(in.controller.Refusing() || signs.Flooded)
 	admittedRate.Set(in.controller.Rate())
 }
 
@@ -60,11 +61,23 @@ func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 		Requests:     carriers.Reading,
 		Answers:      in.dispatchers.behind(now) + carriers.Answering,
 		InFlight:     in.dispatchers.inFlight() + carriers.Unsent,
+		Shards:       in.view.ShardsWait(),
+		Processor:    in.takeProcessor(),
 		Memory:       max(carriers.Memory, float64(in.Pending())/maxPending),
 		ShardsRefuse: some,
 		Flooded:      all,
 		Finished:     int(in.sent - sentBefore),
 	}
+}
+
+// takeProcessor returns the processor time used since the last call.
+func (in *Intake) takeProcessor() time.Duration {
+	if in.processor == nil {
+		return 0
+	}
+	before := in.used
+	in.used = in.processor()
+	return in.used - cmp.Or(before, in.used) // starting is no request's cost
 }
 
 // Rate returns the requests that are admitted in a second.
