@@ -83,3 +83,5 @@ These are from one machine of 32 Zen 3 cores, which lack IFMA, with the archive 
 **Each change alone** comes from an earlier benchmark on such a machine, in which only one run of three had a quiet host. The start of this work took 182 µs there, five seats 152, and the gateways' first changes 150. Evidence from witnesses took a third off the bytes. Its gain in time, 150 to 146, is between two benchmarks and within their noise, and is far below the tenth that we expected.
 
 **What stands in the way.** Owners' signatures are still checked eight times: by five seats, the leader and two followers. Without IFMA that is over half of a seat's time. Replicas are now the largest share, and nobody has yet changed their path: followers still check every signature. On twelve shards the fixed cost of each shard and gateway is untouched.
+
+**A narrow link gives the gain back.** In a simulation, a leader behind 4.5 MB/s carried 1,500 spends a second, at 2.9 to 3.6 KB each. Offered 1,800, it certified only 1,180 a second, at 4.3 KB each, and offered 15,000, only 880. Late steps presumably call the reserves, whose copies then take the link. The code before five seats carried 870 to 1,050 in such overloads.

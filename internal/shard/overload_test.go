@@ -70,18 +70,19 @@ func count(requests []*request, kind wire.Kind) (n int) {
 	return n
 }
 
-// A spend costs this test's leader about 4.5 KB of its link.
+// A spend costs this test's leader about 4.5 KB of its link once it has called its reserves, as it does in
+// an overload. With five seats it costs 3 KB, so the link may just carry the lowest rate.
 func TestALeaderOfferedMoreThanItsLinkCarriesShedsTheRest(t *testing.T) {
 	t.Parallel()
-	const seconds, link, capacity = 14, 4_500_000, 1000
-	for _, offered := range []int{3 * capacity / 2, 4 * capacity, 10 * capacity} {
+	const seconds, link, capacity, withFiveSeats = 14, 4_500_000, 1000, 1500
+	for _, offered := range []int{withFiveSeats, 3 * withFiveSeats / 2, 4 * capacity, 10 * capacity} {
 		n := newNetwork(t, 2)
 		n.narrowLinks(1, link)
 		flooded, worst := n.flood(offered, seconds)
 		bound, refused := count(flooded, wire.Bound), count(flooded, wire.Refused)
 		t.Logf("offered %d a second: %d certified, %d refused, %d expired; the other shard waited up to %v",
 			offered, bound, refused, count(flooded, wire.Expired), worst)
-		if bound+refused != len(flooded) || refused == 0 || bound < seconds*capacity*85/100 {
+		if bound+refused != len(flooded) || refused == 0 && offered > withFiveSeats || bound < seconds*capacity*85/100 {
 			t.Errorf("want about %d certified, and all the rest refused", seconds*capacity)
 		}
 		if worst > 1600*time.Millisecond {
