@@ -269,4 +269,4 @@ A kind of request is a type with a statement and an `apply` (`roster/requests.go
 
 ## Votes that cannot be read
 
-A seat's votes on the chain are seldom written, so two bad sectors could add up and stop it. The first fix counted an unreadable file as lost, since to rejoin is always safe. It is not always live: a test that fails all seven seats' reads for 168 ms then made all seven rejoin at once, which stops the rounds until `resume`. The votes are now kept in two files, and a seat that can read neither stops, as it does for its other files.
+A seat's votes on the chain are seldom written, so two bad sectors could add up and stop it. The first fix counted an unreadable file as lost, since to rejoin is always safe. It is not always live: a test that fails all seven seats' reads for 168 ms then made all seven rejoin at once, which stops the rounds until `resume`. The votes are now kept in two files, and a seat that can read neither stops, as it does for its other files. The first draft wrote the spare second. A reader showed that a crash between the writes, a full disk and then damage could make a seat forget a promise that it had signed. So the spare is written first, and a seat that has only the spare does not start until it can write both.

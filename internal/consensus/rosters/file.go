@@ -33,7 +33,7 @@ type file struct {
 // Lost reports whether a data folder lacks sound votes on the roster. Start makes the file, so
 // data that has been through a start and lacks it may have forgotten some, and is not intact.
 func Lost(data disk.FS) bool {
-	_, err := readVotes(data)
+	_, _, err := readVotes(data)
 	return isLoss(err)
 }
 
@@ -42,35 +42,34 @@ func isLoss(err error) bool {
 	return !disk.CannotTell(err) && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt))
 }
 
-// The votes are seldom written, so damage adds up. They are therefore kept
-// twice. Nothing is signed until both files have it, so either will do.
-func readVotes(data disk.FS) ([]byte, error) {
-	votes, err := disk.ReadFile(data, File)
-	if err == nil {
-		return votes, nil
+// The votes are seldom written, so damage adds up. They are therefore kept twice. The spare is
+// written first, so it has all that File has. What only the spare has must not be signed.
+func readVotes(data disk.FS) (votes []byte, fromSpare bool, err error) {
+	if votes, err = disk.ReadFile(data, File); err == nil {
+		return votes, false, nil
 	}
 	votes, spareErr := disk.ReadFile(data, SpareFile)
 	if spareErr == nil || disk.CannotTell(spareErr) {
-		return votes, spareErr
+		return votes, true, spareErr
 	}
-	return nil, err
+	return nil, false, err
 }
 
 func writeVotes(data disk.FS, votes []byte) error {
-	if err := disk.WriteFile(data, File, votes); err != nil {
+	if err := disk.WriteFile(data, SpareFile, votes); err != nil {
 		return err
 	}
-	return disk.WriteFile(data, SpareFile, votes)
+	return disk.WriteFile(data, File, votes)
 }
 
 func openFile(env loop.Env, forget func() bool) (*file, error) {
 	f := &file{env: env, synced: new(state)}
-	data, err := readVotes(env.FS)
+	data, fromSpare, err := readVotes(env.FS)
 	if errors.Is(err, fs.ErrNotExist) || isLoss(err) && forget() {
 		data, err = wire.Pack(fileVersion, f.synced), nil
 	}
-	if err == nil { // which mends both, and completes a write that was cut short
-		if err = writeVotes(env.FS, data); errors.Is(err, disk.ErrFull) {
+	if err == nil { // which mends both
+		if err = writeVotes(env.FS, data); errors.Is(err, disk.ErrFull) && !fromSpare {
 			err = nil // a node must start on a full disk
 		}
 	}

@@ -316,7 +316,9 @@ func TestASeatRejoinsOnlyIfBothFilesOfVotesAreLost(t *testing.T) {
 		t.Fatalf("votes that may only be out of reach were given up: %v", h.Err)
 	}
 	h.Err = errors.Join(h.Disk.Remove(File), h.Disk.Remove(SpareFile))
-	h.member = !Lost(h.Disk)
+	if h.member = false; !Lost(h.Disk) {
+		t.Fatal("the loss of both files went unnoticed")
+	}
 	h.Restart()
 	r.await(time.Second, "the rejoin", func(v *roster.View) bool { return v.Entry().Generation() > 0 })
 }
