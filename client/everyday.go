@@ -91,10 +91,13 @@ func (r *Result) wasCrowdedOut() bool {
 }
 
 // WaitSpent returns a state's proof once it is Spent. Check the Payload, which may be anyone's.
-// It costs a lookup each round, and fails when one of those does.
+// It costs a lookup each round, and fails when one of those does, unless only the token's rate is in the way.
 func (c *Client) WaitSpent(ctx context.Context, id proof.Hash) (Result, error) {
 	for next := uint64(0); ; {
 		r, err := c.Lookup(ctx, id, next)
+		if r.Refusal == RateLimited && pause(ctx, c.network.RoundLength) { // a list on the same token may be taking it all
+			continue
+		}
 		if err != nil || r.Outcome == Spent {
 			return r, err
 		}

@@ -48,6 +48,6 @@ One run of each, on Xeon cores that other work kept full, so a quiet machine sho
 |---|---|---|
 | A million links, on two cores | 59 s, 89 processor seconds, 38 MiB | 60 s, 200 MiB |
 | 100,000 claims, with a race for one in a hundred | One winner each; 100 s | One winner each |
-| `Sign` into a folder, from a stock of 800; of 80,000 | 2.8; 6.4 ms, where the trial had 8; 800 | Within twice. Missed here, and not traced |
+| `Sign` into a folder, from a stock of 800; of 80,000 | 2.8; 6.4 ms, where the trial had 8; 800 | Within twice. Three runs on a quiet machine met it: 2.6; 2.6, then 4.7; 3.0, then 5.3; 3.4 |
 | `Tally` of 100,000 sales | Exact; 116 s | 120 s |
 | A gate, from the pass to a synced decision | p99 1.860 ms | 20 ms |

@@ -85,3 +85,5 @@ These are from one machine of 32 Zen 3 cores, which lack IFMA, with the archive 
 **What stands in the way.** Owners' signatures are still checked eight times: by five seats, the leader and two followers. Without IFMA that is over half of a seat's time. Replicas are now the largest share, and nobody has yet changed their path: followers still check every signature. On twelve shards the fixed cost of each shard and gateway is untouched.
 
 **A narrow link gives the gain back.** In a simulation, a leader behind 4.5 MB/s carried 1,500 spends a second, at 2.9 to 3.6 KB each. Offered 1,800, it certified only 1,180 a second, at 4.3 KB each, and offered 15,000, only 880. Late steps presumably call the reserves, whose copies then take the link. The code before five seats carried 870 to 1,050 in such overloads.
+
+**Two checking seats frozen,** at f88ed55c and 90,000 a second for 15 s (`load frozen-seats`). The p99 went from 1,085 to 1,124 ms, from 1,293 to 1,946, and from 1,093 to 1,285. The aim is 30 ms more at most, so all three miss. Other tenants took least from the first, and most from the second.

@@ -64,3 +64,9 @@ One rule was wrong for the documented design. It took any *unknown* that came wi
 - Snapshots that look intact, a thief of the operator's key, `recover` and `upgrade`.
 - A true power cut. The fault control undoes unsynced writes, but not names or sizes.
 - Liars that choose their moment. The forks that generations prevent need exact timing, which only the simulation and the model give.
+
+## Later runs
+
+Up to 56eea306 there were 24 judged runs in all, with 2.68 million acceptances and about 120 rejoins. None showed a lost spend, a fork or a bad proof.
+
+In a surge, 2 of 7,450 spends that were refused as overloaded were later certified, each through another client on the same record, whose call had begun 18 or 360 ms earlier. Its entry was probably not yet written, and so not yet sent. That is not proved. Two of the checker's rules were changed: a forgery may get a true *conflict*, and a wallet with one gateway is excused while that is cut off.

@@ -3,7 +3,7 @@ import { Gateway, type Platform, webPlatform } from "../carriers/gateway.js";
 import { pageCalls } from "../carriers/page.js";
 import { SentSpends } from "../machine/sent.js";
 import { mapPooled } from "../pool.js";
-import { unlessAborted, within } from "../time.js";
+import { pause, unlessAborted, within } from "../time.js";
 import { type Bundle, intoBundles } from "../verify/bundle.js";
 import type { Hash } from "../verify/bytes.js";
 import type { ProofFile } from "../verify/file.js";
@@ -18,7 +18,7 @@ import { type CallOptions, defaultTimeoutMs, type LookupOptions, type ProveOptio
 import { Pending } from "./pending.js";
 import { Recorder, type Sent } from "./record.js";
 import { type RefreshOptions, refresh, refreshBundle } from "./refresh.js";
-import type { Accepted, LookupResult, SpendResult } from "./result.js";
+import { type Accepted, type LookupResult, type SpendResult, UnavailableError } from "./result.js";
 import { Rotation } from "./rotation.js";
 import { Rounds, type Status } from "./rounds.js";
 import { Stream, type StreamOptions } from "./stream.js";
@@ -202,9 +202,16 @@ export class Client {
   waitSpent(stateId: Hash, options: CallOptions = {}): Promise<LookupResult & { readonly outcome: "spent" }> {
     return this.#inSteps(options, async (o) => {
       for (let minRound = 0; ; ) {
-        const found = await this.#courier.lookup(stateId, { ...o, minRound });
-        if (found.outcome === "spent") return found;
-        minRound = found.asOf.header.round + 1;
+        try {
+          const found = await this.#courier.lookup(stateId, { ...o, minRound });
+          if (found.outcome === "spent") return found;
+          minRound = found.asOf.header.round + 1;
+        } catch (error) {
+          // A list on the same token may be taking all its rate.
+          if (!(error instanceof UnavailableError) || error.refusal !== "rate limited") throw error;
+          await pause(this.network.roundMs, o.signal);
+          if (o.signal?.aborted) throw error;
+        }
       }
     });
   }
