@@ -40,6 +40,9 @@ func (r *Roster) Check() error {
 	if err := r.checkGroups(); err != nil {
 		return err
 	}
+	if err := r.checkLearners(); err != nil {
+		return err
+	}
 	if err := r.checkSplits(); err != nil {
 		return err
 	}

@@ -12,10 +12,11 @@ type index struct {
 	byName     map[string]int
 	order      []int // positions in Nodes, by role, group and number
 	candidates []Node
+	closing    bool // some learner is
 }
 
 func (r *Roster) makeIndex() {
-	r.index = &index{byName: make(map[string]int, len(r.Nodes)), order: r.order()}
+	r.index = &index{byName: make(map[string]int, len(r.Nodes)), order: r.order(), closing: r.anyClosing()}
 	for i := range r.Nodes {
 		r.index.byName[r.Nodes[i].Name] = i
 	}

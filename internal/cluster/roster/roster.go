@@ -30,11 +30,13 @@ const (
 	Gateway
 	// Checker checks slices for one seat, whose certifier licenses it.
 	Checker
+	// Learner copies a shard, in order to become one of its replicas: see learners.go.
+	Learner
 	// Operator is the holder of the key that signs rosters. It has no address.
 	Operator
 )
 
-var roleNames = [...]string{Certifier: "certifier", Aggregator: "aggregator", Gateway: "gateway", Checker: "checker", Operator: "operator"}
+var roleNames = [...]string{Certifier: "certifier", Aggregator: "aggregator", Gateway: "gateway", Checker: "checker", Learner: "learner", Operator: "operator"}
 
 func (r Role) String() string {
 	if r < Certifier || r > Operator {
@@ -47,7 +49,7 @@ func (r Role) String() string {
 func (r Role) KeepsRounds() bool { return r == Certifier || r == Aggregator }
 
 // grouped reports whether the role's names have a shard or a seat before their number.
-func (r Role) grouped() bool { return r == Aggregator || r == Checker }
+func (r Role) grouped() bool { return r == Aggregator || r == Checker || r == Learner }
 
 // Seats is the size of the committee.
 const Seats = proof.CommitteeSize
@@ -70,7 +72,7 @@ func GatewayName(n int) string { return fmt.Sprintf("gateway-%d", n) }
 type Node struct {
 	Name string
 	Role Role
-	// Shard is an aggregator's shard. A checker's group is its seat, which Seat
+	// Shard is an aggregator's or learner's shard. A checker's group is its seat, which Seat
 	// reads from here. It is zero for other roles.
 	Shard uint16
 	// Index is a certifier's seat, an aggregator's replica number or a
@@ -90,6 +92,8 @@ type Node struct {
 	ForgottenKeys uint64
 	// Instance rises each time that a certifier moves with its present key. It is zero if that never has.
 	Instance uint64
+	// Closing says that a learner is about to take its place, whose holder counts for nothing meanwhile.
+	Closing bool
 }
 
 // Removed reports whether n is a gateway or checker that was taken out of the network. Its entry
@@ -118,6 +122,8 @@ func NewNode(role Role, shard uint16, index int) Node {
 		n.Name = GatewayName(index)
 	case Checker:
 		n.Name = CheckerName(int(shard), index)
+	case Learner:
+		n.Name = LearnerName(shard, index)
 	}
 	return n
 }

@@ -111,11 +111,12 @@ type nodeJSON struct {
 	FormerKeys []proof.HexBytes `json:"former_keys,omitempty"`
 	Forgotten  uint64           `json:"forgotten_keys,omitempty"`
 	Instance   uint64           `json:"instance,omitempty"`
+	Closing    bool             `json:"closing,omitempty"`
 }
 
 // MarshalJSON writes the role by name and the keys in hex.
 func (n Node) MarshalJSON() ([]byte, error) {
-	j := nodeJSON{n.Name, n.Role.String(), n.Shard, 0, n.Index, n.Address, n.Admin, n.Site, proof.HexBytes(n.Key), nil, n.ForgottenKeys, n.Instance}
+	j := nodeJSON{n.Name, n.Role.String(), n.Shard, 0, n.Index, n.Address, n.Admin, n.Site, proof.HexBytes(n.Key), nil, n.ForgottenKeys, n.Instance, n.Closing}
 	if n.Role == Checker {
 		j.Shard, j.Seat = 0, n.Shard
 	}
@@ -135,7 +136,7 @@ func (n *Node) UnmarshalJSON(data []byte) error {
 	if role < int(Certifier) {
 		return fmt.Errorf("unknown role %q", j.Role)
 	}
-	*n = Node{j.Name, Role(role), j.Shard, j.Index, j.Address, j.Admin, j.Site, ed25519.PublicKey(j.Key), nil, j.Forgotten, j.Instance}
+	*n = Node{j.Name, Role(role), j.Shard, j.Index, j.Address, j.Admin, j.Site, ed25519.PublicKey(j.Key), nil, j.Forgotten, j.Instance, j.Closing}
 	if n.Role == Checker {
 		n.Shard = j.Seat
 	}

@@ -104,7 +104,7 @@ func (r *Roster) Drop(shard uint16) {
 	if !r.CallsOff(shard) {
 		r.Cancelled = append(r.Cancelled, shard)
 	}
-	r.Nodes, r.index = slices.DeleteFunc(r.Nodes, func(n Node) bool { return n.Role == Aggregator && n.Shard == shard }), nil
+	r.Nodes, r.index = slices.DeleteFunc(r.Nodes, func(n Node) bool { return n.Role.HoldsShard() && n.Shard == shard }), nil
 	r.Splits = slices.DeleteFunc(r.Splits, func(s Split) bool { return s.Shard == shard })
 }
 

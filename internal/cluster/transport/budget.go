@@ -37,6 +37,7 @@ var allowances = map[roster.Role]allowance{
 	// still take them in, as it cannot refuse what waits unseen in the connection.
 	roster.Gateway:    {maxHead: 1 << 20, maxBulk: 4 << 20, backlogBytes: 16 << 20, backlogMessages: 256, bytesPerSecond: 256 << 20},
 	roster.Aggregator: {maxHead: wire.MaxHead, maxBulk: wire.MaxBulk, backlogBytes: 16 << 20, backlogMessages: 64, bytesPerSecond: rate.Inf},
+	roster.Learner:    {maxHead: 1 << 20, backlogBytes: 4 << 20, backlogMessages: 64, bytesPerSecond: 8 << 20}, // it only asks
 	roster.Operator:   {maxHead: 64 << 10, backlogBytes: 1 << 20, backlogMessages: 16, bytesPerSecond: 1 << 20},
 }
 
