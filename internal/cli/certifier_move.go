@@ -90,6 +90,6 @@ func checkMove(f *config.Folder, seat int, address string) error {
 	if _, err := f.ApprovedMoves(); err != nil {
 		return err
 	}
-	_, err := f.Key()
+	_, err := f.Signer()
 	return err
 }

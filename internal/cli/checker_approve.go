@@ -55,7 +55,7 @@ func addNewKeys(certifier *config.Folder, dirs []string, keys config.CheckerKeys
 	if err != nil {
 		return err
 	}
-	if _, err := certifier.Key(); err != nil {
+	if _, err := certifier.Signer(); err != nil {
 		return err
 	}
 	for _, checker := range checkers {

@@ -25,7 +25,7 @@ func approveColdStart(cmd *cobra.Command, kind config.ColdStart, dirs []string) 
 		if kind == config.ColdStartQuorum && f.Roster.Archive == "" {
 			return fmt.Errorf("%w, and the roster of %s names none: have `keelstone archive set` run first", config.ErrQuorumNeedsArchive, f.Name)
 		}
-		if _, err := f.Key(); err != nil {
+		if _, err := f.Signer(); err != nil {
 			return err
 		}
 	}

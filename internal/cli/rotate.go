@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/operator/rotation"
@@ -21,6 +22,7 @@ func init() {
 func newRotateCommand() *cobra.Command {
 	var f operatorFlags
 	var how rotation.Options
+	var keyFile string
 	cmd := &cobra.Command{
 		Use:   "rotate --dir D",
 		Short: "Replace the operator's keys, and undo what a thief did with them",
@@ -48,6 +50,12 @@ the new file.` + rerunHelp,
 			if how.UndoArchive && slices.Contains(how.Keep, rotation.KeepArchive) {
 				return usagef("give --keep archive or --undo-archive, not both")
 			}
+			if keyFile != "" {
+				var err error
+				if how.Key, err = config.ReadSigner(keyFile); err != nil {
+					return err
+				}
+			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
 				missing, err := rotation.Rotate(ctx, o, how)
 				if len(missing) > 0 && o.Spread() {
@@ -59,6 +67,7 @@ the new file.` + rerunHelp,
 		},
 	}
 	f.add(cmd)
+	cmd.Flags().StringVar(&keyFile, "key", "", "take the new roster key from this `file`, which may link to an agent (default: make one)")
 	cmd.Flags().StringSliceVar(&how.Keep, "keep", nil, "keep another copy's change to these `names` of nodes, or to \"archive\", because it was yours")
 	cmd.Flags().StringSliceVar(&how.BringBack, "bring-back", nil, "on many machines, give these `names` back to their old nodes, because it was not you who retired them")
 	cmd.Flags().BoolVar(&how.UndoArchive, "undo-archive", false, "undo another copy's change to the archive's place, because it was not yours")

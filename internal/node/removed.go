@@ -75,7 +75,7 @@ func (r removed) wait(ctx context.Context) error {
 	if now, _ := f.Roster.Node(f.Name); now.Key.Equal(ed25519.PublicKey(f.PublicKey[:])) && now.Instance > f.Instance {
 		return fmt.Errorf("%w; its key now serves at %s, so destroy this copy once that one runs", config.ErrRetired, now.Address)
 	}
-	key, err := f.Key()
+	key, err := f.Signer()
 	if err != nil {
 		return fmt.Errorf("%w; its key is gone", config.ErrRetired)
 	}
@@ -153,6 +153,8 @@ func (r removed) ask(ctx context.Context, t *transport.Transport) error {
 		return nil
 	}
 	switch erased, err := eraseRetiredKey(f, dismissals); {
+	case errors.Is(err, config.ErrRetiredInModule):
+		return fmt.Errorf("%w; %s: %w", config.ErrRetired, f.Path(config.KeyFile), err)
 	case err != nil:
 		return fmt.Errorf("%w; once its successor sits, destroy %s yourself (%w)", config.ErrRetired, f.Path(config.KeyFile), err)
 	case erased:

@@ -91,7 +91,7 @@ func (s *Sequencer) openAfter(interrupted *attempt) {
 	a := &attempt{
 		agenda:      s.ballot,
 		interrupted: interrupted,
-		open:        ballot.SignOpen(epoch, s.ballot, s.env.Name, s.env.Key),
+		open:        ballot.SignOpen(epoch, s.ballot, s.env.Name, s.env.BlockingKey()),
 		opened:      s.env.Elapsed(),
 		canvass:     ballot.NewCanvass(epoch, s.ballot),
 		offers:      offers{},

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"crypto/ed25519"
 	"slices"
 	"strconv"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
@@ -119,8 +119,8 @@ func (s *Sequencer) sendAgendas() {
 		}
 		agendas[i] = m
 	}
-	_ = parallel.Run(len(cut), 1+len(cut)/agendasPerSigner, func(i int) error { // no job fails
-		agendas[i].Signature = proof.Signature(ed25519.Sign(s.env.Key, agendas[i].Statement(s.env.Network.ID, cut[i].Shard)))
+	_ = parallel.Run(len(cut), 1+len(cut)/agendasPerSigner, func(i int) error { // a key that fails ends the loop
+		agendas[i].Signature, _ = signing.By(s.env.BlockingKey(), agendas[i].Statement(s.env.Network.ID, cut[i].Shard))
 		return nil
 	})
 	for i, span := range cut {

@@ -89,7 +89,7 @@ func (s *Sequencer) Awaited() []string {
 
 // endorse returns the Commit of p, which names the present holders.
 func (s *Sequencer) endorse(p *ballot.Prepared) *ballot.Commit {
-	return ballot.SignCommit(s.epoch, s.attempt.open, *p, s.env.Key, s.attempt.holders...)
+	return ballot.SignCommit(s.epoch, s.attempt.open, *p, s.env.BlockingKey(), s.attempt.holders...)
 }
 
 // spare is how many more of some replicas there are, of which has holds, than their majority.

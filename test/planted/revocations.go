@@ -11,7 +11,7 @@ func init() { bugs = append(bugs, revocationBugs...) }
 var revocationBugs = []bug{
 	plant("peers-keep-no-revocations", "internal/cluster/floors/floors.go", `b.takeRevocations(seat, set.Revoked, most)`, ``).
 		by("internal/certifier", "TestAnOldFolderNeverLicensesAWithdrawnChecker"),
-	plant("revocations-unsigned", revocationsFile, `named && seat.Verify(r.statement(network), r.Signature)`, `named`).
+	plant("revocations-unsigned", revocationsFile, `named && seat.Verify(r.Statement(network), r.Signature)`, `named`).
 		by("internal/certifier", "TestLiarsWithdrawNoApproval"),
 	plant("dropped-revocation-revives-a-key", revocationsFile, `if len(revoked) == MaxRevocations {`, `if false {`).
 		by("internal/cluster/floors", "TestRevocationsAddUpInAnyOrderAndDroppingOneRevivesNoKey"),

@@ -13,6 +13,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -209,16 +210,19 @@ func (f *Folder) checkApprovable(name string, key proof.PublicKey, revoked floor
 
 // signCheckers signs the revocations that are due, and the list that they leave.
 func (f *Folder) signCheckers(list floors.CheckerList, due []floors.Revocation) (checkersFile, error) {
-	own, err := f.Key()
+	own, err := f.Signer()
 	if err != nil {
 		return checkersFile{}, err
 	}
 	for _, r := range due {
-		list.Revoked = list.Revoked.With(floors.Revoke(f.Network.ID, own, r.Checker, r.Key, r.Serial))
+		if r.Signature, err = signing.By(own, r.Statement(f.Network.ID)); err != nil {
+			return checkersFile{}, err
+		}
+		list.Revoked = list.Revoked.With(r)
 	}
 	file := fileOf(withoutRevoked(list))
-	file.Signature = proof.Signature(ed25519.Sign(own, f.checkersMessage(file)))
-	return file, nil
+	file.Signature, err = signing.By(own, f.checkersMessage(file))
+	return file, err
 }
 
 // NewAttestKey gives a checker a new key to attest with. One that is there already

@@ -2,7 +2,6 @@ package config
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -74,13 +73,11 @@ func (f *Folder) ColdStartApproval() (none Approval[ColdStart], err error) {
 }
 
 // ApproveColdStart signs this certifier's choice, in place of any earlier one. A running certifier sees it at once.
-func (f *Folder) ApproveColdStart(kind ColdStart) error {
-	key, err := f.Key()
-	if err != nil {
-		return err
-	}
+func (f *Folder) ApproveColdStart(kind ColdStart) (err error) {
 	present, _ := f.ColdStartApproval() // this is also how a damaged one is replaced
 	file := coldStartFile{Version: Version, Serial: f.nextSerial(floors.ColdStart, present.Serial), ColdStart: kind}
-	file.Signature = proof.Signature(ed25519.Sign(key, f.coldStartMessage(file)))
+	if file.Signature, err = f.sign(f.coldStartMessage(file)); err != nil {
+		return err
+	}
 	return WriteJSON(f.Path(ColdStartFile), file)
 }

@@ -65,8 +65,7 @@ func (f *Folder) Approve(next proof.Committee) error {
 	if err := next.CheckSeating(sitting); err != nil {
 		return err
 	}
-	key, err := f.Key()
-	if err != nil {
+	if _, err := f.Signer(); err != nil {
 		return err
 	}
 	if next == sitting {
@@ -74,8 +73,11 @@ func (f *Folder) Approve(next proof.Committee) error {
 	}
 	present, _ := f.ConsentApproval() // this is also how a damaged one is replaced
 	serial := f.nextSerial(floors.Committee, present.Serial)
-	signature := ed25519.Sign(key, f.consentMessage(Consent{epoch, next}, serial))
-	return WriteJSON(f.Path(ApprovedFile), consentFile{consentVersion, serial, epoch, next, signature})
+	signature, err := f.sign(f.consentMessage(Consent{epoch, next}, serial))
+	if err != nil {
+		return err
+	}
+	return WriteJSON(f.Path(ApprovedFile), consentFile{consentVersion, serial, epoch, next, signature[:]})
 }
 
 func (f *Folder) withdraw() error {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -10,6 +11,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// ErrRetiredInModule is for a key that is due to be erased, but is in an agent.
+var ErrRetiredInModule = errors.New("the key has left office, and this file only links to it: destroy the key in its module")
+
 // EraseRetiredKey deletes the key in a certifier's folder if that has left office for good. It is
 // then of no use but to fool those who have missed the handover.
 //
@@ -18,7 +22,7 @@ import (
 // called off. So does a newcomer's that never sat, which may try again.
 func EraseRetiredKey(dir string, committees *proof.Verifier, working uint32) (erased bool, err error) {
 	path := filepath.Join(dir, KeyFile)
-	key, err := ReadKey(path)
+	key, err := ReadSigner(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
@@ -32,6 +36,9 @@ func EraseRetiredKey(dir string, committees *proof.Verifier, working uint32) (er
 	}
 	if !retired {
 		return false, nil
+	}
+	if _, inMemory := key.(ed25519.PrivateKey); !inMemory {
+		return false, ErrRetiredInModule
 	}
 	// It is not overwritten: a link may lead to a key that has other uses, and disks keep old blocks anyway.
 	if err := sudo.Remove(path); err != nil {

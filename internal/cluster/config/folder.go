@@ -249,18 +249,6 @@ func (f *Folder) Retired() bool {
 	return now.loadView() == nil && !f.ListedIn(now.View.Roster)
 }
 
-// Key reads the folder's private key.
-func (f *Folder) Key() (ed25519.PrivateKey, error) {
-	key, err := ReadKey(f.Path(KeyFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s has no key: copy the key file whose public key is %s to %s", f.Name, f.PublicKey, f.Path(KeyFile))
-	}
-	if err == nil && PublicKey(key) != f.PublicKey {
-		return nil, fmt.Errorf("%s holds the key %s, but this folder was made for %s", f.Path(KeyFile), PublicKey(key), f.PublicKey)
-	}
-	return key, err
-}
-
 // Create writes a new folder. key is nil if the node's own operator holds it.
 func (f *Folder) Create(key ed25519.PrivateKey) error {
 	if err := sudo.MkdirAll(f.Dir, 0o700); err != nil {

@@ -21,7 +21,7 @@ func NewKey() ed25519.PrivateKey {
 }
 
 // PublicKey returns a key's public half.
-func PublicKey(key ed25519.PrivateKey) proof.PublicKey {
+func PublicKey(key crypto.Signer) proof.PublicKey {
 	return proof.PublicKey(key.Public().(ed25519.PublicKey))
 }
 

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -46,11 +45,11 @@ func (f *Folder) readMoves(name string) ([]roster.Move, error) {
 }
 
 func (f *Folder) writeMoves(name string, moves []roster.Move) error {
-	key, err := f.Key()
+	signature, err := f.sign(f.movesMessage(name, moves))
 	if err != nil {
 		return err
 	}
-	return WriteJSON(f.Path(name), movesFile{Version, moves, proof.Signature(ed25519.Sign(key, f.movesMessage(name, moves)))})
+	return WriteJSON(f.Path(name), movesFile{Version, moves, signature})
 }
 
 // ApprovedMoves lists the newest move of each seat that this certifier's key has approved.

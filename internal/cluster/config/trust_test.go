@@ -30,7 +30,7 @@ func TestARosterOfTheNewKeyOutranksAnyOfTheOld(t *testing.T) {
 	write := func(path string, version uint64, key []byte) {
 		r := operator.Roster.Next()
 		r.Version = version
-		signed, err := r.Sign(operator.Network.ID, key)
+		signed, err := r.Sign(operator.Network.ID, ed25519.PrivateKey(key))
 		check(err)
 		check(os.WriteFile(path, signed, 0o644))
 	}

@@ -29,18 +29,19 @@ type Revocation struct {
 // Revoke signs a revocation with a seat's key.
 func Revoke(network proof.Hash, seat ed25519.PrivateKey, checker string, key proof.PublicKey, serial int64) Revocation {
 	r := Revocation{Checker: checker, Key: key, Serial: serial}
-	r.Signature = proof.Signature(ed25519.Sign(seat, r.statement(network)))
+	r.Signature = proof.Signature(ed25519.Sign(seat, r.Statement(network)))
 	return r
 }
 
-func (r Revocation) statement(network proof.Hash) []byte {
+// Statement is what the seat's key signs.
+func (r Revocation) Statement(network proof.Hash) []byte {
 	return fmt.Appendf(nil, "keelstone/revocation1 %s %s %d %s", network, r.Key, r.Serial, r.Checker)
 }
 
 // signedBy also bounds the revocation's size, as a node's name is short.
 func (r Revocation) signedBy(network proof.Hash, seat proof.PublicKey) bool {
 	_, named := roster.ParseName(r.Checker)
-	return named && seat.Verify(r.statement(network), r.Signature)
+	return named && seat.Verify(r.Statement(network), r.Signature)
 }
 
 func (r Revocation) sameSubject(other Revocation) bool {

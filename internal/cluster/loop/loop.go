@@ -6,6 +6,7 @@
 package loop
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
@@ -42,12 +43,14 @@ type Loop interface {
 // Env is all that a node's logic knows of the world.
 type Env struct {
 	Loop
-	Name    string
-	Key     ed25519.PrivateKey
-	FS      disk.FS // rooted at the node's data folder
-	Format  int     // the stored format to write: see package formats
-	Network *proof.Network
-	Roster  func() *roster.Roster // the newest one; it changes while the node runs
+	Name     string
+	Key      ed25519.PrivateKey // nil if there is an Agent, so a certifier uses Signer
+	Agent    Signer             // set if a certifier's key is outside its process
+	Operator crypto.Signer      // set in place of Key in the operator's commands, whose loops may wait for an agent
+	FS       disk.FS            // rooted at the node's data folder
+	Format   int                // the stored format to write: see package formats
+	Network  *proof.Network
+	Roster   func() *roster.Roster // the newest one; it changes while the node runs
 	// View is the newest entry that the node has installed, with its proof. It changes together with Roster, between callbacks.
 	View func() *roster.View
 	// Install syncs a view, and then has the node obey it, unless it has a later one by then. done runs on the loop.

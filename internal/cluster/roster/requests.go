@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -74,29 +76,47 @@ func Statement(purpose string, network proof.Hash, fields ...any) []byte {
 	return b
 }
 
-func sign(key ed25519.PrivateKey, statement []byte) proof.Signature {
-	return proof.Signature(ed25519.Sign(key, statement))
+// ToSign returns the statement that an Admission, a Change or a Rotation must have signed, and the place for the signature.
+func (r Request) ToSign(network proof.Hash) (statement []byte, signature *proof.Signature) {
+	switch {
+	case r.Admission != nil:
+		return r.Admission.statement(network), &r.Admission.Signature
+	case r.Change != nil:
+		return r.Change.statement(network), &r.Change.Signature
+	}
+	return r.Rotation.statement(network), &r.Rotation.Signature
 }
 
-// NewAdmission asks that the process which drew number replace the entry's holder of its seat.
+// Sign signs such a request in place, and returns it.
+func (r Request) Sign(network proof.Hash, key crypto.Signer) (_ Request, err error) {
+	statement, signature := r.ToSign(network)
+	*signature, err = signing.By(key, statement)
+	return r, err
+}
+
+func (r Request) signInMemory(network proof.Hash, key ed25519.PrivateKey) Request {
+	r, _ = r.Sign(network, key) // only a key elsewhere can fail
+	return r
+}
+
+// Admit asks that the process which drew number replace the entry's holder of its seat. It is yet to be signed.
+func (e *Entry) Admit(seat int, number Number) Request {
+	return Request{Admission: &Admission{Seat: uint8(seat), Instance: e.Seats[seat].Instance, Replaces: e.Seats[seat].Since, Number: number}}
+}
+
+// NewAdmission is Entry.Admit, signed with a key in memory.
 func NewAdmission(network proof.Hash, e *Entry, seat int, number Number, key ed25519.PrivateKey) Request {
-	a := &Admission{Seat: uint8(seat), Instance: e.Seats[seat].Instance, Replaces: e.Seats[seat].Since, Number: number}
-	a.Signature = sign(key, a.statement(network))
-	return Request{Admission: a}
+	return e.Admit(seat, number).signInMemory(network, key)
 }
 
-// NewChange asks that a signed roster replace the one with this hash.
+// NewChange asks, with a key in memory, that a signed roster replace the one with this hash.
 func NewChange(network, replaces proof.Hash, signed []byte, operator ed25519.PrivateKey) Request {
-	c := &Change{Replaces: replaces, Roster: signed}
-	c.Signature = sign(operator, c.statement(network))
-	return Request{Change: c}
+	return Request{Change: &Change{Replaces: replaces, Roster: signed}}.signInMemory(network, operator)
 }
 
-// NewRotation asks that key replace the operator's present one.
+// NewRotation asks that a key in memory replace the operator's present one.
 func NewRotation(network proof.Hash, replaces proof.PublicKey, key ed25519.PrivateKey) Request {
-	r := &Rotation{Replaces: replaces, Key: proof.PublicKey(key.Public().(ed25519.PublicKey))}
-	r.Signature = sign(key, r.statement(network))
-	return Request{Rotation: r}
+	return Request{Rotation: &Rotation{Replaces: replaces, Key: proof.PublicKey(key.Public().(ed25519.PublicKey))}}.signInMemory(network, key)
 }
 
 func (a *Admission) statement(network proof.Hash) []byte {

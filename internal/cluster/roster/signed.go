@@ -2,12 +2,14 @@ package roster
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -28,7 +30,7 @@ type signedFile struct {
 }
 
 // Sign checks the roster and returns its signed form.
-func (r *Roster) Sign(network proof.Hash, operator ed25519.PrivateKey) ([]byte, error) {
+func (r *Roster) Sign(network proof.Hash, operator crypto.Signer) ([]byte, error) {
 	if err := r.Check(); err != nil {
 		return nil, err
 	}
@@ -36,8 +38,11 @@ func (r *Roster) Sign(network proof.Hash, operator ed25519.PrivateKey) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	signature := ed25519.Sign(operator, slices.Concat([]byte(signingDomain), network[:], body))
-	signed, err := json.MarshalIndent(signedFile{formatVersion, body, signature}, "", "  ")
+	signature, err := signing.By(operator, slices.Concat([]byte(signingDomain), network[:], body))
+	if err != nil {
+		return nil, err
+	}
+	signed, err := json.MarshalIndent(signedFile{formatVersion, body, signature[:]}, "", "  ")
 	return append(signed, '\n'), err
 }
 

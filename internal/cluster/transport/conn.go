@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -248,7 +249,7 @@ func (t *Transport) tlsConfig(check func(key ed25519.PublicKey, instance uint64)
 }
 
 // selfSigned wraps a key in the certificate that TLS insists on. Its serial number, which must be positive, gives the instance.
-func selfSigned(key ed25519.PrivateKey, instance uint64) (tls.Certificate, error) {
+func selfSigned(key crypto.Signer, instance uint64) (tls.Certificate, error) {
 	template := &x509.Certificate{SerialNumber: new(big.Int).SetUint64(instance + 1)}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err

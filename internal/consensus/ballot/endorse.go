@@ -1,12 +1,13 @@
 package ballot
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"math"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -51,10 +52,10 @@ func (e Epoch) endorsement(p *Prepared) []byte {
 	return m
 }
 
-// SignCommit returns the Commit of p in open's ballot. key is the ballot's owner's.
-func SignCommit(e Epoch, open Open, p Prepared, key ed25519.PrivateKey, holders ...HolderSet) *Commit {
+// SignCommit returns the Commit of p in open's ballot. key is the ballot's owner's. If that fails, the seats refuse the Commit.
+func SignCommit(e Epoch, open Open, p Prepared, key crypto.Signer, holders ...HolderSet) *Commit {
 	p.Endorsement = &Endorsement{By: open.Owner, Holders: holders}
-	p.Endorsement.Signature = proof.Signature(ed25519.Sign(key, e.endorsement(&p)))
+	p.Endorsement.Signature, _ = signing.By(key, e.endorsement(&p))
 	return &Commit{Open: open, Prepared: p}
 }
 

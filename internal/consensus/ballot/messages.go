@@ -1,7 +1,7 @@
 package ballot
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"fmt"
 	"time"
 
@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -36,9 +37,10 @@ type Open struct {
 	Signature  proof.Signature
 }
 
-// SignOpen returns the Open of a ballot. key is the owner's.
-func SignOpen(e Epoch, b proof.Ballot, owner string, key ed25519.PrivateKey) Open {
-	return Open{e.Number, b, e.generation, owner, proof.Signature(ed25519.Sign(key, e.openStatement(b)))}
+// SignOpen returns the Open of a ballot. key is the owner's. If that fails, no seat heeds the Open.
+func SignOpen(e Epoch, b proof.Ballot, owner string, key crypto.Signer) Open {
+	signature, _ := signing.By(key, e.openStatement(b))
+	return Open{e.Number, b, e.generation, owner, signature}
 }
 
 // Promise is what a seat promises by heeding o.

@@ -183,7 +183,7 @@ func (r *Result) checkSettings(f *config.Folder, everything bool) {
 			r.in()(name, err)
 		}
 	}
-	_, err := f.Key()
+	_, err := f.Signer()
 	check(config.KeyFile, err)
 	_, err = f.Consent()
 	check(config.ApprovedFile, err)

@@ -2,7 +2,7 @@ package operator
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"log/slog"
 	"sync"
 
@@ -29,7 +29,7 @@ type Caller struct {
 	working uint32
 }
 
-func newCaller(f *config.Folder, key ed25519.PrivateKey) (c *Caller, err error) {
+func newCaller(f *config.Folder, key crypto.Signer) (c *Caller, err error) {
 	current := func() *roster.Roster { return f.Roster }
 	c = &Caller{folder: f, Verifier: proof.NewVerifier(f.Network)}
 	c.Judge = trust.New(c.Verifier, current)

@@ -119,8 +119,12 @@ func (h *Home) checkNext(next *roster.Roster) error {
 		return h.Roster.CheckSuccessor(next)
 	}
 	signed, err := next.Sign(h.Network.ID, h.Signer)
+	if err != nil {
+		return err
+	}
+	request, err := h.requestFor(signed)
 	if err == nil {
-		_, err = h.View.Next(h.Network.ID, h.requestFor(signed))
+		_, err = h.View.Next(h.Network.ID, request)
 	}
 	return err
 }
@@ -165,8 +169,12 @@ func (o *Operator) send(ctx context.Context, c *Change) error {
 	}
 	// Once the seats have shut a replica out it can no longer yield the lead, and its shard must wait for an election.
 	if leaving := cmp.Or(c.Evicted, c.Leaving); leaving != nil && leaving.Role == roster.Aggregator {
+		request, err := o.requestFor(c.signed)
+		if err != nil {
+			return err
+		}
 		yielding, cancel := context.WithTimeout(ctx, yieldPatience)
-		o.petition(yielding, *leaving, o.requestFor(c.signed))
+		o.petition(yielding, *leaving, request)
 		cancel()
 	}
 	err := o.PublishRoster(ctx, c.roster, c.signed)

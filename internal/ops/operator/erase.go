@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -48,6 +49,8 @@ func (o *Operator) eraseRetiredKeys() {
 		switch erased, err := config.EraseRetiredKey(dir, o.Verifier, o.working); {
 		case erased:
 			o.Say(fmt.Sprintf("erased the retired key %s: destroy any copy of it, and any backup that has it", path))
+		case errors.Is(err, config.ErrRetiredInModule):
+			o.Say(fmt.Sprintf("%s: %v, and then delete the file", path, err))
 		case err != nil && filepath.Base(filepath.Dir(dir)) == setup.RetiredDir: // the others may be closed to this user
 			o.Say(fmt.Sprintf("if %s has left office, destroy it yourself (%v)", path, err))
 		}

@@ -1,7 +1,7 @@
 package operator
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -22,8 +22,8 @@ type Home struct {
 	// Say gets a line for each step taken, and Waiting what is being waited for.
 	Say, Waiting func(string)
 
-	Root   string // the network's folder
-	Signer ed25519.PrivateKey
+	Root   string        // the network's folder
+	Signer crypto.Signer // which may be in an agent
 
 	noKey error // why Signer is only a placeholder
 	lock  *pidfile.File
@@ -34,7 +34,7 @@ func (h *Home) read() (err error) {
 	if h.Folder, err = config.Load(filepath.Join(h.Root, roster.OperatorName)); err != nil {
 		return err
 	}
-	if h.Signer, h.noKey = h.Key(); h.noKey != nil {
+	if h.Signer, h.noKey = h.Folder.Signer(); h.noKey != nil {
 		h.Signer = config.NewKey()
 	}
 	return nil

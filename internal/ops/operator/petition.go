@@ -146,8 +146,8 @@ func describe(rulings [roster.Seats]ruling) string {
 }
 
 // requestFor asks that a signed roster follow the folder's.
-func (h *Home) requestFor(signed []byte) roster.Request {
-	return roster.NewChange(h.Network.ID, roster.HashOf(h.SignedRoster), signed, h.Signer)
+func (h *Home) requestFor(signed []byte) (roster.Request, error) {
+	return roster.Request{Change: &roster.Change{Replaces: roster.HashOf(h.SignedRoster), Roster: signed}}.Sign(h.Network.ID, h.Signer)
 }
 
 // PublishRoster asks that a signed roster be the next. It returns once that or a rival counts.
@@ -156,7 +156,11 @@ func (o *Operator) PublishRoster(ctx context.Context, next *roster.Roster, signe
 		request := roster.Request{Founding: &roster.Founding{Sitting: o.Committee(), Operator: o.OperatorKey, Roster: signed}}
 		return o.Petition(ctx, request, func(e *roster.Entry) bool { return e.Height > 0 })
 	}
-	return o.Petition(ctx, o.requestFor(signed), func(e *roster.Entry) bool { return e.Version >= next.Version || e.Operator != o.OperatorKey })
+	request, err := o.requestFor(signed)
+	if err != nil {
+		return err
+	}
+	return o.Petition(ctx, request, func(e *roster.Entry) bool { return e.Version >= next.Version || e.Operator != o.OperatorKey })
 }
 
 // mustFound reports whether the network has no entry, and its seats cannot choose the first by themselves.

@@ -184,8 +184,12 @@ func (o *Operator) propose(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	request, err := o.requestFor(signed)
+	if err != nil {
+		return err
+	}
 	backs := func(r *wire.Ruling) bool { return r.Refusal == "" || r.Chain.Entry().Version == next.Version }
-	if o.canvassSeats(ctx, o.lastSurvey, o.requestFor(signed), backs) < proof.Quorum {
+	if o.canvassSeats(ctx, o.lastSurvey, request, backs) < proof.Quorum {
 		return nil
 	}
 	brief, cancel := context.WithTimeout(ctx, grace)

@@ -73,14 +73,14 @@ func (h *Home) carryKeys(d *Draft, root string) error {
 		if old.Role != roster.Certifier {
 			continue
 		}
-		key, err := config.ReadKey(filepath.Join(h.FolderOf(old), config.KeyFile))
+		key, err := config.ReadSigner(filepath.Join(h.FolderOf(old), config.KeyFile))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			h.Say(err.Error()) // its operator can still supply it
 		}
 		if err != nil || config.PublicKey(key) != proof.PublicKey(old.Key) {
 			continue
 		}
-		if err := config.WriteKey(filepath.Join(root, d.Provisioner.Path(d.Joining[i]), config.KeyFile), key); err != nil {
+		if err := config.WriteSigner(filepath.Join(root, d.Provisioner.Path(d.Joining[i]), config.KeyFile), key); err != nil {
 			return err
 		}
 	}

@@ -83,7 +83,7 @@ func (s *Supervisor) prepare(c *child, dir string) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := c.folder.Key(); err != nil {
+	if _, err := c.folder.Signer(); err != nil {
 		return err
 	}
 	if err := c.folder.SaveUpSettings(s.Settings); err != nil {

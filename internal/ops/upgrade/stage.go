@@ -144,7 +144,7 @@ func Probe(f *config.Folder) error {
 	if format = max(format, f.Roster.Release.Format); format != 0 && !Own().Keeps(format) {
 		return fmt.Errorf("the network stores format %d, and this program keeps formats %d to %d", format, formats.Oldest(), formats.Newest())
 	}
-	if _, err := f.Key(); err != nil {
+	if _, err := f.Signer(); err != nil {
 		return err
 	}
 	if _, err := f.Effective(config.Settings{}); err != nil {

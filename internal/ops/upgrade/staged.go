@@ -1,7 +1,7 @@
 package upgrade
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,6 +13,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
@@ -40,9 +41,9 @@ func (c consent) message(f *config.Folder) []byte {
 }
 
 // consentKey is the node's key, except that the network's operator makes a checker's.
-func consentKey(f *config.Folder) (ed25519.PrivateKey, error) {
+func consentKey(f *config.Folder) (crypto.Signer, error) {
 	if f.Self().Role != roster.Checker {
-		return f.Key()
+		return f.Signer()
 	}
 	key, err := f.AttestKey()
 	if key == nil && err == nil {
@@ -143,7 +144,9 @@ func keep(f *config.Folder, source string, hash proof.Hash, p roster.Program) er
 		}
 	}
 	c := consent{Version: config.Version, Program: p, SHA256: hash}
-	c.Signature = proof.Signature(ed25519.Sign(key, c.message(f)))
+	if c.Signature, err = signing.By(key, c.message(f)); err != nil {
+		return err
+	}
 	return errors.Join(config.WriteJSON(filepath.Join(dir, consentFile), c), config.SyncDir(programsOf(f)), config.SyncDir(config.WritableDir(f.Dir)))
 }
 

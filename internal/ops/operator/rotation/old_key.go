@@ -36,7 +36,10 @@ func endOldKey(ctx context.Context, o *operator.Operator) (*roster.Roster, error
 				return nil, err
 			}
 		default:
-			request := roster.NewRotation(o.Network.ID, held, o.Signer)
+			request, err := roster.Request{Rotation: &roster.Rotation{Replaces: held, Key: config.PublicKey(o.Signer)}}.Sign(o.Network.ID, o.Signer)
+			if err != nil {
+				return nil, err
+			}
 			if err := o.Petition(ctx, request, func(e *roster.Entry) bool { return e.Operator != held }); err != nil {
 				return nil, err
 			}

@@ -4,6 +4,7 @@ package rotation
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/keyagent"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -36,6 +39,8 @@ type Options struct {
 	Force bool
 	// Abandon lists the shards whose strangers go at once, whatever they hold.
 	Abandon []uint
+	// Key, if set, is the new roster key. It may be in an agent.
+	Key crypto.Signer
 }
 
 // Rotate replaces the roster key and the TLS authority, and undoes what anyone else
@@ -50,8 +55,11 @@ type Options struct {
 func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []string, err error) {
 	o.Rotating = true
 	if config.Exists(o.Path(operator.RotationDir)) {
+		if how.Key != nil && config.PublicKey(how.Key) != stagedKey(o) {
+			return nil, errors.New("an earlier rotation, to another key, was interrupted: finish it without --key, and then rotate again")
+		}
 		o.Say("an earlier rotation was interrupted, so this run finishes it, and makes no new keys: if those may be stolen too, rotate again afterwards")
-	} else if err := stageKeys(o); err != nil {
+	} else if err := stageKeys(o, how.Key); err != nil {
 		return nil, err
 	}
 	operator.CrashPoint("keys-committed")
@@ -114,8 +122,35 @@ func awaitNewKey(ctx context.Context, o *operator.Operator, force bool) (missing
 	return missing, err
 }
 
-// stageKeys makes the new keys, and commits to them with one rename.
-func stageKeys(o *operator.Operator) error {
+// stagedKey returns the new key of a rotation that is under way.
+func stagedKey(o *operator.Operator) proof.PublicKey {
+	if key, err := config.ReadSigner(o.Path(filepath.Join(operator.RotationDir, config.KeyFile))); err == nil {
+		return config.PublicKey(key)
+	}
+	return config.PublicKey(o.Signer)
+}
+
+// checkNewKey refuses a key that cannot sign, or that the network has used before.
+func checkNewKey(o *operator.Operator, key crypto.Signer) error {
+	public, trust := config.PublicKey(key), newestTrust(o)
+	if _, listed := o.Roster.ByKey(public[:]); listed || public == trust.Key || slices.Contains(trust.FormerKeys, public) {
+		return fmt.Errorf("the key %s has served in this network already: make a new one", public)
+	}
+	_, err := signing.Secret(key)
+	return err
+}
+
+// stageKeys makes the new keys, but for one that is given, and commits to them with one rename.
+func stageKeys(o *operator.Operator, key crypto.Signer) error {
+	if key == nil {
+		if _, inAgent := o.Signer.(*keyagent.Key); inAgent {
+			return errors.New("the operator's key is in an agent, so name its successor with --key: `keelstone key link` writes that file")
+		}
+		key = config.NewKey()
+	}
+	if err := checkNewKey(o, key); err != nil {
+		return err
+	}
 	if !o.Spread() && !o.HoldsNodes() {
 		return fmt.Errorf("%s holds no node folders, and nodes take a new key only from their folders", o.Root)
 	}
@@ -126,13 +161,13 @@ func stageKeys(o *operator.Operator) error {
 	if err := errors.Join(setup.StartOwn(o.Folder), o.Discard(operator.RotationDir), sudo.Mkdir(scratch, 0o700)); err != nil {
 		return err
 	}
-	key, network := config.NewKey(), *o.Network
+	network := *o.Network
 	var err error
 	if o.Spread() {
 		network.CA, err = setup.NewAuthority(scratch)
 	}
 	err = errors.Join(err,
-		config.WriteKey(filepath.Join(scratch, config.KeyFile), key),
+		config.WriteSigner(filepath.Join(scratch, config.KeyFile), key),
 		config.WriteFile(filepath.Join(scratch, config.NetworkFile), network.Encode(), 0o644),
 		config.WriteJSON(filepath.Join(scratch, config.TrustFile), newestTrust(o).Next(config.PublicKey(key))),
 	)

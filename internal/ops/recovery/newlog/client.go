@@ -2,9 +2,10 @@ package newlog
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 
 	"keelstone.example/keelstone/internal/certifier"
@@ -22,7 +23,7 @@ var errDone = errors.New("done")
 type Client struct {
 	Network *proof.Network
 	Genesis chain.Block
-	Key     ed25519.PrivateKey // the operator's
+	Key     crypto.Signer // the operator's
 	// View returns the newest entry that the command has. A task follows the later ones by itself, as its ballots need their generation.
 	View func() *roster.View
 	// Consult sends a node a message, and returns the replies that it has made since the last call.
@@ -106,7 +107,7 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 		callNext(to)
 	})
 	env := loop.Env{
-		Loop: runner, Name: roster.OperatorName, Key: c.Key, FS: files,
+		Loop: runner, Name: roster.OperatorName, Operator: vital{c.Key, runner}, FS: files,
 		Network: c.Network, Shape: proof.Standard, Log: slog.New(slog.DiscardHandler),
 		Roster: func() *roster.Roster { return view.Roster }, View: func() *roster.View { return view },
 	}
@@ -128,4 +129,18 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 		return fmt.Errorf("stopped %s: %w", waiting, context.Cause(ctx))
 	}
 	return err
+}
+
+// vital is a key whose failure ends a loop.
+type vital struct {
+	crypto.Signer
+	loop loop.Loop
+}
+
+func (v vital) Sign(random io.Reader, message []byte, opts crypto.SignerOpts) ([]byte, error) {
+	signature, err := v.Signer.Sign(random, message, opts)
+	if err != nil {
+		v.loop.Fail(err)
+	}
+	return signature, err
 }
