@@ -37,6 +37,9 @@ func (r *Roster) Check() error {
 			keys[string(key)] = n.Name
 		}
 	}
+	if err := r.checkMachines(keys); err != nil {
+		return err
+	}
 	if err := r.checkGroups(); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ const KeptKeys = 8
 func (r *Roster) Rekey(name string, key ed25519.PublicKey) *Node {
 	n := &r.Nodes[slices.IndexFunc(r.Nodes, func(n Node) bool { return n.Name == name })]
 	n.succeed(append(slices.Clone(n.FormerKeys), n.Key), n.ForgottenKeys)
-	n.Key, n.Instance = key, 0
+	n.Key, n.Instance, n.On = key, 0, ""
 	return n
 }
 

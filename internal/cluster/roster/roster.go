@@ -34,12 +34,14 @@ const (
 	Learner
 	// Operator is the holder of the key that signs rosters. It has no address.
 	Operator
+	// MachineService runs the nodes of a Machine. No entry in Nodes has this role.
+	MachineService
 )
 
-var roleNames = [...]string{Certifier: "certifier", Aggregator: "aggregator", Gateway: "gateway", Checker: "checker", Learner: "learner", Operator: "operator"}
+var roleNames = [...]string{Certifier: "certifier", Aggregator: "aggregator", Gateway: "gateway", Checker: "checker", Learner: "learner", Operator: "operator", MachineService: "machine"}
 
 func (r Role) String() string {
-	if r < Certifier || r > Operator {
+	if r < Certifier || r > MachineService {
 		return fmt.Sprintf("role(%d)", uint8(r))
 	}
 	return roleNames[r]
@@ -94,6 +96,8 @@ type Node struct {
 	Instance uint64
 	// Closing says that a learner is about to take its place, whose holder counts for nothing meanwhile.
 	Closing bool
+	// On names the Machine whose service runs it. It is empty if its folder was copied to its host.
+	On string
 }
 
 // Removed reports whether n is a gateway or checker that was taken out of the network. Its entry
@@ -131,7 +135,7 @@ func NewNode(role Role, shard uint16, index int) Node {
 // ParseName is the inverse of NewNode.
 func ParseName(name string) (Node, bool) {
 	word, numbers, _ := strings.Cut(name, "-")
-	role := Role(max(slices.Index(roleNames[:], word), 0))
+	role := Role(max(slices.Index(roleNames[:MachineService], word), 0))
 	var shard uint64
 	if first, rest, ok := strings.Cut(numbers, "-"); ok && role.grouped() {
 		shard, _ = strconv.ParseUint(first, 10, 16)
@@ -194,6 +198,8 @@ type Roster struct {
 	ArchiveSince uint64 `json:"archive_since,omitempty"`
 	// Release is the program that the nodes run.
 	Release Release `json:"release,omitzero"`
+	// Machines lists those that have joined.
+	Machines []Machine `json:"machines,omitempty"`
 
 	index *index
 }
@@ -215,6 +221,7 @@ func (r *Roster) Covers(other *Roster) bool {
 // SaysSameAs reports whether two rosters differ in nothing but their versions and the operator's key.
 func (r *Roster) SaysSameAs(other *Roster) bool {
 	sameServers := reflect.DeepEqual(r.Servers(), other.Servers()) && reflect.DeepEqual(r.Release, other.Release)
+	sameServers = sameServers && slices.EqualFunc(r.Machines, other.Machines, func(a, b Machine) bool { return reflect.DeepEqual(a, b) })
 	sameSplits := slices.Equal(r.Splits, other.Splits) && slices.Equal(r.Cancelled, other.Cancelled)
 	return sameServers && sameSplits && r.Archive == other.Archive && slices.Equal(r.Restarts, other.Restarts)
 }
@@ -299,7 +306,7 @@ func (r *Roster) Remove(name string) {
 func (r *Roster) Next() *Roster {
 	next := &Roster{Version: r.Version + 1, Nodes: slices.Clone(r.Nodes), Splits: slices.Clone(r.Splits), Archive: r.Archive}
 	next.Restarts, next.Cancelled = slices.Clone(r.Restarts), slices.Clone(r.Cancelled)
-	next.Release, next.ArchiveSince = r.Release, r.ArchiveSince
+	next.Release, next.ArchiveSince, next.Machines = r.Release, r.ArchiveSince, slices.Clone(r.Machines)
 	for i := range next.Nodes {
 		next.Nodes[i].FormerKeys = slices.Clone(next.Nodes[i].FormerKeys)
 	}

@@ -117,11 +117,12 @@ type nodeJSON struct {
 	Forgotten  uint64           `json:"forgotten_keys,omitempty"`
 	Instance   uint64           `json:"instance,omitempty"`
 	Closing    bool             `json:"closing,omitempty"`
+	On         string           `json:"machine,omitempty"`
 }
 
 // MarshalJSON writes the role by name and the keys in hex.
 func (n Node) MarshalJSON() ([]byte, error) {
-	j := nodeJSON{n.Name, n.Role.String(), n.Shard, 0, n.Index, n.Address, n.Admin, n.Site, proof.HexBytes(n.Key), nil, n.ForgottenKeys, n.Instance, n.Closing}
+	j := nodeJSON{n.Name, n.Role.String(), n.Shard, 0, n.Index, n.Address, n.Admin, n.Site, proof.HexBytes(n.Key), nil, n.ForgottenKeys, n.Instance, n.Closing, n.On}
 	if n.Role == Checker {
 		j.Shard, j.Seat = 0, n.Shard
 	}
@@ -141,7 +142,7 @@ func (n *Node) UnmarshalJSON(data []byte) error {
 	if role < int(Certifier) {
 		return fmt.Errorf("unknown role %q", j.Role)
 	}
-	*n = Node{j.Name, Role(role), j.Shard, j.Index, j.Address, j.Admin, j.Site, ed25519.PublicKey(j.Key), nil, j.Forgotten, j.Instance, j.Closing}
+	*n = Node{j.Name, Role(role), j.Shard, j.Index, j.Address, j.Admin, j.Site, ed25519.PublicKey(j.Key), nil, j.Forgotten, j.Instance, j.Closing, j.On}
 	if n.Role == Checker {
 		n.Shard = j.Seat
 	}

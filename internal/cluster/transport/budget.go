@@ -39,6 +39,8 @@ var allowances = map[roster.Role]allowance{
 	roster.Aggregator: {maxHead: wire.MaxHead, maxBulk: wire.MaxBulk, backlogBytes: 16 << 20, backlogMessages: 64, bytesPerSecond: rate.Inf},
 	roster.Learner:    {maxHead: 1 << 20, backlogBytes: 4 << 20, backlogMessages: 64, bytesPerSecond: 8 << 20}, // it only asks
 	roster.Operator:   {maxHead: 64 << 10, backlogBytes: 1 << 20, backlogMessages: 16, bytesPerSecond: 1 << 20},
+	// A machine's service sends only its reports.
+	roster.MachineService: {maxHead: 64 << 10, backlogBytes: 256 << 10, backlogMessages: 4, bytesPerSecond: 256 << 10},
 }
 
 // leastDataRate lets a seat send a gateway the proofs of a dead shard's whole backlog before their deadline.

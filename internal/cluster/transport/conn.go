@@ -48,7 +48,7 @@ func newSocket(raw net.Conn) *socket {
 }
 
 func (t *Transport) isNear(peer roster.Node) bool {
-	self, _ := t.config.Roster().Node(t.config.Name)
+	self, _ := t.config.Roster().Peer(t.config.Name)
 	return self.Near(peer)
 }
 
@@ -171,7 +171,7 @@ func (t *Transport) greet(s *socket, guest *lobby.Guest) (*conn, error) {
 	config := t.tlsConfig(func(key ed25519.PublicKey, instance uint64) error {
 		var known bool
 		c.key = key
-		c.peer, known = t.config.Roster().ByKey(key)
+		c.peer, known = t.config.Roster().PeerByKey(key)
 		c.socket.near.Store(t.isNear(c.peer))
 		c.welcome, introducing = t.introduces(serverName, key, instance < c.peer.Instance)
 		if !known && !introducing {

@@ -72,7 +72,7 @@ func (l *link) run() {
 	wait, down := minRedial, false
 	introductions := rate.Sometimes{Interval: introduceEvery}
 	for l.awaitUse() {
-		peer, listed := l.t.config.Roster().Node(l.peer)
+		peer, listed := l.t.config.Roster().Peer(l.peer)
 		if !listed || peer.Removed() {
 			l.end()
 			return
@@ -259,7 +259,7 @@ func (l *link) loopBack() {
 		case <-l.t.ctx.Done():
 			return
 		}
-		self, _ := l.t.config.Roster().Node(l.peer)
+		self, _ := l.t.config.Roster().Peer(l.peer)
 		l.queue.drain(func(f frame, _ bool) {
 			if m, err := wire.Decode(self.Role, f.head, f.bulk); err != nil {
 				l.t.config.Log.Error("cannot deliver a message to this node", "error", err)

@@ -31,6 +31,7 @@ const (
 	checker    = roster.Checker
 	gateway    = roster.Gateway
 	operator   = roster.Operator
+	machine    = roster.MachineService
 )
 
 // messages lists every message between nodes. Only rosters travel another way,
@@ -157,6 +158,10 @@ var messages = []listing{
 	{241, "wire.Ruling", Control, from{certifier}},
 	{242, "rosters.Report", Control, from{certifier}},
 	{243, "wire.Counted", Control, from{certifier}},
+
+	// Machines that have joined. These are of every version too, as a machine's service outlasts upgrades.
+	{250, "wire.MachineQuery", Control, from{certifier, aggregator, operator}},
+	{251, "wire.MachineReport", Control, from{machine}},
 
 	// One instance of each certifier at a time.
 	{190, "tenure.Request", Control, from{certifier}},
