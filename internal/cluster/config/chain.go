@@ -116,6 +116,7 @@ type proposedFile struct {
 	Version   int             `json:"version"`
 	Replaces  proof.Hash      `json:"replaces"`
 	Roster    []byte          `json:"signed_roster"`
+	SeatsOnly bool            `json:"seats_only,omitzero"`
 	Signature proof.Signature `json:"signature"`
 }
 
@@ -124,7 +125,7 @@ func (f *Folder) KeepChange(c *roster.Change) error {
 	if c == nil {
 		return sudo.RemoveAll(f.Path(ProposedFile))
 	}
-	return WriteJSON(f.Path(ProposedFile), proposedFile{Version, c.Replaces, c.Roster, c.Signature})
+	return WriteJSON(f.Path(ProposedFile), proposedFile{Version, c.Replaces, c.Roster, c.SeatsOnly, c.Signature})
 }
 
 // KeptChange returns what KeepChange stored, unverified. It is nil if that cannot be read, and the operator must then ask again.
@@ -133,7 +134,7 @@ func (f *Folder) KeptChange() *roster.Change {
 	if ReadJSON(f.Path(ProposedFile), &file) != nil {
 		return nil
 	}
-	return &roster.Change{Replaces: file.Replaces, Roster: file.Roster, Signature: file.Signature}
+	return &roster.Change{Replaces: file.Replaces, Roster: file.Roster, SeatsOnly: file.SeatsOnly, Signature: file.Signature}
 }
 
 // Proposed returns the roster that the operator has asked this certifier to put after the folder's, or nil.

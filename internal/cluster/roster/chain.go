@@ -60,7 +60,7 @@ type Chain struct {
 	Newest Chosen   `json:"newest"`
 	// Installed is empty until the newest entry counts.
 	Installed Votes `json:"installed,omitempty"`
-	// Signed is the newest entry's roster. It may be left out for a node that has it.
+	// Signed is the newest entry's roster, which has no signature if a Step made it. It may be left out for a node that has it.
 	Signed []byte `json:"signed_roster"`
 }
 
@@ -216,7 +216,7 @@ func (c *Chain) open() (*Roster, error) {
 // UnderOperator returns the roster as it stands once the operator has this key. Whatever a thief made of it, the key can reach every node.
 func (r *Roster) UnderOperator(key proof.PublicKey) *Roster {
 	under := r.Next()
-	under.Version = r.Version
+	under.Version, under.Steps = r.Version, r.Steps
 	if !r.Lists(OperatorName, key[:]) {
 		nobodys := sha256.Sum256(key[:])
 		for i := range under.Nodes { // the new key is no secret

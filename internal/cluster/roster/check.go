@@ -46,6 +46,9 @@ func (r *Roster) Check() error {
 	if err := r.checkLearners(); err != nil {
 		return err
 	}
+	if err := r.checkDesired(); err != nil {
+		return err
+	}
 	if err := r.checkSplits(); err != nil {
 		return err
 	}

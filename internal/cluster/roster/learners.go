@@ -21,10 +21,12 @@ func (r Role) HoldsShard() bool { return r == Aggregator || r == Learner }
 func (n Node) Place() string { return AggregatorName(n.Shard, n.Index) }
 
 // Learners lists every learner by shard, then place.
-func (r *Roster) Learners() []Node { return r.ofRole(Learner) }
+func (r *Roster) Learners() []Node { return slices.DeleteFunc(r.ofRole(Learner), Node.Removed) }
 
 // LearnersOf lists the learners of a shard by place.
-func (r *Roster) LearnersOf(shard uint16) []Node { return r.ofGroup(Learner, shard) }
+func (r *Roster) LearnersOf(shard uint16) []Node {
+	return slices.DeleteFunc(r.ofGroup(Learner, shard), Node.Removed)
+}
 
 // Closed reports whether a replica's learner is closing. Its peers and the seats then take nothing from it
 // that could add to the shard's log, so it cannot come to hold an entry that the learner lacks.
@@ -42,11 +44,11 @@ func (r *Roster) anyClosing() bool {
 
 func (r *Roster) checkLearners() error {
 	for _, n := range r.Nodes {
-		if n.Role != Learner && !n.Closing {
+		if (n.Role != Learner || n.Removed()) && !n.Closing {
 			continue
 		}
 		switch replicas := len(r.Replicas(n.Shard)); {
-		case n.Role != Learner || n.Closing && n.Index >= replicas:
+		case n.Role != Learner || n.Removed() || n.Closing && n.Index >= replicas:
 			return fmt.Errorf("%s has no replica's place to close", n.Name)
 		case replicas == 0 || n.Index >= MaxReplicas:
 			return fmt.Errorf("%s is for a place that no shard can have", n.Name)

@@ -27,6 +27,7 @@ type Request struct {
 	Founding  *Founding  `cbor:",omitempty"`
 	Change    *Change    `cbor:",omitempty"`
 	Rotation  *Rotation  `cbor:",omitempty"`
+	Step      *Step      `cbor:",omitempty"`
 }
 
 // Admission asks that a new incarnation hold a seat. The seat's key signs it.
@@ -53,8 +54,11 @@ type Founding struct {
 // Change asks for the operator's next roster.
 type Change struct {
 	// Replaces is the hash of the present one.
-	Replaces  proof.Hash
-	Roster    []byte
+	Replaces proof.Hash
+	Roster   []byte
+	// SeatsOnly says that the roster changes nothing but certifiers. Their approvals may take days, in which
+	// the operator's key is away. So it outlasts any Steps, and its certifiers then go into the roster that those have left.
+	SeatsOnly bool `cbor:",omitempty"`
 	Signature proof.Signature
 }
 
@@ -124,7 +128,7 @@ func (a *Admission) statement(network proof.Hash) []byte {
 }
 
 func (c *Change) statement(network proof.Hash) []byte {
-	return Statement("change", network, c.Replaces, HashOf(c.Roster))
+	return Statement("change", network, c.Replaces, HashOf(c.Roster), c.SeatsOnly)
 }
 
 func (r *Rotation) statement(network proof.Hash) []byte {
@@ -154,6 +158,8 @@ func (r Request) kind() kind {
 		return r.Change
 	case Request{Rotation: r.Rotation}:
 		return r.Rotation
+	case Request{Step: r.Step}:
+		return r.Step
 	}
 	return nil
 }
@@ -230,7 +236,8 @@ func (f *Founding) apply(network proof.Hash, _, next *View) error {
 
 func (c *Change) apply(network proof.Hash, now, next *View) error {
 	e := now.Entry()
-	if c.Replaces != e.Roster {
+	overtaken := c.Replaces != e.Roster
+	if overtaken && !c.outlasts(now) {
 		return fmt.Errorf("the roster does not follow version %d: %w", e.Version, ErrOutdated)
 	}
 	if !e.Operator.Verify(c.statement(network), c.Signature) {
@@ -239,6 +246,11 @@ func (c *Change) apply(network proof.Hash, now, next *View) error {
 	held := next.Entry().Seats
 	if err := next.setRoster(network, c.Roster); err != nil {
 		return err
+	}
+	if overtaken {
+		if err := next.rebaseSeats(now, held); err != nil {
+			return err
+		}
 	}
 	was, is := now.Roster.Committee(), next.Roster.Committee()
 	for seat, key := range is {
@@ -253,6 +265,25 @@ func (c *Change) apply(network proof.Hash, now, next *View) error {
 		return nil
 	}
 	return now.Roster.CheckSuccessor(next.Roster)
+}
+
+// outlasts reports whether nothing but steps has come since the roster that a change of seats was made for.
+func (c *Change) outlasts(now *View) bool {
+	if !c.SeatsOnly || now.Roster.Steps == 0 || now.AwaitsRoster() {
+		return false
+	}
+	version := Unverified(c.Roster).Version
+	return now.Roster.SignedVersion() < version && version <= now.Roster.Version
+}
+
+// rebaseSeats puts the certifiers of a Successor's roster into the one that follows now's. held is who had the seats before that roster was set.
+func (v *View) rebaseSeats(now *View, held [Seats]Holder) error {
+	r := now.Roster.Next()
+	for _, n := range v.Roster.Certifiers() {
+		r.Put(n)
+	}
+	v.Entry().Seats = held
+	return v.derive(r)
 }
 
 func (r *Rotation) apply(network proof.Hash, now, next *View) error {
@@ -278,7 +309,20 @@ func (v *View) setRoster(network proof.Hash, signed []byte) error {
 	if !r.Lists(OperatorName, e.Operator[:]) {
 		return errors.New("only a rotation can change the operator's key")
 	}
+	if r.Steps != 0 {
+		return errors.New("a roster that the operator signs counts no steps")
+	}
 	e.SetRoster(r, signed)
 	v.Roster, v.Signed = r, signed
 	return nil
+}
+
+// derive makes a Successor name a roster that the seats have worked out. It has no signature: the entry's votes vouch for its hash.
+func (v *View) derive(r *Roster) (err error) {
+	if v.Signed, err = r.unsigned(); err != nil {
+		return err
+	}
+	v.Entry().SetRoster(r, v.Signed)
+	v.Roster, err = v.open() // as a node would that skips this height
+	return err
 }

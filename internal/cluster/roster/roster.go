@@ -100,10 +100,10 @@ type Node struct {
 	On string
 }
 
-// Removed reports whether n is a gateway or checker that was taken out of the network. Its entry
+// Removed reports whether n is a gateway, checker or learner that was taken out of the network. Its entry
 // stays, with no address and only former keys, so that the others keep their numbers.
 func (n Node) Removed() bool {
-	return (n.Role == Gateway || n.Role == Checker) && len(n.Key) == 0 && len(n.FormerKeys) > 0
+	return (n.Role == Gateway || n.Role == Checker || n.Role == Learner) && len(n.Key) == 0 && len(n.FormerKeys) > 0
 }
 
 // Keys lists the node's present key, if it has one, and its former ones.
@@ -200,6 +200,9 @@ type Roster struct {
 	Release Release `json:"release,omitzero"`
 	// Machines lists those that have joined.
 	Machines []Machine `json:"machines,omitempty"`
+	Desired  Desired   `json:"desired,omitzero"`
+	// Steps counts the versions since the last that the operator asked for.
+	Steps uint64 `json:"steps,omitempty"`
 
 	index *index
 }
@@ -223,7 +226,7 @@ func (r *Roster) SaysSameAs(other *Roster) bool {
 	sameServers := reflect.DeepEqual(r.Servers(), other.Servers()) && reflect.DeepEqual(r.Release, other.Release)
 	sameServers = sameServers && slices.EqualFunc(r.Machines, other.Machines, func(a, b Machine) bool { return reflect.DeepEqual(a, b) })
 	sameSplits := slices.Equal(r.Splits, other.Splits) && slices.Equal(r.Cancelled, other.Cancelled)
-	return sameServers && sameSplits && r.Archive == other.Archive && slices.Equal(r.Restarts, other.Restarts)
+	return sameServers && sameSplits && r.Desired.Equal(other.Desired) && r.Archive == other.Archive && slices.Equal(r.Restarts, other.Restarts)
 }
 
 // ByKey finds the node whose present key this is.
@@ -307,6 +310,7 @@ func (r *Roster) Next() *Roster {
 	next := &Roster{Version: r.Version + 1, Nodes: slices.Clone(r.Nodes), Splits: slices.Clone(r.Splits), Archive: r.Archive}
 	next.Restarts, next.Cancelled = slices.Clone(r.Restarts), slices.Clone(r.Cancelled)
 	next.Release, next.ArchiveSince, next.Machines = r.Release, r.ArchiveSince, slices.Clone(r.Machines)
+	next.Desired = r.Desired.Clone()
 	for i := range next.Nodes {
 		next.Nodes[i].FormerKeys = slices.Clone(next.Nodes[i].FormerKeys)
 	}

@@ -46,6 +46,16 @@ func (r *Roster) Sign(network proof.Hash, operator crypto.Signer) ([]byte, error
 	return append(signed, '\n'), err
 }
 
+// unsigned returns the stored form with no signature, which Open refuses.
+func (r *Roster) unsigned() ([]byte, error) {
+	body, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := json.MarshalIndent(signedFile{Format: formatVersion, Roster: body}, "", "  ")
+	return append(stored, '\n'), err
+}
+
 // Open verifies a signed roster and returns it.
 func Open(signed []byte, network proof.Hash, operator ed25519.PublicKey) (*Roster, error) {
 	if len(signed) > MaxSignedSize {

@@ -17,6 +17,8 @@ const (
 // ErrUnapproved marks a request that a seat would grant, if its own operator approved.
 var ErrUnapproved = errors.New("this certifier's operator has not approved it")
 
+var errNoSteps = errors.New("this certifier judges no steps")
+
 var errOwnSeat = errors.New("a certifier has no say in who takes its own seat, as five others must be there to brief that one")
 
 // pace is a token bucket for each seat, kept as the time at which it will be full.
@@ -60,6 +62,12 @@ func (s *Seat) judge(c *candidate) error {
 		err = errors.New("entry 1 must have the keys of the sitting committee")
 	case now.Height() == 0:
 		err = judgeFounding(now, next, s.env.Roster())
+	}
+	if step := c.requests[len(c.requests)-1].Step; err == nil && step != nil {
+		err = errNoSteps
+		if s.cfg.JudgesStep != nil {
+			err = s.cfg.JudgesStep(now, next, step)
+		}
 	}
 	was, is := now.Entry(), next.Entry()
 	if err == nil && s.cfg.Approves != nil && (is.Roster != was.Roster || is.Operator != was.Operator || is.Link) {

@@ -64,12 +64,15 @@ func (p *pool) add(e election, r roster.Request, own bool, judge func(*candidate
 }
 
 // rank orders the kinds of request: admissions by seat, and then a rotation, so that a thief's rosters cannot keep it waiting.
+// Steps come last, so that they cannot keep the operator waiting. Each shard's are a kind of their own.
 func rank(r roster.Request) int {
 	switch {
 	case r.Admission != nil:
 		return int(r.Admission.Seat)
 	case r.Rotation != nil:
 		return roster.Seats
+	case r.Step != nil:
+		return roster.Seats + 2 + int(r.Step.Shard)
 	}
 	return roster.Seats + 1
 }

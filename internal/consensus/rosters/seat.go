@@ -24,6 +24,9 @@ const (
 type Config struct {
 	// Approves reports why this certifier does not agree to another roster or operator's key. If it is nil, it agrees to any.
 	Approves func(now, next *roster.View) error
+	// JudgesStep reports why this seat does not agree to a step that roster.View.Next allows. It is asked again four
+	// times a second, so a step can wait for evidence. Nobody signs a step, so if this is nil the seat agrees to none.
+	JudgesStep func(now, next *roster.View, step *roster.Step) error
 	// Keep, if set, is given the operator's change that waits, or nil once there is none. Approvals may take
 	// hours, and the operator need not stay for them. It is called from a job, and one call at a time.
 	Keep func(*roster.Change)
@@ -100,7 +103,7 @@ func Start(env loop.Env, cfg Config, process Process) (*Seat, error) {
 	return s, nil
 }
 
-// Submit asks for a request of the seat's own, in place of any other of its kind, until it is granted or outdated.
+// Submit asks for a request of the seat's own, in place of any other of its kind or any step of its shard, until it is granted or outdated.
 func (s *Seat) Submit(r roster.Request) {
 	s.follow()
 	if _, err := s.pool.add(s.election, r, true, s.judge); err == nil {
