@@ -12,3 +12,35 @@ The first run was of 3b5c1670, before five seats checked a slice, before *accept
 4. At 300,000 a second, what gives way now that the seats do less?
 
 The layout is that of the first run, with twelve generators in place of eight, as phones cost them more.
+
+The run was of f235dad6, once for each case, on 51 machines for nine minutes. No answer was wrong.
+
+| Case | Result | Mark |
+|---|---|---|
+| 150,000 a second for 90 s | p50 937 ms, **p99 1,618 ms** after the first 10 s. None refused, not even at the cold start, which had refused 131,070 | 1,350: missed |
+| Four in five from phones, for 50 s | **p99 1,807 ms** at the ten generators that kept up, which had no refusal. Phones sent 0.19 repeats a request | 1,600: missed |
+| The sequencer's site is cut off for 25 s | None refused. The longest wait was 4.5 s, and **over 0.13% waited more than 3 s,** in the two shards that were led there | 0.1%: missed. The first run's longest wait was 2.5 s |
+| 300,000 a second for 30 s | All but 4,148 certified, at a p99 of 1,736 ms. The first run certified 225,000 | |
+
+**The phones' run is partly void.** Two generators fell 15 to 37 s behind. Other tenants took up to 44% of a generator's cores. Those two counted 106,617 refusals and 132,802 unknown. The link was also not quite the one in the question: all of its delay, and a loss of 2%, lay on the way to the gateways.
+
+| ms, at 150,000 a second | Typical | 90% | 99% | The limit | First run, typical |
+|---|--:|--:|--:|--:|--:|
+| Log and mark | 93 | 121 | 128 | 60 | 95 |
+| A step is attested and marked | 104 | 221 | 460 | 60 | |
+| The last step of a round | 98 | 158 | 254 | 60 | 112 |
+| A seat checks a step | 29 | 76 | 237 | About 10 | 60 |
+| The close, to the last shard's offer | 79 | 116 | 254 | 0 | 50 |
+| The prepare vote | 36 | 41 | 42 | 30 | 36 |
+| The record and the commit vote | 72 | 82 | 91 | 30 | 73 |
+
+| The median machine, % of its cores | Computing | Sending | Waiting for a disk | Idle or stolen | µs a spend, all of that role | First run |
+|---|--:|--:|--:|--:|--:|--:|
+| Certifier | 19 | 21 | 1 | 59 | 45 | 70 |
+| Leader | 15 | 20 | 1 | 64 | 45 | 50 |
+| Follower | 7 | 9 | 1 | 83 | 40 | 45 |
+| Gateway | 6 | 23 | 0 | 71 | 39 | 51 |
+
+The servers took 169 µs a spend, down from 216. With phones the gateways took 130 in place of 39, and the twentieth of phones that use HTTPS took over a quarter of that.
+
+**Why the last were last.** The best seconds had a p99 of 1,260 to 1,290 ms, so the protocol alone would pass. The misses are the rounds in which one machine was slow. Shard 1's leader lost 10% of its cores to another tenant, and that shard's p99 was 2,319 ms. One checking seat lost 13%. When all seven seats checked, the two slowest did not count. With five, each one counts until a reserve is called. So the cheaper design has the longer tail, which we had not expected.
