@@ -147,7 +147,7 @@ type Offer struct {
 // NewOffer offers a key. machineKey is the private half of m's.
 func NewOffer(network proof.Hash, m Machine, key proof.PublicKey, machineKey ed25519.PrivateKey) Offer {
 	o := Offer{Machine: m.Name, Serial: m.Serial, Key: key}
-	o.Signature = sign(machineKey, o.statement(network))
+	o.Signature = proof.Signature(ed25519.Sign(machineKey, o.statement(network)))
 	return o
 }
 
