@@ -21,7 +21,7 @@ var minAVX2Batch = minXsBatch
 
 func worthVectors(signatures int) bool { return edwards.IFMA || signatures >= minAVX2Batch }
 
-// maxIdle bounds the verifiers kept between calls, at about 2 MB each.
+// maxIdle bounds the verifiers kept between calls, at 2 to 3 MB each.
 const maxIdle = 32
 
 // idle holds as many verifiers as have been in use at once. A sync.Pool would

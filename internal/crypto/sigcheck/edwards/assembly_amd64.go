@@ -22,11 +22,10 @@ func subIFMA(out, a, b *element)
 //go:noescape
 func subAVX2(out, a, b *element)
 
+// squarePairIFMA raises both elements to the power 2^times.
+//
 //go:noescape
 func squarePairIFMA(out, a *[2]element, times int)
-
-//go:noescape
-func squarePairAVX2(out, a *[2]element, times int)
 
 //go:noescape
 func addRowsIFMA(p *point, rows *row, picks, next *picks)
@@ -63,3 +62,18 @@ func sha512BlockIFMA(state *[8][lanes]uint64, block *byte)
 
 //go:noescape
 func sha512BlockAVX2(state *[8][lanes]uint64, block *byte)
+
+//go:noescape
+func mulFMA(out, a, b *floats)
+
+//go:noescape
+func squarePairFMA(out, a *[2]floats, times int)
+
+//go:noescape
+func addRowsFMA(p *floatPoint, rows *floatRow, picks, next *picks)
+
+//go:noescape
+func addPointsFMA(out, p, q *floatPoint)
+
+//go:noescape
+func doubleFMA(p *floatPoint, times int)

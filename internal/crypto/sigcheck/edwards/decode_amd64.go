@@ -42,8 +42,8 @@ func (d *decoder) solve(encoded, xs [][32]byte) (found uint16) {
 		d.x[i/lanes].setBytes(i%lanes, &xs[i])
 		signs |= uint16(encoded[i][31]>>7) << i
 	}
-	squarePair(&d.u, &d.y, 1)
 	for h := range 2 {
+		mul(&d.u[h], &d.y[h], &d.y[h])
 		mul(&d.v[h], &d.u[h], &curveD)
 		sub(&d.u[h], &d.u[h], &one)
 		add(&d.v[h], &d.v[h], &one)

@@ -1,5 +1,5 @@
 // Package edwards verifies Ed25519 signatures eight lanes at a time, with AVX-512
-// IFMA or else AVX2. It exists only on amd64; use it only if Supported is true.
+// IFMA or else AVX2 and FMA. It exists only on amd64; use it only if Supported is true.
 //
 // # The rule
 //
@@ -30,8 +30,10 @@
 // A field element is five limbs 51 bits apart. Every limb in memory is under
 // 2^52, the most that IFMA multiplies; the generator proves that each kernel
 // keeps it so and overflows nothing on the way. The AVX2 kernels take the same
-// numbers and follow the same formulas, four lanes and half a limb at a time.
+// numbers and follow the same formulas, four lanes and half a limb at a time. For a
+// batch's sum and for square roots they change to six floats, with proven bounds too.
 package edwards
 
 //go:generate go run -C gen . -out ../ifma_amd64.s -pkg edwards
 //go:generate go run -C gen . -curve ed25519-avx2 -out ../avx2_amd64.s -pkg edwards
+//go:generate go run -C gen . -curve ed25519-fma -out ../fma_amd64.s -pkg edwards

@@ -81,29 +81,3 @@ func equal(a, b *element) uint8 {
 	same, _ := classify(&difference)
 	return same
 }
-
-// power holds the intermediate values of an exponentiation.
-type power struct{ ones5, ones10, ones50, t, u [2]element }
-
-// shiftMul sets out to a^(2^shift) * b, which must not be p.u.
-func (p *power) shiftMul(out, a *[2]element, shift int, b *[2]element) {
-	squarePair(&p.u, a, shift)
-	mul(&out[0], &p.u[0], &b[0])
-	mul(&out[1], &p.u[1], &b[1])
-}
-
-// raise sets out to a^((p-5)/8). The exponent is 250 one bits, a zero and a one.
-func (p *power) raise(out, a *[2]element) {
-	t := &p.t
-	p.shiftMul(t, a, 1, a) // 2 ones
-	p.shiftMul(t, t, 2, t) // 4
-	p.shiftMul(&p.ones5, t, 1, a)
-	p.shiftMul(&p.ones10, &p.ones5, 5, &p.ones5)
-	p.shiftMul(t, &p.ones10, 10, &p.ones10) // 20
-	p.shiftMul(t, t, 20, t)                 // 40
-	p.shiftMul(&p.ones50, t, 10, &p.ones10)
-	p.shiftMul(t, &p.ones50, 50, &p.ones50) // 100
-	p.shiftMul(t, t, 100, t)                // 200
-	p.shiftMul(t, t, 50, &p.ones50)         // 250
-	p.shiftMul(out, t, 2, a)
-}

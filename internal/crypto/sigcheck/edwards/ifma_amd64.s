@@ -124,296 +124,6 @@ GLOBL word7ffffffffffff<>(SB), RODATA|NOPTR, $8
 DATA word13<>+0(SB)/8, $0x0000000000000013
 GLOBL word13<>(SB), RODATA|NOPTR, $8
 
-// func addIFMA(out *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·addIFMA(SB), $0-24
-	MOVQ             out+0(FP), AX
-	MOVQ             a+8(FP), CX
-	MOVQ             b+16(FP), DX
-	VMOVDQU64        (CX), Z0
-	VMOVDQU64        64(CX), Z1
-	VMOVDQU64        128(CX), Z2
-	VMOVDQU64        192(CX), Z3
-	VMOVDQU64        256(CX), Z4
-	VPADDQ           (DX), Z0, Z0
-	VPADDQ           64(DX), Z1, Z1
-	VPADDQ           128(DX), Z2, Z2
-	VPADDQ           192(DX), Z3, Z3
-	VPADDQ           256(DX), Z4, Z4
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z9
-	VPSRLQ           $0x33, Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z4, Z5
-	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z6, Z6
-	VPSRLQ           $0x33, Z1, Z0
-	VPADDQ           Z0, Z7, Z7
-	VPSRLQ           $0x33, Z2, Z0
-	VPADDQ           Z0, Z8, Z8
-	VPSRLQ           $0x33, Z3, Z0
-	VPADDQ           Z0, Z9, Z9
-	VMOVDQU64        Z5, (AX)
-	VMOVDQU64        Z6, 64(AX)
-	VMOVDQU64        Z7, 128(AX)
-	VMOVDQU64        Z8, 192(AX)
-	VMOVDQU64        Z9, 256(AX)
-	VZEROUPPER
-	RET
-
-// func subIFMA(out *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
-// Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·subIFMA(SB), $0-24
-	MOVQ             out+0(FP), AX
-	MOVQ             a+8(FP), CX
-	MOVQ             b+16(FP), DX
-	VMOVDQU64        (CX), Z0
-	VMOVDQU64        64(CX), Z1
-	VMOVDQU64        128(CX), Z2
-	VMOVDQU64        192(CX), Z3
-	VMOVDQU64        256(CX), Z4
-	VPADDQ.BCST      word1fffffffffffb4<>+0(SB), Z0, Z0
-	VPSUBQ           (DX), Z0, Z0
-	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z1, Z1
-	VPSUBQ           64(DX), Z1, Z1
-	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z2, Z2
-	VPSUBQ           128(DX), Z2, Z2
-	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z3, Z3
-	VPSUBQ           192(DX), Z3, Z3
-	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z4, Z4
-	VPSUBQ           256(DX), Z4, Z4
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z9
-	VPSRLQ           $0x33, Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z4, Z5
-	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z6, Z6
-	VPSRLQ           $0x33, Z1, Z0
-	VPADDQ           Z0, Z7, Z7
-	VPSRLQ           $0x33, Z2, Z0
-	VPADDQ           Z0, Z8, Z8
-	VPSRLQ           $0x33, Z3, Z0
-	VPADDQ           Z0, Z9, Z9
-	VMOVDQU64        Z5, (AX)
-	VMOVDQU64        Z6, 64(AX)
-	VMOVDQU64        Z7, 128(AX)
-	VMOVDQU64        Z8, 192(AX)
-	VMOVDQU64        Z9, 256(AX)
-	VZEROUPPER
-	RET
-
-DATA word1fffffffffffb4<>+0(SB)/8, $0x001fffffffffffb4
-GLOBL word1fffffffffffb4<>(SB), RODATA|NOPTR, $8
-
-DATA word1ffffffffffffc<>+0(SB)/8, $0x001ffffffffffffc
-GLOBL word1ffffffffffffc<>(SB), RODATA|NOPTR, $8
-
-// func squarePairIFMA(out *[2][5][8]uint64, a *[2][5][8]uint64, times int)
-// Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·squarePairIFMA(SB), $0-24
-	MOVQ      out+0(FP), AX
-	MOVQ      a+8(FP), CX
-	VMOVDQU64 (CX), Z0
-	VMOVDQU64 64(CX), Z1
-	VMOVDQU64 128(CX), Z2
-	VMOVDQU64 192(CX), Z3
-	VMOVDQU64 256(CX), Z4
-	VMOVDQU64 320(CX), Z5
-	VMOVDQU64 384(CX), Z6
-	VMOVDQU64 448(CX), Z7
-	VMOVDQU64 512(CX), Z8
-	VMOVDQU64 576(CX), Z9
-	MOVQ      times+16(FP), CX
-
-loop:
-	VPXORQ           Z10, Z10, Z10
-	VPXORQ           Z12, Z12, Z12
-	VPXORQ           Z14, Z14, Z14
-	VPXORQ           Z16, Z16, Z16
-	VPXORQ           Z18, Z18, Z18
-	VPXORQ           Z20, Z20, Z20
-	VPXORQ           Z22, Z22, Z22
-	VPXORQ           Z24, Z24, Z24
-	VPXORQ           Z26, Z26, Z26
-	VPXORQ           Z28, Z28, Z28
-	VPMADD52HUQ      Z4, Z0, Z10
-	VPMADD52HUQ      Z4, Z1, Z12
-	VPMADD52HUQ      Z4, Z2, Z14
-	VPMADD52HUQ      Z4, Z3, Z16
-	VPMADD52HUQ      Z4, Z4, Z18
-	VPMADD52HUQ      Z9, Z5, Z20
-	VPMADD52HUQ      Z9, Z6, Z22
-	VPMADD52HUQ      Z9, Z7, Z24
-	VPMADD52HUQ      Z9, Z8, Z26
-	VPMADD52HUQ      Z9, Z9, Z28
-	VPMADD52HUQ      Z3, Z1, Z10
-	VPMADD52HUQ      Z3, Z2, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z8, Z6, Z20
-	VPMADD52HUQ      Z8, Z7, Z22
-	VPADDQ           Z24, Z24, Z24
-	VPADDQ           Z26, Z26, Z26
-	VPADDQ           Z28, Z28, Z28
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z3, Z3, Z14
-	VPADDQ           Z16, Z16, Z16
-	VPSLLQ           $0x02, Z18, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z22, Z22, Z22
-	VPMADD52HUQ      Z8, Z8, Z24
-	VPADDQ           Z26, Z26, Z26
-	VPSLLQ           $0x02, Z28, Z29
-	VPMADD52LUQ      Z4, Z1, Z10
-	VPMADD52LUQ      Z4, Z2, Z12
-	VPMADD52LUQ      Z4, Z3, Z14
-	VPMADD52LUQ      Z4, Z4, Z16
-	VPMADD52HUQ      Z3, Z0, Z19
-	VPMADD52LUQ      Z9, Z6, Z20
-	VPMADD52LUQ      Z9, Z7, Z22
-	VPMADD52LUQ      Z9, Z8, Z24
-	VPMADD52LUQ      Z9, Z9, Z26
-	VPMADD52HUQ      Z8, Z5, Z29
-	VPMADD52HUQ      Z2, Z2, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPSLLQ           $0x02, Z16, Z17
-	VPMADD52HUQ      Z2, Z1, Z19
-	VPMADD52HUQ      Z7, Z7, Z20
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z24, Z24, Z24
-	VPSLLQ           $0x02, Z26, Z27
-	VPMADD52HUQ      Z7, Z6, Z29
-	VPMADD52LUQ      Z3, Z2, Z10
-	VPMADD52LUQ      Z3, Z3, Z12
-	VPSLLQ           $0x02, Z14, Z15
-	VPMADD52HUQ      Z2, Z0, Z17
-	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z8, Z7, Z20
-	VPMADD52LUQ      Z8, Z8, Z22
-	VPSLLQ           $0x02, Z24, Z25
-	VPMADD52HUQ      Z7, Z5, Z27
-	VPADDQ           Z29, Z29, Z29
-	VPADDQ           Z10, Z10, Z10
-	VPSLLQ           $0x02, Z12, Z13
-	VPMADD52HUQ      Z1, Z0, Z15
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z19, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPSLLQ           $0x02, Z22, Z23
-	VPMADD52HUQ      Z6, Z5, Z25
-	VPADDQ           Z27, Z27, Z27
-	VPADDQ           Z28, Z29, Z29
-	VPSLLQ           $0x02, Z10, Z11
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z17, Z17
-	VPMADD52LUQ      Z4, Z0, Z19
-	VPSLLQ           $0x02, Z20, Z21
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z25, Z25, Z25
-	VPADDQ           Z26, Z27, Z27
-	VPMADD52LUQ      Z9, Z5, Z29
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z13, Z13
-	VPADDQ           Z14, Z15, Z15
-	VPMADD52LUQ      Z3, Z0, Z17
-	VPMADD52LUQ      Z3, Z1, Z19
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z23, Z23
-	VPADDQ           Z24, Z25, Z25
-	VPMADD52LUQ      Z8, Z5, Z27
-	VPMADD52LUQ      Z8, Z6, Z29
-	VPADDQ           Z10, Z11, Z11
-	VPMADD52HUQ      Z0, Z0, Z13
-	VPMADD52LUQ      Z2, Z0, Z15
-	VPMADD52HUQ      Z1, Z1, Z17
-	VPADDQ           Z19, Z19, Z19
-	VPADDQ           Z20, Z21, Z21
-	VPMADD52HUQ      Z5, Z5, Z23
-	VPMADD52LUQ      Z7, Z5, Z25
-	VPMADD52HUQ      Z6, Z6, Z27
-	VPADDQ           Z29, Z29, Z29
-	VPADDQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z1, Z0, Z13
-	VPADDQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z2, Z1, Z17
-	VPADDQ           Z18, Z19, Z19
-	VPADDQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z6, Z5, Z23
-	VPADDQ           Z25, Z25, Z25
-	VPMADD52LUQ      Z7, Z6, Z27
-	VPADDQ           Z28, Z29, Z29
-	VPADDQ           Z10, Z11, Z11
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z15, Z15
-	VPADDQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z2, Z2, Z19
-	VPADDQ           Z20, Z21, Z21
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z24, Z25, Z25
-	VPADDQ           Z27, Z27, Z27
-	VPMADD52LUQ      Z7, Z7, Z29
-	VPMADD52LUQ      Z0, Z0, Z11
-	VPADDQ           Z12, Z13, Z13
-	VPMADD52LUQ      Z1, Z1, Z15
-	VPADDQ           Z16, Z17, Z17
-	VPMADD52LUQ      Z5, Z5, Z21
-	VPADDQ           Z22, Z23, Z23
-	VPMADD52LUQ      Z6, Z6, Z25
-	VPADDQ           Z26, Z27, Z27
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z11, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z15, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z17, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z19, Z4
-	VPSRLQ           $0x33, Z19, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z11, Z5
-	VPADDQ           Z5, Z1, Z1
-	VPSRLQ           $0x33, Z13, Z5
-	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z15, Z5
-	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z17, Z5
-	VPADDQ           Z5, Z4, Z4
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z21, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z23, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z25, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z27, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z29, Z9
-	VPSRLQ           $0x33, Z29, Z10
-	VPMADD52LUQ.BCST word13<>+0(SB), Z10, Z5
-	VPSRLQ           $0x33, Z21, Z10
-	VPADDQ           Z10, Z6, Z6
-	VPSRLQ           $0x33, Z23, Z10
-	VPADDQ           Z10, Z7, Z7
-	VPSRLQ           $0x33, Z25, Z10
-	VPADDQ           Z10, Z8, Z8
-	VPSRLQ           $0x33, Z27, Z10
-	VPADDQ           Z10, Z9, Z9
-	DECQ             CX
-	JNZ              loop
-	VMOVDQU64        Z0, (AX)
-	VMOVDQU64        Z1, 64(AX)
-	VMOVDQU64        Z2, 128(AX)
-	VMOVDQU64        Z3, 192(AX)
-	VMOVDQU64        Z4, 256(AX)
-	VMOVDQU64        Z5, 320(AX)
-	VMOVDQU64        Z6, 384(AX)
-	VMOVDQU64        Z7, 448(AX)
-	VMOVDQU64        Z8, 512(AX)
-	VMOVDQU64        Z9, 576(AX)
-	VZEROUPPER
-	RET
-
 // func addRowsIFMA(p *[4][5][8]uint64, rows *[16]uint64, picks *[8]uint32, next *[8]uint32)
 // Requires: AVX, AVX512F, AVX512IFMA, MMX+
 TEXT ·addRowsIFMA(SB), $2368-32
@@ -3288,6 +2998,296 @@ GLOBL word3fffffffffff6800<>(SB), RODATA|NOPTR, $8
 
 DATA word3ffffffffffff800<>+0(SB)/8, $0x3ffffffffffff800
 GLOBL word3ffffffffffff800<>(SB), RODATA|NOPTR, $8
+
+// func addIFMA(out *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
+// Requires: AVX, AVX512F, AVX512IFMA
+TEXT ·addIFMA(SB), $0-24
+	MOVQ             out+0(FP), AX
+	MOVQ             a+8(FP), CX
+	MOVQ             b+16(FP), DX
+	VMOVDQU64        (CX), Z0
+	VMOVDQU64        64(CX), Z1
+	VMOVDQU64        128(CX), Z2
+	VMOVDQU64        192(CX), Z3
+	VMOVDQU64        256(CX), Z4
+	VPADDQ           (DX), Z0, Z0
+	VPADDQ           64(DX), Z1, Z1
+	VPADDQ           128(DX), Z2, Z2
+	VPADDQ           192(DX), Z3, Z3
+	VPADDQ           256(DX), Z4, Z4
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z9
+	VPSRLQ           $0x33, Z4, Z4
+	VPMADD52LUQ.BCST word13<>+0(SB), Z4, Z5
+	VPSRLQ           $0x33, Z0, Z0
+	VPADDQ           Z0, Z6, Z6
+	VPSRLQ           $0x33, Z1, Z0
+	VPADDQ           Z0, Z7, Z7
+	VPSRLQ           $0x33, Z2, Z0
+	VPADDQ           Z0, Z8, Z8
+	VPSRLQ           $0x33, Z3, Z0
+	VPADDQ           Z0, Z9, Z9
+	VMOVDQU64        Z5, (AX)
+	VMOVDQU64        Z6, 64(AX)
+	VMOVDQU64        Z7, 128(AX)
+	VMOVDQU64        Z8, 192(AX)
+	VMOVDQU64        Z9, 256(AX)
+	VZEROUPPER
+	RET
+
+// func subIFMA(out *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
+// Requires: AVX, AVX512F, AVX512IFMA
+TEXT ·subIFMA(SB), $0-24
+	MOVQ             out+0(FP), AX
+	MOVQ             a+8(FP), CX
+	MOVQ             b+16(FP), DX
+	VMOVDQU64        (CX), Z0
+	VMOVDQU64        64(CX), Z1
+	VMOVDQU64        128(CX), Z2
+	VMOVDQU64        192(CX), Z3
+	VMOVDQU64        256(CX), Z4
+	VPADDQ.BCST      word1fffffffffffb4<>+0(SB), Z0, Z0
+	VPSUBQ           (DX), Z0, Z0
+	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z1, Z1
+	VPSUBQ           64(DX), Z1, Z1
+	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z2, Z2
+	VPSUBQ           128(DX), Z2, Z2
+	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z3, Z3
+	VPSUBQ           192(DX), Z3, Z3
+	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z4, Z4
+	VPSUBQ           256(DX), Z4, Z4
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z9
+	VPSRLQ           $0x33, Z4, Z4
+	VPMADD52LUQ.BCST word13<>+0(SB), Z4, Z5
+	VPSRLQ           $0x33, Z0, Z0
+	VPADDQ           Z0, Z6, Z6
+	VPSRLQ           $0x33, Z1, Z0
+	VPADDQ           Z0, Z7, Z7
+	VPSRLQ           $0x33, Z2, Z0
+	VPADDQ           Z0, Z8, Z8
+	VPSRLQ           $0x33, Z3, Z0
+	VPADDQ           Z0, Z9, Z9
+	VMOVDQU64        Z5, (AX)
+	VMOVDQU64        Z6, 64(AX)
+	VMOVDQU64        Z7, 128(AX)
+	VMOVDQU64        Z8, 192(AX)
+	VMOVDQU64        Z9, 256(AX)
+	VZEROUPPER
+	RET
+
+DATA word1fffffffffffb4<>+0(SB)/8, $0x001fffffffffffb4
+GLOBL word1fffffffffffb4<>(SB), RODATA|NOPTR, $8
+
+DATA word1ffffffffffffc<>+0(SB)/8, $0x001ffffffffffffc
+GLOBL word1ffffffffffffc<>(SB), RODATA|NOPTR, $8
+
+// func squarePairIFMA(out *[2][5][8]uint64, a *[2][5][8]uint64, times int)
+// Requires: AVX, AVX512F, AVX512IFMA
+TEXT ·squarePairIFMA(SB), $0-24
+	MOVQ      out+0(FP), AX
+	MOVQ      a+8(FP), CX
+	VMOVDQU64 (CX), Z0
+	VMOVDQU64 64(CX), Z1
+	VMOVDQU64 128(CX), Z2
+	VMOVDQU64 192(CX), Z3
+	VMOVDQU64 256(CX), Z4
+	VMOVDQU64 320(CX), Z5
+	VMOVDQU64 384(CX), Z6
+	VMOVDQU64 448(CX), Z7
+	VMOVDQU64 512(CX), Z8
+	VMOVDQU64 576(CX), Z9
+	MOVQ      times+16(FP), CX
+
+loop:
+	VPXORQ           Z10, Z10, Z10
+	VPXORQ           Z12, Z12, Z12
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z18, Z18, Z18
+	VPXORQ           Z20, Z20, Z20
+	VPXORQ           Z22, Z22, Z22
+	VPXORQ           Z24, Z24, Z24
+	VPXORQ           Z26, Z26, Z26
+	VPXORQ           Z28, Z28, Z28
+	VPMADD52HUQ      Z4, Z0, Z10
+	VPMADD52HUQ      Z4, Z1, Z12
+	VPMADD52HUQ      Z4, Z2, Z14
+	VPMADD52HUQ      Z4, Z3, Z16
+	VPMADD52HUQ      Z4, Z4, Z18
+	VPMADD52HUQ      Z9, Z5, Z20
+	VPMADD52HUQ      Z9, Z6, Z22
+	VPMADD52HUQ      Z9, Z7, Z24
+	VPMADD52HUQ      Z9, Z8, Z26
+	VPMADD52HUQ      Z9, Z9, Z28
+	VPMADD52HUQ      Z3, Z1, Z10
+	VPMADD52HUQ      Z3, Z2, Z12
+	VPADDQ           Z14, Z14, Z14
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z8, Z6, Z20
+	VPMADD52HUQ      Z8, Z7, Z22
+	VPADDQ           Z24, Z24, Z24
+	VPADDQ           Z26, Z26, Z26
+	VPADDQ           Z28, Z28, Z28
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z12, Z12, Z12
+	VPMADD52HUQ      Z3, Z3, Z14
+	VPADDQ           Z16, Z16, Z16
+	VPSLLQ           $0x02, Z18, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPADDQ           Z22, Z22, Z22
+	VPMADD52HUQ      Z8, Z8, Z24
+	VPADDQ           Z26, Z26, Z26
+	VPSLLQ           $0x02, Z28, Z29
+	VPMADD52LUQ      Z4, Z1, Z10
+	VPMADD52LUQ      Z4, Z2, Z12
+	VPMADD52LUQ      Z4, Z3, Z14
+	VPMADD52LUQ      Z4, Z4, Z16
+	VPMADD52HUQ      Z3, Z0, Z19
+	VPMADD52LUQ      Z9, Z6, Z20
+	VPMADD52LUQ      Z9, Z7, Z22
+	VPMADD52LUQ      Z9, Z8, Z24
+	VPMADD52LUQ      Z9, Z9, Z26
+	VPMADD52HUQ      Z8, Z5, Z29
+	VPMADD52HUQ      Z2, Z2, Z10
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z14, Z14, Z14
+	VPSLLQ           $0x02, Z16, Z17
+	VPMADD52HUQ      Z2, Z1, Z19
+	VPMADD52HUQ      Z7, Z7, Z20
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z24, Z24, Z24
+	VPSLLQ           $0x02, Z26, Z27
+	VPMADD52HUQ      Z7, Z6, Z29
+	VPMADD52LUQ      Z3, Z2, Z10
+	VPMADD52LUQ      Z3, Z3, Z12
+	VPSLLQ           $0x02, Z14, Z15
+	VPMADD52HUQ      Z2, Z0, Z17
+	VPADDQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z8, Z7, Z20
+	VPMADD52LUQ      Z8, Z8, Z22
+	VPSLLQ           $0x02, Z24, Z25
+	VPMADD52HUQ      Z7, Z5, Z27
+	VPADDQ           Z29, Z29, Z29
+	VPADDQ           Z10, Z10, Z10
+	VPSLLQ           $0x02, Z12, Z13
+	VPMADD52HUQ      Z1, Z0, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z19, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPSLLQ           $0x02, Z22, Z23
+	VPMADD52HUQ      Z6, Z5, Z25
+	VPADDQ           Z27, Z27, Z27
+	VPADDQ           Z28, Z29, Z29
+	VPSLLQ           $0x02, Z10, Z11
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52LUQ      Z4, Z0, Z19
+	VPSLLQ           $0x02, Z20, Z21
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z25, Z25, Z25
+	VPADDQ           Z26, Z27, Z27
+	VPMADD52LUQ      Z9, Z5, Z29
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z13, Z13
+	VPADDQ           Z14, Z15, Z15
+	VPMADD52LUQ      Z3, Z0, Z17
+	VPMADD52LUQ      Z3, Z1, Z19
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z23, Z23
+	VPADDQ           Z24, Z25, Z25
+	VPMADD52LUQ      Z8, Z5, Z27
+	VPMADD52LUQ      Z8, Z6, Z29
+	VPADDQ           Z10, Z11, Z11
+	VPMADD52HUQ      Z0, Z0, Z13
+	VPMADD52LUQ      Z2, Z0, Z15
+	VPMADD52HUQ      Z1, Z1, Z17
+	VPADDQ           Z19, Z19, Z19
+	VPADDQ           Z20, Z21, Z21
+	VPMADD52HUQ      Z5, Z5, Z23
+	VPMADD52LUQ      Z7, Z5, Z25
+	VPMADD52HUQ      Z6, Z6, Z27
+	VPADDQ           Z29, Z29, Z29
+	VPADDQ           Z11, Z11, Z11
+	VPMADD52LUQ      Z1, Z0, Z13
+	VPADDQ           Z15, Z15, Z15
+	VPMADD52LUQ      Z2, Z1, Z17
+	VPADDQ           Z18, Z19, Z19
+	VPADDQ           Z21, Z21, Z21
+	VPMADD52LUQ      Z6, Z5, Z23
+	VPADDQ           Z25, Z25, Z25
+	VPMADD52LUQ      Z7, Z6, Z27
+	VPADDQ           Z28, Z29, Z29
+	VPADDQ           Z10, Z11, Z11
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z15, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPMADD52LUQ      Z2, Z2, Z19
+	VPADDQ           Z20, Z21, Z21
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z24, Z25, Z25
+	VPADDQ           Z27, Z27, Z27
+	VPMADD52LUQ      Z7, Z7, Z29
+	VPMADD52LUQ      Z0, Z0, Z11
+	VPADDQ           Z12, Z13, Z13
+	VPMADD52LUQ      Z1, Z1, Z15
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52LUQ      Z5, Z5, Z21
+	VPADDQ           Z22, Z23, Z23
+	VPMADD52LUQ      Z6, Z6, Z25
+	VPADDQ           Z26, Z27, Z27
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z11, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z15, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z17, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z19, Z4
+	VPSRLQ           $0x33, Z19, Z5
+	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
+	VPSRLQ           $0x33, Z11, Z5
+	VPADDQ           Z5, Z1, Z1
+	VPSRLQ           $0x33, Z13, Z5
+	VPADDQ           Z5, Z2, Z2
+	VPSRLQ           $0x33, Z15, Z5
+	VPADDQ           Z5, Z3, Z3
+	VPSRLQ           $0x33, Z17, Z5
+	VPADDQ           Z5, Z4, Z4
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z21, Z5
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z23, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z25, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z27, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z29, Z9
+	VPSRLQ           $0x33, Z29, Z10
+	VPMADD52LUQ.BCST word13<>+0(SB), Z10, Z5
+	VPSRLQ           $0x33, Z21, Z10
+	VPADDQ           Z10, Z6, Z6
+	VPSRLQ           $0x33, Z23, Z10
+	VPADDQ           Z10, Z7, Z7
+	VPSRLQ           $0x33, Z25, Z10
+	VPADDQ           Z10, Z8, Z8
+	VPSRLQ           $0x33, Z27, Z10
+	VPADDQ           Z10, Z9, Z9
+	DECQ             CX
+	JNZ              loop
+	VMOVDQU64        Z0, (AX)
+	VMOVDQU64        Z1, 64(AX)
+	VMOVDQU64        Z2, 128(AX)
+	VMOVDQU64        Z3, 192(AX)
+	VMOVDQU64        Z4, 256(AX)
+	VMOVDQU64        Z5, 320(AX)
+	VMOVDQU64        Z6, 384(AX)
+	VMOVDQU64        Z7, 448(AX)
+	VMOVDQU64        Z8, 512(AX)
+	VMOVDQU64        Z9, 576(AX)
+	VZEROUPPER
+	RET
 
 // func classifyIFMA(a *[5][8]uint64) (zero uint8, odd uint8)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA

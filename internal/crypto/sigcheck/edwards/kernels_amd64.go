@@ -9,7 +9,7 @@ import (
 )
 
 // Supported reports whether this processor and system can run a Verifier.
-var Supported = IFMA || cpu.X86.HasAVX2
+var Supported = IFMA || cpu.X86.HasAVX2 && cpu.X86.HasFMA
 
 // IFMA reports whether they have the quicker kernels.
 var IFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512DQ &&
@@ -59,15 +59,6 @@ func sub(out, a, b *element) {
 		subIFMA(out, a, b)
 	} else {
 		subAVX2(out, a, b)
-	}
-}
-
-// squarePair raises both elements to the power 2^times.
-func squarePair(out, a *[2]element, times int) {
-	if IFMA {
-		squarePairIFMA(out, a, times)
-	} else {
-		squarePairAVX2(out, a, times)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"testing"
 	"unsafe"
@@ -102,6 +103,23 @@ func expect(t *testing.T, what string, got *element, lane int, want *big.Int) {
 	}
 }
 
+// squareMany squares as a square root does.
+func squareMany(out, in *[2]element, times int) {
+	if IFMA {
+		squarePairIFMA(out, in, times)
+		return
+	}
+	pair := [2]floats{toFloats(&in[0]), toFloats(&in[1])}
+	squarePairFMA(&pair, &pair, times)
+	out[0].setFloats(&pair[0])
+	out[1].setFloats(&pair[1])
+}
+
+func toFloats(e *element) (f floats) {
+	f.set(e)
+	return f
+}
+
 func TestFieldAtLimbBounds(t *testing.T) {
 	rng := needVectors(t)
 	for range 5000 {
@@ -112,7 +130,7 @@ func TestFieldAtLimbBounds(t *testing.T) {
 		mul(&product, &in[0], &in[1])
 		add(&sum, &in[0], &in[1])
 		sub(&difference, &in[0], &in[1])
-		squarePair(&squares, &in, n)
+		squareMany(&squares, &in, n)
 		for lane := range lanes {
 			a, b := in[0].value(lane), in[1].value(lane)
 			expect(t, "mul", &product, lane, times(a, b))
@@ -276,7 +294,7 @@ func TestVectorsAreAligned(t *testing.T) {
 	v := NewVerifier(0)
 	for i, p := range []unsafe.Pointer{
 		unsafe.Pointer(&v.rows), unsafe.Pointer(&v.decoder), unsafe.Pointer(&v.hasher),
-		unsafe.Pointer(&v.singles), unsafe.Pointer(&v.sums), unsafe.Pointer(&v.multiscalar),
+		unsafe.Pointer(&v.singles), unsafe.Pointer(&v.sums), reflect.ValueOf(v.summer).UnsafePointer(),
 	} {
 		if uintptr(p)%64 != 0 {
 			t.Errorf("field %d straddles cache lines", i)
@@ -293,7 +311,7 @@ func BenchmarkKernels(b *testing.B) {
 		run  func()
 	}{
 		{"mul", func() { mul(&d.x[0], &d.y[0], &d.y[1]) }},
-		{"100 squares", func() { squarePair(&d.x, &d.x, 50) }},
+		{"16 roots", func() { d.power.raise(&d.x, &d.uv) }},
 		{"addRows", func() { addRows(&p[0], &v.rows[0], at, at) }},
 		{"addPoints", func() { addPoints(&p[0], &p[0], &p[1]) }},
 		{"10 doublings", func() { double(&p[0], 10) }},

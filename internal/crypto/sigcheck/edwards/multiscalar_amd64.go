@@ -44,12 +44,8 @@ func (t *terms) add(row uint32, c *chunks) {
 	t.chunks[4][i], t.chunks[5][i], t.chunks[6][i], t.chunks[7][i] = c[4], c[5], c[6], c[7]
 }
 
-// multiscalar holds the terms of a sum, and the space to compute it.
+// multiscalar holds the terms of a sum, and plans the walks that a summer takes over them.
 type multiscalar struct {
-	saved         [maxDigit]point // lane l of saved[m-1] sums lane l's points of digit m or more
-	running       point
-	low, high, in point // results for each chunk of the two halves; a chunk on its way into the total
-
 	order [lanes][maxTerms + skew]uint16 // the row that each lane adds at each step
 	// The copies to save before each step are a linked list. Copy number
 	// lanes*m + l is lane l's for digit m, and 0 ends a list.
@@ -76,44 +72,6 @@ func (m *multiscalar) addWide(row uint32, w *wide) {
 	s.split(&low, &high)
 	m.lowTerms.add(row, &low)
 	m.highTerms.add(row, &high)
-}
-
-// total sets lane 0 of out to the sum of the terms.
-func (m *multiscalar) total(out *point, rows []row) {
-	m.sumChunks(&m.high, rows, &m.highTerms)
-	m.sumChunks(&m.low, rows, &m.lowTerms)
-
-	// Horner's rule over the sixteen chunks is serial, and fills only one lane.
-	m.in = identity
-	*out = identity
-	out.moveLane(0, &m.high, lanes-1)
-	for chunk := 2*lanes - 2; chunk >= 0; chunk-- {
-		half := &m.low
-		if chunk >= lanes {
-			half = &m.high
-		}
-		m.in.moveLane(0, half, chunk%lanes)
-		double(out, chunkBits)
-		addPoints(out, out, &m.in)
-	}
-}
-
-// sumChunks sets each lane of out to the sum of the points times that lane's chunks.
-func (m *multiscalar) sumChunks(out *point, rows []row, t *terms) {
-	windows := wideWindows
-	if t.count < wideFrom {
-		windows = narrowWindows
-	}
-	*out = identity
-	for i, w := range windows {
-		if i > 0 {
-			double(out, int(w.width))
-		}
-		m.walk(rows, m.sort(t, w))
-		for digit := range 1 << (w.width - 1) {
-			addPoints(out, out, &m.saved[digit])
-		}
-	}
 }
 
 // sort plans a walk by a counting sort in each lane, and returns its length.
@@ -162,23 +120,6 @@ func (k *digitKeys) scatter(order []uint16, places *[2 * maxDigit]uint16, chunks
 		key := k.byBits[chunk>>offset&mask]
 		place := places[uint8(key>>1)]
 		places[uint8(key>>1)], order[place] = place+1, rows[i]^key&1
-	}
-}
-
-// walk adds up the sorted points, saving copies on the way.
-func (m *multiscalar) walk(rows []row, steps int) {
-	m.running = identity
-	var at [2]picks // this step's and the next's, by turns
-	m.pick(&at[0], 0)
-	for step := 0; ; step++ {
-		for save := m.firstSave[step]; save != 0; save = m.nextSave[save] {
-			copyPointLane(&m.saved[save/lanes-1], &m.running, int(save%lanes))
-		}
-		if step == steps {
-			return
-		}
-		m.pick(&at[^step&1], step+1)
-		addRows(&m.running, &rows[0], &at[step&1], &at[^step&1])
 	}
 }
 

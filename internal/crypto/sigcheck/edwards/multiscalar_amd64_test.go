@@ -87,6 +87,7 @@ func TestMultiscalarAgreesWithLibrary(t *testing.T) {
 	}
 	v := NewVerifier(0)
 	v.decoder.decode(v.rows[:], v.onCurve[:], encoded, v.xs[:])
+	v.summer.setRows(v.rows[:2*len(points)])
 
 	sizes := []int{0, 1, 2, 3, 17, wideFrom/2 - 1, wideFrom / 2, wideFrom - 1, wideFrom, 777, MaxBatch}
 	for _, n := range slices.Repeat(sizes, 4) {
@@ -108,7 +109,7 @@ func TestMultiscalarAgreesWithLibrary(t *testing.T) {
 			used = append(used, points[a], points[b])
 		}
 		var got point
-		v.multiscalar.total(&got, v.rows[:])
+		v.summer.total(&got, &v.multiscalar)
 		expectPoint(t, &got, 0, edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, used))
 	}
 }

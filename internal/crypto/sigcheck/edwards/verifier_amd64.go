@@ -20,17 +20,19 @@ type signature struct {
 }
 
 // Verifier checks batches of signatures over messages of similar size. It takes
-// about 2 MB, allocates nothing once made, and serves one goroutine at a time.
+// 2 to 3 MB, allocates nothing once made, and serves one goroutine at a time.
 type Verifier struct {
 	// These hold vectors, so they come first and are multiples of 64 bytes: an
 	// allocation this large starts on a page, which leaves them all aligned.
-	rows        [2 * maxTerms]row
-	decoder     decoder
-	hasher      hasher
-	singles     singles
-	sums        [maxParts]point
-	spare       point
+	rows    [2 * maxTerms]row
+	decoder decoder
+	hasher  hasher
+	singles singles
+	sums    [maxParts]point
+	spare   point
+
 	multiscalar multiscalar
+	summer      summer
 
 	// Point 0 is -B. The others are the batch's Rs and distinct keys.
 	encoded [maxTerms][32]byte
@@ -64,6 +66,7 @@ func NewVerifier(messageSize int) *Verifier {
 	}
 	v := new(Verifier)
 	v.seed, v.messageSize, v.points = maphash.MakeSeed(), messageSize, 1
+	v.summer = newSummer()
 	v.hasher.pad(messageSize)
 	copy(v.rows[:2], baseRows()[2:])
 	return v
@@ -137,6 +140,7 @@ func (v *Verifier) prepare() []signature {
 		v.hasher.challenges(v.signatures[v.kept-rest:v.kept], v.messageSize)
 	}
 	v.decoder.decode(v.rows[2:], v.onCurve[1:], v.encoded[1:v.points], v.xs[1:])
+	v.summer.setRows(v.rows[:2*v.points])
 	_, _ = crand.Read(v.randomKey[:]) // never fails
 	v.random.Seed(v.randomKey)
 
@@ -175,5 +179,5 @@ func (v *Verifier) sum(out *point, signatures []signature) {
 		v.keySumOf[keys[i].key] = 0
 	}
 	m.addWide(0, &base)
-	m.total(out, v.rows[:])
+	v.summer.total(out, m)
 }

@@ -44,10 +44,13 @@ type number struct {
 	packed bool // whether it is stored as limbs, not as digits
 }
 
-// avx2 is the arithmetic of AVX2.
-type avx2 struct {
+// halved emits kernels that run twice, for four lanes at a time.
+type halved struct {
 	half Register // the offset of the lanes that are being worked on: 0 or halfSize
 }
+
+// avx2 is the arithmetic of AVX2.
+type avx2 struct{ halved }
 
 var vectorConstants = map[uint64]Mem{}
 
@@ -78,8 +81,12 @@ func moveTo(r Register, value Op) {
 	}
 }
 
-func (v *avx2) kernel(name, signature string, body func()) {
-	kernel(name+"AVX2", signature, func() {
+func (v *avx2) kernel(name, signature string, body func()) { v.eachHalf(name+"AVX2", signature, body) }
+func (*avx2) elementSize() int                             { return elementSize }
+func (v *avx2) productAt(m Mem) number                     { return v.at(m) }
+
+func (v *halved) eachHalf(name, signature string, body func()) {
+	kernel(name, signature, func() {
 		v.half = GP64()
 		MOVQ(U32(0), v.half)
 		Label("half")
@@ -89,7 +96,7 @@ func (v *avx2) kernel(name, signature string, body func()) {
 	})
 }
 
-func (v *avx2) vectors(parameter string) Mem {
+func (v *halved) vectors(parameter string) Mem {
 	m := pointer(parameter)
 	ADDQ(v.half, m.Base)
 	return m
@@ -297,25 +304,8 @@ func partnersOf(i int) (partners [][]int) {
 	return partners
 }
 
-// squarePair takes the two numbers by turns, so that one's products overlap the other's carry.
-func (v *avx2) squarePair() {
-	var pair [2]number
-	for i := range pair {
-		pair[i] = v.spareAt(scratch(elementSize))
-		v.store(pair[i], v.carry(v.at(v.vectors("a").Offset(i*elementSize))))
-	}
-	repeat("times", func() {
-		for _, x := range pair {
-			v.store(x, v.carry(v.squared(x)))
-		}
-	})
-	for i, x := range pair {
-		v.store(v.at(v.vectors("out").Offset(i*elementSize)), v.carry(x))
-	}
-}
-
 // halfOfPicks loads a parameter that points to a 32-bit index for each lane.
-func (v *avx2) halfOfPicks(parameter string) Mem {
+func (v *halved) halfOfPicks(parameter string) Mem {
 	m, offset := pointer(parameter), GP64()
 	MOVQ(v.half, offset)
 	SHRQ(U8(1), offset)
@@ -329,13 +319,13 @@ func (v *avx2) gatherRows(out Mem) {
 	for lane := range entries {
 		entries[lane] = pickedOne(rows, picks, lane, rowSize)
 	}
-	transposeFour(entries, func(word int) { VMOVDQU(term, out.Offset(word*vectorSize)) })
+	transposeFour(entries, 16, func(word int) { VMOVDQU(term, out.Offset(word*vectorSize)) })
 	prefetchRows(rows, v.halfOfPicks("next"), len(entries))
 }
 
-// transposeFour calls use for each of the entries' first sixteen words, with all four's in term.
-func transposeFour(entries [4]Mem, use func(word int)) {
-	for word := 0; word < 16; word += 2 {
+// transposeFour calls use for each of the entries' first words, an even number, with all four's in term.
+func transposeFour(entries [4]Mem, words int, use func(word int)) {
+	for word := 0; word < words; word += 2 {
 		for lane, r := range []VecPhysical{Y0, Y1} { // two words of this lane, and of the next but one
 			VMOVDQU(entries[lane].Offset(8*word), r.AsX())
 			VINSERTI128(U8(1), entries[lane+2].Offset(8*word), r, r)

@@ -13,6 +13,8 @@ func (ifma) kernel(name, signature string, body func()) { kernel(name+"IFMA", si
 
 func (ifma) vectors(parameter string) Mem { return pointer(parameter) }
 func (ifma) at(m Mem) element             { return at(m) }
+func (ifma) productAt(m Mem) element      { return at(m) }
+func (ifma) elementSize() int             { return elementSize }
 func (ifma) spareAt(m Mem) element        { return at(m) }
 func (ifma) store(dst, e element)         { store(dst, e) }
 func (ifma) add(a, b element) element     { return add(a, b) }

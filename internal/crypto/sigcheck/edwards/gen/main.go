@@ -18,18 +18,25 @@ import (
 )
 
 func main() {
-	curve := flag.String("curve", "ed25519", "whose kernels to write: ed25519, ed25519-avx2, p256 or x25519")
+	curve := flag.String("curve", "ed25519", "whose kernels to write: ed25519, ed25519-avx2, ed25519-fma, p256 or x25519")
 	flag.Parse()
 
 	ConstraintExpr("!purego")
 	switch *curve {
 	case "ed25519":
 		curveKernels(ifma{})
+		sumKernels(ifma{})
+		kernel("squarePairIFMA", pairOperation, ifma{}.squarePair)
 		laneKernels()
 		sha512Kernel()
 	case "ed25519-avx2":
 		curveKernels(new(avx2))
+		sumKernels(new(avx2))
 		new(avx2).sha512()
+	case "ed25519-fma":
+		v := new(fma)
+		curveKernels(v)
+		v.kernel("squarePair", pairOperation, v.squarePair)
 	case "p256":
 		p256FieldKernels()
 		p256PointKernels()

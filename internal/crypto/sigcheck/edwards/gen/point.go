@@ -13,6 +13,7 @@ const (
 	pointSize    = 4 * elementSize
 	rowSize      = 2 * vectorSize
 
+	pairOperation   = "(out, a *[2][5][8]uint64, times int)"
 	binaryOperation = "(out, a, b *[5][8]uint64)"
 )
 
@@ -29,8 +30,10 @@ type arithmetic[E any] interface {
 	// vectors loads a parameter that points to elements.
 	vectors(parameter string) Mem
 
-	at(m Mem) E      // the element at m, laid out as Go sees it
-	spareAt(m Mem) E // room of the same size, which only this kernel reads
+	elementSize() int
+	at(m Mem) E        // the element at m, laid out as Go sees it
+	productAt(m Mem) E // the same, for one that only ever holds a product
+	spareAt(m Mem) E   // room of the same size, which only this kernel reads
 	constant(value [limbs]uint64) E
 	store(dst, e E)
 
@@ -38,20 +41,12 @@ type arithmetic[E any] interface {
 	sub(a, b E) E
 	mul(a, b E) E
 	square(a E) E
-	// times returns a stored number times one of under 26 bits.
-	times(a E, small uint64) E
 	carry(e E) E
-	// mulTwo returns a*b and c*d, and squareTwo a*a and b*b. One product alone leaves the multiplier idle half the time.
+	// mulTwo returns a*b and c*d. One product alone leaves the multiplier idle half the time.
 	mulTwo(a, b, c, d E) (ab, cd E)
-	squareTwo(a, b E) (aa, bb E)
 
 	// gatherRows writes the words of addRows' picked rows as vectors, and prefetches the next rows.
 	gatherRows(out Mem)
-	// squarePair is the body of that kernel.
-	squarePair()
-	// exchange swaps two runs of vectors if the parameter "swap" is all ones, and
-	// rewrites them as they are if it is zero.
-	exchange(a, b Mem, vectors int)
 }
 
 // curve emits the formulas in some arithmetic.
@@ -66,12 +61,16 @@ type completed[E any] struct{ e, f, g, h E }
 func curveKernels[E any](a arithmetic[E]) {
 	k := curve[E]{a}
 	k.binaryKernel("mul", k.mul)
-	k.binaryKernel("add", k.add)
-	k.binaryKernel("sub", k.sub)
-	k.kernel("squarePair", "(out, a *[2][5][8]uint64, times int)", k.squarePair)
 	k.kernel("addRows", "(p *[4][5][8]uint64, rows *[16]uint64, picks, next *[8]uint32)", k.addRows)
 	k.kernel("addPoints", "(out, p, q *[4][5][8]uint64)", k.addPoints)
 	k.kernel("double", "(p *[4][5][8]uint64, times int)", k.double)
+}
+
+// sumKernels are for the arithmetics in which Go works on single elements.
+func sumKernels[E any](a arithmetic[E]) {
+	k := curve[E]{a}
+	k.binaryKernel("add", k.add)
+	k.binaryKernel("sub", k.sub)
 }
 
 func (k curve[E]) binaryKernel(name string, operation func(a, b E) E) {
@@ -81,12 +80,12 @@ func (k curve[E]) binaryKernel(name string, operation func(a, b E) E) {
 }
 
 func (k curve[E]) point(parameter string) point[E] {
-	m := k.vectors(parameter)
-	return point[E]{k.at(m), k.at(m.Offset(elementSize)), k.at(m.Offset(2 * elementSize)), k.at(m.Offset(3 * elementSize))}
+	m, size := k.vectors(parameter), k.elementSize()
+	return point[E]{k.at(m), k.at(m.Offset(size)), k.productAt(m.Offset(2 * size)), k.productAt(m.Offset(3 * size))}
 }
 
 func (k curve[E]) completed(m Mem) completed[E] {
-	nth := func(i int) E { return k.spareAt(m.Offset(i * elementSize)) }
+	nth := func(i int) E { return k.spareAt(m.Offset(i * k.elementSize())) }
 	return completed[E]{nth(0), nth(1), nth(2), nth(3)}
 }
 
@@ -132,12 +131,13 @@ func prefetchRows(rows, picks Mem, count int) {
 
 // addRows adds an affine point from a table to each lane, in 7 multiplications.
 func (k curve[E]) addRows() {
-	p, space := k.point("p"), scratch(pointSize+rowSize*8)
-	c, q := k.completed(space), space.Offset(pointSize)
+	size := k.elementSize()
+	p, space := k.point("p"), scratch(7*size+vectorSize) // a row may have a word of padding
+	c, q := k.completed(space), space.Offset(4*size)
 	k.gatherRows(q)
 
-	a, b := k.mulTwo(p.minus, k.at(q), p.plus, k.at(q.Offset(elementSize)))
-	cc := k.mul(p.t, k.at(q.Offset(2*elementSize)))
+	a, b := k.mulTwo(p.minus, k.at(q), p.plus, k.at(q.Offset(size)))
+	cc := k.mul(p.t, k.at(q.Offset(2*size)))
 	k.butterfly(c.e, c.h, b, a)
 	k.butterfly(c.f, c.g, k.add(p.z, p.z), cc)
 	y, x := k.mulTwo(c.h, c.g, c.e, c.f)
@@ -150,7 +150,7 @@ func (k curve[E]) addRows() {
 // addPoints adds two points in 9 multiplications.
 func (k curve[E]) addPoints() {
 	p, q := k.point("p"), k.point("q")
-	c := k.completed(scratch(pointSize))
+	c := k.completed(scratch(4 * k.elementSize()))
 
 	kt := k.mul(k.constant(twiceD), q.t)
 	a := k.mul(p.minus, q.minus)
@@ -171,7 +171,7 @@ func (k curve[E]) addPoints() {
 // scale all four coordinates alike.
 func (k curve[E]) double() {
 	p := k.point("p")
-	c := k.completed(scratch(pointSize))
+	c := k.completed(scratch(4 * k.elementSize()))
 	repeat("times", func() {
 		a, b := k.square(p.minus), k.square(p.plus)
 		g := k.mul(p.minus, p.plus)

@@ -56,7 +56,7 @@ func (v *avx2) loadBlock(w, swap Mem) {
 	for lane := range rows {
 		rows[lane] = block.Offset(lane * messageStride)
 	}
-	transposeFour(rows, func(word int) {
+	transposeFour(rows, 16, func(word int) {
 		VPSHUFB(swap, term, term)
 		VMOVDQU(term, w.Offset(word*halfSize))
 	})
