@@ -48,7 +48,7 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 	for range loop.Ticks(ctx, paceEvery) {
 		// The leaf stores' memory grows with the tree, and is cheap to collect. So it earns no room for garbage.
 		live, stored := liveHeap(), leafstore.HeapBytes()
-		if role == roster.Aggregator && memoryCap > 0 {
+		if role.HoldsShard() && memoryCap > 0 {
 			// Near the cap, the runtime collects sooner and gives pages back.
 			if want := max(memoryCap-min(outsideGo, memoryCap/4)-tree.MappedBytes(), minHeap); want < limit || want > limit+limitStep {
 				limit = want - limitStep/2

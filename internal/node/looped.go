@@ -104,6 +104,9 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 	if role == roster.Checker {
 		return n.startChecker(life, env, runner)
 	}
+	if role == roster.Learner {
+		return n.startLearner(env)
+	}
 	cfg := rollback.Config{
 		MayBeNew: spared(n.folder),
 		Folder:   disk.OS(config.WritableDir(n.folder.Dir)),

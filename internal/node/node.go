@@ -177,7 +177,7 @@ func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error)
 }
 
 func (n *node) runCapped(ctx context.Context) error {
-	if n.folder.Self().Role != roster.Aggregator || n.settings.MemoryCap == 0 {
+	if !n.folder.Self().Role.HoldsShard() || n.settings.MemoryCap == 0 {
 		return n.run(ctx)
 	}
 	outer, limited := cgroup.Limit()
@@ -243,7 +243,7 @@ func (n *node) run(ctx context.Context) (err error) {
 
 // reserveHeap leaves out a capped aggregator, which counts on the pages that it gives back staying given.
 func reserveHeap(role roster.Role, s config.Settings) {
-	if role != roster.Aggregator || s.MemoryCap == 0 {
+	if !role.HoldsShard() || s.MemoryCap == 0 {
 		hugeheap.Reserve()
 	}
 }

@@ -20,7 +20,7 @@ var warmed atomic.Bool
 // aggregator has no room for that. journal/trimming-the-calm-wait.md has the figures.
 func (n *node) warmMemory(ctx context.Context) {
 	bytes := bytesToWarm(n.folder.Self(), n.rosters.current().Servers(), usableMemory())
-	if bytes == 0 || n.folder.Self().Role == roster.Aggregator && n.settings.MemoryCap > 0 || warmed.Swap(true) {
+	if bytes == 0 || n.folder.Self().Role.HoldsShard() && n.settings.MemoryCap > 0 || warmed.Swap(true) {
 		return
 	}
 	began := time.Now()

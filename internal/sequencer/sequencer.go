@@ -196,6 +196,7 @@ func (s *Sequencer) announce(round chain.Round) {
 	}
 	loop.Broadcast(s.env, nodes.Gateways(), m)
 	loop.Broadcast(s.env, nodes.Certifiers(), m)
+	loop.Broadcast(s.env, nodes.Learners(), m)
 	s.host.Learn(round)
 }
 

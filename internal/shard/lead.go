@@ -91,6 +91,8 @@ func (r *Replica) condition(now time.Duration) lead.Condition {
 		c.Full = true
 	case trouble != nil:
 		c.Unable = trouble.Error()
+	case r.succeeded():
+		c.Unable = "a learner is to take its place"
 	case r.cfg.Outdated != nil:
 		c.Unable = r.cfg.Outdated()
 	}
@@ -221,14 +223,14 @@ func (r *Replica) takeEcho(seat int, m *wire.Echo) {
 // eligible reports whether a replica whose tree is loaded may stand for election. A shard that is
 // not born holds none: its first entry would be marked, and losing that would stop it for good.
 func (r *Replica) eligible() bool {
-	return r.ledger.Born() && !r.leaving && !r.rounds.OutOfRoom() && r.holdsCertified()
+	return r.ledger.Born() && !r.leaving && !r.closed() && !r.rounds.OutOfRoom() && r.holdsCertified()
 }
 
 // mayStandIn reports whether the replica is loading its tree, and would otherwise be eligible.
 func (r *Replica) mayStandIn() bool {
 	cut, _ := r.rounds.CertifiedCut()
 	_, born := cut.Of(r.shard)
-	return !r.ledger.Loaded() && born && !r.leaving && !r.rounds.OutOfRoom() && r.holdsCertified()
+	return !r.ledger.Loaded() && born && !r.leaving && !r.closed() && !r.rounds.OutOfRoom() && r.holdsCertified()
 }
 
 // Leader reports whether the replica leads its shard.

@@ -10,6 +10,7 @@ package shard
 
 import (
 	"fmt"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/passes"
@@ -26,6 +27,7 @@ import (
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/forecast"
 	"keelstone.example/keelstone/internal/shard/lead"
+	"keelstone.example/keelstone/internal/shard/learner"
 	"keelstone.example/keelstone/internal/shard/load"
 	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/shard/propose"
@@ -91,8 +93,9 @@ type Replica struct {
 	reach      lead.Reach
 	lead       lead.Policy
 
-	hindrance string // why it could not serve as leader, at the last pulse
-	announced announcement
+	hindrance  string // why it could not serve as leader, at the last pulse
+	announced  announcement
+	copyBooked time.Duration // the pages that learners have asked for take until then
 
 	roundsCaughtUp bool // it has stored the committee's newest round at some time since its start
 
@@ -196,7 +199,9 @@ func (r *Replica) route(from roster.Node, m any) {
 	case *wire.Inquiry:
 		r.answerInquiry(from, m)
 	case *wire.LeavesRequest:
-		r.prover.ServeLeaves(from, m, r.children.Released())
+		r.serveLeaves(from, m)
+	case *wire.MarkQuery:
+		learner.Answer(r.env, r.log, from, m, r.holding)
 	case *wire.AuditRequest:
 		r.prover.ServeAudit(from, m)
 	case *wire.Buckets:

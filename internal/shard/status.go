@@ -1,12 +1,10 @@
 package shard
 
 import (
-	"fmt"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
@@ -60,7 +58,7 @@ func (r *Replica) treeCaughtUp() bool {
 // Status is what the replica tells the gateways.
 func (r *Replica) Status() wire.Status {
 	s := wire.Status{Ready: r.Ready(), Round: r.ledger.Round(), Leader: r.term != nil, Term: r.elected, Hindrance: r.hindrance, Archived: r.archiver.Status()}
-	s.Sequencer, s.Doing, s.Forecast = r.candidate.Sequencing(), r.doing(), r.forecaster.Forecast()
+	s.Sequencer, s.Doing, s.Forecast = r.candidate.Sequencing(), r.loader.Doing(), r.forecaster.Forecast()
 	if r.queued() {
 		s.Round = r.rounds.Number()
 	}
@@ -69,26 +67,6 @@ func (r *Replica) Status() wire.Status {
 		s.CatchingUp, s.Wait = r.gauges.CatchingUp(r.env.Elapsed()), r.term.flow.Wait()
 	}
 	return s
-}
-
-// doing says how far the replica is on its way into service, if it is on one.
-func (r *Replica) doing() string {
-	earlier, waits := r.loader.AwaitsTurn()
-	switch l, copying := r.ledger, r.fetcher.Progress(); {
-	case r.env.Roster().CallsOff(r.shard):
-		return "its split is being called off"
-	case waits:
-		return fmt.Sprintf("waits for its turn, while shard %d splits", earlier.Parent)
-	case !l.Loaded() && r.rounds.Number()+wire.MaxRounds < r.rounds.HeardOf():
-		return fmt.Sprintf("copying rounds: %d%%", 100*r.rounds.Number()/r.rounds.HeardOf())
-	case !l.Loaded() && copying != nil:
-		return fmt.Sprintf("copying leaves: %d%%", int(100*copying.Done))
-	case !l.Loaded():
-		return "loading its tree"
-	case l.Round()+rounds.MaxLag < r.rounds.HeardOf():
-		return fmt.Sprintf("%d rounds behind", r.rounds.HeardOf()-l.Round())
-	}
-	return ""
 }
 
 // LogReach returns the first index whose spends this replica could archive, or zero if it

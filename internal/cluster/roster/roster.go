@@ -302,7 +302,7 @@ func (r *Roster) Put(n Node) {
 // Remove shuts the named gateway or checker out. It is for a roster that is not yet shared.
 func (r *Roster) Remove(name string) {
 	n := r.Rekey(name, nil)
-	n.Address, n.Admin, n.Site = "", "", ""
+	n.Address, n.Admin, n.Site, n.Closing = "", "", "", false
 }
 
 // Next returns a copy with the next version, for the caller to change.

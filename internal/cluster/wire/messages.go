@@ -30,6 +30,7 @@ const (
 	certifier  = roster.Certifier
 	checker    = roster.Checker
 	gateway    = roster.Gateway
+	learner    = roster.Learner
 	operator   = roster.Operator
 	machine    = roster.MachineService
 )
@@ -43,8 +44,8 @@ var messages = []listing{
 	{17, "wire.Answers", Data, from{aggregator}},
 	{185, "wire.Inquiry", Control, from{gateway}},
 	{186, "wire.Recognized", Control, from{aggregator}},
-	{18, "wire.Status", Control, from{aggregator, certifier, checker, gateway}},
-	{215, "wire.Symptoms", Control, from{aggregator, certifier, checker, gateway}},
+	{18, "wire.Status", Control, from{aggregator, certifier, checker, gateway, learner}},
+	{215, "wire.Symptoms", Control, from{aggregator, certifier, checker, gateway, learner}},
 
 	// Proving what became of a spend whose shard is down.
 	{201, "wire.Carry", Data, from{gateway}},
@@ -111,11 +112,11 @@ var messages = []listing{
 	// Reading certified rounds.
 	{6, "wire.Certified", Control, from{aggregator, operator}},
 	{160, "wire.LateVotes", Control, from{aggregator, operator}},
-	{7, "wire.LatestRequest", Control, from{certifier, aggregator, gateway, operator}},
+	{7, "wire.LatestRequest", Control, from{certifier, aggregator, gateway, operator, learner}},
 	{8, "wire.Latest", Control, from{certifier, aggregator}},
 	{161, "wire.Poll", Control, from{gateway}},
 	{162, "wire.PollAnswer", Control, from{certifier, aggregator}},
-	{9, "wire.RoundsRequest", Control, from{aggregator, gateway, operator}},
+	{9, "wire.RoundsRequest", Control, from{aggregator, gateway, operator, learner}},
 	{10, "wire.Rounds", Background, from{aggregator}},
 	{11, "wire.ConsistencyRequest", Control, from{gateway}},
 	{12, "wire.Consistency", Background, from{aggregator}},
@@ -142,11 +143,17 @@ var messages = []listing{
 	{196, "fence.Unopened", Control, from{aggregator}},
 
 	// Copying leaves, splitting, and reaching a replica by way of another.
-	{20, "wire.LeavesRequest", Control, from{aggregator}},
+	{20, "wire.LeavesRequest", Control, from{aggregator, learner}},
 	{21, "wire.Leaves", Background, from{aggregator}},
 	{22, "wire.Buckets", Background, from{aggregator}},
 	{23, "wire.SplitProgress", Control, from{aggregator}},
 	{28, "wire.Relay", Control, from{aggregator}},
+
+	// A learner copies the log, and the seats ask who holds their marks.
+	{84, "shardlog.Pull", Control, from{learner}},
+	{85, "shardlog.Pulled", Background, from{aggregator}},
+	{86, "wire.MarkQuery", Control, from{certifier}},
+	{87, "wire.Holding", Control, from{aggregator, learner}},
 
 	// A certifier that catches up.
 	{55, "certifier.Inquiry", Control, from{certifier, operator}},

@@ -24,9 +24,10 @@ func SignAck(network proof.Hash, key ed25519.PrivateKey, shard uint16, replica u
 	return a
 }
 
-// valid reports whether a follower of the claim's owner signed it, with its present key.
+// valid reports whether a follower of the claim's owner signed it, with its present key, and its place is not closed.
 func (a Ack) valid(network proof.Hash, r *roster.Roster, c Claim) bool {
-	return a.Replica != c.Replica && signedNowBy(r, roster.AggregatorName(c.Shard, int(a.Replica)), a.message(network, c), a.Signature)
+	return a.Replica != c.Replica && !r.Closed(c.Shard, int(a.Replica)) &&
+		signedNowBy(r, roster.AggregatorName(c.Shard, int(a.Replica)), a.message(network, c), a.Signature)
 }
 
 func (a Ack) message(network proof.Hash, c Claim) []byte {

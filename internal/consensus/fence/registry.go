@@ -172,7 +172,7 @@ func (r *Registry) serving() bool {
 // answers reports whether a request under claim c deserves an answer.
 func (r *Registry) answers(from roster.Node, c Claim) bool {
 	fromClaimant := from.Role == roster.Aggregator && from.Shard == c.Shard && from.Index == int(c.Replica)
-	if !r.serving() || c.Term == 0 || !fromClaimant || r.restarted(c) {
+	if !r.serving() || c.Term == 0 || !fromClaimant || r.restarted(c) || r.env.Roster().Closed(c.Shard, from.Index) {
 		return false
 	}
 	return c == r.record(c.Shard).Claim || r.Credible(c)

@@ -127,7 +127,7 @@ const unsigned = -1
 // add returns the place of a statement that the replica's present key must have signed.
 func (s *statements) add(nodes *roster.Roster, shard uint16, replica uint8, message []byte, sig Signature) (place int) {
 	n, listed := nodes.Node(roster.AggregatorName(shard, int(replica)))
-	if !listed || len(n.Key) != len(proof.PublicKey{}) {
+	if !listed || len(n.Key) != len(proof.PublicKey{}) || nodes.Closed(shard, int(replica)) {
 		return unsigned
 	}
 	*s = append(*s, sigcheck.Signed{Key: proof.PublicKey(n.Key), Message: message, Signature: proof.Signature(sig)})

@@ -36,7 +36,7 @@ func (l *Log) Irreplaceable(liars int) bool {
 	return l.leading != nil && l.leading.marker.Irreplaceable(liars)
 }
 
-func (l *Log) reviewConfirmations() { l.leading.confirmations.review(len(l.names), l.leading.ticks) }
+func (l *Log) reviewConfirmations() { l.leading.confirmations.review(l.mayCount(), l.leading.ticks) }
 
 // confirmations is one term's calls of Confirm.
 type confirmations struct {

@@ -201,7 +201,11 @@ func (l *Log) trim() {
 }
 
 // awaitedAfter returns the lowest index after which a follower that has had to copy a tree still needs the log.
+// A learner may need any of it, from any replica.
 func (l *Log) awaitedAfter() uint64 {
+	if l.learning == nil && len(l.roster.LearnersOf(l.config.Shard)) > 0 {
+		return 0
+	}
 	lowest := uint64(math.MaxUint64)
 	for peer := range l.names {
 		if l.leading != nil && l.env.Elapsed() < l.leading.copyingUntil[peer] {

@@ -21,6 +21,7 @@
 //	the host's side  host.go (calls in), tell.go (calls out), confirm.go
 //	election         elect.go, terms.go, mandates.go, members.go
 //	replication      lead.go, outbox.go, follow.go, vet.go, links.go, acks.go
+//	learners         learn.go (their side), pulls.go (a replica's)
 //	disk and repair  disk.go, repair.go, unmarked.go
 //	driving Raft     raft.go, storage.go
 //
@@ -136,6 +137,8 @@ type Log struct {
 	echo     uint64     // of the heartbeat that Raft is being given: see Confirm
 	incoming wal.Entry  // the entry that Raft is being offered
 	leading  *leadState // nil unless Raft leads
+	learning *learning  // nil unless this is a learner's log
+	pulling  uint8      // a bit for each learner whose Pull is being read
 
 	election election
 	mandates mandates
@@ -159,6 +162,9 @@ func Open(env loop.Env, config Config, host Host) (*Log, error) {
 		if n.Name == env.Name {
 			l.self = n.Index
 		}
+	}
+	if self, _ := roster.ParseName(env.Name); self.Role == roster.Learner {
+		l.self, l.learning = outsider, new(learning)
 	}
 	if l.self == nobody || len(l.names)%2 == 0 {
 		return nil, fmt.Errorf("%s must be one of an odd number of replicas of shard %d: check the roster", env.Name, config.Shard)
@@ -205,12 +211,19 @@ func (l *Log) openFiles() error {
 // also be given each *wire.Disconnected.
 func (l *Log) Handle(from roster.Node, m any) bool {
 	l.countNewcomers()
+	if l.learning != nil {
+		return l.handleAsLearner(from, m)
+	}
 	ownShard := from.Role == roster.Aggregator && from.Shard == l.config.Shard
 	peer := ownShard && from.Index != l.self && from.Index < len(l.names)
-	switch m.(type) {
+	switch m := m.(type) {
 	case *Signal, *Append, *Fetch, *Fetched:
-		if peer && !l.closed && !l.vetting.banned(from.Index) {
+		if peer && !l.closed && !l.vetting.banned(from.Index) && !l.shutOut(from.Index, m) {
 			l.fromPeer(from.Index, m)
+		}
+	case *Pull:
+		if from.Shard == l.config.Shard && !l.closed {
+			l.onPull(from, m)
 		}
 	case *fence.Granted, *fence.Noted, *fence.Heard, *fence.Refused, *fence.Pong, *fence.TailRequest:
 		if from.Role == roster.Certifier && !l.closed {
@@ -299,9 +312,12 @@ func (l *Log) tick() {
 	l.lateness, l.tickedAt = max(now-l.tickedAt-tick, 0), now
 	l.env.After(tick, l.tick)
 	l.countNewcomers()
-	if l.leading != nil {
+	switch {
+	case l.learning != nil:
+		l.tickLearner()
+	case l.leading != nil:
 		l.tickLeader()
-	} else {
+	default:
 		l.tickFollower()
 	}
 	if err := l.wal.Failed(); err != nil {

@@ -58,6 +58,9 @@ func (l *Log) mendOpening() {
 }
 
 func (l *Log) tickRepair() {
+	if l.learning != nil { // see dropDamaged
+		return
+	}
 	l.mendOpening()
 	r, now := &l.repair, l.env.Elapsed()
 	if want := l.wanted(); want != r.fetch {

@@ -116,9 +116,9 @@ func newPoll(env loop.Env, role roster.Role, own wire.Latest) *poll {
 	}
 }
 
-// holders lists the other nodes, each of which remembers a round.
+// holders lists the other nodes, each of which remembers a round. A learner has shown nobody its own, and is not asked.
 func (p *poll) holders() []roster.Node {
-	return roster.Except(p.env.Roster().Servers(), p.env.Name)
+	return slices.DeleteFunc(p.env.Roster().Servers(), func(n roster.Node) bool { return n.Name == p.env.Name || n.Role == roster.Learner })
 }
 
 // answerOf returns nil unless the peer has answered under the key that it has now.

@@ -1,0 +1,21 @@
+package node
+
+import (
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/shard/learner"
+)
+
+// ungated runs a learner. Nobody takes its word for a round, so it need not be held back if it has gone back in time.
+type ungated struct{ *learner.Learner }
+
+func (u ungated) Logic() loop.Handler { return u.Learner }
+func (ungated) Held() string          { return "" }
+
+func (n *node) startLearner(env loop.Env) (gate, error) {
+	leaves, err := n.genesisLeaves()
+	if err != nil {
+		return nil, err
+	}
+	l, err := learner.Start(env, learner.Config{Genesis: n.folder.Genesis, Leaves: leaves, MemoryCap: int64(n.settings.MemoryCap), Log: n.logConfig()})
+	return ungated{l}, err
+}
