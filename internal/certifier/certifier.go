@@ -23,6 +23,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/certifier/crew"
+	"keelstone.example/keelstone/internal/certifier/repair"
 	"keelstone.example/keelstone/internal/certifier/tenure"
 	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -72,6 +73,7 @@ type Certifier struct {
 	tenure   *tenure.Tenure
 	seat     *membership
 	chain    *rosters.Seat
+	repairs  *repair.Seat
 	catchUp  catchUp
 	recent   *kept.Rounds
 	rations  rations
@@ -155,7 +157,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 
 // Handle implements loop.Handler.
 func (c *Certifier) Handle(from roster.Node, m any) {
-	if c.store.closed || c.chain.Handle(from, m) {
+	if c.store.closed || c.repairs.Handle(from, m) || c.chain.Handle(from, m) {
 		return
 	}
 	taken := c.tenure.Handle(from, m) || c.tenure.Held() && c.registry.Handle(from, m) || c.lie(from, m)

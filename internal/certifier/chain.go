@@ -4,9 +4,12 @@ import (
 	"errors"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/repair"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -17,7 +20,13 @@ func (c *Certifier) startChain() (err error) {
 	stalled := func(since time.Duration) bool {
 		return c.env.Elapsed()-max(since, c.learnedAt) >= 2*rounds.PausedAfter(c.env.Network.RoundLength)
 	}
+	c.repairs = repair.Start(c.env, repair.Config{
+		Mark:   func(shard uint16) (fence.Mark, bool) { return c.registry.SureMark(shard) },
+		Latest: func() chain.Block { return c.latestRound().Block },
+		Submit: func(r roster.Request) { c.chain.Submit(r) },
+	})
 	cfg := c.cfg.Rosters
+	cfg.JudgesStep = c.repairs.Judge
 	if approves := cfg.Approves; approves != nil {
 		cfg.Approves = func(now, next *roster.View) error {
 			if next.Entry().Link && !c.catchUp.done { // its folder may have an approval that only its peers know was withdrawn

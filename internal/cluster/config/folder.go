@@ -175,6 +175,7 @@ func (f *Folder) loadRoster() error {
 	if err := f.loadView(); err != nil {
 		return err
 	}
+	f.Name = f.NameIn(f.Roster)
 	if _, ok := f.Roster.Node(f.Name); !ok {
 		return fmt.Errorf("%s does not list %q", f.Path(RosterFile), f.Name)
 	}

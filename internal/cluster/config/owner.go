@@ -27,8 +27,13 @@ type Owner struct {
 	Key     proof.PublicKey
 }
 
-// Owner returns the folder's node.
-func (f *Folder) Owner() Owner { return Owner{f.Name, f.Network.ID, f.PublicKey} }
+// Owner returns the folder's node. A learner's data is that of the replica that it is to become.
+func (f *Folder) Owner() Owner {
+	if n, _ := roster.ParseName(f.Name); n.Role == roster.Learner {
+		return Owner{n.Place(), f.Network.ID, f.PublicKey}
+	}
+	return Owner{f.Name, f.Network.ID, f.PublicKey}
+}
 
 // fileName has the start of the key if the node votes, since whoever gets its name next has made other promises.
 func (o Owner) fileName() string {

@@ -182,6 +182,8 @@ type Status struct {
 	Doing    string `cbor:",omitempty"`
 	Archived Archived
 	Forecast Forecast `cbor:",omitzero"`
+	// Repairs is a certifier's.
+	Repairs Repairs `cbor:",omitzero"`
 	// And this about checkers. A gateway's Shards are those whose leaders it hears.
 	Duty   Duty
 	Shards []uint16

@@ -151,7 +151,7 @@ func folder(ctx context.Context, f *config.Folder, progress Progress, everything
 		if everything {
 			certifier.InspectMissing(disk.Frozen(f.Path(config.DataDir)), hasFollowed, r.in(config.DataDir))
 		}
-	case roster.Aggregator:
+	case roster.Aggregator, roster.Learner:
 		err = (&replica{r, f, progress, everything}).check(ctx)
 		if everything && hasFollowed && r.Latest.Round == 0 && r.Err() == nil {
 			r.in(config.DataDir)(rounds.Dir, fmt.Errorf("it has no round, though the node has followed the network: %w", disk.ErrCorrupt))

@@ -31,7 +31,7 @@ func opens(f *config.Folder) (err error) {
 	switch f.Self().Role {
 	case roster.Certifier:
 		certifier.Inspect(Frozen(f, "."), f.Network, f.Roster, func(_ string, problem error) { err = errors.Join(err, problem) })
-	case roster.Aggregator:
+	case roster.Aggregator, roster.Learner:
 		_, err = otherReplica(f, func(dir string) disk.FS { return Frozen(f, dir) })
 	default:
 		return nil

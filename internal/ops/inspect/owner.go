@@ -39,7 +39,7 @@ func fits(f *config.Folder, open func(dir string) disk.FS) error {
 	switch role := f.Self().Role; {
 	case votes && role == roster.Certifier:
 		whose, err = otherCertifier(f, guarded("."))
-	case leaves && role == roster.Aggregator:
+	case leaves && role.HoldsShard():
 		whose, err = otherReplica(f, guarded)
 	case votes:
 		whose = "a certifier"
