@@ -1,9 +1,14 @@
 package node
 
 import (
+	"errors"
+
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/shard/learner"
 )
+
+// errPromoted ends a learner's process, which starts again as a replica. That frees its tree and closes its files.
+var errPromoted = errors.New("this learner has been given its replica's place, and starts again as that")
 
 // ungated runs a learner. Nobody takes its word for a round, so it need not be held back if it has gone back in time.
 type ungated struct{ *learner.Learner }

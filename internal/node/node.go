@@ -104,6 +104,9 @@ func Run(ctx context.Context, dir string, o Options) (err error) {
 		if left, ok := errors.AsType[departure](err); ok {
 			return held.Leave(string(left.leaving), left.note)
 		}
+		if errors.Is(err, errPromoted) {
+			return held.StartAgain()
+		}
 		if !errors.Is(err, errReturned) {
 			return err
 		}
@@ -159,6 +162,10 @@ func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error)
 	if path, ok := errors.AsType[leaving](err); ok {
 		n.log.Info("switching", "program", string(path))
 		return departure{path, n.note()}
+	}
+	if f := n.rosters.final(); errors.Is(err, errRemoved) && f.NameIn(f.Roster) != f.Name && ctx.Err() == nil {
+		n.log.Info(errPromoted.Error())
+		return errPromoted
 	}
 	name, log := n.folder.Name, n.log // so that a removed node's memory can go
 	if errors.Is(err, errRemoved) {
