@@ -103,5 +103,8 @@ func loadNode(dir string) (*config.Folder, error) {
 	if nodes, _ := config.NodeDirs(dir); len(nodes) > 0 {
 		return nil, usagef("%s holds many nodes: name one, such as %s", dir, nodes[0])
 	}
+	if config.IsMachine(dir) {
+		return nil, usagef("%s is a machine's folder, and has no node yet: a machine that is lost simply joins again", dir)
+	}
 	return config.Load(dir)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/operator/changes"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -27,8 +28,9 @@ func newAddGatewayCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add --dir D [--host HOST]",
 		Short: "Add a gateway, while the network runs",
-		Long: `Writes a folder for one more gateway, adds its URL to D/network.json, and waits
-until it is ready. Older copies of network.json keep working.` + rerunHelp,
+		Long: `Puts one more gateway on a machine, adds its URL to D/network.json, and waits until it
+is ready. Unless the machine has joined, it writes a folder to copy there. Older copies
+of network.json keep working.` + rerunHelp,
 		Example: `  keelstone gateway add --dir net --host edge3.internal --name api3.example.org`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := checkHostNames(host.ClientNames()...); err != nil {
@@ -99,13 +101,19 @@ func newRenewCommand() *cobra.Command {
 		Short: "Issue a gateway a new TLS certificate",
 		Long: `Issues a certificate from the authority in network.json, valid for 825 days. It
 keeps the names in the folder's present tls.crt; delete that file to drop some.
-Copy it and its key over the running gateway's, which reloads them by itself.`,
+A machine that has joined is sent it. To any other, copy it and its key. The gateway
+needs no restart.`,
 		Example: `  keelstone gateway renew --dir net --node gateway-0 --name api.example.org`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := checkHostNames(aliases...); err != nil {
 				return err
 			}
 			return f.edit(cmd, func(o *operator.Operator) (any, string, error) {
+				if n, _ := o.Roster.Node(name); n.Role == roster.Gateway && n.On != "" && o.Spread() {
+					names, err := o.RenewOnMachine(cmd.Context(), n, aliases)
+					return map[string]any{"name": name, "names": names, "machine": n.On},
+						fmt.Sprintf("sent %s a certificate for %s", n.On, strings.Join(names, ", ")), err
+				}
 				n, names, err := o.RenewGateway(name, aliases)
 				return map[string]any{"name": name, "names": names, "folder": o.FolderOf(n)},
 					fmt.Sprintf("wrote %s and %s in %s, for %s", config.TLSCertFile, config.TLSKeyFile, o.FolderOf(n), strings.Join(names, ", ")), err

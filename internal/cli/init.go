@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/joining"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
 )
@@ -26,7 +27,7 @@ type initFlags struct {
 const defaultArchive = "archive"
 
 // initOnlyFlags shape a network once and for all.
-var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "expect-states", "expect-spend", "hosts", "sites", "allow-fragile", "certifier-keys", "admin-on", "cold-start"}
+var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "expect-states", "expect-spend", "hosts", "sites", "spares", "allow-fragile", "certifier-keys", "admin-on", "cold-start"}
 
 func (f *initFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -46,6 +47,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	textFlag(cmd, &f.Expect.Spend, "expect-spend", "one spend, as `OWNER,SOURCE,PAYLOAD`, looked up in the older system; --import needs it")
 	flags.StringVar(&f.hostsFile, "hosts", "", "spread the nodes over the machines in this `file`, one a line")
 	textFlag(cmd, (*siteNames)(&f.Sites), "sites", "lay a local network out over sites with these `names`, such as a,b,c,d, to try the loss of one")
+	flags.IntVar(&f.Spares, "spares", 0, "give a local network this `number` of spare machines, to try repairs")
 	allowFragileFlag(cmd, &f.AllowFragile)
 	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
 	flags.TextVar(&f.AdminOn, "admin-on", config.AdminOn(""), "`where` nodes serve metrics and health checks: loopback (the default), host (their address in --hosts) or all")
@@ -53,6 +55,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	textFlag(cmd, &f.ColdStart, "cold-start", "`whom` a start after a full stop waits for: all (the default), or quorum, for five certifiers and the archive")
 	require(cmd, "dir")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "sites")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "spares")
 	cmd.MarkFlagsMutuallyExclusive("leaves", "import")
 	cmd.MarkFlagsMutuallyExclusive("seed", "import")
 }
@@ -136,10 +139,11 @@ D/operator, whose key can change the network. It never overwrites. The network
 archives to D/archive, so that it outlasts the loss of its replicas' data. To
 outlast the loss of D's disk, give --archive a place on another.
 
-With --hosts, the node folders lie under one folder for each machine. A line of
-that file is a host name, optionally followed by what the machine may run
-(certifier, checker, aggregator, gateway, or a node's name) and by name=ALIAS for
-each further name that its gateways answer to. Such a network needs --archive.
+With --hosts, the nodes are spread over machines, and the network needs --archive. Each
+line of that file is what "keelstone join" printed on one machine, which then needs only
+D/invitation.json. Or it is a bare host name, whose folders and keys are made here, to be
+copied. After the name may come what the machine may run (certifier, checker, aggregator,
+gateway, or a node's name), and name=ALIAS for each further name of its gateways.
 
 Give every line a site=NAME if the machines stand in several data centres. The nodes
 are then placed so that the loss of any one site stops nothing, which takes four
@@ -177,10 +181,17 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 		Leaves  uint64            `json:"leaves"`
 		Network string            `json:"network"`
 		Folders map[string]string `json:"folders"`
-	}{genesis.Root, genesis.Leaves, filepath.Join(f.Dir, config.NetworkFile), map[string]string{}}
+		// Invitation is set if any machine has joined.
+		Invitation string `json:"invitation,omitempty"`
+	}{genesis.Root, genesis.Leaves, filepath.Join(f.Dir, config.NetworkFile), map[string]string{}, ""}
+	if len(operator.Roster.Machines) > 0 {
+		result.Invitation = filepath.Join(f.Dir, joining.InvitationFile)
+	}
 	provisioner := setup.NewProvisioner(operator)
 	for _, n := range operator.Roster.Servers() {
-		result.Folders[n.Name] = filepath.Join(f.Dir, provisioner.Path(n))
+		if n.On == "" {
+			result.Folders[n.Name] = filepath.Join(f.Dir, provisioner.Path(n))
+		}
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "wrote %s and %d node folders\nroot    %s\nleaves  %s\n",
@@ -188,20 +199,7 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 	if f.Archive != "" {
 		fmt.Fprintf(&text, "archive %s\n", f.Archive)
 	}
-	if f.Committee != nil {
-		fmt.Fprintf(&text, "Each certifier's operator copies their own key to %s in that certifier's folder.\n", config.KeyFile)
-		if f.ColdStart == config.ColdStartQuorum {
-			text.WriteString("A quorum start is OFF until five have then run: keelstone certifier approve --cold-start quorum FOLDER\n")
-		}
-		if f.Checkers > 0 {
-			text.WriteString("Each then puts their checkers to work: keelstone checker approve CERTIFIER-FOLDER CHECKER-FOLDER...\n")
-		}
-	}
-	if provisioner.Spread() {
-		fmt.Fprintf(&text, "Copy each %s to its machine, and there run: keelstone node HOST\n", filepath.Join(f.Dir, "HOST"))
-	} else {
-		fmt.Fprintf(&text, "Start it with: keelstone up --dir %s\n", f.Dir)
-	}
+	f.explainStart(&text, operator, len(result.Folders) > 0)
 	for _, risk := range risksOf(operator) {
 		warn(cmd, "%s", risk)
 	}
@@ -212,6 +210,33 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 		warn(cmd, "with no archive, a shard that loses all its disks leaves no copy of its leaves; `keelstone archive set` adds one")
 	}
 	return emit(cmd, result, text.String())
+}
+
+// explainStart says what is left to do before the network can start.
+func (f *initFlags) explainStart(text *strings.Builder, operator *config.Folder, wroteFolders bool) {
+	spread := setup.NewProvisioner(operator).Spread()
+	joined := spread && len(operator.Roster.Machines) > 0
+	if joined {
+		fmt.Fprintf(text, "Give each machine that has joined %s, and there run: keelstone join %s\n", filepath.Join(f.Dir, joining.InvitationFile), joining.InvitationFile)
+	}
+	if joined && f.Import != "" {
+		fmt.Fprintf(text, "Copy %s into the folder of each machine that has a replica of that shard.\n", filepath.Join(f.Dir, "genesis-SHARD.share"))
+	}
+	if f.Committee != nil {
+		fmt.Fprintf(text, "Each certifier's operator copies their own key to %s in that certifier's folder.\n", config.KeyFile)
+	}
+	if (f.Committee != nil || joined) && f.ColdStart == config.ColdStartQuorum {
+		text.WriteString("A quorum start is OFF until five have then run: keelstone certifier approve --cold-start quorum FOLDER\n")
+	}
+	if (f.Committee != nil || joined) && f.Checkers > 0 {
+		text.WriteString("Each then puts their checkers to work: keelstone checker approve CERTIFIER-FOLDER CHECKER-FOLDER...\n")
+	}
+	switch {
+	case !spread:
+		fmt.Fprintf(text, "Start it with: keelstone up --dir %s\n", f.Dir)
+	case wroteFolders:
+		fmt.Fprintf(text, "Copy each %s to its machine, and there run: keelstone node HOST\n", filepath.Join(f.Dir, "HOST"))
+	}
 }
 
 func count(n uint64) string { return humanize.Comma(int64(n)) }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,7 +75,7 @@ the maker's devices together. This ends the openness of a local network.`,
 			return nil, "", err
 		}
 		kid, aud := access.KeyID(maker.Keys[0]), access.Audience(t.Network)
-		err = t.Edit(func(path string) error { return access.AddMaker(path, maker) })
+		err = t.Edit(cmd.Context(), func(path string) error { return access.AddMaker(path, maker) })
 		text := fmt.Sprintf("added %s, whose tokens need the kid %s and the aud %s", maker.Name, kid, aud)
 		return map[string]string{"name": maker.Name, "kid": kid, "aud": aud}, text, err
 	})
@@ -103,8 +104,8 @@ func keyIDs(keys []proof.PublicKey) (kids []string) {
 	return kids
 }
 
-func editMaker(t *operator.Tokens, name string, edit func(*access.Maker)) error {
-	return t.Edit(func(path string) error { return access.EditMaker(path, name, edit) })
+func editMaker(ctx context.Context, t *operator.Tokens, name string, edit func(*access.Maker)) error {
+	return t.Edit(ctx, func(path string) error { return access.EditMaker(path, name, edit) })
 }
 
 func newMakerKeysCommand() *cobra.Command {
@@ -118,7 +119,7 @@ func newMakerKeysCommand() *cobra.Command {
 		if err != nil {
 			return nil, "", err
 		}
-		err = editMaker(t, args[0], func(m *access.Maker) { m.Keys = keys })
+		err = editMaker(cmd.Context(), t, args[0], func(m *access.Maker) { m.Keys = keys })
 		return map[string]any{"name": args[0], "kids": keyIDs(keys)}, args[0] + " has the kids " + strings.Join(keyIDs(keys), ", "), err
 	})
 }
@@ -134,7 +135,7 @@ func newRevokeDeviceCommand() *cobra.Command {
 		if !access.ValidDeviceID(device) {
 			return nil, "", usagef("a device is its token's sub, of 1 to 64 bytes")
 		}
-		err := editMaker(t, args[0], func(m *access.Maker) {
+		err := editMaker(cmd.Context(), t, args[0], func(m *access.Maker) {
 			m.Revoked = slices.DeleteFunc(m.Revoked, func(id string) bool { return id == device })
 			if !*undo {
 				m.Revoked = append(m.Revoked, device)
@@ -154,7 +155,7 @@ func newRemoveMakerCommand() *cobra.Command {
 		Example: `  keelstone maker remove --dir net acme-wallet`, Args: cobra.ExactArgs(1),
 	}
 	return withTokens(cmd, func(t *operator.Tokens, args []string) (any, string, error) {
-		err := t.Edit(func(path string) error { return access.RemoveMaker(path, args[0]) })
+		err := t.Edit(cmd.Context(), func(path string) error { return access.RemoveMaker(path, args[0]) })
 		return map[string]string{"removed": args[0]}, "removed " + args[0], err
 	})
 }

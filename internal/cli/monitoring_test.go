@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/targets"
 )
 
 func (u *user) read(name string) string {
@@ -37,7 +38,7 @@ func (u *user) admin(address, path string) (status int, body string) {
 // targets returns each node's admin address, as Prometheus would learn it.
 func (u *user) targets() map[string]string {
 	u.run(0, "targets --dir net --out targets.json")
-	var groups []targetGroup
+	var groups []targets.Group
 	u.check(json.Unmarshal([]byte(u.read(u.path("targets.json"))), &groups))
 	addresses := map[string]string{}
 	for _, g := range groups {

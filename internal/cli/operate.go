@@ -78,6 +78,9 @@ func (f *operatorFlags) run(cmd *cobra.Command, work func(context.Context, *oper
 	}
 	known := risksOf(o.Folder)
 	result, text, err := work(ctx, o)
+	if err := o.TendMachines(ctx); err != nil {
+		warn(cmd, "%v", err)
+	}
 	bar.clear()
 	for _, risk := range risksOf(o.Folder) {
 		if !slices.Contains(known, risk) {

@@ -3,25 +3,17 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/targets"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 func init() { register(groupKeep, newTargetsCommand) }
-
-// targetGroup is an entry of Prometheus's file-based service discovery.
-type targetGroup struct {
-	Targets []string          `json:"targets"`
-	Labels  map[string]string `json:"labels"`
-}
 
 func newTargetsCommand() *cobra.Command {
 	var dir, out, host string
@@ -29,7 +21,8 @@ func newTargetsCommand() *cobra.Command {
 		Use:   "targets --dir D",
 		Short: "List the nodes for Prometheus to scrape",
 		Long: `Prints each node's admin address, with the labels that the dashboard and alert rules
-use, as a file for Prometheus's file_sd_configs. Run it again when the roster changes.
+use, as a file for Prometheus's file_sd_configs. Every admin port serves the same list at
+/targets, for http_sd_configs, which follows the roster by itself.
 
 Admin ports listen on loopback, unless "init --admin-on" or a node's config.json says
 otherwise. For an agent on each machine, use --host.`,
@@ -39,8 +32,7 @@ otherwise. For an agent on each machine, use --host.`,
 			if err != nil {
 				return err
 			}
-			f.Roster = operator.Wanted(f)
-			groups := scrapeTargets(f, host)
+			groups := targets.List(f.Network.ID, operator.Wanted(f), host)
 			if len(groups) == 0 {
 				return usagef("no node runs on %s; `keelstone roster show` lists the machines", host)
 			}
@@ -71,31 +63,9 @@ func saveTargets(path string, list []byte) error {
 	if info, err := os.Stat(path); err == nil && !proofOut(path).replaces(info) {
 		return fmt.Errorf("%s is not a file that can be replaced: choose another, or print the list without --out", path)
 	}
-	if old, err := os.ReadFile(path); err == nil && len(old) > 0 && json.Unmarshal(old, new([]targetGroup)) != nil {
+	if old, err := os.ReadFile(path); err == nil && len(old) > 0 && json.Unmarshal(old, new([]targets.Group)) != nil {
 		return fmt.Errorf("%s is not a list of targets, so it is left alone: choose another file", path)
 	}
 	sudo.Exempt(path)
 	return config.WriteFile(path, list, 0o644)
-}
-
-func scrapeTargets(f *config.Folder, only string) (groups []targetGroup) {
-	for _, n := range f.Roster.Servers() {
-		host, port, _ := net.SplitHostPort(n.Admin)
-		address := n.Admin
-		if only != "" {
-			if host != only {
-				continue
-			}
-			address = net.JoinHostPort("127.0.0.1", port)
-		}
-		labels := map[string]string{"network": f.Network.ID.String()[:8], "node": n.Name, "role": n.Role.String(), "instance": n.Admin}
-		if n.Role == roster.Aggregator {
-			labels["shard"] = strconv.Itoa(int(n.Shard))
-		}
-		if n.Site != "" {
-			labels["site"] = n.Site
-		}
-		groups = append(groups, targetGroup{[]string{address}, labels})
-	}
-	return groups
 }

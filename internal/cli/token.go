@@ -34,7 +34,14 @@ func withTokens(cmd *cobra.Command, work func(t *operator.Tokens, args []string)
 		if tokens.Remote && cmd.Name() != "list" {
 			warn(cmd, "this takes effect once %s is copied into each running gateway's folder", tokens.Master)
 		}
-		return emit(cmd, result, text)
+		if tokens.Unsent == nil && len(tokens.Missed) > 0 {
+			warn(cmd, "%s did not answer, and will get this from the other gateways' machines", strings.Join(tokens.Missed, ", "))
+		}
+		if err := emit(cmd, result, text); err != nil || tokens.Unsent == nil {
+			return err
+		}
+		warn(cmd, "this is saved, but NOT in effect, as %v: run `keelstone token publish --dir %s` once one does", tokens.Unsent, shellWord(*dir))
+		return exitCode(exitError)
 	}
 	return cmd
 }
@@ -65,7 +72,7 @@ token ends the openness of a local network.`,
 		}
 		var secret string
 		token.Name = args[0]
-		err := t.Edit(func(path string) (err error) {
+		err := t.Edit(cmd.Context(), func(path string) (err error) {
 			secret, err = access.AddToken(path, token)
 			return err
 		})
@@ -99,7 +106,7 @@ func newRevokeTokenCommand() *cobra.Command {
 		Example: `  keelstone token revoke --dir net corner-shop`, Args: cobra.ExactArgs(1),
 	}
 	return withTokens(cmd, func(t *operator.Tokens, args []string) (any, string, error) {
-		err := t.Edit(func(path string) error { return access.RevokeToken(path, args[0]) })
+		err := t.Edit(cmd.Context(), func(path string) error { return access.RevokeToken(path, args[0]) })
 		return map[string]string{"revoked": args[0]}, "revoked " + args[0], err
 	})
 }
@@ -112,7 +119,7 @@ func newOpenCommand() *cobra.Command {
 		Example: `  keelstone token open --dir net`,
 	}
 	return withTokens(cmd, func(t *operator.Tokens, _ []string) (any, string, error) {
-		return map[string]bool{"open": true}, "open: whoever reaches its gateways can spend and audit", t.Open()
+		return map[string]bool{"open": true}, "open: whoever reaches its gateways can spend and audit", t.Open(cmd.Context())
 	})
 }
 
@@ -124,8 +131,8 @@ func newPublishTokensCommand() *cobra.Command {
 	return withTokens(cmd, func(t *operator.Tokens, _ []string) (any, string, error) {
 		_, err := access.ListTokens(t.Master)
 		if err == nil {
-			err = t.Publish()
+			err = t.Impose(cmd.Context())
 		}
-		return map[string]any{"copies": t.Copies}, fmt.Sprintf("copied %s to %d gateways' folders", t.Master, len(t.Copies)), err
+		return map[string]any{"copies": t.Copies}, fmt.Sprintf("copied %s to %d gateways' folders", t.Master, len(t.Copies)+t.Reached), err
 	})
 }

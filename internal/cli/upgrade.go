@@ -76,8 +76,8 @@ Staging is your consent: a node runs no program that you have not staged or inst
 func loadNodeFolders(dirs []string) (folders []*config.Folder, err error) {
 	for _, dir := range dirs {
 		inside, _ := config.NodeDirs(dir)
-		if len(inside) == 0 {
-			inside = []string{dir}
+		if len(inside) == 0 || config.Exists(filepath.Join(dir, config.ConfigFile)) { // a machine that has joined, for its later nodes
+			inside = append(inside, dir)
 		}
 		for _, dir := range inside {
 			f, err := config.Load(dir)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/targets"
 	"keelstone.example/keelstone/internal/ops/backup/feed"
 	"keelstone.example/keelstone/internal/sys/fault"
 )
@@ -37,6 +38,7 @@ func (n *node) serveAdmin(life context.Context, listener net.Listener) {
 	if l, ok := n.service.(*looped); ok && l.feed != nil {
 		mux.Handle(feed.Prefix, l.feed)
 	}
+	targets.Handle(mux, n.folder.Network.ID, n.rosters.current, n.folder.Self().Machine())
 	mux.Handle("/faults", fault.Handler())
 	mux.Handle("/faults/", fault.Handler())
 	server := newAdminServer(mux)

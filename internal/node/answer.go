@@ -84,12 +84,16 @@ func (n *node) standAside(ctx context.Context, l *looped, r roster.Request) {
 
 // swapRosters takes a peer's chain if it leads further, and replies with this node's.
 func (n *node) swapRosters(from roster.Node, request []byte) *gossip.Reply {
-	if shown, err := gossip.Shown(from, request); err == nil {
+	shown, err := gossip.Shown(from, request)
+	if err == nil {
 		n.rosters.offer(from, shown, nil)
 	}
 	reply := &gossip.Reply{Chain: *n.rosters.newest.Load().shownTo(from.Role), Handovers: n.handovers()}
 	if last := n.rosters.last.Load(); last != nil {
 		reply.Chain = last.View.Chain
+	}
+	if from.Role == roster.MachineService {
+		n.fitToMachine(reply, shown)
 	}
 	return reply
 }

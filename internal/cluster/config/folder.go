@@ -176,7 +176,7 @@ func (f *Folder) loadRoster() error {
 		return err
 	}
 	f.Name = f.NameIn(f.Roster)
-	if _, ok := f.Roster.Node(f.Name); !ok {
+	if _, ok := f.Roster.Node(f.Name); !ok && !IsMachine(f.Dir) {
 		return fmt.Errorf("%s does not list %q", f.Path(RosterFile), f.Name)
 	}
 	return nil

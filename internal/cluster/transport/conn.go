@@ -134,7 +134,7 @@ func (t *Transport) dialAs(ctx context.Context, peer roster.Node, lane wire.Lane
 		return nil
 	})
 	config.ServerName = serverName
-	if lane == exchangeLane {
+	if t.outlastsVersions(peer, lane) {
 		config.NextProtos = append(config.NextProtos, t.anyVersion())
 	}
 	c.tls = tls.Client(c.socket, config)
@@ -195,7 +195,7 @@ func (t *Transport) greet(s *socket, guest *lobby.Guest) (*conn, error) {
 		return nil, cmp.Or(mismatch, err) // TLS has told the caller that no protocol is shared
 	}
 	c.lane = wire.Lane(lane)
-	if t.acrossVersions(c) && c.lane != exchangeLane {
+	if t.acrossVersions(c) && !t.outlastsVersions(c.peer, c.lane) {
 		return nil, cmp.Or(mismatch, errOtherVersion)
 	}
 	if introducing != (c.lane == introduceLane) || !introducing && !t.mayUse(c.peer.Role, c.lane) {

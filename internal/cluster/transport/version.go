@@ -18,9 +18,16 @@ func (t *Transport) protocol(version int) string {
 	return fmt.Sprintf("keelstone/%d/%x", version, t.config.Network[:])
 }
 
-// anyVersion is a second name, which only an exchange offers. By it nodes of any two versions can
+// anyVersion is a second name, which only some calls offer. By it nodes of any two versions can
 // pass rosters, so that one which has missed an upgrade learns of it. Its framing must never change.
 func (t *Transport) anyVersion() string { return fmt.Sprintf("keelstone/any/%x", t.config.Network[:]) }
+
+// outlastsVersions reports whether a connection may use that name. A machine's service goes on through
+// its nodes' upgrades, and all its messages are of every version.
+func (t *Transport) outlastsVersions(peer roster.Node, lane wire.Lane) bool {
+	self, _ := t.config.Roster().Peer(t.config.Name)
+	return lane == exchangeLane || peer.Role == roster.MachineService || self.Role == roster.MachineService
+}
 
 // acrossVersions reports whether the two ends of a connection speak different versions.
 func (t *Transport) acrossVersions(c *conn) bool {

@@ -169,6 +169,8 @@ var messages = []listing{
 	// Machines that have joined. These are of every version too, as a machine's service outlasts upgrades.
 	{250, "wire.MachineQuery", Control, from{certifier, aggregator, operator}},
 	{251, "wire.MachineReport", Control, from{machine}},
+	{252, "wire.MachineSupply", Control, from{operator, machine}},
+	{253, "wire.MachineStock", Control, from{machine}},
 
 	// One instance of each certifier at a time.
 	{190, "tenure.Request", Control, from{certifier}},

@@ -136,4 +136,7 @@ func (s *Seat) announce() {
 			s.env.Send(n.Name, m)
 		}
 	}
+	for _, machine := range s.view.Roster.Machines {
+		s.env.Send(machine.Service().Name, m)
+	}
 }

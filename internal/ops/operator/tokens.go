@@ -2,10 +2,12 @@ package operator
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -24,6 +26,13 @@ type Tokens struct {
 	Copies  []string
 	// Remote is set if the copies must still be taken to other machines.
 	Remote bool
+	// Missed names the machines that an edit did not reach, which get it from the others. Unsent says why it reached none.
+	Missed []string
+	Unsent error
+	// Reached counts the gateways on the other machines that have joined.
+	Reached int
+	// operator is the folder that Master is in, if that is the operator's.
+	operator *config.Folder
 	// local is set if the network's gateways were made to listen on loopback.
 	local bool
 }
@@ -40,7 +49,8 @@ func FindTokens(dir string) (*Tokens, error) {
 	switch f.Self().Role {
 	case roster.Gateway:
 	case roster.Operator:
-		t.Remote = provisioner.Spread()
+		copied := func(n roster.Node) bool { return n.On == "" }
+		t.operator, t.Remote = f, provisioner.Spread() && slices.ContainsFunc(f.Roster.ServingGateways(), copied)
 		for _, folder := range gatewayFolders(f) {
 			t.Copies = append(t.Copies, filepath.Join(folder, config.TokensFile))
 		}
@@ -55,7 +65,7 @@ func FindTokens(dir string) (*Tokens, error) {
 func gatewayFolders(operator *config.Folder) (folders []string) {
 	root, provisioner := filepath.Dir(operator.Dir), setup.NewProvisioner(operator)
 	for _, n := range operator.Roster.ServingGateways() {
-		if folder := filepath.Join(root, provisioner.Path(n)); config.Exists(folder) {
+		if folder := filepath.Join(root, provisioner.Path(n)); n.On == "" && config.Exists(folder) {
 			folders = append(folders, folder)
 		}
 	}
@@ -79,12 +89,12 @@ func LoadAny(dir string) (*config.Folder, error) {
 
 // Edit changes the master file and publishes it. It refuses if a copy has been
 // changed on its own, as publishing could then bring back a revoked token.
-func (t *Tokens) Edit(edit func(path string) error) error {
+func (t *Tokens) Edit(ctx context.Context, edit func(path string) error) error {
 	return t.alone(func() error {
 		if err := t.checkCopies(); err != nil {
 			return err
 		}
-		if err := edit(t.Master); err != nil {
+		if err := t.viaMachines(ctx, false, func() error { return edit(t.Master) }); err != nil {
 			return err
 		}
 		return t.writeCopies()
@@ -114,15 +124,20 @@ func (t *Tokens) checkCopies() error {
 }
 
 // Open lets anyone use a local network that has no tokens.
-func (t *Tokens) Open() error {
+func (t *Tokens) Open(ctx context.Context) error {
 	if !t.local {
 		return errors.New("only a local development network can be open; admit clients with `keelstone token add`")
 	}
-	return t.Edit(access.OpenToAll)
+	return t.Edit(ctx, access.OpenToAll)
 }
 
 // Publish replaces each copy with the master file.
 func (t *Tokens) Publish() error { return t.alone(t.writeCopies) }
+
+// Impose is Publish, and also gives the master file to the machines, whatever they have.
+func (t *Tokens) Impose(ctx context.Context) error {
+	return t.alone(func() error { return t.viaMachines(ctx, true, t.writeCopies) })
+}
 
 // writeCopies writes all that it can, so that one bad folder keeps a revocation from no other gateway.
 func (t *Tokens) writeCopies() error {

@@ -16,7 +16,7 @@ import (
 func TestNoTokensArePublishedInTheMidstOfAnEdit(t *testing.T) {
 	dir := t.TempDir()
 	tokens := &Tokens{Master: filepath.Join(dir, "master"), Copies: []string{filepath.Join(dir, "copy")}}
-	err := tokens.Edit(func(path string) error {
+	err := tokens.Edit(t.Context(), func(path string) error {
 		written := os.WriteFile(path, []byte("new"), 0o600)
 		if err := tokens.Publish(); !errors.Is(err, pidfile.ErrHeld) {
 			t.Errorf("another command could have written what it read before: %v", err)
@@ -39,7 +39,7 @@ func TestTokensReachAGatewayThatOnlyAStrangerRemoved(t *testing.T) {
 
 	tokens, err := FindTokens(o.Root)
 	check(t, err)
-	check(t, tokens.Edit(func(path string) error { return os.WriteFile(path, []byte("new"), 0o600) }))
+	check(t, tokens.Edit(t.Context(), func(path string) error { return os.WriteFile(path, []byte("new"), 0o600) }))
 	if held, _ := os.ReadFile(filepath.Join(o.FolderOf(removed), config.TokensFile)); !bytes.Equal(held, []byte("new")) {
 		t.Fatalf("it keeps %q", held)
 	}
@@ -52,7 +52,7 @@ func TestARevocationFailsRatherThanSkipAGatewayThatCannotBeSeen(t *testing.T) {
 
 	tokens, err := FindTokens(o.Root)
 	if err == nil {
-		err = tokens.Edit(func(path string) error { return os.WriteFile(path, []byte("new"), 0o600) })
+		err = tokens.Edit(t.Context(), func(path string) error { return os.WriteFile(path, []byte("new"), 0o600) })
 	}
 	if err == nil {
 		t.Fatal("the change is said to be made")

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/joining"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
@@ -43,7 +44,11 @@ func NewAuthority(dir string) (string, error) {
 		Subject: pkix.Name{CommonName: authorityName + rand.Text()[:8]},
 		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
-	cert, key, err := authority{}.issue(template, authorityLife)
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return "", err
+	}
+	cert, err := authority{template, key}.issue(template, &key.PublicKey, authorityLife)
 	if err != nil {
 		return "", err
 	}
@@ -53,13 +58,34 @@ func NewAuthority(dir string) (string, error) {
 // IssueCertificate writes a certificate for names, and its key, into a
 // gateway's folder. operator is the folder that holds the authority's key.
 func IssueCertificate(operator *config.Folder, gatewayDir string, names []string) error {
-	authorityKey, err := sudo.ReadFile(operator.Path(AuthorityKeyFile))
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
 	}
-	pair, err := tls.X509KeyPair([]byte(operator.Network.CA), authorityKey)
+	cert, err := certify(operator, &key.PublicKey, names)
 	if err != nil {
 		return err
+	}
+	return WriteCertificate(gatewayDir, cert, key)
+}
+
+// CertifyMachine returns a certificate for the TLS key that a machine has made itself.
+func CertifyMachine(operator *config.Folder, point []byte, names []string) ([]byte, error) {
+	key, err := joining.ParseTLSKey(point)
+	if err != nil {
+		return nil, err
+	}
+	return certify(operator, key, names)
+}
+
+func certify(operator *config.Folder, key *ecdsa.PublicKey, names []string) ([]byte, error) {
+	authorityKey, err := sudo.ReadFile(operator.Path(AuthorityKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	pair, err := tls.X509KeyPair([]byte(operator.Network.CA), authorityKey)
+	if err != nil {
+		return nil, err
 	}
 	template := &x509.Certificate{
 		Subject:  pkix.Name{CommonName: names[0]},
@@ -72,10 +98,11 @@ func IssueCertificate(operator *config.Folder, gatewayDir string, names []string
 			template.DNSNames = append(template.DNSNames, name)
 		}
 	}
-	cert, key, err := authority{pair.Leaf, pair.PrivateKey}.issue(template, gatewayLife)
-	if err != nil {
-		return err
-	}
+	return authority{pair.Leaf, pair.PrivateKey}.issue(template, key, gatewayLife)
+}
+
+// WriteCertificate puts a certificate and its key into a gateway's folder.
+func WriteCertificate(gatewayDir string, cert []byte, key *ecdsa.PrivateKey) error {
 	// Neither is of use without the other, so the key is replaced only once the certificate is written, and just before it.
 	return disk.ReplacePath(filepath.Join(gatewayDir, config.TLSCertFile), 0o644, func(w io.Writer) error {
 		if _, err := w.Write(cert); err != nil {
@@ -85,6 +112,28 @@ func IssueCertificate(operator *config.Folder, gatewayDir string, names []string
 	})
 }
 
+// Certifies reports whether some PEM is a certificate for a key.
+func Certifies(cert []byte, key *ecdsa.PublicKey) bool {
+	parsed := parseCertificate(cert)
+	return parsed != nil && key.Equal(parsed.PublicKey)
+}
+
+// FromElsewhere reports whether some PEM is a certificate from an authority that was not made here.
+func FromElsewhere(cert []byte) bool {
+	parsed := parseCertificate(cert)
+	return parsed != nil && !strings.HasPrefix(parsed.Issuer.CommonName, authorityName)
+}
+
+// NamesCertified returns the names in a certificate, if the operator's present authority issued that for a machine's key.
+func NamesCertified(operator *config.Folder, cert, point []byte) []string {
+	parsed, root := parseCertificate(cert), parseCertificate([]byte(operator.Network.CA))
+	key, err := joining.ParseTLSKey(point)
+	if err != nil || root == nil || !Certifies(cert, key) || parsed.CheckSignatureFrom(root) != nil {
+		return nil
+	}
+	return namesIn(parsed)
+}
+
 // CertifiedNames returns the names in a gateway folder's certificate, or none if
 // it has no certificate that can be read.
 func CertifiedNames(gatewayDir string) []string {
@@ -92,6 +141,10 @@ func CertifiedNames(gatewayDir string) []string {
 	if cert == nil {
 		return nil
 	}
+	return namesIn(cert)
+}
+
+func namesIn(cert *x509.Certificate) []string {
 	names := cert.DNSNames
 	for _, ip := range cert.IPAddresses {
 		names = append(names, ip.String())
@@ -143,17 +196,10 @@ func parseCertificate(data []byte) *x509.Certificate {
 	return cert
 }
 
-// issue certifies a new key. The zero authority lets that key certify itself.
-func (a authority) issue(template *x509.Certificate, life time.Duration) (cert []byte, key *ecdsa.PrivateKey, err error) {
-	key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, nil, err
-	}
-	if a.cert == nil {
-		a = authority{template, key}
-	}
+// issue certifies a key.
+func (a authority) issue(template *x509.Certificate, key *ecdsa.PublicKey, life time.Duration) ([]byte, error) {
 	template.NotBefore = time.Now().Add(-24 * time.Hour) // for clients whose clocks are slow
 	template.NotAfter = template.NotBefore.Add(life)
-	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key.Public(), a.key)
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), key, err
+	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key, a.key)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), err
 }

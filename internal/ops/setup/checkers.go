@@ -10,7 +10,7 @@ import (
 // approveCheckers does what each seat's operator would, for seats whose keys were
 // made here. Whoever holds a seat's key has nothing more to gain from its checkers'.
 func (b *builder) approveCheckers() error {
-	if b.Checkers == 0 || b.Committee != nil {
+	if b.Checkers == 0 || !b.madeSeats() {
 		return nil
 	}
 	r := b.provisioner.Operator.Roster

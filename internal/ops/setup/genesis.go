@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/joining"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
@@ -73,10 +74,13 @@ func (b *builder) writeShares(ctx context.Context, leaves genesisLeaves) error {
 		written := ""
 		for _, n := range operator.Roster.Replicas(part.Shard) {
 			path := filepath.Join(b.scratch, b.provisioner.Path(n), config.ShareFile)
+			if n.On != "" {
+				path = filepath.Join(b.scratch, joining.ShareFile(part.Shard))
+			}
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if written != "" && os.Link(written, path) == nil {
+			if config.Exists(path) || written != "" && os.Link(written, path) == nil {
 				continue
 			}
 			if err := genesis.WriteShare(path, leaves.source, part.First, part.Last); err != nil {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/joining"
 )
 
 // Host is one machine of a hosts file.
@@ -23,6 +24,8 @@ type Host struct {
 	Nodes []string
 	// Aliases are further names in its gateways' certificates. Clients use the first.
 	Aliases []string
+	// Line is set if the machine has made its own keys, with `keelstone join`.
+	Line *joining.Line
 }
 
 var dnsName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]{0,251}[A-Za-z0-9])?$`)
@@ -40,7 +43,7 @@ func CheckHostName(name string) error {
 
 // ParseHosts reads a hosts file, which has one machine a line:
 //
-//	HOST [site=NAME] [certifier] [checker] [aggregator] [gateway] [NODE-NAME...] [name=ALIAS...]   # comment
+//	HOST [site=NAME] [certifier] [checker] [aggregator] [gateway] [NODE-NAME...] [name=ALIAS...] [join=KEYS]   # comment
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
 	for number, words := range wordsByLine(text) {
@@ -86,6 +89,12 @@ func parseHost(words []string) (Host, error) {
 				return host, fmt.Errorf("%s is given two sites", host.Name)
 			}
 			host.Site, err = site, errors.Join(err, roster.CheckSiteName(site))
+		} else if keys, ok := strings.CutPrefix(word, joining.LinePrefix); ok {
+			line, failure := joining.ParseLine(keys)
+			if failure == nil && (host.Line != nil || !strings.EqualFold(line.Machine.Host, host.Name)) {
+				failure = fmt.Errorf("it has the keys of the machine at %s", line.Machine.Host)
+			}
+			host.Line, err = line, errors.Join(err, failure)
 		} else if role >= 0 {
 			host.Roles = append(host.Roles, roles[role])
 		} else if _, ok := roster.ParseName(word); ok && word != roster.OperatorName {

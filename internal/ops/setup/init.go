@@ -11,12 +11,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/ops/joining"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -40,6 +42,7 @@ type builder struct {
 	scratch     string
 	provisioner *Provisioner
 	hosts       map[string]Host // by node name
+	spares      []*joining.Folder
 }
 
 // Init writes a new network into o.Dir, and returns its operator's folder.
@@ -122,7 +125,7 @@ func (b *builder) enlist() (err error) {
 		n := &nodes[i]
 		if n.Role == roster.Certifier && b.Committee != nil {
 			n.Key = b.Committee[n.Index][:]
-		} else {
+		} else if n.On == "" {
 			n.Key = b.provisioner.NewKey(n.Name)
 		}
 	}
@@ -150,6 +153,12 @@ func (b *builder) chooseAddresses(nodes []roster.Node) (err error) {
 			return err
 		}
 	}
+	for _, h := range b.Hosts {
+		if h.Line != nil {
+			operator.Roster.AddMachine(h.Joined())
+		}
+	}
+	chooseFreePorts := b.BasePort == 0
 	if b.Hosts != nil {
 		b.BasePort = cmp.Or(b.BasePort, DefaultBasePort)
 		operator.Network.CA, err = NewAuthority(operator.Dir)
@@ -162,11 +171,19 @@ func (b *builder) chooseAddresses(nodes []roster.Node) (err error) {
 		operator.Network.Gateways = append(operator.Network.Gateways, b.provisioner.ClientURL(name))
 	}
 	for i := 0; i < len(nodes) && err == nil; i++ {
-		if n := &nodes[i]; n.Role != roster.Operator {
-			err = b.provisioner.Locate(n, b.hosts[n.Name])
+		switch n, host := &nodes[i], b.hosts[nodes[i].Name]; {
+		case host.Line != nil:
+			if err = b.placeOnMachine(n, host); n.Role == roster.Gateway {
+				operator.Network.Gateways[n.Index] = b.provisioner.GatewayURL(host.ClientNames()[0], *n)
+			}
+		case n.Role != roster.Operator:
+			err = b.provisioner.Locate(n, host)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return b.addSpares(chooseFreePorts)
 }
 
 func (b *builder) writeFolders() error {
@@ -187,7 +204,7 @@ func (b *builder) writeFolders() error {
 
 // approveColdStart signs for the certifiers, unless their own operators hold their keys.
 func (b *builder) approveColdStart() error {
-	if b.ColdStart != config.ColdStartQuorum || b.Committee != nil {
+	if b.ColdStart != config.ColdStartQuorum || !b.madeSeats() {
 		return nil
 	}
 	for _, n := range b.provisioner.Operator.Roster.Certifiers() {
@@ -214,12 +231,19 @@ func (b *builder) openToAll() error {
 
 // publish moves the folders out of the scratch folder, then writes network.json.
 func (b *builder) publish(ctx context.Context, leaves genesisLeaves) error {
+	if len(b.provisioner.Operator.Roster.Machines) > 0 {
+		if err := b.invite(); err != nil {
+			return err
+		}
+	}
 	entries, err := os.ReadDir(b.scratch)
 	if err != nil {
 		return err
 	}
+	// The whole of an imported list stays behind.
+	entries = slices.DeleteFunc(entries, func(e os.DirEntry) bool { return !e.IsDir() && !isForMachines(e.Name()) })
 	for _, e := range entries {
-		if path := filepath.Join(b.Dir, e.Name()); e.IsDir() && config.Exists(path) {
+		if path := filepath.Join(b.Dir, e.Name()); config.Exists(path) {
 			return fmt.Errorf("%s exists, and init never overwrites: choose another --dir", path)
 		}
 	}
@@ -229,9 +253,6 @@ func (b *builder) publish(ctx context.Context, leaves genesisLeaves) error {
 		}
 	}
 	for _, e := range entries {
-		if !e.IsDir() {
-			continue
-		}
 		if err := config.Rename(filepath.Join(b.scratch, e.Name()), filepath.Join(b.Dir, e.Name())); err != nil {
 			return err
 		}

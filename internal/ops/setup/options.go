@@ -37,6 +37,8 @@ type Options struct {
 	Hosts []Host
 	// Sites lays a local network out as if it had a machine in each.
 	Sites []string
+	// Spares is how many spare machines a local network has, each in a folder of its own.
+	Spares int
 	// AllowFragile accepts a layout in which the loss of one site stops something.
 	AllowFragile bool
 	// Committee, if set, holds keys that the certifiers' operators made themselves.
@@ -122,6 +124,8 @@ func (o Options) Check() error {
 		return fmt.Errorf("--gateways must be from 1 to %d", MaxGateways)
 	case o.Checkers < 0 || o.Checkers > roster.MaxCheckers:
 		return fmt.Errorf("--checkers must be from 0 to %d", roster.MaxCheckers)
+	case o.Spares < 0 || o.Spares > MaxSpares:
+		return fmt.Errorf("--spares must be from 0 to %d", MaxSpares)
 	case o.Round < MinRound || o.Round > MaxRound:
 		return fmt.Errorf("--round must be from %v to %v", MinRound, MaxRound)
 	case o.BasePort < 0 || o.BasePort > maxPort+1-o.ports():

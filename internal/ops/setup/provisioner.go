@@ -37,6 +37,9 @@ type Provisioner struct {
 func NewProvisioner(operator *config.Folder) *Provisioner {
 	p := &Provisioner{Operator: operator, keys: map[string]ed25519.PrivateKey{}}
 	p.Reserve(operator.Roster.Nodes)
+	for _, m := range operator.Roster.Machines {
+		p.nextPort = max(p.nextPort, m.Ports.Last+1)
+	}
 	return p
 }
 
@@ -57,6 +60,11 @@ func (p *Provisioner) findRoom(count int) {
 		}
 		for _, url := range p.Operator.Network.Gateways {
 			p.taken[PortOf(url[strings.LastIndex(url, "/")+1:])] = true
+		}
+		for _, m := range p.Operator.Roster.Machines {
+			for port := m.Ports.First; port <= m.Ports.Last; port++ {
+				p.taken[port] = true
+			}
 		}
 		// It goes by the version, so that a node seldom gets the ports of one that has only just left.
 		p.nextPort = DefaultBasePort + 3*int(p.Operator.Roster.Version%reusedRuns)
@@ -126,6 +134,7 @@ func (p *Provisioner) Locate(n *roster.Node, host Host) error {
 		host = Host{Name: loopback, Site: cmp.Or(host.Site, n.Site)}
 	}
 	n.Address, n.Admin, n.Site = address(host.Name, p.nextPort), address(host.Name, p.nextPort+1), host.Site
+	n.On = ""
 	p.nextPort += 2
 	return nil
 }
@@ -151,24 +160,18 @@ func (p *Provisioner) Path(n roster.Node) string {
 	return n.Name
 }
 
-// Write creates n's folder under root. clientNames are for a gateway's certificate.
+// Write creates n's folder under root, unless its machine does that. clientNames are for a gateway's certificate.
 func (p *Provisioner) Write(root string, n roster.Node, clientNames []string) error {
-	listenOn := loopback
-	if p.Spread() {
-		listenOn = ""
+	if n.On != "" {
+		return nil
 	}
-	f := *p.Operator
-	f.Dir, f.Name, f.PublicKey = filepath.Join(root, p.Path(n)), n.Name, proof.PublicKey(n.Key)
-	f.Listen, f.AdminListen = address(listenOn, PortOf(n.Address)), address(f.AdminOn.Host(HostOf(n)), PortOf(n.Admin))
-	f.AdminOn, f.Instance = "", n.Instance
+	clientPort := 0
 	if n.Role == roster.Gateway {
-		url := f.Network.Gateways[n.Index]
-		f.ClientListen = listenOn + url[strings.LastIndex(url, ":"):]
+		url := p.Operator.Network.Gateways[n.Index]
+		clientPort = PortOf(url[strings.LastIndex(url, ":"):])
 	}
-	f.Network = p.Public()
-	if n.Role != roster.Aggregator {
-		f.Settings = config.Settings{LogLevel: f.LogLevel}
-	}
+	f := FolderFor(p.Operator, n, clientPort)
+	f.Dir, f.Network = filepath.Join(root, p.Path(n)), p.Public()
 	if err := sudo.MkdirAll(filepath.Dir(f.Dir), 0o755); err != nil {
 		return err
 	}

@@ -98,5 +98,10 @@ func AssignSites(r *roster.Roster, hosts []Host) error {
 		}
 		r.Put(n)
 	}
+	for i, m := range r.Machines {
+		if at := slices.IndexFunc(hosts, func(h Host) bool { return h.Site != "" && strings.EqualFold(h.Name, m.Host) }); at >= 0 {
+			r.Machines[i].Site = hosts[at].Site
+		}
+	}
 	return nil
 }

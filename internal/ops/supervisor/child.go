@@ -40,6 +40,8 @@ type child struct {
 	capped  bool
 	// vacated is set if another process had the folder, and has gone as one that was already stopping would.
 	vacated atomic.Bool
+	// dismissed is set once a Restarter has begun to stop it.
+	dismissed atomic.Bool
 	// exited is closed once there is no process. Before that, failed is set if the node
 	// could not start or gave up by itself, and retired if its roster had no place for it.
 	exited  chan struct{}
@@ -117,11 +119,13 @@ func (s *Supervisor) watch(c *child) {
 	}
 	pidfile.Sweep(c.folder.Path(config.PIDFile))
 	// Its last words count too, as the operator may have moved the folder away already.
-	c.retired = strings.Contains(how, config.ErrRetired.Error()) || c.folder.Retired()
+	c.retired = strings.Contains(how, config.ErrRetired.Error()) || !config.IsMachine(c.folder.Dir) && c.folder.Retired()
 	switch {
-	case !sleep(s.stopping, reportDelay):
+	case c.dismissed.Load(), !sleep(s.stopping, reportDelay):
 	case c.retired:
 		s.Report(c.name + " was moved, replaced or removed, and its old process has stopped")
+	case s.restarts:
+		s.Report(fmt.Sprintf("%s ended (%s); its log is %s", c.name, how, c.folder.Path(config.LogFile)))
 	case exit.Code == 0:
 		s.Report(fmt.Sprintf("%s stopped; `keelstone node %s` starts it again", c.name, c.folder.Dir))
 	default:

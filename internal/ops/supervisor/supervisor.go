@@ -1,5 +1,5 @@
-// Package supervisor runs the nodes in one folder, each as its own process. It
-// reports a node that dies and leaves it down. No child outlives it: a child
+// Package supervisor runs the nodes and machines in one folder, each as its own process. A Supervisor
+// reports one that dies and leaves it down, and a Restarter starts it again. No child outlives it: a child
 // stops when its standard input closes, which also happens if the supervisor
 // is killed.
 package supervisor
@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/sys/cgroup"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
@@ -43,6 +42,7 @@ type Supervisor struct {
 	stopping context.Context
 	stop     context.CancelFunc
 	scanning sync.WaitGroup
+	restarts bool // as a Restarter does
 	// seen holds each folder that has been dealt with. Only scan uses it.
 	seen map[string]identity
 
@@ -100,7 +100,7 @@ func Start(ctx context.Context, o Options) (*Supervisor, error) {
 func (s *Supervisor) scan() {
 	dirs, _ := config.NodeDirs(s.Dir) // what cannot be listed now is found next time
 	children := s.current()
-	for _, dir := range dirs {
+	for _, dir := range append(dirs, config.MachineDirs(s.Dir)...) {
 		var c config.Config
 		err := config.ReadJSON(filepath.Join(dir, config.ConfigFile), &c)
 		now := identity{c.PublicKey, c.Instance, config.Exists(filepath.Join(dir, config.KeyFile))}
@@ -134,10 +134,10 @@ func (s *Supervisor) current() map[string]*child {
 func (s *Supervisor) Stop() error {
 	s.stop()
 	s.scanning.Wait()
-	for _, role := range []roster.Role{roster.Gateway, roster.Aggregator, roster.Checker, roster.Certifier} {
+	for turn := range lastTurn + 1 {
 		var stopped sync.WaitGroup
 		for _, c := range s.children {
-			if n, _ := roster.ParseName(c.name); n.Role == role {
+			if turnOf(c.name) == turn {
 				stopped.Go(func() { s.end(c) })
 			}
 		}

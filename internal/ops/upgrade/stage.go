@@ -137,6 +137,9 @@ func runProbe(ctx context.Context, run runner, f *config.Folder) (roster.Program
 
 // Probe reports why this program could not take over a node's folder. It only reads, and the node may be running.
 func Probe(f *config.Folder) error {
+	if config.IsMachine(f.Dir) { // it has no data
+		return nil
+	}
 	format, err := formats.Of(disk.ReadOnlyOS(f.Path(config.DataDir)))
 	if err != nil && (f.Self().Role != roster.Gateway || errors.Is(err, formats.ErrLater)) { // a gateway runs with no data
 		return err

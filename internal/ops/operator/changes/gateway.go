@@ -16,11 +16,11 @@ import (
 // AddGateway adds a gateway on host, which is zero on a local network, lists it
 // in the network file, and waits until it is ready.
 func AddGateway(ctx context.Context, o *operator.Operator, host setup.Host) (roster.Node, error) {
-	if err := o.CheckHosts(host.Name != "", "--host"); err != nil {
+	if err := o.CheckHost(host); err != nil {
 		return roster.Node{}, err
 	}
 	change, err := o.Begin(ctx, fmt.Sprint("add a gateway on ", host.ClientNames()), func(d *operator.Draft, _ *operator.Survey) error {
-		return planGateway(o, d, host)
+		return planGateway(ctx, o, d, host)
 	})
 	if err != nil {
 		return roster.Node{}, err
@@ -30,7 +30,7 @@ func AddGateway(ctx context.Context, o *operator.Operator, host setup.Host) (ros
 	return n, err
 }
 
-func planGateway(o *operator.Operator, d *operator.Draft, host setup.Host) error {
+func planGateway(ctx context.Context, o *operator.Operator, d *operator.Draft, host setup.Host) error {
 	number := len(d.Roster.Gateways())
 	if len(d.Network.Gateways) > number {
 		return fmt.Errorf("%s lists %d gateways and the roster only %d: copy the newest %s beside it",
@@ -45,6 +45,10 @@ func planGateway(o *operator.Operator, d *operator.Draft, host setup.Host) error
 			o.PublicPath(), config.TLSCertFile, config.TLSKeyFile))
 	}
 	d.Joining, d.ClientNames[roster.GatewayName(number)] = []roster.Node{roster.NewNode(roster.Gateway, 0, number)}, host.ClientNames()
+	if m, joined := operator.JoinedAs(d.Roster, host.Name); joined {
+		d.Joining[0], err = o.PlaceOn(ctx, d, d.Joining[0], m, nil)
+		return err
+	}
 	d.Provisioner.SkipBusyPorts(3)
 	d.Network.Gateways = append(slices.Clone(d.Network.Gateways), d.Provisioner.ClientURL(host.ClientNames()[0]))
 	return d.Enlist([]setup.Host{host})

@@ -1,0 +1,152 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/ops/joining"
+	"keelstone.example/keelstone/internal/ops/supervisor"
+	"keelstone.example/keelstone/internal/ops/upgrade"
+)
+
+// maxOffers is how many nodes a machine can be given by one roster, after the first.
+const maxOffers = 16
+
+// nodes keeps the machine's folders and processes in line with a roster. One goroutine uses it.
+type nodes struct {
+	own       *joining.Folder
+	log       *slog.Logger
+	supplies  *supplies
+	processes *supervisor.Restarter
+	// moving is held while folders are moved, so that the sweeper deletes none that is coming back.
+	moving sync.Mutex
+	offers []roster.Offer // of the newest batch
+}
+
+// tend takes every step that is due, and returns how the machine then stands. A step that fails holds up no other.
+func (s *nodes) tend(f *config.Folder) *wire.MachineReport {
+	report := &wire.MachineReport{Version: f.Roster.Version}
+	note := func(what string, err error) bool {
+		if err != nil {
+			report.Problems = append(report.Problems, fmt.Sprintf("%s: %.500v", what, err))
+		}
+		return err == nil
+	}
+	settled := note("cannot arrange its folders", s.arrange(f))
+	present, retired, err := s.folders()
+	settled = note("cannot read its folders", err) && settled
+	for _, n := range f.Roster.NodesOn(s.own.Name) {
+		if err == nil && !f.Superseded && !slices.ContainsFunc(slices.Concat(present, retired), func(h held) bool { return h.is(n) }) {
+			settled = note("cannot make a folder for "+n.Name, s.create(f, n)) && settled
+		}
+	}
+	present, _, _ = s.folders()
+	for _, h := range present {
+		running, err := s.run(f, h)
+		if note(h.Name+" cannot run", err); running {
+			report.Running = append(report.Running, h.Name)
+		}
+	}
+	for _, h := range retired {
+		s.runRetired(f, h)
+	}
+	var disk unix.Statfs_t
+	note("cannot measure its disk", unix.Statfs(s.own.Dir, &disk))
+	report.FreeBytes = disk.Bavail * uint64(disk.Bsize)
+	report.Offers, err = s.offer(f, settled)
+	note("it offers no place", err)
+	return report
+}
+
+// run keeps a node running, if it has all that it needs.
+func (s *nodes) run(f *config.Folder, h held) (running bool, err error) {
+	n, listed := h.in(f.Roster)
+	if listed && (n.Name != h.Name || filepath.Base(h.dir) != n.Name) {
+		return false, nil // arrange has failed, and says why
+	}
+	if IsStopped(s.own.Dir, h.Name) {
+		s.processes.Stop(h.dir)
+		return false, nil
+	}
+	err = passOnTrust(f, h)
+	if n.Role == roster.Gateway {
+		err = errors.Join(err, s.supplies.supply(h.dir))
+	}
+	switch has := func(name string) bool { return config.Exists(filepath.Join(h.dir, name)) }; {
+	case !has(config.KeyFile):
+		return false, fmt.Errorf("this machine does not have its key %s: put that in %s, or have the node replaced", h.PublicKey, filepath.Join(h.dir, config.KeyFile))
+	case n.Role == roster.Gateway && f.Network.CA != "" && !has(config.TLSCertFile):
+		return false, errors.Join(err, errors.New("it has no certificate: the operator's `keelstone gateway renew` sends one"))
+	}
+	return s.processes.Run(h.dir), err
+}
+
+// runRetired runs a node that has lost its name while it has a reason to. A certifier erases its key once its successor
+// sits. And any node must answer an operator who is taking the network back from a thief.
+func (s *nodes) runRetired(f *config.Folder, h held) {
+	n, _ := roster.ParseName(h.Name)
+	switch {
+	case !config.Exists(filepath.Join(h.dir, config.KeyFile)):
+	case n.Role == roster.Certifier, reclaiming(f) && n.Role != roster.Learner:
+		if passOnTrust(f, h) == nil {
+			s.processes.RunOnce(h.dir)
+		}
+	default:
+		s.processes.Stop(h.dir)
+	}
+}
+
+// reclaiming reports whether the roster may be a thief's, which the operator's new key has yet to replace.
+func reclaiming(f *config.Folder) bool {
+	return f.Superseded || len(f.Trust.FormerKeys) > 0 && f.View.AwaitsRoster()
+}
+
+// passOnTrust copies the machine's operator.json, which only its own operator writes, to a node whose own is older.
+func passOnTrust(f *config.Folder, h held) error {
+	if len(f.Trust.FormerKeys) == 0 {
+		return nil
+	}
+	path := filepath.Join(h.dir, config.TrustFile)
+	var has config.Trust
+	if config.ReadJSON(path, &has) == nil && !slices.Contains(f.Trust.FormerKeys, has.Key) {
+		return nil
+	}
+	return config.WriteJSON(path, f.Trust)
+}
+
+// offer returns the machine's offers for the next roster. settled says that each key which a roster took is in its folder.
+func (s *nodes) offer(f *config.Folder, settled bool) ([]roster.Offer, error) {
+	m, listed := f.Roster.Machine(s.own.Name)
+	if !listed || m.Key != f.PublicKey {
+		return nil, errors.New("its roster does not list it yet: give the operator the line that `keelstone join` prints")
+	}
+	if !settled { // its disk may be full or failing
+		return nil, nil
+	}
+	if len(s.offers) == 0 || s.offers[0].Serial != m.Serial {
+		keys, err := s.own.Batch(m.Serial, maxOffers)
+		if err == nil {
+			err = s.own.EraseBatchesBut(m.Serial)
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.offers = nil
+		for _, key := range keys {
+			s.offers = append(s.offers, roster.NewOffer(f.Network.ID, m, key, s.own.Key))
+		}
+	}
+	if need := upgrade.MachineNeed(f); need != "" {
+		return nil, errors.New(need)
+	}
+	return s.offers[:min(f.Roster.Room(m), maxOffers)], nil
+}

@@ -1,0 +1,157 @@
+package operator
+
+import (
+	"context"
+	"crypto"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/ops/joining"
+	"keelstone.example/keelstone/internal/sys/sudo"
+)
+
+// editions signs the operator's tokens file for the machines that run gateways.
+//
+// The operator's folder may be an old copy, or a backup, which has no tokens. To sign its file would then bring back what
+// was revoked, and drop what was added. So an edition is signed only once a machine has said which it has.
+type editions struct {
+	*Caller
+	key crypto.Signer
+
+	newest   *joining.Tokens // that this folder or any machine has
+	answered bool
+	// foreign says that a machine has tokens that a former key signed.
+	foreign bool
+}
+
+// fetch learns the newest edition, and makes that the folder's file unless this has changes of its own, or is to overrule it.
+func (e *editions) fetch(ctx context.Context, overrule bool) error {
+	f := e.folder
+	own, err := joining.ReadTokens(f.Dir)
+	if err != nil {
+		return err
+	}
+	e.newest = own
+	for _, stock := range e.supplyAll(ctx, gatewayMachines(f.Roster), &wire.MachineSupply{Has: own.Stamp()}) {
+		if stock == nil {
+			continue
+		}
+		e.answered, e.foreign = true, e.foreign || stock.Has.Serial > 0 && stock.Has.Operator != f.OperatorKey
+		if theirs := (*joining.Tokens)(stock.Tokens); theirs.Replaces(f, e.newest.Stamp()) {
+			e.newest = theirs
+		}
+	}
+	master := f.Path(config.TokensFile)
+	file, err := sudo.ReadFile(master)
+	missing := errors.Is(err, fs.ErrNotExist)
+	switch hash := sha256.Sum256(file); {
+	case err != nil && !missing:
+		return err
+	case missing && e.newest == nil && e.foreign:
+		return fmt.Errorf("%s is missing, and the gateways' tokens are from before a rotation: check a gateway's file, and copy it there", master)
+	case e.newest == nil, !missing && (overrule || e.newest == own):
+		return nil
+	case !missing && hash != own.Stamp().Hash && hash != e.newest.Hash:
+		return fmt.Errorf("%s has changes, and another copy of this folder has since sent the gateways other tokens: "+
+			"delete it to take those, or run `keelstone token publish` to replace them", master)
+	}
+	if file, err = e.newest.File(); err == nil {
+		err = config.WriteFile(master, file, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return e.newest.Store(f.Dir)
+}
+
+// sign returns the edition that has the folder's file, or nil if there can be none yet. It follows fetch.
+func (e *editions) sign() (*joining.Tokens, error) {
+	f := e.folder
+	file, err := sudo.ReadFile(f.Path(config.TokensFile))
+	switch last := e.newest.Stamp(); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case last.Operator == f.OperatorKey && last.Hash == sha256.Sum256(file):
+		return e.newest, e.newest.Store(f.Dir)
+	case !e.answered && len(gatewayMachines(f.Roster)) > 0:
+		return nil, nil
+	}
+	t, err := joining.SignTokens(f, e.key, e.newest.Stamp().Serial+1, file)
+	if err != nil {
+		return nil, err
+	}
+	return t, t.Store(f.Dir)
+}
+
+// send gives the machines the folder's file, and names those that did not take it.
+func (e *editions) send(ctx context.Context) (missed []string, err error) {
+	t, err := e.sign()
+	if err != nil {
+		return nil, err
+	}
+	machines := gatewayMachines(e.folder.Roster)
+	stocks := make([]*wire.MachineStock, len(machines))
+	if t != nil {
+		stocks = e.supplyAll(ctx, machines, &wire.MachineSupply{Has: t.Stamp(), Tokens: (*wire.Tokens)(t)})
+	}
+	for i, stock := range stocks {
+		if stock == nil || stock.Has != t.Stamp() {
+			missed = append(missed, machines[i].Name)
+		}
+	}
+	return missed, nil
+}
+
+// tokensToSend returns the newest edition, or nil if there is none. It takes its turn with the commands that edit the tokens.
+func (o *Operator) tokensToSend(ctx context.Context) (t *joining.Tokens, err error) {
+	e := &editions{Caller: o.Caller, key: o.Signer}
+	err = (&Tokens{Master: o.Path(config.TokensFile)}).alone(func() error {
+		if err := e.fetch(ctx, false); err != nil {
+			return err
+		}
+		t, err = e.sign()
+		return err
+	})
+	return t, err
+}
+
+// viaMachines runs change on the operator's file, between taking the machines' tokens and sending them the result.
+// With overrule, the file counts even if they have had others since.
+func (t *Tokens) viaMachines(ctx context.Context, overrule bool, change func() error) error {
+	if t.operator == nil || len(gatewayMachines(t.operator.Roster)) == 0 {
+		return change()
+	}
+	key, err := t.operator.Signer()
+	if err != nil {
+		return err
+	}
+	caller, err := newCaller(t.operator, key)
+	if err != nil {
+		return err
+	}
+	defer caller.transport.Close()
+	e := &editions{Caller: caller, key: key}
+	if err := e.fetch(ctx, overrule); err != nil {
+		return err
+	}
+	if err := change(); err != nil {
+		return err
+	}
+	t.Missed, t.Unsent = e.send(ctx)
+	for _, n := range t.operator.Roster.ServingGateways() {
+		if t.Unsent == nil && n.On != "" && !slices.Contains(t.Missed, n.On) {
+			t.Reached++
+		}
+	}
+	if t.Unsent == nil && t.Reached == 0 {
+		t.Unsent = errors.New("no machine that runs a gateway has answered")
+	}
+	return nil
+}
