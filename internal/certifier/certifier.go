@@ -81,6 +81,10 @@ type Certifier struct {
 	reach    reach
 	offers   heldOffers
 
+	secret   proof.Hash  // see seal
+	brief    check.Brief // the checkers' latest
+	wasStuck bool
+
 	doubtedAtStart []uint16 // see saved
 
 	latest    *chain.Round  // nil until a round after the genesis is known
@@ -106,6 +110,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 		cfg.Standing = new(trusted)
 	}
 	c := &Certifier{env: env, cfg: cfg, trust: trust.ForNode(env), offers: heldOffers{}, reach: reach{shardAt: map[uint16]time.Duration{}}}
+	c.secret = env.Signer().Secret()
 	var err error
 	c.checker, err = check.Start(env, cfg.Check)
 	if err == nil {
@@ -122,7 +127,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	if err := c.load(); err != nil {
 		return nil, err
 	}
-	c.registry, err = fence.OpenRegistry(env)
+	c.registry, err = fence.OpenRegistry(c.registryEnv())
 	if err != nil {
 		return nil, errors.Join(err, c.store.close())
 	}
@@ -141,6 +146,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	loop.Every(env, tickEvery, func() {
 		c.tenure.Tick()
 		c.reviewSeat()
+		c.reviewSigner()
 		c.cfg.Floors.Tick()
 		c.crew.Tick()
 		c.callCandidates()
@@ -167,7 +173,7 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Echo:
 		if from.Role == roster.Aggregator {
-			if c.reach.shardAt[from.Shard] = c.env.Elapsed(); c.seat.newcomer {
+			if c.reach.shardAt[from.Shard] = c.env.Elapsed(); c.seat.newcomer || c.stuck() {
 				return // so that the leader chooses five other seats, and need call no reserve
 			}
 			answer := c.crew.Answer(from, m)
@@ -225,9 +231,9 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	}
 }
 
-// mayVote reports whether the certifier has caught up, holds its seat in the chain and in the committee, and is that seat's only instance.
+// mayVote reports whether the certifier has caught up, holds its seat in the chain and in the committee, is that seat's only instance, and can sign.
 func (c *Certifier) mayVote() bool {
-	return c.catchUp.done && c.seated && c.seat.member() && c.tenure.Held()
+	return c.catchUp.done && c.seated && c.seat.member() && c.tenure.Held() && !c.stuck()
 }
 
 func (c *Certifier) startTenure() {
@@ -254,7 +260,7 @@ func (c *Certifier) enterEpoch() {
 	c.voter = ballot.Voter{Epoch: ballot.CurrentEpoch(c.env.Network, c.trust.Handovers())}
 	c.open, c.held, c.catchUp.promises = nil, nil, [proof.CommitteeSize]ballot.Promise{}
 	self, _ := c.env.Roster().Node(c.env.Name)
-	c.seated = c.voter.Epoch.Committee[self.Index] == proof.PublicKey(c.env.Key[32:])
+	c.seated = c.voter.Epoch.Committee[self.Index] == c.env.PublicKey()
 	c.briefChecker()
 }
 
@@ -262,6 +268,7 @@ func (c *Certifier) enterEpoch() {
 func (c *Certifier) briefChecker() {
 	brief := check.Brief{Epoch: c.voter.Epoch.Number, Attesting: c.mayVote(), Settled: c.settled.Header.Round, Cut: c.settled.Cut}
 	brief.Certified = c.latestRound().Header.Round
-	c.checker.Brief(brief)
+	c.brief = brief
+	c.briefOwnChecker()
 	c.crew.Follow(brief, c.latestRound().Block)
 }

@@ -105,3 +105,14 @@ func (c *Certifier) lie(from roster.Node, m any) bool {
 	c.env.Send(from.Name, answer())
 	return true
 }
+
+// signatures signs at once, which only a key in memory can.
+func (c *Certifier) signatures(statements [][]byte) []proof.Signature {
+	signatures := make([]proof.Signature, len(statements))
+	c.env.Sign(loop.Vote, func(made []proof.Signature) {
+		if c.env.Agent == nil {
+			signatures = made
+		}
+	}, statements...)
+	return signatures
+}

@@ -27,12 +27,12 @@ func (c *Certifier) load() error {
 		return errors.Join(fmt.Errorf("%s: %w", ballotFile, err), cell.Close())
 	}
 	c.store = &store{env: c.env, trust: c.trust, cell: cell, onSynced: c.cfg.Synced, snapshot: func() saved {
-		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal(), c.doubtedShards(), new(c.seat.held)}
+		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal(), c.doubtedShards(), new(c.seat.held), c.env.PublicKey()}
 	}}
 	c.seat, c.doubtedAtStart = newMembership(c.env, c.cfg.Standing, *cmp.Or(state.Seat, new(heldSeat))), state.Doubted
 	if state.Epoch == c.voter.Epoch.Number {
 		c.voter.State, c.open = state.State, state.Open
-		c.checkSeal(state.Seal)
+		c.checkSeal(state)
 	}
 	if state.Latest == nil {
 		return nil

@@ -2,7 +2,6 @@ package certifier
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"encoding/binary"
 	"time"
 
@@ -70,7 +69,8 @@ type membership struct {
 
 func newMembership(env loop.Env, standing Standing, stored heldSeat) *membership {
 	self, _ := env.Roster().Node(env.Name)
-	self.Key = env.Key.Public().(ed25519.PublicKey)
+	public := env.PublicKey()
+	self.Key = public[:]
 	m := &membership{env: env, standing: standing, self: self, held: stored}
 	if !standing.Intact() {
 		m.becomeNewcomer()
@@ -111,7 +111,7 @@ func (m *membership) admitted() bool {
 	return m.number != roster.Number{} && m.holder().Number == m.number
 }
 
-// admission returns what a newcomer must ask of the chain, unless it has done so already.
+// admission returns what a newcomer must sign and ask of the chain, unless it has done so already.
 func (m *membership) admission() (request roster.Request, needed bool) {
 	asked := m.number != roster.Number{} && m.replaces == m.holder().Since
 	if !m.newcomer || asked || m.admitted() || !m.wanted() || m.env.Entry().Height == 0 {
@@ -121,7 +121,7 @@ func (m *membership) admission() (request roster.Request, needed bool) {
 		binary.BigEndian.PutUint64(m.number[i:], m.env.Rand().Uint64())
 	}
 	m.replaces, m.briefed, m.firstBriefing = m.holder().Since, 0, 0
-	return roster.NewAdmission(m.env.Network.ID, m.env.Entry(), m.self.Index, m.number, m.env.Key), true
+	return m.env.Entry().Admit(m.self.Index, m.number), true
 }
 
 // join makes a newcomer a member if it may be one, and reports whether it did. One that is

@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // A signature takes the loop about 20 µs, and any gateway may ask for one. An honest one asks 50 times
@@ -14,6 +15,7 @@ import (
 const (
 	signedPollsPerSecond = 60
 	signedPollsAtOnce    = 100
+	askingLasts          = 2 * time.Second
 )
 
 // answerPoll names the lock as well as the newest round. Five seats lock a round before it is
@@ -23,15 +25,31 @@ const (
 // before it is synced was never voted for.
 func (c *Certifier) answerPoll(from roster.Node, m *wire.Poll) {
 	answer := &wire.PollAnswer{Poll: wire.Poll{Asked: m.Asked, Root: m.Root}, Round: c.latestRound().Header.Round, Unsure: c.lockedRound()}
-	if answer.Unsure != wire.AnyRound && !m.Root.IsZero() && c.rations.take(from.Name, c.env.Elapsed()) {
-		answer.Epoch = c.voter.Epoch.Number
-		answer.Sign(c.env.Network.ID, c.env.Key)
-		confirmations.Inc()
-		for _, shard := range m.Shards[:min(len(m.Shards), roster.MaxShards)] {
-			answer.Extents = append(answer.Extents, c.registry.Extent(shard))
-		}
+	if answer.Unsure == wire.AnyRound || m.Root.IsZero() || !c.rations.take(from.Name, c.env.Elapsed()) {
+		c.env.Send(from.Name, answer)
+		return
 	}
-	c.env.Send(from.Name, answer)
+	signed := *answer
+	signed.Epoch, signed.Pace = c.voter.Epoch.Number, c.pollPace()
+	for _, shard := range m.Shards[:min(len(m.Shards), roster.MaxShards)] {
+		signed.Extents = append(signed.Extents, c.registry.Extent(shard))
+	}
+	c.signUnder(c.right(), from.Name, func(signatures []proof.Signature) {
+		if signatures != nil {
+			confirmations.Inc()
+			signed.Signature, answer = signatures[0], &signed
+		}
+		c.env.Send(from.Name, answer)
+	}, signed.Statement(c.env.Network.ID))
+}
+
+// pollPace is wire.PollAnswer.Pace. It shares two thirds of an agent's time among the gateways that are asking.
+func (c *Certifier) pollPace() time.Duration {
+	spacing := c.env.Signer().Health().Spacing
+	if spacing == 0 {
+		return 0
+	}
+	return spacing * time.Duration(c.rations.askers(c.env.Elapsed())) * 3 / 2
 }
 
 // lockedRound returns the newest round that may have been certified with this seat's vote.
@@ -49,14 +67,30 @@ func (c *Certifier) boundDeadlines() {
 }
 
 // rations gives each gateway its own share of signatures, so that one cannot use up another's. The roster bounds it.
-type rations map[string]*rate.Limiter
+type rations map[string]*ration
+
+type ration struct {
+	*rate.Limiter
+	askedAt time.Duration
+}
+
+// askers counts the gateways that have lately asked.
+func (r rations) askers(now time.Duration) (count int) {
+	for _, gateway := range r {
+		if now-gateway.askedAt < askingLasts {
+			count++
+		}
+	}
+	return count
+}
 
 func (r *rations) take(gateway string, now time.Duration) bool {
 	if *r == nil {
 		*r = rations{}
 	}
 	if (*r)[gateway] == nil {
-		(*r)[gateway] = rate.NewLimiter(signedPollsPerSecond, signedPollsAtOnce)
+		(*r)[gateway] = &ration{Limiter: rate.NewLimiter(signedPollsPerSecond, signedPollsAtOnce)}
 	}
+	(*r)[gateway].askedAt = now
 	return (*r)[gateway].AllowN(time.Unix(0, int64(now)), 1)
 }

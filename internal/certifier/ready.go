@@ -90,10 +90,11 @@ func (c *Certifier) CaughtUp() bool { return c.mayVote() && c.inTouch() && !c.re
 
 // Status is what the certifier tells the gateways and its node's probes.
 func (c *Certifier) Status() wire.Status {
-	held := cmp.Or(c.tenure.Obstacle(), c.blocked(), c.trouble())
+	cannotSign, signing := c.signerTrouble()
+	held := cmp.Or(cannotSign, c.tenure.Obstacle(), c.blocked(), c.trouble())
 	return wire.Status{
-		Ready: c.CaughtUp() && c.missesNothing() && held == "", Round: c.latestRound().Header.Round, Held: held, Doing: c.rejoining(),
-		Repairs: c.repairs.Report(),
+		Ready: c.CaughtUp() && c.missesNothing() && held == "", Round: c.latestRound().Header.Round, Held: held,
+		Doing: cmp.Or(c.rejoining(), signing), Repairs: c.repairs.Report(),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
@@ -72,9 +73,21 @@ func (c *Certifier) askForAdmission() {
 	if !c.catchUp.intact.Quorum() && (!c.seat.holder().Vacant() || c.Tally().Merged < proof.Quorum) {
 		return
 	}
-	if request, needed := c.seat.admission(); needed {
-		c.chain.Submit(request)
+	request, needed := c.seat.admission()
+	if !needed {
+		return
 	}
+	statement, signature := request.ToSign(c.env.Network.ID)
+	c.env.Sign(loop.Vote, func(made []proof.Signature) {
+		switch {
+		case c.seat.number != request.Admission.Number:
+		case made == nil || !c.seat.newcomer || c.store.closed:
+			c.seat.number = roster.Number{} // it has gone nowhere, so another may be drawn
+		default:
+			*signature = made[0]
+			c.chain.Submit(request)
+		}
+	}, statement)
 }
 
 // roundIsDue reports whether a newcomer had better ask for admission when the next round is announced. A new

@@ -18,10 +18,10 @@ func (r *rig) plantTip(block chain.Block) {
 	n.Kill()
 	n.Disk = disk.NewMem()
 	state := ballot.State{Promise: r.open.Ballot, Tip: ballot.Tip{Round: block.Header.Round, Hash: block.Header.Hash()}}
-	forger := &Certifier{env: loop.Env{Key: chaintest.Key("the network's operator")}, voter: ballot.Voter{Epoch: epoch, State: state}}
+	forger := &Certifier{secret: loop.Env{Key: chaintest.Key("the network's operator")}.Signer().Secret(), voter: ballot.Voter{Epoch: epoch, State: state}}
 	cell, _, err := disk.OpenCellOrReset(n.Disk, ballotFile, ballotCapacity, func(error) {})
 	if err == nil {
-		err = cell.Store(saved{State: state, Open: &r.open, Seal: forger.seal()}.encode())
+		err = cell.Store(saved{State: state, Open: &r.open, Seal: forger.seal(), Sealer: n.Env.PublicKey()}.encode())
 	}
 	if err != nil {
 		r.t.Fatal(err)

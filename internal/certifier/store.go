@@ -46,6 +46,8 @@ type saved struct {
 	Doubted []uint16 `cbor:",omitempty"`
 	// Seat is nil in what the seventh release or an earlier one stored, which is of the first incarnation.
 	Seat *heldSeat `cbor:",omitempty"`
+	// Sealer is the key whose secret made the Seal. It is zero in what those releases stored, which used the key's seed.
+	Sealer proof.PublicKey `cbor:",omitzero"`
 }
 
 // store keeps a certifier's state durable, with one sync at a time. Changes

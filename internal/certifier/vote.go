@@ -2,11 +2,11 @@ package certifier
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -43,18 +43,17 @@ func (c *Certifier) sign(out ballot.Output, answer func(ballot.Reply, []proof.Si
 	if out.Changed {
 		c.store.changed()
 	}
-	open := c.open
-	c.store.whenSynced(func() {
-		c.env.Send(open.Owner, answer(c.reply(open), c.signatures(out.Sign)))
-	})
+	open, decided := c.open, c.right()
+	c.store.whenSynced(func() { c.answer(open, decided, out.Sign, answer) })
 }
 
-func (c *Certifier) signatures(statements [][]byte) []proof.Signature {
-	signatures := make([]proof.Signature, len(statements))
-	for i, statement := range statements {
-		signatures[i] = proof.Signature(ed25519.Sign(c.env.Key, statement))
-	}
-	return signatures
+// answer sends a ballot's owner the answer that carries the statements' signatures.
+func (c *Certifier) answer(open *ballot.Open, decided right, statements [][]byte, answer func(ballot.Reply, []proof.Signature) any) {
+	c.signUnder(decided, loop.Vote, func(signatures []proof.Signature) {
+		if signatures != nil {
+			c.env.Send(open.Owner, answer(c.reply(open), signatures))
+		}
+	}, statements...)
 }
 
 func (c *Certifier) refuse(round uint64, err error) {
@@ -224,7 +223,8 @@ func (c *Certifier) commitVote(m *ballot.Commit, kept uint64) error {
 		return err
 	}
 	c.seat.noteVotes(m.Prepared.Rank(), c.store.last.State.Rank())
-	vote := &ballot.CommitVote{Reply: c.reply(c.open), Round: m.Prepared.Block.Header.Round, Signatures: c.signatures(statements), Kept: kept}
-	c.env.Send(c.open.Owner, vote)
+	c.answer(c.open, c.right(), statements, func(r ballot.Reply, s []proof.Signature) any {
+		return &ballot.CommitVote{Reply: r, Round: m.Prepared.Block.Header.Round, Signatures: s, Kept: kept}
+	})
 	return nil
 }

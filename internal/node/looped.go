@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"net/http"
 	"os"
@@ -58,7 +57,7 @@ type looped struct {
 	feed http.Handler
 }
 
-func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service, transport.Receiver, error) {
+func (n *node) startLoop(life context.Context, key nodeKey) (service, transport.Receiver, error) {
 	l := &looped{toOperator: make(chan any, 16)}
 	across := &courier{node: n}
 	l.runner = loop.NewRunner(func(to string, m any) {
@@ -75,9 +74,10 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 		}
 	})
 	env := loop.Env{
-		Loop: counted{l.runner, n.jobs}, Name: n.folder.Name, Key: key, FS: n.diskTimes.Time(disk.OS(n.folder.Path(config.DataDir))), Format: n.format,
+		Loop: counted{l.runner, n.jobs}, Name: n.folder.Name, FS: n.diskTimes.Time(disk.OS(n.folder.Path(config.DataDir))), Format: n.format,
 		Network: n.folder.Network, Shape: proof.Standard, Log: n.log,
 	}
+	key.giveTo(&env, l.runner)
 	n.rosters.serve(&env, l.runner.Post)
 	n.asNextRelease(&env)
 	var err error
@@ -86,7 +86,7 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 		return nil, transport.Receiver{}, err
 	}
 	if n.folder.Self().Role == roster.Aggregator {
-		l.feed = feed.Handler(key, replicaFeed{l, n.folder})
+		l.feed = feed.Handler(env.Key, replicaFeed{l, n.folder})
 	}
 	n.jobs.Go(func() { n.fail(l.runner.Run(life)) })
 	return l, transport.Receiver{Deliver: l.gate.Handle, Post: l.runner.Post}, nil

@@ -227,7 +227,13 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := n.start(life); err != nil {
+	key, err := n.awaitKey(ctx)
+	if err != nil && ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := n.start(life, key); err != nil {
 		return err
 	}
 	n.holdSockets()
@@ -255,18 +261,14 @@ func reserveHeap(role roster.Role, s config.Settings) {
 	}
 }
 
-func (n *node) start(life context.Context) error {
-	key, err := n.folder.Key()
-	if err != nil {
-		return err
-	}
+func (n *node) start(life context.Context, key nodeKey) (err error) {
 	n.peers, err = listen(life, net.ListenConfig{}, n.folder.Listen)
 	if err != nil {
 		return err
 	}
 	n.vitals = vitals.New(n.folder.Self())
 	n.transport, err = transport.New(transport.Config{
-		Name: n.folder.Name, Key: key, Instance: n.folder.Instance, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
+		Name: n.folder.Name, Key: key.Signer, Instance: n.folder.Instance, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
 		Introduction: n.introduction, Dismissal: n.dismissal, RosterDigest: n.rosters.digest, Life: life, Observer: n.vitals,
 	})
 	if err != nil {

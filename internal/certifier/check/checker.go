@@ -56,9 +56,10 @@ type Brief struct {
 	Cut       proof.Cut
 	Certified uint64
 
-	// The rest is for a checker outside the voter's process. It has no Licence until it is approved.
+	// Licence is for a checker that lacks the seat's own key. One outside the voter's process has none until it is approved.
 	Licence *wire.Licence
-	Shards  []uint16 // those that the licence is for
+	// The rest is only for those.
+	Shards []uint16 // those that the licence is for
 	// Probing lists the shards, its own or not, whose replicas the voter hears, so that the checker should hear them too.
 	Probing []uint16 `cbor:",omitempty"`
 }
@@ -103,6 +104,9 @@ func Start(env loop.Env, cfg Config) (*Checker, error) {
 	// One processor is left for the loop, so that votes never queue behind checks.
 	cfg.SpendBytes = cmp.Or(cfg.SpendBytes, DefaultSpendBytes)
 	cfg.WitnessBytes = cmp.Or(cfg.WitnessBytes, DefaultWitnessBytes)
+	if key := env.Signer().Delegate(); key != nil {
+		env.Key = key // which its voter licenses
+	}
 	evidence := stash.Open(env, cmp.Or(cfg.StashBytes, stash.DefaultLimit))
 	store, err := kept.OpenSlices(env, evidence.Bytes)
 	if err != nil {

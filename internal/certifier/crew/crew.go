@@ -16,7 +16,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -39,6 +38,7 @@ type Crew struct {
 	certified chain.Block
 	nextBrief time.Duration
 	posts     map[uint16]*post // by shard
+	voter     licensed         // see LicenseVoter
 }
 
 // Start returns a crew that is presumed to be at work, so that a voter's restart
@@ -153,20 +153,22 @@ func (c *Crew) review() {
 	if c.brief.Attesting && (moved > 0 || now >= c.nextBrief) {
 		c.nextBrief = now + briefEvery
 		for _, n := range c.listed {
-			c.env.Send(n.Name, c.briefFor(c.member(n.Name)))
+			if brief := c.briefFor(c.member(n.Name)); brief != nil {
+				c.env.Send(n.Name, brief)
+			}
 		}
 	}
 }
 
 // briefFor licenses a member for its shards. m is nil for a checker that is not approved.
+// It returns nil while the licence is being signed.
 func (c *Crew) briefFor(m *member) *check.Brief {
 	brief := c.brief
 	brief.Certified = c.certified.Header.Round
 	if m == nil {
 		return &brief
 	}
-	rounds := check.Horizon(c.env.Network.RoundLength)
-	terms := wire.Licence{Seat: uint8(c.seat), Key: m.key, Until: brief.Certified + rounds}
+	terms := wire.Licence{Key: m.key}
 	for _, span := range c.Cut() {
 		p := c.postOf(span.Shard)
 		if p.checker == m {
@@ -177,6 +179,13 @@ func (c *Crew) briefFor(m *member) *check.Brief {
 			brief.Probing = append(brief.Probing, span.Shard)
 		}
 	}
-	brief.Licence = attest.License(c.env.Network.ID, brief.Epoch, terms, c.env.Key)
+	if brief.Licence = c.license(&m.licensed, brief, terms, c.briefNow); brief.Licence == nil {
+		return nil
+	}
 	return &brief
+}
+
+func (c *Crew) briefNow() {
+	c.nextBrief = 0
+	c.review()
 }

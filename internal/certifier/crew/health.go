@@ -31,6 +31,7 @@ var healthNames = [...]string{steady: "steady", returned: "returned", silent: "s
 
 // member is an approved checker.
 type member struct {
+	licensed
 	name string
 	key  proof.PublicKey
 

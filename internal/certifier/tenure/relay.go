@@ -1,7 +1,6 @@
 package tenure
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"time"
 
@@ -33,7 +32,7 @@ func (t *Tenure) askByRelay(m *Request) {
 	t.relayedAt = m.Sent.Elapsed
 	for _, peer := range roster.Except(t.env.Roster().Certifiers(), t.env.Name) {
 		if !fresh(t.grants[peer.Index].Grant) {
-			loop.Broadcast(t.env, t.env.Roster().Candidates(), t.wrap(peer, m))
+			t.wrap(peer, m, func(relay *wire.SeatRelay) { loop.Broadcast(t.env, t.env.Roster().Candidates(), relay) })
 		}
 	}
 }
@@ -51,17 +50,25 @@ func (t *Tenure) onRelay(via roster.Node, m *wire.SeatRelay) {
 	switch inner := inner.(type) {
 	case *Request:
 		if grant := t.grant(from, inner); grant != nil {
-			t.env.Send(via.Name, t.wrap(from, grant))
+			t.wrap(from, grant, func(relay *wire.SeatRelay) {
+				if t.cfg.Member == nil || t.cfg.Member() {
+					t.env.Send(via.Name, relay)
+				}
+			})
 		}
 	case *Grant:
 		t.onGrant(from, inner)
 	}
 }
 
-func (t *Tenure) wrap(to roster.Node, m any) *wire.SeatRelay {
+// wrap signs a message for a peer. A grant runs from when its request was sent, so a slow signature only shortens it.
+func (t *Tenure) wrap(to roster.Node, m any, send func(*wire.SeatRelay)) {
 	head := wire.NewRelay(t.env.Name, to.Name, m).Head
-	signature := ed25519.Sign(t.env.Key, t.statement(t.self, to.Move(), head))
-	return &wire.SeatRelay{From: t.env.Name, To: to.Name, Head: head, Signature: proof.Signature(signature)}
+	t.env.Sign(to.Name, func(signatures []proof.Signature) {
+		if signatures != nil {
+			send(&wire.SeatRelay{From: t.env.Name, To: to.Name, Head: head, Signature: signatures[0]})
+		}
+	}, t.statement(t.self, to.Move(), head))
 }
 
 func (t *Tenure) statement(from, to roster.Move, head []byte) []byte {

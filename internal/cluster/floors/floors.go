@@ -6,7 +6,6 @@
 package floors
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -125,6 +124,7 @@ type Book struct {
 	self roster.Node
 	all  allFloors
 
+	signing        [kinds]loop.Awaited
 	checks         *loop.Spacer
 	nextTell       time.Duration
 	dirty, storing bool
@@ -185,8 +185,21 @@ func (b *Book) Withdraw(kind Kind) {
 
 func (b *Book) raiseOwn(kind Kind, serial int64) {
 	if serial > b.Of(b.self).Floors[kind].Serial {
-		b.put(b.self, kind, Floor{serial, proof.Signature(ed25519.Sign(b.env.Key, statement(b.env.Network.ID, kind, serial)))})
-		b.nextTell = 0
+		b.put(b.self, kind, Floor{Serial: serial})
+		b.signOwn()
+	}
+}
+
+// signOwn signs the seat's floors that lack it. With a key in an agent they bind the seat at once, and count for its peers a little later.
+func (b *Book) signOwn() {
+	for kind, floor := range b.Of(b.self).Floors {
+		if floor.Serial == 0 || floor.Signature != (proof.Signature{}) {
+			continue
+		}
+		if made := b.signing[kind].Get(b.env, "floors", b.signOwn, statement(b.env.Network.ID, Kind(kind), floor.Serial)); made != nil {
+			b.put(b.self, Kind(kind), Floor{floor.Serial, made[0]})
+			b.nextTell = 0
+		}
 	}
 }
 
@@ -267,6 +280,7 @@ func (b *Book) Tick() {
 	if b.env.Elapsed() < b.nextTell {
 		return
 	}
+	b.signOwn()
 	b.nextTell = b.env.Elapsed() + tellEvery
 	for _, peer := range roster.Except(b.env.Roster().Certifiers(), b.env.Name) {
 		if note := b.noteFor(peer); note != nil {

@@ -1,8 +1,10 @@
 package loop
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -94,3 +96,34 @@ func (k inMemory) Secret() proof.Hash {
 }
 
 func (inMemory) Health() SignerHealth { return SignerHealth{} }
+
+// Awaited holds signatures for logic that works out afresh, at each step, what it may sign. Such logic gets
+// none for a statement that it no longer asks about, so it needs no other check of one that comes late.
+type Awaited struct {
+	statements [][]byte
+	signatures []proof.Signature
+	asked      uint64 // counts the requests, so that only the last is heeded
+}
+
+// Get returns the statements' signatures if it has them, as it always does with a key in memory. Otherwise
+// it returns nil, has them made, and calls wake once they are. After a failure the next call asks again.
+func (a *Awaited) Get(env Env, asker string, wake func(), statements ...[]byte) []proof.Signature {
+	if a.statements != nil && slices.EqualFunc(a.statements, statements, bytes.Equal) {
+		return a.signatures
+	}
+	*a = Awaited{statements: statements, asked: a.asked + 1}
+	asked, late := a.asked, false
+	env.Sign(asker, func(signatures []proof.Signature) {
+		switch {
+		case a.asked != asked:
+		case signatures == nil:
+			a.statements = nil
+		default:
+			if a.signatures = signatures; late && wake != nil {
+				wake()
+			}
+		}
+	}, statements...)
+	late = true
+	return a.signatures
+}

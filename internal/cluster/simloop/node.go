@@ -28,6 +28,8 @@ type Node struct {
 	Key  ed25519.PrivateKey
 	Disk *disk.Mem
 	Boot Boot
+	// Agent, if set at a start, has the key in place of the process.
+	Agent *Agent
 	// Instance is as in roster.Node.
 	Instance uint64
 	// ClockOffset is added to the node's wall clock.
@@ -87,6 +89,9 @@ func (n *Node) Restart() {
 	n.Env = loop.Env{
 		Loop: l, Name: n.Name, Key: n.Key, FS: n.Disk,
 		Network: w.Network, Roster: n.roster, View: n.view, Install: l.install, Shape: w.Shape, Log: w.logger(n.Name),
+	}
+	if n.Agent != nil {
+		n.Agent.serve(&n.Env, w)
 	}
 	handler, err := n.Boot(n.Env)
 	if err != nil {

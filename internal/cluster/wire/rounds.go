@@ -90,6 +90,8 @@ type PollAnswer struct {
 	Signature proof.Signature `cbor:",omitzero"`
 	// Extents comes with a signature, which does not cover it. It has one for each of the poll's Shards.
 	Extents []Extent `cbor:",omitempty"`
+	// Pace comes with a signature that an agent has made. It is how far apart the seat wants the polls that it must sign.
+	Pace time.Duration `cbor:",omitempty"`
 	// ToCutOff is set by a leader that keeps beats: the time from the poll's arrival to its next cut-off. See package beat.
 	ToCutOff time.Duration `cbor:",omitempty"`
 }
@@ -99,7 +101,12 @@ func (a *PollAnswer) Highest() uint64 { return max(a.Round, a.Unsure) }
 
 // Sign makes the answer a statement of the seat with this key, in the answer's epoch.
 func (a *PollAnswer) Sign(network proof.Hash, key ed25519.PrivateKey) {
-	a.Signature = signing.Sign(key, proof.ConfirmMessage(network, a.Epoch, a.Root, a.Highest()))
+	a.Signature = signing.Sign(key, a.Statement(network))
+}
+
+// Statement is what Signature covers.
+func (a *PollAnswer) Statement(network proof.Hash) []byte {
+	return proof.ConfirmMessage(network, a.Epoch, a.Root, a.Highest())
 }
 
 // AnyRound is the PollAnswer.Unsure of a certifier that can rule out no round.

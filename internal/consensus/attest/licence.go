@@ -15,8 +15,8 @@ import (
 
 const licenceDomain = "keelstone/licence1"
 
-// licenceStatement is what a seat signs. Its key says which seat that is.
-func licenceStatement(network proof.Hash, epoch uint32, l *wire.Licence) []byte {
+// LicenceStatement is what a seat signs. Its key says which seat that is.
+func LicenceStatement(network proof.Hash, epoch uint32, l *wire.Licence) []byte {
 	statement := append([]byte(licenceDomain), network[:]...)
 	statement = binary.BigEndian.AppendUint32(statement, epoch)
 	statement = append(statement, l.Key[:]...)
@@ -26,6 +26,6 @@ func licenceStatement(network proof.Hash, epoch uint32, l *wire.Licence) []byte 
 
 // License returns terms, signed with a seat's key.
 func License(network proof.Hash, epoch uint32, terms wire.Licence, seatKey ed25519.PrivateKey) *wire.Licence {
-	terms.Signature = proof.Signature(ed25519.Sign(seatKey, licenceStatement(network, epoch, &terms)))
+	terms.Signature = proof.Signature(ed25519.Sign(seatKey, LicenceStatement(network, epoch, &terms)))
 	return &terms
 }

@@ -85,7 +85,7 @@ func (b *batch) addLicence(from origin, l *wire.Licence) {
 		b.licences = map[wire.Licence]bool{}
 	}
 	b.licences[*l] = true
-	b.expect(from, b.Committee[from.seat], licenceStatement(b.Network, b.Epoch, l), l.Signature)
+	b.expect(from, b.Committee[from.seat], LicenceStatement(b.Network, b.Epoch, l), l.Signature)
 }
 
 func (b *batch) expect(from origin, key proof.PublicKey, message []byte, signature proof.Signature) {

@@ -157,7 +157,7 @@ func BenchmarkRoundOf48Shards(b *testing.B) {
 	})
 	b.Run("singly", func(b *testing.B) {
 		licence := &evidence[0].Licences[0]
-		statement := licenceStatement(p.Network, p.Epoch, licence)
+		statement := LicenceStatement(p.Network, p.Epoch, licence)
 		for b.Loop() {
 			for range 2 * proof.Quorum * len(evidence) {
 				p.Committee[0].Verify(statement, licence.Signature)

@@ -193,7 +193,7 @@ func (r *Registry) grant(c Claim) any {
 	r.noteUp(c.Shard)
 	self, _ := r.env.Roster().Node(r.env.Name)
 	generation := r.env.Entry().Generation()
-	g := SignGrant(r.env.Network.ID, r.env.Key, c, generation, uint8(self.Index), rec.Mark)
+	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position(), Link: rec.Mark.Link} // see sendGrant
 	return &Granted{Claim: c, Grant: g, Mark: rec.Mark, Generation: generation}
 }
 
@@ -296,6 +296,10 @@ func (r *Registry) SyncTime() time.Duration {
 
 func (r *Registry) send(answers []answer) {
 	for _, a := range answers {
+		if granted, ok := a.m.(*Granted); ok {
+			r.sendGrant(a.to, granted)
+			continue
+		}
 		r.env.Send(a.to, a.m)
 	}
 }

@@ -1,7 +1,6 @@
 package rosters
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"slices"
 	"time"
@@ -81,6 +80,7 @@ type contest struct {
 	mine      Votes
 	signedFor *state
 	installed *proof.Signature
+	asked     signatures
 }
 
 // Start reads the seat's votes, and asks its peers for any later entry. Call Lost first.
@@ -251,7 +251,8 @@ func (s *Seat) follow() {
 // listed reports whether the installed entry lists this very process.
 func (s *Seat) listed() bool {
 	in, member := s.process.Incarnation()
-	return member && s.view.Entry().Lists(int(s.seat), s.env.Key.Public().(ed25519.PublicKey), in)
+	key := s.env.PublicKey()
+	return member && s.view.Entry().Lists(int(s.seat), key[:], in)
 }
 
 // mayVote reports whether the process has a say in the next entry. It has none if its votes are for a later height,
@@ -290,29 +291,6 @@ func (s *Seat) installChosen(next roster.View, commits roster.Votes) {
 	if len(commits) >= proof.Quorum {
 		next.Newest.Commits = commits[:proof.Quorum]
 		s.install(&next)
-	}
-}
-
-// sign signs what is synced, and nothing else.
-func (s *Seat) sign(votes bool) {
-	switch synced := s.file.synced; {
-	case !votes:
-		s.mine, s.signedFor = Votes{}, nil
-	case synced != s.signedFor && synced.Height == s.height():
-		commit := s.mine.Commit
-		s.mine, s.signedFor = s.votes(synced, s.seat, s.env.Key), synced
-		s.mine.Commit = commit
-	}
-	if !s.listed() {
-		s.installed = nil
-	} else if s.installed == nil && s.view.Height() > 0 && !s.view.Counts() {
-		s.installed = new(sign(s.env.Key, s.installedStatement()))
-	}
-	s.tally.take(s.seat, s.mine, s.installed)
-	if locked, _, ok := s.tally.locks.quorum(); ok && votes && s.mine.Commit == nil {
-		choice := Choice{Entry: locked.Entry}
-		s.mine.Commit = &Vote{choice, sign(s.env.Key, s.commitStatement(choice))}
-		s.tally.take(s.seat, s.mine, nil)
 	}
 }
 

@@ -1,7 +1,6 @@
 package rosters
 
 import (
-	"crypto/ed25519"
 	"errors"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -91,22 +90,4 @@ func (s *state) lockedIn() uint64 {
 		return 0
 	}
 	return s.Lock.Ballot
-}
-
-// votes signs all that a state allows.
-func (e election) votes(s *state, seat uint8, key ed25519.PrivateKey) (v Votes) {
-	if s.Promise > 0 {
-		v.Status = &Status{seat, s.Promise, s.lockedIn(), sign(key, e.statusStatement(s.Promise, s.lockedIn()))}
-	}
-	if s.Prepared.Ballot > 0 {
-		v.Prepared = &Vote{s.Prepared, sign(key, e.prepareStatement(s.Prepared))}
-	}
-	if s.Lock != nil {
-		v.Locked = &Vote{s.Lock.Choice, sign(key, e.lockStatement(s.Lock.Choice))}
-	}
-	return v
-}
-
-func sign(key ed25519.PrivateKey, statement []byte) proof.Signature {
-	return proof.Signature(ed25519.Sign(key, statement))
 }

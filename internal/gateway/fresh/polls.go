@@ -87,6 +87,7 @@ type Poll struct {
 	// answered has the seats that have had their one signature checked.
 	answered   [proof.CommitteeSize]bool
 	statements []statement
+	paced      bool // some statement has a pace
 	confirmed  *Confirmation
 }
 
@@ -99,6 +100,7 @@ func (p *Poll) Path(leaf int) []byte { return p.tree.Path(leaf) }
 type statement struct {
 	proof.Statement
 	epoch uint32
+	pace  time.Duration
 }
 
 // Enrol puts a nonce in the next poll to be sent, and returns its leaf there. A lookup
@@ -128,6 +130,8 @@ func (c *Polls) seal(now Instant) (m *wire.Poll, to []netview.Report, again Inst
 		return nil, nil, math.MaxInt64
 	}
 	switch n, next := len(c.sent), c.nextSlot(now); {
+	case n > 0 && now-c.sent[n-1].Asked < c.pace(now):
+		return nil, nil, next
 	case n == 0 || now-c.sent[n-1].Asked > lull:
 		c.origin.Store(int64(now))
 	case c.nextSlot(c.sent[n-1].Asked) >= next || next-now <= pollNotice:
@@ -182,15 +186,17 @@ func (c *Polls) takeStatement(from roster.Node, m *wire.PollAnswer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	vote := proof.Vote{Signer: uint8(from.Index), Signature: m.Signature}
-	p.statements = append(p.statements, statement{proof.Statement{Vote: vote, Round: m.Highest()}, m.Epoch})
+	p.statements = append(p.statements, statement{proof.Statement{Vote: vote, Round: m.Highest()}, m.Epoch, m.Pace})
+	p.paced = p.paced || m.Pace > 0
 }
 
 // awaiting returns the poll that a seat has answered, unless that needs no more answers, or has had this seat's.
+// The pace goes by all seven.
 func (c *Polls) awaiting(asked wire.Poll, seat int) *Poll {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := c.find(asked)
-	if p == nil || p.confirmed != nil || p.answered[seat] {
+	if p == nil || p.confirmed != nil && !p.paced || p.answered[seat] {
 		return nil
 	}
 	p.answered[seat] = true

@@ -61,7 +61,7 @@ func otherCertifier(f *config.Folder, files disk.FS) (whose string, err error) {
 	if latest.Network != f.Network.ID {
 		return fmt.Sprint("a certifier of network ", latest.Network), nil
 	}
-	if key, err := f.Key(); err == nil && certifier.SealedByAnother(files, f.Network, key) { // a folder that is being restored may have no key yet
+	if key, err := f.Signer(); err == nil && certifier.SealedByAnother(files, f.Network, key) { // a folder that is being restored may have no key yet
 		return "a certifier with another key", nil
 	}
 	if latest.Round > 0 { // it has been shown, whatever else cannot be read
