@@ -5,6 +5,7 @@ const (
 
 	requestsFile, chainProofFile    = rosterPackage + "/requests.go", rosterPackage + "/chain.go"
 	chainVoterFile, chainSeatFile   = seatsPackage + "/voter.go", seatsPackage + "/seat.go"
+	chainSignFile                   = seatsPackage + "/sign.go"
 	chainJudgeFile, permissionsFile = seatsPackage + "/judge.go", "internal/node/judge.go"
 )
 
@@ -27,15 +28,14 @@ func init() {
 		plant("chain-seat-votes-on-its-own-seat", chainJudgeFile, `err = errOwnSeat`, `_ = errOwnSeat`).by(seatsPackage, "TestASeatHasNoSayInItsOwnReplacement"),
 
 		plant("chain-locks-ignored", chainVoterFile, `earlier == nil && highest == 0:`, `earlier == nil:`).by(seatsPackage, prepares),
-		plant("chain-status-hides-its-lock", chainVoterFile, `s.Promise, s.lockedIn(), sign(key, e.statusStatement(s.Promise, s.lockedIn()))`,
-			`s.Promise, 0, sign(key, e.statusStatement(s.Promise, 0))`).by(seatsPackage, storm),
+		plant("chain-status-hides-its-lock", chainSignFile, `Locked: s.lockedIn()`, `Locked: 0`).by(seatsPackage, storm),
 		plant("chain-prepares-below-its-promise", chainVoterFile, `case p.Ballot < v.Promise:`, `case false:`).by(seatsPackage, storm),
 		plant("chain-prepares-twice-in-a-ballot", chainVoterFile, `p.Ballot <= v.Prepared.Ballot`, `p.Ballot < v.Prepared.Ballot`).
 			by(seatsPackage, "TestAVoterPreparesOneEntryInABallot"),
 		plant("chain-lower-lock-will-do", chainVoterFile, `earlier.Ballot < highest || `, ``).by(seatsPackage, prepares),
 		plant("chain-old-statuses-will-do", chainVoterFile, `s.Ballot != p.Ballot || `, ``).by(seatsPackage, prepares),
 		plant("chain-locks-below-its-promise", chainVoterFile, `if p.Ballot < v.Promise || `, `if `).by(seatsPackage, "TestAVoterLocksNothingBelowItsPromise"),
-		plant("chain-commits-on-prepare-votes", chainSeatFile, `s.tally.locks.quorum()`, `s.tally.prepares.quorum()`).by(seatsPackage, storm),
+		plant("chain-commits-on-prepare-votes", chainSignFile, `s.tally.locks.quorum()`, `s.tally.prepares.quorum()`).by(seatsPackage, storm),
 		plant("chain-votes-before-the-sync", seatsPackage+"/file.go", `f.busy, f.waiting = true, nil`, `f.busy, f.waiting, f.synced = true, nil, &s`).
 			by(seatsPackage, "TestASeatSignsOnlyWhatItHasSynced"),
 		plant("chain-votes-forgotten-at-a-start", chainSeatFile, `loop.NewSpacer(answerEvery), *f.synced`, `loop.NewSpacer(answerEvery), state{}`).by(seatsPackage, storm),
@@ -44,7 +44,7 @@ func init() {
 		plant("chain-unlisted-incarnation-votes", rosterPackage+"/entry.go", ` && h.Incarnation == in`, ``).by(seatsPackage, "TestAReplacedIncarnationSignsNothingMore"),
 		plant("chain-votes-again-at-a-passed-height", chainSeatFile, ` && s.Height == s.height() && `, ` && `).
 			by(seatsPackage, "TestASeatDoesNotVoteAgainAtAHeightThatItHasPassed"),
-		plant("chain-installed-by-a-wiped-seat", chainSeatFile, `if !s.listed() {`, `if false {`).by(seatsPackage, storm),
+		plant("chain-installed-by-a-wiped-seat", chainSignFile, `if !s.listed() {`, `if false {`).by(seatsPackage, storm),
 
 		plant("chain-counts-on-any-votes", chainProofFile, `if c.Counts() && (`, `if false && (`).by(rosterPackage, "TestAFalseChainIsRefused"),
 		plant("chain-vacant-seat-counts", chainProofFile, `return e.Seats[v.Seat].Vacant()`, `return false`).by(rosterPackage, "TestAVacantSeatDoesNotMakeAnEntryCount"),

@@ -29,7 +29,7 @@ var checkerBugs = []bug{
 	plant("roster-approves-checkers", crewFile, "		if !ok {\n			continue\n		}\n", "		_ = ok\n").in(sim.Checkers),
 	plant("reported-key-licensed", crewFile, `if message.Key == m.key {`, "if m.key = message.Key; true {",
 		crewFile, `m == nil || m.key != key`, `m == nil`).in(sim.Checkers),
-	plant("licence-dated-by-the-sequencer", crewFile, `Until: brief.Certified + rounds`, `Until: max(brief.Certified, brief.Settled) + rounds`).in(sim.ForgedLicences),
+	plant("licence-dated-by-the-sequencer", "internal/certifier/crew/licences.go", `brief.Certified+rounds`, `max(brief.Certified, brief.Settled)+rounds`).in(sim.ForgedLicences),
 	plant("approvals-unsigned", "internal/cluster/config/checkers.go", `err == nil && !f.PublicKey.Verify(`, `false && !f.PublicKey.Verify(`).
 		by("internal/cluster/config", "TestOnlyTheCertifiersOwnSignatureApprovesAChecker"),
 

@@ -8,8 +8,7 @@ const operatorFolder = "internal/ops/operator"
 func init() {
 	const commands = "internal/cli"
 	bugs = append(bugs,
-		plant("racing-rosters-pass-over-a-lock", chainVoterFile, `s.Promise, s.lockedIn(), sign(key, e.statusStatement(s.Promise, s.lockedIn()))`,
-			`s.Promise, 0, sign(key, e.statusStatement(s.Promise, 0))`).in(sim.RacingChanges),
+		plant("racing-rosters-pass-over-a-lock", chainSignFile, `Locked: s.lockedIn()`, `Locked: 0`).in(sim.RacingChanges),
 		plant("stolen-key-outlasts-its-rotation", requestsFile, `next.Entry().Operator = r.Key`, `_ = r.Key`).in(sim.StolenKeys),
 		plant("seats-ask-for-no-approval", chainJudgeFile, `err = s.cfg.Approves(now, next)`, `_ = s.cfg.Approves(now, next)`).in(sim.StolenKeys),
 		plant("liars-rejoin-at-will", chainJudgeFile, `admissionEvery   = time.Minute`, `admissionEvery   = time.Millisecond`).in(sim.EndlessGenerations),

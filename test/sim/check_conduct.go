@@ -40,7 +40,9 @@ func (r *run) checkConduct(m *machine, to string, message any) {
 		leader, _ := r.Roster.Node(to)
 		c.noted(leader.Shard, message)
 	case *fence.Granted:
-		if shard := message.Claim.Shard; message.Mark.Position().Compare(c.marks[shard]) < 0 {
+		// While an agent signs a grant, the seat may note marks of that term or a later one, but of no earlier one.
+		shard := message.Claim.Shard
+		if notedSince := m.Agent != nil && c.marks[shard].Term >= message.Claim.Term; !notedSince && message.Mark.Position().Compare(c.marks[shard]) < 0 {
 			r.failf("mark-forgotten", "%s shows mark %v of shard %d after noting %v", m, message.Mark.Position(), shard, c.marks[shard])
 		}
 	}

@@ -80,6 +80,7 @@ type life struct {
 	owed      map[uint64]time.Duration // when it accepted each tag that it has not answered
 	attesters attesters
 	started   bool
+	outlived  bool // see watchedAgent
 	badSync   bool // one has failed
 
 	firstMark firstMark
@@ -88,6 +89,7 @@ type life struct {
 func (r *run) addMachine(id roster.Node) *machine {
 	m := &machine{run: r, id: id}
 	m.Node = r.AddStopped(id.Name, m.boot)
+	r.giveAgent(m)
 	r.machines = append(r.machines, m)
 	return m
 }
@@ -101,6 +103,7 @@ func (m *machine) ready() bool { return m.Up() && m.life.status.Ready }
 func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	l := &life{Loop: env.Loop, m: m, owed: map[uint64]time.Duration{}, attesters: attesters{}}
 	m.life, env.Loop, env.Log = l, l, slog.New(damageWatch{env.Log.Handler(), m})
+	l.watchAgent(&env)
 	env.Install = m.run.publisher.installer(m.Node, env)
 	m.Disk.SetHook(m.onDisk)
 	m.Disk.SetFull(m.full > 0)

@@ -21,6 +21,7 @@ func (r *run) observe(from *life, to string, message any) {
 	r.noteSent(m, to, message)
 	if m.certifies() {
 		r.checkConduct(m, to, message)
+		r.checkLateSignature(from, message)
 	}
 	r.checkCrew(m, to, message)
 	r.noteMarked(from)

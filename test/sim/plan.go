@@ -56,6 +56,7 @@ type plan struct {
 
 	story func(*run) // if set, these faults take the place of the storm's
 
+	agents    bool // the certifiers' keys are in agents
 	provesAll bool // no accepted spend may end at its deadline with no proof
 	messages  bool // log them
 }

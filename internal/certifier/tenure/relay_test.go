@@ -41,9 +41,10 @@ func TestARelayedGrantCountsOnlyWhereAConnectionWould(t *testing.T) {
 
 	counts := func(by *instance, to roster.Node) bool {
 		grant := Grant{Nonce: asker.nonce, Sent: asker.now()}
-		m := by.wrap(to, &grant)
-		m.To = asker.Name
-		asker.Handle(via, m)
+		by.wrap(to, &grant, func(m *wire.SeatRelay) {
+			m.To = asker.Name
+			asker.Handle(via, m)
+		})
 		return asker.grants[by.self.Seat].Grant == grant
 	}
 	if counts(other, seats[honestSeats]) {

@@ -9,20 +9,20 @@ import (
 
 var (
 	signed = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "keelstone_signer_signatures_total", Help: "Signatures that a certifier's agents have made, other than for handshakes.",
+		Name: "keelstone_certifier_signer_signatures_total", Help: "Signatures that a certifier's agents have made, other than for handshakes.",
 	})
 	waited = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "keelstone_signer_seconds", Help: "Time from asking for a signature of an agent to having it.",
+		Name: "keelstone_certifier_signer_seconds", Help: "Time from asking for a signature of an agent to having it.",
 		Buckets: prometheus.ExponentialBucketsRange(0.0005, 10, 30),
 	}, []string{"kind"})
 	dropped = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "keelstone_signer_dropped_total", Help: "Requests that got no signature, as an agent failed or too many were waiting.",
+		Name: "keelstone_certifier_signer_dropped_total", Help: "Requests that got no signature, as an agent failed or too many were waiting.",
 	}, []string{"kind"})
 	failing = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "keelstone_signer_failing", Help: "1 while one of a certifier's agents fails or hangs.",
+		Name: "keelstone_certifier_signer_failing", Help: "1 while one of a certifier's agents fails or hangs.",
 	})
 	stuck = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "keelstone_signer_stuck", Help: "1 while none of a certifier's agents signs, so that its seat is silent.",
+		Name: "keelstone_certifier_signer_stuck", Help: "1 while none of a certifier's agents signs, so that its seat is silent.",
 	})
 )
 

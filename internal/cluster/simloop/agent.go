@@ -17,21 +17,23 @@ import (
 type Agent struct {
 	// Time is how long a signature takes.
 	Time Span
-	// Refuses has every request fail.
-	Refuses bool
+	// Refuses has every request fail. Hangs holds them all back until it is cleared.
+	Refuses, Hangs bool
 	// Signed counts its signatures.
 	Signed int
 
 	freeAt time.Duration
 }
 
-// Hang has the agent begin nothing more until the world's time is until.
-func (a *Agent) Hang(until time.Duration) { a.freeAt = max(a.freeAt, until) }
-
 // serve takes the key out of a process's environment.
 func (a *Agent) serve(env *loop.Env, w *World) {
 	key, l := env.Key, env.Loop
-	line := func(statement []byte, done func(proof.Signature, error)) {
+	var line signer.Line
+	line = func(statement []byte, done func(proof.Signature, error)) {
+		if a.Hangs {
+			l.After(50*time.Millisecond, func() { line(statement, done) })
+			return
+		}
 		a.freeAt = max(a.freeAt, w.now) + w.Draw(a.Time)
 		l.After(a.freeAt-w.now, func() {
 			if a.Refuses {

@@ -59,7 +59,7 @@ func (e election) unsigned(s *state, seat uint8) (v Votes, statements [][]byte, 
 	}
 	if s.Promise > 0 {
 		v.Status = &Status{Seat: seat, Ballot: s.Promise, Locked: s.lockedIn()}
-		add(e.statusStatement(s.Promise, s.lockedIn()), &v.Status.Signature)
+		add(e.statusStatement(v.Status.Ballot, v.Status.Locked), &v.Status.Signature)
 	}
 	if s.Prepared.Ballot > 0 {
 		v.Prepared = &Vote{Choice: s.Prepared}

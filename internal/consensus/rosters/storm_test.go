@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -177,7 +178,7 @@ func sorted(votes map[Choice]map[uint8]proof.Signature) []Choice {
 func (s *storm) signAs(liar uint8, statement []byte) proof.Signature {
 	name := string(append(statement, liar))
 	if _, made := s.signatures[name]; !made {
-		s.signatures[name] = sign(s.Keys[roster.CertifierName(int(liar))], statement)
+		s.signatures[name] = signing.Sign(s.Keys[roster.CertifierName(int(liar))], statement)
 	}
 	return s.signatures[name]
 }

@@ -1,10 +1,12 @@
 package rosters
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/signing"
 )
 
 // bench is one voter, to which a test shows whatever it likes in the name of all seven.
@@ -26,7 +28,7 @@ func newBench(t *testing.T) *bench {
 func (b *bench) offer(ballot, locked uint64, earlier *Prepared) *Proposal {
 	p := &Proposal{Ballot: ballot, Earlier: earlier}
 	for seat := range uint8(5) {
-		p.Statuses = append(p.Statuses, Status{seat, ballot, locked, sign(b.Keys[roster.CertifierName(int(seat))], b.statusStatement(ballot, locked))})
+		p.Statuses = append(p.Statuses, Status{seat, ballot, locked, signing.Sign(b.Keys[roster.CertifierName(int(seat))], b.statusStatement(ballot, locked))})
 		locked = 0
 	}
 	return p
@@ -35,7 +37,7 @@ func (b *bench) offer(ballot, locked uint64, earlier *Prepared) *Proposal {
 func (b *bench) prepared(ballot uint64, c *candidate, seats int) *Prepared {
 	p := &Prepared{Choice: Choice{ballot, c.hash}}
 	for seat := range seats {
-		p.Votes = append(p.Votes, roster.Vote{Seat: uint8(seat), Signature: sign(b.Keys[roster.CertifierName(seat)], b.prepareStatement(p.Choice))})
+		p.Votes = append(p.Votes, roster.Vote{Seat: uint8(seat), Signature: signing.Sign(b.Keys[roster.CertifierName(seat)], b.prepareStatement(p.Choice))})
 	}
 	return p
 }
@@ -127,4 +129,13 @@ func TestALeaderPassesOverALockThatItIsNotShown(t *testing.T) {
 	if p := propose(votes, 3, &shown, b.b.requests); p == nil || p.Requests[0] != b.a.requests[0] || b.prepare(p, b.a, approveAll) != nil {
 		t.Fatalf("it proposes %+v", p)
 	}
+}
+
+// votes signs all that a state allows.
+func (e election) votes(s *state, seat uint8, key ed25519.PrivateKey) Votes {
+	v, statements, places := e.unsigned(s, seat)
+	for i, statement := range statements {
+		*places[i] = signing.Sign(key, statement)
+	}
+	return v
 }
