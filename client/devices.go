@@ -152,7 +152,7 @@ func (d *Devices) SpendSigned(ctx context.Context, token string, spend proof.Sig
 }
 
 // SpendInTurn does as an app should in a sale: Client.AwaitTurn and then SpendSigned, again while that is refused
-// as Overloaded or Unreachable and patience lasts. It calls onTurn before each spend. If no turn ever comes, the spend is Refused, as no client has been given it.
+// as Overloaded or Unreachable and patience lasts. It calls onTurn, if set, before each spend. If no turn ever comes, the spend is Refused, as no client has been given it.
 func (d *Devices) SpendInTurn(ctx context.Context, token string, spend proof.SignedSpend, patience time.Duration, onTurn func()) (Result, error) {
 	c := d.newDevice(token)
 	defer c.closeDevice()
@@ -162,7 +162,9 @@ func (d *Devices) SpendInTurn(ctx context.Context, token string, spend proof.Sig
 		if err := c.AwaitTurn(waiting); err != nil {
 			return Result{Outcome: Refused, Refusal: Overloaded, StateID: spend.StateID(), Reason: err.Error()}, nil //nolint:nilerr // a refusal is an outcome
 		}
-		onTurn()
+		if onTurn != nil {
+			onTurn()
+		}
 		result, err := c.SpendSigned(ctx, spend)
 		if result.Outcome != Refused || result.Refusal != Overloaded && result.Refusal != Unreachable || !pause(waiting, time.Second) {
 			return result, err

@@ -126,3 +126,5 @@ Judging a fifth of a round found crowds sooner, and limited all six links that h
 - An empty Hello with a good cookie draws a whole Key. Whoever has seen a cookie can aim Keys at its address for 12 s, for 68 bytes each.
 - A link that drops without a queue is not seen. Callers who together send 300 requests a second, and a sixth of all, can pretend that a link is full. Asking for many addresses would blind a gateway to a crowd behind one.
 - With `--certify-delay 1.5s`, a run of 25 s had 0.23 repeats a request. The forecast knows nothing in the first seconds, or when certification slows.
+
+Both controllers have since been replaced by [a smaller rule](a-smaller-rule-for-a-full-link.md).

@@ -36,22 +36,17 @@ func (g *Gateway) ServeDatagrams(conn udp.Conn) error {
 
 type datagramBackend struct{ *Gateway }
 
-func (b datagramBackend) Certificate() *tls.Certificate { return b.keyPair.Certificate() }
-func (b datagramBackend) Greets() bool                  { return b.intake.AdmitsHello() }
-func (b datagramBackend) Repeated()                     { b.intake.NoteRepeat() }
-func (b datagramBackend) Strained() bool                { return b.intake.Strained() }
-func (b datagramBackend) Unfit() bool                   { return b.wasUnfit.Load() }
+func (b datagramBackend) Certificate() *tls.Certificate   { return b.keyPair.Certificate() }
+func (b datagramBackend) Greets(called bool) (bool, bool) { return b.intake.AdmitsHello(called) }
+func (b datagramBackend) Repeated()                       { b.intake.NoteRepeat() }
+func (b datagramBackend) Strained() bool                  { return b.intake.Strained() }
+func (b datagramBackend) Unfit() bool                     { return b.wasUnfit.Load() }
 
 func (b datagramBackend) Submit(requests []datagramserver.Request) {
 	visitors := make([]access.Visitor, len(requests))
-	greeted := 0
 	for i, r := range requests {
 		visitors[i] = access.Visitor{Token: r.Token, Address: r.From}
-		if r.Trip > 0 {
-			greeted++
-		}
 	}
-	b.intake.NoteThrough(greeted)
 	b.access.IdentifyAll(visitors)
 	for i, r := range requests {
 		b.submit(visitors[i].Caller, visitors[i].Refusal, r)
@@ -68,7 +63,7 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 	if why != nil {
 		intake.CountRefusal(why, len(r.Asked.StateId) > 0)
 	} else {
-		admitted, why = b.intake.Submit(from, &o, datagramSink{from, r.To, r.Asked.HeldRound, b.reads.Ancestry})
+		admitted, why = b.intake.Submit(from, admission.Connection{Datagram: true}, &o, datagramSink{from, r.To, r.Asked.HeldRound, b.reads.Ancestry})
 	}
 	if why != nil {
 		r.To.Deliver(dispatch.Refused(why))
@@ -77,19 +72,15 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 		b.reads.Ancestry.Prepare(r.Asked.HeldRound)
 	}
 	// A sender chooses its own trips and repeats, so a stranger's say nothing of the link.
-	if !admitted || from.Anonymous() && !from.MaySpend() {
+	if !admitted || r.Trip == 0 || from.Anonymous() && !from.MaySpend() {
 		return
 	}
 	sender := admission.Sender{Caller: &from.Account, Worth: from.Worth()}
 	if !from.MayFlood() { // or it may be a load test from one machine
 		sender.Address = r.From
 	}
-	if !b.intake.Believes(sender) {
-		return
-	}
-	r.To.Taken()
-	if r.Trip > 0 {
-		b.intake.NoteTrip(r.Trip)
+	if b.intake.NoteTrip(sender, r.Trip) {
+		r.To.Taken()
 	}
 }
 

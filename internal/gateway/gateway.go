@@ -187,7 +187,7 @@ func (g *Gateway) assemble(timing dispatch.Timing) {
 
 // load sums up how far behind the carriers are.
 func (g *Gateway) load(now clock.Instant) intake.Load {
-	load := intake.Load{Memory: g.access.Memory.Used()}
+	load := intake.Load{Memory: g.access.Memory.Used(), Line: g.room.Expected(time.Now())}
 	load.Reading, load.Answering, load.Unsent = g.scheduler.Waits(now)
 	load.Reading = max(load.Reading, g.server.ReadWait())
 	if server := g.datagrams.Load(); server != nil {

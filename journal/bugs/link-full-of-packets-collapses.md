@@ -33,3 +33,5 @@ A count of packets showed three quarters of the jam to be TCP. Twenty seconds af
 ## What remains
 
 Nobody is served during the crowd, or while its requests run out: `TestOpenALinkThatIsFullOfPacketsKeepsServing` is expected to fail. A link that never lets 75 phones through is not found jammed, as fewer senders could be pretending.
+
+The rule for a jam sometimes missed one. [Its successor](../a-smaller-rule-for-a-full-link.md) clears the link in 8 or 9 s.

@@ -17,3 +17,5 @@
 **Still open.** Whoever has about 75 addresses and as many tokens or devices can still do it, while making a sixth of all requests (`TestOpenManyTokensAtManyAddressesCannotPretendThatTheLinkIsFull`). So can phones that are [all slow themselves](../overload-on-two-cores.md#links), as on one starved machine. Such callers can send, byte for byte and at the same instants, what a crowd behind a full link would. No rule on their packets tells the two apart.
 
 **Weighed, and not built.** To refuse only the tokens that show the signs. Most of a flood is shed at its Hellos and handshakes, before any token is known, and without that the link collapses. A flood by streams would also then go free, and only its victims be refused.
+
+**Narrowed a third time.** [Such callers no longer slow streams or open connections](../a-smaller-rule-for-a-full-link.md#why-some-guess-stays), and one honest phone a second that is as quick as they were undoes them.

@@ -3,8 +3,9 @@
 // The [Controller] estimates the gateway's capacity (capacity.go), and admits requests no faster, from the
 // first instant. An outage leaves that rate as it is, so its backlog has room. If answers
 // are late while requests are being refused, a window bounds those in flight too (window.go).
-// Beside those two, requests are refused for memory, if they wait long to be read, or while phones' trips show
-// the link full (link.go). A connection that is far behind is refused alone. Lookups and wasteful requests get the room that others leave (leftover.go).
+// Beside those two, requests are refused for memory, or if they wait long to be read. A connection that is far
+// behind is refused alone. Lookups and wasteful requests get the room that others leave (leftover.go).
+// While the gateway's link is full, phones and new clients are limited too (link.go).
 //
 // One slow or dead shard of several sets no limit. Refusals fall on the callers who cost most (account.go),
 // and never on a question about a spend that was admitted here, while it has
@@ -39,12 +40,16 @@ type Signs struct {
 	Answers time.Duration
 	// Shards is how long a new spend would queue at most of the shards.
 	Shards time.Duration
+	// Line is how long a phone would wait for a turn.
+	Line time.Duration
 	// InFlight counts the admitted requests whose final answer has yet to be sent. Those that have joined another do not count.
 	InFlight int
 	// Memory is the share in use of the room for requests.
 	Memory float64
 	// ShardsRefuse is whether a shard has just had no room for a request, and Flooded whether all have.
 	ShardsRefuse, Flooded bool
+	// Stuck is whether no spend has just been accepted promptly, as when the shards' replies wait in a full link.
+	Stuck bool
 	// Backlog is whether a shard says that it is catching up after an outage.
 	Backlog bool
 	// Finished counts the final answers, other than refusals, that were sent since the last signs.
@@ -70,6 +75,8 @@ type Request struct {
 type Connection struct {
 	// Unread is how long it has had more to read, and Unsent how long it needs to send all that it is owed.
 	Unread, Unsent time.Duration
+	// Datagram is set if the request came in one, and so has no connection.
+	Datagram bool
 }
 
 // Verdict is what becomes of a request.
@@ -153,14 +160,14 @@ func (c *Controller) InSurge() bool { return c.served < surgeSigns }
 
 // Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up.
 func (c *Controller) Rate() float64 {
-	if !c.Refusing() && (c.window.size == 0 || !c.window.late) {
-		return c.link.rate
+	if !c.Refusing() && !c.LinkFull() && (c.window.size == 0 || !c.window.late) {
+		return math.Inf(1)
 	}
 	var lastRound float64
 	for _, requests := range c.fresh[1:] {
 		lastRound += requests
 	}
-	return min(lastRound/c.config.Round.Seconds(), c.link.rate)
+	return lastRound / c.config.Round.Seconds()
 }
 
 // Room says how fast to call the phones that wait for a turn.
@@ -179,7 +186,9 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	c.fresh[0] = 0
 	c.reading, c.signs, c.admitted = min(c.signs.Requests, s.Requests), s, 0
 	c.served++
-	c.calm = min(countWhile(!s.Flooded, c.calm), c.served)
+	if c.calm = min(c.calm+1, c.served); s.Flooded {
+		c.calm = 0
+	}
 	if c.calm >= surgeSigns && !s.ShardsRefuse {
 		c.callers.calm++
 	}
@@ -189,10 +198,9 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 		s.Shards *= lineCaution
 	}
 	c.window.observe(now, c.config.Round, min(c.calm, c.line.idle), c.capacity.queued(), &c.usual, s)
-	c.link.observe(now, c.config.Round)
-	c.line.observe(min(c.limit(1), c.link.rate), c.capacity.lately(interval), c.window.free(), interval)
+	c.line.observe(c.limit(1), c.capacity.lately(interval), c.window.free(), c.link.observe(now, interval, s.Finished, s.Line > time.Second), interval)
 	c.waste.observe(now, c.Full(now) || s.ShardsRefuse, 0, interval)
-	spendsShort := max(c.fullness(now), c.link.fullness(now)) > 1 || c.window.size > 0 && c.window.late
+	spendsShort := c.fullness(now) > 1 || c.window.size > 0 && c.window.late
 	// Those whom a surge has turned away go on polling, and would keep spends' proofs late for as long.
 	spendsShort = spendsShort || c.calm < aftermathSigns && s.Answers > aimedWait/2
 	c.lookups.observe(now, spendsShort, c.spends.rate/spendsToLookup, interval)
@@ -238,7 +246,7 @@ func (c *Controller) memoryFullness() float64 { return 1 + (c.signs.Memory-0.75)
 
 // Full reports whether ordinary requests are being refused.
 func (c *Controller) Full(now time.Duration) bool {
-	return max(c.fullness(now), c.link.fullness(now), c.memoryFullness()) > 1
+	return max(c.fullness(now), c.memoryFullness()) > 1
 }
 
 // Admit judges a request. usePasses reports whether it is about spends that were lately admitted, and uses up a pass for each.
@@ -251,6 +259,11 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 		verdict = Busy
 	case wasteful && !c.waste.hasRoom(now):
 		verdict = Wasteful
+	case (r.Datagram || c.signs.Stuck) && !r.Called && !c.link.admits(now, &c.link.requests, burst/2):
+		verdict = Busy
+	}
+	if r.Datagram {
+		c.link.work.count++
 	}
 	if !r.Lookup {
 		c.usual.offered.count++
@@ -265,11 +278,6 @@ func (c *Controller) Admit(now time.Duration, r Request, usePasses func() bool) 
 		c.takeNew(r, wasteful)
 	}
 	c.admitted += float64(r.States)
-	c.link.now.admitted += float64(r.States)
-	// The line has only what others leave of the link, beyond its share. If all of it counted, they could never come back.
-	if !r.Called || random()*c.line.called.rate < lineShare*c.link.rate {
-		c.link.take(now, float64(r.States)) // a question's answer takes as many bytes as any
-	}
 	return place, Admitted
 }
 
@@ -300,9 +308,6 @@ func (c *Controller) refusedShare(now time.Duration, place fair.Place, r Request
 	if place.Light { // those who flood overshoot, and refusing a light caller would not slow them
 		fullness = max(float64(c.rate.lead(now))/float64(burst)-1, c.window.fullness(now, &c.usual)-1/windowSpan)
 	}
-	if !r.Called { // the line's pace has allowed for the link
-		fullness = max(fullness, c.link.fullness(now))
-	}
 	own := max(unreadFullness(r.Unread-c.config.Round/2), r.Unsent.Seconds()/(maxUnsentRounds*c.config.Round.Seconds()))
 	return max(c.callers.byCount.Cut(place.Level, chance(max(fullness, c.memoryFullness()))), chance(own))
 }
@@ -317,21 +322,31 @@ func chance(fullness float64) float64 {
 // Greets judges a newcomer's hello. Those are refused sooner than requests, and
 // for far less, so that few requests are refused whose key exchange has been paid for.
 func (c *Controller) Greets(now time.Duration) bool {
-	fullness := max(c.fullness(now), c.link.fullness(now))
+	fullness := c.fullness(now)
 	if c.usual.times() > 1 { // a crowd's handshakes fill the cores before any of its answers is due
 		fullness = max(fullness, unreadFullness(c.reading))
 	}
-	room := !c.link.jam.on && c.config.Random() >= fullness-0.5
+	c.link.offered.count++
+	room := c.config.Random() >= fullness-0.5 && c.link.admits(now, &c.link.newcomers, greetBurst)
 	if !room {
 		c.refuse(now)
 	}
 	return room
 }
 
+// GreetsCalled judges the hello of a phone that has waited for its turn. A full link loses
+// calls, so the line overbooks, and would send more than its pace.
+func (c *Controller) GreetsCalled(now time.Duration) bool {
+	c.link.offered.count++
+	return c.link.admits(now, &c.link.called, burst)
+}
+
+// LinkFull reports whether newcomers are limited for the link.
+func (c *Controller) LinkFull() bool { return c.link.limited() }
+
 // refuse notes a refusal. One that is for its own connection or caller begins no surge.
 func (c *Controller) refuse(now time.Duration) {
-	c.link.now.refused++
-	if max(c.fullness(now), c.link.fullness(now), c.memoryFullness()-0.5) > 0.5 {
+	if max(c.fullness(now), c.memoryFullness()-0.5) > 0.5 {
 		c.served = 0
 	}
 }

@@ -29,12 +29,12 @@ const (
 	lineShare = 0.25
 )
 
-// observe takes the capacity, the work that was lately done in a second, and the room in the window.
-func (l *line) observe(capacity, lately, free float64, interval time.Duration) {
+// observe takes the capacity, the work that was lately done in a second, the room in the window, and the limit of the link.
+func (l *line) observe(capacity, lately, free, link float64, interval time.Duration) {
 	l.called.observe(interval, samples)
 	l.others.observe(interval, samples)
 	l.idle++
 	spare := min(capacity, lineGrowth*lately) - l.others.rate
-	l.Pace = max(min(spare, free/lineFill.Seconds()), lineShare*min(capacity, lately))
-	l.Usual += (l.Pace - l.Usual) / (5 * samples)
+	l.Pace = min(max(min(spare, free/lineFill.Seconds()), lineShare*min(capacity, lately)), (1-lineShare)*link)
+	l.Usual = min(l.Usual+(l.Pace-l.Usual)/(5*samples), link)
 }

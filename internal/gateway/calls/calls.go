@@ -12,6 +12,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/ancestry"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/conns"
@@ -146,7 +147,7 @@ func (c *call) send(r dispatch.Reply) {
 // startCall submits an order without waiting for it.
 func (s *Service) startCall(ctx context.Context, from *access.Caller, o *dispatch.Order, returnAccepted bool, held uint64) *call {
 	c := s.newCall(ctx, from, returnAccepted)
-	if _, why := s.intake.Submit(from, o, c); why != nil {
+	if _, why := s.intake.Submit(from, admission.Connection{}, o, c); why != nil {
 		c.send(dispatch.Refused(why))
 	} else {
 		c.held = held

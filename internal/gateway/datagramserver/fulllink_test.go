@@ -1,12 +1,18 @@
 package datagramserver_test
 
 import (
+	"context"
+	"flag"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/test/known"
 )
+
+var longCrowds = flag.Bool("crowds", false, "also plays a minute of patient phones on each narrow link")
 
 // The links have 10 Mbit/s each way, or 2,000 packets a second, and carry about this many requests a second.
 const capacity, packetCapacity = 550, 460
@@ -19,7 +25,7 @@ var (
 )
 
 // The Hellos and handshakes of the refused take a third of the link's inward side, so it cannot serve all that it did.
-// It serves a half to five sixths. A gateway that admits all serves next to none.
+// It serves four fifths or more. A gateway that admits all serves next to none.
 func TestAFullLinkKeepsServingAndRecovers(t *testing.T) {
 	for name, c := range map[string]struct {
 		conditions
@@ -53,7 +59,7 @@ func TestAFullLinkKeepsServingAndRecovers(t *testing.T) {
 	}
 }
 
-// The crowd's requests last 8 s, and the link takes about as long again to clear. The rate then has to rise.
+// The crowd's requests last 8 s, and all are served about a second after that.
 func TestALinkThatWasFullOfPacketsServesAllOnceTheCrowdHasGone(t *testing.T) {
 	inTown(t, fewPackets, func(t *testing.T, w *town) {
 		const calm, crowded, clearing, judged = 3, 24, 30, 4
@@ -66,6 +72,38 @@ func TestALinkThatWasFullOfPacketsServesAllOnceTheCrowdHasGone(t *testing.T) {
 			t.Error("it has not recovered")
 		}
 	})
+}
+
+// Each case takes 15 CPU seconds.
+func TestPatientPhonesAreServedThroughALinkThatIsFullOfBytes(t *testing.T) {
+	if !*longCrowds {
+		t.Skip("-crowds runs it")
+	}
+	for name, c := range map[string]conditions{"a long queue": longQueue, "a short queue": shortQueue, "the clients' side": clientSide} {
+		c.newSpends = true
+		t.Run(name, func(t *testing.T) {
+			inTown(t, c, func(t *testing.T, w *town) {
+				const calm, phones, watched = 3, 12 * 3 * capacity, 60
+				var served atomic.Int64
+				w.offer(capacity/2, calm)
+				w.requests.Go(func() { w.offer(capacity/20, watched) })
+				for i := range phones {
+					ctx := context.WithValue(t.Context(), diceKey{}, w.dice.another())
+					w.requests.Go(func() {
+						if r, _ := w.apps.SpendInTurn(ctx, "", new(w.Spend(i, "payload")).Signed(), 100*time.Second, nil); r.Outcome == client.Certified {
+							served.Add(1)
+						}
+					})
+					time.Sleep(time.Second / (3 * capacity))
+				}
+				others := w.between(calm, calm+watched)
+				t.Logf("%d of %d phones in %v; the others: %v", served.Load(), phones, time.Since(w.began), others)
+				if served.Load() < phones*95/100 || others.served < others.offered*9/10 {
+					t.Error("it collapsed")
+				}
+			})
+		})
+	}
 }
 
 func TestALinkWithRoomRefusesNobody(t *testing.T) {

@@ -22,10 +22,13 @@ func (r *reader) isCalled(a arrival) bool {
 // which needs no seal and no memory: the phone has yet to send its request.
 // A shunned sender is told here too, as silence would make it send dozens of copies.
 func (r *reader) greet(a arrival) fate {
-	room := a.called || !r.guard.shuns(a.path.Remote, r.behind) && r.backend.Greets()
+	var room, linkFull bool
+	if a.called || !r.guard.shuns(a.path.Remote, r.behind) {
+		room, linkFull = r.backend.Greets(a.called)
+	}
 	if r.backlogged && !a.called || !room {
 		refusal := datagram.Message{Kind: datagram.Busy, ID: a.ID}
-		if !r.backlogged { // or its knocks would add to the backlog, and its turn would not get it through that
+		if !r.backlogged && !linkFull { // or its knocks would add to that queue, and its turn would not get it through
 			refusal.SetLine(r.room.Expected(r.now))
 		}
 		if room && r.mostlyJunk { // if phones fill the socket, ten times their cost is no way out

@@ -34,11 +34,11 @@ func (g giant) Submit(requests []Request) {
 		r.To.Deliver(dispatch.Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Proof: make([]byte, largestProof+proof.MaxCheckpointSize)})
 	}
 }
-func (g giant) Greets() bool                  { return !g.full }
-func (g giant) Strained() bool                { return false }
-func (g giant) Unfit() bool                   { return false }
-func (giant) Repeated()                       {}
-func (g giant) Certificate() *tls.Certificate { return g.certificate }
+func (g giant) Greets(called bool) (room, linkFull bool) { return called || !g.full, false }
+func (g giant) Strained() bool                           { return false }
+func (g giant) Unfit() bool                              { return false }
+func (giant) Repeated()                                  {}
+func (g giant) Certificate() *tls.Certificate            { return g.certificate }
 
 // rig is a server whose reader and writer the test drives by hand.
 type rig struct{ *reader }

@@ -42,8 +42,8 @@ import (
 type Backend interface {
 	// Submit has each request answered through its exchange's Deliver. It waits for nothing.
 	Submit([]Request)
-	// Greets reports whether there is room for a new phone.
-	Greets() bool
+	// Greets reports whether there is room for a new phone, which may have been called from the line, and whether the link is full.
+	Greets(called bool) (room, linkFull bool)
 	// Strained reports that the gateway is behind.
 	Strained() bool
 	// Unfit reports that another gateway could do better, as this one is cut off.

@@ -59,6 +59,8 @@ type conditions struct {
 	stalls bool
 	// depth, if set, is how many siblings a spend's proof has.
 	depth int
+	// newSpends has the apps say so. They are then told of a refusal, and a patient one waits again.
+	newSpends bool
 	// seed, if set, stands in for the flag.
 	seed uint64
 }
@@ -127,7 +129,7 @@ func inTown(t *testing.T, c conditions, test func(*testing.T, *town)) {
 		}
 		g := w.Start(0, config)
 		go g.ServeDatagrams(w) //nolint:errcheck // a gateway that does not serve fails its test
-		w.connect(client.Options{Gateways: []string{"https://" + gateway0}, Token: token, Timeout: 8 * time.Second, RootCAs: roots, Dial: w.dial})
+		w.connect(client.Options{Gateways: []string{"https://" + gateway0}, Token: token, Timeout: 8 * time.Second, NewSpends: c.newSpends, RootCAs: roots, Dial: w.dial})
 		w.began = time.Now()
 		w.linkShards(g)
 		if c.stalls {

@@ -145,6 +145,7 @@ func (d *Dispatcher) notify(r *request, place Acceptance) {
 		return
 	}
 	r.place = place
+	d.noteAccepted(r)
 	notice := Reply{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Accepted: place}
 	d.table.sinks[r.slot].Deliver(r.ClientTag, notice, d.now, d.timing.LongHold)
 }

@@ -110,6 +110,18 @@ func (v *View) ShardsRefusedSince(since Instant) (some, all bool) {
 	return short > 0 || justNow(&v.swampedAt), short > 0 && short == len(cut)
 }
 
+// promptly is how soon some spend is accepted, unless the shards or the way to them are in trouble.
+const promptly = 400 * time.Millisecond
+
+func (d *Dispatcher) noteAccepted(r *request) {
+	if at := &d.view.promptAt; d.now-r.Born < promptly && at.Load() != int64(d.now) {
+		at.Store(int64(d.now))
+	}
+}
+
+// Stuck reports whether no spend has just been accepted promptly.
+func (v *View) Stuck(now Instant) bool { return now-Instant(v.promptAt.Load()) > promptly }
+
 // CatchingUp reports whether a shard's leader says that it is working off the backlog of an outage.
 func (v *View) CatchingUp() bool {
 	return len(v.Nodes.Live(func(r *netview.Report) bool { return r.Leader && r.CatchingUp })) > 0

@@ -25,6 +25,7 @@ type View struct {
 
 	refusedAt      [proof.Subtrees]atomic.Int64 // an Instant: see ShardsRefuse
 	swampedAt      atomic.Int64                 // likewise
+	promptAt       atomic.Int64                 // an Instant: see Stuck
 	answeringUntil atomic.Int64                 // an Instant, inquiryWait after any dispatcher last had an inquiry answered
 	carryingUntil  atomic.Int64                 // an Instant, expiryWait after a seat last sent many proofs that were wanted
 

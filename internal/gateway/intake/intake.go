@@ -103,11 +103,11 @@ func (in *Intake) Strained() bool {
 // Submit passes an order to the shards, or says why it is refused at once. The sink must
 // call the caller's Withhold and Note. Without room, an order goes at most as far as to ask
 // whether it is about an accepted spend. Then admitted is false, and the sink gets any refusal.
-func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
+func (in *Intake) Submit(from *access.Caller, by admission.Connection, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
 	o.Born = clock.Now()
 	why = from.Admit(!o.Lookup)
 	if why == nil {
-		admitted, why = in.Offer(from, admission.Connection{}, o, to)
+		admitted, why = in.Offer(from, by, o, to)
 	}
 	if why != nil {
 		CountRefusal(why, o.Lookup)
@@ -175,13 +175,12 @@ func (in *Intake) AdmitsHandshake() bool {
 	return in.controller.Greets(clock.Now()) || in.trickle.Allow()
 }
 
-// AdmitsHello is AdmitsHandshake for a phone's datagram.
-func (in *Intake) AdmitsHello() bool {
+// AdmitsHello is AdmitsHandshake for a phone's datagram. It also reports whether the gateway's link is full.
+func (in *Intake) AdmitsHello(called bool) (room, linkFull bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	room := in.controller.WantsScout() || in.controller.Greets(clock.Now()) || in.trickle.Allow()
-	if room {
-		in.controller.NoteGreeted()
+	if called {
+		return in.controller.GreetsCalled(clock.Now()), in.controller.LinkFull()
 	}
-	return room
+	return in.controller.Greets(clock.Now()) || in.trickle.Allow(), in.controller.LinkFull()
 }

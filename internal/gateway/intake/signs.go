@@ -18,6 +18,8 @@ type Load struct {
 	Unsent int
 	// Memory is the share of the callers' memory that is in use.
 	Memory float64
+	// Line is how long a phone would wait for a turn.
+	Line time.Duration
 }
 
 // Watch measures each stage for the admission controller, until ctx ends.
@@ -63,6 +65,8 @@ func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 		Answers:      in.dispatchers.behind(now) + carriers.Answering,
 		InFlight:     in.dispatchers.inFlight() + carriers.Unsent,
 		Shards:       in.view.ShardsWait(),
+		Line:         carriers.Line,
+		Stuck:        in.view.Stuck(now),
 		Backlog:      in.view.CatchingUp(),
 		Cores:        float64(parallel.Cores()),
 		Processor:    in.takeProcessor(),
@@ -83,25 +87,12 @@ func (in *Intake) takeProcessor() time.Duration {
 	return in.used - cmp.Or(before, in.used) // starting is no request's cost
 }
 
-// Believes reports whether to note the trip and the repeat of a request that was admitted.
-func (in *Intake) Believes(from admission.Sender) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.controller.Believes(from)
-}
-
-// NoteThrough counts Requests that have followed their Keys.
-func (in *Intake) NoteThrough(requests int) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.controller.NoteThrough(requests)
-}
-
 // NoteTrip takes the time from a Key's sending to the arrival of a Request that was admitted.
-func (in *Intake) NoteTrip(trip time.Duration) {
+// It reports whether to note the request's repeat.
+func (in *Intake) NoteTrip(from admission.Sender, trip time.Duration) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.controller.NoteTrip(trip)
+	return in.controller.NoteTrip(from, trip)
 }
 
 // NoteRepeat counts an admitted request that its phone has sent again.
