@@ -104,9 +104,6 @@ func Run(ctx context.Context, dir string, o Options) (err error) {
 		if left, ok := errors.AsType[departure](err); ok {
 			return held.Leave(string(left.leaving), left.note)
 		}
-		if errors.Is(err, errPromoted) {
-			return held.StartAgain()
-		}
 		if !errors.Is(err, errReturned) {
 			return err
 		}
@@ -164,8 +161,7 @@ func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error)
 		return departure{path, n.note()}
 	}
 	if f := n.rosters.final(); errors.Is(err, errRemoved) && f.NameIn(f.Roster) != f.Name && ctx.Err() == nil {
-		n.log.Info(errPromoted.Error())
-		return errPromoted
+		return n.closeLearner()
 	}
 	name, log := n.folder.Name, n.log // so that a removed node's memory can go
 	if errors.Is(err, errRemoved) {

@@ -27,7 +27,7 @@ func (n Node) Succeeds(old Node) bool {
 
 // ListsInstance reports whether a process with this key and instance is the named node.
 func (r *Roster) ListsInstance(name string, key ed25519.PublicKey, instance uint64) bool {
-	n, ok := r.Node(name)
+	n, ok := r.Peer(name)
 	return ok && n.Key.Equal(key) && n.Instance == instance
 }
 

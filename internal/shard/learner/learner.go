@@ -5,6 +5,7 @@
 package learner
 
 import (
+	"errors"
 	"fmt"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -157,8 +158,15 @@ func (l *Learner) tick() {
 	loop.Broadcast(l.env, l.env.Roster().Gateways(), new(l.Status()))
 }
 
-// Release frees the tree's memory. The loop must have stopped, with no job running.
-func (l *Learner) Release() { l.ledger.Release() }
+// Close frees the tree's memory, and closes the files. The loop must have stopped, with no job running.
+func (l *Learner) Close() error {
+	l.ledger.Release()
+	err := errors.Join(l.log.Close(), l.rounds.Close())
+	if store := l.ledger.Store(); store != nil {
+		err = errors.Join(err, store.Close())
+	}
+	return err
+}
 
 // host is the learner as its log, its ledger and its loader see it.
 type host struct{ *Learner }
