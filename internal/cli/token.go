@@ -34,6 +34,9 @@ func withTokens(cmd *cobra.Command, work func(t *operator.Tokens, args []string)
 		if tokens.Remote && cmd.Name() != "list" {
 			warn(cmd, "this takes effect once %s is copied into each running gateway's folder", tokens.Master)
 		}
+		if tokens.Took {
+			warn(cmd, "took later tokens from the gateways; if you did not make them, check `keelstone token list` and run `keelstone operator rotate`")
+		}
 		if tokens.Unsent == nil && len(tokens.Missed) > 0 {
 			warn(cmd, "%s did not answer, and will get this from the other gateways' machines", strings.Join(tokens.Missed, ", "))
 		}
@@ -125,7 +128,7 @@ func newOpenCommand() *cobra.Command {
 
 func newPublishTokensCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "publish --dir D", Short: "Copy D/operator/tokens.json to the gateways, after editing it by hand",
+		Use: "publish --dir D", Short: "Give the gateways D/operator/tokens.json, after editing it by hand",
 		Example: `  keelstone token publish --dir net`,
 	}
 	return withTokens(cmd, func(t *operator.Tokens, _ []string) (any, string, error) {

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/joining"
+	"keelstone.example/keelstone/internal/ops/rollback"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/ops/upgrade"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -186,6 +187,11 @@ func (s *nodes) create(f *config.Folder, n roster.Node) error {
 	if err := folder.Create(key); err != nil {
 		return err
 	}
+	if key == nil && mayHaveRun(f.View, n) {
+		if err := rollback.MarkHasRun(disk.OS(folder.Dir)); err != nil {
+			return err
+		}
+	}
 	if share != "" {
 		if err := errors.Join(os.Link(share, folder.Path(config.ShareFile)), config.SyncDir(folder.Dir)); err != nil {
 			return err
@@ -196,6 +202,12 @@ func (s *nodes) create(f *config.Folder, n roster.Node) error {
 	}
 	s.log.Info("wrote a new node's folder", "node", n.Name, "address", n.Address)
 	return config.Rename(folder.Dir, s.own.Path(n.Name))
+}
+
+// mayHaveRun judges a node whose key is brought from elsewhere. Unless the network or the seat's holder
+// is new, an earlier folder was lost, and this one must not pass for one that has promised nothing.
+func mayHaveRun(v *roster.View, n roster.Node) bool {
+	return v.Height() > 0 && (n.Role != roster.Certifier || !v.Entry().Seats[n.Index].Vacant())
 }
 
 // stoppedDir has an empty file for each node that the machine's own operator has stopped.

@@ -45,7 +45,7 @@ func (s *nodes) tend(f *config.Folder) *wire.MachineReport {
 	present, retired, err := s.folders()
 	settled = note("cannot read its folders", err) && settled
 	for _, n := range f.Roster.NodesOn(s.own.Name) {
-		if err == nil && !f.Superseded && !slices.ContainsFunc(slices.Concat(present, retired), func(h held) bool { return h.is(n) }) {
+		if err == nil && s.isListed(f) && !f.Superseded && !slices.ContainsFunc(slices.Concat(present, retired), func(h held) bool { return h.is(n) }) {
 			settled = note("cannot make a folder for "+n.Name, s.create(f, n)) && settled
 		}
 	}
@@ -65,6 +65,12 @@ func (s *nodes) tend(f *config.Folder) *wire.MachineReport {
 	report.Offers, err = s.offer(f, settled)
 	note("it offers no place", err)
 	return report
+}
+
+// isListed is false for a machine that has joined again under its old name, until the roster has its new key.
+func (s *nodes) isListed(f *config.Folder) bool {
+	m, _ := f.Roster.Machine(s.own.Name)
+	return m.Key == f.PublicKey
 }
 
 // run keeps a node running, if it has all that it needs.
@@ -125,8 +131,8 @@ func passOnTrust(f *config.Folder, h held) error {
 
 // offer returns the machine's offers for the next roster. settled says that each key which a roster took is in its folder.
 func (s *nodes) offer(f *config.Folder, settled bool) ([]roster.Offer, error) {
-	m, listed := f.Roster.Machine(s.own.Name)
-	if !listed || m.Key != f.PublicKey {
+	m, _ := f.Roster.Machine(s.own.Name)
+	if !s.isListed(f) {
 		return nil, errors.New("its roster does not list it yet: give the operator the line that `keelstone join` prints")
 	}
 	if !settled { // its disk may be full or failing

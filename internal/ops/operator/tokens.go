@@ -29,6 +29,8 @@ type Tokens struct {
 	// Missed names the machines that an edit did not reach, which get it from the others. Unsent says why it reached none.
 	Missed []string
 	Unsent error
+	// Took says that Master was first brought up to date with what another copy of the folder had sent them.
+	Took bool
 	// Reached counts the gateways on the other machines that have joined.
 	Reached int
 	// operator is the folder that Master is in, if that is the operator's.

@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/ops/joining"
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
@@ -23,21 +24,21 @@ type editions struct {
 	*Caller
 	key crypto.Signer
 
-	newest   *joining.Tokens // that this folder or any machine has
-	answered bool
+	// own is the last that this folder signed or took, and newest the last that it or any machine has.
+	own, newest *joining.Tokens
+	answered    bool
 	// foreign says that a machine has tokens that a former key signed.
 	foreign bool
 }
 
-// fetch learns the newest edition, and makes that the folder's file unless this has changes of its own, or is to overrule it.
-func (e *editions) fetch(ctx context.Context, overrule bool) error {
+// ask learns which editions there are.
+func (e *editions) ask(ctx context.Context) (err error) {
 	f := e.folder
-	own, err := joining.ReadTokens(f.Dir)
-	if err != nil {
-		return err
+	if e.own, err = joining.ReadTokens(f.Dir); err != nil {
+		return fmt.Errorf("%w\nDelete it, and run `keelstone token publish`", err)
 	}
-	e.newest = own
-	for _, stock := range e.supplyAll(ctx, gatewayMachines(f.Roster), &wire.MachineSupply{Has: own.Stamp()}) {
+	e.newest = e.own
+	for _, stock := range e.supplyAll(ctx, gatewayMachines(f.Roster), &wire.MachineSupply{Has: e.own.Stamp()}) {
 		if stock == nil {
 			continue
 		}
@@ -46,30 +47,35 @@ func (e *editions) fetch(ctx context.Context, overrule bool) error {
 			e.newest = theirs
 		}
 	}
-	master := f.Path(config.TokensFile)
+	return nil
+}
+
+// take makes the newest edition the folder's file, unless that has changes of its own. It reports whether another copy of the folder signed it.
+func (e *editions) take() (theirs bool, err error) {
+	master := e.folder.Path(config.TokensFile)
 	file, err := sudo.ReadFile(master)
 	missing := errors.Is(err, fs.ErrNotExist)
 	switch hash := sha256.Sum256(file); {
 	case err != nil && !missing:
-		return err
+		return false, err
 	case missing && e.newest == nil && e.foreign:
-		return fmt.Errorf("%s is missing, and the gateways' tokens are from before a rotation: check a gateway's file, and copy it there", master)
-	case e.newest == nil, !missing && (overrule || e.newest == own):
-		return nil
-	case !missing && hash != own.Stamp().Hash && hash != e.newest.Hash:
-		return fmt.Errorf("%s has changes, and another copy of this folder has since sent the gateways other tokens: "+
+		return false, fmt.Errorf("%s is missing, and the gateways' tokens are from before a rotation: check a gateway's file, and copy it there", master)
+	case e.newest == nil, !missing && e.newest == e.own:
+		return false, nil
+	case !missing && hash != e.own.Stamp().Hash && hash != e.newest.Hash:
+		return false, fmt.Errorf("%s has changes, and another copy of this folder has sent the gateways other tokens: "+
 			"delete it to take those, or run `keelstone token publish` to replace them", master)
 	}
 	if file, err = e.newest.File(); err == nil {
 		err = config.WriteFile(master, file, 0o600)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
-	return e.newest.Store(f.Dir)
+	return e.newest != e.own, e.newest.Store(e.folder.Dir)
 }
 
-// sign returns the edition that has the folder's file, or nil if there can be none yet. It follows fetch.
+// sign returns the edition that has the folder's file, or nil if there can be none yet. It follows ask.
 func (e *editions) sign() (*joining.Tokens, error) {
 	f := e.folder
 	file, err := sudo.ReadFile(f.Path(config.TokensFile))
@@ -82,6 +88,9 @@ func (e *editions) sign() (*joining.Tokens, error) {
 		return e.newest, e.newest.Store(f.Dir)
 	case !e.answered && len(gatewayMachines(f.Roster)) > 0:
 		return nil, nil
+	}
+	if _, err := access.ListTokens(f.Path(config.TokensFile)); err != nil { // no gateway would take it
+		return nil, err
 	}
 	t, err := joining.SignTokens(f, e.key, e.newest.Stamp().Serial+1, file)
 	if err != nil {
@@ -113,7 +122,8 @@ func (e *editions) send(ctx context.Context) (missed []string, err error) {
 func (o *Operator) tokensToSend(ctx context.Context) (t *joining.Tokens, err error) {
 	e := &editions{Caller: o.Caller, key: o.Signer}
 	err = (&Tokens{Master: o.Path(config.TokensFile)}).alone(func() error {
-		if err := e.fetch(ctx, false); err != nil {
+		if err := e.ask(ctx); err != nil || e.newest != e.own { // they may be a thief's, so only a command for tokens takes them
+			t = e.newest
 			return err
 		}
 		t, err = e.sign()
@@ -138,7 +148,10 @@ func (t *Tokens) viaMachines(ctx context.Context, overrule bool, change func() e
 	}
 	defer caller.transport.Close()
 	e := &editions{Caller: caller, key: key}
-	if err := e.fetch(ctx, overrule); err != nil {
+	if err = e.ask(ctx); err == nil && !overrule {
+		t.Took, err = e.take()
+	}
+	if err != nil {
 		return err
 	}
 	if err := change(); err != nil {
