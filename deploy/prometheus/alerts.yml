@@ -178,12 +178,19 @@ groups:
         # An agent on a dead machine reports nothing, so a node that has vanished counts for an hour.
         expr: |
           up{job="keelstone"} == 0
-          or (last_over_time(up{job="keelstone"}[1h]) unless on (network, node) up{job="keelstone"})
+          or (last_over_time(up{job="keelstone",role!="learner"}[1h]) unless on (network, node) up{job="keelstone"})
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} does not answer scrapes."
           runbook: docs/runbook.md#keelstonenodedown
+      - alert: KeelstoneMachineProblem
+        expr: keelstone_machine_problems > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.machine }} cannot run a node, or can take no new one."
+          runbook: docs/runbook.md#keelstonemachineproblem
       - alert: KeelstoneNodeStuck
         expr: keelstone_node_live == 0
         for: 30s
@@ -285,7 +292,7 @@ groups:
           summary: "The roster changed to version {{ $labels.version }}."
           runbook: docs/runbook.md#keelstonerosterchanged
       - alert: KeelstoneUnplannedChange
-        # A thief of the operator's key can sign a roster, but cannot write Prometheus's targets.
+        # A thief of the operator's key can sign a roster, but cannot write a file of targets.
         # So a node that he replaces stays a target, and is down.
         expr: |
           count by (network) (
@@ -297,6 +304,16 @@ groups:
         annotations:
           summary: "The roster changed, and {{ $value }} nodes that Prometheus still expects are gone."
           runbook: docs/runbook.md#keelstoneunplannedchange
+      - alert: KeelstoneNewHost
+        # Discovered targets follow a thief's roster too. But he must then name a host of his own, as no repair does.
+        expr: |
+          count by (network, host) (up{job="keelstone",host!=""})
+          unless count by (network, host) (last_over_time(up{job="keelstone"}[1d] offset 15m))
+          and on (network) last_over_time(up{job="keelstone",host!=""}[1d] offset 20m)
+        labels: {severity: page}
+        annotations:
+          summary: "The roster has a new host, {{ $labels.host }}."
+          runbook: docs/runbook.md#keelstonenewhost
       - alert: KeelstoneRosterBehind
         expr: keelstone_roster_version < on (network) group_left max by (network) (keelstone_roster_version)
         for: 5m

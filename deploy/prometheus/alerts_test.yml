@@ -345,3 +345,20 @@ tests:
         exp_samples:
           - {labels: '{node="gateway-1"}', value: 1}
           - {labels: '{node="certifier-0"}', value: 1}
+
+  - name: a new host pages, but not a new network, or a learner that comes to a known host and goes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelstone",network="n",role="machine",node="machine-a",host="a"}', values: 1x60}
+      - {series: 'up{job="keelstone",network="n",role="learner",node="learner-0-1",host="a"}', values: _x25 1x3 stale}
+      - {series: 'up{job="keelstone",network="n",role="aggregator",node="aggregator-0-1",host="b"}', values: _x40 1x20}
+      - {series: 'keelstone_machine_problems{network="n",machine="a"}', values: 0x37 1x20}
+    promql_expr_test:
+      - {expr: &new 'count by (alertname, host) (ALERTS{alertstate="firing",alertname=~"Keelstone(NewHost|NodeDown|MachineProblem)"})', eval_time: 10m, exp_samples: []}
+      - {expr: *new, eval_time: 27m, exp_samples: []}
+      - {expr: *new, eval_time: 35m, exp_samples: []}
+      - expr: *new
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneNewHost",host="b"}', value: 1}
+          - {labels: '{alertname="KeelstoneMachineProblem"}', value: 1}

@@ -140,7 +140,9 @@ func reportJoin(cmd *cobra.Command, own *joining.Folder) error {
 	if err != nil {
 		return err
 	}
-	if m, _ := f.Roster.Machine(own.Name); m.Key != f.PublicKey {
+	listed, _ := f.Roster.Machine(own.Name)
+	asked := own.Machine()
+	if listed.Key != asked.Key || listed.Ports != asked.Ports || !slices.Equal(listed.Roles, asked.Roles) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Give the network's operator this line, for `keelstone machine add`. The network's fingerprint is %s.\n", f.Fingerprint())
 		return emit(cmd, result, line)
 	}

@@ -49,7 +49,7 @@ func (u *user) targets() map[string]string {
 
 func TestMonitoringNamesRealMetricsAndLeaksNoSecret(t *testing.T) {
 	u := newUser(t)
-	u.run(0, "init --dir net --round 200ms --replicas 1")
+	u.run(0, "init --dir net --round 200ms --replicas 1 --spares 1")
 	token := u.run(0, "token add --dir net wallet")["token"].(string)
 	u.run(0, "maker add --dir net acme %s", u.run(0, "keygen --out maker.key")["public_key"])
 	u.env = append(u.env, tokenVariable+"="+token)
@@ -61,11 +61,12 @@ func TestMonitoringNamesRealMetricsAndLeaksNoSecret(t *testing.T) {
 	var metrics, shown strings.Builder
 	fmt.Fprint(&shown, u.run(0, "status NET"))
 	for name, address := range u.targets() {
-		key, err := config.ReadKey(u.path("net/" + name + "/node.key"))
+		dir := "net/" + strings.TrimPrefix(name, "machine-")
+		key, err := config.ReadKey(u.path(dir + "/node.key"))
 		u.check(err)
-		pem := strings.Split(u.read(u.path("net/"+name+"/node.key")), "\n")[1]
+		pem := strings.Split(u.read(u.path(dir+"/node.key")), "\n")[1]
 		secrets = append(secrets, string(key.Seed()), hex.EncodeToString(key.Seed()), base64.StdEncoding.EncodeToString(key.Seed())[:40], pem)
-		for _, path := range []string{"/metrics", "/livez", "/readyz", "/debug/pprof/cmdline", "/debug/pprof/goroutine?debug=2", "/debug/pprof/heap?debug=1"} {
+		for _, path := range []string{"/metrics", "/livez", "/readyz", "/targets", "/debug/pprof/cmdline", "/debug/pprof/goroutine?debug=2", "/debug/pprof/heap?debug=1"} {
 			_, body := u.admin(address, path)
 			shown.WriteString(body)
 			if path == "/metrics" {
@@ -75,7 +76,7 @@ func TestMonitoringNamesRealMetricsAndLeaksNoSecret(t *testing.T) {
 				}
 			}
 		}
-		for line := range strings.Lines(u.read(u.path("net/" + name + "/log"))) {
+		for line := range strings.Lines(u.read(u.path(dir + "/log"))) {
 			var entry struct{ Time, Level, Msg, Node string }
 			if json.Unmarshal([]byte(line), &entry) != nil || entry.Node != name || entry.Time == "" || entry.Level == "" || entry.Msg == "" {
 				t.Errorf("%s logs %q", name, line)

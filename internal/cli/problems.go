@@ -42,7 +42,7 @@ func nameMachines(problems []problemResult, networkFile string, network *proof.N
 		var machines []string
 		for _, name := range p.Nodes {
 			n, _ := folder.Roster.Node(name)
-			machines = append(machines, n.Machine())
+			machines = append(machines, n.Home())
 		}
 		if machines = slices.Compact(machines); len(machines) == 1 && machines[0] != "" {
 			problems[i].Machine, problems[i].Next = machines[0], diagnosis.NameMachine(p.Next, machines[0])

@@ -18,7 +18,7 @@ type Stop struct {
 // is already lost is no obstacle, and nor is a fault in a group that none of them is in.
 func (d Diagnosis) CanStop(names []string) (Stop, error) {
 	named := func(n roster.Node, name string) bool {
-		return name != "" && (n.Name == name || n.Site == name || n.Machine() == name)
+		return name != "" && (n.Name == name || n.Site == name || n.Machine() == name || n.On == name)
 	}
 	servers := d.roster.Servers()
 	for _, name := range names {

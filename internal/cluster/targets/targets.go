@@ -52,7 +52,11 @@ func Handle(mux *http.ServeMux, network proof.Hash, current func() *roster.Roste
 	for path, only := range map[string]string{"GET /targets": "", "GET /targets/local": host} {
 		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(w).Encode(List(network, current(), only)) // it fails only if the caller has gone
+			groups := List(network, current(), only)
+			for _, g := range groups { // by which an alert tells a thief's roster from a repair
+				g.Labels["host"], _, _ = net.SplitHostPort(g.Labels["instance"])
+			}
+			_ = json.NewEncoder(w).Encode(groups) // it fails only if the caller has gone
 		})
 	}
 }
