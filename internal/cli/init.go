@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/joining"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
@@ -27,7 +28,7 @@ type initFlags struct {
 const defaultArchive = "archive"
 
 // initOnlyFlags shape a network once and for all.
-var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "expect-states", "expect-spend", "hosts", "sites", "spares", "allow-fragile", "certifier-keys", "admin-on", "cold-start"}
+var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "expect-states", "expect-spend", "hosts", "sites", "spares", "repair-after", "allow-fragile", "certifier-keys", "admin-on", "cold-start"}
 
 func (f *initFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -48,6 +49,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.hostsFile, "hosts", "", "spread the nodes over the machines in this `file`, one a line")
 	textFlag(cmd, (*siteNames)(&f.Sites), "sites", "lay a local network out over sites with these `names`, such as a,b,c,d, to try the loss of one")
 	flags.IntVar(&f.Spares, "spares", 0, "give a local network this `number` of spare machines, to try repairs")
+	repairAfterFlag(cmd, &f.RepairAfter)
 	allowFragileFlag(cmd, &f.AllowFragile)
 	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
 	flags.TextVar(&f.AdminOn, "admin-on", config.AdminOn(""), "`where` nodes serve metrics and health checks: loopback (the default), host (their address in --hosts) or all")
@@ -237,6 +239,10 @@ func (f *initFlags) explainStart(text *strings.Builder, operator *config.Folder,
 	case wroteFolders:
 		fmt.Fprintf(text, "Copy each %s to its machine, and there run: keelstone node HOST\n", filepath.Join(f.Dir, "HOST"))
 	}
+}
+
+func repairAfterFlag(cmd *cobra.Command, after *time.Duration) {
+	cmd.Flags().DurationVar(after, "repair-after", roster.DefaultRepairAfter, "give a replica's place to a spare once it has been silent for this `long`")
 }
 
 func count(n uint64) string { return humanize.Comma(int64(n)) }

@@ -72,7 +72,7 @@ func (s shard) next() (roster.Step, bool) {
 		case !s.allReady(s.roster.Promoted(l)):
 		case l.Index >= len(s.replicas):
 			return s.step(roster.Promote, l.Index)
-		case s.goesOnWithout(l.Index):
+		case s.goesOnWithout(l.Index) || s.seen.Silent(s.replicas[l.Index]):
 			return s.step(roster.Close, l.Index)
 		}
 	}
@@ -113,10 +113,11 @@ func (s shard) countHeard(without int) (count int) {
 	return count
 }
 
-// vacancies lists the places that want a learner, repairs first. A shard that has lost its majority has
-// none: its silent replicas may alone hold accepted spends, and only a person can give those up.
+// vacancies lists the places that want a learner, repairs first. A shard that has lost its majority is repaired
+// too. If its silent replicas alone hold an accepted spend, no learner is ever Ready, and only a person can give that up.
 func (s shard) vacancies() []int {
-	if s.countHeard(-1) <= len(s.replicas)/2 {
+	heard := s.countHeard(-1)
+	if heard == 0 {
 		return nil
 	}
 	have := len(s.replicas)
@@ -130,7 +131,7 @@ func (s shard) vacancies() []int {
 			if !repairing {
 				repairs = append(repairs, index)
 			}
-		case s.roster.Planned(s.number, index) && (len(s.learners) == 0 || !held && !succeeding):
+		case heard > have/2 && s.roster.Planned(s.number, index) && (len(s.learners) == 0 || !held && !succeeding):
 			planned = append(planned, index)
 		}
 	}

@@ -92,10 +92,13 @@ func TestALostSitesReplicaGoesToTheSiteThatHasNone(t *testing.T) {
 	w.expect("") // the other sites have one each
 }
 
-func TestAShardWithoutItsMajorityIsLeftToPeople(t *testing.T) {
+func TestAShardIsRepairedWhileAnyReplicaIsLeft(t *testing.T) {
 	w := newWorld(t)
 	w.dead["a1"], w.dead["b1"] = true, true
+	w.away["c1"] = true
 	w.expect("")
+	w.away["c1"] = false
+	w.expect("add 0 a2, close 0, promote 0, add 1 b2, close 1, promote 1")
 }
 
 func TestAShardThatNoRoundNamesIsLeftAlone(t *testing.T) {

@@ -113,6 +113,9 @@ func (b *builder) enlist() (err error) {
 	}
 	_, _ = rand.Read(network.ID[:]) // never fails
 	operator := &config.Folder{Dir: filepath.Join(b.scratch, roster.OperatorName), Network: network, Roster: &roster.Roster{Version: 1, Archive: b.Archive}}
+	if b.RepairAfter != roster.DefaultRepairAfter {
+		operator.Roster.Desired.RepairAfter = b.RepairAfter
+	}
 	operator.Name, operator.Settings, operator.AdminOn = roster.OperatorName, b.Settings, b.AdminOn
 	b.provisioner = NewProvisioner(operator)
 	nodes := roster.Members(b.Shards, b.Replicas, b.Gateways)

@@ -39,6 +39,8 @@ type Options struct {
 	Sites []string
 	// Spares is how many spare machines a local network has, each in a folder of its own.
 	Spares int
+	// RepairAfter is as in roster.Desired.
+	RepairAfter time.Duration
 	// AllowFragile accepts a layout in which the loss of one site stops something.
 	AllowFragile bool
 	// Committee, if set, holds keys that the certifiers' operators made themselves.
@@ -126,6 +128,8 @@ func (o Options) Check() error {
 		return fmt.Errorf("--checkers must be from 0 to %d", roster.MaxCheckers)
 	case o.Spares < 0 || o.Spares > MaxSpares:
 		return fmt.Errorf("--spares must be from 0 to %d", MaxSpares)
+	case o.RepairAfter != 0 && o.RepairAfter < roster.LeastRepairAfter:
+		return fmt.Errorf("--repair-after must be %v or more", roster.LeastRepairAfter)
 	case o.Round < MinRound || o.Round > MaxRound:
 		return fmt.Errorf("--round must be from %v to %v", MinRound, MaxRound)
 	case o.BasePort < 0 || o.BasePort > maxPort+1-o.ports():
