@@ -48,7 +48,7 @@ func (w *Wallet) tryClaim(ctx context.Context, h *history, owner keys) error {
 	if err != nil {
 		return unsettled(err)
 	}
-	p, err := w.claimOf(h, owner, latest.Round+invoiceRounds)
+	p, err := w.claimOf(h, owner, latest.Round+w.invoiceRounds())
 	if err == nil {
 		err = w.enter(ctx, p)
 	}
@@ -74,7 +74,7 @@ func (w *Wallet) recoverClaim(ctx context.Context, q *inquiry, h *history, owner
 	chipless := w.keys // the claim may be older than the chip
 	chipless.chip = nil
 	for _, claimant := range []keys{w.keys, chipless} {
-		p, err := claimant.claimIn(h, owner, spent)
+		p, err := claimant.claimIn(h, owner, spent, w.invoiceRounds())
 		if err == nil && p == nil {
 			continue
 		}
@@ -90,7 +90,7 @@ func (w *Wallet) recoverClaim(ctx context.Context, q *inquiry, h *history, owner
 }
 
 // claimIn returns the claim that a spent link is bound to, or nil if these keys did not make it.
-func (k keys) claimIn(h *history, owner keys, spent proof.Answer) (*payment, error) {
+func (k keys) claimIn(h *history, owner keys, spent proof.Answer, invoiceRounds uint64) (*payment, error) {
 	p, err := k.claimOf(h, owner, spent.Round)
 	if err != nil {
 		return nil, err

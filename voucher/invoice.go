@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/proof"
 )
 
-// invoiceRounds is how long an invoice can be paid, and so how long an abandoned payment locks its vouchers.
-const invoiceRounds = 60
+// invoiceLife is how long an invoice can be paid, and so how long an abandoned payment locks its vouchers.
+const invoiceLife = time.Minute
+
+// invoiceRounds is that in rounds: 60, or more if they are shorter than a second.
+func (w *Wallet) invoiceRounds() uint64 { return w.client.Network().Rounds(invoiceLife) }
 
 // Invoice asks for one payment, and may offer vouchers in return. Show its Price and Goods before you sign it.
 type Invoice struct {

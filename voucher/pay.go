@@ -46,8 +46,8 @@ func (w *Wallet) checkInvoice(ctx context.Context, i *Invoice) error {
 			return err
 		}
 	}
-	if i.last > reached.Round+invoiceRounds {
-		return fmt.Errorf("%w: the invoice could lock vouchers for over %d rounds", ErrMalformed, invoiceRounds)
+	if i.last > reached.Round+w.invoiceRounds() {
+		return fmt.Errorf("%w: the invoice could lock vouchers for over %d rounds", ErrMalformed, w.invoiceRounds())
 	}
 	return w.checkHistories(ctx, i.offered...)
 }

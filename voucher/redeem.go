@@ -91,7 +91,7 @@ func (w *Wallet) redeem(ctx context.Context, payee proof.Owner, vouchers []*hist
 	if err != nil {
 		return nil, err
 	}
-	b := bill{nonce: newNonce(), last: latest.Round + invoiceRounds, payee: payee}
+	b := bill{nonce: newNonce(), last: latest.Round + w.invoiceRounds(), payee: payee}
 	var paid []*history
 	w.mu.Lock()
 	locked := w.locked()

@@ -246,6 +246,9 @@ func (n *town) awaitRound(round uint64) {
 	}
 }
 
+// invoiceRounds is an invoice's life in rounds of one second.
+const invoiceRounds = 60
+
 // outlastInvoices waits until every invoice so far has had its last round.
 func (n *town) outlastInvoices() { n.awaitRound(must(n.client.Latest(n.ctx)).Round + invoiceRounds) }
 

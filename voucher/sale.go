@@ -28,7 +28,7 @@ type Sale struct {
 	kept map[proof.Hash]error
 }
 
-// Invoice begins a sale, which can be paid for about 50 rounds. The vouchers come into this wallet.
+// Invoice begins a sale, which can be paid for about a minute, or 50 rounds if that is longer. The vouchers come into this wallet.
 func (w *Wallet) Invoice(ctx context.Context, price Value) (*Sale, error) {
 	n := newNonce()
 	return w.beginSale(ctx, n, w.receiver(n), price)
@@ -53,7 +53,7 @@ func (w *Wallet) beginSale(ctx context.Context, n nonce, payee proof.Owner, pric
 		return nil, err
 	}
 	latest.Votes = latest.Votes[:min(len(latest.Votes), proof.Quorum)] // it need not outlast a certifier
-	return &Sale{wallet: w, kept: map[proof.Hash]error{}, invoice: Invoice{bill{nonce: n, last: latest.Round + invoiceRounds, payee: payee, price: price}, latest}}, nil
+	return &Sale{wallet: w, kept: map[proof.Hash]error{}, invoice: Invoice{bill{nonce: n, last: latest.Round + w.invoiceRounds(), payee: payee, price: price}, latest}}, nil
 }
 
 // Offer begins a swap: a sale in which the payer gets goods from this wallet, in the deal that pays the price.

@@ -39,7 +39,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&f.SequencerReplicas, "sequencer-replicas", 0, "number of replicas of shard 0 alone, which every round needs if there are under three shards")
 	flags.IntVar(&f.Gateways, "gateways", 0, "number of gateways, from 1 to 200 (default: 1, or 3 if --hosts has machines for them, and no fewer than its gateway-only machines)")
 	flags.IntVar(&f.Checkers, "checkers", 0, "number of checker processes for each seat, up to 64 (default: each certifier checks for itself)")
-	flags.DurationVar(&f.Round, "round", time.Second, "length of a round, from 50ms to 1m")
+	flags.DurationVar(&f.Round, "round", time.Second, "length of a round, from 50ms to 1m: 1s, or 250ms for proofs in 400 ms and four times the history")
 	flags.Uint64Var(&f.Generated.Leaves, "leaves", 0, "put `N` generated leaves in the genesis")
 	flags.Uint64Var(&f.Generated.Seed, "seed", 0, "the `number` from which those leaves are generated")
 	flags.StringVar(&f.Import, "import", "", "put the spent states in this `file` in the genesis: CSV or JSON that names owner, source and payload")

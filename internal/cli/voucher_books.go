@@ -41,7 +41,7 @@ the issuer the file from "reports". If it is interrupted, run it again.`,
 			return err
 		}
 		if slices.ContainsFunc(w.Vouchers(), func(v voucher.Voucher) bool { return v.Terms == terms }) {
-			return fmt.Errorf("%w: some vouchers are locked by an earlier payment, for up to 60 rounds", voucher.ErrUnsettled)
+			return fmt.Errorf("%w: some vouchers are locked by an earlier payment, for up to a minute or 60 rounds, whichever is longer", voucher.ErrUnsettled)
 		}
 		return emit(cmd, map[string]int{"reports": len(reports)}, fmt.Sprintf("made %d reports", len(reports)))
 	})

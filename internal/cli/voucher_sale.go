@@ -33,14 +33,15 @@ func newCollectCommand() *cobra.Command {
 		Short: "Make an invoice, and take its payment",
 		Long: `Writes an invoice to a file, for the payer. Then it reads the payment, as one line on
 standard input, and waits for the network. Release the goods only if it exits with 0.
-An invoice can be paid for about 50 rounds.
+An invoice can be paid for about a minute, or 50 rounds if that is longer.
 
 With --account, the price goes to that account with the issuer, and the payment is the
 report for its books. Otherwise the vouchers come into this wallet. With --goods, the
 payer gets vouchers from this wallet in the same deal.
 
 A sale ends with its command. If that is killed, or exits with 6, run "balance" after
-60 rounds: the sale is then paid in full, and in "reports", or not at all.
+a minute and 60 rounds have both passed: the sale is then paid in full, and in
+"reports", or not at all.
 
 Exit codes: 0 paid, 4 nothing was paid, 5 lapsed or too few goods, 6 not settled.`,
 		Example: `  keelstone voucher collect --network net --wallet till --terms euro.json --amount 370 \

@@ -21,7 +21,7 @@ func (h candidateHost) HeardOf() uint64 { return max(h.r.rounds.HeardOf(), h.r.s
 
 func (h candidateHost) Fit() bool {
 	r, known := h.r, h.r.rounds
-	hung := known.StoringFor() > rounds.MaxLag*r.env.Network.RoundLength // it then hears of no round either
+	hung := known.StoringFor() > rounds.MaxLagTime(r.env.Network) // it then hears of no round either
 	informed := known.Polled() && !known.HeldUp() && !hung && !known.Latest().Thin()
 	return informed && !r.leaving
 }

@@ -19,6 +19,9 @@ import (
 // This file joins package lead to the replica: it measures what the policy asks
 // about, and has the log carry out what the policy decides.
 
+// stuckAfter is how long short rounds must have taken nothing of a shard before a follower takes the lead unasked.
+const stuckAfter = 2 * time.Second
+
 // pulse measures the replica's health, and moves the lead if the policy says so.
 func (r *Replica) pulse() {
 	now, leader := r.env.Elapsed(), r.log.Leader()
@@ -43,11 +46,11 @@ func (r *Replica) pulse() {
 	}
 }
 
-// noteOutage starts the catching up once a whole round is missing, whatever the reason. One that this replica
+// noteOutage starts the catching up once a whole round is missing, and a second at least, whatever the reason. One that this replica
 // is slow to store is not missing. It also does so while a split waits for its certificate, as all behind it must.
 func (r *Replica) noteOutage(now time.Duration) {
 	round := r.env.Network.RoundLength
-	if late := r.rounds.Age() - r.rounds.StoringFor() - round; late > max(round, 2*flow.PulseEvery) {
+	if late := r.rounds.Age() - r.rounds.StoringFor() - round; late > max(round, time.Second) {
 		r.gauges.NoteOutage(late, round, now)
 	}
 	_, cut := r.calendar.Sealed()
@@ -141,11 +144,15 @@ func (t *term) late(behind flow.Bottleneck) bool {
 }
 
 func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
-	caughtUp := r.caughtUp() && r.ledger.Round()+rounds.MaxLag >= r.calendar.Certified()
+	caughtUp := r.caughtUp() && r.ledger.Round()+rounds.MaxLag(r.env.Network) >= r.calendar.Certified()
 	health := r.lead.Health(r.log.Fit(), caughtUp, now)
 	health.Seats = r.seatsInReach()
 	r.env.Send(leader, health)
 	if !caughtUp || !r.calendar.Current(now) || r.hindrance != "" {
+		return
+	}
+	// Short rounds are used up even by a leader that is only as slow as any would be. They wait for it.
+	if r.env.Network.RoundLength < flow.HeldRound && now-r.calendar.CutRoseAt() < stuckAfter {
 		return
 	}
 	challenge := r.lead.TakeOver(r.ledger.RoundsUsed(r.calendar.Sealed()), r.gauges.CatchingUp(now), now)

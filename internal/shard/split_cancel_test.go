@@ -45,7 +45,7 @@ func TestAReplicaThatAwaitsItsTurnIsReadyOnlyOnceItHasTheNewestRound(t *testing.
 	had := n.replica(queued).rounds.Number() + 1
 	n.until("it has stored another round", func() bool { return n.replica(queued).rounds.Number() == had })
 	n.Node(queued).Kill()
-	n.until("it has missed some", func() bool { return n.round == had+rounds.MaxLag+1 })
+	n.until("it has missed some", func() bool { return n.round == had+rounds.MaxLag(n.Network)+1 })
 
 	// It is given only the first of those, and so lags no more than a running replica may.
 	n.Hook = func(p *simloop.Packet) {

@@ -106,7 +106,7 @@ func TestASplitWaitsUntilMostNewReplicasKeepUp(t *testing.T) {
 		n.until(node.Name+" is loaded", func() bool { return n.replica(node.Name).ledger.Loaded() })
 		stuck[node.Name] = true
 	}
-	n.certify(2+rounds.MaxLag, 60)
+	n.certify(2+int(rounds.MaxLag(n.Network)), 60)
 	reporting = true
 	n.Run(5 * time.Second)
 	if len(n.cut) != 1 {

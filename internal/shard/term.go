@@ -47,7 +47,7 @@ func (r *Replica) beginTerm() {
 		Ledger: r.ledger, Log: r.log, Prover: r.prover, Outlet: r.outlet, Flow: t.flow,
 		Sealed: r.calendar.Sealed, Paused: r.paused, SeatsFull: r.routes.Full, Strained: r.strained,
 		CommitteeUntil: r.committeeUntil, AskCommittee: r.routes.AskExtra, Planned: r.calendar.Planned, Proposed: t.proposer.SendAhead, Marked: t.proposer.Marked,
-		Certified: r.calendar.Certified, Witnessed: t.proposer.Witnessed, Deposit: t.proposer.Deposit,
+		Certified: r.calendar.Certified, Newest: r.rounds.Newest, Witnessed: t.proposer.Witnessed, Deposit: t.proposer.Deposit,
 	})
 	r.term = t
 	r.log.SetDues(t.proposer.Dues)

@@ -112,6 +112,7 @@ func (e *episode) start(dir string) {
 	}
 	config := testnet.Config{Binary: cmp.Or(e.oldBinary, e.binary), Dir: dir, Patience: e.patience, Init: []string{
 		"--gateways", "2", "--shards", strconv.Itoa(shards), "--replicas", strconv.Itoa(e.replicas), "--leaves", strconv.Itoa(e.leaves),
+		"--round", e.length.String(),
 	}}
 	if e.sites {
 		config.Init = append(config.Init, "--sites", strings.Join(siteNames, ","), "--gateways", "4", "--shards", strconv.Itoa(cmp.Or(e.shards, 4)))
@@ -201,7 +202,7 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	e.checkExpiries()
 	e.checkUnknown()
 	for _, n := range e.requeued {
-		if float64(n) < 2*e.rate {
+		if float64(n) < 2*e.rate*e.length.Seconds() { // two rounds' worth
 			e.Fatalf("the record is clean, but requeue dropped only %d spends: the network took far fewer than %v a second", n, e.rate)
 		}
 	}

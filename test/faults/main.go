@@ -65,7 +65,7 @@ type settings struct {
 	rate                      float64
 	leaves, shards, replicas  int
 	memoryCap                 string
-	patience, dwell           time.Duration
+	patience, dwell, length   time.Duration
 	binary, oldBinary, dir    string
 	light, keep, list, chatty bool
 	sick, archive, powerCuts  bool
@@ -110,6 +110,7 @@ func main() {
 	flag.IntVar(&s.replicas, "replicas", 3, "replicas of each shard: 3 or 5")
 	flag.StringVar(&s.memoryCap, "memory-cap", "", "cap each aggregator at this `size`")
 	flag.DurationVar(&s.patience, "patience", testnet.DefaultPatience, "how long a network may take to recover")
+	flag.DurationVar(&s.length, "round", time.Second, "the length of rounds")
 	flag.DurationVar(&s.dwell, "dwell", 0, "keep each tolerable fault this much longer; over ten rounds shows a shard that starves")
 	flag.StringVar(&s.binary, "binary", "", "a keelstone built with -tags faults (default: build one)")
 	flag.StringVar(&s.oldBinary, "upgrade-from", "", "start each network on the older keelstone at this `path`, and upgrade it under load")

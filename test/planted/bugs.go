@@ -213,4 +213,4 @@ var bugs = append([]bug{
 		by("internal/shard/flow", "TestABurstOfCostlySpendsShutsTheDoorOnlyBriefly"),
 	plant("flipped-bits-not-corrected",
 		"internal/sys/disk/protected.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
-}, slices.Concat(rollbackBugs, witnessBugs, confirmationBugs, sequencerBugs, splitBugs, attestationBugs, cutBugs, holdBugs, checkerBugs, restartBugs, diskBugs, archiveBugs, retiredKeyBugs, moveBugs, coldStartBugs, switchBugs, dealBugs, rules)...)
+}, slices.Concat(rollbackBugs, witnessBugs, confirmationBugs, sequencerBugs, splitBugs, attestationBugs, cutBugs, holdBugs, shortRoundBugs, checkerBugs, restartBugs, diskBugs, archiveBugs, retiredKeyBugs, moveBugs, coldStartBugs, switchBugs, dealBugs, rules)...)

@@ -13,7 +13,7 @@ var holdBugs = []bug{
 		by("internal/certifier", "TestASequencerCannotLeaveOutAShardWhoseSpendsAreDue"),
 	plant("hold-has-no-limit", holdFile, `h.spent += min(now-h.askedAt, longestCharge)`, ``).
 		by("internal/shard", "TestAStuckShardHoldsTheOthersOnlyForItsAllowance"),
-	plant("hold-for-a-dead-shard", holdFile, ` || r.env.Elapsed() >= h.upUntil`, ``).
+	plant("hold-for-a-dead-shard", holdFile, `!r.isUp(span.Shard)`, `r.holders[span.Shard] == nil`).
 		by("internal/shard", "TestAShardThatDiesWithAcceptedSpendsHoldsNoRound"),
 	plant("hold-for-a-hung-log", duesFile, `proposed = proposed[:next]`, ``).
 		by("internal/shard", "TestALogThatHangsHoldsNoRound"),

@@ -70,7 +70,7 @@ var admissionRules = []bug{
 	without("shard-wait-in-the-queue", admissionFile, `float64(load.Queued)`, `float64(0)`).under("shard-surge-4x"),
 	without("shard-wait-for-proofs", loadFile, `a.cfg.Prover.ProofWait(),`, `0,`).
 		by(shardFolder, "TestAdmissionWaitsForLateProofs"),
-	without("shard-rounds-left", admissionFile, `7-load.RoundsUsed`, `7`).
+	without("shard-rounds-left", admissionFile, `7-c.roundsUsed(load)`, `7`).
 		by(shardFolder, "TestAdmissionStopsBeforeABacklogCanExpire"),
 	without("shard-memory-left", admissionFile, `(1 - load.Memory)`, `1`).
 		by(shardFolder, "TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare"),

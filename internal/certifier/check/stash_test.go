@@ -115,10 +115,10 @@ func TestEvidenceStaysOnDiskForAsLongAsItCanProveAnything(t *testing.T) {
 	r.brief.Certified = round + wire.DeadlineRounds
 	r.losePower()
 	r.wantHeld(5, 5)
-	r.brief.Certified = round + wire.CarriedRounds
+	r.brief.Certified = round + wire.CarriedRounds(r.Network)
 	r.losePower()
 	r.wantProved(asGateway(r), s)
-	r.subject().Brief(Brief{Certified: round + wire.CarriedRounds + 8})
+	r.subject().Brief(Brief{Certified: round + wire.CarriedRounds(r.Network) + 8})
 	if r.Run(beat); len(r.Node(subject).Disk.Files()) > 0 || r.subject().stash.Bytes(0) != 0 {
 		t.Fatalf("these are left: %v", r.Node(subject).Disk.Files())
 	}
@@ -188,7 +188,7 @@ func TestAReplicaThatFloodsTheStashMeetsItsOwnLimitAndCrowdsOutNoOtherShard(t *t
 	r.wantUnattested(r.deliver(flooded))
 	r.wantAttested(r.deliver(r.slice(1, r.entry(1, 1, 5))))
 
-	r.brief.Certified = wire.CarriedRounds + 8
+	r.brief.Certified = wire.CarriedRounds(r.Network) + 8
 	c.Brief(r.brief)
 	r.Run(2 * tickEvery)
 	r.wantAttested(flooded)
@@ -281,7 +281,7 @@ func TestAnEarlierReleasesStashOpensWhole(t *testing.T) {
 			t.Fatalf("it holds %v, and the receipts %v", r.held(), entries)
 		}
 	}
-	r.subject().Brief(Brief{Certified: 10 + wire.CarriedRounds})
+	r.subject().Brief(Brief{Certified: 10 + wire.CarriedRounds(r.Network)})
 	if r.Run(beat); len(files.Files()) > 0 {
 		t.Fatalf("these are left: %v", files.Files())
 	}

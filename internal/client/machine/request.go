@@ -528,7 +528,7 @@ func (r *Request) answered(now Time, t *try, e *Event) {
 		r.moveTo(t.gateway)
 	}
 	if r.askedTwice {
-		r.lateness().note(now, min(now-r.dueAt+lateBy, maxLateRounds*r.client.Round))
+		r.lateness().note(now, min(now-r.dueAt+lateBy, maxLateRounds*max(r.client.Round, time.Second)))
 	}
 	r.client.budget.earn(1)
 	r.client.answeredAt.Store(int64(now))

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"iter"
+	"time"
 
 	"keelstone.example/keelstone/internal/crypto/branch"
 	"keelstone.example/keelstone/proof"
@@ -16,14 +17,11 @@ func init() {
 // These let a gateway prove what became of an accepted spend whose shard is down.
 // Their Data is read with Branches.
 
-const (
-	// LateProofRounds is how long after its deadline a spend's outcome can be proved without its shard.
-	LateProofRounds = 6
-	// CarriedRounds is how long seats keep a witness.
-	CarriedRounds = DeadlineRounds + LateProofRounds
-)
+// CarriedRounds is how long seats keep a witness, and so can prove a spend's outcome without its shard.
+// It outlasts a client's usual timeout.
+func CarriedRounds(n *proof.Network) uint64 { return n.Rounds(16 * time.Second) }
 
-// LoggedIn returns the round that a leader had applied when it gave an entry a deadline. Only later rounds bear on that entry.
+// LoggedIn returns the round that a leader knew to be certified when it gave an entry a deadline. Only later rounds bear on that entry.
 func LoggedIn(deadline uint64) uint64 { return deadline - min(deadline, DeadlineRounds) }
 
 // Carry asks a seat for the branches of some states in a certified round. A state comes with the

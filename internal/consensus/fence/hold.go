@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -19,8 +20,8 @@ import (
 const (
 	// DownAfter is how long a shard must have sent no mark or claim to count as down.
 	DownAfter = 5 * time.Second
-	// MaxDues bounds the dues of one shard. It is more than there are open deadlines.
-	MaxDues = 16
+	// MaxDues bounds the dues of one shard. It is more than there are open deadlines, even for a leader that lags.
+	MaxDues = 24
 	// longestCharge is the most that one Charge takes of an allowance. A sequencer that waits asks more
 	// often than this, so a longer gap means that it, or this certifier, was away.
 	longestCharge = 500 * time.Millisecond
@@ -33,6 +34,12 @@ const (
 func Allowance(roundLength time.Duration) (most, perRound time.Duration) {
 	length := max(roundLength, time.Second)
 	return 20 * length, length / 3
+}
+
+// goneAfter takes the place of DownAfter for a shard whose replicas are mostly silent too, so that it cannot even be electing.
+// It ends about when that shard's first deadline comes. With short rounds, DownAfter would have a dead shard hold the others for seconds.
+func goneAfter(roundLength time.Duration) time.Duration {
+	return min(max(7*roundLength, 7*renewAfter), DownAfter)
 }
 
 // Due says that a round's cut must reach an index of a shard's log, or a spend there expires.
@@ -75,6 +82,9 @@ type holder struct {
 	term    uint64        // of the Note that they came with
 	sent    time.Duration // the same
 	upUntil time.Duration
+	// From goneAt it is up only while most of its replicas are heard, each until its heardUntil.
+	goneAt     time.Duration
+	heardUntil map[string]time.Duration
 	// presumed is the index that was marked when this certifier started, until it has been sent dues.
 	presumed uint64
 	// lastDue is the latest deadline of any entry that this seat has noted, but only if bounded: see BoundDeadlines.
@@ -90,7 +100,7 @@ type holder struct {
 
 func (r *Registry) holder(shard uint16) *holder {
 	if r.holders[shard] == nil {
-		r.holders[shard] = &holder{}
+		r.holders[shard] = &holder{heardUntil: map[string]time.Duration{}}
 	}
 	return r.holders[shard]
 }
@@ -98,14 +108,29 @@ func (r *Registry) holder(shard uint16) *holder {
 // noteUp takes a sign that a shard has a leader, or is electing one.
 func (r *Registry) noteUp(shard uint16) *holder {
 	h := r.holder(shard)
-	h.upUntil = r.env.Elapsed() + DownAfter
+	h.upUntil, h.goneAt = r.env.Elapsed()+DownAfter, r.env.Elapsed()+goneAfter(r.env.Network.RoundLength)
 	return h
+}
+
+func (r *Registry) isUp(shard uint16) bool {
+	h, now := r.holders[shard], r.env.Elapsed()
+	if h == nil || now >= h.upUntil {
+		return false
+	}
+	replicas, heard := r.env.Roster().Replicas(shard), 0
+	for _, n := range replicas {
+		if now < h.heardUntil[n.Name] {
+			heard++
+		}
+	}
+	return now < h.goneAt || 2*heard >= len(replicas)
 }
 
 // presumeDues is for a certifier's start, when it knows the marks but not what is due, or who is up.
 func (r *Registry) presumeDues() {
 	for _, shard := range r.env.Roster().Shards() {
-		r.noteUp(shard).presumed = r.known(shard).Mark.Index
+		h := r.noteUp(shard)
+		h.presumed, h.goneAt = r.known(shard).Mark.Index, h.upUntil // the replicas have yet to connect
 	}
 	r.contactAt = r.env.Elapsed()
 }
@@ -114,12 +139,15 @@ func (r *Registry) presumeDues() {
 func (r *Registry) TakeForDown(shard uint16) { r.noteUp(shard).upUntil = r.env.Elapsed() }
 
 // noteContact takes a message from any replica. Time in which this certifier was paused or cut off is no shard's silence.
-func (r *Registry) noteContact() {
-	now := r.env.Elapsed()
+func (r *Registry) noteContact(from roster.Node) {
+	now, gone := r.env.Elapsed(), goneAfter(r.env.Network.RoundLength)
 	if gap := now - r.contactAt; gap >= cutOffAfter {
 		for _, h := range r.holders {
-			h.upUntil = min(h.upUntil+gap, now+DownAfter)
+			h.upUntil, h.goneAt = min(h.upUntil+gap, now+DownAfter), min(h.goneAt+gap, now+DownAfter)
 		}
+	}
+	if h := r.holders[from.Shard]; h != nil {
+		h.heardUntil[from.Name] = now + gone
 	}
 	r.contactAt = now
 }
@@ -155,10 +183,10 @@ func (h *holder) duesOf(first, last uint64) Dues {
 func (r *Registry) Holds(cut proof.Cut, first, last uint64) (holds []Hold) {
 	most, perRound := Allowance(r.env.Network.RoundLength)
 	for _, span := range cut {
-		h := r.holders[span.Shard]
-		if h == nil || r.env.Elapsed() >= h.upUntil {
+		if !r.isUp(span.Shard) {
 			continue
 		}
+		h := r.holders[span.Shard]
 		for _, due := range h.duesOf(first, last) {
 			open := first <= due.Round && due.Round <= last && span.Index < due.Index
 			if open && h.spent < time.Duration(due.Round)*perRound+most {

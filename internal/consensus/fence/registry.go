@@ -126,7 +126,7 @@ func (r *Registry) Credible(c Claim) bool {
 // Handle takes a message, and reports whether it was one for the registry.
 func (r *Registry) Handle(from roster.Node, m any) bool {
 	if _, hint := m.(*wire.Disconnected); from.Role == roster.Aggregator && !hint {
-		r.noteContact()
+		r.noteContact(from)
 	}
 	var reply any
 	switch m := m.(type) {

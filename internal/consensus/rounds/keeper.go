@@ -26,8 +26,8 @@ import (
 // Dir is the folder of the stored rounds in a replica's data folder.
 const Dir = "history"
 
-// MaxLag is how many rounds a replica may be behind and still answer.
-const MaxLag = 2
+// MaxLag is how many rounds a replica may be behind and still answer: two seconds, and less than a spend has.
+func MaxLag(n *proof.Network) uint64 { return min(n.Rounds(2*time.Second), wire.DeadlineRounds-2) }
 
 // Config is what a Keeper needs of its host.
 type Config struct {
@@ -51,6 +51,9 @@ type Keeper struct {
 	heardOf   uint64        // the newest verified, stored or not
 	heardCut  proof.Cut     // of that round
 	learnedAt time.Duration // when latest last rose; 0 if it has not
+
+	glanced  uint64 // see Newest
+	glancing bool
 
 	resumedUntil time.Duration // see Resumed
 
@@ -168,7 +171,7 @@ func (k *Keeper) Judge() *trust.Judge { return k.judge }
 
 // Complete reports whether the stored rounds are all that the committee knew
 // of, but for those that are still arriving.
-func (k *Keeper) Complete() bool { return k.Polled() && k.Number()+MaxLag >= k.heardOf }
+func (k *Keeper) Complete() bool { return k.Polled() && k.Number()+MaxLag(k.env.Network) >= k.heardOf }
 
 // Paused reports whether, for all that this replica can tell, rounds are not being certified.
 func (k *Keeper) Paused() bool {
@@ -182,6 +185,9 @@ func (k *Keeper) Resumed() bool { return k.Complete() && k.env.Elapsed() < k.res
 // PausedAfter is how long with no new round counts as a pause: five rounds, and
 // at least five seconds.
 func PausedAfter(roundLength time.Duration) time.Duration { return 5 * max(time.Second, roundLength) }
+
+// MaxLagTime is MaxLag as a time.
+func MaxLagTime(n *proof.Network) time.Duration { return time.Duration(MaxLag(n)) * n.RoundLength }
 
 // OutOfRoom reports whether the next round is here, and found no room on the disk.
 func (k *Keeper) OutOfRoom() bool {
@@ -217,6 +223,7 @@ func (k *Keeper) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Certified:
 		if !m.Round.Thin() {
+			k.glance(m.Round)
 			k.take(candidate{Round: m.Round, seat: noSeat})
 		}
 	case *wire.Rounds:
@@ -231,6 +238,7 @@ func (k *Keeper) Handle(from roster.Node, m any) {
 
 // Learn takes a round from this process itself.
 func (k *Keeper) Learn(round chain.Round) {
+	k.glance(round)
 	k.take(candidate{Round: round, seat: noSeat})
 	k.store()
 }

@@ -54,7 +54,7 @@ func (k *Keeper) Poll() (number int, began time.Duration) { return k.poll.number
 // long enough to have missed more than MaxLag rounds. Its messages and jobs may
 // run before the next tick does, so they must ask.
 func (k *Keeper) HeldUp() bool {
-	return k.env.Elapsed()-k.tickedAt > k.cfg.TickEvery+MaxLag*k.env.Network.RoundLength
+	return k.env.Elapsed()-k.tickedAt > k.cfg.TickEvery+MaxLagTime(k.env.Network)
 }
 
 func (k *Keeper) noteTick() {

@@ -143,12 +143,12 @@ func (c *Caller) refuseN(why *pb.Failure, requests int) *pb.Failure {
 	return Flooding
 }
 
-// oldAfter is how many rounds after its spend a lookup is likely to need the disk. A state of the genesis needs it from the start.
-const oldAfter = 1000
+// oldAfter is how long after its spend a lookup is likely to need the disk. A state of the genesis needs it from the start.
+const oldAfter = 1000 * time.Second
 
-// retriedFor is how many rounds after its spend a repeat is taken for a retry, and not a replay. When proofs
+// retriedFor is how long after its spend a repeat is taken for a retry, and not a replay. When proofs
 // are late, honest clients send many. To count those would get their new spends refused just as the backlog clears.
-const retriedFor = 10
+const retriedFor = 10 * time.Second
 
 // Note learns from a reply whether the caller's request was a waste of the shard's time, or is to be refunded.
 func (c *Caller) Note(r dispatch.Reply) {
@@ -157,11 +157,11 @@ func (c *Caller) Note(r dispatch.Reply) {
 	case r.Outcome == pb.Outcome_OUTCOME_CERTIFIED || r.Outcome == pb.Outcome_OUTCOME_CONFLICT:
 		if r.Accepted.Deadline == 0 { // it was bound before it came
 			round, _ := spentIn(r.ID, r.Proof)
-			wasted = round == 0 || round+retriedFor < r.Evidence.Round()
+			wasted = round == 0 || r.Evidence.LongAfter(round, retriedFor)
 		}
 	case r.Outcome == pb.Outcome_OUTCOME_PROOF:
 		round, spent := spentIn(r.ID, r.Proof)
-		wasted = spent && (round == 0 || round+oldAfter < r.Evidence.Round())
+		wasted = spent && (round == 0 || r.Evidence.LongAfter(round, oldAfter))
 	case r.Failure.GetRefusal() == pb.Refusal_REFUSAL_INVALID:
 		wasted = true
 	default:

@@ -30,7 +30,7 @@ const (
 	// blockRounds is how many rounds are fetched together.
 	blockRounds = wire.MaxRounds
 	// window is the newest blocks, which stay once they are known: 97 days of one-second rounds, in 40 MB.
-	// Older ones share spareBlocks places, and push each other out.
+	// Shorter rounds get up to four times as many. Older ones share spareBlocks places, and push each other out.
 	window, spareBlocks = 1 << 16, 1 << 10
 
 	maxFetching = 16
@@ -62,6 +62,7 @@ type block struct {
 type Table struct {
 	chain                     Chain
 	fetch                     Fetch
+	window                    uint64
 	windowRation, spareRation *rate.Limiter
 
 	mu  sync.Mutex
@@ -73,9 +74,10 @@ type Table struct {
 }
 
 // New returns an empty table. Call Follow a few times a second.
-func New(chain Chain, fetch Fetch) *Table {
+func New(network *proof.Network, chain Chain, fetch Fetch) *Table {
 	return &Table{
 		chain: chain, fetch: fetch, top: chain.Tip().Newest, first: 1, blocks: map[uint64]*block{}, fetching: map[uint64]context.Context{},
+		window:       min(network.Rounds(window*time.Second), 4*window),
 		windowRation: rate.NewLimiter(windowRate, windowRate), spareRation: rate.NewLimiter(spareRate, spareRate),
 	}
 }
@@ -186,7 +188,7 @@ func (t *Table) load(round uint64, anchor *netview.Round) <-chan struct{} {
 		return waiting.Done()
 	}
 	ration := t.windowRation
-	if t.place(number) >= window {
+	if t.place(number) >= t.window {
 		ration = t.spareRation
 	}
 	if len(t.fetching) >= maxFetching || !ration.Allow() {
@@ -231,10 +233,10 @@ func shortHash(h proof.Header) short {
 
 // place returns where a block that is not above the top's is kept.
 func (t *Table) place(number uint64) uint64 {
-	if t.top.Round()/blockRounds-number < window {
-		return number % window
+	if t.top.Round()/blockRounds-number < t.window {
+		return number % t.window
 	}
-	return window + number%spareBlocks
+	return t.window + number%spareBlocks
 }
 
 func (t *Table) get(round uint64) short {

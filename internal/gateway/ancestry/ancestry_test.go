@@ -50,7 +50,7 @@ func (w *world) Handovers() []proof.Handover       { return nil }
 
 func newWorld(newest uint64) *world {
 	w := &world{tip: netview.Tip{Newest: certify(header(0, newest))}, kept: map[uint64]*netview.Round{}}
-	w.Table = New(w, func(from uint64, count int, top *netview.Round) (headers []proof.Header, err error) {
+	w.Table = New(network.Network, w, func(from uint64, count int, top *netview.Round) (headers []proof.Header, err error) {
 		w.fetches.Add(1)
 		if time.Sleep(time.Millisecond); w.silent {
 			time.Sleep(10 * time.Second)

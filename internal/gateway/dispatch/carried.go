@@ -19,8 +19,6 @@ const (
 	// maxCarriedBytes bounds each of the two generations of carried proofs.
 	maxCarriedBytes = 192 << 20
 	carriedOverhead = 128
-	// carriedRounds is how long the seats can prove a spend's outcome, from its acceptance.
-	carriedRounds = wire.CarriedRounds
 )
 
 // summit is a certified round, with the top of its tree.
@@ -138,7 +136,7 @@ func (cs *carriedProofs) age() {
 	cs.newer, cs.older, cs.bytes = map[proof.Hash]carriedProof{}, cs.newer, 0
 }
 
-func (cs *carriedProofs) forgetOld(round uint64) {
+func (cs *carriedProofs) forgetOld(round, carriedRounds uint64) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	maps.DeleteFunc(cs.summits, func(number uint64, _ *summit) bool { return number+carriedRounds < round })

@@ -12,7 +12,7 @@ func TestCarriedProofsAreKeptForTwoGenerationsOfBytesOrRounds(t *testing.T) {
 			cs.bytes = maxCarriedBytes - carriedOverhead + 1 // as if many had come
 			cs.put(proof.Hash{2, byte(len(cs.older))}, carriedProof{})
 		},
-		"rounds": func(cs *carriedProofs) { cs.forgetOld(cs.begunIn + carriedRounds + 1) },
+		"rounds": func(cs *carriedProofs) { cs.forgetOld(cs.begunIn+17, 16) },
 	} {
 		cs, id := new(carriedProofs), proof.Hash{1}
 		cs.age()

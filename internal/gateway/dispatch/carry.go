@@ -104,7 +104,7 @@ func (a Acceptance) since() uint64 {
 // carryForLookup is for a lookup whose shard is stranded. It reports whether the seats have answered it,
 // or may yet and there is no replica to ask meanwhile.
 func (d *Dispatcher) carryForLookup(r *request, rt *route) bool {
-	if d.tip.CutOf == nil || d.view.Mirror || d.tip.CutRound() > rt.ledIn+carriedRounds {
+	if d.tip.CutOf == nil || d.view.Mirror || d.tip.CutRound() > rt.ledIn+d.view.carriedRounds {
 		return false
 	}
 	c := d.view.carried.find(r.ID, d.view.carried.summitOf(d.tip))

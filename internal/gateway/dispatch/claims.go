@@ -108,7 +108,7 @@ func (d *Dispatcher) claimFor(r *request) (Acceptance, bool) {
 	case c.ending == provedCertified || c.accepted.Deadline > d.tip.CutRound():
 		return c.accepted, true
 	}
-	mayBeCarried := d.tip.CutRound() <= c.accepted.Deadline+wire.LateProofRounds
+	mayBeCarried := d.tip.CutRound() <= wire.LoggedIn(c.accepted.Deadline)+d.view.carriedRounds
 	return c.accepted, c.ending == unproved && mayBeCarried && d.leaderless(d.owners[r.ID[0]])
 }
 

@@ -123,7 +123,7 @@ func (d *Dispatcher) traces(r *request, rt *route) bool {
 	if r.tracing != untraced || rt.spends.open {
 		return r.tracing == beingTraced && !rt.spends.open
 	}
-	if d.now-rt.leaderSeen <= standstillWait || d.tip.CutOf == nil || !d.inTouch || d.view.Mirror || d.tip.CutRound() > rt.ledIn+carriedRounds {
+	if d.now-rt.leaderSeen <= min(standstillWait, 2*d.view.round) || d.tip.CutOf == nil || !d.inTouch || d.view.Mirror || d.tip.CutRound() > rt.ledIn+d.view.carriedRounds {
 		return false
 	}
 	q, digest := &rt.trace, wire.ReceiptOf(r.Spend.Append(make([]byte, 0, proof.MaxSpendSize)))
@@ -149,6 +149,12 @@ func (d *Dispatcher) flushTrace(rt *route) {
 	d.traced = append(d.traced, q)
 }
 
+// cameBefore reports whether a request arrived before a round did. Short rounds may reach a deadline while a silent leader is waited for.
+func (d *Dispatcher) cameBefore(r *request, number uint64) bool {
+	round := d.view.Chain.Kept(number)
+	return number > d.tip.CutRound() || number > 0 && round != nil && r.wantedAt < round.Arrived
+}
+
 // attendTraces acts on the traces that have ended.
 func (d *Dispatcher) attendTraces() {
 	open := d.traced
@@ -165,7 +171,7 @@ func (d *Dispatcher) attendTraces() {
 			}
 			r.tracing = traced
 			// Past its deadline, a spend that is sent again is to be logged afresh. And a leader speaks for itself.
-			if place.Deadline > d.tip.CutRound() && !d.owners[r.ID[0]].spends.open {
+			if d.cameBefore(r, place.Deadline) && !d.owners[r.ID[0]].spends.open {
 				r.toLeader.open = false
 				d.notifyAll(r, place)
 			}

@@ -33,6 +33,8 @@ type View struct {
 	host    netview.Host
 	shape   proof.Shape
 	round   time.Duration
+	// carriedRounds is how long the seats can prove a spend's outcome, from its logging.
+	carriedRounds uint64
 }
 
 // NewView returns a view that knows only the network's genesis.
@@ -43,6 +45,7 @@ func NewView(network *proof.Network, shape proof.Shape, host netview.Host, log *
 	}
 	v := &View{View: known, polls: fresh.New(network.ID, known, host), network: network.ID, host: host, shape: shape, round: network.RoundLength}
 	v.carried.helpers, v.carried.summits, v.tallies.byTag = map[uint16]ballot.Seats{}, map[uint64]*summit{}, map[uint64]*tally{}
+	v.carriedRounds = wire.CarriedRounds(network)
 	v.carried.age()
 	v.carryingUntil.Store(int64(host.Elapsed()))
 	return v, nil
@@ -68,5 +71,5 @@ func (v *View) Handle(from roster.Node, m any) (news bool) {
 // CatchUp is [netview.View.CatchUp], and also drops old carried proofs.
 func (v *View) CatchUp(nodes *roster.Roster, turn int) {
 	v.View.CatchUp(nodes, turn)
-	v.carried.forgetOld(v.Chain.Tip().CutRound())
+	v.carried.forgetOld(v.Chain.Tip().CutRound(), v.carriedRounds)
 }

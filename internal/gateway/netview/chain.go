@@ -17,10 +17,16 @@ const keptRounds = 256
 // Round is a verified checkpoint, with the binary form that clients get.
 type Round struct {
 	*proof.Certified
-	Encoded []byte
-	Arrived Instant               // when it was first verified here
-	fuller  atomic.Pointer[Round] // the same round with late votes, once any have come
-	lean    *Round                // the same round with only five votes, if it has more
+	Encoded   []byte
+	Arrived   Instant               // when it was first verified here
+	shorterBy time.Duration         // than a second, which the network's rounds are
+	fuller    atomic.Pointer[Round] // the same round with late votes, once any have come
+	lean      *Round                // the same round with only five votes, if it has more
+}
+
+// LongAfter reports whether more than some time's worth of rounds have passed since an earlier one.
+func (r *Round) LongAfter(earlier uint64, d time.Duration) bool {
+	return earlier+uint64(d/(time.Second-r.shorterBy)) < r.Round()
 }
 
 // Tip is the newest that a gateway knows. It is immutable.
@@ -46,6 +52,7 @@ func (t *Tip) CutRound() uint64 {
 
 // Chain verifies certified rounds and keeps the latest few. It is safe for concurrent use.
 type Chain struct {
+	shorterBy   time.Duration // see Round
 	clock       Clock
 	judge       *trust.Judge
 	pausedAfter time.Duration
@@ -59,7 +66,7 @@ type Chain struct {
 }
 
 func newChain(network *proof.Network, judge *trust.Judge, clock Clock) (*Chain, error) {
-	ch := &Chain{clock: clock, judge: judge, pausedAfter: rounds.PausedAfter(network.RoundLength)}
+	ch := &Chain{clock: clock, shorterBy: max(time.Second-network.RoundLength, 0), judge: judge, pausedAfter: rounds.PausedAfter(network.RoundLength)}
 	ch.current.Store(&Tip{Replaced: make(chan struct{})})
 	var err error
 	ch.genesis, err = ch.Verify(proof.Checkpoint{Header: network.Genesis})
@@ -101,10 +108,10 @@ func (ch *Chain) Verify(c proof.Checkpoint) (*Round, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Round{Certified: certified, Encoded: c.Append(nil), Arrived: ch.clock.Elapsed()}
+	r := &Round{Certified: certified, Encoded: c.Append(nil), Arrived: ch.clock.Elapsed(), shorterBy: ch.shorterBy}
 	if five := c; len(c.Votes) > proof.Quorum {
 		five.Votes = c.Votes[:proof.Quorum]
-		r.lean = &Round{Certified: certified, Encoded: five.Append(nil)}
+		r.lean = &Round{Certified: certified, Encoded: five.Append(nil), shorterBy: ch.shorterBy}
 	}
 
 	ch.mu.Lock()

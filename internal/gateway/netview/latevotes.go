@@ -41,7 +41,7 @@ func (ch *Chain) takeLateVotes(c proof.Checkpoint) error {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
 	if len(c.Votes) > r.votes() {
-		r.fuller.Store(&Round{Certified: certified, Encoded: c.Append(nil)})
+		r.fuller.Store(&Round{Certified: certified, Encoded: c.Append(nil), shorterBy: ch.shorterBy})
 		ch.replace(*ch.Tip()) // which wakes AwaitVotes
 	}
 	return nil

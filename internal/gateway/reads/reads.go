@@ -63,7 +63,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, replies: newReplies(), witnesses: newWitnesses(), audits: make(chan struct{}, access.MaxAudits), lost: map[uint16]lostShard{}}
 	s.complaints.byNode = map[string]complaint{}
 	s.leaderless.Store(new([]uint16))
-	s.Ancestry = ancestry.New(config.View.Chain, s.ancestors)
+	s.Ancestry = ancestry.New(config.Network, config.View.Chain, s.ancestors)
 	return s
 }
 

@@ -61,7 +61,7 @@ func FuzzExchange(f *testing.F) {
 	exchange := func(t *testing.T, message, answers []byte) {
 		in := intake.New(intake.Config{View: known, RoundLength: rounds.Network.RoundLength, Cores: 1})
 		go in.Run(t.Context())
-		s := New(in, ancestry.New(known.Chain, nil), dispatch.TimingFor(rounds.Network.RoundLength)).newSession(&oneMessage{message}, new(conns.Conn), from)
+		s := New(in, ancestry.New(rounds.Network, known.Chain, nil), dispatch.TimingFor(rounds.Network.RoundLength)).newSession(&oneMessage{message}, new(conns.Conn), from)
 		defer s.retire()
 		readErr := s.carrier.receive(s)
 		time.Sleep(5 * time.Millisecond) // the dispatcher gathers a batch first

@@ -19,7 +19,7 @@ func (a *Admitter) admit(spends []spend) {
 	}
 	a.acceptInherited()
 	refusal, snapshot, born := a.ReviewHealth(), a.ledger.View().Snapshot, a.ledger.Born()
-	b, out := newBatch(a.ledger.Round()+flow.DeadlineRounds, len(spends)), a.cfg.Outlet.Replies()
+	b, out := newBatch(max(a.ledger.Round(), a.cfg.Newest())+flow.DeadlineRounds, len(spends)), a.cfg.Outlet.Replies()
 	committeeUntil := a.cfg.CommitteeUntil()
 	var stale, doubted []spend
 	var refused refusals

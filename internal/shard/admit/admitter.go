@@ -59,6 +59,8 @@ type Config struct {
 	Sealed func() (round, cut uint64)
 	// Certified returns the newest round that the sequencer says is certified.
 	Certified func() uint64
+	// Newest returns the newest round that this replica has verified. Deadlines count from it.
+	Newest func() uint64
 	// Planned returns the timetable of a recent or coming round, if there is one.
 	Planned func() (flow.Slot, bool)
 	// Paused reports whether rounds are paused.

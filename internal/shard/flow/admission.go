@@ -80,10 +80,10 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	if !flooded || load.Queued <= c.StepLimit() {
 		capacity = max(min(c.Capacity(), cmp.Or(c.window.pace, most)), usual)
 	}
-	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
-	marking := c.gauges.markDistance()            // no step can take a spend until it is marked
+	round := atLeastASecond(c.round).Seconds()
+	marking := c.gauges.markDistance() // no step can take a spend until it is marked
 	own := float64(load.Queued)
-	if own > usual*round && c.window.age(now) > c.allowed() && (load.RoundsUsed > 1 || load.Inherited && load.Log-marking > flightTime) {
+	if own > usual*round && c.window.age(now) > c.allowed() && (c.roundsUsed(load) > 1 || load.Inherited && load.Log-marking > flightTime) {
 		// With a round's work waiting and the steps late, what is being attested is all that can be. The usual
 		// rate is a peak, and fades slowly. It is believed by half, as a step that is about to land does not show yet.
 		// Until a spend has missed a round this may be a sick leader, which would refuse spends and so keep the lead.
@@ -149,7 +149,7 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 		name Bottleneck
 		left float64 // 1 where it begins to count, and 0 at its limit
 	}{
-		{RoundsBehind, float64(7-load.RoundsUsed) / 2}, // of DeadlineRounds
+		{RoundsBehind, float64(7-c.roundsUsed(load)) / 2}, // of DeadlineRounds
 		{MemoryShort, (1 - load.Memory) / 0.1},
 	} {
 		if rate := 2 * usual * max(room.left, 0); room.left < 0.999 && rate <= v.Rate {
@@ -158,6 +158,19 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	}
 	return v
 }
+
+// roundsUsed counts short rounds as if each had been held to HeldRound. They will be, before a spend expires.
+// But a log so slow that even those would not do gets no such help, or it would hold the other shards for seconds at a time.
+func (c *Controller) roundsUsed(load Load) int {
+	if c.marking.slow > NoticeRounds*HeldRound {
+		return load.RoundsUsed
+	}
+	waited := max(load.Uncertified, time.Duration(load.RoundsUsed)*c.round)
+	return min(load.RoundsUsed, int(waited/HeldRound))
+}
+
+// atLeastASecond is what counts as a round wherever a wait is judged. Stalls and bursts are no shorter because rounds are.
+func atLeastASecond(round time.Duration) time.Duration { return max(round, time.Second) }
 
 // timesUsual is 1 at the wait that is aimed for, and 2 and 0 at waitSpan below and above it.
 func timesUsual(wait, aim float64) float64 { return min(max(1+(aim-wait)/waitSpan, 0), 2) }

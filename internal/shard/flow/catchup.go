@@ -39,7 +39,7 @@ func (g *Gauges) NoteOutage(lasted, round, now time.Duration) {
 	if g.surge.lasts(now) && g.surge.from < now-lasted {
 		return
 	}
-	excuse := min(timesOutage*lasted, DeadlineRounds/2*max(round, time.Second))
+	excuse := min(timesOutage*lasted, DeadlineRounds/2*atLeastASecond(round))
 	g.catchUp = catchUp{excuse: max(excuse, g.Excuse(now)), ended: now}
 }
 

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,9 +13,9 @@ const (
 	PulseEvery = 125 * time.Millisecond
 	// floodMemory outlasts a change of leader.
 	floodMemory = 1500 * time.Millisecond
-	// throughputDecay is what a round leaves of the rate that earlier ones showed.
+	// throughputDecay is what a round, or a second of short ones, leaves of the rate that earlier ones showed.
 	throughputDecay = 0.9
-	// A load is raised while rounds hold raisedLoad times what they have over lastingRounds.
+	// A load is raised while rounds hold raisedLoad times what they have over lastingRounds, or as many seconds.
 	raisedLoad, lastingRounds = 1.5, 60
 	// maxDoubt is how far an honest seat may be. Beyond that, a replica is cut off from three.
 	maxDoubt = time.Second
@@ -29,10 +30,10 @@ const (
 // Gauges are what every replica keeps measuring, so that a new leader starts
 // with them, and a follower can say how it would do.
 type Gauges struct {
-	throughput float64         // about the most weight a second that recent rounds held
-	lasting    float64         // its average over lastingRounds
-	busyRounds int             // in a row, with more than a light load
-	applied    [3]appliedRound // the newest first
+	throughput float64        // about the most weight a second that recent rounds held
+	lasting    float64        // its average over lastingRounds
+	busyRounds int            // in a row, with more than a light load
+	applied    []appliedRound // the newest first
 	surge      surge
 	floodedAt  time.Duration // the shard's leader last refused spends; 0 if it has not
 	seats      [proof.CommitteeSize]roundTrip
@@ -73,23 +74,30 @@ func (r *roundTrip) note(sent, now time.Duration) {
 // time ignores one slow answer.
 func (r roundTrip) time() time.Duration { return min(r.latest, r.previous) }
 
-// NoteRound takes the weight of each round that is applied. It averages three,
+// NoteRound takes the weight of each round that is applied. It averages three, or three seconds of short ones,
 // since one that follows a late or a missed round holds the spends of both.
 func (g *Gauges) NoteRound(weight int, roundLength, now time.Duration) {
-	sum := weight + g.applied[0].weight + g.applied[1].weight
-	took := max(now-g.applied[2].at, 3*roundLength)
+	part := roundLength.Seconds() / atLeastASecond(roundLength).Seconds()
+	count := int(math.Ceil(3 / part))
+	g.applied = append(g.applied, make([]appliedRound, count-len(g.applied))...)
+	sum := weight
+	for _, earlier := range g.applied[:count-1] {
+		sum += earlier.weight
+	}
+	took := max(now-g.applied[count-1].at, time.Duration(count)*roundLength)
 	if !g.CatchingUp(now) { // the rounds around an outage are small for want of time, and not of capacity
-		g.throughput *= throughputDecay
+		g.throughput *= math.Pow(throughputDecay, part)
 	}
 	g.throughput = max(float64(sum)/took.Seconds(), g.throughput)
 	if g.busyRounds++; g.throughput < lightLoad {
 		g.busyRounds = 0
 	}
-	g.lasting += (g.throughput - g.lasting) / lastingRounds
+	g.lasting += (g.throughput - g.lasting) * part / lastingRounds
 	if g.busyRounds <= len(g.applied) { // a load that has just begun has nothing to be compared with
 		g.lasting = g.throughput
 	}
-	g.applied = [3]appliedRound{{weight, now}, g.applied[0], g.applied[1]}
+	copy(g.applied[1:], g.applied)
+	g.applied[0] = appliedRound{weight, now}
 }
 
 // NoteFlood takes the word of the shard's leader, or its own, that it is refusing spends.

@@ -38,6 +38,10 @@ const (
 	// DeadlineRounds is the promise: certified or expired within ten rounds.
 	DeadlineRounds = wire.DeadlineRounds
 
+	// HeldRound is how long a shorter round may take, round after round, while the certifiers
+	// hold it for a slow shard: see fence.Allowance. The other shards then still answer within a second.
+	HeldRound = 500 * time.Millisecond
+
 	// NoticeRounds is how many rounds may be sealed before the certifiers hear of a new entry's deadline.
 	NoticeRounds = 3
 

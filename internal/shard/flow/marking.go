@@ -68,5 +68,5 @@ func (m *marking) wait(oldest, round time.Duration) time.Duration {
 	if oldest == 0 {
 		return 0
 	}
-	return oldest + max(m.latest-stallWait*max(round, time.Second), 0)
+	return oldest + max(m.latest-stallWait*atLeastASecond(round), 0)
 }

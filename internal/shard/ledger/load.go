@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +22,9 @@ const Dir = "leaves"
 // maxLoaders bounds the subtrees that load at once, and so the memory for it.
 const maxLoaders = 16
 
+// mostRecentRounds bounds the rounds that a proof looks through before it reads the disk.
+const mostRecentRounds = 20
+
 // Open closes the store and tree of a retired ledger that no job uses, opens
 // the store afresh, and sets some subtrees aside.
 func (l *Ledger) Open(previous *Ledger, options leafstore.Options, suspects Suspects, done func(error)) {
@@ -36,6 +41,7 @@ func (l *Ledger) Open(previous *Ledger, options leafstore.Options, suspects Susp
 		if err != nil {
 			return err
 		}
+		options.LagRounds = cmp.Or(options.LagRounds, int(l.env.Network.Rounds(leafstore.DefaultLagRounds*time.Second)))
 		store, err := leafstore.Open(files, options)
 		if err != nil {
 			return err
@@ -46,6 +52,7 @@ func (l *Ledger) Open(previous *Ledger, options leafstore.Options, suspects Susp
 		l.env.Log.Info("opened the leaves")
 		l.store = store
 		l.tree, l.outline = l.cfg.Early.Adopt(l.env.FS, l.env.Shape, store, l.cfg.MinOutline)
+		l.tree.KeepRecent(min(l.env.Network.Rounds(tree.RecentRounds*time.Second), mostRecentRounds))
 		store.CheckReplacements(l.checkCopy)
 		l.setAside(suspects, old)
 		return nil

@@ -41,7 +41,7 @@ func (l *Ledger) Standing() Standing {
 func (l *Ledger) Lag() int { return int(max(l.cfg.Rounds.HeardOf(), l.Round()) - l.Round()) }
 
 // Lagging reports whether that is too many, as it can be for a ledger that once caught up.
-func (l *Ledger) Lagging() bool { return l.Lag() > rounds.MaxLag }
+func (l *Ledger) Lagging() bool { return l.Lag() > int(rounds.MaxLag(l.env.Network)) }
 
 // atNewestRound reports whether the committee has been polled, and nothing later than the applied round is known.
 func (l *Ledger) atNewestRound() bool {

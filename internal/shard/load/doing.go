@@ -22,7 +22,7 @@ func (r *Loader) Doing() string {
 		return fmt.Sprintf("copying leaves: %d%%", int(100*copying.Done))
 	case !l.Loaded():
 		return "loading its tree"
-	case l.Round()+rounds.MaxLag < known.HeardOf():
+	case l.Round()+rounds.MaxLag(r.env.Network) < known.HeardOf():
 		return fmt.Sprintf("%d rounds behind", known.HeardOf()-l.Round())
 	}
 	return ""

@@ -22,6 +22,7 @@ type Calendar struct {
 	heardAt   time.Duration
 	beganAt   time.Duration // when that agenda was first heard, repeats aside
 	closesAt  time.Duration // when its ClosesIn ends
+	cutRoseAt time.Duration // when a sealed round last took more of the shard's log
 	// earlier has the shard's cuts in the rounds before the agenda's certified one, oldest first.
 	earlier []proof.Position
 	// closed is when the latest rounds were heard to close, newest first.
@@ -47,6 +48,9 @@ func (c *Calendar) Take(from roster.Node, m *wire.Agenda, now time.Duration) boo
 		c.beganAt, c.closesAt = now, closesAt
 	case m.ClosesIn <= 0 || closesAt < c.closesAt: // a copy that came a long way, through a follower, does not put the close off
 		c.closesAt = closesAt
+	}
+	if _, cut := c.Sealed(); m.Cuts[len(m.Cuts)-1].Index > cut {
+		c.cutRoseAt = now
 	}
 	c.keepEarlier(m)
 	c.agenda, c.sequencer, c.heardAt = m, from.Name, now
@@ -102,6 +106,9 @@ func (c *Calendar) Sealed() (round, cut uint64) {
 	}
 	return c.agenda.Round() - 1, c.agenda.Cuts[len(c.agenda.Cuts)-1].Index
 }
+
+// CutRoseAt returns when a round was last sealed with more of the shard's log.
+func (c *Calendar) CutRoseAt() time.Duration { return c.cutRoseAt }
 
 // Planned returns the latest close that the sequencer has planned, even if that has passed. Later ones are whole rounds after it.
 func (c *Calendar) Planned() (slot flow.Slot, known bool) {

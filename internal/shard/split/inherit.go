@@ -111,7 +111,7 @@ func (s *Splitter) Inherit(next chain.Round, done func(leaves [][]proof.Leaf)) {
 // that it is too soon to tell how far there is to go.
 func (s *Splitter) historyIsArriving() bool {
 	known := s.cfg.Rounds
-	return known.HeardOf() > known.Number()+rounds.MaxLag && known.Age() < fetch.PageTimeout
+	return known.HeardOf() > known.Number()+rounds.MaxLag(s.env.Network) && known.Age() < fetch.PageTimeout
 }
 
 // stretchEnd runs in a job. A stretch ends at the goal, or sooner once it is

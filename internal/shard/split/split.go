@@ -102,7 +102,7 @@ func (s *Splitter) report(split roster.Split) {
 func (s *Splitter) review(split roster.Split) {
 	children := s.cfg.Children
 	settled := func(p wire.SplitProgress) bool { return p.Settled }
-	lag := rounds.MaxLag + uint64(flow.Tick/s.env.Network.RoundLength) // a report is up to a tick old
+	lag := rounds.MaxLag(s.env.Network) + uint64(flow.Tick/s.env.Network.RoundLength) // a report is up to a tick old
 	keepingUp := func(p wire.SplitProgress) bool { return p.Round+lag >= s.ledger.Round() }
 	switch {
 	case children.most(split.Shard, settled):

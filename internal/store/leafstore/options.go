@@ -33,6 +33,9 @@ type Options struct {
 // calling goroutine. It is for tests and simulations.
 var Tiny = Options{MinMemtable: 24, PartitionLeaves: 96, BlockPages: 2, LagRounds: 4, Workers: 1, Fillers: 1}
 
+// DefaultLagRounds suits rounds of one second.
+const DefaultLagRounds = 32
+
 const maxBlockPages = 64
 
 func (o Options) withDefaults() (Options, error) {
@@ -40,7 +43,7 @@ func (o Options) withDefaults() (Options, error) {
 	o.MinMemtable = cmp.Or(o.MinMemtable, 1<<17)
 	o.PartitionLeaves = cmp.Or(o.PartitionLeaves, 1<<18)
 	o.BlockPages = cmp.Or(o.BlockPages, maxBlockPages)
-	o.LagRounds = cmp.Or(o.LagRounds, 32)
+	o.LagRounds = cmp.Or(o.LagRounds, DefaultLagRounds)
 	o.Workers = cmp.Or(o.Workers, 2)
 	o.Fillers = cmp.Or(o.Fillers, 8)
 	if min(o.MemtableShare, o.MinMemtable, o.PartitionLeaves, o.BlockPages, o.LagRounds, o.Workers, o.Fillers) < 0 ||

@@ -36,7 +36,7 @@ var builders spare.List[builder]
 func newBuilder(f *fork) *builder {
 	b := builders.Get()
 	b.fork, b.walker = f, insert.NewWalker(f.shape)
-	b.walker.Recorder, b.recorder.round = &b.recorder, f.round.number
+	b.walker.Recorder, b.recorder.round, b.recorder.recent = &b.recorder, f.round.number, f.recent
 	b.writer.shape, b.writer.walker = f.shape, b.walker
 	return b
 }

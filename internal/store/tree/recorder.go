@@ -14,6 +14,7 @@ type recorder struct {
 
 	// If round is not zero, the chain before each recent leaf is noted too.
 	round    uint64
+	recent   recency
 	previous []insert.Ref // for the round's own leaves, in ID order
 	linked   []proof.Hash // their IDs
 	moved    []movedLeaf
@@ -36,7 +37,7 @@ func (r *recorder) Kept(insert.Ref) { r.open = append(r.open, absent) }
 
 func (r *recorder) Link(leaf *proof.Leaf, previous insert.Ref) {
 	switch {
-	case r.round == 0 || !isRecent(leaf.Round, r.round):
+	case r.round == 0 || !r.recent.has(leaf.Round, r.round):
 	case leaf.Round == r.round:
 		r.previous, r.linked = append(r.previous, previous), append(r.linked, leaf.ID)
 	default:

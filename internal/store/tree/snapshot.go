@@ -131,7 +131,7 @@ func (s *Snapshot) recentTail(b *bucket, tail []proof.Leaf) (chain proof.Hash, o
 	if missing == 0 {
 		return b.chain, true
 	}
-	for i := len(s.rounds) - 1; i >= 0 && isRecent(s.rounds[i].number, s.round); i-- {
+	for i := len(s.rounds) - 1; i >= 0 && s.tree.recent.has(s.rounds[i].number, s.round); i-- {
 		c := s.rounds[i].changes[subtree]
 		if c == nil {
 			continue

@@ -31,7 +31,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// RecentRounds is how many rounds' leaves can be proved without a read.
+// RecentRounds is how many rounds' leaves can be proved without a read, unless KeepRecent says otherwise.
 const RecentRounds = 5
 
 // Source holds the certified leaves.
@@ -69,6 +69,7 @@ type Tree struct {
 	hot    hotBuckets
 
 	minShare int // candidates
+	recent   recency
 
 	mu      sync.Mutex // for changing latest and pending
 	latest  atomic.Pointer[Snapshot]
@@ -79,7 +80,7 @@ type Tree struct {
 
 // New returns an empty tree. Load its subtrees, then call Start.
 func New(shape proof.Shape, source Source) *Tree {
-	t := &Tree{shape: shape, sizes: sizesFor(shape), source: source, minShare: minShareCandidates}
+	t := &Tree{shape: shape, sizes: sizesFor(shape), source: source, minShare: minShareCandidates, recent: RecentRounds}
 	if shape != proof.Standard {
 		t.UseSmallParts()
 	}
@@ -127,7 +128,7 @@ func (t *Tree) Certify(o *Overlay, roots *proof.Roots) (*Snapshot, error) {
 	s := *parent
 	s.round, s.serial, s.top = r.number, r.serial, newTop(parent.top, roots)
 	s.rounds = slices.DeleteFunc(slices.Concat(parent.rounds, []*round{r}), func(old *round) bool {
-		return old.folded.Load() && !isRecent(old.number, r.number)
+		return old.folded.Load() && !t.recent.has(old.number, r.number)
 	})
 	t.pending = append(t.pending, r)
 	t.latest.Store(&s)
@@ -200,4 +201,10 @@ func (t *Tree) Close() {
 // and its replacement.
 var serials atomic.Uint64
 
-func isRecent(round, latest uint64) bool { return latest-round < RecentRounds }
+// recency is how many of the latest rounds count as recent.
+type recency uint64
+
+func (r recency) has(round, latest uint64) bool { return latest-round < uint64(r) }
+
+// KeepRecent sets how many rounds' leaves can be proved without a read. Call it before Start.
+func (t *Tree) KeepRecent(rounds uint64) { t.recent = recency(rounds) }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import type { Hash, P256OwnerKey } from "../src/node.js";
 import { amountOf, newSeed, type Store, type Terms, Wallet } from "../src/voucher/index.js";
 import { Keys } from "../src/voucher/keys.js";
-import { INVOICE_ROUNDS, type Payment } from "../src/voucher/payment.js";
+import { invoiceRounds, type Payment } from "../src/voucher/payment.js";
 import { Records, tagIn } from "../src/voucher/records.js";
 import { Ledger } from "./ledger.js";
 import { network } from "./vectors.js";
@@ -188,7 +188,7 @@ export class Play {
   async #judge(): Promise<void> {
     const { ledger, alice, shop } = this;
     const paid = new Set<string>();
-    ledger.round += INVOICE_ROUNDS;
+    ledger.round += invoiceRounds(network);
     for (const [payload, { deal, bill }] of this.deals) {
       if (!deal.ids.every((id) => ledger.leaves.get(id)?.payload === payload)) continue;
       assert(!paid.has(bill.nonce), "an invoice was paid twice");

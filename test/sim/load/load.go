@@ -99,7 +99,8 @@ type leader struct {
 }
 
 // Run runs one scenario. Only one may run at a time in a process, and only in the scaled build.
-func Run(name string, seed uint64, log io.Writer) (Report, error) {
+// A scenario that sets no length for its rounds gets round, or a second if that is zero.
+func Run(name string, seed uint64, round time.Duration, log io.Writer) (Report, error) {
 	i := slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == name })
 	if i < 0 {
 		return Report{}, fmt.Errorf("no scenario is called %q", name)
@@ -108,6 +109,7 @@ func Run(name string, seed uint64, log io.Writer) (Report, error) {
 		Layout: Scenarios[i].layout, log: log, dice: rand.New(rand.NewPCG(seed, 0x6c6f6164)),
 		genesis: genesis.Generated{Leaves: 20_000, Seed: seed}, leaders: map[uint16]leader{},
 	}
+	r.Round = cmp.Or(r.Round, round)
 	r.World = simloop.New(seed, simloop.Options{
 		RoundLength: r.Round, Shards: r.Shards, Gateways: r.gatewayCount(), Roots: sim.GenesisRoots(r.genesis), Leaves: r.genesis.Leaves, Log: log,
 	})

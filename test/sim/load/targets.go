@@ -16,6 +16,7 @@ type phase struct {
 	run      *run
 	name     string
 	from, to time.Duration
+	but      func(*request) bool // if set, it names the requests to leave out
 }
 
 // phase runs f, which lets time pass.
@@ -23,7 +24,7 @@ func (r *run) phase(name string, f func()) phase {
 	r.notef("phase %s", name)
 	from := r.Elapsed()
 	f()
-	return phase{r, name, from, r.Elapsed()}
+	return phase{run: r, name: name, from: from, to: r.Elapsed()}
 }
 
 // wait is a phase in which nothing changes.
@@ -59,6 +60,9 @@ func (p phase) target(what, relation string, bound float64, measure func() float
 // waits returns the sorted waits, in seconds, of a kind of request. With outcomes, only those that ended so count.
 func (p phase) waits(k kind, outcomes ...pb.Outcome) (waits []float64) {
 	for _, q := range p.run.requests {
+		if p.but != nil && p.but(q) {
+			continue
+		}
 		if q.kind == k && p.from <= q.born && q.born < p.to && (outcomes == nil || slices.Contains(outcomes, q.outcome)) {
 			waits = append(waits, (q.ended - q.born).Seconds())
 		}

@@ -3,6 +3,7 @@ package kept
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -17,6 +18,7 @@ const (
 	roundVersion = 1
 	// spareRounds are kept although they are archived, or there is no archive. They mend
 	// its damage, and lead on from a backup. That is over an hour's, and at most 40 MB.
+	// Up to four times as many are kept of shorter rounds.
 	spareRounds = 4096
 	// maxWaiting bounds the votes that wait for the disk. Others are dropped, like lost messages.
 	maxWaiting = 64
@@ -144,7 +146,8 @@ func (k *Rounds) saved(count int) {
 func (k *Rounds) Hear(from roster.Node, m *wire.Archived) {
 	k.series.measure()
 	r := k.env.Roster()
-	if newest := k.newest.Header.Round; newest > spareRounds && m.OfRounds && r.IsCandidate(from.Name) {
-		k.series.release(min(k.receipts.take(r, from, m, r.SequencingShards(k.newest.Cut)...), newest-spareRounds))
+	spare := min(k.env.Network.Rounds(spareRounds*time.Second), 4*spareRounds)
+	if newest := k.newest.Header.Round; newest > spare && m.OfRounds && r.IsCandidate(from.Name) {
+		k.series.release(min(k.receipts.take(r, from, m, r.SequencingShards(k.newest.Cut)...), newest-spare))
 	}
 }

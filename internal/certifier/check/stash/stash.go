@@ -177,7 +177,7 @@ func (s *Stash) Forget(certified uint64) {
 	s.certified = certified
 	var old []string
 	expired := func(f *file) bool {
-		gone := f.last+wire.CarriedRounds < certified && !f.busy
+		gone := f.last+wire.CarriedRounds(s.env.Network) < certified && !f.busy
 		if gone {
 			old = append(old, f.name)
 		}

@@ -316,7 +316,7 @@ export class Machine extends Course {
       this.moveTo(t.gateway);
     }
     if (this.askedTwice) {
-      const mostMs = MAX_LATE_ROUNDS * this.memory.policy.roundMs;
+      const mostMs = MAX_LATE_ROUNDS * Math.max(this.memory.policy.roundMs, 1000);
       this.#lateness.note(this.now, Math.min(this.now - this.#dueAt + waits.LATE_BY_MS, mostMs));
     }
     this.memory.budget.earn(1);

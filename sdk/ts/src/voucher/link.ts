@@ -10,7 +10,7 @@ import { type History, newHistory } from "./history.js";
 import { Inquiry } from "./inquiry.js";
 import { Keys } from "./keys.js";
 import { message, readNonce, readSignature, readValue } from "./parse.js";
-import { type Bill, INVOICE_ROUNDS, type Payment, plan } from "./payment.js";
+import { type Bill, invoiceRounds, type Payment, plan } from "./payment.js";
 import { catchUp } from "./replay.js";
 import { drive, enter } from "./settle.js";
 import { checkLapse, hashFor, MAX_SIZE, NONCE_BYTES, type Value } from "./terms.js";
@@ -83,7 +83,7 @@ export async function claim(core: Core, text: string, options: CallOptions): Pro
   try {
     checkLapse(value);
     const round = await latest(core, options).catch(unsettled);
-    const p = await claimUntil(round.header.round + INVOICE_ROUNDS).sign();
+    const p = await claimUntil(round.header.round + invoiceRounds(core.client.network)).sign();
     await enter(core, p, options).catch(unsettled);
     return await drive(core, p, p.spends, options);
   } catch (error) {
@@ -96,7 +96,7 @@ export async function claim(core: Core, text: string, options: CallOptions): Pro
   if (!spent) throw failure;
   demand(spent.payload !== hashFor("takenback"), "claimed", "the link was taken back");
   const own = [claimUntil, claimsOf(core.keys.chipless(), link)] // the claim may be older than the chip
-    .flatMap((until) => Array.from({ length: INVOICE_ROUNDS }, (_, i) => until(spent.round + i)))
+    .flatMap((until) => Array.from({ length: invoiceRounds(core.client.network) }, (_, i) => until(spent.round + i)))
     .find(({ payload }) => payload === spent.payload);
   demand(own, "claimed", "another wallet was first");
   await catchUp(core, inquiry, await own.sign(), options).catch(unsettled);

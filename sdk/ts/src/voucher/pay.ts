@@ -9,7 +9,7 @@ import { ABORTED, CLOSED, causedBy, demand, hasCode, unsettled } from "./errors.
 import type { Reservation } from "./holdings.js";
 import { Inquiry } from "./inquiry.js";
 import { openInvoice, parseStoredPayment } from "./parse.js";
-import { type Bill, checkTrade, INVOICE_ROUNDS, type Payment, plan } from "./payment.js";
+import { type Bill, checkTrade, invoiceRounds, type Payment, plan } from "./payment.js";
 import { checkHistories } from "./prover.js";
 import { dealTagIn, isPayees, Kind, tagIn } from "./records.js";
 import { drive, enter } from "./settle.js";
@@ -33,8 +33,8 @@ export class Payer {
     demand(checkpoint.header.network === client.network.id, "foreign", "the invoice is for another network");
     if (keys.isPayee(bill)) throw new Error("a wallet cannot pay its own invoice");
     checkTrade(bill, bill.offered, MAX_LEGS);
-    const near = bill.lastRound <= (await this.#reached(checkpoint, options)) + INVOICE_ROUNDS;
-    demand(near, "malformed", `the invoice could lock vouchers for over ${INVOICE_ROUNDS} rounds`);
+    const near = bill.lastRound <= (await this.#reached(checkpoint, options)) + invoiceRounds(client.network);
+    demand(near, "malformed", `the invoice could lock vouchers for over ${invoiceRounds(client.network)} rounds`);
     await checkHistories(this.#core, bill.offered, options);
     await this.#readPayments(bill, options);
     return this.#answer(bill, options).catch((error) => this.#unlessRival(bill, error, false, options));

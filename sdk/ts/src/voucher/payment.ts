@@ -5,8 +5,10 @@ import { demand } from "./errors.js";
 import { type History, hasRoom, LONG_HISTORY, outlasts } from "./history.js";
 import { amountOf, checkLapse, encodeOwner, sameTerms, type Value } from "./terms.js";
 
-/** How long an invoice can be paid, and so how long an abandoned payment locks its vouchers. */
-export const INVOICE_ROUNDS = 60;
+/** How long an invoice can be paid, and so how long an abandoned payment locks its vouchers: a minute, and 60 rounds at least. */
+export function invoiceRounds({ roundMs }: { readonly roundMs: number }): number {
+  return Math.ceil(60_000 / Math.min(roundMs, 1000));
+}
 
 /** The part of an invoice that its payment repeats. */
 export interface Bill {

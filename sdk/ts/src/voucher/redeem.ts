@@ -9,7 +9,7 @@ import { byId, worth } from "./holdings.js";
 import { isRateLimit } from "./inquiry.js";
 import { newNonce } from "./keys.js";
 import { pay } from "./pay.js";
-import { INVOICE_ROUNDS } from "./payment.js";
+import { invoiceRounds } from "./payment.js";
 import { drive } from "./settle.js";
 import { amountOf, MAX_AMOUNT, MAX_LEGS, type Terms } from "./terms.js";
 
@@ -53,7 +53,7 @@ function mostInOneDeal(vouchers: readonly History[]): number {
 /** Makes one deal of those of some vouchers that are still free, if any is. */
 async function redeemOnce(core: Core, payee: string, some: readonly History[], options: CallOptions) {
   const { holdings } = core;
-  const lastRound = (await latest(core, options)).header.round + INVOICE_ROUNDS;
+  const lastRound = (await latest(core, options)).header.round + invoiceRounds(core.client.network);
   const locked = holdings.locked();
   const vouchers = some.filter(({ id }) => holdings.held.has(id) && !locked.has(id));
   if (!vouchers[0]) return undefined;

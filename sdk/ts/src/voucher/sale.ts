@@ -11,7 +11,7 @@ import type { Reservation } from "./holdings.js";
 import { Inquiry } from "./inquiry.js";
 import { newNonce } from "./keys.js";
 import { parsePayment } from "./parse.js";
-import { type Bill, checkTrade, INVOICE_ROUNDS, inputsOf, type Payment } from "./payment.js";
+import { type Bill, checkTrade, inputsOf, invoiceRounds, type Payment } from "./payment.js";
 import { checkPayment } from "./prover.js";
 import { Kind } from "./records.js";
 import { drive, enter, watch } from "./settle.js";
@@ -47,7 +47,7 @@ export class Sale {
     { goods, account }: { goods?: Value; account?: string } = {},
   ) {
     const nonce = account ? core.keys.marked(newNonce(), account) : newNonce();
-    const lastRound = latest.header.round + INVOICE_ROUNDS;
+    const lastRound = latest.header.round + invoiceRounds(core.client.network);
     this.#core = core;
     this.#offer = goods && core.holdings.reserve(goods, MAX_LEGS / 2, { nonce, lastRound }, () => MAX_LEGS);
     const offered = this.#offer?.vouchers ?? [];

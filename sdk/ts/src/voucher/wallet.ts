@@ -108,7 +108,7 @@ export class Wallet {
     return reconcile(this.#core, backup, options);
   }
 
-  /** Begins a sale, which can be paid for about 50 rounds. The vouchers come into this wallet. */
+  /** Begins a sale, which can be paid for about a minute, or 50 rounds if that is longer. The vouchers come into this wallet. */
   async invoice(price: Value, options: CallOptions = {}): Promise<Sale> {
     const asked = checkTradable(price);
     return new Sale(this.#core, await latest(this.#core, options), asked);
